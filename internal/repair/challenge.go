@@ -13,6 +13,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/repair/queue"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
@@ -109,14 +110,20 @@ func (s *Service) serveHeader(_ context.Context, _ identity.Key, ref block.Ref) 
 	return s.cfg.Store.Header(ref)
 }
 
-func (s *Service) serveProve(_ context.Context, _ identity.Key, request proveRequest) (proof, error) {
+func (s *Service) serveProve(ctx context.Context, _ identity.Key, request proveRequest) (proof, error) {
 	if request.Ref.Volume >= layout.Volumes {
 		return proof{}, errNoVolume
 	}
-	if b, err := s.read(request.Ref); err == nil {
-		return proofOf(request.Nonce, b.Data), nil
-	}
-	return proof{}, nil
+	// A host that hands on a volume asks this for every block, and goes on only once it has the answer.
+	var p proof
+	err := s.replicator.Disk.Use(ctx, queue.Placing, func() error {
+		b, err := s.read(request.Ref)
+		if err == nil {
+			p = proofOf(request.Nonce, b.Data)
+		}
+		return nil
+	})
+	return p, err
 }
 
 // challenge tests a host's claim to have the same blocks as this one. An honest host that finds its copy

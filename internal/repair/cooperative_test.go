@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"crypto/sha256"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -22,6 +23,7 @@ import (
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/repair/spare"
+	"keyroute.example/keyroute/internal/repair/transfer"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/rostertest"
 	"keyroute.example/keyroute/internal/rpc"
@@ -179,32 +181,66 @@ func (c *cooperative) hint(key identity.Key, asleep bool) {
 // line is a host's endpoint with an uplink that repair takes time on.
 type line struct {
 	rpc.Endpoint
-	host *host
-	busy chan struct{}
+	host   *host
+	busy   chan struct{}
+	queued *atomic.Int64 // blocks
 }
 
 func (l line) Call(ctx context.Context, call rpc.Call) ([]byte, error) {
-	c := l.host.c
 	l.host.calls.Add(1)
 	if before := l.host.before.Load(); before != nil {
 		(*before)(call)
 	}
-	if call.Class == pace.Repair && call.Method == block.CopyMethod {
-		var request block.StoreRequest
-		if _, err := codec.UnmarshalFirst(call.Body, &request); err != nil {
-			c.Error(err)
-		}
-		l.busy <- struct{}{}
-		sent := wake.After(ctx, c.pushTime+time.Millisecond)
-		<-l.busy
-		if !sent {
-			return nil, ctx.Err()
-		}
-		c.mu.Lock()
-		c.pushes = append(c.pushes, push{from: l.Self(), to: call.To, ref: request.Header.Ref})
-		c.mu.Unlock()
-	}
 	return l.Endpoint.Call(ctx, call)
+}
+
+func (l line) Backlog(class pace.Class, size int) time.Duration {
+	backlog := l.Endpoint.Backlog(class, size)
+	if class == pace.Repair {
+		backlog += time.Duration(l.queued.Load()) * l.host.c.pushTime
+	}
+	return backlog
+}
+
+func (l line) Handle(method rpc.Method, handler rpc.Handler) {
+	if method.ID != transfer.PullMethod.ID {
+		l.Endpoint.Handle(method, handler)
+		return
+	}
+	l.Endpoint.Handle(method, func(ctx context.Context, from identity.Key, body []byte) ([]byte, error) {
+		answer, err := handler(ctx, from, body)
+		if err != nil {
+			return nil, err
+		}
+		var request transfer.Request
+		var reply transfer.Reply
+		if err := errors.Join(codec.Unmarshal(body, &request), codec.Unmarshal(answer, &reply)); err != nil {
+			l.host.c.Error(err)
+		}
+		if request.Rank.Repairs() {
+			err = l.send(ctx, from, reply.Blocks)
+		}
+		return answer, err
+	})
+}
+
+func (l line) send(ctx context.Context, to identity.Key, blocks []transfer.Parcel) error {
+	if len(blocks) == 0 {
+		return nil
+	}
+	c := l.host.c
+	l.queued.Add(int64(len(blocks)))
+	l.busy <- struct{}{}
+	defer func() { <-l.busy }()
+	for _, b := range blocks {
+		if wake.After(ctx, c.pushTime+time.Millisecond) {
+			c.mu.Lock()
+			c.pushes = append(c.pushes, push{from: l.Self(), to: to, ref: b.Header.Ref})
+			c.mu.Unlock()
+		}
+		l.queued.Add(-1)
+	}
+	return ctx.Err()
 }
 
 func (h *host) start() {
@@ -224,7 +260,7 @@ func (h *host) startOn(endpoint rpc.Endpoint, collector index.Collector) {
 		c.Fatal(err)
 	}
 	h.shelf = &spare.Shelf{Required: store, Spares: spares}
-	e := line{Endpoint: endpoint, host: h, busy: make(chan struct{}, 1)}
+	e := line{Endpoint: endpoint, host: h, busy: make(chan struct{}, 1), queued: new(atomic.Int64)}
 	blocks := holder.New(holder.Config{Store: store, Index: &c.unnamed, Endpoint: e, Roster: h.roster, Secret: h.secret})
 	service := Open(Config{
 		Dir: filepath.Join(h.dir, "repair"), Timers: c.timers, Store: store, Shelf: h.shelf, Spare: c.spare, Namer: &c.unnamed, Blocks: blocks, Collector: collector,

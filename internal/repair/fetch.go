@@ -2,63 +2,51 @@ package repair
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
-	"sync/atomic"
-	"time"
 
 	"keyroute.example/keyroute/internal/block"
-	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/internal/repair/queue"
+	"keyroute.example/keyroute/internal/repair/transfer"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-const (
-	// Volumes that are planned, and moved, at once. Moving is bounded by the senders' uplinks.
-	planners, movers = 4, 8
-	// planLife is how long a plan may wait for a mover before it is made again.
-	planLife = 5 * time.Minute
-	// maxPlanned bounds the blocks in all waiting plans, and so their memory.
-	maxPlanned = 1 << 15
-	// maxOfferers bounds the hosts outside a volume's ranking that one job remembers.
-	maxOfferers = 8
-)
+// maxOfferers bounds the hosts outside a volume's ranking that one job remembers.
+const maxOfferers = 8
 
-// job is a volume of which this host may lack blocks. The fetcher's lock guards it, but for the last
-// five fields, which belong to the worker that has it.
+// job is what this host knows of a volume of which it may lack blocks. The fetcher's lock guards it, but for the
+// last five fields, which only its planning and the ends of its plans use.
 type job struct {
 	volume   block.Volume
 	offerers []identity.Key
 	liars    []identity.Key
-	asked    bool // this host's own comparison found the difference
-	again    bool // something has been offered since planning began
-	busy     bool
-	retryAt  time.Time
+	asked    bool    // this host's own comparison found the difference
+	again    bool    // something has been offered since planning began
 	left     summary // as of the last plan, less what has arrived
-	plan     *plan   // nil until planned
 
-	pause   time.Duration
+	unheard int                   // plans in a row for which no host answered
 	fetched bool                  // something, since the offerers were last told
 	barren  map[identity.Key]bool // sources that did not send their latest order whole
 	garbage garbageSet            // not to be fetched
 	excess  garbageSet            // nor is this, for its writer's quota, although it is needed
 }
 
-func newJob(v block.Volume) *job {
-	return &job{volume: v, barren: map[identity.Key]bool{}, garbage: garbageSet{}, excess: garbageSet{}}
-}
-
-// fetcher brings this host the blocks that it should have. The receiver chooses who sends each block,
-// so none is sent twice, and a sender with a busy or shared uplink is simply asked for fewer.
+// fetcher has the replicator bring this host its required copies.
 type fetcher struct {
 	*Service
-	plannable, movable chan struct{}
-	moving             atomic.Int32 // plans being carried out
 
 	mu   sync.Mutex
 	jobs map[block.Volume]*job
 	// supplied has, from each volume's latest plan, the digests of the hosts that had no live block that this one lacks.
 	supplied map[block.Volume][]uint64
 }
+
+func newFetcher(s *Service) *fetcher {
+	return &fetcher{Service: s, jobs: map[block.Volume]*job{}, supplied: map[block.Volume][]uint64{}}
+}
+
+func copiesOf(v block.Volume) queue.Key { return queue.KeyOf(queue.Copies, v) }
 
 // wasSupplied reports whether this host has all that it needs of the blocks that a digest stands for.
 func (f *fetcher) wasSupplied(d digest) bool {
@@ -71,17 +59,12 @@ func (f *fetcher) wasSupplied(d digest) bool {
 func (f *fetcher) salvaging(o outlook) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	for _, j := range f.jobs {
-		if slices.ContainsFunc(j.offerers, o.removed) && (j.again || j.busy) {
+	for v, j := range f.jobs {
+		if slices.ContainsFunc(j.offerers, o.removed) && (j.again || f.replicator.State(copiesOf(v)).Active) {
 			return true
 		}
 	}
 	return false
-}
-
-func newFetcher(s *Service) *fetcher {
-	return &fetcher{Service: s, plannable: make(chan struct{}, 1), movable: make(chan struct{}, 1), jobs: map[block.Volume]*job{},
-		supplied: map[block.Volume][]uint64{}}
 }
 
 // add says that a host has blocks of a volume that this one may lack.
@@ -90,7 +73,7 @@ func (f *fetcher) add(v block.Volume, offerer identity.Key, liars []identity.Key
 	defer f.mu.Unlock()
 	j := f.jobs[v]
 	if j == nil {
-		j = newJob(v)
+		j = &job{volume: v, barren: map[identity.Key]bool{}, garbage: garbageSet{}, excess: garbageSet{}}
 		f.jobs[v] = j
 	}
 	if !slices.Contains(j.offerers, offerer) {
@@ -99,93 +82,57 @@ func (f *fetcher) add(v block.Volume, offerer identity.Key, liars []identity.Key
 	if len(liars) > 0 {
 		j.liars = liars
 	}
-	j.asked, j.again, j.retryAt = j.asked || asked, true, time.Time{}
-	wake.Signal(f.plannable)
+	j.asked = j.asked || asked
+	j.again = true
+	f.replicator.Add(queue.Need{Key: copiesOf(v), Rank: queue.Last}, transfer.Work{
+		Plan:    func(ctx context.Context) queue.Plan { return f.makePlan(ctx, j) },
+		Store:   f.store,
+		Refused: func() bool { return f.stock.noteRefusal(v) },
+		Ended:   func(report queue.Report) { f.ended(j, report) },
+	})
 }
 
-// hasten ends the long pause of a job whose volume has changed here. What it waits for may have come another way.
-func (f *fetcher) hasten(v block.Volume) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if j := f.jobs[v]; j != nil && time.Until(j.retryAt) > retry.First {
-		j.retryAt = time.Now().Add(retry.First)
-		time.AfterFunc(retry.First, func() { wake.Signal(f.plannable) })
-	}
-}
-
-func (f *fetcher) run(ctx context.Context) {
-	var work sync.WaitGroup
-	for range planners {
-		work.Go(func() { f.work(ctx, f.plannable, false, f.makePlan) })
-	}
-	for range movers {
-		work.Go(func() { f.work(ctx, f.movable, true, f.carryOut) })
-	}
-	work.Wait()
-}
-
-// outcome is what a worker made of a job.
-type outcome uint8
-
-const (
-	finished outcome = iota
-	advanced
-	stuck
-)
-
-func (f *fetcher) work(ctx context.Context, call chan struct{}, planned bool, do func(context.Context, *job) outcome) {
-	for ctx.Err() == nil {
-		j := f.take(planned)
-		if j == nil {
-			select {
-			case <-ctx.Done():
-			case <-call:
-			}
-			continue
-		}
-		wake.Signal(call) // there may be more
-		f.release(j, do(ctx, j))
-	}
-}
-
-// take claims the job whose blocks have the fewest copies, among those with a plan or those without.
-func (f *fetcher) take(planned bool) (best *job) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	now, waiting := time.Now(), 0
-	for _, j := range f.jobs {
-		if j.plan != nil {
-			waiting += len(j.plan.wants)
-		}
-		if j.busy || (j.plan != nil) != planned || j.retryAt.After(now) {
-			continue
-		}
-		if best == nil || planned && j.plan.wants[0].copies < best.plan.wants[0].copies {
-			best = j
-		}
-	}
-	if best == nil || !planned && waiting > maxPlanned {
-		return nil
-	}
-	best.busy = true
-	return best
-}
-
-func (f *fetcher) release(j *job, result outcome) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	j.busy = false
-	wake.Signal(f.plannable) // there may be room for more plans
-	switch {
-	case result == stuck:
-		j.pause = retry.Next(j.pause)
-		j.retryAt = time.Now().Add(j.pause)
-		time.AfterFunc(j.pause, func() { wake.Signal(f.plannable) })
-	case result == finished && !j.again:
+// finish forgets a job whose plan is empty, unless more has been offered meanwhile. It needs f.mu.
+func (f *fetcher) finish(j *job) {
+	if !j.again && f.jobs[j.volume] == j {
 		delete(f.jobs, j.volume)
 		f.spares.Changed(j.volume)
-	case j.plan != nil:
-		wake.Signal(f.movable)
+	}
+}
+
+// store keeps a required copy.
+func (f *fetcher) store(ctx context.Context, source identity.Key, b block.Block) error {
+	err := f.cfg.Blocks.Adopt(ctx, source, b)
+	if err == nil && f.stock.isDamaged(b.Ref) {
+		_, err = f.read(b.Ref)
+	}
+	if err != nil {
+		return err
+	}
+	if f.outlook().removed(source) { // the other holders may have missed this laptop
+		f.short.doubt(b.Volume)
+		f.schedule.later(b.Volume, retry.First)
+	}
+	f.meters.received.add(int64(b.Size))
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	j := f.jobs[b.Volume]
+	if j != nil && j.left.blocks > 0 {
+		j.left.blocks--
+		j.left.bytes = max(j.left.bytes-int64(b.Size), 0)
+	}
+	return nil
+}
+
+// ended takes what came of a plan.
+func (f *fetcher) ended(j *job, report queue.Report) {
+	j.fetched = j.fetched || report.Arrived > 0
+	maps.Copy(j.barren, report.Barren)
+	for _, w := range report.Excess { // left to the next host, or they would head every later plan too
+		j.excess[upload{w.ID.Partition, w.ID.Upload}] = w.Generation
+	}
+	if report.Stuck {
+		f.forgetRemoved(j)
 	}
 }
 

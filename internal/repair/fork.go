@@ -5,6 +5,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/placement"
+	"keyroute.example/keyroute/internal/repair/queue"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
 )
@@ -63,7 +64,7 @@ func (s *Service) spreadVersion(ctx context.Context, b block.Block) bool {
 }
 
 func (s *Service) pushVersion(ctx context.Context, to identity.Key, b block.Block) bool {
-	ctx, cancel := context.WithTimeout(ctx, orderPatience)
+	ctx, cancel := context.WithTimeout(ctx, queue.OrderPatience)
 	defer cancel()
 	_, err := s.cfg.Blocks.Push(ctx, to, b, pace.Repair)
 	return err == nil

@@ -12,6 +12,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/repair/transfer"
 	"keyroute.example/keyroute/internal/roster/rostertest"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
@@ -234,13 +235,12 @@ func TestARetirementEndsSoonAfterItsLastBlockIsCopied(t *testing.T) {
 	}
 }
 
-// An order that runs out of time has often been sent in part.
-func TestBlocksOfAFailedOrderThatArrivedAreNotSentAgain(t *testing.T) {
+func TestBlocksOfAFailedOrderAreSentOnceByAnotherSource(t *testing.T) {
 	withCooperative(t, 3, func(c *cooperative) {
 		r := c.ranking(0, 3)
-		sendMethod.Handle(r[0].endpoint, func(ctx context.Context, from identity.Key, request sendRequest) (sendReply, error) {
-			_, _ = r[0].serveSend(ctx, from, request)
-			return sendReply{}, context.DeadlineExceeded
+		transfer.PullMethod.Handle(r[0].endpoint, func(ctx context.Context, from identity.Key, request transfer.Request) (transfer.Reply, error) {
+			_, _ = r[0].replicator.Serve(ctx, from, request)
+			return transfer.Reply{}, context.DeadlineExceeded
 		})
 		blocks := c.store(0, 20, r[:2]...)
 		r[0].schedule.soon(0)

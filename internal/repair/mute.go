@@ -12,8 +12,6 @@ import (
 const (
 	// answerPatience ends a call whose handler only has to look at its disk.
 	answerPatience = time.Minute
-	// sendPatience ends an order just before its deadline would, which also counts the time that this host has slept.
-	sendPatience = orderPatience - 5*time.Second
 	// mutePause is how many times as long as a call has stalled its host is spared that call.
 	mutePause = 5
 	// maxMutes is how many stalls are remembered.

@@ -8,6 +8,8 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/repair/queue"
+	"keyroute.example/keyroute/internal/repair/transfer"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -15,7 +17,7 @@ import (
 // One host takes one kind of call and never replies, though its transport answers polls. Every block of a lost home
 // that another host has and is to get must soon be copied, and nobody may take the mute host for a liar.
 func TestAHostThatNeverRepliesStopsNobodysRepair(t *testing.T) {
-	for _, method := range []rpc.Method{compareMethod.Method, listMethod.Method, sendMethod.Method, proveMethod.Method, {ID: 113, Name: "repair.testify"}} {
+	for _, method := range []rpc.Method{compareMethod.Method, listMethod.Method, transfer.PullMethod.Method, proveMethod.Method, {ID: 113, Name: "repair.testify"}} {
 		t.Run(method.Name, func(t *testing.T) {
 			withCooperative(t, 6, func(c *cooperative) {
 				lost, mute := c.hosts[0], c.hosts[1]
@@ -46,18 +48,18 @@ func TestAHostThatNeverRepliesStopsNobodysRepair(t *testing.T) {
 func TestRepairGoesOnWhenEverySourceHasStalled(t *testing.T) {
 	withCooperative(t, 5, func(c *cooperative) {
 		blocks, lost := c.fill(10, 8), c.hosts[0]
-		recovered := time.Now().Add(verdictTime + orderPatience + time.Minute)
+		recovered := time.Now().Add(verdictTime + queue.OrderPatience + time.Minute)
 		for _, h := range c.hosts {
-			sendMethod.Handle(h.endpoint, func(ctx context.Context, from identity.Key, request sendRequest) (sendReply, error) {
+			transfer.PullMethod.Handle(h.endpoint, func(ctx context.Context, from identity.Key, request transfer.Request) (transfer.Reply, error) {
 				if time.Now().Before(recovered) {
 					<-ctx.Done()
-					return sendReply{}, ctx.Err()
+					return transfer.Reply{}, ctx.Err()
 				}
-				return h.serveSend(ctx, from, request)
+				return h.replicator.Serve(ctx, from, request)
 			})
 		}
 		lost.kill()
-		time.Sleep(time.Until(recovered) + orderPatience + 2*time.Minute)
+		time.Sleep(time.Until(recovered) + queue.OrderPatience + 2*time.Minute)
 		if short := count(blocks, func(b block.Block) bool { return c.homes(b) < 3 }); short > 0 {
 			c.Errorf("%d of %d blocks lack a copy", short, len(blocks))
 		}

@@ -11,6 +11,7 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/placement"
+	"keyroute.example/keyroute/internal/repair/queue"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -23,15 +24,9 @@ const (
 	// Hosts that lack blocks which only one has each take them in an order of their own, and plan afresh after shareBytes
 	// to get the rest from each other. So that the lists stay a small part of the traffic, it is at least shareEach for each block.
 	shareBytes, shareEach = 8 << 20, 1 << 10
+	// maxUnheard is how many plans in a row may find no host that answers. That takes twenty minutes.
+	maxUnheard = 8
 )
-
-// plan is the next blocks to fetch of one volume, those with the fewest copies first.
-type plan struct {
-	wants   []*want
-	scarce  int // bytes to take from a sole source before planning afresh; zero for no limit
-	changes uint64
-	made    time.Time
-}
 
 // want is a block that this host should have.
 type want struct {
@@ -43,7 +38,7 @@ type want struct {
 
 // makePlan finds what this host lacks and should have. It should have a block unless hosts above it count in
 // three homes, or in its own. One counts if it has the block, has room for it, or does not answer.
-func (f *fetcher) makePlan(ctx context.Context, j *job) outcome {
+func (f *fetcher) makePlan(ctx context.Context, j *job) queue.Plan {
 	f.mu.Lock()
 	offerers, liars, asked := j.offerers, slices.Concat(j.liars, f.uncounted()), j.asked
 	j.again = false
@@ -53,7 +48,10 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) outcome {
 	ranking := o.succession(j.volume)
 	place := slices.Index(ranking, f.self)
 	if place < 0 {
-		return finished
+		f.mu.Lock()
+		defer f.mu.Unlock()
+		f.finish(j)
+		return queue.Plan{}
 	}
 	if o.holds(j.volume, f.self) {
 		f.spares.Promote(ctx, j.volume)
@@ -65,7 +63,7 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) outcome {
 				f.askAgain(offerer)
 			}
 		}
-		return stuck
+		return queue.Plan{Failed: true}
 	}
 	hosts := slices.Concat(ranking[:min(len(ranking), max(place, placement.Copies))], offerers)
 	slices.SortFunc(hosts, identity.Key.Compare)
@@ -141,21 +139,53 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) outcome {
 	if len(wants) == 0 {
 		defer f.tellOfferers(j, offerers)
 	}
+	plan := queue.Plan{Scarce: scarce}
+	chosen := len(wants)
+	for _, w := range f.withoutGarbage(ctx, j, wants) {
+		plan.Wants = append(plan.Wants, w.in(j.volume, queue.RankOf(w.copies), w.sources))
+	}
+	if len(lists) > 0 {
+		j.unheard = 0
+	}
 
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	j.left, f.supplied[j.volume] = left, supplied
 	switch {
-	case len(wants) > 0:
-		j.plan = &plan{wants: wants, scarce: scarce, changes: o.changes, made: time.Now()}
-		return advanced
-	case waiting:
-		j.pause = min(j.pause, settleTime/4) // nothing has failed, and the blocks will soon have settled
-		return stuck
-	case len(lists) == 0 && j.pause < retry.Max:
-		return stuck
+	case len(plan.Wants) > 0:
+	case chosen > 0: // those were garbage, and the next may not be
+		plan.Wait = time.Millisecond
+	case waiting: // nothing has failed, and the blocks will soon have settled
+		plan.Wait = settleTime / 4
+	case len(lists) == 0 && j.unheard < maxUnheard:
+		j.unheard++
+		plan.Failed = true
+	default:
+		f.finish(j)
 	}
-	return finished
+	return plan
+}
+
+// in makes a listed block of a volume into one for the replicator to fetch.
+func (e entry) in(v block.Volume, rank queue.Rank, sources []identity.Key) *queue.Want {
+	ref := block.Ref{ID: e.ID, Volume: v}
+	return &queue.Want{Ref: ref, Generation: e.Generation, Size: int(e.Size), Rank: rank, Sources: sources}
+}
+
+// withoutGarbage leaves out what the other holders have yet to collect. Without this, holders that
+// collect at different times would hand a block back and forth for ever. If the index does not answer,
+// the block is copied. Such a copy looks young, so where this host has collected any, it asks about the young too.
+func (f *fetcher) withoutGarbage(ctx context.Context, j *job, wants []*want) []*want {
+	var suspects []store.Info
+	var suspected []*want
+	for _, w := range wants {
+		if w.Age == old || f.stock.collected[j.volume].Load() {
+			suspects = append(suspects, store.Info{Ref: block.Ref{ID: w.ID, Volume: j.volume}, Generation: w.Generation})
+			suspected = append(suspected, w)
+		}
+	}
+	maps.Copy(j.garbage, f.garbageAmong(ctx, suspects, f.headersOf(ctx, j.volume, suspected)))
+	return slices.DeleteFunc(wants, func(w *want) bool { return j.garbage.has(w.ID, w.Generation) })
 }
 
 // choose keeps as many of the first blocks as one plan takes. Those that only barren sources list go in last, or one

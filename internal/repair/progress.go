@@ -14,6 +14,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/fade"
+	"keyroute.example/keyroute/internal/repair/queue"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -140,6 +141,13 @@ func newMeters(s *Service) *meters {
 		dropped:   counter("dropped_bytes", "Bytes of copies deleted because three better-ranked hosts have them."),
 		collected: counter("collected_bytes", "Bytes of garbage deleted."),
 		damaged:   counter("damaged_blocks", "Blocks found damaged on this disk."),
+	}
+}
+
+// noteSent counts the blocks that are sent to repair, mend or rebalance.
+func (m *meters) noteSent(rank queue.Rank, bytes int) {
+	if rank.Repairs() {
+		m.sent.add(int64(bytes))
 	}
 }
 

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/repair/transfer"
 	"keyroute.example/keyroute/internal/roster"
 )
 
@@ -48,7 +49,7 @@ func TestBlocksPastOneQuotaHoldUpNoOtherRepair(t *testing.T) {
 		}
 		c.await(5*time.Minute, "three copies of the other member's blocks", func() bool { return c.homes(honest[0]) >= 3 && c.homes(honest[1]) >= 3 })
 		time.Sleep(time.Hour)
-		if taken := count(junk, holders[1].has); taken > 20+2*pushes {
+		if taken := count(junk, holders[1].has); taken > 20+2*transfer.StoreWidth {
 			c.Errorf("a host took %d blocks past the quota", taken)
 		}
 		if sent := len(c.sent()); sent > len(junk)/2 {

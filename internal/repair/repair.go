@@ -2,9 +2,9 @@
 // copies, moves blocks as the roster changes, and frees the space of those that nothing names.
 //
 // A holder compares digests with the hosts that should share a volume (reconcile.go). One that lacks
-// blocks orders each from one of those that have it (fetch.go, send.go). A new block's third copy is
-// ordered in the same way, at once (third.go), and removed laptops are asked too (salvage.go). Only two places delete:
-// handon.go, on receipts, and collect.go, on the index's word.
+// blocks plans which to fetch (plan.go), and the replicator pulls them (packages queue and transfer). A new block's
+// third copy is fetched in the same way, at once (third.go), and removed laptops are asked too (salvage.go).
+// Only two places delete: handon.go, on receipts, and collect.go, on the index's word.
 package repair
 
 import (
@@ -19,7 +19,6 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/singleflight"
-	"golang.org/x/time/rate"
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/holder"
@@ -67,12 +66,9 @@ type Service struct {
 	replans      chan struct{} // it or a verdict has
 	lastHoldings lastHoldings
 	looking      singleflight.Group
-	gate         transfer.Gate
-	urgentGate   transfer.Gate
+	replicator   *transfer.Replicator
 	thirds       *thirds
-	stalls       *lru.Cache[identity.Key, time.Time] // when each source last failed to finish an order
-	mutes        *lru.Cache[mute, time.Time]         // until when
-	refused      *lru.Cache[refusal, *rate.Limiter]
+	mutes        *lru.Cache[mute, time.Time] // until when
 	handingOn    *handOnQueue
 	liars        liars
 	shirkers     shirkers
@@ -100,12 +96,13 @@ func Open(cfg Config) *Service {
 		handingOn: newHandOnQueue(), removals: make(chan struct{}, 1), replans: make(chan struct{}, 1), doubts: make(chan block.Ref, maxDoubts),
 		damageNews: make(chan struct{}, 1),
 	}
-	s.refused, _ = lru.New[refusal, *rate.Limiter](refusals) // fails only for a size below one
-	s.mutes, _ = lru.New[mute, time.Time](maxMutes)
-	s.stalls, _ = lru.New[identity.Key, time.Time](refusals)
+	s.mutes, _ = lru.New[mute, time.Time](maxMutes) // fails only for a size below one
 	s.fetcher, s.thirds = newFetcher(s), newThirds(s)
-	s.gate.Width, s.urgentGate.Width = gateWidth, urgentWidth
 	s.meters = newMeters(s)
+	s.replicator = transfer.Open(transfer.Config{
+		Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Day: time.Duration(cfg.Timers.Generation),
+		Read: s.read, Sent: s.meters.noteSent,
+	})
 	load(s.lossesPath(), &s.losses.file)
 	load(s.shortPath(), &s.short.file)
 	s.loadDamage()
@@ -133,9 +130,12 @@ func Open(cfg Config) *Service {
 			s.schedule.awake(host)
 		}
 	})
-	cfg.Blocks.OnFresh(s.thirds.add)
+	cfg.Blocks.OnFresh(func(b holder.Fresh) {
+		s.replicator.Disk.NoteWrite()
+		s.thirds.add(b)
+	})
 	cfg.Store.OnChange(func(v block.Volume) {
-		s.fetcher.hasten(v)
+		s.replicator.Hasten(copiesOf(v))
 		if s.spares.Changed(v); !s.Requires(v) { // it stands in for another host
 			s.schedule.later(v, settleTime)
 		}
@@ -149,7 +149,6 @@ func Open(cfg Config) *Service {
 	cfg.Blocks.OnRead(s.spares.Read)
 	compareMethod.Handle(cfg.Endpoint, s.serveCompare)
 	listMethod.Handle(cfg.Endpoint, s.serveList)
-	sendMethod.Handle(cfg.Endpoint, s.serveSend)
 	proveMethod.Handle(cfg.Endpoint, s.serveProve)
 	headerMethod.Handle(cfg.Endpoint, s.serveHeader)
 	fetchedMethod.Handle(cfg.Endpoint, func(_ context.Context, _ identity.Key, v block.Volume) (struct{}, error) {
@@ -158,14 +157,14 @@ func Open(cfg Config) *Service {
 	})
 	urgeMethod.Handle(cfg.Endpoint, s.serveUrge)
 	holdingsMethod.Handle(cfg.Endpoint, s.serveHoldings)
-	transfer.Serve(cfg.Endpoint, s.tooBusyToPull, s.read)
+	transfer.PullMethod.Handle(cfg.Endpoint, s.replicator.Serve)
 	return s
 }
 
 // Run works until ctx ends. Failures are logged and tried again, as nobody is there to be told.
 func (s *Service) Run(ctx context.Context) {
 	var work sync.WaitGroup
-	for _, part := range []func(context.Context){s.court.Run, s.reconcile, s.fetcher.run, s.handOn, s.scrub, s.keepDamage, s.collect, s.salvage, s.spares.Run, s.cfg.Blocks.Report} {
+	for _, part := range []func(context.Context){s.court.Run, s.reconcile, s.handOn, s.scrub, s.keepDamage, s.collect, s.salvage, s.spares.Run, s.cfg.Blocks.Report} {
 		work.Go(func() { part(ctx) })
 	}
 	work.Wait()
@@ -174,6 +173,7 @@ func (s *Service) Run(ctx context.Context) {
 
 func (s *Service) changed() {
 	s.changes.Add(1)
+	s.replicator.Replan()
 	wake.Signal(s.replans)
 	wake.Signal(s.schedule.wake)
 }

@@ -13,7 +13,6 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/placement"
-	"keyroute.example/keyroute/internal/repair/transfer"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/budget"
@@ -183,23 +182,4 @@ func (s *Service) serveHoldings(context.Context, identity.Key, struct{}) (holdin
 		}
 	}
 	return h.holdings, nil
-}
-
-// pull carries out an order from the receiving end.
-func (s *Service) pull(ctx context.Context, source identity.Key, request sendRequest) (reply sendReply, _ error) {
-	blocks, err := transfer.Pull(ctx, s.cfg.Endpoint, source, transfer.Request{Volume: request.Volume, IDs: request.IDs})
-	if errors.Is(err, rpc.ErrBusy) {
-		return sendReply{Busy: true}, nil
-	}
-	for _, b := range blocks {
-		switch err := s.cfg.Blocks.Adopt(ctx, source, b); {
-		case err == nil:
-			reply.Sent |= 1 << slices.Index(request.IDs, b.ID)
-			s.short.doubt(b.Volume)
-			s.schedule.later(b.Volume, retry.First) // the other holders may have missed this laptop
-		case errors.Is(err, block.ErrFull):
-			reply.Refused = true
-		}
-	}
-	return reply, err
 }

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"context"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -51,7 +52,10 @@ func TestBlocksAreCopiedFromARemovedLaptopOnASlowLine(t *testing.T) {
 	withCooperative(t, 5, func(c *cooperative) {
 		r := c.ranking(0, 5)
 		blocks := c.store(0, 2, r[0])
-		transfer.Serve(r[0].endpoint, func(transfer.Request) bool { time.Sleep(3 * time.Minute); return false }, r[0].read)
+		transfer.PullMethod.Handle(r[0].endpoint, func(ctx context.Context, from identity.Key, request transfer.Request) (transfer.Reply, error) {
+			time.Sleep(3 * time.Minute)
+			return r[0].replicator.Serve(ctx, from, request)
+		})
 		c.roster.Remove(r[0].Key)
 		c.await(time.Hour, "a copy", func() bool { return count(blocks, r[1].has) == len(blocks) })
 		time.Sleep(5 * time.Minute) // for the pulls that are under way

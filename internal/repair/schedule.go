@@ -6,13 +6,13 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/repair/queue"
 	"keyroute.example/keyroute/internal/wake"
-	"keyroute.example/keyroute/mesh/budget"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
 // retry spaces the attempts at work that could not be finished.
-var retry = budget.Backoff{First: 5 * time.Second, Max: 10 * time.Minute}
+var retry = queue.Retry
 
 // schedule says which volumes to compare out of turn, and when.
 type schedule struct {

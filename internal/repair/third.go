@@ -10,6 +10,8 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/holder"
 	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/repair/queue"
+	"keyroute.example/keyroute/internal/repair/transfer"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/budget"
@@ -74,6 +76,7 @@ func (s *Service) Close() {
 	s.thirds.stop()
 	s.thirds.mu.Unlock()
 	s.thirds.work.Wait()
+	s.replicator.Close()
 }
 
 // add has every holder of a new block compare its volume later. A writer that resends or gives up can leave the
@@ -86,8 +89,8 @@ func (t *thirds) add(b holder.Fresh) {
 		return
 	}
 	e := errand{b.Volume, b.Third, b.First}
-	queue, running := t.queues[e]
-	t.queues[e] = append(queue, owed{entry{ID: b.ID, Generation: b.Generation, Size: uint32(b.Size)}, time.Now()})
+	waiting, running := t.queues[e]
+	t.queues[e] = append(waiting, owed{entry{ID: b.ID, Generation: b.Generation, Size: uint32(b.Size)}, time.Now()})
 	if t.missing++; !running {
 		t.work.Go(func() { t.run(e) })
 	}
@@ -98,12 +101,12 @@ func (t *thirds) next(e errand, done int) []owed {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	t.missing -= done
-	queue := t.queues[e][done:]
-	if t.queues[e] = queue; len(queue) == 0 {
+	waiting := t.queues[e][done:]
+	if t.queues[e] = waiting; len(waiting) == 0 {
 		delete(t.queues, e)
 	}
-	n := min(len(queue), orderBlocks)
-	return queue[:n:n]
+	n := min(len(waiting), queue.OrderBlocks)
+	return waiting[:n:n]
 }
 
 func (t *thirds) run(e errand) {
@@ -152,7 +155,7 @@ func (t *thirds) urge(e errand, to identity.Key, batch []owed) error {
 			request.Entries = append(request.Entries, o.entry)
 		}
 	}
-	ctx, cancel := context.WithTimeout(t.ctx, orderPatience)
+	ctx, cancel := context.WithTimeout(t.ctx, queue.OrderPatience)
 	defer cancel()
 	reply, err := urgeMethod.Call(ctx, t.cfg.Endpoint, rpc.Call{To: to, Class: pace.Index, Punch: true}, request)
 	switch {
@@ -168,19 +171,19 @@ func (s *Service) serveUrge(ctx context.Context, from identity.Key, request urge
 	switch {
 	case request.Volume >= layout.Volumes:
 		return urgeReply{}, errNoVolume
-	case len(request.Entries) > orderBlocks:
+	case len(request.Entries) > queue.OrderBlocks:
 		return urgeReply{}, rpc.ErrTooLarge
 	}
 	o, sources := s.outlook(), []identity.Key{from}
 	if other, _ := o.view.Device(request.Other); other.IsHost() && other.Key != from && other.Key != s.self {
 		sources = append(sources, other.Key)
 	}
-	var wants []*want
+	var wants []*queue.Want
 	for _, e := range request.Entries {
 		// A file may be there although its write has stalled or failed, so it counts only once it is confirmed.
 		h, err := s.cfg.Store.Header(block.Ref{ID: e.ID, Volume: request.Volume})
 		if err != nil || h.Generation < e.Generation || s.cfg.Store.Confirm(h) != nil {
-			wants = append(wants, &want{entry: e, copies: 2, sources: slices.Clone(sources)})
+			wants = append(wants, e.in(request.Volume, queue.Third, sources))
 		}
 	}
 	if len(wants) == 0 {
@@ -189,8 +192,10 @@ func (s *Service) serveUrge(ctx context.Context, from identity.Key, request urge
 	if !slices.Contains(o.succession(request.Volume), s.self) || s.stock.full() {
 		return urgeReply{Refused: true}, nil
 	}
-	m := s.fetcher.newMove(newJob(request.Volume), o.changes, wants)
-	m.urgedBy = from
-	m.run(ctx)
-	return urgeReply{Done: m.arrived == len(wants), Refused: m.refused}, nil
+	// A new block's first holder has sent it once already, so the second has a head start.
+	report := s.replicator.Fetch(ctx, queue.Plan{Wants: wants, Prefer: from}, transfer.Work{
+		Store:   s.cfg.Blocks.Adopt,
+		Refused: func() bool { return s.stock.noteRefusal(request.Volume) },
+	})
+	return urgeReply{Done: report.Arrived == len(wants), Refused: report.Refused}, nil
 }

@@ -8,6 +8,8 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/fixture"
 	"keyroute.example/keyroute/internal/block/holder"
+	"keyroute.example/keyroute/internal/repair/queue"
+	"keyroute.example/keyroute/internal/repair/transfer"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -24,9 +26,9 @@ func (c *cooperative) write(v block.Volume, n int) (blocks []block.Block, hosts 
 
 // takeOrdersAndStall has a host answer pings but never send a block.
 func (h *host) takeOrdersAndStall() {
-	sendMethod.Handle(h.endpoint, func(ctx context.Context, _ identity.Key, _ sendRequest) (sendReply, error) {
+	transfer.PullMethod.Handle(h.endpoint, func(ctx context.Context, _ identity.Key, _ transfer.Request) (transfer.Reply, error) {
 		<-ctx.Done()
-		return sendReply{}, ctx.Err()
+		return transfer.Reply{}, ctx.Err()
 	})
 }
 
@@ -42,7 +44,7 @@ func TestStalledOrderCostsAThirdCopySeconds(t *testing.T) {
 	withCooperative(t, 6, func(c *cooperative) {
 		c.ranking(0, 2)[1].takeOrdersAndStall()
 		blocks, _ := c.write(0, 5)
-		c.await(urgentPatience+2*time.Second, "three homes", func() bool { return c.placed(blocks) })
+		c.await(queue.ThirdPatience+2*time.Second, "three homes", func() bool { return c.placed(blocks) })
 	})
 }
 
@@ -90,13 +92,13 @@ func TestBlocksThatHaveArrivedAreNotReportedAsLeft(t *testing.T) {
 		r := c.ranking(0, 3)
 		r[1].kill()
 		blocks := c.store(0, 5, r[0])
-		sendMethod.Handle(r[0].endpoint, func(context.Context, identity.Key, sendRequest) (sendReply, error) { return sendReply{}, nil })
+		transfer.PullMethod.Handle(r[0].endpoint, func(context.Context, identity.Key, transfer.Request) (transfer.Reply, error) {
+			return transfer.Reply{}, nil
+		})
 		r[2].fetcher.add(0, r[0].Key, nil, false)
 		time.Sleep(25 * time.Minute)
 		c.await(20*time.Minute, "a long pause", func() bool {
-			r[2].fetcher.mu.Lock()
-			defer r[2].fetcher.mu.Unlock()
-			return time.Until(r[2].fetcher.jobs[0].retryAt) > 2*time.Minute
+			return time.Until(r[2].replicator.State(copiesOf(0)).Due) > 2*time.Minute
 		})
 		for _, b := range blocks {
 			r[2].put(b)

@@ -8,11 +8,10 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// The calls, for hosts only. Package verdict has 112 to 119, transfer 124, and spare 128 to 131.
+// The calls, for hosts only. Package verdict has 112 to 119, transfer 124, and spare 128 to 131. 122 is retired.
 var (
 	compareMethod  = rpc.Typed[compareRequest, compareReply]{Method: rpc.Method{ID: 120, Name: "repair.compare", MaxRequest: 512 << 10, MaxReply: 256 << 10, Patience: answerPatience}}
 	listMethod     = rpc.Typed[listRequest, listReply]{Method: rpc.Method{ID: 121, Name: "repair.list", MaxRequest: 4 << 10, Patience: answerPatience}}
-	sendMethod     = rpc.Typed[sendRequest, sendReply]{Method: rpc.Method{ID: 122, Name: "repair.send", MaxRequest: 4 << 10, MaxReply: 256, Patience: sendPatience}}
 	proveMethod    = rpc.Typed[proveRequest, proof]{Method: rpc.Method{ID: 123, Name: "repair.prove", MaxRequest: 256, MaxReply: 256, Patience: answerPatience}}
 	headerMethod   = rpc.Typed[block.Ref, block.Header]{Method: rpc.Method{ID: 127, Name: "repair.header", MaxRequest: 256, MaxReply: 512, Patience: answerPatience}}
 	urgeMethod     = rpc.Typed[urgeRequest, urgeReply]{Method: rpc.Method{ID: 126, Name: "repair.urge", MaxRequest: 4 << 10, MaxReply: 256}}
@@ -81,21 +80,6 @@ const (
 	settled            // it is too young to be garbage
 	old
 )
-
-// sendRequest asks a host to send blocks to the caller.
-type sendRequest struct {
-	Volume block.Volume `cbor:"1,keyasint,omitempty"`
-	Copies uint8        `cbor:"2,keyasint,omitempty"` // homes that have them: the fewer, the sooner
-	IDs    []block.ID   `cbor:"3,keyasint,omitempty"`
-	// Urgent, unless it is zero, makes them third copies, and is the longest queue that they may join.
-	Urgent block.Millis `cbor:"4,keyasint,omitempty"`
-}
-
-type sendReply struct {
-	Busy    bool   `cbor:"1,keyasint,omitempty"` // nothing was sent: ask again
-	Refused bool   `cbor:"2,keyasint,omitempty"` // the caller had no room
-	Sent    uint64 `cbor:"3,keyasint,omitempty"` // a bit for each block that the caller has stored
-}
 
 // urgeRequest has a host fetch new blocks now. The reply comes when it has.
 type urgeRequest struct {

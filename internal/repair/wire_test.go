@@ -8,6 +8,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/repair/transfer"
 	"keyroute.example/keyroute/internal/rpc"
 )
 
@@ -17,7 +18,7 @@ func FuzzRequests(f *testing.F) {
 	f.Add(uint8(3), codec.Marshal([]any{[]any{[]any{secretOf("host", 1).Key(), 0, [64]byte{}}, []any{}}}))
 	f.Add(uint8(8), codec.Marshal(compareRequest{Digests: []digest{{Volume: 1 << 15, Sum: 1}}}))
 	f.Add(uint8(9), codec.Marshal(listRequest{Volume: 1<<16 - 1}))
-	f.Add(uint8(10), codec.Marshal(sendRequest{IDs: make([]block.ID, 65)}))
+	f.Add(uint8(12), codec.Marshal(transfer.Request{IDs: make([]block.ID, 65)}))
 	f.Add(uint8(11), codec.Marshal(proveRequest{Ref: block.Ref{Volume: 1 << 14}}))
 	f.Fuzz(func(t *testing.T, method uint8, body []byte) {
 		synctest.Test(t, func(t *testing.T) {
@@ -27,7 +28,7 @@ func FuzzRequests(f *testing.F) {
 			c.publish()
 			h.start()
 			b := c.store(0, 1, h)[0]
-			call := rpc.Call{To: h.Key, Method: rpc.Method{ID: 112 + method%12, MaxRequest: rpc.MaxMessage}, Body: body}
+			call := rpc.Call{To: h.Key, Method: rpc.Method{ID: 112 + method%13, MaxRequest: rpc.MaxMessage}, Body: body}
 			c.net.Add(peer.Key, nil).Call(context.Background(), call)
 			if time.Sleep(time.Minute); !h.has(b) || len(h.Progress().Gone) > 0 {
 				t.Errorf("the block is there: %v; %+v", h.has(b), h.Progress())

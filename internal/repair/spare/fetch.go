@@ -6,17 +6,15 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"sync"
-	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/placement"
+	"keyroute.example/keyroute/internal/repair/queue"
 	"keyroute.example/keyroute/internal/repair/transfer"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/wake"
@@ -25,50 +23,32 @@ import (
 )
 
 const (
-	// workers is how many volumes are brought up to date at once.
-	workers = 3
-	// A turn at one volume ends after turnTime, so that others get theirs and a changed ration is noticed.
-	turnTime = 20 * time.Second
 	// newSponsorWait gives a host that has just become a sponsor time to learn that it lacks the volume's blocks.
 	newSponsorWait = 20 * time.Second
-	// Each turn begins with a list. So that this is worth its cost, a turn fetches entryWorth for each entry before it rests.
-	entryWorth = 1 << 10
-	// pullPatience ends a pull that has all but stopped behind other traffic.
-	pullPatience = 2 * time.Minute
+	// planBlocks bounds one plan.
+	planBlocks = 2048
 )
 
 // fetcher makes this host's spare copies agree with what their sponsors say.
 type fetcher struct {
 	Config
 	room                *room
-	bustle              *bustle
-	wake                chan struct{}
+	replans             chan struct{}
 	received, collected prometheus.Counter
-	checkAll            atomic.Bool // every volume that has spare copies here is due
-
-	mu        sync.Mutex
-	jobs      map[block.Volume]*job
-	restUntil time.Time // for all but popular uploads
 }
 
-// job is a volume whose spare copies may be out of date.
-type job struct {
-	sponsor     identity.Key // zero if there is none to wait for
-	busy, again bool
-	popular     bool
-	retryAt     time.Time
-	pause       time.Duration
-}
-
-func newFetcher(cfg Config, b *bustle) *fetcher {
+func newFetcher(cfg Config) *fetcher {
 	metrics := promauto.With(cfg.Metrics)
 	f := &fetcher{
-		Config: cfg, bustle: b, wake: make(chan struct{}, 1), jobs: map[block.Volume]*job{},
-		received:  metrics.NewCounter(prometheus.CounterOpts{Name: "keyroute_spare_received_bytes_total", Help: "Bytes of spare copies fetched."}),
-		collected: metrics.NewCounter(prometheus.CounterOpts{Name: "keyroute_spare_dropped_bytes_total", Help: "Bytes of spare copies that their sponsors no longer list."}),
+		Config: cfg, replans: make(chan struct{}, 1),
+		received: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "keyroute_spare_received_bytes_total", Help: "Bytes of spare copies fetched.",
+		}),
+		collected: metrics.NewCounter(prometheus.CounterOpts{
+			Name: "keyroute_spare_dropped_bytes_total", Help: "Bytes of spare copies that their sponsors no longer list.",
+		}),
 	}
 	f.room = newRoom(cfg, f.add)
-	f.checkAll.Store(true)
 	offerMethod.Handle(cfg.Endpoint, func(_ context.Context, from identity.Key, o offer) (struct{}, error) {
 		for _, v := range o.Volumes {
 			if v >= layout.Volumes {
@@ -88,155 +68,112 @@ func (f *fetcher) add(v block.Volume) { f.addAfter(v, 0, false) }
 
 // addAfter makes a volume due, after a wait if its sponsor must be asked.
 func (f *fetcher) addAfter(v block.Volume, wait time.Duration, popular bool) {
-	var sponsor identity.Key
-	if hosts := f.hosts(v); slices.Index(hosts, f.Endpoint.Self()) >= placement.Copies && f.Share > 0 {
-		sponsor = hosts[0]
-	} else {
-		wait = 0
+	need := queue.Need{Key: queue.KeyOf(queue.Spares, v), Rank: queue.Spare}
+	if popular {
+		need.Rank = queue.Popular
 	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	j := cmp.Or(f.jobs[v], &job{})
-	j.sponsor, j.again, j.retryAt, j.pause = sponsor, true, time.Now().Add(wait), 0
-	f.jobs[v], j.popular = j, j.popular || popular
-	wake.Signal(f.wake)
-}
-
-func (f *fetcher) replan() {
-	f.checkAll.Store(true)
-	wake.Signal(f.wake)
-}
-
-func (f *fetcher) pending() (n int) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for _, j := range f.jobs {
-		if !f.Presence.Asleep(j.sponsor) {
-			n++
-		}
-	}
-	return n
-}
-
-func (f *fetcher) run(ctx context.Context) {
-	var work errgroup.Group
-	work.SetLimit(workers)
-	defer func() { _ = work.Wait() }()
-	for routineAt := time.Now().Add(f.Routine); ctx.Err() == nil; {
-		if f.checkAll.Swap(false) || !time.Now().Before(routineAt) {
-			routineAt = time.Now().Add(f.Routine)
-			f.addAll()
-		}
-		v, next, ok := f.take(routineAt)
-		if !ok {
-			wake.AfterOr(ctx, time.Until(next), f.wake)
-			continue
-		}
-		work.Go(func() error {
-			f.release(v, f.update(ctx, v))
-			return nil
-		})
-	}
-}
-
-func (f *fetcher) addAll() {
-	f.mu.Lock()
-	volumes := slices.Collect(maps.Keys(f.jobs))
-	f.mu.Unlock()
-	for info, err := range f.Shelf.Spares.All() {
-		if err == nil && (len(volumes) == 0 || volumes[len(volumes)-1] != info.Volume) {
-			volumes = append(volumes, info.Volume)
-		}
-	}
-	for _, v := range volumes {
-		f.addAfter(v, newSponsorWait, false)
-	}
-}
-
-// take claims a job that can be worked on. If there is none it says when to look again, at the latest at limit.
-func (f *fetcher) take(limit time.Time) (v block.Volume, next time.Time, ok bool) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	for v, j := range f.jobs {
-		switch {
-		case j.busy || f.Presence.Asleep(j.sponsor):
-		case !j.popular && f.resting():
-			limit = time.Now().Add(min(time.Until(limit), time.Until(f.restUntil), gather)) // readers may leave sooner
-		case !j.retryAt.After(time.Now()):
-			j.busy, j.again = true, false
-			f.earnRest(callBytes)
-			return v, limit, true
-		case j.retryAt.Before(limit):
-			limit = j.retryAt
-		}
-	}
-	return 0, limit, false
-}
-
-// resting and earnRest need f.mu.
-func (f *fetcher) resting() bool { return time.Now().Before(f.restUntil) && f.bustle.rate() > 0 }
-
-func (f *fetcher) earnRest(bytes int) {
-	if !f.resting() {
-		f.restUntil = time.Now()
-	}
-	f.restUntil = f.restUntil.Add(time.Duration(f.bustle.rate() * float64(restTime) * float64(bytes) / block.MaxSize))
-}
-
-// mayPull reports whether a turn at a volume may go on to so many bytes that are not of a popular upload.
-func (f *fetcher) mayPull(bytes int, anyway bool) bool {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	if !anyway && f.resting() {
-		return false
-	}
-	f.earnRest(bytes)
-	return true
-}
-
-// errMore ends a turn that got somewhere but did not finish.
-var errMore = errors.New("there is more to fetch")
-
-// errRest ends a turn when what is left can wait for readers.
-var errRest = errors.New("the rest can wait")
-
-func (f *fetcher) release(v block.Volume, err error) {
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	j := f.jobs[v]
-	switch j.busy = false; {
-	case j.again:
-	case err == nil:
-		delete(f.jobs, v)
-	case errors.Is(err, errRest):
-		j.popular, j.pause = false, 0
-	case errors.Is(err, errMore):
-		j.retryAt, j.pause = time.Now().Add(retry.First), 0
-	default:
-		f.Log.Debug("cannot update spare copies", "volume", v, "err", err)
-		j.pause = retry.Next(j.pause)
-		j.retryAt = time.Now().Add(j.pause)
-	}
-	wake.Signal(f.wake)
-}
-
-// update drops and fetches spare copies of one volume. It returns nil once they are as they should be.
-func (f *fetcher) update(ctx context.Context, v block.Volume) error {
 	hosts := f.hosts(v)
-	place := slices.Index(hosts, f.Endpoint.Self())
+	if slices.Index(hosts, f.Endpoint.Self()) >= placement.Copies && f.Share > 0 {
+		need.Awaits, need.After = hosts[0], wait
+	}
+	j := &job{fetcher: f, volume: v}
+	f.Replicator.Add(need, transfer.Work{Plan: j.plan, Store: j.store})
+}
+
+func (f *fetcher) pending() int {
+	_, workable := f.Replicator.Jobs(queue.Spares)
+	return workable
+}
+
+// run checks every volume that has spare copies here or is to get some: at the start, after each change of the
+// roster or the verdicts, and as a routine.
+func (f *fetcher) run(ctx context.Context) {
+	for ctx.Err() == nil {
+		volumes := map[block.Volume]bool{}
+		jobs, _ := f.Replicator.Jobs(queue.Spares)
+		for _, key := range jobs {
+			volumes[block.Volume(key.Number)] = true
+		}
+		for info, err := range f.Shelf.Spares.All() {
+			if err == nil {
+				volumes[info.Volume] = true
+			}
+		}
+		for v := range volumes {
+			f.addAfter(v, newSponsorWait, false)
+		}
+		wake.AfterOr(ctx, f.Routine, f.replans)
+	}
+}
+
+// job brings the spare copies of one volume up to date.
+type job struct {
+	*fetcher
+	volume block.Volume
+	costs  map[block.ID]float64 // of the blocks in its latest plan
+}
+
+// plan drops the spare copies that the sponsor no longer lists, and returns those to fetch.
+func (j *job) plan(ctx context.Context) queue.Plan {
+	hosts := j.hosts(j.volume)
+	place := slices.Index(hosts, j.Endpoint.Self())
 	if place >= 0 && place < placement.Copies {
-		f.promote(ctx, v)
-		return nil
+		j.promote(ctx, j.volume)
+		return queue.Plan{}
 	}
-	held, err := f.Shelf.Spares.List(v)
+	var sponsor identity.Key
+	if place >= 0 && j.Share > 0 {
+		sponsor = hosts[0]
+	}
+	lacking, err := j.prune(ctx, sponsor)
 	if err != nil {
-		return err
+		j.Log.Debug("cannot update spare copies", "volume", j.volume, "err", err)
+		return queue.Plan{Failed: true}
 	}
-	reply := listReply{Differ: ^transfer.RangeSet(0)} // with no role here, it should have nothing
-	if place >= 0 && f.Share > 0 {
-		request := listRequest{Volume: v, Sums: transfer.SumsOf(held)}
-		if reply, err = listMethod.Call(ctx, f.Endpoint, rpc.Call{To: hosts[0], Class: pace.Copy}, request); err != nil {
-			return err
+	// Popular uploads go first, and then the smallest.
+	slices.SortFunc(lacking, func(a, b entry) int {
+		return cmp.Or(a.order()-b.order(), slices.Compare(a.ID.Upload[:], b.ID.Upload[:]), cmp.Compare(a.ID.Seq, b.ID.Seq))
+	})
+	var plan queue.Plan
+	j.costs = map[block.ID]float64{}
+	for _, e := range lacking[:min(len(lacking), planBlocks)] {
+		cost := e.Kind.Cost(place - placement.Copies)
+		if !j.room.admits(cost) { // the sponsor's routine offers the rest again
+			break
+		}
+		w := &queue.Want{
+			Ref: block.Ref{ID: e.ID, Volume: j.volume}, Generation: e.Generation, Size: int(min(e.Size, block.MaxSize)),
+			Rank: queue.Spare, Sources: j.sources(hosts),
+		}
+		if e.Popular {
+			w.Rank = queue.Popular
+		}
+		j.costs[e.ID] = cost
+		plan.Wants = append(plan.Wants, w)
+	}
+	return plan
+}
+
+// sources is those of a volume's hosts from which to pull its blocks: the sponsor, and the holders that are awake.
+func (c Config) sources(hosts []identity.Key) []identity.Key {
+	return slices.DeleteFunc(slices.Clone(hosts[:placement.Copies]), func(host identity.Key) bool {
+		return host != hosts[0] && c.Presence.Asleep(host)
+	})
+}
+
+// prune deletes the spare copies that a sponsor does not list, and returns those that this host lacks.
+// With no sponsor it deletes all.
+func (j *job) prune(ctx context.Context, sponsor identity.Key) ([]entry, error) {
+	held, err := j.Shelf.Spares.List(j.volume)
+	if err != nil {
+		return nil, err
+	}
+	reply := listReply{Differ: ^transfer.RangeSet(0)}
+	if !sponsor.IsZero() {
+		request := listRequest{Volume: j.volume, Sums: transfer.SumsOf(held)}
+		reply, err = listMethod.Call(ctx, j.Endpoint, rpc.Call{To: sponsor, Class: pace.Copy}, request)
+		if err != nil {
+			return nil, err
 		}
 	}
 	wanted := make(map[block.ID]entry, len(reply.Entries))
@@ -244,100 +181,37 @@ func (f *fetcher) update(ctx context.Context, v block.Volume) error {
 		wanted[e.ID] = e
 	}
 	for _, info := range held {
-		switch e, listed := wanted[info.ID]; {
-		case listed && e.Generation <= info.Generation:
+		e, listed := wanted[info.ID]
+		if listed && e.Generation <= info.Generation {
 			delete(wanted, info.ID)
-		case !listed && reply.Differ.Has(info.ID):
-			if err := f.Shelf.Spares.Delete(info.Ref); err != nil {
-				return err
-			}
-			f.collected.Add(float64(info.Size))
 		}
+		if listed || !reply.Differ.Has(info.ID) {
+			continue
+		}
+		err := j.Shelf.Spares.Delete(info.Ref)
+		if err != nil {
+			return nil, err
+		}
+		j.collected.Add(float64(info.Size))
 	}
-	if len(wanted) == 0 {
-		return nil
-	}
-	return f.fetch(ctx, v, hosts[:placement.Copies], place-placement.Copies, slices.Collect(maps.Values(wanted)))
+	return slices.Collect(maps.Values(wanted)), nil
 }
 
-// fetch pulls blocks from those of a volume's holders that are awake: popular uploads first, and then the smallest.
-func (f *fetcher) fetch(ctx context.Context, v block.Volume, holders []identity.Key, level int, wants []entry) error {
-	slices.SortFunc(wants, func(a, b entry) int {
-		return cmp.Or(cmp.Compare(a.order(), b.order()), slices.Compare(a.ID.Upload[:], b.ID.Upload[:]), cmp.Compare(a.ID.Seq, b.ID.Seq))
-	})
-	var (
-		mu      sync.Mutex
-		missing = len(wants)
-		rested  bool
-		pulled  int
-		group   errgroup.Group
-	)
-	all, until := missing, time.Now().Add(turnTime)
-	next := func() (request transfer.Request) {
-		mu.Lock()
-		defer mu.Unlock()
-		if len(wants) > 0 && !f.room.admits(wants[0].Kind.Cost(level)) {
-			missing, wants = missing-len(wants), nil // the sponsor's routine offers them again
-		}
-		if f.Repair.Moving() || time.Now().After(until) {
-			return request
-		}
-		request = transfer.Request{Volume: v, Spare: true, Wanted: len(wants) > 0 && wants[0].order() < 0}
-		size, rest := 0, wants
-		for ; len(rest) > 0 && len(request.IDs) < transfer.MaxBlocks && size < transfer.MaxBytes; rest = rest[1:] {
-			request.IDs, size = append(request.IDs, rest[0].ID), size+int(rest[0].Size)
-		}
-		if !request.Wanted && !f.mayPull(size, pulled < all*entryWorth) {
-			rested = true
-			return transfer.Request{}
-		}
-		wants, pulled = rest, pulled+size
-		return request
+func (j *job) store(_ context.Context, _ identity.Key, b block.Block) error {
+	member, known := j.Roster.Current().Owner(b.Writer)
+	if !known || !b.OwnsName() {
+		return block.ErrDamaged
 	}
-	for _, holder := range slices.DeleteFunc(slices.Clone(holders), f.Presence.Asleep) {
-		request := next() // before the others start, so that a small job takes one call, to the sponsor
-		group.Go(func() error {
-			for ; len(request.IDs) > 0; request = next() {
-				stored, err := f.pull(ctx, holder, request)
-				mu.Lock()
-				missing -= stored
-				mu.Unlock()
-				if stored < len(request.IDs) {
-					return err
-				}
-			}
-			return nil
-		})
+	if !j.room.admits(j.costs[b.ID]) {
+		return block.ErrFull
 	}
-	err := group.Wait()
-	switch {
-	case missing == 0:
-		return nil
-	case rested && missing < all:
-		return errRest
-	case missing < all || errors.Is(err, rpc.ErrBusy) || f.Repair.Moving():
-		return errMore
+	err := j.Shelf.Spares.Put(b, member)
+	if err != nil {
+		return err
 	}
-	return cmp.Or(err, block.ErrNotHeld)
-}
-
-func (f *fetcher) pull(ctx context.Context, holder identity.Key, request transfer.Request) (stored int, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, pullPatience)
-	defer cancel()
-	blocks, err := transfer.Pull(ctx, f.Endpoint, holder, request)
-	for _, b := range blocks {
-		member, known := f.Roster.Current().Owner(b.Writer)
-		if !known || !b.OwnsName() {
-			return stored, block.ErrDamaged
-		}
-		if err := f.Shelf.Spares.Put(b, member); err != nil {
-			return stored, err
-		}
-		stored++
-		f.received.Add(float64(b.Size))
-		wake.Signal(f.room.wake)
-	}
-	return stored, err
+	j.received.Add(float64(b.Size))
+	wake.Signal(j.room.wake)
+	return nil
 }
 
 // promote moves a volume's spare copies to the required store. Any that it refuses stay, as they may be the last.

@@ -21,6 +21,7 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/presence"
+	"keyroute.example/keyroute/internal/repair/transfer"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/wake"
@@ -42,8 +43,6 @@ var retry = budget.Backoff{First: 2 * time.Second, Max: 10 * time.Minute}
 type Repair interface {
 	// Gone is the verdicts in force.
 	Gone() placement.Gone
-	// Moving reports whether this host is fetching required copies now.
-	Moving() bool
 	// Lacks reports whether this host is still to get blocks of a volume.
 	Lacks(block.Volume) bool
 	// Adopt stores a block as a required copy.
@@ -52,18 +51,19 @@ type Repair interface {
 
 // Config is what a Service is built from. Metrics may be nil.
 type Config struct {
-	Dir      string        // for the tally's file
-	Share    float64       // bytes of spare copies for each byte of data; zero keeps none here
-	Routine  time.Duration // between checks that no event has called for
-	Shelf    *Shelf
-	Repair   Repair
-	Index    Namer           // nil takes every upload for live
-	Replans  <-chan struct{} // signalled when the roster or the verdicts change
-	Endpoint rpc.Endpoint
-	Roster   roster.Source
-	Presence presence.View
-	Log      *slog.Logger
-	Metrics  prometheus.Registerer
+	Dir        string        // for the tally's file
+	Share      float64       // bytes of spare copies for each byte of data; zero keeps none here
+	Routine    time.Duration // between checks that no event has called for
+	Shelf      *Shelf
+	Repair     Repair
+	Replicator *transfer.Replicator
+	Index      Namer           // nil takes every upload for live
+	Replans    <-chan struct{} // signalled when the roster or the verdicts change
+	Endpoint   rpc.Endpoint
+	Roster     roster.Source
+	Presence   presence.View
+	Log        *slog.Logger
+	Metrics    prometheus.Registerer
 }
 
 // Service is one host's part in keeping spare copies. It is safe for concurrent use.
@@ -71,21 +71,16 @@ type Service struct {
 	sponsor *sponsor
 	tally   *tally
 	fetcher *fetcher
-	bustle  bustle
 }
 
 // Open starts answering other hosts. Run does everything else.
 func Open(cfg Config) *Service {
 	s := &Service{tally: newTally(cfg)}
-	s.sponsor, s.fetcher = newSponsor(cfg, &s.bustle), newFetcher(cfg, &s.bustle)
-	cfg.Presence.Watch(func(host identity.Key, asleep bool) {
-		if host == cfg.Endpoint.Self() {
-			s.bustle.woke()
-		}
+	s.sponsor, s.fetcher = newSponsor(cfg), newFetcher(cfg)
+	cfg.Presence.Watch(func(_ identity.Key, asleep bool) {
 		if !asleep {
 			wake.Signal(s.sponsor.wake)
 			wake.Signal(s.tally.wake)
-			wake.Signal(s.fetcher.wake)
 		}
 	})
 	metrics := promauto.With(cfg.Metrics)
@@ -110,7 +105,7 @@ func (s *Service) Run(ctx context.Context) {
 			return
 		case <-s.sponsor.Replans:
 			s.sponsor.replan()
-			s.fetcher.replan()
+			wake.Signal(s.fetcher.replans)
 			wake.Signal(s.tally.wake)
 		}
 	}
@@ -127,7 +122,7 @@ func (s *Service) Changed(v block.Volume) {
 
 // Read says that a gateway is reading a block. lent says whether another gateway could serve it.
 func (s *Service) Read(ref block.Ref, lent bool) {
-	s.bustle.note(1)
+	s.sponsor.Replicator.Disk.NoteRead()
 	s.sponsor.read(ref, lent)
 }
 

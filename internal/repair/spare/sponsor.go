@@ -32,9 +32,8 @@ const (
 // sponsor looks after the spare copies of the volumes whose first holder this host is.
 type sponsor struct {
 	Config
-	bustle *bustle
-	wake   chan struct{}
-	hurry  chan struct{} // cuts the gap between rounds short
+	wake  chan struct{}
+	hurry chan struct{} // cuts the gap between rounds short
 
 	// Only run uses these.
 	told       map[slot]uint64 // the sum that each spare host was last told of
@@ -59,9 +58,9 @@ type slot struct {
 	host   identity.Key
 }
 
-func newSponsor(cfg Config, b *bustle) *sponsor {
+func newSponsor(cfg Config) *sponsor {
 	s := &sponsor{
-		Config: cfg, bustle: b, wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1), told: map[slot]uint64{}, stale: map[block.Volume]bool{}, staleAll: true, recountDue: true,
+		Config: cfg, wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1), told: map[slot]uint64{}, stale: map[block.Volume]bool{}, staleAll: true, recountDue: true,
 		demand: demand{uploads: map[block.UploadID]*interest{}},
 	}
 	listMethod.Handle(cfg.Endpoint, s.serveList)
@@ -194,7 +193,7 @@ func (s *sponsor) awaitRound(ctx context.Context) bool {
 		case <-s.hurry:
 			return true
 		case <-time.After(gather):
-			if s.bustle.rate() == 0 || time.Now().After(end) {
+			if s.Replicator.Disk.Reads() == 0 || time.Now().After(end) {
 				return true
 			}
 		}

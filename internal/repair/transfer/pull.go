@@ -2,83 +2,133 @@ package transfer
 
 import (
 	"context"
-	"slices"
+	"errors"
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/repair/queue"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
 )
 
-// A pull is at most MaxBlocks, and ends with the block that passes MaxBytes.
-const MaxBlocks, MaxBytes = 32, 1 << 20
+// A pull has queue.OrderPatience, and byteTime more for each byte that has come. So it need not end while it gets
+// 8 kbit/s, and a source that trickles cannot hold it for long.
+const byteTime = time.Millisecond
 
-// A pull has patience, and byteTime more for each byte that has come. So it never ends while it gets 8 kbit/s,
-// and a source that trickles cannot hold it for long.
-const patience, byteTime = 5 * time.Minute, time.Millisecond
+// PullMethod is the one call by which hosts copy blocks from each other.
+var PullMethod = rpc.Typed[Request, Reply]{Method: rpc.Method{
+	ID: 124, Name: "repair.pull", ReadOnly: true, MaxRequest: 4 << 10, MaxReply: queue.LargeOrder + block.MaxSize + 16<<10,
+}}
 
-var pullMethod = rpc.Typed[Request, reply]{Method: rpc.Method{ID: 124, Name: "repair.pull", ReadOnly: true, MaxRequest: 4 << 10, MaxReply: MaxBytes + block.MaxSize + 16<<10}}
+var errBadPull = errors.New("there is no such volume or rank")
 
-// Request asks for whole blocks of one volume.
+// Request asks for whole blocks of one volume. Keys 3 and 4 are retired.
 type Request struct {
 	Volume block.Volume `cbor:"1,keyasint,omitempty"`
 	IDs    []block.ID   `cbor:"2,keyasint,omitempty"`
-	Spare  bool         `cbor:"3,keyasint,omitempty"` // they are to be spare copies, so anything else goes first
-	Wanted bool         `cbor:"4,keyasint,omitempty"` // readers are queueing for them, so more copies will free the line
+	Rank   queue.Rank   `cbor:"5,keyasint,omitempty"`
+	Within block.Millis `cbor:"6,keyasint,omitempty"` // the longest queue that the blocks may join
+	// Rations limits the blocks of the writers whose latest the caller refused. More would cross the line only to be
+	// refused too.
+	Rations map[identity.Key]uint8 `cbor:"7,keyasint,omitempty"`
 }
 
-// Class is how the blocks are sent.
-func (r Request) Class() pace.Class {
-	if r.Wanted {
+// class is how the blocks are sent.
+func (r Request) class() pace.Class {
+	if r.Rank == queue.Third || r.Rank == queue.Popular {
 		return pace.Copy
 	}
 	return pace.Repair
 }
 
-type reply struct {
-	Busy   bool     `cbor:"1,keyasint,omitempty"`
-	Blocks []parcel `cbor:"2,keyasint,omitempty"`
+// Reply has those of the blocks that the source has.
+type Reply struct {
+	Busy     bool       `cbor:"1,keyasint,omitempty"` // nothing was sent: ask again
+	Blocks   []Parcel   `cbor:"2,keyasint,omitempty"`
+	Withheld []block.ID `cbor:"3,keyasint,omitempty"` // for their writers' rations
 }
 
-type parcel struct {
+// Parcel is a block on the wire.
+type Parcel struct {
 	Header block.Header `cbor:"1,keyasint"`
 	Data   []byte       `cbor:"2,keyasint,omitempty"`
 }
 
-// Serve answers pulls. busy says whether to turn one away for now. read returns a verified block.
-func Serve(e rpc.Endpoint, busy func(Request) bool, read func(block.Ref) (block.Block, error)) {
-	pullMethod.Handle(e, func(_ context.Context, _ identity.Key, request Request) (r reply, _ error) {
-		if len(request.IDs) > MaxBlocks {
-			return r, rpc.ErrTooLarge
+// Serve answers a pull.
+func (r *Replicator) Serve(ctx context.Context, _ identity.Key, request Request) (Reply, error) {
+	switch {
+	case len(request.IDs) > queue.OrderBlocks:
+		return Reply{}, rpc.ErrTooLarge
+	case request.Volume >= layout.Volumes || !request.Rank.Valid():
+		return Reply{}, errBadPull
+	case !r.admits(request):
+		return Reply{Busy: true}, nil
+	}
+	var reply Reply
+	size := 0
+	for _, id := range request.IDs {
+		if size >= queue.LargeOrder {
+			break
 		}
-		if busy(request) {
-			return reply{Busy: true}, nil
+		var b block.Block
+		err := r.Disk.Use(ctx, request.Rank, func() (err error) {
+			b, err = r.cfg.Read(block.Ref{ID: id, Volume: request.Volume})
+			return err
+		})
+		if err != nil {
+			continue
 		}
-		for size := 0; len(request.IDs) > 0 && size < MaxBytes; request.IDs = request.IDs[1:] {
-			if b, err := read(block.Ref{ID: request.IDs[0], Volume: request.Volume}); err == nil {
-				r.Blocks, size = append(r.Blocks, parcel{b.Header, b.Data}), size+b.Size
-			}
+		size += b.Size
+		ration, rationed := request.Rations[b.Writer]
+		if rationed && ration == 0 {
+			reply.Withheld = append(reply.Withheld, id)
+			continue
 		}
-		return r, nil
-	})
+		if rationed {
+			request.Rations[b.Writer]--
+		}
+		reply.Blocks = append(reply.Blocks, Parcel{b.Header, b.Data})
+		r.cfg.Sent(request.Rank, b.Size)
+	}
+	return reply, nil
 }
 
-// Pull returns those of the blocks that a laptop has, or rpc.ErrBusy. The caller verifies them.
-func Pull(ctx context.Context, e rpc.Endpoint, from identity.Key, request Request) (blocks []block.Block, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	began, deadline := time.Now(), time.AfterFunc(patience, cancel)
-	defer deadline.Stop()
-	extend := func(_, received int) { deadline.Reset(patience + time.Duration(received)*byteTime - time.Since(began)) }
-	r, err := pullMethod.Call(ctx, e, rpc.Call{To: from, Class: request.Class(), Punch: true, Progress: extend}, request)
-	if r.Busy {
-		return nil, rpc.ErrBusy
+func (r *Replicator) admits(request Request) bool {
+	backlog := r.cfg.Endpoint.Backlog(request.class(), 0) + r.Disk.backlog(request.Rank)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.gate.Admits(time.Now(), request.Rank, request.Within.Duration(), backlog)
+}
+
+// pull asks an order's source for its blocks.
+func (r *Replicator) pull(ctx context.Context, o *queue.Order) (Reply, queue.Outcome) {
+	request := Request{Volume: o.Wants[0].Volume, Rank: o.Rank, Within: block.ToMillis(o.Within), Rations: r.rations(o)}
+	for _, w := range o.Wants {
+		request.IDs = append(request.IDs, w.ID)
 	}
-	for _, p := range r.Blocks[:min(len(r.Blocks), len(request.IDs))] {
-		if p.Header.Volume == request.Volume && slices.Contains(request.IDs, p.Header.ID) {
-			blocks = append(blocks, block.Block{Header: p.Header, Data: p.Data})
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	call := rpc.Call{To: o.Source, Class: request.class(), Punch: true}
+	deadline := time.AfterFunc(queue.OrderPatience, func() { cancel(rpc.ErrStalled) })
+	defer deadline.Stop()
+	if o.Patience > 0 {
+		deadline.Reset(o.Patience)
+	} else {
+		began := time.Now()
+		call.Progress = func(_, received int) {
+			deadline.Reset(queue.OrderPatience + time.Duration(received)*byteTime - time.Since(began))
 		}
 	}
-	return blocks, err
+	reply, err := PullMethod.Call(ctx, r.cfg.Endpoint, call, request)
+	switch {
+	case reply.Busy || errors.Is(err, rpc.ErrBusy):
+		return Reply{}, queue.Busy
+	case err == nil:
+		return reply, queue.Answered
+	case errors.Is(context.Cause(ctx), rpc.ErrStalled):
+		return Reply{}, queue.Stalled
+	}
+	return Reply{}, queue.Failed
 }

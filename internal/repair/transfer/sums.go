@@ -1,4 +1,3 @@
-// Package transfer is how two hosts find the blocks that one of them lacks, how it pulls them, and whose turn it is.
 package transfer
 
 import (

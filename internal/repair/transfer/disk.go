@@ -1,0 +1,117 @@
+package transfer
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"keyroute.example/keyroute/internal/fade"
+	"keyroute.example/keyroute/internal/repair/queue"
+)
+
+const (
+	// useMemory is the time over which members' reads are averaged, and after which their use counts as over.
+	useMemory = 15 * time.Second
+	// mostReads, in reads a second, bounds the rests that reads cause.
+	mostReads = 8
+	// diskWidth is how many blocks are read or written at once on a disk that members are not using.
+	diskWidth = 8
+	// On one that they are, each is followed by a rest diskRest times as long, but no longer than longestRest.
+	diskRest, longestRest = 3, 2 * time.Second
+)
+
+// Disk keeps the replicator out of members' way. A spinning disk knows no classes: it does about 60 things a second,
+// in the order in which they come. So while members use it, the replicator has one block at a time on it, and
+// for a quarter of the time. A block's time includes its wait behind theirs, so a busy disk gets longer rests.
+type Disk struct {
+	turns *semaphore.Weighted
+
+	mu      sync.Mutex
+	reads   fade.Sum
+	usedAt  time.Time
+	waiting int
+	turn    time.Duration // what the latest block took of the disk, with its rest
+}
+
+func newDisk() *Disk { return &Disk{turns: semaphore.NewWeighted(diskWidth)} }
+
+// NoteRead says that a member is reading.
+func (d *Disk) NoteRead() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.reads.Add(1, useMemory)
+	d.usedAt = time.Now()
+}
+
+// NoteWrite says that a member is writing.
+func (d *Disk) NoteWrite() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.usedAt = time.Now()
+}
+
+// woke assumes the worst of a host that has seen no reads because it slept. It has the most to catch up on.
+func (d *Disk) woke() {
+	more := (mostReads - d.Reads()) * useMemory.Seconds()
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.reads.Add(more, useMemory)
+}
+
+// Reads is members' reads a second.
+func (d *Disk) Reads() float64 {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if d.reads.Idle() > useMemory {
+		return 0
+	}
+	return min(d.reads.Value(useMemory)/useMemory.Seconds(), mostReads)
+}
+
+// Use waits for a turn on the disk, and then reads or writes one block of a rank. Third copies are part of
+// members' writes, and do not wait.
+func (d *Disk) Use(ctx context.Context, rank queue.Rank, use func() error) error {
+	if rank == queue.Third {
+		return use()
+	}
+	d.mu.Lock()
+	shared := time.Since(d.usedAt) < useMemory
+	d.waiting++
+	d.mu.Unlock()
+	width := int64(1)
+	if shared {
+		width = diskWidth
+	}
+	err := d.turns.Acquire(ctx, width)
+	d.mu.Lock()
+	d.waiting--
+	d.mu.Unlock()
+	if err != nil {
+		return err
+	}
+
+	began := time.Now()
+	err = use()
+	took := time.Since(began)
+	var rest time.Duration
+	if shared {
+		rest = min(diskRest*took, longestRest)
+	}
+	time.AfterFunc(rest, func() { d.turns.Release(width) })
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.turn = (took + rest) * time.Duration(width) / diskWidth
+	return err
+}
+
+// backlog estimates how long a block of a rank would wait for its turn.
+func (d *Disk) backlog(rank queue.Rank) time.Duration {
+	if rank == queue.Third {
+		return 0
+	}
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	return time.Duration(d.waiting) * d.turn
+}
