@@ -123,6 +123,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Readers keep what they read, and hosts refer others to them](reader-keepers.md)
 - [What each mechanism of the reader is worth](reader-mechanisms.md)
 - [Pull first, and let the source decline](reader-pull-first.md)
+- [Refusing at night: quickly, before the first byte, and not for deleted data](night-refusals.md)
 - [A backup on two volumes](spares-own-volumes.md)
 - [Parity against spare copies](spares-parity.md)
 - [Who decides which blocks get spare copies](spares-ration.md)

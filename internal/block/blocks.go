@@ -24,10 +24,11 @@ const Reach = 24
 // Errors that a gateway passes on to its client.
 var (
 	ErrNoVolume = errors.New("fewer than two homes that can store this object are reachable")
-	ErrAsleep   = errors.New("every laptop that holds part of this object is asleep or unreachable")
-	ErrMissing  = errors.New("no reachable laptop holds a good copy of part of this object")
-	ErrFull     = errors.New("the cooperative's disks are full")
-	ErrQuota    = errors.New("this member's quota is used up")
+	ErrAsleep   = errors.New("every laptop that holds part of this object is asleep or unreachable. " +
+		"Most are back by the morning, and `keyroute status` names them")
+	ErrMissing = errors.New("no reachable laptop holds a good copy of part of this object")
+	ErrFull    = errors.New("the cooperative's disks are full")
+	ErrQuota   = errors.New("this member's quota is used up")
 	// ErrUncollected and ErrKept are also an ErrQuota.
 	ErrUncollected = fmt.Errorf("%w by failed uploads and deleted objects, whose space comes back within four days", ErrQuota)
 	ErrKept        = fmt.Errorf("%w by deleted and overwritten objects, which are kept for 30 days so that they can be brought back. "+
@@ -60,6 +61,8 @@ type Blocks interface {
 	Read(ctx context.Context, read Read) ([]byte, error)
 	// Asleep reports whether some of a volume's required hosts seem to be away, and whether all do. It is only a hint.
 	Asleep(volume Volume) (some, all bool)
+	// Unseen returns those of the blocks that no required host is quick to say it has. It is only a hint.
+	Unseen(ctx context.Context, refs []Ref) []Ref
 	// Prefetch starts fetching a whole block that will probably be read soon. It is only a hint.
 	Prefetch(read Read)
 	// DropCache forgets all cached blocks.

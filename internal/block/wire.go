@@ -24,7 +24,7 @@ var (
 	ConfirmMethod = rpc.Typed[StoreRequest, StoreReply]{Method: rpc.Method{ID: 90, Name: "block.confirm", Access: rpc.Hosts, MaxRequest: SmallRequest, MaxReply: SmallReply}}
 	UsageMethod   = rpc.Typed[UsageRequest, Usage]{Method: rpc.Method{ID: 92, Name: "block.usage", Access: rpc.Hosts, MaxRequest: SmallRequest, MaxReply: SmallReply}}
 	TakenMethod   = rpc.Typed[bool, Holding]{Method: rpc.Method{ID: 93, Name: "block.taken", Access: rpc.Members, ReadOnly: true, MaxRequest: SmallRequest, MaxReply: SmallReply}}
-	ReportMethod  = rpc.Typed[Report, struct{}]{Method: rpc.Method{ID: 94, Name: "block.report", Access: rpc.Hosts, MaxRequest: 56 * MaxReport, MaxReply: SmallReply}}
+	ReportMethod  = rpc.Typed[Report, struct{}]{Method: rpc.Method{ID: 94, Name: "block.report", Access: rpc.Hosts, MaxRequest: 240 * MaxReport, MaxReply: SmallReply}}
 	PingMethod    = rpc.Method{ID: 91, Name: "block.ping", Access: rpc.Members, ReadOnly: true, MaxRequest: SmallRequest, MaxReply: SmallReply}
 )
 
@@ -112,6 +112,8 @@ type Usage struct {
 	Littered bool `cbor:"4,keyasint,omitempty"`
 	// Kept is the bytes of deleted and overwritten objects that can still be brought back, if Taken leaves them out.
 	Kept int64 `cbor:"5,keyasint,omitempty"`
+	// Examples come with Kept.
+	Examples Examples `cbor:"6,keyasint,omitzero"`
 }
 
 // Report is the bytes of at most MaxReport members on the host that sends it.
@@ -119,12 +121,26 @@ type Report map[identity.Key]Holding
 
 // Holding is a member's bytes on one host, as in Usage.
 type Holding struct {
-	Live int64 `cbor:"1,keyasint,omitempty"`
-	Kept int64 `cbor:"2,keyasint,omitempty"`
+	Live     int64    `cbor:"1,keyasint,omitempty"`
+	Kept     int64    `cbor:"2,keyasint,omitempty"`
+	Examples Examples `cbor:"3,keyasint,omitzero"`
 }
 
+// Examples are uploads that each stand for an equal share of a member's live bytes on one host.
+type Examples [8]Example
+
+// Example names an upload as the index knows it.
+type Example struct {
+	_         struct{} `cbor:",toarray"`
+	Partition uint16
+	Upload    UploadID
+}
+
+// Holding is the part of an answer that is remembered while the host sleeps.
+func (u Usage) Holding() Holding { return Holding{Live: u.Taken, Kept: u.Kept, Examples: u.Examples} }
+
 // MaxReport keeps a report to a few packets.
-const MaxReport = 128
+const MaxReport = 32
 
 // Duty is what a host must do about a block's other copies, besides storing its own.
 type Duty uint8

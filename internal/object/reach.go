@@ -3,7 +3,6 @@ package object
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -13,67 +12,76 @@ import (
 )
 
 const (
-	// Spare copies are made for runs of probeEvery blocks, so one block speaks for its run.
-	probeEvery = 8
-	// maxProbes bounds the work before a long download's first byte.
+	// maxProbes bounds the reads before a long download's first byte.
 	maxProbes = 32
-	// A required host that is awake lacks the blocks that it slept through, until it hears from one that has them. That is
-	// rarer, and most volumes have a sleeper, so those get few probes, and only where they cost little beside the download.
-	thinProbes, thinFrom = 8, (probeEvery - 1) * format.PlainBlock
+	// A range of up to shortRange is fetched all at once, so its probes only wait for that, and cost no call.
+	shortRange = 2 * format.PlainBlock
 )
 
-// reachable fails if a range has blocks that nobody awake can serve. A client can do something useful with
-// a refusal, and nothing with half an object. It costs no call while every required host is awake.
-func (f *found) reachable(ctx context.Context, offset, length int64) error {
-	blocks := f.in.g.Blocks
-	asleep, thin := f.doubtful(offset, length)
-	if length < thinFrom {
-		thin = nil
+// reachable returns a function that fails if a range has blocks that nobody awake can serve. A client can do something
+// useful with a refusal, and nothing with half an object. It costs no call while every required host is awake.
+//
+// A holder that is awake may have slept through part of the upload. So the holders say which blocks they have, while
+// the first one is fetched. One chunk is then read of each other block, which may still have a spare copy.
+func (f *found) reachable(ctx context.Context, offset, length int64) func() error {
+	refs, probeOf := f.doubtful(offset, length)
+	unseen := make(chan []block.Ref, 1)
+	if length <= shortRange || len(refs) == 0 {
+		unseen <- refs
+	} else {
+		go func() { unseen <- f.in.g.Blocks.Unseen(ctx, refs) }()
 	}
-	probes, ctx := errgroup.WithContext(ctx)
-	for _, read := range slices.Concat(spaced(asleep, maxProbes), spaced(thin, thinProbes)) {
-		probes.Go(func() error {
-			if _, err := blocks.Read(ctx, read); errors.Is(err, block.ErrAsleep) || errors.Is(err, block.ErrMissing) {
-				return bucket.Explain(err)
-			}
-			return nil
-		})
+	return func() error {
+		probes, ctx := errgroup.WithContext(ctx)
+		for _, ref := range spaced(<-unseen, maxProbes) {
+			probes.Go(func() error { return f.probe(ctx, probeOf[ref]()) })
+		}
+		return probes.Wait()
 	}
-	return probes.Wait()
 }
 
-// spaced picks up to so many of the reads, evenly from the last one back.
-func spaced(reads []func() block.Read, most int) (picked []block.Read) {
-	most = min(most, len(reads))
+func (f *found) probe(ctx context.Context, read block.Read) error {
+	read.Place = f.in.g.Caller.Place
+	_, err := f.in.g.Blocks.Read(ctx, read)
+	if errors.Is(err, block.ErrAsleep) || errors.Is(err, block.ErrMissing) {
+		return bucket.Explain(err)
+	}
+	return nil
+}
+
+// spaced picks up to so many of the blocks, evenly from the last one back.
+func spaced(refs []block.Ref, most int) (picked []block.Ref) {
+	most = min(most, len(refs))
 	for i := range most {
-		picked = append(picked, reads[len(reads)-1-i*len(reads)/most]())
+		picked = append(picked, refs[len(refs)-1-i*len(refs)/most])
 	}
 	return picked
 }
 
-// doubtful lists reads of one chunk from each run of a range's blocks whose required hosts all sleep, and from each of which only some do.
-func (f *found) doubtful(offset, length int64) (asleep, thin []func() block.Read) {
-	lists := map[block.Volume]*[]func() block.Read{}
+// doubtful lists a range's blocks after its first that have some required host away, and a read of one chunk of each.
+func (f *found) doubtful(offset, length int64) (refs []block.Ref, probeOf map[block.Ref]func() block.Read) {
+	probeOf = map[block.Ref]func() block.Read{}
+	partition := f.in.ID.Partition()
+	thin := map[block.Volume]bool{}
+	first := true
 	for _, s := range f.Detail.Segments {
 		from, to := max(offset, 0), min(offset+length, s.Size)
 		offset -= s.Size
 		for seq := from / format.PlainBlock; from < to && seq*format.PlainBlock < to; seq++ {
-			volume, last := s.Volume(uint32(seq)), (seq+1)*format.PlainBlock >= to
-			list, known := lists[volume]
-			if !known {
-				if some, all := f.in.g.Blocks.Asleep(volume); all {
-					list = &asleep
-				} else if some {
-					list = &thin
-				}
-				lists[volume] = list
+			if first {
+				first = false
+				continue
 			}
-			if list != nil && (last || seq%probeEvery == probeEvery-1 || s.Volume(uint32(seq+1)) != volume) {
-				*list = append(*list, func() block.Read {
-					return pieceOf(s, f.in.ID.Partition(), max(from, seq*format.PlainBlock), 1).read
-				})
+			volume := s.Volume(uint32(seq))
+			if _, known := thin[volume]; !known {
+				thin[volume], _ = f.in.g.Blocks.Asleep(volume)
+			}
+			if thin[volume] {
+				ref := block.Ref{ID: block.ID{Partition: partition, Upload: s.Upload, Seq: uint32(seq)}, Volume: volume}
+				refs = append(refs, ref)
+				probeOf[ref] = func() block.Read { return pieceOf(s, partition, max(from, seq*format.PlainBlock), 1).read }
 			}
 		}
 	}
-	return asleep, thin
+	return refs, probeOf
 }

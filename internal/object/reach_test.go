@@ -3,13 +3,13 @@ package object_test
 import (
 	"bytes"
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 )
 
@@ -25,6 +25,10 @@ type night struct {
 
 func (n *night) Asleep(v block.Volume) (some, all bool) {
 	return v == n.asleep || n.thin, v == n.asleep && !n.napped
+}
+
+func (n *night) Unseen(_ context.Context, refs []block.Ref) []block.Ref {
+	return slices.DeleteFunc(slices.Clone(refs), func(ref block.Ref) bool { return ref.Volume != n.asleep })
 }
 
 func (n *night) Read(ctx context.Context, read block.Read) ([]byte, error) {
@@ -70,10 +74,29 @@ func TestADownloadIsRefusedAtOnceIfTheHolderThatIsAwakeLacksItsEnd(t *testing.T)
 }
 
 func TestAShortDownloadIsRefusedAtOnceIfTheHolderThatIsAwakeLacksItsEnd(t *testing.T) {
-	if knownbug.Open(t, "get-breaks-off", "bytes were sent") {
-		return
-	}
 	refusedWithoutItsEnd(t, 6<<20)
+}
+
+func TestADownloadIsRefusedAtOnceWhereverItsGapIs(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const mib = 1 << 20
+		_, g, _ := pair(t)
+		want(t, put(t, g, bucket, "film", random(1, 45*mib)), nil)
+		o, err := g.Stat(t.Context(), bucket, "film")
+		want(t, err, nil)
+		hosts := g.Blocks
+		for gap := int64(3); gap < 45; gap += 12 { // three blocks to a volume
+			g.Blocks = &night{Blocks: hosts, asleep: o.Locations()[gap].Volume, napped: true, thin: true}
+			for offset, length := range map[int64]int64{0: o.Size, gap*mib - 10: 20} {
+				var out bytes.Buffer
+				want(t, o.WriteRange(t.Context(), &out, offset, length), object.ErrUnavailable)
+				if out.Len() > 0 {
+					t.Errorf("%d bytes were sent before a gap at block %d", out.Len(), gap)
+				}
+			}
+			time.Sleep(time.Minute) // for the reads that were abandoned
+		}
+	})
 }
 
 // refusedWithoutItsEnd reads so many of an object's last bytes, of which nobody awake has the last three blocks.

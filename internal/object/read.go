@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"iter"
+	"sync"
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/bucket"
@@ -78,13 +79,10 @@ func (p piece) fetch(ctx context.Context, g *Gateway) ([]byte, error) {
 // writeRange reads blocks that this version names and no others, so it cannot mix versions.
 func (f *found) writeRange(ctx context.Context, w io.Writer, offset, length int64) error {
 	g, left, sent := f.in.g, length, f.follow(max(offset, 0), length)
-	checked := false
+	reachable := sync.OnceValue(f.reachable(ctx, max(offset, 0), length))
 	ahead := newWindow(ctx, g.spare, readAhead, 1, func(plain []byte) error {
-		if !checked {
-			checked = true
-			if err := f.reachable(ctx, max(offset, 0)+int64(len(plain)), length-int64(len(plain))); err != nil {
-				return err
-			}
+		if err := reachable(); err != nil {
+			return err
 		}
 		left -= int64(len(plain))
 		_, err := w.Write(plain)

@@ -45,6 +45,7 @@ type Namer interface {
 // counted is the result of a count.
 type counted struct {
 	quota.Count
+	live   drawing
 	keptIn map[uint16]float64 // by partition
 	whole  bool               // every partition answered
 	rest   time.Duration      // until the next
@@ -95,6 +96,9 @@ func (s *Server) recount(member identity.Key, last counted) counted {
 				in = quota.Count{Kept: last.keptIn[partition]}
 				c.whole = false
 			}
+			for id, upload := range uploads {
+				c.live.add(block.Example{Partition: partition, Upload: id}, upload.Bytes)
+			}
 			c.keptIn[partition] = in.Kept
 			c.Kept += in.Kept
 			c.Garbage += in.Garbage
@@ -106,6 +110,7 @@ func (s *Server) recount(member identity.Key, last counted) counted {
 	return c
 }
 
+// countIn leaves only the live ones in uploads.
 func (s *Server) countIn(ctx context.Context, partition uint16, uploads map[block.UploadID]store.Upload) (quota.Count, error) {
 	var c quota.Count
 	ids := make([][16]byte, 0, len(uploads))
@@ -122,8 +127,10 @@ func (s *Server) countIn(ctx context.Context, partition uint16, uploads map[bloc
 		upload := uploads[id]
 		if kept[id] {
 			c.Kept += float64(upload.Bytes)
+			delete(uploads, id)
 		} else if time.Since(upload.Stored).Abs() >= arriving {
 			c.Garbage += float64(upload.Bytes)
+			delete(uploads, id)
 		}
 	}
 	return c, err

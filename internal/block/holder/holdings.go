@@ -79,14 +79,21 @@ func (h *holdings) on(host identity.Key) map[identity.Key]block.Holding {
 	return members
 }
 
-// elsewhere is a member's bytes on the other hosts. What a gone one had has been copied to the rest.
+// onOthers is a member's bytes on each other host. What a gone one had has been copied to the rest.
+func (s *Server) onOthers(view roster.View, member identity.Key) map[identity.Key]block.Holding {
+	holdings, gone := s.holdings.of(member), s.limits(view).Gone
+	maps.DeleteFunc(holdings, func(host identity.Key, _ block.Holding) bool {
+		_, admitted := view.Device(host)
+		return !admitted || gone[host] || host == s.cfg.Secret.Key()
+	})
+	return holdings
+}
+
+// elsewhere is their sum.
 func (s *Server) elsewhere(view roster.View, member identity.Key) (sum quota.Bytes) {
 	l := s.limits(view)
-	for host, bytes := range s.holdings.of(member) {
-		_, admitted := view.Device(host)
-		if admitted && !l.Gone[host] && host != s.cfg.Secret.Key() {
-			sum = sum.Plus(l.Believed(bytes))
-		}
+	for _, bytes := range s.onOthers(view, member) {
+		sum = sum.Plus(l.Believed(bytes))
 	}
 	return sum
 }

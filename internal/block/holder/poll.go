@@ -77,14 +77,16 @@ func (s *Server) repoll(view roster.View, member identity.Key, live float64, las
 	l := s.limits(view)
 	var answered float64
 	var littered []identity.Key
-	for host, usage := range s.ask(ctx, view, hosts, block.UsageRequest{Member: member, Live: true}) {
-		s.holdings.set(member, host, block.Holding{Live: usage.Taken, Kept: usage.Kept})
+	answers := s.ask(ctx, view, hosts, block.UsageRequest{Member: member, Live: true})
+	for host, usage := range answers {
+		s.holdings.set(member, host, usage.Holding())
 		answered += l.Believed(block.Holding{Live: usage.Taken - usage.Excess}).Live
 		if usage.Littered {
 			littered = append(littered, host)
 		}
 	}
-	poll := l.Polled(last, live, answered, s.elsewhere(view, member).Live)
+	reported := s.elsewhere(view, member).Live - s.deletedOnSilent(ctx, view, member, answers)
+	poll := l.Polled(last, live, answered, reported)
 	poll.Littered = littered
 	return poll
 }

@@ -8,6 +8,8 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/serve"
+	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
 )
@@ -26,6 +28,24 @@ func (s *Server) serveReads() {
 		s.doubt(ref)
 		return struct{}{}, nil
 	})
+	serve.ListedMethod.Handle(e, s.listed)
+}
+
+// listed reads one catalogue, where looking for each block's file would take a seek for each.
+func (s *Server) listed(_ context.Context, _ identity.Key, q serve.ListedQuery) ([]bool, error) {
+	if q.Volume >= layout.Volumes {
+		return nil, rpc.ErrTooLarge
+	}
+	infos, err := s.cfg.Store.List(q.Volume)
+	held := make(map[block.ID]bool, len(infos))
+	for _, info := range infos {
+		held[info.ID] = true
+	}
+	has := make([]bool, len(q.Blocks))
+	for i, id := range q.Blocks {
+		has[i] = held[id]
+	}
+	return has, err
 }
 
 // OnDoubt sets a function to call, without blocking, when a reader says, or a confirmation finds, that this host's copy of a

@@ -131,10 +131,8 @@ func (r *reporter) recheck(ctx context.Context, view roster.View, news block.Rep
 // measure adds a member's bytes to the news if they have changed enough.
 func (r *reporter) measure(ctx context.Context, view roster.View, member identity.Key, changed bool, news block.Report) {
 	count := r.counted(ctx, member, math.Inf(1), countTimeout)
-	u := r.stored(member)
-	u.Count = &count.Count
-	answer := r.limits(view).Answer(member, u)
-	now, told := block.Holding{Live: answer.Taken, Kept: answer.Kept}, r.holdings.of(member)[r.self]
+	now := r.answer(view, member, r.stored(member), count).Holding()
+	told := r.holdings.of(member)[r.self]
 	if !changed && !count.whole { // what the index could not sort has not come alive
 		now.Live = min(now.Live, told.Live)
 	}

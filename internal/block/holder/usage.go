@@ -92,8 +92,14 @@ func (s *Server) usage(ctx context.Context, view roster.View, member identity.Ke
 	if !live || u.Taken == 0 {
 		return block.Usage{Taken: int64(u.Taken)}
 	}
-	u.Count = s.count(ctx, member, u.Taken, countPatience)
-	return s.limits(view).Answer(member, u)
+	return s.answer(view, member, u, s.counted(ctx, member, u.Taken, countPatience))
+}
+
+func (s *Server) answer(view roster.View, member identity.Key, u quota.Usage, count counted) block.Usage {
+	u.Count = &count.Count
+	answer := s.limits(view).Answer(member, u)
+	answer.Examples = count.live.examples
+	return answer
 }
 
 // askUsage tells a host how full this one is, and learns the same of it.

@@ -16,6 +16,21 @@ var (
 	DoubtMethod = rpc.Typed[block.Ref, struct{}]{Method: rpc.Method{ID: 86, Name: "block.doubt", Access: rpc.Members, MaxRequest: block.SmallRequest, MaxReply: block.SmallReply}}
 )
 
+// ListedMethod says of each block whether a host's catalogue lists it.
+var ListedMethod = rpc.Typed[ListedQuery, []bool]{Method: rpc.Method{
+	ID: 253, Name: "block.listed", Access: rpc.Members, ReadOnly: true,
+	MaxRequest: 32 * MaxListed, MaxReply: block.SmallReply,
+}}
+
+// MaxListed is the most blocks in a ListedQuery.
+const MaxListed = 1024
+
+// ListedQuery names blocks of one volume.
+type ListedQuery struct {
+	Volume block.Volume `cbor:"1,keyasint"`
+	Blocks []block.ID   `cbor:"2,keyasint"`
+}
+
 // Query asks for a run of bytes in a block.
 type Query struct {
 	Ref    block.Ref `cbor:"1,keyasint"`

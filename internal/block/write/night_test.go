@@ -9,7 +9,6 @@ import (
 	"keyroute.example/keyroute/internal/block/fixture"
 	"keyroute.example/keyroute/internal/block/holder"
 	"keyroute.example/keyroute/internal/block/store"
-	"keyroute.example/keyroute/internal/knownbug"
 )
 
 // At a third of the others' size the two share a few volumes, and at a thousandth none.
@@ -172,9 +171,6 @@ func TestAQuotaThatWasFilledAtNightIsNotFilledAgainByDay(t *testing.T) {
 }
 
 func TestDeletingAtNightFreesTheQuotaOnLaptopsThatSleep(t *testing.T) {
-	if knownbug.Open(t, "night-quota", `has stored 0\.\d+ of its quota`) {
-		return
-	}
 	blocktest.WithCooperative(t, 0, func(c *blocktest.Cooperative) {
 		x := &index{}
 		c.Index = x

@@ -271,3 +271,5 @@ func (h *Hosts) Prefetched() []uint32 {
 func (holders) DropCache() {}
 
 func (holders) Asleep(block.Volume) (some, all bool) { return false, false }
+
+func (holders) Unseen(context.Context, []block.Ref) []block.Ref { return nil }

@@ -57,6 +57,9 @@ type Tuning struct {
 	// for a restart, or most of a client's own limit.
 	GiveUp, GiveUpAwake               time.Duration
 	PatientGiveUp, PatientGiveUpAwake time.Duration
+	// If every host that is awake has answered too, a first try waits only for a holder that has just woken. The
+	// wait holds one of a browser's few connections.
+	GiveUpAgreed time.Duration
 }
 
 // Default is the tuning that gateways run with.
@@ -84,6 +87,7 @@ var Default = Tuning{
 
 	GiveUp: 2500 * time.Millisecond, GiveUpAwake: 12 * time.Second,
 	PatientGiveUp: 20 * time.Second, PatientGiveUpAwake: 45 * time.Second,
+	GiveUpAgreed: 400 * time.Millisecond,
 }
 
 // How long things are remembered, and how many.
