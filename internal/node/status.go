@@ -8,6 +8,7 @@ import (
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/host"
 	"keyroute.example/keyroute/internal/object/undo"
+	"keyroute.example/keyroute/internal/roster/habit"
 	"keyroute.example/keyroute/internal/status"
 )
 
@@ -16,7 +17,7 @@ func (n *Node) openStatus() error {
 		Name: n.Config.Name, Endpoint: n.RPC, Mesh: n.Mesh, Roster: n.Roster.State, Now: n.Now, Trouble: n.trouble,
 		Host: func() status.Host {
 			if h := n.Host(); h != nil {
-				return hostStatus{h}
+				return hostStatus{h, n.habits}
 			}
 			return nil
 		},
@@ -48,7 +49,10 @@ func (n *Node) s3KeyName(id string) string {
 	return ""
 }
 
-type hostStatus struct{ *host.Host }
+type hostStatus struct {
+	*host.Host
+	habits *habit.Tracker
+}
 
 func (h hostStatus) Work() status.Work {
 	if fault := h.Store.Health().Fault(); fault != nil {
@@ -66,7 +70,7 @@ func (h hostStatus) Work() status.Work {
 		Used:         h.Store.Usage().Bytes, Spare: h.Spares.Usage().Bytes, Full: h.Blocks.Full(), ThirdCopies: int64(h.Repair.Owed()),
 		RepairBlocks: p.FetchBlocks, RepairBytes: p.FetchBytes, RepairRate: int64(p.ReceiveRate),
 		MovingBytes: p.HandOnBytes, Damaged: int64(p.Damaged), Gone: status.Tags(p.Gone), Liars: status.Tags(p.Liars), Resigned: status.Tags(p.Resigned),
-		DiskFault: status.FaultText(fault), NoRoom: store.DiskFull(fault), Tireless: h.Index.Original().Tireless(), RanADay: h.Index.Original().RanADay(),
+		DiskFault: status.FaultText(fault), NoRoom: store.DiskFull(fault), RanADay: h.habits.SawANight(),
 		Stranded: int64(h.Index.Stranded()), Hopeless: int64(halts.Hopeless), Awaited: status.Tags(halts.Awaited),
 		Ailing: status.Tags(halts.Ailing), Uncompared: halts.Uncompared, Uncarried: int64(halts.Uncarried), Uncollected: p.Uncollected > 0,
 		Short: p.Short.Blocks, OnRemoved: int64(p.Short.OnRemoved), Checking: p.Short.Checking || halts.Checking || p.Short.Overlooked && unseen == "", Placement: p.Short.Placement, Unasked: status.Tags(p.Short.Unasked), Volumes: p.Short.Volumes,

@@ -22,7 +22,7 @@ func (shelf) Work() Work             { return Work{} }
 func (s shelf) Holds(block.Ref) Copy { return Copy(s) }
 
 // search has a census look for one block in each of many volumes, among laptops in homes of their own.
-func search(t *testing.T, homes int, removed []int, has func(i int) (c Copy, awake bool)) Data {
+func search(t *testing.T, homes int, removed []int, has func(i int) (c Copy, awake bool), nightly ...int) Data {
 	net := rpctest.New()
 	defer net.Close()
 	var hosts []roster.Device
@@ -41,12 +41,16 @@ func search(t *testing.T, homes int, removed []int, has func(i int) (c Copy, awa
 			c.laptops[host.Key] = Laptop{Awake: awake}
 		}
 	}
+	for _, i := range nightly {
+		source.SetHabit(hosts[i].Key, roster.UpLastNight)
+	}
 	c.view = source.Current()
 	var all []*copies
 	for v := range block.Volume(sampleObjects) {
 		all = append(all, &copies{ref: block.Ref{Volume: v}})
 	}
 	c.find(t.Context(), all)
+	c.findNightly(t.Context(), all)
 	for _, b := range all {
 		c.tally([]*copies{b})
 	}

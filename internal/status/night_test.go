@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/rostertest"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -16,11 +17,15 @@ func TestStatusAsksForEnoughLaptopsToStayAwake(t *testing.T) {
 		heard := map[identity.Key]reply{}
 		for i := range laptops {
 			var host reply
-			host.Work = Work{Tireless: i < tireless, RanADay: ranADay}
+			host.Work = Work{RanADay: ranADay}
 			key := identity.Key{byte(i), byte(i >> 8)}
-			heard[key], hosts = host, append(hosts, roster.Device{Key: key, Home: roster.HomeID{byte(i % homes)}})
+			heard[key], hosts = host, append(hosts, roster.Device{Key: key, Home: rostertest.Home(i % homes)})
 		}
-		return countNight(hosts, heard)
+		source := rostertest.New(hosts...)
+		for _, host := range hosts[:tireless] {
+			source.SetHabit(host.Key, roster.UpLastNight)
+		}
+		return countNight(source.Current(), heard)
 	}
 	if n := count(100, 15, 0, false); n != nil {
 		t.Errorf("before the first night: %+v", n)
@@ -35,5 +40,23 @@ func TestStatusAsksForEnoughLaptopsToStayAwake(t *testing.T) {
 	}
 	if n := count(10, 1, 2, true); n.Level != Notice {
 		t.Errorf("two in one home: %+v", n)
+	}
+}
+
+func TestStatusSaysHowMuchWillBeReadableTonight(t *testing.T) {
+	// The first three laptops have everything, the fourth has spare copies, and the fifth nothing.
+	has := func(i int) (Copy, bool) {
+		return []Copy{CountedCopy, CountedCopy, CountedCopy, SpareCopy, NoCopy}[i], true
+	}
+	for awake, want := range map[int]int{0: sampleObjects, 3: sampleObjects, 4: 0} {
+		if d := search(t, 5, nil, has, awake); d.Nightly != want {
+			t.Errorf("if laptop %d stays awake, %d objects are readable", awake, d.Nightly)
+		}
+	}
+	view := rostertest.New(roster.Device{Key: identity.Key{1}, Home: rostertest.Home(1)}).Current()
+	var n Night
+	n.noteData(view, &Data{Checked: 300, Nightly: 299})
+	if !strings.Contains(n.Text, "99% of your objects") || !strings.Contains(n.Text, "about 1 more") {
+		t.Error(n.Text)
 	}
 }

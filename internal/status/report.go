@@ -114,6 +114,8 @@ type Data struct {
 	Short   int `json:"short_of_copies"`     // readable, but an awake holder lacks it
 	Asleep  int `json:"all_holders_asleep"`
 	Missing int `json:"missing"` // every laptop has answered or is gone, and none has it
+	// Nightly of the checked objects have a copy of every block on a laptop that stays awake at night.
+	Nightly int `json:"readable_at_night"`
 	// WentBack says that the index lacks a version which this device has written or read.
 	WentBack bool `json:"went_back,omitempty"`
 	// FewestHomes is the least number of homes that confirmed a checked block.

@@ -61,14 +61,14 @@ type Work struct {
 	Uncompared   bool     `cbor:"61,keyasint,omitempty"` // since its upgrade it has not ruled out that a rescue gave it up
 	Reseating    int64    `cbor:"59,keyasint,omitempty"` // partitions in which an awake laptop has yet to serve again
 	Spare        int64    `cbor:"30,keyasint,omitempty"` // bytes of spare copies, beside Used
-	Tireless     bool     `cbor:"40,keyasint,omitempty"` // it stays awake at night
-	RanADay      bool     `cbor:"41,keyasint,omitempty"` // so it would know
-	Full         bool     `cbor:"16,keyasint,omitempty"` // it takes no new blocks, to keep room for repair or third copies
-	Uncollected  bool     `cbor:"17,keyasint,omitempty"` // it has long been unable to learn which of its blocks to erase
-	DiskFault    string   `cbor:"20,keyasint,omitempty"`
-	NoRoom       bool     `cbor:"22,keyasint,omitempty"` // DiskFault is only a lack of room for the index
-	Unseen       string   `cbor:"23,keyasint,omitempty"` // why it may have blocks that it cannot show, although its disk works
-	Resigned     []uint32 `cbor:"21,keyasint,omitempty"` // tags of those in Gone that signed that their own disks do not work
+	// 40 is retired.
+	RanADay     bool     `cbor:"41,keyasint,omitempty"` // so it would know
+	Full        bool     `cbor:"16,keyasint,omitempty"` // it takes no new blocks, to keep room for repair or third copies
+	Uncollected bool     `cbor:"17,keyasint,omitempty"` // it has long been unable to learn which of its blocks to erase
+	DiskFault   string   `cbor:"20,keyasint,omitempty"`
+	NoRoom      bool     `cbor:"22,keyasint,omitempty"` // DiskFault is only a lack of room for the index
+	Unseen      string   `cbor:"23,keyasint,omitempty"` // why it may have blocks that it cannot show, although its disk works
+	Resigned    []uint32 `cbor:"21,keyasint,omitempty"` // tags of those in Gone that signed that their own disks do not work
 
 	// ReserveTaker is the member, if any, whose blocks have taken much of the room that it keeps for repair.
 	ReserveTaker identity.Key `cbor:"70,keyasint,omitzero"`
@@ -218,7 +218,7 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 	})
 	s.noteLastSeen(ctx, r.Homes, heard)
 	r.Awake, r.Repair = countAwake(r.Self, r.Homes, refused), sumRepair(heard)
-	r.Night = countNight(state.Hosts(), heard)
+	r.Night = countNight(state, heard)
 	r.Space = noteUncollected(judgeSpace(state, r.Homes, heard), r.Homes, heard)
 	r.Space = noteTakers(r.Space, r.Homes, heard, state.Name)
 	r.Repair.noteShort(state, r.Homes, heard, removed)
@@ -237,6 +237,7 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 			changes := make(chan *Changes, 1)
 			go func() { changes <- s.checkChanges(ctx) }()
 			r.Data = s.checkData(ctx, state, r, removed, depth)
+			r.Night.noteData(state, r.Data)
 			r.Changes = <-changes
 			r.Data.noteChanges(r.Changes)
 			r.Repair.noteData(r.Data)

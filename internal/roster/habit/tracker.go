@@ -75,6 +75,12 @@ func (t *Tracker) Claim(wasSteady bool) (habit roster.Habit, steady bool) {
 	return diary.Habit(told), diary.Steady(wasSteady)
 }
 
+// SawANight reports whether the laptop has slept, or has stayed awake for a night. Until then its claim says nothing.
+func (t *Tracker) SawANight() bool {
+	diary, _ := t.look()
+	return diary.Lapses > 0 || diary.Streak >= oneNight
+}
+
 // look brings the diary up to date.
 func (t *Tracker) look() (diary Diary, told bool) {
 	t.mu.Lock()
