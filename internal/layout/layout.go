@@ -29,8 +29,8 @@ const (
 	partitionSubjects = 2 << 32
 )
 
-// maxWeight bounds one laptop's weight, so that sums over a cooperative cannot overflow.
-const maxWeight = 1 << 48
+// MaxWeight bounds one laptop's weight, so that sums over a cooperative cannot overflow.
+const MaxWeight = 1 << 48
 
 // Layout ranks one list of hosts. A ranking takes a few microseconds, so none is stored. It is safe
 // for concurrent use, and callers own the slices that it returns.
@@ -165,7 +165,7 @@ func newTable(hosts []roster.Device, weigh func(roster.Device) int64) *table {
 	})
 	t := &table{weights: map[roster.HomeID]int64{}}
 	for _, i := range order {
-		host, weight := hosts[i], min(weigh(hosts[i]), maxWeight)
+		host, weight := hosts[i], min(weigh(hosts[i]), MaxWeight)
 		if t.weights[host.Home] == 0 {
 			t.homes = append(t.homes, entrant{seed: seedOf(host.Home[:]), index: len(t.homes)})
 			t.laptops = append(t.laptops, nil)

@@ -15,7 +15,7 @@ func (l *Layout) Share(weight int64) float64 { return min(1, float64(weight)*l.d
 func (t *table) density() float64 {
 	weights := slices.Sorted(maps.Values(t.weights))
 	if len(weights) <= Copies {
-		return 1 / float64(slices.Min(append(weights, maxWeight)))
+		return 1 / float64(slices.Min(append(weights, MaxWeight)))
 	}
 	// A ranking is a race. A home holds about the volumes in which it has finished by the time that three usually have.
 	held := func(homes []int64, by float64) (sum float64) {

@@ -68,8 +68,10 @@ func Own(view roster.View, member identity.Key, bucket uint16, turn int, standin
 			first, best = i, draw
 		}
 	}
+	own = slices.Concat(own[first:], own[:first])
+	Steer(view, own[:min(len(own), Choices(view))], false)
 	for i := 0; i < len(own) && found <= turn%ownWidth; i++ {
-		v := own[(first+i)%len(own)]
+		v := own[i]
 		if takers := Takers(view, v, Copies+Spares, standing); takers != nil {
 			volume, hosts, found = v, takers, found+1
 		}

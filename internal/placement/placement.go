@@ -1,7 +1,7 @@
 // Package placement says who should hold a volume, in which role, and in which order a reader should ask.
 //
 // Everything here is a pure function of the roster and of the verdicts on hosts that are gone. Who is
-// asleep is never an input, which is why a nap moves no data.
+// asleep is never an input, which is why a nap moves no data. A week of the same habit is, through the roster.
 package placement
 
 import (
@@ -71,17 +71,21 @@ func RoleAt(place int) Role {
 // Ranking is the hosts of the first n slots of a plan: the first of each home in the Succession.
 // It is cheaper than the whole plan.
 func Ranking(view roster.View, volume uint16, gone Gone, n int) []roster.Device {
-	hosts := layout.Of(view).Volume(volume, min(n+len(gone), Reach))
-	firsts := len(hosts)
-	if hosts = without(gone, hosts); len(hosts) < min(n, firsts) {
-		seen := map[roster.HomeID]bool{}
-		hosts = slices.DeleteFunc(Succession(view, volume, gone), func(host roster.Device) bool {
-			again := seen[host.Home]
-			seen[host.Home] = true
-			return again
-		})
+	if !FollowsHabits(view) {
+		hosts := layout.Of(view).Volume(volume, min(n+len(gone), Reach))
+		wanted := min(n, len(hosts))
+		hosts = without(gone, hosts)
+		if len(hosts) >= wanted {
+			return hosts[:wanted]
+		}
 	}
-	return hosts[:min(n, len(hosts))]
+	var hosts []roster.Device
+	for _, host := range Succession(view, volume, gone) {
+		if len(hosts) < n && placeOfHome(hosts, host.Home) < 0 {
+			hosts = append(hosts, host)
+		}
+	}
+	return hosts
 }
 
 // Succession lists every laptop that may be given a copy of a volume's blocks, best first. A block belongs on the first
@@ -90,7 +94,9 @@ func Ranking(view roster.View, volume uint16, gone Gone, n int) []roster.Device 
 // Every home's first laptop comes before any home's second, so that a lost laptop is repaired over many lines and where
 // readers look first. Verdicts only leave laptops out, so any two keep their order.
 func Succession(view roster.View, volume uint16, gone Gone) []roster.Device {
-	return without(gone, layout.Of(view).Laptops(volume, Reach))
+	order := layout.Of(view).Laptops(volume, Reach)
+	steadyTrade(view).edit(order, volume)
+	return without(gone, order)
 }
 
 func without(gone Gone, hosts []roster.Device) []roster.Device {
@@ -105,6 +111,14 @@ func Holders(view roster.View, volume uint16, gone Gone) []roster.Device {
 // Search lists every laptop that may have blocks of a volume, the likeliest first, removed ones included. It is
 // for a reader whom the plan has failed, as happens while blocks follow a change of the roster.
 func Search(view roster.View, volume uint16) []roster.Device {
+	holders := Holders(view, volume, nil)
+	others := slices.DeleteFunc(searchByLayout(view, volume), func(host roster.Device) bool {
+		return slices.Contains(holders, host)
+	})
+	return append(holders, others...)
+}
+
+func searchByLayout(view roster.View, volume uint16) []roster.Device {
 	if len(view.Removed()) == 0 {
 		return layout.Of(view).Search(volume)
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
@@ -55,6 +56,7 @@ type chooser struct {
 	view     roster.View
 	first    uint16
 	stride   uint16
+	steered  []uint16 // the first volumes of that order, with those that suit the laptops' habits in front
 	backup   *backupTurn
 	previous *choice
 	hasty    bool // settle for the first two holders that agree
@@ -63,7 +65,8 @@ type chooser struct {
 }
 
 // choose finds a volume whose holders take an upload of the given size. It considers the member's own
-// volumes for a backup, then previous, and then volumes in an order that depends only on the object's affinity.
+// volumes for a backup, then previous, and then volumes in an order that depends only on the object's affinity
+// and on the laptops' habits.
 func (c *Writer) choose(ctx context.Context, object *site, previous *choice, size int64, hasty bool) (*choice, error) {
 	over := make(chan struct{})
 	defer close(over)
@@ -71,6 +74,7 @@ func (c *Writer) choose(ctx context.Context, object *site, previous *choice, siz
 		writer: c, backup: object.backup, previous: previous, hasty: hasty, start: time.Now(), probes: map[identity.Key]*probe{},
 		first: binary.BigEndian.Uint16(object.affinity[:]), stride: binary.BigEndian.Uint16(object.affinity[2:]) | 1,
 	}
+	s.steer(c.cfg.Roster.Current(), size)
 	// A probe outlives the search, to tell later blocks about a third holder that never answered.
 	news := make(chan func())
 	report := func(apply func()) {
@@ -141,6 +145,9 @@ func (s *chooser) best(now time.Time) (volume block.Volume, holders []roster.Dev
 	if volume, holders = s.own(now); holders != nil {
 		return volume, holders
 	}
+	if volume, holders = s.nightly(now); holders != nil {
+		return volume, holders
+	}
 	ranks, top := layout.Of(s.view), -1
 	perfect := worthGood * min(placement.Copies, ranks.Homes())
 	for i := -1; i < layout.Volumes && top < perfect; i++ {
@@ -176,7 +183,19 @@ func (s *chooser) best(now time.Time) (volume block.Volume, holders []roster.Dev
 	return volume, holders
 }
 
+func (s *chooser) steer(view roster.View, size int64) {
+	volumes := make([]uint16, placement.Choices(view))
+	for i := range volumes {
+		volumes[i] = uint16(s.nth(i))
+	}
+	placement.Steer(view, volumes, size >= 0 && size <= block.MaxSize)
+	s.steered = volumes
+}
+
 func (s *chooser) nth(i int) block.Volume {
+	if i >= 0 && i < len(s.steered) {
+		return block.Volume(s.steered[i])
+	}
 	return block.Volume((s.first + uint16(i)*s.stride) % layout.Volumes)
 }
 
@@ -193,9 +212,8 @@ func (s *chooser) twoHomesMayDo(now time.Time) bool {
 	return false
 }
 
-// standIns is for when the laptops that are awake are so small that no volume has two of them as holders.
-func (s *chooser) standIns(now time.Time) (block.Volume, []roster.Device) {
-	standing := func(host identity.Key) placement.Standing {
+func (s *chooser) standing(now time.Time) func(identity.Key) placement.Standing {
+	return func(host identity.Key) placement.Standing {
 		switch worth := s.worth(host, now); {
 		case worth >= worthBusy:
 			return placement.Usable
@@ -204,6 +222,30 @@ func (s *chooser) standIns(now time.Time) (block.Volume, []roster.Device) {
 		}
 		return placement.Away
 	}
+}
+
+// nightly is for a night in which volumes have one steady holder each. That one takes the block, and two hosts stand in
+// until the morning. A longer search would find only the few volumes that have more holders awake, and overfill them.
+func (s *chooser) nightly(now time.Time) (block.Volume, []roster.Device) {
+	if !placement.FollowsHabits(s.view) || placement.Daytime(s.view, s.writer.contacts.Doubted) {
+		return 0, nil
+	}
+	volumes := s.steered
+	if s.previous != nil {
+		volumes = slices.Concat([]uint16{uint16(s.previous.volume)}, volumes)
+	}
+	for _, v := range volumes {
+		takers := placement.Takers(s.view, v, placement.Reach, s.standing(now))
+		if takers != nil && takers[0].Steady && slices.Contains(placement.Holders(s.view, v, nil), takers[0]) {
+			return block.Volume(v), takers
+		}
+	}
+	return 0, nil
+}
+
+// standIns is for when the laptops that are awake are so small that no volume has two of them as holders.
+func (s *chooser) standIns(now time.Time) (block.Volume, []roster.Device) {
+	standing := s.standing(now)
 	for i := range layout.Volumes {
 		if takers := placement.Takers(s.view, uint16(s.nth(i)), placement.Reach, standing); takers != nil {
 			return s.nth(i), takers

@@ -2,6 +2,7 @@ package clerk
 
 import (
 	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/statement"
 )
 
@@ -23,7 +24,7 @@ func (a *announcer) check(c Config) error {
 		return nil
 	}
 	last := s.Announcement(self.Key)
-	next := c.wanted(last, s.Week())
+	next := c.wanted(s, last)
 	if next.Habit != a.habit || s.Week() != a.week {
 		*a = announcer{habit: next.Habit, week: s.Week()}
 	}
@@ -42,7 +43,7 @@ func (a *announcer) check(c Config) error {
 }
 
 // wanted is the last announcement, with all that has changed since.
-func (c Config) wanted(last statement.Announcement, week int) statement.Announcement {
+func (c Config) wanted(s *ledger.State, last statement.Announcement) statement.Announcement {
 	next := last
 	next.Program = c.Program
 	if c.Habits == nil {
@@ -52,8 +53,23 @@ func (c Config) wanted(last statement.Announcement, week int) statement.Announce
 	next.Habit = habit
 	turned := next
 	turned.Turns++
-	if steady != last.Steady() && turned.Allowed(week) {
-		return turned
+	if steady == last.Steady() || !turned.Allowed(s.Week()) {
+		return next
 	}
-	return next
+	if steady && !hasNights(s) {
+		return next
+	}
+	return turned
+}
+
+// hasNights reports whether a tenth of the laptops sleep. If all stay awake they would become steady one by one, and
+// data would move to the first of them and back again for nothing.
+func hasNights(view roster.View) bool {
+	sleepers := 0
+	for _, host := range view.Hosts() {
+		if view.Habit(host.Key) == roster.Sleeps {
+			sleepers++
+		}
+	}
+	return 10*sleepers >= len(view.Hosts())
 }

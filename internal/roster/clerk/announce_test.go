@@ -1,0 +1,59 @@
+package clerk
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"path/filepath"
+	"sync"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keyroute.example/keyroute/internal/level"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/habit"
+	"keyroute.example/keyroute/internal/roster/ledger"
+	"keyroute.example/keyroute/internal/roster/rostertest"
+	"keyroute.example/keyroute/internal/roster/statement"
+)
+
+func TestALaptopBecomesSteadyAfterAWeekIfOthersSleep(t *testing.T) {
+	const day, laptops = 2 * time.Minute, 3
+	for _, awake := range []int{1, laptops} {
+		synctest.Test(t, func(t *testing.T) {
+			signer := rostertest.NewSigner(laptops, laptops)
+			store, err := ledger.Create(t.TempDir(), signer.Cooperative, signer.Charter)
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer store.Close()
+			var running sync.WaitGroup
+			defer running.Wait()
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			for i := range awake {
+				dir := t.TempDir()
+				// The diary cannot be saved, which costs nothing while the laptop runs.
+				tracker := habit.Open(filepath.Join(dir, "missing", "habit.json"), func() time.Duration { return day })
+				c := Config{
+					Dir: dir, Secret: rostertest.Secret(fmt.Sprintf("m%d-host", i)), Store: store, Network: &line{}, Habits: tracker,
+					Program: statement.Program{Supports: level.Supported, Generation: day}, Log: slog.New(slog.DiscardHandler),
+				}
+				running.Go(func() { tracker.Run(ctx) })
+				running.Go(func() { _ = Run(ctx, c) })
+			}
+			for night := 1; night <= 8; night++ {
+				time.Sleep(day)
+				want := roster.UpLastNight
+				if night >= 3 {
+					want = roster.UpEveryNight
+				}
+				d, _ := store.State().Device(rostertest.Key("m0-host"))
+				if got := store.State().Habit(d.Key); got != want || d.Steady != (night >= 7 && awake < laptops) {
+					t.Fatalf("%d awake, night %d: habit %d, steady %t", awake, night, got, d.Steady)
+				}
+			}
+		})
+	}
+}
