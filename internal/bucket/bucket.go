@@ -109,7 +109,11 @@ func (b *Bucket) fetch(ctx context.Context, name index.Name, hint func(index.Rec
 		return nil, b.explainRefusal(ctx, err)
 	}
 	b.noteGeneration(lookup.Generation)
-	f := &Record{Lookup: lookup}
+	return b.openRecord(ctx, lookup)
+}
+
+func (b *Bucket) openRecord(ctx context.Context, lookup index.Lookup) (_ *Record, err error) {
+	f, name := &Record{Lookup: lookup}, lookup.Record.Entry.Name
 	if f.void = lookup.Leftover || name.Guarded() || IsBlank(lookup.Record); f.void || lookup.Record.Entry.Stamp.IsZero() {
 		return f, nil
 	}

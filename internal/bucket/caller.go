@@ -25,6 +25,8 @@ type Caller struct {
 	ClockLag time.Duration
 	// AccessKey is the ID of the S3 key that signed the request. Its writes name that in their history.
 	AccessKey string
+	// Invocation is what the client has named its request, and repeats in each retry. It may be empty.
+	Invocation string
 
 	// Undoes is set if its writes put earlier versions back. See index.Record.
 	Undoes bool

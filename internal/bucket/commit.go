@@ -3,6 +3,7 @@ package bucket
 import (
 	"cmp"
 	"context"
+	"errors"
 	"strings"
 	"time"
 
@@ -24,31 +25,14 @@ type Slot struct {
 
 // Reserve is the first round of a write. It fails if the bucket is absent, or this member may not write there.
 func (b *Bucket) Reserve(ctx context.Context, name string) (*Slot, error) {
-	return b.ReserveBy(ctx, b.Index().Reserve, name)
-}
-
-// reserver is one of the index's ways to reserve.
-type reserver func(context.Context, index.Bucket, index.Name) (index.Reservation, error)
-
-// ReserveBy is Reserve by another of the index's ways.
-func (b *Bucket) ReserveBy(ctx context.Context, reserve reserver, name string) (*Slot, error) {
 	hash, err := b.Hash(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	s, err := b.ReserveHashed(ctx, reserve, hash)
-	if err == nil {
-		s.name = name
-	}
-	return s, err
-}
-
-// ReserveHashed is ReserveBy for a name that is known only as hosts know it.
-func (b *Bucket) ReserveHashed(ctx context.Context, reserve reserver, name index.Name) (*Slot, error) {
-	s, err := b.reserveOnce(ctx, reserve, name)
+	s, err := b.reserveOnce(ctx, name, hash)
 	if err == nil && b.ownKeys != nil && b.wantsRenewal(s.policy) {
 		if _, err = b.changePolicy(ctx, (*policy).usable); err == nil {
-			s, err = b.reserveOnce(ctx, reserve, name)
+			s, err = b.reserveOnce(ctx, name, hash)
 		}
 	}
 	if err == nil {
@@ -57,10 +41,10 @@ func (b *Bucket) ReserveHashed(ctx context.Context, reserve reserver, name index
 	return s, err
 }
 
-func (b *Bucket) reserveOnce(ctx context.Context, reserve reserver, name index.Name) (_ *Slot, err error) {
-	s := &Slot{bucket: b, asked: clock.Wall(b.set.Now).Now()}
+func (b *Bucket) reserveOnce(ctx context.Context, name string, hash index.Name) (_ *Slot, err error) {
+	s := &Slot{bucket: b, name: name, asked: clock.Wall(b.set.Now).Now()}
 	fetched := b.prefetchPolicy(ctx)
-	s.Reservation, err = reserve(ctx, b.ID, name)
+	s.Reservation, err = b.Index().Reserve(ctx, b.ID, hash)
 	if fetched(); err != nil {
 		return nil, b.explainRefusal(ctx, err)
 	}
@@ -84,15 +68,16 @@ func (s *Slot) Age() time.Duration { return s.asked.Elapsed() }
 // seen in another record.
 func (s *Slot) Commit(ctx context.Context, c format.Content, generation uint64) (format.Summary, error) {
 	c = s.Dated(c)
-	return c.Summary, s.Put(ctx, s.Stamp, c, generation)
+	return c.Summary, s.Put(ctx, c, generation)
 }
 
-// CommitUpload is commit for an object that has been on its way since began, and dates it then. A file that changed
-// meanwhile is so newer than its backup, and a sync sends it again.
-func (s *Slot) CommitUpload(ctx context.Context, c format.Content, generation uint64, began time.Time) (format.Summary, error) {
+// DatedBy is Dated for an object that has been on its way since began, unless that is zero.
+func (s *Slot) DatedBy(c format.Content, began time.Time) format.Content {
 	c = s.Dated(c)
-	c.Summary.Modified = min(c.Summary.Modified, began.Add(-s.bucket.set.Caller.ClockLag).UnixMilli())
-	return c.Summary, s.Put(ctx, s.Stamp, c, generation)
+	if !began.IsZero() {
+		c.Summary.Modified = min(c.Summary.Modified, began.Add(-s.bucket.set.Caller.ClockLag).UnixMilli())
+	}
+	return c
 }
 
 // Dated dates an object by its client's clock, if that is slow. Uploads and parts expire by the gateway's.
@@ -105,26 +90,34 @@ func (s *Slot) Dated(c format.Content) format.Content {
 	return c
 }
 
-// Put stores c under any version that no other record has.
-func (s *Slot) Put(ctx context.Context, stamp index.Stamp, c format.Content, generation uint64) error {
+// Put stores c as it is. If a conditional write has come between, it goes on under a later stamp.
+func (s *Slot) Put(ctx context.Context, c format.Content, generation uint64) error {
 	b := s.bucket
-	s.noteEarlier(&c)
-	c.Detail.AccessKey = b.set.Caller.AccessKey
-	record, err := format.Seal(s.policy.keys, s.policy.keyID(), stamp, c)
+	record, err := s.seal(c)
 	if err != nil {
-		return Explain(err)
+		return err
 	}
-	record.Undoes = b.set.Caller.Undoes
-	if stamp == s.Stamp {
-		_, err = b.Index().Put(ctx, b.ID, record, generation, b.set.Caller.Client)
-	} else {
-		_, err = b.Index().PutBelow(ctx, b.ID, record, generation, s.Stamp, b.set.Caller.Client)
+	_, err = b.Index().Put(ctx, b.ID, record, generation)
+	if barred, resumable := errors.AsType[*index.Barred](err); resumable {
+		again := func(*Slot, *Record) (format.Content, uint64, error) { return c, generation, nil }
+		_, err = b.update(ctx, c.Summary.Name, index.Edit{Resumes: barred}, again)
+		return NeverDenied(err)
 	}
 	if err != nil {
 		return NeverDenied(Explain(err))
 	}
 	b.listing.Wrote()
 	return nil
+}
+
+// seal makes the record that stores c under the slot's stamp.
+func (s *Slot) seal(c format.Content) (index.Record, error) {
+	caller := s.bucket.set.Caller
+	s.noteEarlier(&c)
+	c.Detail.AccessKey = caller.AccessKey
+	record, err := format.Seal(s.policy.keys, s.policy.keyID(), s.Stamp, c)
+	record.Undoes = caller.Undoes
+	return record, Explain(err)
 }
 
 // noteEarlier records what a client can know of the versions that c replaces. A date has whole seconds, and is that of

@@ -114,23 +114,23 @@ func (p *policy) begin() {
 	}
 }
 
-// bury writes down the deletion of a bucket whose policy is still closing, so that seats refuse its guests. The
-// version lies just above the closing's, and so below that of any policy which makes the bucket again.
+// bury writes down the deletion of a bucket whose policy is still closing, so that seats refuse its guests.
 func (b *Bucket) bury(ctx context.Context, p *policy) error {
 	if p.closing == nil {
 		return nil
 	}
-	buried, err := b.rewritable(p)
-	if err != nil {
-		return err
+	_, err := b.updatePolicy(ctx, func(current *policy) (*policy, error) {
+		if current.closing == nil || current.closing.ID != p.closing.ID {
+			return nil, errUnchanged // another device has buried it, or made it again
+		}
+		buried, err := b.rewritable(current)
+		buried.closing = nil
+		return &buried, err
+	})
+	if errors.Is(err, errUnchanged) {
+		return nil
 	}
-	buried.closing = nil
-	buried.stamp.Tie++
-	record, err := b.encodePolicy(&buried)
-	if err == nil {
-		_, err = b.Index().Put(ctx, b.ID, record, b.generation.Load())
-	}
-	return Explain(err)
+	return err
 }
 
 // seemsEmpty is checkEmpty for a bucket that is not closing. It lists the objects rather than read thousands of parts.
@@ -171,9 +171,9 @@ func (b *Bucket) checkEmpty(ctx context.Context, p *policy, unfinished func(name
 func (b *Bucket) release(ctx context.Context, closed *policy, stamps map[string]index.Stamp) {
 	group, ctx := b.set.newCalls(ctx)
 	for name, stamp := range stamps {
-		s := &Slot{bucket: b, name: name, policy: closed}
+		s := &Slot{Reservation: index.Reservation{Stamp: stamp}, bucket: b, name: name, policy: closed}
 		group.Go(func() error {
-			return s.Put(ctx, stamp, s.Dated(format.Content{Deleted: true}), b.generation.Load())
+			return s.Put(ctx, s.Dated(format.Content{Deleted: true}), b.generation.Load())
 		})
 	}
 	if err := group.Wait(); err != nil {

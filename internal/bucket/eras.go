@@ -302,13 +302,18 @@ func (set *Set) Confirm(ctx context.Context, seen Sharing) error {
 	if err != nil {
 		return err
 	}
-	c := change{Bucket: b, mends: seen.Spoilt, edit: func(p *policy) error {
+	start := func(current *policy) *policy {
+		if seen.Spoilt {
+			return cmp.Or(b.mended(current), current)
+		}
+		return current
+	}
+	_, err = b.changePolicyFrom(ctx, start, func(p *policy) error {
 		if p.confirmed = true; !slices.Equal(p.grants, seen.Grants) {
 			return errOvertaken
 		}
 		return p.usable()
-	}}
-	_, err = c.run(ctx)
+	})
 	return err
 }
 

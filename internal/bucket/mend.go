@@ -119,5 +119,5 @@ func (c *CatalogCheck) mend(ctx context.Context, entry spoiltEntry) error {
 	if err := c.catalog.staysShut(entry.record); err != nil {
 		return err
 	}
-	return s.Put(ctx, s.Stamp, *entry.was, s.Generation) // with its date, which is the bucket's
+	return s.Put(ctx, *entry.was, s.Generation) // with its date, which is the bucket's
 }

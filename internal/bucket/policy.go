@@ -25,8 +25,6 @@ type policy struct {
 	grants  []index.Grant
 	keyIDs  []seal.KeyID   // every key that a record may be sealed under; the last seals new ones
 	due     *seal.KeyID    // one of keyIDs that is to seal new records, once this policy is final
-	edits   []uint64       // the latest that made it
-	serial  uint64         // how many edits have made it
 	floor   uint64         // see index.Record
 	closing *index.Closing // likewise; exists and floor then follow its verdict
 	link    *seal.KeyID    // names the key in the code, while the bucket is shared with everyone
@@ -36,15 +34,13 @@ type policy struct {
 	policyEras
 }
 
-// policyDetail is the Detail of the policy record. It is signed but not secret.
+// policyDetail is the Detail of the policy record. It is signed but not secret. Releases up to 0.4 also wrote the keys 5 and 7.
 type policyDetail struct {
 	Format  int                     `cbor:"1,keyasint"`
 	KeyIDs  []seal.KeyID            `cbor:"2,keyasint,omitempty"`
 	Wrapped map[identity.Key][]byte `cbor:"3,keyasint,omitempty"` // what the first releases wrote in place of Ring
 	Due     *seal.KeyID             `cbor:"4,keyasint,omitempty"`
-	Edits   []uint64                `cbor:"5,keyasint,omitempty"`
 	Ring    *seal.Ring              `cbor:"6,keyasint,omitempty"` // the keys, for members who are named
-	Serial  uint64                  `cbor:"7,keyasint,omitempty"`
 	Link    *seal.KeyID             `cbor:"8,keyasint,omitempty"`
 	Posted  []byte                  `cbor:"9,keyasint,omitempty"`  // the keys, for whoever has the code
 	Era     int                     `cbor:"10,keyasint,omitempty"` // the owner's; after era 0, its signature follows the detail
@@ -206,8 +202,8 @@ func (b *Bucket) decodePolicy(record index.Record) (*policy, error) {
 	default:
 		return nil, fmt.Errorf("the bucket's policy has format %d, which needs a newer keyroute", d.Format)
 	}
-	p.exists, p.keyIDs, p.due, p.edits = !record.Entry.Deleted, d.KeyIDs, d.Due, d.Edits
-	p.serial, p.link = d.Serial, d.Link
+	p.exists, p.keyIDs, p.due = !record.Entry.Deleted, d.KeyIDs, d.Due
+	p.link = d.Link
 	if b.successor != (roster.Hash{}) { // elsewhere only a thief can have set it, and no restore would clear it
 		p.restorer = d.Restorer
 	}
@@ -245,7 +241,7 @@ func (b *Bucket) openPosted(d policyDetail) (keys *seal.Bucket) {
 }
 
 func (b *Bucket) encodePolicy(p *policy) (index.Record, error) {
-	d := policyDetail{Format: policyFormat, KeyIDs: p.keyIDs, Due: p.due, Edits: p.edits, Serial: p.serial, Link: p.link, Era: p.era, Eras: p.grantees}
+	d := policyDetail{Format: policyFormat, KeyIDs: p.keyIDs, Due: p.due, Link: p.link, Era: p.era, Eras: p.grantees}
 	name, err := b.ownKeys.Seal(seal.FirstKeyID(p.era), namePlace, []byte(b.name))
 	if err != nil {
 		return index.Record{}, err

@@ -107,7 +107,7 @@ func (r *Restore) Write(ctx context.Context, c format.Content) error {
 	// An overwrite counts as an undo's, or the key's history would look like an attack.
 	b = b.set.As(Caller{AccessKey: ByRestore, Undoes: len(reserved.Held) > 0}).use(b.state)
 	s := &Slot{Reservation: reserved, bucket: b, name: c.Summary.Name, policy: p}
-	return s.Put(ctx, reserved.Stamp, c, reserved.Generation)
+	return s.Put(ctx, c, reserved.Generation)
 }
 
 // Open gives the bucket to its owner.
@@ -149,5 +149,5 @@ func (set *Set) Relist(ctx context.Context, entry format.Content) error {
 	if err != nil {
 		return err
 	}
-	return s.Put(ctx, s.Stamp, entry, s.Generation)
+	return s.Put(ctx, entry, s.Generation)
 }

@@ -211,7 +211,7 @@ func (b *Bucket) bestLink(ctx context.Context, offered, kept *seal.Key) (*policy
 }
 
 // noteLife has the catalog say that this member has seen a life of another member's bucket, if it names an earlier one or
-// none, or has it dismissed. The record loses to any other change of the entry.
+// none, or has it dismissed.
 func (b *Bucket) noteLife(ctx context.Context, floor uint64) {
 	outdated := func(s *format.Share) bool { return s.Floor == nil || *s.Floor < floor || s.Dismissed }
 	if !outdated(b.share.Load()) {
@@ -223,8 +223,13 @@ func (b *Bucket) noteLife(ctx context.Context, floor uint64) {
 	}
 	if outdated(&f.Detail.Share) {
 		f.Detail.Floor, f.Detail.Dismissed = new(max(floor, *cmp.Or(f.Detail.Floor, &floor))), false
-		s := &Slot{bucket: b.set.Catalog(), policy: b.set.Catalog().catalogPolicy()}
-		if s.bucket.sealsSafely(s.policy) != nil || s.Put(ctx, f.Stamp().Beside(), f.Content, f.Lookup.Generation) != nil {
+		unlessChanged := func(s *Slot, current *Record) (format.Content, uint64, error) {
+			if current.Stamp() != f.Stamp() {
+				return format.Content{}, 0, errUnchanged
+			}
+			return f.Content, s.Generation, nil
+		}
+		if _, err := b.set.Catalog().Update(ctx, f.Summary.Name, unlessChanged); err != nil {
 			return // the next listing tries again
 		}
 	}

@@ -7,7 +7,6 @@ import (
 	"context"
 	"fmt"
 
-	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/successor"
 	"keyroute.example/keyroute/internal/roster"
@@ -140,21 +139,19 @@ type leavable struct {
 	bucket *Bucket
 }
 
-func (l leavable) Put(ctx context.Context, in index.Bucket, r index.Record, generation uint64,
-	clients ...*admit.Client) (index.Stamp, error) {
-	return l.check(l.Index.Put(ctx, in, r, generation, clients...))
+func (l leavable) Put(ctx context.Context, in index.Bucket, r index.Record, generation uint64) (index.Stamp, error) {
+	return l.check(l.Index.Put(ctx, in, r, generation))
 }
 
-func (l leavable) PutBelow(ctx context.Context, in index.Bucket, r index.Record, generation uint64,
-	reserved index.Stamp, clients ...*admit.Client) (index.Stamp, error) {
-	return l.check(l.Index.PutBelow(ctx, in, r, generation, reserved, clients...))
+func (l leavable) Update(ctx context.Context, in index.Bucket, name index.Name, edit index.Edit) (index.Stamp, error) {
+	return l.check(l.Index.Update(ctx, in, name, edit))
 }
 
-func (l leavable) check(policy index.Stamp, err error) (index.Stamp, error) {
+func (l leavable) check(stamp index.Stamp, err error) (index.Stamp, error) {
 	if err == nil && l.bucket.leftBehind() {
-		return policy, errLeft
+		return stamp, errLeft
 	}
-	return policy, err
+	return stamp, err
 }
 
 // isLeftBehind reports whether a shared bucket's owner has left it for a successor. Its seats may never answer again,

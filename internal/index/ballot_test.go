@@ -3,6 +3,7 @@ package index_test
 import (
 	"context"
 	"errors"
+	"sync"
 	"testing"
 	"time"
 
@@ -24,14 +25,15 @@ func TestAClosingOutranksTheWritesOfItsEpoch(t *testing.T) {
 		_, _ = s.seeing("owner", seats[0]).Reserve(brief, s.Bucket, index.PolicyName) // now the seats differ
 		deleter := s.seeing("owner", seats[:2]...)
 		s.expect(deleter, "k", "")
-		reservations := make(chan index.Reservation)
-		go func() {
-			reserved, err := deleter.Reserve(ctx, s.Bucket, index.PolicyName)
-			if errors.Is(err, index.ErrOutranked) {
-				reserved, _ = deleter.Reserve(ctx, s.Bucket, index.PolicyName)
-			}
-			reservations <- reserved
-		}()
+		var closing index.Closing
+		var closer sync.WaitGroup
+		closer.Go(func() {
+			s.updatePolicy(deleter, func(reserved index.Reservation) index.Record {
+				floor, _ := record.NextFloor(0, reserved.Stamp)
+				closing = index.Closing{ID: 1, Floor: floor}
+				return index.Record{Closing: &closing}
+			})
+		})
 		s.drop(func(from identity.Key, call rpc.Call) bool {
 			return from == deleter.Key && call.Method == wire.Reserve.Method
 		})
@@ -40,13 +42,7 @@ func TestAClosingOutranksTheWritesOfItsEpoch(t *testing.T) {
 		write, generation := s.next(s.gw, "k", "1")
 		s.drop(nil)
 
-		stamp := (<-reservations).Stamp
-		floor, _ := record.NextFloor(0, stamp)
-		closing := index.Closing{ID: 1, Floor: floor}
-		policy := index.Record{Entry: index.Entry{Stamp: stamp}, Closing: &closing}
-		if _, err := deleter.Put(ctx, s.Bucket, policy, generation); err != nil {
-			s.t.Fatal(err)
-		}
+		closer.Wait()
 		if deleted, err := deleter.Decide(ctx, s.Bucket, closing, true, generation); !deleted {
 			s.t.Fatal(err)
 		}

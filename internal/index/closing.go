@@ -5,13 +5,12 @@ package index
 // misses is answered with that mark, and so is every read of it. Neither counts until the closing has an outcome.
 //
 // Only the device that has seen the bucket empty proposes to delete it. If that device stops, whoever else uses
-// the bucket proposes to keep the bucket. Paxos, on a record of its own, picks one of the two for good.
+// the bucket proposes to keep the bucket. The first of the two to be written, under a name of its own, holds for good.
 
 import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -34,7 +33,7 @@ const (
 	parallelLooks = 64
 )
 
-// closingWaits spaces the looks at a closing, and the proposals of rival devices.
+// closingWaits spaces the looks at a closing.
 var closingWaits = budget.Backoff{First: 50 * time.Millisecond, Max: 500 * time.Millisecond}
 
 // Contents implements Index.
@@ -124,29 +123,24 @@ func (c *Client) Decide(ctx context.Context, bucket Bucket, closing Closing, del
 	return c.propose(ctx, bucket, closing, consent, generation)
 }
 
-// propose reports whether the outcome that is chosen deletes the bucket. An outcome that an earlier proposal has
-// left is proposed again in place of this one.
+var errDecided = errors.New("the closing has an outcome")
+
+// propose writes an outcome unless there is one, and reports whether the one that holds deletes the bucket.
 func (c *Client) propose(ctx context.Context, bucket Bucket, closing Closing, consent []byte, generation uint64) (bool, error) {
-	for wait, began := time.Duration(0), time.Now(); time.Since(began) < quorum.Patience; {
-		deleted := len(consent) > 0
-		reserved, err := c.reserve(ctx, wire.ReserveRequest{Bucket: bucket, Name: closing.OutcomeName(), Deletes: deleted})
-		if earlier := reserved.Replaces; !earlier.Entry.Stamp.IsZero() && earlier.Deletes() != deleted {
-			consent = earlier.Entry.Summary // a promise is for one outcome, so the other needs new ones
-			continue
+	deleted := len(consent) > 0
+	next := func(reserved Reservation) (Record, uint64, error) {
+		if earlier := reserved.Current.Record; !earlier.Entry.Stamp.IsZero() && !reserved.Repeats {
+			deleted = earlier.Deletes()
+			return Record{}, 0, errDecided
 		}
-		if err == nil {
-			_, err = c.Put(ctx, bucket, closing.Outcome(reserved.Stamp, consent), generation)
-		}
-		if err == nil {
-			c.outcomes.Add(closingOf{bucket, closing}, deleted)
-		}
-		if !errors.Is(err, ErrOutranked) {
-			return deleted, err
-		}
-		wait = closingWaits.Next(wait)
-		wake.After(ctx, rand.N(wait))
+		return closing.Outcome(reserved.Stamp, consent), generation, nil
 	}
-	return false, fmt.Errorf("%w: %s", ErrNoQuorum, ErrOutranked.Error())
+	_, err := c.Update(ctx, bucket, closing.OutcomeName(), Edit{Next: next, deletes: deleted})
+	if err != nil && !errors.Is(err, errDecided) {
+		return false, err
+	}
+	c.outcomes.Add(closingOf{bucket, closing}, deleted)
+	return deleted, nil
 }
 
 // closingOf names an outcome.
@@ -189,32 +183,17 @@ func (c *Client) learnOutcome(ctx context.Context, bucket Bucket, closing Closin
 	if err != nil {
 		return false, err
 	}
-	if c.chosen(ctx, bucket, lookup.Record.Entry) {
+	if !lookup.Record.Entry.Stamp.IsZero() {
 		c.outcomes.Add(closingOf{bucket, closing}, lookup.Record.Deletes())
 		return true, nil
 	}
 	if !overdue {
 		return false, nil
 	}
-	if _, err = c.propose(ctx, bucket, closing, lookup.Record.Entry.Summary, lookup.Generation); errors.Is(err, ErrDenied) {
+	if _, err = c.propose(ctx, bucket, closing, nil, lookup.Generation); errors.Is(err, ErrDenied) {
 		return false, nil // the seats hold another outcome by now, or guests have used up their attempts
 	}
 	return err == nil, err
-}
-
-// chosen reports whether a majority holds the outcome with no higher stamp reserved. Seats that disagree may
-// never make a majority either way, so it does not wait long.
-func (c *Client) chosen(ctx context.Context, bucket Bucket, outcome Entry) bool {
-	if outcome.Stamp.IsZero() {
-		return false
-	}
-	ctx, cancel := context.WithTimeout(ctx, closingGrace)
-	defer cancel()
-	_, err := quorum.Round[wire.ChosenRequest, struct{}]{
-		Method: wire.Chosen, Partition: bucket.Partition(), Everyone: true,
-		Body: wire.ChosenRequest{Bucket: bucket, Name: outcome.Name, Stamp: outcome.Stamp},
-	}.Run(ctx, c.directory)
-	return err == nil
 }
 
 // isLeftover reports whether a record ended when its bucket was deleted.
@@ -227,10 +206,15 @@ func (c *Client) isLeftover(ctx context.Context, bucket Bucket, r Record, claime
 	return r.Ended(policy.Record.Floor), err
 }
 
-// tooLate returns the error for a write that met its bucket's deletion. A bucket is deleted only when it is empty,
+// checkInTime fails a write that is stored, but has met its bucket's deletion. A bucket is deleted only when it is empty,
 // so the write can have been visible only if a higher stamp has since replaced it. If there is none, it had no
 // effect.
-func (c *Client) tooLate(ctx context.Context, bucket Bucket, entry Entry) error {
+func (c *Client) checkInTime(ctx context.Context, bucket Bucket, written Record, floor uint64) error {
+	late, err := c.isLeftover(ctx, bucket, written, floor)
+	if err != nil || !late {
+		return err
+	}
+	entry := written.Entry
 	newest, _, err := c.read(ctx, bucket, entry.Name, nil)
 	switch {
 	case err != nil:

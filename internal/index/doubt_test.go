@@ -102,11 +102,13 @@ func TestAForgedPolicyOnOneSeatHoldsUpNoChange(t *testing.T) {
 		s.replaceGateway()
 		for _, liar := range s.Seats() {
 			s.plant(liar, s.forge(stolen, index.PolicyName, 1, nil))
-			reserved, err := s.gw.Reserve(s.t.Context(), s.Bucket, index.PolicyName)
-			if err != nil || len(reserved.Replaces.Grants) != 1 {
-				s.t.Fatal(reserved.Replaces, err)
-			}
-			s.grant(s.friend(false))
+			s.updatePolicy(s.gw, func(reserved index.Reservation) index.Record {
+				grants := reserved.Current.Record.Grants
+				if len(grants) != 1 {
+					s.t.Fatal(reserved.Current)
+				}
+				return index.Record{Grants: grants}
+			})
 			time.Sleep(time.Minute)
 		}
 	})

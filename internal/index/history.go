@@ -2,7 +2,6 @@ package index
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"maps"
 	"slices"
@@ -248,16 +247,11 @@ func (c *Client) DropPast(ctx context.Context, bucket Bucket, leave Forget) erro
 	if !leave.SignedBy(c.roster.Current().Recovery(bucket.Owner), bucket.ID()) {
 		return fmt.Errorf("%w: that takes the recovery phrase of the bucket's owner", ErrDenied)
 	}
-	for range ticketAttempts {
-		reserved, err := c.Reserve(ctx, bucket, record.ForgetName)
-		if err == nil {
-			_, err = c.Put(ctx, bucket, leave.Record(reserved.Stamp), reserved.Generation)
-		}
-		if !errors.Is(err, ErrOutranked) {
-			return err
-		}
+	next := func(reserved Reservation) (Record, uint64, error) {
+		return leave.Record(reserved.Stamp), reserved.Generation, nil
 	}
-	return fmt.Errorf("%w: %s", ErrNoQuorum, ErrOutranked.Error())
+	_, err := c.Update(ctx, bucket, record.ForgetName, Edit{Next: next})
+	return err
 }
 
 // Dropped implements Past.

@@ -34,8 +34,8 @@ type Ungranted = quorum.Ungranted
 
 // Errors of writes that race with another device's.
 var (
-	// ErrOutranked means that a guarded name must be reserved again. The one that was sent may or may not take effect.
-	ErrOutranked = errors.New("another device is changing the bucket")
+	// ErrOutranked means that a record has met a conditional write's bar. It may or may not take effect.
+	ErrOutranked = errors.New("other devices are changing the same record")
 	// ErrDeleted means that a write had no effect, as its bucket was deleted first.
 	ErrDeleted = errors.New("the bucket was deleted during the write")
 )
@@ -50,6 +50,8 @@ type (
 	Closing  = record.Closing
 	Entry    = record.Entry
 	Record   = record.Record
+	WriteID  = record.WriteID
+	Line     = record.Line
 )
 
 // PolicyName is the name of the one record in a bucket that only its owner may write. Seats enforce
@@ -71,9 +73,11 @@ type Reservation struct {
 	Policy     Stamp     // as in a Lookup
 	Generation uint64    // likewise
 	Promised   time.Time // by the seats' clocks; a record that has the stamp is taken no earlier
-	Replaces   Record    // for a guarded name: the current record, as Get would return it
-	Held       []Entry   // for any other: what each seat holds, on its word alone
-	Prior      Stamp     // the highest that the seats had stored, or promised for a record, likewise
+	Write      WriteID   // of the write that has the stamp
+	Held       []Entry   // from Reserve: what each seat holds, on its word alone
+	Current    Lookup    // in an Update: the record to be replaced, as Get would return it
+	// Repeats says that Current is the Update's own record, which must be made again with nothing changed but its stamp.
+	Repeats bool
 }
 
 // Lookup is the result of a quorum read.
@@ -107,16 +111,7 @@ type Index interface {
 	// signed record that is newer than the last: first one that it remembers, then those that seats send. A
 	// hint may be outdated, or of a write that never takes effect. hint must not block.
 	GetHinted(ctx context.Context, bucket Bucket, name Name, hint func(Record)) (Lookup, error)
-	// Fence returns the newest stamp that any seat holds, and so needs them all. A write of the epoch that was reserved
-	// earlier takes effect now, or else only if its client still waits. It fails with ErrOutranked
-	// if the seats or the name move on meanwhile.
-	Fence(ctx context.Context, bucket Bucket, name Name, reserved Stamp) (Stamp, error)
-	// Supersede gives notice that an epoch's amendments may outrank the name's earlier stamps. A write of an earlier epoch
-	// then fails, unless it shows in the Prior of the next reservation.
-	Supersede(ctx context.Context, bucket Bucket, name Name, epoch uint64) error
-	// ReserveBelow is Reserve for an amendment, whose record will have a lower stamp.
-	ReserveBelow(ctx context.Context, bucket Bucket, name Name) (Reservation, error)
-	// Reserve is the first round of a write. It fails with ErrDenied if this device may not write there. It waits
+	// Reserve is the first round of a plain write. It fails with ErrDenied if this device may not write there. It waits
 	// until this device's roster has the eras that a majority knows, of the bucket's owner, the writer and the named guests.
 	Reserve(ctx context.Context, bucket Bucket, name Name) (Reservation, error)
 	// Contents passes check each live record of a bucket, and fails with the first error from it. If the policy
@@ -128,11 +123,12 @@ type Index interface {
 	Decide(ctx context.Context, bucket Bucket, closing Closing, deleted bool, generation uint64) (bool, error)
 	// Put signs the record and stores it on a majority. generation is that of the Lookup made before its
 	// uploads were written, or of the oldest one in which they were seen named by another record.
-	// If Put under a guarded name succeeds, every later Reservation replaces that record or a successor of it.
-	// It fails rather than pass a fence once one of the clients may have given up.
-	Put(ctx context.Context, bucket Bucket, record Record, generation uint64, clients ...*admit.Client) (policy Stamp, err error)
-	// PutBelow is Put for a record whose stamp is lower than the one reserved, which is zero if there is none.
-	PutBelow(ctx context.Context, bucket Bucket, record Record, generation uint64, reserved Stamp, clients ...*admit.Client) (policy Stamp, err error)
+	// If it fails with a *Barred, an Update can resume the write.
+	Put(ctx context.Context, bucket Bucket, record Record, generation uint64) (policy Stamp, err error)
+	// Update replaces a name's record by one that is made from it, with no other write in between. That takes two rounds
+	// if there is no rival. The edit takes effect at most once, under the stamp that is returned. Guarded names are
+	// written only in this way.
+	Update(ctx context.Context, bucket Bucket, name Name, edit Edit) (Stamp, error)
 	// Changes passes apply every entry, tombstones included, that the cursor has not seen, in batches, one
 	// call at a time. Once it returns, a follower that keeps the highest stamp of each name has every
 	// write acknowledged before the call, and nothing that a later Get could miss. An entry may be passed

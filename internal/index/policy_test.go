@@ -18,15 +18,21 @@ import (
 // grant replaces the policy.
 func (s scene) grant(grants ...index.Grant) index.Stamp {
 	s.t.Helper()
-	lookup, err := s.gw.Reserve(s.t.Context(), s.Bucket, index.PolicyName)
-	policy := index.Record{Entry: index.Entry{Stamp: lookup.Stamp}, Grants: grants}
-	if err == nil {
-		_, err = s.gw.Put(s.t.Context(), s.Bucket, policy, lookup.Generation)
+	return s.updatePolicy(s.gw, func(index.Reservation) index.Record { return index.Record{Grants: grants} })
+}
+
+func (s scene) updatePolicy(gw *indextest.Gateway, policy func(index.Reservation) index.Record) index.Stamp {
+	s.t.Helper()
+	next := func(reserved index.Reservation) (index.Record, uint64, error) {
+		r := policy(reserved)
+		r.Entry.Stamp = reserved.Stamp
+		return r, reserved.Generation, nil
 	}
+	stamp, err := gw.Update(s.t.Context(), s.Bucket, index.PolicyName, index.Edit{Next: next})
 	if err != nil {
-		s.t.Fatal(err)
+		s.t.Error(err)
 	}
-	return policy.Entry.Stamp
+	return stamp
 }
 
 func (s scene) friend(write bool) index.Grant {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/index/quorum"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/successor"
@@ -22,62 +21,43 @@ type promised = quorum.Result[wire.ReserveReply]
 
 // Reserve implements Index.
 func (c *Client) Reserve(ctx context.Context, bucket Bucket, name Name) (Reservation, error) {
-	return c.reserve(ctx, wire.ReserveRequest{Bucket: bucket, Name: name})
-}
-
-func (c *Client) reserve(ctx context.Context, q wire.ReserveRequest, ignored ...identity.Key) (Reservation, error) {
-	stamp, prior, result, err := c.agree(ctx, q, ignored...)
+	stamp, result, err := c.agree(ctx, wire.ReserveRequest{Bucket: bucket, Name: name})
 	if err != nil {
 		return Reservation{}, err
 	}
-	reservation := Reservation{Stamp: stamp, Policy: result.Policy, Generation: result.Config.Generation, Prior: prior}
-	ticket := ticketOf(result, stamp)
-	reservation.Promised = ticket.Earliest()
+	c.tickets.Add(stamp, ticketOf(result, stamp))
+	return reservationOf(name, stamp, result), nil
+}
+
+func reservationOf(name Name, stamp Stamp, result promised) Reservation {
+	reservation := Reservation{Stamp: stamp, Write: WriteID(stamp.Tie), Policy: result.Policy}
+	reservation.Generation = result.Config.Generation
+	reservation.Promised = ticketOf(result, stamp).Earliest()
 	for _, a := range result.Answers {
-		if a.Body.Entry.Name == q.Name && !a.Body.Entry.Stamp.IsZero() {
+		if a.Body.Entry.Name == name && !a.Body.Entry.Stamp.IsZero() {
 			reservation.Held = append(reservation.Held, a.Body.Entry)
 		}
 	}
-	if q.Name.Guarded() {
-		// If the seats moved between the rounds, the stamp outranks nothing that the last epoch left on a former
-		// seat, and a closing's floor would lie below the writes of this one.
-		if stamp.Epoch() != result.Config.Epoch {
-			return Reservation{}, ErrOutranked
-		}
-		reservation.Replaces, err = c.replaced(ctx, q.Bucket, q.Name, result)
-		if holders := disownedAt(err); holders != nil {
-			return c.reserve(ctx, q, append(ignored, holders...)...)
-		} else if err != nil {
-			return Reservation{}, err
-		}
-	}
-	if !q.Below {
-		c.tickets.Add(stamp, ticket)
-	} else if len(reservation.Held) > 0 {
-		c.amended.Add(stamp, slices.MaxFunc(reservation.Held, func(a, b Entry) int { return a.Stamp.Compare(b.Stamp) }).Stamp)
-	}
-	return reservation, nil
+	return reservation
 }
 
 // agree has a majority promise one stamp. Seats differ if one has missed a write, or writers race, and are then
 // asked for the highest. If most find that out of reach, the seats that named it count as silent in another try.
-func (c *Client) agree(ctx context.Context, q wire.ReserveRequest, ignored ...identity.Key) (stamp, prior Stamp, result promised, err error) {
+func (c *Client) agree(ctx context.Context, q wire.ReserveRequest, ignored ...identity.Key) (stamp Stamp, result promised, err error) {
 	for {
 		stamp = Stamp{Tie: record.NewTie()}
 		if result, err = c.promise(ctx, q, stamp, ignored...); err != nil {
-			return stamp, prior, result, err
+			return stamp, result, err
 		}
 		for _, a := range result.Answers {
-			if stamp.Counter = max(stamp.Counter, a.Body.Counter); a.Body.Prior.Compare(prior) > 0 {
-				prior = a.Body.Prior
-			}
+			stamp.Counter = max(stamp.Counter, a.Body.Counter)
 		}
 		if len(ticketOf(result, stamp).Pledges) >= result.Config.Majority() {
-			return stamp, prior, result, nil
+			return stamp, result, nil
 		}
 		first := result
 		if result, err = c.promise(ctx, q, stamp, ignored...); !errors.Is(err, quorum.ErrRejected) {
-			return stamp, prior, result, err
+			return stamp, result, err
 		}
 		for _, a := range first.Answers {
 			if a.Body.Counter == stamp.Counter {
@@ -85,18 +65,40 @@ func (c *Client) agree(ctx context.Context, q wire.ReserveRequest, ignored ...id
 			}
 		}
 		if len(first.Config.Seats)-len(ignored) < first.Config.Majority() {
-			return stamp, prior, result, err
+			return stamp, result, err
 		}
 	}
 }
 
+// promise has a majority promise a stamp, and waits for its turn if the seats have a queue.
 func (c *Client) promise(ctx context.Context, q wire.ReserveRequest, stamp Stamp, ignored ...identity.Key) (promised, error) {
+	for began := time.Now(); time.Since(began) < updatePatience; {
+		result, err := c.askPromise(ctx, q, stamp, ignored...)
+		result.Answers = withoutQueued(result.Answers)
+		if err != nil || len(result.Answers) >= result.Config.Majority() {
+			return result, err
+		}
+	}
+	return promised{}, errContended
+}
+
+func withoutQueued(answers []quorum.Answer[wire.ReserveReply]) []quorum.Answer[wire.ReserveReply] {
+	return slices.DeleteFunc(slices.Clone(answers), func(a quorum.Answer[wire.ReserveReply]) bool { return a.Body.Queued })
+}
+
+func (c *Client) askPromise(ctx context.Context, q wire.ReserveRequest, stamp Stamp, ignored ...identity.Key) (promised, error) {
 	key := record.Key{Bucket: q.Bucket.ID(), Name: q.Name}
 	q.Stamp, q.Countersigns = stamp, c.countersigner() != nil
-	behind := false
+	behind, held := false, &reading{key: key}
 	result, err := quorum.Round[wire.ReserveRequest, wire.ReserveReply]{
-		Method: wire.Reserve, Write: true, Partition: key.Bucket.Partition(), Body: q, Everyone: q.Fence, Unanimous: q.Fence,
+		Method: wire.Reserve, Write: true, Partition: key.Bucket.Partition(), Body: q,
+		Enough: unlessStraggling(func(answers []quorum.Answer[wire.ReserveReply], majority int) bool {
+			return q.Began == 0 || len(withoutQueued(answers)) >= majority
+		}),
 		Valid: func(seat identity.Key, epoch uint64, reply wire.ReserveReply) bool {
+			if reply.Queued {
+				return q.Began != 0
+			}
 			if c.isBehind(reply.Eras) { // the seat is asked again, and the roster's news is on its way meanwhile
 				behind = true
 				return false
@@ -104,7 +106,7 @@ func (c *Client) promise(ctx context.Context, q wire.ReserveRequest, stamp Stamp
 			promise := wire.Promise{Epoch: epoch, Device: c.device, Key: key, Stamp: Stamp{Counter: reply.Counter, Tie: stamp.Tie}, Deletes: q.Deletes}
 			promise.Successor = successor.Of(c.roster.Current()).ID
 			promise.Seen = reply.Seen
-			return !slices.Contains(ignored, seat) && (&reading{key: key}).shows(reply.Held) &&
+			return !slices.Contains(ignored, seat) && held.shows(reply.Held) &&
 				(stamp.Counter == 0 || reply.Counter == stamp.Counter) && promise.SignedBy(seat, reply.Signature)
 		},
 	}.Run(ctx, c.directory)
@@ -145,77 +147,16 @@ func ticketOf(result promised, stamp Stamp) wire.Ticket {
 	return t
 }
 
-// held returns the newest record that the seats held when they promised, once a majority has it.
-func (c *Client) held(ctx context.Context, bucket Bucket, name Name, result promised) (Record, error) {
-	r := &reading{key: record.Key{Bucket: bucket.ID(), Name: name}}
-	read := quorum.Result[wire.GetReply]{Config: result.Config}
-	for _, a := range result.Answers {
-		r.take(a.Body.Held)
-		read.Answers = append(read.Answers, quorum.Answer[wire.GetReply]{Seat: a.Seat, Body: a.Body.Held})
-	}
-	found, err := c.confirm(ctx, bucket, r, &read)
-	if errors.Is(err, record.ErrNewer) {
-		return found.Record, err
-	}
-	if holders := disownedAt(err); holders != nil {
-		result.Answers = slices.DeleteFunc(slices.Clone(result.Answers), func(a quorum.Answer[wire.ReserveReply]) bool { return slices.Contains(holders, a.Seat) })
-		if len(result.Answers) >= result.Config.Majority() {
-			return c.held(ctx, bucket, name, result)
-		}
-		err = errors.Join(ErrOutranked, err)
-	} else if err != nil && !errors.Is(err, ErrNoQuorum) && ctx.Err() == nil {
-		err = ErrOutranked // most likely its holder has a newer one by now
-	}
-	return found.Record, err
-}
-
-// replaced is held, with the outcome on a closing worked in.
-func (c *Client) replaced(ctx context.Context, bucket Bucket, name Name, result promised) (Record, error) {
-	found, err := c.held(ctx, bucket, name, result)
-	if err != nil {
-		return Record{}, err
-	}
-	settled, err := c.settle(ctx, bucket, Lookup{Record: found, Generation: result.Config.Generation})
-	if err == nil && settled.Record.Entry.Stamp != found.Entry.Stamp {
-		err = ErrOutranked
-	}
-	return settled.Record, err
-}
-
 // Put implements Index.
-func (c *Client) Put(ctx context.Context, bucket Bucket, r Record, generation uint64, clients ...*admit.Client) (Stamp, error) {
-	return c.PutBelow(ctx, bucket, r, generation, r.Entry.Stamp, clients...)
-}
-
-// PutBelow implements Index.
-func (c *Client) PutBelow(ctx context.Context, bucket Bucket, r Record, generation uint64, reserved Stamp, clients ...*admit.Client) (Stamp, error) {
-	if c.member == nil {
-		return Stamp{}, fmt.Errorf("%w: this device holds no member's key", ErrDenied)
-	}
-	permit, err := c.permit(ctx, bucket, r.Entry.Name)
+func (c *Client) Put(ctx context.Context, bucket Bucket, r Record, generation uint64) (Stamp, error) {
+	r.Lineage = record.Lineage{}
+	d, err := c.draft(ctx, bucket, r, generation)
 	if err != nil {
 		return Stamp{}, err
 	}
-	guarded := r.Entry.Name.Guarded() && !(r.Entry.Name == PolicyName && r.Entry.Deleted)
-	unsigned := &draft{Record: r, bucket: bucket, generation: generation, permit: permit}
-	result, err := c.send(ctx, unsigned, reserved, guarded, clients)
-	if err == nil { // the seats may have got the record from each other, and so not have looked at its ticket
-		err = c.checkNotice(ctx, bucket, r.Entry.Name, reserved, result.Config.Epoch)
-	}
-	if err != nil {
-		if r.Closing != nil { // it may be stored all the same, and nobody would then propose its outcome
-			c.abandoned.Add(closingOf{bucket, *r.Closing}, struct{}{})
-		}
-		return Stamp{}, err
-	}
-	c.mark(bucket, r.Entry, generation, result.Config)
-	c.written.Add(fullName{bucket, r.Entry.Name}, struct{}{})
-	if dead, err := c.isLeftover(ctx, bucket, r, result.Floor); err != nil {
-		return Stamp{}, err
-	} else if dead {
-		return Stamp{}, c.tooLate(ctx, bucket, r.Entry)
-	}
-	return result.Policy, nil
+	ticket, _ := c.tickets.Peek(r.Entry.Stamp)
+	c.tickets.Remove(r.Entry.Stamp)
+	return c.send(ctx, d, ticket)
 }
 
 // draft is a record on its way to the seats. It is signed once there is a ticket, from which it takes its provenance.
@@ -225,6 +166,15 @@ type draft struct {
 	generation uint64
 	permit     *record.Permit
 	body       []byte // nil until it is signed
+	epoch      uint64 // the last in which it may have been stored
+}
+
+func (c *Client) draft(ctx context.Context, bucket Bucket, r Record, generation uint64) (*draft, error) {
+	if c.member == nil {
+		return nil, fmt.Errorf("%w: this device holds no member's key", ErrDenied)
+	}
+	permit, err := c.permit(ctx, bucket, r.Entry.Name)
+	return &draft{Record: r, bucket: bucket, generation: generation, permit: permit}, err
 }
 
 // sign makes the draft's body fit a ticket. If it can, it leaves one that may have been sent as it is. Otherwise seats
@@ -247,69 +197,46 @@ func (c *Client) sign(d *draft, ticket wire.Ticket) error {
 	return nil
 }
 
-// send stores a record on a majority. To pass a fence it makes a new reservation, which shows that its client has waited
-// until after the request that set the fence began. The record keeps its stamp.
-func (c *Client) send(ctx context.Context, d *draft, reserved Stamp, guarded bool,
-	clients []*admit.Client) (quorum.Result[wire.PutReply], error) {
-	request := wire.PutRequest{Bucket: d.bucket}
-	request.Ticket, _ = c.tickets.Peek(d.Entry.Stamp)
-	c.tickets.Remove(d.Entry.Stamp)
-	if reserved != d.Entry.Stamp {
-		request.Reserved = reserved
+// send stores a record on a majority, and returns the stamp of the policy.
+func (c *Client) send(ctx context.Context, d *draft, ticket wire.Ticket) (Stamp, error) {
+	result, err := c.follow(ctx, d, ticket)
+	if err == nil && accepted(result.Answers) < result.Config.Majority() {
+		err = &Barred{sent: d}
 	}
-	for began := time.Now(); ; {
-		result, err := c.follow(ctx, &request, d, reserved, guarded)
-		switch {
-		case err != nil || accepted(result.Answers) >= result.Config.Majority():
-			return result, err
-		case guarded:
-			return result, ErrOutranked
-		case time.Since(began) >= quorum.Patience:
-			return result, fmt.Errorf("%w: changes of the object's metadata keep overtaking the write", ErrNoQuorum)
+	if err != nil {
+		if d.Closing != nil { // it may be stored all the same, and nobody would then propose its outcome
+			c.abandoned.Add(closingOf{d.bucket, *d.Closing}, struct{}{})
 		}
-		again := wire.ReserveRequest{Bucket: d.bucket, Name: d.Entry.Name, Below: reserved != d.Entry.Stamp}
-		if request.Reserved, _, _, err = c.agree(ctx, again); err != nil {
-			return result, err
-		}
-		if err := ctx.Err(); err != nil {
-			return result, err
-		}
-		for _, client := range clients {
-			if err := client.StillWaits(); err != nil {
-				return result, err
-			}
-		}
+		return Stamp{}, err
 	}
+	c.mark(d.bucket, d.Entry, d.generation, result.Config)
+	c.written.Add(fullName{d.bucket, d.Entry.Name}, struct{}{})
+	return result.Policy, c.checkInTime(ctx, d.bucket, d.Record, result.Floor)
 }
 
-// follow sends a record under its ticket. When the seats have moved, it gets a new ticket for the same stamp:
-// some seat may have the record already, and under a second stamp the write could take effect twice.
-func (c *Client) follow(ctx context.Context, request *wire.PutRequest, d *draft, reserved Stamp, guarded bool) (result quorum.Result[wire.PutReply], err error) {
+// follow sends a record under its ticket. When the seats have moved, a plain record gets a new ticket for the same stamp:
+// some seat may have it already, and under a second stamp the write could take effect twice.
+func (c *Client) follow(ctx context.Context, d *draft, ticket wire.Ticket) (result quorum.Result[wire.PutReply], err error) {
 	for range ticketAttempts {
-		if request.Ticket.Pledges == nil {
-			if guarded {
+		if ticket.Pledges == nil {
+			if d.Exact || d.Entry.Name.Guarded() {
 				return result, ErrOutranked // the new epoch may have another record than the one that was read
 			}
-			again, err := c.promise(ctx, wire.ReserveRequest{Bucket: request.Bucket, Name: d.Entry.Name}, d.Entry.Stamp)
+			again, err := c.promise(ctx, wire.ReserveRequest{Bucket: d.bucket, Name: d.Entry.Name}, d.Entry.Stamp)
 			if err != nil {
 				return result, err
 			}
-			if err := c.checkAmendment(d.Entry.Stamp, reserved, again); err != nil {
-				return result, err
-			}
-			request.Ticket = ticketOf(again, d.Entry.Stamp)
+			ticket = ticketOf(again, d.Entry.Stamp)
 		}
-		if err := c.checkNotice(ctx, request.Bucket, d.Entry.Name, reserved, request.Ticket.Epoch); err != nil {
+		if err := c.sign(d, ticket); err != nil {
 			return result, err
 		}
-		if err := c.sign(d, request.Ticket); err != nil {
+		d.epoch = ticket.Epoch
+		result, err = c.store(ctx, wire.PutRequest{Bucket: d.bucket, Body: d.body, Ticket: ticket})
+		if !errors.Is(err, quorum.ErrStale) {
 			return result, err
 		}
-		request.Body = d.body
-		if result, err = c.store(ctx, *request); !errors.Is(err, quorum.ErrStale) {
-			return result, err
-		}
-		request.Ticket = wire.Ticket{}
+		ticket = wire.Ticket{}
 	}
 	return result, fmt.Errorf("%w: %s", ErrNoQuorum, err.Error())
 }
@@ -323,7 +250,7 @@ func (c *Client) store(ctx context.Context, request wire.PutRequest) (quorum.Res
 	}.Run(ctx, c.directory)
 }
 
-// accepted counts the seats at which no fence, or for a guarded record no higher reservation, stood in its way, and that do not disown it.
+// accepted counts the seats at which no bar stood in its way, and that do not disown it.
 func accepted(answers []quorum.Answer[wire.PutReply]) int {
 	return len(slices.DeleteFunc(slices.Clone(answers), func(a quorum.Answer[wire.PutReply]) bool { return a.Body.Outranked || a.Body.Disowned }))
 }

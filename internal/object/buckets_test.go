@@ -10,7 +10,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"keyroute.example/keyroute/internal/admit"
 	buckets "keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
@@ -306,9 +305,9 @@ func (a aging) Reserve(ctx context.Context, b index.Bucket, name index.Name) (in
 	return reserved, err
 }
 
-func (a aging) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64, clients ...*admit.Client) (index.Stamp, error) {
+func (a aging) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64) (index.Stamp, error) {
 	*a.committed = generation
-	return a.Index.Put(ctx, b, r, generation, clients...)
+	return a.Index.Put(ctx, b, r, generation)
 }
 
 func TestABlockSentUnderAnExpiredGenerationIsSentAgain(t *testing.T) {
@@ -321,47 +320,5 @@ func TestABlockSentUnderAnExpiredGenerationIsSentAgain(t *testing.T) {
 		if len(held) != 2 || committed != 3 {
 			t.Fatalf("%d blocks were sent, and the record has generation %d", len(held), committed)
 		}
-	})
-}
-
-// outranked is an index whose first write of the other bucket's policy is left to instead, and then counts as outranked.
-type outranked struct {
-	index.Index
-	bucket  index.Bucket
-	instead func(put func(context.Context) error)
-}
-
-func (o *outranked) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64, clients ...*admit.Client) (index.Stamp, error) {
-	instead := o.instead
-	if b != o.bucket || instead == nil {
-		return o.Index.Put(ctx, b, r, generation, clients...)
-	}
-	o.instead = nil
-	instead(func(ctx context.Context) error { _, err := o.Index.Put(ctx, b, r, generation, clients...); return err })
-	return index.Stamp{}, index.ErrOutranked
-}
-
-// Each creation reaches one seat. The second device then finds the first's, though its own has the higher version.
-func TestADeviceThatFindsTheBucketMadeLeavesNoCreationBehind(t *testing.T) {
-	inStreet(t, func(s street, _ *object.Gateway) {
-		avoid := func(seat int) {
-			s.lost.Store(new(func(call rpc.Call) bool { return call.To == s.Hosts[seat].Key || call.Method == wire.Survey.Method }))
-		}
-		create := func(instead func(func(context.Context) error)) error {
-			g := s.Gateway("owner")
-			keys := seal.NewMember(g.Member)
-			seats := &outranked{g.Client, index.Bucket{Owner: keys.Key(), Salt: keys.Salt("other")}, instead}
-			return object.New(object.Config{Member: g.Member, Index: seats}).CreateBucket(s.t.Context(), "other")
-		}
-		want(s.t, create(func(put func(context.Context) error) {
-			s.cutOff(2, put)
-			avoid(2)
-			want(s.t, create(func(put func(context.Context) error) {
-				s.cutOff(0, put)
-				avoid(0)
-			}), object.ErrBucketExists)
-			s.lost.Store(nil)
-			time.Sleep(time.Minute)
-		}), nil)
 	})
 }

@@ -1,7 +1,7 @@
 package object
 
-// An upload ends once, however many gateways complete or abort it at the same time. They first agree on an ending, by
-// Paxos on a record of its own: either it is aborted, or it is completed from one list of parts. A Complete with that
+// An upload ends once, however many gateways complete or abort it at the same time. They first agree on an ending, in
+// a record of its own that is written once: either it is aborted, or it is completed from one list of parts. A Complete with that
 // list then stores the object, and only then deletes the upload's record. If it stops half way, the upload stays open for
 // a repeat. Nobody else stores the object, as that would replace what has been written since.
 
@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math/rand/v2"
 	"time"
 
 	"keyroute.example/keyroute/internal/bucket"
@@ -18,12 +17,17 @@ import (
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/seal"
 	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh/budget"
 )
 
 // completeGrace is how long others wait for a Complete whose ending has been chosen.
 const completeGrace = 5 * time.Second
 
+// completeWaits spaces their looks at it.
+var completeWaits = budget.Backoff{First: 200 * time.Millisecond, Max: time.Second}
+
 var (
+	errEnded      = errors.New("the upload has an ending")
 	errCompleting = fmt.Errorf("%w: a request to complete the upload has not finished: send the same one again, or abort the upload", ErrUnavailable)
 	errGivenUp    = fmt.Errorf("%w: the upload is gone, but a request to complete it had begun, and may yet store the object", ErrUnavailable)
 )
@@ -38,6 +42,11 @@ func (upload *found) complete(ctx context.Context, s *bucket.Slot, asked [32]byt
 			return nil, err
 		}
 	}
+	made.Detail.Attributes = merged(about.Attributes, more)
+	c := change{name: format.KindObject + about.Key, content: made.Content, generation: made.generation, began: about.Started, slot: s}
+	if err := upload.testEarly(ctx, &c); err != nil {
+		return nil, err
+	}
 	chosen, err := upload.agree(ctx, format.Ending{Parts: asked})
 	if err != nil {
 		return nil, err
@@ -45,12 +54,41 @@ func (upload *found) complete(ctx context.Context, s *bucket.Slot, asked [32]byt
 	if chosen.Parts != asked {
 		return upload.await(ctx, chosen)
 	}
-	made.Detail.Attributes = merged(about.Attributes, more)
 	done := &format.Completion{Parts: asked}
-	if done.Result, err = s.CommitUpload(ctx, made.Content, made.generation, about.Started); err != nil {
+	done.Result, err = upload.in.commit(ctx, c)
+	if errors.As(err, new(unmet)) { // the ending cannot be taken back
+		return nil, cmp.Or(bucket.NeverDenied(upload.giveUp(ctx)), ErrConflict)
+	}
+	if err != nil {
 		return nil, err
 	}
 	return done, upload.close(ctx, done)
+}
+
+// testEarly refuses a conditional Complete while the upload can still stay open. All Completes of one upload make the same
+// write, so none is refused for the object that another has stored.
+func (upload *found) testEarly(ctx context.Context, c *change) (err error) {
+	b := upload.in
+	if b.g.condition == nil {
+		return nil
+	}
+	c.id, err = b.deriveID(ctx, upload.Summary.Name)
+	if err != nil {
+		return err
+	}
+	current, err := b.Read(ctx, c.name)
+	if err != nil {
+		return err
+	}
+	refusal := b.test(current)
+	if refusal == nil {
+		return nil
+	}
+	ending, err := b.readEnding(ctx, upload.Lookup.Record.Entry.Name.Ending())
+	if err != nil || ending != nil { // an earlier Complete may have stored the object
+		return err
+	}
+	return refusal
 }
 
 // abort fails with ErrNoUpload if the upload has ended, or ends in another way.
@@ -72,30 +110,27 @@ func (b *objects) abort(ctx context.Context, name string) error {
 	return err
 }
 
-// stillOpen returns the record of an upload that may take a part, which it may not once an ending has been proposed.
+// stillOpen returns the record of an upload that may take a part, which it may not once it has an ending.
 func (b *objects) stillOpen(ctx context.Context, name string) (*found, error) {
 	hash, err := b.Hash(ctx, name)
 	if err != nil {
 		return nil, err
 	}
-	var proposed *format.Ending
+	var chosen *format.Ending
 	looked := make(chan error, 1)
 	go func() {
 		var err error
-		proposed, err = b.readEnding(ctx, hash.Ending())
+		chosen, err = b.readEnding(ctx, hash.Ending())
 		looked <- err
 	}()
 	upload, err := b.read(ctx, name)
 	if err = cmp.Or(err, <-looked); err != nil || !upload.Live {
 		return nil, cmp.Or(err, ErrNoUpload)
 	}
-	if proposed == nil {
+	if chosen == nil {
 		return upload, b.WritableAt(ctx, upload.Record)
 	}
-	chosen, err := upload.agree(ctx, *proposed)
-	if err == nil {
-		_, err = upload.await(ctx, chosen)
-	}
+	_, err = upload.await(ctx, *chosen)
 	return nil, cmp.Or(err, ErrNoUpload)
 }
 
@@ -108,60 +143,46 @@ func (upload *found) completion(ctx context.Context) (*format.Completion, error)
 	return upload.Detail.Completed, nil
 }
 
-// agree proposes an ending, and returns the one that is chosen. One that an earlier ballot has left takes its place.
+// agree writes an ending unless there is one, and returns the one that holds.
 func (upload *found) agree(ctx context.Context, ending format.Ending) (format.Ending, error) {
-	b, name, sent := upload.in, upload.Lookup.Record.Entry.Name.Ending(), false
-	vote := func() error {
-		ballot, err := b.ReserveHashed(ctx, b.Index().Reserve, name)
-		if err != nil {
-			return err
+	b, name := upload.in, upload.Lookup.Record.Entry.Name.Ending()
+	var earlier index.Lookup
+	_, err := b.UpdateHashed(ctx, name, index.Edit{}, func(s *bucket.Slot) (index.Record, uint64, error) {
+		if upload.Stamp().Counter < s.Floor() { // the bucket has been deleted and made again
+			return index.Record{}, 0, ErrNoUpload
 		}
-		if upload.Stamp().Counter < ballot.Floor() { // the bucket has been deleted and made again
-			return ErrNoUpload
+		if !s.Current.Record.Entry.Stamp.IsZero() && !s.Repeats {
+			earlier = s.Current
+			return index.Record{}, 0, errEnded
 		}
-		if !ballot.Replaces.Entry.Stamp.IsZero() {
-			// A read says who wrote it. If that finds a later ballot's, it is as safe to take up.
-			earlier, err := b.readEnding(ctx, name)
-			if err != nil {
-				return err
-			}
-			ending = *cmp.Or(earlier, &ending)
-		}
-		keys, keyID := ballot.Keys()
-		record, err := format.SealEnding(keys, keyID, name, ballot.Stamp, ending)
-		if err == nil {
-			sent = true
-			_, err = b.Index().Put(ctx, b.ID, record, ballot.Generation)
-		}
-		return bucket.Explain(err)
+		keys, keyID := s.Keys()
+		record, err := format.SealEnding(keys, keyID, name, s.Stamp, ending)
+		return record, s.Generation, bucket.Explain(err)
+	})
+	if errors.Is(err, errEnded) {
+		return b.openEnding(ctx, earlier)
 	}
-	for wait := time.Duration(0); ; {
-		switch err := vote(); {
-		case errors.Is(err, index.ErrOutranked):
-			if wait = bucket.Yielding.Next(wait); !wake.After(ctx, rand.N(wait)) {
-				return ending, bucket.Explain(ctx.Err())
-			}
-		case sent:
-			return ending, bucket.NeverDenied(err)
-		default:
-			return ending, err
-		}
-	}
+	return ending, err
 }
 
-// readEnding returns nil if none has been proposed. A guest's that does not open aborts, as the guest could have anyway.
+// readEnding returns nil if there is none yet.
 func (b *objects) readEnding(ctx context.Context, name index.Name) (*format.Ending, error) {
 	lookup, err := b.Index().Get(ctx, b.ID, name)
 	if err != nil || lookup.Record.Entry.Stamp.IsZero() {
 		return nil, bucket.Explain(err)
 	}
-	ending := new(format.Ending)
+	ending, err := b.openEnding(ctx, lookup)
+	return &ending, err
+}
+
+// openEnding takes a guest's ending that does not open for an abort, as the guest could have aborted anyway.
+func (b *objects) openEnding(ctx context.Context, lookup index.Lookup) (ending format.Ending, _ error) {
 	void, err := b.Unseal(ctx, lookup, func(keys *seal.Bucket) (err error) {
-		*ending, err = format.OpenEnding(keys, lookup.Record)
+		ending, err = format.OpenEnding(keys, lookup.Record)
 		return err
 	})
 	if void {
-		*ending = format.Ending{}
+		return format.Ending{}, err
 	}
 	return ending, err
 }
@@ -178,7 +199,7 @@ func (upload *found) await(ctx context.Context, chosen format.Ending) (*format.C
 		} else if !now.Live {
 			return now.completion(ctx)
 		}
-		wait = min(bucket.Yielding.Next(wait), time.Second)
+		wait = completeWaits.Next(wait)
 		wake.After(ctx, wait)
 	}
 	return nil, errCompleting
@@ -204,12 +225,12 @@ func (upload *found) close(ctx context.Context, done *format.Completion) error {
 	}
 }
 
-// giveUp deletes an upload whose Complete seems to have stopped. If it has not, its tombstone outranks this one.
+// giveUp deletes an upload whose Complete seems to have stopped. If it has not, its result is kept for a repeat.
 func (upload *found) giveUp(ctx context.Context) error {
-	s, err := upload.in.Reserve(ctx, upload.Summary.Name)
-	if err == nil {
-		err = s.Put(ctx, upload.Stamp().Beside(), s.Dated(format.Content{Deleted: true}), s.Generation)
-	}
+	_, err := upload.in.Update(ctx, upload.Summary.Name, func(s *bucket.Slot, now *bucket.Record) (format.Content, uint64, error) {
+		tombstone := format.Content{Deleted: true, Detail: format.Detail{Completed: now.Detail.Completed}}
+		return s.Dated(tombstone), s.Generation, nil
+	})
 	if err == nil {
 		upload.in.dropParts(ctx, uploadOf(upload.Content).ID)
 	}

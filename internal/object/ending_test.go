@@ -173,7 +173,7 @@ func TestAnUploadWhoseCompleteWasCutOffEndsWithoutReplacingALaterWrite(t *testin
 					if _ = u.complete(at(func() error { return index.ErrNoQuorum }), 0); later == "PUT" {
 						putLabelled(t, other, "later")
 					} else {
-						want(t, label(other, "later", false, func() {})(t.Context()), nil)
+						want(t, label(other, "later", func() {})(t.Context()), nil)
 					}
 					if end == "Abort" {
 						_ = u.abort(other)

@@ -42,6 +42,7 @@ type Config struct {
 type Gateway struct {
 	*bucket.Set
 	*transfers
+	condition Condition // nil for plain writes
 }
 
 // transfers is what a Gateway has for moving the bytes of all its callers.
@@ -81,7 +82,11 @@ func New(cfg Config) *Gateway {
 func (g *Gateway) For(c Caller) Store { return g.As(c) }
 
 // As returns the same gateway, working for a caller.
-func (g *Gateway) As(c Caller) *Gateway { return &Gateway{Set: g.Set.As(c), transfers: g.transfers} }
+func (g *Gateway) As(c Caller) *Gateway {
+	other := *g
+	other.Set = g.Set.As(c)
+	return &other
+}
 
 // objects is a bucket, with the gateway that moves its objects' bytes.
 type objects struct {

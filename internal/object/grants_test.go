@@ -11,9 +11,9 @@ import (
 	"testing/synctest"
 	"time"
 
-	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/objecttest"
 	"keyroute.example/keyroute/internal/seal"
@@ -40,15 +40,30 @@ func (h hooked) Reserve(ctx context.Context, b index.Bucket, name index.Name) (i
 	return h.Index.Reserve(ctx, b, name)
 }
 
-func (h hooked) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64, clients ...*admit.Client) (index.Stamp, error) {
+func (h hooked) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64) (index.Stamp, error) {
 	if err := h.hook(&r, false); err != nil {
 		return index.Stamp{}, err
 	}
-	policy, err := h.Index.Put(ctx, b, r, generation, clients...)
+	policy, err := h.Index.Put(ctx, b, r, generation)
 	if err == nil {
 		err = h.hook(&r, true)
 	}
 	return policy, err
+}
+
+func (h hooked) Update(ctx context.Context, b index.Bucket, name index.Name, edit index.Edit) (index.Stamp, error) {
+	if err := h.hook(nil, false); err != nil {
+		return index.Stamp{}, err
+	}
+	var last *index.Record
+	stamp, err := h.Index.Update(ctx, b, name, indextest.BeforePut(edit, func(r *index.Record) error {
+		last = r
+		return h.hook(r, false)
+	}))
+	if err == nil {
+		err = h.hook(last, true)
+	}
+	return stamp, err
 }
 
 // pausing makes a device that runs meanwhile once, just before or just after its first write of a policy.

@@ -6,7 +6,6 @@ import (
 	"testing"
 	"testing/synctest"
 
-	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
@@ -17,11 +16,11 @@ import (
 // meddler stands between a gateway and the real index.
 type meddler struct {
 	index.Index
-	failChanges bool // after all the entries have been passed on
-	onBelow     func() error
-	onEntry     func(*index.Entry) // as a lying seat would
-	onPut       func(*index.Record)
-	onDecide    func(done bool)
+	failChanges  bool               // after all the entries have been passed on
+	failFleeting bool               // the plain writes of uploads and parts
+	onEntry      func(*index.Entry) // as a lying seat would
+	onPut        func(*index.Record)
+	onDecide     func(done bool)
 }
 
 func (m *meddler) Decide(ctx context.Context, b index.Bucket, c index.Closing, deleted bool, generation uint64) (bool, error) {
@@ -32,20 +31,23 @@ func (m *meddler) Decide(ctx context.Context, b index.Bucket, c index.Closing, d
 	return m.Index.Decide(ctx, b, c, deleted, generation)
 }
 
-func (m *meddler) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64, clients ...*admit.Client) (index.Stamp, error) {
+func (m *meddler) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64) (index.Stamp, error) {
 	if m.onPut != nil {
 		m.onPut(&r)
 	}
-	return m.Index.Put(ctx, b, r, generation, clients...)
+	if m.failFleeting && r.Fleeting {
+		return index.Stamp{}, index.ErrNoQuorum
+	}
+	return m.Index.Put(ctx, b, r, generation)
 }
 
-func (m *meddler) PutBelow(ctx context.Context, b index.Bucket, r index.Record, generation uint64, reserved index.Stamp, clients ...*admit.Client) (index.Stamp, error) {
-	if m.onBelow != nil {
-		if err := m.onBelow(); err != nil {
-			return index.Stamp{}, err
+func (m *meddler) Update(ctx context.Context, b index.Bucket, name index.Name, edit index.Edit) (index.Stamp, error) {
+	return m.Index.Update(ctx, b, name, indextest.BeforePut(edit, func(r *index.Record) error {
+		if m.onPut != nil && edit.Resumes == nil {
+			m.onPut(r)
 		}
-	}
-	return m.Index.PutBelow(ctx, b, r, generation, reserved, clients...)
+		return nil
+	}))
 }
 
 func (m *meddler) Entries(ctx context.Context, d *index.Delta, changes []index.Change) ([]index.Entry, error) {

@@ -128,8 +128,8 @@ func (g *Gateway) CompleteUpload(ctx context.Context, bucketName, key, id string
 	}
 	made, err := join(parts, records[1:])
 	var s *bucket.Slot
-	if upload.Live && err == nil { // a version that no write uses would look like a failed write to amend
-		if s, err = b.Reserve(ctx, format.KindObject+key); err != nil {
+	if upload.Live && err == nil {
+		if s, err = b.reserveAhead(ctx, format.KindObject+key); err != nil {
 			return Summary{}, err
 		}
 	}

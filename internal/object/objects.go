@@ -68,15 +68,18 @@ func (g *Gateway) Copy(ctx context.Context, source Object, bucketName, key strin
 	}
 	c := format.Content{Summary: from.Summary, Detail: format.Detail{Attributes: attributes, Segments: from.Detail.Segments}}
 	if format.KindObject+key == from.Summary.Name {
-		stored, err := b.amend(ctx, source, c)
-		return public(stored, key), err
+		b.g = g.onlyIf(source.isCurrent)
 	}
-	s, err := b.Reserve(ctx, format.KindObject+key)
-	if err != nil {
-		return Summary{}, err
-	}
-	stored, err := s.Commit(ctx, c, from.Lookup.Generation)
+	stored, err := b.commit(ctx, change{name: format.KindObject + key, content: c, generation: from.Lookup.Generation})
 	return public(stored, key), err
+}
+
+// isCurrent is the Condition of a copy onto itself, which must not bring back contents that have been replaced.
+func (o Object) isCurrent(current *Object) error {
+	if current == nil || current.stored.Stamp() != o.stored.Stamp() {
+		return ErrChanged
+	}
+	return nil
 }
 
 // Delete removes an object.
@@ -86,7 +89,8 @@ func (g *Gateway) Delete(ctx context.Context, bucketName, key string) error {
 		return err
 	}
 	b.HasUploads.Store(true) // the object's parts may have been left behind, and would keep its blocks
-	return b.Erase(ctx, format.KindObject+key)
+	_, err = b.commit(ctx, change{name: format.KindObject + key, content: format.Content{Deleted: true}})
+	return err
 }
 
 // Body streams a range of the object as the content of a write.

@@ -586,7 +586,7 @@ func TestABucketThatIsMadeAgainListsNoEarlierUpload(t *testing.T) {
 	inAlbum(t, 3, func(a *album) {
 		ctx := a.t.Context()
 		deleter, m := a.gateway("owner")
-		m.onBelow = func() error { return index.ErrNoQuorum }
+		m.failFleeting = true
 		for range 2 { // the upload is in a snapshot, and then in the owner's copy of the records
 			_, err := a.owner.CreateUpload(ctx, bucket, "k", nil)
 			want(a.t, err, nil)

@@ -27,6 +27,7 @@ var (
 	ErrNotEmpty     = bucket.ErrNotEmpty
 	ErrNoKey        = errors.New("the key does not exist")
 	ErrChanged      = errors.New("the object has changed since it was read")
+	ErrConflict     = errors.New("another write came first as the upload was being completed: begin the upload again")
 	ErrNoUpload     = errors.New("the upload does not exist")
 	ErrInvalidPart  = errors.New("a part is missing or has another ETag")
 	ErrPartOrder    = errors.New("the parts are not in ascending order")
@@ -71,10 +72,6 @@ type Object struct {
 	Earlier time.Time
 	// SharesDate is set if an earlier version may have had the same Modified, to the second.
 	SharesDate bool
-	// Settled is for the caller to set, on the source that it reads after Copy has failed with ErrChanged.
-	Settled bool
-	// Kept is for the caller to set, if a Copy's attributes are made from this version's.
-	Kept bool
 	// WriteRange streams length bytes of this version from offset. It writes only authenticated bytes,
 	// and nothing at all if the first block cannot be had.
 	WriteRange func(ctx context.Context, w io.Writer, offset, length int64) error
@@ -136,14 +133,18 @@ type Store interface {
 	// Configure sets it. It ends with the bucket, and does not count as an object in it.
 	Configure(ctx context.Context, bucket, name, value string) error
 
+	// If returns a Store whose Put, Copy, Delete and CompleteUpload test the condition and write in one step. They return
+	// its error only if they have had no effect, and never will.
+	If(Condition) Store
+
 	// Stat finds the current version.
 	Stat(ctx context.Context, bucket, key string) (Object, error)
 	// Open is Stat for a caller that will go on to WriteRange. wanted says which range it would ask of a version,
 	// or a length of zero. It is called with versions that may not be current, whose bytes are fetched meanwhile.
 	Open(ctx context.Context, bucket, key string, wanted func(Object) (offset, length int64)) (Object, error)
 	Put(ctx context.Context, bucket, key string, attributes Attributes, body Body) (Summary, error)
-	// Copy stores a version that Stat returned under another name, or the same one. Under the same one, it replaces
-	// no acknowledged write that outranks that version, and may fail with ErrChanged.
+	// Copy stores a version that Stat returned under another name, or the same one. Under the same one, it fails
+	// with ErrChanged unless that version is still current.
 	Copy(ctx context.Context, source Object, bucket, key string, attributes Attributes) (Summary, error)
 	// Delete succeeds if the key is absent.
 	Delete(ctx context.Context, bucket, key string) error

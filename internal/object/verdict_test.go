@@ -149,7 +149,7 @@ func partsAreFreed(t *testing.T, tombstones error) {
 			}
 		}
 		startUpload(a.t, g, "one")
-		m.onPut, m.onBelow = nil, func() error { return tombstones }
+		m.onPut, m.failFleeting = nil, tombstones != nil
 		want(a.t, g.DeleteBucket(ctx, bucket), nil)
 		want(a.t, a.owner.DeleteBucket(ctx, bucket), object.ErrNoBucket)
 		time.Sleep(10 * time.Minute)

@@ -60,19 +60,21 @@ func (b *objects) write(ctx context.Context, w write) (_ format.Content, err err
 	if err = cmp.Or(u.reserving.Wait(), err); err != nil { // a refusal is why the blocks were cancelled
 		return format.Content{}, err
 	}
-	if current := u.slot.Generation; u.only != nil && u.generation != current && u.generation != current-1 {
+	if current := u.present; u.only != nil && u.generation != current && u.generation != current-1 {
 		if err := u.storeAgain(ctx, current); err != nil {
 			return format.Content{}, err
 		}
 	}
-	if u.slot.Age() > freshVersion {
+	if u.slot != nil && u.slot.Age() > freshVersion {
 		if err := u.reserve(ctx); err != nil {
 			return format.Content{}, err
 		}
 	}
 	u.content.Detail.Segments = []format.Segment{u.segment}
 	if w.upload == "" {
-		u.content.Summary, err = u.slot.CommitUpload(ctx, u.content, u.generation, began)
+		u.content.Summary, err = b.commit(ctx, change{
+			name: w.name, content: u.content, generation: u.generation, began: began, slot: u.slot,
+		})
 	} else {
 		u.content.Summary, err = u.slot.Commit(ctx, u.content, u.generation)
 	}
@@ -94,7 +96,9 @@ type writing struct {
 
 	content   format.Content // set once the body has ended
 	reserving errgroup.Group
-	slot      *bucket.Slot // set once reserving has ended well
+	// These are set once reserving has ended well.
+	slot    *bucket.Slot // see reserveAhead
+	present uint64       // the generation
 }
 
 // begin prepares to send the blocks. An object of one block may be sent at once, relying on the policy and
@@ -184,7 +188,13 @@ func (u *writing) reserve(ctx context.Context) (err error) {
 	if u.upload != "" {
 		checking.Go(func() error { return u.check(ctx) })
 	}
-	u.slot, err = u.in.Reserve(ctx, u.name)
+	u.slot, err = u.in.reserveAhead(ctx, u.name)
+	if err == nil && u.slot != nil {
+		u.present = u.slot.Generation
+	} else if err == nil {
+		err = u.check(ctx)
+		u.present = u.in.Generation()
+	}
 	return cmp.Or(checking.Wait(), err)
 }
 
@@ -248,7 +258,7 @@ func (u *writing) endBody(ctx context.Context, md5 [16]byte) (err error) {
 		if err != nil {
 			u.abandon()
 		} else if u.segment.Size == 0 {
-			u.generation = u.slot.Generation
+			u.generation = u.present
 		}
 		return err
 	})

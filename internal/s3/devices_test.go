@@ -69,8 +69,14 @@ func (d *desk) Reserve(ctx context.Context, b index.Bucket, name index.Name) (in
 	return d.Index.Reserve(ctx, b, name)
 }
 
-func (d *desk) ReserveBelow(ctx context.Context, b index.Bucket, name index.Name) (index.Reservation, error) {
-	return d.Reserve(ctx, b, name) // these seats make no difference
+func (d *desk) Update(ctx context.Context, b index.Bucket, name index.Name, edit index.Edit) (index.Stamp, error) {
+	next := edit.Next
+	edit.Next = func(reserved index.Reservation) (index.Record, uint64, error) {
+		d.afterReserve()
+		return next(reserved)
+	}
+	d.beforeReserve()
+	return d.Index.Update(ctx, b, name, edit)
 }
 
 func (d *desk) Get(ctx context.Context, b index.Bucket, name index.Name) (index.Lookup, error) {

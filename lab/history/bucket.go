@@ -35,6 +35,7 @@ const (
 	NoBucket Answer = "no bucket"
 	Exists   Answer = "exists"
 	NotEmpty Answer = "not empty"
+	Unmet    Answer = "unmet"   // its condition
 	Unknown  Answer = "unknown" // it failed, and may or may not take effect
 )
 
@@ -42,7 +43,8 @@ const (
 type BucketRequest struct {
 	Verb         Verb
 	Key          int
-	Value        uint64 // that a Put wrote, or a Get read
+	Value        uint64  // that a Put wrote, or a Get read
+	If           *uint64 // the value that a conditional Put or Delete must replace
 	Answer       Answer
 	Began, Ended int64
 }
@@ -69,6 +71,8 @@ func (s bucketState) apply(r BucketRequest) (bucketState, Answer) {
 		return s, NotEmpty
 	case r.Verb == DeleteBucket:
 		s.exists = false
+	case r.If != nil && *r.If != s.values[r.Key]:
+		return s, Unmet
 	case r.writesKey():
 		s.values[r.Key] = r.Value
 	case r.Verb == Get && s.values[r.Key] != r.Value:
@@ -122,6 +126,9 @@ func CheckBucket(requests []BucketRequest, timeout time.Duration) (decided bool,
 	var text strings.Builder
 	for _, r := range slices.SortedFunc(slices.Values(requests), func(a, b BucketRequest) int { return int(a.Began - b.Began) }) {
 		fmt.Fprintf(&text, "\n%d..%d %s key %d value %d: %s", r.Began, r.Ended, r.Verb, r.Key, r.Value, r.Answer)
+		if r.If != nil {
+			fmt.Fprintf(&text, ", in place of %d", *r.If)
+		}
 	}
 	return true, fmt.Errorf("no order explains the bucket's history:%s", &text)
 }

@@ -94,7 +94,7 @@ func (b *bucketLoad) send(d bucketDevice, limit time.Duration, r history.BucketR
 	r.Ended, r.Answer = b.tick(), history.Unknown
 	for meaning, answer := range map[error]history.Answer{
 		nil: history.Done, object.ErrNoKey: history.Done, object.ErrNoBucket: history.NoBucket,
-		object.ErrBucketExists: history.Exists, object.ErrNotEmpty: history.NotEmpty,
+		object.ErrBucketExists: history.Exists, object.ErrNotEmpty: history.NotEmpty, errUnmet: history.Unmet,
 	} {
 		if errors.Is(err, meaning) {
 			r.Answer = answer
@@ -124,10 +124,10 @@ func (b *bucketLoad) perform(ctx context.Context, d bucketDevice, r *history.Buc
 		return err
 	case history.Put:
 		r.Value = uint64(r.Began) //nolint:gosec // ticks are positive
-		_, err := d.Put(ctx, b.name, key, object.Attributes{"value": fmt.Sprint(r.Value)}, object.Body{Reader: strings.NewReader("")})
+		_, err := d.store(r).Put(ctx, b.name, key, object.Attributes{"value": fmt.Sprint(r.Value)}, object.Body{Reader: strings.NewReader("")})
 		return err
 	case history.Delete:
-		return d.Delete(ctx, b.name, key)
+		return d.store(r).Delete(ctx, b.name, key)
 	}
 	if listing { // a listing has no attributes, so it can show only an absence
 		page, err := d.List(ctx, b.name, object.Query{Max: bucketKeys})
@@ -138,6 +138,20 @@ func (b *bucketLoad) perform(ctx context.Context, d bucketDevice, r *history.Buc
 	o, err := d.Stat(ctx, b.name, key)
 	r.Value, _ = strconv.ParseUint(o.Attributes["value"], 10, 64) // zero if the key is absent
 	return err
+}
+
+// store makes one write in three conditional, on the key's being absent.
+func (d bucketDevice) store(r *history.BucketRequest) object.Store {
+	if r.Began%3 != 0 {
+		return d.Gateway
+	}
+	r.If = new(uint64)
+	return d.If(func(current *object.Object) error {
+		if current != nil {
+			return errUnmet
+		}
+		return nil
+	})
 }
 
 // check returns how often the bucket was deleted.

@@ -432,9 +432,74 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestAFailedWriteNeverReplacesALaterOne",
 	},
 	{
-		"a policy yields to a higher reservation", "host/put.go",
-		"case w.guarded() && highest", "case false && highest",
+		"a policy yields to a higher reservation", "host/reserve.go",
+		" || q.Name.Guarded()", "",
 		"TestAPolicyIsRefusedOnceAnotherIsReserved",
+	},
+	{
+		"a put does not pass a bar", "host/put.go",
+		"case r.barred(tx, w.item):", "case false:",
+		"TestNoPlainWriteComesBetweenASwapAndItsParent/before",
+	},
+	{
+		"a conditional record is a bar", "store/bars.go",
+		" || decodeBody(held).Record.Exact", "",
+		"TestNoPlainWriteComesBetweenASwapAndItsParent/after",
+	},
+	{
+		"a kept conditional record is a bar", "store/bars.go",
+		"if r.Exact {", "if false {",
+		"TestNoPlainWriteComesBetweenASwapAndItsParent/once_that_is_replaced",
+	},
+	{
+		"a fleeting record leaves its bar in memory", "host/bars.go",
+		" && stored.Lasts()", "",
+		"TestNoPlainWriteComesBetweenASwapAndItsParent/once_a_fleeting",
+	},
+	{
+		"a write-back does not pass a bar", "host/put.go",
+		"r.KeepsOut(tx, w.item) || r.barred(tx, w.item) || ", "",
+		"TestAFailedWriteIsNotSeenAndThenSwappedOver/by_a_reader",
+	},
+	{
+		"catching up does not pass a bar", "copies/pull.go",
+		", pl.barred(tx, item)", "",
+		"TestAFailedWriteIsNotSeenAndThenSwappedOver/by_catching_up",
+	},
+	{
+		"a bar that stays ends its epoch", "host/bars.go",
+		">= barPatience {", ">= barPatience && false {",
+		"TestAFailedWriteIsNotSeenAndThenSwappedOver/by_a_reader",
+	},
+	{
+		"a conditional record stays in its epoch", "write.go",
+		"d.Exact || ", "",
+		"TestASwapIsComparedAgainInTheNextEpoch",
+	},
+	{
+		"a higher record does not stand for a conditional one", "host/put.go",
+		"w.signed.Record.Exact || inMemory", "inMemory",
+		"TestAReaderReturnsNoSwapThatItsEpochDropped",
+	},
+	{
+		"a refusal rests on a majority", "update.go",
+		"len(holders) >= b.held.Config.Majority()", "len(holders) > 0",
+		"TestARefusalRestsOnARecordThatAMajorityHas",
+	},
+	{
+		"a writer finds itself in the trail", "update.go",
+		"current.Includes(u.ID); done {", "current.Includes(u.ID); done && false {",
+		"TestASwapThatTookEffectIsNotRefused/swaps",
+	},
+	{
+		"a trail that ends too soon proves nothing", "update.go",
+		"len(u.sent) > 0 && !current", "false && !current",
+		"TestASwapThatTookEffectIsNotRefused/a_plain",
+	},
+	{
+		"a bar stays once its record is sent", "update.go",
+		"b.spent = true\n\tu.sent", "u.sent",
+		"TestTheBarOfARecordThatWasSentStays",
 	},
 	{
 		"a write-back is taken from a seat", "host/put.go",

@@ -20,8 +20,9 @@ type effect struct {
 
 // attempt is when a write began and ended, on the load's clock and on the seats'.
 type attempt struct {
-	call         int64
-	began, ended time.Time
+	call           int64
+	began, ended   time.Time
+	swapped, unmet bool // the answer to a conditional write
 }
 
 // noteEffect takes a record that a write or a read has just returned, a generation in which it was not yet replaced, and its age then.
@@ -54,10 +55,14 @@ func (e effect) mustStay(generation uint64) bool {
 // auditPast needs the clients to have stopped. It returns how many kept records it has found.
 func (c *client) auditPast() (kept int) {
 	found := map[uint64]bool{}
+	var counter []index.Version
 	err := c.gateway.History(c.t.Context(), c.c.Bucket, index.HistoryQuery{}, func(versions []index.Version) error {
 		for _, v := range versions {
 			found[value(v.Record.Entry)] = true
 			c.checkProvenance(v.Record)
+			if v.Record.Entry.Name == name(counterKey) {
+				counter = append(counter, v)
+			}
 			if !v.Current {
 				kept++
 			}
@@ -68,6 +73,7 @@ func (c *client) auditPast() (kept int) {
 		c.t.Errorf("the history after the faults ended: %v", err)
 		return 0
 	}
+	c.checkLine(counter)
 	now := c.c.Latest().Generation
 	for v, e := range c.effects {
 		if e.mustStay(now) && !found[v] {

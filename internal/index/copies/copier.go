@@ -26,17 +26,17 @@ type Epochs interface {
 	Teach(ctx context.Context, to identity.Key, p uint16, chain seat.Chain)
 }
 
-// Promises is what a seat has promised to changes of metadata, in one epoch.
-type Promises interface {
-	// Passed reports whether one is to be lifted above the item, on the seat's word that it had no such record.
-	Passed(epoch seat.Config, item record.Item) bool
+// Bars are what a seat has promised to conditional writes.
+type Bars interface {
+	// KeepsOut reports whether the seat must not make another seat's item its current record.
+	KeepsOut(tx *store.Tx, item record.Item) bool
 }
 
 // Copier is safe for concurrent use.
 type Copier struct {
 	host     *local.Host
 	epochs   Epochs
-	promises Promises
+	bars     Bars
 	bulk     chan struct{}    // a slot for each background copy
 	mending  chan struct{}    // and for each seat that fetches writes that it missed
 	storing  chan struct{}    // held to commit a large batch
@@ -69,8 +69,8 @@ func New(h *local.Host) *Copier {
 }
 
 // Serve registers the handlers.
-func (s *Copier) Serve(epochs Epochs, promises Promises) {
-	s.epochs, s.promises = epochs, promises
+func (s *Copier) Serve(epochs Epochs, bars Bars) {
+	s.epochs, s.bars = epochs, bars
 	s.handleCopies()
 	s.handleAny()
 	wire.Leave.Handle(s.host.Endpoint, s.inherit)

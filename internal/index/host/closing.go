@@ -63,22 +63,3 @@ func (r *request) vetReader(tx *store.Tx, q wire.ReserveRequest) error {
 	}
 	return nil
 }
-
-// chosen does for an outcome that this seat holds what a put would do: it accepts it, unless it is outranked.
-// An outcome of an earlier epoch must be proposed again: a higher one may lie on a host that has lost its seat, and
-// the reservations that would show it have ended.
-func (r *request) chosen(ctx context.Context, q wire.ChosenRequest) (none struct{}, err error) {
-	if err := r.read(ctx, q.Bucket, func(*store.Tx, record.BucketID) {}); err != nil {
-		return none, err
-	}
-	key := record.Key{Bucket: q.Bucket.ID(), Name: q.Name}
-	return none, r.update(func(tx *store.Tx) error {
-		if err := r.enter(tx, tx.State().Writable(r.Self)); err != nil {
-			return err
-		}
-		if q.Stamp.Epoch() != r.head.Epoch || tx.Get(key).Stamp != q.Stamp || r.highest(tx, key) != q.Stamp {
-			return refusal(wire.Rejected)
-		}
-		return nil
-	})
-}

@@ -4,7 +4,6 @@ import (
 	"sync"
 
 	"keyroute.example/keyroute/internal/index/record"
-	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -23,12 +22,21 @@ type promises struct {
 type epochPromises struct {
 	epoch    uint64
 	reserved map[record.Key]promise
+	bars     map[record.Key][]bar // the oldest first
 }
 
-// promise is the highest stamp of a key that has been reserved, that has been made a fence, that a record may have, and
-// that a lifted one may have.
+// size counts the promises and the bars.
+func (e epochPromises) size() int {
+	size := len(e.reserved)
+	for _, bars := range e.bars {
+		size += len(bars)
+	}
+	return size
+}
+
+// promise is the highest stamp of a key that has been reserved, and that a record may have.
 type promise struct {
-	stamp, fence, written, lifted record.Stamp
+	stamp, written record.Stamp
 	// by is the device that has reserved all those records, if there is one and it will countersign them.
 	by identity.Key
 	// seen is what the seat signed with stamp.
@@ -59,7 +67,7 @@ func (ps *promises) raise(p uint16, epoch uint64, key record.Key, choose func(pr
 	if next.stamp.Compare(last.stamp) <= 0 {
 		next.seen = last.seen
 	}
-	next = promise{higher(last.stamp, next.stamp), higher(last.fence, next.fence), higher(last.written, next.written), higher(last.lifted, next.lifted), next.by, next.seen}
+	next = promise{higher(last.stamp, next.stamp), higher(last.written, next.written), next.by, next.seen}
 	if err == nil && next != last {
 		if reserved[key] = next; !again {
 			ps.count++
@@ -71,8 +79,8 @@ func (ps *promises) raise(p uint16, epoch uint64, key record.Key, choose func(pr
 // advance forgets the promises of an earlier epoch. It needs ps.mu.
 func (ps *promises) advance(p uint16, epoch uint64) {
 	if e := ps.partitions[p]; e.reserved == nil || e.epoch < epoch {
-		ps.count -= len(e.reserved)
-		ps.partitions[p] = epochPromises{epoch: epoch, reserved: map[record.Key]promise{}}
+		ps.count -= e.size()
+		ps.partitions[p] = epochPromises{epoch: epoch, reserved: map[record.Key]promise{}, bars: map[record.Key][]bar{}}
 	}
 }
 
@@ -83,11 +91,6 @@ func (ps *promises) reservation(p uint16, epoch uint64, key record.Key) promise 
 		return promise{}
 	}
 	return ps.partitions[p].reserved[key]
-}
-
-// Passed implements copies.Promises.
-func (ps *promises) Passed(epoch seat.Config, item record.Item) bool {
-	return ps.reservation(epoch.Partition, epoch.Epoch, item.Key).lifted.Passes(item.Stamp)
 }
 
 // redeem forgets a reservation that a stamp on disk makes needless.
@@ -111,15 +114,11 @@ func (ps *promises) overflow(epochOf func(uint16) uint64) (fullest uint16, over 
 	for p := range ps.partitions {
 		ps.advance(p, epochOf(p))
 	}
+	most := 0
 	for p, e := range ps.partitions {
-		if len(e.reserved) > len(ps.partitions[fullest].reserved) {
-			fullest = p
+		if size := e.size(); size > most {
+			fullest, most = p, size
 		}
 	}
 	return fullest, ps.count >= maxPromises
-}
-
-// fences reports whether a write whose latest reservation is the given one must make another.
-func (p promise) fences(reserved record.Stamp) bool {
-	return reserved.Counter <= p.fence.Counter && reserved != p.fence
 }

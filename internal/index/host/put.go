@@ -3,6 +3,7 @@ package host
 import (
 	"bytes"
 	"context"
+	"errors"
 
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
@@ -17,12 +18,6 @@ type write struct {
 	signed record.Signed // not yet verified at first
 }
 
-// guarded reports whether the record must yield to a higher reservation. A policy that deletes its bucket need
-// not, as it only writes down an outcome.
-func (w write) guarded() bool {
-	return w.item.Key.Name.Guarded() && !(w.item.Key.Name == record.PolicyName && w.signed.Record.Entry.Deleted)
-}
-
 // needsGrant reports whether the sender must be allowed to write. A reader may write back, and may propose an outcome.
 func (w write) needsGrant() bool { return w.Holder == nil && !w.item.Key.Name.IsOutcome() }
 
@@ -33,6 +28,12 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutRep
 		return reply, refusal(wire.Rejected)
 	}
 	w := write{PutRequest: q, signed: claimed, item: record.Item{Key: record.Key{Bucket: q.Bucket.ID(), Name: entry.Name}, Stamp: entry.Stamp, Body: q.Body}}
+	defer func() {
+		again := reply.Outranked || errors.Is(err, errUnready) || errors.Is(err, refusal(wire.Stale))
+		if claimed.Record.Exact && q.Holder == nil && !again {
+			r.queues.done(w.item.Key, r.from, entry.Stamp.Tie)
+		}
+	}()
 	account := store.Account(w.item, claimed)
 	var (
 		config seat.Config
@@ -51,10 +52,11 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutRep
 	if twin {
 		return wire.PutReply{Disowned: true}, err
 	}
-	// The writer of a guarded name must also hear whether a higher stamp has been reserved.
-	if err != nil || held == entry.Stamp && !entry.Name.Guarded() || q.Holder != nil && held.Compare(entry.Stamp) >= 0 {
-		reply.Outranked = held.Passes(entry.Stamp) // which a reader must not see, as it may never have taken effect
+	if err != nil || held == entry.Stamp {
 		return reply, err
+	}
+	if q.Holder != nil && held.Compare(entry.Stamp) > 0 {
+		return r.superseded(config, w)
 	}
 	if w.signed, err = record.Verify(w.item); err != nil {
 		r.Log.Debug("record rejected", "from", r.from.Short(), "error", err)
@@ -72,7 +74,7 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutRep
 		highest := r.highest(tx, w.item.Key)
 		next, _ := record.NextCounter(highest.Counter, config.Epoch, r.policyOf(tx, w.item.Key.Bucket).floor)
 		switch {
-		case w.guarded() && highest.Compare(entry.Stamp) > 0, r.fenced(tx, w):
+		case r.barred(tx, w.item):
 			reply.Outranked = true
 			return false, nil
 		case (len(w.signed.Record.Uploads) > 0 || entry.Deleted) && config.Expired(w.signed.Generation):
@@ -92,16 +94,26 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutRep
 	return reply, err
 }
 
-// fenced reports whether the record would replace what a change of metadata has since relied on.
-func (r *request) fenced(tx *store.Tx, w write) bool {
-	return !w.item.Key.Name.Guarded() && w.item.Stamp.Compare(tx.Get(w.item.Key).Stamp) > 0 &&
-		r.promises.reservation(r.partition, tx.State().Config.Epoch, w.item.Key).fences(higher(w.Reserved, w.item.Stamp))
+// superseded answers the write-back of a record that lies below the one which this seat holds. A plain record can count as
+// written just before a higher plain one. A conditional record cannot: its epoch may have ended, and another have taken its
+// place.
+func (r *request) superseded(config seat.Config, w write) (reply wire.PutReply, err error) {
+	// A bar leaves memory only once its record is on disk, so memory is searched first.
+	_, inMemory := r.promises.oldestBar(config, w.item)
+	err = r.Store.View(r.partition, func(tx *store.Tx) error {
+		reply.Outranked = w.signed.Record.Exact || inMemory || tx.Bars(w.item.Key, w.item.Stamp)
+		return r.enter(tx, tx.State().Config.Epoch == config.Epoch)
+	})
+	return reply, err
 }
 
 // writeBack stores a record for a reader, once another seat has shown that it holds the same bytes.
 func (r *request) writeBack(ctx context.Context, config seat.Config, w write) (reply wire.PutReply, err error) {
 	source := wire.Source{Partition: r.partition, Epoch: config.Epoch}
 	held, err := r.copier.FetchOne(ctx, *w.Holder, source, w.item.Key)
+	if err == nil && held.Stamp.Compare(w.item.Stamp) > 0 { // the reader must look again
+		return wire.PutReply{Outranked: true}, nil
+	}
 	if err != nil || !bytes.Equal(held.Body, w.item.Body) || r.copier.Limit(ctx, *w.Holder, source, w.item) != nil {
 		return reply, refusal(wire.Denied)
 	}
@@ -110,15 +122,11 @@ func (r *request) writeBack(ctx context.Context, config seat.Config, w write) (r
 	} else if reply.Disowned {
 		return reply, nil
 	}
-	passed := false
 	err = r.store(config, w, func(tx *store.Tx) (bool, error) {
-		held := tx.Get(w.item.Key).Stamp
-		reply.Outranked, passed = held.Passes(w.item.Stamp), held.Compare(w.item.Stamp) < 0 && r.promises.Passed(config, w.item)
-		return !passed, nil
+		lost := w.signed.Record.Exact && tx.Get(w.item.Key).Stamp.Compare(w.item.Stamp) > 0 // see superseded
+		reply.Outranked = r.KeepsOut(tx, w.item) || r.barred(tx, w.item) || lost
+		return !reply.Outranked, nil
 	})
-	if passed && err == nil { // the copy that is to pass it may never come, and the next epoch settles that
-		err = r.endEpoch(r.partition, config.Epoch)
-	}
 	return reply, err
 }
 
@@ -145,6 +153,7 @@ func (r *request) store(checked seat.Config, w write, wanted func(*store.Tx) (bo
 	})
 	if merged && err == nil {
 		r.promises.redeem(r.partition, w.item.Key, w.item.Stamp)
+		r.dropBars(checked, w)
 		r.copier.Stored(w.item.Key)
 	}
 	return err

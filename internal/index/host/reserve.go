@@ -34,9 +34,13 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 	if err := r.makeRoom(); err != nil {
 		return reply, err
 	}
+	reply.Queued, err = r.awaitTurn(ctx, q)
+	if reply.Queued || err != nil {
+		return reply, err
+	}
 	defer r.copier.Writing(r.partition)()
 	key, stamp := record.Key{Bucket: q.Bucket.ID(), Name: q.Name}, q.Stamp
-	lifts := false
+	bars := q.Bars || q.Name.Guarded()
 	// A reservation that is redeemed while this request looks at the store must be seen in one of the two.
 	before := r.promises.reservation(r.partition, r.head.Epoch, key)
 	err = r.view(ctx, q.Bucket, !q.Name.IsOutcome(), func(tx *store.Tx, _ record.BucketID) error {
@@ -50,14 +54,13 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 		}
 		reply.Eras = r.eras(r.policyOf(tx, key.Bucket).grants, q.Bucket.Owner, device.Member)
 		held := tx.Get(key)
-		if stored, err := record.Decode(held.Body); err == nil && !q.Name.Guarded() {
+		if stored, err := record.Decode(held.Body); err == nil && !bars {
 			reply.Entry = stored.Record.Entry
 		}
 		reply.Seen = wire.Seen{Time: r.Now().UnixMilli(), Held: held.Stamp}
 		known := higher(before.stamp, held.Stamp)
 		return r.promises.raise(r.partition, r.head.Epoch, key, func(last promise) (next promise, _ error) {
 			highest := higher(known, last.stamp)
-			reply.Prior = higher(held.Stamp, higher(before.written, last.written))
 			if q.Name.IsOutcome() && highest.Epoch() < r.head.Epoch {
 				highest = record.Stamp{} // so that guestProposals counts anew
 			}
@@ -79,16 +82,10 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 				next.stamp = stamp
 				next.seen = reply.Seen
 			}
-			switch {
-			case stamp.Compare(held.Stamp) <= 0:
-			case q.Fence:
-				next.stamp, next.fence = stamp, stamp
-			case !q.Below:
-				if next.written = stamp; q.Countersigns {
+			if stamp.Compare(held.Stamp) > 0 {
+				next.written = stamp
+				if q.Countersigns {
 					next.by = r.from
-				}
-				if lifts = stamp.Passes(held.Stamp); lifts {
-					next.lifted = stamp
 				}
 			}
 			return next, nil
@@ -103,21 +100,32 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 	signed := wire.Promise{Epoch: r.head.Epoch, Device: r.from, Key: key, Stamp: stamp, Deletes: q.Deletes, Seen: reply.Seen}
 	signed.Successor = r.Index().ID
 	reply.Counter, reply.Signature = stamp.Counter, signed.Sign(r.Secret)
-	if !q.Name.Guarded() && !q.Fence && !lifts {
+	if !bars {
 		return reply, nil
 	}
-	// A lower stamp may have been let in just before the promise. An update waits for its commit.
+	r.setBar(key, stamp)
+	// A lower stamp may have been let in just before the bar. An update waits for its commit.
 	return reply, r.update(func(tx *store.Tx) error {
 		if err := r.vetReader(tx, q); err != nil {
 			return err
 		}
-		if held := tx.Get(key); q.Name.Guarded() || q.Fence {
-			reply.Held = wire.GetReply{Stamp: held.Stamp, Body: bytes.Clone(held.Body)}
-		} else if stored, err := record.Decode(held.Body); err == nil {
-			reply.Entry = stored.Record.Entry
-		}
+		held := tx.Get(key)
+		reply.Held = wire.GetReply{Stamp: held.Stamp, Body: bytes.Clone(held.Body)}
 		return r.enter(tx, tx.State().Readable(r.Self) && tx.State().Config.Epoch == signed.Epoch)
 	})
+}
+
+// awaitTurn reports whether an older update of the name is still under way. Guarded names have no queue, as a guest who
+// stayed at its head could put off their own revocation.
+func (r *request) awaitTurn(ctx context.Context, q wire.ReserveRequest) (queued bool, _ error) {
+	if q.Began == 0 || q.Name.Guarded() {
+		return false, nil
+	}
+	if err := r.view(ctx, q.Bucket, true, func(*store.Tx, record.BucketID) error { return nil }); err != nil {
+		return false, err
+	}
+	key := record.Key{Bucket: q.Bucket.ID(), Name: q.Name}
+	return !r.queues.await(ctx, key, claim{by: r.from, began: q.Began, tie: q.Stamp.Tie}), nil
 }
 
 // eras lists the present eras of the members whose revoked devices may hold a bucket's keys.

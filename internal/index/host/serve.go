@@ -59,7 +59,7 @@ func (s *Server) handleGateways() {
 	serve(s, wire.Get, (*request).get)
 	serve(s, wire.Reserve, (*request).reserve)
 	serve(s, wire.Contents, (*request).contents)
-	serve(s, wire.Chosen, (*request).chosen)
+	serve(s, wire.Lift, (*request).lift)
 	serve(s, wire.Put, (*request).put)
 	serve(s, wire.Compare, (*request).compare)
 	serve(s, wire.File, (*request).file)

@@ -53,6 +53,7 @@ type Server struct {
 	quotas     *quotas
 	listings   *listings.Server
 	promises   promises
+	queues     *queues
 	policies   *lru.Cache[record.BucketID, policy]
 	spareBytes *rate.Limiter
 	calls      *rate.Limiter // see hotCalls
@@ -66,13 +67,14 @@ func New(config Config) (*Server, error) {
 	}
 	s := &Server{Host: h, copier: copies.New(h), refusals: rate.NewLimiter(refusalsPerSecond, refusalsPerSecond), quotas: newQuotas()}
 	s.promises.partitions = map[uint16]epochPromises{}
+	s.queues = newQueues()
 	s.policies, _ = lru.New[record.BucketID, policy](cachedPolicies) // fails only for a size below one
 	s.rechecks, _ = lru.New[record.BucketID, *wake.Rounds](cachedPolicies)
 	s.spareBytes = rate.NewLimiter(spareBytesPerSecond, spareBytesPerSecond)
 	s.calls = rate.NewLimiter(hotCalls, hotCalls)
 	s.verifier = chains.New(h, s.copier)
 	s.seats = serveSeats(h, s.copier, s.verifier)
-	s.copier.Serve(s.verifier, &s.promises)
+	s.copier.Serve(s.verifier, s)
 	s.verifier.Serve()
 	s.handleGateways()
 	s.handleUsage()

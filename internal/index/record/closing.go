@@ -31,11 +31,8 @@ func (n Name) Ending() (name Name) {
 	return name
 }
 
-// Notice is the name under which devices say that they may have lifted a stamp of n. One in 256 names shares it.
-func (n Name) Notice() Name { return Name{7: endingMark, 15: n[0]} }
-
-// Guarded reports whether the name is that of a policy, an outcome, an ending or a notice. Seats refuse such a record
-// once they have reserved a higher stamp, so that its writers can agree on one value.
+// Guarded reports whether the name is that of a policy, an outcome, an ending or a leave to forget. Those are written only
+// by compare-and-swap, and have no history. Releases up to 0.4 also left tombstones under such names, which mean nothing now.
 func (n Name) Guarded() bool { return binary.BigEndian.Uint64(n[:8]) <= endingMark }
 
 // IsOutcome reports whether the name is that of an outcome.

@@ -84,6 +84,7 @@ type Record struct {
 	Uploads    [][16]byte // the uploads whose blocks this record keeps alive
 	Grants     []Grant    // only under PolicyName
 	Provenance `cbor:"-"`
+	Lineage    `cbor:"-"`
 	// Floor, only under PolicyName, rises each time that the bucket is deleted. Records whose counters are
 	// below it count as never written.
 	Floor   uint64   `cbor:"-"`

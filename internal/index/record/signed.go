@@ -44,6 +44,7 @@ type fields struct {
 	Amended    uint64       `cbor:"30,keyasint,omitempty"`
 	Retired    []byte       `cbor:"31,keyasint,omitempty"` // 0.4 wrote it, and it means nothing now
 	Provenance              // has the keys from 40 on
+	Lineage                 // and this from 45 on
 }
 
 // ErrTooLarge is returned for a record over MaxSize, MaxSummary or MaxUploads.
@@ -120,7 +121,7 @@ func SignOn(device *identity.Secret, secret identity.Secret, bucket Bucket, r Re
 		Name: r.Entry.Name, Stamp: r.Entry.Stamp, Deleted: r.Entry.Deleted, Summary: r.Entry.Summary,
 		Detail: r.Detail, Uploads: r.Uploads, Grants: r.Grants, Floor: r.Floor, Closing: r.Closing, Amended: r.Amended,
 		Generation: generation, Salt: s.Salt, Writer: s.Writer, Permit: permit, Issued: s.Issued, Readers: s.Readers,
-		Provenance: r.Provenance,
+		Provenance: r.Provenance, Lineage: r.Lineage,
 	}
 	if device != nil {
 		f.Device = &countersign{Key: device.Key(), Signature: device.Sign(devicePurpose, f.countersigned(id))}
@@ -153,6 +154,7 @@ func Decode(body []byte) (s Signed, err error) {
 			Signature: identity.Signature(body[end:]),
 		}
 		s.Record.Provenance = f.Provenance
+		s.Record.Lineage = f.Lineage
 		s.strange = !known
 	default:
 		err = fmt.Errorf("format %d needs a newer keyroute", body[0])
@@ -201,6 +203,8 @@ func (s Signed) wellFormed(item Item) error {
 	entry := s.Record.Entry
 	switch {
 	case len(item.Body) > MaxSize || len(entry.Summary) > MaxSummary || len(s.Record.Uploads) > MaxUploads:
+		return ErrTooLarge
+	case len(s.Record.Trail) > MaxTrail:
 		return ErrTooLarge
 	case entry.Name != item.Key.Name || entry.Stamp != item.Stamp:
 		return errors.New("the record is filed under another name or version")

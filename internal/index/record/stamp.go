@@ -1,6 +1,9 @@
 package record
 
-import "cmp"
+import (
+	"cmp"
+	"math/rand/v2"
+)
 
 // Stamp orders the writes to one name. The zero value means never written.
 //
@@ -26,6 +29,9 @@ const (
 	// RecoveryLeap is the unit by which a rescue, in releases up to 0.4, moved the epoch on.
 	RecoveryLeap = 1 << 20
 )
+
+// NewTie draws a tie-break. It is never zero.
+func NewTie() uint64 { return rand.Uint64() | 1<<63 }
 
 // Compare orders stamps.
 func (v Stamp) Compare(other Stamp) int {

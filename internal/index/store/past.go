@@ -11,7 +11,7 @@ import (
 // Kept items are named by hashes, so that they spread evenly over the digests. These tables are worked out from them.
 var (
 	keptTable     = []byte("kept1")     // upload -> how many kept items name it
-	versionsTable = []byte("versions1") // bucket, name, inverted stamp, the kept item's name -> nothing
+	versionsTable = []byte("versions1") // bucket, name, inverted stamp, the kept item's name -> see listed
 )
 
 const nameSize = len(record.Name{})

@@ -82,7 +82,7 @@ func (t *Tx) Replace(item record.Item) {
 		value = append(words(item.Stamp.Counter, item.Stamp.Tie), item.Body...)
 		t.written = append(t.written, key)
 		t.count(uploadsTable(key), now.Record.Uploads, 1)
-		t.list(item, now, present)
+		t.list(item, now, listed(now.Record))
 	}
 	t.set(recordsTable, t.key(key.Bucket[:], key.Name[:]), value)
 

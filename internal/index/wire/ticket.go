@@ -83,6 +83,9 @@ func (t Ticket) Earliest() time.Time {
 func (t Ticket) Attest(r record.Record, now time.Time) record.Record {
 	low, high := t.median()
 	r.Taken = min(max(now.UnixMilli(), low), high)
+	if r.Exact { // its parent is the record that it was made from, which is no older than any of these
+		return r
+	}
 	r.Parent = record.Stamp{}
 	for _, pledge := range t.Pledges {
 		held := pledge.Seen.Held

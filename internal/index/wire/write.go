@@ -19,15 +19,14 @@ var (
 // Contents names the first live records after a name.
 var Contents = quorum[ContentsRequest, ContentsReply](rpc.Method{ID: 46, Name: "index.contents", Access: rpc.Members, ReadOnly: true, MaxReply: MaxLive << 5})
 
-// Chosen is answered only by a seat that holds the outcome, of its own epoch, and has reserved no higher stamp.
-// Once a majority has answered, every later proposal has the same outcome.
-var Chosen = quorum[ChosenRequest, struct{}](rpc.Method{ID: 39, Name: "index.chosen", Access: rpc.Members, ReadOnly: true})
+// Lift ends the bar of a reservation under which no record has been sent.
+var Lift = quorum[LiftRequest, struct{}](rpc.Method{ID: 216, Name: "index.lift", Access: rpc.Members, ReadOnly: true})
 
-// ChosenRequest names one stamp of an outcome.
-type ChosenRequest struct {
+// LiftRequest names a reservation by the tie-break of its stamp.
+type LiftRequest struct {
 	Bucket record.Bucket `cbor:"1,keyasint,omitzero"`
 	Name   record.Name   `cbor:"2,keyasint,omitzero"`
-	Stamp  record.Stamp  `cbor:"3,keyasint,omitzero"`
+	Tie    uint64        `cbor:"3,keyasint,omitzero"`
 }
 
 // ReserveRequest asks for a stamp of one name.
@@ -36,24 +35,25 @@ type ReserveRequest struct {
 	Name    record.Name   `cbor:"2,keyasint,omitzero"`
 	Stamp   record.Stamp  `cbor:"3,keyasint,omitzero"` // with a zero counter, the seat chooses one
 	Deletes bool          `cbor:"4,keyasint,omitzero"` // it is for an outcome that the bucket is deleted
-	// Fence has the seat refuse the records of earlier reservations for the rest of its epoch.
-	Fence bool `cbor:"5,keyasint,omitzero"`
-	// Below says that no record will have this stamp, but one will have a lower.
-	Below bool `cbor:"6,keyasint,omitzero"`
 	// Countersigns says that the record will bear the sender's own signature too.
 	Countersigns bool `cbor:"7,keyasint,omitzero"`
+	// Bars has the seat show its record, and take no other below the stamp. It always does so for a guarded name.
+	Bars bool `cbor:"8,keyasint,omitzero"`
+	// Began is when an update did, in Unix nanoseconds. Seats serve the updates of one name in that order.
+	Began int64 `cbor:"9,keyasint,omitzero"`
 }
 
 // ReserveReply is a seat's promise to reserve only higher stamps for the rest of its epoch.
 type ReserveReply struct {
 	Counter   uint64             `cbor:"1,keyasint,omitzero"`
 	Signature identity.Signature `cbor:"2,keyasint,omitzero"` // of the Promise
-	Held      GetReply           `cbor:"3,keyasint,omitzero"` // for a guarded name or a fence: what the seat held once it had promised
-	Entry     record.Entry       `cbor:"4,keyasint,omitzero"` // for any other: that of the record which it holds
-	Prior     record.Stamp       `cbor:"5,keyasint,omitzero"` // the highest that it had stored, or promised for a record
+	Held      GetReply           `cbor:"3,keyasint,omitzero"` // with a bar: what the seat held once it had set that
+	Entry     record.Entry       `cbor:"4,keyasint,omitzero"` // without: that of the record which it holds
 	// Eras are those of the bucket's owner, the caller and the named guests, as the seat knows them. It leaves out era 0.
 	Eras map[identity.Key]int `cbor:"6,keyasint,omitempty"`
 	Seen Seen                 `cbor:"7,keyasint,omitzero"` // as in the Promise
+	// Queued says that the seat has promised nothing yet, as an older update is under way.
+	Queued bool `cbor:"8,keyasint,omitzero"`
 }
 
 // PutRequest stores a signed record. Its writer sends a Ticket, and a reader who writes it back a Holder.
@@ -62,13 +62,11 @@ type PutRequest struct {
 	Body   []byte        `cbor:"2,keyasint,omitzero"`
 	Holder *identity.Key `cbor:"3,keyasint,omitzero"` // a seat that has the record
 	Ticket Ticket        `cbor:"4,keyasint,omitzero"`
-	// Reserved is the writer's latest reservation, if that is not the record's stamp. It passes a fence that is no later.
-	Reserved record.Stamp `cbor:"5,keyasint,omitzero"`
 }
 
 // PutReply says that the seat has the record or a higher one, unless it is Outranked or Disowned.
 type PutReply struct {
-	Outranked bool `cbor:"1,keyasint,omitzero"` // it met a fence, or is guarded and a higher stamp has been reserved
+	Outranked bool `cbor:"1,keyasint,omitzero"` // it met a bar
 	Disowned  bool `cbor:"2,keyasint,omitzero"` // it is being written back, and was never written in the proper way
 }
 

@@ -3,6 +3,7 @@ package objecttest
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -23,6 +24,7 @@ type Hosts struct {
 	records  map[index.Bucket]map[index.Name]index.Record
 	blocks   map[block.ID][]byte
 	reserved map[record.Key]index.Stamp
+	bars     map[record.Key]index.Stamp // of the latest conditional record
 	verdicts map[index.Closing]bool
 	indexErr error
 	blockErr error
@@ -40,7 +42,7 @@ func New(t testing.TB) *object.Gateway {
 func NewHosts() *Hosts {
 	return &Hosts{
 		records: map[index.Bucket]map[index.Name]index.Record{}, blocks: map[block.ID][]byte{},
-		reserved: map[record.Key]index.Stamp{}, verdicts: map[index.Closing]bool{},
+		reserved: map[record.Key]index.Stamp{}, bars: map[record.Key]index.Stamp{}, verdicts: map[index.Closing]bool{},
 	}
 }
 
@@ -121,17 +123,6 @@ func (s seats) Get(_ context.Context, bucket index.Bucket, name index.Name) (ind
 	return index.Lookup{Record: s.current(bucket, name), Policy: policy.Entry.Stamp, Generation: 1}, err
 }
 
-func (seats) Supersede(context.Context, index.Bucket, index.Name, uint64) error { return nil }
-
-func (s seats) ReserveBelow(ctx context.Context, bucket index.Bucket, name index.Name) (index.Reservation, error) {
-	return s.Reserve(ctx, bucket, name)
-}
-
-func (s seats) Fence(ctx context.Context, bucket index.Bucket, name index.Name, _ index.Stamp) (index.Stamp, error) {
-	lookup, err := s.Get(ctx, bucket, name)
-	return lookup.Record.Entry.Stamp, err
-}
-
 func (s seats) Reserve(_ context.Context, bucket index.Bucket, name index.Name) (index.Reservation, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -141,7 +132,9 @@ func (s seats) Reserve(_ context.Context, bucket index.Bucket, name index.Name) 
 	counter, _ := record.NextCounter(prior.Counter, 1, policy.Floor)
 	s.reserved[key] = index.Stamp{Counter: counter, Tie: rand.Uint64()}
 	held := s.current(bucket, name)
-	reservation := index.Reservation{Stamp: s.reserved[key], Policy: policy.Entry.Stamp, Generation: 1, Prior: prior, Replaces: held}
+	reservation := index.Reservation{Stamp: s.reserved[key], Policy: policy.Entry.Stamp, Generation: 1}
+	reservation.Write = index.WriteID(reservation.Stamp.Tie)
+	reservation.Current = index.Lookup{Record: held, Policy: policy.Entry.Stamp, Generation: 1}
 	if !held.Entry.Stamp.IsZero() {
 		reservation.Held = []index.Entry{held.Entry}
 	}
@@ -168,15 +161,19 @@ func (s seats) GetHinted(ctx context.Context, bucket index.Bucket, name index.Na
 	return lookup, err
 }
 
-func (s seats) Put(_ context.Context, bucket index.Bucket, r index.Record, _ uint64, clients ...*admit.Client) (index.Stamp, error) {
+func (s seats) Put(_ context.Context, bucket index.Bucket, r index.Record, _ uint64) (index.Stamp, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	return s.put(bucket, r)
+}
+
+func (s seats) put(bucket index.Bucket, r index.Record) (index.Stamp, error) {
 	name, stamp := r.Entry.Name, r.Entry.Stamp
 	policy, err := s.admit(bucket, true)
 	switch {
 	case err != nil:
-	case name.Guarded() && (name != index.PolicyName || !r.Entry.Deleted) && s.reserved[record.Key{Bucket: bucket.ID(), Name: name}] != stamp:
-		err = index.ErrOutranked
+	case stamp.Compare(s.bars[record.Key{Bucket: bucket.ID(), Name: name}]) < 0:
+		err = new(index.Barred)
 	case name != index.PolicyName && !r.Entry.Deleted && stamp.Counter < s.settled(bucket).Floor:
 		err = index.ErrDeleted
 	case stamp.Compare(s.records[bucket][name].Entry.Stamp) > 0:
@@ -188,8 +185,40 @@ func (s seats) Put(_ context.Context, bucket index.Bucket, r index.Record, _ uin
 	return policy.Entry.Stamp, err
 }
 
-func (s seats) PutBelow(ctx context.Context, bucket index.Bucket, r index.Record, generation uint64, _ index.Stamp, clients ...*admit.Client) (index.Stamp, error) {
-	return s.Put(ctx, bucket, r, generation)
+func (s seats) Update(ctx context.Context, bucket index.Bucket, name index.Name, edit index.Edit) (index.Stamp, error) {
+	for {
+		reserved, err := s.Reserve(ctx, bucket, name)
+		if err != nil {
+			return index.Stamp{}, err
+		}
+		parent := reserved.Current.Record
+		if stamp, done := parent.Includes(edit.ID); done {
+			return stamp, nil
+		}
+		r, _, err := edit.Next(reserved)
+		if err != nil {
+			return index.Stamp{}, err
+		}
+		r.Parent = parent.Entry.Stamp
+		r.Lineage = record.Lineage{Write: edit.ID, Exact: true, Trail: parent.NextTrail()}
+		if err := s.swap(bucket, r); !errors.Is(err, index.ErrOutranked) {
+			return reserved.Stamp, err
+		}
+	}
+}
+
+// swap stores a record if its parent is still current.
+func (s seats) swap(bucket index.Bucket, r index.Record) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.current(bucket, r.Entry.Name).Entry.Stamp != r.Parent {
+		return index.ErrOutranked
+	}
+	_, err := s.put(bucket, r)
+	if err == nil {
+		s.bars[record.Key{Bucket: bucket.ID(), Name: r.Entry.Name}] = r.Entry.Stamp
+	}
+	return err
 }
 
 func (s seats) Changes(_ context.Context, bucket index.Bucket, since index.Cursor, apply func([]index.Entry) error) (index.Cursor, index.Stamp, error) {

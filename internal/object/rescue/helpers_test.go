@@ -13,7 +13,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
@@ -134,14 +133,22 @@ type meddled struct {
 	device *device
 }
 
-func (m meddled) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64,
-	clients ...*admit.Client) (index.Stamp, error) {
+func (m meddled) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64) (index.Stamp, error) {
 	if before := m.device.beforePut.Load(); before != nil {
 		if err := (*before)(r); err != nil {
 			return index.Stamp{}, err
 		}
 	}
-	return m.Index.Put(ctx, b, r, generation, clients...)
+	return m.Index.Put(ctx, b, r, generation)
+}
+
+func (m meddled) Update(ctx context.Context, b index.Bucket, name index.Name, edit index.Edit) (index.Stamp, error) {
+	return m.Index.Update(ctx, b, name, indextest.BeforePut(edit, func(r *index.Record) error {
+		if before := m.device.beforePut.Load(); before != nil {
+			return (*before)(*r)
+		}
+		return nil
+	}))
 }
 
 // contents is a bucket's objects, by key.

@@ -10,7 +10,6 @@ import (
 	"testing/synctest"
 	"time"
 
-	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/consent"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
@@ -164,7 +163,7 @@ type altered struct {
 	edit func(*index.Record)
 }
 
-func (a altered) Put(ctx context.Context, bucket index.Bucket, r index.Record, generation uint64, _ ...*admit.Client) (index.Stamp, error) {
+func (a altered) Put(ctx context.Context, bucket index.Bucket, r index.Record, generation uint64) (index.Stamp, error) {
 	a.edit(&r)
 	return a.Index.Put(ctx, bucket, r, generation)
 }

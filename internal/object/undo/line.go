@@ -46,6 +46,7 @@ func (s Scope) query(past *object.Past) index.HistoryQuery {
 // two had not been acknowledged or read by then. It had failed, or was about to lose a race. Either way the bucket never
 // rested on it, and it is no state to go back to.
 type line struct {
+	exact  index.Line
 	begun  bool
 	last   index.Stamp // of the latest write that was passed and took effect
 	parent index.Stamp // the next one is the highest up to this, as the parent itself need not have been kept
@@ -60,6 +61,8 @@ func (l *line) tookEffect(v object.Version) bool {
 	switch {
 	case !l.begun && !v.Current && v.Since == index.Since{}:
 		return false // it lies on a few seats, and a read has passed it over
+	case l.exact.PassedOver(v.Record):
+		return false
 	case l.begun && stamp == l.last:
 		// A second body under one stamp must not hide what the first does not.
 		if parent.Compare(l.parent) > 0 {

@@ -18,16 +18,13 @@ import (
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/rpc"
-	"keyroute.example/keyroute/internal/seal"
 )
 
-// label copies the object "k" onto itself with other metadata, as rclone and s3fs do to set a time or a mode. With
-// settled it looks for no other write, as on a second attempt.
-func label(g *object.Gateway, value string, settled bool, meanwhile func()) func(context.Context) error {
+// label copies the object "k" onto itself with other metadata, as rclone and s3fs do to set a time or a mode.
+func label(g *object.Gateway, value string, meanwhile func()) func(context.Context) error {
 	return func(ctx context.Context) error {
 		source, err := g.Stat(ctx, bucket, "k")
 		if meanwhile(); err == nil {
-			source.Settled = settled
 			_, err = g.Copy(ctx, source, bucket, "k", object.Attributes{"label": value})
 		}
 		return err
@@ -54,17 +51,17 @@ func TestAChangeOfMetadataUndoesNoWrite(t *testing.T) {
 				inStreet(t, func(s street, owner *object.Gateway) {
 					ctx := s.t.Context()
 					putLabelled(s.t, owner, "old")
-					want(s.t, label(owner, "old again", false, func() {})(ctx), nil)
+					want(s.t, label(owner, "old again", func() {})(ctx), nil)
 					rival, m := s.gateway("owner")
 					write := func() { putLabelled(s.t, rival, "new") }
 					if deletes {
 						write = func() { want(s.t, rival.Delete(ctx, bucket, "k"), nil) }
 					}
 					if reservesFirst { // and commits only after the whole copy
-						m.onPut = func(*index.Record) { want(s.t, label(owner, "copy", false, func() {})(ctx), nil) }
+						m.onPut = func(*index.Record) { want(s.t, label(owner, "copy", func() {})(ctx), nil) }
 						write()
 					} else {
-						want(s.t, label(owner, "copy", true, write)(ctx), nil)
+						want(s.t, label(owner, "copy", write)(ctx), object.ErrChanged)
 					}
 					if deletes {
 						s.has(owner, bucket, "k", object.ErrNoKey)
@@ -78,107 +75,23 @@ func TestAChangeOfMetadataUndoesNoWrite(t *testing.T) {
 	}
 }
 
-// keep copies the object onto itself with the metadata that it has.
-func keep(t *testing.T, g *object.Gateway, meanwhile func()) error {
-	source, err := g.Stat(t.Context(), bucket, "k")
-	want(t, err, nil)
-	meanwhile()
-	source.Kept, source.Settled = true, true
-	_, err = g.Copy(t.Context(), source, bucket, "k", source.Attributes)
-	return err
-}
-
-func storedStamp(t *testing.T, g *object.Gateway) (v index.Stamp) {
-	o, err := g.Stat(t.Context(), bucket, "k")
-	want(t, err, nil)
-	v.Counter, v.Tie = o.Version()
-	return v
-}
-
-// useUpRoom stores the object, and repeats keep for as long as its version has room.
-func useUpRoom(t *testing.T, g *object.Gateway) {
-	putLabelled(t, g, "first")
-	for origin, copies := storedStamp(t, g), 0; copies < 32 || storedStamp(t, g).HasRoomBeside(origin); copies++ {
-		want(t, keep(t, g, func() {}), nil)
-	}
-}
-
-func TestTheLastOfManyCopiesThatKeepTheMetadataUndoesNoChangeOfIt(t *testing.T) {
-	_, a, b := pair(t)
-	useUpRoom(t, a)
-	err := keep(t, a, func() { want(t, label(b, "changed", false, func() {})(t.Context()), nil) })
-	labelled(t, a, "changed")
-	want(t, err, object.ErrUnavailable)
-}
-
-// The tests around this one take the version's word for its room.
-func TestTheLastCopyWithRoomStaysBelowTheNextChangeOfMetadata(t *testing.T) {
-	const turn = 1 << 32 // the next change lies at least so far above the origin
-	origin := index.Stamp{Counter: 1, Tie: 1 << 63}
-	last := origin
-	for step := uint64(turn / 2); step > 0; step /= 2 {
-		if next := (index.Stamp{Counter: last.Counter, Tie: last.Tie + step}); next.HasRoomBeside(origin) {
-			last = next
-		}
-	}
-	for range 1000 {
-		if copied := last.Beside(); copied.Tie-origin.Tie > turn {
-			t.Fatalf("%v has room, but its copy %v can pass a change", last, copied)
-		}
-	}
-}
-
 func TestACopyThatKeepsTheMetadataUndoesNoChangeOfIt(t *testing.T) {
 	_, a, b := pair(t)
 	putLabelled(t, a, "first")
-	origin := storedStamp(t, a)
-	for i := range 20 {
-		want(t, keep(t, a, func() { want(t, label(b, fmt.Sprint(i), false, func() {})(t.Context()), nil) }), nil)
-		labelled(t, a, fmt.Sprint(i))
+	for range 300 {
+		want(t, label(a, "first", func() {})(t.Context()), nil)
 	}
-	for i := range 300 { // more than there is room for
-		if before := storedStamp(t, a); i < 32 || before.HasRoomBeside(origin) {
-			want(t, keep(t, a, func() {}), nil)
-		} else {
-			want(t, keep(t, a, func() {}), object.ErrUnavailable)
-			if storedStamp(t, a) != before {
-				t.Fatal("a refused copy took effect")
-			}
-		}
-	}
-	want(t, label(b, "last", false, func() {})(t.Context()), nil)
-	labelled(t, a, "last")
-}
-
-// The change is made while a seat is silent, as a refused copy must not pass for a failed write.
-func TestCopiesThatKeepTheMetadataGetRoomAgain(t *testing.T) {
-	for name, renew := range map[string]func(street, *object.Gateway){
-		"in a new epoch": func(s street, _ *object.Gateway) { s.newEpoch(1) },
-		"after a change": func(s street, g *object.Gateway) {
-			s.without(0, func() { want(s.t, label(g, "first", false, func() {})(s.t.Context()), nil) })
-		},
-	} {
-		t.Run(name, func(t *testing.T) {
-			inStreet(t, func(s street, owner *object.Gateway) {
-				time.Sleep(time.Minute)
-				useUpRoom(s.t, owner)
-				want(s.t, keep(s.t, owner, func() {}), object.ErrUnavailable)
-				renew(s, owner)
-				for range 32 {
-					want(s.t, keep(s.t, owner, func() {}), nil)
-				}
-				labelled(s.t, owner, "first")
-			})
-		})
-	}
+	change := func() { want(t, label(b, "changed", func() {})(t.Context()), nil) }
+	want(t, label(a, "first", change)(t.Context()), object.ErrChanged)
+	labelled(t, a, "changed")
 }
 
 func TestAFailedChangeOfMetadataDoesNotReplaceALaterOne(t *testing.T) {
 	inStreet(t, func(s street, owner *object.Gateway) {
 		putLabelled(s.t, owner, "first")
 		for i := range 8 {
-			s.cutOff(i%3, label(owner, "failed", true, func() {}))
-			s.without(i%3, func() { want(s.t, label(owner, fmt.Sprint(i), true, func() {})(s.t.Context()), nil) })
+			s.cutOff(i%3, label(owner, "failed", func() {}))
+			s.without(i%3, func() { want(s.t, label(owner, fmt.Sprint(i), func() {})(s.t.Context()), nil) })
 			labelled(s.t, owner, fmt.Sprint(i))
 		}
 		s.Await(time.Minute, "the seats agree", s.Converged)
@@ -186,33 +99,21 @@ func TestAFailedChangeOfMetadataDoesNotReplaceALaterOne(t *testing.T) {
 	})
 }
 
-func TestAWriteThatFailedOnOneSeatTakesEffectBeforeAChangeOfMetadata(t *testing.T) {
-	for _, newEpoch := range []bool{false, true} {
-		t.Run(fmt.Sprint("in a new epoch: ", newEpoch), func(t *testing.T) {
-			inStreet(t, func(s street, owner *object.Gateway) {
-				ctx := s.t.Context()
-				putLabelled(s.t, owner, "first")
-				s.without(0, func() { // no other write is in doubt, so no seat is waited for
-					for range 3 {
-						want(s.t, label(owner, "again", false, func() {})(ctx), nil)
-					}
-				})
-				if newEpoch {
-					putLabelled(s.t, owner, "second")
-					want(s.t, label(owner, "once", false, func() {})(ctx), nil)
-					s.newEpoch(1)
-				}
-				s.cutOff(0, emptyPut(owner, bucket, "k"))
-				s.lost.Store(new(func(call rpc.Call) bool { return call.To == s.Hosts[0].Key || call.Method == wire.Survey.Method }))
-				want(s.t, label(owner, "later", false, func() {})(ctx), object.ErrUnavailable)
-				want(s.t, label(owner, "later", false, func() {
-					s.lost.Store(new(func(call rpc.Call) bool { return call.Method == wire.Survey.Method }))
-				})(ctx), object.ErrChanged)
-				s.without(0, func() { want(s.t, label(owner, "later", true, func() {})(ctx), nil) })
-				labelled(s.t, owner, "later")
-			})
-		})
-	}
+func TestAWriteThatFailedOnOneSeatDoesNotReplaceALaterChangeOfMetadata(t *testing.T) {
+	inStreet(t, func(s street, owner *object.Gateway) {
+		ctx := s.t.Context()
+		putLabelled(s.t, owner, "first")
+		s.cutOff(0, emptyPut(owner, bucket, "k"))
+		s.without(0, func() { want(s.t, label(owner, "later", func() {})(ctx), nil) })
+		s.without(1, func() { labelled(s.t, owner, "later") })
+
+		// If the copy meets the write, that takes effect first.
+		want(s.t, label(owner, "last", func() {
+			s.cutOff(0, emptyPut(owner, bucket, "k"))
+			s.lost.Store(new(func(call rpc.Call) bool { return call.To == s.Hosts[1].Key }))
+		})(ctx), object.ErrChanged)
+		s.without(0, func() { labelled(s.t, owner, "") })
+	})
 }
 
 // holdPuts delays the records that are sent from now on.
@@ -235,7 +136,7 @@ func (s street) newEpoch(host int) {
 // The record of a PUT is still in the network when its client gives up.
 func TestAWriteThatIsHeldUpDoesNotReplaceALaterChangeOfMetadata(t *testing.T) {
 	for _, overtaken := range []bool{false, true} {
-		t.Run(fmt.Sprint("has passed a fence: ", overtaken), func(t *testing.T) {
+		t.Run(fmt.Sprint("has met a bar: ", overtaken), func(t *testing.T) {
 			inStreet(t, func(s street, owner *object.Gateway) {
 				putLabelled(s.t, owner, "first")
 				time.Sleep(time.Minute)
@@ -245,7 +146,7 @@ func TestAWriteThatIsHeldUpDoesNotReplaceALaterChangeOfMetadata(t *testing.T) {
 					s.holdPuts(2 * time.Second)
 				}
 				m.onPut = func(*index.Record) {
-					want(s.t, label(owner, "between", false, func() {})(s.t.Context()), nil)
+					want(s.t, label(owner, "between", func() {})(s.t.Context()), nil)
 					s.lost.Store(new(func(call rpc.Call) bool {
 						if call.Method == wire.Reserve.Method {
 							s.holdPuts(2 * time.Second)
@@ -257,7 +158,7 @@ func TestAWriteThatIsHeldUpDoesNotReplaceALaterChangeOfMetadata(t *testing.T) {
 				defer cancel()
 				want(s.t, emptyPut(rival, bucket, "k")(ctx), context.DeadlineExceeded)
 				s.lost.Store(nil)
-				want(s.t, label(owner, "later", false, func() {})(s.t.Context()), nil)
+				want(s.t, label(owner, "later", func() {})(s.t.Context()), nil)
 				time.Sleep(time.Minute)
 				labelled(s.t, owner, "later")
 			})
@@ -265,7 +166,7 @@ func TestAWriteThatIsHeldUpDoesNotReplaceALaterChangeOfMetadata(t *testing.T) {
 	}
 }
 
-func TestAWriteWhoseClientHasLeftPassesNoFence(t *testing.T) {
+func TestAWriteWhoseClientHasLeftPassesNoBar(t *testing.T) {
 	inStreet(t, func(s street, owner *object.Gateway) {
 		putLabelled(s.t, owner, "first")
 		rival, m := s.gateway("owner")
@@ -273,7 +174,7 @@ func TestAWriteWhoseClientHasLeftPassesNoFence(t *testing.T) {
 		client := &admit.Client{Asked: clock.Wall(func() time.Time { return time.Now().Add(slept) }).Now()}
 		m.onPut = func(*index.Record) {
 			slept = time.Hour
-			want(s.t, label(owner, "later", false, func() {})(s.t.Context()), nil)
+			want(s.t, label(owner, "later", func() {})(s.t.Context()), nil)
 		}
 		err := emptyPut(rival.As(object.Caller{Client: client}), bucket, "k")(s.t.Context())
 		want(s.t, err, admit.ErrSlept)
@@ -312,12 +213,11 @@ func TestAFailedWriteThatReturnsDuringAChangeOfMetadataIsNotSeenAndThenUndone(t 
 	afterAFailedPut(t, func(s street, owner *object.Gateway, wake func()) {
 		copier, m := s.gateway("owner")
 		var seen object.Object
-		m.onBelow = func() (err error) {
+		m.onPut = func(*index.Record) {
 			wake()
-			seen, err = owner.Stat(s.t.Context(), bucket, "k")
-			return err
+			seen, _ = owner.Stat(s.t.Context(), bucket, "k") // an error leaves its key empty
 		}
-		_ = label(copier, "copy", false, func() {})(s.t.Context()) // the reads decide
+		_ = label(copier, "copy", func() {})(s.t.Context()) // the reads decide
 		if seen.Key == "" {
 			s.t.Fatal("the copy never came to its record")
 		} else if seen.Attributes["label"] == "" {
@@ -351,13 +251,13 @@ func TestAFailedWriteOnASleeperIsNotSeenAndThenUndoneByAChangeOfMetadata(t *test
 				copier, m := s.gateway("owner")
 				stalled, released := make(chan struct{}), make(chan struct{})
 				release := sync.OnceFunc(func() { close(released) })
-				m.onBelow = func() error { stall(func() { <-released }); close(stalled); return nil }
+				m.onPut = func(*index.Record) { m.onPut = nil; stall(func() { <-released }); close(stalled) }
 				ctx, cancel := context.WithCancel(s.t.Context())
 				var copying sync.WaitGroup
 				defer copying.Wait()
 				defer cancel()
 				defer release()
-				copying.Go(func() { _ = label(copier, "copy", false, func() {})(ctx) }) // the reads decide
+				copying.Go(func() { _ = label(copier, "copy", func() {})(ctx) }) // the reads decide
 				<-stalled
 				time.Sleep(time.Second)
 				if s.lost.Store(nil); lands == "during the read" { // before the reader's write-back
@@ -381,21 +281,12 @@ func TestAFailedWriteOnASleeperIsNotSeenAndThenUndoneByAChangeOfMetadata(t *test
 }
 
 func TestAFailedWriteOfAnEarlierEpochDoesNotReplaceAChangeOfMetadata(t *testing.T) {
-	for _, kept := range []bool{false, true} {
-		t.Run(fmt.Sprint("keeps the metadata: ", kept), func(t *testing.T) {
-			afterAFailedPut(t, func(s street, owner *object.Gateway, wake func()) {
-				ctx := s.t.Context()
-				source, err := owner.Stat(ctx, bucket, "k")
-				want(s.t, err, nil)
-				source.Kept = kept
-				_, err = owner.Copy(ctx, source, bucket, "k", object.Attributes{"label": "later"})
-				want(s.t, err, nil)
-				wake()
-				labelled(s.t, owner, "later")
-				s.lists(owner, bucket, "k")
-			})
-		})
-	}
+	afterAFailedPut(t, func(s street, owner *object.Gateway, wake func()) {
+		want(s.t, label(owner, "later", func() {})(s.t.Context()), nil)
+		wake()
+		labelled(s.t, owner, "later")
+		s.lists(owner, bucket, "k")
+	})
 }
 
 func TestAWriteThatFollowsTheSeatsIsNotUndoneByAChangeOfMetadata(t *testing.T) {
@@ -407,7 +298,7 @@ func TestAWriteThatFollowsTheSeatsIsNotUndoneByAChangeOfMetadata(t *testing.T) {
 				rival, m := s.gateway("owner")
 				m.onPut = func(*index.Record) {
 					if s.newEpoch(1); copies {
-						want(s.t, label(owner, "copy", false, func() {})(ctx), nil)
+						want(s.t, label(owner, "copy", func() {})(ctx), nil)
 					}
 					s.newEpoch(2)
 				}
@@ -431,8 +322,8 @@ func TestAWriteThatFollowsTheSeatsDoesNotAppearUnderAChangeOfMetadata(t *testing
 		m.onPut = func(*index.Record) {
 			s.newEpoch(1)
 			copier, slow := s.gateway("owner")
-			slow.onBelow = func() error { time.Sleep(time.Minute); return nil }
-			copying.Go(func() { _ = label(copier, "copy", false, func() {})(ctx) }) // the reads decide
+			slow.onPut = func(*index.Record) { time.Sleep(time.Minute) }
+			copying.Go(func() { _ = label(copier, "copy", func() {})(ctx) }) // the reads decide
 			time.Sleep(10 * time.Second)
 		}
 		_, _ = rival.Put(ctx, bucket, "k", object.Attributes{"label": "new"}, body(nil))
@@ -446,30 +337,10 @@ func TestAWriteThatFollowsTheSeatsDoesNotAppearUnderAChangeOfMetadata(t *testing
 	})
 }
 
-// Seats that have missed a reservation can give two writers one counter.
-func TestAFailedWriteWithTheCounterOfAChangeOfMetadataDoesNotReplaceTheNext(t *testing.T) {
-	inStreet(t, func(s street, owner *object.Gateway) {
-		ctx, device := s.t.Context(), s.Gateway("owner")
-		putLabelled(s.t, owner, "first")
-		want(s.t, label(owner, "one", false, func() {})(ctx), nil)
-		source, err := owner.Stat(ctx, bucket, "k")
-		want(s.t, err, nil)
-		counter, _ := source.Version()
-		member := seal.NewMember(device.Member)
-		id := index.Bucket{Owner: member.Key(), Salt: member.Salt(bucket)}
-		second := wire.ReserveRequest{Bucket: id, Name: member.Own(id.Salt).Name("ok"), Stamp: index.Stamp{Counter: counter + 1, Tie: 1}}
-		for _, h := range s.Hosts {
-			_, err := wire.Reserve.Call(ctx, device.Endpoint, rpc.Call{To: h.Key}, wire.Request[wire.ReserveRequest]{Partition: id.Partition(), Body: second})
-			want(s.t, err, nil)
-		}
-		s.without(0, func() { want(s.t, label(owner, "two", false, func() {})(ctx), object.ErrUnavailable) }) // seat 0 may have it
-	})
-}
-
 func TestAChangeOfMetadataInALaterEpochThanItsReadUndoesNoWrite(t *testing.T) {
 	inStreet(t, func(s street, owner *object.Gateway) {
 		putLabelled(s.t, owner, "first")
-		want(s.t, label(owner, "copy", true, func() {
+		want(s.t, label(owner, "copy", func() {
 			putLabelled(s.t, owner, "new")
 			s.newEpoch(1)
 		})(s.t.Context()), object.ErrChanged)
@@ -500,7 +371,7 @@ func TestACompleteThatStoresNothingLetsMetadataChangeWhileASeatSleeps(t *testing
 			want(s.t, done.complete(owner, 0), nil)
 			want(s.t, done.complete(owner, 1), object.ErrNoUpload)
 			want(s.t, open.complete(owner, 0), object.ErrInvalidPart)
-			want(s.t, label(owner, "later", false, func() {})(s.t.Context()), nil)
+			want(s.t, label(owner, "later", func() {})(s.t.Context()), nil)
 		})
 		labelled(s.t, owner, "later")
 	})
@@ -516,11 +387,9 @@ func TestWritesAndChangesOfMetadataThatRaceAllEnd(t *testing.T) {
 			copiers.Go(func() {
 				for !done.Load() {
 					time.Sleep(rand.N(10 * oneWay))
-					err := label(g, "copy", false, func() {})(s.t.Context())
-					if errors.Is(err, object.ErrChanged) {
-						err = label(g, "copy", true, func() {})(s.t.Context())
-					}
-					if err != nil && !errors.Is(err, object.ErrNoKey) {
+					err := label(g, "copy", func() {})(s.t.Context())
+					lost := errors.Is(err, object.ErrChanged) || errors.Is(err, index.ErrOvertaken)
+					if err != nil && !lost && !errors.Is(err, object.ErrNoKey) {
 						s.t.Error(err)
 					}
 				}
@@ -548,9 +417,9 @@ func TestAChangeOfMetadataNeedsNoSleeperAfterARepeatedCallOrAFailedChange(t *tes
 		owner, _ := s.gateway("owner")
 		want(t, owner.CreateBucket(t.Context(), bucket), nil)
 		putLabelled(t, owner, "first")
-		s.without(0, func() { want(t, label(owner, "second", false, func() {})(t.Context()), nil) })
-		s.cutOff(1, label(owner, "failed", false, func() {}))
-		s.without(1, func() { want(t, label(owner, "third", false, func() {})(t.Context()), nil) })
+		s.without(0, func() { want(t, label(owner, "second", func() {})(t.Context()), nil) })
+		s.cutOff(1, label(owner, "failed", func() {}))
+		s.without(1, func() { want(t, label(owner, "third", func() {})(t.Context()), nil) })
 		labelled(t, owner, "third")
 	})
 }
@@ -570,7 +439,7 @@ func TestEarlierChangesOfMetadataLeaveNoDoubtInANewEpoch(t *testing.T) {
 		for _, value := range []string{"one", "two", "three"} {
 			s.without(0, func() {
 				for range 3 {
-					want(s.t, label(owner, value, false, func() {})(s.t.Context()), nil)
+					want(s.t, label(owner, value, func() {})(s.t.Context()), nil)
 				}
 			})
 			labelled(s.t, owner, value)

@@ -1,0 +1,61 @@
+package index
+
+import (
+	"context"
+	"sync"
+	"time"
+)
+
+// laneWidth is how many updates of one name a gateway has under way. More would only wait at the seats, and use up the calls
+// that those allow it.
+const laneWidth = 4
+
+// lanes puts a gateway's updates in order. Names share a lane by their first byte.
+type lanes struct {
+	places [256]chan struct{}
+
+	mu    sync.Mutex
+	lag   time.Duration // of this device's clock behind the seats'
+	calls int64
+}
+
+func newLanes() *lanes {
+	l := new(lanes)
+	for i := range l.places {
+		l.places[i] = make(chan struct{}, laneWidth)
+	}
+	return l
+}
+
+// enter waits for a place. A guarded name needs none, as its update may be a step of another's.
+func (l *lanes) enter(ctx context.Context, name Name) (leave func(), _ error) {
+	if name.Guarded() {
+		return func() {}, nil
+	}
+	lane := l.places[name[0]]
+	select {
+	case lane <- struct{}{}:
+		return func() { <-lane }, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}
+
+// setClock notes the seats' time, so that a device whose clock is fast does not always come last. A small difference is
+// more likely the way back from the seats.
+func (l *lanes) setClock(seats time.Time) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.lag = time.Until(seats)
+	if l.lag.Abs() < time.Second {
+		l.lag = 0
+	}
+}
+
+// now is the seats' time in Unix nanoseconds. Calls within one tick of the clock get different values.
+func (l *lanes) now() int64 {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.calls++
+	return time.Now().Add(l.lag).Truncate(time.Millisecond).UnixNano() + l.calls%int64(time.Millisecond)
+}

@@ -1,0 +1,295 @@
+package index
+
+// An update is compare-and-swap on one name, by Paxos. The reservation is the ballot: a majority of the seats show their
+// records, and bar all that lie below the new stamp. The gateway makes the next record from the newest, and puts it.
+//
+// If a rival's bar stops that record, it may still lie on some seats, and may yet take effect. So the gateway reserves
+// again, and learns from the newest record's trail what has become of it. Package host explains bars, and lab/swapmodel
+// checks the rules.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/quorum"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+const (
+	// An update gives up once it has made updateAttempts, and has also tried for updatePatience.
+	updateAttempts, updatePatience = 8, 2 * quorum.Patience
+	// After a lost attempt it waits for up to as long as that took, then twice as long, and so on up to 1<<maxDoublings.
+	maxDoublings = 4
+	// Attempts count as no shorter and no longer than this. A long one has waited for the seats, and not for rivals.
+	shortAttempt, longAttempt = 5 * time.Millisecond, 250 * time.Millisecond
+	// liftPatience bounds the round that lifts a bar. One that stays costs others time, and no right answer.
+	liftPatience = time.Second
+)
+
+// contention is an ErrNoQuorum whose cause is other writers.
+type contention string
+
+func (c contention) Error() string { return string(c) }
+
+func (contention) Unwrap() error { return ErrNoQuorum }
+
+// ErrOvertaken means that other writes have replaced the name's record, and it is unknown whether this one came first.
+var ErrOvertaken error = contention("other writes of the same name overtook this one, which may have taken effect")
+
+var errContended error = contention("too many devices are writing the same name at once")
+
+// Edit is a write that depends on the record which it replaces.
+type Edit struct {
+	// ID names the write. If a recent one had the same, the edit counts as done. Zero means a random one.
+	ID WriteID
+	// Resumes is set to carry on a plain write, whose ID the edit then has.
+	Resumes *Barred
+	// Next makes the record for a reservation, and names its generation as for Put. It may be called several times.
+	// Its error ends the update. It is returned as it is only if the edit has had no effect, and never will.
+	Next func(Reservation) (r Record, generation uint64, err error)
+
+	deletes bool // see wire.ReserveRequest
+}
+
+// Barred is the ErrOutranked of a plain write that a conditional one has stopped. An Edit can resume it.
+type Barred struct{ sent *draft }
+
+func (*Barred) Error() string { return ErrOutranked.Error() }
+
+func (*Barred) Unwrap() error { return ErrOutranked }
+
+// update is one call of Update.
+type update struct {
+	*Client
+	Edit
+	bucket Bucket
+	name   Name
+	began  int64 // see wire.ReserveRequest
+
+	sent    []*draft       // those of its records that may have taken effect or may yet, from the lowest stamp up
+	settled record.Signed  // the last record that it has seen on a majority
+	ignored []identity.Key // seats that have shown a record which the others disown
+}
+
+// Update implements Index.
+func (c *Client) Update(ctx context.Context, bucket Bucket, name Name, edit Edit) (Stamp, error) {
+	u := &update{Client: c, Edit: edit, bucket: bucket, name: name}
+	if edit.Resumes != nil {
+		u.ID = edit.Resumes.sent.WriteID()
+		u.sent = append(u.sent, edit.Resumes.sent)
+	}
+	leave, err := c.lanes.enter(ctx, name)
+	if err != nil {
+		return Stamp{}, err
+	}
+	defer leave()
+	u.began = c.lanes.now()
+	began := time.Now()
+	for attempts := 1; attempts <= updateAttempts || time.Since(began) < updatePatience; attempts++ {
+		tried := time.Now()
+		stamp, err := u.attempt(ctx)
+		if !errors.Is(err, ErrOutranked) {
+			return stamp, err
+		}
+		took := min(max(time.Since(tried), shortAttempt), longAttempt)
+		wake.After(ctx, rand.N(took<<min(attempts-1, maxDoublings)))
+	}
+	return Stamp{}, errContended
+}
+
+// ballot is a reservation with a bar, and the records that its seats held.
+type ballot struct {
+	stamp    Stamp
+	promised promised
+	held     quorum.Result[wire.GetReply]
+	reading  *reading
+	spent    bool // its bar has been lifted, or a record has been sent under it
+}
+
+// attempt sends at most one record. It fails with ErrOutranked if another attempt may succeed.
+func (u *update) attempt(ctx context.Context) (Stamp, error) {
+	b, err := u.reserveBallot(ctx)
+	if err != nil {
+		return Stamp{}, u.unsettled(err)
+	}
+	defer u.lift(ctx, b)
+	newest, found, holders := b.reading.newest(b.held.Answers)
+	// If the seats moved between the reservation's rounds, the stamp lies below the writes of their new epoch.
+	if b.stamp.Epoch() != b.held.Config.Epoch || newest.Compare(b.stamp) >= 0 {
+		return Stamp{}, ErrOutranked
+	}
+	if len(holders) >= b.held.Config.Majority() || newest.IsZero() {
+		u.settled = found.signed
+	}
+	if newest != u.settled.Record.Entry.Stamp {
+		if own := u.sentUnder(newest); own != nil {
+			return u.repeat(ctx, b, own)
+		}
+		if err := u.writeBack(ctx, b); err != nil {
+			return Stamp{}, u.unsettled(err)
+		}
+	}
+	return u.decide(ctx, b)
+}
+
+func (u *update) reserveBallot(ctx context.Context) (*ballot, error) {
+	key := record.Key{Bucket: u.bucket.ID(), Name: u.name}
+	least, _ := u.marks.Get(key)
+	request := wire.ReserveRequest{Bucket: u.bucket, Name: u.name, Bars: true, Began: u.began, Deletes: u.deletes}
+	stamp, result, err := u.agree(ctx, request, u.ignored...)
+	if err != nil {
+		return nil, err
+	}
+	u.lanes.setClock(ticketOf(result, stamp).Earliest())
+	b := &ballot{stamp: stamp, promised: result, reading: &reading{key: key}}
+	b.held = quorum.Result[wire.GetReply]{Config: result.Config, Policy: result.Policy, Floor: result.Floor}
+	for _, a := range result.Answers {
+		b.reading.take(a.Body.Held)
+		b.held.Answers = append(b.held.Answers, quorum.Answer[wire.GetReply]{Seat: a.Seat, Body: a.Body.Held})
+	}
+	wentBack, err := u.wentBack(ctx, u.bucket, u.name, least, b.held)
+	if err == nil && wentBack { // a read waits for a seat that has what this device has seen
+		u.lift(ctx, b)
+		_, _, err = u.read(ctx, u.bucket, u.name, nil)
+		err = cmp.Or(err, ErrOutranked)
+	}
+	return b, err
+}
+
+// lift ends a ballot's bar, unless a record has been sent under it. That record may lie on a seat, and relies on the bar.
+func (u *update) lift(ctx context.Context, b *ballot) {
+	if b.spent {
+		return
+	}
+	b.spent = true
+	ctx, cancel := context.WithTimeout(ctx, liftPatience)
+	defer cancel()
+	_, _ = quorum.Round[wire.LiftRequest, struct{}]{
+		Method: wire.Lift, Partition: u.bucket.Partition(), Everyone: true,
+		Body: wire.LiftRequest{Bucket: u.bucket, Name: u.name, Tie: b.stamp.Tie},
+	}.Run(ctx, u.directory)
+}
+
+func (u *update) sentUnder(stamp Stamp) *draft {
+	i := slices.IndexFunc(u.sent, func(d *draft) bool { return d.Entry.Stamp == stamp })
+	if i < 0 {
+		return nil
+	}
+	return u.sent[i]
+}
+
+// writeBack has a majority store another writer's record. Until they do it may never take effect, so nothing is decided
+// on it. The ballot's own bar would keep it out.
+func (u *update) writeBack(ctx context.Context, b *ballot) error {
+	u.lift(ctx, b)
+	signed, err := u.confirm(ctx, u.bucket, b.reading, &b.held)
+	if err == nil {
+		u.settled = signed
+		return nil
+	}
+	if errors.Is(err, ErrNoQuorum) || errors.Is(err, record.ErrNewer) || ctx.Err() != nil {
+		return err
+	}
+	u.ignored = append(u.ignored, disownedAt(err)...)
+	return ErrOutranked
+}
+
+// repeat sends the edit's own record again, under the ballot's stamp. It is the newest, but a rival's bar may keep it from
+// a majority under the stamp that it has.
+func (u *update) repeat(ctx context.Context, b *ballot, own *draft) (Stamp, error) {
+	reservation := u.reservation(b)
+	reservation.Current, reservation.Repeats = Lookup{Record: own.Record, Guest: own.permit != nil}, true
+	r, generation, err := u.Next(reservation)
+	if err != nil {
+		return Stamp{}, u.unsettled(err)
+	}
+	r.Parent, r.Trail = own.Entry.Stamp, own.Trail
+	if !own.Exact { // a trail ends with the latest plain write
+		r.Trail = own.NextTrail()
+	}
+	return u.put(ctx, b, r, generation)
+}
+
+// decide acts on the newest record, which a majority has.
+func (u *update) decide(ctx context.Context, b *ballot) (Stamp, error) {
+	current := u.settled.Record
+	if err := u.settled.Understood(); err != nil {
+		return Stamp{}, u.unsettled(err)
+	}
+	if stamp, done := current.Includes(u.ID); done {
+		written := Record{Entry: Entry{Name: u.name, Stamp: stamp}}
+		if own := u.sentUnder(stamp); own != nil {
+			written = own.Record
+		}
+		return stamp, u.checkInTime(ctx, u.bucket, written, b.held.Floor)
+	}
+	if len(u.sent) > 0 && !current.Recalls(u.sent[0].Entry.Stamp) {
+		return Stamp{}, ErrOvertaken
+	}
+	// None of the records that were sent has taken effect. One never will if a majority has a higher one, or if an epoch has
+	// begun without it.
+	u.sent = slices.DeleteFunc(u.sent, func(d *draft) bool {
+		return d.Entry.Stamp.Compare(current.Entry.Stamp) < 0 || d.epoch < b.held.Config.Epoch
+	})
+	lookup, err := u.interpret(ctx, u.bucket, u.name, lookupOf(u.settled, b.held), b.held.Floor)
+	if err != nil {
+		return Stamp{}, u.unsettled(err)
+	}
+	if lookup.Record.Entry.Stamp != current.Entry.Stamp { // a closing policy has been replaced meanwhile
+		return Stamp{}, ErrOutranked
+	}
+	reservation := u.reservation(b)
+	reservation.Current = lookup
+	r, generation, err := u.Next(reservation)
+	if err != nil {
+		return Stamp{}, u.unsettled(err)
+	}
+	r.Parent, r.Trail = current.Entry.Stamp, current.NextTrail()
+	return u.put(ctx, b, r, generation)
+}
+
+func (u *update) reservation(b *ballot) Reservation {
+	reservation := reservationOf(u.name, b.stamp, b.promised)
+	reservation.Policy = b.held.Policy
+	reservation.Write = cmp.Or(u.ID, reservation.Write)
+	u.ID = reservation.Write
+	return reservation
+}
+
+func (u *update) put(ctx context.Context, b *ballot, r Record, generation uint64) (Stamp, error) {
+	if b.spent { // its bar was lifted for a write-back
+		return Stamp{}, ErrOutranked
+	}
+	r.Exact, r.Write = true, 0
+	if r.WriteID() != u.ID {
+		r.Write = u.ID
+	}
+	d, err := u.draft(ctx, u.bucket, r, generation)
+	if err != nil {
+		return Stamp{}, u.unsettled(err)
+	}
+	b.spent = true
+	u.sent = append(u.sent, d)
+	_, err = u.send(ctx, d, ticketOf(b.promised, b.stamp))
+	return b.stamp, err
+}
+
+// unsettled keeps an error from reading as a refusal, while a record that was sent may still take effect.
+func (u *update) unsettled(err error) error {
+	says := func(kind error) bool { return errors.Is(err, kind) }
+	if len(u.sent) == 0 || slices.ContainsFunc(undecided, says) {
+		return err
+	}
+	return fmt.Errorf("%w: the write may have taken effect before this: %s", ErrNoQuorum, err.Error())
+}
+
+// undecided are the errors that say nothing of a write's effect.
+var undecided = []error{ErrOutranked, ErrNoQuorum, context.Canceled, context.DeadlineExceeded}

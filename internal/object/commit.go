@@ -1,0 +1,123 @@
+package object
+
+import (
+	"cmp"
+	"context"
+	"encoding/binary"
+	"fmt"
+	"strings"
+	"time"
+
+	"keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object/format"
+)
+
+// Condition returns an error if a write must not replace the current object, which is nil if there is none.
+type Condition func(current *Object) error
+
+// If implements Store.
+func (g *Gateway) If(condition Condition) Store { return g.onlyIf(condition) }
+
+// onlyIf returns the same gateway with one more condition.
+func (g *Gateway) onlyIf(condition Condition) *Gateway {
+	stricter := *g
+	stricter.condition = condition
+	if g.condition != nil {
+		stricter.condition = func(current *Object) error { return cmp.Or(g.condition(current), condition(current)) }
+	}
+	return &stricter
+}
+
+// change is a write of an object's record.
+type change struct {
+	name       string
+	content    format.Content
+	generation uint64        // as for bucket.Slot.Commit; zero if it names no blocks
+	began      time.Time     // of its upload; zero if it had none
+	slot       *bucket.Slot  // from reserveAhead, or nil
+	id         index.WriteID // the same in each request that makes this very write; zero leaves that to the caller
+}
+
+// reserveAhead takes a plain write's first round early. It returns nil for a conditional one, which would hold up other
+// writers for as long as it waited.
+func (b *objects) reserveAhead(ctx context.Context, name string) (*bucket.Slot, error) {
+	if b.g.condition != nil {
+		return nil, nil
+	}
+	return b.Reserve(ctx, name)
+}
+
+// commit is the last step of each Put, Copy, CompleteUpload and Delete.
+func (b *objects) commit(ctx context.Context, c change) (_ format.Summary, err error) {
+	if b.g.condition != nil {
+		return b.swap(ctx, c)
+	}
+	if c.slot == nil {
+		c.slot, err = b.Reserve(ctx, c.name)
+		if err != nil {
+			return format.Summary{}, err
+		}
+	}
+	content, generation := c.under(c.slot)
+	return content.Summary, c.slot.Put(ctx, content, generation)
+}
+
+// under returns what to store in a slot. An upload is dated by its start, so a file that changed meanwhile is newer than
+// its backup, and a sync sends it again.
+func (c change) under(s *bucket.Slot) (_ format.Content, generation uint64) {
+	return s.DatedBy(c.content, c.began), cmp.Or(c.generation, s.Generation)
+}
+
+// swap is commit under a condition.
+func (b *objects) swap(ctx context.Context, c change) (format.Summary, error) {
+	id, err := b.writeID(ctx, c)
+	if err != nil {
+		return format.Summary{}, err
+	}
+	stored, err := b.UpdateOnce(ctx, c.name, id, func(s *bucket.Slot, current *bucket.Record) (format.Content, uint64, error) {
+		content, generation := c.under(s)
+		return content, generation, b.test(current)
+	})
+	if err == nil && stored.Summary.Name == "" { // an earlier request has stored it
+		stored = c.content
+		stored.Summary.Modified = cmp.Or(c.began, b.g.Now()).UnixMilli()
+	}
+	return stored.Summary, err
+}
+
+// unmet is the error of a Condition.
+type unmet struct{ error }
+
+func (u unmet) Unwrap() error { return u.error }
+
+// test applies the condition to a record.
+func (b *objects) test(record *bucket.Record) error {
+	var current *Object
+	if record.Live {
+		key := strings.TrimPrefix(record.Summary.Name, format.KindObject)
+		current = new((&found{Record: record, in: b}).object(key))
+	}
+	if err := b.g.condition(current); err != nil {
+		return unmet{err}
+	}
+	return nil
+}
+
+// writeID lets a client's retry find that its first attempt has taken effect, where it would otherwise be refused for the
+// sake of its own write. The content counts too, so a client that reuses an invocation for another write loses nothing.
+func (b *objects) writeID(ctx context.Context, c change) (index.WriteID, error) {
+	caller, summary := b.g.Caller, c.content.Summary
+	if c.id != 0 || caller.Invocation == "" {
+		return c.id, nil
+	}
+	request := fmt.Sprintf("%q %q %q", caller.Invocation, caller.AccessKey, c.name)
+	content := fmt.Sprintf("%t %d %x %q", c.content.Deleted, summary.Size, summary.MD5, c.content.Detail.Attributes)
+	return b.deriveID(ctx, request+content)
+}
+
+// deriveID hashes with the bucket's key, as hosts see the result.
+func (b *objects) deriveID(ctx context.Context, from string) (index.WriteID, error) {
+	hash, err := b.Hash(ctx, "write "+from)
+	return index.WriteID(binary.BigEndian.Uint64(hash[:])), err
+}

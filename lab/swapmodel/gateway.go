@@ -1,0 +1,181 @@
+package swapmodel
+
+import (
+	"slices"
+
+	"keyroute.example/keyroute/lab/history"
+)
+
+// request is one client's, and runs as a coroutine that waits for each round.
+type request struct {
+	history.BucketRequest
+	*world
+	id     int
+	wait   func(struct{}) bool
+	resume func() (struct{}, bool)
+	stop   func()
+
+	gone    bool // its gateway has stopped, so its rounds get no replies
+	round   int
+	call    call
+	epoch   int // of the replies
+	replies map[int]reply
+	sent    []sending
+}
+
+type sending struct {
+	record
+	epoch int
+}
+
+// attempts bounds each loop.
+const attempts = 5
+
+// ask returns once a majority of one epoch has replied.
+func (q *request) ask(c call) {
+	q.round++
+	q.call, q.replies = c, map[int]reply{}
+	if q.gone = q.gone || !q.wait(struct{}{}); q.gone {
+		clear(q.replies)
+	}
+}
+
+func (q *request) mostSay(s status) bool {
+	count := 0
+	for _, r := range q.replies {
+		if r.status == s {
+			count++
+		}
+	}
+	return count >= q.majority()
+}
+
+func (q *request) newest() (newest record, settled bool) {
+	holders := 0
+	for _, r := range q.replies {
+		if r.held.stamp > newest.stamp {
+			newest, holders = r.held, 0
+		}
+		if r.held.stamp == newest.stamp {
+			holders++
+		}
+	}
+	return newest, holders >= q.majority()
+}
+
+func (q *request) writeBack(r record) bool {
+	q.ask(call{verb: writeBack, record: r})
+	return q.mostSay(agreed)
+}
+
+// reserve takes a stamp above all that some majority has promised. Others may reserve a higher one before it is promised.
+func (q *request) reserve(bars bool) int {
+	highest := max(q.world.epoch*epochUnit, q.call.record.stamp, q.reserved[q.id])
+	for _, i := range q.Perm(len(q.seats))[:q.majority()] {
+		highest = max(highest, q.seats[i].promise)
+	}
+	stamp := (highest/10+1)*10 + q.id
+	q.reserved[q.id] = stamp
+	q.ask(call{verb: reserve, record: record{ancestor: ancestor{stamp: stamp}}, bars: bars})
+	return stamp
+}
+
+func (q *request) get() history.Answer {
+	for range attempts {
+		q.ask(call{verb: read})
+		if newest, settled := q.newest(); settled || q.writeBack(newest) {
+			q.Value = valueOf(newest.write)
+			return history.Done
+		}
+	}
+	return history.Unknown
+}
+
+// put keeps its stamp from epoch to epoch, until it is barred.
+func (q *request) put() history.Answer {
+	r := record{ancestor: ancestor{q.reserve(false), q.id}}
+	for range attempts {
+		q.sent = nil
+		if q.send(r) {
+			return history.Done
+		}
+		if !q.mostSay(stale) {
+			return q.update()
+		}
+		q.ask(call{verb: reserve, record: r})
+	}
+	return history.Unknown
+}
+
+func (q *request) send(r record) bool {
+	q.sent = append(q.sent, sending{r, q.epoch})
+	q.ask(call{verb: put, record: r, ticket: q.epoch})
+	return q.mostSay(agreed)
+}
+
+func (q *request) update() history.Answer {
+	var settled record
+	for range attempts {
+		if answer, final := q.attempt(&settled); final && !q.gone {
+			return answer
+		}
+	}
+	return history.Unknown
+}
+
+// attempt follows the function of that name in package index.
+func (q *request) attempt(settled *record) (_ history.Answer, final bool) {
+	stamp := q.reserve(true)
+	epoch, spent := q.epoch, false
+	liftBar := func() {
+		if !spent || q.fault == SentBarIsLifted {
+			q.ask(call{verb: lift, record: record{ancestor: ancestor{stamp: stamp}}})
+		}
+		spent = true
+	}
+	defer liftBar()
+	newest, onMajority := q.newest()
+	if stamp/epochUnit != epoch || newest.stamp >= stamp {
+		return "", false
+	}
+	next := record{ancestor: ancestor{stamp, q.id}, exact: true, parent: newest.stamp, trail: newest.ancestry()}
+	next.trail = next.trail[:min(len(next.trail), maxTrail)]
+	known := onMajority || newest.stamp == settled.stamp
+	if !known && newest.write == q.id {
+		if spent = true; newest.exact {
+			next.trail = newest.trail
+		}
+		return history.Done, q.send(next)
+	}
+	if !known && q.fault != MinorityDecides {
+		if liftBar(); !q.writeBack(newest) {
+			return "", false
+		}
+	}
+	*settled = newest
+	if answer, final := q.decide(newest, epoch); final || spent {
+		return answer, final
+	}
+	spent = true
+	return history.Done, q.send(next)
+}
+
+func (q *request) decide(current record, epoch int) (_ history.Answer, final bool) {
+	ancestry := current.ancestry()
+	if slices.ContainsFunc(ancestry, func(a ancestor) bool { return a.write == q.id }) && q.fault != TrailIsIgnored {
+		return history.Done, true
+	}
+	if len(q.sent) > 0 && ancestry[len(ancestry)-1].stamp > q.sent[0].stamp && q.fault != ShortTrailIsTrusted {
+		return history.Unknown, true
+	}
+	q.sent = slices.DeleteFunc(q.sent, func(s sending) bool { return s.stamp < current.stamp || s.epoch < epoch })
+	if q.If == nil || *q.If == valueOf(current.write) {
+		return "", false
+	}
+	if len(q.sent) > 0 {
+		return history.Unknown, true
+	}
+	return history.Unmet, true
+}
+
+func valueOf(write int) uint64 { return uint64(write) } //nolint:gosec // from 0 to 9

@@ -1,0 +1,173 @@
+package swapmodel
+
+import "slices"
+
+// A stamp is a number. Its last digit is that of the request which reserved it, and epochUnit of them make an epoch.
+const epochUnit = 100_000
+
+// maxTrail is short, so that trails often run out.
+const maxTrail = 2
+
+type ancestor struct{ stamp, write int }
+
+// record is the zero value for a key that was never written.
+type record struct {
+	ancestor
+	exact  bool
+	parent int
+	trail  []ancestor
+}
+
+func (r record) ancestry() []ancestor { return append([]ancestor{r.ancestor}, r.trail...) }
+
+type seat struct {
+	held    record
+	kept    []record
+	promise int
+	bars    []int
+	serves  bool
+}
+
+type verb int
+
+const (
+	read verb = iota
+	reserve
+	lift
+	put
+	writeBack
+)
+
+type call struct {
+	verb   verb
+	record record // of a reservation or a lift, only the stamp
+	bars   bool
+	ticket int // the epoch in which a put's stamp was promised
+}
+
+type status int
+
+const (
+	agreed status = iota
+	outranked
+	stale
+)
+
+type reply struct {
+	status status
+	held   record
+}
+
+func (s *seat) merge(r record) {
+	if r.stamp > s.held.stamp {
+		r, s.held = s.held, r
+	}
+	s.keep(r)
+}
+
+func (s *seat) keep(r record) {
+	if r.stamp != s.held.stamp && !slices.ContainsFunc(s.kept, func(k record) bool { return k.stamp == r.stamp }) {
+		s.kept = append(s.kept, r)
+	}
+}
+
+func (s *seat) barsInMemory(r record) bool {
+	return slices.ContainsFunc(s.bars, func(bar int) bool { return bar > r.stamp })
+}
+
+func (w *world) barred(s *seat, r record) bool {
+	above := func(other record) bool { return other.exact && other.stamp > r.stamp }
+	return s.barsInMemory(r) || above(s.held) && w.fault != HeldIsNoBar ||
+		slices.ContainsFunc(s.kept, above) && w.fault != KeptIsNoBar
+}
+
+func (w *world) answer(s *seat, c call) status {
+	r := c.record
+	switch {
+	case c.verb == read:
+	case c.verb == reserve:
+		s.promise = max(s.promise, r.stamp)
+		if c.bars {
+			s.bars = append(s.bars, r.stamp)
+		}
+	case c.verb == lift:
+		s.bars = slices.DeleteFunc(s.bars, func(bar int) bool { return bar == r.stamp })
+	case s.held.stamp == r.stamp:
+	case c.verb == put:
+		return w.takePut(s, c)
+	default:
+		return w.takeWriteBack(s, r)
+	}
+	return agreed
+}
+
+func (w *world) takePut(s *seat, c call) status {
+	if c.ticket != w.epoch {
+		return stale
+	}
+	if w.barred(s, c.record) && w.fault != PutsPass {
+		return outranked
+	}
+	s.merge(c.record)
+	if c.record.exact {
+		s.bars = slices.DeleteFunc(s.bars, func(bar int) bool { return bar <= c.record.stamp })
+	}
+	return agreed
+}
+
+func (w *world) takeWriteBack(s *seat, r record) status {
+	if w.barred(s, r) && w.fault != WriteBacksPass {
+		return outranked
+	}
+	if s.held.stamp > r.stamp {
+		if r.exact && w.fault != SupersededCounts {
+			return outranked
+		}
+		return agreed
+	}
+	if !slices.ContainsFunc(w.seats, func(holder seat) bool { return holder.serves && holder.held.stamp == r.stamp }) {
+		return outranked
+	}
+	s.merge(r)
+	return agreed
+}
+
+func (w *world) catchUp(from, to *seat) {
+	if !from.serves || !to.serves {
+		return
+	}
+	if !to.barsInMemory(from.held) || w.fault == CatchUpPasses {
+		to.merge(from.held)
+	}
+	for _, r := range from.kept {
+		to.keep(r)
+	}
+}
+
+// mergeQuorum returns what a majority of the seats that serve have.
+func (w *world) mergeQuorum() (merged seat) {
+	wanted := w.majority()
+	for _, i := range w.Perm(len(w.seats)) {
+		if s := w.seats[i]; s.serves && wanted > 0 {
+			wanted--
+			merged.merge(s.held)
+			for _, r := range s.kept {
+				merged.keep(r)
+			}
+		}
+	}
+	return merged
+}
+
+// change begins the next epoch. One seat may have slept through it.
+func (w *world) change() {
+	merged, sleeper := w.mergeQuorum(), w.IntN(2*len(w.seats))
+	for i, s := range w.seats {
+		next := seat{held: merged.held, kept: slices.Clone(merged.kept), serves: true}
+		if i == sleeper && s.held.stamp != merged.held.stamp {
+			next.held, next.serves = s.held, w.fault == UnevenStart
+		}
+		w.seats[i] = next
+	}
+	w.epoch++
+}

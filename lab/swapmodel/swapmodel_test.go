@@ -1,0 +1,46 @@
+package swapmodel
+
+import (
+	"flag"
+	"testing"
+
+	"keyroute.example/keyroute/lab/history"
+)
+
+var seeds = flag.Uint64("seeds", 3000, "how many histories to try")
+
+func TestNoHistoryIsWrong(t *testing.T) {
+	t.Parallel()
+	answers := map[history.Answer]int{}
+	for seed := range *seeds {
+		requests, err := Run(seed, None)
+		if err != nil {
+			t.Fatalf("seed %d: %v", seed, err)
+		}
+		for _, r := range requests {
+			if r.If != nil {
+				answers[r.Answer]++
+			}
+		}
+	}
+	t.Log("conditional writes:", answers)
+	if answers[history.Done] == 0 || answers[history.Unmet] == 0 {
+		t.Error("the model did nothing")
+	}
+}
+
+func TestEachRuleIsNeeded(t *testing.T) {
+	t.Parallel()
+	for _, fault := range Faults {
+		t.Run(string(fault), func(t *testing.T) {
+			t.Parallel()
+			for seed := range *seeds {
+				if _, err := Run(seed, fault); err != nil {
+					t.Log("wrong at seed", seed)
+					return
+				}
+			}
+			t.Error("no history is wrong")
+		})
+	}
+}
