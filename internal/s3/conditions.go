@@ -10,6 +10,63 @@ import (
 	"keyroute.example/keyroute/internal/s3/refusal"
 )
 
+// takesCondition reports whether the operation, which is a write, can make itself depend on an If- header.
+func (op *operation) takesCondition(header string) bool {
+	switch op.name {
+	case "PutObject", "CopyObject", "CompleteMultipartUpload":
+		return header == "If-Match" || header == "If-None-Match"
+	case "DeleteObject":
+		return header == "If-Match"
+	}
+	return false
+}
+
+// writeConditions are in the order of RFC 9110.
+var writeConditions = []struct {
+	header    string
+	condition func(etags string) object.Condition
+}{{"If-Match", ifMatch}, {"If-None-Match", ifNoneMatch}}
+
+// imposeConditions has the request's store write only under the conditions in its headers.
+func (r *request) imposeConditions(op *operation) error {
+	for _, c := range writeConditions {
+		values := r.Header.Values(c.header)
+		if len(values) == 0 || !op.takesCondition(c.header) {
+			continue
+		}
+		etags := strings.Join(values, ",")
+		if strings.Trim(etags, ", ") == "" { // a script whose variable is empty must not overwrite the object
+			return refusal.InvalidArgument.Because("%s must be an ETag or *", c.header)
+		}
+		r.store = r.store.If(c.condition(etags))
+	}
+	return nil
+}
+
+// ifMatch lets a write replace only an object with one of the ETags. As on S3, it gives 404 if there is no object.
+func ifMatch(etags string) object.Condition {
+	return func(current *object.Object) error {
+		if current == nil {
+			return object.ErrNoKey
+		}
+		if !matchesETag(etags, current.ETag) {
+			return refusal.Precondition
+		}
+		return nil
+	}
+}
+
+// ifNoneMatch keeps a write from replacing an object with one of the ETags.
+func ifNoneMatch(etags string) object.Condition {
+	etags = strings.NewReplacer(`W/"`, `"`, `"*"`, "*").Replace(etags) // some programs quote whatever they send
+	return func(current *object.Object) error {
+		if current != nil && matchesETag(etags, current.ETag) {
+			return refusal.Precondition
+		}
+		return nil
+	}
+}
+
 // answerConditions ends a read whose conditional headers call for that.
 func (r *request) answerConditions(o object.Object) (answered bool, err error) {
 	switch evaluate(r.Header, "", o) {

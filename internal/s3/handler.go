@@ -210,11 +210,15 @@ func (h *handler) try(ctx context.Context, r *request, op *operation) (again boo
 		return false, err
 	}
 	r.store = h.storeFor(r, retry)
+	if err := r.imposeConditions(op); err != nil {
+		return false, err
+	}
 	return false, op.run(r, ctx)
 }
 
 func (h *handler) storeFor(r *request, retry bool) object.Store {
 	c := object.Caller{Place: r.x.Place, Client: r.x.Client, Retry: retry, AccessKey: r.signer.Key.ID}
+	c.Invocation = r.Header.Get("Amz-Sdk-Invocation-Id")
 	if auth.IsLocal(r.RemoteAddr) { // its files are dated by the clock that Now corrects
 		c.ClockLag = max(time.Until(h.auth.Now()), 0)
 	}

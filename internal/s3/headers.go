@@ -94,7 +94,7 @@ func checkHeaders(header http.Header, op *operation) error {
 func (op *operation) honours(name string, values []string) bool {
 	switch {
 	case strings.HasPrefix(name, "If-"), name == "Content-Range":
-		return !op.writes()
+		return !op.writes() || op.takesCondition(name)
 	case !strings.HasPrefix(name, "X-Amz-"), strings.HasPrefix(name, "X-Amz-Meta-"):
 		return true
 	case op.copies && strings.HasSuffix(name, "-Directive"):

@@ -76,6 +76,7 @@ var storeErrors = []struct {
 	{object.ErrNoKey, 404, "NoSuchKey"},
 	{object.ErrNoUpload, 404, "NoSuchUpload"},
 	{object.ErrBucketExists, 409, "BucketAlreadyOwnedByYou"},
+	{object.ErrConflict, 409, "ConditionalRequestConflict"},
 	{object.ErrNotEmpty, 409, "BucketNotEmpty"},
 	{object.ErrInvalidPart, 400, "InvalidPart"},
 	{object.ErrPartOrder, 400, "InvalidPartOrder"},
