@@ -40,7 +40,7 @@ for page in s3.get_paginator("list_objects_v2").paginate(**bucket, PaginationCon
 s3.put_object(**bucket, Key="k", Body=b"")
 s3.put_object(**bucket, Key="k", Body=b"old", Metadata={"colour": "blue"})
 assert s3.head_object(**bucket, Key="k")["Metadata"] == {"colour": "blue"}
-assert refusal(s3.put_object, Key="k", Body=b"new", IfNoneMatch="*") == 501
+assert refusal(s3.put_object, Key="k", Body=b"new", IfNoneMatch="*") == 412
 assert refusal(s3.put_object, Key="k", Body=b"new", ChecksumCRC32="AAAAAA==") == 400
 assert s3.get_object(**bucket, Key="k")["Body"].read() == b"old"
 

@@ -38,12 +38,12 @@ func (s scene) update(ctx context.Context, gw *indextest.Gateway, edit func(stri
 
 // swap runs meanwhile once, after it has first found the old value and before it sends the new one.
 func (s scene) swap(gw *indextest.Gateway, old, value string, meanwhile func()) error {
-	meanwhile = sync.OnceFunc(meanwhile)
 	return s.update(s.t.Context(), gw, func(current string) (string, error) {
 		if current != old {
 			return "", errUnmet
 		}
 		meanwhile()
+		meanwhile = nothing
 		return value, nil
 	})
 }

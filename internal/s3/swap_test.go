@@ -1,6 +1,13 @@
 package s3
 
-import "testing"
+import (
+	"net/http/httptest"
+	"testing"
+)
+
+func etagIn(w *httptest.ResponseRecorder) string {
+	return w.Header()["ETag"][0] //nolint:staticcheck // it is sent in this case
+}
 
 func (d *desk) holds(target, content string) {
 	d.t.Helper()
@@ -30,7 +37,7 @@ func TestEachKindOfWriteTakesConditions(t *testing.T) {
 			a.expect(200, "PUT", "/other/source", "new")
 			a.expect(200, "PUT", "/box/source", "new")
 			write(a, 404, "If-Match", "*")
-			etag := b.expect(200, "PUT", "/box/k", "old").Header()["ETag"][0]
+			etag := etagIn(b.expect(200, "PUT", "/box/k", "old"))
 			write(a, 412, "If-None-Match", "*")
 			write(a, 412, "If-None-Match", `"*"`)
 			write(a, 412, "If-None-Match", etag)
@@ -52,8 +59,8 @@ func TestEachKindOfWriteTakesConditions(t *testing.T) {
 func TestARetryIsNotRefusedForItsOwnWrite(t *testing.T) {
 	a, b := twoDesks(t)
 	create := []string{"If-None-Match", "*", "Amz-Sdk-Invocation-Id", "first"}
-	etag := a.expect(200, "PUT", "/box/k", "mine", create...).Header()["ETag"][0]
-	equal(t, "ETag", b.expect(200, "PUT", "/box/k", "mine", create...).Header()["ETag"][0], etag)
+	etag := etagIn(a.expect(200, "PUT", "/box/k", "mine", create...))
+	equal(t, "ETag", etagIn(b.expect(200, "PUT", "/box/k", "mine", create...)), etag)
 	b.expect(412, "PUT", "/box/k", "other", create...)
 	b.expect(412, "PUT", "/box/k", "mine", "If-None-Match", "*", "Amz-Sdk-Invocation-Id", "second")
 	b.expect(412, "PUT", "/box/k", "mine", "If-None-Match", "*")

@@ -433,7 +433,7 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"a policy yields to a higher reservation", "host/reserve.go",
-		" || q.Name.Guarded()", "",
+		"q.Bars || q.Name.Guarded()", "q.Bars",
 		"TestAPolicyIsRefusedOnceAnotherIsReserved",
 	},
 	{

@@ -39,7 +39,7 @@ func multipartUpload(t *testing.T, f *Client) {
 	f.Do("POST", upload, completing(5, small, 2, big)).Is(400, "InvalidPartOrder")
 	f.Do("POST", upload, completing(2, "other")).Is(400, "InvalidPart")
 	f.Do("POST", upload, completing(1, small, 2, big)).Is(400, "EntityTooSmall")
-	f.Do("POST", upload, completing(2, big, 5, small), "If-None-Match", "*").Is(501)
+	f.Do("POST", upload, completing(2, big, 5, small), "If-Match", "*").Is(404, "NoSuchKey")
 	f.Do("POST", upload, completing(2, big, 5, small), "X-Amz-Mp-Object-Size", "1").Is(400)
 	f.Do("HEAD", "/box/a", "").Is(404)
 

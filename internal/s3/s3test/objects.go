@@ -190,7 +190,7 @@ func batchDelete(t *testing.T, f *Client) {
 }
 
 func unsupportedRequestsChangeNothing(t *testing.T, f *Client) {
-	etag := f.Do("PUT", "/box/a", "old").Header.Get("ETag")
+	f.Do("PUT", "/box/a", "old").Is(200)
 	for _, call := range []string{
 		"PUT /box/a?tagging", "PUT /box/a?retention", "PUT /box/a?renameObject", "PUT /box/a?partNumber=1",
 		"PUT /box/a?versionId=null", "PUT /box/a?future=1", "DELETE /box/a?tagging", "DELETE /box/a?versionId=1",
@@ -201,7 +201,7 @@ func unsupportedRequestsChangeNothing(t *testing.T, f *Client) {
 		f.Do(method, target, "new").Is(501, "NotImplemented")
 	}
 	for name, value := range map[string]string{
-		"If-None-Match": "*", "If-Match": etag, "If-Unmodified-Since": "Mon, 02 Jan 2006 15:04:05 GMT", "Content-Range": "bytes 0-2/9",
+		"If-Unmodified-Since": "Mon, 02 Jan 2006 15:04:05 GMT", "Content-Range": "bytes 0-2/9",
 		"X-Amz-Write-Offset-Bytes": "3", "X-Amz-Acl": "public-read", "X-Amz-Grant-Read": "id=a", "X-Amz-Storage-Class": "GLACIER",
 		"X-Amz-Object-Lock-Mode": "COMPLIANCE", "X-Amz-Server-Side-Encryption-Customer-Algorithm": "AES256",
 		"X-Amz-Checksum-Future": "x", "X-Amz-Copy-Source-Range": "bytes=0-1", "X-Amz-If-Match-Size": "3",
