@@ -20,7 +20,7 @@ import (
 
 func evaluate(tab context.Context, t *testing.T, script string) string {
 	t.Helper()
-	result, err := chromedp.Run(tab, chromedp.Evaluate[string]("(async () => String(await ("+script+")))()", chromedp.EvalAwaitPromise))
+	result, err := coop.Evaluate(tab, script)
 	coop.Must(t, err)
 	return result
 }
@@ -36,7 +36,7 @@ const recordFilm = `new Promise(done => {
 })`
 
 func TestAPageUploadsAFilmByLinkAndTheLinkPlays(t *testing.T) {
-	tab := browser(t)
+	tab := coop.Browser(t)
 	b := coop.Start(t, "--homes", "3", "--laptops-per-home", "1").Gateway(0).CreateBucket("films")
 	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "<!doctype html><p>an app") }))
 	defer site.Close()

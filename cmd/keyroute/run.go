@@ -7,6 +7,7 @@ import (
 	"os"
 	"time"
 
+	"keyroute.example/keyroute/internal/api"
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/node"
 )
@@ -18,7 +19,8 @@ var errStopHung = errors.New("the node did not finish stopping within a minute, 
 
 type runCmd struct {
 	dirFlag
-	LogLevel slog.Level `help:"debug, info, warn or error." default:"info" env:"KEYROUTE_LOG_LEVEL"`
+	LogLevel   slog.Level `help:"debug, info, warn or error." default:"info" env:"KEYROUTE_LOG_LEVEL"`
+	AwaitSetup bool       `hidden:"" help:"If the directory holds no node, serve the page until that has made one."`
 }
 
 func init() { register("run", "Run this device's node until interrupted.", &runCmd{}) }
@@ -28,14 +30,27 @@ func (c *runCmd) Run(ctx context.Context) error {
 	defer lines.Flush()
 	log := slog.New(slog.NewJSONHandler(lines, &slog.HandlerOptions{Level: c.LogLevel}))
 	return limitStop(ctx, func(stopping func()) error {
-		n, err := node.Open(c.Dir, log)
+		n, serve, err := c.open(ctx, log)
 		if err != nil {
 			return err
 		}
 		log.Info("started", "name", n.Config.Name, "address", n.Secret.Key().Address(), "host", n.Host() != nil, "gateway", n.Gateway != nil)
 		watch := func(ctx context.Context, _ *node.Node) error { context.AfterFunc(ctx, stopping); return nil }
-		return errors.Join(n.Run(ctx, watch, control.Serve, node.SaveMemory, node.WatchLid, node.KeepAwake), n.Close())
+		return errors.Join(n.Run(ctx, watch, serve, node.SaveMemory, node.WatchLid, node.KeepAwake), n.Close())
 	})
+}
+
+// open returns the node, and what serves its control API.
+func (c *runCmd) open(
+	ctx context.Context, log *slog.Logger,
+) (*node.Node, func(context.Context, *node.Node) error, error) {
+	open := func() (*node.Node, error) { return node.Open(c.Dir, log) }
+	if c.AwaitSetup && !api.IsSetUp(c.Dir) {
+		n, server, err := control.AwaitSetUp(ctx, c.Dir, open)
+		return n, server.Serve, err
+	}
+	n, err := open()
+	return n, control.Serve, err
 }
 
 // limitStop waits for run, but for no more than stopPatience after ctx has ended or run has called stopping.

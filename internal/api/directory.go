@@ -42,6 +42,9 @@ type contents struct {
 	admission   *statement.Motion // by an approved invitation
 }
 
+// IsSetUp reports whether a directory holds a node.
+func IsSetUp(dir string) bool { return directory{Dir: dir}.isSetUp() }
+
 func (s directory) isSetUp() bool {
 	_, err := config.DeviceSecret(s.Dir)
 	return !errors.Is(err, fs.ErrNotExist)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"net/netip"
 	"os"
 
 	"keyroute.example/keyroute/internal/config"
@@ -121,6 +122,10 @@ func (d *desk) planNode(becomes Becomes, q SetupRequest, inv Invitation) (SetupP
 		c.S3TLS = *cmp.Or(q.TLS, new(config.IsSharedMachine()))
 	}
 	c.Listen = cmp.Or(q.Listen, c.Listen)
+	if at, _ := netip.ParseAddrPort(c.Listen); at.Addr().IsLoopback() { // no router or neighbour could reach it
+		c.PortMapping = false
+		c.LANDiscovery = false
+	}
 	if plan.needs() == NewPhrase {
 		plan.Name = q.Name
 		badRequest = statement.CheckName(q.Name)

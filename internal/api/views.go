@@ -1,6 +1,8 @@
 package api
 
 import (
+	"slices"
+
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/statement"
@@ -68,6 +70,8 @@ type Standing struct {
 	// Voters and Objectors name the first few.
 	Voters    []string `json:"voters,omitempty"`
 	Objectors []string `json:"objectors,omitempty"`
+	// Yours is "for" or "against", if this device's member has voted.
+	Yours string `json:"yours,omitempty"`
 }
 
 // standing describes m. o is its entry among the open motions, or zero if it has none.
@@ -77,8 +81,19 @@ func (d *desk) standing(m *statement.Motion, o ledger.Standing) Standing {
 		Carried: o.Carried, Overruled: o.Overruled,
 		Votes: o.Votes, Threshold: d.state.Threshold(), Wanting: o.Wanting, Keepers: o.Keepers,
 		Homes: o.Homes, HomesNeeded: o.HomesNeeded, SeniorsInstead: o.SeniorsInstead,
-		Voters: d.names(o.Voters), Objectors: d.names(o.Objectors),
+		Voters: d.names(o.Voters), Objectors: d.names(o.Objectors), Yours: d.ownStance(o),
 	}
+}
+
+func (d *desk) ownStance(o ledger.Standing) string {
+	me, _ := d.state.Owner(d.self.Key())
+	switch {
+	case slices.Contains(o.Voters, me):
+		return "for"
+	case slices.Contains(o.Objectors, me):
+		return "against"
+	}
+	return ""
 }
 
 func (d *desk) names(members []identity.Key) (names []string) {

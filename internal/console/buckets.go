@@ -20,7 +20,8 @@ func (d *Desk) sayShared(plan api.SharePlan, code api.Done[string]) {
 			rights(plan.Access), plan.Bucket, code.Result)
 		return
 	}
-	say(d.out, "%s may now %s %s. Send them this code, for `keyroute bucket accept`. "+
+	say(d.out, "%s may now %s %s. It appears on their page. "+
+		"For `keyroute bucket accept`, send them this code. "+
 		"It is of no use to anyone else.\n\n%s",
 		plan.Member, rights(plan.Access), plan.Bucket, code.Result)
 }

@@ -37,9 +37,12 @@ type Error struct {
 
 func (e *Error) Error() string { return e.Message }
 
-// Is lets a caller know consent.ErrChanged, which alone has its status.
+// Is lets a caller know two errors that have come over HTTP. Only the first has a status of its own.
 func (e *Error) Is(target error) bool {
-	return target == consent.ErrChanged && e.Status == http.StatusConflict
+	if target == consent.ErrChanged {
+		return e.Status == http.StatusConflict
+	}
+	return target == ErrNotRunning && e.Message == target.Error()
 }
 
 // Client calls a running node.

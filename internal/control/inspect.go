@@ -14,6 +14,7 @@ import (
 	"keyroute.example/keyroute/internal/node"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/repair"
+	"keyroute.example/keyroute/internal/wake"
 )
 
 var (
@@ -50,7 +51,7 @@ type ObjectName struct {
 // docs/settings.md promises these to other programs.
 var (
 	isReady  = get("/v1/ready", Everything, ready)
-	stopNode = stream(http.MethodPost, "/v1/stop", Everything, stop)
+	stopNode = declare(http.MethodPost, "/v1/stop", Everything, stop)
 	_        = get("/v1/locate", Everything, withObjects(locate))
 	_        = stream(http.MethodGet, "/v1/blocks", Everything, blocks)
 	_        = get("/v1/seats", Everything, seats)
@@ -58,10 +59,14 @@ var (
 	_        = post("/v1/cache/drop", Everything, dropCache)
 )
 
-func stop(n *node.Node, w http.ResponseWriter, _ *http.Request) {
+func stop(site Site, w http.ResponseWriter, _ *http.Request) {
 	w.Header().Set("Content-Length", "0")
 	_ = http.NewResponseController(w).Flush() // answer before the server closes
-	n.Stop()
+	if site.Node == nil {
+		wake.Signal(site.server.stops)
+		return
+	}
+	site.Node.Stop()
 }
 
 func seats(_ context.Context, n *node.Node, _ None) ([]indexhost.SeatStatus, error) {

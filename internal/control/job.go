@@ -40,6 +40,7 @@ type Progress[Result any] struct {
 	Ended   bool   `json:"ended,omitempty"`
 	Result  Result `json:"result,omitzero"`
 	Failure string `json:"failure,omitempty"`
+	Plain   string `json:"plain,omitempty"` // as in plainHeader
 }
 
 // work is one pass over a job, to plan it or to carry it out.
@@ -106,6 +107,7 @@ func report[Result any](w http.ResponseWriter, run func(progress func(int64)) (R
 	last := Progress[Result]{Ended: true, Result: result}
 	if err != nil {
 		last.Failure = err.Error()
+		last.Plain = meaningOf(err).plain
 	}
 	_ = out.Encode(last)
 }

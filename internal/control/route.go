@@ -3,16 +3,13 @@ package control
 import (
 	"context"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"net/http"
 	"net/url"
 	"slices"
 
-	"keyroute.example/keyroute/internal/consent"
 	"keyroute.example/keyroute/internal/node"
-	"keyroute.example/keyroute/internal/object"
 )
 
 // Site is a node's directory, as this process sees it.
@@ -22,6 +19,8 @@ type Site struct {
 	Node *node.Node
 	// Waiting, if not nil, is called when an action has to wait for a node that is starting or stopping.
 	Waiting func()
+
+	server *Server // set if the request has come over HTTP
 }
 
 // None is a request or a reply that says nothing.
@@ -163,8 +162,7 @@ func (r Route[Request, Reply]) serveJSON(site Site, w http.ResponseWriter, incom
 		return
 	}
 	w.Header().Set("Content-Type", "application/json")
-	w.Header().Set("Cache-Control", "no-store") // a reply may hold a new phrase or key
-	_ = json.NewEncoder(w).Encode(reply)        // the caller has gone
+	_ = json.NewEncoder(w).Encode(reply) // the caller has gone
 }
 
 func readRequest[Request any](r *http.Request) (request Request, err error) {
@@ -198,19 +196,4 @@ func recode(from, to any) error {
 		return err
 	}
 	return json.Unmarshal(text, to)
-}
-
-func refuse(w http.ResponseWriter, err error) { http.Error(w, err.Error(), statusOf(err)) }
-
-func statusOf(err error) int {
-	if refusal, ok := errors.AsType[*Error](err); ok {
-		return refusal.Status
-	}
-	if errors.Is(err, consent.ErrChanged) {
-		return http.StatusConflict
-	}
-	if errors.Is(err, object.ErrNoKey) || errors.Is(err, object.ErrNoBucket) {
-		return http.StatusNotFound
-	}
-	return http.StatusServiceUnavailable
 }

@@ -15,6 +15,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
@@ -38,6 +39,8 @@ type Address struct {
 	URL        string `json:"url"`
 	Token      string `json:"token"`
 	S3Endpoint string `json:"s3_endpoint,omitempty"`
+	// Secret is never sent. With it the node proves itself, and signs links.
+	Secret string `json:"secret,omitempty"`
 }
 
 var (
@@ -53,28 +56,85 @@ func plain(h http.Handler) func(Site, http.ResponseWriter, *http.Request) {
 	return func(_ Site, w http.ResponseWriter, r *http.Request) { h.ServeHTTP(w, r) }
 }
 
+// Server answers for one directory, with or without its node.
+type Server struct {
+	dir     string
+	address Address
+	node    atomic.Pointer[node.Node]
+	passes  passes
+	http    *http.Server
+	ended   chan error
+
+	// These are for AwaitSetUp.
+	starts         chan chan<- error
+	started, stops chan struct{}
+}
+
+func newServer(site Site, address Address) *Server {
+	s := &Server{
+		dir: site.Dir, address: address, ended: make(chan error, 1),
+		starts: make(chan chan<- error), started: make(chan struct{}), stops: make(chan struct{}, 1),
+	}
+	s.node.Store(site.Node)
+	s.http = &http.Server{Handler: loopbackOnly(s.routes(address.scopeOf)), ReadHeaderTimeout: headerTimeout}
+	return s
+}
+
 // Handler serves every declared route for a site, to those whose token has its scope. The site need have no node.
-func Handler(site Site, address Address) http.Handler {
+func Handler(site Site, address Address) http.Handler { return newServer(site, address).http.Handler }
+
+func (s *Server) routes(scopeOf func(*http.Request) Scope) http.Handler {
 	mux := http.NewServeMux()
 	for _, e := range endpoints {
 		mux.HandleFunc(e.Method+" "+e.Path, func(w http.ResponseWriter, r *http.Request) {
-			if address.scopeOf(r) < e.Scope {
+			confine(w.Header())
+			if scopeOf(r) < e.Scope {
 				http.Error(w, e.Scope.refusal(), http.StatusUnauthorized)
 				return
 			}
-			e.serve(site, w, r)
+			if e.Path != uploadPath {
+				r.Body = http.MaxBytesReader(w, r.Body, maxRequest)
+			}
+			e.serve(Site{Dir: s.dir, Node: s.node.Load(), server: s}, w, r)
 		})
 	}
-	return loopbackOnly(http.MaxBytesHandler(mux, maxRequest))
+	return mux
+}
+
+// confine keeps a browser from running any reply, storing it, or giving it to another site. A reply may hold a guest's
+// file, a new phrase or a key. Only the pages' own files loosen the first rule.
+func confine(header http.Header) {
+	header.Set("Content-Security-Policy", "sandbox; default-src 'none'; frame-ancestors 'none'")
+	header.Set("X-Content-Type-Options", "nosniff")
+	header.Set("Cache-Control", "no-store")
+	header.Set("Cross-Origin-Opener-Policy", "same-origin")
+	header.Set("Cross-Origin-Resource-Policy", "same-origin")
+	header.Set("Referrer-Policy", "no-referrer")
+}
+
+// listen begins to serve.
+func listen(ctx context.Context, at string, site Site) (*Server, error) {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", at)
+	if err != nil {
+		return nil, fmt.Errorf("%w; choose another \"control\" address in config.json", err)
+	}
+	s := newServer(site, Address{URL: "http://" + listener.Addr().String(), Token: rand.Text(), Secret: rand.Text()})
+	go func() { s.ended <- s.http.Serve(listener) }()
+	return s, nil
 }
 
 // Serve answers until ctx ends.
 func Serve(ctx context.Context, n *node.Node) error {
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", n.Config.Control)
+	s, err := listen(ctx, n.Config.Control, Site{Dir: n.Dir, Node: n})
 	if err != nil {
-		return fmt.Errorf("%w; choose another \"control\" address in config.json", err)
+		return err
 	}
-	address := Address{URL: "http://" + listener.Addr().String(), Token: rand.Text()}
+	return s.Serve(ctx, n)
+}
+
+// Serve goes on answering, as the node's server, until ctx ends.
+func (s *Server) Serve(ctx context.Context, n *node.Node) error {
+	address := s.address
 	if n.Gateway != nil {
 		address.S3Endpoint = n.Gateway.URL
 	}
@@ -85,9 +145,8 @@ func Serve(ctx context.Context, n *node.Node) error {
 	watching.Go(func() { keepAnnounced(announcing, n, address) })
 	defer watching.Wait()
 	defer stop()
-	server := &http.Server{Handler: Handler(Site{Dir: n.Dir, Node: n}, address), ReadHeaderTimeout: headerTimeout}
-	context.AfterFunc(ctx, func() { _ = server.Close() })
-	if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+	context.AfterFunc(ctx, func() { _ = s.http.Close() })
+	if err := <-s.ended; !errors.Is(err, http.ErrServerClosed) {
 		return err
 	}
 	return nil

@@ -3,6 +3,9 @@ package control
 import (
 	"context"
 	"errors"
+	"slices"
+	"sync"
+	"time"
 
 	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/index"
@@ -38,6 +41,10 @@ var (
 	EndGrant = post("/v1/bucket/unshare", Files, withObjects(endGrant))
 	// AcceptOffer adds another member's bucket, and replies with its name here.
 	AcceptOffer = post("/v1/bucket/accept", Files, withObjects(acceptOffer))
+	// WaitingOffers lists the buckets that the member has been told of, and could accept.
+	WaitingOffers = get("/v1/bucket/offers", Files, withObjects(waitingOffers))
+	// DeclineOffer takes one off that list.
+	DeclineOffer = post("/v1/bucket/decline", Files, withObjects(declineOffer))
 	// Grants lists who else may use a bucket.
 	Grants = get("/v1/bucket/grants", Files, withObjects(grants))
 )
@@ -50,7 +57,42 @@ func grant(ctx context.Context, n *node.Node, g *object.Gateway, s Share) (bucke
 	if !s.All && !n.Roster.Current().IsMember(with) {
 		return bucket.Offer{}, errors.New("that key is not a member's; `keyroute members` lists them")
 	}
-	return g.Share(ctx, s.Bucket, with, s.Write)
+	offer, err := g.Share(ctx, s.Bucket, with, s.Write)
+	if err == nil && !s.All {
+		n.Gateway.Offers.Send(with, offer)
+	}
+	return offer, err
+}
+
+// WaitingOffer is a bucket that its policy would let the member into.
+type WaitingOffer struct {
+	Offer bucket.Offer `json:"offer"`
+	Write bool         `json:"write"`
+}
+
+// previewWait keeps a bucket whose laptops sleep from holding the other offers up.
+const previewWait = 5 * time.Second
+
+func waitingOffers(ctx context.Context, n *node.Node, g *object.Gateway, _ None) ([]WaitingOffer, error) {
+	received := n.Gateway.Offers.Received(ctx)
+	ctx, cancel := context.WithTimeout(ctx, previewWait)
+	defer cancel()
+	waiting := make([]WaitingOffer, len(received))
+	var previews sync.WaitGroup
+	for i, offer := range received {
+		previews.Go(func() {
+			write, err := g.Preview(ctx, offer)
+			if err == nil {
+				waiting[i] = WaitingOffer{Offer: offer, Write: write}
+			}
+		})
+	}
+	previews.Wait()
+	return slices.DeleteFunc(waiting, func(w WaitingOffer) bool { return w == WaitingOffer{} }), nil
+}
+
+func declineOffer(ctx context.Context, n *node.Node, _ *object.Gateway, o bucket.Offer) (None, error) {
+	return None{}, n.Gateway.Offers.Decline(ctx, o.Bucket)
 }
 
 func endGrant(ctx context.Context, _ *node.Node, g *object.Gateway, s Share) (None, error) {

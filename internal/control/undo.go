@@ -33,6 +33,8 @@ var (
 	BucketsWithPast = post("/v1/history/buckets", Files, withObjects(bucketsWithPast))
 	// History lists the changes to a bucket, a folder or an object.
 	History = post("/v1/history", Files, withObjects(history))
+	// Losses lists the objects there that were deleted or replaced.
+	Losses = post("/v1/history/losses", Files, withObjects(losses))
 	// Undo puts objects back as they were. It is only more writes, and can itself be undone.
 	Undo = job("/v1/undo", Files, work.planUndo, work.undo)
 
@@ -80,6 +82,15 @@ func history(ctx context.Context, n *node.Node, g *object.Gateway, scope undo.Sc
 		h.Bursts[i].By = who(b.Author)
 	}
 	return h, err
+}
+
+func losses(ctx context.Context, n *node.Node, g *object.Gateway, scope undo.Scope) (undo.Losses, error) {
+	found, err := undo.FindLosses(ctx, g, scope)
+	who := n.Status.Authors()
+	for i, loss := range found.Latest {
+		found.Latest[i].By = who(loss.Author)
+	}
+	return found, err
 }
 
 func planForgetting(ctx context.Context, n *node.Node, g *object.Gateway, q ForgetQuery) (ForgetPlan, error) {

@@ -15,6 +15,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/s3"
 	"keyroute.example/keyroute/internal/safefile"
 	"keyroute.example/keyroute/internal/shell"
@@ -84,7 +85,7 @@ func Run(ctx context.Context, c Config) error {
 	} else if err != nil {
 		return err
 	}
-	if err := publish(dir, nodes, c.Out); err != nil {
+	if err := publish(ctx, dir, nodes, c.Out); err != nil {
 		return err
 	}
 	<-ctx.Done()
@@ -118,7 +119,7 @@ func withdraw(dir string) error {
 	return errors.Join(os.RemoveAll(filepath.Join(dir, EnvFile)), os.RemoveAll(filepath.Join(dir, NodesFile)))
 }
 
-func publish(dir string, nodes []Node, out io.Writer) error {
+func publish(ctx context.Context, dir string, nodes []Node, out io.Writer) error {
 	var gateway Node
 	for _, node := range nodes {
 		if node.Role == Gateway {
@@ -135,6 +136,14 @@ func publish(dir string, nodes []Node, out io.Writer) error {
 	} else if len(keys) == 0 {
 		return fmt.Errorf("%s has no S3 key left", gateway.Name)
 	}
+	node, err := control.Dial(gateway.Dir)
+	if err != nil {
+		return err
+	}
+	page, err := node.LinkToPage(ctx)
+	if err != nil {
+		return err
+	}
 	list, err := json.MarshalIndent(nodes, "", "  ")
 	if err != nil {
 		return err
@@ -147,13 +156,17 @@ func publish(dir string, nodes []Node, out io.Writer) error {
 	if err := safefile.Write(filepath.Join(dir, EnvFile), []byte(env), 0o600); err != nil {
 		return err
 	}
-	fmt.Fprintf(out, usage, gateway.S3Endpoint, shell.Quote(filepath.Join(dir, EnvFile)),
+	fmt.Fprintf(out, usage, gateway.S3Endpoint, page, shell.Quote(filepath.Join(dir, EnvFile)),
 		shell.Quote(gateway.Argv[0]), shell.Quote(gateway.Dir), filepath.Join(dir, NodesFile))
 	return nil
 }
 
 const usage = `
-Ready: S3 is at %s. In another terminal:
+Ready: S3 is at %s. This link opens the member's page, once:
+
+  %s
+
+Or, in another terminal:
 
   . %s
   aws s3 mb s3://photos
@@ -163,8 +176,9 @@ Ready: S3 is at %s. In another terminal:
   restic init && restic backup FOLDER
 
   %s status --dir %s
+  %[4]s open --dir %[5]s
 
-%s lists the nodes.
+%[6]s lists the nodes.
 Kill any of them and carry on; run its argv to bring it back.
 Ctrl-C stops them all, and the same command reopens the data.
 `

@@ -15,11 +15,14 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"golang.org/x/sync/errgroup"
 
+	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/files"
 	"keyroute.example/keyroute/internal/gateway/port"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/object/offers"
 	"keyroute.example/keyroute/internal/object/rescue"
 	"keyroute.example/keyroute/internal/presence"
 	"keyroute.example/keyroute/internal/roster"
@@ -57,6 +60,8 @@ type Gateway struct {
 	Objects *object.Gateway
 	Blocks  block.Blocks
 	Rescue  *rescue.Service
+	Offers  *offers.Service
+	Files   *files.Service
 
 	listeners []net.Listener
 	serve     func(context.Context, net.Listener) error
@@ -86,6 +91,10 @@ func Open(cfg Config) (*Gateway, error) {
 		UploadExpiry: time.Duration(cfg.Settings.Timers.UploadExpiry), Now: cfg.Now, Log: cfg.Log,
 	})
 	g.Objects.HelpGuests(cfg.Endpoint, cfg.Roster)
+	g.Offers = offers.New(offers.Config{
+		File: filepath.Join(cfg.Dir, "offers.cbor"), Member: cfg.Member, Eras: g.Objects.Eras,
+		Endpoint: cfg.Endpoint, Roster: cfg.Roster, Log: cfg.Log,
+	})
 	g.Rescue = rescue.New(rescue.Config{
 		Dir: filepath.Join(cfg.Dir, "found"), Objects: g.Objects, Endpoint: cfg.Endpoint, Roster: cfg.Roster,
 		Signer: cfg.Signer,
@@ -94,9 +103,11 @@ func Open(cfg Config) (*Gateway, error) {
 		},
 	})
 	keys := config.S3KeyLookup(cfg.Dir, func(err error) { cfg.Log.Error("cannot read the S3 keys", "error", err) })
+	queue := admit.NewQueue()
+	g.Files = &files.Service{Stores: g.Rescue, Queue: queue, Now: cfg.Now}
 	handler := s3.New(s3.Config{
 		Store: g.Rescue, Keys: keys, RefusedLinks: config.RefusedLinksIn(cfg.Dir), Spool: spool.In(filepath.Join(cfg.Dir, "waiting")),
-		ShutOut: cfg.ShutOut, Now: cfg.Now, Log: cfg.Log, Metrics: cfg.Metrics,
+		Queue: queue, ShutOut: cfg.ShutOut, Now: cfg.Now, Log: cfg.Log, Metrics: cfg.Metrics,
 	})
 	g.serve = func(ctx context.Context, on net.Listener) error { return conn.Serve(ctx, on, handler, secure) }
 	return g, nil
@@ -138,5 +149,6 @@ func (g *Gateway) Run(ctx context.Context) error {
 		group.Go(func() error { return g.serve(ctx, listener) })
 	}
 	group.Go(func() error { return g.Objects.Run(ctx) })
+	group.Go(func() error { return g.Offers.Run(ctx) })
 	return group.Wait()
 }

@@ -21,6 +21,7 @@ import (
 	"keyroute.example/keyroute/internal/host"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/object/offers"
 	"keyroute.example/keyroute/internal/presence"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/gossip"
@@ -184,6 +185,7 @@ func (n *Node) connect() (err error) {
 	n.RPC = rpc.New(rpc.Config{Network: n.Mesh, Gate: roster.Gate(n.Roster), Log: n.Log, Metrics: n.Metrics})
 	n.closers = append(n.closers, n.Mesh.Close, n.RPC.Close)
 	n.followLevel()
+	offers.Hold(n.RPC, n.Roster)
 	n.gossip = gossip.New(gossip.Config{Store: n.Roster, Endpoint: n.RPC, Network: n.Mesh, Log: n.Log})
 	n.Presence = presence.New(presence.Config{Endpoint: n.RPC, Neighbours: n.Mesh, Roster: n.Roster})
 	n.Presence.Watch(n.RPC.Health().Hint)

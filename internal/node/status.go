@@ -96,3 +96,6 @@ func whole(s *store.Store, ref block.Ref) bool {
 	h, err := s.Header(ref)
 	return err == nil && s.Has(ref, h.Size)
 }
+
+// VotesForAdmission is how the admission of this device's member stands, while it waits for that.
+func (n *Node) VotesForAdmission() (votes, needed int) { return n.gossip.Votes() }

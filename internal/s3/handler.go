@@ -48,6 +48,7 @@ type Config struct {
 	ShutOut      func() error                          // if it gives an error, every signed request is denied with its text; may be nil
 	RefusedLinks *config.RefusedLinks                  // may be nil
 	Spool        *spool.Dir                            // may be nil
+	Queue        *admit.Queue                          // nil means one of its own
 	Log          *slog.Logger
 	Metrics      prometheus.Registerer
 }
@@ -70,13 +71,16 @@ func New(c Config) http.Handler {
 	if c.ShutOut == nil {
 		c.ShutOut = func() error { return nil }
 	}
+	if c.Queue == nil {
+		c.Queue = admit.NewQueue()
+	}
 	if c.Log == nil {
 		c.Log = slog.New(slog.DiscardHandler)
 	}
 	metrics := promauto.With(c.Metrics)
 	return &handler{
 		stores:  c.Store,
-		door:    conn.Door{Queue: admit.NewQueue(), Spool: c.Spool, Wall: c.Now},
+		door:    conn.Door{Queue: c.Queue, Spool: c.Spool, Wall: c.Now},
 		auth:    &auth.Verifier{Keys: c.Keys, Now: c.Now, Lifted: contentHeaders, Region: Region, Unsigned: v2Unsigned, Refused: c.RefusedLinks},
 		shutOut: c.ShutOut,
 		log:     c.Log,

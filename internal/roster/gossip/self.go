@@ -2,7 +2,6 @@ package gossip
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"math/rand/v2"
 	"slices"
@@ -45,6 +44,7 @@ type self struct {
 	doubt   chan struct{}
 	removed atomic.Bool
 	refusal atomic.Int32
+	tally   atomic.Pointer[tally]
 	copied  atomic.Pointer[time.Time]
 }
 
@@ -82,6 +82,9 @@ func (g *Service) hear(peer identity.Key, theirs summary) {
 	s := g.Store.State()
 	if theirs.Refusal > 0 && theirs.Refusal < len(refusals) {
 		g.self.refusal.Store(int32(theirs.Refusal))
+	}
+	if theirs.Tally != nil {
+		g.self.tally.Store(theirs.Tally)
 	}
 	if _, admitted := s.Device(peer); !admitted {
 		return
@@ -164,7 +167,7 @@ func (g *Service) lookForCopies(ctx context.Context) {
 	)
 	for wait := copyInterval / 5; wake.After(ctx, wait+rand.N(wait/5)); wait = min(2*wait, copyInterval) {
 		if s := g.Store.State(); s.Placement() != placement {
-			placement, candidates = s.Placement(), rendezvous(s.Hosts(), g.Endpoint.Self())
+			placement, candidates = s.Placement(), roster.Rendezvous(s.Hosts(), g.Endpoint.Self(), copyCandidates)
 		}
 		for _, host := range candidates {
 			if g.Endpoint.Health().Of(host).Asleep {
@@ -182,17 +185,6 @@ func (g *Service) lookForCopies(ctx context.Context) {
 			}
 		}
 	}
-}
-
-func rendezvous(hosts []roster.Device, self identity.Key) (keys []identity.Key) {
-	lots := map[identity.Key]roster.Hash{}
-	for _, host := range hosts {
-		if host.Key != self {
-			keys, lots[host.Key] = append(keys, host.Key), sha256.Sum256(append(self[:], host.Key[:]...))
-		}
-	}
-	slices.SortFunc(keys, func(a, b identity.Key) int { return lots[a].Compare(lots[b]) })
-	return slices.Clone(keys[:min(len(keys), copyCandidates)])
 }
 
 // runs is the last two runs that each device has told this laptop. A node that restarts never returns to an

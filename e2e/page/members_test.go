@@ -1,0 +1,250 @@
+//go:build unix
+
+package page
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"keyroute.example/keyroute/e2e/coop"
+	"keyroute.example/keyroute/internal/api"
+	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/phrase"
+)
+
+// stayOnLoopback fills in the settings that let many nodes run on this machine.
+func (p *tab) stayOnLoopback(name string, servesS3 bool) {
+	p.click("More settings")
+	p.fill("This computer's name", name)
+	p.fill("Network address", anyPort)
+	if servesS3 {
+		p.fill("Address for applications", anyPort)
+	}
+}
+
+func (p *tab) makeBucket(name string) {
+	p.click("Files", "New bucket")
+	p.fill("Name", name)
+	p.click("Make it")
+	p.sees("Nothing is here yet")
+}
+
+func (p *tab) recover(d *device, name, invitation, words string) {
+	p.visit(d.link()).click("Get my files on this computer")
+	p.fill("An invitation", invitation)
+	p.fill("Your recovery phrase", words)
+	p.look("recover")
+	p.stayOnLoopback(name, true)
+	p.click("Continue")
+	p.sees("New bucket")
+}
+
+func TestFromAnInvitationToARestoredFile(t *testing.T) {
+	t.Parallel()
+	ann, bob, cat := street(t)
+	old, p, dan := newTab(t), newTab(t), newDevice(t)
+	old.visit(ann.link()).click("Members", "Invite somebody")
+	invitation := old.copy("The invitation")
+	old.look("invitation")
+	old.click("Close")
+
+	p.visit(dan.link()).sees("Welcome")
+	p.look("welcome")
+	p.click("Join")
+	p.fill("Your invitation", "Hello Dan, "+invitation[:len(invitation)-9])
+	p.fill("Your name", "Dan")
+	p.click("Continue")
+	p.await(`document.querySelector(".problem")`)
+	p.look("join")
+	p.fill("Your invitation", "Hello Dan,\n\n"+invitation+"\n\nAnn")
+	p.stayOnLoopback("kitchen", true)
+	p.click("Continue")
+	words := strings.Fields(p.await(`document.querySelector(".phrase").innerText`))
+	p.look("phrase")
+	p.click("I have written them down")
+	for _, slip := range []string{"x", ""} {
+		for label := range strings.SplitSeq(p.eval(`[...document.querySelectorAll(".field")].map(e => e.textContent)`), ",") {
+			var number int
+			fmt.Sscanf(label, "Word %d", &number)
+			p.fill(label, strings.ToUpper(words[number-1])+slip)
+		}
+		if api.IsSetUp(dan.Dir) {
+			t.Fatal("Dan has joined before he knew his phrase")
+		}
+		p.click("Join")
+		if slip != "" {
+			p.sees("is not right")
+			p.look("check-phrase")
+		}
+	}
+	p.sees("0 of 3 votes")
+
+	old.click("Add a request")
+	old.fill("Their request", p.copy("Your request"))
+	old.click("Continue")
+	old.sees("Admit Dan")
+	old.look("vote")
+	old.click("Give your vote")
+	p.sees("1 of 3 votes")
+	p.look("waiting")
+	old.visit(bob.link()).click("Members")
+	old.sees("1 of 3 votes")
+	old.look("members")
+	old.click("Object", "Object", "Take back my objection", "Take back your vote", "Vote for this", "Give your vote")
+	p.sees("2 of 3 votes")
+	old.visit(cat.link()).click("Members", "Vote for this", "Give your vote")
+
+	p.makeBucket("letters")
+	p.drop(fileOf(t, "to Eve.txt", "Dear Eve"))
+	p.sees("1 file stored")
+	p.click("Share")
+	p.fill("With", "Bob")
+	p.click("Share")
+	p.sees("May look and download")
+	p.click("Close")
+	p.tick("to Eve.txt")
+	p.click("Delete")
+	p.sees("That is 1 file")
+	p.click("Delete")
+	p.sees("Nothing is here yet")
+	p.click("Devices", "Stop Keyroute", "Stop it")
+	p.sees("Keyroute has stopped")
+	p.look("stopped")
+
+	t.Log("that computer is lost")
+	second := newDevice(t)
+	p.recover(second, "study", invitation, strings.Join(words, " "))
+	p.click("Devices")
+	p.sees("kitchen", "default")
+	p.look("devices")
+	p.clickBeside("kitchen", "Revoke")
+	p.fill("Your recovery phrase", ann.phrase)
+	p.click("Shut it out")
+	p.sees("not the recovery phrase of Dan")
+	p.look("revoke")
+	p.fill("Your recovery phrase", strings.Join(words, "\n"))
+	p.click("Shut it out")
+	p.sees("Are these your guests?", "Bob")
+	p.look("guests")
+	p.click("Yes, they are")
+	p.sees("Revoked")
+	p.click("Undo", "Bring back", "Go back")
+	p.sees("Done: 1 change")
+	p.click("Files", "letters")
+	p.open("to Eve.txt")
+	p.click("Download")
+	if got := string(p.downloaded("to Eve.txt")); got != "Dear Eve" {
+		t.Errorf("the letter says %q", got)
+	}
+
+	coop.Must(t, filepath.WalkDir(filepath.Dir(t.TempDir()), func(path string, _ fs.DirEntry, _ error) error {
+		if text, _ := os.ReadFile(path); phrase.In(string(text)) {
+			t.Errorf("%s holds a phrase", path)
+		}
+		return nil
+	}))
+}
+
+func TestABucketIsSharedByNameWithAMemberWhoIsAway(t *testing.T) {
+	t.Parallel()
+	ann, bob, cat := street(t)
+	bob.node.Signal(syscall.SIGSTOP)
+	p := newTab(t).visit(ann.link())
+	p.makeBucket("wedding")
+	p.drop(fileOf(t, "speech.txt", "Friends!"))
+	p.sees("1 file stored")
+	p.click("Share")
+	p.fill("With", "Bob")
+	p.click("Share")
+	p.sees("May look and download")
+	p.fill("With", "Cat")
+	p.fill("They may", "Look, add")
+	p.click("Share")
+	p.sees("May look, add and delete")
+	p.look("share")
+
+	p.visit(cat.link()).sees("shares wedding with you", "You may look, add and delete")
+	p.click("No thanks", "Decline")
+	p.sees("Declined")
+	if offers, err := api.ListOffers.At(t.Context(), cat.Site, api.None{}); err != nil || len(offers) > 0 {
+		t.Errorf("Cat is still offered %v, %v", offers, err)
+	}
+
+	ann.node.Signal(syscall.SIGSTOP)
+	bob.node.Signal(syscall.SIGCONT)
+	p.visit(bob.link()).sees("shares wedding with you", "Make your first bucket")
+	p.look("offer")
+	p.click("Accept")
+	p.tick("speech.txt")
+	p.click("Download")
+	if got := string(p.downloaded("speech.txt")); got != "Friends!" {
+		t.Errorf("the speech says %q", got)
+	}
+	p.drop(fileOf(t, "heckle.bin", string(coop.Random("heckle", 20<<20))))
+	p.sees("Not stored: heckle.bin", "not allowed")
+	p.look("upload-refused")
+	p.click("Close", "Files")
+	p.sees("Shared with you")
+	p.look("buckets")
+
+	ann.node.Signal(syscall.SIGCONT)
+	p.visit(ann.link()).click("wedding", "Share")
+	p.clickBeside("Bob", "End access")
+	p.click("End it")
+	p.sees("May look, add and delete")
+	p.lacks("May look and download")
+	p.visit(bob.link()).click("wedding")
+	p.sees("stopped sharing it")
+	p.click("Remove this bucket", "Remove")
+	p.sees("Make your first bucket")
+	p.lacks("wedding")
+}
+
+func TestALaptopIsDonatedAndAKeyIsMade(t *testing.T) {
+	t.Parallel()
+	ann, _, _ := street(t)
+	laptop := newDevice(t)
+	p := newTab(t).visit(laptop.link())
+	p.click("Donate this laptop")
+	p.fill("An invitation", ann.ticket())
+	p.fill("Space to give, in GB", "3")
+	p.stayOnLoopback("old ThinkPad", false)
+	p.look("donate")
+	p.click("Donate")
+	offer := p.copy("This laptop's offer")
+	p.look("offered")
+
+	p.visit(ann.link()).click("Devices", "Add a donated laptop")
+	p.fill("The laptop's offer", offer)
+	p.click("Continue")
+	p.sees("It gives 3.0 GB")
+	p.fill("Your recovery phrase", ann.phrase)
+	p.click("Add it")
+	p.sees("Donated, with 3.0 GB")
+
+	p.click("Make a key")
+	p.fill("Name of the application", "photo frame")
+	p.fill("It may", "Only read")
+	p.click("Make it")
+	id, secret := p.copy("Access key ID"), p.copy("Secret key")
+	p.look("key")
+	lookUp := config.S3KeyLookup(ann.Dir, func(err error) { t.Error(err) })
+	if key, err := lookUp(id); err != nil || key.Secret != secret || !key.ReadOnly {
+		t.Errorf("the gateway knows it as %+v, %v", key, err)
+	}
+	p.click("Close")
+	p.clickBeside("photo frame", "Remove")
+	p.click("Remove it")
+	p.lacks("photo frame")
+	if _, err := lookUp(id); err == nil {
+		t.Error("the key still works")
+	}
+
+	p.visit(laptop.link()).sees("This laptop is donated", "the home that Ann keeps", "of 3.0 GB")
+	p.look("laptop")
+}

@@ -1,0 +1,144 @@
+//go:build unix
+
+package page
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"syscall"
+	"testing"
+
+	"keyroute.example/keyroute/e2e/coop"
+	"keyroute.example/keyroute/internal/api"
+	"keyroute.example/keyroute/internal/control"
+	"keyroute.example/keyroute/lab/process"
+)
+
+const anyPort = "127.0.0.1:0"
+
+var pageLink = regexp.MustCompile(`http://\S+/app/#\S+`)
+
+// device is a node's directory.
+type device struct {
+	control.Site
+	t      testing.TB
+	phrase string
+	node   *process.Process
+}
+
+// newDevice has no node. One that its page starts is stopped at the end.
+func newDevice(t testing.TB) *device {
+	d := &device{t: t, Site: control.Site{Dir: filepath.Join(t.TempDir(), "keyroute")}}
+	t.Cleanup(func() { d.command("stop").Run() })
+	return d
+}
+
+func (d *device) command(args ...string) *exec.Cmd {
+	return exec.Command(coop.Program(d.t), append(args, "--dir", d.Dir)...)
+}
+
+// link runs the one command that a member needs.
+func (d *device) link() string {
+	return pageLink.FindString(coop.Run(d.t, d.command("open", "--no-browser")))
+}
+
+func (d *device) start() {
+	node, err := process.Start(d.command("run"), filepath.Join(d.Dir, "log"), (*exec.Cmd).Start)
+	coop.Must(d.t, err)
+	d.t.Cleanup(func() { node.End(syscall.SIGKILL) })
+	d.node = node
+}
+
+func (d *device) ticket() (code string) {
+	coop.Eventually(d.t, patience, func() error {
+		ticket, err := api.MakeTicket.At(d.t.Context(), d.Site, api.TicketRequest{Address: "127.0.0.1"})
+		code = ticket.Code
+		return err
+	})
+	return code
+}
+
+func (d *device) meet(other *device) {
+	d.ticket()
+	_, err := api.Dial.At(d.t.Context(), d.Site, api.Pasted{Text: other.ticket()})
+	coop.Must(d.t, err)
+}
+
+func (d *device) setUp(action api.Action[api.SetupRequest, api.SetupPlan, api.NewNode], q api.SetupRequest) string {
+	q.Listen, q.S3 = anyPort, anyPort
+	planned, err := action.Plan.At(d.t.Context(), d.Site, q)
+	coop.Must(d.t, err)
+	d.phrase += string(planned.Phrase)
+	yes := api.Confirmation[api.SetupRequest]{Request: q, Digest: planned.Digest, Phrase: planned.Phrase}
+	done, err := action.Confirm.At(d.t.Context(), d.Site, yes)
+	coop.Must(d.t, err)
+	return done.Result.Code
+}
+
+// street founds a cooperative in which each of three members has a computer and a laptop.
+func street(t *testing.T) (ann, bob, cat *device) {
+	coop.Program(t)
+	var own, laptops []*device
+	pledges := ""
+	for _, name := range []string{"Ann", "Bob", "Cat"} {
+		computer, laptop := newDevice(t), newDevice(t)
+		code := computer.setUp(api.Found, api.SetupRequest{Name: name, Device: name + "'s desk"})
+		gift := api.SetupRequest{Text: code, Device: name + "'s attic", Gift: api.Gift{Capacity: 20e9}}
+		pledges += laptop.setUp(api.Donate, gift) + "\n"
+		own, laptops = append(own, computer), append(laptops, laptop)
+	}
+	charter, err := api.DrawUpCharter.At(t.Context(), control.Site{}, api.CharterRequest{Text: pledges, Threshold: 3})
+	coop.Must(t, err)
+	for _, d := range slices.Concat(laptops, own) {
+		d.setUp(api.Join, api.SetupRequest{Text: charter.Code})
+		d.start()
+	}
+	for i, laptop := range laptops {
+		laptop.meet(laptops[(i+1)%len(laptops)])
+		own[i].meet(laptop)
+	}
+	for _, d := range own {
+		d.awaitIndex()
+	}
+	return own[0], own[1], own[2]
+}
+
+func (d *device) awaitIndex() {
+	coop.Eventually(d.t, patience, func() error {
+		_, err := control.BucketsWithPast.At(d.t.Context(), d.Site, control.None{})
+		return err
+	})
+}
+
+// demo starts a demo, and opens the link that it has printed.
+func demo(t *testing.T) (*coop.Coop, *tab) {
+	t.Parallel()
+	c := coop.Start(t, "--homes", "3", "--laptops-per-home", "1")
+	var link string
+	coop.Eventually(t, patience, func() error {
+		printed, err := os.ReadFile(filepath.Join(c.Dir, "logs", "demo.log"))
+		link = pageLink.FindString(string(printed))
+		if link == "" {
+			return os.ErrNotExist
+		}
+		return err
+	})
+	return c, newTab(t).visit(link)
+}
+
+// folderOf writes files into a new folder.
+func folderOf(t testing.TB, name string, files map[string][]byte) string {
+	folder := filepath.Join(t.TempDir(), name)
+	for path, content := range files {
+		coop.Must(t, os.MkdirAll(filepath.Dir(filepath.Join(folder, path)), 0o700))
+		coop.Must(t, os.WriteFile(filepath.Join(folder, path), content, 0o600))
+	}
+	return folder
+}
+
+func fileOf(t testing.TB, name, content string) string {
+	return filepath.Join(folderOf(t, "folder", map[string][]byte{name: []byte(content)}), name)
+}

@@ -1,0 +1,106 @@
+package control
+
+import (
+	"context"
+	"encoding/json"
+	"io"
+	"net/http"
+
+	"keyroute.example/keyroute/internal/files"
+	"keyroute.example/keyroute/internal/node"
+)
+
+// uploadPath alone takes a body of any size.
+const uploadPath = "/v1/files/content"
+
+var (
+	_ = post("/v1/files/buckets", Files, withFiles(listBuckets))
+	_ = post("/v1/files/buckets/make", Files, withFiles(onBucket((*files.Service).MakeBucket)))
+	_ = post("/v1/files/buckets/remove", Files, withFiles(onBucket((*files.Service).RemoveBucket)))
+	_ = post("/v1/files/list", Files, withFiles((*files.Service).List))
+	_ = post("/v1/files/usage", Files, withFiles((*files.Service).Usage))
+	_ = job("/v1/files/change", Files, work.planChange, work.change)
+	_ = stream(http.MethodPut, uploadPath, Files, streamFiles(upload))
+	_ = stream(http.MethodGet, "/v1/files/thumbnail", Files, streamFiles(thumbnail))
+	_ = stream(http.MethodPut, "/v1/files/thumbnail", Files, streamFiles(keepThumbnail))
+)
+
+func withFiles[Request, Reply any](
+	answer func(*files.Service, context.Context, Request) (Reply, error),
+) nodeAnswer[Request, Reply] {
+	return func(ctx context.Context, n *node.Node, request Request) (reply Reply, err error) {
+		if n.Gateway == nil {
+			return reply, errNoGateway
+		}
+		return answer(n.Gateway.Files, ctx, request)
+	}
+}
+
+func streamFiles(
+	serve func(*files.Service, http.ResponseWriter, *http.Request) error,
+) func(*node.Node, http.ResponseWriter, *http.Request) {
+	return func(n *node.Node, w http.ResponseWriter, r *http.Request) {
+		err := errNoGateway
+		if n.Gateway != nil {
+			err = serve(n.Gateway.Files, w, r)
+		}
+		if err != nil {
+			refuse(w, err)
+		}
+	}
+}
+
+func listBuckets(s *files.Service, ctx context.Context, _ None) ([]files.Bucket, error) {
+	return s.Buckets(ctx)
+}
+
+func onBucket(
+	act func(*files.Service, context.Context, string) error,
+) func(*files.Service, context.Context, BucketName) (None, error) {
+	return func(s *files.Service, ctx context.Context, name BucketName) (None, error) {
+		return None{}, act(s, ctx, name.Bucket)
+	}
+}
+
+func (w work) planChange(ctx context.Context, c files.Change) (files.Tally, error) {
+	if w.Gateway == nil {
+		return files.Tally{}, errNoGateway
+	}
+	return w.Gateway.Files.PlanChange(ctx, c, w.steps)
+}
+
+func (w work) change(ctx context.Context, c files.Change) (files.Changed, error) {
+	return w.Gateway.Files.MakeChange(ctx, c, w.steps, w.progress)
+}
+
+func upload(s *files.Service, w http.ResponseWriter, r *http.Request) error {
+	query := r.URL.Query()
+	stored, err := s.Store(r.Context(), files.Upload{
+		Path: files.Path{Bucket: query.Get("bucket"), Key: query.Get("key")},
+		Body: r.Body, Size: r.ContentLength, Replace: query.Get("replace") == "true",
+	})
+	if err != nil {
+		_, _ = io.Copy(io.Discard, r.Body) // a browser reads no refusal until it has sent everything
+		return err
+	}
+	_ = json.NewEncoder(w).Encode(stored) // the caller has gone
+	return nil
+}
+
+func photoOf(r *http.Request) files.Photo {
+	return files.Photo{Bucket: r.URL.Query().Get("bucket"), ETag: r.URL.Query().Get("etag")}
+}
+
+// thumbnail replies with no bytes if none has been made.
+func thumbnail(s *files.Service, w http.ResponseWriter, r *http.Request) error {
+	data, err := s.Thumbnail(r.Context(), photoOf(r))
+	if err == nil {
+		w.Header().Set("Content-Type", "image/jpeg")
+		_, _ = w.Write(data) // the caller has gone
+	}
+	return err
+}
+
+func keepThumbnail(s *files.Service, _ http.ResponseWriter, r *http.Request) error {
+	return s.KeepThumbnail(r.Context(), photoOf(r), r.Body)
+}

@@ -1,0 +1,41 @@
+package files
+
+import (
+	"context"
+	"fmt"
+
+	"keyroute.example/keyroute/internal/s3"
+)
+
+// Bucket is one of the member's own, or one that they have accepted.
+type Bucket struct {
+	Name   string `json:"name"`
+	Shared bool   `json:"shared"` // by another member, who owns it
+	// Thumbnails marks the bucket that the page keeps for itself.
+	Thumbnails bool `json:"thumbnails"`
+}
+
+// Buckets lists them.
+func (s *Service) Buckets(ctx context.Context) ([]Bucket, error) {
+	return queued(ctx, s, 0, func(ctx context.Context, r request) ([]Bucket, error) {
+		listed, err := r.Buckets(ctx)
+		buckets := []Bucket{}
+		for _, b := range listed {
+			buckets = append(buckets, Bucket{Name: b.Name, Shared: b.Shared, Thumbnails: b.Name == thumbnailBucket})
+		}
+		return buckets, err
+	})
+}
+
+// MakeBucket makes an empty one.
+func (s *Service) MakeBucket(ctx context.Context, name string) error {
+	if !s3.IsBucketName(name) || name == thumbnailBucket {
+		return fmt.Errorf("%w: a bucket's name is 3 to 63 of the letters a to z, digits and hyphens", ErrBadRequest)
+	}
+	return s.do(ctx, func(ctx context.Context, r request) error { return r.CreateBucket(ctx, name) })
+}
+
+// RemoveBucket removes one that is empty, or another member's to which access has ended.
+func (s *Service) RemoveBucket(ctx context.Context, name string) error {
+	return s.do(ctx, func(ctx context.Context, r request) error { return r.DeleteBucket(ctx, name) })
+}

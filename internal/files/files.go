@@ -1,0 +1,111 @@
+// Package files shows a member's buckets as folders and files, for their page. It is to a browser what package s3 is
+// to an application, and its requests wait in the same queue.
+package files
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+
+	"keyroute.example/keyroute/internal/admit"
+	"keyroute.example/keyroute/internal/clock"
+	"keyroute.example/keyroute/internal/object"
+)
+
+var (
+	// ErrTaken refuses to replace a file unasked.
+	ErrTaken = errors.New("something with that name is there already")
+	// ErrBadRequest is wrapped by every refusal of a name or a size.
+	ErrBadRequest = errors.New("that cannot be used")
+)
+
+// Service is the files of one member.
+type Service struct {
+	Stores object.Stores
+	Queue  *admit.Queue
+	Now    clock.Wall
+}
+
+// Path names a file, or a folder if its key is empty or ends with a slash.
+type Path struct {
+	Bucket string `json:"bucket"`
+	Key    string `json:"key"`
+}
+
+// IsFolder is also true of a whole bucket.
+func (p Path) IsFolder() bool { return p.Key == "" || strings.HasSuffix(p.Key, "/") }
+
+// Name is the path's last part.
+func (p Path) Name() string {
+	whole := strings.TrimRight(p.Bucket+"/"+p.Key, "/")
+	return whole[strings.LastIndex(whole, "/")+1:]
+}
+
+// checkNewKey refuses a key that other programs could not store as a file. Those that exist may be anything.
+func checkNewKey(key string) error {
+	if len(key) > object.MaxKey {
+		return fmt.Errorf("%w: a name and its folders may have %d bytes in all", ErrBadRequest, object.MaxKey)
+	}
+	for part := range strings.SplitSeq(strings.TrimSuffix(key, "/"), "/") {
+		if part == "" || part == "." || part == ".." {
+			return fmt.Errorf("%w: a name cannot be empty, or only one or two dots", ErrBadRequest)
+		}
+	}
+	return nil
+}
+
+// request is one piece of work with a place in the gateway's queue.
+type request struct {
+	object.Store
+	place *admit.Request
+}
+
+// queued runs work once the queue lets it in, and ends it if it makes no progress. sends is the length of its body.
+func queued[T any](
+	ctx context.Context, s *Service, sends int64, work func(context.Context, request) (T, error),
+) (result T, err error) {
+	client := &admit.Client{Asked: s.Now.Now()}
+	ctx, place := s.Queue.Arrive(ctx, sends)
+	defer place.Leave()
+	entry := place.Claim(admit.Claim{Program: admit.Program{Name: "the page"}, Reads: sends == 0})
+	defer func() { entry.Exit(ctx, admit.Outcome{Failed: err != nil, Begun: true}) }()
+	retry, err := entry.Enter(ctx)
+	if err != nil {
+		return result, err
+	}
+	store := s.Stores.For(object.Caller{Place: place, Client: client, Retry: retry})
+	result, err = work(ctx, request{Store: store, place: place})
+	if err != nil && ctx.Err() != nil {
+		err = fmt.Errorf("%w: %w", context.Cause(ctx), err)
+	}
+	return result, err
+}
+
+// do is queued for work with no body and no result.
+func (s *Service) do(ctx context.Context, work func(context.Context, request) error) error {
+	_, err := queued(ctx, s, 0, func(ctx context.Context, r request) (none struct{}, _ error) {
+		return none, work(ctx, r)
+	})
+	return err
+}
+
+// checkFree fails with ErrTaken if there is a file at the path.
+func (r request) checkFree(ctx context.Context, p Path) error {
+	_, err := r.Stat(ctx, p.Bucket, p.Key)
+	if err == nil {
+		return ErrTaken
+	}
+	if errors.Is(err, object.ErrNoKey) {
+		return nil
+	}
+	return err
+}
+
+// Stat finds a file's present version.
+func (s *Service) Stat(ctx context.Context, p Path) (File, error) {
+	return queued(ctx, s, 0, func(ctx context.Context, r request) (File, error) {
+		o, err := r.Stat(ctx, p.Bucket, p.Key)
+		return fileOf(o.Summary), err
+	})
+}

@@ -1,0 +1,175 @@
+package files
+
+import (
+	"archive/zip"
+	"bytes"
+	"errors"
+	"image"
+	"image/jpeg"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/admit"
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/consent"
+	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/object/objecttest"
+)
+
+type home struct {
+	*Service
+	t     *testing.T
+	hosts *objecttest.Hosts
+}
+
+func newHome(t *testing.T) home {
+	t.Parallel()
+	g, hosts := objecttest.New(t), objecttest.NewHosts()
+	g.Blocks = hosts.Blocks()
+	h := home{&Service{Stores: g, Queue: admit.NewQueue(), Now: time.Now}, t, hosts}
+	h.want(h.MakeBucket(t.Context(), "mine"), nil)
+	return h
+}
+
+func (h home) want(err, wanted error) {
+	h.t.Helper()
+	if !errors.Is(err, wanted) {
+		h.t.Fatalf("%v, want %v", err, wanted)
+	}
+}
+
+func uploadOf(key, content string) Upload {
+	return Upload{Path: Path{"mine", key}, Body: strings.NewReader(content), Size: int64(len(content)), Replace: true}
+}
+
+func (h home) put(key, content string) Download {
+	h.t.Helper()
+	file, err := h.Store(h.t.Context(), uploadOf(key, content))
+	h.want(err, nil)
+	return Download{Path: Path{"mine", key}, ETag: file.ETag}
+}
+
+func (h home) get(d Download, ranges string) (*httptest.ResponseRecorder, error) {
+	w, r := httptest.NewRecorder(), httptest.NewRequest(http.MethodGet, "/", nil)
+	r.Header.Set("Range", ranges)
+	return w, h.Serve(w, r, d)
+}
+
+func TestAFileIsStoredWholeOrNotAtAll(t *testing.T) {
+	h := newHome(t)
+	content := strings.Repeat("0123456", object.MinPartSize/3)
+	for _, partSize := range []int64{object.MinPartSize, partSize} {
+		old := h.put("film", "old")
+		cut := uploadOf("film", content)
+		cut.Body = io.LimitReader(cut.Body, 2*object.MinPartSize)
+		_, err := h.store(t.Context(), cut, partSize)
+		h.want(err, io.ErrUnexpectedEOF)
+		_, err = h.get(old, "")
+		h.want(err, nil)
+		if usage, err := h.Usage(t.Context(), Path{Bucket: "mine"}); err != nil || usage.Unfinished > 0 {
+			t.Errorf("%+v, %v", usage, err)
+		}
+
+		file, err := h.store(t.Context(), uploadOf("film", content), partSize)
+		h.want(err, nil)
+		if w, err := h.get(Download{Path: old.Path, ETag: file.ETag}, ""); err != nil || w.Body.String() != content {
+			t.Errorf("in parts of %d, it reads back as %d bytes, %v", partSize, w.Body.Len(), err)
+		}
+		_, err = h.get(old, "bytes=1-")
+		h.want(err, object.ErrChanged)
+	}
+}
+
+func TestRangesAndRefusals(t *testing.T) {
+	h := newHome(t)
+	d := h.put("a.mp4", "0123456789")
+	for ranges, want := range map[string]string{"bytes=2-4": "234", "bytes=-2": "89", "bytes=0-1,5-6": "0123456789"} {
+		if w, err := h.get(d, ranges); err != nil || w.Body.String() != want {
+			t.Errorf("%s gives %q, %v", ranges, w.Body, err)
+		}
+	}
+	h.hosts.Fail(block.ErrAsleep, block.ErrAsleep)
+	for _, d := range []Download{d, {Path: Path{Bucket: "mine"}}} {
+		w, err := h.get(d, "")
+		h.want(err, block.ErrAsleep)
+		if len(w.Header()) > 0 || w.Body.Len() > 0 {
+			t.Errorf("an answer has begun, with %v", w.Header())
+		}
+	}
+}
+
+func TestAGuestsKeysUnpackInsideTheArchivesFolder(t *testing.T) {
+	h := newHome(t)
+	keys := []string{"../../.bashrc", `..\..\evil.exe`, "a/.. /b", "/etc/passwd", "full/"}
+	for _, key := range keys {
+		body := object.Body{Reader: strings.NewReader("x"), Size: 1}
+		_, err := h.Stores.For(object.Caller{}).Put(t.Context(), "mine", key, nil, body)
+		h.want(err, nil)
+	}
+	w, err := h.get(Download{Path: Path{Bucket: "mine"}}, "")
+	h.want(err, nil)
+	archive, err := zip.NewReader(bytes.NewReader(w.Body.Bytes()), int64(w.Body.Len()))
+	if err != nil || len(archive.File) != len(keys) {
+		t.Fatal(archive, err)
+	}
+	for _, entry := range archive.File {
+		unpacked := filepath.ToSlash(filepath.Clean(strings.ReplaceAll(entry.Name, `\`, "/")))
+		if !strings.HasPrefix(unpacked, "mine/") {
+			t.Errorf("%q unpacks as %q", entry.Name, unpacked)
+		}
+	}
+}
+
+func TestNamesThatCannotBeUsed(t *testing.T) {
+	h := newHome(t)
+	for _, key := range []string{"", "/", "a//b", "../a", "a/.", strings.Repeat("x", object.MaxKey+1)} {
+		_, err := h.Store(t.Context(), uploadOf(key, ""))
+		h.want(err, ErrBadRequest)
+	}
+	h.put("a/b/"+strings.Repeat("x", 1000), "")
+	for _, to := range []string{"a/b/c/", "a/", "file", strings.Repeat("y", 30) + "/"} {
+		_, err := h.PlanChange(t.Context(), Change{Bucket: "mine", Keys: []string{"a/b/"}, To: to}, nil)
+		h.want(err, ErrBadRequest)
+	}
+}
+
+func TestDeletingAFileSparesThoseWhoseNamesBeginLikeIt(t *testing.T) {
+	h := newHome(t)
+	for _, key := range []string{"a", "a.txt", "a/b", "c"} {
+		h.put(key, "old")
+	}
+	change, steps := Change{Bucket: "mine", Keys: []string{"a", "a.", "c"}}, new(consent.Steps)
+	_, err := h.PlanChange(t.Context(), change, steps)
+	h.want(err, nil)
+	steps.Close()
+	h.put("c", "new")
+	done, err := h.MakeChange(t.Context(), change, steps, func(int64) {})
+	h.want(err, nil)
+	left, err := h.Usage(t.Context(), Path{Bucket: "mine"})
+	if err != nil || done.Files != 1 || done.Unshown != 1 || left.Files != 3 {
+		t.Errorf("%+v leaves %+v, %v", done, left, err)
+	}
+}
+
+func TestOnlyASmallJPEGIsAThumbnail(t *testing.T) {
+	h, photo := newHome(t), Photo{"mine", "etag"}
+	picture := func(side int) *bytes.Buffer {
+		var file bytes.Buffer
+		jpeg.Encode(&file, image.NewGray(image.Rect(0, 0, side, 1)), nil)
+		return &file
+	}
+	h.want(h.KeepThumbnail(t.Context(), photo, strings.NewReader("<svg/>")), ErrBadRequest)
+	h.want(h.KeepThumbnail(t.Context(), photo, picture(maxSide+1)), ErrBadRequest)
+	h.want(h.KeepThumbnail(t.Context(), photo, picture(maxSide)), nil)
+	if got, err := h.Thumbnail(t.Context(), photo); err != nil || !bytes.Equal(got, picture(maxSide).Bytes()) {
+		t.Errorf("%d bytes, %v", len(got), err)
+	}
+	if got, err := h.Thumbnail(t.Context(), Photo{"another", "etag"}); err != nil || got != nil {
+		t.Errorf("another bucket's photo has %d bytes, %v", len(got), err)
+	}
+}

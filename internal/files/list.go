@@ -1,0 +1,122 @@
+package files
+
+import (
+	"context"
+	"encoding/hex"
+	"fmt"
+	"strings"
+	"time"
+
+	"golang.org/x/text/unicode/norm"
+
+	"keyroute.example/keyroute/internal/object"
+)
+
+// pageSize is the most that a store lists at once.
+const pageSize = 1000
+
+// File is one line of a listing.
+type File struct {
+	Key      string    `json:"key"`
+	Size     int64     `json:"size"`
+	Modified time.Time `json:"modified"`
+	ETag     string    `json:"etag"`
+	Media    string    `json:"media,omitempty"` // its type, if the page may show or play it
+}
+
+func fileOf(o object.Summary) File {
+	return File{Key: o.Key, Size: o.Size, Modified: o.Modified, ETag: o.ETag, Media: mediaOf(o.Key)}
+}
+
+// Query asks for a page of a folder.
+type Query struct {
+	Path
+	After string `json:"after,omitempty"`
+	// Search, unless it is empty, selects the files at any depth whose paths have all its words.
+	Search string `json:"search,omitempty"`
+}
+
+// Page is part of a folder. That of a search may be empty, and yet not be the last.
+type Page struct {
+	Folders []string `json:"folders"`
+	Files   []File   `json:"files"`
+	Next    string   `json:"next,omitempty"` // the After of the following page
+}
+
+// List returns a page, in the order of the keys' bytes.
+func (s *Service) List(ctx context.Context, q Query) (Page, error) {
+	after, err := decodeKey(q.After)
+	if err != nil {
+		return Page{}, err
+	}
+	words := strings.Fields(folded(q.Search))
+	query := object.Query{Prefix: q.Key, After: after, Max: pageSize}
+	if len(words) == 0 {
+		query.Delimiter = "/"
+	}
+	listed, err := s.list(ctx, q.Bucket, query)
+	page := Page{Folders: append([]string{}, listed.Prefixes...), Files: []File{}}
+	for _, o := range listed.Objects {
+		isMarker := strings.HasSuffix(o.Key, "/")
+		if !isMarker && hasAll(o.Key[len(q.Key):], words) {
+			page.Files = append(page.Files, fileOf(o))
+		}
+	}
+	if listed.Truncated {
+		page.Next = hex.EncodeToString([]byte(listed.Next))
+	}
+	return page, err
+}
+
+// decodeKey reads a Page's Next. A key need not be UTF-8, and JSON would alter one that is not.
+func decodeKey(next string) (string, error) {
+	key, err := hex.DecodeString(next)
+	if err != nil {
+		return "", fmt.Errorf("%w: %w", ErrBadRequest, err)
+	}
+	return string(key), nil
+}
+
+// folded ignores case, and whether an accent is stored with its letter or after it.
+func folded(text string) string { return strings.ToLower(norm.NFC.String(text)) }
+
+func hasAll(path string, words []string) bool {
+	for _, word := range words {
+		if !strings.Contains(folded(path), word) {
+			return false
+		}
+	}
+	return true
+}
+
+func (s *Service) list(ctx context.Context, bucket string, query object.Query) (object.Page, error) {
+	return queued(ctx, s, 0, func(ctx context.Context, r request) (object.Page, error) {
+		return r.List(ctx, bucket, query)
+	})
+}
+
+// walk visits a file, or all that is in a folder at any depth.
+func (s *Service) walk(ctx context.Context, p Path, visit func(object.Summary) error) error {
+	query := object.Query{Prefix: p.Key, Max: pageSize}
+	if !p.IsFolder() {
+		query.Max = 1 // a key comes before all that begin with it
+	}
+	for {
+		page, err := s.list(ctx, p.Bucket, query)
+		if err != nil {
+			return err
+		}
+		for _, o := range page.Objects {
+			if !p.IsFolder() && o.Key != p.Key {
+				return nil
+			}
+			if err := visit(o); err != nil {
+				return err
+			}
+		}
+		if !page.Truncated || !p.IsFolder() {
+			return nil
+		}
+		query.After = page.Next
+	}
+}

@@ -1,0 +1,103 @@
+package files
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"mime"
+	"path"
+	"time"
+
+	"keyroute.example/keyroute/internal/admit"
+	"keyroute.example/keyroute/internal/object"
+)
+
+const (
+	// partSize is where a file is cut if it is too large for one write.
+	partSize = 1 << 30
+	// abortWait bounds the tidying after a failure. An upload that outlasts it expires by itself.
+	abortWait = 30 * time.Second
+)
+
+// Upload is a file on its way in. With a folder's path and no bytes, it makes that folder.
+type Upload struct {
+	Path
+	Body    io.Reader
+	Size    int64
+	Replace bool
+}
+
+// Store stores the whole file, or nothing of it.
+func (s *Service) Store(ctx context.Context, u Upload) (File, error) {
+	return s.store(ctx, u, partSize)
+}
+
+func (s *Service) store(ctx context.Context, u Upload, partSize int64) (File, error) {
+	if err := checkNewKey(u.Key); err != nil {
+		return File{}, err
+	}
+	if u.Size < 0 || u.Size > partSize*object.MaxParts {
+		return File{}, fmt.Errorf("%w: a file's size must be known, and under 10 TB", ErrBadRequest)
+	}
+	kind := cmp.Or(mediaOf(u.Key), mime.TypeByExtension(path.Ext(u.Key)), anyBytes)
+	attributes := object.Attributes{"content-type": kind}
+	stored, err := queued(ctx, s, u.Size, func(ctx context.Context, r request) (object.Summary, error) {
+		if !u.Replace {
+			if err := r.checkFree(ctx, u.Path); err != nil {
+				return object.Summary{}, err
+			}
+		}
+		if u.Size > partSize {
+			return r.putInParts(ctx, u, attributes, partSize)
+		}
+		return r.Put(ctx, u.Bucket, u.Key, attributes, r.body(u.Body, u.Size))
+	})
+	return fileOf(stored), err
+}
+
+func (r request) putInParts(
+	ctx context.Context, u Upload, attributes object.Attributes, partSize int64,
+) (stored object.Summary, err error) {
+	id, err := r.CreateUpload(ctx, u.Bucket, u.Key, attributes)
+	if err != nil {
+		return stored, err
+	}
+	defer func() {
+		if err != nil {
+			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), abortWait)
+			defer cancel()
+			_ = r.AbortUpload(ctx, u.Bucket, u.Key, id)
+		}
+	}()
+	var parts []object.Part
+	for left := u.Size; left > 0; left -= partSize {
+		part, err := r.PutPart(ctx, u.Bucket, u.Key, id, len(parts)+1, r.body(u.Body, min(left, partSize)))
+		if err != nil {
+			return stored, err
+		}
+		parts = append(parts, part)
+	}
+	return r.CompleteUpload(ctx, u.Bucket, u.Key, id, parts, nil)
+}
+
+func (r request) body(from io.Reader, size int64) object.Body {
+	return object.Body{Reader: &sender{LimitedReader: io.LimitedReader{R: from, N: size}, place: r.place}, Size: size}
+}
+
+// sender reads just so many bytes from the browser. The time that those take is not held against the laptops.
+type sender struct {
+	io.LimitedReader
+	place *admit.Request
+}
+
+func (s *sender) Read(p []byte) (int, error) {
+	s.place.Pause()
+	defer s.place.Resume()
+	n, err := s.LimitedReader.Read(p)
+	if errors.Is(err, io.EOF) && s.N > 0 {
+		return n, io.ErrUnexpectedEOF
+	}
+	return n, err
+}

@@ -1,0 +1,138 @@
+// What the page uses of the node's routes. The Go types of packages api, control and files say what the fields mean.
+
+type None = Record<string, never>;
+type Path = { bucket: string; key: string };
+type Scope = Path & { prefix: boolean };
+type Named = { name: string };
+type Pasted = { text: string };
+
+type Bucket = { name: string; shared: boolean; thumbnails: boolean };
+type StoredFile = { key: string; size: number; modified: string; etag: string; media?: string };
+type Tally = { files: number; bytes: number };
+type Usage = Tally & { largest: (Tally & Named)[]; unfinished: number };
+
+type Loss = { key: string; time: string; deleted: boolean; size: number; days_left: number; by: string };
+type Burst = { first: string; kind: string; by: string; objects: number };
+type Write = { time?: string; kind: string; by: string; size: number; deletes?: boolean; unreadable?: boolean };
+type UndoTally = { objects: number; bytes: number; first: string[] | null };
+type UndoAction = "undelete" | "revert" | "remove" | "missing" | "expired";
+type UndoPlan = {
+  objects: Partial<Record<UndoAction, UndoTally>> | null;
+  earlier: UndoTally;
+  unshown: UndoTally;
+  makes_bucket?: boolean;
+  lists_bucket?: boolean;
+  mends_list?: boolean;
+  settings?: number;
+  long_ago?: boolean;
+};
+
+type Person = { key: string; name: string; label: string };
+type Member = Person & { standing: string; you: boolean; keeps_home: boolean; laptops: number; gives: number };
+type Motion = { id: string; kind: number; subject?: string; text: string };
+type Standing = Motion & {
+  carried: boolean;
+  overruled: boolean;
+  votes: number;
+  threshold: number;
+  wanting: number;
+  voters?: string[];
+  objectors?: string[];
+  yours?: "for" | "against";
+};
+type Ballots = { motions: Motion[] | null };
+type Cooperative = { threshold: number; quota: number; members: Member[]; motions: Standing[] | null };
+type Device = { key: string; name: string; laptop: boolean; capacity?: number };
+type ListedDevice = Device & { standing: string; this: boolean };
+type Access = { all: boolean; member?: Person; write: boolean };
+type ShareRequest = { bucket: string; member?: string; all?: boolean; write?: boolean };
+type Offer = { owner: Person; bucket: string; write: boolean; code: string };
+type SharedBucket = { bucket: string; access: Access[] | null; spoilt?: boolean };
+type KeyTerms = { label: string; bucket?: string; read_only?: boolean };
+type Answer = { level: "good" | "notice" | "trouble"; text: string };
+
+type Progress = {
+  stage: "new" | "stopped" | "waiting" | "member" | "laptop";
+  device?: string;
+  member?: string;
+  donated?: boolean;
+  trouble?: string;
+  code?: string;
+  online?: boolean;
+  votes?: number;
+  needed?: number;
+};
+type SetupRequest = Pasted & {
+  name?: string;
+  device?: string;
+  listen?: string;
+  s3?: string;
+  gift?: { capacity: number };
+};
+type Setup = [SetupRequest, { cooperative?: string }, { unreached?: string }];
+
+/** Each is a request and its reply. */
+interface Questions {
+  stage: [None, Progress];
+  start: [None, None];
+  ticket: [None, { code: string; home_only: boolean }];
+  members: [None, Cooperative];
+  devices: [None, ListedDevice[] | null];
+  keys: [None, (KeyTerms & { id: string })[] | null];
+  gateway: [Named, { endpoint: string; key: { id: string; secret: string }; certificate?: string[] }];
+  access: [{ bucket: string }, Access[] | null];
+  offers: [None, Offer[] | null];
+  "offers/decline": [Pasted, None];
+  "guests/plan": [None, { buckets: SharedBucket[] | null; failure?: string }];
+  "guests/confirm": [SharedBucket[], None];
+  history: [Scope, { bucket_deleted?: boolean; bursts?: Burst[]; writes?: Write[] }];
+  "history/buckets": [None, string[] | null];
+  "history/losses": [Scope, { latest: Loss[]; cut?: boolean }];
+  "files/buckets": [None, Bucket[]];
+  "files/buckets/make": [{ bucket: string }, None];
+  "files/buckets/remove": [{ bucket: string }, None];
+  "files/list": [Path & { after?: string; search?: string }, { folders: string[]; files: StoredFile[]; next?: string }];
+  "files/usage": [Path, Usage];
+  "files/link": [Path & { etag?: string; save: boolean }, string];
+}
+
+/** Each is a request, its plan and its result. */
+interface Actions {
+  "setup/join": Setup;
+  "setup/recover": Setup;
+  "setup/donate": Setup;
+  vouch: [Pasted, Ballots & { newcomers?: (Named & { already?: Person; namesakes?: Person[] })[] }, unknown];
+  expel: [Named, Ballots & { laptops: Device[] | null; kept_weeks: number }, unknown];
+  object: [{ motions: string[] }, Ballots, unknown];
+  withdraw: [{ motions: string[] }, Ballots, unknown];
+  "home/add": [Named, Ballots, unknown];
+  share: [ShareRequest, Access, string];
+  unshare: [ShareRequest, Access & { still_all?: boolean }, None];
+  accept: [Pasted, { owner: Person; bucket: string }, string];
+  "device/add": [Pasted, { laptop: Device }, unknown];
+  "device/revoke": [Named, { device: Device }, { ended?: Motion[] }];
+  "device/rekey": [None, unknown, { ended?: Motion[] }];
+  "key/add": [KeyTerms, KeyTerms, { id: string }];
+  "key/remove": [Named, KeyTerms, None];
+}
+
+/** So is each of these. */
+interface Jobs {
+  undo: [Scope & { to: string }, UndoPlan, UndoPlan];
+  "files/change": [{ bucket: string; keys: string[]; to?: string }, Tally, Tally & { unshown: number }];
+}
+
+type Needs = "nothing" | "consent" | "own phrase" | "any phrase" | "new phrase";
+type Planned<Plan> = { plan: Plan; digest: string; needs?: Needs; phrase?: string };
+type Done<Result> = { result: Result; unheard?: boolean; failure?: string };
+type StatusReport = {
+  data?: Answer & { used_bytes: number; quota_bytes: number };
+  self: { disk?: { used_bytes: number; offered_bytes: number } };
+  answers: (Answer & { id: string; question: string })[];
+};
+
+// The page's own.
+type Child = Node | string | false | null | undefined | Child[];
+type Place = { screen: string; bucket?: string; key?: string; search?: string };
+/** A folder, or a file. */
+type Item = { key: string; file?: StoredFile };

@@ -1,0 +1,70 @@
+// The first screen: the member's buckets, and those that others offer.
+
+import { dialog } from "./dialogs.js";
+import { button, field, h, heading, hint, later, named, notify, p, section } from "./dom.js";
+import { icon } from "./icons.js";
+import { ask } from "./node.js";
+import { go } from "./places.js";
+import { offers } from "./sharing.js";
+import { isShared, titleOf } from "./words.js";
+
+/** @type {(signal: AbortSignal) => HTMLElement} */
+export function bucketsScreen(signal) {
+  const load = async () => {
+    const buckets = (await ask("files/buckets", {}, signal)).filter((bucket) => !bucket.thumbnails);
+    const own = buckets.filter((bucket) => !bucket.shared);
+    const shared = buckets.filter((bucket) => bucket.shared);
+    return [own.length ? shelf(own) : nothingYet(), shared.length > 0 && section("Shared with you", shelf(shared))];
+  };
+  const make = button([icon("plus"), "New bucket"], makeBucket, "primary");
+  return h("div", "screen", heading("Files", make), offers(signal), later(load));
+}
+
+/** @type {(buckets: Bucket[]) => HTMLElement} */
+function shelf(buckets) {
+  const open = (/** @type {Bucket} */ { name }) =>
+    button([icon("bucket"), named(titleOf(name))], () => go({ screen: "files", bucket: name }), "bucket");
+  return h("div", "shelf", buckets.map(open));
+}
+
+/** @type {() => HTMLElement} */
+function nothingYet() {
+  const what =
+    "Your files go in buckets, such as one for photos and one for papers. Each is private until you share it.";
+  return h("div", "card empty", icon("bucket"), h("h2", "", "Make your first bucket"), hint(what));
+}
+
+/** The nearest name that a bucket may have.
+ * @type {(typed: string) => string} */
+function bucketName(typed) {
+  const unaccented = typed.normalize("NFKD").replace(/[\p{M}'’]/gu, "");
+  return (unaccented.toLowerCase().match(/[a-z0-9]+/g) ?? []).join("-");
+}
+
+/** @type {() => Promise<void>} */
+async function makeBucket() {
+  const name = h("input", { required: true, placeholder: "photos", autocapitalize: "none" });
+  const rule = "Use at least three of the letters a to z, or digits.";
+  const preview = h("span", "", rule);
+  name.oninput = () => {
+    const bucket = bucketName(name.value);
+    preview.textContent = bucket.length < 3 ? rule : `It will be called ${bucket}.`;
+  };
+  const made = await dialog({ title: "New bucket", body: field("Name", name, preview), yes: "Make it" }, async () => {
+    const bucket = bucketName(name.value);
+    await ask("files/buckets/make", { bucket });
+    return bucket;
+  });
+  if (made) go({ screen: "files", bucket: made });
+}
+
+/** @type {(bucket: string) => Promise<void>} */
+export async function removeBucket(bucket) {
+  const effect = isShared(bucket)
+    ? "It leaves your list. That works once its owner has stopped sharing it with you."
+    : "It is no longer shared with anybody. For 30 days, Undo can still bring back what it held.";
+  const question = { title: ["Remove ", named(titleOf(bucket)), "?"], body: p(effect), yes: "Remove", grave: true };
+  if (!(await dialog(question, () => ask("files/buckets/remove", { bucket })))) return;
+  go({ screen: "files" });
+  notify("The bucket is removed.");
+}

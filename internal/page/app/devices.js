@@ -1,0 +1,113 @@
+// The member's computers and laptops.
+
+import { act, dialog } from "./dialogs.js";
+import { button, field, h, heading, hint, later, named, notify, p, row, rows, secretBox, section } from "./dom.js";
+import { keysSection } from "./keys.js";
+import { showInvitation } from "./members.js";
+import { ask, send } from "./node.js";
+import { refresh } from "./places.js";
+import { end } from "./session.js";
+import { guestOf, rightsOf } from "./sharing.js";
+import { size } from "./words.js";
+
+/** @type {(place: Place, signal: AbortSignal) => HTMLElement} */
+export function devicesScreen(_, signal) {
+  const list = later(async () => rows(((await ask("devices", {}, signal)) ?? []).map(deviceRow), ""));
+  const tools = h("div", "tools", button("Add a computer", addComputer), button("Add a donated laptop", addLaptop));
+  const own = h("div", "tools", button("Change my keys", rekey), button("Stop Keyroute", stop));
+  const sections = [section("Your computers", list, tools), keysSection(signal), section("On this computer", own)];
+  return h("div", "screen", heading("Devices"), sections);
+}
+
+/** @type {(device: ListedDevice) => HTMLElement} */
+function deviceRow(device) {
+  const role = device.laptop ? `Donated, with ${size(device.capacity ?? 0)}` : "Opens all your files";
+  const revoked = device.standing === "revoked";
+  const standing = device.standing !== "admitted" && ` · ${device.standing}`;
+  const tool = device.this ? hint("This computer") : !revoked && button("Revoke", () => revoke(device));
+  return row(
+    "laptop",
+    named(device.name),
+    [revoked ? "Revoked" : [role, standing], ` · ${device.key.slice(0, 8)}`],
+    tool,
+  );
+}
+
+/** @type {() => Promise<void>} */
+function addComputer() {
+  const then = " there, and choose “Get my files on this computer”. It asks for this invitation, and for your phrase.";
+  return showInvitation("Add a computer", ["Run ", h("code", "", "keyroute open"), then]);
+}
+
+/** @type {() => Promise<void>} */
+async function addLaptop() {
+  const offer = secretBox();
+  const help = "On the laptop, choose “Donate this laptop”, with an invitation of yours. It then shows its offer.";
+  const add = () =>
+    act("device/add", { text: offer.value }, ({ laptop }) => ({
+      title: ["Add ", named(laptop.name), " to your home?"],
+      body: p(`It gives ${size(laptop.capacity ?? 0)}. Keep it plugged in, and on your home's network.`),
+      yes: "Add it",
+    }));
+  const question = { title: "Add a donated laptop", body: field("The laptop's offer", offer, help), yes: "Continue" };
+  if (!(await dialog(question, add))) return;
+  refresh();
+  notify("The laptop has been added.");
+}
+
+/** @type {(device: Device) => Promise<void>} */
+async function revoke({ key }) {
+  let laptop = false;
+  const done = await act("device/revoke", { name: key }, ({ device }) => {
+    laptop = device.laptop;
+    const effect = laptop
+      ? "If it still works, leave it running for a few days, so that the other laptops can copy from it."
+      : "Your keys change, so it cannot read what you store from now on. Your phrase stays the same.";
+    const title = ["Shut ", named(device.name), " out for ever?"];
+    return { title, body: p(effect), yes: "Shut it out", grave: true };
+  });
+  if (!done) return;
+  refresh();
+  notify("It has been shut out.");
+  if (!laptop) await afterNewKeys(done.result.ended);
+}
+
+/** @type {() => Promise<void>} */
+async function rekey() {
+  const effect = p(
+    "All your computers that are not revoked get new keys. Your files and your phrase stay as they are.",
+  );
+  const done = await act("device/rekey", {}, () => ({ title: "Change your keys?", body: effect, yes: "Change them" }));
+  if (!done) return;
+  notify("Your keys have changed.");
+  await afterNewKeys(done.result.ended);
+}
+
+/** A thief may have added a guest, so the member sees the guests before any gets the new keys.
+ * @type {(endedVotes: Motion[] | undefined) => Promise<void>} */
+async function afterNewKeys(endedVotes) {
+  if (endedVotes) notify("Some of your recent votes no longer count. Under Members, give again those you meant.", true);
+  const unfinished = "Buckets that you share take no new files yet. Check who has access, and choose Change my keys.";
+  const { buckets, failure } = await ask("guests/plan", {}).catch(() => ({ buckets: null, failure: unfinished }));
+  const confirmed = !buckets || (await confirmGuests(buckets));
+  if (failure || !confirmed) notify(unfinished, true);
+}
+
+/** @type {(buckets: SharedBucket[]) => Promise<unknown>} */
+function confirmGuests(buckets) {
+  const guests = buckets.flatMap(({ bucket, access }) =>
+    (access ?? []).map((one) => row("person", guestOf(one), [named(bucket), `: may ${rightsOf(one)}`])),
+  );
+  const body = [
+    p("They are about to get your new keys. Check that you gave each of them access."),
+    rows(guests, "Nobody."),
+  ];
+  return dialog({ title: "Are these your guests?", body, yes: "Yes, they are" }, () => ask("guests/confirm", buckets));
+}
+
+/** @type {() => Promise<void>} */
+export async function stop() {
+  const body = p("It does nothing on this computer until you run ", h("code", "", "keyroute open"), " again.");
+  if (await dialog({ title: "Stop Keyroute?", body, yes: "Stop it" }, () => send("/v1/stop", { method: "POST" })))
+    end();
+}

@@ -1,0 +1,120 @@
+// Chooses the screen, by how far the device has come and where the member has gone.
+
+import { bucketsScreen } from "./buckets.js";
+import { devicesScreen } from "./devices.js";
+import { button, fill, h, hint, named, p, problem } from "./dom.js";
+import { folderScreen } from "./folder.js";
+import { icon } from "./icons.js";
+import { membersScreen } from "./members.js";
+import { ask } from "./node.js";
+import { go, here, pause } from "./places.js";
+import { end, ended, enter } from "./session.js";
+import { brand, sheet, startScreen, welcomeScreen } from "./setup.js";
+import { laptopScreen, spaceScreen } from "./space.js";
+import { undoScreen } from "./undo.js";
+import { unsaved, uploadPanel } from "./uploads.js";
+import { waitingScreen } from "./waiting.js";
+import { count } from "./words.js";
+
+/** @typedef {(place: Place, signal: AbortSignal) => HTMLElement} Screen */
+
+/** @type {Screen} */
+const filesScreen = (place, signal) => (place.bucket ? folderScreen(place, signal) : bucketsScreen(signal));
+
+/** @type {Record<string, [label: string, shape: import("./icons.js").Shape, draw: Screen]>} */
+const screens = {
+  files: ["Files", "folder", filesScreen],
+  undo: ["Undo", "undo", undoScreen],
+  members: ["Members", "people", membersScreen],
+  devices: ["Devices", "laptop", devicesScreen],
+  space: ["Space", "space", spaceScreen],
+};
+
+/** How many unanswered questions in a row mean that the node has stopped. */
+const patience = 3;
+
+const page = document.getElementById("page") ?? document.body;
+const trouble = h("div", "trouble");
+let leaving = new AbortController();
+/** @type {Progress | undefined} */
+let progress;
+
+/** @type {(current: string, who: Progress) => HTMLElement} */
+function navigation(current, who) {
+  const links = Object.entries(screens).map(([screen, [label, shape]]) => {
+    const link = button([icon(shape), label], () => go({ screen }));
+    link.ariaCurrent = screen === current ? "page" : null;
+    return link;
+  });
+  const self = h("div", "self", p(named(who.member ?? "")), hint(who.device));
+  return h("aside", "side", brand(), h("nav", { ariaLabel: "Screens" }, links), self);
+}
+
+/** @type {(now: Progress, signal: AbortSignal) => HTMLElement} */
+function screenFor(now, signal) {
+  if (now.stage === "new") return welcomeScreen(here());
+  if (now.stage === "stopped") return startScreen();
+  if (now.stage === "waiting") return waitingScreen(now, signal);
+  if (now.stage === "laptop") return laptopScreen(now, signal);
+  const place = here();
+  const draw = screens[place.screen]?.[2] ?? filesScreen;
+  const main = h("main", { tabIndex: -1 }, trouble, draw(place, signal));
+  return h("div", "shell", navigation(place.screen, now), h("div", "content", main, uploadPanel));
+}
+
+/** @type {() => void} */
+function leave() {
+  leaving.abort();
+  leaving = new AbortController();
+  for (const open of document.querySelectorAll("dialog")) open.close();
+}
+
+/** @type {() => void} */
+function draw() {
+  if (!progress || ended.aborted) return;
+  leave();
+  fill(page, screenFor(progress, leaving.signal));
+  const first = page.querySelector("[autofocus]") ?? page.querySelector("main");
+  if (first instanceof HTMLElement) first.focus();
+}
+
+/** @type {(title: string, ...text: Child[]) => void} */
+function shut(title, ...text) {
+  leave();
+  fill(page, sheet(title, text, p("Close this tab, and run ", h("code", "", "keyroute open"), " to get a new one.")));
+}
+
+/** @type {(now: Progress) => void} */
+function advance(now) {
+  const before = progress?.stage;
+  if (before === "new" && now.stage === "stopped" && page.querySelector("form")) return; // which starts the node itself
+  progress = now;
+  fill(trouble, now.trouble && problem(now.trouble));
+  if (before === now.stage) return;
+  if (before) history.replaceState(null, "");
+  draw();
+}
+
+/** @type {() => Promise<void>} */
+async function followStage() {
+  let silences = 0;
+  while (silences < patience && !ended.aborted) {
+    const now = await ask("stage", {}).catch(() => undefined);
+    silences = now ? 0 : silences + 1;
+    if (now && JSON.stringify(now) !== JSON.stringify(progress)) advance(now);
+    await pause(1, ended);
+  }
+  end();
+}
+
+addEventListener("popstate", draw);
+addEventListener("hashchange", () => location.reload()); // a new link has been pasted into this tab
+// A file that misses its folder would otherwise replace the page.
+for (const type of ["dragenter", "dragover", "drop"]) addEventListener(type, (event) => event.preventDefault());
+ended.addEventListener("abort", () => {
+  const lost = unsaved() > 0 && problem(`${count(unsaved(), "file")} had not been stored yet, and must be added again`);
+  shut("Keyroute has stopped", p("What you have stored is safe."), lost);
+});
+
+if (await enter()) followStage();
+else shut("This link works only once");

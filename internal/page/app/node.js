@@ -1,0 +1,114 @@
+// Calls the node's routes, which are those that the commands use.
+
+import { authorize, end, Silence } from "./session.js";
+
+const plainHeader = "Plain-Words";
+
+/** The node's refusal, with a sentence for the member. */
+export class Refusal extends Error {
+  /** @param {number} status @param {string} text */
+  constructor(status, text) {
+    super(text.trim());
+    this.status = status;
+  }
+}
+
+/** @type {(url: string, options?: RequestInit) => Promise<Response>} */
+export async function send(url, options = {}) {
+  const headers = { Authorization: await authorize() };
+  const response = await fetch(url, { ...options, headers }).catch(() => {
+    throw options.signal?.reason ?? new Silence();
+  });
+  if (response.status === 401) throw end();
+  if (!response.ok) throw new Refusal(response.status, response.headers.get(plainHeader) ?? (await response.text()));
+  return response;
+}
+
+/** @type {(path: string, request: unknown, signal?: AbortSignal) => Promise<Response>} */
+const post = (path, request, signal) => send(`/v1/${path}`, { method: "POST", body: JSON.stringify(request), signal });
+
+/**
+ * @template {keyof Questions} Q
+ * @param {Q} path @param {Questions[Q][0]} request @param {AbortSignal} [signal]
+ * @returns {Promise<Questions[Q][1]>}
+ */
+export async function ask(path, request, signal) {
+  return (await post(path, request, signal)).json();
+}
+
+/**
+ * @template {keyof (Actions & Jobs)} A
+ * @param {A} path @param {(Actions & Jobs)[A][0]} request
+ * @returns {Promise<Planned<(Actions & Jobs)[A][1]>>}
+ */
+export async function plan(path, request) {
+  return (await post(`${path}/plan`, request)).json();
+}
+
+/**
+ * @template {keyof Actions} A
+ * @param {A} path @param {Actions[A][0]} request @param {string} digest @param {string} [phrase]
+ * @returns {Promise<Done<Actions[A][2]>>}
+ */
+export async function confirm(path, request, digest, phrase) {
+  const done = await (await post(`${path}/confirm`, { request, digest, phrase })).json();
+  if (done.failure) throw new Error(`this was done only in part: ${done.failure}`);
+  return done;
+}
+
+/**
+ * @template {keyof Jobs} J
+ * @param {J} path @param {Jobs[J][0]} request @param {string} digest
+ * @param {(steps: number) => void} progress @param {AbortSignal} signal
+ * @returns {Promise<Jobs[J][2]>}
+ */
+export async function confirmJob(path, request, digest, progress, signal) {
+  const response = await post(`${path}/confirm`, { request, digest }, signal);
+  for await (const line of linesOf(response)) {
+    const { ended, failure, plain, result, steps } = JSON.parse(line);
+    if (failure) throw new Error(`this was not finished: ${plain ?? failure}`);
+    if (ended) return result;
+    progress(steps ?? 0);
+  }
+  throw new Error("this was interrupted, and may be done only in part. Nothing is lost: do it again for the rest");
+}
+
+/** Ends early if the reply breaks off.
+ * @param {Response} response @returns {AsyncGenerator<string>} */
+async function* linesOf(response) {
+  const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
+  let rest = "";
+  for (;;) {
+    const chunk = await reader?.read().catch(() => null);
+    if (!chunk || chunk.done) return;
+    const lines = (rest + chunk.value).split("\n");
+    rest = lines.pop() ?? "";
+    yield* lines;
+  }
+}
+
+/** Stores a file. fetch cannot tell how far an upload has come.
+ * @param {Path} path @param {Blob} content
+ * @param {{replace?: boolean, progress?: (bytes: number) => void, signal?: AbortSignal}} how
+ * @returns {Promise<StoredFile>} */
+export async function store(path, content, { replace = false, progress, signal } = {}) {
+  const request = new XMLHttpRequest();
+  request.open("PUT", `/v1/files/content?${new URLSearchParams({ ...path, replace: String(replace) })}`);
+  request.setRequestHeader("Authorization", await authorize());
+  request.upload.onprogress = (event) => progress?.(event.loaded);
+  signal?.throwIfAborted();
+  const abort = () => request.abort();
+  signal?.addEventListener("abort", abort);
+  await new Promise((resolve) => {
+    request.onloadend = resolve;
+    request.send(content);
+  });
+  signal?.removeEventListener("abort", abort);
+  if (request.status === 0) throw new Error("the upload broke off, or the file could not be read");
+  if (request.status !== 200)
+    throw new Refusal(request.status, request.getResponseHeader(plainHeader) ?? request.responseText);
+  return JSON.parse(request.responseText);
+}
+
+/** @type {(signal: AbortSignal) => Promise<StatusReport>} */
+export const statusReport = async (signal) => (await send("/v1/status", { signal })).json();

@@ -1,0 +1,66 @@
+// Gets the page its token, and makes sure that it is still the node which answers.
+
+/** @typedef {{token: string, proof_key: string, phone?: boolean}} Session */
+
+/** @type {Session | null} */
+let session = null;
+
+const over = new AbortController();
+
+/** Is aborted once the node has gone. Its port may then be anybody's, so the page never speaks to it again. */
+export const ended = over.signal;
+
+/** Swaps the link's pass for a session, or takes up this tab's. It reports whether there is one.
+ * @type {() => Promise<boolean>} */
+export async function enter() {
+  const pass = new URLSearchParams(location.hash.slice(1)).get("pass");
+  if (pass) {
+    history.replaceState(null, "", location.pathname);
+    const response = await fetch("/v1/page/enter", { method: "POST", body: JSON.stringify(pass) });
+    // Unlike a cookie, this is kept from the machine's other ports.
+    if (response.ok) sessionStorage.setItem("session", await response.text());
+  }
+  session = JSON.parse(sessionStorage.getItem("session") ?? "null");
+  return session !== null;
+}
+
+/** @type {() => boolean} */
+export const isPhone = () => session?.phone === true;
+
+/** @type {() => Error} */
+export function end() {
+  sessionStorage.clear();
+  over.abort(new Error("Keyroute has stopped"));
+  return ended.reason;
+}
+
+/** @type {(bytes: Uint8Array) => string} */
+const hex = (bytes) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
+
+/** @type {(key: string, message: string) => Promise<string>} */
+async function sign(key, message) {
+  const text = new TextEncoder();
+  const hmac = { name: "HMAC", hash: "SHA-256" };
+  const imported = await crypto.subtle.importKey("raw", text.encode(key), hmac, false, ["sign"]);
+  return hex(new Uint8Array(await crypto.subtle.sign(hmac, imported, text.encode(message))));
+}
+
+/** Has the node prove itself, and only then returns the header for one request. So no phrase, file or name is sent to
+ * another user who has taken the port.
+ * @type {() => Promise<string>} */
+export async function authorize() {
+  if (!session || ended.aborted) throw end();
+  const nonce = hex(crypto.getRandomValues(new Uint8Array(16)));
+  const body = JSON.stringify({ asker: "page", nonce });
+  const response = await fetch("/v1/prove", { method: "POST", body, redirect: "error" }).catch(() => null);
+  if (!response) throw new Silence();
+  if ((await response.json().catch(() => "")) !== (await sign(session.proof_key, nonce))) throw end();
+  return `Bearer ${session.token}`;
+}
+
+/** Nothing has answered. A browser also says that when the computer changes its network. */
+export class Silence extends Error {
+  constructor() {
+    super("Keyroute does not answer. Check that its computer is on, and try again");
+  }
+}

@@ -1,0 +1,197 @@
+// The files that are on their way in, and the panel that shows them. They go on while the member looks elsewhere.
+
+import { button, fill, h, hint, messageOf, named, p, sentence } from "./dom.js";
+import { Refusal, store } from "./node.js";
+import { pause } from "./places.js";
+import { ended, Silence } from "./session.js";
+import { keepThumbnail } from "./thumbnails.js";
+import { count, nameOf, size } from "./words.js";
+
+/** A browser opens six connections to the node. Thumbnails take three, and one is left for all else. */
+const atOnce = 2;
+const retrySeconds = 15;
+const taken = 412;
+const unavailable = 503;
+
+/** @typedef {{path: Path, content: Blob, replace: boolean, sent: number, why?: string}} Upload */
+
+export const uploadPanel = h("section", { className: "uploads stack", ariaLabel: "Uploads", hidden: true });
+
+/** @type {Set<(bucket: string, file: StoredFile) => void>} */
+const watchers = new Set();
+
+/** The uploads since the panel was last closed. */
+class Batch {
+  /** @type {Upload[]} */
+  #waiting = [];
+  /** @type {Set<Upload>} */
+  #sending = new Set();
+  /** @type {Upload[]} */
+  #clashing = [];
+  /** @type {Upload[]} */
+  #failed = [];
+  #stored = { files: 0, bytes: 0 };
+  #bytes = 0;
+  #workers = 0;
+  #stop = new AbortController();
+
+  #title = h("strong", { role: "status" });
+  #bar = h("progress", { ariaLabel: "Uploaded so far" });
+  #detail = hint();
+  #close = button("", () => this.#dismiss());
+  #clashes = p();
+  #failures = p();
+  #onClashes = h("div", "question", this.#clashes);
+  #onFailures = h("div", "question problem", this.#failures);
+
+  constructor() {
+    const skip = button("Skip", () => this.#again(this.#clashing.splice(0), () => undefined));
+    const replace = button("Replace", () => this.#again(this.#clashing.splice(0), (u) => ({ ...u, replace: true })));
+    const both = button("Keep both", () => this.#again(this.#clashing.splice(0), renumbered));
+    this.#onClashes.append(h("div", "tools", skip, both, replace));
+    this.#onFailures.append(button("Try again", () => this.#again(this.#failed.splice(0), (u) => u)));
+    const state = h("div", "question", h("div", "about", this.#title, this.#detail), this.#close);
+    fill(uploadPanel, state, this.#bar, this.#onClashes, this.#onFailures);
+  }
+
+  /** @returns {number} */
+  unsaved() {
+    return this.#waiting.length + this.#sending.size + this.#clashing.length + this.#failed.length;
+  }
+
+  /** @param {Upload} upload @returns {void} */
+  add(upload) {
+    this.#waiting.push(upload);
+    this.#bytes += upload.content.size;
+    if (this.#workers < atOnce) this.#work();
+    this.#draw();
+  }
+
+  /** @param {Upload[]} uploads @param {(upload: Upload) => Upload | undefined} change @returns {void} */
+  #again(uploads, change) {
+    for (const upload of uploads.map(change)) {
+      if (upload) this.add({ ...upload, sent: 0, why: undefined });
+    }
+    this.#draw();
+  }
+
+  /** @returns {void} */
+  #dismiss() {
+    this.#stop.abort();
+    uploadPanel.hidden = true;
+    batch = undefined;
+  }
+
+  /** @returns {Promise<void>} */
+  async #work() {
+    this.#workers++;
+    while (!this.#stop.signal.aborted && !ended.aborted) {
+      const upload = this.#waiting.shift();
+      if (!upload) break;
+      this.#sending.add(upload);
+      const file = await this.#send(upload).catch((error) => this.#refused(upload, error));
+      this.#sending.delete(upload);
+      this.#draw();
+      if (!file) continue;
+      const thumbnail = keepThumbnail(upload.path.bucket, file, upload.content);
+      for (const watcher of watchers) watcher(upload.path.bucket, file);
+      await thumbnail;
+    }
+    this.#workers--;
+  }
+
+  /** Waits an outage out, for as long as the tab is open.
+   * @param {Upload} upload @returns {Promise<StoredFile>} */
+  async #send(upload) {
+    const { signal } = this.#stop;
+    const progress = (/** @type {number} */ sent) => {
+      upload.sent = sent;
+      this.#draw();
+    };
+    for (;;) {
+      try {
+        const file = await store(upload.path, upload.content, { replace: upload.replace, progress, signal });
+        this.#stored.files++;
+        this.#stored.bytes += file.size;
+        return file;
+      } catch (error) {
+        const passing = error instanceof Silence || (error instanceof Refusal && error.status === unavailable);
+        if (!passing || signal.aborted) throw error;
+        upload.why = error.message;
+        progress(0);
+        await pause(retrySeconds, signal);
+      }
+    }
+  }
+
+  /** @param {Upload} upload @param {unknown} error @returns {undefined} */
+  #refused(upload, error) {
+    upload.why = messageOf(error);
+    this.#bytes -= upload.content.size;
+    const clashes = error instanceof Refusal && error.status === taken;
+    (clashes ? this.#clashing : this.#failed).push(upload);
+  }
+
+  /** @returns {void} */
+  #draw() {
+    if (this.#stop.signal.aborted) return;
+    const left = this.#waiting.length + this.#sending.size;
+    const sending = [...this.#sending];
+    const sent = sending.reduce((sum, upload) => sum + upload.sent, this.#stored.bytes);
+    const held = sending.some((upload) => upload.why);
+    const advice = held ? "The laptops do not answer just now. This goes on once they do" : "Keep this page open";
+    uploadPanel.hidden = false;
+    const title = left ? `Storing ${count(left, "file")}…` : `${count(this.#stored.files, "file")} stored`;
+    if (this.#title.textContent !== title) fill(this.#title, title);
+    fill(this.#detail, left > 0 && `${size(sent)} of ${size(this.#bytes)}. ${advice}.`);
+    if (this.#bar.hidden !== !left || !this.#close.textContent) fill(this.#close, left ? "Stop" : "Close");
+    Object.assign(this.#bar, { hidden: !left, max: this.#bytes || 1, value: sent });
+    this.#onClashes.hidden = this.#clashing.length === 0;
+    this.#onFailures.hidden = this.#failed.length === 0;
+    fill(this.#clashes, "Already in the folder: ", some(this.#clashing), ".");
+    fill(this.#failures, "Not stored: ", some(this.#failed), ". ", sentence(this.#failed[0]?.why ?? ""));
+  }
+}
+
+/** @type {Batch | undefined} */
+let batch;
+
+/** @type {(uploads: Upload[]) => Child} */
+function some(uploads) {
+  return [
+    named(nameOf(uploads[0]?.path.key ?? "")),
+    uploads.length > 1 && ` and ${count(uploads.length - 1, "other")}`,
+  ];
+}
+
+/** Turns "a.jpg" into "a (2).jpg", and that into "a (3).jpg".
+ * @type {(upload: Upload) => Upload} */
+function renumbered(upload) {
+  const ending = /(?: \((\d{1,3})\))?(\.[^./]*)?$/;
+  const key = upload.path.key.replace(ending, (_, n = 1, extension = "") => ` (${Number(n) + 1})${extension}`);
+  return { ...upload, path: { ...upload.path, key } };
+}
+
+/** How many files the member has added that are not stored. @type {() => number} */
+export const unsaved = () => batch?.unsaved() ?? 0;
+
+/** @type {(path: Path, content: Blob) => void} */
+export function upload(path, content) {
+  if (!batch || batch.unsaved() === 0) batch = new Batch();
+  batch.add({ path, content, replace: path.key.endsWith("/"), sent: 0 });
+}
+
+/** @type {(stored: (bucket: string, file: StoredFile) => void, signal: AbortSignal) => void} */
+export function watchUploads(stored, signal) {
+  watchers.add(stored);
+  signal.addEventListener("abort", () => watchers.delete(stored));
+}
+
+// Notices stay above the panel.
+new ResizeObserver(() => {
+  document.body.style.setProperty("--uploads", `${uploadPanel.offsetHeight}px`);
+}).observe(uploadPanel);
+
+addEventListener("beforeunload", (event) => {
+  if (unsaved() > 0 && !ended.aborted) event.preventDefault();
+});

@@ -1,0 +1,35 @@
+// The screen of a device that waits to be let in.
+
+import { copyable, fill, h, hint, p, problem } from "./dom.js";
+import { ask } from "./node.js";
+import { follow } from "./places.js";
+import { sheet } from "./setup.js";
+
+/** @type {(now: Progress) => Child} */
+function standing({ trouble, online, donated, votes = 0, needed }) {
+  if (trouble) return problem(trouble);
+  if (!online) return [p("Looking for the cooperative…"), hint("If this lasts, check that this computer is online.")];
+  if (donated) return p("Waiting to be added…");
+  if (!needed) return p("Asking for the votes…");
+  return [
+    p(h("strong", "", `${votes} of ${needed} votes`)),
+    h("progress", { max: needed, value: votes, ariaLabel: "Votes" }),
+    votes >= needed && hint("One more is needed, from a member who has been there for longer."),
+  ];
+}
+
+/** @type {(first: Progress, signal: AbortSignal) => HTMLElement} */
+export function waitingScreen(first, signal) {
+  const votes = h("div", { className: "card padded stack", role: "status" }, standing(first));
+  const redraw = (/** @type {Progress} */ now) => fill(votes, standing(now));
+  follow(first, () => ask("stage", {}), redraw, signal, 1);
+  const next = first.donated
+    ? "Send this offer to the member who gave you the invitation. They add it on their page, under Devices."
+    : "Send this request to a member who knows you. Once they have added it on their page, the others can vote too.";
+  return sheet(
+    first.donated ? "Thank you. One step is left" : "Waiting to be let in",
+    first.code && [p(next), copyable(first.donated ? "This laptop's offer" : "Your request", first.code)],
+    votes,
+    hint("This page moves on by itself. You can also close it, and come back later."),
+  );
+}
