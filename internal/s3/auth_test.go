@@ -36,7 +36,7 @@ func TestPresignedURLsExpire(t *testing.T) {
 	must(t, err)
 	for later, want := range map[time.Duration]int{10 * time.Minute: 200, 16 * time.Minute: 403} {
 		handler := New(Config{Store: f.store, Keys: testKeys, Now: func() time.Time { return time.Now().Add(later) }})
-		equal(t, "status after "+later.String(), record(handler, r).Code, want)
+		equal(t, "status after "+later.String(), record(handler, r.Clone(t.Context())).Code, want)
 	}
 }
 

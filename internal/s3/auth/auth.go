@@ -140,8 +140,11 @@ func (a *Verifier) Verify(r *Request) (Signer, error) {
 	if !slices.ContainsFunc(spellings, func(as spelling) bool { return s.check(sigV4, c.signature, canonicalHash(r, as, names, c)) }) {
 		return Signer{}, refusal.Signature
 	}
+	if err := a.checkAge(r, signed, c.lifetime); err != nil {
+		return Signer{}, err
+	}
 	a.liftParameters(r)
-	return s, a.checkAge(r, signed, c.lifetime)
+	return s, nil
 }
 
 // signerOf returns who claims to have signed, and when.
