@@ -42,6 +42,7 @@ func TestModel(t *testing.T) {
 		{switches: "-DNO_MERGE_OF_SURE", model: "start", slow: true},
 		{switches: "-DNO_LATE_IS_NO_PROOF", model: "start", slow: true},
 		{switches: "-DNO_VOID", model: "start", slow: true},
+		{switches: "-DNO_TWINS", model: "start", slow: true},
 		{switches: "-DNO_MIRROR", model: "start", slow: true},
 		{switches: "-DALL_LATE", model: "start", slow: true},
 		{switches: "-DALL_LATE -DONLY_DURABILITY", model: "start", holds: true, slow: true},

@@ -60,7 +60,21 @@ func (c Config) Sound(quorum []Seat, reports Reports) []Seat {
 		return given
 	}
 	// All have restarted since they were given the records, and one at most has gone back.
-	return pick(func(s Seat, r Report) bool { return !r.Unsure || !c.Sleeper(s.Key) || c.Start == nil })
+	restarted := pick(func(s Seat, r Report) bool { return !r.Unsure || !c.Sleeper(s.Key) || c.Start == nil })
+	// That one may have a write which failed many epochs ago. But of two disks with the same records, one has not gone back.
+	if twins := withTwin(restarted, reports); len(twins) > 0 && c.Start != nil {
+		return twins
+	}
+	return restarted
+}
+
+// withTwin returns the seats whose digest another of them has too.
+func withTwin(seats []Seat, reports Reports) []Seat {
+	holders := map[record.Sum]int{}
+	for _, s := range seats {
+		holders[reports[s.Key].Sum]++
+	}
+	return slices.DeleteFunc(slices.Clone(seats), func(s Seat) bool { return holders[reports[s.Key].Sum] < 2 })
 }
 
 // whole reports whether these seats, which are sure or uneven, hold all that earlier epochs acknowledged.

@@ -12,7 +12,8 @@
  *   progress    every quorum has records to start from
  * Each -DNO_... switch removes one rule, and must break a property.
  * -DALL_LATE allows the one case that the rules do not cover: a disk goes back to before it was given the records, in
- * an epoch whose start no seat has and of which none has heard in time. Exactness then fails, and durability holds.
+ * an epoch whose start no seat has and of which none has heard in time, and no two disks of the quorum are alike.
+ * Exactness then fails, and durability holds.
  */
 #define HOSTS 4
 #ifndef EPOCHS
@@ -60,12 +61,19 @@ byte acknowledged, excluded;
 #define VOID (COUNT(unsure & ~late) > 1)
 #define GIVEN (SURE | UNEVEN)
 #endif
+#define PAIR(q, a, b) ((IN(q, a) && IN(q, b) && a != sleeper && b != sleeper && has[a] == has[b]) * (BIT(a) | BIT(b)))
+#define TWINS(q) (PAIR(q, 0, 1) | PAIR(q, 0, 2) | PAIR(q, 1, 2))
+#ifdef NO_TWINS
+#define RESTARTED(q) ((q) & ~BIT(sleeper))
+#else
+#define RESTARTED(q) (TWINS(q) != 0 -> TWINS(q) : (q) & ~BIT(sleeper))
+#endif
 #ifdef NO_MERGE_OF_SURE
 #define SOUND(q) (q)
 #elif defined(NO_VOID)
 #define SOUND(q) ((q) & SURE)
 #else
-#define SOUND(q) (((q) & SURE) != 0 && !VOID -> (q) & SURE : (((q) & GIVEN) != 0 -> (q) & GIVEN : (q) & ~BIT(sleeper)))
+#define SOUND(q) (((q) & SURE) != 0 && !VOID -> (q) & SURE : (((q) & GIVEN) != 0 -> (q) & GIVEN : RESTARTED(q)))
 #endif
 
 /* Two seats whose disks have not gone back, or all three. */
@@ -74,7 +82,7 @@ byte acknowledged, excluded;
 #ifdef ALL_LATE
 #define COVERED(q) true
 #else
-#define COVERED(q) (!backToBefore || ((q) & GIVEN) != 0 || !IN(q, old))
+#define COVERED(q) (!backToBefore || ((q) & GIVEN) != 0 || !IN(q, old) || TWINS(q) != 0)
 #endif
 
 /* A sure seat merges what it is given. Any other host mirrors it. */
