@@ -27,6 +27,8 @@ type Caller struct {
 	AccessKey string
 	// Invocation is what the client has named its request, and repeats in each retry. It may be empty.
 	Invocation string
+	// Resent is set unless the client says that this is its first attempt.
+	Resent bool
 
 	// Undoes is set if its writes put earlier versions back. See index.Record.
 	Undoes bool

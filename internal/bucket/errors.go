@@ -15,6 +15,7 @@ var (
 	ErrNoBucket     = errors.New("the bucket does not exist")
 	ErrBucketExists = errors.New("you already have a bucket of this name")
 	ErrNotEmpty     = errors.New("the bucket is not empty")
+	ErrConflict     = errors.New("the write met another")
 	ErrDenied       = errors.New("access denied")
 	ErrNoSpace      = errors.New("no space")
 	ErrUnavailable  = errors.New("unavailable")
@@ -25,6 +26,7 @@ var (
 func Explain(err error) error {
 	for _, meaning := range []struct{ cause, kind error }{
 		{index.ErrDenied, ErrDenied},
+		{index.ErrInDoubt, ErrConflict},
 		{index.ErrDeleted, ErrNoBucket},
 		{seal.ErrUnknownKey, ErrDenied},
 		{index.ErrQuota, ErrNoSpace},

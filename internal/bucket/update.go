@@ -24,7 +24,7 @@ func (b *Bucket) Update(ctx context.Context, name string, edit Edit) (format.Con
 
 // UpdateOnce is Update for a write that may have been made already. If the record shows that, it returns the zero Content.
 func (b *Bucket) UpdateOnce(ctx context.Context, name string, id index.WriteID, edit Edit) (format.Content, error) {
-	return b.update(ctx, name, index.Edit{ID: id}, edit)
+	return b.update(ctx, name, index.Edit{ID: id, Retried: id != 0 && b.set.Caller.Resent}, edit)
 }
 
 // draft is what an Edit has returned.

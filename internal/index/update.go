@@ -50,6 +50,8 @@ var errContended error = contention("too many devices are writing the same name 
 type Edit struct {
 	// ID names the write. If a recent one had the same, the edit counts as done. Zero means a random one.
 	ID WriteID
+	// Retried says that another call may have had the same ID. The history is then searched before a refusal.
+	Retried bool
 	// Resumes is set to carry on a plain write, whose ID the edit then has.
 	Resumes *Barred
 	// Next makes the record for a reservation, and names its generation as for Put. It may be called several times.
@@ -76,6 +78,7 @@ type update struct {
 
 	sent    []*draft       // those of its records that may have taken effect or may yet, from the lowest stamp up
 	settled record.Signed  // the last record that it has seen on a majority
+	refusal error          // the last that Next has returned
 	ignored []identity.Key // seats that have shown a record which the others disown
 }
 
@@ -96,6 +99,9 @@ func (c *Client) Update(ctx context.Context, bucket Bucket, name Name, edit Edit
 	for attempts := 1; attempts <= updateAttempts || time.Since(began) < updatePatience; attempts++ {
 		tried := time.Now()
 		stamp, err := u.attempt(ctx)
+		if err != nil && u.Retried && errors.Is(err, u.refusal) {
+			return u.recall(ctx, err)
+		}
 		if !errors.Is(err, ErrOutranked) {
 			return stamp, err
 		}
@@ -250,6 +256,7 @@ func (u *update) decide(ctx context.Context, b *ballot) (Stamp, error) {
 	reservation.Current = lookup
 	r, generation, err := u.Next(reservation)
 	if err != nil {
+		u.refusal = err
 		return Stamp{}, u.unsettled(err)
 	}
 	r.Parent, r.Trail = current.Entry.Stamp, current.NextTrail()

@@ -307,3 +307,36 @@ func TestWritersThatRaceEachRaiseACounterOnce(t *testing.T) {
 }
 
 func jitter(_, _ identity.Key) time.Duration { return delay/2 + rand.N(delay) }
+
+func TestARetryFindsItsFirstAttemptInTheHistory(t *testing.T) {
+	for between, c := range map[string]struct {
+		swaps  int
+		id     index.WriteID
+		wanted error
+	}{
+		"more swaps than a trail holds": {20, 7, nil},
+		"only a plain write":            {0, 7, index.ErrInDoubt},
+		"it had none":                   {20, 8, errUnmet},
+	} {
+		t.Run(between, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 3}, func(s scene) {
+				create := func(reserved index.Reservation) (r index.Record, generation uint64, err error) {
+					if !reserved.Current.Record.Entry.Stamp.IsZero() {
+						err = errUnmet
+					}
+					r.Entry = index.Entry{Name: name("k"), Stamp: reserved.Stamp, Summary: []byte("1")}
+					return r, reserved.Generation, err
+				}
+				_, err := s.gw.Update(s.t.Context(), s.Bucket, name("k"), index.Edit{ID: 7, Next: create})
+				s.want(err, nil)
+				for range c.swaps {
+					s.want(s.swap(s.gw, "1", "1", nothing), nil)
+				}
+				s.put("k", "2")
+				_, err = s.gw.Update(s.t.Context(), s.Bucket, name("k"), index.Edit{ID: c.id, Retried: true, Next: create})
+				s.want(err, c.wanted)
+				s.expect(s.gw, "k", "2")
+			})
+		})
+	}
+}

@@ -28,6 +28,7 @@ var completeWaits = budget.Backoff{First: 200 * time.Millisecond, Max: time.Seco
 
 var (
 	errEnded      = errors.New("the upload has an ending")
+	errOutrun     = fmt.Errorf("%w as its upload was being completed: begin the upload again", ErrConflict)
 	errCompleting = fmt.Errorf("%w: a request to complete the upload has not finished: send the same one again, or abort the upload", ErrUnavailable)
 	errGivenUp    = fmt.Errorf("%w: the upload is gone, but a request to complete it had begun, and may yet store the object", ErrUnavailable)
 )
@@ -57,7 +58,7 @@ func (upload *found) complete(ctx context.Context, s *bucket.Slot, asked [32]byt
 	done := &format.Completion{Parts: asked}
 	done.Result, err = upload.in.commit(ctx, c)
 	if errors.As(err, new(unmet)) { // the ending cannot be taken back
-		return nil, cmp.Or(bucket.NeverDenied(upload.giveUp(ctx)), ErrConflict)
+		return nil, cmp.Or(bucket.NeverDenied(upload.giveUp(ctx)), errOutrun)
 	}
 	if err != nil {
 		return nil, err

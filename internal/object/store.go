@@ -27,7 +27,7 @@ var (
 	ErrNotEmpty     = bucket.ErrNotEmpty
 	ErrNoKey        = errors.New("the key does not exist")
 	ErrChanged      = errors.New("the object has changed since it was read")
-	ErrConflict     = errors.New("another write came first as the upload was being completed: begin the upload again")
+	ErrConflict     = bucket.ErrConflict
 	ErrNoUpload     = errors.New("the upload does not exist")
 	ErrInvalidPart  = errors.New("a part is missing or has another ETag")
 	ErrPartOrder    = errors.New("the parts are not in ascending order")

@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strconv"
+	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -223,6 +224,7 @@ func (h *handler) try(ctx context.Context, r *request, op *operation) (again boo
 func (h *handler) storeFor(r *request, retry bool) object.Store {
 	c := object.Caller{Place: r.x.Place, Client: r.x.Client, Retry: retry, AccessKey: r.signer.Key.ID}
 	c.Invocation = r.Header.Get("Amz-Sdk-Invocation-Id")
+	c.Resent = !strings.Contains(r.Header.Get("Amz-Sdk-Request")+";", "attempt=1;")
 	if auth.IsLocal(r.RemoteAddr) { // its files are dated by the clock that Now corrects
 		c.ClockLag = max(time.Until(h.auth.Now()), 0)
 	}

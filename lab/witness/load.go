@@ -204,6 +204,25 @@ func (l *load) contended() []stream {
 	}
 }
 
+// asSeen stands for the ETag that the client's last request returned.
+const asSeen = "as seen"
+
+// swaps are conditional writes to the keys that contended writes plainly.
+func (l *load) swaps() []stream {
+	write := func(r *rand.Rand, condition string) record.Op {
+		op := l.put(l.hot(r.IntN(hotPerBucket)), size(r, 8000, 1.5))
+		op.Kind, op.If = pick(r, []record.Kind{record.Put, record.Put, record.Put, record.Multipart}), condition
+		return op
+	}
+	return []stream{
+		{10, func(r *rand.Rand, _ int) []record.Op { return []record.Op{write(r, record.NoObject)} }},
+		{50, func(r *rand.Rand, _ int) []record.Op {
+			swap := write(r, asSeen)
+			return append(one(record.Head, swap.Key), swap)
+		}},
+	}
+}
+
 // offer starts requests from one time until another, or until more is false. It does not wait for them.
 func (l *load) offer(ctx context.Context, from time.Duration, more func(at time.Duration) bool, expect record.Expect, extra ...stream) {
 	rng, peak, contended := l.random("load"), l.peak(), append(l.contended(), extra...)
@@ -218,12 +237,17 @@ func (l *load) offer(ctx context.Context, from time.Duration, more func(at time.
 			continue
 		}
 		l.pending.Go(func() {
+			var seen string
 			for _, op := range ops {
 				op.Expect = expect
+				if op.If == asSeen {
+					op.If = seen
+				}
 				if op = l.send(ctx, g, op); !op.Accepted() {
 					return
 				}
 				if !op.Kind.Writes() {
+					seen = op.Got.ETag
 					continue
 				}
 				// A read that starts the moment after an acknowledgement, elsewhere, is the likeliest to be stale.

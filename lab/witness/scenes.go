@@ -22,6 +22,7 @@ type scene struct {
 	expect  record.Expect
 	album   bool // the load also changes and lists a large bucket
 	races   bool // the load also makes and removes buckets
+	swaps   bool // the load also makes conditional writes
 	cycles  bool // the same with no rivals, and none of that may fail
 }
 
@@ -31,6 +32,7 @@ var scenes = []scene{
 	{name: "storm", play: (*storm).tempest},
 	{name: "buckets", play: (*storm).bucketRaces},
 	{name: "album", play: (*storm).tempest, album: true},
+	{name: "conditions", play: (*storm).tempest, swaps: true},
 	{name: "empty-disk", play: (*storm).emptyDisk},
 	{name: "old-disk", play: (*storm).oldDisk},
 	{name: "full-disk", play: (*storm).fullDisk},
@@ -108,6 +110,9 @@ func (r *run) play(ctx context.Context, sc scene) {
 	if sc.album {
 		s.fillAlbum()
 		extra = r.load.album()
+	}
+	if sc.swaps {
+		extra = r.load.swaps()
 	}
 	if sc.prepare != nil {
 		sc.prepare(s)

@@ -171,6 +171,9 @@ func (c *Client) call(ctx context.Context, op *record.Op, method, path string, h
 	return nil
 }
 
-var lateStatus = map[string]int{"ServiceUnavailable": 503, "SlowDown": 503, "InsufficientStorage": 507, "NoSuchKey": 404, "AccessDenied": 403}
+var lateStatus = map[string]int{
+	"ServiceUnavailable": 503, "SlowDown": 503, "InsufficientStorage": 507, "NoSuchKey": 404, "AccessDenied": 403,
+	"PreconditionFailed": 412, "ConditionalRequestConflict": 409,
+}
 
 func unquote(etag string) string { return strings.Trim(etag, `"`) }

@@ -20,11 +20,20 @@ func metadata(id uint64) http.Header {
 	return http.Header{metaHeader: {fmt.Sprintf("%s-%d", Marker, id)}}
 }
 
+func withCondition(header http.Header, op *record.Op) http.Header {
+	if op.If == record.NoObject {
+		header.Set("If-None-Match", "*")
+	} else if op.If != "" {
+		header.Set("If-Match", `"`+op.If+`"`)
+	}
+	return header
+}
+
 func (c *Client) put(ctx context.Context, op *record.Op) {
 	body := content(op.Sent.Content, 0, op.Sent.Size)
 	op.Sent.ETag = fmt.Sprintf("%x", md5.Sum(body)) //nolint:gosec // S3's ETag
 	op.Start = time.Since(c.Epoch)
-	if reply := c.call(ctx, op, http.MethodPut, op.Key, metadata(op.Sent.Content), body, nil); reply != nil {
+	if reply := c.call(ctx, op, http.MethodPut, op.Key, withCondition(metadata(op.Sent.Content), op), body, nil); reply != nil {
 		op.Got.ETag = unquote(reply.Get("ETag"))
 	}
 }
@@ -53,7 +62,7 @@ func (c *Client) multipart(ctx context.Context, op *record.Op) {
 	}
 	op.Sent.ETag, op.Start = fmt.Sprintf("%x-%d", md5.Sum(sums), parts), time.Since(c.Epoch) //nolint:gosec // S3's ETag
 	var result struct{ ETag string }
-	c.call(ctx, op, http.MethodPost, upload, nil, append(list, "</CompleteMultipartUpload>"...), &result)
+	c.call(ctx, op, http.MethodPost, upload, withCondition(http.Header{}, op), append(list, "</CompleteMultipartUpload>"...), &result)
 	op.Got.ETag = unquote(result.ETag)
 }
 

@@ -21,17 +21,18 @@ type Violation struct {
 
 // The kinds of violation that a record can show.
 const (
-	WrongBytes   = "wrong_bytes"      // content, size, metadata or an ETag that nobody had sent to that key
-	WrongListing = "wrong_listing"    // out of order, outside its prefix, or too long
-	Stale        = "stale_read"       // no single order of a key's writes explains the replies
-	Lost         = "lost_write"       // a key was absent that no deletion explains
-	WrongError   = "wrong_error"      // a failure that the manual does not allow
-	Hung         = "hung"             // a gateway neither answered nor refused
-	NotRefused   = "not_refused"      // a request that had to get a prompt 503 did not
-	NotServed    = "failed_request"   // a request that had to succeed did not
-	NotShed      = "shed_write_seen"  // a PUT that got SlowDown took effect
-	FailedWon    = "failed_write_won" // a write that had failed replaced one that began later and was acknowledged
-	BucketRace   = "bucket_race"      // no single order explains the replies about a bucket that came and went
+	WrongBytes    = "wrong_bytes"       // content, size, metadata or an ETag that nobody had sent to that key
+	WrongListing  = "wrong_listing"     // out of order, outside its prefix, or too long
+	Stale         = "stale_read"        // no single order of a key's writes explains the replies
+	Lost          = "lost_write"        // a key was absent that no deletion explains
+	WrongError    = "wrong_error"       // a failure that the manual does not allow
+	Hung          = "hung"              // a gateway neither answered nor refused
+	NotRefused    = "not_refused"       // a request that had to get a prompt 503 did not
+	NotServed     = "failed_request"    // a request that had to succeed did not
+	NotShed       = "shed_write_seen"   // a PUT that got SlowDown took effect
+	FailedWon     = "failed_write_won"  // a write that had failed replaced one that began later and was acknowledged
+	Unconditional = "condition_ignored" // a write took effect though its condition did not hold, or was refused though it did
+	BucketRace    = "bucket_race"       // no single order explains the replies about a bucket that came and went
 )
 
 const (
@@ -118,6 +119,7 @@ func Check(r record.Record) (violations []Violation, sightings int) {
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(c.registers)) {
+		c.checkConditions(c.registers[key])
 		c.checkOrder(c.registers[key])
 		sightings += c.registers[key].sightings
 	}
@@ -218,6 +220,7 @@ func (c *court) checkReply(op *record.Op) {
 	case op.Silence > longestSilence && op.Sent.Size <= smallBody && op.Kind != record.Copy && !disturbed():
 		c.find(Hung, said, op)
 	case op.Accepted(), op.Status == 503, op.Absent() && (op.Kind == record.Copy || !op.Kind.Writes() && op.Kind != record.List):
+	case op.Unmet(), op.Conflicted(): // checkConditions weighs it
 	case op.Expect == record.Racing && op.Answered(): // checkBuckets weighs it
 	case op.Denied() && len(op.By) > 0: // checkAccess weighs it
 	case op.Status == 507 && op.Expect == record.Filling:

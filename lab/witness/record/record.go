@@ -67,6 +67,7 @@ type Op struct {
 	By      []string      `json:"by,omitempty"`     // all whose rights it needs, the grantee first: see Change
 	Key     string        `json:"key"`              // of a listing, the prefix
 	Source  string        `json:"source,omitempty"` // of a copy
+	If      string        `json:"if,omitempty"`     // the ETag that a Put or Multipart must replace, or NoObject
 	Sent    Object        `json:"sent,omitzero"`
 	MD5     string        `json:"md5,omitempty"` // of a multipart upload's whole content
 	Offset  int64         `json:"offset,omitempty"`
@@ -96,6 +97,15 @@ type Op struct {
 	Wrong string `json:"wrong,omitempty"`
 }
 
+// NoObject is the condition of a write that must replace nothing.
+const NoObject = "none"
+
+// Unmet reports whether a write was refused for its condition.
+func (o *Op) Unmet() bool { return o.If != "" && (o.Status == 412 || o.Absent()) }
+
+// Conflicted reports whether a conditional upload lost a race as it was completed.
+func (o *Op) Conflicted() bool { return o.If != "" && o.Kind == Multipart && o.Status == 409 }
+
 // Accepted reports whether the reply's header was a success.
 func (o *Op) Accepted() bool { return o.Status/100 == 2 }
 
@@ -109,7 +119,8 @@ func (o *Op) Denied() bool { return o.Status == 403 }
 
 // Answered reports whether the request was carried out in full.
 func (o *Op) Answered() bool {
-	return o.Accepted() && o.Error == "" || o.Absent() || o.Expect == Racing && (o.Status == 404 || o.Status == 409)
+	return o.Accepted() && o.Error == "" || o.Absent() || o.Unmet() || o.Conflicted() ||
+		o.Expect == Racing && (o.Status == 404 || o.Status == 409)
 }
 
 // Fault is something done to devices or homes.

@@ -1,0 +1,2 @@
+// Package conditions tests conditional writes on real processes.
+package conditions
