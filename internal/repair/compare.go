@@ -161,7 +161,7 @@ func (s *Service) step(w *walk, v block.Volume, host identity.Key, reply compare
 			w.split = true
 		}
 		if reply.Sums[i] != 0 && w.reached {
-			s.fetcher.add(v, host, nil, true)
+			s.fetcher.offered(digest{Volume: v, Sum: reply.Sums[i]}, host, nil, true)
 		}
 		// The host will fetch what it lacks, but may fill up or restart before it has.
 		w.unfinished = w.unfinished || !routine && !reply.Full && w.blocks > 0
@@ -218,7 +218,7 @@ func (s *Service) serveCompare(ctx context.Context, from identity.Key, request c
 			reply.Supplied = append(reply.Supplied, d.Volume)
 		}
 		if reply.Sums = append(reply.Sums, sum); d.Sum != sum && d.Sum != 0 && !full {
-			s.fetcher.add(d.Volume, from, request.Liars, false)
+			s.fetcher.offered(d, from, request.Liars, false)
 		}
 	}
 	return reply, nil

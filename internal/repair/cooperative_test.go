@@ -261,7 +261,7 @@ func (h *host) startOn(endpoint rpc.Endpoint, collector index.Collector) {
 	}
 	h.shelf = &spare.Shelf{Required: store, Spares: spares}
 	e := line{Endpoint: endpoint, host: h, busy: make(chan struct{}, 1), queued: new(atomic.Int64)}
-	blocks := holder.New(holder.Config{Store: store, Index: &c.unnamed, Endpoint: e, Roster: h.roster, Secret: h.secret})
+	blocks := holder.New(holder.Config{Store: store, Shelf: h.shelf, Index: &c.unnamed, Endpoint: e, Roster: h.roster, Secret: h.secret})
 	service := Open(Config{
 		Dir: filepath.Join(h.dir, "repair"), Timers: c.timers, Store: store, Shelf: h.shelf, Spare: c.spare, Namer: &c.unnamed, Blocks: blocks, Collector: collector,
 		Endpoint: e, Roster: h.roster, Presence: c, Secret: h.secret,
@@ -310,9 +310,13 @@ func (h *host) put(b block.Block) {
 	}
 }
 
+func (c *cooperative) hostOf(key identity.Key) *host {
+	return c.hosts[slices.IndexFunc(c.hosts, func(h *host) bool { return h.Key == key })]
+}
+
 func (c *cooperative) ranking(v block.Volume, n int) (hosts []*host) {
 	for _, d := range layout.Of(c.roster.Current()).Volume(uint16(v), n) {
-		hosts = append(hosts, c.hosts[slices.IndexFunc(c.hosts, func(h *host) bool { return h.Key == d.Key })])
+		hosts = append(hosts, c.hostOf(d.Key))
 	}
 	return hosts
 }

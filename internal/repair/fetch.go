@@ -24,6 +24,8 @@ type job struct {
 	asked    bool    // this host's own comparison found the difference
 	again    bool    // something has been offered since planning began
 	left     summary // as of the last plan, less what has arrived
+	// moving has the digest of each host that the last plan heard from, if that found nothing but moves.
+	moving map[identity.Key]uint64
 
 	unheard int                   // plans in a row for which no host answered
 	fetched bool                  // something, since the offerers were last told
@@ -67,6 +69,19 @@ func (f *fetcher) salvaging(o outlook) bool {
 	return false
 }
 
+// offered is add for a comparison. Moves take days, and holders go on offering them. Each new plan costs lists, so
+// there is none for a host that has just what it had.
+func (f *fetcher) offered(d digest, offerer identity.Key, liars []identity.Key, asked bool) {
+	f.mu.Lock()
+	j := f.jobs[d.Volume]
+	stale := j != nil && j.moving[offerer] == d.Sum && slices.Contains(j.offerers, offerer)
+	stale = stale && (len(liars) == 0 || slices.Equal(liars, j.liars))
+	f.mu.Unlock()
+	if !stale {
+		f.add(d.Volume, offerer, liars, asked)
+	}
+}
+
 // add says that a host has blocks of a volume that this one may lack.
 func (f *fetcher) add(v block.Volume, offerer identity.Key, liars []identity.Key, asked bool) {
 	f.mu.Lock()
@@ -84,7 +99,7 @@ func (f *fetcher) add(v block.Volume, offerer identity.Key, liars []identity.Key
 	}
 	j.asked = j.asked || asked
 	j.again = true
-	f.replicator.Add(queue.Need{Key: copiesOf(v), Rank: queue.Last}, transfer.Work{
+	f.replicator.Add(queue.Need{Key: copiesOf(v), Rank: queue.Last, Outdates: true}, transfer.Work{
 		Plan:    func(ctx context.Context) queue.Plan { return f.makePlan(ctx, j) },
 		Store:   f.store,
 		Refused: func() bool { return f.stock.noteRefusal(v) },

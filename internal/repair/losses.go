@@ -57,6 +57,18 @@ func (s *Service) Lost() (lately []roster.Device) {
 	return lately
 }
 
+// lossAges is how long ago each laptop was lost.
+func (s *Service) lossAges() map[identity.Key]time.Duration {
+	s.Lost()
+	s.losses.mu.Lock()
+	defer s.losses.mu.Unlock()
+	ages := map[identity.Key]time.Duration{}
+	for laptop, since := range s.losses.file.Since {
+		ages[laptop] = time.Since(time.Unix(since, 0))
+	}
+	return ages
+}
+
 // saveLosses dates any new loss, and keeps the dates. Lost does not wait for the disk.
 func (s *Service) saveLosses() {
 	s.Lost()

@@ -39,6 +39,14 @@ func (o outlook) succession(v block.Volume) (hosts []identity.Key) {
 	return hosts
 }
 
+// displaced is the hosts that would hold a volume but for habits.
+func (o outlook) displaced(v block.Volume) (hosts []identity.Key) {
+	for _, d := range placement.Displaced(o.view, uint16(v)) {
+		hosts = append(hosts, d.Key)
+	}
+	return hosts
+}
+
 func (o outlook) home(host identity.Key) roster.HomeID {
 	d, _ := o.view.Device(host)
 	return d.Home

@@ -31,7 +31,7 @@ const (
 // want is a block that this host should have.
 type want struct {
 	entry
-	copies  int // homes that have it
+	rank    queue.Rank
 	sources []identity.Key
 	mending bool
 }
@@ -65,7 +65,7 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) queue.Plan {
 		}
 		return queue.Plan{Failed: true}
 	}
-	hosts := slices.Concat(ranking[:min(len(ranking), max(place, placement.Copies))], offerers)
+	hosts := slices.Concat(ranking[:min(len(ranking), max(place, placement.Copies))], offerers, o.displaced(j.volume))
 	slices.SortFunc(hosts, identity.Key.Compare)
 	hosts = slices.DeleteFunc(slices.Compact(hosts), func(host identity.Key) bool {
 		// Another host's accusation only stops a host from counting. What it sends is verified anyway.
@@ -81,6 +81,7 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) queue.Plan {
 		}
 	}
 	wants, full := lacking(held, lists), f.stock.full()
+	ranker := f.newRanker(o, j.volume, lists, liars)
 	var left summary
 	waiting := false
 	supplied := j.supplied(lists, wants)
@@ -102,7 +103,10 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) queue.Plan {
 		if !w.mending && (!belongs || full) || j.garbage.has(w.ID, w.Generation) || j.excess.has(w.ID, w.Generation) {
 			return true
 		}
-		left.blocks, left.bytes = left.blocks+1, left.bytes+int64(w.Size)
+		w.rank = ranker.rank(w)
+		if w.rank != queue.Move {
+			left.blocks, left.bytes = left.blocks+1, left.bytes+int64(w.Size)
+		}
 		young := w.Age == fresh && !w.mending
 		waiting = waiting || young
 		return young
@@ -113,7 +117,6 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) queue.Plan {
 		if admitted := slices.DeleteFunc(slices.Clone(w.sources), o.removed); len(admitted) > 0 {
 			w.sources = admitted
 		}
-		w.copies = o.homes(w.sources)
 	}
 	scarce, first := 0, uint16(rand.Uint32())
 	if len(lists) > 1 {
@@ -121,8 +124,11 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) queue.Plan {
 	}
 	rand.Shuffle(len(wants), func(a, b int) { wants[a], wants[b] = wants[b], wants[a] })
 	slices.SortStableFunc(wants, func(a, b *want) int {
-		return cmp.Or(a.copies-b.copies, cmp.Compare(a.ID.Partition^first, b.ID.Partition^first))
+		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.ID.Partition^first, b.ID.Partition^first))
 	})
+	if left.blocks > 0 { // a plan of moves may stand for hours, and young blocks would wait that long
+		wants = slices.DeleteFunc(wants, func(w *want) bool { return w.rank == queue.Move })
+	}
 	wants = j.choose(wants)
 	// Another host's offer is usually news of a recent write or a new holder, and no sign of loss. An old
 	// block offered to a blank disk is one.
@@ -130,7 +136,7 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) queue.Plan {
 	if wiped {
 		f.losses.wiped.Store(true)
 	}
-	if (asked && len(held) == 0 && len(wants) > 0 || wiped) && !o.bereaved(j.volume) {
+	if (asked && len(held) == 0 && len(wants) > 0 && left.blocks > 0 || wiped) && !o.bereaved(j.volume) {
 		f.schedule.blank.Store(false)
 		f.schedule.sweep.Store(true)
 		wake.Signal(f.schedule.wake)
@@ -142,7 +148,7 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) queue.Plan {
 	plan := queue.Plan{Scarce: scarce}
 	chosen := len(wants)
 	for _, w := range f.withoutGarbage(ctx, j, wants) {
-		plan.Wants = append(plan.Wants, w.in(j.volume, queue.RankOf(w.copies), w.sources))
+		plan.Wants = append(plan.Wants, w.in(j.volume, w.rank, w.sources))
 	}
 	if len(lists) > 0 {
 		j.unheard = 0
@@ -151,6 +157,12 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) queue.Plan {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	j.left, f.supplied[j.volume] = left, supplied
+	j.moving = map[identity.Key]uint64{}
+	if len(plan.Wants) > 0 && left.blocks == 0 {
+		for host, l := range lists {
+			j.moving[host] = l.sum
+		}
+	}
 	switch {
 	case len(plan.Wants) > 0:
 	case chosen > 0: // those were garbage, and the next may not be

@@ -64,10 +64,11 @@ func KeyOf(kind Kind, v block.Volume) Key { return Key{Kind: kind, Number: uint6
 
 // Need says that a job may have something to fetch.
 type Need struct {
-	Key    Key
-	Rank   Rank          // the best that its blocks are likely to have
-	After  time.Duration // before it is planned
-	Awaits identity.Key  // a host without which it cannot be planned; may be zero
+	Key      Key
+	Rank     Rank          // the best that its blocks are likely to have
+	Outdates bool          // the plan that the job has, if that is for optional work, which may wait for hours
+	After    time.Duration // before it is planned
+	Awaits   identity.Key  // a host without which it cannot be planned; may be zero
 }
 
 // Want is a block that this host should fetch.

@@ -79,7 +79,7 @@ func (q *Queue) Add(now time.Time, need Need) {
 	j.awaits = need.Awaits
 	j.due = now.Add(need.After)
 	j.again = true
-	if j.plan != nil && j.rank.Optional() { // it may wait for hours, and the news may be more urgent
+	if need.Outdates && j.plan != nil && j.rank.Optional() {
 		j.plan.cut = true
 	}
 	if j.plan == nil || j.plan.cut {

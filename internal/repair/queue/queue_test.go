@@ -47,7 +47,7 @@ func (s *script) lack(kind Kind, v block.Volume, rank Rank, blocks int, sources 
 		s.lacks[key] = append(s.lacks[key], Want{Ref: ref, Size: block.MaxSize, Rank: rank, Sources: sources})
 	}
 	slices.SortStableFunc(s.lacks[key], func(x, y Want) int { return int(x.Rank) - int(y.Rank) })
-	need := Need{Key: key, Rank: rank}
+	need := Need{Key: key, Rank: rank, Outdates: true}
 	if kind == Copies {
 		need.Rank = Last
 	}

@@ -10,6 +10,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/presence"
 	"keyroute.example/keyroute/internal/repair/queue"
 	"keyroute.example/keyroute/internal/roster"
@@ -211,7 +212,8 @@ type world struct {
 func (w world) Asleep(host identity.Key) bool { return w.cfg.Presence.Asleep(host) }
 func (w world) Local(host identity.Key) bool  { return w.cfg.Endpoint.Path(host).Kind == mesh.LAN }
 func (w world) Reads() float64                { return w.disk.Reads() }
-func (w world) Daytime() bool                 { return true }
+
+func (w world) Daytime() bool { return placement.Daytime(w.cfg.Roster.Current(), w.Asleep) }
 
 func (w world) Capacity() int64 {
 	self, _ := w.cfg.Roster.Current().Device(w.cfg.Endpoint.Self())
