@@ -78,7 +78,7 @@ func TestKeptObjectsTakeOneQuotaMoreAndNoOtherRoom(t *testing.T) {
 				k.mark(kept)
 				time.Sleep(time.Minute)
 				third, err := k.fill(true)
-				k.wantBetween("in all", first+second+third, 2*quota*9/10, 2*quota*125/100)
+				k.wantBetween("in all", first+second+third, 2*quota*9/10, 2*quota+keeperObject)
 				if !errors.Is(err, block.ErrKept) {
 					k.Errorf("at the bound: %v", err)
 				}
@@ -102,7 +102,7 @@ func TestOverwritingStopsAtTwoQuotasThoughHoldersSleep(t *testing.T) {
 	const quota = 3_000_000
 	withKeeper(t, 6, blocktest.TestCapacity, quota, func(k *keeper) {
 		day, err := k.fill(true)
-		k.wantBetween("by day", day, 2*quota*9/10, 2*quota*12/10)
+		k.wantBetween("by day", day, 2*quota*9/10, 2*quota+keeperObject)
 		if !errors.Is(err, block.ErrKept) {
 			k.Errorf("at the bound: %v", err)
 		}
@@ -112,7 +112,7 @@ func TestOverwritingStopsAtTwoQuotasThoughHoldersSleep(t *testing.T) {
 		}
 		time.Sleep(time.Minute)
 		night, _ := k.fill(true)
-		k.wantBetween("at night", night, 0, quota/5)
+		k.wantBetween("by day and night", day+night, day, 2*quota+keeperObject)
 	})
 }
 
