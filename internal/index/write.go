@@ -32,7 +32,9 @@ func (c *Client) Reserve(ctx context.Context, bucket Bucket, name Name) (Reserva
 func reservationOf(name Name, stamp Stamp, result promised) Reservation {
 	reservation := Reservation{Stamp: stamp, Write: WriteID(stamp.Tie), Policy: result.Policy}
 	reservation.Generation = result.Config.Generation
-	reservation.Promised = ticketOf(result, stamp).Earliest()
+	ticket := ticketOf(result, stamp)
+	reservation.Promised, reservation.Slowest = ticket.Earliest(), ticket.Slowest()
+	reservation.Taken = time.UnixMilli(ticket.Attest(Record{}, time.Now()).Taken)
 	for _, a := range result.Answers {
 		if a.Body.Entry.Name == name && !a.Body.Entry.Stamp.IsZero() {
 			reservation.Held = append(reservation.Held, a.Body.Entry)

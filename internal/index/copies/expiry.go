@@ -49,7 +49,8 @@ func (j *judge) spent(item record.Item) bool {
 	case j.awaitsOwner(item, signed):
 		return false
 	case item.Key.IsKept():
-		return !config.Retains(item.Since()) || item.Since().Compare(j.forgottenIn(signed)) <= 0
+		due := !config.Retains(item.Since()) || item.Since().Compare(j.forgottenIn(signed)) <= 0
+		return due && !j.staysLocked(item, signed)
 	case item.Key.Name == record.PolicyName || !config.Forgets(signed.Generation):
 		return false
 	}

@@ -11,9 +11,9 @@ import (
 
 // How many times the bound on a member's records their kept ones may take.
 const (
-	pastForObjects    = 1
-	pastForTombstones = 3 // those that delete nothing. One bound may have been kept, and one more deleted since.
-	pastForLocks      = 4
+	pastForObjects = 1
+	pastForTidying = 3 // one bound may have been kept, and one more deleted since
+	pastForLocks   = 4
 )
 
 // fitsPast reports whether the writer's kept records leave room for a write, which will join them sooner or later.
@@ -23,20 +23,24 @@ func (r *request) fitsPast(tx *store.Tx, w write, kept int64) bool {
 	switch {
 	case w.item.Key.Name.Guarded(), kept <= pastForObjects*bound:
 		return true
-	case w.signed.Record.Entry.Deleted:
-		return kept <= pastForTombstones*bound || deletesLive(tx, w)
+	case deletesLive(tx.Get(w.item.Key), w.item, w.signed):
+		return true
+	case w.signed.Record.Tidies && kept <= pastForTidying*bound:
+		return true
 	}
 	// A backup program must still be able to lock its repository, in order to restore or prune. Seats cannot tell
-	// a lock from any other object, so each device may write a few.
+	// a lock from any other object, so each device may write a few. The same goes for deletions of nothing.
 	return kept <= pastForLocks*bound && r.quotas.locking.Spend(r.from, store.Cost(w.item), bound/quota.Steps, r.Generation())
 }
 
 // deletesLive reports whether a tombstone replaces a live record, and is not padded. Live records are bounded, so this
 // cannot be repeated without end.
-func deletesLive(tx *store.Tx, w write) bool {
-	old := tx.Get(w.item.Key)
+func deletesLive(old, item record.Item, signed record.Signed) bool {
 	was, err := record.Decode(old.Body)
-	return err == nil && !was.Record.Entry.Deleted && old.Stamp.Compare(w.item.Stamp) < 0 && len(w.item.Body) <= 2*len(old.Body)
+	if err != nil || was.Record.Entry.Deleted || !signed.Record.Entry.Deleted {
+		return false
+	}
+	return old.Stamp.Compare(item.Stamp) < 0 && len(item.Body) <= 2*len(old.Body)
 }
 
 // fitsUndo reports whether a write puts an earlier version back, and fits the room that is set aside for that. A thief

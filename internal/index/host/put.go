@@ -65,7 +65,7 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutRep
 	if q.Holder != nil {
 		return r.writeBack(ctx, config, w)
 	}
-	if err := r.checkTicket(config, w); err != nil {
+	if err := r.checkTicket(config, &w); err != nil {
 		return reply, err
 	}
 	elsewhere := r.usageElsewhere(ctx, account, usage)
@@ -83,6 +83,10 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutRep
 			return false, refusal(wire.Expired)
 		case w.signed.Generation > config.Generation || !record.Reaches(entry.Stamp.Counter, next), max(w.signed.Record.FloorEpoch(), w.signed.Record.Amended) > config.Epoch:
 			return false, refusal(wire.Rejected)
+		case !keepsLocks(tx, w):
+			return false, refusal(wire.Locked)
+		case r.locksTooLong(w):
+			return false, refusal(wire.LockTooLong)
 		case r.fitsUndo(tx, w):
 		case !r.fitsPast(tx, w, kept):
 			return false, refusal(wire.PastFull)

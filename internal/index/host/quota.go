@@ -26,6 +26,11 @@ const (
 	// Guests' records, up to one part in guestsRebate of the bound, do not count against the owner's own writes. A guest
 	// could otherwise stop them all.
 	guestsRebate = 4
+	// Once a member's tombstones take one part in idleShare of the bound, each device may write only a few that delete
+	// nothing.
+	idleShare = 4
+	// Versions may be filed for one part in tidyingShare past the bound, as some must be before they can be deleted.
+	tidyingShare = 2
 	// watchedOwners bounds the answers that are remembered.
 	watchedOwners = 256
 )
@@ -34,6 +39,7 @@ const (
 type quotas struct {
 	naming  quota.Allowances // by writer; see mayName
 	locking quota.Allowances // by device; see fitsPast
+	idling  quota.Allowances // by device; see fits
 	cutting quota.Allowances // by device
 	fellows *lru.Cache[ownerIn, fellowUsage]
 }
@@ -67,7 +73,7 @@ func (s *Server) handleUsage() {
 // Catch-up hands the others whatever one seat takes, so the emptiest must not decide alone. Nor may the
 // fullest, which could be lying.
 func (r *request) usageElsewhere(ctx context.Context, owner identity.Key, here int64) int64 {
-	if here < quota.Least/quota.Steps {
+	if here < quota.Smallest/quota.Steps {
 		return 0
 	}
 	bound, key := quota.Records(r.Roster.Current()), ownerIn{owner, r.partition}
@@ -118,7 +124,17 @@ func (r *request) fits(tx *store.Tx, item record.Item, signed record.Signed, els
 	case item.Key.Name == record.PolicyName && !old.Stamp.IsZero():
 		return used+growth <= 2*bound
 	case signed.Record.Entry.Deleted:
-		return used+tx.Usage(signed.Owner())+growth <= 2*bound
+		if used+tx.Usage(signed.Owner())+growth > 2*bound {
+			return false
+		}
+		// Any access key can delete keys that do not exist. That must not use up the room for deleting those that do.
+		idle := !signed.Record.Tidies && !item.Key.Name.Guarded() && !deletesLive(old, item, signed)
+		if !idle || used <= bound/idleShare {
+			return true
+		}
+		return r.quotas.idling.Spend(r.from, growth, bound/quota.Steps, r.Generation())
+	case signed.Record.Tidies:
+		return used+growth <= bound+bound/tidyingShare
 	case revives(old, signed):
 		growth = store.Cost(item)
 	}

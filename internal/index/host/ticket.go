@@ -13,14 +13,17 @@ import (
 //
 // This seat may have slept through the revocation of a grant or of a device, and the others would copy
 // whatever it stores. So its own opinion is not enough.
-func (r *request) checkTicket(config seat.Config, w write) error {
+//
+// It leaves the write's ticket with only the pledges that are true.
+func (r *request) checkTicket(config seat.Config, w *write) error {
 	if sender, _ := r.Roster.Current().Device(r.from); sender.Member != w.signed.Writer {
 		return refusal(wire.Denied) // a revoked device still has its member's key, and must not write through another
 	}
 	if w.Ticket.Epoch != config.Epoch {
 		return refusal(wire.Stale)
 	}
-	ticket := r.truePledges(config, w)
+	ticket := r.truePledges(config, *w)
+	w.Ticket = ticket
 	if len(ticket.Pledges) < config.Majority() {
 		return refusal(wire.Denied)
 	}

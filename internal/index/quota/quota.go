@@ -19,6 +19,8 @@ const (
 	share = 32
 	// Least keeps a tiny quota from leaving no room for the largest records.
 	Least = 8 * record.MaxSize
+	// Smallest takes its place on tiny disks. With their past, one member's records can take eight times the bound.
+	Smallest = 2 * record.MaxSize
 	// Steps: a seat asks its fellows about an owner each time that the owner's records have grown by one
 	// such part of the quota, 290 MB of 9 GB. Most owners never come to the first.
 	Steps = 32
@@ -27,7 +29,7 @@ const (
 // Records is the same on every host, so that the seats of a partition tend to agree.
 func Records(view roster.View) int64 {
 	average := layout.Of(view).Weight() / int64(max(len(view.Hosts()), 1))
-	return max(min(view.Quota(), average/share), Least)
+	return min(max(view.Quota(), Least), max(average/share, Smallest))
 }
 
 // Allowances holds one allowance for each member. The zero value is ready.

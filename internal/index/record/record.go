@@ -85,6 +85,7 @@ type Record struct {
 	Grants     []Grant    // only under PolicyName
 	Provenance `cbor:"-"`
 	Lineage    `cbor:"-"`
+	Protection `cbor:"-"`
 	// Floor, only under PolicyName, rises each time that the bucket is deleted. Records whose counters are
 	// below it count as never written.
 	Floor   uint64   `cbor:"-"`
@@ -97,6 +98,9 @@ type Record struct {
 // Ended reports whether the record ended with the deletion that set the floor. One that was written after a rescue did not end
 // with a deletion from before that, whatever its stamp.
 func (r Record) Ended(floor uint64) bool {
+	if !r.Lock.IsZero() { // its bucket was not empty, so only a stolen device can have raised the floor
+		return false
+	}
 	return r.Entry.Stamp.Counter < floor && r.Amended/RecoveryLeap <= Stamp{Counter: floor}.Epoch()/RecoveryLeap
 }
 

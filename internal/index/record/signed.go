@@ -45,6 +45,7 @@ type fields struct {
 	Retired    []byte       `cbor:"31,keyasint,omitempty"` // 0.4 wrote it, and it means nothing now
 	Provenance              // has the keys from 40 on
 	Lineage                 // and this from 45 on
+	Protection              // from 50 on
 }
 
 // ErrTooLarge is returned for a record over MaxSize, MaxSummary or MaxUploads.
@@ -121,7 +122,7 @@ func SignOn(device *identity.Secret, secret identity.Secret, bucket Bucket, r Re
 		Name: r.Entry.Name, Stamp: r.Entry.Stamp, Deleted: r.Entry.Deleted, Summary: r.Entry.Summary,
 		Detail: r.Detail, Uploads: r.Uploads, Grants: r.Grants, Floor: r.Floor, Closing: r.Closing, Amended: r.Amended,
 		Generation: generation, Salt: s.Salt, Writer: s.Writer, Permit: permit, Issued: s.Issued, Readers: s.Readers,
-		Provenance: r.Provenance, Lineage: r.Lineage,
+		Protection: r.Protection, Provenance: r.Provenance, Lineage: r.Lineage,
 	}
 	if device != nil {
 		f.Device = &countersign{Key: device.Key(), Signature: device.Sign(devicePurpose, f.countersigned(id))}
@@ -155,6 +156,7 @@ func Decode(body []byte) (s Signed, err error) {
 		}
 		s.Record.Provenance = f.Provenance
 		s.Record.Lineage = f.Lineage
+		s.Record.Protection = f.Protection
 		s.strange = !known
 	default:
 		err = fmt.Errorf("format %d needs a newer keyroute", body[0])
@@ -215,7 +217,7 @@ func (s Signed) wellFormed(item Item) error {
 	case entry.Name != PolicyName && (len(s.Record.Grants) > 0 || s.Record.Floor > 0 || s.Record.Closing != nil):
 		return errors.New("only a bucket's policy may hold grants or a floor")
 	}
-	return nil
+	return s.Record.checkLock()
 }
 
 // message is what the writer of a body has signed.

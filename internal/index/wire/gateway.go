@@ -62,15 +62,17 @@ type Status uint8
 
 // The statuses.
 const (
-	Unready   Status = iota // it has no seat, or its epoch is ending
-	OK                      // it answered as a seat of the reply's epoch
-	Behind                  // it has not heard of the request's epoch
-	Denied                  // by the bucket's policy
-	Expired                 // the record's generation is over
-	Rejected                // the record or request is invalid
-	OverQuota               // the bucket's owner has no room for the record
-	Stale                   // the ticket is of an epoch that has ended, or is too old
-	PastFull                // the writer's kept records have used up their room
+	Unready     Status = iota // it has no seat, or its epoch is ending
+	OK                        // it answered as a seat of the reply's epoch
+	Behind                    // it has not heard of the request's epoch
+	Denied                    // by the bucket's policy
+	Expired                   // the record's generation is over
+	Rejected                  // the record or request is invalid
+	OverQuota                 // the bucket's owner has no room for the record
+	Stale                     // the ticket is of an epoch that has ended, or is too old
+	PastFull                  // the writer's kept records have used up their room
+	Locked                    // the record would replace one that is locked
+	LockTooLong               // for the bucket's owner
 )
 
 // Request names the latest epoch that its sender knows. A seat answers in that one or a later one.

@@ -5,6 +5,7 @@ package wire
 // record must agree with a majority of those.
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -22,9 +23,10 @@ const promisePurpose = "keyroute index promise v1"
 
 // Seen is what a seat saw as it made a promise.
 type Seen struct {
-	_    struct{}     `cbor:",toarray"`
-	Time int64        // in Unix milliseconds, by its own clock
-	Held record.Stamp // of the name's current record
+	_     struct{}     `cbor:",toarray"`
+	Time  int64        // in Unix milliseconds, by its own clock
+	Held  record.Stamp // of the name's current record
+	Guard record.Guard // likewise
 }
 
 // Promise is what a seat signs when it reserves a stamp. It also says that the device may write there.
@@ -76,6 +78,16 @@ func (t Ticket) median() (low, high int64) {
 func (t Ticket) Earliest() time.Time {
 	low, _ := t.median()
 	return time.UnixMilli(low)
+}
+
+// Slowest is the time by the slowest of the seats' clocks. Locks go by that, so it takes a majority of wrong clocks to
+// end one early. There must be a pledge.
+func (t Ticket) Slowest() time.Time {
+	slowest := int64(math.MaxInt64)
+	for _, pledge := range t.Pledges {
+		slowest = min(slowest, pledge.Seen.Time)
+	}
+	return time.UnixMilli(slowest)
 }
 
 // Attest returns the record with the time and parent that the seats' pledges give it. If two times are in the middle, the
