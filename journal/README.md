@@ -76,6 +76,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Garbage is what every seat has no use for](index-collection.md)
 - [Seats keep what loses, and vouch for when it was written](index-history.md)
 - [Undo, tried by a tester who had not written it](undo-tested.md)
+- [Versions live behind a head, and seats guard only locks](versions-and-locks.md)
 - [The ranking judges a chain, and no host gives a record up](index-collusion.md)
 - [Five moving seats, against three and against a fixed two of three](index-how-many-seats.md)
 - [Listings compare digests, and follow no log](index-listing-by-digest.md)

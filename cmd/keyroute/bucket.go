@@ -9,13 +9,17 @@ import (
 	"keyroute.example/keyroute/internal/console"
 )
 
-func init() { register("bucket", "Share buckets with other members.", &bucketCmd{}) }
+func init() {
+	register("bucket", "Share buckets with other members, and limit their locks.", &bucketCmd{})
+}
 
 type bucketCmd struct {
 	Share   bucketShareCmd   `cmd:"" help:"Let a member, or all members, read a bucket, or also write to it."`
 	Unshare bucketUnshareCmd `cmd:"" help:"End a member's access to a bucket, or its sharing with all."`
 	Access  bucketAccessCmd  `cmd:"" help:"List who else may use a bucket."`
 	Accept  bucketAcceptCmd  `cmd:"" help:"Add a bucket that a member has shared with you."`
+
+	LockLimit bucketLockLimitCmd `cmd:"" help:"Show or raise the years for which your objects can be locked."`
 }
 
 type bucketAccessCmd struct {

@@ -89,13 +89,13 @@ func (b *Bucket) ReadHinted(ctx context.Context, name string, hint func(index.Re
 // Hash is how hosts know a name.
 func (b *Bucket) Hash(ctx context.Context, name string) (index.Name, error) {
 	if s := b.share.Load(); s != nil && s.Names != nil {
-		return s.Names.Name(name), nil
+		return format.Hash(*s.Names, name), nil
 	}
 	keys, err := b.keys(ctx, index.Stamp{})
 	if err != nil {
 		return index.Name{}, err
 	}
-	return keys.Name(name), nil
+	return format.Hash(keys.NameKey(), name), nil
 }
 
 // fetch reads and opens the record with a hashed name.
@@ -131,20 +131,22 @@ func (b *Bucket) openRecord(ctx context.Context, lookup index.Lookup) (_ *Record
 	return f, nil
 }
 
-// Unseal runs open with the keys for a record. It reports whether the record is a guest's that does not open.
+// Unseal runs open with the keys for a record. It reports whether the record does not open, and counts as deleted.
 func (b *Bucket) Unseal(ctx context.Context, lookup index.Lookup, open func(*seal.Bucket) error) (void bool, err error) {
 	keys, err := b.keys(ctx, lookup.Policy)
 	if err != nil {
 		return false, err
 	}
 	err = open(keys)
-	if errors.Is(err, seal.ErrLaterEra) && lookup.Guest { // either this device is behind, or the guest made the era up
+	// A thief can lock a version's record that does not open, and nobody could then replace it.
+	suspect := lookup.Guest || lookup.Record.Entry.Name.IsLockable()
+	if errors.Is(err, seal.ErrLaterEra) && suspect { // either this device is behind, or the writer made the era up
 		if _, err = b.existing(ctx, lookup.Policy); err != nil {
 			return false, err
 		}
 		err = open(keys)
 	}
-	if err != nil && lookup.Guest {
+	if err != nil && suspect {
 		return true, nil
 	}
 	return false, Explain(err)

@@ -32,6 +32,7 @@ type Caller struct {
 
 	// Undoes is set if its writes put earlier versions back. See index.Record.
 	Undoes bool
+	tidies bool // see Bucket.Tidying
 }
 
 // As returns the same buckets, working for a caller.

@@ -141,6 +141,11 @@ func (set *Set) isPresent(ctx context.Context, name string) (bool, error) {
 
 // CreateBucket lists the bucket, and then writes the policy that makes it exist.
 func (set *Set) CreateBucket(ctx context.Context, name string) error {
+	return set.CreateBucketWith(ctx, name, Versioning{})
+}
+
+// CreateBucketWith is CreateBucket for a bucket that has versioning from the start.
+func (set *Set) CreateBucketWith(ctx context.Context, name string, versioning Versioning) error {
 	if IsShared(name) {
 		if err := set.StatBucket(ctx, name); !errors.Is(err, ErrNoBucket) && !errors.Is(err, ErrDenied) {
 			return cmp.Or(err, ErrBucketExists) // which is what rclone expects before it writes
@@ -152,12 +157,12 @@ func (set *Set) CreateBucket(ctx context.Context, name string) error {
 		return err
 	}
 	for err = errNewLife; errors.Is(err, errNewLife); {
-		err = b.create(ctx)
+		err = b.create(ctx, versioning)
 	}
 	return err
 }
 
-func (b *Bucket) create(ctx context.Context) error {
+func (b *Bucket) create(ctx context.Context, versioning Versioning) error {
 	seen, _, err := b.fetchPolicy(ctx)
 	if err != nil {
 		return err
@@ -181,6 +186,7 @@ func (b *Bucket) create(ctx context.Context) error {
 			return ErrBucketExists
 		}
 		p.begin()
+		p.versioning = versioning
 		return nil
 	})
 	return err

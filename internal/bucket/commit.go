@@ -99,7 +99,13 @@ func (s *Slot) Put(ctx context.Context, c format.Content, generation uint64) err
 	}
 	_, err = b.Index().Put(ctx, b.ID, record, generation)
 	if barred, resumable := errors.AsType[*index.Barred](err); resumable {
-		again := func(*Slot, *Record) (format.Content, uint64, error) { return c, generation, nil }
+		again := func(later *Slot, _ *Record) (format.Content, uint64, error) {
+			// It would replace a head, and with it versions that nothing else has yet.
+			if later.Versioning().Status != Unversioned && strings.HasPrefix(c.Summary.Name, format.KindObject) {
+				return c, generation, errNowVersioned
+			}
+			return c, generation, nil
+		}
 		_, err = b.update(ctx, c.Summary.Name, index.Edit{Resumes: barred}, again)
 		return NeverDenied(err)
 	}
@@ -116,7 +122,7 @@ func (s *Slot) seal(c format.Content) (index.Record, error) {
 	s.noteEarlier(&c)
 	c.Detail.AccessKey = caller.AccessKey
 	record, err := format.Seal(s.policy.keys, s.policy.keyID(), s.Stamp, c)
-	record.Undoes = caller.Undoes
+	record.Undoes, record.Tidies = caller.Undoes, caller.tidies
 	return record, Explain(err)
 }
 

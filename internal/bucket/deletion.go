@@ -24,6 +24,13 @@ type objectSeen string
 
 func (objectSeen) Error() string { return "the bucket seems to hold an object" }
 
+// NotEmpty is an ErrNotEmpty that names one of the bucket's records.
+type NotEmpty struct{ Name string }
+
+func (NotEmpty) Error() string { return ErrNotEmpty.Error() }
+
+func (NotEmpty) Unwrap() error { return ErrNotEmpty }
+
 // DeleteBucket deletes an empty bucket. For another member's bucket, see forget.
 func (set *Set) DeleteBucket(ctx context.Context, name string) error {
 	b, err := set.OpenBucket(ctx, name)
@@ -38,7 +45,7 @@ func (set *Set) DeleteBucket(ctx context.Context, name string) error {
 		switch seen, full := errors.AsType[objectSeen](err); {
 		case full:
 			if f, err := b.Read(ctx, string(seen)); err != nil || f.Live {
-				return cmp.Or(err, ErrNotEmpty)
+				return cmp.Or[error](err, NotEmpty{Name: string(seen)})
 			}
 		case errors.Is(err, errKept):
 		case err != nil:
@@ -153,10 +160,10 @@ func (b *Bucket) checkEmpty(ctx context.Context, p *policy, unfinished func(name
 	generation, err = b.Index().Contents(ctx, b.ID, record, b.set.Caller.Place, func(lookup index.Lookup) error {
 		c, err := format.Open(b.ownKeys, lookup.Record)
 		switch name := c.Summary.Name; {
-		case err != nil && !lookup.Guest:
+		case err != nil && !lookup.Guest && !lookup.Record.Entry.Name.IsLockable():
 			return err
 		case err != nil:
-		case strings.HasPrefix(name, format.KindObject):
+		case strings.HasPrefix(name, format.KindObject), format.IsVersion(name):
 			objection = objectSeen(name)
 		case strings.HasPrefix(name, format.KindUpload), strings.HasPrefix(name, format.KindPart):
 			objection = unfinished(name, lookup)

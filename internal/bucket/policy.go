@@ -30,7 +30,8 @@ type policy struct {
 	link    *seal.KeyID    // names the key in the code, while the bucket is shared with everyone
 	keys    *seal.Bucket   // nil if this member may not read the bucket
 	// restorer names the restore that is filling the bucket, or that found nothing of it. It is zero for an open bucket.
-	restorer uint64
+	restorer   uint64
+	versioning Versioning // which stays when the bucket is deleted, for an undo
 	policyEras
 }
 
@@ -48,6 +49,8 @@ type policyDetail struct {
 	// Name is the bucket's, sealed, so that the owner's catalog can be made again from the policies.
 	Name     []byte `cbor:"12,keyasint,omitempty"`
 	Restorer uint64 `cbor:"13,keyasint,omitempty"`
+
+	Versioning Versioning `cbor:"20,keyasint,omitzero"`
 }
 
 func (p *policy) keyID() seal.KeyID {
@@ -204,6 +207,7 @@ func (b *Bucket) decodePolicy(record index.Record) (*policy, error) {
 	}
 	p.exists, p.keyIDs, p.due = !record.Entry.Deleted, d.KeyIDs, d.Due
 	p.link = d.Link
+	p.versioning = d.Versioning
 	if b.successor != (roster.Hash{}) { // elsewhere only a thief can have set it, and no restore would clear it
 		p.restorer = d.Restorer
 	}
@@ -246,7 +250,7 @@ func (b *Bucket) encodePolicy(p *policy) (index.Record, error) {
 	if err != nil {
 		return index.Record{}, err
 	}
-	d.Name, d.Restorer = name, p.restorer
+	d.Name, d.Restorer, d.Versioning = name, p.restorer, p.versioning
 	if err := b.shareKeys(&d, p.wrapTo); err != nil {
 		return index.Record{}, err
 	}

@@ -30,8 +30,9 @@ var namePlace = []byte("the bucket's name")
 
 // FoundPolicy is what a restore needs of a policy that no quorum has named.
 type FoundPolicy struct {
-	Name      string // empty in those of release 0.4 and before
-	Restoring bool   // a restore had begun on the bucket, and had not opened it
+	Name       string // empty in those of release 0.4 and before
+	Restoring  bool   // a restore had begun on the bucket, and had not opened it
+	Versioning Versioning
 }
 
 // OpenPolicy reads one of the member's own policies.
@@ -41,7 +42,9 @@ func OpenPolicy(keys *seal.Bucket, policy index.Record) (p FoundPolicy) {
 		return p
 	}
 	name, _ := keys.Open(namePlace, d.Name) // one that is absent or spoilt says nothing
-	return FoundPolicy{Name: strings.TrimRight(string(name), "\x00"), Restoring: d.Restorer != 0}
+	p.Name = strings.TrimRight(string(name), "\x00")
+	p.Restoring, p.Versioning = d.Restorer != 0, d.Versioning
+	return p
 }
 
 // Restore fills one of the member's buckets in a successor. The bucket answers 503 until Open.
@@ -74,7 +77,7 @@ func (r *Restore) Hidden() bool { return r.bucket.unrestored }
 
 // Current returns what the bucket has under a record's name, which is a deletion if there is nothing.
 func (r *Restore) Current(ctx context.Context, name string) (format.Content, error) {
-	f, err := r.bucket.fetch(ctx, r.bucket.ownKeys.Name(name), nil)
+	f, err := r.bucket.fetch(ctx, format.Hash(r.bucket.ownKeys.NameKey(), name), nil)
 	if err != nil {
 		return format.Content{}, err
 	}
@@ -88,7 +91,7 @@ func (r *Restore) Current(ctx context.Context, name string) (format.Content, err
 // uses the opened bucket reserves later, and so outranks this write. A slow restore therefore undoes nothing.
 func (r *Restore) Write(ctx context.Context, c format.Content) error {
 	b := r.bucket
-	reserved, err := b.Index().Reserve(ctx, b.ID, b.ownKeys.Name(c.Summary.Name))
+	reserved, err := b.Index().Reserve(ctx, b.ID, format.Hash(b.ownKeys.NameKey(), c.Summary.Name))
 	if err != nil {
 		return Explain(err)
 	}
@@ -102,8 +105,6 @@ func (r *Restore) Write(ctx context.Context, c format.Content) error {
 	if err := b.sealsSafely(p); err != nil {
 		return err
 	}
-	// The rest of the detail holds stamps of the other index.
-	c.Detail = format.Detail{Attributes: c.Detail.Attributes, Segments: c.Detail.Segments}
 	// An overwrite counts as an undo's, or the key's history would look like an attack.
 	b = b.set.As(Caller{AccessKey: ByRestore, Undoes: len(reserved.Held) > 0}).use(b.state)
 	s := &Slot{Reservation: reserved, bucket: b, name: c.Summary.Name, policy: p}
@@ -111,12 +112,12 @@ func (r *Restore) Write(ctx context.Context, c format.Content) error {
 }
 
 // Open gives the bucket to its owner.
-func (r *Restore) Open(ctx context.Context) error {
+func (r *Restore) Open(ctx context.Context, versioning Versioning) error {
 	_, err := r.bucket.changePolicy(ctx, func(p *policy) error {
 		if !p.exists || p.restorer != r.token {
 			return errOtherRestore
 		}
-		p.restorer = 0
+		p.restorer, p.versioning = 0, versioning
 		return nil
 	})
 	return err

@@ -174,6 +174,10 @@ func (d *Desk) offerLacks(lacks []rescue.Lack, treatment rescue.Treatment) (goOn
 		say(d.out, "%s lacks %s, or has earlier versions. You can read them in the bucket %s. Among them:",
 			lack.Name, plural(int(lack.Objects), "object"), lack.Shown)
 		d.sayKeys(lack.Examples)
+		if lack.Locked > 0 {
+			say(d.out, "  %d of them are under a compliance lock, and can only be copied. They are under %s/older/.",
+				lack.Locked, lack.Others)
+		}
 		if lack.Apart > 0 {
 			say(d.out, "  A revoked device or a former guest may have forged %d of them, which are under %s/doubted/.\n"+
 				"  Add --with-doubted if they are true, or they are not copied.", lack.Apart, lack.Others)
@@ -188,7 +192,7 @@ func (d *Desk) offerLacks(lacks []rescue.Lack, treatment rescue.Treatment) (goOn
 
 func (d *Desk) sayTreated(lacks []rescue.Lack, treatment rescue.Treatment) (failures error) {
 	if treatment == rescue.Ignore {
-		say(d.out, "This device will not mention them again.")
+		say(d.out, "This device will not mention them again, unless they are locked.")
 	}
 	for _, lack := range lacks {
 		if treatment == rescue.Ignore {

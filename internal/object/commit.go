@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"encoding/binary"
+	"errors"
 	"fmt"
 	"strings"
 	"time"
@@ -37,6 +38,8 @@ type change struct {
 	began      time.Time     // of its upload; zero if it had none
 	slot       *bucket.Slot  // from reserveAhead, or nil
 	id         index.WriteID // the same in each request that makes this very write; zero leaves that to the caller
+	ahead      *ahead        // in place of a slot, in a bucket with versioning
+	lock       index.Lock    // that it asks for
 }
 
 // reserveAhead takes a plain write's first round early. It returns nil for a conditional one, which would hold up other
@@ -50,7 +53,8 @@ func (b *objects) reserveAhead(ctx context.Context, name string) (*bucket.Slot, 
 
 // commit is the last step of each Put, Copy, CompleteUpload and Delete.
 func (b *objects) commit(ctx context.Context, c change) (_ format.Summary, err error) {
-	if b.g.condition != nil {
+	c = c.withoutLock()
+	if makesVersion(c.name, b.VersioningAtHand()) || b.g.condition != nil || !c.lock.IsZero() {
 		return b.swap(ctx, c)
 	}
 	if c.slot == nil {
@@ -58,6 +62,9 @@ func (b *objects) commit(ctx context.Context, c change) (_ format.Summary, err e
 		if err != nil {
 			return format.Summary{}, err
 		}
+	}
+	if makesVersion(c.name, c.slot.Versioning()) {
+		return b.swap(ctx, c)
 	}
 	content, generation := c.under(c.slot)
 	return content.Summary, c.slot.Put(ctx, content, generation)
@@ -69,19 +76,20 @@ func (c change) under(s *bucket.Slot) (_ format.Content, generation uint64) {
 	return s.DatedBy(c.content, c.began), cmp.Or(c.generation, s.Generation)
 }
 
-// swap is commit under a condition.
+// swap is commit for a write that depends on the record which it replaces: it has a condition, or makes a version.
 func (b *objects) swap(ctx context.Context, c change) (format.Summary, error) {
+	key := strings.TrimPrefix(c.name, format.KindObject)
 	id, err := b.writeID(ctx, c)
 	if err != nil {
 		return format.Summary{}, err
 	}
-	stored, err := b.UpdateOnce(ctx, c.name, id, func(s *bucket.Slot, current *bucket.Record) (format.Content, uint64, error) {
-		content, generation := c.under(s)
-		return content, generation, b.test(current)
-	})
-	if err == nil && stored.Summary.Name == "" { // an earlier request has stored it
-		stored = c.content
-		stored.Summary.Modified = cmp.Or(c.began, b.g.Now()).UnixMilli()
+	edit := func(d *draft) error { return d.add(ctx, c) }
+	stored, err := c.ahead.finish(edit)
+	if errors.Is(err, errLapsed) {
+		stored, err = b.editHead(ctx, key, id, edit)
+	}
+	if err == nil && stored.Summary.Name == "" {
+		return b.storedEarlier(ctx, key, id, c)
 	}
 	return stored.Summary, err
 }
@@ -91,11 +99,14 @@ type unmet struct{ error }
 
 func (u unmet) Unwrap() error { return u.error }
 
-// test applies the condition to a record.
+// test applies the condition, if any, to a record.
 func (b *objects) test(record *bucket.Record) error {
+	if b.g.condition == nil {
+		return nil
+	}
 	var current *Object
-	if record.Live {
-		key := strings.TrimPrefix(record.Summary.Name, format.KindObject)
+	if record.Live && !record.Summary.IsMarker() {
+		key, _ := format.KeyOf(record.Summary.Name)
 		current = new((&found{Record: record, in: b}).object(key))
 	}
 	if err := b.g.condition(current); err != nil {

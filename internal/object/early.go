@@ -46,8 +46,9 @@ func (g *Gateway) Open(ctx context.Context, bucketName, key string, wanted func(
 	}
 	guess(b.Listed(format.KindObject + key))
 	f, err := b.readHinted(ctx, format.KindObject+key, func(record index.Record) { guess(b.openHint(record)) })
-	if err == nil && !f.Live {
-		err = ErrNoKey
+	var o Object
+	if err == nil {
+		o, err = f.current(key)
 	}
 	if err != nil {
 		early.abandon(g)
@@ -60,7 +61,7 @@ func (g *Gateway) Open(ctx context.Context, bucketName, key string, wanted func(
 	} else {
 		early.abandon(g)
 	}
-	return f.object(key), nil
+	return o, nil
 }
 
 // openHint returns nothing for a deletion, or for a record that the keys at hand do not open.

@@ -70,11 +70,8 @@ func (upload *found) complete(ctx context.Context, s *bucket.Slot, asked [32]byt
 // write, so none is refused for the object that another has stored.
 func (upload *found) testEarly(ctx context.Context, c *change) (err error) {
 	b := upload.in
-	if b.g.condition == nil {
-		return nil
-	}
 	c.id, err = b.deriveID(ctx, upload.Summary.Name)
-	if err != nil {
+	if err != nil || b.g.condition == nil {
 		return err
 	}
 	current, err := b.Read(ctx, c.name)
@@ -141,7 +138,11 @@ func (upload *found) completion(ctx context.Context) (*format.Completion, error)
 	if err != nil || upload.Stamp().Counter < floor {
 		return nil, err
 	}
-	return upload.Detail.Completed, nil
+	done := upload.Detail.Completed
+	if done != nil && upload.Detail.CompletedAs != nil {
+		done.Result.Label = *upload.Detail.CompletedAs
+	}
+	return done, nil
 }
 
 // agree writes an ending unless there is one, and returns the one that holds.
@@ -208,10 +209,16 @@ func (upload *found) await(ctx context.Context, chosen format.Ending) (*format.C
 
 // close deletes the upload's record, and then its parts. It goes on if the client leaves.
 func (upload *found) close(ctx context.Context, done *format.Completion) error {
+	tombstone := format.Content{Deleted: true, Detail: format.Detail{Completed: done}}
+	if done != nil && done.Result.Label.Serial != 0 {
+		label := done.Result.Label
+		label.Unfiled = nil
+		tombstone.Detail.CompletedAs = &label
+	}
 	closed := make(chan error, 1)
 	go func() {
 		ctx, b := context.WithoutCancel(ctx), upload.in.Unawaited()
-		if err := b.Store(ctx, upload.Summary.Name, format.Content{Deleted: true, Detail: format.Detail{Completed: done}}); err != nil {
+		if err := b.Store(ctx, upload.Summary.Name, tombstone); err != nil {
 			closed <- bucket.Unsettled(err)
 			return
 		}

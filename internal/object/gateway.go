@@ -10,6 +10,7 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/seal"
 	"keyroute.example/keyroute/mesh/budget"
@@ -42,7 +43,8 @@ type Config struct {
 type Gateway struct {
 	*bucket.Set
 	*transfers
-	condition Condition // nil for plain writes
+	reinstated *format.Content // the version whose ID, date and lock its Copy gets
+	condition  Condition       // nil for plain writes
 }
 
 // transfers is what a Gateway has for moving the bytes of all its callers.
@@ -54,6 +56,8 @@ type transfers struct {
 	member  identity.Key
 	spare   *semaphore.Weighted
 	players *players
+	filings *filings
+	turns   turns
 	guesses *budget.Retry
 	crowded chan struct{} // wakes Run
 }
@@ -72,6 +76,7 @@ func New(cfg Config) *Gateway {
 		UploadExpiry: cfg.UploadExpiry,
 		member:       cfg.Member.Key(),
 		spare:        semaphore.NewWeighted(spareBlocks),
+		filings:      newFilings(),
 		players:      newPlayers(),
 		guesses:      newGuesses(),
 		crowded:      make(chan struct{}, 1),

@@ -22,9 +22,14 @@ func (g *Gateway) List(ctx context.Context, name string, query Query) (Page, err
 	}
 	page := Page{Prefixes: listed.Prefixes, Truncated: listed.Truncated, Next: listed.Next}
 	for _, s := range listed.Objects {
-		o := public(s, s.Name[len(format.KindObject):])
-		o.Others = cmp.Or(s.Guest, format.TagOf(b.ID.Owner)) != format.TagOf(g.member)
-		page.Objects = append(page.Objects, o)
+		page.Objects = append(page.Objects, b.listed(s, s.Name[len(format.KindObject):]))
 	}
 	return page, nil
+}
+
+// listed is what a listing says of an object or a version.
+func (b *objects) listed(s format.Summary, key string) Summary {
+	o := public(s, key)
+	o.Others = cmp.Or(s.Guest, format.TagOf(b.ID.Owner)) != format.TagOf(b.g.member)
+	return o
 }

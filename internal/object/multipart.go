@@ -62,6 +62,9 @@ func (g *Gateway) CreateUpload(ctx context.Context, bucketName, key string, attr
 	if err != nil {
 		return "", err
 	}
+	if err := b.checkAsked(ctx, attributes); err != nil {
+		return "", err
+	}
 	raw := block.NewAffinity()
 	id := hex.EncodeToString(raw[:])
 	b.HasUploads.Store(true)

@@ -1,6 +1,7 @@
 package object
 
 import (
+	"cmp"
 	"context"
 	"encoding/hex"
 	"io"
@@ -21,10 +22,7 @@ func (g *Gateway) Stat(ctx context.Context, bucketName, key string) (Object, err
 	if err != nil {
 		return Object{}, err
 	}
-	if !f.Live {
-		return Object{}, ErrNoKey
-	}
-	return f.object(key), nil
+	return f.current(key)
 }
 
 func (f *found) object(key string) Object {
@@ -32,6 +30,8 @@ func (f *found) object(key string) Object {
 	if f.Summary.Earlier != 0 {
 		o.Earlier = time.UnixMilli(f.Summary.Earlier).UTC()
 	}
+	o.Taken = time.UnixMilli(cmp.Or(f.Detail.Taken, f.Lookup.Record.Taken)).UTC()
+	o.Lock = publicLock(f.Detail.Lock)
 	o.SharesDate = f.Summary.EarlierDate != 0
 	if f.Summary.Parts > 0 {
 		for _, s := range f.Detail.Segments {
@@ -67,6 +67,7 @@ func (g *Gateway) Copy(ctx context.Context, source Object, bucketName, key strin
 		return public(c.Summary, key), err
 	}
 	c := format.Content{Summary: from.Summary, Detail: format.Detail{Attributes: attributes, Segments: from.Detail.Segments}}
+	c.Summary.Label = format.Label{}
 	if format.KindObject+key == from.Summary.Name {
 		b.g = g.onlyIf(source.isCurrent)
 	}
@@ -76,7 +77,7 @@ func (g *Gateway) Copy(ctx context.Context, source Object, bucketName, key strin
 
 // isCurrent is the Condition of a copy onto itself, which must not bring back contents that have been replaced.
 func (o Object) isCurrent(current *Object) error {
-	if current == nil || current.stored.Stamp() != o.stored.Stamp() {
+	if current == nil || current.stored.ID() != o.stored.ID() || !current.stored.Repeats(o.stored.Content) {
 		return ErrChanged
 	}
 	return nil
@@ -84,12 +85,7 @@ func (o Object) isCurrent(current *Object) error {
 
 // Delete removes an object.
 func (g *Gateway) Delete(ctx context.Context, bucketName, key string) error {
-	b, err := g.open(ctx, bucketName)
-	if err != nil {
-		return err
-	}
-	b.HasUploads.Store(true) // the object's parts may have been left behind, and would keep its blocks
-	_, err = b.commit(ctx, change{name: format.KindObject + key, content: format.Content{Deleted: true}})
+	_, err := g.Remove(ctx, bucketName, key)
 	return err
 }
 
@@ -127,5 +123,5 @@ func public(s format.Summary, key string) Summary {
 	if s.Parts > 0 {
 		etag += "-" + strconv.Itoa(int(s.Parts))
 	}
-	return Summary{Key: key, Size: s.Size, ETag: etag, Modified: s.Time()}
+	return Summary{Key: key, Size: s.Size, ETag: etag, Modified: s.Time(), VersionID: publicID(s), Marker: s.IsMarker()}
 }

@@ -8,7 +8,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"reflect"
 	"slices"
 	"strings"
 	"time"
@@ -39,6 +38,7 @@ type Version struct {
 	Object     // its Key is empty if the version is Unreadable
 	Author     Author
 	Setting    bool
+	Filed      bool // it is of an S3 version's own record, and not of its object's
 	Unreadable bool // it does not open, so its writer was hostile or had keys that this device lacks
 	Leftover   bool // it is current, but ended with a deletion of its bucket
 }
@@ -51,19 +51,33 @@ func (v Version) Deleted() bool { return v.Record.Entry.Deleted }
 
 // Stands reports whether the version is current, and a read would not take it for a deletion.
 func (v Version) Stands() bool {
-	if !v.Current || v.Leftover || bucket.IsBlank(v.Record) {
+	if !v.Current || v.Leftover || bucket.IsBlank(v.Record) || v.Unreadable && v.Filed {
 		return false
 	}
 	return v.Unreadable || !v.Deleted()
 }
 
-// Repeats reports whether two readable versions have the same blocks and metadata. An equal MD5 would not do, as that is
-// only what their writers say.
+// Repeats reports whether two readable versions have the same blocks and metadata.
 func (v Version) Repeats(other Version) bool {
-	ours, theirs := v.stored.Detail, other.stored.Detail
-	return v.ETag == other.ETag && v.Size == other.Size && maps.Equal(ours.Attributes, theirs.Attributes) &&
-		reflect.DeepEqual(ours.Segments, theirs.Segments)
+	return v.stored.Repeats(other.stored.Content)
 }
+
+// Continues reports whether the write left an earlier one's S3 version in place, and changed at most its tags or its
+// lock.
+func (v Version) Continues(earlier Version) bool {
+	if v.Unreadable || earlier.Unreadable || v.Deleted() {
+		return false
+	}
+	a, b := v.stored, earlier.stored
+	return a.ID() == b.ID() && a.HasContentsOf(b.Content) && v.Modified.Equal(earlier.Modified) &&
+		maps.Equal(v.Attributes.WithTags(""), earlier.Attributes.WithTags(""))
+}
+
+// Hides reports whether the write left its name with nothing to read: it is a deletion, or an object's delete marker.
+func (v Version) Hides() bool { return v.Deleted() || v.Marker && !v.Filed }
+
+// Made is when an S3 version was first stored, on its writer's word. Its own record can be much later.
+func (v Version) Made() time.Time { return v.Summary.Taken }
 
 // Past is the history of one of the member's own buckets, which may have been deleted.
 type Past struct {
@@ -118,6 +132,9 @@ func (p *Past) FloorBefore(ctx context.Context, t time.Time) (floor uint64, _ er
 	return floor, err
 }
 
+// Versioned reports whether the bucket has versioning, or had when it was deleted.
+func (p *Past) Versioned() bool { return p.in.VersioningAtHand().Status != Unversioned }
+
 // NameOf is how the index knows an object.
 func (p *Past) NameOf(key string) index.Name { return p.in.OwnKeys().Name(format.KindObject + key) }
 
@@ -146,10 +163,11 @@ func (p *Past) open(sealed index.Version) (v Version, wanted bool) {
 	v.Leftover = sealed.Current && sealed.Record.Ended(p.life.Floor)
 	c, err := format.Open(p.in.OwnKeys(), sealed.Record)
 	if err != nil {
-		v.Unreadable = true
+		v.Unreadable, v.Filed = true, sealed.Record.Entry.Name.IsLockable()
 		return v, true
 	}
-	key, isObject := strings.CutPrefix(c.Summary.Name, format.KindObject)
+	v.Filed = format.IsVersion(c.Summary.Name)
+	key, isObject := format.KeyOf(c.Summary.Name)
 	if !isObject {
 		key, v.Setting = strings.CutPrefix(c.Summary.Name, format.KindSetting)
 	}
@@ -167,7 +185,7 @@ func (p *Past) Catalog(ctx context.Context) (*bucket.CatalogCheck, error) {
 
 // Revive makes the bucket again if it has been deleted, and lists it if it is not listed. It is shared with nobody then.
 func (p *Past) Revive(ctx context.Context) error {
-	err := p.in.g.CreateBucket(ctx, p.life.Bucket)
+	err := p.in.g.CreateBucketWith(ctx, p.life.Bucket, p.in.VersioningAtHand())
 	if errors.Is(err, ErrBucketExists) {
 		return nil
 	}
@@ -191,6 +209,9 @@ func (p *Past) Remove(ctx context.Context, v Version) (time.Time, error) {
 }
 
 func (p *Past) putBack(ctx context.Context, v Version, c format.Content) (time.Time, error) {
+	if !v.Setting && (p.Versioned() || !c.Deleted && v.stored.IsVersioned()) {
+		return p.putVersionBack(ctx, v, c.Deleted)
+	}
 	s, err := p.in.Reserve(ctx, v.stored.Summary.Name)
 	if err != nil {
 		return time.Time{}, err

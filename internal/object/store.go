@@ -56,7 +56,11 @@ type Summary struct {
 	Size     int64
 	ETag     string // without quotes
 	Modified time.Time
-	Others   bool // in a listing: it takes another member's quota
+	// VersionID is empty if the object was stored while its bucket had no versioning, and is not a listed version.
+	VersionID string
+	Marker    bool      // it is a delete marker
+	Taken     time.Time // when the seats took the write that made the version; set only in an Object
+	Others    bool      // in a listing: it takes another member's quota
 }
 
 // Attributes are headers kept with an object, by lower-case name: content-type, x-amz-meta-* and so on.
@@ -66,6 +70,7 @@ type Attributes = format.Attributes
 type Object struct {
 	Summary
 	Attributes Attributes
+	Lock       Lock
 	PartSizes  []int64 // nil unless it was a multipart upload
 	// Earlier is the latest time at which a client can have fetched a version before this one. It is zero if that was
 	// in an earlier second than Modified.
@@ -124,6 +129,7 @@ type Part struct {
 // Store is a member's buckets. Every read sees every write acknowledged before it began, through any
 // gateway.
 type Store interface {
+	Versions
 	Buckets(ctx context.Context) ([]Bucket, error)
 	CreateBucket(ctx context.Context, name string) error
 	StatBucket(ctx context.Context, name string) error

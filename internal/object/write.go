@@ -49,6 +49,9 @@ func (b *objects) write(ctx context.Context, w write) (_ format.Content, err err
 			wake.Signal(b.g.crowded)
 		}
 	}()
+	if err := b.checkAsked(ctx, w.attributes); err != nil {
+		return format.Content{}, err
+	}
 	began := b.g.Now().Add(-b.g.Caller.Place.Age())
 	key := block.NewUploadKey(b.g.Device)
 	s := format.Segment{Upload: key.ID, Key: seal.NewKey(), Size: w.body.Size}
@@ -73,7 +76,7 @@ func (b *objects) write(ctx context.Context, w write) (_ format.Content, err err
 	u.content.Detail.Segments = []format.Segment{u.segment}
 	if w.upload == "" {
 		u.content.Summary, err = b.commit(ctx, change{
-			name: w.name, content: u.content, generation: u.generation, began: began, slot: u.slot,
+			name: w.name, content: u.content, generation: u.generation, began: began, slot: u.slot, ahead: u.ahead,
 		})
 	} else {
 		u.content.Summary, err = u.slot.Commit(ctx, u.content, u.generation)
@@ -98,6 +101,7 @@ type writing struct {
 	reserving errgroup.Group
 	// These are set once reserving has ended well.
 	slot    *bucket.Slot // see reserveAhead
+	ahead   *ahead       // in its place, in a bucket with versioning
 	present uint64       // the generation
 }
 
@@ -184,6 +188,10 @@ func (u *writing) join(ctx context.Context) error {
 
 // reserve also checks that the multipart upload, if any, is still live.
 func (u *writing) reserve(ctx context.Context) (err error) {
+	if makesVersion(u.name, u.in.VersioningAtHand()) {
+		u.ahead, u.present, err = u.in.beginAhead(ctx, change{name: u.name, content: u.content})
+		return err
+	}
 	var checking errgroup.Group
 	if u.upload != "" {
 		checking.Go(func() error { return u.check(ctx) })

@@ -195,7 +195,8 @@ func (v *view) open(ctx context.Context, changes []index.Change) ([]*update, err
 
 // mayOutlast reports whether the entry is of an object below the floor. Only its record says whether that has ended.
 func mayOutlast(e sorted.Entry, stamp index.Stamp, floor uint64) bool {
-	return stamp.Counter < floor && len(e.Value) > 0 && strings.HasPrefix(e.Name, format.KindObject)
+	isObject := strings.HasPrefix(e.Name, format.KindObject) || format.IsVersion(e.Name)
+	return stamp.Counter < floor && len(e.Value) > 0 && isObject
 }
 
 // confirm reads the updates' records from a quorum, with their signatures.
@@ -266,7 +267,7 @@ func (v *view) seeker(ctx context.Context, kind string, q Query) (seeker, error)
 				}
 				e.Value = doubts[0].Value
 			}
-			if len(e.Value) > 0 && (len(hidden) == 0 || !hidden[v.access.Keys.Name(e.Name)]) {
+			if len(e.Value) > 0 && (len(hidden) == 0 || !hidden[format.Hash(v.access.Keys.NameKey(), e.Name)]) {
 				s, err := summaryOf(e)
 				return s, err == nil, err
 			}

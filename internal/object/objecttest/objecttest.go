@@ -8,6 +8,7 @@ import (
 	"slices"
 	"sync"
 	"testing"
+	"time"
 
 	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/block"
@@ -133,6 +134,8 @@ func (s seats) Reserve(_ context.Context, bucket index.Bucket, name index.Name) 
 	s.reserved[key] = index.Stamp{Counter: counter, Tie: rand.Uint64()}
 	held := s.current(bucket, name)
 	reservation := index.Reservation{Stamp: s.reserved[key], Policy: policy.Entry.Stamp, Generation: 1}
+	now := time.Now()
+	reservation.Promised, reservation.Taken, reservation.Slowest = now, now, now
 	reservation.Write = index.WriteID(reservation.Stamp.Tie)
 	reservation.Current = index.Lookup{Record: held, Policy: policy.Entry.Stamp, Generation: 1}
 	if !held.Entry.Stamp.IsZero() {

@@ -55,9 +55,9 @@ func (c *copier) run(ctx context.Context) error {
 		keys, ctx := errgroup.WithContext(ctx)
 		keys.SetLimit(parallelKeys)
 		for _, h := range batch {
-			name := h[0].Summary.Name
+			_, isObject := h[0].objectKey()
 			// Unfinished uploads end with the old bucket, as their clients' ids are of no use in the new.
-			if strings.HasPrefix(name, format.KindObject) || strings.HasPrefix(name, format.KindSetting) {
+			if isObject || strings.HasPrefix(h[0].Summary.Name, format.KindSetting) {
 				keys.Go(func() error { return c.copyName(ctx, h) })
 			}
 		}
@@ -75,8 +75,13 @@ func (c *copier) run(ctx context.Context) error {
 // blocks have been collected since. To take it would make the object unreadable for good.
 func (c *copier) copyName(ctx context.Context, h history) error {
 	h = slices.DeleteFunc(h, func(o opened) bool { return !o.counts() })
+	h = h[max(h.newest(), 0):]
 	for i, o := range h {
 		exists, sleepers := c.holders.have(ctx, c.blocksOf(o), everywhere)
+		if exists {
+			h[i].Content, sleepers = c.portable(ctx, o)
+			exists = len(sleepers) == 0
+		}
 		if err := ctx.Err(); err != nil {
 			return err
 		}
@@ -107,6 +112,9 @@ func (c *copier) write(ctx context.Context, h history) error {
 	}
 	if current.Summary.Name != "" && !c.into.Hidden() { // the owner may have written it
 		return nil
+	}
+	if format.IsVersion(chosen.Summary.Name) { // an earlier record's lock would keep the later ones out
+		return c.into.Write(ctx, chosen)
 	}
 	live := !current.Deleted
 	for i, o := range slices.Backward(h) {
@@ -153,7 +161,7 @@ func (c *copier) note(h history, chosen int) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	live := chosen < len(h) && !h[chosen].Deleted
-	if live {
+	if live && h[chosen].isObject() {
 		c.result.Objects++
 	}
 	switch {

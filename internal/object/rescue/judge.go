@@ -3,7 +3,6 @@ package rescue
 import (
 	"context"
 	"slices"
-	"strings"
 	"time"
 
 	"keyroute.example/keyroute/internal/consent"
@@ -32,6 +31,7 @@ type opened struct {
 	unconfirmed bool // it is doubted, and fewer than witnesses homes have it
 	apart       bool // and so it does not count
 	ended       bool // it is from before its bucket was last deleted
+	retained    bool // see isRetained
 }
 
 func (o opened) counts() bool { return !o.apart && !o.ended }
@@ -43,7 +43,7 @@ func (o opened) step(bucket index.Bucket, more ...any) consent.Step {
 
 // objectKey returns the key, if the version is an object's.
 func (o opened) objectKey() (key string, isObject bool) {
-	return strings.CutPrefix(o.Summary.Name, format.KindObject)
+	return format.KeyOf(o.Summary.Name)
 }
 
 func (s *Service) judgeOf(f *file, withDoubted bool) (*judge, error) {
@@ -78,7 +78,7 @@ func (j *judge) doubts(v version) bool {
 // weigh sets a doubted version apart if too few homes have it. Every true write from before a revocation is doubted
 // too, so doubt alone would empty the bucket. And where only one home has a copy left, there is only its word to take.
 func (j *judge) weigh(v version) opened {
-	o := opened{version: v, ended: v.Record.Ended(j.floor)}
+	o := opened{version: v, ended: v.Record.Ended(j.floor), retained: v.isRetained(time.Now())}
 	o.unconfirmed = v.homes < witnesses && j.doubts(v)
 	o.apart = o.unconfirmed && !j.withDoubted && v.homes < j.homes
 	return o
@@ -87,8 +87,14 @@ func (j *judge) weigh(v version) opened {
 // history is the versions of one name that open, the highest first.
 type history []opened
 
-// newest is the position of the highest version that counts, or -1.
-func (h history) newest() int { return slices.IndexFunc(h, opened.counts) }
+// newest is the position of the highest version that counts, or -1. Nothing can rightly have ended a compliance lock
+// that is still in force, so a record with one comes first.
+func (h history) newest() int {
+	if i := slices.IndexFunc(h, func(o opened) bool { return o.counts() && o.retained }); i >= 0 {
+		return i
+	}
+	return slices.IndexFunc(h, opened.counts)
+}
 
 // isWithheld reports whether a version is set apart, and would otherwise be later than the newest.
 func (h history) isWithheld(i int) bool {
@@ -176,8 +182,8 @@ func (t *Tally) add(h history, i int) {
 		t.Unconfirmed++
 	}
 	switch {
-	case o.Deleted:
-	case isNewest:
+	case o.Deleted, o.Summary.IsMarker():
+	case isNewest && o.isObject():
 		t.Objects++
 		t.Bytes += o.Summary.Size
 	default:

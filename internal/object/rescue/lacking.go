@@ -48,7 +48,8 @@ type Lack struct {
 	Shown    string   `json:"shown"`  // the read-only bucket that has them
 	Others   string   `json:"others"` // the one that has those which are set apart
 	Objects  int64    `json:"objects"`
-	Apart    int64    `json:"apart"` // of those. They are not copied, but the owner must hear of them before letting go.
+	Apart    int64    `json:"apart"`  // of those. They are not copied, but the owner must hear of them before letting go.
+	Locked   int64    `json:"locked"` // of the others. They cannot be ignored.
 	Examples []string `json:"examples,omitempty"`
 	Sources           // a copy that has failed may have more
 	Transfer
@@ -167,7 +168,7 @@ func (s *Service) compare(ctx context.Context, inv *inventory, bucket index.Buck
 	}
 	c.Transfer = c.transfer.Transfer
 	if q.Treatment == Ignore {
-		return c, f.markCompared(copies, c.Unshown)
+		return c, f.markCompared(copies, c.Unshown+c.Locked)
 	}
 	return c, f.markCompared(sources.readOf(copies), c.Objects-c.Copied)
 }
@@ -203,7 +204,8 @@ func (c *comparison) treat(ctx context.Context, h history, treatment Treatment) 
 	case !c.transfer.may(c.steps, step):
 		treatment = Show
 	}
-	settled := !lacks || treatment == Ignore
+	locked := lacks && o.retained && !o.apart // if it were ignored, the owner could let go of it
+	settled := !lacks || treatment == Ignore && !locked
 	if lacks && treatment == CopyBack && !o.apart {
 		if settled, err = c.transfer.copy(ctx, o); err != nil {
 			return err
@@ -216,6 +218,9 @@ func (c *comparison) treat(ctx context.Context, h history, treatment Treatment) 
 	}
 	if lacks {
 		c.Objects++
+	}
+	if locked {
+		c.Locked++
 	}
 	if lacks && o.apart {
 		c.Apart++
@@ -246,8 +251,13 @@ func (c *comparison) lacks(ctx context.Context, h history) (bool, index.Stamp, e
 		return c.replaced, index.Stamp{}, nil // the owner may have deleted it because it seemed empty
 	case err != nil:
 		return false, stamp, err
+	case !c.replaced && newest.Record.Entry.Stamp.Compare(stamp) <= 0:
+		return false, over, nil
+	case newest.IsVersioned(): // a copy replaces nothing
+		lacked, err := c.transfer.lackedVersions(ctx, newest)
+		return len(lacked) > 0, index.Stamp{}, err
 	case !c.replaced:
-		return newest.Record.Entry.Stamp.Compare(stamp) > 0, over, nil
+		return true, over, nil
 	case isCurrent(newest):
 		return false, over, nil
 	}
@@ -301,9 +311,7 @@ func (t *transfer) copy(ctx context.Context, o opened) (copied bool, _ error) {
 	if err := t.makeBucket(ctx); err != nil {
 		return false, err
 	}
-	key, _ := o.objectKey()
-	source := t.objects.Loose(t.from, key, o.Content)
-	_, err := t.objects.Copy(ctx, source, t.into, key, source.Attributes)
+	err := t.store(ctx, o)
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	switch {

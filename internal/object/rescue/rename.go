@@ -62,7 +62,7 @@ func (s *Service) RestoreAs(ctx context.Context, q AsRequest) (result AsResult, 
 		for _, o := range standing(batch) {
 			keys.Go(func() error {
 				_, stamp, err := s.Objects.Record(ctx, q.As, o.Summary.Name)
-				if err == nil && stamp.IsZero() && t.may(q.Steps, o.step(j.bucket)) {
+				if err == nil && (stamp.IsZero() || o.IsVersioned()) && t.may(q.Steps, o.step(j.bucket)) {
 					_, err = t.copy(ctx, o)
 				}
 				return err

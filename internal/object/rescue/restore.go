@@ -201,7 +201,7 @@ func (s *Service) restoreBucket(ctx context.Context, inv *inventory, planned Pla
 	if err := c.run(ctx); err != nil || len(restored.Awaited) > 0 {
 		return restored, err
 	}
-	if err := into.Open(ctx); err != nil {
+	if err := into.Open(ctx, bucket.OpenPolicy(planned.from.keys, planned.from.policy).Versioning); err != nil {
 		return restored, err
 	}
 	restored.Open = true

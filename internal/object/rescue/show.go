@@ -3,6 +3,7 @@ package rescue
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
 
+	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/object/format"
 )
 
@@ -80,15 +82,19 @@ func fillViews(tx *bbolt.Tx, number uint64, batch []history) error {
 		key, _ := h[0].objectKey()
 		shown := h.newest()
 		for i, o := range h {
-			switch {
-			case o.Deleted:
-			case i == shown:
-				err = newest.Put([]byte(key), o.key())
-			default:
-				err = others.Put([]byte(o.label(key, h.isWithheld(i))), o.key())
-			}
-			if err != nil {
-				return err
+			// A table's value is the record's key, and then the version's place among those in the record.
+			for place, v := range o.Versions() {
+				at := append(o.key(), byte(place)) //nolint:gosec // a summary has room for fewer than 256
+				switch {
+				case v.Summary.IsMarker():
+				case i == shown && place == 0 && o.isObject():
+					err = newest.Put([]byte(key), at)
+				default:
+					err = others.Put([]byte(o.label(key, v, h.isWithheld(i))), at)
+				}
+				if err != nil {
+					return err
+				}
 			}
 		}
 	}
@@ -96,13 +102,19 @@ func fillViews(tx *bbolt.Tx, number uint64, batch []history) error {
 }
 
 // label is the key under which a version that is not the newest is shown.
-func (o opened) label(key string, withheld bool) string {
+func (o opened) label(key string, v format.Content, withheld bool) string {
 	prefix := "older/"
 	if withheld {
 		prefix = "doubted/"
 	}
 	unique := o.key()
-	suffix := fmt.Sprintf("~%s~%x", o.Summary.Time().Format("2006-01-02T150405Z"), unique[len(unique)-16:][:6])
+	unique = unique[len(unique)-16:][:6]
+	// Several records can have one S3 version, which is shown once. A thief's other contents under its ID are not it.
+	if o.IsVersioned() {
+		sum := sha256.Sum256(codec.Marshal([]any{v.ID(), v.Detail.Segments}))
+		unique = sum[:len(unique)]
+	}
+	suffix := fmt.Sprintf("~%s~%x", v.Summary.Time().Format("2006-01-02T150405Z"), unique)
 	if room := format.MaxKey - len(prefix) - len(suffix); len(key) > room {
 		key = strings.ToValidUTF8(key[:room], "")
 	}

@@ -9,6 +9,7 @@ import (
 
 	"go.etcd.io/bbolt"
 
+	"keyroute.example/keyroute/internal/index/found"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/object/listing"
@@ -56,17 +57,22 @@ func (v *view) read(do func(seek func(from string) (string, format.Content, erro
 		if err != nil {
 			return err
 		}
+		keySize := len(keyOf(found.Version{})) // see fillViews
 		shown := tx.Bucket(viewTable(v.kind, a.Views)).Cursor()
 		return do(func(from string) (string, format.Content, error) {
 			key, at := shown.Seek([]byte(from))
 			if key == nil {
 				return "", format.Content{}, nil
 			}
-			version, err := v.decode(tx.Bucket(recordsTable).Get(at))
+			version, err := v.decode(tx.Bucket(recordsTable).Get(at[:keySize]))
 			if err != nil {
 				return "", format.Content{}, err
 			}
 			content, err := format.Open(v.keys, version.Record)
+			if err == nil && len(at) > keySize && at[keySize] > 0 {
+				content = content.Versions()[at[keySize]]
+			}
+			content.Summary.Label = format.Label{} // a view has no versions
 			return string(key), content, err
 		})
 	})

@@ -30,7 +30,7 @@ const (
 	// maxHeight is that of a run of several packs: its root names one page in each, which names the leaves there.
 	maxHeight = 2
 	// maxName is more than any record's name.
-	maxName = 2 << 10
+	maxName = 4 << 10
 )
 
 // ErrDamaged means that a page or a set is malformed. Only a gateway with the bucket's keys can have made it so.

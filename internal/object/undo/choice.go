@@ -38,8 +38,9 @@ type choice struct {
 	ended   bool             // no earlier version matters
 	met     bool             // a version from before that time
 
-	undone  time.Time // when the latest write was taken, if it is an undo's and later than that time
-	skipped bool      // the version of that time, as it cannot be read
+	written index.Stamp // of the latest write that is no undo's
+	undone  time.Time   // when the latest write was taken, if it is an undo's and later than that time
+	skipped bool        // the version of that time, as it cannot be read
 }
 
 func (c *choice) meet(v object.Version, tookEffect bool) {
@@ -49,10 +50,15 @@ func (c *choice) meet(v object.Version, tookEffect bool) {
 	if v.Stands() {
 		c.current = &v
 	}
+	if c.written.IsZero() && !v.Record.Undoes {
+		c.written = v.Record.Entry.Stamp
+	}
 	if !tookEffect || c.ended {
 		return
 	}
-	if !v.Taken().Before(c.before) {
+	// An S3 version gets its own record only once another has taken its place.
+	filedLate := v.Filed && !v.Unreadable && !v.Deleted() && v.Record.Parent.IsZero() && v.Made().Before(c.before)
+	if !v.Taken().Before(c.before) && !filedLate {
 		if c.oldest == nil && !c.met && v.Record.Undoes {
 			c.undone = v.Taken()
 		}
@@ -87,6 +93,10 @@ func (c *choice) step() consent.Step {
 	if c.current != nil {
 		goes = c.current.Record.Entry.Stamp
 	}
+	// An undo rewrites an object's record with each S3 version that it brings back, and may have done so already.
+	if c.subject().VersionID != "" || len(c.wanted) > 0 && c.wanted[0].VersionID != "" {
+		goes = c.written
+	}
 	if len(c.wanted) > 0 {
 		comes = c.wanted[0].Record.Entry.Stamp
 	}
@@ -101,8 +111,14 @@ func (c *choice) skip() {
 
 // action takes how far the owner has let the bucket's past go.
 func (c *choice) action(dropped index.Since) Action {
+	hidden := c.current == nil || !c.current.Unreadable && c.current.Hides()
 	switch {
-	case len(c.wanted) > 0 && c.current == nil:
+	case len(c.wanted) > 0 && c.wanted[0].Hides():
+		if hidden && c.current != nil {
+			return Nothing
+		}
+		return Remove // its marker must come back, or it would not hide the versions that do
+	case len(c.wanted) > 0 && hidden:
 		return Undelete
 	case len(c.wanted) > 0 && !c.current.Unreadable && c.current.Repeats(c.wanted[0]):
 		return Nothing
@@ -112,7 +128,7 @@ func (c *choice) action(dropped index.Since) Action {
 		return Missing
 	case !c.met && c.oldest != nil && outlivedItsParent(*c.oldest, dropped):
 		return Expired
-	case c.current != nil:
+	case !hidden && !c.current.Filed: // an undo deletes no S3 version
 		return Remove
 	}
 	return Nothing

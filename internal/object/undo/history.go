@@ -27,6 +27,9 @@ const (
 	Added       Kind = "added"
 	Overwritten Kind = "overwritten"
 	Deleted     Kind = "deleted"
+	Erased      Kind = "deleted by version id"
+	Uncovered   Kind = "taken back to an older version" // as the current one was deleted by its id
+	Relabelled  Kind = "given new tags or a new lock"
 	Undone      Kind = "undone"      // put back or removed by an undo
 	PassedOver  Kind = "passed over" // it failed, or lost to a write that was under way at the same time
 )
@@ -69,13 +72,23 @@ type History struct {
 
 // kindOf says what a write that took effect did. before is the one that it replaced, or nil. A deletion of nothing has no kind.
 func kindOf(v object.Version, before *object.Version) Kind {
-	replaces := before != nil && !before.Deleted()
+	replaces := before != nil && !before.Hides()
 	switch {
+	case v.Filed && v.Deleted() && replaces:
+		return Erased
+	case v.Filed && (!replaces || v.Continues(*before)): // it follows a write of the object's record
+		return ""
 	case v.Record.Undoes && v.Author.AccessKey != bucket.ByRestore:
 		return Undone
-	case v.Deleted() && replaces:
+	case before != nil && v.Continues(*before) && v.Record.Tidies:
+		return ""
+	case before != nil && v.Continues(*before):
+		return Relabelled
+	case before != nil && v.Record.Tidies && !v.Hides():
+		return Uncovered
+	case v.Hides() && replaces:
 		return Deleted
-	case v.Deleted():
+	case v.Hides():
 		return ""
 	case replaces:
 		return Overwritten
@@ -126,7 +139,10 @@ func (s *story) name(before *object.Version) {
 	}
 	kind := kindOf(*s.newer, before)
 	if s.row >= 0 {
-		s.writes[s.row].Kind = cmp.Or(kind, Deleted)
+		s.writes[s.row].Kind = kind
+		if kind == "" && s.newer.Hides() && !s.newer.Record.Tidies {
+			s.writes[s.row].Kind = Deleted
+		}
 	}
 	if kind != "" && s.newer.Record.Taken != 0 {
 		at := s.newer.Taken()
@@ -135,8 +151,8 @@ func (s *story) name(before *object.Version) {
 }
 
 func writeOf(v object.Version) Write {
-	w := Write{Kind: PassedOver, Author: v.Author, Deletes: v.Deleted(), Unreadable: v.Unreadable, DaysLeft: v.Left}
-	w.Current = v.Current && (v.Deleted() || !v.Leftover)
+	w := Write{Kind: PassedOver, Author: v.Author, Deletes: v.Hides(), Unreadable: v.Unreadable, DaysLeft: v.Left}
+	w.Current = v.Current && !v.Filed && (v.Deleted() || !v.Leftover)
 	if v.Leftover && !v.Deleted() {
 		w.DaysLeft = index.Retention // they begin once the seats sweep it away
 	}
@@ -159,14 +175,14 @@ func Read(ctx context.Context, objects *object.Gateway, scope Scope) (History, e
 	begin := func() *story { return &story{bursts: bursts{}} }
 	err = follow(ctx, past, scope.query(past), begin, func(stories []*story) error {
 		for _, s := range stories {
-			if s.key == nil || s.key.Setting || !scope.has(*s.key) {
+			if s.key == nil || s.key.Setting || !scope.has(past, *s.key) {
 				continue
 			}
 			s.name(nil)
 			h.KeptVersions += s.keptVersions
 			h.KeptBytes += s.keptBytes
 			if scope.isObject() {
-				h.Writes, h.Cut = s.writes, s.cut
+				h.addWrites(s)
 				continue
 			}
 			for _, b := range s.bursts {
@@ -179,6 +195,17 @@ func Read(ctx context.Context, objects *object.Gateway, scope Scope) (History, e
 		h.Bursts, h.Cut = h.Bursts[:maxRows], true
 	}
 	return h, err
+}
+
+// addWrites takes those of one name. An object with S3 versions has several names.
+func (h *History) addWrites(s *story) {
+	first := len(h.Writes) == 0
+	h.Writes = append(h.Writes, slices.DeleteFunc(s.writes, func(w Write) bool { return w.Kind == "" })...)
+	if !first {
+		slices.SortStableFunc(h.Writes, func(a, b Write) int { return b.Time.Compare(a.Time) })
+	}
+	h.Cut = h.Cut || s.cut || len(h.Writes) > maxRows
+	h.Writes = h.Writes[:min(len(h.Writes), maxRows)]
 }
 
 // bursts holds writes by the burstGap in which they began, so that a long history takes little memory.

@@ -22,9 +22,9 @@ type Scope struct {
 func (s Scope) isObject() bool { return s.Key != "" && !s.Prefix }
 
 // has takes a version that query has selected. Settings, and names that are not known, go with the whole bucket.
-func (s Scope) has(v object.Version) bool {
+func (s Scope) has(past *object.Past, v object.Version) bool {
 	if s.isObject() {
-		return true
+		return v.Record.Entry.Name == past.NameOf(s.Key) || v.Filed && v.Key == s.Key
 	}
 	if v.Setting || v.Unreadable {
 		return s.Key == ""
@@ -33,7 +33,7 @@ func (s Scope) has(v object.Version) bool {
 }
 
 func (s Scope) query(past *object.Past) index.HistoryQuery {
-	if !s.isObject() {
+	if !s.isObject() || past.Versioned() { // then each of its versions has a name of its own
 		return index.HistoryQuery{}
 	}
 	name := past.NameOf(s.Key)

@@ -197,7 +197,8 @@ func (r *run) revive(ctx context.Context) error {
 // settle deals with some names.
 func (r *run) settle(ctx context.Context, choices []*choice) error {
 	r.later = r.later || slices.ContainsFunc(choices, func(c *choice) bool { return c.oldest != nil })
-	choices = slices.DeleteFunc(choices, func(c *choice) bool { return c.subject() == nil || !r.has(*c.subject()) })
+	outside := func(c *choice) bool { return c.subject() == nil || !r.has(r.past, *c.subject()) }
+	choices = slices.DeleteFunc(choices, outside)
 	if err := r.skipMissing(ctx, choices); err != nil {
 		return err
 	}
@@ -254,7 +255,7 @@ func (r *run) act(ctx context.Context, c *choice, action Action) (err error) {
 	case !r.Steps.Allows(c.step()):
 		r.leaveAlone(c)
 		return nil
-	case action == Remove:
+	case len(c.wanted) == 0:
 		began, err = r.past.Remove(ctx, *c.subject())
 	default:
 		began, err = r.past.Restore(ctx, c.wanted[0])

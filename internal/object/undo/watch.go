@@ -49,6 +49,7 @@ type life struct {
 	from, until time.Time // until is zero if it lasts, or if an undo has since dealt with the object
 	endedBy     object.Author
 	deleted     bool // rather than overwritten
+	filed       bool // it is that of an S3 version's own record
 }
 
 func (l life) spans(t time.Time) bool {
@@ -78,10 +79,12 @@ func (l *lives) meet(v object.Version, tookEffect bool) {
 		l.undone = true
 		return
 	}
-	if !v.Deleted() {
-		one := life{from: v.Taken()}
+	if !v.Hides() && l.newer != nil && l.newer.Continues(v) {
+		l.all[len(l.all)-1].from = v.Taken()
+	} else if !v.Hides() {
+		one := life{from: v.Taken(), filed: v.Filed}
 		if l.newer != nil {
-			one.until, one.endedBy, one.deleted = l.newer.Taken(), l.newer.Author, l.newer.Deleted()
+			one.until, one.endedBy, one.deleted = l.newer.Taken(), l.newer.Author, l.newer.Hides()
 		} else if !v.Current || v.Leftover {
 			one.until, one.deleted = l.now, true
 		}
@@ -125,7 +128,12 @@ func watchBucket(ctx context.Context, objects *object.Gateway, name string) (Mas
 	}
 	now := objects.Now().Add(index.Leeway) // the seats' clocks may be ahead
 	sample, err := sampleOf(ctx, past, now, index.TagOf(objects.Device))
-	change := largestChange(sample, now)
+	// Objects and their older versions are judged apart, as either may far outnumber the other.
+	change := largestChange(slices.DeleteFunc(slices.Clone(sample), func(l life) bool { return l.filed }), now)
+	ofVersions := largestChange(slices.DeleteFunc(sample, func(l life) bool { return !l.filed }), now)
+	if ofVersions.Percent > change.Percent {
+		change = ofVersions
+	}
 	change.Bucket, change.BucketDeleted = name, !past.Exists
 	return change, err
 }

@@ -1,0 +1,193 @@
+package object
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+
+	"keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object/format"
+)
+
+// deleteBatch is how many deletions one head takes. They must fit in its summary, beside the longest key.
+const deleteBatch = 64
+
+// Deleted is what has become of one version that was to be deleted.
+type Deleted struct {
+	Marker bool  // it was a delete marker
+	Err    error // ErrLocked or ErrBadVersion, if it stays
+}
+
+// DeleteVersions implements Versions.
+func (g *Gateway) DeleteVersions(
+	ctx context.Context, bucketName, key string, ids []string, bypass bool,
+) ([]Deleted, error) {
+	return g.deleteVersions(ctx, bucketName, key, ids, bypass, func(*draft) error { return nil })
+}
+
+// Prune implements Versions.
+func (g *Gateway) Prune(ctx context.Context, bucketName, key string, latest Summary, ids []string) ([]Deleted, error) {
+	return g.deleteVersions(ctx, bucketName, key, ids, false, func(d *draft) error {
+		now := public(d.record.Summary, key)
+		sameID := orNull(now.VersionID) == orNull(latest.VersionID)
+		sameContents := now.Marker || now.ETag == latest.ETag
+		if !d.record.Live || !sameID || !sameContents || !now.Modified.Equal(latest.Modified) {
+			return ErrChanged
+		}
+		return nil
+	})
+}
+
+func orNull(id string) string {
+	if id == "" {
+		return NullVersion
+	}
+	return id
+}
+
+func (g *Gateway) deleteVersions(
+	ctx context.Context, bucketName, key string, ids []string, bypass bool, check func(*draft) error,
+) ([]Deleted, error) {
+	b, err := g.open(ctx, bucketName)
+	if err != nil {
+		return nil, err
+	}
+	b = b.tidying()
+	b.HasUploads.Store(true) // as in Remove
+	var (
+		all    []Deleted
+		stored format.Content
+	)
+	for batch := range slices.Chunk(ids, deleteBatch) {
+		var results []Deleted
+		stored, err = b.editHead(ctx, key, 0, func(d *draft) (err error) {
+			if err := check(d); err != nil {
+				return err
+			}
+			results, err = d.delete(ctx, batch, bypass)
+			return err
+		})
+		if err != nil {
+			return nil, err
+		}
+		all = append(all, results...)
+	}
+	if !stored.Deleted && len(stored.Summary.Label.Unfiled) > maxCarried { // each listing would fetch them
+		if _, err := b.editHead(ctx, key, 0, func(*draft) error { return nil }); err != nil {
+			g.Log.Debug("an object's record goes on naming its deleted versions", "error", err)
+		}
+	}
+	return all, nil
+}
+
+// delete deletes those of the versions that no lock keeps. If the current one is among them, the next takes its place.
+func (d *draft) delete(ctx context.Context, ids []string, bypass bool) ([]Deleted, error) {
+	results, versions := make([]Deleted, len(ids)), make([]format.Content, len(ids))
+	var finding errgroup.Group
+	for i, given := range ids {
+		id, err := parseID(given, d.Head)
+		if err != nil {
+			results[i].Err, versions[i].Deleted = err, true
+			continue
+		}
+		finding.Go(func() (err error) {
+			versions[i], err = d.find(ctx, id)
+			return err
+		})
+	}
+	if err := finding.Wait(); err != nil {
+		return nil, err
+	}
+	hadCurrent, changed := !d.Current.Deleted, false
+	for i, version := range versions {
+		if version.Deleted {
+			continue
+		}
+		err := d.deleteOne(version, bypass)
+		if err != nil && !errors.Is(err, ErrLocked) {
+			return nil, err
+		}
+		results[i] = Deleted{Marker: version.Summary.IsMarker(), Err: err}
+		changed = changed || err == nil
+	}
+	if !changed {
+		return results, errNothingToDo
+	}
+	if hadCurrent && d.Current.Deleted && d.record.IsVersioned() {
+		return results, d.uncover(ctx)
+	}
+	return results, nil
+}
+
+// deleteOne applies the gateway's condition to the version itself.
+func (d *draft) deleteOne(version format.Content, bypass bool) error {
+	if err := d.in.test(&bucket.Record{Content: version, Live: true}); err != nil {
+		return err
+	}
+	unlocked, err := d.relock(version, index.Lock{}, bypass && !version.Detail.Lock.Hold)
+	if err != nil {
+		return err
+	}
+	if d.IsCurrent(version.ID()) && !d.Filed && version.Detail.Lock.IsZero() {
+		d.Current.Deleted = true
+		return nil
+	}
+	gone := format.Gone(d.Key, version.ID())
+	gone.Waiver = unlocked.Waiver
+	d.insist(gone)
+	return nil
+}
+
+// uncover makes the newest version that is left current, if there is one.
+func (d *draft) uncover(ctx context.Context) error {
+	d.Filed = false
+	for _, carried := range d.Versions() {
+		d.place(carried)
+	}
+	// Each change can hide one record. The head is replaced only if no other change has been decided meanwhile.
+	listed, err := d.in.First(ctx, format.VersionsOf(d.Key), "", len(d.Changes)+1)
+	if err != nil {
+		return err
+	}
+	i := slices.IndexFunc(listed, func(s format.Summary) bool { return d.Change(s.Label.ID) == nil })
+	if i < 0 {
+		return nil
+	}
+	next, _, err := d.in.weigh(ctx, d.Head, listed[i].Label.ID)
+	if err == nil && !next.Deleted {
+		d.place(next)
+	}
+	return err
+}
+
+// DeleteBucket deletes a bucket that has no object and no version. It first finishes the deletions of versions that
+// were cut off, as no listing shows those.
+func (g *Gateway) DeleteBucket(ctx context.Context, name string) error {
+	for finished := ""; ; {
+		refusal := g.Set.DeleteBucket(ctx, name)
+		full, _ := errors.AsType[bucket.NotEmpty](refusal)
+		key, id, isVersion := format.SplitVersionName(full.Name)
+		if !isVersion || full.Name == finished {
+			return refusal
+		}
+		b, err := g.open(ctx, name)
+		if err != nil {
+			return err
+		}
+		record, err := b.Read(ctx, format.KindObject+key)
+		if err != nil {
+			return err
+		}
+		head := headOf(record)
+		if record.Live || head.Change(id) == nil {
+			return refusal
+		}
+		if _, err := b.fileChanges(ctx, head); err != nil {
+			return err
+		}
+		finished = full.Name
+	}
+}

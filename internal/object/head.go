@@ -1,0 +1,247 @@
+package object
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+
+	"keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object/format"
+)
+
+const (
+	// maxCarried is how many changes of earlier writes a head may carry on. A writer that finds more files them first.
+	maxCarried = 8
+	// maxSerial is far beyond any true one. A head that a thief has given more starts again from the time.
+	maxSerial = 1 << 62
+)
+
+// errNothingToDo ends an edit of a head that has found no reason to write.
+var errNothingToDo = errors.New("the object's versions are to stay as they are")
+
+// errTooLarge ends one whose versions have more parts than a record can name.
+var errTooLarge = errors.New("two versions do not fit in one record")
+
+// unfiled ends an edit that can go on once these changes have been filed.
+type unfiled struct{ head format.Head }
+
+func (unfiled) Error() string { return "earlier changes to the object's versions are not finished" }
+
+// draft is a head that is being edited, under a reservation.
+type draft struct {
+	format.Head
+	in     *objects
+	slot   *bucket.Slot
+	record *bucket.Record // that it replaces
+	// generation is the oldest in which the blocks that it names were written, or seen in another record.
+	generation uint64
+	awaited    []uint64 // the tokens of the changes that must be filed before the client has its answer
+}
+
+// editHead replaces an object's head by what edit makes of it, and returns that. id is as for bucket.UpdateOnce.
+func (b *objects) editHead(
+	ctx context.Context, key string, id index.WriteID, edit func(*draft) error,
+) (format.Content, error) {
+	var awaited []uint64
+	stored, err := b.swapHead(ctx, key, id, func(d *draft) error {
+		err := edit(d)
+		awaited = append(awaited, d.awaited...)
+		return err
+	})
+	if errors.Is(err, errNothingToDo) {
+		return stored, nil
+	}
+	if err != nil || len(stored.Summary.Label.Unfiled) == 0 {
+		return stored, err
+	}
+	all, urgent := format.HeadOf(stored), format.HeadOf(stored)
+	go func() {
+		if _, err := b.fileChanges(context.WithoutCancel(ctx), all); err != nil {
+			b.g.Log.Debug("a version stays in its object's record until the next write", "error", err)
+		}
+	}()
+	urgent.Changes = slices.DeleteFunc(urgent.Changes, func(c format.Change) bool {
+		return !slices.Contains(awaited, c.Token)
+	})
+	refused, err := b.fileChanges(ctx, urgent)
+	for _, r := range refused { // the seats' clocks differ. The next edit takes the change back.
+		err = r
+	}
+	if err != nil {
+		return stored, bucket.Unsettled(err)
+	}
+	return stored, nil
+}
+
+// swapHead is the compare-and-swap of editHead. It first files whatever earlier changes stand in its way.
+func (b *objects) swapHead(
+	ctx context.Context, key string, id index.WriteID, edit func(*draft) error,
+) (format.Content, error) {
+	endTurn, err := b.g.turns.take(ctx, b.ID, key)
+	if err != nil {
+		return format.Content{}, bucket.Explain(err)
+	}
+	defer endTurn()
+	for {
+		stored, err := b.swapOnce(ctx, key, id, func(d *draft) error {
+			if len(d.Changes) > maxCarried {
+				return unfiled{d.Head}
+			}
+			err := edit(d)
+			if err == nil && !d.Fits() {
+				return errTooLarge
+			}
+			return err
+		})
+		if errors.Is(err, errTooLarge) {
+			err = b.makeRoom(ctx, key)
+		}
+		blocked, isBlocked := errors.AsType[unfiled](err)
+		if !isBlocked {
+			return stored, err
+		}
+		if err := b.settle(ctx, blocked.head); err != nil {
+			return format.Content{}, err
+		}
+	}
+}
+
+func (b *objects) swapOnce(
+	ctx context.Context, key string, id index.WriteID, edit func(*draft) error,
+) (format.Content, error) {
+	next := func(s *bucket.Slot, current *bucket.Record) (format.Content, uint64, error) {
+		d := &draft{Head: headOf(current), in: b, slot: s, record: current, generation: s.Generation}
+		knownFiled := func(c format.Change) bool { return b.g.filings.done.Contains(c.Token) }
+		d.Changes = slices.DeleteFunc(d.Changes, knownFiled)
+		err := edit(d)
+		return d.Content(), d.generation, err
+	}
+	return b.UpdateOnce(ctx, format.KindObject+key, id, next)
+}
+
+// makeRoom has the current version filed, so that the next head need not carry it. It ends as an edit that is blocked.
+func (b *objects) makeRoom(ctx context.Context, key string) error {
+	stored, err := b.tidying().swapOnce(ctx, key, 0, func(d *draft) error {
+		if !d.Current.Deleted && !d.Filed {
+			d.note(d.Current)
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return unfiled{format.HeadOf(stored)}
+}
+
+// settle files a head's changes, and takes back those that the seats refuse.
+func (b *objects) settle(ctx context.Context, head format.Head) error {
+	refused, err := b.fileChanges(ctx, head)
+	if err != nil || len(refused) == 0 {
+		return err
+	}
+	_, err = b.tidying().swapOnce(ctx, head.Key, 0, func(d *draft) error {
+		for _, change := range slices.Clone(d.Changes) {
+			if r, isRefused := refused[change.Token]; isRefused {
+				d.takeBack(change.Content, r)
+			}
+		}
+		return nil
+	})
+	return err
+}
+
+// tidying is bucket.Bucket.Tidying.
+func (b *objects) tidying() *objects { return &objects{Bucket: b.Tidying(), g: b.g} }
+
+// takeBack makes the head agree with the seats, and loses no contents in doing so.
+func (d *draft) takeBack(version format.Content, r refusal) {
+	d.forget(version.ID())
+	if r.held.Live {
+		d.place(format.AsVersion(d.Key, r.held.Content))
+		return
+	}
+	if version.Deleted {
+		return
+	}
+	if d.IsCurrent(version.ID()) {
+		d.Current.Deleted = true
+	}
+	if errors.Is(r.cause, ErrLockTooLong) {
+		version.Detail.Lock = index.Lock{}
+	} else {
+		version.Summary.Label.ID = version.ID().Beside()
+	}
+	version = format.AsVersion(d.Key, version)
+	d.place(version)
+	d.note(version)
+}
+
+// find returns a version that is about to be changed. It is Deleted if there is none.
+//
+// Its last change must have been filed. The seats then hold the very lock that the next one is decided on.
+func (d *draft) find(ctx context.Context, id format.VersionID) (format.Content, error) {
+	if d.Change(id) != nil {
+		return format.Content{}, d.blocked()
+	}
+	if d.IsCurrent(id) && !d.Filed && !d.slot.Versioning().Locking {
+		return d.Current, nil
+	}
+	version, _, err := d.in.weigh(ctx, d.Head, id)
+	return version, err
+}
+
+// blocked is the error of an edit that needs the changes in the record filed first.
+func (d *draft) blocked() error { return unfiled{headOf(d.record)} }
+
+// forget drops a version's change.
+func (d *draft) forget(id format.VersionID) {
+	d.Changes = slices.DeleteFunc(d.Changes, func(c format.Change) bool { return c.ID() == id })
+}
+
+// note has a version filed as it is given, and returns the token of that change.
+func (d *draft) note(version format.Content) (token uint64) {
+	if d.IsCurrent(version.ID()) {
+		d.Current, d.Filed = version, true
+	}
+	d.forget(version.ID())
+	d.Serial = max(d.Serial, 1) // which tells it from a head without versions
+	token = rand.Uint64()
+	d.Changes = append(d.Changes, format.Change{Content: version, Token: token})
+	return token
+}
+
+// insist is note for a change that the client waits for. Seats enforce a lock only once it has been filed, and a
+// deletion relieves the quota only then.
+func (d *draft) insist(version format.Content) { d.awaited = append(d.awaited, d.note(version)) }
+
+// push makes a version current, and has the one that was filed.
+func (d *draft) push(version format.Content) {
+	if !d.Current.Deleted && !d.Filed {
+		d.note(d.Current)
+	}
+	d.Current, d.Filed = version, false
+}
+
+// place makes a version that has its own record current, unless a later one is.
+func (d *draft) place(version format.Content) {
+	if !d.Current.Deleted && d.Current.ID().Compare(version.ID()) > 0 {
+		return
+	}
+	if !d.IsCurrent(version.ID()) {
+		d.push(version)
+	}
+	d.Current, d.Filed = version, true
+	d.Serial = max(d.Serial, version.ID().Serial(), 1)
+}
+
+// nextID is above those of all the versions that the object has had. Clocks only keep it from starting anew with a
+// head whose tombstone has expired.
+func (d *draft) nextID() format.VersionID {
+	if d.Serial >= maxSerial {
+		d.Serial = 0
+	}
+	d.Serial = max(d.Serial+1, uint64(max(d.slot.Promised.UnixMicro(), 0)))
+	return format.NewVersionID(d.Serial, uint64(d.slot.Write))
+}

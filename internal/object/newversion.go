@@ -1,0 +1,190 @@
+package object
+
+// A write to a bucket with versioning takes two rounds, as any other does. The version that it displaces travels in
+// the new head, and is filed once the client has its answer.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"strings"
+	"time"
+
+	"keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/clock"
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object/format"
+)
+
+// aheadPatience is how long a reservation that was made ahead waits for the last blocks. It holds up the key's other
+// writers.
+const aheadPatience = time.Second
+
+// recentVersions is more than the writes that a record remembers.
+const recentVersions = 32
+
+var errLapsed = errors.New("the blocks took too long for the reservation")
+
+// Remove implements Versions.
+func (g *Gateway) Remove(ctx context.Context, bucketName, key string) (Summary, error) {
+	b, err := g.open(ctx, bucketName)
+	if err != nil {
+		return Summary{}, err
+	}
+	b.HasUploads.Store(true) // the object's parts may have been left behind, and would keep its blocks
+	stored, err := b.commit(ctx, change{name: format.KindObject + key, content: format.Content{Deleted: true}})
+	if err != nil || !stored.IsMarker() {
+		return Summary{}, err
+	}
+	return public(stored, key), nil
+}
+
+// makesVersion reports whether a write of the name does so, if the bucket's versioning is as given.
+func makesVersion(name string, versioning Versioning) bool {
+	return versioning.Status != Unversioned && strings.HasPrefix(name, format.KindObject)
+}
+
+// add makes a write the current version.
+func (d *draft) add(ctx context.Context, c change) error {
+	if err := d.in.test(d.record); err != nil {
+		return err
+	}
+	content, generation := c.under(d.slot)
+	d.generation = min(d.generation, generation)
+	if was := d.in.g.reinstated; was != nil {
+		present, err := d.find(ctx, was.ID())
+		if err != nil || !present.Deleted { // a version may be found both in its head and in its own record
+			return cmp.Or(err, errNothingToDo)
+		}
+		content.Summary.Label, content.Summary.Modified = was.Summary.Label, was.Summary.Modified
+		content.Detail.Lock = was.Detail.Lock
+		return d.reinstate(ctx, format.AsVersion(d.Key, content))
+	}
+	return d.addContent(content, c.lock)
+}
+
+// addContent gives content an ID and a lock, and makes it current. A deletion becomes a marker.
+func (d *draft) addContent(content format.Content, asked index.Lock) (err error) {
+	versioning := d.slot.Versioning()
+	if !content.Deleted {
+		content.Detail.Lock, err = d.lockOfNew(asked)
+		if err != nil {
+			return err
+		}
+	}
+	if versioning.Status == Unversioned { // the bucket has been deleted and made again
+		d.Head = format.Head{Key: d.Key, Current: content}
+		return nil
+	}
+	content.Summary.Label = format.Label{ID: d.nextID(), Marker: content.Deleted}
+	content.Deleted = false
+	content.Detail.Taken = d.slot.Promised.UnixMilli()
+	version := format.AsVersion(d.Key, content)
+	if versioning.Status == Suspended {
+		if err := d.dropNull(); err != nil {
+			return err
+		}
+		d.Null = new(version.ID())
+	}
+	if d.Null == nil && d.IsCurrent(format.VersionID{}) {
+		d.Null = new(format.VersionID)
+	}
+	d.push(version)
+	if !version.Detail.Lock.IsZero() {
+		d.insist(version)
+	}
+	return nil
+}
+
+// dropNull deletes the version "null", if there is one, for a write that takes its place.
+func (d *draft) dropNull() error {
+	id := d.NullID()
+	switch {
+	case d.Change(id) != nil:
+		return d.blocked()
+	case d.IsCurrent(id) && !d.Filed:
+		d.Current.Deleted = true
+	case d.IsCurrent(id) || d.Null != nil:
+		d.note(format.Gone(d.Key, id))
+	}
+	return nil
+}
+
+// storedEarlier finds the version that an earlier attempt at the same request has made. Its ID ends in the write's.
+func (b *objects) storedEarlier(ctx context.Context, key string, id index.WriteID, c change) (format.Summary, error) {
+	supposed := c.content.Summary
+	supposed.Modified = cmp.Or(c.began, b.g.Now()).UnixMilli()
+	if !makesVersion(c.name, b.VersioningAtHand()) {
+		return supposed, nil
+	}
+	record, err := b.Read(ctx, c.name)
+	if err == nil { // that attempt may have failed to file its lock
+		err = b.settle(ctx, headOf(record))
+	}
+	if err != nil {
+		return supposed, bucket.Unsettled(err)
+	}
+	rows, _, err := b.versionRows(ctx, position{key: key}, Query{Prefix: key, Max: recentVersions})
+	for _, row := range rows {
+		stored := row.Summary.Label.ID
+		if row.Key == key && stored == format.NewVersionID(stored.Serial(), uint64(id)) {
+			return row.Summary, nil
+		}
+	}
+	return supposed, err // it has been deleted since
+}
+
+// ahead is an edit of a head whose first round is taken while its blocks are still on their way.
+type ahead struct {
+	edit   chan func(*draft) error
+	done   chan struct{}
+	stored format.Content
+	err    error
+}
+
+// beginAhead returns once the seats have answered, with their generation. c lacks only its segments.
+func (b *objects) beginAhead(ctx context.Context, c change) (_ *ahead, generation uint64, _ error) {
+	id, err := b.writeID(ctx, c.withoutLock())
+	if err != nil {
+		return nil, 0, err
+	}
+	a := &ahead{edit: make(chan func(*draft) error, 1), done: make(chan struct{})}
+	reserved := make(chan uint64, 1)
+	var edit func(*draft) error
+	await := func(d *draft) error {
+		if edit != nil {
+			return edit(d)
+		}
+		reserved <- d.generation
+		began := clock.Wall(b.g.Now).Now()
+		select {
+		case edit = <-a.edit:
+		case <-time.After(aheadPatience):
+		case <-ctx.Done():
+		}
+		if edit == nil || began.Elapsed() > freshVersion { // the machine may have slept, and the client given up
+			return errLapsed
+		}
+		return edit(d)
+	}
+	go func() {
+		defer close(a.done)
+		a.stored, a.err = b.editHead(ctx, strings.TrimPrefix(c.name, format.KindObject), id, await)
+	}()
+	select {
+	case generation = <-reserved:
+		return a, generation, nil
+	case <-a.done:
+		return a, b.Generation(), a.err
+	}
+}
+
+// finish carries the edit out. It fails with errLapsed if there is no reservation, or no longer.
+func (a *ahead) finish(edit func(*draft) error) (format.Content, error) {
+	if a == nil {
+		return format.Content{}, errLapsed
+	}
+	a.edit <- edit
+	<-a.done
+	return a.stored, a.err
+}

@@ -1,0 +1,77 @@
+package rescue
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// isObject reports whether a plain GET would return the record, if it were its name's newest.
+func (o opened) isObject() bool {
+	return !o.Deleted && !o.Summary.IsMarker() && !format.IsVersion(o.Summary.Name)
+}
+
+// isRetained reports whether the record has a compliance lock that has yet to run out.
+func (v version) isRetained(now time.Time) bool {
+	return v.Record.Lock.Mode == index.Compliance && v.Record.Lock.Retains(now)
+}
+
+// lackedVersions lists those of a record's versions of which a bucket has no trace.
+func (t *transfer) lackedVersions(ctx context.Context, o opened) (lacked []format.Content, _ error) {
+	for _, v := range o.Versions() {
+		had, err := t.objects.HasHad(ctx, t.into, v)
+		if err != nil {
+			return nil, err
+		}
+		if !had {
+			lacked = append(lacked, v)
+		}
+	}
+	return lacked, nil
+}
+
+// store copies what a record has. Versions keep their ids, dates and locks.
+func (t *transfer) store(ctx context.Context, o opened) error {
+	if !o.IsVersioned() {
+		key, _ := o.objectKey()
+		source := t.objects.Loose(t.from, key, o.Content)
+		_, err := t.objects.Copy(ctx, source, t.into, key, source.Attributes)
+		return err
+	}
+	lacked, err := t.lackedVersions(ctx, o)
+	for _, v := range lacked {
+		if failure := t.objects.Reinstate(ctx, t.from, v, t.into); failure != nil {
+			err = failure
+		}
+	}
+	return err
+}
+
+// portable returns a found record as the new bucket is to have it, or else the laptops that must first be asked.
+//
+// The versions that a head has yet to file are left out if their contents are on no laptop. Its current version is
+// filed again, as that one's own record need not have been found.
+func (c *copier) portable(ctx context.Context, o opened) (_ format.Content, sleepers []identity.Key) {
+	o.Detail.Taken = cmp.Or(o.Detail.Taken, o.Record.Taken)
+	if !o.IsVersioned() || format.IsVersion(o.Summary.Name) {
+		return o.Content, nil
+	}
+	head := format.HeadOf(o.Content)
+	head.Changes = slices.DeleteFunc(head.Changes, func(change format.Change) bool {
+		exists, asleep := c.holders.have(ctx, c.blocksOf(opened{Content: change.Content}), everywhere)
+		if !exists {
+			sleepers = append(sleepers, asleep...)
+		}
+		return !exists
+	})
+	if head.Filed && !head.Current.Deleted && head.Change(head.Current.ID()) == nil {
+		head.Changes = append(head.Changes, format.Change{Content: head.Current, Token: rand.Uint64()})
+	}
+	return head.Content(), sleepers
+}
