@@ -3,6 +3,7 @@ package index_test
 import (
 	"errors"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,7 +19,9 @@ func (s scene) putLarge(gw *indextest.Gateway, bucket index.Bucket, key string, 
 		s.t.Fatal(err)
 	}
 	entry := index.Entry{Name: name(key), Stamp: lookup.Next(), Deleted: deleted, Summary: []byte(key)}
-	_, err = gw.Put(s.t.Context(), bucket, index.Record{Entry: entry, Detail: make([]byte, 1<<20)}, lookup.Generation)
+	r := index.Record{Entry: entry, Detail: make([]byte, 1<<20)}
+	r.Tidies = strings.Contains(key, "version")
+	_, err = gw.Put(s.t.Context(), bucket, r, lookup.Generation)
 	return err
 }
 
@@ -68,7 +71,8 @@ func TestRecordQuotaStopsOneOwnerAndNotAnother(t *testing.T) {
 		s.fillQuota("b", false, 0)
 		s.put("a1", "")
 		s.fillQuota("c", false, 1)
-		s.fillQuota("padded deletion", true, 16)
+		s.fillQuota("padded deletion", true, 4)
+		s.fillQuota("padded deletion that claims to be of a version", true, 12)
 		s.put("a2", "")
 	})
 }

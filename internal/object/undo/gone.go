@@ -39,9 +39,11 @@ func (l *lastChange) meet(v object.Version, tookEffect bool) {
 	case l.change == nil:
 		l.change = &v
 	case l.change.Record.Entry.Stamp == v.Record.Entry.Stamp: // the same write, signed again
-	case l.change.Deleted() && v.Deleted(): // only the first of several deletions removed anything
+	case l.change.Continues(v):
 		l.change = &v
-	case v.Deleted() || v.Unreadable:
+	case l.change.Hides() && v.Hides(): // only the first of several deletions removed anything
+		l.change = &v
+	case v.Deleted() || v.Marker || v.Unreadable:
 		l.ended = true
 	default:
 		l.lost = &v
@@ -59,11 +61,11 @@ func FindLosses(ctx context.Context, objects *object.Gateway, scope Scope) (Loss
 	begin := func() *lastChange { return new(lastChange) }
 	err = follow(ctx, past, scope.query(past), begin, func(names []*lastChange) error {
 		for _, l := range names {
-			if l.lost == nil || l.lost.Setting || l.change.Record.Taken == 0 || !scope.has(*l.lost) {
+			if l.lost == nil || l.lost.Setting || l.change.Record.Taken == 0 || !scope.has(past, *l.lost) {
 				continue
 			}
 			found.Latest = append(found.Latest, Loss{
-				Key: l.lost.Key, Time: l.change.Taken(), Deleted: l.change.Deleted(),
+				Key: l.lost.Key, Time: l.change.Taken(), Deleted: l.change.Hides(),
 				Size: l.lost.Size, DaysLeft: l.lost.Left, Author: l.change.Author,
 			})
 		}

@@ -140,6 +140,10 @@ func TestHistoryAndStatusTellDeletionsFromHousekeeping(t *testing.T) {
 		}
 		s.put("pack0", "2")
 		s.hide("pack0")
+		losses, err := undo.FindLosses(ctx, s.owner.Gateway, undo.Scope{Bucket: bucket})
+		if err != nil || len(losses.Latest) != 1 || !losses.Latest[0].Deleted {
+			s.t.Fatalf("the losses are %+v, %v", losses, err)
+		}
 		for key, id := range ids {
 			s.must(s.owner.erase(ctx, bucket, key, true, id))
 		}
