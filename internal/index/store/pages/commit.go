@@ -2,7 +2,6 @@ package pages
 
 import (
 	"maps"
-	"math/rand/v2"
 	"slices"
 )
 
@@ -24,7 +23,7 @@ func (tx *Tx) Commit() (doubtful bool, err error) {
 	if err != nil {
 		return reached, err
 	}
-	tx.file.resize(tx.next.Header, tx.freed, 1)
+	tx.file.resize(tx.next.Header, tx.freed)
 	return false, nil
 }
 
@@ -32,6 +31,9 @@ func (tx *Tx) Commit() (doubtful bool, err error) {
 func (tx *Tx) Show() {
 	f := tx.file
 	f.space.show(tx.next.commit, tx.written, tx.freed)
+	if tx.sweptAll {
+		f.space.vacating, f.space.shrinking = bitmap{}, false
+	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	f.shown = tx.next
@@ -40,6 +42,7 @@ func (tx *Tx) Show() {
 func (tx *Tx) writePages() error {
 	tx.next = &state{Header: tx.base.Header, roots: map[string]uint64{}, log: tx.base.log}
 	tx.next.commit++
+	tx.mayGrow = tx.file.space.mayGrow(tx.base.end)
 	maps.Copy(tx.next.roots, tx.base.roots)
 	if err := tx.writeSign(); err != nil {
 		return err
@@ -197,25 +200,6 @@ func (tx *Tx) writeList() error {
 	}
 	p.fill(leafPage, tableElement, tables)
 	return tx.write(p)
-}
-
-// allocate returns a page with a new name and room for so many bytes, which is valid until the next call.
-func (tx *Tx) allocate(bytes int) (name uint64, p page) {
-	pageSize := tx.base.pageSize
-	pages := (uint64(headerSize+bytes+checksumSize) + pageSize - 1) / pageSize
-	r, found := tx.file.space.free.find(pages)
-	if found {
-		tx.file.space.take(r)
-	} else {
-		r = run{tx.next.end, pages}
-		tx.next.end += pages
-	}
-	tx.written = append(tx.written, r)
-	name = r.first | (1+rand.Uint64N(1<<32-1))<<32
-	p = tx.file.blank(pages * pageSize)
-	order.PutUint64(p, name)
-	order.PutUint32(p[12:], uint32(pages-1))
-	return name, p
 }
 
 func (tx *Tx) write(p page) error {

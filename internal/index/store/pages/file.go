@@ -90,7 +90,7 @@ func open(path string, disk disk, options Options) (*File, error) {
 	if err != nil {
 		return nil, errors.Join(err, disk.Close())
 	}
-	f.resize(f.shown.Header, nil, openSteps)
+	f.resize(f.shown.Header, nil)
 	return f, nil
 }
 

@@ -31,6 +31,7 @@ type memoryDisk struct {
 	cached, stored []byte
 	dirty          []int
 	written        int // bytes
+	seeks          int // runs of sectors that syncs have written
 }
 
 func (d *memoryDisk) Stat() (fs.FileInfo, error) { return d, nil }
@@ -99,6 +100,12 @@ func (d *memoryDisk) Sync() error {
 func (d *memoryDisk) settle(all bool) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
+	sectors := slices.Sorted(slices.Values(d.dirty))
+	for i, at := range sectors {
+		if i == 0 || at > sectors[i-1]+sector {
+			d.seeks++
+		}
+	}
 	for _, at := range d.dirty {
 		if all || d.random.IntN(2) == 0 {
 			copy(d.stored[at:at+sector], d.cached[at:])

@@ -3,6 +3,7 @@ package pages
 import (
 	"iter"
 	"maps"
+	"math"
 	"math/bits"
 )
 
@@ -49,15 +50,33 @@ func (b *bitmap) remove(r run) {
 	}
 }
 
-// find looks for the lowest run of so many pages. So that it can go word by word, a run lies within one word, or
-// begins with one.
-func (b *bitmap) find(count uint64) (r run, found bool) {
+// word returns the bits of the pages from i*wordBits on.
+func (b *bitmap) word(i int) uint64 {
+	if i >= len(b.words) {
+		return 0
+	}
+	return b.words[i]
+}
+
+// inRuns counts the pages that fill whole words.
+func (b *bitmap) inRuns() (pages uint64) {
+	for _, word := range b.words {
+		if word == math.MaxUint64 {
+			pages += wordBits
+		}
+	}
+	return pages
+}
+
+// find looks for the lowest run of so many pages, none of which is in except. So that it can go word by word, a run
+// lies within one word, or begins with one.
+func (b *bitmap) find(count uint64, except *bitmap) (r run, found bool) {
 	for b.lowest < len(b.words) && b.words[b.lowest] == 0 {
 		b.lowest++
 	}
 	whole := uint64(0) // words in a row
 	for i := b.lowest; i < len(b.words); i++ {
-		starts := b.words[i]
+		starts := b.words[i] &^ except.word(i)
 		for n := uint64(1); n < min(count, wordBits) && starts != 0; n++ {
 			starts &= starts >> 1
 		}
@@ -102,6 +121,10 @@ func (b *bitmap) runs() iter.Seq[run] {
 type space struct {
 	free  bitmap // those that the next commit may write
 	taken []run  // from free, by a commit that has not been shown
+
+	roomy     bool   // the disk lets the file grow
+	vacating  bitmap // the pages that a sweep is clearing, which commits leave alone if they can
+	shrinking bool   // those are the end of the file
 
 	// A page that a commit frees stays pinned while anybody reads a commit that had it. It is listed under the last of those.
 	pinned map[uint64][]pin

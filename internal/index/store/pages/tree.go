@@ -82,6 +82,7 @@ type Tx struct {
 	sweptAll bool   // a sweep has ended, so the pages that belong to no table are moved too
 	next     *state // from the commit on
 	written  []run  // likewise
+	mayGrow  bool   // likewise
 }
 
 // Changed is how many of the file's pages the transaction has changed.
