@@ -39,6 +39,7 @@ type Copier struct {
 	bars     Bars
 	bulk     chan struct{}    // a slot for each background copy
 	mending  chan struct{}    // and for each seat that fetches writes that it missed
+	striping chan struct{}    // and for each stripe
 	storing  chan struct{}    // held to commit a large batch
 	credits  quota.Allowances // by a source's keeper; see limit
 	copied   prometheus.Counter
@@ -56,6 +57,7 @@ type lane struct {
 	flow     flow
 	catching chan struct{}         // held by the one catch-up that may take a bulk slot
 	copying  chan struct{}         // held by the one pull that may run
+	giveWay  context.CancelFunc    // ends that pull, if it is a catch-up
 	sources  map[identity.Key]bool // of the catch-ups that are running or waiting
 }
 
@@ -63,7 +65,8 @@ type lane struct {
 func New(h *local.Host) *Copier {
 	return &Copier{
 		host: h, bulk: make(chan struct{}, maxBulkCopies), mending: make(chan struct{}, maxBulkCopies), storing: make(chan struct{}, 1),
-		lanes: map[uint16]*lane{}, used: map[uint16]bool{}, left: map[uint16]passedOn{},
+		striping: make(chan struct{}, maxStripes),
+		lanes:    map[uint16]*lane{}, used: map[uint16]bool{}, left: map[uint16]passedOn{},
 		copied: h.Counter("catchup_bytes_total", "Bytes that this host has read from other seats."),
 	}
 }
@@ -127,11 +130,13 @@ func (s *Copier) CatchUp(from identity.Key, st store.Status, theirs record.Sum, 
 			}
 		}
 		before := s.host.Store.Status(p).Sum
-		if err := s.Pull(ctx, from, wire.Source{Partition: p, Epoch: st.Config.Epoch}, mode, class); err != nil {
+		err := s.puller(from, wire.Source{Partition: p, Epoch: st.Config.Epoch}, mode, class).catchUp(ctx)
+		if err != nil {
 			s.host.Log.Debug("catch-up failed", "partition", p, "error", err)
 		}
 		if s.host.Store.Status(p).Sum != before {
 			gained()
+			s.keepUp(from, st, gained)
 		}
 	})
 }

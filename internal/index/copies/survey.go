@@ -36,6 +36,8 @@ func (s *Copier) handleCopies() {
 		return reply, err
 	})
 
+	wire.Latest.Handle(s.host.Endpoint, s.latest)
+
 	wire.Fetch.Handle(s.host.Endpoint, func(_ context.Context, _ identity.Key, q wire.FetchRequest) (items []record.Item, err error) {
 		err = s.asSource(q.Source, func(tx *store.Tx) {
 			b, start := batch{}, time.Now()

@@ -3,7 +3,6 @@ package store
 import (
 	"encoding/binary"
 	"iter"
-	"slices"
 
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
@@ -16,7 +15,6 @@ type Tx struct {
 	number uint16
 	state  seat.State
 	sum    record.Sum
-	recent []record.Key
 	store  *Store
 
 	written      []record.Key
@@ -63,19 +61,6 @@ func (t *Tx) NameStamps(r record.Range) []record.NameStamp {
 	return holdings
 }
 
-// Recent walks the keys written lately, newest first and each once.
-func (t *Tx) Recent() iter.Seq[record.Key] {
-	return func(yield func(record.Key) bool) {
-		seen := map[record.Key]bool{}
-		for _, key := range slices.Backward(t.recent) {
-			if !seen[key] && !yield(key) {
-				return
-			}
-			seen[key] = true
-		}
-	}
-}
-
 // Buckets walks the digests of the buckets in order.
 func (t *Tx) Buckets(from record.BucketID) iter.Seq[record.RangeSum] {
 	return func(yield func(record.RangeSum) bool) {
@@ -91,6 +76,9 @@ func (t *Tx) Buckets(from record.BucketID) iter.Seq[record.RangeSum] {
 func (t *Tx) RangeSum(r record.Range) record.Sum {
 	if r.Depth == 0 {
 		return decodeSum(t.lookup(totalsTable, t.key(r.Bucket[:])))
+	}
+	if r.Depth == sliceDepth {
+		return decodeSum(t.lookup(slicesTable, t.key(r.Bucket[:], r.First[:1])))
 	}
 	var sum record.Sum
 	for _, child := range t.Children(r) {

@@ -101,7 +101,7 @@ func (t *Tx) Replace(item record.Item) {
 // Bulk marks what has just been written as part of a copy. That comes in the order of names, which says
 // nothing about which records are new, and lets pages be filled.
 func (t *Tx) Bulk() {
-	t.recent, t.written = nil, nil
+	t.written = nil
 	t.tx.Pack(recordsTable)
 }
 

@@ -32,6 +32,8 @@ var (
 	Survey = rpc.Typed[SurveyRequest, SurveyReply]{Method: rpc.Method{ID: 54, Name: "index.survey", ReadOnly: true}}
 	// Fetch returns the items under as many of the keys, from the first, as fit in a reply.
 	Fetch = rpc.Typed[FetchRequest, []record.Item]{Method: rpc.Method{ID: 55, Name: "index.fetch", ReadOnly: true}}
+	// Latest lists the keys that a host has stored last.
+	Latest = rpc.Typed[LatestRequest, LatestReply]{Method: rpc.Method{ID: 231, Name: "index.latest", ReadOnly: true}}
 	// SurveyAny and FetchAny read whatever a host has, in any epoch. Partitions from record.Partitions
 	// on are the records that it has set aside.
 	SurveyAny = rpc.Typed[SurveyRequest, SurveyReply]{Method: rpc.Method{ID: 56, Name: "index.surveykept", ReadOnly: true}}
@@ -113,6 +115,32 @@ type SurveyReply struct {
 type Finding struct {
 	Outline Outline       `cbor:"1,keyasint,omitempty"`
 	Items   []record.Item `cbor:"2,keyasint,omitempty"`
+}
+
+// MaxLatest is the most keys in one LatestReply.
+const MaxLatest = 4096
+
+// LatestRequest asks for a page of the latest writes, newest first.
+type LatestRequest struct {
+	Source Source       `cbor:"1,keyasint,omitempty"`
+	Below  uint64       `cbor:"2,keyasint,omitempty"` // the Next of the page before
+	Most   int          `cbor:"3,keyasint,omitempty"`
+	Keys   []record.Key `cbor:"4,keyasint,omitempty"` // the sender's own latest
+}
+
+// LatestReply describes one state of the partition.
+type LatestReply struct {
+	Sum    record.Sum     `cbor:"1,keyasint,omitempty"`
+	Latest []KeyStamp     `cbor:"2,keyasint,omitempty"`
+	Next   uint64         `cbor:"3,keyasint,omitempty"` // zero at the end
+	Stamps []record.Stamp `cbor:"4,keyasint,omitempty"` // of the request's keys
+}
+
+// KeyStamp is a key, and the stamp that a host has under it.
+type KeyStamp struct {
+	_     struct{} `cbor:",toarray"`
+	Key   record.Key
+	Stamp record.Stamp
 }
 
 // FetchRequest asks for items.

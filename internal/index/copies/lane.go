@@ -1,0 +1,83 @@
+package copies
+
+import (
+	"context"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/pace"
+)
+
+const (
+	// lanePatience is how long a change of seats waits for a catch-up to end by itself.
+	lanePatience = 300 * time.Millisecond
+	// A standby that has gained streamWrites records pulls again after streamGap. Were it to wait for the next check,
+	// it would be thousands of writes behind a bucket that is being filled, just when a seat needs it.
+	streamWrites, streamGap = 32, 2 * time.Second
+)
+
+// enterLane waits until no other pull of the partition runs. A catch-up can take minutes, so a change of seats ends
+// it. A later one resumes where it stopped.
+func (pl *puller) enterLane(ctx context.Context) (_ context.Context, leave func(), _ error) {
+	pl.mu.Lock()
+	l := pl.lane(pl.source.Partition)
+	pl.mu.Unlock()
+	urgent := !pl.yields && pl.how.Class != pace.Copy
+	for entered := false; !entered; {
+		select {
+		case l.copying <- struct{}{}:
+			entered = true
+		case <-time.After(lanePatience):
+			pl.mu.Lock()
+			if urgent && l.giveWay != nil {
+				l.giveWay()
+			}
+			pl.mu.Unlock()
+		case <-ctx.Done():
+			return nil, nil, ctx.Err()
+		}
+	}
+	ctx, cancel := context.WithCancel(ctx)
+	if pl.yields {
+		pl.mu.Lock()
+		l.giveWay = cancel
+		pl.mu.Unlock()
+	}
+	return ctx, func() { cancel(); <-l.copying }, nil
+}
+
+// catchUp pulls for as long as each local.CopyTimeout brings many records.
+func (pl *puller) catchUp(ctx context.Context) error {
+	pl.yields = true
+	for {
+		before := pl.host.Store.Status(pl.source.Partition).Sum.Count
+		limited, cancel := context.WithTimeout(ctx, local.CopyTimeout)
+		err := pl.run(limited)
+		timedOut := limited.Err() != nil && ctx.Err() == nil
+		cancel()
+		if !timedOut || pl.host.Store.Status(pl.source.Partition).Sum.Count < before+largePartition {
+			return err
+		}
+	}
+}
+
+// keepUp has a standby catch up again soon, if the pull that began at was has shown a stream of writes.
+func (s *Copier) keepUp(from identity.Key, was store.Status, gained func()) {
+	p := was.Config.Partition
+	standby := !was.Config.Has(s.host.Self.Key) && !was.Config.Parked()
+	if !standby || s.host.Store.Status(p).Sum.Count < was.Sum.Count+streamWrites {
+		return
+	}
+	s.host.Tasks.Go(func(ctx context.Context) {
+		if !wake.After(ctx, streamGap) {
+			return
+		}
+		if st := s.host.Store.Status(p); !st.Config.Has(s.host.Self.Key) && !st.Config.Parked() {
+			s.CatchUp(from, st, record.Sum{}, gained)
+		}
+	})
+}
