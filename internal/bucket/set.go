@@ -35,6 +35,7 @@ type Config struct {
 	Successor func(roster.Hash) index.Index
 	// Generation is the length of the hosts' generations. A wrong value costs time, never a right answer.
 	Generation time.Duration
+	Scratch    string           // for temporary files; empty means the system's directory
 	Now        func() time.Time // dates records; nil means time.Now
 	Log        *slog.Logger
 }
@@ -71,7 +72,7 @@ func New(cfg Config) *Set {
 	set := &Set{shared: &shared{
 		Config: cfg,
 		member: seal.NewMember(cfg.Member).WithEras(cfg.Eras),
-		lists:  listing.NewShared(cfg.Index, cfg.Log),
+		lists:  listing.NewShared(cfg.Index, cfg.Scratch, cfg.Log),
 	}}
 	set.itself = set
 	set.buckets, _ = lru.New[string, *state](openBuckets) // fails only for a size below one

@@ -84,9 +84,10 @@ func Open(cfg Config) (*Gateway, error) {
 	g.URL = Endpoint(listener.Addr().(*net.TCPAddr), secure != nil)
 	g.listeners = append(listenAtTwin(listener, cfg.Log), listener)
 	g.Blocks = newBlocks(cfg)
+	temporary := filepath.Join(cfg.Dir, "waiting")
 	g.Objects = object.New(object.Config{
 		Member: cfg.Member, Eras: cfg.Eras, Device: cfg.Secret.Key(), Index: cfg.Index, Blocks: g.Blocks,
-		Roster: cfg.Roster, Successor: cfg.Successor,
+		Roster: cfg.Roster, Successor: cfg.Successor, Scratch: temporary,
 		Generation:   time.Duration(cfg.Settings.Timers.Generation),
 		UploadExpiry: time.Duration(cfg.Settings.Timers.UploadExpiry), Now: cfg.Now, Log: cfg.Log,
 	})
@@ -106,7 +107,7 @@ func Open(cfg Config) (*Gateway, error) {
 	queue := admit.NewQueue()
 	g.Files = &files.Service{Stores: g.Rescue, Queue: queue, Now: cfg.Now}
 	handler := s3.New(s3.Config{
-		Store: g.Rescue, Keys: keys, RefusedLinks: config.RefusedLinksIn(cfg.Dir), Spool: spool.In(filepath.Join(cfg.Dir, "waiting")),
+		Store: g.Rescue, Keys: keys, RefusedLinks: config.RefusedLinksIn(cfg.Dir), Spool: spool.In(temporary),
 		Queue: queue, ShutOut: cfg.ShutOut, Now: cfg.Now, Log: cfg.Log, Metrics: cfg.Metrics,
 	})
 	g.serve = func(ctx context.Context, on net.Listener) error { return conn.Serve(ctx, on, handler, secure) }

@@ -1,256 +1,236 @@
 package index
 
+// This is the one way to go through a whole bucket. A follower asks a majority about a range of hashed names. If they
+// have nothing new, that is all. If the range is too large for one reply, it asks about the children. Otherwise one seat
+// sends the entries, and the others vouch for them. So its memory follows the size of a reply, and not of the bucket.
+
 import (
 	"context"
-	"maps"
+	"errors"
+	"fmt"
 	"slices"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sync/semaphore"
 
 	"keyroute.example/keyroute/internal/index/quorum"
 	"keyroute.example/keyroute/internal/index/record"
-	"keyroute.example/keyroute/internal/index/snapshot"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/scratch"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 const (
-	// parallelRounds is for rounds that look for a few changes. One that fetches a page counts as pageWeight of
-	// them, which keeps five seats' uplinks busy with about 8 MB in flight.
-	parallelRounds = 64
-	pageWeight     = 4
-	// A lead is replaced after leadPatience without a byte. Pages queue behind each other, so they get longer.
+	// parallelRounds keeps the seats' uplinks busy, with a few megabytes in flight.
+	parallelRounds = 24
+	// A lead is replaced after leadPatience without a byte. Whole ranges queue behind each other, so they get longer.
 	leadPatience = 400 * time.Millisecond
 	pagePatience = 3 * time.Second
+	// cellSize is about how many entries are sent again beside each that has changed.
+	cellSize = 12
+	// If a lead leaves over manyDoubts names to be read one by one, the range is asked of others, up to mostLeads.
+	manyDoubts, mostLeads = 64, 3
+	// mostLoneSplits is how often in a row one seat's word splits a range. A liar could keep that up for ever.
+	mostLoneSplits = 2
 )
 
-type comparison = quorum.Answer[wire.CompareReply]
+// ErrReplaced ends the changes since a snapshot.
+var ErrReplaced = errors.New("the seats no longer have that snapshot of the bucket")
 
-// follower is one call of Changes. It settles a range when its digest, with the entries that one seat sent,
-// equals that of a majority: every entry is then on a majority, and no acknowledged write is missing. Other
-// ranges are split, and in the end single names are read as Get reads them.
+// follower is one call of Changes.
 type follower struct {
 	*Client
-	bucket Bucket
-	apply  func([]Entry) error
-	group  *errgroup.Group
-	slots  *semaphore.Weighted
+	request wire.ScanRequest // what all its rounds share
+	get     func(context.Context, Name) (Lookup, error)
+	apply   func([]Entry) error
+	group   *errgroup.Group
 
-	mu     sync.Mutex
-	seen   *mirror
-	policy Stamp
-	rounds int
+	mu         sync.Mutex
+	cursor     *Cursor
+	reached    map[record.Range]*record.Sum // of ranges that were split; each holds once all its children are done
+	policy     Stamp
+	generation uint64
 }
 
 // Changes implements Index.
-func (c *Client) Changes(ctx context.Context, bucket Bucket, since Cursor, apply func([]Entry) error) (Cursor, Stamp, error) {
-	f := &follower{Client: c, bucket: bucket, apply: apply, seen: since.seen, slots: semaphore.NewWeighted(parallelRounds)}
-	if f.seen == nil || f.seen.bucket != bucket.ID() {
-		f.seen = newMirror(bucket.ID())
-	}
-	f.group, ctx = errgroup.WithContext(ctx)
-	f.start(ctx, 1, func() error { return f.compare(ctx, record.Range{Bucket: f.seen.bucket}) })
-	err := f.group.Wait()
-	if err != nil {
-		f.seen.failures++
-	}
-	return Cursor{seen: f.seen}, f.policy, err
+func (c *Client) Changes(ctx context.Context, bucket Bucket, cursor *Cursor, apply func([]Entry) error) (Stamp, error) {
+	f := &follower{Client: c, request: wire.ScanRequest{Bucket: bucket, Since: cursor.Since}, apply: apply, cursor: cursor}
+	f.get = func(ctx context.Context, name Name) (Lookup, error) { return c.Get(ctx, bucket, name) }
+	err := f.run(ctx)
+	return f.policy, err
 }
 
-func (f *follower) start(ctx context.Context, weight int64, round func() error) {
-	f.group.Go(func() error {
-		if err := f.slots.Acquire(ctx, weight); err != nil {
+func (f *follower) run(ctx context.Context) error {
+	if f.cursor.ranges == nil {
+		f.cursor.ranges = map[record.Range]seenRange{}
+		f.cursor.stamps = scratch.In(f.cursor.Dir)
+	}
+	spans := f.cursor.Within
+	if spans == nil {
+		spans = []record.Range{{Bucket: f.request.Bucket.ID()}}
+	}
+	f.reached = map[record.Range]*record.Sum{}
+	f.group, ctx = errgroup.WithContext(ctx)
+	f.group.SetLimit(parallelRounds)
+	f.group.Go(func() error { return f.visitAll(ctx, spans, 0) })
+	if err := f.group.Wait(); err != nil {
+		return err
+	}
+	for span, sum := range f.reached {
+		f.cursor.ranges[span] = seenRange{sum: sum, split: true}
+	}
+	return nil
+}
+
+// visitAll does itself the work that no other goroutine is free for, so that no queue grows with the bucket.
+func (f *follower) visitAll(ctx context.Context, spans []record.Range, loneSplits int) error {
+	for _, span := range spans {
+		visit := func() error { return f.visit(ctx, span, loneSplits) }
+		if f.group.TryGo(visit) {
+			continue
+		}
+		if err := visit(); err != nil {
 			return err
 		}
-		defer f.slots.Release(weight)
-		return round()
-	})
+	}
+	return nil
 }
 
-func (f *follower) compare(ctx context.Context, span record.Range) error {
+func (f *follower) visit(ctx context.Context, span record.Range, loneSplits int) error {
+	for lead := 1; ; lead++ {
+		s, err := f.ask(ctx, span, lead > 1)
+		switch {
+		case err != nil || s.same >= s.majority:
+			return err
+		case s.same+len(s.listings)+len(s.outlines) < s.majority:
+			return ErrReplaced
+		case s.asked.Split || s.same+len(s.listings) < s.majority:
+			return f.descend(ctx, s, loneSplits)
+		}
+		v, ok := s.judge()
+		if ok && (len(v.doubted) <= manyDoubts || lead == mostLeads) {
+			return f.settle(ctx, s, v)
+		}
+	}
+}
+
+// ask runs one round.
+func (f *follower) ask(ctx context.Context, span record.Range, again bool) (*sighting, error) {
 	f.mu.Lock()
-	ours := f.seen.children(span)
-	round := quorum.Round[wire.CompareRequest, wire.CompareReply]{
-		Method: wire.Compare, Partition: span.Bucket.Partition(), Bulk: leadPatience, Spread: f.rounds + f.seen.failures,
-		Body: wire.CompareRequest{Bucket: f.bucket, First: span.First, Depth: span.Depth, Sum: total(ours)},
-	}
-	f.rounds++
+	seen := f.cursor.ranges[span]
+	held, err := f.cursor.load(span)
+	f.cursor.rounds++
+	spread := f.cursor.rounds - 1
 	f.mu.Unlock()
-	asked := round.Body.Sum
-	if round.Punch = asked.Count == 0; round.Punch && span.Depth > 0 {
-		round.Bulk = pagePatience
+	if err != nil {
+		return nil, err
 	}
-	round.Enough = func(answers []comparison) bool {
-		return slices.ContainsFunc(answers, func(a comparison) bool { return a.Lead }) ||
-			!slices.ContainsFunc(answers, func(a comparison) bool { return a.Body.Sum != asked })
+	q := f.request
+	q.First, q.Depth = span.First, span.Depth
+	q.Have, q.Split = seen.sum, seen.split
+	q.Cells = wire.HashCells(held, 1+len(held)/cellSize)
+	q.Prints = again || len(held) > 0
+	round := quorum.Round[wire.ScanRequest, wire.ScanReply]{
+		Method: wire.Scan, Partition: span.Bucket.Partition(), Body: q,
+		Bulk: leadPatience, Spread: spread, Punch: len(held) == 0, Enough: enoughToScan(q),
+		Valid: func(_ identity.Key, _ uint64, reply wire.ScanReply) bool { return kindOf(q, reply) != malformed },
+	}
+	if span.Depth > 0 && len(held) == 0 {
+		round.Bulk = pagePatience
 	}
 	result, err := round.Run(ctx, f.directory)
 	if err != nil {
-		return err
+		return nil, err
 	}
-
-	offered, err := f.offered(ctx, span, result)
-	if err != nil {
-		return err
-	}
-
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if result.Policy.Compare(f.policy) > 0 {
 		f.policy = result.Policy
 	}
-	hoped := slices.Clone(ours)
-	for name, entry := range offered {
-		hoped[span.Branch(name)] = hoped[span.Branch(name)].Add(f.seen.change(name, entry.Stamp))
-	}
-	agreed := func(same func(a wire.CompareReply) bool) bool {
-		n := 0
-		for _, a := range result.Answers {
-			if same(a.Body) {
-				n++
-			}
-		}
-		return n >= result.Config.Majority()
-	}
-	switch sum := total(hoped); {
-	case agreed(func(a wire.CompareReply) bool { return a.Sum == sum }):
-		return f.deliver(offered, func(Name) bool { return true })
-	case agreed(func(a wire.CompareReply) bool { return a.Sum == asked }):
-		return nil // the lead has a write that is not yet acknowledged
-	}
-
-	// From here on, each answer describes its seat's range in full.
-	small := true
-	for i := range result.Answers {
-		a := &result.Answers[i].Body
-		switch {
-		case a.Sum == asked && asked.Count > leafLimit:
-			a.Outline = wire.Outline{Children: ours}
-		case a.Sum == asked:
-			a.Outline = wire.Outline{NameStamps: f.seen.within(span)}
-		}
-		small = small && len(a.Outline.Children) != record.Fanout
-	}
-	if small || !span.Child(0).Splits() {
-		return f.settleNames(ctx, span, result, offered)
-	}
-	for i := range result.Answers {
-		if a := &result.Answers[i].Body.Outline; len(a.Children) != record.Fanout {
-			a.Children = childSums(span, a.NameStamps)
-		}
-	}
-	settled := make([]bool, record.Fanout)
-	for i := range settled {
-		settled[i] = agreed(func(a wire.CompareReply) bool { return a.Outline.Children[i] == hoped[i] })
-		if !settled[i] && !agreed(func(a wire.CompareReply) bool { return a.Outline.Children[i] == ours[i] }) {
-			weight := int64(1)
-			if ours[i].Count == 0 {
-				weight = pageWeight
-			}
-			f.start(ctx, weight, func() error { return f.compare(ctx, span.Child(i)) })
-		}
-	}
-	return f.deliver(offered, func(name Name) bool { return settled[span.Branch(name)] })
+	f.generation = max(f.generation, result.Config.Generation)
+	s := sortAnswers(q, result.Answers)
+	s.span, s.held, s.majority = span, held, result.Config.Majority()
+	return s, nil
 }
 
-// leafLimit is the size up to which a range that a seat shares with the follower is settled name by name.
-const leafLimit = 64
-
-// offered collects the leads' entries that are new to the follower, and on a majority. Mostly the other seats have
-// vouched for the very same entries, and need not be asked again.
-func (f *follower) offered(ctx context.Context, span record.Range, result quorum.Result[wire.CompareReply]) (map[Name]Entry, error) {
-	vouchers := map[snapshot.Hash]int{}
-	for _, a := range result.Answers {
-		counted := map[snapshot.Hash]bool{}
-		for _, hash := range a.Body.Vouches {
-			if !counted[hash] {
-				counted[hash] = true
-				vouchers[hash]++
-			}
-		}
+// enoughToScan waits a little for a majority that describe the range in one way, and for a lead if there are entries.
+func enoughToScan(q wire.ScanRequest) func([]quorum.Answer[wire.ScanReply]) bool {
+	alike := unlessStraggling(func(answers []quorum.Answer[wire.ScanReply], majority int) bool {
+		s := sortAnswers(q, answers)
+		return s.same+max(len(s.listings), len(s.outlines)) >= majority
+	})
+	return func(answers []quorum.Answer[wire.ScanReply]) bool {
+		led := slices.ContainsFunc(answers, func(a quorum.Answer[wire.ScanReply]) bool { return a.Lead })
+		return alike(answers) && (led || len(sortAnswers(q, answers).listings) == 0)
 	}
-	offered, doubted := map[Name]Entry{}, map[Name]bool{}
-	for _, a := range result.Answers {
-		hashes := snapshot.Vouch(a.Body.Entries)
-		f.mu.Lock()
-		for i, entry := range a.Body.Entries {
-			if span.Contains(entry.Name) && entry.Stamp.Compare(f.seen.stamp(entry.Name)) > 0 &&
-				entry.Stamp.Compare(offered[entry.Name].Stamp) > 0 {
-				offered[entry.Name], doubted[entry.Name] = entry, vouchers[hashes[min(i, len(hashes)-1)]] < result.Config.Majority()
-			}
-		}
-		f.mu.Unlock()
-	}
-	maps.DeleteFunc(doubted, func(_ Name, doubt bool) bool { return !doubt })
-	agreed, err := f.attest(ctx, f.bucket, slices.Collect(maps.Keys(doubted)))
-	maps.DeleteFunc(offered, func(name Name, entry Entry) bool { return doubted[name] && !agreed.has(entry) })
-	return offered, err
 }
 
-// settleNames delivers the newest stamp of each name if a majority holds it, and otherwise reads it.
-func (f *follower) settleNames(ctx context.Context, span record.Range, result quorum.Result[wire.CompareReply], offered map[Name]Entry) error {
-	highest, holders := map[Name]Stamp{}, map[record.NameStamp]int{}
-	for i, a := range result.Answers {
-		for _, holding := range a.Body.Outline.NameStamps {
-			holders[holding] = min(holders[holding], i) + 1
-			if span.Contains(holding.Name) && holding.Stamp.Compare(highest[holding.Name]) > 0 {
-				highest[holding.Name] = holding.Stamp
-			}
+// descend visits the children in which the follower may lack something.
+func (f *follower) descend(ctx context.Context, s *sighting, loneSplits int) error {
+	if len(s.outlines) == 1 && s.majority > 1 && !s.asked.Split {
+		loneSplits++
+	}
+	if loneSplits > mostLoneSplits || !s.span.Splits() {
+		return fmt.Errorf("%w (its seats disagree on its size)", ErrNoQuorum)
+	}
+	f.mu.Lock()
+	err := f.cursor.split(s.span)
+	f.reached[s.span] = s.agreedSum()
+	var children []record.Range
+	for i := range record.Fanout {
+		if !s.unchanged(i, f.cursor.ranges[s.span.Child(i)].sum) {
+			children = append(children, s.span.Child(i))
 		}
 	}
-	settled := map[Name]bool{}
-	for _, holding := range f.seen.within(span) {
-		if highest[holding.Name].IsZero() { // it has expired
-			offered[holding.Name], settled[holding.Name] = Entry{Name: holding.Name, Deleted: true}, true
-		}
-	}
-	for name, stamp := range highest {
-		switch {
-		case stamp.Compare(f.seen.stamp(name)) <= 0:
-		case offered[name].Stamp == stamp && holders[record.NameStamp{Name: name, Stamp: stamp}] >= result.Config.Majority():
-			settled[name] = true
-		default:
-			f.start(ctx, 1, func() error { return f.read(ctx, name) })
-		}
-	}
-	return f.deliver(offered, func(name Name) bool { return settled[name] })
-}
-
-func (f *follower) read(ctx context.Context, name Name) error {
-	lookup, err := f.Get(ctx, f.bucket, name)
+	f.mu.Unlock()
 	if err != nil {
 		return err
 	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	entry, seen := lookup.Record.Entry, f.seen.stamp(name)
-	news := entry.Stamp.Compare(seen) > 0
-	if entry.Stamp.IsZero() && !seen.IsZero() { // it was deleted, and the tombstone has expired
-		entry, news = Entry{Name: name, Deleted: true}, true
-	}
-	return f.deliver(map[Name]Entry{name: entry}, func(Name) bool { return news })
+	return f.visitAll(ctx, children, loneSplits)
 }
 
-// deliver needs f.mu.
-func (f *follower) deliver(offered map[Name]Entry, settled func(Name) bool) error {
-	var entries []Entry
-	for name, entry := range offered {
-		if settled(name) {
-			entries = append(entries, entry)
-		}
-	}
-	if len(entries) == 0 {
-		return nil
-	}
-	if err := f.apply(entries); err != nil {
+// settle reads the names that are in doubt, and delivers what is new in a range.
+func (f *follower) settle(ctx context.Context, s *sighting, v verdict) error {
+	read, err := f.readAll(ctx, v.doubted)
+	if err != nil {
 		return err
 	}
-	for name, entry := range offered {
-		if settled(name) {
-			f.seen.set(name, entry.Stamp)
+	was, now := s.heldByName(), s.heldByName()
+	var news []Entry
+	for _, entry := range slices.Concat(v.agreed, read) {
+		stamp, held := was[entry.Name]
+		// A name that is gone matters only if the follower has it, or the snapshot may.
+		gone := entry.Stamp.IsZero() && (held || s.sinceSnapshot())
+		if gone || entry.Stamp.Compare(stamp) > 0 {
+			news = append(news, entry)
+			now[entry.Name] = entry.Stamp
 		}
 	}
-	return nil
+	for _, name := range v.unlisted {
+		delete(now, name)
+	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	if err := f.apply(news); err != nil {
+		return err
+	}
+	return f.cursor.advance(s.span, s.agreedSum(), was, now)
+}
+
+func (f *follower) readAll(ctx context.Context, names []Name) ([]Entry, error) {
+	entries := make([]Entry, len(names))
+	reads, ctx := errgroup.WithContext(ctx)
+	reads.SetLimit(parallelRounds)
+	for i, name := range names {
+		reads.Go(func() error {
+			lookup, err := f.get(ctx, name)
+			entries[i] = lookup.Record.Entry
+			if entries[i].Stamp.IsZero() {
+				entries[i] = Entry{Name: name, Deleted: true}
+			}
+			return err
+		})
+	}
+	return entries, reads.Wait()
 }

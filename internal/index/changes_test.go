@@ -46,7 +46,6 @@ func TestChangesOfALargeBucket(t *testing.T) {
 		if got := s.follow(s.gw, l); got != 6500 {
 			s.t.Fatalf("%d entries", got)
 		}
-		// A restart forgets which writes were the latest.
 		s.fill("more", 20)
 		for _, h := range s.Hosts {
 			h.Start()

@@ -21,7 +21,6 @@ import (
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/budget"
-	"keyroute.example/keyroute/mesh/identity"
 )
 
 const (
@@ -38,52 +37,28 @@ var closingWaits = budget.Backoff{First: 50 * time.Millisecond, Max: 500 * time.
 
 // Contents implements Index.
 func (c *Client) Contents(ctx context.Context, bucket Bucket, policy Record, place *admit.Request, check func(Lookup) error) (uint64, error) {
-	request := wire.ContentsRequest{Bucket: bucket, Policy: policy.Entry.Stamp}
-	for {
-		result, err := quorum.Round[wire.ContentsRequest, wire.ContentsReply]{
-			Method: wire.Contents, Partition: bucket.Partition(), Everyone: true, Body: request,
-			Valid: func(_ identity.Key, _ uint64, reply wire.ContentsReply) bool {
-				return len(reply.Live) <= wire.MaxLive && (reply.Through == nil || compareNames(*reply.Through, request.After) > 0)
-			},
-		}.Run(ctx, c.directory)
-		if err != nil {
-			return 0, err
-		}
+	f := &follower{Client: c, request: wire.ScanRequest{Bucket: bucket, Closing: &policy.Entry.Stamp}, cursor: &Cursor{}}
+	f.get = func(ctx context.Context, name Name) (Lookup, error) {
+		lookup, _, err := c.readUnder(ctx, bucket, name, policy.Entry.Stamp, nil)
+		return lookup, err
+	}
+	var failure error // after which check is passed nothing more
+	f.apply = func(entries []Entry) error {
 		var names []Name
-		through := reached(result)
-		for _, a := range result.Answers {
-			names = append(names, slices.DeleteFunc(a.Body.Live, func(n Name) bool {
-				return compareNames(n, request.After) <= 0 || through != nil && compareNames(n, *through) > 0
-			})...)
+		for _, entry := range entries {
+			names = append(names, entry.Name)
 		}
-		slices.SortFunc(names, compareNames)
-		names = slices.Compact(names)
 		for batch := range slices.Chunk(names, parallelLooks) {
-			if err := c.checkLive(ctx, bucket, policy, batch, check); err != nil {
-				return 0, err
+			if failure == nil {
+				failure = c.checkLive(ctx, bucket, policy, batch, check)
+				place.Moved()
 			}
 		}
-		if through == nil {
-			return result.Config.Generation, nil
-		}
-		request.After = *through
 		place.Moved()
+		return failure
 	}
-}
-
-// reached is the name up to which a majority has looked, or nil if that is to the end.
-func reached(result quorum.Result[wire.ContentsReply]) *Name {
-	var short []Name
-	for _, a := range result.Answers {
-		if a.Body.Through != nil {
-			short = append(short, *a.Body.Through)
-		}
-	}
-	slices.SortFunc(short, compareNames)
-	if spare := len(result.Answers) - result.Config.Majority(); spare < len(short) {
-		return &short[spare]
-	}
-	return nil
+	err := f.run(ctx)
+	return f.generation, err
 }
 
 // checkLive passes check those of the names that are live. A seat that named one may have missed its tombstone, or hold a

@@ -59,7 +59,7 @@ func TestSeatsLookThroughABucketAPageAtATime(t *testing.T) {
 		stores.Wait()
 		var calls atomic.Int64
 		s.drop(func(_ identity.Key, call rpc.Call) bool {
-			if call.Method == wire.Contents.Method && call.To == s.Hosts[0].Key {
+			if call.Method == wire.Scan.Method && call.To == s.Hosts[0].Key {
 				calls.Add(1)
 			}
 			return false

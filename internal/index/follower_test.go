@@ -28,7 +28,7 @@ func TestAFollowerDropsANameThatAReadFindsAbsent(t *testing.T) {
 		s.abandon(seats[0], "k", "failed")
 		s.drop(func(_ identity.Key, call rpc.Call) bool {
 			return call.Method == wire.Survey.Method || call.Method == wire.Put.Method ||
-				call.Method == wire.Compare.Method && call.To == seats[2].Key || call.Method == wire.Get.Method && call.To == seats[0].Key
+				call.Method == wire.Scan.Method && call.To == seats[2].Key || call.Method == wire.Get.Method && call.To == seats[0].Key
 		})
 		if s.follow(follower, l); !l.entries[name("k")].Deleted {
 			s.t.Fatalf("the follower still has %q", l.entries[name("k")].Summary)

@@ -21,7 +21,7 @@ func FuzzHandlers(f *testing.F) {
 	p := bucket.Partition()
 	source, news := wire.Source{Partition: p, Epoch: 1}, wire.News{Partition: p, Epoch: 1}
 	for _, depth := range []uint8{1, 32, 255} {
-		f.Add(codec.Marshal(wire.Request[wire.CompareRequest]{Partition: p, Lead: true, Body: wire.CompareRequest{Bucket: bucket, Depth: depth}}))
+		f.Add(codec.Marshal(wire.Request[wire.ScanRequest]{Partition: p, Lead: true, Body: wire.ScanRequest{Bucket: bucket, Depth: depth}}))
 		f.Add(codec.Marshal(wire.SurveyRequest{Source: source, Ranges: []record.RangeSum{{Range: record.Range{Bucket: bucket.ID(), Depth: depth}}}}))
 	}
 	f.Add(codec.Marshal(wire.Request[wire.PutRequest]{Partition: p, Body: wire.PutRequest{Bucket: bucket, Body: codec.Marshal(record.Signed{})}}))
@@ -42,6 +42,8 @@ func FuzzHandlers(f *testing.F) {
 				}
 			}
 			_, _ = seats[1].Endpoint.Call(s.t.Context(), rpc.Call{To: seats[0].Key, Method: wire.Tell.Method, Body: body})
+			_, _ = s.gw.Endpoint.Call(s.t.Context(), rpc.Call{To: seats[0].Key, Method: wire.Scan.Method, Body: body})
+			_, _ = seats[1].Endpoint.Call(s.t.Context(), rpc.Call{To: seats[0].Key, Method: wire.Latest.Method, Body: body})
 			time.Sleep(time.Minute)
 			s.Await(time.Minute, "three seats", func() bool { return s.Converged() && len(s.Seats()) == 3 })
 			s.expect(s.gw, "a", "1")

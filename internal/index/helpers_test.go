@@ -223,7 +223,7 @@ func (s scene) follow(gw *indextest.Gateway, l *listing) (passed int) {
 		l.entries = map[index.Name]index.Entry{}
 	}
 	var err error
-	l.cursor, _, err = gw.Changes(s.t.Context(), s.Bucket, l.cursor, func(entries []index.Entry) error {
+	_, err = gw.Changes(s.t.Context(), s.Bucket, &l.cursor, func(entries []index.Entry) error {
 		for _, e := range entries {
 			l.entries[e.Name] = e
 		}

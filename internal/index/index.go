@@ -97,10 +97,6 @@ func (l Lookup) Next() Stamp {
 	return Stamp{Counter: l.Record.Entry.Stamp.Counter + 1, Tie: rand.Uint64()}
 }
 
-// Cursor marks how much of a bucket a follower has seen. The zero value has seen nothing. Any other
-// belongs to one follower, and moves on as that follower is given entries.
-type Cursor struct{ seen *mirror }
-
 // Index is a gateway's access to the partitions. Calls ride out seat moves and brief flaps by
 // themselves, and give ErrNoQuorum after about ten seconds without a quorum.
 type Index interface {
@@ -135,8 +131,9 @@ type Index interface {
 	// call at a time. Once it returns, a follower that keeps the highest stamp of each name has every
 	// write acknowledged before the call, and nothing that a later Get could miss. An entry may be passed
 	// again. With no changes it takes one quorum round. Entries passed before an error count as seen.
-	// It also returns the policy's stamp. An entry with the zero stamp is of a name that the seats no longer have.
-	Changes(ctx context.Context, bucket Bucket, since Cursor, apply func([]Entry) error) (Cursor, Stamp, error)
+	// It returns the policy's stamp. An entry with the zero stamp is of a name that the seats no longer have.
+	// It fails with ErrReplaced if the cursor starts from a snapshot that most seats do not have.
+	Changes(ctx context.Context, bucket Bucket, cursor *Cursor, apply func([]Entry) error) (Stamp, error)
 }
 
 // Upload is a group of blocks that a holder asks about.

@@ -58,7 +58,7 @@ func TestGrants(t *testing.T) {
 		friend := s.Gateway("friend")
 		_, err := s.get(friend, "a")
 		s.denied("a read with no grant", err)
-		_, _, err = friend.Changes(s.t.Context(), s.Bucket, index.Cursor{}, nil)
+		_, err = friend.Changes(s.t.Context(), s.Bucket, &index.Cursor{}, nil)
 		s.denied("a listing with no grant", err)
 
 		stamp := s.grant(s.friend(false))

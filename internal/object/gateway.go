@@ -33,6 +33,8 @@ type Config struct {
 	Successor func(roster.Hash) index.Index
 	// Generation is the length of the hosts' generations. A wrong value costs time, never a right answer.
 	Generation time.Duration
+	// Scratch is the directory for temporary files. Empty means the system's.
+	Scratch string
 	// UploadExpiry is the age at which Run aborts an unfinished multipart upload.
 	UploadExpiry time.Duration
 	Now          func() time.Time // dates objects; nil means time.Now
@@ -68,7 +70,7 @@ var _ Store = (*Gateway)(nil)
 func New(cfg Config) *Gateway {
 	buckets := bucket.New(bucket.Config{
 		Member: cfg.Member, Eras: cfg.Eras, Index: cfg.Index, Roster: cfg.Roster, Successor: cfg.Successor,
-		Generation: cfg.Generation, Now: cfg.Now, Log: cfg.Log,
+		Generation: cfg.Generation, Scratch: cfg.Scratch, Now: cfg.Now, Log: cfg.Log,
 	})
 	return &Gateway{Set: buckets, transfers: &transfers{
 		Device:       cfg.Device,

@@ -2,7 +2,6 @@ package object_test
 
 import (
 	"context"
-	"slices"
 	"testing"
 	"time"
 
@@ -14,17 +13,6 @@ import (
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/rpc"
 )
-
-// large has a gateway take its buckets for a million records large.
-type large struct{ index.Index }
-
-func (l large) Since(ctx context.Context, b index.Bucket, last *index.Delta, partial bool) (*index.Delta, error) {
-	d, err := l.Index.Since(ctx, b, last, partial)
-	if err == nil {
-		d.Records = 1 << 20
-	}
-	return d, err
-}
 
 // helping returns a new gateway that asks owners for snapshots, and is asked.
 func (a *album) helping(member string) *object.Gateway {
@@ -69,7 +57,6 @@ func TestNobodyBelievesAGuestsSnapshot(t *testing.T) {
 		}
 		for member, write := range map[string]bool{"reader": false, "writer": true} {
 			g, m, name := a.share(member, write)
-			m.Index = large{m.Index}
 			a.right(g, name)
 		}
 		a.settle()
@@ -116,7 +103,7 @@ func TestGuestsListALargeBucketFromItsBacklog(t *testing.T) {
 		a.fill(a.owner, bucket, 300)
 		a.settle()
 		guest, _, name := a.share("friend", true)
-		reader, m, _ := a.share("reader", false)
+		reader, _, _ := a.share("reader", false)
 		m.Index = large{m.Index}
 		for _, key := range a.sorted()[:20] {
 			a.keys[key] = false
@@ -138,15 +125,16 @@ func TestGuestsListALargeBucketFromItsBacklog(t *testing.T) {
 		}
 		a.relay(func(ctx context.Context, e rpc.Endpoint, call rpc.Call) ([]byte, error) {
 			body, err := e.Call(ctx, call)
-			var reply wire.Reply[wire.SinceReply]
-			if call.Method.ID != wire.Since.ID || call.To != a.Hosts[1].Key || err != nil || codec.Unmarshal(body, &reply) != nil {
+			var reply wire.Reply[wire.ScanReply]
+			if call.Method.ID != wire.Scan.ID || call.To != a.Hosts[1].Key || err != nil || codec.Unmarshal(body, &reply) != nil {
 				return body, err
 			}
-			reply.Body.Changes = slices.Delete(reply.Body.Changes, 0, len(reply.Body.Changes))
-			reply.Body.Same = false
+			reply.Body.Entries, reply.Body.Prints, reply.Body.Hash = nil, nil, snapshot.Hash{}
 			return codec.Marshal(reply), nil
 		})
 		a.right(reader, name)
+		fresh, _ := a.gateway("reader")
+		a.right(fresh, name)
 		a.nobodyCopied()
 	})
 }

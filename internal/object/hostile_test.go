@@ -63,8 +63,8 @@ func (m *meddler) Entries(ctx context.Context, d *index.Delta, changes []index.C
 	return entries, err
 }
 
-func (m *meddler) Changes(ctx context.Context, b index.Bucket, since index.Cursor, apply func([]index.Entry) error) (index.Cursor, index.Stamp, error) {
-	cursor, policy, err := m.Index.Changes(ctx, b, since, func(entries []index.Entry) error {
+func (m *meddler) Changes(ctx context.Context, b index.Bucket, since *index.Cursor, apply func([]index.Entry) error) (index.Stamp, error) {
+	policy, err := m.Index.Changes(ctx, b, since, func(entries []index.Entry) error {
 		for i := range entries {
 			if m.onEntry != nil {
 				m.onEntry(&entries[i])
@@ -75,7 +75,7 @@ func (m *meddler) Changes(ctx context.Context, b index.Bucket, since index.Curso
 	if m.failChanges {
 		err = index.ErrNoQuorum
 	}
-	return cursor, policy, err
+	return policy, err
 }
 
 // village is a real index with one bucket. Its objects are empty, and so need no blocks.

@@ -27,7 +27,7 @@ func (o overtaken) Entries(context.Context, *index.Delta, []index.Change) ([]ind
 	return nil, nil
 }
 
-func (o overtaken) Changes(ctx context.Context, b index.Bucket, since index.Cursor, apply func([]index.Entry) error) (index.Cursor, index.Stamp, error) {
+func (o overtaken) Changes(ctx context.Context, b index.Bucket, since *index.Cursor, apply func([]index.Entry) error) (index.Stamp, error) {
 	o.happen()
 	return o.Index.Changes(ctx, b, since, apply)
 }

@@ -19,6 +19,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/seat"
@@ -70,7 +71,9 @@ func (t tapped) Call(ctx context.Context, call rpc.Call) ([]byte, error) {
 	reply, err := through(ctx, t.Endpoint, call)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.received[t.Self()] += len(reply); call.Method.ID == wire.Compare.ID {
+	t.received[t.Self()] += len(reply)
+	var scan wire.Request[wire.ScanRequest]
+	if call.Method.ID == wire.Scan.ID && codec.Unmarshal(call.Body, &scan) == nil && scan.Body.Since.Number == 0 && scan.Body.Closing == nil {
 		t.copiers[t.Self()] = true
 	}
 	return reply, err

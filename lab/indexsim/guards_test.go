@@ -351,8 +351,8 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestReadsAndListingsNeverGoBack/get",
 	},
 	{
-		"a listing is confirmed by a majority", "changes.go",
-		"return n >= result.Config.Majority()", "return n > 0",
+		"a listing is confirmed by a majority", "sighting.go",
+		"return seats >= s.majority", "return seats > 0",
 		"TestAFollowerMissesNoWriteThatMostOfItsSeatsLack",
 	},
 	{

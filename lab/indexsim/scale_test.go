@@ -159,7 +159,7 @@ func TestScaleFirstListing(t *testing.T) {
 			group.Wait()
 			start, before, got := time.Now(), network.bytes, 0
 			var err error
-			cursor, _, err = gw.Changes(t.Context(), c.Bucket, cursor, func(e []index.Entry) error { got += len(e); return nil })
+			_, err = gw.Changes(t.Context(), c.Bucket, &cursor, func(e []index.Entry) error { got += len(e); return nil })
 			if err != nil || got < news {
 				t.Fatal(got, err)
 			}

@@ -110,7 +110,7 @@ func survey(tx *store.Tx, q wire.SurveyRequest) wire.SurveyReply {
 			}
 		}
 		if finding.Items == nil {
-			finding.Outline = Outline(tx, theirs.Range, ours)
+			finding.Outline = outline(tx, theirs.Range, ours)
 			size += leafSize * StampSize
 		}
 		reply.Findings = append(reply.Findings, finding)
@@ -118,8 +118,8 @@ func survey(tx *store.Tx, q wire.SurveyRequest) wire.SurveyReply {
 	return reply
 }
 
-// Outline describes a range to one whose digest of it differs.
-func Outline(tx *store.Tx, r record.Range, sum record.Sum) wire.Outline {
+// outline describes a range to one whose digest of it differs.
+func outline(tx *store.Tx, r record.Range, sum record.Sum) wire.Outline {
 	if sum.Count <= leafSize {
 		return wire.Outline{NameStamps: tx.NameStamps(r)}
 	}

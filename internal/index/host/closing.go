@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 
+	"keyroute.example/keyroute/internal/index/listings"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
@@ -13,29 +14,16 @@ var errOldPolicy = errors.New("the seat lacks the policy that the request names"
 
 // contents names a bucket's live records, for a device that wants to delete it. The seat must first have the
 // policy that closes the bucket, so that it mentions that policy with every record that it stores afterwards.
-func (r *request) contents(ctx context.Context, q wire.ContentsRequest) (reply wire.ContentsReply, err error) {
+func (r *request) contents(ctx context.Context, q wire.ScanRequest) (reply wire.ScanReply, err error) {
 	if !r.owns(q.Bucket) {
 		return reply, refusal(wire.Denied)
 	}
 	search := func(tx *store.Tx, id record.BucketID) error {
 		p := r.policyOf(tx, id)
-		if p.stamp.Compare(q.Policy) < 0 {
+		if p.stamp.Compare(*q.Closing) < 0 {
 			return errOldPolicy
 		}
-		looked := 0
-		reply = wire.ContentsReply{}
-		for item := range tx.Items(record.Range{Bucket: id, First: q.After}) {
-			if item.Key.Name == q.After {
-				continue
-			}
-			if signed, err := record.Decode(item.Body); err != nil || !signed.Record.Entry.Deleted && !signed.Record.Ended(p.floor) {
-				reply.Live = append(reply.Live, item.Key.Name)
-			}
-			if looked++; looked == wire.MaxLooked || len(reply.Live) == wire.MaxLive {
-				reply.Through = new(item.Key.Name)
-				break
-			}
-		}
+		reply = listings.Scan(tx, id, p.floor, q, r.lead)
 		return nil
 	}
 	if err = r.view(ctx, q.Bucket, true, search); errors.Is(err, errOldPolicy) {

@@ -34,3 +34,11 @@ func (s *Server) handleListings() *listings.Server {
 	})
 	return lister
 }
+
+func (r *request) scan(ctx context.Context, q wire.ScanRequest) (reply wire.ScanReply, err error) {
+	if q.Closing != nil {
+		return r.contents(ctx, q)
+	}
+	err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) { reply = listings.Scan(tx, id, 0, q, r.lead) })
+	return reply, err
+}

@@ -6,11 +6,9 @@ import (
 	"errors"
 	"time"
 
-	"keyroute.example/keyroute/internal/index/copies"
 	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
-	"keyroute.example/keyroute/internal/index/snapshot"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/rpc"
@@ -31,11 +29,6 @@ const (
 	// A seat is busy if it gets over hotCalls calls a second, as only a much-read bucket's do, and its answers queue for
 	// over busyQueue. Short answers leave regardless of the queue, so they would starve the calls that change seats.
 	hotCalls, busyQueue = 150, 75 * time.Millisecond
-	// maxPage is the most entries that a follower gets in one reply.
-	maxPage = 6000
-	// wholeRangeShare: a follower that lacks one in this many of a range's entries gets them all, if the
-	// latest writes are not known, rather than search for them in more rounds.
-	wholeRangeShare = 64
 )
 
 // refusal is an error that is a reply's status.
@@ -58,10 +51,9 @@ type request struct {
 func (s *Server) handleGateways() {
 	serve(s, wire.Get, (*request).get)
 	serve(s, wire.Reserve, (*request).reserve)
-	serve(s, wire.Contents, (*request).contents)
 	serve(s, wire.Lift, (*request).lift)
 	serve(s, wire.Put, (*request).put)
-	serve(s, wire.Compare, (*request).compare)
+	serve(s, wire.Scan, (*request).scan)
 	serve(s, wire.File, (*request).file)
 	serve(s, wire.Unused, (*request).unused)
 	serve(s, wire.History, (*request).history)
@@ -139,59 +131,6 @@ func (r *request) get(ctx context.Context, q wire.GetRequest) (reply wire.GetRep
 		}
 	})
 	return reply, err
-}
-
-func (r *request) compare(ctx context.Context, q wire.CompareRequest) (reply wire.CompareReply, err error) {
-	err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) {
-		span := record.Range{Bucket: id, First: q.First, Depth: q.Depth}
-		if reply.Sum = tx.RangeSum(span); reply.Sum == q.Sum {
-			return
-		}
-		reply.Outline = copies.Outline(tx, span, reply.Sum)
-		entries := guessMissing(tx, span, reply.Sum, q.Sum)
-		if reply.Vouches = snapshot.Vouch(entries); r.lead {
-			reply.Entries = entries
-		}
-	})
-	return reply, err
-}
-
-// guessMissing returns the entries that a follower with the given digest probably lacks. The follower
-// checks the guess against the digests of a majority.
-func guessMissing(tx *store.Tx, span record.Range, ours, theirs record.Sum) []record.Entry {
-	var entries []record.Entry
-	size := 0
-	add := func(item record.Item) bool {
-		if signed, err := record.Decode(item.Body); err == nil {
-			entries, size = append(entries, signed.Record.Entry), size+len(signed.Record.Entry.Summary)+copies.StampSize
-		}
-		return size < 4*copies.ReplyBudget
-	}
-	behind := max(ours.Ahead(theirs), 1)
-	if theirs.Count > 0 && behind <= maxPage {
-		// Each write adds about one to the weight, so the follower lacks about that many of the latest.
-		writes := uint64(0)
-		for key := range tx.Recent() {
-			if key.Bucket != span.Bucket || !span.Contains(key.Name) {
-				continue
-			}
-			if writes++; !add(tx.Get(key)) || writes > behind {
-				break
-			}
-		}
-		if writes >= behind {
-			return entries
-		}
-	}
-	if ours.Count <= maxPage && ours.Count/wholeRangeShare <= behind {
-		entries, size = nil, 0
-		for item := range tx.Items(span) {
-			if !add(item) {
-				break
-			}
-		}
-	}
-	return entries
 }
 
 func (r *request) unused(_ context.Context, uploads []wire.Upload) (unused [][16]byte, err error) {

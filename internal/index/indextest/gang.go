@@ -40,7 +40,9 @@ func (c *Cooperative) Turn(hosts ...*Host) *Gang {
 			reply.Body = wire.ReserveReply{Counter: promise.Stamp.Counter, Signature: promise.Sign(h.Secret)}
 			return reply, nil
 		})
-		lie(g, e, wire.Compare, func(wire.CompareRequest) (none wire.CompareReply) { return none })
+		lie(g, e, wire.Scan, func(q wire.ScanRequest) wire.ScanReply {
+			return wire.ScanReply{Differs: slices.Repeat([]bool{true}, len(q.Cells))}
+		})
 		lie(g, e, wire.Unused, func(uploads []wire.Upload) (all [][16]byte) {
 			for _, upload := range uploads {
 				all = append(all, upload.ID)

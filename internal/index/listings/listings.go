@@ -80,15 +80,6 @@ func (k *Server) account(tx *store.Tx, id record.BucketID, q wire.SinceRequest) 
 	if s.Rank.Compare(q.Have) < 0 {
 		k.heads.add(id.Partition())
 	}
-	if q.Depth > 0 {
-		var part record.Range
-		part, reply.Sum = partOf(tx, id, q)
-		reply.Changes, reply.More = tx.ChangesIn(part, snapshot.MaxChanges)
-		if reply.More {
-			reply.Changes = nil
-		}
-		return reply
-	}
 	if s.Signed == nil {
 		if reply.More = reply.Sum.Count > snapshot.MaxChanges; !reply.More {
 			for item := range tx.Items(all) {
@@ -105,16 +96,6 @@ func (k *Server) account(tx *store.Tx, id record.BucketID, q wire.SinceRequest) 
 		return wire.SinceReply{Sum: reply.Sum, More: true}
 	}
 	return reply
-}
-
-// partOf returns the range that a request names, and its digest.
-func partOf(tx *store.Tx, id record.BucketID, q wire.SinceRequest) (part record.Range, sum record.Sum) {
-	part = record.Range{Bucket: id}
-	for range min(q.Depth, wire.MaxPartDepth) {
-		branch := part.Branch(record.Name{q.First})
-		part, sum = part.Child(branch), tx.Children(part)[branch]
-	}
-	return part, sum
 }
 
 // drop forgets a snapshot, unless it has been replaced, and looks for another at the other seats.

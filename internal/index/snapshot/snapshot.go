@@ -54,22 +54,6 @@ func HashOf(data []byte) Hash {
 // Fingerprint covers all that a listing takes from a record.
 func Fingerprint(entry record.Entry) Hash { return HashOf(codec.Marshal(entry)) }
 
-// fewEntries is how many fingerprints still make a small answer.
-const fewEntries = 256
-
-// Vouch returns the fingerprint of each entry or, if they are many, one hash of them all in any order.
-func Vouch(entries []record.Entry) []Hash {
-	prints := make([]Hash, len(entries))
-	for i, entry := range entries {
-		prints[i] = Fingerprint(entry)
-	}
-	if len(prints) <= fewEntries {
-		return prints
-	}
-	slices.SortFunc(prints, func(a, b Hash) int { return bytes.Compare(a[:], b[:]) })
-	return []Hash{HashOf(codec.Marshal(prints))}
-}
-
 // Head describes a snapshot.
 type Head struct {
 	Format int          `cbor:"1,keyasint"`

@@ -4,15 +4,13 @@ package wire
 import (
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
-	"keyroute.example/keyroute/internal/index/snapshot"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
 // The calls that a quorum answers.
 var (
-	Get     = quorum[GetRequest, GetReply](rpc.Method{ID: 32, Name: "index.get", Access: rpc.Members, ReadOnly: true, MaxReply: record.MaxSize})
-	Compare = quorum[CompareRequest, CompareReply](rpc.Method{ID: 33, Name: "index.compare", Access: rpc.Members, ReadOnly: true, MaxReply: rpc.MaxMessage})
+	Get = quorum[GetRequest, GetReply](rpc.Method{ID: 32, Name: "index.get", Access: rpc.Members, ReadOnly: true, MaxReply: record.MaxSize})
 	// Unused returns those of the uploads that the seat has no use for.
 	Unused = quorum[[]Upload, [][16]byte](rpc.Method{ID: 35, Name: "index.unused", ReadOnly: true, MaxReply: uploadsReply})
 )
@@ -131,27 +129,10 @@ func (r GetReply) Printed() record.Print {
 	return r.Print
 }
 
-// CompareRequest asks how a seat's range differs from a follower's.
-type CompareRequest struct {
-	Bucket record.Bucket `cbor:"1,keyasint,omitzero"`
-	First  record.Name   `cbor:"2,keyasint,omitzero"`
-	Depth  uint8         `cbor:"3,keyasint,omitzero"`
-	Sum    record.Sum    `cbor:"4,keyasint,omitzero"`
-}
-
 // Outline describes a range that differs: by its children if it is large, else by its stamps.
 type Outline struct {
 	Children   []record.Sum       `cbor:"1,keyasint,omitzero"`
 	NameStamps []record.NameStamp `cbor:"2,keyasint,omitzero"`
-}
-
-// CompareReply has only a Sum if that is the follower's.
-type CompareReply struct {
-	Sum     record.Sum     `cbor:"1,keyasint,omitzero"`
-	Outline Outline        `cbor:"2,keyasint,omitzero"`
-	Entries []record.Entry `cbor:"3,keyasint,omitzero"` // the lead's guess at what the follower lacks
-	// Vouches is snapshot.Vouch of the entries that the seat has sent, or would send as the lead.
-	Vouches []snapshot.Hash `cbor:"4,keyasint,omitempty"`
 }
 
 // Upload is a group of blocks that a holder asks about.

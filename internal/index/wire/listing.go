@@ -38,13 +38,7 @@ type SinceRequest struct {
 	HaveChanges snapshot.Hash `cbor:"5,keyasint,omitzero"`
 	// Partial asks for the first changes if there are too many to send them all.
 	Partial bool `cbor:"4,keyasint,omitzero"`
-	// With a Depth, the reply's digest and changes are those of the names that share so many digits with First.
-	First byte  `cbor:"6,keyasint,omitzero"`
-	Depth uint8 `cbor:"7,keyasint,omitzero"`
 }
-
-// MaxPartDepth is that of the smallest ranges whose digests a seat stores.
-const MaxPartDepth = 2
 
 // SinceReply leaves out what the caller has.
 type SinceReply struct {

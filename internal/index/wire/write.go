@@ -16,9 +16,6 @@ var (
 	})
 )
 
-// Contents names the first live records after a name.
-var Contents = quorum[ContentsRequest, ContentsReply](rpc.Method{ID: 46, Name: "index.contents", Access: rpc.Members, ReadOnly: true, MaxReply: MaxLive << 5})
-
 // Lift ends the bar of a reservation under which no record has been sent.
 var Lift = quorum[LiftRequest, struct{}](rpc.Method{ID: 216, Name: "index.lift", Access: rpc.Members, ReadOnly: true})
 
@@ -70,18 +67,5 @@ type PutReply struct {
 	Disowned  bool `cbor:"2,keyasint,omitzero"` // it is being written back, and was never written in the proper way
 }
 
-// A seat ends its reply to Contents when it has found MaxLive live records, or has looked at MaxLooked.
-const MaxLive, MaxLooked = 256, 1 << 15
-
-// ContentsReply is a seat's live records, as far as it has looked.
-type ContentsReply struct {
-	Live    []record.Name `cbor:"1,keyasint,omitempty"`
-	Through *record.Name  `cbor:"2,keyasint,omitempty"` // nil if that is to the end
-}
-
-// ContentsRequest asks whether a bucket is empty.
-type ContentsRequest struct {
-	Bucket record.Bucket `cbor:"1,keyasint,omitzero"`
-	Policy record.Stamp  `cbor:"2,keyasint,omitzero"` // that the seat must have first
-	After  record.Name   `cbor:"3,keyasint,omitzero"`
-}
+// MaxLooked is the most records that a seat looks through for one reply.
+const MaxLooked = 1 << 15

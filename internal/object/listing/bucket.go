@@ -63,6 +63,7 @@ type Shared struct {
 	// learning is the bytes that listings read unasked may take.
 	learning *budget.Retry
 	askOwner func(index.Bucket)
+	scratch  string
 }
 
 type openedKey struct {
@@ -71,12 +72,12 @@ type openedKey struct {
 	stamp  index.Stamp
 }
 
-// NewShared makes empty caches.
-func NewShared(seats index.Index, log *slog.Logger) *Shared {
+// NewShared makes empty caches. scratch is the directory for temporary files, as for scratch.In.
+func NewShared(seats index.Index, scratch string, log *slog.Logger) *Shared {
 	opened, _ := lru.New[openedKey, sorted.Entry](openedEntries) // fails only for a size below one
 	return &Shared{
 		index: seats, log: log, pages: sorted.NewCache(pageBytes), opened: opened,
-		learning: &budget.Retry{Burst: learnReserve}, askOwner: func(index.Bucket) {},
+		learning: &budget.Retry{Burst: learnReserve}, askOwner: func(index.Bucket) {}, scratch: scratch,
 	}
 }
 
@@ -84,7 +85,7 @@ func NewShared(seats index.Index, log *slog.Logger) *Shared {
 func (s *Shared) AskOwnersBy(ask func(index.Bucket)) { s.askOwner = ask }
 
 // Bucket is what a gateway remembers in order to list a bucket. None of it grows with the bucket, but for
-// replica, which it has only while the bucket has no snapshot that it can use.
+// the files of replica, which it has only while the bucket's snapshot is far behind, or of no use.
 type Bucket struct {
 	shared *Shared
 	id     index.Bucket
@@ -92,7 +93,6 @@ type Bucket struct {
 
 	last      atomic.Pointer[index.Delta]
 	replica   atomic.Pointer[replica]
-	backlog   atomic.Pointer[backlog]
 	locations locations
 	// Each is set while that work is under way or due.
 	tidying, copying atomic.Bool

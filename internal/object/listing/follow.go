@@ -4,10 +4,10 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
+	"strings"
+	"sync/atomic"
 	"time"
 
-	"github.com/google/btree"
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/index"
@@ -15,7 +15,6 @@ import (
 	"keyroute.example/keyroute/internal/index/snapshot"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/object/sorted"
-	"keyroute.example/keyroute/internal/seal"
 	"keyroute.example/keyroute/internal/wake"
 )
 
@@ -23,50 +22,76 @@ const (
 	// backgroundLimit ends work that is getting nowhere. Work outlives the request that began it, so that
 	// a client that times out on a huge bucket finds it done when it tries again.
 	backgroundLimit = time.Hour
-	treeDegree      = 32
+	// A replica sorts about unsortedBytes of entries in memory. Each takes entryCost beside its own bytes.
+	unsortedBytes, entryCost = 6 << 20, 100
+	// replicaCache is for the pages of its pile.
+	replicaCache = 1 << 20
 )
 
-// replica is a sorted copy of all a bucket's records. A gateway makes one only for a large bucket with no snapshot
-// that it can use: to make the snapshot, or to list the bucket until its owner does.
+// replica is a sorted copy, in temporary files, of what a listing cannot get from the seats' snapshot in one answer.
+// That is the changes since, if they are many, or else all the records, if there is no snapshot that it can use.
 type replica struct {
 	bucket *Bucket
+	since  snapshot.Rank // zero for all the records
+	floor  uint64        // the bucket's
 	rounds wake.Rounds
-	// These are used only inside a round. The index passes each entry once, so they outlive one that fails.
+	shown  atomic.Pointer[copied] // by the last round that succeeded
+
+	// busy is held to use the rest. The index passes each entry once, so they outlive a round that fails.
+	busy     chan struct{}
 	cursor   index.Cursor
-	news     []*listed
-	unopened []index.Name
-
-	mu    sync.Mutex
-	names map[index.Name]*listed
-	live  *btree.BTreeG[*listed]
-	sum   record.Sum
-	floor uint64                       // the bucket's
-	since map[index.Name]snapshot.Mark // while frozen: how each name that has changed stood
+	cache    *sorted.Cache
+	copied   copied
+	unsorted map[string][]byte // by name; an empty value marks a deletion
+	size     int               // of that
 }
 
-// listed is one record in a replica. Only a live one has an Entry.
-type listed struct {
-	sorted.Entry
-	hash    index.Name
-	stamp   index.Stamp
-	checked bool // against the floor
+// copied is a replica's entries at one time.
+type copied struct {
+	pile   sorted.Pile
+	hidden map[index.Name]bool // as in a manifest
 }
 
-// replicate returns the bucket's replica, which may be empty.
-func (b *Bucket) replicate() *replica {
-	byName := func(a, b *listed) bool { return a.Name < b.Name }
-	r := &replica{bucket: b, names: map[index.Name]*listed{}, live: btree.NewG(treeDegree, byName)}
-	for !b.replica.CompareAndSwap(nil, r) {
-		if earlier := b.replica.Load(); earlier != nil {
-			return earlier
-		}
+// replicate returns the bucket's replica of all records, which may be empty.
+func (v *view) replicate() *replica { return v.replicateSince(snapshot.Rank{}, nil) }
+
+func (v *view) replicateSince(since snapshot.Rank, hidden []index.Name) *replica {
+	b := v.bucket
+	b.keepReplica()
+	b.mu.Lock()
+	defer b.mu.Unlock()
+	if r := b.replica.Load(); r != nil && r.since == since && r.floor == v.access.Floor {
+		return r
 	}
-	b.keepCopies()
+	r := &replica{
+		bucket: b, since: since, floor: v.access.Floor, busy: make(chan struct{}, 1),
+		cursor: index.Cursor{Since: since, Dir: b.shared.scratch}, cache: sorted.NewCache(replicaCache),
+		copied: copied{hidden: map[index.Name]bool{}}, unsorted: map[string][]byte{},
+	}
+	for _, name := range hidden {
+		r.copied.hidden[name] = true
+	}
+	b.replica.Store(r)
 	return r
 }
 
+// replica returns the one that makes up for what the view lacks, or nil if that takes a turn to read all the records.
+func (v *view) replica() *replica {
+	if r := v.bucket.replica.Load(); r != nil && r.isWhole() && r.floor == v.access.Floor {
+		v.bucket.keepReplica()
+		return r
+	}
+	if v.sound {
+		return v.replicateSince(v.Snapshot.Rank, v.Hidden)
+	}
+	return nil
+}
+
+func (r *replica) isWhole() bool { return r.since == snapshot.Rank{} }
+
 // copyInTurn fills a replica in the background, unless another gateway is doing so. If all did at once, none would finish.
-func (b *Bucket) copyInTurn() {
+func (v *view) copyInTurn() {
+	b := v.bucket
 	if !b.copying.CompareAndSwap(false, true) {
 		return
 	}
@@ -77,7 +102,7 @@ func (b *Bucket) copyInTurn() {
 		end, err := b.shared.index.TakeTurn(ctx, b.id, false)
 		if end != nil {
 			defer end()
-			err = b.replicate().follow(ctx)
+			err = v.replicate().follow(ctx)
 		}
 		if err != nil {
 			b.shared.log.Debug("could not read a bucket's records", "error", err)
@@ -85,191 +110,172 @@ func (b *Bucket) copyInTurn() {
 	}()
 }
 
-// follow brings the replica up to date.
+// follow brings the replica up to date. It fails with index.ErrReplaced if the replica is of no more use.
 func (r *replica) follow(ctx context.Context) error {
 	return r.rounds.Join(ctx, func() error {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), backgroundLimit)
 		defer cancel()
-		return r.fetchChanges(ctx)
+		return r.followThen(ctx, func() {})
 	})
 }
 
-// fetchChanges applies changes only once the index has returned: until then they may not be on a
-// majority, and a concurrent listing must not show them.
-func (r *replica) fetchChanges(ctx context.Context) error {
+// followThen runs one round, and if that succeeds calls then before any other begins.
+func (r *replica) followThen(ctx context.Context, then func()) error {
+	r.busy <- struct{}{}
+	defer func() { <-r.busy }()
 	b := r.bucket
-	last := b.last.Load()
-	access, err := b.source.Access(ctx, last.Policy)
+	access, err := b.source.Access(ctx, b.last.Load().Policy)
 	if err != nil {
 		return err
 	}
-	var policy index.Stamp
-	r.cursor, policy, err = b.shared.index.Changes(ctx, b.id, r.cursor, func(entries []index.Entry) error {
-		for _, entry := range entries {
-			r.open(access.Keys, entry)
-		}
-		return nil
+	policy, err := b.shared.index.Changes(ctx, b.id, &r.cursor, func(entries []index.Entry) error {
+		return r.take(ctx, access, entries)
 	})
 	if err != nil {
 		return err
 	}
-	opened, err := r.read(ctx, r.unopened)
+	access, err = b.source.Access(ctx, policy)
 	if err != nil {
 		return err
 	}
-	r.news, r.unopened = append(r.news, opened...), nil
-	if access, err = b.source.Access(ctx, policy); err != nil {
+	if access.Floor != r.floor { // a deletion of the bucket has ended records without changing them
+		return index.ErrReplaced
+	}
+	if err := r.sort(ctx, access); err != nil {
 		return err
 	}
-	checked, err := r.read(ctx, r.belowFloor(access.Floor))
-	if err != nil {
-		return err
-	}
-	for _, l := range checked {
-		l.checked = true
-	}
-	r.apply(append(r.news, checked...), access.Floor)
-	r.news = nil
+	r.shown.Store(&copied{pile: r.copied.pile, hidden: maps.Clone(r.copied.hidden)})
+	then()
 	return nil
 }
 
-// belowFloor names the objects that may have outlasted the floor, and that have yet to be checked against it.
-func (r *replica) belowFloor(floor uint64) (names []index.Name) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	unchecked := r.news
-	if floor > r.floor {
-		unchecked = slices.AppendSeq(slices.Clone(unchecked), maps.Values(r.names))
-	}
-	for _, l := range unchecked {
-		if mayOutlast(l.Entry, l.stamp, floor) {
-			names = append(names, l.hash)
+// take opens entries. Leaving out one that does not open could hide an object, so its signed record is read.
+func (r *replica) take(ctx context.Context, access Access, entries []index.Entry) error {
+	var unclear []index.Name
+	for _, entry := range entries {
+		if entry.Name.Guarded() { // it is about the bucket itself
+			continue
+		}
+		if entry.Stamp.IsZero() {
+			r.add(entry.Name, sorted.Entry{})
+			continue
+		}
+		s, err := format.OpenSummary(access.Keys, entry)
+		opened := entryOf(s, entry.Deleted)
+		switch {
+		case err != nil || mayOutlast(opened, entry.Stamp, r.floor):
+			unclear = append(unclear, entry.Name)
+		case entry.Stamp.Counter < r.floor: // it ended when the bucket was deleted
+			r.add(entry.Name, sorted.Entry{Name: opened.Name})
+		default:
+			r.add(entry.Name, opened)
 		}
 	}
-	return names
-}
-
-func (r *replica) open(keys *seal.Bucket, entry index.Entry) {
-	if entry.Name.Guarded() || entry.Stamp.IsZero() {
-		r.news = append(r.news, listedOf(entry, format.Summary{}, false))
-	} else if s, err := format.OpenSummary(keys, entry); err == nil {
-		r.news = append(r.news, listedOf(entry, s, !entry.Deleted))
-	} else {
-		r.unopened = append(r.unopened, entry.Name)
+	records, err := r.bucket.readAll(ctx, unclear)
+	if err != nil {
+		return err
 	}
-}
-
-func listedOf(entry index.Entry, s format.Summary, live bool) *listed {
-	l := &listed{hash: entry.Name, stamp: entry.Stamp}
-	if live {
-		l.Entry = entryOf(s, false)
+	for i, read := range records {
+		r.add(unclear[i], entryOf(read.Summary, !read.Live))
 	}
-	return l
+	if r.size < unsortedBytes {
+		return nil
+	}
+	return r.sort(ctx, access)
 }
 
-// read fetches signed records. An entry is one seat's word, so leaving out one that does not open would let that seat hide
-// an object.
-func (r *replica) read(ctx context.Context, names []index.Name) ([]*listed, error) {
-	results := make([]*listed, len(names))
+// add hides a record that has no name, as it is absent or void.
+func (r *replica) add(hash index.Name, e sorted.Entry) {
+	if e.Name == "" {
+		r.copied.hidden[hash] = true
+		return
+	}
+	delete(r.copied.hidden, hash)
+	r.unsorted[e.Name] = e.Value
+	r.size += len(e.Name) + len(e.Value) + entryCost
+}
+
+// sort moves the unsorted entries to the pile.
+func (r *replica) sort(ctx context.Context, access Access) error {
+	entries := make([]sorted.Entry, 0, len(r.unsorted))
+	for _, name := range slices.Sorted(maps.Keys(r.unsorted)) {
+		entries = append(entries, sorted.Entry{Name: name, Value: r.unsorted[name]})
+	}
+	like := sorted.Pages{Bucket: r.bucket.id.ID(), Keys: access.Keys, KeyID: access.KeyID, Cache: r.cache}
+	pile, err := r.copied.pile.Add(ctx, like, r.bucket.shared.scratch, entries)
+	if err != nil {
+		return err
+	}
+	r.copied.pile = pile
+	r.unsorted, r.size = map[string][]byte{}, 0
+	return nil
+}
+
+// readAll fetches signed records.
+func (b *Bucket) readAll(ctx context.Context, names []index.Name) ([]Record, error) {
+	records := make([]Record, len(names))
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(parallelReads)
 	for i, name := range names {
-		group.Go(func() error {
-			read, err := r.bucket.source.Read(ctx, name)
-			if err == nil {
-				results[i] = listedOf(index.Entry{Name: name, Stamp: read.Stamp}, read.Summary, read.Live)
-			}
+		group.Go(func() (err error) {
+			records[i], err = b.source.Read(ctx, name)
 			return err
 		})
 	}
-	return results, group.Wait()
+	return records, group.Wait()
 }
 
-// apply keeps the highest stamp of each name. The zero stamp means that the seats no longer have the name.
-// Records below the floor ended when the bucket was deleted, unless a read has found otherwise.
-func (r *replica) apply(changes []*listed, floor uint64) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	if floor > r.floor {
-		r.floor = floor
-		for hash, old := range r.names {
-			if old.Name != "" && old.stamp.Counter < floor {
-				r.live.Delete(old)
-				r.names[hash] = &listed{hash: hash, stamp: old.stamp}
+// seeker brings the replica up to date, and walks it, over the view's snapshot unless it is whole.
+func (r *replica) seeker(ctx context.Context, v *view, kind string, q Query) (seeker, error) {
+	if err := r.follow(ctx); err != nil {
+		return nil, err
+	}
+	scan := &sorted.Scan{}
+	if !r.isWhole() {
+		scan = v.pages.Scan(v.set.Runs(), planOf(kind, q))
+	}
+	next := r.shown.Load().over(scan, v.access, kind+q.Prefix)
+	return func(ctx context.Context, from string) (format.Summary, bool, error) {
+		e, found, err := next(ctx, from)
+		if !found {
+			return format.Summary{}, false, err
+		}
+		s, err := summaryOf(e)
+		return s, err == nil, err
+	}, nil
+}
+
+// over walks the live entries that have a prefix, with these in place of the scan's.
+func (c *copied) over(scan *sorted.Scan, access Access, prefix string) sorted.Source {
+	scan.CoverWith(c.pile)
+	return func(ctx context.Context, from string) (sorted.Entry, bool, error) {
+		for {
+			e, found, err := scan.Next(ctx, from)
+			if err != nil || !found || !strings.HasPrefix(e.Name, prefix) {
+				return sorted.Entry{}, false, err
 			}
-		}
-	}
-	id := r.bucket.id.ID()
-	for _, now := range changes {
-		if now.stamp.Counter < r.floor && !now.checked {
-			now.Entry = sorted.Entry{}
-		}
-		old := r.names[now.hash]
-		if old == nil {
-			old = &listed{}
-		}
-		if order := now.stamp.Compare(old.stamp); !now.stamp.IsZero() && (order < 0 || order == 0 && !now.checked) {
-			continue
-		}
-		if _, marked := r.since[now.hash]; r.since != nil && !marked {
-			r.since[now.hash] = snapshot.Mark{Name: now.hash, Stamp: old.stamp, Live: old.Name != ""}
-		}
-		r.sum = r.sum.Add(record.Change(record.Key{Bucket: id, Name: now.hash}, old.stamp, now.stamp))
-		if r.names[now.hash] = now; now.stamp.IsZero() {
-			delete(r.names, now.hash)
-		}
-		if now.Name != "" {
-			r.live.ReplaceOrInsert(now)
-		} else {
-			r.live.Delete(old)
+			if access.shows(e, c.hidden) {
+				return e, true, nil
+			}
+			from = e.Name + "\x00"
 		}
 	}
 }
 
-// next is a seeker.
-func (r *replica) next(ctx context.Context, from string) (format.Summary, bool, error) {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	e, found, err := frozen{live: r.live}.entry(ctx, from)
-	if !found {
-		return format.Summary{}, false, err
-	}
-	s, err := summaryOf(e)
-	return s, err == nil, err
+// freeze brings a whole replica up to date, and returns it with the digest of its stamps.
+func (r *replica) freeze(ctx context.Context) (frozen *copied, sum record.Sum, err error) {
+	err = r.followThen(ctx, func() { frozen, sum = r.shown.Load(), r.cursor.Freeze() })
+	return frozen, sum, err
 }
 
-// frozen is a replica as it was at one time.
-type frozen struct {
-	live  *btree.BTreeG[*listed]
-	sum   record.Sum
-	floor uint64
-}
-
-// entry is a sorted.Source.
-func (f frozen) entry(_ context.Context, from string) (e sorted.Entry, found bool, err error) {
-	f.live.AscendGreaterOrEqual(&listed{Entry: sorted.Entry{Name: from}}, func(l *listed) bool {
-		e, found = l.Entry, true
-		return false
-	})
-	return e, found, nil
-}
-
-// freeze returns the replica as it is. Until thaw, marks says how that differs from the replica.
-func (r *replica) freeze() frozen {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.since = map[index.Name]snapshot.Mark{}
-	return frozen{live: r.live.Clone(), sum: r.sum, floor: r.floor}
-}
-
-func (r *replica) marks() []snapshot.Mark {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	return slices.Collect(maps.Values(r.since))
+// marks says how what was frozen differs from the bucket as it is now.
+func (r *replica) marks(ctx context.Context) (marks []snapshot.Mark, err error) {
+	err = r.followThen(ctx, func() { marks = r.cursor.Marks() })
+	return marks, err
 }
 
 func (r *replica) thaw() {
-	r.mu.Lock()
-	defer r.mu.Unlock()
-	r.since = nil
+	r.busy <- struct{}{}
+	defer func() { <-r.busy }()
+	r.cursor.Thaw()
 }

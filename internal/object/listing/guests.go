@@ -7,31 +7,24 @@ package listing
 // A guest's own runs would save nobody anything: to check them, a reader would have to fetch the same changes.
 
 import (
-	"context"
 	"math/rand/v2"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
-
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/snapshot"
-	"keyroute.example/keyroute/internal/object/sorted"
 	"keyroute.example/keyroute/mesh/budget"
 )
 
 const (
 	// askAt is at how many changes a guest asks the owner's devices for a new snapshot.
 	askAt = 2 * foldAt
-	// A change comes from every seat, and a record from one. So the changes are the cheaper to fetch only while the
-	// bucket has backlogShare records for each of them.
-	backlogShare = 4
 	// spreadPerRecord bounds how long a guest waits for the turn to read all the records. A crowd thus takes no longer
 	// than the hosts' lines need.
 	spreadPerRecord = 4 * time.Millisecond
 	// crowdStalls is how often a listing carries on with a copy that has stalled, as some in a crowd do.
 	crowdStalls = 3
-	// copiesIdle is how long a replica or a backlog outlasts the last listing from it.
-	copiesIdle = 10 * time.Minute
+	// replicaIdle is how long a replica outlasts the last listing from it.
+	replicaIdle = 10 * time.Minute
 )
 
 // askAgain spaces a guest's requests while the snapshot stays the same, as the owner is then away.
@@ -66,58 +59,21 @@ func (v *view) askOwner() {
 // turnPatience is how long a guest waits for the turn to read the records, before it does without. Any other guest
 // can keep the turn for ever.
 func (v *view) turnPatience() time.Duration {
-	return rand.N(spreadPerRecord*time.Duration(v.Records) + 1) //nolint:gosec // a count
+	return rand.N(v.perRecord(spreadPerRecord) + 1)
 }
 
-// backlog is the changes since a snapshot that is too far behind for one answer. It saves the next listing their bytes.
-type backlog struct {
-	delta  *index.Delta
-	opened *lru.Cache[openedKey, sorted.Entry]
-}
-
-// hasSmallBacklog reports whether the snapshot is behind, and yet the changes cost less than all the records.
-func (v *view) hasSmallBacklog() bool {
-	return v.sound && v.Standing == index.Behind && v.Writes*backlogShare <= v.Records && v.Writes <= index.MaxBacklog
-}
-
-// withBacklog returns a view with all the changes, unless the snapshot has been replaced meanwhile.
-func (v *view) withBacklog(ctx context.Context) (*view, error) {
-	b, kept := v.bucket, backlog{}
-	if last := b.backlog.Load(); last != nil {
-		kept = *last
-	} else {
-		kept.opened, _ = lru.New[openedKey, sorted.Entry](index.MaxBacklog) // fails only for a size below one
-	}
-	d, err := b.shared.index.Backlog(ctx, v.Delta, kept.delta)
-	if err != nil || d.Standing != index.Complete {
-		return v, err
-	}
-	b.backlog.Store(&backlog{delta: d, opened: kept.opened})
-	b.keepCopies()
-	whole, err := b.viewOf(ctx, d)
-	if err == nil {
-		whole.opened = kept.opened
-	}
-	return whole, err
-}
-
-// keepCopies notes that a listing has used the replica or the backlog.
-func (b *Bucket) keepCopies() {
+// keepReplica notes that a listing has used the replica.
+func (b *Bucket) keepReplica() {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	if b.idle == nil {
-		b.idle = time.AfterFunc(copiesIdle, func() {
+		b.idle = time.AfterFunc(replicaIdle, func() {
 			if b.tidying.Load() { // a long rebuild has the replica
-				b.keepCopies()
+				b.keepReplica()
 			} else {
-				b.dropCopies()
+				b.replica.Store(nil)
 			}
 		})
 	}
-	b.idle.Reset(copiesIdle)
-}
-
-func (b *Bucket) dropCopies() {
-	b.replica.Store(nil)
-	b.backlog.Store(nil)
+	b.idle.Reset(replicaIdle)
 }

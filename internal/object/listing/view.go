@@ -10,7 +10,6 @@ import (
 	"sort"
 	"strings"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/codec"
@@ -51,7 +50,6 @@ type view struct {
 	sound  bool // the snapshot opens and is to be believed, or the bucket is small and has none
 	set    sorted.Set
 	pages  *sorted.Pages
-	opened *lru.Cache[openedKey, sorted.Entry]
 }
 
 // look asks the seats how the bucket stands. partial is as for index.Listings.Since.
@@ -73,7 +71,7 @@ func (b *Bucket) viewOf(ctx context.Context, d *index.Delta) (*view, error) {
 	if err != nil {
 		return nil, err
 	}
-	v := &view{Delta: d, bucket: b, access: access, opened: b.shared.opened}
+	v := &view{Delta: d, bucket: b, access: access}
 	v.pages = &sorted.Pages{
 		Bucket: b.id.ID(), Keys: access.Keys, KeyID: access.KeyID, Cache: b.shared.pages,
 		Fetch: func(ctx context.Context, spans []snapshot.Span, accept func([]byte) bool) error {
@@ -154,7 +152,7 @@ func (v *view) open(ctx context.Context, changes []index.Change) ([]*update, err
 		updates []*update
 		wanted  []index.Change
 	)
-	opened, id, unknown := v.opened, v.pages.Bucket, map[index.Name]*update{}
+	opened, id, unknown := v.bucket.shared.opened, v.pages.Bucket, map[index.Name]*update{}
 	for _, c := range changes {
 		u := &update{Change: c, certain: c.Settled}
 		if updates = append(updates, u); c.Was.Name.Guarded() { // it is about the bucket itself
@@ -267,11 +265,16 @@ func (v *view) seeker(ctx context.Context, kind string, q Query) (seeker, error)
 				}
 				e.Value = doubts[0].Value
 			}
-			if len(e.Value) > 0 && (len(hidden) == 0 || !hidden[format.Hash(v.access.Keys.NameKey(), e.Name)]) {
+			if v.access.shows(e, hidden) {
 				s, err := summaryOf(e)
 				return s, err == nil, err
 			}
 			from = e.Name + "\x00"
 		}
 	}, nil
+}
+
+// shows reports whether an entry is live, and not among the hidden.
+func (a Access) shows(e sorted.Entry, hidden map[index.Name]bool) bool {
+	return len(e.Value) > 0 && (len(hidden) == 0 || !hidden[format.Hash(a.Keys.NameKey(), e.Name)])
 }

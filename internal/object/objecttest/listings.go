@@ -41,5 +41,3 @@ func (seats) TakeTurn(context.Context, index.Bucket, bool) (func(), error) { ret
 func (seats) Publish(context.Context, *index.Delta, [][]byte, *snapshot.Head, []snapshot.Mark) error {
 	return index.ErrRefused
 }
-
-func (seats) Backlog(_ context.Context, d, _ *index.Delta) (*index.Delta, error) { return d, nil }

@@ -224,18 +224,18 @@ func (s seats) swap(bucket index.Bucket, r index.Record) error {
 	return err
 }
 
-func (s seats) Changes(_ context.Context, bucket index.Bucket, since index.Cursor, apply func([]index.Entry) error) (index.Cursor, index.Stamp, error) {
+func (s seats) Changes(_ context.Context, bucket index.Bucket, _ *index.Cursor, apply func([]index.Entry) error) (index.Stamp, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	policy, err := s.admit(bucket, false)
 	if err != nil {
-		return since, index.Stamp{}, err
+		return index.Stamp{}, err
 	}
 	var entries []index.Entry
 	for _, record := range s.records[bucket] {
 		entries = append(entries, record.Entry)
 	}
-	return since, policy.Entry.Stamp, apply(entries)
+	return policy.Entry.Stamp, apply(entries)
 }
 
 type holders struct{ *Hosts }

@@ -41,12 +41,18 @@ func (ps *Pages) Scan(runs []Run, plan Plan) *Scan {
 	}
 	s := &Scan{planned: plan.Entries}
 	for _, run := range slices.Backward(runs) {
-		c := &cursor{pages: ps, skips: plan.Skips, height: run.height}
-		c.known[run.height] = []bounded{{ref: run.root}}
-		c.batch = [...]int{1 + int(float64(plan.Entries)*float64(run.Count)/float64(total)/entriesPerLeaf), 1, 1}
+		c := ps.cursor(run)
+		c.skips = plan.Skips
+		c.batch[0] += int(float64(plan.Entries) * float64(run.Count) / float64(total) / entriesPerLeaf)
 		s.cursors = append(s.cursors, c)
 	}
 	return s
+}
+
+func (ps *Pages) cursor(run Run) *cursor {
+	c := &cursor{pages: ps, height: run.height, batch: [...]int{1, 1, 1}, mostBytes: maxBatch}
+	c.known[run.height] = []bounded{{ref: run.root}}
+	return c
 }
 
 // Cover adds entries, in order, that hide those of the runs.
@@ -112,11 +118,12 @@ type leaf struct {
 
 // cursor is a position in one run.
 type cursor struct {
-	pages  *Pages
-	skips  func(first, limit string) bool
-	height int
-	from   string
-	loaded int // leaves so far
+	pages     *Pages
+	skips     func(first, limit string) bool
+	height    int
+	from      string
+	loaded    int // leaves so far
+	mostBytes int // in one fetch
 	// These are in order, and have gaps where pages were skipped.
 	leaves []leaf
 	known  [maxHeight + 1][]bounded // by height
@@ -178,7 +185,7 @@ func (c *cursor) fetch(ctx context.Context, height int) ([]bounded, []page, erro
 	}
 	chosen, refs, size := known[:1:1], []ref{known[0].ref}, int(known[0].Span.Length)
 	for _, b := range known[1:] {
-		if len(chosen) >= c.batch[height] || size+int(b.Span.Length) > maxBatch {
+		if len(chosen) >= c.batch[height] || size+int(b.Span.Length) > c.mostBytes {
 			break
 		}
 		if c.skips == nil || !c.skips(b.First, b.limit) {
