@@ -41,10 +41,11 @@ var ErrReplaced = errors.New("the seats no longer have that snapshot of the buck
 // follower is one call of Changes.
 type follower struct {
 	*Client
-	request wire.ScanRequest // what all its rounds share
-	get     func(context.Context, Name) (Lookup, error)
-	apply   func([]Entry) error
-	group   *errgroup.Group
+	request  wire.ScanRequest // what all its rounds share
+	get      func(context.Context, Name) (Lookup, error)
+	apply    func([]Entry) error
+	applying chan struct{} // held to call that
+	group    *errgroup.Group
 
 	mu         sync.Mutex
 	cursor     *Cursor
@@ -70,6 +71,7 @@ func (f *follower) run(ctx context.Context) error {
 	if spans == nil {
 		spans = []record.Range{{Bucket: f.request.Bucket.ID()}}
 	}
+	f.applying = make(chan struct{}, 1)
 	f.reached = map[record.Range]*record.Sum{}
 	f.group, ctx = errgroup.WithContext(ctx)
 	f.group.SetLimit(parallelRounds)
@@ -157,8 +159,7 @@ func (f *follower) ask(ctx context.Context, span record.Range, again bool) (*sig
 // enoughToScan waits a little for a majority that describe the range in one way, and for a lead if there are entries.
 func enoughToScan(q wire.ScanRequest) func([]quorum.Answer[wire.ScanReply]) bool {
 	alike := unlessStraggling(func(answers []quorum.Answer[wire.ScanReply], majority int) bool {
-		s := sortAnswers(q, answers)
-		return s.same+max(len(s.listings), len(s.outlines)) >= majority
+		return sortAnswers(q, answers).alike() >= majority
 	})
 	return func(answers []quorum.Answer[wire.ScanReply]) bool {
 		led := slices.ContainsFunc(answers, func(a quorum.Answer[wire.ScanReply]) bool { return a.Lead })
@@ -210,11 +211,13 @@ func (f *follower) settle(ctx context.Context, s *sighting, v verdict) error {
 	for _, name := range v.unlisted {
 		delete(now, name)
 	}
-	f.mu.Lock()
-	defer f.mu.Unlock()
+	f.applying <- struct{}{}
+	defer func() { <-f.applying }()
 	if err := f.apply(news); err != nil {
 		return err
 	}
+	f.mu.Lock()
+	defer f.mu.Unlock()
 	return f.cursor.advance(s.span, s.agreedSum(), was, now)
 }
 

@@ -46,7 +46,9 @@ func (c *Client) Contents(ctx context.Context, bucket Bucket, policy Record, pla
 	f.apply = func(entries []Entry) error {
 		var names []Name
 		for _, entry := range entries {
-			names = append(names, entry.Name)
+			if entry.Name != PolicyName {
+				names = append(names, entry.Name)
+			}
 		}
 		for batch := range slices.Chunk(names, parallelLooks) {
 			if failure == nil {

@@ -76,6 +76,16 @@ func (s *sighting) heldByName() map[Name]Stamp {
 	return stamps
 }
 
+// alike is the most seats that describe the range in one way.
+func (s *sighting) alike() int {
+	most, seats := len(s.outlines), map[snapshot.Hash]int{}
+	for _, reply := range s.listings {
+		seats[reply.Hash]++
+		most = max(most, seats[reply.Hash])
+	}
+	return s.same + most
+}
+
 // agreedSum is the digest that a majority has of the range, or nil.
 func (s *sighting) agreedSum() *record.Sum {
 	seats := map[record.Sum]int{}
@@ -128,6 +138,7 @@ type nameVotes struct {
 	asHeld   int // they have what the follower has
 	asSent   int // they have the lead's entry
 	unlisted int
+	newer    bool // one has a higher stamp than the follower. A read costs little, and some other seat may be lying.
 }
 
 func (s *sighting) judgeNames() (v verdict) {
@@ -147,7 +158,7 @@ func (s *sighting) judgeNames() (v verdict) {
 	for name := range names {
 		votes := s.count(name, held, sent, printed)
 		switch {
-		case s.suffice(votes.asHeld):
+		case s.suffice(votes.asHeld) && !votes.newer:
 		case s.suffice(votes.asSent):
 			v.agreed = append(v.agreed, sent[name])
 		case !s.suffice(votes.unlisted):
@@ -170,6 +181,7 @@ func (s *sighting) count(name Name, held map[Name]Stamp, sent map[Name]Entry, pr
 	fingerprint := snapshot.Fingerprint(entry)
 	for i, reply := range s.listings {
 		theirs, isListed := printed[i][name]
+		votes.newer = votes.newer || theirs.Stamp.Compare(stamp) > 0
 		switch {
 		case !reply.Differs[wire.CellOf(name, len(reply.Differs))], isListed == isHeld && theirs.Stamp == stamp:
 			votes.asHeld++

@@ -56,7 +56,7 @@ func TestNobodyBelievesAGuestsSnapshot(t *testing.T) {
 			}), nil)
 		}
 		for member, write := range map[string]bool{"reader": false, "writer": true} {
-			g, m, name := a.share(member, write)
+			g, _, name := a.share(member, write)
 			a.right(g, name)
 		}
 		a.settle()
@@ -104,7 +104,6 @@ func TestGuestsListALargeBucketFromItsBacklog(t *testing.T) {
 		a.settle()
 		guest, _, name := a.share("friend", true)
 		reader, _, _ := a.share("reader", false)
-		m.Index = large{m.Index}
 		for _, key := range a.sorted()[:20] {
 			a.keys[key] = false
 			want(a.t, guest.Delete(a.t.Context(), name, key), nil)

@@ -136,7 +136,7 @@ func (s *Copier) CatchUp(from identity.Key, st store.Status, theirs record.Sum, 
 		}
 		if s.host.Store.Status(p).Sum != before {
 			gained()
-			s.keepUp(from, st, gained)
+			s.keepUp(st, gained)
 		}
 	})
 }

@@ -8,7 +8,6 @@ import (
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/wake"
-	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
 )
 
@@ -66,7 +65,7 @@ func (pl *puller) catchUp(ctx context.Context) error {
 }
 
 // keepUp has a standby catch up again soon, if the pull that began at was has shown a stream of writes.
-func (s *Copier) keepUp(from identity.Key, was store.Status, gained func()) {
+func (s *Copier) keepUp(was store.Status, gained func()) {
 	p := was.Config.Partition
 	standby := !was.Config.Has(s.host.Self.Key) && !was.Config.Parked()
 	if !standby || s.host.Store.Status(p).Sum.Count < was.Sum.Count+streamWrites {
@@ -76,8 +75,9 @@ func (s *Copier) keepUp(from identity.Key, was store.Status, gained func()) {
 		if !wake.After(ctx, streamGap) {
 			return
 		}
-		if st := s.host.Store.Status(p); !st.Config.Has(s.host.Self.Key) && !st.Config.Parked() {
-			s.CatchUp(from, st, record.Sum{}, gained)
+		st, seats := s.host.Store.Status(p), s.awakeSeats(p)
+		if len(seats) > 0 && !st.Config.Has(s.host.Self.Key) && !st.Config.Parked() {
+			s.CatchUp(seats[0], st, record.Sum{}, gained)
 		}
 	})
 }

@@ -48,7 +48,8 @@ func (pl *puller) fetchStripes(ctx context.Context, buckets []record.RangeSum) {
 	defer cancel()
 	stripes := make(chan stripe)
 	var fetchers, cutter sync.WaitGroup
-	for _, seat := range pl.stripeSources() {
+	seats := pl.awakeSeats(pl.source.Partition)
+	for _, seat := range seats[:min(len(seats), maxStripes)] {
 		for range callsPerSeat {
 			fetchers.Go(func() { pl.fetchFrom(ctx, seat, stripes) })
 		}
@@ -66,13 +67,13 @@ func (pl *puller) fetchStripes(ctx context.Context, buckets []record.RangeSum) {
 	cutter.Wait()
 }
 
-// stripeSources draws some of the seats that seem awake.
-func (pl *puller) stripeSources() []identity.Key {
-	seats := slices.DeleteFunc(pl.host.Store.Status(pl.source.Partition).Config.Keys(), func(key identity.Key) bool {
-		return key == pl.host.Self.Key || pl.host.BeliefOf(key).Absent()
+// awakeSeats lists the other seats that seem awake, in a random order.
+func (s *Copier) awakeSeats(p uint16) []identity.Key {
+	seats := slices.DeleteFunc(s.host.Store.Status(p).Config.Keys(), func(key identity.Key) bool {
+		return key == s.host.Self.Key || s.host.BeliefOf(key).Absent()
 	})
 	rand.Shuffle(len(seats), func(i, j int) { seats[i], seats[j] = seats[j], seats[i] })
-	return seats[:min(len(seats), maxStripes)]
+	return seats
 }
 
 // fetchFrom takes stripes from one seat until it fails, so a quicker seat sends more.

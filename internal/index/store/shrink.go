@@ -11,9 +11,10 @@ const (
 	shrinkDelay = 10 * time.Second
 	// A commit takes steps of a sweep for up to sweepFor. The sweep then rests sweepRest times as long as the commit took.
 	sweepFor, sweepRest = 20 * time.Millisecond, 3
+	sweepPages          = 384 // that such a commit may change
 )
 
-// shrink gives the disk its room back whenever much of the file is free, until the store closes.
+// shrink gathers holes, or gives the disk its room back, whenever much of the file is free, until the store closes.
 func (s *Store) shrink() {
 	for {
 		select {
@@ -21,14 +22,16 @@ func (s *Store) shrink() {
 		case <-s.closing:
 			return
 		}
-		if s.pause(shrinkDelay) && s.file((*pages.File).Sparse) {
-			s.sweep()
+		for s.pause(shrinkDelay) && s.file((*pages.File).Sparse) {
+			if !s.sweep() {
+				break
+			}
 		}
 	}
 }
 
 // sweep gives up at any failure. The next commit that finds the file sparse starts another.
-func (s *Store) sweep() {
+func (s *Store) sweep() (done bool) {
 	var sweep pages.Sweep
 	for left := pages.CommitsAfterSweep; left > 0; {
 		if sweep.Done {
@@ -37,25 +40,30 @@ func (s *Store) sweep() {
 		began := time.Now()
 		err := s.Update(0, func(t *Tx) error {
 			t.dirty = true
-			for start := time.Now(); !sweep.Done && !t.Full() && time.Since(start) < sweepFor; {
+			for start := time.Now(); !sweep.Done && t.Pages() < sweepPages && time.Since(start) < sweepFor; {
 				must(t.tx.Sweep(&sweep))
 			}
 			return nil
 		})
 		if err != nil || !s.pause(sweepRest*time.Since(began)) {
-			return
+			return false
 		}
 	}
+	return true
 }
 
-// pause reports whether the store is still open after a while.
+// pause reports whether the store is still open after a while. It ends early if the file cannot wait for a sweep.
 func (s *Store) pause(d time.Duration) bool {
-	select {
-	case <-time.After(d):
-		return true
-	case <-s.closing:
-		return false
+	for over := time.After(d); !s.file((*pages.File).Riddled); {
+		select {
+		case <-over:
+			return true
+		case <-s.sparse: // with each commit
+		case <-s.closing:
+			return false
+		}
 	}
+	return true
 }
 
 // Cramped reports whether the file has nearly used up its reserve, and could not add to it.

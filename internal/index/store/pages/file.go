@@ -50,7 +50,7 @@ type File struct {
 
 	newest atomic.Uint64 // the last commit that has begun to write its header
 
-	sparse, cramped atomic.Bool
+	sparse, riddled, cramped atomic.Bool
 
 	mu      sync.Mutex
 	shown   *state

@@ -7,9 +7,9 @@ package pages
 import "math/rand/v2"
 
 const (
-	// commitExtra is about how many pages a commit writes beside those that it has changed: the lists, and a split.
-	commitExtra = 3
-	// A commit would rather have the file grow than be cut into runs of under shortestRun pages.
+	// A commit splits about one in splitShare of the pages that it has changed, and writes commitExtra more for its lists.
+	splitShare, commitExtra = 4, 3
+	// It would rather have the file grow than be cut into runs of under shortestRun pages.
 	shortestRun = 16
 )
 
@@ -61,7 +61,7 @@ func (tx *Tx) place(pages uint64) uint64 {
 // pagesToCome guesses how long a run the rest of the commit needs. One that splits many pages outgrows any guess,
 // and then asks for as much again as it has written.
 func (tx *Tx) pagesToCome() uint64 {
-	pages := tx.changed + commitExtra - len(tx.written)
+	pages := tx.changed + tx.changed/splitShare + commitExtra - len(tx.written)
 	if pages <= 0 {
 		pages = len(tx.written)
 	}

@@ -9,7 +9,7 @@ package pages
 const (
 	// The reserve is one reserveShare of the pages, from Options.Reserve up to mostReserve bytes.
 	reserveShare, mostReserve = 4, 256 << 20
-	// A commit adds at most growStep bytes to the reserve, and none until a quarter of that, or of the reserve, is missing.
+	// A commit adds at most growStep bytes to the reserve, and none until that much, or a quarter of it, is missing.
 	growStep = 4 << 20
 	// The file is cramped once only one crampedShare of the reserve is left.
 	crampedShare = 4
@@ -47,7 +47,7 @@ func (f *File) resize(h Header, freed []run) {
 		if f.disk.Truncate(want) == nil {
 			size = want
 		}
-	case size >= pages && want-size > min(growStep, reserve)/4:
+	case size >= pages && want-size > min(growStep, reserve/4):
 		n, err := f.disk.WriteAt(make([]byte, min(want-size, growStep)), size)
 		size += int64(n)
 		refused = err != nil
@@ -55,6 +55,7 @@ func (f *File) resize(h Header, freed []run) {
 	f.space.roomy = !refused && reserve > 0 && size-pages > min(reserve, growStep)/2
 	free := int64(f.space.free.count * h.pageSize)
 	f.cramped.Store(size-pages+free < reserve/crampedShare)
+	f.riddled.Store(f.space.holes() > max(h.end/riddledShare, leastSparse/h.pageSize))
 	f.sparse.Store(f.space.sweepDue(h, freed) != noSweep)
 }
 

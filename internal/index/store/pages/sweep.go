@@ -15,7 +15,9 @@ const (
 	// A sweep leaves one slackShare as many pages free as are in use, and leastSlack, for the commits beside it.
 	slackShare, leastSlack = 16, 64
 	// One that gathers holes moves one movedShare of the pages in use.
-	movedShare = 16
+	movedShare = 8
+	// A sweep cannot wait once one riddledShare of the file is holes. At a half, commits must use them.
+	riddledShare = 3
 )
 
 // purpose is what a sweep is for.
@@ -53,6 +55,9 @@ func (s *space) holes() uint64 {
 
 // Sparse reports whether so much of the file is free that a Sweep is due.
 func (f *File) Sparse() bool { return f.sparse.Load() }
+
+// Riddled reports whether commits make holes faster than sweeps gather them.
+func (f *File) Riddled() bool { return f.riddled.Load() }
 
 // CommitsAfterSweep is how many more commits it takes for the file to shrink, if nobody reads the pages that were moved.
 const CommitsAfterSweep = 2
