@@ -75,15 +75,18 @@ func TestKeepFollowsTheRouter(t *testing.T) {
 }
 
 // oldLine is a UPnP router that has no leases, and on which port 7475 is taken.
-type oldLine struct{ connection }
+type oldLine struct {
+	connection
+	fault int // for a lease
+}
 
 func (oldLine) GetExternalIPAddressCtx(context.Context) (string, error) { return public.String(), nil }
 
-func (oldLine) AddPortMappingCtx(_ context.Context, _ string, outside uint16, _ string, _ uint16, _ string, _ bool, _ string, lease uint32) error {
+func (l oldLine) AddPortMappingCtx(_ context.Context, _ string, outside uint16, _ string, _ uint16, _ string, _ bool, _ string, lease uint32) error {
 	fault := &soap.SOAPFaultError{}
 	switch {
 	case lease != 0:
-		fault.Detail.UPnPError.Errorcode = upnpOnlyPermanent
+		fault.Detail.UPnPError.Errorcode = l.fault
 	case outside != 7475:
 		return nil
 	}
@@ -91,9 +94,11 @@ func (oldLine) AddPortMappingCtx(_ context.Context, _ string, outside uint16, _ 
 }
 
 func TestUPnPRouterWithoutLeases(t *testing.T) {
-	u := upnp{port: 7475, line: oldLine{}}
-	if outside, err := u.add(t.Context(), u.line, "127.0.0.1", 7475); outside != netip.AddrPortFrom(public, 7476) {
-		t.Error(outside, err)
+	for _, fault := range []int{725, 402} {
+		u := upnp{port: 7475, line: oldLine{fault: fault}}
+		if outside, err := u.add(t.Context(), u.line, "127.0.0.1", 7475); outside != netip.AddrPortFrom(public, 7476) {
+			t.Error(fault, outside, err)
+		}
 	}
 }
 

@@ -19,8 +19,8 @@ const (
 	upnpPorts = 16
 	// Routers of version 2 answer a search for version 1.
 	upnpRouter = "urn:schemas-upnp-org:device:InternetGatewayDevice:1"
-	// upnpOnlyPermanent is the fault of a router that has no leases.
-	upnpOnlyPermanent = 725
+	// A router that has no leases should answer the first of these faults, but some answer the second.
+	upnpOnlyPermanent, upnpInvalidArguments = 725, 402
 )
 
 // connection is a router's line. Three services have these same actions.
@@ -110,13 +110,18 @@ func (u *upnp) add(ctx context.Context, line connection, router string, want uin
 			return netip.AddrPortFrom(address, want), nil
 		case !refused:
 			return outside, err
-		case fault.Detail.UPnPError.Errorcode == upnpOnlyPermanent:
+		case seconds != 0 && refusesLeases(fault):
 			seconds = 0
 		default:
 			want = max(want+1, 1024)
 		}
 	}
 	return outside, err
+}
+
+func refusesLeases(fault *soap.SOAPFaultError) bool {
+	code := fault.Detail.UPnPError.Errorcode
+	return code == upnpOnlyPermanent || code == upnpInvalidArguments
 }
 
 // addressTowards is this machine's address on a router's network, which may have changed since the last renewal.
