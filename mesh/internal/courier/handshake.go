@@ -405,7 +405,7 @@ func (co *Courier) onResponse(a *peers.Arrival, packet []byte) {
 	}
 	p.Opening, p.Lapsed, p.Told = nil, nil, o.Told
 	if o.Sent != 0 {
-		p.SampleRTT(co.Now, co.Now-o.Sent)
+		p.SampleRTT(co.Now, co.Now-o.Sent, 0)
 	}
 	co.install(p, s, statedProtocol(frames))
 	if a.Kind >= link.Direct {

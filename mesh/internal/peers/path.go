@@ -114,11 +114,16 @@ func (c *Check) Keep(now time.Duration, class pace.Class, packet []byte) {
 	}
 }
 
-// SampleRTT takes a measured round trip.
-func (p *Trip) SampleRTT(now, sample time.Duration) {
+// SampleRTT takes the time until an answer, which the peer may have held back for up to held.
+func (p *Trip) SampleRTT(now, took, held time.Duration) {
+	sample := took
+	if held > 0 {
+		sample = max(took-held/2, time.Millisecond)
+	}
 	was := cmp.Or(p.RoundTrip(now), sample)
 	p.rtt, p.rttAt = was+(sample-was)/4, now
-	p.Least = min(cmp.Or(p.Least+p.Least/16, sample), sample) // it creeps up, in case the route has changed
+	// This answer may not have been held at all, so only the whole time bounds the least round trip.
+	p.Least = min(cmp.Or(p.Least+p.Least/16, took), took) // it creeps up, in case the route has changed
 }
 
 // RoundTrip is the smoothed round trip, or zero if none has been measured.

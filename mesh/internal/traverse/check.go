@@ -85,11 +85,11 @@ func (ps *Paths) OnPong(p *peers.Peer, a *peers.Arrival, pong *wire.Ping) {
 	case pong.Mode == wire.PingDirect && a.Kind >= link.Direct:
 		p.TrustDirect()
 		if took := time.Duration(uint32(ps.Now.Microseconds())-pong.Nonce) * time.Microsecond; took < ShunTime {
-			p.SampleRTT(ps.Now, took)
+			p.SampleRTT(ps.Now, took, 0)
 		}
 	case pong.Mode >= wire.PingLazy && pong.Nonce == p.Check.Nonce:
 		ps.overlay.Checked(p, pong.Mode == wire.PingAgain)
-		p.SampleRTT(ps.Now, max(ps.Now-p.Check.Sent-lazyDelay/2, time.Millisecond))
+		p.SampleRTT(ps.Now, ps.Now-p.Check.Sent, lazyDelay)
 		p.Check = peers.Check{Sent: p.Check.Sent}
 	}
 }

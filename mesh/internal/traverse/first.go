@@ -2,6 +2,7 @@ package traverse
 
 import (
 	"bytes"
+	"cmp"
 	"net/netip"
 	"time"
 
@@ -131,7 +132,7 @@ func (ps *Paths) Delay(to identity.Key) time.Duration {
 	case sure && nat.Private(addr), p.Locator != nil && ps.SameLine(p.Locator) && ps.Now >= p.ShunUntil && p.Heard == p.HeardDirect:
 		return lanTrip
 	case sure && p.Link != nil && p.Link.Up():
-		return p.Link.RTT()
+		return cmp.Or(p.Link.Least(), p.Link.RTT())
 	case sure && p.Least != 0:
 		return min(p.Least, 3*trip/2) // the least may be that of a first contact
 	case sure:
