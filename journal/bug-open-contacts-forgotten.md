@@ -11,3 +11,8 @@
 **Test.** `TestARestartRemembersWhichContactsAreOpen`.
 
 **Cost.** None.
+
+## A device kept only its links
+
+A device links to about four hosts, and saved only those. If they slept or had moved at its next start, it found nobody, though it had held every open host's locator. It now keeps up to 32 of those as contacts too.
+They are greeted only while it has hardly any links, so a node at rest sends nothing more. Addresses that have lasted are not preferred: that was not tried. The test is `TestADeviceRemembersOpenHostsToWhichItHasNoLink`.

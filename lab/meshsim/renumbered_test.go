@@ -1,6 +1,7 @@
 package meshsim
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -27,5 +28,25 @@ func TestTheOnlyOpenHostReturnsFromANewAddress(t *testing.T) {
 	w.Renumber(open.Home)
 	if w.Run(2 * time.Minute); len(open.Router.Neighbours()) == 0 {
 		t.Error("two minutes after its router got a new address, the open host has no neighbour")
+	}
+}
+
+func TestADeviceRemembersOpenHostsToWhichItHasNoLink(t *testing.T) {
+	w := NewWorld(Options{Seed: 1, Nodes: 30, Gateways: 1, Punch: true})
+	w.Run(2 * time.Minute)
+	saved, _ := w.Gateways[0].Router.Contacts()
+	open := 0
+	for _, host := range w.Hosts {
+		l := host.Router.Status().Locator
+		if l.NAT != nat.Open {
+			continue
+		}
+		open++
+		if !slices.Contains(saved, l.Public) {
+			t.Errorf("the device would not try %v at its next start", l.Public)
+		}
+	}
+	if links := len(w.Gateways[0].Router.Neighbours()); open <= links {
+		t.Fatalf("the device has %d links, and only %d hosts are open", links, open)
 	}
 }

@@ -46,6 +46,8 @@ type contacts struct {
 	next time.Duration
 	gap  time.Duration
 	turn int
+	// nextOpen is when the open hosts are next looked for among the locators.
+	nextOpen time.Duration
 }
 
 func (c *contacts) find(addr netip.AddrPort) *contact {
@@ -186,6 +188,7 @@ func (ov *Overlay) hello(k *contact) {
 
 // TendContacts greets the endpoints that should have a link and lack one.
 func (ov *Overlay) TendContacts() {
+	ov.learnOpenHosts()
 	c := &ov.contacts
 	for _, k := range c.list {
 		if ov.Now < k.dialUntil && ov.Now-k.tried >= dialGap {
