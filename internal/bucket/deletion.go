@@ -112,6 +112,7 @@ func (p *policy) end() {
 	}
 	p.exists, p.floor, p.grants, p.link = false, p.closing.Floor, nil, nil
 	p.grantees, p.wrapTo, p.restorer = nil, nil, 0
+	p.rules = 0
 }
 
 // begin makes the bucket exist.

@@ -32,6 +32,7 @@ type policy struct {
 	// restorer names the restore that is filling the bucket, or that found nothing of it. It is zero for an open bucket.
 	restorer   uint64
 	versioning Versioning // which stays when the bucket is deleted, for an undo
+	rules      RulesMark
 	policyEras
 }
 
@@ -51,6 +52,7 @@ type policyDetail struct {
 	Restorer uint64 `cbor:"13,keyasint,omitempty"`
 
 	Versioning Versioning `cbor:"20,keyasint,omitzero"`
+	Rules      RulesMark  `cbor:"25,keyasint,omitzero"`
 }
 
 func (p *policy) keyID() seal.KeyID {
@@ -208,6 +210,7 @@ func (b *Bucket) decodePolicy(record index.Record) (*policy, error) {
 	p.exists, p.keyIDs, p.due = !record.Entry.Deleted, d.KeyIDs, d.Due
 	p.link = d.Link
 	p.versioning = d.Versioning
+	p.rules = d.Rules
 	if b.successor != (roster.Hash{}) { // elsewhere only a thief can have set it, and no restore would clear it
 		p.restorer = d.Restorer
 	}
@@ -251,6 +254,7 @@ func (b *Bucket) encodePolicy(p *policy) (index.Record, error) {
 		return index.Record{}, err
 	}
 	d.Name, d.Restorer, d.Versioning = name, p.restorer, p.versioning
+	d.Rules = p.rules
 	if err := b.shareKeys(&d, p.wrapTo); err != nil {
 		return index.Record{}, err
 	}

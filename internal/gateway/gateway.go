@@ -22,6 +22,7 @@ import (
 	"keyroute.example/keyroute/internal/gateway/port"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/object/lifecycle/sweep"
 	"keyroute.example/keyroute/internal/object/offers"
 	"keyroute.example/keyroute/internal/object/rescue"
 	"keyroute.example/keyroute/internal/presence"
@@ -151,5 +152,6 @@ func (g *Gateway) Run(ctx context.Context) error {
 	}
 	group.Go(func() error { return g.Objects.Run(ctx) })
 	group.Go(func() error { return g.Offers.Run(ctx) })
+	group.Go(func() error { return sweep.New(g.Objects).Run(ctx) })
 	return group.Wait()
 }

@@ -20,6 +20,9 @@ const (
 	sweepsPerExpiry = 7 * 24
 	// sweepGap spaces the sweeps that writes with no room call early.
 	sweepGap = 15 * time.Second
+	// partGenerations of a record's age may have taken no time. It may have been committed at the end of the generation
+	// after its own, and this one may have just begun.
+	partGenerations = 2
 )
 
 // Run aborts abandoned multipart uploads until ctx ends. It looks only in buckets where this gateway has
@@ -117,8 +120,7 @@ func (b *objects) expired(ctx context.Context, records []format.Summary, watched
 	if slices.ContainsFunc(records, func(s format.Summary) bool { return g.Now().Sub(s.Time()) < g.UploadExpiry }) {
 		return false, nil
 	}
-	// A record may have been committed at the end of the generation after its own, and this one may have just begun.
-	needed := uint64((g.UploadExpiry+g.Generation-1)/g.Generation) + 2
+	needed := uint64((g.UploadExpiry+g.Generation-1)/g.Generation) + partGenerations
 	for batch := range slices.Chunk(names(records), bucket.ParallelCalls) {
 		read, err := b.readAll(ctx, batch...)
 		if err != nil || slices.ContainsFunc(read, func(f *found) bool { return f.Lookup.Age < needed }) {

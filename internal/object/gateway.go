@@ -5,12 +5,14 @@ import (
 	"log/slog"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/internal/object/lifecycle"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/seal"
 	"keyroute.example/keyroute/mesh/budget"
@@ -62,6 +64,9 @@ type transfers struct {
 	turns   turns
 	guesses *budget.Retry
 	crowded chan struct{} // wakes Run
+
+	knownRules *lru.Cache[rulesID, lifecycle.Config]
+	ruled      chan struct{} // see RulesChanged
 }
 
 var _ Store = (*Gateway)(nil)
@@ -72,6 +77,7 @@ func New(cfg Config) *Gateway {
 		Member: cfg.Member, Eras: cfg.Eras, Index: cfg.Index, Roster: cfg.Roster, Successor: cfg.Successor,
 		Generation: cfg.Generation, Scratch: cfg.Scratch, Now: cfg.Now, Log: cfg.Log,
 	})
+	knownRules, _ := lru.New[rulesID, lifecycle.Config](rememberedRules) // fails only for a size below one
 	return &Gateway{Set: buckets, transfers: &transfers{
 		Device:       cfg.Device,
 		Blocks:       cfg.Blocks,
@@ -82,6 +88,8 @@ func New(cfg Config) *Gateway {
 		players:      newPlayers(),
 		guesses:      newGuesses(),
 		crowded:      make(chan struct{}, 1),
+		knownRules:   knownRules,
+		ruled:        make(chan struct{}, 1),
 	}}
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/internal/object/lifecycle"
 	"keyroute.example/keyroute/internal/object/listing"
 )
 
@@ -138,6 +139,9 @@ type Store interface {
 	Setting(ctx context.Context, bucket, name string) (string, error)
 	// Configure sets it. It ends with the bucket, and does not count as an object in it.
 	Configure(ctx context.Context, bucket, name, value string) error
+	// Expiry comes before a read or after a write. Its result says when the bucket's lifecycle rules will delete the
+	// object. That costs a round trip only if the policy has changed, and it gives no date rather than hold a read up.
+	Expiry(ctx context.Context, bucket string) func(Object) lifecycle.Due
 
 	// If returns a Store whose Put, Copy, Delete and CompleteUpload test the condition and write in one step. They return
 	// its error only if they have had no effect, and never will.

@@ -131,7 +131,7 @@ func TestAClientWhoseKernelHoldsTheBodyHearsSomethingEveryMinute(t *testing.T) {
 
 // stubStore has one object, which write produces.
 type stubStore struct {
-	object.Store
+	noRules
 	size  int64
 	write func(context.Context, io.Writer) error
 }
@@ -185,7 +185,9 @@ func TestARequestWhoseUnwantedBodyNeverComesIsDropped(t *testing.T) {
 	})
 }
 
-func (s slowStore) Delete(ctx context.Context, _, _ string) error { return s.wait(ctx) }
+func (s slowStore) Remove(ctx context.Context, _, _ string) (object.Summary, error) {
+	return object.Summary{}, s.wait(ctx)
+}
 
 func TestABatchDeleteThatMakesProgressIsNotRefused(t *testing.T) {
 	batch := "<Delete>" + strings.Repeat("<Object><Key>a</Key></Object>", maxBatch) + "</Delete>"
@@ -208,7 +210,7 @@ func TestAnOperationThatSaysNothingIsNoSuccess(t *testing.T) {
 
 // takingStore takes so many seconds of the line for each block, and only then reads on.
 type takingStore struct {
-	object.Store
+	noRules
 	seconds int
 	place   *admit.Request
 }
@@ -505,7 +507,7 @@ func (s checkingStore) Put(ctx context.Context, bucket, key string, a object.Att
 }
 
 // deafStore reads no body.
-type deafStore struct{ object.Store }
+type deafStore struct{ noRules }
 
 func (s deafStore) For(object.Caller) object.Store { return s }
 

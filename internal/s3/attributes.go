@@ -77,7 +77,7 @@ func (r *request) writeAttributes(attributes object.Attributes) {
 			header.Set(name, value)
 		}
 	}
-	if text := attributes[tagsAttribute]; text != "" {
+	if text := attributes[object.TagsAttribute]; text != "" {
 		set, _ := tags.Decode(text)
 		header.Set("X-Amz-Tagging-Count", strconv.Itoa(len(set)))
 	}

@@ -71,11 +71,17 @@ func (r *request) createBucket(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	err = r.store.CreateBucket(ctx, r.bucket)
+	locked := strings.EqualFold(r.Header.Get("X-Amz-Bucket-Object-Lock-Enabled"), "true")
+	if locked {
+		err = r.store.CreateLockedBucket(ctx, r.bucket)
+	} else {
+		err = r.store.CreateBucket(ctx, r.bucket)
+	}
+	plain := !locked && tagged == "" // a bucket that exists has been given neither
 	switch {
 	case err == nil && tagged != "":
 		err = r.store.Configure(ctx, r.bucket, tagsSetting, tagged)
-	case errors.Is(err, object.ErrBucketExists) && r.signer.Region == defaultRegion && tagged == "":
+	case errors.Is(err, object.ErrBucketExists) && r.signer.Region == defaultRegion && plain:
 		err = nil // as on S3, in that region alone
 	}
 	if err == nil {

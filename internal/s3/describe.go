@@ -18,7 +18,7 @@ func (r *request) getObjectAttributes(ctx context.Context) error {
 	if len(wanted) == 0 || slices.ContainsFunc(wanted, func(name string) bool { return !slices.Contains(objectAttributes, name) }) {
 		return refusal.InvalidArgument.Because("x-amz-object-attributes names some of %s", strings.Join(objectAttributes, ", "))
 	}
-	o, err := r.store.Stat(ctx, r.bucket, r.key)
+	o, err := r.statVersion(ctx)
 	if err != nil {
 		return err
 	}
@@ -26,6 +26,7 @@ func (r *request) getObjectAttributes(ctx context.Context) error {
 		return err
 	}
 	r.w.Header().Set("Last-Modified", o.Modified.UTC().Format(http.TimeFormat))
+	nameVersion(r.w.Header(), o.Summary)
 	d := newDocument("GetObjectAttributesResponse")
 	a, sum := checksum.Stored(o.Attributes)
 	for _, name := range objectAttributes {

@@ -67,7 +67,7 @@ func TestReadThatFailsMidwayBreaksTheConnection(t *testing.T) {
 
 // shortStore fails each read after so many bytes.
 type shortStore struct {
-	object.Store
+	noRules
 	sent int64
 }
 
@@ -85,7 +85,7 @@ func TestReadThatFailsAfterAFewBytesStillSendsItsStatus(t *testing.T) {
 	f := setup(t)
 	f.Do("PUT", "/box/a", random(1000)).Is(200)
 	for _, sent := range []int64{1, 452, 999} {
-		front := httptest.NewServer(New(Config{Store: shortStore{f.store, sent}, Keys: testKeys}))
+		front := httptest.NewServer(New(Config{Store: shortStore{noRules{f.store}, sent}, Keys: testKeys}))
 		defer front.Close()
 		client := f.Client
 		client.URL = front.URL
@@ -102,7 +102,7 @@ func (s shortStore) For(object.Caller) object.Store { return s }
 
 // slowStore takes a while over every call, and then fails with err if that is set.
 type slowStore struct {
-	object.Store
+	noRules
 	takes time.Duration
 	err   error
 }
@@ -119,7 +119,7 @@ func (s slowStore) wait(ctx context.Context) error {
 }
 
 // Stat finds an object that waits before each of its 20 bytes.
-func (s slowStore) Stat(context.Context, string, string) (object.Object, error) {
+func (s slowStore) StatVersion(context.Context, string, string, string) (object.Object, error) {
 	return object.Object{WriteRange: func(ctx context.Context, w io.Writer, _, _ int64) error {
 		for range 20 {
 			if err := (slowStore{takes: s.takes}).wait(ctx); err != nil {

@@ -16,6 +16,7 @@ import (
 
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/object/lifecycle"
 	"keyroute.example/keyroute/internal/object/objecttest"
 	"keyroute.example/keyroute/internal/s3/s3test"
 	"keyroute.example/keyroute/mesh/identity"
@@ -99,4 +100,11 @@ func (f *fixture) as(key config.S3Key) *fixture {
 
 func TestFromOutside(t *testing.T) {
 	s3test.Run(t, func(t *testing.T) *s3test.Client { return &setup(t).Client })
+}
+
+// noRules is the base of a store that has only the methods which its test calls.
+type noRules struct{ object.Store }
+
+func (noRules) Expiry(context.Context, string) func(object.Object) lifecycle.Due {
+	return object.NeverDue
 }

@@ -102,6 +102,7 @@ type request struct {
 	w     *conn.Answer
 	store object.Store // working for this request
 	entry *admit.Entry // set once the signature has been checked
+	now   func() time.Time
 
 	op          string
 	bucket, key string
@@ -118,7 +119,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, hr *http.Request) {
 	w.Header().Set(requestID, strconv.FormatUint(rand.Uint64(), 16))
 	ctx, x := h.door.Begin(w, hr)
 	defer x.End()
-	r := &request{Request: hr, x: x, w: x.Answer, op: "Unknown"}
+	r := &request{Request: hr, x: x, w: x.Answer, now: h.auth.Now, op: "Unknown"}
 
 	err := h.serve(ctx, r)
 	x.StopBody()

@@ -37,13 +37,15 @@ var commonHeaders = honoured{
 	"X-Amz-Max-Parts":              nil,
 	"X-Amz-Part-Number-Marker":     nil,
 
+	"X-Amz-Bypass-Governance-Retention": nil,
+	"X-Amz-Bucket-Object-Lock-Enabled":  {"false", "False", "true", "True"},
+
 	// These ask for what is so anyway.
-	"X-Amz-Acl":                        {"", "private", "bucket-owner-read", "bucket-owner-full-control"},
-	"X-Amz-Tagging":                    {""},
-	"X-Amz-Tagging-Directive":          {"ACCESS"}, // MinIO's client asks a read for the tags
-	"X-Amz-Bucket-Object-Lock-Enabled": {"false", "False"},
-	"X-Amz-Object-Ownership":           {"BucketOwnerEnforced"},
-	encryptionHeader:                   {ownEncryption},
+	"X-Amz-Acl":               {"", "private", "bucket-owner-read", "bucket-owner-full-control"},
+	"X-Amz-Tagging":           {""},
+	"X-Amz-Tagging-Directive": {"ACCESS"}, // MinIO's client asks a read for the tags
+	"X-Amz-Object-Ownership":  {"BucketOwnerEnforced"},
+	encryptionHeader:          {ownEncryption},
 	// These classes differ only in price. The others also keep an object from being read.
 	"X-Amz-Storage-Class": {
 		"", "STANDARD", "STANDARD_IA", "ONEZONE_IA", "REDUCED_REDUNDANCY", "INTELLIGENT_TIERING", "GLACIER_IR",
@@ -55,7 +57,7 @@ var commonHeaders = honoured{
 	// These change nothing about the result.
 	"X-Amz-User-Agent":                       nil,
 	"X-Amz-Api-Version":                      nil,
-	"X-Amz-Bypass-Governance-Retention":      nil,
+	transitionSizeHeader:                     nil,
 	"X-Amz-Te":                               nil,
 	"X-Amz-Request-Payer":                    nil,
 	"X-Amz-Security-Token":                   nil,
@@ -77,6 +79,9 @@ var copyHeaders = honoured{
 var objectHeaders = honoured{
 	"X-Amz-Tagging":                   nil,
 	"X-Amz-Website-Redirect-Location": nil,
+	lockModeHeader:                    nil,
+	lockUntilHeader:                   nil,
+	holdHeader:                        nil,
 }
 
 func checkHeaders(header http.Header, op *operation) error {

@@ -1,7 +1,6 @@
 package s3
 
 import (
-	"cmp"
 	"context"
 	"encoding/base64"
 	"strings"
@@ -41,12 +40,20 @@ type listing struct {
 	encoded bool
 }
 
-func (r *request) list(ctx context.Context, root, after string) (l listing, err error) {
-	query := object.Query{Prefix: r.query["prefix"], Delimiter: r.query["delimiter"], After: after}
-	if query.Max, err = r.count("max-keys", maxPage); err != nil {
-		return l, err
+// listQuery also reports whether keys are to be percent-encoded.
+func (r *request) listQuery(after string) (query object.Query, encoded bool, err error) {
+	query = object.Query{Prefix: r.query["prefix"], Delimiter: r.query["delimiter"], After: after}
+	query.Max, err = r.count("max-keys", maxPage)
+	if err == nil {
+		encoded, err = r.urlEncoded()
 	}
-	if l.encoded, err = r.urlEncoded(); err != nil {
+	return query, encoded, err
+}
+
+func (r *request) list(ctx context.Context, after string) (l listing, err error) {
+	var query object.Query
+	query, l.encoded, err = r.listQuery(after)
+	if err != nil {
 		return l, err
 	}
 	if query.Max == 0 {
@@ -57,12 +64,17 @@ func (r *request) list(ctx context.Context, root, after string) (l listing, err 
 	if err != nil {
 		return l, err
 	}
-	l.document = newDocument(root)
-	l.text("Name", r.bucket)
-	l.scope(query.Prefix, query.Delimiter, l.encoded)
-	l.number("MaxKeys", int64(query.Max))
-	l.flag("IsTruncated", l.Truncated)
+	l.document = r.aboutListing("ListBucketResult", query, l.encoded, l.Truncated)
 	return l, nil
+}
+
+func (r *request) aboutListing(root string, query object.Query, encoded, truncated bool) *document {
+	d := newDocument(root)
+	d.text("Name", r.bucket)
+	d.scope(query.Prefix, query.Delimiter, encoded)
+	d.number("MaxKeys", int64(query.Max))
+	d.flag("IsTruncated", truncated)
+	return d
 }
 
 func (d *document) scope(prefix, delimiter string, encoded bool) {
@@ -83,24 +95,30 @@ func (d *document) commonPrefixes(prefixes []string, encoded bool) {
 	}
 }
 
-// entries writes each object as an element of a name, with the markup that all share.
-func (l listing) entries(element, markup string) *document {
+func (d *document) summary(o object.Summary, encoded bool) {
+	d.key("Key", o.Key, encoded)
+	d.time("LastModified", o.Modified)
+	if !o.Marker {
+		d.etag(o.ETag)
+		d.number("Size", o.Size)
+		d.raw("<StorageClass>STANDARD</StorageClass>")
+	}
+}
+
+// entries writes each object, with the markup that all share.
+func (l listing) entries(markup string) *document {
 	for _, o := range l.Objects {
-		l.open(element)
-		l.key("Key", o.Key, l.encoded)
-		l.time("LastModified", o.Modified)
-		l.etag(o.ETag)
-		l.number("Size", o.Size)
+		l.open("Contents")
+		l.summary(o, l.encoded)
 		l.raw(markup)
-		l.raw("<StorageClass>STANDARD</StorageClass>")
-		l.close(element)
+		l.close("Contents")
 	}
 	l.commonPrefixes(l.Prefixes, l.encoded)
 	return l.document
 }
 
 func (r *request) listObjects(ctx context.Context) error {
-	l, err := r.list(ctx, "ListBucketResult", r.query["marker"])
+	l, err := r.list(ctx, r.query["marker"])
 	if err != nil {
 		return err
 	}
@@ -108,25 +126,7 @@ func (r *request) listObjects(ctx context.Context) error {
 	if l.Truncated {
 		l.key("NextMarker", l.Next, l.encoded)
 	}
-	return r.ok(l.entries("Contents", ownerElement))
-}
-
-// listVersions answers as a bucket that never had versioning does: each object has one version, named null.
-func (r *request) listVersions(ctx context.Context) error {
-	if err := checkVersion(cmp.Or(r.query["version-id-marker"], "null"), true); err != nil {
-		return err
-	}
-	l, err := r.list(ctx, "ListVersionsResult", r.query["key-marker"])
-	if err != nil {
-		return err
-	}
-	l.key("KeyMarker", r.query["key-marker"], l.encoded)
-	l.text("VersionIdMarker", r.query["version-id-marker"])
-	if l.Truncated {
-		l.key("NextKeyMarker", l.Next, l.encoded)
-		l.text("NextVersionIdMarker", "null")
-	}
-	return r.ok(l.entries("Version", "<VersionId>null</VersionId><IsLatest>true</IsLatest>"+ownerElement))
+	return r.ok(l.entries(ownerElement))
 }
 
 func (r *request) listObjectsV2(ctx context.Context) error {
@@ -142,7 +142,7 @@ func (r *request) listObjectsV2(ctx context.Context) error {
 		}
 		after = string(last)
 	}
-	l, err := r.list(ctx, "ListBucketResult", after)
+	l, err := r.list(ctx, after)
 	if err != nil {
 		return err
 	}
@@ -160,5 +160,5 @@ func (r *request) listObjectsV2(ctx context.Context) error {
 	if strings.EqualFold(r.query["fetch-owner"], "true") {
 		owner = ownerElement
 	}
-	return r.ok(l.entries("Contents", owner))
+	return r.ok(l.entries(owner))
 }

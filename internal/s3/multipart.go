@@ -31,7 +31,7 @@ func (r *request) partNumber() (int, error) {
 }
 
 func (r *request) createUpload(ctx context.Context) error {
-	attributes, err := readAttributes(r.Header)
+	attributes, err := r.newAttributes()
 	if err != nil {
 		return err
 	}
@@ -161,15 +161,16 @@ func (r *request) completeUpload(ctx context.Context) error {
 		return err
 	}
 	r.x.Place.Pause() // each of its many index calls gives up by itself
-	return r.answerPatiently(ctx, func() (*document, error) { return r.joinParts(ctx, listed) })
+	return r.answerPatiently(ctx, func(h http.Header) (*document, error) { return r.joinParts(ctx, listed, h) })
 }
 
-func (r *request) joinParts(ctx context.Context, listed []object.Part) (*document, error) {
-	var kept object.Attributes
+func (r *request) joinParts(ctx context.Context, listed []object.Part, header http.Header) (*document, error) {
+	var kept, described object.Attributes
 	repeated := true
 	stored, err := r.store.CompleteUpload(ctx, r.bucket, r.key, r.query["uploadId"], listed,
 		func(upload object.Upload, held []object.Part) (object.Attributes, error) {
 			repeated = false
+			described = upload.Attributes
 			parts, err := r.matchParts(listed, held)
 			if err == nil {
 				kept, err = r.objectChecksum(upload, parts)
@@ -180,10 +181,12 @@ func (r *request) joinParts(ctx context.Context, listed []object.Part) (*documen
 		return nil, err
 	}
 	if repeated { // the checksum is with the object, unless that has been replaced since
-		if o, err := r.store.Stat(ctx, r.bucket, r.key); err == nil && o.ETag == stored.ETag {
+		if o, err := r.store.StatVersion(ctx, r.bucket, r.key, stored.VersionID); err == nil && o.ETag == stored.ETag {
 			kept = o.Attributes
+			described = o.Attributes
 		}
 	}
+	r.aboutNew(ctx, header, stored, described)
 	d := r.aboutObject("CompleteMultipartUploadResult", false)
 	d.text("Location", r.location())
 	d.etag(stored.ETag)

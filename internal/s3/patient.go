@@ -4,6 +4,8 @@ import (
 	"context"
 	"encoding/xml"
 	"io"
+	"maps"
+	"net/http"
 	"time"
 
 	"keyroute.example/keyroute/internal/s3/refusal"
@@ -16,13 +18,15 @@ const keepAliveGap = 20 * time.Second
 // answerPatiently runs work that may take minutes, such as copying gigabytes over a home's line or joining
 // 10,000 parts. As on S3, a slow one is answered with 200 and spaces, and then its result or an Error element.
 // A client that may not look for an Error is left without the end of the document and of the answer.
-func (r *request) answerPatiently(ctx context.Context, work func() (*document, error)) error {
+// The headers that the work sets are sent only if the answer has not begun.
+func (r *request) answerPatiently(ctx context.Context, work func(http.Header) (*document, error)) error {
 	r.sayEncrypted()
 	var d *document
+	header := http.Header{}
 	done := make(chan error, 1)
 	go func() {
 		var err error
-		d, err = work()
+		d, err = work(header)
 		done <- err
 	}()
 	for {
@@ -35,6 +39,7 @@ func (r *request) answerPatiently(ctx context.Context, work func() (*document, e
 			} else if err != nil {
 				return err
 			}
+			maps.Copy(r.w.Header(), header)
 			return r.ok(d)
 		}
 	}

@@ -94,10 +94,24 @@ var operations = []operation{
 	{"PutBucketTagging", "PUT", onBucket, "tagging", nil, false, (*request).putBucketTags},
 	{"DeleteBucketTagging", "DELETE", onBucket, "tagging", nil, false, (*request).deleteBucketTags},
 	{"GetObjectTagging", "GET", onObject, "tagging", versionParams, false, (*request).getObjectTags},
+	{"PutObjectTagging", "PUT", onObject, "tagging", versionParams, false, (*request).putObjectTags},
+	{"DeleteObjectTagging", "DELETE", onObject, "tagging", versionParams, false, (*request).deleteObjectTags},
+
+	{"GetBucketLifecycleConfiguration", "GET", onBucket, "lifecycle", nil, false, (*request).getLifecycle},
+	{"PutBucketLifecycleConfiguration", "PUT", onBucket, "lifecycle", nil, false, (*request).putLifecycle},
+	{"DeleteBucketLifecycle", "DELETE", onBucket, "lifecycle", nil, false, (*request).deleteLifecycle},
+
+	{"GetBucketVersioning", "GET", onBucket, "versioning", nil, false, (*request).getVersioning},
+	{"PutBucketVersioning", "PUT", onBucket, "versioning", nil, false, (*request).putVersioning},
+	{"GetObjectLockConfiguration", "GET", onBucket, "object-lock", nil, false, (*request).getLocking},
+	{"PutObjectLockConfiguration", "PUT", onBucket, "object-lock", nil, false, (*request).putLocking},
+	{"GetObjectRetention", "GET", onObject, "retention", versionParams, false, (*request).getRetention},
+	{"PutObjectRetention", "PUT", onObject, "retention", versionParams, false, (*request).putRetention},
+	{"GetObjectLegalHold", "GET", onObject, "legal-hold", versionParams, false, (*request).getHold},
+	{"PutObjectLegalHold", "PUT", onObject, "legal-hold", versionParams, false, (*request).putHold},
 
 	// Settings that cannot be changed here, which clients read in passing.
 	{"GetBucketLocation", "GET", onBucket, "location", nil, false, (*request).getLocation},
-	{"GetBucketVersioning", "GET", onBucket, "versioning", nil, false, fixed("VersioningConfiguration", "")},
 	{"GetBucketAcl", "GET", onBucket, "acl", nil, false, fixed("AccessControlPolicy", privateACL)},
 	{"GetObjectAcl", "GET", onObject, "acl", versionParams, false, fixed("AccessControlPolicy", privateACL)},
 	{"PutBucketAcl", "PUT", onBucket, "acl", nil, false, (*request).putACL},
@@ -119,8 +133,6 @@ var operations = []operation{
 	{"GetBucketNotification", "GET", onBucket, "notification", nil, false, fixed("NotificationConfiguration", "")},
 	{"GetBucketWebsite", "GET", onBucket, "website", nil, false, unset("NoSuchWebsiteConfiguration")},
 	{"GetBucketReplication", "GET", onBucket, "replication", nil, false, unset("ReplicationConfigurationNotFoundError")},
-	{"GetBucketLifecycleConfiguration", "GET", onBucket, "lifecycle", nil, false, unset("NoSuchLifecycleConfiguration")},
-	{"GetObjectLockConfiguration", "GET", onBucket, "object-lock", nil, false, unset("ObjectLockConfigurationNotFoundError")},
 }
 
 func (op *operation) matches(r *request, at level, copies bool) bool {
@@ -184,9 +196,6 @@ func (r *request) check(op *operation) error {
 func checkVersion(id string, named bool) error {
 	if named && id == "" {
 		return refusal.InvalidArgument.Because("a version id cannot be empty")
-	}
-	if named && id != "null" {
-		return refusal.NotImplemented.Because("Keyroute keeps only the current version of an object")
 	}
 	return nil
 }

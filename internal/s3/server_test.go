@@ -12,7 +12,7 @@ import (
 
 // The aws cli exits with 0 if its last try ends with a closed connection.
 func TestAStopRefusesTheRequestsThatWait(t *testing.T) {
-	silent := stubStore{Store: deafStore{}, size: 1, write: func(ctx context.Context, _ io.Writer) error {
+	silent := stubStore{noRules: noRules{deafStore{}}, size: 1, write: func(ctx context.Context, _ io.Writer) error {
 		<-ctx.Done()
 		return ctx.Err()
 	}}

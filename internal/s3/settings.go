@@ -118,7 +118,7 @@ func (r *request) statTarget(ctx context.Context) error {
 	if r.key == "" {
 		return r.store.StatBucket(ctx, r.bucket)
 	}
-	_, err := r.store.Stat(ctx, r.bucket, r.key)
+	_, err := r.statVersion(ctx)
 	return err
 }
 

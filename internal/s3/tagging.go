@@ -17,8 +17,6 @@ import (
 // tagsSetting names the bucket's setting that holds its tags.
 const tagsSetting = "tags"
 
-const tagsAttribute = "x-amz-tagging"
-
 // S3's limits. Lengths are in characters.
 const (
 	maxObjectTags = 10
@@ -135,16 +133,36 @@ func (r *request) deleteBucketTags(ctx context.Context) error {
 }
 
 func (r *request) getObjectTags(ctx context.Context) error {
-	o, err := r.store.Stat(ctx, r.bucket, r.key)
+	o, err := r.statVersion(ctx)
+	if err != nil {
+		return r.refuseMarker(err)
+	}
+	nameVersion(r.w.Header(), o.Summary)
+	return r.answerTags(o.Attributes[object.TagsAttribute])
+}
+
+func (r *request) putObjectTags(ctx context.Context) error {
+	text, err := r.readTags(maxObjectTags)
 	if err != nil {
 		return err
 	}
-	return r.answerTags(o.Attributes[tagsAttribute])
+	return r.bare(http.StatusOK, r.retag(ctx, text))
+}
+
+func (r *request) deleteObjectTags(ctx context.Context) error { return r.noContent(r.retag(ctx, "")) }
+
+func (r *request) retag(ctx context.Context, text string) error {
+	tagged, err := r.store.SetTags(ctx, r.bucket, r.key, r.query["versionId"], text)
+	if err != nil {
+		return r.refuseMarker(err)
+	}
+	nameVersion(r.w.Header(), tagged)
+	return nil
 }
 
 // tagCopy gives a copy its source's tags or the request's, whichever way its metadata goes.
 func (r *request) tagCopy(attributes object.Attributes, source object.Object) (err error) {
-	text := source.Attributes[tagsAttribute]
+	text := source.Attributes[object.TagsAttribute]
 	switch r.Header.Get("X-Amz-Tagging-Directive") {
 	case "", "COPY":
 	case "REPLACE":
@@ -157,8 +175,8 @@ func (r *request) tagCopy(attributes object.Attributes, source object.Object) (e
 }
 
 func setTags(attributes object.Attributes, text string) {
-	delete(attributes, tagsAttribute)
+	delete(attributes, object.TagsAttribute)
 	if text != "" {
-		attributes[tagsAttribute] = text
+		attributes[object.TagsAttribute] = text
 	}
 }

@@ -110,7 +110,7 @@ func TestAKeyThatXMLCannotHoldSpoilsNoAnswerOfAnUpload(t *testing.T) {
 }
 
 // patientStore fails a request that has been cancelled, after a while.
-type patientStore struct{ object.Store }
+type patientStore struct{ noRules }
 
 func (s patientStore) For(object.Caller) object.Store { return s }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/object/lifecycle"
 )
 
 var errReadOnly = fmt.Errorf("%w: this bucket shows found records, and is read-only. restic needs --no-lock",
@@ -22,6 +23,11 @@ type store struct {
 	object.Store
 	objects *object.Gateway // the same
 	service *Service
+}
+
+func (s store) If(condition object.Condition) object.Store {
+	s.Store = s.Store.If(condition)
+	return s
 }
 
 // writable fails for a view.
@@ -52,6 +58,13 @@ func (s store) Setting(ctx context.Context, bucket, name string) (string, error)
 		return "", err
 	}
 	return s.Store.Setting(ctx, bucket, name)
+}
+
+func (s store) Expiry(ctx context.Context, bucket string) func(object.Object) lifecycle.Due {
+	if s.writable(bucket) != nil {
+		return object.NeverDue
+	}
+	return s.Store.Expiry(ctx, bucket)
 }
 
 func (s store) Uploads(ctx context.Context, bucket, prefix string) ([]object.Upload, error) {

@@ -100,8 +100,8 @@ func Missing(field string) error {
 	return refusal.InvalidArgument.Because("the form needs a field named %s. Fields after the file do not count", field)
 }
 
-// Read reads the file, once Check has passed. It returns io.EOF only if the form is whole, and the file is of a size that
-// the policy allows.
+// Read reads the file, once Check has passed. It returns io.EOF only if the form is whole, and the file is of a size
+// that the policy allows.
 func (f *Form) Read(p []byte) (int, error) {
 	n, err := f.file.Read(p)
 	f.read += int64(n)

@@ -9,6 +9,7 @@ import (
 
 	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/object/lifecycle"
 )
 
 // Error is a refusal in S3's terms.
@@ -81,6 +82,16 @@ var storeErrors = []struct {
 	{object.ErrInvalidPart, 400, "InvalidPart"},
 	{object.ErrPartOrder, 400, "InvalidPartOrder"},
 	{object.ErrPartTooSmall, 400, "EntityTooSmall"},
+	{object.ErrNoVersion, 404, "NoSuchVersion"},
+	{object.ErrBadVersion, 400, "InvalidArgument"},
+	{object.ErrLocked, 403, "AccessDenied"},
+	{object.ErrNoLocking, 400, "InvalidRequest"},
+	{object.ErrLockTooLong, 400, "InvalidRetentionPeriod"},
+	{object.ErrBucketState, 409, "InvalidBucketState"},
+	{lifecycle.ErrMalformed, 400, "MalformedXML"},
+	{lifecycle.ErrValue, 400, "InvalidArgument"},
+	{lifecycle.ErrConflict, 400, "InvalidRequest"},
+	{lifecycle.ErrUnsupported, 501, "NotImplemented"},
 	{object.ErrDenied, 403, "AccessDenied"},
 	{object.ErrNoSpace, 507, "InsufficientStorage"},
 }

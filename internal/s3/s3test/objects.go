@@ -182,8 +182,12 @@ func batchDelete(t *testing.T, f *Client) {
 	batch(strings.Repeat(c, 1001)).Is(400, "MalformedXML")
 	batch(c+"<Object>").Is(400, "MalformedXML")
 	batch(c+strings.Repeat(" ", 4<<20)).Is(400, "EntityTooLarge")
-	batch("<Object><Key>c</Key><ETag>x</ETag></Object>").Is(501)
-	batch("<Object><Key>c</Key><VersionId>1</VersionId></Object>").Is(501)
+	batch("<Object><Key>c</Key><ETag>x</ETag></Object><Quiet>true</Quiet>").Is(200, "PreconditionFailed")
+	batch("<Object><Key>c</Key><ETag/></Object>").Is(400)
+	batch("<Object><Key>c</Key><Size>1</Size></Object>").Is(501)
+	batch("<Object><Key>c</Key><VersionId>1</VersionId></Object>").Is(200, "InvalidArgument")
+	etag := f.Do("PUT", "/box/d", "x").Header.Get("ETag")
+	batch("<Object><Key>d</Key><ETag>"+etag+"</ETag></Object>").Is(200, "")
 	deleted := batch("<Object><Key>a</Key></Object><Object><Key> b&amp;</Key></Object><Object><Key>absent</Key></Object>").Is(200)
 	Equal(t, "deleted", len(deleted.Fields("Key")), 3)
 	Equal(t, "left", fmt.Sprint(f.Do("GET", "/box", "").Fields("Key")), "[c]")
@@ -192,10 +196,9 @@ func batchDelete(t *testing.T, f *Client) {
 func unsupportedRequestsChangeNothing(t *testing.T, f *Client) {
 	f.Do("PUT", "/box/a", "old").Is(200)
 	for _, call := range []string{
-		"PUT /box/a?tagging", "PUT /box/a?retention", "PUT /box/a?renameObject", "PUT /box/a?partNumber=1",
-		"PUT /box/a?versionId=null", "PUT /box/a?future=1", "DELETE /box/a?tagging", "DELETE /box/a?versionId=1",
-		"GET /box/a?versionId=1", "POST /box/a?restore", "POST /box",
-		"PUT /box?versioning", "PUT /new?policy", "DELETE /box?lifecycle",
+		"PUT /box/a?renameObject", "PUT /box/a?partNumber=1", "PUT /box/a?versionId=null", "PUT /box/a?future=1",
+		"DELETE /box/a?retention", "DELETE /box/a?legal-hold", "GET /box/a?torrent", "POST /box/a?restore", "POST /box",
+		"PUT /box?replication", "PUT /new?policy", "DELETE /box?versioning",
 	} {
 		method, target, _ := strings.Cut(call, " ")
 		f.Do(method, target, "new").Is(501, "NotImplemented")
@@ -203,7 +206,7 @@ func unsupportedRequestsChangeNothing(t *testing.T, f *Client) {
 	for name, value := range map[string]string{
 		"If-Unmodified-Since": "Mon, 02 Jan 2006 15:04:05 GMT", "Content-Range": "bytes 0-2/9",
 		"X-Amz-Write-Offset-Bytes": "3", "X-Amz-Acl": "public-read", "X-Amz-Grant-Read": "id=a", "X-Amz-Storage-Class": "GLACIER",
-		"X-Amz-Object-Lock-Mode": "COMPLIANCE", "X-Amz-Server-Side-Encryption-Customer-Algorithm": "AES256",
+		"X-Amz-Mfa": "device 123456", "X-Amz-Server-Side-Encryption-Customer-Algorithm": "AES256",
 		"X-Amz-Checksum-Future": "x", "X-Amz-Copy-Source-Range": "bytes=0-1", "X-Amz-If-Match-Size": "3",
 	} {
 		f.Do("PUT", "/box/a", "new", name, value).Is(501, "NotImplemented")

@@ -1,0 +1,174 @@
+package sweep
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/object/lifecycle"
+)
+
+// eraseBatch old versions are read and then erased together.
+const eraseBatch = 32
+
+var errNotDue = errors.New("no rule makes the object due")
+
+// key is the work on one key.
+type key struct {
+	*pass
+	name     string
+	versions []object.ListedVersion // as they were listed, newest first
+}
+
+func (k key) sweep(ctx context.Context) error {
+	// A key that has been written since it was listed is left for the next pass.
+	return ignoring(k.apply(ctx), errNotDue, object.ErrChanged, object.ErrNoKey, object.ErrNoVersion)
+}
+
+func (k key) apply(ctx context.Context) error {
+	latest := k.versions[0]
+	if !latest.Latest {
+		return object.ErrChanged
+	}
+	left := len(k.versions)
+	for batch := range slices.Chunk(k.oldCandidates(), eraseBatch) {
+		erased, err := k.eraseOld(ctx, batch)
+		if err != nil {
+			return err
+		}
+		left -= erased
+	}
+	if !latest.Marker {
+		return k.expire(ctx)
+	}
+	if left > 1 { // without the marker, a deleted object would be back
+		return nil
+	}
+	return k.removeMarker(ctx)
+}
+
+// listed is a version as far as a listing knows it. It is due no later than the true subject.
+func listed(v object.ListedVersion, since time.Time) lifecycle.Subject {
+	return lifecycle.Subject{Key: v.Key, Size: v.Size, AnyTags: !v.Marker, Since: since}
+}
+
+// subject is a version that has been read, and whose days count from when it was made.
+func (k key) subject(o object.Object) lifecycle.Subject {
+	o.Taken = o.TakenBy(k.now)
+	return o.Subject()
+}
+
+func (k key) read(ctx context.Context, at int) (lifecycle.Subject, error) {
+	o, err := k.objects.StatVersion(ctx, k.bucket, k.name, k.id(at))
+	if hidden, isMarker := errors.AsType[object.Hidden](err); isMarker {
+		return lifecycle.Subject{Key: k.name, Since: hidden.Marker.Made()}, nil
+	}
+	if err != nil {
+		return lifecycle.Subject{}, err
+	}
+	return k.subject(o), nil
+}
+
+func (k key) id(at int) string { return cmp.Or(k.versions[at].VersionID, "null") }
+
+// expire deletes the current version, or hides it behind a marker.
+func (k key) expire(ctx context.Context) error {
+	latest := k.versions[0]
+	if !k.rules.Current(listed(latest, latest.Modified)).By(k.now) {
+		return nil
+	}
+	isDue := func(current *object.Object) error {
+		if current == nil || !k.rules.Current(k.subject(*current)).By(k.now) {
+			return errNotDue
+		}
+		return nil
+	}
+	o, err := k.objects.Stat(ctx, k.bucket, k.name) // which costs the seats less than a delete that is called off
+	if err != nil {
+		return err
+	}
+	if err := isDue(&o); err != nil {
+		return err
+	}
+	if err := k.checkRules(ctx); err != nil {
+		return err
+	}
+	// The condition is judged on the very record that the delete replaces, so it spares whatever is written meanwhile.
+	_, err = k.objects.If(isDue).Remove(ctx, k.bucket, k.name)
+	return err
+}
+
+// old is a version that is not current.
+type old struct {
+	at    int // in versions
+	newer int // old versions before it. Markers do not count, so that they displace no contents.
+}
+
+func (k key) oldCandidates() (candidates []old) {
+	newer := 0
+	for at := 1; at < len(k.versions); at++ {
+		v := k.versions[at]
+		if k.rules.Noncurrent(listed(v, k.versions[at-1].Modified), newer).By(k.now) {
+			candidates = append(candidates, old{at: at, newer: newer})
+		}
+		if !v.Marker {
+			newer++
+		}
+	}
+	slices.Reverse(candidates) // each is dated by the one that followed it, which must still be there
+	return candidates
+}
+
+func (k key) eraseOld(ctx context.Context, candidates []old) (erased int, _ error) {
+	var ids []string
+	for _, c := range candidates {
+		s, err := k.read(ctx, c.at)
+		if err != nil {
+			return 0, err
+		}
+		next, err := k.read(ctx, c.at-1)
+		if err != nil {
+			return 0, err
+		}
+		s.Since = next.Since
+		if k.rules.Noncurrent(s, c.newer).By(k.now) {
+			ids = append(ids, k.id(c.at))
+		}
+	}
+	return k.erase(ctx, ids)
+}
+
+func (k key) removeMarker(ctx context.Context) error {
+	marker := k.versions[0]
+	if !k.rules.Marker(listed(marker, marker.Modified)).By(k.now) {
+		return nil
+	}
+	s, err := k.read(ctx, 0)
+	if err != nil || !k.rules.Marker(s).By(k.now) {
+		return err
+	}
+	_, err = k.erase(ctx, []string{k.id(0)})
+	return err
+}
+
+// erase fails with object.ErrChanged if the key has another newest version by now, as one of these may have become
+// current. It passes over those that are locked.
+func (k key) erase(ctx context.Context, ids []string) (erased int, _ error) {
+	if len(ids) == 0 {
+		return 0, nil
+	}
+	if err := k.checkRules(ctx); err != nil {
+		return 0, err
+	}
+	results, err := k.objects.Prune(ctx, k.bucket, k.name, k.versions[0].Summary, ids)
+	for _, result := range results {
+		if result.Err == nil {
+			erased++
+		}
+		err = cmp.Or(err, ignoring(result.Err, object.ErrLocked))
+	}
+	return erased, err
+}

@@ -1,0 +1,205 @@
+package s3
+
+import (
+	"cmp"
+	"context"
+	"encoding/xml"
+	"errors"
+	"slices"
+	"sync/atomic"
+
+	"golang.org/x/sync/errgroup"
+
+	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/s3/refusal"
+)
+
+const (
+	// maxBatch is S3's limit on the keys of one DeleteObjects.
+	maxBatch = 1000
+	// batchWidth deletes run at once: a full batch then takes about 30 times as long as one delete.
+	batchWidth = 32
+	// versionsInAStep of one key are deleted in one call.
+	versionsInAStep = 64
+)
+
+// deletion is one delete, and what became of it.
+type deletion struct {
+	Key       string
+	VersionID *string `xml:"VersionId"`
+	ETag      *string
+	Others    []xml.Name `xml:",any"`
+
+	result  object.Summary // the version that it removed, or the marker that it made
+	refused error
+}
+
+func (r *request) deleteObject(ctx context.Context) error {
+	d := &deletion{Key: r.key}
+	if id, named := r.query["versionId"]; named {
+		d.VersionID = &id
+	}
+	if err := r.deleteStep(ctx, d); err != nil || d.refused != nil {
+		return cmp.Or(err, d.refused)
+	}
+	nameVersion(r.w.Header(), d.result)
+	return r.noContent(nil)
+}
+
+func (d *deletion) check() error {
+	switch {
+	case len(d.Others) > 0:
+		return refusal.NotImplemented.Because("the only condition on a delete is its ETag")
+	case d.Key == "":
+		return refusal.MalformedXML.Because("an object in the batch has no key")
+	case len(d.Key) > object.MaxKey:
+		return refusal.KeyTooLong
+	case d.ETag != nil && *d.ETag == "":
+		return refusal.InvalidArgument.Because("an ETag in the batch is empty")
+	case d.VersionID == nil:
+		return nil
+	}
+	return checkVersion(*d.VersionID, true)
+}
+
+// isFinal reports whether a delete was refused for a reason of its own, which a retry would not change.
+func isFinal(err error) bool {
+	final := []error{refusal.Precondition, object.ErrNoKey, object.ErrLocked, object.ErrBadVersion}
+	return slices.ContainsFunc(final, func(reason error) bool { return errors.Is(err, reason) })
+}
+
+// deleteStep makes one delete, or several that name versions and no condition.
+func (r *request) deleteStep(ctx context.Context, deletions ...*deletion) (err error) {
+	defer r.x.Place.Moved()
+	first := deletions[0]
+	store := r.store
+	if first.ETag != nil {
+		store = store.If(ifMatch(*first.ETag))
+	}
+	if first.VersionID == nil {
+		first.result, err = store.Remove(ctx, r.bucket, first.Key)
+	} else {
+		err = r.deleteVersions(ctx, store, deletions)
+	}
+	if len(deletions) == 1 && isFinal(err) {
+		first.refused = err
+		return nil
+	}
+	return err
+}
+
+func (r *request) deleteVersions(ctx context.Context, store object.Store, deletions []*deletion) error {
+	var ids []string
+	for _, d := range deletions {
+		ids = append(ids, *d.VersionID)
+	}
+	results, err := store.DeleteVersions(ctx, r.bucket, deletions[0].Key, ids, r.bypassesGovernance())
+	for i, result := range results {
+		deletions[i].result = object.Summary{VersionID: ids[i], Marker: result.Marker}
+		deletions[i].refused = result.Err
+	}
+	return err
+}
+
+// deleteObjects fails as a whole if any delete fails that a retry could help. Clients retry that, whereas many never
+// look for the errors inside a 200. Final refusals are listed there, or one locked version would fail each retry.
+func (r *request) deleteObjects(ctx context.Context) error {
+	var batch struct {
+		XMLName xml.Name `xml:"Delete"`
+		Quiet   bool
+		Objects []*deletion `xml:"Object"`
+	}
+	if err := r.decodeDocument(&batch, true); err != nil {
+		return err
+	}
+	if len(batch.Objects) == 0 || len(batch.Objects) > maxBatch {
+		return refusal.MalformedXML.Because("a batch deletes from 1 to %d keys", maxBatch)
+	}
+	for _, o := range batch.Objects {
+		if err := o.check(); err != nil {
+			return err
+		}
+	}
+	if err := r.deleteAll(ctx, batch.Objects); err != nil {
+		return err
+	}
+	d := newDocument("DeleteResult")
+	for _, o := range batch.Objects {
+		if o.refused != nil || !batch.Quiet {
+			d.deletion(ctx, o)
+		}
+	}
+	return r.ok(d)
+}
+
+func (d *document) deletion(ctx context.Context, o *deletion) {
+	element := "Deleted"
+	if o.refused != nil {
+		element = "Error"
+	}
+	d.open(element)
+	d.text("Key", o.Key)
+	if o.VersionID != nil {
+		d.text("VersionId", *o.VersionID)
+	}
+	if o.refused != nil {
+		why := refusal.Of(ctx, o.refused)
+		d.text("Code", why.Code)
+		d.text("Message", why.Message)
+	} else if o.result.Marker {
+		d.flag("DeleteMarker", true)
+		d.text("DeleteMarkerVersionId", o.result.VersionID)
+	}
+	d.close(element)
+}
+
+// steps puts the plain deletes of one key's versions together, as each would otherwise wait for the one before it.
+func steps(deletions []*deletion) (all [][]*deletion) {
+	filling := map[string]int{}
+	for _, d := range deletions {
+		at, begun := filling[d.Key]
+		switch {
+		case d.VersionID == nil || d.ETag != nil:
+			all = append(all, []*deletion{d})
+		case begun && len(all[at]) < versionsInAStep:
+			all[at] = append(all[at], d)
+		default:
+			filling[d.Key] = len(all)
+			all = append(all, []*deletion{d})
+		}
+	}
+	return all
+}
+
+// deleteAll starts no delete once one has failed. It lets those under way end, to learn whether they had an effect.
+func (r *request) deleteAll(ctx context.Context, deletions []*deletion) error {
+	var group errgroup.Group
+	var failed, effect atomic.Bool
+	group.SetLimit(batchWidth)
+	for _, step := range steps(deletions) {
+		done, err := r.x.Place.Fork(ctx)
+		if err != nil {
+			group.Go(func() error { return err })
+			break
+		}
+		group.Go(func() error {
+			defer done()
+			if failed.Load() {
+				return nil
+			}
+			err := r.deleteStep(ctx, step...)
+			if err != nil {
+				failed.Store(true)
+			}
+			if !errors.Is(err, object.ErrDenied) {
+				effect.Store(true)
+			}
+			return err
+		})
+	}
+	err := group.Wait()
+	if errors.Is(err, object.ErrDenied) && effect.Load() {
+		return refusal.Overdue.Because("access ended during the batch, and some of its keys may have been deleted")
+	}
+	return err
+}
