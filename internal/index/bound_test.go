@@ -24,7 +24,7 @@ func TestAChangeEndsWhateverEarlierBallotsHaveLeft(t *testing.T) {
 	} {
 		last, seats := left[0], left[1]
 		t.Run(fmt.Sprint(seats, " with the ", last, " one last"), func(t *testing.T) {
-			play(t, indextest.Options{Homes: 48}, func(s scene) {
+			play(t, indextest.Options{Homes: 19}, func(s scene) {
 				s.put("a", "1")
 				time.Sleep(time.Minute)
 				l, ranked := s.corrupt(), s.ranked()

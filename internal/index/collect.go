@@ -141,7 +141,7 @@ func (c *Client) filed(ctx context.Context, partition uint16, from, into roster.
 	var mu sync.Mutex
 	var answered []identity.Key
 	all := true
-	for _, key := range slices.DeleteFunc(slices.Clone(panel.Hosts), judge.Asleep) {
+	for _, key := range slices.DeleteFunc(panel.WithBench(len(panel.Hosts)), judge.Asleep) {
 		group.Go(func() {
 			done, err := wire.Filed.Call(ctx, judge.Endpoint, rpc.Call{To: key, Class: pace.Index}, request)
 			mu.Lock()

@@ -85,21 +85,21 @@ func TestNoRescueIsTakenWhileMostSeatsSleep(t *testing.T) {
 		s.put("a", "1", upload.ID)
 		time.Sleep(time.Minute)
 		ranked := s.ranked()
-		s.only(ranked[:3]...)
+		s.only(ranked[:4]...)
 		s.put("late", "1")
-		for _, h := range ranked[:3] {
+		for _, h := range ranked[:4] {
 			h.Sleep()
 		}
 		s.drop(nil)
 		gang := s.Turn(ranked[9:]...)
-		gang.Claim(s.t.Context(), gang.Rescue(append(ranked[3:5:5], gang.Hosts...)...))
-		gang.Claim(s.t.Context(), gang.Rescue(ranked[3:8]...))
+		gang.Claim(s.t.Context(), gang.Rescue(append(ranked[4:7:7], gang.Hosts...)...))
+		gang.Claim(s.t.Context(), gang.Rescue(ranked[4:9]...))
 		time.Sleep(5 * time.Minute)
 		if epoch := s.Latest().Epoch; epoch >= seat.RecoveryLeap {
 			s.t.Fatal("hosts took a rescue")
 		}
 		s.refuses(s.Gateway("owner"), "late")
-		for _, h := range ranked[:3] {
+		for _, h := range ranked[:4] {
 			h.Wake()
 		}
 		time.Sleep(2 * time.Minute)
@@ -123,7 +123,7 @@ func TestFoundersForgeAChain(t *testing.T) {
 				founders, first := slices.Clone(s.Hosts), s.chainOf(s.Hosts[0])
 				s.put("a", "1", upload.ID)
 				s.Grow(11)
-				s.Await(generation, "growth", func() bool { return slices.Equal(s.Seats(), s.ranked()[:5]) && s.Converged() })
+				s.Await(generation, "growth", func() bool { return slices.Equal(s.Seats(), s.ranked()[:7]) && s.Converged() })
 				if seated := slices.DeleteFunc(s.Seats(), func(h *indextest.Host) bool { return !slices.Contains(founders, h) }); len(seated) > 2 {
 					s.t.Fatal("the founders still have a majority")
 				}
@@ -144,7 +144,7 @@ func TestPresentMajorityDestroysNothing(t *testing.T) {
 		s.put("a", "1", upload.ID)
 		time.Sleep(time.Minute)
 		seats := s.Seats()
-		chain, gang := s.chainOf(seats[0]), s.Turn(seats[:3]...)
+		chain, gang := s.chainOf(seats[0]), s.Turn(seats[:4]...)
 		gang.Claim(s.t.Context(), gang.Sign(chain, chain.Epoch()+1, gang.Hosts...))
 		s.spared()
 		for _, h := range gang.Hosts {
@@ -176,7 +176,7 @@ func TestLyingProposerCannotPickItsFriends(t *testing.T) {
 		})
 		for range 2 {
 			for choice, hosts := range map[string][]*indextest.Host{
-				"two from far down": slices.Concat(ranked[:3], ranked[12:]), "three seats": ranked[:3], "two seats": ranked[:2],
+				"two from far down": slices.Concat(ranked[:5], ranked[12:]), "three seats": ranked[:3], "two seats": ranked[:2],
 			} {
 				proposal := l.recruit(hosts)
 				l.round += 1000
@@ -196,7 +196,7 @@ func TestRefusedChoiceBindsNobody(t *testing.T) {
 		time.Sleep(time.Minute)
 		l, ranked := s.corrupt(), s.ranked()
 		l.honest = l.honest[:1]
-		if _, voted := l.decide(l.recruit(slices.Concat(ranked[:3], ranked[12:]))); !voted {
+		if _, voted := l.decide(l.recruit(slices.Concat(ranked[:5], ranked[12:]))); !voted {
 			s.t.Fatal("the first seat should accept")
 		}
 		s.Net.Remove(l.self.Key)
@@ -266,23 +266,23 @@ func TestLyingSeatsCannotStallAChange(t *testing.T) {
 }
 
 func TestSeatVotesTwice(t *testing.T) {
-	play(t, indextest.Options{Homes: 12}, func(s scene) {
+	play(t, indextest.Options{Homes: 14}, func(s scene) {
 		s.put("a", "1")
 		time.Sleep(time.Minute)
 		l, ranked := s.corrupt(), s.ranked()
 		var gateways []*indextest.Gateway
 		var branches []seat.Chain
-		voters, seats := [][]*indextest.Host{l.honest[:2], l.honest[2:]}, [][]*indextest.Host{}
-		for i, pair := range voters {
-			seats = append(seats, slices.Concat(pair, ranked[5+i:6+i]))
-			l.honest = pair
+		voters, seats := [][]*indextest.Host{l.honest[:3], l.honest[3:]}, [][]*indextest.Host{}
+		for i, half := range voters {
+			seats = append(seats, slices.Concat(half, ranked[7+i:8+i]))
+			l.honest = half
 			chain := l.force(l.recruit(seats[i]))
 			branches = append(branches, chain)
 			gateways = append(gateways, s.Gateway("owner"))
 		}
 		s.Net.Remove(l.self.Key)
 		sides := [][]identity.Key{}
-		for i, hosts := range [][]*indextest.Host{slices.Concat(seats[0], ranked[7:9]), slices.Concat(seats[1], ranked[9:])} {
+		for i, hosts := range [][]*indextest.Host{slices.Concat(seats[0], ranked[9:11]), slices.Concat(seats[1], ranked[11:])} {
 			sides = append(sides, []identity.Key{gateways[i].Key})
 			for _, h := range hosts {
 				sides[i] = append(sides[i], h.Key)
@@ -317,23 +317,21 @@ func TestSeatVotesTwice(t *testing.T) {
 	})
 }
 
-// A write reaches two seats and a third that forgets it. The two then sleep through a seat change.
+// A write reaches three seats and a fourth that forgets it. The three then sleep through a seat change.
 func TestSeatForgetsAWrite(t *testing.T) {
 	play(t, indextest.Options{Homes: 10, Hints: true}, func(s scene) {
 		seats := s.Seats()
-		s.only(seats[:3]...)
+		s.only(seats[:4]...)
 		s.put("a", "1", upload.ID)
-		seats[0].Sleep()
-		seats[1].Sleep()
-		chain := s.chainOf(seats[2])
+		each(seats[:3], (*indextest.Host).Sleep)
+		chain := s.chainOf(seats[3])
 		s.drop(func(_ identity.Key, call rpc.Call) bool { return call.Method == wire.Probe.Method })
-		l := &liar{scene: s, self: seats[2], honest: seats[3:], news: wire.News{Partition: s.Bucket.Partition(), Epoch: chain.Epoch(), Chain: chain}}
+		l := &liar{scene: s, self: seats[3], honest: seats[4:], news: wire.News{Partition: s.Bucket.Partition(), Epoch: chain.Epoch(), Chain: chain}}
 		l.endpoint = s.Turn(l.self).Endpoints[0]
 		time.Sleep(5 * time.Second)
-		chain = l.force(l.recruit(s.ranked()[3:8]))
+		chain = l.force(l.recruit(s.ranked()[4:]))
 		l.honest = nil
-		seats[0].Kill()
-		seats[1].Kill()
+		each(seats[:3], (*indextest.Host).Kill)
 		l.announce(chain)
 		s.Net.Remove(l.self.Key)
 		s.drop(nil)
@@ -374,7 +372,7 @@ func TestOldDiskRevivesNoForgottenWrite(t *testing.T) {
 	})
 }
 
-// The write is on two honest seats that the reader cannot reach, and on one that says it has never seen it.
+// The write is on three honest seats that the reader cannot reach, and on one that says it has never seen it.
 func TestOneSeatThatForgetsAWriteMakesNoReadStale(t *testing.T) {
 	if knownbug.Open(t, "one-seat-forgets", `a is "1", <nil>; want "2"`) {
 		return
@@ -385,12 +383,12 @@ func TestOneSeatThatForgetsAWriteMakesNoReadStale(t *testing.T) {
 		seats, reader := s.Seats(), s.Gateway("owner")
 		s.expect(reader, "a", "1")
 		old, _ := reader.Get(s.t.Context(), s.Bucket, name("a"))
-		s.only(seats[:3]...)
+		s.only(seats[:4]...)
 		s.put("a", "2")
-		answerWith(seats[2], wire.Get, func(identity.Key, uint64, wire.GetRequest) wire.GetReply {
+		answerWith(seats[3], wire.Get, func(identity.Key, uint64, wire.GetRequest) wire.GetReply {
 			return wire.GetReply{Stamp: old.Record.Entry.Stamp}
 		})
-		s.confine(reader, seats[2:]...)
+		s.confine(reader, seats[3:]...)
 		s.expect(reader, "a", "2")
 	})
 }

@@ -84,7 +84,9 @@ func (c *Client) unneeded(ctx context.Context, epoch seat.Config, chain seat.Cha
 	var group sync.WaitGroup
 	var answered []identity.Key
 	needed := map[[16]byte]bool{}
-	others := slices.DeleteFunc(panel.Hosts[:panel.Homes], func(key identity.Key) bool { return epoch.Has(key) || judge.Asleep(key) })
+	others := slices.DeleteFunc(panel.WithBench(panel.Homes), func(key identity.Key) bool {
+		return epoch.Has(key) || judge.Asleep(key)
+	})
 	// The seats are asked again, for the records that they have set aside.
 	for _, key := range append(epoch.Keys(), others...) {
 		group.Go(func() {

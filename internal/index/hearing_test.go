@@ -26,10 +26,10 @@ func TestIdleGatewayDoesNotWaitForItsSleepingSeats(t *testing.T) {
 				time.Sleep(time.Minute)
 			}
 		}
-		oneByOne((*indextest.Host).Sleep, ranked[:3])
+		oneByOne((*indextest.Host).Sleep, ranked[:4])
 		s.expect(s.gw, "a", "1")
-		oneByOne((*indextest.Host).Wake, ranked[:3])
-		oneByOne((*indextest.Host).Sleep, ranked[5:8])
+		oneByOne((*indextest.Host).Wake, ranked[:4])
+		oneByOne((*indextest.Host).Sleep, ranked[7:11])
 		asked := make(chan identity.Key, 100)
 		s.drop(func(from identity.Key, call rpc.Call) bool {
 			if from == s.gw.Key && call.Method == wire.Exchange.Method {

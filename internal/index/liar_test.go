@@ -91,7 +91,7 @@ func (l *liar) announce(chain seat.Chain) {
 }
 
 func TestLyingProposerNamesEmptyHosts(t *testing.T) {
-	play(t, indextest.Options{Homes: 10}, func(s scene) {
+	play(t, indextest.Options{Homes: 14}, func(s scene) {
 		s.put("a", "1")
 		l := s.corrupt()
 		proposal := l.recruit(l.spares)
@@ -106,7 +106,7 @@ func TestLyingProposerNamesEmptyHosts(t *testing.T) {
 }
 
 func TestLyingProposerEmptiesHostsThatHaveSigned(t *testing.T) {
-	play(t, indextest.Options{Homes: 10}, func(s scene) {
+	play(t, indextest.Options{Homes: 9}, func(s scene) {
 		s.put("a", "1")
 		time.Sleep(time.Minute) // for the standbys
 		l := s.corrupt()

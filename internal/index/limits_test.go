@@ -14,11 +14,12 @@ import (
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/knownbug"
+	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// Three seats of five say that the bucket is empty.
+// Four seats of seven say that the bucket is empty.
 func TestAMajorityOfSeatsHidesNoWrite(t *testing.T) {
 	if knownbug.Open(t, "most-seats", "an acknowledged write reads as") {
 		return
@@ -27,7 +28,7 @@ func TestAMajorityOfSeatsHidesNoWrite(t *testing.T) {
 		s.put("a", "1")
 		time.Sleep(time.Minute)
 		seats := s.Seats()
-		chain, gang := s.chainOf(seats[0]), s.Turn(seats[:3]...)
+		chain, gang := s.chainOf(seats[0]), s.Turn(seats[:4]...)
 		gang.Claim(s.t.Context(), gang.Sign(chain, chain.Epoch()+1, gang.Hosts...))
 		if got, err := s.get(s.Gateway("owner"), "a"); err == nil && got != "1" {
 			s.t.Fatalf("an acknowledged write reads as %q", got)
@@ -65,7 +66,7 @@ func TestABucketAnswersThoughMostOfItsSeatsSleepAtOnce(t *testing.T) {
 	}
 	play(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {
 		s.put("a", "1")
-		for _, h := range s.Seats()[:3] {
+		for _, h := range s.Seats()[:4] {
 			h.Sleep()
 		}
 		time.Sleep(2 * time.Minute)
@@ -108,7 +109,7 @@ func closeLidsWithinAMinute(t *testing.T) {
 		var sleepers []*indextest.Host
 		for i, h := range s.Hosts {
 			if owl := i%6 == 0; owl {
-				h.Server.StaysAwake.Store(true)
+				h.SetHabit(roster.UpEveryNight)
 			} else {
 				sleepers = append(sleepers, h)
 			}
@@ -133,7 +134,7 @@ func TestAMajorityOfSeatsHidesNoWriteFromADeviceThatHasSeenIt(t *testing.T) {
 		s.expect(reader, "a", "1")
 		time.Sleep(time.Minute)
 		seats := s.Seats()
-		chain, gang := s.chainOf(seats[0]), s.Turn(seats[:3]...)
+		chain, gang := s.chainOf(seats[0]), s.Turn(seats[:4]...)
 		gang.Claim(s.t.Context(), gang.Sign(chain, chain.Epoch()+1, gang.Hosts...))
 		for _, gw := range []*indextest.Gateway{s.gw, reader} {
 			if got, err := s.getKnowing(gw, "a"); err == nil && got != "1" {
@@ -143,20 +144,20 @@ func TestAMajorityOfSeatsHidesNoWriteFromADeviceThatHasSeenIt(t *testing.T) {
 	})
 }
 
-// The seats that answer first are the one that forgets, and two that the write has missed.
+// The seats that answer first are the one that forgets, and three that the write has missed.
 func TestADeviceWaitsForASeatThatHasItsOwnWrite(t *testing.T) {
 	play(t, indextest.Options{Homes: 10}, func(s scene) {
 		s.put("a", "1")
 		time.Sleep(time.Minute)
 		seats := s.Seats()
 		old, _ := s.gw.Get(s.t.Context(), s.Bucket, name("a"))
-		s.only(seats[:3]...)
+		s.only(seats[:4]...)
 		s.put("a", "2")
-		answerWith(seats[2], wire.Get, func(identity.Key, uint64, wire.GetRequest) wire.GetReply {
+		answerWith(seats[3], wire.Get, func(identity.Key, uint64, wire.GetRequest) wire.GetReply {
 			return wire.GetReply{Stamp: old.Record.Entry.Stamp}
 		})
 		s.drop(func(_ identity.Key, call rpc.Call) bool {
-			if call.Method == wire.Get.Method && among(seats[:2], call.To) {
+			if call.Method == wire.Get.Method && among(seats[:3], call.To) {
 				time.Sleep(4 * roundTrip)
 			}
 			return call.Method == wire.Survey.Method

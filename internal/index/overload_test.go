@@ -168,15 +168,15 @@ func TestAReadOutlastsABriefLossOfMostSeats(t *testing.T) {
 			read.Wait()
 			s.Await(time.Minute, "agreement", s.Converged)
 		}
-		gone := s.Seats()[:3]
+		gone := s.Seats()[:4]
 		s.drop(func(from identity.Key, call rpc.Call) bool { return from == s.gw.Key && among(gone, call.To) })
 		readThrough(7*time.Second, func() { s.drop(nil) }) // nobody says that they sleep
 
-		gone = s.Seats()[:3]
+		gone = s.Seats()[:4]
 		each(gone, (*indextest.Host).Sleep)
 		readThrough(2500*time.Millisecond, func() { each(gone, (*indextest.Host).Wake) })
 
-		each(s.Seats()[:3], (*indextest.Host).Sleep)
+		each(s.Seats()[:4], (*indextest.Host).Sleep)
 		time.Sleep(15 * time.Second)
 		s.within(4*time.Second, "a refusal", func() { s.refuses(s.gw, "a") })
 	})

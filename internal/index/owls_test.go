@@ -12,14 +12,17 @@ import (
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/roster"
 )
 
 func holdAwake(hosts ...*indextest.Host) {
 	for _, h := range hosts {
-		h.Server.StaysAwake.Store(true)
+		h.SetHabit(roster.UpEveryNight)
 	}
 	time.Sleep(time.Minute)
 }
+
+func leftOn(h *indextest.Host) { h.SetHabit(roster.UpLastNight) }
 
 func (s scene) servesAtNight() {
 	s.t.Helper()
@@ -30,11 +33,14 @@ func (s scene) servesAtNight() {
 
 func TestLaptopsThatSleepAfterAllDoNotOutvoteThoseHeldAwake(t *testing.T) {
 	for name, c := range map[string]struct {
-		generation time.Duration
-		held       int
-	}{"held awake on other nights": {held: 15}, "left on for a day": {generation: time.Minute, held: 3}} {
+		leftOn bool
+		held   int
+	}{"held awake on other nights": {held: 15}, "left on for a day": {leftOn: true, held: 3}} {
 		t.Run(name, func(t *testing.T) {
-			play(t, indextest.Options{Homes: 15, Hints: true, Generation: c.generation}, func(s scene) {
+			play(t, indextest.Options{Homes: 15, Hints: true}, func(s scene) {
+				if c.leftOn {
+					each(s.Hosts, leftOn)
+				}
 				s.put("a", "1")
 				ranked := s.ranked()
 				holdAwake(ranked[15-c.held:]...)
@@ -85,7 +91,7 @@ func TestTwoFoundersWhoAloneAreAwakeMisleadNoNewDevice(t *testing.T) {
 		founders := slices.Clone(s.Hosts[:2])
 		s.put("a", "1")
 		s.Grow(12)
-		s.Await(generation, "growth", func() bool { return slices.Equal(s.Seats(), s.ranked()[:5]) && s.Converged() })
+		s.Await(generation, "growth", func() bool { return slices.Equal(s.Seats(), s.ranked()[:7]) && s.Converged() })
 		gang := s.Turn(founders...)
 		s.replaced(time.Minute, founders...)
 		for _, h := range s.except(founders...) {
@@ -121,6 +127,7 @@ func TestANewDeviceFindsEveryBucketThoughTheFoundersAreGone(t *testing.T) {
 func TestAShortGenerationDoesNotStopParking(t *testing.T) {
 	play(t, indextest.Options{Homes: 17, Hints: true, Generation: 30 * time.Second}, func(s scene) {
 		s.put("a", "1")
+		each(s.Hosts, leftOn)
 		time.Sleep(time.Minute)
 		for _, h := range s.Hosts[2:] {
 			if h.Sleep(); s.Latest().Parked {

@@ -352,7 +352,7 @@ func TestAThiefWhoFillsThePastStopsNoRemedy(t *testing.T) {
 
 // A thief has sent an overwrite to the liar alone. The hosts that the liar proposes have that, and not what it replaced.
 func TestALyingProposerCannotLeaveTheLoserOut(t *testing.T) {
-	play(t, indextest.Options{Homes: 10}, func(s scene) {
+	play(t, indextest.Options{Homes: 14}, func(s scene) {
 		s.put("a", "1")
 		time.Sleep(time.Minute)
 		r, generation := s.next(s.gw, "a", "encrypted")

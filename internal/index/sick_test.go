@@ -98,13 +98,13 @@ func TestAnUnusedCopyExpiresUnlessThePartitionIsStuck(t *testing.T) {
 			play(t, indextest.Options{Homes: 12, Hints: true, Generation: generation}, func(s scene) {
 				s.put("a", "1", [16]byte{1})
 				ranked := s.ranked()
-				former, standby := ranked[11], ranked[5]
+				former, standby := ranked[11], ranked[7]
 				holds := func(h *indextest.Host) bool { return h.Server.Store.Status(s.Bucket.Partition()).Sum.Count > 0 }
 				s.bedtime(ranked[7:]...)
 				s.wakeAllBut()
 				s.Await(2*generation, "the day's seats", func() bool { return !slices.Contains(s.Seats(), former) && s.Converged() })
 				if stuck {
-					for _, h := range s.Seats()[:3] {
+					for _, h := range s.Seats()[:4] {
 						h.Kill()
 					}
 				}

@@ -189,7 +189,7 @@ func TestLyingProposerCannotEmptyAPartitionByAFalseStart(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			play(t, indextest.Options{Homes: 10}, func(s scene) {
+			play(t, indextest.Options{Homes: 14}, func(s scene) {
 				s.put("a", "1")
 				l := s.corrupt()
 				l.voidEpoch()
@@ -207,7 +207,7 @@ func TestLyingProposerCannotEmptyAPartitionByAFalseStart(t *testing.T) {
 }
 
 func TestLyingProposerCannotMakeOneVoidEpochAfterAnotherAtOnce(t *testing.T) {
-	play(t, indextest.Options{Homes: 10}, func(s scene) {
+	play(t, indextest.Options{Homes: 14}, func(s scene) {
 		s.put("a", "1")
 		l := s.corrupt()
 		l.voidEpoch()

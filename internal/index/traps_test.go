@@ -120,7 +120,7 @@ func TestOldSeatsThatWakeDoNotAnswer(t *testing.T) {
 }
 
 func TestFrozenSeatsStoreNoWrite(t *testing.T) {
-	play(t, indextest.Options{Homes: 10}, func(s scene) {
+	play(t, indextest.Options{Homes: 14}, func(s scene) {
 		s.put("a", "old")
 		r, generation := s.next(s.gw, "a", "new")
 		old, epoch, merged := s.Seats(), s.Latest().Epoch, make(chan struct{})
@@ -150,7 +150,7 @@ func TestFrozenSeatsStoreNoWrite(t *testing.T) {
 }
 
 func TestProposerThatMissedAWriteMergesIt(t *testing.T) {
-	play(t, indextest.Options{Homes: 10}, func(s scene) {
+	play(t, indextest.Options{Homes: 14}, func(s scene) {
 		old := s.Seats()
 		s.only(old[2:]...)
 		s.put("a", "1")
@@ -175,12 +175,12 @@ func TestProposerThatMissedAWriteMergesIt(t *testing.T) {
 }
 
 func TestCutOffMinorityMovesNoSeat(t *testing.T) {
-	play(t, indextest.Options{Homes: 11}, func(s scene) {
+	play(t, indextest.Options{Homes: 15}, func(s scene) {
 		s.put("a", "old")
 		seats := s.Seats()
-		minority := slices.Clone(seats[:2])
+		minority := slices.Clone(seats[:3])
 		for _, h := range s.Hosts {
-			if !slices.Contains(seats, h) && len(minority) < 5 {
+			if !slices.Contains(seats, h) && len(minority) < 7 {
 				minority = append(minority, h)
 			}
 		}

@@ -35,9 +35,6 @@ func KeepAwake(ctx context.Context, n *Node) error {
 	}
 	lid.KeepAwake(ctx, wanted, func(got lid.Hold, err error) {
 		n.habits.Tell(got == lid.Always)
-		if host := n.Host(); host != nil {
-			host.Index.SetStaysAwake(got == lid.Always)
-		}
 		if err != nil {
 			n.Log.Info("the system does not let the node keep this laptop awake", "when_idle", got >= lid.Idle, "error", err)
 		} else {

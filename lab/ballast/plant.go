@@ -21,12 +21,8 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-const (
-	// standbys is how many hosts follow a partition's records without a seat.
-	standbys = 4
-	// commitRecords is large, as nothing else waits for the file.
-	commitRecords = 10_000
-)
+// commitRecords is large, as nothing else waits for the file.
+const commitRecords = 10_000
 
 // host is one of this machine's laptops.
 type host struct {
@@ -101,10 +97,10 @@ func holders(view roster.View, partition uint16, hosts map[identity.Key]host) (s
 		return nil, nil
 	}
 	ranked := ranking.ListOf(view, partition)
-	for place, key := range ranked.Hosts[:min(ranked.Ideal()+standbys, ranked.Depth)] {
+	for place, key := range ranked.Bench() {
 		h, local := hosts[key]
 		switch {
-		case local && place < ranked.Ideal():
+		case local && place < ranked.Ideal(true):
 			seats = append(seats, h)
 		case local:
 			others = append(others, h)

@@ -33,7 +33,7 @@ func hatch(t *testing.T, writer *client) *plot {
 	for {
 		best = nil
 		list := ranking.New(c.Roster).Of(p)
-		for _, key := range list.Hosts[:list.Ideal()] {
+		for _, key := range list.Front(list.Ideal(true)) {
 			best = append(best, c.Host(key))
 		}
 		if slices.ContainsFunc(founders, func(h *indextest.Host) bool { return !slices.Contains(best, h) }) {

@@ -13,6 +13,7 @@ import (
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/roster"
 )
 
 // Homes of the reference workloads, and of cooperatives of 30 and 60 laptops, by their numbers of laptops.
@@ -81,6 +82,15 @@ func (w *town) homes() (homes []int) {
 		homes = append(homes, h.Home)
 	}
 	return homes
+}
+
+// announceOwls has the laptops that the script leaves awake say that they never sleep.
+func (w *town) announceOwls(script []lid) {
+	for i, h := range w.Hosts {
+		if !slices.ContainsFunc(script, func(step lid) bool { return step.laptop == i }) {
+			h.SetHabit(roster.UpEveryNight)
+		}
+	}
 }
 
 // play follows the script, which is in order, for so long. Every gap each user reads, and then writes if write is set.

@@ -89,6 +89,28 @@ func TestTownBursts(t *testing.T) {
 	}
 }
 
+// Two lids in three close within a minute. The figure is the share of requests refused from the first lid on.
+func TestTownBedtime(t *testing.T) {
+	for name, known := range map[string]bool{"habits known": true, "first night": false} {
+		t.Run(name, func(t *testing.T) {
+			var moves float64
+			all := townTrials(t, func(t *testing.T, seed uint64) []tally {
+				w := newTown(t, seed, largeTown, *townParts, 0)
+				lids := closing(rand.New(rand.NewPCG(seed, 0)), len(w.Hosts), 2.0/3, time.Minute)
+				if known {
+					w.announceOwls(lids)
+				}
+				w.play(nil, time.Minute, 20*time.Second, true)
+				moves -= w.Count("seat_moves_total")
+				defer func() { moves += w.Count("seat_moves_total") }()
+				return w.play(lids, 3*time.Minute, 10*time.Second, true)
+			})
+			t.Logf("no quorum: %.2f%%; %.1f seats moved in each partition",
+				refusals(all, always), moves/float64(*townSeeds**townParts))
+		})
+	}
+}
+
 // Most partitions of a small cooperative are empty, and a new bucket may fall in any of them. The figure is the share
 // that refuse a first write.
 func TestTownNewBuckets(t *testing.T) {
@@ -104,7 +126,7 @@ func TestTownNewBuckets(t *testing.T) {
 	}
 }
 
-// Two days go by unmeasured, in which hosts learn what they can of their habits.
+// Two days go by unmeasured, in which the seats settle.
 func TestTownWeek(t *testing.T) {
 	const unmeasured = 2
 	for _, c := range []struct {
@@ -129,6 +151,7 @@ func TestTownWeek(t *testing.T) {
 					at := time.Duration((change.Hour - 12) * float64(hour)) // the run begins at noon
 					script = append(script, lid{at: at, laptop: change.Laptop, open: change.Open, restart: change.Restart})
 				}
+				w.announceOwls(script)
 				return w.play(script, time.Duration(unmeasured+*townDays)*24*hour, hour/4, true)[unmeasured*24*4:]
 			})
 			t.Log(describeWeek(all, hour))

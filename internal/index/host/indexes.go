@@ -170,9 +170,6 @@ func (x *Indexes) SetCrowded(crowded bool) { x.tell(func(s *Server) { s.SetCrowd
 // SetSick is Server.SetSick for all.
 func (x *Indexes) SetSick(sick bool) { x.tell(func(s *Server) { s.SetSick(sick) }) }
 
-// SetStaysAwake says whether the laptop is held awake even with its lid shut.
-func (x *Indexes) SetStaysAwake(stays bool) { x.tell(func(s *Server) { s.StaysAwake.Store(stays) }) }
-
 // Handover is Server.Handover for all.
 func (x *Indexes) Handover(ctx context.Context) error {
 	return x.together(func(s *Server) error { return s.Handover(ctx) })

@@ -41,6 +41,12 @@ func (p Panel) Has(key identity.Key) bool { return p.List.Has(key) }
 // Rank is that of the host's home, from zero. An unranked host comes after all.
 func (p Panel) Rank(key identity.Key) int { return p.List.Rank(key) }
 
+// WithBench lists the first n of Hosts, and the other laptops that keep the partition's records.
+func (p Panel) WithBench(n int) []identity.Key {
+	others := slices.DeleteFunc(p.List.Bench(), func(key identity.Key) bool { return slices.Contains(p.Hosts[:n], key) })
+	return slices.Concat(p.Hosts[:n], others)
+}
+
 // Count is how many of the first n homes have a laptop among keys.
 func (p Panel) Count(keys []identity.Key, n int) int {
 	homes := map[int]bool{}
@@ -72,19 +78,6 @@ func (p Panel) Most(keys []identity.Key, n int) bool { return p.Count(keys, n) >
 // the ranking gives them the partition anyway.
 func (p Panel) Backed(keys []identity.Key) bool {
 	return p.Voices(keys) >= Backers || p.Most(keys, seat.Founders)
-}
-
-// PassedOver counts the homes with a laptop among willing that have none of the seats, though they rank
-// above one of the newcomers. The ideal homes, and one more, pass over nobody: they take their seats back in the order
-// in which they have woken.
-func (p Panel) PassedOver(seats, newcomers, willing []identity.Key) int {
-	worst := 0
-	for _, key := range newcomers {
-		if rank := p.Rank(key); rank > max(seat.Founders, p.List.Ideal()) {
-			worst = max(worst, rank)
-		}
-	}
-	return p.Count(slices.Concat(seats, willing), worst) - p.Count(seats, worst)
 }
 
 // Testimony is the verified chain that each host holds. It is empty if the host knows of no epoch but the founding one.

@@ -13,7 +13,7 @@ import (
 // taken reports whether so many hosts hold a rescued epoch that one of them must have seen the partition stuck.
 func (h Hearing) taken(rescued seat.Config) bool {
 	takers := h.takers(rescued)
-	return h.Most(takers, h.Homes) || h.Living(rescued) && (h.Voices(takers) >= Backers || h.List.Ideal() <= seat.Founders && h.Backed(takers))
+	return h.Most(takers, h.Homes) || h.Living(rescued) && (h.Voices(takers) >= Backers || !(seat.Scene{Homes: h.List.Homes}).Large() && h.Backed(takers))
 }
 
 // takers lists the hosts that hold a rescued epoch, or have voted on the way to it since the rescue. A vote outlasts its

@@ -4,15 +4,11 @@ import (
 	"sync"
 	"time"
 
-	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
-
-// steadfastAfter is a time awake that spans three nights.
-const steadfastAfter = 68 * time.Hour
 
 // census counts the hosts that presence calls asleep.
 type census struct {
@@ -22,11 +18,12 @@ type census struct {
 	asleep     map[identity.Key]bool
 	phase      int
 	placement  roster.Hash
+	habits     roster.Hash
 	generation time.Duration
 }
 
 // WatchScene keeps Scene up to date. It calls changed when the night enters another phase or a generation gets another length, and enrolled when the
-// roster's hosts change.
+// roster's hosts or their habits change.
 func (h *Host) WatchScene(changed, enrolled func()) {
 	c := &h.census
 	recount := func(roster.View) {
@@ -38,13 +35,13 @@ func (h *Host) WatchScene(changed, enrolled func()) {
 				c.asleep[host.Key] = true
 			}
 		}
-		was, length := c.placement, c.generation
-		c.placement, c.generation = view.Placement(), view.Generation()
+		length, moved := c.generation, c.placement != view.Placement() || c.habits != view.Habits()
+		c.placement, c.habits, c.generation = view.Placement(), view.Habits(), view.Generation()
 		c.mu.Unlock()
 		if length != view.Generation() {
 			changed()
 		}
-		if was != view.Placement() {
+		if moved {
 			enrolled()
 		}
 	}
@@ -84,26 +81,7 @@ func (h *Host) Scene() seat.Scene {
 
 // Woke notes that the laptop has just come out of a sleep.
 func (h *Host) Woke() {
-	h.awakeSince.Store(new(clock.Now()))
 	h.leaveUntil.Store(nil)
 	h.Window.restart()
 	h.Peers.pardonAll()
 }
-
-// Stamina says whether this laptop can be expected to stay awake tonight: it was told to, or has been awake for
-// 20 hours of a day, which none is that sleeps at night.
-func (h *Host) Stamina() seat.Stamina {
-	switch awake := h.awakeSince.Load().Awake(); {
-	case h.StaysAwake.Load() || awake >= steadfastAfter:
-		return seat.Steadfast
-	case awake >= h.Generation()*5/6:
-		return seat.Tireless
-	}
-	return seat.Sleepy
-}
-
-// Tireless reports whether it can.
-func (h *Host) Tireless() bool { return h.Stamina() > seat.Sleepy }
-
-// RanADay reports whether this run began at least a day ago, counting its sleeps.
-func (h *Host) RanADay() bool { return h.began.Elapsed() >= h.Generation() }

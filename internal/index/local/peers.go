@@ -42,8 +42,7 @@ type Belief struct {
 	Earlier seat.Lineage
 	Leaving bool
 	Ailing  bool
-	Soon    bool // it is leaving within seconds
-	Stamina seat.Stamina
+	Soon    bool      // it is leaving within seconds
 	Hinted  bool      // said to be asleep, and not heard since
 	Silent  bool      // it missed a ping
 	Steady  time.Time // since when it has been awake and willing; zero if it is not
@@ -51,12 +50,12 @@ type Belief struct {
 
 // Report is what the host would report.
 func (b Belief) Report() seat.Report {
-	return seat.Report{Boot: b.Boot, Earlier: b.Earlier, Leaving: b.Leaving, Ailing: b.Ailing, Stamina: b.Stamina}
+	return seat.Report{Boot: b.Boot, Earlier: b.Earlier, Leaving: b.Leaving, Ailing: b.Ailing}
 }
 
 func (b Belief) equal(other Belief) bool {
 	return b.Boot == other.Boot && slices.Equal(b.Earlier, other.Earlier) &&
-		b.Leaving == other.Leaving && b.Ailing == other.Ailing && b.Soon == other.Soon && b.Stamina == other.Stamina &&
+		b.Leaving == other.Leaving && b.Ailing == other.Ailing && b.Soon == other.Soon &&
 		b.Hinted == other.Hinted && b.Silent == other.Silent && b.Steady.Equal(other.Steady)
 }
 
@@ -159,9 +158,7 @@ func (ps *Peers) hint(key identity.Key, asleep bool) {
 		ps.mu.Unlock()
 		return
 	}
-	if p.Hinted, p.Steady = asleep, (time.Time{}); !asleep {
-		p.Stamina = seat.Sleepy // one that wakes must say anew that it is not
-	}
+	p.Hinted, p.Steady = asleep, time.Time{}
 	ps.judge(p, false)
 	ps.mu.Unlock()
 	switch {
@@ -206,7 +203,7 @@ func (ps *Peers) Heard(key identity.Key, r seat.Report) {
 	was := p.Belief
 	p.heard = time.Now()
 	p.revive()
-	p.Belief = Belief{Boot: r.Boot, Earlier: r.Earlier, Leaving: r.Leaving, Ailing: r.Ailing, Soon: r.Leaving && was.Soon, Stamina: r.Stamina, Steady: was.Steady}
+	p.Belief = Belief{Boot: r.Boot, Earlier: r.Earlier, Leaving: r.Leaving, Ailing: r.Ailing, Soon: r.Leaving && was.Soon, Steady: was.Steady}
 	if r.Leaving {
 		p.Steady = time.Time{}
 	} else if p.Steady.IsZero() {
@@ -219,7 +216,7 @@ func (ps *Peers) Heard(key identity.Key, r seat.Report) {
 
 // Claimed notes a host's account of itself.
 func (ps *Peers) Claimed(key identity.Key, c wire.Claims) {
-	ps.Heard(key, seat.Report{Boot: c.Boot, Earlier: c.Earlier, Leaving: c.Leaving, Ailing: c.Ailing, Stamina: c.Stamina})
+	ps.Heard(key, seat.Report{Boot: c.Boot, Earlier: c.Earlier, Leaving: c.Leaving, Ailing: c.Ailing})
 	p := ps.lock(key)
 	defer ps.mu.Unlock()
 	if p.Soon != c.Soon {

@@ -4,8 +4,6 @@ package local
 func (h *Host) Resemble(older *Host) {
 	h.Crowded.Store(older.Crowded.Load())
 	h.Sick.Store(older.Sick.Load())
-	h.StaysAwake.Store(older.StaysAwake.Load())
-	h.awakeSince.Store(older.awakeSince.Load())
 	h.leaveUntil.Store(older.leaveUntil.Load())
 	h.gone.Store(older.gone.Load())
 }

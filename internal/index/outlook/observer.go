@@ -3,12 +3,14 @@
 package outlook
 
 import (
+	"maps"
 	"slices"
 	"sync"
 
 	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/index/chains"
 	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/mesh/identity"
@@ -20,13 +22,13 @@ const (
 	SettleShare = 96
 	// OverdueGenerations is how long a new generation is put off if it would cost a sleeper one of the last seats.
 	OverdueGenerations = 3
-	// Standbys is how many candidates are kept up to date, so that a seat moves without a long copy. They
-	// are chosen by rank, awake or not: replacing each one that sleeps would copy a partition at every lid.
-	Standbys = 4
 	// EmptySlowdown stretches the time between looks at a partition that has no records here, as most have in a small cooperative.
 	EmptySlowdown = 8
 	// FewSeatsFrom is how many laptops leave each with under thirty seats by day.
 	FewSeatsFrom = 256
+
+	// An epoch is ample while at most one seat in ampleShare does not serve.
+	ampleShare = 8
 )
 
 // Facts is what this run has heard of a partition's latest epoch. Its lists are only appended to.
@@ -36,6 +38,8 @@ type Facts struct {
 	Blank, Unsure []identity.Key // the seats that have said so
 	Steward       bool           // a removed laptop has said that the epoch is stranded
 	Stocked       bool           // and that it has records
+	// Lacks says of each host that has shown its digest whether it is over seat.QuickCopy behind. It is never changed in place.
+	Lacks map[identity.Key]bool
 }
 
 // Observer is safe for concurrent use.
@@ -92,6 +96,25 @@ func (s *Observer) NoteBlank(p uint16, key identity.Key, r seat.Report) {
 // NoteUnsure remembers that a seat serves nothing, which calls for a change.
 func (s *Observer) NoteUnsure(epoch seat.Config, key identity.Key) {
 	s.note(epoch.Partition, epoch.Epoch, func(f *Facts) { f.Unsure = with(f.Unsure, key) })
+}
+
+// NoteCopy remembers how far a host's copy is behind this one's, and reports whether that is news.
+func (s *Observer) NoteCopy(st store.Status, key identity.Key, theirs record.Sum) (news bool) {
+	if st.Sum.Count <= seat.QuickCopy {
+		return false
+	}
+	lacks := st.Config.Behind(theirs, st.Sum) > seat.QuickCopy
+	s.note(st.Config.Partition, st.Config.Epoch, func(f *Facts) {
+		lacked, known := f.Lacks[key]
+		news = !known || lacked != lacks
+		if news {
+			notes := map[identity.Key]bool{}
+			maps.Copy(notes, f.Lacks)
+			notes[key] = lacks
+			f.Lacks = notes
+		}
+	})
+	return news
 }
 
 // NoteStranded makes this host a steward of the epoch.

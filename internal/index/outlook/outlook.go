@@ -38,6 +38,7 @@ func (s *Observer) Assess(p uint16) Outlook {
 	o.Awake = s.spell(p).Awake
 	config := o.Config
 	o.Planner = seat.Planner{Scene: s.host.Scene(), Old: config, Stranded: s.host.Ranking.Stranded(config)}
+	o.Planner.Records = o.Sum.Count
 	s.findCandidates(&o)
 	maps.Copy(o.Present, s.Believed(config))
 	for _, key := range config.Keys() {
@@ -46,24 +47,45 @@ func (s *Observer) Assess(p uint16) Outlook {
 			o.Present[key] = report
 		}
 	}
+	o.Turn = len(s.Ahead(o, o.Present))
+	o.markLacking(facts)
 	o.Planned = o.Planner.Plan(o.Present)
 	o.Able = (config.Has(s.host.Self.Key) || facts.Steward) && s.host.Leads(o.State, o.Sum)
 	o.Able = o.Able && !s.host.Removed() && !s.host.Ailing() && s.verifier.MayEnd(o.State)
 	o.Wanted = o.CalledFor(o.Planned, o.Present)
 	o.Possible = config.Prospect(o.Present, nil).Attended()
-	o.Turn = len(s.Ahead(o, o.Present))
 	return o
 }
 
-// findCandidates goes down the ranking until it has more awake homes than a plan and its standbys can use, and
+// markLacking marks the candidates that would take long to copy the records. Only the first seat follows their copies.
+// The others would each probe them in vain, so they hope for the best only if the epoch is in need.
+func (o *Outlook) markLacking(facts Facts) {
+	if !o.Planner.Bulky() {
+		return
+	}
+	hopes := o.Turn == 0 || o.Absent() > 0 || o.Frozen()
+	for i := range o.Planner.Candidates {
+		c := &o.Planner.Candidates[i]
+		_, awake := o.Present[c.Key]
+		sits := o.Config.Has(c.Key) && !o.Config.Parked()
+		if awake && !sits && c.Key != o.self.Key {
+			lacks, known := facts.Lacks[c.Key]
+			c.Lacks = lacks || !known && !hopes
+		}
+	}
+}
+
+// findCandidates goes down the line until it has the bench and more awake homes than a reserve can use, and
 // adds the seats that it has not met by then. A seat that is off the roster still votes, but is no candidate.
 func (s *Observer) findCandidates(o *Outlook) {
 	list, view, planner := s.host.Ranking.Of(o.Config.Partition), s.host.Roster.Current(), &o.Planner
 	homes := map[int]bool{}
 	add := func(c seat.Candidate, ideal bool) {
 		b := s.host.BeliefOf(c.Key)
-		c.Settled = ideal && !b.Steady.IsZero() && time.Since(b.Steady) >= s.host.Generation()/SettleShare
-		c.Dozed = b.Stamina == seat.Tireless && b.Absent()
+		c.Habit = view.Habit(c.Key)
+		steady := !b.Steady.IsZero() && time.Since(b.Steady) >= s.host.Generation()/SettleShare
+		c.Settled = ideal && (steady || c.Habit == roster.UpEveryNight)
+		c.Dozed = c.Habit == roster.UpLastNight && b.Absent()
 		planner.Candidates = append(planner.Candidates, c)
 		if !b.Absent() {
 			o.Present[c.Key] = b.Report()
@@ -72,10 +94,12 @@ func (s *Observer) findCandidates(o *Outlook) {
 			}
 		}
 	}
-	for i, key := range list.Hosts {
-		if len(homes) < seat.NearHomes || o.Config.Has(key) || homes[int(list.Ranks[i])] {
-			add(seat.Candidate{Key: key, Home: int(list.Ranks[i])}, i < list.Ideal())
+	place, ideal, bench := 0, list.Ideal(o.Sum.Count > 0), seat.Bench(list.Homes)
+	for key, home := range list.Line() {
+		if place < bench || len(homes) < seat.NearHomes || o.Config.Has(key) {
+			add(seat.Candidate{Key: key, Home: home, Benched: place < bench}, place < ideal)
 		}
+		place++
 	}
 	for i, key := range slices.DeleteFunc(o.Config.Keys(), list.Has) {
 		if host, admitted := view.Device(key); admitted && host.IsHost() {
@@ -116,15 +140,23 @@ func (o Outlook) CalledFor(planned []seat.Seat, reports seat.Reports) bool {
 	switch {
 	case o.Config.Parked():
 		return o.Planner.Enough(planned)
-	case o.Parks(planned, reports):
+	case o.Parks(planned):
 		return true
 	}
 	generation := o.Length
-	if len(planned) < min(o.Planner.Keep(planned, reports), len(o.Config.Seats)) {
+	if len(planned) < min(o.Planner.Keep(planned), len(o.Config.Seats)) {
 		generation *= OverdueGenerations
 	}
 	ends := o.Frozen() || o.Config.Due(o.Awake, generation) || o.thirdIsLost(planned, reports)
-	return o.Planner.Enough(planned) && (ends || o.Planner.Improves(planned, reports) || o.hasUnsure(planned, reports))
+	return o.Planner.Enough(planned) && (ends || o.Planner.Improves(planned) || o.hasUnsure(planned, reports))
+}
+
+// WantedWithout reports whether the epoch should end even if none of these hosts can sit in the next.
+func (o Outlook) WantedWithout(hosts []identity.Key) bool {
+	rest := maps.Clone(o.Present)
+	maps.DeleteFunc(rest, func(key identity.Key, _ seat.Report) bool { return slices.Contains(hosts, key) })
+	planned := o.Planner.Plan(rest)
+	return len(planned) >= seat.Fewest && o.CalledFor(planned, rest)
 }
 
 // hasUnsure reports whether a seat that is to stay is unsure. Only a new epoch lets it serve.
@@ -136,9 +168,7 @@ func (o Outlook) hasUnsure(planned []seat.Seat, reports seat.Reports) bool {
 }
 
 // Parks reports whether the next epoch should be a parked one.
-func (o Outlook) Parks(planned []seat.Seat, reports seat.Reports) bool {
-	return o.Planner.Parks(planned, reports, o.Frozen())
-}
+func (o Outlook) Parks(planned []seat.Seat) bool { return o.Planner.Parks(planned, o.Frozen()) }
 
 // Ahead lists the hosts that have a better claim than this one to propose: seats that stay before those that
 // leave, then the live before the restarted, then by their order. An unsure seat counts as one that leaves,
@@ -190,7 +220,20 @@ func (o Outlook) Stopped() bool {
 }
 
 // Endangered reports whether a large cooperative's epoch has lost several seats, and may soon lose more.
-func (o Outlook) Endangered() bool { return o.Planner.Large() && o.Absent() > 1 }
+func (o Outlook) Endangered() bool { return o.Planner.Large() && o.Absent() > 1 && !o.Ample() }
+
+// Ample reports whether an epoch is wide, and so nearly all of its seats serve that a change of them is in no hurry.
+func (o Outlook) Ample() bool {
+	serving := 0
+	for _, v := range o.Present.Voters(o.Config) {
+		report := o.Present[v.Seat.Key]
+		if o.Config.Live(v) && !report.Unsure && !report.Leaving {
+			serving++
+		}
+	}
+	seats := len(o.Config.Seats)
+	return serving > seat.Ideal(o.Planner.Homes, false) && serving >= seats-seats/ampleShare && !o.Frozen()
+}
 
 // Spares lists the best n candidates that have no seat and seem awake.
 func (o Outlook) Spares(n int) []identity.Key {
@@ -203,26 +246,8 @@ func (o Outlook) Spares(n int) []identity.Key {
 	return keys
 }
 
-// Seated reports whether a home has a seat.
-func (o Outlook) Seated(home int) bool {
-	return !o.Config.Parked() && slices.ContainsFunc(o.Planner.Candidates, func(c seat.Candidate) bool {
-		return c.Home == home && o.Config.Has(c.Key)
-	})
-}
-
-// StandbyHosts lists the hosts to keep up to date. It goes further down the ranking only if they all sleep.
-func (o Outlook) StandbyHosts() []identity.Key {
-	keys := o.Spares(1)
-	n := 0
-	for _, c := range o.Planner.Candidates {
-		if !o.Config.Has(c.Key) {
-			if n++; n <= Standbys && !slices.Contains(keys, c.Key) {
-				keys = append(keys, c.Key)
-			}
-		}
-	}
-	return keys
-}
+// StandbyHosts lists the hosts to keep up to date.
+func (o Outlook) StandbyHosts() []identity.Key { return o.Planner.Standbys(o.Planned, o.Present) }
 
 // AsksForChange reports whether this host is a live seat that has lost records, and a new epoch seems possible.
 func (o Outlook) AsksForChange() bool {

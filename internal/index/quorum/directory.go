@@ -199,7 +199,7 @@ func (d *Directory) search(ctx context.Context, e *epoch, asleep bool) {
 	}
 	d.note("search")
 	var awake, doubted []identity.Key
-	for _, key := range d.ranking.Of(e.Partition).Hosts {
+	for key := range d.ranking.Of(e.Partition).Line() {
 		switch {
 		case e.Has(key):
 		case d.doubted(key):

@@ -77,7 +77,8 @@ func (r *Ranking) MayPropose(c seat.Config, key identity.Key) bool {
 
 // List is who may hold one partition's seats. It is shared, and must not be changed.
 type List struct {
-	// Hosts come best first: one laptop of each near home, then their siblings, then the far homes' laptops.
+	// Hosts come in an order that nothing they say can change: one laptop of each near home, then their
+	// siblings, then the far homes' laptops.
 	Hosts []identity.Key
 	// Ranks has the rank of each host's home, from zero.
 	Ranks []uint8
@@ -86,13 +87,14 @@ type List struct {
 	// Depth is how many homes are ranked, of the cooperative's Homes.
 	Depth, Homes int
 
-	placement roster.Hash
+	line              []uint16 // see Line
+	placement, habits roster.Hash
 }
 
 // Of lists a partition's candidates.
 func (r *Ranking) Of(partition uint16) *List {
 	view := r.roster.Current()
-	if l, ok := r.lists.Get(partition); ok && l.placement == view.Placement() {
+	if l, ok := r.lists.Get(partition); ok && l.placement == view.Placement() && l.habits == view.Habits() {
 		return l
 	}
 	l := ListOf(view, partition)
@@ -105,7 +107,7 @@ func (r *Ranking) Of(partition uint16) *List {
 func ListOf(view roster.View, partition uint16) *List {
 	homes := layout.Of(view).Homes()
 	firsts := layout.Of(view).Partition(partition, seat.Depth(homes))
-	l := &List{Depth: len(firsts), Homes: homes, placement: view.Placement()}
+	l := &List{Depth: len(firsts), Homes: homes, placement: view.Placement(), habits: view.Habits()}
 	ranks, siblings := make(map[roster.HomeID]int, len(firsts)), make([][]identity.Key, len(firsts))
 	for rank, first := range firsts {
 		ranks[first.Home] = rank
@@ -130,6 +132,7 @@ func ListOf(view roster.View, partition uint16) *List {
 		add(rank, firsts[rank].Key)
 		add(rank, siblings[rank]...)
 	}
+	l.line = l.lineUp(view)
 	return l
 }
 
@@ -144,9 +147,6 @@ func (l *List) Rank(key identity.Key) int {
 // Has reports whether the host is ranked.
 func (l *List) Has(key identity.Key) bool { return slices.Contains(l.Hosts, key) }
 
-// Ideal is how many of the first hosts have the seats when everyone is awake.
-func (l *List) Ideal() int { return min(l.Depth, seat.Ideal(l.Homes)) }
-
 // Firsts lists the best laptop of each ranked home, in order.
 func (l *List) Firsts() []identity.Key {
 	firsts := make([]identity.Key, 0, l.Depth)
@@ -157,6 +157,3 @@ func (l *List) Firsts() []identity.Key {
 	}
 	return firsts
 }
-
-// Wardens lists the seats of a parked epoch. With an odd number, any two quorums share three of them.
-func (l *List) Wardens() []identity.Key { return l.Firsts()[:(min(l.Depth, seat.Wardens)-1)|1] }

@@ -65,7 +65,7 @@ func (s *Checker) Serve() {
 func (s *Checker) claims(partitions []uint16) wire.Claims {
 	claims := wire.Claims{
 		Boot: s.host.Self.Boot, Earlier: s.host.Lineage(), Leaving: s.host.Leaving(), Ailing: s.host.Ailing(),
-		Soon: s.host.LeavingSoon(), Stamina: s.host.Stamina(),
+		Soon: s.host.LeavingSoon(),
 	}
 	if claims.Ailing {
 		return claims // or it would be sent every later epoch at every check, and store none
@@ -166,7 +166,7 @@ func (s *Checker) retryDisk() {
 }
 
 // CheckAll compares notes with the partitions' seats and standbys, and with any host that the
-// ranking would rather see in a seat, or that may have more stamina than its home's seat.
+// ranking would rather see in a seat.
 func (s *Checker) CheckAll(ctx context.Context, partitions []uint16) {
 	shared := map[identity.Key][]uint16{}
 	for _, p := range partitions {
@@ -178,9 +178,10 @@ func (s *Checker) CheckAll(ctx context.Context, partitions []uint16) {
 		for _, key := range keys {
 			shared[key] = append(shared[key], p)
 		}
-		ideal := s.host.Ranking.Of(p).Ideal()
+		ideal := s.host.Ranking.Of(p).Ideal(o.Sum.Count > 0)
+		short := len(o.Config.Seats) < min(ideal, o.Planner.Reserve(o.Planned))
 		for i, c := range o.Planner.Candidates {
-			wanted := i < ideal || len(o.Config.Seats) < ideal || o.Sum.Count > 0 && o.Seated(c.Home)
+			wanted := i < ideal || short
 			if o.Turn == 0 && wanted && shared[c.Key] == nil {
 				shared[c.Key] = nil
 			}
@@ -227,6 +228,7 @@ func (s *Checker) check(ctx context.Context, to identity.Key, partitions []uint1
 	}
 	s.host.Peers.Timed(time.Since(asked))
 	s.host.Peers.Claimed(to, theirs)
+	s.noteCopies(to, partitions, theirs)
 	var disputed []wire.Claim
 	for _, claim := range theirs.Claims {
 		p := claim.News.Partition
@@ -245,6 +247,24 @@ func (s *Checker) check(ctx context.Context, to identity.Key, partitions []uint1
 		s.host.Tasks.Go(func(ctx context.Context) { s.agreeOnEpochs(ctx, to, disputed) })
 	}
 	return len(theirs.Claims) == 0
+}
+
+// noteCopies follows a standby's copies, as one that has caught up may be given a seat.
+func (s *Checker) noteCopies(standby identity.Key, partitions []uint16, theirs wire.Claims) {
+	differing := map[uint16]record.Sum{}
+	for _, claim := range theirs.Claims {
+		differing[claim.News.Partition] = claim.Sum
+	}
+	for _, p := range partitions {
+		st := s.host.Store.Status(p)
+		sum, differs := differing[p]
+		if !differs {
+			sum = st.Sum
+		}
+		if !st.Config.Has(standby) && s.observer.NoteCopy(st, standby, sum) {
+			s.lookAt(p)
+		}
+	}
 }
 
 // agreeOnEpochs learns the later epochs that a host claims, and teaches it the rest. Partitions with records go

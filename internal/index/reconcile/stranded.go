@@ -33,6 +33,8 @@ const (
 	// ask and most such laptops never answer again, but within leastVisit and lastVisit.
 	firstVisit, visitGap  = 2 * time.Second, 10 * time.Second
 	leastVisit, lastVisit = 30 * time.Second, time.Hour
+	// stewards is how many candidates copy a removed laptop's records before any change asks them to.
+	stewards = 4
 )
 
 // Visitor is safe for concurrent use.
@@ -202,7 +204,7 @@ func (s *Visitor) takeOn(ctx context.Context, laptop identity.Key, claim wire.Cl
 		return
 	}
 	self := s.host.Self.Key
-	if st.Config.Has(self) || slices.Contains(s.observer.Assess(p).Spares(outlook.Standbys), self) {
+	if st.Config.Has(self) || slices.Contains(s.observer.Assess(p).Spares(stewards), self) {
 		s.copier.InUse(p)
 		s.copier.CatchUp(laptop, st, claim.Sum, func() {
 			s.checker.lookAt(p)

@@ -22,10 +22,6 @@ import (
 	"keyroute.example/keyroute/mesh/pace"
 )
 
-// passOver is how many willing homes a choice of seats may leave out. No two hosts see quite the same ones
-// awake, and colluders may look willing to the voters while they fail the proposer.
-const passOver = 3
-
 // canvassPatience is how many times its usual patience a voter waits to find seats that are bound to no value. A proposer
 // waits as long, so that it finds those that the voters do.
 const canvassPatience = 2
@@ -38,11 +34,11 @@ type choice struct {
 	st             store.Status
 	view           roster.View
 	panel          jury.Panel
-	willing, ready []identity.Key // the best laptop of each home that could take a seat, and those that would not lag
+	willing, ready []identity.Key // the hosts that could take a seat, in line, and those that would not lag
 }
 
 func (s *Voter) choice(st store.Status, view roster.View, list *ranking.List) *choice {
-	willing := slices.DeleteFunc(list.Firsts(), func(key identity.Key) bool {
+	willing := slices.DeleteFunc(list.Front(len(list.Hosts)), func(key identity.Key) bool {
 		b := s.host.BeliefOf(key)
 		return b.Absent() || b.Leaving
 	})
@@ -109,22 +105,44 @@ func (c *choice) fair(next seat.Config) bool {
 	if !(seat.Scene{Homes: list.Homes}).Allows(len(seats)) {
 		return false
 	}
-	// A host that lags is no excuse for a worse newcomer, but writes cannot wait for it to fill a seat.
-	return c.panel.PassedOver(seats, slices.DeleteFunc(next.Keys(), c.st.Config.Has), c.willing) <= passOver &&
-		(len(seats) >= list.Ideal()-1 || c.panel.Voices(slices.Concat(seats, c.ready))-len(seats) <= passOver)
+	if list.PassedOver(seats, slices.DeleteFunc(next.Keys(), c.st.Config.Has), c.willing) > seat.PassOver {
+		return false
+	}
+	// Writes cannot wait for a host that lags, so only those that are ready must be given the empty seats.
+	leavesOut := func(hosts []identity.Key) bool {
+		return c.panel.Voices(slices.Concat(seats, hosts))-len(seats) > seat.PassOver
+	}
+	if len(seats) < list.Ideal(false)-1 {
+		return !leavesOut(c.ready)
+	}
+	// A narrow epoch may have been empty when the proposer planned, so only a wide one must stay wide.
+	wide := c.st.Sum.Count > 0 && len(c.st.Config.Seats) > list.Ideal(false)
+	bench := list.Bench()
+	holders := slices.DeleteFunc(slices.Clone(c.ready), func(key identity.Key) bool {
+		return !slices.Contains(bench, key) && !c.st.Config.Has(key)
+	})
+	return len(seats) >= list.Ideal(wide)-1 || !leavesOut(holders)
 }
 
-// verify asks the hosts that the seats leave out whether they are as willing and ready as they seem.
+// verify asks the hosts that the seats leave out whether they are as willing and ready as they seem. One on the bench
+// that lags may be passed over. Beyond it lagging is no excuse, as colluders can always have the records.
 func (c *choice) verify(ctx context.Context, next seat.Config) {
-	asked := slices.DeleteFunc(slices.Clone(c.willing), next.Has)
-	reports := c.canvass(ctx, wire.Probe, asked[:min(len(asked), seat.NearHomes)], c.st)
+	seated := map[int]bool{}
+	for _, key := range next.Keys() {
+		seated[c.panel.Rank(key)] = true
+	}
+	asked := slices.DeleteFunc(slices.Clone(c.willing), func(key identity.Key) bool { return seated[c.panel.Rank(key)] })
+	reports := c.canvass(ctx, wire.Probe, asked[:min(len(asked), seat.Wardens)], c.st)
+	own, bench := c.st.Sum, c.panel.List.Bench()
+	if c.st.Config.Parked() {
+		own = c.st.Config.ParkedSum()
+	}
+	lags := func(key identity.Key) bool { return farBehind(c.st.Config, reports[key].Sum, own) }
 	c.willing = slices.DeleteFunc(c.willing, func(key identity.Key) bool {
 		report, ok := reports[key]
-		return !next.Has(key) && (!ok || report.Leaving)
+		return !next.Has(key) && (!ok || report.Leaving || lags(key) && slices.Contains(bench, key))
 	})
-	c.ready = slices.DeleteFunc(slices.Clone(c.willing), func(key identity.Key) bool {
-		return farBehind(c.st.Config, reports[key].Sum, c.st.Sum)
-	})
+	c.ready = slices.DeleteFunc(slices.Clone(c.willing), lags)
 }
 
 // forced reports whether every quorum has a seat that is bound to a value which would be refused today. Paxos must
@@ -194,6 +212,6 @@ func (s *Voter) canvass(ctx context.Context, step wire.Step, hosts []identity.Ke
 func (s *Voter) fairParking(st store.Status, next seat.Config) bool {
 	wardens := s.host.Ranking.Of(next.Partition).Wardens()
 	known := len(slices.DeleteFunc(slices.Clone(wardens), func(key identity.Key) bool { return !next.Has(key) }))
-	ranked := known+passOver >= max(len(wardens), len(next.Seats))
+	ranked := known+seat.PassOver >= max(len(wardens), len(next.Seats))
 	return s.host.Scene().MayPark() && ranked && (st.Blank || st.Unsure || next.Carries(st.Sum))
 }

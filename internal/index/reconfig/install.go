@@ -107,7 +107,8 @@ func (pr *attempt) install(ctx context.Context, sources, planned []seat.Seat) ([
 	defer stop()
 	overdue := time.Now().Add(installPatience)
 	enough := func() {
-		needed := min(max(seat.Fewest, pr.Planner.Size()-passOver), pr.Planner.Keep(planned, pr.reports))
+		needed := min(max(seat.Fewest, pr.Planner.Size()-seat.PassOver), pr.Planner.Keep(planned))
+		needed = max(needed, len(planned)-seat.PassOver) // or the voters would refuse the choice
 		if len(ready) >= needed && pr.Planner.Allows(len(ready)) {
 			time.AfterFunc(time.Until(overdue), stop)
 		}

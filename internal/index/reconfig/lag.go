@@ -1,8 +1,10 @@
 package reconfig
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -11,6 +13,7 @@ import (
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
 )
@@ -50,24 +53,20 @@ func (pr *attempt) closeGaps(ctx context.Context, planned []seat.Seat) ([]seat.S
 				behind = append(behind, next.Key)
 			}
 		}
-		began := time.Now()
-		terms := &wire.Order{Sum: new(pr.host.Store.Status(old.Partition).Sum)}
-		err := pr.step(ctx, wire.CopyAhead, behind, terms, func(from identity.Key, _ wire.Answer) bool {
-			pr.quick[from] = time.Since(began) < installPatience
-			return false
-		})
-		if err != nil && !errors.Is(err, local.ErrNoQuorum) {
+		waited, err := pr.copyAhead(ctx, behind)
+		if err != nil {
 			return nil, nil, err
 		}
-		if !pr.lags(pr.host.Self.Key) && !slices.ContainsFunc(behind, pr.lags) {
+		if !waited || !pr.lags(pr.host.Self.Key) && !slices.ContainsFunc(behind, pr.lags) {
 			break
 		}
 	}
 
 	// A seat is not replaced for lagging alone: the change must be called for with it kept.
-	for key := range pr.reports {
-		if !old.Has(key) && pr.lags(key) {
-			delete(pr.reports, key)
+	for i, c := range pr.Planner.Candidates {
+		if !old.Has(c.Key) && pr.lags(c.Key) {
+			pr.Planner.Candidates[i].Lacks = true
+			delete(pr.reports, c.Key)
 		}
 	}
 	if planned = pr.Planner.Plan(pr.reports); !pr.CalledFor(planned, pr.reports) {
@@ -82,6 +81,36 @@ func (pr *attempt) closeGaps(ctx context.Context, planned []seat.Seat) ([]seat.S
 		return planned, old.Keys(), nil
 	}
 	return planned, slices.DeleteFunc(old.Keys(), lagging), nil
+}
+
+// copyAhead has the hosts copy from this one, and reports whether it waited for them all. It stops waiting once a change
+// is called for without them, as more lids may close meanwhile. Their copies go on.
+func (pr *attempt) copyAhead(ctx context.Context, behind []identity.Key) (waited bool, err error) {
+	if len(behind) == 0 {
+		return true, nil
+	}
+	p, began := pr.Config.Partition, time.Now()
+	waiting, stop := context.WithCancel(ctx)
+	defer stop()
+	lagging := slices.DeleteFunc(slices.Clone(behind), func(key identity.Key) bool { return !pr.lags(key) })
+	observer := pr.observer
+	pr.host.Tasks.Go(func(context.Context) {
+		for len(lagging) > 0 && wake.After(waiting, installPatience) {
+			if observer.Assess(p).WantedWithout(lagging) {
+				stop()
+			}
+		}
+	})
+	terms := &wire.Order{Sum: new(pr.host.Store.Status(p).Sum)}
+	err = pr.step(waiting, wire.CopyAhead, behind, terms, func(from identity.Key, _ wire.Answer) bool {
+		pr.quick[from] = time.Since(began) < installPatience
+		return false
+	})
+	if errors.Is(err, local.ErrSuperseded) || ctx.Err() != nil {
+		return false, cmp.Or(ctx.Err(), err)
+	}
+	maps.DeleteFunc(pr.reports, func(key identity.Key, _ seat.Report) bool { return pr.host.BeliefOf(key).Silent })
+	return waiting.Err() == nil, nil
 }
 
 // fullest finds the seat that is furthest ahead, of those whose records may be passed on.
@@ -112,9 +141,5 @@ func (pr *attempt) lags(key identity.Key) bool {
 	return ok && !pr.quick[key] && farBehind(old, report.Sum, own)
 }
 
-// farBehind reports whether a copy seems to lack over maxLag of another's writes. A write that replaces an object
-// leaves a release note, which weighs as much as its generation's number, and adds one to the count.
-func farBehind(c seat.Config, one, other record.Sum) bool {
-	note := max(record.Stamp{Counter: c.Generation}.Writes(), 1)
-	return other.Ahead(one)/note > maxLag || other.Count > one.Count+maxLag
-}
+// farBehind reports whether a copy seems to lack over maxLag of another's writes.
+func farBehind(c seat.Config, one, other record.Sum) bool { return c.Behind(one, other) > maxLag }

@@ -79,6 +79,9 @@ func (pr *attempt) step(ctx context.Context, method wire.Step, to []identity.Key
 			continue
 		}
 		pr.reports[r.from], pr.ownAt[r.from] = r.answer.Report, s.host.Store.Status(old.Partition).Sum
+		if method == wire.Probe {
+			s.observer.NoteCopy(s.host.Store.Status(old.Partition), r.from, r.answer.Report.Sum)
+		}
 		s.observer.NoteBlank(old.Partition, r.from, r.answer.Report)
 		if enough != nil && enough(r.from, r.answer) {
 			return nil

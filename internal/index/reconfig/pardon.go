@@ -26,15 +26,16 @@ func (pr *attempt) pardon(planned []seat.Seat, parking bool) bool {
 		return false
 	}
 	panel := judge.Open(old.Partition).Panel
-	asked := panel.List.Firsts()
+	asked := panel.List.Front(min(panel.List.Depth, seat.Wardens))
 	if parking {
 		asked = slices.Clone(panel.List.Hosts)
 	}
 	awake := slices.DeleteFunc(asked, func(key identity.Key) bool {
-		return judge.Asleep(key) || pr.host.BeliefOf(key).Leaving
+		lacks := slices.ContainsFunc(pr.Planner.Candidates, func(c seat.Candidate) bool { return c.Key == key && c.Lacks })
+		return lacks || judge.Asleep(key) || pr.host.BeliefOf(key).Leaving
 	})
 	if parking && pr.Planner.Dwindles(panel.Voices(awake)) ||
-		!parking && panel.PassedOver(next.Keys(), slices.DeleteFunc(next.Keys(), old.Has), awake) <= passOver {
+		!parking && panel.List.PassedOver(next.Keys(), slices.DeleteFunc(next.Keys(), old.Has), awake) <= seat.PassOver {
 		return false
 	}
 	c := pr.contests.lock(old.Partition)

@@ -99,6 +99,9 @@ func (pr *attempt) probe(ctx context.Context) error {
 		if old.Epoch == 0 {
 			keys = append(keys, pr.Spares(extraAsked)...)
 		}
+		if pr.Planner.Bulky() && len(pr.Planned) < pr.Planner.Size() { // some may have caught up
+			keys = append(keys, pr.StandbyHosts()...)
+		}
 		if keys = pr.unasked(keys); len(keys) == 0 {
 			break
 		}
@@ -139,7 +142,7 @@ func (pr *attempt) ask(ctx context.Context, keys []identity.Key) error {
 	if pr.Absent() > 0 && !pr.retrying() {
 		terms.Sum = new(pr.host.Store.Status(pr.Config.Partition).Sum)
 	}
-	if !pr.Planner.Large() || pr.unused || !pressed || pr.Parks(pr.Planned, pr.Present) {
+	if !pr.Planner.Large() || pr.unused || !pressed || pr.Parks(pr.Planned) {
 		return pr.step(ctx, wire.Probe, keys, &terms, nil)
 	}
 	limited, cancel := context.WithTimeout(ctx, pr.host.Peers.Patience(true))

@@ -67,7 +67,7 @@ func (s *Proposer) Change(ctx context.Context, p uint16, unused bool, canWait fu
 		}
 	}
 	planned := pr.Planner.Plan(pr.reports)
-	parking := pr.Parks(planned, pr.reports)
+	parking := pr.Parks(planned)
 	switch {
 	case !pr.stalled && pr.preceded():
 		return errDeferred

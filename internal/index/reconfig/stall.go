@@ -131,6 +131,6 @@ func (pr *attempt) blame(key identity.Key) {
 	c := pr.contests.lock(pr.Config.Partition)
 	defer pr.contests.unlock()
 	if c.epoch == pr.Config.Epoch {
-		c.stall.failed = append(c.stall.failed[max(len(c.stall.failed)-passOver+1, 0):], key)
+		c.stall.failed = append(c.stall.failed[max(len(c.stall.failed)-seat.PassOver+1, 0):], key)
 	}
 }

@@ -105,7 +105,7 @@ func (s *Voter) handleStep(method wire.Step, take func(context.Context, identity
 		answer.Chain = local.Newer(st.State, order.News.Epoch)
 		answer.Report = seat.Report{
 			Boot: s.host.Self.Boot, Epoch: st.Config.Epoch, Blank: st.Blank, Late: st.Late, Unsure: st.Unsure,
-			Leaving: s.host.Leaving(), Stamina: s.host.Stamina(), Busy: busy, Engaged: engaged,
+			Leaving: s.host.Leaving(), Busy: busy, Engaged: engaged,
 			Promised: st.Promised, Sum: st.Sum, Ailing: s.host.Ailing(), Earlier: s.host.Lineage(),
 		}
 		if method == wire.Freeze {

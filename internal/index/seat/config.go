@@ -98,6 +98,13 @@ func (c Config) Next(awake, length time.Duration) Config {
 	return next
 }
 
+// Behind estimates how many of another copy's writes one copy lacks. A write that replaces an object leaves a release
+// note, which weighs as much as its generation's number, and adds one to the count.
+func (c Config) Behind(one, other record.Sum) uint64 {
+	note := max(record.Stamp{Counter: c.Generation}.Writes(), 1)
+	return max(other.Ahead(one)/note, other.Count-min(one.Count, other.Count))
+}
+
 // Voter is a host that took part in a step of a change.
 type Voter struct {
 	Seat  Seat

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -63,33 +64,68 @@ func TestALateLossParksEvenIfAnotherHostCouldTakeTheSeat(t *testing.T) {
 		return all
 	}
 	p := Planner{Scene: Scene{Homes: 15, Awake: 0.2}, Old: Config{Epoch: 9, Seats: seats(1, 2, 3, 4, 5, 6)}}
-	if !p.Parks(seats(1, 2, 3, 4, 5, 7), nil, false) {
+	if !p.Parks(seats(1, 2, 3, 4, 5, 7), false) {
 		t.Error("it goes on with six homes")
 	}
-	if p.Old.Seats = seats(1, 2, 3, 4, 5); p.Parks(seats(1, 2, 3, 4, 5, 6), nil, false) {
+	if p.Old.Seats = seats(1, 2, 3, 4, 5); p.Parks(seats(1, 2, 3, 4, 5, 6), false) {
 		t.Error("it parks though a host has woken")
 	}
 }
 
+// lineOf has a large cooperative's first 40 homes awake, of which so many sit.
+func lineOf(sitting int) (Planner, Reports) {
+	p, reports := Planner{Scene: Scene{Homes: 220, Awake: 1}, Old: Config{Epoch: 9}, Records: 1}, Reports{}
+	for i := range 40 {
+		key := identity.Key{byte(i)}
+		if i < sitting {
+			p.Old.Seats = append(p.Old.Seats, Seat{Key: key, Boot: 1})
+		}
+		p.Candidates = append(p.Candidates, Candidate{Key: key, Home: i, Benched: i < Bench(p.Homes)})
+		reports[key] = Report{Boot: 1}
+	}
+	return p, reports
+}
+
 func TestAtNightSeatsThatNeverSleepLeadAndAreLeftAMajority(t *testing.T) {
-	for owls, want := range map[int]int{3: nightSeats, 4: daySeats, 5: 9} {
-		p, reports := Planner{Scene: Scene{Homes: 100, Awake: 0.4}, Old: Config{Epoch: 9}}, Reports{}
-		for i := range 20 {
-			key, report := identity.Key{byte(i)}, Report{Boot: 1}
-			if i < nightSeats {
-				p.Old.Seats = append(p.Old.Seats, Seat{Key: key, Boot: 1})
+	for owls, want := range map[int]int{3: reserveSeats, 4: 7, 5: 7, 13: 13} {
+		p, reports := lineOf(19)
+		for i := range Bench(p.Homes) {
+			if i >= 19-owls && i < 19 {
+				p.Candidates[i].Habit = roster.UpEveryNight
+			} else {
+				delete(reports, p.Candidates[i].Key)
 			}
-			if i >= nightSeats-owls && i < nightSeats || i == 19 {
-				report.Stamina = Steadfast
-			}
-			p.Candidates, reports[key] = append(p.Candidates, Candidate{Key: key, Home: i, Settled: i < daySeats}), report
 		}
 		planned := p.Plan(reports)
-		if len(planned) != want || !slices.Equal(planned[:owls], p.Old.Seats[nightSeats-owls:]) {
+		if len(planned) != want || !slices.Equal(planned[:owls], p.Old.Seats[19-owls:]) {
 			t.Errorf("with %d that never sleep: %v", owls, planned)
 		}
-		if p.Old.Seats = planned; p.Improves(p.Plan(reports), reports) {
+		if p.Old.Seats = planned; p.Improves(p.Plan(reports)) {
 			t.Errorf("with %d that never sleep, the seats move again", owls)
 		}
+	}
+}
+
+func TestHostsThatLackTheRecordsStandByAndAreNotSeated(t *testing.T) {
+	p, reports := lineOf(7)
+	for i := 7; i < 40; i++ {
+		p.Candidates[i].Lacks = i != 19 && i != 20
+	}
+	planned := p.Plan(reports)
+	if len(planned) != 9 || planned[8].Key != p.Candidates[20].Key {
+		t.Errorf("planned %v", planned)
+	}
+	if standbys := p.Standbys(planned, reports); len(standbys) != 14 {
+		t.Errorf("%d stand by", len(standbys))
+	}
+}
+
+func TestHavingTheRecordsDoesNotLetAFarHostJumpTheLine(t *testing.T) {
+	p, reports := lineOf(7)
+	for i := 7; i < 39; i++ {
+		p.Candidates[i].Lacks = true
+	}
+	if planned := p.Plan(reports); !slices.Equal(planned, p.Old.Seats) {
+		t.Errorf("planned %v", planned)
 	}
 }

@@ -49,7 +49,7 @@ func TestWhichDisksAreDoubted(t *testing.T) {
 func TestSoundDisksHoldEveryWrite(t *testing.T) {
 	const punctual, late, uneven, lateAndUnsure, absent, kinds = 0, 1, 2, 3, 4, 5
 	cases := 0
-	for n, shapes := 2, kinds*kinds; n <= daySeats; n, shapes = n+1, shapes*kinds {
+	for n, shapes := 2, kinds*kinds; n <= emptySeats; n, shapes = n+1, shapes*kinds {
 		c := config(1, []int{0, 1, 2, 3, 4, 5, 6}[:n]...)
 		c.Start = &record.Sum{}
 		for shape := range shapes {

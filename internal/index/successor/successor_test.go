@@ -125,10 +125,9 @@ func TestASuccessorThatStartsLaterKnowsTheStateOfItsLaptop(t *testing.T) {
 	play(t, indextest.Options{Homes: 8}, func(s scene) {
 		s.Hosts[0].Indexes.SetSick(true)
 		s.Hosts[1].Indexes.SetCrowded(true)
-		s.Hosts[2].Indexes.SetStaysAwake(true)
 		next := s.Succeed(s.Hosts[2:]...)
 		of := func(i int) bool { return s.Hosts[i].Indexes.Find(next.ID).Leaving() }
-		if !of(0) || !of(1) || of(2) || !s.Hosts[2].Indexes.Find(next.ID).Tireless() {
+		if !of(0) || !of(1) || of(2) {
 			s.t.Fatal("the successor was not told")
 		}
 	})

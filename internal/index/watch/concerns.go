@@ -44,9 +44,13 @@ func (cs *concerns) settle(p uint16, o outlook.Outlook) {
 	cs.mu.Lock()
 	defer cs.mu.Unlock()
 	c := cs.of[p]
-	c.seats, c.others, c.anyone = o.Config.Keys(), seat.Config{Seats: o.Planned}.Keys(), len(o.Planned) < o.Planner.Size()
-	for _, candidate := range o.Planner.Candidates[:min(len(o.Planner.Candidates), seat.Ideal(o.Planner.Homes))] {
-		c.others = append(c.others, candidate.Key)
+	c.seats, c.others = o.Config.Keys(), seat.Config{Seats: o.Planned}.Keys()
+	c.anyone = len(o.Planned) < o.Planner.Reserve(o.Planned)
+	size := o.Planner.Size()
+	for i, candidate := range o.Planner.Candidates {
+		if i < size || candidate.Benched && len(o.Planned) < size {
+			c.others = append(c.others, candidate.Key)
+		}
 	}
 }
 

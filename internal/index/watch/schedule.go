@@ -26,6 +26,8 @@ const (
 	startGrace = 20 * time.Second
 	// hastyStagger replaces the stagger of an endangered epoch, whose first seat may be one more that has gone.
 	hastyStagger = 600 * time.Millisecond
+	// ampleWait lets one change of a wide epoch serve for several lids. Each costs every seat three commits.
+	ampleWait = 8 * time.Second
 	// stuckGap is how often a partition without a quorum asks after its silent seats.
 	stuckGap = 5 * time.Second
 	// urgentFor is how long a partition stays urgent after a request found it unready.
@@ -235,6 +237,9 @@ func (s *Scheduler) schedule(p uint16, u urgency) (look time.Time, start bool) {
 		} else if u == empty && o.Stopped() { // the seats ahead may have lost their disks, and then never propose
 			wait = time.Duration(o.Turn) * startGrace
 		}
+		if o.Ample() && !slices.ContainsFunc(o.Config.Keys(), s.goesSoon) {
+			wait += ampleWait
+		}
 		self := s.host.Self
 		restarted := o.Config.Epoch > 0 && o.Config.Has(self.Key) && !slices.Contains(o.Config.Seats, self) && !s.host.Leaving()
 		starting := restarted || slices.ContainsFunc(o.Config.Keys(), s.mayBeStarting)
@@ -247,9 +252,7 @@ func (s *Scheduler) schedule(p uint16, u urgency) (look time.Time, start bool) {
 		}
 		look = later(d.wanted.Add(wait), retry)
 		need := s.need(o, u)
-		// All of a night's epochs could shrink at the same moment, which is when the morning's load is highest.
-		shrinks := need == optional && o.Planner.Large() && len(o.Planned) < len(o.Config.Seats)
-		idle := u == empty && need != pressing || u == stocked && (need == relief || shrinks)
+		idle := u == empty && need != pressing || u == stocked && need == relief
 		if need == optional && u < exposed && len(o.Planned) == len(o.Config.Seats) && !o.Config.Due(o.Awake, o.Length) {
 			// Hosts settle one by one after a morning or an admission, and one change can seat them all.
 			look = later(look, now.Add(o.Length/outlook.SettleShare-s.observer.Facts(p).Began.Awake()))

@@ -79,7 +79,6 @@ type Claims struct {
 	Boot    seat.Boot    `cbor:"1,keyasint,omitempty"`
 	Leaving bool         `cbor:"2,keyasint,omitempty"`
 	Claims  []Claim      `cbor:"3,keyasint,omitempty"`
-	Stamina seat.Stamina `cbor:"4,keyasint,omitempty"`
 	Soon    bool         `cbor:"5,keyasint,omitempty"` // it is leaving within seconds, as when its lid closes
 	Earlier seat.Lineage `cbor:"6,keyasint,omitzero"`
 	Ailing  bool         `cbor:"7,keyasint,omitempty"`
