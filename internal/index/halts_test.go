@@ -10,6 +10,7 @@ import (
 	"keyroute.example/keyroute/internal/index/stuck"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // halts is what all running hosts say, as a report adds it up.
@@ -102,6 +103,28 @@ func (s scene) stuck() bool {
 		s.t.Fatal(err)
 	}
 	return slices.ContainsFunc(cases, func(c stuck.Case) bool { return c.Partition == s.Bucket.Partition() })
+}
+
+// Two seats could go on by themselves. But one has voted for a third, whose laptop the power cut has killed.
+func TestAPartitionThatIsBoundToBecomeStuckIsFoundAtOnce(t *testing.T) {
+	play(t, indextest.Options{Homes: 2, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		s.drop(func(from identity.Key, call rpc.Call) bool {
+			return call.Method == wire.Accept.Method && call.To != from
+		})
+		s.Grow(1)
+		time.Sleep(time.Minute)
+		kill(s.Hosts...)
+		start(s.Hosts[:2]...)
+		if len(s.Seats()) != 2 || !s.stuck() {
+			s.t.Errorf("not found stuck: %+v", s.Latest())
+		}
+		s.drop(nil)
+		s.Await(2*time.Minute, "the change", func() bool { return len(s.Seats()) == 3 })
+		s.refuses(s.gw, "a")
+		s.Hosts[2].Start()
+		s.expect(s.gw, "a", "1")
+	})
 }
 
 func kill(hosts ...*indextest.Host) { each(hosts, (*indextest.Host).Kill) }

@@ -77,9 +77,14 @@ func (s *Verifier) Serve() {
 		for _, p := range s.host.Store.Partitions((*seat.State).Known) {
 			st := s.host.Store.Status(p)
 			news := wire.News{Partition: p, Epoch: st.Config.Epoch, Chain: st.Chain}
-			holdings = append(holdings, wire.Holding{
-				News: news, Boot: s.host.Self.Boot, Earlier: s.host.Lineage(), Blank: st.Blank, Sum: st.Sum, Uncompared: !s.MayEnd(st.State),
-			})
+			holding := wire.Holding{
+				News: news, Boot: s.host.Self.Boot, Earlier: s.host.Lineage(), Blank: st.Blank, Sum: st.Sum,
+				Uncompared: !s.MayEnd(st.State),
+			}
+			if st.Accepted != nil {
+				holding.Accepted = &st.Accepted.Link.Config
+			}
+			holdings = append(holdings, holding)
 		}
 		return holdings, nil
 	})

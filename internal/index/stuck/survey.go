@@ -3,6 +3,7 @@ package stuck
 
 import (
 	"context"
+	"maps"
 	"slices"
 
 	"golang.org/x/sync/errgroup"
@@ -101,7 +102,34 @@ func examine(judge jury.Jury, p uint16, holders []holder, answering map[identity
 		chain = tips[0]
 	}
 	last := chain.Head(h.Founding)
-	c := Case{Partition: p, Last: last}
+	c, stuck := examineEpoch(last, holders, answering)
+	if stuck {
+		return c, true
+	}
+	return examineVotes(last, holders, answering)
+}
+
+// examineVotes finds an epoch that can end, but only in one that is stuck. Seats that were interrupted in a change must
+// finish it, even if it names a laptop that has since been lost.
+func examineVotes(last seat.Config, holders []holder, answering map[identity.Key]bool) (c Case, stuck bool) {
+	free := maps.Clone(answering)
+	for _, held := range holders {
+		next := held.Accepted
+		if next == nil || len(next.Seats) == 0 || held.News.Epoch != last.Epoch || !last.Has(held.key) {
+			continue
+		}
+		after, doomed := examineEpoch(*next, holders, answering)
+		if doomed {
+			c = Case{Partition: last.Partition, Last: last, Missing: after.Missing, Rebooted: after.Rebooted, Current: true}
+			delete(free, held.key)
+		}
+	}
+	_, stuck = examineEpoch(last, holders, free)
+	return c, stuck
+}
+
+func examineEpoch(last seat.Config, holders []holder, answering map[identity.Key]bool) (Case, bool) {
+	c := Case{Partition: last.Partition, Last: last}
 	reports := seat.Reports{}
 	for _, key := range last.Keys() {
 		report := reportOf(key, holders, last)

@@ -159,4 +159,6 @@ type Holding struct {
 	Earlier seat.Lineage `cbor:"5,keyasint,omitzero"`
 	// Uncompared says that the host proposes nothing, as it may have missed an earlier release's rescue.
 	Uncompared bool `cbor:"6,keyasint,omitzero"`
+	// Accepted is the next epoch that the host has voted for, if any.
+	Accepted *seat.Config `cbor:"7,keyasint,omitzero"`
 }
