@@ -91,11 +91,8 @@ func TestThreeSeatsGoOnByAWordAfterAPowerCutThoughOneDiskIsFull(t *testing.T) {
 
 // Sixteen homes never sleep, which is enough. All other lids close within a minute, and presence is as late as on a busy mesh.
 func TestANightIsServedThoughBedtimeTakesAMinute(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "sparse-night", "seats are asleep") {
-		return
-	}
-	// The order of the lids decides, and about every second order stops a bucket.
+	long(t)
+	// The order of the lids decides, so twenty are tried.
 	for evening := 0; evening < 20 && !t.Failed(); evening++ {
 		// The outer test waits for the inner one, which is parallel.
 		t.Run(fmt.Sprint(evening), func(t *testing.T) { t.Run("bedtime", closeLidsWithinAMinute) })

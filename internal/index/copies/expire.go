@@ -17,6 +17,8 @@ const (
 	// KeptGenerations is for how much awake time a copy is kept that is neither a seat's nor a standby's, and
 	// a record that has been set aside.
 	KeptGenerations = 30
+	// In a large cooperative an unused copy goes sooner. The bench then has at least 15 others, and changes with habits.
+	keptIfLarge = 7
 	// idleSteps is how often in a generation that time is counted. The count is stored, as laptops restart.
 	idleSteps = 8
 	idleNote  = "idle"
@@ -60,11 +62,15 @@ func (s *Copier) countIdle() (due []uint16) {
 			idle[number] = 1
 		}
 	}
+	kept := KeptGenerations
+	if s.host.Scene().Large() {
+		kept = keptIfLarge
+	}
 	_ = s.host.Store.Update(0, func(tx *store.Tx) error {
 		before := map[uint16]int{}
 		_ = codec.Unmarshal(tx.Note(idleNote), &before) // there is none at first
 		for p := range idle {
-			if idle[p] += before[p]; idle[p] >= KeptGenerations*idleSteps {
+			if idle[p] += before[p]; idle[p] >= kept*idleSteps {
 				due = append(due, p)
 			}
 		}

@@ -232,7 +232,10 @@ func (o Outlook) Ample() bool {
 		}
 	}
 	seats := len(o.Config.Seats)
-	return serving > seat.Ideal(o.Planner.Homes, false) && serving >= seats-seats/ampleShare && !o.Frozen()
+	if o.Frozen() || len(o.Planned) < serving { // the plan drops seats that will soon sleep
+		return false
+	}
+	return serving > seat.Ideal(o.Planner.Homes, false) && serving >= seats-seats/ampleShare
 }
 
 // Spares lists the best n candidates that have no seat and seem awake.

@@ -121,6 +121,10 @@ func (c *choice) fair(next seat.Config) bool {
 	holders := slices.DeleteFunc(slices.Clone(c.ready), func(key identity.Key) bool {
 		return !slices.Contains(bench, key) && !c.st.Config.Has(key)
 	})
+	sleeps := func(key identity.Key) bool { return c.view.Habit(key) != roster.UpEveryNight }
+	if c.host.Scene().MayRestOn(len(slices.DeleteFunc(next.Keys(), sleeps))) {
+		holders = slices.DeleteFunc(holders, sleeps)
+	}
 	return len(seats) >= list.Ideal(wide)-1 || !leavesOut(holders)
 }
 

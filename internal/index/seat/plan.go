@@ -72,8 +72,19 @@ func (p Planner) Plan(reports Reports) []Seat {
 	ready := func(c Candidate) bool { return willing(c) && !c.Lacks }
 	sits := func(c Candidate) bool { return p.Old.Has(c.Key) }
 
-	fill(p.Candidates, p.Size(), func(c Candidate) bool { return ready(c) && (c.Settled || sits(c)) })
-	fill(p.Candidates, p.Size(), func(c Candidate) bool { return ready(c) && c.Benched })
+	size := p.Size()
+	fill(p.Candidates, size, func(c Candidate) bool {
+		return ready(c) && c.Habit == roster.UpEveryNight && (c.Benched || sits(c))
+	})
+	lasting := 2*len(seats) - 1
+	if lasting < size && p.restsOn(len(seats), lasting) {
+		size = lasting
+	} else {
+		seats = nil
+		clear(homes)
+	}
+	fill(p.Candidates, size, func(c Candidate) bool { return ready(c) && (c.Settled || sits(c)) })
+	fill(p.Candidates, size, func(c Candidate) bool { return ready(c) && c.Benched })
 	fill(p.inLine(homes), p.Reserve(seats), ready)
 	if p.Old.Parked() || p.Stranded { // such an epoch has no standbys, so its change must bring the records
 		fill(p.Candidates, p.Keep(seats), willing)
@@ -86,6 +97,13 @@ func (p Planner) Plan(reports Reports) []Seat {
 	// The first seat proposes, so no lid should cut its changes short.
 	slices.SortStableFunc(seats, func(a, b Seat) int { return cmp.Compare(p.habit(b), p.habit(a)) })
 	return seats
+}
+
+// restsOn reports whether the epoch should be cut to so few seats that the laptops which never sleep are their majority.
+// No order of lids can then stop it.
+func (p Planner) restsOn(owls, seats int) bool {
+	cut := len(p.Old.Seats) <= seats && p.Awake < dawnShare
+	return (p.Night() || cut) && p.MayRestOn(owls)
 }
 
 // inLine lists the candidates that voters would let sit beside the seated homes. Colluders can always have the

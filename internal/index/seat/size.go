@@ -39,11 +39,11 @@ const (
 	mediumFrom = 10
 )
 
-// The shares of laptops awake at which it is night, and at which an epoch may park. A voter sees other hints than
-// the proposer, so it allows parking a little earlier.
+// The shares of laptops awake at which the night begins and ends, and an epoch may park. A voter sees other hints than
+// the proposer, so it allows each a little earlier.
 const (
-	duskShare              = 3.0 / 5
-	parkShare, parkAllowed = 1.0 / 4, 1.0 / 3
+	duskShare, dawnShare, duskAllowed = 3.0 / 5, 2.0 / 3, 3.0 / 4
+	parkShare, parkAllowed            = 1.0 / 4, 1.0 / 3
 	// lastShare is parkShare for the last three homes, which a quarter of a small cooperative may well be.
 	lastShare = 1.0 / 5
 )
@@ -103,11 +103,15 @@ func (s Scene) Night() bool { return !s.Small() && s.Awake < duskShare }
 // Allows reports whether an epoch that serves may have so few seats.
 func (s Scene) Allows(seats int) bool { return !s.Large() || seats >= leastSeats }
 
+// MayRestOn reports whether a seat should vote for an epoch that leaves out laptops which will soon sleep, if so many of its
+// seats never do.
+func (s Scene) MayRestOn(owls int) bool { return s.Awake < duskAllowed && owls > emptySeats/2 }
+
 // MayPark reports whether a seat should vote to park.
 func (s Scene) MayPark() bool { return !s.Small() && s.Awake <= parkAllowed }
 
 // Phase differs between two scenes of one cooperative whenever their plans may.
 func (s Scene) Phase() int {
-	phase, _ := slices.BinarySearch([]float64{lastShare, parkShare}, s.Awake)
+	phase, _ := slices.BinarySearch([]float64{lastShare, parkShare, duskShare, dawnShare}, s.Awake)
 	return phase
 }

@@ -40,7 +40,8 @@ func (s *Scheduler) Handover(ctx context.Context) error {
 			moved = time.Now()
 		}
 		before = len(held)
-		if !slices.ContainsFunc(held, func(p uint16) bool { return s.observer.Assess(p).Wanted }) {
+		moves := func(p uint16) bool { return s.observer.Assess(p).Wanted || !s.host.Holds(p) } // it may just have gone
+		if !slices.ContainsFunc(held, moves) {
 			return fmt.Errorf("no other home is awake and ready to take %d of this laptop's index seats", len(held))
 		}
 		if !wake.After(ctx, handoverPoll) {

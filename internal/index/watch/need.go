@@ -23,8 +23,9 @@ func (s *Scheduler) need(o outlook.Outlook, u urgency) need {
 	leaves := o.Planner.Removed || slices.ContainsFunc(o.Planner.Candidates, func(c seat.Candidate) bool {
 		return c.Leaving && o.Config.Has(c.Key)
 	})
-	short := seats < len(o.Planned) && (seats < seat.Founders || o.Planner.Night() && !o.Ample())
-	if short || leaves || o.Frozen() || o.Config.Parked() {
+	short := seats < len(o.Planned) && seats < seat.Founders
+	nightly := seats != len(o.Planned) && o.Planner.Night() && !o.Ample()
+	if short || nightly || leaves || o.Frozen() || o.Config.Parked() {
 		return pressing
 	}
 	n := optional
