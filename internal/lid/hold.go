@@ -49,6 +49,11 @@ func (s system) keepAwake(ctx context.Context, wanted func() Hold, changed func(
 		if want != None {
 			now, next, err = s.take(ctx, want)
 		}
+		// After its user has logged out, a laptop keeps the hold that it has but is given no new one.
+		if now < got && got <= want {
+			next()
+			continue
+		}
 		release()
 		if release = next; now != got || want != asked {
 			asked, got = want, now
