@@ -14,7 +14,10 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/time/rate"
 
 	"keyroute.example/keyroute/internal/kept"
 	"keyroute.example/keyroute/internal/safefile"
@@ -28,6 +31,9 @@ const (
 
 // certificateLife is long because nothing would be there to renew it, and only this device trusts it.
 const certificateLife = 20 * 365 * 24 * time.Hour
+
+// renewalCheck is how soon a new connection gets a certificate that has been replaced.
+const renewalCheck = 10 * time.Second
 
 // madeName marks a certificate that a node has made, and keptPair is the node's own copy of that with its key.
 const madeName, keptPair = "Keyroute gateway", "s3-pair.pem"
@@ -50,7 +56,23 @@ func TLSConfig(dir string) (*tls.Config, error) {
 	if isMade(pair) {
 		_ = putInBothPlaces(dir, pair) // likewise
 	}
-	return &tls.Config{Certificates: []tls.Certificate{pair}, MinVersion: tls.VersionTLS12}, nil
+	return &tls.Config{GetCertificate: following(dir, pair), MinVersion: tls.VersionTLS12}, nil
+}
+
+// following serves a renewed certificate with no restart. While the two files do not fit, as between a renewal's two
+// writes, it serves the last pair that did.
+func following(dir string, first tls.Certificate) func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+	var served atomic.Pointer[tls.Certificate]
+	served.Store(&first)
+	reload := rate.Sometimes{Interval: renewalCheck}
+	return func(*tls.ClientHelloInfo) (*tls.Certificate, error) {
+		reload.Do(func() {
+			if pair, err := LoadCertificate(dir); err == nil {
+				served.Store(&pair)
+			}
+		})
+		return served.Load(), nil
+	}
 }
 
 // LoadCertificate returns the certificate to serve, which must be there already. One of the member's own choosing
