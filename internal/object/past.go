@@ -73,6 +73,16 @@ func (v Version) Continues(earlier Version) bool {
 		maps.Equal(v.Attributes.WithTags(""), earlier.Attributes.WithTags(""))
 }
 
+// Spares reports whether a live record still had the S3 version that the write replaced.
+func (v Version) Spares(earlier Version) bool {
+	if v.Unreadable || earlier.Unreadable || !v.stored.IsVersioned() {
+		return false
+	}
+	was := earlier.stored
+	isSame := func(c format.Content) bool { return c.ID() == was.ID() && c.HasContentsOf(was.Content) }
+	return was.Detail.Filed || slices.ContainsFunc(v.stored.Versions(), isSame)
+}
+
 // Hides reports whether the write left its name with nothing to read: it is a deletion, or an object's delete marker.
 func (v Version) Hides() bool { return v.Deleted() || v.Marker && !v.Filed }
 

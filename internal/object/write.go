@@ -48,6 +48,9 @@ func (b *objects) write(ctx context.Context, w write) (_ format.Content, err err
 			b.HasUploads.Store(true)
 			wake.Signal(b.g.crowded)
 		}
+		if errors.Is(err, block.ErrQuota) && b.VersioningAtHand().Status != Unversioned {
+			err = fmt.Errorf("%w. This bucket's old versions count too, until they are deleted by their ids", err)
+		}
 	}()
 	if err := b.checkAsked(ctx, w.attributes); err != nil {
 		return format.Content{}, err

@@ -64,7 +64,7 @@ func (d *Data) room() Answer {
 	percent := int64(100 * float64(d.Used) / float64(max(d.Quota, 1)))
 	text := fmt.Sprintf("You use %s of %s (%d%%).", size(d.Used), size(d.Quota), percent)
 	if d.Unlisted > d.Quota/100 {
-		text += fmt.Sprintf(" No listing shows %s of that: it is in unfinished uploads, was deleted lately, or lies in a bucket "+
+		text += fmt.Sprintf(" No listing shows %s of that: it is in old versions or unfinished uploads, was deleted lately, or lies in a bucket "+
 			"that is no longer shared with you, where only the owner can delete it.", size(d.Unlisted))
 	}
 	const remedy = " Deleting objects makes room within a minute."

@@ -31,13 +31,16 @@ func PlanForgetting(ctx context.Context, objects *object.Gateway, bucket string,
 	if days > 0 {
 		f.Through.Generation -= min(days+1, f.Through.Generation)
 	}
+	var newer object.Version
 	err = past.Walk(ctx, index.HistoryQuery{}, func(versions []object.Version) error {
 		for _, v := range versions {
+			spared := newer.Record.Entry.Name == v.Record.Entry.Name && newer.Spares(v)
+			newer = v
 			if v.Since == (index.Since{}) || v.Since.Compare(f.Through) > 0 {
 				continue
 			}
 			f.Records++
-			if !v.Deleted() && !v.Setting {
+			if !v.Deleted() && !v.Setting && !spared {
 				f.Versions++
 				f.Bytes += v.Size
 			}

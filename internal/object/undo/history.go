@@ -112,7 +112,8 @@ func (s *story) meet(v object.Version, tookEffect bool) {
 	if s.key == nil && !v.Unreadable {
 		s.key = &v
 	}
-	if v.Since != (index.Since{}) && !v.Deleted() {
+	spared := s.newer != nil && s.newer.Spares(v)
+	if v.Since != (index.Since{}) && !v.Deleted() && !spared {
 		s.keptVersions++
 		s.keptBytes += v.Size
 	}

@@ -163,3 +163,17 @@ func TestHistoryAndStatusTellDeletionsFromHousekeeping(t *testing.T) {
 		}
 	})
 }
+
+func TestOnlyDeletedVersionsCountAsKept(t *testing.T) {
+	inStreet(t, 3, versioned, func(s street) {
+		ids := []string{s.put("a", "1"), s.put("a", "22"), s.put("a", "4444"), s.put("a", "88888888")}
+		s.must(s.erase("a", ids[1]))
+		s.must(s.erase("a", ids[3]))
+		history, err := undo.Read(s.t.Context(), s.owner.Gateway, undo.Scope{Bucket: bucket})
+		s.must(err)
+		plan, err := undo.PlanForgetting(s.t.Context(), s.owner.Gateway, bucket, 0)
+		if err != nil || history.KeptBytes != 10 || plan.Bytes != 10 {
+			s.t.Fatalf("%d bytes are said to be kept, and %d to be freed, %v", history.KeptBytes, plan.Bytes, err)
+		}
+	})
+}

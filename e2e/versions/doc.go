@@ -1,0 +1,2 @@
+// Package versions tests S3 versions and object lock on real processes.
+package versions
