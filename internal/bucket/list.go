@@ -19,6 +19,15 @@ func (b *Bucket) Page(ctx context.Context, query listing.Query) (listing.Page, e
 	return page, nil
 }
 
+// Sample is listing.Bucket.Sample.
+func (b *Bucket) Sample(ctx context.Context) ([]format.Summary, float64, error) {
+	objects, weight, err := b.listing.Sample(ctx)
+	if err != nil {
+		return nil, 0, b.explainListing(ctx, err)
+	}
+	return objects, weight, nil
+}
+
 // Listed is listing.Bucket.Listed.
 func (b *Bucket) Listed(name string) format.Content { return b.listing.Listed(name) }
 

@@ -19,11 +19,12 @@ type attested map[Name]snapshot.Hash
 // has reports whether the entry is on a majority.
 func (a attested) has(entry Entry) bool { return a[entry.Name] == snapshot.Fingerprint(entry) }
 
-func (c *Client) attest(ctx context.Context, bucket Bucket, all []Name) (attested, error) {
-	agreed := attested{}
+func (c *Client) attest(ctx context.Context, d *Delta, all []Name) (attested, error) {
+	agreed, bucket := attested{}, d.Bucket
 	for names := range slices.Chunk(all, snapshot.MaxChanges) {
 		result, err := quorum.Round[wire.EntriesRequest, []snapshot.Hash]{
 			Method: wire.Fingerprints, Partition: bucket.Partition(), Body: wire.EntriesRequest{Bucket: bucket, Names: names},
+			Yields: d.Large() && !d.hurried,
 			Enough: unlessStraggling(func(answers []quorum.Answer[[]snapshot.Hash], majority int) bool {
 				return len(tally(names, answers, majority)) == len(names)
 			}),

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/wire"
 )
 
 func TestChangesTakeOneRound(t *testing.T) {
@@ -52,6 +53,22 @@ func TestChangesOfALargeBucket(t *testing.T) {
 		}
 		if got := s.follow(s.gw, l); got != 20 {
 			s.t.Fatalf("%d entries", got)
+		}
+	})
+}
+
+func TestAFollowerGetsEachEntryOnceAsItsBucketOutgrowsAReply(t *testing.T) {
+	long(t)
+	play(t, indextest.Options{Homes: 3}, func(s scene) {
+		l := &listing{}
+		for i, count := range []int{wire.MaxScanned - 50, 100, 5, 0} {
+			s.fill(fmt.Sprint(i, "/"), count)
+			if got := s.follow(s.gw, l); got != count {
+				s.t.Fatalf("%d entries after %d writes", got, count)
+			}
+		}
+		if sum := l.cursor.Freeze(); sum != s.Hosts[0].Server.Store.Status(s.Bucket.Partition()).Sum {
+			s.t.Fatalf("the follower's digest of %d stamps is not the seats'", sum.Count)
 		}
 	})
 }

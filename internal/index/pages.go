@@ -31,6 +31,9 @@ const (
 	smallMessage = 16 << 10
 	// These are about what an entry and a mark take in a message.
 	entrySize, markSize = 200, 40
+	// A full pack is part of a large run. It is sent to packHomes seats, and the others copy it once a head names it.
+	// One home's uplink could not send a large bucket to them all.
+	packHomes = 3
 	// publishLinger is how long the slower seats may still take, once a majority has a snapshot.
 	publishLinger = 10 * time.Second
 )
@@ -56,14 +59,14 @@ func (c *Client) Entries(ctx context.Context, d *Delta, changes []Change) (entri
 	)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		agreed, err = c.attest(ctx, d.Bucket, asked)
+		agreed, err = c.attest(ctx, d, asked)
 		return err
 	})
 	for i, all := range bySeat {
 		for names := range slices.Chunk(all, snapshot.MaxChanges) {
 			group.Go(func() error {
 				seats, request := slices.Concat(d.seats[i:], d.seats[:i]), wire.EntriesRequest{Bucket: d.Bucket, Names: names}
-				_, err := askInTurn(ctx, c, wire.Entries, seats, classOf(len(names)*entrySize), request, func(sent []Entry) bool {
+				_, err := askInTurn(ctx, c, wire.Entries, seats, d.class(len(names)*entrySize), request, func(sent []Entry) bool {
 					mu.Lock()
 					defer mu.Unlock()
 					received = append(received, sent...)
@@ -87,7 +90,7 @@ func (c *Client) Pages(ctx context.Context, d *Delta, spans []snapshot.Span, urg
 	first := rand.N(d.majority) // these have just answered
 	seats, class := slices.Concat(d.seats[first:d.majority], d.seats[:first], d.seats[d.majority:]), pace.Copy
 	if urgent {
-		class = classOf(size)
+		class = d.class(size)
 	}
 	lacking, err := askInTurn(ctx, c, wire.Pages, seats, class, request, func(data []byte) bool { return len(data) == size && accept(data) })
 	if err != nil && ctx.Err() == nil && lacking >= d.majority {
@@ -146,13 +149,6 @@ func askInTurn[Q, A any](ctx context.Context, c *Client, method rpc.Typed[Q, A],
 	return rejected, fmt.Errorf("%w: no seat sent the listing (%v)", ErrNoQuorum, err)
 }
 
-func classOf(size int) pace.Class {
-	if size <= smallMessage {
-		return pace.Index
-	}
-	return pace.Live
-}
-
 // Publish implements Listings.
 func (c *Client) Publish(ctx context.Context, d *Delta, packs [][]byte, head *snapshot.Head, marks []snapshot.Mark) error {
 	if c.member == nil {
@@ -170,22 +166,33 @@ func (c *Client) Publish(ctx context.Context, d *Delta, packs [][]byte, head *sn
 	lingering, abandon := context.WithCancel(context.WithoutCancel(ctx))
 	defer func() { time.AfterFunc(publishLinger, abandon) }()
 	outcomes := make(chan error, len(d.seats))
-	for _, key := range d.seats {
+	send := func(key identity.Key) {
 		go func() {
-			taken, err := wire.Publish.Call(lingering, c.endpoint, rpc.Call{To: key, Class: classOf(size), Punch: true}, request)
+			taken, err := wire.Publish.Call(lingering, c.endpoint, rpc.Call{To: key, Class: d.class(size), Punch: true}, request)
 			if err == nil && !taken {
 				err = ErrRefused
 			}
 			outcomes <- err
 		}()
 	}
-	for taken, failed := 0, 0; taken < d.majority; {
+	needed, first := d.majority, len(d.seats)
+	if head == nil && size >= snapshot.FullPack {
+		needed = min(needed, packHomes)
+		first = min(first, packHomes)
+	}
+	seats := d.seats // those that have just answered come first
+	for _, key := range seats[:first] {
+		send(key)
+	}
+	for taken, failed := 0, 0; taken < needed; {
 		select {
 		case err := <-outcomes:
 			if err == nil {
 				taken++
-			} else if failed++; failed > len(d.seats)-d.majority {
+			} else if failed++; failed > len(seats)-needed {
 				return err
+			} else if first+failed <= len(seats) {
+				send(seats[first+failed-1])
 			}
 		case <-ctx.Done():
 			return ctx.Err()

@@ -27,6 +27,22 @@ func (g *Gateway) List(ctx context.Context, name string, query Query) (Page, err
 	return page, nil
 }
 
+// Sample implements Store.
+func (g *Gateway) Sample(ctx context.Context, name string) (objects []Summary, weight float64, err error) {
+	b, err := g.open(ctx, name)
+	if err != nil {
+		return nil, 0, err
+	}
+	sample, weight, err := b.Sample(ctx)
+	if err != nil {
+		return nil, 0, err
+	}
+	for _, s := range sample {
+		objects = append(objects, b.listed(s, s.Name[len(format.KindObject):]))
+	}
+	return objects, weight, nil
+}
+
 // listed is what a listing says of an object or a version.
 func (b *objects) listed(s format.Summary, key string) Summary {
 	o := public(s, key)

@@ -159,6 +159,8 @@ type Store interface {
 	// Delete succeeds if the key is absent.
 	Delete(ctx context.Context, bucket, key string) error
 	List(ctx context.Context, bucket string, query Query) (Page, error)
+	// Sample returns an even sample of a bucket's objects, and about how many each stands for.
+	Sample(ctx context.Context, bucket string) (objects []Summary, weight float64, err error)
 
 	CreateUpload(ctx context.Context, bucket, key string, attributes Attributes) (id string, err error)
 	PutPart(ctx context.Context, bucket, key, id string, number int, body Body) (Part, error)

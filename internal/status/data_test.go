@@ -121,3 +121,40 @@ func TestDataIsNotCalledSafeWhileTheIndexLacksAWrite(t *testing.T) {
 		}
 	}
 }
+
+// archive is a bucket of five million objects, beside one of 2,000.
+type archive struct {
+	object.Store
+	lists, smallSeen atomic.Int64
+}
+
+func (*archive) Buckets(context.Context) ([]object.Bucket, error) {
+	return []object.Bucket{{Name: "huge"}, {Name: "small"}}, nil
+}
+
+func (a *archive) List(_ context.Context, bucket string, _ object.Query) (object.Page, error) {
+	more := bucket == "huge" && a.lists.Add(1) < 2500
+	return object.Page{Objects: slices.Repeat([]object.Summary{{Size: 10}}, 2000), Truncated: more}, nil
+}
+
+func (*archive) Sample(context.Context, string) ([]object.Summary, float64, error) {
+	return slices.Repeat([]object.Summary{{Size: 10}}, 2000), 2500, nil
+}
+
+func (a *archive) Stat(_ context.Context, bucket, _ string) (object.Object, error) {
+	if bucket == "small" {
+		a.smallSeen.Add(1)
+	}
+	return object.Object{}, object.ErrNoKey
+}
+
+func TestAHugeBucketIsSampledAndWeighsAsMuchAsItHolds(t *testing.T) {
+	objects := &archive{}
+	d := (&Service{cfg: Config{Objects: objects}}).checkData(t.Context(), rostertest.New().Current(), Report{}, nil, Sample)
+	if objects.lists.Load() != 1 || !d.Estimated || d.Objects != 5_002_000 || d.Bytes != 50_020_000 {
+		t.Errorf("after %d listings: %+v", objects.lists.Load(), d)
+	}
+	if n := objects.smallSeen.Load(); n > 10 {
+		t.Errorf("%d of the checked objects are of the small bucket", n)
+	}
+}

@@ -63,6 +63,9 @@ func (c *census) held(ctx context.Context, sorted bool) block.Holding {
 func (d *Data) room() Answer {
 	percent := int64(100 * float64(d.Used) / float64(max(d.Quota, 1)))
 	text := fmt.Sprintf("You use %s of %s (%d%%).", size(d.Used), size(d.Quota), percent)
+	if d.Estimated {
+		text += " That is an estimate: `keyroute status --all` counts every object."
+	}
 	if d.Unlisted > d.Quota/100 {
 		text += fmt.Sprintf(" No listing shows %s of that: it is in old versions or unfinished uploads, was deleted lately, or lies in a bucket "+
 			"that is no longer shared with you, where only the owner can delete it.", size(d.Unlisted))
@@ -76,6 +79,8 @@ func (d *Data) room() Answer {
 	switch {
 	case withKept >= 100 && d.Kept >= d.Quota:
 		return Answer{Trouble, text + " Those have used up their room, so uploads are refused." + keptRemedy}
+	case percent >= quotaNotice && d.Estimated:
+		return Answer{Notice, text + " Your quota seems to be full, or nearly." + remedy}
 	case percent >= 100:
 		return Answer{Trouble, text + " Your quota is full, so uploads are refused." + remedy}
 	case percent >= quotaNotice:

@@ -106,6 +106,8 @@ type Data struct {
 	Unlisted int64 `json:"unlisted_bytes,omitempty"` // the part of Used that laptops hold, and no listing shows
 	Kept     int64 `json:"kept_bytes,omitempty"`     // of deleted and overwritten objects, beside Used; measured only if it is much
 	Quota    int64 `json:"quota_bytes"`
+	// Estimated says that Objects, Bytes and Used rest on samples of large buckets.
+	Estimated bool `json:"estimated,omitempty"`
 	// Checked objects had their copies looked for. Each is counted in one of the five fields that follow,
 	// by its worst block.
 	Checked int `json:"checked"`

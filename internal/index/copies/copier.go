@@ -6,6 +6,7 @@ import (
 	"context"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -46,10 +47,11 @@ type Copier struct {
 	disputed [record.Partitions]atomic.Bool   // a record here has held a collection up
 	swept    [record.Partitions]atomic.Uint64 // the generation in which spent records were last dropped
 
-	mu    sync.Mutex
-	lanes map[uint16]*lane
-	used  map[uint16]bool     // since idle time was last counted
-	left  map[uint16]passedOn // by shelf
+	mu        sync.Mutex
+	lanes     map[uint16]*lane
+	countedOn [record.Partitions]time.Time // when InUse was last called
+	used      map[uint16]bool              // since idle time was last counted
+	left      map[uint16]passedOn          // by shelf
 }
 
 // lane orders the copies of one partition. Copier.mu guards it.

@@ -6,6 +6,7 @@ package copies
 import (
 	"context"
 	"maps"
+	"time"
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index/local"
@@ -29,6 +30,15 @@ func (s *Copier) InUse(p uint16) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.used[p] = true
+	s.countedOn[p] = time.Now()
+}
+
+// StandsBy reports whether the seats have lately counted on the copy of a host that has no seat.
+func (s *Copier) StandsBy(p uint16) bool {
+	seated := s.host.Store.Status(p).Config.Has(s.host.Self.Key)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return !seated && time.Since(s.countedOn[p]) < 2*local.CheckOverdue
 }
 
 func (s *Copier) inUse(p uint16) bool {

@@ -75,7 +75,7 @@ func (s *Copier) keepUp(was store.Status, gained func()) {
 		if !wake.After(ctx, streamGap) {
 			return
 		}
-		st, seats := s.host.Store.Status(p), s.awakeSeats(p)
+		st, seats := s.host.Store.Status(p), s.host.AwakeSeats(p)
 		if len(seats) > 0 && !st.Config.Has(s.host.Self.Key) && !st.Config.Parked() {
 			s.CatchUp(seats[0], st, record.Sum{}, gained)
 		}

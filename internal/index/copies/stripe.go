@@ -6,8 +6,6 @@ package copies
 
 import (
 	"context"
-	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -48,7 +46,7 @@ func (pl *puller) fetchStripes(ctx context.Context, buckets []record.RangeSum) {
 	defer cancel()
 	stripes := make(chan stripe)
 	var fetchers, cutter sync.WaitGroup
-	seats := pl.awakeSeats(pl.source.Partition)
+	seats := pl.host.AwakeSeats(pl.source.Partition)
 	for _, seat := range seats[:min(len(seats), maxStripes)] {
 		for range callsPerSeat {
 			fetchers.Go(func() { pl.fetchFrom(ctx, seat, stripes) })
@@ -65,15 +63,6 @@ func (pl *puller) fetchStripes(ctx context.Context, buckets []record.RangeSum) {
 	fetchers.Wait()
 	cancel()
 	cutter.Wait()
-}
-
-// awakeSeats lists the other seats that seem awake, in a random order.
-func (s *Copier) awakeSeats(p uint16) []identity.Key {
-	seats := slices.DeleteFunc(s.host.Store.Status(p).Config.Keys(), func(key identity.Key) bool {
-		return key == s.host.Self.Key || s.host.BeliefOf(key).Absent()
-	})
-	rand.Shuffle(len(seats), func(i, j int) { seats[i], seats[j] = seats[j], seats[i] })
-	return seats
 }
 
 // fetchFrom takes stripes from one seat until it fails, so a quicker seat sends more.

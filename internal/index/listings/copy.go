@@ -7,10 +7,14 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/snapshot"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
@@ -25,6 +29,7 @@ const (
 	sweepEvery = 5 * time.Minute
 	// restBetween bounds the copying that requests can cause.
 	restBetween = 100 * time.Millisecond
+	packsAtOnce = 3
 	// slowFellow is how long the other seats get once one has answered, so that a sleeper holds nothing up.
 	slowFellow = 400 * time.Millisecond
 )
@@ -35,6 +40,7 @@ var retries = budget.Backoff{First: time.Second, Max: 5 * time.Minute}
 func (k *Server) Run(ctx context.Context) {
 	k.host.Tasks.Go(func(ctx context.Context) { k.heads.run(ctx, k.copyHeads) })
 	k.host.Tasks.Go(func(ctx context.Context) { k.missing.run(ctx, k.copyPacks) })
+	k.host.Tasks.Go(func(ctx context.Context) { k.standing.run(ctx, k.stock) })
 	sweeps := time.NewTicker(sweepEvery)
 	defer sweeps.Stop()
 	for epochs := map[uint16]uint64{}; ; {
@@ -43,6 +49,11 @@ func (k *Server) Run(ctx context.Context) {
 			return
 		case <-sweeps.C:
 			k.sweep()
+			for _, p := range k.host.Store.Partitions((*seat.State).Known) {
+				if k.host.Store.Status(p).Sum.Count >= stockedFrom && k.standsBy(p) {
+					k.standing.add(p)
+				}
+			}
 		case <-k.host.Store.Reseated():
 			// The signal comes before its commit, and an update waits for that. A failed one has changed nothing.
 			_ = k.host.Store.Update(0, func(*store.Tx) error { return nil })
@@ -171,19 +182,34 @@ func (k *Server) copyPacks(ctx context.Context, p uint16) bool {
 	})
 	done := err == nil
 	for _, n := range needs {
-		// The youngest packs come last in a head. They are small, and every listing reads them.
-		for _, pack := range slices.Backward(k.packs.lacking(n.bucket, n.packs)) {
-			fellows := k.fellows(p)
-			if len(fellows) > 0 && !slices.ContainsFunc(fellows, func(from identity.Key) bool {
-				data, err := local.Call(ctx, k.host, wire.Pack, rpc.Call{To: from, Class: pace.Copy, Punch: true}, wire.PackRequest{Bucket: n.bucket, Pack: pack})
-				return err == nil && snapshot.HashOf(data) == pack && k.packs.write(n.bucket, n.room, data) == nil
-			}) {
-				done = false
-				break
-			}
+		if len(k.fellows(p)) > 0 && !k.fetchPacks(ctx, n.bucket, n.packs, n.room) {
+			done = false
 		}
 	}
 	return done
+}
+
+// fetchPacks gets those that this host lacks from several seats at once, and reports whether it could.
+func (k *Server) fetchPacks(ctx context.Context, bucket record.Bucket, packs []snapshot.Hash, room int64) bool {
+	var failed atomic.Bool
+	var fetches errgroup.Group
+	fetches.SetLimit(packsAtOnce)
+	// The youngest packs come last in a head. They are small, and every listing reads them.
+	for _, pack := range slices.Backward(k.packs.lacking(bucket, packs)) {
+		fetchFrom := func(seat identity.Key) bool {
+			how := rpc.Call{To: seat, Class: pace.Copy, Punch: true}
+			data, err := local.Call(ctx, k.host, wire.Pack, how, wire.PackRequest{Bucket: bucket, Pack: pack})
+			return err == nil && snapshot.HashOf(data) == pack && k.packs.write(bucket, room, data) == nil
+		}
+		fetches.Go(func() error {
+			if !failed.Load() && !slices.ContainsFunc(k.host.AwakeSeats(bucket.Partition()), fetchFrom) {
+				failed.Store(true)
+			}
+			return nil
+		})
+	}
+	_ = fetches.Wait() // none fails
+	return !failed.Load()
 }
 
 // sweep drops the snapshots of buckets that have shrunk, and those that have fallen far behind since this host
@@ -192,21 +218,23 @@ func (k *Server) sweep() {
 	for _, bucket := range k.packs.buckets() {
 		id := bucket.ID()
 		var s snapshot.Snapshot
-		var useless bool
+		var useless, stocked bool
 		err := k.host.Store.View(id.Partition(), func(tx *store.Tx) error {
 			s = tx.Snapshot(id)
 			_, behind := tx.Changes(id, snapshot.MaxChanges)
 			seated := tx.State().Config.Has(k.host.Self.Key)
-			useless = tx.RangeSum(record.Range{Bucket: id}).Count < snapshot.MinRecords/2 || !seated && (behind || s.Signed == nil)
+			records := tx.RangeSum(record.Range{Bucket: id}).Count
+			stocked = !seated && records >= stockedFrom && !k.host.Crowded.Load()
+			useless = records < snapshot.MinRecords/2 || !seated && (behind || s.Signed == nil)
 			return nil
 		})
 		switch {
 		case err != nil:
 		case useless:
-			if k.drop(id, s.Rank) == nil {
+			if k.drop(id, s.Rank) == nil && !stocked {
 				_ = os.RemoveAll(k.packs.dirOf(bucket)) // the next sweep tries again
 			}
-		default:
+		case !stocked:
 			k.packs.sweep(bucket, s.Packs)
 		}
 	}

@@ -35,19 +35,21 @@ type Access func(tx *store.Tx, bucket record.Bucket, device identity.Key, write 
 
 // Server keeps one host's snapshots.
 type Server struct {
-	host   *local.Host
-	allows Access
-	packs  *packs
-	turns  turns
+	host     *local.Host
+	allows   Access
+	standsBy func(p uint16) bool
+	packs    *packs
+	turns    turns
 	// Each is a queue of partitions, so that a long copy of packs holds up no head.
-	heads, missing    *queue
-	published, served prometheus.Counter
+	heads, missing, standing *queue
+	published, served        prometheus.Counter
 }
 
 // New registers the handlers of the calls that one seat answers alone.
-func New(h *local.Host, allows Access) *Server {
+func New(h *local.Host, allows Access, standsBy func(p uint16) bool) *Server {
 	k := &Server{
 		host: h, allows: allows, packs: newPacks(filepath.Join(h.Dir, "listings")), heads: newQueue(), missing: newQueue(),
+		standsBy: standsBy, standing: newQueue(),
 		published: h.Counter("snapshots_total", "Snapshots of buckets that this host has taken from gateways."),
 		served:    h.Counter("listing_bytes_total", "Bytes of pages and entries that this host has sent to gateways."),
 	}

@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"math"
+	"math/rand/v2"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -95,4 +97,13 @@ func (s *Host) Reports(ctx context.Context, epoch seat.Config) seat.Reports {
 	}
 	calls.Wait()
 	return reports
+}
+
+// AwakeSeats lists a partition's other seats that seem awake, in a random order.
+func (s *Host) AwakeSeats(p uint16) []identity.Key {
+	seats := slices.DeleteFunc(s.Store.Status(p).Config.Keys(), func(key identity.Key) bool {
+		return key == s.Self.Key || s.BeliefOf(key).Absent()
+	})
+	rand.Shuffle(len(seats), func(i, j int) { seats[i], seats[j] = seats[j], seats[i] })
+	return seats
 }

@@ -29,6 +29,8 @@ const (
 	MaxMarks = 100_000
 	// MaxHead is the largest encoded Signed.
 	MaxHead = 256 << 10
+	// FullPack is the size at which a run goes on in another pack. It bounds the work that an interruption loses.
+	FullPack = 512 << 10
 	// MaxPack is the largest pack.
 	MaxPack = 2 << 20
 	// LastNumber ends the numbers of snapshots. Any snapshot replaces one that has reached it.

@@ -16,6 +16,7 @@ import (
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/object/sorted"
 	"keyroute.example/keyroute/internal/seal"
+	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/budget"
 )
 
@@ -92,6 +93,8 @@ type Bucket struct {
 	source Source
 
 	last      atomic.Pointer[index.Delta]
+	looks     wake.Rounds
+	looked    atomic.Pointer[index.Delta] // by the last of those, each of which begins after all who share it
 	replica   atomic.Pointer[replica]
 	locations locations
 	// Each is set while that work is under way or due.

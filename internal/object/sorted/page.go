@@ -23,8 +23,7 @@ import (
 const (
 	// leafSize holds 40 to 80 names, so that a short listing fetches little more than it shows.
 	leafSize = 4 << 10
-	// packSize takes about a second to send to five seats, which bounds the work that an interruption loses.
-	packSize = 512 << 10
+	packSize = snapshot.FullPack
 	// callSize takes a home's line about as long to send as a call takes anyway.
 	callSize = 64 << 10
 	// maxHeight is that of a run of several packs: its root names one page in each, which names the leaves there.

@@ -13,7 +13,7 @@ const (
 	// readers fewer runs, and has writers rewrite each entry more often.
 	ratio = 3
 	// quickMerge is the most entries that are merged at once. Larger merges go a pack at a time.
-	quickMerge = 4096
+	quickMerge = 512
 	// maxRuns is far more than honest writers leave.
 	maxRuns = 200
 )
@@ -48,44 +48,68 @@ type Set struct {
 // Runs returns the runs, oldest first.
 func (s Set) Runs() []Run { return s.runs }
 
-// Merging reports whether Add has work to do even with no entries.
+// Merging reports whether Advance has work to do.
 func (s Set) Merging() bool { return len(s.merges) > 0 }
 
-// Add puts entries, which are in order, in a set. It also takes the youngest merge one pack further, which is
-// faster than entries arrive. Each call does bounded work, and leaves a set that any gateway can carry on.
+// Add puts entries, which are in order, in a set. It does little more work than that, and leaves larger merges to Advance.
 func (ps *Pages) Add(ctx context.Context, s Set, entries []Entry) (Set, error) {
+	if len(entries) == 0 {
+		return s, nil
+	}
 	s.runs, s.merges = slices.Clone(s.runs), slices.Clone(s.merges)
-	// A merge that starts here waits for the next call, as it reads a run that the seats do not have yet.
-	if err := ps.advance(ctx, &s); err != nil {
+	first := s.mergeable(len(s.runs), len(entries), quickMerge)
+	scan := ps.Scan(s.runs[first:], Plan{Entries: quickMerge})
+	scan.Cover(entries)
+	run, err := ps.writeRun(ctx, scan.Next, first == 0)
+	if err != nil {
 		return s, err
 	}
-	if len(entries) > 0 {
-		first := s.mergeable(len(s.runs), len(entries), quickMerge)
-		scan := ps.Scan(s.runs[first:], Plan{Entries: quickMerge})
-		scan.Cover(entries)
-		run, err := ps.writeRun(ctx, scan.Next, first == 0)
-		if err != nil {
-			return s, err
-		}
-		s.runs = append(s.runs[:first], run.unlessEmpty()...)
-		s.planMerge()
-	}
+	s.runs = append(s.runs[:first], run.unlessEmpty()...)
+	s.planMerge()
 	return s, nil
 }
 
-// advance adds a pack to the youngest merge.
-func (ps *Pages) advance(ctx context.Context, s *Set) error {
-	if !s.Merging() {
-		return nil
+// Progress is one pack of a merge.
+type Progress struct {
+	runs []Run  // that are being merged
+	from string // the last name before it
+	draft
+	done bool
+}
+
+// Advance takes the youngest merge of a set one pack further. The set must be Merging, and its packs be on the seats.
+func (ps *Pages) Advance(ctx context.Context, s Set) (p Progress, err error) {
+	m := s.merges[len(s.merges)-1]
+	p = Progress{runs: s.runs[m.first:m.end], from: m.last, draft: m.draft}
+	scan := ps.Scan(p.runs, Plan{Entries: packSize / leafSize * entriesPerLeaf})
+	p.done, err = ps.extend(ctx, &p.draft, scan.Next, m.first == 0)
+	return p, err
+}
+
+// With applies progress to the set that it was made on, or to one that has been added to since. Any gateway can carry
+// the result on. It leaves any other set as it is.
+func (s Set) With(p Progress) Set {
+	sameRun := func(a, b Run) bool { return a.root == b.root }
+	i := slices.IndexFunc(s.merges, func(m merge) bool {
+		return m.last == p.from && slices.EqualFunc(s.runs[m.first:m.end], p.runs, sameRun)
+	})
+	if i < 0 {
+		return s
 	}
-	m := &s.merges[len(s.merges)-1]
-	scan := ps.Scan(s.runs[m.first:m.end], Plan{Entries: packSize / leafSize * entriesPerLeaf})
-	done, err := ps.extend(ctx, &m.draft, scan.Next, m.first == 0)
-	if done {
-		s.runs, s.merges = slices.Replace(s.runs, m.first, m.end, m.run.unlessEmpty()...), s.merges[:len(s.merges)-1]
-		s.planMerge()
+	s.runs, s.merges = slices.Clone(s.runs), slices.Clone(s.merges)
+	s.merges[i].draft = p.draft
+	if !p.done {
+		return s
 	}
-	return err
+	before := len(s.runs)
+	s.runs = slices.Replace(s.runs, s.merges[i].first, s.merges[i].end, p.run.unlessEmpty()...)
+	s.merges = slices.Delete(s.merges, i, i+1)
+	for younger := i; younger < len(s.merges); younger++ {
+		s.merges[younger].first -= before - len(s.runs)
+		s.merges[younger].end -= before - len(s.runs)
+	}
+	s.planMerge()
+	return s
 }
 
 // mergeable returns the first of the runs before end that should be merged with count younger entries.

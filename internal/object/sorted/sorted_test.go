@@ -113,6 +113,13 @@ func TestASetMatchesAMap(t *testing.T) {
 		if err != nil {
 			t.Fatal(err)
 		}
+		if set.Merging() { // beside the adding
+			progress, err := s.pages().Advance(t.Context(), set)
+			if err != nil {
+				t.Fatal(err)
+			}
+			next = next.With(progress).With(progress)
+		}
 		set = s.publish(t, next)
 		mostRuns, resumed = max(mostRuns, len(set.runs)), resumed || set.Merging() && set.merges[0].run.height == maxHeight
 		maps.Copy(model, batch)
@@ -213,5 +220,34 @@ func TestMalformedPagesEndAWalk(t *testing.T) {
 				break
 			}
 		}
+	}
+}
+
+func TestAPileMatchesAMap(t *testing.T) {
+	t.Parallel()
+	rng, like, dir := rand.New(rand.NewPCG(3, 4)), *newShelf().pages(), t.TempDir()
+	var pile Pile
+	model := map[string][]byte{}
+	for step := range 60 {
+		batch := map[string][]byte{}
+		for range 1 + rng.IntN([]int{3, 3000}[step%2]) {
+			name := fmt.Sprintf("%x", rng.IntN(40_000))
+			batch[name] = nil
+			if rng.IntN(4) > 0 {
+				batch[name] = fmt.Appendf(nil, "%060d", rng.Uint64())
+			}
+		}
+		var err error
+		if pile, err = pile.Add(t.Context(), like, dir, inOrder(batch)); err != nil {
+			t.Fatal(err)
+		}
+		maps.Copy(model, batch)
+	}
+	maps.DeleteFunc(model, func(_ string, value []byte) bool { return value == nil })
+	scan := &Scan{}
+	scan.CoverWith(pile)
+	same := func(a, b Entry) bool { return a.Name == b.Name && bytes.Equal(a.Value, b.Value) }
+	if got := live(t, scan, "", len(model)+1); !slices.EqualFunc(got, inOrder(model), same) || len(pile.runs) > 20 {
+		t.Fatalf("%d runs hold %d entries, of %d", len(pile.runs), len(got), len(model))
 	}
 }

@@ -1,0 +1,130 @@
+package status
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"math/rand/v2"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"keyroute.example/keyroute/internal/object"
+)
+
+const (
+	// countedObjects of a bucket are listed in one call. Unless the report is a full one, a larger bucket is sampled.
+	countedObjects = 3000
+	// countWidth buckets are counted at once.
+	countWidth = 16
+)
+
+type objectName struct{ bucket, key string }
+
+// countAll counts every object, and passes visit those that have blocks.
+func (c *census) countAll(ctx context.Context, buckets []object.Bucket, visit func([]objectName) error) error {
+	for _, b := range buckets {
+		for page := (object.Page{Truncated: true}); page.Truncated; {
+			var err error
+			page, err = c.cfg.Objects.List(ctx, b.Name, object.Query{After: page.Next, Max: 1000})
+			if err != nil && !gone(err) {
+				return err
+			}
+			c.shutOut = c.shutOut || errors.Is(err, object.ErrDenied)
+			for names := range slices.Chunk(c.count(b, page.Objects, 1), sampleObjects) {
+				if err := visit(names); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// countSome counts the objects of small buckets, and estimates those of large ones. It draws some that have blocks.
+func (c *census) countSome(ctx context.Context, buckets []object.Bucket) ([]objectName, error) {
+	var (
+		mu          sync.Mutex
+		own, shared reservoir // apart, or a large library would hide the loss of the member's own few
+	)
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(countWidth)
+	for _, b := range buckets {
+		group.Go(func() error {
+			objects, weight, err := c.sample(ctx, b.Name)
+			if err != nil && !gone(err) {
+				return err
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			c.shutOut = c.shutOut || errors.Is(err, object.ErrDenied)
+			c.Estimated = c.Estimated || weight > 1
+			if b.Shared {
+				shared.add(c.count(b, objects, weight), weight)
+			} else {
+				own.add(c.count(b, objects, weight), weight)
+			}
+			return nil
+		})
+	}
+	err := group.Wait()
+	return slices.Concat(own.names(), shared.names()), err
+}
+
+// sample returns some of a bucket's objects, and how many each stands for. That is one only if they are all.
+func (c *census) sample(ctx context.Context, bucket string) (_ []object.Summary, weight float64, _ error) {
+	page, err := c.cfg.Objects.List(ctx, bucket, object.Query{Max: countedObjects})
+	if err != nil || !page.Truncated {
+		return page.Objects, 1, err
+	}
+	objects, weight, err := c.cfg.Objects.Sample(ctx, bucket)
+	if err != nil || weight*float64(len(objects)) > countedObjects {
+		return objects, weight, err
+	}
+	// Nearly all the records are of deletions, and the listing has shown more than the sample does.
+	return page.Objects, (countedObjects + 1.0) / countedObjects, nil
+}
+
+// count adds objects that each stand for so many, and returns the names of those that have blocks.
+func (c *census) count(b object.Bucket, objects []object.Summary, weight float64) (names []objectName) {
+	var bytes, used int64
+	for _, o := range objects {
+		bytes += o.Size
+		if o.Size == 0 {
+			continue
+		}
+		if !o.Others {
+			used += charge(o.Size)
+		}
+		names = append(names, objectName{b.Name, o.Key})
+	}
+	c.Objects += int64(weight * float64(len(objects)))
+	c.Bytes += int64(weight * float64(bytes))
+	c.Used += int64(weight * float64(used))
+	return names
+}
+
+// reservoir is an even sample of the objects that its names stand for. Each name draws a time, which is the sooner the
+// more objects it stands for, and the soonest are kept.
+type reservoir []drawn
+
+type drawn struct {
+	name objectName
+	time float64
+}
+
+func (r *reservoir) add(names []objectName, weight float64) {
+	for _, name := range names {
+		*r = append(*r, drawn{name, rand.ExpFloat64() / weight})
+	}
+	slices.SortFunc(*r, func(a, b drawn) int { return cmp.Compare(a.time, b.time) })
+	*r = (*r)[:min(len(*r), sampleObjects)]
+}
+
+func (r reservoir) names() (names []objectName) {
+	for _, d := range r {
+		names = append(names, d.name)
+	}
+	return names
+}
