@@ -47,23 +47,24 @@ linters:
           deny:
             - { pkg: keyroute.example/keyroute/internal/status, desc: a higher layer }
         s3:
-          files: ["**/internal/**", "!**/internal/{console,demo,launch,provision,api,control,node,gateway,host,status,files,s3}/**", "!**/*test/*.go", "!$test"]
+          files: ["**/internal/**", "!**/internal/{console,demo,launch,provision,api,control,node,gateway,host,status,backup,files,s3}/**", "!**/*test/*.go", "!$test"]
           deny:
             - { pkg: keyroute.example/keyroute/internal/s3, desc: a higher layer }
             - { pkg: keyroute.example/keyroute/internal/files, desc: a higher layer }
+            - { pkg: keyroute.example/keyroute/internal/backup, desc: a higher layer }
         objects:
-          files: ["**/internal/**", "!**/internal/{console,demo,launch,provision,api,control,node,gateway,host,status,files,s3,object,bucket,seal,era}/**", "!**/*test/*.go", "!$test"]
+          files: ["**/internal/**", "!**/internal/{console,demo,launch,provision,api,control,node,gateway,host,status,backup,files,s3,object,bucket,seal,era}/**", "!**/*test/*.go", "!$test"]
           deny:
             - { pkg: keyroute.example/keyroute/internal/object, desc: a higher layer }
             - { pkg: keyroute.example/keyroute/internal/bucket, desc: a higher layer }
             - { pkg: keyroute.example/keyroute/internal/seal, desc: a higher layer }
             - { pkg: keyroute.example/keyroute/internal/era, desc: a higher layer }
         repair:
-          files: ["**/internal/**", "!**/internal/{console,demo,launch,provision,api,control,node,gateway,host,status,files,s3,object,bucket,seal,era,repair}/**", "!**/*test/*.go", "!$test"]
+          files: ["**/internal/**", "!**/internal/{console,demo,launch,provision,api,control,node,gateway,host,status,backup,files,s3,object,bucket,seal,era,repair}/**", "!**/*test/*.go", "!$test"]
           deny:
             - { pkg: keyroute.example/keyroute/internal/repair, desc: a higher layer }
         storage:
-          files: ["**/internal/**", "!**/internal/{console,demo,launch,provision,api,control,node,gateway,host,status,files,s3,object,bucket,seal,era,repair,index,block,quota,placement,layout}/**", "!**/*test/*.go", "!$test"]
+          files: ["**/internal/**", "!**/internal/{console,demo,launch,provision,api,control,node,gateway,host,status,backup,files,s3,object,bucket,seal,era,repair,index,block,quota,placement,layout}/**", "!**/*test/*.go", "!$test"]
           deny:
             - { pkg: keyroute.example/keyroute/internal/index, desc: a higher layer }
             - { pkg: keyroute.example/keyroute/internal/block, desc: a higher layer }
@@ -71,12 +72,12 @@ linters:
             - { pkg: keyroute.example/keyroute/internal/placement, desc: a higher layer }
             - { pkg: keyroute.example/keyroute/internal/layout, desc: a higher layer }
         membership:
-          files: ["**/internal/**", "!**/internal/{console,demo,launch,provision,api,control,node,gateway,host,status,files,s3,object,bucket,seal,era,repair,index,block,quota,placement,layout,presence,roster}/**", "!**/*test/*.go", "!$test"]
+          files: ["**/internal/**", "!**/internal/{console,demo,launch,provision,api,control,node,gateway,host,status,backup,files,s3,object,bucket,seal,era,repair,index,block,quota,placement,layout,presence,roster}/**", "!**/*test/*.go", "!$test"]
           deny:
             - { pkg: keyroute.example/keyroute/internal/presence, desc: a higher layer }
             - { pkg: keyroute.example/keyroute/internal/roster, desc: a higher layer }
         calls:
-          files: ["**/internal/**", "!**/internal/{console,demo,launch,provision,api,control,node,gateway,host,status,files,s3,object,bucket,seal,era,repair,index,block,quota,placement,layout,presence,roster,rpc,health}/**", "!**/*test/*.go", "!$test"]
+          files: ["**/internal/**", "!**/internal/{console,demo,launch,provision,api,control,node,gateway,host,status,backup,files,s3,object,bucket,seal,era,repair,index,block,quota,placement,layout,presence,roster,rpc,health}/**", "!**/*test/*.go", "!$test"]
           deny:
             - { pkg: keyroute.example/keyroute/internal/rpc, desc: a higher layer }
             - { pkg: keyroute.example/keyroute/internal/health, desc: a higher layer }

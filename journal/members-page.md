@@ -37,6 +37,12 @@ They are kept in a bucket, and not on the device's disk. A first screen of 30 ph
 | The guest asks every laptop for policies that name them | 800 calls for each look. |
 | **Notes in the memory of 16 laptops** | Nothing is stored or repaired. A note that is lost costs only a reminder. |
 
+## The phone
+
+One server with a list of phones would have to end a revoked phone's links and running transfers one by one. With a server for each, revoking is closing it.
+Phones are not stored, so a restored home folder cannot bring a revoked one back. The price is a new scan after each restart.
+Encrypting in the page, over plain HTTP, would avoid the browser's warning. But whoever can change the page's script on the way gets the key.
+
 ## Holding an action to its plan
 
 `undo` and the steps of a rescue planned again when they were confirmed. So an undo removed files that were saved while its question stood on the screen.

@@ -16,7 +16,7 @@ import (
 // menu is the order in which the help lists the commands.
 var menu = []struct{ title, names string }{
 	{"Set up", "open join recover donate found invite ticket connect run stop service"},
-	{"Store", "settings key bucket device history undo"},
+	{"Store", "backup settings key bucket device history undo"},
 	{"Decide", "members vouch home expel withdraw object settle leave"},
 	{"On a donated laptop", "host retire"},
 	{"Diagnose", "status doctor peers ping trace rescue version"},

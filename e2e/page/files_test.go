@@ -125,8 +125,11 @@ func TestFilesAreStoredFoundRenamedDeletedAndBroughtBack(t *testing.T) {
 	b.Holds("taxes/notes.txt", []byte("notes"))
 	p.fill("What to put back", "Only tax/")
 	p.clickBeside("files deleted", "Go back to before this")
+	p.sees("Bring back 3 files")
+	coop.Must(t, b.Put("tax/unseen.txt", []byte("unseen")))
 	p.click("Go back")
-	p.sees("Done: 3 changes")
+	p.sees("Done: 3 changes", "left alone 1 file")
+	b.Holds("tax/unseen.txt", []byte("unseen"))
 	b.Holds("tax/notes.txt", []byte("notes"))
 	b.Holds("taxes/late.txt", []byte("late"))
 }

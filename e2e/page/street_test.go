@@ -36,8 +36,12 @@ func newDevice(t testing.TB) *device {
 	return d
 }
 
+func (d *device) home() string { return filepath.Dir(d.Dir) }
+
 func (d *device) command(args ...string) *exec.Cmd {
-	return exec.Command(coop.Program(d.t), append(args, "--dir", d.Dir)...)
+	command := exec.Command(coop.Program(d.t), append(args, "--dir", d.Dir)...)
+	command.Env = append(os.Environ(), "HOME="+d.home())
+	return command
 }
 
 // link runs the one command that a member needs.
@@ -131,7 +135,10 @@ func demo(t *testing.T) (*coop.Coop, *tab) {
 
 // folderOf writes files into a new folder.
 func folderOf(t testing.TB, name string, files map[string][]byte) string {
-	folder := filepath.Join(t.TempDir(), name)
+	return writeAll(t, filepath.Join(t.TempDir(), name), files)
+}
+
+func writeAll(t testing.TB, folder string, files map[string][]byte) string {
 	for path, content := range files {
 		coop.Must(t, os.MkdirAll(filepath.Dir(filepath.Join(folder, path)), 0o700))
 		coop.Must(t, os.WriteFile(filepath.Join(folder, path), content, 0o600))

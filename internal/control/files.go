@@ -7,6 +7,7 @@ import (
 	"net/http"
 
 	"keyroute.example/keyroute/internal/files"
+	"keyroute.example/keyroute/internal/gateway"
 	"keyroute.example/keyroute/internal/node"
 )
 
@@ -28,11 +29,18 @@ var (
 func withFiles[Request, Reply any](
 	answer func(*files.Service, context.Context, Request) (Reply, error),
 ) nodeAnswer[Request, Reply] {
+	return withPart(func(g *gateway.Gateway) *files.Service { return g.Files }, answer)
+}
+
+// withPart is for a route that a part of the gateway answers.
+func withPart[Part, Request, Reply any](
+	part func(*gateway.Gateway) Part, answer func(Part, context.Context, Request) (Reply, error),
+) nodeAnswer[Request, Reply] {
 	return func(ctx context.Context, n *node.Node, request Request) (reply Reply, err error) {
 		if n.Gateway == nil {
 			return reply, errNoGateway
 		}
-		return answer(n.Gateway.Files, ctx, request)
+		return answer(part(n.Gateway), ctx, request)
 	}
 }
 

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"keyroute.example/keyroute/internal/consent"
+	"keyroute.example/keyroute/internal/gateway"
 	"keyroute.example/keyroute/internal/index/stuck"
 	"keyroute.example/keyroute/internal/node"
 	"keyroute.example/keyroute/internal/object/rescue"
@@ -41,12 +42,7 @@ var (
 func withRescue[Request, Reply any](
 	act func(*rescue.Service, context.Context, Request) (Reply, error),
 ) nodeAnswer[Request, Reply] {
-	return func(ctx context.Context, n *node.Node, request Request) (reply Reply, err error) {
-		if n.Gateway == nil {
-			return reply, errNoGateway
-		}
-		return act(n.Gateway.Rescue, ctx, request)
-	}
+	return withPart(func(g *gateway.Gateway) *rescue.Service { return g.Rescue }, act)
 }
 
 func adviseRescue(ctx context.Context, n *node.Node, _ None) (status.Advice, error) {

@@ -61,7 +61,10 @@ type Server struct {
 	dir     string
 	address Address
 	node    atomic.Pointer[node.Node]
+	most    Scope // that any token has here
 	passes  passes
+	entered atomic.Bool // a pass has been spent
+	phones  phones
 	http    *http.Server
 	ended   chan error
 
@@ -72,23 +75,23 @@ type Server struct {
 
 func newServer(site Site, address Address) *Server {
 	s := &Server{
-		dir: site.Dir, address: address, ended: make(chan error, 1),
+		dir: site.Dir, address: address, most: Everything, ended: make(chan error, 1),
 		starts: make(chan chan<- error), started: make(chan struct{}), stops: make(chan struct{}, 1),
 	}
 	s.node.Store(site.Node)
-	s.http = &http.Server{Handler: loopbackOnly(s.routes(address.scopeOf)), ReadHeaderTimeout: headerTimeout}
+	s.http = &http.Server{Handler: loopbackOnly(s.routes()), ReadHeaderTimeout: headerTimeout}
 	return s
 }
 
 // Handler serves every declared route for a site, to those whose token has its scope. The site need have no node.
 func Handler(site Site, address Address) http.Handler { return newServer(site, address).http.Handler }
 
-func (s *Server) routes(scopeOf func(*http.Request) Scope) http.Handler {
+func (s *Server) routes() http.Handler {
 	mux := http.NewServeMux()
 	for _, e := range endpoints {
 		mux.HandleFunc(e.Method+" "+e.Path, func(w http.ResponseWriter, r *http.Request) {
 			confine(w.Header())
-			if scopeOf(r) < e.Scope {
+			if min(s.address.scopeOf(r), s.most) < e.Scope {
 				http.Error(w, e.Scope.refusal(), http.StatusUnauthorized)
 				return
 			}
@@ -145,6 +148,7 @@ func (s *Server) Serve(ctx context.Context, n *node.Node) error {
 	watching.Go(func() { keepAnnounced(announcing, n, address) })
 	defer watching.Wait()
 	defer stop()
+	defer s.phones.revoke(func(*phone) bool { return true })
 	context.AfterFunc(ctx, func() { _ = s.http.Close() })
 	if err := <-s.ended; !errors.Is(err, http.ErrServerClosed) {
 		return err

@@ -31,13 +31,15 @@ var (
 	_ = declare(http.MethodGet, page.Path, Anyone, plain(page.Handler()))
 
 	newPass = Declare("/v1/page/link", Everything, func(_ context.Context, site Site, _ None) (string, error) {
-		return site.server.address.URL + page.Path + "#pass=" + site.server.passes.issue(), nil
+		return site.server.newLink(), nil
 	})
 	_     = Declare("/v1/page/enter", Anyone, enter)
 	prove = Declare("/v1/prove", Anyone, func(_ context.Context, site Site, c challenge) (string, error) {
 		return site.server.address.answer(c), nil
 	})
 )
+
+func (s *Server) newLink() string { return s.address.URL + page.Path + "#pass=" + s.passes.issue() }
 
 // passes are the links to the page that have not been used. A link stays in a browser's history, and in the terminal
 // that printed it. So it holds no token, but a pass that is swapped for one once.
@@ -74,11 +76,12 @@ type session struct {
 }
 
 func enter(_ context.Context, site Site, pass string) (session, error) {
-	if !site.server.passes.spend(pass) {
+	s := site.server
+	if !s.passes.spend(pass) {
 		return session{}, errSpentPass
 	}
-	address := site.server.address
-	return session{Token: address.Token, ProofKey: address.proofKey("page")}, nil
+	s.entered.Store(true)
+	return session{Token: s.address.TokenFor(s.most), ProofKey: s.address.proofKey("page")}, nil
 }
 
 // challenge asks the node to prove itself. Once it has stopped, any user of the machine can take its port.

@@ -3,6 +3,7 @@ package files
 import (
 	"context"
 	"fmt"
+	"strings"
 
 	"keyroute.example/keyroute/internal/s3"
 )
@@ -11,8 +12,6 @@ import (
 type Bucket struct {
 	Name   string `json:"name"`
 	Shared bool   `json:"shared"` // by another member, who owns it
-	// Thumbnails marks the bucket that the page keeps for itself.
-	Thumbnails bool `json:"thumbnails"`
 }
 
 // Buckets lists them.
@@ -21,7 +20,7 @@ func (s *Service) Buckets(ctx context.Context) ([]Bucket, error) {
 		listed, err := r.Buckets(ctx)
 		buckets := []Bucket{}
 		for _, b := range listed {
-			buckets = append(buckets, Bucket{Name: b.Name, Shared: b.Shared, Thumbnails: b.Name == thumbnailBucket})
+			buckets = append(buckets, Bucket{Name: b.Name, Shared: b.Shared})
 		}
 		return buckets, err
 	})
@@ -29,8 +28,11 @@ func (s *Service) Buckets(ctx context.Context) ([]Bucket, error) {
 
 // MakeBucket makes an empty one.
 func (s *Service) MakeBucket(ctx context.Context, name string) error {
-	if !s3.IsBucketName(name) || name == thumbnailBucket {
+	if !s3.IsBucketName(name) {
 		return fmt.Errorf("%w: a bucket's name is 3 to 63 of the letters a to z, digits and hyphens", ErrBadRequest)
+	}
+	if strings.HasPrefix(name, "keyroute-") {
+		return fmt.Errorf("%w: Keyroute keeps such names for buckets of its own", ErrBadRequest)
 	}
 	return s.do(ctx, func(ctx context.Context, r request) error { return r.CreateBucket(ctx, name) })
 }

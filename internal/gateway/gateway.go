@@ -16,6 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/admit"
+	"keyroute.example/keyroute/internal/backup"
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/files"
@@ -63,6 +64,7 @@ type Gateway struct {
 	Rescue  *rescue.Service
 	Offers  *offers.Service
 	Files   *files.Service
+	Backup  *backup.Service
 
 	listeners []net.Listener
 	serve     func(context.Context, net.Listener) error
@@ -105,6 +107,7 @@ func Open(cfg Config) (*Gateway, error) {
 		},
 	})
 	keys := config.S3KeyLookup(cfg.Dir, func(err error) { cfg.Log.Error("cannot read the S3 keys", "error", err) })
+	keys = g.withBackupKey(keys)
 	queue := admit.NewQueue()
 	g.Files = &files.Service{Stores: g.Rescue, Queue: queue, Now: cfg.Now}
 	handler := s3.New(s3.Config{
@@ -112,6 +115,7 @@ func Open(cfg Config) (*Gateway, error) {
 		Queue: queue, ShutOut: cfg.ShutOut, Now: cfg.Now, Log: cfg.Log, Metrics: cfg.Metrics,
 	})
 	g.serve = func(ctx context.Context, on net.Listener) error { return conn.Serve(ctx, on, handler, secure) }
+	g.openBackup(cfg, handler)
 	return g, nil
 }
 
@@ -153,5 +157,6 @@ func (g *Gateway) Run(ctx context.Context) error {
 	group.Go(func() error { return g.Objects.Run(ctx) })
 	group.Go(func() error { return g.Offers.Run(ctx) })
 	group.Go(func() error { return sweep.New(g.Objects).Run(ctx) })
+	group.Go(func() error { return g.Backup.Run(ctx) })
 	return group.Wait()
 }

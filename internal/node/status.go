@@ -2,11 +2,15 @@ package node
 
 import (
 	"context"
+	"slices"
 
+	"keyroute.example/keyroute/internal/backup"
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/host"
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/undo"
 	"keyroute.example/keyroute/internal/roster/habit"
 	"keyroute.example/keyroute/internal/status"
@@ -25,7 +29,8 @@ func (n *Node) openStatus() error {
 	if n.Gateway != nil {
 		cfg.Objects, cfg.S3Endpoint, cfg.Unconfirmed = n.Gateway.Objects, n.Gateway.URL, n.Gateway.Objects.Unconfirmed
 		cfg.SharedWithAll = n.Gateway.Objects.SharedWithAll
-		cfg.MassChanges = func(ctx context.Context) ([]undo.MassChange, error) { return undo.Watch(ctx, n.Gateway.Objects) }
+		cfg.MassChanges = n.massChanges
+		cfg.Backups = n.Gateway.Backup.State
 		cfg.KeyName = n.s3KeyName
 		cfg.Lacks = n.Index.Lacks
 	}
@@ -36,6 +41,13 @@ func (n *Node) openStatus() error {
 	n.Status = status.New(cfg)
 	n.Presence.Watch(n.Status.NoteSleep)
 	return nil
+}
+
+// massChanges leaves out this device's pruning of its own backups, which would cry wolf every week.
+func (n *Node) massChanges(ctx context.Context) ([]undo.MassChange, error) {
+	changes, err := undo.Watch(ctx, n.Gateway.Objects)
+	pruner := object.Author{Member: n.member.Key(), Device: index.TagOf(n.Secret.Key()), AccessKey: backup.KeyID}
+	return slices.DeleteFunc(changes, func(c undo.MassChange) bool { return c.Author == pruner }), err
 }
 
 // s3KeyName is empty if the device has no key with that ID.

@@ -6,7 +6,7 @@ type Scope = Path & { prefix: boolean };
 type Named = { name: string };
 type Pasted = { text: string };
 
-type Bucket = { name: string; shared: boolean; thumbnails: boolean };
+type Bucket = { name: string; shared: boolean };
 type StoredFile = { key: string; size: number; modified: string; etag: string; media?: string };
 type Tally = { files: number; bytes: number };
 type Usage = Tally & { largest: (Tally & Named)[]; unfinished: number };
@@ -51,6 +51,23 @@ type SharedBucket = { bucket: string; access: Access[] | null; spoilt?: boolean 
 type KeyTerms = { label: string; bucket?: string; read_only?: boolean };
 type Answer = { level: "good" | "notice" | "trouble"; text: string };
 
+type Ref = { repository: string; id: string };
+type Snapshot = Ref & { time: string; hostname: string; complete: boolean; top: string };
+type BackedUp = { name: string; path: string; type: string; size: number };
+type BackupState = {
+  repository: string;
+  folders: string[] | null;
+  skipped: string[] | null;
+  every_hours: number;
+  stored?: string;
+  checked?: string;
+  doing?: string;
+  percent?: number;
+  waiting?: boolean;
+  verdict?: Answer;
+};
+type Phone = { name: string; url: string; used: boolean };
+
 type Progress = {
   stage: "new" | "stopped" | "waiting" | "member" | "laptop";
   device?: string;
@@ -88,6 +105,15 @@ interface Questions {
   history: [Scope, { bucket_deleted?: boolean; bursts?: Burst[]; writes?: Write[] }];
   "history/buckets": [None, string[] | null];
   "history/losses": [Scope, { latest: Loss[]; cut?: boolean }];
+  backup: [None, BackupState];
+  "backup/restic": [None, None];
+  "backup/browse": [string, { path: string; parent: string; folders: string[] }];
+  "backup/change": [{ add?: string[]; skip?: string[]; remove?: string[]; every_hours?: number; now?: true }, unknown];
+  "backup/list": [None, { snapshots: Snapshot[]; failure?: string }];
+  "backup/files": [Ref & { path: string }, BackedUp[]];
+  phones: [None, { added: Phone[] | null; addresses: string[] | null }];
+  "phones/add": [Named & { address: string }, { link: string; qr: string; fingerprint: string }];
+  "phones/revoke": [string, None];
   "files/buckets": [None, Bucket[]];
   "files/buckets/make": [{ bucket: string }, None];
   "files/buckets/remove": [{ bucket: string }, None];
@@ -119,6 +145,7 @@ interface Actions {
 /** So is each of these. */
 interface Jobs {
   undo: [Scope & { to: string }, UndoPlan, UndoPlan];
+  "backup/restore": [Ref & { path: string }, Tally & { into: string }, string];
   "files/change": [{ bucket: string; keys: string[]; to?: string }, Tally, Tally & { unshown: number }];
 }
 
@@ -133,6 +160,6 @@ type StatusReport = {
 
 // The page's own.
 type Child = Node | string | false | null | undefined | Child[];
-type Place = { screen: string; bucket?: string; key?: string; search?: string };
+type Place = { screen: string; bucket?: string; key?: string; search?: string; snapshot?: Snapshot };
 /** A folder, or a file. */
 type Item = { key: string; file?: StoredFile };

@@ -157,25 +157,31 @@ func savePair(certPath, keyPath string, pair tls.Certificate) error {
 	return safefile.Write(certPath, cert, 0o600)
 }
 
-// makeCertificate makes a self-signed certificate that is no authority: trusting it vouches for no other name.
 func makeCertificate(certPath, keyPath string) error {
-	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	pair, err := SelfSigned(madeName, net.IPv4(127, 0, 0, 1), net.IPv6loopback)
 	if err != nil {
 		return err
 	}
+	return savePair(certPath, keyPath, pair)
+}
+
+// SelfSigned makes a certificate for localhost and some addresses. It is no authority, so trusting it vouches for no
+// other name.
+func SelfSigned(name string, addresses ...net.IP) (tls.Certificate, error) {
+	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
+	if err != nil {
+		return tls.Certificate{}, err
+	}
 	template := &x509.Certificate{
-		Subject:               pkix.Name{CommonName: madeName},
+		Subject:               pkix.Name{CommonName: name},
 		NotBefore:             time.Now().Add(-24 * time.Hour),
 		NotAfter:              time.Now().Add(certificateLife),
 		KeyUsage:              x509.KeyUsageDigitalSignature,
 		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
 		BasicConstraintsValid: true,
 		DNSNames:              []string{"localhost"},
-		IPAddresses:           []net.IP{net.IPv4(127, 0, 0, 1), net.IPv6loopback},
+		IPAddresses:           addresses,
 	}
 	cert, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
-	if err != nil {
-		return err
-	}
-	return savePair(certPath, keyPath, tls.Certificate{Certificate: [][]byte{cert}, PrivateKey: key})
+	return tls.Certificate{Certificate: [][]byte{cert}, PrivateKey: key}, err
 }

@@ -7,6 +7,7 @@ import (
 	"sync"
 	"time"
 
+	"keyroute.example/keyroute/internal/backup"
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/index/stuck"
@@ -137,6 +138,8 @@ type Config struct {
 	KeyName     func(id string) string
 	// Unconfirmed lists the member's shared buckets that wait for `keyroute device rekey`. It may be nil.
 	Unconfirmed func(context.Context) ([]bucket.Sharing, error)
+	// Backups says how the device's scheduled backups stand. It may be nil.
+	Backups func() backup.State
 	// Lacks reports whether the index lacks a version that this device has written or read. It may be nil.
 	Lacks   func(context.Context) bool
 	Trouble func() (text string, shutOut bool) // what is wrong with this device's membership, if anything; may be nil
@@ -244,7 +247,7 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 		}
 	}
 	s.noteRescue(ctx, &r, state, removed)
-	r.Answers = r.topics()
+	r.Answers = s.withBackups(r.topics())
 	return r, ctx.Err()
 }
 

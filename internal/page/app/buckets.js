@@ -6,12 +6,12 @@ import { icon } from "./icons.js";
 import { ask } from "./node.js";
 import { go } from "./places.js";
 import { offers } from "./sharing.js";
-import { isShared, titleOf } from "./words.js";
+import { isKeyroutes, isShared, titleOf } from "./words.js";
 
 /** @type {(signal: AbortSignal) => HTMLElement} */
 export function bucketsScreen(signal) {
   const load = async () => {
-    const buckets = (await ask("files/buckets", {}, signal)).filter((bucket) => !bucket.thumbnails);
+    const buckets = (await ask("files/buckets", {}, signal)).filter((bucket) => !isKeyroutes(bucket.name));
     const own = buckets.filter((bucket) => !bucket.shared);
     const shared = buckets.filter((bucket) => bucket.shared);
     return [own.length ? shelf(own) : nothingYet(), shared.length > 0 && section("Shared with you", shelf(shared))];

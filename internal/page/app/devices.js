@@ -5,6 +5,7 @@ import { button, field, h, heading, hint, later, named, notify, p, row, rows, se
 import { keysSection } from "./keys.js";
 import { showInvitation } from "./members.js";
 import { ask, send } from "./node.js";
+import { phonesSection } from "./phones.js";
 import { refresh } from "./places.js";
 import { end } from "./session.js";
 import { guestOf, rightsOf } from "./sharing.js";
@@ -15,7 +16,12 @@ export function devicesScreen(_, signal) {
   const list = later(async () => rows(((await ask("devices", {}, signal)) ?? []).map(deviceRow), ""));
   const tools = h("div", "tools", button("Add a computer", addComputer), button("Add a donated laptop", addLaptop));
   const own = h("div", "tools", button("Change my keys", rekey), button("Stop Keyroute", stop));
-  const sections = [section("Your computers", list, tools), keysSection(signal), section("On this computer", own)];
+  const sections = [
+    section("Your computers", list, tools),
+    phonesSection(signal),
+    keysSection(signal),
+    section("On this computer", own),
+  ];
   return h("div", "screen", heading("Devices"), sections);
 }
 

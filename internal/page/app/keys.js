@@ -4,6 +4,7 @@ import { act, actAtOnce, dialog } from "./dialogs.js";
 import { button, choice, copyable, field, h, hint, later, named, p, row, rows, section } from "./dom.js";
 import { ask } from "./node.js";
 import { refresh } from "./places.js";
+import { isKeyroutes } from "./words.js";
 
 /** @type {(signal: AbortSignal) => HTMLElement} */
 export function keysSection(signal) {
@@ -38,7 +39,7 @@ async function showKey(id, label) {
 
 /** @type {() => Promise<void>} */
 async function makeKey() {
-  const buckets = (await ask("files/buckets", {})).filter((bucket) => !bucket.thumbnails);
+  const buckets = (await ask("files/buckets", {})).filter((bucket) => !isKeyroutes(bucket.name));
   const label = h("input", { required: true });
   const bucket = choice([...buckets.map(({ name }) => [name, name]), ["", "All my buckets"]]);
   const rights = choice([

@@ -1,5 +1,6 @@
 // Chooses the screen, by how far the device has come and where the member has gone.
 
+import { backupScreen } from "./backup.js";
 import { bucketsScreen } from "./buckets.js";
 import { devicesScreen } from "./devices.js";
 import { button, fill, h, hint, named, p, problem } from "./dom.js";
@@ -8,7 +9,7 @@ import { icon } from "./icons.js";
 import { membersScreen } from "./members.js";
 import { ask } from "./node.js";
 import { go, here, pause } from "./places.js";
-import { end, ended, enter } from "./session.js";
+import { end, ended, enter, isPhone } from "./session.js";
 import { brand, sheet, startScreen, welcomeScreen } from "./setup.js";
 import { laptopScreen, spaceScreen } from "./space.js";
 import { undoScreen } from "./undo.js";
@@ -25,10 +26,14 @@ const filesScreen = (place, signal) => (place.bucket ? folderScreen(place, signa
 const screens = {
   files: ["Files", "folder", filesScreen],
   undo: ["Undo", "undo", undoScreen],
+  backup: ["Backup", "backup", backupScreen],
   members: ["Members", "people", membersScreen],
   devices: ["Devices", "laptop", devicesScreen],
   space: ["Space", "space", spaceScreen],
 };
+
+/** The node gives a phone nothing else. */
+const onPhones = ["files", "undo"];
 
 /** How many unanswered questions in a row mean that the node has stopped. */
 const patience = 3;
@@ -41,7 +46,8 @@ let progress;
 
 /** @type {(current: string, who: Progress) => HTMLElement} */
 function navigation(current, who) {
-  const links = Object.entries(screens).map(([screen, [label, shape]]) => {
+  const offered = Object.entries(screens).filter(([screen]) => !isPhone() || onPhones.includes(screen));
+  const links = offered.map(([screen, [label, shape]]) => {
     const link = button([icon(shape), label], () => go({ screen }));
     link.ariaCurrent = screen === current ? "page" : null;
     return link;
@@ -81,7 +87,10 @@ function draw() {
 /** @type {(title: string, ...text: Child[]) => void} */
 function shut(title, ...text) {
   leave();
-  fill(page, sheet(title, text, p("Close this tab, and run ", h("code", "", "keyroute open"), " to get a new one.")));
+  const advice = isPhone()
+    ? "On your computer's page, choose Devices, and add this phone again."
+    : ["Close this tab, and run ", h("code", "", "keyroute open"), " again."];
+  fill(page, sheet(title, text, p(advice)));
 }
 
 /** @type {(now: Progress) => void} */
@@ -116,5 +125,6 @@ ended.addEventListener("abort", () => {
   shut("Keyroute has stopped", p("What you have stored is safe."), lost);
 });
 
-if (await enter()) followStage();
-else shut("This link works only once");
+if (!(await enter())) shut("This link works only once");
+else if (isPhone()) advance({ stage: "member" });
+else followStage();

@@ -1,9 +1,15 @@
 // Gets the page its token, and makes sure that it is still the node which answers.
 
-/** @typedef {{token: string, proof_key: string, phone?: boolean}} Session */
+/** @typedef {{token: string, proof_key: string}} Session */
 
 /** @type {Session | null} */
 let session = null;
+
+/** Only a phone is served with TLS. @type {() => boolean} */
+export const isPhone = () => location.protocol === "https:";
+
+/** Unlike a cookie, these are kept from the machine's other ports. A phone closes its tabs unasked. */
+const storage = isPhone() ? localStorage : sessionStorage;
 
 const over = new AbortController();
 
@@ -17,19 +23,15 @@ export async function enter() {
   if (pass) {
     history.replaceState(null, "", location.pathname);
     const response = await fetch("/v1/page/enter", { method: "POST", body: JSON.stringify(pass) });
-    // Unlike a cookie, this is kept from the machine's other ports.
-    if (response.ok) sessionStorage.setItem("session", await response.text());
+    if (response.ok) storage.setItem("session", await response.text());
   }
-  session = JSON.parse(sessionStorage.getItem("session") ?? "null");
+  session = JSON.parse(storage.getItem("session") ?? "null");
   return session !== null;
 }
 
-/** @type {() => boolean} */
-export const isPhone = () => session?.phone === true;
-
 /** @type {() => Error} */
 export function end() {
-  sessionStorage.clear();
+  storage.clear();
   over.abort(new Error("Keyroute has stopped"));
   return ended.reason;
 }
@@ -61,6 +63,8 @@ export async function authorize() {
 /** Nothing has answered. A browser also says that when the computer changes its network. */
 export class Silence extends Error {
   constructor() {
-    super("Keyroute does not answer. Check that its computer is on, and try again");
+    super(
+      `Keyroute does not answer. ${isPhone() ? "Its computer must be on, and this phone listed there" : "Try again"}`,
+    );
   }
 }

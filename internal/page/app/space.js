@@ -1,12 +1,13 @@
 // What takes the member's space, and how the cooperative is doing.
 
+import { afterRestarts } from "./backup.js";
 import { stop } from "./devices.js";
 import { runJob } from "./dialogs.js";
 import { button, h, heading, hint, later, named, p, problem, section, sentence } from "./dom.js";
 import { ask, statusReport } from "./node.js";
 import { go, refresh } from "./places.js";
 import { sheet } from "./setup.js";
-import { count, size, titleOf } from "./words.js";
+import { backupBucket, count, isKeyroutes, size, thumbnailBucket, titleOf } from "./words.js";
 
 /** @type {(used: number, of: number, what: string) => HTMLElement} */
 function gauge(used, of, what) {
@@ -57,12 +58,14 @@ export function spaceScreen(_, signal) {
 }
 
 /** @type {(bucket: Bucket, usage: Usage) => Child} */
-function usageCard({ name, shared, thumbnails }, { files, bytes, largest, unfinished }) {
+function usageCard({ name, shared }, { files, bytes, largest, unfinished }) {
   if (shared && files === 0) return null;
-  const title = thumbnails ? "Thumbnails of your photos" : [shared && "Your files in ", named(titleOf(name))];
-  const tool = thumbnails
-    ? files > 0 && button("Remove them", () => removeThumbnails(name))
-    : button("Open", () => go({ screen: "files", bucket: name }));
+  const own = { [thumbnailBucket]: "Thumbnails of your photos", [backupBucket]: "Backups of your computers" }[name];
+  const title = own ?? [shared && "Your files in ", named(titleOf(name))];
+  const open = button("Open", () =>
+    go(name === backupBucket ? { screen: "backup" } : { screen: "files", bucket: name }),
+  );
+  const tool = name === thumbnailBucket ? files > 0 && button("Remove them", () => removeThumbnails(name)) : open;
   const about = h("div", "about", h("strong", "", title), hint(`${size(bytes)} in ${count(files, "file")}`));
   const parts = largest.map((part) => {
     const bar = h("progress", { max: bytes, value: part.bytes, ariaHidden: "true" });
@@ -70,7 +73,7 @@ function usageCard({ name, shared, thumbnails }, { files, bytes, largest, unfini
   });
   const more =
     unfinished > 0 && hint(`Not counted: ${count(unfinished, "unfinished upload")}, which end within a week.`);
-  return h("div", "card padded stack", h("div", "question", about, tool), !thumbnails && parts, more);
+  return h("div", "card padded stack", h("div", "question", about, tool), !isKeyroutes(name) && parts, more);
 }
 
 /** @type {(bucket: string) => Promise<void>} */
@@ -90,12 +93,11 @@ export function laptopScreen({ member = "", trouble }, signal) {
     const { disk } = report.self;
     return [disk && gauge(disk.used_bytes, disk.offered_bytes, "holds members' files"), findings(report)];
   });
-  const restarts = "To have it start by itself after a restart, run `keyroute stop` and `keyroute service install`";
   return sheet(
     "This laptop is donated",
     trouble ? problem(trouble) : p("It is part of the home that ", named(member), " keeps. Leave it plugged in."),
     health,
-    hint(sentence(restarts)),
+    hint(sentence(afterRestarts)),
     p(button("Stop Keyroute", stop)),
   );
 }

@@ -5,7 +5,7 @@ import { button, choice, field, fill, h, heading, hint, later, named, notify, p,
 import { longList, searchable } from "./lists.js";
 import { ask } from "./node.js";
 import { refresh } from "./places.js";
-import { count, nameOf, parentOf, size, when } from "./words.js";
+import { count, isKeyroutes, nameOf, parentOf, size, thumbnailBucket, when } from "./words.js";
 
 /** @type {Record<string, string>} */
 const verbs = { overwritten: "replaced", undone: "changed by an undo" };
@@ -23,8 +23,8 @@ const effects = [
 export function undoScreen(place, signal) {
   const load = async () => {
     const all = (await ask("history/buckets", {}, signal)) ?? [];
-    const own = (/** @type {string} */ name) => Number(name.startsWith("keyroute-"));
-    const names = all.filter((name) => name !== "keyroute-thumbnails").sort((a, b) => own(a) - own(b));
+    const own = (/** @type {string} */ name) => Number(isKeyroutes(name));
+    const names = all.filter((name) => name !== thumbnailBucket).sort((a, b) => own(a) - own(b));
     const bucket = place.bucket ?? names[0];
     if (!bucket) return rows([], "You have no buckets yet.");
     const buckets = Object.assign(choice(names.map((name) => [name, name])), { value: bucket });

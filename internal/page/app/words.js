@@ -35,3 +35,10 @@ export const isShared = (bucket) => sharedSuffix.test(bucket);
 /** What its owner calls a bucket.
  * @type {(bucket: string) => string} */
 export const titleOf = (bucket) => bucket.replace(sharedSuffix, "");
+
+export const thumbnailBucket = "keyroute-thumbnails";
+export const backupBucket = "keyroute-backups";
+
+/** Such a bucket's files would mean nothing to a member.
+ * @type {(bucket: string) => boolean} */
+export const isKeyroutes = (bucket) => bucket === thumbnailBucket || bucket === backupBucket;

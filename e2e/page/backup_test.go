@@ -1,0 +1,71 @@
+//go:build unix
+
+package page
+
+import (
+	"bytes"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+
+	"keyroute.example/keyroute/e2e/coop"
+)
+
+func (d *device) prints(want string, args ...string) {
+	d.t.Helper()
+	if out, _ := d.command(args...).CombinedOutput(); !strings.Contains(string(out), want) {
+		d.t.Fatalf("%q printed %q, want %q", args, out, want)
+	}
+}
+
+func (d *device) has(path string, want []byte) {
+	d.t.Helper()
+	if got, err := os.ReadFile(filepath.Join(d.home(), path)); err != nil || !bytes.Equal(got, want) {
+		d.t.Errorf("%s differs: %v", path, err)
+	}
+}
+
+func TestThePhraseAloneRestoresABackupOnANewComputer(t *testing.T) {
+	coop.Need(t, "restic")
+	t.Parallel()
+	ann, bob, _ := street(t)
+	papers := map[string][]byte{"Papers/will.txt": []byte("All to Bob"), "Papers/tax/2026.pdf": coop.Random("tax", 3<<20)}
+	writeAll(t, ann.home(), papers)
+	p := newTab(t).visit(ann.link())
+	p.click("Backup")
+	p.sees("Your phrase alone")
+	p.look("no-backup")
+	p.click("Add a folder", "Papers")
+	p.sees("tax")
+	p.look("choose-folder")
+	p.click("Back up this folder")
+	p.sees("The last complete backup is from", "Backups of this computer", "A sample was last read back")
+	p.look("backup")
+	ann.prints("The last complete backup is from", "status")
+	ann.node.End(syscall.SIGKILL)
+	coop.Must(t, os.RemoveAll(ann.home()))
+
+	next := newDevice(t)
+	p.recover(next, "new", bob.ticket(), ann.phrase)
+	p.click("Backup")
+	p.sees("Backups of Ann's desk")
+	p.click("Choose files")
+	p.sees("will.txt")
+	p.look("backed-up-files")
+	p.clickBeside("will.txt", "Restore")
+	p.sees("Restore 1 file?")
+	p.look("restore")
+	p.click("Restore")
+	p.sees("You will find it in")
+	next.has("Restored/will.txt", papers["Papers/will.txt"])
+
+	next.prints("Restored into", "backup", "restore", "latest")
+	for path, content := range papers {
+		next.has("Restored 2/"+path, content)
+	}
+	next.prints("A backup begins now", "backup", "add", filepath.Join(next.home(), "Restored"))
+	next.prints("The backup is complete", "backup", "now")
+	next.prints("several devices", "backup", "restore", "latest")
+}

@@ -1,0 +1,221 @@
+package backup
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/s3/conn"
+)
+
+const (
+	// oldestMinor is the first restic 0.x that says in JSON all that is read here.
+	oldestMinor = 16
+	// stopWait is how long restic gets to remove its lock.
+	stopWait = 5 * time.Second
+	maxLine  = 16 << 20
+	// fewRefusals is how many a member who is looking at their backups waits for.
+	fewRefusals = 4
+)
+
+const howToGetRestic = "Install it with `sudo apt install restic` on Debian or Ubuntu, `brew install restic` on a Mac, " +
+	"or `winget install restic.restic` on Windows, or get it from restic.net"
+
+// FindRestic fails, with advice, unless a restic that will do is installed.
+func FindRestic(ctx context.Context) error {
+	said, err := exec.CommandContext(ctx, "restic", "version").Output()
+	if errors.Is(err, exec.ErrNotFound) {
+		return errors.New("backups need the free program restic. " + howToGetRestic)
+	}
+	var major, minor int
+	_, unread := fmt.Sscanf(string(said), "restic %d.%d", &major, &minor)
+	if err != nil || unread != nil {
+		return fmt.Errorf("restic does not run: %w. %s", cmp.Or(err, unread), howToGetRestic)
+	}
+	if major == 0 && minor < oldestMinor {
+		return fmt.Errorf("backups need restic 0.%d or later, and this is 0.%d. Get it from restic.net", oldestMinor, minor)
+	}
+	return nil
+}
+
+// call is one run of restic.
+type call struct {
+	repository string
+	args       []string
+	line       func([]byte) // is given each line of its output; may be nil
+	// refused is told of each 503. restic repeats those for many minutes, and says nothing. It may be nil.
+	refused func()
+}
+
+var errNoRoom = errors.New("there is no room for it. `keyroute status` says what is full")
+
+// watched tells of an answer's status.
+type watched struct {
+	http.ResponseWriter
+	answered func(status int)
+}
+
+func (w watched) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w watched) WriteHeader(status int) {
+	w.answered(status)
+	w.ResponseWriter.WriteHeader(status)
+}
+
+// handlerFor ends a call that finds no room, as no retry would find any.
+func (s *Service) handlerFor(c call, giveUp func(error)) http.Handler {
+	answered := func(status int) {
+		if status == http.StatusInsufficientStorage {
+			giveUp(errNoRoom)
+		}
+		if status == http.StatusServiceUnavailable && c.refused != nil {
+			c.refused()
+		}
+	}
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.S3.ServeHTTP(watched{w, answered}, r) })
+}
+
+// restic runs a call against a port of its own. That needs no certificate, whatever the member's S3 settings are.
+// Its error may name the member's files.
+func (s *Service) restic(ctx context.Context, c call) error {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", "127.0.0.1:0")
+	if err != nil {
+		return err
+	}
+	serving, stopServing := context.WithCancel(context.WithoutCancel(ctx))
+	defer stopServing()
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	go func() { _ = conn.Serve(serving, listener, s.handlerFor(c, giveUp), nil) }() // restic reports a dead port
+
+	command := exec.CommandContext(ctx, "restic", c.args...)
+	command.Env = s.environment(fmt.Sprintf("s3:http://%s/%s/%s", listener.Addr(), Bucket, c.repository))
+	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
+	command.WaitDelay = stopWait
+	var (
+		reading sync.WaitGroup
+		said    complaints
+	)
+	out, errs := linesTo(&reading, c.line), linesTo(&reading, said.add)
+	command.Stdout = out
+	command.Stderr = errs
+	err = command.Run()
+	out.Close()
+	errs.Close()
+	reading.Wait()
+	switch {
+	case ctx.Err() != nil:
+		return context.Cause(ctx)
+	case errors.Is(err, exec.ErrNotFound):
+		return cmp.Or(FindRestic(ctx), err)
+	case err != nil:
+		return &resticError{complaints: said, cause: err}
+	}
+	return nil
+}
+
+// look is restic for a member who waits for the answer. It changes nothing, and soon gives up at night.
+func (s *Service) look(ctx context.Context, repository string, line func([]byte), args ...string) error {
+	ctx, giveUp := context.WithCancelCause(ctx)
+	defer giveUp(nil)
+	var refusals atomic.Int32
+	refused := func() {
+		if refusals.Add(1) == fewRefusals {
+			giveUp(fmt.Errorf("%w: the laptops that hold this backup do not answer", object.ErrUnavailable))
+		}
+	}
+	args = append([]string{"--json", "--no-lock"}, args...)
+	return s.restic(ctx, call{repository: repository, args: args, line: line, refused: refused})
+}
+
+// environment drops the member's own settings for restic, which could send this backup elsewhere.
+func (s *Service) environment(repository string) []string {
+	theirs := regexp.MustCompile(`(?i)^(RESTIC|AWS|MINIO)_`)
+	return append(slices.DeleteFunc(os.Environ(), theirs.MatchString),
+		"RESTIC_REPOSITORY="+repository,
+		"RESTIC_PASSWORD="+Password(s.Member),
+		"RESTIC_CACHE_DIR="+filepath.Join(s.Dir, cacheFolder),
+		"RESTIC_PROGRESS_FPS=1",
+		"AWS_ACCESS_KEY_ID="+s.Key.ID,
+		"AWS_SECRET_ACCESS_KEY="+s.Key.Secret,
+	)
+}
+
+func linesTo(reading *sync.WaitGroup, visit func([]byte)) *io.PipeWriter {
+	r, w := io.Pipe()
+	reading.Go(func() {
+		lines := bufio.NewScanner(r)
+		lines.Buffer(nil, maxLine)
+		for lines.Scan() {
+			if visit != nil {
+				visit(lines.Bytes())
+			}
+		}
+		r.CloseWithError(lines.Err())
+	})
+	return w
+}
+
+// message is a line in which restic reports on a backup or a restore.
+type message struct {
+	Type    string  `json:"message_type"`
+	Done    float64 `json:"percent_done"` // from 0 to 1
+	Item    string  `json:"item"`         // that an error is about
+	Message string  `json:"message"`
+
+	Snapshot string `json:"snapshot_id"`
+	Files    int64  `json:"total_files_processed"`
+}
+
+// messageOf is zero for a line that is not JSON.
+func messageOf(line []byte) (m message) {
+	_ = json.Unmarshal(line, &m)
+	return m
+}
+
+type complaints struct {
+	item  string // the first that could not be read or written
+	fatal string
+	last  string
+}
+
+func (c *complaints) add(line []byte) {
+	m := messageOf(line)
+	c.item = cmp.Or(c.item, m.Item)
+	c.last = cmp.Or(m.Message, strings.TrimSpace(string(line)), c.last)
+	if strings.HasPrefix(c.last, "Fatal: ") {
+		c.fatal = strings.TrimPrefix(c.last, "Fatal: ")
+	}
+}
+
+type resticError struct {
+	complaints
+	cause error
+}
+
+func (e *resticError) Unwrap() error { return e.cause }
+
+func (e *resticError) Error() string {
+	return fmt.Sprintf("restic says: %.300s", cmp.Or(e.fatal, e.last, e.cause.Error()))
+}
+
+// literal is a pattern of restic's that matches just one path.
+func literal(path string) string {
+	return strings.NewReplacer("[", "[[]", "*", "[*]", "?", "[?]", `\`, `\\`).Replace(filepath.ToSlash(path))
+}

@@ -1,0 +1,133 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/dustin/go-humanize"
+
+	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/wake"
+)
+
+const (
+	// lookEvery is how soon after a sleep a backup catches up.
+	lookEvery = time.Minute
+	// A failure is followed by a wait that doubles up to longestRetry.
+	firstRetry, longestRetry = 2 * time.Minute, time.Hour
+	// checkEvery is under a day, so that each daily backup is checked.
+	checkEvery = 20 * time.Hour
+	pruneEvery = 7 * 24 * time.Hour
+	// grace is how late a backup may be before status warns.
+	grace = 2 * 24 * time.Hour
+)
+
+// The steps, as an Activity names them.
+const (
+	backingUp = "backing up"
+	checking  = "reading a sample back"
+	pruning   = "removing old backups"
+)
+
+// next is the step that is due, or empty. It goes by the wall clock, which also runs during a sleep.
+func (s State) next(now time.Time) string {
+	due := func(last time.Time, every time.Duration) bool {
+		return now.Sub(last) >= every || last.After(now) // as after the clock has been set back
+	}
+	switch {
+	case len(s.Folders) == 0:
+		return ""
+	case s.Unfinished || s.Asked != s.Answered || due(s.Stored, s.every()):
+		return backingUp
+	case s.Checked.Before(s.Stored) && due(s.Checked, checkEvery), s.Checked.After(now):
+		return checking
+	// Old backups may have the only copy of what the last one lacks. So they go only once that is known to be
+	// complete, and has been read back.
+	case s.Flaw == "" && !s.Checked.Before(s.Stored) && due(s.Pruned, pruneEvery):
+		return pruning
+	}
+	return ""
+}
+
+func (s Settings) every() time.Duration { return time.Duration(s.EveryHours) * time.Hour }
+
+// now has no monotonic reading, by which Go would leave sleeps out.
+func (s *Service) now() time.Time { return s.Now().Round(0) }
+
+// Run takes each step as it falls due, until ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	retry := firstRetry
+	for ctx.Err() == nil {
+		stepped, err := s.step(ctx)
+		switch {
+		case err != nil:
+			wake.AfterOr(ctx, retry, s.wake)
+			retry = min(2*retry, longestRetry)
+		case stepped:
+			retry = firstRetry
+		default:
+			wake.AfterOr(ctx, lookEvery, s.wake)
+		}
+	}
+	return nil
+}
+
+// step takes the step that is due, if one is. One that fails stays due, so no later one is taken.
+func (s *Service) step(ctx context.Context) (stepped bool, err error) {
+	state := s.State()
+	step := state.next(s.now())
+	if step == "" {
+		return false, nil
+	}
+	s.note(func(a *Activity) { a.Doing = step })
+	defer s.note(func(a *Activity) { *a = Activity{Tried: state.Asked} })
+	switch step {
+	case backingUp:
+		err = s.backUp(ctx, state)
+	case checking:
+		err = s.check(ctx)
+	case pruning:
+		err = s.prune(ctx)
+	}
+	if errors.Is(err, object.ErrUnavailable) {
+		err = errors.New("too few laptops answer")
+	}
+	failure := ""
+	if err != nil && ctx.Err() == nil {
+		failure = fmt.Sprintf("%s has failed, and will be tried again: %v", step, err)
+		s.Log.Warn("a step of the backup has failed; `keyroute backup` says why", "step", step)
+	}
+	s.record(func(r *Record) { r.Failure = failure })
+	return true, err
+}
+
+// Verdict is how safe the device's folders are.
+type Verdict struct {
+	Text    string // empty if nothing is backed up
+	Overdue bool   // there is no recent backup that is complete
+	Flawed  bool
+}
+
+// Verdict judges the state at a time.
+func (s State) Verdict(now time.Time) Verdict {
+	if len(s.Folders) == 0 {
+		return Verdict{Text: s.Failure, Overdue: s.Failure != ""}
+	}
+	v := Verdict{Text: "There is no complete backup yet.", Flawed: s.Good.IsZero()}
+	if !s.Good.IsZero() {
+		v.Text = "The last complete backup is from " + humanize.RelTime(s.Good, now, "ago", "ahead") + "."
+		v.Text = strings.Replace(v.Text, "from now", "from just now", 1)
+	}
+	for _, trouble := range []string{s.Flaw, s.Failure} {
+		if trouble != "" {
+			v.Flawed = true
+			v.Text += " " + strings.ToUpper(trouble[:1]) + strings.TrimSuffix(trouble[1:], ".") + "."
+		}
+	}
+	isFirstTry := s.Stored.IsZero() && s.Failure == ""
+	v.Overdue = !isFirstTry && now.Sub(s.Good) > s.every()+grace
+	return v
+}

@@ -1,0 +1,125 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"keyroute.example/keyroute/internal/wake"
+)
+
+const maxEveryHours = 31 * 24
+
+var errNoFolders = errors.New("no folder is backed up yet: add one first")
+
+// Settings is what the member has chosen.
+type Settings struct {
+	Folders    []string `json:"folders"`
+	Skipped    []string `json:"skipped"` // files and folders within those
+	EveryHours int      `json:"every_hours"`
+}
+
+// Change alters the settings. All its paths are absolute.
+type Change struct {
+	Add        []string `json:"add,omitempty"`
+	Skip       []string `json:"skip,omitempty"`
+	Remove     []string `json:"remove,omitempty"` // from either list
+	EveryHours *int     `json:"every_hours,omitempty"`
+	Now        bool     `json:"now,omitempty"` // back up at once, as after any change of the lists
+}
+
+// Change makes the whole change, or none of it.
+func (s *Service) Change(ctx context.Context, c Change) (State, error) {
+	if len(c.Add) > 0 || c.Now {
+		if err := FindRestic(ctx); err != nil {
+			return State{}, err
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	next := s.state
+	if err := next.apply(c); err != nil {
+		return State{}, err
+	}
+	if c.Now && len(next.Folders) == 0 {
+		return State{}, errNoFolders
+	}
+	if c.Now || len(c.Add)+len(c.Skip)+len(c.Remove) > 0 {
+		next.Asked++
+		next.Failure = ""
+	}
+	if err := s.save(next); err != nil {
+		return State{}, err
+	}
+	s.state = next
+	wake.Signal(s.wake)
+	return next, nil
+}
+
+// apply makes new lists, as a backup may be using the old ones.
+func (s *Settings) apply(c Change) error {
+	if c.EveryHours != nil {
+		s.EveryHours = *c.EveryHours
+	}
+	if s.EveryHours < 1 || s.EveryHours > maxEveryHours {
+		return fmt.Errorf("backups can be from 1 to %d hours apart", maxEveryHours)
+	}
+	for _, path := range slices.Concat(c.Add, c.Skip) {
+		if !filepath.IsAbs(path) {
+			return fmt.Errorf("%q is not a whole path", path)
+		}
+		if _, err := os.Lstat(path); err != nil {
+			return fmt.Errorf("%s cannot be found: %w", path, errors.Unwrap(err))
+		}
+	}
+	for _, folder := range c.Add {
+		if _, err := os.ReadDir(folder); err != nil {
+			return fmt.Errorf("%s is no folder that can be read: %w", folder, errors.Unwrap(err))
+		}
+	}
+	for _, path := range c.Remove {
+		if !slices.Contains(s.Folders, path) && !slices.Contains(s.Skipped, path) {
+			return fmt.Errorf("%s is on neither list", path)
+		}
+	}
+	s.Folders = changed(s.Folders, c.Add, slices.Concat(c.Remove, c.Skip))
+	s.Skipped = changed(s.Skipped, c.Skip, slices.Concat(c.Remove, c.Add))
+	return nil
+}
+
+func changed(list, added, removed []string) []string {
+	list = slices.Concat(list, added)
+	slices.Sort(list)
+	return slices.DeleteFunc(slices.Compact(list), func(path string) bool { return slices.Contains(removed, path) })
+}
+
+// Folder is one on this device's disk. A browser cannot tell a page a folder's path, so the page picks from these.
+type Folder struct {
+	Path    string   `json:"path"`
+	Parent  string   `json:"parent"`
+	Folders []string `json:"folders"` // the paths of those in it that are not hidden
+}
+
+// Browse lists a folder. An empty path means the home folder.
+func Browse(path string) (f Folder, err error) {
+	if path == "" {
+		path, err = os.UserHomeDir()
+		if err != nil {
+			return f, err
+		}
+	}
+	f = Folder{Path: filepath.Clean(path), Parent: filepath.Join(path, ".."), Folders: []string{}}
+	entries, err := os.ReadDir(path)
+	for _, entry := range entries {
+		inner := filepath.Join(path, entry.Name())
+		info, err := os.Stat(inner)
+		if err == nil && info.IsDir() && !strings.HasPrefix(entry.Name(), ".") {
+			f.Folders = append(f.Folders, inner)
+		}
+	}
+	return f, err
+}

@@ -1,0 +1,225 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"io/fs"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"strings"
+	"time"
+
+	"keyroute.example/keyroute/internal/object"
+)
+
+const (
+	// completeTag is given to a snapshot once it is known to lack nothing. So a crash leaves none that seems complete.
+	completeTag = "complete"
+	// sampleSize is about how much a check reads back. That takes 13 s at 20 Mbit/s.
+	sampleSize = "32M"
+	// someUnread is restic's exit code for a snapshot that lacks files which it could not read.
+	someUnread = 3
+)
+
+// keep counts only the days, weeks and months that have a backup, so neither a long absence nor a wrong clock drops
+// any. Complete backups are counted apart, so that no other takes the place of one.
+var keep = []string{"--group-by=tags", "--keep-last=3", "--keep-daily=14", "--keep-weekly=8", "--keep-monthly=12"}
+
+// own runs restic on this device's repository.
+func (s *Service) own(ctx context.Context, line func([]byte), args ...string) error {
+	waiting := func() { s.note(func(a *Activity) { a.Waiting = true }) }
+	return s.restic(ctx, call{repository: s.State().Repository, args: args, line: line, refused: waiting})
+}
+
+// prepare makes the repository, or else removes the locks that a crash has left in it.
+func (s *Service) prepare(ctx context.Context) error {
+	_, err := s.Store.Stat(ctx, Bucket, s.State().Repository+"/config")
+	if err == nil {
+		return s.unlock(ctx)
+	}
+	absent := errors.Is(err, object.ErrNoKey) || errors.Is(err, object.ErrNoBucket)
+	if !absent || errors.Is(err, object.ErrUnavailable) {
+		return err
+	}
+	err = s.Store.CreateBucket(ctx, Bucket)
+	if err != nil && !errors.Is(err, object.ErrBucketExists) {
+		return err
+	}
+	if err := s.dropUnusedKeys(ctx); err != nil {
+		return err
+	}
+	return s.own(ctx, nil, "init")
+}
+
+var errGutted = errors.New("a part of this computer's backups has been deleted from the bucket " + Bucket +
+	". Undo that, or delete the rest to begin anew")
+
+// dropUnusedKeys tidies up after an interrupted `restic init`, which stores its key first. restic would go on trying
+// that key, and never open the new repository. But beside any other file, a key may be all that opens a backup.
+func (s *Service) dropUnusedKeys(ctx context.Context) error {
+	folder := s.State().Repository + "/"
+	left, err := s.Store.List(ctx, Bucket, object.Query{Prefix: folder, Max: 100})
+	if err != nil {
+		return err
+	}
+	isNoKey := func(o object.Summary) bool { return !strings.HasPrefix(o.Key, folder+"keys/") }
+	if left.Truncated || slices.ContainsFunc(left.Objects, isNoKey) {
+		return errGutted
+	}
+	for _, key := range left.Objects {
+		err = errors.Join(err, s.Store.Delete(ctx, Bucket, key.Key))
+	}
+	return err
+}
+
+// unlock looks first, as each run of restic spends half a second on its password.
+func (s *Service) unlock(ctx context.Context) error {
+	locks, err := s.Store.List(ctx, Bucket, object.Query{Prefix: s.State().Repository + "/locks/", Max: 1})
+	if err != nil || len(locks.Objects) == 0 {
+		return err
+	}
+	return s.own(ctx, nil, "unlock")
+}
+
+func (s *Service) backUp(ctx context.Context, state State) error {
+	began := s.now()
+	s.record(func(r *Record) { r.Unfinished = true })
+	from := sourcesOf(state.Folders, append([]string{s.Dir}, state.Skipped...))
+	if len(from.folders) == 0 {
+		return errors.New(from.flaw)
+	}
+	if err := s.prepare(ctx); err != nil {
+		return err
+	}
+	snapshot, flaw, err := s.store(ctx, from, began)
+	if err == nil && flaw == "" {
+		err = s.own(ctx, nil, "tag", "--add", completeTag, snapshot)
+	}
+	if err != nil {
+		return err
+	}
+	s.record(func(r *Record) {
+		r.Stored = began
+		r.Unfinished = false
+		r.Answered = state.Asked
+		r.Flaw = ""
+		if flaw == "" {
+			r.Good = began
+		} else {
+			r.Flaw = "the latest backup is not complete, as " + flaw
+		}
+	})
+	return nil
+}
+
+// store makes a snapshot, and says what it lacks.
+func (s *Service) store(ctx context.Context, from sources, at time.Time) (snapshot, flaw string, err error) {
+	args := []string{"backup", "--json", "--exclude-caches", "--host=" + s.Name, "--time=" + at.Local().Format(time.DateTime)}
+	for _, path := range from.skipped {
+		args = append(args, "--exclude="+literal(path))
+	}
+	var last message
+	follow := func(line []byte) {
+		m := messageOf(line)
+		if m.Done > last.Done {
+			s.note(func(a *Activity) { a.Percent, a.Waiting = int(100*m.Done), false })
+		}
+		if m.Type != "" && last.Snapshot == "" {
+			last = m
+		}
+	}
+	err = s.own(ctx, follow, append(args, from.folders...)...)
+	failure, _ := errors.AsType[*resticError](err)
+	exit, exited := errors.AsType[*exec.ExitError](err)
+	switch {
+	case exited && exit.ExitCode() == someUnread:
+		return last.Snapshot, cmp.Or(from.flaw, cmp.Or(failure.item, "a file")+" cannot be read"), nil
+	case err != nil:
+		return "", "", err
+	case last.Snapshot == "":
+		return "", "", errors.New("restic has not said what it stored")
+	case last.Files == 0:
+		return last.Snapshot, cmp.Or(from.flaw, "it has no files"), nil
+	}
+	return last.Snapshot, from.flaw, nil
+}
+
+// check does without restic's cache. That would hide damage to the lists of files, which a new laptop must fetch.
+func (s *Service) check(ctx context.Context) error {
+	err := s.unlock(ctx)
+	if err == nil {
+		err = s.own(ctx, nil, "check", "--read-data-subset="+sampleSize)
+	}
+	if err == nil {
+		s.record(func(r *Record) { r.Checked = s.now() })
+	}
+	return err
+}
+
+var errRestoring = errors.New("a restore is under way")
+
+func (s *Service) prune(ctx context.Context) error {
+	if s.restoring.Load() > 0 {
+		return errRestoring
+	}
+	err := s.unlock(ctx)
+	if err == nil {
+		err = s.own(ctx, nil, append([]string{"forget", "--prune"}, keep...)...)
+	}
+	if err == nil {
+		s.record(func(r *Record) { r.Pruned = s.now() })
+	}
+	return err
+}
+
+// sources is what one backup reads.
+type sources struct {
+	folders, skipped []string
+	flaw             string
+}
+
+// sourcesOf follows a folder that is a link, of which restic would store only the link. It also notices one that is
+// gone or empty, as that of an unplugged disk is. restic would call such a backup a success.
+func sourcesOf(folders, skipped []string) (from sources) {
+	for _, path := range skipped {
+		absolute, _ := filepath.Abs(path)
+		real, err := filepath.EvalSymlinks(absolute)
+		if err == nil {
+			from.skipped = append(from.skipped, real)
+		}
+	}
+	for _, folder := range folders {
+		real, err := filepath.EvalSymlinks(folder)
+		switch {
+		case err != nil:
+			from.flaw = "the folder " + folder + " is not there"
+		case !hasFile(real, from.skipped):
+			from.flaw = "the folder " + folder + " has no files"
+		default:
+			from.folders = append(from.folders, real)
+		}
+	}
+	return from
+}
+
+func hasFile(folder string, skipped []string) (found bool) {
+	_ = filepath.WalkDir(folder, func(path string, entry fs.DirEntry, err error) error {
+		isWithin := func(skip string) bool {
+			return path == skip || strings.HasPrefix(path, skip+string(filepath.Separator))
+		}
+		isSkipped := slices.ContainsFunc(skipped, isWithin)
+		switch {
+		case err != nil:
+			return nil
+		case isSkipped && entry.IsDir():
+			return fs.SkipDir
+		case !isSkipped && entry.Type().IsRegular():
+			found = true
+			return fs.SkipAll
+		}
+		return nil
+	})
+	return found
+}

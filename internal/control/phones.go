@@ -1,0 +1,190 @@
+package control
+
+// Each phone has a server of its own, with its own port, certificate, token and secret. So nothing listens on the
+// network until a phone is added, and to close its server ends all that it has: its token, links and transfers.
+
+import (
+	"context"
+	"crypto/rand"
+	"crypto/sha256"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"net/netip"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/net/netutil"
+	"rsc.io/qr"
+
+	"keyroute.example/keyroute/internal/roster/statement"
+	"keyroute.example/keyroute/internal/s3"
+)
+
+const (
+	maxPhones = 8
+	// Anyone on the network can connect, and must not use up the node's memory or its files.
+	phoneConnections = 32
+	phoneIdle        = time.Minute
+	phoneHeaderBytes = 16 << 10
+)
+
+var (
+	_ = Declare("/v1/phones", Everything, listPhones)
+	_ = Declare("/v1/phones/add", Everything, addPhone)
+	_ = Declare("/v1/phones/revoke", Everything, func(_ context.Context, site Site, url string) (None, error) {
+		site.server.phones.revoke(func(p *phone) bool { return p.address.URL == url })
+		return None{}, nil
+	})
+)
+
+// Phone is one that may use the member's files until the node stops.
+type Phone struct {
+	Name string `json:"name"`
+	URL  string `json:"url"`
+	Used bool   `json:"used"` // its link has been followed
+}
+
+// Phones is those that have been added, and the addresses at which another could reach this device.
+type Phones struct {
+	Added     []Phone      `json:"added"`
+	Addresses []netip.Addr `json:"addresses"`
+}
+
+// PhoneRequest adds a phone.
+type PhoneRequest struct {
+	Name    string     `json:"name"`
+	Address netip.Addr `json:"address"`
+}
+
+// PhonePass is what a new phone is shown.
+type PhonePass struct {
+	Link        string `json:"link"`
+	QR          []byte `json:"qr"`          // the link, as a PNG
+	Fingerprint string `json:"fingerprint"` // of the certificate, which no authority vouches for
+}
+
+type phone struct {
+	*Server
+	name string
+}
+
+type phones struct {
+	mu    sync.Mutex
+	added []*phone
+}
+
+func (all *phones) revoke(which func(*phone) bool) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.added = slices.DeleteFunc(all.added, func(p *phone) bool {
+		if !which(p) {
+			return false
+		}
+		_ = p.http.Close() // it has no state to lose
+		return true
+	})
+}
+
+// homeAddresses lists this device's private addresses. A node that has been told to listen at one uses no other.
+func homeAddresses(listen string) (found []netip.Addr) {
+	only, _ := netip.ParseAddrPort(listen)
+	anywhere := !only.IsValid() || only.Addr().IsUnspecified()
+	all, _ := net.InterfaceAddrs() // the member is told that there is none
+	for _, address := range all {
+		network, _ := netip.ParsePrefix(address.String())
+		ip := network.Addr()
+		chosen := ip == only.Addr()
+		if ip.Is4() && (ip.IsPrivate() && anywhere || isNearby(ip) && chosen) {
+			found = append(found, ip)
+		}
+	}
+	// Homes mostly have 192.168.x.x, and containers and VPNs the lower ranges.
+	slices.SortFunc(found, func(a, b netip.Addr) int { return b.Compare(a) })
+	return found
+}
+
+func isNearby(ip netip.Addr) bool { return ip.IsPrivate() || ip.IsLoopback() }
+
+func listPhones(_ context.Context, site Site, _ None) (list Phones, _ error) {
+	if site.Node == nil || site.Node.Gateway == nil {
+		return list, errNoGateway
+	}
+	all := &site.server.phones
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	for _, p := range all.added {
+		list.Added = append(list.Added, Phone{Name: p.name, URL: p.address.URL, Used: p.entered.Load()})
+	}
+	list.Addresses = homeAddresses(site.Node.Config.Listen)
+	return list, nil
+}
+
+func addPhone(ctx context.Context, site Site, q PhoneRequest) (pass PhonePass, _ error) {
+	present, err := listPhones(ctx, site, None{})
+	switch {
+	case err != nil:
+		return pass, err
+	case len(present.Added) >= maxPhones:
+		return pass, fmt.Errorf("%d phones are enough: revoke one first", maxPhones)
+	case !slices.Contains(present.Addresses, q.Address):
+		return pass, errors.New("that is not this computer's address on a home network")
+	}
+	if err := statement.CheckName(q.Name); err != nil {
+		return pass, err
+	}
+	certificate, err := s3.SelfSigned("Keyroute", q.Address.AsSlice())
+	if err != nil {
+		return pass, err
+	}
+	s, err := listenForPhone(ctx, site, q.Address, certificate)
+	if err != nil {
+		return pass, err
+	}
+	all := &site.server.phones
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	all.added = append(all.added, &phone{Server: s, name: q.Name})
+	time.AfterFunc(passLife, func() { all.revoke(func(p *phone) bool { return p.Server == s && !s.entered.Load() }) })
+
+	pass = PhonePass{Link: s.newLink()}
+	pass.Fingerprint = fmt.Sprintf("% X", sha256.Sum256(certificate.Certificate[0]))
+	code, err := qr.Encode(pass.Link, qr.M)
+	if err == nil {
+		pass.QR = code.PNG()
+	}
+	return pass, err
+}
+
+func listenForPhone(ctx context.Context, site Site, at netip.Addr, certificate tls.Certificate) (*Server, error) {
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", netip.AddrPortFrom(at, 0).String())
+	if err != nil {
+		return nil, err
+	}
+	host := listener.Addr().String()
+	s := newServer(site, Address{URL: "https://" + host, Token: rand.Text(), Secret: rand.Text()})
+	s.most = Files
+	s.http = &http.Server{
+		Handler: nearbyOnly(host, s.routes()), TLSConfig: &tls.Config{Certificates: []tls.Certificate{certificate}},
+		ReadHeaderTimeout: headerTimeout, IdleTimeout: phoneIdle, MaxHeaderBytes: phoneHeaderBytes,
+		ErrorLog: slog.NewLogLogger(site.Node.Log.Handler(), slog.LevelDebug), // a browser's first handshake fails
+	}
+	go func() { s.ended <- s.http.ServeTLS(netutil.LimitListener(listener, phoneConnections), "", "") }()
+	return s, nil
+}
+
+// nearbyOnly is loopbackOnly for a phone. It also refuses the internet, which a router may forward to this device.
+func nearbyOnly(host string, next http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		from, _ := netip.ParseAddrPort(r.RemoteAddr)
+		if r.Host != host || !isNearby(from.Addr()) {
+			http.Error(w, "use the address in the code, on the same network", http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}

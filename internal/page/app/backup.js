@@ -1,0 +1,112 @@
+// Chooses the folders that this computer backs up, and shows how that goes.
+
+import { dialog } from "./dialogs.js";
+import {
+  attempt,
+  button,
+  choice,
+  field,
+  fill,
+  h,
+  heading,
+  hint,
+  later,
+  named,
+  p,
+  problem,
+  row,
+  rows,
+  section,
+  sentence,
+} from "./dom.js";
+import { icon } from "./icons.js";
+import { ask } from "./node.js";
+import { follow, refresh } from "./places.js";
+import { backupList, restoreScreen } from "./restore.js";
+import { count, when } from "./words.js";
+
+export const afterRestarts =
+  "To have Keyroute start with this computer, run `keyroute stop` and `keyroute service install`";
+
+/** @type {(place: Place, signal: AbortSignal) => HTMLElement} */
+export function backupScreen({ snapshot, key }, signal) {
+  if (snapshot) return restoreScreen(snapshot, key ?? snapshot.top, signal);
+  const load = async () => {
+    const fetchState = () => ask("backup", {}, signal);
+    const noRestic = await ask("backup/restic", {}, signal).then(() => null, problem);
+    let state = await fetchState();
+    const standing = h("div", { role: "status" }, standingOf(state));
+    const list = h("div", "", !noRestic && backupList(state.repository, signal));
+    const changed = (/** @type {BackupState} */ now) => {
+      fill(standing, standingOf(now));
+      if (now.stored !== state.stored) fill(list, backupList(now.repository, signal));
+      state = now;
+    };
+    follow(state, fetchState, changed, signal, 1);
+    if (noRestic && !state.folders?.length) return [noRestic, p(button("I have installed it", refresh))];
+    return [noRestic, standing, foldersOf(state), list];
+  };
+  return h("div", "screen", heading("Backup"), later(load));
+}
+
+/** @type {(state: BackupState) => Child} */
+function standingOf({ verdict, doing, percent, waiting, checked }) {
+  if (!verdict)
+    return hint("Keyroute can back up folders of this computer by itself. Your phrase alone restores them.");
+  const check = checked && `A sample was last read back on ${when(checked)}.`;
+  const wait = waiting && " It waits for laptops that do not answer.";
+  const about = h("div", "about", p(sentence(verdict.text)), hint(doing ? [`Keyroute is ${doing}.`, wait] : check));
+  const tool = !doing && button("Back up now", () => ask("backup/change", { now: true }));
+  const bar = Boolean(percent) && h("progress", { max: 100, value: percent, ariaLabel: "Backed up so far" });
+  return h("div", "card row", h("span", `light is-${verdict.level}`), about, h("div", "tools", tool), bar);
+}
+
+/** @type {(change: Questions["backup/change"][0]) => Promise<void>} */
+async function change(change) {
+  await ask("backup/change", change);
+  refresh();
+}
+
+/** @type {(state: BackupState) => HTMLElement} */
+function foldersOf({ folders, skipped, every_hours }) {
+  const removal = (/** @type {string} */ label, /** @type {string} */ path) =>
+    button(label, () => change({ remove: [path] }));
+  const list = [
+    ...(folders ?? []).map((path) => row("folder", named(path), null, removal("Stop backing up", path))),
+    ...(skipped ?? []).map((path) => row("close", named(path), "Is left out", removal("Include again", path))),
+  ];
+  const add = button("Add a folder", () => chooseFolder("Back up this folder", "add"), "primary");
+  if (list.length === 0) return p(add);
+  const skip = button("Leave something out", () => chooseFolder("Leave this out", "skip"));
+  const periods = {
+    [every_hours]: `Every ${count(every_hours, "hour")}`,
+    1: "Every hour",
+    24: "Every day",
+    168: "Every week",
+  };
+  const every = Object.assign(choice(Object.entries(periods)), { value: String(every_hours) });
+  every.onchange = () => attempt(() => ask("backup/change", { every_hours: Number(every.value) }));
+  const help = ["It catches up after a sleep, but only while Keyroute runs. ", sentence(afterRestarts)];
+  return section("Folders", rows(list, ""), h("div", "tools", add, skip), field("How often", every, help));
+}
+
+/** @type {(yes: string, list: "add" | "skip") => Promise<void>} */
+async function chooseFolder(yes, list) {
+  const path = h("input", { required: true, spellcheck: false });
+  const inside = h("div", "card chooser");
+  const browse = async (/** @type {string} */ to) => {
+    const folder = await ask("backup/browse", to);
+    const step = (/** @type {string} */ inner) =>
+      button([icon("folder"), named(inner.slice(folder.path.length).replace(/^[/\\]/, ""))], () => browse(inner));
+    const up = folder.parent !== folder.path && button([icon("back"), "The folder above"], () => browse(folder.parent));
+    path.value = folder.path;
+    fill(inside, up, folder.folders.map(step));
+    path.focus();
+  };
+  await browse("");
+  const body = [field("Folder", path, "Open it below, or type its path."), inside];
+  const done = await dialog({ title: "Choose a folder", body, yes }, () =>
+    ask("backup/change", { [list]: [path.value] }),
+  );
+  if (done) refresh();
+}

@@ -1,0 +1,32 @@
+package status
+
+import (
+	"time"
+
+	"keyroute.example/keyroute/internal/backup"
+)
+
+// JudgeBackups is nil for a device that backs nothing up.
+func JudgeBackups(state backup.State, now time.Time) *Answer {
+	verdict := state.Verdict(now)
+	switch {
+	case verdict.Text == "":
+		return nil
+	case verdict.Overdue:
+		return &Answer{Trouble, "Your folders are not backed up as often as you have chosen. " + verdict.Text}
+	case verdict.Flawed:
+		return &Answer{Notice, verdict.Text}
+	}
+	return &Answer{Good, verdict.Text}
+}
+
+func (s *Service) withBackups(topics []Topic) []Topic {
+	if s.cfg.Backups == nil {
+		return topics
+	}
+	answer := JudgeBackups(s.cfg.Backups(), s.cfg.Now())
+	if answer == nil {
+		return topics
+	}
+	return append(topics, Topic{"backup", "Backup", *answer})
+}
