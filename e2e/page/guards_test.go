@@ -23,8 +23,8 @@ import (
 
 // linkTo asks for a file's link, as the page does.
 func (p *tab) linkTo(bucket, key string) string {
-	return p.eval(fmt.Sprintf(`location.origin + await (await import("./node.js")).ask("files/link", {bucket: %s, key: %s})`,
-		quote(bucket), quote(key)))
+	const script = `origin + await (await import("./node.js")).ask("files/link", {bucket: %s, key: %s})`
+	return p.eval(fmt.Sprintf(script, quote(bucket), quote(key)))
 }
 
 func TestNothingThatIsStoredRuns(t *testing.T) {
@@ -44,7 +44,7 @@ func TestNothingThatIsStoredRuns(t *testing.T) {
 	p.press(kb.Escape)
 	p.open("page.html")
 	p.sees("Download this file")
-	elsewhere := p.eval(`performance.getEntriesByType("resource").filter(r => !r.name.startsWith(origin)).map(r => r.name)`)
+	elsewhere := p.eval(`performance.getEntriesByType("resource").map(r => r.name).filter(n => !n.startsWith(origin))`)
 	if address := p.eval("location.href"); elsewhere != "" || !strings.HasSuffix(address, "/app/") {
 		t.Errorf("the page is at %s, and has loaded %s", address, elsewhere)
 	}

@@ -68,7 +68,8 @@ func TestFromAnInvitationToARestoredFile(t *testing.T) {
 	p.look("phrase")
 	p.click("I have written them down")
 	for _, slip := range []string{"x", ""} {
-		for label := range strings.SplitSeq(p.eval(`[...document.querySelectorAll(".field")].map(e => e.textContent)`), ",") {
+		labels := p.eval(`[...document.querySelectorAll(".field")].map(e => e.textContent)`)
+		for label := range strings.SplitSeq(labels, ",") {
 			var number int
 			fmt.Sscanf(label, "Word %d", &number)
 			p.fill(label, strings.ToUpper(words[number-1])+slip)

@@ -131,19 +131,25 @@ func (r request) change(ctx context.Context, c Change, key string, shown *consen
 			return false, err
 		}
 	}
-	return true, r.Delete(ctx, c.Bucket, key)
+	err = r.If(func(current *object.Object) error {
+		if current != nil && !shown.Allows(stepOf(current.Summary)) {
+			return consent.ErrChanged
+		}
+		return nil
+	}).Delete(ctx, c.Bucket, key)
+	if errors.Is(err, consent.ErrChanged) {
+		return false, nil
+	}
+	return true, err
 }
 
 // copyTo replaces only a file with the same contents, such as an interrupted renaming leaves.
 func (r request) copyTo(ctx context.Context, o object.Object, to Path) error {
-	there, err := r.Stat(ctx, to.Bucket, to.Key)
-	switch {
-	case errors.Is(err, object.ErrNoKey):
-	case err != nil:
-		return err
-	case there.ETag != o.ETag:
-		return fmt.Errorf("%w: %s", ErrTaken, to.Key)
-	}
-	_, err = r.Copy(ctx, o, to.Bucket, to.Key, o.Attributes)
+	_, err := r.If(func(there *object.Object) error {
+		if there != nil && there.ETag != o.ETag {
+			return fmt.Errorf("%w: %s", ErrTaken, to.Key)
+		}
+		return nil
+	}).Copy(ctx, o, to.Bucket, to.Key, o.Attributes)
 	return err
 }

@@ -85,6 +85,40 @@ func TestAFileIsStoredWholeOrNotAtAll(t *testing.T) {
 	}
 }
 
+// overtaken lets another writer go just before each conditional write.
+type overtaken struct {
+	object.Store
+	other func()
+}
+
+func (o overtaken) For(object.Caller) object.Store { return o }
+
+func (o overtaken) If(condition object.Condition) object.Store {
+	o.other()
+	return o.Store.If(condition)
+}
+
+func TestAWriteAtTheLastMomentIsNeitherReplacedNorDeleted(t *testing.T) {
+	h := newHome(t)
+	var theirs Download
+	slow := *h.Service
+	slow.Stores = overtaken{h.Stores.For(object.Caller{}), func() { theirs = h.put("a", "theirs"+theirs.ETag) }}
+	upload := uploadOf("a", "mine")
+	upload.Replace = false
+	_, err := slow.Store(t.Context(), upload)
+	h.want(err, ErrTaken)
+
+	change, steps := Change{Bucket: "mine", Keys: []string{"a"}, To: "b"}, new(consent.Steps)
+	_, err = slow.PlanChange(t.Context(), change, steps)
+	h.want(err, nil)
+	steps.Close()
+	if done, err := slow.MakeChange(t.Context(), change, steps, func(int64) {}); err != nil || done.Unshown != 1 {
+		t.Errorf("%+v, %v", done, err)
+	}
+	_, err = h.get(theirs, "")
+	h.want(err, nil)
+}
+
 func TestRangesAndRefusals(t *testing.T) {
 	h := newHome(t)
 	d := h.put("a.mp4", "0123456789")

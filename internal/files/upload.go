@@ -48,6 +48,7 @@ func (s *Service) store(ctx context.Context, u Upload, partSize int64) (File, er
 			if err := r.checkFree(ctx, u.Path); err != nil {
 				return object.Summary{}, err
 			}
+			r.Store = r.If(isFree) // that check spares the line, but another writer may still come first
 		}
 		if u.Size > partSize {
 			return r.putInParts(ctx, u, attributes, partSize)
@@ -55,6 +56,13 @@ func (s *Service) store(ctx context.Context, u Upload, partSize int64) (File, er
 		return r.Put(ctx, u.Bucket, u.Key, attributes, r.body(u.Body, u.Size))
 	})
 	return fileOf(stored), err
+}
+
+func isFree(current *object.Object) error {
+	if current != nil {
+		return ErrTaken
+	}
+	return nil
 }
 
 func (r request) putInParts(

@@ -25,9 +25,9 @@ import (
 	"keyroute.example/keyroute/internal/s3/s3test"
 )
 
-// backup is the same files, sent or fetched all at once through each of some gateways. The holders and the lines are
+// backupRun is the same files, sent or fetched all at once through each of some gateways. The holders and the lines are
 // simulated, and the index is in memory.
-type backup struct {
+type backupRun struct {
 	*testing.T
 	gateways []*object.Gateway
 	files    int
@@ -36,10 +36,10 @@ type backup struct {
 }
 
 // withBackup gives three homes' hosts and each member a line of so many Mbit/s. A host's downlink is wide.
-func withBackup(t *testing.T, members, files int, hostMbit, memberMbit float64, test func(backup)) {
+func withBackup(t *testing.T, members, files int, hostMbit, memberMbit float64, test func(backupRun)) {
 	synctest.Test(t, func(t *testing.T) {
 		const hosts = 3
-		b, network, everyone := backup{T: t, files: files, content: fixture.RandomBytes(1, 1_100_000)}, simnet.New(1), rostertest.New()
+		b, network, everyone := backupRun{T: t, files: files, content: fixture.RandomBytes(1, 1_100_000)}, simnet.New(1), rostertest.New()
 		b.network = network
 		t.Cleanup(func() { time.Sleep(time.Minute); network.Close() })
 		var admitted []roster.Device
@@ -74,7 +74,7 @@ func withBackup(t *testing.T, members, files int, hostMbit, memberMbit float64, 
 }
 
 // client returns a way to send one request for a file through a gateway.
-func (b backup) client(i int, method string, header http.Header) func(file int) *httptest.ResponseRecorder {
+func (b backupRun) client(i int, method string, header http.Header) func(file int) *httptest.ResponseRecorder {
 	key := config.S3Key{ID: "id", Secret: "secret"}
 	handler := s3.New(s3.Config{Store: b.gateways[i], Keys: func(string) (config.S3Key, error) { return key, nil }})
 	return func(file int) (w *httptest.ResponseRecorder) {
@@ -97,7 +97,7 @@ func (b backup) client(i int, method string, header http.Header) func(file int) 
 }
 
 // run tries a request again only after a SlowDown: once for a member who is alone, and twice for several, as the aws cli does.
-func (b backup) run(method string, header http.Header) {
+func (b backupRun) run(method string, header http.Header) {
 	var requests sync.WaitGroup
 	most := 2
 	if len(b.gateways) > 1 {
@@ -125,12 +125,12 @@ var waysToSend = []http.Header{{}, {"Expect": {"100-continue"}, "User-Agent": {"
 
 func TestABackupThatFillsANarrowLineLosesNoFile(t *testing.T) {
 	for _, header := range waysToSend {
-		withBackup(t, 1, 10, 20, 1, func(b backup) { b.run(http.MethodPut, header) })
+		withBackup(t, 1, 10, 20, 1, func(b backupRun) { b.run(http.MethodPut, header) })
 	}
 }
 
 func TestARestoreThatFillsANarrowLineLosesNoFile(t *testing.T) {
-	withBackup(t, 1, 10, 20, 1, func(b backup) {
+	withBackup(t, 1, 10, 20, 1, func(b backupRun) {
 		for file := range b.files {
 			_, err := b.gateways[0].Put(b.Context(), "photos", fmt.Sprint("0/", file), nil, object.Body{Reader: bytes.NewReader(b.content), Size: int64(len(b.content))})
 			fixture.Must(b, err)
@@ -140,7 +140,7 @@ func TestARestoreThatFillsANarrowLineLosesNoFile(t *testing.T) {
 }
 
 func TestTenBackupsAndRestoresWithHostsOnNarrowLinesLoseNoFile(t *testing.T) {
-	withBackup(t, 10, 6, 1, 20, func(b backup) {
+	withBackup(t, 10, 6, 1, 20, func(b backupRun) {
 		if b.run(http.MethodPut, http.Header{}); !b.Failed() {
 			b.run(http.MethodGet, http.Header{})
 		}

@@ -42,7 +42,7 @@ func (s *sleepySeats) Reserve(ctx context.Context, b index.Bucket, name index.Na
 func TestQueuedUploadsAllLearnOfAnOutageInTime(t *testing.T) {
 	for _, header := range waysToSend {
 		for _, asleep := range []struct{ holders, seats bool }{{true, false}, {false, true}, {true, true}} {
-			withBackup(t, 1, 40, 20, 5, func(b backup) {
+			withBackup(t, 1, 40, 20, 5, func(b backupRun) {
 				seats := &sleepySeats{Index: b.gateways[0].Index}
 				b.gateways[0].Index = seats
 				try, cut := b.client(0, http.MethodPut, header), time.Now().Add(time.Second)

@@ -30,7 +30,7 @@ func (b watchedBody) Read(p []byte) (int, error) {
 
 func TestAClientThatGetsNoSignsFinishesItsPartsOnANarrowLine(t *testing.T) {
 	const parts, tries = 4, 5
-	withBackup(t, 1, parts, 20, 1, func(b backup) {
+	withBackup(t, 1, parts, 20, 1, func(b backupRun) {
 		key, content := config.S3Key{ID: "id", Secret: "secret"}, make([]byte, 10<<20)
 		handler := s3.New(s3.Config{Store: b.gateways[0], Keys: func(string) (config.S3Key, error) { return key, nil }})
 		send := func(part int) bool {
