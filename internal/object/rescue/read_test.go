@@ -52,6 +52,7 @@ func TestOneLaptopIsEnoughToReadABucket(t *testing.T) {
 		want(w.t, err, object.ErrNoKey)
 		want(w.t, d.tryPut(found.Shown, "a", ""), object.ErrDenied)
 		want(w.t, d.Delete(ctx, found.Shown, "a"), object.ErrDenied)
+		want(w.t, d.If(func(*object.Object) error { return nil }).Delete(ctx, found.Shown, "a"), object.ErrDenied)
 		want(w.t, d.DeleteBucket(ctx, found.Shown), object.ErrDenied)
 
 		want(w.t, d.Forget(), nil)
