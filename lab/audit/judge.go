@@ -90,7 +90,7 @@ type judge struct {
 	*Result
 	before, dark, during, after, handedOn placement
 	darkAt                                map[int]time.Time // by device
-	joined                                map[int]bool      // the homes that a laptop joins
+	joinedAt                              map[int]time.Time // by home: when a laptop first joins it
 	thirdCopy                             []float64
 }
 
@@ -100,13 +100,13 @@ func Judge(in Input) Result {
 	j := judge{
 		Input: in, Result: &Result{BlocksByHomes: map[int]int{}},
 		before: place(p, in.Before), dark: place(p, in.Dark), during: place(p, in.During), after: place(p, in.After), darkAt: map[int]time.Time{},
-		handedOn: placeHandedOn(p, in.Dark, in.During, in.After), joined: map[int]bool{},
+		handedOn: placeHandedOn(p, in.Dark, in.During, in.After), joinedAt: map[int]time.Time{},
 	}
 	for device, at := range p.Losses() {
 		j.darkAt[device] = in.Start.Add(at)
 	}
-	for _, laptop := range p.Joiners() {
-		j.joined[p.Devices[laptop].Home] = true
+	for home, at := range p.Joins() {
+		j.joinedAt[home] = in.Start.Add(at)
 	}
 	j.checkObjects()
 	j.checkPreloaded()
@@ -274,12 +274,8 @@ func (j *judge) checkPreloaded() {
 			if len(arrivals(slices.DeleteFunc(slices.Clone(had), lost))) < wantedHomes {
 				continue
 			}
-			if j.Room && slices.ContainsFunc(had, func(c placed) bool { return c.StandIn }) {
-				continue // its holder was full, and takes it as soon as it has room
-			}
 			added, dropped := without(j.after[b.ID], had), without(had, j.after[b.ID])
-			// A home that gains a laptop takes over a share of the blocks.
-			added = slices.DeleteFunc(added, func(c placed) bool { return j.joined[c.home] })
+			added = j.unexplained(added, had)
 			// A block may gain spares as the store grows. One that loses a spare and gains another has moved it.
 			moved := slices.ContainsFunc(dropped, func(c placed) bool { return c.Spare && !lost(c) })
 			j.LateSpares += len(added)
@@ -291,6 +287,32 @@ func (j *judge) checkPreloaded() {
 			}
 		}
 	}
+}
+
+// unexplained leaves out of a block's new copies those that a laptop's joining explains, or a full laptop's finding room.
+// Neither excuses a copy on a stand-in, which is where one that was made for a sleeper would be.
+func (j *judge) unexplained(added, had []placed) []placed {
+	owed := 0 // copies that stand-ins held at the start, for laptops that were full
+	for _, c := range had {
+		if j.Room && c.StandIn {
+			owed++
+		}
+	}
+	grown := map[int]bool{}
+	return slices.DeleteFunc(added, func(c placed) bool {
+		at, joined := j.joinedAt[c.home]
+		switch {
+		case c.StandIn:
+			return false
+		case joined && c.Stored.After(at.Add(-j.Uncertainty)) && !grown[c.home]:
+			grown[c.home] = true // a home that gains a laptop takes one copy of some blocks
+			return true
+		case !c.Spare && owed > 0:
+			owed--
+			return true
+		}
+		return false
+	})
 }
 
 func (j *judge) checkHosts() {

@@ -91,6 +91,17 @@ func (p *Plan) planTurnover(whole Event, count int) {
 
 func (e Event) turnover() bool { return e.Fault.Do == LaptopsDie || e.Fault.Do == LaptopsJoin }
 
+// Joins is when a laptop first joins each home that gains any.
+func (p *Plan) Joins() map[int]time.Duration {
+	joins := map[int]time.Duration{}
+	for _, e := range slices.Backward(p.Events) {
+		if e.Fault.Do == LaptopsJoin {
+			joins[p.Devices[e.device].Home] = e.At
+		}
+	}
+	return joins
+}
+
 // Joiners lists the laptops that are not there until they join.
 func (p *Plan) Joiners() (laptops []int) {
 	for _, e := range p.Events {
