@@ -67,6 +67,7 @@ type Service struct {
 	turns    table
 	hosts    map[tag]identity.Key
 	unsent   table
+	ahead    map[tag]bool // of the last table that a member's device compared with
 	batches  *rate.Limiter
 	leaving  bool
 	watchers []func(identity.Key, bool)
@@ -90,7 +91,8 @@ func New(cfg Config) *Service {
 		if digest == s.turns.digest() {
 			return nil, nil
 		}
-		return s.turns.notices(), nil
+		// The last notice is no news. It tells an empty table from an equal one.
+		return append(s.turns.notices(), notice{Host: s.self}), nil
 	})
 	probe.Handle(cfg.Endpoint, func(context.Context, identity.Key, struct{}) (struct{}, error) { return struct{}{}, nil })
 	cfg.Neighbours.OnLinkLost(func(key identity.Key) {
@@ -224,7 +226,50 @@ func (s *Service) compareOnce(ctx context.Context) bool {
 	digest := s.turns.digest()
 	s.mu.RUnlock()
 	notices, err := compare.Call(ctx, s.Endpoint, rpc.Call{To: hosts[0], Class: pace.Control}, digest)
-	return err == nil && !s.learn(notices)
+	if err != nil {
+		return false
+	}
+	ahead := s.fallBack(notices)
+	news := s.learn(notices)
+	return !ahead && !news
+}
+
+// fallBack forgets the turns in which a member's device is ahead of the hosts, and reports whether there were any.
+//
+// Hosts that all restart together, as after a power cut, count from zero again. They take no notices from a device, so
+// it would ignore theirs for as many nights as they had run before. One host may only be behind, so it takes two tables.
+func (s *Service) fallBack(notices []notice) bool {
+	theirs := table{}
+	for _, n := range notices {
+		theirs.merge(n)
+	}
+	var forgotten []identity.Key
+	s.mu.Lock()
+	before := s.ahead
+	s.ahead = map[tag]bool{}
+	// No notices mean an equal table.
+	if len(notices) == 0 || s.isHost(s.Endpoint.Self()) {
+		s.mu.Unlock()
+		return false
+	}
+	for host, turn := range s.turns {
+		if turn <= theirs[host] {
+			continue
+		}
+		s.ahead[host] = true
+		if before[host] {
+			delete(s.turns, host)
+			forgotten = append(forgotten, s.hosts[host])
+		}
+	}
+	ahead, watchers := len(s.ahead) > 0, s.watchers
+	s.mu.Unlock()
+	for _, host := range forgotten {
+		for _, watch := range watchers {
+			watch(host, false)
+		}
+	}
+	return ahead
 }
 
 // learn merges notices, passes on the news, and reports whether there was any. What a comparison brought

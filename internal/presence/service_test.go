@@ -159,3 +159,35 @@ func TestAHostThatWasGivenUpIsToldAndAnswers(t *testing.T) {
 		}
 	})
 }
+
+func TestADeviceFollowsHostsThatHaveAllRestarted(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		network := rpctest.New()
+		defer network.Close()
+		keys := []identity.Key{identity.FromSeed([32]byte{1}).Key(), identity.FromSeed([32]byte{2}).Key()}
+		source := rostertest.New(roster.Device{Key: keys[0], Home: rostertest.Home(1), Weight: 1}, roster.Device{Key: keys[1]})
+		start := func(i int) (*node, context.CancelFunc) {
+			ctx, cancel := context.WithCancel(t.Context())
+			n := &node{key: keys[i]}
+			n.links.Store(&[]mesh.Link{{Key: keys[1-i]}})
+			n.Service = presence.New(presence.Config{Endpoint: network.Add(n.key, roster.Gate(source)), Neighbours: n, Roster: source})
+			go func() { _ = n.Run(ctx) }()
+			return n, cancel
+		}
+		device, stopDevice := start(1)
+		defer stopDevice()
+		host, stopHost := start(0)
+		for range 5 {
+			host.Leave()
+			host.Return()
+		}
+		time.Sleep(time.Minute)
+		stopHost()
+		host, stopHost = start(0)
+		defer stopHost()
+		time.Sleep(time.Minute)
+		host.Leave()
+		time.Sleep(time.Second)
+		expect(t, []*node{device}, host, true)
+	})
+}
