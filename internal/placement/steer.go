@@ -64,9 +64,11 @@ func Steer(view roster.View, volumes []uint16, small bool) {
 }
 
 // flaw is zero for a volume that would keep its holders. Lacking one that stays awake is worse than having two.
+// The least flaw is a first spare host that sleeps, as its copy is then no second source at night.
 func (f forecast) flaw(view roster.View, volume uint16, small bool) (flaw int) {
-	const crowded, lacking = 1, 3
-	holders := Holders(view, volume, nil)
+	const spareSleeps, crowded, lacking = 1, 3, 9
+	hosts := Ranking(view, volume, nil, Copies+1)
+	holders := hosts[:min(len(hosts), Copies)]
 	if slices.ContainsFunc(holders, isSteady) {
 		return 0 // so one night of another holder does not send a backup to further volumes
 	}
@@ -82,6 +84,9 @@ func (f forecast) flaw(view roster.View, volume uint16, small bool) (flaw int) {
 			flaw += lacking
 		case awake > 1 && f[habit].lose.has(volume):
 			flaw += crowded
+		}
+		if f[habit].gain == whole && len(hosts) > Copies && view.Habit(hosts[Copies].Key) < habit {
+			flaw += spareSleeps
 		}
 	}
 	return flaw
