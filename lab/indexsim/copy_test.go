@@ -11,6 +11,7 @@ import (
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
@@ -83,12 +84,10 @@ func TestACopyComesFromAllSeatsAndThenOnlyWhatChanged(t *testing.T) {
 		pulled.mu.Lock()
 		pulled.host = standby.Key
 		pulled.mu.Unlock()
+		sum := func(h *indextest.Host) record.Sum { return h.Server.Store.Status(c.Bucket.Partition()).Sum }
 		catchUp := func() {
 			standby.Start()
-			c.Await(time.Hour, "the standby's copy", func() bool {
-				p := c.Bucket.Partition()
-				return standby.Server.Store.Status(p).Sum == c.Seats()[0].Server.Store.Status(p).Sum
-			})
+			c.Await(time.Hour, "the standby's copy", func() bool { return sum(standby) == sum(c.Seats()[0]) })
 		}
 		catchUp()
 		if total, most, _ := pulled.take(t, "a whole copy"); most > total/2 {
@@ -111,5 +110,14 @@ func TestACopyComesFromAllSeatsAndThenOnlyWhatChanged(t *testing.T) {
 		if total, _, scans := pulled.take(t, "what it missed"); scans > 0 || total > 800*missed {
 			t.Errorf("%d writes took %d bytes and %d scans", missed, total, scans)
 		}
+
+		for i := range 900 {
+			group.Go(func() { gw.Put(t.Context(), c.Bucket, sample(2**copySize+i, 1), 1) })
+			time.Sleep(40 * time.Millisecond)
+			if behind := sum(c.Seats()[0]).Ahead(sum(standby)); i > 600 && behind > 100 {
+				t.Fatalf("the standby is %d writes behind a stream of 25 a second", behind)
+			}
+		}
+		group.Wait()
 	})
 }

@@ -73,64 +73,75 @@ func (pl *puller) missedLately(ctx context.Context) (keys []record.Key, all bool
 		request.Keys = ours[:min(len(ours), firstLatest)]
 		return nil
 	})
-	for listed := uint64(0); err == nil && listed <= 2*store.Remembered(pl.theirs); {
-		var page latestPage
-		page, err = pl.readLatest(ctx, request)
-		keys = append(keys, page.keys...)
-		if page.explains && request.Below == 0 {
-			return keys, true, err
+	if err != nil {
+		return nil, false, err
+	}
+	m := &missed{mode: pl.mode, seen: map[record.Key]bool{}}
+	for listed := uint64(0); listed <= 2*store.Remembered(pl.theirs); {
+		reply, err := counted(ctx, pl, wire.Latest, request)
+		if err != nil {
+			return nil, false, err
 		}
-		if !page.goesOn {
-			break
+		pl.theirs = reply.Sum
+		var goesOn bool
+		err = pl.host.Store.View(pl.source.Partition, func(tx *store.Tx) (err error) {
+			goesOn, err = m.add(tx, request, reply)
+			return err
+		})
+		if err != nil || m.hoped == m.theirs {
+			return m.keys, true, err
 		}
 		listed += uint64(request.Most)
-		request = wire.LatestRequest{Source: pl.remote, Below: page.next, Most: min(4*request.Most, wire.MaxLatest)}
-	}
-	return keys, false, err
-}
-
-// latestPage is what one page of the source's latest writes shows.
-type latestPage struct {
-	keys     []record.Key // to fetch
-	explains bool         // with the page's stamps in place of its own, this copy would have the source's digest
-	goesOn   bool         // this host lacks some of the page's oldest, and so probably earlier ones too
-	next     uint64
-}
-
-func (pl *puller) readLatest(ctx context.Context, request wire.LatestRequest) (page latestPage, _ error) {
-	reply, err := counted(ctx, pl, wire.Latest, request)
-	if err != nil {
-		return page, err
-	}
-	if len(reply.Stamps) != len(request.Keys) || len(reply.Latest) > request.Most {
-		return page, errBadReply
-	}
-	pl.theirs, page.next = reply.Sum, reply.Next
-	theirs := reply.Latest
-	for i, key := range request.Keys {
-		theirs = append(theirs, wire.KeyStamp{Key: key, Stamp: reply.Stamps[i]})
-	}
-	err = pl.host.Store.View(pl.source.Partition, func(tx *store.Tx) error {
-		sum, seen := tx.Sum(), map[record.Key]bool{}
-		for i, held := range theirs {
-			if seen[held.Key] {
-				continue
-			}
-			seen[held.Key] = true
-			ours := tx.Get(held.Key).Stamp
-			sum = sum.Add(record.Change(held.Key, ours, held.Stamp))
-			if !pl.mode.wants(ours, held.Stamp) {
-				continue
-			}
-			page.keys = append(page.keys, held.Key)
-			if i >= len(reply.Latest)*3/4 && i < len(reply.Latest) {
-				page.goesOn = reply.Next != 0
-			}
+		// Seats store writes in slightly different orders, so a few may be missing well before the rest.
+		stray := m.theirs.Ahead(m.hoped) > 0 && listed < wire.MaxLatest
+		if reply.Next == 0 || (!goesOn && !stray) {
+			break
 		}
-		page.explains = sum == reply.Sum
-		return nil
-	})
-	return page, err
+		request = wire.LatestRequest{Source: pl.remote, Below: reply.Next, Most: min(4*request.Most, wire.MaxLatest)}
+	}
+	return m.keys, false, nil
+}
+
+// missed is what the source's latest writes have shown so far.
+type missed struct {
+	mode   Mode
+	seen   map[record.Key]bool // that differ
+	keys   []record.Key        // to fetch
+	theirs record.Sum          // the source's digest at the first page
+	hoped  record.Sum          // this copy's then, with the listed stamps in place of its own
+}
+
+// add takes a page. It reports whether this host lacks some of its oldest, and so probably earlier ones too.
+func (m *missed) add(tx *store.Tx, request wire.LatestRequest, reply wire.LatestReply) (goesOn bool, _ error) {
+	if len(reply.Stamps) != len(request.Keys) || len(reply.Latest) > request.Most {
+		return false, errBadReply
+	}
+	if request.Below == 0 {
+		m.theirs, m.hoped = reply.Sum, tx.Sum()
+	}
+	for i, theirs := range reply.Latest {
+		if m.compare(tx, theirs) && i >= len(reply.Latest)*3/4 {
+			goesOn = true
+		}
+	}
+	for i, key := range request.Keys {
+		m.compare(tx, wire.KeyStamp{Key: key, Stamp: reply.Stamps[i]})
+	}
+	return goesOn, nil
+}
+
+func (m *missed) compare(tx *store.Tx, theirs wire.KeyStamp) (wanted bool) {
+	ours := tx.Get(theirs.Key).Stamp
+	if ours == theirs.Stamp || m.seen[theirs.Key] {
+		return false
+	}
+	m.seen[theirs.Key] = true
+	m.hoped = m.hoped.Add(record.Change(theirs.Key, ours, theirs.Stamp))
+	if !m.mode.wants(ours, theirs.Stamp) {
+		return false
+	}
+	m.keys = append(m.keys, theirs.Key)
+	return true
 }
 
 // wants reports whether a pull must fetch a key of which the two hosts have these stamps.

@@ -11,7 +11,6 @@ const (
 	shrinkDelay = 10 * time.Second
 	// A commit takes steps of a sweep for up to sweepFor. The sweep then rests sweepRest times as long as the commit took.
 	sweepFor, sweepRest = 20 * time.Millisecond, 3
-	sweepPages          = 384 // that such a commit may change
 )
 
 // shrink gathers holes, or gives the disk its room back, whenever much of the file is free, until the store closes.
@@ -40,7 +39,7 @@ func (s *Store) sweep() (done bool) {
 		began := time.Now()
 		err := s.Update(0, func(t *Tx) error {
 			t.dirty = true
-			for start := time.Now(); !sweep.Done && t.Pages() < sweepPages && time.Since(start) < sweepFor; {
+			for start := time.Now(); !sweep.Done && !t.Brimming() && time.Since(start) < sweepFor; {
 				must(t.tx.Sweep(&sweep))
 			}
 			return nil

@@ -14,6 +14,15 @@ const fullPages = 128
 // Full reports whether the commit should take no more writes.
 func (t *Tx) Full() bool { return t.Pages() >= fullPages }
 
+// Brimming is Full for bulk work. Each commit costs a spinning disk two seeks and two flushes, so larger ones get more
+// done. But if each page may need a seek of its own, they would take so long that the host gave up its seats.
+func (t *Tx) Brimming() bool {
+	if t.tx.InRuns() {
+		return t.Pages() >= 4*fullPages
+	}
+	return t.Full()
+}
+
 // Pages is how many of the file's pages the commit has changed so far. Each takes about 16 KiB of heap.
 func (t *Tx) Pages() int64 { return int64(t.tx.Changed()) }
 

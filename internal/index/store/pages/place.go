@@ -71,6 +71,9 @@ func (tx *Tx) pagesToCome() uint64 {
 // mayGrow reports whether the next commit may go to the end of the file although there are free pages.
 func (s *space) mayGrow(end uint64) bool { return s.roomy && !s.shrinking && s.free.count < end/2 }
 
+// InRuns reports whether the commit can count on long runs of pages.
+func (tx *Tx) InRuns() bool { return tx.file.space.mayGrow(tx.base.end) }
+
 // offers reports whether a run is free, and is not being cleared by a sweep.
 func (s *space) offers(r run) bool {
 	for n := r.first; n < r.first+r.count; n++ {
