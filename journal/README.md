@@ -86,6 +86,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Standbys are chosen by rank, awake or not](index-standbys.md)
 - [bbolt, with readers held back until the fsync](index-store.md)
 - [A commit costs what it changes, and the file shrinks](index-free-pages.md)
+- [Why a hot bucket stopped](index-spinning-disks.md)
 - [Parking at night, against late risers declining seats](index-nights.md)
 - [Seat changes that fed an overload](index-overload.md)
 - [Mornings that never ended, and a window for a host's own work](index-mornings.md)
@@ -151,6 +152,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Forms, options, and what fails in ceph/s3-tests](s3-suite.md)
 - [A page should cost a page](listings-snapshots.md)
 - [Only the owner sorts a bucket](listings-owner-only.md)
+- [One way through a whole bucket](listings-one-scan.md)
 - [The last round trips of a small GET and PUT](objects-small-latency.md)
 
 ## Roster and commands

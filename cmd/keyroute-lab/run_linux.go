@@ -161,6 +161,7 @@ type upCmd struct {
 
 	Nodes   string `default:"nodes.json" type:"path" help:"The file that describes the cooperative. It appears once all is ready."`
 	Preload bool   `help:"Store the workload's data sets first."`
+	Members bool   `help:"Give each gateway a member of its own, who is a guest in the others' shared buckets."`
 }
 
 func (c *upCmd) Run(ctx context.Context) error {
@@ -168,6 +169,7 @@ func (c *upCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	opts.Members = c.Members
 	return steer.Hold(ctx, w, opts, c.Preload, c.Nodes)
 }
 

@@ -44,7 +44,9 @@ func (t tapped) Call(ctx context.Context, call rpc.Call) ([]byte, error) {
 	if len(t.bytes) == 0 {
 		t.first = began
 	}
-	t.last = time.Now()
+	if len(reply) > 500 { // and not the look that follows a copy
+		t.last = time.Now()
+	}
 	t.bytes[call.To] += len(call.Body) + len(reply)
 	var request wire.SurveyRequest
 	if call.Method == wire.Survey.Method && codec.Unmarshal(call.Body, &request) == nil {

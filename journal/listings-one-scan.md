@@ -1,0 +1,20 @@
+# One way through a whole bucket
+
+**The problem.** There were three: the changes in parts, a follower of all records, and the look before DeleteBucket. The first two kept every name in memory, 550 MB for a million. `status` listed every key, and gave up at about 250,000.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Keep the follower, with its two trees in a B+tree on disk | Not built. Names arrive in the order of their hashes, so each would cost a page. It also leaves three ways. |
+| Keep no stamps, and replace a whole range when its digest changes | Not built. A snapshot that is made afresh must say what it holds of each name that has changed meanwhile. |
+| **Scan ranges. Keep their stamps in a temporary file, and sort the entries into runs in others.** | The runs are those of snapshots, so a listing lays them over the seats' snapshot or over nothing. |
+
+The same call serves DeleteBucket, where seats leave out tombstones, and `status`, since any range of hashed names is an even sample.
+Exact totals in the snapshot's head would have been better for `status`, but each overwrite would then need its old size, and so a page from the seats.
+
+**What got worse.** A follower used to get just the latest writes, in one round. Now it gets a dozen entries for each change, and takes a round for each level. It is used only while there is no snapshot, or the owner is away.
+The estimate of a bucket's bytes is poor if a few objects hold most of them, so `status` no longer says for certain that such a member's quota is full.
+
+**What failed.** At first two seats that agreed on a range settled it. With one that had missed a write and one that hid its changes, a fresh listing lacked that write, though the third seat showed it. The parts of a backlog had to add up, which caught this.
+Now a round waits a moment for seats that agree, and a name of which any seat shows a higher stamp is read.
