@@ -130,6 +130,9 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Refusing at night: quickly, before the first byte, and not for deleted data](night-refusals.md)
 - [A backup on two volumes](spares-own-volumes.md)
 - [Parity against spare copies](spares-parity.md)
+- [Parity that hosts make](parity-by-hosts.md)
+- [One replicator](repair-one-queue.md)
+- [Repair that a household can afford](repair-affordable.md)
 - [Who decides which blocks get spare copies](spares-ration.md)
 - [Spare copies that follow reads, and only reads](spares-following-reads.md)
 - [Who answers for a third copy](repair-third-copy-duty.md)

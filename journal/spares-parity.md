@@ -35,3 +35,5 @@ about a tenth of a point for want of it.
 - A spare copy becomes a required one when a holder is lost. Parity does not shorten a repair.
 
 If stores turn out to be mostly photos, build 4 + 3 for shared buckets, with the tally telling writers when the budget allows it.
+
+Later, [hosts were given the job](parity-by-hosts.md), which answers the second, third and fourth of these.

@@ -45,6 +45,20 @@ type ID struct {
 	Seq       uint32
 }
 
+// ParityPartition stands in the IDs of the blocks that hold parity. The index has no such partition.
+const ParityPartition = 1<<16 - 1
+
+// IsParity reports whether a block holds parity, which hosts make, and no member's data.
+func (id ID) IsParity() bool { return id.Partition == ParityPartition }
+
+// MaxSize is the most data that the block may have. Parity also covers the headers of the blocks that it is made of.
+func (id ID) MaxSize() int {
+	if id.IsParity() {
+		return MaxSize + LongestHeader
+	}
+	return MaxSize
+}
+
 // Volume is the number of a group of three holders.
 type Volume uint16
 
@@ -94,6 +108,8 @@ type Read struct {
 	// fetched elsewhere. It is called on every byte of the result, possibly from several goroutines.
 	Verify func(offset int, ciphertext []byte) error
 
+	// Foreign means that the reader has no key for the block, so that Verify proves nothing. Its bytes are not cached.
+	Foreign bool
 	Retried bool // it was refused a moment ago, and has waited its turn
 	// Place is told while the bytes move, or wait behind others that do. It may be nil.
 	Place *admit.Request

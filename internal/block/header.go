@@ -23,6 +23,8 @@ const (
 	HeaderSize = bodySize + 64 // without the tail
 	TailSize   = 32 + 64
 
+	LongestHeader = HeaderSize + TailSize
+
 	headerPurpose  = "keyroute block v1"
 	uploadPurpose  = "keyroute block of an upload v1"
 	receiptPurpose = "keyroute block receipt v1"
@@ -96,7 +98,7 @@ func Sign(writer identity.Secret, ref Ref, generation uint64, data []byte) Block
 
 // Verify checks the data and the signature. Whether the writer is admitted is the caller's concern.
 func (b Block) Verify() error {
-	if len(b.Data) != b.Size || b.Size > MaxSize || b.Volume >= layout.Volumes || blake3.Sum256(b.Data) != b.Hash || !b.Signed() {
+	if len(b.Data) != b.Size || b.Size > b.ID.MaxSize() || b.Volume >= layout.Volumes || blake3.Sum256(b.Data) != b.Hash || !b.Signed() {
 		return fmt.Errorf("%w: %s", ErrDamaged, b.Ref)
 	}
 	return nil
@@ -162,7 +164,7 @@ func (h *Header) UnmarshalBinary(in []byte) error {
 	tail := in[HeaderSize:]
 	ref, in := DecodeRef([RefSize]byte(in[1:])), in[1+RefSize:]
 	size := binary.BigEndian.Uint32(in[8:])
-	if size > MaxSize || ref.Volume >= layout.Volumes {
+	if int64(size) > int64(ref.ID.MaxSize()) || ref.Volume >= layout.Volumes {
 		return fmt.Errorf("%w: size or volume out of range", ErrDamaged)
 	}
 	*h = Header{

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/parity"
 	"keyroute.example/keyroute/internal/block/store"
 	indexhost "keyroute.example/keyroute/internal/index/host"
 	"keyroute.example/keyroute/internal/node"
@@ -33,6 +34,8 @@ type Block struct {
 	Spare    bool      `json:"spare,omitempty"`     // it counts towards no promise
 	StandIn  bool      `json:"stand_in,omitempty"`  // it is held for a required host, and goes there when it can
 	HandedOn bool      `json:"handed_on,omitempty"` // it has gone there; listed only with ?handed_on
+	Parity   bool      `json:"parity,omitempty"`    // it is a row of parity, or a list of stripes
+	Stripe   []string  `json:"stripe,omitempty"`    // the blocks that such a row is worked out from
 }
 
 // Location is the reply to GET /v1/locate?bucket=&key=.
@@ -120,6 +123,13 @@ func locate(ctx context.Context, _ *node.Node, g *object.Gateway, name ObjectNam
 	return reply, nil
 }
 
+func stripeNames(stripe parity.Stripe) (names []string) {
+	for _, part := range stripe.Parts {
+		names = append(names, blockName(part.Ref.ID, part.Ref.Volume))
+	}
+	return names
+}
+
 func blocks(n *node.Node, w http.ResponseWriter, r *http.Request) {
 	if n.Host() == nil {
 		refuse(w, errNoHost)
@@ -133,6 +143,7 @@ func blocks(n *node.Node, w http.ResponseWriter, r *http.Request) {
 				err = out.Encode(Block{
 					ID: blockName(info.ID, info.Volume), Volume: uint16(info.Volume), Size: info.Size, Stored: info.Stored, Path: held.Path(info.Ref),
 					Spare: spare, StandIn: !spare && !n.Host().Repair.Requires(info.Volume),
+					Parity: spare && info.ID.IsParity(), Stripe: stripeNames(n.Host().Repair.StripeOf(info.Ref)),
 				})
 			}
 			if err != nil {

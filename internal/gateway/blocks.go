@@ -5,6 +5,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/parity"
 	"keyroute.example/keyroute/internal/block/read"
 	"keyroute.example/keyroute/internal/block/write"
 )
@@ -14,7 +15,7 @@ func newBlocks(cfg Config) block.Blocks {
 		Name: "keyroute_block_events_total", Help: "Where reads were served from, and what went wrong on the way.",
 	}, []string{"event"})
 	count := func(event string) { events.WithLabelValues(event).Inc() }
-	return struct {
+	copies := struct {
 		*read.Reader
 		*write.Writer
 	}{
@@ -24,4 +25,5 @@ func newBlocks(cfg Config) block.Blocks {
 		}),
 		write.New(write.Config{Endpoint: cfg.Endpoint, Roster: cfg.Roster, Secret: cfg.Secret, Log: cfg.Log, Events: count}),
 	}
+	return parity.NewReader(copies, cfg.Endpoint, cfg.Roster, count)
 }

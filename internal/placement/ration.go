@@ -22,6 +22,16 @@ const (
 	// Each further copy saves about a third as many reads as the one before, if a third of the laptops sleep.
 	// So it is worth as much as a copy of something copyCost doublings larger.
 	copyCost = 1.6
+	// ParityShare is the bytes of parity that the ration allows for each byte that it covers.
+	ParityShare = 0.5
+	// Parity saves about as many reads as parityCopies spare copies. For each byte of disk, that is parityEdge
+	// doublings more than the first spare copy saves.
+	parityCopies, parityEdge = 2, 1.5
+	// A restore needs every pack, however seldom each is read. So parity never costs more than ParityCost,
+	// which puts it between a preview's third spare copy and its fourth.
+	ParityCost = 7
+	// A rebuilt read makes many calls, so only uploads of at least leastCovered bytes get parity.
+	leastCovered = 1 << 20
 	// lotSpread, in doublings, lets kinds of equal worth grow together.
 	lotSpread = 0.25
 	// Fewer than evidence reads say little.
@@ -30,7 +40,7 @@ const (
 	gain = 0.15
 	// A new ration spends up to aim of the budget, which leaves room for copies that are on their way out. It stands
 	// while it spends no more than ceiling, and no less than slack below what a new one would.
-	aim, ceiling, slack = 0.96, 0.985, 0.02
+	aim, ceiling, slack = 0.96, 0.97, 0.02
 )
 
 // Kind is a class of uploads that get the same number of spare copies, give or take one.
@@ -46,6 +56,9 @@ func (k Kind) Popular() Kind { return k%sizeKinds + sizeKinds }
 
 // Cost ranks spare copies by size alone: the higher, the fewer reads each byte saves. The first has level zero.
 func (k Kind) Cost(level int) float64 { return float64(k%sizeKinds) + copyCost*float64(level) }
+
+// Coverable reports whether such uploads may have parity.
+func (k Kind) Coverable() bool { return k%sizeKinds >= KindOf(leastCovered) }
 
 // Cell is one lot of one kind. It is below Kinds × Lots.
 type Cell uint16
@@ -68,6 +81,9 @@ type Stock struct {
 	Bytes  map[Cell]int64 `cbor:"1,keyasint,omitempty"`
 	Reads  map[Kind]int64 `cbor:"2,keyasint,omitempty"`
 	Budget int64          `cbor:"3,keyasint,omitempty"` // bytes of spare copies that this data pays for
+	// Unspent is how much less than ParityShare the parity takes that a host has made. It is negative for more.
+	Unspent int64 `cbor:"4,keyasint,omitempty"`
+	Volumes int64 `cbor:"5,keyasint,omitempty"` // that hold uploads large enough for parity
 }
 
 // Add adds another stock to s, or with a sign of -1 takes it off.
@@ -82,12 +98,16 @@ func (s *Stock) Add(other Stock, sign int64) {
 		s.Reads[kind] += sign * reads
 	}
 	s.Budget += sign * other.Budget
+	s.Unspent += sign * other.Unspent
+	s.Volumes += sign * other.Volumes
 }
 
 // Ration says how many spare copies each cell has. The zero value gives none.
 type Ration struct {
-	Steps [Kinds]uint16 `cbor:"1,keyasint"` // one for each lot and copy, in the order of the copies
-	Boost [Kinds]int8   `cbor:"2,keyasint"` // doublings by which reads have changed each kind's worth
+	Steps [Kinds]uint16 `cbor:"1,keyasint"`           // one for each lot and copy, in the order of the copies
+	Boost [Kinds]int8   `cbor:"2,keyasint"`           // doublings by which reads have changed each kind's worth
+	Cover [Kinds]uint8  `cbor:"3,keyasint"`           // how many lots have parity
+	Depth Depth         `cbor:"4,keyasint,omitempty"` // of the groups that share parity; Next leaves it to its caller
 }
 
 // Spares is how many spare copies a cell's blocks have, on that many of a plan's first spare hosts.
@@ -95,36 +115,63 @@ func (r Ration) Spares(c Cell) int {
 	return min((int(r.Steps[c/Lots])+Lots-1-int(c%Lots))/Lots, Spares)
 }
 
+// Covers reports whether a cell's blocks have parity.
+func (r Ration) Covers(c Cell) bool { return int(c%Lots) < int(r.Cover[c/Lots]) }
+
 // Favours reports whether a kind is of popular uploads that are read at least four times as often as the average.
 func (r Ration) Favours(k Kind) bool { return k == k.Popular() && r.Boost[k] >= 2 }
 
-// Spend is the bytes of spare copies that a stock has under the ration.
+// Spend is the bytes of spare copies and parity that a stock has under the ration.
 func (r Ration) Spend(s Stock) (bytes int64) {
 	for cell, held := range s.Bytes {
 		bytes += held * int64(r.Spares(cell))
+		if r.Covers(cell) {
+			bytes += parityOf(held)
+		}
 	}
-	return bytes
+	return bytes - s.Unspent
 }
 
-// Next is the ration to follow r, for a stock whose volumes have so many spare hosts. It never spends more than
+func parityOf(bytes int64) int64 {
+	return int64(ParityShare * float64(bytes))
+}
+
+// Next is the ration to follow r, for a stock in a cooperative of so many homes. It never spends more than
 // the budget. Every change moves data, so it is r itself while that is nearly as good.
-func (r Ration) Next(s Stock, spareHosts int) Ration {
+func (r Ration) Next(s Stock, homes int) Ration {
 	// The first upload to become popular is the most read. Those that follow must not inherit its boost.
 	boost, kept := r.boost(s), r.Boost
 	for kind := sizeKinds; kind < Kinds; kind++ {
 		kept[kind] = min(kept[kind], max(boost[kind], 0))
 	}
-	next := fill(s, spareHosts, kept)
+	next := fill(s, homes, kept)
 	if boost != kept {
-		if other := fill(s, spareHosts, boost); other.beats(next, s) {
+		if other := fill(s, homes, boost); other.beats(next, s) {
 			return other
 		}
 	}
 	spent, budget := float64(r.Spend(s)), float64(s.Budget)
-	if spent > 0 && spent <= ceiling*budget && spent >= float64(next.Spend(s))-slack*budget && int(slices.Max(r.Steps[:])) <= spareHosts*Lots {
+	if spent > 0 && spent <= ceiling*budget && spent >= float64(next.Spend(s))-slack*budget && r.like(next, homes) {
 		return r
 	}
 	return next
+}
+
+// like reports whether r asks for no more hosts than there are, and has parity just if the other has.
+func (r Ration) like(other Ration, homes int) bool {
+	var none [Kinds]uint8
+	return int(slices.Max(r.Steps[:])) <= spareHosts(homes)*Lots && (r.Cover == none) == (other.Cover == none)
+}
+
+func spareHosts(homes int) int { return min(max(homes-Copies, 0), Spares) }
+
+// missed is the share of a cell's misses that the ration leaves.
+func (r Ration) missed(c Cell) float64 {
+	copies := r.Spares(c)
+	if r.Covers(c) {
+		copies += parityCopies
+	}
+	return math.Exp2(-copyCost * float64(copies))
 }
 
 // beats reports whether the reads so far show that r would have saved a share gain of the other's misses, even
@@ -134,8 +181,8 @@ func (r Ration) beats(other Ration, s Stock) bool {
 	for cell := range Cell(Kinds * Lots) {
 		kind, held := cell/Lots, float64(s.Bytes[cell])
 		bytes[kind] += held
-		missed[kind] += held * math.Exp2(-copyCost*float64(r.Spares(cell)))
-		missedByOther[kind] += held * math.Exp2(-copyCost*float64(other.Spares(cell)))
+		missed[kind] += held * r.missed(cell)
+		missedByOther[kind] += held * other.missed(cell)
 	}
 	var saved, all float64
 	for kind := range Kind(Kinds) {
@@ -149,33 +196,61 @@ func (r Ration) beats(other Ration, s Stock) bool {
 	return saved > gain*all
 }
 
-// fill spends the budget on the copies that cost least.
-func fill(s Stock, spareHosts int, boost [Kinds]int8) Ration {
-	next := Ration{Boost: boost}
-	type step struct {
-		cell Cell
-		cost float64
-	}
-	steps := make([]step, 0, Kinds*Lots*spareHosts)
-	for cell := range Cell(Kinds * Lots) { // empty ones too, so that new uploads need no new ration
+// step gives one cell one more spare copy, or parity.
+type step struct {
+	cell   Cell
+	parity bool
+	cost   float64
+}
+
+// steps lists all that a ration with r's boost could give, the cheapest first. Empty cells are among them, so that
+// new uploads need no new ration.
+func (r Ration) steps(homes int) []step {
+	steps := make([]step, 0, Kinds*Lots*(Spares+1))
+	for cell := range Cell(Kinds * Lots) {
 		kind := Kind(cell / Lots)
-		for level := range spareHosts {
-			steps = append(steps, step{cell, kind.Cost(level) - float64(next.Boost[kind]) + lotSpread*float64(cell%Lots)/Lots})
+		boost, spread := float64(r.Boost[kind]), lotSpread*float64(cell%Lots)/Lots
+		had := 0 // what parity is worth already
+		if homes >= ParityHomes && kind.Coverable() {
+			steps = append(steps, step{cell, true, min(kind.Cost(0)-parityEdge-boost, ParityCost) + spread})
+			had = parityCopies
+		}
+		if r.Favours(kind) { // its readers need more lines, and parity gives them none
+			had = 0
+		}
+		for level := range spareHosts(homes) {
+			steps = append(steps, step{cell, false, kind.Cost(had+level) - boost + spread})
 		}
 	}
-	slices.SortFunc(steps, func(a, b step) int { return cmp.Or(cmp.Compare(a.cost, b.cost), cmp.Compare(a.cell, b.cell)) })
-	left := int64(aim * float64(s.Budget))
-	var closed [Kinds]bool // one huge upload that does not fit must not leave the rest of the budget unspent
-	for _, step := range steps {
+	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.cost, b.cost) })
+	return steps
+}
+
+// fill spends the budget on the steps that cost least.
+func fill(s Stock, homes int, boost [Kinds]int8) Ration {
+	next := Ration{Boost: boost}
+	left := int64(aim*float64(s.Budget)) + s.Unspent
+	// One huge upload that does not fit must not leave the rest of the budget unspent.
+	var closedToCopies, closedToParity [Kinds]bool
+	for _, step := range next.steps(homes) {
+		closed, bytes := &closedToCopies, s.Bytes[step.cell]
+		if step.parity {
+			closed, bytes = &closedToParity, parityOf(bytes)
+		}
 		kind := step.cell / Lots
 		twin := (kind + sizeKinds) % Kinds // popular uploads and the rest go together until reads part them
-		if closed[kind] = closed[kind] || closed[twin] && boost[kind] == boost[twin] || s.Bytes[step.cell] > left; !closed[kind] {
-			left -= s.Bytes[step.cell]
+		closed[kind] = closed[kind] || closed[twin] && boost[kind] == boost[twin] || bytes > left
+		switch {
+		case closed[kind] && float64(left) <= slack/2*float64(s.Budget):
+			return next
+		case closed[kind]:
+			continue
+		case step.parity:
+			next.Cover[kind]++
+		default:
 			next.Steps[kind]++
 		}
-		if closed[kind] && float64(left) <= slack/2*float64(s.Budget) {
-			break
-		}
+		left -= bytes
 	}
 	return next
 }

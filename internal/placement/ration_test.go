@@ -43,16 +43,16 @@ func TestRationKeepsToItsBudgetAtAnyMix(t *testing.T) {
 func TestRationFavoursSmallUploadsUntilReadsSayOtherwise(t *testing.T) {
 	const preview, photo, pack = 150_000, 3_000_000, 17_000_000
 	s := stockOf(rand.New(rand.NewPCG(1, 2)), [2]int64{preview, 20_000}, [2]int64{photo, 350}, [2]int64{pack, 900}, [2]int64{2e9, 1})
-	r := Ration{}.Next(s, Spares)
+	r := Ration{}.Next(s, Copies+Spares)
 	if meanSpares(r, preview) < 4 || meanSpares(r, photo) < 1 || meanSpares(r, pack) > 0.1 || r.Spend(s) < s.Budget*9/10 {
 		t.Errorf("by size: %v", r.Steps)
 	}
 	s.Reads = map[Kind]int64{KindOf(preview): 9000, KindOf(photo): 400, KindOf(pack): 200}
-	if r.Next(s, Spares) != r {
+	if r.Next(s, Copies+Spares) != r {
 		t.Error("reads that are roughly as expected moved copies")
 	}
 	s.Reads = map[Kind]int64{KindOf(pack): 10_000}
-	if r = r.Next(s, Spares); meanSpares(r, pack) < 0.7 {
+	if r = r.Next(s, Copies+Spares); meanSpares(r, pack) < 0.7 {
 		t.Errorf("when only packs are read: %v", r.Steps)
 	}
 }
@@ -61,7 +61,7 @@ func TestOneHugeUploadLeavesTheBudgetToOthers(t *testing.T) {
 	const preview, film = 150_000, 2_000_000_000
 	s := stockOf(rand.New(rand.NewPCG(1, 2)), [2]int64{preview, 1000}, [2]int64{film, 1})
 	s.Reads[KindOf(film)] = 1_000_000
-	if r := (Ration{}).Next(s, Spares); meanSpares(r, preview) != Spares {
+	if r := (Ration{}).Next(s, Copies+Spares); meanSpares(r, preview) != Spares {
 		t.Errorf("%v", r.Steps)
 	}
 }
@@ -75,9 +75,9 @@ func TestAFilmThatIsReadMoreForEachByteOutranksPreviews(t *testing.T) {
 		s.Bytes[CellOf(popular, 0, seq)] += 1 << 20
 	}
 	s.Budget += film * 3 / 4
-	r := Ration{}.Next(s, Spares)
+	r := Ration{}.Next(s, Copies+Spares)
 	s.Reads = map[Kind]int64{KindOf(preview): 90, popular: 110}
-	if r = r.Next(s, Spares); r.Steps[popular] < Lots {
+	if r = r.Next(s, Copies+Spares); r.Steps[popular] < Lots {
 		t.Errorf("%v", r.Steps)
 	}
 }
@@ -88,7 +88,7 @@ func TestChanceMovesNoCopies(t *testing.T) {
 	for seed := range uint64(30) {
 		random := rand.New(rand.NewPCG(seed, 3))
 		s := stockOf(random, sizes...)
-		r := Ration{}.Next(s, Spares)
+		r := Ration{}.Next(s, Copies+Spares)
 		for range 30 {
 			for range 10 { // every upload is as likely as any other
 				n := random.Int64N(1300)
@@ -99,7 +99,7 @@ func TestChanceMovesNoCopies(t *testing.T) {
 					}
 				}
 			}
-			if r.Next(s, Spares) != r {
+			if r.Next(s, Copies+Spares) != r {
 				t.Fatalf("seed %d: %v moved copies", seed, s.Reads)
 			}
 		}
@@ -115,12 +115,12 @@ func TestBecomingPopularMovesNoCopiesByItself(t *testing.T) {
 	for _, v := range volumes {
 		s.Bytes[CellOf(kind, uint16(v), 0)] += archive
 	}
-	r := Ration{}.Next(s, Spares)
+	r := Ration{}.Next(s, Copies+Spares)
 	for _, v := range volumes {
 		from, to := CellOf(kind, uint16(v), 0), CellOf(kind.Popular(), uint16(v), 15)
 		s.Bytes[from], s.Bytes[to] = s.Bytes[from]-archive, s.Bytes[to]+archive
 		s.Reads[kind], s.Reads[kind.Popular()] = s.Reads[kind]-11, s.Reads[kind.Popular()]+13
-		if r.Spares(from) != r.Spares(to) || r.Next(s, Spares) != r {
+		if r.Spares(from) != r.Spares(to) || r.Next(s, Copies+Spares) != r {
 			t.Fatalf("copies moved at %v", s.Reads)
 		}
 	}

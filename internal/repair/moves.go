@@ -20,8 +20,8 @@ type ranker struct {
 	uncounted []identity.Key
 }
 
-func (f *fetcher) newRanker(o outlook, v block.Volume, lists map[identity.Key]listing, uncounted []identity.Key) ranker {
-	r := ranker{outlook: o, uncounted: uncounted}
+func (f *fetcher) newRanker(o outlook, v block.Volume, lists map[identity.Key]listing, liars []identity.Key) ranker {
+	r := ranker{outlook: o, uncounted: liars}
 	if !placement.FollowsHabits(o.view) {
 		return r
 	}
@@ -29,7 +29,8 @@ func (f *fetcher) newRanker(o outlook, v block.Volume, lists map[identity.Key]li
 	// A sleep must not turn a move into a repair, so a silent host counts. But a displaced one may have handed its
 	// blocks on long ago. Just after a loss, only the copies that are seen count.
 	if !f.justBereaved(o, v) && !f.schedule.blank.Load() {
-		r.presumed = slices.DeleteFunc(append(o.ranking(v, placement.Copies), r.displaced...), func(host identity.Key) bool {
+		hosts := append(o.ranking(v, placement.Copies), r.displaced...)
+		r.presumed = slices.DeleteFunc(hosts, func(host identity.Key) bool {
 			_, answered := lists[host]
 			return answered || host == f.self
 		})
@@ -61,11 +62,11 @@ func (r ranker) moves(w *want) bool {
 	if w.mending || !placement.FollowsHabits(r.view) {
 		return false
 	}
-	keepers := slices.DeleteFunc(slices.Concat(w.sources, r.presumed), func(key identity.Key) bool {
+	counted := slices.DeleteFunc(slices.Concat(w.sources, r.presumed), func(key identity.Key) bool {
 		host, _ := r.view.Device(key)
 		return host.Weight == 0 || r.gone[key] || slices.Contains(r.uncounted, key)
 	})
-	displaced := slices.ContainsFunc(keepers, func(host identity.Key) bool { return slices.Contains(r.displaced, host) })
+	displaced := func(host identity.Key) bool { return slices.Contains(r.displaced, host) }
 	// Any other young block is with a stand-in, and goes to its holder at once.
-	return r.homes(keepers) >= placement.Copies && (displaced || w.Age == old)
+	return r.homes(counted) >= placement.Copies && (slices.ContainsFunc(counted, displaced) || w.Age == old)
 }

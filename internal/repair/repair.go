@@ -101,7 +101,7 @@ func Open(cfg Config) *Service {
 	s.meters = newMeters(s)
 	s.replicator = transfer.Open(transfer.Config{
 		Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Day: time.Duration(cfg.Timers.Generation),
-		Read: s.read, Sent: s.meters.noteSent,
+		Read: s.readToSend, Sent: s.meters.noteSent,
 	})
 	load(s.lossesPath(), &s.losses.file)
 	load(s.shortPath(), &s.short.file)
@@ -164,7 +164,11 @@ func Open(cfg Config) *Service {
 // Run works until ctx ends. Failures are logged and tried again, as nobody is there to be told.
 func (s *Service) Run(ctx context.Context) {
 	var work sync.WaitGroup
-	for _, part := range []func(context.Context){s.court.Run, s.reconcile, s.handOn, s.scrub, s.keepDamage, s.collect, s.salvage, s.spares.Run, s.cfg.Blocks.Report} {
+	parts := []func(context.Context){
+		s.court.Run, s.reconcile, s.handOn, s.scrub, s.keepDamage, s.collect, s.salvage, s.spares.Run,
+		s.cfg.Blocks.Report,
+	}
+	for _, part := range parts {
 		work.Go(func() { part(ctx) })
 	}
 	work.Wait()

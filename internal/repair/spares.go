@@ -2,26 +2,51 @@ package repair
 
 import (
 	"context"
+	"maps"
+	"slices"
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/parity"
+	"keyroute.example/keyroute/internal/placement"
+	"keyroute.example/keyroute/internal/repair/queue"
 	"keyroute.example/keyroute/internal/repair/spare"
 	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/pace"
 )
 
 func (s *Service) openSpares() {
 	s.spares = spare.Open(spare.Config{
 		Dir: s.cfg.Dir, Share: s.cfg.Spare, Routine: max(time.Duration(s.cfg.Timers.Reconcile), retry.Max), Shelf: s.cfg.Shelf, Repair: forSpares{s}, Index: s.cfg.Namer, Replans: s.replans,
-		Replicator: s.replicator,
-		Endpoint:   s.cfg.Endpoint, Roster: s.cfg.Roster, Presence: s.cfg.Presence, Log: s.cfg.Log, Metrics: s.cfg.Metrics,
+		Replicator: s.replicator, Secret: s.cfg.Secret,
+		Endpoint: s.cfg.Endpoint, Roster: s.cfg.Roster, Presence: s.cfg.Presence, Log: s.cfg.Log, Metrics: s.cfg.Metrics,
 	})
 }
 
 // Requires reports whether this host is one of a volume's required hosts.
 func (s *Service) Requires(v block.Volume) bool { return s.outlook().holds(v, s.self) }
 
+// StripeOf is spare.Service.StripeOf.
+func (s *Service) StripeOf(ref block.Ref) parity.Stripe { return s.spares.StripeOf(ref) }
+
+// readToSend returns a block that another host pulls.
+func (s *Service) readToSend(ref block.Ref) (block.Block, error) {
+	b, err := s.read(ref)
+	if err != nil && ref.ID.IsParity() {
+		return s.spares.Parity(ref)
+	}
+	return b, err
+}
+
 // forSpares is the service as package spare sees it.
 type forSpares struct{ *Service }
+
+func (s forSpares) LongGone() placement.Gone {
+	ages, gone := s.lossAges(), maps.Clone(s.court.Gone())
+	holiday := unreachedWaits * time.Duration(s.cfg.Timers.RepairWait)
+	maps.DeleteFunc(gone, func(host identity.Key, _ bool) bool { return ages[host] < holiday })
+	return gone
+}
 
 func (s forSpares) Lacks(v block.Volume) bool {
 	s.fetcher.mu.Lock()
@@ -32,4 +57,18 @@ func (s forSpares) Lacks(v block.Volume) bool {
 func (s forSpares) Adopt(ctx context.Context, b block.Block) error {
 	defer s.schedule.later(b.Volume, changeWait) // the other holders may lack it
 	return s.cfg.Blocks.Adopt(ctx, identity.Key{}, b)
+}
+
+func (s forSpares) Revive(ctx context.Context, b block.Block) error {
+	ctx, cancel := context.WithTimeout(ctx, queue.OrderPatience)
+	defer cancel()
+	taken, failed := false, block.ErrAsleep
+	for _, holder := range slices.DeleteFunc(s.outlook().ranking(b.Volume, placement.Copies), s.cfg.Presence.Asleep) {
+		_, failed = s.cfg.Blocks.Push(ctx, holder, b, pace.Repair)
+		taken = taken || failed == nil
+	}
+	if taken {
+		return nil
+	}
+	return failed
 }

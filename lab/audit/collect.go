@@ -69,6 +69,7 @@ type Copy struct {
 	Size     int64     `json:"size"`
 	Spare    bool      `json:"spare,omitempty"`    // it counts towards no promise
 	Parity   bool      `json:"parity,omitempty"`   // it is worked out from several blocks, and a copy of none
+	Stripe   []string  `json:"stripe,omitempty"`   // those blocks
 	StandIn  bool      `json:"stand_in,omitempty"` // it will be handed on to the host that should have it
 	HandedOn bool      `json:"handed_on,omitempty"`
 	Stored   time.Time `json:"stored,omitzero"` // by the machine's clock, without the device's skew

@@ -1,7 +1,6 @@
 package audit
 
 import (
-	"slices"
 	"time"
 
 	"keyroute.example/keyroute/lab/workload"
@@ -10,13 +9,13 @@ import (
 // Holders knows where objects were found, and when those devices were away. The zero value knows of no object.
 type Holders struct {
 	objects map[int]Object
-	copies  placement
+	sources sources
 	away    workload.Absences
 }
 
-// NewHolders counts spare and lent copies, and no parity.
+// NewHolders counts spare and lent copies, and parity.
 func NewHolders(p *workload.Plan, e Evidence, away workload.Absences) Holders {
-	return Holders{e.Objects, place(p, e), away}
+	return Holders{e.Objects, findSources(p, e), away}
 }
 
 // Away reports whether some of an object's bytes had no copy awake at any time in a span.
@@ -34,8 +33,7 @@ func (h Holders) Away(key int, offset, length int64, from, to time.Duration) boo
 		first := plain(passed)
 		passed += b.Size
 		needed := length == object.Size || first+doubt < offset+length && offset+doubt < plain(passed)
-		awake := slices.ContainsFunc(h.copies[b.ID], func(c placed) bool { return !h.away.Throughout(c.device, from, to) })
-		if needed && !awake {
+		if needed && !h.sources.readable(b.ID, func(device int) bool { return !h.away.Throughout(device, from, to) }) {
 			return true
 		}
 	}

@@ -38,21 +38,21 @@ func (nights Nights) String() string {
 	return strings.Join(text, ", ")
 }
 
-// storedObject is the laptops that hold each block of an object.
+// storedObject is the blocks of an object.
 type storedObject struct {
 	bucket int
-	blocks [][]placed
+	blocks []Copy
 }
 
-// UnreadableShares works the nights out from where the evidence found the blocks, spare copies included.
+// UnreadableShares works the nights out from where the evidence found the blocks, with spare copies and parity.
 func UnreadableShares(p *workload.Plan, e Evidence) (nights Nights) {
-	copies := place(p, e)
+	found := findSources(p, e)
 	datasets := make([][]storedObject, len(p.Workload.Datasets))
 	for key, object := range e.Objects {
 		o := storedObject{bucket: p.Keys[key].Bucket}
 		for _, b := range object.Blocks {
-			if len(copies[b.ID]) > 0 { // a block with none is a violation, not a matter of sleep
-				o.blocks = append(o.blocks, copies[b.ID])
+			if len(found.copies[b.ID]) > 0 { // a block with none is a violation, not a matter of sleep
+				o.blocks = append(o.blocks, b)
 			}
 		}
 		if dataset := p.Buckets[o.bucket].Dataset; len(o.blocks) > 0 {
@@ -62,7 +62,7 @@ func UnreadableShares(p *workload.Plan, e Evidence) (nights Nights) {
 	for i, objects := range datasets {
 		for _, share := range sleepingShares {
 			if len(objects) > 0 {
-				night := drawNights(p, objects, share)
+				night := drawNights(p, found, objects, share)
 				night.Dataset = p.Workload.Datasets[i].Name
 				nights = append(nights, night)
 			}
@@ -71,7 +71,7 @@ func UnreadableShares(p *workload.Plan, e Evidence) (nights Nights) {
 	return nights
 }
 
-func drawNights(p *workload.Plan, objects []storedObject, share float64) Night {
+func drawNights(p *workload.Plan, found sources, objects []storedObject, share float64) Night {
 	r := p.Rand("nights", share)
 	var lostObjects, lostBytes, allBytes, wholeBuckets, allBuckets int64
 	for range nightDraws {
@@ -82,9 +82,10 @@ func drawNights(p *workload.Plan, objects []storedObject, share float64) Night {
 		broken := map[int]bool{}
 		for _, o := range objects {
 			lost := false
-			for _, copies := range o.blocks {
-				if allBytes += copies[0].Size; !slices.ContainsFunc(copies, func(c placed) bool { return awake[c.device] }) {
-					lost, lostBytes = true, lostBytes+copies[0].Size
+			for _, b := range o.blocks {
+				allBytes += b.Size
+				if !found.readable(b.ID, func(device int) bool { return awake[device] }) {
+					lost, lostBytes = true, lostBytes+b.Size
 				}
 			}
 			if broken[o.bucket] = broken[o.bucket] || lost; lost {

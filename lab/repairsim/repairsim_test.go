@@ -21,8 +21,8 @@ func TestSpreadTakesAtLeastTheTimeOfAllUplinks(t *testing.T) {
 }
 
 func TestLongerWaitsCopyLessAndRiskMore(t *testing.T) {
-	short, long := Waits(1, 6*time.Hour, 5), Waits(1, 336*time.Hour, 5)
-	if short.NeededTB != long.NeededTB || short.NeedlessTB < 100*long.NeedlessTB || short.OneCopy >= long.OneCopy {
+	short, long := Waits(1, Patience{12, 12, 12}, 5), Waits(1, Patience{336, 336, 336}, 5)
+	if short.NeededGB != long.NeededGB || short.NeedlessGB < 100*long.NeedlessGB || short.LossChance >= long.LossChance {
 		t.Errorf("%+v\n%+v", short, long)
 	}
 }
@@ -31,5 +31,15 @@ func TestBackupsRestoreAtNight(t *testing.T) {
 	n := Nights(1, Design{Own: true, Spare: 0.75})
 	if n.Restores[0] < 0.95 || n.PreviewFails[0] > 0.0005 || n.PreviewFails[1] > 0.01 || n.Spares > 0.75 {
 		t.Errorf("%+v", n)
+	}
+}
+
+func TestParityFinishesMoreRestoresThanSpareCopies(t *testing.T) {
+	mix := Mix{Scale: 0.1, Spare: 0.75, Months: 1, Losses: 0.02, Deletes: 0.01}
+	copies := Protect(1, mix, 50)
+	mix.Parity = true
+	parity := Protect(1, mix, 50)
+	if 1-parity.Restores[0] > (1-copies.Restores[0])/3 || parity.Exposed > copies.Exposed/3 {
+		t.Errorf("%+v\n%+v", copies, parity)
 	}
 }

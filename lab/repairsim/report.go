@@ -10,8 +10,9 @@ import (
 )
 
 const (
-	seeds = 10
-	years = 200
+	seeds  = 10
+	years  = 200
+	nights = 300
 )
 
 // Report prints every model's table. rate is the bytes a second that a home gives to repair.
@@ -34,18 +35,48 @@ func Report(out io.Writer, rate float64) error {
 		row("%s\t%s\t%s\t%s", senders, spanOf(s, "%.1f", func(s Spreading) float64 { return s.Took.Hours() }),
 			spanOf(s, "%.2f", func(s Spreading) float64 { return s.Busiest }), spanOf(s, "%.2f", func(s Spreading) float64 { return s.Relayed }))
 	}
-	row("\nwait, hours\tneeded TB a year\tneedless TB\tTB-hours on one copy\tchance of losing a volume")
-	for _, hours := range []time.Duration{1, 6, 12, 24, 36, 48, 72, 168, 336} {
-		y := Waits(1, hours*time.Hour, years)
-		row("%d\t%.0f\t%.0f\t%.2f\t%.3f%%", int(hours), y.NeededTB, y.NeedlessTB, y.OneCopy, 100*y.LossChance)
-	}
 	row("\ndesign\tpreviews unreadable, %% at 30/50/70%% asleep\t11 GB restores, %%\tvolumes\tfullest disk\tdeviation\tspare bytes\ta tenth die: backups harmed\tby")
 	for _, d := range []Design{{"three copies", false, 0}, {"spares", false, 0.75}, {"own volumes", true, 0}, {"own volumes and spares", true, 0.75}} {
 		n := Nights(1, d)
 		row("%s\t%s\t%s\t%.1f\t%.2f\t%.3f\t%.2f\t%.2f%%\t%.1f%%", d.Name, percents(n.PreviewFails[:]), percents(n.Restores[:]),
 			n.Volumes, n.Fullest, n.Deviation, n.Spares, 100*n.Harmed, 100*n.Harm)
 	}
+	reportTown(row)
 	return table.Flush()
+}
+
+// reportTown prints the tables for the second target.
+func reportTown(row func(format string, args ...any)) {
+	row("\n100 TB: hours for a laptop, a home, a second holder" +
+		"\tneeded GB a month\tneedless GB\tsome volume loses three copies")
+	for _, p := range []Patience{
+		{24, 24, 24}, {36, 36, 36}, {48, 48, 48}, {72, 72, 72}, {288, 288, 288},
+		{48, 48, 12}, {72, 72, 12}, {72, 72, 36}, {288, 288, 12}, {288, 288, 36}, {48, 288, 48}, {36, 288, 36},
+	} {
+		y := Waits(1, p, years)
+		row("%g, %g, %g\t%.0f\t%.0f\t%.2f%%", p.Laptop, p.Home, p.Second, y.NeededGB, y.NeedlessGB, 100*y.LossChance)
+	}
+	row("\nhours from the verdict to the night\tTB of the largest home\thours to three copies")
+	for _, hours := range []time.Duration{0, 2, 4, 16} {
+		runs := overSeeds(func(seed uint64) [2]float64 {
+			terabytes, took := LostHome(seed, hours*time.Hour)
+			return [2]float64{terabytes, took.Hours()}
+		})
+		row("%d\t%s\t%s", int(hours), spanOf(runs, "%.1f", func(r [2]float64) float64 { return r[0] }),
+			spanOf(runs, "%.1f", func(r [2]float64) float64 { return r[1] }))
+	}
+	row("\nhabits\tspare\tparity\tmonths\tpreviews unreadable, %% at 30%%/50%%/two thirds by habit\trestores, %%" +
+		"\tvolumes exposed\tGB a home at first\tand in a month")
+	for _, steady := range []float64{0, 1.0 / 3} {
+		for _, mix := range []Mix{
+			{}, {Spare: 0.75, Months: 6}, {Spare: 0.75, Parity: true}, {Spare: 0.75, Parity: true, Months: 6},
+		} {
+			mix.Scale, mix.Steady, mix.Losses, mix.Deletes = 1, steady, 0.02, 0.01
+			p := Protect(1, mix, nights)
+			row("%t\t%g\t%t\t%d\t%s\t%s\t%.1f%%\t%.0f\t%.0f", steady > 0, mix.Spare, mix.Parity, mix.Months,
+				percents(p.PreviewFails[:]), percents(p.Restores[:]), 100*p.Exposed, p.FirstGB, p.SentGB)
+		}
+	}
 }
 
 func overSeeds[T any](run func(seed uint64) T) (results []T) {

@@ -428,5 +428,5 @@ func decodeRecord(in []byte) (Info, bool) {
 	return Info{
 		Ref: ref, Generation: binary.BigEndian.Uint64(in), Size: int(size),
 		Stored: time.Unix(0, int64(binary.BigEndian.Uint64(in[12:]))), account: account(in[20:]),
-	}, size <= block.MaxSize
+	}, int64(size) <= int64(ref.ID.MaxSize())
 }

@@ -12,7 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"keyroute.example/keyroute/internal/block"
-	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/repair/queue"
 	"keyroute.example/keyroute/internal/repair/transfer"
@@ -33,34 +33,22 @@ const (
 type fetcher struct {
 	Config
 	room                *room
-	replans             chan struct{}
 	received, collected prometheus.Counter
 }
 
 func newFetcher(cfg Config) *fetcher {
 	metrics := promauto.With(cfg.Metrics)
 	f := &fetcher{
-		Config: cfg, replans: make(chan struct{}, 1),
+		Config: cfg,
 		received: metrics.NewCounter(prometheus.CounterOpts{
 			Name: "keyroute_spare_received_bytes_total", Help: "Bytes of spare copies fetched.",
 		}),
 		collected: metrics.NewCounter(prometheus.CounterOpts{
-			Name: "keyroute_spare_dropped_bytes_total", Help: "Bytes of spare copies that their sponsors no longer list.",
+			Name: "keyroute_spare_dropped_bytes_total",
+			Help: "Bytes of spare copies that their sponsors no longer list.",
 		}),
 	}
 	f.room = newRoom(cfg, f.add)
-	offerMethod.Handle(cfg.Endpoint, func(_ context.Context, from identity.Key, o offer) (struct{}, error) {
-		for _, v := range o.Volumes {
-			if v >= layout.Volumes {
-				return struct{}{}, errNotNow
-			}
-			if hosts := f.hosts(v); slices.Index(hosts, from) != 0 || slices.Index(hosts, cfg.Endpoint.Self()) < placement.Copies {
-				return struct{}{}, errNotNow
-			}
-			f.addAfter(v, 0, slices.Contains(o.Popular, v))
-		}
-		return struct{}{}, nil
-	})
 	return f
 }
 
@@ -68,7 +56,7 @@ func (f *fetcher) add(v block.Volume) { f.addAfter(v, 0, false) }
 
 // addAfter makes a volume due, after a wait if its sponsor must be asked.
 func (f *fetcher) addAfter(v block.Volume, wait time.Duration, popular bool) {
-	need := queue.Need{Key: queue.KeyOf(queue.Spares, v), Rank: queue.Spare}
+	need := queue.Need{Key: queue.KeyOf(queue.Spares, v), Rank: queue.Spare, Outdates: true}
 	if popular {
 		need.Rank = queue.Popular
 	}
@@ -78,32 +66,6 @@ func (f *fetcher) addAfter(v block.Volume, wait time.Duration, popular bool) {
 	}
 	j := &job{fetcher: f, volume: v}
 	f.Replicator.Add(need, transfer.Work{Plan: j.plan, Store: j.store})
-}
-
-func (f *fetcher) pending() int {
-	_, workable := f.Replicator.Jobs(queue.Spares)
-	return workable
-}
-
-// run checks every volume that has spare copies here or is to get some: at the start, after each change of the
-// roster or the verdicts, and as a routine.
-func (f *fetcher) run(ctx context.Context) {
-	for ctx.Err() == nil {
-		volumes := map[block.Volume]bool{}
-		jobs, _ := f.Replicator.Jobs(queue.Spares)
-		for _, key := range jobs {
-			volumes[block.Volume(key.Number)] = true
-		}
-		for info, err := range f.Shelf.Spares.All() {
-			if err == nil {
-				volumes[info.Volume] = true
-			}
-		}
-		for v := range volumes {
-			f.addAfter(v, newSponsorWait, false)
-		}
-		wake.AfterOr(ctx, f.Routine, f.replans)
-	}
 }
 
 // job brings the spare copies of one volume up to date.
@@ -132,7 +94,8 @@ func (j *job) plan(ctx context.Context) queue.Plan {
 	}
 	// Popular uploads go first, and then the smallest.
 	slices.SortFunc(lacking, func(a, b entry) int {
-		return cmp.Or(a.order()-b.order(), slices.Compare(a.ID.Upload[:], b.ID.Upload[:]), cmp.Compare(a.ID.Seq, b.ID.Seq))
+		byUpload := slices.Compare(a.ID.Upload[:], b.ID.Upload[:])
+		return cmp.Or(a.order()-b.order(), byUpload, cmp.Compare(a.ID.Seq, b.ID.Seq))
 	})
 	var plan queue.Plan
 	j.costs = map[block.ID]float64{}
@@ -164,7 +127,7 @@ func (c Config) sources(hosts []identity.Key) []identity.Key {
 // prune deletes the spare copies that a sponsor does not list, and returns those that this host lacks.
 // With no sponsor it deletes all.
 func (j *job) prune(ctx context.Context, sponsor identity.Key) ([]entry, error) {
-	held, err := j.Shelf.Spares.List(j.volume)
+	held, err := j.copies(j.volume)
 	if err != nil {
 		return nil, err
 	}
@@ -199,7 +162,7 @@ func (j *job) prune(ctx context.Context, sponsor identity.Key) ([]entry, error) 
 
 func (j *job) store(_ context.Context, _ identity.Key, b block.Block) error {
 	member, known := j.Roster.Current().Owner(b.Writer)
-	if !known || !b.OwnsName() {
+	if !known || !b.OwnsName() || b.ID.IsParity() {
 		return block.ErrDamaged
 	}
 	if !j.room.admits(j.costs[b.ID]) {
@@ -214,9 +177,15 @@ func (j *job) store(_ context.Context, _ identity.Key, b block.Block) error {
 	return nil
 }
 
+// copies lists the spare copies of a volume, without any parity that is stored under its number.
+func (f *fetcher) copies(v block.Volume) ([]store.Info, error) {
+	held, err := f.Shelf.Spares.List(v)
+	return slices.DeleteFunc(held, func(info store.Info) bool { return info.ID.IsParity() }), err
+}
+
 // promote moves a volume's spare copies to the required store. Any that it refuses stay, as they may be the last.
 func (f *fetcher) promote(ctx context.Context, v block.Volume) {
-	held, _ := f.Shelf.Spares.List(v) // repair fetches whatever is missed here
+	held, _ := f.copies(v) // repair fetches whatever is missed here
 	for _, info := range held {
 		b, err := f.Shelf.Spares.Get(info.Ref)
 		if err == nil && f.Repair.Adopt(ctx, b) == nil || errors.Is(err, block.ErrDamaged) {

@@ -34,7 +34,8 @@ type deleted map[block.ID]bool
 
 func uploadOf(id block.ID) block.ID { return block.ID{Partition: id.Partition, Upload: id.Upload} }
 
-func (d deleted) has(info store.Info) bool { return d[uploadOf(info.ID)] }
+// has also takes a block that a member has given a name of parity for deleted, as no record can name that.
+func (d deleted) has(info store.Info) bool { return d[uploadOf(info.ID)] || info.ID.IsParity() }
 
 // recount asks the index about every upload that this host sponsors. What a partition does not answer stays as
 // it was. It also returns how many uploads there are.

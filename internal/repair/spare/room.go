@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/parity"
 	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/wake"
@@ -140,10 +141,23 @@ func (r *room) each(visit func(store.Info, float64)) {
 		if err != nil {
 			continue
 		}
+		if info.ID.IsParity() {
+			visit(info, parityCost(info.ID))
+			continue
+		}
 		if len(held) > 0 && held[0].Volume != info.Volume {
 			flush()
 		}
 		held = append(held, info)
 	}
 	flush()
+}
+
+// parityCost has a manifest outlast its rows, which are of no use without it.
+func parityCost(id block.ID) float64 {
+	_, _, isRow := parity.RowOf(id)
+	if isRow {
+		return placement.ParityCost
+	}
+	return math.Nextafter(placement.ParityCost, 0)
 }

@@ -27,6 +27,8 @@ const (
 	busyGap, busySpread, surveyTime = 5 * time.Second, time.Minute, 4 * time.Millisecond
 	// maxEntries keeps a list inside one message. The rest follows when the caller asks again.
 	maxEntries = 100_000
+	// untold stands for the sum that a host was told of, if it is to be told again.
+	untold = 1
 )
 
 // sponsor looks after the spare copies of the volumes whose first holder this host is.
@@ -51,19 +53,25 @@ type sponsor struct {
 	working  bool
 	sleepers []identity.Key // spare hosts to tell when they wake
 	demand   demand
+	unspent  int64 // by this host as a maker of parity
 }
 
+// slot is a spare host of a volume, or the maker of a group that covers it.
 type slot struct {
 	volume block.Volume
 	host   identity.Key
+	maker  bool
+	group  placement.Group
 }
 
 func newSponsor(cfg Config) *sponsor {
 	s := &sponsor{
-		Config: cfg, wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1), told: map[slot]uint64{}, stale: map[block.Volume]bool{}, staleAll: true, recountDue: true,
+		Config: cfg, wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1), told: map[slot]uint64{},
+		stale: map[block.Volume]bool{}, staleAll: true, recountDue: true,
 		demand: demand{uploads: map[block.UploadID]*interest{}},
 	}
 	listMethod.Handle(cfg.Endpoint, s.serveList)
+	lacksMethod.Handle(cfg.Endpoint, s.serveLacks)
 	nudgeMethod.Handle(cfg.Endpoint, func(_ context.Context, from identity.Key, _ struct{}) (struct{}, error) {
 		if from == s.tallier(cfg.Endpoint.Self()) {
 			s.update(func() {
@@ -91,6 +99,21 @@ func (s *sponsor) changed(v block.Volume) {
 	if s.place(v) == 0 {
 		s.update(func() { s.stale[v] = true })
 	}
+}
+
+func (s *sponsor) setUnspent(bytes int64) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if bytes != s.unspent {
+		s.unspent, s.nudged = bytes, true
+		wake.Signal(s.wake)
+	}
+}
+
+func (s *sponsor) depth() placement.Depth {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.ration.Depth
 }
 
 func (s *sponsor) replan() { s.update(func() { s.staleAll = true }) }
@@ -140,7 +163,9 @@ func (s *sponsor) run(ctx context.Context) {
 	for s.awaitRound(ctx) {
 		if !time.Now().Before(routineAt) { // a spare host may have lost its disk, or found room
 			routineAt = time.Now().Add(s.Routine)
-			maps.DeleteFunc(s.told, func(_ slot, sum uint64) bool { return sum != 0 })
+			for at := range s.told {
+				s.told[at] = untold
+			}
 			s.recountDue = true
 		}
 		if s.recountDue && !time.Now().Before(s.restUntil) {
@@ -211,12 +236,15 @@ func (s *sponsor) report(ctx context.Context) bool {
 	stale, all, surveys := s.stale, s.staleAll, map[block.Volume]*survey{}
 	maps.Copy(surveys, s.surveys)
 	s.stale, s.staleAll, s.nudged = map[block.Volume]bool{}, false, false
-	stock := placement.Stock{Bytes: map[placement.Cell]int64{}, Reads: s.demand.report()}
+	stock := placement.Stock{Bytes: map[placement.Cell]int64{}, Reads: s.demand.report(), Unspent: s.unspent}
 	s.mu.Unlock()
 
 	s.resurvey(surveys, stale, all)
 	var bytes int64
 	for _, in := range surveys {
+		if in.has(placement.Kind.Coverable) {
+			stock.Volumes++
+		}
 		for cell, total := range in.cells {
 			stock.Bytes[cell], bytes = stock.Bytes[cell]+total.bytes, bytes+total.bytes
 		}
@@ -279,13 +307,18 @@ func (s *sponsor) offer(ctx context.Context) (done bool) {
 		sums[at] = 0
 	}
 	for v, in := range surveys {
-		hosts, levels := s.hosts(v), in.sums(ration)
+		hosts := s.hosts(v)
 		for level, host := range hosts[min(len(hosts), placement.Copies):] {
-			sums[slot{v, host}] = levels[level]
+			sums[slot{volume: v, host: host}] = in.sum(copiesAt(ration, level))
+		}
+		covered := in.sum(ration.Covers)
+		if covered != 0 {
+			group := ration.Depth.Group(uint16(v))
+			sums[slot{v, s.makerOf(group), true, group}] = covered
 		}
 	}
 	var sleepers []identity.Key
-	offers := map[identity.Key]offer{}
+	offers := map[identity.Key][]slot{}
 	for at, sum := range sums {
 		if sum == s.told[at] {
 			continue
@@ -294,12 +327,8 @@ func (s *sponsor) offer(ctx context.Context) (done bool) {
 			sleepers = append(sleepers, at.host)
 			continue
 		}
-		if hosts := s.hosts(at.volume); slices.Index(hosts, s.Endpoint.Self()) == 0 && slices.Index(hosts, at.host) >= placement.Copies {
-			o := offers[at.host]
-			if o.Volumes = append(o.Volumes, at.volume); surveys[at.volume] != nil && surveys[at.volume].has(ration.Favours) {
-				o.Popular = append(o.Popular, at.volume)
-			}
-			offers[at.host] = o
+		if s.stands(at) {
+			offers[at.host] = append(offers[at.host], at)
 		} else {
 			delete(s.told, at)
 		}
@@ -309,16 +338,17 @@ func (s *sponsor) offer(ctx context.Context) (done bool) {
 		mu    sync.Mutex
 	)
 	group.SetLimit(calls)
-	for host, o := range offers {
+	for host, slots := range offers {
 		group.Go(func() error {
+			o := offerOf(slots, surveys, ration)
 			if _, err := offerMethod.Call(ctx, s.Endpoint, rpc.Call{To: host, Class: pace.Copy, Punch: true}, o); err != nil {
 				s.Log.Debug("cannot offer spare copies", "host", host.Short(), "err", err)
 				return err
 			}
 			mu.Lock()
 			defer mu.Unlock()
-			for _, v := range o.Volumes {
-				if at := (slot{v, host}); sums[at] == 0 {
+			for _, at := range slots {
+				if sums[at] == 0 {
 					delete(s.told, at)
 				} else {
 					s.told[at] = sums[at]
@@ -334,6 +364,32 @@ func (s *sponsor) offer(ctx context.Context) (done bool) {
 	return err == nil
 }
 
+// stands reports whether this host sponsors a slot's volume, and the slot's host still has that role.
+func (s *sponsor) stands(at slot) bool {
+	hosts := s.hosts(at.volume)
+	if first(hosts) != s.Endpoint.Self() {
+		return false
+	}
+	if at.maker {
+		return s.makerOf(at.group) == at.host
+	}
+	return slices.Index(hosts, at.host) >= placement.Copies
+}
+
+func offerOf(slots []slot, surveys map[block.Volume]*survey, ration placement.Ration) (o offer) {
+	for _, at := range slots {
+		if at.maker {
+			o.Covers = append(o.Covers, cover{Volume: at.volume, Group: at.group})
+			continue
+		}
+		o.Volumes = append(o.Volumes, at.volume)
+		if surveys[at.volume] != nil && surveys[at.volume].has(ration.Favours) {
+			o.Popular = append(o.Popular, at.volume)
+		}
+	}
+	return o
+}
+
 func (s *sponsor) serveList(_ context.Context, from identity.Key, request listRequest) (reply listReply, _ error) {
 	v := request.Volume
 	if v >= layout.Volumes {
@@ -344,14 +400,25 @@ func (s *sponsor) serveList(_ context.Context, from identity.Key, request listRe
 	s.mu.Lock()
 	in, ration, unknown := s.surveys[v], s.ration, s.surveys == nil || s.staleAll || s.stale[v] || s.working
 	s.mu.Unlock()
-	if level < 0 || hosts[0] != s.Endpoint.Self() || in == nil && (unknown || s.Repair.Lacks(v)) {
+	if first(hosts) != s.Endpoint.Self() || in == nil && (unknown || s.Repair.Lacks(v)) {
 		return reply, errNotNow
+	}
+	var granted grant
+	switch {
+	case request.Group == nil && level < 0:
+		return reply, errNotNow
+	case request.Group == nil:
+		granted = copiesAt(ration, level)
+	case *request.Group == ration.Depth.Group(uint16(v)):
+		granted = ration.Covers
+	default: // the volume is in another group now
+		granted = placement.Ration{}.Covers
 	}
 	held, err := s.Shelf.Required.List(v)
 	if err != nil {
 		return reply, err
 	}
-	held = slices.DeleteFunc(held, func(info store.Info) bool { return in == nil || !in.grants(ration, level, info) })
+	held = slices.DeleteFunc(held, func(info store.Info) bool { return in == nil || !in.grants(granted, info) })
 	sums := transfer.SumsOf(held)
 	reply.Differ = sums.Differ(&request.Sums)
 	for _, info := range held {

@@ -64,18 +64,26 @@ func (s *survey) has(match func(placement.Kind) bool) bool {
 	return false
 }
 
-// grants reports whether the spare host at a level should have a block. One that came after the survey has not
-// been counted against the budget, so it waits for the next.
-func (s *survey) grants(ration placement.Ration, level int, info store.Info) bool {
-	return info.Stored.UnixNano() <= s.newest && !s.deleted.has(info) && ration.Spares(s.cellOf(info)) > level
+// grant says which cells' blocks a host should have.
+type grant func(placement.Cell) bool
+
+// copiesAt is the grant of the spare host at a level.
+func copiesAt(ration placement.Ration, level int) grant {
+	return func(cell placement.Cell) bool { return ration.Spares(cell) > level }
 }
 
-// sums stands for what the spare host at each level should have.
-func (s *survey) sums(ration placement.Ration) (sums [placement.Spares]uint64) {
+// grants reports whether a block is among those granted. One that came after the survey has not been counted
+// against the budget, so it waits for the next.
+func (s *survey) grants(granted grant, info store.Info) bool {
+	return info.Stored.UnixNano() <= s.newest && !s.deleted.has(info) && granted(s.cellOf(info))
+}
+
+// sum stands for the blocks that are granted.
+func (s *survey) sum(granted grant) (sum uint64) {
 	for cell, total := range s.cells {
-		for level := range ration.Spares(cell) {
-			sums[level] += total.sum
+		if granted(cell) {
+			sum += total.sum
 		}
 	}
-	return sums
+	return sum
 }

@@ -37,8 +37,10 @@ var errBadReport = errors.New("the report is not of a disk that size")
 
 // poolOf is the pool that a host is in.
 func poolOf(view roster.View, host identity.Key) uint16 {
-	return binary.BigEndian.Uint16(host[len(host)-4:]) % uint16(1+len(view.Hosts())/poolSize)
+	return binary.BigEndian.Uint16(host[len(host)-4:]) % uint16(pools(view))
 }
+
+func pools(view roster.View) int { return 1 + len(view.Hosts())/poolSize }
 
 // tallier is the host that keeps the tally of another's pool. While it sleeps, the pool's spare copies stay as they are.
 func (c Config) tallier(of identity.Key) identity.Key {
@@ -117,6 +119,12 @@ func (t *tally) plausible(host identity.Key, stock placement.Stock) bool {
 			return false
 		}
 	}
+	if stock.Unspent > device.Capacity || stock.Unspent < -device.Capacity {
+		return false
+	}
+	if stock.Volumes < 0 || stock.Volumes > layout.Volumes {
+		return false
+	}
 	return stock.Budget >= 0 && stock.Budget/maxShare <= sum
 }
 
@@ -168,16 +176,19 @@ func (t *tally) reckon() {
 		last = placement.Ration{Boost: last.Boost}
 	}
 	t.changed, t.makeshift = false, false
-	next := last.Next(t.total, min(max(layout.Of(t.Roster.Current()).Homes()-placement.Copies, 0), placement.Spares))
+	view := t.Roster.Current()
+	next := last.Next(t.total, layout.Of(view).Homes())
+	next.Depth = t.Ration.Depth.Next(len(view.Hosts()), int(t.total.Volumes)*pools(view))
 	if next != t.Ration {
 		t.Log.Debug("a new ration of spare copies", "budget", t.total.Budget, "steps", fmt.Sprint(next.Steps), "boost", fmt.Sprint(next.Boost))
 	}
 	t.Ration = next
 	for _, a := range t.Accounts {
-		a.owed = a.Count != t.Count && len(a.Stock.Bytes) > 0
-		if a.Told.Steps != t.Ration.Steps {
+		a.owed = a.Count != t.Count && len(a.Stock.Bytes) > 0 || a.Told.Depth != t.Ration.Depth
+		if a.Told != t.Ration {
 			for cell := range a.Stock.Bytes {
 				a.owed = a.owed || a.Told.Spares(cell) != t.Ration.Spares(cell)
+				a.owed = a.owed || a.Told.Covers(cell) != t.Ration.Covers(cell)
 			}
 		}
 	}
@@ -208,14 +219,15 @@ func (t *tally) round() (done bool) {
 		t.Complete, t.grown = false, 0
 		return true
 	}
-	view, gone, pools := t.Roster.Current(), t.Repair.Gone(), map[uint16]bool{}
+	view, gone, tallied := t.Roster.Current(), t.Repair.Gone(), map[uint16]bool{}
 	members, missing := map[identity.Key]bool{}, false
 	for _, host := range view.Hosts() {
 		pool := poolOf(view, host.Key)
-		if _, known := pools[pool]; !known {
-			pools[pool] = t.tallier(host.Key) == t.Endpoint.Self()
+		if _, known := tallied[pool]; !known {
+			tallied[pool] = t.tallier(host.Key) == t.Endpoint.Self()
 		}
-		if members[host.Key] = pools[pool] && !gone[host.Key]; members[host.Key] && t.Accounts[host.Key] == nil && !t.Presence.Asleep(host.Key) {
+		members[host.Key] = tallied[pool] && !gone[host.Key]
+		if members[host.Key] && t.Accounts[host.Key] == nil && !t.Presence.Asleep(host.Key) {
 			missing = true
 			if !t.Complete {
 				nudgeMethod.Notify(t.Endpoint, host.Key, struct{}{})

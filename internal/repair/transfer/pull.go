@@ -19,7 +19,8 @@ const byteTime = time.Millisecond
 
 // PullMethod is the one call by which hosts copy blocks from each other.
 var PullMethod = rpc.Typed[Request, Reply]{Method: rpc.Method{
-	ID: 124, Name: "repair.pull", ReadOnly: true, MaxRequest: 4 << 10, MaxReply: queue.LargeOrder + block.MaxSize + 16<<10,
+	ID: 124, Name: "repair.pull", ReadOnly: true,
+	MaxRequest: 4 << 10, MaxReply: queue.LargeOrder + block.MaxSize + 16<<10,
 }}
 
 var errBadPull = errors.New("there is no such volume or rank")
