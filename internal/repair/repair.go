@@ -99,7 +99,7 @@ func Open(cfg Config) *Service {
 	s.mutes, _ = lru.New[mute, time.Time](maxMutes) // fails only for a size below one
 	s.fetcher, s.thirds = newFetcher(s), newThirds(s)
 	s.meters = newMeters(s)
-	s.replicator = transfer.Open(transfer.Config{
+	s.replicator = transfer.New(transfer.Config{
 		Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Day: time.Duration(cfg.Timers.Generation),
 		Read: s.readToSend, Sent: s.meters.noteSent,
 	})
@@ -114,6 +114,7 @@ func Open(cfg Config) *Service {
 	})
 	cfg.Store.Health().Watch(func(error) { s.woke() })
 	s.openSpares()
+	cfg.Blocks.SetOutlook(s)
 	var placement atomic.Value
 	placement.Store(cfg.Roster.Current().Placement())
 	cfg.Roster.Watch(func(view roster.View) {
@@ -140,13 +141,13 @@ func Open(cfg Config) *Service {
 			s.schedule.later(v, settleTime)
 		}
 	})
-	cfg.Blocks.SetOutlook(s)
 	cfg.Blocks.OnDoubt(func(ref block.Ref) {
 		s.doubt(ref)
 		s.spares.Doubt(ref)
 	})
 	cfg.Store.OnBadRead(s.doubt)
 	cfg.Blocks.OnRead(s.spares.Read)
+	s.replicator.Start() // only now, as the damage that was loaded has made jobs already
 	compareMethod.Handle(cfg.Endpoint, s.serveCompare)
 	listMethod.Handle(cfg.Endpoint, s.serveList)
 	proveMethod.Handle(cfg.Endpoint, s.serveProve)
@@ -157,7 +158,6 @@ func Open(cfg Config) *Service {
 	})
 	urgeMethod.Handle(cfg.Endpoint, s.serveUrge)
 	holdingsMethod.Handle(cfg.Endpoint, s.serveHoldings)
-	transfer.PullMethod.Handle(cfg.Endpoint, s.replicator.Serve)
 	return s
 }
 

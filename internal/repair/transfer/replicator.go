@@ -61,11 +61,10 @@ type Replicator struct {
 	batches uint64
 }
 
-// Open starts a replicator, which works until Close.
-func Open(cfg Config) *Replicator {
-	ctx, stop := context.WithCancel(context.Background())
+// New makes a replicator. It takes jobs, but runs none before Start.
+func New(cfg Config) *Replicator {
 	r := &Replicator{
-		Disk: newDisk(), cfg: cfg, news: make(chan struct{}, 1), stop: stop, stopped: ctx.Done(),
+		Disk: newDisk(), cfg: cfg, news: make(chan struct{}, 1),
 		work: map[queue.Key]Work{}, next: map[queue.Key]Work{},
 	}
 	r.refusals, _ = lru.New[refusal, time.Time](maxRefusals) // fails only for a size below one
@@ -78,8 +77,15 @@ func Open(cfg Config) *Replicator {
 			wake.Signal(r.news)
 		}
 	})
-	r.running.Go(func() { r.run(ctx) })
 	return r
+}
+
+// Start has the replicator work, and serve pulls, until Close. All that its jobs use must be ready.
+func (r *Replicator) Start() {
+	ctx, stop := context.WithCancel(context.Background())
+	r.stop, r.stopped = stop, ctx.Done()
+	r.running.Go(func() { r.run(ctx) })
+	PullMethod.Handle(r.cfg.Endpoint, r.Serve)
 }
 
 // Close ends all jobs, and waits for them.
