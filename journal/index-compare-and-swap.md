@@ -1,0 +1,52 @@
+# Compare-and-swap on one name
+
+## The problem
+
+`If-Match` and `If-None-Match` got 501, so OpenTofu's lock file and delta-rs did not work. Meanwhile Paxos's proposer loop was written four times, for names that were
+"guarded" by their bits, and a copy of an object onto itself had a protocol of its own: fences, notices and lifted stamps.
+
+## The options
+
+A first model had each conditional write set a bar in memory for its whole epoch. Any write that was barred, or whose epoch ended, went on under a new stamp, and got 503 if it found a newer record.
+That is safe. Reading it beside the code showed four costs, and each changed the design.
+
+| Cost of the first design | What was built |
+|---|---|
+| A plain write that follows the seats needs a bar and a second stamp, and gets 503 on a busy key. | It keeps its stamp, as before. A stored conditional record is itself a bar, so it needs no epoch. A bucket with only plain writes behaves as it did. |
+| Each conditional write leaves a bar in memory, so 32,768 of them end the epoch. | The bar leaves memory once its record is on disk. |
+| Of writers that race, most get 503, and an SDK's retry then gets 412 for its own write. | A record has a trail of its last 16 ancestors, so a writer learns what happened. A retry also searches the history. |
+| A write is made from a record that only a minority has, so that record can be missing from the history, and is never checked for forgery. | The record is written back first. Only a writer's own is repeated in place. |
+
+`lab/swapmodel` has the rules as built. No answer is wrong in 200,000 histories, with 276,676 conditional writes stored and 216,495 refused. Each of 11 removed rules gives one within 2,100.
+
+## Wrong guesses
+
+- **That the current record alone could be the bar.** A failed plain write above it, on one seat, hides it, and that seat then acknowledges a lower write. So kept records count too.
+- **That a higher plain record can stand for a write-back,** as it does for a plain one. A conditional record may have been dropped with its epoch, and another have taken its place.
+- **That random waits would settle rivals.** Eight gateways that kept copying an object onto itself starved one plain PUT for 20 s. Seats now serve a name's updates oldest first.
+
+| Writers that each raise a counter once | Random waits | The queue |
+|---|---|---|
+| 8 gateways | 10.9 round trips for each write | 1.8 to 2.3 |
+| 32 on one gateway | 8 of them failed | 1.1 to 1.8, and none failed |
+| 4 on each of 8 gateways | 14 failed | 3.3 to 4.2, and none failed |
+
+Those are one run and five of `TestWritersThatRaceEachRaiseACounterOnce`, with five seats and round trips of 75 to 225 ms. The limit is one round trip, as the next writer must see the last record.
+
+- **That the history always shows which records were passed over.** The model's first check said so, and seed 6050 refuted it. A writer had repeated its record, the first copy lay on one seat,
+  and that seat left before the others copied it. A refused rival below it then looks like an earlier version. The trail would show the truth, but seats do not check trails, and a thief could hide any version behind one.
+  So the check now allows that case, and only it. No answer is wrong by it, but `undo` to that very second could pick the refused write.
+
+## The two gaps in the exact start
+
+[An epoch's exact start](index-exact-start.md) had two gaps. Both can break compare-and-swap.
+
+| Gap | Effect | Now |
+|---|---|---|
+| No seat has the start, all restart, and one disk goes back to before its install | A refused write can surface. | Narrowed. If two disks are alike, one of them has not gone back, so only such disks are merged (`start.pml`, `-DNO_TWINS`). It stays if all differ. Refusing then would make a partition stuck far more often than it would save an answer. A mark on each disk would close it, for one more round in each change. |
+| A lying proposer leaves a write out | Two writes can replace one version. | Unchanged. It loses a plain write just as well, and [collusion](../docs/collusion.md) lists it. |
+
+## What it costs
+
+A conditional write takes two rounds, and so does a refusal, whose second lifts the bar. Each ancestor in a trail takes 21 to 29 bytes.
+A conditional write that races a plain one gets 503 if it cannot tell whether it came first. That now includes a copy onto itself, which used to lose silently.
