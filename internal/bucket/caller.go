@@ -30,6 +30,8 @@ type Caller struct {
 	// Resent is set unless the client says that this is its first attempt.
 	Resent bool
 
+	// Batches is set if it makes many plain writes at once, which then share their rounds.
+	Batches bool
 	// Undoes is set if its writes put earlier versions back. See index.Record.
 	Undoes bool
 	tidies bool // see Bucket.Tidying

@@ -44,7 +44,11 @@ func (b *Bucket) Reserve(ctx context.Context, name string) (*Slot, error) {
 func (b *Bucket) reserveOnce(ctx context.Context, name string, hash index.Name) (_ *Slot, err error) {
 	s := &Slot{bucket: b, name: name, asked: clock.Wall(b.set.Now).Now()}
 	fetched := b.prefetchPolicy(ctx)
-	s.Reservation, err = b.Index().Reserve(ctx, b.ID, hash)
+	reserve := b.Index().Reserve
+	if b.set.Caller.Batches {
+		reserve = b.Index().ReserveInBatch
+	}
+	s.Reservation, err = reserve(ctx, b.ID, hash)
 	if fetched(); err != nil {
 		return nil, b.explainRefusal(ctx, err)
 	}

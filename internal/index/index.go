@@ -112,6 +112,9 @@ type Index interface {
 	// Reserve is the first round of a plain write. It fails with ErrDenied if this device may not write there. It waits
 	// until this device's roster has the eras that a majority knows, of the bucket's owner, the writer and the named guests.
 	Reserve(ctx context.Context, bucket Bucket, name Name) (Reservation, error)
+	// ReserveInBatch is Reserve for one of many writes to a bucket whose records are at hand. It shares both rounds with the
+	// others, and waits a few milliseconds for them.
+	ReserveInBatch(ctx context.Context, bucket Bucket, name Name) (Reservation, error)
 	// Contents passes check each live record of a bucket, and fails with the first error from it. If the policy
 	// is a closing that has been Put, any record that it misses counts only once the bucket has been kept. Each page is
 	// progress for place, which may be nil.

@@ -9,6 +9,7 @@ import (
 
 	"keyroute.example/keyroute/internal/index/quorum"
 	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/successor"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/mesh/identity"
@@ -142,11 +143,14 @@ func ticketOf(result promised, stamp Stamp) wire.Ticket {
 	t := wire.Ticket{Epoch: result.Config.Epoch, Pledges: map[uint8]wire.Pledge{}}
 	for _, a := range result.Answers {
 		if a.Body.Counter == stamp.Counter && len(t.Pledges) < result.Config.Majority() {
-			place := uint8(slices.Index(result.Config.Keys(), a.Seat)) //nolint:gosec // seat.Wardens at most
-			t.Pledges[place] = wire.Pledge{Seen: a.Body.Seen, Signature: a.Body.Signature}
+			t.Pledges[placeOf(result.Config, a.Seat)] = wire.Pledge{Seen: a.Body.Seen, Signature: a.Body.Signature}
 		}
 	}
 	return t
+}
+
+func placeOf(epoch seat.Config, key identity.Key) uint8 {
+	return uint8(slices.Index(epoch.Keys(), key)) //nolint:gosec // seat.Wardens at most
 }
 
 // Put implements Index.
@@ -155,6 +159,10 @@ func (c *Client) Put(ctx context.Context, bucket Bucket, r Record, generation ui
 	d, err := c.draft(ctx, bucket, r, generation)
 	if err != nil {
 		return Stamp{}, err
+	}
+	if place, batched := c.batcher.places.Peek(r.Entry.Stamp); batched {
+		c.batcher.places.Remove(r.Entry.Stamp)
+		return c.sendInBatch(ctx, d, place)
 	}
 	ticket, _ := c.tickets.Peek(r.Entry.Stamp)
 	c.tickets.Remove(r.Entry.Stamp)
@@ -211,9 +219,14 @@ func (c *Client) send(ctx context.Context, d *draft, ticket wire.Ticket) (Stamp,
 		}
 		return Stamp{}, err
 	}
-	c.mark(d.bucket, d.Entry, d.generation, result.Config)
+	return result.Policy, c.noteStored(ctx, d, result.Config, result.Floor)
+}
+
+// noteStored takes a record that a majority has. floor is the highest that they named.
+func (c *Client) noteStored(ctx context.Context, d *draft, epoch seat.Config, floor uint64) error {
+	c.mark(d.bucket, d.Entry, d.generation, epoch)
 	c.written.Add(fullName{d.bucket, d.Entry.Name}, struct{}{})
-	return result.Policy, c.checkInTime(ctx, d.bucket, d.Record, result.Floor)
+	return c.checkInTime(ctx, d.bucket, d.Record, floor)
 }
 
 // follow sends a record under its ticket. When the seats have moved, a plain record gets a new ticket for the same stamp:

@@ -502,6 +502,21 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestTheBarOfARecordThatWasSentStays",
 	},
 	{
+		"a batch's pledges are signed", "host/batch.go",
+		"if !r.promisesOf(", "if false && !r.promisesOf(",
+		"TestABatchsTicketIsGoodOnlyForWhatAMajoritySigned",
+	},
+	{
+		"a batch's pledge is for one stamp", "host/batch.go",
+		" && claim.Stamp == item.Stamp", "",
+		"TestABatchsTicketIsGoodOnlyForWhatAMajoritySigned",
+	},
+	{
+		"each write of a batch has its own answer", "batch.go",
+		"return !a.Body[p.at]", "return false",
+		"TestEachWriteOfABatchHasItsOwnOrderAndAnswer",
+	},
+	{
 		"a write-back is taken from a seat", "host/put.go",
 		"!bytes.Equal(held.Body, w.item.Body)", "!bytes.Equal(held.Key.Name[:], w.item.Key.Name[:])",
 		"TestWriteBackNeedsASeatThatHoldsTheRecord",

@@ -94,7 +94,7 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 	if errors.Is(err, errTermUsedUp) {
 		return reply, r.endEpoch(r.partition, r.head.Epoch)
 	}
-	if err != nil {
+	if err != nil || r.part != nil {
 		return reply, err
 	}
 	signed := wire.Promise{Epoch: r.head.Epoch, Device: r.from, Key: key, Stamp: stamp, Deletes: q.Deletes, Seen: reply.Seen}

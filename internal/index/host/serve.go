@@ -46,6 +46,7 @@ type request struct {
 	epoch       uint64
 	lead, brief bool
 	head        wire.Head
+	part        *part // nil unless it is one write of a batch
 }
 
 func (s *Server) handleGateways() {
@@ -54,6 +55,8 @@ func (s *Server) handleGateways() {
 	serve(s, wire.Lift, (*request).lift)
 	serve(s, wire.Put, (*request).put)
 	serve(s, wire.Scan, (*request).scan)
+	serve(s, wire.ReserveBatch, (*request).reserveBatch)
+	serve(s, wire.PutBatch, (*request).putBatch)
 	serve(s, wire.File, (*request).file)
 	serve(s, wire.Unused, (*request).unused)
 	serve(s, wire.History, (*request).history)

@@ -42,6 +42,9 @@ func (r *request) checkTicket(config seat.Config, w *write) error {
 
 // truePledges returns the ticket with only the pledges that seats have signed, up to a majority.
 func (r *request) truePledges(config seat.Config, w write) wire.Ticket {
+	if r.part != nil {
+		return wire.Ticket{Epoch: config.Epoch, Pledges: r.part.pledges(w.item)}
+	}
 	promised := wire.Promise{
 		Epoch: config.Epoch, Device: r.from, Key: w.item.Key, Stamp: w.item.Stamp, Deletes: w.signed.Record.Deletes(),
 		Successor: r.Index().ID,

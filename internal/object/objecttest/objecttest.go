@@ -124,6 +124,10 @@ func (s seats) Get(_ context.Context, bucket index.Bucket, name index.Name) (ind
 	return index.Lookup{Record: s.current(bucket, name), Policy: policy.Entry.Stamp, Generation: 1}, err
 }
 
+func (s seats) ReserveInBatch(ctx context.Context, bucket index.Bucket, name index.Name) (index.Reservation, error) {
+	return s.Reserve(ctx, bucket, name)
+}
+
 func (s seats) Reserve(_ context.Context, bucket index.Bucket, name index.Name) (index.Reservation, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

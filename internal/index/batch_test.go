@@ -1,0 +1,150 @@
+package index_test
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// putBatched writes "new" to the keys from 0 to n-1 at once. It passes each record to meddle before it is sent.
+func (s scene) putBatched(n int, meddle func(key int, r *index.Record, generation *uint64)) []error {
+	errs := make([]error, n)
+	var writes sync.WaitGroup
+	for i := range n {
+		writes.Go(func() {
+			key := name(fmt.Sprint(i))
+			reserved, err := s.gw.ReserveInBatch(s.t.Context(), s.Bucket, key)
+			if err == nil {
+				r := index.Record{Entry: index.Entry{Name: key, Stamp: reserved.Stamp, Summary: []byte("new")}}
+				meddle(i, &r, &reserved.Generation)
+				_, err = s.gw.Put(s.t.Context(), s.Bucket, r, reserved.Generation)
+			}
+			errs[i] = err
+		})
+	}
+	writes.Wait()
+	return errs
+}
+
+func asItIs(int, *index.Record, *uint64) {}
+
+func TestABatchSharesItsRounds(t *testing.T) {
+	play(t, indextest.Options{Homes: 5}, func(s scene) {
+		s.put("0", "old")
+		var calls atomic.Int32
+		s.drop(func(from identity.Key, _ rpc.Call) bool {
+			if from == s.gw.Key {
+				calls.Add(1)
+			}
+			return false
+		})
+		s.within(2*roundTrip, "two batches", func() { s.want(errors.Join(s.putBatched(2*wire.MaxBatch, asItIs)...), nil) })
+		if calls.Load() != 2*2*5 {
+			s.t.Fatal("the gateway made", calls.Load(), "calls")
+		}
+		reader := s.Gateway("owner")
+		for i := range 2 * wire.MaxBatch {
+			s.expect(reader, fmt.Sprint(i), "new")
+		}
+	})
+}
+
+func TestEachWriteOfABatchHasItsOwnOrderAndAnswer(t *testing.T) {
+	play(t, indextest.Options{Homes: 3}, func(s scene) {
+		s.abandon(s.Seats()[0], "0", "failed")
+		s.drop(nil)
+		_, err := s.seeing("owner", s.Seats()[1]).Reserve(s.t.Context(), s.Bucket, name("1")) // so the seats differ
+		s.want(err, index.ErrNoQuorum)
+		errs := s.putBatched(6, func(key int, r *index.Record, generation *uint64) {
+			switch key {
+			case 2:
+				s.put("2", "later")
+			case 3:
+				r.Detail = make([]byte, 2*wire.MaxBatched)
+			case 4:
+				*generation += 5
+			}
+		})
+		for i, value := range []string{"new", "new", "later", "new", "", "new"} {
+			if (errs[i] != nil) != (value == "") {
+				s.t.Errorf("write %d got %v", i, errs[i])
+			}
+			s.expect(s.gw, fmt.Sprint(i), value)
+		}
+	})
+}
+
+func TestABatchFollowsTheSeats(t *testing.T) {
+	play(t, indextest.Options{Homes: 3}, func(s scene) {
+		s.put("0", "old")
+		moved := make(chan struct{})
+		errs := s.putBatched(8, func(key int, _ *index.Record, _ *uint64) {
+			if key == 0 {
+				s.nextEpoch()
+				close(moved)
+			}
+			<-moved
+		})
+		s.want(errors.Join(errs...), nil)
+		s.expect(s.gw, "7", "new")
+	})
+}
+
+func TestABatchsTicketIsGoodOnlyForWhatAMajoritySigned(t *testing.T) {
+	play(t, indextest.Options{Homes: 3}, func(s scene) {
+		s.put("k", "old")
+		ctx, seats := s.t.Context(), s.Seats()
+		asked := wire.Request[wire.ReserveBatchRequest]{Partition: s.Bucket.Partition()}
+		asked.Body = wire.ReserveBatchRequest{Bucket: s.Bucket, Names: []record.NameStamp{{Name: name("k"), Stamp: index.Stamp{Tie: 1}}}}
+		var replies []wire.ReserveBatchReply
+		for _, h := range seats[:2] {
+			reply, err := wire.ReserveBatch.Call(ctx, s.gw.Endpoint, rpc.Call{To: h.Key}, asked)
+			s.want(err, nil)
+			replies = append(replies, reply.Body)
+		}
+		stores := func(from *indextest.Gateway, alter func(*wire.PutBatchRequest, *index.Record)) bool {
+			claims := slices.Clone(replies[0].Claims)
+			q := wire.PutBatchRequest{Bucket: s.Bucket, Epoch: s.Latest().Epoch, Claims: claims}
+			q.Pledges = map[uint8]wire.BatchPledge{0: replies[0].Pledge(claims), 1: replies[1].Pledge(claims)}
+			r := index.Record{Entry: index.Entry{Name: name("k"), Stamp: claims[0].Stamp}}
+			r.Provenance = record.Provenance{Taken: time.Now().UnixMilli(), Parent: claims[0].Seen.Held, By: index.TagOf(from.Key)}
+			alter(&q, &r)
+			item, _ := record.Sign(from.Member, s.Bucket, r, 1, nil)
+			q.Bodies = [][]byte{item.Body}
+			request := wire.Request[wire.PutBatchRequest]{Partition: s.Bucket.Partition(), Body: q}
+			reply, err := wire.PutBatch.Call(ctx, from.Endpoint, rpc.Call{To: seats[2].Key}, request)
+			s.want(err, nil)
+			return slices.Contains(reply.Body, true)
+		}
+		for lie, alter := range map[string]func(*wire.PutBatchRequest, *index.Record){
+			"one pledge":       func(q *wire.PutBatchRequest, _ *index.Record) { delete(q.Pledges, 1) },
+			"one pledge twice": func(q *wire.PutBatchRequest, _ *index.Record) { q.Pledges[1] = q.Pledges[0] },
+			"another name":     func(_ *wire.PutBatchRequest, r *index.Record) { r.Entry.Name = name("other") },
+			"another stamp":    func(_ *wire.PutBatchRequest, r *index.Record) { r.Entry.Stamp.Counter++ },
+			"no parent":        func(_ *wire.PutBatchRequest, r *index.Record) { r.Parent = index.Stamp{} },
+			"an altered claim": func(q *wire.PutBatchRequest, r *index.Record) {
+				r.Parent, q.Claims[0].Seen.Held = index.Stamp{}, index.Stamp{}
+			},
+			"a body too many": func(q *wire.PutBatchRequest, _ *index.Record) { q.Claims = nil },
+		} {
+			if stores(s.gw, alter) {
+				s.t.Fatal("a seat took a batch with", lie)
+			}
+		}
+		honest := func(*wire.PutBatchRequest, *index.Record) {}
+		if stores(s.Gateway("owner"), honest) || !stores(s.gw, honest) {
+			s.t.Fatal("the ticket must be good for its own device alone")
+		}
+	})
+}
