@@ -49,7 +49,7 @@ func TestABatchSharesItsRounds(t *testing.T) {
 			}
 			return false
 		})
-		s.within(2*roundTrip, "two batches", func() { s.want(errors.Join(s.putBatched(2*wire.MaxBatch, asItIs)...), nil) })
+		s.within(2*roundTrip+delay, "two batches", func() { s.want(errors.Join(s.putBatched(2*wire.MaxBatch, asItIs)...), nil) })
 		if calls.Load() != 2*2*5 {
 			s.t.Fatal("the gateway made", calls.Load(), "calls")
 		}

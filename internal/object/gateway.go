@@ -103,6 +103,13 @@ func (g *Gateway) As(c Caller) *Gateway {
 	return &other
 }
 
+// InBatches implements Store.
+func (g *Gateway) InBatches() Store {
+	c := g.Caller
+	c.Batches = true
+	return g.As(c)
+}
+
 // objects is a bucket, with the gateway that moves its objects' bytes.
 type objects struct {
 	*bucket.Bucket

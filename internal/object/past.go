@@ -104,7 +104,7 @@ func (g *Gateway) Past(ctx context.Context, name string) (*Past, error) {
 	if err := g.HasNewestKey(); err != nil { // or sound records would seem to be a thief's
 		return nil, err
 	}
-	b, err := g.As(Caller{Undoes: true}).open(ctx, name)
+	b, err := g.As(Caller{Undoes: true, Batches: true}).open(ctx, name)
 	if err != nil {
 		return nil, err
 	}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/object/lifecycle"
 	"keyroute.example/keyroute/internal/object/listing"
@@ -20,6 +21,9 @@ const (
 	MinPartSize = 5 << 20
 	MaxPutSize  = format.MaxPartSize
 )
+
+// BatchWidth is explained at Store.InBatches.
+const BatchWidth = index.BatchWidth
 
 // Errors with a meaning in S3. Store returns them wrapped, with the cause in the message.
 var (
@@ -146,6 +150,9 @@ type Store interface {
 	// If returns a Store whose Put, Copy, Delete and CompleteUpload test the condition and write in one step. They return
 	// its error only if they have had no effect, and never will.
 	If(Condition) Store
+	// InBatches returns a Store whose plain writes share their rounds in the index, if BatchWidth of them run at once.
+	// In a bucket with versioning, no write is plain.
+	InBatches() Store
 
 	// Stat finds the current version.
 	Stat(ctx context.Context, bucket, key string) (Object, error)

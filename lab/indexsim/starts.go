@@ -60,15 +60,24 @@ func (s *starts) heard(host identity.Key, config seat.Config, records record.Sum
 
 // sent notes a call as it leaves.
 func (s *starts) sent(call rpc.Call) {
-	var q wire.Request[wire.PutRequest]
-	if call.Method != wire.Put.Method || codec.Unmarshal(call.Body, &q) != nil || q.Body.Holder != nil {
-		return
+	var one wire.Request[wire.PutRequest]
+	if call.Method == wire.Put.Method && codec.Unmarshal(call.Body, &one) == nil && one.Body.Holder == nil {
+		s.sentRecord(one.Body.Body, one.Body.Ticket.Epoch)
 	}
-	signed, _ := record.Decode(q.Body.Body) // the simulation sends only sound ones
+	var batch wire.Request[wire.PutBatchRequest]
+	if call.Method == wire.PutBatch.Method && codec.Unmarshal(call.Body, &batch) == nil {
+		for _, body := range batch.Body.Bodies {
+			s.sentRecord(body, batch.Body.Epoch)
+		}
+	}
+}
+
+func (s *starts) sentRecord(body []byte, epoch uint64) {
+	signed, _ := record.Decode(body) // the simulation sends only sound ones, and empty ones in a batch
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	stamp := signed.Record.Entry.Stamp
-	s.sentIn[stamp] = max(s.sentIn[stamp], q.Body.Ticket.Epoch)
+	s.sentIn[stamp] = max(s.sentIn[stamp], epoch)
 }
 
 // answered notes a reply.

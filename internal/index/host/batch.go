@@ -10,14 +10,14 @@ import (
 	"keyroute.example/keyroute/internal/index/wire"
 )
 
-// part is one write's share of a batch. It goes through the handlers of a single write, which then neither make nor
+// batchPart is one write's share of a batch. It goes through the handlers of a single write, which then neither make nor
 // check a seat's signature.
-type part struct {
+type batchPart struct {
 	claims map[uint8]wire.StampClaim // in a put: what each seat has signed for, by its place, with its time
 }
 
 // pledges returns those that are for the item.
-func (p *part) pledges(item record.Item) map[uint8]wire.Pledge {
+func (p *batchPart) pledges(item record.Item) map[uint8]wire.Pledge {
 	pledges := map[uint8]wire.Pledge{}
 	for place, claim := range p.claims {
 		if claim.Name == item.Key.Name && claim.Stamp == item.Stamp {
@@ -30,7 +30,7 @@ func (p *part) pledges(item record.Item) map[uint8]wire.Pledge {
 // fork returns a request for one part of r.
 func (r *request) fork() *request {
 	forked := *r
-	forked.part = &part{claims: map[uint8]wire.StampClaim{}}
+	forked.part = &batchPart{claims: map[uint8]wire.StampClaim{}}
 	return &forked
 }
 

@@ -94,12 +94,13 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 	if errors.Is(err, errTermUsedUp) {
 		return reply, r.endEpoch(r.partition, r.head.Epoch)
 	}
+	reply.Counter = stamp.Counter
 	if err != nil || r.part != nil {
 		return reply, err
 	}
 	signed := wire.Promise{Epoch: r.head.Epoch, Device: r.from, Key: key, Stamp: stamp, Deletes: q.Deletes, Seen: reply.Seen}
 	signed.Successor = r.Index().ID
-	reply.Counter, reply.Signature = stamp.Counter, signed.Sign(r.Secret)
+	reply.Signature = signed.Sign(r.Secret)
 	if !bars {
 		return reply, nil
 	}

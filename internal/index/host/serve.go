@@ -46,7 +46,7 @@ type request struct {
 	epoch       uint64
 	lead, brief bool
 	head        wire.Head
-	part        *part // nil unless it is one write of a batch
+	part        *batchPart // nil unless it is one write of a batch
 }
 
 func (s *Server) handleGateways() {

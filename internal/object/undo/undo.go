@@ -19,7 +19,7 @@ import (
 const (
 	// examples is how many objects a plan names for each action.
 	examples = 5
-	// parallelWrites leaves the gateway room for its other work.
+	// parallelWrites is for writes that go in no batches. It leaves the gateway room for its other work.
 	parallelWrites = 32
 	// unreadable stands for the key of a name of which no version opens.
 	unreadable = "(a record that cannot be read)"
@@ -208,7 +208,10 @@ func (r *run) settle(ctx context.Context, choices []*choice) error {
 		}
 	}
 	writes, ctx := errgroup.WithContext(ctx)
-	writes.SetLimit(parallelWrites)
+	writes.SetLimit(object.BatchWidth)
+	if r.past.Versioned() {
+		writes.SetLimit(parallelWrites)
+	}
 	for _, c := range choices {
 		writes.Go(func() error { return r.act(ctx, c, c.action(r.dropped)) })
 	}
