@@ -118,15 +118,17 @@ type ballot struct {
 	held     quorum.Result[wire.GetReply]
 	reading  *reading
 	spent    bool // its bar has been lifted, or a record has been sent under it
+	ended    bool // the seats have been sent a record, or told that the update leaves their queue
 }
 
 // attempt sends at most one record. It fails with ErrOutranked if another attempt may succeed.
-func (u *update) attempt(ctx context.Context) (Stamp, error) {
+func (u *update) attempt(ctx context.Context) (_ Stamp, err error) {
 	b, err := u.reserveBallot(ctx)
 	if err != nil {
 		return Stamp{}, u.unsettled(err)
 	}
-	defer u.lift(ctx, b)
+	// An update that left the queue and came back would bar the next one's record, and then have to write that back.
+	defer func() { u.lift(ctx, b, errors.Is(err, ErrOutranked)) }()
 	newest, found, holders := b.reading.newest(b.held.Answers)
 	// If the seats moved between the reservation's rounds, the stamp lies below the writes of their new epoch.
 	if b.stamp.Epoch() != b.held.Config.Epoch || newest.Compare(b.stamp) >= 0 {
@@ -163,7 +165,7 @@ func (u *update) reserveBallot(ctx context.Context) (*ballot, error) {
 	}
 	wentBack, err := u.wentBack(ctx, u.bucket, u.name, least, b.held)
 	if err == nil && wentBack { // a read waits for a seat that has what this device has seen
-		u.lift(ctx, b)
+		u.lift(ctx, b, true)
 		_, _, err = u.read(ctx, u.bucket, u.name, nil)
 		err = cmp.Or(err, ErrOutranked)
 	}
@@ -171,16 +173,17 @@ func (u *update) reserveBallot(ctx context.Context) (*ballot, error) {
 }
 
 // lift ends a ballot's bar, unless a record has been sent under it. That record may lie on a seat, and relies on the bar.
-func (u *update) lift(ctx context.Context, b *ballot) {
-	if b.spent {
+// stays keeps the update's place in the seats' queue.
+func (u *update) lift(ctx context.Context, b *ballot, stays bool) {
+	if b.ended || b.spent && stays {
 		return
 	}
-	b.spent = true
+	b.spent, b.ended = true, !stays
 	ctx, cancel := context.WithTimeout(ctx, liftPatience)
 	defer cancel()
 	_, _ = quorum.Round[wire.LiftRequest, struct{}]{
 		Method: wire.Lift, Partition: u.bucket.Partition(), Everyone: true,
-		Body: wire.LiftRequest{Bucket: u.bucket, Name: u.name, Tie: b.stamp.Tie},
+		Body: wire.LiftRequest{Bucket: u.bucket, Name: u.name, Tie: b.stamp.Tie, Stays: stays},
 	}.Run(ctx, u.directory)
 }
 
@@ -195,7 +198,7 @@ func (u *update) sentUnder(stamp Stamp) *draft {
 // writeBack has a majority store another writer's record. Until they do it may never take effect, so nothing is decided
 // on it. The ballot's own bar would keep it out.
 func (u *update) writeBack(ctx context.Context, b *ballot) error {
-	u.lift(ctx, b)
+	u.lift(ctx, b, true)
 	signed, err := u.confirm(ctx, u.bucket, b.reading, &b.held)
 	if err == nil {
 		u.settled = signed
@@ -204,6 +207,7 @@ func (u *update) writeBack(ctx context.Context, b *ballot) error {
 	if errors.Is(err, ErrNoQuorum) || errors.Is(err, record.ErrNewer) || ctx.Err() != nil {
 		return err
 	}
+	u.lift(ctx, b, false) // the record's own writer may be waiting behind this update, and can send it again
 	u.ignored = append(u.ignored, disownedAt(err)...)
 	return ErrOutranked
 }
@@ -283,7 +287,7 @@ func (u *update) put(ctx context.Context, b *ballot, r Record, generation uint64
 	if err != nil {
 		return Stamp{}, u.unsettled(err)
 	}
-	b.spent = true
+	b.spent, b.ended = true, true
 	u.sent = append(u.sent, d)
 	_, err = u.send(ctx, d, ticketOf(b.promised, b.stamp))
 	return b.stamp, err

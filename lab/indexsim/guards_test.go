@@ -498,7 +498,7 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"a bar stays once its record is sent", "update.go",
-		"b.spent = true\n\tu.sent", "u.sent",
+		"b.spent, b.ended = true, true\n\tu.sent", "u.sent",
 		"TestTheBarOfARecordThatWasSentStays",
 	},
 	{

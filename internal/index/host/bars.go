@@ -85,6 +85,9 @@ func (r *request) lift(ctx context.Context, q wire.LiftRequest) (none struct{}, 
 		r.promises.changeBars(r.partition, r.head.Epoch, key, func(bars []bar) []bar {
 			return slices.DeleteFunc(bars, func(b bar) bool { return b.stamp.Tie == q.Tie && b.by == r.from })
 		})
+		if q.Stays {
+			r.queues.keepPlace(key, r.from, q.Tie)
+		}
 		r.queues.done(key, r.from, q.Tie)
 		return nil
 	})

@@ -111,6 +111,18 @@ func (qs *queues) await(ctx context.Context, key record.Key, c claim) bool {
 	return false
 }
 
+// keepPlace lets an update's claim outlast one of its reservations.
+func (qs *queues) keepPlace(key record.Key, by identity.Key, tie uint64) {
+	qs.mu.Lock()
+	defer qs.mu.Unlock()
+	claims := qs.of(key).claims
+	for i, c := range claims {
+		if c.by == by && c.tie == tie && c.began != 0 {
+			claims[i].tie = ^tie // which no reservation has
+		}
+	}
+}
+
 // done ends the claim of the update that has made a reservation.
 func (qs *queues) done(key record.Key, by identity.Key, tie uint64) {
 	qs.mu.Lock()

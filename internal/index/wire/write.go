@@ -24,6 +24,7 @@ type LiftRequest struct {
 	Bucket record.Bucket `cbor:"1,keyasint,omitzero"`
 	Name   record.Name   `cbor:"2,keyasint,omitzero"`
 	Tie    uint64        `cbor:"3,keyasint,omitzero"`
+	Stays  bool          `cbor:"4,keyasint,omitzero"` // the update will reserve again, and keeps its place in the queue
 }
 
 // ReserveRequest asks for a stamp of one name.
