@@ -29,10 +29,12 @@ That is safe. Reading it beside the code showed four costs, and each changed the
 |---|---|---|
 | 8 gateways | 10.9 round trips for each write | 1.8 to 2.3 |
 | 32 on one gateway | 8 of them failed | 1.1 to 1.8, and none failed |
-| 4 on each of 8 gateways | 14 failed | 3.3 to 4.2, and none failed |
+| 4 on each of 8 gateways | 14 failed | 1.2 to 1.7, and none failed in 60 runs |
 
-Those are one run and five of `TestWritersThatRaceEachRaiseACounterOnce`, with five seats and round trips of 75 to 225 ms. The limit is one round trip, as the next writer must see the last record.
+Unless it says otherwise, those are one run and five of `TestWritersThatRaceEachRaiseACounterOnce`, with five seats and round trips of 75 to 225 ms. The limit is one round trip, as the next writer must see the last record.
 
+- **That a seat can hold a request for free.** With the first queue, the last row took 3.4 round trips, and failed now and then. Gateways took the wait for a slow network, and so asked only a bare majority.
+  Each seat then had another queue. A reply now says that it has waited.
 - **That the history always shows which records were passed over.** The model's first check said so, and seed 6050 refuted it. A writer had repeated its record, the first copy lay on one seat,
   and that seat left before the others copied it. A refused rival below it then looks like an earlier version. The trail would show the truth, but seats do not check trails, and a thief could hide any version behind one.
   So the check now allows that case, and only it. No answer is wrong by it, but `undo` to that very second could pick the refused write.

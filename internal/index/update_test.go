@@ -299,7 +299,8 @@ func TestWritersThatRaceEachRaiseACounterOnce(t *testing.T) {
 					}
 				}
 				writers.Wait()
-				s.t.Log("round trips for each write:", float64(time.Since(began)/roundTrip)/float64(c.gateways*c.each), "epoch", s.Latest().Epoch)
+				each := time.Since(began) / time.Duration(c.gateways*c.each)
+				s.t.Log("round trips for each write:", float64(each)/float64(roundTrip))
 				s.expect(s.gw, "k", fmt.Sprint(c.gateways*c.each))
 			})
 		})

@@ -87,8 +87,8 @@ func (q *queue) isDone(c claim) bool {
 	return slices.ContainsFunc(q.claims, func(old claim) bool { return old.by == c.by && old.tie == c.tie && old.began == 0 })
 }
 
-// await reports whether an update's turn has come within holdForTurn.
-func (qs *queues) await(ctx context.Context, key record.Key, c claim) bool {
+// await reports whether an update's turn has come within holdForTurn, and whether it had to wait.
+func (qs *queues) await(ctx context.Context, key record.Key, c claim) (come, waited bool) {
 	ctx, cancel := context.WithTimeout(ctx, holdForTurn)
 	defer cancel()
 	qs.mu.Lock()
@@ -96,19 +96,20 @@ func (qs *queues) await(ctx context.Context, key record.Key, c claim) bool {
 	for ctx.Err() == nil {
 		q := qs.of(key)
 		if q.isDone(c) { // it would leave a bar that nobody lifts
-			return false
+			return false, waited
 		}
 		q.add(c)
 		ahead := slices.IndexFunc(q.claims, func(other claim) bool { return other.precedes(c) })
 		if ahead < 0 {
-			return true
+			return true, waited
 		}
+		waited = true
 		expires, moved := q.claims[ahead].expires, q.moved
 		qs.mu.Unlock()
 		wake.AfterOr(ctx, time.Until(expires), moved)
 		qs.mu.Lock()
 	}
-	return false
+	return false, waited
 }
 
 // keepPlace lets an update's claim outlast one of its reservations.

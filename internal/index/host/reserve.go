@@ -126,7 +126,9 @@ func (r *request) awaitTurn(ctx context.Context, q wire.ReserveRequest) (queued 
 		return false, err
 	}
 	key := record.Key{Bucket: q.Bucket.ID(), Name: q.Name}
-	return !r.queues.await(ctx, key, claim{by: r.from, began: q.Began, tie: q.Stamp.Tie}), nil
+	come, waited := r.queues.await(ctx, key, claim{by: r.from, began: q.Began, tie: q.Stamp.Tie})
+	r.head.Waited = r.head.Waited || waited
+	return !come, nil
 }
 
 // eras lists the present eras of the members whose revoked devices may hold a bucket's keys.

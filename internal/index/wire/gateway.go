@@ -91,6 +91,8 @@ type Head struct {
 	Floor  uint64       `cbor:"5,keyasint,omitzero"` // of that policy, or of its closing
 	Busy   bool         `cbor:"6,keyasint,omitzero"` // its answers fill its part of the uplink, so it should be asked last
 	Frozen bool         `cbor:"7,keyasint,omitzero"` // the next epoch is under way
+	// Waited says that the request was queued behind another, so its time is no round trip.
+	Waited bool `cbor:"16,keyasint,omitzero"`
 	// Ungranted is set if that policy denies the request. Without it, the roster may be why the request is denied.
 	Ungranted *Ungranted `cbor:"9,keyasint,omitempty"`
 }
