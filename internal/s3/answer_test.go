@@ -189,6 +189,11 @@ func (s slowStore) Remove(ctx context.Context, _, _ string) (object.Summary, err
 	return object.Summary{}, s.wait(ctx)
 }
 
+// Versioning keeps a batch's deletes from running all at once.
+func (slowStore) Versioning(context.Context, string) (object.Versioning, error) {
+	return object.Versioning{Status: object.Enabled}, nil
+}
+
 func TestABatchDeleteThatMakesProgressIsNotRefused(t *testing.T) {
 	batch := "<Delete>" + strings.Repeat("<Object><Key>a</Key></Object>", maxBatch) + "</Delete>"
 	for takes, want := range map[time.Duration]int{10 * time.Second: 200, time.Hour: 503} {

@@ -17,7 +17,7 @@ import (
 const (
 	// maxBatch is S3's limit on the keys of one DeleteObjects.
 	maxBatch = 1000
-	// batchWidth deletes run at once: a full batch then takes about 30 times as long as one delete.
+	// batchWidth deletes run at once, unless they share their rounds in the index.
 	batchWidth = 32
 	// versionsInAStep of one key are deleted in one call.
 	versionsInAStep = 64
@@ -171,12 +171,44 @@ func steps(deletions []*deletion) (all [][]*deletion) {
 	return all
 }
 
+// chooseTogether returns how many deletes count as one of the request's calls. Many plain ones go in the index's batches.
+func (r *request) chooseTogether(ctx context.Context, deletions []*deletion) (int, error) {
+	special := func(d *deletion) bool { return d.VersionID != nil || d.ETag != nil }
+	if len(deletions) <= batchWidth || slices.ContainsFunc(deletions, special) {
+		return 1, nil
+	}
+	versioning, err := r.store.Versioning(ctx, r.bucket)
+	if err != nil || versioning.Status != object.Unversioned {
+		return 1, err
+	}
+	r.store = r.store.InBatches()
+	return object.BatchWidth / batchWidth, nil
+}
+
 // deleteAll starts no delete once one has failed. It lets those under way end, to learn whether they had an effect.
 func (r *request) deleteAll(ctx context.Context, deletions []*deletion) error {
 	var group errgroup.Group
 	var failed, effect atomic.Bool
+	all := steps(deletions)
+	together, err := r.chooseTogether(ctx, deletions)
+	if err != nil {
+		return err
+	}
+	run := func(step []*deletion) error {
+		if failed.Load() {
+			return nil
+		}
+		err := r.deleteStep(ctx, step...)
+		if err != nil {
+			failed.Store(true)
+		}
+		if !errors.Is(err, object.ErrDenied) {
+			effect.Store(true)
+		}
+		return err
+	}
 	group.SetLimit(batchWidth)
-	for _, step := range steps(deletions) {
+	for some := range slices.Chunk(all, together) {
 		done, err := r.x.Place.Fork(ctx)
 		if err != nil {
 			group.Go(func() error { return err })
@@ -184,20 +216,14 @@ func (r *request) deleteAll(ctx context.Context, deletions []*deletion) error {
 		}
 		group.Go(func() error {
 			defer done()
-			if failed.Load() {
-				return nil
+			var each errgroup.Group
+			for _, step := range some {
+				each.Go(func() error { return run(step) })
 			}
-			err := r.deleteStep(ctx, step...)
-			if err != nil {
-				failed.Store(true)
-			}
-			if !errors.Is(err, object.ErrDenied) {
-				effect.Store(true)
-			}
-			return err
+			return each.Wait()
 		})
 	}
-	err := group.Wait()
+	err = group.Wait()
 	if errors.Is(err, object.ErrDenied) && effect.Load() {
 		return refusal.Overdue.Because("access ended during the batch, and some of its keys may have been deleted")
 	}

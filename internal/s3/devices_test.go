@@ -69,6 +69,10 @@ func (d *desk) Reserve(ctx context.Context, b index.Bucket, name index.Name) (in
 	return d.Index.Reserve(ctx, b, name)
 }
 
+func (d *desk) ReserveInBatch(ctx context.Context, b index.Bucket, name index.Name) (index.Reservation, error) {
+	return d.Reserve(ctx, b, name) // these seats make no difference
+}
+
 func (d *desk) Update(ctx context.Context, b index.Bucket, name index.Name, edit index.Edit) (index.Stamp, error) {
 	next := edit.Next
 	edit.Next = func(reserved index.Reservation) (index.Record, uint64, error) {

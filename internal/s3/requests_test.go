@@ -103,7 +103,7 @@ func TestABatchDeleteGets403OnlyIfItHadNoEffect(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		owner, guest, shared := ownerAndGuest(t)
 		batch := "<Delete>"
-		for i := range 3 * batchWidth {
+		for i := range maxBatch {
 			owner.expect(200, "PUT", fmt.Sprint("/box/", i), "")
 			batch += fmt.Sprint("<Object><Key>", i, "</Key></Object>")
 		}
@@ -111,7 +111,7 @@ func TestABatchDeleteGets403OnlyIfItHadNoEffect(t *testing.T) {
 		time.AfterFunc(1500*time.Millisecond, func() { _ = owner.gateway.Unshare(t.Context(), "box", guest.gateway.Member.Key()) })
 		guest.expect(503, "POST", "/"+shared+"?delete", batch+"</Delete>")
 		guest.expect(403, "POST", "/"+shared+"?delete", batch+"</Delete>")
-		equal(t, "keys left", field(owner.expect(200, "GET", "/box?list-type=2", ""), "KeyCount"), fmt.Sprint(2*batchWidth))
+		equal(t, "keys left", field(owner.expect(200, "GET", "/box?list-type=2", ""), "KeyCount"), fmt.Sprint(maxBatch-object.BatchWidth))
 		time.Sleep(time.Minute)
 	})
 }
