@@ -65,6 +65,7 @@ type Gateway struct {
 	Offers  *offers.Service
 	Files   *files.Service
 	Backup  *backup.Service
+	Sweeper *sweep.Sweeper
 
 	listeners []net.Listener
 	serve     func(context.Context, net.Listener) error
@@ -107,6 +108,10 @@ func Open(cfg Config) (*Gateway, error) {
 		},
 	})
 	keys := config.S3KeyLookup(cfg.Dir, func(err error) { cfg.Log.Error("cannot read the S3 keys", "error", err) })
+	g.Sweeper = sweep.New(g.Objects, func(id, bucket string) bool {
+		key, err := keys(id)
+		return err == nil && !key.ReadOnly && (key.Bucket == "" || key.Bucket == bucket)
+	})
 	keys = g.withBackupKey(keys)
 	queue := admit.NewQueue()
 	g.Files = &files.Service{Stores: g.Rescue, Queue: queue, Now: cfg.Now}
@@ -156,7 +161,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	}
 	group.Go(func() error { return g.Objects.Run(ctx) })
 	group.Go(func() error { return g.Offers.Run(ctx) })
-	group.Go(func() error { return sweep.New(g.Objects).Run(ctx) })
+	group.Go(func() error { return g.Sweeper.Run(ctx) })
 	group.Go(func() error { return g.Backup.Run(ctx) })
 	return group.Wait()
 }

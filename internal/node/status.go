@@ -30,6 +30,7 @@ func (n *Node) openStatus() error {
 		cfg.Objects, cfg.S3Endpoint, cfg.Unconfirmed = n.Gateway.Objects, n.Gateway.URL, n.Gateway.Objects.Unconfirmed
 		cfg.SharedWithAll = n.Gateway.Objects.SharedWithAll
 		cfg.MassChanges = n.massChanges
+		cfg.IgnoredRules = n.Gateway.Sweeper.Ignored
 		cfg.Backups = n.Gateway.Backup.State
 		cfg.KeyName = n.s3KeyName
 		cfg.Lacks = n.Index.Lacks

@@ -31,21 +31,21 @@ type rulesID struct {
 
 // AnnounceRules returns an own bucket's rules, and sees to it that the policy has their mark. It lacks that after a
 // change that was cut short, an undo or a restore.
-func (g *Gateway) AnnounceRules(ctx context.Context, bucketName string) (string, error) {
+func (g *Gateway) AnnounceRules(ctx context.Context, bucketName string) (Configured, error) {
 	b, err := g.find(ctx, bucketName)
 	if err != nil {
-		return "", err
+		return Configured{}, err
 	}
-	text, policy, err := b.setting(ctx, RulesSetting)
+	rules, policy, err := b.setting(ctx, RulesSetting)
 	if err != nil {
-		return "", err
+		return Configured{}, err
 	}
-	wanted, hashErr := b.MarkOf(ctx, text)
+	wanted, hashErr := b.MarkOf(ctx, rules.Text)
 	present, err := b.Marked(ctx, policy)
 	if err = cmp.Or(hashErr, err); err != nil || present == wanted {
-		return text, err
+		return rules, err
 	}
-	return text, b.Mark(ctx, wanted)
+	return rules, b.Mark(ctx, wanted)
 }
 
 // RulesChanged is signalled when rules have been set through this gateway.
@@ -86,9 +86,9 @@ func (b *objects) announced(ctx context.Context, policy index.Stamp) lifecycle.C
 	if rules, known := b.g.knownRules.Get(rulesID{b.ID, mark}); known {
 		return rules
 	}
-	text, _, _ := b.setting(ctx, RulesSetting)
-	rules, _ := lifecycle.Parse(text)
-	if read, err := b.MarkOf(ctx, text); err == nil {
+	stored, _, _ := b.setting(ctx, RulesSetting)
+	rules, _ := lifecycle.Parse(stored.Text)
+	if read, err := b.MarkOf(ctx, stored.Text); err == nil {
 		b.g.knownRules.Add(rulesID{b.ID, read}, rules)
 	}
 	return rules

@@ -10,14 +10,26 @@ import (
 	"keyroute.example/keyroute/internal/wake"
 )
 
+// Configured is one of a bucket's settings, with who set it.
+type Configured struct {
+	Text string
+	By   Author // zero for a guest
+}
+
 // Setting implements Store.
 func (g *Gateway) Setting(ctx context.Context, bucketName, name string) (string, error) {
+	s, err := g.Configured(ctx, bucketName, name)
+	return s.Text, err
+}
+
+// Configured is the zero value until the setting is set.
+func (g *Gateway) Configured(ctx context.Context, bucketName, name string) (Configured, error) {
 	b, err := g.find(ctx, bucketName) // any web page can cause this
 	if err != nil {
-		return "", err
+		return Configured{}, err
 	}
-	value, _, err := b.setting(ctx, name)
-	return value, err
+	s, _, err := b.setting(ctx, name)
+	return s, err
 }
 
 // find is open for a caller that must not push the member's buckets out of memory.
@@ -27,15 +39,18 @@ func (g *Gateway) find(ctx context.Context, name string) (*objects, error) {
 }
 
 // setting also returns the stamp of the policy.
-func (b *objects) setting(ctx context.Context, name string) (value string, policy index.Stamp, err error) {
+func (b *objects) setting(ctx context.Context, name string) (s Configured, policy index.Stamp, err error) {
 	f, err := b.Read(ctx, format.KindSetting+name)
 	if err != nil {
-		return "", policy, err
+		return s, policy, err
 	}
 	if f.Live && mayConfigure(name, f.Lookup.Guest) {
-		value = f.Detail.Attributes[name]
+		s.Text = f.Detail.Attributes[name]
 	}
-	return value, f.Lookup.Policy, nil
+	if f.Live && !f.Lookup.Guest {
+		s.By = Author{Member: b.ID.Owner, Device: f.Lookup.Record.By, AccessKey: f.Detail.AccessKey}
+	}
+	return s, f.Lookup.Policy, nil
 }
 
 // mayConfigure keeps lifecycle rules to the owner, whose devices would go on with a guest's after its access had ended.

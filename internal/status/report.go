@@ -39,6 +39,7 @@ type Report struct {
 	Self    Self      `json:"self"`
 	Data    *Data     `json:"data,omitempty"`    // nil on a device without the member's keys
 	Changes *Changes  `json:"changes,omitempty"` // nil unless many objects were deleted or overwritten lately
+	Rules   *Answer   `json:"rules,omitempty"`   // nil unless lifecycle rules have stopped
 	S3      *Answer   `json:"s3,omitempty"`      // whether the member's buckets can be listed; only with NoData
 	Awake   Awake     `json:"awake"`
 	Night   *Night    `json:"night,omitempty"`

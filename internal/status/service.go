@@ -12,6 +12,7 @@ import (
 	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/index/stuck"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/object/lifecycle/sweep"
 	"keyroute.example/keyroute/internal/object/rescue"
 	"keyroute.example/keyroute/internal/object/undo"
 	"keyroute.example/keyroute/internal/roster"
@@ -136,6 +137,8 @@ type Config struct {
 	// MassChanges is undo.Watch for Objects, and KeyName gives the name of one of the device's S3 keys. Both may be nil.
 	MassChanges func(context.Context) ([]undo.MassChange, error)
 	KeyName     func(id string) string
+	// IgnoredRules lists the buckets whose lifecycle rules this device does not carry out. It may be nil.
+	IgnoredRules func(context.Context) ([]sweep.Ignored, error)
 	// Unconfirmed lists the member's shared buckets that wait for `keyroute device rekey`. It may be nil.
 	Unconfirmed func(context.Context) ([]bucket.Sharing, error)
 	// Backups says how the device's scheduled backups stand. It may be nil.
@@ -239,8 +242,11 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 			s.noteCodes(ctx, &r.Self)
 			changes := make(chan *Changes, 1)
 			go func() { changes <- s.checkChanges(ctx) }()
+			rules := make(chan *Answer, 1)
+			go func() { rules <- s.checkRules(ctx) }()
 			r.Data = s.checkData(ctx, state, r, removed, depth)
 			r.Night.noteData(state, r.Data)
+			r.Rules = <-rules
 			r.Changes = <-changes
 			r.Data.noteChanges(r.Changes)
 			r.Repair.noteData(r.Data)

@@ -103,6 +103,9 @@ func (r Report) topics() []Topic {
 	if r.Data != nil && r.Data.counted {
 		topics = append(topics, Topic{"room", "Quota", r.Data.room()})
 	}
+	if r.Rules != nil {
+		topics = append(topics, Topic{"rules", "Lifecycle rules", *r.Rules})
+	}
 	if r.Rescue != nil {
 		topics = append(topics, Topic{"rescue", "Rescue", *r.Rescue})
 	}

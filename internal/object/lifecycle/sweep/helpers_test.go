@@ -26,11 +26,13 @@ const (
 // street is three homes with the real index, and a member's two devices. Its wall clocks start at 10:00 on day 0.
 type street struct {
 	*indextest.Cooperative
-	t       *testing.T
-	blocks  *objecttest.Hosts
-	ahead   atomic.Int64
-	owner   *object.Gateway
-	sweeper *sweep.Sweeper // on the other device
+	t          *testing.T
+	blocks     *objecttest.Hosts
+	ahead      atomic.Int64
+	owner      *object.Gateway
+	ruler      *object.Gateway // the other device, through which rules are set
+	sweeper    *sweep.Sweeper  // on that device
+	keyRemoved atomic.Bool     // from it
 }
 
 func inStreet(t *testing.T, test func(s *street)) {
@@ -48,7 +50,7 @@ func inStreet(t *testing.T, test func(s *street)) {
 		s.Cooperative = indextest.New(t, options)
 		s.setClocks(10 * time.Hour)
 		s.owner = s.device("owner", 0)
-		s.sweeper = sweep.New(s.device("owner", 0))
+		s.ruleThrough(s.device("owner", 0))
 		s.must(s.owner.CreateBucket(t.Context(), bucket))
 		test(s)
 	})
@@ -60,6 +62,11 @@ func (s *street) device(member string, clockError time.Duration) *object.Gateway
 		Member: device.Member, Device: device.Key, Index: device, Blocks: s.blocks.Blocks(),
 		Now: func() time.Time { return time.Now().Add(time.Duration(s.ahead.Load()) + clockError) },
 	})
+}
+
+func (s *street) ruleThrough(device *object.Gateway) {
+	s.ruler = device.As(object.Caller{AccessKey: "key"})
+	s.sweeper = sweep.New(device, func(id, _ string) bool { return id == "key" && !s.keyRemoved.Load() })
 }
 
 func (s *street) setClocks(ahead time.Duration) {
@@ -90,7 +97,7 @@ func document(rule string) string {
 
 func (s *street) rule(rule string) {
 	s.t.Helper()
-	s.must(s.owner.Configure(s.t.Context(), bucket, object.RulesSetting, document(rule)))
+	s.must(s.ruler.Configure(s.t.Context(), bucket, object.RulesSetting, document(rule)))
 }
 
 const (

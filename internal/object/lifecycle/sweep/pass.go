@@ -19,15 +19,15 @@ const (
 	width = 4
 )
 
-var errNewRules = errors.New("the rules have changed")
+var errNewRules = errors.New("the rules have changed, or lost the key that set them")
 
 // pass applies one text of a bucket's rules, as of one time.
 type pass struct {
-	objects *object.Gateway
-	bucket  string
-	text    string
-	rules   lifecycle.Config
-	now     time.Time
+	*Sweeper
+	bucket string
+	set    object.Configured
+	rules  lifecycle.Config
+	now    time.Time
 
 	work errgroup.Group // one key's failure does not keep the others from their turn
 	stop context.CancelCauseFunc
@@ -108,8 +108,8 @@ func (p *pass) abort(ctx context.Context, u object.Upload) error {
 // checkRules comes before each delete. A pass can last for hours, and a member who sees that a rule is a mistake must be
 // able to stop it, from any device.
 func (p *pass) checkRules(ctx context.Context) error {
-	text, err := p.objects.Setting(ctx, p.bucket, object.RulesSetting)
-	if err == nil && text != p.text {
+	set, err := p.objects.Configured(ctx, p.bucket, object.RulesSetting)
+	if err == nil && (set != p.set || !p.obeys(p.bucket, set)) {
 		err = errNewRules
 	}
 	if err != nil {

@@ -1,9 +1,9 @@
-// Package sweep carries out the lifecycle rules of a member's buckets. Hosts can read neither rules nor names, so each
-// of the member's devices does it. Its deletes are like any others, and can be undone.
+// Package sweep carries out the lifecycle rules of a member's buckets. Hosts can read neither rules nor names, so the
+// device through which they were set does it. Its deletes are like any others, and can be undone.
 //
 // A listing only says what to look at. Whether something is due is decided from its own record, by times that the
-// seats have signed, and the delete takes effect only if that still holds. So devices need not take turns, and neither
-// a wrong clock nor a sleep in the middle of a pass deletes anything early.
+// seats have signed, and the delete takes effect only if that still holds. So neither a wrong clock nor a sleep in the
+// middle of a pass deletes anything early.
 package sweep
 
 import (
@@ -30,8 +30,9 @@ const (
 
 // Sweeper is one device's share of the work.
 type Sweeper struct {
-	objects *object.Gateway
-	done    map[string]occasion // the last whole pass over each bucket
+	objects  *object.Gateway
+	mayWrite MayWrite
+	done     map[string]occasion // the last whole pass over each bucket
 }
 
 // occasion is what calls for a pass. Things fall due at midnight UTC, so one a day is enough for the same rules.
@@ -40,9 +41,12 @@ type occasion struct {
 	date  string
 }
 
+// MayWrite reports whether this device has an S3 key with the ID, and lets it write to the bucket.
+type MayWrite func(accessKey, bucket string) bool
+
 // New makes a Sweeper. It keeps nothing on disk.
-func New(objects *object.Gateway) *Sweeper {
-	return &Sweeper{objects: objects.As(object.Caller{AccessKey: Author})}
+func New(objects *object.Gateway, mayWrite MayWrite) *Sweeper {
+	return &Sweeper{objects: objects.As(object.Caller{AccessKey: Author}), mayWrite: mayWrite}
 }
 
 // Run sweeps until ctx ends. Its waits are random, so that devices which started together do not sweep together.
@@ -76,20 +80,20 @@ func (s *Sweeper) Sweep(ctx context.Context) error {
 
 // sweep is given the occasion of the bucket's last whole pass, and returns that for the next time.
 func (s *Sweeper) sweep(ctx context.Context, name string, last occasion) (_ occasion, err error) {
-	p := &pass{objects: s.objects, bucket: name}
-	p.text, err = s.objects.AnnounceRules(ctx, name)
+	p := &pass{Sweeper: s, bucket: name}
+	p.set, err = s.objects.AnnounceRules(ctx, name)
 	if err != nil {
 		return last, err
 	}
-	if p.text == "" {
+	if !s.obeys(name, p.set) {
 		return occasion{}, nil
 	}
-	p.rules, err = lifecycle.Parse(p.text)
+	p.rules, err = lifecycle.Parse(p.set.Text)
 	if err != nil {
 		return last, err
 	}
 	p.now, err = s.objects.AgreedTime(ctx, name)
-	present := occasion{rules: sha256.Sum256([]byte(p.text)), date: p.now.UTC().Format(time.DateOnly)}
+	present := occasion{rules: sha256.Sum256([]byte(p.set.Text)), date: p.now.UTC().Format(time.DateOnly)}
 	if err != nil || present == last {
 		return last, err
 	}

@@ -57,6 +57,7 @@ func TestTagsPickObjectsAndDoNotRestartTheirDays(t *testing.T) {
 func TestNoOneWrongClockEndsAnythingEarly(t *testing.T) {
 	inStreet(t, func(s *street) {
 		const year = 365 * day
+		s.ruleThrough(s.device("owner", year))
 		s.put("before versioning", "plain")
 		s.versioning(object.Enabled)
 		s.put("replaced", "old")
@@ -75,12 +76,12 @@ func TestNoOneWrongClockEndsAnythingEarly(t *testing.T) {
 			}
 		}
 
-		s.sweeper = sweep.New(s.device("owner", year))
 		s.sweepOn(30)
 		for _, host := range s.Hosts { // and not even with the sweeper's
 			s.setClocks(30 * day)
 			host.SetClock(year)
-			s.must(sweep.New(s.device("owner", year)).Sweep(s.t.Context()))
+			s.ruleThrough(s.ruler) // which forgets that it has made the day's pass
+			s.must(s.sweeper.Sweep(s.t.Context()))
 		}
 		s.holds("plain - hidden new old")
 		uploads(1)
@@ -276,6 +277,53 @@ func TestRemovingARuleStopsAPassOnAnotherDevice(t *testing.T) {
 	})
 }
 
+func TestRemovingItsKeyStopsARuleInTheMiddleOfAPass(t *testing.T) {
+	inStreet(t, func(s *street) {
+		for n := range 60 {
+			s.put(fmt.Sprint(n), "x")
+		}
+		s.rule(everything + expire(1))
+		s.setClocks(2 * day)
+		time.AfterFunc(40*delay, func() { s.keyRemoved.Store(true) })
+		_ = s.sweeper.Sweep(s.t.Context())
+		s.sweepOn(9)
+		if left := strings.Count(s.contents(), "x"); left < 30 || left == 60 {
+			s.t.Fatalf("%d of 60 objects are left", left)
+		}
+	})
+}
+
+func TestNoOtherDeviceCarriesOutARule(t *testing.T) {
+	inStreet(t, func(s *street) {
+		s.put("a", "a")
+		s.rule(everything + expire(1))
+		s.ruleThrough(s.owner) // though it has a key with the same ID
+		s.sweepOn(9)
+		s.holds("a")
+		s.rule(everything + expire(1))
+		s.sweepOn(9)
+		s.holds("")
+	})
+}
+
+func TestAnUndoDoesNotMakeAThiefsRuleTheOwners(t *testing.T) {
+	inStreet(t, func(s *street) {
+		s.put("a", "a")
+		s.rule(everything + expire(5))
+		s.sweepOn(1)
+		noticed := undo.Request{Scope: undo.Scope{Bucket: bucket}, To: s.owner.Now()}
+		s.sweepOn(2)
+		s.rule(everything + expire(1))
+		s.sweepOn(2)
+		s.holds("")
+		s.ruleThrough(s.owner)
+		_, err := undo.Undoer{Objects: s.owner, Seek: s.blocks.Seek}.Apply(s.t.Context(), noticed, func(int64) {})
+		s.must(err)
+		s.sweepOn(20)
+		s.holds("a")
+	})
+}
+
 func TestAGuestsRulesAreRefusedAndNeverCarriedOut(t *testing.T) {
 	inStreet(t, func(s *street) {
 		ctx := s.t.Context()
@@ -304,8 +352,8 @@ func TestADeviceSweepsSoonAfterItStartsAndAtOnceForItsOwnRules(t *testing.T) {
 		s.put("b", "b")
 		s.rule("<Prefix>a</Prefix>" + expire(1))
 		s.setClocks(2 * day)
-		s.owner = s.device("owner", 0)
-		go func() { _ = sweep.New(s.owner).Run(s.t.Context()) }()
+		<-s.ruler.RulesChanged() // as after a restart
+		go func() { _ = s.sweeper.Run(s.t.Context()) }()
 		time.Sleep(8 * time.Minute)
 		s.holds("b")
 		s.rule(everything + expire(1))
