@@ -103,7 +103,7 @@ func (f *follower) visit(ctx context.Context, span record.Range, loneSplits int)
 	for lead := 1; ; lead++ {
 		s, err := f.ask(ctx, span, lead > 1)
 		switch {
-		case err != nil || s.same >= s.majority:
+		case err != nil || s.suffice(s.same):
 			return err
 		case s.same+len(s.listings)+len(s.outlines) < s.majority:
 			return ErrReplaced

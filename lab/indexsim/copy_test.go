@@ -73,6 +73,9 @@ func (t *tap) take(test *testing.T, what string) (total, mostFromOne, scans int)
 }
 
 func TestACopyComesFromAllSeatsAndThenOnlyWhatChanged(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it signs thousands of records")
+	}
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		network, pulled := &lines{free: map[identity.Key]time.Time{}}, &tap{bytes: map[identity.Key]int{}}
