@@ -27,6 +27,12 @@ var (
 	holdWords = words[bool]{true: "ON", false: "OFF"}
 
 	errMode = refusal.MalformedXML.Because("a Mode is GOVERNANCE or COMPLIANCE")
+	// An empty document lifts a lock or a default. One that is misspelt must not pass for that.
+	errUnknownElement = refusal.MalformedXML.Because("an element is unknown or out of place")
+
+	// lastUntil is the latest date that clients can read. Locks are rounded up to a millisecond, and "for ever" is often
+	// written as the last instant of the year 9999.
+	lastUntil = time.Date(10000, 1, 1, 0, 0, 0, 0, time.UTC).Add(-time.Millisecond)
 )
 
 func (r *request) bypassesGovernance() bool {
@@ -63,6 +69,9 @@ func (r *request) parseUntil(text string) (time.Time, error) {
 	}
 	if !until.After(r.now()) {
 		return until, refusal.InvalidArgument.Because("the retain until date must be in the future")
+	}
+	if until.After(lastUntil) {
+		return lastUntil, nil
 	}
 	return until, nil
 }
@@ -136,9 +145,13 @@ func (r *request) putLocking(ctx context.Context) error {
 		XMLName           xml.Name `xml:"ObjectLockConfiguration"`
 		ObjectLockEnabled string
 		Rule              *lockRule
+		Others            []xml.Name `xml:",any"`
 	}
 	if err := r.decodeDocument(&asked, true); err != nil {
 		return err
+	}
+	if len(asked.Others) > 0 {
+		return errUnknownElement
 	}
 	if asked.ObjectLockEnabled != "Enabled" {
 		return refusal.MalformedXML.Because("ObjectLockEnabled must be Enabled: object lock cannot be turned off")
@@ -179,6 +192,7 @@ func (r *request) putRetention(ctx context.Context) error {
 		XMLName         xml.Name `xml:"Retention"`
 		Mode            string
 		RetainUntilDate string
+		Others          []xml.Name `xml:",any"`
 	}
 	err := r.decodeDocument(&asked, true)
 	if err != nil {
@@ -187,6 +201,8 @@ func (r *request) putRetention(ctx context.Context) error {
 	mode, known := modeWords.read(asked.Mode)
 	var until time.Time
 	switch {
+	case len(asked.Others) > 0:
+		return errUnknownElement
 	case asked.Mode == "" && asked.RetainUntilDate == "": // which lifts the retention
 	case !known:
 		return errMode
