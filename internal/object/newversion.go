@@ -80,7 +80,8 @@ func (d *draft) addContent(content format.Content, asked index.Lock) (err error)
 	content.Deleted = false
 	content.Detail.Taken = d.slot.Promised.UnixMilli()
 	version := format.AsVersion(d.Key, content)
-	if versioning.Status == Suspended {
+	// An undo deletes no version, and the null one may be the very one that it has just brought back.
+	if versioning.Status == Suspended && !d.in.g.Caller.Undoes {
 		if err := d.dropNull(); err != nil {
 			return err
 		}

@@ -11,7 +11,8 @@ import (
 	"keyroute.example/keyroute/internal/object/format"
 )
 
-// reinstate adds a version to those of its object, or puts it back as it was. One that is locked stays as it is.
+// reinstate adds a version to those of its object, or puts it back as it was. One that is locked gets only its
+// tags back.
 func (d *draft) reinstate(ctx context.Context, version format.Content) error {
 	present, err := d.find(ctx, version.ID())
 	if err != nil {
@@ -29,6 +30,11 @@ func (d *draft) reinstate(ctx context.Context, version format.Content) error {
 	}
 	if stays {
 		d.place(present)
+		tags := version.Detail.Attributes[TagsAttribute]
+		if !taken && present.Detail.Attributes[TagsAttribute] != tags {
+			present.Detail.Attributes = present.Detail.Attributes.WithTags(tags)
+			d.insist(present)
+		}
 		return nil
 	}
 	if version.ID() == (format.VersionID{}) && d.Null == nil {
@@ -96,6 +102,9 @@ func (g *Gateway) HasHad(ctx context.Context, bucketName string, version format.
 	_, stamp, err := g.Record(ctx, bucketName, version.Summary.Name)
 	return !stamp.IsZero(), err
 }
+
+// Predates reports whether an object's record has an older S3 version than another of its records.
+func (v Version) Predates(other Version) bool { return v.stored.ID().Compare(other.stored.ID()) < 0 }
 
 // putVersionBack is putBack in a bucket with versioning. It deletes no version. So what was current, and has since
 // been covered by others, becomes current again as a copy.

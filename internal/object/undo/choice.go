@@ -121,6 +121,9 @@ func (c *choice) action(dropped index.Since) Action {
 	case len(c.wanted) > 0 && hidden:
 		return Undelete
 	case len(c.wanted) > 0 && !c.current.Unreadable && c.current.Repeats(c.wanted[0]):
+		if c.current.Predates(c.wanted[0]) { // which was a copy of it, and has been deleted by its id
+			return Undelete
+		}
 		return Nothing
 	case len(c.wanted) > 0:
 		return Revert

@@ -269,6 +269,10 @@ func (r *run) act(ctx context.Context, c *choice, action Action) (err error) {
 	if action == Nothing {
 		r.plan.EarlierRun = earliest(r.plan.EarlierRun, c.undone)
 	}
+	// To bring an S3 version back writes its object's record too, so a run can meet its own work.
+	if !r.plan.Began.IsZero() && !r.plan.EarlierRun.Before(r.plan.Began) {
+		r.plan.EarlierRun = time.Time{}
+	}
 	if err != nil {
 		return err
 	}
