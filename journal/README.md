@@ -129,6 +129,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [What each mechanism of the reader is worth](reader-mechanisms.md)
 - [Pull first, and let the source decline](reader-pull-first.md)
 - [Refusing at night: quickly, before the first byte, and not for deleted data](night-refusals.md)
+- [One copy on a laptop that stays awake](placement-by-habit.md)
 - [A backup on two volumes](spares-own-volumes.md)
 - [Parity against spare copies](spares-parity.md)
 - [Parity that hosts make](parity-by-hosts.md)

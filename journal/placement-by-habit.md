@@ -1,0 +1,69 @@
+# One copy on a laptop that stays awake
+
+## Problem
+
+With two thirds of the laptops asleep, 30% of blocks have no holder awake, and half of all restores fail. Sleeping copies held `long-night` under a [ceiling of 97 to 99%](lab-night-baselines.md).
+The same laptops sleep every night, and nothing used that. [The manual](../docs/habits.md) has the rules, and [the figures](../docs/figures/habits.md) the model.
+
+## Where the knowledge lives
+
+Only the last was built.
+
+| Option | Why not |
+|---|---|
+| Each host tells whoever asks, as the index did | Nobody can ask a sleeper, and a reboot forgot it. |
+| Each node watches presence | Nodes would differ, and deleting a copy is safe only among hosts that agree on the ranking. Members' devices sleep through the night themselves. |
+| Monitors testify, as for a verdict | A liar need only stay awake until it is believed, so the harm has to be bounded anyway. |
+| **A field of the laptop's announcement in the roster** | Each change costs every node a fold, of 9 to 400 ms. So changes are bounded for each week. |
+
+Two strengths of evidence were planned, and there are three. A laptop that is left on once looks like one that always is, and in the lab loading the data stretches the
+evening by hours, so that every laptop has been "up last night". Three nights tell them apart.
+
+## Which holders
+
+| Option | Load on the third that stays awake | Copies moved for each block |
+|---|---|---|
+| Give each volume that lacks one a steady holder (arithmetic) | 1.30, so 97% full when the store is at 75% | 0.30 |
+| **That, and take second steady holders away, in balance** (modelled) | 1.01 | 0.60 |
+
+The balance needs no threshold: it moves nothing when none or all are steady, and a lie gains almost nothing. The 16,384 volumes spread as evenly as before, which is not
+very: 61 on a laptop deviate by 13%. The fullest overflow to the next in the succession, as they always did.
+
+Where all laptops stay awake, they would become steady one by one, and data would move and move back. So none does until a tenth of the laptops sleep.
+
+## The question for a larger machine
+
+At a tenth of the size no read missed for sleeping copies, and what was left was late. But there the night rests on a few uplinks, so one slow line decides much.
+Do the late requests shrink among more homes, or is one awake copy too little bandwidth at any size? That took a whole quiet machine of 32 cores.
+
+## Runs of `long-night`
+
+Each is one run with the workload's seed and a small store in memory. Earlier nights were played in days of 40 or 60 s.
+
+| Build | Scale | Conditions | On time, % | Ceiling | Misses |
+|---|---|---|---|---|---|
+| Habits, with the old seats | 0.1 | Three nights, `--room` | 95.85 | 99.76 | 337 writes refused, 321 late, 50 asleep, 4 no quorum. Nine spare copies moved, which the audit calls needless. |
+| The same | 0.1 | Three nights | 98.70 | 100 | 215 late, 5 no quorum, 3 writes refused |
+| With presence mended, the new seats, and first spare hosts awake | 0.1 | Three nights; invalid, as other work filled the cores | 98.49 | 100 | 258 late, nearly all in one minute of the evening; 1 asleep |
+| The same | 0.35 | Three nights | 99.72 | 100 | 162 late, 7 asleep |
+
+**Habits by themselves** took the misses for sleeping copies at a tenth from 470 in [0.4's run](lab-night-baselines.md) to none, and the score from 97.06% to 98.70%. No run had parity.
+
+## What I got wrong
+
+- **Late writes at night looked like a lack of bandwidth.** 126 small PUTs took up to 8 s, while the busiest line averaged 58%. The logs showed gateways sending blocks to laptops that had slept for hours.
+  The lab restarts all laptops after shortened nights, so presence counted its turns from zero, and gateways ignored every notice. A power cut or an upgrade would do the same.
+  A device now follows the hosts' lower turns. Failed volumes went from 122 to 7, and raced pulls from 4,974 to 1,046.
+- **A new holder that lacks a block set off a search of every laptop**, as after growth. Moves take days, so that would have been a third of the night's large reads. It no longer does.
+
+## What is left
+
+- **Large reads have one uplink at night.** They are 2% of the requests and three quarters of the misses. On a line of 8 Mbit/s, no design reads 2.5 MB in its 2 s from one holder.
+  The film alone is two fifths of the misses. It needs spare copies on more laptops that stay awake. A volume's sponsor makes none while it sleeps, which may be why it had too few; that was not traced.
+- **`--room` refuses night writes.** In the lab a night's writes are a tenth of the store, and in life a thousandth. The laptops that stay awake cannot hold three copies of a tenth. That run also had the fault in presence, and was not repeated.
+- **A steady holder that dies** is replaced by the first spare host, which is steady in about 87% of volumes (arithmetic). The rest wait until it is removed.
+
+## The audit of needless repair
+
+It had come to excuse any copy in a home that a laptop joins, at any time, and with `--room` any copy of a block that began on a stand-in. Workloads with neither were judged as before.
+Both excuses were wider than their reasons. A join now excuses one copy in that home, made after the join. A stand-in excuses one required copy. Neither excuses a copy on a stand-in.
