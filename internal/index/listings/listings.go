@@ -90,6 +90,10 @@ func (k *Server) account(tx *store.Tx, id record.BucketID, q wire.SinceRequest) 
 		}
 		return reply
 	}
+	if !q.Partial && reply.Sum.Count > s.Sum.Count+snapshot.MaxChanges { // which spares a busy seat reading them
+		reply.More = true
+		return reply
+	}
 	if reply.Changes, reply.More = tx.Changes(id, snapshot.MaxChanges); reply.More && !q.Partial {
 		reply.Changes = nil
 	}
