@@ -55,7 +55,7 @@ func (c *Client) agree(ctx context.Context, q wire.ReserveRequest, ignored ...id
 		for _, a := range result.Answers {
 			stamp.Counter = max(stamp.Counter, a.Body.Counter)
 		}
-		if len(ticketOf(result, stamp).Pledges) >= result.Config.Needed() {
+		if len(ticketOf(result, stamp).Pledges) >= result.Config.Majority() {
 			return stamp, result, nil
 		}
 		first := result
@@ -67,7 +67,7 @@ func (c *Client) agree(ctx context.Context, q wire.ReserveRequest, ignored ...id
 				ignored = append(ignored, a.Seat)
 			}
 		}
-		if len(first.Config.Seats)-len(ignored) < first.Config.Needed() {
+		if len(first.Config.Seats)-len(ignored) < first.Config.Majority() {
 			return stamp, result, err
 		}
 	}
@@ -78,7 +78,7 @@ func (c *Client) promise(ctx context.Context, q wire.ReserveRequest, stamp Stamp
 	for began := time.Now(); time.Since(began) < updatePatience; {
 		result, err := c.askPromise(ctx, q, stamp, ignored...)
 		result.Answers = withoutQueued(result.Answers)
-		if err != nil || len(result.Answers) >= result.Config.Needed() {
+		if err != nil || len(result.Answers) >= result.Config.Majority() {
 			return result, err
 		}
 	}
@@ -142,7 +142,7 @@ func (c *Client) isBehind(eras map[identity.Key]int) bool {
 func ticketOf(result promised, stamp Stamp) wire.Ticket {
 	t := wire.Ticket{Epoch: result.Config.Epoch, Pledges: map[uint8]wire.Pledge{}}
 	for _, a := range result.Answers {
-		if a.Body.Counter == stamp.Counter && len(t.Pledges) < result.Config.Needed() {
+		if a.Body.Counter == stamp.Counter && len(t.Pledges) < result.Config.Majority() {
 			t.Pledges[placeOf(result.Config, a.Seat)] = wire.Pledge{Seen: a.Body.Seen, Signature: a.Body.Signature}
 		}
 	}
@@ -210,7 +210,7 @@ func (c *Client) sign(d *draft, ticket wire.Ticket) error {
 // send stores a record on a majority, and returns the stamp of the policy.
 func (c *Client) send(ctx context.Context, d *draft, ticket wire.Ticket) (Stamp, error) {
 	result, err := c.follow(ctx, d, ticket)
-	if err == nil && accepted(result.Answers) < result.Config.Needed() {
+	if err == nil && accepted(result.Answers) < result.Config.Majority() {
 		err = &Barred{sent: d}
 	}
 	if err != nil {

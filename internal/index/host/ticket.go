@@ -24,7 +24,7 @@ func (r *request) checkTicket(config seat.Config, w *write) error {
 	}
 	ticket := r.truePledges(config, *w)
 	w.Ticket = ticket
-	if len(ticket.Pledges) < config.Needed() {
+	if len(ticket.Pledges) < config.Majority() {
 		return refusal(wire.Denied)
 	}
 	if w.item.Key.Name.Guarded() { // it has no history
@@ -53,7 +53,7 @@ func (r *request) truePledges(config seat.Config, w write) wire.Ticket {
 	ticket := wire.Ticket{Epoch: config.Epoch, Pledges: map[uint8]wire.Pledge{}}
 	for i, s := range config.Seats {
 		pledge, given := w.Ticket.Pledges[uint8(i)]
-		if !given || len(ticket.Pledges) == config.Needed() {
+		if !given || len(ticket.Pledges) == config.Majority() {
 			continue
 		}
 		promised.Seen = pledge.Seen

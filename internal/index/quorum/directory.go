@@ -111,7 +111,7 @@ func (d *Directory) epoch(p uint16) *epoch {
 
 // order lists the seats by how soon they are likely to answer, and says how many seem awake, and how many of those are busy.
 func (d *Directory) order(e *epoch) (keys []identity.Key, awake, busy int) {
-	keys = e.Keepers()
+	keys = e.Keys()
 	self, cost := d.endpoint.Self(), make(map[identity.Key]time.Duration, len(keys))
 	for _, key := range keys {
 		switch {

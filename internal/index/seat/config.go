@@ -43,21 +43,6 @@ type Config struct {
 // Majority is how many seats a read or a write takes.
 func (c Config) Majority() int { return len(c.Seats)/2 + 1 }
 
-// Of a wider epoch only the first keepers seats take part in requests, and the rest only vote on the next epoch.
-// A request takes all of them but one, so a change needs only two of them beside its majority of voters.
-const keepers = 7
-
-// Keepers lists the seats that keep the records.
-func (c Config) Keepers() []identity.Key { return c.Keys()[:min(len(c.Seats), keepers)] }
-
-// Needed is how many of those a read or a write takes.
-func (c Config) Needed() int {
-	if len(c.Seats) > keepers {
-		return keepers - 1
-	}
-	return c.Majority()
-}
-
 // Has reports whether the host holds a seat, in this run or an earlier one.
 func (c Config) Has(key identity.Key) bool {
 	return slices.ContainsFunc(c.Seats, func(s Seat) bool { return s.Key == key })
@@ -150,17 +135,6 @@ func (c Config) Quorum(voters []Voter) []Voter {
 		if c.Live(v) || v.Heir && !v.Blank {
 			live = append(live, v)
 		}
-	}
-	keeping := func(voters []Voter) int {
-		onlyVotes := func(v Voter) bool { return !slices.Contains(c.Keepers(), v.Seat.Key) }
-		return len(slices.DeleteFunc(slices.Clone(voters), onlyVotes))
-	}
-	split := len(c.Seats) > keepers && !c.Parked()
-	if split && keeping(live) < 2 {
-		live = nil
-	}
-	if split && keeping(disks) < 3 {
-		disks = nil
 	}
 	switch n := len(c.Seats); {
 	case len(live) >= c.Majority():
