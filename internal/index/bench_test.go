@@ -72,6 +72,7 @@ func (s scene) slowCopies() {
 }
 
 func TestAChangeWaitsForNoCopy(t *testing.T) {
+	long(t)
 	for _, records := range []int{1000, seat.QuickCopy + 1} {
 		t.Run(fmt.Sprint(records, " records"), func(t *testing.T) {
 			play(t, indextest.Options{Homes: 11, Hints: true}, func(s scene) {
@@ -91,6 +92,7 @@ func TestAChangeWaitsForNoCopy(t *testing.T) {
 }
 
 func TestAPartitionWhoseCopiesCannotFollowTheLidsParks(t *testing.T) {
+	long(t)
 	play(t, indextest.Options{Homes: 15, Laptops: 3, Hints: true}, func(s scene) {
 		s.stock(seat.QuickCopy + 1)
 		s.slowCopies()
@@ -101,6 +103,7 @@ func TestAPartitionWhoseCopiesCannotFollowTheLidsParks(t *testing.T) {
 }
 
 func TestLaptopsThatStayAwakeAreSeatedByDayAndTheNightCopiesNothing(t *testing.T) {
+	long(t)
 	play(t, large, func(s scene) {
 		var owls []*indextest.Host
 		for i := 0; i < len(s.Hosts); i += 3 {

@@ -169,7 +169,7 @@ func TestProposerThatMissedAWriteMergesIt(t *testing.T) {
 		for _, h := range old {
 			go h.Server.Handover(s.t.Context())
 		}
-		s.replaced(time.Minute, old...)
+		s.replaced(5*time.Second, old...) // too soon for a standby to have caught up by itself
 		s.expect(s.gw, "a", "1")
 	})
 }
