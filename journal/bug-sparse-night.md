@@ -1,5 +1,7 @@
 # A fast bedtime stops buckets for the night
 
+**Ended by [the bench](index-bench.md). The rest of this entry is from before it.**
+
 **Tried, and smaller. What is left is [lids-at-once](bug-lids-at-once.md)**, which no rule closes unless those who never sleep are given the seats by day. Found by a model reviewer of the journal.
 
 **How it shows.** [At full size](old-against-new-full-size.md), where bedtime took about a minute, most night requests were refused although enough laptops never slept. A simulation shows the same:
