@@ -64,3 +64,17 @@ Room mattered more than the code: in a full store, eight hosts often had none be
 - **A block that is lost looks deleted**: it leaves its sponsor's list. The first design would have dropped its stripe just then. A stripe now stands until the sponsor or the index releases the block, and rows cover the signed headers, so a host can [rebuild it](repair-affordable.md).
 - **Rows in flight** when their stripe was dropped stayed on their bearers. Bearers now tell the maker when they have fetched any.
   A ration also stood until it spent 98.5% of the budget, which left too little margin. It now stands up to 97%. The lab's audit found 0.757 before either change, and 0.751 between them.
+
+## On real processes
+
+`cold-photos` at `--scale 0.12`, shortened: 72 laptops in 26 homes, 240 photos, 170 s, and a third of the lids closing in 50 s. One run each of 916 reads, on four cores of a busy machine.
+
+| Spare disk | Spare bytes | Photos unreadable at 30 / 50%, by the audit | Refused | Late | On time | Median |
+|---|---|---|---|---|---|---|
+| Copies (45f2cb21) | 0.73 | 1.34 / 8.3% | 9 | 5 | 98.5% | 813 ms |
+| Copies and parity | 0.73 | 0.10 / 5.1% | 0 | 19 | 97.9% | 980 ms |
+
+**Parity turns refusals into late answers, and here it lowered the share on time.** A rebuilt photo took about 4.5 s, and fewer photos had a fourth line to be read from.
+I kept it for photos all the same. Hosts cannot tell a photo from a backup's small pack, which a restore needs, and a late photo is better than none.
+
+An earlier run refused four reads that the audit called readable. The reader had given up on a stripe whose other blocks' holders slept, without asking for their spare copies. The run above came after that was changed.

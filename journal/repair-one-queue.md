@@ -36,6 +36,9 @@ Nothing in the roster tells growth from a change of habit. So where habits are f
 | Two replicators (70b546a5) | 626 MB | 37.6 s | 63% | 1.50 |
 | One (2c0e3077) | 561 MB | 37.9 s | 69% | 1.50 |
 
+`host-backups`, one run each: a third copy's p99 was 3.5 s on 70b546a5 and 4.3 s on bf7dac39, with 99.77% and 99.74% on time. The index changed between those too.
+After most preloads on the new code, a few blocks took 15 to 30 s more for their third copy. Two preloads on the old code had no such tail. The cores were shared, and the cause was not traced.
+
 ## Tests that changed
 
 The tests' line now counts blocks in pulls' replies, and reports its queue. Tests that stalled `repair.send` stall `repair.pull`. No limit or time changed.

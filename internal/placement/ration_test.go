@@ -125,3 +125,32 @@ func TestBecomingPopularMovesNoCopiesByItself(t *testing.T) {
 		}
 	}
 }
+
+func TestParityComesAfterThreeCopiesOfPreviewsAndOnlyAmongEnoughHomes(t *testing.T) {
+	preview, pack := KindOf(150_000), KindOf(16<<20)
+	s := Stock{Bytes: map[Cell]int64{}, Budget: 75 * Lots << 20}
+	for lot := range uint16(Lots) {
+		s.Bytes[CellOf(preview, lot, 0)] = 7 << 20
+		s.Bytes[CellOf(pack, lot, 0)] = 93 << 20
+	}
+	r := Ration{}.Next(s, ParityHomes-1)
+	if r.Cover[pack] > 0 {
+		t.Errorf("too few homes cover %d lots", r.Cover[pack])
+	}
+	r = r.Next(s, ParityHomes)
+	if r.Cover[pack] < Lots || meanSpares(r, 150_000) < 3 || meanSpares(r, 16<<20) > 0 || r.Spend(s) > s.Budget {
+		t.Errorf("%+v", r)
+	}
+}
+
+func TestTheDepthOfGroupsDoesNotFlap(t *testing.T) {
+	d := Depth(0).Next(800, 16384)
+	if d != MaxDepth || d.Next(500, 16384) != d || Depth(8).Next(520, 16384) != 8 || d.Next(800, 100) != 2 {
+		t.Errorf("the depth is %d", d)
+	}
+	for d := Depth(1); d <= MaxDepth; d++ {
+		if g := d.Group(12345); g.Depth() != d || d.Group(g.Volume()) == g || GroupAt(g.Volume()) != g {
+			t.Errorf("group %d at depth %d", g, d)
+		}
+	}
+}

@@ -24,6 +24,14 @@ type row struct {
 	stripe parity.Stripe
 }
 
+// withParity has so many homes more than parity needs.
+func withParity(t *testing.T, more int, test func(*cooperative), setting func(*cooperative)) {
+	if testing.Short() {
+		t.Skip("it runs twenty whole hosts")
+	}
+	withCooperative(t, placement.ParityHomes+more, test, setting)
+}
+
 // striped stores an upload of two blocks, which makes it a large one, in each of so many volumes.
 // To save time both are short. A reader takes a short first block for a small object, so tests read the second.
 func (c *cooperative) striped(volumes int) (blocks []block.Block) {
@@ -163,7 +171,7 @@ func TestABlockWhoseCopiesAllSleepIsRebuiltAndAuthenticated(t *testing.T) {
 }
 
 func TestParityFollowsWritesAndDeletes(t *testing.T) {
-	withCooperative(t, placement.ParityHomes, func(c *cooperative) {
+	withParity(t, 0, func(c *cooperative) {
 		blocks := c.striped(24)
 		backup := c.upload(7, 5, 2*block.ChunkSize)
 		c.settleSpares()
@@ -184,7 +192,7 @@ func TestParityFollowsWritesAndDeletes(t *testing.T) {
 }
 
 func TestParityOutlastsNapsRestartsAndItsMakersHoliday(t *testing.T) {
-	withCooperative(t, placement.ParityHomes+1, func(c *cooperative) {
+	withParity(t, 1, func(c *cooperative) {
 		blocks := c.striped(16)
 		before := c.rows()
 		same := func(when string) {
@@ -221,7 +229,7 @@ func TestParityOutlastsNapsRestartsAndItsMakersHoliday(t *testing.T) {
 
 // The one large upload has no partners, so its share of the budget goes back to spare copies.
 func TestWhatParityCannotUseBuysSpareCopies(t *testing.T) {
-	withCooperative(t, placement.ParityHomes, func(c *cooperative) {
+	withParity(t, 0, func(c *cooperative) {
 		small := c.fill(10, 1)
 		c.upload(100, 30, 2*blockSize+200)
 		c.settleSpares()
@@ -232,7 +240,7 @@ func TestWhatParityCannotUseBuysSpareCopies(t *testing.T) {
 }
 
 func TestBlocksThatLoseEveryCopyAreRebuiltUnlessTheyWereDeleted(t *testing.T) {
-	withCooperative(t, placement.ParityHomes+placement.Copies, func(c *cooperative) {
+	withParity(t, placement.Copies, func(c *cooperative) {
 		blocks := c.striped(32)
 		b, _ := c.apart(slices.DeleteFunc(slices.Clone(blocks), func(b block.Block) bool {
 			copies, _ := c.spareCopies([]block.Block{b})

@@ -35,6 +35,9 @@ func TestBackupsRestoreAtNight(t *testing.T) {
 }
 
 func TestParityFinishesMoreRestoresThanSpareCopies(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it fills two towns")
+	}
 	mix := Mix{Scale: 0.1, Spare: 0.75, Months: 1, Losses: 0.02, Deletes: 0.01}
 	copies := Protect(1, mix, 50)
 	mix.Parity = true

@@ -3,6 +3,7 @@ package transfer
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/semaphore"
@@ -26,16 +27,19 @@ const (
 // in the order in which they come. So while members use it, the replicator has one block at a time on it, and
 // for a quarter of the time. A block's time includes its wait behind theirs, so a busy disk gets longer rests.
 type Disk struct {
-	turns *semaphore.Weighted
+	waiting atomic.Int64
+	next    chan struct{} // held by the block whose turn is next
+	turns   *semaphore.Weighted
 
-	mu      sync.Mutex
-	reads   fade.Sum
-	usedAt  time.Time
-	waiting int
-	turn    time.Duration // what the latest block took of the disk, with its rest
+	mu     sync.Mutex
+	reads  fade.Sum
+	usedAt time.Time
+	turn   time.Duration // what the latest block took of the disk, with its rest
 }
 
-func newDisk() *Disk { return &Disk{turns: semaphore.NewWeighted(diskWidth)} }
+func newDisk() *Disk {
+	return &Disk{next: make(chan struct{}, 1), turns: semaphore.NewWeighted(diskWidth)}
+}
 
 // NoteRead says that a member is reading.
 func (d *Disk) NoteRead() {
@@ -76,18 +80,7 @@ func (d *Disk) Use(ctx context.Context, rank queue.Rank, use func() error) error
 	if rank == queue.Third {
 		return use()
 	}
-	d.mu.Lock()
-	shared := time.Since(d.usedAt) < useMemory
-	d.waiting++
-	d.mu.Unlock()
-	width := int64(1)
-	if shared {
-		width = diskWidth
-	}
-	err := d.turns.Acquire(ctx, width)
-	d.mu.Lock()
-	d.waiting--
-	d.mu.Unlock()
+	width, err := d.await(ctx)
 	if err != nil {
 		return err
 	}
@@ -96,14 +89,37 @@ func (d *Disk) Use(ctx context.Context, rank queue.Rank, use func() error) error
 	err = use()
 	took := time.Since(began)
 	var rest time.Duration
-	if shared {
+	if width == diskWidth {
 		rest = min(diskRest*took, longestRest)
 	}
-	time.AfterFunc(rest, func() { d.turns.Release(width) })
+	if rest > 0 {
+		time.AfterFunc(rest, func() { d.turns.Release(width) })
+	} else {
+		d.turns.Release(width)
+	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	d.turn = (took + rest) * time.Duration(width) / diskWidth
 	return err
+}
+
+// await takes one place on the disk, or all of them if members are using it by the time that its turn comes.
+func (d *Disk) await(ctx context.Context) (width int64, err error) {
+	d.waiting.Add(1)
+	defer d.waiting.Add(-1)
+	select {
+	case d.next <- struct{}{}:
+	case <-ctx.Done():
+		return 0, ctx.Err()
+	}
+	defer func() { <-d.next }()
+	width = 1
+	d.mu.Lock()
+	if time.Since(d.usedAt) < useMemory {
+		width = diskWidth
+	}
+	d.mu.Unlock()
+	return width, d.turns.Acquire(ctx, width)
 }
 
 // backlog estimates how long a block of a rank would wait for its turn.
@@ -113,5 +129,5 @@ func (d *Disk) backlog(rank queue.Rank) time.Duration {
 	}
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return time.Duration(d.waiting) * d.turn
+	return time.Duration(d.waiting.Load()) * d.turn
 }
