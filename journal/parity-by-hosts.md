@@ -78,3 +78,11 @@ Room mattered more than the code: in a full store, eight hosts often had none be
 I kept it for photos all the same. Hosts cannot tell a photo from a backup's small pack, which a restore needs, and a late photo is better than none.
 
 An earlier run refused four reads that the audit called readable. The reader had given up on a stripe whose other blocks' holders slept, without asking for their spare copies. The run above came after that was changed.
+
+In `town-evening` at `--scale 0.075`, the audit before the run found packs 2.6% unreadable at 30%, which is no gain, and originals 0.28%. That store is mostly one film and small files, and has few packs.
+So the lab's mixed workloads say little of parity. The run itself was stopped, as its cores were saturated.
+
+## A backup on one volume
+
+The model meets both aims only with each backup on one volume. That was not taken, because its cost was not measured. A restore would have three uplinks by day where it has six, and one on a night of habits.
+25 GB in three hours needs 18.5 Mbit/s, which about half of the town's lines cannot give alone. The largest volumes would also double, and they set the time of a repair.
