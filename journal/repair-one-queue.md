@@ -39,6 +39,9 @@ Nothing in the roster tells growth from a change of habit. So where habits are f
 `host-backups`, one run each: a third copy's p99 was 3.5 s on 70b546a5 and 4.3 s on bf7dac39, with 99.77% and 99.74% on time. The index changed between those too.
 After most preloads on the new code, a few blocks took 15 to 30 s more for their third copy. Two preloads on the old code had no such tail. The cores were shared, and the cause was not traced.
 
+`small-dark-home --disks`, one run on 6638ced1: the disks were 53% busy, and the busiest 81%. The last of 1,098 blocks was repaired at 147 s, with no violation.
+The mean of each second's share on time was 100.00% from 20 to 75 s, and 99.81% from then to the end of the repair. The old replicators were not run on these disks.
+
 ## Tests that changed
 
 The tests' line now counts blocks in pulls' replies, and reports its queue. Tests that stalled `repair.send` stall `repair.pull`. No limit or time changed.
