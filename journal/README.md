@@ -156,6 +156,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [The S3 front end: what is written by hand, and what is refused](s3-own-handler.md)
 - [Applications that work on other S3 servers](s3-applications.md)
 - [Lifecycle rules with no server and no trusted clock](s3-lifecycle.md)
+- [Versions, locks and rules under faults](versions-under-faults.md)
 - [Forms, options, and what fails in ceph/s3-tests](s3-suite.md)
 - [A page should cost a page](listings-snapshots.md)
 - [Only the owner sorts a bucket](listings-owner-only.md)

@@ -22,7 +22,7 @@ A listing only names candidates. Expiry is a conditional delete whose condition 
 would not do: a backup that writes the same bytes again has renewed its object. Old versions are erased only while the key's newest version is the one that was listed.
 Without that, a member who deletes a bad version to uncover a good one could lose both.
 
-There is no leader. Every device makes its own pass, at the price of one listing a day each. The rules are read again before each delete, which adds one round to its three.
+The rules are read again before each delete, which adds one round to its three.
 Reading them once a page was rejected: a mistaken rule would go on for a thousand objects after its removal.
 
 What is left: an old version's tags, and the number of versions above it, are read just before it is erased and not in the same step. Such an erasure is kept for undo like any other.
@@ -35,6 +35,19 @@ Each guard was taken out in turn, over the real index on three simulated homes:
 | The check of the newest version | `TestAVersionThatIsUncoveredDuringAPassIsNotErased` |
 | The seats' present time, or their time of a write | `TestNoOneWrongClockEndsAnythingEarly` |
 | That a marker must be alone | `TestAMarkerGoesOnlyWhenItIsAloneAndARuleSaysSo` |
+
+## Whose rules count
+
+At first every device carried out whatever rules a bucket had. So a thief's outlived the removal of their key, and one with `Days` could delete too slowly for `status` to report.
+
+| Option | Verdict |
+|---|---|
+| `key remove` and `device revoke` delete the rules | They must work while laptops sleep, and a key can be removed by editing a file. |
+| Every device acts, unless it knows the author to be gone | Keys belong to one device. The others would go on until that had told them. |
+| Only the device that set the rules acts, while it has their key | Chosen. It needs no message, and the seats refuse a revoked device anyway. |
+
+The price is that nothing expires while that device is off, and that replacing a key stops its rules. Both only keep data for longer.
+An undo or a restore writes rules under no key, so those rest too. Otherwise going back to just before a thief's fast rule would make their slow one the owner's.
 
 ## Where the rules lie
 

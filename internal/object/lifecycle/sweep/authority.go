@@ -16,7 +16,8 @@ import (
 // key still exists, so only that device acts. Once it is revoked, the seats refuse its deletes. Rules that an undo or a
 // restore has put back name no key, and rest too: they may have been a thief's.
 func (s *Sweeper) obeys(bucket string, rules object.Configured) bool {
-	return rules.Text != "" && rules.By.Device == index.TagOf(s.objects.Device) && s.mayWrite(rules.By.AccessKey, bucket)
+	setHere := rules.By.Device == index.TagOf(s.objects.Device)
+	return rules.Text != "" && setHere && s.mayWrite(rules.By.AccessKey, bucket)
 }
 
 // Ignored is a bucket that has rules which this device does not carry out. Another device may.
