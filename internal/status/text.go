@@ -69,7 +69,7 @@ func (r Report) Rows() [][]string {
 		}
 	}
 	for _, topic := range r.Answers {
-		if topic.ID == "changes" {
+		if topic.ID == "changes" || topic.ID == "rules" {
 			rows = append(rows, sentenceRows(topic.Question, topic.Text)...)
 			continue
 		}
