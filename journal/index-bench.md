@@ -19,7 +19,23 @@ and the other two were the lost home or asleep. That second stop was 4,603 of th
 | No new holders late at night | Holders after 14 nights: 51 to 27 with one laptop in twenty awake, and 91 to 37 with none (modelled). Where none stays awake it parks earlier: 7.6 hours down, against 7.0. |
 | Those who never sleep are left the majority | The bedtime of one minute stopped 19 of 384 buckets in 0.4, 1 of 336 with the bench alone, and none of 480 with this. |
 
-At a tenth, 7 buckets of `power-cut` still stop for the 100 s of the cut, with 6 of 11 seats gone. Two of them are preview buckets. So the aim of 98.5% is missed at that size, and no larger one was run.
+At a tenth, 7 buckets of `power-cut` still stop for the 100 s of the cut, with 6 of 11 seats gone. Two of them are preview buckets. So the aim of 98.5% is missed at that size, and no larger one was run, nor one with a full store.
+When ten laptops lose power and eight return, all 30 buckets now answer after 7 s.
+
+## A fast bedtime
+
+`TestTownBedtime` closes two lids in three within a minute, with commits of 150 ms. Its partitions are small, so copies take no time. The last two rows had `townHintDelay` edited to 4 s.
+
+| Town | Before (`539ca421`): refused, seats moved in a partition | Now |
+|---|---|---|
+| 600 laptops, habits known; one town of 64 partitions | 0, 14.5 | 0, 1.7 |
+| The same on a first night | 0, 15.7 | 0, 6.4 |
+| 60 laptops, a first night; six towns of 24 | 3.5%, 7.8 | 0, 8.7 |
+| With presence 4 s late; five towns of 40 | 17.2%, 6.2 | 10.1%, 7.2 |
+| The same, once wide epochs do without late seats as large cooperatives' do | | 1.9%, 8.1 |
+
+**`long-night` with a full store is not confirmed.** Both tries were at a tenth, with a third of the records, on five cores that other work kept full. In the first no bucket could be made.
+The second refused requests before any lid had closed, and disks missed their 5 s. Few epochs then changed in time, and nearly all of the night was refused, so I stopped it. It shows at least that starved hosts still lose a first night.
 
 ## Sudden loss
 

@@ -23,7 +23,7 @@ var (
 	townParts  = flag.Int("partitions", 64, "with -town, how many partitions each has")
 	townDays   = flag.Int("days", 7, "with -town, how many days of habits are measured")
 	townDusk   = flag.Duration("dusk", 280*time.Second, "with -town, how long the lids of TestTownMorning and TestTownNewBuckets take to close")
-	townMedium = flag.Bool("medium", false, "with -town, TestTownBursts has 60 laptops in 30 homes")
+	townMedium = flag.Bool("medium", false, "with -town, TestTownBursts and TestTownBedtime have 60 laptops in 30 homes")
 	townSpeed  = flag.Int("speed", 30, "with -town, how much faster than life the days pass")
 	townTrials = func(t *testing.T, trial func(t *testing.T, seed uint64) []tally) (all []tally) {
 		if *townSeeds == 0 {
@@ -89,13 +89,20 @@ func TestTownBursts(t *testing.T) {
 	}
 }
 
-// Two lids in three close within a minute. The figure is the share of requests refused from the first lid on.
+// Two lids in three close within a minute, on slow disks. The figure is the share of requests refused from the first lid on.
 func TestTownBedtime(t *testing.T) {
+	sizes := largeTown
+	if *townMedium {
+		sizes = mediumTown
+	}
 	for name, known := range map[string]bool{"habits known": true, "first night": false} {
 		t.Run(name, func(t *testing.T) {
 			var moves float64
 			all := townTrials(t, func(t *testing.T, seed uint64) []tally {
-				w := newTown(t, seed, largeTown, *townParts, 0)
+				w := newTown(t, seed, sizes, *townParts, 0)
+				for _, h := range w.Hosts {
+					h.SetCommit(slowCommit)
+				}
 				lids := closing(rand.New(rand.NewPCG(seed, 0)), len(w.Hosts), 2.0/3, time.Minute)
 				if known {
 					w.announceOwls(lids)

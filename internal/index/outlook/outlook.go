@@ -219,8 +219,14 @@ func (o Outlook) Stopped() bool {
 	return !slices.ContainsFunc(o.Present.Voters(o.Config), o.Config.Live)
 }
 
-// Endangered reports whether a large cooperative's epoch has lost several seats, and may soon lose more.
-func (o Outlook) Endangered() bool { return o.Planner.Large() && o.Absent() > 1 && !o.Ample() }
+// Hasty reports whether a change should rather do without a late seat than wait to be sure of it. Where lids are many,
+// another has often just closed.
+func (o Outlook) Hasty() bool {
+	return o.Planner.Large() || len(o.Config.Seats) > seat.Ideal(o.Planner.Homes, false)
+}
+
+// Endangered reports whether such an epoch has lost several seats, and may soon lose more.
+func (o Outlook) Endangered() bool { return o.Hasty() && o.Absent() > 1 && !o.Ample() }
 
 // Ample reports whether an epoch is wide, and so nearly all of its seats serve that a change of them is in no hurry.
 func (o Outlook) Ample() bool {

@@ -134,7 +134,7 @@ func (pr *attempt) unasked(keys []identity.Key) []identity.Key {
 	})
 }
 
-// ask probes the hosts. While a large cooperative's lids are closing, one of them has often just gone, and waiting
+// ask probes the hosts. While many lids are closing, one of them has often just gone, and waiting
 // to be sure of each would let the epoch lose its majority. So a change that replaces a seat does without the late ones.
 func (pr *attempt) ask(ctx context.Context, keys []identity.Key) error {
 	pressed := pr.Endangered() || pr.Absent() > 0 && !pr.retrying()
@@ -142,7 +142,7 @@ func (pr *attempt) ask(ctx context.Context, keys []identity.Key) error {
 	if pr.Absent() > 0 && !pr.retrying() {
 		terms.Sum = new(pr.host.Store.Status(pr.Config.Partition).Sum)
 	}
-	if !pr.Planner.Large() || pr.unused || !pressed || pr.Parks(pr.Planned) {
+	if !pr.Hasty() || pr.unused || !pressed || pr.Parks(pr.Planned) {
 		return pr.step(ctx, wire.Probe, keys, &terms, nil)
 	}
 	limited, cancel := context.WithTimeout(ctx, pr.host.Peers.Patience(true))
