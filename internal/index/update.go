@@ -50,7 +50,7 @@ var errContended error = contention("too many devices are writing the same name 
 type Edit struct {
 	// ID names the write. If a recent one had the same, the edit counts as done. Zero means a random one.
 	ID WriteID
-	// Retried says that another call may have had the same ID. The history is then searched before a refusal.
+	// Retried says that another call may have had the same ID. The history is then searched for its write.
 	Retried bool
 	// Resumes is set to carry on a plain write, whose ID the edit then has.
 	Resumes *Barred
@@ -80,6 +80,8 @@ type update struct {
 	settled record.Signed  // the last record that it has seen on a majority
 	refusal error          // the last that Next has returned
 	ignored []identity.Key // seats that have shown a record which the others disown
+
+	searched Stamp // the history has no earlier attempt up to this record
 }
 
 // Update implements Index.
@@ -100,7 +102,7 @@ func (c *Client) Update(ctx context.Context, bucket Bucket, name Name, edit Edit
 		tried := time.Now()
 		stamp, err := u.attempt(ctx)
 		if err != nil && u.Retried && errors.Is(err, u.refusal) {
-			return u.recall(ctx, err)
+			return u.recall(ctx, record.Top, err)
 		}
 		if !errors.Is(err, ErrOutranked) {
 			return stamp, err
@@ -262,6 +264,10 @@ func (u *update) decide(ctx context.Context, b *ballot) (Stamp, error) {
 	if err != nil {
 		u.refusal = err
 		return Stamp{}, u.unsettled(err)
+	}
+	stamp, err := u.recallBeforeWriting(ctx)
+	if !errors.Is(err, errNoEarlierAttempt) {
+		return stamp, err
 	}
 	r.Parent, r.Trail = current.Entry.Stamp, current.NextTrail()
 	return u.put(ctx, b, r, generation)

@@ -341,3 +341,39 @@ func TestARetryFindsItsFirstAttemptInTheHistory(t *testing.T) {
 		})
 	}
 }
+
+// A condition can hold a second time, as If-None-Match does once the object has been deleted.
+func TestARetryWhoseConditionHoldsAgainWritesNothing(t *testing.T) {
+	for between, c := range map[string]struct {
+		swaps  int
+		plain  bool
+		id     index.WriteID
+		wanted error
+		value  string
+	}{
+		"a swap and a plain write":      {1, true, 7, nil, "later"},
+		"more swaps than a trail holds": {20, false, 7, nil, "later"},
+		"only a plain write":            {0, true, 7, index.ErrInDoubt, "later"},
+		"it had no first attempt":       {1, true, 8, nil, "retried"},
+	} {
+		t.Run(between, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 3}, func(s scene) {
+				write := func(reserved index.Reservation) (r index.Record, generation uint64, err error) {
+					r.Entry = index.Entry{Name: name("k"), Stamp: reserved.Stamp, Summary: []byte("retried")}
+					return r, reserved.Generation, nil
+				}
+				_, err := s.gw.Update(s.t.Context(), s.Bucket, name("k"), index.Edit{ID: 7, Next: write})
+				s.want(err, nil)
+				for range c.swaps {
+					s.want(s.update(s.t.Context(), s.gw, func(string) (string, error) { return "later", nil }), nil)
+				}
+				if c.plain {
+					s.put("k", "later")
+				}
+				_, err = s.gw.Update(s.t.Context(), s.Bucket, name("k"), index.Edit{ID: c.id, Retried: true, Next: write})
+				s.want(err, c.wanted)
+				s.expect(s.gw, "k", c.value)
+			})
+		})
+	}
+}
