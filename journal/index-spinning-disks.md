@@ -54,3 +54,26 @@ Then the bucket collapsed with no lid closed. Each LIST fetches the changes sinc
 So the changes piled up, the listings grew, and the work went slower still. This was inferred from the code and from uplinks that rose from 5 to 9 MB/s, and is the likely cause of the stalls without ballast. Those were not played again on the old code.
 
 Merges now run beside the adding of changes, whose calls go first. Listings give way once the changes pile up. In the first 40 s of one run each, the requests that waited went from 1,542 to 68. The parts of that were not measured apart.
+
+## Where it stands
+
+One run each, with `--full-store --disks --no-audit`, on a quiet machine with 32 cores. All but the last shared it with another, on other cores. These also have the wider seats, eleven here, and so show both changes together.
+
+| Workload | Records a laptop | On time | Worst 10 s | Slowest | Other buckets' GETs |
+|---|---|---|---|---|---|
+| `hot-bucket` at 0.1, on 0.4 | 62,500 | 32.62% | 17.3% | | |
+| The same now, with the same hot bucket | 20,000 | 99.68%, under a ceiling of 99.88 | 98.4% | 4.2 s | 99.3% |
+| `hot-index` at 0.7 of its reads, with no listings | 3,000 | 89.1% | 27.8% | 8.5 s | 99.8% |
+| `hot-index` at 0.3 of its reads | 3,000 | 46.8% | 1.2% | 31 s | 96.0% |
+| `hot-index` whole | 3,000 | 2.0% | 0.3% | 35 s | 71.9% |
+
+The last was invalid: the lab ran out of open files, and misread the processors' load. No reply was wrong in any. `long-night` was not run for this entry.
+
+**So the full rate is missed.** With 100 writes a second, the two middle runs had nearly every request on time until the first lid closed, and got through two and four changes of seats.
+Without listings each change cost a few seconds, and the bucket stopped in the last 8 s. With them it fell behind after one stall, and did not recover. The whole workload fell behind after 9 s, and its seats never moved before all eleven slept.
+None of this was traced. The leads:
+
+- A read asks nine seats of eleven, and needs six. At the full rate a seat gets 2,100 calls a second, and the busiest used 73% of its one core.
+- The fullest uplink was 60 to 88% busy over a whole run, so more in its worst part.
+- Messages of up to 16 KiB leave at once, so nothing sheds the index's own load, or puts a change of seats ahead of it.
+- A change waits for a standby's copy, and other seats defer to it meanwhile.

@@ -18,3 +18,15 @@ The estimate of a bucket's bytes is poor if a few objects hold most of them, so 
 
 **What failed.** At first two seats that agreed on a range settled it. With one that had missed a write and one that hid its changes, a fresh listing lacked that write, though the third seat showed it. The parts of a backlog had to add up, which caught this.
 Now a round waits a moment for seats that agree, and a name of which any seat shows a higher stamp is read.
+
+## Figures
+
+[The figures](../docs/figures/listings.md#five-million-keys) are of five million keys. A first LIST takes four calls in a row and about 300 KB, so its roofline there is about 0.3 s. It took 0.4 to 0.6 s, and 1.1 s for an owner who found 5,000 changes.
+That a guest's 100 keys cost so little is the gain of [the owner's sorting](listings-owner-only.md), which had not been measured at this size. The scan's own gains are these:
+
+| | 0.4, with a million keys | Now, with five million |
+|---|---|---|
+| Reading every record | 113 s and 550 MB | 306 s and 111 MB, on cores that other work had filled. Three uplinks need about 110 s. |
+| `status` | Gave up after 41 s | 2 s |
+
+The first run seemed to measure guests, and did not: `keyroute-lab up` gave every gateway to one member. It now has `--members`.
