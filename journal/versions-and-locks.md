@@ -36,6 +36,10 @@ The comparison with the model passed from its first run: 120 seeds, 41,951 answe
 | A filing reads the head again | no seed, but a scripted test |
 | Promises name locks; the slowest clock counts; a lock outlasts the floor; the past keeps it; a write from before versioning does not resume | a scripted test each |
 
+In a later series 186 runs passed, and the search for an order of one more did not end in 22 minutes. Its history was not saved, so it stays undecided. Twenty more runs of that seed passed, but a seed does not fix the interleaving.
+The search tried each unanswered write in every place, and learnt the order of two writes only from a much later listing. It now drops the writes that left no version, and rules orders out by those listings at once.
+Its longest search fell from over 300,000 steps in 60 runs to 2,753 in 53, and it fails with the history if it cannot end.
+
 A copy onto itself demanded an unchanged stamp. With over 5,000 parts it must first have the old version filed, which changes the stamp, so it refused itself. It now compares the version.
 
 ## Writes that store no bytes

@@ -199,3 +199,10 @@ func (s street) age(generations int) {
 	}
 	time.Sleep(generation / 4)
 }
+
+// long marks a test that makes thousands of signatures, which the race detector slows tenfold.
+func long(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it takes seconds")
+	}
+}

@@ -47,6 +47,7 @@ func TestSeatsKeepALockedVersionFromAnAlteredGateway(t *testing.T) {
 }
 
 func TestAForgedHeadOrPolicyHidesNoLockedVersion(t *testing.T) {
+	long(t)
 	inStreet(t, 3, locking, func(s street) {
 		id, th := s.putLocked("a", "backup", lockFor(object.Compliance, day)), s.thief()
 		upload := s.uploadOf("a")
@@ -100,6 +101,7 @@ func TestASeatThatHasMissedALockRefusesToo(t *testing.T) {
 }
 
 func TestWrongClocksOnlyLengthenALock(t *testing.T) {
+	long(t)
 	inStreet(t, 5, locking, func(s street) {
 		ctx := s.t.Context()
 		id, th := s.putLocked("a", "backup", lockFor(object.Compliance, 10*time.Minute)), s.thief()
@@ -128,6 +130,7 @@ func TestWrongClocksOnlyLengthenALock(t *testing.T) {
 }
 
 func TestALockedVersionCanBeBroughtBackThoughEveryClockIsWrong(t *testing.T) {
+	long(t)
 	inStreet(t, 3, locking, func(s street) {
 		const generations = index.Retention + 15
 		id := s.putLocked("a", "backup", lockFor(object.Compliance, generations*generation))

@@ -3,6 +3,7 @@ package versioning
 // This is Amazon's semantics for one key, as its user guide gives them. It shares no code with the product.
 
 import (
+	"hash/maphash"
 	"slices"
 	"testing"
 
@@ -154,9 +155,19 @@ func (v *version) change(q request) bool {
 	return true
 }
 
+var hashSeed = maphash.MakeSeed()
+
 var amazon = porcupine.Model{
 	Init: func() any { return versions{} },
 	Step: func(state, q, a any) (bool, any) { return state.(versions).step(q.(request), a.(answer)) },
+	Hash: func(state any) uint64 {
+		var h maphash.Hash
+		h.SetSeed(hashSeed)
+		for _, v := range state.(versions) {
+			maphash.WriteComparable(&h, v)
+		}
+		return h.Sum64()
+	},
 	Equal: func(a, b any) bool {
 		return slices.Equal(a.(versions), b.(versions))
 	},

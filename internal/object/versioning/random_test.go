@@ -6,6 +6,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"maps"
 	"math"
 	"math/rand/v2"
 	"slices"
@@ -42,6 +43,9 @@ func TestGatewaysUnderFaultsAgreeWithAmazonsSemantics(t *testing.T) {
 			versioning, statuses = locking, slices.Repeat(statuses[1:2], 3)
 		}
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			if seed != 1 {
+				long(t)
+			}
 			inStreet(t, 3+int(seed/2%2)*4, versioning, func(s street) {
 				r := newRun(s, seed, versioning.Locking)
 				for _, status := range statuses {
@@ -336,9 +340,14 @@ func (r *run) check() {
 				answered++
 			}
 		}
-		result, info := porcupine.CheckOperationsVerbose(amazon, history, 0)
+		history = withoutLostWrites(history)
+		steps := 0
+		result, info := porcupine.CheckOperationsVerbose(withHindsight(history, &steps), history, 0)
 		if result == porcupine.Ok {
 			continue
+		}
+		if steps > maxSteps {
+			r.t.Errorf("the search for an order was given up")
 		}
 		longest := slices.MaxFunc(info.PartialLinearizations()[0], func(a, b []int) int { return len(a) - len(b) })
 		for i, op := range history {
@@ -350,4 +359,64 @@ func (r *run) check() {
 	if answered < 4*unknown {
 		r.t.Error("too few requests were answered to show anything")
 	}
+}
+
+// maxSteps bounds the search for an order. A run that needs more fails.
+const maxSteps = 3_000_000
+
+// withHindsight gives up an order of two writes at once if a later listing rules it out. Otherwise each pair that
+// overlaps would double the search. It takes the same histories as the model alone.
+func withHindsight(history []porcupine.Operation, steps *int) porcupine.Model {
+	type pair struct{ newer, older string }
+	listedSo := map[pair]bool{}
+	for _, op := range history {
+		seen := op.Output.(answer).seen
+		for i, newer := range seen {
+			for _, older := range seen[i+1:] {
+				listedSo[pair{newer.name(), older.name()}] = true
+			}
+		}
+	}
+	model := amazon
+	model.Step = func(state, q, a any) (bool, any) {
+		*steps++
+		right, after := state.(versions).step(q.(request), a.(answer))
+		if len(after) > 0 && after[0].name() != object.NullVersion {
+			outranks := func(v version) bool {
+				return v.name() != object.NullVersion && listedSo[pair{v.name(), after[0].name()}]
+			}
+			right = right && !slices.ContainsFunc(after, outranks)
+		}
+		return right && *steps <= maxSteps, after
+	}
+	return model
+}
+
+// name tells a version from all others, unless it is "null".
+func (v version) name() string { return cmp.Or(v.value, v.id) }
+
+// withoutLostWrites leaves out the unanswered writes that cannot have taken effect, which the search would try in every
+// place. A version with an id of its own is either seen and deleted, or is in the last listing.
+func withoutLostWrites(history []porcupine.Operation) []porcupine.Operation {
+	unexplained := map[string]string{} // values, by id
+	for _, op := range history {
+		for _, v := range op.Output.(answer).seen {
+			unexplained[v.id] = v.value
+		}
+	}
+	for _, op := range history {
+		if a := op.Output.(answer); makesVersion(op) && a.seen != nil {
+			delete(unexplained, a.seen[0].id)
+		}
+	}
+	delete(unexplained, object.NullVersion)
+	values := slices.Collect(maps.Values(unexplained))
+	return slices.DeleteFunc(history, func(op porcupine.Operation) bool {
+		return makesVersion(op) && op.Output.(answer).unknown && !slices.Contains(values, op.Input.(request).set.value)
+	})
+}
+
+func makesVersion(op porcupine.Operation) bool {
+	q := op.Input.(request)
+	return (q.verb == put || q.verb == create) && !q.suspended
 }

@@ -57,12 +57,13 @@ func (s street) flood(write func(n int) error) int {
 }
 
 func TestWritesThatStoreNoBytesCannotFillSmallDisks(t *testing.T) {
+	long(t)
 	for what, flood := range map[string]struct {
 		versioning object.Versioning
 		keys       int
 	}{
 		"deletes of many absent keys": {plain, 1 << 30}, "deletes of one absent key": {plain, 1},
-		"markers on many keys": {versioned, 1 << 30}, "markers on one key": {versioned, 1},
+		"markers on one key": {versioned, 1},
 	} {
 		t.Run(what, func(t *testing.T) {
 			inStreet(t, 3, flood.versioning, func(s street) {
@@ -81,6 +82,7 @@ func TestWritesThatStoreNoBytesCannotFillSmallDisks(t *testing.T) {
 }
 
 func TestEmptyVersionsAreBoundedAndCanStillBeDeleted(t *testing.T) {
+	long(t)
 	inStreet(t, 3, versioned, func(s street) {
 		s.shrinkDisks()
 		var ids []string

@@ -34,6 +34,7 @@ func (s street) stopFiling() {
 }
 
 func TestVersionsCostAReadOrAWriteNoRound(t *testing.T) {
+	long(t)
 	inStreet(t, 3, versioned, func(s street) {
 		first := s.put("a", "0")
 		for n := range 150 { // which is past the size at which the bucket gets a snapshot
@@ -53,6 +54,7 @@ func TestVersionsCostAReadOrAWriteNoRound(t *testing.T) {
 }
 
 func TestVersionsAreListedInOrderFromEveryPosition(t *testing.T) {
+	long(t)
 	inStreet(t, 3, plain, func(s street) {
 		long := "z" + strings.Repeat("\x00", object.MaxKey-1)
 		keys := []string{"a", "a\x00", "a\x00z", "a\x01", "a/1", "a/2", "a0", "b/x/1", "c", long, "\xff"}
@@ -128,6 +130,7 @@ func TestAListingGoesOnAfterAVersionThatIsGone(t *testing.T) {
 }
 
 func TestABatchOfDeletionsFitsBesideTheLongestKey(t *testing.T) {
+	long(t)
 	inStreet(t, 3, locking, func(s street) {
 		key := strings.Repeat("k", object.MaxKey)
 		var ids []string
