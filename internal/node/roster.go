@@ -12,6 +12,7 @@ import (
 
 	"keyroute.example/keyroute/internal/era"
 	"keyroute.example/keyroute/internal/level"
+	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/clerk"
 	"keyroute.example/keyroute/internal/roster/habit"
@@ -95,8 +96,8 @@ func (n *Node) runClerk(ctx context.Context) error {
 	defer tracking.Wait()
 	tracking.Go(func() { n.habits.Run(ctx) })
 	return clerk.Run(ctx, clerk.Config{
-		Habits: n.habits,
-		Dir:    n.Dir, Week: time.Duration(n.Config.Timers.Settle), Secret: n.Secret, Store: n.Roster, Network: n.Mesh, Log: n.Log,
+		Habits: n.habits, Daytime: func() bool { return placement.Daytime(n.Roster.Current(), n.Presence.Asleep) },
+		Dir: n.Dir, Week: time.Duration(n.Config.Timers.Settle), Secret: n.Secret, Store: n.Roster, Network: n.Mesh, Log: n.Log,
 		Program: statement.Program{Supports: level.Supported, Generation: time.Duration(n.Config.Timers.Generation)},
 	})
 }

@@ -15,6 +15,8 @@ type announcer struct {
 	habit  roster.Habit
 	week   int
 	signed int // with that habit, in that week
+
+	deferred bool // a turn waits for the day
 }
 
 func (a *announcer) check(c Config) error {
@@ -24,9 +26,10 @@ func (a *announcer) check(c Config) error {
 		return nil
 	}
 	last := s.Announcement(self.Key)
-	next := c.wanted(s, last)
+	a.deferred = false
+	next := a.wanted(c, s, last)
 	if next.Habit != a.habit || s.Week() != a.week {
-		*a = announcer{habit: next.Habit, week: s.Week()}
+		a.habit, a.week, a.signed = next.Habit, s.Week(), 0
 	}
 	if next == last {
 		return nil
@@ -43,12 +46,13 @@ func (a *announcer) check(c Config) error {
 }
 
 // wanted is the last announcement, with all that has changed since.
-func (c Config) wanted(s *ledger.State, last statement.Announcement) statement.Announcement {
+func (a *announcer) wanted(c Config, s *ledger.State, last statement.Announcement) statement.Announcement {
 	next := last
 	next.Program = c.Program
 	if c.Habits == nil {
 		return next
 	}
+	c.Habits.SetOthersSleep(hasNights(s))
 	habit, steady := c.Habits.Claim(last.Steady())
 	next.Habit = habit
 	turned := next
@@ -56,7 +60,9 @@ func (c Config) wanted(s *ledger.State, last statement.Announcement) statement.A
 	if steady == last.Steady() || !turned.Allowed(s.Week()) {
 		return next
 	}
-	if steady && !hasNights(s) {
+	// A turn changes holders and spare hosts, which the few lines that are awake at night should not have to follow.
+	if c.Daytime != nil && !c.Daytime() {
+		a.deferred = true
 		return next
 	}
 	return turned

@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"path/filepath"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -32,25 +33,28 @@ func TestALaptopBecomesSteadyAfterAWeekIfOthersSleep(t *testing.T) {
 			defer running.Wait()
 			ctx, cancel := context.WithCancel(t.Context())
 			defer cancel()
+			var dark atomic.Bool
 			for i := range awake {
 				dir := t.TempDir()
 				// The diary cannot be saved, which costs nothing while the laptop runs.
 				tracker := habit.Open(filepath.Join(dir, "missing", "habit.json"), func() time.Duration { return day })
 				c := Config{
 					Dir: dir, Secret: rostertest.Secret(fmt.Sprintf("m%d-host", i)), Store: store, Network: &line{}, Habits: tracker,
+					Daytime: func() bool { return !dark.Load() },
 					Program: statement.Program{Supports: level.Supported, Generation: day}, Log: slog.New(slog.DiscardHandler),
 				}
 				running.Go(func() { tracker.Run(ctx) })
 				running.Go(func() { _ = Run(ctx, c) })
 			}
 			for night := 1; night <= 8; night++ {
+				dark.Store(night == 7) // the turn that is due then must wait
 				time.Sleep(day)
 				want := roster.UpLastNight
 				if night >= 3 {
 					want = roster.UpEveryNight
 				}
 				d, _ := store.State().Device(rostertest.Key("m0-host"))
-				if got := store.State().Habit(d.Key); got != want || d.Steady != (night >= 7 && awake < laptops) {
+				if got := store.State().Habit(d.Key); got != want || d.Steady != (night > 7 && awake < laptops) {
 					t.Fatalf("%d awake, night %d: habit %d, steady %t", awake, night, got, d.Steady)
 				}
 			}

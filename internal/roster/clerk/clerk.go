@@ -36,6 +36,7 @@ type Config struct {
 	Week    time.Duration     // zero for DefaultWeek
 	Program statement.Program // what it announces; zero to announce nothing
 	Habits  *habit.Tracker    // nil to announce none
+	Daytime func() bool       // whether most laptops are awake; nil for always
 	Secret  identity.Secret
 	Store   *ledger.Store
 	Network interface{ Links() []mesh.Link }
@@ -108,9 +109,12 @@ func Run(ctx context.Context, c Config) error {
 			}
 			continue
 		}
-		unannounced = false
 		if err := program.check(c); err != nil {
 			c.Log.Warn("could not announce what this laptop's program supports", "error", err)
+		}
+		unannounced = program.deferred
+		if unannounced {
+			again = time.After(time.Second)
 		}
 		p.follow(s)
 		var err error

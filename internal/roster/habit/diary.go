@@ -23,6 +23,7 @@ const (
 // Diary sums up when a laptop was awake. It reads no clock. The zero value is a laptop that has never run.
 type Diary struct {
 	Streak Days    `json:"streak"` // since it last slept
+	Common Days    `json:"common"` // the start of the streak, in which hardly any other laptop slept either
 	Away   Days    `json:"away"`   // of late, in breaks that do not yet add up to a sleep
 	Lapses float64 `json:"lapses"`
 	Night  Days    `json:"night"` // that is left, in which a further sleep is no further lapse
@@ -51,6 +52,7 @@ func (d *Diary) Absent(time Days) {
 		return
 	}
 	d.Streak = 0
+	d.Common = 0
 	d.Away = 0
 	if d.Night == 0 {
 		d.Lapses = min(d.Lapses+1, maxLapses)
@@ -75,5 +77,5 @@ func (d Diary) Steady(was bool) bool {
 	if was {
 		return d.Lapses < maxLapses
 	}
-	return d.Streak >= sevenNights
+	return d.Streak-d.Common >= sevenNights
 }

@@ -95,3 +95,20 @@ func TestAHabitOutlastsARebootButNotANightSwitchedOff(t *testing.T) {
 		want(first, roster.UpEveryNight)
 	})
 }
+
+func TestNightsOnWhichNobodySleptMakeNoLaptopSteady(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "missing", "habit.json")
+	synctest.Test(t, func(t *testing.T) {
+		const day = time.Minute
+		tracker := Open(path, func() time.Duration { return day })
+		for night := 1; night <= 10; night++ {
+			tracker.SetOthersSleep(night > 3)
+			ctx, cancel := context.WithTimeout(t.Context(), day)
+			tracker.Run(ctx)
+			cancel()
+			if _, steady := tracker.Claim(false); steady != (night == 10) {
+				t.Fatalf("night %d: steady is %t", night, steady)
+			}
+		}
+	})
+}

@@ -30,6 +30,7 @@ type Tracker struct {
 	mu     sync.Mutex
 	diary  Diary
 	told   bool
+	common bool // hardly any laptop sleeps
 	looked clock.Instant
 }
 
@@ -66,6 +67,13 @@ func (t *Tracker) Tell(told bool) {
 	wake.Signal(t.changed)
 }
 
+// SetOthersSleep says whether the cooperative has laptops that sleep. Only such nights count towards being steady.
+func (t *Tracker) SetOthersSleep(sleep bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.common = !sleep
+}
+
 // Changed gets a wake-up when Claim may have another answer.
 func (t *Tracker) Changed() <-chan struct{} { return t.changed }
 
@@ -92,6 +100,9 @@ func (t *Tracker) look() (diary Diary, told bool) {
 		t.diary.Absent(elapsed)
 	} else {
 		t.diary.Awake(elapsed)
+	}
+	if t.common {
+		t.diary.Common = t.diary.Streak
 	}
 	if !sameClaims(was, t.diary) {
 		wake.Signal(t.changed)
