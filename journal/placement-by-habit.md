@@ -46,8 +46,11 @@ Each is one run with the workload's seed and a small store in memory. Earlier ni
 | The same | 0.1 | Three nights | 98.70 | 100 | 215 late, 5 no quorum, 3 writes refused |
 | With presence mended, the new seats, and first spare hosts awake | 0.1 | Three nights; invalid, as other work filled the cores | 98.49 | 100 | 258 late, nearly all in one minute of the evening; 1 asleep |
 | The same | 0.35 | Three nights | 99.72 | 100 | 162 late, 7 asleep |
+| The same | 0.35 | No earlier night | 97.92 | 98.25 | 1,142 asleep, 107 late, 1 no quorum |
+| 0.4 | 0.35 | Three nights, so with the fault in presence below | 95.45 | 97.95 | 1,254 asleep, 1,213 late, 259 no quorum, 10 others |
 
-**Habits by themselves** took the misses for sleeping copies at a tenth from 470 in [0.4's run](lab-night-baselines.md) to none, and the score from 97.06% to 98.70%. No run had parity.
+**Habits by themselves** gain 1.8 points: one build scores 97.92% with nothing learnt, and 99.72% after three nights. That is one seed, with 11 requests to spare.
+Those that stay awake ended at 88% of their scaled room. No run had parity, or a full store.
 
 ## What I got wrong
 
@@ -55,6 +58,16 @@ Each is one run with the workload's seed and a small store in memory. Earlier ni
   The lab restarts all laptops after shortened nights, so presence counted its turns from zero, and gateways ignored every notice. A power cut or an upgrade would do the same.
   A device now follows the hosts' lower turns. Failed volumes went from 122 to 7, and raced pulls from 4,974 to 1,046.
 - **A new holder that lacks a block set off a search of every laptop**, as after growth. Moves take days, so that would have been a third of the night's large reads. It no longer does.
+
+## The drill
+
+| Build | Moved before the seventh night | By night | Copies moved | Fewest homes | Blocks with a copy awake |
+|---|---|---|---|---|---|
+| First | 115 MB | 13 MB | 0.74 | 3 | From 77% to 100% |
+| Only nights on which others slept count, and a laptop turns only by day | None | 22 MB | 0.55 | 3 | To 100% |
+
+Both failed. By arithmetic the second run's turns fell due at one in the morning, and presence, which is seconds late, is hours late in a day of 60 s.
+A turn now waits for a night to end. The drill has not been run since.
 
 ## What is left
 

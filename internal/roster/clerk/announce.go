@@ -1,6 +1,9 @@
 package clerk
 
 import (
+	"time"
+
+	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/statement"
@@ -16,7 +19,8 @@ type announcer struct {
 	week   int
 	signed int // with that habit, in that week
 
-	deferred bool // a turn waits for the day
+	due      clock.Instant // since when a turn has waited for the morning; zero if none does
+	sawNight bool          // since then
 }
 
 func (a *announcer) check(c Config) error {
@@ -26,7 +30,6 @@ func (a *announcer) check(c Config) error {
 		return nil
 	}
 	last := s.Announcement(self.Key)
-	a.deferred = false
 	next := a.wanted(c, s, last)
 	if next.Habit != a.habit || s.Week() != a.week {
 		a.habit, a.week, a.signed = next.Habit, s.Week(), 0
@@ -58,14 +61,29 @@ func (a *announcer) wanted(c Config, s *ledger.State, last statement.Announcemen
 	turned := next
 	turned.Turns++
 	if steady == last.Steady() || !turned.Allowed(s.Week()) {
+		a.due, a.sawNight = clock.Instant{}, false
 		return next
 	}
-	// A turn changes holders and spare hosts, which the few lines that are awake at night should not have to follow.
-	if c.Daytime != nil && !c.Daytime() {
-		a.deferred = true
+	if !a.isMorning(c, c.Habits.Day()) {
 		return next
 	}
 	return turned
+}
+
+// isMorning reports whether a turn that is due has waited long enough. Data moves after a turn, so it comes when a
+// night has just ended, with the whole day ahead. Where no night shows, it comes after a day.
+func (a *announcer) isMorning(c Config, day time.Duration) bool {
+	if c.Daytime == nil {
+		return true
+	}
+	if a.due.IsZero() {
+		a.due = clock.Now()
+	}
+	if !c.Daytime() {
+		a.sawNight = true
+		return false
+	}
+	return a.sawNight || a.due.Awake() > day
 }
 
 // hasNights reports whether a tenth of the laptops sleep. If all stay awake they would become steady one by one, and

@@ -20,7 +20,7 @@ import (
 )
 
 func TestALaptopBecomesSteadyAfterAWeekIfOthersSleep(t *testing.T) {
-	const day, laptops = 2 * time.Minute, 3
+	const day, laptops = time.Minute, 3
 	for _, awake := range []int{1, laptops} {
 		synctest.Test(t, func(t *testing.T) {
 			signer := rostertest.NewSigner(laptops, laptops)

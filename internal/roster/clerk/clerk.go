@@ -26,6 +26,8 @@ const (
 	fileName    = "week.json"
 	// A week is counted in ticks, of which a restart forgets at most savedEvery.
 	maxTick, savedEvery = time.Minute, 30
+	// A laptop that waits for the morning looks so many times in a day.
+	morningLooks = 96
 	// pause lets a burst of news arrive before the laptop signs.
 	pause = 200 * time.Millisecond
 )
@@ -112,9 +114,9 @@ func Run(ctx context.Context, c Config) error {
 		if err := program.check(c); err != nil {
 			c.Log.Warn("could not announce what this laptop's program supports", "error", err)
 		}
-		unannounced = program.deferred
+		unannounced = !program.due.IsZero()
 		if unannounced {
-			again = time.After(time.Second)
+			again = time.After(max(pause, c.Habits.Day()/morningLooks))
 		}
 		p.follow(s)
 		var err error

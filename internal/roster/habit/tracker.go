@@ -53,6 +53,9 @@ func Open(path string, day func() time.Duration) *Tracker {
 	return t
 }
 
+// Day is the length of a day.
+func (t *Tracker) Day() time.Duration { return t.day() }
+
 func (t *Tracker) days(d time.Duration) Days { return Days(d) / Days(t.day()) }
 
 func (t *Tracker) interval() time.Duration {
