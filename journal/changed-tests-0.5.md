@@ -80,3 +80,60 @@ No seat had it. The set-up now takes the record from hosts without a seat, and t
 ## Seeds
 
 On 80e20b7a, seeds 9001 to 9080 of each of the simulator's five kinds passed: 400 in all, each run once.
+
+## From `70b546a5` to `ea763efa`
+
+Another model reader, who wrote none of these changes, read every change to a test, guard, model or lab check that existed at `70b546a5`.
+Of tests that are newer, it read only the changes in `5261ed69` and after `70f137d2`. Each run was made once, on two very busy cores, unless a number is given.
+
+### Old forms that now fail
+
+None of these showed a loss or a wrong answer.
+
+| Test | Change | The old form, run on the new code | What was done |
+|---|---|---|---|
+| `TestWritesAndChangesOfMetadataThatRaceAllEnd` | **Loosened.** It took `ErrChanged` and `ErrOvertaken`, so it passed even if no copy ever ended. | 8 copies of 396 lost their second attempt too. Compare-and-swap has given up the bound of two attempts. | A copy must end within the gateway's 16 attempts, and `ErrOvertaken` fails again. In 14 runs all 5,170 copies ended within four. The design allows `ErrOvertaken`, so this asks more than it guarantees. |
+| `TestCopyOfASourceThatIsThenDeleted` | Nine homes for ten, which keeps five seats | Seven seats now go to sleep, and one is not replaced within a minute. That was not traced. With 12 or 14 homes the seats move, but too few are awake to agree on the last collection. | It stands. With ten homes and five sleepers, which is the old fault, it passes. It never turns over seven seats. |
+| `TestLyingProposerEmptiesHostsThatHaveSigned` | Nine homes for ten | The read finds no quorum. There are only two standbys, and they have moved on to an epoch of seven by the time the test kills the old seats. | It stands, as the set-up fails and not the rule. Its guard is tried only with five seats. |
+
+### Others that were weaker
+
+| Test | Change | What was done |
+|---|---|---|
+| `TestLyingSeatsCannotStallAChange` | Unchanged, but two liars of five had become two of seven. | Three lie. It passes, and fails without its guard. |
+| `TestFalseRescue` | The same | Left |
+| `TestWritesThatStoreNoBytesCannotFillSmallDisks` | The case "markers on many keys" was dropped to save time. | It is back, and passes. |
+| `TestAGuestsRulesAreRefusedAndNeverCarriedOut` | Unchanged, but the sweep now ignores the forged rule for its device alone. | The owner must not be shown the rule either. It passes. |
+| The index's `FuzzHandlers` | It missed four new methods: lift, leave and the two of batches. | It calls them, and its seeds pass. It has not fuzzed them, and has no seeds in their shapes. |
+| `TestAChangeEndsWhateverEarlierBallotsHaveLeft` | 19 homes for 48. That keeps seven seats, but is no large cooperative. | Left. It passes with 48 homes, also with each pattern doubled for 13 seats, within the same limits. |
+| The two races to create a bucket | Two scripted orders became 40 random races, with no seed. | Left. It asserts as much and adds a third device, and the scripts hooked calls that are no longer made. But nothing shows that a run meets either old order, and a failure cannot be replayed. |
+| The audit's `Away` and unreadable shares | Parity counts as readable. | Left. `Away` excuses fewer failed reads, which is stricter. The shares assume that every such read succeeds, so they are worked out, and not measured. |
+| `TestASuccessorThatStartsLaterKnowsTheStateOfItsLaptop` | It no longer checks that a laptop stays awake. | Follows: the roster says that now. |
+
+### What stands, by reading
+
+| Test | Change | Verdict |
+|---|---|---|
+| The other tests of colluders, liars, traps, limits and sleeping majorities | Four seats of seven for three of five, and more homes | Follows, with the same assertions |
+| `TestProposerThatMissedAWriteMergesIt`, the lying warden | 5 s for a minute; 13 seats for seven | Each had stopped catching its guard, and was mended. |
+| The tests of nights, and the town's week | Habits are set in the roster. | Follows. The town is told the true habits and no longer learns them, so its figures are a best case. |
+| `sparse-night`, `retire-takes-found`, `night-quota`, `get-breaks-off` | They must pass. | Stricter |
+| `start.pml` | It covers alike disks, with a switch for that rule. | Stricter |
+| Tests of amended stamps, their room, and a shared counter | Deleted with their code | Follows. 300 copies in a row must now succeed. |
+| Self-copies that meet a write | `ErrChanged` for success, with the same reads | Follows. The gateway tries again. |
+| A self-copy after a write that failed on one seat | It succeeds without that seat, and must last. | Follows. Its case in a new epoch went with lifted stamps. |
+| The tests of closings and forged policies | They write through `Update`. | As strict |
+| The test of the record quota | Four padded deletions and twelve of versions, for sixteen | As strict in all |
+| The tests of kept bytes | Two quotas and one object, for 2.4 or 2.5 quotas. The night is bounded together with the day. | Stricter in all |
+| Repair's tests | Pulls for pushes | As strict: the renamed limits are still 5 minutes, 10 s and 8. |
+| `TestBlocksOfAFailedOrder…` | Another source sends each block once. | Follows, as a failed pull delivers nothing. |
+| Repair's fuzzer | It calls pull, for send. | As strict |
+| The audit of needless repair | A join or a stand-in excuses one copy, and not the whole block. | Stricter |
+| The repair model's test of waits | 12 hours for 6, and the chance of loss for time with one copy | Follows. The factor of 100 stays. |
+| The index's simulator, its guards, and bucket histories | Swaps and batches; two guards moved, and none went | Stricter. Old seeds draw other runs. |
+| The lifecycle sweep's tests | Rules are set through the device that sweeps. | Follows, with the same assertions. A restart is only a sweeper that has not run yet, so no new gateway takes up an old rule there. |
+| The random test of versions | Its search is pruned and bounded. | As strict: it only rules orders out, and fails at the bound. Most of its seeds, and eight other tests, now skip under `-short`. |
+| Guests' listings | No bucket is made to seem a million records large. | Not judged: I did not check that the size no longer matters. |
+| The API's open routes | Four more need no token in a header. | Meant, for the page. I did not read their own checks. |
+| Reads with all holders asleep, batch deletes, routers without leases | A tighter time, a full batch, one more fault | Stricter |
+| `TestALaptopBecomesSteadyAfterAWeekIfOthersSleep` | The seventh turn falls in the dark, and must wait for the eighth. | Follows, and is as exact |

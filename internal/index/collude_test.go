@@ -226,14 +226,14 @@ func TestLyingProposerCannotHurryGenerations(t *testing.T) {
 	})
 }
 
-// Two seats claim to be busy, report a value that nobody accepted, fail every copy and outbid every ballot.
+// Three seats of seven claim to be busy, report a value that nobody accepted, fail every copy and outbid every ballot.
 func TestLyingSeatsCannotStallAChange(t *testing.T) {
 	play(t, indextest.Options{Homes: 12}, func(s scene) {
 		s.put("a", "1")
 		time.Sleep(time.Minute)
 		seats := s.Seats()
 		chain := s.chainOf(seats[0])
-		old, gang := chain.Head(seat.Config{}), s.Turn(seats[:2]...)
+		old, gang := chain.Head(seat.Config{}), s.Turn(seats[:3]...)
 		packed := seat.Proposal{Link: gang.Sign(nil, old.Epoch+1, gang.Hosts...)[0]}
 		packed.Link.Config.Generation = old.Generation
 		var spoiling sync.WaitGroup
@@ -251,7 +251,7 @@ func TestLyingSeatsCannotStallAChange(t *testing.T) {
 			spoiling.Go(func() {
 				order := wire.Order{News: wire.News{Partition: old.Partition, Epoch: old.Epoch}}
 				for end := time.Now().Add(20 * time.Minute); !ended() && time.Now().Before(end); {
-					for _, h := range seats[2:] {
+					for _, h := range seats[3:] {
 						if answer, err := wire.Freeze.Call(s.t.Context(), e, rpc.Call{To: h.Key}, order); err == nil {
 							order.Ballot.Round = max(order.Ballot.Round, answer.Report.Promised.Round+1)
 						}

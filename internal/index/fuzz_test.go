@@ -44,6 +44,10 @@ func FuzzHandlers(f *testing.F) {
 			_, _ = seats[1].Endpoint.Call(s.t.Context(), rpc.Call{To: seats[0].Key, Method: wire.Tell.Method, Body: body})
 			_, _ = s.gw.Endpoint.Call(s.t.Context(), rpc.Call{To: seats[0].Key, Method: wire.Scan.Method, Body: body})
 			_, _ = seats[1].Endpoint.Call(s.t.Context(), rpc.Call{To: seats[0].Key, Method: wire.Latest.Method, Body: body})
+			for _, method := range []rpc.Method{wire.Lift.Method, wire.ReserveBatch.Method, wire.PutBatch.Method} {
+				_, _ = s.gw.Endpoint.Call(s.t.Context(), rpc.Call{To: seats[0].Key, Method: method, Body: body})
+			}
+			_, _ = seats[1].Endpoint.Call(s.t.Context(), rpc.Call{To: seats[0].Key, Method: wire.Leave.Method, Body: body})
 			time.Sleep(time.Minute)
 			s.Await(time.Minute, "three seats", func() bool { return s.Converged() && len(s.Seats()) == 3 })
 			s.expect(s.gw, "a", "1")

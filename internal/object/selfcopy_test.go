@@ -388,8 +388,10 @@ func TestWritesAndChangesOfMetadataThatRaceAllEnd(t *testing.T) {
 				for !done.Load() {
 					time.Sleep(rand.N(10 * oneWay))
 					err := label(g, "copy", func() {})(s.t.Context())
-					lost := errors.Is(err, object.ErrChanged) || errors.Is(err, index.ErrOvertaken)
-					if err != nil && !lost && !errors.Is(err, object.ErrNoKey) {
+					for attempt := 1; attempt < 16 && errors.Is(err, object.ErrChanged); attempt++ { // as package s3 does
+						err = label(g, "copy", func() {})(s.t.Context())
+					}
+					if err != nil && !errors.Is(err, object.ErrNoKey) {
 						s.t.Error(err)
 					}
 				}

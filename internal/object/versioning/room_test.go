@@ -63,7 +63,7 @@ func TestWritesThatStoreNoBytesCannotFillSmallDisks(t *testing.T) {
 		keys       int
 	}{
 		"deletes of many absent keys": {plain, 1 << 30}, "deletes of one absent key": {plain, 1},
-		"markers on one key": {versioned, 1},
+		"markers on many keys": {versioned, 1 << 30}, "markers on one key": {versioned, 1},
 	} {
 		t.Run(what, func(t *testing.T) {
 			inStreet(t, 3, flood.versioning, func(s street) {

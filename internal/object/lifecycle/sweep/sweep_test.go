@@ -341,6 +341,10 @@ func TestAGuestsRulesAreRefusedAndNeverCarriedOut(t *testing.T) {
 		s.must(err)
 		forged := format.Content{Detail: format.Detail{Attributes: object.Attributes{object.RulesSetting: rules}}}
 		s.must(b.Store(ctx, format.KindSetting+object.RulesSetting, forged))
+		shown, err := s.owner.Setting(ctx, bucket, object.RulesSetting)
+		if shown != "" || err != nil { // an owner who edited them would make them their own
+			s.t.Fatalf("the owner is shown the rules %q, %v", shown, err)
+		}
 		s.sweepOn(9)
 		s.holds("a")
 	})
