@@ -54,7 +54,8 @@ func failure(r *load.Record) string {
 	case load.Refused:
 	}
 	for _, known := range refusals {
-		if strings.Contains(r.Message, known.err.Error()) {
+		reason, _, _ := strings.Cut(known.err.Error(), ". ") // the advice that follows differs between releases
+		if strings.Contains(r.Message, reason) {
 			return known.cause
 		}
 	}
