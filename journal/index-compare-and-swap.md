@@ -48,6 +48,15 @@ Unless it says otherwise, those are one run and five of `TestWritersThatRaceEach
 | No seat has the start, all restart, and one disk goes back to before its install | A refused write can surface. | Narrowed. If two disks are alike, one of them has not gone back, so only such disks are merged (`start.pml`, `-DNO_TWINS`). It stays if all differ. Refusing then would make a partition stuck far more often than it would save an answer. A mark on each disk would close it, for one more round in each change. |
 | A lying proposer leaves a write out | Two writes can replace one version. | Unchanged. It loses a plain write just as well, and [collusion](../docs/collusion.md) lists it. |
 
+## A retry that cannot be traced
+
+A search for a retry's first attempt used to end in the refusal when it ran out: for a guest at once, and for an owner after 20 minutes or 4,096 writes. So a write that had taken effect could get 412. It now gets 409.
+
+The index only marks such a refusal, and the object layer changes the answer. An edit also ends for reasons of its own, such as a reservation that has lapsed, and a guest's retried plain write to a bucket with versions must go on from those.
+The price is that a guest's retry gets 409 on any key that a plain write has touched, even if it is rightly refused. An owner's search reads on through 64 older writes, so that a quiet key still gives 412.
+
+The refused write in the history and the disk that goes back are known issues, as designs exist that would end them. The lying proposer is a limit.
+
 ## What it costs
 
 A conditional write takes two rounds, and so does a refusal, whose second lifts the bar. Each ancestor in a trail takes 21 to 29 bytes.

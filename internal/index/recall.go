@@ -6,11 +6,17 @@ import (
 	"time"
 )
 
-// A client's retry comes within recallTime of its first attempt. So many versions are searched for that at most.
-const recallTime, recallVersions = 20 * time.Minute, 4096
+// A search reads at most recallVersions. Most retries come within recallTime, so only recallOlder of them may be older.
+const recallTime, recallVersions, recallOlder = 20 * time.Minute, 4096, 64
 
 // ErrInDoubt means that an earlier attempt at a write reached the seats, and nothing shows whether it took effect.
 var ErrInDoubt = errors.New("an earlier attempt at this request may have taken effect, and has been replaced since")
+
+// Unproven wraps the error of a retried Edit's Next. This call has had no effect, but the search for an earlier one
+// could not cover all the name's writes. So the edit may have been refused for the sake of its own write.
+type Unproven struct{ error }
+
+func (u Unproven) Unwrap() error { return u.error }
 
 var (
 	errSearched         = errors.New("the search has ended")
@@ -35,16 +41,19 @@ func (u *update) recallBeforeWriting(ctx context.Context) (Stamp, error) {
 }
 
 // recall searches the name's history for an earlier attempt, which the current record's trail may no longer reach. If none
-// has taken effect, it returns the refusal. So it does for a guest, who may not read the history.
-// Records above the stamp highest are left out.
+// has taken effect, it returns the refusal. That is Unproven if the history is too long, or for a guest, who may not
+// read it. Records above the stamp highest are left out.
 func (u *update) recall(ctx context.Context, highest Stamp, refusal error) (Stamp, error) {
+	if u.settled.Record.Recalls(Stamp{}) { // the trail has every write, and decide has searched it
+		return Stamp{}, refusal
+	}
 	var (
-		line   Line
-		looked int
-		stamp  Stamp
+		line          Line
+		looked, older int
+		stamp         Stamp
 	)
 	outcome, since := refusal, time.Unix(0, u.began).Add(-recallTime)
-	query := HistoryQuery{First: u.name, Last: &u.name, ChangedAfter: since}
+	query := HistoryQuery{First: u.name, Last: &u.name}
 	err := u.History(ctx, u.bucket, query, func(versions []Version) error {
 		for _, v := range versions {
 			if v.Record.Entry.Stamp.Compare(highest) > 0 {
@@ -53,21 +62,31 @@ func (u *update) recall(ctx context.Context, highest Stamp, refusal error) (Stam
 			passedOver := line.PassedOver(v.Record)
 			found, included := v.Record.Includes(u.ID)
 			looked++
+			if v.Record.Taken < since.UnixMilli() {
+				older++
+			}
 			switch {
 			case included && v.Record.WriteID() != u.ID: // another write was made from it, so a majority had it
 				stamp, outcome = found, nil
 			case included && !passedOver:
 				outcome = ErrInDoubt
 			case v.Record.Entry.Stamp.Compare(u.searched) <= 0: // an earlier search has seen the rest
-			case looked < recallVersions && v.Record.Taken >= since.UnixMilli():
+			case looked < recallVersions && older < recallOlder:
 				continue
+			default:
+				u.cutShort = true
 			}
 			return errSearched
 		}
 		return nil
 	})
-	if err != nil && !errors.Is(err, errSearched) && !errors.Is(err, ErrDenied) {
+	if errors.Is(err, ErrDenied) {
+		u.cutShort = true
+	} else if err != nil && !errors.Is(err, errSearched) {
 		return Stamp{}, err
+	}
+	if u.cutShort && errors.Is(outcome, refusal) {
+		return Stamp{}, Unproven{refusal}
 	}
 	return stamp, outcome
 }

@@ -82,6 +82,7 @@ type update struct {
 	ignored []identity.Key // seats that have shown a record which the others disown
 
 	searched Stamp // the history has no earlier attempt up to this record
+	cutShort bool  // a search has left writes out, which later ones skip too
 }
 
 // Update implements Index.

@@ -88,6 +88,10 @@ func (b *objects) swap(ctx context.Context, c change) (format.Summary, error) {
 	if errors.Is(err, errLapsed) {
 		stored, err = b.editHead(ctx, key, id, edit)
 	}
+	if errors.As(err, new(unmet)) && errors.As(err, new(index.Unproven)) {
+		// The condition's own error would tell the client that no attempt at its request has taken effect.
+		err = unmet{bucket.Explain(index.ErrInDoubt)}
+	}
 	if err == nil && stored.Summary.Name == "" {
 		return b.storedEarlier(ctx, key, id, c)
 	}

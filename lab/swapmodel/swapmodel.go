@@ -162,7 +162,8 @@ func (w *world) deliver(i int, lost bool) {
 }
 
 // checkPast fails if the key's history, read as record.Line does, shows a write that was refused or hides one that was not.
-// A refused one may show if the record that passed it over lay only on seats that have gone.
+// A refused one may show if the record that passed it over lay only on seats that have gone: the known issue
+// refused-write-in-history.
 func (w *world) checkPast() error {
 	merged := w.mergeQuorum()
 	records := append(merged.kept, merged.held)

@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"keyroute.example/keyroute/internal/knownbug"
 )
 
 // The larger searches have caught a rule that the small ones passed (journal/index-seat-change.md). They are off for
@@ -15,11 +17,6 @@ import (
 var everyModel = flag.Bool("model", false, "run every search of the spin model, which takes minutes and 8 GB")
 
 func TestModel(t *testing.T) {
-	for _, program := range []string{"spin", "gcc"} {
-		if _, err := exec.LookPath(program); err != nil {
-			t.Skipf("%s is not installed", program)
-		}
-	}
 	for _, search := range []struct {
 		model, switches string
 		holds, slow     bool
@@ -66,26 +63,47 @@ func TestModel(t *testing.T) {
 		}
 		name := cmp.Or(search.model, "seats")
 		t.Run(name+" "+search.switches, func(t *testing.T) {
-			dir := t.TempDir()
-			model, _ := filepath.Abs("model/" + name + ".pml")
-			var out []byte
-			for _, args := range [][]string{
-				append(append([]string{"spin"}, strings.Fields(search.switches)...), "-a", model),
-				{"gcc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-o", "pan", "pan.c"},
-				{filepath.Join(dir, "pan"), "-m100000"},
-			} {
-				command := exec.CommandContext(t.Context(), args[0], args[1:]...)
-				command.Dir = dir
-				var err error
-				if out, err = command.CombinedOutput(); err != nil {
-					t.Fatalf("%s: %v\n%s", args[0], err, out)
-				}
-			}
-			holds := strings.Contains(string(out), "errors: 0") && !regexp.MustCompile("not completed|too small").Match(out)
+			out, holds := spin(t, name, search.switches)
 			if holds != search.holds || !holds && !strings.Contains(string(out), "assertion violated") {
 				t.Fatalf("%s", out)
 			}
 			t.Logf("%s", regexp.MustCompile(`\d+ states, stored`).Find(out))
 		})
 	}
+}
+
+// The model's disk may go back to before its install in any epoch, even one in which all the seats have restarted.
+func TestAnOldDiskBringsBackNoRefusedWrite(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "refused-write-returns", `assertion violated.*excluded`) {
+		return
+	}
+	if out, holds := spin(t, "start", "-DALL_LATE"); !holds {
+		t.Fatalf("%s", out)
+	}
+}
+
+// spin searches a model, and reports whether its properties hold.
+func spin(t *testing.T, name, switches string) (out []byte, holds bool) {
+	t.Helper()
+	for _, program := range []string{"spin", "gcc"} {
+		if _, err := exec.LookPath(program); err != nil {
+			t.Skipf("%s is not installed", program)
+		}
+	}
+	dir := t.TempDir()
+	model, _ := filepath.Abs("model/" + name + ".pml")
+	for _, args := range [][]string{
+		append(append([]string{"spin"}, strings.Fields(switches)...), "-a", model),
+		{"gcc", "-O1", "-w", "-DSAFETY", "-DNOREDUCE", "-o", "pan", "pan.c"},
+		{filepath.Join(dir, "pan"), "-m100000"},
+	} {
+		command := exec.CommandContext(t.Context(), args[0], args[1:]...)
+		command.Dir = dir
+		var err error
+		if out, err = command.CombinedOutput(); err != nil {
+			t.Fatalf("%s: %v\n%s", args[0], err, out)
+		}
+	}
+	return out, strings.Contains(string(out), "errors: 0") && !regexp.MustCompile("not completed|too small").Match(out)
 }

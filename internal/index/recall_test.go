@@ -1,0 +1,81 @@
+package index_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/knownbug"
+)
+
+func TestARetryIsPlainlyRefusedOnlyIfNoAttemptTookEffect(t *testing.T) {
+	long(t)
+	const first, other = 7, 8
+	for after, c := range map[string]struct {
+		member   string
+		id       index.WriteID
+		swaps    int
+		plain    bool
+		wait     time.Duration
+		wanted   error
+		unproven bool
+	}{
+		"a guest's write and a plain one":   {"friend", first, 0, true, 0, errUnmet, true},
+		"a guest's write and 17 swaps":      {"friend", first, 17, false, 0, errUnmet, true},
+		"writes that are all in the trail":  {"friend", other, 3, false, 0, errUnmet, false},
+		"an owner's write, long ago":        {"owner", first, 20, false, 21 * time.Minute, nil, false},
+		"another's write, long ago":         {"owner", other, 20, false, 21 * time.Minute, errUnmet, false},
+		"more old writes than are searched": {"owner", first, 90, false, 21 * time.Minute, errUnmet, true},
+	} {
+		t.Run(after, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 3}, func(s scene) {
+				s.grant(s.friend(true))
+				gw := s.Gateway(c.member)
+				create := func(reserved index.Reservation) (r index.Record, _ uint64, _ error) {
+					r.Entry = index.Entry{Name: name("k"), Stamp: reserved.Stamp, Summary: []byte("1")}
+					return r, reserved.Generation, nil
+				}
+				_, err := gw.Update(s.t.Context(), s.Bucket, name("k"), index.Edit{ID: first, Next: create})
+				s.want(err, nil)
+				for range c.swaps {
+					s.want(s.swap(s.gw, "1", "1", nothing), nil)
+				}
+				if c.plain {
+					s.put("k", "2")
+				}
+				time.Sleep(c.wait)
+				refuse := func(index.Reservation) (index.Record, uint64, error) { return index.Record{}, 0, errUnmet }
+				_, err = gw.Update(s.t.Context(), s.Bucket, name("k"), index.Edit{ID: c.id, Retried: true, Next: refuse})
+				s.want(err, c.wanted)
+				if errors.As(err, new(index.Unproven)) != c.unproven {
+					s.t.Errorf("got %#v", err)
+				}
+			})
+		})
+	}
+}
+
+// The winner's first record lay on one seat, so it sent it again. That seat left before the others had copied the first.
+func TestTheHistoryPassesOverARefusedWriteThoughASeatHasLeft(t *testing.T) {
+	if knownbug.Open(t, "refused-write-in-history", "the refused write counts as a version") {
+		return
+	}
+	swapOf := func(parent index.Record, tie uint64) (r index.Record) {
+		r.Entry.Stamp.Tie = tie
+		r.Exact, r.Parent, r.Trail = true, parent.Entry.Stamp, parent.NextTrail()
+		return r
+	}
+	old := swapOf(index.Record{}, 1)
+	refused, gone := swapOf(old, 2), swapOf(old, 3)
+	repeated := swapOf(gone, 4)
+	repeated.Write, repeated.Trail = gone.WriteID(), gone.Trail
+	var line index.Line
+	if line.PassedOver(repeated) {
+		t.Fatal("the current write is passed over")
+	}
+	if !line.PassedOver(refused) {
+		t.Error("the refused write counts as a version")
+	}
+}
