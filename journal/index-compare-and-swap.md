@@ -57,6 +57,9 @@ The price is that a guest's retry gets 409 on any key that a plain write has tou
 
 The refused write in the history and the disk that goes back are known issues, as designs exist that would end them. The lying proposer is a limit.
 
+In one run on real processes, six writers appended to one key with `If-Match` beside three readers, and two of three gateways were killed ten times in all. Each of 353 writes that got 200 took effect once, and none of 1,263 that got 412.
+None of 2,610 reads was stale. A DeleteObjects of 1,000 keys, half with ETags, left just the 100 whose ETag was wrong, while two of five hosts were killed and restarted. The logs do not show whether the seats changed during it.
+
 ## What it costs
 
 A conditional write takes two rounds, and so does a refusal, whose second lifts the bar. Each ancestor in a trail takes 21 to 29 bytes.
