@@ -2,7 +2,7 @@
 
 **The problem.** Much of the core had changed since [the last outside check](outside-check-of-0.5.md), and the checker knew no conditional writes, habits or parity.
 
-**The result.** It showed one loss, which is fixed. No other run showed a lost write or a wrong answer. Five runs missed the 60 s in which seats must agree.
+**The result.** It showed one loss, which is fixed. No other run showed a lost write or a wrong answer. Six runs missed the 60 s in which seats must agree.
 Up to six runs shared four cores, which were 86% to 100% busy. So a run made only 2,000 to 12,000 requests, and none says anything about speed.
 
 ## The loss
