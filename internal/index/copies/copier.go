@@ -35,17 +35,18 @@ type Bars interface {
 
 // Copier is safe for concurrent use.
 type Copier struct {
-	host     *local.Host
-	epochs   Epochs
-	bars     Bars
-	bulk     chan struct{}    // a slot for each background copy
-	mending  chan struct{}    // and for each seat that fetches writes that it missed
-	striping chan struct{}    // and for each stripe
-	storing  chan struct{}    // held to commit a large batch
-	credits  quota.Allowances // by a source's keeper; see limit
-	copied   prometheus.Counter
-	disputed [record.Partitions]atomic.Bool   // a record here has held a collection up
-	swept    [record.Partitions]atomic.Uint64 // the generation in which spent records were last dropped
+	host      *local.Host
+	epochs    Epochs
+	bars      Bars
+	bulk      chan struct{}    // a slot for each background copy
+	mending   chan struct{}    // and for each seat that fetches writes that it missed
+	striping  chan struct{}    // and for each stripe
+	storing   chan struct{}    // held to commit a large batch
+	credits   quota.Allowances // by a source's keeper; see limit
+	copied    prometheus.Counter
+	following [record.Partitions]atomic.Bool   // see keepUp
+	disputed  [record.Partitions]atomic.Bool   // a record here has held a collection up
+	swept     [record.Partitions]atomic.Uint64 // the generation in which spent records were last dropped
 
 	mu        sync.Mutex
 	lanes     map[uint16]*lane

@@ -17,6 +17,8 @@ const (
 	// A standby that has gained streamWrites records pulls again after streamGap. Were it to wait for the next check,
 	// it would be thousands of writes behind a bucket that is being filled, just when a seat needs it.
 	streamWrites, streamGap = 32, 2 * time.Second
+	// It stops once quietPulls together have brought fewer.
+	quietPulls = 3
 )
 
 // enterLane waits until no other pull of the partition runs. A catch-up can take minutes, so a change of seats ends
@@ -64,20 +66,29 @@ func (pl *puller) catchUp(ctx context.Context) error {
 	}
 }
 
-// keepUp has a standby catch up again soon, if the pull that began at was has shown a stream of writes.
+// keepUp has a standby go on pulling while writes stream in, if the pull that began at was has shown such a stream.
 func (s *Copier) keepUp(was store.Status, gained func()) {
 	p := was.Config.Partition
-	standby := !was.Config.Has(s.host.Self.Key) && !was.Config.Parked()
-	if !standby || s.host.Store.Status(p).Sum.Count < was.Sum.Count+streamWrites {
+	streams := s.host.Store.Status(p).Sum.Count >= was.Sum.Count+streamWrites
+	if !s.isStandby(was) || !streams || s.following[p].Swap(true) {
 		return
 	}
 	s.host.Tasks.Go(func(ctx context.Context) {
-		if !wake.After(ctx, streamGap) {
-			return
-		}
-		st, seats := s.host.Store.Status(p), s.host.AwakeSeats(p)
-		if len(seats) > 0 && !st.Config.Has(s.host.Self.Key) && !st.Config.Parked() {
+		defer s.following[p].Store(false)
+		// The growth counts whichever pull brought it. A check's may take half, and neither would then show a stream.
+		for quiet := 0; quiet < quietPulls && wake.After(ctx, streamGap); quiet++ {
+			st, seats := s.host.Store.Status(p), s.host.AwakeSeats(p)
+			if len(seats) == 0 || !s.isStandby(st) {
+				return
+			}
+			if st.Sum.Count >= was.Sum.Count+streamWrites {
+				was, quiet = st, 0
+			}
 			s.CatchUp(seats[0], st, record.Sum{}, gained)
 		}
 	})
+}
+
+func (s *Copier) isStandby(st store.Status) bool {
+	return !st.Config.Has(s.host.Self.Key) && !st.Config.Parked()
 }
