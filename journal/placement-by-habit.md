@@ -67,7 +67,7 @@ Those that stay awake ended at 88% of their scaled room. No run had parity, or a
 | Only nights on which others slept count, and a laptop turns only by day | None | 22 MB | 0.55 | 3 | To 100% |
 
 Both failed. By arithmetic the second run's turns fell due at one in the morning, and presence, which is seconds late, is hours late in a day of 60 s.
-A turn now waits for a night to end. The drill has not been run since.
+A turn now waits for a night to end. In one run since, on a busy machine, nothing moved by night or before the seventh night. No block was seen in under three homes, and the share with a copy that never sleeps rose from 60% to 100%, for 0.71 copies moved.
 
 ## What is left
 
