@@ -11,6 +11,8 @@ Scripts that share no code with the product drove real processes on loopback, on
 | An undo said that it had put locked versions' tags back, and had not | A second plan for the same time was not empty | It puts them back |
 | A version that was a copy of the one below it did not come back | By reading | It does |
 | An undo told of an earlier run that there had not been | Its history had several pages, and it met its own writes | It counts only writes from before its start |
+| An undo during a pass of a rule named 29 objects where 71 were still gone, and exited with 0. It saw each name once, and the rule deleted behind it. Any other writer could do the same. | Three trials | It puts the rules back first, reads the history again at its end, and exits with 1 if anything differs. Going on until nothing differs would take back writes that nobody was shown. |
+| An undo's plan counted each version as an object, and repeated its key | By hand | It counts versions apart |
 | A retention in lower case, or a default outside its `Rule`, got 200 and meant no lock | By hand | 400 |
 | A lock until the last instant of 9999 read back in the year 10000 | By hand | It ends with 9999 |
 
@@ -32,7 +34,5 @@ The first try at a rescue proved nothing: two laptops whose directories had been
 
 ## What is left
 
-- An undo during a pass does not stop the rule first. It said to run it again, and the second run finished the job in all three trials. The first had named 29 objects where 71 were still gone, and exited with 0.
 - `rescue restore --as` gives some `null` versions an id, and does not keep suspension.
-- An undo's plan counts each version as an object, and repeats its key.
 - Deleting a bucket over locked versions, wrong clocks on laptops and malformed forms were left to the packages' own tests.

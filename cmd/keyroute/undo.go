@@ -110,25 +110,39 @@ func (c *undoCmd) undo(ctx context.Context, node *control.Client, q undo.Request
 	if err != nil {
 		return fmt.Errorf("%w\nThe undo is not complete. To do the rest, run: %s", err, undoCommand(q.Scope, exactTime(q.To)))
 	}
-	fmt.Printf("Done: %s.\n", count(done.Writes(), "change"))
+	return printUndone(os.Stdout, q, done)
+}
+
+// printUndone fails unless the undo has left everything as it was at that time.
+func printUndone(out io.Writer, q undo.Request, done undo.Plan) error {
+	fmt.Fprintf(out, "Done: %s.\n", count(done.Writes(), "change"))
 	if !done.Began.IsZero() {
-		fmt.Println("To take this back, run:", undoCommand(q.Scope, exactTime(done.Began)))
+		fmt.Fprintln(out, "To take this back, run:", undoCommand(q.Scope, exactTime(done.Began)))
 	}
 	if !done.EarlierRun.IsZero() {
 		both := undoCommand(q.Scope, exactTime(done.EarlierRun))
-		fmt.Println("An earlier undo had done a part. To take both back, run:", both)
+		fmt.Fprintln(out, "An earlier undo had done a part. To take both back, run:", both)
 	}
 	if done.Unshown.Objects > 0 {
-		printTally(os.Stdout, "This has left alone %s that changed after the plan was shown:", done.Unshown)
-		fmt.Println("To take that back too, stop what writes there, and run:", undoCommand(q.Scope, exactTime(q.To)))
+		printTally(out, "This has left alone %s that changed after the plan was shown:", done.Unshown)
 	}
-	if done.Unshown.Objects > 0 && done.Writes() < plan.Writes() {
-		return errors.New("the plan was carried out only in part")
+	if done.BucketChanged {
+		fmt.Fprintln(out, "The bucket has been deleted or hidden again meanwhile.")
+	}
+	if done.RulesStay {
+		fmt.Fprintln(out, "The lifecycle rules that deleted objects here are still set, and may delete more. "+
+			"To stop them, run: aws s3api delete-bucket-lifecycle --bucket", shell.QuoteVisibly(q.Bucket))
+	}
+	var failures []error
+	if done.Unshown.Objects > 0 || done.BucketChanged {
+		again := undoCommand(q.Scope, exactTime(q.To))
+		failures = append(failures, errors.New("not everything is as it was, and more may be changing. "+
+			"Stop what writes there, and run: "+again))
 	}
 	if done.Lost() > 0 {
-		return errors.New(count(done.Lost(), "object") + " could not be put back as of that time")
+		failures = append(failures, errors.New(count(done.Lost(), "object")+" could not be put back as of that time"))
 	}
-	return nil
+	return errors.Join(failures...)
 }
 
 // agree asks whether to go on, if there is somebody to ask.
@@ -185,7 +199,12 @@ func printPlan(out io.Writer, plan undo.Plan) {
 
 // printTally takes a line with a place for the number of objects.
 func printTally(out io.Writer, line string, tally undo.Tally) {
-	objects := count(tally.Objects, "object")
+	objects := count(tally.Objects-tally.Versions, "object")
+	if tally.Versions == tally.Objects {
+		objects = count(tally.Versions, "version")
+	} else if tally.Versions > 0 {
+		objects += " and " + count(tally.Versions, "version")
+	}
 	if tally.Bytes > 0 {
 		objects += " (" + humanize.Bytes(uint64(tally.Bytes)) + ")"
 	}

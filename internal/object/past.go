@@ -148,6 +148,11 @@ func (p *Past) Versioned() bool { return p.in.VersioningAtHand().Status != Unver
 // NameOf is how the index knows an object.
 func (p *Past) NameOf(key string) index.Name { return p.in.OwnKeys().Name(format.KindObject + key) }
 
+// NameOfSetting is how the index knows one of the bucket's settings.
+func (p *Past) NameOfSetting(name string) index.Name {
+	return p.in.OwnKeys().Name(format.KindSetting + name)
+}
+
 // Walk is index.Past.History for objects and settings. It returns an error from visit as it is.
 func (p *Past) Walk(ctx context.Context, query index.HistoryQuery, visit func([]Version) error) error {
 	var refusal error

@@ -14,12 +14,14 @@ type Usage = Tally & { largest: (Tally & Named)[]; unfinished: number };
 type Loss = { key: string; time: string; deleted: boolean; size: number; days_left: number; by: string };
 type Burst = { first: string; kind: string; by: string; objects: number };
 type Write = { time?: string; kind: string; by: string; size: number; deletes?: boolean; unreadable?: boolean };
-type UndoTally = { objects: number; bytes: number; first: string[] | null };
+type UndoTally = { objects: number; versions?: number; bytes: number; first: string[] | null };
 type UndoAction = "undelete" | "revert" | "remove" | "missing" | "expired";
 type UndoPlan = {
   objects: Partial<Record<UndoAction, UndoTally>> | null;
   earlier: UndoTally;
   unshown: UndoTally;
+  bucket_changed?: boolean;
+  rules_stay?: boolean;
   makes_bucket?: boolean;
   lists_bucket?: boolean;
   mends_list?: boolean;

@@ -39,6 +39,7 @@ type choice struct {
 	met     bool             // a version from before that time
 
 	written index.Stamp // of the latest write that is no undo's
+	writer  string      // the access key that made it
 	undone  time.Time   // when the latest write was taken, if it is an undo's and later than that time
 	skipped bool        // the version of that time, as it cannot be read
 }
@@ -52,6 +53,7 @@ func (c *choice) meet(v object.Version, tookEffect bool) {
 	}
 	if c.written.IsZero() && !v.Record.Undoes {
 		c.written = v.Record.Entry.Stamp
+		c.writer = v.Author.AccessKey
 	}
 	if !tookEffect || c.ended {
 		return

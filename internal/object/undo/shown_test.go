@@ -49,3 +49,35 @@ func TestAnUndoRevivesNoBucketThatWasDeletedSinceItsPlan(t *testing.T) {
 		}
 	})
 }
+
+func TestAnUndoNamesWhatIsWrittenBehindIt(t *testing.T) {
+	inStreet(t, func(s street) {
+		s.put(s.owner, "spoilt twice", "good")
+		s.put(s.owner, "untouched", "good")
+		q := undo.Request{Scope: undo.Scope{Bucket: bucket}, To: s.moment()}
+		s.put(s.owner, "spoilt twice", "bad")
+		u, _ := s.shown(q)
+		other := s.device("owner", nil)
+		done, err := u.Apply(s.t.Context(), q, func(int64) {
+			s.put(other, "spoilt twice", "worse")
+			s.put(other, "untouched", "")
+		})
+		s.must(err)
+		if done.Unshown.Objects != 2 || done.RulesStay || done.BucketChanged {
+			s.t.Fatalf("%+v", done)
+		}
+	})
+}
+
+func TestAnUndoSaysThatItsBucketWasDeletedBehindIt(t *testing.T) {
+	inStreet(t, func(s street) {
+		q := undo.Request{Scope: undo.Scope{Bucket: bucket}, To: s.moment()}
+		s.put(s.owner, "junk", "bad")
+		u, _ := s.shown(q)
+		other := s.device("owner", nil)
+		done, err := u.Apply(s.t.Context(), q, func(int64) { s.must(other.DeleteBucket(s.t.Context(), bucket)) })
+		if err != nil || !done.BucketChanged {
+			s.t.Fatalf("%+v, %v", done, err)
+		}
+	})
+}

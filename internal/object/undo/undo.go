@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"strings"
 	"sync"
@@ -14,6 +15,7 @@ import (
 	"keyroute.example/keyroute/internal/consent"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/object/lifecycle/sweep"
 )
 
 const (
@@ -39,15 +41,23 @@ type Request struct {
 
 // Tally counts the objects that have one action.
 type Tally struct {
-	Objects int64    `json:"objects"`
-	Bytes   int64    `json:"bytes"`
-	First   []string `json:"first"` // the lowest few keys
+	Objects  int64    `json:"objects"`
+	Versions int64    `json:"versions,omitempty"` // how many of Objects are only one S3 version of an object
+	Bytes    int64    `json:"bytes"`
+	First    []string `json:"first"` // the lowest few keys
 }
 
-func (t *Tally) add(key string, size int64) {
+func (t *Tally) add(subject *object.Version, size int64) {
 	t.Objects++
 	t.Bytes += size
-	at, _ := slices.BinarySearchFunc(t.First, key, strings.Compare)
+	if subject.Filed {
+		t.Versions++
+	}
+	key := cmp.Or(subject.Key, unreadable)
+	at, named := slices.BinarySearchFunc(t.First, key, strings.Compare)
+	if named {
+		return
+	}
 	t.First = slices.Insert(t.First, at, key)
 	t.First = t.First[:min(len(t.First), examples)]
 }
@@ -61,8 +71,13 @@ type Plan struct {
 	Settings    int64             `json:"settings,omitempty"` // of the bucket, that are changed
 	// Earlier counts the objects among those that get an earlier version, as the one of that time cannot be read.
 	Earlier Tally `json:"earlier"`
-	// Unshown counts the objects that were left alone, as they had changed since the plan was shown.
+	// Unshown counts the objects and settings that have changed since the plan was shown, and so were not as of that
+	// time when the undo ended.
 	Unshown Tally `json:"unshown"`
+	// BucketChanged says the same of the bucket itself, which has been deleted or hidden again.
+	BucketChanged bool `json:"bucket_changed,omitempty"`
+	// RulesStay says that lifecycle rules made some of the changes, and that the undo has not stopped them.
+	RulesStay bool `json:"rules_stay,omitempty"`
 	// Began is set once it has written something. To undo it, go back to that time.
 	Began time.Time `json:"began,omitzero"`
 	// EarlierRun is set if another undo, perhaps an interrupted one, had done some of the work. It is that one's Began.
@@ -115,22 +130,42 @@ func (u Undoer) Plan(ctx context.Context, q Request) (Plan, error) {
 // Apply works the plan out again, and carries out what was shown of it. It calls progress with the number of writes so
 // far, one call at a time. It leaves alone whatever is already as it was, so after a failure a new plan has the rest.
 func (u Undoer) Apply(ctx context.Context, q Request, progress func(writes int64)) (Plan, error) {
-	return (&run{Undoer: u, Request: q, progress: progress}).walk(ctx)
+	work := &run{Undoer: u, Request: q, progress: progress}
+	done, err := work.walk(ctx)
+	if err != nil {
+		return done, err
+	}
+	// A pass sees each name once, and others can write behind it. So only a second pass can say how things were left.
+	check := &run{Undoer: u, Request: q, checks: true}
+	left, err := check.walk(ctx)
+	if err != nil {
+		return done, fmt.Errorf("checking what the undo has left: %w", err)
+	}
+	done.Unshown = left.Unshown
+	done.BucketChanged = left.MakesBucket || left.ListsBucket || left.MendsList
+	if done.BucketChanged || !work.metRule && !check.metRule {
+		return done, nil
+	}
+	rules, err := u.Objects.Configured(ctx, q.Bucket, object.RulesSetting)
+	done.RulesStay = rules.Text != "" && rules.By.AccessKey != "" // those that an undo has put back name no key, and rest
+	return done, err
 }
 
 // run is one pass over a history.
 type run struct {
 	Undoer
 	Request
-	progress func(writes int64) // nil if it only plans
+	progress func(writes int64) // nil if it only plans or checks
+	checks   bool               // what is still to do, after the writes
 
 	past    *object.Past
 	dropped index.Since
 	revived bool
 	later   bool // the seats have taken a write since that time
 
-	mu   sync.Mutex
-	plan Plan
+	mu      sync.Mutex
+	plan    Plan
+	metRule bool // a lifecycle rule has made one of the changes to take back
 }
 
 func (r *run) walk(ctx context.Context) (_ Plan, err error) {
@@ -153,9 +188,16 @@ func (r *run) walk(ctx context.Context) (_ Plan, err error) {
 	query := r.query(r.past)
 	query.ChangedAfter = r.To.Add(-time.Millisecond)
 	begin := func() *choice { return &choice{before: r.To, floor: floor} }
-	err = follow(ctx, r.past, query, begin, func(choices []*choice) error { return r.settle(ctx, choices) })
-	if err != nil {
-		return r.plan, err
+	queries := []index.HistoryQuery{query}
+	if r.progress != nil && r.Key == "" { // lifecycle rules go on deleting until they are put back, so they come first
+		rules := r.past.NameOfSetting(object.RulesSetting)
+		queries = slices.Insert(queries, 0, index.HistoryQuery{First: rules, Last: &rules, ChangedAfter: query.ChangedAfter})
+	}
+	for _, query := range queries {
+		err = follow(ctx, r.past, query, begin, func(choices []*choice) error { return r.settle(ctx, choices) })
+		if err != nil {
+			return r.plan, err
+		}
 	}
 	// This device's clock may be slow, and must not refuse a time that the history shows.
 	if !r.later && r.plan.IsEmpty() && r.To.After(r.Objects.Now().Add(index.Leeway)) {
@@ -253,6 +295,13 @@ func (r *run) act(ctx context.Context, c *choice, action Action) (err error) {
 	var began time.Time
 	switch {
 	case !action.writes():
+	case r.checks && c.subject().Filed && r.Steps.Allows(c.step()):
+		// The step has been taken, and nobody has written since. The S3 version came back under another ID, as its own
+		// was in use.
+		return nil
+	case r.checks:
+		r.leaveAlone(c)
+		return nil
 	case r.progress == nil:
 		r.Steps.Show(c.step())
 	case !r.Steps.Allows(c.step()):
@@ -277,6 +326,7 @@ func (r *run) act(ctx context.Context, c *choice, action Action) (err error) {
 		return err
 	}
 	r.plan.count(c, action)
+	r.metRule = r.metRule || action.writes() && c.writer == sweep.Author
 	if r.progress != nil && action.writes() {
 		r.progress(r.plan.Writes())
 	}
@@ -286,7 +336,8 @@ func (r *run) act(ctx context.Context, c *choice, action Action) (err error) {
 func (r *run) leaveAlone(c *choice) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.plan.Unshown.add(cmp.Or(c.subject().Key, unreadable), 0)
+	r.plan.Unshown.add(c.subject(), 0)
+	r.metRule = r.metRule || c.writer == sweep.Author
 }
 
 // earliest passes over a time that is not set.
@@ -298,7 +349,6 @@ func earliest(a, b time.Time) time.Time {
 }
 
 func (p *Plan) count(c *choice, action Action) {
-	key := cmp.Or(c.subject().Key, unreadable)
 	if c.subject().Setting {
 		if action.writes() {
 			p.Settings++
@@ -309,7 +359,7 @@ func (p *Plan) count(c *choice, action Action) {
 	if len(c.wanted) > 0 {
 		size = c.wanted[0].Size
 		if c.skipped {
-			p.Earlier.add(key, size)
+			p.Earlier.add(c.subject(), size)
 		}
 	} else if action == Remove {
 		size = c.current.Size
@@ -320,5 +370,5 @@ func (p *Plan) count(c *choice, action Action) {
 	if p.Objects[action] == nil {
 		p.Objects[action] = &Tally{}
 	}
-	p.Objects[action].add(key, size)
+	p.Objects[action].add(c.subject(), size)
 }

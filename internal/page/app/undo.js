@@ -99,7 +99,10 @@ const total = (plan, ...actions) => actions.reduce((sum, action) => sum + (plan.
 function effect(tally, say) {
   if (!tally?.first) return null;
   const names = tally.first.map((key, i) => [i > 0 && ", ", named(key)]);
-  return h("li", "", say(count(tally.objects, "file")), hint(names, tally.objects > names.length && ", and more"));
+  const versions = tally.versions ?? 0;
+  const files = tally.objects - versions;
+  const both = [files > 0 && count(files, "file"), versions > 0 && count(versions, "version")].filter(Boolean);
+  return h("li", "", say(both.join(" and ")), hint(names, tally.objects > names.length && ", and more"));
 }
 
 /** @type {(plan: UndoPlan) => Child[]} */
@@ -131,6 +134,8 @@ function undo(scope, to) {
     const unshown = done.unshown.objects;
     if (lost) notify(`${count(lost, "file")} could not be put back as of that time.`, true);
     if (unshown) notify(`This has left alone ${count(unshown, "file")} that changed meanwhile.`, true);
+    if (done.bucket_changed) notify("The bucket has been deleted or hidden again meanwhile.", true);
+    if (done.rules_stay) notify("The bucket's lifecycle rules are still set, and may delete more.", true);
     notify(`Done: ${count(total(done, "undelete", "revert", "remove"), "change")}.`);
   });
 }
