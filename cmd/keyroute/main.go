@@ -17,7 +17,7 @@ import (
 var menu = []struct{ title, names string }{
 	{"Set up", "open join recover donate found invite ticket connect run stop service"},
 	{"Store", "backup settings key bucket device history undo"},
-	{"Decide", "members vouch home expel withdraw object settle leave"},
+	{"Decide", "members vouch home expel quota withdraw object settle leave"},
 	{"On a donated laptop", "host retire"},
 	{"Diagnose", "status doctor peers ping trace rescue version"},
 	{"Try out", "demo provision"},

@@ -84,6 +84,8 @@ func progress(s api.Standing) string {
 	case s.Kind == statement.Settle && s.Homes < s.HomesNeeded:
 		return fmt.Sprintf("%d of %d homes, or else %d of %d senior members",
 			s.Homes, s.HomesNeeded, s.Votes, s.SeniorsInstead)
+	case s.Homes < s.HomesNeeded:
+		return fmt.Sprintf("the votes of %d of the %d homes that it needs", s.Homes, s.HomesNeeded)
 	case s.Votes >= s.Threshold && s.Kind == statement.HandOver:
 		return fmt.Sprintf("%d votes, and needs the keeper's and the heir's", s.Votes)
 	case s.Votes >= s.Threshold:

@@ -12,15 +12,22 @@ import (
 // and the third copies of blocks whose other two holders still had room.
 const writableShare = 0.85
 
+// Room is about how many bytes of objects, live and kept, some hosts take before they refuse uploads.
+func Room(hosts []roster.Device) int64 { return int64(writableShare * spaceOf(hosts)) }
+
+func spaceOf(hosts []roster.Device) (space float64) {
+	for stage := range roster.Stages(hosts) {
+		space = max(space, repairable(stage))
+	}
+	return space
+}
+
 // writable is the bytes on a host's disk at which writes must stop, for the largest home to be repaired.
 func writable(hosts []roster.Device, self roster.Device) float64 {
 	if self.Weight == 0 {
 		return 0
 	}
-	var space float64
-	for stage := range roster.Stages(hosts) {
-		space = max(space, repairable(stage))
-	}
+	space := spaceOf(hosts)
 	homes, weights, offers := roster.HomeWeights(hosts), map[roster.HomeID]int64{}, map[roster.HomeID]int64{}
 	for _, host := range hosts {
 		if host.Weight > 0 {

@@ -62,6 +62,7 @@ type community struct {
 	handed  map[agent]bool
 	bounded bool                  // see statement.Week
 	spared  map[identity.Key]bool // from Week.Spared, until each is admitted
+	quota   quotaRule
 }
 
 // assembly is the community after a chain of settlements, and all else that those decided.
@@ -88,7 +89,7 @@ func foundingAssembly(c *statement.Charter) *assembly {
 	a := &assembly{
 		community: community{
 			members: make(map[identity.Key]*Member, len(c.Members)), homes: make(map[roster.HomeID]Home, len(c.Homes)),
-			keeps: map[identity.Key]int{}, handed: map[agent]bool{},
+			keeps: map[identity.Key]int{}, handed: map[agent]bool{}, quota: foundingQuota(c),
 		},
 		firm: true, chain: map[roster.Hash]position{}, closed: map[roster.Hash]closure{}, removals: map[identity.Key]*removal{},
 		passes: map[identity.Key]int32{}, revoked: map[identity.Key]int32{}, idle: map[identity.Key]position{}, weekly: &statement.Week{},
@@ -105,7 +106,12 @@ func foundingAssembly(c *statement.Charter) *assembly {
 }
 
 func (c community) clone() community {
-	return community{maps.Clone(c.members), maps.Clone(c.homes), maps.Clone(c.keeps), maps.Clone(c.handed), c.bounded, maps.Clone(c.spared)}
+	c.members = maps.Clone(c.members)
+	c.homes = maps.Clone(c.homes)
+	c.keeps = maps.Clone(c.keeps)
+	c.handed = maps.Clone(c.handed)
+	c.spared = maps.Clone(c.spared)
+	return c
 }
 
 func (a *assembly) clone() *assembly {
@@ -143,14 +149,19 @@ func (c community) change(key identity.Key, edit func(*Member)) {
 }
 
 // applyOrder lets a motion build on another of the same settlement.
-var applyOrder = []statement.Kind{statement.Invite, statement.AdmitMember, statement.Readmit, statement.AdmitHome, statement.HandOver, statement.Expel, statement.Leave}
+var applyOrder = []statement.Kind{
+	statement.Invite, statement.AdmitMember, statement.Readmit, statement.AdmitHome, statement.HandOver,
+	statement.Expel, statement.Leave, statement.SetQuota,
+}
 
 // apply carries out a motion. Nothing replaces a member, so a second admission of a key changes neither its
 // recovery key nor its expulsion. It reports false if the motion must wait for its subject's admission.
-func (c community) apply(id roster.Hash, m *statement.Motion, round int) bool {
+func (c *community) apply(id roster.Hash, m *statement.Motion, round int) bool {
 	_, known := c.members[m.About()]
 	switch {
 	case m.Kind == statement.Invite:
+	case m.Kind == statement.SetQuota:
+		c.quota = c.quota.after(*m.Quota)
 	case m.Kind == statement.AdmitMember:
 		if !known {
 			c.members[m.About()] = c.newcomer(m.Request.Card, round)

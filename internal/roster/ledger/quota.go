@@ -17,19 +17,23 @@ const (
 func fairQuota(space, members int64) int64 { return space / max(2, members/fairShares) }
 
 func (s *State) quotaAmong(members int64) int64 {
-	if s.Known() && s.charter.Quota != 0 {
-		return s.charter.Quota
+	if s.QuotaIsFixed() {
+		return s.now.quota.Bytes
 	}
 	return fairQuota(roster.Space(s.hosts), members)
 }
 
+// MemberCount is how many are admitted now.
+func (s *State) MemberCount() int64 { return s.now.admitted() }
+
 // PeakQuota implements View.
 func (s *State) PeakQuota(member identity.Key) int64 {
 	m, known := s.now.members[member]
-	if !known || s.charter.Quota > 0 {
-		return s.quota
+	peak := max(s.quota, s.now.quota.highest)
+	if !known || !s.now.quota.everFair {
+		return peak
 	}
-	return max(s.quota, s.peaks()[m.Round])
+	return max(peak, s.peaks()[m.Round])
 }
 
 // peakQuotas is, for each round, the largest quota from then on. The roster keeps no dates, so this errs

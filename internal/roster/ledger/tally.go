@@ -26,11 +26,14 @@ const (
 	expelsMember
 	expelsKeeper
 	settles
+	setsQuota
 )
 
 // allowance is how many unsettled motions of each class one senior may vote for. It is all that t colluders
 // can do before others have looked at it. One keeper, because the store survives the loss of any one home.
-var allowance = [...]int{admitsMember: statement.MaxAdmissions, admitsHome: 2, expelsMember: 3, expelsKeeper: 1, settles: 0}
+var allowance = [...]int{
+	admitsMember: statement.MaxAdmissions, admitsHome: 2, expelsMember: 3, expelsKeeper: 1, settles: 0, setsQuota: 4,
+}
 
 type spender struct {
 	member identity.Key
@@ -76,6 +79,9 @@ func newTally(threshold int, p *papers, settled *assembly, proofs map[roster.Has
 	}
 	for id, m := range p.allMotions() {
 		if _, closed := t.settled.closed[id]; closed || m.Kind == statement.Settle || t.settled.moot(m) {
+			continue
+		}
+		if m.Kind == statement.SetQuota && m.Quota.Serial <= t.settled.quota.Serial { // a rival has become final
 			continue
 		}
 		t.open, t.polls[id] = append(t.open, id), t.pollOf(id)
@@ -124,6 +130,8 @@ func (t *tally) classOf(m *statement.Motion) class {
 		return admitsHome
 	case statement.Settle:
 		return settles
+	case statement.SetQuota:
+		return setsQuota
 	}
 	if t.settled.keeps[m.Subject] > 0 {
 		return expelsKeeper
@@ -171,6 +179,9 @@ func (t *tally) overruled(id roster.Hash) bool {
 func (t *tally) passes(id roster.Hash, x ousted) bool {
 	m, p := t.motion(id), t.polls[id]
 	if m.Kind == statement.HandOver && !(slices.Contains(p.voters, m.Subject) && slices.Contains(p.voters, m.Transfer.Heir)) {
+		return false
+	}
+	if m.Kind == statement.SetQuota && !t.homesFor(id, x).holds() {
 		return false
 	}
 	votes, allowed := t.support(id, x)

@@ -99,17 +99,22 @@ func (s *State) droppable(id roster.Hash) bool {
 // shortOfMost is how many more homes members must keep to be able to settle anything by hand. A small
 // cooperative may have no 2t seniors.
 func (s *State) shortOfMost(members []identity.Key) int {
-	c := newCount(s.settled, s.threshold)
-	for _, member := range members {
-		if s.settled.isSenior(member) {
-			c.sign(member, person)
-		}
-	}
+	c := s.countSeniors(members)
 	if c.holds() {
 		return 0
 	}
 	have, need := c.progress()
 	return max(1, need-have)
+}
+
+func (t *tally) countSeniors(members []identity.Key) *count {
+	c := newCount(t.settled, t.threshold)
+	for _, member := range members {
+		if t.settled.isSenior(member) {
+			c.sign(member, person)
+		}
+	}
+	return c
 }
 
 // SettlesWithout reports whether the members could still settle in person if one of them went. Those who are already

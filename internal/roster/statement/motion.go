@@ -28,6 +28,7 @@ const (
 	Readmit // reverses a settled Expel or Leave
 	Leave
 	HandOver // gives a home and its laptops another keeper
+	SetQuota
 )
 
 // Motion is something that members vote for. It is unsigned: it counts only through its ballots.
@@ -46,6 +47,7 @@ type Motion struct {
 	Week     *Week         `cbor:"8,keyasint,omitempty"` // Settle, when laptops propose it
 	Pass     *Pass         `cbor:"9,keyasint,omitempty"` // AdmitMember, by an approved invitation
 	Transfer *Transfer     `cbor:"10,keyasint,omitempty"`
+	Quota    *QuotaChange  `cbor:"11,keyasint,omitempty"`
 }
 
 // Week is what the laptops' weekly settlement records besides. The lists are part of the chain, so every
@@ -125,7 +127,12 @@ func (m *Motion) valid(cooperative roster.Hash) bool {
 		m.Pass != nil && m.Kind != AdmitMember || (m.Week != nil || len(m.Drop) > 0) && m.Kind != Settle {
 		return false
 	}
+	if (m.Quota != nil) != (m.Kind == SetQuota) {
+		return false
+	}
 	switch m.Kind {
+	case SetQuota:
+		return m.Listed() == 0 && m.Subject.IsZero() && m.Quota.valid()
 	case AdmitMember:
 		// A pass has one motion for each card, so that its holder cannot make any number.
 		return m.Listed() == 0 && m.Request.Valid(cooperative) && (m.Pass == nil ||
