@@ -86,3 +86,13 @@ So the lab's mixed workloads say little of parity. The run itself was stopped, a
 
 The model meets both aims only with each backup on one volume. That was not taken, because its cost was not measured. A restore would have three uplinks by day where it has six, and one on a night of habits.
 25 GB in three hours needs 18.5 Mbit/s, which about half of the town's lines cannot give alone. The largest volumes would also double, and they set the time of a repair.
+
+## Gaps
+
+A test of twenty hosts failed in 6 runs of 80: all had settled, and a block had one or two rows. The outside check had also seen a block with four rows have none 100 s later.
+I took these for one fault. They were two.
+
+- **Early stripes stayed thin.** A trace showed a maker holding its first round when three of 32 sponsors had answered. Those blocks got one row, and their stripe then counted as sound for ever.
+  A young cooperative would have had the same. A round now takes thin stripes apart if that gains them half a row. Waiting for all sponsors would have mended only the test.
+- **A round dropped old rows first**, to make room, and making the new ones can take days. A stripe is now retired first, and dropped once its blocks have all their new rows.
+  That also keeps the old stripe of a block that is lost in between.

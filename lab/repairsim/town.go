@@ -250,7 +250,7 @@ func (t *town) rearrange(g placement.Group, parts []parity.Part) []parity.Stripe
 		return false
 	})
 	parts = slices.DeleteFunc(parts, func(part parity.Part) bool { return !loose[part] })
-	for _, i := range parity.Borrow(parts, sound) {
+	for _, i := range parity.Borrow(parts, sound, parity.MaxRows) {
 		parts = append(parts, kept[i].Parts...)
 		t.charge(kept[i], -unit)
 		kept[i].bearers = nil

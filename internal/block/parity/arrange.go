@@ -16,9 +16,49 @@ const (
 	mostSpent = 0.6
 )
 
-// Borrow picks the stripes to take apart so that loose blocks have enough partners from other volumes. A backup
+// Borrow picks the stripes to take apart and arrange anew with some loose blocks, in at most so many rows.
+// Those are the partners that the loose blocks need, and the stripes that were made when partners were few. The
+// latter go only if that gains them half a row on average, so that no block is moved again and again.
+func Borrow(loose []Part, stripes []Stripe, rows int) []int {
+	borrowed := partners(loose, stripes)
+	pool := slices.Clone(loose)
+	taken := map[int]bool{}
+	for _, i := range borrowed {
+		pool = append(pool, stripes[i].Parts...)
+		taken[i] = true
+	}
+	var weak []int
+	var weakParts []Part
+	var before int64
+	for i, s := range stripes {
+		if s.Rows < rows && !taken[i] {
+			weak = append(weak, i)
+			weakParts = append(weakParts, s.Parts...)
+			before += cover(s)
+		}
+	}
+	if len(weak) == 0 {
+		return borrowed
+	}
+	before += cover(Arrange(pool, rows)...)
+	after := cover(Arrange(slices.Concat(pool, weakParts), rows)...)
+	if 2*(after-before) < sizeOf(weakParts) {
+		return borrowed
+	}
+	return append(borrowed, weak...)
+}
+
+// cover counts each byte of some stripes' blocks once for each row that it has.
+func cover(stripes ...Stripe) (sum int64) {
+	for _, s := range stripes {
+		sum += int64(s.Rows) * s.Bytes()
+	}
+	return sum
+}
+
+// partners picks the stripes to take apart so that loose blocks have enough partners from other volumes. A backup
 // arrives in one volume, and would otherwise find every other block in a stripe already.
-func Borrow(loose []Part, stripes []Stripe) []int {
+func partners(loose []Part, stripes []Stripe) []int {
 	var ofWhole, ofTails []int
 	for i, s := range stripes {
 		if s.Longest() == block.MaxSize {

@@ -29,7 +29,7 @@ func (l *Ledger) inDoubt(part Part) bool { return !l.departures[part].released &
 // Departed lists the blocks that have left their lists, and are to be asked about.
 func (l *Ledger) Departed() map[block.Volume][]Part {
 	departed, known := map[block.Volume][]Part{}, map[Part]departure{}
-	for e, i := range l.stripes {
+	for e, i := range l.kept {
 		for _, part := range e.Stripes[i].Parts {
 			if l.listed(part) {
 				continue
@@ -76,10 +76,10 @@ func (l *Ledger) Revivals(bytes int64) (revivals []Revival) {
 	if len(l.departures) == 0 {
 		return nil
 	}
-	for e, i := range l.stripes {
+	for e, i := range l.kept {
 		s := e.Stripes[i]
 		at := slices.IndexFunc(s.Parts, func(part Part) bool { return l.departures[part].lost })
-		if at < 0 {
+		if at < 0 || l.rowless(e, i) {
 			continue
 		}
 		location := Location{Stripe: s, Batch: e.id, Index: i, Bearers: e.Bearers}

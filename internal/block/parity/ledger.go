@@ -15,8 +15,8 @@ import (
 const (
 	// A round puts new blocks into stripes, and replaces the stripes that have lost a block or a row. That costs far
 	// less for many blocks together than for each alone. So there is one in each period, unless one roundShare of the
-	// group is waiting.
-	roundShare = 16
+	// group is waiting. A group of under smallGroup bytes costs too little for any block to wait.
+	roundShare, smallGroup = 16, 64 << 20
 	// A round waits for its bearers to be awake together, but only for bearerPatience periods.
 	bearerPatience = 4
 	// maxBatches bounds what bearers can make a ledger remember. A group of 1 TB has half as many.
@@ -52,7 +52,8 @@ type Host struct {
 type entry struct {
 	Batch
 	id       BatchID
-	dropped  Set
+	retired  Set // their blocks go to other stripes
+	dropped  Set // those of the retired whose rows are needed no longer
 	setAside Set // not to be made for now
 }
 
@@ -116,7 +117,7 @@ func (l *Ledger) listed(part Part) bool {
 // Unlisted is the volumes that have blocks in stripes, and no list.
 func (l *Ledger) Unlisted() []block.Volume {
 	volumes := map[block.Volume]bool{}
-	for e, i := range l.stripes {
+	for e, i := range l.kept {
 		for _, part := range e.Stripes[i].Parts {
 			volumes[part.Ref.Volume] = true
 		}
@@ -127,8 +128,17 @@ func (l *Ledger) Unlisted() []block.Volume {
 	return slices.Collect(maps.Keys(volumes))
 }
 
-// stripes yields those that have not been dropped, the latest first.
+// stripes yields those that have not been retired, the latest first.
 func (l *Ledger) stripes(yield func(*entry, int) bool) {
+	for e, i := range l.kept {
+		if !e.retired.Has(i) && !yield(e, i) {
+			return
+		}
+	}
+}
+
+// kept yields the stripes that have not been dropped, the latest first.
+func (l *Ledger) kept(yield func(*entry, int) bool) {
 	for _, e := range l.batches {
 		for i := range e.Stripes {
 			if !e.dropped.Has(i) && !yield(e, i) {
@@ -236,13 +246,14 @@ func (l *Ledger) takes(host identity.Key) bool {
 // Review holds a round if one is due, and reports whether it did. Until then a stripe that has lost a block stays:
 // a deleted block is on its holders' disks for days, and the rows still serve the others.
 func (l *Ledger) Review(now time.Time) (held bool) {
+	defer l.dropReplaced()
 	periodOver := now.Sub(l.roundAt) >= l.period
 	if !l.changed && !periodOver && l.dueAt.IsZero() {
 		return false
 	}
 	s := l.survey()
 	waiting := s.unsound + max(sizeOf(s.loose)-l.leftover, 0)
-	due := waiting > s.covered/roundShare || waiting > 0 && periodOver
+	due := waiting > s.covered/roundShare || waiting > 0 && (periodOver || s.covered < smallGroup)
 	if l.dueAt.IsZero() {
 		l.dueAt = now
 	}
@@ -270,13 +281,13 @@ type survey struct {
 	spent   int64  // on rows
 }
 
-// survey also drops the stripes that later ones have replaced, and forgets the batches that nobody has any more.
+// survey also retires the stripes that later ones have replaced, and forgets the batches that nobody has any more.
 func (l *Ledger) survey() (s survey) {
 	striped := map[Part]bool{}
 	for e, i := range l.stripes {
 		stripe := e.Stripes[i]
 		if slices.ContainsFunc(stripe.Parts, func(part Part) bool { return striped[part] }) {
-			e.dropped |= 1 << i
+			e.retired |= 1 << i
 			continue
 		}
 		for _, part := range stripe.Parts {
@@ -303,6 +314,41 @@ func (l *Ledger) survey() (s survey) {
 		return true
 	})
 	return s
+}
+
+// dropReplaced drops the retired stripes that no block relies on. Making a round's stripes can take days, so a block
+// keeps its old rows until it has all its new ones. One that may be lost keeps them unless it already has.
+func (l *Ledger) dropReplaced() {
+	if !slices.ContainsFunc(l.batches, func(e *entry) bool { return e.retired != e.dropped }) {
+		return
+	}
+	finished := map[Part]bool{} // has every block that is in a stripe
+	for e, i := range l.stripes {
+		whole := l.whole(e, i)
+		for _, part := range e.Stripes[i].Parts {
+			finished[part] = whole
+		}
+	}
+	relies := func(part Part) bool {
+		whole, striped := finished[part]
+		return !whole && (striped || l.inDoubt(part))
+	}
+	for e, i := range l.kept {
+		if e.retired.Has(i) && (l.rowless(e, i) || !slices.ContainsFunc(e.Stripes[i].Parts, relies)) {
+			e.dropped |= 1 << i
+		}
+	}
+}
+
+// whole reports whether every bearer of a stripe has said that it has its row.
+func (l *Ledger) whole(e *entry, stripe int) bool {
+	lacks := func(bearer identity.Key) bool { return !l.stocks[bearer].have[e.id].Has(stripe) }
+	return !slices.ContainsFunc(e.Bearers[:e.Stripes[stripe].Rows], lacks)
+}
+
+// rowless reports whether every bearer of a stripe has said that it lacks its row.
+func (l *Ledger) rowless(e *entry, stripe int) bool {
+	return len(l.lacking(e, stripe)) == e.Stripes[stripe].Rows
 }
 
 func (l *Ledger) claimed(id BatchID) bool {
@@ -337,13 +383,13 @@ func (l *Ledger) chooseBearers(patient bool) (bearers []identity.Key, ready bool
 	return bearers, !slices.ContainsFunc(bearers, func(key identity.Key) bool { return l.host(key).Asleep })
 }
 
-// round drops the stripes that are not sound or have no row yet, and puts every loose block into a new one.
+// round retires the stripes that are not sound or have no row yet, and puts every loose block into a new one.
 func (l *Ledger) round(bearers []identity.Key) {
 	var stand []Task
 	var stripes []Stripe
 	for e, i := range l.stripes {
-		if !l.sound(e, i) || len(l.lacking(e, i)) == e.Stripes[i].Rows {
-			e.dropped |= 1 << i
+		if !l.sound(e, i) || l.rowless(e, i) {
+			e.retired |= 1 << i
 			continue
 		}
 		if slices.ContainsFunc(e.Stripes[i].Parts, l.inDoubt) {
@@ -360,8 +406,8 @@ func (l *Ledger) round(bearers []identity.Key) {
 		serial = l.batches[0].Serial
 	}
 	loose := l.survey().loose
-	for _, i := range Borrow(loose, stripes) {
-		stand[i].of.dropped |= 1 << stand[i].Index
+	for _, i := range Borrow(loose, stripes, len(bearers)) {
+		stand[i].of.retired |= 1 << stand[i].Index
 		loose = append(loose, stripes[i].Parts...)
 	}
 	for some := range slices.Chunk(Arrange(loose, len(bearers)), BatchSize) {
@@ -407,7 +453,7 @@ func (l *Ledger) Surplus() map[identity.Key]map[BatchID]Set {
 func (l *Ledger) Awaits(id block.ID) bool {
 	stripe, row, isRow := RowOf(id)
 	e := l.byID[id.Upload]
-	if !isRow || e == nil || e.dropped.Has(stripe) {
+	if !isRow || e == nil || e.retired.Has(stripe) {
 		return false
 	}
 	return slices.Contains(l.lacking(e, stripe), row) && l.takes(e.Bearers[row])
