@@ -20,7 +20,6 @@ const (
 	pcpReply   = 0x80
 	pcpUDP     = 17
 	pcpLongest = 1100
-	pcpTries   = 3
 )
 
 // pcpMessage is a MAP request or its reply (RFC 6887, sections 7 and 11.1).
@@ -70,20 +69,20 @@ func (p *pcp) ask(want uint16, life time.Duration) (reply pcpMessage, _ error) {
 	if err != nil {
 		return reply, err
 	}
-	packet := make([]byte, pcpLongest)
-	for range pcpTries {
-		if _, err := conn.Write(request); err != nil {
-			return reply, err
-		}
-		_ = conn.SetReadDeadline(time.Now().Add(answerWait / pcpTries)) // it fails only on a closed socket
-		if size, err := conn.Read(packet); !errors.Is(err, os.ErrDeadlineExceeded) {
-			if err != nil {
-				return reply, err
-			}
-			return p.parse(packet[:size])
-		}
+	// One request only: the caller repeats it, after the pause that the standard asks for.
+	if _, err := conn.Write(request); err != nil {
+		return reply, err
 	}
-	return reply, errors.New("no answer")
+	_ = conn.SetReadDeadline(time.Now().Add(answerWait)) // it fails only on a closed socket
+	packet := make([]byte, pcpLongest)
+	size, err := conn.Read(packet)
+	if errors.Is(err, os.ErrDeadlineExceeded) {
+		return reply, errors.New("no answer")
+	}
+	if err != nil {
+		return reply, err
+	}
+	return p.parse(packet[:size])
 }
 
 // parse accepts only the grant of this client's own request.

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"net/netip"
 	"time"
 )
@@ -16,6 +17,8 @@ const (
 	// renewInterval is far below the lease, because it also bounds how long the port stays shut after the
 	// router has restarted or the laptop has woken.
 	renewInterval = 30 * time.Second
+	// renewalGap is the least time between two renewals (RFC 6887, section 11.2.1).
+	renewalGap = 4 * time.Second
 	// A router that opens nothing is asked again after firstRetry, since at boot the network may not be up
 	// yet, and then ever more seldom.
 	firstRetry = 2 * time.Second
@@ -66,16 +69,23 @@ func keep(ctx context.Context, cfg Config, protocols ...protocol) error {
 		outside, life, err := openAny(ctx, protocols, want)
 		if err == nil {
 			mapping, want = Mapping{protocols[0].String(), outside}, outside.Port()
-			wait, retry = min(max(life/2, firstRetry), renewInterval), firstRetry
+			wait, retry = untilRenewal(life), firstRetry
 		} else if retry = min(2*retry, maxRetry); wait >= doubtRetry {
 			mapping = Mapping{}
 		}
 		cfg.Report(mapping, err)
+		due := time.After(wait)
+		if mapping != (Mapping{}) {
+			select {
+			case <-ctx.Done():
+			case <-time.After(renewalGap):
+			}
+		}
 		select {
 		case <-ctx.Done():
 		case <-cfg.Changed:
 			retry = firstRetry
-		case <-time.After(wait):
+		case <-due:
 		}
 	}
 	if mapping == (Mapping{}) {
@@ -84,6 +94,13 @@ func keep(ctx context.Context, cfg Config, protocols ...protocol) error {
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), answerWait)
 	defer cancel()
 	return protocols[0].remove(ctx)
+}
+
+// untilRenewal is half to five eighths of a short lease, as the standard recommends. The random part keeps a home's
+// devices from asking together.
+func untilRenewal(life time.Duration) time.Duration {
+	wait := min(life/2, renewInterval)
+	return wait + rand.N(wait/4+1)
 }
 
 // openAny tries the protocols in turn, and moves the one that works to the front.

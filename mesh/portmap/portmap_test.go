@@ -55,7 +55,7 @@ func TestKeepFollowsTheRouter(t *testing.T) {
 		}
 		held := Mapping{"present", netip.AddrPortFrom(public, 7480)}
 		after(51*time.Second, held)
-		if absent.asked.Load() != 1 || router.asked.Load() != 11 {
+		if absent.asked.Load() != 1 || router.asked.Load() < 9 || router.asked.Load() > 11 {
 			t.Errorf("a lease of 10 s was asked for %d times, and the other protocol tried %d times", router.asked.Load(), absent.asked.Load())
 		}
 		router.down.Store(true)
@@ -153,5 +153,32 @@ func TestUPnPRenewsToThePresentAddress(t *testing.T) {
 	u := upnp{port: 7475, line: watchedLine{to: &to}, router: "127.0.0.1"}
 	if _, _, err := u.open(t.Context(), 7475); err != nil || to != "127.0.0.1" {
 		t.Errorf("renewed to %q: %v", to, err)
+	}
+}
+
+func TestRenewalsAreSpreadAndFourSecondsApart(t *testing.T) {
+	for _, life := range []time.Duration{time.Second, 16 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			ctx, stop := context.WithTimeout(t.Context(), 10*time.Minute)
+			defer stop()
+			changed := make(chan struct{}, 1)
+			changed <- struct{}{}
+			var last time.Time
+			gaps := map[time.Duration]bool{}
+			keep(ctx, Config{Port: 7475, Changed: changed, Report: func(Mapping, error) {
+				if !last.IsZero() {
+					gaps[time.Since(last)] = true
+				}
+				last = time.Now()
+			}}, &fakeRouter{life: life})
+			for gap := range gaps {
+				if gap < 4*time.Second || gap > max(4*time.Second, life*5/8) {
+					t.Errorf("a lease of %v was renewed after %v", life, gap)
+				}
+			}
+			if life > 8*time.Second && len(gaps) < 10 {
+				t.Errorf("the gaps are %v", gaps)
+			}
+		})
 	}
 }
