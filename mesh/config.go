@@ -13,6 +13,7 @@ import (
 
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/portmap"
+	"keyroute.example/keyroute/mesh/wire"
 )
 
 // Config describes a node. Only Secret is required, so each switch is off unless the caller turns it on. The
@@ -25,11 +26,14 @@ type Config struct {
 	Degree       int      // standing links that a host aims for; zero means the default
 	Punch        bool     // open direct and relayed paths; without it, data follows the trees
 	NoSpray      bool     // open none by trying many ports, which a firewall may take for a scan
-	Metered      bool     // spare the line: relay nothing for others, and keep no unused hole open
+	Metered      bool     // spare the line: pass on no bulk data for others, and keep no unused hole open
 	PortMapping  bool     // ask the home's router for an open port
 	LANDiscovery bool     // look for peers by multicast on the local network
 	UplinkLimit  int64    // bits a second; zero follows the line
 	StateDir     string   // where the peer cache is kept; empty keeps none
+	// Lasting is a "host:port" that always leads to this host: a fixed address, or a name that follows its address.
+	// Admitted nodes remember it, and find the mesh again by it when all other addresses have changed.
+	Lasting string
 	// Protocol numbers the format of this node's datagrams. The mesh only tells it to peers, whose Path shows it.
 	// Zero means 1.
 	Protocol uint8
@@ -58,12 +62,22 @@ func (c Config) check() error {
 			return err
 		}
 	}
+	if c.Lasting != "" && !MayBeLasting(c.Lasting) {
+		return fmt.Errorf(`the Lasting address %q is not a short host and a port, such as "me.example:7475"`, c.Lasting)
+	}
 	if c.StateDir != "" {
 		if err := os.MkdirAll(c.StateDir, 0o700); err != nil {
 			return fmt.Errorf("the StateDir: %w", err)
 		}
 	}
 	return nil
+}
+
+// MayBeLasting reports whether an address has the form that Config.Lasting needs.
+func MayBeLasting(address string) bool {
+	_, _, err := splitPeer(address)
+	encoded := wire.Append(nil, &wire.Locator{Traits: wire.TraitLasting, Lasting: address})
+	return err == nil && wire.Parse(encoded, new(wire.Locator)) == nil
 }
 
 func splitPeer(peer string) (host string, port uint16, _ error) {
@@ -95,6 +109,9 @@ type Stats struct {
 	SprayedPackets    uint64            `json:"sprayed_packets"` // sent for holes, at either end
 	StrangerBytes     uint64            `json:"stranger_bytes"`  // bytes sent to or for unadmitted nodes
 	Dropped           map[string]uint64 `json:"dropped"`         // by reason; "forged_source" counts forged sources
+	// Lasting is Config.Lasting, and LastingLeadsTo is what that last resolved to.
+	Lasting        string           `json:"lasting_address,omitempty"`
+	LastingLeadsTo []netip.AddrPort `json:"lasting_address_leads_to,omitempty"`
 }
 
 // TreeStats is a node's place in one tree.

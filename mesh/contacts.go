@@ -6,17 +6,18 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"maps"
 	"math"
 	"net"
 	"net/netip"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/nat"
 	"keyroute.example/keyroute/mesh/wire"
 )
@@ -37,6 +38,7 @@ type peerCache struct {
 	NAT       nat.Result                        `json:"nat"`
 	Mapped    uint16                            `json:"mapped_port,omitempty"` // that the home's router forwarded
 	Uplink    int                               `json:"uplink_mbit,omitempty"` // as last measured
+	Lasting   map[identity.Key]string           `json:"lasting,omitempty"`     // hosts' fixed addresses and names
 }
 
 // Ticket says how to reach this node and its mesh.
@@ -79,7 +81,7 @@ func (n *Node) keepInTouch(ctx context.Context) {
 	var was surroundings
 	warn := rate.Sometimes{Interval: time.Hour}
 	for {
-		peers, local := n.resolvePeers(ctx), localEndpoints(n.conn.LocalAddr())
+		peers, local := n.resolve(ctx, n.cfg.Peers), localEndpoints(n.conn.LocalAddr())
 		n.do(func(now time.Duration) {
 			n.router.SetLocal(local)
 			n.router.AddContacts(true, peers...)
@@ -99,8 +101,7 @@ func (n *Node) keepInTouch(ctx context.Context) {
 		if !pause(ctx, touchInterval) {
 			return
 		}
-		if cache := n.cache(); cache.NAT != saved.NAT || cache.Uplink != saved.Uplink || cache.Mapped != saved.Mapped ||
-			!slices.Equal(cache.Endpoints, saved.Endpoints) || !slices.Equal(cache.Open, saved.Open) || !maps.Equal(cache.Spares, saved.Spares) {
+		if cache := n.cache(); !reflect.DeepEqual(cache, saved) {
 			if err := n.saveCache(cache); err == nil {
 				saved = cache
 			} else {
@@ -110,9 +111,12 @@ func (n *Node) keepInTouch(ctx context.Context) {
 	}
 }
 
-func (n *Node) resolvePeers(ctx context.Context) (endpoints []netip.AddrPort) {
-	for _, peer := range n.cfg.Peers {
-		host, port, _ := splitPeer(peer) // Listen has checked it
+func (n *Node) resolve(ctx context.Context, peers []string) (endpoints []netip.AddrPort) {
+	for _, peer := range peers {
+		host, port, err := splitPeer(peer)
+		if err != nil {
+			continue // Listen has checked this node's own, so another node has made it up
+		}
 		addrs, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
 		if err != nil && ctx.Err() == nil {
 			n.cfg.Log.Warn("cannot resolve a peer", "peer", peer, "error", err)
@@ -158,12 +162,14 @@ func source6() netip.Addr {
 }
 
 func (n *Node) cache() peerCache {
+	lasting := n.LastingAddresses()
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	open, others := n.router.Contacts()
 	l := n.router.Status().Locator
 	cache := peerCache{Format: cacheFormat, Endpoints: slices.Concat(open, others), Open: open, NAT: nat.Result{Public: l.Public, Kind: l.NAT, Remaps: l.Traits&wire.TraitRemaps != 0}}
 	cache.Spares, cache.Uplink = n.router.Spares(), int(math.Round(n.pacer.Rate()*8e-6))
+	cache.Lasting = lasting
 	if n.mapping != nil {
 		cache.Mapped = n.mapping.Outside.Port()
 	}

@@ -51,13 +51,6 @@ func atHome(t *testing.T) bool {
 	return true
 }
 
-func must(t *testing.T, err error) {
-	t.Helper()
-	if err != nil {
-		t.Fatal(err)
-	}
-}
-
 func TestNodesFindEachOtherOnTheLAN(t *testing.T) {
 	if !atHome(t) {
 		return

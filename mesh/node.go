@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"net/netip"
 	"sync"
@@ -52,6 +53,9 @@ type Node struct {
 	mapping  *portmap.Mapping // nil until the home's router has been asked
 	linkLost []func(identity.Key)
 	watchers map[*watcher]struct{}
+
+	lasting        map[identity.Key]string // see LastingAddresses
+	lastingLeadsTo []netip.AddrPort        // what cfg.Lasting last resolved to
 }
 
 var _ Network = (*Node)(nil)
@@ -75,6 +79,9 @@ func Listen(cfg Config) (*Node, error) {
 	cache := n.loadCache()
 	n.pacer.Recall(float64(cache.Uplink) / 8e-6)
 	settings := router.Config{NAT: cache.NAT, Secret: cfg.Secret, Trust: cfg.Trust, Degree: cfg.Degree, Punch: cfg.Punch, Metered: cfg.Metered, Protocol: wire.Protocol(cfg.Protocol), Sequence: uint64(max(cfg.Now().UnixMilli(), 0))}
+	settings.Lasting = cfg.Lasting
+	n.lasting = map[identity.Key]string{}
+	maps.Copy(n.lasting, cache.Lasting)
 	if !cfg.NoSpray {
 		settings.Sockets = &n.sockets
 	}
@@ -95,6 +102,7 @@ func Listen(cfg Config) (*Node, error) {
 	n.mu.Unlock()
 	go conn.Read(n.receive, n.reopened)
 	n.running.Go(func() { n.keepInTouch(ctx) })
+	n.running.Go(func() { n.followLasting(ctx) })
 	if cfg.PortMapping {
 		n.running.Go(func() { n.mapPort(ctx, cache.Mapped) })
 	}

@@ -189,3 +189,10 @@ func TestARestartRemembersWhichContactsAreOpen(t *testing.T) {
 		must(t, n.Close())
 	}
 }
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}

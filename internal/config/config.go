@@ -16,6 +16,10 @@ type Config struct {
 	Peers  []string `json:"peers"`  // "host:port" of peers to try besides the cached ones
 	Degree int      `json:"degree"` // standing links to keep; zero means the default
 	Punch  bool     `json:"punch"`  // open direct paths
+	// LastingAddress is a "host:port" that always leads to this laptop. All devices remember it, and so find each other
+	// again after every home's address has changed (journal/bug-open-host-renumbered.md). It is empty because few homes
+	// have one. Set it on a laptop with a forwarded port and a fixed address or a dynamic DNS name.
+	LastingAddress string `json:"lasting_address,omitempty"`
 	// NoSpray opens no direct path by trying many ports. That spares each home about 54 packets a second among hard
 	// NATs, and 2% of the processor time at evening peak. It is off because such homes then need relays. Turn it on if
 	// a firewall takes the tries for a scan. See journal/mesh-earlier-figures.md and journal/mesh-hard-nats.md.

@@ -121,6 +121,8 @@ func (c Config) Validate() error {
 		host, port, ok := splitAddress(peer)
 		check(ok && host != "" && port != 0, "peers", peer, `a list of hosts and ports, such as ["192.0.2.7:7475"]`)
 	}
+	check(c.LastingAddress == "" || mesh.MayBeLasting(c.LastingAddress), "lasting_address", c.LastingAddress,
+		`a host and port in up to 80 plain characters, such as "home.example.org:7475"`)
 	check(isLoopback(c.Control), "control", c.Control,
 		`on this device alone, such as "127.0.0.1:0", since whoever reaches it controls the node`)
 	_, _, ok = splitAddress(c.S3)

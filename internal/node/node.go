@@ -164,6 +164,7 @@ func (n *Node) connect() (err error) {
 		Secret:       n.Secret,
 		Listen:       n.Config.Listen,
 		Peers:        n.Config.Peers,
+		Lasting:      n.Config.LastingAddress,
 		Trust:        roster.Trust(n.Roster),
 		Degree:       n.Config.Degree,
 		Punch:        n.Config.Punch,

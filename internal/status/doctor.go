@@ -3,6 +3,7 @@ package status
 import (
 	"fmt"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"time"
 
@@ -37,6 +38,7 @@ func Diagnose(dir string, r Report) []Finding {
 		{"Versions", r.nodeVersion()},
 		{"NAT", nat(r.Self)},
 		{"Port mapping", mapping(r.Self)},
+		{"Way back", wayBack(r.Self)},
 		DiagnoseDisk(dir, r.Self.Disk),
 		{"Clock", clock(r)},
 	}...)
@@ -98,6 +100,11 @@ func nat(self Self) Answer {
 	return Answer{Notice, "Not known yet: it takes answers from peers in two other homes."}
 }
 
+// localNetworkAdvice is for the systems that keep a program from the router until its user consents.
+var localNetworkAdvice = map[string]string{
+	"darwin": " Also allow keyroute in System Settings, under Privacy & Security, Local Network.",
+}
+
 func mapping(self Self) Answer {
 	m, seen := self.Mesh.Mapping, self.Mesh.Public
 	switch {
@@ -106,7 +113,8 @@ func mapping(self Self) Answer {
 	case !m.Outside.IsValid() && self.Mesh.NAT == "open":
 		return Answer{Good, "The router opens no port on request, and none is needed."}
 	case !m.Outside.IsValid():
-		return Answer{Notice, "The router opens no port on request. Turning on UPnP, NAT-PMP or PCP in it would let anyone reach this device."}
+		return Answer{Notice, "The router opens no port on request. Turning on UPnP, NAT-PMP or PCP in it would let anyone reach this device." +
+			localNetworkAdvice[runtime.GOOS]}
 	}
 	forwards := fmt.Sprintf("The router forwards %s to this device, by %s", m.Outside, m.Protocol)
 	switch {

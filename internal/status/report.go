@@ -75,6 +75,7 @@ type Self struct {
 	Disk       *Disk      `json:"disk,omitempty"` // nil unless it is a host
 	Mesh       mesh.Stats `json:"mesh"`
 	Peers      []Peer     `json:"peers"`
+	WaysBack   []string   `json:"ways_back,omitempty"` // the laptops that have lasting addresses
 }
 
 // Disk is a host's use of the space that it offers.

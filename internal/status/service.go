@@ -117,6 +117,7 @@ const (
 type Mesh interface {
 	Ping(context.Context, identity.Key) (mesh.Pong, error)
 	Stats() mesh.Stats
+	LastingAddresses() map[identity.Key]string
 	Links() []mesh.Link
 }
 
@@ -278,6 +279,7 @@ func (s *Service) Self() Self {
 	}
 	s.noteMembership(&self, state)
 	names := Names(state)
+	self.WaysBack = waysBack(names, s.cfg.Mesh.LastingAddresses())
 	for _, link := range s.cfg.Mesh.Links() {
 		self.Peers = append(self.Peers, Peer{link.Key, names[link.Key], link.Endpoint.String(), link.Kind.String(), link.RTT, link.Protocol})
 	}

@@ -129,3 +129,6 @@ func (r *Router) WaysIn() []netip.AddrPort { return r.overlay.WaysIn() }
 func (r *Router) Contacts() (open, others []netip.AddrPort) {
 	return r.overlay.KnownContacts()
 }
+
+// UpdateLasting brings a list of hosts' lasting addresses, which may be from an earlier run, up to date.
+func (r *Router) UpdateLasting(addresses map[identity.Key]string) { r.overlay.UpdateLasting(addresses) }

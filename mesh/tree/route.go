@@ -130,7 +130,9 @@ func (f *Forest) Next(m *wire.Routed, from *Neighbour) *Neighbour {
 func (f *Forest) closest(m *wire.Routed, from *Neighbour) route {
 	best := f.closestAmong(m, from, true)
 	if best.via != nil && best.via.Metered && best.via.ID != m.Dst {
-		if other := f.closestAmong(m, from, false); other.via != nil && other.distance < int(m.Distance) && other.distance <= best.distance+meteredDetour {
+		other := f.closestAmong(m, from, false)
+		near := other.distance < int(m.Distance) && other.distance <= best.distance+meteredDetour
+		if other.via != nil && (near || m.Bulky()) { // the metered one would drop bulk data
 			return other
 		}
 	}

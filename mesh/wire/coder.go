@@ -81,6 +81,18 @@ func list[T any](c *coder, items *[]T, limit int, each func(*T)) {
 	}
 }
 
+// text codes a length of at most limit, then so many printable ASCII characters.
+func (c *coder) text(v *string, limit int) {
+	characters := []byte(*v)
+	list(c, &characters, limit, func(character *byte) {
+		number(c, character, 1)
+		c.require(*character > ' ' && *character <= '~')
+	})
+	if !c.writing {
+		*v = string(characters)
+	}
+}
+
 // endpoint codes an address length of 0, 4 or 16, then the address and port unless it is 0.
 func (c *coder) endpoint(v *netip.AddrPort) {
 	raw, port := v.Addr().Unmap().AsSlice(), v.Port()

@@ -251,3 +251,6 @@ func (m *Protocol) fields(c *coder) {
 	number(c, m, 1)
 	c.require(*m != 0)
 }
+
+// Bulky reports a packet of bulk data. A handshake or a question is none, whatever it asks for.
+func (m *Routed) Bulky() bool { return m.Class >= pace.Live && len(m.Packet) > 2*MaxPacket/3 }

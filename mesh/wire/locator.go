@@ -9,8 +9,9 @@ import (
 
 // Limits of a locator.
 const (
-	MaxLocal = 3
-	MaxDoors = 3
+	MaxLocal   = 3
+	MaxDoors   = 3
+	MaxLasting = 80 // bytes
 )
 
 // Locator is a node's signed statement of how to reach it. It is not changed once made.
@@ -24,7 +25,9 @@ type Locator struct {
 	Local  []netip.AddrPort // on its own interfaces
 	Doors  []Door
 	Label  Label
-	Sig    identity.Signature
+	// Lasting is a "host:port" that will lead here whatever becomes of Public. It is sent only with TraitLasting.
+	Lasting string
+	Sig     identity.Signature
 }
 
 // Traits say how a node should be treated. Nodes of protocol 1 take any of them for TraitBrief.
@@ -35,8 +38,9 @@ const (
 	TraitBrief    Traits = 1 << iota // its NAT forgets holes early
 	TraitRemaps                      // a packet that reaches its NAT unasked spoils the hole for that sender
 	TraitHostLine                    // it is no host, but shares the uplink of one
-	TraitMetered                     // it passes nothing on for others
+	TraitMetered                     // it relays nothing, and forwards no bulk data
 	TraitTesting                     // it will soon know whether it has TraitRemaps, so this locator is not one to keep
+	TraitLasting                     // it has a fixed address, or a name
 )
 
 // Door is a neighbour with an open port, through which anyone can reach the node in two hops.
@@ -62,6 +66,9 @@ func (m *Locator) fields(c *coder) {
 		c.endpoint(&d.Endpoint)
 	})
 	c.label(&m.Label)
+	if m.Traits&TraitLasting != 0 {
+		c.text(&m.Lasting, MaxLasting)
+	}
 	c.bytes(m.Sig[:])
 }
 

@@ -136,6 +136,9 @@ func (ov *Overlay) Dial(endpoints ...netip.AddrPort) {
 
 // Greet tries an endpoint once, and links to whoever answers if there is room.
 func (ov *Overlay) Greet(endpoint netip.AddrPort) {
+	if !ov.Dialable(endpoint) {
+		return
+	}
 	if k := ov.contacts.add(endpoint); k.missing {
 		ov.hello(k)
 	}
@@ -272,6 +275,7 @@ func (ov *Overlay) OnHello(from netip.AddrPort, t wire.PacketType, m *wire.Hello
 		ov.addLink(p)
 		p.Link.Invited = invited
 	}
+	p.Link.LostAt = ov.Now
 	// The answer is not authenticated, so a session has to prove the endpoint.
 	p.Link.Deadline = ov.Now + linkPatience
 	if p.Ready() {

@@ -137,7 +137,7 @@ func (ov *Overlay) OnRouted(from *peers.Peer, body []byte) {
 	switch {
 	case m.Dst == ov.ID:
 		ov.courier.OnPacket(&peers.Arrival{Kind: link.Routed, Via: from, Src: m.Src, Hops: int(m.Hops), Stranger: m.Stranger, Origin: m.Origin, Bypassed: tree.Avoided(m.Label) != nil}, m.Packet)
-	case ov.Sheds(m.Class, len(m.Packet)):
+	case ov.Sheds(m.Class, len(m.Packet)), !ov.MayForward(&m):
 	case ov.Standing.Host:
 		ov.Counters.Forwarded++
 		ov.Limits.Retries.Earn()

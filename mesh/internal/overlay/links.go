@@ -169,6 +169,7 @@ func (ov *Overlay) Keepalive(p *peers.Peer, flags wire.LinkFlags) {
 		p.Told = ov.Self.Locator.Seq
 		ov.Queue(p, wire.FrameSelf, ov.Self.Locator)
 	}
+	ov.introduce(p)
 }
 
 // OnKeepalive keeps a link up. From a peer without one, it is a request for one.
@@ -183,6 +184,9 @@ func (ov *Overlay) OnKeepalive(p *peers.Peer, a *peers.Arrival, k *wire.Keepaliv
 	}
 	l := p.Link
 	l.Theirs, l.Clients = k.Flags, k.Clients
+	if k.Flags&wire.LinkNeedy != 0 && (p.Standing.Host || !l.Up()) {
+		l.LostAt = ov.Now
+	}
 	ov.classify(p)
 	cameUp := l.Heard(ov.Now, k)
 	if k.Echo != 0 && p.Standing.Admitted && a.Kind == link.Direct && !p.Addr.Addr().IsLoopback() && time.Duration(k.Held)*time.Millisecond < peers.TickInterval {

@@ -115,7 +115,11 @@ func (ov *Overlay) OnSelf(p *peers.Peer, l *wire.Locator) {
 
 // OnFound takes a locator that a lookup or a sample has brought.
 func (ov *Overlay) OnFound(from *peers.Peer, l *wire.Locator) {
+	introduced := ov.introduced(from, l)
 	if from.Standing.Admitted && ov.store(from, l) {
+		if introduced {
+			ov.Greet(l.Public)
+		}
 		ov.Env.Notify(peers.Event{Kind: peers.Located, Key: l.Key})
 		// A node that was turned away is told of others, and they may be its only way in.
 		if l.NAT == nat.Open && ov.Dialable(l.Public) && ov.tally().hosts < min(needyBelow, ov.Config.Degree) {
@@ -297,7 +301,7 @@ func (ov *Overlay) Warm() {
 		if l := ov.LocatorOf(id); l == nil {
 			ov.askTrees(id, 0, tree, 1)
 			asked++
-		} else if id != ov.ID && ov.unsettled(l) {
+		} else if id != ov.ID && (ov.unsettled(l) || ov.agedWayIn(id, l)) {
 			ov.askTrees(id, l.Seq, tree, 1)
 			asked++
 		}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/nat"
 	"keyroute.example/keyroute/mesh/wire"
 )
@@ -17,6 +18,8 @@ const (
 	// maxOpen leaves room among the contacts for neighbours behind NAT, which rejoin the halves of a mesh.
 	maxOpen  = 2 * maxContacts / 3
 	learnGap = 20 * time.Second
+	// An open host is looked up again after wayInLife, as it may have moved or been given a name.
+	wayInLife = time.Hour
 )
 
 // learnOpenHosts takes the first open hosts from this node's own place in the list, so that nodes differ in whom they
@@ -56,5 +59,31 @@ func (c *contacts) makeRoomForOpen() {
 	if open >= maxOpen {
 		oldest := slices.IndexFunc(c.list, droppable)
 		c.list = slices.Delete(c.list, oldest, oldest+1)
+	}
+}
+
+// agedWayIn reports an old locator of a host through which this node might have to find the mesh again.
+func (ov *Overlay) agedWayIn(id wire.ID, l *wire.Locator) bool {
+	_, stored := ov.Directory.Get(id)
+	wayIn := l.NAT == nat.Open || l.Lasting != ""
+	return wayIn && ov.Now-stored > wayInLife
+}
+
+// UpdateLasting brings a list of hosts' lasting addresses up to date. A host whose locator is not known keeps its
+// entry, as it may only be asleep.
+func (ov *Overlay) UpdateLasting(addresses map[identity.Key]string) {
+	for key := range addresses {
+		if !ov.View.Standing(key).Host {
+			delete(addresses, key)
+		}
+	}
+	for _, key := range ov.View.Hosts() {
+		switch l := ov.LocatorOf(wire.IDOf(key)); {
+		case l == nil:
+		case l.Lasting == "":
+			delete(addresses, key)
+		default:
+			addresses[key] = l.Lasting
+		}
 	}
 }

@@ -43,6 +43,7 @@ func (ov *Overlay) RefreshSelf() {
 	ov.chooseDoors()
 	l := &wire.Locator{Key: ov.Key, NAT: ov.NAT.Kind(), MTU: ov.Line.Prober.Limit(), Public: ov.NAT.Public(), Local: s.Local, Label: ov.Forest.Label()}
 	l.Traits = ov.traits()
+	l.Lasting = ov.Config.Lasting
 	for _, d := range s.Doors {
 		door := wire.Door{Key: d.Key}
 		if d.Locator.NAT == nat.Open {
@@ -56,6 +57,9 @@ func (ov *Overlay) RefreshSelf() {
 	}
 	if s.Locator != nil && l.Public.Addr() != s.Locator.Public.Addr() {
 		ov.Line.Prober.Restart()
+	}
+	if s.Locator != nil && l.MTU != 0 && l.MTU != s.Locator.MTU {
+		ov.paths.Narrowed()
 	}
 	l.Seq = max(s.Floor, 1)
 	l.Sig = ov.Config.Secret.Sign(wire.PurposeLocator, l.Signed())
@@ -79,6 +83,9 @@ func (ov *Overlay) traits() (traits wire.Traits) {
 	}
 	if ov.Config.Metered {
 		traits |= wire.TraitMetered
+	}
+	if ov.Config.Lasting != "" {
+		traits |= wire.TraitLasting
 	}
 	return traits
 }

@@ -35,8 +35,10 @@ type Config struct {
 	Degree int  // zero means DefaultDegree
 	Trees  int  // zero means wire.MaxTrees; every node of a mesh must agree
 	Punch  bool // open direct and relayed paths
-	// Metered spares the line: the node relays nothing, and keeps no hole open.
+	// Metered spares the line: the node passes on no bulk data, and keeps no hole open.
 	Metered bool
+	// Lasting is a "host:port" that always leads to this node, or empty. The router only tells it to others.
+	Lasting string
 	// Protocol numbers the format of the datagrams, and is stated to every peer. Zero means wire.FirstProtocol.
 	Protocol wire.Protocol
 	// Sockets, if not nil, lets the node spray holes, at either end.

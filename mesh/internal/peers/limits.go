@@ -9,6 +9,7 @@ import (
 	"keyroute.example/keyroute/mesh/link"
 	"keyroute.example/keyroute/mesh/nat"
 	"keyroute.example/keyroute/mesh/pace"
+	"keyroute.example/keyroute/mesh/session"
 	"keyroute.example/keyroute/mesh/wire"
 )
 
@@ -44,12 +45,15 @@ const (
 	retryTrickle = 4 // a second
 	retryBurst   = 48
 
+	// A metered host passes on this many bytes a second for others, which is half a gigabyte a month at most.
+	meteredRate, meteredBurst = 190, 1 << 20
+
 	CookieLife = 2 * time.Minute
 )
 
 // Limits is the budgets for all that others, or silence, can make a node do.
 type Limits struct {
-	strangers, Anonymous           *budget.Fair // bytes
+	strangers, Anonymous, metered  *budget.Fair // bytes
 	Handshakes, Guests, Signatures *budget.Fair // operations
 	Announce                       float64      // bytes
 	Retries, Seeks, Doubts, Keeps  *budget.Retry
@@ -71,6 +75,7 @@ func (tb *Table) InitLimits() {
 		Turns:      map[uint64]time.Duration{},
 		UsualTrip:  usualRTT / 4,
 		Handshakes: budget.New(handshakeRate, handshakeRate, salt),
+		metered:    budget.New(meteredRate, meteredBurst, salt),
 		Guests:     budget.New(guestRate, 4*guestRate, salt),
 		Signatures: budget.New(signatureRate, 2*signatureRate, salt),
 	}
@@ -159,6 +164,19 @@ func (tb *Table) Spend(source uint64, size int) bool {
 // Affords draws on that budget if the packet is for a stranger.
 func (tb *Table) Affords(p *Peer, packet []byte) bool {
 	return p.Standing.Admitted || tb.Spend(tb.SourceOf(p), len(packet))
+}
+
+// MayForward decides whether a metered line can spare the bytes of another node's packet. It carries no bulk data.
+// But two nodes that have no other way need a few small packets to open a direct path, which then costs it nothing.
+func (tb *Table) MayForward(m *wire.Routed) bool {
+	if !tb.Config.Metered {
+		return true
+	}
+	if !m.Bulky() && tb.Limits.metered.Allow(tb.Now, uint64(m.Src), m.Size()+session.Overhead+IPOverhead) {
+		return true
+	}
+	tb.Drop(DropOverBudget)
+	return false
 }
 
 // Answer replies to a packet that proved nothing. The reply is never larger than that packet.

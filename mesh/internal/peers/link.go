@@ -43,6 +43,7 @@ type Link struct {
 	Number       uint16
 	Clients      uint8         // of it as a door
 	Invited      bool          // a person has asked for it, so the peer should make room
+	LostAt       time.Duration // when the peer last had to be greeted, or had hardly any other link
 	AsDoor       bool          // this node sought it as one
 	Weighed      bool          // against the doors in use
 	HurriedUntil time.Duration // it has had paths out of turn

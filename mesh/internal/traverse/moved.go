@@ -106,23 +106,34 @@ func (ps *Paths) EndRollCall() {
 // selfMoved gives up the holes that led to the old address, and lists the peers to tell.
 func (ps *Paths) selfMoved() {
 	m := &ps.moving
-	m.untold = nil
 	ps.ForgetPorts()
 	for len(ps.holes.kept) > 0 {
 		ps.CloseHole(ps.holes.kept[0])
 	}
-	for _, p := range ps.Peers {
-		if ps.Now-p.Heard > nat.HoleLife || nat.Private(p.Addr) && p.Heard == p.HeardDirect || !p.Standing.Admitted {
-			continue
-		}
+	m.untold = ps.recentPeers()
+	for _, p := range m.untold {
 		if p.HeardDirect < m.calledAt {
 			p.HoleUntil, p.PresumedAt, p.ShunUntil, p.DoubtUntil, p.Punch = 0, 0, 0, 0, peers.Punching{}
 		}
 		p.SprayAfter = 0
-		m.untold = append(m.untold, p)
 	}
-	slices.SortFunc(m.untold, func(a, b *peers.Peer) int { return cmp.Or(cmp.Compare(a.Heard, b.Heard), cmp.Compare(a.ID, b.ID)) })
 }
+
+// recentPeers lists the admitted peers outside the home that have lately been heard, the latest last.
+func (ps *Paths) recentPeers() (recent []*peers.Peer) {
+	for _, p := range ps.Peers {
+		atHome := nat.Private(p.Addr) && p.Heard == p.HeardDirect
+		if ps.Now-p.Heard <= nat.HoleLife && !atHome && p.Standing.Admitted {
+			recent = append(recent, p)
+		}
+	}
+	slices.SortFunc(recent, func(a, b *peers.Peer) int { return cmp.Or(cmp.Compare(a.Heard, b.Heard), cmp.Compare(a.ID, b.ID)) })
+	return recent
+}
+
+// Narrowed lists the peers to tell that the line carries less than they were told. Their full packets would vanish, and
+// so would bring no answer to carry the news.
+func (ps *Paths) Narrowed() { ps.moving.untold = ps.recentPeers() }
 
 // TellMoved sends the new locator to the next few peers.
 func (ps *Paths) TellMoved() {
