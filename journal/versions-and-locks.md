@@ -23,6 +23,17 @@ Generations go by no date, but run slow wherever laptops sleep. A lock that ende
 So seats go by the slowest clock in a ticket. The median is not enough: with two fast clocks among five seats, a thief picks those two and one more.
 Generations still guard the bytes, as a record under compliance stays in the past until they have added up.
 
+That choice was later reversed. It let a majority of fast clocks end a lock, and laptops share their time servers, so their clocks do not fail apart.
+
+| A lock ends by | Every clock is fast | Every laptop sleeps at night |
+|---|---|---|
+| The slowest clock in a ticket | Ends at once | Ends at its date |
+| That, and whole generations | Holds | Lasts half as long again. A lock of two seconds lasts two days, even with all awake. |
+| A clock on each laptop that skips jumps, and catches up from its peers | Holds, unless the jump comes while all are off | Ends at its date if they only slept. It needs gossip that withstands liars, and was not built. |
+| **The slowest clock, and the partition's uptime to the millisecond** | Holds | Lasts half as long again |
+
+Time with every laptop off is known only from clocks, so no design gives both. A refusal can be tried again, and an early end cannot be taken back after a month.
+
 The year's limit is for compliance alone. The owner can end any other lock, so those hold no quota, and clients ask for governance until dates far ahead.
 
 ## What the checks found
@@ -41,6 +52,21 @@ The search tried each unanswered write in every place, and learnt the order of t
 Its longest search fell from over 300,000 steps in 60 runs to 2,753 in 53, and it fails with the history if it cannot end.
 
 A copy onto itself demanded an unchanged stamp. With over 5,000 parts it must first have the old version filed, which changes the stamp, so it refused itself. It now compares the version.
+
+## Deletions that came undone
+
+A head with no version left is a tombstone, and expired after 30 generations. If its deletions had not been filed, the versions were back. That was known for a delete that got 503.
+It also befell acknowledged requests: a PUT under suspension does not wait for the old `null` version's deletion.
+
+| Option | Why not |
+|---|---|
+| The head stays live until its changes are filed | One more write for each last delete, and listings, DeleteBucket and undo would each need a case for it |
+| A flag that keeps a tombstone until a later write clears it | The same write, and a thief's tombstones would never expire |
+| A version with no head counts as deleted | The next PUT would bring it back |
+| **The tombstone and the records name each other, and seats keep it while one lives** | Chosen. Hosts learn which records are of one key, as they could from their timing. |
+
+The first test of `hidden-lock` failed. If the thief's tombstone arrives just before the lock, the locked record looks like a failed write, and undo passed over it. The bytes were kept, and nothing could reach them.
+Undo now takes a record that was under compliance at its time, whatever follows it.
 
 ## Writes that store no bytes
 

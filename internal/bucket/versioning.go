@@ -86,13 +86,17 @@ func (b *Bucket) VersioningAtHand() Versioning {
 // Versioning is the bucket's, as of the reservation.
 func (s *Slot) Versioning() Versioning { return s.policy.versioning }
 
-// CheckLock fails if the seats would find a lock too long.
-func (b *Bucket) CheckLock(lock index.Lock, now time.Time) error {
-	years := roster.DefaultLockYears
-	if b.set.Roster != nil {
-		years = b.set.Roster.Current().LockYears(b.ID.Owner)
+// LockYears is how long the bucket's owner lets a compliance lock last.
+func (b *Bucket) LockYears() int {
+	if b.set.Roster == nil {
+		return roster.DefaultLockYears
 	}
-	if !lock.IsWithin(years, now) {
+	return b.set.Roster.Current().LockYears(b.ID.Owner)
+}
+
+// CheckLock fails if the seats would find a lock's date too late.
+func (b *Bucket) CheckLock(lock index.Lock, now time.Time) error {
+	if !lock.IsWithin(b.LockYears(), index.Moment{Date: now, Uptime: lock.Due}) {
 		return index.ErrLockTooLong
 	}
 	return nil

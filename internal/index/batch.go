@@ -80,7 +80,7 @@ func (c *Client) ReserveInBatch(ctx context.Context, bucket Bucket, name Name) (
 	if p.batch != nil {
 		stamp, result := p.promised()
 		c.batcher.places.Add(stamp, p)
-		return reservationOf(name, stamp, result), nil
+		return c.reservationOf(name, stamp, result), nil
 	}
 	if err := c.batcher.alone.Acquire(ctx, 1); err != nil {
 		return Reservation{}, err

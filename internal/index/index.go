@@ -74,7 +74,8 @@ type Reservation struct {
 	Generation uint64    // likewise
 	Promised   time.Time // by the seats' clocks; a record that has the stamp is taken no earlier
 	Taken      time.Time // what that record would say now
-	Slowest    time.Time // the time by which these seats would judge a lock
+	Slowest    Moment    // by which these seats would end a lock
+	Uptime     Uptime    // by which one begins
 	Write      WriteID   // of the write that has the stamp
 	Held       []Entry   // from Reserve: what each seat holds, on its word alone
 	Current    Lookup    // in an Update: the record to be replaced, as Get would return it

@@ -15,6 +15,8 @@ var ErrLockTooLong = quorum.ErrLockTooLong
 type (
 	Lock     = record.Lock
 	LockMode = record.LockMode
+	Moment   = record.Moment
+	Uptime   = record.Uptime
 )
 
 // The modes of a lock.
@@ -26,3 +28,6 @@ const (
 
 // Waive signs the owner's leave for one lock to follow another.
 var Waive = record.Waive
+
+// LockYear is the unit of a member's limit on locks.
+const LockYear = record.LockYear

@@ -275,7 +275,7 @@ func (u *update) decide(ctx context.Context, b *ballot) (Stamp, error) {
 }
 
 func (u *update) reservation(b *ballot) Reservation {
-	reservation := reservationOf(u.name, b.stamp, b.promised)
+	reservation := u.reservationOf(u.name, b.stamp, b.promised)
 	reservation.Policy = b.held.Policy
 	reservation.Write = cmp.Or(u.ID, reservation.Write)
 	u.ID = reservation.Write

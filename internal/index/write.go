@@ -27,14 +27,17 @@ func (c *Client) Reserve(ctx context.Context, bucket Bucket, name Name) (Reserva
 		return Reservation{}, err
 	}
 	c.tickets.Add(stamp, ticketOf(result, stamp))
-	return reservationOf(name, stamp, result), nil
+	return c.reservationOf(name, stamp, result), nil
 }
 
-func reservationOf(name Name, stamp Stamp, result promised) Reservation {
+func (c *Client) reservationOf(name Name, stamp Stamp, result promised) Reservation {
 	reservation := Reservation{Stamp: stamp, Write: WriteID(stamp.Tie), Policy: result.Policy}
 	reservation.Generation = result.Config.Generation
 	ticket := ticketOf(result, stamp)
-	reservation.Promised, reservation.Slowest = ticket.Earliest(), ticket.Slowest()
+	length := c.roster.Current().Generation()
+	reservation.Promised = ticket.Earliest()
+	reservation.Slowest = ticket.Slowest(result.Config, length)
+	reservation.Uptime = ticket.Uptime(result.Config, length)
 	reservation.Taken = time.UnixMilli(ticket.Attest(Record{}, time.Now()).Taken)
 	for _, a := range result.Answers {
 		if a.Body.Entry.Name == name && !a.Body.Entry.Stamp.IsZero() {

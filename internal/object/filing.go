@@ -9,13 +9,13 @@ import (
 	"errors"
 	"strconv"
 	"sync"
-	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
 	"golang.org/x/sync/singleflight"
 
 	"keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 )
 
@@ -141,10 +141,10 @@ func isFiled(change format.Change, record *bucket.Record) bool {
 
 // lacksRetention reports whether a change has a compliance lock that its version's record lacks. No later change can have
 // ended that, so a head without the change is a thief's.
-func lacksRetention(record *bucket.Record, change format.Change, now time.Time) bool {
+func lacksRetention(record *bucket.Record, change format.Change, now index.Moment) bool {
 	asked, has := change.Detail.Lock, record.Detail.Lock
 	if asked.Mode != Compliance || !asked.Retains(now) {
 		return false
 	}
-	return has.Mode != Compliance || has.Until < asked.Until || !record.HasContentsOf(change.Content)
+	return asked.Exceeds(has, now) || !record.HasContentsOf(change.Content)
 }

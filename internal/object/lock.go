@@ -96,16 +96,35 @@ func (d *draft) lockOfNew(asked index.Lock) (index.Lock, error) {
 	if !versioning.Locking && !asked.IsZero() {
 		return index.Lock{}, ErrNoLocking
 	}
-	lock := asked
+	lock, from := asked, d.earliest()
 	if asked.Mode == NoRetention {
-		lock = versioning.Default.From(d.slot.Promised)
-		lock.Until = max(lock.Until, versioning.Default.From(d.in.g.Now()).Until)
+		from = max(d.slot.Promised.UnixMilli(), d.in.g.Now().UnixMilli())
+		lock = versioning.Default.From(time.UnixMilli(from))
 		lock.Hold = asked.Hold
 	}
 	if !lock.IsZero() {
 		lock.ID = rand.Uint64()
 	}
-	return lock, d.in.CheckLock(lock, d.slot.Taken)
+	return d.timed(lock, from), d.in.CheckLock(lock, d.slot.Taken)
+}
+
+// earliest is the present in Unix milliseconds, by the seats' clocks or this device's. A fast one so shortens no lock.
+func (d *draft) earliest() int64 { return min(d.slot.Taken.UnixMilli(), d.in.g.Now().UnixMilli()) }
+
+// timed has a retention last for as much uptime as lies between from and its date.
+func (d *draft) timed(lock index.Lock, from int64) index.Lock {
+	if lock.Mode == NoRetention {
+		return lock
+	}
+	left := lock.Until - from
+	if lock.Mode == Compliance { // a slow clock must not have it refused
+		left = min(left, int64(d.in.LockYears())*index.LockYear.Milliseconds())
+	}
+	lock.Due = index.Uptime{}
+	if left > 0 {
+		lock.Due = d.slot.Uptime.Add(left)
+	}
+	return lock
 }
 
 // CreateLockedBucket implements Versions.
@@ -138,6 +157,12 @@ func (g *Gateway) SetRetention(
 		lock := Lock{Mode: mode, Until: until, Hold: was.Hold}.stored()
 		if err := d.in.CheckLock(lock, d.slot.Taken); err != nil {
 			return version, err
+		}
+		lock = d.timed(lock, d.earliest())
+		binds := was.Mode == Compliance || !waived
+		now := d.slot.Slowest
+		if binds && now.MillisTo(was.Due) > now.MillisTo(lock.Due) {
+			lock.Due = was.Due // the uptime has fallen behind the date, which must not have a later date refused
 		}
 		return d.relock(version, lock, bypass)
 	})

@@ -57,7 +57,7 @@ func (d *draft) add(ctx context.Context, c change) error {
 			return cmp.Or(err, errNothingToDo)
 		}
 		content.Summary.Label, content.Summary.Modified = was.Summary.Label, was.Summary.Modified
-		content.Detail.Lock = was.Detail.Lock
+		content.Detail.Lock = d.timed(was.Detail.Lock, d.earliest()) // its uptime was another partition's
 		return d.reinstate(ctx, format.AsVersion(d.Key, content))
 	}
 	return d.addContent(content, c.lock)

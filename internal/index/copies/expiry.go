@@ -62,7 +62,8 @@ func (j *judge) spent(item record.Item) bool {
 		return false // without it, the closing would be decided a second time
 	}
 	if signed.Record.Entry.Deleted {
-		return !j.tx.HasPast(item.Key) // without it, an undo to a time after the deletion would bring the object back
+		// Without it, an undo to a time after the deletion would bring the object back.
+		return !j.tx.HasPast(item.Key) && !j.coversKin(item.Key, signed.Record)
 	}
 	return signed.Record.Ended(j.floor)
 }

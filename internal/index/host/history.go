@@ -66,7 +66,8 @@ func historyPage(tx *store.Tx, id record.BucketID, floor uint64, q wire.HistoryR
 			break
 		}
 		if version.Name != last.Name && q.ChangedAfter != 0 {
-			unchanged = standsSince(tx.Get(record.Key{Bucket: id, Name: version.Name}), floor, q.ChangedAfter)
+			current := tx.Get(record.Key{Bucket: id, Name: version.Name})
+			unchanged = standsSince(current, floor, q.ChangedAfter) && !hidesLock(tx, current, q.ChangedAfter)
 		}
 		last = version.NameStamp
 		looked++

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"math"
 	"time"
 
 	"keyroute.example/keyroute/internal/index/record"
@@ -12,7 +13,7 @@ import (
 //
 // This seat may have missed the locked record, and the others would copy whatever it stores. So it also goes by what
 // the ticket's seats held: any majority includes a holder of each acknowledged write.
-func keepsLocks(tx *store.Tx, w write) bool {
+func (r *request) keepsLocks(tx *store.Tx, w write) bool {
 	if !w.item.Key.Name.IsLockable() {
 		return true
 	}
@@ -23,6 +24,7 @@ func keepsLocks(tx *store.Tx, w write) bool {
 		seen = append(seen, pledge.Seen)
 		newest = higher(newest, pledge.Seen.Held)
 	}
+	now := w.Ticket.Slowest(tx.State().Config, r.Generation())
 	for _, s := range seen {
 		// The owner may have waived an older record's lock, unless that is in compliance mode.
 		counts := s.Held == newest || s.Guard.Lock.Mode == record.Compliance
@@ -30,7 +32,7 @@ func keepsLocks(tx *store.Tx, w write) bool {
 		if s.Held != newest {
 			guard.Lock.Hold, guard.Lock.ID = false, w.signed.Record.Lock.ID
 		}
-		if counts && !guard.Allows(w.Bucket, w.signed.Record, w.Ticket.Slowest()) {
+		if counts && !guard.Allows(w.Bucket, w.signed.Record, now) {
 			return false
 		}
 	}
@@ -47,7 +49,39 @@ func guardOf(item record.Item) record.Guard {
 }
 
 // locksTooLong reports whether a record is locked for longer than its bucket's owner allows.
-func (r *request) locksTooLong(w write) bool {
+func (r *request) locksTooLong(tx *store.Tx, w write) bool {
 	stored := w.signed.Record
-	return !stored.Lock.IsWithin(r.Roster.Current().LockYears(w.Bucket.Owner), time.UnixMilli(stored.Taken))
+	latest := tx.State().Config.Moment(time.UnixMilli(stored.Taken), math.MaxInt64, r.Generation())
+	return !stored.Lock.IsWithin(r.Roster.Current().LockYears(w.Bucket.Owner), latest)
+}
+
+// seen is what this seat signs with a promise. held is the name's record.
+func (r *request) seen(tx *store.Tx, q wire.ReserveRequest, held record.Item) wire.Seen {
+	seen := wire.Seen{Time: r.Now().UnixMilli(), Held: held.Stamp, Guard: guardOf(held)}
+	concernsLocks := q.Bars || q.Name.IsLockable() // a lock is decided in an update of its head
+	if concernsLocks && r.part == nil {
+		least, most := r.seats.observer.Lasted(tx.State().Config)
+		seen.Least, seen.Most = least.Milliseconds(), most.Milliseconds()
+	}
+	return seen
+}
+
+// hidesLock reports whether a record has taken the place of one that was under compliance at a time. Its own time may be
+// earlier still, if it overtook that one, and an undo must not skip it for that.
+func hidesLock(tx *store.Tx, current record.Item, millis int64) bool {
+	key := current.Key
+	if !key.Name.IsLockable() || guardOf(current).Lock.Mode == record.Compliance {
+		return false
+	}
+	for version := range tx.Versions(key.Bucket, record.NameStamp{Name: key.Name, Stamp: record.Top}) {
+		if version.Name != key.Name {
+			break
+		}
+		signed, _ := record.Decode(version.Item().Body) // it was checked when it was stored
+		lock := signed.Record.Lock
+		if lock.Mode == record.Compliance && lock.Until >= millis {
+			return true
+		}
+	}
+	return false
 }

@@ -83,9 +83,9 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutRep
 			return false, refusal(wire.Expired)
 		case w.signed.Generation > config.Generation || !record.Reaches(entry.Stamp.Counter, next), max(w.signed.Record.FloorEpoch(), w.signed.Record.Amended) > config.Epoch:
 			return false, refusal(wire.Rejected)
-		case !keepsLocks(tx, w):
+		case !r.keepsLocks(tx, w):
 			return false, refusal(wire.Locked)
-		case r.locksTooLong(w):
+		case r.locksTooLong(tx, w):
 			return false, refusal(wire.LockTooLong)
 		case r.fitsUndo(tx, w):
 		case !r.fitsPast(tx, w, kept):

@@ -57,7 +57,7 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 		if stored, err := record.Decode(held.Body); err == nil && !bars {
 			reply.Entry = stored.Record.Entry
 		}
-		reply.Seen = wire.Seen{Time: r.Now().UnixMilli(), Held: held.Stamp, Guard: guardOf(held)}
+		reply.Seen = r.seen(tx, q, held)
 		known := higher(before.stamp, held.Stamp)
 		return r.promises.raise(r.partition, r.head.Epoch, key, func(last promise) (next promise, _ error) {
 			highest := higher(known, last.stamp)

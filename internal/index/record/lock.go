@@ -32,20 +32,39 @@ type Lock struct {
 	Hold  bool     `cbor:"3,keyasint,omitzero"`
 	// ID is drawn anew with each waiver, so that a waiver is good only once.
 	ID uint64 `cbor:"4,keyasint,omitzero"`
+	// Due is the uptime at which the retention will have lasted as long as it had to run when it was set.
+	Due Uptime `cbor:"5,keyasint,omitzero"`
 }
+
+// uptimeError is by how much seats that stay awake count differently: an epoch hands on only whole seconds. Without
+// it, a lock would often outlast its date though every clock is right.
+const uptimeError = 2 * time.Second
 
 // IsZero reports whether there is no lock, not even one that has run out.
 func (l Lock) IsZero() bool { return l.Mode == NoRetention && !l.Hold }
 
-// Retains reports whether the retention has yet to run out.
-func (l Lock) Retains(now time.Time) bool { return l.Mode != NoRetention && now.UnixMilli() <= l.Until }
+// Retains reports whether the retention has yet to run out. Every clock can be wrong at once, as laptops get their
+// time from the same few servers. So a date that is past is not enough.
+func (l Lock) Retains(now Moment) bool {
+	return l.Mode != NoRetention && (now.Date.UnixMilli() <= l.Until || !l.IsServed(now))
+}
+
+// IsServed reports whether the retention has run out by the uptime.
+func (l Lock) IsServed(now Moment) bool {
+	return now.MillisTo(l.Due) <= float64(uptimeError.Milliseconds())
+}
+
+// Exceeds reports whether the retention is stronger than another in any way.
+func (l Lock) Exceeds(other Lock, now Moment) bool {
+	return l.Mode > other.Mode || l.Until > other.Until || now.MillisTo(l.Due) > now.MillisTo(other.Due)
+}
 
 // Holds reports whether the lock is in force.
-func (l Lock) Holds(now time.Time) bool { return l.Hold || l.Retains(now) }
+func (l Lock) Holds(now Moment) bool { return l.Hold || l.Retains(now) }
 
 // Yields reports whether another lock may follow this one. A deletion has the zero lock.
-func (l Lock) Yields(next Lock, now time.Time, waived bool) bool {
-	shortened := l.Retains(now) && (next.Mode < l.Mode || next.Until < l.Until)
+func (l Lock) Yields(next Lock, now Moment, waived bool) bool {
+	shortened := l.Retains(now) && l.Exceeds(next, now)
 	if waived {
 		return !shortened || l.Mode == Governance
 	}
@@ -62,7 +81,13 @@ type Protection struct {
 	Tags []byte `cbor:"52,keyasint,omitempty"`
 	// Tidies says that the write only files or deletes versions that exist. It has some room past a full quota.
 	Tidies bool `cbor:"53,keyasint,omitempty"`
+	// Kin, in a version's record, is the name of its head. In a head's tombstone, it is the names of the versions that
+	// this deletes. Seats keep the tombstone until their records have been deleted too.
+	Kin []Name `cbor:"54,keyasint,omitempty"`
 }
+
+// maxKin is more than the changes that a head can carry. Each costs the seats a read.
+const maxKin = 128
 
 // lockableMark ends each name that can be locked. A locked record cannot be replaced even if it does not open. So a
 // thief must not be able to put one under a name that readers need, such as an object's or a setting's.
@@ -81,6 +106,8 @@ func (n Name) IsLockable() bool { return n == n.Lockable() && !n.Guarded() }
 
 func (r Record) checkLock() error {
 	switch {
+	case len(r.Kin) > maxKin:
+		return ErrTooLarge
 	case r.Lock.IsZero():
 		return nil
 	case r.Lock.Mode > Compliance:
@@ -107,7 +134,7 @@ func (r Record) Guard() Guard {
 }
 
 // Allows reports whether a record of the bucket may follow the guarded one.
-func (g Guard) Allows(bucket Bucket, next Record, now time.Time) bool {
+func (g Guard) Allows(bucket Bucket, next Record, now Moment) bool {
 	if !g.Lock.Holds(now) {
 		return true
 	}
@@ -133,11 +160,13 @@ func waiverTerms(bucket Bucket, name Name, from, to Lock) []byte {
 	return slices.Concat(id[:], name[:], codec.Marshal([]Lock{from, to}))
 }
 
-// lockYear allows for a leap year, and for a client whose clock is ahead.
-const lockYear = 367 * 24 * time.Hour
+// LockYear allows for a leap year, and for a client whose clock is ahead.
+const LockYear = 367 * 24 * time.Hour
 
 // IsWithin reports whether a lock that is taken now keeps to a member's limit. Only compliance is limited, as the
 // owner can end any other lock that a thief has set.
-func (l Lock) IsWithin(years int, now time.Time) bool {
-	return l.Mode != Compliance || l.Until <= now.UnixMilli()+int64(years)*lockYear.Milliseconds()
+func (l Lock) IsWithin(years int, now Moment) bool {
+	limit := int64(years) * LockYear.Milliseconds()
+	longest := Lock{Mode: Compliance, Until: now.Date.UnixMilli() + limit, Due: now.Uptime.Add(limit)}
+	return l.Mode != Compliance || !l.Exceeds(longest, now)
 }

@@ -11,6 +11,7 @@ import (
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -27,6 +28,9 @@ type Seen struct {
 	Time  int64        // in Unix milliseconds, by its own clock
 	Held  record.Stamp // of the name's current record
 	Guard record.Guard // likewise
+	// Least and Most bound the milliseconds for which the generation has lasted. They are zero where no lock can be
+	// set or ended.
+	Least, Most int64
 }
 
 // Promise is what a seat signs when it reserves a stamp. It also says that the device may write there.
@@ -80,14 +84,24 @@ func (t Ticket) Earliest() time.Time {
 	return time.UnixMilli(low)
 }
 
-// Slowest is the time by the slowest of the seats' clocks. Locks go by that, so it takes a majority of wrong clocks to
-// end one early. There must be a pledge.
-func (t Ticket) Slowest() time.Time {
-	slowest := int64(math.MaxInt64)
+// Slowest is the present by the slowest of the seats' clocks, and by the least that any has counted. Locks end by that.
+// There must be a pledge.
+func (t Ticket) Slowest(epoch seat.Config, generation time.Duration) record.Moment {
+	date, lasted := int64(math.MaxInt64), int64(math.MaxInt64)
 	for _, pledge := range t.Pledges {
-		slowest = min(slowest, pledge.Seen.Time)
+		date = min(date, pledge.Seen.Time)
+		lasted = min(lasted, pledge.Seen.Least)
 	}
-	return time.UnixMilli(slowest)
+	return epoch.Moment(time.UnixMilli(date), lasted, generation)
+}
+
+// Uptime is the most that any seat may have counted. Locks begin by that.
+func (t Ticket) Uptime(epoch seat.Config, generation time.Duration) record.Uptime {
+	var lasted int64
+	for _, pledge := range t.Pledges {
+		lasted = max(lasted, pledge.Seen.Most)
+	}
+	return epoch.Moment(time.Time{}, lasted, generation).Uptime
 }
 
 // Attest returns the record with the time and parent that the seats' pledges give it. If two times are in the middle, the

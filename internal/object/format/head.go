@@ -6,6 +6,9 @@ import (
 	"reflect"
 	"slices"
 	"strings"
+
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/seal"
 )
 
 // Unfiled is the part of a Change that a listing needs.
@@ -204,4 +207,19 @@ func (c Content) checkChanges() error {
 		}
 	}
 	return nil
+}
+
+// kin is as in index.Record. A live head needs none, as it does not expire.
+func (c Content) kin(key seal.NameKey) (kin []index.Name) {
+	object, _, isVersion := SplitVersionName(c.Summary.Name)
+	if isVersion && !c.Deleted {
+		return []index.Name{Hash(key, KindObject+object)}
+	}
+	if !c.Deleted || len(c.Detail.Unfiled) == 0 {
+		return nil
+	}
+	for _, change := range HeadOf(c).Changes {
+		kin = append(kin, Hash(key, change.Summary.Name))
+	}
+	return kin
 }

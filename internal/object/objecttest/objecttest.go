@@ -139,7 +139,9 @@ func (s seats) Reserve(_ context.Context, bucket index.Bucket, name index.Name) 
 	held := s.current(bucket, name)
 	reservation := index.Reservation{Stamp: s.reserved[key], Policy: policy.Entry.Stamp, Generation: 1}
 	now := time.Now()
-	reservation.Promised, reservation.Taken, reservation.Slowest = now, now, now
+	reservation.Promised, reservation.Taken = now, now
+	reservation.Uptime = index.Uptime{}.Add(now.UnixMilli())
+	reservation.Slowest = index.Moment{Date: now, Uptime: reservation.Uptime}
 	reservation.Write = index.WriteID(reservation.Stamp.Tie)
 	reservation.Current = index.Lookup{Record: held, Policy: policy.Entry.Stamp, Generation: 1}
 	if !held.Entry.Stamp.IsZero() {

@@ -17,9 +17,10 @@ func (o opened) isObject() bool {
 	return !o.Deleted && !o.Summary.IsMarker() && !format.IsVersion(o.Summary.Name)
 }
 
-// isRetained reports whether the record has a compliance lock that has yet to run out.
+// isRetained reports whether the record has a compliance lock whose date has yet to come. A stuck partition counts
+// no uptime.
 func (v version) isRetained(now time.Time) bool {
-	return v.Record.Lock.Mode == index.Compliance && v.Record.Lock.Retains(now)
+	return v.Record.Lock.Mode == index.Compliance && now.UnixMilli() <= v.Record.Lock.Until
 }
 
 // lackedVersions lists those of a record's versions of which a bucket has no trace.

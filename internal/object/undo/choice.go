@@ -55,6 +55,10 @@ func (c *choice) meet(v object.Version, tookEffect bool) {
 		c.written = v.Record.Entry.Stamp
 		c.writer = v.Author.AccessKey
 	}
+	if c.wasLocked(v) && (len(c.wanted) == 0 || !c.wasLocked(c.wanted[0])) {
+		c.wanted = []object.Version{v}
+		c.met, c.had, c.ended, c.skipped = true, true, true, false
+	}
 	if !tookEffect || c.ended {
 		return
 	}
@@ -83,6 +87,14 @@ func (c *choice) meet(v object.Version, tookEffect bool) {
 		c.wanted = append(c.wanted, v)
 		c.ended = len(c.wanted) == fallbacks
 	}
+}
+
+// wasLocked reports whether a version was under compliance at that time. No write can have replaced it then, so one
+// that says so, or that passes it over, is a thief's.
+func (c *choice) wasLocked(v object.Version) bool {
+	lock := v.Record.Lock
+	inForce := lock.Mode == index.Compliance && c.before.UnixMilli() <= lock.Until
+	return inForce && !v.Unreadable && v.Taken().Before(c.before)
 }
 
 // subject is the version by which the name is known. It is nil if there is none that matters.

@@ -299,6 +299,8 @@ func (r *run) act(ctx context.Context, c *choice, action Action) (err error) {
 		// The step has been taken, and nobody has written since. The S3 version came back under another ID, as its own
 		// was in use.
 		return nil
+	case r.checks && action == Remove && c.written.IsZero():
+		return nil // the undo has made this head itself, for a locked version that had outlived its own
 	case r.checks:
 		r.leaveAlone(c)
 		return nil

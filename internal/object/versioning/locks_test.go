@@ -129,29 +129,6 @@ func TestWrongClocksOnlyLengthenALock(t *testing.T) {
 	})
 }
 
-func TestALockedVersionCanBeBroughtBackThoughEveryClockIsWrong(t *testing.T) {
-	long(t)
-	inStreet(t, 3, locking, func(s street) {
-		const generations = index.Retention + 15
-		id := s.putLocked("a", "backup", lockFor(object.Compliance, generations*generation))
-		upload, before := s.uploadOf("a"), moment()
-		for _, h := range s.Hosts {
-			h.SetClock(year)
-		}
-		s.must(s.erase("a", id))
-		s.age(index.Retention + 4)
-		s.collects(upload, false)
-		s.undo("", before)
-		if ids := s.holds("a", "backup"); ids[0] != id {
-			s.t.Fatalf("it is back as %s", ids[0])
-		}
-
-		s.must(s.erase("a", id))
-		s.age(index.Retention + 4)
-		s.collects(upload, true)
-	})
-}
-
 func TestForgettingFreesNoLockedVersionThatWasOutranked(t *testing.T) {
 	inStreet(t, 3, locking, func(s street) {
 		ctx, th := s.t.Context(), s.thief()

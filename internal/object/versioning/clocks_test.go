@@ -1,0 +1,97 @@
+package versioning
+
+import (
+	"math"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object"
+)
+
+func (s street) setClocks(ahead time.Duration) {
+	for _, h := range s.Hosts {
+		h.SetClock(ahead)
+	}
+}
+
+func (s street) deviceAhead(by time.Duration) device {
+	return s.device("owner", func(c *object.Config) { c.Now = func() time.Time { return time.Now().Add(by) } })
+}
+
+func TestALockLastsItsTimeThoughEveryClockIsFast(t *testing.T) {
+	const period = 5*generation + generation/2
+	for name, early := range map[string]time.Duration{"since it was set": 0, "all along": year} {
+		t.Run(name, func(t *testing.T) {
+			inStreet(t, 3, locking, func(s street) {
+				ctx, th, fast := s.t.Context(), s.thief(), s.deviceAhead(year)
+				s.setClocks(early)
+				lock := lockFor(object.Compliance, period)
+				ids := map[string]string{
+					"compliance": s.putLocked("compliance", "backup", lock),
+					"governance": s.putLocked("governance", "backup", lockFor(object.Governance, period)),
+					"extended":   s.putLocked("extended", "backup", lockFor(object.Compliance, time.Minute)),
+				}
+				s.must(s.owner.SetRetention(ctx, bucket, "extended", "", lock.Mode, lock.Until, false))
+				s.setClocks(year)
+				for _, left := range []time.Duration{period, period / 2, 5 * time.Second} {
+					time.Sleep(time.Until(lock.Until) - left)
+					for key, id := range ids {
+						s.want(fast.erase(ctx, bucket, key, false, id), object.ErrLocked)
+						s.want(th.delete(versionName(key, id)), index.ErrLocked)
+						hasten := func(r *index.Record) { r.Lock.Due = index.Uptime{} }
+						s.want(th.rewrite(versionName(key, id), hasten), index.ErrLocked)
+					}
+				}
+				time.Sleep(generation / 2)
+				for key, id := range ids {
+					s.must(s.erase(key, id))
+				}
+			})
+		})
+	}
+}
+
+func TestWithRightClocksAShortLockEndsAtItsDate(t *testing.T) {
+	inStreet(t, 3, locking, func(s street) {
+		lock := lockFor(object.Compliance, 10*time.Second)
+		id := s.putLocked("a", "backup", lock)
+		time.Sleep(time.Until(lock.Until) - time.Second/2)
+		s.want(s.erase("a", id), object.ErrLocked)
+		time.Sleep(time.Until(lock.Until))
+		s.must(s.erase("a", id))
+	})
+}
+
+// Laptops that come back cannot tell time that has passed from clocks that have been set.
+func TestALockWaitsForLaptopsThatWereAllOffAndCanStillBeExtended(t *testing.T) {
+	inStreet(t, 3, locking, func(s street) {
+		id := s.putLocked("a", "backup", lockFor(object.Compliance, 3*generation))
+		for _, h := range s.Hosts {
+			h.Stop()
+		}
+		time.Sleep(day)
+		for _, h := range s.Hosts {
+			h.Start()
+		}
+		time.Sleep(generation)
+		s.must(s.owner.SetRetention(s.t.Context(), bucket, "a", id, object.Compliance, time.Now().Add(time.Second), false))
+		time.Sleep(generation)
+		s.want(s.erase("a", id), object.ErrLocked)
+		time.Sleep(2 * generation)
+		s.must(s.erase("a", id))
+	})
+}
+
+func TestAThiefCannotLengthenALockPastTheLimitByItsUptime(t *testing.T) {
+	inStreet(t, 3, locking, func(s street) {
+		name, th := versionName("a", s.putLocked("a", "backup", lockFor(object.Compliance, day))), s.thief()
+		for _, due := range []index.Uptime{
+			{Millis: uint64(2 * year.Milliseconds())}, {Millis: math.MaxUint64}, {Generations: 1 << 63},
+		} {
+			s.want(th.rewrite(name, func(r *index.Record) { r.Lock.Due = due }), index.ErrLockTooLong)
+		}
+		slow := s.deviceAhead(-9 * year)
+		s.must(slow.SetRetention(s.t.Context(), bucket, "a", "", object.Compliance, time.Now().Add(2*day), false))
+	})
+}

@@ -1,0 +1,91 @@
+package versioning
+
+// These are the limit hidden-lock: a thief can hide a locked version, and no more.
+
+import (
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/internal/seal"
+)
+
+// hider sets a lock on the version of "a", and has the thief's tombstone replace it all the same.
+type hider func(th thief, name string, lock func(device))
+
+func (th thief) tombstone(name string) (index.Record, uint64) {
+	reserved, err := th.seats.Reserve(th.t.Context(), th.Bucket, format.Hash(th.keys.NameKey(), name))
+	th.must(err)
+	gone := format.Content{Summary: format.Summary{Name: name}, Deleted: true}
+	r, err := format.Seal(th.keys, seal.KeyID{}, reserved.Stamp, gone)
+	th.must(err)
+	r.Taken, r.By = reserved.Taken.UnixMilli(), index.TagOf(th.Device)
+	return r, reserved.Generation
+}
+
+func withAnEarlyTicket(th thief, name string, lock func(device)) {
+	lock(th.street.device("owner", func(c *object.Config) {
+		c.Index = beforePut{c.Index, func(index.Record) { th.must(th.delete(name)) }}
+	}))
+}
+
+func withAnAlteredSeat(th thief, name string, lock func(device)) {
+	lock(th.owner)
+	r, generation := th.tombstone(name)
+	item, err := record.Sign(th.seats.Member, th.Bucket, r, generation, nil)
+	th.must(err)
+	th.must(th.Seats()[0].Server.Store.Update(th.Bucket.Partition(), func(tx *store.Tx) error {
+		tx.Merge(item)
+		return nil
+	}))
+}
+
+func TestAHiddenLockKeepsItsVersionUntilItEnds(t *testing.T) {
+	long(t)
+	for how, c := range map[string]struct {
+		hide  hider
+		idle  int  // generations
+		again bool // the thief writes another tombstone, which fast clocks date after the lock
+	}{"early ticket": {withAnEarlyTicket, 1, false}, "altered seat": {withAnAlteredSeat, index.Retention + 3, true}} {
+		t.Run(how, func(t *testing.T) {
+			inStreet(t, 3, locking, func(s street) {
+				ctx, th := s.t.Context(), s.thief()
+				id := s.put("a", "backup")
+				upload, lock := s.uploadOf("a"), lockFor(object.Compliance, time.Duration(c.idle+7)*generation)
+				var before time.Time
+				c.hide(th, versionName("a", id), func(d device) {
+					s.must(d.SetRetention(ctx, bucket, "a", id, lock.Mode, lock.Until, false))
+					before = moment()
+				})
+				s.must(th.delete(format.KindObject + "a"))
+				s.age(c.idle)
+				_, err := s.device("owner", nil).StatVersion(ctx, bucket, "a", id)
+				s.want(err, object.ErrNoVersion)
+
+				s.setClocks(year)
+				if c.again {
+					s.must(th.delete(versionName("a", id)))
+				}
+				s.forget()
+				s.setClocks(0)
+				s.age(3)
+				s.collects(upload, false)
+				s.undo("", before)
+				if ids := s.holds("a", "backup"); ids[0] != id {
+					s.t.Fatalf("it is back as %s", ids[0])
+				}
+				s.want(s.erase("a", id), object.ErrLocked)
+
+				s.age(6)
+				s.must(s.erase("a", id))
+				s.forget()
+				s.age(3)
+				s.collects(upload, true)
+			})
+		})
+	}
+}
