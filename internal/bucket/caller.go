@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/admit"
+	"keyroute.example/keyroute/internal/bucket/attempt"
 	"keyroute.example/keyroute/internal/wake"
 )
 
@@ -25,10 +26,8 @@ type Caller struct {
 	ClockLag time.Duration
 	// AccessKey is the ID of the S3 key that signed the request. Its writes name that in their history.
 	AccessKey string
-	// Invocation is what the client has named its request, and repeats in each retry. It may be empty.
-	Invocation string
-	// Resent is set unless the client says that this is its first attempt.
-	Resent bool
+	// Attempt ties it to its client's other attempts at the same request.
+	Attempt *attempt.Attempt
 
 	// Batches is set if it makes many plain writes at once, which then share their rounds.
 	Batches bool

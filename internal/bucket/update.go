@@ -3,8 +3,10 @@ package bucket
 import (
 	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
 
+	"keyroute.example/keyroute/internal/bucket/attempt"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 )
@@ -22,9 +24,32 @@ func (b *Bucket) Update(ctx context.Context, name string, edit Edit) (format.Con
 	return b.update(ctx, name, index.Edit{}, edit)
 }
 
-// UpdateOnce is Update for a write that may have been made already. If the record shows that, it returns the zero Content.
-func (b *Bucket) UpdateOnce(ctx context.Context, name string, id index.WriteID, edit Edit) (format.Content, error) {
-	return b.update(ctx, name, index.Edit{ID: id, Retried: id != 0 && b.set.Caller.Resent}, edit)
+// UpdateOnce is Update for a write that may have been made already. If it has, it returns the zero Content.
+// A nil write is a new one.
+func (b *Bucket) UpdateOnce(ctx context.Context, name string, w *attempt.Write, edit Edit) (format.Content, error) {
+	if w == nil {
+		return b.Update(ctx, name, edit)
+	}
+	id, err := b.WriteID(ctx, w)
+	if err != nil {
+		return format.Content{}, err
+	}
+	noting := func(s *Slot, current *Record) (format.Content, uint64, error) {
+		c, generation, err := edit(s, current)
+		if err == nil {
+			w.MayFollow(current.Stamp())
+		}
+		return c, generation, err
+	}
+	write := index.Edit{ID: id}
+	write.After, write.Retried = w.Sent()
+	return b.update(ctx, name, write, noting)
+}
+
+// WriteID hashes a write's name with the bucket's key, as hosts see the result.
+func (b *Bucket) WriteID(ctx context.Context, w *attempt.Write) (index.WriteID, error) {
+	hash, err := b.Hash(ctx, "write "+w.Name)
+	return index.WriteID(binary.BigEndian.Uint64(hash[:])), err
 }
 
 // draft is what an Edit has returned.

@@ -118,6 +118,7 @@ func Open(cfg Config) (*Gateway, error) {
 	handler := s3.New(s3.Config{
 		Store: g.Rescue, Keys: keys, RefusedLinks: config.RefusedLinksIn(cfg.Dir), Spool: spool.In(temporary),
 		Queue: queue, ShutOut: cfg.ShutOut, Now: cfg.Now, Log: cfg.Log, Metrics: cfg.Metrics,
+		Attempts: object.NewAttempts(filepath.Join(cfg.Dir, "unanswered")),
 	})
 	g.serve = func(ctx context.Context, on net.Listener) error { return conn.Serve(ctx, on, handler, secure) }
 	g.openBackup(cfg, handler)

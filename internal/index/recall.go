@@ -3,13 +3,12 @@ package index
 import (
 	"context"
 	"errors"
-	"time"
 )
 
-// A search reads at most recallVersions. Most retries come within recallTime, so only recallOlder of them may be older.
-const recallTime, recallVersions, recallOlder = 20 * time.Minute, 4096, 64
+// recallVersions bounds what a search reads.
+const recallVersions = 4096
 
-// ErrInDoubt means that an earlier attempt at a write reached the seats, and nothing shows whether it took effect.
+// ErrInDoubt means that nothing shows whether an earlier attempt at a write took effect.
 var ErrInDoubt = errors.New("an earlier attempt at this request may have taken effect, and has been replaced since")
 
 // Unproven wraps the error of a retried Edit's Next. This call has had no effect, but the search for an earlier one
@@ -34,25 +33,28 @@ func (u *update) recallBeforeWriting(ctx context.Context) (Stamp, error) {
 		return Stamp{}, errNoEarlierAttempt
 	}
 	stamp, err := u.recall(ctx, current.Entry.Stamp, errNoEarlierAttempt)
+	if errors.As(err, new(Unproven)) {
+		return Stamp{}, ErrInDoubt
+	}
 	if errors.Is(err, errNoEarlierAttempt) {
 		u.searched = current.Entry.Stamp
 	}
 	return stamp, err
 }
 
-// recall searches the name's history for an earlier attempt, which the current record's trail may no longer reach. If none
-// has taken effect, it returns the refusal. That is Unproven if the history is too long, or for a guest, who may not
-// read it. Records above the stamp highest are left out.
+// recall searches the name's history for an earlier attempt, which the current record's trail may no longer reach.
+// If none has taken effect, it returns the refusal. That is Unproven if the history is too long or has been forgotten,
+// or for a guest, who may not read it. Records above the stamp highest are left out.
 func (u *update) recall(ctx context.Context, highest Stamp, refusal error) (Stamp, error) {
-	if u.settled.Record.Recalls(Stamp{}) { // the trail has every write, and decide has searched it
+	if u.settled.Record.Recalls(u.searched) { // the trail has every write that is left, and decide has searched it
 		return Stamp{}, refusal
 	}
 	var (
-		line          Line
-		looked, older int
-		stamp         Stamp
+		line    Line
+		looked  int
+		stamp   Stamp
+		outcome error = Unproven{refusal}
 	)
-	outcome, since := refusal, time.Unix(0, u.began).Add(-recallTime)
 	query := HistoryQuery{First: u.name, Last: &u.name}
 	err := u.History(ctx, u.bucket, query, func(versions []Version) error {
 		for _, v := range versions {
@@ -62,31 +64,37 @@ func (u *update) recall(ctx context.Context, highest Stamp, refusal error) (Stam
 			passedOver := line.PassedOver(v.Record)
 			found, included := v.Record.Includes(u.ID)
 			looked++
-			if v.Record.Taken < since.UnixMilli() {
-				older++
-			}
 			switch {
 			case included && v.Record.WriteID() != u.ID: // another write was made from it, so a majority had it
 				stamp, outcome = found, nil
 			case included && !passedOver:
 				outcome = ErrInDoubt
-			case v.Record.Entry.Stamp.Compare(u.searched) <= 0: // an earlier search has seen the rest
-			case looked < recallVersions && older < recallOlder:
-				continue
+			case v.Record.Entry.Stamp.Compare(u.searched) <= 0:
+				outcome = refusal
+			case looked == recallVersions:
+				outcome = Unproven{refusal}
 			default:
-				u.cutShort = true
+				outcome = u.ifOldest(v, refusal)
+				continue
 			}
 			return errSearched
 		}
 		return nil
 	})
 	if errors.Is(err, ErrDenied) {
-		u.cutShort = true
-	} else if err != nil && !errors.Is(err, errSearched) {
-		return Stamp{}, err
-	}
-	if u.cutShort && errors.Is(outcome, refusal) {
 		return Stamp{}, Unproven{refusal}
 	}
+	if err != nil && !errors.Is(err, errSearched) {
+		return Stamp{}, err
+	}
 	return stamp, outcome
+}
+
+// ifOldest is what a search comes to if the history has nothing before v. What v replaced is then missing. That is in
+// order after Retention, for which no client goes on trying. Any sooner, the owner has had the past forgotten.
+func (u *update) ifOldest(v Version, refusal error) error {
+	if v.Record.Parent.Compare(u.searched) <= 0 || v.Age >= Retention {
+		return refusal
+	}
+	return Unproven{refusal}
 }

@@ -22,12 +22,12 @@ func TestARetryIsPlainlyRefusedOnlyIfNoAttemptTookEffect(t *testing.T) {
 		wanted   error
 		unproven bool
 	}{
-		"a guest's write and a plain one":   {"friend", first, 0, true, 0, errUnmet, true},
-		"a guest's write and 17 swaps":      {"friend", first, 17, false, 0, errUnmet, true},
-		"writes that are all in the trail":  {"friend", other, 3, false, 0, errUnmet, false},
-		"an owner's write, long ago":        {"owner", first, 20, false, 21 * time.Minute, nil, false},
-		"another's write, long ago":         {"owner", other, 20, false, 21 * time.Minute, errUnmet, false},
-		"more old writes than are searched": {"owner", first, 90, false, 21 * time.Minute, errUnmet, true},
+		"a guest's write and a plain one":    {"friend", first, 0, true, 0, errUnmet, true},
+		"a guest's write and 17 swaps":       {"friend", first, 17, false, 0, errUnmet, true},
+		"writes that are all in the trail":   {"friend", other, 3, false, 0, errUnmet, false},
+		"an owner's write, long ago":         {"owner", first, 20, false, 21 * time.Minute, nil, false},
+		"another's write, long ago":          {"owner", other, 20, false, 21 * time.Minute, errUnmet, false},
+		"an owner's write and many old ones": {"owner", first, 90, false, 21 * time.Minute, nil, false},
 	} {
 		t.Run(after, func(t *testing.T) {
 			play(t, indextest.Options{Homes: 3}, func(s scene) {
@@ -52,9 +52,30 @@ func TestARetryIsPlainlyRefusedOnlyIfNoAttemptTookEffect(t *testing.T) {
 				if errors.As(err, new(index.Unproven)) != c.unproven {
 					s.t.Errorf("got %#v", err)
 				}
+				if c.unproven { // nor is it written again if its condition holds
+					again := index.Edit{ID: c.id, Retried: true, Next: create}
+					_, err = gw.Update(s.t.Context(), s.Bucket, name("k"), again)
+					s.want(err, index.ErrInDoubt)
+				}
 			})
 		})
 	}
+}
+
+func TestARetryIsNotWrittenAgainOnceItsFirstAttemptHasBeenForgotten(t *testing.T) {
+	play(t, indextest.Options{Homes: 3}, func(s scene) {
+		write := func(reserved index.Reservation) (r index.Record, _ uint64, _ error) {
+			r.Entry = index.Entry{Name: name("k"), Stamp: reserved.Stamp, Summary: []byte("retried")}
+			return r, reserved.Generation, nil
+		}
+		_, err := s.gw.Update(s.t.Context(), s.Bucket, name("k"), index.Edit{ID: 7, Next: write})
+		s.want(err, nil)
+		s.put("k", "later")
+		s.letGo()
+		_, err = s.gw.Update(s.t.Context(), s.Bucket, name("k"), index.Edit{ID: 7, Retried: true, Next: write})
+		s.want(err, index.ErrInDoubt)
+		s.expect(s.gw, "k", "later")
+	})
 }
 
 // The winner's first record lay on one seat, so it sent it again. That seat left before the others had copied the first.

@@ -52,6 +52,8 @@ type Edit struct {
 	ID WriteID
 	// Retried says that another call may have had the same ID. The history is then searched for its write.
 	Retried bool
+	// After says that such a write can lie only above this stamp, so that the search need go no further back.
+	After Stamp
 	// Resumes is set to carry on a plain write, whose ID the edit then has.
 	Resumes *Barred
 	// Next makes the record for a reservation, and names its generation as for Put. It may be called several times.
@@ -82,12 +84,11 @@ type update struct {
 	ignored []identity.Key // seats that have shown a record which the others disown
 
 	searched Stamp // the history has no earlier attempt up to this record
-	cutShort bool  // a search has left writes out, which later ones skip too
 }
 
 // Update implements Index.
 func (c *Client) Update(ctx context.Context, bucket Bucket, name Name, edit Edit) (Stamp, error) {
-	u := &update{Client: c, Edit: edit, bucket: bucket, name: name}
+	u := &update{Client: c, Edit: edit, bucket: bucket, name: name, searched: edit.After}
 	if edit.Resumes != nil {
 		u.ID = edit.Resumes.sent.WriteID()
 		u.sent = append(u.sent, edit.Resumes.sent)

@@ -3,13 +3,13 @@ package object
 import (
 	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"strings"
 	"time"
 
 	"keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/bucket/attempt"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 )
@@ -34,12 +34,13 @@ func (g *Gateway) onlyIf(condition Condition) *Gateway {
 type change struct {
 	name       string
 	content    format.Content
-	generation uint64        // as for bucket.Slot.Commit; zero if it names no blocks
-	began      time.Time     // of its upload; zero if it had none
-	slot       *bucket.Slot  // from reserveAhead, or nil
-	id         index.WriteID // the same in each request that makes this very write; zero leaves that to the caller
-	ahead      *ahead        // in place of a slot, in a bucket with versioning
-	lock       index.Lock    // that it asks for
+	generation uint64         // as for bucket.Slot.Commit; zero if it names no blocks
+	began      time.Time      // of its upload; zero if it had none
+	slot       *bucket.Slot   // from reserveAhead, or nil
+	write      *attempt.Write // the same in each request that makes this very change; nil leaves that to the caller
+	copies     bool           // it is a CopyObject
+	ahead      *ahead         // in place of a slot, in a bucket with versioning
+	lock       index.Lock     // that it asks for
 }
 
 // reserveAhead takes a plain write's first round early. It returns nil for a conditional one, which would hold up other
@@ -79,24 +80,32 @@ func (c change) under(s *bucket.Slot) (_ format.Content, generation uint64) {
 // swap is commit for a write that depends on the record which it replaces: it has a condition, or makes a version.
 func (b *objects) swap(ctx context.Context, c change) (format.Summary, error) {
 	key := strings.TrimPrefix(c.name, format.KindObject)
-	id, err := b.writeID(ctx, c)
+	w, err := b.writeOf(c)
 	if err != nil {
 		return format.Summary{}, err
 	}
 	edit := func(d *draft) error { return d.add(ctx, c) }
 	stored, err := c.ahead.finish(edit)
 	if errors.Is(err, errLapsed) {
-		stored, err = b.editHead(ctx, key, id, edit)
+		stored, err = b.editHead(ctx, key, w, edit)
 	}
 	if errors.As(err, new(unmet)) && errors.As(err, new(index.Unproven)) {
 		// The condition's own error would tell the client that no attempt at its request has taken effect.
-		err = unmet{bucket.Explain(index.ErrInDoubt)}
+		err = errInDoubt
 	}
-	if err == nil && stored.Summary.Name == "" {
-		return b.storedEarlier(ctx, key, id, c)
+	if err != nil || stored.Summary.Name != "" {
+		return stored.Summary, err
 	}
-	return stored.Summary, err
+	if w == nil { // a version that was to be reinstated is there already
+		return c.content.Summary, nil
+	}
+	if w.Presumed { // a new request that was told of success could believe that it holds a lock
+		return format.Summary{}, errInDoubt
+	}
+	return b.storedEarlier(ctx, key, w, c)
 }
+
+var errInDoubt = bucket.Explain(index.ErrInDoubt)
 
 // unmet is the error of a Condition.
 type unmet struct{ error }
@@ -119,20 +128,18 @@ func (b *objects) test(record *bucket.Record) error {
 	return nil
 }
 
-// writeID lets a client's retry find that its first attempt has taken effect, where it would otherwise be refused for the
-// sake of its own write. The content counts too, so a client that reuses an invocation for another write loses nothing.
-func (b *objects) writeID(ctx context.Context, c change) (index.WriteID, error) {
-	caller, summary := b.g.Caller, c.content.Summary
-	if c.id != 0 || caller.Invocation == "" {
-		return c.id, nil
+// writeOf lets a client's retry find that an earlier attempt has taken effect. The content counts too, so a client that
+// reuses a request's name for another write loses nothing. A copy's does not, as its source may have changed meanwhile.
+func (b *objects) writeOf(c change) (*attempt.Write, error) {
+	request := b.g.Caller.Attempt
+	if c.write != nil || !request.IsNamed() && b.g.condition == nil {
+		return c.write, nil
 	}
-	request := fmt.Sprintf("%q %q %q", caller.Invocation, caller.AccessKey, c.name)
-	content := fmt.Sprintf("%t %d %x %q", c.content.Deleted, summary.Size, summary.MD5, c.content.Detail.Attributes)
-	return b.deriveID(ctx, request+content)
-}
-
-// deriveID hashes with the bucket's key, as hosts see the result.
-func (b *objects) deriveID(ctx context.Context, from string) (index.WriteID, error) {
-	hash, err := b.Hash(ctx, "write "+from)
-	return index.WriteID(binary.BigEndian.Uint64(hash[:])), err
+	description := CopyWrite
+	if !c.copies {
+		summary, attributes := c.content.Summary, c.content.Detail.Attributes
+		description = fmt.Sprintf("%q %t %d %x %q", c.name, c.content.Deleted, summary.Size, summary.MD5, attributes)
+	}
+	w, err := request.Write(description)
+	return w, bucket.Explain(err)
 }

@@ -63,7 +63,7 @@ func (g *Gateway) deleteVersions(
 	)
 	for batch := range slices.Chunk(ids, deleteBatch) {
 		var results []Deleted
-		stored, err = b.editHead(ctx, key, 0, func(d *draft) (err error) {
+		stored, err = b.editHead(ctx, key, nil, func(d *draft) (err error) {
 			if err := check(d); err != nil {
 				return err
 			}
@@ -76,7 +76,7 @@ func (g *Gateway) deleteVersions(
 		all = append(all, results...)
 	}
 	if !stored.Deleted && len(stored.Summary.Label.Unfiled) > maxCarried { // each listing would fetch them
-		if _, err := b.editHead(ctx, key, 0, func(*draft) error { return nil }); err != nil {
+		if _, err := b.editHead(ctx, key, nil, func(*draft) error { return nil }); err != nil {
 			g.Log.Debug("an object's record goes on naming its deleted versions", "error", err)
 		}
 	}

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/bucket/attempt"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/seal"
@@ -45,19 +46,27 @@ func (upload *found) complete(ctx context.Context, s *bucket.Slot, asked [32]byt
 	}
 	made.Detail.Attributes = merged(about.Attributes, more)
 	c := change{name: format.KindObject + about.Key, content: made.Content, generation: made.generation, began: about.Started, slot: s}
-	if err := upload.testEarly(ctx, &c); err != nil {
+	tested, err := upload.testEarly(ctx, c.name)
+	if err != nil {
 		return nil, err
 	}
-	chosen, err := upload.agree(ctx, format.Ending{Parts: asked})
+	chosen, first, err := upload.agree(ctx, format.Ending{Parts: asked})
 	if err != nil {
 		return nil, err
 	}
 	if chosen.Parts != asked {
 		return upload.await(ctx, chosen)
 	}
+	// All Completes of one upload make the same write, and none makes it before there is an ending.
+	c.write = &attempt.Write{Name: upload.Summary.Name}
+	if !first {
+		c.write.MayFollow(upload.Stamp().EpochStart())
+	} else if tested != nil {
+		c.write.MayFollow(tested.Stamp())
+	}
 	done := &format.Completion{Parts: asked}
 	done.Result, err = upload.in.commit(ctx, c)
-	if errors.As(err, new(unmet)) { // the ending cannot be taken back
+	if errors.As(err, new(unmet)) || errors.Is(err, index.ErrInDoubt) { // the ending cannot be taken back
 		return nil, cmp.Or(bucket.NeverDenied(upload.giveUp(ctx)), errOutrun)
 	}
 	if err != nil {
@@ -66,27 +75,26 @@ func (upload *found) complete(ctx context.Context, s *bucket.Slot, asked [32]byt
 	return done, upload.close(ctx, done)
 }
 
-// testEarly refuses a conditional Complete while the upload can still stay open. All Completes of one upload make the same
-// write, so none is refused for the object that another has stored.
-func (upload *found) testEarly(ctx context.Context, c *change) (err error) {
+// testEarly refuses a conditional Complete while the upload can still stay open. It returns the record that it has
+// tested, if any.
+func (upload *found) testEarly(ctx context.Context, name string) (*bucket.Record, error) {
 	b := upload.in
-	c.id, err = b.deriveID(ctx, upload.Summary.Name)
-	if err != nil || b.g.condition == nil {
-		return err
+	if b.g.condition == nil {
+		return nil, nil
 	}
-	current, err := b.Read(ctx, c.name)
+	current, err := b.Read(ctx, name)
 	if err != nil {
-		return err
+		return nil, err
 	}
 	refusal := b.test(current)
 	if refusal == nil {
-		return nil
+		return current, nil
 	}
 	ending, err := b.readEnding(ctx, upload.Lookup.Record.Entry.Name.Ending())
 	if err != nil || ending != nil { // an earlier Complete may have stored the object
-		return err
+		return current, err
 	}
-	return refusal
+	return nil, refusal
 }
 
 // abort fails with ErrNoUpload if the upload has ended, or ends in another way.
@@ -95,7 +103,7 @@ func (b *objects) abort(ctx context.Context, name string) error {
 	if err != nil || !upload.Live {
 		return cmp.Or(err, ErrNoUpload)
 	}
-	chosen, err := upload.agree(ctx, format.Ending{})
+	chosen, _, err := upload.agree(ctx, format.Ending{})
 	if err != nil {
 		return err
 	}
@@ -145,8 +153,8 @@ func (upload *found) completion(ctx context.Context) (*format.Completion, error)
 	return done, nil
 }
 
-// agree writes an ending unless there is one, and returns the one that holds.
-func (upload *found) agree(ctx context.Context, ending format.Ending) (format.Ending, error) {
+// agree writes an ending unless there is one, and returns the one that holds. first says that this call wrote it.
+func (upload *found) agree(ctx context.Context, ending format.Ending) (_ format.Ending, first bool, _ error) {
 	b, name := upload.in, upload.Lookup.Record.Entry.Name.Ending()
 	var earlier index.Lookup
 	_, err := b.UpdateHashed(ctx, name, index.Edit{}, func(s *bucket.Slot) (index.Record, uint64, error) {
@@ -162,9 +170,10 @@ func (upload *found) agree(ctx context.Context, ending format.Ending) (format.En
 		return record, s.Generation, bucket.Explain(err)
 	})
 	if errors.Is(err, errEnded) {
-		return b.openEnding(ctx, earlier)
+		ending, err = b.openEnding(ctx, earlier)
+		return ending, false, err
 	}
-	return ending, err
+	return ending, true, err
 }
 
 // readEnding returns nil if there is none yet.

@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/bucket/attempt"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 )
@@ -40,12 +41,12 @@ type draft struct {
 	awaited    []uint64 // the tokens of the changes that must be filed before the client has its answer
 }
 
-// editHead replaces an object's head by what edit makes of it, and returns that. id is as for bucket.UpdateOnce.
+// editHead replaces an object's head by what edit makes of it, and returns that. w is as for bucket.UpdateOnce.
 func (b *objects) editHead(
-	ctx context.Context, key string, id index.WriteID, edit func(*draft) error,
+	ctx context.Context, key string, w *attempt.Write, edit func(*draft) error,
 ) (format.Content, error) {
 	var awaited []uint64
-	stored, err := b.swapHead(ctx, key, id, func(d *draft) error {
+	stored, err := b.swapHead(ctx, key, w, func(d *draft) error {
 		err := edit(d)
 		awaited = append(awaited, d.awaited...)
 		return err
@@ -77,7 +78,7 @@ func (b *objects) editHead(
 
 // swapHead is the compare-and-swap of editHead. It first files whatever earlier changes stand in its way.
 func (b *objects) swapHead(
-	ctx context.Context, key string, id index.WriteID, edit func(*draft) error,
+	ctx context.Context, key string, w *attempt.Write, edit func(*draft) error,
 ) (format.Content, error) {
 	endTurn, err := b.g.turns.take(ctx, b.ID, key)
 	if err != nil {
@@ -85,7 +86,7 @@ func (b *objects) swapHead(
 	}
 	defer endTurn()
 	for {
-		stored, err := b.swapOnce(ctx, key, id, func(d *draft) error {
+		stored, err := b.swapOnce(ctx, key, w, func(d *draft) error {
 			if len(d.Changes) > maxCarried {
 				return unfiled{d.Head}
 			}
@@ -109,7 +110,7 @@ func (b *objects) swapHead(
 }
 
 func (b *objects) swapOnce(
-	ctx context.Context, key string, id index.WriteID, edit func(*draft) error,
+	ctx context.Context, key string, w *attempt.Write, edit func(*draft) error,
 ) (format.Content, error) {
 	next := func(s *bucket.Slot, current *bucket.Record) (format.Content, uint64, error) {
 		d := &draft{Head: headOf(current), in: b, slot: s, record: current, generation: s.Generation}
@@ -118,12 +119,12 @@ func (b *objects) swapOnce(
 		err := edit(d)
 		return d.Content(), d.generation, err
 	}
-	return b.UpdateOnce(ctx, format.KindObject+key, id, next)
+	return b.UpdateOnce(ctx, format.KindObject+key, w, next)
 }
 
 // makeRoom has the current version filed, so that the next head need not carry it. It ends as an edit that is blocked.
 func (b *objects) makeRoom(ctx context.Context, key string) error {
-	stored, err := b.tidying().swapOnce(ctx, key, 0, func(d *draft) error {
+	stored, err := b.tidying().swapOnce(ctx, key, nil, func(d *draft) error {
 		if !d.Current.Deleted && !d.Filed {
 			d.note(d.Current)
 		}
@@ -141,7 +142,7 @@ func (b *objects) settle(ctx context.Context, head format.Head) error {
 	if err != nil || len(refused) == 0 {
 		return err
 	}
-	_, err = b.tidying().swapOnce(ctx, head.Key, 0, func(d *draft) error {
+	_, err = b.tidying().swapOnce(ctx, head.Key, nil, func(d *draft) error {
 		for _, change := range slices.Clone(d.Changes) {
 			if r, isRefused := refused[change.Token]; isRefused {
 				d.takeBack(change.Content, r)

@@ -227,7 +227,7 @@ func (g *Gateway) changeVersion(ctx context.Context, bucketName, key, id string,
 		return Summary{}, err
 	}
 	var changed Summary
-	_, err = b.editHead(ctx, key, 0, func(d *draft) error {
+	_, err = b.editHead(ctx, key, nil, func(d *draft) error {
 		version, err := d.named(ctx, id)
 		if err != nil {
 			return err

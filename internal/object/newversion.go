@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/bucket/attempt"
 	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
@@ -111,28 +112,52 @@ func (d *draft) dropNull() error {
 	return nil
 }
 
-// storedEarlier finds the version that an earlier attempt at the same request has made. Its ID ends in the write's.
-func (b *objects) storedEarlier(ctx context.Context, key string, id index.WriteID, c change) (format.Summary, error) {
+// storedEarlier finds the version that an earlier attempt at the same request has made.
+func (b *objects) storedEarlier(ctx context.Context, key string, w *attempt.Write, c change) (format.Summary, error) {
 	supposed := c.content.Summary
 	supposed.Modified = cmp.Or(c.began, b.g.Now()).UnixMilli()
-	if !makesVersion(c.name, b.VersioningAtHand()) {
+	if !c.copies && !makesVersion(c.name, b.VersioningAtHand()) {
 		return supposed, nil
 	}
-	record, err := b.Read(ctx, c.name)
-	if err == nil { // that attempt may have failed to file its lock
-		err = b.settle(ctx, headOf(record))
-	}
-	if err != nil {
+	stored, err := b.madeBy(ctx, key, w)
+	switch {
+	case err != nil:
 		return supposed, bucket.Unsettled(err)
+	case stored != nil:
+		return *stored, nil
+	case c.copies: // its source may have had other contents then, so the ETag is unknown
+		return supposed, errInDoubt
+	}
+	return supposed, nil
+}
+
+// madeBy returns nil if what a write has made is no longer there. A version's ID ends in that of its write.
+func (b *objects) madeBy(ctx context.Context, key string, w *attempt.Write) (*format.Summary, error) {
+	id, err := b.WriteID(ctx, w)
+	if err != nil {
+		return nil, err
+	}
+	record, err := b.Read(ctx, format.KindObject+key)
+	if err != nil {
+		return nil, err
+	}
+	if b.VersioningAtHand().Status == Unversioned {
+		if record.Lookup.Record.WriteID() != id {
+			return nil, nil
+		}
+		return &record.Summary, nil
+	}
+	if err := b.settle(ctx, headOf(record)); err != nil { // that attempt may have failed to file its lock
+		return nil, err
 	}
 	rows, _, err := b.versionRows(ctx, position{key: key}, Query{Prefix: key, Max: recentVersions})
 	for _, row := range rows {
 		stored := row.Summary.Label.ID
 		if row.Key == key && stored == format.NewVersionID(stored.Serial(), uint64(id)) {
-			return row.Summary, nil
+			return &row.Summary, nil
 		}
 	}
-	return supposed, err // it has been deleted since
+	return nil, err
 }
 
 // ahead is an edit of a head whose first round is taken while its blocks are still on their way.
@@ -145,7 +170,7 @@ type ahead struct {
 
 // beginAhead returns once the seats have answered, with their generation. c lacks only its segments.
 func (b *objects) beginAhead(ctx context.Context, c change) (_ *ahead, generation uint64, _ error) {
-	id, err := b.writeID(ctx, c.withoutLock())
+	w, err := b.writeOf(c.withoutLock())
 	if err != nil {
 		return nil, 0, err
 	}
@@ -170,7 +195,7 @@ func (b *objects) beginAhead(ctx context.Context, c change) (_ *ahead, generatio
 	}
 	go func() {
 		defer close(a.done)
-		a.stored, a.err = b.editHead(ctx, strings.TrimPrefix(c.name, format.KindObject), id, await)
+		a.stored, a.err = b.editHead(ctx, strings.TrimPrefix(c.name, format.KindObject), w, await)
 	}()
 	select {
 	case generation = <-reserved:

@@ -63,7 +63,7 @@ func (g *Gateway) Copy(ctx context.Context, source Object, bucketName, key strin
 		body, stop := source.Body(ctx, 0, source.Size)
 		defer stop()
 		// Its read may be refused. If its write could be too, it might use up a client's attempts.
-		c, err := b.write(ctx, write{name: format.KindObject + key, attributes: attributes, body: body})
+		c, err := b.write(ctx, write{name: format.KindObject + key, copies: true, attributes: attributes, body: body})
 		return public(c.Summary, key), err
 	}
 	c := format.Content{Summary: from.Summary, Detail: format.Detail{Attributes: attributes, Segments: from.Detail.Segments}}
@@ -71,7 +71,9 @@ func (g *Gateway) Copy(ctx context.Context, source Object, bucketName, key strin
 	if format.KindObject+key == from.Summary.Name {
 		b.g = g.onlyIf(source.isCurrent)
 	}
-	stored, err := b.commit(ctx, change{name: format.KindObject + key, content: c, generation: from.Lookup.Generation})
+	stored, err := b.commit(ctx, change{
+		name: format.KindObject + key, content: c, generation: from.Lookup.Generation, copies: true,
+	})
 	return public(stored, key), err
 }
 

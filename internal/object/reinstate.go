@@ -111,7 +111,7 @@ func (v Version) Predates(other Version) bool { return v.stored.ID().Compare(oth
 func (p *Past) putVersionBack(ctx context.Context, v Version, remove bool) (began time.Time, err error) {
 	was := format.AsVersion(v.Key, v.stored.Content)
 	step := func(edit func(*draft) error) error {
-		_, err := p.in.editHead(ctx, v.Key, 0, func(d *draft) error {
+		_, err := p.in.editHead(ctx, v.Key, nil, func(d *draft) error {
 			if began.IsZero() {
 				began = d.slot.Promised
 			}

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/bucket/attempt"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/object/lifecycle"
@@ -181,3 +182,15 @@ type Store interface {
 	// AbortUpload ends an upload. It and CompleteUpload never both succeed.
 	AbortUpload(ctx context.Context, bucket, key, id string) error
 }
+
+// What package attempt knows of retries.
+type (
+	Attempt  = attempt.Attempt
+	Attempts = attempt.Log
+)
+
+// NewAttempts keeps its notes in a directory, unless that is empty.
+var NewAttempts = attempt.NewLog
+
+// CopyWrite describes the write of a Copy to its Attempt.
+const CopyWrite = "copy"

@@ -34,6 +34,7 @@ type write struct {
 	name       string
 	upload     string // the record of the multipart upload that must be live, if any
 	refusable  bool   // overload may refuse it
+	copies     bool   // see change
 	affinity   block.UploadID
 	attributes Attributes
 	body       Body
@@ -80,6 +81,7 @@ func (b *objects) write(ctx context.Context, w write) (_ format.Content, err err
 	if w.upload == "" {
 		u.content.Summary, err = b.commit(ctx, change{
 			name: w.name, content: u.content, generation: u.generation, began: began, slot: u.slot, ahead: u.ahead,
+			copies: w.copies,
 		})
 	} else {
 		u.content.Summary, err = u.slot.Commit(ctx, u.content, u.generation)
@@ -192,7 +194,7 @@ func (u *writing) join(ctx context.Context) error {
 // reserve also checks that the multipart upload, if any, is still live.
 func (u *writing) reserve(ctx context.Context) (err error) {
 	if makesVersion(u.name, u.in.VersioningAtHand()) {
-		u.ahead, u.present, err = u.in.beginAhead(ctx, change{name: u.name, content: u.content})
+		u.ahead, u.present, err = u.in.beginAhead(ctx, change{name: u.name, content: u.content, copies: u.copies})
 		return err
 	}
 	var checking errgroup.Group

@@ -64,7 +64,7 @@ func (d *deletion) check() error {
 
 // isFinal reports whether a delete was refused for a reason of its own, which a retry would not change.
 func isFinal(err error) bool {
-	final := []error{refusal.Precondition, object.ErrNoKey, object.ErrLocked, object.ErrBadVersion}
+	final := []error{refusal.Precondition, object.ErrNoKey, object.ErrLocked, object.ErrBadVersion, object.ErrConflict}
 	return slices.ContainsFunc(final, func(reason error) bool { return errors.Is(err, reason) })
 }
 

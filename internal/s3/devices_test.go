@@ -31,6 +31,7 @@ type desk struct {
 	ahead   atomic.Int64 // its wall clock
 
 	beforeReserve, afterReserve func()
+	afterUpdate                 func() error // may be nil
 	beforeGet                   func(index.Bucket) error
 }
 
@@ -80,7 +81,11 @@ func (d *desk) Update(ctx context.Context, b index.Bucket, name index.Name, edit
 		return next(reserved)
 	}
 	d.beforeReserve()
-	return d.Index.Update(ctx, b, name, edit)
+	stamp, err := d.Index.Update(ctx, b, name, edit)
+	if err == nil && d.afterUpdate != nil {
+		err = d.afterUpdate()
+	}
+	return stamp, err
 }
 
 func (d *desk) Get(ctx context.Context, b index.Bucket, name index.Name) (index.Lookup, error) {

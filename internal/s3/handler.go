@@ -12,7 +12,6 @@ import (
 	"math/rand/v2"
 	"net/http"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -49,6 +48,7 @@ type Config struct {
 	ShutOut      func() error                          // if it gives an error, every signed request is denied with its text; may be nil
 	RefusedLinks *config.RefusedLinks                  // may be nil
 	Spool        *spool.Dir                            // may be nil
+	Attempts     *object.Attempts                      // nil means one in memory
 	Queue        *admit.Queue                          // nil means one of its own
 	Log          *slog.Logger
 	Metrics      prometheus.Registerer
@@ -57,6 +57,7 @@ type Config struct {
 type handler struct {
 	stores   object.Stores
 	door     conn.Door
+	attempts *object.Attempts
 	auth     *auth.Verifier
 	shutOut  func() error
 	log      *slog.Logger
@@ -75,16 +76,20 @@ func New(c Config) http.Handler {
 	if c.Queue == nil {
 		c.Queue = admit.NewQueue()
 	}
+	if c.Attempts == nil {
+		c.Attempts = object.NewAttempts("")
+	}
 	if c.Log == nil {
 		c.Log = slog.New(slog.DiscardHandler)
 	}
 	metrics := promauto.With(c.Metrics)
 	return &handler{
-		stores:  c.Store,
-		door:    conn.Door{Queue: c.Queue, Spool: c.Spool, Wall: c.Now},
-		auth:    &auth.Verifier{Keys: c.Keys, Now: c.Now, Lifted: contentHeaders, Region: Region, Unsigned: v2Unsigned, Refused: c.RefusedLinks},
-		shutOut: c.ShutOut,
-		log:     c.Log,
+		stores:   c.Store,
+		attempts: c.Attempts,
+		door:     conn.Door{Queue: c.Queue, Spool: c.Spool, Wall: c.Now},
+		auth:     &auth.Verifier{Keys: c.Keys, Now: c.Now, Lifted: contentHeaders, Region: Region, Unsigned: v2Unsigned, Refused: c.RefusedLinks},
+		shutOut:  c.ShutOut,
+		log:      c.Log,
 		requests: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "keyroute_s3_requests_total", Help: "S3 requests, by operation and result.",
 		}, []string{"op", "code"}),
@@ -109,6 +114,7 @@ type request struct {
 	query       map[string]string
 	signer      auth.Signer
 	form        *form.Form // nil unless a browser has posted one
+	attempt     *object.Attempt
 
 	// answering is set once the status line is beyond recall.
 	answering bool
@@ -127,8 +133,9 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, hr *http.Request) {
 		err = errUnanswered
 	}
 	code := "OK"
+	var failure *refusal.Error
 	if err != nil {
-		failure := refusal.Of(ctx, err)
+		failure = refusal.Of(ctx, err)
 		code = failure.Code
 		h.logFailure(r, failure)
 		if failure.Status >= http.StatusServiceUnavailable && code != refusal.SlowDown.Code {
@@ -139,6 +146,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, hr *http.Request) {
 			err = nil
 		}
 	}
+	r.endAttempt(failure)
 	h.requests.WithLabelValues(r.op, code).Inc()
 	h.seconds.WithLabelValues(r.op).Observe(time.Since(start).Seconds())
 	if err != nil && !errors.As(err, new(reportedError)) {
@@ -169,6 +177,7 @@ func (h *handler) serve(ctx context.Context, r *request) (err error) {
 	if err = r.permit(r.bucket, op.writes()); err != nil {
 		return err
 	}
+	r.attempt = h.beginAttempt(r, op)
 	r.entry = r.x.Place.Claim(r.claim())
 	for again := true; again; {
 		again, err = h.try(ctx, r, op)
@@ -224,8 +233,7 @@ func (h *handler) try(ctx context.Context, r *request, op *operation) (again boo
 
 func (h *handler) storeFor(r *request, retry bool) object.Store {
 	c := object.Caller{Place: r.x.Place, Client: r.x.Client, Retry: retry, AccessKey: r.signer.Key.ID}
-	c.Invocation = r.Header.Get("Amz-Sdk-Invocation-Id")
-	c.Resent = !strings.Contains(r.Header.Get("Amz-Sdk-Request")+";", "attempt=1;")
+	c.Attempt = r.attempt
 	if auth.IsLocal(r.RemoteAddr) { // its files are dated by the clock that Now corrects
 		c.ClockLag = max(time.Until(h.auth.Now()), 0)
 	}

@@ -55,6 +55,7 @@ func (r *request) noContent(err error) error { return r.bare(http.StatusNoConten
 // bare answers with a status and no body, unless there is an error.
 func (r *request) bare(status int, err error) error {
 	if err == nil {
+		r.w.Header().Set("Content-Length", "0") // or a flush would make the answer chunked
 		r.w.WriteHeader(status)
 	}
 	return err

@@ -52,6 +52,9 @@ func (v Stamp) Writes() uint64 {
 // Epoch is the one in which the stamp was reserved.
 func (v Stamp) Epoch() uint64 { return v.Counter / epochUnit }
 
+// EpochStart lies below the stamps of v's epoch and of all later ones, whatever their names.
+func (v Stamp) EpochStart() Stamp { return Stamp{Counter: v.Epoch() * epochUnit} }
+
 func term(counter uint64) uint64 { return counter >> writeBits << writeBits }
 
 // NextCounter is the counter that follows last in an epoch, in a bucket with the given floor. It fails if

@@ -222,7 +222,7 @@ func TestOnlyTheOwnerOverridesALock(t *testing.T) {
 func TestARetryIsAnsweredOnlyOnceItsLockIsInForce(t *testing.T) {
 	inStreet(t, 3, locking, func(s street) {
 		asked := object.WithLock(nil, lockFor(object.Compliance, day))
-		client := s.owner.As(object.Caller{Invocation: "once"})
+		client := s.owner.As(object.Caller{Attempt: elsewhere("once", 1)})
 		s.stopFiling()
 		_, err := client.Put(s.t.Context(), bucket, "a", asked, body("backup"))
 		s.want(err, object.ErrUnavailable)

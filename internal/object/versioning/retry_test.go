@@ -7,6 +7,11 @@ import (
 	"keyroute.example/keyroute/internal/object"
 )
 
+// elsewhere is an attempt at a gateway that has seen no other.
+func elsewhere(name string, number int) *object.Attempt {
+	return object.NewAttempts("").Named(name, number)
+}
+
 func TestAGuestsRetryIsNotRefusedForItsOwnWrite(t *testing.T) {
 	inStreet(t, 3, plain, func(s street) {
 		ctx, guest := s.t.Context(), s.device("friend", nil)
@@ -25,10 +30,33 @@ func TestAGuestsRetryIsNotRefusedForItsOwnWrite(t *testing.T) {
 			_, err := guest.As(caller).If(absent).Put(ctx, shared, "a", nil, body("mine"))
 			return err
 		}
-		s.must(create(object.Caller{Invocation: "once"}))
+		s.must(create(object.Caller{Attempt: elsewhere("once", 1)}))
 		_, err = s.owner.Put(ctx, bucket, "a", nil, body("plain"))
 		s.must(err)
-		s.want(create(object.Caller{Invocation: "once", Resent: true}), object.ErrConflict)
-		s.want(create(object.Caller{Invocation: "another"}), errExists)
+		s.want(create(object.Caller{Attempt: elsewhere("once", 2)}), object.ErrConflict)
+		s.want(create(object.Caller{Attempt: elsewhere("another", 1)}), errExists)
+	})
+}
+
+func TestAGuestsRetryMakesNoSecondVersion(t *testing.T) {
+	inStreet(t, 3, versioned, func(s street) {
+		ctx, guest := s.t.Context(), s.device("friend", nil)
+		offer, err := s.owner.Share(ctx, bucket, guest.seats.Member.Key(), true)
+		s.must(err)
+		shared, err := guest.Accept(ctx, offer)
+		s.must(err)
+		put := func(attempt *object.Attempt, content string) error {
+			_, err := guest.As(object.Caller{Attempt: attempt}).Put(ctx, shared, "a", nil, body(content))
+			return err
+		}
+		here := object.NewAttempts("")
+		here.Named("refused", 1).End(false)
+		s.must(put(here.Named("once", 1), "mine"))
+		for range 20 { // more than a record's trail holds
+			s.must(put(nil, "later"))
+		}
+		s.want(put(here.Named("once", 2), "mine"), object.ErrConflict)
+		s.want(put(elsewhere("once", 2), "mine"), object.ErrConflict)
+		s.must(put(here.Named("refused", 2), "this gateway knows that the first attempt sent nothing"))
 	})
 }

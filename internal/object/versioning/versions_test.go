@@ -240,7 +240,7 @@ func TestARepeatedRequestMakesOneVersion(t *testing.T) {
 			d := s.device("owner", nil)
 			completed, err := d.CompleteUpload(ctx, bucket, "a", upload, []object.Part{part}, nil)
 			s.must(err)
-			put, err := d.As(object.Caller{Invocation: "once"}).Put(ctx, bucket, "a", nil, body("whole"))
+			put, err := d.As(object.Caller{Attempt: elsewhere("once", 1)}).Put(ctx, bucket, "a", nil, body("whole"))
 			s.must(err)
 			ids = append(ids, put.VersionID, completed.VersionID)
 		}
