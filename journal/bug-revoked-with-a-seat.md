@@ -24,3 +24,20 @@ A revoked device's or former guest's write that only one honest seat has can be 
 **What remains, and why.** A write whose other holders have gone looks just like a forgery, to every host that is left. To refuse it would stop the bucket of a member whose device and laptop were stolen together, so it is taken.
 Likewise a write that lying seats have hidden, or that a rescue left out, is known only by the two homes that hand it in. [A ticket in each record](dating-records.md) would tell them apart, but the records of earlier releases have none, and a thief would forge those.
 `TestTwoHomesOfferNoRecordOfARevokedDevice` is the expected failure.
+
+## A seat's word for what it cannot know
+
+`TestAForgedPolicyOnOneSeatHoldsUpNoChange` began to fail one run in four with `-cpu 1` once `index.Update` had replaced the policy's own ballots.
+A trace showed a seat vouching for the forgery because it held a later stamp. That led to three faults, each of which gave a forged record as current with one lying seat and every other awake:
+
+| Fault | Fix |
+|---|---|
+| A seat with a later write, failed or under way, did not disown the forgery. With the liar that made two, so the third seat stored it. | The host takes the later record first. |
+| A seat with a later write acknowledged the forgery's write-back. | A doubted record counts only where it is stored, like a conditional one. |
+| A promise to two devices, or to one that does not countersign, vouched for anybody. So the owner's own conditional write vouched for a former guest's forgery. | A promise lists its signers. |
+
+To count a later record as disowning lost: a liar could then name a later stamp and show an earlier record, and a seat change would drop a true write.
+
+None of that mended the test, which still failed 27 of 100. The first reading of the trace was wrong: the later stamp was no honest write, but the test's second forgery.
+The test had each of three seats lie in turn, and relied on each update to overwrite the last forgery. An update that does not hear the liar can take the same counter with a lower tie, so two seats of three then held forgeries.
+No design promises anything then. The test now gives each liar its own cooperative, and tries each order of answers.

@@ -2,6 +2,7 @@ package index_test
 
 import (
 	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -94,23 +95,36 @@ func TestNoSeatSpreadsAFormerGuestsRecord(t *testing.T) {
 	})
 }
 
+// Each liar has its own cooperative. A forgery can stay on its seat, and two seats of three are a majority.
 func TestAForgedPolicyOnOneSeatHoldsUpNoChange(t *testing.T) {
-	play(t, indextest.Options{Homes: 3}, func(s scene) {
-		s.grant(s.friend(false))
-		time.Sleep(time.Minute)
-		stolen := s.gw
-		s.replaceGateway()
-		for _, liar := range s.Seats() {
-			s.plant(liar, s.forge(stolen, index.PolicyName, 1, nil))
-			s.updatePolicy(s.gw, func(reserved index.Reservation) index.Record {
-				grants := reserved.Current.Record.Grants
-				if len(grants) != 1 {
-					s.t.Fatal(reserved.Current)
-				}
-				return index.Record{Grants: grants}
+	for liar := range 3 {
+		for slow := range 3 {
+			t.Run(fmt.Sprintf("seat %d lies, seat %d is slow", liar, slow), func(t *testing.T) {
+				play(t, indextest.Options{Homes: 3}, func(s scene) {
+					s.grant(s.friend(false))
+					time.Sleep(time.Minute)
+					stolen := s.gw
+					s.replaceGateway()
+					for range 3 {
+						s.plant(s.Seats()[liar], s.forge(stolen, index.PolicyName, 1, nil))
+						s.hearLast(s.Seats()[slow])
+						s.renewOneGrant()
+						s.drop(nil)
+						time.Sleep(time.Minute)
+					}
+				})
 			})
-			time.Sleep(time.Minute)
 		}
+	}
+}
+
+func (s scene) renewOneGrant() {
+	s.updatePolicy(s.gw, func(reserved index.Reservation) index.Record {
+		grants := reserved.Current.Record.Grants
+		if len(grants) != 1 {
+			s.t.Fatal(reserved.Current)
+		}
+		return index.Record{Grants: grants}
 	})
 }
 
@@ -186,5 +200,78 @@ func TestARemainingDevicesRecordsAreNotDoubted(t *testing.T) {
 			return false
 		})
 		s.Await(time.Minute, "agreement", s.Converged)
+	})
+}
+
+// A seat that has a later record cannot tell whether the forgery came before it.
+func TestALaterWriteOnOneSeatCoversNoForgery(t *testing.T) {
+	unheard := map[string]func(call rpc.Call, ahead identity.Key) bool{
+		"written back to the third seat": func(call rpc.Call, ahead identity.Key) bool {
+			return call.Method == wire.Survey.Method || call.To == ahead && call.Method == wire.Put.Method
+		},
+		"written back to both": func(call rpc.Call, _ identity.Key) bool { return call.Method == wire.Survey.Method },
+		"copied by the third seat": func(call rpc.Call, ahead identity.Key) bool {
+			return call.To == ahead && call.Method == wire.Survey.Method
+		},
+	}
+	for title, lost := range unheard {
+		t.Run(title, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 3}, func(s scene) {
+				s.put("a", "1")
+				time.Sleep(time.Minute)
+				forged := s.forge(s.gw, name("a"), 1, nil)
+				s.replaceGateway()
+				liar, ahead := s.Seats()[0], s.Seats()[1]
+				s.next(s.gw, "a", "unsent")
+				s.abandon(ahead, "a", "2")
+				s.drop(func(_ identity.Key, call rpc.Call) bool {
+					return lost(call, ahead.Key) || call.To == ahead.Key && call.Method == wire.Get.Method
+				})
+				s.plant(liar, forged)
+				time.Sleep(10 * time.Minute)
+				s.expect(s.Gateway("owner"), "a", "2")
+			})
+		})
+	}
+}
+
+// hearLast keeps a seat from showing its record until the seats have been asked about a doubted one.
+func (s scene) hearLast(h *indextest.Host) {
+	var doubted atomic.Bool
+	s.drop(func(_ identity.Key, call rpc.Call) bool {
+		if call.Method == wire.Vouch.Method {
+			doubted.Store(true)
+		}
+		shows := call.Method == wire.Get.Method || call.Method == wire.Reserve.Method
+		return shows && call.To == h.Key && !doubted.Load()
+	})
+}
+
+func TestAForgeryTakesNoPromisesOfSeveralDevices(t *testing.T) {
+	play(t, indextest.Options{Homes: 3}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		forged := s.forge(s.gw, name("a"), 1, nil)
+		s.replaceGateway()
+		s.next(s.gw, "a", "unsent")
+		s.next(s.Gateway("owner"), "a", "unsent")
+		s.plant(s.Seats()[0], forged)
+		s.hearLast(s.Seats()[2])
+		s.expect(s.Gateway("owner"), "a", "1")
+	})
+}
+
+func TestAFormerGuestTakesNoPromiseOfTheOwner(t *testing.T) {
+	play(t, indextest.Options{Homes: 3}, func(s scene) {
+		s.put("k", "1")
+		grants := []index.Grant{s.friend(true)}
+		granted := index.Record{Entry: index.Entry{Stamp: s.grant(grants...)}, Grants: grants}
+		policy, _ := record.Sign(s.gw.Member, s.Bucket, granted, 0, nil)
+		signed, _ := record.Decode(policy.Body)
+		s.grant()
+		time.Sleep(time.Minute)
+		s.plant(s.Seats()[0], s.forge(s.Gateway("friend"), name("k"), 1, &signed.Issued[0]))
+		s.hearLast(s.Seats()[2])
+		s.want(s.swap(s.gw, "1", "2", nothing), nil)
 	})
 }

@@ -6,6 +6,9 @@ package copies
 // A write of this epoch was promised by a majority, each of which remembers that until it has stored as high a stamp. One
 // that an earlier epoch acknowledged is on a majority. So a record that a majority disown is forged, or at most a write
 // that failed in an earlier epoch. If too few answer, it may be the only awake copy of an acknowledged write, and is taken.
+//
+// A seat that has a later record cannot disown an earlier one. So the host first takes that later record, and the doubted one
+// does not become current on such a seat's word.
 
 import (
 	"bytes"
@@ -114,6 +117,7 @@ type question struct {
 	vouched, disowned int
 	// sure and unsure are the highest that a disowner of that kind has. Each is nil until one has answered.
 	sure, unsure *holding
+	ahead        []identity.Key // the sure seats that have a later record
 }
 
 type holding struct {
@@ -138,10 +142,7 @@ func (pl *puller) disowned(ctx context.Context, items []record.Item) (map[int]*q
 			}
 			held := tx.Get(item.Key)
 			if item.Stamp.Compare(held.Stamp) > 0 || pl.mode == Mirror && !bytes.Equal(item.Body, held.Body) {
-				numbered[i] = &question{Doubt: wire.Doubt{Key: item.Key, Stamp: item.Stamp, Print: record.PrintOf(item.Body), Spent: expiry.spent(item)}}
-				if device := item.Device(); device != (identity.Key{}) {
-					numbered[i].Device = &device
-				}
+				numbered[i] = &question{Doubt: doubtOf(item, expiry.spent(item))}
 				all = append(all, numbered[i])
 			}
 		}
@@ -160,10 +161,51 @@ func (pl *puller) disowned(ctx context.Context, items []record.Item) (map[int]*q
 	}
 	for i, q := range numbered {
 		if q.vouched >= vouchers || q.disowned < state.Config.Majority() {
+			pl.overtake(ctx, q)
 			delete(numbered, i)
 		}
 	}
-	return numbered, nil
+	return numbered, ctx.Err()
+}
+
+func doubtOf(item record.Item, spent bool) wire.Doubt {
+	signed, _ := record.Decode(item.Body)
+	doubt := wire.Doubt{Key: item.Key, Stamp: item.Stamp, Print: record.PrintOf(item.Body), Writer: signed.Writer, Spent: spent}
+	device := item.Device()
+	if device != (identity.Key{}) {
+		doubt.Device = &device
+	}
+	return doubt
+}
+
+// overtake takes the later records that seats have named. A seat that cannot show one is like a seat that does not answer.
+// A mirror and a pull of chosen records take nothing that their source lacks.
+func (pl *puller) overtake(ctx context.Context, q *question) {
+	if pl.mode == Mirror || pl.take != nil {
+		return
+	}
+	passed := append(slices.Clone(pl.passed), pl.how.To)
+	source := wire.Source{Partition: pl.source.Partition, Epoch: pl.source.Epoch}
+	for _, holder := range q.ahead {
+		if slices.Contains(passed, holder) {
+			continue
+		}
+		next := pl.puller(holder, source, pl.mode, pl.how.Class)
+		next.passed = passed
+		if next.pullOne(ctx, q.Key) != nil {
+			pl.passed = append(pl.passed, holder) // or a liar could hold up each record of a long pull
+		}
+	}
+}
+
+func (pl *puller) pullOne(ctx context.Context, key record.Key) error {
+	ctx, cancel := context.WithTimeout(ctx, local.StepTimeout)
+	defer cancel()
+	item, err := pl.FetchOne(ctx, pl.how.To, pl.source, key)
+	if err != nil {
+		return err
+	}
+	return pl.apply(ctx, []record.Item{item}, latest)
 }
 
 // canvass asks the seats until each question is settled, or none is left to answer. Nearly always the first two vouch.
@@ -214,6 +256,9 @@ func (pl *puller) canvass(ctx context.Context, state seat.State, open []*questio
 func (q *question) hear(from identity.Key, unsure bool, testimony wire.Testimony) {
 	if !testimony.Disowns {
 		q.vouched++
+		if !unsure && testimony.Held.Compare(q.Stamp) > 0 {
+			q.ahead = append(q.ahead, from)
+		}
 		return
 	}
 	q.disowned++

@@ -1,6 +1,7 @@
 package host
 
 import (
+	"slices"
 	"sync"
 
 	"keyroute.example/keyroute/internal/index/record"
@@ -27,7 +28,10 @@ type epochPromises struct {
 
 // size counts the promises and the bars.
 func (e epochPromises) size() int {
-	size := len(e.reserved)
+	size := 0
+	for _, reserved := range e.reserved {
+		size += reserved.size()
+	}
 	for _, bars := range e.bars {
 		size += len(bars)
 	}
@@ -37,15 +41,32 @@ func (e epochPromises) size() int {
 // promise is the highest stamp of a key that has been reserved, and that a record may have.
 type promise struct {
 	stamp, written record.Stamp
-	// by is the device that has reserved all those records, if there is one and it will countersign them.
-	by identity.Key
+	// signers have reserved those records. Each is a device that will countersign, or the member of one that will not.
+	signers []identity.Key
 	// seen is what the seat signed with stamp.
 	seen wire.Seen
 }
 
-// admits reports whether one of the promised records can have that countersignature, which may be nil.
-func (p promise) admits(device *identity.Key) bool {
-	return p.by == identity.Key{} || device != nil && *device == p.by
+// admits reports whether whoever signed the doubted record has been promised one.
+func (p promise) admits(d wire.Doubt) bool {
+	return slices.Contains(p.signers, d.Writer) || d.Device != nil && slices.Contains(p.signers, *d.Device)
+}
+
+// size is what the promise counts towards maxPromises.
+func (p promise) size() int { return len(p.signers) }
+
+// with adds a reservation to the promise.
+func (p promise) with(next promise) promise {
+	if next.stamp.Compare(p.stamp) > 0 {
+		p.stamp, p.seen = next.stamp, next.seen
+	}
+	p.written = higher(p.written, next.written)
+	for _, signer := range next.signers {
+		if !slices.Contains(p.signers, signer) {
+			p.signers = append(p.signers, signer)
+		}
+	}
+	return p
 }
 
 // raise replaces a key's reservation by what choose makes of it, if that is higher. It fails if this host has
@@ -57,23 +78,14 @@ func (ps *promises) raise(p uint16, epoch uint64, key record.Key, choose func(pr
 		return errUnready
 	}
 	reserved := ps.partitions[p].reserved
-	last, again := reserved[key]
+	last := reserved[key]
 	next, err := choose(last)
-	if next.written.IsZero() {
-		next.by = last.by
-	} else if !last.written.IsZero() && last.by != next.by {
-		next.by = identity.Key{}
+	if err != nil || next.size() == 0 {
+		return err
 	}
-	if next.stamp.Compare(last.stamp) <= 0 {
-		next.seen = last.seen
-	}
-	next = promise{higher(last.stamp, next.stamp), higher(last.written, next.written), next.by, next.seen}
-	if err == nil && next != last {
-		if reserved[key] = next; !again {
-			ps.count++
-		}
-	}
-	return err
+	reserved[key] = last.with(next)
+	ps.count += reserved[key].size() - last.size()
+	return nil
 }
 
 // advance forgets the promises of an earlier epoch. It needs ps.mu.
@@ -99,7 +111,7 @@ func (ps *promises) redeem(p uint16, key record.Key, stored record.Stamp) {
 	defer ps.mu.Unlock()
 	if reserved, ok := ps.partitions[p].reserved[key]; ok && higher(reserved.stamp, reserved.written).Compare(stored) <= 0 {
 		delete(ps.partitions[p].reserved, key)
-		ps.count--
+		ps.count -= reserved.size()
 	}
 }
 

@@ -100,15 +100,20 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutRep
 
 // superseded answers the write-back of a record that lies below the one which this seat holds. A plain record can count as
 // written just before a higher plain one. A conditional record cannot: its epoch may have ended, and another have taken its
-// place.
+// place. Nor can a doubted one, as the seat does not know that it was ever written.
 func (r *request) superseded(config seat.Config, w write) (reply wire.PutReply, err error) {
 	// A bar leaves memory only once its record is on disk, so memory is searched first.
 	_, inMemory := r.promises.oldestBar(config, w.item)
 	err = r.Store.View(r.partition, func(tx *store.Tx) error {
-		reply.Outranked = w.signed.Record.Exact || inMemory || tx.Bars(w.item.Key, w.item.Stamp)
+		reply.Outranked = r.mustBeStored(tx, w) || inMemory || tx.Bars(w.item.Key, w.item.Stamp)
 		return r.enter(tx, tx.State().Config.Epoch == config.Epoch)
 	})
 	return reply, err
+}
+
+// mustBeStored reports whether a higher record cannot stand for one that is written back. See superseded.
+func (r *request) mustBeStored(tx *store.Tx, w write) bool {
+	return w.signed.Record.Exact || r.copier.Doubts(tx, w.item)
 }
 
 // writeBack stores a record for a reader, once another seat has shown that it holds the same bytes.
@@ -127,7 +132,7 @@ func (r *request) writeBack(ctx context.Context, config seat.Config, w write) (r
 		return reply, nil
 	}
 	err = r.store(config, w, func(tx *store.Tx) (bool, error) {
-		lost := w.signed.Record.Exact && tx.Get(w.item.Key).Stamp.Compare(w.item.Stamp) > 0 // see superseded
+		lost := tx.Get(w.item.Key).Stamp.Compare(w.item.Stamp) > 0 && r.mustBeStored(tx, w)
 		reply.Outranked = r.KeepsOut(tx, w.item) || r.barred(tx, w.item) || lost
 		return !reply.Outranked, nil
 	})

@@ -58,6 +58,10 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 			reply.Entry = stored.Record.Entry
 		}
 		reply.Seen = r.seen(tx, q, held)
+		signer := device.Member
+		if q.Countersigns {
+			signer = r.from
+		}
 		known := higher(before.stamp, held.Stamp)
 		return r.promises.raise(r.partition, r.head.Epoch, key, func(last promise) (next promise, _ error) {
 			highest := higher(known, last.stamp)
@@ -84,9 +88,9 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 			}
 			if stamp.Compare(held.Stamp) > 0 {
 				next.written = stamp
-				if q.Countersigns {
-					next.by = r.from
-				}
+			}
+			if !higher(next.stamp, next.written).IsZero() {
+				next.signers = []identity.Key{signer}
 			}
 			return next, nil
 		})

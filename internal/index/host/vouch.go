@@ -29,10 +29,8 @@ func (s *Server) vouch(_ context.Context, _ identity.Key, q wire.VouchRequest) (
 			return nil
 		}
 		for i, d := range q.Doubts {
-			var testimony wire.Testimony
-			if held := tx.Get(d.Key); disowns(d, held, promised[i], reply.Epoch) {
-				testimony = wire.Testimony{Disowns: true, Held: held.Stamp}
-			}
+			held := tx.Get(d.Key)
+			testimony := wire.Testimony{Disowns: disowns(d, held, promised[i], reply.Epoch), Held: held.Stamp}
 			if state.Unsure && state.Config.Sleeper(s.Self.Key) { // what it holds must never be taken instead
 				testimony.Held = record.Stamp{}
 			}
@@ -52,7 +50,7 @@ func disowns(d wire.Doubt, held record.Item, promised promise, epoch uint64) boo
 	case promised.written.Epoch() < epoch: // the doubted record's holder may have acknowledged that write without storing it
 		return false
 	}
-	return promised.written.Compare(d.Stamp) < 0 || !promised.admits(d.Device)
+	return promised.written.Compare(d.Stamp) < 0 || !promised.admits(d)
 }
 
 // differs reports whether an item's body is readable, and not the one with that print.

@@ -11,7 +11,7 @@ const MaxDoubts = 1024
 
 // Vouch asks a seat whether records may have been written in the proper way.
 var Vouch = rpc.Typed[VouchRequest, VouchReply]{
-	Method: rpc.Method{ID: 80, Name: "index.vouch", ReadOnly: true, MaxRequest: MaxDoubts << 7, MaxReply: MaxDoubts << 5},
+	Method: rpc.Method{ID: 80, Name: "index.vouch", ReadOnly: true, MaxRequest: MaxDoubts << 8, MaxReply: MaxDoubts << 5},
 }
 
 // Doubt describes a record that a revoked device or a former guest may have signed.
@@ -20,6 +20,7 @@ type Doubt struct {
 	Key    record.Key
 	Stamp  record.Stamp
 	Print  record.Print
+	Writer identity.Key
 	Device *identity.Key // that has countersigned it
 	Spent  bool          // a seat may have dropped it
 }
@@ -41,5 +42,5 @@ type VouchReply struct {
 type Testimony struct {
 	_       struct{}     `cbor:",toarray"`
 	Disowns bool         // it has neither stored that record or a later one, nor promised for it
-	Held    record.Stamp // what it has instead
+	Held    record.Stamp // what it has
 }
