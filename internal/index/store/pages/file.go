@@ -5,6 +5,7 @@ import (
 	"io"
 	"io/fs"
 	"os"
+	"runtime"
 	"sync"
 	"sync/atomic"
 )
@@ -71,7 +72,14 @@ func Open(path string, options Options) (*File, error) {
 	if err != nil {
 		return nil, err
 	}
-	return open(path, systemFile{file}, options)
+	var d disk = systemFile{file}
+	if runtime.GOOS == "windows" {
+		d, err = withReadHandles(path, d)
+		if err != nil {
+			return nil, err
+		}
+	}
+	return open(path, d, options)
 }
 
 func open(path string, disk disk, options Options) (*File, error) {
