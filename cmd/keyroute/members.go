@@ -196,9 +196,13 @@ type hostCmd struct {
 }
 
 func (c *hostCmd) Run(ctx context.Context) error {
-	return c.atDesk(func(d *console.Desk) error {
+	err := c.atDesk(func(d *console.Desk) error {
 		return d.Host(ctx, api.HostChange{
 			Capacity: (*int64)(c.Disk), UplinkMbit: c.Uplink, Retiring: c.Retire, StayAwake: c.StayAwake,
 		})
 	})
+	if err != nil || c.StayAwake == nil || !*c.StayAwake {
+		return err
+	}
+	return getLeaveToStayAwake(ctx)
 }

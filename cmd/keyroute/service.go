@@ -15,10 +15,11 @@ import (
 )
 
 type serviceCmd struct {
-	Install   serviceInstallCmd   `cmd:"" help:"Start the node now, and after every restart."`
-	Uninstall serviceUninstallCmd `cmd:"" help:"Stop the node, and start it no more. Its data stays."`
-	Serve     serviceRunCmd       `cmd:"" name:"run" hidden:"" help:"What Windows starts."`
-	Hold      serviceHoldCmd      `cmd:"" hidden:"" help:"Keep the S3 port from other users while the node is stopped."`
+	Install    serviceInstallCmd   `cmd:"" help:"Start the node now, and after every restart."`
+	Uninstall  serviceUninstallCmd `cmd:"" help:"Stop the node, and start it no more. Its data stays."`
+	AllowAwake allowAwakeCmd       `cmd:"" help:"With sudo: let a node keep this Linux laptop awake."`
+	Serve      serviceRunCmd       `cmd:"" name:"run" hidden:"" help:"What Windows starts."`
+	Hold       serviceHoldCmd      `cmd:"" hidden:"" help:"Keep the S3 port from other users while the node is stopped."`
 }
 
 func init() { register("service", "Keep this device's node running across reboots.", &serviceCmd{}) }

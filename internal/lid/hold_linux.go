@@ -18,6 +18,9 @@ const (
 	gnomeIdle   = 4 // GNOME's flag against automatic suspend
 )
 
+// locks are what each hold adds. The lock on the lid stops only logind, and a desktop may act on the lid in its place.
+var locks = map[Hold][]string{Idle: {"idle"}, Always: {"handle-lid-switch", "sleep"}}
+
 // powerSupplies is a variable for tests.
 var powerSupplies = "/sys/class/power_supply"
 
@@ -61,12 +64,16 @@ func take(ctx context.Context, wanted Hold) (got Hold, release func(), err error
 		return None, release, fmt.Errorf("connecting to the system bus: %w", err)
 	}
 	defer bus.Close()
-	for _, what := range []string{"idle", "handle-lid-switch"}[:wanted] {
-		var fd dbus.UnixFD
-		if err := bus.Object(logind, managerPath).CallWithContext(ctx, manager+".Inhibit", 0, what, "Keyroute", holdReason, "block").Store(&fd); err != nil {
-			return got, release, fmt.Errorf("asking logind to block %s: %w", what, err)
+	for ; got < wanted; got++ {
+		for _, what := range locks[got+1] {
+			var fd dbus.UnixFD
+			err := bus.Object(logind, managerPath).
+				CallWithContext(ctx, manager+".Inhibit", 0, what, "Keyroute", holdReason, "block").Store(&fd)
+			if err != nil {
+				return got, release, fmt.Errorf("logind does not block %s (%w): run `keyroute host --stay-awake`", what, err)
+			}
+			held = append(held, os.NewFile(uintptr(fd), "inhibitor"))
 		}
-		held, got = append(held, os.NewFile(uintptr(fd), "inhibitor")), got+1
 	}
 	return got, release, nil
 }

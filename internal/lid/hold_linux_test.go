@@ -102,13 +102,15 @@ func TestHoldsOnARealBus(t *testing.T) {
 	for _, c := range []struct {
 		refuse      string
 		wanted, got Hold
-	}{{"", Idle, Idle}, {"", Always, Always}, {"handle-lid-switch", Always, Idle}} {
+		locks       int
+	}{{"", Idle, Idle, 1}, {"", Always, Always, 3}, {"handle-lid-switch", Always, Idle, 1}, {"sleep", Always, Idle, 2}} {
+		want := []string{"idle block", "handle-lid-switch block", "sleep block"}[:c.locks]
 		fake := &fakeLogind{refuse: c.refuse}
 		bus.Export(fake, managerPath, manager)
 		got, release, err := take(t.Context(), c.wanted)
 		release()
 		fake.mu.Lock()
-		if got != c.got || (err == nil) != (got == c.wanted) || !slices.Equal(fake.locks, []string{"idle block", "handle-lid-switch block"}[:c.got]) {
+		if got != c.got || (err == nil) != (got == c.wanted) || !slices.Equal(fake.locks, want) {
 			t.Errorf("%+v: got %d, %v, with locks %q", c, got, err, fake.locks)
 		}
 		for _, end := range fake.ends {
