@@ -197,3 +197,16 @@ func TestAReadWithoutAnOriginVariesByIt(t *testing.T) {
 	equal(t, "Vary", d.expect(200, "GET", "/box/k", "").Header().Get("Vary"), varies)
 	equal(t, "Vary", d.expect(304, "GET", "/box/k", "", "If-None-Match", etag[0]).Header().Get("Vary"), varies)
 }
+
+// These are the published hashes of no bytes, with the most significant byte first.
+func TestTheXXHashesAreChecked(t *testing.T) {
+	d, _ := twoDesks(t)
+	for header, sum := range map[string]string{
+		"X-Amz-Checksum-Xxhash64":  "70bbN1HY6Zk=",
+		"X-Amz-Checksum-Xxhash3":   "LQaABTjTlMI=",
+		"X-Amz-Checksum-Xxhash128": "maoG0wFHmNhgAcMkRo1Jfw==",
+	} {
+		d.expect(200, "PUT", "/box/k", "", header, sum)
+		d.expect(400, "PUT", "/box/k", "bytes", header, sum)
+	}
+}

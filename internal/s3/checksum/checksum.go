@@ -14,7 +14,9 @@ import (
 	"strconv"
 	"strings"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/minio/crc64nvme"
+	"github.com/zeebo/xxh3"
 
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/s3/refusal"
@@ -43,6 +45,9 @@ var All = []*Algorithm{
 	{"SHA256", "x-amz-checksum-sha256", sha256.New, 0},
 	{"SHA512", "x-amz-checksum-sha512", sha512.New, 0},
 	{"MD5", "x-amz-checksum-md5", md5.New, 0},
+	{"XXHASH64", "x-amz-checksum-xxhash64", func() hash.Hash { return xxhash.New() }, 0},
+	{"XXHASH3", "x-amz-checksum-xxhash3", func() hash.Hash { return xxh3.New() }, 0},
+	{"XXHASH128", "x-amz-checksum-xxhash128", func() hash.Hash { return xxh3.New128() }, 0},
 }
 
 // OfHeader returns the algorithm whose checksum a header holds, or nil.
