@@ -173,6 +173,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [What real systemd, Wine and Arm found](hosting-real-systems.md)
 - [Handing everything over before a lid closes](hosting-hand-over.md)
 - [Keeping laptops awake, and NetworkManager](hosting-staying-awake.md)
+- [Proxies, links and unattended laptops](ordinary-set-ups.md)
 - [What real processes showed of S3, the roster and status](hosting-on-real-processes.md)
 - [Gossip by digests](roster-gossip.md)
 - [A stolen device keeps the member's key](member-key-theft.md)

@@ -93,7 +93,8 @@ func (s directory) writeFiles(l contents) error {
 	if err := node.KeepFiles(s.Dir); err != nil || !l.config.S3TLS {
 		return err
 	}
-	_, err := s3.TLSConfig(s.Dir) // so that clients can be given the certificate before the node has run
+	// Clients can be given the certificate before the node has run.
+	_, err := s3.TLSConfig(s.Dir, l.config.S3Hosts()...)
 	return err
 }
 

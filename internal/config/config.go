@@ -48,8 +48,10 @@ type Config struct {
 	// S3TLS serves S3 over HTTPS, so that nobody can listen in, or pose as the node while it is stopped
 	// (journal/security-review.md). Its cost was not measured. It is off because each client must be given the
 	// certificate. Set-up turns it on if others use this device; an address other than loopback needs it.
-	S3TLS  bool   `json:"s3_tls"`
-	Timers Timers `json:"timers"`
+	S3TLS bool `json:"s3_tls"`
+	// S3Names are what clients on other machines, or behind a proxy, have after "https://" in their endpoint.
+	S3Names []string `json:"s3_names,omitempty"`
+	Timers  Timers   `json:"timers"`
 }
 
 // The values of Sleep.

@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -122,5 +123,8 @@ func writeJSON(dir, name string, v any) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	return safefile.Write(filepath.Join(dir, name), encodeJSON(v), 0o600)
+	// People link the files that they edit, and a rename would replace the link.
+	path := filepath.Join(dir, name)
+	target, _ := filepath.EvalSymlinks(path) // empty if there is no file yet
+	return safefile.Write(cmp.Or(target, path), encodeJSON(v), 0o600)
 }

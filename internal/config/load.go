@@ -128,6 +128,10 @@ func (c Config) Validate() error {
 	_, _, ok = splitAddress(c.S3)
 	check(c.S3 == "" || isLoopback(c.S3) || ok && c.S3TLS, "s3", c.S3,
 		`on this device alone, such as "127.0.0.1:7476", unless "s3_tls" is true, since plain S3 is not encrypted`)
+	for _, name := range c.S3Names {
+		check(hostOf(name) != "", "s3_names", name, `a list of hosts, with any port, such as ["nas.home.arpa:7476"]`)
+	}
+	check(len(c.S3Names) <= maxS3Names, "s3_names", c.S3Names, fmt.Sprint("a list of at most ", maxS3Names))
 	check(c.Degree >= 0 && c.Degree <= mesh.MaxDegree, "degree", c.Degree, fmt.Sprint("from 0 to ", mesh.MaxDegree))
 	check(c.UplinkMbit == 0 || c.UplinkMbit*1e6 >= mesh.LeastUplink && c.UplinkMbit <= maxUplinkMbit, "uplink_mbit", c.UplinkMbit,
 		fmt.Sprintf("from %g to %d, or 0 for no limit", mesh.LeastUplink/1e6, maxUplinkMbit))

@@ -137,7 +137,7 @@ func addPhone(ctx context.Context, site Site, q PhoneRequest) (pass PhonePass, _
 	if err := statement.CheckName(q.Name); err != nil {
 		return pass, err
 	}
-	certificate, err := s3.SelfSigned("Keyroute", q.Address.AsSlice())
+	certificate, err := s3.SelfSigned("Keyroute", q.Address.WithZone("").String())
 	if err != nil {
 		return pass, err
 	}

@@ -77,7 +77,7 @@ func Open(cfg Config) (*Gateway, error) {
 	var secure *tls.Config
 	if cfg.Settings.S3TLS {
 		var err error
-		if secure, err = s3.TLSConfig(cfg.Dir); err != nil {
+		if secure, err = s3.TLSConfig(cfg.Dir, cfg.Settings.S3Hosts()...); err != nil {
 			return nil, err
 		}
 	}
@@ -116,6 +116,7 @@ func Open(cfg Config) (*Gateway, error) {
 	queue := admit.NewQueue()
 	g.Files = &files.Service{Stores: g.Rescue, Queue: queue, Now: cfg.Now}
 	handler := s3.New(s3.Config{
+		Names: cfg.Settings.S3Names,
 		Store: g.Rescue, Keys: keys, RefusedLinks: config.RefusedLinksIn(cfg.Dir), Spool: spool.In(temporary),
 		Queue: queue, ShutOut: cfg.ShutOut, Now: cfg.Now, Log: cfg.Log, Metrics: cfg.Metrics,
 		Attempts: object.NewAttempts(filepath.Join(cfg.Dir, "unanswered")),

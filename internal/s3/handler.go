@@ -47,6 +47,7 @@ type Config struct {
 	Now          func() time.Time                      // the wall clock that signatures are dated by; nil means time.Now
 	ShutOut      func() error                          // if it gives an error, every signed request is denied with its text; may be nil
 	RefusedLinks *config.RefusedLinks                  // may be nil
+	Names        []string                              // other hosts that a request may be signed for
 	Spool        *spool.Dir                            // may be nil
 	Attempts     *object.Attempts                      // nil means one in memory
 	Queue        *admit.Queue                          // nil means one of its own
@@ -87,9 +88,12 @@ func New(c Config) http.Handler {
 		stores:   c.Store,
 		attempts: c.Attempts,
 		door:     conn.Door{Queue: c.Queue, Spool: c.Spool, Wall: c.Now},
-		auth:     &auth.Verifier{Keys: c.Keys, Now: c.Now, Lifted: contentHeaders, Region: Region, Unsigned: v2Unsigned, Refused: c.RefusedLinks},
-		shutOut:  c.ShutOut,
-		log:      c.Log,
+		auth: &auth.Verifier{
+			Keys: c.Keys, Now: c.Now, Names: c.Names, Lifted: contentHeaders,
+			Region: Region, Unsigned: v2Unsigned, Refused: c.RefusedLinks,
+		},
+		shutOut: c.ShutOut,
+		log:     c.Log,
 		requests: metrics.NewCounterVec(prometheus.CounterOpts{
 			Name: "keyroute_s3_requests_total", Help: "S3 requests, by operation and result.",
 		}, []string{"op", "code"}),

@@ -14,6 +14,7 @@ import (
 	"net"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -38,13 +39,12 @@ const renewalCheck = 10 * time.Second
 // madeName marks a certificate that a node has made, and keptPair is the node's own copy of that with its key.
 const madeName, keptPair = "Keyroute gateway", "s3-pair.pem"
 
-// TLSConfig loads the certificate in a node's directory, first making one for loopback if there is none. If a restored
-// backup has replaced one that the node made, it puts that back, since clients know it.
-func TLSConfig(dir string) (*tls.Config, error) {
+// TLSConfig loads the certificate in a node's directory, first making one for loopback and the hosts if there is none.
+// If a restored backup has replaced one that the node made, it puts that back, since clients know it.
+func TLSConfig(dir string, hosts ...string) (*tls.Config, error) {
 	certPath, keyPath := filepath.Join(dir, CertificateFile), filepath.Join(dir, keyFile)
-	_, err := os.Stat(certPath)
-	if errors.Is(err, fs.ErrNotExist) {
-		if err := makeCertificate(certPath, keyPath); err != nil {
+	if needsCertificate(dir, hosts) {
+		if err := makeCertificate(certPath, keyPath, hosts); err != nil {
 			return nil, fmt.Errorf("making the S3 endpoint's certificate: %w", err)
 		}
 		_ = keepShown(dir) // it serves all the same
@@ -57,6 +57,20 @@ func TLSConfig(dir string) (*tls.Config, error) {
 		_ = putInBothPlaces(dir, pair) // likewise
 	}
 	return &tls.Config{GetCertificate: following(dir, pair), MinVersion: tls.VersionTLS12}, nil
+}
+
+// needsCertificate reports whether there is none, or the node's own lacks a host. A link that leads nowhere is the
+// member's choice all the same, and is not replaced.
+func needsCertificate(dir string, hosts []string) bool {
+	_, err := os.Lstat(filepath.Join(dir, CertificateFile))
+	if errors.Is(err, fs.ErrNotExist) {
+		return true
+	}
+	pair, err := LoadCertificate(dir)
+	if err != nil || !isMade(pair) {
+		return false
+	}
+	return slices.ContainsFunc(hosts, func(host string) bool { return pair.Leaf.VerifyHostname(host) != nil })
 }
 
 // following serves a renewed certificate with no restart. While the two files do not fit, as between a renewal's two
@@ -157,17 +171,17 @@ func savePair(certPath, keyPath string, pair tls.Certificate) error {
 	return safefile.Write(certPath, cert, 0o600)
 }
 
-func makeCertificate(certPath, keyPath string) error {
-	pair, err := SelfSigned(madeName, net.IPv4(127, 0, 0, 1), net.IPv6loopback)
+func makeCertificate(certPath, keyPath string, hosts []string) error {
+	pair, err := SelfSigned(madeName, append([]string{"127.0.0.1", "::1"}, hosts...)...)
 	if err != nil {
 		return err
 	}
 	return savePair(certPath, keyPath, pair)
 }
 
-// SelfSigned makes a certificate for localhost and some addresses. It is no authority, so trusting it vouches for no
+// SelfSigned makes a certificate for localhost and some hosts. It is no authority, so trusting it vouches for no
 // other name.
-func SelfSigned(name string, addresses ...net.IP) (tls.Certificate, error) {
+func SelfSigned(name string, hosts ...string) (tls.Certificate, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return tls.Certificate{}, err
@@ -180,7 +194,14 @@ func SelfSigned(name string, addresses ...net.IP) (tls.Certificate, error) {
 		ExtKeyUsage:           []x509.ExtKeyUsage{x509.ExtKeyUsageServerAuth},
 		BasicConstraintsValid: true,
 		DNSNames:              []string{"localhost"},
-		IPAddresses:           addresses,
+	}
+	for _, host := range hosts {
+		address := net.ParseIP(host)
+		if address == nil {
+			template.DNSNames = append(template.DNSNames, host)
+		} else {
+			template.IPAddresses = append(template.IPAddresses, address)
+		}
 	}
 	cert, err := x509.CreateCertificate(rand.Reader, template, template, key.Public(), key)
 	return tls.Certificate{Certificate: [][]byte{cert}, PrivateKey: key}, err

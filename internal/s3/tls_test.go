@@ -65,3 +65,33 @@ func TestARenewedCertificateIsServedWithNoRestart(t *testing.T) {
 		equal(t, "the new one is served", servedBy(t, config) == string(renewed.Certificate[0]), true)
 	})
 }
+
+func TestTheNodesCertificateHasTheNamesThatClientsUse(t *testing.T) {
+	dir := t.TempDir()
+	must(t, kept.Begin(dir))
+	served := func(hosts ...string) string {
+		config, err := TLSConfig(dir, hosts...)
+		must(t, err)
+		return servedBy(t, config)
+	}
+	equal(t, "loopback needs no new one", served(), served("127.0.0.1", "localhost"))
+	hosts := []string{"NAS.home.arpa", "my_nas", "192.0.2.7", "2001:db8::7"}
+	named := served(hosts...)
+	shown, err := loadShown(dir)
+	must(t, err)
+	equal(t, "clients are given the new one", string(shown.Leaf.Raw), named)
+	for _, host := range hosts {
+		must(t, shown.Leaf.VerifyHostname(host))
+	}
+	equal(t, "it stays", served(hosts...), named)
+}
+
+func TestALinkToAMissingCertificateIsNotReplaced(t *testing.T) {
+	dir := t.TempDir()
+	link := filepath.Join(dir, CertificateFile)
+	must(t, os.Symlink(filepath.Join(dir, "unmounted", "fullchain.pem"), link))
+	_, err := TLSConfig(dir)
+	equal(t, "the gateway refuses to start", err != nil, true)
+	_, err = os.Readlink(link)
+	must(t, err)
+}

@@ -75,6 +75,8 @@ type Request struct {
 type Verifier struct {
 	Keys func(id string) (config.S3Key, error)
 	Now  func() time.Time
+	// Names are hosts that a request may be signed for, though a proxy has given it another.
+	Names []string
 	// Lifted are the standard headers, in lower case, that a link may carry as parameters.
 	Lifted []string
 	// A version 2 link is taken to be for Region, and its signature leaves out the parameters in Unsigned.
@@ -137,8 +139,9 @@ func (a *Verifier) Verify(r *Request) (Signer, error) {
 	if err := checkCovered(r.Header, names); err != nil {
 		return Signer{}, err
 	}
-	if !slices.ContainsFunc(spellings, func(as spelling) bool { return s.check(sigV4, c.signature, canonicalHash(r, as, names, c)) }) {
-		return Signer{}, refusal.Signature
+	fits := func(as spelling) bool { return s.check(sigV4, c.signature, canonicalHash(r, as, names, c)) }
+	if !slices.ContainsFunc(spellings, fits) && !slices.ContainsFunc(a.renamed(r), fits) {
+		return Signer{}, mismatch(r, names)
 	}
 	if err := a.checkAge(r, signed, c.lifetime); err != nil {
 		return Signer{}, err
@@ -263,8 +266,9 @@ func checkCovered(header http.Header, signed []string) error {
 
 // spelling is one of the ways in which clients write the same request when they sign it.
 type spelling struct {
-	pathAsSent bool // and not in SigV4's own escaping
-	tabsAsSent bool // and not as spaces
+	pathAsSent bool   // and not in SigV4's own escaping
+	tabsAsSent bool   // and not as spaces
+	host       string // if not the one that arrived
 }
 
 var spellings = []spelling{{}, {pathAsSent: true}, {tabsAsSent: true}, {pathAsSent: true, tabsAsSent: true}}
@@ -281,7 +285,11 @@ func canonicalHash(r *Request, as spelling, headers []string, c claim) string {
 	b = append(appendCanonicalQuery(b, r.Query), '\n')
 	for _, name := range headers {
 		b = append(append(b, name...), ':')
-		for i, value := range headerValues(r, name) {
+		values := headerValues(r, name)
+		if name == "host" && as.host != "" {
+			values = []string{as.host}
+		}
+		for i, value := range values {
 			if i > 0 {
 				b = append(b, ',')
 			}

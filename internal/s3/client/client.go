@@ -83,12 +83,19 @@ func Of(r *http.Request) Profile {
 	p.SDK = p.SDK || r.Header.Get(sdkHeader) != ""
 	p.ReadsLateErrors = p.SDK || strings.HasPrefix(agent, "aws-sdk-")
 	p.Moves = strings.HasPrefix(agent, "aws-cli/") && strings.Contains(agent, "s3.mv")
-	speaksInterim := r.ProtoMajor == 1 && r.ProtoMinor > 0
+	speaksInterim := r.ProtoMajor == 1 && r.ProtoMinor > 0 && !proxied(r)
 	p.TakesInterim = p.SDK && speaksInterim && !f.plainHTTP
 	if !p.TakesInterim {
 		p.Leave = Hasty
 	}
 	return p
+}
+
+// proxied reports whether a proxy says that it has passed the request on. None passes an unfinished interim answer
+// back, and nginx takes one for the final answer.
+func proxied(r *http.Request) bool {
+	has := func(name string) bool { return r.Header.Get(name) != "" }
+	return slices.ContainsFunc([]string{"X-Forwarded-For", "X-Real-Ip", "Forwarded", "Via"}, has)
 }
 
 // CanBeHeld reports whether its body can be left until the line has room.
