@@ -478,8 +478,13 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"a higher record does not stand for a conditional one", "host/put.go",
-		"w.signed.Record.Exact || inMemory", "inMemory",
+		"w.signed.Record.Exact || r.copier", "r.copier",
 		"TestAReaderReturnsNoSwapThatItsEpochDropped",
+	},
+	{
+		"a higher record does not stand for a doubted one", "host/put.go",
+		"Exact || r.copier.Doubts(tx, w.item)", "Exact",
+		"TestALaterWriteOnOneSeatCoversNoForgery",
 	},
 	{
 		"a refusal rests on a majority", "update.go",
