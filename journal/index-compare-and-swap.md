@@ -37,7 +37,19 @@ Unless it says otherwise, those are one run and five of `TestWritersThatRaceEach
   Each seat then had another queue. A reply now says that it has waited.
 - **That the history always shows which records were passed over.** The model's first check said so, and seed 6050 refuted it. A writer had repeated its record, the first copy lay on one seat,
   and that seat left before the others copied it. A refused rival below it then looks like an earlier version. The trail would show the truth, but seats do not check trails, and a thief could hide any version behind one.
-  So the check now allows that case, and only it. No answer is wrong by it, but `undo` to that very second could pick the refused write.
+  For a while the check allowed that case. [It no longer does](#a-repeat-keeps-its-parent).
+
+## A repeat keeps its parent
+
+| Option | Why not |
+|---|---|
+| Readers trust the trail where a parent is missing | A thief can name a parent that never was, and so hide any version. |
+| Each seat signs its record's parent with its promise | Every promise grows, and one lying seat could then help a thief hide a write that all the others have. |
+| Seats keep a record that they bar | The first copy can still miss them, and kept conditional records are bars themselves. |
+| The rival gets 503 instead of 412 | The history would still show a write that nobody could have read. |
+
+So a repeat names its first copy's parent, and shows the tickets of its earlier copies. Each must have been given while the seats held nothing above the one before. It costs only repeats anything.
+They are all of one epoch, since an exact start leaves the first copy on every seat or none. The history now shows such a write once, where it showed it twice.
 
 ## The two gaps in the exact start
 
@@ -45,7 +57,7 @@ Unless it says otherwise, those are one run and five of `TestWritersThatRaceEach
 
 | Gap | Effect | Now |
 |---|---|---|
-| No seat has the start, all restart, and one disk goes back to before its install | A refused write can surface. | Narrowed. If two disks are alike, one of them has not gone back, so only such disks are merged (`start.pml`, `-DNO_TWINS`). It stays if all differ. Refusing then would make a partition stuck far more often than it would save an answer. A mark on each disk would close it, for one more round in each change. |
+| No seat has the start, all restart, and one disk goes back to before its install | A refused write can surface. | Closed by [a mark on each disk](index-exact-start.md#a-mark-for-each-install). |
 | A lying proposer leaves a write out | Two writes can replace one version. | Unchanged. It loses a plain write just as well, and [collusion](../docs/collusion.md) lists it. |
 
 ## A retry that cannot be traced
@@ -54,8 +66,6 @@ A search for a retry's first attempt used to end in the refusal when it ran out:
 
 The index only marks such a refusal, and the object layer changes the answer. An edit also ends for reasons of its own, such as a reservation that has lapsed, and a guest's retried plain write to a bucket with versions must go on from those.
 The price is that a guest's retry gets 409 on any key that a plain write has touched, even if it is rightly refused. An owner's search reads on through 64 older writes, so that a quiet key still gives 412.
-
-The refused write in the history and the disk that goes back are known issues, as designs exist that would end them. The lying proposer is a limit.
 
 In one run on real processes, six writers appended to one key with `If-Match` beside three readers, and two of three gateways were killed ten times in all. Each of 353 writes that got 200 took effect once, and none of 1,263 that got 412.
 None of 2,610 reads was stale. A DeleteObjects of 1,000 keys, half with ETags, left just the 100 whose ETag was wrong, while two of five hosts were killed and restarted. The logs do not show whether the seats changed during it.

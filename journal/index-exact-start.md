@@ -48,7 +48,16 @@ and 3.4 to 3.6 s, against 2.4 s and 3.3 to 3.8 s before. The slowest of all took
 
 The check's first version also counted a void epoch in which one sure seat had answered. That settles no request, so it now asks for a majority.
 
-## What is left
+## A mark for each install
 
-If no seat of a quorum has the start or has heard of the epoch in time, all their records are merged, and one disk may be from before its install. `start.pml` shows this with `-DALL_LATE`, and shows that
-it loses no acknowledged write. To close it, each install would have to leave a mark on the disk, even where it has nothing to copy. That is one more commit while writes wait.
+One gap stayed at first. If no seat of a quorum had the start or had heard of the epoch in time, all their records were merged, and one disk could be from before its install. `start.pml` showed that a refused write could then return.
+
+| Option | Result |
+|---|---|
+| Merge only disks that are alike | Built first, and since removed. It does nothing if all differ. |
+| Refuse | The partition is stuck after any power cut during a duel of ballots. |
+| Every next seat commits a mark | A round and a commit more in each change, while writes wait |
+| **Only hosts that could have a stale write commit one** | A sure seat has none. Nor has a host that held the start, or nothing, when it heard of the epoch, and that is noted in the commit which it makes then anyway. |
+
+So only a newcomer that was behind when the epoch began pays a commit, and a round only if it has caught up exactly since. `start.pml` now lets the disk go back in any epoch, and fails without the mark (`-DNO_MARK`).
+`TestAnOldDiskBringsBackNoRefusedWrite` shows the same on the real code. If no disk has a mark, the proposer has lied, and all are merged.

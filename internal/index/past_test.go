@@ -45,7 +45,9 @@ func (s scene) remembers(key string, want ...string) {
 }
 
 // putEdited sends a record to one seat, after edit has changed what the ticket gives it.
-func (s scene) putEdited(to *indextest.Host, bucket index.Bucket, r index.Record, edit func(*index.Record)) wire.Status {
+func (s scene) putEdited(
+	to *indextest.Host, bucket index.Bucket, r index.Record, edit func(*index.Record), earlier ...wire.Attempt,
+) wire.Status {
 	s.t.Helper()
 	ticket := s.ticket(s.gw, bucket, r.Entry)
 	r = ticket.Attest(r, time.Now())
@@ -53,6 +55,7 @@ func (s scene) putEdited(to *indextest.Host, bucket index.Bucket, r index.Record
 	edit(&r)
 	item, _ := record.Sign(s.gw.Member, bucket, r, s.Latest().Generation, nil)
 	request := wire.Request[wire.PutRequest]{Partition: bucket.Partition(), Body: wire.PutRequest{Bucket: bucket, Body: item.Body, Ticket: ticket}}
+	request.Body.Earlier = earlier
 	reply, err := wire.Put.Call(s.t.Context(), s.gw.Endpoint, rpc.Call{To: to.Key}, request)
 	if err != nil {
 		s.t.Fatal(err)

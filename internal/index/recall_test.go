@@ -7,7 +7,6 @@ import (
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
-	"keyroute.example/keyroute/internal/knownbug"
 )
 
 func TestARetryIsPlainlyRefusedOnlyIfNoAttemptTookEffect(t *testing.T) {
@@ -76,27 +75,4 @@ func TestARetryIsNotWrittenAgainOnceItsFirstAttemptHasBeenForgotten(t *testing.T
 		s.want(err, index.ErrInDoubt)
 		s.expect(s.gw, "k", "later")
 	})
-}
-
-// The winner's first record lay on one seat, so it sent it again. That seat left before the others had copied the first.
-func TestTheHistoryPassesOverARefusedWriteThoughASeatHasLeft(t *testing.T) {
-	if knownbug.Open(t, "refused-write-in-history", "the refused write counts as a version") {
-		return
-	}
-	swapOf := func(parent index.Record, tie uint64) (r index.Record) {
-		r.Entry.Stamp.Tie = tie
-		r.Exact, r.Parent, r.Trail = true, parent.Entry.Stamp, parent.NextTrail()
-		return r
-	}
-	old := swapOf(index.Record{}, 1)
-	refused, gone := swapOf(old, 2), swapOf(old, 3)
-	repeated := swapOf(gone, 4)
-	repeated.Write, repeated.Trail = gone.WriteID(), gone.Trail
-	var line index.Line
-	if line.PassedOver(repeated) {
-		t.Fatal("the current write is passed over")
-	}
-	if !line.PassedOver(refused) {
-		t.Error("the refused write counts as a version")
-	}
 }

@@ -80,6 +80,66 @@ func TestAWriteThatAnEpochBeganWithoutNeverTakesEffect(t *testing.T) {
 	}
 }
 
+// Paxos has decided an epoch whose start nobody has. All the seats restart before they hear of it, each with other records,
+// and the sleeper's disk is from before its install.
+func TestAnOldDiskBringsBackNoRefusedWrite(t *testing.T) {
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		pair, sleeper := s.sleepsOnAFailedWrite(func() {})
+		s.stopProposals()
+		sleeper.Wake()
+		time.Sleep(time.Minute)
+		chain := s.chainOf(sleeper)
+		link := seat.Link{Config: chain[len(chain)-1].Config.Next(0, time.Hour), Ballot: seat.Ballot{Round: 1, Boot: 1}}
+		link.Config.Start = &record.Sum{Lo: 1}
+		for _, h := range s.Hosts {
+			link.Config.Seats = append(link.Config.Seats, h.Server.Self)
+		}
+		s.plant(pair[0], s.unwritten("b", "straggler"))
+		for _, h := range s.Hosts {
+			link.Votes = append(link.Votes, link.Sign(s.Roster.Current().Cooperative(), h.Secret))
+			h.Kill()
+		}
+		news := wire.News{Partition: s.Bucket.Partition(), Chain: append(chain, link)}
+		for _, h := range s.Hosts {
+			h.Start()
+			_, err := wire.Exchange.Call(s.t.Context(), h.Endpoint, rpc.Call{To: h.Key}, news)
+			s.want(err, nil)
+		}
+		s.Await(time.Minute, "the void epoch", func() bool { return s.Latest().Epoch == link.Config.Epoch })
+		s.drop(nil)
+		time.Sleep(time.Minute)
+		s.expect(s.Gateway("owner"), "a", "kept")
+	})
+}
+
+// The sleeper's records come to equal the others' by themselves, so it has nothing to copy.
+func TestAHostIsMarkedBeforeAnEpochNamesIt(t *testing.T) {
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		pair, sleeper := s.sleepsOnAFailedWrite(func() {})
+		s.stopProposals()
+		sleeper.Wake()
+		time.Sleep(time.Minute)
+		status := func(h *indextest.Host) store.Status { return h.Server.Store.Status(s.Bucket.Partition()) }
+		var kept record.Item
+		s.edit(pair[0], func(tx *store.Tx) {
+			kept = tx.Get(record.Key{Bucket: s.Bucket.ID(), Name: name("a")})
+			kept.Body = slices.Clone(kept.Body)
+		})
+		s.plant(sleeper, kept)
+		s.plant(sleeper, record.Item{Key: record.Keep(kept, record.Since{}).Key})
+		if status(sleeper).Sum != status(pair[0]).Sum || status(sleeper).Installed(sleeper.Server.Self) {
+			s.t.Fatal("the sleeper has other records, or a mark")
+		}
+		s.drop(func(_ identity.Key, call rpc.Call) bool {
+			if call.Method == wire.Accept.Method && !status(sleeper).Installed(sleeper.Server.Self) {
+				s.t.Error("an epoch is proposed while the sleeper has no mark")
+			}
+			return false
+		})
+		s.Await(time.Minute, "a new epoch", s.Converged)
+	})
+}
+
 // A proposer copies ahead from the seat that seems furthest on.
 func TestASleeperWithManyFailedWritesIsNotCopiedFrom(t *testing.T) {
 	long(t)

@@ -142,7 +142,8 @@ func (u *update) attempt(ctx context.Context) (_ Stamp, err error) {
 		u.settled = found.signed
 	}
 	if newest != u.settled.Record.Entry.Stamp {
-		if own := u.sentUnder(newest); own != nil {
+		own := u.sentUnder(newest)
+		if own != nil && own.repeatsIn(b.held.Config.Epoch) {
 			return u.repeat(ctx, b, own)
 		}
 		if err := u.writeBack(ctx, b); err != nil {
@@ -225,11 +226,19 @@ func (u *update) repeat(ctx context.Context, b *ballot, own *draft) (Stamp, erro
 	if err != nil {
 		return Stamp{}, u.unsettled(err)
 	}
-	r.Parent, r.Trail = own.Entry.Stamp, own.Trail
 	if !own.Exact { // a trail ends with the latest plain write
-		r.Trail = own.NextTrail()
+		r.Parent, r.Trail = own.Entry.Stamp, own.NextTrail()
+		return u.put(ctx, b, r, generation, nil)
 	}
-	return u.put(ctx, b, r, generation)
+	// The first copy may leave with the few seats that have it. So this one must itself pass over the rivals that the first
+	// did, or the history would show a refused one as a version.
+	r.Parent, r.Trail = own.Parent, own.Trail
+	return u.put(ctx, b, r, generation, append(slices.Clone(own.earlier), own.attempt))
+}
+
+// repeatsIn reports whether the seats of an epoch could check the parent of a repeat.
+func (d *draft) repeatsIn(epoch uint64) bool {
+	return !d.Exact || d.epoch == epoch && len(d.earlier) < wire.MaxEarlier
 }
 
 // decide acts on the newest record, which a majority has.
@@ -272,7 +281,7 @@ func (u *update) decide(ctx context.Context, b *ballot) (Stamp, error) {
 		return stamp, err
 	}
 	r.Parent, r.Trail = current.Entry.Stamp, current.NextTrail()
-	return u.put(ctx, b, r, generation)
+	return u.put(ctx, b, r, generation, nil)
 }
 
 func (u *update) reservation(b *ballot) Reservation {
@@ -283,7 +292,9 @@ func (u *update) reservation(b *ballot) Reservation {
 	return reservation
 }
 
-func (u *update) put(ctx context.Context, b *ballot, r Record, generation uint64) (Stamp, error) {
+func (u *update) put(
+	ctx context.Context, b *ballot, r Record, generation uint64, earlier []wire.Attempt,
+) (Stamp, error) {
 	if b.spent { // its bar was lifted for a write-back
 		return Stamp{}, ErrOutranked
 	}
@@ -295,9 +306,11 @@ func (u *update) put(ctx context.Context, b *ballot, r Record, generation uint64
 	if err != nil {
 		return Stamp{}, u.unsettled(err)
 	}
+	d.earlier = earlier
+	d.attempt = wire.Attempt{Stamp: b.stamp, Ticket: ticketOf(b.promised, b.stamp)}
 	b.spent, b.ended = true, true
 	u.sent = append(u.sent, d)
-	_, err = u.send(ctx, d, ticketOf(b.promised, b.stamp))
+	_, err = u.send(ctx, d, d.attempt.Ticket)
 	return b.stamp, err
 }
 

@@ -180,6 +180,9 @@ type draft struct {
 	permit     *record.Permit
 	body       []byte // nil until it is signed
 	epoch      uint64 // the last in which it may have been stored
+
+	attempt wire.Attempt   // only of a conditional record
+	earlier []wire.Attempt // see wire.PutRequest
 }
 
 func (c *Client) draft(ctx context.Context, bucket Bucket, r Record, generation uint64) (*draft, error) {
@@ -250,7 +253,7 @@ func (c *Client) follow(ctx context.Context, d *draft, ticket wire.Ticket) (resu
 			return result, err
 		}
 		d.epoch = ticket.Epoch
-		result, err = c.store(ctx, wire.PutRequest{Bucket: d.bucket, Body: d.body, Ticket: ticket})
+		result, err = c.store(ctx, wire.PutRequest{Bucket: d.bucket, Body: d.body, Ticket: ticket, Earlier: d.earlier})
 		if !errors.Is(err, quorum.ErrStale) {
 			return result, err
 		}

@@ -66,6 +66,26 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestAWriteThatAnEpochBeganWithoutNeverTakesEffect/the_sleeper",
 	},
 	{
+		"a disk from before its install is not merged", "seat/start.go",
+		"return reports[s.Key].Foreign", "return false",
+		"TestAnOldDiskBringsBackNoRefusedWrite",
+	},
+	{
+		"a host with the right digest is marked too", "reconfig/install.go",
+		" && report.Marked", "",
+		"TestAHostIsMarkedBeforeAnEpochNamesIt",
+	},
+	{
+		"a repeat keeps its parent", "update.go",
+		"= own.Parent, own.Trail", "= own.Entry.Stamp, own.Trail",
+		"TestTheHistoryPassesOverARefusedWriteThoughASeatHasLeft",
+	},
+	{
+		"a repeat's earlier tickets bear its parent out", "host/ticket.go",
+		"pledge.Seen.Held.Compare(stepwise.Parent) > 0", "pledge.Seen.Held.Compare(stepwise.Parent) > 1",
+		"TestARepeatHidesNoAcknowledgedWrite",
+	},
+	{
 		"an unsure seat leaves the change to the sure", "reconfig/install.go",
 		"if !pr.Unsure {", "if true {",
 		"TestAWriteThatAnEpochBeganWithoutNeverTakesEffect/it_alone",

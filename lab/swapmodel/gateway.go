@@ -145,6 +145,9 @@ func (q *request) attempt(settled *record) (_ history.Answer, final bool) {
 		if spent = true; newest.exact {
 			next.trail = newest.trail
 		}
+		if newest.exact && q.fault != RepeatIsItsOwnChild {
+			next.parent = newest.parent
+		}
 		return history.Done, q.send(next)
 	}
 	if !known && q.fault != MinorityDecides {

@@ -31,12 +31,13 @@ const (
 	MinorityDecides     Fault = "a record that only a minority has is acted on"
 	TrailIsIgnored      Fault = "a writer does not look for itself in the trail"
 	ShortTrailIsTrusted Fault = "a writer trusts a trail that ends too soon"
+	RepeatIsItsOwnChild Fault = "a repeated record names its first copy as its parent"
 )
 
 // Faults lists all but None.
 var Faults = []Fault{
 	PutsPass, WriteBacksPass, CatchUpPasses, HeldIsNoBar, KeptIsNoBar, SentBarIsLifted, SupersededCounts, UnevenStart,
-	MinorityDecides, TrailIsIgnored, ShortTrailIsTrusted,
+	MinorityDecides, TrailIsIgnored, ShortTrailIsTrusted, RepeatIsItsOwnChild,
 }
 
 const requests, steps = 9, 1500
@@ -162,15 +163,12 @@ func (w *world) deliver(i int, lost bool) {
 }
 
 // checkPast fails if the key's history, read as record.Line does, shows a write that was refused or hides one that was not.
-// A refused one may show if the record that passed it over lay only on seats that have gone: the known issue
-// refused-write-in-history.
 func (w *world) checkPast() error {
 	merged := w.mergeQuorum()
 	records := append(merged.kept, merged.held)
 	slices.SortFunc(records, func(a, b record) int { return b.stamp - a.stamp })
 	shown := map[int]bool{}
 	var last record
-	whole := true
 	for _, r := range records {
 		if r.stamp > merged.held.stamp || last.parent < r.stamp && r.stamp < last.stamp {
 			continue
@@ -178,12 +176,11 @@ func (w *world) checkPast() error {
 		shown[r.write] = true
 		if r.exact {
 			last = r
-			whole = whole && slices.ContainsFunc(records, func(parent record) bool { return parent.stamp == r.parent })
 		}
 	}
 	for _, q := range w.requests {
 		stored := q.Verb == history.Put && q.Answer == history.Done
-		if stored && !shown[q.id] || q.Answer == history.Unmet && shown[q.id] && whole {
+		if stored && !shown[q.id] || q.Answer == history.Unmet && shown[q.id] {
 			return fmt.Errorf("write %d is %s, and the history is %+v", q.id, q.Answer, records)
 		}
 	}

@@ -29,12 +29,16 @@ func TestNoHistoryIsWrong(t *testing.T) {
 	}
 }
 
+// rare has the seed at which to begin the search for a fault that few histories show.
+var rare = map[Fault]uint64{RepeatIsItsOwnChild: 6000}
+
 func TestEachRuleIsNeeded(t *testing.T) {
 	t.Parallel()
 	for _, fault := range Faults {
 		t.Run(string(fault), func(t *testing.T) {
 			t.Parallel()
 			for seed := range *seeds {
+				seed += rare[fault]
 				if _, err := Run(seed, fault); err != nil {
 					t.Log("wrong at seed", seed)
 					return

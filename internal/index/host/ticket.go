@@ -34,10 +34,38 @@ func (r *request) checkTicket(config seat.Config, w *write) error {
 		return refusal(wire.Rejected)
 	}
 	place := uint8(slices.Index(config.Keys(), r.Self.Key)) //nolint:gosec // seat.Wardens at most
-	if !ticket.Attests(w.signed.Record, ticket.Age(place, r.Now())) {
+	stepwise, sound := r.afterEarlier(config, *w)
+	if !sound {
+		return refusal(wire.Rejected)
+	}
+	if !ticket.Attests(stepwise, ticket.Age(place, r.Now())) {
 		return refusal(wire.Stale) // an honest writer was only slow, and gets a new ticket
 	}
 	return nil
+}
+
+// afterEarlier returns the record as if the last of its earlier attempts were its parent. It reports whether those attempts
+// lead back to the parent that it names: a majority must have promised each while it held nothing above the one before.
+// So no acknowledged write lies between them, and a thief can hide none behind a repeat.
+func (r *request) afterEarlier(config seat.Config, w write) (stepwise record.Record, sound bool) {
+	stepwise = w.signed.Record
+	if len(w.Earlier) > wire.MaxEarlier {
+		return stepwise, false
+	}
+	for _, attempt := range w.Earlier {
+		w.item.Stamp, w.Ticket = attempt.Stamp, attempt.Ticket
+		pledges := r.truePledges(config, w).Pledges
+		if len(pledges) < config.Majority() || attempt.Stamp.Compare(stepwise.Entry.Stamp) >= 0 {
+			return stepwise, false
+		}
+		for _, pledge := range pledges {
+			if pledge.Seen.Held.Compare(stepwise.Parent) > 0 {
+				return stepwise, false
+			}
+		}
+		stepwise.Parent = attempt.Stamp
+	}
+	return stepwise, true
 }
 
 // truePledges returns the ticket with only the pledges that seats have signed, up to a majority.

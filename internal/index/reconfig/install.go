@@ -13,6 +13,7 @@ import (
 	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
@@ -94,10 +95,14 @@ func (pr *attempt) install(ctx context.Context, sources, planned []seat.Seat) ([
 	if merged.Config.Epoch != old.Epoch {
 		return nil, local.ErrSuperseded
 	}
-	// A host whose digest is the merged one needs nothing more, which saves a round while writes wait.
+	if err := pr.voter.markInstalled(old.Partition, old.Epoch); err != nil {
+		return nil, err
+	}
+	// A marked host whose digest is the merged one needs nothing more, which saves a round while writes wait.
 	ready, lacking := map[identity.Key]seat.Boot{}, []identity.Key{}
 	for _, next := range planned {
-		if report := pr.reports[next.Key]; next.Key == pr.host.Self.Key || report.Sum == merged.Sum {
+		report := pr.reports[next.Key]
+		if next.Key == pr.host.Self.Key || report.Sum == merged.Sum && report.Marked {
 			ready[next.Key] = report.Boot
 		} else {
 			lacking = append(lacking, next.Key)
@@ -134,6 +139,22 @@ func (pr *attempt) install(ctx context.Context, sources, planned []seat.Seat) ([
 		return nil, errNoSeats
 	}
 	return seats, nil
+}
+
+// markInstalled notes on the disk that this host has been given the records. Should the disk go back to before that, its
+// records can then be told from those of the seats that only restarted. Most hosts have the mark already.
+func (s *Voter) markInstalled(p uint16, epoch uint64) error {
+	if s.host.Store.Status(p).Installed(s.host.Self) {
+		return nil
+	}
+	return s.host.Store.Update(p, func(tx *store.Tx) error {
+		state := tx.State()
+		if state.Config.Epoch == epoch {
+			state.Matched = true
+			tx.SetState(state)
+		}
+		return nil
+	})
 }
 
 // even installs once more if the seats do not all have this host's digest, as those with another would not serve.

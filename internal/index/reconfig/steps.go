@@ -36,7 +36,10 @@ func (s *Voter) Serve() {
 		if st := s.host.Store.Status(order.News.Partition); st.Holds(s.host.Self) && !st.Unsure {
 			mode = copies.Complete
 		}
-		return s.copier.Pull(ctx, from, source(order), mode, pace.Index)
+		if err := s.copier.Pull(ctx, from, source(order), mode, pace.Index); err != nil {
+			return err
+		}
+		return s.markInstalled(order.News.Partition, order.News.Epoch)
 	})
 
 	s.handleStep(wire.Freeze, func(_ context.Context, from identity.Key, order wire.Order, _ *wire.Answer) error {
@@ -105,7 +108,7 @@ func (s *Voter) handleStep(method wire.Step, take func(context.Context, identity
 		answer.Chain = local.Newer(st.State, order.News.Epoch)
 		answer.Report = seat.Report{
 			Boot: s.host.Self.Boot, Epoch: st.Config.Epoch, Blank: st.Blank, Late: st.Late, Unsure: st.Unsure,
-			Leaving: s.host.Leaving(), Busy: busy, Engaged: engaged,
+			Leaving: s.host.Leaving(), Busy: busy, Engaged: engaged, Foreign: st.Foreign, Marked: st.Installed(s.host.Self),
 			Promised: st.Promised, Sum: st.Sum, Ailing: s.host.Ailing(), Earlier: s.host.Lineage(),
 		}
 		if method == wire.Freeze {

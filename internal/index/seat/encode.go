@@ -1,6 +1,10 @@
 package seat
 
-import "keyroute.example/keyroute/internal/codec"
+import (
+	"slices"
+
+	"keyroute.example/keyroute/internal/codec"
+)
 
 // An epoch is signed as a CBOR array. One without a Start has six elements, as all had up to release 0.4, so that
 // stored chains still verify.
@@ -40,4 +44,19 @@ func (c *Config) UnmarshalCBOR(data []byte) error {
 	err := codec.UnmarshalShort(data, &s)
 	*c = Config{Partition: s.Partition, Epoch: s.Epoch, Seats: s.Seats, Generation: s.Generation, Age: s.Age, Given: s.Given}
 	return err
+}
+
+// A State is stored as a CBOR array too. Up to release 0.4 it lacked the last two elements.
+const (
+	eightElements, tenElements = 0x88, 0x8a
+	cborFalse                  = 0xf4
+)
+
+// UnmarshalCBOR decodes either form.
+func (s *State) UnmarshalCBOR(data []byte) error {
+	type withoutMethods State
+	if len(data) > 0 && data[0] == eightElements {
+		data = slices.Concat([]byte{tenElements}, data[1:], []byte{cborFalse, cborFalse})
+	}
+	return codec.Unmarshal(data, (*withoutMethods)(s))
 }

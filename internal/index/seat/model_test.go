@@ -8,8 +8,6 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-
-	"keyroute.example/keyroute/internal/knownbug"
 )
 
 // The larger searches have caught a rule that the small ones passed (journal/index-seat-change.md). They are off for
@@ -39,10 +37,8 @@ func TestModel(t *testing.T) {
 		{switches: "-DNO_MERGE_OF_SURE", model: "start", slow: true},
 		{switches: "-DNO_LATE_IS_NO_PROOF", model: "start", slow: true},
 		{switches: "-DNO_VOID", model: "start", slow: true},
-		{switches: "-DNO_TWINS", model: "start", slow: true},
+		{switches: "-DNO_MARK", model: "start", slow: true},
 		{switches: "-DNO_MIRROR", model: "start", slow: true},
-		{switches: "-DALL_LATE", model: "start", slow: true},
-		{switches: "-DALL_LATE -DONLY_DURABILITY", model: "start", holds: true, slow: true},
 		{switches: "-DN=3", holds: true, slow: true},
 		{switches: "-DN=4 -DBALLOTS=1", holds: true, slow: true},
 		{switches: "-DN=4 -DWRITES=0", holds: true, slow: true},
@@ -69,17 +65,6 @@ func TestModel(t *testing.T) {
 			}
 			t.Logf("%s", regexp.MustCompile(`\d+ states, stored`).Find(out))
 		})
-	}
-}
-
-// The model's disk may go back to before its install in any epoch, even one in which all the seats have restarted.
-func TestAnOldDiskBringsBackNoRefusedWrite(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "refused-write-returns", `assertion violated.*excluded`) {
-		return
-	}
-	if out, holds := spin(t, "start", "-DALL_LATE"); !holds {
-		t.Fatalf("%s", out)
 	}
 }
 

@@ -61,20 +61,13 @@ func (c Config) Sound(quorum []Seat, reports Reports) []Seat {
 	}
 	// All have restarted since they were given the records, and one at most has gone back.
 	restarted := pick(func(s Seat, r Report) bool { return !r.Unsure || !c.Sleeper(s.Key) || c.Start == nil })
-	// That one may have a write which failed many epochs ago. But of two disks with the same records, one has not gone back.
-	if twins := withTwin(restarted, reports); len(twins) > 0 && c.Start != nil {
-		return twins
+	// That one may have a write which failed many epochs ago, if it is from before its install. But an install leaves a mark
+	// on the disk. If none has that, the proposer has lied, and the voters' records may be on any of them.
+	marked := slices.DeleteFunc(slices.Clone(restarted), func(s Seat) bool { return reports[s.Key].Foreign })
+	if len(marked) == 0 {
+		return restarted
 	}
-	return restarted
-}
-
-// withTwin returns the seats whose digest another of them has too.
-func withTwin(seats []Seat, reports Reports) []Seat {
-	holders := map[record.Sum]int{}
-	for _, s := range seats {
-		holders[reports[s.Key].Sum]++
-	}
-	return slices.DeleteFunc(slices.Clone(seats), func(s Seat) bool { return holders[reports[s.Key].Sum] < 2 })
+	return marked
 }
 
 // whole reports whether these seats, which are sure or uneven, hold all that earlier epochs acknowledged.

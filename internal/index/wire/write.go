@@ -12,7 +12,7 @@ var (
 	Reserve = quorum[ReserveRequest, ReserveReply](rpc.Method{ID: 45, Name: "index.reserve", Access: rpc.Members, ReadOnly: true, MaxReply: record.MaxSize})
 	// Put is the second. A stamp never replaces a higher one.
 	Put = quorum[PutRequest, PutReply](rpc.Method{
-		ID: 34, Name: "index.put", Access: rpc.Members, ReadOnly: true, MaxRequest: record.MaxSize + 2<<10,
+		ID: 34, Name: "index.put", Access: rpc.Members, ReadOnly: true, MaxRequest: record.MaxSize + 32<<10,
 	})
 )
 
@@ -60,6 +60,19 @@ type PutRequest struct {
 	Body   []byte        `cbor:"2,keyasint,omitzero"`
 	Holder *identity.Key `cbor:"3,keyasint,omitzero"` // a seat that has the record
 	Ticket Ticket        `cbor:"4,keyasint,omitzero"`
+	// Earlier lists, from the first on, the stamps under which a conditional record has been sent before. It keeps the parent
+	// that it had then, which their tickets bear out.
+	Earlier []Attempt `cbor:"5,keyasint,omitempty"`
+}
+
+// MaxEarlier bounds a PutRequest's Earlier.
+const MaxEarlier = 8
+
+// Attempt is a stamp with its ticket.
+type Attempt struct {
+	_      struct{} `cbor:",toarray"`
+	Stamp  record.Stamp
+	Ticket Ticket
 }
 
 // PutReply says that the seat has the record or a higher one, unless it is Outranked or Disowned.

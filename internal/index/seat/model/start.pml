@@ -5,15 +5,13 @@
  * step, whose Paxos seats.pml checks. Its start is the merge of any quorum. Each next seat is given that, or the merge
  * of another quorum, as after a duel of ballots. It may then copy a straggling write, and may restart before it hears.
  * The third may be a sleeper, which is given nothing. One disk may go back to before or after it was given the records.
+ * Being given them leaves a mark on the disk, and so does having the start when an epoch begins.
  *
  * Properties:
  *   durability  each epoch's start has every write that a majority has shown
  *   exactness   once a majority has served without an earlier write, no seat that serves ever holds it
  *   progress    every quorum has records to start from
  * Each -DNO_... switch removes one rule, and must break a property.
- * -DALL_LATE allows the one case that the rules do not cover: a disk goes back to before it was given the records, in
- * an epoch whose start no seat has and of which none has heard in time, and no two disks of the quorum are alike.
- * Exactness then fails, and durability holds.
  */
 #define HOSTS 4
 #ifndef EPOCHS
@@ -28,7 +26,8 @@ byte imaged;        /* the seat whose disk may go back */
 byte before;        /* what it had before the epoch's records were given out */
 byte sleeper = NOBODY, old = NOBODY;
 byte unsure, late;  /* sets of hosts */
-bool restored, backToBefore;
+byte foreign;       /* the set of seats whose disks have no mark */
+bool restored, markedBefore, outMatched = true;
 byte epochs, start;
 byte fresh = 1;     /* the write that may be sent now, as a bit */
 byte sent;          /* the writes of this epoch and earlier ones */
@@ -61,12 +60,10 @@ byte acknowledged, excluded;
 #define VOID (COUNT(unsure & ~late) > 1)
 #define GIVEN (SURE | UNEVEN)
 #endif
-#define PAIR(q, a, b) ((IN(q, a) && IN(q, b) && a != sleeper && b != sleeper && has[a] == has[b]) * (BIT(a) | BIT(b)))
-#define TWINS(q) (PAIR(q, 0, 1) | PAIR(q, 0, 2) | PAIR(q, 1, 2))
-#ifdef NO_TWINS
+#ifdef NO_MARK
 #define RESTARTED(q) ((q) & ~BIT(sleeper))
 #else
-#define RESTARTED(q) (TWINS(q) != 0 -> TWINS(q) : (q) & ~BIT(sleeper))
+#define RESTARTED(q) ((q) & ~BIT(sleeper) & ~foreign)
 #endif
 #ifdef NO_MERGE_OF_SURE
 #define SOUND(q) (q)
@@ -79,11 +76,6 @@ byte acknowledged, excluded;
 /* Two seats whose disks have not gone back, or all three. */
 #define QUORUM(without) (SEATS & ~BIT(without))
 #define COUNTS(without) (without == out || old == NOBODY || old == without)
-#ifdef ALL_LATE
-#define COVERED(q) true
-#else
-#define COVERED(q) (!backToBefore || ((q) & GIVEN) != 0 || !IN(q, old) || TWINS(q) != 0)
-#endif
 
 /* A sure seat merges what it is given. Any other host mirrors it. */
 #ifdef NO_MIRROR
@@ -99,9 +91,7 @@ inline observe() {
 		acknowledged = acknowledged | (COUNT(HOLDERS(BIT(j)) & SERVING) >= 2 -> BIT(j) : 0)
 	};
 	excluded = excluded | (COUNT(SERVING) >= 2 -> earlier & ~start : 0);
-#ifndef ONLY_DURABILITY
 	assert((MERGE(SERVING) & excluded) == 0) /* exactness */
-#endif
 }
 
 inline pick(into) {
@@ -110,21 +100,23 @@ inline pick(into) {
 
 inline exchange(a, b) {
 	k = has[a]; has[a] = has[b]; has[b] = k;
-	wasSure = (IN(wasSure, a) == IN(wasSure, b) -> wasSure : wasSure ^ (BIT(a) | BIT(b)))
+	wasSure = (IN(wasSure, a) == IN(wasSure, b) -> wasSure : wasSure ^ (BIT(a) | BIT(b)));
+	marked = (IN(marked, a) == IN(marked, b) -> marked : marked ^ (BIT(a) | BIT(b)))
 }
 
 active proctype partition() {
-	byte i, k, chosen, rival, straggling, wasSure;
+	byte i, k, chosen, rival, straggling, wasSure, marked;
 end:	do
 	:: atomic { pick(i); pick(k);
 		if
 		:: IN(SERVING, i) && fresh < BIT(WRITES) -> has[i] = has[i] | fresh; sent = sent | fresh
 		:: (sent & fresh) != 0 -> fresh = fresh << 1
 		:: IN(SOURCES, k) -> has[i] = has[i] | has[k]
-		:: !restored && i == imaged -> restored = true; before = 0; imaged = 0; old = i; has[i] = (IN(unsure, i) -> has[i] : start)
+		:: !restored && i == imaged -> restored = true; before = 0; markedBefore = false; imaged = 0; old = i; has[i] = (IN(unsure, i) -> has[i] : start)
 		:: !restored && i == imaged && epochs > 0 ->
-			restored = true; backToBefore = true; old = i; has[i] = before; before = 0; imaged = 0;
-			late = late | BIT(i); unsure = unsure & ~BIT(i) | (has[i] != start) << i
+			restored = true; old = i; has[i] = before; before = 0; imaged = 0;
+			late = late | BIT(i); unsure = unsure & ~BIT(i) | (has[i] != start) << i;
+			foreign = (has[i] != start && !markedBefore) << i; markedBefore = false
 		:: else
 		fi;
 		observe(); i = 0; k = 0 }
@@ -132,16 +124,15 @@ end:	do
 	:: atomic { epochs < EPOCHS ->
 		pick(i);
 		i = (COUNTS(i) -> i : out);
-		if :: COVERED(QUORUM(i)) :: else -> i = 0; goto end fi;
 		assert(SOUND(QUORUM(i)) != 0); /* progress */
 		chosen = MERGE(SOUND(QUORUM(i)));
 		assert((acknowledged & ~chosen) == 0); /* durability */
 		pick(i);
-		rival = (COUNTS(i) && COVERED(QUORUM(i)) -> MERGE(SOUND(QUORUM(i))) : chosen);
+		rival = (COUNTS(i) -> MERGE(SOUND(QUORUM(i))) : chosen);
 		straggling = MERGE(SOURCES);
-		wasSure = SURE;
-		start = chosen; chosen = 0; i = 0; unsure = 0; late = 0; old = NOBODY; sleeper = NOBODY; backToBefore = false;
-		before = 0; imaged = 0 };
+		wasSure = SURE; marked = SURE | outMatched << out; outMatched = false;
+		start = chosen; chosen = 0; i = 0; unsure = 0; late = 0; old = NOBODY; sleeper = NOBODY; foreign = 0;
+		before = 0; markedBefore = false; imaged = 0 };
 		atomic {
 			pick(i);
 			if
@@ -149,10 +140,11 @@ end:	do
 			:: i != out -> exchange(i, 2); sleeper = 2
 			fi;
 			if
-			:: !restored -> if :: imaged = 0 :: imaged = 1 :: imaged = 2 fi; before = has[imaged]
+			:: !restored -> if :: imaged = 0 :: imaged = 1 :: imaged = 2 fi; before = has[imaged];
+				markedBefore = IN(marked, imaged)
 			:: else
 			fi;
-			i = 0; k = 0 };
+			i = 0; k = 0; marked = 0 };
 		do
 		:: atomic { i < HOSTS ->
 			if
@@ -171,7 +163,7 @@ end:	do
 		:: else -> break
 		od;
 		atomic {
-			epochs++; earlier = sent;
+			epochs++; earlier = sent; outMatched = (has[out] == start || has[out] == 0);
 			fresh = ((sent & fresh) != 0 -> fresh << 1 : fresh);
 			i = 0; rival = 0; straggling = 0;
 			observe() }
