@@ -43,6 +43,8 @@ func TestNewcomerJoinsHostsAndIsExpelled(t *testing.T) {
 	bob.sees("1 of 3", "members")
 	bob.prints("2 of 3", "vouch", request)
 	cat.sees("2 of 3", "members")
+	dan.sees("Waiting to be let in: 2 of 3 votes", "status")
+	dan.refuses("2 of 3 votes", "members")
 	v.refusedEverywhere(v.probe(identity.Generate()), 0)
 	dan.refuses("not admitted yet", "members")
 	cat.prints("Carried", "vouch", request)

@@ -53,7 +53,7 @@ func (m *machine) goesOn() {
 func TestTwoHomesOfThreeGoOnAfterAPowerCutOnTheirKeepersWord(t *testing.T) {
 	ann, left := loseOneHomeInAPowerCut(t, func([]*machine) {})
 	ann.sees("have `keyroute rescue resume` run on: ann-laptop", "status")
-	ann.answers("no\n", "not a host")
+	ann.answers("no\n", "run the command on a donated laptop")
 	for _, typed := range []string{"", "yes\n", "not sure\n"} {
 		left[0].answers(typed, "nothing was done")
 	}

@@ -208,7 +208,7 @@ func TestAnExpulsionIsFairAndCanBeUndone(t *testing.T) {
 		m.run("vouch", "m6")
 	}
 	pest.start()
-	pest.sees("in the cooperative's roster", "doctor")
+	pest.sees("is admitted to the cooperative", "doctor")
 	coop.Eventually(t, time.Minute, func() error { _, err := pest.s3().ListBuckets(t.Context(), nil); return err })
 	pest.holds("diary", "monday", diary)
 }
@@ -270,7 +270,7 @@ func TestACopiedDirectoryIsNamed(t *testing.T) {
 			return nil
 		})
 	}
-	v.people[1].prints("in the cooperative's roster", "doctor")
+	v.people[1].prints("is admitted to the cooperative", "doctor")
 }
 
 func TestALaptopMendsItsRoster(t *testing.T) {

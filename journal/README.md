@@ -159,6 +159,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Applications that work on other S3 servers](s3-applications.md)
 - [Lifecycle rules with no server and no trusted clock](s3-lifecycle.md)
 - [Versions, locks and rules under faults](versions-under-faults.md)
+- [Telling members what needs them, and what space they have](space-and-notices.md)
 - [Forms, options, and what fails in ceph/s3-tests](s3-suite.md)
 - [A page should cost a page](listings-snapshots.md)
 - [Only the owner sorts a bucket](listings-owner-only.md)

@@ -12,7 +12,7 @@ func init() {
 	register("found", "Found a cooperative with at least two other homes.", &foundCmd{})
 	register("invite", "Print an invitation for a newcomer, or for a laptop that joins your home.", &inviteCmd{})
 	register("join", "Ask to become a member, or accept a charter as a founder.", &joinCmd{})
-	register("donate", "Make this laptop a host.", &donateCmd{})
+	register("donate", "Donate this laptop, to store members' encrypted data.", &donateCmd{})
 	register("recover", "Set up a new or further device of yours from your recovery phrase.", &recoverCmd{})
 	register("ticket", "Print how to reach this node.", &ticketCmd{})
 	register("connect", "Dial another node's ticket.", &connectCmd{})

@@ -14,7 +14,7 @@ type rescueCmd struct {
 	Check     rescueCheckCmd     `cmd:"" default:"withargs" help:"Say what is stuck, and which step helps. This is the default."`
 	Resume    resumeCmd          `cmd:"" help:"On a laptop that has restarted: confirm that its disk is no old copy."`
 	Read      rescueReadCmd      `cmd:"" help:"Show what any laptop still has of your buckets, as read-only buckets."`
-	Successor rescueSuccessorCmd `cmd:"" help:"Vote to start an empty index beside the parts whose laptops are gone for good."`
+	Successor rescueSuccessorCmd `cmd:"" help:"Vote to start afresh beside the buckets whose laptops are gone for good."`
 	Restore   rescueRestoreCmd   `cmd:"" help:"Bring your buckets back in that successor, under the same names."`
 	Lacking   rescueLackingCmd   `cmd:"" help:"List objects that a laptop has and your buckets lack, or copy them back."`
 	LetGo     rescueLetGoCmd     `cmd:"" help:"Give up your buckets as they were before a restore, to free their space."`

@@ -31,11 +31,26 @@ type reportFlags struct {
 	JSON bool `help:"Print JSON."`
 }
 
-func (f reportFlags) dial() (*control.Client, error) {
+func (f dirFlag) dial() (*control.Client, error) {
 	if _, err := config.Load(f.Dir); err != nil {
 		return nil, err
 	}
 	return control.Dial(f.Dir)
+}
+
+// askNode calls a route of the running node.
+func askNode[Request, Reply any](
+	ctx context.Context, f dirFlag, route control.Route[Request, Reply], request Request,
+) (reply Reply, err error) {
+	client, err := f.dial()
+	if err != nil {
+		return reply, err
+	}
+	if _, err := client.Self(ctx); err != nil { // which does not wait for long if the node hangs
+		return reply, err
+	}
+	reply, err = route.Call(ctx, client, request)
+	return reply, control.BlameVersion(ctx, f.Dir, err)
 }
 
 func (f reportFlags) print(value any, rows [][]string) error {
@@ -83,11 +98,7 @@ func (c *statusCmd) Run(ctx context.Context) error {
 type doctorCmd struct{ reportFlags }
 
 func (c *doctorCmd) Run(ctx context.Context) error {
-	var report status.Report
-	client, err := c.dial()
-	if err == nil {
-		report, err = fetchReport(ctx, client, status.NoData)
-	}
+	report, err := askNode(ctx, c.dirFlag, control.Report, control.ReportQuery{Data: status.NoData})
 	findings := status.Diagnose(c.Dir, report)
 	if err != nil {
 		findings = []status.Finding{{Check: "Node", Answer: status.Answer{Level: status.Trouble, Text: err.Error()}}}

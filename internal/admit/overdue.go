@@ -11,7 +11,7 @@ import (
 const answerWithin = 45 * time.Second
 
 // ErrOverdue ends a request that has made no progress for that long.
-var ErrOverdue = errors.New("the cooperative's hosts did not answer in time")
+var ErrOverdue = errors.New("the cooperative's laptops did not answer in time")
 
 // overdue ends a request that has made no progress for answerWithin.
 type overdue struct {

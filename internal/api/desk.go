@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"slices"
 	"strings"
+	"time"
 
 	"golang.org/x/text/unicode/norm"
 
@@ -51,6 +52,12 @@ func (d *desk) open() (err error) {
 		return err
 	}
 	if !d.state.Known() {
+		ctx, cancel := context.WithTimeout(context.Background(), 5*time.Second)
+		defer cancel()
+		self, _ := control.Self.At(ctx, d.site, control.None{}) // a stopped node knows of no votes
+		if self.Waiting != "" {
+			return errors.New("this device is not admitted yet. " + self.Waiting)
+		}
 		return errors.New("this device is not admitted yet, or has reached nobody. Leave `keyroute run` running, and " +
 			"check that the members have run `keyroute vouch` (for a donated laptop, " +
 			"`keyroute device add`) with the code in " +

@@ -49,7 +49,7 @@ func (d *desk) planHosting(_ context.Context, change HostChange) (HostPlan, erro
 	was, _ := d.state.Enrolled(d.self.Key())
 	plan := HostPlan{Change: change, Laptop: deviceOf(was), Retiring: was.Retiring, sequence: was.Sequence}
 	if !was.Admitted || !was.IsHost() {
-		return plan, fmt.Errorf("%s is not an admitted host: run this on the donated laptop, "+
+		return plan, fmt.Errorf("%s is not an admitted laptop: run this on the donated laptop, "+
 			"or name its directory with --dir",
 			d.site.Dir)
 	}

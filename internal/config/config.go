@@ -51,7 +51,11 @@ type Config struct {
 	S3TLS bool `json:"s3_tls"`
 	// S3Names are what clients on other machines, or behind a proxy, have after "https://" in their endpoint.
 	S3Names []string `json:"s3_names,omitempty"`
-	Timers  Timers   `json:"timers"`
+	// NoDesktopNotices keeps notices off the screen. It is off because nothing else tells a member with no terminal that
+	// their laptop has died (journal/space-and-notices.md). Turn it on where somebody else uses the desktop.
+	NoDesktopNotices bool     `json:"no_desktop_notices,omitempty"`
+	NoticeCommand    []string `json:"notice_command,omitempty"` // a program and its arguments, run for each notice
+	Timers           Timers   `json:"timers"`
 }
 
 // The values of Sleep.

@@ -7,7 +7,6 @@ import (
 
 	"keyroute.example/keyroute/internal/api"
 	"keyroute.example/keyroute/internal/control"
-	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/status"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -65,7 +64,7 @@ func (d *Desk) BackSuccessor(ctx context.Context) error {
 		say(d.out, "No successor is needed.")
 		return d.Rescue(ctx)
 	}
-	say(d.out, "%d of the index's %d parts cannot answer.", plan.Partitions, index.Partitions)
+	say(d.out, "%s", status.StuckShare(plan.Partitions))
 	if len(plan.Missing) > 0 {
 		say(d.out, "They wait for: %s. Laptops that sleep look the same as laptops that are gone, so ask their keepers.",
 			d.deviceNames(plan.Missing))
@@ -76,7 +75,7 @@ func (d *Desk) BackSuccessor(ctx context.Context) error {
 	if plan.Outdated {
 		say(d.out, "An earlier proposal no longer fits what is stuck, so those who voted for it must run this again.")
 	}
-	say(d.out, "A successor is an empty index beside those parts. It stops nothing and erases nothing.\n"+
+	say(d.out, "A successor is a new, empty list beside those parts. It stops nothing and erases nothing.\n"+
 		"Each member then restores their own buckets into it, from what the laptops still have.")
 	if err := d.confirmPlan(); err != nil {
 		return err

@@ -20,7 +20,7 @@ import (
 
 var (
 	errNoGateway = errors.New("this node has no S3 endpoint; run the command on one of your own devices")
-	errNoHost    = errors.New("this node is not a host; run the command on a donated laptop")
+	errNoHost    = errors.New("this device stores nothing for others; run the command on a donated laptop")
 	errNotRouted = errors.New("this node has not yet found the mesh")
 )
 

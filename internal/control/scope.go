@@ -15,6 +15,8 @@ type Scope int
 const (
 	// Anyone needs no token. It is for the pages' own files, which say nothing of the node.
 	Anyone Scope = iota + 1
+	// Metrics reads the metrics. Beside its token here it has one that lasts, in MetricsTokenFile.
+	Metrics
 	// Status reads the status report. Its token goes where no other should: into a browser's history, and into output
 	// that people paste when they ask for help.
 	Status
@@ -25,7 +27,9 @@ const (
 	Everything
 )
 
-var scopeNames = map[Scope]string{Anyone: "anyone", Status: "status", Files: "files", Everything: "everything"}
+var scopeNames = map[Scope]string{
+	Anyone: "anyone", Metrics: "metrics", Status: "status", Files: "files", Everything: "everything",
+}
 
 func (s Scope) String() string { return scopeNames[s] }
 
@@ -41,17 +45,23 @@ func (a Address) TokenFor(scope Scope) string {
 
 // scopeOf is what a request's token allows.
 func (a Address) scopeOf(r *http.Request) Scope {
-	given := []byte(r.Header.Get("Authorization"))
 	for scope := Everything; scope > Anyone; scope-- {
-		if subtle.ConstantTimeCompare(given, []byte("Bearer "+a.TokenFor(scope))) == 1 {
+		if bears(r, a.TokenFor(scope)) {
 			return scope
 		}
 	}
 	return Anyone
 }
 
+func bears(r *http.Request, token string) bool {
+	return subtle.ConstantTimeCompare([]byte(r.Header.Get("Authorization")), []byte("Bearer "+token)) == 1
+}
+
 // refusal tells a caller whose token does not reach this scope where to get one.
 func (s Scope) refusal() string {
+	if s == Metrics {
+		return "this needs the token in the node's " + MetricsTokenFile + ", which must have 16 characters or more"
+	}
 	if s == Status {
 		return "this needs the link that `keyroute status` prints"
 	}

@@ -18,8 +18,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"github.com/prometheus/client_golang/prometheus/promhttp"
-
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/node"
 	"keyroute.example/keyroute/internal/wake"
@@ -44,9 +42,6 @@ type Address struct {
 }
 
 var (
-	_ = stream(http.MethodGet, "/metrics", Everything, func(n *node.Node, w http.ResponseWriter, r *http.Request) {
-		promhttp.HandlerFor(n.Metrics, promhttp.HandlerOpts{DisableCompression: true}).ServeHTTP(w, r)
-	})
 	_ = declare(http.MethodGet, "/debug/pprof/", Everything, plain(http.HandlerFunc(pprof.Index)))
 	_ = declare(http.MethodGet, "/debug/pprof/profile", Everything, plain(http.HandlerFunc(pprof.Profile)))
 )
@@ -91,7 +86,7 @@ func (s *Server) routes() http.Handler {
 	for _, e := range endpoints {
 		mux.HandleFunc(e.Method+" "+e.Path, func(w http.ResponseWriter, r *http.Request) {
 			confine(w.Header())
-			if min(s.address.scopeOf(r), s.most) < e.Scope {
+			if !s.allows(r, e.Scope) {
 				http.Error(w, e.Scope.refusal(), http.StatusUnauthorized)
 				return
 			}
@@ -102,6 +97,14 @@ func (s *Server) routes() http.Handler {
 		})
 	}
 	return mux
+}
+
+func (s *Server) allows(r *http.Request, scope Scope) bool {
+	if min(s.address.scopeOf(r), s.most) >= scope {
+		return true
+	}
+	onOwnPort := s.most == Everything // and not on a phone's
+	return scope == Metrics && onOwnPort && hasMetricsToken(s.dir, r)
 }
 
 // confine keeps a browser from running any reply, storing it, or giving it to another site. A reply may hold a guest's
@@ -140,6 +143,9 @@ func (s *Server) Serve(ctx context.Context, n *node.Node) error {
 	address := s.address
 	if n.Gateway != nil {
 		address.S3Endpoint = n.Gateway.URL
+	}
+	if err := makeMetricsToken(n.Dir); err != nil {
+		n.Log.Warn("there is no lasting token for the metrics", "error", err)
 	}
 	announce(n, address)
 	defer announce(n, Address{})

@@ -71,8 +71,8 @@ func TestAFileIsStoredWholeOrNotAtAll(t *testing.T) {
 		h.want(err, io.ErrUnexpectedEOF)
 		_, err = h.get(old, "")
 		h.want(err, nil)
-		if usage, err := h.Usage(t.Context(), Path{Bucket: "mine"}); err != nil || usage.Unfinished > 0 {
-			t.Errorf("%+v, %v", usage, err)
+		if uploads, err := h.Stores.(*object.Gateway).Uploads(t.Context(), "mine", ""); err != nil || len(uploads) > 0 {
+			t.Errorf("%+v, %v", uploads, err)
 		}
 
 		file, err := h.store(t.Context(), uploadOf("film", content), partSize)

@@ -29,8 +29,6 @@ func (t *Tally) add(o object.Summary) {
 type Usage struct {
 	Tally
 	Largest []Part `json:"largest"`
-	// Unfinished counts the uploads that were begun in parts. They take space too.
-	Unfinished int `json:"unfinished"`
 }
 
 // Part is a file or a folder that lies directly in another folder.
@@ -56,14 +54,7 @@ func (s *Service) Usage(ctx context.Context, folder Path) (Usage, error) {
 		u.add(o)
 		return nil
 	})
-	if err != nil {
-		return u, err
-	}
 	u.rank(part)
-	u.Unfinished, err = queued(ctx, s, 0, func(ctx context.Context, r request) (int, error) {
-		uploads, err := r.Uploads(ctx, folder.Bucket, folder.Key)
-		return len(uploads), err
-	})
 	return u, err
 }
 

@@ -36,7 +36,7 @@ const (
 )
 
 // ErrReplaced ends the changes since a snapshot.
-var ErrReplaced = errors.New("the seats no longer have that snapshot of the bucket")
+var ErrReplaced = errors.New("the laptops no longer have that snapshot of the bucket")
 
 // follower is one call of Changes.
 type follower struct {
@@ -173,7 +173,7 @@ func (f *follower) descend(ctx context.Context, s *sighting, loneSplits int) err
 		loneSplits++
 	}
 	if loneSplits > mostLoneSplits || !s.span.Splits() {
-		return fmt.Errorf("%w (its seats disagree on its size)", ErrNoQuorum)
+		return fmt.Errorf("%w (its laptops disagree on its size)", ErrNoQuorum)
 	}
 	f.mu.Lock()
 	err := f.cursor.split(s.span)

@@ -61,7 +61,7 @@ func TestTwoOldDisksGiveNoOldAnswer(t *testing.T) {
 }
 
 func TestABucketAnswersThoughMostOfItsSeatsSleepAtOnce(t *testing.T) {
-	if knownbug.Open(t, "lids-at-once", "seats are asleep") {
+	if knownbug.Open(t, "lids-at-once", "laptops are asleep") {
 		return
 	}
 	play(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {

@@ -29,7 +29,7 @@ const (
 )
 
 // ErrWentBack is the ErrNoQuorum of a read that would otherwise have been stale.
-var ErrWentBack = fmt.Errorf("%w: the seats that answer lack a version that this device has written or read", ErrNoQuorum)
+var ErrWentBack = fmt.Errorf("%w: the laptops that answer lack a version that this device has written or read", ErrNoQuorum)
 
 // mark is a stamp of one name that a majority has had.
 type mark struct {

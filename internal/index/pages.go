@@ -146,7 +146,7 @@ func askInTurn[Q, A any](ctx context.Context, c *Client, method rpc.Typed[Q, A],
 			return rejected, ctx.Err()
 		}
 	}
-	return rejected, fmt.Errorf("%w: no seat sent the listing (%v)", ErrNoQuorum, err)
+	return rejected, fmt.Errorf("%w: no laptop sent the listing (%v)", ErrNoQuorum, err)
 }
 
 // Publish implements Listings.

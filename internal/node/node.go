@@ -57,6 +57,7 @@ type Node struct {
 	stop    context.CancelFunc
 	host    atomic.Pointer[host.Host]
 	habits  *habit.Tracker
+	growth  atomic.Pointer[int64] // as in status.Work
 	gossip  *gossip.Service
 	closers []func() error
 }
@@ -105,7 +106,7 @@ func (n *Node) Stop() { n.stop() }
 func (n *Node) Run(ctx context.Context, services ...func(context.Context, *Node) error) error {
 	defer context.AfterFunc(ctx, n.stop)()
 	parts := []func(context.Context) error{n.gossip.Run, n.runClerk, n.keepEras, n.renewShared, n.Presence.Run, n.runHost, n.mendFiles}
-	parts = append(parts, n.followRestores)
+	parts = append(parts, n.followRestores, n.tellMember, n.keepOutlook)
 	if n.Gateway != nil {
 		parts = append(parts, n.settleIn, n.Gateway.Run, n.keepMarks)
 	}

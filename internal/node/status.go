@@ -12,16 +12,18 @@ import (
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/undo"
+	"keyroute.example/keyroute/internal/object/usage"
 	"keyroute.example/keyroute/internal/roster/habit"
 	"keyroute.example/keyroute/internal/status"
 )
 
 func (n *Node) openStatus() error {
 	cfg := status.Config{
-		Name: n.Config.Name, Endpoint: n.RPC, Mesh: n.Mesh, Roster: n.Roster.State, Now: n.Now, Trouble: n.trouble,
+		MissingAfter: n.missingAfter(),
+		Name:         n.Config.Name, Endpoint: n.RPC, Mesh: n.Mesh, Roster: n.Roster.State, Now: n.Now, Trouble: n.trouble,
 		Host: func() status.Host {
 			if h := n.Host(); h != nil {
-				return hostStatus{h, n.habits}
+				return hostStatus{h, n.habits, n.growth.Load()}
 			}
 			return nil
 		},
@@ -32,6 +34,10 @@ func (n *Node) openStatus() error {
 		cfg.MassChanges = n.massChanges
 		cfg.IgnoredRules = n.Gateway.Sweeper.Ignored
 		cfg.Backups = n.Gateway.Backup.State
+		cfg.Admission = n.VotesForAdmission
+		cfg.Measure = func(ctx context.Context, effort usage.Effort) (usage.Member, error) {
+			return usage.Measure(ctx, n.Gateway.Objects, effort)
+		}
 		cfg.KeyName = n.s3KeyName
 		cfg.Lacks = n.Index.Lacks
 	}
@@ -65,6 +71,7 @@ func (n *Node) s3KeyName(id string) string {
 type hostStatus struct {
 	*host.Host
 	habits *habit.Tracker
+	growth *int64
 }
 
 func (h hostStatus) Work() status.Work {
@@ -79,6 +86,7 @@ func (h hostStatus) Work() status.Work {
 	}
 	return status.Work{
 		Unseen: unseen, NeedsWord: halts.NeedsWord, Reseating: int64(h.Index.Reseating()), AskedInPart: status.Tags(p.Short.AskedInPart),
+		Overslept: h.habits.Overslept(), Growth: h.growth, RealDisk: h.Store.Disk(),
 		ReserveTaker: h.Blocks.ReserveTaker(),
 		Used:         h.Store.Usage().Bytes, Spare: h.Spares.Usage().Bytes, Full: h.Blocks.Full(), ThirdCopies: int64(h.Repair.Owed()),
 		RepairBlocks: p.FetchBlocks, RepairBytes: p.FetchBytes, RepairRate: int64(p.ReceiveRate),

@@ -39,6 +39,7 @@ type Version struct {
 	Author     Author
 	Setting    bool
 	Filed      bool // it is of an S3 version's own record, and not of its object's
+	Part       bool // of an upload; see Past.WithParts
 	Unreadable bool // it does not open, so its writer was hostile or had keys that this device lacks
 	Leftover   bool // it is current, but ended with a deletion of its bucket
 }
@@ -61,6 +62,14 @@ func (v Version) Stands() bool {
 func (v Version) Repeats(other Version) bool {
 	return v.stored.Repeats(other.stored.Content)
 }
+
+// SharesBlocks reports whether two readable versions take the same room on the laptops.
+func (v Version) SharesBlocks(other Version) bool {
+	return v.stored.HasContentsOf(other.stored.Content)
+}
+
+// IsFiledToo reports whether the current S3 version in an object's record also has a record of its own.
+func (v Version) IsFiledToo() bool { return v.stored.Detail.Filed }
 
 // Continues reports whether the write left an earlier one's S3 version in place, and changed at most its tags or its
 // lock.
@@ -91,9 +100,10 @@ func (v Version) Made() time.Time { return v.Summary.Taken }
 
 // Past is the history of one of the member's own buckets, which may have been deleted.
 type Past struct {
-	Exists bool
-	in     *objects
-	life   bucket.Life
+	Exists    bool
+	WithParts bool // has Walk include the parts of multipart uploads
+	in        *objects
+	life      bucket.Life
 }
 
 // Past fails with ErrNoBucket if the member never had the bucket.
@@ -190,7 +200,8 @@ func (p *Past) open(sealed index.Version) (v Version, wanted bool) {
 	f := &found{Record: &bucket.Record{Content: c, Lookup: lookup}, in: p.in}
 	v.Object = f.object(key)
 	v.Author.AccessKey = c.Detail.AccessKey
-	return v, isObject || v.Setting
+	v.Part = strings.HasPrefix(c.Summary.Name, format.KindPart)
+	return v, isObject || v.Setting || v.Part && p.WithParts
 }
 
 // Catalog checks the member's list of buckets, for the bucket's present life.

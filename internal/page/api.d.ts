@@ -9,7 +9,25 @@ type Pasted = { text: string };
 type Bucket = { name: string; shared: boolean };
 type StoredFile = { key: string; size: number; modified: string; etag: string; media?: string };
 type Tally = { files: number; bytes: number };
-type Usage = Tally & { largest: (Tally & Named)[]; unfinished: number };
+type Usage = Tally & { largest: (Tally & Named)[] };
+type Use = {
+  objects: number;
+  bytes: number;
+  versions_bytes: number;
+  unfinished_bytes: number;
+  used_bytes: number;
+  kept_bytes: number;
+  estimated?: boolean;
+};
+type BucketUse = Use & Named & { shared?: boolean; deleted?: boolean; failure?: string };
+type Store = Answer & {
+  known: boolean;
+  room_bytes: number;
+  used_bytes: number;
+  quota_bytes: number;
+  share_bytes: number;
+};
+type Need = Answer & { kind: string; title: string };
 
 type Loss = { key: string; time: string; deleted: boolean; size: number; days_left: number; by: string };
 type Burst = { first: string; kind: string; by: string; objects: number };
@@ -38,6 +56,8 @@ type Standing = Motion & {
   votes: number;
   threshold: number;
   wanting: number;
+  homes: number;
+  homes_needed: number;
   voters?: string[];
   objectors?: string[];
   yours?: "for" | "against";
@@ -94,6 +114,8 @@ type Setup = [SetupRequest, { cooperative?: string }, { unreached?: string }];
 interface Questions {
   stage: [None, Progress];
   start: [None, None];
+  needs: [None, { list: Need[] }];
+  usage: [None, { store: Store; promise: string; yours?: { total: Use; buckets: BucketUse[] } }];
   ticket: [None, { code: string; home_only: boolean }];
   members: [None, Cooperative];
   devices: [None, ListedDevice[] | null];
@@ -133,6 +155,7 @@ interface Actions {
   expel: [Named, Ballots & { laptops: Device[] | null; kept_weeks: number }, unknown];
   object: [{ motions: string[] }, Ballots, unknown];
   withdraw: [{ motions: string[] }, Ballots, unknown];
+  quota: [{ bytes?: number; automatic?: boolean }, Ballots, unknown];
   "home/add": [Named, Ballots, unknown];
   share: [ShareRequest, Access, string];
   unshare: [ShareRequest, Access & { still_all?: boolean }, None];
@@ -155,7 +178,8 @@ type Needs = "nothing" | "consent" | "own phrase" | "any phrase" | "new phrase";
 type Planned<Plan> = { plan: Plan; digest: string; needs?: Needs; phrase?: string };
 type Done<Result> = { result: Result; unheard?: boolean; failure?: string };
 type StatusReport = {
-  data?: Answer & { used_bytes: number; quota_bytes: number };
+  data?: Answer;
+  needs: { list: Need[] };
   self: { disk?: { used_bytes: number; offered_bytes: number } };
   answers: (Answer & { id: string; question: string })[];
 };

@@ -208,8 +208,9 @@ func (p Plan) directory(n Node, member *founder) (directory, error) {
 		return directory{}, err
 	}
 	d := directory{config: config.Default(), name: n.Name, device: identity.FromSeed(seed), s3Keys: n.S3Keys}
-	// A planned cooperative leaves the real router and network alone unless the plan says otherwise.
+	// A planned cooperative leaves the real router, network and desktop alone unless the plan says otherwise.
 	d.config.Name, d.config.PortMapping, d.config.LANDiscovery = n.Name, false, false
+	d.config.NoDesktopNotices = true
 	if len(n.Config) > 0 {
 		if d.config, err = config.Parse(d.config, n.Config); err != nil {
 			return directory{}, fmt.Errorf("config: %w", err)

@@ -29,15 +29,22 @@ func (s *Service) checkChanges(ctx context.Context) *Changes {
 	}
 	ctx, cancel := context.WithTimeout(ctx, sampleWait)
 	defer cancel()
-	found, _ := s.cfg.MassChanges(ctx)
+	found, err := s.cfg.MassChanges(ctx)
 	if len(found) == 0 {
+		if err == nil {
+			s.note(LargeChange, "", Answer{Level: Good})
+		}
 		return nil
 	}
 	who := s.Authors()
+	var buckets []string
 	for i := range found {
 		found[i].By = who(found[i].Author)
+		buckets = append(buckets, found[i].Bucket)
 	}
-	return &Changes{Answer: describeChanges(found), Found: found}
+	answer := describeChanges(found)
+	s.note(LargeChange, "Many of your files were deleted or overwritten", answer, buckets...)
+	return &Changes{Answer: answer, Found: found}
 }
 
 func describeChanges(found []undo.MassChange) Answer {
@@ -69,7 +76,7 @@ func describeChanges(found []undo.MassChange) Answer {
 // noteChanges keeps "Yes" or "Nothing to lose" from being the last word on an emptied bucket.
 func (d *Data) noteChanges(changes *Changes) {
 	if changes != nil {
-		d.Text += " But many objects were deleted or overwritten lately: see below."
+		d.Text += " But many objects were deleted or overwritten lately."
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/object/usage"
 )
 
 const (
@@ -92,15 +93,20 @@ func (c *census) count(b object.Bucket, objects []object.Summary, weight float64
 	for _, o := range objects {
 		bytes += o.Size
 		if o.Size == 0 {
+			c.empty++
 			continue
 		}
 		if !o.Others {
-			used += charge(o.Size)
+			used += usage.Charge(o.Size)
 		}
 		names = append(names, objectName{b.Name, o.Key})
 	}
 	c.Objects += int64(weight * float64(len(objects)))
 	c.Bytes += int64(weight * float64(bytes))
+	if b.Shared {
+		c.Shared.Objects += int64(weight * float64(len(objects)))
+		c.Shared.Bytes += int64(weight * float64(bytes))
+	}
 	c.Used += int64(weight * float64(used))
 	return names
 }

@@ -56,6 +56,12 @@ func Diagnose(dir string, r Report) []Finding {
 	if r.S3 != nil {
 		findings = append(findings, Finding{"S3", *r.S3})
 	}
+	for _, need := range r.Needs.List {
+		said := slices.ContainsFunc(findings, func(f Finding) bool { return f.Answer == need.Answer })
+		if !said {
+			findings = append(findings, Finding{needsYou, Answer{need.Level, need.Title + ". " + need.Text}})
+		}
+	}
 	return findings
 }
 
@@ -63,11 +69,14 @@ func admission(self Self) Answer {
 	if self.Trouble != "" {
 		return Answer{Trouble, self.Trouble}
 	}
-	if !self.Admitted {
-		return Answer{Trouble, "This device is not admitted. A newcomer waits until enough members have run `keyroute vouch`; " +
-			"`keyroute members` shows the votes."}
+	if self.Waiting != "" {
+		return Answer{Trouble, self.Waiting}
 	}
-	return Answer{Good, "This device is in the cooperative's roster."}
+	if !self.Admitted {
+		return Answer{Trouble, "This device is not admitted. A newcomer waits until enough members have run `keyroute vouch`, " +
+			"and a donated laptop until its keeper has run `keyroute device add`."}
+	}
+	return Answer{Good, "This device is admitted to the cooperative."}
 }
 
 func reachability(r Report) Answer {
@@ -77,8 +86,8 @@ func reachability(r Report) Answer {
 		return Answer{Trouble, fmt.Sprintf("No other node answers. Check the network, and that no firewall blocks UDP port %d. "+
 			"If every address that this device knows has changed, swap `keyroute ticket` with a member, and both run `keyroute connect`.",
 			r.Self.Mesh.Local.Port())}
-	case !r.Self.Mesh.Routed:
-		return Answer{Trouble, "This device has " + neighbours + " but no route yet. If that lasts a minute, no host is awake among them."}
+	case !r.Self.Mesh.Routed && r.Self.Waiting == "":
+		return Answer{Trouble, "This device has " + neighbours + " but no route yet. If that lasts a minute, no laptop is awake among them."}
 	case !r.Self.Admitted:
 		return Answer{Good, "This device has " + neighbours + "."}
 	}

@@ -20,7 +20,7 @@ func DiagnoseFiles(dir string) Finding {
 		return Finding{"Files", Answer{Notice, "Other people have accounts on this machine. While the node is stopped, their programs could " +
 			`receive your uploads. Set "s3_tls" to true in config.json, start the node again, and apply ` + "`keyroute settings`."}}
 	}
-	return Finding{"Files", Answer{Good, "The settings, keys and roster can be read, and the directory can be written."}}
+	return Finding{"Files", Answer{Good, "The settings, keys and list of members can be read, and the directory can be written."}}
 }
 
 func checkFiles(dir string) error {

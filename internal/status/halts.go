@@ -35,7 +35,7 @@ func (r *Repair) noteHalts(homes []Home, heard map[identity.Key]reply) {
 		steps = append(steps, "Some buckets were parked for the night, and wait for a laptop that was awake then. If none will run again, run `keyroute rescue`.")
 	}
 	if all.Hopeless > 0 {
-		steps = append(steps, "Some buckets wait for laptops that were removed or given up, or have lost their index. If those will not run again, run `keyroute rescue`.")
+		steps = append(steps, "Some buckets wait for laptops that were removed or given up, or whose disks have lost what they held. If those will not run again, run `keyroute rescue`.")
 	}
 	if r.Halted = strings.Join(steps, " "); r.Halted != "" {
 		r.lackCopies()
@@ -51,6 +51,6 @@ func (r *Repair) noteReseating(heard map[identity.Key]reply) {
 	}
 	if most > 0 {
 		r.lackCopies()
-		r.Text += " Laptops that have restarted are catching up with the index, in " + plural(most, "partition") + " or more. Stop no other meanwhile."
+		r.Text += " Laptops that have restarted are catching up. Stop no other meanwhile."
 	}
 }

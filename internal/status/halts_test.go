@@ -13,11 +13,11 @@ import (
 func TestRepairSaysWhatTheIndexWaitsFor(t *testing.T) {
 	dead := Laptop{Key: identity.Key{1}, Name: "attic"}
 	for want, work := range map[string]Work{
-		"wait for: attic":            {Awaited: Tags([]identity.Key{dead.Key})},
-		"run `keyroute rescue`":      {Hopeless: 1},
-		"full or failing, in: attic": {Ailing: Tags([]identity.Key{dead.Key})},
-		"parked for the night":       {Uncarried: 1},
-		"7 partitions off removed ":  {Stranded: 7},
+		"wait for: attic":               {Awaited: Tags([]identity.Key{dead.Key})},
+		"run `keyroute rescue`":         {Hopeless: 1},
+		"full or failing, in: attic":    {Ailing: Tags([]identity.Key{dead.Key})},
+		"parked for the night":          {Uncarried: 1},
+		"have yet to move off removed ": {Stranded: 7},
 	} {
 		heard := map[identity.Key]reply{{2}: {vitals: vitals{Work: work}}}
 		r := sumRepair(heard)
@@ -51,7 +51,7 @@ func TestSeatsThatAreCatchingUpAreNotNothingToRepair(t *testing.T) {
 	heard := map[identity.Key]reply{{1}: {}, {2}: {vitals: vitals{Work: Work{Reseating: 170}}}}
 	r := sumRepair(heard)
 	r.noteReseating(heard)
-	says(t, r.Answer, Notice, "No copying is under way. Laptops that have restarted are catching up with the index, in 170 partitions")
+	says(t, r.Answer, Notice, "No copying is under way. Laptops that have restarted are catching up. Stop no other")
 }
 
 func TestRepairNamesUpgradedLaptopsThatMayHaveMissedARescue(t *testing.T) {

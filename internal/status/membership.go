@@ -22,6 +22,30 @@ func (s *Service) noteMembership(self *Self, state *ledger.State) {
 	if self.Admitted {
 		self.Votes = waitingVotes(state)
 	}
+	if !state.Known() && self.Trouble == "" && self.Mesh.Links > 0 && s.cfg.Admission != nil {
+		self.Waiting = awaiting(s.cfg.Admission())
+	}
+}
+
+// awaiting tells a newcomer how their admission stands. It is empty until a neighbour has said.
+func awaiting(votes, needed int) string {
+	const how = " Members vote on their page, or with `keyroute vouch` and your request, which is in code.txt. " +
+		"Leave the node running."
+	switch {
+	case needed == 0:
+		return ""
+	case votes >= needed:
+		return fmt.Sprintf("Waiting to be let in: you have %s, and need one from a senior member.", plural(votes, "vote")) + how
+	}
+	return fmt.Sprintf("Waiting to be let in: %d of %d votes.", votes, needed) + how
+}
+
+func firstMotions(motions []string) []string {
+	more := len(motions) - namedMotions
+	if more <= 0 {
+		return motions
+	}
+	return append(motions[:namedMotions], fmt.Sprintf("and %d more", more))
 }
 
 func (s *Service) noteUnconfirmed(ctx context.Context, self *Self, state *ledger.State) {
@@ -61,6 +85,8 @@ func waitingVotes(state *ledger.State) string {
 	for _, o := range state.Open() {
 		switch what := state.Describe(o.Motion); {
 		case o.Motion.Kind == statement.Settle, o.Overruled:
+		case o.Homes < o.HomesNeeded:
+			voting = append(voting, fmt.Sprintf("%s, with %d of %d homes", what, o.Homes, o.HomesNeeded))
 		case !o.Carried:
 			voting = append(voting, fmt.Sprintf("%s, with %d of %d", what, o.Votes, state.Threshold()))
 		case o.Wanting > 0:
@@ -70,11 +96,8 @@ func waitingVotes(state *ledger.State) string {
 		}
 	}
 	tell := func(lead string, motions []string) {
-		if more := len(motions) - namedMotions; more > 0 {
-			motions = append(motions[:namedMotions], fmt.Sprintf("and %d more", more))
-		}
 		if len(motions) > 0 {
-			sentences = append(sentences, lead+strings.Join(motions, "; ")+".")
+			sentences = append(sentences, lead+strings.Join(firstMotions(motions), "; ")+".")
 		}
 	}
 	tell("Waiting for votes: ", voting)
@@ -90,6 +113,9 @@ func waitingVotes(state *ledger.State) string {
 func (s Self) withMembership(topics []Topic) []Topic {
 	if s.Trouble != "" {
 		topics = slices.Insert(topics, 0, Topic{"membership", "Membership", Answer{Trouble, s.Trouble}})
+	}
+	if s.Waiting != "" { // nothing else can be known yet
+		return []Topic{{"membership", "Membership", Answer{Notice, s.Waiting}}}
 	}
 	if s.Codes != "" {
 		topics = append(topics, Topic{"codes", "Sharing", Answer{Good, s.Codes}})

@@ -7,7 +7,7 @@ import (
 	"sync/atomic"
 
 	"keyroute.example/keyroute/internal/block"
-	"keyroute.example/keyroute/internal/block/store"
+	"keyroute.example/keyroute/internal/object/usage"
 	"keyroute.example/keyroute/internal/quota"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
@@ -17,14 +17,22 @@ import (
 // quotaNotice is the percentage of the quota from which a member is warned.
 const quotaNotice = 80
 
-// charge is about what hosts count for an object: each of its blocks in whole disk pages.
-func charge(size int64) int64 {
-	const plainBlock = 1 << 20
-	total := size / plainBlock * store.Footprint(block.MaxSize)
-	if rest := int(size % plainBlock); rest > 0 {
-		total += store.Footprint(rest)
+// addMeasured adds the old versions, unfinished uploads and kept objects, which no listing shows.
+func (c *census) addMeasured(ctx context.Context, depth Depth) {
+	if c.cfg.Measure == nil {
+		return
 	}
-	return total
+	effort := usage.Exact
+	if depth != Everything {
+		effort = usage.Sample
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, sampleWait/4) // the check of the copies matters more
+		defer cancel()
+	}
+	m, _ := c.cfg.Measure(ctx, effort) // after a failure the laptops' figure must do
+	c.Kept = m.Total.Kept
+	c.Unlisted = m.Total.Versions + m.Total.Unfinished
+	c.Used += c.Unlisted
 }
 
 // addUnlisted adds what the laptops hold of this member beyond the objects that were listed. Their figure is too high while
@@ -40,7 +48,8 @@ func (c *census) addUnlisted(ctx context.Context) {
 	held := c.held(ctx, true)
 	c.Kept = held.Kept
 	if held.Live > beyond {
-		c.Used, c.Unlisted = held.Live, held.Live-c.Used
+		c.Unlisted += held.Live - c.Used
+		c.Used = held.Live
 	}
 }
 
@@ -64,11 +73,11 @@ func (d *Data) room() Answer {
 	percent := int64(100 * float64(d.Used) / float64(max(d.Quota, 1)))
 	text := fmt.Sprintf("You use %s of %s (%d%%).", size(d.Used), size(d.Quota), percent)
 	if d.Estimated {
-		text += " That is an estimate: `keyroute status --all` counts every object."
+		text += " That is an estimate: `keyroute usage --all` counts every object."
 	}
 	if d.Unlisted > d.Quota/100 {
 		text += fmt.Sprintf(" No listing shows %s of that: it is in old versions or unfinished uploads, was deleted lately, or lies in a bucket "+
-			"that is no longer shared with you, where only the owner can delete it.", size(d.Unlisted))
+			"that is no longer shared with you, where only the owner can delete it. `keyroute usage` says more.", size(d.Unlisted))
 	}
 	const remedy = " Deleting objects makes room within a minute."
 	if d.Kept > d.Quota/100 {

@@ -1,11 +1,11 @@
 // Package status answers a member's questions about the cooperative: is my data safe, who is awake, what
 // is repair doing, and why is this device not working.
 //
-// It asks the hosts when someone wants to know, and costs nothing otherwise. What hosts say of themselves
-// is shown and never acted on.
+// It asks all hosts only when someone wants to know. What hosts say of themselves is shown and never acted on.
 package status
 
 import (
+	"slices"
 	"time"
 
 	"keyroute.example/keyroute/internal/level"
@@ -26,6 +26,9 @@ const (
 	Trouble Level = "trouble"
 )
 
+// Rank is higher for the level that needs more attention.
+func (l Level) Rank() int { return slices.Index([]Level{Good, Notice, Trouble}, l) }
+
 // Answer is a finding in plain words.
 type Answer struct {
 	Level Level  `json:"level"`
@@ -37,6 +40,8 @@ type Report struct {
 	Format  int       `json:"format"`
 	Time    time.Time `json:"time"`
 	Self    Self      `json:"self"`
+	Needs   Needs     `json:"needs"`
+	Store   Store     `json:"store"`
 	Data    *Data     `json:"data,omitempty"`    // nil on a device without the member's keys
 	Changes *Changes  `json:"changes,omitempty"` // nil unless many objects were deleted or overwritten lately
 	Rules   *Answer   `json:"rules,omitempty"`   // nil unless lifecycle rules have stopped
@@ -68,6 +73,7 @@ type Self struct {
 	Protocol   uint8      `json:"protocol"`
 	Admitted   bool       `json:"admitted"`
 	Trouble    string     `json:"trouble,omitempty"` // with its membership
+	Waiting    string     `json:"waiting,omitempty"` // how a newcomer's admission stands
 	Votes      string     `json:"votes,omitempty"`   // the motions that wait for members
 	Codes      string     `json:"codes,omitempty"`   // advice on buckets that are shared with everyone
 	Retiring   bool       `json:"retiring,omitempty"`
@@ -105,9 +111,15 @@ type Data struct {
 	Objects  int64 `json:"objects"`
 	Bytes    int64 `json:"bytes"`
 	Used     int64 `json:"used_bytes"`               // of the quota, by what the member has uploaded to any bucket
-	Unlisted int64 `json:"unlisted_bytes,omitempty"` // the part of Used that laptops hold, and no listing shows
-	Kept     int64 `json:"kept_bytes,omitempty"`     // of deleted and overwritten objects, beside Used; measured only if it is much
+	Unlisted int64 `json:"unlisted_bytes,omitempty"` // the part of Used that no listing shows
+	Kept     int64 `json:"kept_bytes,omitempty"`     // of deleted and overwritten objects, beside Used
 	Quota    int64 `json:"quota_bytes"`
+	// Shared is the part of Objects and Bytes that lies in other members' buckets.
+	Shared struct {
+		Objects int64 `json:"objects"`
+		Bytes   int64 `json:"bytes"`
+	} `json:"shared,omitzero"`
+	empty int64 // objects that were listed, and have no blocks to check
 	// Estimated says that Objects, Bytes and Used rest on samples of large buckets.
 	Estimated bool `json:"estimated,omitempty"`
 	// Checked objects had their copies looked for. Each is counted in one of the five fields that follow,

@@ -70,8 +70,14 @@ func (a *Advice) say(level Level, format string, args ...any) {
 	a.Lines = append(a.Lines, fmt.Sprintf(format, args...))
 }
 
+// StuckShare says how much of the index has stopped, given its stuck partitions.
+func StuckShare(partitions int) string {
+	return fmt.Sprintf("The laptops keep their lists of objects in %d parts, of which %d cannot answer.",
+		index.Partitions, partitions)
+}
+
 func (a *Advice) sayStuck() {
-	a.say(Trouble, "%d of the index's %d parts cannot answer.", a.Stuck, index.Partitions)
+	a.say(Trouble, "%s", StuckShare(a.Stuck))
 	now := a.Situation
 	if len(now.Stuck) > 0 {
 		a.say(Trouble, "These buckets of yours refuse all requests: %s.", few(now.Stuck))

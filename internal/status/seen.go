@@ -33,7 +33,7 @@ func (s *Service) NoteSleep(host identity.Key, asleep bool) {
 	if _, known := s.sleepers.since[tag(host)]; !asleep {
 		delete(s.sleepers.since, tag(host))
 	} else if !known {
-		s.sleepers.since[tag(host)] = s.cfg.Now().Round(0)
+		s.sleepers.since[tag(host)] = s.wallClock()
 	}
 }
 

@@ -15,6 +15,7 @@ import (
 	"keyroute.example/keyroute/internal/object/lifecycle/sweep"
 	"keyroute.example/keyroute/internal/object/rescue"
 	"keyroute.example/keyroute/internal/object/undo"
+	"keyroute.example/keyroute/internal/object/usage"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/rpc"
@@ -71,6 +72,10 @@ type Work struct {
 	NoRoom      bool     `cbor:"22,keyasint,omitempty"` // DiskFault is only a lack of room for the index
 	Unseen      string   `cbor:"23,keyasint,omitempty"` // why it may have blocks that it cannot show, although its disk works
 	Resigned    []uint32 `cbor:"21,keyasint,omitempty"` // tags of those in Gone that signed that their own disks do not work
+
+	Overslept bool   `cbor:"100,keyasint,omitempty"` // it is set to stay awake, and lately has not
+	Growth    *int64 `cbor:"101,keyasint,omitempty"` // of Used in a day, if it knows
+	RealDisk  int64  `cbor:"102,keyasint,omitempty"` // the most that its disk can hold, whatever it offers
 
 	// ReserveTaker is the member, if any, whose blocks have taken much of the room that it keeps for repair.
 	ReserveTaker identity.Key `cbor:"70,keyasint,omitzero"`
@@ -142,8 +147,14 @@ type Config struct {
 	IgnoredRules func(context.Context) ([]sweep.Ignored, error)
 	// Unconfirmed lists the member's shared buckets that wait for `keyroute device rekey`. It may be nil.
 	Unconfirmed func(context.Context) ([]bucket.Sharing, error)
+	// Measure is usage.Measure for Objects. It may be nil.
+	Measure func(context.Context, usage.Effort) (usage.Member, error)
+	// MissingAfter is the silence from which a laptop's keeper is told.
+	MissingAfter time.Duration
 	// Backups says how the device's scheduled backups stand. It may be nil.
 	Backups func() backup.State
+	// Admission says how a newcomer's stands. needed is zero until a neighbour has said. It may be nil.
+	Admission func() (votes, needed int)
 	// Lacks reports whether the index lacks a version that this device has written or read. It may be nil.
 	Lacks   func(context.Context) bool
 	Trouble func() (text string, shutOut bool) // what is wrong with this device's membership, if anything; may be nil
@@ -154,6 +165,8 @@ type Service struct {
 	cfg      Config
 	turn     chan struct{} // held while a report is made
 	sleepers sleepers
+	found    findings
+	scrapes  scrapes
 }
 
 // New registers the service's handlers.
@@ -197,9 +210,10 @@ type Depth string
 
 // The depths.
 const (
-	NoData     Depth = "none"
-	Sample     Depth = "sample"
-	Everything Depth = "all"
+	laptopsOnly Depth = "laptops" // and not even whether the member's buckets can be listed
+	NoData      Depth = "none"
+	Sample      Depth = "sample"
+	Everything  Depth = "all"
 )
 
 // Report asks every host how it is. Reports are made one at a time.
@@ -226,6 +240,7 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 	s.noteLastSeen(ctx, r.Homes, heard)
 	r.Awake, r.Repair = countAwake(r.Self, r.Homes, refused), sumRepair(heard)
 	r.Night = countNight(state, heard)
+	r.Store = s.checkStore(state, heard)
 	r.Space = noteUncollected(judgeSpace(state, r.Homes, heard), r.Homes, heard)
 	r.Space = noteTakers(r.Space, r.Homes, heard, state.Name)
 	r.Repair.noteShort(state, r.Homes, heard, removed)
@@ -235,10 +250,13 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 	r.Repair.note(r.Homes)
 	r.Repair.noteReseating(heard)
 	r.Repair.noteHalts(r.Homes, heard)
-	if s.cfg.Objects != nil && r.Self.Admitted && refused <= r.Awake.LaptopsAwake {
+	if depth != laptopsOnly && s.cfg.Objects != nil && r.Self.Admitted && refused <= r.Awake.LaptopsAwake {
 		s.noteUnconfirmed(ctx, &r.Self, state)
 		if depth == NoData {
 			r.S3 = s.tryS3(ctx)
+			if r.S3.Level == Good {
+				s.glanceAtBuckets(ctx, state)
+			}
 		} else {
 			s.noteCodes(ctx, &r.Self)
 			changes := make(chan *Changes, 1)
@@ -246,6 +264,9 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 			rules := make(chan *Answer, 1)
 			go func() { rules <- s.checkRules(ctx) }()
 			r.Data = s.checkData(ctx, state, r, removed, depth)
+			if r.Data.counted {
+				s.noteQuota(r.Data.room())
+			}
 			r.Night.noteData(state, r.Data)
 			r.Rules = <-rules
 			r.Changes = <-changes
@@ -253,7 +274,10 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 			r.Repair.noteData(r.Data)
 		}
 	}
-	s.noteRescue(ctx, &r, state, removed)
+	if depth != laptopsOnly {
+		s.noteRescue(ctx, &r, state, removed)
+	}
+	r.Needs = s.gatherNeeds(r.Self, state, r.Homes, heard)
 	r.Answers = s.withBackups(r.topics())
 	return r, ctx.Err()
 }

@@ -88,10 +88,7 @@ func (s *Service) askVitals(ctx context.Context, host identity.Key) (reply, erro
 
 func listHomes(state *ledger.State, heard map[identity.Key]reply, trees []mesh.TreeStats) []Home {
 	homes, at := []Home{}, map[roster.HomeID]int{}
-	for _, device := range state.Devices() {
-		if !device.Admitted || !device.IsHost() {
-			continue
-		}
+	for _, device := range laptopsByName(state) {
 		if _, known := at[device.Home]; !known {
 			keeper, _ := state.Member(device.Member)
 			at[device.Home], homes = len(homes), append(homes, Home{Name: keeper.Name})
@@ -123,6 +120,15 @@ func listHomes(state *ledger.State, heard map[identity.Key]reply, trees []mesh.T
 		}
 	}
 	return homes
+}
+
+func laptopsByName(state *ledger.State) (laptops []ledger.Enrolled) {
+	for _, host := range state.Hosts() {
+		laptop, _ := state.Enrolled(host.Key)
+		laptops = append(laptops, laptop)
+	}
+	slices.SortStableFunc(laptops, func(a, b ledger.Enrolled) int { return strings.Compare(a.Name, b.Name) })
+	return laptops
 }
 
 // judge marks the laptops that others speak ill of. One host's word is never enough.
@@ -189,12 +195,14 @@ func countAwake(self Self, homes []Home, refused int) Awake {
 	}
 	count := fmt.Sprintf("%d of %d laptops, in %d of %d homes.", a.LaptopsAwake, a.Laptops, a.HomesAwake, a.Homes)
 	switch {
+	case self.Waiting != "":
+		a.Answer = Answer{Notice, "Unknown until you have been let in."}
 	case !self.Mesh.Routed && a.HomesAwake < layout.Copies-1:
 		a.Answer = Answer{Trouble, "Unknown: this device cannot reach the cooperative. `keyroute doctor` says why."}
 	case !self.Admitted && self.Trouble != "":
-		a.Answer = Answer{Trouble, "Unknown: this device is not admitted, so hosts do not answer it."}
+		a.Answer = Answer{Trouble, "Unknown: this device is not admitted, so the laptops do not answer it."}
 	case !self.Admitted:
-		a.Answer = Answer{Trouble, "Unknown: this device is not admitted, so hosts do not answer it. A newcomer waits until enough members have run `keyroute vouch`."}
+		a.Answer = Answer{Trouble, "Unknown: this device is not admitted, so the laptops do not answer it. A newcomer waits until enough members have run `keyroute vouch`."}
 	case refused > a.LaptopsAwake:
 		a.Answer = Answer{Trouble, fmt.Sprintf("Unknown: %s refused this device. It may have been revoked, or its member expelled: ask a member to run `keyroute members`.",
 			plural(refused, "laptop"))}
@@ -234,7 +242,7 @@ func sumRepair(heard map[identity.Key]reply) (r Repair) {
 			r.Text += fmt.Sprintf(" That leaves out %s with too little progress lately.", plural(stalled, "laptop"))
 		}
 	case r.Stranded > 0:
-		r.Answer = Answer{Notice, fmt.Sprintf("The index has yet to move %s off removed laptops. Leave those running.", plural(r.Stranded, "partition"))}
+		r.Answer = Answer{Notice, "The lists of some buckets' objects have yet to move off removed laptops. Leave those running."}
 	case r.ThirdCopies > 0:
 		r.Answer = Answer{Good, fmt.Sprintf("Nothing to repair. Awaiting a third copy: %s.", plural(r.ThirdCopies, "new block"))}
 	default:
@@ -278,6 +286,8 @@ func (r *Repair) lackCopies() {
 }
 
 func size(bytes int64) string { return humanize.Bytes(uint64(max(bytes, 0))) }
+
+func comma(n int64) string { return humanize.Comma(n) }
 
 func plural[N int | int64](n N, noun string) string {
 	if n != 1 {

@@ -53,15 +53,16 @@ func (r Report) Rows() [][]string {
 		if d.Spare > 0 {
 			rows = append(rows, []string{"", "Spare copies, which give way to anything else, take " + size(d.Spare) + " more."})
 		}
-		if d.Fault != "" {
+		if d.Fault != "" && !r.Needs.says(d.sickness().Text) {
 			rows = append(rows, []string{"", d.sickness().Text})
-		} else if d.Unseen != "" {
+		} else if d.Fault == "" && d.Unseen != "" && !r.Needs.says(d.blindness().Text) {
 			rows = append(rows, []string{"", d.blindness().Text})
 		}
 	}
 	if r.Self.Retiring {
 		rows = append(rows, []string{"", "It is retiring. `keyroute retire` says when it is safe to unplug."})
 	}
+	rows = append(rows, r.Needs.Rows(r.Answers...)...)
 	if r.Data != nil {
 		rows = append(rows, sentenceRows("Is my data safe?", r.Data.Text)...)
 		for _, w := range r.Data.Waiting {
@@ -77,6 +78,23 @@ func (r Report) Rows() [][]string {
 		if asleep := r.sleepers(); topic.ID == "awake" && asleep != "" && r.Awake.LaptopsAwake > 0 {
 			rows = append(rows, []string{"", "Asleep or unreachable: " + asleep + "."})
 		}
+	}
+	return rows
+}
+
+// needsYou labels a need in a terminal.
+const needsYou = "Needs you"
+
+// Rows is the list as a table for a terminal. It points to a topic below that says the same as a need.
+func (n Needs) Rows(below ...Topic) (rows [][]string) {
+	for _, need := range n.List {
+		same := slices.IndexFunc(below, func(t Topic) bool { return t.Text == need.Text })
+		if same >= 0 {
+			rows = append(rows, []string{needsYou, fmt.Sprintf("%s: see %q below.", need.Title, below[same].Question)})
+			continue
+		}
+		rows = append(rows, []string{needsYou, need.Title + "."})
+		rows = append(rows, sentenceRows("", need.Text)...)
 	}
 	return rows
 }
@@ -102,6 +120,12 @@ func (r Report) topics() []Topic {
 	}
 	if r.Data != nil && r.Data.counted {
 		topics = append(topics, Topic{"room", "Quota", r.Data.room()})
+	}
+	if r.Data != nil && r.Data.counted && r.Store.Quota > r.Store.Share {
+		topics = append(topics, Topic{"share", "An equal share", Answer{Good, r.Store.promise()}})
+	}
+	if r.Store.Known {
+		topics = append(topics, Topic{"store", "The cooperative", r.Store.Answer})
 	}
 	if r.Rules != nil {
 		topics = append(topics, Topic{"rules", "Lifecycle rules", *r.Rules})

@@ -188,7 +188,7 @@ func (r *run[Q, A]) disbelieve(ctx context.Context) error {
 		c.err = nil
 	}
 	if r.idle() >= r.patience {
-		return fmt.Errorf("%w (the other homes do not confirm the seats that answer)", ErrNoQuorum)
+		return fmt.Errorf("%w (the other homes do not confirm the laptops that answer)", ErrNoQuorum)
 	}
 	if r.epoch(r.Partition) == r.current {
 		wake.AfterOr(ctx, searchGap, r.current.ended)

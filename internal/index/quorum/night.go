@@ -52,19 +52,22 @@ func (r *run[Q, A]) refusal() error {
 	var cause string
 	switch asleep := r.sleepers(); {
 	case r.current.Parked():
-		cause = "it was parked for the night, and starts again when about three laptops in five are awake"
+		cause = "it was parked for the night: try again in the morning, when about three laptops in five are awake"
 	case r.ranking.Stranded(r.current.Config) && answers+unready > 0, answers >= r.need() && r.restsOnRemoved(r.answers().Answers):
 		cause = "it is still on removed laptops: enough admitted homes must be awake while those run"
 	case answers >= r.need():
-		cause = "enough seats answer, but none has sent the contents in time"
+		cause = "enough laptops answer, but none has sent the contents in time"
 	case seats-asleep < r.need():
-		cause = fmt.Sprintf("%d of its %d seats are asleep, and %d must answer", asleep, seats, r.need())
+		cause = fmt.Sprintf("%d of its %d laptops are asleep, and %d must answer: try again in the morning",
+			asleep, seats, r.need())
 	case answers+unready >= r.need():
-		cause = fmt.Sprintf("%d of its %d seats are being moved, have restarted or have a failing disk", unready, seats)
+		cause = fmt.Sprintf("%d of its %d laptops are handing over, have restarted or have a failing disk: try again soon",
+			unready, seats)
 	case answers+unready+busy >= r.need():
-		cause = fmt.Sprintf("%d of its %d seats are too busy to answer", busy, seats)
+		cause = fmt.Sprintf("%d of its %d laptops are too busy to answer: try again soon", busy, seats)
 	default:
-		cause = fmt.Sprintf("%d of its %d seats answer, and %d must", answers, seats, r.need())
+		cause = fmt.Sprintf("%d of its %d laptops answer, and %d must: if that lasts, run `keyroute doctor`",
+			answers, seats, r.need())
 	}
 	return fmt.Errorf("%w (%s)", ErrNoQuorum, cause)
 }

@@ -7,6 +7,7 @@ import { button, fill, h, hint, named, p, problem } from "./dom.js";
 import { folderScreen } from "./folder.js";
 import { icon } from "./icons.js";
 import { membersScreen } from "./members.js";
+import { followNeeds, needsBanner } from "./needs.js";
 import { ask } from "./node.js";
 import { go, here, pause } from "./places.js";
 import { end, ended, enter, isPhone } from "./session.js";
@@ -48,7 +49,7 @@ let progress;
 function navigation(current, who) {
   const offered = Object.entries(screens).filter(([screen]) => !isPhone() || onPhones.includes(screen));
   const links = offered.map(([screen, [label, shape]]) => {
-    const link = button([icon(shape), label], () => go({ screen }));
+    const link = button([icon(shape), label], () => go({ screen }), `to-${screen}`);
     link.ariaCurrent = screen === current ? "page" : null;
     return link;
   });
@@ -64,7 +65,9 @@ function screenFor(now, signal) {
   if (now.stage === "laptop") return laptopScreen(now, signal);
   const place = here();
   const draw = screens[place.screen]?.[2] ?? filesScreen;
-  const main = h("main", { tabIndex: -1 }, trouble, draw(place, signal));
+  if (!isPhone()) followNeeds(signal);
+  const banner = place.screen !== "space" && needsBanner; // which has the whole list
+  const main = h("main", { tabIndex: -1 }, trouble, banner, draw(place, signal));
   return h("div", "shell", navigation(place.screen, now), h("div", "content", main, uploadPanel));
 }
 

@@ -29,6 +29,8 @@ const expulsion = 3;
 const settlement = 4;
 const departure = 7;
 
+const quotaChange = 9;
+
 /** @type {(place: Place, signal: AbortSignal) => HTMLElement} */
 export function membersScreen(_, signal) {
   const load = async () => {
@@ -68,10 +70,12 @@ const capital = (text) => text.charAt(0).toUpperCase() + text.slice(1);
 
 /** @type {(motion: Standing) => HTMLElement} */
 function motionRow(motion) {
-  const { id, carried, votes, threshold, voters, objectors, yours } = motion;
+  const { id, carried, votes, threshold, voters, objectors, yours, homes, homes_needed } = motion;
+  const byHomes = homes < homes_needed;
+  const progress = byHomes ? `${homes} of ${homes_needed} homes` : `${votes} of ${threshold} votes`;
   const detail = [
-    carried ? "In effect" : `${votes} of ${threshold} votes`,
-    !carried && votes >= threshold && ", and waits for a senior member or a keeper",
+    carried ? "In effect" : progress,
+    !carried && !byHomes && votes >= threshold && ", and waits for a senior member or a keeper",
     voters && [" · for: ", named(voters.join(", "))],
     objectors && [" · against: ", named(objectors.join(", "))],
   ];
@@ -116,9 +120,27 @@ function vouch(text) {
   return act("vouch", { text }, (plan) => {
     const namesakes = (plan.newcomers ?? []).flatMap((newcomer) => newcomer.namesakes ?? []);
     const warnings = namesakes.map(({ label }) => problem(`this is not ${label}, who has the same name`));
-    const advice = hint("Anyone may choose any name. Vote only for people you know, once they have told you of this.");
+    const isOnPeople = plan.motions?.some(({ kind }) => kind !== quotaChange);
+    const advice =
+      isOnPeople && hint("Anyone may choose any name. Vote only for people you know, once they have told you of this.");
     return ballot(plan, "Give your vote", warnings, advice);
   });
+}
+
+/** @type {(store: Store) => Promise<void>} */
+export function changeQuota({ quota_bytes, share_bytes }) {
+  const gigabytes = h("input", { type: "number", min: "0.001", max: "100000", step: "any" });
+  const help = `It is ${size(quota_bytes)} now. Leave this empty to have it follow the cooperative's size.`;
+  const advice = hint(
+    `If all stored the same, there would be room for ${size(share_bytes)} each. `,
+    "A change takes the votes of the keepers of most homes, and deletes nothing.",
+  );
+  const propose = () => {
+    const request = gigabytes.value ? { bytes: Math.round(gigabytes.valueAsNumber * 1e9) } : { automatic: true };
+    return act("quota", request, (plan) => ballot(plan, "Give your vote", advice));
+  };
+  const body = field("GB for each member", gigabytes, help);
+  return voted(dialog({ title: "Propose another quota", body, yes: "Continue" }, propose));
 }
 
 /** @type {(keeper: string) => Promise<void>} */

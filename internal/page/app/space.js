@@ -3,77 +3,113 @@
 import { afterRestarts } from "./backup.js";
 import { stop } from "./devices.js";
 import { runJob } from "./dialogs.js";
-import { button, h, heading, hint, later, named, p, problem, section, sentence } from "./dom.js";
+import { button, fill, h, heading, hint, later, named, p, problem, section, sentence } from "./dom.js";
+import { changeQuota } from "./members.js";
+import { finding, needsList, showNeeds } from "./needs.js";
 import { ask, statusReport } from "./node.js";
 import { go, refresh } from "./places.js";
 import { sheet } from "./setup.js";
 import { backupBucket, count, isKeyroutes, size, thumbnailBucket, titleOf } from "./words.js";
 
-/** @type {(used: number, of: number, what: string) => HTMLElement} */
-function gauge(used, of, what) {
+/** @type {(used: number, of: number, what: string, ...notes: Child[]) => HTMLElement} */
+function gauge(used, of, what, ...notes) {
   const bar = h("progress", { max: of || 1, value: used, ariaLabel: "Space in use" });
-  return h("div", "card padded stack", p(h("strong", "figure", size(used)), ` of ${size(of)} ${what}`), bar);
+  return h("div", "card padded stack", p(h("strong", "figure", size(used)), ` of ${size(of)} ${what}`), bar, notes);
 }
 
-/** @type {(report: StatusReport) => HTMLElement} */
-function findings({ data, answers }) {
-  const others = answers.filter(({ id }) => id !== "votes");
+/** What a report says besides its needs, and besides the topics that are shown elsewhere.
+ * @type {(report: StatusReport, ...elsewhere: string[]) => HTMLElement} */
+function findings({ data, answers, needs }, ...elsewhere) {
+  const others = answers.filter(({ id, text }) => !elsewhere.includes(id) && !needs.list.some((n) => n.text === text));
   const all = data ? [{ ...data, question: "Are my files safe?" }, ...others] : others;
-  const items = all.map(({ level, question, text }) =>
-    h("li", "row", h("span", `light is-${level}`), h("div", "about", p(question), hint(sentence(text)))),
+  return h(
+    "ul",
+    "card rows",
+    all.map(({ level, question, text }) => finding(level, question, text)),
   );
-  return h("ul", "card rows", items);
 }
+
+/** @type {(report: StatusReport) => Child} */
+const needsOf = ({ needs }) => needs.list.length > 0 && section("Needs you", needsList(needs.list));
 
 /** @type {(place: Place, signal: AbortSignal) => HTMLElement} */
 export function spaceScreen(_, signal) {
-  const buckets = later(async () => {
-    const all = await ask("files/buckets", {}, signal);
-    /** @type {Promise<unknown>} */
-    let last = Promise.resolve();
-    // One at a time, as each lists a whole bucket.
-    const inTurn = (/** @type {Bucket} */ bucket) => {
-      const usage = last.then(() => ask("files/usage", { bucket: bucket.name, key: "" }, signal));
-      last = usage.catch(() => null);
-      return usage;
-    };
-    const cards = all.map((bucket) => later(async () => usageCard(bucket, await inTurn(bucket))));
-    return all.length ? cards : h("p", "card none", "Nothing yet.");
+  const space = later(async () => {
+    const { store, promise, yours } = await ask("usage", {}, signal);
+    if (!yours) return null;
+    const { total, buckets } = yours;
+    const kept = total.kept_bytes > 0 && hint(`Deleted and replaced files take ${size(total.kept_bytes)} beside this.`);
+    const vote = p(button("Propose another quota", () => changeQuota(store), "link"));
+    const own = gauge(
+      total.used_bytes,
+      store.quota_bytes,
+      total.estimated ? "used, roughly" : "used",
+      kept,
+      hint(promise),
+      vote,
+    );
+    const all = store.known ? gauge(store.used_bytes, store.room_bytes, "used", hint(store.text)) : hint(store.text);
+    const cards = buckets.map((bucket) => usageCard(bucket, signal));
+    return [
+      h("div", "pair", section("Your quota", own), section("The whole cooperative", all)),
+      section("What uses it", cards.some(Boolean) ? cards : h("p", "card none", "Nothing yet.")),
+    ];
   });
-  const kept = hint("Deleted and replaced files are kept for 30 days beside this, up to as much again.");
-  const total = h("div", "stack");
+  const needs = h("div", "stack");
   const health = later(async () => {
     const report = await statusReport(signal);
-    if (report.data) total.replaceChildren(gauge(report.data.used_bytes, report.data.quota_bytes, "used"), kept);
-    return findings(report);
+    showNeeds(report.needs.list);
+    fill(needs, needsOf(report));
+    return findings(report, "votes", "share", "store");
   });
-  return h(
-    "div",
-    "screen",
-    heading("Space"),
-    total,
-    section("What uses it", buckets),
-    section("How things are", health),
-  );
+  return h("div", "screen", heading("Space"), needs, space, section("How things are", health));
 }
 
-/** @type {(bucket: Bucket, usage: Usage) => Child} */
-function usageCard({ name, shared }, { files, bytes, largest, unfinished }) {
-  if (shared && files === 0) return null;
+/** @type {(bucket: BucketUse, signal: AbortSignal) => Child} */
+function usageCard(bucket, signal) {
+  const { name, shared, deleted, failure, estimated, objects, bytes } = bucket;
+  if (shared && objects === 0 && !failure) return null;
   const own = { [thumbnailBucket]: "Thumbnails of your photos", [backupBucket]: "Backups of your computers" }[name];
-  const title = own ?? [shared && "Your files in ", named(titleOf(name))];
+  const title = isKeyroutes(name) ? own : [shared && "Your files in ", named(titleOf(name)), deleted && " (deleted)"];
+  if (failure) return h("div", "card padded stack", h("strong", "", title), problem(failure));
   const open = button("Open", () =>
     go(name === backupBucket ? { screen: "backup" } : { screen: "files", bucket: name }),
   );
-  const tool = name === thumbnailBucket ? files > 0 && button("Remove them", () => removeThumbnails(name)) : open;
-  const about = h("div", "about", h("strong", "", title), hint(`${size(bytes)} in ${count(files, "file")}`));
-  const parts = largest.map((part) => {
-    const bar = h("progress", { max: bytes, value: part.bytes, ariaHidden: "true" });
-    return h("div", "part", named(part.name), bar, h("span", "hint", size(part.bytes)));
-  });
-  const more =
-    unfinished > 0 && hint(`Not counted: ${count(unfinished, "unfinished upload")}, which end within a week.`);
-  return h("div", "card padded stack", h("div", "question", about, tool), !isKeyroutes(name) && parts, more);
+  const tool = name === thumbnailBucket ? objects > 0 && button("Remove them", () => removeThumbnails(name)) : open;
+  const amounts = [
+    `${estimated ? "About " : ""}${size(bytes)} in ${count(objects, "file")}`,
+    bucket.versions_bytes > 0 && `${size(bucket.versions_bytes)} in old versions`,
+    bucket.unfinished_bytes > 0 && `${size(bucket.unfinished_bytes)} in unfinished uploads, which end within a week`,
+    bucket.kept_bytes > 0 && `${size(bucket.kept_bytes)} kept for undo, for 30 days`,
+  ];
+  const about = h("div", "about", h("strong", "", title), hint(amounts.filter(Boolean).join(" · ")));
+  const parts = !isKeyroutes(name) && bytes > 0 && largestParts(bucket, signal);
+  return h("div", "card padded stack", h("div", "question", about, !deleted && tool), parts);
+}
+
+/** Each lists a whole bucket, so they take turns.
+ * @type {Promise<unknown>} */
+let lastListing = Promise.resolve();
+
+/** A large bucket is listed only if the member asks.
+ * @type {(bucket: BucketUse, signal: AbortSignal) => HTMLElement} */
+function largestParts({ name, estimated }, signal) {
+  const load = async () => {
+    const listing = lastListing.then(() => ask("files/usage", { bucket: name, key: "" }, signal));
+    lastListing = listing.catch(() => null);
+    const { bytes, largest } = await listing;
+    return largest.map((part) => {
+      const bar = h("progress", { max: bytes, value: part.bytes, ariaHidden: "true" });
+      return h("div", "part", named(part.name), bar, h("span", "hint", size(part.bytes)));
+    });
+  };
+  if (!estimated) return later(load);
+  const parts = h("div", "");
+  fill(
+    parts,
+    button("Find what is largest", () => fill(parts, later(load)), "link"),
+  );
+  return parts;
 }
 
 /** @type {(bucket: string) => Promise<void>} */
@@ -91,7 +127,11 @@ export function laptopScreen({ member = "", trouble }, signal) {
   const health = later(async () => {
     const report = await statusReport(signal);
     const { disk } = report.self;
-    return [disk && gauge(disk.used_bytes, disk.offered_bytes, "holds members' files"), findings(report)];
+    return [
+      disk && gauge(disk.used_bytes, disk.offered_bytes, "holds members' files"),
+      needsOf(report),
+      findings(report, "votes"),
+    ];
   });
   return sheet(
     "This laptop is donated",

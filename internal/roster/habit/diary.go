@@ -27,11 +27,16 @@ type Diary struct {
 	Away   Days    `json:"away"`   // of late, in breaks that do not yet add up to a sleep
 	Lapses float64 `json:"lapses"`
 	Night  Days    `json:"night"` // that is left, in which a further sleep is no further lapse
+	// Promised says that the laptop is set to stay awake. After a sleep all the same, Broken is for how long its keeper
+	// is still to be told.
+	Promised bool `json:"promised,omitempty"`
+	Broken   Days `json:"broken,omitempty"`
 }
 
 // Awake notes a time for which the laptop has run.
 func (d *Diary) Awake(time Days) {
 	d.Streak += time
+	d.Broken = max(d.Broken-time, 0)
 	d.Night = max(d.Night-time, 0)
 	d.Away = max(d.Away-time*excused, 0)
 	switch {
@@ -50,6 +55,9 @@ func (d *Diary) Absent(time Days) {
 	d.Away += time
 	if d.Away < excused {
 		return
+	}
+	if d.Promised {
+		d.Broken = threeNights
 	}
 	d.Streak = 0
 	d.Common = 0

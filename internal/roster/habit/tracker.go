@@ -70,6 +70,22 @@ func (t *Tracker) Tell(told bool) {
 	wake.Signal(t.changed)
 }
 
+// Promise says whether the laptop is set to stay awake. Unlike with Tell, the system may not have agreed.
+func (t *Tracker) Promise(promised bool) {
+	t.mu.Lock()
+	defer t.mu.Unlock()
+	t.diary.Promised = promised
+	if !promised {
+		t.diary.Broken = 0
+	}
+}
+
+// Overslept reports whether the laptop has lately slept or been off, although it is set to stay awake.
+func (t *Tracker) Overslept() bool {
+	diary, _ := t.look()
+	return diary.Broken > 0
+}
+
 // SetOthersSleep says whether the cooperative has laptops that sleep. Only such nights count towards being steady.
 func (t *Tracker) SetOthersSleep(sleep bool) {
 	t.mu.Lock()

@@ -200,10 +200,15 @@ func (s *State) Cast(device identity.Secret, stance statement.Stance, motions ..
 	return statements, nil
 }
 
+// MayVote reports whether a member's vote for a motion would count.
+func (s *State) MayVote(member identity.Key, m *statement.Motion) bool {
+	isHeir := m.Transfer != nil && m.Transfer.Heir == member
+	return s.settled.isMember(member) && (s.settled.isSenior(member) || isHeir || !s.forSeniors(m))
+}
+
 func (s *State) ballotFor(member identity.Key, stance statement.Stance, m *statement.Motion, spending map[class]int) (statement.Ballot, error) {
 	b, class, senior := statement.Ballot{Motion: m.ID(), Stance: stance}, s.classOf(m), s.settled.isSenior(member)
-	isHeir := m.Transfer != nil && m.Transfer.Heir == member
-	if !senior && (stance == statement.Against || s.forSeniors(m) && !isHeir) {
+	if !senior && (stance == statement.Against || !s.MayVote(member, m)) {
 		return b, errors.New("that is for the senior members, whom `keyroute members` marks: founders, keepers of homes, and those " +
 			"whose admission was settled by hand")
 	}

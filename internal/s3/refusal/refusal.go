@@ -60,7 +60,7 @@ var (
 	ClientGone      = &Error{499, "ClientClosedRequest", "the client went away"}
 	NotImplemented  = &Error{501, "NotImplemented", ""}
 	SlowDown        = &Error{503, "SlowDown", ""}
-	Overdue         = &Error{503, "ServiceUnavailable", "the cooperative's hosts did not answer in time"}
+	Overdue         = &Error{503, "ServiceUnavailable", "the cooperative's laptops did not answer in time"}
 )
 
 var storeErrors = []struct {

@@ -32,7 +32,7 @@ function showData(data) {
   const [verdict] = data.text.match(/^[^.:]*/);
   byId("data").className = `answer ${data.level}`;
   byId("verdict").textContent = verdict;
-  byId("data").querySelector(".text").textContent = data.text.slice(verdict.length + 2).replace(/^./, (first) => first.toUpperCase());
+  say(byId("data").querySelector(".text"), data.text.slice(verdict.length + 2).replace(/^./, (first) => first.toUpperCase()));
   byId("waiting").replaceChildren();
   for (const waiting of data.waiting ?? []) add(byId("waiting"), "li", {}, `${waiting.object} waits for ${waiting.laptops.join(", ")}`);
   const used = data.used_bytes ?? data.bytes;
@@ -40,12 +40,25 @@ function showData(data) {
   byId("quota").querySelector("span").textContent = `${size(used)} of your quota of ${size(data.quota_bytes)}`;
 }
 
-function showAnswers(answers) {
+// The node marks commands with backticks.
+function say(element, text) {
+  element.replaceChildren();
+  text.split("`").forEach((part, i) => (i % 2 ? add(element, "code", {}, part) : element.append(part)));
+}
+
+function addCard(parent, title, { level, text }) {
+  const card = add(parent, "section", { class: `answer ${level}` });
+  add(card, "h2", {}, title);
+  say(add(card, "p"), text);
+  return card;
+}
+
+function showAnswers({ answers, needs }) {
+  byId("needs").replaceChildren();
+  for (const need of needs.list) addCard(byId("needs"), need.title, need);
   byId("answers").replaceChildren();
-  for (const { id, question, level, text } of answers) {
-    const card = add(byId("answers"), "section", { id, class: `answer ${level}` });
-    add(card, "h2", {}, question);
-    add(card, "p", {}, text);
+  for (const answer of answers.filter(({ text }) => !needs.list.some((need) => need.text === text))) {
+    addCard(byId("answers"), answer.question, answer).id = answer.id;
   }
 }
 
@@ -87,7 +100,8 @@ function show(report) {
   byId("device").textContent = facts.filter(Boolean).join(" · ");
   byId("time").textContent = `Checked at ${new Date(report.time).toLocaleTimeString()}`;
   showData(report.data);
-  showAnswers(report.answers);
+  byId("quota").hidden = !report.answers.some(({ id }) => id === "room"); // the buckets could not be counted
+  showAnswers(report);
   showHomes((latest = report));
   document.querySelector("main").hidden = false;
 }
@@ -119,7 +133,7 @@ async function refresh() {
     problem = error.message;
     if (document.querySelector("main").hidden) byId("time").textContent = "";
   }
-  byId("problem").textContent = problem;
+  say(byId("problem"), problem);
   byId("problem").hidden = !problem;
   document.querySelector("main").classList.toggle("stale", Boolean(problem));
   byId("again").disabled = false;

@@ -1,0 +1,49 @@
+package node
+
+import (
+	"context"
+	"encoding/json"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/status"
+	"keyroute.example/keyroute/internal/wake"
+)
+
+const (
+	fillingsFile = "fillings.json"
+	outlookEvery = time.Minute
+)
+
+// keepOutlook notes how fast a laptop fills, and whether it is set to stay awake. That takes its disk, and so is done
+// apart from the calls that ask, which a stalled disk must not hold up.
+func (n *Node) keepOutlook(ctx context.Context) error {
+	path := filepath.Join(n.Dir, fillingsFile)
+	var fillings status.Fillings
+	data, _ := os.ReadFile(path)
+	if json.Unmarshal(data, &fillings) != nil {
+		fillings = nil
+	}
+	settings := n.Config
+	for wait := time.Duration(0); wake.After(ctx, wait); wait = outlookEvery {
+		h := n.Host()
+		if h == nil || h.Store.Health().Fault() != nil {
+			continue
+		}
+		settings = n.settingsOr(settings)
+		n.habits.Promise(settings.Sleep == config.SleepNever)
+		now := status.Filling{Time: n.Now().Round(0), Bytes: h.Store.Usage().Bytes}
+		next := fillings.With(now)
+		n.growth.Store(next.Growth(now))
+		if !slices.Equal(next, fillings) {
+			data, _ = json.Marshal(next)
+			_ = safefile.Write(path, data, 0o600) // the forecast then rests on fewer days
+		}
+		fillings = next
+	}
+	return nil
+}

@@ -1,0 +1,55 @@
+// What waits for the member to act.
+
+import { fill, h, hint, named, p, sentence } from "./dom.js";
+import { ask } from "./node.js";
+import { pause } from "./places.js";
+
+/** Seconds between questions, each of which has the node ask the member's laptops. */
+const every = 60;
+
+/** Trouble shows above every screen. Anything less is a mark on the screen that deals with it. */
+export const needsBanner = h("div", "trouble stack");
+
+/** @type {(level: Answer["level"], title: string, text: string) => HTMLElement} */
+export function finding(level, title, text) {
+  return h("li", "row", h("span", `light is-${level}`), h("div", "about", p(named(title)), hint(sentence(text))));
+}
+
+/** @type {(needs: Need[]) => HTMLElement} */
+export const needsList = (needs) =>
+  h(
+    "ul",
+    "card rows",
+    needs.map(({ level, title, text }) => finding(level, title, text)),
+  );
+
+let shown = "";
+
+/** @type {(needs: Need[]) => void} */
+export function showNeeds(needs) {
+  document.body.classList.toggle(
+    "votes-wait",
+    needs.some(({ kind }) => kind === "vote"),
+  );
+  document.body.classList.toggle(
+    "more-waits",
+    needs.some(({ kind }) => kind !== "vote"),
+  );
+  // The page has the device's membership from its stage, and sooner.
+  const grave = needs.filter(({ kind, level }) => level === "trouble" && kind !== "membership");
+  if (JSON.stringify(grave) === shown) return; // or one that has been opened would close
+  shown = JSON.stringify(grave);
+  fill(
+    needsBanner,
+    grave.map(({ title, text }) => h("details", "problem", h("summary", "", named(title)), p(sentence(text)))),
+  );
+}
+
+/** @type {(signal: AbortSignal) => Promise<void>} */
+export async function followNeeds(signal) {
+  while (!signal.aborted) {
+    const needs = document.hidden ? undefined : await ask("needs", {}, signal).catch(() => undefined);
+    if (needs) showNeeds(needs.list);
+    await pause(every, signal);
+  }
+}

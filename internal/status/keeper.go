@@ -1,0 +1,157 @@
+package status
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"strings"
+	"time"
+
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/ledger"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+var laptopKinds = []Kind{MissingLaptop, FailingDisk, SleptLaptop, WaitingLaptop}
+
+// ownLaptops lists those that this device's member keeps, with any that the roster has given up as abandoned.
+func (s *Service) ownLaptops(state *ledger.State) []ledger.Enrolled {
+	member, _ := state.Owner(s.cfg.Endpoint.Self())
+	return slices.DeleteFunc(state.DevicesOf(member), func(d ledger.Enrolled) bool {
+		return !d.IsHost() || d.Revoked || d.Drained || !d.Admitted && !d.Abandoned
+	})
+}
+
+// askOwnLaptops also asks a few other laptops what they know of one that is silent.
+func (s *Service) askOwnLaptops(ctx context.Context, state *ledger.State) ([]Home, map[identity.Key]reply) {
+	var own []roster.Device
+	for _, laptop := range s.ownLaptops(state) {
+		if laptop.Admitted {
+			own = append(own, laptop.Device)
+		}
+	}
+	if len(own) == 0 {
+		return nil, nil
+	}
+	heard, _ := s.survey(ctx, own)
+	if len(heard) == len(own) {
+		return listHomes(state, heard, nil), heard
+	}
+	others := slices.DeleteFunc(slices.Clone(state.Hosts()), func(d roster.Device) bool { return d.Member == own[0].Member })
+	witnesses, _ := s.survey(ctx, s.drawAwake(others, seenAsked))
+	maps.Copy(heard, witnesses)
+	homes := listHomes(state, heard, nil)
+	noteProtocols(homes, s.OtherProtocols(ctx, own))
+	s.noteLastSeen(ctx, homes, heard)
+	return homes, heard
+}
+
+// drawAwake picks at random among the hosts that seem to be awake.
+func (s *Service) drawAwake(hosts []roster.Device, most int) []roster.Device {
+	awake := slices.DeleteFunc(slices.Clone(hosts), func(d roster.Device) bool {
+		return s.cfg.Endpoint.Health().Doubted(d.Key)
+	})
+	rand.Shuffle(len(awake), func(i, j int) { awake[i], awake[j] = awake[j], awake[i] })
+	return awake[:min(len(awake), most)]
+}
+
+func (s *Service) addLaptopNeeds(needs *Needs, state *ledger.State, homes []Home, heard map[identity.Key]reply) {
+	surveyed := map[identity.Key]Laptop{}
+	for _, home := range homes {
+		for _, laptop := range home.Laptops {
+			surveyed[laptop.Key] = laptop
+		}
+	}
+	others := maps.Clone(heard)
+	delete(others, s.cfg.Endpoint.Self())
+	k := keeper{
+		needs: needs, self: s.cfg.Endpoint.Self(), now: s.cfg.Now(),
+		missingAfter: s.cfg.MissingAfter, cutOff: len(others) == 0,
+	}
+	for _, own := range s.ownLaptops(state) {
+		laptop := surveyed[own.Key]
+		if own.Abandoned {
+			laptop = Laptop{Key: own.Key, Name: own.Name, Gone: true}
+		}
+		if laptop.Awake {
+			k.judgeAwake(laptop, heard[own.Key].Work)
+		} else {
+			k.judgeSilent(laptop)
+		}
+	}
+	if k.inDoubt {
+		needs.Unknown = append(needs.Unknown, laptopKinds...)
+	}
+}
+
+// keeper judges a member's own laptops.
+type keeper struct {
+	needs        *Needs
+	self         identity.Key
+	now          time.Time
+	missingAfter time.Duration
+	cutOff       bool // no other laptop has answered, so the silence may be this device's own
+	inDoubt      bool // a laptop may only be asleep, and could not say how it is
+}
+
+func (k *keeper) tell(kind Kind, level Level, l Laptop, title, text string) {
+	if l.Key != k.self {
+		text = strings.Replace(text, "This laptop", "That laptop", 1)
+	}
+	k.needs.add(kind, fmt.Sprintf(title, l.Name), Answer{level, text}, l.Key.String())
+}
+
+// revokeCommand names the laptop by its key. A name could mean something to the shell that the command is pasted into.
+func revokeCommand(l Laptop) string { return "`keyroute device revoke " + l.Key.Short() + "`" }
+
+func (k *keeper) judgeSilent(l Laptop) {
+	advice := "Check that it is switched on and online, and that Keyroute runs on it. If it is gone for good, run " +
+		revokeCommand(l) + "."
+	silence := k.now.Sub(l.LastSeen)
+	switch {
+	case l.Protocol != 0 && l.Protocol < rpc.Protocol:
+		k.tell(WaitingLaptop, Trouble, l, "Your laptop %s needs an upgrade",
+			"It runs an older Keyroute, and exchanges no data with this device until you upgrade it.")
+	case l.Protocol != 0:
+		k.inDoubt = true
+	case l.Fault != "":
+		k.tell(FailingDisk, Trouble, l, "The disk of your laptop %s is failing",
+			"The laptop said so, and then fell silent. Replace the disk, or run "+revokeCommand(l)+".")
+	case l.Gone:
+		k.tell(MissingLaptop, Trouble, l, "Your laptop %s is missing",
+			"It has been away for so long that the others have given it up. "+advice)
+	case !k.cutOff && !l.LastSeen.IsZero() && silence >= k.missingAfter:
+		k.tell(MissingLaptop, Trouble, l, "Your laptop %s is missing",
+			"Nobody has heard from it for "+roughly(int64(silence/time.Second))+". "+advice)
+	default:
+		k.inDoubt = true
+	}
+}
+
+func (k *keeper) judgeAwake(l Laptop, work Work) {
+	const failing = "The disk of your laptop %s is failing"
+	switch {
+	case l.NoRoom:
+		k.tell(FailingDisk, Trouble, l, "The disk of your laptop %s is full", l.sickness().Text)
+	case l.Fault != "":
+		k.tell(FailingDisk, Trouble, l, failing, l.sickness().Text)
+	case l.Unseen != "":
+		k.tell(FailingDisk, Trouble, l, "Your laptop %s is missing a disk", l.blindness().Text)
+	case l.Doubted:
+		k.tell(FailingDisk, Trouble, l, failing,
+			"Other laptops have found that it cannot read data which it should hold. Check the disk, or replace it.")
+	}
+	if work.NeedsWord {
+		k.tell(WaitingLaptop, Trouble, l, "Buckets wait for your laptop %s",
+			"It restarted while another was away. To go on with no loss, run `keyroute rescue resume` on it.")
+	}
+	if work.Overslept {
+		k.tell(SleptLaptop, Notice, l, "Your laptop %s did not stay awake",
+			"It is set to stay awake, and members count on it at night, but it has lately slept or been off for hours. "+
+				"Check that it is on mains, and that closing its lid does not put it to sleep. "+
+				"Or run `keyroute host --no-stay-awake` on it.")
+	}
+}
