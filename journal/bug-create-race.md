@@ -9,3 +9,8 @@
 **Test.** `TestOfTwoDevicesThatRaceOneMakesTheBucket` fails on 0.3 and passes now.
 
 **Cost.** One more round for a device that loses such a race.
+
+## The test, once policies were updates
+
+It failed 3 runs in 120. A bar that lasts two seconds ends the epoch, and the test's network refused the copies that this needs. With those let through, 4 runs in 400 ended an epoch, and passed.
+One of the 400 then saw the policy's stamp rise after the race. In 2 of 512 more runs that recurred, and each time it was the winner's own policy, sent again under a later stamp. So the test now compares the write's id.
