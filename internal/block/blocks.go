@@ -71,6 +71,9 @@ type Blocks interface {
 	// NewPrivateUpload is NewUpload for a bucket that only its owner uses. Its large objects share few volumes, so that
 	// they can all be read together while laptops sleep.
 	NewPrivateUpload(ctx context.Context, partition uint16, key UploadKey, affinity UploadID, size int64) Upload
+	// Clone returns once two homes that hold the twin's source have fsynced the twin. It moves no data, and fails if
+	// they cannot. The twin may then be put like any other block.
+	Clone(ctx context.Context, twin Twin) error
 	// Read fetches part of a block from any copy or cache. The caller does not change the result.
 	Read(ctx context.Context, read Read) ([]byte, error)
 	// Asleep reports whether some of a volume's required hosts seem to be away, and whether all do. It is only a hint.

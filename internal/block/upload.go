@@ -51,11 +51,14 @@ func (id UploadID) For(writer identity.Key) UploadID {
 
 // Sign makes a block of this upload from data, which it keeps. ref must have the upload's ID.
 func (k UploadKey) Sign(writer identity.Secret, ref Ref, generation uint64, data []byte) Block {
-	h := newHeader(writer.Key(), ref, generation, data)
+	return Block{Header: k.sign(writer, newHeader(writer.Key(), ref, generation, data)), Data: data}
+}
+
+func (k UploadKey) sign(writer identity.Secret, h Header) Header {
 	h.UploadKey = k.secret.Key()
 	h.UploadSignature = k.secret.Sign(uploadPurpose, h.appendBody(nil))
 	h.Signature = writer.Sign(headerPurpose, h.statement())
-	return Block{Header: h, Data: data}
+	return h
 }
 
 // Final reports whether the block was signed with its upload's own key. Those of releases up to 0.4 were not.

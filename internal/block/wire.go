@@ -152,7 +152,7 @@ const (
 	MakeSecond             // before answering, get receipts from two homes, trying them in turn
 )
 
-// StoreRequest is followed by the block's data, except in a confirm.
+// StoreRequest is followed by the block's data, except in a confirm or a clone.
 type StoreRequest struct {
 	Header Header         `cbor:"1,keyasint"`
 	Nonce  Nonce          `cbor:"2,keyasint"`
@@ -162,6 +162,8 @@ type StoreRequest struct {
 	Total int64 `cbor:"5,keyasint,omitempty"`
 	// Doubted is those of Pass that have lately failed the writer. They are tried last, however good their paths.
 	Doubted []identity.Key `cbor:"6,keyasint,omitempty"`
+	// Source, in a clone, is the block of the same volume whose data is to be stored.
+	Source *ID `cbor:"12,keyasint,omitempty"`
 }
 
 // StoreReply has the answering host's receipt, or for MakeSecond those that it could get.

@@ -28,6 +28,15 @@ func (b *Bucket) SeemsPrivate() bool {
 	return b.IsOwn() && (p == nil || len(p.grants) == 0)
 }
 
+// PrivateAt reports whether only this member uses the bucket, under the policy that came with a record.
+func (b *Bucket) PrivateAt(ctx context.Context, read *Record) (bool, error) {
+	if !b.IsOwn() {
+		return false, nil
+	}
+	p, err := b.existing(ctx, read.Lookup.Policy)
+	return err == nil && len(p.grants) == 0, err
+}
+
 // SeemsWritable reports whether earlier requests have seen that this member may write, and in which generation.
 func (b *Bucket) SeemsWritable() bool {
 	p := b.policy.Load()

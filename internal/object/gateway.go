@@ -59,6 +59,7 @@ type transfers struct {
 
 	member  identity.Key
 	spare   *semaphore.Weighted
+	clones  *semaphore.Weighted
 	players *players
 	filings *filings
 	turns   turns
@@ -84,6 +85,7 @@ func New(cfg Config) *Gateway {
 		UploadExpiry: cfg.UploadExpiry,
 		member:       cfg.Member.Key(),
 		spare:        semaphore.NewWeighted(spareBlocks),
+		clones:       semaphore.NewWeighted(cloneCalls),
 		filings:      newFilings(),
 		players:      newPlayers(),
 		guesses:      newGuesses(),

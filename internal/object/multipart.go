@@ -184,9 +184,12 @@ func join(wanted []Part, records []*found) (*joined, error) {
 		j.parts = append(j.parts, part)
 		sums.Write(record.Summary.MD5[:])
 		j.Summary.Size += part.Size
-		j.Detail.Segments = append(j.Detail.Segments, record.Detail.Segments[0])
+		segment := record.Detail.Segments[0]
+		segment.MD5 = record.Summary.MD5
+		j.Detail.Segments = append(j.Detail.Segments, segment)
 		j.generation = min(j.generation, record.Lookup.Generation)
 	}
+	j.Detail.Segments = format.Trimmed(j.Detail.Segments)
 	j.Summary.Guest = records[0].Summary.Guest
 	j.Summary.MD5, j.Summary.Parts = [16]byte(sums.Sum(nil)), uint16(len(j.parts))
 	return j, nil

@@ -51,40 +51,6 @@ func (g *Gateway) Put(ctx context.Context, bucketName, key string, attributes At
 	return public(c.Summary, key), err
 }
 
-// Copy shares the source's blocks inside a bucket. Between buckets it moves the bytes, as blocks belong
-// to one partition of the index.
-func (g *Gateway) Copy(ctx context.Context, source Object, bucketName, key string, attributes Attributes) (Summary, error) {
-	b, err := g.open(ctx, bucketName)
-	if err != nil {
-		return Summary{}, err
-	}
-	from := source.stored
-	if from.in.ID != b.ID || from.loose {
-		body, stop := source.Body(ctx, 0, source.Size)
-		defer stop()
-		// Its read may be refused. If its write could be too, it might use up a client's attempts.
-		c, err := b.write(ctx, write{name: format.KindObject + key, copies: true, attributes: attributes, body: body})
-		return public(c.Summary, key), err
-	}
-	c := format.Content{Summary: from.Summary, Detail: format.Detail{Attributes: attributes, Segments: from.Detail.Segments}}
-	c.Summary.Label = format.Label{}
-	if format.KindObject+key == from.Summary.Name {
-		b.g = g.onlyIf(source.isCurrent)
-	}
-	stored, err := b.commit(ctx, change{
-		name: format.KindObject + key, content: c, generation: from.Lookup.Generation, copies: true,
-	})
-	return public(stored, key), err
-}
-
-// isCurrent is the Condition of a copy onto itself, which must not bring back contents that have been replaced.
-func (o Object) isCurrent(current *Object) error {
-	if current == nil || current.stored.ID() != o.stored.ID() || !current.stored.Repeats(o.stored.Content) {
-		return ErrChanged
-	}
-	return nil
-}
-
 // Delete removes an object.
 func (g *Gateway) Delete(ctx context.Context, bucketName, key string) error {
 	_, err := g.Remove(ctx, bucketName, key)

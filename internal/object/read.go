@@ -46,7 +46,8 @@ func pieceOf(s format.Segment, partition uint16, offset, length int64) piece {
 	size := int(min(s.Size-seq*format.PlainBlock, format.PlainBlock))
 	from := int(offset % format.PlainBlock)
 	keep := int(min(length, int64(size-from)))
-	p := piece{cipher: seal.NewContent(s.Key), firstChunk: seq * format.ChunksPerBlock, skip: from % seal.PlainChunk, keep: keep}
+	p := piece{skip: from % seal.PlainChunk, keep: keep}
+	p.cipher, p.firstChunk = s.Cipher(uint32(seq))
 	p.read = block.Read{
 		Block:     block.ID{Partition: partition, Upload: s.Upload, Seq: uint32(seq)},
 		Volume:    s.Volume(uint32(seq)),

@@ -105,6 +105,14 @@ type Body struct {
 	Finish func(md5 [16]byte) (Attributes, error)
 }
 
+// Range is what a part is copied from.
+type Range struct {
+	Of             Object // a version that Stat returned
+	Offset, Length int64
+	// Checksums is given the attributes of the part's upload, and returns those of the part.
+	Checksums func(upload Attributes) (Attributes, error)
+}
+
 // Query selects a page of a listing.
 type Query = listing.Query
 
@@ -172,6 +180,9 @@ type Store interface {
 
 	CreateUpload(ctx context.Context, bucket, key string, attributes Attributes) (id string, err error)
 	PutPart(ctx context.Context, bucket, key, id string, number int, body Body) (Part, error)
+	// CopyPart is PutPart for a range whose bytes need not be sent again. If they must be, it does nothing, and
+	// returns false.
+	CopyPart(ctx context.Context, bucket, key, id string, number int, source Range) (_ Part, copied bool, _ error)
 	// Parts returns an upload and the first of its parts whose numbers are above after, in order.
 	Parts(ctx context.Context, bucket, key, id string, after, most int) (Upload, []Part, error)
 	// Uploads returns all unfinished uploads under a prefix, by key and then by start.

@@ -3,7 +3,6 @@ package object
 import (
 	"cmp"
 	"context"
-	"crypto/md5"
 	"errors"
 	"fmt"
 	"io"
@@ -59,7 +58,8 @@ func (b *objects) write(ctx context.Context, w write) (_ format.Content, err err
 	began := b.g.Now().Add(-b.g.Caller.Place.Age())
 	key := block.NewUploadKey(b.g.Device)
 	s := format.Segment{Upload: key.ID, Key: seal.NewKey(), Size: w.body.Size}
-	u := &writing{in: b, write: w, segment: s, uploadKey: key, abandon: cancel}
+	s.Stretched = s.Size > format.Stretch
+	u := &writing{in: b, write: w, segment: s, uploadKey: key, digests: newDigester(), abandon: cancel}
 	if err := u.begin(ctx); err != nil {
 		return format.Content{}, err
 	}
@@ -77,7 +77,7 @@ func (b *objects) write(ctx context.Context, w write) (_ format.Content, err err
 			return format.Content{}, err
 		}
 	}
-	u.content.Detail.Segments = []format.Segment{u.segment}
+	u.content.Detail.Segments = u.digests.describe(u.segment)
 	if w.upload == "" {
 		u.content.Summary, err = b.commit(ctx, change{
 			name: w.name, content: u.content, generation: u.generation, began: began, slot: u.slot, ahead: u.ahead,
@@ -97,6 +97,7 @@ type writing struct {
 	abandon func()
 
 	segment    format.Segment
+	digests    *digester
 	uploadKey  block.UploadKey
 	blocks     block.Upload // nil for an empty body
 	generation uint64       // that the blocks are stored under
@@ -215,19 +216,16 @@ func (u *writing) reserve(ctx context.Context) (err error) {
 func (u *writing) storeBlocks(ctx context.Context) error {
 	s := &u.segment
 	ahead := newWindow(ctx, u.in.g.spare, writeAhead, writeCost, func(run format.VolumeRun) error {
-		if len(s.Volumes) == 0 || s.Volumes[len(s.Volumes)-1].Volume != run.Volume {
-			s.Volumes = append(s.Volumes, run)
-		}
+		s.Place(run.First, run.Volume)
 		return nil
 	})
 	defer ahead.close()
-	cipher, sum := seal.NewContent(s.Key), md5.New()
-	body := io.TeeReader(u.body.Reader, sum)
+	body := io.TeeReader(u.body.Reader, u.digests)
 	for seq, left := uint32(0), s.Size; left > 0; seq, left = seq+1, left-format.PlainBlock {
 		if err := ahead.reserve(); err != nil {
 			return err
 		}
-		data, size, err := sealBlock(cipher, seq, body, int(min(left, format.PlainBlock)))
+		data, size, err := sealBlock(*s, seq, body, int(min(left, format.PlainBlock)))
 		if u.body.AtMost && errors.Is(err, io.ErrUnexpectedEOF) { // the read below tells an end from a failure
 			s.Size -= left - size
 			left = size
@@ -248,7 +246,7 @@ func (u *writing) storeBlocks(ctx context.Context) error {
 	if n, err := io.ReadFull(body, make([]byte, 1)); n > 0 || !errors.Is(err, io.EOF) {
 		return fmt.Errorf("reading the body: %w", cmp.Or(err, errors.New("it is longer than declared")))
 	}
-	if err := u.endBody(ctx, [16]byte(sum.Sum(nil))); err != nil {
+	if err := u.endBody(ctx, u.digests.sum()); err != nil {
 		return err
 	}
 	return ahead.finish()
@@ -289,9 +287,10 @@ func (u *writing) storeAgain(ctx context.Context, generation uint64) error {
 }
 
 // sealBlock reads and seals up to most bytes. If the body ends sooner, it returns them with io.ErrUnexpectedEOF.
-func sealBlock(cipher seal.Content, seq uint32, body io.Reader, most int) (data []byte, size int64, err error) {
+func sealBlock(s format.Segment, seq uint32, body io.Reader, most int) (data []byte, size int64, err error) {
 	data = make([]byte, seal.SealedSize(most))
-	for i, rest := int64(seq)*format.ChunksPerBlock, data; len(rest) > 0 && err == nil; i++ {
+	cipher, firstChunk := s.Cipher(seq)
+	for i, rest := firstChunk, data; len(rest) > 0 && err == nil; i++ {
 		var n int
 		n, err = io.ReadFull(body, rest[:min(len(rest), seal.SealedChunk)-seal.Overhead])
 		if n > 0 {

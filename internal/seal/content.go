@@ -21,6 +21,11 @@ func NewKey() (key Key) {
 	return key
 }
 
+// Stretch is the content key of one stretch of an upload that has this key. It gives away none of the others.
+func (k Key) Stretch(number uint32) Key {
+	return k.derive("stretch", binary.BigEndian.AppendUint32(nil, number))
+}
+
 // SealedSize is the length of the ciphertext of size bytes.
 func SealedSize(size int) int { return size + (size+PlainChunk-1)/PlainChunk*Overhead }
 

@@ -30,6 +30,7 @@ type Hosts struct {
 	indexErr error
 	blockErr error
 
+	twins      sync.Map // the volumes of cloned blocks
 	prefetched []uint32
 }
 
@@ -259,6 +260,25 @@ func (h holders) NewPrivateUpload(ctx context.Context, partition uint16, key blo
 	return h.NewUpload(ctx, partition, key, affinity, size)
 }
 
+func (h holders) Clone(_ context.Context, twin block.Twin) error {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	data, held := h.blocks[twin.Source.ID]
+	if !held || h.blockErr != nil || twin.Source.Volume != h.volumeOf(twin.Source.ID) {
+		return block.ErrNotHeld
+	}
+	h.blocks[twin.ID] = slices.Clone(data)
+	h.twins.Store(twin.ID, twin.Source.Volume)
+	return nil
+}
+
+func (h holders) volumeOf(id block.ID) block.Volume {
+	if volume, isTwin := h.twins.Load(id); isTwin {
+		return volume.(block.Volume)
+	}
+	return block.Volume(id.Seq / 3)
+}
+
 func (upload) TakeTurns(*admit.Request) {}
 
 func (upload) Admit(context.Context) error { return nil }
@@ -283,7 +303,7 @@ func (h holders) Read(_ context.Context, read block.Read) ([]byte, error) {
 	if h.blockErr != nil {
 		return nil, h.blockErr
 	}
-	if len(data) != read.BlockSize || read.Volume != block.Volume(read.Block.Seq/3) {
+	if len(data) != read.BlockSize || read.Volume != h.volumeOf(read.Block) {
 		return nil, block.ErrMissing
 	}
 	data = data[read.Offset : read.Offset+read.Length]

@@ -1,0 +1,138 @@
+package write
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/contact"
+	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/placement"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
+	"keyroute.example/keyroute/mesh/pace"
+)
+
+const (
+	// clonePatience is how long a block waits for two holders, whose disks may have a queue of others.
+	clonePatience = 15 * time.Second
+	// lastClonePatience is how much longer it waits for the third. To fetch the block would take that one longer.
+	lastClonePatience = 2 * time.Second
+)
+
+var errFewHolders = errors.New("fewer than two homes that have the block can store it again")
+
+// cloning is one block that is being cloned.
+type cloning struct {
+	*Writer
+	holders []identity.Key // of its volume, and so in distinct homes
+	request block.StoreRequest
+}
+
+// Clone implements Blocks.
+//
+// Each holder checks the new header against its own copy, and signs a receipt only if they fit. So a false header can
+// make a clone fail, but two receipts say as much as they do for a block that was sent.
+func (c *Writer) Clone(ctx context.Context, twin block.Twin) error {
+	ctx, cancel := context.WithTimeout(ctx, clonePatience)
+	defer cancel()
+	job := cloning{Writer: c}
+	for _, host := range placement.Holders(c.cfg.Roster.Current(), uint16(twin.Source.Volume), nil) {
+		job.holders = append(job.holders, host.Key)
+	}
+	usable := slices.DeleteFunc(slices.Clone(job.holders), c.contacts.Doubted)
+	if len(usable) < block.Quorum {
+		return errFewHolders
+	}
+	source, err := c.header(ctx, usable, twin.Source)
+	if err != nil {
+		return err
+	}
+	job.request = block.StoreRequest{
+		Header: twin.Sign(c.cfg.Secret, source), Source: &twin.Source.ID, Nonce: block.NewNonce(),
+		Duty: block.CheckThird, Total: twin.Total,
+	}
+	have, err := job.gather(ctx, usable)
+	if len(have) < block.Quorum {
+		return cmp.Or(err, errFewHolders)
+	}
+	c.count("cloned")
+	job.orderThird(ctx, have)
+	return nil
+}
+
+// header returns the first true header of a block that any of the hosts shows.
+func (c *Writer) header(ctx context.Context, hosts []identity.Key, ref block.Ref) (block.Header, error) {
+	answers := make(chan *block.Header, len(hosts))
+	for _, host := range hosts {
+		go func() {
+			h, _ := block.HeaderMethod.Call(ctx, c.cfg.Endpoint, rpc.Call{To: host, Class: pace.Index}, ref)
+			answers <- h // which is nil after a failure
+		}()
+	}
+	for range hosts {
+		h := <-answers
+		if h != nil && h.Ref == ref && h.OwnsName() && h.Signed() {
+			return *h, nil
+		}
+	}
+	return block.Header{}, errFewHolders
+}
+
+func (job cloning) call(ctx context.Context, to identity.Key, request block.StoreRequest) contact.Delivery {
+	call := rpc.Call{To: to, Method: block.CloneMethod, Class: pace.Index, Body: codec.Marshal(request)}
+	return job.contacts.Store(ctx, call, request)
+}
+
+// without returns the volume's other holders.
+func (job cloning) without(hosts ...identity.Key) []identity.Key {
+	return slices.DeleteFunc(slices.Clone(job.holders), func(k identity.Key) bool { return slices.Contains(hosts, k) })
+}
+
+// gather has the hosts clone the block, and returns those that have. Later blocks pass over any that was too slow.
+func (job cloning) gather(ctx context.Context, hosts []identity.Key) (have []identity.Key, failure error) {
+	answers := make(chan contact.Delivery, len(hosts))
+	awaited := map[identity.Key]bool{}
+	for _, host := range hosts {
+		awaited[host] = true
+		request := job.request
+		request.Pass = job.without(host)
+		go func() { answers <- job.call(ctx, host, request) }()
+	}
+	var late <-chan time.Time
+	for len(awaited) > 0 {
+		select {
+		case d := <-answers:
+			delete(awaited, d.To)
+			failure = cmp.Or(failure, d.Err)
+			if d.Err == nil {
+				have = append(have, d.To)
+			} else if errors.Is(d.Err, context.DeadlineExceeded) {
+				job.contacts.Lagged(d.To)
+			}
+		case <-late:
+			for host := range awaited {
+				job.contacts.Lagged(host)
+			}
+			return have, failure
+		}
+		if len(have) == block.Quorum {
+			late = time.After(lastClonePatience)
+		}
+	}
+	return have, failure
+}
+
+// orderThird has a holder see to a copy that is missing. If that fails, its next comparison of the volume does.
+func (job cloning) orderThird(ctx context.Context, have []identity.Key) {
+	lacking := job.without(have...)
+	if len(lacking) == 0 {
+		return
+	}
+	request := job.request
+	request.Duty, request.Pass = block.MakeThird, []identity.Key{lacking[0], have[1]}
+	job.call(ctx, have[0], request)
+}

@@ -1,0 +1,158 @@
+package object
+
+// A copy gets its blocks in one of three ways.
+//
+//   - Inside a bucket it shares those of whole segments. Both records lie in one partition, whose seats keep an upload
+//     for as long as any record names it.
+//   - For another bucket, or for a stretch of a segment, the holders clone them as a new upload. That owes nothing to
+//     the source, so collection, quota and restores treat it as they do a PUT. lab/copymodel has the alternatives.
+//   - Anything else is read and sealed anew.
+
+import (
+	"context"
+	"crypto/md5"
+
+	"keyroute.example/keyroute/internal/object/format"
+)
+
+// Copy implements Store.
+func (g *Gateway) Copy(
+	ctx context.Context, source Object, bucketName, key string, attributes Attributes,
+) (Summary, error) {
+	b, err := g.open(ctx, bucketName)
+	if err != nil {
+		return Summary{}, err
+	}
+	from, name := source.stored, format.KindObject+key
+	keepsKeys, err := b.mayHoldKeysOf(ctx, from)
+	if err != nil {
+		return Summary{}, err
+	}
+	if !keepsKeys {
+		body, stop := source.Body(ctx, 0, source.Size)
+		defer stop()
+		// Its read may be refused. If its write could be too, it might use up a client's attempts.
+		c, err := b.write(ctx, write{name: name, copies: true, attributes: attributes, body: body})
+		return public(c.Summary, key), err
+	}
+	c := change{name: name, generation: from.Lookup.Generation, copies: true}
+	c.content.Summary = from.Summary
+	c.content.Summary.Label = format.Label{}
+	c.content.Detail = format.Detail{Attributes: attributes, Segments: from.Detail.Segments}
+	if from.in.ID != b.ID {
+		err = b.cloneObject(ctx, from, &c)
+	} else if name == from.Summary.Name {
+		b.g = g.onlyIf(source.isCurrent)
+	}
+	if err != nil {
+		return Summary{}, err
+	}
+	stored, err := b.commit(ctx, c)
+	return public(stored, key), err
+}
+
+// isCurrent is the Condition of a copy onto itself, which must not bring back contents that have been replaced.
+func (o Object) isCurrent(current *Object) error {
+	if current == nil || current.stored.ID() != o.stored.ID() || !current.stored.Repeats(o.stored.Content) {
+		return ErrChanged
+	}
+	return nil
+}
+
+// mayHoldKeysOf reports whether a copy in this bucket may have the same content keys as its source.
+//
+// Such a key opens only the bytes that were copied. But it also authenticates them. A guest of either bucket, whose
+// altered laptop held a block of the other, could forge that block. So if there are guests, the copy is sealed anew.
+func (b *objects) mayHoldKeysOf(ctx context.Context, source *found) (bool, error) {
+	if source.loose {
+		return false, nil
+	}
+	if source.in.ID == b.ID {
+		return true, nil
+	}
+	private, err := source.in.PrivateAt(ctx, source.Record)
+	if err != nil || !private || !b.IsOwn() {
+		return false, err
+	}
+	err = b.CheckWritable(ctx)
+	return err == nil && b.SeemsPrivate(), err
+}
+
+// cloneObject gives a change blocks of its own, in place of those of its source.
+func (b *objects) cloneObject(ctx context.Context, source *found, c *change) (err error) {
+	if err := b.checkAsked(ctx, c.content.Detail.Attributes); err != nil {
+		return err
+	}
+	var extents []format.Extent
+	for _, s := range source.Detail.Segments {
+		extents = append(extents, s.Extent())
+	}
+	c.began = b.g.Now().Add(-b.g.Caller.Place.Age())
+	c.generation = b.Generation()
+	c.content.Summary.Guest = 0
+	c.content.Detail.Segments, err = b.clone(ctx, source.in.ID.Partition(), extents, c.generation)
+	return err
+}
+
+// CopyPart implements Store.
+func (g *Gateway) CopyPart(
+	ctx context.Context, bucketName, key, id string, number int, source Range,
+) (_ Part, copied bool, _ error) {
+	if number < 1 || number > MaxParts {
+		return Part{}, false, ErrInvalidPart
+	}
+	b, _, err := g.openUpload(ctx, bucketName, id)
+	if err != nil {
+		return Part{}, false, err
+	}
+	extent, isExtent := source.Of.stored.ExtentAt(source.Offset, source.Length)
+	if !isExtent {
+		return Part{}, false, nil
+	}
+	keepsKeys, err := b.mayHoldKeysOf(ctx, source.Of.stored)
+	if err != nil || !keepsKeys {
+		return Part{}, false, err
+	}
+	u := &writing{in: b, write: write{name: partName(id, number), upload: uploadName(id, key)}}
+	if err := u.takeOver(ctx, source, extent); err != nil {
+		return Part{}, false, err
+	}
+	if err := u.reserve(ctx); err != nil {
+		return Part{}, false, err
+	}
+	u.content.Summary, err = u.slot.Commit(ctx, u.content, u.generation)
+	return partOf(u.content), err == nil, err
+}
+
+// takeOver makes a part's content of the extent that its source is.
+func (u *writing) takeOver(ctx context.Context, source Range, extent format.Extent) error {
+	b, from, c := u.in, source.Of.stored, &u.content
+	upload, err := b.stillOpen(ctx, u.upload)
+	if err != nil {
+		return err
+	}
+	c.Detail.Attributes, err = source.Checksums(upload.Detail.Attributes)
+	if err != nil {
+		return err
+	}
+	c.Summary = format.Summary{Size: extent.Size, MD5: extent.MD5}
+	if extent.MD5 == [16]byte{} { // the part's ETag must be that of its bytes
+		sum := md5.New()
+		if err := source.Of.WriteRange(ctx, sum, source.Offset, source.Length); err != nil {
+			return err
+		}
+		c.Summary.MD5 = [16]byte(sum.Sum(nil))
+	}
+	if extent.Whole && from.in.ID == b.ID {
+		c.Summary.Guest = from.Summary.Guest
+		c.Detail.Segments = []format.Segment{extent.Segment}
+		u.generation = from.Lookup.Generation
+		return nil
+	}
+	if !b.IsOwn() {
+		c.Summary.Guest = format.TagOf(b.g.member)
+	}
+	u.generation = upload.Lookup.Generation
+	c.Detail.Segments, err = b.clone(ctx, from.in.ID.Partition(), []format.Extent{extent}, u.generation)
+	return err
+}
