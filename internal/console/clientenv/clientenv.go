@@ -48,17 +48,13 @@ keyroute_save() { eval "export KEYROUTE_OWN_$1=\"\${KEYROUTE_OWN_$1-\${$1-}}\"";
 keyroute_own() { unset "$1"; eval "[ -z \"\${KEYROUTE_OWN_$1-}\" ] || export $1=\"\$KEYROUTE_OWN_$1\""; }
 keyroute_each keyroute_save`
 
-// functions add what no variable can say for one account alone. They are left out where the member has an alias or
-// a function of that name, and the eval keeps an alias from spoiling their syntax.
+// awsFunction adds what no variable can say for one account alone. It is left out where the member has an alias or
+// a function of that name, and the eval keeps an alias from spoiling its syntax.
 //
 // The aws cli waits for ever, as it would not report a time-out, and is given the endpoint, which versions before 2.13
 // do not take from the environment. A command that names a profile is for another account. It gets the trusted
 // certificates in the variable that its profile's own ca_bundle outranks.
-//
-// rclone's remote has variables of its own. Another remote with env_auth would take those of the aws cli, and copy
-// to the gateway what the member believes to be elsewhere. With its usual ten tries, rclone spends minutes on each
-// file whose laptops sleep while readable ones wait. It still goes over the files that failed twice more at the end.
-const functions = `case $(command -v aws) in /*) eval 'aws() (
+const awsFunction = `case $(command -v aws) in /*) eval 'aws() (
   for word; do case $word in --profile | --profile=*)
     [ -z "${AWS_CA_BUNDLE-}" ] || export REQUESTS_CA_BUNDLE="$AWS_CA_BUNDLE"
     keyroute_each keyroute_own
@@ -67,13 +63,6 @@ const functions = `case $(command -v aws) in /*) eval 'aws() (
   [ -z "${AWS_ENDPOINT_URL-}" ] ||
     set -- --endpoint-url "$AWS_ENDPOINT_URL" --cli-read-timeout 0 --cli-connect-timeout 0 "$@"
   exec env aws "$@"
-)' ;; esac
-case $(command -v rclone) in /*) eval 'rclone() (
-  [ "${AWS_ACCESS_KEY_ID-}" != "${RCLONE_CONFIG_KEYROUTE_ACCESS_KEY_ID-}" ] || keyroute_each keyroute_own
-  for word; do case $word in keyroute:*)
-    export RCLONE_LOW_LEVEL_RETRIES="${RCLONE_LOW_LEVEL_RETRIES:-2}" RCLONE_TRANSFERS="${RCLONE_TRANSFERS:-8}" ;;
-  esac; done
-  exec env rclone "$@"
 )' ;; esac`
 
 // Script returns the commands. getenv reads the environment that they will change.
@@ -84,7 +73,8 @@ func (s Shell) Script(g Gateway, getenv func(string) string) (string, error) {
 	}
 	w.variables()
 	if s == POSIX {
-		w.line(functions)
+		w.line(awsFunction)
+		w.line(rcloneFunction)
 	}
 	return w.text.String(), w.err
 }
@@ -154,6 +144,7 @@ func (w *script) rcloneRemote() {
 		{"session_token", ""},
 		{"download_url", ""},
 	}
+	w.set("RCLONE_CONFIG_KEYROUTE_CHUNK_SIZE", "8M") // the aws cli can then move its uploads part by part
 	connection, outranked := ":s3", false
 	for _, option := range options {
 		variable := strings.ToUpper(option.name)
