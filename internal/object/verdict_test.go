@@ -9,7 +9,6 @@ import (
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/objecttest"
 	"keyroute.example/keyroute/internal/rpc"
@@ -131,9 +130,6 @@ func (v village) withBlocks(member string, hosts *objecttest.Hosts) (*object.Gat
 func TestTheBlocksOfADeletedBucketsPartsAreFreed(t *testing.T) { partsAreFreed(t, nil) }
 
 func TestTheBlocksOfADeletedBucketsPartsAreFreedThoughItsDeviceStopped(t *testing.T) {
-	if knownbug.Open(t, "parts-keep-quota", `the part's blocks are kept`) {
-		return
-	}
 	partsAreFreed(t, index.ErrNoQuorum)
 }
 
@@ -152,6 +148,11 @@ func partsAreFreed(t *testing.T, tombstones error) {
 		m.onPut, m.failFleeting = nil, tombstones != nil
 		want(a.t, g.DeleteBucket(ctx, bucket), nil)
 		want(a.t, a.owner.DeleteBucket(ctx, bucket), object.ErrNoBucket)
+		time.Sleep(10 * time.Second)
+		named, err := a.Collector().Named(ctx, a.Bucket.Partition(), [][16]byte{parts[0].ID})
+		if want(a.t, err, nil); len(named) > 0 {
+			a.t.Error("the part still takes quota")
+		}
 		time.Sleep(10 * time.Minute)
 		garbage, err := a.Collector().Garbage(ctx, a.Bucket.Partition(), parts)
 		if want(a.t, err, nil); len(garbage) != 1 {

@@ -47,6 +47,7 @@ type Copier struct {
 	following [record.Partitions]atomic.Bool   // see keepUp
 	disputed  [record.Partitions]atomic.Bool   // a record here has held a collection up
 	swept     [record.Partitions]atomic.Uint64 // the generation in which spent records were last dropped
+	deleted   sync.Map                         // the buckets that are due a sweep of their own
 
 	mu        sync.Mutex
 	lanes     map[uint16]*lane

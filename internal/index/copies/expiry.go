@@ -51,7 +51,9 @@ func (j *judge) spent(item record.Item) bool {
 	case item.Key.IsKept():
 		due := !config.Retains(item.Since()) || item.Since().Compare(j.forgottenIn(signed)) <= 0
 		return due && !j.staysLocked(item, signed)
-	case item.Key.Name == record.PolicyName || !config.Forgets(signed.Generation):
+	case item.Key.Name == record.PolicyName:
+		return false
+	case !config.Forgets(signed.Generation) && !isPart(signed.Record):
 		return false
 	}
 	if j.bucket != item.Key.Bucket {
@@ -67,6 +69,10 @@ func (j *judge) spent(item record.Item) bool {
 	}
 	return signed.Record.Ended(j.floor)
 }
+
+// isPart reports whether a record is of a multipart upload that has not ended. It need not outlast its bucket: no undo
+// brings it back, and whatever it may have replaced lies below the floor too.
+func isPart(r record.Record) bool { return r.Fleeting && !r.Entry.Deleted }
 
 // forgottenIn returns how far the past of a record's bucket may be dropped early. Leave for an epoch that has not
 // ended counts for nothing: it could only come from another index, and would cover what is yet to be deleted.
@@ -87,10 +93,17 @@ func (j *judge) forgottenIn(signed record.Signed) record.Since {
 	return through
 }
 
-// Stored tells the copier of a record that a commit has stored. Leave to drop the past is acted on at once.
-func (s *Copier) Stored(key record.Key) {
-	if key.Name == record.ForgetName {
-		s.swept[key.Bucket.Partition()].Store(0)
+// Stored tells the copier of a record that a commit has stored. Leave to drop the past is acted on at once. So is
+// a bucket's deletion, as its parts take quota.
+func (s *Copier) Stored(item record.Item) {
+	switch item.Key.Name {
+	case record.ForgetName:
+		s.swept[item.Key.Bucket.Partition()].Store(0)
+	case record.PolicyName:
+		policy, _ := record.Decode(item.Body) // a note of a release has no body
+		if policy.Record.Floor > 0 {
+			s.deleted.Store(item.Key.Bucket, nil)
+		}
 	}
 }
 
@@ -117,9 +130,20 @@ func (s *Copier) keepSweeping(ctx context.Context) {
 			if st.Sum.Count == 0 || !s.maySweep(st.State, st.Sum) || s.swept[p].Swap(st.Config.Generation) == st.Config.Generation {
 				continue
 			}
-			if err := s.sweep(ctx, p); err != nil {
+			if err := s.sweep(ctx, p, nil); err != nil {
 				s.swept[p].Store(0)
 			}
+		}
+		s.sweepDeleted(ctx)
+	}
+}
+
+func (s *Copier) sweepDeleted(ctx context.Context) {
+	for key := range s.deleted.Range {
+		bucket := key.(record.BucketID)
+		s.deleted.Delete(bucket)
+		if err := s.sweep(ctx, bucket.Partition(), &bucket); err != nil {
+			s.swept[bucket.Partition()].Store(0)
 		}
 	}
 }
@@ -129,8 +153,13 @@ func (s *Copier) maySweep(state seat.State, sum record.Sum) bool {
 	return state.Writable(s.host.Self) || !state.Config.Has(s.host.Self.Key) && !state.Config.Parked() && !state.Pinned(sum)
 }
 
-func (s *Copier) sweep(ctx context.Context, p uint16) error {
-	for from := new(record.Key); from != nil && ctx.Err() == nil; {
+// sweep drops a partition's spent records. If only is set, it stops soon after that bucket's.
+func (s *Copier) sweep(ctx context.Context, p uint16, only *record.BucketID) error {
+	from := new(record.Key)
+	if only != nil {
+		from.Bucket = *only
+	}
+	for from != nil && (only == nil || from.Bucket == *only) && ctx.Err() == nil {
 		var spent []record.Item
 		err := s.host.Store.View(p, func(tx *store.Tx) error {
 			spent, from = findSpent(&judge{tx: tx, view: s.host.Roster.Current(), returned: s.host.Returned}, *from)

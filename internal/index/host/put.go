@@ -163,7 +163,7 @@ func (r *request) store(checked seat.Config, w write, wanted func(*store.Tx) (bo
 	if merged && err == nil {
 		r.promises.redeem(r.partition, w.item.Key, w.item.Stamp)
 		r.dropBars(checked, w)
-		r.copier.Stored(w.item.Key)
+		r.copier.Stored(w.item)
 	}
 	return err
 }
