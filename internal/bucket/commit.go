@@ -4,8 +4,11 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"slices"
 	"strings"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/index"
@@ -177,16 +180,19 @@ func (b *Bucket) Erase(ctx context.Context, name string) error {
 	return b.Store(ctx, name, format.Content{Deleted: true})
 }
 
-// RemoveAll erases those of the names that are live. It is for tidying, which can be repeated.
-func (b *Bucket) RemoveAll(ctx context.Context, names ...string) error {
+// EraseAll erases names that a listing has just shown. If they are many, they share their rounds.
+func (b *Bucket) EraseAll(ctx context.Context, names ...string) error {
+	caller := b.set.Caller
+	caller.Batches = len(names) > 1
+	b = b.set.As(caller).use(b.state)
 	group, ctx := b.set.newCalls(ctx)
-	for _, name := range names {
+	for some := range slices.Chunk(names, index.BatchWidth/ParallelCalls) {
 		group.Go(func() error {
-			f, err := b.Read(ctx, name)
-			if err != nil || !f.Live && !f.void {
-				return err
+			var each errgroup.Group
+			for _, name := range some {
+				each.Go(func() error { return b.Erase(ctx, name) })
 			}
-			return b.Erase(ctx, name)
+			return each.Wait()
 		})
 	}
 	return group.Wait()

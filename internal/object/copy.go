@@ -9,9 +9,13 @@ package object
 //   - Anything else is read and sealed anew.
 
 import (
+	"cmp"
 	"context"
 	"crypto/md5"
 
+	"golang.org/x/sync/errgroup"
+
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/object/format"
 )
 
@@ -113,46 +117,60 @@ func (g *Gateway) CopyPart(
 	if err != nil || !keepsKeys {
 		return Part{}, false, err
 	}
-	u := &writing{in: b, write: write{name: partName(id, number), upload: uploadName(id, key)}}
-	if err := u.takeOver(ctx, source, extent); err != nil {
+	upload, slot, err := b.reservePart(ctx, key, id, number)
+	if err != nil {
 		return Part{}, false, err
 	}
-	if err := u.reserve(ctx); err != nil {
+	c, generation, err := upload.takeOver(ctx, source, extent)
+	if err == nil && slot.Age() > freshVersion {
+		_, slot, err = b.reservePart(ctx, key, id, number)
+	}
+	if err != nil {
 		return Part{}, false, err
 	}
-	u.content.Summary, err = u.slot.Commit(ctx, u.content, u.generation)
-	return partOf(u.content), err == nil, err
+	c.Summary, err = slot.Commit(ctx, c, generation)
+	return partOf(c), err == nil, err
 }
 
-// takeOver makes a part's content of the extent that its source is.
-func (u *writing) takeOver(ctx context.Context, source Range, extent format.Extent) error {
-	b, from, c := u.in, source.Of.stored, &u.content
-	upload, err := b.stillOpen(ctx, u.upload)
-	if err != nil {
+// reservePart also checks that the part's upload is still open.
+func (b *objects) reservePart(ctx context.Context, key, id string, number int) (*found, *bucket.Slot, error) {
+	var upload *found
+	var checking errgroup.Group
+	checking.Go(func() (err error) {
+		upload, err = b.stillOpen(ctx, uploadName(id, key))
 		return err
-	}
+	})
+	slot, err := b.Reserve(ctx, partName(id, number))
+	err = cmp.Or(checking.Wait(), err)
+	return upload, slot, err
+}
+
+// takeOver makes the content of one of an upload's parts, whose source is an extent.
+func (upload *found) takeOver(
+	ctx context.Context, source Range, extent format.Extent,
+) (c format.Content, generation uint64, err error) {
+	b, from := upload.in, source.Of.stored
 	c.Detail.Attributes, err = source.Checksums(upload.Detail.Attributes)
 	if err != nil {
-		return err
+		return c, 0, err
 	}
 	c.Summary = format.Summary{Size: extent.Size, MD5: extent.MD5}
 	if extent.MD5 == [16]byte{} { // the part's ETag must be that of its bytes
 		sum := md5.New()
 		if err := source.Of.WriteRange(ctx, sum, source.Offset, source.Length); err != nil {
-			return err
+			return c, 0, err
 		}
 		c.Summary.MD5 = [16]byte(sum.Sum(nil))
 	}
 	if extent.Whole && from.in.ID == b.ID {
 		c.Summary.Guest = from.Summary.Guest
 		c.Detail.Segments = []format.Segment{extent.Segment}
-		u.generation = from.Lookup.Generation
-		return nil
+		return c, from.Lookup.Generation, nil
 	}
 	if !b.IsOwn() {
 		c.Summary.Guest = format.TagOf(b.g.member)
 	}
-	u.generation = upload.Lookup.Generation
-	c.Detail.Segments, err = b.clone(ctx, from.in.ID.Partition(), []format.Extent{extent}, u.generation)
-	return err
+	generation = upload.Lookup.Generation
+	c.Detail.Segments, err = b.clone(ctx, from.in.ID.Partition(), []format.Extent{extent}, generation)
+	return c, generation, err
 }

@@ -91,7 +91,7 @@ func (b *objects) expireUploads(ctx context.Context, earlier idleUploads) (idleU
 		}
 	}
 	idle := idleUploads{}
-	err = b.RemoveAll(ctx, orphans...)
+	err = b.EraseAll(ctx, orphans...)
 	for id, entries := range records {
 		digest := sha256.Sum256(codec.Marshal(entries))
 		idle[id] = earlier[id]
@@ -136,7 +136,7 @@ func (b *objects) dropParts(ctx context.Context, id string) {
 	b.Linger(ctx, func(ctx context.Context, unawaited *bucket.Bucket) {
 		parts, err := unawaited.Under(ctx, format.KindPart+id)
 		if err == nil {
-			err = unawaited.RemoveAll(ctx, names(parts)...)
+			err = unawaited.EraseAll(ctx, names(parts)...)
 		}
 		if err != nil {
 			b.g.Log.Debug("could not remove the parts of a finished upload", "error", err)
