@@ -1,0 +1,50 @@
+//go:build unix
+
+package clientenv
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestRcloneRunsWideOnlyWithTheGatewayAlone(t *testing.T) {
+	dir := t.TempDir()
+	must := func(err error) {
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	must(os.Mkdir(filepath.Join(dir, "my films"), 0o700))
+	for i := range 8 {
+		film := filepath.Join(dir, "my films", fmt.Sprint(i))
+		must(os.WriteFile(film, nil, 0o600))
+		must(os.Truncate(film, 201<<20))
+	}
+	must(os.Mkdir(filepath.Join(dir, "bin"), 0o700))
+	const fake = "#!/bin/sh\necho $RCLONE_TRANSFERS/$RCLONE_CHECKERS/$RCLONE_TIMEOUT"
+	must(os.WriteFile(filepath.Join(dir, "bin", "rclone"), []byte(fake), 0o700))
+	settings, err := POSIX.Script(Gateway{Endpoint: "http://127.0.0.1:0"}, func(string) string { return "" })
+	must(err)
+	for command, want := range map[string]string{
+		"rclone -v sync bin keyroute:b":                       "64/128/0",
+		"rclone copy keyroute:a keyroute:b":                   "64/128/0",
+		"rclone copy 'my films/0' keyroute:b":                 "64/128/0",
+		"export RCLONE_TRANSFERS=3; rclone delete keyroute:b": "3/128/0",
+		"rclone copy 'my films' keyroute:b":                   "8//",
+		"rclone copy drive:a keyroute:b":                      "8//",
+		"rclone copy keyroute:b :sftp,host=h:a":               "8//",
+		"rclone mount keyroute:b bin":                         "8//",
+		"rclone copy bin drive:a":                             "//",
+	} {
+		shell := exec.CommandContext(t.Context(), "sh", "-euc", settings+command)
+		shell.Dir, shell.Env = dir, []string{"PATH=" + dir + "/bin:" + os.Getenv("PATH")}
+		out, err := shell.CombinedOutput()
+		if err != nil || strings.TrimSpace(string(out)) != want {
+			t.Errorf("%s: got %q, %v; want %q", command, out, err, want)
+		}
+	}
+}
