@@ -14,8 +14,8 @@ import (
 	"keyroute.example/keyroute/internal/object"
 )
 
-// parallelChanges leaves the gateway room for its other work.
-const parallelChanges = 16
+// parallelChanges fills a home's uplink with calls to the index, and leaves the gateway room for its other work.
+const parallelChanges = 64
 
 // Change deletes some files and folders, or renames one.
 type Change struct {

@@ -29,13 +29,14 @@ import (
 // street is whole hosts and gateways on shaped lines and a virtual clock. Only the mesh and the roster are made up.
 type street struct {
 	*testing.T
-	net      *simnet.Network
-	roster   *rostertest.Source
-	running  sync.WaitGroup
-	laptops  []*simnet.Device
-	members  []*simnet.Device // that run the gateways
-	hosts    []*host.Host
-	gateways []*object.Gateway
+	net       *simnet.Network
+	roster    *rostertest.Source
+	running   sync.WaitGroup
+	laptops   []*simnet.Device
+	members   []*simnet.Device // that run the gateways
+	hosts     []*host.Host
+	gateways  []*object.Gateway
+	collector *index.Client // a host's
 }
 
 // start runs a device until ctx ends.
@@ -57,6 +58,7 @@ func (s *street) start(ctx context.Context, secret identity.Secret, member *iden
 		Collector: client, Namer: client, Log: log,
 	})
 	fixture.Must(s, err)
+	s.collector = client
 	s.hosts = append(s.hosts, h)
 	s.running.Go(func() { _ = h.Run(ctx) })
 }

@@ -96,7 +96,7 @@ func (d *desk) holdsLong(target, content string) {
 func TestACopyMovesOnlyTheBytesThatItMust(t *testing.T) {
 	t.Parallel()
 	const shared, cloned, moved = "read 0, sent 0, cloned 0", "read 0, sent 0, cloned 10", "read 10, sent 10, cloned 0"
-	content := string(random(9*mib + 5))
+	content := random(9*mib + 5)
 	owner, _, _ := ownerAndGuest(t)
 	owner.expect(200, "PUT", "/own", "")
 	owner.expect(200, "PUT", "/other", "")
@@ -151,7 +151,7 @@ func (h halfAsleep) Clone(ctx context.Context, twin block.Twin) error {
 
 func TestBlocksThatCannotBeClonedAreCarried(t *testing.T) {
 	t.Parallel()
-	content := string(random(9*mib + 5))
+	content := random(9*mib + 5)
 	a, _ := twoDesks(t)
 	a.expect(200, "PUT", "/other", "")
 	a.expect(200, "PUT", "/box/k", content)
