@@ -138,6 +138,8 @@ func (in intake) newRecord(id roster.Hash, s statement.Statement) (r record) {
 			r = &eraRecord{by: by, key: e.Key, number: int32(e.Number), revoked: int32(e.Revoked)}
 		} else if a.Announcement != nil {
 			r = &announcementRecord{laptop: a.Signer, Announcement: *a.Announcement}
+		} else if a.Endorsement != nil {
+			r = &endorsementRecord{by: by, Endorsement: *a.Endorsement}
 		} else if a.LockYears != 0 {
 			r = &lockYearsRecord{by: by, years: a.LockYears}
 		} else if a.Drained != 0 {

@@ -42,6 +42,7 @@ type Act struct {
 	LockYears uint8 `cbor:"15,keyasint,omitempty"`
 
 	Announcement *Announcement `cbor:"20,keyasint,omitempty"` // the signer is a laptop
+	Endorsement  *Endorsement  `cbor:"21,keyasint,omitempty"` // the signer is a member's own device
 }
 
 // Stance is what a ballot says of its motion.
@@ -120,6 +121,8 @@ func (s *Signed) valid(cooperative roster.Hash) bool {
 	case !a.validAboutSuccessors(len(s.Body)):
 		return false
 	case a.Announcement != nil && (!a.Announcement.valid() || len(s.Body) > maxBallotBody):
+		return false
+	case a.Endorsement != nil && (len(a.Endorsement.Releases) > maxEndorsed || len(s.Body) > maxBallotBody):
 		return false
 	case a.Era != nil && (a.Era.Number < 1 || a.Era.Number > MaxEra):
 		return false
