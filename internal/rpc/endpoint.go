@@ -63,6 +63,7 @@ type Method struct {
 	Access     Access
 	Level      level.Level // that added it; zero for the first
 	ReadOnly   bool        // harmless if replayed, so it may ride in a first handshake message
+	Lifeline   bool        // a node that is silenced may still call it
 	MaxRequest int         // zero means 64 KiB
 	MaxReply   int         // zero means MaxMessage
 	// Patience is how long a call may make no progress. With zero, a caller's deadline decides, or else the call's class.

@@ -247,12 +247,12 @@ func (n *Node) sendPadded(to identity.Key, opts mesh.SendOptions, p *packet, siz
 	n.scratch = p.append(n.scratch[:0])
 	n.scratch = append(n.scratch, make([]byte, max(0, size-len(n.scratch)))...)
 	n.batch = append(n.batch[:0], n.scratch)
-	n.transmit(to, opts, n.batch)
+	n.transmit(to, p.id, opts, n.batch)
 }
 
 // transmit is the only way out for a packet. A failure is a loss.
-func (n *Node) transmit(to identity.Key, opts mesh.SendOptions, packets [][]byte) {
-	if !n.silent {
+func (n *Node) transmit(to identity.Key, id uint64, opts mesh.SendOptions, packets [][]byte) {
+	if !n.silent || n.isLifeline(to, id) {
 		_ = n.network.Send(to, opts, packets...)
 	}
 }
@@ -260,11 +260,14 @@ func (n *Node) transmit(to identity.Key, opts mesh.SendOptions, packets [][]byte
 func (n *Node) receive(d mesh.Datagram) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	if n.closed || n.silent {
+	if n.closed {
 		return
 	}
 	p := &n.packet
 	if !p.parse(d.Payload) || d.Early && p.kind != kindRequest && p.kind != kindNotify {
+		return
+	}
+	if n.silent && !n.answersLifeline(d.From, p) {
 		return
 	}
 	now := time.Now()

@@ -80,7 +80,7 @@ func (n *Node) sendTrain(now time.Time, x *exchange, s span) {
 		batch = append(batch, buf[from:])
 	}
 	n.scratch, n.batch = buf, batch
-	n.transmit(p.key, mesh.SendOptions{Class: x.class}, batch)
+	n.transmit(p.key, x.id, mesh.SendOptions{Class: x.class}, batch)
 	if len(o.flights) == 1 {
 		n.ask(now, x)
 	}
