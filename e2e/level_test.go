@@ -3,12 +3,10 @@
 package e2e
 
 import (
-	"encoding/json"
 	"fmt"
-	"os"
 	"os/exec"
 	"path/filepath"
-	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -20,18 +18,9 @@ import (
 
 // programOfLevel builds this checkout as a release that supports another level.
 func programOfLevel(t *testing.T, supported level.Level) string {
-	original, err := filepath.Abs("../internal/level/level.go")
-	coop.Must(t, err)
-	source, err := os.ReadFile(original)
-	coop.Must(t, err)
-	source = regexp.MustCompile(`const Supported = .*`).ReplaceAll(source, fmt.Append(nil, "const Supported Level = ", supported))
-	dir := t.TempDir()
-	changed, overlay, program := filepath.Join(dir, "level.go"), filepath.Join(dir, "overlay.json"), filepath.Join(dir, "keyroute")
-	replacements, err := json.Marshal(map[string]any{"Replace": map[string]string{original: changed}})
-	coop.Must(t, err)
-	coop.Must(t, os.WriteFile(changed, source, 0o600))
-	coop.Must(t, os.WriteFile(overlay, replacements, 0o600))
-	coop.Run(t, exec.Command("go", "build", "-overlay", overlay, "-o", program, "../cmd/keyroute"))
+	program := filepath.Join(t.TempDir(), "keyroute")
+	args := slices.Concat([]string{"build"}, coop.LevelFlags(t, supported), []string{"-o", program, "../cmd/keyroute"})
+	coop.Run(t, exec.Command("go", args...))
 	return program
 }
 

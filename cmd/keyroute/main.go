@@ -17,7 +17,7 @@ import (
 var menu = []struct{ title, names string }{
 	{"Set up", "open join recover donate found invite ticket connect run stop service"},
 	{"Store", "backup settings key bucket device usage history undo"},
-	{"Decide", "members vouch home expel quota withdraw object settle leave"},
+	{"Decide", "members vouch home expel quota withdraw object settle upgrade leave"},
 	{"On a donated laptop", "host retire"},
 	{"Diagnose", "status doctor notices peers ping trace rescue version"},
 	{"Try out", "demo provision"},
@@ -45,22 +45,28 @@ type dirFlag struct {
 }
 
 func main() {
+	// With no home directory, as under some service managers, this is ./keyroute.
+	base, _ := os.UserConfigDir()
+	defaultDir := filepath.Join(base, "keyroute")
+	forward(os.Args[1:], defaultDir)
+
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	context.AfterFunc(ctx, stop) // a second signal ends the process at once
 
-	// With no home directory, as under some service managers, this is ./keyroute.
-	base, _ := os.UserConfigDir()
 	var root struct{}
 	parser := kong.Must(&root, append(commandOptions(),
 		kong.Name("keyroute"),
 		kong.Description("S3 storage on the donated laptops of a cooperative."),
-		kong.Vars{"dir": filepath.Join(base, "keyroute")},
+		kong.Vars{"dir": defaultDir},
 		kong.BindTo(ctx, (*context.Context)(nil)),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 	)...)
 	args := os.Args[1:]
 	if len(args) == 0 || args[0] == "help" {
 		args = append(args[min(1, len(args)):], "--help")
+	}
+	if args[0] == "--version" {
+		args[0] = "version"
 	}
 	command, err := parser.Parse(args)
 	if err != nil {

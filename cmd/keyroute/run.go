@@ -9,6 +9,7 @@ import (
 
 	"keyroute.example/keyroute/internal/api"
 	"keyroute.example/keyroute/internal/control"
+	"keyroute.example/keyroute/internal/launch"
 	"keyroute.example/keyroute/internal/node"
 )
 
@@ -21,6 +22,8 @@ type runCmd struct {
 	dirFlag
 	LogLevel   slog.Level `help:"debug, info, warn or error." default:"info" env:"KEYROUTE_LOG_LEVEL"`
 	AwaitSetup bool       `hidden:"" help:"If the directory holds no node, serve the page until that has made one."`
+	Supervised bool       `hidden:"" help:"An earlier release has started this one, and listens to it."`
+	OnTrial    bool       `hidden:"" help:"It has yet to decide whether to keep this one."`
 }
 
 func init() { register("run", "Run this device's node until interrupted.", &runCmd{}) }
@@ -29,6 +32,15 @@ func (c *runCmd) Run(ctx context.Context) error {
 	lines := node.NewLogQueue(os.Stderr)
 	defer lines.Flush()
 	log := slog.New(slog.NewJSONHandler(lines, &slog.HandlerOptions{Level: c.LogLevel}))
+	here := func(ctx context.Context) error { return c.runHere(ctx, log) }
+	if c.Supervised {
+		return launch.Supervised(ctx, here)
+	}
+	flags := []string{"--log-level", c.LogLevel.String()}
+	return launch.Supervisor{Dir: c.Dir, Flags: flags, Log: log, Here: here}.Run(ctx)
+}
+
+func (c *runCmd) runHere(ctx context.Context, log *slog.Logger) error {
 	return limitStop(ctx, func(stopping func()) error {
 		n, serve, err := c.open(ctx, log)
 		if err != nil {
@@ -36,7 +48,14 @@ func (c *runCmd) Run(ctx context.Context) error {
 		}
 		log.Info("started", "name", n.Config.Name, "address", n.Secret.Key().Address(), "host", n.Host() != nil, "gateway", n.Gateway != nil)
 		watch := func(ctx context.Context, _ *node.Node) error { context.AfterFunc(ctx, stopping); return nil }
-		return errors.Join(n.Run(ctx, watch, serve, node.SaveMemory, node.WatchLid, node.KeepAwake), n.Close())
+		services := []func(context.Context, *node.Node) error{
+			watch, serve, node.SaveMemory, node.WatchLid, node.KeepAwake, node.FollowReleases,
+		}
+		if c.OnTrial {
+			n.Upgrade.SetOnTrial(true)
+			services = append(services, launch.StandTrial)
+		}
+		return errors.Join(n.Run(ctx, services...), n.Close())
 	})
 }
 

@@ -117,7 +117,13 @@ func Start(t testing.TB, flags ...string) *Coop {
 // StartWith is Start for a whole command line, to which it adds --dir.
 func StartWith(t testing.TB, argv ...string) *Coop {
 	t.Helper()
-	c := &Coop{t: t, Dir: t.TempDir()}
+	return StartIn(t, t.TempDir(), argv...)
+}
+
+// StartIn is StartWith for a directory that may hold a cooperative already.
+func StartIn(t testing.TB, dir string, argv ...string) *Coop {
+	t.Helper()
+	c := &Coop{t: t, Dir: dir}
 	c.argv = append(slices.Clone(argv), "--dir", c.Dir)
 	t.Cleanup(func() {
 		c.Stop(syscall.SIGTERM)

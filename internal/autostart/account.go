@@ -22,11 +22,12 @@ func (s Service) installedProgram() string {
 	return filepath.Join(os.Getenv("ProgramFiles"), "Keyroute", s.Name+".exe")
 }
 
-// grants are the commands that follow the service's registration.
+// grants are the commands that follow the service's registration. The rule names the service, as an upgrade runs a
+// program from another path.
 func (s Service) grants() [][]string {
 	return [][]string{
 		{"icacls", s.Dir, "/grant", s.account() + ":(OI)(CI)M", "/Q"},
-		{"netsh", "advfirewall", "firewall", "add", "rule", "name=" + s.Name, "dir=in", "action=allow", "protocol=UDP", "program=" + s.installedProgram()},
+		{"netsh", "advfirewall", "firewall", "add", "rule", "name=" + s.Name, "dir=in", "action=allow", "protocol=UDP", "service=" + s.Name},
 	}
 }
 
@@ -34,7 +35,7 @@ func (s Service) grants() [][]string {
 func (s Service) revocations() [][]string {
 	return [][]string{
 		{"icacls", s.Dir, "/remove", s.account(), "/Q"},
-		{"netsh", "advfirewall", "firewall", "delete", "rule", "name=" + s.Name, "program=" + s.installedProgram()},
+		{"netsh", "advfirewall", "firewall", "delete", "rule", "name=" + s.Name},
 	}
 }
 

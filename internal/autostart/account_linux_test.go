@@ -27,7 +27,7 @@ func TestAWindowsServiceGetsItsDirectoryAProgramAndARule(t *testing.T) {
 		t.Error("the program is still there")
 	}
 	calls, _ := os.ReadFile(filepath.Join(tools, "calls"))
-	for _, want := range []string{`my files & more|/grant|NT SERVICE\keyroute:(OI)(CI)M|`, "dir=in|action=allow|protocol=UDP|program=" + installed, "/remove", "delete|rule|name=keyroute"} {
+	for _, want := range []string{`my files & more|/grant|NT SERVICE\keyroute:(OI)(CI)M|`, "dir=in|action=allow|protocol=UDP|service=keyroute|", "/remove", "delete|rule|name=keyroute"} {
 		if !strings.Contains(string(calls), want) {
 			t.Errorf("%q is not in %q", want, calls)
 		}

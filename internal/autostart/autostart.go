@@ -113,7 +113,7 @@ func (s Service) Install(ctx context.Context) (note string, _ error) {
 			s.clearWindows(ctx)
 			return "", errors.Join(err, system.Uninstall())
 		}
-		note = "It runs a copy of this program, so upgrade by uninstalling the service and installing it again."
+		note = "It runs a copy of this program, so to replace that by hand, uninstall the service and install it again."
 	}
 	if err := system.Start(); err != nil {
 		return "", fmt.Errorf("the service is installed, but did not start: %w", err)

@@ -137,6 +137,7 @@ func (c Config) Validate() error {
 		fmt.Sprintf("from %g to %d, or 0 for no limit", mesh.LeastUplink/1e6, maxUplinkMbit))
 	check(c.Spare >= 0 && !math.IsInf(c.Spare, 1), "spare", c.Spare, "zero or more")
 	check(c.Timers.Generation <= Duration(365*24*time.Hour), "generation", time.Duration(c.Timers.Generation), "a year at most")
+	check(c.Timers.Trial >= 0, "trial", time.Duration(c.Timers.Trial), "zero or more")
 	check(c.Timers.Settle >= 0, "settle", time.Duration(c.Timers.Settle), "zero or more")
 	check(c.CacheMB >= 0 && c.CacheMB <= maxCacheMB, "cache_mb", c.CacheMB, fmt.Sprint("from 0 to ", maxCacheMB))
 	for _, timer := range []struct {

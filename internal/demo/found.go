@@ -85,7 +85,7 @@ func open(dir string, wanted Shape) (Shape, error) {
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		wanted = wanted.or(defaultShape)
-		return wanted, found(dir, wanted)
+		return wanted, Found(dir, wanted, func(*provision.Plan) {})
 	} else if err != nil {
 		return Shape{}, err
 	}
@@ -100,7 +100,8 @@ func open(dir string, wanted Shape) (Shape, error) {
 	return shape, shape.check()
 }
 
-func found(dir string, s Shape) error {
+// Found writes a cooperative that Run can open. edit may change its plan first.
+func Found(dir string, s Shape, edit func(*provision.Plan)) error {
 	if err := s.check(); err != nil {
 		return err
 	}
@@ -108,6 +109,7 @@ func found(dir string, s Shape) error {
 	if err != nil {
 		return err
 	}
+	edit(&plan)
 	// Nodes appear under their own name only when all are whole, so what is there is never thrown away.
 	staging := filepath.Join(dir, nodesDir+".new")
 	if err := os.RemoveAll(staging); err != nil {

@@ -66,6 +66,7 @@ type Gateway struct {
 	Files   *files.Service
 	Backup  *backup.Service
 	Sweeper *sweep.Sweeper
+	IsIdle  func() bool
 
 	listeners []net.Listener
 	serve     func(context.Context, net.Listener) error
@@ -114,6 +115,7 @@ func Open(cfg Config) (*Gateway, error) {
 	})
 	keys = g.withBackupKey(keys)
 	queue := admit.NewQueue()
+	g.IsIdle = queue.IsIdle
 	g.Files = &files.Service{Stores: g.Rescue, Queue: queue, Now: cfg.Now}
 	handler := s3.New(s3.Config{
 		Names: cfg.Settings.S3Names,

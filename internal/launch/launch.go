@@ -1,4 +1,5 @@
-// Package launch starts a node in the background, and opens its page in a browser.
+// Package launch starts a node in the background, and opens its page in a browser. After an upgrade it tries the new
+// program, and runs that in place of the installed one.
 package launch
 
 import (

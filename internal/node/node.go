@@ -29,6 +29,7 @@ import (
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/status"
+	"keyroute.example/keyroute/internal/upgrade"
 	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -46,6 +47,7 @@ type Node struct {
 	Presence *presence.Service
 	Index    *index.Client
 	Status   *status.Service
+	Upgrade  *upgrade.Service
 	Gateway  *gateway.Gateway // nil unless the device serves S3
 	Plans    consent.Shelf    // that have been shown, and not yet confirmed
 
@@ -66,7 +68,7 @@ type Node struct {
 func Open(dir string, log *slog.Logger) (*Node, error) {
 	n := &Node{Dir: dir, Log: log, Metrics: prometheus.NewRegistry()}
 	n.stopped, n.stop = context.WithCancel(context.Background())
-	for _, step := range []func() error{n.load, n.connect, n.openGateway, n.openHost, n.openStatus} {
+	for _, step := range []func() error{n.load, n.connect, n.openGateway, n.openHost, n.openUpgrade, n.openStatus} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, n.Close())
 		}

@@ -23,7 +23,7 @@ func (n *Node) openStatus() error {
 		Name:         n.Config.Name, Endpoint: n.RPC, Mesh: n.Mesh, Roster: n.Roster.State, Now: n.Now, Trouble: n.trouble,
 		Host: func() status.Host {
 			if h := n.Host(); h != nil {
-				return hostStatus{h, n.habits, n.growth.Load()}
+				return hostStatus{h, n.habits, n.growth.Load(), n.Upgrade.LastStanding().AwaitsOwner()}
 			}
 			return nil
 		},
@@ -42,6 +42,7 @@ func (n *Node) openStatus() error {
 		cfg.Lacks = n.Index.Lacks
 	}
 	cfg.Survey = n.Survey
+	cfg.Upgrade = n.Upgrade.LastStanding
 	if n.Gateway != nil {
 		cfg.Situation = n.Gateway.Rescue.Situation
 	}
@@ -70,8 +71,9 @@ func (n *Node) s3KeyName(id string) string {
 
 type hostStatus struct {
 	*host.Host
-	habits *habit.Tracker
-	growth *int64
+	habits       *habit.Tracker
+	growth       *int64
+	needsConsent bool
 }
 
 func (h hostStatus) Work() status.Work {
@@ -86,7 +88,7 @@ func (h hostStatus) Work() status.Work {
 	}
 	return status.Work{
 		Unseen: unseen, NeedsWord: halts.NeedsWord, Reseating: int64(h.Index.Reseating()), AskedInPart: status.Tags(p.Short.AskedInPart),
-		Overslept: h.habits.Overslept(), Growth: h.growth, RealDisk: h.Store.Disk(),
+		Overslept: h.habits.Overslept(), Growth: h.growth, RealDisk: h.Store.Disk(), NeedsConsent: h.needsConsent,
 		ReserveTaker: h.Blocks.ReserveTaker(),
 		Used:         h.Store.Usage().Bytes, Spare: h.Spares.Usage().Bytes, Full: h.Blocks.Full(), ThirdCopies: int64(h.Repair.Owed()),
 		RepairBlocks: p.FetchBlocks, RepairBytes: p.FetchBytes, RepairRate: int64(p.ReceiveRate),

@@ -118,6 +118,7 @@ interface Questions {
   usage: [None, { store: Store; promise: string; yours?: { total: Use; buckets: BucketUse[] } }];
   ticket: [None, { code: string; home_only: boolean }];
   members: [None, Cooperative];
+  upgrade: [None, Upgrades];
   devices: [None, ListedDevice[] | null];
   keys: [None, (KeyTerms & { id: string })[] | null];
   gateway: [Named, { endpoint: string; key: { id: string; secret: string }; certificate?: string[] }];
@@ -165,6 +166,9 @@ interface Actions {
   "device/rekey": [None, unknown, { ended?: Motion[] }];
   "key/add": [KeyTerms, KeyTerms, { id: string }];
   "key/remove": [Named, KeyTerms, None];
+  "upgrade/vote": [{ hash: string; withdraw?: boolean }, { release: Release }, unknown];
+  "upgrade/install": [None, { to: Release; laptop: boolean }, None];
+  "upgrade/follow": [{ follow: boolean }, unknown, None];
 }
 
 /** So is each of these. */
@@ -177,6 +181,17 @@ interface Jobs {
 type Needs = "nothing" | "consent" | "own phrase" | "any phrase" | "new phrase";
 type Planned<Plan> = { plan: Plan; digest: string; needs?: Needs; phrase?: string };
 type Done<Result> = { result: Result; unheard?: boolean; failure?: string };
+type Release = { version: string; hash: string };
+type ReleaseVotes = Release & { mine: boolean; may_vote: boolean; homes: number; needed: number; carried: boolean };
+type Upgrades = {
+  running: string;
+  due: boolean;
+  agreed: boolean;
+  laptop: boolean;
+  follows: boolean;
+  advice?: string;
+  releases: ReleaseVotes[] | null;
+};
 type StatusReport = {
   data?: Answer;
   needs: { list: Need[] };

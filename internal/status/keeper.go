@@ -15,7 +15,7 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-var laptopKinds = []Kind{MissingLaptop, FailingDisk, SleptLaptop, WaitingLaptop}
+var laptopKinds = []Kind{MissingLaptop, FailingDisk, SleptLaptop, WaitingLaptop, WaitingUpgrade}
 
 // ownLaptops lists those that this device's member keeps, with any that the roster has given up as abandoned.
 func (s *Service) ownLaptops(state *ledger.State) []ledger.Enrolled {
@@ -147,6 +147,10 @@ func (k *keeper) judgeAwake(l Laptop, work Work) {
 	if work.NeedsWord {
 		k.tell(WaitingLaptop, Trouble, l, "Buckets wait for your laptop %s",
 			"It restarted while another was away. To go on with no loss, run `keyroute rescue resume` on it.")
+	}
+	if work.NeedsConsent {
+		k.tell(WaitingUpgrade, Notice, l, "Your laptop %s has not been upgraded",
+			"The members have chosen a new release, and it waits for you. Run `keyroute upgrade` on it.")
 	}
 	if work.Overslept {
 		k.tell(SleptLaptop, Notice, l, "Your laptop %s did not stay awake",

@@ -16,16 +16,17 @@ type Kind string
 
 // The kinds.
 const (
-	Membership    Kind = "membership"
-	MissingLaptop Kind = "missing-laptop"
-	FailingDisk   Kind = "failing-disk"
-	SleptLaptop   Kind = "slept"
-	WaitingLaptop Kind = "waiting-laptop"
-	FullQuota     Kind = "quota"
-	FullStore     Kind = "space"
-	LargeChange   Kind = "large-change"
-	OldBackup     Kind = "backup"
-	WaitingVote   Kind = "vote"
+	Membership     Kind = "membership"
+	MissingLaptop  Kind = "missing-laptop"
+	FailingDisk    Kind = "failing-disk"
+	SleptLaptop    Kind = "slept"
+	WaitingLaptop  Kind = "waiting-laptop"
+	FullQuota      Kind = "quota"
+	FullStore      Kind = "space"
+	LargeChange    Kind = "large-change"
+	OldBackup      Kind = "backup"
+	WaitingVote    Kind = "vote"
+	WaitingUpgrade Kind = "upgrade"
 )
 
 // Kinds lists them all.
@@ -104,6 +105,9 @@ func (s *Service) gatherNeeds(self Self, state *ledger.State, homes []Home, hear
 		s.addLaptopNeeds(&needs, state, homes, heard)
 		s.addDataNeeds(&needs)
 		needs.addVotes(state, s.cfg.Endpoint.Self())
+	}
+	if self.Admitted && s.cfg.Upgrade != nil {
+		needs.addUpgrades(s.cfg.Upgrade(), state, s.cfg.Endpoint.Self())
 	}
 	slices.SortStableFunc(needs.List, func(a, b Need) int { return b.Level.Rank() - a.Level.Rank() })
 	return needs

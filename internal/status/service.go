@@ -19,6 +19,7 @@ import (
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/internal/upgrade"
 	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -73,9 +74,10 @@ type Work struct {
 	Unseen      string   `cbor:"23,keyasint,omitempty"` // why it may have blocks that it cannot show, although its disk works
 	Resigned    []uint32 `cbor:"21,keyasint,omitempty"` // tags of those in Gone that signed that their own disks do not work
 
-	Overslept bool   `cbor:"100,keyasint,omitempty"` // it is set to stay awake, and lately has not
-	Growth    *int64 `cbor:"101,keyasint,omitempty"` // of Used in a day, if it knows
-	RealDisk  int64  `cbor:"102,keyasint,omitempty"` // the most that its disk can hold, whatever it offers
+	Overslept    bool   `cbor:"100,keyasint,omitempty"` // it is set to stay awake, and lately has not
+	NeedsConsent bool   `cbor:"146,keyasint,omitempty"` // to the chosen release
+	Growth       *int64 `cbor:"101,keyasint,omitempty"` // of Used in a day, if it knows
+	RealDisk     int64  `cbor:"102,keyasint,omitempty"` // the most that its disk can hold, whatever it offers
 
 	// ReserveTaker is the member, if any, whose blocks have taken much of the room that it keeps for repair.
 	ReserveTaker identity.Key `cbor:"70,keyasint,omitzero"`
@@ -153,6 +155,8 @@ type Config struct {
 	MissingAfter time.Duration
 	// Backups says how the device's scheduled backups stand. It may be nil.
 	Backups func() backup.State
+	// Upgrade says how the device stands with the chosen release. It may be nil.
+	Upgrade func() upgrade.Standing
 	// Admission says how a newcomer's stands. needed is zero until a neighbour has said. It may be nil.
 	Admission func() (votes, needed int)
 	// Lacks reports whether the index lacks a version that this device has written or read. It may be nil.

@@ -9,6 +9,7 @@ import { phonesSection } from "./phones.js";
 import { refresh } from "./places.js";
 import { end } from "./session.js";
 import { guestOf, rightsOf } from "./sharing.js";
+import { upgradeSection } from "./upgrade.js";
 import { size } from "./words.js";
 
 /** @type {(place: Place, signal: AbortSignal) => HTMLElement} */
@@ -20,6 +21,7 @@ export function devicesScreen(_, signal) {
     section("Your computers", list, tools),
     phonesSection(signal),
     keysSection(signal),
+    upgradeSection(signal),
     section("On this computer", own),
   ];
   return h("div", "screen", heading("Devices"), sections);

@@ -9,6 +9,7 @@ import { finding, needsList, showNeeds } from "./needs.js";
 import { ask, statusReport } from "./node.js";
 import { go, refresh } from "./places.js";
 import { sheet } from "./setup.js";
+import { upgradeSection } from "./upgrade.js";
 import { backupBucket, count, isKeyroutes, size, thumbnailBucket, titleOf } from "./words.js";
 
 /** @type {(used: number, of: number, what: string, ...notes: Child[]) => HTMLElement} */
@@ -137,6 +138,7 @@ export function laptopScreen({ member = "", trouble }, signal) {
     "This laptop is donated",
     trouble ? problem(trouble) : p("It is part of the home that ", named(member), " keeps. Leave it plugged in."),
     health,
+    upgradeSection(signal),
     hint(sentence(afterRestarts)),
     p(button("Stop Keyroute", stop)),
   );

@@ -1,0 +1,4 @@
+package main
+
+// AfterApply has nothing to do, as new files take their rights from the directory.
+func (dirFlag) AfterApply() error { return nil }

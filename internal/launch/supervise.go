@@ -1,0 +1,252 @@
+package launch
+
+// The program that was installed is never written to. It runs each later one as its child, from the node's directory.
+// So an upgrade is the same under every service manager, and under none.
+//
+// An installed program may supervise releases that are years younger. What passes between them therefore never changes:
+// the flags of `keyroute run`, the words below on the child's standard output, and the end of its standard input.
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"os"
+	"os/exec"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"keyroute.example/keyroute/internal/clock"
+	"keyroute.example/keyroute/internal/release"
+	"keyroute.example/keyroute/internal/upgrade"
+	"keyroute.example/keyroute/internal/wake"
+)
+
+const (
+	wordWell    = "well"    // it has just passed the checks of a trial
+	wordStopped = "stopped" // it ends because it was told to
+	wordRestart = "restart" // it ends to have the record's next program tried
+
+	// leastPatience is how long a program on trial may be silent, unless its trial is longer.
+	leastPatience = 30 * time.Second
+	// stopWait outlasts a node's own limit on a stop.
+	stopWait = 70 * time.Second
+	// outputWait ends the wait for last words, if a program that the child has started still holds its output.
+	outputWait = 5 * time.Second
+)
+
+// Supervisor runs the node of one directory through all its upgrades.
+type Supervisor struct {
+	Dir   string
+	Flags []string // of `keyroute run`
+	Log   *slog.Logger
+	// Here runs the node in this process. That is done until its first upgrade.
+	Here func(context.Context) error
+
+	patience time.Duration // zero is leastPatience
+}
+
+// Run returns once the node has stopped, or has failed outside a trial.
+func (s Supervisor) Run(ctx context.Context) error {
+	installed, err := os.Executable()
+	if err != nil {
+		return err
+	}
+	if program := s.current(installed); program == installed {
+		err = s.Here(ctx)
+	} else {
+		err = s.runChild(ctx, program)
+	}
+	for errors.Is(err, upgrade.ErrRestart) {
+		go debug.FreeOSMemory()
+		var failure error
+		failure, err = s.try(ctx)
+		if failure != nil {
+			err = s.runChild(ctx, s.current(installed))
+		}
+	}
+	return err
+}
+
+// current is the later of the installed program and the last that passed its trial. If that one is damaged, the
+// installed one fetches it again.
+func (s Supervisor) current(installed string) string {
+	shelf := release.ShelfOf(s.Dir)
+	id := shelf.Record().Current
+	program, err := laterProgram(s.Dir, id)
+	if err != nil {
+		s.Log.Warn("the latest program cannot be used, so the installed one runs", "version", id.Version, "error", err)
+	}
+	return cmp.Or(program, installed)
+}
+
+// laterProgram is the path of a release's program, and empty if this program is no older.
+func laterProgram(dir string, id release.ID) (string, error) {
+	if !id.Version.After(release.Running()) {
+		return "", nil
+	}
+	program, err := release.ShelfOf(dir).Program(id)
+	if err != nil {
+		return "", err
+	}
+	if err := checkOwner(program); err != nil {
+		return "", err
+	}
+	return program, nil
+}
+
+func (s Supervisor) runChild(ctx context.Context, program string) error {
+	c, err := s.start(ctx, program)
+	if err != nil {
+		return err
+	}
+	return c.wait()
+}
+
+// try runs the record's next program. failure says why that was taken back. Otherwise end is how its run has ended.
+func (s Supervisor) try(ctx context.Context) (failure, end error) {
+	shelf := release.ShelfOf(s.Dir)
+	record := shelf.Record()
+	c, failure := s.passTrial(ctx, shelf, record)
+	switch {
+	case failure == nil:
+		s.Log.Info("the new release has passed its trial", "version", record.Next.Version)
+		return nil, c.wait()
+	case errors.Is(failure, errStopped): // which is no fault of the program's
+		record.Tries--
+		failure = nil
+	default:
+		s.Log.Error("the new release has failed, so the old one runs again",
+			"version", record.Next.Version, "error", failure)
+		record.Failure = failure.Error()
+	}
+	_ = shelf.SaveRecord(record) // it already counts a try that failed
+	return failure, nil
+}
+
+var errStopped = errors.New("the node was stopped")
+
+// passTrial returns the running child, once that is the current program. After an error none is left running.
+func (s Supervisor) passTrial(ctx context.Context, shelf release.Shelf, record release.Record) (*child, error) {
+	program, err := laterProgram(s.Dir, record.Next)
+	if err != nil {
+		return nil, err
+	}
+	c, err := s.start(ctx, program, "--on-trial")
+	if err != nil {
+		return nil, err
+	}
+	lock := shelf.TrialLock()
+	defer lock.Close()
+	patience := max(record.Trial, cmp.Or(s.patience, leastPatience))
+	err = c.watch(record.Trial, patience, func() { _, _ = lock.TryLock() }) // a command may have it for a moment
+	if err == nil {
+		err = shelf.SaveRecord(release.Record{Current: record.Next})
+	}
+	if err != nil {
+		c.kill()
+		return nil, err
+	}
+	return c, nil
+}
+
+// child is a node in a process of its own.
+type child struct {
+	process *os.Process
+	well    chan struct{}
+	ended   chan struct{}
+	end     error // once ended is closed: nil if it was told to stop
+}
+
+func (s Supervisor) start(ctx context.Context, program string, flags ...string) (*child, error) {
+	command := exec.Command(program, slices.Concat([]string{"run", "--supervised", "--dir", s.Dir}, s.Flags, flags)...)
+	command.Stderr = os.Stderr
+	command.SysProcAttr = childAttributes()
+	output, words := io.Pipe()
+	command.Stdout = words
+	command.WaitDelay = outputWait
+	input, err := command.StdinPipe()
+	if err != nil {
+		return nil, err
+	}
+	if err := command.Start(); err != nil {
+		return nil, err
+	}
+	c := &child{process: command.Process, well: make(chan struct{}, 1), ended: make(chan struct{})}
+	forget := context.AfterFunc(ctx, func() {
+		_ = input.Close()
+		select {
+		case <-c.ended:
+		case <-time.After(stopWait):
+			c.kill()
+		}
+	})
+	go func() {
+		_ = command.Wait() // its state says more
+		_ = words.Close()
+	}()
+	go func() {
+		defer close(c.ended)
+		defer forget()
+		last := c.listen(output)
+		switch {
+		case last == wordRestart:
+			c.end = upgrade.ErrRestart
+		case last != wordStopped && ctx.Err() == nil:
+			c.end = fmt.Errorf("the node ended by itself (%v)", command.ProcessState)
+		}
+	}()
+	return c, nil
+}
+
+func (c *child) listen(output io.Reader) (last string) {
+	lines := bufio.NewScanner(output)
+	for lines.Scan() {
+		last = lines.Text()
+		if last == wordWell {
+			wake.Signal(c.well)
+		}
+	}
+	_, _ = io.Copy(io.Discard, output) // after a line that is too long
+	return last
+}
+
+func (c *child) wait() error {
+	<-c.ended
+	return c.end
+}
+
+// kill is safe at any moment, as a node loses nothing in a crash.
+func (c *child) kill() {
+	_ = c.process.Kill() // it may have ended already
+	<-c.ended
+}
+
+// watch returns nil once the child has been well for the length of a trial. Only time awake counts, so a closed lid
+// neither passes nor fails it.
+func (c *child) watch(trial, patience time.Duration, onWell func()) error {
+	var first clock.Instant
+	last := clock.Now()
+	for last.Awake() < patience {
+		select {
+		case <-c.ended:
+			return cmp.Or(c.end, errStopped)
+		case <-time.After(patience / 30):
+			continue
+		case <-c.well:
+		}
+		onWell()
+		last = clock.Now()
+		if first.IsZero() {
+			first = last
+		}
+		if first.Awake() >= trial {
+			return nil
+		}
+	}
+	return fmt.Errorf("it hung, or could not reach its disk or any laptop, for %v", patience)
+}

@@ -1,0 +1,153 @@
+//go:build unix
+
+package launch
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/release"
+	"keyroute.example/keyroute/internal/release/releasetest"
+	"keyroute.example/keyroute/internal/upgrade"
+)
+
+// The test's own program stands for the installed one, and shell scripts for later releases. Each notes that it ran.
+func TestMain(m *testing.M) {
+	if len(os.Args) > 1 && os.Args[1] == "run" {
+		note(os.Args[4], "installed")
+		fmt.Println(wordStopped)
+		return
+	}
+	m.Run()
+}
+
+func note(dir, name string) {
+	file, _ := os.OpenFile(filepath.Join(dir, "ran"), os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	fmt.Fprintln(file, name)
+	file.Close()
+}
+
+const (
+	untilKept = `while grep -q next "$4/programs/record.json"; do echo well; sleep 0.01; done; `
+	forEver   = `while echo well; do sleep 0.01; done`
+)
+
+type device struct {
+	*testing.T
+	release.Shelf
+	dir string
+}
+
+func newDevice(t *testing.T) device {
+	dir := t.TempDir()
+	return device{t, release.ShelfOf(dir), dir}
+}
+
+// stage leaves the directory as a node does that ends for an upgrade.
+func (d device) stage(version, script string, trial time.Duration) release.ID {
+	record := d.Record()
+	program := fmt.Appendf(nil, "#!/bin/sh\necho %s >>\"$4/ran\"\n%s\n", version, script)
+	record.Next = releasetest.Shelve(d, d.dir, version, program)
+	record.Trial, record.Tries, record.Failure = trial, 1, "cut short"
+	if err := d.SaveRecord(record); err != nil {
+		d.Fatal(err)
+	}
+	return record.Next
+}
+
+// run starts the installed program, whose own node ends with the error here.
+func (d device) run(ctx context.Context, here error, patience time.Duration) error {
+	s := Supervisor{Dir: d.dir, Log: slog.New(slog.DiscardHandler), patience: patience}
+	s.Here = func(context.Context) error { note(d.dir, "here"); return here }
+	return s.Run(ctx)
+}
+
+func (d device) wantRuns(err error, want string) {
+	d.Helper()
+	ran, _ := os.ReadFile(filepath.Join(d.dir, "ran"))
+	os.Remove(filepath.Join(d.dir, "ran"))
+	if got := strings.Join(strings.Fields(string(ran)), " "); err != nil || got != want {
+		d.Fatalf("ran %q and ended with %v, want %q", got, err, want)
+	}
+}
+
+func TestTheOldProgramComesBack(t *testing.T) {
+	for script, failure := range map[string]string{
+		"exit 0":                   "exit status 0",
+		"echo well; kill -KILL $$": "killed",
+		"head -c 99999 /dev/zero":  "exit status 0",
+	} {
+		d := newDevice(t)
+		d.stage("v9.0.0", script, time.Hour)
+		d.wantRuns(d.run(t.Context(), upgrade.ErrRestart, 0), "here v9.0.0 installed")
+		if record := d.Record(); !strings.Contains(record.Failure, failure) || d.InUse() != (release.ID{}) {
+			t.Errorf("%q leaves %+v", script, record)
+		}
+	}
+}
+
+func TestAProgramThatHangsIsTakenBack(t *testing.T) {
+	for _, script := range []string{"exec sleep 600", "echo well; kill -STOP $$"} {
+		d := newDevice(t)
+		d.stage("v9.0.0", script, 100*time.Millisecond)
+		err := d.run(t.Context(), upgrade.ErrRestart, time.Millisecond)
+		ran, _ := os.ReadFile(filepath.Join(d.dir, "ran"))
+		cameBack := strings.HasSuffix(string(ran), "installed\n")
+		if err != nil || !strings.Contains(d.Record().Failure, "hung") || !cameBack {
+			t.Errorf("%q: ran %q, ended with %v, and left %+v", script, ran, err, d.Record())
+		}
+	}
+}
+
+func TestAProgramThatPassesIsKeptAndGoneBackTo(t *testing.T) {
+	d := newDevice(t)
+	good := d.stage("v9.0.0", `case "$*" in *--on-trial) `+untilKept+`esac
+		if rm "$4/again" 2>/dev/null; then echo restart; else echo stopped; fi`, 30*time.Millisecond)
+	d.wantRuns(d.run(t.Context(), upgrade.ErrRestart, 0), "here v9.0.0")
+	d.wantRuns(d.run(t.Context(), nil, 0), "v9.0.0")
+
+	d.stage("v9.1.0", "exit 1", time.Hour)
+	os.WriteFile(filepath.Join(d.dir, "again"), nil, 0o600)
+	d.wantRuns(d.run(t.Context(), nil, 0), "v9.0.0 v9.1.0 v9.0.0")
+
+	path, _ := d.Program(good)
+	os.Truncate(path, 10)
+	d.wantRuns(d.run(t.Context(), nil, 0), "here")
+}
+
+func TestATrialThatIsInterruptedChangesNothing(t *testing.T) {
+	d := newDevice(t)
+	next := d.stage("v9.0.0", "("+forEver+") & cat; kill $!", time.Hour)
+	ctx, stop := context.WithCancel(t.Context())
+	ended := make(chan error)
+	go func() { ended <- d.run(ctx, upgrade.ErrRestart, 0) }()
+	for d.InUse() != next { // commands follow the node into its trial
+		time.Sleep(10 * time.Millisecond)
+	}
+	afterPowerCut := newDevice(t)
+	if err := os.CopyFS(afterPowerCut.dir, os.DirFS(d.dir)); err != nil {
+		t.Fatal(err)
+	}
+	stop()
+	d.wantRuns(<-ended, "here v9.0.0")
+	afterPowerCut.wantRuns(afterPowerCut.run(t.Context(), nil, 0), "here v9.0.0 here")
+	forwards := IsSuperseded(d.dir) || IsSuperseded(afterPowerCut.dir)
+	if forwards || d.Record().Tries != 0 || afterPowerCut.Record().Tries != 1 {
+		t.Errorf("a stop leaves %+v, and a power cut %+v", d.Record(), afterPowerCut.Record())
+	}
+}
+
+func TestRootRunsNoOtherUsersProgram(t *testing.T) {
+	d := newDevice(t)
+	d.SaveRecord(release.Record{Current: d.stage("v9.0.0", "", 0)})
+	if os.Geteuid() != 0 || os.Chown(d.dir, 1234, 1234) != nil {
+		t.Skip("needs root")
+	}
+	d.wantRuns(d.run(t.Context(), nil, 0), "here")
+}

@@ -1,0 +1,66 @@
+package launch
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"time"
+
+	"keyroute.example/keyroute/internal/control"
+	"keyroute.example/keyroute/internal/node"
+	"keyroute.example/keyroute/internal/release"
+	"keyroute.example/keyroute/internal/upgrade"
+	"keyroute.example/keyroute/internal/wake"
+)
+
+const wellEvery = 500 * time.Millisecond
+
+// Supervised runs a node as the child of a Supervisor. It stops if that ends, however it does.
+func Supervised(ctx context.Context, run func(context.Context) error) error {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		_, _ = io.Copy(io.Discard, os.Stdin)
+		stop()
+	}()
+	err := run(ctx)
+	if errors.Is(err, upgrade.ErrRestart) {
+		fmt.Println(wordRestart)
+		return nil
+	}
+	if err == nil {
+		fmt.Println(wordStopped)
+	}
+	return err
+}
+
+// StandTrial is a service that tells the supervisor while the node is well, until that has made this program current.
+func StandTrial(ctx context.Context, n *node.Node) error {
+	for release.ShelfOf(n.Dir).Record().Current.Version != release.Running() {
+		if err := isWell(ctx, n); err != nil {
+			n.Log.Debug("the new release does not work yet", "error", err)
+		} else {
+			fmt.Println(wordWell)
+		}
+		if !wake.After(ctx, wellEvery) {
+			return nil
+		}
+	}
+	n.Upgrade.SetOnTrial(false)
+	return nil
+}
+
+func isWell(ctx context.Context, n *node.Node) error {
+	commands, err := control.Dial(n.Dir)
+	if err != nil {
+		return err
+	}
+	asking, cancel := context.WithTimeout(ctx, answerWait)
+	defer cancel()
+	if err := commands.Ready(asking); err != nil {
+		return err
+	}
+	return n.Well(ctx)
+}

@@ -1,0 +1,111 @@
+package node
+
+import (
+	"context"
+	"slices"
+	"time"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/placement"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/upgrade"
+	"keyroute.example/keyroute/internal/upgrade/turn"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+func (n *Node) openUpgrade() error {
+	n.Upgrade = upgrade.New(upgrade.Config{
+		Dir: n.Dir, Trial: time.Duration(n.Config.Timers.Trial), Metered: n.Config.Metered,
+		Endpoint: n.RPC, Roster: n.Roster, Asleep: n.Presence.Asleep, Log: n.Log,
+		IsIdle: func() bool { return n.Gateway == nil || n.Gateway.IsIdle() },
+		Laptop: func() upgrade.Laptop {
+			if n.Host() == nil || n.tooOld(n.Roster.Current()) != nil {
+				return nil
+			}
+			return duties{n}
+		},
+	})
+	return nil
+}
+
+// FollowReleases is a service that ends the node with upgrade.ErrRestart when it has a new program to try.
+func FollowReleases(ctx context.Context, n *Node) error {
+	err := n.Upgrade.Run(ctx)
+	if err != nil {
+		context.AfterFunc(ctx, n.Stop) // once Run has taken this error for its own
+	}
+	return err
+}
+
+// Well says whether a program that is on trial does its work.
+func (n *Node) Well(ctx context.Context) error {
+	if err := n.tooOld(n.Roster.Current()); err != nil {
+		return err
+	}
+	return n.Upgrade.Well(ctx)
+}
+
+// duties implements upgrade.Laptop.
+type duties struct{ *Node }
+
+func (d duties) Fault() error { return d.Host().DiskFault() }
+
+func (d duties) Answer() turn.Answer {
+	h := d.Host()
+	if h.Store.Health().Fault() != nil { // the rest takes locks that a stalled disk may be holding
+		return turn.Answer{Behind: true}
+	}
+	serving := map[uint16][]uint16{}
+	for _, seat := range h.Index.Seats() {
+		if seat.Serving {
+			serving[seat.Successor] = append(serving[seat.Successor], seat.Partition)
+		}
+	}
+	answer := turn.Answer{Behind: h.Repair.Progress().FetchBlocks > 0, Serves: map[uint16]roster.PartitionSet{}}
+	for index, partitions := range serving {
+		answer.Serves[index] = roster.PartitionsOf(partitions...)
+	}
+	return answer
+}
+
+func (d duties) gone() placement.Gone {
+	gone := placement.Gone{}
+	for _, key := range d.Host().Repair.Progress().Gone {
+		gone[key] = true
+	}
+	return gone
+}
+
+// Epochs leaves out those that serve nothing with this laptop either: parked ones, and those whose majority is lost.
+func (d duties) Epochs() (epochs []turn.Epoch) {
+	view, gone := d.Roster.Current(), d.gone()
+	isLost := func(key identity.Key) bool {
+		_, admitted := view.Device(key)
+		return !admitted || gone[key]
+	}
+	for _, seat := range d.Host().Index.Seats() {
+		left := slices.DeleteFunc(slices.Clone(seat.Seats), isLost)
+		if seat.Records > 0 && !seat.Parked && 2*len(left) > len(seat.Seats) {
+			epochs = append(epochs, turn.Epoch{Index: seat.Successor, Partition: seat.Partition, Seats: seat.Seats})
+		}
+	}
+	return epochs
+}
+
+func (d duties) Volumes() (volumes [][]identity.Key) {
+	held := map[block.Volume]bool{}
+	for info, err := range d.Host().Store.All() {
+		if err == nil { // nobody relies on a block that cannot be listed
+			held[info.Volume] = true
+		}
+	}
+	view, gone := d.Roster.Current(), d.gone()
+	for volume := range held {
+		var holders []identity.Key
+		for _, holder := range placement.Holders(view, uint16(volume), gone) {
+			holders = append(holders, holder.Key)
+		}
+		volumes = append(volumes, holders)
+	}
+	return volumes
+}

@@ -1,0 +1,57 @@
+package upgrade
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"time"
+
+	"keyroute.example/keyroute/internal/release"
+)
+
+// inspectWait allows for a virus scanner on a slow laptop.
+const inspectWait = time.Minute
+
+// inspect has a release's program say its version. So one that cannot run at all costs no restart, and an old one
+// cannot be passed off as new.
+func (s *Service) inspect(ctx context.Context, id release.ID) error {
+	program, err := s.shelf.Assemble(id)
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, inspectWait)
+	defer cancel()
+	// That directory holds no node, so the program answers for itself.
+	command := exec.CommandContext(ctx, program, "version", "--dir", filepath.Dir(program))
+	command.WaitDelay = time.Second
+	name, err := command.Output()
+	if err != nil {
+		return fmt.Errorf("its program does not run here (%w)", err)
+	}
+	if !strings.HasPrefix(string(name), "keyroute "+id.Version.String()+" ") {
+		return fmt.Errorf("its program calls itself %.60q", strings.TrimSpace(string(name)))
+	}
+	return nil
+}
+
+// SetOnTrial says whether this program may yet be taken back. Other laptops do not count on it meanwhile.
+func (s *Service) SetOnTrial(on bool) { s.onTrial.Store(on) }
+
+// Well is what a program must go on passing during its trial. Above all it must be able to fetch the next release.
+func (s *Service) Well(ctx context.Context) error {
+	if laptop := s.Laptop(); laptop != nil {
+		if err := laptop.Fault(); err != nil {
+			return fmt.Errorf("its disk does not work (%w)", err)
+		}
+		laptop.Answer() // which hangs if the index or repair does
+	}
+	for _, source := range s.sources() {
+		if s.pieces.reaches(ctx, source) {
+			return nil
+		}
+	}
+	return errors.New("it reaches no other laptop")
+}

@@ -1,0 +1,188 @@
+// Package upgrade brings a node to the release that the members have chosen, once its owner consents. It fetches the
+// release, waits for a turn, and asks for a restart. Package launch then tries the new program.
+package upgrade
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"keyroute.example/keyroute/internal/clock"
+	"keyroute.example/keyroute/internal/release"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/ledger"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/internal/upgrade/turn"
+	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+const (
+	defaultTrial = 3 * time.Minute
+	// A trial can fail by bad luck, and nobody sits at a laptop. So it tries a release a few times, an hour apart.
+	laptopTries, trialsBetweenTries = 3, 20
+	// consentPoll is how soon a command's consent is seen.
+	consentPoll = time.Second
+	idlePoll    = 10 * time.Millisecond
+)
+
+// ErrRestart ends a node that has a new program ready. The shelf's record says which.
+var ErrRestart = errors.New("the node is restarting for an upgrade")
+
+// Config is what a Service is built from.
+type Config struct {
+	Dir      string
+	Trial    time.Duration // zero is the default
+	Metered  bool
+	Endpoint rpc.Endpoint
+	Roster   *ledger.Store
+	Asleep   func(identity.Key) bool
+	Log      *slog.Logger
+	// IsIdle reports whether none of the owner's requests is in progress.
+	IsIdle func() bool
+	// Laptop returns nil unless the node takes part as one.
+	Laptop func() Laptop
+}
+
+// Service is one node's part in upgrades.
+type Service struct {
+	Config
+	shelf  release.Shelf
+	pieces *swarm
+	began  clock.Instant
+
+	busy, onTrial atomic.Bool // either makes it busy to other laptops
+	last          atomic.Pointer[Standing]
+	delay         atomic.Pointer[string] // see Standing
+}
+
+// New registers the service's handlers.
+func New(cfg Config) *Service {
+	cfg.Trial = cmp.Or(cfg.Trial, defaultTrial)
+	s := &Service{Config: cfg, shelf: release.ShelfOf(cfg.Dir), began: clock.Now()}
+	s.pieces = newSwarm(cfg.Endpoint, s.shelf)
+	s.delay.Store(new(""))
+	s.last.Store(&Standing{Running: release.Running()})
+	askMethod.Handle(cfg.Endpoint, s.answer)
+	return s
+}
+
+// Run returns ErrRestart, or nil once ctx ends.
+func (s *Service) Run(ctx context.Context) error {
+	ctx, cancel := context.WithCancel(ctx)
+	var fetching sync.WaitGroup
+	defer fetching.Wait()
+	defer cancel()
+	fetching.Go(func() { s.keepFetching(ctx) })
+	changed := s.watchRoster()
+	for ctx.Err() == nil {
+		st := s.Standing()
+		s.last.Store(&st)
+		rest := time.Hour
+		if st.Agreed && !st.OnTrial {
+			var ready bool
+			ready, rest = s.prepare(ctx, st)
+			if ready {
+				s.Log.Info("restarting to try a new release", "version", st.Chosen.Version, "hash", st.Chosen.Hash)
+				return ErrRestart
+			}
+		}
+		s.rest(ctx, rest, st, changed)
+	}
+	return nil
+}
+
+func (s *Service) watchRoster() <-chan struct{} {
+	changed := make(chan struct{}, 1)
+	s.Roster.Watch(func(roster.View) { wake.Signal(changed) })
+	return changed
+}
+
+// rest ends early if the vote or the owner's word changes. Only while an upgrade is due does it poll the disk for that.
+func (s *Service) rest(ctx context.Context, length time.Duration, was Standing, rosterChanged <-chan struct{}) {
+	ctx, cancel := context.WithTimeout(ctx, length)
+	defer cancel()
+	poll := length
+	if was.Due || was.OnTrial {
+		poll = consentPoll
+	}
+	for wake.AfterOr(ctx, poll, rosterChanged) {
+		now := s.Standing()
+		now.Delay = was.Delay
+		if now != was {
+			return
+		}
+	}
+}
+
+// prepare takes the steps up to a restart. If one must wait, it says for how long.
+func (s *Service) prepare(ctx context.Context, st Standing) (ready bool, rest time.Duration) {
+	wait := func(why string, rest time.Duration) (bool, time.Duration) {
+		s.delay.Store(&why)
+		return false, rest
+	}
+	if pause := trialsBetweenTries*s.Trial - s.began.Awake(); st.tries > 0 && pause > 0 {
+		return wait("This device will try again by itself.", pause)
+	}
+	if lacks := s.pieces.lacks(st.Chosen, false); len(lacks) > 0 {
+		return wait(s.pieces.progress(), consentPoll)
+	}
+	// The new program would be blamed for a trouble that this one has too.
+	if err := s.Well(ctx); err != nil && !st.anyway {
+		return wait("This device waits, as "+err.Error()+".", s.Trial/10)
+	}
+	if err := s.inspect(ctx, st.Chosen); err != nil {
+		if ctx.Err() == nil && len(s.pieces.lacks(st.Chosen, false)) == 0 { // or else a piece had rotted
+			s.Log.Warn("a new release cannot be used", "version", st.Chosen.Version, "error", err)
+			s.began = clock.Now()
+			_ = s.countTry(st.Chosen, err.Error()) // if that fails, so did storing the program
+		}
+		return wait("This device cannot use it: "+err.Error()+".", s.Trial)
+	}
+	laptop := s.Laptop()
+	if laptop != nil {
+		scene, obstacle := s.takeTurn(ctx, laptop, st.anyway)
+		if obstacle != turn.None {
+			return wait("This device waits until "+string(obstacle)+".", rand.N(scene.LongestRest(s.Trial)))
+		}
+	}
+	s.awaitIdle(ctx)
+	if err := s.commit(ctx, st.Chosen); err != nil {
+		if laptop != nil {
+			laptop.Resume()
+			s.busy.Store(false)
+		}
+		return wait("This device cannot restart: "+err.Error()+".", trialsBetweenTries*s.Trial)
+	}
+	return true, 0
+}
+
+// awaitIdle gives up after a while, since the owner has asked for the restart.
+func (s *Service) awaitIdle(ctx context.Context) {
+	ctx, cancel := context.WithTimeout(ctx, s.Trial)
+	defer cancel()
+	for !s.IsIdle() && ctx.Err() == nil {
+		wake.After(ctx, idlePoll)
+	}
+}
+
+// commit is the last step before a restart. The others may have taken minutes, so it looks at the consent again.
+func (s *Service) commit(ctx context.Context, id release.ID) error {
+	if st := s.Standing(); !st.Agreed || st.Chosen != id || ctx.Err() != nil {
+		return errors.New("the upgrade was called off")
+	}
+	// Nobody can write down a power cut afterwards, so that is the outcome until there is another.
+	return s.countTry(id, "its trial was cut short, as by a power cut")
+}
+
+func (s *Service) countTry(id release.ID, failure string) error {
+	record := s.shelf.Record()
+	record.Tries = record.TriesOf(id) + 1
+	record.Next, record.Trial, record.Failure = id, s.Trial, failure
+	return s.shelf.SaveRecord(record)
+}
