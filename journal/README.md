@@ -59,6 +59,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Port mapping against a real router, and IPv6 in the lab](mesh-port-mapping.md)
 - [Less traffic at rest, and three faults of the trees](mesh-at-rest.md)
 - [A first call in one round trip](mesh-first-calls.md)
+- [Every member online: what a rare request costs](mesh-every-member.md)
 - [A relay paces what it passes on, and then needs few sprayed holes](mesh-relay-queue.md)
 - [256 ports for a symmetric home](mesh-ports.md)
 - [Where a node's CPU goes](mesh-wake-ups.md)
