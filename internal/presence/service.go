@@ -2,6 +2,7 @@ package presence
 
 import (
 	"context"
+	"math/bits"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -24,6 +25,10 @@ const (
 	// A partition is news of hundreds of hosts. Past batchBurst batches, one goes every batchGap, and is fuller.
 	batchGap   = 400 * time.Millisecond
 	batchBurst = 4
+	// Members' devices are many, and each hears from four hosts. So past deviceBurst batches, a host sends them one in
+	// about deviceGap, and a device is still only a second behind.
+	deviceGap   = 4 * time.Second
+	deviceBurst = 2
 	// fanout reaches over 99% of hosts; comparing tables finds the rest.
 	fanout = 5
 	// compareEvery is the mean time between comparisons with a neighbour.
@@ -39,7 +44,7 @@ const patience = 15 * time.Second
 
 var (
 	spread  = rpc.Typed[[]notice, struct{}]{Method: rpc.Method{ID: 16, Name: "presence.spread", Access: rpc.Hosts, ReadOnly: true}}
-	compare = rpc.Typed[uint64, []notice]{Method: rpc.Method{ID: 17, Name: "presence.compare", Access: rpc.Members, ReadOnly: true, MaxReply: 1 << 20, Patience: patience}}
+	compare = rpc.Typed[digests, difference]{Method: rpc.Method{ID: 17, Name: "presence.compare", Access: rpc.Members, ReadOnly: true, MaxReply: 1 << 20, Patience: patience}}
 	probe   = rpc.Typed[struct{}, struct{}]{Method: rpc.Method{ID: 18, Name: "presence.probe", Access: rpc.Members, ReadOnly: true, MaxReply: 64, Patience: patience}}
 )
 
@@ -63,36 +68,35 @@ type Service struct {
 	self tag
 	lost chan identity.Key
 
-	mu       sync.RWMutex
-	turns    table
-	hosts    map[tag]identity.Key
-	unsent   table
-	ahead    map[tag]bool // of the last table that a member's device compared with
-	batches  *rate.Limiter
-	leaving  bool
-	watchers []func(identity.Key, bool)
+	mu                 sync.RWMutex
+	turns              table
+	hosts              map[tag]identity.Key
+	sums               digests // of turns
+	toHosts, toDevices outbox
+	ahead              map[tag]bool // of the last table that a member's device compared with
+	leaving            bool
+	watchers           []func(identity.Key, bool)
 }
 
 // New registers the service's handlers.
 func New(cfg Config) *Service {
 	s := &Service{
 		Config: cfg, self: tagOf(cfg.Endpoint.Self()), lost: make(chan identity.Key, 64),
-		turns: table{}, unsent: table{}, batches: rate.NewLimiter(rate.Every(batchGap), batchBurst),
+		turns: table{},
 	}
+	s.toHosts = outbox{batches: rate.NewLimiter(rate.Every(batchGap), batchBurst), send: s.tellHosts}
+	ownGap := deviceGap*3/4 + rand.N(deviceGap/2) // so that a device's hosts fall out of step
+	s.toDevices = outbox{batches: rate.NewLimiter(rate.Every(ownGap), deviceBurst), send: s.tellDevices}
 	cfg.Roster.Watch(s.setHosts)
 	s.setHosts(cfg.Roster.Current())
 	spread.Handle(cfg.Endpoint, func(_ context.Context, _ identity.Key, notices []notice) (struct{}, error) {
 		s.learn(notices)
 		return struct{}{}, nil
 	})
-	compare.Handle(cfg.Endpoint, func(_ context.Context, _ identity.Key, digest uint64) ([]notice, error) {
+	compare.Handle(cfg.Endpoint, func(_ context.Context, _ identity.Key, theirs digests) (difference, error) {
 		s.mu.RLock()
 		defer s.mu.RUnlock()
-		if digest == s.turns.digest() {
-			return nil, nil
-		}
-		// The last notice is no news. It tells an empty table from an equal one.
-		return append(s.turns.notices(), notice{Host: s.self}), nil
+		return s.turns.difference(s.sums, theirs), nil
 	})
 	probe.Handle(cfg.Endpoint, func(context.Context, identity.Key, struct{}) (struct{}, error) { return struct{}{}, nil })
 	cfg.Neighbours.OnLinkLost(func(key identity.Key) {
@@ -213,7 +217,8 @@ func (s *Service) confirm(ctx context.Context, key identity.Key) bool {
 	return true
 }
 
-// compareOnce pulls a neighbour's table if it differs, and reports whether this node was up to date.
+// compareOnce pulls those parts of a neighbour's table that differ, and reports whether this node was up to date.
+// A member's device counts as that if it lacked only a little, as it mostly does while lids close.
 func (s *Service) compareOnce(ctx context.Context) bool {
 	hosts, sleepers, _ := s.neighbours()
 	if len(sleepers) > 0 && rand.N(2) == 0 {
@@ -223,37 +228,37 @@ func (s *Service) compareOnce(ctx context.Context) bool {
 		return false
 	}
 	s.mu.RLock()
-	digest := s.turns.digest()
+	sums, host := s.sums, s.isHost(s.Endpoint.Self())
 	s.mu.RUnlock()
-	notices, err := compare.Call(ctx, s.Endpoint, rpc.Call{To: hosts[0], Class: pace.Control}, digest)
+	theirs, err := compare.Call(ctx, s.Endpoint, rpc.Call{To: hosts[0], Class: pace.Control}, sums)
 	if err != nil {
 		return false
 	}
-	ahead := s.fallBack(notices)
-	news := s.learn(notices)
-	return !ahead && !news
+	ahead := s.fallBack(theirs)
+	news := s.learn(theirs.Notices)
+	behind := news && (host || bits.OnesCount16(theirs.Parts) > parts/2)
+	return !ahead && !behind
 }
 
 // fallBack forgets the turns in which a member's device is ahead of the hosts, and reports whether there were any.
 //
 // Hosts that all restart together, as after a power cut, count from zero again. They take no notices from a device, so
 // it would ignore theirs for as many nights as they had run before. One host may only be behind, so it takes two tables.
-func (s *Service) fallBack(notices []notice) bool {
+func (s *Service) fallBack(d difference) bool {
 	theirs := table{}
-	for _, n := range notices {
+	for _, n := range d.Notices {
 		theirs.merge(n)
 	}
 	var forgotten []identity.Key
 	s.mu.Lock()
 	before := s.ahead
 	s.ahead = map[tag]bool{}
-	// No notices mean an equal table.
-	if len(notices) == 0 || s.isHost(s.Endpoint.Self()) {
+	if d.Parts == 0 || s.isHost(s.Endpoint.Self()) {
 		s.mu.Unlock()
 		return false
 	}
 	for host, turn := range s.turns {
-		if turn <= theirs[host] {
+		if turn <= theirs[host] || !d.covers(host) {
 			continue
 		}
 		s.ahead[host] = true
@@ -261,6 +266,9 @@ func (s *Service) fallBack(notices []notice) bool {
 			delete(s.turns, host)
 			forgotten = append(forgotten, s.hosts[host])
 		}
+	}
+	if len(forgotten) > 0 {
+		s.sums = s.turns.digests()
 	}
 	ahead, watchers := len(s.ahead) > 0, s.watchers
 	s.mu.Unlock()
@@ -292,11 +300,12 @@ func (s *Service) learn(notices []notice) bool {
 		}
 		changes = append(changes, change{host, n.asleep()})
 		if s.isHost(s.Endpoint.Self()) {
-			if len(s.unsent) == 0 {
-				time.AfterFunc(max(batchWait, s.batches.Reserve().Delay()), s.flush)
-			}
-			s.unsent.merge(n)
+			s.queue(&s.toHosts, n)
+			s.queue(&s.toDevices, n)
 		}
+	}
+	if len(changes) > 0 {
+		s.sums = s.turns.digests()
 	}
 	watchers := s.watchers
 	s.mu.Unlock()
@@ -306,25 +315,6 @@ func (s *Service) learn(notices []notice) bool {
 		}
 	}
 	return len(changes) > 0
-}
-
-func (s *Service) flush() {
-	s.mu.Lock()
-	news := s.unsent
-	s.unsent = table{}
-	s.mu.Unlock()
-	hosts, sleepers, gateways := s.neighbours()
-	for _, to := range sleepers { // if it is not asleep, only it can say so
-		if turn, ok := news[tagOf(to)]; ok {
-			spread.Notify(s.Endpoint, to, []notice{{Host: tagOf(to), Turn: turn}})
-		}
-	}
-	notices := news.notices()
-	for _, to := range append(gateways, hosts[:min(len(hosts), fanout)]...) {
-		for batch := range slices.Chunk(notices, noticesPerPacket) {
-			spread.Notify(s.Endpoint, to, batch)
-		}
-	}
 }
 
 // neighbours lists the admitted neighbours: hosts that seem awake and asleep, in random order, and gateways.
@@ -365,4 +355,5 @@ func (s *Service) setHosts(view roster.View) {
 			delete(s.turns, host)
 		}
 	}
+	s.sums = s.turns.digests()
 }

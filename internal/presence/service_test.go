@@ -160,7 +160,8 @@ func TestAHostThatWasGivenUpIsToldAndAnswers(t *testing.T) {
 	})
 }
 
-func TestADeviceFollowsHostsThatHaveAllRestarted(t *testing.T) {
+// pair runs a test that can start a host, which is number 0, and a member's device.
+func pair(t *testing.T, test func(start func(int) (*node, context.CancelFunc))) {
 	synctest.Test(t, func(t *testing.T) {
 		network := rpctest.New()
 		defer network.Close()
@@ -170,10 +171,37 @@ func TestADeviceFollowsHostsThatHaveAllRestarted(t *testing.T) {
 			ctx, cancel := context.WithCancel(t.Context())
 			n := &node{key: keys[i]}
 			n.links.Store(&[]mesh.Link{{Key: keys[1-i]}})
-			n.Service = presence.New(presence.Config{Endpoint: network.Add(n.key, roster.Gate(source)), Neighbours: n, Roster: source})
+			endpoint := counting{network.Add(n.key, roster.Gate(source)), &n.notified}
+			n.Service = presence.New(presence.Config{Endpoint: endpoint, Neighbours: n, Roster: source})
 			go func() { _ = n.Run(ctx) }()
 			return n, cancel
 		}
+		test(start)
+	})
+}
+
+func TestADeviceIsSeldomWokenByAStreamOfNews(t *testing.T) {
+	pair(t, func(start func(int) (*node, context.CancelFunc)) {
+		device, stopDevice := start(1)
+		stopDevice() // it still hears, but no longer asks
+		host, stopHost := start(0)
+		defer stopHost()
+		for range 30 {
+			host.Return()
+			time.Sleep(time.Second)
+			host.Leave()
+			time.Sleep(time.Second)
+		}
+		time.Sleep(5 * time.Second)
+		expect(t, []*node{device}, host, true)
+		if sent := host.notified.Load(); sent > 23 {
+			t.Errorf("59 notices in a minute took %d packets", sent)
+		}
+	})
+}
+
+func TestADeviceFollowsHostsThatHaveAllRestarted(t *testing.T) {
+	pair(t, func(start func(int) (*node, context.CancelFunc)) {
 		device, stopDevice := start(1)
 		defer stopDevice()
 		host, stopHost := start(0)

@@ -2,9 +2,9 @@ package presence
 
 import (
 	"encoding/binary"
-	"hash/fnv"
 	"math"
 
+	"keyroute.example/keyroute/mesh/budget"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -44,16 +44,45 @@ func (t table) notices() []notice {
 	return all
 }
 
-// digest is equal for equal tables.
-func (t table) digest() (sum uint64) {
-	h := fnv.New64a()
-	var entry [16]byte
+// parts is how many parts a table is compared in. While lids close, two tables nearly always differ in a host or two,
+// and only those parts are then sent.
+const parts = 16
+
+func (t tag) part() int { return int(t % parts) }
+
+// digests has one number for each part, which is equal for equal parts.
+type digests [parts]uint32
+
+func (t table) digests() (sums digests) {
 	for host, turn := range t {
-		binary.BigEndian.PutUint64(entry[:], turn)
-		binary.BigEndian.PutUint64(entry[8:], uint64(host))
-		h.Reset()
-		h.Write(entry[:])
-		sum += h.Sum64()
+		sums[host.part()] += uint32(budget.Mix(uint64(host)^budget.Mix(turn)) >> 32)
 	}
-	return sum
+	return sums
+}
+
+// difference is the answer to a comparison.
+type difference struct {
+	_       struct{} `cbor:",toarray"`
+	Parts   uint16   // a bit for each that differs
+	Notices []notice // all that are in those
+}
+
+func (d difference) covers(host tag) bool { return d.Parts&(1<<host.part()) != 0 }
+
+// difference compares a table, whose digests are given, with another.
+func (t table) difference(mine, theirs digests) (d difference) {
+	if mine == theirs {
+		return d
+	}
+	for part := range parts {
+		if mine[part] != theirs[part] {
+			d.Parts |= 1 << part
+		}
+	}
+	for host, turn := range t {
+		if d.covers(host) {
+			d.Notices = append(d.Notices, notice{Host: host, Turn: turn})
+		}
+	}
+	return d
 }

@@ -2,6 +2,7 @@ package presence
 
 import (
 	"math"
+	"slices"
 	"testing"
 )
 
@@ -16,5 +17,21 @@ func TestEverySleepThatIsBelievedCanBeRefuted(t *testing.T) {
 				t.Fatalf("a sleep at turn %d is for ever", believed.Turn)
 			}
 		}
+	}
+}
+
+func TestAComparisonSendsOnlyThePartsThatDiffer(t *testing.T) {
+	mine := table{}
+	for host := range tag(800) {
+		mine[host] = 2
+	}
+	theirs := mine.digests()
+	if d := mine.difference(theirs, theirs); d.Parts != 0 || len(d.Notices) != 0 {
+		t.Errorf("equal tables differ by %v", d)
+	}
+	news := notice{Host: 77, Turn: 3}
+	mine.merge(news)
+	if d := mine.difference(mine.digests(), theirs); len(d.Notices) != 800/parts || !slices.Contains(d.Notices, news) {
+		t.Errorf("one change brought %v", d.Notices)
 	}
 }
