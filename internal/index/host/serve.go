@@ -6,6 +6,7 @@ import (
 	"errors"
 	"time"
 
+	"keyroute.example/keyroute/internal/index/jury"
 	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
@@ -45,6 +46,7 @@ type request struct {
 	partition   uint16
 	epoch       uint64
 	lead, brief bool
+	terse       bool
 	head        wire.Head
 	part        *batchPart // nil unless it is one write of a batch
 }
@@ -75,6 +77,7 @@ func serve[Q, A any](s *Server, method rpc.Typed[wire.Request[Q], wire.Reply[A]]
 			return wire.Reply[A]{Head: wire.Head{Status: wire.Unready}}, nil
 		}
 		r := &request{Server: s, from: from, partition: q.Partition, epoch: q.Epoch, lead: q.Lead, brief: q.Brief}
+		r.terse = q.Terse
 		r.head.Busy = !s.calls.Allow() && s.Endpoint.Backlog(pace.Index, 0) > busyQueue
 		for arrived := time.Now(); ; {
 			st := s.Store.Status(q.Partition)
@@ -109,6 +112,10 @@ func serve[Q, A any](s *Server, method rpc.Typed[wire.Request[Q], wire.Reply[A]]
 
 func (r *request) describe(state seat.State) {
 	r.head.Epoch, r.head.Chain, r.head.Frozen = state.Config.Epoch, local.Newer(state, r.epoch), state.Frozen()
+	// A chain with fewer votes is believed only because several hosts hold it, so each must still show that it does.
+	if chain := r.head.Chain; r.terse && len(chain) > 0 && len(chain[len(chain)-1].Votes) >= jury.Signers {
+		r.head.Chain = nil
+	}
 }
 
 // enter starts a transaction's work as a seat.

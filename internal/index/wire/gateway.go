@@ -79,7 +79,8 @@ type Request[T any] struct {
 	Epoch     uint64 `cbor:"2,keyasint,omitzero"`
 	Lead      bool   `cbor:"3,keyasint,omitzero"` // send contents too, not only stamps or digests
 	Body      T      `cbor:"4,keyasint,omitzero"`
-	Brief     bool   `cbor:"5,keyasint,omitzero"` // send not even small contents
+	Brief     bool   `cbor:"5,keyasint,omitzero"`  // send not even small contents
+	Terse     bool   `cbor:"12,keyasint,omitzero"` // leave out a chain that proves itself, as others send it
 }
 
 // Head is the part that all replies share.
