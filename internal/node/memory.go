@@ -18,7 +18,8 @@ const (
 	// Past the budget, the heap may still hold one byte of garbage for every garbageShare that are in use.
 	// A fixed limit would have the collector run without pause just when the host is busiest.
 	garbageShare = 4
-	leastGarbage = 3 << 20
+	// With only 3 MB of garbage, collecting it took a fifth of a host's processor time.
+	leastGarbage = 8 << 20
 )
 
 // SaveMemory makes a device collect garbage early and hand memory back, rather than let its heap double.
