@@ -57,8 +57,9 @@ func (l *Lab) shareBuckets(ctx context.Context) error {
 		bucket int
 	}
 	var due []acceptance
-	for _, i := range shared {
-		for _, n := range l.Nodes {
+	// Each guest accepts all its buckets at once, so that its writes share their rounds.
+	for _, n := range l.Nodes {
+		for _, i := range shared {
 			if n.Role == workload.Gateway && n.Index != p.Buckets[i].Creator {
 				due = append(due, acceptance{n, i})
 			}
