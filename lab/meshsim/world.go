@@ -65,6 +65,8 @@ type Node struct {
 	Load float64
 	// NoSpray starts it without further sockets.
 	NoSpray bool
+	// Checked counts the signatures that it has checked.
+	Checked int
 
 	world    *World
 	contacts []netip.AddrPort
@@ -216,6 +218,11 @@ func (n *Node) StartWith(cfg router.Config, peers ...netip.AddrPort) {
 	}
 	if !n.NoSpray {
 		cfg.Sockets = n.Device
+	}
+	verify := cfg.Verify
+	cfg.Verify = func(key identity.Key, purpose string, message []byte, sig identity.Signature) bool {
+		n.Checked++
+		return verify(key, purpose, message, sig)
 	}
 	clear(n.sprays)
 	r, err := router.New(n.world.Now(), cfg, n)
