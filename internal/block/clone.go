@@ -12,7 +12,8 @@ import (
 // The calls that clone blocks. A clone is a StoreRequest with a Source and no data.
 var (
 	HeaderMethod = rpc.Typed[Ref, *Header]{Method: rpc.Method{
-		ID: 223, Name: "block.header", Access: rpc.Members, ReadOnly: true, MaxRequest: SmallRequest, MaxReply: SmallReply,
+		ID: 223, Name: "block.header", Access: rpc.Members, ReadOnly: true,
+		MaxRequest: SmallRequest, MaxReply: SmallReply,
 	}}
 	CloneMethod = rpc.Method{
 		ID: 224, Name: "block.clone", Access: rpc.Members, MaxRequest: SmallRequest, MaxReply: SmallReply,

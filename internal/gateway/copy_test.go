@@ -64,7 +64,8 @@ func TestCopiesOutlastTheCollectionOfTheirSource(t *testing.T) {
 	inStreet(t, 3, 4, 2, func(ctx context.Context, s *street) {
 		g, content := s.gateways[0], fixture.RandomBytes(1, format.Stretch+1000)
 		fixture.Must(t, g.CreateBucket(ctx, "first"))
-		_, err := g.Put(ctx, "first", "film", nil, object.Body{Reader: bytes.NewReader(content), Size: int64(len(content))})
+		body := object.Body{Reader: bytes.NewReader(content), Size: int64(len(content))}
+		_, err := g.Put(ctx, "first", "film", nil, body)
 		fixture.Must(t, err)
 		time.Sleep(20 * time.Second)
 		source, err := g.Stat(ctx, "first", "film")

@@ -144,7 +144,8 @@ func (w *script) rcloneRemote() {
 		{"session_token", ""},
 		{"download_url", ""},
 	}
-	w.set("RCLONE_CONFIG_KEYROUTE_CHUNK_SIZE", "8M") // the aws cli can then move its uploads part by part
+	w.set("RCLONE_CONFIG_KEYROUTE_CHUNK_SIZE", "8M")   // the aws cli can then move its uploads part by part
+	w.set("RCLONE_CONFIG_KEYROUTE_COPY_CUTOFF", "50T") // beyond which it would copy in ranges that have to be read
 	connection, outranked := ":s3", false
 	for _, option := range options {
 		variable := strings.ToUpper(option.name)
