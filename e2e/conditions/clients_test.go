@@ -3,6 +3,7 @@
 package conditions
 
 import (
+	"cmp"
 	"fmt"
 	"os"
 	"os/exec"
@@ -56,8 +57,9 @@ func TestOpenTofuLocksItsState(t *testing.T) {
 }
 
 func TestDeltaLakeTakesSeveralWriters(t *testing.T) {
-	if testing.Short() || exec.Command("python3", "-c", "import deltalake, pyarrow").Run() != nil {
-		t.Skip("needs Python's deltalake and pyarrow")
+	python := cmp.Or(os.Getenv("DELTA_PYTHON"), "python3")
+	if testing.Short() || exec.Command(python, "-c", "import deltalake, pyarrow").Run() != nil {
+		t.Skip("needs deltalake and pyarrow, in python3 or in $DELTA_PYTHON")
 	}
 	c := startSmall(t)
 	script, err := os.ReadFile("testdata/append.py")
@@ -66,5 +68,5 @@ func TestDeltaLakeTakesSeveralWriters(t *testing.T) {
 	for g := range writers {
 		args = append(args, c.Gateway(g).S3Endpoint)
 	}
-	coop.Run(t, c.Command("python3", args...))
+	coop.Run(t, c.Command(python, args...))
 }
