@@ -1,10 +1,15 @@
 package waits
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
+	"os"
+	"path/filepath"
+	"slices"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
@@ -44,7 +49,9 @@ type task struct {
 	move   move
 	listed bool // it must list the bucket first
 	script string
-	call   func(ctx context.Context, gateway *run.Node, bucket string, names []string) error // in place of a script
+	call   func(ctx context.Context, m *member) error // in place of a script
+	times  int                                        // that it is done, each time from an empty cache; the result is the median
+	check  string                                     // a script that must succeed afterwards, and is not timed
 }
 
 // track is tasks that follow each other on one gateway.
@@ -58,20 +65,36 @@ const (
 	first = "d00/f0000"
 	// The aws cli shows no error under --quiet, and can then end with status 0 and no object.
 	aws    = "exec aws s3 --only-show-errors "
+	s3api  = "exec aws s3api "
 	rclone = "exec rclone --quiet "
 	restic = "exec restic --quiet --repo s3:http://" + run.S3Addr + "/$B "
+
+	isEmpty = `left=$(rclone --quiet lsf keyroute:$B); test -z "$left"`
 )
 
 var (
 	awsUp   = task{name: "aws up", move: up, script: aws + "cp files/" + first + " s3://$B/" + first}
 	awsDown = task{name: "aws down", move: down, script: aws + "cp s3://$B/" + first + " back/" + first}
+	// everyWay moves one file in parts and whole. The cli's s3api makes one request.
+	everyWay = []task{
+		awsUp, awsDown,
+		{name: "rclone up", move: up, script: rclone + "copy files keyroute:$B/parts"},
+		{name: "rclone down", move: down, script: rclone + "copy keyroute:$B/parts back"},
+		{name: "one PUT", move: up, script: s3api + "put-object --bucket $B --key whole --body files/" + first},
+		{name: "one GET", move: down, script: "mkdir -p back/d00; " + s3api + "get-object --bucket $B --key whole back/" + first},
+	}
+	share = task{name: "share", script: `exec "$0" bucket share $B --all --dir "$1"`}
+	play  = []task{
+		{name: "a film's first byte", call: watch(false, 1), times: 9},
+		{name: "a seek's first byte", call: watch(true, 1), times: 9},
+		{name: "a seek's first MB", call: watch(true, 1e6), times: 9},
+	}
 
 	tracks = []track{
-		{"large", "usual", huge, []task{
-			awsUp, awsDown,
-			{name: "a film's first byte", call: firstByte},
-			{name: "aws mv in a bucket", script: aws + "mv s3://$B/" + first + " s3://$B/moved"},
-		}},
+		{"large", "usual", huge, slices.Concat([]task{awsUp, awsDown}, play, []task{{
+			name: "aws mv in a bucket", script: aws + "mv s3://$B/" + first + " s3://$B/moved",
+			check: "aws s3 cp s3://$B/moved - | cmp - files/" + first,
+		}})},
 		{"copy", "usual", huge, []task{
 			{name: "rclone up", move: up, script: rclone + "copy files keyroute:$B"},
 			{name: "rclone copy to another bucket", script: rclone + "copy keyroute:$B keyroute:$B-copy"},
@@ -81,14 +104,17 @@ var (
 			{name: "rclone up", move: up, script: rclone + "copy files keyroute:$B"},
 			{name: "rclone sync with no change", listed: true, script: rclone + "sync files keyroute:$B"},
 			{name: "rclone down", move: down, script: rclone + "copy keyroute:$B back"},
-			{name: "rclone move of one folder", script: rclone + "move keyroute:$B/d00 keyroute:$B/moved"},
-			{name: "rclone delete", listed: true, script: rclone + "delete keyroute:$B"},
+			{
+				name: "rclone move of one folder", script: rclone + "move keyroute:$B/d00 keyroute:$B/moved",
+				check: rclone + "check --download files/d00 keyroute:$B/moved",
+			},
+			{name: "rclone delete", listed: true, script: rclone + "delete keyroute:$B", check: isEmpty},
 		}},
 		{"aws", "usual", small, []task{
 			{name: "aws sync up", move: up, script: aws + "sync files s3://$B"},
 			{name: "aws sync with no change", listed: true, script: aws + "sync files s3://$B"},
 			{name: "aws sync down", move: down, script: aws + "sync s3://$B back"},
-			{name: "DeleteObjects", listed: true, call: deleteAll},
+			{name: "DeleteObjects", listed: true, call: deleteAll, check: isEmpty},
 		}},
 		{"restic", "usual", photos, []task{
 			{name: "restic init", script: restic + "init"},
@@ -96,23 +122,49 @@ var (
 			{name: "restic backup with no change", script: restic + "backup files"},
 			{name: "restic restore", move: down, script: restic + "restore latest:files --target back"},
 		}},
-		{"fast", "fast", huge, []task{awsUp, awsDown}},
-		{"gigabit", "gigabit", huge, []task{awsUp, awsDown}},
+		{"fast", "fast", huge, everyWay},
+		{"shared", "fast", huge, slices.Concat([]task{share}, everyWay, play)},
+		{"gigabit", "gigabit", huge, everyWay},
 		{"symmetric", "symmetric", large, []task{awsUp, awsDown}},
 	}
 )
 
-// firstByte asks for a whole file, as a player does, and hangs up at its first byte.
-func firstByte(ctx context.Context, gateway *run.Node, bucket string, names []string) error {
-	reply, err := gateway.S3().GetObject(ctx, &s3.GetObjectInput{Bucket: &bucket, Key: &names[0], Range: new("bytes=0-")})
-	if err != nil {
+// watch asks for the rest of a file, as a player does: from its start, or from anywhere in its first nine tenths.
+// It hangs up after so many bytes.
+func watch(seek bool, length int64) func(context.Context, *member) error {
+	return func(ctx context.Context, m *member) error {
+		var offset int64
+		if seek {
+			offset = rand.Int64N(m.bytes - m.bytes/10)
+		}
+		file, err := os.Open(filepath.Join(m.dir, "files", first))
+		if err != nil {
+			return err
+		}
+		defer file.Close()
+		want, err := io.ReadAll(io.NewSectionReader(file, offset, length))
+		if err != nil {
+			return err
+		}
+		request := &s3.GetObjectInput{Bucket: new(m.bucket()), Key: new(first), Range: new(fmt.Sprintf("bytes=%d-", offset))}
+		reply, err := m.gateway.S3().GetObject(ctx, request)
+		if err != nil {
+			return err
+		}
+		defer reply.Body.Close()
+		got := make([]byte, len(want))
+		_, err = io.ReadFull(reply.Body, got)
+		if err == nil && !bytes.Equal(got, want) {
+			return errWrongBytes
+		}
 		return err
 	}
-	_, err = io.ReadFull(reply.Body, make([]byte, 1))
-	return errors.Join(err, reply.Body.Close())
 }
 
-func deleteAll(ctx context.Context, gateway *run.Node, bucket string, names []string) error {
+var errWrongBytes = errors.New("other bytes came back")
+
+func deleteAll(ctx context.Context, m *member) error {
+	gateway, bucket, names := m.gateway, m.bucket(), m.names
 	for from := 0; from < len(names); from += pageKeys {
 		var batch types.Delete
 		for _, name := range names[from:min(from+pageKeys, len(names))] {

@@ -1,6 +1,7 @@
 package waits
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,9 @@ import (
 
 // payload is the share of a line's rate that the packets' headers leave.
 const payload = 0.935
+
+// drainTime lets the lines carry off what the last task had ordered when it hung up.
+const drainTime = time.Second
 
 // Options say what to time.
 type Options struct {
@@ -117,18 +121,21 @@ func (m *member) work(ctx context.Context) error {
 		return err
 	}
 	for _, t := range m.tasks {
-		if err := m.gateway.DropCache(ctx); err != nil {
-			return err
+		wait, err := m.median(ctx, t)
+		if err != nil {
+			return fmt.Errorf("%s: %s: %w", m.name, t.name, err)
 		}
-		wait := m.time(ctx, t)
 		m.waits = append(m.waits, wait)
-		m.lab.Logf("%s: %s took %.1f s %s", m.name, t.name, wait.Seconds, wait.Failure)
+		m.lab.Logf("%s: %s took %.2f s %s", m.name, t.name, wait.Seconds, wait.Failure)
 		if wait.Failure != "" { // the later tasks need what this one was to do
 			return context.Cause(ctx)
 		}
 		if t.move == down {
-			if err := m.shell(ctx, "diff -rq files back"); err != nil {
-				return fmt.Errorf("%s: %s brought back something else: %w", m.name, t.name, err)
+			t.check = "diff -rq files back"
+		}
+		if t.check != "" {
+			if err := m.shell(ctx, t.check); err != nil {
+				return fmt.Errorf("%s: %s had a wrong result: %w", m.name, t.name, err)
 			}
 		}
 		if err := errors.Join(os.RemoveAll(filepath.Join(m.dir, "back")), context.Cause(ctx)); err != nil {
@@ -158,13 +165,32 @@ func (m *member) makeFiles() error {
 	return nil
 }
 
-func (m *member) time(ctx context.Context, t task) Wait {
+// median times a task as often as it asks, or until it fails.
+func (m *member) median(ctx context.Context, t task) (Wait, error) {
+	var waits []Wait
+	for range max(t.times, 1) {
+		time.Sleep(drainTime)
+		err := m.gateway.DropCache(ctx)
+		if err != nil {
+			return Wait{}, err
+		}
+		wait, err := m.time(ctx, t)
+		if err != nil || wait.Failure != "" {
+			return wait, err
+		}
+		waits = append(waits, wait)
+	}
+	slices.SortFunc(waits, func(a, b Wait) int { return cmp.Compare(a.Seconds, b.Seconds) })
+	return waits[len(waits)/2], nil
+}
+
+func (m *member) time(ctx context.Context, t task) (Wait, error) {
 	ctx, cancel := context.WithTimeout(ctx, m.options.Patience)
 	defer cancel()
 	var err error
 	start := time.Now()
 	if t.call != nil {
-		err = t.call(ctx, m.gateway, m.bucket(), m.names)
+		err = t.call(ctx, m)
 	} else {
 		err = m.shell(ctx, t.script)
 	}
@@ -173,12 +199,14 @@ func (m *member) time(ctx context.Context, t task) Wait {
 		Seconds: time.Since(start).Seconds(), Limit: m.limit(t),
 	}
 	switch {
+	case errors.Is(err, errWrongBytes):
+		return wait, err
 	case err != nil && ctx.Err() != nil:
 		wait.Failure = "unfinished"
 	case err != nil:
 		wait.Failure = fmt.Sprintf("%.200s", strings.Join(strings.Fields(err.Error()), " "))
 	}
-	return wait
+	return wait, nil
 }
 
 func (m *member) shell(ctx context.Context, script string) error {
