@@ -20,7 +20,8 @@ func init() {
 type waitsCmd struct {
 	Cooperative cooperativeFlags `embed:""`
 
-	Tracks   []string      `help:"Time only these of large, copy, rclone, aws, restic, fast, gigabit and symmetric."`
+	Tracks   []string      `help:"Time only these of large, copy, rclone, aws, restic, fast, shared, gigabit and symmetric."`
+	Tasks    []string      `help:"Do only the tasks whose names have one of these in them. A download needs its upload."`
 	Size     float64       `default:"1" help:"Multiply the number of files, or the size of a single one."`
 	Together int           `default:"1" help:"How many members work at once. They share the hosts' lines."`
 	Patience time.Duration `default:"7m" help:"Give a task up after this long."`
@@ -43,7 +44,7 @@ func (c *waitsCmd) Run(ctx context.Context) error {
 			return err
 		}
 	}
-	o := waits.Options{Tracks: c.Tracks, Size: c.Size, Together: c.Together, Patience: c.Patience}
+	o := waits.Options{Tracks: c.Tracks, Tasks: c.Tasks, Size: c.Size, Together: c.Together, Patience: c.Patience}
 	var results struct {
 		Waits  []waits.Wait `json:"waits"`
 		Garage []waits.Wait `json:"garage,omitempty"`

@@ -57,6 +57,7 @@ type Turn struct {
 	request       *Request
 	size          int
 	pool          *int // that counts its bytes, once it is granted
+	among         int  // the bytes in that pool then
 	granted       chan struct{}
 	began, toldAt time.Time
 }
@@ -109,6 +110,7 @@ func (l *line) start(t *Turn, pool *int) {
 	t.request.firstSent = cmp.Or(t.request.firstSent, l.count)
 	l.sending, t.pool = append(l.sending, t), pool
 	*pool += t.size
+	t.among = *pool
 	close(t.granted)
 }
 
@@ -178,10 +180,17 @@ func (t *Turn) End(stored bool) {
 		l.lastStored, l.futile = l.count, false
 		t.tell()
 		l.measure(t.size)
-		if time.Since(t.began) > turnTime {
-			l.limit = max(l.limit-t.size, leastLimit)
+		took := time.Since(t.began)
+		if took > turnTime {
+			// All the blocks on their way are late together. If each took its size off, the line would run dry.
+			finishable := int(float64(t.among) * turnTime.Seconds() / took.Seconds())
+			l.limit = max(l.limit-t.size, min(l.limit, finishable), leastLimit)
 		} else if len(l.waiting)+len(l.outside) > 0 {
-			l.limit = min(l.limit+t.size/2, mostLimit)
+			gain := t.size / 2
+			if took < turnTime/2 {
+				gain = t.size
+			}
+			l.limit = min(l.limit+gain, mostLimit)
 		}
 	}
 	if t.pool != nil {

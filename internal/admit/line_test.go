@@ -289,3 +289,26 @@ func TestMoreLongBodiesAreInvitedOnlyWhileAllKeepMoving(t *testing.T) {
 		})
 	}
 }
+
+func TestBlocksThatAreALittleLateTogetherDoNotEmptyTheLine(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLine()
+		l.limit, l.usedAt = mostLimit, time.Now()
+		ctx, _ := l.carry(t.Context(), func() {})
+		var blocks sync.WaitGroup
+		for i := range 2 * mostLimit / largest {
+			turn, _ := take(ctx, largest)
+			took := time.Duration(i+1) * time.Millisecond
+			if i >= mostLimit/largest {
+				took = turnTime * 11 / 10
+			}
+			blocks.Go(func() {
+				time.Sleep(took)
+				turn.End(true)
+			})
+		}
+		if blocks.Wait(); l.limit < mostLimit*8/10 || l.limit == mostLimit {
+			t.Errorf("the limit is %d blocks", l.limit/largest)
+		}
+	})
+}

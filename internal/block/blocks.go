@@ -65,7 +65,7 @@ type Volume uint16
 // Blocks is a gateway's access to the volumes.
 type Blocks interface {
 	// NewUpload starts looking for awake holders in the background, until ctx ends. Uploads with the
-	// same affinity, such as the parts of one object, get the same volume while it stays usable.
+	// same affinity, such as the parts of one object, share their volumes while those stay usable.
 	// An upload that is a whole object has its own ID as its affinity. size is the expected total in bytes.
 	NewUpload(ctx context.Context, partition uint16, key UploadKey, affinity UploadID, size int64) Upload
 	// NewPrivateUpload is NewUpload for a bucket that only its owner uses. Its large objects share few volumes, so that
@@ -114,6 +114,9 @@ type Read struct {
 	// Foreign means that the reader has no key for the block, so that Verify proves nothing. Its bytes are not cached.
 	Foreign bool
 	Retried bool // it was refused a moment ago, and has waited its turn
+	// Stranded is called once the holders are known to sleep, and nobody else who was asked has the block. The read goes
+	// on waiting. It may be nil.
+	Stranded func()
 	// Place is told while the bytes move, or wait behind others that do. It may be nil.
 	Place *admit.Request
 }

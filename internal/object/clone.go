@@ -43,8 +43,12 @@ func (b *objects) clone(
 	if err := b.carry(ctx, twins); err != nil {
 		return nil, err
 	}
+	volumes := map[*format.Segment][]block.Volume{}
 	for _, t := range twins {
-		t.in.Place(t.ID.Seq, t.volume)
+		volumes[t.in] = append(volumes[t.in], t.volume)
+	}
+	for s, ofBlocks := range volumes {
+		s.Volumes = format.RunsOf(ofBlocks)
 	}
 	return segments, nil
 }
@@ -74,7 +78,7 @@ func (b *objects) cloneInPlace(ctx context.Context, twins []*twin) {
 func (b *objects) carry(ctx context.Context, twins []*twin) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	ahead := newWindow(ctx, b.g.spare, writeAhead, writeCost, func(struct{}) error { return nil })
+	ahead := newWindow(ctx, b.g.spare, b.g.up, writeAhead, writeCost, func(struct{}) error { return nil })
 	defer ahead.close()
 	affinity := block.NewAffinity()
 	u := &writing{}

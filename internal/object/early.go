@@ -25,7 +25,7 @@ type earlyFetch struct {
 	began    time.Time
 	cancel   func()
 	done     chan struct{}
-	plain    []byte
+	result   fetched
 	err      error
 }
 
@@ -81,7 +81,7 @@ func (b *objects) fetchEarly(ctx context.Context, key string, c format.Content, 
 		return nil
 	}
 	guess := &found{Record: &bucket.Record{Content: c}, in: b}
-	for p := range guess.pieces(wanted(guess.object(key))) {
+	for p := range guess.answerPieces(wanted(guess.object(key))) {
 		if !b.g.spare.TryAcquire(1) {
 			break
 		}
@@ -91,7 +91,7 @@ func (b *objects) fetchEarly(ctx context.Context, key string, c format.Content, 
 			defer b.g.spare.Release(1)
 			defer cancel()
 			defer close(e.done)
-			e.plain, e.err = p.fetch(ctx, b.g)
+			e.result, e.err = p.fetch(ctx, b.g)
 		}()
 		return e
 	}
@@ -113,15 +113,15 @@ func (e *earlyFetch) abandon(g *Gateway) {
 }
 
 // fetch returns a piece of the confirmed version, from the early fetch if that is for the same bytes.
-func (e *earlyFetch) fetch(ctx context.Context, p piece, g *Gateway) ([]byte, error) {
+func (e *earlyFetch) fetch(ctx context.Context, p piece, g *Gateway) (fetched, error) {
 	if e == nil || e.piece.read.Block != p.read.Block || e.piece.read.Offset != p.read.Offset || e.piece.skip != p.skip || e.piece.keep != p.keep {
 		return p.fetch(ctx, g)
 	}
 	select {
 	case <-e.done:
-		return e.plain, e.err
+		return e.result, e.err
 	case <-ctx.Done():
 		e.cancel()
-		return nil, bucket.Explain(ctx.Err())
+		return fetched{}, bucket.Explain(ctx.Err())
 	}
 }

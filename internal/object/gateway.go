@@ -60,6 +60,8 @@ type transfers struct {
 	member  identity.Key
 	spare   *semaphore.Weighted
 	clones  *semaphore.Weighted
+	up      *surplus
+	down    *surplus
 	players *players
 	filings *filings
 	turns   turns
@@ -86,6 +88,8 @@ func New(cfg Config) *Gateway {
 		member:       cfg.Member.Key(),
 		spare:        semaphore.NewWeighted(spareBlocks),
 		clones:       semaphore.NewWeighted(cloneCalls),
+		up:           &surplus{},
+		down:         &surplus{},
 		filings:      newFilings(),
 		players:      newPlayers(),
 		guesses:      newGuesses(),

@@ -62,7 +62,7 @@ func testADownloadThatCannotFinish(t *testing.T) {
 	synctest.Wait() // for the reads that were abandoned
 	blocks = &night{Blocks: blocks.Blocks, asleep: 4}
 	g.Blocks = blocks
-	if want(t, o.WriteRange(t.Context(), &out, 5, 12*mib-5), nil); blocks.reads.Load() != 12 {
+	if want(t, o.WriteRange(t.Context(), &out, 5, 12*mib-5), nil); blocks.reads.Load() != 12+1 { // with the opening
 		t.Fatalf("a range of 12 blocks that are awake took %d reads", blocks.reads.Load())
 	}
 	blocks.spared = true

@@ -13,8 +13,12 @@ import (
 	"keyroute.example/keyroute/internal/seal"
 )
 
-// readAhead keeps several holders' uplinks busy while the next blocks are being asked for.
-const readAhead = 10
+const (
+	// readAhead keeps several holders' uplinks busy while the next blocks are being asked for.
+	readAhead = 10
+	// A range of over streamed bytes is a player's or a browser's, which can use its first bytes.
+	streamed = 8 * format.PlainBlock
+)
 
 // piece is the part of a range that lies in one block.
 type piece struct {
@@ -41,6 +45,28 @@ func (f *found) pieces(offset, length int64) iter.Seq[piece] {
 	}
 }
 
+// opening is how many of a range's first bytes are fetched by themselves, so that they need not wait for their block.
+// They end with a chunk, or two reads would fetch it.
+func opening(offset, length int64) int64 {
+	if length <= streamed {
+		return 0
+	}
+	return 2*seal.PlainChunk - offset%seal.PlainChunk
+}
+
+// answerPieces is pieces, with any opening as one of its own.
+func (f *found) answerPieces(offset, length int64) iter.Seq[piece] {
+	return func(yield func(piece) bool) {
+		first := opening(offset, length)
+		for p := range f.pieces(offset, first) {
+			if !yield(p) {
+				return
+			}
+		}
+		f.pieces(offset+first, length-first)(yield)
+	}
+}
+
 func pieceOf(s format.Segment, partition uint16, offset, length int64) piece {
 	seq := offset / format.PlainBlock
 	size := int(min(s.Size-seq*format.PlainBlock, format.PlainBlock))
@@ -62,15 +88,22 @@ func pieceOf(s format.Segment, partition uint16, offset, length int64) piece {
 
 func (p piece) chunkAt(offset int) int64 { return p.firstChunk + int64(offset/seal.SealedChunk) }
 
-// fetch authenticates the bytes again as it decrypts them, so a client's safety rests on this package alone.
-func (p piece) fetch(ctx context.Context, g *Gateway) ([]byte, error) {
+// fetched is a piece and its chunks. They stay sealed until their turn, as the cache holds the same bytes.
+type fetched struct {
+	piece
+	sealed []byte
+}
+
+func (p piece) fetch(ctx context.Context, g *Gateway) (fetched, error) {
 	p.read.Retried = g.Caller.Retry
 	p.read.Place = g.Caller.Place
 	sealed, err := g.Blocks.Read(ctx, p.read)
-	if err != nil {
-		return nil, bucket.Explain(err)
-	}
-	plain, err := p.cipher.Open(make([]byte, 0, len(sealed)), p.chunkAt(p.read.Offset), sealed)
+	return fetched{p, sealed}, bucket.Explain(err)
+}
+
+// open authenticates the bytes again as it decrypts them, so a client's safety rests on this package alone.
+func (p fetched) open() ([]byte, error) {
+	plain, err := p.cipher.Open(make([]byte, 0, len(p.sealed)), p.chunkAt(p.read.Offset), p.sealed)
 	if err != nil || len(plain) < p.skip+p.keep {
 		return nil, bucket.Explain(block.ErrMissing)
 	}
@@ -81,22 +114,26 @@ func (p piece) fetch(ctx context.Context, g *Gateway) ([]byte, error) {
 func (f *found) writeRange(ctx context.Context, w io.Writer, offset, length int64) error {
 	g, left, sent := f.in.g, length, f.follow(max(offset, 0), length)
 	reachable := sync.OnceValue(f.reachable(ctx, max(offset, 0), length))
-	ahead := newWindow(ctx, g.spare, readAhead, 1, func(plain []byte) error {
+	ahead := newWindow(ctx, g.spare, g.down, readAhead, 1, func(p fetched) error {
 		if err := reachable(); err != nil {
 			return err
 		}
+		plain, err := p.open()
+		if err != nil {
+			return err
+		}
 		left -= int64(len(plain))
-		_, err := w.Write(plain)
+		_, err = w.Write(plain)
 		return err
 	})
 	defer ahead.close()
 	begun := false // once a response has begun, waiting is better than cutting it off
-	for p := range f.pieces(max(offset, 0), length) {
+	for p := range f.answerPieces(max(offset, 0), length) {
 		if err := ahead.reserve(); err != nil {
 			return err
 		}
 		p.read.Patient, begun = begun, true
-		ahead.start(func(ctx context.Context) ([]byte, error) {
+		ahead.start(func(ctx context.Context) (fetched, error) {
 			return f.early.fetch(ctx, p, g)
 		})
 	}

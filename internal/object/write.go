@@ -215,8 +215,9 @@ func (u *writing) reserve(ctx context.Context) (err error) {
 // storeBlocks reads the body only as fast as its blocks are acknowledged.
 func (u *writing) storeBlocks(ctx context.Context) error {
 	s := &u.segment
-	ahead := newWindow(ctx, u.in.g.spare, writeAhead, writeCost, func(run format.VolumeRun) error {
-		s.Place(run.First, run.Volume)
+	var volumes []block.Volume
+	ahead := newWindow(ctx, u.in.g.spare, u.in.g.up, writeAhead, writeCost, func(v block.Volume) error {
+		volumes = append(volumes, v)
 		return nil
 	})
 	defer ahead.close()
@@ -238,9 +239,9 @@ func (u *writing) storeBlocks(ctx context.Context) error {
 		if s.Size <= format.PlainBlock {
 			u.only = data
 		}
-		ahead.start(func(ctx context.Context) (format.VolumeRun, error) {
+		ahead.start(func(ctx context.Context) (block.Volume, error) {
 			volume, err := u.blocks.Put(ctx, seq, u.generation, data)
-			return format.VolumeRun{First: seq, Volume: volume}, bucket.Explain(err)
+			return volume, bucket.Explain(err)
 		})
 	}
 	if n, err := io.ReadFull(body, make([]byte, 1)); n > 0 || !errors.Is(err, io.EOF) {
@@ -249,7 +250,9 @@ func (u *writing) storeBlocks(ctx context.Context) error {
 	if err := u.endBody(ctx, u.digests.sum()); err != nil {
 		return err
 	}
-	return ahead.finish()
+	err := ahead.finish()
+	s.Volumes = format.RunsOf(volumes)
+	return err
 }
 
 // endBody has the body checked, and starts to reserve the version.

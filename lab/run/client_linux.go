@@ -7,6 +7,7 @@ import (
 	"net/http"
 	"os"
 	"os/exec"
+	"syscall"
 
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -43,6 +44,7 @@ func (n *Node) Shell(ctx context.Context, dir, script string, out io.Writer) err
 	}
 	cmd := exec.CommandContext(ctx, "sh", "-ec", script, n.Argv[0], n.Dir) //nolint:gosec // the lab's own scripts
 	cmd.Dir, cmd.Env, cmd.Stdout, cmd.Stderr = dir, env, out, out
+	cmd.Cancel = func() error { return syscall.Kill(-cmd.Process.Pid, syscall.SIGKILL) } // with the shell's children
 	if err := l.spawner.start(cmd, n.Namespace); err != nil {
 		return err
 	}

@@ -64,10 +64,10 @@ type track struct {
 const (
 	first = "d00/f0000"
 	// The aws cli shows no error under --quiet, and can then end with status 0 and no object.
-	aws    = "exec aws s3 --only-show-errors "
-	s3api  = "exec aws s3api "
-	rclone = "exec rclone --quiet "
-	restic = "exec restic --quiet --repo s3:http://" + run.S3Addr + "/$B "
+	aws    = "aws s3 --only-show-errors "
+	s3api  = "aws s3api "
+	rclone = "rclone --quiet "
+	restic = "restic --quiet --repo s3:http://" + run.S3Addr + "/$B "
 
 	isEmpty = `left=$(rclone --quiet lsf keyroute:$B); test -z "$left"`
 )

@@ -28,6 +28,7 @@ const drainTime = time.Second
 // Options say what to time.
 type Options struct {
 	Tracks   []string      // the default is all
+	Tasks    []string      // parts of their names; the default is all
 	Size     float64       // multiplies the files' number, or the size of a single one
 	Together int           // how many members work at once; they share the hosts' lines
 	Patience time.Duration // for one task
@@ -121,6 +122,10 @@ func (m *member) work(ctx context.Context) error {
 		return err
 	}
 	for _, t := range m.tasks {
+		named := func(part string) bool { return strings.Contains(t.name, part) }
+		if len(m.options.Tasks) > 0 && !slices.ContainsFunc(m.options.Tasks, named) {
+			continue
+		}
 		wait, err := m.median(ctx, t)
 		if err != nil {
 			return fmt.Errorf("%s: %s: %w", m.name, t.name, err)

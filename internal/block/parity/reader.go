@@ -3,9 +3,9 @@ package parity
 import (
 	"context"
 	"errors"
+	"sync"
 	"time"
 
-	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/semaphore"
 
 	"keyroute.example/keyroute/internal/block"
@@ -17,9 +17,6 @@ import (
 )
 
 const (
-	// After a block has been rebuilt, the others of its volume go straight to parity for darkMemory, as long as its
-	// holders seem to sleep. That is remembered of darkVolumes.
-	darkMemory, darkVolumes = 30 * time.Second, 256
 	// rebuildBytes is how much is rebuilt at once. Each read draws on Width lines, so a few blocks fill any downlink.
 	rebuildBytes = 3 * block.MaxSize
 )
@@ -29,15 +26,13 @@ type Reader struct {
 	block.Blocks
 	finder   Finder
 	events   block.Events
-	dark     *lru.Cache[block.Volume, time.Time]
 	rebuilds *semaphore.Weighted
 }
 
 // NewReader adds parity to the reads of blocks.
 func NewReader(blocks block.Blocks, endpoint rpc.Endpoint, source roster.Source, events block.Events) *Reader {
-	dark, _ := lru.New[block.Volume, time.Time](darkVolumes) // fails only for a size below one
 	return &Reader{
-		Blocks: blocks, finder: Finder{Endpoint: endpoint, Roster: source}, events: events, dark: dark,
+		Blocks: blocks, finder: Finder{Endpoint: endpoint, Roster: source}, events: events,
 		rebuilds: semaphore.NewWeighted(rebuildBytes),
 	}
 }
@@ -48,39 +43,38 @@ func (r *Reader) Read(ctx context.Context, read block.Read) ([]byte, error) {
 	if !large || read.Length == 0 || read.Check() != nil || !r.inUse() {
 		return r.Blocks.Read(ctx, read)
 	}
-	_, asleep := r.Asleep(read.Volume)
-	rebuiltAt, _ := r.dark.Get(read.Volume)
-	var failure error // of the read just as it was asked for, if that has been tried
-	switch {
-	case asleep && time.Since(rebuiltAt) < darkMemory:
-	case asleep && !read.Refusable(): // it would wait long for the sleepers
-		quick := read
-		quick.Patient, quick.Retried = false, false
-		data, err := r.Blocks.Read(ctx, quick)
-		if errors.Is(err, block.ErrBusy) {
-			return r.Blocks.Read(ctx, read)
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	stranded, rebuilt := make(chan struct{}), make(chan []byte, 1)
+	read.Stranded = sync.OnceFunc(func() { close(stranded) })
+	go func() {
+		data := r.rebuild(ctx, read, stranded)
+		rebuilt <- data
+		if data != nil {
+			cancel() // the wait for a holder to wake
 		}
-		if !noCopy(err) {
-			return data, err
-		}
-	default:
-		data, err := r.Blocks.Read(ctx, read)
-		if !noCopy(err) {
-			return data, err
-		}
-		failure = err
+	}()
+	data, err := r.Blocks.Read(ctx, read)
+	if err == nil || !noCopy(err) && ctx.Err() == nil {
+		return data, err
 	}
-	data := r.rebuild(ctx, read)
-	if data != nil {
-		r.dark.Add(read.Volume, time.Now())
-		r.events.Count("from_parity")
-		return data, nil
+	read.Stranded()
+	data = <-rebuilt
+	if data == nil {
+		return nil, err
 	}
-	r.dark.Remove(read.Volume)
-	if failure != nil {
-		return nil, failure
+	r.events.Count("from_parity")
+	return data, nil
+}
+
+// closes reports whether a channel is closed before ctx ends.
+func closes(ctx context.Context, c <-chan struct{}) bool {
+	select {
+	case <-c:
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
 	}
-	return r.Blocks.Read(ctx, read)
 }
 
 func noCopy(err error) bool {
@@ -91,10 +85,15 @@ func (r *Reader) inUse() bool {
 	return layout.Of(r.finder.Roster.Current()).Homes() >= placement.ParityHomes
 }
 
-// rebuild returns a read's bytes, authenticated, or nil.
-func (r *Reader) rebuild(ctx context.Context, read block.Read) []byte {
+// rebuild returns a read's bytes, authenticated, or nil. It fetches none until the read is stranded. If the holders seem
+// to sleep, it looks for the stripe meanwhile.
+func (r *Reader) rebuild(ctx context.Context, read block.Read, stranded <-chan struct{}) []byte {
+	_, asleep := r.Asleep(read.Volume)
+	if !asleep && !closes(ctx, stranded) {
+		return nil
+	}
 	for location := range r.finder.Find(ctx, block.Ref{ID: read.Block, Volume: read.Volume}) {
-		if !r.awaitTurn(ctx, read) {
+		if !closes(ctx, stranded) || !r.awaitTurn(ctx, read) {
 			return nil
 		}
 		data := newGathering(r, read, location).run(ctx)

@@ -1,6 +1,7 @@
 package read_test
 
 import (
+	"context"
 	"encoding/binary"
 	"errors"
 	"flag"
@@ -16,8 +17,10 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/fixture"
+	"keyroute.example/keyroute/internal/block/parity"
 	"keyroute.example/keyroute/internal/block/read"
 	"keyroute.example/keyroute/internal/block/serve"
+	"keyroute.example/keyroute/internal/block/write"
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/roster"
@@ -31,19 +34,26 @@ import (
 // Run it after a change to the reader's plans (journal/reader-doors-and-homes.md).
 var citySeeds = flag.Uint64("city", 0, "measure capacity in the model of a city, on so many seeds")
 
-// TestCity measures the reads of evening-peak and cold-peak at 0.4 of their size, with 22% of the laptops asleep.
+var cityWidth = flag.Int("city-width", placement.MaxWidth, "the most volumes of an object in the city")
+
+// TestCity measures the reads of evening-peak and cold-peak at 0.4 of their size, with 22% of the laptops asleep,
+// and those of long-night.
 func TestCity(t *testing.T) {
 	if *citySeeds == 0 {
 		t.Skip("a measurement, which needs -city")
 	}
 	for _, e := range []evening{
-		{rate: 1, cache: 4 << 20, span: 50 * time.Second},
+		{rate: 1, cache: 4 << 20, span: 150 * time.Second},
 		{rate: 4.07, cache: 4 << 20, span: 25 * time.Second},
 		{rate: 2.3, cold: true, span: 25 * time.Second},
+		{rate: 0.73, night: true, cache: 2 << 20, span: 360 * time.Second},
 	} {
 		e.scale, e.asleep, e.warm = 0.4, 0.22, 12*time.Second
+		if e.night {
+			e.asleep = 0.67
+		}
 		for seed := uint64(1); seed <= *citySeeds; seed++ {
-			t.Run(fmt.Sprintf("rate=%g,cold=%t,seed=%d", e.rate, e.cold, seed), func(t *testing.T) {
+			t.Run(fmt.Sprintf("rate=%g,cold=%t,night=%t,seed=%d", e.rate, e.cold, e.night, seed), func(t *testing.T) {
 				t.Parallel()
 				synctest.Test(t, func(t *testing.T) { newCityRun(t, e, seed).measure() })
 			})
@@ -61,7 +71,8 @@ type cityRun struct {
 	homes           []*uplink
 	hostHomes       int
 	hosts, gateways []*device
-	readers         []*read.Reader
+	readers         []block.Blocks
+	stripes         map[block.Ref]*parity.Location
 	uploads         uint32
 }
 
@@ -75,6 +86,9 @@ func (r *cityRun) addHome(share float64) *uplink {
 		r.random.Shuffle(len(r.nats), func(i, j int) { r.nats[i], r.nats[j] = r.nats[j], r.nats[i] })
 	}
 	u := &uplink{city: r.city, nat: r.nats[0], rate: 2.5e6 * share, trip: time.Duration(10e6 + 25e6*r.random.Float64())}
+	if r.night {
+		u.rate *= 0.4 + 1.2*r.random.Float64()
+	}
 	r.nats, r.homes = r.nats[1:], append(r.homes, u)
 	return u
 }
@@ -88,6 +102,7 @@ func (u *uplink) addDevice() *device {
 func newCityRun(t *testing.T, e evening, seed uint64) *cityRun {
 	r := &cityRun{T: t, evening: e, random: rand.New(rand.NewPCG(seed, 1)), roster: rostertest.New()}
 	r.city = &city{random: rand.New(rand.NewPCG(seed, 2)), byKey: map[identity.Key]*device{}, talked: map[[2]*device]time.Time{}}
+	r.stripes = map[block.Ref]*parity.Location{}
 	var devices []roster.Device
 	streets := e.streets()
 	for laptops, homes := range streets.homes {
@@ -97,11 +112,16 @@ func newCityRun(t *testing.T, e evening, seed uint64) *cityRun {
 				d := u.addDevice()
 				d.blocks, r.hosts = map[block.Ref]int{}, append(r.hosts, d)
 				serve.New(d, d)
+				parity.FindMethod.Handle(d, r.finder(d))
 				devices = append(devices, roster.Device{Key: d.key, Member: d.key, Home: rostertest.Home(len(r.homes)), Capacity: 1 << 30, Weight: 1 << 30})
 			}
 		}
 	}
 	r.hostHomes = len(r.homes)
+	for n, i := range r.random.Perm(len(r.hosts)) {
+		r.hosts[i].asleep = n < int(r.asleep*float64(len(r.hosts)))
+		devices[i].Steady = e.night && !r.hosts[i].asleep
+	}
 	members := map[nat.Kind][]*uplink{}
 	for i := range r.scaled(streets.own + streets.hosted) {
 		u := r.homes[r.random.IntN(r.hostHomes)]
@@ -119,7 +139,11 @@ func newCityRun(t *testing.T, e evening, seed uint64) *cityRun {
 	}
 	r.roster.Set(devices...)
 	for _, g := range r.gateways {
-		r.readers = append(r.readers, read.New(read.Config{Endpoint: g, Roster: r.roster, CacheBytes: e.cache, Events: func(string) {}}))
+		copies := struct {
+			*read.Reader
+			*write.Writer
+		}{Reader: read.New(read.Config{Endpoint: g, Roster: r.roster, CacheBytes: e.cache})}
+		r.readers = append(r.readers, parity.NewReader(copies, g, r.roster, nil))
 	}
 	return r
 }
@@ -127,19 +151,31 @@ func newCityRun(t *testing.T, e evening, seed uint64) *cityRun {
 // shelf stores objects of log-normal sizes, and returns a function that picks the blocks of one by a Zipf law.
 func (r *cityRun) shelf(objects, median, sigma, least, most, zipf, copies float64) func() []block.Read {
 	all, weights, sum := make([][]block.Read, r.scaled(objects)), []float64{}, 0.0
-	if r.cold {
+	private := zipf == 0
+	if r.cold || r.night && median > block.MaxSize {
 		zipf = 0
 	}
 	for rank := range all {
 		sum, r.uploads = sum+math.Pow(float64(rank+1), -zipf), r.uploads+1
 		weights = append(weights, sum)
-		ref := block.Ref{Volume: block.Volume(r.random.IntN(layout.Volumes))}
+		var ref block.Ref
 		binary.BigEndian.PutUint32(ref.ID.Upload[:], r.uploads)
-		holders := placement.Ranking(r.roster.Current(), uint16(ref.Volume), nil, int(copies+r.random.Float64()))
-		for left := int(min(max(median*math.Exp(sigma*r.random.NormFloat64()), least), most)); left > 0; left -= block.MaxSize {
+		view, holders := r.roster.Current(), int(copies+r.random.Float64())
+		left := int(min(max(median*math.Exp(sigma*r.random.NormFloat64()), least), most))
+		var volumes [placement.MaxWidth]block.Volume
+		for i := range volumes {
+			volumes[i] = block.Volume(r.random.IntN(layout.Volumes))
+		}
+		shape := placement.Shape{Blocks: int64(1 + (left-1)/block.MaxSize), Private: private}
+		width := uint32(min(shape.Width(view), *cityWidth))
+		for ; left > 0; left -= block.MaxSize {
 			size := min(left, block.MaxSize)
-			for _, h := range holders {
+			ref.Volume = volumes[ref.ID.Seq%width]
+			for _, h := range placement.Ranking(view, uint16(ref.Volume), nil, holders) {
 				r.city.byKey[h.Key].blocks[ref] = size
+			}
+			if median > block.MaxSize && median < 10e6 { // the lab's budget covers the originals, and nothing larger
+				r.cover(ref, size)
 			}
 			all[rank] = append(all[rank], block.Read{
 				Block: ref.ID, Volume: ref.Volume, BlockSize: size, Length: size, Verify: func(int, []byte) error { return nil },
@@ -150,8 +186,40 @@ func (r *cityRun) shelf(objects, median, sigma, least, most, zipf, copies float6
 	return func() []block.Read { return all[sort.SearchFloat64s(weights, r.random.Float64()*sum)] }
 }
 
+// cityDepth is that of the groups of parity.
+const cityDepth = placement.Depth(5)
+
+// cover gives a block a stripe with others that nobody reads. All bytes in the city are zero, and so is their parity.
+func (r *cityRun) cover(ref block.Ref, size int) {
+	view := r.roster.Current()
+	l := &parity.Location{Group: cityDepth.Group(uint16(ref.Volume)), Batch: ref.ID.Upload, Index: int(ref.ID.Seq)}
+	r.stripes[ref], l.Stripe.Rows = l, parity.MaxRows
+	for range parity.Width {
+		l.Stripe.Parts = append(l.Stripe.Parts, parity.Part{Ref: ref, Size: uint32(size)})
+		for _, h := range placement.Holders(view, uint16(ref.Volume), nil) {
+			r.city.byKey[h.Key].blocks[ref] = size
+		}
+		ref.ID.Partition++
+		ref.Volume = (ref.Volume + 1<<cityDepth) % layout.Volumes
+	}
+	for row, h := range placement.Circle(view, l.Group, nil)[:parity.MaxRows] {
+		l.Bearers = append(l.Bearers, h.Key)
+		r.city.byKey[h.Key].blocks[l.Row(row)] = size
+	}
+}
+
+func (r *cityRun) finder(d *device) func(context.Context, identity.Key, block.Ref) (parity.Finding, error) {
+	return func(_ context.Context, _ identity.Key, ref block.Ref) (parity.Finding, error) {
+		l := r.stripes[ref]
+		if l != nil && !slices.Contains(l.Bearers, d.key) {
+			l = nil
+		}
+		return parity.Finding{Location: l, Depth: cityDepth}, nil
+	}
+}
+
 // get scores one request, unless all its holders sleep.
-func (r *cityRun) get(reader *read.Reader, reads []block.Read, scores ...*score) {
+func (r *cityRun) get(reader block.Blocks, reads []block.Read, scores ...*score) {
 	start, size, errs := time.Now(), 0, make(chan error, len(reads))
 	for i, one := range reads {
 		one.Patient, size = i > 0, size+one.Length
@@ -190,43 +258,52 @@ func (r *cityRun) measure() {
 	previews, files := r.shelf(15000, 140e3, 0.4, 100e3, 600e3, 0.8, copies), r.shelf(6000, 120e3, 0.5, 100e3, 1e6, 0, copies)
 	originals, clips, packs := r.shelf(350, 2.5e6, 0.5, 5e5, 12e6, 0.6, 3), r.shelf(40, 20e6, 0.5, 5e6, 60e6, 0.7, 3), r.shelf(400, 16e6, 0, 16e6, 16e6, 0, 3)
 	oneBlock := func(object []block.Read) []block.Read { return object[r.random.IntN(len(object)-1):][:1] }
-	for _, i := range r.random.Perm(len(r.hosts))[:int(r.asleep*float64(len(r.hosts)))] {
-		r.hosts[i].asleep = true
+	for _, h := range r.hosts {
 		for _, g := range r.gateways {
-			g.health.Hint(r.hosts[i].key, true)
+			g.health.Hint(h.key, h.asleep)
 		}
 	}
-	const rps = 700 + 40 + 6 + 16 + 7
+	film := r.shelf(1/r.scale, 2e9, 0, 2e9, 2e9, 1, 3)
+	kinds := [...]func() []block.Read{previews, files, originals, clips, packs, film}
+	rates := [len(kinds)]float64{700, 40, 6, 16, 7, 0}
+	if r.night {
+		rates = [...]float64{210, 12, 1.8, 4.8, 1.5, 2 / r.scale / r.rate} // the film has six viewers at any scale
+	}
 	var wg sync.WaitGroup
-	offer := func(span time.Duration) (all, preview, clip *score) {
-		all, preview, clip = &score{}, &score{}, &score{}
-		for end := time.Now().Add(span); time.Now().Before(end); time.Sleep(time.Duration(r.random.ExpFloat64() / (rps * r.scale * r.rate) * 1e9)) {
-			reader, scores := r.readers[r.random.IntN(len(r.readers))], []*score{all}
-			var reads []block.Read
-			switch n := r.random.IntN(rps); {
-			case n < 700:
-				reads, scores = previews(), append(scores, preview)
-			case n < 740:
-				reads = files()
-			case n < 746:
-				reads = originals()
-			case n < 762:
-				reads, scores = oneBlock(clips()), append(scores, clip)
-			default:
-				reads = oneBlock(packs())
+	rebuilt := &score{strict: r.night}
+	offer := func(span time.Duration) (all *score, each [len(kinds)]*score) {
+		all = &score{strict: r.night}
+		end := time.Now().Add(span)
+		for i, pick := range kinds {
+			each[i] = &score{strict: r.night}
+			for range int(rates[i] * r.scale * r.rate * span.Seconds()) {
+				reader, reads := r.readers[r.random.IntN(len(r.readers))], pick()
+				if i > 2 {
+					reads = oneBlock(reads)
+				}
+				wait := time.Duration(r.random.Int64N(int64(span)))
+				wg.Go(func() {
+					time.Sleep(wait)
+					scores := []*score{all, each[i]}
+					dark := func(one block.Read) bool { _, dark := reader.Asleep(one.Volume); return dark }
+					if i == 2 && slices.ContainsFunc(reads, dark) {
+						scores = append(scores, rebuilt)
+					}
+					r.get(reader, reads, scores...)
+				})
 			}
-			wg.Go(func() { r.get(reader, reads, scores...) })
 		}
-		return all, preview, clip
+		time.Sleep(time.Until(end))
+		return all, each
 	}
 	offer(r.warm)
 	before := r.totals()
-	all, preview, clip := offer(r.span)
+	all, each := offer(r.span)
 	after := r.totals()
 	wg.Wait()
 	perByte := func(i int) float64 { return (after[i] - before[i]) / float64(all.bytes) }
-	r.Logf("%.2f%% on time, %.1f%% by bytes; previews %v; clips %v; payload %.2f, relayed %.2f, from hosts %.2f; %.1f calls a read",
-		100*all.share(), 100*float64(all.bytesOnTime)/float64(all.bytes), preview, clip, perByte(0), perByte(1), perByte(2), (after[3]-before[3])/float64(all.requests))
+	r.Logf("%.2f%% on time, %.1f%% by bytes; previews %v; originals %v; %d rebuilt %v; clips %v; film %v; payload %.2f, relayed %.2f, from hosts %.2f; %.1f calls a read",
+		100*all.share(), 100*float64(all.bytesOnTime)/float64(all.bytes), each[0], each[2], rebuilt.requests, rebuilt, each[3], each[5], perByte(0), perByte(1), perByte(2), (after[3]-before[3])/float64(all.requests))
 	for _, reader := range r.readers {
 		reader.DropCache()
 	}

@@ -23,6 +23,7 @@ type evening struct {
 	cold        bool    // every object is as likely as any other
 	asleep      float64 // the share of laptops whose lids close during the run
 	uneven      bool    // uplinks of 5 to 35 Mbit/s
+	night       bool    // as in long-night: other rates, lines and deadlines, and only the steady third is awake
 	spares      int     // of each small object
 	warm, span  time.Duration
 }
@@ -34,6 +35,7 @@ type score struct {
 	requests, onTime   int
 	refused, failed    int
 	bytes, bytesOnTime int
+	strict             bool // the deadline allows 20 Mbit/s, and not 10
 }
 
 func (s *score) add(size int, took time.Duration, err error) {
@@ -47,7 +49,11 @@ func (s *score) add(size int, took time.Duration, err error) {
 		s.failed++
 	default:
 		s.times = append(s.times, took)
-		if took < 900*ms+time.Duration(size)*800 { // the workloads' deadline, less the index's share
+		perByte := time.Duration(800)
+		if s.strict {
+			perByte = 400
+		}
+		if took < 900*ms+time.Duration(size)*perByte { // the workloads' deadline, less the index's share
 			s.onTime, s.bytesOnTime = s.onTime+1, s.bytesOnTime+size
 		}
 	}

@@ -207,6 +207,9 @@ func outlasts(ctx context.Context, d time.Duration) bool {
 
 func (d *device) Call(ctx context.Context, call rpc.Call) ([]byte, error) {
 	d.mu.Lock()
+	if call.Progress == nil {
+		call.Progress = func(int, int) {}
+	}
 	to := d.byKey[call.To]
 	there := d.oneWay(to)
 	if d.calls++; d.cold(to) {

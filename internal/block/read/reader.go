@@ -129,9 +129,7 @@ func (r *Reader) read(ctx context.Context, read block.Read, use cache.Use) ([]by
 			r.cache.Remove(read.Block)
 		}
 		f, own := r.join(read, use, read.Place)
-		select {
-		case <-f.done:
-		case <-ctx.Done():
+		if !f.await(ctx, read.Stranded) {
 			r.leave(f, read.Place)
 			return nil, ctx.Err()
 		}
@@ -144,6 +142,24 @@ func (r *Reader) read(ctx context.Context, read block.Read, use cache.Use) ([]by
 			if data := f.data[read.Offset-f.Offset:][:read.Length:read.Length]; own || read.Verify(read.Offset, data) == nil {
 				return data, nil
 			}
+		}
+	}
+}
+
+// await reports whether the fetch has ended before ctx.
+func (f *fetch) await(ctx context.Context, onStranded func()) bool {
+	stranded := f.stranded
+	for {
+		select {
+		case <-stranded:
+			stranded = nil
+			if onStranded != nil {
+				onStranded()
+			}
+		case <-f.done:
+			return true
+		case <-ctx.Done():
+			return false
 		}
 	}
 }
@@ -169,6 +185,7 @@ func (r *Reader) join(read block.Read, use cache.Use, waiter *admit.Request) (f 
 	}
 	now := time.Now()
 	f = &fetch{Read: r.planner.Start(now, read), use: use, began: now, waiters: []*admit.Request{waiter}, done: make(chan struct{})}
+	f.stranded = make(chan struct{})
 	r.fetches[f.Read], r.byBlock[read.Block] = f, append(r.byBlock[read.Block], f)
 	r.step(now)
 	return f, true

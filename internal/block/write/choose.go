@@ -67,7 +67,7 @@ type chooser struct {
 // choose finds a volume whose holders take an upload of the given size. It considers the member's own
 // volumes for a backup, then previous, and then volumes in an order that depends only on the object's affinity
 // and on the laptops' habits.
-func (c *Writer) choose(ctx context.Context, object *site, previous *choice, size int64, hasty bool) (*choice, error) {
+func (c *Writer) choose(ctx context.Context, object *lane, previous *choice, size int64, hasty bool) (*choice, error) {
 	over := make(chan struct{})
 	defer close(over)
 	s := &chooser{

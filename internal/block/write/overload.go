@@ -37,7 +37,7 @@ func limiting(stated []statedQueue) statedQueue {
 // Admit implements Upload. It costs a call only when the best volume that could be found has a queue.
 func (u *upload) Admit(ctx context.Context) error {
 	c := u.writer
-	ch, err := u.volume(ctx)
+	ch, err := u.volume(ctx, u.lanes[0])
 	if err != nil || ch.limit.wait <= noQueue || u.small() && ch.limit.wait <= briefQueue {
 		return err
 	}

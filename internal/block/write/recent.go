@@ -60,7 +60,7 @@ func (c *Writer) join(size int64) (current, likely *choice) {
 func (c *Writer) renew(size int64) {
 	ctx, cancel := context.WithTimeout(context.Background(), chooseTimeout)
 	defer cancel()
-	next, err := c.choose(ctx, &site{affinity: block.NewAffinity()}, nil, size, false)
+	next, err := c.choose(ctx, &lane{affinity: block.NewAffinity()}, nil, size, false)
 	c.recent.mu.Lock()
 	defer c.recent.mu.Unlock()
 	c.recent.choice, c.recent.bytes, c.recent.renewing = next, 0, false

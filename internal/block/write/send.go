@@ -20,6 +20,8 @@ import (
 const (
 	// slownessWeight counts a holder's delay for more than its work, as later blocks wait behind it.
 	slownessWeight = 2
+	// queueWeight counts the work that a holder has yet to do for more than what it has done.
+	queueWeight = 8
 	// A block is sent to two holders while the member's queue is under shortQueue, which is less than passing it on
 	// adds, and one copy takes under twiceWithin. A longer transfer would hold up whatever comes next.
 	shortQueue, twiceWithin = 150 * time.Millisecond, 300 * time.Millisecond
@@ -57,7 +59,7 @@ func (c *Writer) order(ch *choice, size int) []identity.Key {
 	defer ch.mu.Unlock()
 	costs, order := map[identity.Key]time.Duration{}, make([]identity.Key, len(ch.holders))
 	for i, host := range ch.holders {
-		order[i], costs[host.Key] = host.Key, ch.sent[i]
+		order[i], costs[host.Key] = host.Key, ch.sent[i]+queueWeight*c.passing.queue(host.Home)
 		switch {
 		case c.contacts.Doubted(host.Key):
 			costs[host.Key] += doubtful
@@ -72,9 +74,12 @@ func (c *Writer) order(ch *choice, size int) []identity.Key {
 	return order
 }
 
-func (ch *choice) work(host identity.Key) *time.Duration {
-	return &ch.sent[slices.IndexFunc(ch.holders, func(d roster.Device) bool { return d.Key == host })]
+func (ch *choice) place(host identity.Key) int {
+	return slices.IndexFunc(ch.holders, func(d roster.Device) bool { return d.Key == host })
 }
+
+func (ch *choice) work(host identity.Key) *time.Duration { return &ch.sent[ch.place(host)] }
+func (ch *choice) home(host identity.Key) roster.HomeID  { return ch.holders[ch.place(host)].Home }
 
 // passed charges a holder for being slow to pass a block on, so that it gets fewer turns.
 func (ch *choice) passed(host identity.Key, size int, took time.Duration) {
@@ -90,10 +95,18 @@ func (u *upload) store(ctx context.Context, ch *choice, b block.Block, s *sendin
 	holders, nonce, width := c.order(ch, b.Size), block.NewNonce(), 1
 	// A second copy through a relay costs one other line, as it would from the first holder, and arrives sooner.
 	// A holder in this home can send it as well as this device can.
-	if u.hasty() && c.cfg.Endpoint.Path(holders[0]).Kind != mesh.LAN {
+	twice := u.hasty() || c.relieves(ch, holders)
+	if twice && c.cfg.Endpoint.Path(holders[0]).Kind != mesh.LAN {
 		width = block.Quorum
 		c.count("sent_twice")
 	}
+	// The second copy takes the time of some home's uplink, unless this line sends it directly.
+	last := holders[width-1]
+	if width == 1 || !c.contacts.Direct(last) {
+		c.passing.add(ch.home(last), b.Size)
+		defer c.passing.add(ch.home(last), -b.Size)
+	}
+	began := time.Now()
 	var busy, unpassed atomic.Bool
 	result := contact.Gathering{
 		Hosts: holders, Width: width,
@@ -132,6 +145,9 @@ func (u *upload) store(ctx context.Context, ch *choice, b block.Block, s *sendin
 	}
 	if result.Err == nil {
 		ch.passed(result.Last.To, b.Size, result.Last.Passing)
+	}
+	if result.Err == nil && width == 1 && b.Size == block.MaxSize {
+		c.passing.arrived(time.Since(began) - result.Last.Passing)
 	}
 	return result.Err
 }

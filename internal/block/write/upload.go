@@ -37,10 +37,11 @@ type choice struct {
 	sent [layout.Copies]time.Duration // each holder's stated queue, and the work sent to it since
 }
 
-// site is the volume of one object, shared by its parts.
-type site struct {
+// lane is one of the volumes among which an object's blocks take turns. It becomes another if that one fails.
+type lane struct {
 	affinity block.UploadID
 	backup   *backupTurn // nil unless the object belongs in one of the member's own volumes
+	blocks   int64       // dealt to it; its spread's lock guards this
 
 	mu       sync.Mutex
 	current  *choice
@@ -62,7 +63,8 @@ type upload struct {
 	partition uint16
 	key       block.UploadKey
 	size      int64
-	placement *site
+	whole     bool // it is an object, and no part of one
+	lanes     []*lane
 	request   *admit.Request // nil if its blocks take no turns
 }
 
@@ -72,23 +74,26 @@ func (c *Writer) NewUpload(ctx context.Context, partition uint16, key block.Uplo
 }
 
 func (c *Writer) newUpload(ctx context.Context, partition uint16, key block.UploadKey, affinity block.UploadID, size int64, private bool) block.Upload {
-	newSite := func() *site {
-		if private && (key.ID != affinity || size < 0 || size > block.MaxSize) { // smaller ones are safe enough with spare copies
-			return &site{affinity: affinity, backup: c.nextTurn(partition)}
+	u := &upload{writer: c, ctx: ctx, partition: partition, key: key, size: size, whole: key.ID == affinity}
+	newSpread := func() *spread {
+		s := &spread{affinity: affinity, inParts: !u.whole}
+		if private && !u.small() { // small ones are safe enough with spare copies
+			s.backup = c.nextTurn(partition)
 		}
-		return &site{affinity: affinity}
+		return s
 	}
-	var p *site
-	if key.ID == affinity {
-		p = newSite()
+	var s *spread
+	if u.whole {
+		s = newSpread()
 	} else {
-		p = getOrAdd(c.placements, affinity, newSite)
+		s = getOrAdd(c.placements, affinity, newSpread)
 	}
-	u := &upload{writer: c, ctx: ctx, partition: partition, key: key, size: size, placement: p}
+	u.lanes = s.deal(c.cfg.Roster.Current(), size)
+	first := u.lanes[0]
 	if u.small() {
-		p.current, p.likely = c.join(size)
+		first.current, first.likely = c.join(size)
 	}
-	u.prepare()
+	u.prepare(first)
 	return u
 }
 
@@ -97,17 +102,17 @@ func (u *upload) TakeTurns(place *admit.Request) { u.request = place }
 
 // Reachable implements Upload.
 func (u *upload) Reachable(ctx context.Context) error {
-	p := u.placement
+	p := u.lanes[0]
 	p.mu.Lock()
 	current := p.current
 	p.mu.Unlock()
-	_, err := u.writer.choose(ctx, &site{affinity: p.affinity}, current, 1, false)
+	_, err := u.writer.choose(ctx, &lane{affinity: p.affinity}, current, 1, false)
 	return err
 }
 
 // small reports whether the upload is a whole object of one block.
 func (u *upload) small() bool {
-	return u.key.ID == u.placement.affinity && u.size >= 0 && u.size <= block.MaxSize
+	return u.whole && u.size >= 0 && u.size <= block.MaxSize
 }
 
 // usable counts the holders of a choice that are thought to take blocks.
@@ -122,8 +127,8 @@ func (c *Writer) usable(ch *choice) (n int) {
 }
 
 // prepare returns the volume to use now, or else the search for one.
-func (u *upload) prepare() (*choice, *choosing) {
-	c, p := u.writer, u.placement
+func (u *upload) prepare(p *lane) (*choice, *choosing) {
+	c := u.writer
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	current := p.current
@@ -135,13 +140,13 @@ func (u *upload) prepare() (*choice, *choosing) {
 	if p.choosing == nil && (current == nil || upgrade) {
 		p.upgrades += boolInt(upgrade)
 		p.choosing = &choosing{done: make(chan struct{})}
-		go u.choose(p.choosing, p.current)
+		go u.choose(p, p.choosing, p.current)
 	}
 	return current, p.choosing
 }
 
-func (u *upload) choose(search *choosing, previous *choice) {
-	c, p := u.writer, u.placement
+func (u *upload) choose(p *lane, search *choosing, previous *choice) {
+	c := u.writer
 	search.choice, search.err = c.choose(u.ctx, p, cmp.Or(previous, p.likely), u.size, previous == nil && u.hasty())
 	if search.err == nil && u.small() {
 		c.recent.set(search.choice, p.likely)
@@ -160,23 +165,25 @@ func (u *upload) Put(ctx context.Context, seq uint32, generation uint64, data []
 		return 0, fmt.Errorf("a block holds at most %d bytes", block.MaxSize)
 	}
 	id := block.ID{Partition: u.partition, Upload: u.key.ID, Seq: seq}
-	if _, err := u.volume(ctx); err != nil { // an outage is told at once, and not turn by turn
+	p := u.lanes[seq%uint32(len(u.lanes))]
+	if _, err := u.volume(ctx, p); err != nil { // an outage is told at once, and not turn by turn
 		return 0, err
 	}
 	turn, err := u.request.Take(ctx, len(data))
 	if err != nil {
 		return 0, err
 	}
-	volume, err := u.place(ctx, id, generation, data, &sending{Turn: turn, size: len(data)})
+	volume, err := u.place(ctx, p, id, generation, data, &sending{Turn: turn, size: len(data)})
 	turn.End(err == nil)
 	return volume, err
 }
 
 // place tries volumes until one stores a block.
-func (u *upload) place(ctx context.Context, id block.ID, generation uint64, data []byte, s *sending) (block.Volume, error) {
+func (u *upload) place(ctx context.Context, p *lane, id block.ID, generation uint64, data []byte,
+	s *sending) (block.Volume, error) {
 	var failure error
 	for range maxVolumeTries {
-		ch, err := u.volume(ctx)
+		ch, err := u.volume(ctx, p)
 		if err != nil {
 			return 0, err
 		}
@@ -195,9 +202,9 @@ func (u *upload) place(ctx context.Context, id block.ID, generation uint64, data
 }
 
 // volume waits for a volume to write to.
-func (u *upload) volume(ctx context.Context) (*choice, error) {
+func (u *upload) volume(ctx context.Context, p *lane) (*choice, error) {
 	for {
-		current, search := u.prepare()
+		current, search := u.prepare(p)
 		if current != nil {
 			return current, nil
 		}

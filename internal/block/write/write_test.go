@@ -68,18 +68,18 @@ func TestWriterUploadsOnceAndHoldersShareTheRest(t *testing.T) {
 	})
 }
 
-func TestPartsShareAVolume(t *testing.T) {
+func TestPartsShareTheirVolumes(t *testing.T) {
 	bothWays(t, 20, func(c *blocktest.Cooperative) {
 		affinity, volumes := c.NewID(), map[block.Volume]bool{}
 		for range 3 { // as if the gateway had restarted
 			g := c.Gateway()
-			for range 2 {
+			for range 6 {
 				v, err := g.NewUpload(c.Context(), 1, c.NewKey(g), affinity, 10).Put(c.Context(), 0, 1, []byte("part"))
 				fixture.Must(c, err)
 				volumes[v] = true
 			}
 		}
-		if len(volumes) != 1 {
+		if len(volumes) != 3 {
 			c.Fatalf("volumes %v", volumes)
 		}
 	})

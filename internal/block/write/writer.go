@@ -32,7 +32,8 @@ type Config struct {
 type Writer struct {
 	cfg        Config
 	contacts   *contact.Book
-	placements *lru.Cache[block.UploadID, *site]
+	placements *lru.Cache[block.UploadID, *spread]
+	passing    passing
 
 	mu     sync.Mutex
 	recent recent
@@ -43,7 +44,7 @@ type Writer struct {
 func New(cfg Config) *Writer {
 	cfg.Log = orDiscard(cfg.Log)
 	c := &Writer{cfg: cfg, turns: map[uint16]int{}, contacts: contact.New(cfg.Endpoint, cfg.Log)}
-	c.placements, _ = lru.New[block.UploadID, *site](placementMemory) // fails only for a size below one
+	c.placements, _ = lru.New[block.UploadID, *spread](placementMemory) // fails only for a size below one
 	return c
 }
 

@@ -34,13 +34,6 @@ type Digests struct {
 	Stretches [][16]byte `cbor:"3,keyasint,omitempty"`
 }
 
-// VolumeRun says that blocks from First up to the next run are in one volume.
-type VolumeRun struct {
-	_      struct{} `cbor:",toarray"`
-	First  uint32
-	Volume block.Volume
-}
-
 // MarshalCBOR writes an array, which ends with the digests only if there are any.
 func (s Segment) MarshalCBOR() ([]byte, error) {
 	fields := []any{s.Upload, s.Key, s.Size, s.Volumes}
@@ -68,23 +61,6 @@ func (s *Segment) UnmarshalCBOR(data []byte) (err error) {
 		}
 	}
 	return nil
-}
-
-// Volume says where a block is.
-func (s Segment) Volume(seq uint32) (v block.Volume) {
-	for _, run := range s.Volumes {
-		if run.First <= seq {
-			v = run.Volume
-		}
-	}
-	return v
-}
-
-// Place notes where a block is. It must be given them in order.
-func (s *Segment) Place(seq uint32, v block.Volume) {
-	if len(s.Volumes) == 0 || s.Volumes[len(s.Volumes)-1].Volume != v {
-		s.Volumes = append(s.Volumes, VolumeRun{First: seq, Volume: v})
-	}
 }
 
 // Blocks is how many the segment has.

@@ -74,7 +74,7 @@ func (p *Planner) offered(c *Call, o serve.Offer) {
 			}
 			p.spareGauge(r, s).add(p.now, spareMemory, sample)
 		}
-		r.upload.has[s.key], r.hostHeard = has, true
+		r.upload.has[r.holding(s)], r.hostHeard = has, true
 		for _, k := range o.Lenders[:min(len(o.Lenders), serve.Referrals)] {
 			if lender := p.addLender(r, k); lender != nil && !slices.Contains(lender.referrers, s.key) {
 				lender.referrers = append(lender.referrers, s.key)

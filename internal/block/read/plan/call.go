@@ -85,7 +85,7 @@ func (p *Planner) pull(r *Read, s *source, chunks serve.Chunks) {
 
 // longestQueue is the most of other readers' bytes that a pull should wait behind.
 func (p *Planner) longestQueue(r *Read, s *source, e estimate) time.Duration {
-	if known := s.state == present || r.Patient && r.upload.has[s.key]; !known {
+	if known := s.state == present || r.Patient && r.upload.has[r.holding(s)]; !known {
 		return p.BlindQueue
 	}
 	longest := max(e.queue, s.queue)*3/2 + time.Duration(max(1, s.declines))*p.Slack

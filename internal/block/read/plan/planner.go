@@ -43,9 +43,10 @@ type Way struct {
 
 // Actions is what the owner must do after a Step.
 type Actions struct {
-	Send   []*Call
-	Cancel []*Call // their outcomes are no longer wanted
-	Done   []*Read
+	Send     []*Call
+	Cancel   []*Call // their outcomes are no longer wanted
+	Done     []*Read
+	Stranded []*Read // as in block.Read; each is listed once
 }
 
 // Planner plans all of a gateway's reads together, as they share its sources. It is not safe for concurrent use.
@@ -71,11 +72,19 @@ type Planner struct {
 
 // upload is what the reads of one upload's blocks share.
 type upload struct {
-	has     map[identity.Key]bool // by host: whether it had the last block that it was asked for
-	lacksAt time.Time             // since when those that did not are believed
+	has     map[holding]bool // whether a host had the last block that it was asked for
+	lacksAt time.Time        // since when those that did not are believed
 	crowdAt time.Time
 	served  map[block.Volume]time.Time
 }
+
+// holding is a host's part in one of an upload's volumes.
+type holding struct {
+	host   identity.Key
+	volume block.Volume
+}
+
+func (r *Read) holding(s *source) holding { return holding{s.key, r.Volume} }
 
 // New makes a Planner.
 func New(world World, tuning Tuning, seed uint64) *Planner {
@@ -109,11 +118,11 @@ func (p *Planner) Start(now time.Time, request block.Read) *Read {
 		missing: serve.ChunksOf(request.Offset, request.Length), yielding: 0.05 + math.Pow(p.random.Float64(), 3)/2,
 	}
 	if r.upload.has == nil {
-		r.upload.has, r.upload.served = map[identity.Key]bool{}, map[block.Volume]time.Time{}
+		r.upload.has, r.upload.served = map[holding]bool{}, map[block.Volume]time.Time{}
 	}
 	if u := r.upload; now.Sub(u.lacksAt) > lackMemory {
 		u.lacksAt = now
-		maps.DeleteFunc(u.has, func(_ identity.Key, has bool) bool { return !has })
+		maps.DeleteFunc(u.has, func(_ holding, has bool) bool { return !has })
 	}
 	r.large = r.missing.Count() > p.PullChunks
 	for place, host := range placement.Ranking(r.view, uint16(r.Volume), nil, placement.Copies+placement.Spares) {

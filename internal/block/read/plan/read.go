@@ -45,6 +45,7 @@ type Read struct {
 	crowd     bool // or very many this block
 
 	starved  time.Time // since when it has had no source
+	stranded bool
 	polled   time.Time
 	search   []roster.Device // the hosts that a search of everyone has yet to ask
 	recalled bool            // it has asked the volume's former holders
@@ -119,7 +120,7 @@ func (p *Planner) addLender(r *Read, k serve.Lender) *source {
 
 // chance is how likely a source is to have the block.
 func (p *Planner) chance(r *Read, s *source) float64 {
-	had, asked := r.upload.has[s.key]
+	had, asked := r.upload.has[r.holding(s)]
 	switch {
 	case s.state == absent:
 		return 0

@@ -1,0 +1,48 @@
+package object
+
+import (
+	"sync"
+	"time"
+
+	"keyroute.example/keyroute/internal/fade"
+)
+
+const (
+	// For each block a second beyond usualPace, perBlock more may be on their way, up to mostSurplus.
+	// On a slow line more would only take a client's bytes long before they can be sent.
+	usualPace, perBlock, mostSurplus = 3, 3, 22
+	// paceMemory makes the pace a count for each second.
+	paceMemory = time.Second
+)
+
+// surplus is the further transfers that a fast line needs to stay busy in one direction. All requests share it.
+type surplus struct {
+	mu    sync.Mutex
+	taken int
+	pace  fade.Sum
+}
+
+// take reports whether there was room for one more transfer, which must then be given back.
+func (s *surplus) take() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	earned := int(perBlock * (s.pace.Value(paceMemory) - usualPace))
+	if s.taken >= min(earned, mostSurplus) {
+		return false
+	}
+	s.taken++
+	return true
+}
+
+func (s *surplus) giveBack(transfers int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.taken -= transfers
+}
+
+// moved counts a block towards the pace.
+func (s *surplus) moved() {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pace.Add(1, paceMemory)
+}
