@@ -143,6 +143,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Repair that a household can afford](repair-affordable.md)
 - [Who decides which blocks get spare copies](spares-ration.md)
 - [Spare copies that follow reads, and only reads](spares-following-reads.md)
+- [Members' lines, through brokers](lending.md)
 - [Who answers for a third copy](repair-third-copy-duty.md)
 - [Repair: the first figures in full](repair-first-figures.md)
 - [Fewer calls under load](reader-fewer-calls.md)

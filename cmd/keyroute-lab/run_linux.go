@@ -96,6 +96,7 @@ type runCmd struct {
 	Duration    time.Duration `help:"Measure for this long, with the faults moved in proportion."`
 	Rate        float64       `default:"1" help:"Multiply the rates of the read streams."`
 	NoFaults    bool          `help:"Leave the faults out."`
+	NoLending   bool          `help:"Have no member lend disk."`
 	Disks       bool          `help:"Put each laptop on an emulated spinning disk, with only the real share of its blocks cached."`
 	Room        bool          `help:"Scale each laptop's room down as the data is."`
 	Nights      uint16        `help:"Play this many nights of the workload's habits before the data is loaded."`
@@ -116,6 +117,7 @@ func (c *runCmd) Run(ctx context.Context) error {
 		return err
 	}
 	opts.Adjust.Duration, opts.Adjust.ReadRate, opts.Adjust.NoFaults = c.Duration, c.Rate, c.NoFaults
+	opts.Adjust.NoLending = c.NoLending
 	opts.NoAudit, opts.Profile, opts.History = c.NoAudit, c.Profile, c.History
 	opts.Members, opts.Disks, opts.Room = !c.OneMember, c.Disks, c.Room
 	opts.Nights, opts.Day = int(c.Nights), c.Day

@@ -24,7 +24,7 @@ type Config struct {
 	// NATs, and 2% of the processor time at evening peak. It is off because such homes then need relays. Turn it on if
 	// a firewall takes the tries for a scan. See journal/mesh-earlier-figures.md and journal/mesh-hard-nats.md.
 	NoSpray bool `json:"no_spray,omitempty"`
-	// Metered relays and caches nothing for others. The bytes that this saves were not measured. It is off because
+	// Metered relays, caches and lends nothing for others. The bytes that this saves were not measured. It is off because
 	// others' calls go through such relays (journal/mesh-doors.md). Turn it on if the line has a data cap.
 	Metered      bool `json:"metered,omitempty"`
 	PortMapping  bool `json:"port_mapping"`  // ask the router for an open port
@@ -44,6 +44,10 @@ type Config struct {
 	NeverRestored bool    `json:"never_restored,omitempty"`
 	CacheMB       int     `json:"cache_mb"`
 	Spare         float64 `json:"spare"` // bytes of spare copies for each byte of data; zero for none
+	// LendGB is the disk that a member's own device lends for spare copies. Enough such devices double the cold reads that
+	// a cooperative can serve (journal/lending.md). It is zero because the disk and the line are the member's.
+	// Set it on a computer that is mostly on, on mains, and on a line with no data cap.
+	LendGB float64 `json:"lend_gb,omitempty"`
 	// ClockOffset is added to the wall clock, which puts right the dates of links and of other machines' uploads. It is zero because most clocks are
 	// right, and no order of writes rests on one (journal/versions-reservations.md). Set it if the system's cannot be corrected.
 	ClockOffset Duration `json:"clock_offset"`

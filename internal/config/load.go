@@ -136,6 +136,7 @@ func (c Config) Validate() error {
 	check(c.UplinkMbit == 0 || c.UplinkMbit*1e6 >= mesh.LeastUplink && c.UplinkMbit <= maxUplinkMbit, "uplink_mbit", c.UplinkMbit,
 		fmt.Sprintf("from %g to %d, or 0 for no limit", mesh.LeastUplink/1e6, maxUplinkMbit))
 	check(c.Spare >= 0 && !math.IsInf(c.Spare, 1), "spare", c.Spare, "zero or more")
+	check(c.LendGB >= 0 && c.LendGB <= MaxLendGB, "lend_gb", c.LendGB, fmt.Sprint("from 0 to ", MaxLendGB))
 	check(c.Timers.Generation <= Duration(365*24*time.Hour), "generation", time.Duration(c.Timers.Generation), "a year at most")
 	check(c.Timers.Trial >= 0, "trial", time.Duration(c.Timers.Trial), "zero or more")
 	check(c.Timers.Settle >= 0, "settle", time.Duration(c.Timers.Settle), "zero or more")

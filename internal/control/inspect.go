@@ -132,7 +132,7 @@ func stripeNames(stripe parity.Stripe) (names []string) {
 
 func blocks(n *node.Node, w http.ResponseWriter, r *http.Request) {
 	if n.Host() == nil {
-		refuse(w, errNoHost)
+		lentBlocks(n, w)
 		return
 	}
 	out := json.NewEncoder(w)

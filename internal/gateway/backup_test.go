@@ -64,7 +64,8 @@ func withBackup(t *testing.T, members, files int, hostMbit, memberMbit float64, 
 				continue
 			}
 			g := objecttest.NewHosts().Gateway(secret)
-			g.Device, g.Blocks = d.Key, newBlocks(Config{Secret: secret, Endpoint: node, Roster: everyone})
+			g.Device = d.Key
+			g.Blocks, _ = newBlocks(Config{Secret: secret, Endpoint: node, Roster: everyone})
 			fixture.Must(t, g.CreateBucket(t.Context(), "photos"))
 			b.gateways = append(b.gateways, g)
 		}

@@ -10,7 +10,7 @@ import (
 	"keyroute.example/keyroute/internal/block/write"
 )
 
-func newBlocks(cfg Config) block.Blocks {
+func newBlocks(cfg Config) (block.Blocks, *read.Reader) {
 	events := promauto.With(cfg.Metrics).NewCounterVec(prometheus.CounterOpts{
 		Name: "keyroute_block_events_total", Help: "Where reads were served from, and what went wrong on the way.",
 	}, []string{"event"})
@@ -25,5 +25,5 @@ func newBlocks(cfg Config) block.Blocks {
 		}),
 		write.New(write.Config{Endpoint: cfg.Endpoint, Roster: cfg.Roster, Secret: cfg.Secret, Log: cfg.Log, Events: count}),
 	}
-	return parity.NewReader(copies, cfg.Endpoint, cfg.Roster, count)
+	return parity.NewReader(copies, cfg.Endpoint, cfg.Roster, count), copies.Reader
 }

@@ -49,7 +49,7 @@ func (s *street) start(ctx context.Context, secret identity.Secret, member *iden
 	s.running.Go(func() { _ = awake.Run(ctx) })
 	client := index.NewClient(index.Config{Endpoint: node, Roster: s.roster, Presence: awake, Member: member})
 	if member != nil {
-		blocks := newBlocks(Config{Settings: config.Default(), Secret: secret, Endpoint: node, Roster: s.roster, Presence: awake, Log: log})
+		blocks, _ := newBlocks(Config{Settings: config.Default(), Secret: secret, Endpoint: node, Roster: s.roster, Presence: awake, Log: log})
 		s.gateways = append(s.gateways, object.New(object.Config{Member: *member, Device: secret.Key(), Index: client, Blocks: blocks}))
 		return
 	}

@@ -27,6 +27,7 @@ import (
 	"keyroute.example/keyroute/internal/object/offers"
 	"keyroute.example/keyroute/internal/object/rescue"
 	"keyroute.example/keyroute/internal/presence"
+	"keyroute.example/keyroute/internal/repair/spare"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/s3"
@@ -51,6 +52,7 @@ type Config struct {
 	Successor func(roster.Hash) index.Index
 	Signer    rescue.Signer
 	ShutOut   func() error // why the cooperative refuses this device, if it does
+	Contested func() bool  // whether the household is using the uplink
 	Now       func() time.Time
 	Log       *slog.Logger
 	Metrics   prometheus.Registerer
@@ -67,6 +69,7 @@ type Gateway struct {
 	Backup  *backup.Service
 	Sweeper *sweep.Sweeper
 	IsIdle  func() bool
+	Lender  *spare.Lender
 
 	listeners []net.Listener
 	serve     func(context.Context, net.Listener) error
@@ -88,7 +91,7 @@ func Open(cfg Config) (*Gateway, error) {
 	}
 	g.URL = Endpoint(listener.Addr().(*net.TCPAddr), secure != nil)
 	g.listeners = append(listenAtTwin(listener, cfg.Log), listener)
-	g.Blocks = newBlocks(cfg)
+	g.openBlocks(cfg)
 	temporary := filepath.Join(cfg.Dir, "waiting")
 	g.Objects = object.New(object.Config{
 		Member: cfg.Member, Eras: cfg.Eras, Device: cfg.Secret.Key(), Index: cfg.Index, Blocks: g.Blocks,
@@ -166,6 +169,7 @@ func (g *Gateway) Run(ctx context.Context) error {
 	group.Go(func() error { return g.Objects.Run(ctx) })
 	group.Go(func() error { return g.Offers.Run(ctx) })
 	group.Go(func() error { return g.Sweeper.Run(ctx) })
+	group.Go(func() error { return g.Lender.Run(ctx) })
 	group.Go(func() error { return g.Backup.Run(ctx) })
 	return group.Wait()
 }

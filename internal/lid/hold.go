@@ -61,3 +61,6 @@ func (s system) keepAwake(ctx context.Context, wanted func() Hold, changed func(
 		}
 	}
 }
+
+// OnMains is false only while the machine is known to run on its battery.
+func OnMains(ctx context.Context) bool { return onMains(ctx) }

@@ -23,6 +23,9 @@ const (
 // WatchLid is a service that hands the node's duties over before each sleep. The node runs without it too.
 func WatchLid(ctx context.Context, n *Node) error {
 	closing := func(ctx context.Context) {
+		if n.Gateway != nil {
+			n.Gateway.Lender.Withdraw(ctx)
+		}
 		if n.Host() == nil {
 			return
 		}

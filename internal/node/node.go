@@ -208,7 +208,8 @@ func (n *Node) openGateway() (err error) {
 	n.Gateway, err = gateway.Open(gateway.Config{
 		Dir: n.Dir, Settings: n.Config, Secret: n.Secret, Member: *n.member, Eras: n.eras, Endpoint: n.RPC, Roster: n.Roster, Presence: n.Presence,
 		Successor: func(id roster.Hash) index.Index { return n.Index.For(id) }, Signer: signer{n},
-		Index: n.Index, ShutOut: n.gossip.ShutOut, Now: n.Now, Log: n.Log, Metrics: n.Metrics,
+		Contested: func() bool { return n.Mesh.Pacer().Contested(time.Now()) },
+		Index:     n.Index, ShutOut: n.gossip.ShutOut, Now: n.Now, Log: n.Log, Metrics: n.Metrics,
 	})
 	return err
 }

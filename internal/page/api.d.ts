@@ -76,6 +76,12 @@ type Answer = { level: "good" | "notice" | "trouble"; text: string };
 type Ref = { repository: string; id: string };
 type Snapshot = Ref & { time: string; hostname: string; complete: boolean; top: string };
 type BackedUp = { name: string; path: string; type: string; size: number };
+type Lending = {
+  offered_bytes: number;
+  held_bytes: number;
+  served_bytes: number;
+  rest?: "metered" | "battery" | "shared_line";
+};
 type BackupState = {
   repository: string;
   folders: string[] | null;
@@ -130,6 +136,8 @@ interface Questions {
   history: [Scope, { bucket_deleted?: boolean; bursts?: Burst[]; writes?: Write[] }];
   "history/buckets": [None, string[] | null];
   "history/losses": [Scope, { latest: Loss[]; cut?: boolean }];
+  lending: [None, Lending];
+  "lending/change": [number, Lending];
   backup: [None, BackupState];
   "backup/restic": [None, None];
   "backup/browse": [string, { path: string; parent: string; folders: string[] }];

@@ -72,3 +72,7 @@ func (s forSpares) Revive(ctx context.Context, b block.Block) error {
 	}
 	return failed
 }
+
+func (s forSpares) Lenders(v block.Volume, except identity.Key) int {
+	return s.cfg.Blocks.Lenders(v, except)
+}

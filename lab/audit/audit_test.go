@@ -160,7 +160,8 @@ func TestJudge(t *testing.T) {
 		"a spare made late":         {"", false, func(w *world) { proper(w); w.spare(0, 9, 5) }},
 		"too many spares":           {SpareLimit, false, func(w *world) { proper(w); w.spare(1, 9, 0, 1) }},
 		"too many lent copies":      {SpareLimit, false, func(w *world) { proper(w); w.spare(1, 9, 0); w.store(1, 9, lender) }},
-		"a lent copy is no replica": {SingleHome, false, func(w *world) { w.store(1, 1.5, 2, lender) }},
+		"a lent copy is no replica": {SingleHome, false, func(w *world) { w.lend(); w.store(1, 1.5, 2, lender) }},
+		"lent copies that fit":      {"", false, func(w *world) { proper(w); w.lend(); w.store(1, 9, lender) }},
 		"too much parity": {SpareLimit, false, func(w *world) {
 			proper(w)
 			w.copies[5] = append(w.copies[5], Copy{ID: "parity", Size: 2 * size, Parity: true})
@@ -274,5 +275,12 @@ func TestRoomOfThoseThatNeverSleep(t *testing.T) {
 		if got := Judge(Input{Plan: w.plan, After: after, Room: true}); len(got.Violations) != c.want {
 			t.Errorf("with %+v: %v", c.held, got.Violations)
 		}
+	}
+}
+
+// lend has every member's device lend disk.
+func (w *world) lend() {
+	for i := range w.plan.Workload.Gateways {
+		w.plan.Workload.Gateways[i].LendMB = 100
 	}
 }

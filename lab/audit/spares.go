@@ -104,14 +104,14 @@ func drawNights(p *workload.Plan, found sources, objects []storedObject, share f
 	}
 }
 
-// SpareShare is the bytes that devices hold of e's objects beyond three copies, and all parity, for each byte of those objects.
+// SpareShare is the bytes that laptops hold of e's objects beyond three copies, and all parity, for each byte of those objects.
 func SpareShare(p *workload.Plan, e Evidence) float64 {
 	copies := place(p, e)
 	var extra, live int64
 	for _, object := range e.Objects {
 		for _, b := range object.Blocks {
 			live += b.Size
-			extra += b.Size * int64(max(len(copies[b.ID])-wantedHomes, 0))
+			extra += b.Size * int64(max(len(copies[b.ID])-lentCopies(p, copies[b.ID])-wantedHomes, 0))
 		}
 	}
 	for _, host := range e.Hosts {
@@ -129,6 +129,8 @@ func (j *judge) checkSpares() {
 	if limit := j.Plan.Workload.Limits.SpareShare(); j.Spare > limit {
 		j.violate(SpareLimit, "hosts held %.3f bytes beyond three copies for each live byte; the limit is %g", j.Spare, limit)
 	}
+	j.Lent = max(LentShare(j.Plan, j.Before), LentShare(j.Plan, j.After))
+	j.checkLenders()
 	j.Nights = UnreadableShares(j.Plan, j.Before)
 }
 

@@ -12,7 +12,6 @@ import (
 	"keyroute.example/keyroute/lab/audit"
 	"keyroute.example/keyroute/lab/load"
 	"keyroute.example/keyroute/lab/shard"
-	"keyroute.example/keyroute/lab/workload"
 )
 
 const (
@@ -113,10 +112,8 @@ func (l *Lab) awaitSpares(ctx context.Context, mayStick bool) error {
 	for quiet := 0; quiet < sparesQuiet; {
 		var pending atomic.Int64
 		_ = Each(l.InState(Awake), 16, func(n *Node) error {
-			if n.Role == workload.Laptop {
-				m, _ := n.Scrape(ctx) // a host that is down fails the collection that follows
-				pending.Add(int64(m["keyroute_spare_pending"]))
-			}
+			m, _ := n.Scrape(ctx) // a host that is down fails the collection that follows
+			pending.Add(int64(m["keyroute_spare_pending"] + m["keyroute_lent_pending"]))
 			return nil
 		})
 		if pending.Load() != last {
@@ -143,6 +140,9 @@ func (l *Lab) awaitSpares(ctx context.Context, mayStick bool) error {
 // withSpares adds the spare copies to what the hosts were found to hold, once they are made.
 func (l *Lab) withSpares(ctx context.Context, held audit.Evidence) (audit.Evidence, error) {
 	if err := l.awaitSpares(ctx, l.declaresRoom()); err != nil {
+		return held, err
+	}
+	if err := l.lend(ctx); err != nil {
 		return held, err
 	}
 	hosts, err := l.collect(ctx, l.InState(Awake), nil, audit.Options{})

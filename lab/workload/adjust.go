@@ -10,11 +10,12 @@ import (
 
 // Options change a workload from the command line. The zero value changes nothing.
 type Options struct {
-	Scale    float64       // homes, gateways, data sets and rates together
-	Seed     *int64        // in place of the file's
-	Duration time.Duration // of measurement; faults and windows keep their relative places
-	ReadRate float64       // multiplies the rates of the read streams
-	NoFaults bool
+	Scale     float64       // homes, gateways, data sets and rates together
+	Seed      *int64        // in place of the file's
+	Duration  time.Duration // of measurement; faults and windows keep their relative places
+	ReadRate  float64       // multiplies the rates of the read streams
+	NoFaults  bool
+	NoLending bool
 	// FullStore says that the run begins with a full store's index. Without it, nothing is planted.
 	FullStore bool
 }
@@ -42,6 +43,11 @@ func (w *Workload) Adjust(o Options) (*Workload, error) {
 	c.Jobs = slices.Clone(w.Jobs)
 	if o.Seed != nil {
 		c.Seed = *o.Seed
+	}
+	if o.NoLending {
+		for i := range c.Gateways {
+			c.Gateways[i].LendMB = 0
+		}
 	}
 	if o.NoFaults {
 		c.Faults, c.Limits.RepairBy = nil, 0

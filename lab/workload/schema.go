@@ -72,6 +72,8 @@ type GatewayGroup struct {
 	In    string `json:"in"` // InOwn, InHost or a home group
 	// Busy is how many times the usual share of requests each one sends.
 	Busy int `json:"busy,omitempty"`
+	// LendMB is the disk that each one lends.
+	LendMB float64 `json:"lend_mb,omitempty"`
 	// These replace the network's values in homes of their own.
 	UpMbit    Span `json:"up_mbit,omitzero"`
 	DownMbit  Span `json:"down_mbit,omitzero"`

@@ -108,6 +108,7 @@ func (w *Workload) checkDevices(p *problems) (homes, gateways []string) {
 		gateways = p.name(at+"name", g.Name, gateways)
 		p.between(at+"count", float64(g.Count), 1, maxDevices)
 		p.oneOf(at+"in", g.In, append([]string{InOwn, InHost}, homes...)...)
+		p.between(at+"lend_mb", g.LendMB, 0, 1e6)
 		g.check(p, at)
 		devices += float64(g.Count)
 	}

@@ -71,6 +71,8 @@ type uplink struct {
 	low   time.Duration // the queue when it last shrank
 	lowAt time.Time
 	doubt time.Duration // added to rivalAfter each time that the floor overflowed the buffer
+
+	rivalAt time.Time // when the floor was last raised
 }
 
 func newUplink(rate float64) uplink { return uplink{line: rate, share: rate, usual: rate, gain: 1} }
@@ -225,6 +227,7 @@ func (u *uplink) watchRival(now time.Time, span time.Duration, overflow bool) {
 		u.low, u.lowAt = u.queue, now
 	case now.Sub(u.lowAt) > rivalAfter+u.lag+u.doubt:
 		u.floor = min(u.floor+u.line*rivalShare*span.Seconds()/rivalRamp.Seconds(), u.line*rivalShare)
+		u.rivalAt = now
 	default:
 		u.low = max(u.low, u.queue)
 	}

@@ -7,6 +7,7 @@ package cache
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
@@ -49,6 +50,7 @@ type Cache struct {
 	endpoint rpc.Endpoint
 	roster   roster.Source
 	limit    int64
+	lent     atomic.Pointer[serve.Shelf]
 	barred   Use // reasons that this cache does not heed
 
 	mu      sync.Mutex
@@ -241,19 +243,3 @@ func (c *Cache) evict(e *entry) {
 	delete(c.entries, e.ref.ID)
 	c.bytes -= e.cost()
 }
-
-// shelf is the cache as other gateways read it.
-type shelf struct{ *Cache }
-
-func (s shelf) Has(ref block.Ref, end int) bool { return s.Get(ref.ID, end-1, 1, Shared) != nil }
-
-func (s shelf) ReadAt(ref block.Ref, p []byte, offset int) error {
-	data := s.Get(ref.ID, offset, len(p), 0)
-	if data == nil {
-		return block.ErrNotHeld
-	}
-	copy(p, data)
-	return nil
-}
-
-func (shelf) Delay() time.Duration { return 0 }

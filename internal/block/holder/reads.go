@@ -66,3 +66,6 @@ func (s *Server) writeQueue(writer identity.Key) (queue time.Duration, overloade
 	queue = s.cfg.Endpoint.Backlog(pace.Live, 0)
 	return queue, s.source.Overloaded(writer, queue)
 }
+
+// Lenders is serve.Source.Lenders.
+func (s *Server) Lenders(v block.Volume, except identity.Key) int { return s.source.Lenders(v, except) }

@@ -57,14 +57,14 @@ func TestWhomAHostNames(t *testing.T) {
 		offer, _ := tracker.asked(now, id, to, wanted, true)
 		return slices.ContainsFunc(offer.Lenders, func(k Lender) bool { return k.Key == lender })
 	}
-	claim := Notice{id, Lender{Key: lender, Has: 0b0110}}
+	claim := Notice{Block: id, Lender: Lender{Key: lender, Has: 0b0110}}
 	if tracker.noticed(now, other, claim); named(reader, AllChunks) {
 		t.Error("one gateway volunteered another")
 	}
 	if tracker.noticed(now, lender, claim); !named(reader, 0b0100) || named(reader, 0b1001) || named(lender, AllChunks) {
 		t.Error("a lender should be named to others who want chunks that it has")
 	}
-	if tracker.noticed(now, other, Notice{id, Lender{Key: lender}}); named(reader, AllChunks) {
+	if tracker.noticed(now, other, Notice{Block: id, Lender: Lender{Key: lender}}); named(reader, AllChunks) {
 		t.Error("a lender that let a reader down is still named")
 	}
 	tracker.noticed(now, lender, claim)

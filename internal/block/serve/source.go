@@ -40,16 +40,21 @@ type Source struct {
 	shelf    Shelf
 	endpoint rpc.Endpoint
 	tracker  *tracker
+	loans    *loans
 	overload *overload
 	onRead   atomic.Pointer[func(block.Ref, bool)]
 }
 
 // New starts answering on the endpoint.
 func New(e rpc.Endpoint, shelf Shelf) *Source {
-	s := &Source{shelf: shelf, endpoint: e, tracker: newTracker(), overload: newOverload()}
+	s := &Source{shelf: shelf, endpoint: e, tracker: newTracker(), loans: newLoans(), overload: newOverload()}
 	e.Handle(PullMethod, s.answer)
+	LendMethod.Handle(e, s.loans.serve)
 	KeepMethod.Handle(e, func(_ context.Context, from identity.Key, n Notice) (struct{}, error) {
 		s.tracker.noticed(time.Now(), from, n)
+		if n.Faulty {
+			s.loans.complain(time.Now(), n.Lender.Key)
+		}
 		return struct{}{}, nil
 	})
 	return s
@@ -93,6 +98,7 @@ func (s *Source) offer(from identity.Key, q Query) Offer {
 	if f := s.onRead.Load(); f != nil && first {
 		(*f)(q.Ref, len(o.Lenders) > 0)
 	}
+	s.loans.add(&o, now, q, from)
 	if !held {
 		o.Status, o.Crowd = block.StatusAbsent, false
 		return o

@@ -44,6 +44,8 @@ type Query struct {
 	Ask bool `cbor:"5,keyasint,omitempty"`
 	// Refer has a host decline if it knows a gateway that keeps these bytes.
 	Refer bool `cbor:"6,keyasint,omitempty"`
+	// Lendable says that devices which lend disk keep blocks like this one.
+	Lendable bool `cbor:"12,keyasint,omitempty"`
 }
 
 // Offer is a source's answer.
@@ -59,13 +61,15 @@ type Offer struct {
 	Short      bool         `cbor:"10,keyasint,omitempty"` // the block is read too often for the lenders that it has
 	Popular    bool         `cbor:"9,keyasint,omitempty"`  // another gateway has just wanted some block of this upload
 	Behind     block.Millis `cbor:"8,keyasint,omitempty"`  // the larger replies that these bytes would overtake, here or on laptops of the same home
+	Brokers    bool         `cbor:"12,keyasint,omitempty"` // this host knows of some device that lends disk
 }
 
-// Lender is a gateway that has part of a block in its cache, and serves it.
+// Lender is a gateway that has part of a block in its cache or on a disk that it lends, and serves it.
 type Lender struct {
-	Key  identity.Key `cbor:"1,keyasint"`
-	Has  Chunks       `cbor:"2,keyasint,omitempty"`
-	Cost Cost         `cbor:"3,keyasint,omitempty"`
+	Key    identity.Key `cbor:"1,keyasint"`
+	Has    Chunks       `cbor:"2,keyasint,omitempty"`
+	Cost   Cost         `cbor:"3,keyasint,omitempty"`
+	OnDisk bool         `cbor:"4,keyasint,omitempty"`
 }
 
 // Cost is what the bytes that a lender sends take from others.
@@ -84,6 +88,8 @@ const (
 type Notice struct {
 	Block  block.ID `cbor:"1,keyasint"`
 	Lender Lender   `cbor:"2,keyasint"`
+	// Faulty says that the gateway was silent, slow or wrong, which speaks for its other blocks too.
+	Faulty bool `cbor:"3,keyasint,omitempty"`
 }
 
 // Chunks is a set of a block's chunks. Bit 0 is the first.

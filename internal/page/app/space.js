@@ -4,6 +4,7 @@ import { afterRestarts } from "./backup.js";
 import { stop } from "./devices.js";
 import { runJob } from "./dialogs.js";
 import { button, fill, h, heading, hint, later, named, p, problem, section, sentence } from "./dom.js";
+import { lendingSection } from "./lending.js";
 import { changeQuota } from "./members.js";
 import { finding, needsList, showNeeds } from "./needs.js";
 import { ask, statusReport } from "./node.js";
@@ -63,7 +64,7 @@ export function spaceScreen(_, signal) {
     fill(needs, needsOf(report));
     return findings(report, "votes", "share", "store");
   });
-  return h("div", "screen", heading("Space"), needs, space, section("How things are", health));
+  return h("div", "screen", heading("Space"), needs, space, section("How things are", health), lendingSection(signal));
 }
 
 /** @type {(bucket: BucketUse, signal: AbortSignal) => Child} */

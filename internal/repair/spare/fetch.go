@@ -16,6 +16,7 @@ import (
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/repair/queue"
 	"keyroute.example/keyroute/internal/repair/transfer"
+	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
@@ -87,7 +88,8 @@ func (j *job) plan(ctx context.Context) queue.Plan {
 	if place >= 0 && j.Share > 0 {
 		sponsor = hosts[0]
 	}
-	lacking, err := j.prune(ctx, sponsor)
+	lacking, dropped, err := prune(ctx, j.Endpoint, j.Shelf.Spares, j.volume, sponsor)
+	j.collected.Add(float64(dropped))
 	if err != nil {
 		j.Log.Debug("cannot update spare copies", "volume", j.volume, "err", err)
 		return queue.Plan{Failed: true}
@@ -104,10 +106,7 @@ func (j *job) plan(ctx context.Context) queue.Plan {
 		if !j.room.admits(cost) { // the sponsor's routine offers the rest again
 			break
 		}
-		w := &queue.Want{
-			Ref: block.Ref{ID: e.ID, Volume: j.volume}, Generation: e.Generation, Size: int(min(e.Size, block.MaxSize)),
-			Rank: queue.Spare, Sources: j.sources(hosts),
-		}
+		w := e.want(j.volume, j.sources(hosts))
 		if e.Popular {
 			w.Rank = queue.Popular
 		}
@@ -124,19 +123,28 @@ func (c Config) sources(hosts []identity.Key) []identity.Key {
 	})
 }
 
-// prune deletes the spare copies that a sponsor does not list, and returns those that this host lacks.
+func (e entry) want(v block.Volume, sources []identity.Key) *queue.Want {
+	return &queue.Want{
+		Ref: block.Ref{ID: e.ID, Volume: v}, Generation: e.Generation, Size: int(min(e.Size, block.MaxSize)),
+		Rank: queue.Spare, Sources: sources,
+	}
+}
+
+// prune deletes the copies of a volume that its sponsor does not list, and returns those that the store lacks.
 // With no sponsor it deletes all.
-func (j *job) prune(ctx context.Context, sponsor identity.Key) ([]entry, error) {
-	held, err := j.copies(j.volume)
+func prune(
+	ctx context.Context, e rpc.Endpoint, spares *store.Store, v block.Volume, sponsor identity.Key,
+) (lacking []entry, dropped int64, _ error) {
+	held, err := copiesIn(spares, v)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	reply := listReply{Differ: ^transfer.RangeSet(0)}
 	if !sponsor.IsZero() {
-		request := listRequest{Volume: j.volume, Sums: transfer.SumsOf(held)}
-		reply, err = listMethod.Call(ctx, j.Endpoint, rpc.Call{To: sponsor, Class: pace.Copy}, request)
+		request := listRequest{Volume: v, Sums: transfer.SumsOf(held)}
+		reply, err = listMethod.Call(ctx, e, rpc.Call{To: sponsor, Class: pace.Copy}, request)
 		if err != nil {
-			return nil, err
+			return nil, 0, err
 		}
 	}
 	wanted := make(map[block.ID]entry, len(reply.Entries))
@@ -151,24 +159,33 @@ func (j *job) prune(ctx context.Context, sponsor identity.Key) ([]entry, error) 
 		if listed || !reply.Differ.Has(info.ID) {
 			continue
 		}
-		err := j.Shelf.Spares.Delete(info.Ref)
+		err := spares.Delete(info.Ref)
 		if err != nil {
-			return nil, err
+			return nil, dropped, err
 		}
-		j.collected.Add(float64(info.Size))
+		dropped += int64(info.Size)
 	}
-	return slices.Collect(maps.Values(wanted)), nil
+	return slices.Collect(maps.Values(wanted)), dropped, nil
+}
+
+// writerOf returns the member whose block has been fetched as a spare copy.
+func writerOf(view roster.View, b block.Block) (identity.Key, error) {
+	member, known := view.Owner(b.Writer)
+	if !known || !b.OwnsName() || b.ID.IsParity() {
+		return member, block.ErrDamaged
+	}
+	return member, nil
 }
 
 func (j *job) store(_ context.Context, _ identity.Key, b block.Block) error {
-	member, known := j.Roster.Current().Owner(b.Writer)
-	if !known || !b.OwnsName() || b.ID.IsParity() {
-		return block.ErrDamaged
+	member, err := writerOf(j.Roster.Current(), b)
+	if err != nil {
+		return err
 	}
 	if !j.room.admits(j.costs[b.ID]) {
 		return block.ErrFull
 	}
-	err := j.Shelf.Spares.Put(b, member)
+	err = j.Shelf.Spares.Put(b, member)
 	if err != nil {
 		return err
 	}
@@ -177,15 +194,15 @@ func (j *job) store(_ context.Context, _ identity.Key, b block.Block) error {
 	return nil
 }
 
-// copies lists the spare copies of a volume, without any parity that is stored under its number.
-func (f *fetcher) copies(v block.Volume) ([]store.Info, error) {
-	held, err := f.Shelf.Spares.List(v)
+// copiesIn lists the spare copies of a volume, without any parity that is stored under its number.
+func copiesIn(spares *store.Store, v block.Volume) ([]store.Info, error) {
+	held, err := spares.List(v)
 	return slices.DeleteFunc(held, func(info store.Info) bool { return info.ID.IsParity() }), err
 }
 
 // promote moves a volume's spare copies to the required store. Any that it refuses stay, as they may be the last.
 func (f *fetcher) promote(ctx context.Context, v block.Volume) {
-	held, _ := f.copies(v) // repair fetches whatever is missed here
+	held, _ := copiesIn(f.Shelf.Spares, v) // repair fetches whatever is missed here
 	for _, info := range held {
 		b, err := f.Shelf.Spares.Get(info.Ref)
 		if err == nil && f.Repair.Adopt(ctx, b) == nil || errors.Is(err, block.ErrDamaged) {

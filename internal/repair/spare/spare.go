@@ -9,6 +9,8 @@
 // out the rows (maker.go, group.go), and entrusts them to bearers (bearer.go). It also rebuilds any
 // block that has lost all its copies (revive.go).
 //
+// Members' own devices may keep spare copies too (lender.go).
+//
 // Spare copies and parity live in a store of their own and count towards no promise, so nothing needs a receipt.
 package spare
 
@@ -56,6 +58,8 @@ type Repair interface {
 	Lacks(block.Volume) bool
 	// Revive gives a block to its required hosts. It fails if none takes it.
 	Revive(context.Context, block.Block) error
+	// Lenders counts the members' devices, other than one, that keep a volume.
+	Lenders(v block.Volume, except identity.Key) int
 	// Adopt stores a block as a required copy.
 	Adopt(context.Context, block.Block) error
 }
@@ -235,8 +239,12 @@ func (s *Service) Doubt(ref block.Ref) {
 }
 
 // hosts is a volume's required and spare hosts. The first is its sponsor.
-func (c Config) hosts(v block.Volume) (keys []identity.Key) {
-	for _, host := range placement.Ranking(c.Roster.Current(), uint16(v), c.Repair.Gone(), placement.Copies+placement.Spares) {
+func (c Config) hosts(v block.Volume) []identity.Key {
+	return hostsOf(c.Roster.Current(), v, c.Repair.Gone())
+}
+
+func hostsOf(view roster.View, v block.Volume, gone placement.Gone) (keys []identity.Key) {
+	for _, host := range placement.Ranking(view, uint16(v), gone, placement.Copies+placement.Spares) {
 		keys = append(keys, host.Key)
 	}
 	return keys

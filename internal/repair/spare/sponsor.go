@@ -12,6 +12,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/store"
+	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/repair/transfer"
@@ -35,6 +36,7 @@ const (
 type sponsor struct {
 	Config
 	wake  chan struct{}
+	began clock.Instant
 	hurry chan struct{} // cuts the gap between rounds short
 
 	// Only run uses these.
@@ -67,10 +69,11 @@ type slot struct {
 func newSponsor(cfg Config) *sponsor {
 	s := &sponsor{
 		Config: cfg, wake: make(chan struct{}, 1), hurry: make(chan struct{}, 1), told: map[slot]uint64{},
-		stale: map[block.Volume]bool{}, staleAll: true, recountDue: true,
+		stale: map[block.Volume]bool{}, staleAll: true, recountDue: true, began: clock.Now(),
 		demand: demand{uploads: map[block.UploadID]*interest{}},
 	}
 	listMethod.Handle(cfg.Endpoint, s.serveList)
+	stockMethod.Handle(cfg.Endpoint, s.serveStock)
 	lacksMethod.Handle(cfg.Endpoint, s.serveLacks)
 	nudgeMethod.Handle(cfg.Endpoint, func(_ context.Context, from identity.Key, _ struct{}) (struct{}, error) {
 		if from == s.tallier(cfg.Endpoint.Self()) {
@@ -405,6 +408,8 @@ func (s *sponsor) serveList(_ context.Context, from identity.Key, request listRe
 	}
 	var granted grant
 	switch {
+	case s.isLender(from):
+		granted = lendable
 	case request.Group == nil && level < 0:
 		return reply, errNotNow
 	case request.Group == nil:

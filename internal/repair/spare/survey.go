@@ -9,11 +9,12 @@ import (
 
 // survey is what a volume held at one moment. It never changes.
 type survey struct {
-	cells   map[placement.Cell]cellTotal
-	large   map[block.UploadID]placement.Kind // the uploads of several blocks
-	newest  int64                             // when its last block was stored, in Unix nanoseconds
-	blocks  int
-	deleted deleted // it leaves these out
+	cells    map[placement.Cell]cellTotal
+	large    map[block.UploadID]placement.Kind // the uploads of several blocks
+	newest   int64                             // when its last block was stored, in Unix nanoseconds
+	blocks   int
+	lendable int64   // the disk that its small objects take
+	deleted  deleted // it leaves these out
 }
 
 type cellTotal struct {
@@ -37,6 +38,9 @@ func newSurvey(held []store.Info, popular func(block.UploadID) bool) *survey {
 		cell := s.cellOf(info)
 		total := s.cells[cell]
 		s.cells[cell] = cellTotal{bytes: total.bytes + int64(info.Size), sum: total.sum + transfer.Hash(info)}
+		if lendable(cell) {
+			s.lendable += store.Footprint(info.Size)
+		}
 		s.newest = max(s.newest, info.Stored.UnixNano())
 	}
 	return s

@@ -12,7 +12,7 @@ import (
 	"keyroute.example/keyroute/internal/rpc"
 )
 
-// The calls, for hosts only. Blocks travel by the replicator.
+// The calls. Only the list is for lenders too. Blocks travel by the replicator.
 var (
 	reportMethod = rpc.Typed[placement.Stock, allotment]{Method: rpc.Method{ID: 128, Name: "spare.report"}}
 	nudgeMethod  = rpc.Typed[struct{}, struct{}]{Method: rpc.Method{ID: 129, Name: "spare.nudge", MaxRequest: 64}}
@@ -20,7 +20,7 @@ var (
 		ID: 130, Name: "spare.offer", MaxRequest: 128 << 10, MaxReply: 64, Patience: time.Minute,
 	}}
 	listMethod = rpc.Typed[listRequest, listReply]{Method: rpc.Method{
-		ID: 131, Name: "spare.list", ReadOnly: true, MaxRequest: 4 << 10, Patience: time.Minute,
+		ID: 131, Name: "spare.list", Access: rpc.Members, ReadOnly: true, MaxRequest: 4 << 10, Patience: time.Minute,
 	}}
 	entrustMethod = rpc.Typed[entrustRequest, entrustReply]{Method: rpc.Method{
 		ID: 243, Name: "parity.entrust", MaxRequest: 256 << 10, MaxReply: 256 << 10, Patience: time.Minute,

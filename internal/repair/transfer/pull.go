@@ -17,9 +17,9 @@ import (
 // 8 kbit/s, and a source that trickles cannot hold it for long.
 const byteTime = time.Millisecond
 
-// PullMethod is the one call by which hosts copy blocks from each other.
+// PullMethod is the one call by which hosts copy blocks from each other, and lenders from them.
 var PullMethod = rpc.Typed[Request, Reply]{Method: rpc.Method{
-	ID: 124, Name: "repair.pull", ReadOnly: true,
+	ID: 124, Name: "repair.pull", Access: rpc.Members, ReadOnly: true,
 	MaxRequest: 4 << 10, MaxReply: queue.LargeOrder + block.MaxSize + 16<<10,
 }}
 
@@ -58,11 +58,14 @@ type Parcel struct {
 }
 
 // Serve answers a pull.
-func (r *Replicator) Serve(ctx context.Context, _ identity.Key, request Request) (Reply, error) {
+func (r *Replicator) Serve(ctx context.Context, from identity.Key, request Request) (Reply, error) {
+	caller, _ := r.cfg.Roster.Current().Device(from)
 	switch {
 	case len(request.IDs) > queue.OrderBlocks:
 		return Reply{}, rpc.ErrTooLarge
 	case request.Volume >= layout.Volumes || !request.Rank.Valid():
+		return Reply{}, errBadPull
+	case !caller.IsHost() && request.Rank != queue.Spare: // a better rank would keep repair out
 		return Reply{}, errBadPull
 	case !r.admits(request):
 		return Reply{Busy: true}, nil

@@ -43,7 +43,7 @@ func (p *Planner) Ended(now time.Time, c *Call, outcome Outcome, offer serve.Off
 		s.state = silent
 		return false
 	case outcome == BadBytes:
-		s.state = absent
+		s.state, s.liedAt = absent, now
 		for _, other := range slices.Clone(c.read.calls) {
 			if other.to == s {
 				p.cancel(other)
@@ -67,6 +67,7 @@ func (p *Planner) offered(c *Call, o serve.Offer) {
 	r, s := c.read, c.to
 	has := o.Status == block.StatusOK || o.Status == block.StatusBusy
 	if !s.lender {
+		p.noteLoans(r, s, o)
 		if s.spare() && !r.Patient && (s.state == unknown || c.received > 0) {
 			sample := 0.0
 			if has {
@@ -84,7 +85,7 @@ func (p *Planner) offered(c *Call, o serve.Offer) {
 	if gap := o.Gap.Duration(); gap > 0 && !s.lender {
 		r.Gap = min(r.Gap, gap)
 	}
-	r.supplied = r.supplied || len(o.Lenders) > 0 && !o.Short
+	r.supplied = r.supplied || len(o.Lenders) > 0 && !o.Lenders[0].OnDisk && !o.Short
 	r.popular = r.popular || o.Popular
 	if o.Crowd {
 		if r.crowd = true; r.large {

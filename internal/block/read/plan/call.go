@@ -37,6 +37,8 @@ func (c *Call) Read() *Read { return c.read }
 // Role says what the peer is to the read.
 func (c *Call) Role() string {
 	switch s := c.to; {
+	case s.onDisk:
+		return "lent_disk"
 	case s.lender:
 		return "lender"
 	case s.required():
@@ -53,6 +55,7 @@ func (c *Call) Referrers() []identity.Key { return c.to.referrers }
 func (p *Planner) send(r *Read, s *source, chunks serve.Chunks, q serve.Query) *Call {
 	offset, length := chunks.Span(r.BlockSize)
 	q.Ref, q.Offset, q.Length = block.Ref{ID: r.Block, Volume: r.Volume}, uint32(offset), uint32(length) //nolint:gosec // inside a block
+	q.Lendable = r.broker != nil && !s.lender
 	c := &Call{To: s.key, Query: q, Punch: true, read: r, to: s, estimate: p.estimate(r, s), sent: p.now}
 	r.calls = append(r.calls, c)
 	s.calls, s.calledAt, s.peer.calledAt = s.calls+1, p.now, p.now

@@ -56,6 +56,7 @@ type peer struct {
 	pulls     []*Call // in progress
 	byteAt    time.Time
 	calledAt  time.Time
+	liedAt    time.Time // when it last sent bad bytes
 	refusedAt time.Time // when it last was past its limits on calls
 
 	cachedWay Way

@@ -25,6 +25,7 @@ func (p *Planner) worthKeeping(r *Read) (keep Keep, gap time.Duration) {
 	hosts, lenders, cheapest := 0, 0, serve.HostLine
 	for _, s := range r.sources {
 		switch {
+		case s.onDisk: // their number does not grow with a block's readers
 		case s.lender:
 			lenders, cheapest = lenders+1, min(cheapest, s.cost)
 		case p.chance(r, s) >= likely && !p.way(s.peer).Doubted:

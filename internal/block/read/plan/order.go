@@ -149,7 +149,8 @@ func (p *Planner) choose(r *Read, chunks serve.Chunks) []stripe {
 		return stripes
 	}
 	var kept serve.Chunks
-	lenders := slices.DeleteFunc(sources, func(s *source) bool { return !s.lender && !p.way(s.peer).LAN })
+	// Lent disks have most small blocks. With a grace they would get every read, and be swamped in the hosts' place.
+	lenders := slices.DeleteFunc(sources, func(s *source) bool { return s.onDisk || !s.lender && !p.way(s.peer).LAN })
 	for _, s := range lenders {
 		kept |= s.has & chunks
 	}

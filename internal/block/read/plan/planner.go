@@ -64,6 +64,9 @@ type Planner struct {
 	uploads *simplelru.LRU[block.UploadID, *upload]
 	strays  *simplelru.LRU[block.Volume, identity.Key] // where a search last found a volume
 
+	brokersAt time.Time // when a host last knew of a device that lends disk
+	loans     gauge     // whether a broker named one
+
 	hostQueue, lenderQueue gauge
 	byteTime               gauge
 	lateness               [2]gauge                             // on direct paths, and relayed ones
@@ -128,6 +131,7 @@ func (p *Planner) Start(now time.Time, request block.Read) *Read {
 	for place, host := range placement.Ranking(r.view, uint16(r.Volume), nil, placement.Copies+placement.Spares) {
 		p.addHost(r, host, place)
 	}
+	r.broker = p.brokerOf(r)
 	p.random.Shuffle(len(r.sources), func(i, j int) { r.sources[i], r.sources[j] = r.sources[j], r.sources[i] })
 	if key, ok := p.strays.Get(r.Volume); ok {
 		host, _ := r.view.Device(key)
@@ -177,6 +181,9 @@ func (r *Read) rest(i int) time.Duration {
 }
 
 func (p *Planner) plan(r *Read) {
+	if p.consult(r) {
+		return
+	}
 	p.raceLate(r)
 	r.waiting = p.order(r)
 	p.widen(r)

@@ -31,6 +31,7 @@ type Read struct {
 
 	missing   serve.Chunks
 	sources   []*source
+	broker    *source // see loans.go
 	calls     []*Call // in progress
 	ended     bool
 	waiting   bool      // for a source that is not ready for more
@@ -66,6 +67,7 @@ const (
 type source struct {
 	*peer
 	lender    bool
+	onDisk    bool           // of a lender
 	place     int            // of a host, in the volume's plan; placement.Reach if it has none
 	stray     bool           // a host that a search has found this volume on
 	referrers []identity.Key // the hosts that named a lender
@@ -107,9 +109,12 @@ func (p *Planner) addLender(r *Read, k serve.Lender) *source {
 	if device, admitted := r.view.Device(k.Key); !admitted || device.IsHost() {
 		return nil
 	}
+	if known, met := p.peers.Peek(k.Key); met && p.now.Sub(known.liedAt) < shunTime {
+		return nil
+	}
 	s := r.source(k.Key)
 	if s == nil {
-		s = &source{peer: getOrAdd(p.peers, k.Key), lender: true, has: k.Has, cost: k.Cost}
+		s = &source{peer: getOrAdd(p.peers, k.Key), lender: true, onDisk: k.OnDisk, has: k.Has, cost: k.Cost}
 		if s.key = k.Key; s.line == nil {
 			s.line = &line{}
 		}

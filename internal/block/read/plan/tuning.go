@@ -32,6 +32,8 @@ type Tuning struct {
 	// Hosts are loaded while their usual queue is above LoadedQueue. Reads then turn to lenders, and accept
 	// that those are later by up to LenderGrace.
 	LoadedQueue, LenderGrace time.Duration
+	// A small read then waits to hear of lenders with disks, if brokers have named one for LentEnough of late.
+	LentEnough float64
 
 	// A late pull is also ordered elsewhere if that would be RaceMargin sooner. Each pull earns RaceShare of a race.
 	RaceMargin time.Duration
@@ -73,7 +75,7 @@ var Default = Tuning{
 	LargeRelayPrice: 1, RelayPrice: 2.5, ScarceQueue: 150 * time.Millisecond,
 	OvertakePrice: 1, BlindOvertake: 120 * time.Millisecond,
 
-	LoadedQueue: 25 * time.Millisecond, LenderGrace: 500 * time.Millisecond,
+	LoadedQueue: 25 * time.Millisecond, LenderGrace: 500 * time.Millisecond, LentEnough: 0.3,
 
 	RaceMargin: 150 * time.Millisecond, RaceShare: 0.1,
 	LongSilence: time.Second,

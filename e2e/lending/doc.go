@@ -1,0 +1,2 @@
+// Package lending tests `keyroute lend` on real processes.
+package lending
