@@ -193,6 +193,7 @@ func (n *Node) connect() (err error) {
 	n.gossip = gossip.New(gossip.Config{Store: n.Roster, Endpoint: n.RPC, Network: n.Mesh, Log: n.Log})
 	n.Presence = presence.New(presence.Config{Endpoint: n.RPC, Neighbours: n.Mesh, Roster: n.Roster})
 	n.Presence.Watch(n.RPC.Health().Hint)
+	n.Presence.Watch(n.Mesh.Hint)
 	n.Index = index.NewClient(index.Config{Endpoint: n.RPC, Roster: n.Roster, Presence: n.Presence, Member: n.member, Device: &n.Secret, Metrics: n.Metrics})
 	if n.member != nil {
 		n.Index.RecallRescues(filepath.Join(n.Dir, "rescues.cbor"))

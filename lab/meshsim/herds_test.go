@@ -7,13 +7,37 @@ import (
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/mesh/nat"
 	"keyroute.example/keyroute/mesh/pace"
 )
 
 var (
-	herdHosts   = flag.Int("hosts", 150, "in BenchmarkHerds")
-	herdDevices = flag.Int("devices", 1000, "in BenchmarkHerds")
+	herdHosts   = flag.Int("hosts", 100, "in BenchmarkHerds")
+	herdDevices = flag.Int("devices", 200, "in BenchmarkHerds")
+	herdHints   = flag.Bool("hints", true, "in BenchmarkHerds, tell nodes who sleeps")
 )
+
+// keepHinting tells every node, each few seconds, which hosts it has lost or regained, as presence would.
+func (w *World) keepHinting() {
+	told := map[*Node][]bool{}
+	var hint func()
+	hint = func() {
+		for _, n := range w.Nodes() {
+			if told[n] == nil {
+				told[n] = make([]bool, len(w.Hosts))
+			}
+			for i, host := range w.Hosts {
+				lost := host.Frozen() || w.Blocked != nil && w.Blocked(host.Device, n.Device)
+				if lost != told[n][i] && !n.Frozen() {
+					told[n][i] = lost
+					n.Router.Hint(w.Now(), host.Key, lost)
+				}
+			}
+		}
+		w.After(5*time.Second, hint)
+	}
+	w.After(startSpread+time.Second, hint)
+}
 
 // work lets time pass, and says what the mesh alone did meanwhile.
 func (w *World) work(d time.Duration) string {
@@ -46,6 +70,9 @@ func (w *World) work(d time.Duration) string {
 func BenchmarkHerds(b *testing.B) {
 	for b.Loop() {
 		w := NewWorld(Options{Seed: 1, Nodes: *herdHosts, Gateways: *herdDevices, NAT: true, Punch: true})
+		if *herdHints {
+			w.keepHinting()
+		}
 		b.Log("all start:  ", w.work(time.Minute))
 		w.Run(time.Minute)
 		b.Log("at rest:    ", w.work(30*time.Second))
@@ -61,5 +88,38 @@ func BenchmarkHerds(b *testing.B) {
 		b.Log("cut in two: ", w.work(time.Minute))
 		w.Blocked = nil
 		b.Log("healed:     ", w.work(40*time.Second))
+	}
+}
+
+func TestHostsThatAreLostAreNotSearchedForAsNeighbours(t *testing.T) {
+	t.Parallel()
+	w := NewWorld(Options{Seed: 1, Nodes: 60, NAT: true, Punch: true})
+	w.keepHinting()
+	w.Run(30 * time.Second)
+	w.Blocked = func(from, to *Device) bool { return from.Home.Timeout%2 != to.Home.Timeout%2 }
+	before := totals(w.Hosts).Forwarded
+	w.Run(30 * time.Second)
+	if forwarded := totals(w.Hosts).Forwarded - before; forwarded > 150 {
+		t.Errorf("with no calls at all, %d packets were forwarded", forwarded)
+	}
+}
+
+func TestTheFirstCallsOfAMorningFindTheHostsNewPorts(t *testing.T) {
+	t.Parallel()
+	w := NewWorld(Options{Seed: 1, Nodes: 24, Gateways: 16, NAT: true, Punch: true})
+	w.keepHinting()
+	w.Run(30 * time.Second)
+	sleepers := slices.DeleteFunc(slices.Clone(w.Hosts[8:]), func(n *Node) bool { return n.Home.NAT != nat.PortRestricted })
+	for _, n := range sleepers {
+		n.Freeze()
+	}
+	w.Run(7 * time.Minute)
+	for _, n := range sleepers {
+		n.Wake()
+	}
+	w.Run(90 * time.Second)
+	calls := slices.DeleteFunc(w.pulls(30*time.Second, 20*time.Second), func(p *pull) bool { return !slices.Contains(sleepers, p.to) })
+	if s := summarise(calls); s.mean > 1.5 || s.answered < 1 {
+		t.Errorf("%+v", s)
 	}
 }

@@ -176,6 +176,7 @@ func totals(nodes []*Node) (c router.Counters) {
 		s := n.Router.Status()
 		c.CoordinateChanges += s.CoordinateChanges
 		c.Expelled += s.Expelled
+		c.Forwarded += s.Forwarded
 		for why, count := range s.Dropped {
 			c.Dropped[why] += count
 		}

@@ -132,3 +132,9 @@ func (r *Router) Contacts() (open, others []netip.AddrPort) {
 
 // UpdateLasting brings a list of hosts' lasting addresses, which may be from an earlier run, up to date.
 func (r *Router) UpdateLasting(addresses map[identity.Key]string) { r.overlay.UpdateLasting(addresses) }
+
+// Hint says that a host has fallen asleep, or woken.
+func (r *Router) Hint(now time.Duration, host identity.Key, asleep bool) {
+	r.begin(now)
+	r.overlay.Hint(host, asleep)
+}

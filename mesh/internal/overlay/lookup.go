@@ -292,12 +292,23 @@ func (ov *Overlay) unsettled(l *wire.Locator) bool {
 // Warm looks up the next few hosts whose locators are missing or unsettled.
 func (ov *Overlay) Warm() {
 	w, hosts := &ov.warming, ov.View.Hosts()
-	if !ov.Config.Punch || !ov.Standing.Admitted || ov.Starved() || ov.Limits.Doubts.Left(ov.Clock()) < peers.DoubtBurst/2 || ov.Now < w.resume || ov.TreesJoined() == 0 {
+	if !ov.Config.Punch || !ov.Standing.Admitted || ov.TreesJoined() == 0 {
+		return
+	}
+	if ov.Starved() || ov.Limits.Doubts.Left(ov.Clock()) < peers.DoubtBurst/2 {
+		return
+	}
+	ov.lookUpWoken()
+	if ov.Now < w.resume {
 		return
 	}
 	tree := ov.anyTree() // the same for all, so that they share a packet
 	for asked := 0; asked < warmBatch && w.next < len(hosts); w.next++ {
-		id := wire.IDOf(hosts[(w.next+int(ov.ID>>48))%len(hosts)])
+		host := hosts[(w.next+int(ov.ID>>48))%len(hosts)]
+		if ov.sleepers.asleep[host] {
+			continue
+		}
+		id := wire.IDOf(host)
 		if l := ov.LocatorOf(id); l == nil {
 			ov.askTrees(id, 0, tree, 1)
 			asked++

@@ -124,6 +124,7 @@ type Peer struct {
 	sought        int // tries that the budget for seeking has paid for since then
 	soughtAt      time.Duration
 	UnlikelyUntil time.Duration // the layer above thinks that it sleeps
+	OptionalUntil time.Duration // it is wanted only as one of many possible neighbours
 	LinkAfter     time.Duration // no link before this, since one was refused or failed
 	ExpelledUntil time.Duration // nor one that it asks for
 	WakeAt        time.Duration // its earliest timer; zero if none

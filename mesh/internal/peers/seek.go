@@ -79,7 +79,7 @@ func (tb *Table) FitLeeway() {
 
 // MayDoubt draws on that budget. Strangers' keys are free, so they leave half of it to members.
 func (tb *Table) MayDoubt(p *Peer) bool {
-	if tb.Now < p.UnlikelyUntil {
+	if tb.Now < max(p.UnlikelyUntil, p.OptionalUntil) {
 		return false
 	}
 	reserve := 0.0
@@ -91,6 +91,9 @@ func (tb *Table) MayDoubt(p *Peer) bool {
 
 // MaySeek draws on the budget for one try at a silent peer.
 func (tb *Table) MaySeek(p *Peer) bool {
+	if tb.Now < p.OptionalUntil {
+		return false
+	}
 	if tb.Now < p.UnlikelyUntil && tb.Now > p.soughtAt && tb.Now-p.soughtAt < unlikelyGap {
 		return false
 	}
@@ -111,10 +114,14 @@ func (tb *Table) Found(p *Peer) {
 		tb.Limits.Seeks.Refund(float64(min(p.sought, seekRefund)))
 	}
 	p.Lookups, p.sought, p.UnlikelyUntil = 0, 0, 0
+	p.OptionalUntil = 0
 }
 
 // MayRoute decides whether a packet for p goes over the trees.
 func (tb *Table) MayRoute(p *Peer) bool {
+	if tb.Now < p.OptionalUntil {
+		return tb.Now-p.RoutedAt > UnlikelyLife // one packet for each attempt
+	}
 	if p.Lookups == 0 || tb.Now-p.Heard <= Silence {
 		return true
 	}

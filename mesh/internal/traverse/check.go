@@ -47,7 +47,8 @@ func (ps *Paths) PingKey(to identity.Key, nonce uint32) error {
 	if p == nil {
 		return peers.ErrNoRoom
 	}
-	if p.Used = ps.Now; p.Ready() {
+	p.Used, p.OptionalUntil = ps.Now, 0
+	if p.Ready() {
 		ps.courier.SendFrames(p, ps.Choose(p), wire.AppendFrame(nil, wire.FramePing, &wire.Ping{Nonce: nonce}))
 	} else {
 		ps.courier.Open(p, netip.AddrPort{})

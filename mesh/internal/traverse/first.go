@@ -70,6 +70,7 @@ func (ps *Paths) NoteCall(p *peers.Peer) {
 		ps.Renew(p, ps.Now+nat.BriefLife-keepAhead)
 	}
 	p.Used, p.SentAt = ps.Now, ps.Now
+	p.OptionalUntil = 0
 }
 
 // mayGuess reports whether a hole that is no longer sure to be open is still likely to be.

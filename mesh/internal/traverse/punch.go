@@ -25,7 +25,7 @@ const (
 // ConnectKey starts opening a path fit for bulk data.
 func (ps *Paths) ConnectKey(to identity.Key) {
 	if p := ps.PeerFor(to); p != nil {
-		p.Used = ps.Now
+		p.Used, p.OptionalUntil = ps.Now, 0
 		if fresh := ps.WantBulk(p); fresh || !p.Ready() {
 			ps.Connect(p)
 		}
