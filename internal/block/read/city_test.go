@@ -37,7 +37,7 @@ var citySeeds = flag.Uint64("city", 0, "measure capacity in the model of a city,
 var cityWidth = flag.Int("city-width", placement.MaxWidth, "the most volumes of an object in the city")
 
 // TestCity measures the reads of evening-peak and cold-peak at 0.4 of their size, with 22% of the laptops asleep,
-// and those of long-night.
+// and those of town-evening and long-night.
 func TestCity(t *testing.T) {
 	if *citySeeds == 0 {
 		t.Skip("a measurement, which needs -city")
@@ -46,7 +46,8 @@ func TestCity(t *testing.T) {
 		{rate: 1, cache: 4 << 20, span: 150 * time.Second},
 		{rate: 4.07, cache: 4 << 20, span: 25 * time.Second},
 		{rate: 2.3, cold: true, span: 25 * time.Second},
-		{rate: 0.73, night: true, cache: 2 << 20, span: 360 * time.Second},
+		{rate: 0.97, uneven: true, cache: 2 << 20, span: 100 * time.Second},
+		{rate: 0.73, uneven: true, night: true, cache: 2 << 20, span: 360 * time.Second},
 	} {
 		e.scale, e.asleep, e.warm = 0.4, 0.22, 12*time.Second
 		if e.night {
@@ -86,7 +87,7 @@ func (r *cityRun) addHome(share float64) *uplink {
 		r.random.Shuffle(len(r.nats), func(i, j int) { r.nats[i], r.nats[j] = r.nats[j], r.nats[i] })
 	}
 	u := &uplink{city: r.city, nat: r.nats[0], rate: 2.5e6 * share, trip: time.Duration(10e6 + 25e6*r.random.Float64())}
-	if r.night {
+	if r.uneven {
 		u.rate *= 0.4 + 1.2*r.random.Float64()
 	}
 	r.nats, r.homes = r.nats[1:], append(r.homes, u)
@@ -152,7 +153,7 @@ func newCityRun(t *testing.T, e evening, seed uint64) *cityRun {
 func (r *cityRun) shelf(objects, median, sigma, least, most, zipf, copies float64) func() []block.Read {
 	all, weights, sum := make([][]block.Read, r.scaled(objects)), []float64{}, 0.0
 	private := zipf == 0
-	if r.cold || r.night && median > block.MaxSize {
+	if r.cold || r.uneven && median > block.MaxSize {
 		zipf = 0
 	}
 	for rank := range all {
@@ -270,12 +271,12 @@ func (r *cityRun) measure() {
 		rates = [...]float64{210, 12, 1.8, 4.8, 1.5, 2 / r.scale / r.rate} // the film has six viewers at any scale
 	}
 	var wg sync.WaitGroup
-	rebuilt := &score{strict: r.night}
+	rebuilt := &score{strict: r.uneven}
 	offer := func(span time.Duration) (all *score, each [len(kinds)]*score) {
-		all = &score{strict: r.night}
+		all = &score{strict: r.uneven}
 		end := time.Now().Add(span)
 		for i, pick := range kinds {
-			each[i] = &score{strict: r.night}
+			each[i] = &score{strict: r.uneven}
 			for range int(rates[i] * r.scale * r.rate * span.Seconds()) {
 				reader, reads := r.readers[r.random.IntN(len(r.readers))], pick()
 				if i > 2 {

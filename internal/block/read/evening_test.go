@@ -22,8 +22,8 @@ type evening struct {
 	cache       int64
 	cold        bool    // every object is as likely as any other
 	asleep      float64 // the share of laptops whose lids close during the run
-	uneven      bool    // uplinks of 5 to 35 Mbit/s
-	night       bool    // as in long-night: other rates, lines and deadlines, and only the steady third is awake
+	uneven      bool    // uplinks of 5 to 35 Mbit/s, or in the city of 8 to 32 with the stricter deadline
+	night       bool    // as in long-night: other rates, and only the steady third is awake
 	spares      int     // of each small object
 	warm, span  time.Duration
 }

@@ -189,10 +189,15 @@ func (p *Planner) order(r *Read) (waiting bool) {
 	return waiting
 }
 
+// onlyHope reports whether a holder's answer could hardly change a read's plan, as there is no other source.
+func (p *Planner) onlyHope(r *Read, s *source) bool {
+	return s.required() && !p.crowded(r) && len(p.usable(r, r.missing)) == 1
+}
+
 // ready reports whether a source should be sent a pull now.
 func (p *Planner) ready(r *Read, t stripe) bool {
 	switch {
-	case t.state == unknown && t.calls > 0:
+	case t.state == unknown && t.calls > 0 && !p.onlyHope(r, t.source):
 		return false // its answer is about to say more
 	case r.large && t.overloaded && p.longestWait(r) == p.HotSpotWait && slices.ContainsFunc(r.sources, p.awaited):
 		return false // if the others are overloaded too, the read is refused, and that must come before any bytes
