@@ -48,7 +48,9 @@ func (c *Writer) ask(ctx context.Context, host identity.Key, total int64, hasty 
 		err = reply.Status.Err()
 		c.contacts.Refused(host, err)
 	}
-	return reply.Queue.Duration(), err
+	// A slow line counts like a queue. It may be the block's only one at night, and then makes every read of it late.
+	usual := time.Duration(min(max(total, 0), block.MaxSize)) * block.UsualByteTime
+	return max(reply.Queue.Duration(), reply.Wait.Duration()-usual), err
 }
 
 // order sorts a volume's holders by how fit each is to take a block from the writer and pass it on, and

@@ -1,6 +1,7 @@
 package write_test
 
 import (
+	"context"
 	"maps"
 	"slices"
 	"testing"
@@ -108,4 +109,29 @@ func TestAFastLineSendsOnlyTheCopiesThatHoldersHaveNoRoomToPassOn(t *testing.T) 
 			}
 		})
 	}
+}
+
+func TestALargeObjectPassesOverASlowLineAndASmallOneDoesNot(t *testing.T) {
+	t.Parallel()
+	withBusyLines(t, 6, func(c *blocktest.Cooperative) {
+		slow := c.Ranking(0, 1)[0]
+		answer := func(_ context.Context, _ identity.Key, r block.AdmitRequest) (block.AdmitReply, error) {
+			wait := time.Duration(min(r.Total, block.MaxSize)) * block.UsualByteTime * 20 / 8
+			return block.AdmitReply{Status: block.StatusOK, Wait: block.ToMillis(wait)}, nil
+		}
+		block.AdmitMethod.Handle(slow.Endpoint, answer)
+		g := c.Gateway()
+		for range 12 {
+			spreadOf(c, g, false, 1, 2)
+		}
+		if time.Sleep(2 * holderCheck); slow.Store.Usage().Blocks > 0 {
+			c.Fatal("it has a large object")
+		}
+		for range 12 {
+			c.Put(c.Gateway(), 140_000)
+		}
+		if slow.Store.Usage().Blocks == 0 {
+			c.Error("it has no small object")
+		}
+	})
 }
