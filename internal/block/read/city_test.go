@@ -72,7 +72,8 @@ type cityRun struct {
 	homes           []*uplink
 	hostHomes       int
 	hosts, gateways []*device
-	readers         []block.Blocks
+	readers         []*read.Reader
+	withParity      map[*read.Reader]block.Blocks
 	stripes         map[block.Ref]*parity.Location
 	uploads         uint32
 }
@@ -104,6 +105,7 @@ func newCityRun(t *testing.T, e evening, seed uint64) *cityRun {
 	r := &cityRun{T: t, evening: e, random: rand.New(rand.NewPCG(seed, 1)), roster: rostertest.New()}
 	r.city = &city{random: rand.New(rand.NewPCG(seed, 2)), byKey: map[identity.Key]*device{}, talked: map[[2]*device]time.Time{}}
 	r.stripes = map[block.Ref]*parity.Location{}
+	r.withParity = map[*read.Reader]block.Blocks{}
 	var devices []roster.Device
 	streets := e.streets()
 	for laptops, homes := range streets.homes {
@@ -144,7 +146,8 @@ func newCityRun(t *testing.T, e evening, seed uint64) *cityRun {
 			*read.Reader
 			*write.Writer
 		}{Reader: read.New(read.Config{Endpoint: g, Roster: r.roster, CacheBytes: e.cache})}
-		r.readers = append(r.readers, parity.NewReader(copies, g, r.roster, nil))
+		r.readers = append(r.readers, copies.Reader)
+		r.withParity[copies.Reader] = parity.NewReader(copies, g, r.roster, nil)
 	}
 	return r
 }
@@ -278,7 +281,7 @@ func (r *cityRun) measure() {
 		for i, pick := range kinds {
 			each[i] = &score{strict: r.uneven}
 			for range int(rates[i] * r.scale * r.rate * span.Seconds()) {
-				reader, reads := r.readers[r.random.IntN(len(r.readers))], pick()
+				reader, reads := r.withParity[r.readers[r.random.IntN(len(r.readers))]], pick()
 				if i > 2 {
 					reads = oneBlock(reads)
 				}
