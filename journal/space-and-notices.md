@@ -28,6 +28,8 @@ The first design of the memory forgot a need after a day without it. A failing d
 | Ask the laptops for the member's bytes | It takes a call to each, and they cannot tell buckets apart. `status` still does it, as a check. |
 | Read the first 3,000 names of the history | Built. One source has all four kinds, at a cost that does not grow. |
 
+In a demo of four laptops on two cores, `usage` took 0.5 s for a bucket of 40,000 empty objects, and said 39,460. With `--all` it took 4.6 s. Each ran once, and no larger bucket was tried.
+
 With 3,000 names the count's deviation is 1.8%. The bytes' is worse where sizes are very uneven, so `--all` exists. The sample always starts at the first hash: a random start would make a figure near 80% come and go.
 
 A daily sample of that size by every member would send about 1 GB a month from each laptop (three buckets each, 600 bytes a record). So the daily look takes 200 names, and goes on only above a quarter of the quota.

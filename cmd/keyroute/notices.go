@@ -60,8 +60,9 @@ type noticesCommandCmd struct {
 }
 
 func (*noticesCommandCmd) Help() string {
-	return "The program gets the notice on its standard input, and in the variables KEYROUTE_NOTICE_TITLE, _TEXT, _KIND, " +
-		"_LEVEL and _DEVICE. No shell is used. For example: keyroute notices command -- mail -s Keyroute you@example.org"
+	return "The program gets the notice on its standard input, and in the variables " +
+		"KEYROUTE_NOTICE_TITLE, _TEXT, _KIND, _LEVEL and _DEVICE. No shell is used. " +
+		"For example: keyroute notices command -- mail -s Keyroute you@example.org"
 }
 
 // Run changes the settings itself. No route of the node does that, or a page's token could have any program run.
@@ -97,7 +98,8 @@ type noticesTestCmd struct{ dirFlag }
 func (c *noticesTestCmd) Run(ctx context.Context) error {
 	trials, err := askNode(ctx, c.dirFlag, control.TryNotices, control.None{})
 	if err == nil && len(trials) == 0 {
-		return errors.New("notices go only to the node's log: see `keyroute notices desktop` and `keyroute notices command`")
+		return errors.New("notices go only to the node's log: " +
+			"see `keyroute notices desktop` and `keyroute notices command`")
 	}
 	for _, trial := range trials {
 		if trial.Failure == "" {

@@ -22,7 +22,7 @@ type QuotaRequest struct {
 type QuotaPlan struct {
 	Ballots
 	From int64 `json:"from"`
-	// Share is what the laptops have room for, if every member stores the same.
+	// Share is what the laptops offer room for, if every member stores the same.
 	Share int64 `json:"share"`
 }
 

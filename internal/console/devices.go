@@ -20,7 +20,7 @@ func (d *Desk) Devices() error {
 	for _, device := range devices {
 		role, standing := "own device", device.Standing
 		if device.Laptop {
-			role = "host of " + Size(device.Capacity).String()
+			role = "laptop of " + Size(device.Capacity).String()
 		}
 		if device.This {
 			standing += " (this one)"

@@ -9,7 +9,7 @@ import (
 // Quota votes to change what each member may store.
 func (d *Desk) Quota(ctx context.Context, request api.QuotaRequest) error {
 	how := voting(d, func(plan api.QuotaPlan) {
-		say(d.out, "Each member may store %s now. If all stored the same, the laptops would have room for %s each.",
+		say(d.out, "Each member may store %s now. If all stored the same, what the laptops offer would hold %s each.",
 			Size(plan.From), Size(plan.Share))
 		if request.Bytes > plan.Share {
 			say(d.out, "With %s each, the disks can fill before anybody's quota does.", Size(request.Bytes))

@@ -34,7 +34,7 @@ var (
 		}
 		return n.Status.Needs(ctx, status.Daily), ctx.Err()
 	})
-	// TryNotices shows a trial notice through each outlet. The node does it, as it may run as a service with no desktop.
+	// TryNotices shows a trial notice through each outlet. The node does it, as a service may have no desktop.
 	TryNotices = post("/v1/notices/try", Everything, tryNotices)
 	// Usage says what takes the member's space, and how much the cooperative has.
 	Usage = post("/v1/usage", Files, func(ctx context.Context, n *node.Node, q UsageQuery) (status.Usage, error) {

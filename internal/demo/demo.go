@@ -177,6 +177,7 @@ Or, in another terminal:
 
   %s status --dir %s
   %[4]s open --dir %[5]s
+  eval "$(%[4]s settings --dir %[5]s)" && rclone lsd keyroute:
 
 %[6]s lists the nodes.
 Kill any of them and carry on; run its argv to bring it back.

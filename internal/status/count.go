@@ -93,7 +93,7 @@ func (c *census) count(b object.Bucket, objects []object.Summary, weight float64
 	for _, o := range objects {
 		bytes += o.Size
 		if o.Size == 0 {
-			c.empty++
+			c.someEmpty = true
 			continue
 		}
 		if !o.Others {

@@ -40,7 +40,8 @@ func (s *Service) askOwnLaptops(ctx context.Context, state *ledger.State) ([]Hom
 	if len(heard) == len(own) {
 		return listHomes(state, heard, nil), heard
 	}
-	others := slices.DeleteFunc(slices.Clone(state.Hosts()), func(d roster.Device) bool { return d.Member == own[0].Member })
+	isOwn := func(d roster.Device) bool { return d.Member == own[0].Member }
+	others := slices.DeleteFunc(slices.Clone(state.Hosts()), isOwn)
 	witnesses, _ := s.survey(ctx, s.drawAwake(others, seenAsked))
 	maps.Copy(heard, witnesses)
 	homes := listHomes(state, heard, nil)
@@ -154,7 +155,8 @@ func (k *keeper) judgeAwake(l Laptop, work Work) {
 	}
 	if work.Overslept {
 		k.tell(SleptLaptop, Notice, l, "Your laptop %s did not stay awake",
-			"It is set to stay awake, and members count on it at night, but it has lately slept or been off for hours. "+
+			"It is set to stay awake, and members count on it at night, "+
+				"but it has lately slept or been off for hours. "+
 				"Check that it is on mains, and that closing its lid does not put it to sleep. "+
 				"Or run `keyroute host --no-stay-awake` on it.")
 	}

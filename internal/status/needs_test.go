@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -97,4 +98,13 @@ func TestGrowthFollowsTheLastFourWeeks(t *testing.T) {
 	if f.With(now).Growth(now) != nil {
 		t.Error("a clock that went back gave a pace")
 	}
+}
+
+func TestTheVerdictAccountsForSharedAndEmptyObjects(t *testing.T) {
+	var c census
+	c.count(object.Bucket{Shared: true}, []object.Summary{{Size: 47e6, Others: true}}, 1)
+	c.count(object.Bucket{}, []object.Summary{{}}, 1)
+	c.Checked, c.Safe = 1, 1
+	says(t, c.verdict(nil), Good, "with 1 (47 MB) in those that others share with you")
+	says(t, c.verdict(nil), Good, "Empty objects have no contents")
 }

@@ -119,7 +119,7 @@ type Data struct {
 		Objects int64 `json:"objects"`
 		Bytes   int64 `json:"bytes"`
 	} `json:"shared,omitzero"`
-	empty int64 // objects that were listed, and have no blocks to check
+	someEmpty bool // of the objects, which then have no blocks to check
 	// Estimated says that Objects, Bytes and Used rest on samples of large buckets.
 	Estimated bool `json:"estimated,omitempty"`
 	// Checked objects had their copies looked for. Each is counted in one of the five fields that follow,

@@ -117,7 +117,8 @@ func (s Store) outlook() Answer {
 	case s.DaysLeft == nil:
 		text += fmt.Sprintf(" At %s more a day, the room lasts for over five years.", size(*s.Growth))
 	default:
-		text += fmt.Sprintf(" At %s more a day, the disks will be full in about %s.", size(*s.Growth), inDays(*s.DaysLeft))
+		text += fmt.Sprintf(" At %s more a day, the disks will be full in about %s.",
+			size(*s.Growth), inDays(*s.DaysLeft))
 	}
 	if percent >= storeNotice || s.DaysLeft != nil && *s.DaysLeft <= storeNoticeDays {
 		return Answer{Notice, text + remedy}

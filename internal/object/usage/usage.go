@@ -1,6 +1,6 @@
 // Package usage measures what takes a member's space.
 //
-// It reads each bucket's history, which has the objects, their old versions, what is kept of deleted ones, and the parts
+// It reads each bucket's history, which has the objects, their old versions, deleted ones that are kept, and the parts
 // of unfinished uploads. That comes in the order of hashed names, so its start is a fair sample, and how far the sample
 // reaches among the hashes tells how many there are. A bucket of any size thus takes a few calls.
 package usage

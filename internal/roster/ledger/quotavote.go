@@ -44,7 +44,7 @@ func (t *tally) homesFor(id roster.Hash, x ousted) *count {
 // QuotaIsFixed is false while the quota follows the cooperative's size.
 func (s *State) QuotaIsFixed() bool { return s.now.quota.Bytes > 0 }
 
-// ProposeQuota is the motion to let each member store so many bytes. With zero the quota follows the cooperative's size.
+// ProposeQuota is the motion to let each member store so many bytes. Zero follows the cooperative's size.
 func (s *State) ProposeQuota(bytes int64) *statement.Motion {
 	change := &statement.QuotaChange{Serial: s.now.quota.Serial + 1, Bytes: bytes}
 	return s.Propose(statement.Motion{Kind: statement.SetQuota, Quota: change})

@@ -46,7 +46,8 @@ func Outlets(settings config.Config) (outlets []Outlet) {
 	}
 	argv := settings.NoticeCommand
 	if len(argv) > 0 {
-		// A new command has a new name, and so is told everything. Its arguments stay out of the log: they may be secret.
+		// A new command gets a new name, and so is told everything.
+		// The name goes into the log, so it leaves out the arguments, which may be secret.
 		sum := sha256.Sum256([]byte(strings.Join(argv, "\x00")))
 		outlets = append(outlets, Outlet{
 			Name: fmt.Sprintf("your command (%x)", sum[:4]), rest: commandRest,
