@@ -60,6 +60,9 @@ func (r *request) endAttempt(failure *refusal.Error) {
 		return
 	}
 	answered := failure == nil || slices.Contains(outcomes, failure.Status)
+	if !answered && !r.attempt.IsNamed() && !r.attempt.MayRepeat() { // no attempt but this one is in question
+		answered = failure.Status < http.StatusInternalServerError
+	}
 	answered = answered && r.x.Client.StillWaits() == nil
 	if answered && !r.attempt.IsNamed() { // a crash must not find the note gone and the answer unsent
 		answered = http.NewResponseController(r.w).Flush() == nil

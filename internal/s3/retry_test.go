@@ -59,6 +59,14 @@ func TestARetryWithoutANameIsNotWrittenTwice(t *testing.T) {
 	a.expect(200, "PUT", "/box/k", "mine", "If-None-Match", "*")
 }
 
+func TestARefusedCopyMakesNoLaterOneARetry(t *testing.T) {
+	a, _ := twoDesks(t)
+	a.expect(200, "PUT", "/box/source", "first")
+	headers := []string{"X-Amz-Copy-Source", "box/source", "X-Amz-Copy-Source-If-Match", "other"}
+	a.expect(400, "PUT", "/box/k", "a copy has no body", headers...)
+	a.expect(412, "PUT", "/box/k", "", headers...)
+}
+
 func TestARetriedCopyIsNotRefusedForItsChangedSource(t *testing.T) {
 	a, b := twoDesks(t)
 	etag := etagIn(a.expect(200, "PUT", "/box/source", "first"))
