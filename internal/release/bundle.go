@@ -2,6 +2,7 @@ package release
 
 import (
 	"archive/zip"
+	"bytes"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -80,7 +81,7 @@ func (m *Manifest) add(version, system string, program []byte) error {
 	if len(program) == 0 {
 		return errors.New("its program for " + system + " is empty")
 	}
-	m.Programs[system] = hashPieces(program)
+	m.Programs[system], _ = hashPieces(bytes.NewReader(program)) // which never fails
 	if len(m.Pieces()) > maxPieces {
 		return errors.New("it is over 2 GiB")
 	}

@@ -4,6 +4,7 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
 	"strings"
@@ -62,11 +63,15 @@ func (m Manifest) ID() ID { return ID{Version: m.Version, Hash: sha256.Sum256(m.
 // Systems lists, in order, those that the release has a program for.
 func (m Manifest) Systems() []string { return slices.Sorted(maps.Keys(m.Programs)) }
 
-func hashPieces(program []byte) (pieces []Hash) {
-	for piece := range slices.Chunk(program, PieceSize) {
-		pieces = append(pieces, sha256.Sum256(piece))
+func hashPieces(program io.Reader) (pieces []Hash, _ error) {
+	for {
+		sum := sha256.New()
+		size, err := io.Copy(sum, io.LimitReader(program, PieceSize))
+		if size == 0 || err != nil {
+			return pieces, err
+		}
+		pieces = append(pieces, Hash(sum.Sum(nil)))
 	}
-	return pieces
 }
 
 // Pieces lists those of all systems.

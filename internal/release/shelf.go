@@ -169,11 +169,16 @@ func (s Shelf) Program(id ID) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	program, err := os.ReadFile(s.programPath(id.Hash))
+	program, err := os.Open(s.programPath(id.Hash))
 	if err != nil {
 		return "", err
 	}
-	if len(program) == 0 || !slices.Equal(hashPieces(program), m.Programs[System]) {
+	defer program.Close()
+	pieces, err := hashPieces(program)
+	if err != nil {
+		return "", err
+	}
+	if len(pieces) == 0 || !slices.Equal(pieces, m.Programs[System]) {
 		return "", ErrWrongHash
 	}
 	return s.programPath(id.Hash), nil
