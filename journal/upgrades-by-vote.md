@@ -29,6 +29,8 @@ With 600 laptops in 220 homes, of which two thirds sleep at night, three seeds e
 Four at a time, for three minutes each, would take 7.5 h. The rule on volumes costs the rest. A laptop has about 82 volumes, so with a tenth away it is some volume's last holder more often than not.
 It then waits until they return, or until their copies have been made elsewhere. A bug in the running release could make that wait endless, so a keeper can overrule it.
 
+At first a holder with any block to fetch counted for none of its volumes. After a loss most laptops fetch something for days, so it now names the volumes.
+
 My guess was that the laptops which seem asleep need not be asked. With real processes two homes then overlapped, as a laptop still seems asleep for seconds after its restart. The second round now asks them all.
 A laptop that is down just then is still missed. That lets more homes overlap than was meant, and breaks no other rule.
 
@@ -56,6 +58,21 @@ Storing the release in a bucket would have needed a member's keys on the laptops
 In a simulation with 600 laptops, 4,000 devices and a release of six pieces, the proposer sent 37 copies' worth of the 4,600, and the busiest laptop 22 (`go test ./internal/upgrade -v -laptops 600 -devices 4000 -pieces 4`, one run).
 
 I had overlooked that a laptop which the level has passed drops every packet. A sleeper that woke three weeks late could then never fetch its upgrade. That one call is now let through.
+
+## Checked
+
+Thirty laptops in ten homes and six devices upgraded on three cores, with a trial of 3 s and every restart made to count as a reboot. Twelve clients wrote and read, and tried again after one second and then two
+(`go test ./e2e/upgrades -run Itself -v -homes 10 -laptops-per-home 3 -pause 1s -timeout 30m`).
+
+| A device restarts | 28 laptops took | Requests | Second tries | Third tries |
+|---|---|---|---|---|
+| At once | 6 min 39 s | 12,060 | 5 | 2 |
+| When no request is in progress (kept) | 5 min 31 s | 11,332 | 1 | 0 |
+
+A device that stops lets its requests finish with its port closed, which took up to 1.3 s. I take that to be the cause of the third tries, and did not trace them.
+
+Three laptops of an ordinary user, with an installed program that only root could write, went through a good release, one that hangs, and another good one. None of 2,768 requests failed.
+A clone in another folder, with an empty build cache, gave the same hash for linux/amd64. No second machine was tried, and no real service manager.
 
 ## Not solved
 

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/upgrade"
@@ -53,7 +52,7 @@ func (d duties) Fault() error { return d.Host().DiskFault() }
 func (d duties) Answer() turn.Answer {
 	h := d.Host()
 	if h.Store.Health().Fault() != nil { // the rest takes locks that a stalled disk may be holding
-		return turn.Answer{Behind: true}
+		return turn.Answer{Sick: true}
 	}
 	serving := map[uint16][]uint16{}
 	for _, seat := range h.Index.Seats() {
@@ -61,7 +60,7 @@ func (d duties) Answer() turn.Answer {
 			serving[seat.Successor] = append(serving[seat.Successor], seat.Partition)
 		}
 	}
-	answer := turn.Answer{Behind: h.Repair.Progress().FetchBlocks > 0, Serves: map[uint16]roster.PartitionSet{}}
+	answer := turn.Answer{Lacks: h.Repair.Fetching(), Serves: map[uint16]roster.PartitionSet{}}
 	for index, partitions := range serving {
 		answer.Serves[index] = roster.PartitionsOf(partitions...)
 	}
@@ -92,20 +91,17 @@ func (d duties) Epochs() (epochs []turn.Epoch) {
 	return epochs
 }
 
-func (d duties) Volumes() (volumes [][]identity.Key) {
-	held := map[block.Volume]bool{}
-	for info, err := range d.Host().Store.All() {
-		if err == nil { // nobody relies on a block that cannot be listed
-			held[info.Volume] = true
-		}
-	}
+func (d duties) Volumes() map[uint16][]identity.Key {
 	view, gone := d.Roster.Current(), d.gone()
-	for volume := range held {
-		var holders []identity.Key
-		for _, holder := range placement.Holders(view, uint16(volume), gone) {
-			holders = append(holders, holder.Key)
+	holders := map[uint16][]identity.Key{}
+	for info, err := range d.Host().Store.All() {
+		volume := uint16(info.Volume)
+		if err != nil || holders[volume] != nil { // nobody relies on a block that cannot be listed
+			continue
 		}
-		volumes = append(volumes, holders)
+		for _, holder := range placement.Holders(view, volume, gone) {
+			holders[volume] = append(holders[volume], holder.Key)
+		}
 	}
-	return volumes
+	return holders
 }

@@ -29,11 +29,11 @@ var askMethod = rpc.Typed[struct{}, turn.Answer]{Method: rpc.Method{
 
 // Laptop is what the others rely on a node for.
 type Laptop interface {
-	// Answer fills in Behind and Serves.
+	// Answer fills in Sick, Serves and Lacks.
 	Answer() turn.Answer
 	// Epochs and Volumes are those of a turn.Scene. The second reads the disk.
 	Epochs() []turn.Epoch
-	Volumes() [][]identity.Key
+	Volumes() map[uint16][]identity.Key
 	// Fault is nil while the disk works.
 	Fault() error
 	// Handover passes duties on, as before a sleep. Resume undoes it.

@@ -71,7 +71,7 @@ func (r *rollout) found(seed uint64) {
 			l.awayUntil = r.now + r.IntN(48*hour) // after which its copies are made elsewhere
 		}
 		homes[l.key] = roster.HomeID{byte(i % r.homes)}
-		l.scene = Scene{Self: l.key, Homes: homes}
+		l.scene = Scene{Self: l.key, Homes: homes, Volumes: map[uint16][]identity.Key{}}
 		r.all, r.byKey[l.key] = append(r.all, l), l
 	}
 	draw := func(n int) (keys []identity.Key) {
@@ -92,10 +92,10 @@ func (r *rollout) found(seed uint64) {
 		}
 	}
 	r.serving = map[uint16]roster.PartitionSet{0: roster.PartitionsOf(partitions...)}
-	for range r.volumes {
+	for volume := range uint16(r.volumes) {
 		holders := draw(3)
 		for _, key := range holders {
-			r.byKey[key].scene.Volumes = append(r.byKey[key].scene.Volumes, holders)
+			r.byKey[key].scene.Volumes[volume] = holders
 		}
 	}
 }
@@ -267,6 +267,7 @@ func TestObstacles(t *testing.T) {
 	serves := Answer{Serves: map[uint16]roster.PartitionSet{0: roster.PartitionsOf(0)}}
 	type answers = map[identity.Key]Answer
 	both := answers{b: serves, c: serves}
+	held := map[uint16][]identity.Key{7: {a, b, c}}
 	for i, test := range []struct {
 		Scene
 		want Obstacle
@@ -274,7 +275,9 @@ func TestObstacles(t *testing.T) {
 		{Scene{Answers: answers{b: {}, c: {}}}, None},
 		{Scene{Answers: answers{b: {}}}, FewHomes},
 		{Scene{Answers: answers{b: {}, c: {}, d: {Busy: true}}}, Crowded},
-		{Scene{Answers: answers{b: {Behind: true}, d: {}}, Volumes: [][]identity.Key{{a, b, c}}}, LastCopy},
+		{Scene{Answers: answers{b: {Sick: true}, d: {}}, Volumes: held}, LastCopy},
+		{Scene{Answers: answers{b: {Lacks: []uint16{7}}, d: {}}, Volumes: held}, LastCopy},
+		{Scene{Answers: answers{b: {Lacks: []uint16{8}}, d: {}}, Volumes: held}, None},
 		{Scene{Answers: both, Epochs: []Epoch{{Seats: []identity.Key{a, b}}}}, Needed},
 		{Scene{Answers: both, Epochs: []Epoch{{Seats: []identity.Key{a, b, c}}}}, None},
 		{Scene{Answers: both, Epochs: []Epoch{{Index: 1, Seats: []identity.Key{a, b, c}}}}, Needed},

@@ -8,6 +8,7 @@
 package turn
 
 import (
+	"slices"
 	"time"
 
 	"keyroute.example/keyroute/internal/roster"
@@ -18,10 +19,12 @@ import (
 type Answer struct {
 	Busy    bool `cbor:"1,keyasint,omitempty"` // it may restart at any moment
 	Waiting bool `cbor:"2,keyasint,omitempty"` // for a turn of its own
-	Behind  bool `cbor:"3,keyasint,omitempty"` // it lacks blocks that it should hold
+	Sick    bool `cbor:"3,keyasint,omitempty"` // its disk does not work
 	// Serves has the partitions in which it takes writes, by the number of their index. A laptop that has restarted
 	// is in none until a new epoch names its new run. So a restart that counts as a reboot needs no rule of its own.
 	Serves map[uint16]roster.PartitionSet `cbor:"4,keyasint,omitempty"`
+	// Lacks has the volumes of which it is still fetching blocks.
+	Lacks []uint16 `cbor:"5,keyasint,omitempty"`
 }
 
 // Epoch is one in which the laptop has a seat, and records.
@@ -36,8 +39,8 @@ type Scene struct {
 	Self    identity.Key
 	Homes   map[identity.Key]roster.HomeID // of every laptop
 	Epochs  []Epoch
-	Volumes [][]identity.Key        // the holders of each volume of which the laptop has a block
-	Answers map[identity.Key]Answer // of the other laptops that are awake
+	Volumes map[uint16][]identity.Key // the holders of each volume of which the laptop has a block
+	Answers map[identity.Key]Answer   // of the other laptops that are awake
 }
 
 // Obstacle ends the sentence "This laptop waits until".
@@ -74,8 +77,9 @@ func (s Scene) Obstacle() Obstacle {
 			return Needed
 		}
 	}
-	for _, holders := range s.Volumes {
-		if obstacle := s.amongHolders(holders); obstacle != None {
+	for volume := range s.Volumes {
+		obstacle := s.amongHolders(volume)
+		if obstacle != None {
 			return obstacle
 		}
 	}
@@ -108,14 +112,14 @@ func (s Scene) spares(e Epoch) bool {
 
 // amongHolders needs one holder that stays and lacks nothing. It also lets no two holders go together, as a new block
 // is on only two for a while.
-func (s Scene) amongHolders(holders []identity.Key) Obstacle {
+func (s Scene) amongHolders(volume uint16) Obstacle {
 	obstacle := LastCopy
-	for _, holder := range holders {
+	for _, holder := range s.Volumes[volume] {
 		answer, awake := s.Answers[holder]
 		if answer.Busy {
 			return Crowded
 		}
-		if awake && !answer.Behind {
+		if awake && !answer.Sick && !slices.Contains(answer.Lacks, volume) {
 			obstacle = None
 		}
 	}
