@@ -146,6 +146,11 @@ func TestALinkedFolderIsRestoredWithoutTheNodeOrWhatIsLeftOut(t *testing.T) {
 	l.restores(stored, "", contents{"a[n]n/" + odd: "odd", `a[n]n/tax: [1]/ab\.txt`: "plain"})
 	l.restores(stored, odd, contents{`*?\.txt`: "odd"})
 
+	_, err = l.Entries(t.Context(), Spot{stored.Ref, stored.Top + "/caf\ufffd"})
+	if err == nil || !strings.Contains(err.Error(), "restore the folder above") {
+		t.Errorf("a name that is not UTF-8: %v", err)
+	}
+
 	l.must(l.Store.Delete(t.Context(), Bucket, stored.Repository+"/config"))
 	if state := l.after(day, backingUp, "fails"); !strings.Contains(state.Failure, "Undo that") {
 		t.Errorf("a repository that has lost a file: %+v", state)
@@ -315,6 +320,40 @@ func TestTheTopOfABackup(t *testing.T) {
 	} {
 		if got := topOf(folders); got != want {
 			t.Errorf("%q, want %q", got, want)
+		}
+	}
+}
+
+func TestAFolderWhoseFilesResticWouldPassOverIsNotCalledComplete(t *testing.T) {
+	home, _ := filepath.EvalSymlinks(t.TempDir())
+	l := &laptop{t: t, home: home}
+	l.write(contents{
+		"ann/will": "1", "ann/old/tax/2020": "1", "disk/photos/1.jpg": "1",
+		"cache/CACHEDIR.TAG": "Signature: 8a477f597d28d172789f06886806bc55\n", "cache/thesis": "1",
+		"odd/CACHEDIR.TAG": "no signature",
+	})
+	links := map[string]string{"ann/Pictures": "../disk/photos", "ann/Tax": "old/tax", "ann/.tools": "../cache"}
+	for link, target := range links {
+		l.must(os.Symlink(target, filepath.Join(home, link)))
+	}
+	paths := func(names string) (whole []string) {
+		for name := range strings.FieldsSeq(names) {
+			whole = append(whole, filepath.Join(home, name))
+		}
+		return whole
+	}
+	for _, c := range []struct{ folders, skipped, flaw string }{
+		{"ann", "", "Pictures is only a link"},
+		{"ann ann/Pictures", "", ""},
+		{"ann disk", "", ""},
+		{"ann", "ann/Pictures", ""},
+		{"disk cache", "", "cache has no files"},
+		{"odd", "", ""},
+		{"ann/old/tax", "ann/old", "tax is in one that is left out"},
+	} {
+		flaw := sourcesOf(paths(c.folders), paths(c.skipped)).flaw
+		if !strings.Contains(flaw, c.flaw) || c.flaw == "" && flaw != "" {
+			t.Errorf("%+v: %q", c, flaw)
 		}
 	}
 }

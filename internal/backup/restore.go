@@ -13,6 +13,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unicode/utf8"
 
 	"keyroute.example/keyroute/internal/object"
 )
@@ -130,10 +131,13 @@ func (s *Service) walk(ctx context.Context, at Spot, visit func(Entry), flags ..
 		}
 	}
 	err := s.look(ctx, at.Repository, read, append([]string{"ls", at.ID, inside(at.Path)}, flags...)...)
-	if err == nil && !found {
-		err = fmt.Errorf("that backup has no %s", at.Path)
+	switch {
+	case err != nil || found:
+		return err
+	case strings.ContainsRune(at.Path, utf8.RuneError): // which JSON puts for bytes that are not UTF-8
+		return fmt.Errorf("the name %s is in an old encoding, so restore the folder above it", at.Path)
 	}
-	return err
+	return fmt.Errorf("that backup has no %s", at.Path)
 }
 
 // Entries lists a folder of a backup, or else the one file.

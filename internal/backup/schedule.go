@@ -107,7 +107,7 @@ func (s *Service) step(ctx context.Context) (stepped bool, err error) {
 // Verdict is how safe the device's folders are.
 type Verdict struct {
 	Text    string // empty if nothing is backed up
-	Overdue bool   // there is no recent backup that is complete
+	Overdue bool   // there is no recent backup that is complete, and can be read back
 	Flawed  bool
 }
 
@@ -128,6 +128,9 @@ func (s State) Verdict(now time.Time) Verdict {
 		}
 	}
 	isFirstTry := s.Stored.IsZero() && s.Failure == ""
-	v.Overdue = !isFirstTry && now.Sub(s.Good) > s.every()+grace
+	isOld := !isFirstTry && now.Sub(s.Good) > s.every()+grace
+	// A new backup reuses what the earlier ones have stored. If that is damaged, only the check fails.
+	isUnproven := s.Failure != "" && now.Sub(s.Checked) > s.every()+grace
+	v.Overdue = isOld || isUnproven
 	return v
 }

@@ -4,9 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"io/fs"
 	"os/exec"
-	"path/filepath"
 	"slices"
 	"strings"
 	"time"
@@ -172,54 +170,4 @@ func (s *Service) prune(ctx context.Context) error {
 		s.record(func(r *Record) { r.Pruned = s.now() })
 	}
 	return err
-}
-
-// sources is what one backup reads.
-type sources struct {
-	folders, skipped []string
-	flaw             string
-}
-
-// sourcesOf follows a folder that is a link, of which restic would store only the link. It also notices one that is
-// gone or empty, as that of an unplugged disk is. restic would call such a backup a success.
-func sourcesOf(folders, skipped []string) (from sources) {
-	for _, path := range skipped {
-		absolute, _ := filepath.Abs(path)
-		real, err := filepath.EvalSymlinks(absolute)
-		if err == nil {
-			from.skipped = append(from.skipped, real)
-		}
-	}
-	for _, folder := range folders {
-		real, err := filepath.EvalSymlinks(folder)
-		switch {
-		case err != nil:
-			from.flaw = "the folder " + folder + " is not there"
-		case !hasFile(real, from.skipped):
-			from.flaw = "the folder " + folder + " has no files"
-		default:
-			from.folders = append(from.folders, real)
-		}
-	}
-	return from
-}
-
-func hasFile(folder string, skipped []string) (found bool) {
-	_ = filepath.WalkDir(folder, func(path string, entry fs.DirEntry, err error) error {
-		isWithin := func(skip string) bool {
-			return path == skip || strings.HasPrefix(path, skip+string(filepath.Separator))
-		}
-		isSkipped := slices.ContainsFunc(skipped, isWithin)
-		switch {
-		case err != nil:
-			return nil
-		case isSkipped && entry.IsDir():
-			return fs.SkipDir
-		case !isSkipped && entry.Type().IsRegular():
-			found = true
-			return fs.SkipAll
-		}
-		return nil
-	})
-	return found
 }

@@ -13,7 +13,7 @@ func JudgeBackups(state backup.State, now time.Time) *Answer {
 	case verdict.Text == "":
 		return nil
 	case verdict.Overdue:
-		return &Answer{Trouble, "Your folders are not backed up as often as you have chosen. " + verdict.Text}
+		return &Answer{Trouble, "You have no recent backup that you can rely on. " + verdict.Text}
 	case verdict.Flawed:
 		return &Answer{Notice, verdict.Text}
 	}

@@ -98,7 +98,7 @@ func (s *Service) gatherNeeds(self Self, state *ledger.State, homes []Home, hear
 	if s.cfg.Backups != nil {
 		backups := JudgeBackups(s.cfg.Backups(), s.cfg.Now())
 		if backups != nil && backups.Level == Trouble {
-			needs.add(OldBackup, "Your backup is old", *backups)
+			needs.add(OldBackup, "Your backup is old or failing", *backups)
 		}
 	}
 	if self.Admitted {
