@@ -68,6 +68,7 @@ Thirty laptops in ten homes and six devices upgraded on three cores, with a tria
 |---|---|---|---|---|
 | At once | 6 min 39 s | 12,060 | 5 | 2 |
 | When no request is in progress (kept) | 5 min 31 s | 11,332 | 1 | 0 |
+| The same, once holders name their volumes | 6 min 1 s | 13,164 | 3 | 0 |
 
 A device that stops lets its requests finish with its port closed, which took up to 1.3 s. I take that to be the cause of the third tries, and did not trace them.
 
