@@ -12,6 +12,7 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/repair/queue"
 	"keyroute.example/keyroute/internal/safefile"
 	"keyroute.example/keyroute/internal/wake"
 )
@@ -192,7 +193,10 @@ func (s *Service) scrubSome(ctx context.Context, cursor *scrubCursor, credit flo
 			if credit <= 0 || ctx.Err() != nil {
 				return credit
 			}
-			_, _ = s.read(held[cursor.Next].Ref)
+			_ = s.replicator.Disk.Use(ctx, queue.Move, func() error { // read reports what it finds
+				_, err := s.read(held[cursor.Next].Ref)
+				return err
+			})
 			credit -= float64(held[cursor.Next].Size + slack)
 		}
 		*cursor = scrubCursor{Volume: cursor.Volume + 1}

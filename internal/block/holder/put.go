@@ -145,10 +145,12 @@ func (s *Server) keep(view roster.View, account identity.Key, request block.Stor
 }
 
 func (s *Server) store(request block.StoreRequest, b block.Block, member identity.Key) error {
+	put := s.cfg.Store.PutVerified
 	if request.Total > 0 {
+		put = s.cfg.Store.PutAwaited
 		defer s.fresh(Fresh{Header: b.Header})
 	}
-	err := s.cfg.Store.PutVerified(b, member)
+	err := put(b, member)
 	if err == nil {
 		s.growth.note(member)
 	} else if !errors.Is(err, store.ErrSick) {

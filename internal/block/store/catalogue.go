@@ -146,6 +146,11 @@ func (s *Store) load() {
 	if _, err := s.look(); err != nil {
 		s.log.Warn("cannot list blocks", "err", err)
 	}
+	release := hold(s.journal.tending)
+	if err := s.replay(); err != nil {
+		s.log.Warn("cannot read the journal of new blocks", "err", err)
+	}
+	release()
 	for n := range shardCount {
 		if shard := &s.shards[n]; shard.exists.Load() {
 			records, _ := s.readCatalogue(n)

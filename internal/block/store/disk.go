@@ -77,6 +77,7 @@ func (s *Store) lookTo(write bool) (marks []string, err error) {
 		return nil, err
 	}
 	var found [shardCount]bool
+	var journals []string
 	scratch := false
 	for _, entry := range entries {
 		name := entry.Name()
@@ -84,6 +85,8 @@ func (s *Store) lookTo(write bool) (marks []string, err error) {
 			found[n] = true
 		} else if strings.HasPrefix(name, markPrefix) {
 			marks = append(marks, name)
+		} else if strings.HasPrefix(name, journalPrefix) {
+			journals = append(journals, filepath.Join(s.dir, name))
 		}
 		scratch = scratch || name == scratchName
 	}
@@ -92,6 +95,7 @@ func (s *Store) lookTo(write bool) (marks []string, err error) {
 		return nil, &fs.PathError{Op: "read", Path: s.dir, Err: errUnplugged}
 	}
 	s.disk.prepared.Store(true)
+	s.noteJournals(journals)
 	for n := range s.shards {
 		if s.shards[n].exists.Swap(found[n]) != found[n] {
 			s.shards[n].stale.Store(true)

@@ -2,10 +2,12 @@ package store
 
 // A sync that succeeds proves nothing of a file whose earlier sync failed, in this process or another: the system
 // then calls its pages clean, and goes on serving them from memory. Only a record in the catalogue shows that a file's
-// writer saw its sync succeed. Any other file is written again, once in each run, before the store vouches for it.
+// writer saw its sync succeed, or that of its entry in the journal.
+// Any other file is written again, once in each run, before the store vouches for it.
 
 import (
 	"cmp"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -15,7 +17,7 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-func writeBlock(f *os.File, b block.Block, member identity.Key) error {
+func writeBlock(f io.Writer, b block.Block, member identity.Key) error {
 	header := b.Append(nil)
 	for _, part := range [][]byte{slices.Concat([]byte(fileMagic), member[:], header[:block.HeaderSize]), b.Data, header[block.HeaderSize:]} {
 		if _, err := f.Write(part); err != nil {
@@ -52,8 +54,11 @@ func (s *Store) flush(ref block.Ref, write func(*os.File) error) error {
 	if write != nil {
 		err = write(f)
 	}
-	if err = cmp.Or(err, s.sync(f), f.Close(), safefile.SyncDir(filepath.Dir(f.Name()))); err != nil {
-		s.shards[shardOf(ref.Volume)].synced.Store(false)
+	n := shardOf(ref.Volume)
+	err = cmp.Or(err, s.sync(f), f.Close(), safefile.SyncDir(filepath.Dir(f.Name())), s.syncShard(n))
+	if err != nil {
+		s.shards[n].synced.Store(false)
+		s.journal.spoil(ref)
 	}
 	return err
 }

@@ -2,6 +2,7 @@
 package store
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -59,15 +60,17 @@ type Config struct {
 // Store keeps a host's blocks, one file each, named by its Ref. It holds nothing per block in memory.
 // It is safe for concurrent use.
 type Store struct {
-	dir    string
-	log    *slog.Logger
-	beside func() int64
-	sync   func(*os.File) error
-	health *Health
-	disk   disk
-	onBad  atomic.Pointer[func(block.Ref)]
-	shards [shardCount]shard
-	names  [64]chan struct{} // by a hash of the Ref: one change to a block at a time
+	dir      string
+	log      *slog.Logger
+	beside   func() int64
+	sync     func(*os.File) error
+	syncData func(*os.File) error
+	journal  journal
+	health   *Health
+	disk     disk
+	onBad    atomic.Pointer[func(block.Ref)]
+	shards   [shardCount]shard
+	names    [64]chan struct{} // by a hash of the Ref: one change to a block at a time
 
 	loaded   chan struct{}   // closed once usage is known
 	running  context.Context // ends at Close
@@ -104,17 +107,18 @@ func Open(cfg Config) (*Store, error) {
 	for i := range s.names {
 		s.names[i] = make(chan struct{}, 1)
 	}
-	s.health, s.sync = newHealth(s.log), cfg.Sync
+	s.health, s.journal = newHealth(s.log), newJournal()
+	s.sync, s.syncData = cfg.Sync, cfg.Sync
 	if s.sync == nil {
-		s.sync = (*os.File).Sync
+		s.sync, s.syncData = (*os.File).Sync, safefile.SyncData
 	}
 	s.free = math.MaxInt64 / 2
+	s.running, s.stop = context.WithCancel(context.Background())
 	s.beginNotes(cfg.RanBefore)
 	// A disk that takes no writes still has blocks to serve, and the proofs will report it.
 	if err := s.clearScratch(); err != nil {
 		s.log.Warn("cannot prepare the block store for writing", "err", err)
 	}
-	s.running, s.stop = context.WithCancel(context.Background())
 	go s.load()
 	return s, nil
 }
@@ -122,7 +126,10 @@ func Open(cfg Config) (*Store, error) {
 // Close stops the store's background work, and makes listings fail with fs.ErrClosed. Everything stored is already durable.
 func (s *Store) Close() error {
 	s.stop()
-	_ = s.health.do(listing, func() error { <-s.swept; return nil }) // a stalled disk is left behind
+	_ = s.health.do(listing, func() error { // a stalled disk is left behind, and the next start replays the journal
+		<-s.swept
+		return s.checkpoint(false)
+	})
 	return nil
 }
 
@@ -165,18 +172,35 @@ func (s *Store) Put(b block.Block, member identity.Key) error {
 
 // PutVerified is Put for a block that the caller has verified.
 func (s *Store) PutVerified(b block.Block, member identity.Key) error {
-	err := s.health.do(writing, func() error { return s.put(b, member) })
+	return s.putRetrying(b, member, false)
+}
+
+// PutAwaited is PutVerified for a block that its writer waits for. A small one is durable sooner, and written twice.
+func (s *Store) PutAwaited(b block.Block, member identity.Key) error {
+	return s.putRetrying(b, member, b.Size < block.MaxSize)
+}
+
+func (s *Store) putRetrying(b block.Block, member identity.Key, journalled bool) error {
+	put := func() error { return s.put(b, member, journalled) }
+	err := s.health.do(writing, put)
 	if errors.Is(err, block.ErrFull) && !s.Failing() { // deletions may have made room
 		s.settle(nil)
-		err = s.health.do(writing, func() error { return s.put(b, member) })
+		err = s.health.do(writing, put)
 	}
 	return err
 }
 
-func (s *Store) put(b block.Block, member identity.Key) error {
+func (s *Store) put(b block.Block, member identity.Key, journalled bool) error {
 	<-s.loaded
 	defer s.lock(b.Ref)()
 	old, charged, err := s.get(b.Ref)
+	changes := err != nil || !old.Covers(b.Header)
+	if changes && s.journal.mayHave(b.Ref) {
+		if err := s.checkpoint(false); err != nil {
+			return err
+		}
+		old, charged, err = s.get(b.Ref)
+	}
 	switch {
 	case old.Header != (block.Header{}) && !old.SameBytes(b.Header) && old.Signed():
 		return fmt.Errorf("%w: %s", block.ErrConflict, b.Ref)
@@ -196,7 +220,7 @@ func (s *Store) put(b block.Block, member identity.Key) error {
 	s.reserved += need
 	s.mu.Unlock()
 
-	err = s.write(b, member, replacing)
+	err = s.write(b, member, replacing, journalled)
 
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -218,10 +242,10 @@ func (s *Store) put(b block.Block, member identity.Key) error {
 // data and name. A power cut between the two can leave a torn file, but not one that anybody counts:
 // the receipt and the catalogue record both come after the sync, and a file without a record is
 // verified and written again before it is listed. A file is synced first if it replaces another, or
-// if the record of a deleted one might pass for its own.
-func (s *Store) write(b block.Block, member identity.Key, replacing bool) error {
+// if the record of a deleted one might pass for its own. An entry in the journal stands for the second sync.
+func (s *Store) write(b block.Block, member identity.Key, replacing, journalled bool) error {
 	n := shardOf(b.Volume)
-	if err := s.prepare(n); err != nil {
+	if err := s.makeShard(n); err != nil {
 		return err
 	}
 	f, err := os.CreateTemp(s.scratch(), "")
@@ -237,7 +261,10 @@ func (s *Store) write(b block.Block, member identity.Key, replacing bool) error 
 	if err != nil {
 		return errors.Join(err, os.Remove(f.Name()))
 	}
-	if err = s.flush(b.Ref, nil); err == nil {
+	if !journalled || replacing || !s.enter(b, member) {
+		err = s.flush(b.Ref, nil)
+	}
+	if err == nil {
 		err = s.catalogue(n, Info{Ref: b.Ref, Generation: b.Generation, Size: b.Size, Stored: time.Now(), account: accountOf(member)})
 	}
 	if replacing {
@@ -248,8 +275,8 @@ func (s *Store) write(b block.Block, member identity.Key, replacing bool) error 
 	return err
 }
 
-// prepare makes sure that the directories above a shard's blocks are durable.
-func (s *Store) prepare(n int) error {
+// makeShard makes sure that a shard has a directory.
+func (s *Store) makeShard(n int) error {
 	shard := &s.shards[n]
 	if _, err := os.Stat(s.shardDir(n)); err == nil && shard.durable.Load() {
 		return nil
@@ -258,6 +285,7 @@ func (s *Store) prepare(n int) error {
 	if _, err := s.lookTo(true); err != nil {
 		return err
 	}
+	shard.durable.Store(false)
 	err := os.Mkdir(s.shardDir(n), 0o700)
 	if err == nil {
 		shard.synced.Store(true)
@@ -265,8 +293,17 @@ func (s *Store) prepare(n int) error {
 	} else if errors.Is(err, fs.ErrExist) {
 		err = nil
 	}
-	err = cmp.Or(err, safefile.SyncDir(s.dir), safefile.SyncDir(filepath.Dir(s.dir)))
 	shard.exists.Store(true)
+	return err
+}
+
+// syncShard makes sure that the directories above a shard's blocks are durable.
+func (s *Store) syncShard(n int) error {
+	shard := &s.shards[n]
+	if shard.durable.Load() {
+		return nil
+	}
+	err := cmp.Or(safefile.SyncDir(s.dir), safefile.SyncDir(filepath.Dir(s.dir)))
 	shard.durable.Store(err == nil)
 	return err
 }
@@ -296,14 +333,39 @@ func (s *Store) get(ref block.Ref) (b block.Block, member identity.Key, err erro
 		return b, member, err
 	}
 	defer f.Close()
-	if b.Header, member, err = readHeader(f, ref); err != nil {
+	info, err := f.Stat()
+	if err != nil {
 		return b, member, err
 	}
-	b.Data = make([]byte, b.Size)
-	if _, err := io.ReadFull(f, b.Data); err != nil {
+	// One read takes one seek. The header alone would take two, as it lies at both ends.
+	contents := make([]byte, min(info.Size(), int64(prefixSize+ref.ID.MaxSize()+block.TailSize)))
+	if _, err := io.ReadFull(f, contents); err != nil {
+		b.Header, member, _ = readHeaderOf(f, ref) // which still holds the block's name for its writer
+		return b, member, fmt.Errorf("%w: %s: %w", block.ErrDamaged, ref, err)
+	}
+	b, member, err = decodeBlock(contents)
+	if b.Header != (block.Header{}) && b.Ref != ref {
+		b, err = block.Block{}, errBadHeader
+	}
+	if err != nil {
 		return b, member, fmt.Errorf("%w: %s: %w", block.ErrDamaged, ref, err)
 	}
 	return b, member, b.Verify()
+}
+
+var errBadHeader = errors.New("it has a bad header")
+
+// decodeBlock reads the contents of a block's file, and does not verify them.
+func decodeBlock(contents []byte) (b block.Block, member identity.Key, err error) {
+	b.Header, member, err = readHeader(bytes.NewReader(contents))
+	if err != nil {
+		return b, member, err
+	}
+	if len(contents) < prefixSize+b.Size {
+		return b, member, io.ErrUnexpectedEOF
+	}
+	b.Data = contents[prefixSize:][:b.Size:b.Size]
+	return b, member, nil
 }
 
 // Header reads a block's header and checks its signature, but not the data.
@@ -317,28 +379,38 @@ func (s *Store) header(ref block.Ref) (block.Header, error) {
 		return block.Header{}, err
 	}
 	defer f.Close()
-	h, _, err := readHeader(f, ref)
+	h, _, err := readHeaderOf(f, ref)
 	if err == nil && !h.Signed() {
 		err = fmt.Errorf("%w: %s", block.ErrDamaged, ref)
 	}
 	return h, err
 }
 
-// readHeader leaves the file at the start of the data.
-func readHeader(f *os.File, ref block.Ref) (h block.Header, member identity.Key, err error) {
+func readHeaderOf(f *os.File, ref block.Ref) (block.Header, identity.Key, error) {
+	h, member, err := readHeader(f)
+	if err == nil && h.Ref != ref {
+		err = errBadHeader
+	}
+	if err != nil {
+		return block.Header{}, identity.Key{}, fmt.Errorf("%w: %s: %w", block.ErrDamaged, ref, err)
+	}
+	return h, member, nil
+}
+
+func readHeader(f io.ReaderAt) (h block.Header, member identity.Key, err error) {
 	var prefix [prefixSize]byte
-	if _, err := io.ReadFull(f, prefix[:]); err != nil {
-		return h, member, fmt.Errorf("%w: %s: %w", block.ErrDamaged, ref, err)
+	if _, err := f.ReadAt(prefix[:], 0); err != nil {
+		return h, member, err
 	}
 	start := [block.HeaderSize]byte(prefix[prefixSize-block.HeaderSize:])
 	size, tailSize := block.Rest(start)
 	tail := make([]byte, tailSize)
-	if _, err := f.ReadAt(tail, int64(prefixSize)+size); err != nil {
-		return h, member, fmt.Errorf("%w: %s: %w", block.ErrDamaged, ref, err)
+	if _, err := f.ReadAt(tail, int64(prefixSize)+size); err != nil && tailSize > 0 {
+		return h, member, err
 	}
 	err = h.UnmarshalBinary(append(start[:], tail...))
-	if err != nil || string(prefix[:len(fileMagic)]) != fileMagic || h.Ref != ref {
-		return block.Header{}, member, fmt.Errorf("%w: %s has a bad header", block.ErrDamaged, ref)
+	if err != nil || string(prefix[:len(fileMagic)]) != fileMagic {
+		return block.Header{}, member, errBadHeader
 	}
 	return h, identity.Key(prefix[len(fileMagic):]), nil
 }
@@ -455,6 +527,12 @@ func (s *Store) DeleteIf(ref block.Ref, ok func(block.Header) bool) (deleted boo
 }
 
 func (s *Store) remove(ref block.Ref) error {
+	<-s.loaded
+	if s.journal.mayHave(ref) {
+		if err := s.checkpoint(false); err != nil {
+			return err
+		}
+	}
 	defer s.changed(ref.Volume)
 	s.shards[shardOf(ref.Volume)].stale.Store(true)
 	if err := safefile.Remove(s.Path(ref)); !errors.Is(err, fs.ErrNotExist) {

@@ -28,7 +28,7 @@ func BenchmarkFullDisk(b *testing.B) {
 	for v := range volumes {
 		var records []byte
 		volume := block.Volume(v * 199)
-		fixture.Must(b, s.prepare(shardOf(volume)))
+		fixture.Must(b, s.makeShard(shardOf(volume)))
 		for n := range uint32(blocks / volumes) {
 			last = block.Ref{ID: block.ID{Seq: n}, Volume: volume}
 			info := Info{Ref: last, Size: 750_000}

@@ -175,7 +175,7 @@ func TestFailedWriteLeavesNothingAndStopsOffers(t *testing.T) {
 	}
 	s, b := openStore(t, t.TempDir(), 1<<30), fixture.TestBlock(0, 100)
 	<-s.swept
-	fixture.Must(t, s.prepare(0))
+	fixture.Must(t, s.makeShard(0))
 	fixture.Must(t, os.Symlink("/dev/full", s.cataloguePath(0)))
 	if err := s.Put(b, fixture.Alice.Key()); !errors.Is(err, block.ErrFull) {
 		t.Fatalf("put on a full disk: %v", err)

@@ -1,7 +1,0 @@
-//go:build !linux
-
-package pages
-
-import "os"
-
-type systemFile struct{ *os.File }
