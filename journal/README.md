@@ -124,6 +124,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [A blank disk that did not know what it had lost](repair-blank-disks.md)
 - [Witnesses decide who is gone, and 48 hours is the wait](repair-verdicts.md)
 - [How a host keeps blocks](volumes-store.md)
+- [One seek for a small block](volumes-journal.md)
 - [One volume for an object, or a volume for each block](volumes-striping.md)
 - [Upload once, or three times](volumes-upload-once.md)
 - [Room for repair, and a way out of a full quota](quota-room-and-way-out.md)
@@ -323,6 +324,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`lapsed-keepers`](bug-lapsed-keepers.md): Laptops whose keepers' admissions lapsed vanished, with other members' only copies
 - [`laptop-writes`](bug-laptop-writes.md): A revoked device wrote through its member's donated laptop
 - [`last-copy-refused`](bug-last-copy-refused.md): Repair refused the last copy of a keeper's blocks
+- [`late-third-copies`](bug-late-third-copies.md): Third copies took minutes on full lines, or when two lids closed
 - [`late-carriers`](bug-late-carriers.md): Carriers that returned after a rescue did not hand in their writes
 - [`late-mount`](bug-late-mount.md): A disk that was mounted after the start was never listed
 - [`late-open-drops-note`](bug-late-open-drops-note.md): A run that opened its index late did not count as live

@@ -157,6 +157,7 @@ func Open(cfg Config) *Service {
 		return struct{}{}, nil
 	})
 	urgeMethod.Handle(cfg.Endpoint, s.serveUrge)
+	madeMethod.Handle(cfg.Endpoint, s.thirds.serveMade)
 	holdingsMethod.Handle(cfg.Endpoint, s.serveHoldings)
 	return s
 }

@@ -45,6 +45,7 @@ type thirds struct {
 	mu      sync.Mutex
 	queues  map[errand][]owed // each has a goroutine
 	missing int
+	watched map[block.Ref]*time.Timer // see deputy.go
 }
 
 // errand is what some third copies have in common.
@@ -60,7 +61,9 @@ type owed struct {
 
 func newThirds(s *Service) *thirds {
 	ctx, stop := context.WithCancel(context.Background())
-	return &thirds{Service: s, ctx: ctx, stop: stop, queues: map[errand][]owed{}}
+	return &thirds{
+		Service: s, ctx: ctx, stop: stop, queues: map[errand][]owed{}, watched: map[block.Ref]*time.Timer{},
+	}
 }
 
 // Owed is how many third copies this host knows to be missing.
@@ -85,10 +88,19 @@ func (t *thirds) add(b holder.Fresh) {
 	t.schedule.later(b.Volume, settleTime)
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if b.Third.IsZero() || t.missing >= maxOwed || t.ctx.Err() != nil {
+	if b.Third.IsZero() {
+		t.watch(b.Header)
 		return
 	}
-	e := errand{b.Volume, b.Third, b.First}
+	t.unwatch(b.Ref)
+	t.owe(errand{b.Volume, b.Third, b.First}, b.Header)
+}
+
+// owe needs t.mu.
+func (t *thirds) owe(e errand, b block.Header) {
+	if t.missing >= maxOwed || t.ctx.Err() != nil {
+		return
+	}
 	waiting, running := t.queues[e]
 	t.queues[e] = append(waiting, owed{entry{ID: b.ID, Generation: b.Generation, Size: uint32(b.Size)}, time.Now()})
 	if t.missing++; !running {
@@ -115,6 +127,7 @@ func (t *thirds) run(e errand) {
 		for began, pause := time.Now(), time.Duration(0); ; {
 			err := t.urge(e, to[len(to)-1], batch)
 			if err == nil {
+				t.tellMade(e, batch)
 				break
 			}
 			t.cfg.Log.Debug("a third copy is late", "volume", e.volume, "host", to[len(to)-1].Short(), "err", err)

@@ -1,6 +1,7 @@
 package repair
 
 import (
+	"cmp"
 	"context"
 	"testing"
 	"time"
@@ -10,7 +11,9 @@ import (
 	"keyroute.example/keyroute/internal/block/holder"
 	"keyroute.example/keyroute/internal/repair/queue"
 	"keyroute.example/keyroute/internal/repair/transfer"
+	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -104,5 +107,80 @@ func TestBlocksThatHaveArrivedAreNotReportedAsLeft(t *testing.T) {
 			r[2].put(b)
 		}
 		c.await(2*retry.First, "nothing left", func() bool { return r[2].Progress().FetchBlocks == 0 })
+	})
+}
+
+func TestAThirdCopyIsMadeThoughTheHolderThatOwesItSleeps(t *testing.T) {
+	withCooperative(t, 6, func(c *cooperative) {
+		write := func() []block.Block {
+			blocks, hosts := c.write(0, 20)
+			for _, b := range blocks {
+				hosts[0].thirds.add(holder.Fresh{Header: b.Header})
+			}
+			time.Sleep(2 * time.Second)
+			return blocks
+		}
+		hosts, made := c.ranking(0, 4), write()
+		hosts[2].sleep()
+		owed := write()
+		hosts[1].sleep()
+		c.await(settleTime, "three homes", func() bool { return c.allIn(3, owed) })
+		time.Sleep(time.Minute)
+		if n := count(made, hosts[3].has); n > 0 {
+			c.Errorf("%d blocks that had three copies have got a fourth", n)
+		}
+	})
+}
+
+// trickle is an endpoint whose pulls get 100 KB a second from each source, one after another.
+type trickle struct {
+	rpc.Endpoint
+	lines map[identity.Key]chan struct{}
+}
+
+func (e trickle) Call(ctx context.Context, call rpc.Call) ([]byte, error) {
+	if call.Method.ID != transfer.PullMethod.ID {
+		return e.Endpoint.Call(ctx, call)
+	}
+	progress := call.Progress
+	call.Progress = nil
+	reply, err := e.Endpoint.Call(ctx, call)
+	e.lines[call.To] <- struct{}{}
+	defer func() { <-e.lines[call.To] }()
+	for sent := 0; sent < len(reply) && wake.After(ctx, time.Second); {
+		sent += 100_000
+		if progress != nil {
+			progress(0, sent)
+		}
+	}
+	return reply, cmp.Or(ctx.Err(), err)
+}
+
+func TestThirdCopiesCrossLinesThatAreFullOfReads(t *testing.T) {
+	withCooperative(t, 3, func(c *cooperative) {
+		hosts, lines := c.ranking(0, 3), map[identity.Key]chan struct{}{}
+		for _, h := range hosts {
+			lines[h.Key] = make(chan struct{}, 1)
+		}
+		hosts[2].kill()
+		hosts[2].startOn(trickle{c.net.Add(hosts[2].Key, roster.Gate(c.roster)), lines}, c.collector)
+		time.Sleep(time.Minute)
+		var blocks []block.Block
+		for i := range 3 {
+			b := c.sign(block.Ref{}, 1, fixture.RandomBytes(i, block.MaxSize))
+			hosts[0].put(b)
+			hosts[1].put(b)
+			blocks = append(blocks, b)
+		}
+		request := urgeRequest{Other: hosts[0].Key}
+		for _, b := range blocks {
+			request.Entries = append(request.Entries, entry{ID: b.ID, Generation: 1, Size: block.MaxSize})
+		}
+		began := time.Now()
+		reply, err := hosts[2].serveUrge(c.Context(), hosts[1].Key, request)
+		// Each takes 11 s, and may come from the same source.
+		if took := time.Since(began); err != nil || !reply.Done || took > 35*time.Second {
+			c.Errorf("after %v: %+v, %v", took, reply, err)
+		}
 	})
 }

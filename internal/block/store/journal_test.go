@@ -152,7 +152,7 @@ func TestNoFailedSyncIsTakenForOneThatWorked(t *testing.T) {
 	withJournal(t, func(s *journalled) {
 		blocks := s.put(3, 20_000)
 		s.failsFiles.Store(true)
-		time.Sleep(3 * checkpointAfter)
+		time.Sleep(3*checkpointAfter + time.Second) // so that none is under way
 		image := s.image(blocks...)
 
 		s.failsJournal.Store(true)

@@ -13,10 +13,6 @@ import (
 	"keyroute.example/keyroute/mesh/pace"
 )
 
-// A pull has queue.OrderPatience, and byteTime more for each byte that has come. So it need not end while it gets
-// 8 kbit/s, and a source that trickles cannot hold it for long.
-const byteTime = time.Millisecond
-
 // PullMethod is the one call by which hosts copy blocks from each other, and lenders from them.
 var PullMethod = rpc.Typed[Request, Reply]{Method: rpc.Method{
 	ID: 124, Name: "repair.pull", Access: rpc.Members, ReadOnly: true,
@@ -115,16 +111,7 @@ func (r *Replicator) pull(ctx context.Context, o *queue.Order) (Reply, queue.Out
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	call := rpc.Call{To: o.Source, Class: request.class(), Punch: true}
-	deadline := time.AfterFunc(queue.OrderPatience, func() { cancel(rpc.ErrStalled) })
-	defer deadline.Stop()
-	if o.Patience > 0 {
-		deadline.Reset(o.Patience)
-	} else {
-		began := time.Now()
-		call.Progress = func(_, received int) {
-			deadline.Reset(queue.OrderPatience + time.Duration(received)*byteTime - time.Since(began))
-		}
-	}
+	call.Progress = r.bear(ctx, o, func() { cancel(rpc.ErrStalled) })
 	reply, err := PullMethod.Call(ctx, r.cfg.Endpoint, call, request)
 	switch {
 	case reply.Busy || errors.Is(err, rpc.ErrBusy):

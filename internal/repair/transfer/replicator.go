@@ -5,6 +5,7 @@ package transfer
 import (
 	"context"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -59,13 +60,14 @@ type Replicator struct {
 	work    map[queue.Key]Work // of each job's latest plan
 	next    map[queue.Key]Work // of its next
 	batches uint64
+	thirds  map[identity.Key]*atomic.Int64 // see thirdsFrom
 }
 
 // New makes a replicator. It takes jobs, but runs none before Start.
 func New(cfg Config) *Replicator {
 	r := &Replicator{
 		Disk: newDisk(), cfg: cfg, news: make(chan struct{}, 1),
-		work: map[queue.Key]Work{}, next: map[queue.Key]Work{},
+		work: map[queue.Key]Work{}, next: map[queue.Key]Work{}, thirds: map[identity.Key]*atomic.Int64{},
 	}
 	r.refusals, _ = lru.New[refusal, time.Time](maxRefusals) // fails only for a size below one
 	r.queue = queue.New(world{cfg, r.Disk}, cfg.Day)

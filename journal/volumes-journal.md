@@ -1,0 +1,32 @@
+# One seek for a small block
+
+**The problem.** A small PUT took 265 ms with disks in memory, and 485 ms on spinning ones, with no lid closing. At full size with lids closing it took 620 to 750.
+
+## What each operation cost
+
+`go test ./lab/disk -run xx -bench Store`, as root, counts what ext4 asks of the emulated disk. A seek is 17.5 ms and a flush 11, so the floor for 140 KB is 30 ms to write and 19 to read.
+
+| Operation | Before: seeks, flushes, ms | After |
+|---|---|---|
+| A put of 140 KB | 4.2, 3.2, 116 | 1, 1, 32 |
+| The same into a new shard | 7.1, 4, 178 | 1, 1, 32 |
+| Eight at once | 22, 12, 543 | 4, 3.4, 128 |
+| A reader's pull | 1.1, 0, 23 | The same |
+| A whole block of 140 KB, for repair, parity or the scrub | 3.1, 0, 60 | 1.1, 0, 22 |
+| One of 1 MiB | 3.1, 0, 73 | 1.1, 0, 35 |
+
+A whole block took three seeks because its header lies at both ends of its file, and was read first.
+
+## Options for the put
+
+Only the last was built.
+
+| Option | Seeks and flushes | Why not |
+|---|---|---|
+| Leave out the directory's sync | 3 and 2 at best | Only some file systems then keep the name. |
+| Files that are made and written in advance, and renamed later | 1 and 1 | Their size is wrong until a second commit, and neighbours share nothing. |
+| Blocks packed in large files | 1 and 1 | [As before](volumes-store.md): compaction, a table in memory, and a migration. |
+| **A journal of fixed size ahead of the files** | 1 and 1 | Chosen. Small blocks are written twice, and the files stay the only thing that is read. |
+
+Three rules keep it simple. Nothing changes a block that has an entry, so a replay cannot undo anything. A lap ends only when every file has been verified and synced. If anything is amiss, a put syncs its file as before.
+Third copies, repair and large blocks do not use it, as nobody waits for 80 ms of theirs.
