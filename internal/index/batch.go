@@ -1,7 +1,8 @@
 package index
 
 // Most of a single write's bytes and processor time go to the seats' signatures. The writes of a batch share those, and
-// nothing else. A batch only ever succeeds for a write: one that meets any trouble goes on alone, under the same stamp.
+// nothing else. A batch only ever succeeds for a write: one that meets any trouble goes on alone. A plain one keeps its
+// stamp, and a conditional one makes another attempt.
 
 import (
 	"context"
@@ -20,12 +21,12 @@ import (
 )
 
 // BatchWidth is how many writes a caller should have under way to keep a home's uplink busy with batches.
-const BatchWidth = 6 * wire.MaxBatch
+const BatchWidth = 16 * wire.MaxBatch
 
 const (
 	// A batch that is not full waits so long for more names, and then for their records.
 	namesWait, recordsWait = 5 * time.Millisecond, 50 * time.Millisecond
-	// batchBytes bounds the records that are on their way to all the seats together. The gateway's other requests queue
+	// batchBytes bounds the records that are on their way to the seats. The gateway's other requests queue
 	// behind those, for a fifth of a second at 20 Mbit/s.
 	batchBytes = 512 << 10
 	// loneWrites bounds those that have left their batches. After a change of seats, that is all of them.
@@ -36,7 +37,7 @@ const (
 
 // batcher is what a Client has for batches.
 type batcher struct {
-	reserving gatherer[Bucket, *batchPlace]
+	reserving gatherer[batchKind, *batchPlace]
 	putting   gatherer[*batch, *batchPlace]
 	places    *lru.Cache[Stamp, *batchPlace]
 	sending   *semaphore.Weighted // bytes
@@ -48,16 +49,23 @@ func newBatcher() *batcher {
 	return &batcher{places: places, sending: semaphore.NewWeighted(batchBytes), alone: semaphore.NewWeighted(loneWrites)}
 }
 
+// batchKind is what the writes of a batch have in common.
+type batchKind struct {
+	bucket Bucket
+	bars   bool
+}
+
 // batch is the answers of a majority to one request for many stamps.
 type batch struct {
 	quorum.Result[wire.ReserveBatchReply]
-	bucket Bucket
+	batchKind
 	agreed int // for how many names they all promised one stamp
 }
 
 // batchPlace is one write in a batch.
 type batchPlace struct {
 	name  Name
+	tie   uint64
 	batch *batch // nil unless the seats have agreed on its stamp
 	at    int
 	err   error // of the last round
@@ -68,14 +76,21 @@ type batchPlace struct {
 
 // ReserveInBatch implements Index.
 func (c *Client) ReserveInBatch(ctx context.Context, bucket Bucket, name Name) (Reservation, error) {
-	p := &batchPlace{name: name}
-	work := func(ctx context.Context, places []*batchPlace) { c.reserveBatch(ctx, bucket, places) }
-	err := c.batcher.reserving.join(ctx, bucket, p, job[*batchPlace]{most: wire.MaxBatch, wait: namesWait, work: work})
+	return c.reserveTogether(ctx, bucket, name, namesWait)
+}
+
+// batchWait returns how long a write should wait for others to share its rounds. With zero it goes alone.
+func (c *Client) batchWait(bucket Bucket, name Name) time.Duration {
+	if name.Guarded() {
+		return 0
+	}
+	return c.directory.NextWrite(bucket.Partition())
+}
+
+func (c *Client) reserveTogether(ctx context.Context, bucket Bucket, name Name, wait time.Duration) (Reservation, error) {
+	p, err := c.joinBatch(ctx, batchKind{bucket: bucket}, name, wait)
 	if err != nil {
 		return Reservation{}, err
-	}
-	if p.err != nil {
-		return Reservation{}, p.err
 	}
 	if p.batch != nil {
 		stamp, result := p.promised()
@@ -86,13 +101,25 @@ func (c *Client) ReserveInBatch(ctx context.Context, bucket Bucket, name Name) (
 		return Reservation{}, err
 	}
 	defer c.batcher.alone.Release(1)
-	return c.Reserve(ctx, bucket, name)
+	return c.reserveAlone(ctx, bucket, name)
 }
 
-func (c *Client) reserveBatch(ctx context.Context, bucket Bucket, places []*batchPlace) {
-	q := wire.ReserveBatchRequest{Bucket: bucket, Countersigns: c.countersigner() != nil}
+// joinBatch runs the first round for a name.
+func (c *Client) joinBatch(ctx context.Context, kind batchKind, name Name, wait time.Duration) (*batchPlace, error) {
+	p := &batchPlace{name: name, tie: record.NewTie()}
+	work := func(ctx context.Context, places []*batchPlace) { c.reserveBatch(ctx, kind, places) }
+	err := c.batcher.reserving.join(ctx, kind, p, job[*batchPlace]{most: wire.MaxBatch, wait: wait, work: work})
+	if err != nil {
+		return nil, err
+	}
+	return p, p.err
+}
+
+func (c *Client) reserveBatch(ctx context.Context, kind batchKind, places []*batchPlace) {
+	bucket := kind.bucket
+	q := wire.ReserveBatchRequest{Bucket: bucket, Countersigns: c.countersigner() != nil, Bars: kind.bars}
 	for _, p := range places {
-		q.Names = append(q.Names, record.NameStamp{Name: p.name, Stamp: Stamp{Tie: record.NewTie()}})
+		q.Names = append(q.Names, record.NameStamp{Name: p.name, Stamp: Stamp{Tie: p.tie}})
 	}
 	result, err := quorum.Round[wire.ReserveBatchRequest, wire.ReserveBatchReply]{
 		Method: wire.ReserveBatch, Write: true, Partition: bucket.Partition(), Body: q,
@@ -102,7 +129,7 @@ func (c *Client) reserveBatch(ctx context.Context, bucket Bucket, places []*batc
 			return fitsRequest(reply, q) && !c.isBehind(reply.Eras) && signed.SignedBy(seat, reply.Signature)
 		},
 	}.Run(ctx, c.directory)
-	b := &batch{Result: result, bucket: bucket}
+	b := &batch{Result: result, batchKind: kind}
 	if err == nil {
 		b.Answers = b.Answers[:b.Config.Majority()]
 	}
@@ -119,7 +146,11 @@ func fitsRequest(reply wire.ReserveBatchReply, q wire.ReserveBatchRequest) bool 
 	fits := func(claim wire.StampClaim, asked record.NameStamp) bool {
 		return claim.Name == asked.Name && claim.Stamp.Tie == asked.Stamp.Tie
 	}
-	return len(reply.Entries) == len(q.Names) && slices.EqualFunc(reply.Claims, q.Names, fits)
+	shown := len(reply.Entries)
+	if q.Bars {
+		shown = len(reply.Held)
+	}
+	return shown == len(q.Names) && slices.EqualFunc(reply.Claims, q.Names, fits)
 }
 
 func (b *batch) agreesOn(at int) bool {
@@ -134,8 +165,13 @@ func (p *batchPlace) promised() (Stamp, promised) {
 	result := promised{Config: b.Config, Policy: b.Policy, Floor: b.Floor}
 	for _, a := range b.Answers {
 		claim := a.Body.Claims[p.at]
-		claim.Seen.Time = a.Body.Time
-		reply := wire.ReserveReply{Counter: claim.Stamp.Counter, Seen: claim.Seen, Entry: a.Body.Entries[p.at]}
+		claim.Seen = claim.Seen.At(a.Body.Time)
+		reply := wire.ReserveReply{Counter: claim.Stamp.Counter, Seen: claim.Seen}
+		if b.bars {
+			reply.Held = a.Body.Held[p.at]
+		} else {
+			reply.Entry = a.Body.Entries[p.at]
+		}
 		result.Answers = append(result.Answers, quorum.Answer[wire.ReserveReply]{Seat: a.Seat, Body: reply})
 	}
 	return b.Answers[0].Body.Claims[p.at].Stamp, result
@@ -147,6 +183,7 @@ func (c *Client) sendInBatch(ctx context.Context, d *draft, p *batchPlace) (Stam
 	if err := c.sign(d, ticketOf(result, stamp)); err != nil {
 		return Stamp{}, err
 	}
+	d.epoch = result.Config.Epoch
 	if len(d.body) <= wire.MaxBatched {
 		p.body = d.body
 	}
@@ -177,7 +214,7 @@ func (c *Client) putBatch(ctx context.Context, places []*batchPlace) {
 	bytes := 0
 	for _, p := range places {
 		q.Bodies[p.at] = p.body
-		bytes += len(p.body) * len(b.Config.Seats)
+		bytes += len(p.body)
 	}
 	result, err := c.storeBatch(ctx, q, int64(min(bytes, batchBytes)))
 	for _, p := range places {
@@ -196,7 +233,7 @@ func (c *Client) storeBatch(ctx context.Context, q wire.PutBatchRequest, bytes i
 	}
 	defer c.batcher.sending.Release(bytes)
 	return quorum.Round[wire.PutBatchRequest, []bool]{
-		Method: wire.PutBatch, Write: true, Partition: q.Bucket.Partition(), Everyone: true, Body: q,
+		Method: wire.PutBatch, Write: true, Partition: q.Bucket.Partition(), Everyone: true, Parcel: true, Body: q,
 		Valid: func(_ identity.Key, _ uint64, stored []bool) bool { return len(stored) == len(q.Bodies) },
 	}.Run(ctx, c.directory)
 }

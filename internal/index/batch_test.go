@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -146,5 +147,64 @@ func TestABatchsTicketIsGoodOnlyForWhatAMajoritySigned(t *testing.T) {
 		if stores(s.Gateway("owner"), honest) || !stores(s.gw, honest) {
 			s.t.Fatal("the ticket must be good for its own device alone")
 		}
+	})
+}
+
+// raiseAll has a gateway add one to each of the counters from 0 to n-1, all at once.
+func (s scene) raiseAll(gw *indextest.Gateway, n int, seen func(index.Reservation)) {
+	var writes sync.WaitGroup
+	for i := range n {
+		key := name(fmt.Sprint(i))
+		raise := func(reserved index.Reservation) (index.Record, uint64, error) {
+			seen(reserved)
+			value := string(reserved.Current.Record.Entry.Summary)
+			if !reserved.Repeats {
+				value += "+"
+			}
+			entry := index.Entry{Name: key, Stamp: reserved.Stamp, Summary: []byte(value)}
+			return index.Record{Entry: entry}, reserved.Generation, nil
+		}
+		writes.Go(func() {
+			if _, err := gw.Update(s.t.Context(), s.Bucket, key, index.Edit{Next: raise}); err != nil {
+				s.t.Error(err)
+			}
+		})
+	}
+	writes.Wait()
+}
+
+func TestManyUpdatesShareTheirRoundsUnasked(t *testing.T) {
+	const keys = 100
+	play(t, indextest.Options{Homes: 3}, func(s scene) {
+		large := strings.Repeat("x", wire.MaxBatched)
+		s.put(fmt.Sprint(keys/2), large)
+		time.Sleep(time.Hour)
+		alone, err := s.gw.Reserve(s.t.Context(), s.Bucket, name("other"))
+		s.want(err, nil)
+		s.raiseAll(s.gw, keys, func(reserved index.Reservation) {
+			if reserved.Uptime == alone.Uptime { // which does not count the hour, as it sets no lock
+				s.t.Error("a lock would begin too early")
+			}
+		})
+		if singles := s.gw.Endpoint.Calls(wire.Put.Method); singles > 3*keys/4 {
+			s.t.Errorf("%d puts went alone", singles)
+		}
+		s.readAtOnce(s.Gateway("owner"), keys, func(i int) (string, string) {
+			return fmt.Sprint(i), map[int]string{keys / 2: large}[i] + "+"
+		})
+	})
+}
+
+func TestBatchesOfUpdatesThatRaceLoseNoStep(t *testing.T) {
+	const keys, rivals = 40, 3
+	play(t, indextest.Options{Homes: 3}, func(s scene) {
+		s.Net.SetDelayFunc(jitter)
+		var writers sync.WaitGroup
+		for range rivals {
+			gw := s.Gateway("owner")
+			writers.Go(func() { s.raiseAll(gw, keys, func(index.Reservation) {}) })
+		}
+		writers.Wait()
+		s.readAtOnce(s.gw, keys, func(i int) (string, string) { return fmt.Sprint(i), strings.Repeat("+", rivals) })
 	})
 }

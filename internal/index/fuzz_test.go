@@ -8,6 +8,7 @@ import (
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/parcel"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
@@ -44,7 +45,10 @@ func FuzzHandlers(f *testing.F) {
 			_, _ = seats[1].Endpoint.Call(s.t.Context(), rpc.Call{To: seats[0].Key, Method: wire.Tell.Method, Body: body})
 			_, _ = s.gw.Endpoint.Call(s.t.Context(), rpc.Call{To: seats[0].Key, Method: wire.Scan.Method, Body: body})
 			_, _ = seats[1].Endpoint.Call(s.t.Context(), rpc.Call{To: seats[0].Key, Method: wire.Latest.Method, Body: body})
-			for _, method := range []rpc.Method{wire.Lift.Method, wire.ReserveBatch.Method, wire.PutBatch.Method} {
+			for _, method := range []rpc.Method{
+				wire.Lift.Method, wire.ReserveBatch.Method, wire.PutBatch.Method, wire.GetMany.Method,
+				wire.Since.Method, parcel.Hand.Method, parcel.Claim.Method,
+			} {
 				_, _ = s.gw.Endpoint.Call(s.t.Context(), rpc.Call{To: seats[0].Key, Method: method, Body: body})
 			}
 			_, _ = seats[1].Endpoint.Call(s.t.Context(), rpc.Call{To: seats[0].Key, Method: wire.Leave.Method, Body: body})

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"keyroute.example/keyroute/internal/index/parcel"
 	"keyroute.example/keyroute/internal/index/quorum"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/snapshot"
@@ -166,19 +167,21 @@ func (c *Client) Publish(ctx context.Context, d *Delta, packs [][]byte, head *sn
 	lingering, abandon := context.WithCancel(context.WithoutCancel(ctx))
 	defer func() { time.AfterFunc(publishLinger, abandon) }()
 	outcomes := make(chan error, len(d.seats))
+	needed, first := d.majority, len(d.seats)
+	var sender rpc.Endpoint = &parcel.Sender{
+		Endpoint: c.endpoint, Partition: d.Bucket.Partition(), Seats: len(d.seats), Courier: d.seats[rand.N(d.majority)],
+	}
+	if head == nil && size >= snapshot.FullPack {
+		needed, first, sender = min(needed, packHomes), min(first, packHomes), c.endpoint
+	}
 	send := func(key identity.Key) {
 		go func() {
-			taken, err := wire.Publish.Call(lingering, c.endpoint, rpc.Call{To: key, Class: d.class(size), Punch: true}, request)
+			taken, err := wire.Publish.Call(lingering, sender, rpc.Call{To: key, Class: d.class(size), Punch: true}, request)
 			if err == nil && !taken {
 				err = ErrRefused
 			}
 			outcomes <- err
 		}()
-	}
-	needed, first := d.majority, len(d.seats)
-	if head == nil && size >= snapshot.FullPack {
-		needed = min(needed, packHomes)
-		first = min(first, packHomes)
 	}
 	seats := d.seats // those that have just answered come first
 	for _, key := range seats[:first] {

@@ -83,6 +83,7 @@ type update struct {
 	refusal error          // the last that Next has returned
 	ignored []identity.Key // seats that have shown a record which the others disown
 
+	tried    bool  // it has reserved before
 	searched Stamp // the history has no earlier attempt up to this record
 }
 
@@ -121,8 +122,9 @@ type ballot struct {
 	promised promised
 	held     quorum.Result[wire.GetReply]
 	reading  *reading
-	spent    bool // its bar has been lifted, or a record has been sent under it
-	ended    bool // the seats have been sent a record, or told that the update leaves their queue
+	place    *batchPlace // nil unless it is part of a batch
+	spent    bool        // its bar has been lifted, or a record has been sent under it
+	ended    bool        // the seats have been sent a record, or told that the update leaves their queue
 }
 
 // attempt sends at most one record. It fails with ErrOutranked if another attempt may succeed.
@@ -156,13 +158,12 @@ func (u *update) attempt(ctx context.Context) (_ Stamp, err error) {
 func (u *update) reserveBallot(ctx context.Context) (*ballot, error) {
 	key := record.Key{Bucket: u.bucket.ID(), Name: u.name}
 	least, _ := u.marks.Get(key)
-	request := wire.ReserveRequest{Bucket: u.bucket, Name: u.name, Bars: true, Began: u.began, Deletes: u.deletes}
-	stamp, result, err := u.agree(ctx, request, u.ignored...)
+	b, err := u.promiseBallot(ctx)
 	if err != nil {
 		return nil, err
 	}
-	u.lanes.setClock(ticketOf(result, stamp).Earliest())
-	b := &ballot{stamp: stamp, promised: result, reading: &reading{key: key}}
+	result := b.promised
+	u.lanes.setClock(ticketOf(result, b.stamp).Earliest())
 	b.held = quorum.Result[wire.GetReply]{Config: result.Config, Policy: result.Policy, Floor: result.Floor}
 	for _, a := range result.Answers {
 		b.reading.take(a.Body.Held)
@@ -175,6 +176,42 @@ func (u *update) reserveBallot(ctx context.Context) (*ballot, error) {
 		err = cmp.Or(err, ErrOutranked)
 	}
 	return b, err
+}
+
+// promiseBallot has a majority promise a stamp, and show signed records. Only a first attempt may be part of a batch, as
+// those do not wait in the seats' queues.
+func (u *update) promiseBallot(ctx context.Context) (_ *ballot, err error) {
+	b := &ballot{reading: &reading{key: record.Key{Bucket: u.bucket.ID(), Name: u.name}}}
+	var wait time.Duration
+	if !u.tried {
+		u.tried, wait = true, u.batchWait(u.bucket, u.name)
+	}
+	if wait > 0 {
+		if err := u.promiseInBatch(ctx, b, wait); err != nil || b.place != nil {
+			return b, err
+		}
+	}
+	request := wire.ReserveRequest{Bucket: u.bucket, Name: u.name, Bars: true, Began: u.began, Deletes: u.deletes}
+	b.stamp, b.promised, err = u.agree(ctx, request, u.ignored...)
+	return b, err
+}
+
+// promiseInBatch gives the ballot a place, unless the seats differ on its stamp or one has not shown its record.
+func (u *update) promiseInBatch(ctx context.Context, b *ballot, wait time.Duration) error {
+	p, err := u.joinBatch(ctx, batchKind{bucket: u.bucket, bars: true}, u.name, wait)
+	if err != nil {
+		return err
+	}
+	if p.batch != nil {
+		b.stamp, b.promised = p.promised()
+	}
+	hides := func(a quorum.Answer[wire.ReserveReply]) bool { return !b.reading.shows(a.Body.Held) }
+	if p.batch == nil || slices.ContainsFunc(b.promised.Answers, hides) {
+		u.lift(ctx, &ballot{stamp: Stamp{Tie: p.tie}}, false)
+		return nil
+	}
+	b.place = p
+	return nil
 }
 
 // lift ends a ballot's bar, unless a record has been sent under it. That record may lie on a seat, and relies on the bar.
@@ -233,12 +270,12 @@ func (u *update) repeat(ctx context.Context, b *ballot, own *draft) (Stamp, erro
 	// The first copy may leave with the few seats that have it. So this one must itself pass over the rivals that the first
 	// did, or the history would show a refused one as a version.
 	r.Parent, r.Trail = own.Parent, own.Trail
-	return u.put(ctx, b, r, generation, append(slices.Clone(own.earlier), own.attempt))
+	return u.put(ctx, b, r, generation, append(slices.Clone(own.earlier), *own.attempt))
 }
 
 // repeatsIn reports whether the seats of an epoch could check the parent of a repeat.
 func (d *draft) repeatsIn(epoch uint64) bool {
-	return !d.Exact || d.epoch == epoch && len(d.earlier) < wire.MaxEarlier
+	return !d.Exact || d.attempt != nil && d.epoch == epoch && len(d.earlier) < wire.MaxEarlier
 }
 
 // decide acts on the newest record, which a majority has.
@@ -307,9 +344,13 @@ func (u *update) put(
 		return Stamp{}, u.unsettled(err)
 	}
 	d.earlier = earlier
-	d.attempt = wire.Attempt{Stamp: b.stamp, Ticket: ticketOf(b.promised, b.stamp)}
 	b.spent, b.ended = true, true
 	u.sent = append(u.sent, d)
+	if b.place != nil {
+		_, err = u.sendInBatch(ctx, d, b.place)
+		return b.stamp, err
+	}
+	d.attempt = &wire.Attempt{Stamp: b.stamp, Ticket: ticketOf(b.promised, b.stamp)}
 	_, err = u.send(ctx, d, d.attempt.Ticket)
 	return b.stamp, err
 }

@@ -22,6 +22,14 @@ type promised = quorum.Result[wire.ReserveReply]
 
 // Reserve implements Index.
 func (c *Client) Reserve(ctx context.Context, bucket Bucket, name Name) (Reservation, error) {
+	wait := c.batchWait(bucket, name)
+	if wait > 0 {
+		return c.reserveTogether(ctx, bucket, name, wait)
+	}
+	return c.reserveAlone(ctx, bucket, name)
+}
+
+func (c *Client) reserveAlone(ctx context.Context, bucket Bucket, name Name) (Reservation, error) {
 	stamp, result, err := c.agree(ctx, wire.ReserveRequest{Bucket: bucket, Name: name})
 	if err != nil {
 		return Reservation{}, err
@@ -181,7 +189,7 @@ type draft struct {
 	body       []byte // nil until it is signed
 	epoch      uint64 // the last in which it may have been stored
 
-	attempt wire.Attempt   // only of a conditional record
+	attempt *wire.Attempt  // only of a conditional record that went alone
 	earlier []wire.Attempt // see wire.PutRequest
 }
 
@@ -264,7 +272,7 @@ func (c *Client) follow(ctx context.Context, d *draft, ticket wire.Ticket) (resu
 
 func (c *Client) store(ctx context.Context, request wire.PutRequest) (quorum.Result[wire.PutReply], error) {
 	return quorum.Round[wire.PutRequest, wire.PutReply]{
-		Method: wire.Put, Write: true, Partition: request.Bucket.Partition(), Everyone: true, Body: request,
+		Method: wire.Put, Write: true, Partition: request.Bucket.Partition(), Everyone: true, Parcel: true, Body: request,
 		Enough: unlessStraggling(func(answers []quorum.Answer[wire.PutReply], majority int) bool {
 			return accepted(answers) >= majority || len(answers)-accepted(answers) >= majority
 		}),

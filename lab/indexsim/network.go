@@ -7,6 +7,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
@@ -86,5 +87,23 @@ func (u unreliable) Call(ctx context.Context, call rpc.Call) ([]byte, error) {
 	if u.chance(40) {
 		return nil, rpc.ErrUnreachable
 	}
-	return reply, err
+	return u.heated(call, reply), err
+}
+
+// Backlog makes a third of the lines seem busy, so that those gateways send parcels.
+func (u unreliable) Backlog(class pace.Class, size int) time.Duration {
+	if u.Self()[0]%3 == 0 {
+		return 50 * time.Millisecond
+	}
+	return u.Endpoint.Backlog(class, size)
+}
+
+// heated tells a third of the gateways that their partition is hot, so that their reads wait to share rounds.
+func (u unreliable) heated(call rpc.Call, reply []byte) []byte {
+	var a wire.Reply[wire.GetReply]
+	if u.Self()[1]%3 != 0 || call.Method != wire.Get.Method || codec.Unmarshal(reply, &a) != nil {
+		return reply
+	}
+	a.Head.Hot = true
+	return codec.Marshal(a)
 }

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/index/parcel"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
@@ -60,6 +61,11 @@ func (s *starts) heard(host identity.Key, config seat.Config, records record.Sum
 
 // sent notes a call as it leaves.
 func (s *starts) sent(call rpc.Call) {
+	var handed parcel.Parcel
+	if call.Method == parcel.Hand.Method && codec.Unmarshal(call.Body, &handed) == nil { // it decodes as one of these
+		s.sent(rpc.Call{Method: wire.Put.Method, Body: handed.Body})
+		s.sent(rpc.Call{Method: wire.PutBatch.Method, Body: handed.Body})
+	}
 	var one wire.Request[wire.PutRequest]
 	if call.Method == wire.Put.Method && codec.Unmarshal(call.Body, &one) == nil && one.Body.Holder == nil {
 		s.sentRecord(one.Body.Body, one.Body.Ticket.Epoch)
@@ -82,22 +88,31 @@ func (s *starts) sentRecord(body []byte, epoch uint64) {
 
 // answered notes a reply.
 func (s *starts) answered(call rpc.Call, reply []byte) {
-	var q wire.Request[wire.GetRequest]
+	var one wire.Request[wire.GetRequest]
 	var a wire.Reply[wire.GetReply]
-	if call.Method != wire.Get.Method || codec.Unmarshal(call.Body, &q) != nil || codec.Unmarshal(reply, &a) != nil {
-		return
+	if call.Method == wire.Get.Method && codec.Unmarshal(call.Body, &one) == nil && codec.Unmarshal(reply, &a) == nil {
+		s.showed(call.To, a.Head, record.Key{Bucket: one.Body.Bucket.ID(), Name: one.Body.Name}, a.Body.Stamp)
 	}
-	if a.Head.Status != wire.OK {
+	var many wire.Request[wire.GetManyRequest]
+	var all wire.Reply[[]wire.GetReply]
+	if call.Method == wire.GetMany.Method && codec.Unmarshal(call.Body, &many) == nil && codec.Unmarshal(reply, &all) == nil {
+		for i, shown := range all.Body {
+			s.showed(call.To, all.Head, record.Key{Bucket: many.Body.Bucket.ID(), Name: many.Body.Names[i].Name}, shown.Stamp)
+		}
+	}
+}
+
+func (s *starts) showed(host identity.Key, head wire.Head, key record.Key, stamp record.Stamp) {
+	if head.Status != wire.OK {
 		return
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.served[hostInEpoch{call.To, epoch{q.Partition, a.Head.Epoch}}] = true
-	key := record.Key{Bucket: q.Body.Bucket.ID(), Name: q.Body.Name}
+	s.served[hostInEpoch{host, epoch{key.Bucket.Partition(), head.Epoch}}] = true
 	if s.shown[key] == nil {
 		s.shown[key] = map[showing]bool{}
 	}
-	s.shown[key][showing{a.Head.Epoch, a.Body.Stamp}] = true
+	s.shown[key][showing{head.Epoch, stamp}] = true
 }
 
 // check returns how many epochs more than one seat has served in.

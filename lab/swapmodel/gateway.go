@@ -141,7 +141,7 @@ func (q *request) attempt(settled *record) (_ history.Answer, final bool) {
 	next := record{ancestor: ancestor{stamp, q.id}, exact: true, parent: newest.stamp, trail: newest.ancestry()}
 	next.trail = next.trail[:min(len(next.trail), maxTrail)]
 	known := onMajority || newest.stamp == settled.stamp
-	if !known && newest.write == q.id {
+	if !known && newest.write == q.id && !q.wentInBatch(newest) {
 		if spent = true; newest.exact {
 			next.trail = newest.trail
 		}
@@ -161,6 +161,11 @@ func (q *request) attempt(settled *record) (_ history.Answer, final bool) {
 	}
 	spent = true
 	return history.Done, q.send(next)
+}
+
+// wentInBatch reports whether the request's own record has no ticket to be repeated with.
+func (q *request) wentInBatch(own record) bool {
+	return q.batches && own.exact && len(q.sent) > 0 && own.stamp == q.sent[0].stamp
 }
 
 func (q *request) decide(current record, epoch int) (_ history.Answer, final bool) {

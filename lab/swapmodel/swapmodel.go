@@ -45,6 +45,7 @@ const requests, steps = 9, 1500
 type world struct {
 	*rand.Rand
 	fault    Fault
+	batches  bool // first attempts go in batches
 	now      int64
 	epoch    int
 	seats    []seat
@@ -61,7 +62,7 @@ type message struct {
 
 // Run plays one seed. It returns the requests, and an error unless one order explains their answers and the key's history.
 func Run(seed uint64, fault Fault) ([]history.BucketRequest, error) {
-	w := &world{Rand: rand.New(rand.NewPCG(seed, 1)), fault: fault, epoch: 1}
+	w := &world{Rand: rand.New(rand.NewPCG(seed, 1)), fault: fault, batches: seed%5 == 1, epoch: 1}
 	w.seats = slices.Repeat([]seat{{serves: true}}, []int{3, 3, 3, 5}[w.IntN(4)])
 	w.play()
 	all := []history.BucketRequest{{Verb: history.CreateBucket, Answer: history.Done}}

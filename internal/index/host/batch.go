@@ -61,7 +61,7 @@ func (r *request) reserveBatch(ctx context.Context, q wire.ReserveBatchRequest) 
 	if err != nil {
 		return reply, err
 	}
-	reply.Time = r.Now().UnixMilli()
+	reply.Time = r.clocks(config, true)
 	for _, asked := range q.Names {
 		if asked.Name.Guarded() || asked.Stamp.Counter != 0 {
 			return reply, refusal(wire.Rejected)
@@ -76,17 +76,27 @@ func (r *request) reserveBatch(ctx context.Context, q wire.ReserveBatchRequest) 
 		if err := r.join(forked); err != nil {
 			return reply, err
 		}
-		claim := wire.StampClaim{Name: asked.Name, Stamp: asked.Stamp, Seen: promised.Seen}
-		claim.Stamp.Counter, claim.Seen.Time = promised.Counter, 0
+		claim := wire.StampClaim{Name: asked.Name, Stamp: asked.Stamp, Seen: promised.Seen.At(wire.Clocks{})}
+		claim.Stamp.Counter = promised.Counter
 		reply.Claims = append(reply.Claims, claim)
 		reply.Entries = append(reply.Entries, promised.Entry)
 		reply.Eras = promised.Eras
 	}
 	reply.Signature = r.promisesOf(config, q.Bucket, reply.Time, reply.Claims).Sign(r.Secret)
-	return reply, nil
+	if !q.Bars {
+		return reply, nil
+	}
+	for i, claim := range reply.Claims {
+		q.Names[i].Stamp = claim.Stamp
+	}
+	reply.Entries = nil
+	reply.Held, err = r.barAndShow(wire.ReserveRequest{Bucket: q.Bucket}, q.Names, wire.MaxBatched)
+	return reply, err
 }
 
-func (r *request) promisesOf(config seat.Config, bucket record.Bucket, time int64, claims []wire.StampClaim) wire.Promises {
+func (r *request) promisesOf(
+	config seat.Config, bucket record.Bucket, time wire.Clocks, claims []wire.StampClaim,
+) wire.Promises {
 	return wire.Promises{
 		Epoch: config.Epoch, Device: r.from, Bucket: bucket.ID(), Successor: r.Index().ID, Time: time, Claims: claims,
 	}
@@ -140,7 +150,7 @@ func (r *request) forkPledged(config seat.Config, q wire.PutBatchRequest) []*req
 		}
 		signers++
 		for i, claim := range claims {
-			claim.Seen.Time = pledge.Time
+			claim.Seen = claim.Seen.At(pledge.Time)
 			forks[i].part.claims[uint8(place)] = claim
 		}
 	}

@@ -13,7 +13,7 @@ import (
 
 // handleListings registers the calls that list buckets.
 func (s *Server) handleListings() *listings.Server {
-	lister := listings.New(s.Host, func(tx *store.Tx, bucket record.Bucket, device identity.Key, write bool) bool {
+	lister := listings.New(s.Host, s.depot, func(tx *store.Tx, bucket record.Bucket, device identity.Key, write bool) bool {
 		sender, _ := s.Roster.Current().Device(device)
 		if write && sender.Member != bucket.Owner { // nobody could check what a guest has put in a snapshot
 			return false

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
 )
@@ -57,13 +58,17 @@ func (r *request) locksTooLong(tx *store.Tx, w write) bool {
 
 // seen is what this seat signs with a promise. held is the name's record.
 func (r *request) seen(tx *store.Tx, q wire.ReserveRequest, held record.Item) wire.Seen {
-	seen := wire.Seen{Time: r.Now().UnixMilli(), Held: held.Stamp, Guard: guardOf(held)}
 	concernsLocks := q.Bars || q.Name.IsLockable() // a lock is decided in an update of its head
-	if concernsLocks && r.part == nil {
-		least, most := r.seats.observer.Lasted(tx.State().Config)
-		seen.Least, seen.Most = least.Milliseconds(), most.Milliseconds()
+	return wire.Seen{Held: held.Stamp, Guard: guardOf(held)}.At(r.clocks(tx.State().Config, concernsLocks))
+}
+
+func (r *request) clocks(epoch seat.Config, concernsLocks bool) wire.Clocks {
+	clocks := wire.Clocks{Time: r.Now().UnixMilli()}
+	if concernsLocks {
+		least, most := r.seats.observer.Lasted(epoch)
+		clocks.Least, clocks.Most = least.Milliseconds(), most.Milliseconds()
 	}
-	return seen
+	return clocks
 }
 
 // hidesLock reports whether a record has taken the place of one that was under compliance at a time. Its own time may be

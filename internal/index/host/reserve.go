@@ -108,15 +108,35 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 	if !bars {
 		return reply, nil
 	}
-	r.setBar(key, stamp)
+	held, err := r.barAndShow(q, []record.NameStamp{{Name: q.Name, Stamp: stamp}}, record.MaxSize)
+	if err != nil {
+		return reply, err
+	}
+	reply.Held = held[0]
+	return reply, nil
+}
+
+// barAndShow sets a bar at each stamp that has just been promised for q, and then returns what the names hold. It leaves out
+// bodies of over most bytes.
+func (r *request) barAndShow(q wire.ReserveRequest, promised []record.NameStamp, most int) ([]wire.GetReply, error) {
+	id, epoch := q.Bucket.ID(), r.head.Epoch
+	for _, p := range promised {
+		r.setBar(record.Key{Bucket: id, Name: p.Name}, p.Stamp)
+	}
+	shown := make([]wire.GetReply, len(promised))
 	// A lower stamp may have been let in just before the bar. An update waits for its commit.
-	return reply, r.update(func(tx *store.Tx) error {
+	return shown, r.update(func(tx *store.Tx) error {
 		if err := r.vetReader(tx, q); err != nil {
 			return err
 		}
-		held := tx.Get(key)
-		reply.Held = wire.GetReply{Stamp: held.Stamp, Body: bytes.Clone(held.Body)}
-		return r.enter(tx, tx.State().Readable(r.Self) && tx.State().Config.Epoch == signed.Epoch)
+		for i, p := range promised {
+			held := tx.Get(record.Key{Bucket: id, Name: p.Name})
+			shown[i].Stamp = held.Stamp
+			if len(held.Body) <= most {
+				shown[i].Body = bytes.Clone(held.Body)
+			}
+		}
+		return r.enter(tx, tx.State().Readable(r.Self) && tx.State().Config.Epoch == epoch)
 	})
 }
 

@@ -6,6 +6,8 @@ import (
 	"errors"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"keyroute.example/keyroute/internal/index/jury"
 	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/record"
@@ -30,6 +32,9 @@ const (
 	// A seat is busy if it gets over hotCalls calls a second, as only a much-read bucket's do, and its answers queue for
 	// over busyQueue. Short answers leave regardless of the queue, so they would starve the calls that change seats.
 	hotCalls, busyQueue = 150, 75 * time.Millisecond
+	// A partition is hot from crowdCalls calls a second, which take about a quarter of a processor. The calls of so many
+	// partitions are counted.
+	crowdCalls, countedPartitions = 1000, 64
 )
 
 // refusal is an error that is a reply's status.
@@ -53,6 +58,7 @@ type request struct {
 
 func (s *Server) handleGateways() {
 	serve(s, wire.Get, (*request).get)
+	serve(s, wire.GetMany, (*request).getMany)
 	serve(s, wire.Reserve, (*request).reserve)
 	serve(s, wire.Lift, (*request).lift)
 	serve(s, wire.Put, (*request).put)
@@ -69,7 +75,7 @@ func (s *Server) handleGateways() {
 
 // serve runs answer again each time the partition's state changes, while it is unready and the hold lasts.
 func serve[Q, A any](s *Server, method rpc.Typed[wire.Request[Q], wire.Reply[A]], answer func(*request, context.Context, Q) (A, error)) {
-	method.Handle(s.Endpoint, func(ctx context.Context, from identity.Key, q wire.Request[Q]) (wire.Reply[A], error) {
+	method.Handle(s.depot, func(ctx context.Context, from identity.Key, q wire.Request[Q]) (wire.Reply[A], error) {
 		if q.Partition >= record.Partitions {
 			return wire.Reply[A]{Head: wire.Head{Status: wire.Rejected}}, nil
 		}
@@ -79,6 +85,7 @@ func serve[Q, A any](s *Server, method rpc.Typed[wire.Request[Q], wire.Reply[A]]
 		r := &request{Server: s, from: from, partition: q.Partition, epoch: q.Epoch, lead: q.Lead, brief: q.Brief}
 		r.terse = q.Terse
 		r.head.Busy = !s.calls.Allow() && s.Endpoint.Backlog(pace.Index, 0) > busyQueue
+		r.head.Hot = s.isHot(q.Partition)
 		for arrived := time.Now(); ; {
 			st := s.Store.Status(q.Partition)
 			r.describe(st.State)
@@ -132,15 +139,48 @@ func (r *request) enter(tx *store.Tx, ready bool) error {
 
 func (r *request) get(ctx context.Context, q wire.GetRequest) (reply wire.GetReply, err error) {
 	err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) {
-		item := tx.Get(record.Key{Bucket: id, Name: q.Name})
-		reply.Stamp = item.Stamp
-		if item.Stamp != q.Have && (r.lead || !r.brief && len(item.Body) <= wire.SmallRecord && r.spareBytes.AllowN(time.Now(), len(item.Body))) {
-			reply.Body = bytes.Clone(item.Body)
-		} else {
-			reply.Print = record.PrintOf(item.Body)
-		}
+		reply = r.show(tx.Get(record.Key{Bucket: id, Name: q.Name}), q.Have, record.MaxSize)
 	})
 	return reply, err
+}
+
+func (r *request) getMany(ctx context.Context, q wire.GetManyRequest) (replies []wire.GetReply, err error) {
+	if len(q.Names) > wire.MaxBatch {
+		return nil, refusal(wire.Rejected)
+	}
+	err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) {
+		for _, asked := range q.Names {
+			item := tx.Get(record.Key{Bucket: id, Name: asked.Name})
+			replies = append(replies, r.show(item, asked.Stamp, wire.SmallRecord))
+		}
+	})
+	return replies, err
+}
+
+// show leaves out a body that the reader has, and one of over leadSends bytes.
+func (r *request) show(item record.Item, have record.Stamp, leadSends int) wire.GetReply {
+	size, sent := len(item.Body), false
+	switch {
+	case item.Stamp == have:
+	case r.lead:
+		sent = size <= leadSends
+	case !r.brief:
+		sent = size <= wire.SmallRecord && r.spareBytes.AllowN(time.Now(), size)
+	}
+	if sent {
+		return wire.GetReply{Stamp: item.Stamp, Body: bytes.Clone(item.Body)}
+	}
+	return wire.GetReply{Stamp: item.Stamp, Print: record.PrintOf(item.Body)}
+}
+
+// isHot counts a call for a partition, and reports whether those are coming faster than crowdCalls.
+func (s *Server) isHot(p uint16) bool {
+	calls, known := s.heat.Get(p)
+	if !known {
+		calls = rate.NewLimiter(crowdCalls, crowdCalls)
+		s.heat.Add(p, calls)
+	}
+	return !calls.Allow()
 }
 
 func (r *request) unused(_ context.Context, uploads []wire.Upload) (unused [][16]byte, err error) {

@@ -4,6 +4,7 @@ package host
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -17,6 +18,7 @@ import (
 	"keyroute.example/keyroute/internal/index/halts"
 	"keyroute.example/keyroute/internal/index/listings"
 	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/parcel"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/wake"
@@ -57,6 +59,8 @@ type Server struct {
 	policies   *lru.Cache[record.BucketID, policy]
 	spareBytes *rate.Limiter
 	calls      *rate.Limiter // see hotCalls
+	depot      *parcel.Depot
+	heat       *lru.Cache[uint16, *rate.Limiter]
 }
 
 // New opens the store and registers the handlers.
@@ -70,12 +74,14 @@ func New(config Config) (*Server, error) {
 	s.queues = newQueues()
 	s.policies, _ = lru.New[record.BucketID, policy](cachedPolicies) // fails only for a size below one
 	s.rechecks, _ = lru.New[record.BucketID, *wake.Rounds](cachedPolicies)
+	s.heat, _ = lru.New[uint16, *rate.Limiter](countedPartitions)
 	s.spareBytes = rate.NewLimiter(spareBytesPerSecond, spareBytesPerSecond)
 	s.calls = rate.NewLimiter(hotCalls, hotCalls)
 	s.verifier = chains.New(h, s.copier)
 	s.seats = serveSeats(h, s.copier, s.verifier)
 	s.copier.Serve(s.verifier, s)
 	s.verifier.Serve()
+	s.depot = parcel.NewDepot(s.Endpoint, s.awakeSeats)
 	s.handleGateways()
 	s.handleUsage()
 	found.Serve(s.Endpoint, s.Roster, s.Store)
@@ -88,6 +94,14 @@ func New(config Config) (*Server, error) {
 		Name: "keyroute_index_former_records", Help: "Records on this host of partitions in which it has no seat.",
 	}, func() float64 { return s.records(true) })
 	return s, nil
+}
+
+// awakeSeats lists those of a partition that are not said to sleep.
+func (s *Server) awakeSeats(p uint16) []identity.Key {
+	if p >= record.Partitions || s.Removed() { // nobody takes a removed laptop's calls
+		return nil
+	}
+	return slices.DeleteFunc(s.Store.Status(p).Config.Keys(), func(key identity.Key) bool { return s.BeliefOf(key).Hinted })
 }
 
 func (s *Server) records(onlyFormer bool) (count float64) {

@@ -32,6 +32,7 @@ func (c *Cooperative) Turn(hosts ...*Host) *Gang {
 		e := c.Net.Add(h.Key, nil)
 		g.Endpoints = append(g.Endpoints, e)
 		lie(g, e, wire.Get, func(wire.GetRequest) (none wire.GetReply) { return none })
+		lie(g, e, wire.GetMany, func(q wire.GetManyRequest) []wire.GetReply { return make([]wire.GetReply, len(q.Names)) })
 		lie(g, e, wire.Put, func(wire.PutRequest) (none wire.PutReply) { return none })
 		wire.Reserve.Handle(e, func(_ context.Context, from identity.Key, q wire.Request[wire.ReserveRequest]) (wire.Reply[wire.ReserveReply], error) {
 			reply := wire.Reply[wire.ReserveReply]{Head: g.head()}

@@ -10,6 +10,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/parcel"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/snapshot"
 	"keyroute.example/keyroute/internal/index/store"
@@ -46,7 +47,7 @@ type Server struct {
 }
 
 // New registers the handlers of the calls that one seat answers alone.
-func New(h *local.Host, allows Access, standsBy func(p uint16) bool) *Server {
+func New(h *local.Host, depot *parcel.Depot, allows Access, standsBy func(p uint16) bool) *Server {
 	k := &Server{
 		host: h, allows: allows, packs: newPacks(filepath.Join(h.Dir, "listings")), heads: newQueue(), missing: newQueue(),
 		standsBy: standsBy, standing: newQueue(),
@@ -55,7 +56,7 @@ func New(h *local.Host, allows Access, standsBy func(p uint16) bool) *Server {
 	}
 	wire.Entries.Handle(h.Endpoint, k.entries)
 	wire.Pages.Handle(h.Endpoint, k.pages)
-	wire.Publish.Handle(h.Endpoint, k.publish)
+	wire.Publish.Handle(depot, k.publish)
 	wire.Snapshots.Handle(h.Endpoint, k.ranked)
 	wire.Snapshot.Handle(h.Endpoint, k.marked)
 	wire.Pack.Handle(h.Endpoint, func(_ context.Context, _ identity.Key, q wire.PackRequest) ([]byte, error) {
@@ -69,6 +70,9 @@ func (k *Server) Since(tx *store.Tx, id record.BucketID, q wire.SinceRequest) wi
 	reply := k.account(tx, id, q)
 	if reply.Same = !reply.More && reply.Rank == q.Have && snapshot.HashChanges(reply.Changes) == q.HaveChanges; reply.Same {
 		reply.Changes = nil
+	}
+	if len(reply.Changes) > 0 && len(q.Known) > 0 {
+		reply.Patch, reply.Changes = snapshot.NewPatch(q.Known, reply.Changes), nil
 	}
 	return reply
 }

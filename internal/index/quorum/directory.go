@@ -65,6 +65,7 @@ type Directory struct {
 	partitions        map[uint16]*epoch
 	beliefs           map[uint16]*belief
 	busy              map[identity.Key]time.Time // until when
+	timetables        map[uint16]*timetable
 	rtt               time.Duration
 	searches, reports *rate.Limiter
 }
@@ -93,7 +94,8 @@ func NewDirectory(endpoint rpc.Endpoint, source roster.Source, hints presence.Vi
 		searches:   rate.NewLimiter(searchesPerSecond, searchBurst),
 		reports:    rate.NewLimiter(reportsPerSecond, reportBurst),
 		partitions: map[uint16]*epoch{}, beliefs: map[uint16]*belief{}, busy: map[identity.Key]time.Time{},
-		repeats: &budget.Retry{Share: repeatShare, PerSecond: repeatsPerSecond, Burst: repeatBurst},
+		timetables: map[uint16]*timetable{},
+		repeats:    &budget.Retry{Share: repeatShare, PerSecond: repeatsPerSecond, Burst: repeatBurst},
 	}
 	return d
 }

@@ -24,8 +24,8 @@ var tunnels = []rpc.Method{
 	{ID: 177, Name: "successor.members.read", Access: rpc.Members, ReadOnly: true, MaxRequest: maxRead},
 }
 
-// maxRead is more than any request of the index that only reads.
-const maxRead = 1 << 20
+// maxRead is more than any request of the index that may be replayed, such as the put of the largest record.
+const maxRead = 3 << 20
 
 // knows asks whether a host has heard that the caller's member has left for a successor.
 var knows = rpc.Typed[roster.Hash, bool]{Method: rpc.Method{

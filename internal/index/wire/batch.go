@@ -1,6 +1,6 @@
 package wire
 
-// A batch is the two rounds of many plain writes to one bucket. Each seat signs all its promises at once, and each record is
+// A batch is the two rounds of many writes to one bucket. Each seat signs all its promises at once, and each record is
 // still checked, ordered and answered by itself.
 
 import (
@@ -34,14 +34,27 @@ type ReserveBatchRequest struct {
 	Bucket       record.Bucket      `cbor:"1,keyasint,omitzero"`
 	Names        []record.NameStamp `cbor:"2,keyasint,omitzero"`
 	Countersigns bool               `cbor:"3,keyasint,omitzero"`
+	Bars         bool               `cbor:"4,keyasint,omitzero"`
 }
 
-// StampClaim is what a seat has promised for one name. The time in Seen is zero, as one time stands for the whole batch.
+// StampClaim is what a seat has promised for one name. Its times are zero, as one reading stands for the whole batch.
 type StampClaim struct {
 	_     struct{} `cbor:",toarray"`
 	Name  record.Name
 	Stamp record.Stamp
 	Seen  Seen
+}
+
+// Clocks are the times in a Seen.
+type Clocks struct {
+	_                 struct{} `cbor:",toarray"`
+	Time, Least, Most int64
+}
+
+// At returns what was seen, with these times.
+func (s Seen) At(c Clocks) Seen {
+	s.Time, s.Least, s.Most = c.Time, c.Least, c.Most
+	return s
 }
 
 // Promises is what a seat signs for a batch. It stands for a Promise of each claim.
@@ -50,7 +63,7 @@ type Promises struct {
 	Device    identity.Key    `cbor:"2,keyasint"`
 	Bucket    record.BucketID `cbor:"3,keyasint"`
 	Successor roster.Hash     `cbor:"4,keyasint,omitzero"`
-	Time      int64           `cbor:"5,keyasint"`
+	Time      Clocks          `cbor:"5,keyasint"`
 	Claims    []StampClaim    `cbor:"6,keyasint"`
 }
 
@@ -66,17 +79,19 @@ func (p Promises) SignedBy(seat identity.Key, signature identity.Signature) bool
 
 // ReserveBatchReply has a claim and an entry for each name. Its other fields are as in a ReserveReply.
 type ReserveBatchReply struct {
-	Time      int64                `cbor:"1,keyasint,omitzero"`
+	Time      Clocks               `cbor:"1,keyasint,omitzero"`
 	Claims    []StampClaim         `cbor:"2,keyasint,omitzero"`
 	Signature identity.Signature   `cbor:"3,keyasint,omitzero"` // of the Promises
 	Entries   []record.Entry       `cbor:"4,keyasint,omitzero"`
 	Eras      map[identity.Key]int `cbor:"5,keyasint,omitempty"`
+	// Held has each name's record if there are bars, but no body of over MaxBatched bytes.
+	Held []GetReply `cbor:"6,keyasint,omitempty"`
 }
 
 // BatchPledge is one seat's part of a batch's ticket. Seats mostly promise the same, so only the differences are sent.
 type BatchPledge struct {
 	_         struct{} `cbor:",toarray"`
-	Time      int64
+	Time      Clocks
 	Differs   map[uint8]StampClaim // by their place in the batch
 	Signature identity.Signature
 }

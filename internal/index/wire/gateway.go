@@ -11,6 +11,10 @@ import (
 // The calls that a quorum answers.
 var (
 	Get = quorum[GetRequest, GetReply](rpc.Method{ID: 32, Name: "index.get", Access: rpc.Members, ReadOnly: true, MaxReply: record.MaxSize})
+	// GetMany is Get for up to MaxBatch names. Even the lead sends only small records.
+	GetMany = quorum[GetManyRequest, []GetReply](rpc.Method{
+		ID: 219, Name: "index.get_many", Access: rpc.Members, ReadOnly: true, MaxReply: 2 * MaxBatch * SmallRecord,
+	})
 	// Unused returns those of the uploads that the seat has no use for.
 	Unused = quorum[[]Upload, [][16]byte](rpc.Method{ID: 35, Name: "index.unused", ReadOnly: true, MaxReply: uploadsReply})
 )
@@ -87,11 +91,12 @@ type Request[T any] struct {
 type Head struct {
 	Status Status       `cbor:"1,keyasint,omitzero"`
 	Epoch  uint64       `cbor:"2,keyasint,omitzero"`
-	Chain  seat.Chain   `cbor:"3,keyasint,omitzero"` // if Epoch is later than the request's
-	Policy record.Stamp `cbor:"4,keyasint,omitzero"` // of the bucket
-	Floor  uint64       `cbor:"5,keyasint,omitzero"` // of that policy, or of its closing
-	Busy   bool         `cbor:"6,keyasint,omitzero"` // its answers fill its part of the uplink, so it should be asked last
-	Frozen bool         `cbor:"7,keyasint,omitzero"` // the next epoch is under way
+	Chain  seat.Chain   `cbor:"3,keyasint,omitzero"`  // if Epoch is later than the request's
+	Policy record.Stamp `cbor:"4,keyasint,omitzero"`  // of the bucket
+	Floor  uint64       `cbor:"5,keyasint,omitzero"`  // of that policy, or of its closing
+	Busy   bool         `cbor:"6,keyasint,omitzero"`  // its answers fill its part of the uplink, so it should be asked last
+	Frozen bool         `cbor:"7,keyasint,omitzero"`  // the next epoch is under way
+	Hot    bool         `cbor:"17,keyasint,omitzero"` // a crowd uses the partition, so gateways should spare its seats
 	// Waited says that the request was queued behind another, so its time is no round trip.
 	Waited bool `cbor:"16,keyasint,omitzero"`
 	// Ungranted is set if that policy denies the request. Without it, the roster may be why the request is denied.
@@ -115,6 +120,12 @@ type GetRequest struct {
 	Bucket record.Bucket `cbor:"1,keyasint,omitzero"`
 	Name   record.Name   `cbor:"2,keyasint,omitzero"`
 	Have   record.Stamp  `cbor:"3,keyasint,omitzero"` // whose body need not be sent
+}
+
+// GetManyRequest has each name with the stamp whose body need not be sent.
+type GetManyRequest struct {
+	Bucket record.Bucket      `cbor:"1,keyasint,omitzero"`
+	Names  []record.NameStamp `cbor:"2,keyasint,omitzero"`
 }
 
 // GetReply is a seat's stamp of a name.

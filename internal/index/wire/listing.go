@@ -36,6 +36,8 @@ type SinceRequest struct {
 	// The caller has this snapshot, and the changes since with this hash.
 	Have        snapshot.Rank `cbor:"2,keyasint,omitzero"`
 	HaveChanges snapshot.Hash `cbor:"5,keyasint,omitzero"`
+	// Known, if set, has the tags of those changes, and asks for a Patch.
+	Known []snapshot.Tag `cbor:"6,keyasint,omitempty"`
 	// Partial asks for the first changes if there are too many to send them all.
 	Partial bool `cbor:"4,keyasint,omitzero"`
 }
@@ -48,6 +50,7 @@ type SinceReply struct {
 	Changes []snapshot.Change `cbor:"4,keyasint,omitempty"` // in the order of their names
 	More    bool              `cbor:"5,keyasint,omitzero"`  // there are more than snapshot.MaxChanges
 	Same    bool              `cbor:"6,keyasint,omitzero"`  // the caller has the snapshot and the changes
+	Patch   *snapshot.Patch   `cbor:"7,keyasint,omitempty"` // in place of Changes
 }
 
 // TurnRequest takes, renews or ends a turn. A bucket has one for writing its snapshot, and one for reading
