@@ -30,6 +30,7 @@ const (
 	// restBetween bounds the copying that requests can cause.
 	restBetween = 100 * time.Millisecond
 	packsAtOnce = 3
+	fewFellows  = 4
 	// slowFellow is how long the other seats get once one has answered, so that a sleeper holds nothing up.
 	slowFellow = 400 * time.Millisecond
 )
@@ -106,11 +107,15 @@ func (k *Server) marked(_ context.Context, _ identity.Key, id record.BucketID) (
 	return m, err
 }
 
-// copyHeads takes from each other seat the snapshots that outrank this host's, and reports whether it could.
+// copyHeads takes from other seats the snapshots that outrank this host's, and reports whether it could.
 func (k *Server) copyHeads(ctx context.Context, p uint16) bool {
 	ctx, cancel := context.WithTimeout(ctx, local.StepTimeout)
 	defer cancel()
-	fellows := k.fellows(p)
+	fellows, ours := k.fellows(p), k.ranks(ctx, p)
+	// Every seat does this in every epoch. One that has snapshots seldom lacks any, and a listing would tell it.
+	if len(ours) > 0 {
+		fellows = fellows[:min(len(fellows), fewFellows)]
+	}
 	type answer struct {
 		from   identity.Key
 		offers []wire.Ranked
@@ -132,7 +137,6 @@ func (k *Server) copyHeads(ctx context.Context, p uint16) bool {
 			heard = true
 			time.AfterFunc(slowFellow, enough)
 		}
-		ours := k.ranks(ctx, p)
 		for _, offer := range a.offers {
 			if offer.Bucket.Partition() != p || offer.Rank.Compare(ours[offer.Bucket]) <= 0 {
 				continue
@@ -143,13 +147,14 @@ func (k *Server) copyHeads(ctx context.Context, p uint16) bool {
 			marked, err := local.Call(ctx, k.host, wire.Snapshot, rpc.Call{To: a.from, Class: pace.Index}, offer.Bucket.ID())
 			if err == nil {
 				_, err = k.take(offer.Bucket, marked)
+				ours = k.ranks(ctx, p)
 			}
 			if err != nil {
 				k.host.Log.Debug("could not copy a snapshot", "from", a.from.Short(), "error", err)
 			}
 		}
 	}
-	ours := k.ranks(ctx, p)
+	ours = k.ranks(ctx, p)
 	maps.DeleteFunc(highest, func(bucket record.Bucket, rank snapshot.Rank) bool { return rank.Compare(ours[bucket]) <= 0 })
 	if len(ours) > 0 {
 		k.missing.add(p)
