@@ -90,6 +90,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [bbolt, with readers held back until the fsync](index-store.md)
 - [A commit costs what it changes, and the file shrinks](index-free-pages.md)
 - [Why a hot bucket stopped](index-spinning-disks.md)
+- [A hot bucket at its full rate](index-hot-bucket.md)
 - [Parking at night, against late risers declining seats](index-nights.md)
 - [Seat changes that fed an overload](index-overload.md)
 - [Mornings that never ended, and a window for a host's own work](index-mornings.md)

@@ -92,15 +92,24 @@ func TestReadersSpareASeatWhoseAnswersQueue(t *testing.T) {
 	long(t)
 	play(t, indextest.Options{Homes: 5, Delay: 20 * time.Millisecond}, func(s scene) {
 		const reads = 1000
-		calls := func(gap time.Duration) int {
-			before := s.gw.Endpoint.Calls(wire.Get.Method)
+		var readers []*indextest.Gateway // so many that none shares its rounds
+		for range 25 {
+			readers = append(readers, s.Gateway("owner"))
+		}
+		calls := func(gap time.Duration) (calls int) {
+			for _, gw := range readers {
+				calls -= readCalls(gw)
+			}
 			var group sync.WaitGroup
-			for range reads {
-				group.Go(func() { s.expect(s.gw, "k", "") })
+			for i := range reads {
+				group.Go(func() { s.expect(readers[i%len(readers)], "k", "") })
 				time.Sleep(gap)
 			}
 			group.Wait()
-			return s.gw.Endpoint.Calls(wire.Get.Method) - before
+			for _, gw := range readers {
+				calls += readCalls(gw)
+			}
+			return calls
 		}
 		s.Hosts[0].Endpoint.SetBacklog(time.Second)
 		if n := calls(20 * time.Millisecond); n < 5*reads {

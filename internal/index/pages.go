@@ -42,7 +42,8 @@ const (
 // Entries implements Listings.
 func (c *Client) Entries(ctx context.Context, d *Delta, changes []Change) (entries []Entry, err error) {
 	id, bySeat := d.Bucket.ID(), map[int][]Name{}
-	var asked []Name
+	var settled []Name
+	unsettled := map[Name]bool{}
 	for _, change := range changes {
 		if item, ok := c.records.Peek(record.Key{Bucket: id, Name: change.Was.Name}); ok && item.Stamp == change.Now {
 			if signed, err := record.Decode(item.Body); err == nil {
@@ -51,7 +52,12 @@ func (c *Client) Entries(ctx context.Context, d *Delta, changes []Change) (entri
 			}
 		}
 		i := max(0, slices.IndexFunc(d.seats, func(key identity.Key) bool { return slices.Contains(change.holders, key) }))
-		bySeat[i], asked = append(bySeat[i], change.Was.Name), append(asked, change.Was.Name)
+		bySeat[i] = append(bySeat[i], change.Was.Name)
+		if change.Settled {
+			settled = append(settled, change.Was.Name)
+		} else {
+			unsettled[change.Was.Name] = true
+		}
 	}
 	var (
 		mu       sync.Mutex
@@ -60,7 +66,7 @@ func (c *Client) Entries(ctx context.Context, d *Delta, changes []Change) (entri
 	)
 	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() (err error) {
-		agreed, err = c.attest(ctx, d, asked)
+		agreed, err = c.attest(ctx, d, settled)
 		return err
 	})
 	for i, all := range bySeat {
@@ -78,7 +84,8 @@ func (c *Client) Entries(ctx context.Context, d *Delta, changes []Change) (entri
 		}
 	}
 	err = group.Wait()
-	return append(entries, slices.DeleteFunc(received, func(entry Entry) bool { return !agreed.has(entry) })...), err
+	unfounded := func(entry Entry) bool { return !unsettled[entry.Name] && !agreed.has(entry) }
+	return append(entries, slices.DeleteFunc(received, unfounded)...), err
 }
 
 // Pages implements Listings.
@@ -109,7 +116,7 @@ func askInTurn[Q, A any](ctx context.Context, c *Client, method rpc.Typed[Q, A],
 		err   error
 	}
 	outcomes, began := make(chan outcome, len(seats)), time.Now()
-	patience := nextSeatAfter
+	patience := max(nextSeatAfter, 2*c.directory.RoundTrip()) // or each call to slow seats would be made several times
 	if class == pace.Copy {
 		patience = unhurriedAfter
 	}
@@ -170,6 +177,7 @@ func (c *Client) Publish(ctx context.Context, d *Delta, packs [][]byte, head *sn
 	needed, first := d.majority, len(d.seats)
 	var sender rpc.Endpoint = &parcel.Sender{
 		Endpoint: c.endpoint, Partition: d.Bucket.Partition(), Seats: len(d.seats), Courier: d.seats[rand.N(d.majority)],
+		Request: request,
 	}
 	if head == nil && size >= snapshot.FullPack {
 		needed, first, sender = min(needed, packHomes), min(first, packHomes), c.endpoint

@@ -370,3 +370,22 @@ func TestALyingProposerCannotLeaveTheLoserOut(t *testing.T) {
 		s.remembers("a", "encrypted*", "1")
 	})
 }
+
+// A slow reader has found a failed write on one seat, which then leaves. The others have taken a later write meanwhile.
+func TestAWriteThatWasReadStaysInTheHistory(t *testing.T) {
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		s.put("k", "old")
+		seats := s.Seats()
+		reader := s.seeing("owner", seats[:2]...)
+		s.expect(reader, "k", "old")
+		s.abandon(seats[0], "k", "read")
+		later, generation := s.next(s.gw, "k", "later")
+		s.drop(func(from identity.Key, call rpc.Call) bool {
+			return call.Method == wire.Survey.Method || from == s.gw.Key && call.To == seats[0].Key
+		})
+		time.AfterFunc(delay, func() { _, _ = s.gw.Put(s.t.Context(), s.Bucket, later, generation) })
+		s.expect(reader, "k", "read")
+		seats[0].Kill()
+		s.remembers("k", "later*", "read", "old")
+	})
+}

@@ -9,7 +9,11 @@ import (
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // readAtOnce has a gateway read many keys, each of which should have the given value.
@@ -102,7 +106,7 @@ func TestAStrangerIsDeniedSharedReads(t *testing.T) {
 // Each gateway reads too seldom to share rounds of its own accord.
 func TestACrowdSparesTheSeatsOfAHotBucket(t *testing.T) {
 	long(t)
-	const gateways, reads = 40, 150
+	const gateways, reads = 25, 200
 	play(t, indextest.Options{Homes: 3}, func(s scene) {
 		var crowd []*indextest.Gateway
 		for range gateways {
@@ -123,5 +127,23 @@ func TestACrowdSparesTheSeatsOfAHotBucket(t *testing.T) {
 		if alone := 3 * gateways * reads; calls > alone*3/4 {
 			s.t.Errorf("the crowd made %d calls, where reads alone take %d", calls, alone)
 		}
+	})
+}
+
+// The seats are frozen, and take a write that only one of them had. The change goes no further.
+func TestSeatsThatHaveMergedAnswerOnlyForOtherNames(t *testing.T) {
+	play(t, indextest.Options{Homes: 3}, func(s scene) {
+		s.put("other", "1")
+		straggler := s.unwritten("k", "straggler")
+		s.drop(func(_ identity.Key, call rpc.Call) bool { return call.Method == wire.Probe.Method })
+		for _, h := range s.Seats() {
+			s.edit(h, func(tx *store.Tx) {
+				frozen, _ := tx.State().Freeze(seat.Ballot{Round: 1, Boot: 1})
+				tx.SetState(frozen)
+				tx.Merge(straggler)
+			})
+		}
+		s.within(roundTrip, "a read", func() { s.expect(s.gw, "other", "1") })
+		s.refuses(s.gw, "k")
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"net/http/httptest"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -107,11 +108,18 @@ func TestABatchDeleteGets403OnlyIfItHadNoEffect(t *testing.T) {
 			owner.expect(200, "PUT", fmt.Sprint("/box/", i), "")
 			batch += fmt.Sprint("<Object><Key>", i, "</Key></Object>")
 		}
-		guest.beforeReserve = func() { time.Sleep(time.Second) }
+		const inTime = 384
+		var reserved atomic.Int32
+		guest.beforeReserve = func() {
+			if reserved.Add(1) > inTime {
+				time.Sleep(time.Second)
+			}
+			time.Sleep(time.Second)
+		}
 		time.AfterFunc(1500*time.Millisecond, func() { _ = owner.gateway.Unshare(t.Context(), "box", guest.gateway.Member.Key()) })
 		guest.expect(503, "POST", "/"+shared+"?delete", batch+"</Delete>")
 		guest.expect(403, "POST", "/"+shared+"?delete", batch+"</Delete>")
-		equal(t, "keys left", field(owner.expect(200, "GET", "/box?list-type=2", ""), "KeyCount"), fmt.Sprint(maxBatch-object.BatchWidth))
+		equal(t, "keys left", field(owner.expect(200, "GET", "/box?list-type=2", ""), "KeyCount"), fmt.Sprint(maxBatch-inTime))
 		time.Sleep(time.Minute)
 	})
 }

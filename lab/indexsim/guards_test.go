@@ -542,6 +542,16 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestEachWriteOfABatchHasItsOwnOrderAndAnswer",
 	},
 	{
+		"a seat does not answer for a name that it has merged", "host/policy.go",
+		" && tx.AsFrozen(id, r.only)", "",
+		"TestSeatsThatHaveMergedAnswerOnlyForOtherNames",
+	},
+	{
+		"a write that is read is kept", "host/put.go",
+		" && !missed {", " && (missed || !missed) {",
+		"TestAWriteThatWasReadStaysInTheHistory",
+	},
+	{
 		"a write-back is taken from a seat", "host/put.go",
 		"!bytes.Equal(held.Body, w.item.Body)", "!bytes.Equal(held.Key.Name[:], w.item.Key.Name[:])",
 		"TestWriteBackNeedsASeatThatHoldsTheRecord",

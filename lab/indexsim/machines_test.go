@@ -119,8 +119,10 @@ func (ms *machines) pace(ctx context.Context, m *machine, class pace.Class, size
 	ms.locked(func() { m.paced[class] += size })
 	sent, wait := 0, time.Duration(0)
 	for sent < size && ctx.Err() == nil {
-		train, taken := min(size-sent, trainSize), false
-		if wait, taken = ms.offer(m, train, class, pacedQueue); taken {
+		var taken bool
+		train := min(size-sent, trainSize)
+		wait, taken = ms.offer(m, train, class, pacedQueue)
+		if taken {
 			sent += train
 			ms.locked(func() { m.paced[class] -= train })
 			progress(sent)

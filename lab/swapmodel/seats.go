@@ -123,7 +123,10 @@ func (w *world) takeWriteBack(s *seat, r record) status {
 		if r.exact && w.fault != SupersededCounts {
 			return outranked
 		}
-		return agreed
+		isKept := slices.ContainsFunc(s.kept, func(k record) bool { return k.stamp == r.stamp })
+		if r.exact || isKept || w.fault == ReadIsNotKept {
+			return agreed
+		}
 	}
 	if !slices.ContainsFunc(w.seats, func(holder seat) bool { return holder.serves && holder.held.stamp == r.stamp }) {
 		return outranked

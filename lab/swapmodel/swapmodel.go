@@ -32,12 +32,13 @@ const (
 	TrailIsIgnored      Fault = "a writer does not look for itself in the trail"
 	ShortTrailIsTrusted Fault = "a writer trusts a trail that ends too soon"
 	RepeatIsItsOwnChild Fault = "a repeated record names its first copy as its parent"
+	ReadIsNotKept       Fault = "a seat with a higher record does not keep one that is written back"
 )
 
 // Faults lists all but None.
 var Faults = []Fault{
 	PutsPass, WriteBacksPass, CatchUpPasses, HeldIsNoBar, KeptIsNoBar, SentBarIsLifted, SupersededCounts, UnevenStart,
-	MinorityDecides, TrailIsIgnored, ShortTrailIsTrusted, RepeatIsItsOwnChild,
+	MinorityDecides, TrailIsIgnored, ShortTrailIsTrusted, RepeatIsItsOwnChild, ReadIsNotKept,
 }
 
 const requests, steps = 9, 1500
@@ -163,7 +164,8 @@ func (w *world) deliver(i int, lost bool) {
 	q.replies[m.seat] = reply{status, s.held}
 }
 
-// checkPast fails if the key's history, read as record.Line does, shows a write that was refused or hides one that was not.
+// checkPast fails if the key's history, read as record.Line does, shows a write that was refused or hides one that was
+// stored or read.
 func (w *world) checkPast() error {
 	merged := w.mergeQuorum()
 	records := append(merged.kept, merged.held)
@@ -181,6 +183,9 @@ func (w *world) checkPast() error {
 	}
 	for _, q := range w.requests {
 		stored := q.Verb == history.Put && q.Answer == history.Done
+		if q.Verb == history.Get && q.Answer == history.Done && !shown[int(q.Value)] { //nolint:gosec // from 0 to 9
+			return fmt.Errorf("write %d was read, and the history is %+v", q.Value, records)
+		}
 		if stored && !shown[q.id] || q.Answer == history.Unmet && shown[q.id] {
 			return fmt.Errorf("write %d is %s, and the history is %+v", q.id, q.Answer, records)
 		}

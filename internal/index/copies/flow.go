@@ -32,6 +32,15 @@ func (s *Copier) Writing(p uint16) (done func()) {
 	return func() { note(-1) }
 }
 
+// Streams reports whether writes have been coming for a while without a pause.
+func (s *Copier) Streams(p uint16) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.lane(p).flow.streams()
+}
+
+func (f *flow) streams() bool { return f.lasts() && f.last.Sub(f.began) > flowGap }
+
 func (f *flow) add(writes int) {
 	if !f.lasts() {
 		f.began = time.Now()
@@ -43,6 +52,6 @@ func (f *flow) lasts() bool { return f.writes > 0 || time.Since(f.last) <= flowG
 
 // explains reports whether a seat that is so many writes behind another should leave it at that for now.
 func (f *flow) explains(behind uint64) bool {
-	return behind <= FewWrites && f.lasts() && f.last.Sub(f.began) > flowGap &&
+	return behind <= FewWrites && f.streams() &&
 		time.Since(f.began)%(flowPatience+local.CheckOverdue) < flowPatience
 }

@@ -32,7 +32,7 @@ func (s *Server) handleListings() *listings.Server {
 		return holder, err
 	})
 	serve(s, wire.Fingerprints, func(r *request, ctx context.Context, q wire.EntriesRequest) (prints []snapshot.Hash, err error) {
-		err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) { prints = listings.Fingerprints(tx, id, q.Names) })
+		err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) { prints = lister.Fingerprints(tx, id, q.Names) })
 		return prints, err
 	})
 	return lister

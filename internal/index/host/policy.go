@@ -84,7 +84,7 @@ func (r *request) view(ctx context.Context, bucket record.Bucket, write bool, do
 		return refusal(wire.Rejected)
 	}
 	attempt := func(tx *store.Tx) error {
-		if err := r.enter(tx, tx.State().Readable(r.Self)); err != nil {
+		if err := r.enter(tx, r.mayRead(tx, id)); err != nil {
 			return err
 		}
 		if err := r.admit(tx, bucket, id, write); err != nil {
@@ -101,6 +101,16 @@ func (r *request) view(ctx context.Context, bucket record.Bucket, write bool, do
 		return err
 	}
 	return r.Store.View(r.partition, attempt)
+}
+
+// mayRead reports whether this seat may answer. For a name that no merge has touched, it gives the very answer that it
+// would have given had it only been frozen.
+func (r *request) mayRead(tx *store.Tx, id record.BucketID) bool {
+	state := tx.State()
+	if state.Merged && r.only != nil && tx.AsFrozen(id, r.only) {
+		state.Merged = false
+	}
+	return state.Readable(r.Self)
 }
 
 // recheck is refreshPolicy for a caller that is about to be refused. Those that wait together share one.

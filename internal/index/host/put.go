@@ -41,11 +41,13 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutRep
 		usage  int64
 		kept   int64 // the bytes of the writer's kept records
 		twin   bool  // the stamp is held, with another body
+		missed bool  // it is written back, and belongs in the history, which lacks it
 	)
 	err = r.view(ctx, q.Bucket, w.needsGrant(), func(tx *store.Tx, _ record.BucketID) error {
 		own := tx.Get(w.item.Key)
 		config, held, usage = tx.State().Config, own.Stamp, tx.Usage(account)
 		kept = tx.Usage(store.History(claimed.Writer))
+		missed = q.Holder != nil && claimed.Record.Lasts() && !r.mustBeStored(tx, w) && !isKept(tx, w.item)
 		twin = q.Holder != nil && held == entry.Stamp && differs(own, record.PrintOf(q.Body)) && r.copier.Doubts(tx, w.item)
 		return nil
 	})
@@ -55,7 +57,8 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutRep
 	if err != nil || held == entry.Stamp {
 		return reply, err
 	}
-	if q.Holder != nil && held.Compare(entry.Stamp) > 0 {
+	// A record that is read must stay in the history, so a seat that has missed it takes it even now.
+	if q.Holder != nil && held.Compare(entry.Stamp) > 0 && !missed {
 		return r.superseded(config, w)
 	}
 	if w.signed, err = record.Verify(w.item); err != nil {
@@ -96,6 +99,10 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutRep
 		return true, nil
 	})
 	return reply, err
+}
+
+func isKept(tx *store.Tx, item record.Item) bool {
+	return !tx.Get(record.Keep(item, record.Since{}).Key).Stamp.IsZero()
 }
 
 // superseded answers the write-back of a record that lies below the one which this seat holds. A plain record can count as

@@ -32,9 +32,9 @@ const (
 	// A seat is busy if it gets over hotCalls calls a second, as only a much-read bucket's do, and its answers queue for
 	// over busyQueue. Short answers leave regardless of the queue, so they would starve the calls that change seats.
 	hotCalls, busyQueue = 150, 75 * time.Millisecond
-	// A partition is hot from crowdCalls calls a second, which take about a quarter of a processor. The calls of so many
+	// A partition is hot from crowdCalls calls a second, which take up to half of a slow processor. The calls of so many
 	// partitions are counted.
-	crowdCalls, countedPartitions = 1000, 64
+	crowdCalls, countedPartitions = 500, 64
 )
 
 // refusal is an error that is a reply's status.
@@ -52,6 +52,7 @@ type request struct {
 	epoch       uint64
 	lead, brief bool
 	terse       bool
+	only        []record.Name // set if it reads nothing but these, and the policy
 	head        wire.Head
 	part        *batchPart // nil unless it is one write of a batch
 }
@@ -138,6 +139,7 @@ func (r *request) enter(tx *store.Tx, ready bool) error {
 }
 
 func (r *request) get(ctx context.Context, q wire.GetRequest) (reply wire.GetReply, err error) {
+	r.only = []record.Name{q.Name}
 	err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) {
 		reply = r.show(tx.Get(record.Key{Bucket: id, Name: q.Name}), q.Have, record.MaxSize)
 	})
@@ -147,6 +149,9 @@ func (r *request) get(ctx context.Context, q wire.GetRequest) (reply wire.GetRep
 func (r *request) getMany(ctx context.Context, q wire.GetManyRequest) (replies []wire.GetReply, err error) {
 	if len(q.Names) > wire.MaxBatch {
 		return nil, refusal(wire.Rejected)
+	}
+	for _, asked := range q.Names {
+		r.only = append(r.only, asked.Name)
 	}
 	err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) {
 		for _, asked := range q.Names {

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"path/filepath"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 
 	"keyroute.example/keyroute/internal/index/local"
@@ -41,6 +42,7 @@ type Server struct {
 	standsBy func(p uint16) bool
 	packs    *packs
 	turns    turns
+	recent   *lru.Cache[record.BucketID, *recent]
 	// Each is a queue of partitions, so that a long copy of packs holds up no head.
 	heads, missing, standing *queue
 	published, served        prometheus.Counter
@@ -54,6 +56,7 @@ func New(h *local.Host, depot *parcel.Depot, allows Access, standsBy func(p uint
 		published: h.Counter("snapshots_total", "Snapshots of buckets that this host has taken from gateways."),
 		served:    h.Counter("listing_bytes_total", "Bytes of pages and entries that this host has sent to gateways."),
 	}
+	k.recent, _ = lru.New[record.BucketID, *recent](recentBuckets) // fails only for a size below one
 	wire.Entries.Handle(h.Endpoint, k.entries)
 	wire.Pages.Handle(h.Endpoint, k.pages)
 	wire.Publish.Handle(depot, k.publish)
@@ -67,25 +70,34 @@ func New(h *local.Host, depot *parcel.Depot, allows Access, standsBy func(p uint
 
 // Since describes a bucket by its snapshot and the changes since. The caller has checked that tx is a seat's.
 func (k *Server) Since(tx *store.Tx, id record.BucketID, q wire.SinceRequest) wire.SinceReply {
-	reply := k.account(tx, id, q)
-	if reply.Same = !reply.More && reply.Rank == q.Have && snapshot.HashChanges(reply.Changes) == q.HaveChanges; reply.Same {
+	r := k.recall(id)
+	k.refresh(tx, id, r)
+	reply, hash := r.account, r.hash
+	r.mu.Unlock()
+	if reply.More && q.Partial {
+		reply = k.account(tx, id, true)
+		hash = snapshot.HashChanges(reply.Changes)
+	}
+	if reply.Rank == q.Have {
+		reply.Signed = nil
+	}
+	if reply.Rank.Compare(q.Have) < 0 {
+		k.heads.add(id.Partition())
+	}
+	reply.Same = !reply.More && reply.Rank == q.Have && hash == q.HaveChanges
+	if reply.Same {
 		reply.Changes = nil
 	}
 	if len(reply.Changes) > 0 && len(q.Known) > 0 {
-		reply.Patch, reply.Changes = snapshot.NewPatch(q.Known, reply.Changes), nil
+		reply.Patch, reply.Changes = snapshot.NewPatch(q.Known, reply.Changes, hash), nil
 	}
 	return reply
 }
 
-func (k *Server) account(tx *store.Tx, id record.BucketID, q wire.SinceRequest) wire.SinceReply {
+// account reads the changes. partial is as in a wire.SinceRequest.
+func (k *Server) account(tx *store.Tx, id record.BucketID, partial bool) wire.SinceReply {
 	s, all := tx.Snapshot(id), record.Range{Bucket: id}
-	reply := wire.SinceReply{Sum: tx.RangeSum(all), Rank: s.Rank}
-	if s.Rank != q.Have {
-		reply.Signed = s.Signed
-	}
-	if s.Rank.Compare(q.Have) < 0 {
-		k.heads.add(id.Partition())
-	}
+	reply := wire.SinceReply{Sum: tx.RangeSum(all), Rank: s.Rank, Signed: s.Signed}
 	if s.Signed == nil {
 		if reply.More = reply.Sum.Count > snapshot.MaxChanges; !reply.More {
 			for item := range tx.Items(all) {
@@ -94,11 +106,11 @@ func (k *Server) account(tx *store.Tx, id record.BucketID, q wire.SinceRequest) 
 		}
 		return reply
 	}
-	if !q.Partial && reply.Sum.Count > s.Sum.Count+snapshot.MaxChanges { // which spares a busy seat reading them
+	if !partial && reply.Sum.Count > s.Sum.Count+snapshot.MaxChanges { // which spares a busy seat reading them
 		reply.More = true
 		return reply
 	}
-	if reply.Changes, reply.More = tx.Changes(id, snapshot.MaxChanges); reply.More && !q.Partial {
+	if reply.Changes, reply.More = tx.Changes(id, snapshot.MaxChanges); reply.More && !partial {
 		reply.Changes = nil
 	}
 	if !reply.More && s.After(id, reply.Changes) != reply.Sum { // the marks are damaged
@@ -147,24 +159,23 @@ func (k *Server) entries(_ context.Context, from identity.Key, q wire.EntriesReq
 	}
 	id, size := q.Bucket.ID(), 0
 	err = k.asSeat(q.Bucket, from, false, func(tx *store.Tx) {
-		for _, name := range q.Names {
-			if signed, err := record.Decode(tx.Get(record.Key{Bucket: id, Name: name}).Body); err == nil && size < maxEntryBytes {
-				entries, size = append(entries, signed.Record.Entry), size+len(signed.Record.Entry.Summary)
-			}
-		}
+		k.eachEntry(tx, id, q.Names, func(_ int, e printed) bool {
+			entries = append(entries, e.Entry)
+			size += len(e.Summary)
+			return size < maxEntryBytes
+		})
 	})
 	k.served.Add(float64(size))
 	return entries, err
 }
 
 // Fingerprints lets a gateway check the entries that one seat has sent. The caller has checked that tx is a seat's.
-func Fingerprints(tx *store.Tx, id record.BucketID, names []record.Name) []snapshot.Hash {
+func (k *Server) Fingerprints(tx *store.Tx, id record.BucketID, names []record.Name) []snapshot.Hash {
 	prints := make([]snapshot.Hash, min(len(names), snapshot.MaxChanges))
-	for i := range prints {
-		if signed, err := record.Decode(tx.Get(record.Key{Bucket: id, Name: names[i]}).Body); err == nil {
-			prints[i] = snapshot.Fingerprint(signed.Record.Entry)
-		}
-	}
+	k.eachEntry(tx, id, names[:len(prints)], func(i int, e printed) bool {
+		prints[i] = e.print
+		return true
+	})
 	return prints
 }
 

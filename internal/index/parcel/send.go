@@ -1,12 +1,12 @@
 package parcel
 
 import (
-	"bytes"
 	"context"
 	"crypto/sha256"
 	"sync"
 	"time"
 
+	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
@@ -18,11 +18,11 @@ type Sender struct {
 	Partition uint16
 	Seats     int
 	Courier   identity.Key
+	Request   any // what the parcel holds. It must do as well as the request of any call.
 
 	mu      sync.Mutex
 	called  map[identity.Key]bool
-	label   Label
-	body    []byte          // nil if the request is not sent as a parcel
+	label   Label           // zero if the request is not sent as a parcel
 	refused context.Context // ends if the courier does not take it
 }
 
@@ -53,7 +53,7 @@ func (s *Sender) isParcel(ctx context.Context, call rpc.Call) bool {
 	}
 	again := s.called[call.To]
 	s.called[call.To] = true
-	return !again && s.body != nil && bytes.Equal(s.body, call.Body)
+	return !again && s.label != Label{}
 }
 
 func (s *Sender) isWorthwhile(size int) bool {
@@ -69,7 +69,7 @@ func (s *Sender) hand(ctx context.Context, call rpc.Call) {
 	each := time.Duration(call.Size()) * time.Second / slowLine
 	patience := leastPatience + s.Backlog(call.Class, 0) + each
 	wait := min(patience+each*time.Duration(s.Seats), shelfLife)
-	s.body = call.Body
+	call.Body = codec.Marshal(s.Request)
 	s.label = Label{Method: call.Method.ID, Hash: sha256.Sum256(call.Body)}
 	s.label.WaitMillis = uint16(wait.Milliseconds()) //nolint:gosec // shelfLife fits
 	go func() {

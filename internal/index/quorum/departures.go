@@ -7,14 +7,17 @@ const (
 	// times. A browser stays below that. Writes gain more by sharing, and so wait longer.
 	burst, readsInATrip, writesInATrip = 16, 8, 2
 	// For hotFor after a seat has said that the partition is hot, reads leave once in a round trip, with no burst.
-	hotFor = 2 * time.Second
+	hotFor = 5 * time.Second
 	// Longer round trips count as longestTrip.
 	longestTrip = 250 * time.Millisecond
+	// While none of its rounds ends, a hot partition's reads leave ever more seldom, up to longestGap.
+	longestGap = 500 * time.Millisecond
 )
 
 // timetable spaces the rounds that a gateway sends to one partition.
 type timetable struct {
 	hotUntil      time.Time
+	unanswered    time.Time // since when reads have left, and no round has ended
 	reads, writes departures
 }
 
@@ -48,8 +51,12 @@ func (d *Directory) NextRead(p uint16) time.Duration {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	t, trip := d.timetable(p), min(d.rtt, longestTrip)
-	if time.Now().Before(t.hotUntil) {
-		return t.reads.next(trip, 0)
+	if t.unanswered.IsZero() {
+		t.unanswered = time.Now()
+	}
+	// While the seats change, each round that leaves only waits, and then has to ask them all again.
+	if t.unanswered.Before(t.hotUntil) {
+		return t.reads.next(min(max(trip, time.Since(t.unanswered)/2), longestGap), 0)
 	}
 	return t.reads.next(trip/readsInATrip, burst)
 }
@@ -61,11 +68,10 @@ func (d *Directory) NextWrite(p uint16) time.Duration {
 	return d.timetable(p).writes.next(min(d.rtt, longestTrip)/writesInATrip, burst)
 }
 
-// Hot reports whether a seat has lately said that a crowd uses the partition.
-func (d *Directory) Hot(p uint16) bool {
+func (d *Directory) noteEnded(p uint16) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	return time.Now().Before(d.timetable(p).hotUntil)
+	d.timetable(p).unanswered = time.Time{}
 }
 
 func (d *Directory) noteHot(p uint16) {

@@ -79,6 +79,7 @@ type epoch struct {
 	reported, searched time.Time
 	searchFrom         int
 	summoned           map[identity.Key]time.Time // by removed seat
+	taught             map[identity.Key]time.Time // by seat that was behind
 }
 
 // NewDirectory starts from the founding epochs. hints and metrics may be nil.
@@ -162,8 +163,8 @@ func (d *Directory) measure(took time.Duration) {
 	d.rtt += (min(took, 3*d.rtt+firstRetry) - d.rtt) / 8
 }
 
-// roundTrip is how long a seat usually takes to answer.
-func (d *Directory) roundTrip() time.Duration {
+// RoundTrip is how long a seat usually takes to answer.
+func (d *Directory) RoundTrip() time.Duration {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	return d.rtt
@@ -214,6 +215,20 @@ func (d *Directory) search(ctx context.Context, e *epoch, asleep bool) {
 	for i := range min(len(keys), searchWidth) {
 		go d.exchange(ctx, keys[(from+i)%len(keys)], wire.News{Partition: e.Partition, Epoch: e.Epoch})
 	}
+}
+
+// mayTeach reports whether a seat that is behind should be sent the epoch. Many rounds may find that at once.
+func (d *Directory) mayTeach(e *epoch, seat identity.Key) bool {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	if time.Since(e.taught[seat]) < searchGap {
+		return false
+	}
+	if e.taught == nil {
+		e.taught = map[identity.Key]time.Time{}
+	}
+	e.taught[seat] = time.Now()
+	return true
 }
 
 func (d *Directory) exchange(ctx context.Context, to identity.Key, news wire.News) {

@@ -18,6 +18,9 @@ import (
 // lateVotes is how long a change that has a quorum of promises or votes waits for the other seats'.
 const lateVotes = 60 * time.Millisecond
 
+// lateInAStream replaces it for promises while writes stream in, as each late seat then has some that the others lack.
+const lateInAStream = 500 * time.Millisecond
+
 // ErrAwake ends a change that a wrong hint has called for.
 var ErrAwake = errors.New("the seat that was said to be asleep answers")
 
@@ -125,14 +128,18 @@ func (pr *attempt) freeze(ctx context.Context, change *seat.Change, seats []iden
 	defer stop()
 	awaited := slices.DeleteFunc(slices.Clone(seats), func(key identity.Key) bool { _, ok := pr.reports[key]; return !ok })
 	brisk := pr.unused || pr.stalled || pr.Config.Parked()
+	patience := lateVotes
+	if pr.copier.Streams(pr.Config.Partition) {
+		patience = lateInAStream
+	}
 	terms := &wire.Order{Ballot: change.Ballot()}
 	err := pr.step(waiting, wire.Freeze, seats, terms, func(from identity.Key, a wire.Answer) bool {
 		awaited = slices.DeleteFunc(awaited, func(key identity.Key) bool { return key == from })
 		if change.Promise(from, a.Report); change.Frozen() {
-			time.AfterFunc(canvassPatience*pr.host.Peers.Patience(true), stop)
+			time.AfterFunc(max(canvassPatience*pr.host.Peers.Patience(true), patience), stop)
 		}
 		if change.Free() {
-			time.AfterFunc(lateVotes, stop)
+			time.AfterFunc(patience, stop)
 		}
 		return change.Free() && (brisk || len(awaited) == 0)
 	})

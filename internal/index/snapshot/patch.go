@@ -37,13 +37,13 @@ type Patch struct {
 	Hash  Hash // of the result
 }
 
-// NewPatch makes the patch that gives these changes.
-func NewPatch(known []Tag, changes []Change) *Patch {
+// NewPatch makes the patch that gives these changes, which have that hash.
+func NewPatch(known []Tag, changes []Change, hash Hash) *Patch {
 	places := make(map[Tag]int, len(known))
 	for i, tag := range known {
 		places[tag] = i
 	}
-	p := &Patch{Kept: make([]byte, (len(known)+7)/8), Hash: HashChanges(changes)}
+	p := &Patch{Kept: make([]byte, (len(known)+7)/8), Hash: hash}
 	for _, c := range changes {
 		i, isKnown := places[c.tag()]
 		if isKnown {

@@ -75,6 +75,9 @@ func (t *Tx) Replace(item record.Item) {
 	if old.Stamp == item.Stamp {
 		return
 	}
+	if t.state.Frozen() {
+		t.noteThaw(key)
+	}
 	if t.state.Frozen() && !t.state.Merged {
 		merged := t.state
 		merged.Merged = true

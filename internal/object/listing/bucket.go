@@ -61,6 +61,7 @@ type Shared struct {
 	log    *slog.Logger
 	pages  *sorted.Cache
 	opened *lru.Cache[openedKey, sorted.Entry]
+	named  *lru.Cache[openedKey, sorted.Entry] // by one seat, so that only their names are sure
 	// learning is the bytes that listings read unasked may take.
 	learning *budget.Retry
 	askOwner func(index.Bucket)
@@ -76,10 +77,19 @@ type openedKey struct {
 // NewShared makes empty caches. scratch is the directory for temporary files, as for scratch.In.
 func NewShared(seats index.Index, scratch string, log *slog.Logger) *Shared {
 	opened, _ := lru.New[openedKey, sorted.Entry](openedEntries) // fails only for a size below one
+	named, _ := lru.New[openedKey, sorted.Entry](openedEntries / 4)
 	return &Shared{
-		index: seats, log: log, pages: sorted.NewCache(pageBytes), opened: opened,
+		index: seats, log: log, pages: sorted.NewCache(pageBytes), opened: opened, named: named,
 		learning: &budget.Retry{Burst: learnReserve}, askOwner: func(index.Bucket) {}, scratch: scratch,
 	}
+}
+
+// openedLike is the cache for a change's entry.
+func (s *Shared) openedLike(c index.Change) *lru.Cache[openedKey, sorted.Entry] {
+	if c.Settled {
+		return s.opened
+	}
+	return s.named
 }
 
 // AskOwnersBy says how to have a bucket's owner call Tidy. It must come before any listing, and ask must not block.

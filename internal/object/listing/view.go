@@ -160,7 +160,11 @@ func (v *view) open(ctx context.Context, changes []index.Change) ([]*update, err
 			continue
 		}
 		var known bool
-		if u.Entry, known = opened.Get(openedKey{id, c.Was.Name, c.Now}); !known && !(c.Settled && c.Now.IsZero()) {
+		u.Entry, known = opened.Get(openedKey{id, c.Was.Name, c.Now})
+		if !known && !c.Settled {
+			u.Entry, known = v.bucket.shared.named.Get(openedKey{id, c.Was.Name, c.Now})
+		}
+		if !known && !(c.Settled && c.Now.IsZero()) {
 			wanted, unknown[c.Was.Name] = append(wanted, c), u
 		}
 	}
@@ -172,7 +176,8 @@ func (v *view) open(ctx context.Context, changes []index.Change) ([]*update, err
 		if s, err := format.OpenSummary(v.access.Keys, entry); err == nil && unknown[entry.Name] != nil {
 			u := unknown[entry.Name]
 			u.Entry, u.certain = entryOf(s, entry.Deleted), u.certain && entry.Stamp == u.Now
-			opened.Add(openedKey{id, entry.Name, entry.Stamp}, u.Entry)
+			// Of an unsettled change only the name is sure, by its hash. The rest is read if a listing comes to it.
+			v.bucket.shared.openedLike(u.Change).Add(openedKey{id, entry.Name, entry.Stamp}, u.Entry)
 			delete(unknown, entry.Name)
 		}
 	}
