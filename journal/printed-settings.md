@@ -19,3 +19,5 @@ With the node paused for 215 s, the cli 2.36 was given a file of 7 MB, once each
 rclone's settings for one remote, such as `override.ca_cert`, have a dot, which no shell variable can. An `alias` remote could carry them, but only for recent versions.
 Scripts named `aws` and `rclone` on the `PATH` would also work under `exec` and `timeout`, where functions do not. They were left out as too great a surprise.
 PowerShell gets no functions, as none could be tried.
+
+**Width.** Choosing rclone's transfers by the measured line was not built: a shell outlasts the line that it was opened on. The gateway paces them instead, and [the figures](copies-without-bytes.md#measurements) are beside those of copies.
