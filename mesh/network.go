@@ -37,6 +37,8 @@ type Network interface {
 	Path(to identity.Key) Path
 	// Suspect reports that the peer's answers have stopped, so that the next datagram tries another way.
 	Suspect(to identity.Key)
+	// Refer tells a peer where a third node is, if this node knows, so that the peer need not look it up.
+	Refer(to, third identity.Key)
 	// Links lists the standing neighbours.
 	Links() []Link
 	// OnLinkLost adds a function to call, without blocking, when a standing neighbour goes silent.

@@ -296,6 +296,11 @@ func (n *Node) Suspect(to identity.Key) {
 	n.do(func(now time.Duration) { n.router.Suspect(now, to) })
 }
 
+// Refer implements Network.
+func (n *Node) Refer(to, third identity.Key) {
+	n.do(func(now time.Duration) { n.router.Refer(now, to, third) })
+}
+
 // Hint says that a host has fallen asleep, or woken. The node then seeks no link to it, or soon finds out where it is.
 func (n *Node) Hint(host identity.Key, asleep bool) {
 	n.do(func(now time.Duration) { n.router.Hint(now, host, asleep) })

@@ -102,6 +102,8 @@ type Endpoint interface {
 	Notify(to identity.Key, method Method, body []byte)
 	// Path says how the peer is reached, as of the last few tens of milliseconds.
 	Path(to identity.Key) mesh.Path
+	// Refer tells a peer where a third node is, as it may be about to call that one. It is only a hint.
+	Refer(to, third identity.Key)
 	// Health says which peers answer. Every call feeds it.
 	Health() *health.Table
 	// Backlog estimates how long size bytes of a class would take to leave this home if queued now,

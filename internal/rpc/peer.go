@@ -111,3 +111,6 @@ func (p *peer) segment() int {
 	}
 	return mesh.MaxPayload - dataHeader
 }
+
+// Refer implements Endpoint.
+func (n *Node) Refer(to, third identity.Key) { n.network.Refer(to, third) }

@@ -152,3 +152,29 @@ func TestFirstCallsComeCloseToOneRoundTrip(t *testing.T) {
 		})
 	}
 }
+
+func TestADeviceThatAHostRefersToIsCalledWithoutALookup(t *testing.T) {
+	t.Parallel()
+	w := NewWorld(Options{Seed: 1, Nodes: 20, Gateways: 30, NAT: true, Punch: true})
+	w.Run(Settle)
+	host := w.Hosts[slices.IndexFunc(w.Hosts, func(n *Node) bool { return n.Home.NAT == nat.PortRestricted })]
+	devices := slices.DeleteFunc(slices.Clone(w.Gateways), func(n *Node) bool { return n.Home.NAT < nat.PortRestricted })
+	for _, n := range devices {
+		n.Send(host, router.SendOptions{}, []byte("I have it"))
+	}
+	w.Run(time.Minute) // they are dormant at the host by now
+	for pair := range slices.Chunk(devices[:len(devices)&^1], 2) {
+		reader, lender := pair[0], pair[1]
+		reader.Send(host, router.SendOptions{}, []byte("who has it?"))
+		w.Run(200 * time.Millisecond)
+		host.Router.Refer(w.Now(), reader.Key, lender.Key)
+		w.Run(100 * time.Millisecond)
+		arrived := false
+		lender.OnDatagram = func(router.Datagram) { arrived = true }
+		reader.Send(lender, router.SendOptions{Early: true}, []byte("send it"))
+		const twoHops = 41 * time.Millisecond
+		if w.Run(twoHops); !arrived {
+			t.Errorf("from a NAT that is %v to one that is %v, it took longer", reader.Home.NAT, lender.Home.NAT)
+		}
+	}
+}

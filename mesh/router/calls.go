@@ -138,3 +138,9 @@ func (r *Router) Hint(now time.Duration, host identity.Key, asleep bool) {
 	r.begin(now)
 	r.overlay.Hint(host, asleep)
 }
+
+// Refer sends a peer the locator of a third node, if there is a session with the one and a locator of the other.
+func (r *Router) Refer(now time.Duration, to, third identity.Key) {
+	r.begin(now)
+	r.courier.Refer(to, third)
+}

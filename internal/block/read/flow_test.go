@@ -163,6 +163,8 @@ func (d *device) Backlog(class pace.Class, size int) time.Duration {
 	return d.takes(float64(ahead*crowd)) + d.standing()
 }
 
+func (d *device) Refer(_, _ identity.Key) {}
+
 func (d *device) SiblingBacklog() time.Duration {
 	d.mu.Lock()
 	defer d.mu.Unlock()

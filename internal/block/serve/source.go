@@ -80,6 +80,9 @@ func (s *Source) answer(_ context.Context, from identity.Key, body []byte) ([]by
 	o := s.offer(from, q)
 	reply := codec.Marshal(o)
 	if o.Status != block.StatusOK {
+		for _, lender := range o.Lenders { // the reader knows where hosts are, but would have to look these up
+			s.endpoint.Refer(from, lender.Key)
+		}
 		return reply, nil
 	}
 	head, length := len(reply), int(q.Length)

@@ -205,6 +205,9 @@ func (e *Endpoint) Backlog(_ pace.Class, size int) time.Duration {
 	return e.backlog + time.Duration(size)*400*time.Nanosecond
 }
 
+// Refer implements rpc.Endpoint.
+func (e *Endpoint) Refer(_, _ identity.Key) {}
+
 // SiblingBacklog implements rpc.Endpoint.
 func (e *Endpoint) SiblingBacklog() time.Duration { return 0 }
 

@@ -65,6 +65,7 @@ type port struct{ *Device }
 func (p port) Self() identity.Key            { return p.Key }
 func (p port) Handle(h func(mesh.Datagram))  { p.net.Locked(func() { p.handler = h }) }
 func (p port) Connect(identity.Key)          {}
+func (p port) Refer(_, _ identity.Key)       {}
 func (p port) Suspect(identity.Key)          { p.net.Locked(func() { p.Suspects++ }) }
 func (p port) OnLinkLost(func(identity.Key)) {}
 func (p port) Pacer() *pace.Pacer            { return p.Uplink }

@@ -109,6 +109,33 @@ func (co *Courier) SendFrames(p *peers.Peer, w peers.Way, frames []byte) {
 	}
 }
 
+// Refer sends a peer the locator of a third node. Over the trees that would cost as much as the peer's own lookup.
+func (co *Courier) Refer(to, third identity.Key) {
+	p, frame := co.Known(to), co.foundFrame(wire.IDOf(third))
+	if p == nil || !p.Ready() || frame == nil {
+		return
+	}
+	if w := co.paths.Choose(p); w.Kind != link.Routed {
+		co.Emit(p, w, pace.Control, p.Current.Seal(append(session.Begin(co.Inner[:]), frame...)))
+	}
+	co.Flush()
+}
+
+// foundFrame holds the newest locator of a node, and is nil if none is known. It leaves a dormant peer as it is.
+func (co *Courier) foundFrame(id wire.ID) []byte {
+	l := co.LocatorOf(id)
+	if d := co.dormant[id]; d != nil {
+		own, ok := peers.Parse[wire.Locator](co.Table, d.locator)
+		if ok && (l == nil || own.Seq > l.Seq) {
+			l = own
+		}
+	}
+	if l == nil {
+		return nil
+	}
+	return wire.AppendFrame(nil, wire.FrameFound, l)
+}
+
 // Emit sends a finished packet for p by one way.
 func (co *Courier) Emit(p *peers.Peer, w peers.Way, class pace.Class, packet []byte) {
 	if packet == nil || !co.Affords(p, packet) {
