@@ -16,15 +16,16 @@ type Shelf uint8
 
 // The shelves.
 const (
-	Hosts Shelf = iota
-	Doors       // members' devices that anyone can reach or punch to, on lines that are free to relay
+	Hosts   Shelf = iota
+	Doors         // members' devices that anyone can reach or punch to, on lines that are free to relay
+	Hatches       // those on such lines that a symmetric NAT reaches only by spraying
 	Members
 	Strangers
 	shelves
 )
 
 // capacity bounds each shelf. A locator takes about 700 bytes, and only roots come near these.
-var capacity = [shelves]int{Hosts: 16384, Doors: 4096, Members: 16384, Strangers: 8192}
+var capacity = [shelves]int{Hosts: 16384, Doors: 4096, Hatches: 16384, Members: 16384, Strangers: 8192}
 
 // ShelfOf says where a locator belongs.
 func ShelfOf(l *wire.Locator, s trust.Standing) Shelf {
@@ -33,8 +34,12 @@ func ShelfOf(l *wire.Locator, s trust.Standing) Shelf {
 		return Hosts
 	case !s.Admitted:
 		return Strangers
-	case (l.NAT == nat.Open || l.NAT == nat.AddressRestricted) && l.Traits&(wire.TraitHostLine|wire.TraitMetered) == 0:
+	case l.Traits&(wire.TraitHostLine|wire.TraitMetered) != 0:
+		return Members
+	case l.NAT == nat.Open, l.NAT == nat.AddressRestricted:
 		return Doors
+	case l.NAT == nat.PortRestricted && l.Traits&wire.TraitRemaps == 0:
+		return Hatches
 	}
 	return Members
 }

@@ -114,8 +114,9 @@ type Sample uint8
 
 // What a sample is drawn from.
 const (
-	SampleHosts Sample = iota
-	SampleDoors        // admitted nodes with an open port that are not hosts
+	SampleHosts   Sample = iota
+	SampleDoors          // admitted nodes with an open port that are not hosts
+	SampleHatches        // likewise, but behind a port-restricted NAT
 )
 
 func (m *Sample) fields(c *coder) { number(c, m, 1) }

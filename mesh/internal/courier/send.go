@@ -153,7 +153,7 @@ func (co *Courier) Emit(p *peers.Peer, w peers.Way, class pace.Class, packet []b
 		}
 	case w.Kind == link.Relayed:
 		if len(packet) > peers.MaxPayload {
-			p.Relay = w.Relay
+			co.paths.SendsBy(p, w.Relay)
 			co.paths.Carried(p, len(packet))
 		}
 		co.paths.SendRelay(w.Relay, wire.FrameRelay, wire.Relay{Class: class, Peer: p.ID, Packet: packet})

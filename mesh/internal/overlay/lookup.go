@@ -26,11 +26,16 @@ const (
 
 // Resolve asks for a Located event, unless it can return the locator at once.
 func (ov *Overlay) Resolve(id wire.ID) *wire.Locator {
+	defer ov.Flush()
+	return ov.Find(id)
+}
+
+// Find returns a locator that is at hand, or else nil, and then looks it up.
+func (ov *Overlay) Find(id wire.ID) *wire.Locator {
 	if l := ov.LocatorOf(id); l != nil {
 		return l
 	}
 	ov.Ask(id, 0)
-	ov.Flush()
 	return nil
 }
 
@@ -252,6 +257,15 @@ func (ov *Overlay) askSample(of wire.Sample) {
 	}
 }
 
+// SampleHatch picks a port-restricted device on an idle line, or returns nil. It asks for more to pick from.
+func (ov *Overlay) SampleHatch() *peers.Peer {
+	ov.askSample(wire.SampleHatches)
+	if l := ov.Directory.Sample(locate.Hatches); l != nil {
+		return ov.PeerFor(l.Key)
+	}
+	return nil
+}
+
 // SendSample tells a peer of a few nodes that it might link to.
 func (ov *Overlay) SendSample(to *peers.Peer, of wire.Sample) {
 	for i := range sampleSize {
@@ -262,6 +276,8 @@ func (ov *Overlay) SendSample(to *peers.Peer, of wire.Sample) {
 		var l *wire.Locator
 		if of == wire.SampleDoors {
 			l = ov.Directory.Sample(locate.Doors)
+		} else if of == wire.SampleHatches {
+			l = ov.Directory.Sample(locate.Hatches)
 		} else if p := ov.RandomLink(suits); p != nil {
 			l = p.Locator
 		}

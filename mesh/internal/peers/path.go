@@ -158,6 +158,7 @@ func (p *Punching) Overdue(now time.Duration) bool { return p.Until != 0 && now-
 // Spraying is one end of an attempt at a hole.
 type Spraying struct {
 	Hard        bool // this is the symmetric end, which leads
+	Recruits    bool // and wants the peer only as a hatch
 	Until, Next time.Duration
 	Target      netip.AddrPort // as the peer claims
 	Nonce       uint64

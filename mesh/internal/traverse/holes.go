@@ -63,6 +63,7 @@ func (ps *Paths) Carried(p *peers.Peer, size int) {
 	if ps.Now-p.BulkAt > holeIdle {
 		p.Relayed = 0
 	}
+	ps.recruiting.relayed += int64(size)
 	before, h := p.Relayed, &ps.holes
 	p.BulkAt, p.Relayed = ps.Now, p.Relayed+int64(size)
 	if before/holeWorth == p.Relayed/holeWorth || h.spraying > 0 || len(h.kept) >= maxHoles && p.Relayed < holeOusts ||
@@ -139,6 +140,7 @@ func (ps *Paths) CloseHole(p *peers.Peer) {
 
 // TendHoles keeps sprayed holes open, and closes those that are dead or idle.
 func (ps *Paths) TendHoles() {
+	ps.recruitHatch()
 	for _, p := range slices.Backward(ps.holes.kept) {
 		switch quiet := ps.Now - p.HeardDirect; {
 		case quiet > holeDead || ps.Now-p.SentAt > holeIdle || p.Addr != p.Hole || ps.NAT.Kind() != nat.Symmetric || !p.Standing.Admitted ||
@@ -156,7 +158,11 @@ func (ps *Paths) warmHatch(p, relay *peers.Peer) {
 		return
 	}
 	p.WarmAfter = ps.Now + hatchesGap
-	if h := ps.ByID[p.Hatches[ps.Random.IntN(len(p.Hatches))]]; h != nil && h.Standing.Admitted && ps.Punchable(h) {
+	l := ps.overlay.Find(p.Hatches[ps.Random.IntN(len(p.Hatches))])
+	if l == nil || !ps.View.Standing(l.Key).Admitted {
+		return
+	}
+	if h := ps.PeerFor(l.Key); h != nil && ps.Punchable(h) {
 		h.Used = ps.Now
 		ps.WantBulk(h)
 		ps.Connect(h)

@@ -32,6 +32,15 @@ func (ps *Paths) followRelay(p, via *peers.Peer) {
 	p.Relay, p.RelayUntil = via, ps.Now+p.HoleLife()
 }
 
+// SendsBy notes the relay that bulk data for p takes. If this node has just chosen it, the peer's packets still come
+// by the old one for a round trip, and must not undo the choice.
+func (ps *Paths) SendsBy(p, relay *peers.Peer) {
+	if relay != p.Relay && p.Relay != nil {
+		p.HeldUntil = max(p.HeldUntil, ps.Now+settleHold)
+	}
+	p.Relay = relay
+}
+
 // BulkFrom notes a full packet from p, and moves p to another relay if it has long shared one.
 func (ps *Paths) BulkFrom(p *peers.Peer, a *peers.Arrival) {
 	carrier := p

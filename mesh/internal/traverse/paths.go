@@ -16,9 +16,10 @@ type Paths struct {
 	courier Courier
 	overlay Overlay
 
-	holes  holes
-	moving moving
-	knock  uint64 // nonce of the NAT test
+	holes      holes
+	recruiting recruiting
+	moving     moving
+	knock      uint64 // nonce of the NAT test
 }
 
 // Courier is what Paths needs of sessions.
@@ -49,6 +50,10 @@ type Overlay interface {
 	ResendUnchecked(p *peers.Peer)
 	// Lookup asks for a newer locator.
 	Lookup(p *peers.Peer)
+	// Find returns a locator that is at hand, or else nil, and then looks it up.
+	Find(id wire.ID) *wire.Locator
+	// SampleHatch picks a port-restricted device on an idle line, or returns nil. It asks for more to pick from.
+	SampleHatch() *peers.Peer
 	// Keepalive sends one to a neighbour now.
 	Keepalive(p *peers.Peer, flags wire.LinkFlags)
 	// HostLinks counts the links to hosts of other homes, and TreesJoined the trees that the node is in.

@@ -52,15 +52,19 @@ func (ps *Paths) maySpray(p *peers.Peer, at netip.AddrPort) bool {
 
 // mayOpen reports whether the budgets allow for another attempt. One that has begun is finished.
 func (ps *Paths) mayOpen() bool {
+	if ps.NAT.Kind() == nat.Symmetric {
+		return ps.mayWaste() && ps.HasPorts(spraySockets, peers.ForBulk)
+	}
+	return ps.mayWaste() && ps.holes.spent <= openerBurst/float64(1+len(ps.Self.Siblings))
+}
+
+// mayWaste brings the budgets for openers up to date, and reports whether another attempt may fail.
+func (ps *Paths) mayWaste() bool {
 	h := &ps.holes
-	share := 1 / float64(1+len(ps.Self.Siblings))
-	passed := share * (ps.Now - h.spentAt).Seconds()
+	passed := (ps.Now - h.spentAt).Seconds() / float64(1+len(ps.Self.Siblings))
 	h.spentAt, h.wasted = ps.Now, max(h.wasted-wasteRate*passed, 0)
 	h.spent = max(h.spent-openerRate*passed, 0)
-	if ps.NAT.Kind() == nat.Symmetric {
-		return h.wasted <= wasteBurst && ps.HasPorts(spraySockets, peers.ForBulk)
-	}
-	return h.wasted <= wasteBurst && h.spent <= openerBurst*share
+	return h.wasted <= wasteBurst
 }
 
 func (ps *Paths) beginSpray(p *peers.Peer, hard bool) {
@@ -163,9 +167,13 @@ func (ps *Paths) openSockets(s *peers.Spraying) bool {
 		return false
 	}
 	s.Opened = true
-	ps.NoteSprayed(spraySockets)
-	ps.spendOpeners(s, spraySockets)
-	ps.Config.Sockets.Spray(s.Target, spraySockets, []byte{byte(wire.PacketOpener)})
+	sockets := spraySockets
+	if s.Recruits {
+		sockets = ps.recruited()
+	}
+	ps.NoteSprayed(sockets)
+	ps.spendOpeners(s, sockets)
+	ps.Config.Sockets.Spray(s.Target, sockets, []byte{byte(wire.PacketOpener)})
 	return true
 }
 

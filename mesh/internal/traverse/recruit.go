@@ -1,0 +1,79 @@
+package traverse
+
+// Only one member's line in eight can be a door, and at a peak those fill while the others stand idle. Most idle ones
+// are behind port-restricted NATs, which anybody else can punch to. So a symmetric node whose doors are busy sprays a
+// hole to a few such devices for no other reason than to have them as hatches.
+
+import (
+	"time"
+
+	"keyroute.example/keyroute/mesh/internal/peers"
+	"keyroute.example/keyroute/mesh/nat"
+)
+
+const (
+	// Three are enough for the stripes of one read.
+	idleHatches = 3
+	// They are sought while the doors' mean load is above crowdedDoors, by a node that has relayed hatchWorth bytes.
+	crowdedDoors = 0.25
+	hatchWorth   = 4 << 20
+	// A node that relays so much has long used up its part of the home's ports, so these sockets come on top of that.
+	// They are therefore few, and a home's hosts open them about once in recruitGap between them.
+	recruitSockets = spraySockets / 2
+	recruitGap     = 30 * time.Second
+	// A device that has not answered within recruitTime is passed over.
+	recruitTime = 2 * time.Second
+)
+
+// recruiting is a node's search for hatches on idle lines.
+type recruiting struct {
+	relayed   int64 // bytes of bulk data, since sockets were last opened for one
+	candidate *peers.Peer
+	next      time.Duration // when another may be chosen
+}
+
+// recruitHatch takes the next step of that search, if there is need.
+func (ps *Paths) recruitHatch() {
+	r := &ps.recruiting
+	if !ps.lacksHatch() {
+		return
+	}
+	if ps.Now >= r.next {
+		r.next = ps.Now + recruitTime
+		r.candidate = ps.overlay.SampleHatch()
+		if r.candidate != nil && !r.candidate.Ready() {
+			r.candidate.Used = ps.Now
+			ps.Connect(r.candidate)
+		}
+	}
+	if p := r.candidate; p != nil && p.Spray == nil && ps.wantsHole(p) {
+		r.candidate = nil
+		ps.lead(p)
+		p.Spray.Recruits = true
+	}
+}
+
+func (ps *Paths) lacksHatch() bool {
+	h := &ps.holes
+	if ps.NAT.Kind() != nat.Symmetric || ps.Config.Sockets == nil || ps.Config.Metered {
+		return false
+	}
+	crowded := h.doorLoad >= crowdedDoors && ps.Now-h.doorLoadAt < busyMemory
+	if !crowded || ps.recruiting.relayed < hatchWorth {
+		return false
+	}
+	idle := 0
+	for _, p := range h.kept {
+		if !p.OnHostLine() && !p.Metered() {
+			idle++
+		}
+	}
+	return idle < idleHatches && h.spraying == 0 && ps.mayWaste()
+}
+
+// recruited notes that sockets have been opened for a hatch, and returns how many.
+func (ps *Paths) recruited() (sockets int) {
+	ps.recruiting.relayed = 0
+	ps.recruiting.next = ps.Now + recruitGap*time.Duration(1+len(ps.Self.Siblings))
+	return recruitSockets
+}
