@@ -1,6 +1,7 @@
 package meshsim
 
 import (
+	"net/netip"
 	"slices"
 	"testing"
 	"time"
@@ -47,5 +48,20 @@ func TestADownloadFromThreeRelayedHostsTakesThreeRelays(t *testing.T) {
 	}
 	if downloads < 10 {
 		t.Fatalf("only %d downloads", downloads)
+	}
+}
+
+func TestALoneDownloadKeepsItsRelay(t *testing.T) {
+	w := settled(t, Options{Seed: 1, Nodes: 20, Gateways: 20, NAT: true, Punch: true})
+	host, device := firstBehind(w.Hosts, nat.Symmetric), firstBehind(w.Gateways, nat.Symmetric)
+	w.download(device, host, time.Second)
+	relays := map[netip.AddrPort]bool{}
+	w.Tap = func(from *Device, to netip.AddrPort, class pace.Class, _ []byte) {
+		if from == host.Device && class == pace.Live {
+			relays[to] = true
+		}
+	}
+	if w.download(device, host, 10*time.Second); len(relays) != 1 {
+		t.Errorf("it went by %v", relays)
 	}
 }
