@@ -82,7 +82,7 @@ type ID struct{ Home, Device int }
 // packet's home from its address alone.
 const (
 	publicBase = 198<<24 | 18<<16
-	homeBlock  = 32
+	homeBlock  = 16
 	// MaxHomes is how many homes the public range holds.
 	MaxHomes = (1 << 17) / homeBlock
 	// MaxPublic is how many devices a home without NAT can hold.
