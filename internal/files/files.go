@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"strings"
+	"sync/atomic"
 
 	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/clock"
@@ -25,6 +26,8 @@ type Service struct {
 	Stores object.Stores
 	Queue  *admit.Queue
 	Now    clock.Wall
+
+	used atomic.Bool // the page has been, since the last sweep
 }
 
 // Path names a file, or a folder if its key is empty or ends with a slash.

@@ -101,7 +101,7 @@ func (o overtaken) If(condition object.Condition) object.Store {
 func TestAWriteAtTheLastMomentIsNeitherReplacedNorDeleted(t *testing.T) {
 	h := newHome(t)
 	var theirs Download
-	slow := *h.Service
+	slow := &Service{Stores: h.Stores, Queue: h.Queue, Now: h.Now}
 	slow.Stores = overtaken{h.Stores.For(object.Caller{}), func() { theirs = h.put("a", "theirs"+theirs.ETag) }}
 	upload := uploadOf("a", "mine")
 	upload.Replace = false
@@ -206,4 +206,29 @@ func TestOnlyASmallJPEGIsAThumbnail(t *testing.T) {
 	if got, err := h.Thumbnail(t.Context(), Photo{"another", "etag"}); err != nil || got != nil {
 		t.Errorf("another bucket's photo has %d bytes, %v", len(got), err)
 	}
+}
+
+func TestASweepRemovesOnlyTheThumbnailsOfPhotosThatAreGone(t *testing.T) {
+	h := newHome(t)
+	var picture bytes.Buffer
+	h.want(jpeg.Encode(&picture, image.NewGray(image.Rect(0, 0, 8, 8)), nil), nil)
+	replaced := Photo{"mine", h.put("a.jpg", "old").ETag}
+	present := Photo{"mine", h.put("a.jpg", "new").ETag}
+	stays := map[Photo]bool{replaced: false, present: true, {"deleted", present.ETag}: false}
+	for photo := range stays {
+		h.want(h.KeepThumbnail(t.Context(), photo, bytes.NewReader(picture.Bytes())), nil)
+	}
+	stray := uploadOf("mine/will.txt", "put there by mistake")
+	stray.Bucket = ThumbnailBucket
+	_, err := h.Store(t.Context(), stray)
+	h.want(err, nil)
+
+	h.want(h.sweep(t.Context()), nil)
+	for photo, wanted := range stays {
+		if data, err := h.Thumbnail(t.Context(), photo); err != nil || (data != nil) != wanted {
+			t.Errorf("%v has %d bytes, %v", photo, len(data), err)
+		}
+	}
+	_, err = h.Stat(t.Context(), stray.Path)
+	h.want(err, nil)
 }

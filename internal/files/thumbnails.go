@@ -11,14 +11,15 @@ import (
 	"fmt"
 	"image/jpeg"
 	"io"
+	"regexp"
 
 	"keyroute.example/keyroute/internal/object"
 )
 
 const (
-	// thumbnailBucket is one of the member's own, so thumbnails are encrypted and serve all their devices. In the
+	// ThumbnailBucket is one of the member's own, so thumbnails are encrypted and serve all their devices. In the
 	// photos' buckets they would be synced with the photos, and a guest who may only read could store none.
-	thumbnailBucket = "keyroute-thumbnails"
+	ThumbnailBucket = "keyroute-thumbnails"
 	maxThumbnail    = 128 << 10
 	maxSide         = 512
 )
@@ -33,6 +34,8 @@ func (p Photo) key() string {
 	return fmt.Sprintf("%s/%.16x.jpg", p.Bucket, sha256.Sum256([]byte(p.ETag)))
 }
 
+var thumbnailKey = regexp.MustCompile(`^[^/]+/[0-9a-f]{32}\.jpg$`)
+
 func checkThumbnail(data []byte) error {
 	size, err := jpeg.DecodeConfig(bytes.NewReader(data)) // which reads only the header
 	if err != nil || len(data) > maxThumbnail || max(size.Width, size.Height) > maxSide {
@@ -45,7 +48,7 @@ func checkThumbnail(data []byte) error {
 func (s *Service) Thumbnail(ctx context.Context, of Photo) ([]byte, error) {
 	return queued(ctx, s, 0, func(ctx context.Context, r request) ([]byte, error) {
 		whole := func(o object.Object) (offset, length int64) { return 0, min(o.Size, maxThumbnail) }
-		o, err := r.Open(ctx, thumbnailBucket, of.key(), whole)
+		o, err := r.Open(ctx, ThumbnailBucket, of.key(), whole)
 		if errors.Is(err, object.ErrNoKey) || errors.Is(err, object.ErrNoBucket) {
 			return nil, nil
 		}
@@ -71,7 +74,7 @@ func (s *Service) KeepThumbnail(ctx context.Context, of Photo, body io.Reader) e
 		return err
 	}
 	store := func() error {
-		at := Path{Bucket: thumbnailBucket, Key: of.key()}
+		at := Path{Bucket: ThumbnailBucket, Key: of.key()}
 		_, err := s.Store(ctx, Upload{Path: at, Body: bytes.NewReader(data), Size: int64(len(data)), Replace: true})
 		return err
 	}
@@ -79,7 +82,7 @@ func (s *Service) KeepThumbnail(ctx context.Context, of Photo, body io.Reader) e
 	if !errors.Is(err, object.ErrNoBucket) {
 		return err
 	}
-	err = s.do(ctx, func(ctx context.Context, r request) error { return r.CreateBucket(ctx, thumbnailBucket) })
+	err = s.do(ctx, func(ctx context.Context, r request) error { return r.CreateBucket(ctx, ThumbnailBucket) })
 	if err != nil && !errors.Is(err, object.ErrBucketExists) {
 		return err
 	}

@@ -171,5 +171,6 @@ func (g *Gateway) Run(ctx context.Context) error {
 	group.Go(func() error { return g.Sweeper.Run(ctx) })
 	group.Go(func() error { return g.Lender.Run(ctx) })
 	group.Go(func() error { return g.Backup.Run(ctx) })
+	group.Go(func() error { return g.Files.Sweep(ctx) })
 	return group.Wait()
 }

@@ -8,6 +8,7 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/files"
 	"keyroute.example/keyroute/internal/host"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
@@ -51,11 +52,12 @@ func (n *Node) openStatus() error {
 	return nil
 }
 
-// massChanges leaves out this device's pruning of its own backups, which would cry wolf every week.
+// massChanges leaves out this device's pruning of its own backups, and the thumbnails. Both would cry wolf.
 func (n *Node) massChanges(ctx context.Context) ([]undo.MassChange, error) {
 	changes, err := undo.Watch(ctx, n.Gateway.Objects)
 	pruner := object.Author{Member: n.member.Key(), Device: index.TagOf(n.Secret.Key()), AccessKey: backup.KeyID}
-	return slices.DeleteFunc(changes, func(c undo.MassChange) bool { return c.Author == pruner }), err
+	isRoutine := func(c undo.MassChange) bool { return c.Author == pruner || c.Bucket == files.ThumbnailBucket }
+	return slices.DeleteFunc(changes, isRoutine), err
 }
 
 // s3KeyName is empty if the device has no key with that ID.
