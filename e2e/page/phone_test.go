@@ -7,6 +7,9 @@ import (
 	"crypto/tls"
 	"fmt"
 	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -72,11 +75,30 @@ func TestAPhoneUsesFilesAndNothingElseUntilItIsRevoked(t *testing.T) {
 		t.Errorf("no token, its token at the node's own port, its code again, and a file's link get %v", got)
 	}
 
+	computer := newDevice(t)
+	computer.Dir = c.Gateway(0).Dir
+	restart := func() {
+		coop.Run(t, computer.command("stop"))
+		p.visit(computer.link()).click("Devices")
+	}
+	restart()
+	p.sees("Can use your files")
+	computer.awaitIndex()
+	phone.visit(origin + "/app/").sees("camera")
+	kept, backup := filepath.Join(computer.Dir, "kept"), t.TempDir()
+	coop.Must(t, os.CopyFS(backup, os.DirFS(kept)))
+
 	p.clickBeside("My phone", "Revoke")
 	p.sees("No phone can reach this computer")
 	phone.click("Files")
 	phone.sees("Keyroute does not answer")
 	if status := answer("GET", file, token, ""); status != 0 {
 		t.Errorf("its port still answers, with %d", status)
+	}
+	coop.Run(t, exec.Command("cp", "-R", backup+"/.", kept))
+	restart()
+	p.sees("No phone can reach this computer")
+	if status := answer("GET", file, token, ""); status != 0 {
+		t.Errorf("a restore has brought it back, with %d", status)
 	}
 }

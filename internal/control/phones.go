@@ -8,6 +8,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"crypto/tls"
+	"crypto/x509"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -15,7 +16,7 @@ import (
 	"net/http"
 	"net/netip"
 	"slices"
-	"sync"
+	"strings"
 	"time"
 
 	"golang.org/x/net/netutil"
@@ -37,16 +38,16 @@ var (
 	_ = Declare("/v1/phones", Everything, listPhones)
 	_ = Declare("/v1/phones/add", Everything, addPhone)
 	_ = Declare("/v1/phones/revoke", Everything, func(_ context.Context, site Site, url string) (None, error) {
-		site.server.phones.revoke(func(p *phone) bool { return p.address.URL == url })
-		return None{}, nil
+		return None{}, site.server.phones.revoke(site.Dir, func(p *phone) bool { return p.Address.URL == url })
 	})
 )
 
-// Phone is one that may use the member's files until the node stops.
+// Phone is one that may use the member's files until it is revoked.
 type Phone struct {
-	Name string `json:"name"`
-	URL  string `json:"url"`
-	Used bool   `json:"used"` // its link has been followed
+	Name   string `json:"name"`
+	URL    string `json:"url"`
+	Used   bool   `json:"used"`   // its link has been followed
+	Served bool   `json:"served"` // this device has had its address since the node started
 }
 
 // Phones is those that have been added, and the addresses at which another could reach this device.
@@ -66,28 +67,6 @@ type PhonePass struct {
 	Link        string `json:"link"`
 	QR          []byte `json:"qr"`          // the link, as a PNG
 	Fingerprint string `json:"fingerprint"` // of the certificate, which no authority vouches for
-}
-
-type phone struct {
-	*Server
-	name string
-}
-
-type phones struct {
-	mu    sync.Mutex
-	added []*phone
-}
-
-func (all *phones) revoke(which func(*phone) bool) {
-	all.mu.Lock()
-	defer all.mu.Unlock()
-	all.added = slices.DeleteFunc(all.added, func(p *phone) bool {
-		if !which(p) {
-			return false
-		}
-		_ = p.http.Close() // it has no state to lose
-		return true
-	})
 }
 
 // homeAddresses lists this device's private addresses. A node that has been told to listen at one uses no other.
@@ -118,7 +97,7 @@ func listPhones(_ context.Context, site Site, _ None) (list Phones, _ error) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for _, p := range all.added {
-		list.Added = append(list.Added, Phone{Name: p.name, URL: p.address.URL, Used: p.entered.Load()})
+		list.Added = append(list.Added, Phone{Name: p.Name, URL: p.Address.URL, Used: p.used, Served: p.server != nil})
 	}
 	list.Addresses = homeAddresses(site.Node.Config.Listen)
 	return list, nil
@@ -141,17 +120,24 @@ func addPhone(ctx context.Context, site Site, q PhoneRequest) (pass PhonePass, _
 	if err != nil {
 		return pass, err
 	}
-	s, err := listenForPhone(ctx, site, q.Address, certificate)
+	key, err := x509.MarshalPKCS8PrivateKey(certificate.PrivateKey)
 	if err != nil {
 		return pass, err
 	}
+	anyPort := netip.AddrPortFrom(q.Address, 0)
+	address := Address{URL: "https://" + anyPort.String(), Token: rand.Text(), Secret: rand.Text()}
+	added := &phone{pairing: pairing{Name: q.Name, Address: address, Certificate: certificate.Certificate[0], Key: key}}
 	all := &site.server.phones
 	all.mu.Lock()
 	defer all.mu.Unlock()
-	all.added = append(all.added, &phone{Server: s, name: q.Name})
-	time.AfterFunc(passLife, func() { all.revoke(func(p *phone) bool { return p.Server == s && !s.entered.Load() }) })
+	if err := all.listenFor(ctx, site, added); err != nil {
+		return pass, err
+	}
+	all.added = append(all.added, added)
+	isUnused := func(p *phone) bool { return p == added && !p.used }
+	time.AfterFunc(passLife, func() { _ = all.revoke(site.Dir, isUnused) }) // which stores nothing
 
-	pass = PhonePass{Link: s.newLink()}
+	pass = PhonePass{Link: added.server.newLink()}
 	pass.Fingerprint = fmt.Sprintf("% X", sha256.Sum256(certificate.Certificate[0]))
 	code, err := qr.Encode(pass.Link, qr.M)
 	if err == nil {
@@ -160,13 +146,22 @@ func addPhone(ctx context.Context, site Site, q PhoneRequest) (pass PhonePass, _
 	return pass, err
 }
 
-func listenForPhone(ctx context.Context, site Site, at netip.Addr, certificate tls.Certificate) (*Server, error) {
-	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", netip.AddrPortFrom(at, 0).String())
+// listenFor begins to serve a phone, and notes its port. The caller holds the lock.
+func (all *phones) listenFor(ctx context.Context, site Site, p *phone) error {
+	key, err := x509.ParsePKCS8PrivateKey(p.Key)
 	if err != nil {
-		return nil, err
+		return err
+	}
+	certificate := tls.Certificate{Certificate: [][]byte{p.Certificate}, PrivateKey: key}
+	listener, err := new(net.ListenConfig).Listen(ctx, "tcp", strings.TrimPrefix(p.Address.URL, "https://"))
+	if err != nil {
+		return err
 	}
 	host := listener.Addr().String()
-	s := newServer(site, Address{URL: "https://" + host, Token: rand.Text(), Secret: rand.Text()})
+	p.Address.URL = "https://" + host
+	s := newServer(site, p.Address)
+	p.server = s
+	s.entered = func() { all.noteUsed(site, p) }
 	s.most = Files
 	s.http = &http.Server{
 		Handler: nearbyOnly(host, s.routes()), TLSConfig: &tls.Config{Certificates: []tls.Certificate{certificate}},
@@ -174,7 +169,7 @@ func listenForPhone(ctx context.Context, site Site, at netip.Addr, certificate t
 		ErrorLog: slog.NewLogLogger(site.Node.Log.Handler(), slog.LevelDebug), // a browser's first handshake fails
 	}
 	go func() { s.ended <- s.http.ServeTLS(netutil.LimitListener(listener, phoneConnections), "", "") }()
-	return s, nil
+	return nil
 }
 
 // nearbyOnly is loopbackOnly for a phone. It also refuses the internet, which a router may forward to this device.

@@ -58,7 +58,7 @@ type Server struct {
 	node    atomic.Pointer[node.Node]
 	most    Scope // that any token has here
 	passes  passes
-	entered atomic.Bool // a pass has been spent
+	entered func() // is told when a pass is spent
 	phones  phones
 	http    *http.Server
 	ended   chan error
@@ -70,7 +70,7 @@ type Server struct {
 
 func newServer(site Site, address Address) *Server {
 	s := &Server{
-		dir: site.Dir, address: address, most: Everything, ended: make(chan error, 1),
+		dir: site.Dir, address: address, most: Everything, ended: make(chan error, 1), entered: func() {},
 		starts: make(chan chan<- error), started: make(chan struct{}), stops: make(chan struct{}, 1),
 	}
 	s.node.Store(site.Node)
@@ -152,9 +152,9 @@ func (s *Server) Serve(ctx context.Context, n *node.Node) error {
 	announcing, stop := context.WithCancel(ctx)
 	var watching sync.WaitGroup
 	watching.Go(func() { keepAnnounced(announcing, n, address) })
+	watching.Go(func() { s.phones.serve(announcing, Site{Dir: n.Dir, Node: n}) })
 	defer watching.Wait()
 	defer stop()
-	defer s.phones.revoke(func(*phone) bool { return true })
 	context.AfterFunc(ctx, func() { _ = s.http.Close() })
 	if err := <-s.ended; !errors.Is(err, http.ErrServerClosed) {
 		return err

@@ -80,7 +80,7 @@ func enter(_ context.Context, site Site, pass string) (session, error) {
 	if !s.passes.spend(pass) {
 		return session{}, errSpentPass
 	}
-	s.entered.Store(true)
+	s.entered()
 	return session{Token: s.address.TokenFor(s.most), ProofKey: s.address.proofKey("page")}, nil
 }
 

@@ -94,7 +94,7 @@ type BackupState = {
   waiting?: boolean;
   verdict?: Answer;
 };
-type Phone = { name: string; url: string; used: boolean };
+type Phone = { name: string; url: string; used: boolean; served: boolean };
 
 type Progress = {
   stage: "new" | "stopped" | "waiting" | "member" | "laptop";
@@ -120,6 +120,9 @@ type Setup = [SetupRequest, { cooperative?: string }, { unreached?: string }];
 interface Questions {
   stage: [None, Progress];
   start: [None, None];
+  autostart: [None, boolean];
+  "autostart/enable": [None, string];
+  "awake/allow": [None, string];
   needs: [None, { list: Need[] }];
   usage: [None, { store: Store; promise: string; yours?: { total: Use; buckets: BucketUse[] } }];
   ticket: [None, { code: string; home_only: boolean }];
@@ -165,6 +168,7 @@ interface Actions {
   object: [{ motions: string[] }, Ballots, unknown];
   withdraw: [{ motions: string[] }, Ballots, unknown];
   quota: [{ bytes?: number; automatic?: boolean }, Ballots, unknown];
+  host: [{ stay_awake?: boolean }, unknown, { stay_awake: boolean }];
   "home/add": [Named, Ballots, unknown];
   share: [ShareRequest, Access, string];
   unshare: [ShareRequest, Access & { still_all?: boolean }, None];

@@ -19,9 +19,11 @@ export function phonesSection(signal) {
 }
 
 /** @type {(phone: Phone) => HTMLElement} */
-function phoneRow({ name, url, used }) {
+function phoneRow({ name, url, used, served }) {
   const revoke = button("Revoke", () => ask("phones/revoke", url).then(refresh));
-  return row("phone", named(name), used ? "Can use your files" : "Has not scanned its code yet", revoke);
+  const standing = used ? "Can use your files" : "Has not scanned its code yet";
+  const elsewhere = "This computer has another address now. If it is at home, add the phone again.";
+  return row("phone", named(name), served ? standing : elsewhere, revoke);
 }
 
 /** @type {() => Promise<void>} */
@@ -32,7 +34,7 @@ async function addPhone() {
   const address = choice(addresses.map((ip) => [ip, ip]));
   const body = [
     p("On the same Wi-Fi, it can see, add, delete and share your files. It cannot vote, or change devices or keys."),
-    field("Its name", name, "It works until you revoke it, or Keyroute stops on this computer."),
+    field("Its name", name, "It works until you revoke it."),
     addresses.length > 1 && field("This computer's address on that Wi-Fi", address),
   ];
   const add = () => ask("phones/add", { name: name.value.trim(), address: address.value });
