@@ -123,7 +123,8 @@ func (c *inviteCmd) Run(ctx context.Context) error {
 		return c.atDesk(func(d *console.Desk) error { return d.Invite(ctx, *c.Approved, c.Address) })
 	}
 	return c.desk().PrintTicket(ctx,
-		"Install Keyroute, then run `keyroute join --name YOURNAME` with this code. It holds no secret.\n"+
+		"Install Keyroute, run `keyroute open`, and paste this code into its page. It holds no secret.\n"+
+			"In a terminal alone, run `keyroute join --name YOURNAME` with it.\n"+
 			"On a laptop that is donated to the sender's home, run `keyroute donate --disk SIZE` with it instead.", c.Address)
 }
 

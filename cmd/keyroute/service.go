@@ -12,6 +12,7 @@ import (
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/demo"
 	"keyroute.example/keyroute/internal/gateway/port"
+	"keyroute.example/keyroute/internal/launch"
 )
 
 type serviceCmd struct {
@@ -57,10 +58,15 @@ type serviceUninstallCmd struct{ serviceFlags }
 
 func (c *serviceUninstallCmd) Run(ctx context.Context) error {
 	err := c.service().Uninstall(ctx)
-	if err == nil {
-		fmt.Println("The node has stopped, and will not start by itself. Its data is still in", c.Dir)
+	if err != nil {
+		return err
 	}
-	return err
+	err = launch.Stop(ctx, c.Dir) // `keyroute open` may have started it
+	if err != nil && !errors.Is(err, control.ErrNotRunning) {
+		return err
+	}
+	fmt.Println("The node has stopped, and will not start by itself. Its data is still in", c.Dir)
+	return nil
 }
 
 type serviceHoldCmd struct{ dirFlag }

@@ -49,7 +49,9 @@ func TestThePhraseAloneRestoresABackupOnANewComputer(t *testing.T) {
 
 	next := newDevice(t)
 	p.recover(next, "new", bob.ticket(), ann.phrase)
-	p.click("Backup")
+	p.sees("Your backed-up folders")
+	p.look("recovered")
+	p.click("Your backed-up folders are under Backup")
 	p.sees("Backups of Ann's desk")
 	p.click("Choose files")
 	p.sees("will.txt")

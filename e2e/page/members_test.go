@@ -221,7 +221,9 @@ func TestALaptopIsDonatedAndAKeyIsMade(t *testing.T) {
 	p.look("offered")
 
 	p.visit(ann.link()).click("Devices", "Add a donated laptop")
+	p.copy("The invitation")
 	p.fill("The laptop's offer", offer)
+	p.look("add-laptop")
 	p.click("Continue")
 	p.sees("It gives 3.0 GB")
 	p.fill("Your recovery phrase", ann.phrase)

@@ -40,7 +40,7 @@ func (d *device) home() string { return filepath.Dir(d.Dir) }
 
 func (d *device) command(args ...string) *exec.Cmd {
 	command := exec.Command(coop.Program(d.t), append(args, "--dir", d.Dir)...)
-	command.Env = append(os.Environ(), "HOME="+d.home())
+	command.Env = append(os.Environ(), "HOME="+d.home(), "XDG_CONFIG_HOME=")
 	return command
 }
 

@@ -109,8 +109,8 @@ func (d *desk) planLaptop(_ context.Context, q Pasted) (plan LaptopPlan, err err
 			"in a new directory",
 			offer.Name)
 	case len(homes) == 0:
-		return plan, fmt.Errorf("you keep no home yet: ask %d members to run `keyroute home add %s`",
-			d.state.Threshold(), me.Short())
+		return plan, fmt.Errorf("you keep no home yet: ask %d members to choose “Let them keep laptops” beside "+
+			"your name under Members, or to run `keyroute home add %s`", d.state.Threshold(), me.Short())
 	}
 	if err := d.state.RoomForDevice(me); err != nil {
 		return plan, fmt.Errorf("%s cannot be added, as %w", offer.Name, err)

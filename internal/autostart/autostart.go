@@ -22,10 +22,13 @@ type Service struct {
 	S3   bool   // the node serves it
 
 	holder bool
+	later  bool // Install leaves it to the next restart to start it
 }
 
 // portHolder is a second service, under systemd, that keeps the S3 port from other users while the node is stopped.
-func (s Service) portHolder() Service { return Service{Name: s.Name, Dir: s.Dir, holder: true} }
+func (s Service) portHolder() Service {
+	return Service{Name: s.Name, Dir: s.Dir, holder: true, later: s.later}
+}
 
 var validName = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9_-]{0,63}$`)
 
@@ -39,8 +42,8 @@ Description=Keyroute node
 StartLimitIntervalSec=0
 
 [Service]
-ExecStart={{range Dependencies}}{{.}}{{end}}
-Restart=always
+{{range Dependencies}}{{.}}
+{{end}}Restart=always
 RestartSec=5
 
 [Install]
@@ -64,7 +67,7 @@ func (s Service) open(p service.Interface) (service.Service, error) {
 	if !validName.MatchString(s.Name) {
 		return nil, errors.New("a service's name is letters, digits, hyphens and underscores, and starts with a letter")
 	}
-	program, err := os.Executable()
+	program, err := Installed()
 	if err != nil {
 		return nil, err
 	}
@@ -80,13 +83,19 @@ func (s Service) open(p service.Interface) (service.Service, error) {
 	if s.holder { // no node's service can have a dot in its name
 		config.Name, config.Arguments = s.Name+".port", []string{"service", "hold", "--dir", s.Dir}
 	}
+	if unprivileged { // a service's own PATH lacks Homebrew and the user's folders, where restic often is
+		config.EnvVars = map[string]string{"PATH": os.Getenv("PATH")}
+	}
 	switch {
 	case runtime.GOOS == "windows":
 		config.Executable, config.UserName = s.installedProgram(), s.account()
 		config.Arguments = []string{"service", "run", "--name", s.Name, "--dir", s.Dir}
 	case service.Platform() == "linux-systemd":
 		// A field that the template copies verbatim.
-		config.Dependencies = []string{execStart(append([]string{program}, config.Arguments...))}
+		config.Dependencies = []string{"ExecStart=" + execStart(append([]string{program}, config.Arguments...))}
+		for name, value := range config.EnvVars {
+			config.Dependencies = append(config.Dependencies, "Environment="+execStart([]string{name + "=" + value}))
+		}
 	}
 	return service.New(p, config)
 }
@@ -115,7 +124,10 @@ func (s Service) Install(ctx context.Context) (note string, _ error) {
 		}
 		note = "It runs a copy of this program, so to replace that by hand, uninstall the service and install it again."
 	}
-	if err := system.Start(); err != nil {
+	if !s.later {
+		err = system.Start()
+	}
+	if err != nil {
 		return "", fmt.Errorf("the service is installed, but did not start: %w", err)
 	}
 	if s.S3 && service.Platform() == "linux-systemd" {
@@ -145,11 +157,14 @@ func reachManager(ctx context.Context) error {
 	return nil
 }
 
-// Uninstall stops the node and removes its service. Its directory stays.
+// Uninstall removes the node's shortcuts, and stops and removes its service. Its directory stays.
 func (s Service) Uninstall(ctx context.Context) error {
 	system, err := s.open(nil)
 	if err != nil {
 		return err
+	}
+	if !s.holder && s.removeShortcuts() {
+		return nil
 	}
 	if err := reachManager(ctx); err != nil {
 		return err

@@ -22,17 +22,55 @@ func must(t *testing.T, err error) {
 }
 
 // The commands that would change this machine are stand-ins that record their arguments.
-func TestUserServiceUnderSystemd(t *testing.T) {
-	home := t.TempDir()
+func underSystemd(t *testing.T) (home string) {
+	home = t.TempDir()
 	for _, name := range []string{"systemctl", "loginctl"} {
 		must(t, os.WriteFile(filepath.Join(home, name), []byte("#!/bin/sh\necho "+name+` "$@" >> "$HOME/calls"`), 0o700))
 	}
 	t.Setenv("HOME", home)
+	t.Setenv("XDG_CONFIG_HOME", "")
 	t.Setenv("XDG_RUNTIME_DIR", home)
 	t.Setenv("PATH", home+":"+os.Getenv("PATH"))
 	service.ChooseSystem(detected{service.AvailableSystems()[0]})
 	unprivileged = true
+	return home
+}
 
+func TestAPageEnablesTheInstalledProgramAndStartsNoSecondNode(t *testing.T) {
+	home := underSystemd(t)
+	t.Setenv(installedVariable, "/opt/keyroute")
+	s := Service{Name: DefaultName, Dir: `/my "100%" $disk`, S3: true}
+	_, err := s.Enable(t.Context())
+	must(t, err)
+	units, calls := filepath.Join(home, ".config/systemd/user"), filepath.Join(home, "calls")
+	menu := filepath.Join(home, ".local/share/applications/keyroute.desktop")
+	for want, file := range map[string]string{
+		`ExecStart="/opt/keyroute" "run"`:                               units + "/keyroute.service",
+		"\nEnvironment=\"PATH=" + home + ":":                            units + "/keyroute.service",
+		"enable --user keyroute.port.service":                           calls,
+		`Exec="/opt/keyroute" "open" "--dir" "/my \\"100%%\\" \\$disk"`: menu,
+	} {
+		if !has(file, want) {
+			t.Errorf("%s lacks %s", file, want)
+		}
+	}
+	if has(calls, "start") || s.IsEnabled() {
+		t.Error("it was started, or counts as enabled before systemd has linked it")
+	}
+	must(t, os.Symlink(units, units+"/default.target.wants"))
+	if !s.IsEnabled() || (Service{Name: DefaultName, Dir: "/my"}).IsEnabled() {
+		t.Error("just this directory should count as enabled")
+	}
+	_, err = s.Enable(t.Context())
+	must(t, err)
+	must(t, s.Uninstall(t.Context()))
+	if s.IsEnabled() || has(menu, "Exec") {
+		t.Error("something is left")
+	}
+}
+
+func TestUserServiceUnderSystemd(t *testing.T) {
+	home := underSystemd(t)
 	s := Service{Name: "keyroute", Dir: `/home/zoë/my "100%" $disk\`, S3: true}
 	note, err := s.Install(t.Context())
 	if err != nil || note != "" {
@@ -80,5 +118,16 @@ func TestUserServiceUnderSystemd(t *testing.T) {
 	}
 	if _, err := (Service{Name: "../other"}).Install(t.Context()); err == nil {
 		t.Error("a name with a path in it was taken")
+	}
+}
+
+func TestASecondNodeDoesNotTakeTheShortcutOfTheFirst(t *testing.T) {
+	underSystemd(t)
+	unprivileged = false
+	first, second := Service{Name: DefaultName, Dir: "/own"}, Service{Name: DefaultName, Dir: "/demo"}
+	_, err := first.Enable(t.Context())
+	must(t, err)
+	if _, err := second.Enable(t.Context()); err == nil || !first.IsEnabled() {
+		t.Errorf("the second was enabled: %v", err)
 	}
 }

@@ -23,10 +23,8 @@ import { icon } from "./icons.js";
 import { ask } from "./node.js";
 import { follow, refresh } from "./places.js";
 import { backupList, restoreScreen } from "./restore.js";
+import { startsByItself } from "./running.js";
 import { count, when } from "./words.js";
-
-export const afterRestarts =
-  "To have Keyroute start with this computer, run `keyroute stop` and `keyroute service install`";
 
 /** @type {(place: Place, signal: AbortSignal) => HTMLElement} */
 export function backupScreen({ snapshot, key }, signal) {
@@ -44,7 +42,8 @@ export function backupScreen({ snapshot, key }, signal) {
     };
     follow(state, fetchState, changed, signal, 1);
     if (noRestic && !state.folders?.length) return [noRestic, p(button("I have installed it", refresh))];
-    return [noRestic, standing, foldersOf(state), list];
+    const restarts = state.folders?.length ? startsByItself("So do your backups.", signal) : null;
+    return [noRestic, standing, restarts, foldersOf(state), list];
   };
   return h("div", "screen", heading("Backup"), later(load));
 }
@@ -86,7 +85,7 @@ function foldersOf({ folders, skipped, every_hours }) {
   };
   const every = Object.assign(choice(Object.entries(periods)), { value: String(every_hours) });
   every.onchange = () => attempt(() => ask("backup/change", { every_hours: Number(every.value) }));
-  const help = ["It catches up after a sleep, but only while Keyroute runs. ", sentence(afterRestarts)];
+  const help = "It catches up after a sleep.";
   return section("Folders", rows(list, ""), h("div", "tools", add, skip), field("How often", every, help));
 }
 

@@ -5,16 +5,24 @@ import { button, field, h, heading, hint, later, named, notify, p, section } fro
 import { icon } from "./icons.js";
 import { ask } from "./node.js";
 import { go } from "./places.js";
+import { isPhone } from "./session.js";
 import { offers } from "./sharing.js";
-import { isKeyroutes, isShared, titleOf } from "./words.js";
+import { backupBucket, isKeyroutes, isShared, titleOf } from "./words.js";
 
 /** @type {(signal: AbortSignal) => HTMLElement} */
 export function bucketsScreen(signal) {
   const load = async () => {
-    const buckets = (await ask("files/buckets", {}, signal)).filter((bucket) => !isKeyroutes(bucket.name));
+    const all = await ask("files/buckets", {}, signal);
+    const buckets = all.filter((bucket) => !isKeyroutes(bucket.name));
     const own = buckets.filter((bucket) => !bucket.shared);
     const shared = buckets.filter((bucket) => bucket.shared);
-    return [own.length ? shelf(own) : nothingYet(), shared.length > 0 && section("Shared with you", shelf(shared))];
+    const hasBackups = !isPhone() && all.some(({ name }) => name === backupBucket);
+    const toBackups = button("Your backed-up folders are under Backup", () => go({ screen: "backup" }), "link");
+    return [
+      hasBackups && p(toBackups),
+      own.length ? shelf(own) : nothingYet(),
+      shared.length > 0 && section("Shared with you", shelf(shared)),
+    ];
   };
   const make = button([icon("plus"), "New bucket"], makeBucket, "primary");
   return h("div", "screen", heading("Files", make), offers(signal), later(load));

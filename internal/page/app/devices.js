@@ -1,12 +1,28 @@
 // The member's computers and laptops.
 
 import { act, dialog } from "./dialogs.js";
-import { button, field, h, heading, hint, later, named, notify, p, row, rows, secretBox, section } from "./dom.js";
+import {
+  button,
+  copyable,
+  field,
+  h,
+  heading,
+  hint,
+  later,
+  named,
+  notify,
+  p,
+  row,
+  rows,
+  secretBox,
+  section,
+} from "./dom.js";
 import { keysSection } from "./keys.js";
 import { showInvitation } from "./members.js";
 import { ask, send } from "./node.js";
 import { phonesSection } from "./phones.js";
 import { refresh } from "./places.js";
+import { startsByItself } from "./running.js";
 import { end } from "./session.js";
 import { guestOf, rightsOf } from "./sharing.js";
 import { upgradeSection } from "./upgrade.js";
@@ -22,7 +38,7 @@ export function devicesScreen(_, signal) {
     phonesSection(signal),
     keysSection(signal),
     upgradeSection(signal),
-    section("On this computer", own),
+    section("On this computer", startsByItself("So do backups and notices.", signal), own),
   ];
   return h("div", "screen", heading("Devices"), sections);
 }
@@ -50,14 +66,21 @@ function addComputer() {
 /** @type {() => Promise<void>} */
 async function addLaptop() {
   const offer = secretBox();
-  const help = "On the laptop, choose “Donate this laptop”, with an invitation of yours. It then shows its offer.";
+  const [{ code }, { members, threshold }] = await Promise.all([ask("ticket", {}), ask("members", {})]);
+  const isFirst = members.some(({ you, keeps_home }) => you && !keeps_home);
+  const body = [
+    isFirst && p(`First ask ${threshold} members to choose “Let them keep laptops” beside your name, under Members.`),
+    p("On the laptop, run ", h("code", "", "keyroute open"), " and choose “Donate this laptop”."),
+    copyable("The invitation", code),
+    field("The laptop's offer", offer, "It shows that once it has the invitation."),
+  ];
   const add = () =>
     act("device/add", { text: offer.value }, ({ laptop }) => ({
       title: ["Add ", named(laptop.name), " to your home?"],
       body: p(`It gives ${size(laptop.capacity ?? 0)}. Keep it plugged in, and on your home's network.`),
       yes: "Add it",
     }));
-  const question = { title: "Add a donated laptop", body: field("The laptop's offer", offer, help), yes: "Continue" };
+  const question = { title: "Add a donated laptop", body, yes: "Continue" };
   if (!(await dialog(question, add))) return;
   refresh();
   notify("The laptop has been added.");
@@ -115,7 +138,9 @@ function confirmGuests(buckets) {
 
 /** @type {() => Promise<void>} */
 export async function stop() {
-  const body = p("It does nothing on this computer until you run ", h("code", "", "keyroute open"), " again.");
+  const body = (await ask("autostart", {}))
+    ? p("It may start again by itself. To end that, run ", h("code", "", "keyroute service uninstall"), ".")
+    : p("It does nothing on this computer until you run ", h("code", "", "keyroute open"), " again.");
   if (await dialog({ title: "Stop Keyroute?", body, yes: "Stop it" }, () => send("/v1/stop", { method: "POST" })))
     end();
 }

@@ -124,7 +124,7 @@ export class Grid {
     const onTick = event.target instanceof Element && event.target.closest(".tick");
     if (event.shiftKey) this.#extend(from);
     else if (onTick || event.ctrlKey || event.metaKey || this.selection.size > 0) this.#toggle(item);
-    else this.#owner.open(item);
+    else if (event.detail < 2) this.#owner.open(item); // the first click of two has put another item here
   }
 
   /** @param {KeyboardEvent} event @returns {void} */

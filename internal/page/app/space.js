@@ -1,14 +1,14 @@
 // What takes the member's space, and how the cooperative is doing.
 
-import { afterRestarts } from "./backup.js";
 import { stop } from "./devices.js";
 import { runJob } from "./dialogs.js";
-import { button, fill, h, heading, hint, later, named, p, problem, section, sentence } from "./dom.js";
+import { button, fill, h, heading, hint, later, named, p, problem, section } from "./dom.js";
 import { lendingSection } from "./lending.js";
 import { changeQuota } from "./members.js";
 import { finding, needsList, showNeeds } from "./needs.js";
 import { ask, statusReport } from "./node.js";
 import { go, refresh } from "./places.js";
+import { startsByItself, staysAwake } from "./running.js";
 import { sheet } from "./setup.js";
 import { upgradeSection } from "./upgrade.js";
 import { backupBucket, count, isKeyroutes, size, thumbnailBucket, titleOf } from "./words.js";
@@ -138,9 +138,10 @@ export function laptopScreen({ member = "", trouble }, signal) {
   return sheet(
     "This laptop is donated",
     trouble ? problem(trouble) : p("It is part of the home that ", named(member), " keeps. Leave it plugged in."),
+    startsByItself("This laptop then helps nobody.", signal),
+    !trouble && staysAwake(),
     health,
     upgradeSection(signal),
-    hint(sentence(afterRestarts)),
     p(button("Stop Keyroute", stop)),
   );
 }

@@ -30,6 +30,6 @@ export function waitingScreen(first, signal) {
     first.donated ? "Thank you. One step is left" : "Waiting to be let in",
     first.code && [p(next), copyable(first.donated ? "This laptop's offer" : "Your request", first.code)],
     votes,
-    hint("This page moves on by itself. You can also close it, and come back later."),
+    hint("This page moves on by itself. You can also close it, and run ", h("code", "", "keyroute open"), " later."),
   );
 }

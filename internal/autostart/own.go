@@ -1,0 +1,169 @@
+package autostart
+
+// What a page can set up. It has no administrator's rights, and its node is running already.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"html"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+
+	"github.com/kardianos/service"
+
+	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/shell"
+)
+
+// DefaultName is that of a machine's only node.
+const DefaultName = "keyroute"
+
+// installedVariable passes the installed program's path to the later releases that it runs.
+const installedVariable = "KEYROUTE_INSTALLED"
+
+// NoteInstalled is called as the program starts.
+func NoteInstalled() {
+	program, _ := Installed() // which is asked again before it is used
+	_ = os.Setenv(installedVariable, program)
+}
+
+// Installed is the program that the user has installed. It stays where it is, unlike those that upgrades bring.
+func Installed() (string, error) {
+	program := os.Getenv(installedVariable)
+	if program != "" {
+		return program, nil
+	}
+	return os.Executable()
+}
+
+// hasOwnManager says whether this user can have a service of their own. Without one, the node starts as they log in.
+func hasOwnManager() bool {
+	return unprivileged && (runtime.GOOS == "darwin" || service.Platform() == "linux-systemd")
+}
+
+// Enable has the node start by itself from the next restart on, and puts its page among the user's programs.
+// The note is as for Install.
+func (s Service) Enable(ctx context.Context) (note string, _ error) {
+	menu, login, err := s.shortcuts()
+	if err != nil {
+		return "", err
+	}
+	switch {
+	case s.IsEnabled():
+	case hasOwnManager():
+		s.later = true
+		note, err = s.Install(ctx)
+	case has(login, "--dir"):
+		err = errors.New("another node starts with this computer already: run `keyroute service uninstall` first")
+	default:
+		note = "It runs once you have logged in."
+		err = writeShortcut(login, "open", "--no-browser", "--dir", s.Dir)
+	}
+	if err != nil {
+		return "", err
+	}
+	return note, writeShortcut(menu, "open", "--dir", s.Dir)
+}
+
+// IsEnabled reports whether a service of any name, or a shortcut, starts this directory's node.
+func (s Service) IsEnabled() bool {
+	if runtime.GOOS == "windows" && !service.Interactive() {
+		return true
+	}
+	home, _ := os.UserHomeDir() // a system's service has none
+	_, login, _ := s.shortcuts()
+	inUnit := execStart([]string{"run", "--dir", s.Dir})
+	inPlist := "<string>" + html.EscapeString(s.Dir) + "</string>"
+	return anyHas(inUnit, home+"/.config/systemd/user/default.target.wants", "/etc/systemd/system/default.target.wants") ||
+		anyHas(inPlist, home+"/Library/LaunchAgents", "/Library/LaunchDaemons") ||
+		has(login, commandLine(runtime.GOOS, "--dir", s.Dir))
+}
+
+func anyHas(text string, folders ...string) bool {
+	return slices.ContainsFunc(folders, func(folder string) bool {
+		files, _ := os.ReadDir(folder) // most are another system's
+		return slices.ContainsFunc(files, func(f fs.DirEntry) bool { return has(filepath.Join(folder, f.Name()), text) })
+	})
+}
+
+func has(file, text string) bool {
+	content, _ := os.ReadFile(file)
+	return strings.Contains(string(content), text)
+}
+
+// shortcuts are the files that put a program in the system's menu, and that start one at login.
+func (s Service) shortcuts() (menu, login string, _ error) {
+	home, noHome := os.UserHomeDir()
+	settings, noSettings := os.UserConfigDir()
+	if noHome != nil || noSettings != nil {
+		return "", "", errors.Join(noHome, noSettings)
+	}
+	switch runtime.GOOS {
+	case "darwin":
+		menu = filepath.Join(home, "Applications", s.Name+".command")
+	case "windows":
+		programs := filepath.Join(settings, `Microsoft\Windows\Start Menu\Programs`)
+		menu = filepath.Join(programs, s.Name+".cmd")
+		login = filepath.Join(programs, "Startup", s.Name+".cmd")
+	default:
+		menu = filepath.Join(home, ".local/share/applications", s.Name+".desktop")
+		login = filepath.Join(settings, "autostart", s.Name+".desktop")
+	}
+	return menu, login, nil
+}
+
+// removeShortcuts reports whether one of them started the node.
+func (s Service) removeShortcuts() bool {
+	menu, login, _ := s.shortcuts()
+	_ = os.Remove(menu) // there may be none
+	return os.Remove(login) == nil
+}
+
+func writeShortcut(path string, args ...string) error {
+	if path == "" {
+		return errors.New("as root, run `keyroute stop` and `keyroute service install`")
+	}
+	program, err := Installed()
+	if err != nil {
+		return err
+	}
+	form := "[Desktop Entry]\nType=Application\nName=Keyroute\nIcon=folder-remote\nExec=%s\n"
+	switch runtime.GOOS {
+	case "darwin":
+		form = "#!/bin/sh\nexec %s\n"
+	case "windows":
+		form = "@chcp 65001 >nul\r\n@%s\r\n" // that code page is UTF-8
+	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	command := commandLine(runtime.GOOS, append([]string{program}, args...)...)
+	return safefile.Write(path, fmt.Appendf(nil, form, command), 0o700)
+}
+
+// A desktop entry is unescaped twice: as a string, and then as a command.
+var desktopEscapes = strings.NewReplacer(
+	`\`, `\\\\`, `"`, `\\"`, "`", "\\\\`", "$", `\\$`, "%", "%%", "\n", `\n`, "\r", `\r`,
+)
+
+// commandLine quotes words for a system's shortcut.
+func commandLine(system string, words ...string) string {
+	var quoted []string
+	for _, word := range words {
+		switch system {
+		case "darwin":
+			word = shell.Quote(word)
+		case "windows": // whose paths have no quotes
+			word = `"` + strings.ReplaceAll(word, "%", "%%") + `"`
+		default:
+			word = `"` + desktopEscapes.Replace(word) + `"`
+		}
+		quoted = append(quoted, word)
+	}
+	return strings.Join(quoted, " ")
+}
