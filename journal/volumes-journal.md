@@ -30,3 +30,22 @@ Only the last was built.
 
 Three rules keep it simple. Nothing changes a block that has an entry, so a replay cannot undo anything. A lap ends only when every file has been verified and synced. If anything is amiss, a put syncs its file as before.
 Third copies, repair and large blocks do not use it, as nobody waits for 80 ms of theirs.
+
+## In the lab
+
+`town-evening --scale 0.03 --duration 90s --no-faults --disks --full-store --records 5000`, on four cores. Each is one valid run, with 78 small PUTs. Other changes lie between the two builds.
+
+| Medians, ms | 7313aa78 | 7afe5e89 | Floor |
+|---|---|---|---|
+| The three streams of small PUTs | 491, 482, 477 | 402, 397, 410 | 352: 265 in memory, 30 for the block and 57 for the record |
+| A DELETE, which stores no block | 221 | 229 | |
+| A disk's busy share | 11.4% | 11.5% | |
+
+So the disks do as much as before, but nobody waits for most of it.
+
+## What is left
+
+While lids closed in the same setting, eight laptops' syncs were traced for 45 s. The index made 1,424 of 1,698, and had 85% of their time. That is two commits a second on each, of which members' writes explain 0.3.
+The rest are presumably changes of seats, and a PUT waits behind them. Blocks' files had 6%, spare copies 5% and the journal under 2%.
+
+A start still reads every catalogue of both stores without a rest, as writes and `status` wait for that. It was not measured.
