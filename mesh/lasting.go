@@ -18,7 +18,8 @@ import (
 )
 
 const (
-	// lastingTries addresses are looked up at a time, at random, which bounds what false ones can cost.
+	// lastingTries addresses are looked up at a time, at random, and as many endpoints of each are greeted. That bounds
+	// what false ones can cost.
 	lastingTries = 4
 	// A node that has neighbours does that only every lastingGap. It may be in a group that has lost the rest.
 	lastingGap = 10 * time.Minute
@@ -56,8 +57,11 @@ func (n *Node) greetLasting(ctx context.Context) {
 		}
 	}
 	rand.Shuffle(len(addresses), func(i, j int) { addresses[i], addresses[j] = addresses[j], addresses[i] })
-	for _, endpoint := range n.resolve(ctx, addresses[:min(len(addresses), lastingTries)]) {
-		n.do(func(now time.Duration) { n.router.Greet(now, endpoint) })
+	for _, address := range addresses[:min(len(addresses), lastingTries)] {
+		endpoints := n.resolve(ctx, []string{address})
+		for _, endpoint := range endpoints[:min(len(endpoints), lastingTries)] {
+			n.do(func(now time.Duration) { n.router.Greet(now, endpoint) })
+		}
 	}
 }
 

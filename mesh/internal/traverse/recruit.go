@@ -21,13 +21,16 @@ const (
 	// They are therefore few, and a home's hosts open them about once in recruitGap between them.
 	recruitSockets = spraySockets / 2
 	recruitGap     = 30 * time.Second
-	// A device that has not answered within recruitTime is passed over.
+	// A device that has not agreed within recruitTime is passed over. Each try costs a handshake and a port, so that
+	// time grows with each in a row, up to mostTries times.
 	recruitTime = 2 * time.Second
+	mostTries   = 30
 )
 
 // recruiting is a node's search for hatches on idle lines.
 type recruiting struct {
 	relayed   int64 // bytes of bulk data, since sockets were last opened for one
+	tries     int   // since then
 	candidate *peers.Peer
 	next      time.Duration // when another may be chosen
 }
@@ -39,7 +42,8 @@ func (ps *Paths) recruitHatch() {
 		return
 	}
 	if ps.Now >= r.next {
-		r.next = ps.Now + recruitTime
+		r.tries = min(r.tries+1, mostTries)
+		r.next = ps.Now + recruitTime*time.Duration(r.tries)
 		r.candidate = ps.overlay.SampleHatch()
 		if r.candidate != nil && !r.candidate.Ready() {
 			r.candidate.Used = ps.Now
@@ -73,7 +77,6 @@ func (ps *Paths) lacksHatch() bool {
 
 // recruited notes that sockets have been opened for a hatch, and returns how many.
 func (ps *Paths) recruited() (sockets int) {
-	ps.recruiting.relayed = 0
-	ps.recruiting.next = ps.Now + recruitGap*time.Duration(1+len(ps.Self.Siblings))
+	ps.recruiting = recruiting{next: ps.Now + recruitGap*time.Duration(1+len(ps.Self.Siblings))}
 	return recruitSockets
 }
