@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"strings"
 	"sync/atomic"
+	"unicode/utf8"
 
 	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/clock"
@@ -49,6 +50,9 @@ func (p Path) Name() string {
 func checkNewKey(key string) error {
 	if len(key) > object.MaxKey {
 		return fmt.Errorf("%w: a name and its folders may have %d bytes in all", ErrBadRequest, object.MaxKey)
+	}
+	if !utf8.ValidString(key) { // JSON would alter it, so the page could never name it again
+		return fmt.Errorf("%w: a name must be in UTF-8", ErrBadRequest)
 	}
 	for part := range strings.SplitSeq(strings.TrimSuffix(key, "/"), "/") {
 		if part == "" || part == "." || part == ".." {

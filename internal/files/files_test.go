@@ -232,3 +232,9 @@ func TestASweepRemovesOnlyTheThumbnailsOfPhotosThatAreGone(t *testing.T) {
 	_, err = h.Stat(t.Context(), stray.Path)
 	h.want(err, nil)
 }
+
+func TestANameThatIsNotUTF8IsRefused(t *testing.T) {
+	h := newHome(t)
+	_, err := h.Store(t.Context(), uploadOf("caf\xe9", "menu"))
+	h.want(err, ErrBadRequest)
+}

@@ -33,9 +33,12 @@ export const p = (...children) => h("p", "", children);
 /** @type {(...children: Child[]) => HTMLElement} */
 export const hint = (...children) => h("p", "hint", children);
 
+/** These would show a name that ends in "gpj.exe" as one that ends in "exe.jpg". */
+const overrides = /[\u202d\u202e]/g;
+
 /** Somebody's choice of name, which must not change the direction of the text around it.
  * @type {(name: string) => HTMLElement} */
-export const named = (name) => h("bdi", "name", name);
+export const named = (name) => h("bdi", "name", name.replace(overrides, "\ufffd"));
 
 /** One of the node's texts, as a sentence.
  * @type {(text: string) => Child[]} */
