@@ -190,8 +190,10 @@ func (p *Planner) order(r *Read) (waiting bool) {
 }
 
 // onlyHope reports whether a holder's answer could hardly change a read's plan, as there is no other source.
+// One that is too busy to be usable still counts, or the read would begin before it could be refused.
 func (p *Planner) onlyHope(r *Read, s *source) bool {
-	return s.required() && !p.crowded(r) && len(p.usable(r, r.missing)) == 1
+	answered := slices.ContainsFunc(r.sources, func(other *source) bool { return other.state == present })
+	return s.required() && !answered && !p.crowded(r) && len(p.usable(r, r.missing)) == 1
 }
 
 // ready reports whether a source should be sent a pull now.
