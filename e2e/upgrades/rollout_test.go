@@ -142,10 +142,11 @@ func TestALaptopThatTheLevelHasPassedStillUpgrades(t *testing.T) {
 	for _, laptop := range s.Hosts() {
 		laptop.Terminate()
 		_, err := config.Change(laptop.Dir, func(c *config.Config) {
-			c.FollowVotes, c.Timers.Settle = true, config.Duration(20*time.Second)
+			c.Timers.Settle = config.Duration(20 * time.Second)
 		})
 		coop.Must(t, err)
 		laptop.Restart()
+		laptop.Keyroute("upgrade", "follow")
 	}
 	sleeper := s.Hosts()[0]
 	sleeper.Pause()

@@ -225,6 +225,6 @@ func (d *desk) planFollowing(_ context.Context, q Following) (Following, error) 
 }
 
 func (d *desk) follow(_ context.Context, plan Following) (None, error) {
-	_, err := config.Change(d.site.Dir, func(c *config.Config) { c.FollowVotes = plan.Follow })
-	return None{}, err
+	shelf := release.ShelfOf(d.site.Dir)
+	return None{}, config.Edit(d.site.Dir, func() error { return shelf.SaveFollowing(plan.Follow) })
 }

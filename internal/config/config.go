@@ -34,10 +34,6 @@ type Config struct {
 	// Set it if the household notices the node all the same.
 	UplinkMbit float64 `json:"uplink_mbit"`
 	Sleep      string  `json:"sleep,omitempty"` // when a host on mains may sleep; empty is SleepLid
-	// FollowVotes is a keeper's consent to every release that the members vote for. The laptop then upgrades with nobody
-	// at it (journal/upgrades-by-vote.md). It is off because most keepers could then run any code on the laptop. Turn it
-	// on for a laptop that does nothing else. A member's own device ignores it.
-	FollowVotes bool `json:"follow_votes,omitempty"`
 	// NeverRestored is the keeper's promise to empty index/ whenever the disk has been put back from a backup or an image.
 	// Three homes then go on after a reboot while one is away, with no `keyroute rescue resume` (journal/index-keepers-word.md).
 	// It is off because one forgotten restore can then undo a write. Turn it on for a laptop that is never restored.

@@ -106,6 +106,15 @@ func Begin(dir string, names ...string) error {
 // Begun reports whether the files are safe from a restore.
 func (f Folder) Begun() bool { return !f.plain }
 
+// Name differs between nodes, and is empty before Begin. An installed program finds a node's later programs by it, so
+// In must go on choosing the same folder in every release.
+func (f Folder) Name() string {
+	if f.plain {
+		return ""
+	}
+	return filepath.Base(f.path)
+}
+
 // numbers gives the highest number of each file.
 func (f Folder) numbers() map[string]int64 {
 	entries, _ := os.ReadDir(f.path) // opening a file then fails, and says why

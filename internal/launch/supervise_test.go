@@ -34,7 +34,7 @@ func note(dir, name string) {
 }
 
 const (
-	untilKept = `while grep -q next "$4/programs/record.json"; do echo well; sleep 0.01; done; `
+	untilKept = `until grep -qs '^{"current"' "$4"/programs/node-*/record.json.*; do echo well; sleep 0.01; done; `
 	forEver   = `while echo well; do sleep 0.01; done`
 )
 
@@ -117,6 +117,10 @@ func TestAProgramThatPassesIsKeptAndGoneBackTo(t *testing.T) {
 	d.wantRuns(d.run(t.Context(), nil, 0), "v9.0.0 v9.1.0 v9.0.0")
 
 	path, _ := d.Program(good)
+	os.Chmod(path, 0o600) // as a copy through S3 leaves it
+	d.wantRuns(d.run(t.Context(), nil, 0), "here")
+	d.Assemble(good)
+	d.wantRuns(d.run(t.Context(), nil, 0), "v9.0.0")
 	os.Truncate(path, 10)
 	d.wantRuns(d.run(t.Context(), nil, 0), "here")
 }

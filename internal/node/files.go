@@ -8,6 +8,7 @@ import (
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/era"
 	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/release"
 	"keyroute.example/keyroute/internal/roster/logfile"
 	"keyroute.example/keyroute/internal/wake"
 )
@@ -18,7 +19,8 @@ const FileCheckEvery = 2 * time.Second
 // KeepFiles puts the identity, keys and roster of the node in dir out of reach of a restored backup. The caller
 // holds the directory's lock.
 func KeepFiles(dir string) error {
-	return kept.Begin(dir, config.DeviceFile, config.MemberFile, era.FileName, logfile.Name, logfile.CooperativeFile)
+	return kept.Begin(dir, config.DeviceFile, config.MemberFile, era.FileName, logfile.Name, logfile.CooperativeFile,
+		release.FollowingFile)
 }
 
 // keepFiles is KeepFiles at a node's start. A host whose disk is full must still serve, so a failure is only logged.

@@ -4,14 +4,18 @@ import (
 	"encoding/json"
 	"os"
 	"path/filepath"
+	"strconv"
 	"time"
 
 	"github.com/gofrs/flock"
 
-	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/kept"
 )
 
 const (
+	// FollowingFile is among the node's kept files.
+	FollowingFile = "following"
+
 	recordFile  = "record.json"
 	consentFile = "consent.json"
 	// trialFile is locked while the record's next program serves on trial. A power cut leaves no lock behind.
@@ -46,38 +50,54 @@ type Consent struct {
 	Anyway bool `json:"anyway,omitempty"` // a laptop need not wait for its turn
 }
 
+// ownFolder holds the record and the consent. A restored backup may bring another device's, which would run a program
+// that nobody consented to here, or this one's earlier ones, which would take it back. So they are named as package
+// kept names files. They are on the shelf so that deleting it brings the installed program back.
+func (s Shelf) ownFolder() string { return filepath.Join(s.dir, "node-"+kept.In(s.nodeDir()).Name()) }
+
+func (s Shelf) nodeDir() string { return filepath.Dir(s.dir) }
+
 // Record is zero if there is none, or if it is damaged. The installed program then runs, and upgrades again.
-func (s Shelf) Record() Record { return load[Record](filepath.Join(s.dir, recordFile)) }
+func (s Shelf) Record() Record { return load[Record](kept.At(s.ownFolder()), recordFile) }
 
 // SaveRecord replaces the record.
-func (s Shelf) SaveRecord(r Record) error { return save(filepath.Join(s.dir, recordFile), r) }
+func (s Shelf) SaveRecord(r Record) error { return s.save(recordFile, r) }
 
 // Consent is the latest that was given, or zero.
-func (s Shelf) Consent() Consent { return load[Consent](filepath.Join(s.dir, consentFile)) }
+func (s Shelf) Consent() Consent { return load[Consent](kept.At(s.ownFolder()), consentFile) }
 
 // SaveConsent replaces any earlier consent.
-func (s Shelf) SaveConsent(c Consent) error {
-	if err := s.makeFolder(c.To.Hash); err != nil {
-		return err
-	}
-	return save(filepath.Join(s.dir, consentFile), c)
+func (s Shelf) SaveConsent(c Consent) error { return s.save(consentFile, c) }
+
+// IsFollowing reports a keeper's consent to every release that the members vote for. The laptop then upgrades with
+// nobody at it (journal/upgrades-by-vote.md). It is off at first, because most keepers could then run any code on the
+// laptop. Turn it on for a laptop that does nothing else. It is no setting, as a restore brings old settings back.
+func (s Shelf) IsFollowing() bool { return load[bool](kept.In(s.nodeDir()), FollowingFile) }
+
+// SaveFollowing gives or ends that consent.
+func (s Shelf) SaveFollowing(on bool) error {
+	return kept.In(s.nodeDir()).Write(FollowingFile, strconv.AppendBool(nil, on))
 }
 
-func load[T any](path string) T {
+func load[T any](folder kept.Folder, name string) T {
 	var value, zero T
-	text, err := os.ReadFile(path)
+	text, err := folder.Read(name)
 	if err != nil || json.Unmarshal(text, &value) != nil {
 		return zero
 	}
 	return value
 }
 
-func save(path string, value any) error {
+func (s Shelf) save(name string, value any) error {
 	text, err := json.Marshal(value)
 	if err != nil {
 		return err
 	}
-	return safefile.Write(path, text, 0o600)
+	folder := s.ownFolder()
+	if err := s.makeFolder(folder); err != nil {
+		return err
+	}
+	return kept.At(folder).Write(name, text)
 }
 
 // TrialLock is held by whoever watches a trial, from when the new program first works.

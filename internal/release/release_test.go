@@ -6,11 +6,13 @@ import (
 	"crypto/sha256"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
 	"testing"
 
+	"keyroute.example/keyroute/internal/kept"
 	"keyroute.example/keyroute/internal/release"
 	"keyroute.example/keyroute/internal/release/releasetest"
 )
@@ -84,5 +86,46 @@ func TestAShelfGivesOnlyWhatWasVotedFor(t *testing.T) {
 	}
 	if _, err := shelf.Manifest(old); err == nil {
 		t.Error("the old release is still there")
+	}
+}
+
+// restore writes a backup's files over a directory's.
+func restore(t *testing.T, backup, dir string) {
+	err := fs.WalkDir(os.DirFS(backup), ".", func(name string, entry fs.DirEntry, _ error) error {
+		if entry.IsDir() {
+			return os.MkdirAll(filepath.Join(dir, name), 0o700)
+		}
+		content, _ := os.ReadFile(filepath.Join(backup, name))
+		return os.WriteFile(filepath.Join(dir, name), content, 0o700)
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestARestoredBackupChangesNeitherProgramNorConsent(t *testing.T) {
+	dir, backup, another := t.TempDir(), t.TempDir(), t.TempDir()
+	kept.Begin(dir)
+	kept.Begin(another)
+	shelf := release.ShelfOf(dir)
+	upgrade := func(version string, follow bool) release.ID {
+		id := releasetest.Shelve(t, dir, version, []byte(version))
+		shelf.SaveConsent(release.Consent{To: id})
+		shelf.SaveRecord(release.Record{Current: id})
+		shelf.SaveFollowing(follow)
+		return id
+	}
+	upgrade("v1.0.0", true)
+	if !shelf.IsFollowing() {
+		t.Fatal("it does not follow")
+	}
+	restore(t, dir, backup)
+	for dir, want := range map[string]release.ID{dir: upgrade("v2.0.0", false), another: {}} {
+		restore(t, backup, dir)
+		shelf := release.ShelfOf(dir)
+		if shelf.InUse() != want || shelf.Consent().To != want || shelf.IsFollowing() {
+			t.Errorf("a node of %s now runs %s, consents to %s, and follows: %v",
+				want.Version, shelf.InUse().Version, shelf.Consent().To.Version, shelf.IsFollowing())
+		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"runtime"
 	"slices"
@@ -37,16 +38,15 @@ func (s Shelf) programPath(release Hash) string {
 	return path
 }
 
-// makeFolder makes the names of the shelf and of a release's folder outlast a power cut.
-func (s Shelf) makeFolder(release Hash) error {
-	folder := filepath.Join(s.dir, release.String())
+// makeFolder makes the names of the shelf and of a folder on it outlast a power cut.
+func (s Shelf) makeFolder(folder string) error {
 	if _, err := os.Stat(folder); err == nil {
 		return nil
 	}
 	if err := os.MkdirAll(folder, 0o700); err != nil {
 		return err
 	}
-	return errors.Join(safefile.SyncDir(s.dir), safefile.SyncDir(filepath.Dir(s.dir)))
+	return errors.Join(safefile.SyncDir(s.dir), safefile.SyncDir(s.nodeDir()))
 }
 
 func pack(piece []byte) []byte {
@@ -74,7 +74,7 @@ func (s Shelf) Put(release, piece Hash, packed []byte) error {
 	if _, err := unpack(packed, piece); err != nil {
 		return err
 	}
-	if err := s.makeFolder(release); err != nil {
+	if err := s.makeFolder(filepath.Join(s.dir, release.String())); err != nil {
 		return err
 	}
 	return safefile.Write(s.piecePath(release, piece), packed, 0o600)
@@ -180,6 +180,10 @@ func (s Shelf) Program(id ID) (string, error) {
 	}
 	if len(pieces) == 0 || !slices.Equal(pieces, m.Programs[System]) {
 		return "", ErrWrongHash
+	}
+	// A copy may have lost the right to run, or be on a disk that runs nothing.
+	if _, err := exec.LookPath(s.programPath(id.Hash)); err != nil {
+		return "", err
 	}
 	return s.programPath(id.Hash), nil
 }

@@ -3,7 +3,6 @@ package upgrade
 import (
 	"cmp"
 
-	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/release"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/ledger"
@@ -50,11 +49,10 @@ func (st Standing) Advice() string {
 func StandingOf(dir string, self identity.Key, state *ledger.State) Standing {
 	shelf := release.ShelfOf(dir)
 	record := shelf.Record()
-	settings, _ := config.Load(dir) // settings that cannot be read consent to nothing
 	st := Standing{Running: release.Running(), Chosen: state.ChosenRelease().ID}
 	st.Due = st.Chosen.Version.After(st.Running)
 	_, st.Laptop = roster.Laptop(state, self)
-	st.Follows = st.Laptop && settings.FollowVotes
+	st.Follows = st.Laptop && shelf.IsFollowing()
 	if st.Chosen == (release.ID{}) {
 		return st
 	}
