@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/clock"
+	"keyroute.example/keyroute/internal/release"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/upgrade/turn"
@@ -41,22 +42,30 @@ type Laptop interface {
 	Resume()
 }
 
-func (s *Service) answer(context.Context, identity.Key, struct{}) (turn.Answer, error) {
+func (s *Service) answer(_ context.Context, from identity.Key, _ struct{}) (turn.Answer, error) {
+	s.mu.Lock()
+	s.turns.Asked(from, s.opened.Awake())
+	s.mu.Unlock()
 	laptop := s.Laptop()
 	if laptop == nil {
 		return turn.Answer{}, rpc.ErrBusy
 	}
 	answer := laptop.Answer()
 	answer.Busy = s.busy.Load() || s.onTrial.Load()
-	answer.Waiting = s.LastStanding().Agreed
+	st := s.LastStanding()
+	answer.Waiting = st.Agreed
+	answer.Failed = st.Failure != ""
+	answer.Passed = st.Running == st.Chosen.Version && !answer.Busy
+	answer.System = release.System
 	return answer, nil
 }
 
 // takeTurn leaves the laptop busy, with its duties handed over, unless there is an obstacle.
-func (s *Service) takeTurn(ctx context.Context, laptop Laptop, anyway bool) (turn.Scene, turn.Obstacle) {
-	scene := turn.Scene{Self: s.Endpoint.Self(), Volumes: laptop.Volumes()}
+func (s *Service) takeTurn(ctx context.Context, laptop Laptop, st Standing) (turn.Scene, turn.Obstacle) {
+	scene := turn.Scene{Self: s.Endpoint.Self(), Volumes: laptop.Volumes(), System: release.System}
+	scene.Unasked = !st.asked && st.tries == 0
 	look := func(thorough bool) turn.Obstacle {
-		if anyway {
+		if st.anyway {
 			return turn.None
 		}
 		s.askAround(ctx, &scene, thorough)
@@ -111,6 +120,9 @@ func (s *Service) askAround(ctx context.Context, scene *turn.Scene, thorough boo
 		})
 	}
 	_ = asking.Wait() // none fails
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.turns.Amend(*scene, s.opened.Awake())
 	if began.Elapsed() > answersLast {
 		clear(scene.Answers)
 	}

@@ -23,6 +23,7 @@ type Standing struct {
 	Delay   string `json:"delay,omitempty"`   // a sentence on what the running node waits for
 
 	consented bool
+	asked     bool // the consent names this release
 	anyway    bool
 	tries     int // since the consent
 }
@@ -61,7 +62,7 @@ func StandingOf(dir string, self identity.Key, state *ledger.State) Standing {
 		st.Failure = record.Failure
 	}
 	if consent := shelf.Consent(); consent.To == st.Chosen {
-		st.consented = true
+		st.consented, st.asked = true, true
 		st.tries -= consent.Tries
 		st.anyway = consent.Anyway && st.tries <= 0
 	}

@@ -54,7 +54,11 @@ type Service struct {
 	Config
 	shelf  release.Shelf
 	pieces *swarm
-	began  clock.Instant
+	began  clock.Instant // the pause before another try
+
+	mu     sync.Mutex
+	turns  turn.Memory
+	opened clock.Instant // from which turns counts
 
 	busy, onTrial atomic.Bool // either makes it busy to other laptops
 	last          atomic.Pointer[Standing]
@@ -65,6 +69,7 @@ type Service struct {
 func New(cfg Config) *Service {
 	cfg.Trial = cmp.Or(cfg.Trial, defaultTrial)
 	s := &Service{Config: cfg, shelf: release.ShelfOf(cfg.Dir), began: clock.Now()}
+	s.turns, s.opened = turn.NewMemory(cfg.Trial), clock.Now()
 	s.pieces = newSwarm(cfg.Endpoint, s.shelf)
 	s.delay.Store(new(""))
 	s.last.Store(&Standing{Running: release.Running()})
@@ -146,7 +151,7 @@ func (s *Service) prepare(ctx context.Context, st Standing) (ready bool, rest ti
 	}
 	laptop := s.Laptop()
 	if laptop != nil {
-		scene, obstacle := s.takeTurn(ctx, laptop, st.anyway)
+		scene, obstacle := s.takeTurn(ctx, laptop, st)
 		if obstacle != turn.None {
 			return wait("This device waits until "+string(obstacle)+".", rand.N(scene.LongestRest(s.Trial)))
 		}

@@ -3,6 +3,7 @@ package turn
 import (
 	"flag"
 	"fmt"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"testing"
@@ -38,6 +39,7 @@ type laptop struct {
 	awayUntil   int
 	reseated    int // it serves from then, as after a reboot
 	scene       Scene
+	turns       Memory
 	unasked     []*laptop
 }
 
@@ -47,14 +49,15 @@ type rollout struct {
 	sleepers, away, hangs                      float64 // shares of the laptops
 
 	// Each of these takes a rule away.
-	asksFirst, trustsRestarted, forgetsVolumes bool
+	asksFirst, trustsRestarted, forgetsVolumes, forgetsTurns bool
 
 	*rand.Rand
-	now     int
-	all     []*laptop
-	byKey   map[identity.Key]*laptop
-	serving map[uint16]roster.PartitionSet
-	polls   int
+	now      int
+	all      []*laptop
+	byKey    map[identity.Key]*laptop
+	serving  map[uint16]roster.PartitionSet
+	polls    int
+	mostDown int // homes at once
 }
 
 func (r *rollout) found(seed uint64) {
@@ -64,6 +67,7 @@ func (r *rollout) found(seed uint64) {
 	homes := map[identity.Key]roster.HomeID{}
 	for i := range r.laptops {
 		l := &laptop{key: identity.Key{byte(i), byte(i >> 8)}, beds: 24 * hour}
+		l.turns = NewMemory(time.Duration(trialTicks) * tick)
 		if r.Float64() < r.sleepers {
 			l.rises, l.beds = 6*hour+r.IntN(4*hour), 20*hour+r.IntN(4*hour)
 		}
@@ -128,6 +132,10 @@ func (r *rollout) step(l *laptop) error {
 			return nil
 		}
 		scene := l.scene
+		if !r.forgetsTurns {
+			scene.Answers = maps.Clone(scene.Answers)
+			l.turns.Amend(scene, time.Duration(r.now)*tick)
+		}
 		if r.forgetsVolumes {
 			scene.Volumes = nil
 		}
@@ -140,6 +148,7 @@ func (r *rollout) step(l *laptop) error {
 			l.until += trialTicks
 		}
 		l.reseated = l.until + r.IntN(2*trialTicks)
+		r.mostDown = max(r.mostDown, r.homesDown())
 		return r.harm(l)
 	case down:
 		l.phase, l.until = onTrial, r.now+trialTicks
@@ -149,12 +158,23 @@ func (r *rollout) step(l *laptop) error {
 	return nil
 }
 
+func (r *rollout) homesDown() int {
+	homes := map[roster.HomeID]bool{}
+	for _, l := range r.all {
+		if l.phase == down {
+			homes[l.scene.Homes[l.key]] = true
+		}
+	}
+	return len(homes)
+}
+
 func (r *rollout) askSome(l *laptop) {
 	some := min(len(l.unasked), r.laptops/2+r.IntN(r.laptops))
 	for _, other := range l.unasked[:some] {
 		if !r.awake(other) || other.phase == down {
 			continue
 		}
+		other.turns.Asked(l.key, time.Duration(r.now)*tick)
 		answer := Answer{Waiting: other.phase == waiting, Busy: other.phase == onTrial}
 		answer.Busy = answer.Busy || other.phase == asking && !r.asksFirst
 		if r.now >= other.reseated || r.trustsRestarted {
@@ -239,6 +259,62 @@ func TestEachRuleIsNeeded(t *testing.T) {
 		}
 		if !harmed {
 			t.Errorf("nothing goes wrong without the rule %q", name)
+		}
+	}
+}
+
+func TestAReleaseThatHangsTakesOneHomeAtATime(t *testing.T) {
+	t.Parallel()
+	for _, forgets := range []bool{false, true} {
+		r := rollout{homes: 20, laptops: 20, seats: 19, partitions: 1, volumes: 20, hangs: 1, forgetsTurns: forgets}
+		_, err := r.run(0)
+		if err != nil || (r.mostDown > 1) != forgets {
+			t.Errorf("forgetting turns is %v, and %d homes hang at once: %v", forgets, r.mostDown, err)
+		}
+	}
+}
+
+// street is the scene of the first of five laptops, each in its own home.
+func street(answers ...Answer) Scene {
+	s := Scene{Homes: map[identity.Key]roster.HomeID{{}: {}}, Answers: map[identity.Key]Answer{}}
+	for i, answer := range answers {
+		key := identity.Key{byte(i + 1)}
+		s.Homes[key], s.Answers[key] = roster.HomeID{byte(i + 1)}, answer
+	}
+	return s
+}
+
+func TestALaptopThatIsAlwaysBusyCountsAsAsleep(t *testing.T) {
+	turns := NewMemory(3 * time.Minute)
+	for i, want := range []Obstacle{Crowded, Crowded, None, None} {
+		s := street(Answer{Busy: true}, Answer{}, Answer{}, Answer{})
+		turns.Amend(s, time.Duration(i)*5*time.Minute)
+		if got := s.Obstacle(); got != want {
+			t.Errorf("round %d: got %q, want %q", i, got, want)
+		}
+		s.Volumes = map[uint16][]identity.Key{7: {{}, {1}}}
+		if s.Obstacle() == None {
+			t.Errorf("round %d counts on its copies", i)
+		}
+	}
+}
+
+func TestLaptopsLearnFromFailedTrials(t *testing.T) {
+	failed := Answer{Failed: true}
+	for i, test := range []struct {
+		Scene
+		unasked bool
+		want    Obstacle
+	}{
+		{street(failed, failed, failed, Answer{}), true, Failing},
+		{street(failed, failed, failed, Answer{Passed: true, System: "other"}), true, Failing},
+		{street(failed, failed, failed, Answer{}), false, None},
+		{street(failed, failed, failed, Answer{Passed: true}), true, None},
+		{street(failed, failed, Answer{Failed: true, System: "other"}, Answer{}), true, None},
+	} {
+		test.Unasked = test.unasked
+		if got := test.Obstacle(); got != test.want {
+			t.Errorf("scene %d: got %q, want %q", i, got, test.want)
 		}
 	}
 }

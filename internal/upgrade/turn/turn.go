@@ -25,6 +25,10 @@ type Answer struct {
 	Serves map[uint16]roster.PartitionSet `cbor:"4,keyasint,omitempty"`
 	// Lacks has the volumes of which it is still fetching blocks.
 	Lacks []uint16 `cbor:"5,keyasint,omitempty"`
+	// Failed and Passed say what has become of the chosen release there, on that System.
+	Failed bool   `cbor:"6,keyasint,omitempty"`
+	Passed bool   `cbor:"7,keyasint,omitempty"`
+	System string `cbor:"8,keyasint,omitempty"`
 }
 
 // Epoch is one in which the laptop has a seat, and records.
@@ -41,6 +45,8 @@ type Scene struct {
 	Epochs  []Epoch
 	Volumes map[uint16][]identity.Key // the holders of each volume of which the laptop has a block
 	Answers map[identity.Key]Answer   // of the other laptops that are awake
+	System  string
+	Unasked bool // this is its first try, and its keeper has not asked for this release by name
 }
 
 // Obstacle ends the sentence "This laptop waits until".
@@ -53,10 +59,15 @@ const (
 	FewHomes Obstacle = "laptops in two other homes are awake"
 	Needed   Obstacle = "enough laptops are awake to keep its buckets going"
 	LastCopy Obstacle = "laptops with other copies of its data are awake and up to date"
+	Failing  Obstacle = "the release has worked on one laptop like it, as it has failed in three homes. " +
+		"`keyroute upgrade install` tries it here all the same"
 )
 
 // Obstacle says why the laptop may not restart now.
 func (s Scene) Obstacle() Obstacle {
+	if s.Unasked && s.isFailing() {
+		return Failing
+	}
 	busy := map[roster.HomeID]bool{s.Homes[s.Self]: true}
 	staying := map[roster.HomeID]bool{}
 	for laptop, answer := range s.Answers {
@@ -84,6 +95,22 @@ func (s Scene) Obstacle() Obstacle {
 		}
 	}
 	return None
+}
+
+// isFailing reports whether the release has failed on this system in three homes, and worked in none. Those that have
+// tried it try again regardless, so that bad luck stops no rollout.
+func (s Scene) isFailing() bool {
+	failed := map[roster.HomeID]bool{}
+	for laptop, answer := range s.Answers {
+		switch {
+		case answer.System != s.System:
+		case answer.Passed:
+			return false
+		case answer.Failed:
+			failed[s.Homes[laptop]] = true
+		}
+	}
+	return len(failed) >= 3
 }
 
 // HomesAtOnce is how many homes may be busy together.
