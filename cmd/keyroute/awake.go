@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/term"
 
+	"keyroute.example/keyroute/internal/launch"
 	"keyroute.example/keyroute/internal/lid"
 	"keyroute.example/keyroute/internal/shell"
 )
@@ -36,7 +37,7 @@ func getLeaveToStayAwake(ctx context.Context) error {
 	if runtime.GOOS != "linux" || os.Geteuid() == 0 {
 		return nil
 	}
-	program, err := os.Executable()
+	program, err := launch.Installed()
 	if err != nil {
 		return err
 	}

@@ -77,9 +77,9 @@ func isOccupied(dir string) bool {
 	return errors.Is(config.EditStopped(dir, func() error { return nil }), config.ErrRunning)
 }
 
-// start runs this program's node, which outlives the command and its terminal.
+// start runs the node, which outlives the command and its terminal.
 func start(dir string) (ended <-chan struct{}, _ error) {
-	program, err := os.Executable()
+	program, err := Installed()
 	if err != nil {
 		return nil, err
 	}

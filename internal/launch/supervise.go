@@ -21,6 +21,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/clock"
+	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/release"
 	"keyroute.example/keyroute/internal/upgrade"
 	"keyroute.example/keyroute/internal/wake"
@@ -119,13 +120,16 @@ func (s Supervisor) try(ctx context.Context) (failure, end error) {
 	case errors.Is(failure, errStopped): // which is no fault of the program's
 		record.Tries--
 		failure = nil
+	case isOccupied(s.Dir): // nor is it that another `keyroute run` has slipped in, which will do the upgrade
+		record.Tries--
+		failure, end = nil, fmt.Errorf("%w in %s", config.ErrRunning, s.Dir)
 	default:
 		s.Log.Error("the new release has failed, so the old one runs again",
 			"version", record.Next.Version, "error", failure)
 		record.Failure = failure.Error()
 	}
 	_ = shelf.SaveRecord(record) // it already counts a try that failed
-	return failure, nil
+	return failure, end
 }
 
 var errStopped = errors.New("the node was stopped")

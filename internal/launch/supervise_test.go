@@ -4,14 +4,17 @@ package launch
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/release"
 	"keyroute.example/keyroute/internal/release/releasetest"
 	"keyroute.example/keyroute/internal/upgrade"
@@ -22,6 +25,10 @@ func TestMain(m *testing.M) {
 	if len(os.Args) > 1 && os.Args[1] == "run" {
 		note(os.Args[4], "installed")
 		fmt.Println(wordStopped)
+		return
+	}
+	if len(os.Args) > 1 && os.Args[1] == "forward" {
+		fmt.Println(Forward(os.Args[4], os.Args[1:]))
 		return
 	}
 	m.Run()
@@ -154,4 +161,25 @@ func TestRootRunsNoOtherUsersProgram(t *testing.T) {
 		t.Skip("needs root")
 	}
 	d.wantRuns(d.run(t.Context(), nil, 0), "here")
+}
+
+func TestANodeThatSlipsInDuringARestartFailsNoTrial(t *testing.T) {
+	d := newDevice(t)
+	d.stage("v9.0.0", "exit 1", time.Hour)
+	leave, _ := config.Occupy(d.dir)
+	defer leave()
+	if err := d.run(t.Context(), upgrade.ErrRestart, 0); !errors.Is(err, config.ErrRunning) || d.Record().Tries != 0 {
+		t.Errorf("it ends with %v, and leaves %+v", err, d.Record())
+	}
+}
+
+func TestALaterProgramKnowsTheInstalledOne(t *testing.T) {
+	d := newDevice(t)
+	d.SaveRecord(release.Record{Current: d.stage("v9.0.0", `printf %s "$KEYROUTE_INSTALLED"`, 0)})
+	self, _ := os.Executable()
+	told, _ := exec.Command(self, "forward", "", "", d.dir).Output()
+	t.Setenv("KEYROUTE_INSTALLED", "/opt/keyroute")
+	if got, _ := Installed(); string(told) != self || got != "/opt/keyroute" {
+		t.Errorf("%s tells %q, and this one names %q", self, told, got)
+	}
 }
