@@ -10,6 +10,7 @@ import (
 	"keyroute.example/keyroute/mesh/nat"
 	"keyroute.example/keyroute/mesh/router"
 	"keyroute.example/keyroute/mesh/trust"
+	"keyroute.example/keyroute/mesh/wire"
 )
 
 // cutOff lists the nodes whose datagrams do not reach one.
@@ -141,5 +142,26 @@ func TestADeviceRemembersOpenHostsToWhichItHasNoLink(t *testing.T) {
 	}
 	if links := len(w.Gateways[0].Router.Neighbours()); open <= links {
 		t.Fatalf("the device has %d links, and only %d hosts are open", links, open)
+	}
+}
+
+func TestADeviceThatStopsSavesTheOpenHostsThatItHasJustHeardOf(t *testing.T) {
+	w := NewWorld(Options{Seed: 1, Nodes: 30, Gateways: 1, Punch: true})
+	w.Run(18 * time.Second)
+	device := w.Gateways[0].Router
+	saved, _ := device.Contacts()
+	open := 0
+	for _, host := range w.Hosts {
+		l := device.Resolve(w.Now(), wire.IDOf(host.Router.Status().Locator.Key))
+		if l == nil || l.NAT != nat.Open {
+			continue
+		}
+		open++
+		if !slices.Contains(saved, l.Public) {
+			t.Errorf("the device would not try %v at its next start", l.Public)
+		}
+	}
+	if open == 0 {
+		t.Fatal("the device has heard of no open host")
 	}
 }

@@ -146,6 +146,7 @@ func (ov *Overlay) Greet(endpoint netip.AddrPort) {
 
 // KnownContacts lists the endpoints worth keeping for the next start: those with open ports, and the rest.
 func (ov *Overlay) KnownContacts() (open, others []netip.AddrPort) {
+	ov.learnOpenHosts() // the node may stop before it would look again
 	for _, missing := range [...]bool{false, true} {
 		for _, k := range ov.contacts.list {
 			if k.missing == missing && k.open {
@@ -191,8 +192,11 @@ func (ov *Overlay) hello(k *contact) {
 
 // TendContacts greets the endpoints that should have a link and lack one.
 func (ov *Overlay) TendContacts() {
-	ov.learnOpenHosts()
 	c := &ov.contacts
+	if ov.Now >= c.nextOpen {
+		c.nextOpen = ov.Now + learnGap
+		ov.learnOpenHosts()
+	}
 	for _, k := range c.list {
 		if ov.Now < k.dialUntil && ov.Now-k.tried >= dialGap {
 			ov.hello(k)

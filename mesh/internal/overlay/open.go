@@ -26,10 +26,6 @@ const (
 // greet at their start.
 func (ov *Overlay) learnOpenHosts() {
 	c, hosts := &ov.contacts, ov.View.Hosts()
-	if ov.Now < c.nextOpen {
-		return
-	}
-	c.nextOpen = ov.Now + learnGap
 	for i, learnt := 0, 0; i < len(hosts) && learnt < learntOpen; i++ {
 		id := wire.IDOf(hosts[(i+int(ov.ID>>48))%len(hosts)])
 		l := ov.LocatorOf(id)
