@@ -30,7 +30,7 @@ var (
 	hotLists    = flag.Float64("hot-lists", 80, "its LISTs a second")
 	hotWrites   = flag.Float64("hot-writes", 100, "its PUTs a second")
 	hotSurge    = flag.Float64("hot-surge", 1, "multiplies those from the 10th second to the 20th")
-	hotCommit   = flag.Duration("hot-commit", 60*time.Millisecond, "how long their disks take for a commit")
+	hotCommit   = flag.Duration("hot-commit", 60*time.Millisecond, "the least time that their disks take for a commit")
 	hotLids     = flag.Duration("hot-lids", 7500*time.Millisecond, "how often one of its seats goes to sleep")
 )
 
@@ -162,13 +162,14 @@ func (s *stream) describe(skip int) string {
 // This is workloads/hot-index.json without the lab's processes. It logs the share on time, and the p50, p99 and longest wait.
 func TestScaleHotBucket(t *testing.T) {
 	needScale(t)
-	const objects, period = 2000, 5 * time.Second
+	const objects, period = 4200, 5 * time.Second
 	synctest.Test(t, func(t *testing.T) {
 		f := newFestival(t, *hotHomes, *hotGateways)
 		f.each(objects, 64, func(key string) error { return f.members[0].put(t.Context(), key) })
 		time.Sleep(time.Minute)
 		for i, h := range f.Hosts {
 			f.add(h.Key, float64(8+i*7%25))
+			h.SetCommit(*hotCommit * time.Duration(i%7) / 2) // on top of the least
 		}
 		for i, m := range f.members {
 			f.add(m.key, float64(8+(i+1)*7%25))

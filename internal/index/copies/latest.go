@@ -48,14 +48,17 @@ func listLatest(tx *store.Tx, q wire.LatestRequest) wire.LatestReply {
 func (pl *puller) followLatest(ctx context.Context) (whole bool, err error) {
 	for range latestRounds {
 		var keys []record.Key
+		before := pl.host.Store.Status(pl.source.Partition).Sum
 		keys, whole, err = pl.missedLately(ctx)
 		if err != nil {
 			return false, err
 		}
+		// What another pull has brought meanwhile was not asked about, and so looks like an older difference.
+		disturbed := pl.mode == Gather && pl.host.Store.Status(pl.source.Partition).Sum != before
 		// The oldest go first, so that a pull which is cut off still lacks only the latest.
 		slices.Reverse(keys)
 		err = pl.fetch(ctx, keys, latest)
-		if err != nil || whole || len(keys) == 0 {
+		if err != nil || whole || len(keys) == 0 && !disturbed {
 			return whole, err
 		}
 	}

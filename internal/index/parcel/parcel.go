@@ -17,7 +17,7 @@ import (
 
 const (
 	// A parcel has from leastSize to mostSize bytes.
-	leastSize, mostSize = 512, 128 << 10
+	leastSize, mostSize = 512, 640 << 10
 	// Hosts' uplinks are scarcer than members', and the detour takes time. So a gateway sends all the copies itself, unless
 	// they would keep its line busy for worthwhile.
 	worthwhile = 40 * time.Millisecond
@@ -26,7 +26,7 @@ const (
 	// A seat waits for a parcel for leastPatience, and for as long as the copies take at slowLine bytes a second.
 	leastPatience, slowLine = 400 * time.Millisecond, 1 << 20
 	// Parcels wait for shelfLife to be claimed, and take heldBytes at most.
-	shelfLife, heldBytes = 5 * time.Second, 4 << 20
+	shelfLife, heldBytes = 15 * time.Second, 4 << 20
 	// urgentBytes is the most that a courier sends ahead of objects' bytes, for one parcel.
 	urgentBytes = 32 << 10
 )

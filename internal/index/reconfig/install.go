@@ -69,27 +69,36 @@ func (pr *attempt) align(ctx context.Context, sources []seat.Seat) error {
 	return pr.copier.Pull(ctx, sources[0].Key, from, copies.Mirror, pace.Index)
 }
 
+// gather merges the sources' records into this host's.
+func (pr *attempt) gather(ctx context.Context, sources []seat.Seat) error {
+	old := pr.Config
+	read := []record.Sum{pr.host.Store.Status(old.Partition).Sum} // a source with one of these digests has nothing new
+	var differing []seat.Seat
+	for _, source := range sources {
+		theirs := pr.reports[source.Key].Sum
+		if source.Key != pr.host.Self.Key && !slices.Contains(read, theirs) {
+			differing = append(differing, source)
+			read = append(read, theirs)
+		}
+	}
+	if len(differing) == 0 {
+		return nil
+	}
+	failures, err := pr.copier.GatherAll(ctx, differing, wire.Source{Partition: old.Partition, Epoch: old.Epoch})
+	for i, failure := range failures {
+		if failure != nil {
+			pr.blame(differing[i].Key)
+		}
+	}
+	return cmp.Or(err, cmp.Or(failures...))
+}
+
 // install merges the frozen records into this host's, and returns those of the planned hosts that then
 // hold the result.
 func (pr *attempt) install(ctx context.Context, sources, planned []seat.Seat) ([]seat.Seat, error) {
 	old := pr.Config
-	sum := func() record.Sum { return pr.host.Store.Status(old.Partition).Sum }
-	read := []record.Sum{sum()} // a source with one of these digests has nothing new
-	// A source that is ahead sends its latest writes at once, but one that is behind must be searched. So the fullest go last.
-	sources = slices.SortedFunc(slices.Values(sources), func(a, b seat.Seat) int {
-		return cmp.Compare(pr.reports[a.Key].Sum.Weight, pr.reports[b.Key].Sum.Weight)
-	})
-	for _, source := range sources {
-		theirs := pr.reports[source.Key].Sum
-		if source.Key == pr.host.Self.Key || slices.Contains(read, theirs) {
-			continue
-		}
-		from := wire.Source{Partition: old.Partition, Epoch: old.Epoch, Boot: source.Boot}
-		if err := pr.copier.Pull(ctx, source.Key, from, copies.Gather, pace.Index); err != nil {
-			pr.blame(source.Key)
-			return nil, err
-		}
-		read = append(read, theirs, sum())
+	if err := pr.gather(ctx, sources); err != nil {
+		return nil, err
 	}
 	merged := pr.host.Store.Status(old.Partition)
 	if merged.Config.Epoch != old.Epoch {
