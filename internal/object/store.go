@@ -160,7 +160,6 @@ type Store interface {
 	// its error only if they have had no effect, and never will.
 	If(Condition) Store
 	// InBatches returns a Store whose plain writes share their rounds in the index, if BatchWidth of them run at once.
-	// In a bucket with versioning, no write is plain.
 	InBatches() Store
 
 	// Stat finds the current version.

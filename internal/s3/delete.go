@@ -171,28 +171,15 @@ func steps(deletions []*deletion) (all [][]*deletion) {
 	return all
 }
 
-// chooseTogether returns how many deletes count as one of the request's calls. Many plain ones go in the index's batches.
-func (r *request) chooseTogether(ctx context.Context, deletions []*deletion) (int, error) {
-	special := func(d *deletion) bool { return d.VersionID != nil || d.ETag != nil }
-	if len(deletions) <= batchWidth || slices.ContainsFunc(deletions, special) {
-		return 1, nil
-	}
-	versioning, err := r.store.Versioning(ctx, r.bucket)
-	if err != nil || versioning.Status != object.Unversioned {
-		return 1, err
-	}
-	r.store = r.store.InBatches()
-	return object.BatchWidth / batchWidth, nil
-}
-
 // deleteAll starts no delete once one has failed. It lets those under way end, to learn whether they had an effect.
 func (r *request) deleteAll(ctx context.Context, deletions []*deletion) error {
 	var group errgroup.Group
 	var failed, effect atomic.Bool
 	all := steps(deletions)
-	together, err := r.chooseTogether(ctx, deletions)
-	if err != nil {
-		return err
+	together := 1              // how many steps count as one of the request's calls
+	if len(all) > batchWidth { // so many share their rounds in the index
+		r.store = r.store.InBatches()
+		together = object.BatchWidth / batchWidth
 	}
 	run := func(step []*deletion) error {
 		if failed.Load() {
@@ -223,7 +210,7 @@ func (r *request) deleteAll(ctx context.Context, deletions []*deletion) error {
 			return each.Wait()
 		})
 	}
-	err = group.Wait()
+	err := group.Wait()
 	if errors.Is(err, object.ErrDenied) && effect.Load() {
 		return refusal.Overdue.Because("access ended during the batch, and some of its keys may have been deleted")
 	}
