@@ -52,3 +52,21 @@ func tally(names []Name, answers []quorum.Answer[[]snapshot.Hash], majority int)
 	}
 	return agreed
 }
+
+// shownByMost returns the entries that a seat has sent with its changes, if a majority would have sent the same.
+func shownByMost(result quorum.Result[wire.SinceReply]) map[Name]Entry {
+	votes := map[snapshot.Hash]int{}
+	for _, a := range result.Answers {
+		votes[a.Body.Shown]++
+	}
+	shown := map[Name]Entry{}
+	for _, a := range result.Answers {
+		if votes[wire.HashEntries(a.Body.Entries)] < result.Config.Majority() {
+			continue
+		}
+		for _, entry := range a.Body.Entries {
+			shown[entry.Name] = entry
+		}
+	}
+	return shown
+}

@@ -45,6 +45,10 @@ func (c *Client) Entries(ctx context.Context, d *Delta, changes []Change) (entri
 	var settled []Name
 	unsettled := map[Name]bool{}
 	for _, change := range changes {
+		if entry, shown := d.shown[change.Was.Name]; shown {
+			entries = append(entries, entry)
+			continue
+		}
 		if item, ok := c.records.Peek(record.Key{Bucket: id, Name: change.Was.Name}); ok && item.Stamp == change.Now {
 			if signed, err := record.Decode(item.Body); err == nil {
 				entries = append(entries, signed.Record.Entry)

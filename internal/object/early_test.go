@@ -140,7 +140,7 @@ func TestAListingSaysWhereToFetch(t *testing.T) {
 		if a.right(lister, bucket); waits(a, lister, keys) > 0 {
 			t.Error("a GET after a listing waited for a seat")
 		}
-		if n := waits(a, browser, keys); n < 3 || n > 10 {
+		if n := waits(a, browser, keys); n < 2 || n > 10 {
 			t.Errorf("%d GETs of a gateway that never listed waited for a seat", n)
 		}
 

@@ -477,7 +477,8 @@ func TestSeatsRefuseFalseSnapshots(t *testing.T) {
 			end()
 			a.t.Error("a guest can keep the owner from making snapshots")
 		}
-		if _, err := a.Gateway("stranger").Entries(ctx, d, d.Changes); err == nil {
+		unseen := index.Change{Change: snapshot.Change{Was: snapshot.Mark{Name: index.Name{1}}}} // d has the others' entries
+		if _, err := a.Gateway("stranger").Entries(ctx, d, []index.Change{unseen}); err == nil {
 			a.t.Error("a stranger read entries")
 		}
 		if err := writer.Publish(ctx, d, [][]byte{make([]byte, 1<<20)}, nil, nil); err == nil || !strings.Contains(err.Error(), "too large") {
@@ -691,5 +692,26 @@ func TestWritersThatLackTheTurnDoNotKeepFetchingTheChanges(t *testing.T) {
 		if a.cheap(); len(a.packs()) == 0 {
 			a.t.Error("the writer never took the turn")
 		}
+	})
+}
+
+func TestAnAlbumsFirstPageTakesARoundAndACall(t *testing.T) {
+	inAlbum(t, 5, func(a *album) {
+		a.fill(a.owner, bucket, 300)
+		a.settle()
+		a.fill(a.owner, bucket, 1)
+		time.Sleep(time.Minute)
+		client := a.Gateway("owner")
+		g := object.New(object.Config{Member: client.Member, Index: client})
+		want(a.t, g.StatBucket(a.t.Context(), bucket), nil)
+		began := time.Now()
+		page, err := g.List(a.t.Context(), bucket, object.Query{Max: 100})
+		want(a.t, err, nil)
+		const roundTrip = 40 * time.Millisecond
+		took, prints := time.Since(began), client.Endpoint.Calls(wire.Fingerprints.Method)
+		if took > 2*roundTrip || prints > 0 || len(page.Objects) != 100 {
+			a.t.Errorf("%d keys took %v, and %d calls for fingerprints", len(page.Objects), took, prints)
+		}
+		a.right(g, bucket)
 	})
 }

@@ -159,7 +159,7 @@ type Store interface {
 	// If returns a Store whose Put, Copy, Delete and CompleteUpload test the condition and write in one step. They return
 	// its error only if they have had no effect, and never will.
 	If(Condition) Store
-	// InBatches returns a Store whose plain writes share their rounds in the index, if BatchWidth of them run at once.
+	// InBatches returns a Store for a caller that runs up to BatchWidth writes at once. Even the first share their rounds.
 	InBatches() Store
 
 	// Stat finds the current version.

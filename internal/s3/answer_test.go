@@ -185,19 +185,29 @@ func TestARequestWhoseUnwantedBodyNeverComesIsDropped(t *testing.T) {
 	})
 }
 
-func (s slowStore) Remove(ctx context.Context, _, _ string) (object.Summary, error) {
-	return object.Summary{}, s.wait(ctx)
+// slowDeletes takes only batchWidth deletes at once.
+type slowDeletes struct {
+	slowStore
+	places chan struct{}
 }
 
-// Versioning keeps a batch's deletes from running all at once.
-func (slowStore) Versioning(context.Context, string) (object.Versioning, error) {
-	return object.Versioning{Status: object.Enabled}, nil
+func (s slowDeletes) For(object.Caller) object.Store {
+	s.places = make(chan struct{}, batchWidth)
+	return s
+}
+
+func (s slowDeletes) InBatches() object.Store { return s }
+
+func (s slowDeletes) Remove(ctx context.Context, _, _ string) (object.Summary, error) {
+	s.places <- struct{}{}
+	defer func() { <-s.places }()
+	return object.Summary{}, s.wait(ctx)
 }
 
 func TestABatchDeleteThatMakesProgressIsNotRefused(t *testing.T) {
 	batch := "<Delete>" + strings.Repeat("<Object><Key>a</Key></Object>", maxBatch) + "</Delete>"
 	for takes, want := range map[time.Duration]int{10 * time.Second: 200, time.Hour: 503} {
-		withPipes(t, slowStore{takes: takes}, func(p *pipes) {
+		withPipes(t, slowDeletes{slowStore: slowStore{takes: takes}}, func(p *pipes) {
 			conn := p.ask("POST", "/box?delete", batch)
 			_, _ = io.WriteString(conn, batch)
 			status, _, err := wholeAnswer(conn)

@@ -147,6 +147,8 @@ func TestRequestsThatMakeManyCallsShareABound(t *testing.T) {
 		batch := "<Delete>"
 		for i := range 64 {
 			d.expect(200, "PUT", fmt.Sprint("/bucket", i), "")
+		}
+		for i := range batchWidth { // more would share their calls
 			batch += fmt.Sprint("<Object><Key>", i, "</Key></Object>")
 		}
 		var waiting atomic.Int64

@@ -21,10 +21,9 @@ func (s *Server) handleListings() *listings.Server {
 		return (&request{Server: s, from: device}).admit(tx, bucket, bucket.ID(), write) == nil
 	}, s.copier.StandsBy)
 	serve(s, wire.Since, func(r *request, ctx context.Context, q wire.SinceRequest) (reply wire.SinceReply, err error) {
-		err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) { reply = lister.Since(tx, id, q) })
-		if r.brief {
-			reply.Signed = nil
-		}
+		err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) {
+			reply = lister.Since(tx, id, q, r.brief)
+		})
 		return reply, err
 	})
 	serve(s, wire.Turn, func(r *request, ctx context.Context, q wire.TurnRequest) (holder identity.Key, err error) {

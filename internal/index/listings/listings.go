@@ -25,6 +25,8 @@ const (
 	packsPerUsage = 2
 	// maxEntryBytes ends a reply of entries early.
 	maxEntryBytes = 4 << 20
+	// shownBytes does so for those that go with the changes.
+	shownBytes = 16 << 10
 )
 
 var (
@@ -69,7 +71,7 @@ func New(h *local.Host, depot *parcel.Depot, allows Access, standsBy func(p uint
 }
 
 // Since describes a bucket by its snapshot and the changes since. The caller has checked that tx is a seat's.
-func (k *Server) Since(tx *store.Tx, id record.BucketID, q wire.SinceRequest) wire.SinceReply {
+func (k *Server) Since(tx *store.Tx, id record.BucketID, q wire.SinceRequest, brief bool) wire.SinceReply {
 	r := k.recall(id)
 	k.refresh(tx, id, r)
 	reply, hash := r.account, r.hash
@@ -78,7 +80,7 @@ func (k *Server) Since(tx *store.Tx, id record.BucketID, q wire.SinceRequest) wi
 		reply = k.account(tx, id, true)
 		hash = snapshot.HashChanges(reply.Changes)
 	}
-	if reply.Rank == q.Have {
+	if reply.Rank == q.Have || brief {
 		reply.Signed = nil
 	}
 	if reply.Rank.Compare(q.Have) < 0 {
@@ -88,10 +90,43 @@ func (k *Server) Since(tx *store.Tx, id record.BucketID, q wire.SinceRequest) wi
 	if reply.Same {
 		reply.Changes = nil
 	}
-	if len(reply.Changes) > 0 && len(q.Known) > 0 {
+	if len(reply.Changes) == 0 {
+		return reply
+	}
+	lacked := reply.Changes
+	if len(q.Known) > 0 {
 		reply.Patch, reply.Changes = snapshot.NewPatch(q.Known, reply.Changes, hash), nil
+		lacked = reply.Patch.Added
+	}
+	if !q.Calm {
+		return reply
+	}
+	entries := k.show(tx, id, lacked)
+	reply.Shown = wire.HashEntries(entries)
+	if brief {
+		reply.Patch, reply.Changes, reply.Hash = nil, nil, hash
+	} else {
+		reply.Entries = entries
 	}
 	return reply
+}
+
+// show returns the entries of a few changes, as far as they fit in shownBytes.
+func (k *Server) show(tx *store.Tx, id record.BucketID, changes []snapshot.Change) (entries []record.Entry) {
+	if len(changes) > wire.MaxShown {
+		return nil
+	}
+	var names []record.Name
+	for _, c := range changes {
+		names = append(names, c.Was.Name)
+	}
+	size := 0
+	k.eachEntry(tx, id, names, func(_ int, e printed) bool {
+		entries = append(entries, e.Entry)
+		size += len(e.Summary)
+		return size < shownBytes
+	})
+	return entries
 }
 
 // account reads the changes. partial is as in a wire.SinceRequest.

@@ -38,9 +38,15 @@ type SinceRequest struct {
 	HaveChanges snapshot.Hash `cbor:"5,keyasint,omitzero"`
 	// Known, if set, has the tags of those changes, and asks for a Patch.
 	Known []snapshot.Tag `cbor:"6,keyasint,omitempty"`
+	// Calm says that the seats will probably list the same changes. A brief one then sends only their hash. If the caller
+	// lacks up to MaxShown of them, the others send those entries too.
+	Calm bool `cbor:"7,keyasint,omitzero"`
 	// Partial asks for the first changes if there are too many to send them all.
 	Partial bool `cbor:"4,keyasint,omitzero"`
 }
+
+// MaxShown is more changes than a bucket has while its owner keeps up.
+const MaxShown = 96
 
 // SinceReply leaves out what the caller has.
 type SinceReply struct {
@@ -51,6 +57,9 @@ type SinceReply struct {
 	More    bool              `cbor:"5,keyasint,omitzero"`  // there are more than snapshot.MaxChanges
 	Same    bool              `cbor:"6,keyasint,omitzero"`  // the caller has the snapshot and the changes
 	Patch   *snapshot.Patch   `cbor:"7,keyasint,omitempty"` // in place of Changes
+	Hash    snapshot.Hash     `cbor:"8,keyasint,omitzero"`  // likewise
+	Entries []record.Entry    `cbor:"9,keyasint,omitempty"`
+	Shown   snapshot.Hash     `cbor:"10,keyasint,omitzero"` // HashEntries of those, even if they are left out
 }
 
 // TurnRequest takes, renews or ends a turn. A bucket has one for writing its snapshot, and one for reading

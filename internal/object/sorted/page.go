@@ -23,7 +23,9 @@ import (
 const (
 	// leafSize holds 40 to 80 names, so that a short listing fetches little more than it shows.
 	leafSize = 4 << 10
-	packSize = snapshot.FullPack
+	// storedLeaf allows for the entry that ends one, and for its seal.
+	storedLeaf = leafSize + 256
+	packSize   = snapshot.FullPack
 	// callSize takes a home's line about as long to send as a call takes anyway.
 	callSize = 64 << 10
 	// maxHeight is that of a run of several packs: its root names one page in each, which names the leaves there.
@@ -159,6 +161,25 @@ func (ps *Pages) read(ctx context.Context, refs []ref) ([]page, error) {
 		}
 	}
 	return pages, nil
+}
+
+// readAhead caches the root of a run of one pack and about so many of its first leaves, in one call. They begin the pack.
+func (ps *Pages) readAhead(ctx context.Context, root ref, leaves int) error {
+	if ps.Cache.get(cacheKey{ps.Bucket, root.Hash}) != nil || root.Span.Length > callSize {
+		return nil
+	}
+	start := snapshot.Span{Pack: root.Span.Pack, Length: min(root.Span.Offset, uint32(min(leaves*storedLeaf, callSize)))}
+	return ps.Fetch(ctx, []snapshot.Span{start, root.Span}, func(data []byte) bool {
+		plain := ps.open(root, data[start.Length:])
+		var p page
+		_ = codec.UnmarshalShort(plain, &p) // the scan reports a malformed one
+		for _, child := range p.Children {
+			if child.Offset <= start.Length && child.Length <= start.Length-child.Offset {
+				ps.open(child.in(start.Pack), data[child.Offset:][:child.Length])
+			}
+		}
+		return plain != nil
+	})
 }
 
 // open returns a page's plaintext and caches it. It returns nil for any other bytes than the page's.

@@ -21,7 +21,8 @@ const (
 
 // Plan tells a scan what it will be asked, so that it can fetch many pages in one call. It changes no result.
 type Plan struct {
-	Entries int // about how many
+	Entries   int  // about how many
+	FromStart bool // they are among the first
 	// Skips, if set, reports whether the names from first up to limit will probably not be asked for. An empty
 	// limit means no end.
 	Skips func(first, limit string) bool
@@ -43,6 +44,7 @@ func (ps *Pages) Scan(runs []Run, plan Plan) *Scan {
 	for _, run := range slices.Backward(runs) {
 		c := ps.cursor(run)
 		c.skips = plan.Skips
+		c.eager = plan.FromStart && run.height == 1
 		c.batch[0] += int(float64(plan.Entries) * float64(run.Count) / float64(total) / entriesPerLeaf)
 		s.cursors = append(s.cursors, c)
 	}
@@ -120,6 +122,7 @@ type leaf struct {
 type cursor struct {
 	pages     *Pages
 	skips     func(first, limit string) bool
+	eager     bool // its first leaves are yet to be fetched with its root
 	height    int
 	from      string
 	loaded    int // leaves so far
@@ -147,6 +150,12 @@ func (c *cursor) advance(from string) bool {
 }
 
 func (c *cursor) load(ctx context.Context) error {
+	if c.eager {
+		c.eager = false
+		if err := c.pages.readAhead(ctx, c.known[1][0].ref, c.batch[0]); err != nil {
+			return err
+		}
+	}
 	for !c.advance(c.from) {
 		refs, pages, err := c.fetch(ctx, 0)
 		if err != nil {
