@@ -123,3 +123,19 @@ func TestTheFirstCallsOfAMorningFindTheHostsNewPorts(t *testing.T) {
 		t.Errorf("%+v", s)
 	}
 }
+
+func TestDevicesComeToRestThoughHostsLackSlotsForThem(t *testing.T) {
+	t.Parallel()
+	w := NewWorld(Options{Seed: 1, Nodes: 30, Gateways: 750, NAT: true, Punch: true})
+	w.Run(40 * time.Second)
+	before := w.packets()
+	w.Run(30 * time.Second)
+	if each := float64(w.packets()-before) / 30 / float64(len(w.Gateways)); each > 3 {
+		t.Errorf("at rest there are %.1f packets a second for each device", each)
+	}
+	for _, n := range w.Gateways {
+		if links := len(n.Router.Neighbours()); links < 2 {
+			t.Errorf("a device has %d links", links)
+		}
+	}
+}

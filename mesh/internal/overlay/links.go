@@ -85,6 +85,9 @@ func (ov *Overlay) unlink(p *peers.Peer) {
 
 // OnUnlink takes a neighbour's word that it wants no link.
 func (ov *Overlay) OnUnlink(p *peers.Peer) {
+	if p.Standing.Host && !p.Link.Up() {
+		ov.Self.RefusedAt = ov.Now
+	}
 	p.LinkAfter = ov.Now + linkBackoff
 	ov.DropLink(p)
 }

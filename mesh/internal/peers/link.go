@@ -72,4 +72,5 @@ type SelfLocator struct {
 
 	PublishAt, PublishedAt time.Duration
 	NextDoor, NextSample   time.Duration
+	RefusedAt              time.Duration // when a host last had no room for a link
 }
