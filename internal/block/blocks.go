@@ -13,8 +13,13 @@ import (
 
 // Sizes. A block is a run of chunks, each of which its reader can authenticate alone.
 const (
-	ChunkSize = 16<<10 + 16    // every chunk but a block's last is exactly this long
+	ChunkSize = 16<<10 + 80    // every chunk but a block's last is exactly this long
 	MaxSize   = 64 * ChunkSize // one MiB of plaintext
+
+	// UnsignedChunkSize is ChunkSize in the blocks of releases up to 0.4, whose chunks end without a signature.
+	UnsignedChunkSize = 16<<10 + 16
+	// FullSize is the size from which a block of either kind counts as full.
+	FullSize = 64 * UnsignedChunkSize
 )
 
 // Reach is how far down a volume's ranking readers look when the hosts above are silent. A copy that
@@ -106,6 +111,7 @@ type Read struct {
 	Volume         Volume
 	BlockSize      int
 	Offset, Length int  // Offset is a multiple of ChunkSize, and so is Length unless it reaches the end
+	Unsigned       bool // the block's chunks have UnsignedChunkSize
 	Patient        bool // the answer has begun, so wait out overload and short outages rather than fail
 	// Verify authenticates a run of whole chunks that starts at offset in the block. Bytes that fail are
 	// fetched elsewhere. It is called on every byte of the result, possibly from several goroutines.
@@ -121,10 +127,18 @@ type Read struct {
 	Place *admit.Request
 }
 
+// ChunkSize is that of the block's chunks.
+func (r Read) ChunkSize() int {
+	if r.Unsigned {
+		return UnsignedChunkSize
+	}
+	return ChunkSize
+}
+
 func (r Read) Check() error {
-	end := r.Offset + r.Length
+	end, chunk := r.Offset+r.Length, r.ChunkSize()
 	if r.BlockSize > MaxSize || r.Offset < 0 || r.Length < 0 || r.Length > r.BlockSize-r.Offset ||
-		r.Offset%ChunkSize != 0 || end%ChunkSize != 0 && end != r.BlockSize || r.Volume >= layout.Volumes {
+		r.Offset%chunk != 0 || end%chunk != 0 && end != r.BlockSize || r.Volume >= layout.Volumes {
 		return errors.New("a read must be of whole chunks inside a block")
 	}
 	return nil

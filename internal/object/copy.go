@@ -65,14 +65,20 @@ func (o Object) isCurrent(current *Object) error {
 
 // mayHoldKeysOf reports whether a copy in this bucket may have the same content keys as its source.
 //
-// Such a key opens only the bytes that were copied. But it also authenticates them. A guest of either bucket, whose
-// altered laptop held a block of the other, could forge that block. So if there are guests, the copy is sealed anew.
+// Such a key opens only the bytes that were copied, and either bucket's guests may come to learn it. They must not be
+// able to forge the other object. So its chunks must be signed, and by a secret that no guest can have kept.
+// A bucket that has guests already gives and takes no clones, as its objects lie in other volumes than a private one's.
 func (b *objects) mayHoldKeysOf(ctx context.Context, source *found) (bool, error) {
 	if source.loose {
 		return false, nil
 	}
 	if source.in.ID == b.ID {
 		return true, nil
+	}
+	for _, s := range source.Detail.Segments {
+		if s.IsUnsigned() || s.Mark != b.g.mark(s.Signer) {
+			return false, nil
+		}
 	}
 	private, err := source.in.PrivateAt(ctx, source.Record)
 	if err != nil || !private || !b.IsOwn() {

@@ -100,7 +100,11 @@ func (b *objects) fetchEarly(ctx context.Context, key string, c format.Content, 
 
 // isOf reports whether e fetches the bytes of a version: the same blocks, opened with the same keys.
 func (e *earlyFetch) isOf(c format.Content) bool {
-	return e != nil && reflect.DeepEqual(e.segments, c.Detail.Segments)
+	if e == nil {
+		return false
+	}
+	segments := c.Detail.Segments
+	return reflect.DeepEqual(e.segments, segments) || reflect.DeepEqual(e.segments, format.AsListed(segments))
 }
 
 func (e *earlyFetch) abandon(g *Gateway) {
@@ -119,6 +123,10 @@ func (e *earlyFetch) fetch(ctx context.Context, p piece, g *Gateway) (fetched, e
 	}
 	select {
 	case <-e.done:
+		// A guess from a listing lacked the signer, so its signatures have yet to be checked.
+		if e.err == nil && e.piece.signer != p.signer && p.verify(p.read.Offset, e.result.sealed) != nil {
+			return p.fetch(ctx, g)
+		}
 		return e.result, e.err
 	case <-ctx.Done():
 		e.cancel()

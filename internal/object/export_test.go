@@ -15,3 +15,16 @@ func (g *Gateway) StoreSecondName(ctx context.Context, offer bucket.Offer) (stri
 	share := format.Share{Shared: &offer.Bucket, Link: offer.Link}
 	return name, g.Catalog().Store(ctx, format.KindBucket+name, format.Content{Detail: format.Detail{Share: share}})
 }
+
+// Segments is what any reader of the object learns.
+func (o Object) Segments() []format.Segment { return o.stored.Detail.Segments }
+
+// StoreSegment writes the record of an object whose blocks a test has planted.
+func (g *Gateway) StoreSegment(ctx context.Context, bucketName, key string, s format.Segment) error {
+	b, err := g.open(ctx, bucketName)
+	if err != nil {
+		return err
+	}
+	c := format.Content{Summary: format.Summary{Size: s.Size}, Detail: format.Detail{Segments: []format.Segment{s}}}
+	return b.Store(ctx, format.KindObject+key, c)
+}

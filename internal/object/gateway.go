@@ -58,6 +58,7 @@ type transfers struct {
 	UploadExpiry time.Duration
 
 	member  identity.Key
+	mark    func(signer identity.Key) [8]byte
 	spare   *semaphore.Weighted
 	clones  *semaphore.Weighted
 	up      *surplus
@@ -86,6 +87,7 @@ func New(cfg Config) *Gateway {
 		Blocks:       cfg.Blocks,
 		UploadExpiry: cfg.UploadExpiry,
 		member:       cfg.Member.Key(),
+		mark:         seal.NewMember(cfg.Member).Mark,
 		spare:        semaphore.NewWeighted(spareBlocks),
 		clones:       semaphore.NewWeighted(cloneCalls),
 		up:           &surplus{},

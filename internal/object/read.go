@@ -11,6 +11,7 @@ import (
 	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/seal"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 const (
@@ -24,8 +25,9 @@ const (
 type piece struct {
 	read       block.Read
 	cipher     seal.Content
-	firstChunk int64 // the number of the block's first chunk
-	skip, keep int   // of the plaintext of the chunks read
+	signer     identity.Key // zero if there is none, or only a listing has described the block
+	firstChunk int64        // the number of the block's first chunk
+	skip, keep int          // of the plaintext of the chunks read
 }
 
 // pieces cuts a range of this version into block reads.
@@ -72,21 +74,30 @@ func pieceOf(s format.Segment, partition uint16, offset, length int64) piece {
 	size := int(min(s.Size-seq*format.PlainBlock, format.PlainBlock))
 	from := int(offset % format.PlainBlock)
 	keep := int(min(length, int64(size-from)))
-	p := piece{skip: from % seal.PlainChunk, keep: keep}
+	p := piece{signer: s.Signer, skip: from % seal.PlainChunk, keep: keep}
 	p.cipher, p.firstChunk = s.Cipher(uint32(seq))
 	p.read = block.Read{
 		Block:     block.ID{Partition: partition, Upload: s.Upload, Seq: uint32(seq)},
 		Volume:    s.Volume(uint32(seq)),
-		BlockSize: seal.SealedSize(size),
-		Offset:    from / seal.PlainChunk * seal.SealedChunk,
+		BlockSize: p.cipher.SealedSize(size),
+		Unsigned:  s.IsUnsigned(),
 	}
-	end := (from + keep + seal.PlainChunk - 1) / seal.PlainChunk * seal.SealedChunk
+	p.read.Offset = from / seal.PlainChunk * p.read.ChunkSize()
+	end := (from + keep + seal.PlainChunk - 1) / seal.PlainChunk * p.read.ChunkSize()
 	p.read.Length = min(end, p.read.BlockSize) - p.read.Offset
-	p.read.Verify = func(offset int, sealed []byte) error { return p.cipher.Verify(p.chunkAt(offset), sealed) }
+	p.read.Verify = p.verify
 	return p
 }
 
-func (p piece) chunkAt(offset int) int64 { return p.firstChunk + int64(offset/seal.SealedChunk) }
+func (p piece) verify(offset int, sealed []byte) error {
+	err := p.cipher.Verify(p.chunkAt(offset), sealed)
+	if err != nil || p.signer.IsZero() {
+		return err
+	}
+	return seal.VerifySignatures(p.signer, sealed)
+}
+
+func (p piece) chunkAt(offset int) int64 { return p.firstChunk + int64(offset/p.read.ChunkSize()) }
 
 // fetched is a piece and its chunks. They stay sealed until their turn, as the cache holds the same bytes.
 type fetched struct {
@@ -101,7 +112,7 @@ func (p piece) fetch(ctx context.Context, g *Gateway) (fetched, error) {
 	return fetched{p, sealed}, bucket.Explain(err)
 }
 
-// open authenticates the bytes again as it decrypts them, so a client's safety rests on this package alone.
+// open checks the tags again as it decrypts. Signatures cost too much to be checked twice.
 func (p fetched) open() ([]byte, error) {
 	plain, err := p.cipher.Open(make([]byte, 0, len(p.sealed)), p.chunkAt(p.read.Offset), p.sealed)
 	if err != nil || len(plain) < p.skip+p.keep {

@@ -16,6 +16,7 @@ import (
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/seal"
 	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 const (
@@ -59,7 +60,9 @@ func (b *objects) write(ctx context.Context, w write) (_ format.Content, err err
 	key := block.NewUploadKey(b.g.Device)
 	s := format.Segment{Upload: key.ID, Key: seal.NewKey(), Size: w.body.Size}
 	s.Stretched = s.Size > format.Stretch
-	u := &writing{in: b, write: w, segment: s, uploadKey: key, digests: newDigester(), abandon: cancel}
+	signer := identity.Generate()
+	s.Signer, s.Mark = signer.Key(), b.g.mark(signer.Key())
+	u := &writing{in: b, write: w, segment: s, signer: signer, uploadKey: key, digests: newDigester(), abandon: cancel}
 	if err := u.begin(ctx); err != nil {
 		return format.Content{}, err
 	}
@@ -97,6 +100,7 @@ type writing struct {
 	abandon func()
 
 	segment    format.Segment
+	signer     identity.Secret
 	digests    *digester
 	uploadKey  block.UploadKey
 	blocks     block.Upload // nil for an empty body
@@ -226,7 +230,7 @@ func (u *writing) storeBlocks(ctx context.Context) error {
 		if err := ahead.reserve(); err != nil {
 			return err
 		}
-		data, size, err := sealBlock(*s, seq, body, int(min(left, format.PlainBlock)))
+		data, size, err := u.sealBlock(seq, body, int(min(left, format.PlainBlock)))
 		if u.body.AtMost && errors.Is(err, io.ErrUnexpectedEOF) { // the read below tells an end from a failure
 			s.Size -= left - size
 			left = size
@@ -290,14 +294,14 @@ func (u *writing) storeAgain(ctx context.Context, generation uint64) error {
 }
 
 // sealBlock reads and seals up to most bytes. If the body ends sooner, it returns them with io.ErrUnexpectedEOF.
-func sealBlock(s format.Segment, seq uint32, body io.Reader, most int) (data []byte, size int64, err error) {
+func (u *writing) sealBlock(seq uint32, body io.Reader, most int) (data []byte, size int64, err error) {
 	data = make([]byte, seal.SealedSize(most))
-	cipher, firstChunk := s.Cipher(seq)
+	cipher, firstChunk := u.segment.Cipher(seq)
 	for i, rest := firstChunk, data; len(rest) > 0 && err == nil; i++ {
 		var n int
 		n, err = io.ReadFull(body, rest[:min(len(rest), seal.SealedChunk)-seal.Overhead])
 		if n > 0 {
-			cipher.Seal(i, rest[:n+seal.Overhead])
+			cipher.Seal(u.signer, i, rest[:n+seal.Overhead])
 			rest = rest[n+seal.Overhead:]
 			size += int64(n)
 		}

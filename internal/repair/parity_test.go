@@ -95,6 +95,7 @@ func (c *cooperative) reader() func(b block.Block, offset, length int) error {
 		reader.DropCache()
 		data, err := reader.Read(context.Background(), block.Read{
 			Block: b.ID, Volume: b.Volume, BlockSize: b.Size, Offset: offset, Length: length,
+			Unsigned: offset%block.ChunkSize != 0,
 			Verify: func(offset int, data []byte) error {
 				if !bytes.HasPrefix(b.Data[offset:], data) {
 					return block.ErrDamaged
@@ -140,6 +141,7 @@ func TestABlockWhoseCopiesAllSleepIsRebuiltAndAuthenticated(t *testing.T) {
 			b, sleepers := blocks[i], c.darken(blocks[i])
 			fixture.Must(c, read(b, 0, b.Size))
 			fixture.Must(c, read(b, block.ChunkSize, block.ChunkSize))
+			fixture.Must(c, read(b, block.UnsignedChunkSize, b.Size-block.UnsignedChunkSize))
 			fixture.Must(c, read(b, 2*block.ChunkSize, b.Size-2*block.ChunkSize))
 			for _, h := range sleepers {
 				h.wake()

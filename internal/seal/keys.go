@@ -44,6 +44,12 @@ func (m Member) Salt(bucket string) [16]byte {
 	return [16]byte(sum[:16])
 }
 
+// Mark is what only this member can make of the key that signs an upload's chunks.
+func (m Member) Mark(signer identity.Key) [8]byte {
+	sum := m.root.derive("signer", signer[:])
+	return [8]byte(sum[:8])
+}
+
 // Own returns the keys of one of the member's buckets, past and future rotations included.
 func (m Member) Own(salt [16]byte) *Bucket {
 	first := m.root.derive("bucket keys", salt[:])

@@ -67,8 +67,8 @@ func TestSharedKeysOpenOnlyWhatWasShared(t *testing.T) {
 func TestChunksCannotBeMovedOrCut(t *testing.T) {
 	content := seal.NewContent(seal.NewKey())
 	run := make([]byte, 2*seal.SealedChunk)
-	content.Seal(7, run[:seal.SealedChunk])
-	content.Seal(8, run[seal.SealedChunk:])
+	content.Seal(identity.Generate(), 7, run[:seal.SealedChunk])
+	content.Seal(identity.Generate(), 8, run[seal.SealedChunk:])
 	if plain, err := content.Open(nil, 7, run); err != nil || !bytes.Equal(plain, make([]byte, 2*seal.PlainChunk)) {
 		t.Fatalf("round trip: %v", err)
 	}
@@ -83,4 +83,22 @@ func TestChunksCannotBeMovedOrCut(t *testing.T) {
 			t.Errorf("%s: %v", name, err)
 		}
 	}
+}
+
+func BenchmarkChunks(b *testing.B) {
+	content, signer := seal.NewContent(seal.NewKey()), identity.Generate()
+	chunk := make([]byte, seal.SealedChunk)
+	measure := func(name string, step func() error) {
+		b.Run(name, func(b *testing.B) {
+			b.SetBytes(seal.PlainChunk)
+			for b.Loop() {
+				if err := step(); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+	measure("seal", func() error { content.Seal(signer, 0, chunk); return nil })
+	measure("tag", func() error { return content.Verify(0, chunk) })
+	measure("signature", func() error { return seal.VerifySignatures(signer.Key(), chunk) })
 }

@@ -42,7 +42,7 @@ func (c *Cache) announce(now time.Time, e *entry, renew bool) {
 	} else {
 		news = slices.DeleteFunc(slices.Clone(hosts), func(host identity.Key) bool { return slices.Contains(e.told, host) })
 	}
-	c.tell(e, news, serve.ChunksOf(e.offset, len(e.data)))
+	c.tell(e, news, serve.ChunksOf(e.offset, len(e.data), e.chunk))
 	e.told, e.awake = hosts, awake
 	if c.review == nil {
 		c.review = time.AfterFunc(reviewEvery, c.reviewShared)

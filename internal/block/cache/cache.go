@@ -64,6 +64,7 @@ type entry struct {
 	ref    block.Ref
 	offset int
 	data   []byte
+	chunk  int // the size of its chunks
 	used   time.Time
 	gap    time.Duration // the usual time between its reads
 	ahead  time.Time     // until when it counts as Ahead
@@ -125,8 +126,8 @@ func (c *Cache) Add(read block.Read, data []byte, use Use, gap time.Duration) (k
 	defer c.mu.Unlock()
 	now, use := time.Now(), use&^c.barred
 	e := &entry{
-		ref: block.Ref{ID: read.Block, Volume: read.Volume}, offset: read.Offset, data: data,
-		small: read.Block.Seq == 0 && read.BlockSize < block.MaxSize, awake: 2, shared: use&Shared != 0, scarce: use&Scarce != 0,
+		ref: block.Ref{ID: read.Block, Volume: read.Volume}, offset: read.Offset, data: data, chunk: read.ChunkSize(),
+		small: read.Block.Seq == 0 && read.BlockSize < block.FullSize, awake: 2, shared: use&Shared != 0, scarce: use&Scarce != 0,
 	}
 	if e.shared && use&Ahead == 0 {
 		e.gap = gap

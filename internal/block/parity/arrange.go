@@ -61,7 +61,7 @@ func cover(stripes ...Stripe) (sum int64) {
 func partners(loose []Part, stripes []Stripe) []int {
 	var ofWhole, ofTails []int
 	for i, s := range stripes {
-		if s.Longest() == block.MaxSize {
+		if s.Longest() >= block.FullSize {
 			ofWhole = append(ofWhole, i)
 		} else {
 			ofTails = append(ofTails, i)
@@ -74,7 +74,7 @@ func partners(loose []Part, stripes []Stripe) []int {
 // sortOut parts the whole blocks from the shorter ones with which uploads end. The two share no stripe.
 func sortOut(parts []Part) (whole, tails []Part) {
 	for _, part := range parts {
-		if part.Size == block.MaxSize {
+		if part.Size >= block.FullSize {
 			whole = append(whole, part)
 		} else {
 			tails = append(tails, part)

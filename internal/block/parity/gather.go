@@ -153,10 +153,11 @@ func (g *gathering) doubtRows() {
 
 // readPart reads the range from another block of the stripe, and fills it up with zeros.
 func (g *gathering) readPart(ctx context.Context, part Part) []byte {
-	offset, length := serve.ChunksOf(g.read.Offset, g.read.Length).Span(int(part.Size))
+	chunk := g.read.ChunkSize() // the other block's own may differ, but nothing checks its bytes
+	offset, length := serve.ChunksOf(g.read.Offset, g.read.Length, chunk).Span(int(part.Size), chunk)
 	read := block.Read{
 		Block: part.Ref.ID, Volume: part.Ref.Volume, BlockSize: int(part.Size), Offset: offset, Length: length,
-		Place: g.read.Place, Foreign: true, Verify: func(int, []byte) error { return nil },
+		Unsigned: g.read.Unsigned, Place: g.read.Place, Foreign: true, Verify: func(int, []byte) error { return nil },
 	}
 	data, err := g.Blocks.Read(ctx, read)
 	if errors.Is(err, block.ErrBusy) && !g.read.Refusable() {

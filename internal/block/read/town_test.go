@@ -223,7 +223,7 @@ func (c *town) sent(hosts ...*host) (n int) {
 
 // part reads the chunks that a run of bytes touches.
 func (b stored) part(offset, length int) block.Read {
-	offset, length = serve.ChunksOf(offset, length).Span(len(b.data))
+	offset, length = serve.ChunksOf(offset, length, block.ChunkSize).Span(len(b.data), block.ChunkSize)
 	return block.Read{Block: b.ID, Volume: b.Volume, BlockSize: len(b.data), Offset: offset, Length: length, Verify: func(offset int, got []byte) error {
 		if offset%block.ChunkSize != 0 || !bytes.Equal(got, b.data[offset:offset+len(got)]) {
 			return errors.New("wrong bytes")

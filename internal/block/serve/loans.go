@@ -51,7 +51,7 @@ type Loan struct {
 
 // Lendable reports whether lenders keep such a block. Small objects are read far more for each byte than the rest.
 func Lendable(id block.ID, size int) bool {
-	return id.Seq == 0 && size < block.MaxSize && !id.IsParity()
+	return id.Seq == 0 && size < block.FullSize && !id.IsParity()
 }
 
 // loans is a broker's table. All of it is hints.

@@ -97,7 +97,7 @@ func (s *Source) answer(_ context.Context, from identity.Key, body []byte) ([]by
 func (s *Source) offer(from identity.Key, q Query) Offer {
 	now, offset, length := time.Now(), int(q.Offset), int(q.Length)
 	held := s.shelf.Has(q.Ref, offset+length)
-	o, first := s.tracker.asked(now, q.Ref.ID, from, ChunksOf(offset, length), held)
+	o, first := s.tracker.asked(now, q.Ref.ID, from, q.chunks(), held)
 	if f := s.onRead.Load(); f != nil && first {
 		(*f)(q.Ref, len(o.Lenders) > 0)
 	}

@@ -48,6 +48,15 @@ type Query struct {
 	Lendable bool `cbor:"12,keyasint,omitempty"`
 }
 
+// chunks is those that the query is for. It starts with a chunk, which tells their size unless it is the first.
+func (q Query) chunks() Chunks {
+	chunkSize := block.ChunkSize
+	if q.Offset%block.ChunkSize != 0 {
+		chunkSize = block.UnsignedChunkSize
+	}
+	return ChunksOf(int(q.Offset), int(q.Length), chunkSize)
+}
+
 // Offer is a source's answer.
 type Offer struct {
 	// Status is OK if the bytes follow, Busy if the source has them but does not send them, or Absent.
@@ -99,8 +108,8 @@ type Chunks uint64
 const AllChunks = ^Chunks(0)
 
 // ChunksOf is the chunks that a run of bytes touches.
-func ChunksOf(offset, length int) Chunks {
-	first, end := offset/block.ChunkSize, (offset+length+block.ChunkSize-1)/block.ChunkSize
+func ChunksOf(offset, length, chunkSize int) Chunks {
+	first, end := offset/chunkSize, (offset+length+chunkSize-1)/chunkSize
 	return Chunks(1)<<end - Chunks(1)<<first
 }
 
@@ -115,7 +124,7 @@ func (c Chunks) FirstRun(most int) Chunks {
 }
 
 // Span is the bytes of a run of chunks.
-func (c Chunks) Span(blockSize int) (offset, length int) {
-	offset = bits.TrailingZeros64(uint64(c)) * block.ChunkSize
-	return offset, min(c.Count()*block.ChunkSize, blockSize-offset)
+func (c Chunks) Span(blockSize, chunkSize int) (offset, length int) {
+	offset = bits.TrailingZeros64(uint64(c)) * chunkSize
+	return offset, min(c.Count()*chunkSize, blockSize-offset)
 }

@@ -354,7 +354,8 @@ func (s *Store) adopt(ref block.Ref, synced bool) (Info, error) {
 		return Info{}, err
 	}
 	b, member, err := s.get(ref)
-	if (errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)) && stat.Size() < int64(prefixSize+block.ChunkSize) {
+	cutShort := errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
+	if cutShort && stat.Size() < int64(prefixSize+block.UnsignedChunkSize) {
 		return Info{}, cmp.Or(os.Remove(s.Path(ref)), block.ErrNotHeld)
 	}
 	if err == nil && synced { // a full disk could not save its record

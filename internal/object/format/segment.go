@@ -6,6 +6,7 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/seal"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // Amazon's clients copy a large object in ranges of 8 MiB. So each such stretch of a longer upload has a key and an MD5
@@ -22,9 +23,11 @@ type Segment struct {
 	Size    int64
 	Volumes []VolumeRun
 	Digests
+	// SignerUnknown is never stored. It marks a segment that a listing has described, and whose record has a Signer.
+	SignerUnknown bool
 }
 
-// Digests is what lets a copy name a segment's bytes without reading them. Releases up to 0.4 stored none.
+// Digests is what vouches for a segment's bytes, and lets a copy name them unread. Releases up to 0.4 stored none.
 type Digests struct {
 	// MD5 is set only in an object that was made of parts. Otherwise it is in the Summary.
 	MD5 [16]byte `cbor:"1,keyasint,omitzero"`
@@ -32,12 +35,16 @@ type Digests struct {
 	Stretched bool `cbor:"2,keyasint,omitzero"`
 	// Stretches has the MD5 of each, unless the object has too many.
 	Stretches [][16]byte `cbor:"3,keyasint,omitempty"`
+	// Signer has signed each chunk.
+	Signer identity.Key `cbor:"4,keyasint,omitzero"`
+	// Mark lets a member tell that a device of theirs drew the signer, and so that no guest has kept its secret.
+	Mark [8]byte `cbor:"5,keyasint,omitzero"`
 }
 
 // MarshalCBOR writes an array, which ends with the digests only if there are any.
 func (s Segment) MarshalCBOR() ([]byte, error) {
 	fields := []any{s.Upload, s.Key, s.Size, s.Volumes}
-	if s.MD5 != [16]byte{} || s.Stretched {
+	if s.MD5 != [16]byte{} || s.Stretched || !s.Signer.IsZero() {
 		fields = append(fields, s.Digests)
 	}
 	return codec.Marshal(fields), nil
@@ -67,12 +74,21 @@ func (s *Segment) UnmarshalCBOR(data []byte) (err error) {
 func (s Segment) Blocks() uint32 { return uint32((s.Size + PlainBlock - 1) / PlainBlock) }
 
 // Cipher seals and opens a block, whose first chunk has the number that comes with it.
-func (s Segment) Cipher(seq uint32) (_ seal.Content, firstChunk int64) {
-	if !s.Stretched {
-		return seal.NewContent(s.Key), int64(seq) * ChunksPerBlock
+func (s Segment) Cipher(seq uint32) (cipher seal.Content, firstChunk int64) {
+	key := s.Key
+	if s.Stretched {
+		key = s.Key.Stretch(seq / StretchBlocks)
+		seq %= StretchBlocks
 	}
-	return seal.NewContent(s.Key.Stretch(seq / StretchBlocks)), int64(seq%StretchBlocks) * ChunksPerBlock
+	cipher = seal.NewContent(key)
+	if s.IsUnsigned() {
+		cipher = cipher.Unsigned()
+	}
+	return cipher, int64(seq) * ChunksPerBlock
 }
+
+// IsUnsigned reports whether only the content key authenticates the chunks, as in releases up to 0.4.
+func (s Segment) IsUnsigned() bool { return s.Signer.IsZero() && !s.SignerUnknown }
 
 // Extent is bytes that have a key of their own: a segment, or one of its stretches.
 type Extent struct {
@@ -108,6 +124,7 @@ func (s Segment) stretchAt(offset, length int64) (e Extent, found bool) {
 	}
 	number := uint32(offset / Stretch)
 	e.Segment = Segment{Upload: s.Upload, Key: s.Key.Stretch(number), Size: length, Volumes: s.Volumes}
+	e.Signer, e.Mark = s.Signer, s.Mark
 	e.First = number * StretchBlocks
 	if int(number) < len(s.Stretches) {
 		e.MD5 = s.Stretches[number]

@@ -4,10 +4,13 @@ import (
 	"testing"
 
 	"keyroute.example/keyroute/internal/seal"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 func TestAStretchsKeyOpensNothingElse(t *testing.T) {
 	s := Segment{Key: seal.NewKey(), Size: 2*Stretch + 1, Digests: Digests{Stretched: true}}
+	signer := identity.Generate()
+	s.Signer = signer.Key()
 	c := Content{Summary: Summary{Size: s.Size}, Detail: Detail{Segments: []Segment{s}}}
 	e, found := c.ExtentAt(Stretch, Stretch)
 	if !found {
@@ -16,7 +19,7 @@ func TestAStretchsKeyOpensNothingElse(t *testing.T) {
 	for seq := range s.Blocks() {
 		cipher, first := s.Cipher(seq)
 		chunk := make([]byte, 1+seal.Overhead)
-		cipher.Seal(first, chunk)
+		cipher.Seal(signer, first, chunk)
 		opens := seal.NewContent(e.Key).Verify(first, chunk) == nil
 		if opens != (seq/StretchBlocks == 1) {
 			t.Errorf("block %d opens: %t", seq, opens)

@@ -20,6 +20,7 @@ import (
 	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/seal"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -74,7 +75,7 @@ func Charge(size int64) int64 {
 	total := size / plainBlock * store.Footprint(block.MaxSize)
 	rest := int(size % plainBlock)
 	if rest > 0 {
-		total += store.Footprint(rest)
+		total += store.Footprint(seal.SealedSize(rest))
 	}
 	return total
 }

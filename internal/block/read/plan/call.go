@@ -53,7 +53,7 @@ func (c *Call) Role() string {
 func (c *Call) Referrers() []identity.Key { return c.to.referrers }
 
 func (p *Planner) send(r *Read, s *source, chunks serve.Chunks, q serve.Query) *Call {
-	offset, length := chunks.Span(r.BlockSize)
+	offset, length := chunks.Span(r.BlockSize, r.ChunkSize())
 	q.Ref, q.Offset, q.Length = block.Ref{ID: r.Block, Volume: r.Volume}, uint32(offset), uint32(length) //nolint:gosec // inside a block
 	q.Lendable = r.broker != nil && !s.lender
 	c := &Call{To: s.key, Query: q, Punch: true, read: r, to: s, estimate: p.estimate(r, s), sent: p.now}

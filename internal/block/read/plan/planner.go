@@ -118,7 +118,8 @@ func (p *Planner) Start(now time.Time, request block.Read) *Read {
 	p.now = now
 	r := &Read{
 		Read: request, Gap: noGap, view: p.world.Roster(), began: now, upload: getOrAdd(p.uploads, request.Block.Upload),
-		missing: serve.ChunksOf(request.Offset, request.Length), yielding: 0.05 + math.Pow(p.random.Float64(), 3)/2,
+		missing:  serve.ChunksOf(request.Offset, request.Length, request.ChunkSize()),
+		yielding: 0.05 + math.Pow(p.random.Float64(), 3)/2,
 	}
 	if r.upload.has == nil {
 		r.upload.has, r.upload.served = map[holding]bool{}, map[block.Volume]time.Time{}

@@ -109,7 +109,7 @@ func (s *script) play(t *testing.T, p *Planner, request block.Read, limit time.D
 				return false
 			}
 			if p.Ended(now, c, outcome, offer) {
-				got |= serve.ChunksOf(int(c.Query.Offset), int(c.Query.Length))
+				got |= serve.ChunksOf(int(c.Query.Offset), int(c.Query.Length), request.ChunkSize())
 			}
 			return true
 		})
@@ -137,8 +137,8 @@ func TestOneGoodHolderIsEnoughWhateverTheOthersDo(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 1))
 		s, request := newScript(random), block.Read{Volume: block.Volume(random.IntN(1000)), BlockSize: 1 + random.IntN(block.MaxSize), Patient: seed%2 == 0}
 		from := random.IntN(request.BlockSize)
-		wanted := serve.ChunksOf(from, 1+random.IntN(request.BlockSize-from))
-		request.Offset, request.Length = wanted.Span(request.BlockSize)
+		wanted := serve.ChunksOf(from, 1+random.IntN(request.BlockSize-from), block.ChunkSize)
+		request.Offset, request.Length = wanted.Span(request.BlockSize, block.ChunkSize)
 		good := placement.Holders(s.view, uint16(request.Volume), nil)[random.IntN(placement.Copies)]
 		s.manners[good.Key] = manner(random.IntN(int(queues) + 1))
 
