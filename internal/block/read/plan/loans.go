@@ -63,5 +63,6 @@ func (p *Planner) consult(r *Read) (wait bool) {
 	return awaited && p.loaded() && p.lent() > p.LentEnough
 }
 
-// SlowLoan reports whether the call was to a device that lends disk, and was given up on as late.
-func (c *Call) SlowLoan() bool { return c.raced && c.to.onDisk }
+// SlowLoan reports whether the call was to a device that lends disk, and was given up on as late. Through a relay that
+// says nothing of the device, and to pass lenders over just when the relays are full would deepen an overload.
+func (c *Call) SlowLoan() bool { return c.raced && c.to.onDisk && c.to.cachedWay.Relays == 0 }
