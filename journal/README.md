@@ -20,6 +20,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [One API for a member's actions](one-api.md)
 - [A page for members](members-page.md)
 - [A backup that runs itself](scheduled-backup.md)
+- [From an invitation to a restored file](page-walk.md)
 - [A restored home folder must not replace the node](restored-home-folder.md)
 - [Settings that run in somebody else's shell](printed-settings.md)
 - [A date that two versions share, and a Complete that is repeated](dates-and-repeats.md)
