@@ -89,9 +89,6 @@ func (p *Planner) pull(r *Read, s *source, chunks serve.Chunks) {
 // longestQueue is the most of other readers' bytes that a pull should wait behind.
 func (p *Planner) longestQueue(r *Read, s *source, e estimate) time.Duration {
 	if known := s.state == present || r.Patient && r.upload.has[r.holding(s)]; !known {
-		if r.large && !p.crowded(r) && p.usualQueue() < p.ScarceQueue { // or it may have to be refused
-			return p.LargeBlindQueue
-		}
 		return p.BlindQueue
 	}
 	longest := max(e.queue, s.queue)*3/2 + time.Duration(max(1, s.declines))*p.Slack

@@ -7,8 +7,9 @@ type Tuning struct {
 	// Width is how many sources a read keeps in view, and WiderBy how many more once one has declined.
 	Width, WiderBy int
 	// BlindQueue is the longest queue that a pull joins at a source that has not stated its queue.
-	// A decline costs a round trip, and a large read seldom has a better source to turn to.
-	BlindQueue, LargeBlindQueue time.Duration
+	// It is about what turning to another source costs. It must stay well below OverloadWait, or reads slip into an
+	// overloaded source before they can be refused.
+	BlindQueue time.Duration
 	// Slack is how much longer than stated a queue may have grown, for each time that the source has declined.
 	Slack time.Duration
 	// LeastStripe is the fewest chunks that are worth another source.
@@ -68,7 +69,7 @@ type Tuning struct {
 // Default is the tuning that gateways run with.
 var Default = Tuning{
 	Width: 3, WiderBy: 2,
-	BlindQueue: 160 * time.Millisecond, LargeBlindQueue: 300 * time.Millisecond,
+	BlindQueue:      160 * time.Millisecond,
 	Slack:           120 * time.Millisecond,
 	LeastStripe:     2,
 	PullChunks:      24,
