@@ -165,3 +165,24 @@ func TestADeviceThatStopsSavesTheOpenHostsThatItHasJustHeardOf(t *testing.T) {
 		t.Fatal("the device has heard of no open host")
 	}
 }
+
+// Among few homes, a port that is forwarded by hand often passes for address-restricted.
+func TestADeviceSavesHostsThatMayBeOpen(t *testing.T) {
+	w := NewWorld(Options{Seed: 1, Nodes: 40, Gateways: 1, Punch: true, NAT: true, Quiet: true})
+	w.Run(70 * time.Second)
+	_, saved := w.Gateways[0].Router.Contacts()
+	unproved := 0
+	for _, host := range w.Hosts {
+		l := host.Router.Status().Locator
+		if l.NAT != nat.AddressRestricted {
+			continue
+		}
+		unproved++
+		if !slices.Contains(saved, l.Public) {
+			t.Errorf("the device would not try %v at its next start", l.Public)
+		}
+	}
+	if unproved == 0 {
+		t.Fatal("no host is address-restricted")
+	}
+}

@@ -4,6 +4,7 @@ package overlay
 // contacts the open hosts that it knows only from their locators.
 
 import (
+	"net/netip"
 	"slices"
 	"time"
 
@@ -26,10 +27,18 @@ const (
 // greet at their start.
 func (ov *Overlay) learnOpenHosts() {
 	c, hosts := &ov.contacts, ov.View.Hosts()
-	for i, learnt := 0, 0; i < len(hosts) && learnt < learntOpen; i++ {
+	var unproved []netip.AddrPort
+	learnt := 0
+	for i := 0; i < len(hosts) && learnt < learntOpen; i++ {
 		id := wire.IDOf(hosts[(i+int(ov.ID>>48))%len(hosts)])
 		l := ov.LocatorOf(id)
-		if id == ov.ID || l == nil || l.NAT != nat.Open || !nat.Dialable(l.Public) {
+		if id == ov.ID || l == nil || !nat.Dialable(l.Public) {
+			continue
+		}
+		if l.NAT == nat.AddressRestricted {
+			unproved = append(unproved, l.Public)
+		}
+		if l.NAT != nat.Open {
 			continue
 		}
 		learnt++
@@ -40,6 +49,13 @@ func (ov *Overlay) learnOpenHosts() {
 			k.missing = false // so it is greeted only when the node has hardly any links
 		}
 		k.open = true
+	}
+	// Only a knock from a new address proves a port open. Among few homes a host has soon sent to them all, and then
+	// passes for address-restricted for good. So such hosts make up the number.
+	for _, addr := range unproved[:min(len(unproved), learntOpen-learnt)] {
+		if c.find(addr) == nil {
+			c.add(addr).missing = false
+		}
 	}
 }
 
