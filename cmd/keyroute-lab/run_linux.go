@@ -99,7 +99,8 @@ type runCmd struct {
 	NoLending   bool          `help:"Have no member lend disk."`
 	Disks       bool          `help:"Put each laptop on an emulated spinning disk, with only the real share of its blocks cached."`
 	Room        bool          `help:"Scale each laptop's room down as the data is."`
-	Nights      uint16        `help:"Play this many nights of the workload's habits before the data is loaded."`
+	Nights      uint16        `help:"Play this many nights of the workload's habits before the data is loaded." xor:"habits"`
+	KnownHabits bool          `help:"Give each laptop the diary of three such nights, without playing them." xor:"habits"`
 	Day         time.Duration `help:"Shorten the days of those nights to this. So are the laptops' own, until a restart."`
 	NoAudit     bool          `help:"Skip the read-back and the audit of hosts. Replies are still checked."`
 	OneMember   bool          `help:"Let one member own every gateway, in place of a member for each."`
@@ -120,7 +121,7 @@ func (c *runCmd) Run(ctx context.Context) error {
 	opts.Adjust.NoLending = c.NoLending
 	opts.NoAudit, opts.Profile, opts.History = c.NoAudit, c.Profile, c.History
 	opts.Members, opts.Disks, opts.Room = !c.OneMember, c.Disks, c.Room
-	opts.Nights, opts.Day = int(c.Nights), c.Day
+	opts.Nights, opts.Day, opts.KnownHabits = int(c.Nights), c.Day, c.KnownHabits
 	opts.Shards, opts.Shard, opts.Start, opts.AnyMachines = c.Shards, c.Shard, c.Start, c.AnyMachines
 	// A mistyped path should not cost a whole run.
 	for _, path := range []string{c.Report, c.History} {

@@ -107,6 +107,9 @@ func newLab(w *workload.Workload, opts Options) (*Lab, error) {
 			return nil, fmt.Errorf("earlier nights: %w", err)
 		}
 	}
+	if opts.KnownHabits && !l.Plan.HasDays() {
+		return nil, errors.New("the workload has no days fault, so its laptops have no habits to know")
+	}
 	if opts.Garage != "" && len(l.Plan.Joiners()) > 0 {
 		return nil, errors.New("the lab cannot add a laptop to Garage")
 	}
@@ -155,6 +158,8 @@ func (l *Lab) conditions() (list []string) {
 		list = append(list, "scaled room")
 	}
 	switch {
+	case o.KnownHabits:
+		list = append(list, "habits known from planted diaries")
 	case o.Nights > 0 && o.Day > 0:
 		list = append(list, fmt.Sprintf("%d earlier nights, in days of %v", o.Nights, o.Day))
 	case o.Nights > 0:
@@ -245,6 +250,9 @@ func (l *Lab) start(ctx context.Context) (err error) {
 		}
 		for _, n := range l.Nodes {
 			if reachable == (n.Role == workload.Laptop && l.Plan.Homes[n.Home].NAT == workload.Forwarded) {
+				if err := l.plantDiary(n); err != nil {
+					return err
+				}
 				if err := n.Start(); err != nil {
 					return err
 				}

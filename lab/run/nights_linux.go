@@ -13,6 +13,9 @@ import (
 
 // playEarlierNights lets the nodes learn the laptops' habits as they would in life, before any data is loaded.
 func (l *Lab) playEarlierNights(ctx context.Context) error {
+	if l.opts.KnownHabits {
+		return l.awaitSeats(ctx)
+	}
 	if l.opts.Nights == 0 {
 		return nil
 	}

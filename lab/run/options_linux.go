@@ -33,6 +33,8 @@ type Options struct {
 	// Nights is how many to play before the data is loaded. Day, if set, is the length of each in place of the workload's.
 	Nights int
 	Day    time.Duration
+	// KnownHabits gives each laptop the diary of three such nights, without playing them.
+	KnownHabits bool
 
 	// OwnDisk, if set, picks the laptops that get a file system of their own, which can be filled.
 	OwnDisk func(device int) bool
