@@ -55,8 +55,12 @@ func (pr *attempt) muster(ctx context.Context) error {
 	return nil
 }
 
-// preceded reports whether a seat with a better claim has said that it is changing the epoch.
+// preceded reports whether a seat with a better claim has said that it is changing the epoch. The best claim is that of
+// the seat that has frozen it. Writes wait for its change, and would wait for a whole new one if it were outbid.
 func (pr *attempt) preceded() bool {
+	if bidder, ok := pr.reports.Bidder(pr.Config); ok && pr.reports[bidder].Busy {
+		return bidder != pr.host.Self.Key
+	}
 	reports := maps.Clone(pr.reports)
 	if _, asked := reports[pr.host.Self.Key]; !asked {
 		reports[pr.host.Self.Key] = pr.Present[pr.host.Self.Key]
