@@ -66,6 +66,7 @@ type peer struct {
 	Belief
 	key           identity.Key
 	heard, pinged time.Time
+	woke          time.Time     // when it was last said to wake, or found to have restarted
 	short, long   time.Duration // what the ping may take, with and without a hint
 	pinging       bool
 	calls         context.Context // ends when the peer falls silent
@@ -139,6 +140,13 @@ func (ps *Peers) LastHeard(key identity.Key) time.Time {
 	return p.heard
 }
 
+// Woke is when a host last came back from a sleep or a restart. It is zero if this run has seen neither.
+func (ps *Peers) Woke(key identity.Key) time.Time {
+	p := ps.lock(key)
+	defer ps.mu.Unlock()
+	return p.woke
+}
+
 // Leavers lists the hosts that have lately said that they are leaving. One may be too busy with that to answer pings.
 func (ps *Peers) Leavers() (keys []identity.Key) {
 	ps.mu.Lock()
@@ -159,6 +167,9 @@ func (ps *Peers) hint(key identity.Key, asleep bool) {
 		return
 	}
 	p.Hinted, p.Steady = asleep, time.Time{}
+	if !asleep {
+		p.woke = time.Now()
+	}
 	ps.judge(p, false)
 	ps.mu.Unlock()
 	switch {
@@ -202,6 +213,9 @@ func (ps *Peers) Heard(key identity.Key, r seat.Report) {
 	defer ps.mu.Unlock()
 	was := p.Belief
 	p.heard = time.Now()
+	if was.Hinted && was.Silent || was.Boot != 0 && was.Boot != r.Boot {
+		p.woke = p.heard
+	}
 	p.revive()
 	p.Belief = Belief{Boot: r.Boot, Earlier: r.Earlier, Leaving: r.Leaving, Ailing: r.Ailing, Soon: r.Leaving && was.Soon, Steady: was.Steady}
 	if r.Leaving {

@@ -2,6 +2,7 @@ package watch
 
 import (
 	"slices"
+	"time"
 
 	"keyroute.example/keyroute/internal/index/outlook"
 	"keyroute.example/keyroute/internal/index/seat"
@@ -41,4 +42,23 @@ func (s *Scheduler) need(o outlook.Outlook, u urgency) need {
 		}
 	}
 	return n
+}
+
+// risersReady is when an ample epoch should seat the hosts that have just come back. Such a host has every partition
+// and volume to catch up with, and after a reboot nothing cached. Writes would wait for it in the change, and requests
+// afterwards. The wait also lets one change seat several. It ends in time even if laptops keep waking. It needs s.mu.
+func (s *Scheduler) risersReady(o outlook.Outlook, d *duty) (ready time.Time) {
+	if !o.Ample() || o.Config.Due(o.Awake, o.Length) {
+		return ready
+	}
+	settling := o.Length / outlook.SettleShare
+	for _, next := range o.Planned {
+		if !o.Config.Has(next.Key) {
+			ready = later(ready, s.host.Peers.Woke(next.Key).Add(settling))
+		}
+	}
+	if latest := d.wanted.Add(2 * settling); ready.After(latest) {
+		return latest
+	}
+	return ready
 }

@@ -257,6 +257,9 @@ func (s *Scheduler) schedule(p uint16, u urgency) (look time.Time, start bool) {
 			// Hosts settle one by one after a morning or an admission, and one change can seat them all.
 			look = later(look, now.Add(o.Length/outlook.SettleShare-s.observer.Facts(p).Began.Awake()))
 		}
+		if need == optional {
+			look = later(look, s.risersReady(o, d))
+		}
 		if need == optional && s.sparesDisk(d) {
 			if idle {
 				s.nextIdle = later(s.nextIdle, now.Add(sluggishGap))
