@@ -38,7 +38,7 @@ func (s *Observer) Assess(p uint16) Outlook {
 	o.Awake = s.spell(p).Awake
 	config := o.Config
 	o.Planner = seat.Planner{Scene: s.host.Scene(), Old: config, Stranded: s.host.Ranking.Stranded(config)}
-	o.Planner.Records = o.Sum.Count
+	o.Planner.Records, o.Planner.Frozen = o.Sum.Count, o.Frozen()
 	s.findCandidates(&o)
 	maps.Copy(o.Present, s.Believed(config))
 	for _, key := range config.Keys() {
@@ -238,7 +238,11 @@ func (o Outlook) Ample() bool {
 		}
 	}
 	seats := len(o.Config.Seats)
-	if o.Frozen() || len(o.Planned) < serving { // the plan drops seats that will soon sleep
+	kept := serving
+	if o.Planner.Trims(serving) {
+		kept--
+	}
+	if o.Frozen() || len(o.Planned) < kept { // the plan drops seats that will soon sleep
 		return false
 	}
 	return serving > seat.Ideal(o.Planner.Homes, false) && serving >= seats-seats/ampleShare

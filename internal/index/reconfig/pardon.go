@@ -69,5 +69,6 @@ func (pr *attempt) passesOver(next seat.Config, awake []identity.Key, panel jury
 		holds := old.Has(key) || slices.Contains(bench, key)
 		return reported || !holds || slices.Contains(pr.shunned, key)
 	})
-	return panel.Voices(slices.Concat(next.Keys(), unheard))-len(next.Seats) > seat.PassOver
+	// The plan may leave out one more, to have an odd number.
+	return panel.Voices(slices.Concat(next.Keys(), unheard))-len(next.Seats) >= seat.PassOver
 }

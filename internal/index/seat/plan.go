@@ -37,6 +37,7 @@ type Planner struct {
 	Candidates []Candidate
 	// Removed is set if the holder of an old seat has been taken off the roster, and Stranded if the rest are no majority.
 	Removed, Stranded bool
+	Frozen            bool // the old epoch has begun to end
 }
 
 // Size is the most seats that the next epoch should have.
@@ -94,10 +95,18 @@ func (p Planner) Plan(reports Reports) []Seat {
 		fill(p.Candidates, leastSeats, willing)
 		fill(p.Candidates, leastSeats, func(Candidate) bool { return true })
 	}
+	if p.Trims(len(seats)) {
+		seats = seats[:len(seats)-1]
+	}
 	// The first seat proposes, so no lid should cut its changes short.
 	slices.SortStableFunc(seats, func(a, b Seat) int { return cmp.Compare(p.habit(b), p.habit(a)) })
 	return seats
 }
+
+// Trims reports whether so many seats are one too many. An even number stops after as many losses as the odd one below
+// it, and has one more seat to lose. A narrow epoch keeps that seat, as colluders then need one more. So does a
+// frozen one, whose voters may have refused a plan that left out too many.
+func (p Planner) Trims(seats int) bool { return seats > reserveSeats && seats%2 == 0 && !p.Frozen }
 
 // restsOn reports whether the epoch should be cut to so few seats that the laptops which never sleep are their majority.
 // No order of lids can then stop it.

@@ -129,3 +129,24 @@ func TestHavingTheRecordsDoesNotLetAFarHostJumpTheLine(t *testing.T) {
 		t.Errorf("planned %v", planned)
 	}
 }
+
+func TestAWideEpochHasAnOddNumberOfSeats(t *testing.T) {
+	for awake, want := range map[int]int{19: 19, 18: 17, 17: 17, 12: 11} {
+		p, reports := lineOf(19)
+		for _, c := range p.Candidates[awake:] {
+			delete(reports, c.Key)
+		}
+		planned := p.Plan(reports)
+		if !slices.Equal(planned, p.Old.Seats[:want]) {
+			t.Errorf("with %d awake: %v", awake, planned)
+		}
+		p.Old.Seats = planned
+		if p.Improves(p.Plan(reports)) {
+			t.Errorf("with %d awake, the seats move again", awake)
+		}
+		p.Frozen = true
+		if len(p.Plan(reports)) != awake {
+			t.Errorf("with %d awake, a change that has failed before still leaves one out", awake)
+		}
+	}
+}
