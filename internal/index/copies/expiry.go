@@ -21,6 +21,9 @@ const (
 	sweepEvery, sweepShare = 5 * time.Second, 8
 	// sweepBatch is how many records one transaction looks at.
 	sweepBatch = 1024
+	// sweepRest is how many times as long as each batch a sweep rests. Every start is followed by a sweep of the whole
+	// file, just when the host has most to catch up with.
+	sweepRest = 9
 )
 
 // judge tells spent records from the rest, within one transaction.
@@ -161,10 +164,12 @@ func (s *Copier) sweep(ctx context.Context, p uint16, only *record.BucketID) err
 	}
 	for from != nil && (only == nil || from.Bucket == *only) && ctx.Err() == nil {
 		var spent []record.Item
+		began := time.Now()
 		err := s.host.Store.View(p, func(tx *store.Tx) error {
 			spent, from = findSpent(&judge{tx: tx, view: s.host.Roster.Current(), returned: s.host.Returned}, *from)
 			return nil
 		})
+		rest := sweepRest * time.Since(began)
 		for err == nil && len(spent) > 0 {
 			err = s.host.Store.Update(p, func(tx *store.Tx) error {
 				if !s.maySweep(tx.State(), tx.Sum()) {
@@ -179,6 +184,7 @@ func (s *Copier) sweep(ctx context.Context, p uint16, only *record.BucketID) err
 		if err != nil {
 			return err
 		}
+		wake.After(ctx, rest)
 	}
 	return ctx.Err()
 }
