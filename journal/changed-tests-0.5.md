@@ -93,7 +93,7 @@ None of these showed a loss or a wrong answer.
 | Test | Change | The old form, run on the new code | What was done |
 |---|---|---|---|
 | `TestWritesAndChangesOfMetadataThatRaceAllEnd` | **Loosened.** It took `ErrChanged` and `ErrOvertaken`, so it passed even if no copy ever ended. | 8 copies of 396 lost their second attempt too. Compare-and-swap has given up the bound of two attempts. | A copy must end within the gateway's 16 attempts, and `ErrOvertaken` fails again. In 14 runs all 5,170 copies ended within four. The design allows `ErrOvertaken`, so this asks more than it guarantees. |
-| `TestCopyOfASourceThatIsThenDeleted` | Nine homes for ten, which keeps five seats | Seven seats now go to sleep, and one is not replaced within a minute. That was not traced. With 12 or 14 homes the seats move, but too few are awake to agree on the last collection. | It stands. With ten homes and five sleepers, which is the old fault, it passes. It never turns over seven seats. |
+| `TestCopyOfASourceThatIsThenDeleted` | Nine homes for ten, which keeps five seats | Seven seats now go to sleep, and the sixth is not replaced. That is by design: only four homes are then awake, and from ten homes up a sleeper keeps its seat rather than leave fewer than five. With 12 or 14 homes the seats move, but too few are awake to agree on the last collection. | It stands. With ten homes and five sleepers, which is the old fault, it passes. It never turns over seven seats. |
 | `TestLyingProposerEmptiesHostsThatHaveSigned` | Nine homes for ten | The read finds no quorum. There are only two standbys, and they have moved on to an epoch of seven by the time the test kills the old seats. | It stands, as the set-up fails and not the rule. Its guard is tried only with five seats. |
 
 ### Others that were weaker
