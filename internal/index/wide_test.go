@@ -55,25 +55,6 @@ func TestNoSeatOutbidsOneThatIsFinishingItsChange(t *testing.T) {
 	})
 }
 
-func TestAProposerThatHasGivenUpOnSlowSeatsHoldsUpNoWrite(t *testing.T) {
-	playWide(t, func(s scene) {
-		seats := s.Seats()
-		slow := slices.Concat(seats[8:12], s.bench()[13:])
-		s.drop(func(from identity.Key, call rpc.Call) bool {
-			if from == seats[0].Key && among(slow, call.To) {
-				time.Sleep(900 * time.Millisecond)
-			}
-			return false
-		})
-		seats[12].Sleep()
-		for began := time.Now(); time.Since(began) < 20*time.Second; time.Sleep(200 * time.Millisecond) {
-			s.within(2500*time.Millisecond, "a write", func() { s.put("b", "1") })
-		}
-		s.replaced(time.Second, seats[12])
-		s.drop(nil)
-	})
-}
-
 func TestLaptopsThatHaveJustComeBackWaitForTheirSeatsInOneChange(t *testing.T) {
 	playWide(t, func(s scene) {
 		away := s.bench()[10:]

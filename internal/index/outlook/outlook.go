@@ -38,7 +38,7 @@ func (s *Observer) Assess(p uint16) Outlook {
 	o.Awake = s.spell(p).Awake
 	config := o.Config
 	o.Planner = seat.Planner{Scene: s.host.Scene(), Old: config, Stranded: s.host.Ranking.Stranded(config)}
-	o.Planner.Records, o.Planner.Frozen = o.Sum.Count, o.Frozen()
+	o.Planner.Records, o.Planner.Pressed = o.Sum.Count, o.Frozen()
 	s.findCandidates(&o)
 	maps.Copy(o.Present, s.Believed(config))
 	for _, key := range config.Keys() {

@@ -7,7 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"keyroute.example/keyroute/internal/index/jury"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -35,7 +34,8 @@ func (pr *attempt) pardon(planned []seat.Seat, parking bool) bool {
 		lacks := slices.ContainsFunc(pr.Planner.Candidates, func(c seat.Candidate) bool { return c.Key == key && c.Lacks })
 		return lacks || judge.Asleep(key) || pr.host.BeliefOf(key).Leaving
 	})
-	if parking && pr.Planner.Dwindles(panel.Voices(awake)) || !parking && !pr.passesOver(next, awake, panel) {
+	if parking && pr.Planner.Dwindles(panel.Voices(awake)) ||
+		!parking && panel.List.PassedOver(next.Keys(), slices.DeleteFunc(next.Keys(), old.Has), awake) <= seat.PassOver {
 		return false
 	}
 	c := pr.contests.lock(old.Partition)
@@ -51,24 +51,4 @@ func (pr *attempt) pardon(planned []seat.Seat, parking bool) bool {
 		pr.host.Peers.Pardon(key)
 	}
 	return true
-}
-
-// passesOver reports whether voters who reach the awake hosts would refuse the seats. They refuse newcomers who jump
-// the line, and a wide epoch that is narrowed while those who have its records are there. See choice.fair.
-func (pr *attempt) passesOver(next seat.Config, awake []identity.Key, panel jury.Panel) bool {
-	old, list := pr.Config, panel.List
-	if list.PassedOver(next.Keys(), slices.DeleteFunc(next.Keys(), old.Has), awake) > seat.PassOver {
-		return true
-	}
-	if len(old.Seats) <= list.Ideal(false) || len(next.Seats) >= pr.Planner.Size()-1 {
-		return false
-	}
-	bench := list.Bench()
-	unheard := slices.DeleteFunc(slices.Clone(awake), func(key identity.Key) bool {
-		_, reported := pr.reports[key]
-		holds := old.Has(key) || slices.Contains(bench, key)
-		return reported || !holds || slices.Contains(pr.shunned, key)
-	})
-	// The plan may leave out one more, to have an odd number.
-	return panel.Voices(slices.Concat(next.Keys(), unheard))-len(next.Seats) >= seat.PassOver
 }

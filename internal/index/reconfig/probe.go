@@ -115,6 +115,7 @@ func (pr *attempt) probe(ctx context.Context) error {
 		if pr.Outlook = pr.observer.Assess(old.Partition); pr.Config.Epoch != old.Epoch {
 			return local.ErrSuperseded
 		}
+		pr.Planner.Pressed = pr.Planner.Pressed || pr.hurried
 	}
 	return nil
 }

@@ -37,7 +37,8 @@ type Planner struct {
 	Candidates []Candidate
 	// Removed is set if the holder of an old seat has been taken off the roster, and Stranded if the rest are no majority.
 	Removed, Stranded bool
-	Frozen            bool // the old epoch has begun to end
+	// Pressed is set if the change has failed before, or does without hosts that are late.
+	Pressed bool
 }
 
 // Size is the most seats that the next epoch should have.
@@ -105,8 +106,8 @@ func (p Planner) Plan(reports Reports) []Seat {
 
 // Trims reports whether so many seats are one too many. An even number stops after as many losses as the odd one below
 // it, and has one more seat to lose. A narrow epoch keeps that seat, as colluders then need one more. So does a
-// frozen one, whose voters may have refused a plan that left out too many.
-func (p Planner) Trims(seats int) bool { return seats > reserveSeats && seats%2 == 0 && !p.Frozen }
+// change that is pressed, as voters refuse a plan that leaves out too many.
+func (p Planner) Trims(seats int) bool { return seats > reserveSeats && seats%2 == 0 && !p.Pressed }
 
 // restsOn reports whether the epoch should be cut to so few seats that the laptops which never sleep are their majority.
 // No order of lids can then stop it.

@@ -144,7 +144,7 @@ func TestAWideEpochHasAnOddNumberOfSeats(t *testing.T) {
 		if p.Improves(p.Plan(reports)) {
 			t.Errorf("with %d awake, the seats move again", awake)
 		}
-		p.Frozen = true
+		p.Pressed = true
 		if len(p.Plan(reports)) != awake {
 			t.Errorf("with %d awake, a change that has failed before still leaves one out", awake)
 		}
