@@ -73,8 +73,26 @@ In plain `hot-bucket`, 99.68% of requests were on time while three albums in ten
 
 "Not run" means that the upload before it had failed. Twice Garage's upload by aws ended with status 0 and no object, which was not traced.
 
+## Later runs, on several machines
+
+Each is one run with the file's seed, on two to four virtual machines of 8 cores. All were valid but the last. Hosts were audited in the rows marked *.
+
+| Workload | Conditions | Scale | On time, % | Ceiling | By bytes | Worst 10 s | p50 / p99, ms | Requests | No quorum | Copies asleep | Late | Others |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| `long-night` | full*, `--nights 3 --day 40s` | 0.1 | 71.64 | 97.82 | 59.54 | 49.2 | 176 / 5,938 | 17,155 | 3,377 | 301 | 1,186 | 1 |
+| `power-cut` | plain | 0.25 | 98.16 | 99.91 | 96.84 | 91.1 | 103 / 825 | 88,863 | 1,246 | 93 | 295 | 2 |
+| `hot-bucket` | plain | 0.25 | 40.74 | 99.25 | 40.53 | 18.7 | 121 / 1,639 | 243,131 | 141,519 | 214 | 2,351 | 0 |
+| | the store alone | 0.1 | 99.52 | 99.59 | 98.80 | 98.3 | 101 / 611 | 97,280 | 0 | 403 | 65 | 0 |
+| | the disks alone | 0.1 | 99.03 | 99.52 | 98.38 | 96.8 | 103 / 1,680 | 97,280 | 0 | 473 | 468 | 0 |
+| `restore-evening` | plain | 0.25 | 99.90 | 100 | 99.78 | 99.4 | 83 / 446 | 34,145 | 0 | 23 | 10 | 0 |
+| `long-night` | `--room` alone*; one machine's packets were late | 0.1 | 95.34 | 98.15 | 81.61 | 84.7 | 101 / 1,895 | 17,155 | 0 | 392 | 123 | 285 |
+
+- **Earlier nights gain 0.4 nothing** with a full store. The audit of that run found no violation.
+- **The hot bucket needs both the store and the disks to stop** at a tenth. At a quarter it stops with neither: its seats are then the busiest laptops, and all of them sleep.
+- **`--room` refuses night writes on 0.4 too**, 284 of them, and one spare copy moved, which is a violation. So `full-night` is older than placement by habit.
+- **Jobs at a quarter**, finished and on time: 41 restores, 100 and 76%; 12 first backups, 100 and 100%; 19 films, 89 and 74%; 94 albums, 89 and 89%. Those that did not finish had copies asleep.
+
 ## What is missing
 
-- **`long-night` after three earlier nights, with the full store.** The one run failed by a fault of the lab: it had not synced the nodes' first files, so a power cut in the first night emptied a `config.json`. That is mended, and the run was not repeated.
 - **Three nights at their true pace.** One plain run at a twentieth, on four shared cores, was invalid, at 99% of them for 30 s. It scored 81.65% under a ceiling of 98.73%, with 1,421 requests that found no quorum.
-- Plain `power-cut`, `hot-bucket` and `restore-evening` above a tenth. The store and the disks apart. `--room` without the full store. Any audit of a full store at this size. Further seeds.
+- Further seeds.
