@@ -21,6 +21,7 @@ type announcer struct {
 
 	due      clock.Instant // since when a turn has waited for the morning; zero if none does
 	sawNight bool          // since then
+	upLate   bool          // a first night awake is yet to end
 }
 
 func (a *announcer) check(c Config) error {
@@ -57,7 +58,12 @@ func (a *announcer) wanted(c Config, s *ledger.State, last statement.Announcemen
 	}
 	c.Habits.SetOthersSleep(hasNights(s))
 	habit, steady := c.Habits.Claim(last.Steady())
-	next.Habit = habit
+	// A laptop that is only up late would take its word back in the morning. Every node works out each change of the
+	// roster, and the index follows it, just when the last lids close. So the first claim waits for the night to end.
+	a.upLate = habit == roster.UpLastNight && last.Habit == roster.Sleeps && c.Daytime != nil && !c.Daytime()
+	if !a.upLate {
+		next.Habit = habit
+	}
 	turned := next
 	turned.Turns++
 	if steady == last.Steady() || !turned.Allowed(s.Week()) {

@@ -46,8 +46,14 @@ func TestALaptopBecomesSteadyAfterAWeekIfOthersSleep(t *testing.T) {
 				running.Go(func() { tracker.Run(ctx) })
 				running.Go(func() { _ = Run(ctx, c) })
 			}
+			time.AfterFunc(day*7/8, func() {
+				if store.State().Habit(rostertest.Key("m0-host")) != roster.Sleeps {
+					t.Error("a laptop claimed its first night before that had ended")
+				}
+				dark.Store(false)
+			})
 			for night := 1; night <= 8; night++ {
-				dark.Store(night == 7) // the turn that is due then must wait
+				dark.Store(night == 1 || night == 7) // the claim and the turn that are due then must wait
 				time.Sleep(day)
 				want := roster.UpLastNight
 				if night >= 3 {

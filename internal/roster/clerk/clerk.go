@@ -114,7 +114,7 @@ func Run(ctx context.Context, c Config) error {
 		if err := program.check(c); err != nil {
 			c.Log.Warn("could not announce what this laptop's program supports", "error", err)
 		}
-		unannounced = !program.due.IsZero()
+		unannounced = program.upLate || !program.due.IsZero()
 		if unannounced {
 			again = time.After(max(pause, c.Habits.Day()/morningLooks))
 		}
