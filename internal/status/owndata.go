@@ -47,6 +47,13 @@ func (s *Service) note(kind Kind, title string, answer Answer, subjects ...strin
 	s.found.byKind[kind] = f
 }
 
+// hasFound reports whether the last look for a kind found a need.
+func (s *Service) hasFound(kind Kind) bool {
+	s.found.mu.Lock()
+	defer s.found.mu.Unlock()
+	return len(s.found.byKind[kind].List) > 0
+}
+
 // wallClock goes on through this device's own sleep.
 func (s *Service) wallClock() time.Time { return s.cfg.Now().Round(0) }
 
@@ -101,7 +108,8 @@ func (s *Service) glanceAtBuckets(ctx context.Context, view roster.View) {
 	defer checks.Wait()
 	checks.Go(func() { s.checkChanges(ctx) })
 	m, err := s.cfg.Measure(ctx, usage.Glance)
-	if err == nil && m.Total.Estimated && m.Total.Charged+m.Total.Kept > view.Quota()/4 {
+	inDoubt := m.Total.Charged+m.Total.Kept > view.Quota()/4 || s.hasFound(FullQuota)
+	if err == nil && inDoubt {
 		m, err = s.cfg.Measure(ctx, usage.Sample)
 	}
 	if err == nil {

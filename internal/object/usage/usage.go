@@ -27,7 +27,8 @@ import (
 // Effort is how many names of each bucket are looked at.
 type Effort int
 
-// The efforts.
+// The efforts. Every device makes a Glance each day, so that leaves out other members' buckets. Each of those can have
+// thousands of guests.
 const (
 	Glance Effort = 200
 	Sample Effort = 3000
@@ -101,6 +102,9 @@ func Measure(ctx context.Context, objects *object.Gateway, effort Effort) (m Mem
 	m.Buckets, err = listBuckets(ctx, objects)
 	if err != nil {
 		return m, err
+	}
+	if effort == Glance {
+		m.Buckets = slices.DeleteFunc(m.Buckets, func(b Bucket) bool { return b.Shared })
 	}
 	var measuring errgroup.Group
 	measuring.SetLimit(parallelBuckets)

@@ -159,6 +159,12 @@ func TestAGuestsObjectsAreTheGuests(t *testing.T) {
 		s.must(err)
 		s.uses(s.owner, usage.Use{Objects: 1, Bytes: 1})
 		s.uses(s.friend, usage.Use{Objects: 1, Bytes: 20})
+
+		glance, err := usage.Measure(s.Context(), s.friend, usage.Glance)
+		s.must(err)
+		if len(glance.Buckets) > 0 {
+			s.Errorf("the guest's daily glance has read %v", glance.Buckets)
+		}
 	})
 }
 
