@@ -163,6 +163,23 @@ func TestLentCopiesFollowTheirVolume(t *testing.T) {
 	})
 }
 
+func TestALenderReplacesFilesThatAreCutShortOrDeleted(t *testing.T) {
+	withLenders(t, 1, plenty, func(v village) {
+		short, deleted, l := v.small[0], v.small[5], v.lenders[0]
+		fixture.Must(v, os.Truncate(l.Store().Path(short.Ref), 300))
+		fixture.Must(v, os.Remove(l.Store().Path(deleted.Ref)))
+		if l.Has(short.Ref, short.Size) || l.Has(deleted.Ref, deleted.Size) {
+			v.Fatal("it offers a block that it has lost")
+		}
+		time.Sleep(3 * time.Minute)
+		v.wantLent(1, short, deleted)
+
+		fixture.Must(v, os.RemoveAll(l.dir))
+		time.Sleep(3 * time.Minute)
+		v.wantLent(1, v.small...)
+	})
+}
+
 func TestSleepAndRestartsMoveNoLentCopy(t *testing.T) {
 	withLenders(t, 2, 13*volumeBytes, func(v village) {
 		before, holders := v.files(), v.ranking(v.small[0].Volume, placement.Copies)

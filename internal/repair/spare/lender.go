@@ -115,10 +115,7 @@ func NewLender(cfg LenderConfig) *Lender {
 		}
 	})
 	serve.DoubtMethod.Handle(cfg.Endpoint, func(_ context.Context, _ identity.Key, ref block.Ref) (struct{}, error) {
-		select {
-		case l.doubts <- ref:
-		default: // another reader will
-		}
+		l.doubt(ref)
 		return struct{}{}, nil
 	})
 	metrics := promauto.With(cfg.Metrics)
@@ -204,6 +201,7 @@ func (l *Lender) round(ctx context.Context) {
 	dropped := l.loans.shrink(room)
 	l.mu.Unlock()
 	l.update(dropped...)
+	l.refillIfEmptied(held)
 	for len(l.doubts) > 0 && wake.After(ctx, lookGap) {
 		l.check(<-l.doubts)
 	}
@@ -245,12 +243,43 @@ func (l *Lender) open(offer int64) *store.Store {
 	return held
 }
 
-// check replaces a block that a reader has found bad, if it is.
+// doubt has a block checked soon, if its volume is one of the loans.
+func (l *Lender) doubt(ref block.Ref) {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if l.loans[ref.Volume] == nil {
+		return
+	}
+	select {
+	case l.doubts <- ref:
+	default: // another reader will
+	}
+}
+
+// check replaces a block that a reader has found bad or missing, if it is.
 func (l *Lender) check(ref block.Ref) {
 	_, err := l.Store().Get(ref)
-	if errors.Is(err, block.ErrDamaged) && l.Store().Delete(ref) == nil {
+	lost := errors.Is(err, block.ErrDamaged) || errors.Is(err, block.ErrNotHeld)
+	if lost && l.Store().Delete(ref) == nil {
 		l.update(ref.Volume)
 	}
+}
+
+// refillIfEmptied fetches all the loans again if the member has deleted their folder.
+func (l *Lender) refillIfEmptied(held *store.Store) {
+	if held.InSight() != nil || held.Usage().Bytes > 0 {
+		return
+	}
+	var emptied []block.Volume
+	l.mu.Lock()
+	for v, lent := range l.loans {
+		if lent.ready && lent.Bytes > 0 {
+			lent.ready = false
+			emptied = append(emptied, v)
+		}
+	}
+	l.mu.Unlock()
+	l.update(emptied...)
 }
 
 // hosts is a volume's required and spare hosts, as readers rank them.
@@ -336,7 +365,14 @@ func (l *Lender) shelf() *store.Store {
 // Has implements serve.Shelf.
 func (l *Lender) Has(ref block.Ref, end int) bool {
 	held := l.shelf()
-	return held != nil && held.Has(ref, end)
+	if held == nil {
+		return false
+	}
+	has := held.Has(ref, end)
+	if !has && serve.Lendable(ref.ID, end) { // a reader reports only bytes that are wrong
+		l.doubt(ref)
+	}
+	return has
 }
 
 // ReadAt implements serve.Shelf.
