@@ -9,7 +9,7 @@ The full size is 4,600 processes and about 70 busy cores, with far more while it
 
 ## The runs
 
-Each is one run on shared VMs with disks in memory and no audit. A quarter of the nodes had a temporary log of every call. **None was valid:** in each, some machines lost a large part of their time to other tenants.
+Each is one run on shared VMs with disks in memory and no audit. A quarter of the nodes had a temporary log of every call. **Neither of these two was valid:** in each, some machines lost a large part of their time to other tenants.
 
 | Run | VMs | On time | A preview, p50 / p99 | Worst home | Bytes for a byte | A laptop's memory, median and most |
 |---|---|---|---|---|---|---|
@@ -44,7 +44,7 @@ Means in the whole run, along the pull that ended last. A direct call's first by
 | The same with a handshake | 7% | 84 ms |
 | Relayed | 16% | 106-126 ms |
 
-**My guess was wrong, and so was the task's: first calls are not the cost.** Only one pull in eight needs a handshake, and that adds no round trip and 1 to 5% of the processor time. There is no slow start.
+**My guess was wrong: first calls are not the cost.** Only one pull in eight needs a handshake, and that adds no round trip and 1 to 5% of the processor time. There is no slow start.
 A punch adds one round trip of the door's own line, and a relay two, which no protocol can save. With three holders on 20 Mbit/s lines and no listing, 130 ms needs idle lines. So it takes more lines, such as the members' own.
 
 | Bytes for each object byte | Measured | Floor with these NATs |
@@ -96,3 +96,33 @@ The mesh's own work after a cut heals did not fall: it is twice that at rest, an
 
 **The largest herd is still there.** In the whole run, laptops went from 22 cores to 35 while lids closed, and then on to 83. Some minutes after it starts, and then daily, each device measures its member's use of space.
 It samples every shared bucket for that, in about 1,100 calls. A third of the laptops' time then went to `index.scan`. In life devices seldom start together, but a glance should skip the buckets that its member never wrote to.
+
+## 5,000 members
+
+`town-members` at 4cd909d2, whole, on 38 VMs of eight cores, with a small store, disks in memory and no audit. **It was valid**, and its 780,000 requests broke no promise. [The figures](../docs/figures/mesh.md#every-member-online) have its result.
+The emulator first had to be given room for 5,000 homes.
+
+Of 741 misses, 214 had every copy asleep, and 325 were large reads that came late. Eleven homes were under 97%. Members' doors were 4% busy. The hosts' lines that anyone can reach were 70% busy, and symmetric ones 20%.
+So the reader's price for a relay now wastes a quarter of the hosts' lines, and a lower one is the next thing to try. It would cost more relayed bytes.
+The laptops used 30 cores at first, 40 while lids closed, and 50 to 90 once the glances had begun.
+
+## Five times the size
+
+`go test ./lab/meshsim -run '^$' -bench Herds -benchtime 1x -hosts H -devices D` runs the mesh alone. 4,000 hosts and 25,000 devices do not fit one process, so each number was raised fivefold by itself.
+
+| A second, for the mean and the busiest host | 160 hosts, 1,000 devices | 800 hosts | 5,000 devices |
+|---|---|---|---|
+| Packets at rest | 9, 37 | 7, 33 | 38, 226 |
+| Packets while lids close | 17, 58 | 15, 62 | stopped early |
+| Signatures checked while lids close | 6, 20 | 12, 103 | |
+| Signatures checked while all start | 28, 130 | 52, 250 | 61, 499 |
+
+What follows is extrapolated from that and from the run above, first to break first.
+
+| Part | Now | At five times |
+|---|---|---|
+| A laptop's memory, which holds the roster and a session with each caller | 104 MB at most, already over 100 | The roster and sessions alone add about 30 MB. Only 16,384 idle sessions are kept small. |
+| The seats of buckets that everybody reads | The busiest laptop uses 29% of a core. | A bucket gets no more seats, so an old laptop's core would be full, if that one is a seat. |
+| Hosts' 64 slots for devices' links | Full above 16 devices for each awake host, so at night. That is the last column, from before devices made do with two. | The same if laptops grow in step |
+| Roots, which check every new locator | About 100 a second at bedtime | 500 or more, in proportion to the hosts, of a budget of 4,000 |
+| Every device fetches every host's locator | 0.4 MB and 22 s at each start | 2 MB and two minutes |
