@@ -40,7 +40,7 @@ type Config struct {
 	NeverRestored bool    `json:"never_restored,omitempty"`
 	CacheMB       int     `json:"cache_mb"`
 	Spare         float64 `json:"spare"` // bytes of spare copies for each byte of data; zero for none
-	// LendGB is the disk that a member's own device lends for spare copies. 340 such devices add about half to the
+	// LendGB is the disk that a member's own device lends for spare copies. In a model, 340 add half to the
 	// cold reads that 600 laptops can serve (journal/lending.md). It is zero because the disk and the line are the
 	// member's. Set it on a computer that is mostly on, on mains, and on a line with no data cap.
 	LendGB float64 `json:"lend_gb,omitempty"`
