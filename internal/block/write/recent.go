@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/fade"
 )
 
 // Most of a small object's wait is for first contacts, so a gateway's small objects share a volume.
@@ -14,6 +15,9 @@ const (
 	sharedBytes = 4 << 20
 	// The holders' answers hold for answerLife. After that they are asked again, unless the writer is in haste.
 	answerLife = 3 * time.Second
+	// Over bulkPace small objects a second are one job, which waits for the line and not for any of them. Their queue
+	// does not show that, as most of them are between two round trips.
+	bulkPace = 32
 )
 
 // recent is the volume that small objects share. It is drawn at random like any other. Preferring hosts that the
@@ -23,6 +27,13 @@ type recent struct {
 	choice   *choice
 	bytes    int64
 	renewing bool
+	pace     fade.Sum // objects a second
+}
+
+func (r *recent) inBulk() bool {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return r.pace.Value(time.Second) > bulkPace
 }
 
 // set records the result of a search that began from likely, unless the volume has been renewed since.
@@ -44,6 +55,7 @@ func (c *Writer) join(size int64) (current, likely *choice) {
 	r := &c.recent
 	r.mu.Lock()
 	defer r.mu.Unlock()
+	r.pace.Add(1, time.Second)
 	if r.choice == nil || c.usable(r.choice) < len(r.choice.holders) {
 		return nil, nil
 	}

@@ -34,6 +34,9 @@ const (
 // wants the line. Under load each block leaves the member once, as the line would otherwise carry half as many.
 func (u *upload) hasty() bool {
 	e := u.writer.cfg.Endpoint
+	if u.writer.recent.inBulk() {
+		return false
+	}
 	return u.small() && e.Backlog(pace.Live, 0) < shortQueue && e.Backlog(pace.Live, int(u.size)) < twiceWithin
 }
 

@@ -135,3 +135,25 @@ func TestALargeObjectPassesOverASlowLineAndASmallOneDoesNot(t *testing.T) {
 		}
 	})
 }
+
+func TestSmallObjectsInBulkLeaveTheLineOnce(t *testing.T) {
+	t.Parallel()
+	const objects, size = 100, 10_000
+	blocktest.WithCooperative(t, 3, func(c *blocktest.Cooperative) {
+		g := c.Gateway()
+		var puts errgroup.Group
+		for range objects {
+			time.Sleep(5 * time.Millisecond)
+			key := c.NewKey(g)
+			puts.Go(func() error {
+				_, err := g.NewUpload(c.Context(), 1, key, key.ID, size).Put(c.Context(), 0, 1, make([]byte, size))
+				return err
+			})
+		}
+		fixture.Must(c, puts.Wait())
+		if copies := g.Endpoint.Sent(pace.Live) / size; copies > objects*3/2 {
+			c.Errorf("%d copies were sent", copies)
+		}
+		time.Sleep(2 * holderCheck)
+	})
+}
