@@ -32,12 +32,16 @@ type Shape struct {
 // there is parity to make up for a volume that sleeps.
 func (s Shape) Width(view roster.View) int {
 	wide := !s.Private && layout.Of(view).Homes() >= ParityHomes
+	long := s.InParts || s.Blocks > packBlocks
+	// A photo is read whole, so each further volume is another way to miss it. That pays only where habits give each
+	// volume a holder that stays awake.
+	habits := forecastOf(view) != forecast{}
 	switch {
 	case !s.InParts && s.Blocks <= 1:
 		return 1
-	case wide:
+	case wide && (long || habits):
 		return int(min(max(s.Blocks/blocksEach, leastWide), MaxWidth))
-	case s.InParts || s.Blocks > packBlocks:
+	case long:
 		return ownWidth
 	}
 	return 1

@@ -42,7 +42,7 @@ func spreadOf(c *blocktest.Cooperative, g *blocktest.Gateway, private bool, part
 func TestALargeObjectIsSpreadEvenlyButABackupGainsNoVolume(t *testing.T) {
 	t.Parallel()
 	shapes := []struct{ parts, blocks, narrow, wide int }{
-		{1, 1, 1, 1}, {1, 3, 1, 3}, {1, 17, 1, 3}, {1, 64, 2, 8}, {24, 5, 2, 8},
+		{1, 1, 1, 1}, {1, 3, 1, 1}, {1, 17, 1, 1}, {1, 27, 2, 3}, {1, 64, 2, 8}, {24, 5, 2, 8},
 	}
 	for _, homes := range []int{placement.ParityHomes - 1, placement.ParityHomes} {
 		blocktest.WithCooperative(t, homes, func(c *blocktest.Cooperative) {
@@ -155,5 +155,17 @@ func TestSmallObjectsInBulkLeaveTheLineOnce(t *testing.T) {
 			c.Errorf("%d copies were sent", copies)
 		}
 		time.Sleep(2 * holderCheck)
+	})
+}
+
+func TestASharedPhotoIsSpreadOnceSomeLaptopsAreKnownToStayAwake(t *testing.T) {
+	t.Parallel()
+	blocktest.WithCooperative(t, placement.ParityHomes, func(c *blocktest.Cooperative) {
+		for i := range c.Devices {
+			c.Devices[i].Steady = i%3 == 0
+		}
+		if volumes := spreadOf(c, c.Gateway(), false, 1, 3); len(volumes) != 3 {
+			c.Errorf("it is in %v", volumes)
+		}
 	})
 }
