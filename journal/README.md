@@ -117,6 +117,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Compare-and-swap on one name](index-compare-and-swap.md)
 - [Retries that the search cannot reach](retries.md)
 - [Copies that move no bytes](copies-without-bytes.md)
+- [Signed chunks, and copies under faults](signed-chunks.md)
 - [Index writes in batches](index-batches.md)
 - [The keeper's word, in place of wills](index-keepers-word.md)
 - [A partition that never ended its epoch](index-bound-seats.md)
