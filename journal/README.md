@@ -14,6 +14,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [The baseline](baseline.md)
 - [Levels: neighbouring releases work together](levels.md)
 - [Upgrades by vote](upgrades-by-vote.md)
+- [Trying to break upgrades by vote](upgrades-tested.md)
 - [A quick set of tests](quick-tests.md)
 - [One clock](one-clock.md)
 - [One way in for a request](one-way-in.md)

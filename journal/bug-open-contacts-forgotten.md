@@ -16,3 +16,10 @@
 
 A device links to about four hosts, and saved only those. If they slept or had moved at its next start, it found nobody, though it had held every open host's locator. It now keeps up to 32 of those as contacts too.
 They are greeted only while it has hardly any links, so a node at rest sends nothing more. Addresses that have lasted are not preferred: that was not tried. The test is `TestADeviceRemembersOpenHostsToWhichItHasNoLink`.
+
+## Forwarded ports that never show as open
+
+With 16 laptops on overloaded cores, a device still failed to save one of seven open hosts, and was cut off once the other six slept. My first guess was that it looks through its locators only every 20 s.
+It now also looks when it saves, but two of four runs still failed. A log then showed that such a host takes itself for address-restricted, for the whole run: once it has sent to every address, no knock can prove more.
+
+Those hosts now make up the 32. Eight of eight runs then held. The test is `TestADeviceSavesHostsThatMayBeOpen`.

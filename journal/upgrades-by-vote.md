@@ -77,7 +77,8 @@ A clone in another folder, with an empty build cache, gave the same hash for lin
 
 ## Not solved
 
-- A release that fails only after three minutes, or that gives wrong answers, stays. Laptops do not learn from each other's failures: the members must withdraw their votes.
+- A release that fails only after three minutes, or that gives wrong answers, stays. The members must withdraw their votes.
 - A laptop that the level has passed hears of no later vote. If the release that it knows has been replaced since, it needs an upgrade by hand.
 - A holder that does not yet know that it lacks a block passes for up to date.
-- A laptop that always says "busy" stops the rollout below 40 homes, and four do above. Each keeper can overrule that.
+
+[Later tests](upgrades-tested.md) made laptops remember each other's turns and failures.
