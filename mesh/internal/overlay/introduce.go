@@ -52,7 +52,8 @@ func (ov *Overlay) introduced(by *peers.Peer, l *wire.Locator) bool {
 	}
 	known := ov.LocatorOf(wire.IDOf(l.Key))
 	if known == nil {
-		return ov.Now-ov.WokeAt > formingTime
+		// A host under one of the same roots is in this mesh already, and a link to it would only move the trees.
+		return ov.Now-ov.WokeAt > formingTime && !ov.Forest.SharesRoot(wire.IDOf(l.Key), l.Label)
 	}
 	return known.Public != l.Public
 }
