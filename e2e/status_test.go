@@ -164,6 +164,7 @@ func TestBrowser(t *testing.T) {
 	b := gateway.CreateBucket("mine")
 	fill(t, b, "photos", 12)
 	says(t, gateway, "Is my data safe? Yes.", "status") // or the sleeper might take an unpaid third copy with it
+	says(t, gateway, "Nothing to repair", "status")     // or a copy that it has as a stand-in
 	c.Hosts()[5].Pause()
 	address := gateway.Control().Address
 	eval := func(script string) string {
