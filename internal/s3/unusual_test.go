@@ -170,6 +170,31 @@ func TestRequestsThatMakeManyCallsShareABound(t *testing.T) {
 	})
 }
 
+// A large batch's deletes share their calls, which count towards the same bound.
+func TestLargeBatchesShareABound(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, _ := twoDesks(t)
+		batch := "<Delete>"
+		for i := range maxBatch {
+			batch += fmt.Sprint("<Object><Key>", i, "</Key></Object>")
+		}
+		var waiting atomic.Int64
+		answer := make(chan struct{})
+		d.beforeReserve = func() { waiting.Add(1); <-answer }
+		const requests, deletesInACall = 16, 32
+		var clients sync.WaitGroup
+		for range requests {
+			clients.Go(func() { equal(t, "batch", d.do("POST", "/box?delete", batch+"</Delete>").Code, 200) })
+		}
+		time.Sleep(time.Second)
+		if calls := waiting.Load() / deletesInACall; calls < requests || calls > 400 {
+			t.Errorf("%d requests run %d deletes at once", requests, waiting.Load())
+		}
+		close(answer)
+		clients.Wait()
+	})
+}
+
 func TestAnEmptyPutThatIsRefusedStillGetsItsLeaveToSend(t *testing.T) {
 	withPipes(t, nil, func(p *pipes) {
 		conn := p.ask("PUT", "/box/k", "", "Expect", "100-continue", "X-Amz-Unknown", "x")

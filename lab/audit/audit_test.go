@@ -162,6 +162,10 @@ func TestJudge(t *testing.T) {
 		"too many lent copies":      {SpareLimit, false, func(w *world) { proper(w); w.spare(1, 9, 0); w.store(1, 9, lender) }},
 		"a lent copy is no replica": {SingleHome, false, func(w *world) { w.lend(); w.store(1, 1.5, 2, lender) }},
 		"lent copies that fit":      {"", false, func(w *world) { proper(w); w.lend(); w.store(1, 9, lender) }},
+		"too much lent at first": {SpareLimit, false, func(w *world) {
+			proper(w)
+			w.in.Before.Hosts[lender] = Host{Copies: []Copy{{ID: "block0", Size: size, Spare: true}}}
+		}},
 		"too much parity": {SpareLimit, false, func(w *world) {
 			proper(w)
 			w.copies[5] = append(w.copies[5], Copy{ID: "parity", Size: 2 * size, Parity: true})

@@ -19,7 +19,14 @@ func LentShare(p *workload.Plan, e Evidence) float64 {
 	return float64(lent) / float64(max(live, 1))
 }
 
-// checkLenders holds each member's device to the disk that it lends.
+func heldMB(host Host) (held float64) {
+	for _, c := range host.Copies {
+		held += float64(c.Size) / 1e6
+	}
+	return held
+}
+
+// checkLenders holds each member's device to the disk that it lends, before the load and after it.
 func (j *judge) checkLenders() {
 	offers := map[string]float64{}
 	for _, group := range j.Plan.Workload.Gateways {
@@ -27,10 +34,7 @@ func (j *judge) checkLenders() {
 	}
 	for _, gateway := range j.Plan.Gateways {
 		device := j.Plan.Devices[gateway]
-		var held float64
-		for _, c := range j.After.Hosts[gateway].Copies {
-			held += float64(c.Size) / 1e6
-		}
+		held := max(heldMB(j.Before.Hosts[gateway]), heldMB(j.After.Hosts[gateway]))
 		if held > offers[device.Group] {
 			j.violate(SpareLimit, "%s holds %.1f MB, and lends %g", device.Name, held, offers[device.Group])
 		}
