@@ -137,3 +137,36 @@ None of these showed a loss or a wrong answer.
 | The API's open routes | Four more need no token in a header. | Meant, for the page. I did not read their own checks. |
 | Reads with all holders asleep, batch deletes, routers without leases | A tighter time, a full batch, one more fault | Stricter |
 | `TestALaptopBecomesSteadyAfterAWeekIfOthersSleep` | The seventh turn falls in the dark, and must wait for the eighth. | Follows, and is as exact |
+
+## From `f6aa1d22` to `f676288e`
+
+A third model reader, who wrote none of these changes, read each test file, audit and workload from which a line had been removed. "Fails without" means that the named rule was taken out of the product, and the test was run.
+
+### Made stricter
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestRequestsThatMakeManyCallsShareABound` | Batches of 32 keys, for 64 | It still fails without the bound: 933 calls, of 400 allowed. But nothing tested a larger batch, in which 32 deletes count as one call. `TestLargeBatchesShareABound` does, and fails without the bound. Their memory was not measured. |
+| `TestOfDevicesThatRaceOneMakesTheBucket` | It compares the write's id, and not its stamp. Seats may copy to end an epoch. | Follows, as a repeat has a later stamp. It fails 3 of 3 if a device does not know its own write. An equal stamp had implied an equal floor, so the floor is now compared too. |
+| The audit's `spare_limit` | Lent copies are held to `lend_mb`, and not to the share. | Stricter where nobody lends, and looser by design for `cold-lenders`, whose figures so rest on more disk than the other workloads'. The format's page now says so. Lenders were checked only after the load, and are now checked before it too. |
+
+### What stands
+
+| Test | Change | Verdict |
+|---|---|---|
+| `TestAListingSaysWhereToFetch` | At least 2 GETs wait, for 3 | Follows: the second starts the listing, so 2 is the least. It fails 3 of 3 if the first does. The upper bound is the same. |
+| `TestAForgedPolicyOnOneSeatHoldsUpNoChange` | A cooperative for each liar, and each order of answers | Stricter for one liar. It fails without doubting, and passed 10 of 10 on one processor. The old form could make two liars of three. |
+| The twins test, and `ALL_LATE` in `start.pml` | Marks replace twins. | Stricter: the model no longer leaves out any case, and the test has three unlike disks. Two guards are new. |
+| `TestALockedVersionCanBeBroughtBackThoughEveryClockIsWrong` | Removed | Follows: its delete is now refused, which `TestALockLastsItsTimeThoughEveryClockIsFast` checks. `TestAHiddenLockKeepsItsVersionUntilItEnds` has its undo and collection. |
+| `TestTheOnlyOpenHostReturnsFromANewAddress` | Removed | It was an expected failure, and **its case still fails**. That is now [a limit](../docs/limits.md#open-host-renumbered). The new tests all have an address that stays, or a ticket. |
+| The metered host | Small calls may pass, up to 1 MB of 3. | Less than the expected failure asked, which was nothing at all. The manual promises the new rule. |
+| `TestKeepFollowsTheRouter` | 9 to 11 requests, for 11 | Follows from renewals that are spread. A new test bounds each gap. |
+| `TestPartsShareTheirVolumes` | Exactly three volumes in 18 parts, for one in six | Follows, and still spans restarts. |
+| `TestReadersSpareASeatWhoseAnswersQueue` | 25 gateways, for one | The same bounds. It does not show that shared rounds spare such a seat. |
+| Retries, `TestTheHistoryPassesOverARefusedWriteThoughASeatHasLeft`, `TestAnOldDiskBringsBackNoRefusedWrite`, a deleted bucket's parts | They must pass, or must find the first attempt. | Stricter |
+| Slow and half-refused batch deletes | The test's store sets the pace. | As strict |
+| A range of 12 blocks | 13 reads | Follows from the small first piece, and is as exact. |
+| The release archive, the install from git, the manual's links | Moved | As strict. The archive must also build alike twice. |
+| `TestCity`, `member-lines` | Other loads, and a second fast gateway | Measurements. Their earlier figures do not compare. |
+| The API's open routes | `/metrics`, `/metrics/cooperative`, `/v1/needs` and `/v1/usage` take lesser tokens. | Meant. I did not read what they show. |
+| The rest | New words in messages, signatures of functions, shared set-ups | As strict |
