@@ -156,7 +156,7 @@ A third model reader, who wrote none of these changes, read each test file, audi
 |---|---|---|
 | `TestAListingSaysWhereToFetch` | At least 2 GETs wait, for 3 | Follows: the second starts the listing, so 2 is the least. It fails 3 of 3 if the first does. The upper bound is the same. |
 | `TestAForgedPolicyOnOneSeatHoldsUpNoChange` | A cooperative for each liar, and each order of answers | Stricter for one liar. It fails without doubting, and passed 10 of 10 on one processor. The old form could make two liars of three. |
-| The twins test, and `ALL_LATE` in `start.pml` | Marks replace twins. | Stricter: the model no longer leaves out any case, and the test has three unlike disks. Two guards are new. |
+| The twins test, and `ALL_LATE` in `start.pml` | Marks replace twins. | Stricter: the model no longer leaves out any case, and the test has three unlike disks. Two guards are new. The model holds for two epochs, and fails without marks. |
 | `TestALockedVersionCanBeBroughtBackThoughEveryClockIsWrong` | Removed | Follows: its delete is now refused, which `TestALockLastsItsTimeThoughEveryClockIsFast` checks. `TestAHiddenLockKeepsItsVersionUntilItEnds` has its undo and collection. |
 | `TestTheOnlyOpenHostReturnsFromANewAddress` | Removed | It was an expected failure, and **its case still fails**. That is now [a limit](../docs/limits.md#open-host-renumbered). The new tests all have an address that stays, or a ticket. |
 | The metered host | Small calls may pass, up to 1 MB of 3. | Less than the expected failure asked, which was nothing at all. The manual promises the new rule. |
