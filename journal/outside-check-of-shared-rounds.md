@@ -58,4 +58,4 @@ A model reader who had not written it found no limit raised and no judgement rel
 
 ## Not checked
 
-Versions and locks; lent disks; upgrades by vote; `parity`, and so objects that spread over more than two volumes; a disk that tears a sector. No count shows that a read was served during an install.
+Versions and locks; lent disks; upgrades by vote; `parity`; objects that spread over volumes, as the largest here had 24 MiB among at most 11 homes; a disk that tears a sector. No count shows that a read was served during an install.
