@@ -12,3 +12,18 @@ Each test was run alone, on cores that other work kept busy. The old rates are t
 | That test without its guard, which must fail | 17 of 76 passed | 0 of 30 passed |
 | `TestAnExpelledMembersSpaceReturns` | 1 of 6 | 0 of 25 |
 | `TestAnExpulsionIsFairAndCanBeUndone` | 1 of 2 on starved cores | 0 of 25 |
+
+## After shared rounds, clones and upgrades
+
+All 34 spin searches gave their expected result on `7b58b3f2`. The index's simulator held for 80 fresh seeds of each of its five kinds, from 31001, on `2dfa07a3`.
+
+A whole CI run on `3453e0ef`, at a load of 350, failed in four tests:
+
+| Test | Cause |
+|---|---|
+| `TestStrangersMoveNobody/key-flood` | Each device that started introduced its neighbours to each other, and their new link moved the trees. It failed 12 of 12. A host now greets none that shares a root with it. |
+| `TestOverloadRefusesNewReadsSoThatTheRestAreOnTime` | Hosts declined fewer first pulls, so a large read was served late and not refused. It is refused again. |
+| `TestBrowser` | By reading: the laptop that the test pauses had a copy as a stand-in, and the page rightly said that one was lacking. The test now waits for repair first. |
+| `TestAnExpelledMembersSpaceReturns` | Not traced. It waits four minutes for 52 settlements. At a load of 100 to 200 the whole test took 163 s, and 221 s on `f6aa1d22`, so it has little slack. |
+
+The fuzzers took 340 s in turn. Side by side they took 180 s, at that load.
