@@ -75,11 +75,12 @@ In plain `hot-bucket`, 99.68% of requests were on time while three albums in ten
 
 ## Later runs, on several machines
 
-Each is one run with the file's seed, on two to four virtual machines of 8 cores. All were valid but the last. Hosts were audited in the rows marked *.
+Each is one run with the file's seed, on one to four virtual machines of 8 cores. All were valid but the last. Hosts were audited in the rows marked *.
 
 | Workload | Conditions | Scale | On time, % | Ceiling | By bytes | Worst 10 s | p50 / p99, ms | Requests | No quorum | Copies asleep | Late | Others |
 |---|---|---|---|---|---|---|---|---|---|---|---|---|
 | `long-night` | full*, `--nights 3 --day 40s` | 0.1 | 71.64 | 97.82 | 59.54 | 49.2 | 176 / 5,938 | 17,155 | 3,377 | 301 | 1,186 | 1 |
+| | plain, `--nights 3` at the workload's pace | 0.05 | 99.50 | 99.64 | 97.67 | 97.4 | 100 / 687 | 8,577 | 0 | 38 | 5 | 0 |
 | `power-cut` | plain | 0.25 | 98.16 | 99.91 | 96.84 | 91.1 | 103 / 825 | 88,863 | 1,246 | 93 | 295 | 2 |
 | `hot-bucket` | plain | 0.25 | 40.74 | 99.25 | 40.53 | 18.7 | 121 / 1,639 | 243,131 | 141,519 | 214 | 2,351 | 0 |
 | | the store alone | 0.1 | 99.52 | 99.59 | 98.80 | 98.3 | 101 / 611 | 97,280 | 0 | 403 | 65 | 0 |
@@ -94,5 +95,4 @@ Each is one run with the file's seed, on two to four virtual machines of 8 cores
 
 ## What is missing
 
-- **Three nights at their true pace.** One plain run at a twentieth, on four shared cores, was invalid, at 99% of them for 30 s. It scored 81.65% under a ceiling of 98.73%, with 1,421 requests that found no quorum.
-- Further seeds.
+Further seeds, and earlier nights at the workload's pace above a twentieth. An earlier run of those, on starved cores, scored 81.65%.
