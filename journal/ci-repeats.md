@@ -15,7 +15,7 @@ Each test was run alone, on cores that other work kept busy. The old rates are t
 
 ## After shared rounds, clones and upgrades
 
-All 34 spin searches gave their expected result on `7b58b3f2`. The index's simulator held for 80 fresh seeds of each of its five kinds, from 31001, on `2dfa07a3`.
+All 34 spin searches gave their expected result on `7b58b3f2`. The index's simulator held for 440 fresh seeds, from 31001 and 32001, on the code of `2dfa07a3`: 160 plain, 160 with liars, and 40 of each other kind.
 
 A whole CI run on `3453e0ef`, at a load of 350, failed in four tests:
 

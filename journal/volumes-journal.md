@@ -49,3 +49,8 @@ While lids closed in the same setting, eight laptops' syncs were traced for 45 s
 The rest are presumably changes of seats, and a PUT waits behind them. Blocks' files had 6%, spare copies 5% and the journal under 2%.
 
 A start still reads every catalogue of both stores without a rest, as writes and `status` wait for that. It was not measured.
+
+## The time of a replayed block
+
+`TestAFullStoreOnSlowDisksThroughEveryFault` once reported `single_home`: a block's second home was dated 0.24 s after its acknowledgement, and a laptop lost power 6 s later.
+A replay dated each file anew, so a copy on that laptop would count as having come after the cut, and the third copy as the second. That cause is from reading, as the run's disks were gone. An entry now has its time.

@@ -113,7 +113,9 @@ func (s *Store) restore(path string, e entry) error {
 	if err != nil {
 		return err
 	}
-	return cmp.Or(writeBlock(f, b, member), f.Close())
+	err = cmp.Or(writeBlock(f, b, member), f.Close())
+	_ = os.Chtimes(s.Path(b.Ref), time.Time{}, e.stored) // otherwise it is repaired and collected later
+	return err
 }
 
 // checkpoint empties the journal. With create, it makes one if there is none.

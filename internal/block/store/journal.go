@@ -4,8 +4,8 @@ package store
 // made durable in the journal, which takes one of each, and its file is synced later (checkpoint.go).
 //
 // The journal is a file of fixed size, written in full beforehand so that no sync changes its metadata. Its first page
-// has the mark of the present lap, which is random. Each entry starts a page, and is that mark, a length, a CRC-32 and
-// the bytes of the block's file. A new mark ends all entries at once. A zero mark says that there are none.
+// has the mark of the present lap, which is random. Each entry starts a page, and is that mark, a length, a CRC-32,
+// the time and the bytes of the block's file. A new mark ends all entries at once. A zero mark says that there are none.
 
 import (
 	"bytes"
@@ -31,7 +31,8 @@ const (
 	journalPrefix = "journal.v1-"
 	// A journal takes one journalShare of the store's room, within these bounds. A smaller store has none.
 	journalShare, leastJournal, mostJournal = 1000, 1 << 20, 8 << 20
-	entryPrefix                             = len(lap{}) + 4 + 4
+	entryPrefix                             = timeOffset + 8
+	timeOffset                              = len(lap{}) + 4 + 4 // the CRC covers all from here
 )
 
 type lap [16]byte
@@ -57,6 +58,7 @@ type journal struct {
 type entry struct {
 	offset int64
 	length int
+	stored time.Time
 	synced bool // its file is durable
 	spoilt bool // its file cannot be trusted, and must be written again
 }
@@ -174,9 +176,10 @@ func (j *journal) append(b block.Block, member identity.Key) (*os.File, lap, err
 	_ = writeBlock(&contents, b, member) // a buffer does not fail
 	length := contents.Len() - entryPrefix
 	contents.Write(make([]byte, wholePages(contents.Len())-contents.Len())) // or the system would read the last page
-	raw := contents.Bytes()
+	raw, stored := contents.Bytes(), time.Now()
 	binary.BigEndian.PutUint32(raw[len(lap{}):], uint32(length)) //nolint:gosec // a block's
-	binary.BigEndian.PutUint32(raw[len(lap{})+4:], crc32.ChecksumIEEE(raw[entryPrefix:][:length]))
+	binary.BigEndian.PutUint64(raw[timeOffset:], uint64(stored.UnixNano()))
+	binary.BigEndian.PutUint32(raw[len(lap{})+4:], crc32.ChecksumIEEE(raw[timeOffset:entryPrefix+length]))
 
 	defer hold(j.appending)()
 	j.mu.Lock()
@@ -197,7 +200,7 @@ func (j *journal) append(b block.Block, member identity.Key) (*os.File, lap, err
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.end += int64(len(raw))
-	j.entries[b.Ref] = &entry{offset: offset, length: len(raw)}
+	j.entries[b.Ref] = &entry{offset: offset, length: len(raw), stored: stored}
 	j.written++
 	return f, mark, nil
 }
@@ -209,7 +212,7 @@ func decodeEntry(raw []byte) (b block.Block, member identity.Key, length int, _ 
 		return b, member, 0, block.ErrDamaged
 	}
 	contents = contents[:stated]
-	if crc32.ChecksumIEEE(contents) != binary.BigEndian.Uint32(raw[len(lap{})+4:]) {
+	if crc32.ChecksumIEEE(raw[timeOffset:entryPrefix+len(contents)]) != binary.BigEndian.Uint32(raw[len(lap{})+4:]) {
 		return b, member, 0, block.ErrDamaged
 	}
 	b, member, err := decodeBlock(contents)
@@ -245,7 +248,8 @@ func readEntries(path string) (entries map[block.Ref]*entry, size int64, _ error
 		}
 		b, _, length, err := decodeEntry(raw[offset:])
 		if err == nil {
-			entries[b.Ref] = &entry{offset: int64(offset), length: length, spoilt: true}
+			stored := time.Unix(0, int64(binary.BigEndian.Uint64(raw[offset+timeOffset:])))
+			entries[b.Ref] = &entry{offset: int64(offset), length: length, stored: stored, spoilt: true}
 		}
 	}
 	return entries, int64(len(raw)), nil

@@ -192,3 +192,21 @@ func TestTheJournalOfADiskThatIsPluggedInLateIsReplayed(t *testing.T) {
 		s.wantIn(late, blocks...)
 	})
 }
+
+func TestABlockKeepsItsTimeThroughAPowerCut(t *testing.T) {
+	withJournal(t, func(s *journalled) {
+		stored := time.Now()
+		blocks := s.put(3, 20_000)
+		image := s.image(blocks...)
+		time.Sleep(time.Hour)
+		after := s.open(image)
+		s.wantIn(after, blocks...)
+		for _, b := range blocks {
+			info, err := os.Stat(after.Path(b.Ref)) // which dates a block that the catalogue has lost
+			fixture.Must(s.t, err)
+			if !info.ModTime().Equal(stored) {
+				s.t.Errorf("%v is dated %v, and came at %v", b.Ref, info.ModTime(), stored)
+			}
+		}
+	})
+}
