@@ -95,6 +95,7 @@ func TestADownloadIsRefusedAtOnceWhereverItsGapIs(t *testing.T) {
 				}
 			}
 			time.Sleep(time.Minute) // for the reads that were abandoned
+			synctest.Wait()
 		}
 	})
 }
