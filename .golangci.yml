@@ -14,7 +14,7 @@ linters:
     - wastedassign
   settings:
     depguard:
-      # Imports point down the layers of docs/architecture.md. Each layer's rule names those that may import it.
+      # Imports point down the layers of docs/contributors/README.md. Each layer's rule names those that may import it.
       rules:
         product:
           files: ["**/cmd/keyroute/*.go", "**/internal/**", "**/mesh/**", "!**/lab/**", "!$test"]

@@ -56,7 +56,7 @@ func TestManualListsEveryWorkloadSettingAndJournalEntry(t *testing.T) {
 		}
 	}
 	for name := range sources(t, os.DirFS("../workloads"), ".json") {
-		mentions("docs/workloads.md", "`"+strings.TrimSuffix(name, ".json")+"`")
+		mentions("docs/contributors/workloads.md", "`"+strings.TrimSuffix(name, ".json")+"`")
 	}
 	for name := range pages {
 		if entry, ok := strings.CutPrefix(name, "journal/"); ok && entry != "README.md" {
@@ -66,7 +66,7 @@ func TestManualListsEveryWorkloadSettingAndJournalEntry(t *testing.T) {
 	for _, settings := range []reflect.Type{reflect.TypeFor[config.Config](), reflect.TypeFor[config.Timers]()} {
 		for field := range settings.Fields() {
 			if name, _, _ := strings.Cut(field.Tag.Get("json"), ","); name != "format" {
-				mentions("docs/settings.md", "`"+name+"`")
+				mentions("docs/keepers/settings.md", "`"+name+"`")
 			}
 		}
 	}
@@ -75,7 +75,7 @@ func TestManualListsEveryWorkloadSettingAndJournalEntry(t *testing.T) {
 // The linter holds the code to its own list of layers. This holds it to the manual's.
 func TestManualLayersAreTrue(t *testing.T) {
 	root := os.DirFS("..")
-	_, table, _ := strings.Cut(sources(t, root, ".md")["docs/architecture.md"], "| Layer | Packages |")
+	_, table, _ := strings.Cut(sources(t, root, ".md")["docs/contributors/README.md"], "| Layer | Packages |")
 	table, _, _ = strings.Cut(table, "\n\n")
 	rows := strings.Split(table, "\n")
 	rowOf := func(pkg string) int {

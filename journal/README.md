@@ -3,7 +3,7 @@
 Why Keyroute is as it is: one file for each decision, with the problem, the options, their numbers and what failed. An entry
 describes the code of its day. [docs/](../docs) describes today's, and [docs/figures/](../docs/figures) has the current figures.
 
-Some words have changed since: see the [glossary](../docs/architecture.md#glossary). Earlier entries say *seal* for freeze, *courier* for carrier,
+Some words have changed since: see the [glossary](../docs/contributors/README.md#glossary). Earlier entries say *seal* for freeze, *courier* for carrier,
 *witness* for monitor, and *keeper* for lender.
 
 A design that lost is not in the product. Where one was built, its entry names the commit that holds it. "The starting design" is
@@ -217,7 +217,7 @@ the plan from which the work began, which is not in the repository. Start with [
 
 ## Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. [The README](../README.md#known-issues) lists those that are open.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. [The README](../docs/known-issues.md) lists those that are open.
 
 - [`abandoned-request`](bug-abandoned-request.md): A gateway woke, and committed what its client had given up on
 - [`abort-and-complete`](bug-abort-and-complete.md): An Abort and a Complete both succeeded

@@ -1,6 +1,6 @@
 # Three clients lose data or give up, though the gateway answers rightly
 
-**Impossible to fix in the gateway for s5cmd and s3fs, and not tried for the C++ SDK.** The manual [names all three](../docs/s3.md#faults-of-clients), with those of [JavaScript's SDK](bug-js2-plain-end.md) and [Python's s3fs](bug-fsspec-never-ends.md).
+**Impossible to fix in the gateway for s5cmd and s3fs, and not tried for the C++ SDK.** The manual [names all three](../docs/members/s3.md#faults-of-clients), with those of [JavaScript's SDK](bug-js2-plain-end.md) and [Python's s3fs](bug-fsspec-never-ends.md).
 
 **Test.** `TestS3cmdKeepsAFileThatItMovesOntoItselfWithNewMetadata` is the expected failure, with s3cmd 2.4, for [a fourth fault of this kind](bug-s3cmd-mv-onto-itself.md). It does not fail if another version keeps the file. The three below have no test.
 

@@ -1,6 +1,6 @@
 # Python's s3fs barely progresses on a slow line
 
-**Not fixed.** The manual [gives the setting](../docs/s3.md#faults-of-clients) that ends it. **Found by** a model tester of the clients.
+**Not fixed.** The manual [gives the setting](../docs/members/s3.md#faults-of-clients) that ends it. **Found by** a model tester of the clients.
 
 **How it shows.** With its defaults, fsspec's s3fs 2026.9 stored 2 of 12 files of 8 MB in 700 s at 5 Mbit/s, and 170 PUTs were cut off. It never claimed success. With a read time-out of 60 s all were stored in 175 s.
 

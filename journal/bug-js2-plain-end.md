@@ -1,6 +1,6 @@
 # A script on version 2 of JavaScript's SDK exited with 0 when an answer broke off
 
-**Fixed as far as the gateway can.** The rest is among the [faults of clients](../docs/s3.md#faults-of-clients). **Found by** a model tester of the clients.
+**Fixed as far as the gateway can.** The rest is among the [faults of clients](../docs/members/s3.md#faults-of-clients). **Found by** a model tester of the clients.
 
 **How it showed.** The node was killed during a slow copy that had had its early 200. With aws-sdk 2.1693 on Node 20, the promise never settled, and the script exited with 0 and no copy.
 

@@ -20,5 +20,5 @@ Once the liars fell silent it only searched for a later epoch, and theirs had th
 
 **Cost.** One hearing in 30 s for such a partition, while requests for it fail.
 
-**Not done.** The false answers remain: while the device reaches only the liars, and until the next hearing. That is the [gap](../docs/collusion.md#what-is-left) for colluders who once had a majority.
+**Not done.** The false answers remain: while the device reaches only the liars, and until the next hearing. That is the [gap](../docs/contributors/collusion.md#what-is-left) for colluders who once had a majority.
 To demand a fourth home would stop every device that starts at night with three homes awake.

@@ -15,6 +15,6 @@ Honest seats can lack such a record only after a rescue, below a signed floor, w
 
 **Cost.** About 4 MB on a gateway. Where a write is truly lost, as to [several old disks](bug-several-old-disks.md), that device gets 503 for the name until it is written again or the node restarts.
 
-**Not covered.** Listings, a device that has restarted, and colluders who make 25 generations pass. Honest hosts [give no record up](../docs/index.md#records-that-the-seats-lack), so expelling the colluders and a rescue bring earlier writes back.
+**Not covered.** Listings, a device that has restarted, and colluders who make 25 generations pass. Honest hosts [give no record up](../docs/contributors/index.md#records-that-the-seats-lack), so expelling the colluders and a rescue bring earlier writes back.
 
 **Rejected.** A read could also wait for the standbys. But colluders can end the epoch without them, and the reader then cannot tell a hidden write from one that failed, or whose blocks have been collected.

@@ -6,7 +6,7 @@ The manual admitted it, and a model reviewer of the roster showed it in simulati
 **Cause.** A revoked device keeps the key that signs records. It gets no ticket, but write-backs, catching up and seat changes took a seat's word for any record whose signature holds.
 The same held for a former guest's permit. A reader also believed the first body that it was sent under a version, and any tombstone that claimed to be 30 generations old.
 
-**Fix.** A host that is shown a record which such a signer could have made [asks the seats](../docs/stamps.md#doubted-records), and leaves it out if a majority have neither stored it nor promised for it.
+**Fix.** A host that is shown a record which such a signer could have made [asks the seats](../docs/contributors/stamps.md#doubted-records), and leaves it out if a majority have neither stored it nor promised for it.
 The invariant is that a majority disowns no write of this epoch, and no acknowledged one: the first was promised by a majority, and the second is stored on one. Only seats that have run all through the epoch on a sound disk are heard.
 
 - A disowned record is replaced by the disowners' highest, and not just skipped. Its holder may have acknowledged a lower write without storing it.

@@ -7,7 +7,7 @@ Three could invent 50 members for each home. Those divided the quota, and each c
 
 **Cause.** Laptops sign for their keepers, and settled whatever 2*t* seniors backed. The roster cannot tell an invented keeper from a real one, so a limit by the year would only delay the six.
 
-**Fix.** The limits are not renewed by time, but by [the keepers of most homes acting in person](../docs/roster.md#confirmation). The invariant is that 2*t* seniors, with everybody whom the laptops have
+**Fix.** The limits are not renewed by time, but by [the keepers of most homes acting in person](../docs/contributors/roster.md#confirmation). The invariant is that 2*t* seniors, with everybody whom the laptops have
 made a senior since then, keep fewer homes than the other confirmed keepers. So they never confirm themselves. Homes that drift away make the limits tighter, and expelling those is not limited.
 
 - The quota is divided among no more members than there were at the last confirmation.

@@ -19,6 +19,6 @@ Nothing marks the first lids of such a bedtime as more than a day's comings and 
 
 **Not built.** To let a seat that never sleeps propose first by day too, which might save some of those six. Or to seat the laptops that never sleep ahead of their rank. Any colluder can stay awake, so any four could then take every partition that ranks them, by day too.
 
-**Cost.** Four colluders who have seats at night and claim never to sleep get their majority without a lying proposer. [The odds](../docs/collusion.md#what-is-left) already allow for that.
+**Cost.** Four colluders who have seats at night and claim never to sleep get their majority without a lying proposer. [The odds](../docs/contributors/collusion.md#what-is-left) already allow for that.
 
 **Tests.** `TestAtNightSeatsThatNeverSleepLeadAndAreLeftAMajority`. `TestANightIsServedThoughBedtimeTakesAMinute` is the expected failure.

@@ -6,7 +6,7 @@ The manual admitted it. It takes an altered program, and GET is not affected.
 **Cause.** Seats cannot sort what they cannot read, so writers sort a bucket's snapshot. Seats check which versions it claims to cover, and not what its sealed pages say.
 To know that a page lacks no name, a reader must have opened every record, or believe somebody who has.
 
-**Fix.** A gateway [reads the records](../docs/listings.md#whom-a-listing-trusts) in place of a snapshot in which a guest had a hand, and then follows their changes. The owner's also makes the snapshot afresh, which mends it for all.
+**Fix.** A gateway [reads the records](../docs/contributors/listings.md#whom-a-listing-trusts) in place of a snapshot in which a guest had a hand, and then follows their changes. The owner's also makes the snapshot afresh, which mends it for all.
 A majority of the seats say how large the bucket is, so the forger cannot claim that. Nor can it stop the check by keeping the turn. Guests leave up to 255 changes to the owner, so that a few photos make nobody read everything.
 Such a copy never goes back to a lower version, so a rescue ends it (`TestAListingFromTheRecordsFollowsARescue`).
 

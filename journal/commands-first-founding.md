@@ -1,6 +1,6 @@
 # What a first founding tripped on
 
-A model that had read no code followed the README and `docs/members.md` on real processes: the demo, a founding by three
+A model that had read no code followed the README and `docs/members/README.md` on real processes: the demo, a founding by three
 people, a fourth member with a laptop, a shared bucket, a recovery and a retirement, with slips at each step. Every path worked, and no
 slip lost anything. Codes of the wrong kind, a wrong phrase, odd names and a damaged `config.json` were all explained.
 

@@ -58,7 +58,7 @@ They are all of one epoch, since an exact start leaves the first copy on every s
 | Gap | Effect | Now |
 |---|---|---|
 | No seat has the start, all restart, and one disk goes back to before its install | A refused write can surface. | Closed by [a mark on each disk](index-exact-start.md#a-mark-for-each-install). |
-| A lying proposer leaves a write out | Two writes can replace one version. | Unchanged. It loses a plain write just as well, and [collusion](../docs/collusion.md) lists it. |
+| A lying proposer leaves a write out | Two writes can replace one version. | Unchanged. It loses a plain write just as well, and [collusion](../docs/contributors/collusion.md) lists it. |
 
 ## A retry that cannot be traced
 

@@ -3,7 +3,7 @@
 ## The problem
 
 One access key wiped a backup and its bucket in 0.8 s, and `status` then said that the data was safe. `Tx.Merge` dropped the record that lost, and its blocks went two generations later.
-The enemy is not only an S3 key. A stolen device has the member's key and can run any program, so nothing that a writer does or says can be relied on. [The manual](../docs/past.md) has the result.
+The enemy is not only an S3 key. A stolen device has the member's key and can run any program, so nothing that a writer does or says can be relied on. [The manual](../docs/contributors/past.md) has the result.
 
 ## Where the loser goes
 

@@ -2,7 +2,7 @@
 
 A model tester of the late fixes saw `bucket share` hang after a rescue, in 3 runs of 3. Some writes did not return, and some were unreadable once the revoked laptops were off.
 
-**Cause.** The script had shortened `generation` on the founding laptops only. The two that replaced the lost ones kept the default of a day, though [settings](../docs/settings.md) asks for the same value everywhere.
+**Cause.** The script had shortened `generation` on the founding laptops only. The two that replaced the lost ones kept the default of a day, though [settings](../docs/keepers/settings.md) asks for the same value everywhere.
 With 60 s on one laptop it hung again: most partitions with records had passed over 30 epochs, some over 90, and only one generation. By reading, the others refuse so early a generation, the next epoch is then already due on that laptop, and it freezes the partition again.
 A change of policy needs one epoch to last for both its rounds, and frozen seats take no offers.
 

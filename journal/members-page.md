@@ -1,7 +1,7 @@
 # A page for members
 
 A model that tried 0.4 as a new member needed seven commands by four people to join, and then had no way to see a file.
-[docs/page.md](../docs/page.md) says what was built. These are the choices behind it. The options that lost were argued, and not built.
+[docs/members/page.md](../docs/members/page.md) says what was built. These are the choices behind it. The options that lost were argued, and not built.
 
 ## Getting a browser in
 

@@ -162,7 +162,7 @@ the mesh, which was seconds old and had no roster, could not be reached.
 
 ## The mesh under attack
 
-[Attacks](../docs/mesh-attacks.md) describes the scenarios. The runs were made on Linux VMs with AMD EPYC processors: 8 cores and
+[Attacks](../docs/contributors/mesh-attacks.md) describes the scenarios. The runs were made on Linux VMs with AMD EPYC processors: 8 cores and
 32 GB each, or 32 cores and 128 GB for some of the simulator's. The simulator's results do not depend on the machine.
 
 ### On the virtual clock

@@ -7,7 +7,7 @@ at full size. The small runs here are `evening-peak.json` with the `others` rais
 ## Late first bytes
 
 I suspected spraying and the budgets for silent peers. A temporary log of every call showed neither: in 63 of the 64 gateways with a late small read, the read had waited
-for a [hearing](../docs/collusion.md#which-chain-is-believed) of some 58 hosts. A gateway that misses some seat changes may be sent a chain that leaves out the epoch that it knows. If most of
+for a [hearing](../docs/contributors/collusion.md#which-chain-is-believed) of some 58 hosts. A gateway that misses some seat changes may be sent a chain that leaves out the epoch that it knows. If most of
 that epoch's seats sleep, nobody can say that it has ended. The gateway then asked every ranked laptop, four at a time and sleepers last, for 3 to 5 s. A busy gateway
 follows each change, so 400 of them seldom showed it.
 

@@ -3,7 +3,7 @@
 ## Problem
 
 With two thirds of the laptops asleep, 30% of blocks have no holder awake, and half of all restores fail. Sleeping copies held `long-night` under a [ceiling of 97 to 99%](lab-night-baselines.md).
-The same laptops sleep every night, and nothing used that. [The manual](../docs/habits.md) has the rules, and [the figures](../docs/figures/habits.md) the model.
+The same laptops sleep every night, and nothing used that. [The manual](../docs/contributors/habits.md) has the rules, and [the figures](../docs/figures/habits.md) the model.
 
 ## Where the knowledge lives
 

@@ -1,7 +1,7 @@
 # Found records, and restoring under the same names
 
 Rescue forced a stuck partition on, and ten known losses came from that ([how it was deleted](rescue-deleted.md)). This entry is about what a member's device does instead.
-[Successors](successors.md) has the hosts' part, and [the manual](../docs/rescue.md) the rules. The design was modelled with one key and no list of buckets, so most decisions here are about what the model left out.
+[Successors](successors.md) has the hosts' part, and [the manual](../docs/members/rescue.md) the rules. The design was modelled with one key and no list of buckets, so most decisions here are about what the model left out.
 
 ## Where found records live
 

@@ -1,6 +1,6 @@
 # A backup that runs itself
 
-The manual stopped at `restic init`, whose password the recovery phrase did not bring back. [docs/backup.md](../docs/backup.md) says what replaced that.
+The manual stopped at `restic init`, whose password the recovery phrase did not bring back. [docs/members/backup.md](../docs/members/backup.md) says what replaced that.
 
 ## One repository, or one for each device
 

@@ -76,7 +76,7 @@ These come from reading. The threat model has those that an attacker can use.
 
 | Change | As strict as before? |
 |---|---|
-| A block's volume in the control API (ba79db5) | Yes for durability, and stricter: a leftover in another volume no longer counts as a copy. Repair of such leftovers is no longer flagged, and docs/repair.md admits it. |
+| A block's volume in the control API (ba79db5) | Yes for durability, and stricter: a leftover in another volume no longer counts as a copy. Repair of such leftovers is no longer flagged, and docs/contributors/repair.md admits it. |
 | `TestBrowser` (c843e4e) | No: it came to match a fixed heading. It reads the answer again (8d1ba19), and allows for a sleeper's missing copy. |
 | Repeatable line tests (c176e9a, 075f6c6, e2f3a5d) | The loosened limits are back at their earlier values or tighter. The slow peer's "no drops" had gone; restored, and it passes. `TestRepair` now bounds p99 where its first version bounded p50. |
 | Evenly spaced loss for the household (e1f3142) | No: it also took the loss off Keyroute's own flow. The first case passes today (household 9.5 of 10.9 Mbit/s), and is back beside the new one. |

@@ -35,7 +35,7 @@ at load 60, and passed on a quieter one; a seed does not fix the timing, so that
 1. **The path of a block.** `/v1/locate` had changed its form of a block's id, so the witness looked for files under wrong
    names and found every block missing. It now uses the id as the file's name. No limit changed. This was before its first commit.
 2. **The ETag of a copy (8cec956).** The judge demanded that a copy keep its source's ETag. A copy of a multipart object
-   between buckets gets the MD5 of its content, as on S3 and as docs/s3.md says. The client now records that MD5, and the judge
+   between buckets gets the MD5 of its content, as on S3 and as docs/members/s3.md says. The client now records that MD5, and the judge
    accepts it, or the source's `md5-N`, for a copy of exactly that version. Size, metadata, bytes and order are checked as before.
    `TestPlantedViolations` has a case on each side.
 3. **Growth's script (dba5b74).** It reused an invitation that a newcomer had made before hearing of their admission, which

@@ -113,7 +113,7 @@ func TestAPhraseIsKeptApartFromCodes(t *testing.T) {
 	for _, leaked := range []string{private.String(), strings.ToUpper(private.String()), strings.Join(lines[4:], "\r\n> ")} {
 		wantError(t, newSetup(t).Donate(out.String()+leaked, api.Gift{Capacity: 1e9}), "holds a recovery phrase")
 	}
-	for _, page := range []string{"members", "security", "roster"} {
+	for _, page := range []string{"members/README", "security", "contributors/roster"} {
 		prose, err := os.ReadFile(filepath.Join("..", "..", "docs", page+".md"))
 		if must(t, err); phrase.In(string(prose)) {
 			t.Errorf("%s.md passes for a phrase", page)

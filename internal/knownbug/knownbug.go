@@ -7,7 +7,7 @@
 //		// the test, as it will stand once the bug is fixed
 //	}
 //
-// The test then runs in a child process, so it may panic. The name is that of the bug's row in the README's known issues.
+// The test then runs in a child process, so it may panic. The name is that of the bug's row in docs/known-issues.md.
 package knownbug
 
 import (
@@ -55,7 +55,7 @@ func expect(t *testing.T, name, symptom string, complain func(string, ...any)) b
 	case err == nil && strings.Contains(string(output), "--- SKIP: "+t.Name()+" "):
 		t.Skipf("the test of %s cannot run here:\n%s", name, output)
 	case err == nil:
-		complain("%s did not show. If it is fixed, remove this mark and its row in the README.", name)
+		complain("%s did not show. If it is fixed, remove this mark and its row in docs/known-issues.md.", name)
 	case !errors.As(err, &exit):
 		t.Fatal(err)
 	case !pattern.Match(output):

@@ -1,7 +1,7 @@
 // Package level numbers what a program can do, so that neighbouring releases work together.
 //
 // A cooperative has one level, in its roster, which only rises. A call or a stored format that a release adds belongs
-// to a new level, and no node uses it until the cooperative has reached that. docs/upgrades.md has the rules.
+// to a new level, and no node uses it until the cooperative has reached that. docs/keepers/upgrades.md has the rules.
 package level
 
 // Level is a set of calls and formats. Each includes all those below it.

@@ -6,7 +6,7 @@ import (
 	"keyroute.example/keyroute/mesh/pace"
 )
 
-// The wire format is described in docs/transport-wire.md.
+// The wire format is described in docs/contributors/transport-wire.md.
 
 type kind uint8
 

@@ -1,4 +1,4 @@
-// Package report scores a run and writes the result as JSON, text and HTML. docs/workloads.md explains
+// Package report scores a run and writes the result as JSON, text and HTML. docs/contributors/workloads.md explains
 // the fields.
 package report
 
