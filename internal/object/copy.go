@@ -32,6 +32,11 @@ func (g *Gateway) Copy(
 	if err != nil {
 		return Summary{}, err
 	}
+	ontoItself := keepsKeys && from.in.ID == b.ID && name == from.Summary.Name
+	if ontoItself {
+		b.g = g.onlyIf(source.isCurrent)
+		keepsKeys = !source.Unsigned // this is how a member has an object of an earlier release signed
+	}
 	if !keepsKeys {
 		body, stop := source.Body(ctx, 0, source.Size)
 		defer stop()
@@ -45,8 +50,6 @@ func (g *Gateway) Copy(
 	c.content.Detail = format.Detail{Attributes: attributes, Segments: from.Detail.Segments}
 	if from.in.ID != b.ID {
 		err = b.cloneObject(ctx, from, &c)
-	} else if name == from.Summary.Name {
-		b.g = g.onlyIf(source.isCurrent)
 	}
 	if err != nil {
 		return Summary{}, err
@@ -116,7 +119,7 @@ func (g *Gateway) CopyPart(
 		return Part{}, false, err
 	}
 	extent, isExtent := source.Of.stored.ExtentAt(source.Offset, source.Length)
-	if !isExtent {
+	if !isExtent || source.Of.Unsigned { // only its own ETag vouches for an unsigned object's blocks
 		return Part{}, false, nil
 	}
 	keepsKeys, err := b.mayHoldKeysOf(ctx, source.Of.stored)

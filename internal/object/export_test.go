@@ -19,12 +19,8 @@ func (g *Gateway) StoreSecondName(ctx context.Context, offer bucket.Offer) (stri
 // Segments is what any reader of the object learns.
 func (o Object) Segments() []format.Segment { return o.stored.Detail.Segments }
 
-// StoreSegment writes the record of an object whose blocks a test has planted.
-func (g *Gateway) StoreSegment(ctx context.Context, bucketName, key string, s format.Segment) error {
-	b, err := g.open(ctx, bucketName)
-	if err != nil {
-		return err
-	}
-	c := format.Content{Summary: format.Summary{Size: s.Size}, Detail: format.Detail{Segments: []format.Segment{s}}}
-	return b.Store(ctx, format.KindObject+key, c)
+// StoreSegments rewrites the record of an object whose blocks a test has planted.
+func (o Object) StoreSegments(ctx context.Context, segments []format.Segment) error {
+	c := format.Content{Summary: o.stored.Summary, Detail: format.Detail{Segments: segments}}
+	return o.stored.in.Store(ctx, format.KindObject+o.Key, c)
 }

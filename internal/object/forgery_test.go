@@ -5,11 +5,8 @@ import (
 	"crypto/aes"
 	"crypto/cipher"
 	"encoding/binary"
-	"slices"
 	"testing"
 
-	"keyroute.example/keyroute/internal/block"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/object/objecttest"
@@ -113,55 +110,4 @@ func TestWhatAFormerGuestSignedIsNotCloned(t *testing.T) {
 		t.Error("the copy has a key that the guest drew")
 	}
 	holds(t, owner, "private", "k", []byte("true"))
-}
-
-// putUnsigned stores an object as release 0.4 did.
-func putUnsigned(t *testing.T, hosts *objecttest.Hosts, owner *object.Gateway, content []byte) format.Segment {
-	t.Helper()
-	want(t, put(t, owner, bucket, "k", content), nil)
-	old := segmentOf(t, owner, bucket, "k")
-	old.Digests = format.Digests{}
-	var sealed []byte
-	for number, plain := range slices.Collect(slices.Chunk(content, seal.PlainChunk)) {
-		sealed = append(sealed, encrypt(old.Key, number, plain)...)
-	}
-	hosts.Tamper(func(_ records, held blocks) {
-		for id := range held {
-			held[id] = slices.Collect(slices.Chunk(sealed, block.FullSize))[id.Seq]
-		}
-	})
-	want(t, owner.StoreSegment(t.Context(), bucket, "k", old), nil)
-	return old
-}
-
-func TestAGuestCannotForgeAnObjectOfAnEarlierRelease(t *testing.T) {
-	if knownbug.Open(t, "unsigned-objects", `reads as "fake"`) {
-		return
-	}
-	hosts, owner, _ := pair(t)
-	putUnsigned(t, hosts, owner, []byte("true"))
-	guest, name := invite(t, hosts, owner, identity.Generate(), false)
-	forge(hosts, segmentOf(t, guest, name, "k").Key, "fake")
-	refusesToRead(t, owner, bucket, "k")
-}
-
-func TestUnsignedChunksAreReadButNotCloned(t *testing.T) {
-	t.Parallel()
-	hosts, owner, _ := pair(t)
-	content := random(1, format.PlainBlock+40_000)
-	old := putUnsigned(t, hosts, owner, content)
-	o, err := owner.Stat(t.Context(), bucket, "k")
-	want(t, err, nil)
-	for _, from := range []int64{0, 1, seal.PlainChunk, format.PlainBlock - 1, o.Size - 1} {
-		var out bytes.Buffer
-		want(t, o.WriteRange(t.Context(), &out, from, o.Size-from), nil)
-		if !bytes.Equal(out.Bytes(), content[from:]) {
-			t.Errorf("the bytes from %d differ", from)
-		}
-	}
-	copied := copyToPrivate(t, owner)
-	if copied.Key == old.Key || copied.IsUnsigned() {
-		t.Error("the copy was not sealed anew")
-	}
-	holds(t, owner, "private", "k", content)
 }

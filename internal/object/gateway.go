@@ -66,6 +66,7 @@ type transfers struct {
 	players *players
 	filings *filings
 	turns   turns
+	proofs  *lru.Cache[[32]byte, *proof]
 	guesses *budget.Retry
 	crowded chan struct{} // wakes Run
 
@@ -82,6 +83,7 @@ func New(cfg Config) *Gateway {
 		Generation: cfg.Generation, Scratch: cfg.Scratch, Now: cfg.Now, Log: cfg.Log,
 	})
 	knownRules, _ := lru.New[rulesID, lifecycle.Config](rememberedRules) // fails only for a size below one
+	proofs, _ := lru.New[[32]byte, *proof](rememberedProofs)
 	return &Gateway{Set: buckets, transfers: &transfers{
 		Device:       cfg.Device,
 		Blocks:       cfg.Blocks,
@@ -94,6 +96,7 @@ func New(cfg Config) *Gateway {
 		down:         &surplus{},
 		filings:      newFilings(),
 		players:      newPlayers(),
+		proofs:       proofs,
 		guesses:      newGuesses(),
 		crowded:      make(chan struct{}, 1),
 		knownRules:   knownRules,

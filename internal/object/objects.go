@@ -32,6 +32,7 @@ func (f *found) object(key string) Object {
 	}
 	o.Taken = time.UnixMilli(cmp.Or(f.Detail.Taken, f.Lookup.Record.Taken)).UTC()
 	o.Lock = publicLock(f.Detail.Lock)
+	o.Unsigned = f.isUnsigned()
 	o.SharesDate = f.Summary.EarlierDate != 0
 	if f.Summary.Parts > 0 {
 		for _, s := range f.Detail.Segments {
@@ -59,10 +60,16 @@ func (g *Gateway) Delete(ctx context.Context, bucketName, key string) error {
 
 // Body streams a range of the object as the content of a write.
 func (o Object) Body(ctx context.Context, offset, length int64) (body Body, stop func()) {
+	r, stop := piped(ctx, func(ctx context.Context, w io.Writer) error { return o.writeProven(ctx, w, offset, length) })
+	return Body{Reader: r, Size: length}, stop
+}
+
+// piped returns what a function writes.
+func piped(ctx context.Context, write func(context.Context, io.Writer) error) (_ io.Reader, stop func()) {
 	ctx, cancel := context.WithCancel(ctx)
 	r, w := io.Pipe()
-	go func() { w.CloseWithError(o.WriteRange(ctx, w, offset, length)) }()
-	return Body{Reader: r, Size: length}, func() { cancel(); r.CloseWithError(context.Canceled) }
+	go func() { w.CloseWithError(write(ctx, w)) }()
+	return r, func() { cancel(); r.CloseWithError(context.Canceled) }
 }
 
 // Location is where one block of an object is.

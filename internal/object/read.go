@@ -123,6 +123,7 @@ func (p fetched) open() ([]byte, error) {
 
 // writeRange reads blocks that this version names and no others, so it cannot mix versions.
 func (f *found) writeRange(ctx context.Context, w io.Writer, offset, length int64) error {
+	w = f.checkingWhole(w, offset, length)
 	g, left, sent := f.in.g, length, f.follow(max(offset, 0), length)
 	reachable := sync.OnceValue(f.reachable(ctx, max(offset, 0), length))
 	ahead := newWindow(ctx, g.spare, g.down, readAhead, 1, func(p fetched) error {

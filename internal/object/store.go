@@ -83,6 +83,8 @@ type Object struct {
 	Earlier time.Time
 	// SharesDate is set if an earlier version may have had the same Modified, to the second.
 	SharesDate bool
+	// Unsigned says that release 0.4 or earlier stored some of the bytes. A Copy onto itself signs them.
+	Unsigned bool
 	// WriteRange streams length bytes of this version from offset. It writes only authenticated bytes,
 	// and nothing at all if the first block cannot be had.
 	WriteRange func(ctx context.Context, w io.Writer, offset, length int64) error

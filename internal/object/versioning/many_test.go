@@ -74,7 +74,9 @@ func TestTwoVersionsMayHaveMorePartsThanARecordCanName(t *testing.T) {
 	inStreet(t, 3, versioned, func(s street) {
 		const parts = format.MaxParts/2 + 1
 		large := format.Content{Summary: format.Summary{Name: format.KindObject + "a", Size: parts, Parts: parts}}
-		large.Detail.Segments = slices.Repeat([]format.Segment{{Upload: block.UploadID{1}, Size: 1}}, parts)
+		part := format.Segment{Upload: block.UploadID{1}, Size: 1}
+		part.Signer[0] = 1 // or a copy would read its blocks
+		large.Detail.Segments = slices.Repeat([]format.Segment{part}, parts)
 		s.must(s.thief().write(large))
 		ids := []string{object.NullVersion}
 		for range 2 {

@@ -1,0 +1,157 @@
+package object
+
+// Releases up to 0.4 signed no chunks, so any guest knows all that it takes to make other bytes for their objects.
+// But the record is signed, and has the ETag. Nobody knows how to find other bytes with the MD5 of somebody else's.
+// So the ETag vouches for such an object, though only once all of it has been read.
+
+import (
+	"bytes"
+	"context"
+	"crypto/md5"
+	"crypto/sha256"
+	"errors"
+	"hash"
+	"io"
+	"slices"
+	"time"
+
+	"keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/object/format"
+)
+
+// rememberedProofs is more than the objects that a client copies at once.
+const rememberedProofs = 64
+
+var errForged = bucket.Explain(errors.New("a laptop or a device has sent forged bytes for this object"))
+
+func (f *found) isUnsigned() bool {
+	return slices.ContainsFunc(f.Detail.Segments, format.Segment.IsUnsigned)
+}
+
+// etagCheck passes a whole object on, but keeps back the last write unless the bytes match the ETag.
+// No write may span two segments.
+type etagCheck struct {
+	to      io.Writer
+	summary format.Summary
+	left    []format.Segment
+	written int64     // of the first of those
+	segment hash.Hash // of the same bytes
+	parts   hash.Hash // of the MD5s of the segments before it
+}
+
+// checkingWhole adds the check to a writer, if the range needs it and allows it.
+func (f *found) checkingWhole(w io.Writer, offset, length int64) io.Writer {
+	if offset > 0 || length != f.Summary.Size || !f.isUnsigned() {
+		return w
+	}
+	return &etagCheck{to: w, summary: f.Summary, left: f.Detail.Segments, segment: md5.New(), parts: md5.New()}
+}
+
+func (c *etagCheck) Write(p []byte) (int, error) {
+	c.segment.Write(p)
+	c.written += int64(len(p))
+	var sum []byte
+	for len(c.left) > 0 && c.written == c.left[0].Size { // a last part may be empty
+		sum = c.segment.Sum(nil)
+		c.parts.Write(sum)
+		c.segment.Reset()
+		c.left, c.written = c.left[1:], 0
+	}
+	if c.summary.Parts > 0 {
+		sum = c.parts.Sum(nil)
+	}
+	if len(c.left) == 0 && !bytes.Equal(sum, c.summary.MD5[:]) {
+		return 0, errForged
+	}
+	return c.to.Write(p)
+}
+
+// proof describes an unsigned object, from a read that matched the ETag. Clients copy a large object in hundreds of
+// ranges, and it spares all but the first of them that read.
+type proof struct {
+	turn  chan struct{} // full while a request uses spans
+	spans spans         // nil until such a read has ended
+}
+
+// span is at most one block of an object.
+type span struct {
+	offset, end int64
+	hash        [32]byte
+}
+
+// spans gains one for each write.
+type spans []span
+
+func (s *spans) Write(p []byte) (int, error) {
+	var offset int64
+	if len(*s) > 0 {
+		offset = (*s)[len(*s)-1].end
+	}
+	*s = append(*s, span{offset: offset, end: offset + int64(len(p)), hash: sha256.Sum256(p)})
+	return len(p), nil
+}
+
+// provenSpans reads the whole object, unless the gateway has lately done so.
+func (o Object) provenSpans(ctx context.Context) (spans, error) {
+	g := o.stored.in.g
+	id := sha256.Sum256(codec.Marshal([]any{o.ETag, o.stored.Detail.Segments}))
+	p := &proof{turn: make(chan struct{}, 1)}
+	known, isKnown, _ := g.proofs.PeekOrAdd(id, p)
+	if isKnown {
+		p = known
+	}
+	defer g.proofs.Add(id, p) // as the latest to be used
+	for waiting := true; waiting; {
+		select {
+		case p.turn <- struct{}{}:
+			waiting = false
+		case <-time.After(time.Second):
+			g.Caller.Place.Moved() // the request that has the turn fails if its read does not move
+		case <-ctx.Done():
+			return nil, bucket.Explain(ctx.Err())
+		}
+	}
+	defer func() { <-p.turn }()
+	if p.spans != nil {
+		return p.spans, nil
+	}
+	var read spans
+	if err := o.WriteRange(ctx, &read, 0, o.Size); err != nil {
+		return nil, err
+	}
+	p.spans = read
+	return read, nil
+}
+
+// writeProven is WriteRange for a copy. That will sign the bytes, so even a range of them must be beyond doubt.
+func (o Object) writeProven(ctx context.Context, w io.Writer, offset, length int64) error {
+	if !o.Unsigned || length == o.Size {
+		return o.WriteRange(ctx, w, offset, length)
+	}
+	all, err := o.provenSpans(ctx)
+	if err != nil {
+		return err
+	}
+	end := offset + length
+	needed := slices.DeleteFunc(slices.Clone(all), func(s span) bool { return s.end <= offset || s.offset >= end })
+	if len(needed) == 0 {
+		return nil
+	}
+	from, to := needed[0].offset, needed[len(needed)-1].end
+	r, stop := piped(ctx, func(ctx context.Context, w io.Writer) error { return o.WriteRange(ctx, w, from, to-from) })
+	defer stop()
+	for _, s := range needed {
+		data := make([]byte, s.end-s.offset)
+		if _, err := io.ReadFull(r, data); err != nil {
+			return err
+		}
+		if sha256.Sum256(data) != s.hash {
+			return errForged
+		}
+		if _, err := w.Write(data[max(offset, s.offset)-s.offset : min(end, s.end)-s.offset]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
