@@ -21,6 +21,10 @@ linters:
           deny:
             - { pkg: keyroute.example/keyroute/lab, desc: the product never imports the lab }
             - { pkg: keyroute.example/keyroute/e2e, desc: the product never imports the test harness }
+        outside:
+          files: ["${base-path}/check/**"]
+          deny:
+            - { pkg: keyroute.example/keyroute, desc: the checker shares no code with what it checks }
         commands:
           files: ["**/internal/**", "!**/internal/{console,demo,launch,provision}/**", "!**/*test/*.go", "!$test"]
           deny:

@@ -22,7 +22,7 @@ Service was back at most 13 s after the faults ended. Seats agreed after at most
 
 ## What was replaced, and why
 
-[The whole change](outside-check-of-0.5.diff) is a patch for the checker.
+The change was a patch, and is now part of [the checker](../check/README.md).
 
 | Was | Why it was wrong | Is |
 |---|---|---|

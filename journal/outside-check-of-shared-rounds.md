@@ -8,7 +8,7 @@ Seats always agreed within 15 s, in `habits` and `upgrade` too. Up to five runs 
 
 ## What was added
 
-[The patch](outside-check-of-shared-rounds.diff) goes on top of the other two. It changes no limit. Nobody but its writer has reviewed it.
+This was a patch, and is now part of [the checker](../check/README.md). A model reader who had not written it found that it loosens nothing.
 
 | Addition | What it does |
 |---|---|

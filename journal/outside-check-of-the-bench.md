@@ -14,7 +14,7 @@ It was found by reading the code. Three random runs of `swaps` missed it. Once t
 
 ## What was added
 
-[The patch](outside-check-of-the-bench.diff) goes on top of the last one. Nobody but its writer has reviewed it.
+This was a patch, and is now part of [the checker](../check/README.md). It had [a second reading](outside-check-of-shared-rounds.md#a-second-reading-of-the-last-patch).
 
 | Promise | Check |
 |---|---|

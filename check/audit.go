@@ -1,0 +1,166 @@
+//go:build linux
+
+package main
+
+// The checks with which scenes end.
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+)
+
+// finish is how nearly every scene ends.
+func (c *Coop) finish(l *Load) {
+	c.recover(l)
+	c.outlastHistory()
+	c.readBack(3)
+	c.checkStatus()
+	c.count(
+		"MB collected as garbage, by the hosts' last runs",
+		int(c.metric("repair_collected_bytes_total", c.hosts()...)/1e6),
+	)
+	c.count("MB sent by repair, by the hosts' last runs", int(c.metric("repair_bytes_total", c.hosts()...)/1e6))
+}
+
+// recover demands that service returns and the seats agree, counted from now. It ends the load.
+func (c *Coop) recover(l *Load) {
+	healed := c.now()
+	l.ended.Store(true)
+	parallel(buckets, len(buckets), func(b string) {
+		for _, g := range c.owners {
+			var o *Op
+			if !g.lost.Load() && !within(healed+120-c.now(), func() bool {
+				o = g.put(b, hotKey(3), 100)
+				return o.ok() || o.Status == 507
+			}) {
+				c.fail("P35 service returns unaided within 120 s", "", o)
+			}
+		}
+	})
+	c.say("service is back after %.1f s", c.now()-healed)
+	var trouble string
+	if !within(healed+60-c.now(), func() bool {
+		trouble = c.discord()
+		return trouble == ""
+	}) {
+		c.fail("P35 seats agree within 60 s", trouble+c.longestDiscord(healed))
+	}
+	c.say("seats: waited %.1f s; %s", c.now()-healed, cmp.Or(trouble, "they agree"))
+	c.count("recoveries timed", 1)
+	l.end()
+}
+
+// refusals lists the requests that failed although they began and ended in a span of time.
+func (c *Coop) refusals(from, to float64) (failed []*Op, total int) {
+	for _, o := range c.all() {
+		if o.Kind != "FAULT" && o.Kind != "DAMAGED-PUT" && o.Start >= from && o.End <= to {
+			// A write that meets the deletion of its bucket gets 503 with no fault at all.
+			total++
+			if (!o.ok() && o.Status/100 != 4 && o.Status != 304 || o.Cut) && !mortal(o.Bucket) {
+				failed = append(failed, o)
+			}
+		}
+	}
+	return failed, total
+}
+
+func (c *Coop) demandNoRefusal(promise string, from float64) {
+	failed, total := c.refusals(from, c.now())
+	c.count("requests that "+promise[:3]+" forbids to fail", total)
+	if len(failed) > 0 {
+		c.fail(
+			promise,
+			fmt.Sprintf(
+				"%d of %d requests failed, from %.1f s to %.1f s",
+				len(failed),
+				total,
+				failed[0].Start,
+				failed[len(failed)-1].End,
+			),
+			failed[:min(4, len(failed))]...)
+	}
+}
+
+// written lists every key that anyone tried to write, as bucket and key.
+func (c *Coop) written() (names [][2]string) {
+	seen := map[[2]string]bool{}
+	for _, o := range c.all() {
+		name := [2]string{o.Bucket, o.Key}
+		if isWrite(o) && !mortal(o.Bucket) && !seen[name] {
+			seen[name] = true
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// readBack reads every key, lists every bucket, and counts each live block's homes on the disks.
+func (c *Coop) readBack(homes int) {
+	for _, g := range c.gateways() {
+		_, _ = g.api("POST", "/v1/cache/drop")
+	}
+	var live sync.Map
+	deadline := c.now() + 90
+	parallel(c.written(), 12, func(name [2]string) {
+		var o *Op
+		if !within(deadline-c.now(), func() bool {
+			o = c.owner().get(name[0], name[1])
+			return o.ok() && !o.Cut || o.Status == 404
+		}) {
+			c.fail("P2 P12 every saved object can be read at the end", "", o)
+		} else if o.ok() {
+			ids, _ := c.owner().blocks(name[0], name[1])
+			for _, id := range ids {
+				live.Store(id, o)
+			}
+		}
+		c.count("keys read back", 1)
+	})
+	for _, g := range c.owners {
+		for _, b := range buckets {
+			if !g.lost.Load() && !within(30, func() bool { return g.list(b, "", "", "", 100, 1000).ok() }) {
+				c.fail("P35 service returns unaided within 120 s", "no listing of "+b)
+			}
+		}
+	}
+	began := c.now()
+	short := map[string]*Op{}
+	within(150, func() bool {
+		clear(short)
+		for id, o := range live.Range {
+			in := holders(c.hosts(), id.(string), time.Now())
+			if len(in) < homes {
+				short[fmt.Sprintf("block %s is only in %v", id, in)] = o.(*Op)
+			}
+		}
+		return len(short) == 0
+	})
+	for range live.Range {
+		c.count("live blocks counted on the disks", 1)
+	}
+	for block, o := range short {
+		c.fail("P3 P4 every block gets three homes", block+c.explain(strings.Fields(block)[1]), o)
+	}
+	c.say("read back; %d blocks lack a home after %.0f s more", len(short), c.now()-began)
+}
+
+// checkStatus runs once every live block has been counted in three homes. Status must then call nothing lost or
+// unreadable.
+func (c *Coop) checkStatus() {
+	if len(c.broken["P3 P4 every block gets three homes"]) > 0 {
+		return
+	}
+	var out string
+	c.count("reports of status compared with the disks", 1)
+	if !within(30, func() bool {
+		out, _ = c.try(c.owner().Node, "status", "--all")
+		return strings.Contains(out, "three homes") && !strings.Contains(out, "no holder has") &&
+			!strings.Contains(out, "nreadable") &&
+			!strings.Contains(out, "short of")
+	}) {
+		c.fail("P54 status says truly whether data is safe", out)
+	}
+}

@@ -1,0 +1,59 @@
+//go:build linux
+
+package main
+
+// The search for plaintext on hosts and in logs.
+
+import (
+	"bytes"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+)
+
+func search(path string, secrets ...string) (found string) {
+	data, _ := os.ReadFile(path)
+	for _, secret := range secrets {
+		if bytes.Contains(data, []byte(secret)) || strings.Contains(path, secret) {
+			return fmt.Sprintf("%s has %q", path, secret)
+		}
+	}
+	return ""
+}
+
+func (c *Coop) searchDisk(n *Node) {
+	_ = filepath.WalkDir(n.dir, func(path string, entry fs.DirEntry, err error) error {
+		if err == nil && entry.Type().IsRegular() && n.Home != "" {
+			c.count("files on hosts searched for plaintext", 1)
+			found := search(path, marker)
+			if found != "" {
+				c.fail("P44 hosts hold only ciphertext", found)
+			}
+		}
+		return nil
+	})
+}
+
+func (c *Coop) searchAll() {
+	for _, n := range c.where(func(*Node) bool { return true }) {
+		c.searchDisk(n)
+		log := filepath.Join(c.out, n.Name+".log")
+		if _, err := os.Stat(log); err == nil {
+			c.count("logs searched for names and keys", 1)
+			found := search(log, marker, accessSecret)
+			if found != "" {
+				promise := "P45 logs hold no names (names-in-log)"
+				data, _ := os.ReadFile(log)
+				for line := range strings.Lines(string(data)) {
+					if (strings.Contains(line, marker) || strings.Contains(line, accessSecret)) &&
+						!strings.Contains(line, `"op":"ListBuckets"`) {
+						promise, found = "P45 logs hold no names or keys", line
+					}
+				}
+				c.fail(promise, found)
+			}
+		}
+	}
+}

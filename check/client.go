@@ -1,0 +1,206 @@
+//go:build linux
+
+package main
+
+// Signing and sending one request.
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"crypto/hmac"
+	"crypto/sha256"
+	"encoding/xml"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+// Client speaks S3 to one gateway. It never retries.
+type Client struct {
+	*Node
+	record   *Record
+	names    sync.Map       // the owner's name for a shared bucket, to the guest's
+	want     int            // the status that its writes must get
+	doubts   atomic.Int64   // odd while its access is changing
+	patience func() float64 // seconds after which it hangs up, if it ever does
+	between  func()         // if set, a conditional write loses its first answer, and this runs before its repeat
+}
+
+func (c *Client) unsure() bool { return c.doubts.Load()%2 == 1 }
+
+func (c *Client) setUnsure(unsure bool) {
+	if unsure != c.unsure() {
+		c.doubts.Add(1)
+	}
+}
+
+func (c *Client) name(bucket string) string {
+	if name, ok := c.names.Load(bucket); ok {
+		return name.(string)
+	}
+	return bucket
+}
+
+type request struct {
+	method string
+	query  url.Values
+	header map[string]string
+	body   []byte
+	stall  func() // half way through the body
+	short  bool   // give up half way through the body
+	stream bool   // leave a good reply's body to the caller
+}
+
+type response struct {
+	Header        http.Header
+	ContentLength int64
+	Body          io.ReadCloser // still open only for a good reply to a request with stream
+}
+
+type pause struct {
+	wait func()
+	err  error
+}
+
+func (p pause) Read([]byte) (int, error) {
+	p.wait()
+	return 0, p.err
+}
+
+func escape(s string) string { return strings.ReplaceAll(url.QueryEscape(s), "+", "%20") }
+
+func (c *Client) path(bucket, key string) string {
+	return strings.TrimSuffix("/"+c.name(bucket)+"/"+strings.ReplaceAll(escape(key), "%2F", "/"), "/")
+}
+
+func (c *Client) sign(r *http.Request) {
+	stamp := time.Now().Add(c.skew).UTC().Format("20060102T150405Z")
+	r.Header.Set("X-Amz-Date", stamp)
+	r.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
+	signed := map[string]string{"host": r.URL.Host}
+	for name, values := range r.Header {
+		signed[strings.ToLower(name)] = values[0]
+	}
+	names := slices.Sorted(maps.Keys(signed))
+	lines := ""
+	for _, name := range names {
+		lines += name + ":" + signed[name] + "\n"
+	}
+	list := strings.Join(names, ";")
+	scope := stamp[:8] + "/keyroute/s3/aws4_request"
+	canonical := strings.Join(
+		[]string{r.Method, r.URL.EscapedPath(), r.URL.RawQuery, lines, list, "UNSIGNED-PAYLOAD"},
+		"\n",
+	)
+	key := []byte("AWS4" + accessSecret)
+	text := fmt.Sprintf("AWS4-HMAC-SHA256\n%s\n%s\n%x", stamp, scope, sha256.Sum256([]byte(canonical)))
+	for _, step := range append(strings.Split(scope, "/"), text) {
+		mac := hmac.New(sha256.New, key)
+		mac.Write([]byte(step))
+		key = mac.Sum(nil)
+	}
+	r.Header.Set(
+		"Authorization",
+		fmt.Sprintf("AWS4-HMAC-SHA256 Credential=%s/%s, SignedHeaders=%s, Signature=%x", accessID, scope, list, key),
+	)
+}
+
+// send makes one request and fills in the outcome. The caller records it with done.
+func (c *Client) send(o *Op, q request) (response, []byte) {
+	var body io.Reader = bytes.NewReader(q.body)
+	half := len(q.body) / 2
+	if q.short {
+		body = io.MultiReader(
+			bytes.NewReader(q.body[:half]),
+			pause{func() { sleep(0.05) }, errors.New("the client gave up")},
+		)
+	} else if q.stall != nil {
+		body = io.MultiReader(bytes.NewReader(q.body[:half]), pause{q.stall, io.EOF}, bytes.NewReader(q.body[half:]))
+		o.Slow = true
+	}
+	r, err := http.NewRequest(
+		q.method,
+		"http://"+c.s3+cmp.Or(c.path(o.Bucket, o.Key), "/")+"?"+strings.ReplaceAll(q.query.Encode(), "+", "%20"),
+		body,
+	)
+	must(err)
+	r.ContentLength = int64(len(q.body))
+	o.Size = len(q.body)
+	for name, value := range q.header {
+		r.Header.Set(name, value)
+	}
+	c.sign(r)
+	if c.patience != nil {
+		ctx, cancel := context.WithCancel(context.Background())
+		defer time.AfterFunc(time.Duration(c.patience()*1e9), cancel).Stop()
+		r = r.WithContext(ctx)
+	}
+	freezes := c.freezes.Load()
+	doubts := c.doubts.Load()
+	o.Via = c.Name
+	o.Start = c.record.now()
+	reply, err := web.Do(r)
+	var data []byte
+	if err == nil && (!q.stream || reply.StatusCode/100 != 2) {
+		data, err = io.ReadAll(reply.Body)
+		reply.Body.Close()
+	}
+	o.End = c.record.now()
+	o.Slow = o.Slow || freezes%2 == 1 || freezes != c.freezes.Load()
+	o.Unsure = doubts%2 == 1 || doubts != c.doubts.Load()
+	if err != nil {
+		o.Code = "Broken"
+		if errors.Is(err, syscall.ECONNREFUSED) && o.End-o.Start < 0.05 {
+			o.Code = "NotRunning"
+		} else if errors.Is(err, context.Canceled) {
+			sleep(0.1) // for the gateway to have been told
+			o.Code = "HungUp"
+			o.End = c.record.now()
+		} else if e, ok := errors.AsType[*url.Error](err); ok && e.Timeout() {
+			o.Code, o.End = "NoAnswer", never
+		}
+		return response{}, nil
+	}
+	o.Status = reply.StatusCode
+	o.Code = reply.Header.Get("X-Amz-Error-Code")
+	o.Message = reply.Header.Get("X-Amz-Error-Message")
+	var failure struct {
+		XMLName       xml.Name `xml:"Error"`
+		Code, Message string
+	}
+	if xml.Unmarshal(data, &failure) == nil {
+		o.Code, o.Message = failure.Code, failure.Message
+	}
+	return response{reply.Header, reply.ContentLength, reply.Body}, data
+}
+
+func (c *Client) done(o *Op) *Op {
+	if o.Code == "NotRunning" {
+		time.Sleep(100 * time.Millisecond)
+	}
+	c.record.add(o)
+	return o
+}
+
+func field(document []byte, name string) (text string) {
+	for in := xml.NewDecoder(bytes.NewReader(document)); ; {
+		token, err := in.Token()
+		if err != nil {
+			return ""
+		}
+		if start, ok := token.(xml.StartElement); ok && start.Name.Local == name {
+			_ = in.DecodeElement(&text, &start)
+			return text
+		}
+	}
+}

@@ -1,0 +1,346 @@
+//go:build linux
+
+package main
+
+// Founding a cooperative, and running its processes.
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+)
+
+const accessID, accessSecret = "checker", "checker-secret-key"
+
+type object = map[string]any
+
+// Node is one device, which runs as a process of its own on an address of its own.
+type Node struct {
+	Name, Member, Home string // only a host has a home
+
+	dir, ip, s3 string
+	disk        string // where its own file system is mounted, if it has one
+	skew        time.Duration
+	program     string       // if it runs an earlier release
+	freezes     atomic.Int64 // odd while it is frozen
+	busy        atomic.Bool  // a fault has it, or it is lost
+	lost        atomic.Bool
+
+	mu      sync.Mutex
+	process *os.Process
+	exited  chan struct{}
+	ending  *atomic.Bool
+}
+
+// Shape is the cooperative that a scene wants. Keeper k0 has the laptops of home 0, and so on.
+// The member "owner" has three gateways, "writer" and "reader" are guests, and each keeper has a device for voting.
+type Shape struct {
+	homes, pairs int // the first so many homes have two laptops
+	diskGB       float64
+	quotaGB      float64
+	generation   float64 // in seconds. If set, all timers are short enough for collection and repair to run.
+	ownDisks     bool    // each host has an ext4 file system of its own
+	settings     object
+	release      string // the variable that names the earlier release which founds it
+	awake        int    // the first so many homes have a laptop that never sleeps
+	rightClocks  bool   // on the hosts
+}
+
+// Coop is a running cooperative, with the record and the verdict of its scene.
+type Coop struct {
+	*Record
+	*Verdict
+	Shape
+	dir, out string
+	random   *rand.Rand
+	phrases  map[string]string
+	homeOf   map[string]string
+
+	mu       sync.Mutex
+	nodes    []*Node
+	owners   []*Client
+	guests   []*Client
+	cutting  sync.Mutex
+	faulting sync.WaitGroup
+
+	diskChanges atomic.Int64 // how often a disk was destroyed or replaced
+	diskChanged atomic.Int64 // the last second in which one was
+}
+
+func (c *Coop) say(format string, args ...any) {
+	fmt.Printf("%6.1fs %s\n", c.now(), fmt.Sprintf(format, args...))
+}
+
+func (c *Coop) fault(what, who string) {
+	c.add(&Op{Kind: "FAULT", Code: what, Via: who, Start: c.now(), End: c.now()})
+	c.count("fault: "+what, 1)
+}
+
+func (c *Coop) newNode(name, member, home string) *Node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	n := &Node{
+		Name:   name,
+		Member: member,
+		Home:   home,
+		dir:    filepath.Join(c.dir, name, "node"),
+		ip:     fmt.Sprintf("127.%d.0.1", len(c.nodes)+1),
+	}
+	n.skew = []time.Duration{0, -50, 7, 900}[len(c.nodes)%4] * time.Hour
+	if home == "" {
+		n.s3 = n.ip + ":7476"
+	} else if c.rightClocks {
+		n.skew = 0
+	}
+	must(os.MkdirAll(filepath.Dir(n.dir), 0o700))
+	c.nodes = append(c.nodes, n)
+	return n
+}
+
+func (c *Coop) where(keep func(*Node) bool) []*Node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(c.nodes), func(n *Node) bool { return !keep(n) })
+}
+
+func (c *Coop) node(name string) *Node {
+	return c.where(func(n *Node) bool { return n.Name == name })[0]
+}
+
+func (c *Coop) hosts() []*Node {
+	return c.where(func(n *Node) bool { return n.Home != "" && !n.lost.Load() })
+}
+
+func (c *Coop) home(i int) []*Node {
+	return c.where(func(n *Node) bool { return n.Home == fmt.Sprint("home", i) && !n.lost.Load() })
+}
+
+func (c *Coop) gateways() (nodes []*Node) {
+	for _, g := range slices.Concat(c.owners, c.guests) {
+		if !g.lost.Load() {
+			nodes = append(nodes, g.Node)
+		}
+	}
+	return nodes
+}
+
+func (c *Coop) owner() *Client {
+	for {
+		g := pick(c.owners...)
+		if !g.lost.Load() {
+			return g
+		}
+	}
+}
+
+func (c *Coop) config(n *Node) object {
+	var peers []string
+	for _, h := range c.hosts()[:min(10, len(c.hosts()))] {
+		peers = append(peers, h.ip+":7475")
+	}
+	config := object{
+		"listen":        n.ip + ":7475",
+		"peers":         peers,
+		"port_mapping":  false,
+		"lan_discovery": false,
+		"sleep":         "idle",
+		"s3":            n.s3,
+		"clock_offset":  n.skew.String(),
+	}
+	day := fmt.Sprint(c.generation, "s")
+	if c.generation > 0 {
+		config["timers"] = object{
+			"generation":    day,
+			"collect_grace": day,
+			"repair_wait":   "60s",
+			"reconcile":     "30s",
+			"scrub":         "60s",
+		}
+	}
+	for i := range c.awake {
+		if n.Name == fmt.Sprint("h", i) {
+			config["sleep"] = "never"
+		}
+	}
+	if c.release != "" {
+		delete(config, "sleep")
+	}
+	if *thin > 0 && (n.Name == "g1" || n.Name == "g2") {
+		config["uplink_mbit"] = *thin
+	}
+	maps.Copy(config, c.settings)
+	return config
+}
+
+// found provisions the cooperative, and starts its hosts and gateways.
+func (c *Coop) found() {
+	members := []object{{"name": "owner"}, {"name": "writer"}, {"name": "reader"}}
+	homes := []string{}
+	for i := range c.homes {
+		keeper := fmt.Sprint("k", i)
+		home := fmt.Sprint("home", i)
+		members = append(members, object{"name": keeper})
+		homes = append(homes, home)
+		c.newNode(fmt.Sprint("h", i), keeper, home)
+		if i < c.pairs {
+			c.newNode(fmt.Sprint("h", i, "b"), keeper, home)
+		}
+		c.newNode(keeper, keeper, "")
+	}
+	for i := range 3 {
+		c.owners = append(c.owners, &Client{Node: c.newNode(fmt.Sprint("g", i), "owner", ""), record: c.Record})
+	}
+	c.guests = []*Client{
+		{Node: c.newNode("writer", "writer", ""), record: c.Record},
+		{Node: c.newNode("reader", "reader", ""), record: c.Record, want: 403},
+	}
+	var nodes []object
+	for _, n := range c.nodes {
+		node := object{"name": n.Name, "member": n.Member, "config": c.config(n)}
+		if n.Home != "" {
+			node["home"], node["capacity_gb"] = n.Home, cmp.Or(c.diskGB, 50)
+		} else {
+			node["s3_keys"] = []object{{"id": accessID, "secret": accessSecret}}
+		}
+		nodes = append(nodes, node)
+	}
+	plan := filepath.Join(c.dir, "plan.json")
+	made := filepath.Join(c.dir, "made")
+	writeJSON(
+		plan,
+		object{
+			"seed":     fmt.Sprint(c.random.Uint64()),
+			"quota_gb": c.quotaGB,
+			"members":  members,
+			"homes":    homes,
+			"nodes":    nodes,
+		},
+	)
+	shell(program, "provision", plan, "--out", made)
+	readJSON(filepath.Join(made, "phrases.json"), &c.phrases)
+	for _, n := range c.nodes {
+		if c.ownDisks && n.Home != "" {
+			n.disk = filepath.Dir(n.dir)
+			size := "6G" // a smaller disk gets no journal
+			if c.diskGB > 0 {
+				size = "1G"
+			}
+			shell("truncate", "-s", size, n.disk+".img")
+			shell("mkfs.ext4", "-q", "-m", "0", n.disk+".img")
+			n.mount()
+		}
+		shell("cp", "-a", filepath.Join(made, n.Name), n.dir)
+		if n.disk != "" {
+			shell("sync", "-f", n.dir)
+		}
+	}
+	c.up(slices.Concat(c.hosts(), c.gateways())...)
+}
+
+// adopt gives a node that set itself up the settings and the S3 key of the others.
+func (c *Coop) adopt(n *Node) {
+	config := object{}
+	readJSON(filepath.Join(n.dir, "config.json"), &config)
+	maps.Copy(config, c.config(n))
+	writeJSON(filepath.Join(n.dir, "config.json"), config)
+	if n.Home == "" {
+		shell("cp", filepath.Join(c.node("k0").dir, "s3-keys.json"), n.dir)
+	}
+}
+
+func (c *Coop) phrase(member string) string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	path := filepath.Join(c.dir, member+".phrase")
+	must(os.WriteFile(path, []byte(c.phrases[member]), 0o600))
+	return path
+}
+
+func (c *Coop) start(nodes ...*Node) {
+	for _, n := range nodes {
+		n.mu.Lock()
+		if n.process == nil {
+			if *reboots {
+				n.reboot()
+			}
+			log, err := os.OpenFile(filepath.Join(c.out, n.Name+".log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
+			must(err)
+			cmd := exec.Command(cmp.Or(n.program, program), "run", "--dir", n.dir)
+			delay := pick(200, 400)
+			if *slow && (n.Name == "h0" || n.Name == "h3") { // with -D the node keeps its own process id
+				cmd = exec.Command(
+					"strace",
+					append(
+						[]string{
+							"-D",
+							"-f",
+							"-qq",
+							"--seccomp-bpf",
+							"-o",
+							"/dev/null",
+							"-e",
+							"trace=fdatasync",
+							"-e",
+							fmt.Sprintf("inject=fdatasync:delay_enter=%dms", delay),
+						},
+						cmd.Args...)...)
+			}
+			cmd.Stderr = log
+			cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
+			cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // or a shell that exits would hang up on frozen nodes
+			must(cmd.Start())
+			log.Close()
+			exited := make(chan struct{})
+			ending := new(atomic.Bool)
+			n.process, n.exited, n.ending = cmd.Process, exited, ending
+			go func() {
+				if err := cmd.Wait(); !ending.Load() {
+					c.say("%s ended by itself: %v", n.Name, err)
+					c.fail("P35 no process ends by itself", fmt.Sprintf("%s at %.1f s: %v", n.Name, c.now(), err))
+				}
+				close(exited)
+			}()
+		}
+		n.mu.Unlock()
+	}
+}
+
+func (c *Coop) up(nodes ...*Node) {
+	c.start(nodes...)
+	for _, n := range nodes {
+		c.need(n.Name+" finds the mesh", 90, func() bool {
+			_, err := n.api("GET", "/v1/ready")
+			return err == nil
+		})
+	}
+}
+
+// stop signals all the nodes at once, and waits for them to end.
+func (c *Coop) stop(signal syscall.Signal, nodes ...*Node) {
+	parallel(nodes, len(nodes), func(n *Node) {
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		if n.process != nil {
+			n.ending.Store(true)
+			_ = n.process.Signal(signal)
+			if n.freezes.Load()%2 == 1 {
+				_ = n.process.Signal(syscall.SIGCONT)
+				n.freezes.Add(1)
+			}
+			<-n.exited
+			n.process = nil
+		}
+	})
+}
+
+// earlier says whether a release that has no conditional writes may still be running.
+func (c *Coop) earlier() bool { return program != os.Getenv("KEYROUTE") }

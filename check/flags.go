@@ -1,0 +1,38 @@
+//go:build linux
+
+package main
+
+import (
+	"flag"
+	"os"
+)
+
+var program = os.Getenv("KEYROUTE")
+
+var (
+	abandon    = flag.Bool("abandon", false, "add clients that hang up")
+	generation = flag.Float64(
+		"generation",
+		0,
+		"seconds in a generation, in place of the scene's; -1 leaves all timers as released",
+	)
+	slow = flag.Bool(
+		"slow",
+		false,
+		"give h0 and h3 index disks whose syncs take up to 0.4 s, and drop gateways' packets in short bursts",
+	)
+	goodDisks = flag.Bool("good-disks", false, "no laptop wakes from a night with an old or empty disk")
+	wide      = flag.Bool("wide", false, "add the wide load to any scene")
+	founding  = flag.Int("founders", 0, "homes at the start, in place of the scene's")
+	crowded   = flag.Int("crowd", 0, "add bursts of so many requests at once through one gateway")
+	thin      = flag.Float64("thin", 0, "the uplink of the owner's second and third gateways, in Mbit/s")
+	seed      = flag.Uint64("seed", 1, "fixes the keys and the storm's choices, but not the timing")
+	length    = flag.Float64("seconds", 150, "how long a scene's faults last, where that is free")
+	homes     = flag.Int("homes", 50, "how many homes `growth` grows to")
+	keep      = flag.Bool("keep", false, "keep the record and the logs of a scene that passes too")
+	onDisk    = flag.Bool("disk", false, "keep the nodes' directories on the disk, and not in memory")
+	lag       = flag.Bool("lag", false, "make every node stutter, and drop one packet in a hundred")
+	replay    = flag.String("judge", "", "judge this saved record, and play nothing")
+	inside    = flag.String("inside", "", "(internal) play one scene in this directory")
+	reboots   = flag.Bool("reboots", false, "every start of a node follows a reboot, as on macOS and Windows")
+)

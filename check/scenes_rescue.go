@@ -1,0 +1,114 @@
+//go:build linux
+
+package main
+
+// Scenes in which members must act before buckets go on.
+
+import (
+	"slices"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// keepersWord has one of three laptops away while the other two lose power. Their keepers' word must bring all back.
+func keepersWord(c *Coop) {
+	l := c.load(0.1)
+	for round := range 3 {
+		sleep(8)
+		away := c.hosts()[round]
+		others := slices.DeleteFunc(c.hosts(), func(h *Node) bool { return h == away })
+		c.cutPower([]*Node{away}, func() {})
+		sleep(pick(0., 1, 12))
+		c.cutPower(others[:pick(1, 2)], func() {})
+		c.up(others...)
+		sleep(10)
+		for _, h := range others {
+			c.run(h, "rescue", "resume")
+		}
+		began := c.now()
+		for _, b := range buckets {
+			var o *Op
+			if !within(began+60-c.now(), func() bool {
+				o = c.owner().put(b, hotKey(3), 100)
+				return o.ok()
+			}) {
+				c.fail("P18 buckets go on within a minute of the keepers' word", "", o)
+			}
+		}
+		c.say("writes flow %.1f s after the word", c.now()-began)
+		sleep(8)
+		c.up(away)
+	}
+	c.finish(l)
+}
+
+// quiet lets every seat catch up, so that no write is on the lost laptops alone and a rescue has no excuse.
+func (c *Coop) quiet() (signers []*Node) {
+	signers = []*Node{c.keeper("k0"), c.keeper("k1"), c.keeper("k2")}
+	l := c.load(0.1)
+	sleep(20)
+	c.recover(l)
+	c.readBack(3)
+	c.need("the seats agree", 60, func() bool { return c.discord() == "" })
+	return signers
+}
+
+// successor stands in for rescue and rescue-return. Two homes vanish in a power cut, members restore under load, and
+// a storm follows. With an even seed the two laptops return in it. No write may be lost, as the seats had agreed.
+func successor(c *Coop) {
+	signers := c.quiet()
+	lost := c.albumSeats(2)
+	for _, g := range c.guests { // their old name means the old bucket for good
+		g.setUnsure(true)
+		g.lost.Store(true)
+	}
+	c.stop(syscall.SIGKILL, c.hosts()...)
+	for _, h := range c.hosts() {
+		h.reboot()
+	}
+	if *seed%2 == 1 {
+		c.destroy(lost...)
+	}
+	for _, h := range lost {
+		h.lost.Store(true)
+	}
+	c.changeDisk()
+	c.up(c.hosts()...)
+	l := c.load(0.1)
+	c.need("rescue advises a successor", 200, func() bool {
+		out, _ := c.try(c.owners[0].Node, "rescue")
+		return strings.Contains(out, "rescue successor") && strings.Contains(out, album)
+	})
+	c.say("stuck")
+	for _, k := range signers {
+		c.run(k, "rescue", "successor", "--yes")
+	}
+	c.fault("successor", "")
+	end := c.storm(1, 3)
+	calmer := time.AfterFunc(25*time.Second, end) // nothing promises that a command ends well in a storm
+	_, _ = c.try(c.owners[0].Node, "rescue", "restore", "--yes")
+	calmer.Stop()
+	end()
+	for _, g := range []*Client{c.owners[0], c.guests[0], c.guests[1]} {
+		c.run(g.Node, "rescue", "restore", "--yes")
+		c.say("%s has restored", g.Member)
+	}
+	for _, g := range c.guests {
+		c.share(g, c.owners[0].Node)
+		g.setUnsure(false)
+		g.lost.Store(false)
+	}
+	end = c.storm(1, 3)
+	sleep(20)
+	if *seed%2 == 0 {
+		c.start(lost...)
+		for _, h := range lost {
+			h.lost.Store(false)
+		}
+		c.fault("the lost laptops return", "")
+	}
+	sleep(40)
+	end()
+	c.finish(l)
+}
