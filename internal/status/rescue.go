@@ -2,21 +2,17 @@ package status
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strings"
 	"time"
 
-	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/stuck"
 	"keyroute.example/keyroute/internal/object/rescue"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/ledger"
-	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
-	"keyroute.example/keyroute/mesh/pace"
 )
 
 // situationWait bounds the look at the member's own buckets.
@@ -192,26 +188,4 @@ func (s *Service) noteRescue(ctx context.Context, r *Report, state *ledger.State
 	if len(advice.Lines) > 0 {
 		r.Rescue = &Answer{advice.Level, strings.Join(advice.Lines, " ")}
 	}
-}
-
-var errUnseen = errors.New("the laptop cannot see all of its disk")
-
-// Lacking returns those of the blocks that a laptop does not have.
-func Lacking(ctx context.Context, endpoint rpc.Endpoint, laptop identity.Key, refs []block.Ref) ([]block.Ref, error) {
-	var lacking []block.Ref
-	for batch := range slices.Chunk(refs, maxRefs) {
-		held, err := holdsMethod.Call(ctx, endpoint, rpc.Call{To: laptop, Class: pace.Index}, batch)
-		if err != nil {
-			return nil, err
-		}
-		if len(held) != len(batch) || slices.Contains(held, UnseenCopy) {
-			return nil, errUnseen
-		}
-		for i, ref := range batch {
-			if held[i] == NoCopy {
-				lacking = append(lacking, ref)
-			}
-		}
-	}
-	return lacking, nil
 }
