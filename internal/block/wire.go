@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"time"
 
-	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -171,10 +170,4 @@ type StoreReply struct {
 	Status   Status         `cbor:"1,keyasint,omitempty"`
 	Receipts []Receipt      `cbor:"2,keyasint,omitempty"`
 	Failed   []identity.Key `cbor:"3,keyasint,omitempty"` // holders that did not answer in time, or refused
-}
-
-// WithData puts a structure in front of bulk bytes.
-func WithData(head any, data []byte) []byte {
-	encoded := codec.Marshal(head)
-	return append(append(make([]byte, 0, len(encoded)+len(data)), encoded...), data...)
 }

@@ -82,7 +82,7 @@ func Open(cfg Config) (*Host, error) {
 	}
 	h.Blocks = holder.New(holder.Config{
 		Store: held, Shelf: shelf, Index: cfg.Namer, Holdings: filepath.Join(cfg.Dir, "repair", "holdings.v1"),
-		Endpoint: cfg.Endpoint, Roster: cfg.Roster, Secret: cfg.Secret, Log: cfg.Log, Metrics: cfg.Metrics,
+		Endpoint: cfg.Endpoint, Roster: cfg.Roster, Secret: cfg.Secret, Log: cfg.Log,
 	})
 	h.Repair = repair.Open(repair.Config{
 		Dir: filepath.Join(cfg.Dir, "repair"), Timers: cfg.Settings.Timers, Store: held, Shelf: shelf, Spare: cfg.Settings.Spare, Blocks: h.Blocks,

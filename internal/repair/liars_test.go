@@ -9,6 +9,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/fixture"
+	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
@@ -17,7 +18,7 @@ import (
 // offer puts a block as its writer would, and has it passed on to nobody.
 func (c *cooperative) offer(writer rpc.Endpoint, to *host, b block.Block) error {
 	request := block.StoreRequest{Header: b.Header, Duty: block.CheckThird}
-	_, err := writer.Call(c.Context(), rpc.Call{To: to.Key, Method: block.PutMethod, Body: block.WithData(request, b.Data)})
+	_, err := writer.Call(c.Context(), rpc.Call{To: to.Key, Method: block.PutMethod, Body: codec.Marshal(request), Tail: b.Data})
 	return err
 }
 

@@ -9,6 +9,7 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/fixture"
 	"keyroute.example/keyroute/internal/block/holder"
+	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/repair/queue"
 	"keyroute.example/keyroute/internal/repair/transfer"
 	"keyroute.example/keyroute/internal/roster"
@@ -77,7 +78,7 @@ func TestEitherHolderMakesAThirdCopyWhateverTheWriterSaid(t *testing.T) {
 				hosts, b, writer := c.ranking(0, 3), c.newBlock(0), c.net.Add(c.writer.Key(), nil)
 				for i, h := range hosts[:2] {
 					request := block.StoreRequest{Header: b.Header, Pass: []identity.Key{hosts[1-i].Key}, Duty: test.duty}
-					_, err := writer.Call(c.Context(), rpc.Call{To: h.Key, Method: block.PutMethod, Body: block.WithData(request, b.Data)})
+					_, err := writer.Call(c.Context(), rpc.Call{To: h.Key, Method: block.PutMethod, Body: codec.Marshal(request), Tail: b.Data})
 					fixture.Must(c, err)
 				}
 				if test.sleeper >= 0 {

@@ -76,8 +76,6 @@ type View interface {
 	// copies and seats. They have no weight, no rank and no right to ask for anything, but they stay
 	// reachable and answer calls, so others copy from them and take their seats over. Most never answer again.
 	Removed() []Device
-	// Departed counts those, and the ones that were removed too long ago to be listed.
-	Departed() int
 	// LastRescue is the highest number that laptops in two homes noted, under 0.4, for a rescue of the index's partition.
 	LastRescue(partition uint16) uint64
 	// Forfeited reports whether a member has been gone for so long that their records may be deleted.

@@ -30,7 +30,7 @@ type Locator struct {
 	Sig     identity.Signature
 }
 
-// Traits say how a node should be treated. Nodes of protocol 1 take any of them for TraitBrief.
+// Traits say how a node should be treated.
 type Traits uint8
 
 // The traits.

@@ -294,7 +294,7 @@ func TestOnlyTheWriterMayPutAndOnlyHostsMayCopy(t *testing.T) {
 	bothWays(t, 3, func(c *blocktest.Cooperative) {
 		g, h, b := c.Gateway(), c.Holders(0)[0], fixture.TestBlock(1, 10)
 		for _, m := range []rpc.Method{block.PutMethod, block.CopyMethod} {
-			if _, err := g.Endpoint.Call(c.Context(), rpc.Call{To: h.Key, Method: m, Body: block.WithData(block.StoreRequest{Header: b.Header}, b.Data)}); err == nil {
+			if _, err := g.Endpoint.Call(c.Context(), rpc.Call{To: h.Key, Method: m, Body: codec.Marshal(block.StoreRequest{Header: b.Header}), Tail: b.Data}); err == nil {
 				c.Errorf("%s was accepted", m.Name)
 			}
 		}

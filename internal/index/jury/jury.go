@@ -146,10 +146,8 @@ func (h Hearing) Living(head seat.Config) bool {
 	return head.Epoch > 0 && mostSeats(head, h.Holders(head))
 }
 
-// Ended reports whether most of the epoch's own seats have moved on, or signed for a later one. Nobody else
+// ended reports whether most of the epoch's own seats have moved on, or signed for a later one. Nobody else
 // can make that so.
-func (h Hearing) Ended(head seat.Config) bool { return h.ended(head, h.chains()) }
-
 func (h Hearing) ended(head seat.Config, chains []seat.Chain) bool {
 	return mostSeats(head, h.who(func(theirs seat.Config) bool { return theirs.Epoch > head.Epoch })) ||
 		slices.ContainsFunc(chains, func(c seat.Chain) bool { return c.Extends(h.Cooperative, head) })

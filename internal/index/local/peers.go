@@ -133,13 +133,6 @@ func (ps *Peers) Belief(key identity.Key) Belief {
 	return p.Belief
 }
 
-// LastHeard is zero for a host that this run has never heard.
-func (ps *Peers) LastHeard(key identity.Key) time.Time {
-	p := ps.lock(key)
-	defer ps.mu.Unlock()
-	return p.heard
-}
-
 // Woke is when a host last came back from a sleep or a restart. It is zero if this run has seen neither.
 func (ps *Peers) Woke(key identity.Key) time.Time {
 	p := ps.lock(key)

@@ -26,10 +26,9 @@ const parallelCalls = 64
 // Case is one partition that cannot serve.
 type Case struct {
 	Partition uint16
-	Last      seat.Config    // its latest epoch that the hosts know
 	Missing   []identity.Key // the seats that do not answer, cannot write, or have lost their disks
 	Rebooted  []identity.Key // those that would be a quorum on their keepers' word
-	Current   bool           // a copy of Last is left. Silent laptops may have gone on to a later epoch.
+	Current   bool           // a copy of the last known epoch is left. Silent laptops may have a later one.
 }
 
 // holder is a host's answer about one partition.
@@ -120,7 +119,7 @@ func examineVotes(last seat.Config, holders []holder, answering map[identity.Key
 		}
 		after, doomed := examineEpoch(*next, holders, answering)
 		if doomed {
-			c = Case{Partition: last.Partition, Last: last, Missing: after.Missing, Rebooted: after.Rebooted, Current: true}
+			c = Case{Partition: last.Partition, Missing: after.Missing, Rebooted: after.Rebooted, Current: true}
 			delete(free, held.key)
 		}
 	}
@@ -129,7 +128,7 @@ func examineVotes(last seat.Config, holders []holder, answering map[identity.Key
 }
 
 func examineEpoch(last seat.Config, holders []holder, answering map[identity.Key]bool) (Case, bool) {
-	c := Case{Partition: last.Partition, Last: last}
+	c := Case{Partition: last.Partition}
 	reports := seat.Reports{}
 	for _, key := range last.Keys() {
 		report := reportOf(key, holders, last)

@@ -164,8 +164,6 @@ func (v *view) Quota() int64                      { return v.quota }
 
 func (v *view) Removed() []roster.Device { return v.removed }
 
-func (v *view) Departed() int { return len(v.removed) }
-
 func (v *view) LastRescue(partition uint16) uint64 { return v.rescues[partition] }
 
 func (v *view) Forfeited(member identity.Key) bool { return slices.Contains(v.forfeited, member) }

@@ -37,7 +37,6 @@ type Counters struct {
 	Dropped           [Drops]uint64
 	CoordinateChanges uint64
 	Forwarded         uint64 // packets routed for others
-	Retried           uint64 // second copies of packets, sent another way
 	Expelled          uint64 // neighbours unlinked because routes through them lost packets
 	RelayedBytes      uint64
 	StrangerBytes     uint64

@@ -191,9 +191,5 @@ func (tb *Table) Answer(to netip.AddrPort, packet []byte) {
 // MayRetry draws on the budget for second copies.
 func (tb *Table) MayRetry() bool {
 	cost := 1 + float64(tb.Limits.Leeway)/float64(leewayPerRetry)
-	if !tb.Limits.Retries.Take(tb.Clock(), cost, 0) {
-		return false
-	}
-	tb.Counters.Retried++
-	return true
+	return tb.Limits.Retries.Take(tb.Clock(), cost, 0)
 }

@@ -107,7 +107,8 @@ func (p *Planner) offered(c *Call, o serve.Offer) {
 func (p *Planner) delivered(c *Call) (useful bool) {
 	r, s, u := c.read, c.to, c.read.upload
 	useful = r.missing&c.chunks != 0
-	r.missing, r.begun, s.served = r.missing&^c.chunks, true, true
+	r.missing &^= c.chunks
+	r.begun = true
 	s.declines, s.letdowns = 0, 0
 	u.served[r.Volume] = p.now
 	if !s.lender && !s.required() && !s.spare() {

@@ -78,8 +78,7 @@ type source struct {
 	calls      int       // in progress
 	calledAt   time.Time // last
 	declines   int
-	letdowns   int // how often it has not kept its word since it last served
-	served     bool
+	letdowns   int           // how often it has not kept its word since it last served
 	queue      time.Duration // as last stated
 	overloaded bool
 }
