@@ -79,7 +79,8 @@ func (n *Node) hearBeacons(ctx context.Context, until time.Time) error {
 		if err != nil {
 			return nil // the interval is over, or the node is closing
 		}
-		if from = netip.AddrPortFrom(from.Addr().Unmap(), from.Port()); size == 1 && wire.PacketType(beacon[0]) == wire.PacketOpener && nat.Private(from) {
+		from = netip.AddrPortFrom(from.Addr().Unmap(), from.Port())
+		if size == 1 && wire.PacketType(beacon[0]) == wire.PacketOpener && nat.Private(from) {
 			n.do(func(now time.Duration) { n.router.Greet(now, from) })
 		}
 	}

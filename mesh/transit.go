@@ -69,14 +69,16 @@ func (o *outbox) passTrain() {
 	t, size := &o.transit, 0
 	for train := o.pacer.Train(o.now, pace.Live); len(t.queue) > 0 && size < train; t.queue = t.queue[1:] {
 		next := t.queue[0]
-		if t.waiting[next.to]--; t.waiting[next.to] == 0 {
+		t.waiting[next.to]--
+		if t.waiting[next.to] == 0 {
 			delete(t.waiting, next.to)
 		}
 		o.add(next.to, next.class, next.packet)
 		size, t.queue[0] = size+len(next.packet), passing{}
 	}
 	o.flush()
-	if t.bytes, o.passed = t.bytes-size, o.passed+size; len(t.queue) > 0 {
+	t.bytes, o.passed = t.bytes-size, o.passed+size
+	if len(t.queue) > 0 {
 		t.timer.Reset(o.pacer.Behind(o.now))
 	}
 }

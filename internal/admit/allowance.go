@@ -66,7 +66,8 @@ func (a *allowance) trySpend() (spent, retries bool) {
 	a.mu.Lock()
 	defer a.mu.Unlock()
 	a.refusals = slices.DeleteFunc(a.refusals, func(at time.Time) bool { return time.Since(at) >= RetryWithin })
-	if spent = len(a.refusals)+a.running < mostOwed; spent {
+	spent = len(a.refusals)+a.running < mostOwed
+	if spent {
 		a.refusals = append(a.refusals, time.Now())
 	}
 	return spent, time.Since(a.retriedAt) < retryMemory

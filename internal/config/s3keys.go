@@ -164,7 +164,8 @@ func S3KeyLookup(dir string, report func(error)) func(id string) (S3Key, error) 
 		if err != nil && !(unread && failing) && report != nil {
 			report(err)
 		}
-		if failing = unread; unread {
+		failing = unread
+		if unread {
 			read = nil
 			return S3Key{}, err
 		}

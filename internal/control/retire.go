@@ -40,7 +40,8 @@ func retirement(ctx context.Context, n *node.Node, _ None) (r Retirement, err er
 	}
 	progress := h.Repair.Progress()
 	r.Contested = progress.Contested
-	if r.Damaged = progress.Damaged + progress.Forked + h.Store.Unlisted(); !r.Retiring || r.Blocks > 0 {
+	r.Damaged = progress.Damaged + progress.Forked + h.Store.Unlisted()
+	if !r.Retiring || r.Blocks > 0 {
 		return r, nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, seatPatience)

@@ -167,7 +167,8 @@ func freeAddresses(n int) (addresses []string, err error) {
 	for _, offset := range rand.Perm(lastPort - firstPort) {
 		address := "127.0.0.1:" + strconv.Itoa(firstPort+offset)
 		if err = tryBind(address); err == nil {
-			if addresses = append(addresses, address); len(addresses) == n {
+			addresses = append(addresses, address)
+			if len(addresses) == n {
 				return addresses, nil
 			}
 		}

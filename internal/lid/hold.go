@@ -55,7 +55,8 @@ func (s system) keepAwake(ctx context.Context, wanted func() Hold, changed func(
 			continue
 		}
 		release()
-		if release = next; now != got || want != asked {
+		release = next
+		if now != got || want != asked {
 			asked, got = want, now
 			changed(now, err)
 		}

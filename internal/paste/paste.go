@@ -118,7 +118,8 @@ func Find(text string) ([]Code, error) {
 			}
 			return nil, fmt.Errorf("the %s code is %w; ask for it again, and copy all of it", kind, err)
 		}
-		if text = rest; !seen[string(body)] {
+		text = rest
+		if !seen[string(body)] {
 			codes, seen[string(body)] = append(codes, Code{kind, body}), true
 		}
 	}
@@ -133,7 +134,8 @@ func cut(kind Kind, text string) (body []byte, rest string, err error) {
 		return nil, "", ErrShort
 	}
 	count, err := strconv.ParseUint(text[:countDigits], 16, 20)
-	if text = text[countDigits:]; err != nil {
+	text = text[countDigits:]
+	if err != nil {
 		return nil, "", ErrDamaged
 	} else if int(count) > len(text) {
 		return nil, "", ErrShort

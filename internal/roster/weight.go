@@ -102,7 +102,8 @@ func Stages(hosts []Device) iter.Seq[[]Device] {
 				continue
 			}
 			elders := slices.DeleteFunc(slices.Clone(hosts), func(d Device) bool { return !slices.Contains(homes[:n], d.Home) })
-			if Weigh(elders); !yield(elders) {
+			Weigh(elders)
+			if !yield(elders) {
 				return
 			}
 		}

@@ -112,7 +112,8 @@ func (n *Node) sendRequest(now time.Time, c *call) {
 		return
 	}
 	p.total, p.data, p.credit = c.Size(), message{c.Body, c.Tail}.cut(0, c.Size()), n.downlink.credit(c.peer)
-	if c.copies = append(c.copies, now); len(c.copies) == 1 {
+	c.copies = append(c.copies, now)
+	if len(c.copies) == 1 {
 		c.via = min(c.peer.path.Kind, mesh.LAN)
 	}
 	p.train = uint16(len(c.copies)) //nolint:gosec // a few

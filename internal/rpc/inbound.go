@@ -106,7 +106,8 @@ func (d *downlink) tighten(now time.Time) {
 }
 
 func (d *downlink) miss(from *peer, bytes int) {
-	if d.missed += bytes; len(d.losers) < tightSenders && !slices.Contains(d.losers, from) {
+	d.missed += bytes
+	if len(d.losers) < tightSenders && !slices.Contains(d.losers, from) {
 		d.losers = append(d.losers, from)
 	}
 }
@@ -118,7 +119,8 @@ func (d *downlink) expect(x *exchange, due bool) {
 	}
 	x.due = due
 	if due {
-		if x.peer.expected++; x.peer.expected == 1 {
+		x.peer.expected++
+		if x.peer.expected == 1 {
 			d.senders++
 		}
 	} else if x.peer.expected--; x.peer.expected == 0 {

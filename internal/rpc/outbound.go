@@ -90,7 +90,8 @@ func (n *Node) sendTrain(now time.Time, x *exchange, s span) {
 func (n *Node) sendNext(now time.Time, x *exchange, size int) {
 	o, segment := x.out, x.peer.segment()
 	s := o.unsent[0]
-	if size = max(1, size/segment) * segment; s.size() > size+2*segment { // a short tail rides along
+	size = max(1, size/segment) * segment
+	if s.size() > size+2*segment { // a short tail rides along
 		s.end = s.start + size
 		o.unsent[0].start = s.end
 	} else {

@@ -101,13 +101,15 @@ func (n *Node) room(now time.Time, x *exchange) (bytes int, wait time.Duration) 
 	}
 	window := min(own, int(float64(p.credit)*max(1, flow.Trip().Seconds()/creditTrip.Seconds())))
 	// Waiting for room for a fair train keeps acknowledgements from splitting trains ever finer.
-	if bytes = window - p.inFlight; bytes < min(x.out.left, window/4, lanTrain) {
+	bytes = window - p.inFlight
+	if bytes < min(x.out.left, window/4, lanTrain) {
 		if window == own {
 			flow.Full()
 		}
 		return 0, 0
 	}
-	if wait = flow.Delay(now); wait > 0 {
+	wait = flow.Delay(now)
+	if wait > 0 {
 		flow.Full()
 		return 0, wait
 	}
@@ -163,7 +165,8 @@ func (n *Node) choose(now time.Time) (c choice) {
 		c.waitFor(delay)
 		return c
 	}
-	if n.turns++; n.turns%copyTurn == 0 && copies.x != nil && first.x.class == pace.Live {
+	n.turns++
+	if n.turns%copyTurn == 0 && copies.x != nil && first.x.class == pace.Live {
 		first = copies
 	}
 	first.size = min(first.size, n.pacer.Train(now, first.x.class))

@@ -56,7 +56,8 @@ func (n *Node) onRequest(now time.Time, d mesh.Datagram, p *packet) {
 	key := jobKey{d.From, p.id}
 	j := n.jobs[key]
 	if j == nil {
-		if j = n.accept(now, d, p); j == nil {
+		j = n.accept(now, d, p)
+		if j == nil {
 			return
 		}
 	}

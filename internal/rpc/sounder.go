@@ -77,7 +77,8 @@ func (n *Node) passed(bytes int) {
 
 func (n *Node) soundIdle(now time.Time) {
 	s := &n.sounder
-	if n.findReferences(now); now.Sub(s.pinged) > s.idleWait {
+	n.findReferences(now)
+	if now.Sub(s.pinged) > s.idleWait {
 		for _, r := range s.references {
 			n.ping(now, r)
 		}
@@ -115,7 +116,8 @@ func (n *Node) addReference(now time.Time, key identity.Key) {
 
 func (n *Node) ping(now time.Time, r *reference) {
 	s := &n.sounder
-	if r.misses++; r.misses == 1 {
+	r.misses++
+	if r.misses == 1 {
 		r.since = now
 	}
 	s.serial++

@@ -37,7 +37,8 @@ func (r *Repair) noteHalts(homes []Home, heard map[identity.Key]reply) {
 	if all.Hopeless > 0 {
 		steps = append(steps, "Some buckets wait for laptops that were removed or given up, or whose disks have lost what they held. If those will not run again, run `keyroute rescue`.")
 	}
-	if r.Halted = strings.Join(steps, " "); r.Halted != "" {
+	r.Halted = strings.Join(steps, " ")
+	if r.Halted != "" {
 		r.lackCopies()
 		r.Level, r.Text = Trouble, r.Text+" "+r.Halted
 	}

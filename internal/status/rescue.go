@@ -45,7 +45,8 @@ func (s *Service) Advise(ctx context.Context, overview stuck.Overview) (Advice, 
 		member, _ := state.Owner(s.cfg.Endpoint.Self())
 		cases = overview.Of(member)
 	}
-	if a.Stuck = len(cases); a.Stuck > 0 {
+	a.Stuck = len(cases)
+	if a.Stuck > 0 {
 		a.sayStuck()
 		a.sayWaits(state, cases, overview.Answering)
 	}

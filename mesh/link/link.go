@@ -117,7 +117,8 @@ func (s *State) Due(now time.Duration) Action {
 	case s.probes >= maxHeardProbes || s.probes >= maxProbes && s.traffic <= s.probed:
 		return Lost
 	}
-	if s.probes++; s.probes == 1 {
+	s.probes++
+	if s.probes == 1 {
 		s.probed = now
 	} else if s.traffic <= s.probed || s.probes > maxProbes {
 		s.stalled = true

@@ -65,7 +65,8 @@ func (j *Joiner) Add(from netip.AddrPort, part []byte) ([]byte, error) {
 		slot.packet = make([]byte, length)
 	}
 	copy(slot.packet[index*len(body):], body)
-	if slot.have |= 1 << index; slot.have != 1<<count-1 {
+	slot.have |= 1 << index
+	if slot.have != 1<<count-1 {
 		return nil, nil
 	}
 	packet := slot.packet

@@ -186,7 +186,8 @@ func (d *Detector) Round(now time.Duration) bool {
 	if d.filter == Unknown && d.rounds >= 2 || d.filter == Open && d.silent >= silentRounds {
 		d.filter, d.knocker = PortRestricted, netip.Addr{}
 	}
-	if d.rounds++; d.deafUntil != 0 && now > d.deafUntil {
+	d.rounds++
+	if d.deafUntil != 0 && now > d.deafUntil {
 		d.rounds, d.deafUntil = 2, 0
 	}
 	d.silent++
@@ -224,7 +225,8 @@ func (d *Detector) Reached() {
 // Missed records that a peer took the port for open, and had to come another way. This is what
 // corrects a result that rested on the mappings of an earlier run.
 func (d *Detector) Missed() {
-	if d.credit -= 2; d.filter == Open && d.credit <= -maxCredit {
+	d.credit -= 2
+	if d.filter == Open && d.credit <= -maxCredit {
 		d.filter, d.knocker = PortRestricted, netip.Addr{}
 	}
 }

@@ -31,7 +31,8 @@ func (l *Life) Arrived(now, pause time.Duration, direct bool) {
 	case direct && pause > (BriefLife+HoleLife)/2:
 		l.lapses = max(l.lapses-1, -briefAfter)
 	case !direct:
-		if l.lapses++; l.lapses >= briefAfter {
+		l.lapses++
+		if l.lapses >= briefAfter {
 			l.lapses, l.briefUntil = 0, now+briefMemory
 		}
 	}

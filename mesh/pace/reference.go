@@ -35,7 +35,8 @@ func (r *Reference) Observe(now time.Time, mark Mark, arrival uint32) {
 	p.yielder.vary(s.queue - previous.queue)
 	// Every peer is behind the uplink, so the lesser of two samples bounds its queue. That removes
 	// jitter, a late wake-up, and a queue at one of the two peers.
-	if p.sample = s; mark.At.Sub(previous.mark.At) < sampleSpan {
+	p.sample = s
+	if mark.At.Sub(previous.mark.At) < sampleSpan {
 		s.queue = min(s.queue, previous.queue)
 	}
 	p.yielder.observe(now, s, p.uplink.line, min(p.limit, p.uplink.rate(now)*1.1))

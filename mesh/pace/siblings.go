@@ -50,7 +50,8 @@ func (p *Pacer) SiblingSends(now time.Time, key identity.Key, resident bool, len
 	if _, known := s.turns[key]; !known {
 		s.changes++
 	}
-	if s.turns[key] = (turn{end, resident, queued}); end.After(s.last) {
+	s.turns[key] = (turn{end, resident, queued})
+	if end.After(s.last) {
 		s.last = end
 	}
 }

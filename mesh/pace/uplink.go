@@ -162,7 +162,8 @@ func (u *uplink) endEpoch(now time.Time, s sample, span time.Duration) {
 		return // it emptied the queue itself
 	}
 	if s.queue < emptyQueue {
-		if u.empties++; u.empties > 2 && s.mark.crowd == 1 { // the start of a burst proves nothing: its queue shows late
+		u.empties++
+		if u.empties > 2 && s.mark.crowd == 1 { // the start of a burst proves nothing: its queue shows late
 			u.line = max(u.line, blend(u.line, offered, 0.5))
 		}
 		u.share = max(u.share, min(u.line, offered*min(1.7, 0.85+0.25*float64(u.empties))), offered*u.probe())

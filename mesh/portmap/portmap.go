@@ -114,7 +114,8 @@ func openAny(ctx context.Context, protocols []protocol, want uint16) (_ netip.Ad
 			protocols[0], protocols[i] = p, protocols[0]
 			return outside, life, nil
 		}
-		if failures = errors.Join(failures, fmt.Errorf("%s: %w", p, err)); ctx.Err() != nil {
+		failures = errors.Join(failures, fmt.Errorf("%s: %w", p, err))
+		if ctx.Err() != nil {
 			break
 		}
 	}

@@ -92,7 +92,8 @@ func (r *Router) Tick(now time.Duration) {
 func (r *Router) begin(now time.Duration) {
 	r.table.EvictGuests()
 	last := r.table.Now
-	if r.table.Now = max(r.table.Now, now); r.table.Now <= max(last, r.table.NextTick)+peers.SleepGap {
+	r.table.Now = max(r.table.Now, now)
+	if r.table.Now <= max(last, r.table.NextTick)+peers.SleepGap {
 		return
 	}
 	// Neighbours have given this node up, mappings have lapsed, and it may be on another network.

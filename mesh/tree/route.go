@@ -106,7 +106,8 @@ func (f *Forest) note(n *Neighbour, up []wire.ID) {
 // packet's distance, detours and label. It returns nil if the packet can go no further.
 func (f *Forest) Next(m *wire.Routed, from *Neighbour) *Neighbour {
 	if f.strikeBroken(m) {
-		if m.Detours += lastHopCost; m.Detours > MaxDetours {
+		m.Detours += lastHopCost
+		if m.Detours > MaxDetours {
 			return nil
 		}
 	}
@@ -117,7 +118,8 @@ func (f *Forest) Next(m *wire.Routed, from *Neighbour) *Neighbour {
 		}
 		m.Detours++
 		f.strikePromised(m)
-		if best = f.closest(m, from); best.via == nil {
+		best = f.closest(m, from)
+		if best.via == nil {
 			return nil
 		}
 	}

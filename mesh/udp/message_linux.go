@@ -62,7 +62,8 @@ func (m *message) receive(socket syscall.RawConn, buf []byte) (from netip.AddrPo
 func (m *message) send(socket syscall.RawConn, to netip.AddrPort, from netip.Addr, data []byte, size int) error {
 	m.setData(data)
 	m.setPeer(to)
-	if m.header.SetControllen(0); size < len(data) {
+	m.header.SetControllen(0)
+	if size < len(data) {
 		*(*uint16)(m.addControl(unix.IPPROTO_UDP, unix.UDP_SEGMENT, 2)) = uint16(size) //nolint:gosec // at most maxTrain
 	}
 	m.setSource(from)
@@ -70,7 +71,8 @@ func (m *message) send(socket syscall.RawConn, to netip.AddrPort, from netip.Add
 	if err == nil && m.errno != 0 && m.errno != unix.EMSGSIZE && from.IsValid() { // the address may be gone
 		return m.send(socket, to, netip.Addr{}, data, size)
 	}
-	if m.setData(nil); err == nil && m.errno != 0 {
+	m.setData(nil)
+	if err == nil && m.errno != 0 {
 		err = os.NewSyscallError("sendmsg", m.errno)
 	}
 	return err

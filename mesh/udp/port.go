@@ -89,7 +89,8 @@ func (p *Port) Read(handle Handler, replaced func(cause, failure error)) {
 			if errors.Is(err, net.ErrClosed) {
 				return
 			}
-			if replaced(cause, err); err == nil {
+			replaced(cause, err)
+			if err == nil {
 				break
 			}
 		}

@@ -71,7 +71,8 @@ func list[T any](c *coder, items *[]T, limit int, each func(*T)) {
 	n := uint8(len(*items))
 	number(c, &n, 1)
 	if !c.writing {
-		if c.require(int(n) <= limit); c.failed {
+		c.require(int(n) <= limit)
+		if c.failed {
 			return
 		}
 		*items = make([]T, n)
@@ -98,7 +99,8 @@ func (c *coder) endpoint(v *netip.AddrPort) {
 	raw, port := v.Addr().Unmap().AsSlice(), v.Port()
 	n := uint8(len(raw))
 	number(c, &n, 1)
-	if c.require(n == 0 || n == 4 || n == 16); c.failed || n == 0 {
+	c.require(n == 0 || n == 4 || n == 16)
+	if c.failed || n == 0 {
 		return
 	}
 	if !c.writing {

@@ -117,7 +117,8 @@ func (m *Routed) AppendFrame(b []byte) []byte {
 	b = append(b, m.Hops, m.Detours, m.Distance)
 	b = binary.BigEndian.AppendUint64(b, uint64(m.Dst))
 	b = binary.BigEndian.AppendUint64(b, uint64(m.Src))
-	if b = append(append(b, byte(len(m.Label))), m.Label...); m.Stranger {
+	b = append(append(b, byte(len(m.Label))), m.Label...)
+	if m.Stranger {
 		b = binary.BigEndian.AppendUint16(b, uint16(m.Origin))
 	}
 	return append(b, m.Packet...)

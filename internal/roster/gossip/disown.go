@@ -27,7 +27,8 @@ func (g *Service) disown(ctx context.Context, peer identity.Key) bool {
 	}
 	statements := g.read(ids...)
 	held, _ := disownMethod.Call(ctx, g.Endpoint, rpc.Call{To: peer, Class: pace.Index}, statements) // false after any failure
-	if held = held && len(statements) == len(ids); held {
+	held = held && len(statements) == len(ids)
+	if held {
 		g.told.Add(peer, ids)
 	}
 	return held

@@ -43,13 +43,15 @@ func (h *haul) add(statements [][]byte) error {
 			return errMalformed
 		}
 		if s.Device() == (identity.Key{}) {
-			if h.decisionBytes += weight(s, encoded); h.decisionBytes > h.limit {
+			h.decisionBytes += weight(s, encoded)
+			if h.decisionBytes > h.limit {
 				return errors.New("the roster has more motions and ballots than a node will fetch")
 			}
 			h.decisions = append(h.decisions, encoded)
 		} else if lot := maphash.Comparable(h.seed, s.Device()); lot <= h.share {
 			h.devices = append(h.devices, aboutDevice{lot, encoded})
-			if h.deviceBytes += len(encoded); h.deviceBytes > h.limit {
+			h.deviceBytes += len(encoded)
+			if h.deviceBytes > h.limit {
 				h.halve()
 			}
 		}

@@ -71,7 +71,8 @@ type puller struct {
 }
 
 func call[Request, Reply any](ctx context.Context, p *puller, method rpc.Typed[Request, Reply], request Request) (reply Reply, err error) {
-	if p.calls++; p.calls > maxCalls {
+	p.calls++
+	if p.calls > maxCalls {
 		return reply, errMalformed
 	}
 	if p.spent > pullTime {
@@ -105,13 +106,15 @@ func (g *Service) pull(ctx context.Context, p *puller) error {
 		if err != nil {
 			return err
 		}
-		if p.earn(len(page.IDs) * len(roster.Hash{})); !known && first == nil {
+		p.earn(len(page.IDs) * len(roster.Hash{}))
+		if !known && first == nil {
 			if page.Charter == nil || page.Charter.Hash() != s.Cooperative() {
 				return errors.New("the peer did not send this cooperative's charter")
 			}
 			first = &listReply{Charter: page.Charter, Anchor: page.Anchor}
 		}
-		if more = page.More && len(page.IDs) > 0; more {
+		more = page.More && len(page.IDs) > 0
+		if more {
 			request.After = page.IDs[len(page.IDs)-1]
 		}
 		if err := p.fetch(ctx, slices.DeleteFunc(page.IDs, g.Store.State().Has), h); err != nil {
@@ -169,7 +172,8 @@ func (g *Service) onList(_ context.Context, from identity.Key, request listReque
 			continue
 		}
 		for _, id := range s.Bucket(b) {
-			if reply.More = len(reply.IDs) == pageIDs; reply.More {
+			reply.More = len(reply.IDs) == pageIDs
+			if reply.More {
 				return reply, nil
 			} else if id.Compare(request.After) > 0 {
 				reply.IDs = append(reply.IDs, id)

@@ -33,7 +33,8 @@ func (g *Service) keepCaughtUp(ctx context.Context) {
 			g.alone.Store(!g.compareWidely(ctx))
 			now = clock.Now()
 		}
-		if pause = wakeRetry; !g.alone.Load() {
+		pause = wakeRetry
+		if !g.alone.Load() {
 			g.Store.Confirm(now)
 			pause = time.Second
 		}

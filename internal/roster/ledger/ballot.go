@@ -47,7 +47,8 @@ func (s *State) Open() []Standing {
 		if st.Motion.Kind == statement.SetQuota {
 			st.Homes, st.HomesNeeded = s.homesFor(id, s.ousted).progress()
 		}
-		if st.Votes, _ = s.support(id, s.ousted); st.Carried || len(p.voters) > 0 {
+		st.Votes, _ = s.support(id, s.ousted)
+		if st.Carried || len(p.voters) > 0 {
 			open = append(open, st)
 		}
 	}
@@ -232,7 +233,8 @@ func (s *State) ballotFor(member identity.Key, stance statement.Stance, m *state
 		b.Sequence = last.sequence + 1
 	}
 	if stance == statement.For && senior && (last == nil || last.stance != statement.For) {
-		if spending[class] += m.Weight(); s.spent[spender{member, class}]+spending[class] > allowance[class] {
+		spending[class] += m.Weight()
+		if s.spent[spender{member, class}]+spending[class] > allowance[class] {
 			return b, fmt.Errorf("you have used all %d of your votes of this kind, or would: they return when those motions are settled. "+
 				"See `keyroute members`, then `keyroute withdraw` or `keyroute settle`", allowance[class])
 		}

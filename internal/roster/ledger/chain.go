@@ -242,7 +242,8 @@ func (ch *chainer) follow(a *assembly, path []roster.Hash) *assembly {
 		for _, id := range next {
 			fork := a.clone()
 			ch.extend(fork, id, false)
-			if fork = ch.follow(fork, nil); best == nil || fork.round > best.round ||
+			fork = ch.follow(fork, nil)
+			if best == nil || fork.round > best.round ||
 				fork.round == best.round && ch.seenBy(fork) > ch.seenBy(best) {
 				best = fork
 			}
@@ -269,7 +270,8 @@ func (ch *chainer) prove(a *assembly, id roster.Hash) bool {
 	c := newCount(a, ch.threshold)
 	for _, b := range ch.ballots[id] {
 		if c.add(b, ch.roleOf(a.community, *b.by)) {
-			if proof = append(proof, b); c.holds() {
+			proof = append(proof, b)
+			if c.holds() {
 				ch.proofs[id] = proof
 				return true
 			}

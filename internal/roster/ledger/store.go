@@ -119,7 +119,8 @@ func load(dir string) (s *Store, c contents, err error) {
 
 func (s *Store) start(c contents) {
 	state := refold(newOrigin(c.Cooperative, c.Charter), c.Anchor, nil, c.records)
-	if s.current.Store(state); s.file.IsLog() {
+	s.current.Store(state)
+	if s.file.IsLog() {
 		s.saved = state
 	}
 }
@@ -321,7 +322,8 @@ func (s *State) decode(encoded [][]byte) (fresh []record, err error) {
 		if codec.UnmarshalShort(data, &one) != nil {
 			return nil, ErrForged
 		}
-		if encoded[i] = nil; one == (statement.Statement{}) {
+		encoded[i] = nil
+		if one == (statement.Statement{}) {
 			continue
 		}
 		if fresh, err = s.appendUnseen(in, fresh, one); err != nil {
@@ -353,7 +355,8 @@ func refold(o *origin, anchor roster.Hash, held, fresh []record) *State {
 		if !next.Known() {
 			return next
 		}
-		if records = next.retained(); len(records) == len(next.records) && anchor == next.anchor {
+		records = next.retained()
+		if len(records) == len(next.records) && anchor == next.anchor {
 			return next
 		}
 		anchor = next.anchor

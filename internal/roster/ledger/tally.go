@@ -195,7 +195,8 @@ func (t *tally) oust() {
 	t.ousted = ousted{}
 	left := slices.DeleteFunc(slices.Clone(t.open), func(id roster.Hash) bool { return t.motion(id).Kind != statement.Expel })
 	for {
-		if left = slices.DeleteFunc(left, func(id roster.Hash) bool { return t.carried[id] || !t.passes(id, t.ousted) }); len(left) == 0 {
+		left = slices.DeleteFunc(left, func(id roster.Hash) bool { return t.carried[id] || !t.passes(id, t.ousted) })
+		if len(left) == 0 {
 			return
 		}
 		worst, most := maps.Clone(t.ousted), 0
@@ -215,7 +216,8 @@ func (t *tally) oust() {
 }
 
 func (t *tally) decideOpen() {
-	if t.now = t.settled.community; len(t.open) == 0 {
+	t.now = t.settled.community
+	if len(t.open) == 0 {
 		return
 	}
 	t.now = t.now.clone()

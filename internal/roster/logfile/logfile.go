@@ -123,7 +123,8 @@ func readFrame(r io.Reader, room int64) (payload []byte, size int64, err error) 
 	if _, err := io.ReadFull(r, start[:]); err != nil {
 		return nil, 0, errors.Join(ErrDamaged, err)
 	}
-	if size = frameStart + int64(binary.BigEndian.Uint32(start[:])); size > room || size < int64(frameStart+len(roster.Hash{})) {
+	size = frameStart + int64(binary.BigEndian.Uint32(start[:]))
+	if size > room || size < int64(frameStart+len(roster.Hash{})) {
 		return nil, 0, ErrDamaged
 	}
 	payload = make([]byte, size-frameStart)

@@ -72,7 +72,8 @@ func (co *Courier) retryOpening(p *peers.Peer) {
 	co.paths.EndRide(o)
 	switch {
 	case o.Tries >= openTries:
-		if p.Opening = nil; o.Attempt != nil {
+		p.Opening = nil
+		if o.Attempt != nil {
 			co.expireLapsed(p, 0)
 			p.Lapsed, o.Tries, o.Sent, o.Replaces, o.Cookied, o.Ahead = o, 0, 0, false, false, nil
 		}
@@ -258,7 +259,8 @@ func (co *Courier) onInitAgain(p *peers.Peer, a *peers.Arrival, id session.InitI
 	o := p.Offers[i]
 	o.Credit += Amplification * size
 	if a.Kind > link.Routed || o.Back.Kind > link.Routed && co.Now-o.At > openRetry/2 {
-		if o.Back = co.paths.WayBack(p, a); o.Session == nil && a.Kind < link.Direct && p.PresumedAt == o.At {
+		o.Back = co.paths.WayBack(p, a)
+		if o.Session == nil && a.Kind < link.Direct && p.PresumedAt == o.At {
 			co.paths.Disappoint(p)
 		}
 	}
@@ -293,7 +295,8 @@ func (co *Courier) accept(p *peers.Peer, a *peers.Arrival, read *session.Offer, 
 	}
 	atOnce := (early != nil || ridden != nil) && co.opensAtOnce(p, a, stated)
 	if stated != nil {
-		if p.Introduced = max(p.Introduced, stated.Seq); p.Current == nil || p.Locator == nil || stated.Seq > p.Locator.Seq {
+		p.Introduced = max(p.Introduced, stated.Seq)
+		if p.Current == nil || p.Locator == nil || stated.Seq > p.Locator.Seq {
 			p.Locator = stated
 		}
 	}

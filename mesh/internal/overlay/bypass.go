@@ -53,7 +53,8 @@ func (ov *Overlay) Steer(p *peers.Peer) {
 	p.Avoid = append(p.Avoid, route...)
 	p.Avoid = p.Avoid[max(0, len(p.Avoid)-maxAvoided):]
 	// A second failure suggests a node that was not foreseen, which only chance will get round.
-	if p.Variant = 0; ov.Now-p.AvoidedAt < traverse.ShunTime {
+	p.Variant = 0
+	if ov.Now-p.AvoidedAt < traverse.ShunTime {
 		p.Variant = ov.Random.Uint64N(tree.Far) + 1
 	}
 	if since := ov.Now - p.AvoidedAt; since > 4*p.AvoidFor {
@@ -89,13 +90,15 @@ func (ov *Overlay) Checked(p *peers.Peer, bypassed bool) {
 		p.AvoidFor = avoidance.Max
 	}
 	first := p.FirstHop
-	if p.FirstHop = nil; first == nil || first == p || first.Link == nil {
+	p.FirstHop = nil
+	if first == nil || first == p || first.Link == nil {
 		return
 	}
 	if p.Check.Deadline != 0 {
 		first.Link.Strikes = 0
 	} else if bypassed && !p.Check.Bypassing && p.Standing.Admitted {
-		if first.Link.Strikes++; first.Link.Strikes >= maxStrikes {
+		first.Link.Strikes++
+		if first.Link.Strikes >= maxStrikes {
 			ov.expel(first)
 		}
 	}

@@ -235,7 +235,8 @@ func (ov *Overlay) TendContacts() {
 		}
 		return
 	}
-	if c.gap, c.next = 0, ov.Now+mendGap; !ov.Standing.Host {
+	c.gap, c.next = 0, ov.Now+mendGap
+	if !ov.Standing.Host {
 		c.next = ov.Now + leafMendGap
 	}
 	for range c.list {
@@ -259,7 +260,8 @@ func (ov *Overlay) OnHello(from netip.AddrPort, t wire.PacketType, m *wire.Hello
 	}
 	k := ov.contacts.list[i]
 	if from == k.spare {
-		if k.spareSince = cmp.Or(k.spareSince, ov.Now); ov.Now-k.spareSince < spareAfter {
+		k.spareSince = cmp.Or(k.spareSince, ov.Now)
+		if ov.Now-k.spareSince < spareAfter {
 			return
 		}
 	}

@@ -29,7 +29,8 @@ func (ov *Overlay) Originate(m wire.Routed, avoid []wire.Hub, variant uint64) {
 	if variant != 0 {
 		tree.Steer(m.Label, variant)
 	}
-	if m.Label, ov.passedTo = tree.Avoiding(m.Label, avoid), nil; m.Size() > wire.MaxPacket-session.Overhead {
+	m.Label, ov.passedTo = tree.Avoiding(m.Label, avoid), nil
+	if m.Size() > wire.MaxPacket-session.Overhead {
 		ov.Drop(peers.DropTooLarge)
 		return
 	}
@@ -85,7 +86,8 @@ func (ov *Overlay) RetryHops(p *peers.Peer) {
 			ov.reroute(l)
 			return
 		}
-		if l.Losses++; l.Losses >= maxLosses {
+		l.Losses++
+		if l.Losses >= maxLosses {
 			l.Stall() // it is heard but does not hear
 		}
 		defer ov.retry(oldest)
@@ -102,7 +104,8 @@ func (ov *Overlay) reroute(l *peers.Link) {
 
 // retry counts as a detour, which bounds the copies that lost acknowledgements can make.
 func (ov *Overlay) retry(u peers.Unacked) {
-	if u.Packet.Detours += 2; u.Packet.Detours <= tree.MaxDetours && ov.MayRetry() {
+	u.Packet.Detours += 2
+	if u.Packet.Detours <= tree.MaxDetours && ov.MayRetry() {
 		ov.forward(u.Packet, u.From)
 	}
 }

@@ -105,7 +105,8 @@ func (ov *Overlay) OnLookup(from *peers.Peer, m *wire.Lookup) {
 		}
 		m.After = l.Seq
 	}
-	if ov.waiting.Add(ov.Now, m.Target, from.ID); parent != nil && m.Hops < wire.MaxDepth {
+	ov.waiting.Add(ov.Now, m.Target, from.ID)
+	if parent != nil && m.Hops < wire.MaxDepth {
 		m.Hops++
 		ov.Queue(parent, wire.FrameLookup, m)
 	}

@@ -15,7 +15,8 @@ func (ov *Overlay) ApplyRoster() {
 	ov.Standing = ov.View.Standing(ov.Key)
 	for _, p := range ov.Peers {
 		was := p.Standing
-		if p.Standing = ov.View.Standing(p.Key); was.Admitted && !p.Standing.Admitted {
+		p.Standing = ov.View.Standing(p.Key)
+		if was.Admitted && !p.Standing.Admitted {
 			ov.Guests = append(ov.Guests, p)
 		}
 		if p.Link != nil && p.Link.Up() {
@@ -61,7 +62,8 @@ func (ov *Overlay) TendTrees() {
 	first := ov.Random.IntN(len(ov.Links) + 1)
 	for i := range ov.Links {
 		p := ov.Links[(first+i)%len(ov.Links)]
-		if p.Link.Unsent |= changed; ov.Limits.Announce > 0 {
+		p.Link.Unsent |= changed
+		if ov.Limits.Announce > 0 {
 			ov.Limits.Announce -= float64(ov.announce(p, p.Link.Unsent))
 		}
 	}
@@ -78,7 +80,8 @@ const (
 
 // OnWant answers a neighbour that is in no tree at once, since it cannot route until then. Others wait their turn.
 func (ov *Overlay) OnWant(p *peers.Peer, trees wire.Trees) {
-	if p.Link.Unsent |= trees; p.Link.Theirs&wire.LinkRootless != 0 && ov.Now >= p.Link.HurriedUntil {
+	p.Link.Unsent |= trees
+	if p.Link.Theirs&wire.LinkRootless != 0 && ov.Now >= p.Link.HurriedUntil {
 		p.Link.HurriedUntil = ov.Now + tree.BeatInterval
 		ov.announce(p, trees)
 	}
@@ -88,7 +91,8 @@ func (ov *Overlay) carries() bool { return ov.Standing.Host && !ov.Away }
 
 // SetAway stops or resumes offering transit and standing as a root.
 func (ov *Overlay) SetAway(away bool) {
-	if ov.Away = away; away {
+	ov.Away = away
+	if away {
 		ov.Forest.Resign()
 	}
 	for _, p := range ov.Links {

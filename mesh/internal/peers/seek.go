@@ -15,7 +15,8 @@ func (tb *Table) FitUsualTrip() {
 			trips = append(trips, p.Link.RTT())
 		}
 	}
-	if slices.Sort(trips); len(trips) > 0 {
+	slices.Sort(trips)
+	if len(trips) > 0 {
 		tb.Limits.UsualTrip = trips[len(trips)/2]
 	}
 }
@@ -72,7 +73,8 @@ func (tb *Table) FitLeeway() {
 		}
 	}
 	slices.Sort(late)
-	if tb.Limits.Leeway = 0; len(late) > 0 {
+	tb.Limits.Leeway = 0
+	if len(late) > 0 {
 		tb.Limits.Leeway = min(leewayFactor*max(late[(len(late)-1)/2]-usualLateness, 0), maxLeeway)
 	}
 }

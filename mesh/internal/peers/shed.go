@@ -38,7 +38,8 @@ type Shedding struct {
 
 // Sample takes the part of a neighbour's round trip that was spent in queues.
 func (s *Shedding) Sample(excess time.Duration) {
-	if s.samples++; s.samples == 1 || excess < s.queue {
+	s.samples++
+	if s.samples == 1 || excess < s.queue {
 		s.queue = excess
 	}
 }
@@ -76,7 +77,8 @@ func (s *Shedding) Tick(paced bool) bool {
 		*s = Shedding{pressure: s.pressure / 2, strain: s.strain}
 		return false
 	}
-	if s.offered = 0; s.samples < 2 && !behind {
+	s.offered = 0
+	if s.samples < 2 && !behind {
 		return true
 	}
 	if s.samples >= 2 {

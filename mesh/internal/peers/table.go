@@ -73,7 +73,8 @@ func (tb *Table) RandomLink(ok func(*Peer) bool) (chosen *Peer) {
 	seen := 0
 	for _, p := range tb.Links {
 		if p.Link.Usable() && ok(p) {
-			if seen++; tb.Random.IntN(seen) == 0 {
+			seen++
+			if tb.Random.IntN(seen) == 0 {
 				chosen = p
 			}
 		}

@@ -21,7 +21,8 @@ func (ps *Paths) TendNAT() {
 			}
 		}
 		was := ps.NAT.Public()
-		if ps.NAT.Observe(ps.Now, ps.noticed(sightings)); peers.Elsewhere(was, ps.NAT.Public()) {
+		ps.NAT.Observe(ps.Now, ps.noticed(sightings))
+		if peers.Elsewhere(was, ps.NAT.Public()) {
 			ps.selfMoved()
 		}
 	}

@@ -144,7 +144,8 @@ func (ps *Paths) TellMoved() {
 			ps.courier.SendFrames(p, ps.Choose(p), nil)
 		}
 	}
-	if m.untold = m.untold[:rest]; rest == 0 {
+	m.untold = m.untold[:rest]
+	if rest == 0 {
 		m.untold = nil
 	}
 }

@@ -179,7 +179,8 @@ func (ps *Paths) OnPunch(p *peers.Peer, m *wire.Punch) {
 		return
 	}
 	if ps.Presumable(m) && ps.Now >= p.ShunUntil && ps.MayPunch(p) {
-		if ps.Presume(p, m.From); urgent || ps.NAT.Remaps() { // the peer's opener is on its way, and must come second
+		ps.Presume(p, m.From)
+		if urgent || ps.NAT.Remaps() { // the peer's opener is on its way, and must come second
 			ps.Probe(p, m.From)
 		}
 		return

@@ -139,7 +139,8 @@ func (ps *Paths) OnSpray(p *peers.Peer, a *peers.Arrival, m *wire.Spray) {
 		return
 	}
 	if !s.Proved && m.Echo == s.Nonce && len(m.Proof) > 0 {
-		if s.Proved = ps.proves(m.Proof, wire.Whereabouts{Key: p.Key, At: s.Target.Addr(), Nonce: s.Nonce}); !s.Proved {
+		s.Proved = ps.proves(m.Proof, wire.Whereabouts{Key: p.Key, At: s.Target.Addr(), Nonce: s.Nonce})
+		if !s.Proved {
 			ps.EndSpray(p)
 			p.SprayAfter = max(p.SprayAfter, ps.Now+sprayRetry)
 			return

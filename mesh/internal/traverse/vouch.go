@@ -84,7 +84,8 @@ func (ps *Paths) OnVouched(host *peers.Peer, m *wire.Vouch) {
 	if !ps.vouches(v, wire.Whereabouts{Key: ps.Key, At: ps.NAT.Public().Addr(), Nonce: s.Echo}, s.Proof) {
 		return
 	}
-	if s.Proof = append(s.Proof, v); s.Vouched() {
+	s.Proof = append(s.Proof, v)
+	if s.Vouched() {
 		ps.openSockets(s)
 		ps.sendSpray(p)
 	}
