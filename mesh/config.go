@@ -55,7 +55,8 @@ func (c Config) check() error {
 	case c.Degree < 0 || c.Degree > MaxDegree:
 		return fmt.Errorf("the Degree is %d, and must be from 1 to %d, or 0 for the default", c.Degree, MaxDegree)
 	case c.UplinkLimit != 0 && c.UplinkLimit < LeastUplink:
-		return fmt.Errorf("the uplink's limit is %d bits a second, and must be at least %d, or 0 for none", c.UplinkLimit, LeastUplink)
+		return fmt.Errorf("the uplink's limit is %d bits a second, and must be at least %d, or 0 for none",
+			c.UplinkLimit, LeastUplink)
 	}
 	for _, peer := range c.Peers {
 		if _, _, err := splitPeer(peer); err != nil {
@@ -84,31 +85,34 @@ func splitPeer(peer string) (host string, port uint16, _ error) {
 	host, service, err := net.SplitHostPort(peer)
 	number, _ := strconv.ParseUint(service, 10, 32)
 	if err != nil || host == "" || number == 0 || number > math.MaxUint16 {
-		return "", 0, fmt.Errorf(`peer %q is not a host and a port from 1 to 65535, such as "friend.example:7475"`, peer)
+		return "", 0, fmt.Errorf(`peer %q is not a host and a port from 1 to 65535, such as "friend.example:7475"`,
+			peer)
 	}
 	return host, uint16(number), nil
 }
 
 // Stats is a snapshot of what a node is doing.
 type Stats struct {
-	Key               identity.Key      `json:"key"`
-	Address           netip.Addr        `json:"address"`
-	Routed            bool              `json:"routed"`          // it has a neighbour and a place in a tree
-	NAT               string            `json:"nat"`             // unknown, open, address-restricted, port-restricted or symmetric
-	Public            netip.AddrPort    `json:"public_endpoint"` // as peers see it
-	Local             netip.AddrPort    `json:"local_endpoint"`
-	Mapping           *portmap.Mapping  `json:"port_mapping,omitempty"` // nil if the router has not been asked; zero if it opens no port
-	Links             int               `json:"links"`
-	Sessions          int               `json:"sessions"`
-	Trees             []TreeStats       `json:"trees"`
-	CoordinateChanges uint64            `json:"coordinate_changes"`
-	Forwarded         uint64            `json:"forwarded"`       // packets routed for others
-	Expelled          uint64            `json:"expelled"`        // neighbours unlinked because routes through them lost packets
-	RelayedBytes      uint64            `json:"relayed_bytes"`   // bytes relayed for others
-	SprayedHoles      uint64            `json:"sprayed_holes"`   // made through this node's symmetric NAT
-	SprayedPackets    uint64            `json:"sprayed_packets"` // sent for holes, at either end
-	StrangerBytes     uint64            `json:"stranger_bytes"`  // bytes sent to or for unadmitted nodes
-	Dropped           map[string]uint64 `json:"dropped"`         // by reason; "forged_source" counts forged sources
+	Key     identity.Key   `json:"key"`
+	Address netip.Addr     `json:"address"`
+	Routed  bool           `json:"routed"`          // it has a neighbour and a place in a tree
+	NAT     string         `json:"nat"`             // unknown, open, address-restricted, port-restricted or symmetric
+	Public  netip.AddrPort `json:"public_endpoint"` // as peers see it
+	Local   netip.AddrPort `json:"local_endpoint"`
+	// Mapping is nil if the router has not been asked, and zero if it opens no port.
+	Mapping           *portmap.Mapping `json:"port_mapping,omitempty"`
+	Links             int              `json:"links"`
+	Sessions          int              `json:"sessions"`
+	Trees             []TreeStats      `json:"trees"`
+	CoordinateChanges uint64           `json:"coordinate_changes"`
+	Forwarded         uint64           `json:"forwarded"` // packets routed for others
+	// Expelled counts the neighbours unlinked because routes through them lost packets.
+	Expelled       uint64            `json:"expelled"`
+	RelayedBytes   uint64            `json:"relayed_bytes"`   // bytes relayed for others
+	SprayedHoles   uint64            `json:"sprayed_holes"`   // made through this node's symmetric NAT
+	SprayedPackets uint64            `json:"sprayed_packets"` // sent for holes, at either end
+	StrangerBytes  uint64            `json:"stranger_bytes"`  // bytes sent to or for unadmitted nodes
+	Dropped        map[string]uint64 `json:"dropped"`         // by reason; "forged_source" counts forged sources
 	// Lasting is Config.Lasting, and LastingLeadsTo is what that last resolved to.
 	Lasting        string           `json:"lasting_address,omitempty"`
 	LastingLeadsTo []netip.AddrPort `json:"lasting_address_leads_to,omitempty"`

@@ -143,7 +143,8 @@ func localEndpoints(bound netip.AddrPort) (endpoints []netip.AddrPort) {
 	slices.SortStableFunc(endpoints, func(a, b netip.AddrPort) int { return a.Addr().BitLen() - b.Addr().BitLen() })
 	if slices.ContainsFunc(endpoints, func(e netip.AddrPort) bool { return e.Addr().Is6() && !nat.Private(e) }) {
 		if i := slices.Index(endpoints, netip.AddrPortFrom(source6(), bound.Port())); i >= 0 {
-			source, place := endpoints[i], min(i, slices.IndexFunc(endpoints, func(e netip.AddrPort) bool { return e.Addr().Is6() }), 1)
+			source := endpoints[i]
+			place := min(i, slices.IndexFunc(endpoints, func(e netip.AddrPort) bool { return e.Addr().Is6() }), 1)
 			endpoints = slices.Insert(slices.Delete(endpoints, i, i+1), place, source)
 		}
 	}
@@ -167,7 +168,10 @@ func (n *Node) cache() peerCache {
 	defer n.mu.Unlock()
 	open, others := n.router.Contacts()
 	l := n.router.Status().Locator
-	cache := peerCache{Format: cacheFormat, Endpoints: slices.Concat(open, others), Open: open, NAT: nat.Result{Public: l.Public, Kind: l.NAT, Remaps: l.Traits&wire.TraitRemaps != 0}}
+	cache := peerCache{
+		Format: cacheFormat, Endpoints: slices.Concat(open, others), Open: open,
+		NAT: nat.Result{Public: l.Public, Kind: l.NAT, Remaps: l.Traits&wire.TraitRemaps != 0},
+	}
 	cache.Spares, cache.Uplink = n.router.Spares(), int(math.Round(n.pacer.Rate()*8e-6))
 	cache.Lasting = lasting
 	if n.mapping != nil {
@@ -207,7 +211,7 @@ func (n *Node) saveCache(cache peerCache) error {
 	}
 	// It may be the only record of where the mesh is, so the new file is on disk before it replaces the old.
 	path := filepath.Join(n.cfg.StateDir, cacheFile)
-	f, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600) //nolint:gosec // the node's own directory
+	f, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600) // the node's own directory
 	if err != nil {
 		return err
 	}

@@ -34,15 +34,16 @@ func pause(ctx context.Context, d time.Duration) bool {
 // mapPort keeps a port open on the home's router, where it allows that.
 func (n *Node) mapPort(ctx context.Context, earlier uint16) {
 	nonce := n.cfg.Secret.Sign(purposeMapping, nil) // the same in every run, and no other device can make it
-	err := portmap.Keep(ctx, portmap.Config{Port: n.conn.LocalAddr().Port(), Outside: earlier, Changed: n.moved, Nonce: [12]byte(nonce[:]), Report: func(m portmap.Mapping, err error) {
-		if err != nil {
-			n.cfg.Log.Debug("the router opens no port", "error", err)
-		}
-		n.do(func(time.Duration) {
-			n.mapping = &m
-			n.router.SetMapped(m.Outside)
-		})
-	}})
+	err := portmap.Keep(ctx, portmap.Config{Port: n.conn.LocalAddr().Port(), Outside: earlier, Changed: n.moved,
+		Nonce: [12]byte(nonce[:]), Report: func(m portmap.Mapping, err error) {
+			if err != nil {
+				n.cfg.Log.Debug("the router opens no port", "error", err)
+			}
+			n.do(func(time.Duration) {
+				n.mapping = &m
+				n.router.SetMapped(m.Outside)
+			})
+		}})
 	if err != nil {
 		n.cfg.Log.Info("the router's port stays open until its lease ends", "error", err)
 	}

@@ -28,9 +28,9 @@ func (n *Node) Stats() Stats {
 	stats := Stats{
 		Key: n.key, Address: n.key.Address(), Routed: s.Routed, NAT: s.Locator.NAT.String(),
 		Public: s.Locator.Public, Local: n.conn.LocalAddr(), Mapping: mapping, Links: links, Sessions: s.Sessions,
-		CoordinateChanges: s.CoordinateChanges, Forwarded: s.Forwarded, Expelled: s.Expelled, RelayedBytes: s.RelayedBytes,
-		SprayedHoles: s.Holes, SprayedPackets: s.Openers, StrangerBytes: s.StrangerBytes, Dropped: map[string]uint64{},
-		Lasting: n.cfg.Lasting, LastingLeadsTo: leadsTo,
+		CoordinateChanges: s.CoordinateChanges, Forwarded: s.Forwarded, Expelled: s.Expelled,
+		RelayedBytes: s.RelayedBytes, SprayedHoles: s.Holes, SprayedPackets: s.Openers, StrangerBytes: s.StrangerBytes,
+		Dropped: map[string]uint64{}, Lasting: n.cfg.Lasting, LastingLeadsTo: leadsTo,
 	}
 	for _, place := range s.Trees {
 		stats.Trees = append(stats.Trees, TreeStats(place))
@@ -54,7 +54,9 @@ func (w *watcher) offer(e router.Event) {
 }
 
 // await repeats a question until the event that answers it. Both functions run under the lock.
-func (n *Node) await(ctx context.Context, ask func(now time.Duration, w *watcher) error, wants func(router.Event) bool) (router.Event, error) {
+func (n *Node) await(
+	ctx context.Context, ask func(now time.Duration, w *watcher) error, wants func(router.Event) bool,
+) (router.Event, error) {
 	w := &watcher{wants: wants, got: make(chan router.Event, 1)}
 	defer n.do(func(time.Duration) { delete(n.watchers, w) })
 	for wait := firstRepeat; ; wait = min(wait*3/2, maxRepeat) {

@@ -73,12 +73,18 @@ func Listen(cfg Config) (*Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	n := &Node{cfg: cfg, key: cfg.Secret.Key(), conn: conn, pacer: pace.New(cfg.UplinkLimit), clock: newClock(), moved: make(chan struct{}, 1), watchers: map[*watcher]struct{}{}}
+	n := &Node{
+		cfg: cfg, key: cfg.Secret.Key(), conn: conn, pacer: pace.New(cfg.UplinkLimit), clock: newClock(),
+		moved: make(chan struct{}, 1), watchers: map[*watcher]struct{}{},
+	}
 	n.out = outbox{conn: conn, holes: map[netip.AddrPort]*udp.Conn{}, pacer: n.pacer}
 	n.sockets = sockets{node: n, waiting: map[netip.AddrPort][]*udp.Conn{}}
 	cache := n.loadCache()
 	n.pacer.Recall(float64(cache.Uplink) / 8e-6)
-	settings := router.Config{NAT: cache.NAT, Secret: cfg.Secret, Trust: cfg.Trust, Degree: cfg.Degree, Punch: cfg.Punch, Metered: cfg.Metered, Protocol: wire.Protocol(cfg.Protocol), Sequence: uint64(max(cfg.Now().UnixMilli(), 0))}
+	settings := router.Config{
+		NAT: cache.NAT, Secret: cfg.Secret, Trust: cfg.Trust, Degree: cfg.Degree, Punch: cfg.Punch,
+		Metered: cfg.Metered, Protocol: wire.Protocol(cfg.Protocol), Sequence: uint64(max(cfg.Now().UnixMilli(), 0)),
+	}
 	settings.Lasting = cfg.Lasting
 	n.lasting = map[identity.Key]string{}
 	maps.Copy(n.lasting, cache.Lasting)
@@ -150,7 +156,9 @@ func (n *Node) Leave() { n.do(func(now time.Duration) { n.router.SetAway(now, tr
 // AwaitSuccessor waits, after Leave, until another node is the root of this one's tree. It returns at once
 // if this one was no root, or nobody else may be.
 func (n *Node) AwaitSuccessor(ctx context.Context) error {
-	return n.until(ctx, "no other node has taken over this one's tree", func() bool { return !n.router.AwaitsSuccessor() })
+	return n.until(ctx, "no other node has taken over this one's tree", func() bool {
+		return !n.router.AwaitsSuccessor()
+	})
 }
 
 // Return offers transit again.

@@ -86,7 +86,10 @@ func headerSize(to netip.AddrPort) int {
 }
 
 func (o *outbox) Deliver(d router.Datagram) {
-	o.datagrams = append(o.datagrams, Datagram{From: d.From, Payload: d.Payload, Early: d.Early, Opened: d.Opened, Via: d.Via, Source: d.Source, Arrived: o.arrived})
+	o.datagrams = append(o.datagrams, Datagram{
+		From: d.From, Payload: d.Payload, Early: d.Early, Opened: d.Opened, Via: d.Via, Source: d.Source,
+		Arrived: o.arrived,
+	})
 }
 
 func (o *outbox) Notify(e router.Event) {

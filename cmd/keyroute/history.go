@@ -92,7 +92,9 @@ func historyRows(h undo.History) [][]string {
 		rows := [][]string{{"TIME", "TOOK", "CHANGE", "BY"}}
 		for _, b := range h.Bursts {
 			took := b.Last.Sub(b.First).Round(time.Second).String()
-			rows = append(rows, []string{exactTime(b.First), took, count(b.Objects, "object") + " " + string(b.Kind), b.By})
+			rows = append(rows, []string{
+				exactTime(b.First), took, count(b.Objects, "object") + " " + string(b.Kind), b.By,
+			})
 		}
 		return rows
 	}
@@ -123,7 +125,8 @@ type historyForgetCmd struct {
 }
 
 func (*historyForgetCmd) Help() string {
-	return "What is forgotten cannot be brought back. First look at `keyroute history BUCKET` for changes that you did not mean."
+	return "What is forgotten cannot be brought back. First look at `keyroute history BUCKET` for changes that " +
+		"you did not mean."
 }
 
 func (c *historyForgetCmd) Run(ctx context.Context) error {
@@ -164,7 +167,8 @@ func (c *historyForgetCmd) forget(ctx context.Context, node *control.Client, buc
 	if _, err := control.ForgetPast.Call(ctx, node, control.Forget{Bucket: bucket, Leave: leave}); err != nil {
 		return err
 	}
-	fmt.Println("Forgotten. It stops counting against you within a minute or two. The laptops erase it within four days,")
+	fmt.Println("Forgotten. It stops counting against you within a minute or two. " +
+		"The laptops erase it within four days,")
 	fmt.Println("and uploads must wait for that if it fills much of their disks.")
 	return nil
 }

@@ -125,7 +125,8 @@ func (c *inviteCmd) Run(ctx context.Context) error {
 	return c.desk().PrintTicket(ctx,
 		"Install Keyroute, run `keyroute open`, and paste this code into its page. It holds no secret.\n"+
 			"In a terminal alone, run `keyroute join --name YOURNAME` with it.\n"+
-			"On a laptop that is donated to the sender's home, run `keyroute donate --disk SIZE` with it instead.", c.Address)
+			"On a laptop that is donated to the sender's home, run `keyroute donate --disk SIZE` with it instead.",
+		c.Address)
 }
 
 type ticketCmd struct {
@@ -135,7 +136,8 @@ type ticketCmd struct {
 
 func (c *ticketCmd) Run(ctx context.Context) error {
 	return c.desk().PrintTicket(ctx,
-		"Give this ticket to `keyroute connect` or `keyroute recover` on the other device. It holds no secret.", c.Address)
+		"Give this ticket to `keyroute connect` or `keyroute recover` on the other device. It holds no secret.",
+		c.Address)
 }
 
 type connectCmd struct {

@@ -24,7 +24,8 @@ type settingsCmd struct {
 }
 
 func (*settingsCmd) Help() string {
-	return "To apply them, run `eval \"$(keyroute settings)\"`, or in PowerShell `keyroute settings | Out-String | iex`."
+	return "To apply them, run `eval \"$(keyroute settings)\"`, " +
+		"or in PowerShell `keyroute settings | Out-String | iex`."
 }
 
 func (c *settingsCmd) Run(ctx context.Context) error {

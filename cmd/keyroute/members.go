@@ -60,8 +60,8 @@ type vouchCmd struct {
 }
 
 func (*vouchCmd) Help() string {
-	return "Give up to 256 newcomers' requests, the IDs of open motions from `keyroute members`, or the name of a former member. " +
-		"Vouch only for someone you know, after checking with them that the request is theirs."
+	return "Give up to 256 newcomers' requests, the IDs of open motions from `keyroute members`, or the name of a " +
+		"former member. Vouch only for someone you know, after checking with them that the request is theirs."
 }
 
 func (c *vouchCmd) Run(ctx context.Context) error {

@@ -22,7 +22,8 @@ func (c *provisionCmd) Run() error {
 		return err
 	}
 	if plan.Seed == "" {
-		fmt.Fprintln(os.Stderr, `The plan has no "seed", so keys without one of their own follow from their names. Store nothing private.`)
+		fmt.Fprintln(os.Stderr,
+			`The plan has no "seed", so keys without one of their own follow from their names. Store nothing private.`)
 	}
 	return provision.Write(plan, c.Out)
 }

@@ -35,7 +35,8 @@ func (*rescueRestoreCmd) Help() string {
 
 func (c *rescueRestoreCmd) Validate() error {
 	if (c.Bucket == "") != (c.As == "") {
-		return errors.New("a restore is of all your buckets that are stuck. To copy one, give both its name and --as NEW")
+		return errors.New("a restore is of all your buckets that are stuck. " +
+			"To copy one, give both its name and --as NEW")
 	}
 	return nil
 }
@@ -43,7 +44,9 @@ func (c *rescueRestoreCmd) Validate() error {
 func (c *rescueRestoreCmd) Run(ctx context.Context) error {
 	return c.atDesk(ctx, func(d *console.Desk) error {
 		if c.As != "" {
-			return d.RestoreAs(ctx, rescue.AsRequest{Bucket: bucketName(c.Bucket), As: bucketName(c.As), WithDoubted: c.WithDoubted})
+			return d.RestoreAs(ctx, rescue.AsRequest{
+				Bucket: bucketName(c.Bucket), As: bucketName(c.As), WithDoubted: c.WithDoubted,
+			})
 		}
 		request := rescue.RestoreRequest{WithDoubted: c.WithDoubted, Anyway: c.Anyway}
 		for _, name := range c.Name {

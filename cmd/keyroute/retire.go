@@ -13,7 +13,8 @@ func init() {
 type retireCmd struct{ dirFlag }
 
 func (*retireCmd) Help() string {
-	return "The node must be running, and carries on if you interrupt this command. `keyroute host --no-retire` calls it off."
+	return "The node must be running, and carries on if you interrupt this command. " +
+		"`keyroute host --no-retire` calls it off."
 }
 
 func (c *retireCmd) Run(ctx context.Context) error {

@@ -13,10 +13,12 @@ import (
 	"keyroute.example/keyroute/internal/node"
 )
 
-// stopPatience is how long a stop may take. It waits for the disk, which may never answer. To end anyway is no worse than a crash.
+// stopPatience is how long a stop may take. It waits for the disk, which may never answer. To end anyway is no worse
+// than a crash.
 const stopPatience = time.Minute
 
-var errStopHung = errors.New("the node did not finish stopping within a minute, probably because its disk does not answer")
+var errStopHung = errors.New("the node did not finish stopping within a minute, probably because its disk " +
+	"does not answer")
 
 type runCmd struct {
 	dirFlag
@@ -46,7 +48,8 @@ func (c *runCmd) runHere(ctx context.Context, log *slog.Logger) error {
 		if err != nil {
 			return err
 		}
-		log.Info("started", "name", n.Config.Name, "address", n.Secret.Key().Address(), "host", n.Host() != nil, "gateway", n.Gateway != nil)
+		log.Info("started", "name", n.Config.Name, "address", n.Secret.Key().Address(), "host", n.Host() != nil,
+			"gateway", n.Gateway != nil)
 		watch := func(ctx context.Context, _ *node.Node) error { context.AfterFunc(ctx, stopping); return nil }
 		services := []func(context.Context, *node.Node) error{
 			watch, serve, node.SaveMemory, node.WatchLid, node.KeepAwake, node.FollowReleases,

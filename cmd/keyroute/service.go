@@ -43,7 +43,8 @@ func (c *serviceInstallCmd) Run(ctx context.Context) error {
 		return err
 	}
 	if _, err := control.Self.At(ctx, c.site(), control.None{}); err == nil {
-		return fmt.Errorf("a node is already running in %s: stop it, or `keyroute service uninstall` if it is a service", c.Dir)
+		return fmt.Errorf("a node is already running in %s: stop it, or `keyroute service uninstall` if it "+
+			"is a service", c.Dir)
 	}
 	service := c.service()
 	service.S3 = settings.S3 != ""

@@ -71,8 +71,9 @@ func fetchReport(ctx context.Context, client *control.Client, depth status.Depth
 
 type statusCmd struct {
 	reportFlags
-	// All finds a loss too small for the sample, which includes one of any 2% of the objects in 99.8% of runs. It is off
-	// because its time grows with the data (journal/status-ask-on-demand.md). Use it after a loss, or before wiping a laptop.
+	// All finds a loss too small for the sample, which includes one of any 2% of the objects in 99.8% of runs. It is
+	// off because its time grows with the data (journal/status-ask-on-demand.md). Use it after a loss, or before wiping
+	// a laptop.
 	All bool `help:"Look for every block of every object, and not for a sample."`
 }
 
@@ -169,7 +170,8 @@ func (c *pingCmd) Run(ctx context.Context) error {
 			return err
 		}
 		pong := steps[0]
-		if err := c.print(pong, [][]string{append(stepRow(pong), pong.Path, english.Plural(pong.Hops, "hop", ""))}); err != nil {
+		if err := c.print(pong,
+			[][]string{append(stepRow(pong), pong.Path, english.Plural(pong.Hops, "hop", ""))}); err != nil {
 			return err
 		}
 	}

@@ -36,7 +36,8 @@ func ask(ctx context.Context, prompt string, enough func(text string) bool) (str
 		defer context.AfterFunc(ctx, func() { os.Exit(1) })()
 		return readText(keyboard)
 	}
-	// A terminal that edits lines itself drops what is past 1,024 or 4,096 bytes, as term.Terminal does. Codes are longer.
+	// A terminal that edits lines itself drops what is past 1,024 or 4,096 bytes, as term.Terminal does. Codes are
+	// longer.
 	before, err := term.MakeRaw(fd)
 	if err != nil {
 		return "", err
@@ -94,8 +95,8 @@ func erase(line []byte, key rune) []byte {
 	return line[:len(line)-size]
 }
 
-// pasting is a paste at a terminal. A terminal may pause anywhere in one, so no line or silence shows that it has ended.
-// Instead each empty line lists the codes so far, and the person says when those are all.
+// pasting is a paste at a terminal. A terminal may pause anywhere in one, so no line or silence shows that it has
+// ended. Instead each empty line lists the codes so far, and the person says when those are all.
 type pasting struct {
 	shown  string // the latest list
 	answer string

@@ -45,6 +45,6 @@ func parseTime(typed string, now time.Time) (time.Time, error) {
 			return t, nil
 		}
 	}
-	return time.Time{}, fmt.Errorf("%q is not a time. Give one such as 14:30, \"yesterday 14:30\", \"2027-03-01 14:30\" "+
-		"or \"3 days ago\", or copy one from `keyroute history`", typed)
+	return time.Time{}, fmt.Errorf("%q is not a time. Give one such as 14:30, \"yesterday 14:30\", "+
+		"\"2027-03-01 14:30\" or \"3 days ago\", or copy one from `keyroute history`", typed)
 }

@@ -58,8 +58,8 @@ type undoCmd struct {
 }
 
 func (*undoCmd) Help() string {
-	return "Whatever is overwritten or deleted is kept for 30 days, even a deleted bucket. This takes back every change " +
-		"from the given time on, and so removes objects that were added since. It can itself be undone."
+	return "Whatever is overwritten or deleted is kept for 30 days, even a deleted bucket. This takes back every " +
+		"change from the given time on, and so removes objects that were added since. It can itself be undone."
 }
 
 func (c *undoCmd) Run(ctx context.Context) error {
@@ -108,7 +108,8 @@ func (c *undoCmd) undo(ctx context.Context, node *control.Client, q undo.Request
 		err = errors.New("interrupted")
 	}
 	if err != nil {
-		return fmt.Errorf("%w\nThe undo is not complete. To do the rest, run: %s", err, undoCommand(q.Scope, exactTime(q.To)))
+		return fmt.Errorf("%w\nThe undo is not complete. To do the rest, run: %s",
+			err, undoCommand(q.Scope, exactTime(q.To)))
 	}
 	return printUndone(os.Stdout, q, done)
 }

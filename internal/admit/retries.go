@@ -66,7 +66,10 @@ type awaited struct {
 
 func newGate() *gate {
 	recent, _ := simplelru.NewLRU[Name, awaited](refusalsKept, nil) // fails only for a size below one
-	return &gate{recent: recent, turns: semaphore.NewWeighted(retryTurns), prompt: budget.Retry{Share: 0.1, PerSecond: 0.2, Burst: 6}}
+	return &gate{
+		recent: recent, turns: semaphore.NewWeighted(retryTurns),
+		prompt: budget.Retry{Share: 0.1, PerSecond: 0.2, Burst: 6},
+	}
 }
 
 // tries is one request's way through a gate.

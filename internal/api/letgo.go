@@ -54,13 +54,15 @@ func (d *desk) planLettingGo(ctx context.Context, _ None) (plan LetGoPlan, err e
 		return plan, errors.New("nothing has been found of some buckets, which `keyroute rescue` names. " +
 			"Delete them first, to give them up")
 	case len(now.Lacking)+len(now.Unchecked) > 0:
-		return plan, errors.New("the old buckets may have objects that the new ones lack. First run `keyroute rescue lacking`")
+		return plan, errors.New("the old buckets may have objects that the new ones lack. " +
+			"First run `keyroute rescue lacking`")
 	case !now.Holding:
 		return plan, nil
 	case compareErr != nil:
 		return plan, fmt.Errorf("the old buckets could not be compared with the new ones: %w", compareErr)
 	case len(now.Visits) > statement.MaxVisits:
-		return plan, fmt.Errorf("you were a guest of over %d of the stuck buckets, and letting go could harm their owners",
+		return plan, fmt.Errorf("you were a guest of over %d of the stuck buckets, and letting go could "+
+			"harm their owners",
 			statement.MaxVisits)
 	}
 	plan.Visits = now.Visits

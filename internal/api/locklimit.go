@@ -52,6 +52,6 @@ func (d *desk) planLockLimit(_ context.Context, q LockLimitRequest) (plan LockLi
 }
 
 func (d *desk) raiseLockLimit(ctx context.Context, plan LockLimitPlan) (None, error) {
-	years := uint8(plan.To) //nolint:gosec // the plan has checked it
+	years := uint8(plan.To) // the plan has checked it
 	return None{}, d.publish(ctx, statement.NewLockYears(d.state.Cooperative(), d.phrase.Recovery(), plan.me, years))
 }

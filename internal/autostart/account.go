@@ -27,7 +27,10 @@ func (s Service) installedProgram() string {
 func (s Service) grants() [][]string {
 	return [][]string{
 		{"icacls", s.Dir, "/grant", s.account() + ":(OI)(CI)M", "/Q"},
-		{"netsh", "advfirewall", "firewall", "add", "rule", "name=" + s.Name, "dir=in", "action=allow", "protocol=UDP", "service=" + s.Name},
+		{
+			"netsh", "advfirewall", "firewall", "add", "rule", "name=" + s.Name, "dir=in", "action=allow",
+			"protocol=UDP", "service=" + s.Name,
+		},
 	}
 }
 

@@ -150,8 +150,10 @@ func reachManager(ctx context.Context) error {
 	if !unprivileged || service.Platform() != "linux-systemd" {
 		return nil
 	}
-	if out, err := exec.CommandContext(ctx, "systemctl", "--user", "show", "--property=Version").CombinedOutput(); err != nil {
-		return fmt.Errorf("this user's systemd does not answer, as happens under su or sudo: log in as this user, and run the command there (%w: %s)",
+	if out, err := exec.CommandContext(ctx,
+		"systemctl", "--user", "show", "--property=Version").CombinedOutput(); err != nil {
+		return fmt.Errorf("this user's systemd does not answer, as happens under su or sudo: log in as this user, "+
+			"and run the command there (%w: %s)",
 			err, bytes.TrimSpace(out))
 	}
 	return nil

@@ -79,7 +79,8 @@ func (s Service) IsEnabled() bool {
 	_, login, _ := s.shortcuts()
 	inUnit := execStart([]string{"run", "--dir", s.Dir})
 	inPlist := "<string>" + html.EscapeString(s.Dir) + "</string>"
-	return anyHas(inUnit, home+"/.config/systemd/user/default.target.wants", "/etc/systemd/system/default.target.wants") ||
+	return anyHas(inUnit, home+"/.config/systemd/user/default.target.wants",
+		"/etc/systemd/system/default.target.wants") ||
 		anyHas(inPlist, home+"/Library/LaunchAgents", "/Library/LaunchDaemons") ||
 		has(login, commandLine(runtime.GOOS, "--dir", s.Dir))
 }
@@ -87,7 +88,9 @@ func (s Service) IsEnabled() bool {
 func anyHas(text string, folders ...string) bool {
 	return slices.ContainsFunc(folders, func(folder string) bool {
 		files, _ := os.ReadDir(folder) // most are another system's
-		return slices.ContainsFunc(files, func(f fs.DirEntry) bool { return has(filepath.Join(folder, f.Name()), text) })
+		return slices.ContainsFunc(files, func(f fs.DirEntry) bool {
+			return has(filepath.Join(folder, f.Name()), text)
+		})
 	})
 }
 

@@ -114,7 +114,9 @@ func (s *Service) backUp(ctx context.Context, state State) error {
 
 // store makes a snapshot, and says what it lacks.
 func (s *Service) store(ctx context.Context, from sources, at time.Time) (snapshot, flaw string, err error) {
-	args := []string{"backup", "--json", "--exclude-caches", "--host=" + s.Name, "--time=" + at.Local().Format(time.DateTime)}
+	args := []string{
+		"backup", "--json", "--exclude-caches", "--host=" + s.Name, "--time=" + at.Local().Format(time.DateTime),
+	}
 	for _, path := range from.skipped {
 		args = append(args, "--exclude="+literal(path))
 	}

@@ -35,7 +35,8 @@ func OpenTimer(path string) *Timer {
 	return t
 }
 
-// Wait waits for length, less what an interrupted wait for the same turn had waited. It reports whether ctx is still live.
+// Wait waits for length, less what an interrupted wait for the same turn had waited. It reports whether ctx is still
+// live.
 func (t *Timer) Wait(ctx context.Context, turn uint64, length time.Duration) bool {
 	var waited time.Duration
 	if t.saved.Turn == turn {

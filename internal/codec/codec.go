@@ -17,8 +17,9 @@ const (
 
 var (
 	encoder               = must(cbor.CoreDetEncOptions().UserBufferEncMode())
-	decoder, shortDecoder = newDecoder(maxElements, cbor.ExtraDecErrorNone), newDecoder(fewElements, cbor.ExtraDecErrorNone)
-	strictDecoder         = newDecoder(fewElements, cbor.ExtraDecErrorUnknownField)
+	decoder, shortDecoder = newDecoder(maxElements, cbor.ExtraDecErrorNone), newDecoder(fewElements,
+		cbor.ExtraDecErrorNone)
+	strictDecoder = newDecoder(fewElements, cbor.ExtraDecErrorUnknownField)
 )
 
 func newDecoder(elements int, extra cbor.ExtraDecErrorCond) cbor.DecMode {

@@ -24,19 +24,20 @@ type Config struct {
 	// NATs, and 2% of the processor time at evening peak. It is off because such homes then need relays. Turn it on if
 	// a firewall takes the tries for a scan. See journal/mesh-earlier-figures.md and journal/mesh-hard-nats.md.
 	NoSpray bool `json:"no_spray,omitempty"`
-	// Metered relays, caches and lends nothing for others. The bytes that this saves were not measured. It is off because
-	// others' calls go through such relays (journal/mesh-doors.md). Turn it on if the line has a data cap.
+	// Metered relays, caches and lends nothing for others. The bytes that this saves were not measured. It is off
+	// because others' calls go through such relays (journal/mesh-doors.md). Turn it on if the line has a data cap.
 	Metered      bool `json:"metered,omitempty"`
 	PortMapping  bool `json:"port_mapping"`  // ask the router for an open port
 	LANDiscovery bool `json:"lan_discovery"` // look for peers on the local network
 	// UplinkMbit is the most of the uplink to use, which leaves the rest to the household; that gain was not measured.
-	// It is zero, for no limit, because the pacer follows the line and gives way by itself (journal/transport-pacer.md).
-	// Set it if the household notices the node all the same.
+	// It is zero, for no limit, because the pacer follows the line and gives way by itself
+	// (journal/transport-pacer.md). Set it if the household notices the node all the same.
 	UplinkMbit float64 `json:"uplink_mbit"`
 	Sleep      string  `json:"sleep,omitempty"` // when a host on mains may sleep; empty is SleepLid
-	// NeverRestored is the keeper's promise to empty index/ whenever the disk has been put back from a backup or an image.
-	// Three homes then go on after a reboot while one is away, with no `keyroute rescue resume` (journal/index-keepers-word.md).
-	// It is off because one forgotten restore can then undo a write. Turn it on for a laptop that is never restored.
+	// NeverRestored is the keeper's promise to empty index/ whenever the disk has been put back from a backup or an
+	// image. Three homes then go on after a reboot while one is away, with no `keyroute rescue resume`
+	// (journal/index-keepers-word.md). It is off because one forgotten restore can then undo a write. Turn it on for a
+	// laptop that is never restored.
 	NeverRestored bool    `json:"never_restored,omitempty"`
 	CacheMB       int     `json:"cache_mb"`
 	Spare         float64 `json:"spare"` // bytes of spare copies for each byte of data; zero for none
@@ -44,8 +45,9 @@ type Config struct {
 	// cold reads that 600 laptops can serve (journal/lending.md). It is zero because the disk and the line are the
 	// member's. Set it on a computer that is mostly on, on mains, and on a line with no data cap.
 	LendGB float64 `json:"lend_gb,omitempty"`
-	// ClockOffset is added to the wall clock, which puts right the dates of links and of other machines' uploads. It is zero because most clocks are
-	// right, and no order of writes rests on one (journal/versions-reservations.md). Set it if the system's cannot be corrected.
+	// ClockOffset is added to the wall clock, which puts right the dates of links and of other machines' uploads. It is
+	// zero because most clocks are right, and no order of writes rests on one (journal/versions-reservations.md). Set
+	// it if the system's cannot be corrected.
 	ClockOffset Duration `json:"clock_offset"`
 	Control     string   `json:"control"` // loopback address of the status page and control API
 	S3          string   `json:"s3"`      // loopback address of the S3 endpoint; empty for none
@@ -55,8 +57,8 @@ type Config struct {
 	S3TLS bool `json:"s3_tls"`
 	// S3Names are what clients on other machines, or behind a proxy, have after "https://" in their endpoint.
 	S3Names []string `json:"s3_names,omitempty"`
-	// NoDesktopNotices keeps notices off the screen. It is off because nothing else tells a member with no terminal that
-	// their laptop has died (journal/space-and-notices.md). Turn it on where somebody else uses the desktop.
+	// NoDesktopNotices keeps notices off the screen. It is off because nothing else tells a member with no terminal
+	// that their laptop has died (journal/space-and-notices.md). Turn it on where somebody else uses the desktop.
 	NoDesktopNotices bool     `json:"no_desktop_notices,omitempty"`
 	NoticeCommand    []string `json:"notice_command,omitempty"` // a program and its arguments, run for each notice
 	Timers           Timers   `json:"timers"`
@@ -81,7 +83,8 @@ type Timers struct {
 	CollectGrace Duration `json:"collect_grace"`   // between finding garbage and deleting it
 	UploadExpiry Duration `json:"upload_expiry"`   // after which an unfinished multipart upload is aborted
 	Settle       Duration `json:"settle,omitzero"` // that a laptop runs between weekly settlements; zero is a week
-	Trial        Duration `json:"trial,omitzero"`  // that a new program must work before it is kept; zero is three minutes
+	// Trial is how long a new program must work before it is kept; zero is three minutes.
+	Trial Duration `json:"trial,omitzero"`
 }
 
 // Duration is a time.Duration that reads and writes as text, such as "48h".

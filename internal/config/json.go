@@ -47,15 +47,18 @@ func DecodeJSON(data []byte, v any) error {
 	case mistyped && wrong.Field == "":
 		return fmt.Errorf("the file must be %s, not this %s", describe(wrong.Type), wrong.Value)
 	case mistyped && wrong.Type == reflect.TypeFor[Duration]() && wrong.Offset == 0:
-		return fmt.Errorf(`%q: %s is not a duration: write hours, minutes or seconds, such as "48h" or "90m"`, wrong.Field, wrong.Value)
+		return fmt.Errorf(`%q: %s is not a duration: write hours, minutes or seconds, such as "48h" or "90m"`,
+			wrong.Field, wrong.Value)
 	case mistyped:
-		return fmt.Errorf("line %d: %q must be %s, not this %s", line(wrong.Offset), wrong.Field, describe(wrong.Type), wrong.Value)
+		return fmt.Errorf("line %d: %q must be %s, not this %s",
+			line(wrong.Offset), wrong.Field, describe(wrong.Type), wrong.Value)
 	case errors.Is(err, io.EOF):
 		return errors.New("the file is empty")
 	case errors.Is(err, io.ErrUnexpectedEOF):
 		return errors.New("the file ends too early: a closing bracket or quote is missing")
 	case err != nil:
-		return fmt.Errorf("%s: check that it is spelt right, and is in the right { }", strings.TrimPrefix(err.Error(), "json: "))
+		return fmt.Errorf("%s: check that it is spelt right, and is in the right { }",
+			strings.TrimPrefix(err.Error(), "json: "))
 	}
 	end := decoder.InputOffset()
 	if len(bytes.TrimSpace(data[end:])) > 0 {

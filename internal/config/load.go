@@ -78,7 +78,8 @@ func IsThere(dir string) bool {
 	return err == nil
 }
 
-// IsOurs reports whether dir holds settings as Save writes them. Load also takes much that is another program's, such as {}.
+// IsOurs reports whether dir holds settings as Save writes them. Load also takes much that is another program's, such
+// as {}.
 func IsOurs(dir string) bool {
 	var c Config
 	data, err := os.ReadFile(filepath.Join(dir, File))
@@ -133,11 +134,13 @@ func (c Config) Validate() error {
 	}
 	check(len(c.S3Names) <= maxS3Names, "s3_names", c.S3Names, fmt.Sprint("a list of at most ", maxS3Names))
 	check(c.Degree >= 0 && c.Degree <= mesh.MaxDegree, "degree", c.Degree, fmt.Sprint("from 0 to ", mesh.MaxDegree))
-	check(c.UplinkMbit == 0 || c.UplinkMbit*1e6 >= mesh.LeastUplink && c.UplinkMbit <= maxUplinkMbit, "uplink_mbit", c.UplinkMbit,
+	check(c.UplinkMbit == 0 || c.UplinkMbit*1e6 >= mesh.LeastUplink && c.UplinkMbit <= maxUplinkMbit,
+		"uplink_mbit", c.UplinkMbit,
 		fmt.Sprintf("from %g to %d, or 0 for no limit", mesh.LeastUplink/1e6, maxUplinkMbit))
 	check(c.Spare >= 0 && !math.IsInf(c.Spare, 1), "spare", c.Spare, "zero or more")
 	check(c.LendGB >= 0 && c.LendGB <= MaxLendGB, "lend_gb", c.LendGB, fmt.Sprint("from 0 to ", MaxLendGB))
-	check(c.Timers.Generation <= Duration(365*24*time.Hour), "generation", time.Duration(c.Timers.Generation), "a year at most")
+	check(c.Timers.Generation <= Duration(365*24*time.Hour), "generation", time.Duration(c.Timers.Generation),
+		"a year at most")
 	check(c.Timers.Trial >= 0, "trial", time.Duration(c.Timers.Trial), "zero or more")
 	check(c.Timers.Settle >= 0, "settle", time.Duration(c.Timers.Settle), "zero or more")
 	check(c.CacheMB >= 0 && c.CacheMB <= maxCacheMB, "cache_mb", c.CacheMB, fmt.Sprint("from 0 to ", maxCacheMB))

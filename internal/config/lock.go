@@ -11,7 +11,8 @@ import (
 )
 
 const (
-	// LockFile is locked by the node that runs in a directory, from before it reads anything until it has written its last.
+	// LockFile is locked by the node that runs in a directory, from before it reads anything until it has written its
+	// last.
 	LockFile = "lock"
 	// editFile is locked by a command for as long as it reads and rewrites a file.
 	editFile = "edit.lock"

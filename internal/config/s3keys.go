@@ -156,7 +156,8 @@ func S3KeyLookup(dir string, report func(error)) func(id string) (S3Key, error) 
 		}
 		mu.Lock()
 		defer mu.Unlock()
-		if err == nil && (info == nil || read == nil || !os.SameFile(read, info) || !read.ModTime().Equal(info.ModTime()) || read.Size() != info.Size()) {
+		if err == nil && (info == nil || read == nil || !os.SameFile(read, info) ||
+			!read.ModTime().Equal(info.ModTime()) || read.Size() != info.Size()) {
 			read = info
 			keys, err = S3Keys(dir)
 		}

@@ -28,7 +28,8 @@ func DeviceSecret(dir string) (identity.Secret, error) {
 // MemberSecret reads the key of the member who owns this device. The error wraps fs.ErrNotExist
 // on a donated laptop, which never holds one.
 func MemberSecret(dir string) (identity.Secret, error) {
-	return readSecret(dir, MemberFile, "holds no member's key: do this on one of your own devices, not on a donated laptop")
+	return readSecret(dir, MemberFile,
+		"holds no member's key: do this on one of your own devices, not on a donated laptop")
 }
 
 // SaveDeviceSecret stores the device's key. It refuses to replace a different one.
@@ -53,7 +54,8 @@ func readSecret(dir, name, advice string) (identity.Secret, error) {
 			return s, nil
 		}
 	}
-	return identity.Secret{}, fmt.Errorf("%s is damaged: restore it from a copy, or set this device up again in a new directory", path)
+	return identity.Secret{}, fmt.Errorf("%s is damaged: restore it from a copy, or set this device up again in a "+
+		"new directory", path)
 }
 
 func writeSecret(dir, name string, s identity.Secret) error {

@@ -147,7 +147,8 @@ func (d *Desk) findBackup(ctx context.Context, which, path string) (backup.Spot,
 	case len(fits) == 0:
 		return backup.Spot{}, fmt.Errorf("no backup fits %q: `keyroute backup list` has their days and IDs", which)
 	case slices.ContainsFunc(fits, func(s backup.Snapshot) bool { return s.Repository != fits[0].Repository }):
-		return backup.Spot{}, fmt.Errorf("%q fits backups of several devices: give an ID from `keyroute backup list`", which)
+		return backup.Spot{}, fmt.Errorf("%q fits backups of several devices: give an ID from `keyroute backup list`",
+			which)
 	}
 	chosen := fits[max(0, slices.IndexFunc(fits, func(s backup.Snapshot) bool { return s.Complete }))]
 	say(d.out, "The backup of %s from %s:", status.Printable(chosen.Device), timeOf(chosen))

@@ -20,7 +20,8 @@ import (
 
 // ReadFound gathers what single laptops have of the member's buckets, and says under which names it can be read.
 func (d *Desk) ReadFound(ctx context.Context, request rescue.ReadRequest) error {
-	say(d.out, "Asking every laptop. A large bucket takes a while; if you interrupt this, it goes on from there next time.")
+	say(d.out, "Asking every laptop. A large bucket takes a while; if you interrupt this, "+
+		"it goes on from there next time.")
 	result, err := askNode(ctx, d, control.ReadFound, request)
 	if err != nil {
 		return err
@@ -38,8 +39,8 @@ func (d *Desk) ReadFound(ctx context.Context, request rescue.ReadRequest) error 
 	if len(result.Buckets) == 0 {
 		return errors.New("no laptop that answers has any record of your buckets")
 	}
-	say(d.out, "\nThese buckets are read-only, and only on this device. restic reads them with --no-lock. They may lack\n"+
-		"the latest writes, and may hold writes that failed. `keyroute rescue forget` removes them.")
+	say(d.out, "\nThese buckets are read-only, and only on this device. restic reads them with --no-lock. "+
+		"They may lack\nthe latest writes, and may hold writes that failed. `keyroute rescue forget` removes them.")
 	return nil
 }
 
@@ -65,11 +66,13 @@ func (d *Desk) sayTally(name string, t rescue.Tally, from rescue.Sources) {
 		say(d.out, "  Its latest change is from %s.", t.Latest.Local().Format(time.DateTime))
 	}
 	if t.Apart > 0 {
-		say(d.out, "  Set apart: %s that too few homes have, and that a revoked device or a former guest may have forged.\n"+
-			"  `keyroute rescue read` shows them. Add --with-doubted if they are true.", plural(int(t.Apart), "version"))
+		say(d.out, "  Set apart: %s that too few homes have, and that a revoked device or a former guest may have "+
+			"forged.\n  `keyroute rescue read` shows them. Add --with-doubted if they are true.",
+			plural(int(t.Apart), "version"))
 	}
 	if t.Unconfirmed > 0 {
-		say(d.out, "  Included on one home's word: %s that a revoked device or a former guest could have forged with its help.",
+		say(d.out, "  Included on one home's word: %s that a revoked device or a former guest could have forged "+
+			"with its help.",
 			plural(int(t.Unconfirmed), "version"))
 	}
 	if t.Sealed > 0 {
@@ -80,7 +83,8 @@ func (d *Desk) sayTally(name string, t rescue.Tally, from rescue.Sources) {
 
 func (d *Desk) sayFailed(from rescue.Sources) {
 	for _, laptop := range slices.SortedFunc(maps.Keys(from.Failed), identity.Key.Compare) {
-		say(d.out, "  The copy on %s was not read to the end: %q", d.deviceNames([]identity.Key{laptop}), from.Failed[laptop])
+		say(d.out, "  The copy on %s was not read to the end: %q",
+			d.deviceNames([]identity.Key{laptop}), from.Failed[laptop])
 	}
 }
 

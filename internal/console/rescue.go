@@ -33,7 +33,8 @@ func (d *Desk) deviceNames(keys []identity.Key) string {
 func askNode[Request, Reply any](
 	ctx context.Context, d *Desk, route control.Route[Request, Reply], request Request,
 ) (reply Reply, err error) {
-	if _, err := api.NameDevices.At(ctx, d.site, nil); err != nil { // which says what a device that is not admitted can do
+	// Its error says what a device that is not admitted can do.
+	if _, err := api.NameDevices.At(ctx, d.site, nil); err != nil {
 		return reply, err
 	}
 	return route.At(ctx, d.site, request)
@@ -66,7 +67,8 @@ func (d *Desk) BackSuccessor(ctx context.Context) error {
 	}
 	say(d.out, "%s", status.StuckShare(plan.Partitions))
 	if len(plan.Missing) > 0 {
-		say(d.out, "They wait for: %s. Laptops that sleep look the same as laptops that are gone, so ask their keepers.",
+		say(d.out, "They wait for: %s. Laptops that sleep look the same as laptops that are gone, "+
+			"so ask their keepers.",
 			d.deviceNames(plan.Missing))
 	}
 	if len(plan.Rebooted) > 0 {
@@ -86,11 +88,13 @@ func (d *Desk) BackSuccessor(ctx context.Context) error {
 	}
 	switch {
 	case votes.InForce:
-		say(d.out, "Carried. The successor starts within a minute. Each member should then run `keyroute rescue restore`.")
+		say(d.out, "Carried. The successor starts within a minute. "+
+			"Each member should then run `keyroute rescue restore`.")
 	case len(votes.Voters) >= votes.Needed:
 		say(d.out, "It has %d votes, but one must be a senior member's: see `keyroute members`.", len(votes.Voters))
 	default:
-		say(d.out, "It has %d of %d votes. Ask other members to run `keyroute rescue successor`.", len(votes.Voters), votes.Needed)
+		say(d.out, "It has %d of %d votes. Ask other members to run `keyroute rescue successor`.",
+			len(votes.Voters), votes.Needed)
 	}
 	return nil
 }
@@ -103,16 +107,19 @@ func (d *Desk) LetGo(ctx context.Context, ask AskPhrase) error {
 				say(d.out, "You have nothing to let go of.")
 				return
 			}
-			say(d.out, "This gives up, for ever, your buckets as they were before the restore: whatever only the lost laptops have,\n"+
-				"what was set apart, and what guests have written there since. Check the restored buckets first, as with `restic check`.")
+			say(d.out, "This gives up, for ever, your buckets as they were before the restore: "+
+				"whatever only the lost laptops have,\nwhat was set apart, and what guests have written there since. "+
+				"Check the restored buckets first, as with `restic check`.")
 			if len(plan.Visits) > 0 {
-				say(d.out, "Some of your space stays taken until those who shared stuck buckets with you have let go too.")
+				say(d.out, "Some of your space stays taken until those who shared stuck buckets with you "+
+					"have let go too.")
 			}
 		},
 		confirm: d.confirmPlan,
 		phrase:  ask,
 		result: func(api.LetGoPlan, api.Done[api.None]) {
-			say(d.out, "You have let go. The laptops free that space over the next days, once the lost ones are revoked or back.")
+			say(d.out, "You have let go. The laptops free that space over the next days, once the lost ones are "+
+				"revoked or back.")
 		},
 	})
 }

@@ -46,7 +46,8 @@ func (d *Desk) offerRestore(plan rescue.Plan, anyway bool) (goOn bool, _ error) 
 func (d *Desk) sayPlan(plan rescue.Plan) {
 	for _, b := range plan.Buckets {
 		if b.Lost {
-			say(d.out, "\n%s: nothing is found. It will refuse requests until you delete it, or restore it when laptops return.", b.Name)
+			say(d.out, "\n%s: nothing is found. It will refuse requests until you delete it, "+
+				"or restore it when laptops return.", b.Name)
 			continue
 		}
 		d.sayTally(b.Name, b.Tally, b.Sources)
@@ -60,8 +61,8 @@ func (d *Desk) sayPlan(plan rescue.Plan) {
 	if len(plan.Buckets) == 0 {
 		say(d.out, "None of your buckets has to be copied. This makes the names that are stuck usable again.")
 	} else {
-		say(d.out, "\nThe buckets keep their names and your access keys. They will lack any write that only lost laptops have,\n"+
-			"and such deletions are undone. Unfinished uploads end.")
+		say(d.out, "\nThe buckets keep their names and your access keys. They will lack any write that only lost "+
+			"laptops have,\nand such deletions are undone. Unfinished uploads end.")
 	}
 	if plan.NewList {
 		say(d.out, "Your list of buckets is made again.")
@@ -73,11 +74,12 @@ func (d *Desk) sayPlan(plan rescue.Plan) {
 		say(d.out, "These laptops do not answer, and may have later writes: %s.", d.deviceNames(plan.Silent))
 	}
 	if len(plan.Unnamed) > 0 {
-		say(d.out, "No record has the names of %s, which would be left out. `keyroute rescue read` shows what they hold.\n"+
-			"Give each one's name with --name.", strings.Join(plan.Unnamed, ", "))
+		say(d.out, "No record has the names of %s, which would be left out. `keyroute rescue read` shows what they "+
+			"hold.\nGive each one's name with --name.", strings.Join(plan.Unnamed, ", "))
 	}
 	if plan.Unheard > 0 {
-		say(d.out, "%s of the index cannot answer and have no successor. A bucket of yours there could be left off the list.",
+		say(d.out, "%s of the index cannot answer and have no successor. "+
+			"A bucket of yours there could be left off the list.",
 			plural(plan.Unheard, "other part"))
 	}
 }
@@ -85,7 +87,8 @@ func (d *Desk) sayPlan(plan rescue.Plan) {
 func (d *Desk) sayOutcome(out rescue.Outcome) error {
 	if out.Blocked {
 		d.sayPlan(out.Plan)
-		return errors.New("fewer laptops answer than a moment ago. Run this again, or add --anyway to restore what there is")
+		return errors.New("fewer laptops answer than a moment ago. " +
+			"Run this again, or add --anyway to restore what there is")
 	}
 	if out.Changed {
 		return errFoundMore
@@ -98,7 +101,8 @@ func (d *Desk) sayOutcome(out rescue.Outcome) error {
 	for _, b := range out.Buckets {
 		switch {
 		case len(b.Awaited) > 0:
-			say(d.out, "%s waits for the contents of %s. Switch these laptops on, or add --anyway if they are gone: %s.",
+			say(d.out, "%s waits for the contents of %s. Switch these laptops on, "+
+				"or add --anyway if they are gone: %s.",
 				b.Name, plural(int(b.Asleep), "object"), d.deviceNames(b.Awaited))
 		case b.Already:
 			say(d.out, "%s has been restored by another of your devices.", b.Name)
@@ -106,7 +110,8 @@ func (d *Desk) sayOutcome(out rescue.Outcome) error {
 			say(d.out, "%s is restored, with %s.", b.Name, plural(int(b.Objects), "object"))
 		}
 		if b.Older+b.Missing > 0 {
-			say(d.out, "  No laptop has the latest contents of some. Left out: %d. In an earlier version: %d. Among them:",
+			say(d.out, "  No laptop has the latest contents of some. Left out: %d. In an earlier version: "+
+				"%d. Among them:",
 				b.Missing, b.Older)
 			d.sayKeys(b.Examples)
 		}
@@ -116,7 +121,8 @@ func (d *Desk) sayOutcome(out rescue.Outcome) error {
 	}
 	say(d.out, "The restore has finished.")
 	if len(out.Buckets) > 0 {
-		say(d.out, "Check your backups, as with `restic check`, and look at a bucket before you sync deletions from it.")
+		say(d.out, "Check your backups, as with `restic check`, and look at a bucket before you sync "+
+			"deletions from it.")
 	}
 	return nil
 }
@@ -179,13 +185,14 @@ func (d *Desk) offerLacks(lacks []rescue.Lack, treatment rescue.Treatment) (goOn
 				lack.Locked, lack.Others)
 		}
 		if lack.Apart > 0 {
-			say(d.out, "  A revoked device or a former guest may have forged %d of them, which are under %s/doubted/.\n"+
-				"  Add --with-doubted if they are true, or they are not copied.", lack.Apart, lack.Others)
+			say(d.out, "  A revoked device or a former guest may have forged %d of them, which are under "+
+				"%s/doubted/.\n  Add --with-doubted if they are true, or they are not copied.", lack.Apart, lack.Others)
 		}
 	}
 	say(d.out, "They may be of writes that failed, or of objects that you deleted long ago.")
 	if treatment == rescue.Show {
-		say(d.out, "Copy those that you want with any S3 client, or all with --copy. With --ignore, this device forgets them.")
+		say(d.out, "Copy those that you want with any S3 client, or all with --copy. "+
+			"With --ignore, this device forgets them.")
 	}
 	return treatment != rescue.Show
 }

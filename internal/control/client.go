@@ -95,7 +95,8 @@ func BlameVersion(ctx context.Context, dir string, failure error) error {
 	if self, err := c.Self(ctx); err != nil || self.Protocol == rpc.Protocol {
 		return failure
 	}
-	return fmt.Errorf("%w. The running node is another version of Keyroute than this program. Restart the node first", failure)
+	return fmt.Errorf("%w. The running node is another version of Keyroute than this program. Restart the node first",
+		failure)
 }
 
 // Stop asks the node to end, as an interrupt would.

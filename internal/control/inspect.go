@@ -118,7 +118,9 @@ func locate(ctx context.Context, _ *node.Node, g *object.Gateway, name ObjectNam
 	counter, tie := o.Version()
 	reply := Location{Version: fmt.Sprintf("%d.%016x", counter, tie), Size: o.Size}
 	for _, at := range o.Locations() {
-		reply.Blocks = append(reply.Blocks, Block{ID: blockName(at.Block, at.Volume), Volume: uint16(at.Volume), Size: at.Size})
+		reply.Blocks = append(reply.Blocks, Block{
+			ID: blockName(at.Block, at.Volume), Volume: uint16(at.Volume), Size: at.Size,
+		})
 	}
 	return reply, nil
 }
@@ -141,9 +143,10 @@ func blocks(n *node.Node, w http.ResponseWriter, r *http.Request) {
 		for info, err := range held.All() {
 			if err == nil {
 				err = out.Encode(Block{
-					ID: blockName(info.ID, info.Volume), Volume: uint16(info.Volume), Size: info.Size, Stored: info.Stored, Path: held.Path(info.Ref),
-					Spare: spare, StandIn: !spare && !n.Host().Repair.Requires(info.Volume),
-					Parity: spare && info.ID.IsParity(), Stripe: stripeNames(n.Host().Repair.StripeOf(info.Ref)),
+					ID: blockName(info.ID, info.Volume), Volume: uint16(info.Volume), Size: info.Size,
+					Stored: info.Stored, Path: held.Path(info.Ref), Spare: spare,
+					StandIn: !spare && !n.Host().Repair.Requires(info.Volume), Parity: spare && info.ID.IsParity(),
+					Stripe: stripeNames(n.Host().Repair.StripeOf(info.Ref)),
 				})
 			}
 			if err != nil {
@@ -153,7 +156,9 @@ func blocks(n *node.Node, w http.ResponseWriter, r *http.Request) {
 	}
 	if r.URL.Query().Has("handed_on") {
 		for _, info := range n.Host().Repair.HandedOn() {
-			if out.Encode(Block{ID: blockName(info.ID, info.Volume), Volume: uint16(info.Volume), Size: info.Size, Stored: info.Stored, HandedOn: true}) != nil {
+			if out.Encode(Block{ID: blockName(info.ID,
+				info.Volume), Volume: uint16(info.Volume), Size: info.Size, Stored: info.Stored,
+				HandedOn: true}) != nil {
 				panic(http.ErrAbortHandler)
 			}
 		}

@@ -21,7 +21,9 @@ const (
 	folderLinkLife = time.Minute
 )
 
-var errDeadLink = &Error{Status: http.StatusForbidden, Message: "this link has ended. Open the file again from the page"}
+var errDeadLink = &Error{
+	Status: http.StatusForbidden, Message: "this link has ended. Open the file again from the page",
+}
 
 var (
 	_ = Declare("/v1/files/link", Files, makeLink)

@@ -25,7 +25,10 @@ type meaning struct {
 
 // meanings has outages before absences, so that a failure to find out is never reported as one.
 var meanings = []meaning{
-	{block.ErrAsleep, 503, "the laptops that hold this are asleep. It must wait until they wake, usually in the morning"},
+	{
+		block.ErrAsleep, 503,
+		"the laptops that hold this are asleep. It must wait until they wake, usually in the morning",
+	},
 	{block.ErrMissing, 503, "no laptop that is awake has all of this. Try again in the morning"},
 	{object.ErrOverloaded, 503, "the laptops are busy. Try again in a moment"},
 	{admit.ErrSlept, 503, "this computer went to sleep meanwhile. Try again"},

@@ -87,7 +87,8 @@ func planRestoreAs(
 	s *rescue.Service, ctx context.Context, q rescue.AsRequest, steps *consent.Steps,
 ) (rescue.AsResult, error) {
 	if !s3.IsBucketName(q.As) {
-		return rescue.AsResult{}, fmt.Errorf("%q cannot be a bucket's name: use 3 to 63 lower-case letters, digits and hyphens", q.As)
+		return rescue.AsResult{}, fmt.Errorf("%q cannot be a bucket's name: use 3 to 63 lower-case letters, "+
+			"digits and hyphens", q.As)
 	}
 	q.Steps = steps
 	q.Apply = false

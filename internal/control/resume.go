@@ -9,7 +9,8 @@ import (
 type Resumption struct {
 	// Seats is how many of the laptop's index seats count again. With none, there is nothing to do.
 	Seats int `json:"seats"`
-	// Since is the time after which the disk must not have been put back. If it is left out, that must never have happened.
+	// Since is the time after which the disk must not have been put back. If it is left out, that must never have
+	// happened.
 	Since time.Time `json:"since,omitzero"`
 }
 

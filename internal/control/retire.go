@@ -13,15 +13,16 @@ const seatPatience = 10 * time.Second
 
 // Retirement is how far a host is from being safe to unplug.
 type Retirement struct {
-	Retiring    bool   `json:"retiring"`
-	TooFewHomes bool   `json:"too_few_homes"` // would take blocks without this host
-	Blocks      int64  `json:"blocks"`        // that three other hosts do not have yet
-	Bytes       int64  `json:"bytes"`
-	Damaged     int    `json:"damaged"`             // blocks that this host cannot pass on
-	Contested   int    `json:"contested,omitempty"` // of Blocks, those that too few homes can take, as a revoked device gave them another version
-	Seats       string `json:"seats,omitempty"`     // why index seats are still here, once no block is
-	Disk        string `json:"disk,omitempty"`      // why the blocks cannot be counted
-	Safe        bool   `json:"safe"`
+	Retiring    bool  `json:"retiring"`
+	TooFewHomes bool  `json:"too_few_homes"` // would take blocks without this host
+	Blocks      int64 `json:"blocks"`        // that three other hosts do not have yet
+	Bytes       int64 `json:"bytes"`
+	Damaged     int   `json:"damaged"` // blocks that this host cannot pass on
+	// Contested is those of Blocks that too few homes can take, as a revoked device gave them another version.
+	Contested int    `json:"contested,omitempty"`
+	Seats     string `json:"seats,omitempty"` // why index seats are still here, once no block is
+	Disk      string `json:"disk,omitempty"`  // why the blocks cannot be counted
+	Safe      bool   `json:"safe"`
 }
 
 // CheckRetirement also moves the index's seats off a retiring laptop, once its blocks have gone.

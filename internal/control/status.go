@@ -42,9 +42,10 @@ var (
 		return n.Status.Report(ctx, q.Data)
 	})
 	// Releases asks every laptop which version it runs.
-	Releases = get("/v1/releases", Everything, func(ctx context.Context, n *node.Node, _ None) ([]status.Release, error) {
-		return n.Status.Releases(ctx)
-	})
+	Releases = get("/v1/releases", Everything,
+		func(ctx context.Context, n *node.Node, _ None) ([]status.Release, error) {
+			return n.Status.Releases(ctx)
+		})
 	// Self is what a node knows of itself. Client.Self bounds the wait for it.
 	Self = get("/v1/self", Everything, func(_ context.Context, n *node.Node, _ None) (status.Self, error) {
 		return n.Status.Self(), nil

@@ -97,7 +97,8 @@ func claim(ctx context.Context, dir string) (*flock.Flock, error) {
 	if _, err := os.Stat(filepath.Join(dir, lockFile)); errors.Is(err, fs.ErrNotExist) {
 		for _, name := range []string{EnvFile, NodesFile, shapeFile, nodesDir, programPath} {
 			if _, err := os.Lstat(filepath.Join(dir, name)); err == nil {
-				return nil, fmt.Errorf("%s holds no demo, and a new one would replace its %s: name another --dir", dir, name)
+				return nil, fmt.Errorf("%s holds no demo, and a new one would replace its %s: name another --dir",
+					dir, name)
 			}
 		}
 	}
@@ -148,7 +149,8 @@ func publish(ctx context.Context, dir string, nodes []Node, out io.Writer) error
 	if err != nil {
 		return err
 	}
-	env := fmt.Sprintf("export AWS_ENDPOINT_URL=%s\nexport AWS_ACCESS_KEY_ID=%s\nexport AWS_SECRET_ACCESS_KEY=%s\nexport AWS_REGION=%s\n",
+	env := fmt.Sprintf("export AWS_ENDPOINT_URL=%s\nexport AWS_ACCESS_KEY_ID=%s\nexport "+
+		"AWS_SECRET_ACCESS_KEY=%s\nexport AWS_REGION=%s\n",
 		gateway.S3Endpoint, keys[0].ID, keys[0].Secret, s3.Region)
 	if err := safefile.Write(filepath.Join(dir, NodesFile), append(list, '\n'), 0o600); err != nil {
 		return err

@@ -95,7 +95,8 @@ func open(dir string, wanted Shape) (Shape, error) {
 	}
 	if wanted.or(shape) != shape {
 		return Shape{}, fmt.Errorf("%s holds a cooperative with --homes %d --laptops-per-home %d --gateways %d: "+
-			"leave out those flags to reopen it, or name another --dir", dir, shape.Homes, shape.Laptops, shape.Gateways)
+			"leave out those flags to reopen it, or name another --dir", dir, shape.Homes,
+			shape.Laptops, shape.Gateways)
 	}
 	return shape, shape.check()
 }
@@ -147,7 +148,9 @@ func (s Shape) plan() (provision.Plan, error) {
 			"listen": addresses[i], "degree": degree, "punch": false, "port_mapping": false, "lan_discovery": false,
 			"peers": []string{addresses[(i+1)%hosts], addresses[(i+2)%hosts]},
 		}
-		planned := provision.Node{Name: node.Name, Member: memberName(i % s.Homes), Home: node.Home, CapacityGB: capacityGB}
+		planned := provision.Node{
+			Name: node.Name, Member: memberName(i % s.Homes), Home: node.Home, CapacityGB: capacityGB,
+		}
 		if node.Role == Gateway {
 			planned = provision.Node{Name: node.Name, Member: memberName(0), S3Keys: []config.S3Key{key}}
 			settings["s3"] = addresses[len(nodes)+i-hosts]

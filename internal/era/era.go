@@ -43,7 +43,8 @@ func Begin(s *ledger.State, p phrase.Phrase, revoking identity.Key) (statement.S
 	member := p.Member().Key()
 	present, _ := s.Era(member)
 	if present == statement.MaxEra {
-		return statement.Statement{}, fmt.Errorf("a member can change their keys %d times, and you have", statement.MaxEra)
+		return statement.Statement{}, fmt.Errorf("a member can change their keys %d times, and you have",
+			statement.MaxEra)
 	}
 	next := lastLink(p).back(present + 1)
 	e := statement.Era{Number: next.number, Key: next.secret().Key(), Wrapped: map[identity.Key][]byte{}}
@@ -57,7 +58,8 @@ func Begin(s *ledger.State, p phrase.Phrase, revoking identity.Key) (statement.S
 			e.Wrapped[d.Key], err = seal.WrapTo(d.Key, wrapPurpose, next.seed[:])
 		}
 		if err != nil {
-			return statement.Statement{}, fmt.Errorf("the key of %s cannot be used, so revoke that device first: %w", d.Name, err)
+			return statement.Statement{}, fmt.Errorf("the key of %s cannot be used, so revoke that device first: %w",
+				d.Name, err)
 		}
 	}
 	return statement.NewEra(s.Cooperative(), p.Recovery(), member, e), nil

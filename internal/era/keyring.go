@@ -23,7 +23,8 @@ const (
 )
 
 // ErrLacking means that the member's keys have changed, and this device was not given the new ones.
-var ErrLacking = errors.New("this device lacks your newest key: run `keyroute device rekey` on it, which asks for the recovery phrase")
+var ErrLacking = errors.New("this device lacks your newest key: run `keyroute device rekey` on it, " +
+	"which asks for the recovery phrase")
 
 func save(dir string, l link) error {
 	key := l.secret().Key()
@@ -66,7 +67,9 @@ type Keyring struct {
 // Open reads a device's keyring.
 func Open(dir string, device, member identity.Secret, store *ledger.Store) (*Keyring, error) {
 	held, err := load(dir)
-	return &Keyring{dir: dir, device: device, member: member, store: store, held: held, secrets: map[int]identity.Secret{}}, err
+	return &Keyring{
+		dir: dir, device: device, member: member, store: store, held: held, secrets: map[int]identity.Secret{},
+	}, err
 }
 
 // Of is a member's present era, and the public key to wrap shared keys to.
@@ -106,8 +109,8 @@ func (k *Keyring) Recover(p phrase.Phrase) error {
 	return save(k.dir, k.held)
 }
 
-// Update takes the present era from the roster. A directory that an earlier release recovered may hold the later ones too,
-// which it forgets.
+// Update takes the present era from the roster. A directory that an earlier release recovered may hold the later ones
+// too, which it forgets.
 func (k *Keyring) Update() error {
 	s := k.store.State()
 	if k.seen.Load() == s || !s.Known() {

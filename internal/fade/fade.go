@@ -6,7 +6,8 @@ import (
 	"time"
 )
 
-// Sum weighs each term by its age: after one memory, it counts 1/e. Give every call the same memory. The zero Sum is empty.
+// Sum weighs each term by its age: after one memory, it counts 1/e. Give every call the same memory. The zero Sum is
+// empty.
 type Sum struct {
 	value float64
 	at    time.Time

@@ -21,9 +21,12 @@ func newBlocks(cfg Config) (block.Blocks, *read.Reader) {
 	}{
 		read.New(read.Config{
 			Endpoint: cfg.Endpoint, Roster: cfg.Roster,
-			CacheBytes: int64(cfg.Settings.CacheMB) * 1e6, Metered: cfg.Settings.Metered, Log: cfg.Log, Metrics: cfg.Metrics, Events: count,
+			CacheBytes: int64(cfg.Settings.CacheMB) * 1e6, Metered: cfg.Settings.Metered, Log: cfg.Log,
+			Metrics: cfg.Metrics, Events: count,
 		}),
-		write.New(write.Config{Endpoint: cfg.Endpoint, Roster: cfg.Roster, Secret: cfg.Secret, Log: cfg.Log, Events: count}),
+		write.New(write.Config{
+			Endpoint: cfg.Endpoint, Roster: cfg.Roster, Secret: cfg.Secret, Log: cfg.Log, Events: count,
+		}),
 	}
 	return parity.NewReader(copies, cfg.Endpoint, cfg.Roster, count), copies.Reader
 }

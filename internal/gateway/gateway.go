@@ -142,7 +142,8 @@ func listenAtTwin(first net.Listener, log *slog.Logger) []net.Listener {
 		return []net.Listener{twin}
 	}
 	if !errors.Is(err, syscall.EADDRNOTAVAIL) && !errors.Is(err, syscall.EAFNOSUPPORT) { // as without IPv6
-		log.Warn("another program may receive what S3 clients send to localhost: give them this node's address instead", "address", first.Addr().String(), "error", err)
+		log.Warn("another program may receive what S3 clients send to localhost: give them this node's address instead",
+			"address", first.Addr().String(), "error", err)
 	}
 	return nil
 }

@@ -59,13 +59,16 @@ func Open(cfg Config) (*Host, error) {
 		return self.Capacity
 	})
 	held, err := store.Open(store.Config{
-		Dir: filepath.Join(cfg.Dir, "blocks"), Disks: filepath.Join(cfg.Dir, "disks"), RanBefore: gauge.index.Load() > 0,
-		Capacity: usable(self), Beside: gauge.index.Load, Log: cfg.Log,
+		Dir: filepath.Join(cfg.Dir, "blocks"), Disks: filepath.Join(cfg.Dir, "disks"),
+		RanBefore: gauge.index.Load() > 0, Capacity: usable(self), Beside: gauge.index.Load, Log: cfg.Log,
 	})
 	if err != nil {
 		return nil, err
 	}
-	spares, err := store.Open(store.Config{Dir: filepath.Join(cfg.Dir, "spares"), Capacity: math.MaxInt64, Expendable: true, Log: cfg.Log}) // repair bounds it
+	// Repair bounds the room that spares take.
+	spares, err := store.Open(store.Config{
+		Dir: filepath.Join(cfg.Dir, "spares"), Capacity: math.MaxInt64, Expendable: true, Log: cfg.Log,
+	})
 	if err != nil {
 		return nil, errors.Join(err, held.Close())
 	}
@@ -73,9 +76,9 @@ func Open(cfg Config) (*Host, error) {
 	shelf := &spare.Shelf{Required: held, Spares: spares}
 	h := &Host{Store: held, Spares: spares, gauge: gauge}
 	h.Index, err = indexhost.Open(indexhost.Config{
-		Dir: filepath.Join(cfg.Dir, "index"), Memory: lineage.Memory(), Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret,
-		NeverRestored: cfg.Settings.NeverRestored, Log: cfg.Log, Metrics: cfg.Metrics,
-		Reserve: indexReserve(self),
+		Dir: filepath.Join(cfg.Dir, "index"), Memory: lineage.Memory(), Endpoint: cfg.Endpoint, Roster: cfg.Roster,
+		Presence: cfg.Presence, Secret: cfg.Secret, NeverRestored: cfg.Settings.NeverRestored, Log: cfg.Log,
+		Metrics: cfg.Metrics, Reserve: indexReserve(self),
 	})
 	if err != nil {
 		return nil, errors.Join(err, held.Close(), spares.Close())
@@ -85,9 +88,10 @@ func Open(cfg Config) (*Host, error) {
 		Endpoint: cfg.Endpoint, Roster: cfg.Roster, Secret: cfg.Secret, Log: cfg.Log,
 	})
 	h.Repair = repair.Open(repair.Config{
-		Dir: filepath.Join(cfg.Dir, "repair"), Timers: cfg.Settings.Timers, Store: held, Shelf: shelf, Spare: cfg.Settings.Spare, Blocks: h.Blocks,
-		Collector: cfg.Collector, Namer: cfg.Namer,
-		Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret, Log: cfg.Log, Metrics: cfg.Metrics,
+		Dir: filepath.Join(cfg.Dir, "repair"), Timers: cfg.Settings.Timers, Store: held, Shelf: shelf,
+		Spare: cfg.Settings.Spare, Blocks: h.Blocks, Collector: cfg.Collector, Namer: cfg.Namer,
+		Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret, Log: cfg.Log,
+		Metrics: cfg.Metrics,
 	})
 	h.Index.FollowVerdicts(h.Repair.Gone)
 	cfg.Roster.Watch(func(view roster.View) {
@@ -109,7 +113,8 @@ func (h *Host) Run(ctx context.Context) error {
 	context.AfterFunc(ctx, func() { h.Index.Depart(); stop() })
 	err := h.Index.Run(indexing)
 	cancel()
-	err = errors.Join(err, h.Store.Close(), h.Spares.Close()) // first, as repair may be minutes from the end of a listing
+	// The stores close first, as repair may be minutes from the end of a listing.
+	err = errors.Join(err, h.Store.Close(), h.Spares.Close())
 	repairing.Wait()
 	h.Repair.Close()
 	return err

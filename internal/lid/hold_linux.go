@@ -54,9 +54,11 @@ func take(ctx context.Context, wanted Hold) (got Hold, release func(), err error
 		if session.Auth(nil) == nil && session.Hello() == nil {
 			// At most one of the two is there.
 			session.Object("org.gnome.SessionManager", "/org/gnome/SessionManager").
-				CallWithContext(ctx, "org.gnome.SessionManager.Inhibit", dbus.FlagNoAutoStart, "Keyroute", uint32(0), holdReason, uint32(gnomeIdle))
+				CallWithContext(ctx, "org.gnome.SessionManager.Inhibit", dbus.FlagNoAutoStart, "Keyroute", uint32(0),
+					holdReason, uint32(gnomeIdle))
 			session.Object("org.freedesktop.PowerManagement", "/org/freedesktop/PowerManagement/Inhibit").
-				CallWithContext(ctx, "org.freedesktop.PowerManagement.Inhibit.Inhibit", dbus.FlagNoAutoStart, "Keyroute", holdReason)
+				CallWithContext(ctx, "org.freedesktop.PowerManagement.Inhibit.Inhibit", dbus.FlagNoAutoStart,
+					"Keyroute", holdReason)
 		}
 	}
 	bus, err := dbus.ConnectSystemBus()
@@ -70,7 +72,8 @@ func take(ctx context.Context, wanted Hold) (got Hold, release func(), err error
 			err := bus.Object(logind, managerPath).
 				CallWithContext(ctx, manager+".Inhibit", 0, what, "Keyroute", holdReason, "block").Store(&fd)
 			if err != nil {
-				return got, release, fmt.Errorf("logind does not block %s (%w): run `keyroute host --stay-awake`", what, err)
+				return got, release, fmt.Errorf("logind does not block %s (%w): run `keyroute host --stay-awake`",
+					what, err)
 			}
 			held = append(held, os.NewFile(uintptr(fd), "inhibitor"))
 		}

@@ -41,7 +41,8 @@ func take(_ context.Context, wanted Hold) (got Hold, release func(), err error) 
 		return None, release, err
 	}
 	if wanted == Always {
-		return Idle, release, errors.New(`Windows lets no program override the lid: set "When I close the lid" to "Do nothing" when plugged in`) //nolint:staticcheck // a name
+		return Idle, release,
+			errors.New(`Windows lets no program override the lid: set "When I close the lid" to "Do nothing" when plugged in`) //nolint:staticcheck // a name
 	}
 	return Idle, release, nil
 }

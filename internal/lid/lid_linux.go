@@ -29,7 +29,8 @@ func Watch(ctx context.Context, hooks Hooks) error {
 	}
 	defer bus.Close()
 	for _, name := range []string{"PrepareForSleep", "PrepareForShutdown"} {
-		if err := bus.AddMatchSignal(dbus.WithMatchSender(logind), dbus.WithMatchInterface(manager), dbus.WithMatchMember(name)); err != nil {
+		if err := bus.AddMatchSignal(dbus.WithMatchSender(logind), dbus.WithMatchInterface(manager),
+			dbus.WithMatchMember(name)); err != nil {
 			return err
 		}
 	}

@@ -17,7 +17,8 @@ import (
 // PolkitRules is where Linux keeps the administrator's rules on who may do what.
 const PolkitRules = "/etc/polkit-1/rules.d"
 
-// rule takes a user's name. logind gives these locks only to those who are logged in, and nobody is on a donated laptop.
+// rule takes a user's name. logind gives these locks only to those who are logged in, and nobody is on a donated
+// laptop.
 const rule = `// Written by Keyroute: this user may keep the laptop awake while nobody is logged in.
 polkit.addRule(function (action, subject) {
     var locks = ["org.freedesktop.login1.inhibit-handle-lid-switch", "org.freedesktop.login1.inhibit-block-sleep"];

@@ -36,7 +36,8 @@ func KeepAwake(ctx context.Context, n *Node) error {
 	lid.KeepAwake(ctx, wanted, func(got lid.Hold, err error) {
 		n.habits.Tell(got == lid.Always)
 		if err != nil {
-			n.Log.Info("the system does not let the node keep this laptop awake", "when_idle", got >= lid.Idle, "error", err)
+			n.Log.Info("the system does not let the node keep this laptop awake",
+				"when_idle", got >= lid.Idle, "error", err)
 		} else {
 			n.Log.Info("keeping this laptop awake", "when_idle", got >= lid.Idle, "with_lid_shut", got == lid.Always)
 		}

@@ -26,7 +26,8 @@ func KeepFiles(dir string) error {
 // keepFiles is KeepFiles at a node's start. A host whose disk is full must still serve, so a failure is only logged.
 func (n *Node) keepFiles() {
 	if err := KeepFiles(n.Dir); err != nil {
-		n.Log.Warn("a restored backup could replace this node's keys, as it cannot write to its directory", "error", err)
+		n.Log.Warn("a restored backup could replace this node's keys, as it cannot write to its directory",
+			"error", err)
 	}
 	n.files = kept.In(n.Dir).Remember(logfile.Name)
 }

@@ -24,7 +24,8 @@ import (
 const introduceWait, introducePoll = 15 * time.Second, 20 * time.Millisecond
 
 // Introduce shows a device that has just been set up from the phrase to its peers, so that it can be revoked, and gives
-// it the era that they know as the present one. It changes no other file, and asks nothing of the router or the local network.
+// it the era that they know as the present one. It changes no other file, and asks nothing of the router or the local
+// network.
 func Introduce(ctx context.Context, dir string, p phrase.Phrase) (err error) {
 	scratch, err := os.MkdirTemp(dir, ".introduce-")
 	if err != nil {
@@ -61,7 +62,10 @@ func (n *Node) standInFor(dir string) (err error) {
 		return err
 	}
 	host, _, _ := net.SplitHostPort(n.Config.Listen) // Load has checked it
-	n.Config.Listen, n.Config.PortMapping, n.Config.LANDiscovery, n.Config.NoSpray = net.JoinHostPort(host, "0"), false, false, true
+	n.Config.Listen = net.JoinHostPort(host, "0")
+	n.Config.PortMapping = false
+	n.Config.LANDiscovery = false
+	n.Config.NoSpray = true
 	if n.Secret, err = config.DeviceSecret(dir); err != nil {
 		return err
 	}

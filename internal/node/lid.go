@@ -34,8 +34,10 @@ func WatchLid(ctx context.Context, n *Node) error {
 		began, seats := time.Now(), len(n.Host().Index.Seats())
 		if err := n.Handover(ctx); err != nil {
 			// Empty seats go last, and a small cooperative's laptop has hundreds.
-			stocked := slices.DeleteFunc(n.Host().Index.Seats(), func(s indexhost.SeatStatus) bool { return s.Records == 0 })
-			n.Log.Warn("the lid closed before everything was handed over", "seats", seats, "seats_with_records", len(stocked), "error", cmp.Or(context.Cause(ctx), err))
+			stocked := slices.DeleteFunc(n.Host().Index.Seats(),
+				func(s indexhost.SeatStatus) bool { return s.Records == 0 })
+			n.Log.Warn("the lid closed before everything was handed over",
+				"seats", seats, "seats_with_records", len(stocked), "error", cmp.Or(context.Cause(ctx), err))
 		} else {
 			n.Log.Info("handed over before sleep or shutdown", "seats", seats, "ms", time.Since(began).Milliseconds())
 		}

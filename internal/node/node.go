@@ -107,7 +107,9 @@ func (n *Node) Stop() { n.stop() }
 // Run serves, along with any further services, until ctx ends, Stop is called or a part fails.
 func (n *Node) Run(ctx context.Context, services ...func(context.Context, *Node) error) error {
 	defer context.AfterFunc(ctx, n.stop)()
-	parts := []func(context.Context) error{n.gossip.Run, n.runClerk, n.keepEras, n.renewShared, n.Presence.Run, n.runHost, n.mendFiles}
+	parts := []func(context.Context) error{
+		n.gossip.Run, n.runClerk, n.keepEras, n.renewShared, n.Presence.Run, n.runHost, n.mendFiles,
+	}
 	parts = append(parts, n.followRestores, n.tellMember, n.keepOutlook)
 	if n.Gateway != nil {
 		parts = append(parts, n.settleIn, n.Gateway.Run, n.keepMarks)
@@ -194,7 +196,10 @@ func (n *Node) connect() (err error) {
 	n.Presence = presence.New(presence.Config{Endpoint: n.RPC, Neighbours: n.Mesh, Roster: n.Roster})
 	n.Presence.Watch(n.RPC.Health().Hint)
 	n.Presence.Watch(n.Mesh.Hint)
-	n.Index = index.NewClient(index.Config{Endpoint: n.RPC, Roster: n.Roster, Presence: n.Presence, Member: n.member, Device: &n.Secret, Metrics: n.Metrics})
+	n.Index = index.NewClient(index.Config{
+		Endpoint: n.RPC, Roster: n.Roster, Presence: n.Presence, Member: n.member, Device: &n.Secret,
+		Metrics: n.Metrics,
+	})
 	if n.member != nil {
 		n.Index.RecallRescues(filepath.Join(n.Dir, "rescues.cbor"))
 		n.recallMarks()
@@ -207,10 +212,10 @@ func (n *Node) openGateway() (err error) {
 		return nil
 	}
 	n.Gateway, err = gateway.Open(gateway.Config{
-		Dir: n.Dir, Settings: n.Config, Secret: n.Secret, Member: *n.member, Eras: n.eras, Endpoint: n.RPC, Roster: n.Roster, Presence: n.Presence,
-		Successor: func(id roster.Hash) index.Index { return n.Index.For(id) }, Signer: signer{n},
-		Contested: func() bool { return n.Mesh.Pacer().Contested(time.Now()) },
-		Index:     n.Index, ShutOut: n.gossip.ShutOut, Now: n.Now, Log: n.Log, Metrics: n.Metrics,
+		Dir: n.Dir, Settings: n.Config, Secret: n.Secret, Member: *n.member, Eras: n.eras, Endpoint: n.RPC,
+		Roster: n.Roster, Presence: n.Presence, Successor: func(id roster.Hash) index.Index { return n.Index.For(id) },
+		Signer: signer{n}, Contested: func() bool { return n.Mesh.Pacer().Contested(time.Now()) },
+		Index: n.Index, ShutOut: n.gossip.ShutOut, Now: n.Now, Log: n.Log, Metrics: n.Metrics,
 	})
 	return err
 }

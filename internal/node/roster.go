@@ -28,9 +28,10 @@ const (
 )
 
 var (
-	errMending = errors.New("this node's roster was damaged, and it serves nothing until it has fetched it from another node")
-	errLeaked  = errors.New("a device that you revoked still has your present keys, and with a donated laptop's help could read what you " +
-		"write. Run `keyroute device rekey`")
+	errMending = errors.New("this node's roster was damaged, and it serves nothing until it has fetched it " +
+		"from another node")
+	errLeaked = errors.New("a device that you revoked still has your present keys, and with a donated laptop's help " +
+		"could read what you write. Run `keyroute device rekey`")
 )
 
 func (n *Node) openRoster() (err error) {
@@ -97,8 +98,10 @@ func (n *Node) runClerk(ctx context.Context) error {
 	tracking.Go(func() { n.habits.Run(ctx) })
 	return clerk.Run(ctx, clerk.Config{
 		Habits: n.habits, Daytime: func() bool { return placement.Daytime(n.Roster.Current(), n.Presence.Asleep) },
-		Dir: n.Dir, Week: time.Duration(n.Config.Timers.Settle), Secret: n.Secret, Store: n.Roster, Network: n.Mesh, Log: n.Log,
-		Program: statement.Program{Supports: level.Supported, Generation: time.Duration(n.Config.Timers.Generation)},
+		Dir: n.Dir, Week: time.Duration(n.Config.Timers.Settle), Secret: n.Secret, Store: n.Roster,
+		Network: n.Mesh, Log: n.Log, Program: statement.Program{
+			Supports: level.Supported, Generation: time.Duration(n.Config.Timers.Generation),
+		},
 	})
 }
 
@@ -160,8 +163,8 @@ func (n *Node) trouble() (text string, shutOut bool) {
 	out := n.gossip.ShutOut()
 	err := cmp.Or(n.tooOld(n.Roster.Current()), out, n.gossip.Copied(), n.keyTrouble())
 	if refusal := n.gossip.Refusal(); refusal != nil {
-		err = errors.New("this device is not admitted, as " + refusal.Error() + ". A newcomer can still ask members to run " +
-			"`keyroute vouch` with the request in code.txt")
+		err = errors.New("this device is not admitted, as " + refusal.Error() +
+			". A newcomer can still ask members to run `keyroute vouch` with the request in code.txt")
 	} else if n.mended && !n.Roster.State().Known() {
 		err = errMending
 	}

@@ -21,7 +21,8 @@ import (
 func (n *Node) openStatus() error {
 	cfg := status.Config{
 		MissingAfter: n.missingAfter(),
-		Name:         n.Config.Name, Endpoint: n.RPC, Mesh: n.Mesh, Roster: n.Roster.State, Now: n.Now, Trouble: n.trouble,
+		Name:         n.Config.Name, Endpoint: n.RPC, Mesh: n.Mesh, Roster: n.Roster.State, Now: n.Now,
+		Trouble: n.trouble,
 		Host: func() status.Host {
 			if h := n.Host(); h != nil {
 				return hostStatus{h, n.habits, n.growth.Load(), n.Upgrade.LastStanding().AwaitsOwner()}
@@ -89,16 +90,19 @@ func (h hostStatus) Work() status.Work {
 		unseen = err.Error()
 	}
 	return status.Work{
-		Unseen: unseen, NeedsWord: halts.NeedsWord, Reseating: int64(h.Index.Reseating()), AskedInPart: status.Tags(p.Short.AskedInPart),
-		Overslept: h.habits.Overslept(), Growth: h.growth, RealDisk: h.Store.Disk(), NeedsConsent: h.needsConsent,
-		ReserveTaker: h.Blocks.ReserveTaker(),
-		Used:         h.Store.Usage().Bytes, Spare: h.Spares.Usage().Bytes, Full: h.Blocks.Full(), ThirdCopies: int64(h.Repair.Owed()),
-		RepairBlocks: p.FetchBlocks, RepairBytes: p.FetchBytes, RepairRate: int64(p.ReceiveRate),
-		MovingBytes: p.HandOnBytes, Damaged: int64(p.Damaged), Gone: status.Tags(p.Gone), Liars: status.Tags(p.Liars), Resigned: status.Tags(p.Resigned),
+		Unseen: unseen, NeedsWord: halts.NeedsWord, Reseating: int64(h.Index.Reseating()),
+		AskedInPart: status.Tags(p.Short.AskedInPart), Overslept: h.habits.Overslept(), Growth: h.growth,
+		RealDisk: h.Store.Disk(), NeedsConsent: h.needsConsent, ReserveTaker: h.Blocks.ReserveTaker(),
+		Used: h.Store.Usage().Bytes, Spare: h.Spares.Usage().Bytes, Full: h.Blocks.Full(),
+		ThirdCopies: int64(h.Repair.Owed()), RepairBlocks: p.FetchBlocks, RepairBytes: p.FetchBytes,
+		RepairRate: int64(p.ReceiveRate), MovingBytes: p.HandOnBytes, Damaged: int64(p.Damaged),
+		Gone: status.Tags(p.Gone), Liars: status.Tags(p.Liars), Resigned: status.Tags(p.Resigned),
 		DiskFault: status.FaultText(fault), NoRoom: store.DiskFull(fault), RanADay: h.habits.SawANight(),
 		Stranded: int64(h.Index.Stranded()), Hopeless: int64(halts.Hopeless), Awaited: status.Tags(halts.Awaited),
-		Ailing: status.Tags(halts.Ailing), Uncompared: halts.Uncompared, Uncarried: int64(halts.Uncarried), Uncollected: p.Uncollected > 0,
-		Short: p.Short.Blocks, OnRemoved: int64(p.Short.OnRemoved), Checking: p.Short.Checking || halts.Checking || p.Short.Overlooked && unseen == "", Placement: p.Short.Placement, Unasked: status.Tags(p.Short.Unasked), Volumes: p.Short.Volumes,
+		Ailing: status.Tags(halts.Ailing), Uncompared: halts.Uncompared, Uncarried: int64(halts.Uncarried),
+		Uncollected: p.Uncollected > 0, Short: p.Short.Blocks, OnRemoved: int64(p.Short.OnRemoved),
+		Checking:  p.Short.Checking || halts.Checking || p.Short.Overlooked && unseen == "",
+		Placement: p.Short.Placement, Unasked: status.Tags(p.Short.Unasked), Volumes: p.Short.Volumes,
 	}
 }
 

@@ -32,7 +32,8 @@ const (
 
 // Errors that Find wraps.
 var (
-	ErrNone    = errors.New("that is no Keyroute code, or its start is damaged: copy all of it, from \"keyroute-\" to its end")
+	ErrNone = errors.New("that is no Keyroute code, or its start is damaged: " +
+		"copy all of it, from \"keyroute-\" to its end")
 	ErrShort   = errors.New("damaged: part of it is missing")
 	ErrDamaged = errors.New("damaged: some of its characters have changed")
 )
@@ -114,7 +115,8 @@ func Find(text string) ([]Code, error) {
 		body, rest, err := cut(kind, rest)
 		if err != nil {
 			if found > 0 {
-				return nil, fmt.Errorf("code number %d, a %s, is %w; ask for it again, and copy all of it", found+1, kind, err)
+				return nil, fmt.Errorf("code number %d, a %s, is %w; ask for it again, and copy all of it",
+					found+1, kind, err)
 			}
 			return nil, fmt.Errorf("the %s code is %w; ask for it again, and copy all of it", kind, err)
 		}

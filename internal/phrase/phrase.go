@@ -98,7 +98,8 @@ func Parse(text string) (Phrase, error) {
 		words = alone
 	}
 	if len(words) != Length {
-		return Phrase{}, fmt.Errorf("a recovery phrase has %d words, and this has %d: give its words and no others", Length, len(words))
+		return Phrase{}, fmt.Errorf("a recovery phrase has %d words, and this has %d: give its words and no others",
+			Length, len(words))
 	}
 	var raw [33]byte // 11 bits a word; the last byte is the checksum
 	for i, word := range words {

@@ -54,8 +54,8 @@ func LimitsOf(view roster.View, self roster.Device, gone placement.Gone) Limits 
 	}
 	l.Homes = len(roster.HomeWeights(hosts))
 	l.Writes = writable(hosts, self)
-	// Two homes go on taking writes while the third is gone, and small ones that are left beside them must not make that
-	// worse. So a verdict that would halve the limit leaves it as it was, with no room kept for a further loss.
+	// Two homes go on taking writes while the third is gone, and small ones that are left beside them must not make
+	// that worse. So a verdict that would halve the limit leaves it as it was, with no room kept for a further loss.
 	if len(gone) > 0 {
 		before := writable(view.Hosts(), self)
 		if 2*l.Writes < before {

@@ -79,7 +79,9 @@ func writableBefore(view roster.View, self roster.Device, lost []roster.Device) 
 		}
 	}
 	roster.Weigh(hosts)
-	return writable(hosts, hosts[slices.IndexFunc(hosts, func(host roster.Device) bool { return host.Key == self.Key })])
+	return writable(hosts, hosts[slices.IndexFunc(hosts, func(host roster.Device) bool {
+		return host.Key == self.Key
+	})])
 }
 
 // expectedShare is the part of all blocks that rankings give to a home of some weight. layout.Share errs upwards

@@ -98,7 +98,9 @@ func (l Limits) decideLive(w Write, u Usage, part, beyond float64) Decision {
 		if u.Poll == nil {
 			return poll
 		}
-		littered = slices.ContainsFunc(w.Others, func(host identity.Key) bool { return slices.Contains(u.Poll.Littered, host) })
+		littered = slices.ContainsFunc(w.Others, func(host identity.Key) bool {
+			return slices.Contains(u.Poll.Littered, host)
+		})
 	}
 	if littered {
 		least = part

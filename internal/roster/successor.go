@@ -130,7 +130,8 @@ func FindSuccessor(view View, id Hash) (Successor, bool) {
 	return Successor{}, false
 }
 
-// IndexOf is the index that has a member's own buckets in a partition: the last for which any of their devices has left.
+// IndexOf is the index that has a member's own buckets in a partition: the last for which any of their devices has
+// left.
 func IndexOf(view View, member identity.Key, partition uint16) Successor {
 	for _, s := range slices.Backward(view.Successors()) {
 		if s.Covers(partition) && Uses(view, member, s.ID) {
@@ -142,7 +143,9 @@ func IndexOf(view View, member identity.Key, partition uint16) Successor {
 
 // HasLeft reports whether one device of a member has left for a successor.
 func HasLeft(view View, member, device identity.Key, id Hash) bool {
-	return slices.ContainsFunc(view.Left(member), func(d Departure) bool { return d.Device == device && d.Successor == id })
+	return slices.ContainsFunc(view.Left(member), func(d Departure) bool {
+		return d.Device == device && d.Successor == id
+	})
 }
 
 // Uses reports whether any device of a member has left for a successor.

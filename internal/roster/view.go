@@ -76,7 +76,8 @@ type View interface {
 	// copies and seats. They have no weight, no rank and no right to ask for anything, but they stay
 	// reachable and answer calls, so others copy from them and take their seats over. Most never answer again.
 	Removed() []Device
-	// LastRescue is the highest number that laptops in two homes noted, under 0.4, for a rescue of the index's partition.
+	// LastRescue is the highest number that laptops in two homes noted, under 0.4, for a rescue of the index's
+	// partition.
 	LastRescue(partition uint16) uint64
 	// Forfeited reports whether a member has been gone for so long that their records may be deleted.
 	Forfeited(member identity.Key) bool
@@ -112,7 +113,8 @@ func Laptop(view View, key identity.Key) (Device, bool) {
 		return d, d.IsHost()
 	}
 	removed := view.Removed()
-	if i, found := slices.BinarySearchFunc(removed, key, func(d Device, key identity.Key) int { return d.Key.Compare(key) }); found {
+	if i, found := slices.BinarySearchFunc(removed, key,
+		func(d Device, key identity.Key) int { return d.Key.Compare(key) }); found {
 		return removed[i], true
 	}
 	return Device{}, false

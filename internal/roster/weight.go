@@ -95,13 +95,16 @@ func Stages(hosts []Device) iter.Seq[[]Device] {
 			}
 		}
 		homes := slices.SortedFunc(maps.Keys(rounds), func(a, b HomeID) int {
-			return cmp.Or(cmp.Compare(rounds[a], rounds[b]), cmp.Compare(offers[b], offers[a]), bytes.Compare(a[:], b[:]))
+			return cmp.Or(cmp.Compare(rounds[a], rounds[b]), cmp.Compare(offers[b], offers[a]),
+				bytes.Compare(a[:], b[:]))
 		})
 		for n := Copies; n < min(len(homes), fewHomes); n++ {
 			if rounds[homes[n]] == 0 { // the founders came together
 				continue
 			}
-			elders := slices.DeleteFunc(slices.Clone(hosts), func(d Device) bool { return !slices.Contains(homes[:n], d.Home) })
+			elders := slices.DeleteFunc(slices.Clone(hosts), func(d Device) bool {
+				return !slices.Contains(homes[:n], d.Home)
+			})
 			Weigh(elders)
 			if !yield(elders) {
 				return

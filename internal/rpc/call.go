@@ -116,12 +116,14 @@ func (n *Node) sendRequest(now time.Time, c *call) {
 	if len(c.copies) == 1 {
 		c.via = min(c.peer.path.Kind, mesh.LAN)
 	}
-	p.train = uint16(len(c.copies)) //nolint:gosec // a few
+	p.train = uint16(len(c.copies)) // a few
 	padding := 0
 	if cold && c.Method.ReadOnly {
 		padding = earlyPadding
 	}
-	n.sendPadded(c.To, mesh.SendOptions{Class: c.class, Early: c.Method.ReadOnly, Punch: c.Punch, Unlikely: n.asleep(now, c.To)}, &p, padding)
+	n.sendPadded(c.To, mesh.SendOptions{
+		Class: c.class, Early: c.Method.ReadOnly, Punch: c.Punch, Unlikely: n.asleep(now, c.To),
+	}, &p, padding)
 	n.ask(now, &c.exchange)
 }
 

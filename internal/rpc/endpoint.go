@@ -66,7 +66,8 @@ type Method struct {
 	Lifeline   bool        // a node that is silenced may still call it
 	MaxRequest int         // zero means 64 KiB
 	MaxReply   int         // zero means MaxMessage
-	// Patience is how long a call may make no progress. With zero, a caller's deadline decides, or else the call's class.
+	// Patience is how long a call may make no progress. With zero, a caller's deadline decides, or else the call's
+	// class.
 	Patience time.Duration
 }
 
@@ -95,8 +96,8 @@ type Endpoint interface {
 	Self() identity.Key
 	// Handle registers the handler of a method.
 	Handle(Method, Handler)
-	// Call retransmits until the reply is whole, ctx ends, the peer has been silent for a few seconds or the call stalls.
-	// Ending ctx stops the transfer at both ends. A large message waits briefly for a bulk path.
+	// Call retransmits until the reply is whole, ctx ends, the peer has been silent for a few seconds or the call
+	// stalls. Ending ctx stops the transfer at both ends. A large message waits briefly for a bulk path.
 	Call(ctx context.Context, call Call) ([]byte, error)
 	// Notify sends one unreliable datagram of at most MaxNotify bytes. The handler's reply is discarded.
 	Notify(to identity.Key, method Method, body []byte)

@@ -7,7 +7,8 @@ import (
 
 const (
 	// leastBudget is what all senders together may have in flight to a node that has seen no faster
-	// traffic. Many of them wait their turn at home, so it is twice what a 50 Mbit/s downlink with a short buffer holds.
+	// traffic. Many of them wait their turn at home, so it is twice what a 50 Mbit/s downlink with a short buffer
+	// holds.
 	leastBudget = 1280 << 10
 	// tightBudget is the least that losses cut it to.
 	tightBudget = 400 << 10
@@ -55,8 +56,9 @@ func (in *inbound) complete() bool { return in.have.covers(len(in.body)) }
 // a wait for the processor is no queue on the line, and sending less would not shorten it.
 func (n *Node) acknowledge(x *exchange, k kind, have spans) {
 	n.send(x.peer.key, urgent, &packet{
-		kind: k, flags: flagTimed, id: x.id, run: x.run, credit: n.downlink.credit(x.peer), spans: have, train: x.in.train,
-		arrival: n.clock(x.in.arrived), held: uint32(max(0, x.in.latest.Sub(x.in.arrived).Microseconds())), //nolint:gosec // a short time
+		kind: k, flags: flagTimed, id: x.id, run: x.run, credit: n.downlink.credit(x.peer), spans: have,
+		train:   x.in.train,
+		arrival: n.clock(x.in.arrived), held: uint32(max(0, x.in.latest.Sub(x.in.arrived).Microseconds())),
 	})
 }
 

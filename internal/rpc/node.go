@@ -87,10 +87,10 @@ func New(c Config) *Node {
 		c.Log = slog.New(slog.DiscardHandler)
 	}
 	n := &Node{
-		network: c.Network, self: c.Network.Self(), pacer: c.Network.Pacer(), gate: c.Gate, log: c.Log, started: time.Now(),
-		peers: map[identity.Key]*peer{}, calls: map[uint64]*call{}, jobs: map[jobKey]*job{},
+		network: c.Network, self: c.Network.Self(), pacer: c.Network.Pacer(), gate: c.Gate, log: c.Log,
+		started: time.Now(), peers: map[identity.Key]*peer{}, calls: map[uint64]*call{}, jobs: map[jobKey]*job{},
 		admission: newAdmission(), retries: newRetries(),
-		nextID: rand.Uint64(), //nolint:gosec // it only has to differ from the last life's
+		nextID: rand.Uint64(), // it only has to differ from the last life's
 	}
 	n.SetLevel(level.Supported)
 	n.ctx, n.stop = context.WithCancel(context.Background())
@@ -105,7 +105,8 @@ func New(c Config) *Node {
 
 func (n *Node) register(metrics promauto.Factory) {
 	calls := metrics.NewCounterVec(prometheus.CounterOpts{
-		Name: "keyroute_rpc_calls_total", Help: "Calls to other nodes, by the path of the reply; none if there was no reply.",
+		Name: "keyroute_rpc_calls_total",
+		Help: "Calls to other nodes, by the path of the reply; none if there was no reply.",
 	}, []string{"path"})
 	for kind := range mesh.LAN + 1 {
 		n.callsByPath[kind] = calls.WithLabelValues(kind.String())
@@ -235,7 +236,7 @@ func (n *Node) callSelf(ctx context.Context, c Call) ([]byte, error) {
 
 // clock is a time as this node tells it to others. Only differences mean anything.
 func (n *Node) clock(t time.Time) uint32 {
-	return uint32(t.Sub(n.started).Microseconds()) //nolint:gosec // it wraps
+	return uint32(t.Sub(n.started).Microseconds()) // it wraps
 }
 
 // send sends one packet. A failure is a loss like any other.

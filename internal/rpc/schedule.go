@@ -89,7 +89,8 @@ func (n *Node) room(now time.Time, x *exchange) (bytes int, wait time.Duration) 
 	switch {
 	case p.path.Kind == mesh.NoPath && size > heldByMesh:
 		return 0, pathPoll
-	case p.path.Kind == mesh.Routed && p.path.Best != mesh.Routed && size > smallMessage && now.Sub(p.connected) < bulkPathWait:
+	case p.path.Kind == mesh.Routed && p.path.Best != mesh.Routed && size > smallMessage &&
+		now.Sub(p.connected) < bulkPathWait:
 		return 0, pathPoll
 	case n.atOnce(now, x):
 		return size, 0
@@ -207,7 +208,8 @@ func (n *Node) ahead(now time.Time, class pace.Class, size int) (ahead int) {
 	rank := order.rank(now, size)
 	for _, x := range n.queue {
 		stalled := x.tries > 1 // its peer has gone quiet, so it will not use the line
-		if !stalled && x.peer.path.Kind != mesh.LAN && (x.class < class || x.class == class && (size == 0 || !order.rank(x.out.queued, x.out.left).After(rank))) {
+		if !stalled && x.peer.path.Kind != mesh.LAN && (x.class < class ||
+			x.class == class && (size == 0 || !order.rank(x.out.queued, x.out.left).After(rank))) {
 			ahead += x.out.left
 		}
 	}

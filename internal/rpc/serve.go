@@ -111,7 +111,7 @@ func (n *Node) accept(now time.Time, d mesh.Datagram, p *packet) *job {
 		}
 		return nil
 	}
-	j.id, j.run = p.id, rand.Uint32()&runMask //nolint:gosec // it only has to differ from another run's
+	j.id, j.run = p.id, rand.Uint32()&runMask // it only has to differ from another run's
 	j.copy = p.train
 	if d.Early && !d.Opened {
 		j.earned = earlyFactor * len(d.Payload)
@@ -135,7 +135,8 @@ func (n *Node) runHandler(j *job, body []byte) {
 	go func() {
 		stack.Grow()
 		code, reply := statusDenied, []byte(nil)
-		if j.size <= onePacket || n.gate.Allows(j.peer.key, j.reg.method) { // a long request may outlast its sender's admission
+		// A long request may outlast its sender's admission.
+		if j.size <= onePacket || n.gate.Allows(j.peer.key, j.reg.method) {
 			code, reply = outcome(j.reg.handle(ctx, j.peer.key, body))
 		}
 		cancel()
@@ -159,7 +160,8 @@ func (n *Node) sendReply(now time.Time, j *job) {
 	case j.earned > 0 && (dataHeader+len(j.reply) > j.earned || len(j.reply) > onePacket):
 		n.report(j)
 	case len(j.reply) > onePacket:
-		n.enqueue(now, &j.exchange, packet{kind: kindReply, flags: uint8(j.status), id: j.id, run: j.run}, message{head: j.reply})
+		n.enqueue(now, &j.exchange, packet{kind: kindReply, flags: uint8(j.status), id: j.id, run: j.run},
+			message{head: j.reply})
 		if len(j.out.flights) == 0 {
 			n.report(j) // the reply waits its turn, and the caller would take that for a loss
 		}
@@ -172,7 +174,9 @@ func (n *Node) sendReply(now time.Time, j *job) {
 
 // sendWhole sends a reply of one packet, which is not acknowledged: a caller who misses it asks again.
 func (n *Node) sendWhole(key jobKey, class pace.Class, answers uint16, code status, reply []byte) {
-	n.send(key.from, mesh.SendOptions{Class: class}, &packet{kind: kindReply, flags: uint8(code), id: key.id, train: answers, total: len(reply), data: reply})
+	n.send(key.from, mesh.SendOptions{Class: class}, &packet{
+		kind: kindReply, flags: uint8(code), id: key.id, train: answers, total: len(reply), data: reply,
+	})
 }
 
 // report tells the caller that its call is in hand.

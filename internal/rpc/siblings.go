@@ -33,7 +33,7 @@ func (n *Node) announce(now time.Time, train int) {
 	}
 	length := min(n.pacer.Time(now, train+n.ahead(now, pace.Copy, 0)), pace.MaxTurn)
 	s.until = now.Add(length)
-	id := uint64(n.ahead(now, pace.Live, 0))<<32 | uint64(length.Microseconds()) //nolint:gosec // both are positive
+	id := uint64(n.ahead(now, pace.Live, 0))<<32 | uint64(length.Microseconds()) // both are positive
 	for _, key := range s.keys {
 		n.send(key, urgent, &packet{kind: kindSending, id: id})
 	}
@@ -41,7 +41,9 @@ func (n *Node) announce(now time.Time, train int) {
 
 func (n *Node) onSending(now time.Time, d mesh.Datagram, p *packet) {
 	if d.Via == mesh.LAN && !n.stranger(d.From) {
-		n.pacer.SiblingSends(now, d.From, n.resident(d.From), time.Duration(uint32(p.id))*time.Microsecond, int(min(p.id>>32, math.MaxInt32))) //nolint:gosec // the pacer bounds it
+		// The pacer bounds what a sibling may claim.
+		n.pacer.SiblingSends(now, d.From, n.resident(d.From), time.Duration(uint32(p.id))*time.Microsecond,
+			int(min(p.id>>32, math.MaxInt32)))
 	}
 }
 

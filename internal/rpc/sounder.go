@@ -49,7 +49,8 @@ type ping struct {
 	mark   pace.Mark
 }
 
-// sound pings a reference, if it is time to, ahead of a train. If there is none, the train's receiver will do if it is fit.
+// sound pings a reference, if it is time to, ahead of a train. If there is none, the train's receiver will do if it is
+// fit.
 func (n *Node) sound(now time.Time, receiver identity.Key, fit bool) {
 	s := &n.sounder
 	if now.Sub(s.pinged) < n.pacer.ProbeGap(now) {
@@ -99,9 +100,11 @@ func (n *Node) findReferences(now time.Time) {
 	links := n.network.Links()
 	s.searches++
 	for i := range links {
-		link := links[(i+int(n.self[0])+s.searches*references)%len(links)] // not the same ones for everyone, or every time
+		// The choice differs from node to node, and from one search to the next.
+		link := links[(i+int(n.self[0])+s.searches*references)%len(links)]
 		known := slices.ContainsFunc(s.references, func(r *reference) bool { return r.key == link.Key })
-		if len(s.references) < references && !known && link.Kind == mesh.Direct && !foreign(link.Protocol) && !n.stranger(link.Key) {
+		if len(s.references) < references && !known && link.Kind == mesh.Direct && !foreign(link.Protocol) &&
+			!n.stranger(link.Key) {
 			n.addReference(now, link.Key)
 		}
 	}

@@ -85,7 +85,7 @@ func (p *packet) whole() bool { return len(p.data) == p.total }
 func (p *packet) append(b []byte) []byte {
 	b = append(b, Protocol<<4|byte(p.kind), p.flags)
 	b = binary.BigEndian.AppendUint64(b, p.id)
-	credit := uint16(min(p.credit/creditUnit, 1<<16-1)) //nolint:gosec // clamped
+	credit := uint16(min(p.credit/creditUnit, 1<<16-1)) // clamped
 	switch p.kind {
 	case kindRequest, kindReply:
 		if p.kind == kindRequest {
@@ -147,7 +147,7 @@ func (p *packet) parseData(b []byte) bool {
 		p.method, p.credit = b[0], int(binary.BigEndian.Uint16(b[1:]))*creditUnit
 		valid = p.class() < pace.Classes
 	} else {
-		p.run = uint32(read24(b)) //nolint:gosec // 24 bits
+		p.run = uint32(read24(b)) // 24 bits
 	}
 	p.train, p.total, p.offset = binary.BigEndian.Uint16(b[3:]), read24(b[5:]), read24(b[8:])
 	if !valid || p.total > MaxMessage || p.offset > p.total {
@@ -159,7 +159,7 @@ func (p *packet) parseData(b []byte) bool {
 }
 
 func (p *packet) parseAck(b []byte) bool {
-	p.run, p.train = uint32(read24(b)), binary.BigEndian.Uint16(b[3:]) //nolint:gosec // 24 bits
+	p.run, p.train = uint32(read24(b)), binary.BigEndian.Uint16(b[3:]) // 24 bits
 	p.credit = int(binary.BigEndian.Uint16(b[5:])) * creditUnit
 	p.arrival, p.held = binary.BigEndian.Uint32(b[7:]), binary.BigEndian.Uint32(b[11:])
 	b = b[ackHeader-commonHeader:]
@@ -176,5 +176,5 @@ func (p *packet) parseAck(b []byte) bool {
 	return true
 }
 
-func append24(b []byte, v int) []byte { return append(b, byte(v>>16), byte(v>>8), byte(v)) } //nolint:gosec // truncates on purpose
+func append24(b []byte, v int) []byte { return append(b, byte(v>>16), byte(v>>8), byte(v)) } // truncates on purpose
 func read24(b []byte) int             { return int(b[0])<<16 | int(b[1])<<8 | int(b[2]) }

@@ -11,7 +11,8 @@ import (
 func Birth(path string) string {
 	var info unix.Stat_t
 	var system unix.Statfs_t
-	if unix.Stat(path, &info) != nil || unix.Statfs(path, &system) != nil || unix.ByteSliceToString(system.Fstypename[:]) != "apfs" {
+	if unix.Stat(path, &info) != nil || unix.Statfs(path, &system) != nil ||
+		unix.ByteSliceToString(system.Fstypename[:]) != "apfs" {
 		return ""
 	}
 	return strconv.FormatUint(info.Ino, 10)

@@ -69,7 +69,8 @@ func describeChanges(found []undo.MassChange) Answer {
 		fmt.Fprintf(&text, "The same goes for %s. ", plural(more, "more bucket"))
 	}
 	fmt.Fprintf(&text, "All of it is kept for %d days. If you did not mean it, remove that key or revoke that device. "+
-		"Then `keyroute history %s` shows when it began, and `keyroute undo` puts it back.", index.Retention, found[0].Bucket)
+		"Then `keyroute history %s` shows when it began, and `keyroute undo` puts it back.", index.Retention,
+		found[0].Bucket)
 	return Answer{Notice, text.String()}
 }
 
@@ -80,7 +81,8 @@ func (d *Data) noteChanges(changes *Changes) {
 	}
 }
 
-// Authors returns a function that says in words who made a write. A thief chooses the name of their key, so that is quoted.
+// Authors returns a function that says in words who made a write. A thief chooses the name of their key, so that is
+// quoted.
 func (s *Service) Authors() func(object.Author) string {
 	state, self := s.cfg.Roster(), s.cfg.Endpoint.Self()
 	me, _ := state.Owner(self)

@@ -18,11 +18,12 @@ func shortFault(text string) string { return Printable(text[:min(len(text), maxF
 // sickness explains to a laptop's keeper that its disk does not work.
 func (d *Disk) sickness() Answer {
 	if d.NoRoom {
-		return Answer{Trouble, fmt.Sprintf("This laptop's disk is too full for Keyroute to work (%s). Free some space, and the node goes on by itself. "+
-			"After an upgrade it needs room for a second copy of index/index.db. Delete nothing in the node's directory.", d.Fault)}
+		return Answer{Trouble, fmt.Sprintf("This laptop's disk is too full for Keyroute to work (%s). "+
+			"Free some space, and the node goes on by itself. After an upgrade it needs room for a second copy of "+
+			"index/index.db. Delete nothing in the node's directory.", d.Fault)}
 	}
-	return Answer{Trouble, fmt.Sprintf("This laptop's disk does not work (%s). Other laptops take over its work until it does. "+
-		"Check the disk and its cable, or replace it and restart the node.", d.Fault)}
+	return Answer{Trouble, fmt.Sprintf("This laptop's disk does not work (%s). Other laptops take over its work "+
+		"until it does. Check the disk and its cable, or replace it and restart the node.", d.Fault)}
 }
 
 // blindness explains that it may have blocks which it cannot show. The reason may end in a path, so nothing follows it.
@@ -50,5 +51,6 @@ func (r *Repair) noteSick(homes []Home) {
 func (d Disk) leftOver() bool { return d.Offered == 0 && d.Used > 0 }
 
 func (d Disk) leaveRunning() string {
-	return "This laptop is no longer part of the cooperative, but still holds " + size(d.Used) + ". Leave it running until `keyroute status` on a member's device says \"Nothing to repair\"."
+	return "This laptop is no longer part of the cooperative, but still holds " + size(d.Used) +
+		". Leave it running until `keyroute status` on a member's device says \"Nothing to repair\"."
 }

@@ -73,8 +73,8 @@ func admission(self Self) Answer {
 		return Answer{Trouble, self.Waiting}
 	}
 	if !self.Admitted {
-		return Answer{Trouble, "This device is not admitted. A newcomer waits until enough members have run `keyroute vouch`, " +
-			"and a donated laptop until its keeper has run `keyroute device add`."}
+		return Answer{Trouble, "This device is not admitted. A newcomer waits until enough members have run " +
+			"`keyroute vouch`, and a donated laptop until its keeper has run `keyroute device add`."}
 	}
 	return Answer{Good, "This device is admitted to the cooperative."}
 }
@@ -83,11 +83,14 @@ func reachability(r Report) Answer {
 	neighbours := plural(len(r.Self.Peers), "neighbour")
 	switch {
 	case len(r.Self.Peers) == 0:
-		return Answer{Trouble, fmt.Sprintf("No other node answers. Check the network, and that no firewall blocks UDP port %d. "+
-			"If every address that this device knows has changed, swap `keyroute ticket` with a member, and both run `keyroute connect`.",
-			r.Self.Mesh.Local.Port())}
+		return Answer{Trouble,
+			fmt.Sprintf("No other node answers. Check the network, and that no firewall blocks UDP port %d. "+
+				"If every address that this device knows has changed, swap `keyroute ticket` with a member, "+
+				"and both run `keyroute connect`.",
+				r.Self.Mesh.Local.Port())}
 	case !r.Self.Mesh.Routed && r.Self.Waiting == "":
-		return Answer{Trouble, "This device has " + neighbours + " but no route yet. If that lasts a minute, no laptop is awake among them."}
+		return Answer{Trouble, "This device has " + neighbours +
+			" but no route yet. If that lasts a minute, no laptop is awake among them."}
 	case !r.Self.Admitted:
 		return Answer{Good, "This device has " + neighbours + "."}
 	}
@@ -100,11 +103,13 @@ func nat(self Self) Answer {
 	case "open":
 		return Answer{Good, fmt.Sprintf("Anyone can reach this device at %s, so it also helps others to meet.", seen)}
 	case "address-restricted", "port-restricted":
-		return Answer{Good, fmt.Sprintf("The router is %s, and peers see %s. Direct paths open by themselves to most homes. "+
-			"Forwarding UDP port %d to this device would open the rest. If that is done already, it may not show here among few homes.", self.Mesh.NAT, seen, port)}
+		return Answer{Good, fmt.Sprintf("The router is %s, and peers see %s. "+
+			"Direct paths open by themselves to most homes. Forwarding UDP port %d to this device would open the "+
+			"rest. If that is done already, it may not show here among few homes.", self.Mesh.NAT, seen, port)}
 	case "symmetric":
-		return Answer{Notice, fmt.Sprintf("The router picks a new port for each peer, so many transfers go through a relay, which is slower. "+
-			"Turn on UPnP, NAT-PMP or PCP in the router, or forward UDP port %d to this device.", port)}
+		return Answer{Notice, fmt.Sprintf("The router picks a new port for each peer, so many transfers go through a "+
+			"relay, which is slower. Turn on UPnP, NAT-PMP or PCP in the router, or forward UDP port %d to "+
+			"this device.", port)}
 	}
 	return Answer{Notice, "Not known yet: it takes answers from peers in two other homes."}
 }
@@ -118,11 +123,13 @@ func mapping(self Self) Answer {
 	m, seen := self.Mesh.Mapping, self.Mesh.Public
 	switch {
 	case m == nil:
-		return Answer{Good, "The router has not been asked to open a port: `port_mapping` is off, or the node has only just started."}
+		return Answer{Good, "The router has not been asked to open a port: `port_mapping` is off, " +
+			"or the node has only just started."}
 	case !m.Outside.IsValid() && self.Mesh.NAT == "open":
 		return Answer{Good, "The router opens no port on request, and none is needed."}
 	case !m.Outside.IsValid():
-		return Answer{Notice, "The router opens no port on request. Turning on UPnP, NAT-PMP or PCP in it would let anyone reach this device." +
+		return Answer{Notice, "The router opens no port on request. Turning on UPnP, NAT-PMP or PCP in it would let " +
+			"anyone reach this device." +
 			localNetworkAdvice[runtime.GOOS]}
 	}
 	forwards := fmt.Sprintf("The router forwards %s to this device, by %s", m.Outside, m.Protocol)
@@ -132,8 +139,9 @@ func mapping(self Self) Answer {
 	case seen.Addr().Is6():
 		return Answer{Good, forwards + ". No neighbour uses IPv4 yet."}
 	case seen.Addr() != m.Outside.Addr():
-		return Answer{Notice, fmt.Sprintf("%s, but peers see %s, so a second NAT is in the way. If that is another router of yours, "+
-			"put one of the two in bridge mode. If it is your provider's, ask for a public address.", forwards, seen.Addr())}
+		return Answer{Notice, fmt.Sprintf("%s, but peers see %s, so a second NAT is in the way. "+
+			"If that is another router of yours, put one of the two in bridge mode. If it is your provider's, "+
+			"ask for a public address.", forwards, seen.Addr())}
 	}
 	return Answer{Notice, forwards + ", but peers do not get in by it. Check that no firewall blocks that port."}
 }
@@ -158,19 +166,24 @@ func DiagnoseDisk(dir string, offer *Disk) Finding {
 func disk(free int64, offer *Disk) Answer {
 	switch {
 	case free < lowDisk:
-		return Answer{Trouble, fmt.Sprintf("Only %s is free. Make room, or this node may fail to save its state.", size(free))}
+		return Answer{Trouble, fmt.Sprintf("Only %s is free. Make room, or this node may fail to save its state.",
+			size(free))}
 	case offer == nil:
 		return Answer{Good, size(free) + " is free."}
 	case offer.leftOver():
 		return Answer{Notice, offer.leaveRunning()}
 	case offer.Used > offer.Offered:
-		return Answer{Trouble, fmt.Sprintf("This laptop holds %s, which is more than the %s that it offers, so it takes nothing new. It hands the rest on "+
-			"only if three other homes have room. Otherwise offer more with `keyroute host`, or add a laptop.", size(offer.Used), size(offer.Offered))}
+		return Answer{Trouble, fmt.Sprintf("This laptop holds %s, which is more than the %s that it offers, "+
+			"so it takes nothing new. It hands the rest on only if three other homes have room. "+
+			"Otherwise offer more with `keyroute host`, or add a laptop.", size(offer.Used), size(offer.Offered))}
 	case offer.Offered-offer.Used-offer.Spare > free:
-		return Answer{Notice, fmt.Sprintf("This laptop offers %s and holds %s, but only %s more is free. Make room, or offer less with `keyroute host`.",
-			size(offer.Offered), size(offer.Used), size(free))}
+		return Answer{Notice,
+			fmt.Sprintf("This laptop offers %s and holds %s, but only %s more is free. "+
+				"Make room, or offer less with `keyroute host`.",
+				size(offer.Offered), size(offer.Used), size(free))}
 	}
-	return Answer{Good, fmt.Sprintf("This laptop holds %s of the %s that it offers, and %s is free.", size(offer.Used), size(offer.Offered), size(free))}
+	return Answer{Good, fmt.Sprintf("This laptop holds %s of the %s that it offers, and %s is free.",
+		size(offer.Used), size(offer.Offered), size(free))}
 }
 
 // clock compares with the median host, which a few wrong clocks cannot move.
@@ -192,10 +205,12 @@ func clock(r Report) Answer {
 		way = "ahead of"
 	}
 	if ahead.Abs() < clockNotice {
-		return Answer{Good, fmt.Sprintf("It agrees with the other laptops to within %s.", roughly(int64(ahead.Abs()/time.Second)+1))}
+		return Answer{Good, fmt.Sprintf("It agrees with the other laptops to within %s.",
+			roughly(int64(ahead.Abs()/time.Second)+1))}
 	}
-	a := Answer{Notice, fmt.Sprintf("It is %s %s the other laptops. Stored data does not depend on it, but the dates on objects do, "+
-		"and sync tools compare those. Turn on network time.", roughly(int64(ahead.Abs().Round(time.Second)/time.Second)), way)}
+	a := Answer{Notice, fmt.Sprintf("It is %s %s the other laptops. Stored data does not depend on it, "+
+		"but the dates on objects do, and sync tools compare those. Turn on network time.",
+		roughly(int64(ahead.Abs().Round(time.Second)/time.Second)), way)}
 	if ahead.Abs() >= clockTrouble {
 		a.Level = Trouble
 	}

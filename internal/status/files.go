@@ -17,10 +17,14 @@ func DiagnoseFiles(dir string) Finding {
 		return Finding{"Files", Answer{Trouble, err.Error()}}
 	}
 	if settings, _ := config.Load(dir); settings.S3 != "" && !settings.S3TLS && config.IsSharedMachine() {
-		return Finding{"Files", Answer{Notice, "Other people have accounts on this machine. While the node is stopped, their programs could " +
-			`receive your uploads. Set "s3_tls" to true in config.json, start the node again, and apply ` + "`keyroute settings`."}}
+		return Finding{"Files", Answer{Notice,
+			"Other people have accounts on this machine. While the node is stopped, their programs could " +
+				`receive your uploads. Set "s3_tls" to true in config.json, start the node again, and apply ` +
+				"`keyroute settings`."}}
 	}
-	return Finding{"Files", Answer{Good, "The settings, keys and list of members can be read, and the directory can be written."}}
+	return Finding{
+		"Files", Answer{Good, "The settings, keys and list of members can be read, and the directory can be written."},
+	}
 }
 
 func checkFiles(dir string) error {
@@ -50,7 +54,8 @@ func checkFiles(dir string) error {
 	if err != nil {
 		return fmt.Errorf("S3 refuses every client: %w", err)
 	} else if len(keys) == 0 {
-		return errors.New("S3 refuses every client, as this device has no S3 key: make one with `keyroute key add NAME --all-buckets`")
+		return errors.New("S3 refuses every client, as this device has no S3 key: " +
+			"make one with `keyroute key add NAME --all-buckets`")
 	}
 	if settings.S3TLS {
 		_, err = s3.LoadCertificate(dir)

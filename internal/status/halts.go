@@ -24,18 +24,23 @@ func (r *Repair) noteHalts(homes []Home, heard map[identity.Key]reply) {
 		steps = append(steps, "Some buckets wait for a disk that is full or failing, in: "+laptops+
 			". Free some space there. If the disk cannot be mended, run `keyroute rescue`.")
 	}
-	if laptops := names(homes, func(l Laptop) bool { return !l.Awake && slices.Contains(all.Awaited, tag(l.Key)) }); laptops != "" {
-		steps = append(steps, "Some buckets wait for: "+laptops+". Switch them on. If they are gone for good, run `keyroute rescue`.")
+	if laptops := names(homes,
+		func(l Laptop) bool { return !l.Awake && slices.Contains(all.Awaited, tag(l.Key)) }); laptops != "" {
+		steps = append(steps,
+			"Some buckets wait for: "+laptops+". Switch them on. If they are gone for good, run `keyroute rescue`.")
 	}
 	if laptops := names(homes, func(l Laptop) bool { return heard[l.Key].Work.Uncompared }); laptops != "" {
 		steps = append(steps, "These laptops were upgraded, and must first meet about half of the others: "+laptops+
-			". Switch more laptops on. If an earlier `keyroute rescue` gave them up, and the laptops that took part are gone for good, run `keyroute rescue`.")
+			". Switch more laptops on. If an earlier `keyroute rescue` gave them up, and the laptops that took part "+
+			"are gone for good, run `keyroute rescue`.")
 	}
 	if all.Uncarried > 0 {
-		steps = append(steps, "Some buckets were parked for the night, and wait for a laptop that was awake then. If none will run again, run `keyroute rescue`.")
+		steps = append(steps, "Some buckets were parked for the night, and wait for a laptop that was awake then. "+
+			"If none will run again, run `keyroute rescue`.")
 	}
 	if all.Hopeless > 0 {
-		steps = append(steps, "Some buckets wait for laptops that were removed or given up, or whose disks have lost what they held. If those will not run again, run `keyroute rescue`.")
+		steps = append(steps, "Some buckets wait for laptops that were removed or given up, or whose disks have lost "+
+			"what they held. If those will not run again, run `keyroute rescue`.")
 	}
 	r.Halted = strings.Join(steps, " ")
 	if r.Halted != "" {
@@ -44,7 +49,8 @@ func (r *Repair) noteHalts(homes []Home, heard map[identity.Key]reply) {
 	}
 }
 
-// noteReseating withholds the answer on which keepers go on to the next laptop, while the last is not back in its seats.
+// noteReseating withholds the answer on which keepers go on to the next laptop, while the last is not back in its
+// seats.
 func (r *Repair) noteReseating(heard map[identity.Key]reply) {
 	var most int64
 	for _, host := range heard {

@@ -19,8 +19,9 @@ func (r *Report) noteLevels(state *ledger.State) {
 func (r Report) levels() Answer {
 	tooOld := names(r.Homes, func(l Laptop) bool { return l.Supports < r.Level })
 	if tooOld != "" {
-		return Answer{Trouble, "These laptops run a Keyroute that is too old for the cooperative, and count as asleep: " +
-			tooOld + ". Upgrade them. Nothing is lost meanwhile."}
+		return Answer{Trouble,
+			"These laptops run a Keyroute that is too old for the cooperative, and count as asleep: " +
+				tooOld + ". Upgrade them. Nothing is lost meanwhile."}
 	}
 	if level.Supported < r.Level {
 		return Answer{Notice, "The cooperative uses a newer Keyroute than this device. " +
@@ -34,7 +35,8 @@ func (r Report) levels() Answer {
 	}
 	behind := names(r.Homes, func(l Laptop) bool { return l.Supports < newest })
 	if behind != "" {
-		return Answer{Notice, "Some laptops run a newer Keyroute. Its new features wait for these to be upgraded: " + behind + "."}
+		return Answer{Notice, "Some laptops run a newer Keyroute. Its new features wait for these to be upgraded: " +
+			behind + "."}
 	}
 	return Answer{Good, "Every laptop that answered works with this device's Keyroute."}
 }

@@ -19,7 +19,8 @@ type Night struct {
 	Answer
 	Laptops int `json:"laptops"`
 	Wanted  int `json:"wanted"`
-	// Readable is the share of the member's checked objects that those laptops hold whole. It is absent if none was checked.
+	// Readable is the share of the member's checked objects that those laptops hold whole. It is absent if none was
+	// checked.
 	Readable *float64 `json:"readable,omitempty"`
 }
 
@@ -44,7 +45,8 @@ func countNight(view roster.View, heard map[identity.Key]reply) *Night {
 	n.Answer = Answer{Good, fmt.Sprintf("Awake through the night: %d of %d laptops.", n.Laptops, len(hosts))}
 	if n.Laptops < n.Wanted {
 		n.Level = Notice
-		n.Text += fmt.Sprintf(" Buckets may not answer at night or early in the morning. Ask for %d more, in other homes, to be left on mains with `keyroute host --stay-awake`.",
+		n.Text += fmt.Sprintf(" Buckets may not answer at night or early in the morning. "+
+			"Ask for %d more, in other homes, to be left on mains with `keyroute host --stay-awake`.",
 			n.Wanted-n.Laptops)
 	}
 	return n
@@ -73,7 +75,8 @@ func (n *Night) noteData(view roster.View, d *Data) {
 		n.Text += " They hold all of your objects that were checked."
 		return
 	}
-	n.Text += fmt.Sprintf(" About %d%% of your objects will be readable tonight while the other laptops sleep.", 100*d.Nightly/d.Checked)
+	n.Text += fmt.Sprintf(" About %d%% of your objects will be readable tonight while the other laptops sleep.",
+		100*d.Nightly/d.Checked)
 	if more := (len(view.Hosts())+2)/3 - n.Laptops; more > 0 {
 		n.Text += fmt.Sprintf(" For all of them, about %d more would have to stay on.", more)
 	} else {

@@ -15,8 +15,8 @@ import (
 // pingPatience is as long as a call waits for a silent laptop.
 const pingPatience = 4 * time.Second
 
-// OtherProtocols gives the protocols of the laptops that calls have found to speak another one, and that are still there.
-// Calls cannot tell that, as they go by the last handshake. The mesh's ping is the same in every protocol.
+// OtherProtocols gives the protocols of the laptops that calls have found to speak another one, and that are still
+// there. Calls cannot tell that, as they go by the last handshake. The mesh's ping is the same in every protocol.
 func (s *Service) OtherProtocols(ctx context.Context, laptops []roster.Device) map[identity.Key]uint8 {
 	ctx, cancel := context.WithTimeout(ctx, pingPatience)
 	defer cancel()
@@ -66,7 +66,9 @@ func (r *Repair) noteUnaskable(laptops []string) {
 	if r.Level == Good {
 		r.Text = "Unknown."
 	}
-	r.Level, r.Text = Trouble, r.Text+" Nothing can be copied from removed laptops that run another version: "+strings.Join(laptops, ", ")+". Do not wipe them."
+	r.Level = Trouble
+	r.Text = r.Text + " Nothing can be copied from removed laptops that run another version: " + strings.Join(laptops,
+		", ") + ". Do not wipe them."
 }
 
 // nodeVersion is Versions for a program that may not be the one that the node runs.
@@ -80,19 +82,26 @@ func (r Report) nodeVersion() Answer {
 // Versions names the laptops that speak another protocol than this device, and says who must upgrade.
 func (r Report) Versions() Answer {
 	var advice []string
-	if older := names(r.Homes, func(l Laptop) bool { return l.Protocol != 0 && l.Protocol < rpc.Protocol }); older != "" {
-		advice = append(advice, "These laptops run an older Keyroute, and exchange no data with this device: "+older+". Upgrade them.")
+	if older := names(r.Homes,
+		func(l Laptop) bool { return l.Protocol != 0 && l.Protocol < rpc.Protocol }); older != "" {
+		advice = append(advice, "These laptops run an older Keyroute, and exchange no data with this device: "+older+
+			". Upgrade them.")
 	}
 	if newer := names(r.Homes, func(l Laptop) bool { return l.Protocol > rpc.Protocol }); newer != "" {
-		advice = append(advice, "These laptops run a newer Keyroute, and exchange no data with this device: "+newer+". Upgrade this device.")
+		advice = append(advice, "These laptops run a newer Keyroute, and exchange no data with this device: "+newer+
+			". Upgrade this device.")
 	}
 	if len(r.RemovedOnOtherProtocols) > 0 {
-		advice = append(advice, "These removed laptops run another version of Keyroute, and may have the only copies of some data: "+
-			strings.Join(r.RemovedOnOtherProtocols, ", ")+". Upgrade them. If they have been switched off for good, restart this node.")
+		advice = append(advice,
+			"These removed laptops run another version of Keyroute, and may have the only copies of some data: "+
+				strings.Join(r.RemovedOnOtherProtocols,
+					", ")+". Upgrade them. If they have been switched off for good, restart this node.")
 	}
 	// A newcomer has no roster, and so knows no laptop's name.
-	if len(advice) == 0 && !r.Self.Admitted && slices.ContainsFunc(r.Self.Peers, func(p Peer) bool { return p.Protocol != rpc.Protocol }) {
-		advice = append(advice, "Some neighbours run another version of Keyroute, and exchange no data with this device. Upgrade the older ones.")
+	if len(advice) == 0 && !r.Self.Admitted && slices.ContainsFunc(r.Self.Peers,
+		func(p Peer) bool { return p.Protocol != rpc.Protocol }) {
+		advice = append(advice, "Some neighbours run another version of Keyroute, and exchange no data with this "+
+			"device. Upgrade the older ones.")
 	}
 	if len(advice) == 0 {
 		return r.levels()

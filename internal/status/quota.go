@@ -35,8 +35,8 @@ func (c *census) addMeasured(ctx context.Context, depth Depth) {
 	c.Used += c.Unlisted
 }
 
-// addUnlisted adds what the laptops hold of this member beyond the objects that were listed. Their figure is too high while
-// blocks move. So it counts only if it is far higher, or the member can no longer list a bucket.
+// addUnlisted adds what the laptops hold of this member beyond the objects that were listed. Their figure is too high
+// while blocks move. So it counts only if it is far higher, or the member can no longer list a bucket.
 func (c *census) addUnlisted(ctx context.Context) {
 	beyond := c.Used + c.Used/2
 	if c.shutOut {
@@ -57,11 +57,14 @@ func (c *census) addUnlisted(ctx context.Context) {
 // sorted, all count as live.
 func (c *census) held(ctx context.Context, sorted bool) block.Holding {
 	var live, kept atomic.Int64
-	awake := slices.DeleteFunc(slices.Clone(c.view.Hosts()), func(host roster.Device) bool { return !c.laptops[host.Key].Awake })
+	awake := slices.DeleteFunc(slices.Clone(c.view.Hosts()), func(host roster.Device) bool {
+		return !c.laptops[host.Key].Awake
+	})
 	askEach(awake, func(host roster.Device) {
 		ctx, cancel := context.WithTimeout(ctx, 2*vitalsWait)
 		defer cancel()
-		taken, _ := block.TakenMethod.Call(ctx, c.cfg.Endpoint, rpc.Call{To: host.Key, Class: pace.Index}, sorted) // none counts as zero
+		// No answer counts as zero.
+		taken, _ := block.TakenMethod.Call(ctx, c.cfg.Endpoint, rpc.Call{To: host.Key, Class: pace.Index}, sorted)
 		live.Add(min(max(taken.Live, 0), host.Capacity))
 		kept.Add(min(max(taken.Kept, 0), host.Capacity))
 	})
@@ -76,14 +79,17 @@ func (d *Data) room() Answer {
 		text += " That is an estimate: `keyroute usage --all` counts every object."
 	}
 	if d.Unlisted > d.Quota/100 {
-		text += fmt.Sprintf(" No listing shows %s of that: it is in old versions or unfinished uploads, was deleted lately, or lies in a bucket "+
-			"that is no longer shared with you, where only the owner can delete it. `keyroute usage` says more.", size(d.Unlisted))
+		text += fmt.Sprintf(" No listing shows %s of that: it is in old versions or unfinished uploads, "+
+			"was deleted lately, or lies in a bucket that is no longer shared with you, where only the owner can "+
+			"delete it. `keyroute usage` says more.", size(d.Unlisted))
 	}
 	const remedy = " Deleting objects makes room within a minute."
 	if d.Kept > d.Quota/100 {
-		text += fmt.Sprintf(" Another %s of deleted and overwritten objects is kept, so that it can be brought back.", size(d.Kept))
+		text += fmt.Sprintf(" Another %s of deleted and overwritten objects is kept, so that it can be brought back.",
+			size(d.Kept))
 	}
-	const keptRemedy = " Deleting does not help. Wait until they are 30 days old, or run `keyroute history forget BUCKET`."
+	const keptRemedy = " Deleting does not help. Wait until they are 30 days old, " +
+		"or run `keyroute history forget BUCKET`."
 	withKept := int64(100 * float64(d.Used+d.Kept) / float64(max(quota.KeptQuotas*d.Quota, 1)))
 	switch {
 	case withKept >= 100 && d.Kept >= d.Quota:

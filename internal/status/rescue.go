@@ -111,7 +111,8 @@ func (a *Advice) saySuccessor(state *ledger.State) {
 			votes = max(votes, len(p.Voters))
 		}
 	}
-	a.say(Trouble, "If the laptops or their disks are gone for good, %s must run `keyroute rescue successor`. Votes so far: %d.",
+	a.say(Trouble, "If the laptops or their disks are gone for good, %s must run `keyroute rescue successor`. "+
+		"Votes so far: %d.",
 		plural(state.Threshold(), "member"), votes)
 }
 
@@ -119,12 +120,15 @@ func (a *Advice) sayRestore() {
 	now := a.Situation
 	switch {
 	case now.Unfinished:
-		a.say(Trouble, "A restore has begun, and some of your buckets refuse requests until `keyroute rescue restore` has finished.")
+		a.say(Trouble, "A restore has begun, and some of your buckets refuse requests until "+
+			"`keyroute rescue restore` has finished.")
 	case now.Restorable:
-		a.say(Trouble, "Members have started a successor. `keyroute rescue restore` brings your buckets back there, under the same names.")
+		a.say(Trouble, "Members have started a successor. `keyroute rescue restore` brings your buckets back there, "+
+			"under the same names.")
 	}
 	if len(now.Lost) > 0 {
-		a.say(Trouble, "Nothing has been found of: %s. Run `keyroute rescue restore` if their laptops return, or delete them.",
+		a.say(Trouble, "Nothing has been found of: %s. Run `keyroute rescue restore` if their laptops return, "+
+			"or delete them.",
 			few(now.Lost))
 	}
 	if len(now.Lacking) > 0 {

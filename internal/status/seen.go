@@ -18,7 +18,9 @@ import (
 const seenAsked = 5
 
 // seenMethod gives the seconds since each sleeper fell silent, by its tag.
-var seenMethod = rpc.Typed[struct{}, map[uint32]int64]{Method: rpc.Method{ID: 146, Name: "status.seen", Access: rpc.Members, ReadOnly: true, MaxRequest: 16}}
+var seenMethod = rpc.Typed[struct{}, map[uint32]int64]{
+	Method: rpc.Method{ID: 146, Name: "status.seen", Access: rpc.Members, ReadOnly: true, MaxRequest: 16},
+}
 
 // sleepers notes when presence first called each sleeping host asleep.
 type sleepers struct {
@@ -91,5 +93,6 @@ func (l Laptop) seen(now time.Time) string {
 	if l.LastSeen.IsZero() {
 		return l.Name
 	}
-	return fmt.Sprintf("%s (last seen %s ago)", l.Name, roughly(int64(max(now.Sub(l.LastSeen), 0)/time.Second))) // now is when the report began
+	// now is when the report began, and the laptop may have been seen since.
+	return fmt.Sprintf("%s (last seen %s ago)", l.Name, roughly(int64(max(now.Sub(l.LastSeen), 0)/time.Second)))
 }

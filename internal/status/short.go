@@ -33,9 +33,11 @@ func (r *Repair) noteShort(view roster.View, homes []Home, heard, removed map[id
 	for _, host := range heard {
 		w := host.Work
 		r.Unconfirmed, r.OnRemoved = r.Unconfirmed+w.Short, r.OnRemoved || w.OnRemoved > 0
-		checking = checking || w.Checking || w.DiskFault == "" && len(view.Removed()) > 0 && w.Placement != view.Placement()
+		checking = checking || w.Checking || w.DiskFault == "" && len(view.Removed()) > 0 &&
+			w.Placement != view.Placement()
 		for laptop, its := range removed {
-			checking = checking || slices.Contains(w.Unasked, tag(laptop)) || its.Work.blindness() == "" && slices.Contains(w.AskedInPart, tag(laptop))
+			checking = checking || slices.Contains(w.Unasked, tag(laptop)) ||
+				its.Work.blindness() == "" && slices.Contains(w.AskedInPart, tag(laptop))
 		}
 	}
 	sick := ""
@@ -44,7 +46,8 @@ func (r *Repair) noteShort(view roster.View, homes []Home, heard, removed map[id
 	}
 	onRemoved := "Some blocks are only on removed laptops. Wake those, and leave them running."
 	if sick != "" {
-		onRemoved += " Also, " + sick + ". If that disk is gone for good, start that laptop with an empty blocks directory, and run `keyroute doctor` there."
+		onRemoved += " Also, " + sick + ". If that disk is gone for good, start that laptop with an empty blocks " +
+			"directory, and run `keyroute doctor` there."
 	} else if r.Blocks == 0 {
 		onRemoved += " If this lasts, the disks may be too full, or the blocks' writer past their quota."
 	}
@@ -64,14 +67,16 @@ func (r *Repair) noteShort(view roster.View, homes []Home, heard, removed map[id
 		r.Answer = Answer{Trouble, onRemoved}
 		return
 	case r.Unconfirmed > 0:
-		r.Answer = Answer{Notice, fmt.Sprintf("Not yet confirmed in three homes: up to %s.", plural(r.Unconfirmed, "block"))}
+		r.Answer = Answer{Notice, fmt.Sprintf("Not yet confirmed in three homes: up to %s.",
+			plural(r.Unconfirmed, "block"))}
 	case checking:
 		r.Answer = Answer{Notice, "The laptops are still checking what was on those that are removed or lost."}
 	case unwatched(view, homes, heard, removed):
 		r.Answer = Answer{Notice, "Unknown: a removed laptop has blocks whose new holders do not answer."}
 	case sick != "":
 		r.Answer = Answer{Notice, "Unknown: " + sick + ", so it may have blocks that no other has. " +
-			"Mend it if a member's `keyroute status --all` finds something missing, unreadable or short of a copy. Otherwise switch that laptop off."}
+			"Mend it if a member's `keyroute status --all` finds something missing, unreadable or short of a copy. " +
+			"Otherwise switch that laptop off."}
 		return
 	default:
 		return

@@ -35,7 +35,8 @@ func judgeSpace(view roster.View, homes []Home, heard map[identity.Key]reply) *A
 	}
 	weights, limit := roster.HomeWeights(view.Hosts()), ""
 	if len(weights) >= roster.Copies && weights[0] == roster.Space(view.Hosts()) && 2*weights[0] < weights[1] {
-		limit = " " + smallestHome(view, homes, weights[0]) + ", and the cooperative holds less than that: offer more there, or add a home."
+		limit = " " + smallestHome(view, homes, weights[0]) + ", and the cooperative holds less than that: " +
+			"offer more there, or add a home."
 	}
 	retiring := names(homes, func(l Laptop) bool {
 		device, _ := view.Device(l.Key)
@@ -44,22 +45,26 @@ func judgeSpace(view roster.View, homes []Home, heard map[identity.Key]reply) *A
 	cramped := names(homes, func(l Laptop) bool { return l.NoRoom })
 	switch {
 	case cramped != "" && len(roster.HomeWeights(working)) < roster.Copies:
-		return &Answer{Trouble, "Fewer than three homes have a laptop that works. Free some space on the disks of: " + cramped + "."}
+		return &Answer{Trouble, "Fewer than three homes have a laptop that works. " +
+			"Free some space on the disks of: " + cramped + "."}
 	case retiring != "" && len(roster.HomeWeights(working)) < roster.Copies:
-		return &Answer{Trouble, "Fewer than three homes take blocks, so new data lacks a copy and no retirement can end. " +
-			"Add a home, or run `keyroute host --no-retire` on one of: " + retiring + "."}
+		return &Answer{Trouble, "Fewer than three homes take blocks, so new data lacks a copy and no retirement can " +
+			"end. Add a home, or run `keyroute host --no-retire` on one of: " + retiring + "."}
 	case len(heard) > 0 && len(roster.HomeWeights(working)) < roster.Copies:
-		return &Answer{Trouble, "Fewer than three homes have a laptop that works, so new data lacks a copy. Mend a laptop, or add a home."}
+		return &Answer{Trouble, "Fewer than three homes have a laptop that works, so new data lacks a copy. " +
+			"Mend a laptop, or add a home."}
 	case full && takingNow < roster.Copies-1 && taking >= roster.Copies-1:
 		return &Answer{Trouble, "Too few of the laptops that are awake have room, so uploads are being refused. " +
 			"Wake the others. If those are full too, add laptops or homes, or delete objects." + limit}
 	case full && taking == roster.Copies-1:
-		return &Answer{Trouble, "Only two homes take new blocks, so those may lack a third copy, and uploads may soon be refused. Add a laptop or a home." + limit}
+		return &Answer{Trouble, "Only two homes take new blocks, so those may lack a third copy, " +
+			"and uploads may soon be refused. Add a laptop or a home." + limit}
 	case full && taking < roster.Copies && limit != "":
 		return &Answer{Trouble, "The cooperative is full, so uploads are being refused." + limit}
 	case full && taking < roster.Copies:
-		return &Answer{Trouble, "The cooperative is full, so uploads are being refused. What is free is kept for repair. " +
-			"Add laptops or homes, or delete objects: their space comes back when they can no longer be undone, after 30 days. " +
+		return &Answer{Trouble, "The cooperative is full, so uploads are being refused. " +
+			"What is free is kept for repair. Add laptops or homes, or delete objects: " +
+			"their space comes back when they can no longer be undone, after 30 days. " +
 			"`keyroute history forget` brings that down to four days at most."}
 	case limit != "":
 		return &Answer{Notice, limit[1:]}
@@ -76,7 +81,8 @@ func noteUncollected(space *Answer, homes []Home, heard map[identity.Key]reply) 
 	if laptops == "" {
 		return space
 	}
-	text := "For over a week, too few homes have answered for some deleted objects to be erased from: " + laptops + ". Keep more laptops awake together, and revoke those that are lost."
+	text := "For over a week, too few homes have answered for some deleted objects to be erased from: " + laptops +
+		". Keep more laptops awake together, and revoke those that are lost."
 	if space != nil {
 		text = space.Text + " " + text
 	}

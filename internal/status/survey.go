@@ -24,7 +24,8 @@ import (
 const (
 	// vitalsWait allows a lookup, a handshake and a second route.
 	vitalsWait = 3 * time.Second
-	// askWidth hosts are asked at once. One that is silent for askTurn gives up its place, though not its chance to answer.
+	// askWidth hosts are asked at once. One that is silent for askTurn gives up its place, though not its chance to
+	// answer.
 	askWidth, askTurn = 128, 500 * time.Millisecond
 	// maxNamed is how many laptops a sentence names. The page's table and the JSON have them all.
 	maxNamed = 8
@@ -60,7 +61,8 @@ func (s *Service) survey(ctx context.Context, hosts []roster.Device) (heard map[
 	heard = map[identity.Key]reply{}
 	askEach(hosts, func(host roster.Device) {
 		r, err := s.askVitals(ctx, host.Key)
-		// A first call to a host can be lost on a bad route. It is not called asleep for that while its neighbours hear it.
+		// A first call to a host can be lost on a bad route. It is not called asleep for that while its neighbours hear
+		// it.
 		if errors.Is(err, context.DeadlineExceeded) && !s.cfg.Endpoint.Health().Of(host.Key).Asleep {
 			r, err = s.askVitals(ctx, host.Key)
 		}
@@ -80,7 +82,9 @@ func (s *Service) askVitals(ctx context.Context, host identity.Key) (reply, erro
 	defer cancel()
 	v, err := vitalsMethod.Call(ctx, s.cfg.Endpoint, rpc.Call{To: host, Class: pace.Index}, struct{}{})
 	w := &v.Work
-	for _, n := range []*int64{&w.Used, &w.ThirdCopies, &w.RepairBlocks, &w.RepairBytes, &w.RepairRate, &w.MovingBytes, &w.Damaged, &w.Short} {
+	for _, n := range []*int64{
+		&w.Used, &w.ThirdCopies, &w.RepairBlocks, &w.RepairBytes, &w.RepairRate, &w.MovingBytes, &w.Damaged, &w.Short,
+	} {
 		*n = min(max(*n, 0), maxClaim)
 	}
 	return reply{v, time.UnixMilli(v.Clock).Sub(s.cfg.Now())}, err
@@ -98,7 +102,10 @@ func listHomes(state *ledger.State, heard map[identity.Key]reply, trees []mesh.T
 		home.Laptops = append(home.Laptops, Laptop{
 			Key: device.Key, Name: device.Name, Awake: awake, Clock: r.ahead,
 			Root: slices.ContainsFunc(trees, func(t mesh.TreeStats) bool { return t.Root == device.Key }),
-			Disk: Disk{Used: r.Work.Used, Spare: r.Work.Spare, Offered: device.Capacity, Fault: shortFault(r.Work.DiskFault), NoRoom: r.Work.NoRoom, Unseen: shortFault(r.Work.Unseen)},
+			Disk: Disk{
+				Used: r.Work.Used, Spare: r.Work.Spare, Offered: device.Capacity, Fault: shortFault(r.Work.DiskFault),
+				NoRoom: r.Work.NoRoom, Unseen: shortFault(r.Work.Unseen),
+			},
 		})
 	}
 	slices.SortStableFunc(homes, func(a, b Home) int { return strings.Compare(a.Name, b.Name) })
@@ -202,10 +209,13 @@ func countAwake(self Self, homes []Home, refused int) Awake {
 	case !self.Admitted && self.Trouble != "":
 		a.Answer = Answer{Trouble, "Unknown: this device is not admitted, so the laptops do not answer it."}
 	case !self.Admitted:
-		a.Answer = Answer{Trouble, "Unknown: this device is not admitted, so the laptops do not answer it. A newcomer waits until enough members have run `keyroute vouch`."}
+		a.Answer = Answer{Trouble, "Unknown: this device is not admitted, so the laptops do not answer it. " +
+			"A newcomer waits until enough members have run `keyroute vouch`."}
 	case refused > a.LaptopsAwake:
-		a.Answer = Answer{Trouble, fmt.Sprintf("Unknown: %s refused this device. It may have been revoked, or its member expelled: ask a member to run `keyroute members`.",
-			plural(refused, "laptop"))}
+		a.Answer = Answer{Trouble,
+			fmt.Sprintf("Unknown: %s refused this device. It may have been revoked, or its member expelled: "+
+				"ask a member to run `keyroute members`.",
+				plural(refused, "laptop"))}
 	case a.HomesAwake < layout.Copies-1:
 		a.Answer = Answer{Trouble, count + " Nothing can be stored until two homes are awake."}
 	case 2*a.LaptopsAwake <= a.Laptops:
@@ -242,9 +252,11 @@ func sumRepair(heard map[identity.Key]reply) (r Repair) {
 			r.Text += fmt.Sprintf(" That leaves out %s with too little progress lately.", plural(stalled, "laptop"))
 		}
 	case r.Stranded > 0:
-		r.Answer = Answer{Notice, "The lists of some buckets' objects have yet to move off removed laptops. Leave those running."}
+		r.Answer = Answer{Notice, "The lists of some buckets' objects have yet to move off removed laptops. " +
+			"Leave those running."}
 	case r.ThirdCopies > 0:
-		r.Answer = Answer{Good, fmt.Sprintf("Nothing to repair. Awaiting a third copy: %s.", plural(r.ThirdCopies, "new block"))}
+		r.Answer = Answer{Good, fmt.Sprintf("Nothing to repair. Awaiting a third copy: %s.",
+			plural(r.ThirdCopies, "new block"))}
 	default:
 		r.Answer = Answer{Good, "Nothing to repair. A laptop that is only asleep needs none."}
 	}
@@ -254,7 +266,8 @@ func sumRepair(heard map[identity.Key]reply) (r Repair) {
 // qualify keeps the answer from speaking for laptops that did not answer. Each knows only its own work.
 func (r *Repair) qualify(a Awake) {
 	if a.LaptopsAwake > 0 && a.Level != Good && r.Level == Good {
-		r.Answer = Answer{Notice, fmt.Sprintf("Unknown: only %d of %d laptops answered. Those have nothing to repair.", a.LaptopsAwake, a.Laptops)}
+		r.Answer = Answer{Notice, fmt.Sprintf("Unknown: only %d of %d laptops answered. Those have nothing to repair.",
+			a.LaptopsAwake, a.Laptops)}
 	}
 }
 

@@ -19,9 +19,11 @@ func noteTakers(space *Answer, homes []Home, heard map[identity.Key]reply, nameO
 		if member.IsZero() || laptops == "" {
 			continue
 		}
-		next := Answer{Notice, fmt.Sprintf("These laptops say that blocks of %s have taken room that they keep for repair: %s. "+
-			"That is expected after a laptop was lost. Otherwise that member may be running an altered program: ask, and expel them if it goes on.",
-			nameOf(member), laptops)}
+		next := Answer{Notice,
+			fmt.Sprintf("These laptops say that blocks of %s have taken room that they keep for repair: %s. "+
+				"That is expected after a laptop was lost. Otherwise that member may be running an altered program: "+
+				"ask, and expel them if it goes on.",
+				nameOf(member), laptops)}
 		if space != nil {
 			next = Answer{space.Level, space.Text + " " + next.Text} // which is a notice at least
 		}

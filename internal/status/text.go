@@ -51,7 +51,9 @@ func (r Report) Rows() [][]string {
 		}
 		rows = append(rows, []string{"", holds})
 		if d.Spare > 0 {
-			rows = append(rows, []string{"", "Spare copies, which give way to anything else, take " + size(d.Spare) + " more."})
+			rows = append(rows, []string{
+				"", "Spare copies, which give way to anything else, take " + size(d.Spare) + " more.",
+			})
 		}
 		if d.Fault != "" && !r.Needs.says(d.sickness().Text) {
 			rows = append(rows, []string{"", d.sickness().Text})
@@ -109,7 +111,8 @@ func sentenceRows(question, answer string) (rows [][]string) {
 }
 
 func (r Report) sleepers() string {
-	return nameEach(r.Homes, func(l Laptop) bool { return !l.Awake && !l.Gone && l.Protocol == 0 }, func(l Laptop) string { return l.seen(r.Time) })
+	return nameEach(r.Homes, func(l Laptop) bool { return !l.Awake && !l.Gone && l.Protocol == 0 },
+		func(l Laptop) string { return l.seen(r.Time) })
 }
 
 // topics are what both the terminal and the page show after the member's data.
@@ -149,7 +152,9 @@ func (r Report) topics() []Topic {
 func (s Self) PeerRows() [][]string {
 	rows := [][]string{{"NAME", "ADDRESS", "ENDPOINT", "PATH", "ROUND TRIP"}}
 	for _, p := range s.Peers {
-		rows = append(rows, []string{cmp.Or(p.Name, "(not admitted)"), p.Key.Address().String(), p.Endpoint, p.Path, Milliseconds(p.RTT)})
+		rows = append(rows, []string{
+			cmp.Or(p.Name, "(not admitted)"), p.Key.Address().String(), p.Endpoint, p.Path, Milliseconds(p.RTT),
+		})
 	}
 	return rows
 }

@@ -28,16 +28,18 @@ func wayBack(self Self) Answer {
 	case own != "" && self.Admitted && self.Disk == nil:
 		return Answer{Notice, "This device has a `lasting_address`, but others remember only those of donated laptops."}
 	case own != "" && online && !leadsHere:
-		return Answer{Notice, fmt.Sprintf("This laptop's `lasting_address`, %s, does not lead to %s, where others see it. "+
-			"Correct it in config.json, or have the name brought up to date.", own, seen)}
+		return Answer{Notice, fmt.Sprintf("This laptop's `lasting_address`, %s, does not lead to %s, "+
+			"where others see it. Correct it in config.json, or have the name brought up to date.", own, seen)}
 	case len(self.WaysBack) > 0:
 		ways := strings.Join(self.WaysBack[:min(len(self.WaysBack), shown)], " or ")
-		return Answer{Good, "If every home gets a new address at once, devices find each other again through " + ways + "."}
+		return Answer{Good, "If every home gets a new address at once, devices find each other again through " + ways +
+			"."}
 	case !online || !self.Admitted:
 		return Answer{Good, "None is needed yet."}
 	}
-	return Answer{Notice, "No laptop is known to have a fixed address or a name. If every home gets a new address at once, " +
-		"as after a provider's outage, each will have to run `keyroute connect`. To prevent that, one keeper forwards " +
-		"a UDP port to a laptop, gets a fixed address or a dynamic DNS name, and puts " +
-		"`\"lasting_address\": \"NAME:PORT\"` in its config.json. All devices then learn it by themselves."}
+	return Answer{Notice, "No laptop is known to have a fixed address or a name. " +
+		"If every home gets a new address at once, as after a provider's outage, each will have to run " +
+		"`keyroute connect`. To prevent that, one keeper forwards a UDP port to a laptop, gets a fixed address or a " +
+		"dynamic DNS name, and puts `\"lasting_address\": \"NAME:PORT\"` in its config.json. " +
+		"All devices then learn it by themselves."}
 }

@@ -57,7 +57,8 @@ func (j *Joiner) Add(from netip.AddrPort, part []byte) ([]byte, error) {
 	}
 	header, body := [4]byte(part[1:]), part[partHeader:]
 	length, count, index := int(binary.BigEndian.Uint16(part[3:])), int(part[5]>>4), int(part[5]&15)
-	if length > wire.MaxPacket || count > maxParts || index >= count || len(body) != (length+count-1)/count || index*len(body) >= length {
+	if length > wire.MaxPacket || count > maxParts || index >= count || len(body) != (length+count-1)/count ||
+		index*len(body) >= length {
 		return nil, wire.ErrMalformed
 	}
 	slot := j.find(from, header, count)

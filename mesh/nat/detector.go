@@ -136,7 +136,8 @@ func (d *Detector) Sighted(s Sighting) {
 	if !d.agreed || s.Seen.Addr() != d.public.Addr() || s.Seen == d.public {
 		return
 	}
-	d.remaps = d.remaps || slices.Contains(d.testers, s.By.Addr()) || d.otherPort.IsValid() && d.otherPort != s.By.Addr()
+	d.remaps = d.remaps || slices.Contains(d.testers, s.By.Addr()) ||
+		d.otherPort.IsValid() && d.otherPort != s.By.Addr()
 	d.otherPort = s.By.Addr()
 }
 

@@ -41,5 +41,6 @@ func (s *sentSet) has(addr netip.Addr, port uint16) bool {
 
 func sentIndex(addr netip.Addr, port uint16) uint64 {
 	b := addr.As16()
-	return budget.Mix(binary.BigEndian.Uint64(b[:])^budget.Mix(binary.BigEndian.Uint64(b[8:])^uint64(port)<<48)) >> 32 % sentBits
+	return budget.Mix(binary.BigEndian.Uint64(b[:])^
+		budget.Mix(binary.BigEndian.Uint64(b[8:])^uint64(port)<<48)) >> 32 % sentBits
 }

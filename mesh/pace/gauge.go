@@ -36,7 +36,7 @@ func (g *gauge) measure(sent time.Time, arrival uint32, rtt, known time.Duration
 	g.least, g.nextLeast = min(g.least, rtt), min(g.nextLeast, rtt)
 
 	elapsed := sent.Sub(g.at)
-	queue := g.queue + time.Duration(int32(arrival-g.arrival))*time.Microsecond - elapsed //nolint:gosec // the clock wraps
+	queue := g.queue + time.Duration(int32(arrival-g.arrival))*time.Microsecond - elapsed // the clock wraps
 	if elapsed > 5*time.Second {
 		queue = rtt - g.least // the clocks have had time to drift
 	}
@@ -44,7 +44,8 @@ func (g *gauge) measure(sent time.Time, arrival uint32, rtt, known time.Duration
 	// A real queue leaves the base as it drains. One that was never there would stay for good, and look
 	// like a queue further on that no cut in the window shortens.
 	if g.inherited > known && elapsed > 0 {
-		g.inherited = time.Duration(blend(float64(g.inherited), float64(known), min(1, elapsed.Seconds()/forgetInherited.Seconds())))
+		g.inherited = time.Duration(blend(float64(g.inherited), float64(known),
+			min(1, elapsed.Seconds()/forgetInherited.Seconds())))
 	}
 	g.at, g.arrival, g.queue = sent, arrival, max(0, min(queue, rtt-g.least))
 	return g.queue + g.inherited

@@ -80,10 +80,10 @@ func (p *Pacer) Recall(rate float64) {
 
 // Charge records bytes, IP and UDP headers included, that have just left for the uplink.
 func (p *Pacer) Charge(now time.Time, class Class, bytes int) {
-	p.sent[min(class, Repair)].Add(uint64(bytes)) //nolint:gosec // a length
+	p.sent[min(class, Repair)].Add(uint64(bytes)) // a length
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.total += uint64(bytes) //nolint:gosec // a length
+	p.total += uint64(bytes) // a length
 	p.all.add(now, bytes)
 	p.settle(now)
 	if p.free.Sub(now) < maxDebt {
@@ -195,7 +195,8 @@ func (p *Pacer) Begin(now time.Time, class Class, bytes int) {
 }
 
 // OnPassed sets a function to call as the mesh passes bulk data on for others. It should probe the references as it
-// does ahead of a train of its own. The mesh paces such data only if there is one, since nothing else measures the line.
+// does ahead of a train of its own. The mesh paces such data only if there is one, since nothing else measures the
+// line.
 func (p *Pacer) OnPassed(f func(bytes int)) { p.onPassed.Store(&f) }
 
 // Measured reports whether OnPassed has been called.

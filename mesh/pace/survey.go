@@ -6,7 +6,8 @@ import (
 )
 
 const (
-	// surveyed is how many peers in a row must show a slower line than the estimate. One may have a slow line of its own.
+	// surveyed is how many peers in a row must show a slower line than the estimate. One may have a slow line of its
+	// own.
 	surveyed = 4
 	// slowerBy is the part of the estimate that they must all stay under, even if each was timed too long by jitter.
 	slowerBy = 0.85
@@ -14,7 +15,8 @@ const (
 )
 
 // survey finds a slow uplink from short transfers, which end before any queue is heard of. The packets of a train
-// leave together, and arrive spread out by the narrowest line on their way. What many peers have in common is the uplink.
+// leave together, and arrive spread out by the narrowest line on their way. What many peers have in common is the
+// uplink.
 type survey []spreadTo
 
 type spreadTo struct {

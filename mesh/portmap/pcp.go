@@ -44,7 +44,8 @@ func (*pcp) String() string { return "PCP" }
 
 func (p *pcp) open(_ context.Context, want uint16) (netip.AddrPort, time.Duration, error) {
 	m, err := p.ask(want, lease)
-	return netip.AddrPortFrom(netip.AddrFrom16(m.OutsideAddr).Unmap(), m.OutsidePort), time.Duration(m.Lifetime) * time.Second, err
+	return netip.AddrPortFrom(netip.AddrFrom16(m.OutsideAddr).Unmap(),
+		m.OutsidePort), time.Duration(m.Lifetime) * time.Second, err
 }
 
 func (p *pcp) remove(context.Context) error {
@@ -63,8 +64,10 @@ func (p *pcp) ask(want uint16, life time.Duration) (reply pcpMessage, _ error) {
 	}
 	defer conn.Close()
 	request, err := binary.Append(nil, binary.BigEndian, pcpMessage{
-		Version: pcpVersion, Opcode: pcpMap, Lifetime: uint32(life.Seconds()), Client: conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr().As16(),
-		Nonce: p.nonce, Protocol: pcpUDP, Inside: p.port, OutsidePort: want, OutsideAddr: netip.IPv4Unspecified().As16(),
+		Version: pcpVersion, Opcode: pcpMap, Lifetime: uint32(life.Seconds()),
+		Client: conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr().As16(),
+		Nonce:  p.nonce, Protocol: pcpUDP, Inside: p.port, OutsidePort: want,
+		OutsideAddr: netip.IPv4Unspecified().As16(),
 	})
 	if err != nil {
 		return reply, err

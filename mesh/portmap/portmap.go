@@ -104,7 +104,9 @@ func untilRenewal(life time.Duration) time.Duration {
 }
 
 // openAny tries the protocols in turn, and moves the one that works to the front.
-func openAny(ctx context.Context, protocols []protocol, want uint16) (_ netip.AddrPort, _ time.Duration, failures error) {
+func openAny(
+	ctx context.Context, protocols []protocol, want uint16,
+) (_ netip.AddrPort, _ time.Duration, failures error) {
 	for i, p := range protocols {
 		outside, life, err := p.open(ctx, want)
 		if err == nil && (!outside.Addr().IsGlobalUnicast() || outside.Port() == 0) {

@@ -26,7 +26,10 @@ const (
 // connection is a router's line. Three services have these same actions.
 type connection interface {
 	GetExternalIPAddressCtx(context.Context) (string, error)
-	AddPortMappingCtx(_ context.Context, from string, outside uint16, proto string, inside uint16, to string, on bool, name string, lease uint32) error
+	AddPortMappingCtx(
+		_ context.Context, from string, outside uint16, proto string, inside uint16, to string, on bool,
+		name string, lease uint32,
+	) error
 	DeletePortMappingCtx(_ context.Context, from string, outside uint16, proto string) error
 }
 

@@ -38,7 +38,10 @@ type Neighbour struct {
 
 // Status reports on the router.
 func (r *Router) Status() Status {
-	s := Status{Counters: r.table.Counters, Locator: r.table.Self.Locator, Routed: r.table.Self.Routed, Sessions: r.courier.Sessions(), Locators: r.table.Directory.Len()}
+	s := Status{
+		Counters: r.table.Counters, Locator: r.table.Self.Locator, Routed: r.table.Self.Routed,
+		Sessions: r.courier.Sessions(), Locators: r.table.Directory.Len(),
+	}
 	for t := range r.table.Config.Trees {
 		if root, depth, ok := r.overlay.Forest.Place(t); ok {
 			s.Trees = append(s.Trees, Place{t, root, depth})

@@ -151,7 +151,8 @@ func (l *Local) Read(packet []byte) (*Offer, error) {
 // Accept makes the session and its Response. The peer will put index on its packets.
 func (o *Offer) Accept(index uint32, frames []byte) (*Session, []byte, error) {
 	header := binary.BigEndian.AppendUint32([]byte{byte(wire.PacketResponse)}, o.index)
-	packet, receive, send, err := o.state.WriteMessage(header, append(binary.BigEndian.AppendUint32(nil, index), frames...))
+	packet, receive, send, err := o.state.WriteMessage(header,
+		append(binary.BigEndian.AppendUint32(nil, index), frames...))
 	if err != nil {
 		return nil, nil, err
 	}

@@ -62,7 +62,9 @@ func (s *Session) Fold() Folded {
 
 // Unfold goes on with the session, and may be called once. Every packet up to the newest then counts as seen.
 func (f *Folded) Unfold() *Session {
-	s := &Session{Local: f.Local, Remote: f.Remote, sendKey: f.sendKey, receiveKey: f.receiveKey, sent: f.sent, newest: f.newest}
+	s := &Session{
+		Local: f.Local, Remote: f.Remote, sendKey: f.sendKey, receiveKey: f.receiveKey, sent: f.sent, newest: f.newest,
+	}
 	for i := range s.seen {
 		s.seen[i] = math.MaxUint64
 	}

@@ -19,7 +19,8 @@ const (
 // such neighbour, it is asleep.
 const lastHopCost = 2
 
-// meteredDetour is how many more hops a way may have to keep off a metered neighbour. It must still bring the packet closer.
+// meteredDetour is how many more hops a way may have to keep off a metered neighbour. It must still bring the packet
+// closer.
 const meteredDetour = 2
 
 // extraHubs is how many neighbours a label names besides parents. Each is one more last hop.
@@ -149,10 +150,12 @@ func (f *Forest) closestAmong(m *wire.Routed, from *Neighbour, metered bool) (be
 				continue
 			}
 			n, d := r.via, len(r.up)-1+rest+pathToll(avoided, r.up[:len(r.up)-1])
-			if best.via != nil && d > best.distance || n == from || n.Metered && !metered || !n.Transit && !m.Stranger && n.ID != m.Dst || !n.Usable() {
+			if best.via != nil && d > best.distance || n == from || n.Metered && !metered ||
+				!n.Transit && !m.Stranger && n.ID != m.Dst || !n.Usable() {
 				continue
 			}
-			if best.via == nil || d < best.distance || budget.Mix(flow^uint64(n.ID)) < budget.Mix(flow^uint64(best.via.ID)) {
+			if best.via == nil || d < best.distance ||
+				budget.Mix(flow^uint64(n.ID)) < budget.Mix(flow^uint64(best.via.ID)) {
 				best = route{r, chain, down, d}
 			}
 		}
@@ -188,7 +191,9 @@ func (f *Forest) linksDown(dst wire.ID, chain wire.Chain, i int) bool {
 	if i > 0 {
 		below = chain.Hub(i - 1)
 	}
-	return slices.ContainsFunc(f.reaches()[below], func(r reach) bool { return len(r.up) == 1 && (i > 0 || r.end() == dst) && r.via.Usable() })
+	return slices.ContainsFunc(f.reaches()[below], func(r reach) bool {
+		return len(r.up) == 1 && (i > 0 || r.end() == dst) && r.via.Usable()
+	})
 }
 
 // strikePromised removes the hubs that drew the packet here and that this node cannot reach after
@@ -202,7 +207,8 @@ func (f *Forest) strikePromised(m *wire.Routed) {
 		hubs := hubsOf(p.path)
 		for chain := range m.Label.Chains() {
 			for i := range chain.Len() {
-				if up := slices.Index(hubs, chain.Hub(i)); up >= 0 && chain.Penalty() != wire.MaxPenalty && up+1+chain.Penalty()+i+1 <= int(m.Distance) {
+				if up := slices.Index(hubs, chain.Hub(i)); up >= 0 && chain.Penalty() != wire.MaxPenalty &&
+					up+1+chain.Penalty()+i+1 <= int(m.Distance) {
 					chain.Strike(i, i+1)
 				}
 			}

@@ -33,14 +33,14 @@ type message struct {
 
 func (m *message) init(trap uintptr) {
 	m.trap, m.try = trap, m.call
-	m.header.Name = (*byte)(unsafe.Pointer(&m.peer))       //nolint:gosec // the kernel's layout
-	m.header.Control = (*byte)(unsafe.Pointer(&m.control)) //nolint:gosec // the kernel's layout
+	m.header.Name = (*byte)(unsafe.Pointer(&m.peer))       // the kernel's layout
+	m.header.Control = (*byte)(unsafe.Pointer(&m.control)) // the kernel's layout
 	m.header.Iov = &m.data
 	m.header.SetIovlen(1)
 }
 
 func (m *message) call(fd uintptr) bool {
-	m.n, _, m.errno = unix.RawSyscall(m.trap, fd, uintptr(unsafe.Pointer(&m.header)), 0) //nolint:gosec // the kernel's layout
+	m.n, _, m.errno = unix.RawSyscall(m.trap, fd, uintptr(unsafe.Pointer(&m.header)), 0) // the kernel's layout
 	return m.errno != unix.EAGAIN
 }
 
@@ -54,7 +54,7 @@ func (m *message) receive(socket syscall.RawConn, buf []byte) (from netip.AddrPo
 	} else if m.errno != 0 {
 		return from, nil, nil, os.NewSyscallError("recvmsg", m.errno)
 	}
-	control = unsafe.Slice(m.header.Control, m.header.Controllen) //nolint:gosec // the kernel's layout
+	control = unsafe.Slice(m.header.Control, m.header.Controllen) // the kernel's layout
 	return m.from(), buf[:m.n], control, nil
 }
 
@@ -64,7 +64,7 @@ func (m *message) send(socket syscall.RawConn, to netip.AddrPort, from netip.Add
 	m.setPeer(to)
 	m.header.SetControllen(0)
 	if size < len(data) {
-		*(*uint16)(m.addControl(unix.IPPROTO_UDP, unix.UDP_SEGMENT, 2)) = uint16(size) //nolint:gosec // at most maxTrain
+		*(*uint16)(m.addControl(unix.IPPROTO_UDP, unix.UDP_SEGMENT, 2)) = uint16(size) // at most maxTrain
 	}
 	m.setSource(from)
 	err := socket.Write(m.try)
@@ -80,26 +80,26 @@ func (m *message) send(socket syscall.RawConn, to netip.AddrPort, from netip.Add
 
 // addControl appends a control message, and returns the place for its data.
 func (m *message) addControl(level, kind int32, size int) unsafe.Pointer {
-	used := int(m.header.Controllen)                                        //nolint:gosec // small
-	header := (*unix.Cmsghdr)(unsafe.Add(unsafe.Pointer(&m.control), used)) //nolint:gosec // the kernel's layout
+	used := int(m.header.Controllen)                                        // small
+	header := (*unix.Cmsghdr)(unsafe.Add(unsafe.Pointer(&m.control), used)) // the kernel's layout
 	header.Level, header.Type = level, kind
 	header.SetLen(unix.CmsgLen(size))
 	m.header.SetControllen(used + unix.CmsgSpace(size))
-	return unsafe.Add(unsafe.Pointer(header), unix.CmsgLen(0)) //nolint:gosec // the kernel's layout
+	return unsafe.Add(unsafe.Pointer(header), unix.CmsgLen(0)) // the kernel's layout
 }
 
 func (m *message) setData(data []byte) {
-	m.data.Base = unsafe.SliceData(data) //nolint:gosec // the kernel's layout
+	m.data.Base = unsafe.SliceData(data) // the kernel's layout
 	m.data.SetLen(len(data))
 }
 
 func (m *message) peer4() *unix.RawSockaddrInet4 {
-	return (*unix.RawSockaddrInet4)(unsafe.Pointer(&m.peer)) //nolint:gosec // the kernel's layout
+	return (*unix.RawSockaddrInet4)(unsafe.Pointer(&m.peer)) // the kernel's layout
 }
 
 // port is in the same place in both families, in network order.
 func (m *message) port() []byte {
-	return (*[2]byte)(unsafe.Pointer(&m.peer.Port))[:] //nolint:gosec // the kernel's layout
+	return (*[2]byte)(unsafe.Pointer(&m.peer.Port))[:] // the kernel's layout
 }
 
 // setPeer relies on Linux taking an IPv4 address on a socket that serves both families.

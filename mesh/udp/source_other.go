@@ -12,7 +12,8 @@ import (
 
 // askForSources reports whether either family's option could be set. A socket that serves both may use either.
 func askForSources(conn *net.UDPConn) bool {
-	v4, v6 := ipv4.NewPacketConn(conn).SetControlMessage(ipv4.FlagDst, true), ipv6.NewPacketConn(conn).SetControlMessage(ipv6.FlagDst, true)
+	v4 := ipv4.NewPacketConn(conn).SetControlMessage(ipv4.FlagDst, true)
+	v6 := ipv6.NewPacketConn(conn).SetControlMessage(ipv6.FlagDst, true)
 	return v4 == nil || v6 == nil
 }
 

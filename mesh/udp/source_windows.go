@@ -17,7 +17,7 @@ type packetInfo struct {
 const packetInfoSize = unsafe.Sizeof(packetInfo{})
 
 func (p *packetInfo) bytes() []byte {
-	return unsafe.Slice((*byte)(unsafe.Pointer(p)), packetInfoSize) //nolint:gosec // the system's layout
+	return unsafe.Slice((*byte)(unsafe.Pointer(p)), packetInfoSize) // the system's layout
 }
 
 func askForSources(conn *net.UDPConn) (ok bool) {
@@ -28,10 +28,12 @@ func askForSources(conn *net.UDPConn) (ok bool) {
 	return ok
 }
 
-// parseSource is zero unless the control message, of which no other kind was asked for, says at which address a packet arrived.
+// parseSource is zero unless the control message, of which no other kind was asked for, says at which address a packet
+// arrived.
 func parseSource(control []byte) netip.Addr {
 	var p packetInfo
-	if copy(p.bytes(), control) < int(packetInfoSize) || p.header.Level != windows.IPPROTO_IP || p.header.Type != windows.IP_PKTINFO {
+	if copy(p.bytes(), control) < int(packetInfoSize) || p.header.Level != windows.IPPROTO_IP ||
+		p.header.Type != windows.IP_PKTINFO {
 		return netip.Addr{}
 	}
 	return netip.AddrFrom4(p.info.Addr)

@@ -93,7 +93,7 @@ func parseControl(control []byte, n int) (size int, arrived time.Time, local net
 		case header.Level == unix.IPPROTO_UDP && header.Type == unix.UDP_GRO && len(data) >= 4:
 			size = max(1, int(binary.NativeEndian.Uint32(data)))
 		case header.Level == unix.SOL_SOCKET && header.Type == unix.SCM_TIMESTAMP && len(data) >= sizeofTimeval:
-			stamp := (*unix.Timeval)(unsafe.Pointer(&data[0])) //nolint:gosec // the kernel's layout
+			stamp := (*unix.Timeval)(unsafe.Pointer(&data[0])) // the kernel's layout
 			if waited := time.Duration(arrived.UnixNano() - stamp.Nano()); waited > 0 && waited < longestWait {
 				arrived = arrived.Add(-waited)
 			}

@@ -20,7 +20,8 @@ func (c *Conn) enableBatching() {
 }
 
 func (c *Conn) read(handle Handler) error {
-	buf, control := make([]byte, 1<<16), make([]byte, controlRoom) // Windows reports a datagram larger than the buffer as an error
+	// Windows reports a datagram larger than the buffer as an error.
+	buf, control := make([]byte, 1<<16), make([]byte, controlRoom)
 	for {
 		n, from, local, err := c.receive(buf, control)
 		if err != nil {

@@ -164,7 +164,8 @@ const RelayOverhead = 10
 
 // AppendFrame adds the frame to b.
 func (m Relay) AppendFrame(b []byte, t FrameType) []byte {
-	return append(binary.BigEndian.AppendUint64(append(b, byte(t), m.Load<<4|byte(m.Class)), uint64(m.Peer)), m.Packet...)
+	return append(binary.BigEndian.AppendUint64(append(b, byte(t), m.Load<<4|byte(m.Class)), uint64(m.Peer)),
+		m.Packet...)
 }
 
 // ParseRelay reads a frame's body. The result points into b.
@@ -172,7 +173,9 @@ func ParseRelay(b []byte) (Relay, error) {
 	if len(b) < RelayOverhead || b[0]&15 >= pace.Classes {
 		return Relay{}, ErrMalformed
 	}
-	return Relay{Class: pace.Class(b[0] & 15), Load: b[0] >> 4, Peer: ID(binary.BigEndian.Uint64(b[1:])), Packet: b[9:]}, nil
+	return Relay{
+		Class: pace.Class(b[0] & 15), Load: b[0] >> 4, Peer: ID(binary.BigEndian.Uint64(b[1:])), Packet: b[9:],
+	}, nil
 }
 
 // Size is the length of a UDP payload.

@@ -35,7 +35,8 @@ func Hold(ctx context.Context, dir string, report func(address string, err error
 	}
 }
 
-// Twin is the same port on the other address of "localhost", where clients that are given that name may go. It is empty if there is none.
+// Twin is the same port on the other address of "localhost", where clients that are given that name may go. It is empty
+// if there is none.
 func Twin(address string) string {
 	switch at, err := net.ResolveTCPAddr("tcp", address); {
 	case err != nil:

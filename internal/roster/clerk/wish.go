@@ -19,8 +19,8 @@ const (
 	maxInsisted = 3
 )
 
-// Wish is what a laptop's keeper last asked it to give. A command numbers terms from the laptop's own roster. If that is
-// from a backup, they can clash with terms that it has forgotten, which retires the laptop, or lose to them.
+// Wish is what a laptop's keeper last asked it to give. A command numbers terms from the laptop's own roster. If that
+// is from a backup, they can clash with terms that it has forgotten, which retires the laptop, or lose to them.
 type Wish struct {
 	Capacity int64 `json:"capacity"`
 	Retiring bool  `json:"retiring"`

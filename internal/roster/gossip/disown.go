@@ -12,7 +12,9 @@ import (
 
 // Nothing is pulled from a device that is shut out, so it hands in its member's revocations itself. Otherwise a
 // readmission would let a lost device back in. The reply says whether they hold.
-var disownMethod = rpc.Typed[[][]byte, bool]{Method: rpc.Method{ID: 4, Name: "roster.disown", Access: rpc.Anyone, MaxRequest: 160 << 10, MaxReply: 16}}
+var disownMethod = rpc.Typed[[][]byte, bool]{
+	Method: rpc.Method{ID: 4, Name: "roster.disown", Access: rpc.Anyone, MaxRequest: 160 << 10, MaxReply: 16},
+}
 
 // maxTold is how many peers a device that is shut out remembers having told.
 const maxTold = 64
@@ -26,7 +28,8 @@ func (g *Service) disown(ctx context.Context, peer identity.Key) bool {
 		return true
 	}
 	statements := g.read(ids...)
-	held, _ := disownMethod.Call(ctx, g.Endpoint, rpc.Call{To: peer, Class: pace.Index}, statements) // false after any failure
+	// After any failure, held is false.
+	held, _ := disownMethod.Call(ctx, g.Endpoint, rpc.Call{To: peer, Class: pace.Index}, statements)
 	held = held && len(statements) == len(ids)
 	if held {
 		g.told.Add(peer, ids)

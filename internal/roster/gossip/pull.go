@@ -53,8 +53,12 @@ type fetchReply struct {
 }
 
 var (
-	listMethod  = rpc.Typed[listRequest, listReply]{Method: rpc.Method{ID: 2, Name: "roster.list", Access: rpc.Anyone, MaxRequest: 4 << 10, MaxReply: 4 << 20}}
-	fetchMethod = rpc.Typed[fetchRequest, fetchReply]{Method: rpc.Method{ID: 3, Name: "roster.fetch", Access: rpc.Anyone, MaxRequest: 40 << 10, MaxReply: 1 << 20}}
+	listMethod = rpc.Typed[listRequest, listReply]{
+		Method: rpc.Method{ID: 2, Name: "roster.list", Access: rpc.Anyone, MaxRequest: 4 << 10, MaxReply: 4 << 20},
+	}
+	fetchMethod = rpc.Typed[fetchRequest, fetchReply]{
+		Method: rpc.Method{ID: 3, Name: "roster.fetch", Access: rpc.Anyone, MaxRequest: 40 << 10, MaxReply: 1 << 20},
+	}
 
 	errMalformed = errors.New("malformed roster")
 	errSlow      = errors.New("the roster comes too slowly")
@@ -70,7 +74,9 @@ type puller struct {
 	spent    time.Duration // in calls, less what their bytes have earned
 }
 
-func call[Request, Reply any](ctx context.Context, p *puller, method rpc.Typed[Request, Reply], request Request) (reply Reply, err error) {
+func call[Request, Reply any](
+	ctx context.Context, p *puller, method rpc.Typed[Request, Reply], request Request,
+) (reply Reply, err error) {
 	p.calls++
 	if p.calls > maxCalls {
 		return reply, errMalformed
@@ -89,7 +95,8 @@ func call[Request, Reply any](ctx context.Context, p *puller, method rpc.Typed[R
 	return method.Call(ctx, p.endpoint, rpc.Call{To: p.peer, Class: pace.Index}, request)
 }
 
-// pull fetches every statement that this node lacks and adds them in one step, since one may count only through another.
+// pull fetches every statement that this node lacks and adds them in one step, since one may count only through
+// another.
 func (g *Service) pull(ctx context.Context, p *puller) error {
 	s := g.Store.State()
 	known := s.Known()

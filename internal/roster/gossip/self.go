@@ -28,12 +28,13 @@ const (
 
 // What is wrong with this device. The texts are for its user.
 var (
-	ErrRevoked = errors.New("this device has been revoked, which is for ever. To use this machine again, set it up in a new directory: " +
-		"with `keyroute recover` as a device of your own, or with `keyroute donate` as a laptop")
+	ErrRevoked = errors.New("this device has been revoked, which is for ever. To use this machine again, set it up " +
+		"in a new directory: with `keyroute recover` as a device of your own, or with `keyroute donate` as a laptop")
 	ErrRemoved = errors.New("this device's member has left or been expelled, or its home is no longer admitted. " +
 		"The data is kept for a year, and returns if other members readmit them with `keyroute vouch NAME`")
-	ErrCopied = errors.New("a copy of this node's directory is running elsewhere, and the two slow each other down. Stop the copy and delete it, " +
-		"and give that machine its own identity with `keyroute recover` or `keyroute donate`. If the copy is not yours, run `keyroute device revoke`")
+	ErrCopied = errors.New("a copy of this node's directory is running elsewhere, and the two slow each other down. " +
+		"Stop the copy and delete it, and give that machine its own identity with `keyroute recover` or " +
+		"`keyroute donate`. If the copy is not yours, run `keyroute device revoke`")
 )
 
 // refusals are the reasons for turning a stranger away that are worth telling it.
@@ -91,7 +92,8 @@ func (g *Service) hear(peer identity.Key, theirs summary) {
 	}
 	var proof statement.Statement
 	if len(theirs.Statements) == 1 && codec.UnmarshalShort(theirs.Statements[0], &proof) == nil &&
-		proof.Revoke != nil && proof.Device() == g.Endpoint.Self() && !s.Has(proof.ID()) && g.Store.Merge(theirs.Statements) == nil {
+		proof.Revoke != nil && proof.Device() == g.Endpoint.Self() && !s.Has(proof.ID()) &&
+		g.Store.Merge(theirs.Statements) == nil {
 		if err := g.ShutOut(); err != nil {
 			g.Log.Error(err.Error())
 		}
@@ -144,7 +146,8 @@ func (g *Service) answerKnock(s *ledger.State, from identity.Key, introduction [
 			return 0
 		}
 	}
-	if claim := parts[0].Claim; claim == nil || !s.IsMember(claim.Offer.Member) && parts[1].Motion == nil || !g.knocks.Allow() {
+	if claim := parts[0].Claim; claim == nil || !s.IsMember(claim.Offer.Member) && parts[1].Motion == nil ||
+		!g.knocks.Allow() {
 		return 0
 	}
 	if s.IsMember(parts[0].Claim.Offer.Member) {

@@ -69,8 +69,8 @@ func (g *Service) compareWidely(ctx context.Context) bool {
 	return answered.Load() || !laptop || len(hosts) == 0
 }
 
-// Spread waits until a laptop has all that this node has, or all its member's revocations if it has shut this device out.
-// It reports whether one did in time.
+// Spread waits until a laptop has all that this node has, or all its member's revocations if it has shut this device
+// out. It reports whether one did in time.
 func (g *Service) Spread(ctx context.Context) bool {
 	var (
 		asking sync.WaitGroup

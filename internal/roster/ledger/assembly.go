@@ -91,8 +91,10 @@ func foundingAssembly(c *statement.Charter) *assembly {
 			members: make(map[identity.Key]*Member, len(c.Members)), homes: make(map[roster.HomeID]Home, len(c.Homes)),
 			keeps: map[identity.Key]int{}, handed: map[agent]bool{}, quota: foundingQuota(c),
 		},
-		firm: true, chain: map[roster.Hash]position{}, closed: map[roster.Hash]closure{}, removals: map[identity.Key]*removal{},
-		passes: map[identity.Key]int32{}, revoked: map[identity.Key]int32{}, idle: map[identity.Key]position{}, weekly: &statement.Week{},
+		firm: true, chain: map[roster.Hash]position{}, closed: map[roster.Hash]closure{},
+		removals: map[identity.Key]*removal{},
+		passes:   map[identity.Key]int32{}, revoked: map[identity.Key]int32{}, idle: map[identity.Key]position{},
+		weekly: &statement.Week{},
 	}
 	a.levels = levels{levelBefore: c.Level(), levelAtHead: c.Level()}
 	for _, card := range c.Members {
@@ -116,7 +118,10 @@ func (c community) clone() community {
 
 func (a *assembly) clone() *assembly {
 	b := *a
-	b.community, b.chain, b.closed, b.removals = a.community.clone(), maps.Clone(a.chain), maps.Clone(a.closed), maps.Clone(a.removals)
+	b.community = a.community.clone()
+	b.chain = maps.Clone(a.chain)
+	b.closed = maps.Clone(a.closed)
+	b.removals = maps.Clone(a.removals)
 	b.passes, b.revoked, b.idle = maps.Clone(a.passes), maps.Clone(a.revoked), maps.Clone(a.idle)
 	return &b
 }
@@ -223,7 +228,8 @@ func (a *assembly) removal(member identity.Key) removal {
 
 // moot reports whether a motion is from before the member's last removal.
 func (a *assembly) moot(m *statement.Motion) bool {
-	return (m.Kind == statement.Expel || m.Kind == statement.Leave || m.Kind == statement.Readmit) && m.Parent != a.removal(m.Subject).settlement
+	return (m.Kind == statement.Expel || m.Kind == statement.Leave || m.Kind == statement.Readmit) &&
+		m.Parent != a.removal(m.Subject).settlement
 }
 
 // settle extends the chain.
@@ -245,7 +251,8 @@ func (a *assembly) settle(id roster.Hash, p *papers) {
 	a.chain[id] = a.position
 	for _, kind := range applyOrder {
 		for _, kept := range s.Keep {
-			if _, closed := a.closed[kept]; !closed && p.motion(kept).Kind == kind && a.finalise(kept, p.motion(kept), s.Week == nil) {
+			if _, closed := a.closed[kept]; !closed && p.motion(kept).Kind == kind && a.finalise(kept, p.motion(kept),
+				s.Week == nil) {
 				a.closed[kept] = closure{true, a.week}
 			}
 		}

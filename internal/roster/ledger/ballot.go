@@ -142,7 +142,9 @@ func (s *State) KeepsSettledHome(member identity.Key) bool { return s.settled.ke
 // already signed proposals that do nothing beyond this one, those are returned instead. Proposals that only rode on
 // a vote are left out: nobody chose them, and they would hold up the other decisions.
 func (s *State) Settlements(also, drop []roster.Hash) (proposals []*statement.Motion, _ error) {
-	m := &statement.Motion{Kind: statement.Settle, Parent: s.settled.head, Keep: slices.Clone(also), Drop: slices.Clone(drop)}
+	m := &statement.Motion{
+		Kind: statement.Settle, Parent: s.settled.head, Keep: slices.Clone(also), Drop: slices.Clone(drop),
+	}
 	for _, id := range s.open {
 		if s.carried[id] && !slices.Contains(drop, id) && len(m.Keep) < statement.MaxListed {
 			m.Keep = append(m.Keep, id)
@@ -151,12 +153,15 @@ func (s *State) Settlements(also, drop []roster.Hash) (proposals []*statement.Mo
 	slices.SortFunc(m.Keep, roster.Hash.Compare)
 	slices.SortFunc(m.Drop, roster.Hash.Compare)
 	m.Keep, m.Drop = slices.Compact(m.Keep), slices.Compact(m.Drop)
-	if len(m.Drop) > statement.MaxListed || slices.ContainsFunc(also, func(id roster.Hash) bool { return slices.Contains(drop, id) }) {
-		return nil, fmt.Errorf("a settlement drops at most %d motions, and none that it also keeps", statement.MaxListed)
+	if len(m.Drop) > statement.MaxListed ||
+		slices.ContainsFunc(also, func(id roster.Hash) bool { return slices.Contains(drop, id) }) {
+		return nil, fmt.Errorf("a settlement drops at most %d motions, and none that it also keeps",
+			statement.MaxListed)
 	}
 	for _, o := range s.Open() {
 		p := o.Motion
-		if p.Kind == statement.Settle && !p.RidesOnVote() && len(p.Keep)+len(p.Drop) > 0 && slices.Equal(p.Drop, m.Drop) && subset(also, p.Keep) && subset(p.Keep, m.Keep) {
+		if p.Kind == statement.Settle && !p.RidesOnVote() && len(p.Keep)+len(p.Drop) > 0 &&
+			slices.Equal(p.Drop, m.Drop) && subset(also, p.Keep) && subset(p.Keep, m.Keep) {
 			proposals = append(proposals, p)
 		}
 	}
@@ -172,7 +177,9 @@ func subset(part, whole []roster.Hash) bool {
 
 // Cast is the statements with which a member's own device takes a stance on motions. It refuses a ballot that
 // would not count, or that would overdraw an allowance.
-func (s *State) Cast(device identity.Secret, stance statement.Stance, motions ...*statement.Motion) (statements []statement.Statement, err error) {
+func (s *State) Cast(
+	device identity.Secret, stance statement.Stance, motions ...*statement.Motion,
+) (statements []statement.Statement, err error) {
 	d, _ := s.Enrolled(device.Key())
 	switch {
 	case d.Revoked:
@@ -180,7 +187,8 @@ func (s *State) Cast(device identity.Secret, stance statement.Stance, motions ..
 	case !d.Admitted || d.IsHost():
 		return nil, errors.New("only members vote, and you are not one now")
 	case !s.settled.isMember(d.Member):
-		return nil, errors.New("you can vote once your own admission is settled, which the laptops do within about three weeks")
+		return nil, errors.New("you can vote once your own admission is settled, which the laptops do within " +
+			"about three weeks")
 	}
 	spending, ridden := map[class]int{}, []roster.Hash(nil)
 	for _, m := range motions {
@@ -188,15 +196,18 @@ func (s *State) Cast(device identity.Secret, stance statement.Stance, motions ..
 		if err != nil {
 			return nil, err
 		}
-		statements = append(statements, statement.Statement{Motion: m}, statement.NewBallot(s.cooperative, device, d.Member, b))
+		statements = append(statements, statement.Statement{Motion: m},
+			statement.NewBallot(s.cooperative, device, d.Member, b))
 		if m.Kind != statement.Settle {
 			ridden = append(ridden, b.Motion)
 		}
 	}
-	if stance == statement.For && len(ridden) > 0 && s.votesSettle() && s.settled.isSenior(d.Member) && !s.isSettling(d.Member) {
+	if stance == statement.For && len(ridden) > 0 && s.votesSettle() && s.settled.isSenior(d.Member) &&
+		!s.isSettling(d.Member) {
 		slices.SortFunc(ridden, roster.Hash.Compare)
 		settle := &statement.Motion{Kind: statement.Settle, Attempt: 1, Parent: s.settled.head, Keep: ridden}
-		statements = append(statements, statement.Statement{Motion: settle}, statement.NewBallot(s.cooperative, device, d.Member, statement.Ballot{Motion: settle.ID()}))
+		statements = append(statements, statement.Statement{Motion: settle},
+			statement.NewBallot(s.cooperative, device, d.Member, statement.Ballot{Motion: settle.ID()}))
 	}
 	return statements, nil
 }
@@ -207,15 +218,18 @@ func (s *State) MayVote(member identity.Key, m *statement.Motion) bool {
 	return s.settled.isMember(member) && (s.settled.isSenior(member) || isHeir || !s.forSeniors(m))
 }
 
-func (s *State) ballotFor(member identity.Key, stance statement.Stance, m *statement.Motion, spending map[class]int) (statement.Ballot, error) {
+func (s *State) ballotFor(
+	member identity.Key, stance statement.Stance, m *statement.Motion, spending map[class]int,
+) (statement.Ballot, error) {
 	b, class, senior := statement.Ballot{Motion: m.ID(), Stance: stance}, s.classOf(m), s.settled.isSenior(member)
 	if !senior && (stance == statement.Against || !s.MayVote(member, m)) {
-		return b, errors.New("that is for the senior members, whom `keyroute members` marks: founders, keepers of homes, and those " +
-			"whose admission was settled by hand")
+		return b, errors.New("that is for the senior members, whom `keyroute members` marks: " +
+			"founders, keepers of homes, and those whose admission was settled by hand")
 	}
 	if m.Kind == statement.Settle {
 		if stance != statement.For {
-			return b, errors.New("a vote to settle cannot be withdrawn or objected to: it lapses with the next settlement")
+			return b, errors.New("a vote to settle cannot be withdrawn or objected to: " +
+				"it lapses with the next settlement")
 		}
 		return b, nil
 	}
@@ -235,8 +249,9 @@ func (s *State) ballotFor(member identity.Key, stance statement.Stance, m *state
 	if stance == statement.For && senior && (last == nil || last.stance != statement.For) {
 		spending[class] += m.Weight()
 		if s.spent[spender{member, class}]+spending[class] > allowance[class] {
-			return b, fmt.Errorf("you have used all %d of your votes of this kind, or would: they return when those motions are settled. "+
-				"See `keyroute members`, then `keyroute withdraw` or `keyroute settle`", allowance[class])
+			return b, fmt.Errorf("you have used all %d of your votes of this kind, or would: "+
+				"they return when those motions are settled. See `keyroute members`, then `keyroute withdraw` or "+
+				"`keyroute settle`", allowance[class])
 		}
 	}
 	return b, nil

@@ -110,7 +110,10 @@ type count struct {
 }
 
 func newCount(a *assembly, threshold int) *count {
-	c := &count{a: a, threshold: threshold, absent: map[identity.Key]int{}, signed: map[identity.Key]role{}, inPerson: map[identity.Key]bool{}}
+	c := &count{
+		a: a, threshold: threshold, absent: map[identity.Key]int{}, signed: map[identity.Key]role{},
+		inPerson: map[identity.Key]bool{},
+	}
 	all, absent := 0, 0
 	for keeper, homes := range a.keeps {
 		if a.isMember(keeper) {
@@ -190,7 +193,10 @@ type chainer struct {
 // node knows it, has signed its last settlement too: the node was then shown a branch that the others never took.
 func findChain(c *statement.Charter, p *papers, anchor roster.Hash) (*assembly, map[roster.Hash][]*ballotRecord) {
 	through := func(anchor roster.Hash) (*assembly, map[roster.Hash][]*ballotRecord) {
-		ch := &chainer{papers: p, threshold: c.Threshold, infirm: map[roster.Hash]bool{}, proofs: map[roster.Hash][]*ballotRecord{}}
+		ch := &chainer{
+			papers: p, threshold: c.Threshold, infirm: map[roster.Hash]bool{},
+			proofs: map[roster.Hash][]*ballotRecord{},
+		}
 		return ch.settled(c, anchor), ch.proofs
 	}
 	own, proofs := through(anchor)

@@ -71,10 +71,11 @@ func (s *State) Introduction(device identity.Key) []roster.Hash {
 
 // Why a stranger is not let in. The texts are for its user.
 var (
-	ErrNotYet       = errors.New("its member is not admitted yet")
-	ErrInviteUsed   = errors.New("its invitation has been used already, or has expired")
-	ErrManyDevices  = errors.New("its member has as many devices as a member may, and must revoke some")
-	ErrRationed     = errors.New("its member has added many devices lately: try again after the next weekly settlement, or have them made a senior member")
+	ErrNotYet      = errors.New("its member is not admitted yet")
+	ErrInviteUsed  = errors.New("its invitation has been used already, or has expired")
+	ErrManyDevices = errors.New("its member has as many devices as a member may, and must revoke some")
+	ErrRationed    = errors.New("its member has added many devices lately: " +
+		"try again after the next weekly settlement, or have them made a senior member")
 	errIntroduction = errors.New("that is no introduction")
 )
 

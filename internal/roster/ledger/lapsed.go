@@ -28,7 +28,8 @@ func (t *tally) mayHaveHeld(id roster.Hash) bool {
 func (t *tally) evidence(id roster.Hash) (ballots []*ballotRecord) {
 	for _, b := range slices.Concat(t.ballots[id], t.ballots[id]) {
 		m := t.settled.member(b.member())
-		if len(ballots) < t.threshold && (m.Senior || m.Established && len(ballots) > 0) && t.roleOf(t.settled.community, *b.by) == person &&
+		if len(ballots) < t.threshold && (m.Senior || m.Established && len(ballots) > 0) &&
+			t.roleOf(t.settled.community, *b.by) == person &&
 			!hasBallotOf(ballots, m.Key) {
 			ballots = append(ballots, b)
 		}
@@ -85,7 +86,8 @@ func (s *State) dateRemovals() {
 	}
 	for id, m := range s.allMotions() {
 		known := a.members[m.About()] != nil
-		letsIn := m.Kind == statement.AdmitMember && !known || m.Kind == statement.Readmit && known && !a.isMember(m.Subject) && !a.moot(m)
+		letsIn := m.Kind == statement.AdmitMember && !known ||
+			m.Kind == statement.Readmit && known && !a.isMember(m.Subject) && !a.moot(m)
 		if !letsIn || !s.mayHaveHeld(id) {
 			continue
 		}

@@ -19,7 +19,8 @@ func (p *papers) findRobbed() {
 	p.robbed = map[agent]bool{}
 	for _, c := range p.claims {
 		if c.host == nil && (p.claimedTwice(c.device) ||
-			slices.ContainsFunc(withKey(p.revokes, revokeDevice, c.device), func(r *revokeRecord) bool { return *r.by == *c.by })) {
+			slices.ContainsFunc(withKey(p.revokes, revokeDevice, c.device),
+				func(r *revokeRecord) bool { return *r.by == *c.by })) {
 			p.robbed[*c.by] = true
 		}
 	}
@@ -29,12 +30,14 @@ func (a *assembly) recoveryOf(member identity.Key) agent {
 	return agent{member, a.member(member).Recovery}
 }
 
-// voteStolen reports whether a Vote is in doubt, and its time is up: its member has begun an era, or it came too late for
-// the settlement that lists such Votes.
+// voteStolen reports whether a Vote is in doubt, and its time is up: its member has begun an era, or it came too late
+// for the settlement that lists such Votes.
 func (p *papers) voteStolen(a *assembly, b *ballotRecord) bool {
 	recovery := a.recoveryOf(b.member())
 	return p.robbed[recovery] && (a.week >= doubtWeek && !slices.Contains(a.oldVotes, b.id) ||
-		slices.ContainsFunc(withKey(p.eras, eraMember, b.member()), func(e *eraRecord) bool { return *e.by == recovery }))
+		slices.ContainsFunc(withKey(p.eras, eraMember, b.member()), func(e *eraRecord) bool {
+			return *e.by == recovery
+		}))
 }
 
 // votesInDoubt lists the Votes in doubt that count for a motion in force.
@@ -64,7 +67,9 @@ func (s *State) Recast(device identity.Secret) (statements []statement.Statement
 	member, _ := s.Owner(device.Key())
 	for _, b := range s.votesInDoubt() {
 		if b.member() == member {
-			statements = append(statements, statement.NewBallot(s.cooperative, device, member, statement.Ballot{Motion: *b.motion, Sequence: 1}))
+			statements = append(statements, statement.NewBallot(s.cooperative, device, member, statement.Ballot{
+				Motion: *b.motion, Sequence: 1,
+			}))
 		}
 	}
 	return statements

@@ -30,7 +30,9 @@ func (t *tally) passHolders() (ids []roster.Hash) {
 			ids = append(ids, id)
 		}
 	}
-	slices.SortStableFunc(ids, func(a, b roster.Hash) int { return cmp.Compare(rank[t.motion(a).About()], rank[t.motion(b).About()]) })
+	slices.SortStableFunc(ids, func(a, b roster.Hash) int {
+		return cmp.Compare(rank[t.motion(a).About()], rank[t.motion(b).About()])
+	})
 	return ids
 }
 

@@ -65,7 +65,9 @@ func (s *State) Announcement(laptop identity.Key) statement.Announcement {
 	if r := s.announced[laptop]; r != nil {
 		return r.Announcement
 	}
-	return statement.Announcement{Program: statement.Program{Supports: s.foundingLevel(), Generation: roster.DefaultGeneration}}
+	return statement.Announcement{
+		Program: statement.Program{Supports: s.foundingLevel(), Generation: roster.DefaultGeneration},
+	}
 }
 
 func (o *origin) foundingLevel() level.Level {

@@ -38,7 +38,8 @@ func (s *State) PeakQuota(member identity.Key) int64 {
 
 // peakQuotas is, for each round, the largest quota from then on. The roster keeps no dates, so this errs
 // upwards: it counts only the members who were there for the whole of a round and still are, and every
-// laptop that a home has ever had, at its largest offer. The largest home counts as the second does, so that a false offer gains little.
+// laptop that a home has ever had, at its largest offer. The largest home counts as the second does, so that a false
+// offer gains little.
 func (s *State) peakQuotas() []int64 {
 	rounds := s.Round() + 2 // the founding, each settlement, and what is open
 	joined, added, peaks := make([]int64, rounds), make([]int64, rounds), make([]int64, rounds+1)
@@ -81,14 +82,15 @@ func (s *State) claimedCapacity(laptop identity.Key) int64 {
 	return s.leadingClaim(s.claimsOf(laptop)).host.capacity
 }
 
-// findRaised notes each laptop's largest terms, if those offer more than its claim. Among equals the latest count, so that
-// a laptop which never lowers its offer needs no second statement.
+// findRaised notes each laptop's largest terms, if those offer more than its claim. Among equals the latest count, so
+// that a laptop which never lowers its offer needs no second statement.
 func (s *State) findRaised() {
 	s.raised = map[identity.Key]*termsRecord{}
 	for _, t := range s.terms {
 		best := s.raised[t.Device]
 		if d := s.laptops[t.Device]; d != nil && t.Sequence > 0 &&
-			t.Capacity > s.claimedCapacity(t.Device) && (best == nil || cmp.Or(cmp.Compare(t.Capacity, best.Capacity), cmp.Compare(t.Sequence, best.Sequence)) > 0) {
+			t.Capacity > s.claimedCapacity(t.Device) && (best == nil ||
+			cmp.Or(cmp.Compare(t.Capacity, best.Capacity), cmp.Compare(t.Sequence, best.Sequence)) > 0) {
 			s.raised[t.Device] = t
 		}
 	}

@@ -121,7 +121,9 @@ func (in intake) newRecord(id roster.Hash, s statement.Statement) (r record) {
 	case s.Motion != nil:
 		r = &motionRecord{Motion: *s.Motion}
 	case s.Vote != nil:
-		r = &ballotRecord{by: share(in.agents, agent{s.Vote.Member, s.Vote.Member}), motion: share(in.motions, s.Vote.Motion)}
+		r = &ballotRecord{
+			by: share(in.agents, agent{s.Vote.Member, s.Vote.Member}), motion: share(in.motions, s.Vote.Motion),
+		}
 	case s.Claim != nil:
 		o := s.Claim.Offer
 		r = in.newClaimRecord(o.Device, agent{o.Member, s.Claim.Recovery}, o.Name, hosting{s.Claim.Home, o.Capacity})
@@ -133,7 +135,9 @@ func (in intake) newRecord(id roster.Hash, s statement.Statement) (r record) {
 		a, _ := s.Signed.Act() // it was checked on arrival
 		by := share(in.agents, agent{a.Member, a.Signer})
 		if b := a.Ballot; b != nil && a.Signer != a.Member {
-			r = &ballotRecord{by: by, motion: share(in.motions, b.Motion), sequence: b.Sequence, stance: b.Stance, seen: b.Seen}
+			r = &ballotRecord{
+				by: by, motion: share(in.motions, b.Motion), sequence: b.Sequence, stance: b.Stance, seen: b.Seen,
+			}
 		} else if e := a.Era; e != nil {
 			r = &eraRecord{by: by, key: e.Key, number: int32(e.Number), revoked: int32(e.Revoked)}
 		} else if a.Announcement != nil {
@@ -181,7 +185,10 @@ type papers struct {
 }
 
 func arrange(founding []*claimRecord, records []record) *papers {
-	p := &papers{children: map[roster.Hash][]roster.Hash{}, ballots: map[roster.Hash][]*ballotRecord{}, claims: slices.Clone(founding)}
+	p := &papers{
+		children: map[roster.Hash][]roster.Hash{}, ballots: map[roster.Hash][]*ballotRecord{},
+		claims: slices.Clone(founding),
+	}
 	hasVotes := false
 	for _, r := range records {
 		switch r := r.(type) {
@@ -220,7 +227,8 @@ func arrange(founding []*claimRecord, records []record) *papers {
 
 // motion is nil for an ID that is not a motion's.
 func (p *papers) motion(id roster.Hash) *statement.Motion {
-	if i, found := slices.BinarySearchFunc(p.motions, id, func(m *motionRecord, id roster.Hash) int { return m.id.Compare(id) }); found {
+	if i, found := slices.BinarySearchFunc(p.motions, id,
+		func(m *motionRecord, id roster.Hash) int { return m.id.Compare(id) }); found {
 		return &p.motions[i].Motion
 	}
 	return nil

@@ -27,7 +27,8 @@ func (r *rescuesRecord) sum() (sum int) {
 func (s *State) countRescues(homes map[identity.Key]roster.HomeID) {
 	s.rescueNotes, s.lastRescue = map[identity.Key]*rescuesRecord{}, map[uint16]uint8{}
 	for _, r := range s.rescues {
-		if _, hosted := homes[r.laptop]; hosted && (s.rescueNotes[r.laptop] == nil || r.sum() > s.rescueNotes[r.laptop].sum()) {
+		if _, hosted := homes[r.laptop]; hosted && (s.rescueNotes[r.laptop] == nil ||
+			r.sum() > s.rescueNotes[r.laptop].sum()) {
 			s.rescueNotes[r.laptop] = r
 		}
 	}

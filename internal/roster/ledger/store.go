@@ -50,7 +50,8 @@ func Create(dir string, cooperative roster.Hash, charter *statement.Charter) (*S
 		return nil, err
 	}
 	if have := s.State().cooperative; have != cooperative {
-		return nil, fmt.Errorf("%s belongs to another cooperative (%s): choose another directory with --dir", dir, have.Short())
+		return nil, fmt.Errorf("%s belongs to another cooperative (%s): choose another directory with --dir",
+			dir, have.Short())
 	}
 	if charter == nil {
 		return s, nil
@@ -68,11 +69,13 @@ func Open(dir string) (*Store, error) {
 	switch {
 	case errors.Is(err, fs.ErrNotExist):
 		return nil, fmt.Errorf("%s is in no cooperative yet (%s: %w): run `keyroute join` with an invitation or, "+
-			"if you are a founder, with the charter that `keyroute found finish` prints", dir, logfile.Name, fs.ErrNotExist)
+			"if you are a founder, with the charter that `keyroute found finish` prints", dir,
+			logfile.Name, fs.ErrNotExist)
 	case errors.Is(err, logfile.ErrDamaged):
 		s.Close()
-		return nil, fmt.Errorf("%s: %w: start `keyroute run` again, which fetches it from the other nodes. If that fails too, "+
-			"run `keyroute join` with a fresh invitation", filepath.Join(dir, logfile.Name), logfile.ErrDamaged)
+		return nil, fmt.Errorf("%s: %w: start `keyroute run` again, which fetches it from the other nodes. "+
+			"If that fails too, run `keyroute join` with a fresh invitation", filepath.Join(dir, logfile.Name),
+			logfile.ErrDamaged)
 	case err != nil:
 		return nil, err
 	}
@@ -265,7 +268,8 @@ func (s *Store) write(next *State, current bool) error {
 }
 
 func (s *Store) rewrite(next *State) error {
-	return s.file.Rewrite(logfile.Head{Cooperative: next.cooperative, Charter: next.charter, Anchor: next.anchor}, next.places)
+	return s.file.Rewrite(logfile.Head{Cooperative: next.cooperative, Charter: next.charter, Anchor: next.anchor},
+		next.places)
 }
 
 func (s *State) places(yield func(roster.Hash, *logfile.Place) bool) {
@@ -285,7 +289,8 @@ func (s *Store) Read(id roster.Hash) ([]byte, error) {
 }
 
 func (s *State) find(id roster.Hash) record {
-	if i, found := slices.BinarySearchFunc(s.records, id, func(r record, id roster.Hash) int { return r.head().id.Compare(id) }); found {
+	if i, found := slices.BinarySearchFunc(s.records, id,
+		func(r record, id roster.Hash) int { return r.head().id.Compare(id) }); found {
 		return s.records[i]
 	}
 	return nil

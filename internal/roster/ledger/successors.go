@@ -1,8 +1,9 @@
 package ledger
 
 // A successor is needed when most homes may be gone, so that nothing can be settled. And an owner's data soon depends
-// on it, so it must not lapse as an unsettled motion can. Its votes are therefore no ballots, and settlements pass them by.
-// That is safe because a successor takes nothing from anybody: a member's buckets move only when their own device says so.
+// on it, so it must not lapse as an unsettled motion can. Its votes are therefore no ballots, and settlements pass them
+// by. That is safe because a successor takes nothing from anybody: a member's buckets move only when their own device
+// says so.
 
 import (
 	"cmp"
@@ -129,7 +130,9 @@ func (s *State) foldSuccession() succession {
 			f.successors = append(f.successors, c.Successor)
 		}
 		if len(voters) > 0 || final {
-			f.proposals = append(f.proposals, Proposal{Successor: c.Successor, Voters: voters, InForce: backed || final})
+			f.proposals = append(f.proposals, Proposal{
+				Successor: c.Successor, Voters: voters, InForce: backed || final,
+			})
 		}
 	}
 	return f
@@ -283,7 +286,8 @@ func (s *State) Back(device identity.Secret, successor roster.Successor) (statem
 		err = errors.New("laptops in two homes must be switched on, and not retiring")
 	case s.activeHomes() >= parkingHomes && len(p.Founders) < min(s.activeHomes()/2+1, statement.MaxFounders):
 		err = fmt.Errorf("laptops in most homes must be switched on, and only %d of %d homes answer. "+
-			"If the others are gone for good, their keepers must first revoke their laptops", len(p.Founders), s.activeHomes())
+			"If the others are gone for good, their keepers must first revoke their laptops", len(p.Founders),
+			s.activeHomes())
 	case !p.Valid():
 		err = errors.New("that successor is malformed, or has no partition")
 	case idle >= maxIdleBackings:

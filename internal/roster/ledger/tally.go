@@ -69,7 +69,9 @@ type tally struct {
 type ousted map[identity.Key][]*statement.Motion
 
 func (x ousted) voids(voter identity.Key, motion roster.Hash) bool {
-	return len(x[voter]) > 0 && !slices.ContainsFunc(x[voter], func(m *statement.Motion) bool { return slices.Contains(m.Keep, motion) })
+	return len(x[voter]) > 0 && !slices.ContainsFunc(x[voter], func(m *statement.Motion) bool {
+		return slices.Contains(m.Keep, motion)
+	})
 }
 
 func newTally(threshold int, p *papers, settled *assembly, proofs map[roster.Hash][]*ballotRecord) *tally {
@@ -173,12 +175,14 @@ func (t *tally) seniors(members []identity.Key) int { return countOf(members, t.
 // overruled reports whether so many object that the motion has no force.
 func (t *tally) overruled(id roster.Hash) bool {
 	p := t.polls[id]
-	return t.motion(id).Kind != statement.Leave && len(p.objectors) >= t.wide() && len(p.objectors) > t.seniors(p.voters)
+	return t.motion(id).Kind != statement.Leave && len(p.objectors) >= t.wide() &&
+		len(p.objectors) > t.seniors(p.voters)
 }
 
 func (t *tally) passes(id roster.Hash, x ousted) bool {
 	m, p := t.motion(id), t.polls[id]
-	if m.Kind == statement.HandOver && !(slices.Contains(p.voters, m.Subject) && slices.Contains(p.voters, m.Transfer.Heir)) {
+	if m.Kind == statement.HandOver && !(slices.Contains(p.voters, m.Subject) &&
+		slices.Contains(p.voters, m.Transfer.Heir)) {
 		return false
 	}
 	if m.Kind == statement.SetQuota && !t.homesFor(id, x).holds() {
@@ -193,7 +197,9 @@ func (t *tally) passes(id roster.Hash, x ousted) bool {
 // so nobody returns by expelling those who expelled them. Camps that are level both go.
 func (t *tally) oust() {
 	t.ousted = ousted{}
-	left := slices.DeleteFunc(slices.Clone(t.open), func(id roster.Hash) bool { return t.motion(id).Kind != statement.Expel })
+	left := slices.DeleteFunc(slices.Clone(t.open), func(id roster.Hash) bool {
+		return t.motion(id).Kind != statement.Expel
+	})
 	for {
 		left = slices.DeleteFunc(left, func(id roster.Hash) bool { return t.carried[id] || !t.passes(id, t.ousted) })
 		if len(left) == 0 {
@@ -206,7 +212,9 @@ func (t *tally) oust() {
 		}
 		next := slices.DeleteFunc(slices.Clone(left), func(id roster.Hash) bool { return !t.passes(id, worst) })
 		if len(next) == 0 {
-			next = slices.DeleteFunc(slices.Clone(left), func(id roster.Hash) bool { return len(t.polls[id].sightings) < most })
+			next = slices.DeleteFunc(slices.Clone(left), func(id roster.Hash) bool {
+				return len(t.polls[id].sightings) < most
+			})
 		}
 		for _, id := range next {
 			m := t.motion(id)

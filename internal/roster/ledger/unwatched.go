@@ -1,7 +1,8 @@
 package ledger
 
-// The roster cannot tell an invented member or home from a real one, and laptops sign for keepers who are not looking. So
-// what a few seniors have had settled counts only so far, until the keepers of most homes next confirm it by acting in person.
+// The roster cannot tell an invented member or home from a real one, and laptops sign for keepers who are not looking.
+// So what a few seniors have had settled counts only so far, until the keepers of most homes next confirm it by acting
+// in person.
 
 import (
 	"slices"
@@ -11,11 +12,12 @@ import (
 )
 
 const (
-	// Between confirmations, laptops settle one new senior for every growthShare confirmed homes that take part, and one
-	// expulsion of such a home for every shrinkShare.
+	// Between confirmations, laptops settle one new senior for every growthShare confirmed homes that take part, and
+	// one expulsion of such a home for every shrinkShare.
 	growthShare, shrinkShare = 2, 4
 	// A member who joins more than unrationed others may claim a ration of devices, revoked ones included. Laptops give
-	// another when half of one is left, up to maxRations in all. None is taken back, as blocks rest on their devices' claims.
+	// another when half of one is left, up to maxRations in all. None is taken back, as blocks rest on their devices'
+	// claims.
 	unrationed, ration, maxRations = 256, 10, 4096
 )
 
@@ -132,9 +134,9 @@ func (c community) firstRations(member identity.Key, others int) int16 {
 	return 0
 }
 
-// rationInTurn gives the last places that are not rationed to the newcomers whom the next weekly settlement is to admit.
-// Open admissions are applied in no order of time, so later ones would otherwise take those. A roster of 0.4 spared
-// nobody by name, so its newcomers would then lose devices.
+// rationInTurn gives the last places that are not rationed to the newcomers whom the next weekly settlement is to
+// admit. Open admissions are applied in no order of time, so later ones would otherwise take those. A roster of 0.4
+// spared nobody by name, so its newcomers would then lose devices.
 func (t *tally) rationInTurn() {
 	others := len(t.settled.members) + len(t.settled.spared)
 	if !t.now.bounded || others >= unrationed || len(t.now.members)+len(t.now.spared) <= unrationed {

@@ -26,9 +26,9 @@ const (
 // wanting is, for each carried motion, how many more seniors must vote for it before laptops settle it.
 //
 // An admission needs only its t votes, and makes a member with little power. Anything else needs 2t seniors or most
-// homes, so t colluders never get a home, a senior or an expulsion settled. Each objection cancels one vote. A senior who has
-// signed a proposal to settle a motion counts as having voted for it. Past the room for members, or the turnover that the
-// cooperative bears, a motion needs most homes.
+// homes, so t colluders never get a home, a senior or an expulsion settled. Each objection cancels one vote. A senior
+// who has signed a proposal to settle a motion counts as having voted for it. Past the room for members, or the
+// turnover that the cooperative bears, a motion needs most homes.
 //
 // If lean, admissions need as many seniors as anything else. homes is how many more would make most homes.
 func (s *State) wanting(lean bool) (wanting, homes map[roster.Hash]int) {
@@ -42,7 +42,8 @@ func (s *State) wanting(lean bool) (wanting, homes map[roster.Hash]int) {
 	room := s.room()
 	// What has been given notice of comes first, as it will be kept whatever has changed.
 	noticed := func(id roster.Hash) bool { return slices.Contains(s.settled.weekly.Next, id) }
-	ordered := slices.Concat(slices.DeleteFunc(slices.Clone(s.open), func(id roster.Hash) bool { return !noticed(id) }), slices.DeleteFunc(slices.Clone(s.open), noticed))
+	ordered := slices.Concat(slices.DeleteFunc(slices.Clone(s.open), func(id roster.Hash) bool { return !noticed(id) }),
+		slices.DeleteFunc(slices.Clone(s.open), noticed))
 	wanting, homes, due := map[roster.Hash]int{}, map[roster.Hash]int{}, turnover{}
 	for _, id := range ordered {
 		m, p := s.motion(id), s.polls[id]
@@ -51,7 +52,9 @@ func (s *State) wanting(lean bool) (wanting, homes map[roster.Hash]int) {
 		}
 		all := slices.Concat(p.voters, backers[id])
 		slices.SortFunc(all, identity.Key.Compare)
-		all = slices.DeleteFunc(slices.Compact(all), func(v identity.Key) bool { return s.ousted.voids(v, id) || slices.Contains(p.objectors, v) })
+		all = slices.DeleteFunc(slices.Compact(all), func(v identity.Key) bool {
+			return s.ousted.voids(v, id) || slices.Contains(p.objectors, v)
+		})
 		wanting[id] = max(0, s.wide()+len(p.objectors)-s.seniors(all))
 		most := s.shortOfMost(all)
 		homes[id] = most
@@ -90,8 +93,8 @@ func (s *State) room() int {
 	return room
 }
 
-// droppable reports whether laptops drop an open motion. The roster remembers whom a dropped admission had let in, so past a
-// bound such a one stays open, with no force.
+// droppable reports whether laptops drop an open motion. The roster remembers whom a dropped admission had let in, so
+// past a bound such a one stays open, with no force.
 func (s *State) droppable(id roster.Hash) bool {
 	return s.overruled(id) && (s.settled.dropped < maxDropped || s.classOf(s.motion(id)) != admitsMember)
 }
@@ -179,7 +182,8 @@ func (s *State) lean(full *statement.Motion) *statement.Motion {
 	week.Next, week.Votes, week.Rations, week.Spared = nil, nil, nil, nil
 	week.Level = 0
 	for _, id := range s.open {
-		if more, voted := wanting[id]; !slices.Contains(s.settled.weekly.Next, id) && (voted && more == 0 || s.droppable(id)) {
+		if more, voted := wanting[id]; !slices.Contains(s.settled.weekly.Next, id) && (voted && more == 0 ||
+			s.droppable(id)) {
 			week.Next = append(week.Next, id)
 		}
 	}
@@ -200,7 +204,8 @@ func (s *State) recordDevices(w *statement.Week) {
 		case d.Revoked, d.Abandoned:
 		case d.Admitted && a.week >= seen[d.Key].week+IdleWeeks:
 			w.Idle = append(w.Idle, d.Key)
-		case a.homes[d.Home].Keeper == d.Member || s.now.homes[d.Home].Keeper == d.Member || s.claimsOf(d.Key)[0].founding():
+		case a.homes[d.Home].Keeper == d.Member || s.now.homes[d.Home].Keeper == d.Member ||
+			s.claimsOf(d.Key)[0].founding():
 			present[d.Home] = true
 		}
 	}
@@ -225,11 +230,12 @@ func (s *State) recordDevices(w *statement.Week) {
 // members could take a home out of the majority that settles.
 func (s *State) Heard(device identity.Key) bool {
 	d, _ := s.Enrolled(device)
-	return d.Admitted || d.Abandoned || d.IsHost() && !d.Revoked && s.settled.isMember(d.Member) && s.settled.homes[d.Home].Keeper == d.Member
+	return d.Admitted || d.Abandoned || d.IsHost() && !d.Revoked && s.settled.isMember(d.Member) &&
+		s.settled.homes[d.Home].Keeper == d.Member
 }
 
-// Duties is what a laptop should sign now. It witnesses the last settlement, which also shows that it takes part, and each
-// expulsion that it sees in force. If a week has passed since the last weekly settlement, it proposes the next.
+// Duties is what a laptop should sign now. It witnesses the last settlement, which also shows that it takes part, and
+// each expulsion that it sees in force. If a week has passed since the last weekly settlement, it proposes the next.
 func (s *State) Duties(host identity.Secret, weekIsUp bool) (statements []statement.Statement) {
 	self, a := host.Key(), s.settled
 	d := s.laptops[self]
@@ -244,7 +250,8 @@ func (s *State) Duties(host identity.Secret, weekIsUp bool) (statements []statem
 		statements = append(statements, statement.NewBallot(s.cooperative, host, keeper, b))
 	}
 	mine := func(b *ballotRecord) bool { return *b.by == agent{keeper, self} }
-	if a.round > 0 && (s.lacksWitness(keeper) || !slices.ContainsFunc(s.ballots[a.head], func(b *ballotRecord) bool { return b.signer() == self })) {
+	if a.round > 0 && (s.lacksWitness(keeper) ||
+		!slices.ContainsFunc(s.ballots[a.head], func(b *ballotRecord) bool { return b.signer() == self })) {
 		sign(statement.Ballot{Motion: a.head, Seen: true})
 	}
 	if a.keeps[keeper] == 0 {
@@ -274,7 +281,8 @@ func (s *State) Duties(host identity.Secret, weekIsUp bool) (statements []statem
 	if sequence >= leanOnlyAfter {
 		proposals = proposals[1:]
 	}
-	if slices.ContainsFunc(proposals, func(m *statement.Motion) bool { return !slices.ContainsFunc(s.ballots[m.ID()], mine) }) {
+	if slices.ContainsFunc(proposals,
+		func(m *statement.Motion) bool { return !slices.ContainsFunc(s.ballots[m.ID()], mine) }) {
 		for _, m := range proposals { // under one number, since only a laptop's latest proposals are kept
 			statements = append(statements, statement.Statement{Motion: m})
 			sign(statement.Ballot{Motion: m.ID(), Sequence: sequence})

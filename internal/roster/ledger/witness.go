@@ -47,5 +47,6 @@ func (s *State) Upholding(device identity.Secret, change ...statement.Statement)
 		return change, err
 	}
 	member, _ := s.Owner(device.Key())
-	return append(slices.Clip(change), statement.NewBallot(s.cooperative, device, member, statement.Ballot{Motion: s.settled.head, Seen: true})), nil
+	return append(slices.Clip(change), statement.NewBallot(s.cooperative, device, member,
+		statement.Ballot{Motion: s.settled.head, Seen: true})), nil
 }

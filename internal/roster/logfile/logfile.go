@@ -114,7 +114,8 @@ func encodeHead(length int64, anchor roster.Hash) []byte {
 
 func encodeFrame(parts ...[]byte) []byte {
 	payload := bytes.Join(parts, nil)
-	return append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(len(payload))), checksum(payload)), payload...)
+	return append(binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(nil, uint32(len(payload))),
+		checksum(payload)), payload...)
 }
 
 // readFrame reads a frame of at most room bytes. If only the checksum fails it still returns the frame's size.
@@ -162,13 +163,17 @@ func (f *File) load(take Taker) (c Head, err error) {
 		return loadWhole(io.MultiReader(bytes.NewReader(head[:n]), open), take)
 	case bytes.HasPrefix(head, []byte(magic[:len(magic)-2])) && !bytes.HasPrefix(head, []byte(magic)) &&
 		checksum(head[:headSize-4]) == binary.BigEndian.Uint32(head[headSize-4:]):
-		return c, errors.Join(fmt.Errorf("%s was written by a newer Keyroute: install the newest", f.path), open.Close())
+		return c, errors.Join(fmt.Errorf("%s was written by a newer Keyroute: install the newest",
+			f.path), open.Close())
 	}
 	info, err := open.Stat()
 	if err != nil {
 		return c, errors.Join(err, open.Close())
 	}
-	f.open, f.head, f.length, c.Anchor = open, head, int64(binary.BigEndian.Uint64(head[len(magic):])), roster.Hash(head[len(magic)+8:])
+	f.open = open
+	f.head = head
+	f.length = int64(binary.BigEndian.Uint64(head[len(magic):]))
+	c.Anchor = roster.Hash(head[len(magic)+8:])
 	if !bytes.Equal(head, encodeHead(f.length, c.Anchor)) {
 		f.length, c.Anchor, err = info.Size(), roster.Hash{}, ErrDamaged
 	}
@@ -231,7 +236,8 @@ func CooperativeOf(dir string) (roster.Hash, bool) {
 	}
 	// A file of format 1 that this version has never opened has it after four bytes of CBOR.
 	data, _ := kept.In(dir).Read(Name)
-	if len(data) < 4+len(roster.Hash{}) || !bytes.HasPrefix(data, []byte{0x85, wholeFormat}) && !bytes.HasPrefix(data[2:], []byte{0x58, 32}) {
+	if len(data) < 4+len(roster.Hash{}) || !bytes.HasPrefix(data, []byte{0x85, wholeFormat}) &&
+		!bytes.HasPrefix(data[2:], []byte{0x58, 32}) {
 		return roster.Hash{}, false
 	}
 	return roster.Hash(data[4:]), true
@@ -258,7 +264,9 @@ type move struct {
 }
 
 // writeFrames writes statements from an offset on, and returns where they end.
-func (f *File) writeFrames(to *os.File, at int64, statements Statements, onlyUnsaved bool) (moves []move, end int64, err error) {
+func (f *File) writeFrames(
+	to *os.File, at int64, statements Statements, onlyUnsaved bool,
+) (moves []move, end int64, err error) {
 	w := bufio.NewWriter(io.NewOffsetWriter(to, at))
 	for id, place := range statements {
 		if onlyUnsaved && place.unsaved.Load() == nil {

@@ -34,10 +34,14 @@ func NewSigner(members, homes int) *Signer {
 		name := fmt.Sprint("m", i)
 		member := Key(name)
 		c.Members = append(c.Members, statement.Card{Key: member, Recovery: Phrase(name).Recovery().Key(), Name: name})
-		c.Devices = append(c.Devices, statement.FoundingDevice{Key: Key(name + "-pc"), Member: member, Name: name + "-pc"})
+		c.Devices = append(c.Devices, statement.FoundingDevice{
+			Key: Key(name + "-pc"), Member: member, Name: name + "-pc",
+		})
 		if home := statement.HomeOf(member); i < homes {
 			c.Homes = append(c.Homes, statement.FoundingHome{ID: home, Keeper: member})
-			c.Devices = append(c.Devices, statement.FoundingDevice{Key: Key(name + "-host"), Member: member, Name: name + "-host", Home: home, Capacity: 300e9})
+			c.Devices = append(c.Devices, statement.FoundingDevice{
+				Key: Key(name + "-host"), Member: member, Name: name + "-host", Home: home, Capacity: 300e9,
+			})
 		}
 	}
 	return &Signer{c, c.Hash()}
@@ -45,14 +49,18 @@ func NewSigner(members, homes int) *Signer {
 
 // Admission is the motion to admit a newcomer.
 func (s *Signer) Admission(name string) *statement.Motion {
-	return &statement.Motion{Kind: statement.AdmitMember, Request: statement.NewRequest(s.Cooperative, Secret(name), Phrase(name).Recovery().Key(), name)}
+	return &statement.Motion{
+		Kind:    statement.AdmitMember,
+		Request: statement.NewRequest(s.Cooperative, Secret(name), Phrase(name).Recovery().Key(), name),
+	}
 }
 
 // Votes is a motion and the ballots of some members, each from their device NAME-pc.
 func (s *Signer) Votes(m *statement.Motion, voters string) []statement.Statement {
 	statements, id := []statement.Statement{{Motion: m}}, m.ID()
 	for _, name := range strings.Fields(voters) {
-		statements = append(statements, statement.NewBallot(s.Cooperative, Secret(name+"-pc"), Key(name), statement.Ballot{Motion: id}))
+		statements = append(statements, statement.NewBallot(s.Cooperative, Secret(name+"-pc"), Key(name),
+			statement.Ballot{Motion: id}))
 	}
 	return statements
 }
@@ -63,7 +71,8 @@ func (s *Signer) Claim(member, device, keeper string) statement.Statement {
 	if keeper != "" {
 		home, capacity = statement.HomeOf(Key(keeper)), 300e9
 	}
-	return statement.NewClaim(s.Cooperative, Phrase(member).Recovery(), statement.NewOffer(s.Cooperative, Secret(device), Key(member), device, capacity), home)
+	return statement.NewClaim(s.Cooperative, Phrase(member).Recovery(),
+		statement.NewOffer(s.Cooperative, Secret(device), Key(member), device, capacity), home)
 }
 
 // Revoke is a member's revocation of a device.

@@ -63,7 +63,9 @@ type FoundingDevice struct {
 }
 
 // NewCharter checks and assembles a charter.
-func NewCharter(threshold int, quota int64, members []Card, homes []FoundingHome, devices []FoundingDevice) (*Charter, error) {
+func NewCharter(
+	threshold int, quota int64, members []Card, homes []FoundingHome, devices []FoundingDevice,
+) (*Charter, error) {
 	c := &Charter{Format: Format, Threshold: threshold, Quota: quota, Members: members, Homes: homes, Devices: devices}
 	return c, c.Check()
 }
@@ -84,7 +86,8 @@ func HomeOf(keeper identity.Key) roster.HomeID {
 func (c *Charter) Check() error {
 	switch {
 	case c.Format < int(level.First) || c.Format > Format:
-		return fmt.Errorf("the charter has format %d, but this Keyroute reads formats 1 to %d: install a newer one", c.Format, Format)
+		return fmt.Errorf("the charter has format %d, but this Keyroute reads formats 1 to %d: install a newer one",
+			c.Format, Format)
 	case c.Threshold < 1 || c.Quota < 0 || len(c.Members) == 0:
 		return errors.New("a charter needs a member, a threshold of at least 1 and a quota of zero or more")
 	}

@@ -57,12 +57,15 @@ type Week struct {
 	Absent  []roster.HomeID `cbor:"2,keyasint,omitempty"` // every home that has no laptop taking part
 	Idle    []identity.Key  `cbor:"3,keyasint,omitempty"` // laptops that now count as abandoned
 	Revoked []identity.Key  `cbor:"4,keyasint,omitempty"` // devices that sign no further settlement
-	Votes   []roster.Hash   `cbor:"5,keyasint,omitempty"` // in the second week, the Votes that outlast an old revocation
+	// Votes, in the second week, are those that outlast an old revocation.
+	Votes []roster.Hash `cbor:"5,keyasint,omitempty"`
 	// Bounded starts the bounds on what a few seniors can do unwatched. Earlier releases' settlements lack it.
-	Bounded   bool           `cbor:"6,keyasint,omitzero"`
-	Confirmed bool           `cbor:"7,keyasint,omitzero"`  // the keepers of most homes have voted in person for a motion that is kept
+	Bounded bool `cbor:"6,keyasint,omitzero"`
+	// Confirmed says that the keepers of most homes have voted in person for a motion that is kept.
+	Confirmed bool           `cbor:"7,keyasint,omitzero"`
 	Rations   []identity.Key `cbor:"8,keyasint,omitempty"` // members who may claim more devices
-	// Spared, in the settlement that starts the bounds, names the newcomers who already have more than a ration of devices.
+	// Spared, in the settlement that starts the bounds, names the newcomers who already have more than a ration of
+	// devices.
 	Spared []identity.Key `cbor:"9,keyasint,omitempty"`
 	Level  level.Level    `cbor:"10,keyasint,omitempty"` // raises the cooperative's, from the next settlement on
 }
@@ -136,7 +139,8 @@ func (m *Motion) valid(cooperative roster.Hash) bool {
 	case AdmitMember:
 		// A pass has one motion for each card, so that its holder cannot make any number.
 		return m.Listed() == 0 && m.Request.Valid(cooperative) && (m.Pass == nil ||
-			m.Attempt == 0 && m.Subject.IsZero() && m.Parent == roster.Hash{} && signed(cooperative, passFor(m.Request.Card), m.Pass.Key, m.Pass.Sig))
+			m.Attempt == 0 && m.Subject.IsZero() && m.Parent == roster.Hash{} &&
+				signed(cooperative, passFor(m.Request.Card), m.Pass.Key, m.Pass.Sig))
 	case AdmitHome, Readmit, Leave:
 		return m.Listed() == 0
 	case Invite:

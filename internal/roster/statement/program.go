@@ -45,7 +45,8 @@ func (a Announcement) Replaces(old Announcement) bool {
 
 // Allowed reports whether a laptop may have come so far after so many weekly settlements.
 func (a Announcement) Allowed(weeks int) bool {
-	return int(a.Sequence) <= firstAnnouncements+weeks*weeklyAnnouncements && int(a.Turns) <= firstTurns+weeks*weeklyTurns
+	return int(a.Sequence) <= firstAnnouncements+weeks*weeklyAnnouncements &&
+		int(a.Turns) <= firstTurns+weeks*weeklyTurns
 }
 
 // NewAnnouncement signs what a laptop runs.

@@ -58,7 +58,9 @@ func NewLeft(cooperative roster.Hash, device identity.Secret, member identity.Ke
 }
 
 // NewRestored signs that a device which has left for a successor has finished its member's restore.
-func NewRestored(cooperative roster.Hash, device identity.Secret, member identity.Key, successor roster.Hash) Statement {
+func NewRestored(
+	cooperative roster.Hash, device identity.Secret, member identity.Key, successor roster.Hash,
+) Statement {
 	return newSigned(cooperative, device, Act{Member: member, Restored: successor})
 }
 

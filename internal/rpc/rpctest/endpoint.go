@@ -124,7 +124,9 @@ func (e *Endpoint) Call(parent context.Context, call rpc.Call) ([]byte, error) {
 }
 
 // exchange carries a request to e, serves it and waits out the reply's way back.
-func (e *Endpoint) exchange(ctx context.Context, from identity.Key, call rpc.Call, body []byte, arrived chan<- struct{}) result {
+func (e *Endpoint) exchange(
+	ctx context.Context, from identity.Key, call rpc.Call, body []byte, arrived chan<- struct{},
+) result {
 	delay, _ := e.net.draw(from, e.key)
 	if !sleep(e.ctx, delay) {
 		return result{}

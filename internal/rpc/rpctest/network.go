@@ -123,7 +123,7 @@ func (n *Network) SetDelayFunc(f func(from, to identity.Key) time.Duration) {
 
 // SetLoss loses a share of packets, below 1. A notification is gone; a call pays Retransmit.
 func (n *Network) SetLoss(share float64, seed uint64) {
-	n.change(func() { n.loss, n.random = share, rand.New(rand.NewPCG(seed, 0)) }) //nolint:gosec // seeded on purpose
+	n.change(func() { n.loss, n.random = share, rand.New(rand.NewPCG(seed, 0)) }) // seeded on purpose
 }
 
 func (n *Network) change(f func()) {

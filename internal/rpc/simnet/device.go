@@ -135,7 +135,9 @@ func (p port) Send(to identity.Key, opts mesh.SendOptions, payloads ...[]byte) e
 		if r.kind != mesh.LAN {
 			p.Uplink.Charge(time.Now(), opts.Class, len(payload)+Overhead)
 		}
-		d := mesh.Datagram{From: p.Key, Payload: bytes.Clone(payload), Via: r.kind, Early: opts.Early && r.kind == mesh.NoPath}
+		d := mesh.Datagram{
+			From: p.Key, Payload: bytes.Clone(payload), Via: r.kind, Early: opts.Early && r.kind == mesh.NoPath,
+		}
 		copies := []time.Duration{0}
 		if n.Tamper != nil {
 			copies = n.Tamper(p.Device, peer, payload)

@@ -51,7 +51,7 @@ const holeLife = time.Minute
 // New starts a network. Call it inside a synctest bubble, and Close it before the bubble ends.
 func New(seed uint64) *Network {
 	n := &Network{
-		Random: rand.New(rand.NewPCG(seed, 2)), //nolint:gosec // seeded on purpose
+		Random: rand.New(rand.NewPCG(seed, 2)), // seeded on purpose
 		wake:   make(chan struct{}, 1), done: make(chan struct{}),
 		devices: map[identity.Key]*Device{}, routes: map[pair]route{}, talks: map[pair]*talk{},
 	}

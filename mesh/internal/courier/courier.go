@@ -1,4 +1,5 @@
-// Package courier opens sessions, seals what a node sends, and hands each frame that arrives to the part that it is for.
+// Package courier opens sessions, seals what a node sends, and hands each frame that arrives to the part that it is
+// for.
 package courier
 
 import (

@@ -30,9 +30,12 @@ type dormant struct {
 
 // mayRest reports an idle member's device with nothing under way, and nothing held against it.
 func (co *Courier) mayRest(p *peers.Peer) bool {
-	return co.Standing.Host && p.Standing.Admitted && !p.Standing.Host && !co.View.Flat() && len(co.dormant) < peers.MaxPeers &&
-		co.Now > max(p.Used+dormantAfter, p.SprayAfter, p.LinkAfter, p.ExpelledUntil, p.Punch.FailedUntil, p.Punch.MissedUntil) &&
-		p.Current != nil && p.Locator != nil && p.Previous == nil && p.Opening == nil && p.Lapsed == nil && len(p.Offers) == 0 &&
+	return co.Standing.Host && p.Standing.Admitted && !p.Standing.Host && !co.View.Flat() &&
+		len(co.dormant) < peers.MaxPeers &&
+		co.Now > max(p.Used+dormantAfter, p.SprayAfter, p.LinkAfter, p.ExpelledUntil, p.Punch.FailedUntil,
+			p.Punch.MissedUntil) &&
+		p.Current != nil && p.Locator != nil && p.Previous == nil && p.Opening == nil && p.Lapsed == nil &&
+		len(p.Offers) == 0 &&
 		p.Link == nil && p.Spray == nil && !p.Hole.IsValid() && p.WakeAt == 0
 }
 

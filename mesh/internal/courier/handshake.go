@@ -30,7 +30,8 @@ func (co *Courier) opensAtOnce(p *peers.Peer, a *peers.Arrival, stated *wire.Loc
 		return false
 	}
 	quiet := co.Now - p.Heard
-	return p.Current == nil || quiet > traverse.Forgotten-time.Minute || stated.Seq > p.Introduced && quiet > peers.Silence
+	return p.Current == nil || quiet > traverse.Forgotten-time.Minute ||
+		stated.Seq > p.Introduced && quiet > peers.Silence
 }
 
 const (
@@ -159,7 +160,8 @@ func (co *Courier) SendInit(p *peers.Peer) {
 
 // Introduce adds what each end says of itself in a handshake.
 func (co *Courier) Introduce(frames []byte) []byte {
-	return wire.AppendFrame(wire.AppendFrame(frames, wire.FrameSelf, co.Self.Locator), wire.FrameProtocol, &co.Config.Protocol)
+	return wire.AppendFrame(wire.AppendFrame(frames, wire.FrameSelf, co.Self.Locator), wire.FrameProtocol,
+		&co.Config.Protocol)
 }
 
 func statedProtocol(frames []byte) wire.Protocol {
@@ -195,7 +197,8 @@ func (co *Courier) buildInit(p *peers.Peer, w peers.Way) bool {
 	// The first payload rides along if it may, and if the Init then still fits beside any label.
 	if o.Rider != nil {
 		frames = o.Rider.AppendFrame(frames, wire.FrameRelay)
-	} else if len(p.Held) > 0 && p.Held[0].Opts.Early && len(frames)+1+len(p.Held[0].Payload) <= peers.MaxRoutedPacket-session.InitOverhead {
+	} else if len(p.Held) > 0 && p.Held[0].Opts.Early &&
+		len(frames)+1+len(p.Held[0].Payload) <= peers.MaxRoutedPacket-session.InitOverhead {
 		frames = append(append(frames, byte(wire.FrameData)), p.Held[0].Payload...)
 		p.Held = p.Held[1:]
 	}
@@ -303,7 +306,8 @@ func (co *Courier) accept(p *peers.Peer, a *peers.Arrival, read *session.Offer, 
 	o.Back = co.paths.WayBack(p, a)
 	o.Protocol = statedProtocol(read.Frames)
 	frames := co.Introduce(nil)
-	if punch != nil && a.Kind < link.Direct && co.paths.MayPunch(p) && !co.LacksPort(p, punch.Flags&wire.PunchUrgent != 0) {
+	if punch != nil && a.Kind < link.Direct && co.paths.MayPunch(p) &&
+		!co.LacksPort(p, punch.Flags&wire.PunchUrgent != 0) {
 		if co.paths.Presumable(punch) {
 			o.Back = peers.Way{Kind: link.Direct, Addr: punch.From}
 		} else if reply := co.paths.AnswerPunch(p, punch); reply != nil {
@@ -336,7 +340,10 @@ func (co *Courier) accept(p *peers.Peer, a *peers.Arrival, read *session.Offer, 
 		co.paths.OnRelay(p, wire.FrameRelay, ridden) // a replay is passed on too, and its receiver drops it
 	}
 	if early != nil {
-		co.Env.Deliver(peers.Datagram{From: p.Key, Payload: early, Early: true, Opened: atOnce, Via: a.Kind, Hops: a.Hops, Source: co.StrangerAt(p, a)})
+		co.Env.Deliver(peers.Datagram{
+			From: p.Key, Payload: early, Early: true, Opened: atOnce, Via: a.Kind, Hops: a.Hops,
+			Source: co.StrangerAt(p, a),
+		})
 	}
 }
 
@@ -473,7 +480,8 @@ func (co *Courier) onCookie(from netip.AddrPort, c *wire.Cookie) {
 // authenticated, so the old session stays until the new one exists.
 func (co *Courier) onReset(a *peers.Arrival, reset *wire.Reset) {
 	p := co.byRemote[reset.Index]
-	if p == nil || p.Current == nil || p.Current.Remote != reset.Index || p.Opening != nil || co.Now-p.Keyed < openRetry {
+	if p == nil || p.Current == nil || p.Current.Remote != reset.Index || p.Opening != nil ||
+		co.Now-p.Keyed < openRetry {
 		return
 	}
 	co.Open(p, a.Addr)

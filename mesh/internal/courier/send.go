@@ -28,7 +28,8 @@ func (co *Courier) Send(to identity.Key, opts peers.SendOptions, payloads ...[]b
 	if opts.Punch && (p.Locator == nil || co.paths.Punchable(p)) {
 		co.paths.WantBulk(p)
 	}
-	if p.Ready() && p.Opening == nil && (co.Now-p.Heard > traverse.Forgotten || co.Now-p.Keyed > peers.SessionLife && co.Now-p.Heard > overlay.WakeQuiet) {
+	if p.Ready() && p.Opening == nil && (co.Now-p.Heard > traverse.Forgotten ||
+		co.Now-p.Keyed > peers.SessionLife && co.Now-p.Heard > overlay.WakeQuiet) {
 		// The peer may have forgotten the session, and a new one costs no more time than finding out.
 		co.expireLapsed(p, 0)
 		p.Opening = &peers.Opening{Begun: co.Now, Replaces: true}
@@ -157,11 +158,15 @@ func (co *Courier) Emit(p *peers.Peer, w peers.Way, class pace.Class, packet []b
 			co.paths.Carried(p, len(packet))
 		}
 		co.paths.SendRelay(w.Relay, wire.FrameRelay, wire.Relay{Class: class, Peer: p.ID, Packet: packet})
-	case wire.PacketType(packet[0]) != wire.PacketResponse && !co.MayRoute(p): // whoever has just sent an Init is not being sought
+	case wire.PacketType(packet[0]) != wire.PacketResponse && !co.MayRoute(p):
+		// Whoever has just sent an Init is not being sought.
 		co.Drop(peers.DropUnreachable)
 	default:
 		p.RoutedAt = co.Now
-		m := wire.Routed{Class: class, Stranger: !p.Standing.Admitted || !co.Standing.Admitted, Dst: p.ID, Label: w.Label, Packet: packet}
+		m := wire.Routed{
+			Class: class, Stranger: !p.Standing.Admitted || !co.Standing.Admitted, Dst: p.ID,
+			Label: w.Label, Packet: packet,
+		}
 		if m.Stranger {
 			m.Origin = co.OriginOf(p)
 		}

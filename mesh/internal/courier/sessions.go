@@ -81,7 +81,9 @@ func (co *Courier) Sweep() {
 			co.forgetDormant(id, d)
 		}
 	}
-	co.Guests = slices.DeleteFunc(co.Guests, func(p *peers.Peer) bool { return p.Standing.Admitted || co.Peers[p.Key] != p })
+	co.Guests = slices.DeleteFunc(co.Guests, func(p *peers.Peer) bool {
+		return p.Standing.Admitted || co.Peers[p.Key] != p
+	})
 	co.SweepPorts()
 	co.FitLimits()
 }

@@ -30,7 +30,8 @@ const (
 )
 
 // avoidance is how long the nodes of a failed route are kept off. One late answer says little, so it starts short.
-// It grows while routes go on failing, and is at its longest once a repeat has got through where the first copy did not.
+// It grows while routes go on failing, and is at its longest once a repeat has got through where the first copy did
+// not.
 var avoidance = budget.Backoff{First: 15 * time.Second, Max: 10 * time.Minute}
 
 // SentRouted notes a packet of data that has gone over the trees by way of a neighbour.
@@ -38,7 +39,9 @@ func (ov *Overlay) SentRouted(p *peers.Peer, class pace.Class, packet []byte) {
 	if p.Check.Deadline != 0 && p.Check.Sent == ov.Now && p.Check.Packet == nil {
 		p.FirstHop = ov.passedTo
 	} else if class < pace.Live {
-		p.Unchecked = append(p.Unchecked[max(0, len(p.Unchecked)+1-maxUnchecked):], peers.Unchecked{Packet: bytes.Clone(packet), Class: class, Sent: ov.Now})
+		p.Unchecked = append(p.Unchecked[max(0, len(p.Unchecked)+1-maxUnchecked):], peers.Unchecked{
+			Packet: bytes.Clone(packet), Class: class, Sent: ov.Now,
+		})
 	}
 }
 
@@ -48,7 +51,9 @@ func (ov *Overlay) Steer(p *peers.Peer) {
 		return
 	}
 	label := tree.Avoiding(slices.Clone(p.Locator.Label), ov.Avoiding(p))
-	route := ov.Forest.Foresee(&wire.Routed{Src: ov.ID, Dst: p.ID, Label: label, Stranger: !p.Standing.Admitted || !ov.Standing.Admitted})
+	route := ov.Forest.Foresee(&wire.Routed{
+		Src: ov.ID, Dst: p.ID, Label: label, Stranger: !p.Standing.Admitted || !ov.Standing.Admitted,
+	})
 	p.Avoid = slices.DeleteFunc(p.Avoid, func(hub wire.Hub) bool { return slices.Contains(route, hub) })
 	p.Avoid = append(p.Avoid, route...)
 	p.Avoid = p.Avoid[max(0, len(p.Avoid)-maxAvoided):]

@@ -23,7 +23,8 @@ const (
 	// An invited endpoint is tried every dialGap for dialTime, so two people need not be punctual.
 	dialGap  = time.Second
 	dialTime = 5 * time.Minute
-	// Doors follow IPv4, so a contact is linked to at its spare endpoint only when that alone has answered for spareAfter.
+	// Doors follow IPv4, so a contact is linked to at its spare endpoint only when that alone has answered for
+	// spareAfter.
 	spareAfter = 10 * time.Second
 )
 
@@ -274,7 +275,8 @@ func (ov *Overlay) OnHello(from netip.AddrPort, t wire.PacketType, m *wire.Hello
 	if p.Link == nil {
 		t := ov.tally()
 		invited := ov.Now < k.dialUntil
-		if !invited && (t.hosts+t.attempts >= 2*ov.degree(t) && !ov.mayBridge(p) || !p.Standing.Admitted && t.hosts > 0 || ov.Now < p.LinkAfter && t.hosts >= needyBelow) {
+		if !invited && (t.hosts+t.attempts >= 2*ov.degree(t) && !ov.mayBridge(p) ||
+			!p.Standing.Admitted && t.hosts > 0 || ov.Now < p.LinkAfter && t.hosts >= needyBelow) {
 			k.missing = k.missing && ov.Standing.Host
 			return
 		}

@@ -31,18 +31,21 @@ func (ov *Overlay) isDoor(p *peers.Peer) bool { return slices.Contains(ov.Self.D
 
 func (ov *Overlay) mayBeDoor(p *peers.Peer) bool {
 	return ov.Config.Punch && ov.NAT.Kind() != nat.Open && p.Link != nil && p.Link.Up() && p.Standing.Admitted &&
-		p.Locator != nil && p.Addr == p.Locator.Public && !p.Metered() && (p.Locator.NAT == nat.Open || ov.halfOpen(p.Locator))
+		p.Locator != nil && p.Addr == p.Locator.Public && !p.Metered() && (p.Locator.NAT == nat.Open ||
+		ov.halfOpen(p.Locator))
 }
 
 // halfOpen reports a member's device behind an address-restricted NAT. Anyone can punch to it, so it
 // can relay once they have. It is only ever one of a node's doors, and has open ones of its own.
 func (ov *Overlay) halfOpen(l *wire.Locator) bool {
-	return l.NAT == nat.AddressRestricted && ov.NAT.Kind() > nat.AddressRestricted && !ov.View.Standing(l.Key).Host && l.Traits&wire.TraitHostLine == 0
+	return l.NAT == nat.AddressRestricted && ov.NAT.Kind() > nat.AddressRestricted && !ov.View.Standing(l.Key).Host &&
+		l.Traits&wire.TraitHostLine == 0
 }
 
 // rival is the door that a node would replace; nil if there is a free place for it.
 func (ov *Overlay) rival(l *wire.Locator) *peers.Peer {
-	if i := slices.IndexFunc(ov.Self.Doors, func(d *peers.Peer) bool { return d.Locator.NAT != nat.Open }); i >= 0 && l.NAT != nat.Open {
+	if i := slices.IndexFunc(ov.Self.Doors, func(d *peers.Peer) bool { return d.Locator.NAT != nat.Open }); i >= 0 &&
+		l.NAT != nat.Open {
 		return ov.Self.Doors[i]
 	}
 	if len(ov.Self.Doors) < wire.MaxDoors {

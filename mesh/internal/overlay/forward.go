@@ -64,7 +64,8 @@ func (ov *Overlay) pass(to *peers.Peer, m, before wire.Routed, from *tree.Neighb
 		l.Unacked = append(l.Unacked, peers.Unacked{Number: m.Ack, Sent: ov.Now, Packet: before, From: from})
 		ov.Wake(to, ov.Now+l.Timeout())
 	}
-	ov.courier.Emit(to, peers.Way{Kind: link.Direct, Addr: to.Addr}, m.Class, to.Current.Seal(m.AppendFrame(session.Begin(ov.Outer[:]))))
+	ov.courier.Emit(to, peers.Way{Kind: link.Direct, Addr: to.Addr}, m.Class,
+		to.Current.Seal(m.AppendFrame(session.Begin(ov.Outer[:]))))
 }
 
 // RetryHops deals with packets that a next hop has not acknowledged. If it has said nothing since,
@@ -134,12 +135,16 @@ func (ov *Overlay) OnRouted(from *peers.Peer, body []byte) {
 		m.Stranger, m.Origin = true, ov.OriginOf(from)
 	}
 	isTrace := wire.PacketType(m.Packet[0]) == wire.PacketTrace
-	if m.Stranger && (m.Dst != ov.ID || isTrace) && !ov.Spend(uint64(m.Origin), m.Size()) || isTrace && !ov.onTrace(from, &m) {
+	if m.Stranger && (m.Dst != ov.ID || isTrace) && !ov.Spend(uint64(m.Origin), m.Size()) ||
+		isTrace && !ov.onTrace(from, &m) {
 		return
 	}
 	switch {
 	case m.Dst == ov.ID:
-		ov.courier.OnPacket(&peers.Arrival{Kind: link.Routed, Via: from, Src: m.Src, Hops: int(m.Hops), Stranger: m.Stranger, Origin: m.Origin, Bypassed: tree.Avoided(m.Label) != nil}, m.Packet)
+		ov.courier.OnPacket(&peers.Arrival{
+			Kind: link.Routed, Via: from, Src: m.Src, Hops: int(m.Hops), Stranger: m.Stranger, Origin: m.Origin,
+			Bypassed: tree.Avoided(m.Label) != nil,
+		}, m.Packet)
 	case ov.Sheds(m.Class, len(m.Packet)), !ov.MayForward(&m):
 	case ov.Standing.Host:
 		ov.Counters.Forwarded++

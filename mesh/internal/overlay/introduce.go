@@ -12,7 +12,8 @@ import (
 	"keyroute.example/keyroute/mesh/wire"
 )
 
-// introduceFor is how long keepalives bring introductions to a neighbour that was lost. That outlasts a few lost packets.
+// introduceFor is how long keepalives bring introductions to a neighbour that was lost. That outlasts a few lost
+// packets.
 const introduceFor = 30 * time.Second
 
 // introduce tells a neighbour that may have been lost of a host, and that host of it.

@@ -17,8 +17,8 @@ const (
 	// queueProbes neighbours are asked in each tick in which the queue on the line is measured.
 	queueProbes = 3
 	// Keepalives carry heartbeats and hold mappings open, and are nearly all that a node sends at rest. They can be
-	// slow: traffic notices a dead next hop by itself, and of a sleeper's many neighbours one is always about to miss it.
-	// A host's children pass its heartbeats on, and so get them sooner.
+	// slow: traffic notices a dead next hop by itself, and of a sleeper's many neighbours one is always about to miss
+	// it. A host's children pass its heartbeats on, and so get them sooner.
 	childKeepalive = 3 * time.Second
 	hostKeepalive  = 8 * time.Second
 	leafKeepalive  = 9 * time.Second
@@ -99,7 +99,8 @@ func (ov *Overlay) TendLinks() {
 		case p.Link == nil:
 		case p.Link.Up():
 			ov.tendLink(p)
-		case ov.Now > p.Link.Deadline || !p.HeardLately(ov.Now) && p.Locator != nil && !ov.linkable(p.Locator) && p.Opening == nil:
+		case ov.Now > p.Link.Deadline || !p.HeardLately(ov.Now) && p.Locator != nil && !ov.linkable(p.Locator) &&
+			p.Opening == nil:
 			p.LinkAfter = ov.Now + linkBackoff
 			ov.DropLink(p)
 		default:
@@ -146,7 +147,8 @@ func (ov *Overlay) Keepalive(p *peers.Peer, flags wire.LinkFlags) {
 	l, t := p.Link, ov.tally()
 	l.Interval = ov.interval(p, t)
 	// A leaf needs the paths of a few hosts only, however many use it as a door.
-	l.Follow = p.Standing.Host && (ov.Standing.Host || l.Follow || t.followed < leafDegree && (!ov.sibling(p) || t.followed == 0))
+	l.Follow = p.Standing.Host && (ov.Standing.Host || l.Follow ||
+		t.followed < leafDegree && (!ov.sibling(p) || t.followed == 0))
 	for flag, set := range [...]bool{
 		wire.LinkFollow:   l.Follow,
 		wire.LinkNeedy:    t.hosts < needyBelow || l.Invited && !l.Up(),
@@ -192,7 +194,8 @@ func (ov *Overlay) OnKeepalive(p *peers.Peer, a *peers.Arrival, k *wire.Keepaliv
 	}
 	ov.classify(p)
 	cameUp := l.Heard(ov.Now, k)
-	if k.Echo != 0 && p.Standing.Admitted && a.Kind == link.Direct && !p.Addr.Addr().IsLoopback() && time.Duration(k.Held)*time.Millisecond < peers.TickInterval {
+	if k.Echo != 0 && p.Standing.Admitted && a.Kind == link.Direct && !p.Addr.Addr().IsLoopback() &&
+		time.Duration(k.Held)*time.Millisecond < peers.TickInterval {
 		ov.Line.Shedding.Sample(l.Excess())
 	}
 	if l.Usable() {

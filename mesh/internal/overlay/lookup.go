@@ -97,7 +97,8 @@ func (ov *Overlay) OnLookup(from *peers.Peer, m *wire.Lookup) {
 	if m.Target == ov.ID {
 		l, stored = ov.Self.Locator, ov.Now
 	}
-	if l != nil && l.Seq > m.After && (parent == nil || ov.Now-stored < cacheLife && (m.Target == ov.ID || ov.Forest.SharesRoot(m.Target, l.Label))) {
+	if l != nil && l.Seq > m.After && (parent == nil ||
+		ov.Now-stored < cacheLife && (m.Target == ov.ID || ov.Forest.SharesRoot(m.Target, l.Label))) {
 		ov.Queue(from, wire.FrameFound, l)
 		// An asker whose locator has failed needs the newest, and a root may have a newer one still.
 		if m.After == 0 || parent == nil || ov.Now-stored < lazyPublish {
@@ -303,7 +304,8 @@ func (w *warming) restart(now time.Duration) {
 // NAT yet, and takes hosts for doors until it finds idle ones.
 func (ov *Overlay) unsettled(l *wire.Locator) bool {
 	hostDoor := slices.ContainsFunc(l.Doors, func(d wire.Door) bool { return ov.View.Standing(d.Key).Host })
-	return l.NAT != nat.Open && (l.NAT == nat.Unknown || len(l.Doors) == 0 || hostDoor || l.Traits&wire.TraitTesting != 0)
+	return l.NAT != nat.Open && (l.NAT == nat.Unknown || len(l.Doors) == 0 || hostDoor ||
+		l.Traits&wire.TraitTesting != 0)
 }
 
 // Warm looks up the next few hosts whose locators are missing or unsettled.

@@ -41,7 +41,10 @@ func (ov *Overlay) SetMapped(outside netip.AddrPort) { ov.NAT.SetMapped(outside)
 func (ov *Overlay) RefreshSelf() {
 	s := &ov.Self
 	ov.chooseDoors()
-	l := &wire.Locator{Key: ov.Key, NAT: ov.NAT.Kind(), MTU: ov.Line.Prober.Limit(), Public: ov.NAT.Public(), Local: s.Local, Label: ov.Forest.Label()}
+	l := &wire.Locator{
+		Key: ov.Key, NAT: ov.NAT.Kind(), MTU: ov.Line.Prober.Limit(), Public: ov.NAT.Public(), Local: s.Local,
+		Label: ov.Forest.Label(),
+	}
 	l.Traits = ov.traits()
 	l.Lasting = ov.Config.Lasting
 	for _, d := range s.Doors {
@@ -91,7 +94,8 @@ func (ov *Overlay) traits() (traits wire.Traits) {
 }
 
 func sameEndpoints(a, b *wire.Locator) bool {
-	return a.NAT == b.NAT && a.MTU == b.MTU && a.Traits == b.Traits && a.Public == b.Public && slices.Equal(a.Local, b.Local) && slices.Equal(a.Doors, b.Doors)
+	return a.NAT == b.NAT && a.MTU == b.MTU && a.Traits == b.Traits && a.Public == b.Public &&
+		slices.Equal(a.Local, b.Local) && slices.Equal(a.Doors, b.Doors)
 }
 
 // TendSelf keeps this node's locator true, and publishes it.
@@ -129,9 +133,11 @@ func (ov *Overlay) TendSelf() {
 // urgent reports that the published locator may no longer lead here.
 func (ov *Overlay) urgent() bool {
 	s := &ov.Self
-	return s.Published == nil || s.Published.NAT != s.Locator.NAT || s.Published.MTU != s.Locator.MTU || s.Published.Public != s.Locator.Public ||
+	return s.Published == nil || s.Published.NAT != s.Locator.NAT || s.Published.MTU != s.Locator.MTU ||
+		s.Published.Public != s.Locator.Public ||
 		len(s.Published.Doors) == 0 && len(s.Locator.Doors) > 0 ||
-		2*bits.OnesCount8(uint8(s.Moved)) > ov.TreesJoined() && !ov.stillReached() || s.Moved != 0 && (!s.Routed || ov.Now-ov.WokeAt < WakeQuiet)
+		2*bits.OnesCount8(uint8(s.Moved)) > ov.TreesJoined() && !ov.stillReached() ||
+		s.Moved != 0 && (!s.Routed || ov.Now-ov.WokeAt < WakeQuiet)
 }
 
 func (ov *Overlay) publishWithin() time.Duration {

@@ -11,7 +11,8 @@ import (
 
 // Behind a symmetric NAT, each endpoint that a node sends to holds a public port, and so does each sprayed socket,
 // until the NAT forgets it. A carrier may give a home only a few hundred, and when they run out the household's DNS
-// fails. So the devices of a home divide homePorts. As a node's part fills, it stops opening ports that it can do without.
+// fails. So the devices of a home divide homePorts. As a node's part fills, it stops opening ports that it can do
+// without.
 const (
 	homePorts = 256
 	// A port is taken to be held for longestPortLife, unless ports have been seen to change after a shorter pause.
@@ -77,10 +78,11 @@ func (tb *Table) portLife() time.Duration {
 	return longestPortLife
 }
 
-// PortChanged takes the word of a peer with an open port that this node's has changed during their last pause. If the home
-// has moved meanwhile, that says nothing of how long ports last.
+// PortChanged takes the word of a peer with an open port that this node's has changed during their last pause. If the
+// home has moved meanwhile, that says nothing of how long ports last.
 func (tb *Table) PortChanged(p *Peer) {
-	if p.Locator != nil && p.Locator.NAT == nat.Open && p.Pause >= shortestPortLife && p.Pause <= min(tb.portLife(), tb.Now-tb.ports.movedAt) {
+	if p.Locator != nil && p.Locator.NAT == nat.Open && p.Pause >= shortestPortLife && p.Pause <= min(tb.portLife(),
+		tb.Now-tb.ports.movedAt) {
 		tb.ports.life, tb.ports.lifeAt = p.Pause, tb.Now
 	}
 }

@@ -41,8 +41,8 @@ const (
 	SeekReserve = seekBurst / 2
 	// seekRefund tries are given back when the peer answers, so the search speeds up as it succeeds.
 	seekRefund = 2
-	// A peer that is thought to sleep gets one search in each unlikelyGap, in case it has only moved. That belief lapses
-	// after UnlikelyLife unless it is stated again.
+	// A peer that is thought to sleep gets one search in each unlikelyGap, in case it has only moved. That belief
+	// lapses after UnlikelyLife unless it is stated again.
 	unlikelyGap, UnlikelyLife = 30 * time.Second, 4 * time.Second
 )
 

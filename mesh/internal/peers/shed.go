@@ -19,7 +19,8 @@ const (
 	maxShed   = 0.8
 	// The queue is measured in each tick in which gaugeAfter bytes passed.
 	gaugeAfter = 64 << 10
-	// A queue of fullQueue shows a full line, whatever its rate was thought to be. That fades by strainFade in each tick.
+	// A queue of fullQueue shows a full line, whatever its rate was thought to be. That fades by strainFade in each
+	// tick.
 	fullQueue  = 2 * standingQueue
 	strainFade = 0.9
 )

@@ -10,7 +10,8 @@ import (
 
 // Elsewhere reports whether two public endpoints of one family differ in address.
 func Elsewhere(a, b netip.AddrPort) bool {
-	return a.Addr() != b.Addr() && a.IsValid() && b.IsValid() && a.Addr().Is4() == b.Addr().Is4() && !nat.Private(a) && !nat.Private(b)
+	return a.Addr() != b.Addr() && a.IsValid() && b.IsValid() && a.Addr().Is4() == b.Addr().Is4() &&
+		!nat.Private(a) && !nat.Private(b)
 }
 
 // DirectKind says whether an endpoint is on the LAN or beyond it.

@@ -78,7 +78,8 @@ func (tb *Table) probeSize(p *Peer, size int, ofLine bool) {
 	}
 	p.width.probedAt, p.width.ofLine = tb.Now, ofLine
 	// The table's own buffers may hold the packet that called for this probe.
-	packet := append(wire.AppendFrame(session.Begin(make([]byte, size)), wire.FrameSize, new(wire.Size(size))), byte(wire.FramePadding))
+	packet := append(wire.AppendFrame(session.Begin(make([]byte, size)), wire.FrameSize, new(wire.Size(size))),
+		byte(wire.FramePadding))
 	packet = p.Current.Seal(packet[:size-session.TagSize])
 	if env, ok := tb.Env.(Unfragmenting); ok {
 		tb.noteSent(p.Addr)

@@ -18,12 +18,16 @@ func (ps *Paths) AppendCheck(b []byte, p *peers.Peer, w peers.Way) []byte {
 		p.Unanswered = ps.Now
 	}
 	next := cmp.Or(w.Relay, p)
-	proved := w.Kind != link.Routed && ps.Now-p.Unanswered < checkGap/2+ps.Limits.Leeway && ps.Now-next.HeardDirect < staleAfter
+	proved := w.Kind != link.Routed && ps.Now-p.Unanswered < checkGap/2+ps.Limits.Leeway &&
+		ps.Now-next.HeardDirect < staleAfter
 	if proved || p.Check.Deadline != 0 || ps.Now-p.Check.Sent < checkGap {
 		return b
 	}
 	wait := lazyDelay + ps.Limits.Leeway + p.Patience()<<min(p.Check.Misses/2, MaxBackoff/2)
-	p.Check = peers.Check{Nonce: ps.Random.Uint32(), Sent: ps.Now, Deadline: ps.Now + wait, Misses: p.Check.Misses, Bypassing: len(p.Avoid) > 0}
+	p.Check = peers.Check{
+		Nonce: ps.Random.Uint32(), Sent: ps.Now, Deadline: ps.Now + wait, Misses: p.Check.Misses,
+		Bypassing: len(p.Avoid) > 0,
+	}
 	p.FirstHop = nil
 	ps.Wake(p, p.Check.Deadline)
 	ping := wire.Ping{Nonce: p.Check.Nonce, Mode: wire.PingLazy}

@@ -48,7 +48,8 @@ func (ps *Paths) RenewHoles() {
 // keepHole renews a hole that this node has lately used. Only members' devices do: hosts call each other too seldom.
 func (ps *Paths) keepHole(p *peers.Peer) {
 	idle := ps.Now - p.SentAt
-	if ps.Standing.Host || ps.Config.Metered || idle > keepLife || ps.Now >= p.HoleUntil || p.Link != nil || p.Hole.IsValid() ||
+	if ps.Standing.Host || ps.Config.Metered || idle > keepLife || ps.Now >= p.HoleUntil || p.Link != nil ||
+		p.Hole.IsValid() ||
 		p.Locator == nil || p.Locator.NAT == nat.Open || nat.Private(p.Addr) {
 		return
 	}
@@ -90,7 +91,8 @@ func (ps *Paths) Guess(p *peers.Peer, class pace.Class, packet []byte) {
 // rideTo returns the way through a door that this node has no session with, if a packet may ride in the handshake.
 func (ps *Paths) rideTo(p *peers.Peer, door *wire.Door) (peers.Way, bool) {
 	_, stored := ps.Directory.Get(p.ID)
-	if ps.Now-max(stored, p.Heard) > doorTrust || !ps.Standing.Admitted || ps.View.Flat() || !ps.Dialable(door.Endpoint) {
+	if ps.Now-max(stored, p.Heard) > doorTrust || !ps.Standing.Admitted || ps.View.Flat() ||
+		!ps.Dialable(door.Endpoint) {
 		return peers.Way{}, false
 	}
 	d := ps.PeerFor(door.Key)
@@ -102,10 +104,13 @@ func (ps *Paths) rideTo(p *peers.Peer, door *wire.Door) (peers.Way, bool) {
 
 // Ride opens the session with a door, and has it pass a packet on at once. It reports whether the packet fitted.
 func (ps *Paths) Ride(p, door *peers.Peer, at netip.AddrPort, class pace.Class, packet []byte) bool {
-	fits := session.InitOverhead+len(ps.courier.Introduce(nil))+wire.RelayOverhead+len(packet) <= maxRide && door.Opening == nil
+	fits := session.InitOverhead+len(ps.courier.Introduce(nil))+wire.RelayOverhead+len(packet) <= maxRide &&
+		door.Opening == nil
 	door.Used, door.DoorAfter = ps.Now, ps.Now+doorRetry
 	if fits {
-		door.Opening = &peers.Opening{Begun: ps.Now, Rider: &wire.Relay{Class: class, Peer: p.ID, Packet: bytes.Clone(packet)}}
+		door.Opening = &peers.Opening{
+			Begun: ps.Now, Rider: &wire.Relay{Class: class, Peer: p.ID, Packet: bytes.Clone(packet)},
+		}
 	}
 	ps.courier.Open(door, at)
 	return fits
@@ -130,7 +135,8 @@ func (ps *Paths) Delay(to identity.Key) time.Duration {
 	}
 	addr, sure := ps.DirectEndpoint(p)
 	switch {
-	case sure && nat.Private(addr), p.Locator != nil && ps.SameLine(p.Locator) && ps.Now >= p.ShunUntil && p.Heard == p.HeardDirect:
+	case sure && nat.Private(addr), p.Locator != nil && ps.SameLine(p.Locator) && ps.Now >= p.ShunUntil &&
+		p.Heard == p.HeardDirect:
 		return lanTrip
 	case sure && p.Link != nil && p.Link.Up():
 		return cmp.Or(p.Link.Least(), p.Link.RTT())
@@ -144,7 +150,8 @@ func (ps *Paths) Delay(to identity.Key) time.Duration {
 	relay, _ := ps.relayFor(p)
 	switch {
 	case !ps.Punchable(p) && relay != nil:
-		// A transfer that meets another at the relay waits for about half of it. A full relay's queue is about nine trips long.
+		// A transfer that meets another at the relay waits for about half of it. A full relay's queue is about nine
+		// trips long.
 		load := min(ps.statedLoad(relay), 0.9)
 		return 2*trip + time.Duration(float64(trip)*load/(1-load))
 	case !ps.Punchable(p):

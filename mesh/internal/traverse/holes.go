@@ -143,7 +143,8 @@ func (ps *Paths) TendHoles() {
 	ps.recruitHatch()
 	for _, p := range slices.Backward(ps.holes.kept) {
 		switch quiet := ps.Now - p.HeardDirect; {
-		case quiet > holeDead || ps.Now-p.SentAt > holeIdle || p.Addr != p.Hole || ps.NAT.Kind() != nat.Symmetric || !p.Standing.Admitted ||
+		case quiet > holeDead || ps.Now-p.SentAt > holeIdle || p.Addr != p.Hole || ps.NAT.Kind() != nat.Symmetric ||
+			!p.Standing.Admitted ||
 			p.Locator.Public.Addr() != p.Hole.Addr():
 			ps.CloseHole(p)
 		case quiet > holeQuiet && ps.Now-p.ProbedAt > doubtTime:

@@ -16,7 +16,8 @@ func (ps *Paths) TendNAT() {
 		sightings := make([]nat.Sighting, 0, len(ps.Links))
 		for _, p := range ps.Links {
 			// Strangers are heard only while there is nobody better, or they could outvote the truth.
-			if l := p.Link; l.Usable() && !nat.Private(p.Addr) && nat.Dialable(l.Observed) && (p.Standing.Admitted || ps.overlay.HostLinks() == 0) {
+			if l := p.Link; l.Usable() && !nat.Private(p.Addr) && nat.Dialable(l.Observed) && (p.Standing.Admitted ||
+				ps.overlay.HostLinks() == 0) {
 				sightings = append(sightings, nat.Sighting{By: p.Addr, Seen: l.Observed})
 			}
 		}
@@ -48,11 +49,17 @@ func (ps *Paths) OnKnockRequest(p *peers.Peer, m *wire.Knock) {
 		return
 	}
 	m.Target = p.Addr
-	if sibling := ps.RandomLink(func(q *peers.Peer) bool { return q.Standing.Host && nat.Private(q.Addr) }); sibling != nil {
+	if sibling := ps.RandomLink(func(q *peers.Peer) bool {
+		return q.Standing.Host &&
+			nat.Private(q.Addr)
+	}); sibling != nil {
 		ps.Queue(sibling, wire.FrameKnock, m)
 	}
 	for range knocks {
-		if other := ps.RandomLink(func(q *peers.Peer) bool { return ps.RemoteHost(q) && q.Addr.Addr() != p.Addr.Addr() }); other != nil {
+		if other := ps.RandomLink(func(q *peers.Peer) bool {
+			return ps.RemoteHost(q) &&
+				q.Addr.Addr() != p.Addr.Addr()
+		}); other != nil {
 			ps.Queue(other, wire.FrameKnock, m)
 		}
 	}

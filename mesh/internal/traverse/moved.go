@@ -16,7 +16,8 @@ import (
 // The node then tests its links, so that those which still vouch for the old address drop out of the
 // vote, and tells its recent peers through their doors. Nobody has to find out by a timeout.
 const (
-	// Links have twice the slowest one's round trip to answer, within these bounds. rollCallGap bounds what a liar can set off.
+	// Links have twice the slowest one's round trip to answer, within these bounds. rollCallGap bounds what a liar can
+	// set off.
 	leastRollCall, mostRollCall = 200 * time.Millisecond, time.Second
 	rollCallGap                 = 5 * time.Second
 	// A peer that is no neighbour has a vote for noticeLife, and at most maxNotices of them do.
@@ -55,7 +56,9 @@ func (ps *Paths) OnMoved(p *peers.Peer, a *peers.Arrival, seen netip.AddrPort) {
 		p.Link.Observed = seen
 	} else {
 		m.notices = slices.DeleteFunc(m.notices, func(n notice) bool { return n.By.Addr() == a.Addr.Addr() })
-		m.notices = append(m.notices[max(len(m.notices)+1-maxNotices, 0):], notice{nat.Sighting{By: a.Addr, Seen: seen}, ps.Now})
+		m.notices = append(m.notices[max(len(m.notices)+1-maxNotices, 0):], notice{
+			nat.Sighting{By: a.Addr, Seen: seen}, ps.Now,
+		})
 	}
 	if ps.Now-m.calledAt < rollCallGap {
 		return
@@ -127,7 +130,9 @@ func (ps *Paths) recentPeers() (recent []*peers.Peer) {
 			recent = append(recent, p)
 		}
 	}
-	slices.SortFunc(recent, func(a, b *peers.Peer) int { return cmp.Or(cmp.Compare(a.Heard, b.Heard), cmp.Compare(a.ID, b.ID)) })
+	slices.SortFunc(recent, func(a, b *peers.Peer) int {
+		return cmp.Or(cmp.Compare(a.Heard, b.Heard), cmp.Compare(a.ID, b.ID))
+	})
 	return recent
 }
 

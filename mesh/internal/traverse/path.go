@@ -46,10 +46,12 @@ func (ps *Paths) HeardFrom(p *peers.Peer, a *peers.Arrival) {
 		if ps.Now-p.HeardDirect > nat.HoleLife && ps.Now-p.Punch.OpenedAt > nat.HoleLife && a.Kind == link.Direct {
 			ps.NAT.Reached()
 		}
-		if a.Kind == link.Direct && nat.Private(p.Addr) && ps.Now-p.HeardDirect < nat.HoleLife && ps.Now >= p.ShunUntil {
+		if a.Kind == link.Direct && nat.Private(p.Addr) && ps.Now-p.HeardDirect < nat.HoleLife &&
+			ps.Now >= p.ShunUntil {
 			return // the LAN works, and is better than a router's hairpin
 		}
-		if p.Standing.Admitted && (peers.Elsewhere(p.Addr, a.Addr) || p.Remapped(a.Addr) || ps.NAT.Kind() == nat.Open && p.Renumbered(a.Addr)) {
+		if p.Standing.Admitted && (peers.Elsewhere(p.Addr, a.Addr) || p.Remapped(a.Addr) ||
+			ps.NAT.Kind() == nat.Open && p.Renumbered(a.Addr)) {
 			ps.Queue(p, wire.FrameMoved, &wire.Moved{Seen: a.Addr})
 		}
 		if pause := ps.Now - p.HeardDirect; a.Addr != p.Addr {
@@ -235,7 +237,8 @@ func (ps *Paths) doubt(p *peers.Peer) {
 }
 
 func (ps *Paths) probeDoubted(p *peers.Peer) {
-	if waited := ps.Now - p.DoubtedAt - max(4*ps.Lag, ps.Limits.Leeway); waited >= slowDoubtTime || waited >= doubtTime && p.HeardDirect <= p.DoubtedAt {
+	if waited := ps.Now - p.DoubtedAt - max(4*ps.Lag, ps.Limits.Leeway); waited >= slowDoubtTime ||
+		waited >= doubtTime && p.HeardDirect <= p.DoubtedAt {
 		p.DoubtUntil, p.ShunUntil = 0, ps.Now+ShunTime
 		if p.Link != nil && p.Link.Up() {
 			p.Link.Stall()

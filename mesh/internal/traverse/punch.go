@@ -70,7 +70,8 @@ func (ps *Paths) retryPunch(p *peers.Peer) {
 		}
 		ps.Wake(p, ps.Now+peers.OpenerGap)
 	default:
-		if _, sure := ps.DirectEndpoint(p); !sure && p.Heard > p.Punch.Since && p.Keyed < p.Punch.Since+peers.OpenerGap {
+		if _, sure := ps.DirectEndpoint(p); !sure && p.Heard > p.Punch.Since &&
+			p.Keyed < p.Punch.Since+peers.OpenerGap {
 			p.Punch.FailedUntil = ps.Now + failedMemory
 		}
 		p.Punch.Until = 0
@@ -85,7 +86,8 @@ func (ps *Paths) MayPunch(p *peers.Peer) bool {
 // Punchable reports that the two NATs allow a hole, and that it may be tried now.
 func (ps *Paths) Punchable(p *peers.Peer) bool {
 	l := p.Locator
-	return ps.MayPunch(p) && !ps.SparesPort(p, false) && l != nil && ps.Dialable(l.Public) && !ps.SameLine(l) && nat.Punchable(ps.NAT.Kind(), l.NAT)
+	return ps.MayPunch(p) && !ps.SparesPort(p, false) && l != nil && ps.Dialable(l.Public) && !ps.SameLine(l) &&
+		nat.Punchable(ps.NAT.Kind(), l.NAT)
 }
 
 // AppendPunch opens this node's NAT towards a peer and says so, in a packet that goes the long way.
@@ -160,7 +162,8 @@ func (ps *Paths) Presume(p *peers.Peer, at netip.AddrPort) {
 	p.HoleUntil = max(p.HoleUntil, ps.Now+presumeLife)
 }
 
-// Disappoint gives up a hole that the peer's word did not make good. Bulk data is relayed until the peer is heard directly.
+// Disappoint gives up a hole that the peer's word did not make good. Bulk data is relayed until the peer is heard
+// directly.
 func (ps *Paths) Disappoint(p *peers.Peer) {
 	p.HoleUntil, p.PresumedAt, p.Punch.FailedUntil = 0, 0, ps.Now+ShunTime
 }
@@ -170,7 +173,8 @@ func (ps *Paths) OnPunch(p *peers.Peer, m *wire.Punch) {
 	if !ps.Config.Punch || !ps.Dialable(m.From) || nat.Private(m.From) {
 		return
 	}
-	if m.Flags&wire.PunchMissed != 0 && m.Aimed == ps.NAT.Public() && p.Standing.Admitted && ps.Now-p.HeardDirect > nat.HoleLife && ps.Now >= p.Punch.MissedUntil {
+	if m.Flags&wire.PunchMissed != 0 && m.Aimed == ps.NAT.Public() && p.Standing.Admitted &&
+		ps.Now-p.HeardDirect > nat.HoleLife && ps.Now >= p.Punch.MissedUntil {
 		p.Punch.MissedUntil = ps.Now + failedMemory
 		ps.NAT.Missed()
 	}

@@ -25,7 +25,8 @@ func (ps *Paths) testRemapping() {
 		if l == nil || l.NAT != nat.Open || ps.SameLine(l) || !ps.Dialable(l.Public) {
 			continue
 		}
-		if p := ps.PeerFor(l.Key); p != nil && p.Current == nil && p.Opening == nil && p.Lapsed == nil && p.Link == nil {
+		if p := ps.PeerFor(l.Key); p != nil && p.Current == nil && p.Opening == nil &&
+			p.Lapsed == nil && p.Link == nil {
 			ps.NAT.Tested(ps.Now, l.Public.Addr())
 			p.Opening = &peers.Opening{Begun: ps.Now, Bait: true}
 			ps.courier.SendInit(p)
@@ -36,7 +37,8 @@ func (ps *Paths) testRemapping() {
 
 // touchy reports a peer whose hole an early opener would spoil. A NAT that lets any port in need not care.
 func (ps *Paths) touchy(p *peers.Peer) bool {
-	return p.Locator.Traits&wire.TraitRemaps != 0 && (ps.NAT.Kind() == nat.PortRestricted || ps.NAT.Kind() == nat.Unknown)
+	return p.Locator.Traits&wire.TraitRemaps != 0 && (ps.NAT.Kind() == nat.PortRestricted ||
+		ps.NAT.Kind() == nat.Unknown)
 }
 
 // tripTo is the round trip to a relay, without queues.
@@ -44,7 +46,8 @@ func (ps *Paths) tripTo(relay *peers.Peer) time.Duration {
 	switch {
 	case relay.Link != nil && relay.Link.Up():
 		return relay.Link.Least()
-	case relay.Least != 0 && relay.Least < 2*ps.Limits.UsualTrip && relay.Locator != nil && relay.Locator.NAT == nat.Open:
+	case relay.Least != 0 && relay.Least < 2*ps.Limits.UsualTrip && relay.Locator != nil &&
+		relay.Locator.NAT == nat.Open:
 		return relay.Least // to any other node, it may be that of a first contact
 	}
 	return ps.Limits.UsualTrip

@@ -42,11 +42,13 @@ const wasteRate, wasteBurst = 8, 1024
 // sprayable reports whether this node can lead an attempt with a peer.
 func (ps *Paths) sprayable(p *peers.Peer) bool {
 	l := p.Locator
-	return ps.NAT.Kind() == nat.Symmetric && l != nil && l.NAT == nat.PortRestricted && l.Traits&wire.TraitRemaps == 0 && ps.maySpray(p, l.Public)
+	return ps.NAT.Kind() == nat.Symmetric && l != nil && l.NAT == nat.PortRestricted &&
+		l.Traits&wire.TraitRemaps == 0 && ps.maySpray(p, l.Public)
 }
 
 func (ps *Paths) maySpray(p *peers.Peer, at netip.AddrPort) bool {
-	return ps.Config.Punch && ps.Config.Sockets != nil && ps.Standing.Admitted && p.Standing.Admitted && !ps.View.Flat() && p.Ready() && !ps.Starved() && !ps.Away &&
+	return ps.Config.Punch && ps.Config.Sockets != nil && ps.Standing.Admitted && p.Standing.Admitted &&
+		!ps.View.Flat() && p.Ready() && !ps.Starved() && !ps.Away &&
 		ps.Dialable(at) && !nat.Private(at) && at.Addr() != ps.NAT.Public().Addr()
 }
 
@@ -122,7 +124,8 @@ func (ps *Paths) sendSpray(p *peers.Peer) {
 func (ps *Paths) OnSpray(p *peers.Peer, a *peers.Arrival, m *wire.Spray) {
 	if p.Spray == nil && m.Flags == 0 && m.Echo == 0 && ps.NAT.Kind() == nat.PortRestricted {
 		if !ps.maySpray(p, m.From) || ps.Now < p.SprayAfter || ps.holes.spraying >= maxSpraying || !ps.mayOpen() {
-			ps.courier.SendFrames(p, ps.WayBack(p, a), wire.AppendFrame(nil, wire.FrameSpray, &wire.Spray{Flags: wire.SprayRefused}))
+			ps.courier.SendFrames(p, ps.WayBack(p, a),
+				wire.AppendFrame(nil, wire.FrameSpray, &wire.Spray{Flags: wire.SprayRefused}))
 			return
 		}
 		ps.beginSpray(p, false)

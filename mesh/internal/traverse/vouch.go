@@ -24,7 +24,8 @@ const (
 func (ps *Paths) mayWitness(key, subject identity.Key, others []wire.Voucher) bool {
 	s := ps.View.Standing(key)
 	sameHome := func(other identity.Key) bool { o := ps.View.Standing(other); return o.Host && o.Home == s.Home }
-	return s.Host && !sameHome(subject) && !slices.ContainsFunc(others, func(v wire.Voucher) bool { return sameHome(v.By) })
+	return s.Host && !sameHome(subject) && !slices.ContainsFunc(others,
+		func(v wire.Voucher) bool { return sameHome(v.By) })
 }
 
 func (ps *Paths) vouches(v wire.Voucher, claim wire.Whereabouts, others []wire.Voucher) bool {
@@ -51,7 +52,8 @@ func (ps *Paths) askVouchers(p *peers.Peer) {
 	asked := slices.Clone(s.Proof)
 	for range vouchAsks - len(asked) {
 		host := ps.RandomLink(func(q *peers.Peer) bool {
-			return ps.RemoteHost(q) && q.Link.Observed.Addr() == ps.NAT.Public().Addr() && ps.mayWitness(q.Key, ps.Key, asked)
+			return ps.RemoteHost(q) && q.Link.Observed.Addr() == ps.NAT.Public().Addr() &&
+				ps.mayWitness(q.Key, ps.Key, asked)
 		})
 		if host == nil {
 			return
@@ -68,7 +70,8 @@ func (ps *Paths) Voucher(subject identity.Key, at netip.Addr, nonce uint64) iden
 
 // OnVouch tells an admitted peer, with a signature, where this host sees it.
 func (ps *Paths) OnVouch(p *peers.Peer, a *peers.Arrival, m *wire.Vouch) {
-	if ps.Standing.Host && p.Standing.Admitted && a.Kind == link.Direct && ps.Limits.Signatures.Allow(ps.Now, ps.SourceOf(p), 1) {
+	if ps.Standing.Host && p.Standing.Admitted && a.Kind == link.Direct && ps.Limits.Signatures.Allow(ps.Now,
+		ps.SourceOf(p), 1) {
 		m.Sig = ps.Voucher(p.Key, a.Addr.Addr(), m.Nonce)
 		ps.courier.SendFrames(p, ps.WayBack(p, a), wire.AppendFrame(nil, wire.FrameVouched, m))
 	}
