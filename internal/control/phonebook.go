@@ -33,13 +33,12 @@ type pairing struct {
 
 type phone struct {
 	pairing
-	used   bool    // its link has been followed
-	shut   bool    // it is served no more
-	server *Server // nil until its address can be had
+	used    bool    // its link has been followed
+	revoked bool    // it is neither served nor stored again
+	server  *Server // nil until its address can be had
 }
 
 func (p *phone) close() {
-	p.shut = true
 	if p.server != nil {
 		_ = p.server.http.Close() // it has no state to lose
 	}
@@ -54,7 +53,7 @@ type phones struct {
 func (all *phones) save(dir string) error {
 	var pairings []pairing
 	for _, p := range all.added {
-		if p.used && !p.shut {
+		if p.used && !p.revoked {
 			pairings = append(pairings, p.pairing)
 		}
 	}
@@ -99,7 +98,7 @@ func (all *phones) listen(ctx context.Context, site Site) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for _, p := range all.added {
-		if p.server == nil && !p.shut {
+		if p.server == nil && !p.revoked {
 			_ = all.listenFor(ctx, site, p) // the page shows that it is not served
 		}
 	}
@@ -123,6 +122,7 @@ func (all *phones) revoke(dir string, which func(*phone) bool) error {
 		return nil
 	}
 	p := all.added[i]
+	p.revoked = true
 	p.close()
 	if p.used {
 		if err := all.save(dir); err != nil {
