@@ -10,7 +10,7 @@ import (
 
 	"golang.org/x/term"
 
-	"keyroute.example/keyroute/internal/launch"
+	"keyroute.example/keyroute/internal/autostart"
 	"keyroute.example/keyroute/internal/lid"
 	"keyroute.example/keyroute/internal/shell"
 )
@@ -37,7 +37,7 @@ func getLeaveToStayAwake(ctx context.Context) error {
 	if runtime.GOOS != "linux" || os.Geteuid() == 0 {
 		return nil
 	}
-	program, err := launch.Installed()
+	program, err := autostart.Installed()
 	if err != nil {
 		return err
 	}

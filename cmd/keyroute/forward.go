@@ -16,7 +16,7 @@ import (
 //
 // A later release has commands and flags that this one cannot parse, so it looks only for the directory.
 func forward(args []string, defaultDir string) {
-	autostart.NoteInstalled()
+	_ = autostart.NoteInstalled() // whatever needs the path asks again, and reports the failure
 	// The first supervises later programs itself. The second must register the installed one, which stays where it is.
 	if len(args) > 0 && (args[0] == "run" || args[0] == "service") {
 		return

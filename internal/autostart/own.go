@@ -23,24 +23,6 @@ import (
 // DefaultName is that of a machine's only node.
 const DefaultName = "keyroute"
 
-// installedVariable passes the installed program's path to the later releases that it runs.
-const installedVariable = "KEYROUTE_INSTALLED"
-
-// NoteInstalled is called as the program starts.
-func NoteInstalled() {
-	program, _ := Installed() // which is asked again before it is used
-	_ = os.Setenv(installedVariable, program)
-}
-
-// Installed is the program that the user has installed. It stays where it is, unlike those that upgrades bring.
-func Installed() (string, error) {
-	program := os.Getenv(installedVariable)
-	if program != "" {
-		return program, nil
-	}
-	return os.Executable()
-}
-
 // hasOwnManager says whether this user can have a service of their own. Without one, the node starts as they log in.
 func hasOwnManager() bool {
 	return unprivileged && (runtime.GOOS == "darwin" || service.Platform() == "linux-systemd")

@@ -1,23 +1,9 @@
 package launch
 
 import (
-	"os"
-
+	"keyroute.example/keyroute/internal/autostart"
 	"keyroute.example/keyroute/internal/release"
 )
-
-// installedVariable tells a later program which one has handed it a command.
-const installedVariable = "KEYROUTE_INSTALLED"
-
-// Installed is the path of the program that the user has installed. Only that one may start a node or be given to
-// sudo: a later one came by a vote, lies in a user's directory, and is deleted by the next upgrade.
-func Installed() (string, error) {
-	path := os.Getenv(installedVariable)
-	if path != "" {
-		return path, nil
-	}
-	return os.Executable()
-}
 
 // IsSuperseded reports whether the directory's node has upgraded to a later release than this program.
 func IsSuperseded(dir string) bool {
@@ -30,11 +16,7 @@ func Forward(dir string, args []string) error {
 	if program == "" {
 		return err
 	}
-	installed, err := Installed()
-	if err != nil {
-		return err
-	}
-	if err := os.Setenv(installedVariable, installed); err != nil {
+	if err := autostart.NoteInstalled(); err != nil {
 		return err
 	}
 	return become(program, args)

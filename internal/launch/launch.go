@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"keyroute.example/keyroute/internal/autostart"
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/safefile"
@@ -79,7 +80,7 @@ func isOccupied(dir string) bool {
 
 // start runs the node, which outlives the command and its terminal.
 func start(dir string) (ended <-chan struct{}, _ error) {
-	program, err := Installed()
+	program, err := autostart.Installed()
 	if err != nil {
 		return nil, err
 	}

@@ -14,6 +14,7 @@ import (
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/internal/autostart"
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/release"
 	"keyroute.example/keyroute/internal/release/releasetest"
@@ -179,7 +180,7 @@ func TestALaterProgramKnowsTheInstalledOne(t *testing.T) {
 	self, _ := os.Executable()
 	told, _ := exec.Command(self, "forward", "", "", d.dir).Output()
 	t.Setenv("KEYROUTE_INSTALLED", "/opt/keyroute")
-	if got, _ := Installed(); string(told) != self || got != "/opt/keyroute" {
+	if got, _ := autostart.Installed(); string(told) != self || got != "/opt/keyroute" {
 		t.Errorf("%s tells %q, and this one names %q", self, told, got)
 	}
 }
