@@ -211,7 +211,7 @@ func (n *Node) saveCache(cache peerCache) error {
 	}
 	// It may be the only record of where the mesh is, so the new file is on disk before it replaces the old.
 	path := filepath.Join(n.cfg.StateDir, cacheFile)
-	f, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600) // the node's own directory
+	f, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}

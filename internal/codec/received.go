@@ -76,9 +76,9 @@ func newShape(t reflect.Type, made map[reflect.Type]*shape) *shape {
 	made[t] = s
 	switch s.kind {
 	case reflect.Pointer, reflect.Slice:
-		s.each = int64(t.Elem().Size()) // a type's size
+		s.each = int64(t.Elem().Size())
 	case reflect.Map:
-		s.each = int64(t.Key().Size()+t.Elem().Size()) + boxed // a type's size
+		s.each = int64(t.Key().Size()+t.Elem().Size()) + boxed
 	case reflect.Interface:
 		s.worst = boxed
 		return s

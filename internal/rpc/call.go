@@ -116,7 +116,7 @@ func (n *Node) sendRequest(now time.Time, c *call) {
 	if len(c.copies) == 1 {
 		c.via = min(c.peer.path.Kind, mesh.LAN)
 	}
-	p.train = uint16(len(c.copies)) // a few
+	p.train = uint16(len(c.copies))
 	padding := 0
 	if cold && c.Method.ReadOnly {
 		padding = earlyPadding

@@ -85,7 +85,7 @@ func (p *packet) whole() bool { return len(p.data) == p.total }
 func (p *packet) append(b []byte) []byte {
 	b = append(b, Protocol<<4|byte(p.kind), p.flags)
 	b = binary.BigEndian.AppendUint64(b, p.id)
-	credit := uint16(min(p.credit/creditUnit, 1<<16-1)) // clamped
+	credit := uint16(min(p.credit/creditUnit, 1<<16-1))
 	switch p.kind {
 	case kindRequest, kindReply:
 		if p.kind == kindRequest {

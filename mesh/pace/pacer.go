@@ -80,10 +80,10 @@ func (p *Pacer) Recall(rate float64) {
 
 // Charge records bytes, IP and UDP headers included, that have just left for the uplink.
 func (p *Pacer) Charge(now time.Time, class Class, bytes int) {
-	p.sent[min(class, Repair)].Add(uint64(bytes)) // a length
+	p.sent[min(class, Repair)].Add(uint64(bytes))
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	p.total += uint64(bytes) // a length
+	p.total += uint64(bytes)
 	p.all.add(now, bytes)
 	p.settle(now)
 	if p.free.Sub(now) < maxDebt {

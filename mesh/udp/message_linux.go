@@ -80,7 +80,7 @@ func (m *message) send(socket syscall.RawConn, to netip.AddrPort, from netip.Add
 
 // addControl appends a control message, and returns the place for its data.
 func (m *message) addControl(level, kind int32, size int) unsafe.Pointer {
-	used := int(m.header.Controllen)                                        // small
+	used := int(m.header.Controllen)
 	header := (*unix.Cmsghdr)(unsafe.Add(unsafe.Pointer(&m.control), used)) // the kernel's layout
 	header.Level, header.Type = level, kind
 	header.SetLen(unix.CmsgLen(size))
