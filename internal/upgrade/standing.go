@@ -2,6 +2,7 @@ package upgrade
 
 import (
 	"cmp"
+	"strings"
 
 	"keyroute.example/keyroute/internal/release"
 	"keyroute.example/keyroute/internal/roster"
@@ -40,6 +41,8 @@ func (st Standing) Advice() string {
 	switch {
 	case st.Agreed:
 		return text + " " + cmp.Or(st.Delay, "This device will install it.")
+	case strings.HasPrefix(st.Failure, diskCannot):
+		return text + " Once the disk has room and lets programs run, `keyroute upgrade install` tries again."
 	case st.Failure != "":
 		return text + " Tell the members who voted for it. `keyroute upgrade install` tries again."
 	}

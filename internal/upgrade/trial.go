@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os/exec"
 	"path/filepath"
 	"strings"
@@ -15,10 +16,16 @@ import (
 // inspectWait allows for a virus scanner on a slow laptop.
 const inspectWait = time.Minute
 
+// diskCannot begins a failure for which the release is not to blame.
+const diskCannot = "the node's disk cannot"
+
 // inspect has a release's program say its version. So one that cannot run at all costs no restart, and an old one
 // cannot be passed off as new.
 func (s *Service) inspect(ctx context.Context, id release.ID) error {
 	program, err := s.shelf.Assemble(id)
+	if errors.As(err, new(*fs.PathError)) {
+		return fmt.Errorf("%s store it (%w)", diskCannot, err)
+	}
 	if err != nil {
 		return err
 	}
@@ -28,6 +35,9 @@ func (s *Service) inspect(ctx context.Context, id release.ID) error {
 	command := exec.CommandContext(ctx, program, "version", "--dir", filepath.Dir(program))
 	command.WaitDelay = time.Second
 	name, err := command.Output()
+	if errors.Is(err, fs.ErrPermission) {
+		return fmt.Errorf("%s run programs (%w)", diskCannot, err)
+	}
 	if err != nil {
 		return fmt.Errorf("its program does not run here (%w)", err)
 	}
