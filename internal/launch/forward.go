@@ -16,6 +16,9 @@ func Forward(dir string, args []string) error {
 	if program == "" {
 		return err
 	}
+	if err := checkForward(dir); err != nil {
+		return err
+	}
 	if err := autostart.NoteInstalled(); err != nil {
 		return err
 	}

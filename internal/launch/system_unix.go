@@ -24,6 +24,9 @@ func opener(file string) *exec.Cmd {
 
 func childAttributes() *syscall.SysProcAttr { return demo.ChildAttributes() }
 
+// checkForward has nothing to add to checkOwner, as a service runs as the owner of its directory.
+func checkForward(string) error { return nil }
+
 func become(program string, args []string) error {
 	return syscall.Exec(program, append([]string{os.Args[0]}, args...), os.Environ())
 }
