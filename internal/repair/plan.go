@@ -65,12 +65,7 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) queue.Plan {
 		}
 		return queue.Plan{Failed: true}
 	}
-	hosts := slices.Concat(ranking[:min(len(ranking), max(place, placement.Copies))], offerers, o.displaced(j.volume))
-	slices.SortFunc(hosts, identity.Key.Compare)
-	hosts = slices.DeleteFunc(slices.Compact(hosts), func(host identity.Key) bool {
-		// Another host's accusation only stops a host from counting. What it sends is verified anyway.
-		return host == f.self || f.liars.has(host) || f.cfg.Presence.Asleep(host) && !slices.Contains(offerers, host)
-	})
+	hosts := f.listers(o, j.volume, ranking[:min(len(ranking), max(place, placement.Copies))], offerers)
 	lists := f.askLists(ctx, hosts, j.volume, held, len(held) == 0)
 
 	for _, offerer := range offerers {
@@ -130,17 +125,7 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) queue.Plan {
 		wants = slices.DeleteFunc(wants, func(w *want) bool { return w.rank == queue.Move })
 	}
 	wants = j.choose(wants)
-	// Another host's offer is usually news of a recent write or a new holder, and no sign of loss. An old
-	// block offered to a blank disk is one.
-	wiped := f.schedule.blank.Load() && slices.ContainsFunc(wants, func(w *want) bool { return w.Age == old })
-	if wiped {
-		f.losses.wiped.Store(true)
-	}
-	if (asked && len(held) == 0 && len(wants) > 0 && left.blocks > 0 || wiped) && !o.bereaved(j.volume) {
-		f.schedule.blank.Store(false)
-		f.schedule.sweep.Store(true)
-		wake.Signal(f.schedule.wake)
-	}
+	f.noticeLoss(o, j.volume, wants, asked && len(held) == 0 && left.blocks > 0)
 
 	if len(wants) == 0 {
 		defer f.tellOfferers(j, offerers)
@@ -176,6 +161,32 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) queue.Plan {
 		f.finish(j)
 	}
 	return plan
+}
+
+// listers is the hosts to ask for their lists of a volume.
+func (f *fetcher) listers(o outlook, v block.Volume, ranked, offerers []identity.Key) []identity.Key {
+	hosts := slices.Concat(ranked, offerers, o.displaced(v))
+	slices.SortFunc(hosts, identity.Key.Compare)
+	return slices.DeleteFunc(slices.Compact(hosts), func(host identity.Key) bool {
+		// Another host's accusation only stops a host from counting. What it sends is verified anyway.
+		return host == f.self || f.liars.has(host) || f.cfg.Presence.Asleep(host) && !slices.Contains(offerers, host)
+	})
+}
+
+// noticeLoss has every volume compared if this one suggests that the disk has lost blocks. lacksAll says that this
+// host has itself found the volume empty, though it should have blocks.
+func (f *fetcher) noticeLoss(o outlook, v block.Volume, wants []*want, lacksAll bool) {
+	// Another host's offer is usually news of a recent write or a new holder, and no sign of loss. An old
+	// block offered to a blank disk is one.
+	wiped := f.schedule.blank.Load() && slices.ContainsFunc(wants, func(w *want) bool { return w.Age == old })
+	if wiped {
+		f.losses.wiped.Store(true)
+	}
+	if (lacksAll && len(wants) > 0 || wiped) && !o.bereaved(v) {
+		f.schedule.blank.Store(false)
+		f.schedule.sweep.Store(true)
+		wake.Signal(f.schedule.wake)
+	}
 }
 
 // in makes a listed block of a volume into one for the replicator to fetch.
