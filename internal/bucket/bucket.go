@@ -53,9 +53,9 @@ type Record struct {
 	format.Content
 	Lookup index.Lookup
 	Live   bool
-	// void marks a record that counts as a deletion: a leftover of a deleted bucket, the outcome of a bucket's deletion,
-	// a blank tombstone, or a guest's record that does not open. The guest could have deleted the name anyway. As an error, such a record
-	// would stop every listing, and nobody could overwrite it.
+	// void marks a record that counts as a deletion: a leftover of a deleted bucket, the outcome of a bucket's
+	// deletion, a blank tombstone, or a guest's record that does not open. The guest could have deleted the name
+	// anyway. As an error, such a record would stop every listing, and nobody could overwrite it.
 	void bool
 }
 
@@ -105,7 +105,8 @@ func (b *Bucket) fetch(ctx context.Context, name index.Name, hint func(index.Rec
 		fetched = b.prefetchPolicy(ctx)
 	}
 	lookup, err := b.Index().GetHinted(ctx, b.ID, name, hint)
-	if fetched(); err != nil {
+	fetched()
+	if err != nil {
 		return nil, b.explainRefusal(ctx, err)
 	}
 	b.noteGeneration(lookup.Generation)
@@ -114,7 +115,8 @@ func (b *Bucket) fetch(ctx context.Context, name index.Name, hint func(index.Rec
 
 func (b *Bucket) openRecord(ctx context.Context, lookup index.Lookup) (_ *Record, err error) {
 	f, name := &Record{Lookup: lookup}, lookup.Record.Entry.Name
-	if f.void = lookup.Leftover || name.Guarded() || IsBlank(lookup.Record); f.void || lookup.Record.Entry.Stamp.IsZero() {
+	f.void = lookup.Leftover || name.Guarded() || IsBlank(lookup.Record)
+	if f.void || lookup.Record.Entry.Stamp.IsZero() {
 		return f, nil
 	}
 	var c format.Content
@@ -132,7 +134,9 @@ func (b *Bucket) openRecord(ctx context.Context, lookup index.Lookup) (_ *Record
 }
 
 // Unseal runs open with the keys for a record. It reports whether the record does not open, and counts as deleted.
-func (b *Bucket) Unseal(ctx context.Context, lookup index.Lookup, open func(*seal.Bucket) error) (void bool, err error) {
+func (b *Bucket) Unseal(
+	ctx context.Context, lookup index.Lookup, open func(*seal.Bucket) error,
+) (void bool, err error) {
 	keys, err := b.keys(ctx, lookup.Policy)
 	if err != nil {
 		return false, err

@@ -10,8 +10,9 @@ import (
 )
 
 var (
-	errOvertaken = fmt.Errorf("%w: other devices changed this bucket meanwhile; see `keyroute bucket access`", ErrUnavailable)
-	errNotOwner  = fmt.Errorf("%w: only the bucket's owner can do this", ErrDenied)
+	errOvertaken = fmt.Errorf("%w: other devices changed this bucket meanwhile; see `keyroute bucket access`",
+		ErrUnavailable)
+	errNotOwner = fmt.Errorf("%w: only the bucket's owner can do this", ErrDenied)
 )
 
 // changePolicy lets the owner edit the policy, and returns one that is final: every later policy descends from
@@ -24,7 +25,9 @@ func (b *Bucket) changePolicy(ctx context.Context, edit func(*policy) error) (*p
 }
 
 // changePolicyFrom is changePolicy for an edit of what start makes of the current policy.
-func (b *Bucket) changePolicyFrom(ctx context.Context, start func(*policy) *policy, edit func(*policy) error) (*policy, error) {
+func (b *Bucket) changePolicyFrom(
+	ctx context.Context, start func(*policy) *policy, edit func(*policy) error,
+) (*policy, error) {
 	if b.ownKeys == nil {
 		return nil, errNotOwner
 	}
@@ -50,7 +53,9 @@ func (b *Bucket) changePolicyFrom(ctx context.Context, start func(*policy) *poli
 	return p, err
 }
 
-func (b *Bucket) editPolicy(ctx context.Context, start func(*policy) *policy, edit func(*policy) error) (*policy, error) {
+func (b *Bucket) editPolicy(
+	ctx context.Context, start func(*policy) *policy, edit func(*policy) error,
+) (*policy, error) {
 	return b.updatePolicy(ctx, func(current *policy) (*policy, error) {
 		if err := b.set.stillAwaited(ctx); err != nil {
 			return nil, err

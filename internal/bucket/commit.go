@@ -52,7 +52,8 @@ func (b *Bucket) reserveOnce(ctx context.Context, name string, hash index.Name) 
 		reserve = b.Index().ReserveInBatch
 	}
 	s.Reservation, err = reserve(ctx, b.ID, hash)
-	if fetched(); err != nil {
+	fetched()
+	if err != nil {
 		return nil, b.explainRefusal(ctx, err)
 	}
 	b.noteGeneration(s.Generation)

@@ -117,7 +117,8 @@ func (p *policy) end() {
 
 // begin makes the bucket exist.
 func (p *policy) begin() {
-	if p.exists = true; p.due != nil { // the deletion that drew this key is final
+	p.exists = true
+	if p.due != nil { // the deletion that drew this key is final
 		p.promote()
 	}
 }
@@ -155,7 +156,9 @@ func (b *Bucket) seemsEmpty(ctx context.Context, p *policy) error {
 
 // checkEmpty fails if the bucket holds objects, and passes unfinished the records of uploads and parts. Those end with
 // the bucket, as do settings and guests' records that do not open.
-func (b *Bucket) checkEmpty(ctx context.Context, p *policy, unfinished func(name string, lookup index.Lookup) error) (generation uint64, err error) {
+func (b *Bucket) checkEmpty(
+	ctx context.Context, p *policy, unfinished func(name string, lookup index.Lookup) error,
+) (generation uint64, err error) {
 	var objection error
 	record := index.Record{Entry: index.Entry{Stamp: p.stamp}, Floor: p.floor}
 	generation, err = b.Index().Contents(ctx, b.ID, record, b.set.Caller.Place, func(lookup index.Lookup) error {
@@ -174,8 +177,8 @@ func (b *Bucket) checkEmpty(ctx context.Context, p *policy, unfinished func(name
 	return generation, cmp.Or(objection, Explain(err))
 }
 
-// release frees the blocks of a deleted bucket's uploads, which seats would keep as long as they do its other leftovers.
-// The tombstones' versions lie below the new floor, so they touch nothing in the bucket's next life.
+// release frees the blocks of a deleted bucket's uploads, which seats would keep as long as they do its other
+// leftovers. The tombstones' versions lie below the new floor, so they touch nothing in the bucket's next life.
 func (b *Bucket) release(ctx context.Context, closed *policy, stamps map[string]index.Stamp) {
 	group, ctx := b.set.newCalls(ctx)
 	for name, stamp := range stamps {

@@ -26,9 +26,10 @@ const policyPurpose = "keyroute bucket policy v1"
 const renewWait = time.Minute
 
 var (
-	errBehind      = fmt.Errorf("%w: somebody's keys have just changed, and this device has not heard of it yet", ErrUnavailable)
-	errUnconfirmed = fmt.Errorf("%w: the owner's keys have changed, and they have not confirmed whom this bucket is shared with. "+
-		"`keyroute device rekey` does that", ErrUnavailable)
+	errBehind = fmt.Errorf("%w: somebody's keys have just changed, and this device has not heard of it yet",
+		ErrUnavailable)
+	errUnconfirmed = fmt.Errorf("%w: the owner's keys have changed, and they have not confirmed whom this bucket is "+
+		"shared with. `keyroute device rekey` does that", ErrUnavailable)
 	errLeaked = fmt.Errorf("%w: a revoked device of yours, or of the bucket's owner, holds the present keys. "+
 		"`keyroute device rekey` changes them", ErrUnavailable)
 	errGuestMovedOn = fmt.Errorf("%w: a guest of this bucket has revoked a device that holds its keys. "+
@@ -86,7 +87,8 @@ func (p *proof) by(key identity.Key) bool {
 
 // signPolicy adds the signature of p's era to its record.
 func (b *Bucket) signPolicy(p *policy, r index.Record) (index.Record, error) {
-	if p.proof = nil; p.era == 0 {
+	p.proof = nil
+	if p.era == 0 {
 		return r, nil
 	}
 	secret, err := b.set.Eras.Secret(p.era)
@@ -153,7 +155,8 @@ func (b *Bucket) rewritable(p *policy) (policy, error) {
 		return policy{}, errBehind
 	}
 	again := *p
-	if again.confirmed = false; !trusted && p.era > 0 {
+	again.confirmed = false
+	if !trusted && p.era > 0 {
 		// The copy gives its grantees the keys of its era. So it keeps p's only if p's writer held that era too.
 		secret, err := b.set.Eras.Secret(p.era)
 		if err != nil {
@@ -208,14 +211,17 @@ func (b *Bucket) renewing(p *policy, apply func(*policy) (*policy, error)) (*pol
 		if next.link != nil {
 			next.link = new(seal.NewKeyID(era))
 		}
-	case slices.ContainsFunc(next.grants, func(grant index.Grant) bool { return !index.Allows(base.grants, grant.Member, grant.Write) }):
+	case slices.ContainsFunc(next.grants, func(grant index.Grant) bool {
+		return !index.Allows(base.grants, grant.Member, grant.Write)
+	}):
 		return nil, errUnconfirmed
 	}
 	return next, nil
 }
 
-// mended returns what can be kept of a policy that a thief has made so that no change can follow it, or nil for any other.
-// A later era's policy looks the same to a device that is behind. So only a command that has just begun an era acts on this.
+// mended returns what can be kept of a policy that a thief has made so that no change can follow it, or nil for any
+// other. A later era's policy looks the same to a device that is behind. So only a command that has just begun an era
+// acts on this.
 func (b *Bucket) mended(p *policy) *policy {
 	era, trusted := b.trusts(p)
 	if trusted || era == 0 {
@@ -309,7 +315,8 @@ func (set *Set) Confirm(ctx context.Context, seen Sharing) error {
 		return current
 	}
 	_, err = b.changePolicyFrom(ctx, start, func(p *policy) error {
-		if p.confirmed = true; !slices.Equal(p.grants, seen.Grants) {
+		p.confirmed = true
+		if !slices.Equal(p.grants, seen.Grants) {
 			return errOvertaken
 		}
 		return p.usable()

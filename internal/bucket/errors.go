@@ -49,8 +49,8 @@ func Unsettled(err error) error {
 	return fmt.Errorf("%w: the write may have taken effect: %s", ErrUnavailable, err.Error())
 }
 
-// NeverDenied is for the failure of a write that has been sent. If access ended just then, a seat that had not yet heard
-// may have the record.
+// NeverDenied is for the failure of a write that has been sent. If access ended just then, a seat that had not yet
+// heard may have the record.
 func NeverDenied(err error) error {
 	if errors.Is(err, ErrDenied) {
 		return Unsettled(err)

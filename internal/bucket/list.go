@@ -42,7 +42,8 @@ func (b *Bucket) Under(ctx context.Context, prefix string) ([]format.Summary, er
 // First is listing.Bucket.First.
 func (b *Bucket) First(ctx context.Context, prefix, after string, most int) ([]format.Summary, error) {
 	records, err := b.listing.First(ctx, prefix, after, most)
-	if len(records) > 0 && (strings.HasPrefix(prefix, format.KindUpload) || strings.HasPrefix(prefix, format.KindPart)) {
+	if len(records) > 0 && (strings.HasPrefix(prefix, format.KindUpload) ||
+		strings.HasPrefix(prefix, format.KindPart)) {
 		b.HasUploads.Store(true)
 	}
 	return records, b.explainListing(ctx, err)

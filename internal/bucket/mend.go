@@ -18,8 +18,8 @@ func (set *Set) HasNewestKey() error {
 	return Explain(err)
 }
 
-// Blank replaces a record that does not open with a blank tombstone, as only its hash says which name it has. It returns
-// a time that is no later than that write's.
+// Blank replaces a record that does not open with a blank tombstone, as only its hash says which name it has. It
+// returns a time that is no later than that write's.
 func (b *Bucket) Blank(ctx context.Context, spoilt index.Record) (time.Time, error) {
 	reserved, err := b.Index().Reserve(ctx, b.ID, spoilt.Entry.Name)
 	if err != nil {
@@ -34,8 +34,8 @@ func (b *Bucket) Blank(ctx context.Context, spoilt index.Record) (time.Time, err
 	return reserved.Promised, Explain(err)
 }
 
-// staysShut checks again that a record does not open. It must follow a reservation, which succeeds only once this device
-// knows of every era that the seats do.
+// staysShut checks again that a record does not open. It must follow a reservation, which succeeds only once this
+// device knows of every era that the seats do.
 func (b *Bucket) staysShut(spoilt index.Record) error {
 	if err := b.set.HasNewestKey(); err != nil {
 		return err

@@ -29,14 +29,16 @@ type policy struct {
 	closing *index.Closing // likewise; exists and floor then follow its verdict
 	link    *seal.KeyID    // names the key in the code, while the bucket is shared with everyone
 	keys    *seal.Bucket   // nil if this member may not read the bucket
-	// restorer names the restore that is filling the bucket, or that found nothing of it. It is zero for an open bucket.
+	// restorer names the restore that is filling the bucket, or that found nothing of it. It is zero for an open
+	// bucket.
 	restorer   uint64
 	versioning Versioning // which stays when the bucket is deleted, for an undo
 	rules      RulesMark
 	policyEras
 }
 
-// policyDetail is the Detail of the policy record. It is signed but not secret. Releases up to 0.4 also wrote the keys 5 and 7.
+// policyDetail is the Detail of the policy record. It is signed but not secret. Releases up to 0.4 also wrote the keys
+// 5 and 7.
 type policyDetail struct {
 	Format  int                     `cbor:"1,keyasint"`
 	KeyIDs  []seal.KeyID            `cbor:"2,keyasint,omitempty"`
@@ -79,7 +81,9 @@ func (p *policy) addKeys(ids ...seal.KeyID) {
 // promote has the key that is due seal new records.
 func (p *policy) promote() {
 	due := *p.due
-	others := slices.DeleteFunc(slices.Clone(p.keyIDs), func(id seal.KeyID) bool { return id == due || id == seal.KeyID{} })
+	others := slices.DeleteFunc(slices.Clone(p.keyIDs), func(id seal.KeyID) bool {
+		return id == due || id == seal.KeyID{}
+	})
 	p.keyIDs, p.due = append(others, due), nil
 }
 
@@ -178,7 +182,8 @@ func (b *Bucket) fetchPolicy(ctx context.Context) (*policy, index.Lookup, error)
 // shareMayHaveChanged reports whether another device may have accepted a new code, or forgotten the bucket.
 func (b *Bucket) shareMayHaveChanged(p *policy) bool {
 	known := b.policy.Load()
-	return b.sharedAs != "" && (p.keys == nil && p.link != nil || b.refused.Load() || known != nil && known.stamp != p.stamp)
+	return b.sharedAs != "" && (p.keys == nil && p.link != nil || b.refused.Load() ||
+		known != nil && known.stamp != p.stamp)
 }
 
 // remember never takes a lower stamp.
@@ -192,7 +197,9 @@ func (b *Bucket) remember(p *policy) {
 }
 
 func (b *Bucket) decodePolicy(record index.Record) (*policy, error) {
-	p := &policy{stamp: record.Entry.Stamp, grants: record.Grants, floor: record.Floor, closing: record.Closing, keys: b.ownKeys}
+	p := &policy{
+		stamp: record.Entry.Stamp, grants: record.Grants, floor: record.Floor, closing: record.Closing, keys: b.ownKeys,
+	}
 	if p.stamp == (index.Stamp{}) {
 		return p, nil
 	}
@@ -232,7 +239,8 @@ func (b *Bucket) receiveKeys(d policyDetail) (*seal.Bucket, error) {
 		return b.set.member.Unwrap(b.ID.ID(), wrapped)
 	}
 	if d.Ring != nil {
-		if keys, err := b.set.member.OpenRing(b.ID.ID(), d.Ring, d.Eras[b.set.member.Key()]); keys != nil || err != nil {
+		if keys, err := b.set.member.OpenRing(b.ID.ID(), d.Ring, d.Eras[b.set.member.Key()]); keys != nil ||
+			err != nil {
 			return keys, err
 		}
 	}
@@ -259,13 +267,17 @@ func (b *Bucket) encodePolicy(p *policy) (index.Record, error) {
 		return index.Record{}, err
 	}
 	entry := index.Entry{Name: index.PolicyName, Stamp: p.stamp, Deleted: !p.exists}
-	return b.signPolicy(p, index.Record{Entry: entry, Detail: codec.Marshal(d), Grants: p.grants, Floor: p.floor, Closing: p.closing})
+	return b.signPolicy(p, index.Record{
+		Entry: entry, Detail: codec.Marshal(d), Grants: p.grants, Floor: p.floor, Closing: p.closing,
+	})
 }
 
 // shareKeys gives the grantees every key.
 func (b *Bucket) shareKeys(d *policyDetail, members map[identity.Key]identity.Key) (err error) {
 	// A policy that the owner has not confirmed may be a thief's, and must not bring out keys of later eras.
-	ids := slices.DeleteFunc(append([]seal.KeyID{{}}, d.KeyIDs...), func(id seal.KeyID) bool { return id.Era() > d.Era })
+	ids := slices.DeleteFunc(append([]seal.KeyID{{}}, d.KeyIDs...), func(id seal.KeyID) bool {
+		return id.Era() > d.Era
+	})
 	if len(members) > 0 {
 		d.Ring, err = b.ownKeys.NewRing(members, b.ID.ID(), ids)
 	}

@@ -30,7 +30,8 @@ type Config struct {
 	Member identity.Secret
 	Eras   seal.Eras   // nil if no member's keys ever change
 	Index  index.Index // the original. A bucket may lie in another, so call it only through Bucket.Index.
-	// Roster says which buckets lie in successors, and Successor gives the index of one. Both are nil if none ever does.
+	// Roster says which buckets lie in successors, and Successor gives the index of one. Both are nil if none ever
+	// does.
 	Roster    roster.Source
 	Successor func(roster.Hash) index.Index
 	// Generation is the length of the hosts' generations. A wrong value costs time, never a right answer.

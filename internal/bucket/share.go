@@ -90,8 +90,10 @@ func (p *policy) grant(grant index.Grant) error {
 	if grant.Member == index.Everyone && p.link == nil {
 		p.link = new(seal.NewKeyID(p.era))
 	}
-	if p.grants = append(without(p.grants, grant.Member), grant); len(p.grants) > MaxGrants {
-		return fmt.Errorf("a bucket can be shared with at most %d members by name; `--all` shares it with everyone", MaxGrants)
+	p.grants = append(without(p.grants, grant.Member), grant)
+	if len(p.grants) > MaxGrants {
+		return fmt.Errorf("a bucket can be shared with at most %d members by name; `--all` shares it with everyone",
+			MaxGrants)
 	}
 	if limit := p.keyLimit(); len(p.grants)+len(p.keyIDs) > limit {
 		return fmt.Errorf("a bucket can be shared %d times in all: copy its objects to a bucket with a new name", limit)
@@ -117,7 +119,8 @@ func (set *Set) Unshare(ctx context.Context, name string, with identity.Key) err
 			return ErrNoBucket
 		}
 		before := len(p.grants)
-		if p.grants = without(p.grants, with); len(p.grants) < before {
+		p.grants = without(p.grants, with)
+		if len(p.grants) < before {
 			p.rotate()
 		}
 		if with == index.Everyone {
@@ -166,7 +169,8 @@ func (set *Set) Accept(ctx context.Context, offer Offer) (string, error) {
 	s := format.Share{Shared: &offer.Bucket, Link: link, Names: new(p.keys.NameKey()), Floor: &p.floor}
 	s.Successor = offer.Successor
 	b.share.Store(&s)
-	if err := set.Catalog().Store(ctx, format.KindBucket+name, format.Content{Detail: format.Detail{Share: s}}); err != nil {
+	if err := set.Catalog().Store(ctx, format.KindBucket+name,
+		format.Content{Detail: format.Detail{Share: s}}); err != nil {
 		return "", err
 	}
 	b.sharedAs = name
@@ -192,8 +196,8 @@ func (set *Set) guestsName(ctx context.Context, offer Offer) (string, *Record, e
 	return name, entry, err
 }
 
-// bestLink returns a policy that lets this member in, and the link to keep. An offer's replaces the one that is kept only
-// if it opens the bucket, which a grant by name would hide.
+// bestLink returns a policy that lets this member in, and the link to keep. An offer's replaces the one that is kept
+// only if it opens the bucket, which a grant by name would hide.
 func (b *Bucket) bestLink(ctx context.Context, offered, kept *seal.Key) (*policy, *seal.Key, error) {
 	b.share.Store(&format.Share{Link: cmp.Or(offered, kept)})
 	p, lookup, err := b.fetchPolicy(ctx)
@@ -210,8 +214,8 @@ func (b *Bucket) bestLink(ctx context.Context, offered, kept *seal.Key) (*policy
 	return p, kept, nil
 }
 
-// noteLife has the catalog say that this member has seen a life of another member's bucket, if it names an earlier one or
-// none, or has it dismissed.
+// noteLife has the catalog say that this member has seen a life of another member's bucket, if it names an earlier one
+// or none, or has it dismissed.
 func (b *Bucket) noteLife(ctx context.Context, floor uint64) {
 	outdated := func(s *format.Share) bool { return s.Floor == nil || *s.Floor < floor || s.Dismissed }
 	if !outdated(b.share.Load()) {
@@ -237,8 +241,8 @@ func (b *Bucket) noteLife(ctx context.Context, floor uint64) {
 }
 
 // forget takes another member's bucket off this member's list, once its policy has ended the access. To get in again
-// takes a new policy, at which the member's other gateways look at the list again. They would miss the return of an owner
-// who is out of the cooperative, so that one's bucket is only dismissed.
+// takes a new policy, at which the member's other gateways look at the list again. They would miss the return of an
+// owner who is out of the cooperative, so that one's bucket is only dismissed.
 func (set *Set) forget(ctx context.Context, name string) error {
 	switch err := set.StatBucket(ctx, name); {
 	case err == nil:

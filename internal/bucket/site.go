@@ -15,7 +15,8 @@ import (
 )
 
 var (
-	errUnrestored = fmt.Errorf("%w: the laptops that kept this are lost, and `keyroute rescue restore` has not finished",
+	errUnrestored = fmt.Errorf("%w: the laptops that kept this are lost, and `keyroute rescue restore` "+
+		"has not finished",
 		ErrUnavailable)
 	errLeft = fmt.Errorf("%w: a restore began during the write, and may lack it", ErrUnavailable)
 )

@@ -14,8 +14,8 @@ import (
 // errUnchanged ends an update that finds nothing to do.
 var errUnchanged = errors.New("the record is to stay as it is")
 
-// Edit makes the content that replaces a name's current record, and names its generation as for Commit. It may be called
-// several times, and must not use the slot to write.
+// Edit makes the content that replaces a name's current record, and names its generation as for Commit. It may be
+// called several times, and must not use the slot to write.
 type Edit func(s *Slot, current *Record) (c format.Content, generation uint64, err error)
 
 // Update replaces a name's record by what edit makes of it, with no other write in between. It returns the
@@ -118,7 +118,8 @@ func (b *Bucket) UpdateHashed(
 	return b.runEdit(ctx, name, write)
 }
 
-// sealingPolicy returns the policy under which to seal a record, whose stamp has just been reserved under the given one.
+// sealingPolicy returns the policy under which to seal a record, whose stamp has just been reserved under the given
+// one.
 func (b *Bucket) sealingPolicy(ctx context.Context, named index.Stamp) (*policy, error) {
 	p, err := b.writable(ctx, named)
 	if err == nil && b.ownKeys != nil && b.wantsRenewal(p) {

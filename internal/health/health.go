@@ -74,7 +74,8 @@ func (t *Table) Speaks(key identity.Key, protocol uint8) {
 // Hint records presence's word. News that a peer has woken ends the doubt that its silence raised.
 func (t *Table) Hint(key identity.Key, asleep bool) {
 	t.update(key, func(p *Peer, _ time.Time) {
-		if p.Asleep = asleep; !asleep {
+		p.Asleep = asleep
+		if !asleep {
 			p.Missed = time.Time{}
 		}
 	})

@@ -38,7 +38,8 @@ func checkForward(dir string) error {
 		return err
 	}
 	if access == nil || strings.Contains(access.String(), serviceAccounts) {
-		return errors.New("a service can change the node's programs. For the later commands, install that release by hand")
+		return errors.New("a service can change the node's programs. For the later commands, " +
+			"install that release by hand")
 	}
 	return nil
 }

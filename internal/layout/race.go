@@ -32,7 +32,8 @@ func (a finisher) beats(b finisher) bool {
 
 // best returns the first n to finish the race that salt names. The earlier entrant wins a tie.
 func best(entrants []entrant, salt uint64, n int) []finisher {
-	if n = min(n, len(entrants)); n <= 0 {
+	n = min(n, len(entrants))
+	if n <= 0 {
 		return nil
 	}
 	top := make([]finisher, 0, n)

@@ -43,9 +43,20 @@ const (
 const patience = 15 * time.Second
 
 var (
-	spread  = rpc.Typed[[]notice, struct{}]{Method: rpc.Method{ID: 16, Name: "presence.spread", Access: rpc.Hosts, ReadOnly: true}}
-	compare = rpc.Typed[digests, difference]{Method: rpc.Method{ID: 17, Name: "presence.compare", Access: rpc.Members, ReadOnly: true, MaxReply: 1 << 20, Patience: patience}}
-	probe   = rpc.Typed[struct{}, struct{}]{Method: rpc.Method{ID: 18, Name: "presence.probe", Access: rpc.Members, ReadOnly: true, MaxReply: 64, Patience: patience}}
+	spread = rpc.Typed[[]notice, struct{}]{
+		Method: rpc.Method{ID: 16, Name: "presence.spread", Access: rpc.Hosts, ReadOnly: true},
+	}
+	compare = rpc.Typed[digests, difference]{
+		Method: rpc.Method{
+			ID: 17, Name: "presence.compare", Access: rpc.Members, ReadOnly: true, MaxReply: 1 << 20,
+			Patience: patience,
+		},
+	}
+	probe = rpc.Typed[struct{}, struct{}]{
+		Method: rpc.Method{
+			ID: 18, Name: "presence.probe", Access: rpc.Members, ReadOnly: true, MaxReply: 64, Patience: patience,
+		},
+	}
 )
 
 // Neighbours is the part of the mesh that presence uses.
@@ -98,7 +109,8 @@ func New(cfg Config) *Service {
 		defer s.mu.RUnlock()
 		return s.turns.difference(s.sums, theirs), nil
 	})
-	probe.Handle(cfg.Endpoint, func(context.Context, identity.Key, struct{}) (struct{}, error) { return struct{}{}, nil })
+	probe.Handle(cfg.Endpoint,
+		func(context.Context, identity.Key, struct{}) (struct{}, error) { return struct{}{}, nil })
 	cfg.Neighbours.OnLinkLost(func(key identity.Key) {
 		select {
 		case s.lost <- key:
@@ -140,7 +152,8 @@ func (s *Service) Run(ctx context.Context) error {
 				}
 			})
 		case <-due.C:
-			// The mesh reports no loss while this node may be at fault, so every host that has left its links is checked.
+			// The mesh reports no loss while this node may be at fault, so every host that has left its links is
+			// checked.
 			were := linked
 			linked, _, _ = s.neighbours()
 			for _, key := range were {
@@ -184,7 +197,8 @@ func (s *Service) followUp(ctx context.Context, key identity.Key) {
 	}
 }
 
-// watches reports whether both this node and the other are hosts, and the other is thought awake. It gives that one's turn.
+// watches reports whether both this node and the other are hosts, and the other is thought awake. It gives that one's
+// turn.
 func (s *Service) watches(key identity.Key) (turn uint64, watching bool) {
 	s.mu.RLock()
 	defer s.mu.RUnlock()
@@ -243,7 +257,8 @@ func (s *Service) compareOnce(ctx context.Context) bool {
 // fallBack forgets the turns in which a member's device is ahead of the hosts, and reports whether there were any.
 //
 // Hosts that all restart together, as after a power cut, count from zero again. They take no notices from a device, so
-// it would ignore theirs for as many nights as they had run before. One host may only be behind, so it takes two tables.
+// it would ignore theirs for as many nights as they had run before. One host may only be behind, so it takes two
+// tables.
 func (s *Service) fallBack(d difference) bool {
 	theirs := table{}
 	for _, n := range d.Notices {

@@ -198,7 +198,8 @@ func (p Plan) resolve() (*statement.Charter, []directory, error) {
 			dirs = append(dirs, dir)
 		}
 	}
-	charter, err := statement.NewCharter(cmp.Or(p.Threshold, statement.DefaultThreshold), int64(p.QuotaGB*1e9), cards, homes, devices)
+	charter, err := statement.NewCharter(cmp.Or(p.Threshold, statement.DefaultThreshold), int64(p.QuotaGB*1e9),
+		cards, homes, devices)
 	return charter, dirs, err
 }
 

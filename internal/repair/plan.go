@@ -21,8 +21,9 @@ const (
 	settleTime = 35 * time.Second
 	// A plan covers at most this much of a volume, so that a more urgent one soon gets a turn.
 	planBlocks, planBytes = 2048, 256 << 20
-	// Hosts that lack blocks which only one has each take them in an order of their own, and plan afresh after shareBytes
-	// to get the rest from each other. So that the lists stay a small part of the traffic, it is at least shareEach for each block.
+	// Hosts that lack blocks which only one has each take them in an order of their own, and plan afresh after
+	// shareBytes to get the rest from each other. So that the lists stay a small part of the traffic, it is at least
+	// shareEach for each block.
 	shareBytes, shareEach = 8 << 20, 1 << 10
 	// maxUnheard is how many plans in a row may find no host that answers. That takes twenty minutes.
 	maxUnheard = 8
@@ -85,7 +86,8 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) queue.Plan {
 		var above []identity.Key
 		for _, host := range ranking[:place] {
 			if !slices.Contains(liars, host) && (!lists[host].full || slices.Contains(w.sources, host)) {
-				if above = append(above, host); o.displace(above, f.self) {
+				above = append(above, host)
+				if o.displace(above, f.self) {
 					break
 				}
 			}
@@ -203,7 +205,9 @@ func (f *fetcher) withoutGarbage(ctx context.Context, j *job, wants []*want) []*
 	var suspected []*want
 	for _, w := range wants {
 		if w.Age == old || f.stock.collected[j.volume].Load() {
-			suspects = append(suspects, store.Info{Ref: block.Ref{ID: w.ID, Volume: j.volume}, Generation: w.Generation})
+			suspects = append(suspects, store.Info{
+				Ref: block.Ref{ID: w.ID, Volume: j.volume}, Generation: w.Generation,
+			})
 			suspected = append(suspected, w)
 		}
 	}
@@ -220,7 +224,8 @@ func (j *job) choose(wants []*want) []*want {
 			if slices.ContainsFunc(w.sources, func(host identity.Key) bool { return !j.barren[host] }) == barren {
 				continue
 			}
-			if size += int(w.Size); len(chosen) == planBlocks || size > planBytes {
+			size += int(w.Size)
+			if len(chosen) == planBlocks || size > planBytes {
 				break
 			}
 			chosen[w] = true

@@ -61,7 +61,9 @@ func readAttributes(header http.Header) (object.Attributes, error) {
 }
 
 func withoutAWSChunked(encodings string) string {
-	kept := slices.DeleteFunc(strings.Split(encodings, ","), func(e string) bool { return strings.TrimSpace(e) == auth.AWSChunked })
+	kept := slices.DeleteFunc(strings.Split(encodings, ","), func(e string) bool {
+		return strings.TrimSpace(e) == auth.AWSChunked
+	})
 	return strings.TrimSpace(strings.Join(kept, ","))
 }
 
@@ -91,10 +93,14 @@ func (r *request) writeAttributes(attributes object.Attributes) {
 // Header values that every answer shares, and none changes.
 var (
 	defaultContentType = []string{"binary/octet-stream"}
-	sandbox            = []string{"sandbox; default-src 'none'; style-src 'unsafe-inline'; img-src data:; media-src 'self'"}
-	mediaSandbox       = []string{"sandbox allow-same-origin; default-src 'none'; style-src 'unsafe-inline'; img-src data:; media-src 'self'"}
-	noSniff            = []string{"nosniff"}
-	noReferrer         = []string{"no-referrer"}
+	sandbox            = []string{
+		"sandbox; default-src 'none'; style-src 'unsafe-inline'; img-src data:; media-src 'self'",
+	}
+	mediaSandbox = []string{
+		"sandbox allow-same-origin; default-src 'none'; style-src 'unsafe-inline'; img-src data:; media-src 'self'",
+	}
+	noSniff    = []string{"nosniff"}
+	noReferrer = []string{"no-referrer"}
 )
 
 // confine makes an answer inert in a browser. A stored page, opened by a presigned URL, runs no script, has
@@ -102,7 +108,8 @@ var (
 // browser builds around a sound or a film fetches the link again, so it keeps its origin. It runs no script either.
 func confine(header http.Header) {
 	header["Content-Security-Policy"] = sandbox
-	if kind := strings.ToLower(header.Get("Content-Type")); strings.HasPrefix(kind, "video/") || strings.HasPrefix(kind, "audio/") || kind == "application/ogg" {
+	if kind := strings.ToLower(header.Get("Content-Type")); strings.HasPrefix(kind, "video/") ||
+		strings.HasPrefix(kind, "audio/") || kind == "application/ogg" {
 		header["Content-Security-Policy"] = mediaSandbox
 	}
 	header["X-Content-Type-Options"] = noSniff

@@ -37,7 +37,8 @@ func (r *request) listBuckets(ctx context.Context) error {
 		return err
 	}
 	buckets = slices.DeleteFunc(slices.Clone(buckets), func(b object.Bucket) bool {
-		return r.permit(b.Name, false) != nil || !strings.HasPrefix(b.Name, r.query["prefix"]) || b.Name <= r.query["continuation-token"]
+		return r.permit(b.Name, false) != nil || !strings.HasPrefix(b.Name, r.query["prefix"]) ||
+			b.Name <= r.query["continuation-token"]
 	})
 	slices.SortFunc(buckets, func(a, b object.Bucket) int { return strings.Compare(a.Name, b.Name) })
 	d := newDocument("ListAllMyBucketsResult")

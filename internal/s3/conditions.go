@@ -137,7 +137,8 @@ func resumes(validator string, o object.Object) bool {
 
 func matchesETag(list, etag string) bool {
 	for tag := range strings.SplitSeq(list, ",") {
-		if tag = strings.TrimSpace(tag); tag == "*" || strings.Trim(tag, `"`) == etag {
+		tag = strings.TrimSpace(tag)
+		if tag == "*" || strings.Trim(tag, `"`) == etag {
 			return true
 		}
 	}

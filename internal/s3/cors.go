@@ -52,7 +52,9 @@ func (c corsRules) check() error {
 			return refusal.MalformedXML.Because("a CORS rule needs an AllowedOrigin and an AllowedMethod")
 		case slices.ContainsFunc(rule.Methods, func(m string) bool { return !slices.Contains(corsMethods, m) }):
 			return refusal.InvalidRequest.Because("an AllowedMethod is one of %s", strings.Join(corsMethods, ", "))
-		case slices.ContainsFunc(slices.Concat(rule.Origins, rule.Headers), func(p string) bool { return strings.Count(p, "*") > 1 }):
+		case slices.ContainsFunc(slices.Concat(rule.Origins, rule.Headers), func(p string) bool {
+			return strings.Count(p, "*") > 1
+		}):
 			return refusal.InvalidRequest.Because("an AllowedOrigin or AllowedHeader has at most one *")
 		}
 	}
@@ -108,7 +110,8 @@ func (r *request) getCORS(ctx context.Context) error {
 	d := newDocument("CORSConfiguration")
 	for _, rule := range rules.Rules {
 		var text strings.Builder
-		if err := xml.NewEncoder(&text).EncodeElement(rule, xml.StartElement{Name: xml.Name{Local: "CORSRule"}}); err != nil {
+		if err := xml.NewEncoder(&text).EncodeElement(rule,
+			xml.StartElement{Name: xml.Name{Local: "CORSRule"}}); err != nil {
 			return err
 		}
 		d.raw(text.String())
@@ -155,7 +158,9 @@ func (r *request) allowOrigin(ctx context.Context, method string, headers []stri
 	}
 	out.Set("Access-Control-Allow-Origin", origin)
 	out.Set("Vary", varies)
-	for name, values := range map[string][]string{"Allow-Methods": rule.Methods, "Allow-Headers": headers, "Expose-Headers": rule.Expose} {
+	for name, values := range map[string][]string{
+		"Allow-Methods": rule.Methods, "Allow-Headers": headers, "Expose-Headers": rule.Expose,
+	} {
 		if len(values) > 0 {
 			out.Set("Access-Control-"+name, strings.Join(values, ", "))
 		}

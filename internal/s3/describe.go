@@ -15,8 +15,10 @@ var objectAttributes = []string{"ETag", "Checksum", "ObjectParts", "StorageClass
 
 func (r *request) getObjectAttributes(ctx context.Context) error {
 	wanted := commaList(r.Header, "X-Amz-Object-Attributes")
-	if len(wanted) == 0 || slices.ContainsFunc(wanted, func(name string) bool { return !slices.Contains(objectAttributes, name) }) {
-		return refusal.InvalidArgument.Because("x-amz-object-attributes names some of %s", strings.Join(objectAttributes, ", "))
+	if len(wanted) == 0 ||
+		slices.ContainsFunc(wanted, func(name string) bool { return !slices.Contains(objectAttributes, name) }) {
+		return refusal.InvalidArgument.Because("x-amz-object-attributes names some of %s",
+			strings.Join(objectAttributes, ", "))
 	}
 	o, err := r.statVersion(ctx)
 	if err != nil {

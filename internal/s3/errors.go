@@ -7,7 +7,8 @@ import (
 )
 
 // errHalfClosed is for a client that seems to have gone, in case it still listens.
-var errHalfClosed = refusal.Overdue.Because("the client closed its side of the connection, and may have given up: keep it open until the answer")
+var errHalfClosed = refusal.Overdue.Because("the client closed its side of the connection, and may have given up: " +
+	"keep it open until the answer")
 
 // reportedError is a failure that the body of a 200 answer has already told the client about.
 type reportedError struct{ error }

@@ -30,8 +30,8 @@ var (
 	// An empty document lifts a lock or a default. One that is misspelt must not pass for that.
 	errUnknownElement = refusal.MalformedXML.Because("an element is unknown or out of place")
 
-	// lastUntil is the latest date that clients can read. Locks are rounded up to a millisecond, and "for ever" is often
-	// written as the last instant of the year 9999.
+	// lastUntil is the latest date that clients can read. Locks are rounded up to a millisecond, and "for ever" is
+	// often written as the last instant of the year 9999.
 	lastUntil = time.Date(10000, 1, 1, 0, 0, 0, 0, time.UTC).Add(-time.Millisecond)
 )
 

@@ -45,7 +45,8 @@ func (r *request) createUpload(ctx context.Context) error {
 		}
 		kind := cmp.Or(r.Header.Get(typeAttribute), defaultType(a))
 		if kind == checksum.FullObject && a.Polynomial == 0 {
-			return refusal.InvalidRequest.Because("only a CRC can be a multipart upload's %s checksum", checksum.FullObject)
+			return refusal.InvalidRequest.Because("only a CRC can be a multipart upload's %s checksum",
+				checksum.FullObject)
 		}
 		attributes[algorithmAttribute], attributes[typeAttribute] = a.Name, kind
 		r.w.Header().Set(algorithmAttribute, a.Name)
@@ -135,7 +136,9 @@ func (c *completion) parts() ([]object.Part, error) {
 	}
 	parts := make([]object.Part, len(c.Parts))
 	for i, listed := range c.Parts {
-		parts[i] = object.Part{Number: listed.PartNumber, ETag: strings.Trim(listed.ETag, `" `), Attributes: object.Attributes{}}
+		parts[i] = object.Part{
+			Number: listed.PartNumber, ETag: strings.Trim(listed.ETag, `" `), Attributes: object.Attributes{},
+		}
 		for _, other := range listed.Others {
 			name, isChecksum := strings.CutPrefix(other.XMLName.Local, "Checksum")
 			if !isChecksum || other.Value == "" {
@@ -215,7 +218,8 @@ func (r *request) matchParts(listed, held []object.Part) ([]object.Part, error) 
 		}
 	}
 	if declared := r.Header.Get("X-Amz-Mp-Object-Size"); declared != "" && declared != strconv.FormatInt(size, 10) {
-		return nil, refusal.InvalidRequest.Because("the parts add up to %d bytes, which is not x-amz-mp-object-size", size)
+		return nil, refusal.InvalidRequest.Because("the parts add up to %d bytes, which is not x-amz-mp-object-size",
+			size)
 	}
 	return parts, nil
 }
@@ -231,7 +235,8 @@ func (r *request) objectChecksum(upload object.Upload, parts []object.Part) (obj
 		return nil, err
 	}
 	if a == nil {
-		if a = checksum.Named(upload.Attributes[algorithmAttribute]); a == nil {
+		a = checksum.Named(upload.Attributes[algorithmAttribute])
+		if a == nil {
 			return nil, nil
 		}
 	}
@@ -242,7 +247,8 @@ func (r *request) objectChecksum(upload object.Upload, parts []object.Part) (obj
 	case !known && claimed == "":
 		return nil, nil
 	case !known:
-		return nil, refusal.NotImplemented.Because("the object's %s cannot be checked unless every part was uploaded with one", a.Name)
+		return nil, refusal.NotImplemented.Because("the object's %s cannot be checked unless every part was "+
+			"uploaded with one", a.Name)
 	case claimed != "" && claimed != value && claimed != withoutCount:
 		return nil, refusal.BadDigest.Because("the parts do not match the object's %s checksum", a.Name)
 	}

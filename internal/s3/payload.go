@@ -111,9 +111,11 @@ func (p *payload) chooseChecksum(r *request) (err error) {
 	}
 	if trailer := r.Header.Get("X-Amz-Trailer"); trailer != "" {
 		if p.algorithm != nil || p.chunks == nil || !p.chunks.HasTrailer {
-			return refusal.InvalidRequest.Because("x-amz-trailer needs a payload mode with a trailer, and no other checksum")
+			return refusal.InvalidRequest.Because("x-amz-trailer needs a payload mode with a trailer, " +
+				"and no other checksum")
 		}
-		if p.algorithm = checksum.OfHeader(trailer); p.algorithm == nil {
+		p.algorithm = checksum.OfHeader(trailer)
+		if p.algorithm == nil {
 			return refusal.NotImplemented.Because("Keyroute does not support the trailer %s", trailer)
 		}
 	}
@@ -135,7 +137,8 @@ func (p *payload) Read(b []byte) (int, error) {
 		return 0, p.err
 	}
 	n, err := p.source.Read(b)
-	if p.read += int64(n); p.size >= 0 && p.read > p.size {
+	p.read += int64(n)
+	if p.size >= 0 && p.read > p.size {
 		n, err = 0, refusal.Incomplete
 	}
 	for _, sum := range [...]hash.Hash{p.sha256, p.checksum, p.uploadChecksum} {

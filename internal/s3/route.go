@@ -55,7 +55,10 @@ var (
 	}
 	listParams = []string{"prefix", "delimiter", "max-keys", "encoding-type", "marker"}
 	// MinIO's client adds "metadata", and does without what that asks for. If it is refused, `mc mirror` exits with 0.
-	listV2Params   = []string{"prefix", "delimiter", "max-keys", "encoding-type", "start-after", "continuation-token", "fetch-owner", "metadata"}
+	listV2Params = []string{
+		"prefix", "delimiter", "max-keys", "encoding-type", "start-after", "continuation-token",
+		"fetch-owner", "metadata",
+	}
 	uploadsParams  = []string{"prefix", "delimiter", "max-uploads", "encoding-type", "key-marker", "upload-id-marker"}
 	partsParams    = []string{"max-parts", "part-number-marker", "encoding-type"}
 	versionsParams = []string{"prefix", "delimiter", "max-keys", "encoding-type", "key-marker", "version-id-marker"}
@@ -132,7 +135,10 @@ var operations = []operation{
 	{"GetBucketLogging", "GET", onBucket, "logging", nil, false, fixed("BucketLoggingStatus", "")},
 	{"GetBucketNotification", "GET", onBucket, "notification", nil, false, fixed("NotificationConfiguration", "")},
 	{"GetBucketWebsite", "GET", onBucket, "website", nil, false, unset("NoSuchWebsiteConfiguration")},
-	{"GetBucketReplication", "GET", onBucket, "replication", nil, false, unset("ReplicationConfigurationNotFoundError")},
+	{
+		"GetBucketReplication", "GET", onBucket, "replication", nil, false,
+		unset("ReplicationConfigurationNotFoundError"),
+	},
 }
 
 func (op *operation) matches(r *request, at level, copies bool) bool {
@@ -161,7 +167,8 @@ func route(r *request) (*operation, error) {
 	} else if r.bucket != "" {
 		at = onBucket
 	}
-	if at != onObject && slices.ContainsFunc(operations, func(op operation) bool { return op.level == onObject && op.name == r.query["x-id"] }) {
+	if at != onObject && slices.ContainsFunc(operations,
+		func(op operation) bool { return op.level == onObject && op.name == r.query["x-id"] }) {
 		return nil, refusal.InvalidRequest.Because("the URL names no object. " + pathStyleHint)
 	}
 	_, copies := r.Header["X-Amz-Copy-Source"]
@@ -241,4 +248,5 @@ func (r *request) parseTarget() error {
 }
 
 // v2Unsigned are the parameters that a version 2 signature leaves out. They only shape a listing.
-var v2Unsigned = slices.Concat(listParams, listV2Params, uploadsParams, bucketsParams, partsParams, versionsParams, []string{"list-type", "x-id"})
+var v2Unsigned = slices.Concat(listParams, listV2Params, uploadsParams, bucketsParams, partsParams, versionsParams,
+	[]string{"list-type", "x-id"})

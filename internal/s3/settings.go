@@ -140,7 +140,8 @@ func (r *request) putACL(ctx context.Context) error {
 	case xml.Unmarshal(body, &policy) != nil:
 		return refusal.New(400, "MalformedACLError", "the body is not an AccessControlPolicy")
 	case len(policy.Grants) != 1 || policy.Grants[0].ID != ownerID || policy.Grants[0].Permission != "FULL_CONTROL":
-		return refusal.NotImplemented.Because("the only ACL is private; `keyroute bucket share` gives other members access")
+		return refusal.NotImplemented.Because("the only ACL is private; " +
+			"`keyroute bucket share` gives other members access")
 	}
 	return r.bare(http.StatusOK, r.statTarget(ctx))
 }

@@ -66,7 +66,9 @@ func (r *request) listUploads(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	query := object.Query{Prefix: r.query["prefix"], Delimiter: r.query["delimiter"], After: r.query["key-marker"], Max: limit}
+	query := object.Query{
+		Prefix: r.query["prefix"], Delimiter: r.query["delimiter"], After: r.query["key-marker"], Max: limit,
+	}
 	all, err := r.store.Uploads(ctx, r.bucket, query.Prefix)
 	if err != nil {
 		return err

@@ -79,7 +79,10 @@ type Stored struct {
 
 func WithCooperative(t *testing.T, homes int, test func(*Cooperative)) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &Cooperative{T: t, Net: rpctest.New(), Roster: rostertest.New(), Hosts: map[identity.Key]*Host{}, asleep: map[identity.Key]bool{}}
+		c := &Cooperative{
+			T: t, Net: rpctest.New(), Roster: rostertest.New(), Hosts: map[identity.Key]*Host{},
+			asleep: map[identity.Key]bool{},
+		}
 		c.Net.SetDelay(OneWay)
 		defer c.Net.Close()
 		c.AddHomes(homes, TestCapacity)
@@ -155,15 +158,21 @@ func (c *Cooperative) AddHomes(n int, capacity int64) {
 		h.Store, err = store.Open(store.Config{Dir: h.Dir, Capacity: capacity, Sync: flush})
 		fixture.Must(c, err)
 		c.Cleanup(func() { _ = h.Store.Close(); synctest.Wait() }) // stalled writes end now, before the directory goes
-		h.Endpoint = c.admit(roster.Device{Key: h.Key, Member: h.Key, Home: rostertest.Home(len(c.Hosts)), Capacity: capacity, Weight: capacity})
-		h.Config = holder.Config{Store: h.Store, Index: c.Index, Holdings: filepath.Join(c.TempDir(), "holdings"), Endpoint: h.Endpoint, Roster: c.Roster, Secret: secret}
+		h.Endpoint = c.admit(roster.Device{
+			Key: h.Key, Member: h.Key, Home: rostertest.Home(len(c.Hosts)), Capacity: capacity, Weight: capacity,
+		})
+		h.Config = holder.Config{
+			Store: h.Store, Index: c.Index, Holdings: filepath.Join(c.TempDir(), "holdings"), Endpoint: h.Endpoint,
+			Roster: c.Roster, Secret: secret,
+		}
 		h.Server = holder.New(h.Config)
 		spares, err := store.Open(store.Config{Dir: c.TempDir()})
 		fixture.Must(c, err)
 		c.Cleanup(func() { _ = spares.Close() })
 		h.Repair = repair.Open(repair.Config{
-			Dir: c.TempDir(), Timers: config.Default().Timers, Store: h.Store, Shelf: &spare.Shelf{Required: h.Store, Spares: spares}, Blocks: h.Server,
-			Endpoint: h.Endpoint, Roster: c.Roster, Presence: c, Secret: secret,
+			Dir: c.TempDir(), Timers: config.Default().Timers, Store: h.Store,
+			Shelf: &spare.Shelf{Required: h.Store, Spares: spares}, Blocks: h.Server, Endpoint: h.Endpoint,
+			Roster: c.Roster, Presence: c, Secret: secret,
 		})
 		c.Cleanup(h.Repair.Close)
 		c.Hosts[h.Key] = h
@@ -217,12 +226,13 @@ func (c *Cooperative) Put(g *Gateway, size int) Stored {
 }
 
 func (b Stored) Whole() block.Read {
-	return block.Read{Block: b.ID, Volume: b.Volume, BlockSize: len(b.Data), Length: len(b.Data), Verify: func(offset int, got []byte) error {
-		if offset%block.ChunkSize != 0 || !bytes.Equal(got, b.Data[offset:offset+len(got)]) {
-			return errors.New("wrong bytes")
-		}
-		return nil
-	}}
+	return block.Read{Block: b.ID, Volume: b.Volume, BlockSize: len(b.Data), Length: len(b.Data),
+		Verify: func(offset int, got []byte) error {
+			if offset%block.ChunkSize != 0 || !bytes.Equal(got, b.Data[offset:offset+len(got)]) {
+				return errors.New("wrong bytes")
+			}
+			return nil
+		}}
 }
 
 func (c *Cooperative) Copies(ref block.Ref) (n int) {

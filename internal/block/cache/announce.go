@@ -26,7 +26,8 @@ func (c *Cache) trackers(e *entry) (hosts []identity.Key, required int) {
 		if c.endpoint.Health().Of(slot.Host.Key).Asleep {
 			continue
 		}
-		if hosts = append(hosts, slot.Host.Key); slot.Role == placement.Required {
+		hosts = append(hosts, slot.Host.Key)
+		if slot.Role == placement.Required {
 			required++
 		}
 	}
@@ -40,7 +41,9 @@ func (c *Cache) announce(now time.Time, e *entry, renew bool) {
 	if renew {
 		e.toldAt = now
 	} else {
-		news = slices.DeleteFunc(slices.Clone(hosts), func(host identity.Key) bool { return slices.Contains(e.told, host) })
+		news = slices.DeleteFunc(slices.Clone(hosts), func(host identity.Key) bool {
+			return slices.Contains(e.told, host)
+		})
 	}
 	c.tell(e, news, serve.ChunksOf(e.offset, len(e.data), e.chunk))
 	e.told, e.awake = hosts, awake
@@ -51,7 +54,9 @@ func (c *Cache) announce(now time.Time, e *entry, renew bool) {
 
 func (c *Cache) tell(e *entry, hosts []identity.Key, has serve.Chunks) {
 	for _, host := range hosts {
-		serve.KeepMethod.Notify(c.endpoint, host, serve.Notice{Block: e.ref.ID, Lender: serve.Lender{Key: c.endpoint.Self(), Has: has, Cost: c.cost}})
+		serve.KeepMethod.Notify(c.endpoint, host, serve.Notice{
+			Block: e.ref.ID, Lender: serve.Lender{Key: c.endpoint.Self(), Has: has, Cost: c.cost},
+		})
 	}
 }
 

@@ -27,7 +27,8 @@ const (
 	Ahead                  // a player is about to read them
 )
 
-// An entry's age is the time since it was last read and the usual gap between its reads, divided by its weight. The oldest makes room.
+// An entry's age is the time since it was last read and the usual gap between its reads, divided by its weight. The
+// oldest makes room.
 const (
 	sharedWeight, aheadWeight = 64, 512
 	// A shared block weighs more with one required host awake, and more still with none: it cannot be fetched again.
@@ -127,7 +128,8 @@ func (c *Cache) Add(read block.Read, data []byte, use Use, gap time.Duration) (k
 	now, use := time.Now(), use&^c.barred
 	e := &entry{
 		ref: block.Ref{ID: read.Block, Volume: read.Volume}, offset: read.Offset, data: data, chunk: read.ChunkSize(),
-		small: read.Block.Seq == 0 && read.BlockSize < block.FullSize, awake: 2, shared: use&Shared != 0, scarce: use&Scarce != 0,
+		small: read.Block.Seq == 0 && read.BlockSize < block.FullSize, awake: 2, shared: use&Shared != 0,
+		scarce: use&Scarce != 0,
 	}
 	if e.shared && use&Ahead == 0 {
 		e.gap = gap
@@ -136,7 +138,8 @@ func (c *Cache) Add(read block.Read, data []byte, use Use, gap time.Duration) (k
 	if old != nil && !e.join(old) {
 		return false
 	}
-	if e.touch(now, use); !c.makeRoom(now, e, old) {
+	e.touch(now, use)
+	if !c.makeRoom(now, e, old) {
 		return false
 	}
 	c.entries[read.Block], c.bytes = e, c.bytes+e.cost()-old.cost()
@@ -177,7 +180,8 @@ func (e *entry) touch(now time.Time, use Use) {
 	if idle := now.Sub(e.used); idle > sameRead && !e.used.IsZero() {
 		e.gap += (idle - e.gap) / 3
 	}
-	if e.used = now; use&Ahead != 0 {
+	e.used = now
+	if use&Ahead != 0 {
 		e.ahead = now.Add(aheadLife)
 	}
 }

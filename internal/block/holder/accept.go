@@ -53,7 +53,9 @@ func (s *Server) acceptsCopy(ctx context.Context, view roster.View, member ident
 }
 
 // decide measures what a rule needs of a member's usage, until the rule has its answer.
-func (s *Server) decide(ctx context.Context, view roster.View, member identity.Key, rule func(quota.Usage) quota.Decision) quota.Decision {
+func (s *Server) decide(
+	ctx context.Context, view roster.View, member identity.Key, rule func(quota.Usage) quota.Decision,
+) quota.Decision {
 	u := s.stored(member)
 	for {
 		u.Reported = s.elsewhere(view, member)

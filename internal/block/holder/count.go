@@ -111,7 +111,9 @@ func (s *Server) recount(member identity.Key, last counted) counted {
 }
 
 // countIn leaves only the live ones in uploads.
-func (s *Server) countIn(ctx context.Context, partition uint16, uploads map[block.UploadID]store.Upload) (quota.Count, error) {
+func (s *Server) countIn(
+	ctx context.Context, partition uint16, uploads map[block.UploadID]store.Upload,
+) (quota.Count, error) {
 	var c quota.Count
 	ids := make([][16]byte, 0, len(uploads))
 	for id := range maps.Keys(uploads) {

@@ -19,7 +19,8 @@ import (
 // The holdings are saved at most once in saveGap for each member, so that a large file is seldom written.
 const saveGap = 200 * time.Millisecond
 
-// holdings is what each host last said of each member's bytes there, by member and host. It stands in for hosts that sleep.
+// holdings is what each host last said of each member's bytes there, by member and host. It stands in for hosts that
+// sleep.
 type holdings struct {
 	path    string // empty if they are not saved
 	changed chan struct{}

@@ -27,7 +27,9 @@ const (
 var sampleSizes = [quota.Kinds]int{quota.OwnHosts: 24, quota.OtherHosts: 16}
 
 // ask returns the answers of those hosts that give one.
-func (s *Server) ask(ctx context.Context, view roster.View, hosts []identity.Key, request block.UsageRequest) map[identity.Key]block.Usage {
+func (s *Server) ask(
+	ctx context.Context, view roster.View, hosts []identity.Key, request block.UsageRequest,
+) map[identity.Key]block.Usage {
 	answers := map[identity.Key]block.Usage{}
 	var mu sync.Mutex
 	var asking sync.WaitGroup
@@ -101,7 +103,9 @@ type sampled struct {
 func (s sampled) over() bool { return s.Over || s.OverKept }
 
 // sample estimates a member's total each time that what it has taken here grows by a step, and often once it is over.
-func (s *Server) sample(ctx context.Context, view roster.View, member identity.Key, taken float64, need quota.NeedSample) *quota.Sample {
+func (s *Server) sample(
+	ctx context.Context, view roster.View, member identity.Key, taken float64, need quota.NeedSample,
+) *quota.Sample {
 	step := need.Allowance / quota.SampleSteps
 	r := s.table.lock(member)
 	defer r.Unlock()

@@ -30,12 +30,15 @@ func (s *Server) admit(ctx context.Context, from identity.Key, request block.Adm
 	queue, overloaded := s.writeQueue(from)
 	disk := s.cfg.Store.WriteDelay()
 	return block.AdmitReply{
-		Status: status, Queue: block.ToMillis(queue + disk), Wait: block.ToMillis(s.cfg.Endpoint.Backlog(pace.Live, size) + disk), Overloaded: overloaded,
+		Status: status, Queue: block.ToMillis(queue + disk),
+		Wait: block.ToMillis(s.cfg.Endpoint.Backlog(pace.Live, size) + disk), Overloaded: overloaded,
 	}, err
 }
 
 // storeHandler decodes and verifies a block for handle.
-func storeHandler(handle func(context.Context, identity.Key, block.StoreRequest, block.Block) (block.StoreReply, error)) rpc.Handler {
+func storeHandler(
+	handle func(context.Context, identity.Key, block.StoreRequest, block.Block) (block.StoreReply, error),
+) rpc.Handler {
 	return func(ctx context.Context, from identity.Key, body []byte) ([]byte, error) {
 		var request block.StoreRequest
 		data, err := codec.UnmarshalReceivedFirst(body, &request)
@@ -77,7 +80,9 @@ func (s *Server) others(view roster.View, hosts []identity.Key) (kept []identity
 }
 
 // put stores a block from its writer.
-func (s *Server) put(ctx context.Context, from identity.Key, request block.StoreRequest, b block.Block) (block.StoreReply, error) {
+func (s *Server) put(
+	ctx context.Context, from identity.Key, request block.StoreRequest, b block.Block,
+) (block.StoreReply, error) {
 	view := s.cfg.Roster.Current()
 	member, ok := view.Owner(from)
 	if writer, _ := view.Device(from); !ok || from != b.Writer || writer.IsHost() {
@@ -89,7 +94,9 @@ func (s *Server) put(ctx context.Context, from identity.Key, request block.Store
 	request.Total = max(request.Total, int64(b.Size), 1)
 	err := s.seconded(ctx, view, member, b.Header, request.Total)
 	if err == nil {
-		err = s.accepts(ctx, view, quota.Write{Member: member, Total: request.Total, Size: max(b.Size, 1), Others: request.Pass})
+		err = s.accepts(ctx, view, quota.Write{
+			Member: member, Total: request.Total, Size: max(b.Size, 1), Others: request.Pass,
+		})
 	}
 	if err != nil && !s.cfg.Store.Has(b.Ref, b.Size) {
 		return block.StoreReply{}, err
@@ -102,7 +109,9 @@ func (s *Server) put(ctx context.Context, from identity.Key, request block.Store
 }
 
 // copy stores a block that another host passes on. Its writer need not be a member any longer.
-func (s *Server) copy(ctx context.Context, from identity.Key, request block.StoreRequest, b block.Block) (block.StoreReply, error) {
+func (s *Server) copy(
+	ctx context.Context, from identity.Key, request block.StoreRequest, b block.Block,
+) (block.StoreReply, error) {
 	view := s.cfg.Roster.Current()
 	member, ok := view.Owner(b.Writer)
 	if _, laptop := roster.Laptop(view, b.Writer); !ok || laptop {
@@ -134,7 +143,9 @@ func (s *Server) Adopt(ctx context.Context, source identity.Key, b block.Block) 
 }
 
 // keep stores a block, and takes on the request's duty to its third copy.
-func (s *Server) keep(view roster.View, account identity.Key, request block.StoreRequest, b block.Block) (block.StoreReply, error) {
+func (s *Server) keep(
+	view roster.View, account identity.Key, request block.StoreRequest, b block.Block,
+) (block.StoreReply, error) {
 	if err := s.store(request, b, account); err != nil {
 		return block.StoreReply{}, err
 	}
@@ -161,10 +172,13 @@ func (s *Server) store(request block.StoreRequest, b block.Block, member identit
 
 // pass stores a block and meanwhile has one more holder store it. If either stalls or fails, as this host's own
 // disk may, the third holder takes its place. The other holder owes the last copy.
-func (s *Server) pass(ctx context.Context, view roster.View, member identity.Key, request block.StoreRequest, b block.Block) (block.StoreReply, error) {
+func (s *Server) pass(
+	ctx context.Context, view roster.View, member identity.Key, request block.StoreRequest, b block.Block,
+) (block.StoreReply, error) {
 	self, others := s.cfg.Secret.Key(), s.others(view, request.Pass)
 	rank := func(key identity.Key) int {
-		return 2*boolInt(s.contacts.Doubted(key) || slices.Contains(request.Doubted, key)) + boolInt(!s.contacts.Direct(key))
+		return 2*boolInt(s.contacts.Doubted(key) ||
+			slices.Contains(request.Doubted, key)) + boolInt(!s.contacts.Direct(key))
 	}
 	slices.SortStableFunc(others, func(x, y identity.Key) int { return rank(x) - rank(y) })
 	holders, usual := append([]identity.Key{self}, others...), time.Duration(b.Size)*block.UsualByteTime
@@ -175,8 +189,11 @@ func (s *Server) pass(ctx context.Context, view roster.View, member identity.Key
 				go s.storeOwn(request, b, member, news)
 				return
 			}
-			next := block.StoreRequest{Header: b.Header, Nonce: request.Nonce, Pass: soFar.Neediest(holders, to), Total: request.Total}
-			s.contacts.Deliver(ctx, rpc.Call{To: to, Method: block.CopyMethod, Class: pace.Live}, next, b.Data, contact.DiskPatience, news)
+			next := block.StoreRequest{
+				Header: b.Header, Nonce: request.Nonce, Pass: soFar.Neediest(holders, to), Total: request.Total,
+			}
+			s.contacts.Deliver(ctx, rpc.Call{To: to, Method: block.CopyMethod, Class: pace.Live}, next, b.Data,
+				contact.DiskPatience, news)
 		},
 		// The third holder needs the block too, and may have a better path, unless this line is the limit.
 		HurryEvery: slowPass + 2*usual,

@@ -48,8 +48,8 @@ func (s *Server) listed(_ context.Context, _ identity.Key, q serve.ListedQuery) 
 	return has, err
 }
 
-// OnDoubt sets a function to call, without blocking, when a reader says, or a confirmation finds, that this host's copy of a
-// block is bad. Any member can say so of any block, so check before acting.
+// OnDoubt sets a function to call, without blocking, when a reader says, or a confirmation finds, that this host's copy
+// of a block is bad. Any member can say so of any block, so check before acting.
 func (s *Server) OnDoubt(f func(block.Ref)) { s.onDoubt.Store(&f) }
 
 func (s *Server) doubt(ref block.Ref) {

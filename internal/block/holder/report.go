@@ -23,13 +23,14 @@ import (
 // A sleeping host cannot be asked what a member has there, so each host tells the others while it is awake.
 
 const (
-	// A host reports each partSteps-th of a member's part. Among over quota.PolledHosts a report takes many calls, so it
-	// reports each quotaSteps-th of the whole quota, and data that is spread evenly never comes to the first.
+	// A host reports each partSteps-th of a member's part. Among over quota.PolledHosts a report takes many calls, so
+	// it reports each quotaSteps-th of the whole quota, and data that is spread evenly never comes to the first.
 	partSteps, quotaSteps = 10, 100
 	// Growth is looked at within reportGap. Collection, and hosts that have missed a report, wait for reviewEvery.
 	reportGap, reviewEvery = time.Second, 10 * time.Minute
-	// Hosts do not hear of deletions, so they count again, in turn, the members that have over a recheckShare-th of a quota. Among up to quota.PolledHosts
-	// each comes up every recheckEvery, if that leaves recheckRest times as long for rest as for counting. Among more, one does each review.
+	// Hosts do not hear of deletions, so they count again, in turn, the members that have over a recheckShare-th of a
+	// quota. Among up to quota.PolledHosts each comes up every recheckEvery, if that leaves recheckRest times as long
+	// for rest as for counting. Among more, one does each review.
 	recheckShare, recheckEvery, recheckRest = 10, 30 * time.Second, 50
 	// reportCalls is how many hosts are told at once.
 	reportCalls = 16
@@ -77,7 +78,8 @@ func (s *Server) Report(ctx context.Context) {
 		r.taken[member] = told.Live + told.Kept
 	}
 	reviewAt, recheckAt := time.Now().Add(reviewEvery), time.Now().Add(recheckEvery)
-	for wake.AfterOr(ctx, min(time.Until(reviewAt), time.Until(recheckAt)), s.growth.news) && wake.After(ctx, reportGap) {
+	for wake.AfterOr(ctx, min(time.Until(reviewAt), time.Until(recheckAt)), s.growth.news) &&
+		wake.After(ctx, reportGap) {
 		view, members, news := s.cfg.Roster.Current(), s.growth.take(), block.Report{}
 		review := !time.Now().Before(reviewAt)
 		if review {
@@ -119,7 +121,8 @@ func (r *reporter) recheck(ctx context.Context, view roster.View, news block.Rep
 		return told == block.Holding{} || recheckShare*(all.Live+all.Kept) < layout.Copies*float64(view.Quota())
 	})
 	if members := slices.SortedFunc(maps.Keys(here), identity.Key.Compare); len(members) > 0 {
-		r.rechecked = members[max(slices.IndexFunc(members, func(member identity.Key) bool { return member.Compare(r.rechecked) > 0 }), 0)]
+		r.rechecked = members[max(slices.IndexFunc(members,
+			func(member identity.Key) bool { return member.Compare(r.rechecked) > 0 }), 0)]
 		r.measure(ctx, view, r.rechecked, false, news)
 	}
 	if len(view.Hosts()) > quota.PolledHosts {
@@ -129,7 +132,9 @@ func (r *reporter) recheck(ctx context.Context, view roster.View, news block.Rep
 }
 
 // measure adds a member's bytes to the news if they have changed enough.
-func (r *reporter) measure(ctx context.Context, view roster.View, member identity.Key, changed bool, news block.Report) {
+func (r *reporter) measure(
+	ctx context.Context, view roster.View, member identity.Key, changed bool, news block.Report,
+) {
 	count := r.counted(ctx, member, math.Inf(1), countTimeout)
 	now := r.answer(view, member, r.stored(member), count).Holding()
 	told := r.holdings.of(member)[r.self]
@@ -155,7 +160,8 @@ func (r *reporter) tell(ctx context.Context, view roster.View, news block.Report
 			report = all
 		}
 		telling.Go(func() error {
-			told[i] = len(report) == 0 || host.Key == r.self || !r.contacts.Asleep(host.Key) && r.send(ctx, host.Key, report) == nil
+			told[i] = len(report) == 0 || host.Key == r.self ||
+				!r.contacts.Asleep(host.Key) && r.send(ctx, host.Key, report) == nil
 			return nil
 		})
 	}
@@ -173,7 +179,8 @@ func (r *reporter) send(ctx context.Context, to identity.Key, report block.Repor
 		}
 		ctx, cancel := context.WithTimeout(ctx, usageTimeout)
 		_, err := block.ReportMethod.Call(ctx, r.cfg.Endpoint, rpc.Call{To: to, Class: pace.Index}, page)
-		if cancel(); err != nil {
+		cancel()
+		if err != nil {
 			return err
 		}
 	}

@@ -32,7 +32,9 @@ var errUnvouched = fmt.Errorf("%w: only its writer's own laptop has this block",
 
 // seconded refuses a new block whose other copies could go nowhere but into reserves. An honest writer finds two
 // holders with room by itself. A dishonest one would make do with this host, or claim room on its own laptop.
-func (s *Server) seconded(ctx context.Context, view roster.View, member identity.Key, h block.Header, total int64) error {
+func (s *Server) seconded(
+	ctx context.Context, view roster.View, member identity.Key, h block.Header, total int64,
+) error {
 	l := s.limits(view)
 	if l.Homes <= placement.Copies { // among three homes none can be replaced, so no room is kept
 		return nil
@@ -57,7 +59,9 @@ func (s *Server) seconded(ctx context.Context, view roster.View, member identity
 }
 
 // roomInTwo reports whether two holders outside a member's home have lately had room for an upload. One is left out.
-func (s *Server) roomInTwo(view roster.View, member identity.Key, holders []roster.Device, total int64, except identity.Key) bool {
+func (s *Server) roomInTwo(
+	view roster.View, member identity.Key, holders []roster.Device, total int64, except identity.Key,
+) bool {
 	own, roomy := homeOf(view, member), 0
 	for _, host := range holders {
 		if host.Key != except && host.Home != own && s.disks.fill(host.Key) <= quota.WriteLine(total) {
@@ -84,7 +88,9 @@ func onTrust(member identity.Key) identity.Key {
 }
 
 // guardReserve decides whether a copy may take room here, and returns the account to charge.
-func (s *Server) guardReserve(ctx context.Context, view roster.View, member, from identity.Key, request block.StoreRequest) (account identity.Key, err error) {
+func (s *Server) guardReserve(
+	ctx context.Context, view roster.View, member, from identity.Key, request block.StoreRequest,
+) (account identity.Key, err error) {
 	l, h := s.limits(view), request.Header
 	err = s.room(l, h.Size, true)
 	if sender, known := roster.Laptop(view, from); known && sender.Member != member {
@@ -103,9 +109,12 @@ func (s *Server) guardReserve(ctx context.Context, view roster.View, member, fro
 }
 
 // repairs decides on a copy that could not pass as a write, and that may have come from its writer's own laptop.
-func (s *Server) repairs(ctx context.Context, view roster.View, member identity.Key, h block.Header) (account identity.Key, err error) {
+func (s *Server) repairs(
+	ctx context.Context, view roster.View, member identity.Key, h block.Header,
+) (account identity.Key, err error) {
 	l, own := s.limits(view), homeOf(view, member)
-	// After a loss a member's own laptop may have the last copy of much: all that was written while only it and the lost one were awake.
+	// After a loss a member's own laptop may have the last copy of much: all that was written while only it and the
+	// lost one were awake.
 	if own == (roster.HomeID{}) || s.lostElsewhere(own) {
 		return member, nil
 	}
@@ -138,7 +147,9 @@ func keepsForGood(view roster.View, l quota.Limits, v block.Volume, home roster.
 		host, _ := view.Device(key)
 		return host.Home == home
 	})
-	return slices.ContainsFunc(placement.Holders(view, uint16(v), gone), func(host roster.Device) bool { return host.Key == l.Self.Key })
+	return slices.ContainsFunc(placement.Holders(view, uint16(v), gone), func(host roster.Device) bool {
+		return host.Key == l.Self.Key
+	})
 }
 
 func (s *Server) vouches(ctx context.Context, host identity.Key, h block.Header) (has, answered bool) {

@@ -25,7 +25,7 @@ type drawing struct {
 func (d *drawing) add(upload block.Example, bytes int64) {
 	d.bytes += bytes
 	for i := range d.examples {
-		if bytes > 0 && rand.Int64N(d.bytes) < bytes { //nolint:gosec // no member can see or steer it
+		if bytes > 0 && rand.Int64N(d.bytes) < bytes { // no member can see or steer it
 			d.examples[i] = upload
 		}
 	}

@@ -28,7 +28,8 @@ func (t *takers) add(member identity.Key, size int) {
 	t.bytes[member] += store.Footprint(size)
 }
 
-// takesReserve reports whether a copy would add to that. The third copy of a true write does not: two holders had room for it.
+// takesReserve reports whether a copy would add to that. The third copy of a true write does not: two holders had room
+// for it.
 func (s *Server) takesReserve(view roster.View, member identity.Key, h block.Header) bool {
 	l := s.limits(view)
 	if l.Homes <= placement.Copies || s.fill(l) <= 1 || s.cfg.Store.Has(h.Ref, 0) {

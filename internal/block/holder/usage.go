@@ -103,7 +103,9 @@ func (s *Server) answer(view roster.View, member identity.Key, u quota.Usage, co
 }
 
 // askUsage tells a host how full this one is, and learns the same of it.
-func (s *Server) askUsage(ctx context.Context, view roster.View, host identity.Key, request block.UsageRequest) (block.Usage, error) {
+func (s *Server) askUsage(
+	ctx context.Context, view roster.View, host identity.Key, request block.UsageRequest,
+) (block.Usage, error) {
 	ctx, cancel := context.WithTimeout(ctx, usageTimeout)
 	defer cancel()
 	request.Fill = s.fill(s.limits(view))

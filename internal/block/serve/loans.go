@@ -1,7 +1,7 @@
 package serve
 
-// A member's device may lend disk, and then keeps the small objects of some volumes. It tells only each volume's broker,
-// which names it to readers. So lenders are in neither the roster nor presence, however many there are.
+// A member's device may lend disk, and then keeps the small objects of some volumes. It tells only each volume's
+// broker, which names it to readers. So lenders are in neither the roster nor presence, however many there are.
 
 import (
 	"cmp"
@@ -32,7 +32,8 @@ const (
 	forgiveAfter = 10 * time.Minute
 )
 
-// suspension is how long a lender goes unnamed after each complaint. A liar so costs fewer and fewer readers their time.
+// suspension is how long a lender goes unnamed after each complaint. A liar so costs fewer and fewer readers their
+// time.
 var suspension = budget.Backoff{First: 5 * time.Second, Max: time.Hour}
 
 // LendMethod is a lender's word to a broker, which replaces its last.
@@ -44,7 +45,8 @@ var LendMethod = rpc.Typed[Loan, struct{}]{Method: rpc.Method{
 // Loan is what a lender keeps of one broker's volumes.
 type Loan struct {
 	Served []block.Volume `cbor:"1,keyasint,omitempty"`
-	// Claimed volumes are not served now, as they are still being fetched or the lender rests. They need no other lender.
+	// Claimed volumes are not served now, as they are still being fetched or the lender rests. They need no other
+	// lender.
 	Claimed []block.Volume `cbor:"2,keyasint,omitempty"`
 	Cost    Cost           `cbor:"3,keyasint,omitempty"`
 }
@@ -139,8 +141,8 @@ func (l *loans) refer(now time.Time, v block.Volume, reader identity.Key) (named
 	return named
 }
 
-// complain takes a reader's word that a lender was silent, slow or wrong. One that has gone to sleep is not heard again,
-// and so costs no second reader any time.
+// complain takes a reader's word that a lender was silent, slow or wrong. One that has gone to sleep is not heard
+// again, and so costs no second reader any time.
 func (l *loans) complain(now time.Time, lender identity.Key) {
 	l.mu.Lock()
 	defer l.mu.Unlock()

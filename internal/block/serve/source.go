@@ -114,7 +114,7 @@ func (s *Source) offer(from identity.Key, q Query) Offer {
 	if q.Ref.ID.Seq > 0 && len(o.Lenders) > 0 && byteTime != lanByteTime {
 		wait += max(0, s.endpoint.Backlog(pace.Copy, 0)-whole)
 	}
-	o.Status, o.Wait, o.ByteNanos = block.StatusOK, block.ToMillis(wait), uint32(byteTime) //nolint:gosec // a pacer has a least rate
+	o.Status, o.Wait, o.ByteNanos = block.StatusOK, block.ToMillis(wait), uint32(byteTime) // a pacer has a least rate
 	o.Overloaded = s.overload.observe(now, from, queue)
 	o.Crowd, o.Behind = o.Crowd && whole > pressedQueue, block.ToMillis(whole-queue)
 	if byteTime != lanByteTime {
@@ -126,7 +126,8 @@ func (s *Source) offer(from identity.Key, q Query) Offer {
 	return o
 }
 
-// line is how long so many bytes would take to leave for a reader, how long the whole queue is, and what each byte takes.
+// line is how long so many bytes would take to leave for a reader, how long the whole queue is, and what each byte
+// takes.
 func (s *Source) line(reader identity.Key, length int) (wait, whole, byteTime time.Duration) {
 	e := s.endpoint
 	if e.Path(reader).Kind == mesh.LAN {

@@ -84,12 +84,18 @@ func (t *tracker) interest(id block.ID) *interest {
 
 // asked records a reader, and says what it should know of the others. held says that this source
 // has the bytes itself. first is false for a read's further calls.
-func (t *tracker) asked(now time.Time, id block.ID, reader identity.Key, wanted Chunks, held bool) (o Offer, first bool) {
+func (t *tracker) asked(
+	now time.Time, id block.ID, reader identity.Key, wanted Chunks, held bool,
+) (o Offer, first bool) {
 	t.mu.Lock()
 	defer t.mu.Unlock()
 	i, this := t.interest(id), visit{[8]byte(reader[:]), now}
-	first = !slices.ContainsFunc(i.readers, func(v visit) bool { return v.reader == this.reader && now.Sub(v.at) < readSpan })
-	others := slices.DeleteFunc(i.readers, func(v visit) bool { return v.reader == this.reader || now.Sub(v.at) > KeepLease })
+	first = !slices.ContainsFunc(i.readers, func(v visit) bool {
+		return v.reader == this.reader && now.Sub(v.at) < readSpan
+	})
+	others := slices.DeleteFunc(i.readers, func(v visit) bool {
+		return v.reader == this.reader || now.Sub(v.at) > KeepLease
+	})
 	i.readers = append(slices.Delete(others, 0, max(0, len(others)+1-crowdReaders)), this)
 	var gap time.Duration
 	if gaps := time.Duration(len(i.readers) - 1); gaps > 0 {
@@ -104,11 +110,13 @@ func (t *tracker) asked(now time.Time, id block.ID, reader identity.Key, wanted 
 	u.blocks = max(u.blocks, float64(id.Seq)+1)
 	if known && u.last.reader != this.reader {
 		o.Popular = now.Sub(u.last.at) < popularSpan
-		if each := u.blocks / u.reads * float64(usageMemory); u.blocks > 1 && u.reads > 1 && each < float64(cmp.Or(gap, time.Minute)) {
+		if each := u.blocks / u.reads * float64(usageMemory); u.blocks > 1 && u.reads > 1 &&
+			each < float64(cmp.Or(gap, time.Minute)) {
 			gap = max(time.Millisecond, time.Duration(each))
 		}
 	}
-	if u.last = this; first {
+	u.last = this
+	if first {
 		u.reads++
 	}
 	t.uploads.Add(id.Upload, u)
@@ -119,7 +127,9 @@ func (t *tracker) asked(now time.Time, id block.ID, reader identity.Key, wanted 
 // refer names some of the preferred lenders, and draws on no more of them than the block keeps busy. The others get
 // no readers, so their room goes to blocks that have no lender. A reader that cannot fall back on this source
 // may get any of them. short reports that there are too few.
-func (i *interest) refer(now time.Time, reader identity.Key, wanted Chunks, gap time.Duration, held bool) (named []Lender, short bool) {
+func (i *interest) refer(
+	now time.Time, reader identity.Key, wanted Chunks, gap time.Duration, held bool,
+) (named []Lender, short bool) {
 	short, unlent := true, wanted
 	for _, k := range i.lenders {
 		if held && !short && unlent == 0 || k.Key == reader || k.Has&wanted == 0 || !now.Before(k.until) {
@@ -146,9 +156,12 @@ func (t *tracker) noticed(now time.Time, from identity.Key, n Notice) {
 	}
 	// All of a block's hosts must prefer the same lenders, whichever they heard from first.
 	lot := func(k lease) uint64 {
-		return budget.Mix(binary.BigEndian.Uint64(k.Key[:]) ^ binary.BigEndian.Uint64(n.Block.Upload[:]) ^ uint64(n.Block.Seq))
+		return budget.Mix(binary.BigEndian.Uint64(k.Key[:]) ^ binary.BigEndian.Uint64(n.Block.Upload[:]) ^
+			uint64(n.Block.Seq))
 	}
 	i.lenders = append(i.lenders, lease{n.Lender, now.Add(KeepLease)})
-	slices.SortFunc(i.lenders, func(a, b lease) int { return cmp.Or(cmp.Compare(a.Cost, b.Cost), cmp.Compare(lot(a), lot(b))) })
+	slices.SortFunc(i.lenders, func(a, b lease) int {
+		return cmp.Or(cmp.Compare(a.Cost, b.Cost), cmp.Compare(lot(a), lot(b)))
+	})
 	i.lenders = i.lenders[:min(len(i.lenders), lendersKept)]
 }

@@ -11,9 +11,22 @@ import (
 
 // The calls. A pull takes a Query, and its reply is an Offer followed by any bytes.
 var (
-	PullMethod  = rpc.Method{ID: 81, Name: "block.pull", Access: rpc.Members, ReadOnly: true, MaxRequest: block.SmallRequest, MaxReply: block.SmallReply + block.MaxSize}
-	KeepMethod  = rpc.Typed[Notice, struct{}]{Method: rpc.Method{ID: 85, Name: "block.keep", Access: rpc.Members, ReadOnly: true, MaxRequest: block.SmallRequest, MaxReply: block.SmallReply}}
-	DoubtMethod = rpc.Typed[block.Ref, struct{}]{Method: rpc.Method{ID: 86, Name: "block.doubt", Access: rpc.Members, MaxRequest: block.SmallRequest, MaxReply: block.SmallReply}}
+	PullMethod = rpc.Method{
+		ID: 81, Name: "block.pull", Access: rpc.Members, ReadOnly: true, MaxRequest: block.SmallRequest,
+		MaxReply: block.SmallReply + block.MaxSize,
+	}
+	KeepMethod = rpc.Typed[Notice, struct{}]{
+		Method: rpc.Method{
+			ID: 85, Name: "block.keep", Access: rpc.Members, ReadOnly: true, MaxRequest: block.SmallRequest,
+			MaxReply: block.SmallReply,
+		},
+	}
+	DoubtMethod = rpc.Typed[block.Ref, struct{}]{
+		Method: rpc.Method{
+			ID: 86, Name: "block.doubt", Access: rpc.Members, MaxRequest: block.SmallRequest,
+			MaxReply: block.SmallReply,
+		},
+	}
 )
 
 // ListedMethod says of each block whether a host's catalogue lists it.

@@ -227,7 +227,8 @@ func (s *Store) recount(n int, held []Info, unlisted int) {
 	s.blocks -= shard.counted.blocks
 	for member, size := range shard.counted.bytes {
 		s.used -= size
-		if s.members[member] -= size; s.members[member] == 0 {
+		s.members[member] -= size
+		if s.members[member] == 0 {
 			delete(s.members, member)
 		}
 	}
@@ -258,7 +259,8 @@ func (s *Store) catalogue(n int, info Info) error {
 
 // list is survey for work that can wait. It leaves most of a slow disk's time to readers and writers.
 func (s *Store) list(n int) ([]Info, error) {
-	if s.warm(n); s.running.Err() != nil {
+	s.warm(n)
+	if s.running.Err() != nil {
 		return nil, fs.ErrClosed
 	}
 	return s.survey(n)
@@ -364,7 +366,9 @@ func (s *Store) adopt(ref block.Ref, synced bool) (Info, error) {
 		err = s.rewrite(b, member)
 		_ = os.Chtimes(s.Path(ref), time.Time{}, stat.ModTime()) // otherwise it is collected later
 	}
-	return Info{Ref: ref, Generation: b.Generation, Size: b.Size, Stored: stat.ModTime(), account: accountOf(member)}, err
+	return Info{
+		Ref: ref, Generation: b.Generation, Size: b.Size, Stored: stat.ModTime(), account: accountOf(member),
+	}, err
 }
 
 // files is the set of blocks that have a file in a shard. It ignores any other name.

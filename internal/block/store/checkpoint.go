@@ -1,7 +1,8 @@
 package store
 
-// A checkpoint syncs the files of the journal's entries, and only then begins a new lap. So each block is durable in one
-// of the two at all times. Nothing changes or deletes a block that has an entry, so to write it again is always right.
+// A checkpoint syncs the files of the journal's entries, and only then begins a new lap. So each block is durable in
+// one of the two at all times. Nothing changes or deletes a block that has an entry, so to write it again is always
+// right.
 
 import (
 	"cmp"
@@ -137,8 +138,8 @@ func (s *Store) checkpoint(create bool) error {
 	return err
 }
 
-// findJournal looks for one on the disk that is there now. If the last has gone with its disk, it is read anew when that
-// returns.
+// findJournal looks for one on the disk that is there now. If the last has gone with its disk, it is read anew when
+// that returns.
 func (s *Store) findJournal(create bool) error {
 	j := &s.journal
 	j.use("", 0, map[block.Ref]*entry{})

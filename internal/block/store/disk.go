@@ -130,7 +130,8 @@ func (s *Store) mark(marks []string, name string) []string {
 
 func (s *Store) note(mark string) bool {
 	notes := s.disk.notes
-	err := cmp.Or(os.MkdirAll(notes, 0o700), safefile.Write(filepath.Join(notes, mark), nil, 0o600), safefile.SyncDir(filepath.Dir(notes)))
+	err := cmp.Or(os.MkdirAll(notes, 0o700), safefile.Write(filepath.Join(notes, mark), nil, 0o600),
+		safefile.SyncDir(filepath.Dir(notes)))
 	if err != nil {
 		s.log.Warn("cannot note the disk", "err", err)
 	}
@@ -163,7 +164,8 @@ func (s *Store) InSight() error {
 		}
 		for _, note := range notes {
 			if name := note.Name(); strings.HasPrefix(name, markPrefix) && !slices.Contains(marks, name) {
-				return fmt.Errorf("a disk that held blocks is no longer at %s. Put it back, or if it is gone for good, delete %s",
+				return fmt.Errorf("a disk that held blocks is no longer at %s. "+
+					"Put it back, or if it is gone for good, delete %s",
 					s.dir, filepath.Join(s.disk.notes, name))
 			}
 		}

@@ -19,7 +19,8 @@ import (
 
 func writeBlock(f io.Writer, b block.Block, member identity.Key) error {
 	header := b.Append(nil)
-	for _, part := range [][]byte{slices.Concat([]byte(fileMagic), member[:], header[:block.HeaderSize]), b.Data, header[block.HeaderSize:]} {
+	for _, part := range [][]byte{slices.Concat([]byte(fileMagic), member[:],
+		header[:block.HeaderSize]), b.Data, header[block.HeaderSize:]} {
 		if _, err := f.Write(part); err != nil {
 			return err
 		}
@@ -33,7 +34,8 @@ func (s *shard) agrees() bool { return s.exact.Load() && !s.stale.Load() }
 // secure makes a block durable that has just been read and verified.
 func (s *Store) secure(b block.Block, member identity.Key) error {
 	if n := shardOf(b.Volume); !s.shards[n].synced.Load() {
-		if records, _ := s.readCatalogue(n); !slices.ContainsFunc(records, func(i Info) bool { return i.Ref == b.Ref }) {
+		if records, _ := s.readCatalogue(n); !slices.ContainsFunc(records,
+			func(i Info) bool { return i.Ref == b.Ref }) {
 			return s.rewrite(b, member)
 		}
 	}

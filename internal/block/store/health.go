@@ -88,7 +88,8 @@ func (h *Health) Fault() error {
 func (h *Health) Watch(f func(fault error)) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	if h.watchers = append(h.watchers, f); h.fault != nil {
+	h.watchers = append(h.watchers, f)
+	if h.fault != nil {
 		f(h.fault)
 	}
 }
@@ -123,7 +124,8 @@ func (h *Health) Condemn(why error) {
 
 // fail needs h.mu.
 func (h *Health) fail(why error) {
-	if h.passed = 0; h.fault != nil {
+	h.passed = 0
+	if h.fault != nil {
 		return
 	}
 	h.fault, h.cure = why, min(max(2*h.cure, firstCure), longestCure)
@@ -139,7 +141,8 @@ func (h *Health) proved(err error) {
 	if err != nil && !DiskFull(err) {
 		h.fail(err)
 	} else if h.fault != nil {
-		if h.passed++; h.passed >= h.cure {
+		h.passed++
+		if h.passed >= h.cure {
 			h.fault, h.fell, h.failures, h.passed = nil, make(chan struct{}), 0, 0
 			h.log.Info("the disk works again")
 			for _, f := range h.watchers {
@@ -170,7 +173,8 @@ func (h *Health) run(ctx context.Context, prove func() error) {
 			proof = nil
 		case <-ticks.C:
 			h.mu.Lock()
-			if waited++; h.wrote {
+			waited++
+			if h.wrote {
 				waited, h.wrote = 0, false
 			}
 			slow := h.age()
@@ -182,7 +186,8 @@ func (h *Health) run(ctx context.Context, prove func() error) {
 				slow = true
 			default:
 			}
-			if idle++; slow || h.fault != nil {
+			idle++
+			if slow || h.fault != nil {
 				idle = proofTicks
 			} else if h.passed++; h.passed > longestCure {
 				h.cure = 0
@@ -196,7 +201,8 @@ func (h *Health) run(ctx context.Context, prove func() error) {
 func (h *Health) age() (slow bool) {
 	for op := range h.pending {
 		if op.kind != listing {
-			if op.ticks++; op.ticks > hangTicks {
+			op.ticks++
+			if op.ticks > hangTicks {
 				h.fail(errStalled)
 			}
 			slow = slow || op.ticks > 1
@@ -241,8 +247,10 @@ func (h *Health) end(op *operation, err error) {
 	defer h.mu.Unlock()
 	delete(h.pending, op)
 	if refusedByDisk(err) && (op.kind == writing || !errors.Is(err, os.ErrNotExist)) {
-		if h.Doubt(); op.kind == writing {
-			if h.failures++; h.failures >= maxFailures && !h.follows {
+		h.Doubt()
+		if op.kind == writing {
+			h.failures++
+			if h.failures >= maxFailures && !h.follows {
 				h.fail(err)
 			}
 		}

@@ -5,7 +5,8 @@ package store
 //
 // The journal is a file of fixed size, written in full beforehand so that no sync changes its metadata. Its first page
 // has the mark of the present lap, which is random. Each entry starts a page, and is that mark, a length, a CRC-32,
-// the time and the bytes of the block's file. A new mark ends all entries at once. A zero mark says that there are none.
+// the time and the bytes of the block's file. A new mark ends all entries at once. A zero mark says that there are
+// none.
 
 import (
 	"bytes"
@@ -167,8 +168,8 @@ func (s *Store) journalFailed(err error) {
 	s.journal.lap = lap{}
 }
 
-// append writes an entry, and returns the file to sync and its lap. The file is nil if the journal has no room, or cannot be opened.
-// The file is opened each time, as the disk may be unplugged.
+// append writes an entry, and returns the file to sync and its lap. The file is nil if the journal has no room, or
+// cannot be opened. The file is opened each time, as the disk may be unplugged.
 func (j *journal) append(b block.Block, member identity.Key) (*os.File, lap, error) {
 	var contents bytes.Buffer
 	contents.Grow(wholePages(entryPrefix + prefixSize + b.Size + block.TailSize))
@@ -177,7 +178,7 @@ func (j *journal) append(b block.Block, member identity.Key) (*os.File, lap, err
 	length := contents.Len() - entryPrefix
 	contents.Write(make([]byte, wholePages(contents.Len())-contents.Len())) // or the system would read the last page
 	raw, stored := contents.Bytes(), time.Now()
-	binary.BigEndian.PutUint32(raw[len(lap{}):], uint32(length)) //nolint:gosec // a block's
+	binary.BigEndian.PutUint32(raw[len(lap{}):], uint32(length))
 	binary.BigEndian.PutUint64(raw[timeOffset:], uint64(stored.UnixNano()))
 	binary.BigEndian.PutUint32(raw[len(lap{})+4:], crc32.ChecksumIEEE(raw[timeOffset:entryPrefix+length]))
 

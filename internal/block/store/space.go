@@ -42,7 +42,8 @@ func (s *Store) limit() int64 {
 	return max(min(s.capacity-s.others(), s.used+s.free), 0)
 }
 
-// Failing reports whether the disk is sick or has just failed a write, as when it is fuller than the space that it offers.
+// Failing reports whether the disk is sick or has just failed a write, as when it is fuller than the space that it
+// offers.
 func (s *Store) Failing() bool {
 	if s.health.Fault() != nil {
 		return true
@@ -99,7 +100,8 @@ func (s *Store) Uploads(member identity.Key) map[uint16]map[block.UploadID]Uploa
 				}
 				uploads := all[r.ID.Partition]
 				u := uploads[r.ID.Upload]
-				if u.Bytes += Footprint(r.Size); r.Stored.After(u.Stored) {
+				u.Bytes += Footprint(r.Size)
+				if r.Stored.After(u.Stored) {
 					u.Stored = r.Stored
 				}
 				uploads[r.ID.Upload] = u

@@ -101,8 +101,9 @@ type Usage struct {
 // Open opens or creates a store. It serves reads at once, while it adds up what it holds.
 func Open(cfg Config) (*Store, error) {
 	s := &Store{
-		dir: cfg.Dir, log: orDiscard(cfg.Log), capacity: cfg.Capacity, beside: cfg.Beside, members: map[account]int64{}, disk: disk{notes: cfg.Disks, expendable: cfg.Expendable},
-		loaded: make(chan struct{}), swept: make(chan struct{}), warming: make(chan struct{}, 1),
+		dir: cfg.Dir, log: orDiscard(cfg.Log), capacity: cfg.Capacity, beside: cfg.Beside, members: map[account]int64{},
+		disk: disk{notes: cfg.Disks, expendable: cfg.Expendable}, loaded: make(chan struct{}),
+		swept: make(chan struct{}), warming: make(chan struct{}, 1),
 	}
 	for i := range s.names {
 		s.names[i] = make(chan struct{}, 1)
@@ -123,7 +124,8 @@ func Open(cfg Config) (*Store, error) {
 	return s, nil
 }
 
-// Close stops the store's background work, and makes listings fail with fs.ErrClosed. Everything stored is already durable.
+// Close stops the store's background work, and makes listings fail with fs.ErrClosed. Everything stored is already
+// durable.
 func (s *Store) Close() error {
 	s.stop()
 	_ = s.health.do(listing, func() error { // a stalled disk is left behind, and the next start replays the journal
@@ -265,7 +267,9 @@ func (s *Store) write(b block.Block, member identity.Key, replacing, journalled 
 		err = s.flush(b.Ref, nil)
 	}
 	if err == nil {
-		err = s.catalogue(n, Info{Ref: b.Ref, Generation: b.Generation, Size: b.Size, Stored: time.Now(), account: accountOf(member)})
+		err = s.catalogue(n, Info{
+			Ref: b.Ref, Generation: b.Generation, Size: b.Size, Stored: time.Now(), account: accountOf(member),
+		})
 	}
 	if replacing {
 		s.shards[n].stale.Store(true)

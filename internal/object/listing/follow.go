@@ -89,7 +89,8 @@ func (v *view) replica() *replica {
 
 func (r *replica) isWhole() bool { return r.since == snapshot.Rank{} }
 
-// copyInTurn fills a replica in the background, unless another gateway is doing so. If all did at once, none would finish.
+// copyInTurn fills a replica in the background, unless another gateway is doing so. If all did at once, none would
+// finish.
 func (v *view) copyInTurn() {
 	b := v.bucket
 	if !b.copying.CompareAndSwap(false, true) {

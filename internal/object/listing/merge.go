@@ -44,7 +44,9 @@ func (m *merger) start(ctx context.Context, v *view) {
 	pages.Fetch = func(ctx context.Context, spans []snapshot.Span, accept func([]byte) bool) error {
 		return seats.Pages(ctx, d, spans, true, accept)
 	}
-	pages.Store = func(ctx context.Context, pack []byte) error { return seats.Publish(ctx, d, [][]byte{pack}, nil, nil) }
+	pages.Store = func(ctx context.Context, pack []byte) error {
+		return seats.Publish(ctx, d, [][]byte{pack}, nil, nil)
+	}
 	result := make(chan mergeResult, 1)
 	m.result = result
 	go func() {

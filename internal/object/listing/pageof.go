@@ -7,6 +7,8 @@ import (
 )
 
 // PageOf answers a query for objects from any sorted set. next returns the first record whose name is from or later.
-func PageOf(ctx context.Context, next func(context.Context, string) (format.Summary, bool, error), q Query) (Page, error) {
+func PageOf(
+	ctx context.Context, next func(context.Context, string) (format.Summary, bool, error), q Query,
+) (Page, error) {
 	return pageOf(ctx, next, q)
 }

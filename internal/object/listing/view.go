@@ -56,7 +56,8 @@ type view struct {
 func (b *Bucket) look(ctx context.Context, partial bool) (*view, error) {
 	fetched := b.source.Prefetch(ctx)
 	d, err := b.shared.index.Since(ctx, b.id, b.last.Load(), partial)
-	if fetched(); err != nil {
+	fetched()
+	if err != nil {
 		return nil, err
 	}
 	v, err := b.viewOf(ctx, d)
@@ -84,12 +85,14 @@ func (b *Bucket) viewOf(ctx context.Context, d *index.Delta) (*view, error) {
 
 func (v *view) openManifest() bool {
 	s := v.Snapshot
-	if len(s.Sealed) < manifestSalt || format.OpenField(v.access.Keys, manifestPlace(s.Sealed), s.Sealed[manifestSalt:], &v.manifest) != nil {
+	if len(s.Sealed) < manifestSalt || format.OpenField(v.access.Keys, manifestPlace(s.Sealed), s.Sealed[manifestSalt:],
+		&v.manifest) != nil {
 		return false
 	}
 	var err error
 	v.set, err = sorted.Decode(v.Set, s.Packs)
-	return err == nil && v.Format == manifestFormat && v.Floor == v.access.Floor && !v.bucket.lost(v.Series) && v.byOwner()
+	return err == nil && v.Format == manifestFormat && v.Floor == v.access.Floor &&
+		!v.bucket.lost(v.Series) && v.byOwner()
 }
 
 // byOwner reports whether only the owner's devices had a hand in the snapshot, and none that has been revoked since.
@@ -132,7 +135,8 @@ type update struct {
 
 func entryOf(s format.Summary, deleted bool) sorted.Entry {
 	e := sorted.Entry{Name: s.Name}
-	if s.Name = ""; !deleted {
+	s.Name = ""
+	if !deleted {
 		e.Value = s.Encode()
 	}
 	return e
@@ -155,7 +159,8 @@ func (v *view) open(ctx context.Context, changes []index.Change) ([]*update, err
 	opened, id, unknown := v.bucket.shared.opened, v.pages.Bucket, map[index.Name]*update{}
 	for _, c := range changes {
 		u := &update{Change: c, certain: c.Settled}
-		if updates = append(updates, u); c.Was.Name.Guarded() { // it is about the bucket itself
+		updates = append(updates, u)
+		if c.Was.Name.Guarded() { // it is about the bucket itself
 			u.Was.Live = false
 			continue
 		}
@@ -254,7 +259,9 @@ func (v *view) seeker(ctx context.Context, kind string, q Query) (seeker, error)
 	}
 	entries, hidden := v.cover(updates)
 	scan.Cover(entries)
-	doubts := slices.DeleteFunc(updates, func(u *update) bool { return u.certain || !strings.HasPrefix(u.Name, kind+q.Prefix) })
+	doubts := slices.DeleteFunc(updates, func(u *update) bool {
+		return u.certain || !strings.HasPrefix(u.Name, kind+q.Prefix)
+	})
 	return func(ctx context.Context, from string) (format.Summary, bool, error) {
 		for {
 			e, found, err := scan.Next(ctx, from)

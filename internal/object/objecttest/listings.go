@@ -17,7 +17,9 @@ func (s seats) Since(_ context.Context, bucket index.Bucket, _ *index.Delta, _ b
 	policy, err := s.admit(bucket, false)
 	d := &index.Delta{Bucket: bucket, Policy: policy.Entry.Stamp, Standing: index.Complete}
 	for name, r := range s.records[bucket] {
-		d.Changes = append(d.Changes, index.Change{Change: snapshot.Change{Was: snapshot.Mark{Name: name}, Now: r.Entry.Stamp}, Settled: true})
+		d.Changes = append(d.Changes, index.Change{
+			Change: snapshot.Change{Was: snapshot.Mark{Name: name}, Now: r.Entry.Stamp}, Settled: true,
+		})
 	}
 	slices.SortFunc(d.Changes, func(a, b index.Change) int { return bytes.Compare(a.Was.Name[:], b.Was.Name[:]) })
 	return d, err

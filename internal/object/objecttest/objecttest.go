@@ -151,7 +151,9 @@ func (s seats) Reserve(_ context.Context, bucket index.Bucket, name index.Name) 
 	return reservation, err
 }
 
-func (s seats) Contents(_ context.Context, bucket index.Bucket, policy index.Record, place *admit.Request, check func(index.Lookup) error) (uint64, error) {
+func (s seats) Contents(
+	_ context.Context, bucket index.Bucket, policy index.Record, place *admit.Request, check func(index.Lookup) error,
+) (uint64, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	_, err := s.admit(bucket, true)
@@ -163,7 +165,9 @@ func (s seats) Contents(_ context.Context, bucket index.Bucket, policy index.Rec
 	return 1, err
 }
 
-func (s seats) GetHinted(ctx context.Context, bucket index.Bucket, name index.Name, hint func(index.Record)) (index.Lookup, error) {
+func (s seats) GetHinted(
+	ctx context.Context, bucket index.Bucket, name index.Name, hint func(index.Record),
+) (index.Lookup, error) {
 	lookup, err := s.Get(ctx, bucket, name)
 	if err == nil && hint != nil && !lookup.Record.Entry.Stamp.IsZero() {
 		hint(lookup.Record)
@@ -231,7 +235,9 @@ func (s seats) swap(bucket index.Bucket, r index.Record) error {
 	return err
 }
 
-func (s seats) Changes(_ context.Context, bucket index.Bucket, _ *index.Cursor, apply func([]index.Entry) error) (index.Stamp, error) {
+func (s seats) Changes(
+	_ context.Context, bucket index.Bucket, _ *index.Cursor, apply func([]index.Entry) error,
+) (index.Stamp, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	policy, err := s.admit(bucket, false)
@@ -252,11 +258,15 @@ type upload struct {
 	id block.ID
 }
 
-func (h holders) NewUpload(_ context.Context, partition uint16, key block.UploadKey, _ block.UploadID, _ int64) block.Upload {
+func (h holders) NewUpload(
+	_ context.Context, partition uint16, key block.UploadKey, _ block.UploadID, _ int64,
+) block.Upload {
 	return upload{h.Hosts, block.ID{Partition: partition, Upload: key.ID}}
 }
 
-func (h holders) NewPrivateUpload(ctx context.Context, partition uint16, key block.UploadKey, affinity block.UploadID, size int64) block.Upload {
+func (h holders) NewPrivateUpload(
+	ctx context.Context, partition uint16, key block.UploadKey, affinity block.UploadID, size int64,
+) block.Upload {
 	return h.NewUpload(ctx, partition, key, affinity, size)
 }
 

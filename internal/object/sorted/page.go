@@ -123,13 +123,15 @@ func (ps *Pages) read(ctx context.Context, refs []ref) ([]page, error) {
 		size  int
 	)
 	for i, r := range refs {
-		if plain[i] = ps.Cache.get(cacheKey{ps.Bucket, r.Hash}); plain[i] != nil {
+		plain[i] = ps.Cache.get(cacheKey{ps.Bucket, r.Hash})
+		if plain[i] != nil {
 			continue
 		}
 		if r.Span.Length > snapshot.MaxPack {
 			return nil, ErrDamaged
 		}
-		if size += int(r.Span.Length); calls == nil || size > callSize {
+		size += int(r.Span.Length)
+		if calls == nil || size > callSize {
 			calls, size = append(calls, nil), int(r.Span.Length)
 		}
 		calls[len(calls)-1] = append(calls[len(calls)-1], i)
@@ -142,7 +144,8 @@ func (ps *Pages) read(ctx context.Context, refs []ref) ([]page, error) {
 		group.Go(func() error {
 			return ps.Fetch(ctx, spans, func(data []byte) bool {
 				for _, i := range call {
-					if plain[i] = ps.open(refs[i], data[:refs[i].Span.Length]); plain[i] == nil {
+					plain[i] = ps.open(refs[i], data[:refs[i].Span.Length])
+					if plain[i] == nil {
 						return false
 					}
 					data = data[refs[i].Span.Length:]
@@ -163,12 +166,15 @@ func (ps *Pages) read(ctx context.Context, refs []ref) ([]page, error) {
 	return pages, nil
 }
 
-// readAhead caches the root of a run of one pack and about so many of its first leaves, in one call. They begin the pack.
+// readAhead caches the root of a run of one pack and about so many of its first leaves, in one call. They begin the
+// pack.
 func (ps *Pages) readAhead(ctx context.Context, root ref, leaves int) error {
 	if ps.Cache.get(cacheKey{ps.Bucket, root.Hash}) != nil || root.Span.Length > callSize {
 		return nil
 	}
-	start := snapshot.Span{Pack: root.Span.Pack, Length: min(root.Span.Offset, uint32(min(leaves*storedLeaf, callSize)))}
+	start := snapshot.Span{
+		Pack: root.Span.Pack, Length: min(root.Span.Offset, uint32(min(leaves*storedLeaf, callSize))),
+	}
 	return ps.Fetch(ctx, []snapshot.Span{start, root.Span}, func(data []byte) bool {
 		plain := ps.open(root, data[start.Length:])
 		var p page

@@ -75,7 +75,9 @@ func (l *localPacks) store(_ context.Context, pack []byte) error {
 func (l *localPacks) fetch(_ context.Context, spans []snapshot.Span, accept func([]byte) bool) error {
 	var all []byte
 	for _, span := range spans {
-		data, err := l.file.Read(scratch.Place{Offset: l.offsets[span.Pack] + int64(span.Offset), Length: int(span.Length)})
+		data, err := l.file.Read(scratch.Place{
+			Offset: l.offsets[span.Pack] + int64(span.Offset), Length: int(span.Length),
+		})
 		if err != nil {
 			return err
 		}

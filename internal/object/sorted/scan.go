@@ -93,7 +93,10 @@ func (s *Scan) Next(ctx context.Context, from string) (first Entry, found bool, 
 
 // Peek returns the youngest entry of a name that is in the cached pages, if any. It fetches nothing.
 func (ps *Pages) Peek(runs []Run, name string) Entry {
-	offline := &Pages{Bucket: ps.Bucket, Cache: ps.Cache, Fetch: func(context.Context, []snapshot.Span, func([]byte) bool) error { return errNotCached }}
+	offline := &Pages{
+		Bucket: ps.Bucket, Cache: ps.Cache,
+		Fetch: func(context.Context, []snapshot.Span, func([]byte) bool) error { return errNotCached },
+	}
 	for _, c := range offline.Scan(runs, Plan{}).cursors {
 		c.from = name
 		if c.load(context.Background()) == nil && len(c.leaves[0].entries) > 0 && c.leaves[0].entries[0].Name == name {
@@ -164,7 +167,8 @@ func (c *cursor) load(ctx context.Context) error {
 		c.leaves, c.loaded = make([]leaf, len(pages)), c.loaded+len(pages)
 		for i, p := range pages {
 			entries, err := p.entries()
-			if n := len(entries); err != nil || n > 0 && (entries[0].Name < refs[i].First || refs[i].endsBy(entries[n-1].Name)) {
+			if n := len(entries); err != nil || n > 0 && (entries[0].Name < refs[i].First ||
+				refs[i].endsBy(entries[n-1].Name)) {
 				return ErrDamaged
 			}
 			c.leaves[i] = leaf{refs[i], entries}
@@ -216,7 +220,8 @@ func (p page) children(parent bounded) ([]bounded, error) {
 		children[i] = bounded{ref: stored.in(parent.Span.Pack), limit: parent.limit}
 		if i == 0 {
 			children[i].First = parent.First
-		} else if children[i-1].limit = stored.First; stored.First <= children[i-1].First || parent.endsBy(stored.First) {
+		} else if children[i-1].limit = stored.First; stored.First <= children[i-1].First ||
+			parent.endsBy(stored.First) {
 			return nil, ErrDamaged
 		}
 	}

@@ -51,7 +51,8 @@ func (s Set) Runs() []Run { return s.runs }
 // Merging reports whether Advance has work to do.
 func (s Set) Merging() bool { return len(s.merges) > 0 }
 
-// Add puts entries, which are in order, in a set. It does little more work than that, and leaves larger merges to Advance.
+// Add puts entries, which are in order, in a set. It does little more work than that, and leaves larger merges to
+// Advance.
 func (ps *Pages) Add(ctx context.Context, s Set, entries []Entry) (Set, error) {
 	if len(entries) == 0 {
 		return s, nil
@@ -118,7 +119,8 @@ func (s Set) mergeable(end, count, most int) (first int) {
 	if s.Merging() {
 		busy = s.merges[len(s.merges)-1].end
 	}
-	for first = end; first > busy && s.runs[first-1].Count <= ratio*count && count+s.runs[first-1].Count <= most; first-- {
+	for first = end; first > busy && s.runs[first-1].Count <= ratio*count &&
+		count+s.runs[first-1].Count <= most; first-- {
 		count += s.runs[first-1].Count
 	}
 	return first
@@ -161,11 +163,15 @@ type storedMerge struct {
 func (s Set) Encode() (plain []byte, packs []snapshot.Hash) {
 	store := func(r Run) storedRun {
 		packs, r.root.Span.Pack = append(packs, r.packs...), snapshot.Hash{}
-		return storedRun{Count: uint32(r.Count), Height: uint8(r.height), Packs: uint16(len(r.packs)), Root: r.root.stored()}
+		return storedRun{
+			Count: uint32(r.Count), Height: uint8(r.height), Packs: uint16(len(r.packs)), Root: r.root.stored(),
+		}
 	}
 	var stored storedSet
 	for _, m := range s.merges {
-		stored.Merges = append(stored.Merges, storedMerge{First: uint16(m.first), End: uint16(m.end), Run: store(m.run), Last: m.last})
+		stored.Merges = append(stored.Merges, storedMerge{
+			First: uint16(m.first), End: uint16(m.end), Run: store(m.run), Last: m.last,
+		})
 	}
 	for _, r := range s.runs {
 		stored.Runs = append(stored.Runs, store(r))
@@ -201,7 +207,8 @@ func Decode(plain []byte, packs []snapshot.Hash) (s Set, err error) {
 		s.merges = append(s.merges, merge{first: int(m.First), end: busy, draft: draft{run: load(m.Run), last: m.Last}})
 	}
 	for _, r := range stored.Runs {
-		if s.runs = append(s.runs, load(r)); r.Count == 0 {
+		s.runs = append(s.runs, load(r))
+		if r.Count == 0 {
 			err = ErrDamaged
 		}
 	}

@@ -51,12 +51,15 @@ func (ps *Pages) extend(ctx context.Context, d *draft, source Source, oldest boo
 		if err != nil {
 			return false, err
 		}
-		if from, done = e.Name+"\x00", !found; found && (len(e.Value) > 0 || !oldest) {
+		from, done = e.Name+"\x00", !found
+		if found && (len(e.Value) > 0 || !oldest) {
 			shared := commonLength(last, e.Name)
 			if size == 0 {
 				first, shared = e.Name[:shared+1], 0
 			}
-			leaf.Entries = append(leaf.Entries, storedEntry{Shared: uint16(shared), Rest: e.Name[shared:], Value: e.Value})
+			leaf.Entries = append(leaf.Entries, storedEntry{
+				Shared: uint16(shared), Rest: e.Name[shared:], Value: e.Value,
+			})
 			size, last, count = size+len(e.Name)-shared+len(e.Value)+entryOverhead, e.Name, count+1
 		}
 		if size >= leafSize || done && size > 0 {

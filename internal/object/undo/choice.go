@@ -152,7 +152,8 @@ func (c *choice) action(dropped index.Since) Action {
 }
 
 // outlivedItsParent reports whether a write may have replaced something that is no longer kept. The object must then
-// not be taken for a new one, and removed. That the parent is absent is not enough, as a thief can arrange that for junk.
+// not be taken for a new one, and removed. That the parent is absent is not enough, as a thief can arrange that for
+// junk.
 func outlivedItsParent(v object.Version, dropped index.Since) bool {
 	if v.Record.Parent.IsZero() {
 		return false

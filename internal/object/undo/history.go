@@ -70,7 +70,8 @@ type History struct {
 	KeptBytes    int64 `json:"kept_bytes"`
 }
 
-// kindOf says what a write that took effect did. before is the one that it replaced, or nil. A deletion of nothing has no kind.
+// kindOf says what a write that took effect did. before is the one that it replaced, or nil. A deletion of nothing has
+// no kind.
 func kindOf(v object.Version, before *object.Version) Kind {
 	replaces := before != nil && !before.Hides()
 	switch {
@@ -192,7 +193,8 @@ func Read(ctx context.Context, objects *object.Gateway, scope Scope) (History, e
 		}
 		return nil
 	})
-	if h.Bursts = all.joined(); len(h.Bursts) > maxRows {
+	h.Bursts = all.joined()
+	if len(h.Bursts) > maxRows {
 		h.Bursts, h.Cut = h.Bursts[:maxRows], true
 	}
 	return h, err

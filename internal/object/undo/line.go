@@ -43,8 +43,8 @@ func (s Scope) query(past *object.Past) index.HistoryQuery {
 // line follows one name's writes back from the newest, and tells those that took effect from those that did not.
 //
 // Each write names its parent: the newest that any of a majority of the seats held as it began. A write between the
-// two had not been acknowledged or read by then. It had failed, or was about to lose a race. Either way the bucket never
-// rested on it, and it is no state to go back to.
+// two had not been acknowledged or read by then. It had failed, or was about to lose a race. Either way the bucket
+// never rested on it, and it is no state to go back to.
 type line struct {
 	exact  index.Line
 	begun  bool

@@ -191,7 +191,9 @@ func (r *run) walk(ctx context.Context) (_ Plan, err error) {
 	queries := []index.HistoryQuery{query}
 	if r.progress != nil && r.Key == "" { // lifecycle rules go on deleting until they are put back, so they come first
 		rules := r.past.NameOfSetting(object.RulesSetting)
-		queries = slices.Insert(queries, 0, index.HistoryQuery{First: rules, Last: &rules, ChangedAfter: query.ChangedAfter})
+		queries = slices.Insert(queries, 0, index.HistoryQuery{
+			First: rules, Last: &rules, ChangedAfter: query.ChangedAfter,
+		})
 	}
 	for _, query := range queries {
 		err = follow(ctx, r.past, query, begin, func(choices []*choice) error { return r.settle(ctx, choices) })

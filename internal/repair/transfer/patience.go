@@ -14,12 +14,13 @@ const (
 	// A pull with no patience of its own has queue.OrderPatience, and byteTime more for each byte that has come. So it
 	// need not end while it gets 8 kbit/s, and a source that trickles cannot hold it for long.
 	byteTime = time.Millisecond
-	// A pull for third copies gets its patience anew if its source has meanwhile sent so many bytes of them. A line that
-	// is full of reads gives copies a twelfth, and an order that is ended loses all that has come.
+	// A pull for third copies gets its patience anew if its source has meanwhile sent so many bytes of them. A line
+	// that is full of reads gives copies a twelfth, and an order that is ended loses all that has come.
 	steadyBytes = 256 << 10
 )
 
-// bear calls giveUp once an order has taken too long, unless ctx ends first. It must be told of the bytes that have come.
+// bear calls giveUp once an order has taken too long, unless ctx ends first. It must be told of the bytes that have
+// come.
 func (r *Replicator) bear(ctx context.Context, o *queue.Order, giveUp func()) (progress func(sent, received int)) {
 	var own atomic.Int64
 	all := new(atomic.Int64)

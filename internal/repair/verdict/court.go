@@ -37,7 +37,8 @@ const (
 	// overdueTicks have been counted once a beat is certainly missing. Only from then on does counting
 	// cost any packets.
 	overdueTicks = beatTicks + 2
-	// goneTicks allows for the time between a host's last beat and its going, and for a first tick just after that beat.
+	// goneTicks allows for the time between a host's last beat and its going, and for a first tick just after that
+	// beat.
 	goneTicks = ticksPerWait + beatTicks + 1
 	// inquireTicks spaces a monitor's checks that it has not slept through a beat.
 	inquireTicks = 8
@@ -97,8 +98,8 @@ type saved struct {
 // Open reads the saved counts and registers the handlers. Without a readable file, counts start at zero.
 func Open(cfg Config) *Court {
 	c := &Court{
-		cfg: cfg, self: cfg.Secret.Key(), woke: make(chan struct{}, 1), hasNews: make(chan struct{}, 1), savedAt: time.Now(),
-		watches: map[identity.Key]*watch{}, ledger: map[identity.Key]record{},
+		cfg: cfg, self: cfg.Secret.Key(), woke: make(chan struct{}, 1), hasNews: make(chan struct{}, 1),
+		savedAt: time.Now(), watches: map[identity.Key]*watch{}, ledger: map[identity.Key]record{},
 	}
 	c.vigil = newVigil(c.cfg.Wall, min(longestStir, stirTicks*c.tick()))
 	var state saved
@@ -210,7 +211,8 @@ func (c *Court) appoint() {
 	}
 	// A verdict whose monitor has left can no longer be checked. The others soon make it again.
 	before := len(c.ledger)
-	if maps.DeleteFunc(c.ledger, func(_ identity.Key, r record) bool { return !r.valid(view) }); len(c.ledger) < before {
+	maps.DeleteFunc(c.ledger, func(_ identity.Key, r record) bool { return !r.valid(view) })
+	if len(c.ledger) < before {
 		c.cfg.Changed()
 	}
 }

@@ -25,8 +25,12 @@ const (
 )
 
 var (
-	spreadMethod = rpc.Typed[[]record, struct{}]{Method: rpc.Method{ID: 115, Name: "repair.spread", ReadOnly: true, MaxRequest: 1 << 20}}
-	ledgerMethod = rpc.Typed[struct{}, []record]{Method: rpc.Method{ID: 116, Name: "repair.ledger", MaxRequest: 256, Patience: patience}}
+	spreadMethod = rpc.Typed[[]record, struct{}]{
+		Method: rpc.Method{ID: 115, Name: "repair.spread", ReadOnly: true, MaxRequest: 1 << 20},
+	}
+	ledgerMethod = rpc.Typed[struct{}, []record]{
+		Method: rpc.Method{ID: 116, Name: "repair.ledger", MaxRequest: 256, Patience: patience},
+	}
 )
 
 func (c *Court) handleLedger() {
@@ -57,7 +61,8 @@ func (c *Court) Sync(ctx context.Context, from identity.Key, digest uint64) {
 	if digest == 0 || digest == c.Digest() {
 		return
 	}
-	if records, err := ledgerMethod.Call(ctx, c.cfg.Endpoint, rpc.Call{To: from, Class: pace.Index}, struct{}{}); err == nil {
+	if records, err := ledgerMethod.Call(ctx, c.cfg.Endpoint, rpc.Call{To: from, Class: pace.Index},
+		struct{}{}); err == nil {
 		c.learn(records, false)
 	}
 }

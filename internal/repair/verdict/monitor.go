@@ -30,9 +30,21 @@ const (
 )
 
 var (
-	beatMethod    = rpc.Typed[beat, beatReply]{Method: rpc.Method{ID: 112, Name: "repair.beat", ReadOnly: true, MaxRequest: 256, MaxReply: 1 << 10, Patience: patience}}
-	testifyMethod = rpc.Typed[beat, record]{Method: rpc.Method{ID: 113, Name: "repair.testify", ReadOnly: true, MaxRequest: 256, MaxReply: 1 << 10, Patience: patience}}
-	rollMethod    = rpc.Typed[struct{}, struct{}]{Method: rpc.Method{ID: 114, Name: "repair.roll", ReadOnly: true, MaxRequest: 256, MaxReply: 1 << 10, Patience: patience}}
+	beatMethod = rpc.Typed[beat, beatReply]{
+		Method: rpc.Method{
+			ID: 112, Name: "repair.beat", ReadOnly: true, MaxRequest: 256, MaxReply: 1 << 10, Patience: patience,
+		},
+	}
+	testifyMethod = rpc.Typed[beat, record]{
+		Method: rpc.Method{
+			ID: 113, Name: "repair.testify", ReadOnly: true, MaxRequest: 256, MaxReply: 1 << 10, Patience: patience,
+		},
+	}
+	rollMethod = rpc.Typed[struct{}, struct{}]{
+		Method: rpc.Method{
+			ID: 114, Name: "repair.roll", ReadOnly: true, MaxRequest: 256, MaxReply: 1 << 10, Patience: patience,
+		},
+	}
 
 	errBadBeat = errors.New("that is no host's beat")
 	errUnfit   = errors.New("this host has only just woken, or its disk does not work")
@@ -139,7 +151,8 @@ func (c *Court) beat(ctx context.Context) (heard bool) {
 			c.mu.Unlock()
 			continue
 		}
-		if heard = true; !synced && reply.Ledger != c.Digest() {
+		heard = true
+		if !synced && reply.Ledger != c.Digest() {
 			synced = true
 			c.Sync(ctx, from, reply.Ledger)
 		}
@@ -199,7 +212,8 @@ func (c *Court) reachesMostHomes(ctx context.Context) bool {
 	shuffle(hosts)
 	speakers := map[roster.HomeID]identity.Key{}
 	for _, host := range hosts {
-		if old, ok := speakers[host.Home]; host.Home != self.Home && (!ok || gone[old] || c.cfg.Presence.Asleep(old) && !gone[host.Key]) {
+		if old, ok := speakers[host.Home]; host.Home != self.Home && (!ok || gone[old] ||
+			c.cfg.Presence.Asleep(old) && !gone[host.Key]) {
 			speakers[host.Home] = host.Key
 		}
 	}
@@ -226,14 +240,17 @@ func (c *Court) reachesMostHomes(ctx context.Context) bool {
 				answers <- err == nil
 			}(unasked[0])
 		}
-		if waiting--; <-answers {
+		waiting--
+		if <-answers {
 			lead += 2
 		}
 	}
 }
 
 // askAll calls hosts at once, and returns the replies of those that answered.
-func askAll[Q, A any](ctx context.Context, e rpc.Endpoint, method rpc.Typed[Q, A], hosts []identity.Key, request Q) map[identity.Key]A {
+func askAll[Q, A any](
+	ctx context.Context, e rpc.Endpoint, method rpc.Typed[Q, A], hosts []identity.Key, request Q,
+) map[identity.Key]A {
 	var (
 		calls   sync.WaitGroup
 		mu      sync.Mutex

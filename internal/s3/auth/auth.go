@@ -112,7 +112,8 @@ func (a *Verifier) key(id string) (config.S3Key, error) {
 	key, err := a.Keys(id)
 	switch {
 	case err != nil && !errors.Is(err, config.ErrNoKey):
-		return key, refusal.New(http.StatusServiceUnavailable, "ServiceUnavailable", "this gateway cannot read its access keys just now")
+		return key, refusal.New(http.StatusServiceUnavailable,
+			"ServiceUnavailable", "this gateway cannot read its access keys just now")
 	case err != nil || key.Secret == "":
 		return key, refusal.UnknownKey
 	}
@@ -204,7 +205,8 @@ func readClaim(r *Request) (claim, error) {
 	case authorization == "":
 		return claim{}, refusal.AccessDenied.Because("the request is not signed")
 	case !isV4:
-		return claim{}, refusal.InvalidRequest.Because("The authorization mechanism you have provided is not supported. Please use AWS4-HMAC-SHA256.")
+		return claim{}, refusal.InvalidRequest.Because("The authorization mechanism you have provided is not " +
+			"supported. Please use AWS4-HMAC-SHA256.")
 	}
 	c := claim{stamp: r.Header.Get("X-Amz-Date"), payload: r.Header.Get("X-Amz-Content-Sha256")}
 	for field := range strings.SplitSeq(fields, ",") {

@@ -52,7 +52,8 @@ func (a *Verifier) verifyV2Link(r *Request) (Signer, error) {
 	if err != nil {
 		return Signer{}, refusal.Presigned.Because("Expires must be a time in seconds")
 	}
-	// Such a link does not say when it was made, so its life cannot be limited: it lasts as long as its maker signed for.
+	// Such a link does not say when it was made, so its life cannot be limited: it lasts as long as its maker signed
+	// for.
 	if time.Unix(seconds, 0).Before(a.Now()) {
 		return Signer{}, refusal.Expired
 	}
@@ -70,7 +71,8 @@ func (a *Verifier) checkRefused(signature string, expires int64) error {
 		return refusal.Overdue.Because("this gateway cannot read its list of refused links just now")
 	}
 	if refused {
-		return refusal.Presigned.Because("this link was refused before, and will never work: make one with another expiry")
+		return refusal.Presigned.Because("this link was refused before, and will never work: " +
+			"make one with another expiry")
 	}
 	return nil
 }

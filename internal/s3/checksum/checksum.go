@@ -39,7 +39,10 @@ type Algorithm struct {
 // All lists the algorithms.
 var All = []*Algorithm{
 	{"CRC32", "x-amz-checksum-crc32", func() hash.Hash { return crc32.NewIEEE() }, crc32.IEEE},
-	{"CRC32C", "x-amz-checksum-crc32c", func() hash.Hash { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) }, crc32.Castagnoli},
+	{
+		"CRC32C", "x-amz-checksum-crc32c", func() hash.Hash { return crc32.New(crc32.MakeTable(crc32.Castagnoli)) },
+		crc32.Castagnoli,
+	},
 	{"CRC64NVME", "x-amz-checksum-crc64nvme", func() hash.Hash { return crc64nvme.New() }, crc64nvme.NVME},
 	{"SHA1", "x-amz-checksum-sha1", sha1.New, 0},
 	{"SHA256", "x-amz-checksum-sha256", sha256.New, 0},
@@ -71,7 +74,8 @@ func InHeader(header http.Header) (found *Algorithm, value string, _ error) {
 	for _, a := range All {
 		if values := header.Values(a.Header); values != nil {
 			if found != nil || len(values) > 1 || values[0] == "" {
-				return nil, "", refusal.InvalidRequest.Because("a request has at most one x-amz-checksum, which is not empty")
+				return nil, "", refusal.InvalidRequest.Because("a request has at most one x-amz-checksum, " +
+					"which is not empty")
 			}
 			found, value = a, values[0]
 		}

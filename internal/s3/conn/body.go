@@ -34,13 +34,15 @@ const (
 	heldLookGap = 2 * time.Second
 )
 
-var errTooSlow = refusal.Overdue.Because("the line is too slow for a body of this size: use smaller parts, or run fewer programs at once")
+var errTooSlow = refusal.Overdue.Because("the line is too slow for a body of this size: " +
+	"use smaller parts, or run fewer programs at once")
 
 var errSpool = refusal.Overdue.Because("the gateway's disk could not keep the body while it waited for the line")
 
 // bodyLength is about how long a request's body is, or negative if it does not say.
 func bodyLength(r *http.Request) int64 {
-	if length, err := strconv.ParseInt(r.Header.Get("X-Amz-Decoded-Content-Length"), 10, 64); r.ContentLength < 0 && err == nil {
+	if length, err := strconv.ParseInt(r.Header.Get("X-Amz-Decoded-Content-Length"), 10,
+		64); r.ContentLength < 0 && err == nil {
 		return length
 	}
 	return r.ContentLength

@@ -31,36 +31,44 @@ func (e *Error) Because(format string, args ...any) *Error {
 
 // The refusals that several operations share.
 var (
-	AccessDenied    = &Error{403, "AccessDenied", ""}
-	Expired         = &Error{403, "AccessDenied", "Request has expired"}
-	Method          = &Error{405, "MethodNotAllowed", "S3 has no such method"}
-	UnknownKey      = &Error{403, "InvalidAccessKeyId", "this gateway has no such access key"}
-	Signature       = &Error{403, "SignatureDoesNotMatch", "the signature does not match: check the secret key"}
-	Skewed          = &Error{403, "RequestTimeTooSkewed", "the client's clock and the gateway's are more than 15 minutes apart"}
+	AccessDenied = &Error{403, "AccessDenied", ""}
+	Expired      = &Error{403, "AccessDenied", "Request has expired"}
+	Method       = &Error{405, "MethodNotAllowed", "S3 has no such method"}
+	UnknownKey   = &Error{403, "InvalidAccessKeyId", "this gateway has no such access key"}
+	Signature    = &Error{403, "SignatureDoesNotMatch", "the signature does not match: check the secret key"}
+	Skewed       = &Error{
+		403, "RequestTimeTooSkewed", "the client's clock and the gateway's are more than 15 minutes apart",
+	}
 	Authorization   = &Error{400, "AuthorizationHeaderMalformed", ""}
 	Presigned       = &Error{400, "AuthorizationQueryParametersError", ""}
 	InvalidRequest  = &Error{400, "InvalidRequest", ""}
 	InvalidArgument = &Error{400, "InvalidArgument", ""}
 	InvalidURI      = &Error{400, "InvalidURI", "the URL cannot be parsed"}
-	BucketName      = &Error{400, "InvalidBucketName", "a bucket's name is 3 to 63 lower-case letters, digits, dots and hyphens, and starts and ends with a letter or digit, as does each part between dots; S3 also reserves a few prefixes and suffixes"}
-	KeyTooLong      = &Error{400, "KeyTooLongError", "a key is at most 1024 bytes"}
-	MetadataSize    = &Error{400, "MetadataTooLarge", "user metadata is at most 2 KiB, and all stored headers at most 8 KiB"}
-	MalformedXML    = &Error{400, "MalformedXML", ""}
-	TooLarge        = &Error{400, "EntityTooLarge", ""}
-	Incomplete      = &Error{400, "IncompleteBody", "the body is not of the declared length"}
-	BodyTimeout     = &Error{400, "RequestTimeout", "the client stopped sending the body"}
-	InvalidDigest   = &Error{400, "InvalidDigest", "Content-MD5 is not 16 bytes in base64"}
-	BadDigest       = &Error{400, "BadDigest", ""}
-	PayloadHash     = &Error{400, "XAmzContentSHA256Mismatch", "the body does not match x-amz-content-sha256"}
-	InvalidPart     = &Error{400, "InvalidPart", ""}
-	NoLength        = &Error{411, "MissingContentLength", "the body's length must be declared"}
-	Precondition    = &Error{412, "PreconditionFailed", "a precondition does not hold"}
-	Range           = &Error{416, "InvalidRange", "the range is outside the object"}
-	PartNumber      = &Error{416, "InvalidPartNumber", "the object has no such part"}
-	ClientGone      = &Error{499, "ClientClosedRequest", "the client went away"}
-	NotImplemented  = &Error{501, "NotImplemented", ""}
-	SlowDown        = &Error{503, "SlowDown", ""}
-	Overdue         = &Error{503, "ServiceUnavailable", "the cooperative's laptops did not answer in time"}
+	BucketName      = &Error{
+		400, "InvalidBucketName",
+		"a bucket's name is 3 to 63 lower-case letters, digits, dots and hyphens, and starts and ends with a letter " +
+			"or digit, as does each part between dots; S3 also reserves a few prefixes and suffixes",
+	}
+	KeyTooLong   = &Error{400, "KeyTooLongError", "a key is at most 1024 bytes"}
+	MetadataSize = &Error{
+		400, "MetadataTooLarge", "user metadata is at most 2 KiB, and all stored headers at most 8 KiB",
+	}
+	MalformedXML   = &Error{400, "MalformedXML", ""}
+	TooLarge       = &Error{400, "EntityTooLarge", ""}
+	Incomplete     = &Error{400, "IncompleteBody", "the body is not of the declared length"}
+	BodyTimeout    = &Error{400, "RequestTimeout", "the client stopped sending the body"}
+	InvalidDigest  = &Error{400, "InvalidDigest", "Content-MD5 is not 16 bytes in base64"}
+	BadDigest      = &Error{400, "BadDigest", ""}
+	PayloadHash    = &Error{400, "XAmzContentSHA256Mismatch", "the body does not match x-amz-content-sha256"}
+	InvalidPart    = &Error{400, "InvalidPart", ""}
+	NoLength       = &Error{411, "MissingContentLength", "the body's length must be declared"}
+	Precondition   = &Error{412, "PreconditionFailed", "a precondition does not hold"}
+	Range          = &Error{416, "InvalidRange", "the range is outside the object"}
+	PartNumber     = &Error{416, "InvalidPartNumber", "the object has no such part"}
+	ClientGone     = &Error{499, "ClientClosedRequest", "the client went away"}
+	NotImplemented = &Error{501, "NotImplemented", ""}
+	SlowDown       = &Error{503, "SlowDown", ""}
+	Overdue        = &Error{503, "ServiceUnavailable", "the cooperative's laptops did not answer in time"}
 )
 
 var storeErrors = []struct {

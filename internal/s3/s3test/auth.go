@@ -19,18 +19,30 @@ func signatureCoversTheRequest(t *testing.T, f *Client) {
 		status int
 		code   string
 	}{
-		"unsigned":       {func(r *http.Request) { r.Header.Del("Authorization") }, 403, "AccessDenied"},
-		"version 2":      {func(r *http.Request) { r.Header.Set("Authorization", "AWS full:abc") }, 403, "AccessDenied"},
+		"unsigned": {func(r *http.Request) { r.Header.Del("Authorization") }, 403, "AccessDenied"},
+		"version 2": {
+			func(r *http.Request) { r.Header.Set("Authorization", "AWS full:abc") }, 403, "AccessDenied",
+		},
 		"other method":   {func(r *http.Request) { r.Method = "DELETE" }, 403, "SignatureDoesNotMatch"},
 		"other key":      {func(r *http.Request) { r.URL.Path = "/box/b" }, 403, "SignatureDoesNotMatch"},
 		"other host":     {func(r *http.Request) { r.Host = "other.localhost" }, 403, "SignatureDoesNotMatch"},
 		"new parameter":  {func(r *http.Request) { r.URL.RawQuery = "x-id=1" }, 403, "SignatureDoesNotMatch"},
 		"changed header": {func(r *http.Request) { r.Header.Set("X-Amz-Meta-A", "2") }, 403, "SignatureDoesNotMatch"},
 		"new header":     {func(r *http.Request) { r.Header.Set("X-Amz-Meta-B", "2") }, 403, "AccessDenied"},
-		"wrong secret":   {func(r *http.Request) { Sign(t, r, config.S3Key{ID: f.Key.ID, Secret: "x"}, time.Now()) }, 403, "SignatureDoesNotMatch"},
-		"unknown key":    {func(r *http.Request) { Sign(t, r, config.S3Key{ID: "x", Secret: "x"}, time.Now()) }, 403, "InvalidAccessKeyId"},
-		"old":            {func(r *http.Request) { Sign(t, r, f.Key, time.Now().Add(-time.Hour)) }, 403, "RequestTimeTooSkewed"},
-		"early":          {func(r *http.Request) { Sign(t, r, f.Key, time.Now().Add(time.Hour)) }, 403, "RequestTimeTooSkewed"},
+		"wrong secret": {
+			func(r *http.Request) { Sign(t, r, config.S3Key{ID: f.Key.ID, Secret: "x"}, time.Now()) }, 403,
+			"SignatureDoesNotMatch",
+		},
+		"unknown key": {
+			func(r *http.Request) { Sign(t, r, config.S3Key{ID: "x", Secret: "x"}, time.Now()) }, 403,
+			"InvalidAccessKeyId",
+		},
+		"old": {
+			func(r *http.Request) { Sign(t, r, f.Key, time.Now().Add(-time.Hour)) }, 403, "RequestTimeTooSkewed",
+		},
+		"early": {
+			func(r *http.Request) { Sign(t, r, f.Key, time.Now().Add(time.Hour)) }, 403, "RequestTimeTooSkewed",
+		},
 	} {
 		r := f.Request("PUT", "/box/a", "new", "X-Amz-Meta-A", "1")
 		c.change(r)
@@ -51,11 +63,15 @@ func presignedURLs(t *testing.T, f *Client) {
 		return f.Send(r)
 	}
 	bucket, key := aws.String("box"), aws.String("a b+c/é")
-	put, err := presigner.PresignPutObject(t.Context(), &sdk.PutObjectInput{Bucket: bucket, Key: key, Metadata: map[string]string{"who": "me"}})
+	put, err := presigner.PresignPutObject(t.Context(), &sdk.PutObjectInput{
+		Bucket: bucket, Key: key, Metadata: map[string]string{"who": "me"},
+	})
 	Must(t, err)
 	use("PUT", put.URL, "content", put.SignedHeader).Is(200)
 
-	get, err := presigner.PresignGetObject(t.Context(), &sdk.GetObjectInput{Bucket: bucket, Key: key, ResponseContentType: aws.String("text/html")})
+	get, err := presigner.PresignGetObject(t.Context(), &sdk.GetObjectInput{
+		Bucket: bucket, Key: key, ResponseContentType: aws.String("text/html"),
+	})
 	Must(t, err)
 	a := use("GET", get.URL, "", http.Header{}).Is(200)
 	Equal(t, "body", a.Body, "content")

@@ -21,7 +21,10 @@ const (
 // chunked makes a PUT of signed chunks, followed by a signed trailer if one is given as "name:value". It
 // returns the body's pieces, and a function that sends any pieces under the request's signature.
 func (f *Client) chunked(target, content, trailer string) (pieces []string, send func(...string) Answer) {
-	headers := []string{"X-Amz-Content-Sha256", signedChunksMode, "Content-Encoding", "aws-chunked", "X-Amz-Decoded-Content-Length", strconv.Itoa(len(content))}
+	headers := []string{
+		"X-Amz-Content-Sha256", signedChunksMode, "Content-Encoding", "aws-chunked", "X-Amz-Decoded-Content-Length",
+		strconv.Itoa(len(content)),
+	}
 	if name, _, ok := strings.Cut(trailer, ":"); ok {
 		headers[1] += "-TRAILER"
 		headers = append(headers, "X-Amz-Trailer", name)
@@ -45,7 +48,8 @@ func (f *Client) chunked(target, content, trailer string) (pieces []string, send
 		return signature
 	}
 	for chunk := range slices.Chunk([]byte(content), chunkSize) {
-		pieces = append(pieces, fmt.Sprintf("%x;chunk-signature=%s\r\n%s\r\n", len(chunk), next("PAYLOAD", hexSHA256(""), hexSHA256(string(chunk))), chunk))
+		pieces = append(pieces, fmt.Sprintf("%x;chunk-signature=%s\r\n%s\r\n", len(chunk),
+			next("PAYLOAD", hexSHA256(""), hexSHA256(string(chunk))), chunk))
 	}
 	end := "0;chunk-signature=" + next("PAYLOAD", hexSHA256(""), hexSHA256("")) + "\r\n"
 	if trailer != "" {

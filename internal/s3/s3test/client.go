@@ -83,7 +83,8 @@ func Sign(t testing.TB, r *http.Request, key config.S3Key, at time.Time) {
 		r.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
 	}
 	Must(t, v4.NewSigner(func(o *v4.SignerOptions) { o.DisableURIPathEscaping = true }).SignHTTP(t.Context(),
-		aws.Credentials{AccessKeyID: key.ID, SecretAccessKey: key.Secret}, r, r.Header.Get("X-Amz-Content-Sha256"), "s3", region, at))
+		aws.Credentials{AccessKeyID: key.ID, SecretAccessKey: key.Secret}, r, r.Header.Get("X-Amz-Content-Sha256"),
+		"s3", region, at))
 }
 
 // Request makes a signed request. headers are names and values in turn.

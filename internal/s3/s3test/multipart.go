@@ -14,7 +14,8 @@ const minPartSize = 5 << 20
 func completing(parts ...any) string {
 	list := "<CompleteMultipartUpload>"
 	for i := 0; i < len(parts); i += 2 {
-		list += fmt.Sprintf("<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>", parts[i], etagOf(parts[i+1].(string)))
+		list += fmt.Sprintf("<Part><PartNumber>%d</PartNumber><ETag>%s</ETag></Part>", parts[i],
+			etagOf(parts[i+1].(string)))
 	}
 	return list + "</CompleteMultipartUpload>"
 }
@@ -28,11 +29,14 @@ func multipartUpload(t *testing.T, f *Client) {
 	f.Do("PUT", upload+"&partNumber=2", "damaged", "Content-MD5", ChecksumOf("MD5", big)).Is(400, "BadDigest")
 	f.Do("PUT", upload+"&partNumber=10001", small).Is(400, "InvalidArgument")
 	f.Do("PUT", upload, small).Is(400, "InvalidArgument")
-	f.Do("PUT", upload+"&partNumber=5", "", "X-Amz-Copy-Source", "box/source", "X-Amz-Copy-Source-Range", "bytes=4-12").Is(400)
-	f.Do("PUT", upload+"&partNumber=5", "", "X-Amz-Copy-Source", "box/source", "X-Amz-Copy-Source-Range", "bytes=4-7").Is(200)
+	f.Do("PUT", upload+"&partNumber=5", "", "X-Amz-Copy-Source", "box/source", "X-Amz-Copy-Source-Range",
+		"bytes=4-12").Is(400)
+	f.Do("PUT", upload+"&partNumber=5", "", "X-Amz-Copy-Source", "box/source", "X-Amz-Copy-Source-Range",
+		"bytes=4-7").Is(200)
 
 	page := f.Do("GET", upload+"&max-parts=2", "")
-	Equal(t, "first page", fmt.Sprint(page.Fields("PartNumber"), page.Field("IsTruncated"), page.Field("NextPartNumberMarker")), "[1 2]true2")
+	Equal(t, "first page", fmt.Sprint(page.Fields("PartNumber"), page.Field("IsTruncated"),
+		page.Field("NextPartNumberMarker")), "[1 2]true2")
 	Equal(t, "second page", fmt.Sprint(f.Do("GET", upload+"&part-number-marker=2", "").Fields("PartNumber")), "[5]")
 
 	f.Do("POST", upload, completing()).Is(400, "MalformedXML")
@@ -48,7 +52,8 @@ func multipartUpload(t *testing.T, f *Client) {
 	Equal(t, "ETag", f.Do("POST", upload, completing(2, big, 5, small)).Is(200).Field("ETag"), want)
 	f.Holds("/box/a", big+small)
 	last := f.Do("GET", "/box/a?partNumber=2", "").Is(206)
-	Equal(t, "second part", last.Body+last.Header.Get("X-Amz-Mp-Parts-Count")+last.Header.Get("X-Amz-Meta-Who"), "tail2me")
+	Equal(t, "second part", last.Body+last.Header.Get("X-Amz-Mp-Parts-Count")+last.Header.Get("X-Amz-Meta-Who"),
+		"tail2me")
 	f.Do("GET", "/box/a?partNumber=3", "").Is(416)
 
 	f.Do("PUT", "/box/a", "newer").Is(200)
@@ -68,12 +73,14 @@ func multipartChecksums(t *testing.T, f *Client) {
 		{"SHA256", "COMPOSITE", ChecksumOf("SHA256", raw("SHA256", big)+raw("SHA256", small)) + "-2"},
 	} {
 		header := "X-Amz-Checksum-" + c.name
-		upload := "/box/a?uploadId=" + f.Do("POST", "/box/a?uploads", "", "X-Amz-Checksum-Algorithm", c.name, "X-Amz-Checksum-Type", c.kind).Field("UploadId")
+		upload := "/box/a?uploadId=" + f.Do("POST", "/box/a?uploads", "", "X-Amz-Checksum-Algorithm", c.name,
+			"X-Amz-Checksum-Type", c.kind).Field("UploadId")
 		f.Do("PUT", upload+"&partNumber=1", big, header, ChecksumOf(c.name, big)).Is(200)
 		f.Do("PUT", upload+"&partNumber=2", small, header, ChecksumOf(c.name, small)).Is(200)
 		list := completing(1, big, 2, small)
 		f.Do("POST", upload, list, header, ChecksumOf(c.name, "other")).Is(400, "BadDigest")
-		f.Do("POST", upload, strings.Replace(list, "</Part>", "<Checksum"+c.name+">AAAA</Checksum"+c.name+"></Part>", 1)).Is(400, "InvalidPart")
+		f.Do("POST", upload, strings.Replace(list, "</Part>", "<Checksum"+c.name+">AAAA</Checksum"+c.name+"></Part>",
+			1)).Is(400, "InvalidPart")
 		f.Do("POST", upload, list, header, c.want).Is(200)
 		head := f.Do("HEAD", "/box/a", "", "X-Amz-Checksum-Mode", "ENABLED").Header
 		Equal(t, c.name, head.Get(header)+head.Get("X-Amz-Checksum-Type"), c.want+c.kind)

@@ -45,16 +45,21 @@ func buckets(t *testing.T, f *Client) {
 
 func keysAreOpaque(t *testing.T, f *Client) {
 	keys := []string{
-		"a", "a/", "a//b", "a/../b", "a/./b", "/a", ".", "..", "a b", "a+b", "a%2Fb", "a?b#c", "a;b=c&d", `<a href="b">`,
-		"tab\tline\nreturn\r", "\x00\x01", "é", "e\u0301", "😀", `a\b`, " ", strings.Repeat("k", 1024),
+		"a", "a/", "a//b", "a/../b", "a/./b", "/a", ".", "..", "a b", "a+b", "a%2Fb", "a?b#c",
+		"a;b=c&d", `<a href="b">`, "tab\tline\nreturn\r", "\x00\x01", "é", "e\u0301", "😀", `a\b`, " ",
+		strings.Repeat("k", 1024),
 	}
 	client, bucket := f.SDK(), aws.String("box")
 	for _, key := range keys {
-		_, err := client.PutObject(t.Context(), &sdk.PutObjectInput{Bucket: bucket, Key: &key, Body: strings.NewReader(key)})
+		_, err := client.PutObject(t.Context(), &sdk.PutObjectInput{
+			Bucket: bucket, Key: &key, Body: strings.NewReader(key),
+		})
 		Must(t, err)
 	}
 	var listed []string
-	pages := sdk.NewListObjectsV2Paginator(client, &sdk.ListObjectsV2Input{Bucket: bucket, MaxKeys: aws.Int32(3), EncodingType: types.EncodingTypeUrl})
+	pages := sdk.NewListObjectsV2Paginator(client, &sdk.ListObjectsV2Input{
+		Bucket: bucket, MaxKeys: aws.Int32(3), EncodingType: types.EncodingTypeUrl,
+	})
 	for pages.HasMorePages() {
 		page, err := pages.NextPage(t.Context())
 		Must(t, err)
@@ -70,7 +75,8 @@ func keysAreOpaque(t *testing.T, f *Client) {
 			Equal(t, "content", string(content), key)
 		}
 	}
-	if slices.Sort(keys); !slices.Equal(listed, keys) {
+	slices.Sort(keys)
+	if !slices.Equal(listed, keys) {
 		t.Errorf("listed %q, want %q", listed, keys)
 	}
 	Equal(t, "unencoded", f.Do("GET", "/box?prefix=tab", "").Field("Key"), "tab\tline\nreturn\r")
@@ -94,9 +100,12 @@ func listings(t *testing.T, f *Client) {
 		"list-type=2&prefix=none":                "[] [] false ",
 	} {
 		a := f.Do("GET", "/box?"+query, "").Is(200)
-		Equal(t, query, fmt.Sprint(a.Fields("Key"), a.Fields("Prefix")[1:], " ", a.Field("IsTruncated"), " ", a.Field("NextMarker")), want)
+		Equal(t, query, fmt.Sprint(a.Fields("Key"), a.Fields("Prefix")[1:], " ", a.Field("IsTruncated"), " ",
+			a.Field("NextMarker")), want)
 	}
-	for _, query := range []string{"max-keys=-1", "max-keys=x", "encoding-type=x", "list-type=3", "list-type=2&continuation-token=*"} {
+	for _, query := range []string{
+		"max-keys=-1", "max-keys=x", "encoding-type=x", "list-type=3", "list-type=2&continuation-token=*",
+	} {
 		f.Do("GET", "/box?"+query, "").Is(400, "InvalidArgument")
 	}
 }
@@ -108,7 +117,8 @@ func ranges(t *testing.T, f *Client) {
 		"bytes=2-4": "206 bytes 2-4/10 234", "bytes=7-": "206 bytes 7-9/10 789", "bytes=-2": "206 bytes 8-9/10 89",
 		"bytes=9-9": "206 bytes 9-9/10 9", "bytes=8-99999999999999999999": "206 bytes 8-9/10 89",
 		"bytes=-11": "206 bytes 0-9/10 0123456789",
-		"bytes=4-2": "200  0123456789", "bytes=0-1,4-5": "200  0123456789", "lines=1-2": "200  0123456789", "bytes=-": "200  0123456789",
+		"bytes=4-2": "200  0123456789", "bytes=0-1,4-5": "200  0123456789", "lines=1-2": "200  0123456789",
+		"bytes=-": "200  0123456789",
 	} {
 		a := f.Do("GET", "/box/a", "", "Range", header)
 		Equal(t, header, fmt.Sprint(a.Status, " ", a.Header.Get("Content-Range"), " ", a.Body), want)
@@ -120,7 +130,8 @@ func ranges(t *testing.T, f *Client) {
 	Equal(t, "HEAD", f.Do("HEAD", "/box/a", "", "Range", "bytes=2-4").Is(206).Header.Get("Content-Length"), "3")
 }
 
-// conditionalReads has a key of its own. One that an earlier check deleted in this very second would get no 304 for a date.
+// conditionalReads has a key of its own. One that an earlier check deleted in this very second would get no 304 for a
+// date.
 func conditionalReads(t *testing.T, f *Client) {
 	etag := f.Do("PUT", "/box/dated", "content").Header.Get("ETag")
 	modified := f.Do("HEAD", "/box/dated", "").Header.Get("Last-Modified")
@@ -148,7 +159,8 @@ func conditionalReads(t *testing.T, f *Client) {
 
 func metadataAndCopies(t *testing.T, f *Client) {
 	f.Do("PUT", "/other", "").Is(200)
-	f.Do("PUT", "/box/a%20b", "content", "Content-Type", "text/plain", "X-Amz-Meta-Who", "Zoë", "Cache-Control", "no-store").Is(200)
+	f.Do("PUT", "/box/a%20b", "content", "Content-Type", "text/plain", "X-Amz-Meta-Who", "Zoë", "Cache-Control",
+		"no-store").Is(200)
 	describe := func(target string) string {
 		f.Holds(target, "content")
 		h := f.Do("HEAD", target, "").Header
@@ -160,7 +172,8 @@ func metadataAndCopies(t *testing.T, f *Client) {
 		Equal(t, target, describe(target), "text/plain|Zoë|no-store")
 	}
 	f.Do("PUT", "/box/a%20b", "", source...).Is(400, "InvalidRequest")
-	f.Do("PUT", "/box/a%20b", "", append(source, "X-Amz-Metadata-Directive", "REPLACE", "X-Amz-Meta-Who", "me")...).Is(200)
+	f.Do("PUT", "/box/a%20b", "", append(source, "X-Amz-Metadata-Directive", "REPLACE", "X-Amz-Meta-Who",
+		"me")...).Is(200)
 	Equal(t, "replaced", describe("/box/a%20b"), "binary/octet-stream|me|")
 	f.Do("PUT", "/box/c", "", append(source, "X-Amz-Copy-Source-If-Match", `"x"`)...).Is(412)
 	f.Do("PUT", "/box/c", "", append(source, "X-Amz-Copy-Source-If-None-Match", etagOf("content"))...).Is(412)
@@ -188,7 +201,8 @@ func batchDelete(t *testing.T, f *Client) {
 	batch("<Object><Key>c</Key><VersionId>1</VersionId></Object>").Is(200, "InvalidArgument")
 	etag := f.Do("PUT", "/box/d", "x").Header.Get("ETag")
 	batch("<Object><Key>d</Key><ETag>"+etag+"</ETag></Object>").Is(200, "")
-	deleted := batch("<Object><Key>a</Key></Object><Object><Key> b&amp;</Key></Object><Object><Key>absent</Key></Object>").Is(200)
+	deleted := batch("<Object><Key>a</Key></Object><Object><Key> " +
+		"b&amp;</Key></Object><Object><Key>absent</Key></Object>").Is(200)
 	Equal(t, "deleted", len(deleted.Fields("Key")), 3)
 	Equal(t, "left", fmt.Sprint(f.Do("GET", "/box", "").Fields("Key")), "[c]")
 }
@@ -205,9 +219,10 @@ func unsupportedRequestsChangeNothing(t *testing.T, f *Client) {
 	}
 	for name, value := range map[string]string{
 		"If-Unmodified-Since": "Mon, 02 Jan 2006 15:04:05 GMT", "Content-Range": "bytes 0-2/9",
-		"X-Amz-Write-Offset-Bytes": "3", "X-Amz-Acl": "public-read", "X-Amz-Grant-Read": "id=a", "X-Amz-Storage-Class": "GLACIER",
-		"X-Amz-Mfa": "device 123456", "X-Amz-Server-Side-Encryption-Customer-Algorithm": "AES256",
-		"X-Amz-Checksum-Future": "x", "X-Amz-Copy-Source-Range": "bytes=0-1", "X-Amz-If-Match-Size": "3",
+		"X-Amz-Write-Offset-Bytes": "3", "X-Amz-Acl": "public-read", "X-Amz-Grant-Read": "id=a",
+		"X-Amz-Storage-Class": "GLACIER", "X-Amz-Mfa": "device 123456",
+		"X-Amz-Server-Side-Encryption-Customer-Algorithm": "AES256", "X-Amz-Checksum-Future": "x",
+		"X-Amz-Copy-Source-Range": "bytes=0-1", "X-Amz-If-Match-Size": "3",
 	} {
 		f.Do("PUT", "/box/a", "new", name, value).Is(501, "NotImplemented")
 		f.Do("DELETE", "/box/a", "", name, value).Is(501, "NotImplemented")

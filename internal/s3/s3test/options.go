@@ -108,7 +108,8 @@ func checksumsOfParts(t *testing.T, f *Client) {
 	for i, content := range contents {
 		sums = append(sums, ChecksumOf("SHA256", content))
 		got, err := f.SDK().GetObject(t.Context(), &sdk.GetObjectInput{
-			Bucket: aws.String("box"), Key: aws.String("a"), PartNumber: aws.Int32(int32(i + 1)), ChecksumMode: "ENABLED",
+			Bucket: aws.String("box"), Key: aws.String("a"), PartNumber: aws.Int32(int32(i + 1)),
+			ChecksumMode: "ENABLED",
 		})
 		Must(t, err)
 		Equal(t, "a part's", aws.ToString(got.ChecksumSHA256), sums[i])

@@ -30,7 +30,8 @@ func damagedBodyKeepsTheOldObject(t *testing.T, f *Client) {
 		}
 	}
 	f.Holds("/box/a", "old")
-	f.Do("PUT", "/box/a", "new", "X-Amz-Content-Sha256", hexSHA256("new"), "Content-MD5", ChecksumOf("MD5", "new")).Is(200)
+	f.Do("PUT", "/box/a", "new", "X-Amz-Content-Sha256", hexSHA256("new"),
+		"Content-MD5", ChecksumOf("MD5", "new")).Is(200)
 	f.Holds("/box/a", "new")
 }
 
@@ -70,7 +71,10 @@ func expectContinue(t *testing.T, f *Client) {
 	for _, c := range []struct {
 		target, body string
 		first        int
-	}{{"/box/a", "content", 100}, {"/box/empty", "", 100}, {"/absent/a", "content", 404}, {"/absent/again", "content", 404}} {
+	}{
+		{"/box/a", "content", 100}, {"/box/empty", "", 100}, {"/absent/a", "content", 404},
+		{"/absent/again", "content", 404},
+	} {
 		wire := onTheWire(t, f.Request("PUT", c.target, c.body, "Expect", "100-continue"))
 		Equal(t, c.target, f.exchange(wire[:len(wire)-len(c.body)], false), c.first)
 	}
@@ -78,14 +82,16 @@ func expectContinue(t *testing.T, f *Client) {
 
 func refusalReachesAClientThatSendsFirst(t *testing.T, f *Client) {
 	for _, headers := range [][]string{nil, {"Expect", "100-continue"}} {
-		Equal(t, "status", f.exchange(onTheWire(t, f.Request("PUT", "/absent/a", Random(16<<20), headers...)), false), 404)
+		Equal(t, "status", f.exchange(onTheWire(t, f.Request("PUT", "/absent/a", Random(16<<20), headers...)), false),
+			404)
 	}
 }
 
 func unsignedTrailer(t *testing.T, f *Client) {
 	f.Do("PUT", "/box/a", "old").Is(200)
 	put := func(length int, body string) Answer {
-		return f.Do("PUT", "/box/a", body, "X-Amz-Content-Sha256", unsignedTrailerMode, "Content-Encoding", "gzip, aws-chunked",
+		return f.Do("PUT", "/box/a", body, "X-Amz-Content-Sha256", unsignedTrailerMode,
+			"Content-Encoding", "gzip, aws-chunked",
 			"X-Amz-Trailer", "x-amz-checksum-crc32", "X-Amz-Decoded-Content-Length", strconv.Itoa(length))
 	}
 	chunks, trailer := "2\r\nne\r\n1\r\nw\r\n0\r\n", "x-amz-checksum-crc32:"+ChecksumOf("CRC32", "new")+"\r\n\r\n"
@@ -96,7 +102,8 @@ func unsignedTrailer(t *testing.T, f *Client) {
 	put(4, chunks+trailer).Is(400, "IncompleteBody")
 	put(3, "2\r\nne\r\n1\r\nw\r\n").Is(400, "IncompleteBody")
 	put(3, "ffffffffffffffff\r\n").Is(400, "IncompleteBody")
-	f.Do("PUT", "/box/a", "", "X-Amz-Content-Sha256", unsignedTrailerMode, "X-Amz-Decoded-Content-Length", "6000000000").Is(400, "EntityTooLarge")
+	f.Do("PUT", "/box/a", "", "X-Amz-Content-Sha256", unsignedTrailerMode,
+		"X-Amz-Decoded-Content-Length", "6000000000").Is(400, "EntityTooLarge")
 	f.Holds("/box/a", "old")
 	put(3, chunks+trailer).Is(200)
 	f.Holds("/box/a", "new")

@@ -105,8 +105,8 @@ func (p *pass) abort(ctx context.Context, u object.Upload) error {
 	return p.objects.AbortUpload(ctx, p.bucket, u.Key, u.ID)
 }
 
-// checkRules comes before each delete. A pass can last for hours, and a member who sees that a rule is a mistake must be
-// able to stop it, from any device.
+// checkRules comes before each delete. A pass can last for hours, and a member who sees that a rule is a mistake must
+// be able to stop it, from any device.
 func (p *pass) checkRules(ctx context.Context) error {
 	set, err := p.objects.Configured(ctx, p.bucket, object.RulesSetting)
 	if err == nil && (set != p.set || !p.obeys(p.bucket, set)) {
