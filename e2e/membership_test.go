@@ -55,6 +55,7 @@ func TestNewcomerJoinsHostsAndIsExpelled(t *testing.T) {
 	laptop := v.machine("dan-laptop")
 	offer := lastCode(laptop.setUp("donate", "--disk", "2 GB", "--uplink", "15", dan.run("invite")))
 	laptop.start()
+	laptop.sees("Waiting to be added", "status")
 	dan.refuses("keep no home yet", "device", "add", offer, "--phrase-file", dan.phrase)
 	ann.refuses("who alone can add it", "device", "add", offer, "--phrase-file", ann.phrase)
 	ann.refuses("nobody keeps two", "home", "add", "Bob")

@@ -22,10 +22,17 @@ func (s *Service) noteMembership(self *Self, state *ledger.State) {
 	if self.Admitted {
 		self.Votes = waitingVotes(state)
 	}
-	if !state.Known() && self.Trouble == "" && self.Mesh.Links > 0 && s.cfg.Admission != nil {
+	if state.Known() || self.Trouble != "" || self.Mesh.Links == 0 {
+		return
+	}
+	self.Waiting = awaitingKeeper
+	if s.cfg.Admission != nil {
 		self.Waiting = awaiting(s.cfg.Admission())
 	}
 }
+
+const awaitingKeeper = "Waiting to be added. Its keeper does that on their page under Devices, " +
+	"or with `keyroute device add` and this laptop's offer, which is in code.txt. Leave the node running."
 
 // awaiting tells a newcomer how their admission stands. It is empty until a neighbour has said.
 func awaiting(votes, needed int) string {

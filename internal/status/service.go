@@ -157,7 +157,7 @@ type Config struct {
 	Backups func() backup.State
 	// Upgrade says how the device stands with the chosen release. It may be nil.
 	Upgrade func() upgrade.Standing
-	// Admission says how a newcomer's stands. needed is zero until a neighbour has said. It may be nil.
+	// Admission says how a newcomer's stands. needed is zero until a neighbour has said. It is nil on a laptop.
 	Admission func() (votes, needed int)
 	// Lacks reports whether the index lacks a version that this device has written or read. It may be nil.
 	Lacks   func(context.Context) bool
