@@ -150,6 +150,10 @@ func TestALinkedFolderIsRestoredWithoutTheNodeOrWhatIsLeftOut(t *testing.T) {
 	if err == nil || !strings.Contains(err.Error(), "restore the folder above") {
 		t.Errorf("a name that is not UTF-8: %v", err)
 	}
+	_, err = l.Entries(t.Context(), Spot{stored.Ref, odd})
+	if err == nil || !strings.Contains(err.Error(), "give the whole path") {
+		t.Errorf("the end of a stored file's path: %v", err)
+	}
 
 	l.must(l.Store.Delete(t.Context(), Bucket, stored.Repository+"/config"))
 	if state := l.after(day, backingUp, "fails"); !strings.Contains(state.Failure, "Undo that") {

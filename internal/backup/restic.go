@@ -34,8 +34,8 @@ const (
 	fewRefusals = 4
 )
 
-const howToGetRestic = "Install it with `sudo apt install restic` on Debian or Ubuntu, `brew install restic` on a Mac, " +
-	"or `winget install restic.restic` on Windows, or get it from restic.net"
+const howToGetRestic = "Install it with `sudo apt install restic` from Debian 13 or Ubuntu 24.04 on, " +
+	"`brew install restic` on a Mac, or `winget install restic.restic` on Windows, or get it from restic.net"
 
 // FindRestic fails, with advice, unless a restic that will do is installed.
 func FindRestic(ctx context.Context) error {

@@ -136,6 +136,8 @@ func (s *Service) walk(ctx context.Context, at Spot, visit func(Entry), flags ..
 		return err
 	case strings.ContainsRune(at.Path, utf8.RuneError): // which JSON puts for bytes that are not UTF-8
 		return fmt.Errorf("the name %s is in an old encoding, so restore the folder above it", at.Path)
+	case !path.IsAbs(at.Path) && !driveLetter.MatchString(at.Path):
+		return fmt.Errorf("give the whole path that %s had, as `keyroute backup list` shows it", at.Path)
 	}
 	return fmt.Errorf("that backup has no %s", at.Path)
 }

@@ -144,4 +144,9 @@ func TestSizes(t *testing.T) {
 			t.Errorf("%q: %d, %v", text, got, err)
 		}
 	}
+	for size, want := range map[Size]string{5: "5 B", 1500: "1.5 kB", 300e9: "300 GB"} {
+		if got := size.String(); got != want {
+			t.Errorf("%s prints as %s", want, got)
+		}
+	}
 }

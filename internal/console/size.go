@@ -38,7 +38,9 @@ func (s Size) String() string {
 		return fmt.Sprintf("%.4g GB", float64(s)/1e9)
 	case s >= 1e6:
 		return fmt.Sprintf("%.4g MB", float64(s)/1e6)
-	default:
+	case s >= 1e3:
 		return fmt.Sprintf("%.4g kB", float64(s)/1e3)
+	default:
+		return fmt.Sprintf("%d B", int64(s))
 	}
 }
