@@ -147,7 +147,7 @@ func TestPhotosHaveThumbnailsAndFilmsPlay(t *testing.T) {
 	p.sees("0 bytes in 0 files")
 }
 
-// It logs its times. docs/members/page.md has those for -photos 100000.
+// It logs its times. docs/contributors/page.md has those for -photos 100000.
 func TestALargeFolder(t *testing.T) {
 	t.Parallel()
 	c := coop.Start(t, "--homes", "3", "--laptops-per-home", "1")

@@ -51,7 +51,7 @@ type ObjectName struct {
 	Key    string `json:"key"`
 }
 
-// docs/keepers/settings.md promises these to other programs.
+// docs/contributors/control.md promises these to other programs.
 var (
 	isReady  = get("/v1/ready", Everything, ready)
 	stopNode = declare(http.MethodPost, "/v1/stop", Everything, stop)

@@ -1,6 +1,6 @@
 package control
 
-// How a browser gets in. docs/members/page.md argues the whole design.
+// How a browser gets in. docs/contributors/page.md argues the whole design.
 
 import (
 	"cmp"
