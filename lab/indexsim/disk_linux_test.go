@@ -1,9 +1,14 @@
 package indexsim
 
 import (
+	"cmp"
+	"context"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"slices"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,13 +16,13 @@ import (
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/lab/disk"
 )
 
-// TestScaleSpinningDisk adds records to a bucket of 200,000, in commits of several sizes. It needs root.
-func TestScaleSpinningDisk(t *testing.T) {
-	needScale(t)
-	dir := filepath.Join(t.TempDir(), "disk")
+// spinningDisk needs root.
+func spinningDisk(t *testing.T) (d *disk.Disk, dir string) {
+	dir = filepath.Join(t.TempDir(), "disk")
 	if err := os.Mkdir(dir, 0o700); err != nil {
 		t.Fatal(err)
 	}
@@ -25,7 +30,74 @@ func TestScaleSpinningDisk(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer d.Close()
+	t.Cleanup(func() { d.Close() })
+	return d, dir
+}
+
+func sampleItem(bucket index.Bucket, n int) record.Item {
+	r := sample(n, 1)
+	key := record.Key{Bucket: bucket.ID(), Name: r.Entry.Name}
+	return record.Item{Key: key, Stamp: r.Entry.Stamp, Body: codec.Marshal(record.Signed{Record: r})}
+}
+
+// TestScaleColdStart opens a file of 400,000 records after a power cut. For 30 s it then takes 100 lookups a second, and
+// stores 32 records at a time, as a seat does that catches up.
+func TestScaleColdStart(t *testing.T) {
+	needScale(t)
+	d, dir := spinningDisk(t)
+	const planted = 400_000
+	bucket := index.Bucket{}
+	plant(t, dir, items(bucket, planted, nil))
+	if err := cmp.Or(d.Sync(), d.CutPower()); err != nil {
+		t.Fatal(err)
+	}
+	d.SetSlow(true)
+	began := time.Now()
+	db, err := store.Open(store.Config{Dir: dir, Reserve: 64 << 20})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	opening := time.Since(began)
+
+	ctx, cancel := context.WithTimeout(t.Context(), 30*time.Second)
+	defer cancel()
+	var readers sync.WaitGroup
+	var lookups atomic.Int64
+	for range 50 {
+		readers.Go(func() {
+			for wake.After(ctx, rand.N(time.Second)) {
+				key := sampleItem(bucket, rand.N(planted)).Key
+				if db.View(bucket.Partition(), func(tx *store.Tx) error { tx.Get(key); return nil }) == nil {
+					lookups.Add(1)
+				}
+			}
+		})
+	}
+	var slowest time.Duration
+	stored := 0
+	for ; ctx.Err() == nil; stored += 32 {
+		start := time.Now()
+		err := db.Update(bucket.Partition(), func(tx *store.Tx) error {
+			for n := range 32 {
+				tx.Merge(sampleItem(bucket, planted+stored+n))
+			}
+			return nil
+		})
+		if err != nil {
+			t.Fatal(err)
+		}
+		slowest = max(slowest, time.Since(start))
+	}
+	readers.Wait()
+	t.Logf("opened in %s; %d lookups; %d records stored; slowest commit %s; called stuck: %v",
+		opening, lookups.Load(), stored, slowest, len(db.Ailing()) > 0)
+}
+
+// TestScaleSpinningDisk adds records to a bucket of 200,000, in commits of several sizes.
+func TestScaleSpinningDisk(t *testing.T) {
+	needScale(t)
+	d, dir := spinningDisk(t)
 	bucket, stored := index.Bucket{}, 200_000
 	plant(t, dir, items(bucket, stored, nil))
 	db, err := store.Open(store.Config{Dir: dir, Reserve: 64 << 20})
@@ -36,9 +108,7 @@ func TestScaleSpinningDisk(t *testing.T) {
 	add := func(records int) {
 		err := db.Update(bucket.Partition(), func(tx *store.Tx) error {
 			for range records {
-				r := sample(stored, 1)
-				key := record.Key{Bucket: bucket.ID(), Name: r.Entry.Name}
-				tx.Merge(record.Item{Key: key, Stamp: r.Entry.Stamp, Body: codec.Marshal(record.Signed{Record: r})})
+				tx.Merge(sampleItem(bucket, stored))
 				stored++
 			}
 			return nil

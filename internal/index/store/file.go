@@ -67,6 +67,7 @@ func (s *Store) start() error {
 	}
 	err := s.occupy()
 	if err == nil {
+		s.warmAtStart()
 		err = s.inspect()
 	}
 	if err == nil {

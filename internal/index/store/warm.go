@@ -2,7 +2,6 @@ package store
 
 import (
 	"os"
-	"path/filepath"
 	"sync"
 	"time"
 
@@ -25,6 +24,8 @@ const (
 	stretch = 2 << 20
 	// warmGap is the least time before it is done again, in case the file does not fit the cache.
 	warmGap = 10 * time.Minute
+	// A start spends at most warmAtStartFor on it, in which a laptop's disk reads over a gigabyte.
+	warmAtStartFor = 15 * time.Second
 )
 
 // streak counts seeks that follow each other within a pause.
@@ -53,8 +54,16 @@ func (s *Store) Warming() <-chan struct{} {
 
 // next is a step of a walk.
 func (t *Tx) next(c *pages.Cursor) {
-	defer t.store.waited(time.Now(), &t.store.warmer.walks)
+	defer t.read(time.Now(), &t.store.warmer.walks)
 	must(c.Next())
+}
+
+// read notes that the disk has answered a step which began at start.
+func (t *Tx) read(start time.Time, k *streak) {
+	if !t.commitBegan.IsZero() {
+		t.store.quietTicks.Store(0)
+	}
+	t.store.waited(start, k)
 }
 
 // waited notes a step that began at start.
@@ -82,19 +91,36 @@ func (s *Store) waited(start time.Time, k *streak) {
 	})
 }
 
-// warm gives up at any error, which the walk will meet for itself.
+// warmAtStart reads the file while nothing else wants the disk. After a reboot, the requests that a seat gets would each
+// cost a seek. They would leave neither commits nor this reading enough of the disk, for minutes.
+func (s *Store) warmAtStart() {
+	began := time.Now()
+	s.readInOrder(func(time.Duration) bool { return time.Since(began) < warmAtStartFor })
+}
+
+// warm reads the file beside other work.
 func (s *Store) warm() {
-	file, err := os.Open(filepath.Join(s.config.Dir, FileName))
+	s.readInOrder(func(took time.Duration) bool {
+		select {
+		case <-time.After(took / 2):
+			return true
+		case <-s.closing:
+			return false
+		}
+	})
+}
+
+// readInOrder asks after each stretch whether to go on. It gives up at any error, which readers will meet for themselves.
+func (s *Store) readInOrder(goOn func(took time.Duration) bool) {
+	file, err := os.Open(s.path())
 	if err != nil {
 		return
 	}
 	defer file.Close()
-	for buffer := make([]byte, stretch); err == nil; {
+	for buffer := make([]byte, stretch); ; {
 		start := time.Now()
 		_, err = file.Read(buffer)
-		select {
-		case <-time.After(time.Since(start) / 2):
-		case <-s.closing:
+		if err != nil || !goOn(time.Since(start)) {
 			return
 		}
 	}

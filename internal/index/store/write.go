@@ -2,6 +2,7 @@ package store
 
 import (
 	"encoding/binary"
+	"time"
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index/record"
@@ -11,14 +12,19 @@ import (
 // fullPages is how many changed pages make a commit. It bounds the heap, and how long other updates wait.
 const fullPages = 128
 
+// fullAfter bounds that wait if the file is cold. Each page then costs a seek to read, behind those of other readers.
+const fullAfter = 200 * time.Millisecond
+
 // Full reports whether the commit should take no more writes.
-func (t *Tx) Full() bool { return t.Pages() >= fullPages }
+func (t *Tx) Full() bool { return t.Pages() >= fullPages || t.overdue() }
+
+func (t *Tx) overdue() bool { return !t.commitBegan.IsZero() && time.Since(t.commitBegan) >= fullAfter }
 
 // Brimming is Full for bulk work. Each commit costs a spinning disk two seeks and two flushes, so larger ones get more
 // done. But if each page may need a seek of its own, they would take so long that the host gave up its seats.
 func (t *Tx) Brimming() bool {
 	if t.tx.InRuns() {
-		return t.Pages() >= 4*fullPages
+		return t.Pages() >= 4*fullPages || t.overdue()
 	}
 	return t.Full()
 }
@@ -138,7 +144,7 @@ func decodeBody(item record.Item) record.Signed {
 func (t *Tx) count(table []byte, uploads [][16]byte, by int64) {
 	for _, upload := range uploads {
 		key := t.key(upload[:])
-		n, _ := binary.Varint(t.get(table, key))
+		n, _ := binary.Varint(t.lookup(table, key))
 		var value []byte
 		if n+by > 0 {
 			value = binary.AppendVarint(nil, n+by)
