@@ -106,8 +106,11 @@ func (p Planner) Plan(reports Reports) []Seat {
 
 // Trims reports whether so many seats are one too many. An even number stops after as many losses as the odd one below
 // it, and has one more seat to lose. A narrow epoch keeps that seat, as colluders then need one more. So does a
-// change that is pressed, as voters refuse a plan that leaves out too many.
-func (p Planner) Trims(seats int) bool { return seats > reserveSeats && seats%2 == 0 && !p.Pressed }
+// change that is pressed, as voters refuse a plan that leaves out too many. So does any epoch at night, when
+// it has shrunk and needs each disk that it can get if all its seats reboot.
+func (p Planner) Trims(seats int) bool {
+	return seats > reserveSeats && seats%2 == 0 && !p.Pressed && !p.Night()
+}
 
 // restsOn reports whether the epoch should be cut to so few seats that the laptops which never sleep are their majority.
 // No order of lids can then stop it.

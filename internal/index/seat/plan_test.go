@@ -144,6 +144,11 @@ func TestAWideEpochHasAnOddNumberOfSeats(t *testing.T) {
 		if p.Improves(p.Plan(reports)) {
 			t.Errorf("with %d awake, the seats move again", awake)
 		}
+		night := p
+		night.Awake = 0.5
+		if len(night.Plan(reports)) != awake {
+			t.Errorf("with %d awake at night, one is left out", awake)
+		}
 		p.Pressed = true
 		if len(p.Plan(reports)) != awake {
 			t.Errorf("with %d awake, a change that has failed before still leaves one out", awake)
