@@ -24,6 +24,9 @@ const (
 	pageSize     = 512 // records in a range that is sent whole to a host that has none of it; also buckets in a list
 	FewWrites    = 500 // how far behind a host may be for the latest writes to be worth trying
 	StampSize    = 36  // roughly, encoded
+	// Busy seats store writes in slightly different orders, so those that one lacks are not quite another's latest. While
+	// writes wait for a change, reordered more are sent. That saves three round trips and a commit.
+	reordered = 32
 )
 
 // handleCopies answers another host's pull.
@@ -73,6 +76,9 @@ func survey(tx *store.Tx, q wire.SurveyRequest) wire.SurveyReply {
 	reply := wire.SurveyReply{Sum: tx.Sum()}
 	if len(q.Ranges) == 0 && reply.Sum != q.Sum {
 		if behind := reply.Sum.Ahead(q.Sum); q.Recent && behind > 0 && behind <= FewWrites {
+			if tx.State().Frozen() && reply.Sum.Count >= largePartition {
+				behind += reordered
+			}
 			var b batch
 			for key := range tx.Recent() {
 				if !b.add(tx.Get(key)) || uint64(len(b.items)) > behind {
