@@ -12,7 +12,7 @@ import (
 const indexCheckGap = 2 * time.Second
 
 // DiskFault says why this host's disk, or its index's file, does not work. It is nil while both do.
-func (h *Host) DiskFault() error { return cmp.Or(h.Store.Health().Fault(), h.Index.Failure()) }
+func (h *Host) DiskFault() error { return cmp.Or(h.Store.Health().Fault(), h.Index.Fault()) }
 
 // watchDisk has the disk prove itself, and the host give up its seats while it cannot. A failure of the index's
 // file alone only asks for a proof, because the index mends that itself.

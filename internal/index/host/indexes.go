@@ -193,6 +193,14 @@ func (x *Indexes) Failure() (err error) {
 	return err
 }
 
+// Fault is Failure, but for a disk that may only be busy.
+func (x *Indexes) Fault() (err error) {
+	for _, s := range x.All() {
+		err = cmp.Or(err, s.Store.Fault())
+	}
+	return err
+}
+
 // Seats lists the seats that this host holds.
 func (x *Indexes) Seats() (seats []SeatStatus) {
 	for _, s := range x.All() {

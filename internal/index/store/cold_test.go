@@ -13,26 +13,24 @@ import (
 // busySeek is how long a page takes to read on a spinning disk that has a few other readers.
 const busySeek = 70 * time.Millisecond
 
-func TestACommitThatKeepsReadingIsNotStuck(t *testing.T) {
+func TestABusyDiskHasNoFaultButOneThatHangsHas(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := open(t, Config{Dir: t.TempDir()})
+		stuck := make(chan struct{})
+		s := open(t, Config{Dir: t.TempDir(), BeforeCommit: func() error { <-stuck; return nil }})
 		defer s.Close()
-		err := s.Update(1, func(tx *Tx) error {
-			for n := range 2 * stallAfter / busySeek {
-				time.Sleep(busySeek)
-				tx.Merge(item(1, record.Name{1, byte(n)}, 1))
-			}
-			if !s.Sluggish() || s.Failure() != nil {
-				t.Errorf("a busy disk: sluggish is %v, and the failure is %v", s.Sluggish(), s.Failure())
-			}
-			time.Sleep(stallAfter)
-			if !errors.Is(s.Failure(), ErrStalled) {
-				t.Errorf("a disk that then hangs has the failure %v", s.Failure())
-			}
-			return nil
-		})
-		if err != nil || s.Failure() != nil {
-			t.Error(err, s.Failure())
+		go merge(s, item(1, record.Name{1}, 1))
+		time.Sleep(20 * time.Second)
+		if !errors.Is(s.Failure(), ErrStalled) || s.Fault() != nil {
+			t.Errorf("after 20 s the failure is %v, and the fault %v", s.Failure(), s.Fault())
+		}
+		time.Sleep(time.Minute)
+		if !errors.Is(s.Fault(), ErrStalled) {
+			t.Errorf("after 80 s the fault is %v", s.Fault())
+		}
+		close(stuck)
+		synctest.Wait()
+		if s.Failure() != nil || s.Fault() != nil {
+			t.Errorf("after the commit the failure is %v, and the fault %v", s.Failure(), s.Fault())
 		}
 	})
 }

@@ -68,7 +68,6 @@ func must(err error) {
 
 // lookup returns nil if the key is absent.
 func (t *Tx) lookup(table, key []byte) []byte {
-	defer t.read(time.Now(), &t.store.warmer.lookups)
 	stored, err := t.tx.Get(table, key)
 	if must(err); stored == nil {
 		return nil
@@ -76,12 +75,16 @@ func (t *Tx) lookup(table, key []byte) []byte {
 	return mustUnwrap(table, key, stored)
 }
 
+// get is a lookup in one of the large tables.
+func (t *Tx) get(table, key []byte) []byte {
+	defer t.store.waited(time.Now(), &t.store.warmer.lookups)
+	return t.lookup(table, key)
+}
+
 // scan walks the keys that have the prefix, starting at prefix+from, and yields them without it.
 func (t *Tx) scan(table, prefix, from []byte) iter.Seq2[[]byte, []byte] {
 	return func(yield func(rest, value []byte) bool) {
-		start := time.Now()
 		c, err := t.tx.Seek(table, slices.Concat(prefix, from))
-		t.read(start, &t.store.warmer.lookups)
 		for must(err); c.Key != nil && bytes.HasPrefix(c.Key, prefix) && yield(c.Key[len(prefix):], mustUnwrap(table, c.Key, c.Value)); {
 			t.next(c)
 		}
@@ -93,6 +96,5 @@ func (t *Tx) set(table, key, value []byte) {
 	if t.dirty = true; value != nil {
 		value = wrap(table, key, value)
 	}
-	defer t.read(time.Now(), &t.store.warmer.lookups)
 	must(t.tx.Set(table, key, value))
 }

@@ -43,7 +43,7 @@ func (t *Tx) list(kept record.Item, signed record.Signed, value []byte) {
 }
 
 // Kept reports whether a kept item names the upload.
-func (t *Tx) Kept(upload [16]byte) bool { return t.lookup(keptTable, t.key(upload[:])) != nil }
+func (t *Tx) Kept(upload [16]byte) bool { return t.get(keptTable, t.key(upload[:])) != nil }
 
 // HasPast reports whether a record of the key is kept.
 func (t *Tx) HasPast(key record.Key) bool {

@@ -39,7 +39,7 @@ func (t *Tx) Sum() record.Sum { return t.sum }
 
 // Get returns the item under key. Its stamp is zero if there is none.
 func (t *Tx) Get(key record.Key) record.Item {
-	return decodeItem(key, t.lookup(recordsTable, t.key(key.Bucket[:], key.Name[:])))
+	return decodeItem(key, t.get(recordsTable, t.key(key.Bucket[:], key.Name[:])))
 }
 
 // Items walks a range in order.
@@ -116,7 +116,7 @@ func (t *Tx) Keeps(upload [16]byte) bool {
 }
 
 // Names reports whether a current record names the upload.
-func (t *Tx) Names(upload [16]byte) bool { return t.lookup(namedTable, t.key(upload[:])) != nil }
+func (t *Tx) Names(upload [16]byte) bool { return t.get(namedTable, t.key(upload[:])) != nil }
 
 func (t *Tx) key(parts ...[]byte) []byte {
 	key := binary.BigEndian.AppendUint16(make([]byte, 0, prefixSize+32), t.number)

@@ -58,7 +58,7 @@ func (t *Tx) noteWrite(old record.Item, deleted bool, now record.Stamp) {
 		}
 		s.replaced = append(s.replaced, replaced{t.number, bucket, was})
 	}
-	if t.lookup(snapshotsTable, t.key(bucket[:])) == nil {
+	if t.get(snapshotsTable, t.key(bucket[:])) == nil {
 		return
 	}
 	if mark, marked := t.mark(bucket, was.Name); marked {
@@ -68,7 +68,7 @@ func (t *Tx) noteWrite(old record.Item, deleted bool, now record.Stamp) {
 }
 
 func (t *Tx) mark(bucket record.BucketID, name record.Name) (mark snapshot.Mark, marked bool) {
-	value := t.lookup(marksTable, t.key(bucket[:], name[:]))
+	value := t.get(marksTable, t.key(bucket[:], name[:]))
 	var change snapshot.Change
 	marked = value != nil && codec.Unmarshal(value, &change) == nil
 	return change.Was, marked
@@ -88,7 +88,7 @@ func (t *Tx) stamp(bucket record.BucketID, name record.Name) record.Stamp {
 
 // Snapshot returns the bucket's snapshot, or the zero value. Like any that is lost, a damaged one is replaced.
 func (t *Tx) Snapshot(bucket record.BucketID) snapshot.Snapshot {
-	_, s := decodeSnapshot(t.lookup(snapshotsTable, t.key(bucket[:])))
+	_, s := decodeSnapshot(t.get(snapshotsTable, t.key(bucket[:])))
 	return s
 }
 
@@ -155,7 +155,7 @@ func (t *Tx) DropSnapshot(bucket record.BucketID) (done bool) {
 // Dropping reports whether DropSnapshot has left marks behind.
 func (t *Tx) Dropping(bucket record.BucketID) bool {
 	_, marked := t.Changes(bucket, 0)
-	return marked && t.lookup(snapshotsTable, t.key(bucket[:])) == nil
+	return marked && t.get(snapshotsTable, t.key(bucket[:])) == nil
 }
 
 // SetSnapshot makes s the bucket's snapshot, if it can find the marks that lead from the records to the digest of s.

@@ -54,16 +54,8 @@ func (s *Store) Warming() <-chan struct{} {
 
 // next is a step of a walk.
 func (t *Tx) next(c *pages.Cursor) {
-	defer t.read(time.Now(), &t.store.warmer.walks)
+	defer t.store.waited(time.Now(), &t.store.warmer.walks)
 	must(c.Next())
-}
-
-// read notes that the disk has answered a step which began at start.
-func (t *Tx) read(start time.Time, k *streak) {
-	if !t.commitBegan.IsZero() {
-		t.store.quietTicks.Store(0)
-	}
-	t.store.waited(start, k)
 }
 
 // waited notes a step that began at start.

@@ -144,7 +144,7 @@ func decodeBody(item record.Item) record.Signed {
 func (t *Tx) count(table []byte, uploads [][16]byte, by int64) {
 	for _, upload := range uploads {
 		key := t.key(upload[:])
-		n, _ := binary.Varint(t.lookup(table, key))
+		n, _ := binary.Varint(t.get(table, key))
 		var value []byte
 		if n+by > 0 {
 			value = binary.AppendVarint(nil, n+by)
