@@ -28,21 +28,23 @@ type Shape struct {
 // Width is among how many volumes the object's blocks take turns. It never falls as the object grows.
 //
 // A restore needs both of its own volumes anyway, so it loses nothing by an object that uses both. A third would make
-// it fail half as often again. A shared object is mostly read in ranges, and by many, so it is spread further where
-// there is parity to make up for a volume that sleeps.
+// it fail half as often again. A shared object is mostly read in ranges, and by many, so it is spread further. But each
+// further volume is another way to miss a part, and there may be no disk for its parity. So that is done only where
+// habits give each volume a holder that stays awake.
 func (s Shape) Width(view roster.View) int {
-	wide := !s.Private && layout.Of(view).Homes() >= ParityHomes
-	long := s.InParts || s.Blocks > packBlocks
-	// A photo is read whole, so each further volume is another way to miss it. That pays only where habits give each
-	// volume a holder that stays awake.
-	habits := forecastOf(view) != forecast{}
 	switch {
 	case !s.InParts && s.Blocks <= 1:
 		return 1
-	case wide && (long || habits):
+	case !s.Private && layout.Of(view).Homes() >= ParityHomes && enoughStayAwake(view):
 		return int(min(max(s.Blocks/blocksEach, leastWide), MaxWidth))
-	case long:
+	case s.InParts || s.Blocks > packBlocks:
 		return ownWidth
 	}
 	return 1
+}
+
+// enoughStayAwake reports whether the laptops that were up last night have room for a copy of nearly every new block.
+func enoughStayAwake(view roster.View) bool {
+	stayedUp := func(host roster.Device) bool { return habitOf(view, host) >= roster.UpLastNight }
+	return shareOf(view, stayedUp) >= whole/4
 }

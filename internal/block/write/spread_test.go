@@ -42,20 +42,30 @@ func spreadOf(c *blocktest.Cooperative, g *blocktest.Gateway, private bool, part
 func TestALargeObjectIsSpreadEvenlyButABackupGainsNoVolume(t *testing.T) {
 	t.Parallel()
 	shapes := []struct{ parts, blocks, narrow, wide int }{
-		{1, 1, 1, 1}, {1, 3, 1, 1}, {1, 17, 1, 1}, {1, 27, 2, 3}, {1, 64, 2, 8}, {24, 5, 2, 8},
+		{1, 1, 1, 1}, {1, 3, 1, 3}, {1, 17, 1, 3}, {1, 27, 2, 3}, {1, 64, 2, 8}, {24, 5, 2, 8},
 	}
-	for _, homes := range []int{placement.ParityHomes - 1, placement.ParityHomes} {
-		blocktest.WithCooperative(t, homes, func(c *blocktest.Cooperative) {
+	towns := []struct {
+		homes, steady int
+		wide          bool
+	}{
+		{placement.ParityHomes - 1, 7, false}, {placement.ParityHomes, 0, false},
+		{placement.ParityHomes, 2, false}, {placement.ParityHomes, 7, true},
+	}
+	for _, town := range towns {
+		blocktest.WithCooperative(t, town.homes, func(c *blocktest.Cooperative) {
+			for i := range town.steady {
+				c.Devices[i].Steady = true
+			}
 			g, backup := c.Gateway(), map[block.Volume]int{}
 			for _, shape := range shapes {
 				for _, private := range []bool{true, false} {
 					volumes, want := spreadOf(c, g, private, shape.parts, shape.blocks), shape.narrow
-					if !private && homes >= placement.ParityHomes {
+					if !private && town.wide {
 						want = shape.wide
 					}
 					fullest := slices.Max(slices.Collect(maps.Values(volumes)))
 					if len(volumes) != want || fullest > shape.parts*shape.blocks/want+1 {
-						c.Errorf("among %d homes, %+v, private %t: %v", homes, shape, private, volumes)
+						c.Errorf("in %+v, %+v, private %t: %v", town, shape, private, volumes)
 					}
 					if private && shape.blocks > 1 {
 						maps.Copy(backup, volumes)
@@ -155,17 +165,5 @@ func TestSmallObjectsInBulkLeaveTheLineOnce(t *testing.T) {
 			c.Errorf("%d copies were sent", copies)
 		}
 		time.Sleep(2 * holderCheck)
-	})
-}
-
-func TestASharedPhotoIsSpreadOnceSomeLaptopsAreKnownToStayAwake(t *testing.T) {
-	t.Parallel()
-	blocktest.WithCooperative(t, placement.ParityHomes, func(c *blocktest.Cooperative) {
-		for i := range c.Devices {
-			c.Devices[i].Steady = i%3 == 0
-		}
-		if volumes := spreadOf(c, c.Gateway(), false, 1, 3); len(volumes) != 3 {
-			c.Errorf("it is in %v", volumes)
-		}
 	})
 }

@@ -79,7 +79,7 @@ func TestPartsShareTheirVolumes(t *testing.T) {
 				volumes[v] = true
 			}
 		}
-		if len(volumes) != 3 {
+		if len(volumes) != 2 {
 			c.Fatalf("volumes %v", volumes)
 		}
 	})
