@@ -20,8 +20,10 @@ import (
 const (
 	// groups cuts the partitions up, so that a visit has only part of the store in memory.
 	groups = 8
-	// Visits to groups, and calls within a visit, are at least this far apart, whatever the timers say.
-	minVisitGap, collectGap = 5 * time.Second, 3 * time.Second
+	// Visits to groups are at least minVisitGap apart, whatever the timers say.
+	minVisitGap = 5 * time.Second
+	// A visit rests for up to maxRest after each partition.
+	maxRest = 3 * time.Second
 	// garbageCalls is how many partitions are asked at once when a copy waits for the answer.
 	garbageCalls = 8
 	// garbagePatience is how long a copy waits for one partition.
@@ -74,7 +76,7 @@ func (s *Service) collect(ctx context.Context) {
 	load(failures, &c.failed)
 	s.uncollected.Store(c.stopped())
 	timer := clock.OpenTimer(filepath.Join(s.cfg.Dir, "collect-wait.v1"))
-	for timer.Wait(ctx, c.visit, max(time.Duration(s.cfg.Timers.CollectGrace)/groups, minVisitGap)) {
+	for timer.Wait(ctx, c.visit, c.visitGap()) {
 		c.visit++
 		s.save(cursor, c.visit)
 		before := c.failed
@@ -87,6 +89,13 @@ func (s *Service) collect(ctx context.Context) {
 		s.uncollected.Store(c.stopped())
 	}
 }
+
+func (c *collector) visitGap() time.Duration {
+	return max(time.Duration(c.cfg.Timers.CollectGrace)/groups, minVisitGap)
+}
+
+// rest spaces the calls of a visit. It puts every later visit off, so a whole period's rests add up to one gap at most.
+func (c *collector) rest() time.Duration { return min(c.visitGap()/index.Partitions, maxRest) }
 
 // stopped counts the partitions whose garbage has long been out of reach.
 func (c *collector) stopped() (partitions int64) {
@@ -143,7 +152,7 @@ func (c *collector) visitGroup(ctx context.Context) {
 				c.discard(info, generation)
 			}
 		}
-		if !wake.After(ctx, collectGap) {
+		if !wake.After(ctx, c.rest()) {
 			return
 		}
 	}

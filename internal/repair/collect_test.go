@@ -7,6 +7,7 @@ import (
 	"math"
 	"os"
 	"path/filepath"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -432,4 +433,21 @@ func TestAPartitionThatFailsItsTurnStillGetsTheGracePeriod(t *testing.T) {
 			}))
 		})
 	}
+}
+
+func TestManyPartitionsDoNotSlowCollection(t *testing.T) {
+	withCooperative(t, 1, func(c *cooperative) {
+		var blocks []block.Block
+		for partition := range uint16(256) {
+			b := c.newBlock(0)
+			b.ID.Partition = partition
+			b = c.sign(b.Ref, 1, b.Data)
+			c.hosts[0].put(b)
+			blocks = append(blocks, b)
+		}
+		time.Sleep(2*grace + grace/groups)
+		if slices.ContainsFunc(blocks, c.hosts[0].has) {
+			c.Errorf("%d blocks are left after two periods", c.hosts[0].shelf.Required.Usage().Blocks)
+		}
+	}, shortGrace(func() error { return nil }))
 }
