@@ -120,7 +120,7 @@ type Read struct {
 	// Foreign means that the reader has no key for the block, so that Verify proves nothing. Its bytes are not cached.
 	Foreign bool
 	Retried bool // it was refused a moment ago, and has waited its turn
-	// Stranded is called once the holders are known to sleep, and nobody else who was asked has the block. The read goes
+	// Stranded is called once the holders are known to sleep, and nobody else is likely to have the block. The read goes
 	// on waiting. It may be nil.
 	Stranded func()
 	// Place is told while the bytes move, or wait behind others that do. It may be nil.

@@ -28,10 +28,14 @@ const (
 	// doublings more than the first spare copy saves.
 	parityCopies, parityEdge = 2, 1.5
 	// A restore needs every pack, however seldom each is read. So parity never costs more than ParityCost,
-	// which puts it between a preview's third spare copy and its fourth.
-	ParityCost = 7
-	// A rebuilt read makes many calls, so only uploads of at least leastCovered bytes get parity.
-	leastCovered = 1 << 20
+	// which puts it after a preview's own parity, and before its second spare copy.
+	ParityCost = 6
+	// A rebuilt read takes ten times its bytes. So a small upload's first spare copy comes next, if not sooner.
+	firstCopyCost = ParityCost + lotSpread
+	// Makers and bearers remember every block of a stripe, so uploads of under leastCovered bytes get copies instead.
+	leastCovered = 64 << 10
+	// A large upload has at least one whole block.
+	leastLarge = 1 << 20
 	// lotSpread, in doublings, lets kinds of equal worth grow together.
 	lotSpread = 0.25
 	// Fewer than evidence reads say little.
@@ -60,6 +64,9 @@ func (k Kind) Cost(level int) float64 { return float64(k%sizeKinds) + copyCost*f
 // Coverable reports whether such uploads may have parity.
 func (k Kind) Coverable() bool { return k%sizeKinds >= KindOf(leastCovered) }
 
+// Large reports whether such uploads have a whole block.
+func (k Kind) Large() bool { return k%sizeKinds >= KindOf(leastLarge) }
+
 // Cell is one lot of one kind. It is below Kinds × Lots.
 type Cell uint16
 
@@ -83,7 +90,7 @@ type Stock struct {
 	Budget int64          `cbor:"3,keyasint,omitempty"` // bytes of spare copies that this data pays for
 	// Unspent is how much less than ParityShare the parity takes that a host has made. It is negative for more.
 	Unspent int64 `cbor:"4,keyasint,omitempty"`
-	Volumes int64 `cbor:"5,keyasint,omitempty"` // that hold uploads large enough for parity
+	Volumes int64 `cbor:"5,keyasint,omitempty"` // that hold enough to be partners in stripes of whole blocks
 }
 
 // Add adds another stock to s, or with a sign of -1 takes it off.
@@ -219,7 +226,11 @@ func (r Ration) steps(homes int) []step {
 			had = 0
 		}
 		for level := range spareHosts(homes) {
-			steps = append(steps, step{cell, false, kind.Cost(had+level) - boost + spread})
+			cost := kind.Cost(had+level) - boost
+			if level == 0 && had > 0 && !kind.Large() {
+				cost = min(cost, firstCopyCost)
+			}
+			steps = append(steps, step{cell, false, cost + spread})
 		}
 	}
 	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.cost, b.cost) })

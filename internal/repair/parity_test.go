@@ -33,7 +33,7 @@ func withParity(t *testing.T, more int, test func(*cooperative), setting func(*c
 }
 
 // striped stores an upload of two blocks, which makes it a large one, in each of so many volumes.
-// To save time both are short. A reader takes a short first block for a small object, so tests read the second.
+// To save time both are short.
 func (c *cooperative) striped(volumes int) (blocks []block.Block) {
 	for v := range volumes {
 		blocks = append(blocks, c.upload(block.Volume(100+v), 2, 2*block.ChunkSize+40*v)...)
@@ -263,6 +263,26 @@ func TestBlocksThatLoseEveryCopyAreRebuiltUnlessTheyWereDeleted(t *testing.T) {
 		c.await(10*time.Minute, "three homes", func() bool { return c.allIn(3, blocks) })
 		if time.Sleep(10 * time.Minute); !c.allIn(0, deleted) {
 			c.Error("a deleted block is back")
+		}
+	}, withSpares)
+}
+
+func TestAPreviewWhoseCopiesAllSleepIsRebuilt(t *testing.T) {
+	withParity(t, 0, func(c *cooperative) {
+		var previews []block.Block
+		for v := range 32 {
+			previews = append(previews, c.upload(block.Volume(100+v), 1, 100_000+300*v)...)
+		}
+		c.settleSpares()
+		c.wantCovered(previews)
+		read := c.reader()
+		for _, b := range previews[:4] {
+			sleepers := c.darken(b)
+			fixture.Must(c, read(b, 0, b.Size))
+			for _, h := range sleepers {
+				h.wake()
+			}
+			time.Sleep(time.Minute)
 		}
 	}, withSpares)
 }

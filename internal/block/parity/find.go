@@ -101,6 +101,7 @@ func (s *search) lookAt(ctx context.Context, depth placement.Depth) {
 		return
 	}
 	s.depths[depth] = true
+	s.depth.Store(uint32(depth)) // most searches end early, when a spare copy comes
 	asked := 0
 	for _, host := range placement.Circle(s.Roster.Current(), depth.Group(uint16(s.ref.Volume)), nil) {
 		switch {

@@ -16,6 +16,8 @@ import (
 const (
 	// If most shards have come and then none for straggle, one more row is pulled, which can take the place of any.
 	straggle = time.Second
+	// A read of up to shortRead bytes waits for its slowest source, and not for the line. So it pulls every row at once.
+	shortRead = 256 << 10
 	// rowPatience is how long a bearer may take to send a row.
 	rowPatience = 20 * time.Second
 )
@@ -112,6 +114,9 @@ func (g *gathering) askForEnough(ctx context.Context) {
 	}
 	g.parts = nil
 	for g.have()+g.likely() < g.needed {
+		g.askForRow(ctx)
+	}
+	for g.read.Length <= shortRead && len(g.rows) > 0 {
 		g.askForRow(ctx)
 	}
 }

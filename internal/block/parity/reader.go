@@ -39,21 +39,30 @@ func NewReader(blocks block.Blocks, endpoint rpc.Endpoint, source roster.Source,
 
 // Read implements block.Blocks. A rebuilt read costs many times its bytes, so any copy comes first.
 func (r *Reader) Read(ctx context.Context, read block.Read) ([]byte, error) {
-	large := read.Block.Seq > 0 || placement.KindOf(int64(read.BlockSize)).Coverable()
-	if !large || read.Length == 0 || read.Check() != nil || !r.inUse() {
+	coverable := read.Block.Seq > 0 || placement.KindOf(int64(read.BlockSize)).Coverable()
+	if !coverable || read.Length == 0 || read.Check() != nil || !r.inUse() {
 		return r.Blocks.Read(ctx, read)
 	}
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	stranded, rebuilt := make(chan struct{}), make(chan []byte, 1)
-	read.Stranded = sync.OnceFunc(func() { close(stranded) })
-	go func() {
-		data := r.rebuild(ctx, read, stranded)
-		rebuilt <- data
-		if data != nil {
-			cancel() // the wait for a holder to wake
-		}
-	}()
+	begin := sync.OnceFunc(func() {
+		go func() {
+			data := r.rebuild(ctx, read, stranded)
+			rebuilt <- data
+			if data != nil {
+				cancel() // the wait for a holder to wake
+			}
+		}()
+	})
+	read.Stranded = sync.OnceFunc(func() {
+		close(stranded)
+		begin()
+	})
+	_, asleep := r.Asleep(read.Volume)
+	if asleep { // the stripe is found while the spare hosts are asked
+		begin()
+	}
 	data, err := r.Blocks.Read(ctx, read)
 	if err == nil || !noCopy(err) && ctx.Err() == nil {
 		return data, err
@@ -85,13 +94,8 @@ func (r *Reader) inUse() bool {
 	return layout.Of(r.finder.Roster.Current()).Homes() >= placement.ParityHomes
 }
 
-// rebuild returns a read's bytes, authenticated, or nil. It fetches none until the read is stranded. If the holders seem
-// to sleep, it looks for the stripe meanwhile.
+// rebuild returns a read's bytes, authenticated, or nil. It fetches none until the read is stranded.
 func (r *Reader) rebuild(ctx context.Context, read block.Read, stranded <-chan struct{}) []byte {
-	_, asleep := r.Asleep(read.Volume)
-	if !asleep && !closes(ctx, stranded) {
-		return nil
-	}
 	for location := range r.finder.Find(ctx, block.Ref{ID: read.Block, Volume: read.Volume}) {
 		if !closes(ctx, stranded) || !r.awaitTurn(ctx, read) {
 			return nil

@@ -245,7 +245,7 @@ func (s *sponsor) report(ctx context.Context) bool {
 	s.resurvey(surveys, stale, all)
 	var bytes int64
 	for _, in := range surveys {
-		if in.has(placement.Kind.Coverable) {
+		if in.weighty() {
 			stock.Volumes++
 		}
 		for cell, total := range in.cells {

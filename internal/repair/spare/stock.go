@@ -34,7 +34,7 @@ type lot struct {
 }
 
 // lendable is the grant of a member's device.
-func lendable(cell placement.Cell) bool { return !placement.Kind(cell / placement.Lots).Coverable() }
+func lendable(cell placement.Cell) bool { return !placement.Kind(cell / placement.Lots).Large() }
 
 func (s *sponsor) serveStock(_ context.Context, from identity.Key, known uint64) (stockReply, error) {
 	s.mu.Lock()

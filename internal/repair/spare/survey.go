@@ -68,6 +68,13 @@ func (s *survey) has(match func(placement.Kind) bool) bool {
 	return false
 }
 
+// weighty reports whether the volume counts towards the number of groups. In a thin store most volumes have only a few
+// small objects. Counting those would leave the large uploads of each group without partners.
+func (s *survey) weighty() bool {
+	const manySmall = 16 << 20
+	return s.has(placement.Kind.Large) || s.lendable >= manySmall
+}
+
 // grant says which cells' blocks a host should have.
 type grant func(placement.Cell) bool
 
