@@ -28,10 +28,8 @@ const (
 	// doublings more than the first spare copy saves.
 	parityCopies, parityEdge = 2, 1.5
 	// A restore needs every pack, however seldom each is read. So parity never costs more than ParityCost,
-	// which puts it after a preview's own parity, and before its second spare copy.
-	ParityCost = 6
-	// A rebuilt read takes ten times its bytes. So a small upload's first spare copy comes next, if not sooner.
-	firstCopyCost = ParityCost + lotSpread
+	// which puts it between a preview's second spare copy and its third.
+	ParityCost = 6.5
 	// Makers and bearers remember every block of a stripe, so uploads of under leastCovered bytes get copies instead.
 	leastCovered = 64 << 10
 	// A large upload has at least one whole block.
@@ -217,20 +215,27 @@ func (r Ration) steps(homes int) []step {
 	for cell := range Cell(Kinds * Lots) {
 		kind := Kind(cell / Lots)
 		boost, spread := float64(r.Boost[kind]), lotSpread*float64(cell%Lots)/Lots
-		had := 0 // what parity is worth already
-		if homes >= ParityHomes && kind.Coverable() {
+		// Parity comes after so many spare copies, and is worth so many more.
+		after, worth := 0, 0
+		switch {
+		case homes < ParityHomes || !kind.Coverable():
+		case kind.Large():
+			worth = parityCopies
 			steps = append(steps, step{cell, true, min(kind.Cost(0)-parityEdge-boost, ParityCost) + spread})
-			had = parityCopies
+		default:
+			// Most reads are of small uploads, and a rebuilt one takes ten times its bytes. Without a spare copy so
+			// many would be rebuilt that the lines filled up. So parity takes the place of the second.
+			after, worth = 1, 1
+			steps = append(steps, step{cell, true, kind.Cost(after) - boost + spread})
 		}
 		if r.Favours(kind) { // its readers need more lines, and parity gives them none
-			had = 0
+			worth = 0
 		}
 		for level := range spareHosts(homes) {
-			cost := kind.Cost(had+level) - boost
-			if level == 0 && had > 0 && !kind.Large() {
-				cost = min(cost, firstCopyCost)
+			if level >= after {
+				level += worth
 			}
-			steps = append(steps, step{cell, false, cost + spread})
+			steps = append(steps, step{cell, false, kind.Cost(level) - boost + spread})
 		}
 	}
 	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.cost, b.cost) })

@@ -274,7 +274,9 @@ func TestAPreviewWhoseCopiesAllSleepIsRebuilt(t *testing.T) {
 			previews = append(previews, c.upload(block.Volume(100+v), 1, 100_000+300*v)...)
 		}
 		c.settleSpares()
-		c.wantCovered(previews)
+		if len(rowsOf(c.rows(), previews[0])) < parity.MaxRows {
+			c.Fatalf("the previews have %d rows", len(c.rows()))
+		}
 		read := c.reader()
 		for _, b := range previews[:4] {
 			sleepers := c.darken(b)
@@ -284,5 +286,5 @@ func TestAPreviewWhoseCopiesAllSleepIsRebuilt(t *testing.T) {
 			}
 			time.Sleep(time.Minute)
 		}
-	}, withSpares)
+	}, func(c *cooperative) { c.spare = 2 })
 }
