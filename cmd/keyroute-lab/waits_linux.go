@@ -20,11 +20,12 @@ func init() {
 type waitsCmd struct {
 	Cooperative cooperativeFlags `embed:""`
 
-	Tracks   []string      `help:"Time only these of large, copy, rclone, aws, restic, fast, shared, gigabit and symmetric."`
+	Tracks   []string      `help:"Time only these of large, move, aws-copy, copy, rclone, aws, empty, album, put, restic, fast, shared, gigabit and symmetric."`
 	Tasks    []string      `help:"Do only the tasks whose names have one of these in them. A download needs its upload."`
 	Size     float64       `default:"1" help:"Multiply the number of files, or the size of a single one."`
 	Together int           `default:"1" help:"How many members work at once. They share the hosts' lines."`
 	Patience time.Duration `default:"7m" help:"Give a task up after this long."`
+	Disks    bool          `help:"Put each laptop on an emulated spinning disk."`
 	Beside   string        `placeholder:"BINARY" help:"Afterwards time this Garage on the same lines, and show both."`
 	Report   string        `placeholder:"R.json" type:"path" help:"Write the results here."`
 }
@@ -37,6 +38,7 @@ func (c *waitsCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	lab.Disks = c.Disks
 	garage := lab
 	if c.Beside != "" {
 		garage.Garage, err = findBinary(c.Beside)

@@ -28,7 +28,7 @@ func (l *Lab) laptops() (nodes []*Node) {
 	return nodes
 }
 
-// fitDisks gives each laptop an empty spinning disk, which is fast until spin.
+// fitDisks gives each laptop an empty spinning disk, which is fast until Spin.
 func (l *Lab) fitDisks(ctx context.Context) error {
 	return Each(l.laptops(), 8, func(n *Node) error {
 		if err := os.MkdirAll(n.Dir, 0o700); err != nil {
@@ -42,8 +42,8 @@ func (l *Lab) fitDisks(ctx context.Context) error {
 	})
 }
 
-// spin makes the disks slow, and keeps their caches to the real share of the data, until ctx ends.
-func (l *Lab) spin(ctx context.Context) {
+// Spin makes the disks slow, and keeps their caches to the real share of the data, until ctx ends.
+func (l *Lab) Spin(ctx context.Context) {
 	if !l.opts.Disks {
 		return
 	}

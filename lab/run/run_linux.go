@@ -141,7 +141,7 @@ func (l *Lab) offer(ctx context.Context, start time.Time, watch *watch, faults *
 	defer disks.Wait()
 	spinning, stop := context.WithCancel(ctx)
 	defer stop()
-	disks.Go(func() { l.spin(spinning) })
+	disks.Go(func() { l.Spin(spinning) })
 	tasks, running := errgroup.WithContext(ctx)
 	tasks.Go(func() error {
 

@@ -82,6 +82,20 @@ func (l *Lab) shareBuckets(ctx context.Context) error {
 	return err
 }
 
+// Share offers one of a gateway's buckets to everyone, and has a guest accept it. It returns the guest's name for it.
+func (n *Node) Share(ctx context.Context, bucket string, guest *Node) (name string, err error) {
+	offer, err := n.insist(ctx, "/v1/bucket/share", object{"bucket": bucket, "all": true, "write": true})
+	if err != nil {
+		return "", err
+	}
+	reply, err := guest.insist(ctx, "/v1/bucket/accept", json.RawMessage(offer))
+	if err != nil {
+		return "", err
+	}
+	err = json.Unmarshal(reply, &name)
+	return name, err
+}
+
 // insist repeats a call that is not scored, as the cooperative has only just started.
 func (n *Node) insist(ctx context.Context, path string, request any) (reply []byte, err error) {
 	for range shareAttempts {

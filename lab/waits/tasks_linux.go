@@ -1,18 +1,8 @@
 package waits
 
 import (
-	"bytes"
 	"context"
-	"errors"
-	"fmt"
-	"io"
-	"math/rand/v2"
-	"os"
-	"path/filepath"
 	"slices"
-
-	"github.com/aws/aws-sdk-go-v2/service/s3"
-	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"keyroute.example/keyroute/lab/run"
 )
@@ -27,10 +17,13 @@ type files struct {
 }
 
 var (
-	huge   = files{1, 300e6, 0}
-	large  = files{1, 100e6, 0}
-	small  = files{5000, 7000, 0.8}
-	photos = files{100, 1_770_000, 0.5}
+	huge    = files{1, 300e6, 0}
+	large   = files{1, 100e6, 0}
+	small   = files{5000, 7000, 0.8}
+	photos  = files{100, 1_770_000, 0.5}
+	album   = files{300, 140_000, 0.4}
+	preview = files{1, 140_000, 0}
+	keys    = files{count: 20_000} // only their names
 )
 
 // move is where a task must take its files' bytes.
@@ -48,6 +41,7 @@ type task struct {
 	name   string
 	move   move
 	listed bool // it must list the bucket first
+	later  bool // it begins once the hosts have made their further copies, and not a second after the task before it
 	script string
 	call   func(ctx context.Context, m *member) error // in place of a script
 	times  int                                        // that it is done, each time from an empty cache; the result is the median
@@ -77,24 +71,31 @@ var (
 	awsDown = task{name: "aws down", move: down, script: aws + "cp s3://$B/" + first + " back/" + first}
 	// everyWay moves one file in parts and whole. The cli's s3api makes one request.
 	everyWay = []task{
-		awsUp, awsDown,
+		awsUp, awsDown, awsLater,
 		{name: "rclone up", move: up, script: rclone + "copy files keyroute:$B/parts"},
 		{name: "rclone down", move: down, script: rclone + "copy keyroute:$B/parts back"},
 		{name: "one PUT", move: up, script: s3api + "put-object --bucket $B --key whole --body files/" + first},
 		{name: "one GET", move: down, script: "mkdir -p back/d00; " + s3api + "get-object --bucket $B --key whole back/" + first},
 	}
-	share = task{name: "share", script: `exec "$0" bucket share $B --all --dir "$1"`}
-	play  = []task{
+	awsLater = task{name: "aws down later", move: down, later: true, script: awsDown.script}
+	share    = task{name: "share", call: shareWithAll}
+	play     = []task{
 		{name: "a film's first byte", call: watch(false, 1), times: 9},
 		{name: "a seek's first byte", call: watch(true, 1), times: 9},
 		{name: "a seek's first MB", call: watch(true, 1e6), times: 9},
+		{name: "1 MiB of a clip", call: fetchRange, times: 15},
 	}
 
 	tracks = []track{
-		{"large", "usual", huge, slices.Concat([]task{awsUp, awsDown}, play, []task{{
+		{"large", "usual", huge, slices.Concat([]task{awsUp, awsDown, awsLater}, play)},
+		{"move", "usual", huge, []task{awsUp, {
 			name: "aws mv in a bucket", script: aws + "mv s3://$B/" + first + " s3://$B/moved",
 			check: "aws s3 cp s3://$B/moved - | cmp - files/" + first,
-		}})},
+		}}},
+		{"aws-copy", "usual", huge, []task{awsUp, {name: "aws mb", script: "aws s3 mb s3://$B-copy"}, {
+			name: "aws copy to another bucket", script: aws + "cp s3://$B/" + first + " s3://$B-copy/copied",
+			check: "aws s3 cp s3://$B-copy/copied - | cmp - files/" + first,
+		}}},
 		{"copy", "usual", huge, []task{
 			{name: "rclone up", move: up, script: rclone + "copy files keyroute:$B"},
 			{name: "rclone copy to another bucket", script: rclone + "copy keyroute:$B keyroute:$B-copy"},
@@ -116,6 +117,19 @@ var (
 			{name: "aws sync down", move: down, script: aws + "sync s3://$B back"},
 			{name: "DeleteObjects", listed: true, call: deleteAll, check: isEmpty},
 		}},
+		{"empty", "usual", keys, []task{
+			{name: "PUT of empty objects", call: fill},
+			{name: "LIST and DeleteObjects", listed: true, call: empty, check: isEmpty},
+		}},
+		{"album", "usual", album, []task{
+			share,
+			{name: "rclone up", move: up, script: rclone + "copy files keyroute:$B"},
+			{name: "a guest's LIST", call: listAlbum, times: 15},
+			{name: "rclone down", move: down, script: rclone + "copy keyroute:$B back"},
+		}},
+		{"put", "usual", preview, []task{{
+			name: "a small PUT", move: up, call: putFirst, times: 31, check: rclone + "check --download files keyroute:$B",
+		}}},
 		{"restic", "usual", photos, []task{
 			{name: "restic init", script: restic + "init"},
 			{name: "restic backup", move: up, script: restic + "backup files"},
@@ -125,58 +139,6 @@ var (
 		{"fast", "fast", huge, everyWay},
 		{"shared", "fast", huge, slices.Concat([]task{share}, everyWay, play)},
 		{"gigabit", "gigabit", huge, everyWay},
-		{"symmetric", "symmetric", large, []task{awsUp, awsDown}},
+		{"symmetric", "symmetric", large, []task{awsUp, awsDown, awsLater}},
 	}
 )
-
-// watch asks for the rest of a file, as a player does: from its start, or from anywhere in its first nine tenths.
-// It hangs up after so many bytes.
-func watch(seek bool, length int64) func(context.Context, *member) error {
-	return func(ctx context.Context, m *member) error {
-		var offset int64
-		if seek {
-			offset = rand.Int64N(m.bytes - m.bytes/10)
-		}
-		file, err := os.Open(filepath.Join(m.dir, "files", first))
-		if err != nil {
-			return err
-		}
-		defer file.Close()
-		want, err := io.ReadAll(io.NewSectionReader(file, offset, length))
-		if err != nil {
-			return err
-		}
-		request := &s3.GetObjectInput{Bucket: new(m.bucket()), Key: new(first), Range: new(fmt.Sprintf("bytes=%d-", offset))}
-		reply, err := m.gateway.S3().GetObject(ctx, request)
-		if err != nil {
-			return err
-		}
-		defer reply.Body.Close()
-		got := make([]byte, len(want))
-		_, err = io.ReadFull(reply.Body, got)
-		if err == nil && !bytes.Equal(got, want) {
-			return errWrongBytes
-		}
-		return err
-	}
-}
-
-var errWrongBytes = errors.New("other bytes came back")
-
-func deleteAll(ctx context.Context, m *member) error {
-	gateway, bucket, names := m.gateway, m.bucket(), m.names
-	for from := 0; from < len(names); from += pageKeys {
-		var batch types.Delete
-		for _, name := range names[from:min(from+pageKeys, len(names))] {
-			batch.Objects = append(batch.Objects, types.ObjectIdentifier{Key: &name})
-		}
-		reply, err := gateway.S3().DeleteObjects(ctx, &s3.DeleteObjectsInput{Bucket: &bucket, Delete: &batch})
-		if err != nil {
-			return err
-		}
-		if len(reply.Deleted) < len(batch.Objects) {
-			return fmt.Errorf("%d of %d keys were deleted", len(reply.Deleted), len(batch.Objects))
-		}
-	}
-	return nil
-}

@@ -11,6 +11,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
@@ -24,6 +25,13 @@ const payload = 0.935
 
 // drainTime lets the lines carry off what the last task had ordered when it hung up.
 const drainTime = time.Second
+
+// The hosts count as having made their copies once all lines together carry under quietBytes in drainTime.
+// Spare copies may trickle on, so no task waits for over mostRest.
+const quietBytes, mostRest = 300e3, 90 * time.Second
+
+// insist repeats a request that prepares a task, as the cooperative has only just started.
+func insist(o *s3.Options) { o.RetryMaxAttempts = 8 }
 
 // Options say what to time.
 type Options struct {
@@ -42,6 +50,7 @@ type Wait struct {
 	MB      float64 `json:"mb"`
 	Seconds float64 `json:"seconds"`
 	Limit   float64 `json:"limit_s"` // what the lines and their delays allow
+	SentMB  float64 `json:"sent_mb"` // on the member's line, with headers
 	Failure string  `json:"failure,omitempty"`
 }
 
@@ -72,6 +81,11 @@ func Measure(ctx context.Context, w *workload.Workload, lab run.Options, o Optio
 		return nil, err
 	}
 	l.Net.Shape(true)
+	var disks sync.WaitGroup
+	defer disks.Wait()
+	spinning, stop := context.WithCancel(ctx)
+	defer stop()
+	disks.Go(func() { l.Spin(spinning) })
 	err = l.Urgently(func() error {
 		return run.Each(members, o.Together, func(m *member) error { return m.work(ctx) })
 	})
@@ -92,6 +106,13 @@ type member struct {
 	names   []string
 	bytes   int64
 	waits   []Wait
+
+	guest        *run.Node // once the bucket is shared
+	guestsBucket string
+}
+
+func isGatewayOf(n *run.Node, group string) bool {
+	return n.Role == workload.Gateway && n.Group == group
 }
 
 func seat(l *run.Lab, o Options) (members []*member, err error) {
@@ -100,7 +121,7 @@ func seat(l *run.Lab, o Options) (members []*member, err error) {
 		if len(o.Tracks) > 0 && !slices.Contains(o.Tracks, t.name) {
 			continue
 		}
-		i := slices.IndexFunc(free, func(n *run.Node) bool { return n.Role == workload.Gateway && n.Group == t.group })
+		i := slices.IndexFunc(free, func(n *run.Node) bool { return isGatewayOf(n, t.group) })
 		if i < 0 {
 			return nil, fmt.Errorf("the workload has no gateway of the group %q left for the track %q", t.group, t.name)
 		}
@@ -117,7 +138,7 @@ func (m *member) work(ctx context.Context) error {
 	if err := m.makeFiles(); err != nil {
 		return err
 	}
-	insist := func(o *s3.Options) { o.RetryMaxAttempts = 8 } // the cooperative has only just started
+	m.rest() // a new cooperative is busy founding its partitions
 	if _, err := m.gateway.S3().CreateBucket(ctx, &s3.CreateBucketInput{Bucket: new(m.bucket())}, insist); err != nil {
 		return err
 	}
@@ -131,7 +152,7 @@ func (m *member) work(ctx context.Context) error {
 			return fmt.Errorf("%s: %s: %w", m.name, t.name, err)
 		}
 		m.waits = append(m.waits, wait)
-		m.lab.Logf("%s: %s took %.2f s %s", m.name, t.name, wait.Seconds, wait.Failure)
+		m.lab.Logf("%s: %s took %.2f s and sent %.1f MB %s", m.name, t.name, wait.Seconds, wait.SentMB, wait.Failure)
 		if wait.Failure != "" { // the later tasks need what this one was to do
 			return context.Cause(ctx)
 		}
@@ -158,20 +179,27 @@ func (m *member) makeFiles() error {
 	contents := rand.NewChaCha8(m.lab.Plan.Secret("files", m.name))
 	sizes := m.lab.Plan.Rand("file sizes", m.name)
 	for i := range count {
-		name := fmt.Sprintf("d%02d/f%04d", i/100, i)
+		name := fmt.Sprintf("d%02d/f%04d", i/albumPage, i)
+		m.names = append(m.names, name)
+		if median == 0 {
+			continue
+		}
 		data := make([]byte, max(1, int(median*math.Exp(m.files.sigma*sizes.NormFloat64()))))
 		_, _ = contents.Read(data) // never fails
 		path := filepath.Join(m.dir, "files", name)
 		if err := errors.Join(os.MkdirAll(filepath.Dir(path), 0o700), os.WriteFile(path, data, 0o600)); err != nil {
 			return err
 		}
-		m.names, m.bytes = append(m.names, name), m.bytes+int64(len(data))
+		m.bytes += int64(len(data))
 	}
 	return nil
 }
 
 // median times a task as often as it asks, or until it fails.
 func (m *member) median(ctx context.Context, t task) (Wait, error) {
+	if t.later {
+		m.rest()
+	}
 	var waits []Wait
 	for range max(t.times, 1) {
 		time.Sleep(drainTime)
@@ -189,10 +217,25 @@ func (m *member) median(ctx context.Context, t task) (Wait, error) {
 	return waits[len(waits)/2], nil
 }
 
+// rest waits until the lines are quiet.
+func (m *member) rest() {
+	for range mostRest / drainTime {
+		before := m.lab.Net.Stats().Total.UpBytes
+		time.Sleep(drainTime)
+		if m.lab.Net.Stats().Total.UpBytes-before < quietBytes {
+			return
+		}
+	}
+}
+
+// sent is the bytes that have left the member's home.
+func (m *member) sent() int64 { return m.lab.Net.Stats().Home(m.gateway.Home).UpBytes }
+
 func (m *member) time(ctx context.Context, t task) (Wait, error) {
 	ctx, cancel := context.WithTimeout(ctx, m.options.Patience)
 	defer cancel()
 	var err error
+	sent := m.sent()
 	start := time.Now()
 	if t.call != nil {
 		err = t.call(ctx, m)
@@ -201,10 +244,10 @@ func (m *member) time(ctx context.Context, t task) (Wait, error) {
 	}
 	wait := Wait{
 		Track: m.name, Task: t.name, Files: len(m.names), MB: float64(m.bytes) / 1e6,
-		Seconds: time.Since(start).Seconds(), Limit: m.limit(t),
+		Seconds: time.Since(start).Seconds(), Limit: m.limit(t), SentMB: float64(m.sent()-sent) / 1e6,
 	}
 	switch {
-	case errors.Is(err, errWrongBytes):
+	case errors.Is(err, errWrongAnswer):
 		return wait, err
 	case err != nil && ctx.Err() != nil:
 		wait.Failure = "unfinished"
