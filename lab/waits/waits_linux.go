@@ -176,6 +176,9 @@ func (m *member) makeFiles() error {
 	if m.files.count == 1 {
 		count, median = 1, median*m.options.Size
 	}
+	if err := os.MkdirAll(m.dir, 0o700); err != nil {
+		return err
+	}
 	contents := rand.NewChaCha8(m.lab.Plan.Secret("files", m.name))
 	sizes := m.lab.Plan.Rand("file sizes", m.name)
 	for i := range count {
