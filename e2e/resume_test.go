@@ -89,7 +89,7 @@ func TestTwoHomesOfThreeGoOnAfterTheUpgradeOnTheirKeepersWord(t *testing.T) {
 	coop.Program(t)
 	coop.Need(t, "git", "tar")
 	t.Parallel()
-	v := foundedBy(t, releases["0.4"], map[string]string{})
+	v := foundedBy(t, coop.Releases["0.4"], map[string]string{})
 	ann, left := v.people[0], v.laptops[:2]
 	ann.store("photos", "a", []byte("kept"))
 	ann.sees("1 confirmed in three homes", "status")

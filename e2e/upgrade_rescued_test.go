@@ -27,7 +27,7 @@ func underLastRescuer(t *testing.T) *village {
 	coop.Program(t)
 	coop.Need(t, "git", "tar")
 	t.Parallel()
-	return foundedBy(t, releases["0.4"], map[string]string{})
+	return foundedBy(t, coop.Releases["0.4"], map[string]string{})
 }
 
 // keepPorts lets the running machines find each other again after a restart, as real ones do.

@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"maps"
 	"net/http"
-	"os/exec"
-	"path/filepath"
 	"slices"
 	"sync"
 	"testing"
@@ -23,33 +21,22 @@ import (
 	"keyroute.example/keyroute/e2e/coop"
 )
 
-// releases are the commits whose data every later version must open. CHANGELOG.md has the same list.
-var releases = map[string]string{"0.1": "8073cfd", "0.2": "a12b2de", "0.3": "cabdba9", "0.4": "8f9785b"}
-
 // eachRelease runs a test on a village that a released program has founded.
 func eachRelease(t *testing.T, timers map[string]string, test func(v *village)) {
 	coop.Program(t)
-	coop.Need(t, "git", "tar")
 	t.Parallel()
 	// Parallel subtests would queue behind every other test, and these take longest.
 	var running sync.WaitGroup
 	defer running.Wait()
 	run := func(name string, test func(*testing.T)) { running.Go(func() { t.Run(name, test) }) }
-	for name, commit := range releases {
+	for name, commit := range coop.Releases {
 		run(name, func(t *testing.T) { test(foundedBy(t, commit, timers)) })
 	}
 }
 
 // foundedBy builds a release, and has it found a village.
 func foundedBy(t *testing.T, commit string, timers map[string]string) *village {
-	source := t.TempDir()
-	archive := filepath.Join(source, "source.tar")
-	if out, err := exec.Command("git", "-C", "..", "archive", "-o", archive, commit).CombinedOutput(); err != nil {
-		t.Skipf("needs a git checkout with its history: %s", out)
-	}
-	coop.Run(t, exec.Command("tar", "-C", source, "-xf", archive))
-	coop.Run(t, exec.Command("go", "-C", source, "build", "-trimpath", "-o", "keyroute", "./cmd/keyroute"))
-	v := (&village{t: t, release: filepath.Join(source, "keyroute")}).agree()
+	v := (&village{t: t, release: coop.Released(t, commit)}).agree()
 	for _, laptop := range v.laptops {
 		laptop.set(map[string]any{"timers": timers})
 	}

@@ -273,13 +273,19 @@ func (n *Node) Pause() { Must(n.coop.t, syscall.Kill(n.PID, syscall.SIGSTOP)) }
 // Resume undoes Pause.
 func (n *Node) Resume() { Must(n.coop.t, syscall.Kill(n.PID, syscall.SIGCONT)) }
 
-// Restart runs a killed node's argv, and waits until it is ready.
+// Launch runs a killed node's argv.
+func (n *Node) Launch() {
+	n.coop.t.Helper()
+	p := n.coop.spawn(n.Name+".log", n.Argv)
+	n.coop.t.Cleanup(func() { p.End(syscall.SIGKILL) })
+	n.PID = p.PID
+}
+
+// Restart launches a node, and waits until it is ready.
 func (n *Node) Restart() {
 	t := n.coop.t
 	t.Helper()
-	p := n.coop.spawn(n.Name+".log", n.Argv)
-	t.Cleanup(func() { p.End(syscall.SIGKILL) })
-	n.PID = p.PID
+	n.Launch()
 	Eventually(t, startWait, func() error {
 		client, err := control.Dial(n.Dir)
 		if err != nil {
