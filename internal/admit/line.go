@@ -73,12 +73,8 @@ func (r *Request) Take(ctx context.Context, size int) (*Turn, error) {
 		l.limit, l.futile = firstLimit, false
 	}
 	r.changeTurns(1)
-	if size <= brief && l.briefBytes+size <= largest {
-		l.start(t, &l.briefBytes)
-	} else {
-		l.waiting = append(l.waiting, t)
-		l.grant()
-	}
+	l.waiting = append(l.waiting, t)
+	l.grant()
 	l.mu.Unlock()
 	if err := r.await(ctx, t.granted); err != nil {
 		t.End(false)
@@ -89,6 +85,13 @@ func (r *Request) Take(ctx context.Context, size int) (*Turn, error) {
 
 // grant needs l.mu, as does start.
 func (l *line) grant() {
+	// A brief block takes its own room whenever that is free. Behind the large ones it could wait for minutes.
+	for _, t := range slices.Clone(l.waiting) {
+		if t.size <= brief && l.briefBytes+t.size <= largest {
+			l.waiting = without(l.waiting, t)
+			l.start(t, &l.briefBytes)
+		}
+	}
 	for len(l.waiting) > 0 {
 		t := slices.MinFunc(l.waiting, func(a, b *Turn) int {
 			if l.round {

@@ -312,3 +312,30 @@ func TestBlocksThatAreALittleLateTogetherDoNotEmptyTheLine(t *testing.T) {
 		}
 	})
 }
+
+func TestASmallSaveThatFoundNoRoomDoesNotWaitForLargeBlocks(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l := newLine()
+		hold := func(blocks, size int, span time.Duration) {
+			ctx, _ := l.carry(t.Context(), func() {})
+			for range blocks {
+				go func() {
+					turn, _ := take(ctx, size)
+					time.Sleep(span)
+					turn.End(true)
+				}()
+			}
+			synctest.Wait()
+		}
+		hold(20, largest, time.Minute)
+		hold(4, brief, time.Second)
+		ctx, _ := l.carry(t.Context(), func() {})
+		began := time.Now()
+		turn, _ := take(ctx, 20_000)
+		if time.Since(began) > time.Second {
+			t.Error("it waited for", time.Since(began))
+		}
+		turn.End(true)
+		time.Sleep(time.Hour)
+	})
+}
