@@ -82,6 +82,11 @@ func (c *Client) read(kind, bucket, key string, from, length int, stall func()) 
 	case kind == "RANGE":
 		q.header = map[string]string{"Range": fmt.Sprintf("bytes=%d-%d", from, from+length-1)}
 	}
+return c.fetch(o, q, from, length, stall)
+}
+
+// fetch sends a read, and compares its reply with the content that its ETag names.
+func (c *Client) fetch(o *Op, q request, from, length int, stall func()) *Op {
 	reply, _ := c.send(o, q)
 	defer c.done(o)
 	if !o.ok() {
@@ -107,7 +112,7 @@ func (c *Client) read(kind, bucket, key string, from, length int, stall func()) 
 		o.Wrong = fmt.Sprintf("a length of %d, not %d", reply.ContentLength, length)
 	case o.Status == 206 && reply.Header.Get("Content-Range") != span:
 		o.Wrong = "Content-Range " + reply.Header.Get("Content-Range")
-	case kind != "HEAD":
+	case q.method != "HEAD":
 		if stall != nil {
 			stall()
 		}

@@ -46,7 +46,7 @@ func (n *Node) api(method, path string) ([]byte, error) {
 func (c *Coop) metric(name string, nodes ...*Node) (sum float64) {
 	for _, n := range nodes {
 		data, _ := n.api("GET", "/metrics")
-		m := regexp.MustCompile(`(?m)^keyroute_` + name + ` (\S+)`).FindSubmatch(data)
+		m := regexp.MustCompile(`(?m)^keyroute_` + regexp.QuoteMeta(name) + ` (\S+)`).FindSubmatch(data)
 		if m != nil {
 			value, _ := strconv.ParseFloat(string(m[1]), 64)
 			sum += value
@@ -104,13 +104,13 @@ func (c *Coop) revoke(host *Node) {
 
 var sharedName = regexp.MustCompile(`\S+-shared-\S+`)
 
-func (c *Coop) share(guest *Client, desk *Node) {
-	args := []string{"bucket", "share", album, guest.Member}
+func (c *Coop) share(guest *Client, desk *Node, bucket string) {
+	args := []string{"bucket", "share", bucket, guest.Member}
 	if guest.want == 0 {
 		args = append(args, "--write")
 	}
 	accepted := c.run(guest.Node, "bucket", "accept", c.run(desk, args...))
-	guest.names.Store(album, sharedName.FindString(accepted))
+	guest.names.Store(bucket, sharedName.FindString(accepted))
 }
 
 // blocks names the blocks of an object.
@@ -125,3 +125,6 @@ func (g *Client) blocks(bucket, key string) (ids []string, err error) {
 	}
 	return ids, err
 }
+
+// event names the metric in which a gateway counts something that befalls blocks.
+func event(name string) string { return `block_events_total{event="` + name + `"}` }

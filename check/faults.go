@@ -17,7 +17,7 @@ func (c *Coop) freeze(nodes ...*Node) {
 		n.mu.Lock()
 		if n.process != nil && n.freezes.Load()%2 == 0 {
 			n.freezes.Add(1)
-			_ = n.process.Signal(syscall.SIGSTOP)
+			n.signal(syscall.SIGSTOP)
 			c.fault("freeze", n.Name)
 		}
 		n.mu.Unlock()
@@ -28,7 +28,7 @@ func (c *Coop) thaw(nodes ...*Node) {
 	for _, n := range nodes {
 		n.mu.Lock()
 		if n.process != nil && n.freezes.Load()%2 == 1 {
-			_ = n.process.Signal(syscall.SIGCONT)
+			n.signal(syscall.SIGCONT)
 			n.freezes.Add(1)
 			c.add(&Op{Kind: "FAULT", Code: "thaw", Via: n.Name, Start: c.now(), End: c.now()})
 		}
@@ -45,9 +45,9 @@ func (c *Coop) stutter() {
 			for ; ; sleep(0.3 * rand.Float64()) {
 				n.mu.Lock()
 				if n.process != nil && n.freezes.Load()%2 == 0 {
-					_ = n.process.Signal(syscall.SIGSTOP)
+					n.signal(syscall.SIGSTOP)
 					sleep(0.15 * rand.Float64() * rand.Float64())
-					_ = n.process.Signal(syscall.SIGCONT)
+					n.signal(syscall.SIGCONT)
 				}
 				n.mu.Unlock()
 			}

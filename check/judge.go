@@ -26,6 +26,8 @@ func judge(v *Verdict, ops []*Op) {
 		}
 	}
 	judgeUploads(v, ops)
+judgeVersions(v, ops)
+judgeConsent(v, ops)
 	judgeSelfCopies(v, ops)
 	for _, o := range derive(ops) {
 		if o.Kind != "FAULT" {
@@ -62,6 +64,7 @@ func judgeReply(v *Verdict, o *Op) {
 		}
 	case o.Want != 0 && o.ok():
 		v.fail("P46 a forbidden request is refused", "", o)
+case o.Status == 403 && (o.Kind == "V-DELETE" || o.Kind == "V-LOCK"): // judgeVersions has these
 	case o.Status == 403 && o.Want != 403 && !o.Unsure:
 		v.fail("P46 an allowed request gets no 403", "", o)
 	case o.Code == "NoSuchBucket" && !race && !o.Unsure,
@@ -90,7 +93,7 @@ func derive(ops []*Op) (out []*Op) {
 			d.Kind, d.Bucket, d.Key = "PUT", "parts of "+o.Upload, o.FromKey
 		case o.Kind == "U-PARTS":
 			d.Kind, d.Bucket, d.Key = "LIST", "parts of "+o.Upload, ""
-		case strings.HasPrefix(o.Kind, "U-"):
+		case strings.HasPrefix(o.Kind, "U-"), strings.HasPrefix(o.Kind, "V-"):
 			continue
 		case o.Kind == "CORS-PUT" || o.Kind == "CORS-DELETE" || o.Kind == "CORS-GET":
 			d.Kind, d.Bucket, d.Key = o.Kind[5:], "settings of "+o.Bucket, corsKey

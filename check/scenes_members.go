@@ -44,7 +44,7 @@ func grants(c *Coop) {
 					c.fail("P46 a change of grants takes effect at once", "", o)
 				}
 			}
-			c.share(guest, desk)
+			c.share(guest, desk, album)
 			guest.setUnsure(false)
 		})
 		sleep(2)

@@ -25,11 +25,7 @@ func swaps(c *Coop) {
 	l.repeat(10, 0.3, l.contest)
 	l.repeat(3, 0.3, l.repeatLate)
 	sleep(15)
-	storm := c.storm(max(1, c.homes/3), 2)
-	tangle := c.tangle()
-	sleep(*length)
-	storm()
-	tangle()
+	c.weather(max(1, c.homes/3))
 	c.finish(l)
 }
 
@@ -38,11 +34,7 @@ func crowds(c *Coop) {
 	l.crowd()
 	l.crowd()
 	sleep(20)
-	storm := c.storm(max(1, c.homes/3), 2)
-	tangle := c.tangle()
-	sleep(*length)
-	storm()
-	tangle()
+	c.weather(max(1, c.homes/3))
 	c.finish(l)
 }
 

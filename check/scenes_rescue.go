@@ -94,8 +94,11 @@ func successor(c *Coop) {
 		c.run(g.Node, "rescue", "restore", "--yes")
 		c.say("%s has restored", g.Member)
 	}
-	for _, g := range c.guests {
-		c.share(g, c.owners[0].Node)
+if c.versions {
+c.share(c.guests[0], c.owners[0].Node, vaults[0])
+}
+for _, g := range c.guests {
+c.share(g, c.owners[0].Node, album)
 		g.setUnsure(false)
 		g.lost.Store(false)
 	}
@@ -111,4 +114,31 @@ func successor(c *Coop) {
 	sleep(40)
 	end()
 	c.finish(l)
+}
+
+// lastLaptop destroys two homes of three, and reboots the third. The seats had agreed, so the owner must find everything.
+func lastLaptop(c *Coop) {
+c.quiet()
+hosts := c.hosts()
+c.cutPower(hosts, func() {})
+c.destroy(hosts[1:]...)
+c.up(hosts[0])
+desk := c.owners[0]
+c.owners = c.owners[:1] // what is found shows only on this device
+var out string
+for _, b := range buckets {
+found := regexp.MustCompile(b + `-found-[0-9a-f]{8}`)
+named := within(90, func() bool {
+if !found.MatchString(out) {
+out, _ = c.try(desk.Node, "rescue", "read")
+}
+return found.MatchString(out)
+})
+if !named {
+c.fail("P73 an owner can read what any laptop has", b+" is not in: "+out)
+return
+}
+desk.names.Store(b, found.FindString(out))
+}
+c.readBack(1)
 }

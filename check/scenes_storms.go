@@ -42,11 +42,7 @@ func storm(c *Coop) {
 
 func wideStorm(c *Coop) {
 	l := c.wide(0.15)
-	storm := c.storm(max(1, c.homes/2), 2)
-	tangle := c.tangle()
-	sleep(*length)
-	storm()
-	tangle()
+	c.weather(max(1, c.homes/2))
 	c.finish(l)
 }
 
@@ -109,4 +105,28 @@ func overload(c *Coop) {
 		}
 	}
 	c.readBack(3)
+}
+
+// tangledStorm has the usual load, with whatever the scene's shape adds, in a storm and on tangled paths.
+func tangledStorm(c *Coop) {
+l := c.load(0.4)
+if c.versions {
+l.repeat(6, 0.3, l.versionRace)
+l.repeat(4, 1, l.besiege)
+}
+if c.large {
+l.repeat(1, 3, l.copyLarge)
+}
+sleep(20)
+c.weather(max(1, c.homes/3))
+c.finish(l)
+}
+
+// weather plays a storm on tangled paths, with at most so many hosts down.
+func (c *Coop) weather(most int) {
+endStorm := c.storm(most, 2)
+endTangle := c.tangle()
+sleep(*length)
+endStorm()
+endTangle()
 }
