@@ -102,7 +102,7 @@ func (c *Coop) readBack(homes int) {
 	for _, g := range c.gateways() {
 		_, _ = g.api("POST", "/v1/cache/drop")
 	}
-c.readVersionsBack()
+	c.readVersionsBack()
 	var live sync.Map
 	deadline := c.now() + 90
 	parallel(c.written(), 12, func(name [2]string) {

@@ -26,7 +26,7 @@ func search(path string, secrets ...string) (found string) {
 func (c *Coop) searchDisk(n *Node) {
 	_ = filepath.WalkDir(n.dir, func(path string, entry fs.DirEntry, err error) error {
 		forOthers := n.Home != "" || strings.HasPrefix(path, filepath.Join(n.dir, "lent"))
-if err == nil && entry.Type().IsRegular() && forOthers {
+		if err == nil && entry.Type().IsRegular() && forOthers {
 			c.count("files on hosts searched for plaintext", 1)
 			found := search(path, marker)
 			if found != "" {

@@ -34,6 +34,8 @@ type Client struct {
 	doubts   atomic.Int64   // odd while its access is changing
 	patience func() float64 // seconds after which it hangs up, if it ever does
 	between  func()         // if set, a conditional write loses its first answer, and this runs before its repeat
+
+	keyID, secret string // if it has an access key of its own
 }
 
 func (c *Client) unsure() bool { return c.doubts.Load()%2 == 1 }
@@ -84,7 +86,7 @@ func (c *Client) path(bucket, key string) string {
 }
 
 func (c *Client) sign(r *http.Request) {
-	stamp := time.Now().Add(c.skew).UTC().Format("20060102T150405Z")
+	stamp := c.stamp()
 	r.Header.Set("X-Amz-Date", stamp)
 	r.Header.Set("X-Amz-Content-Sha256", "UNSIGNED-PAYLOAD")
 	signed := map[string]string{"host": r.URL.Host}
@@ -97,22 +99,44 @@ func (c *Client) sign(r *http.Request) {
 		lines += name + ":" + signed[name] + "\n"
 	}
 	list := strings.Join(names, ";")
-	scope := stamp[:8] + "/keyroute/s3/aws4_request"
-	canonical := strings.Join(
-		[]string{r.Method, r.URL.EscapedPath(), r.URL.RawQuery, lines, list, "UNSIGNED-PAYLOAD"},
-		"\n",
-	)
-	key := []byte("AWS4" + accessSecret)
-	text := fmt.Sprintf("AWS4-HMAC-SHA256\n%s\n%s\n%x", stamp, scope, sha256.Sum256([]byte(canonical)))
-	for _, step := range append(strings.Split(scope, "/"), text) {
+	const form = "AWS4-HMAC-SHA256 Credential=%s, SignedHeaders=%s, Signature=%s"
+	r.Header.Set("Authorization", fmt.Sprintf(form, c.credential(stamp), list, c.signature(r, stamp, lines, list)))
+}
+
+func scope(stamp string) string { return stamp[:8] + "/keyroute/s3/aws4_request" }
+
+func (c *Client) credential(stamp string) string {
+	return cmp.Or(c.keyID, accessID) + "/" + scope(stamp)
+}
+
+func (c *Client) stamp() string { return time.Now().Add(c.skew).UTC().Format("20060102T150405Z") }
+
+func (c *Client) signature(r *http.Request, stamp, headers, names string) string {
+	canonical := []string{r.Method, r.URL.EscapedPath(), r.URL.RawQuery, headers, names, "UNSIGNED-PAYLOAD"}
+	sum := sha256.Sum256([]byte(strings.Join(canonical, "\n")))
+	text := fmt.Sprintf("AWS4-HMAC-SHA256\n%s\n%s\n%x", stamp, scope(stamp), sum)
+	key := []byte("AWS4" + cmp.Or(c.secret, accessSecret))
+	for _, step := range append(strings.Split(scope(stamp), "/"), text) {
 		mac := hmac.New(sha256.New, key)
 		mac.Write([]byte(step))
 		key = mac.Sum(nil)
 	}
-	r.Header.Set(
-		"Authorization",
-		fmt.Sprintf("AWS4-HMAC-SHA256 Credential=%s/%s, SignedHeaders=%s, Signature=%x", accessID, scope, list, key),
-	)
+	return fmt.Sprintf("%x", key)
+}
+
+// link presigns a GET.
+func (c *Client) link(bucket, key string, days int) string {
+	stamp := c.stamp()
+	query := url.Values{
+		"X-Amz-Algorithm":     {"AWS4-HMAC-SHA256"},
+		"X-Amz-Credential":    {c.credential(stamp)},
+		"X-Amz-Date":          {stamp},
+		"X-Amz-Expires":       {fmt.Sprint(days * 86400)},
+		"X-Amz-SignedHeaders": {"host"},
+	}
+	r, err := http.NewRequest("GET", "http://"+c.s3+c.path(bucket, key)+"?"+query.Encode(), nil)
+	must(err)
+	return r.URL.String() + "&X-Amz-Signature=" + c.signature(r, stamp, "host:"+c.s3+"\n", "host")
 }
 
 // send makes one request and fills in the outcome. The caller records it with done.

@@ -82,7 +82,7 @@ func (c *Client) read(kind, bucket, key string, from, length int, stall func()) 
 	case kind == "RANGE":
 		q.header = map[string]string{"Range": fmt.Sprintf("bytes=%d-%d", from, from+length-1)}
 	}
-return c.fetch(o, q, from, length, stall)
+	return c.fetch(o, q, from, length, stall)
 }
 
 // fetch sends a read, and compares its reply with the content that its ETag names.

@@ -53,8 +53,8 @@ type Shape struct {
 	release      string // the variable that names the earlier release which founds it
 	awake        int    // the first so many homes have a laptop that never sleeps
 	rightClocks  bool   // on the hosts
-versions bool // the load has versions and locks
-large bool // the load has objects that spread over volumes, and their copies
+	versions     bool   // the load has versions and locks
+	large        bool   // the load has objects that spread over volumes, and their copies
 }
 
 // Coop is a running cooperative, with the record and the verdict of its scene.
@@ -74,9 +74,9 @@ type Coop struct {
 	cutting  sync.Mutex
 	faulting sync.WaitGroup
 
-largeObjects atomic.Int64 // how many copyLarge has stored
-	diskChanges atomic.Int64 // how often a disk was destroyed or replaced
-	diskChanged atomic.Int64 // the last second in which one was
+	largeObjects atomic.Int64 // how many copyLarge has stored
+	diskChanges  atomic.Int64 // how often a disk was destroyed or replaced
+	diskChanged  atomic.Int64 // the last second in which one was
 }
 
 func (c *Coop) say(format string, args ...any) {
@@ -340,7 +340,7 @@ func (c *Coop) stop(signal syscall.Signal, nodes ...*Node) {
 				n.freezes.Add(1)
 			}
 			<-n.exited
-_, _ = syscall.Wait4(-n.process.Pid, nil, 0, nil) // an upgraded node has left a child
+			_, _ = syscall.Wait4(-n.process.Pid, nil, 0, nil) // an upgraded node has left a child
 			n.process = nil
 		}
 	})
@@ -351,9 +351,9 @@ func (c *Coop) earlier() bool { return program != os.Getenv("KEYROUTE") }
 
 // signal also reaches the child in which an upgraded node runs. A request to stop is for the node to pass on.
 func (n *Node) signal(signal syscall.Signal) {
-if signal == syscall.SIGTERM {
-_ = n.process.Signal(signal)
-return
-}
-_ = syscall.Kill(-n.process.Pid, signal)
+	if signal == syscall.SIGTERM {
+		_ = n.process.Signal(signal)
+		return
+	}
+	_ = syscall.Kill(-n.process.Pid, signal)
 }

@@ -10,8 +10,8 @@ import (
 var program = os.Getenv("KEYROUTE")
 
 var (
-versioned = flag.Bool("versions", false, "add versions and locks to the usual load")
-largeToo = flag.Bool("large", false, "add large objects and their copies to the usual load")
+	versioned  = flag.Bool("versions", false, "add versions and locks to the usual load")
+	largeToo   = flag.Bool("large", false, "add large objects and their copies to the usual load")
 	abandon    = flag.Bool("abandon", false, "add clients that hang up")
 	generation = flag.Float64(
 		"generation",

@@ -26,8 +26,8 @@ func judge(v *Verdict, ops []*Op) {
 		}
 	}
 	judgeUploads(v, ops)
-judgeVersions(v, ops)
-judgeConsent(v, ops)
+	judgeVersions(v, ops)
+	judgeConsent(v, ops)
 	judgeSelfCopies(v, ops)
 	for _, o := range derive(ops) {
 		if o.Kind != "FAULT" {
@@ -64,7 +64,7 @@ func judgeReply(v *Verdict, o *Op) {
 		}
 	case o.Want != 0 && o.ok():
 		v.fail("P46 a forbidden request is refused", "", o)
-case o.Status == 403 && (o.Kind == "V-DELETE" || o.Kind == "V-LOCK"): // judgeVersions has these
+	case o.Status == 403 && (o.Kind == "V-DELETE" || o.Kind == "V-LOCK"): // judgeVersions has these
 	case o.Status == 403 && o.Want != 403 && !o.Unsure:
 		v.fail("P46 an allowed request gets no 403", "", o)
 	case o.Code == "NoSuchBucket" && !race && !o.Unsure,

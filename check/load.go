@@ -59,9 +59,9 @@ func (c *Coop) stock() {
 		c.share(guest, c.owners[0].Node, album)
 	}
 	parallel(upTo(albumKeys), 6, func(i int) { c.owner().put(album, albumKey(i), 300) })
-if c.versions {
-c.stockVaults()
-}
+	if c.versions {
+		c.stockVaults()
+	}
 	c.say("stocked")
 }
 
@@ -133,13 +133,13 @@ func (c *Coop) load(think float64) *Load {
 			}
 		})
 	}
-if c.versions {
-l.repeat(3, think*10, l.versionRace)
-l.repeat(2, 1, l.besiege)
-}
-if c.large {
-l.repeat(1, 3, l.copyLarge)
-}
+	if c.versions {
+		l.repeat(3, think*10, l.versionRace)
+		l.repeat(2, 1, l.besiege)
+	}
+	if c.large {
+		l.repeat(1, 3, l.copyLarge)
+	}
 	if *wide {
 		l.more(think)
 	}

@@ -94,8 +94,8 @@ func play(name string) int {
 	}
 	c.generation = max(0, cmp.Or(*generation, c.generation))
 	c.homes = cmp.Or(*founding, c.homes)
-c.versions = c.versions || *versioned
-c.large = c.large || *largeToo
+	c.versions = c.versions || *versioned
+	c.large = c.large || *largeToo
 	starved := watchProcessors()
 	conclude := sync.OnceFunc(func() {
 		for _, n := range c.hosts() {

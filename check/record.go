@@ -38,11 +38,11 @@ type Op struct {
 
 	Upload string `json:"upload,omitempty"` // the multipart upload that a request of the wide load is about
 
-	Version string `json:"version,omitempty"` // the id that a request names, or that a write was given
-Lock string `json:"lock,omitempty"` // a mode of retention, or ON or OFF for a legal hold
-Until float64 `json:"until,omitempty"` // when that retention may end
-Bypass bool `json:"bypass,omitempty"` // the owner asks to pass over governance
-Versions []Listed `json:"versions,omitempty"` // what a listing of one key's versions showed
+	Version  string   `json:"version,omitempty"`  // the id that a request names, or that a write was given
+	Lock     string   `json:"lock,omitempty"`     // a mode of retention, or ON or OFF for a legal hold
+	Until    float64  `json:"until,omitempty"`    // when that retention may end
+	Bypass   bool     `json:"bypass,omitempty"`   // the owner asks to pass over governance, or to end a hold
+	Versions []Listed `json:"versions,omitempty"` // what a listing of one key's versions showed
 
 	Want   int    `json:"want,omitempty"`   // the status by which this request must be refused
 	Unsure bool   `json:"unsure,omitempty"` // access is changing, so 403 and success are both right
@@ -61,8 +61,8 @@ type Page struct {
 
 // Listed is one version in a listing. A delete marker has no content.
 type Listed struct {
-ID string
-Content int64
+	ID      string
+	Content int64
 }
 
 func (o *Op) ok() bool { return o.Status/100 == 2 && o.Code == "" }
@@ -88,12 +88,12 @@ func (o *Op) String() string {
 	if o.Page != nil && len(o.Page.Objects) < 3 {
 		s += fmt.Sprint(" ", o.Page.Objects)
 	}
-if o.Version != "" || o.Lock != "" {
-s += fmt.Sprintf(" version=%s lock=%s until=%.0f bypass=%v", o.Version, o.Lock, o.Until, o.Bypass)
-}
-if o.Versions != nil {
-s += fmt.Sprint(" ", o.Versions)
-}
+	if o.Version != "" || o.Lock != "" {
+		s += fmt.Sprintf(" version=%s lock=%s until=%.0f bypass=%v", o.Version, o.Lock, o.Until, o.Bypass)
+	}
+	if o.Versions != nil {
+		s += fmt.Sprint(" ", o.Versions)
+	}
 	if o.Upload != "" {
 		s += " upload " + o.Upload[:min(8, len(o.Upload))]
 	}

@@ -8,6 +8,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 )
 
 // parity has hosts make rows in a storm. Then all copies of some blocks sleep, and at last two homes are destroyed.
@@ -80,8 +81,8 @@ func parity(c *Coop) {
 	c.recover(l)
 	c.readBack(3)
 	c.destroy(rebuilt[:2]...) // promised: nothing that has three copies is lost with two homes
-c.finish(l)
-c.loseEveryCopy(large, copies)
+	c.finish(l)
+	c.loseEveryCopy(large, copies)
 }
 
 // explainStripe says who has a block, and who has its rows and the other blocks of its stripe.
@@ -112,17 +113,17 @@ func (c *Coop) explainStripe(id string, copies func(string) []*Node) {
 
 // loseEveryCopy destroys all holders of one block. Nothing promises that it is rebuilt, but no read may be wrong.
 func (c *Coop) loseEveryCopy(large []*Op, copies func(string) []*Node) {
-victim := large[len(large)-1]
-ids, err := c.owner().blocks(album, victim.Key)
-must(err)
-lost := copies(ids[0])
-c.destroy(lost...)
-for _, h := range lost {
-c.revoke(h)
-}
-l := &Load{Coop: c}
-l.repeat(2, 0.5, func() { c.owner().get(album, pick(victim, pick(large...)).Key) })
-revived := within(120, func() bool { return len(holders(c.hosts(), ids[0], time.Now())) > 0 })
-l.end()
-c.say("a block that lost every copy is back: %v; %v", revived, c.owner().get(album, victim.Key))
+	victim := large[len(large)-1]
+	ids, err := c.owner().blocks(album, victim.Key)
+	must(err)
+	lost := copies(ids[0])
+	c.destroy(lost...)
+	for _, h := range lost {
+		c.revoke(h)
+	}
+	l := &Load{Coop: c}
+	l.repeat(2, 0.5, func() { c.owner().get(album, pick(victim, pick(large...)).Key) })
+	revived := within(120, func() bool { return len(holders(c.hosts(), ids[0], time.Now())) > 0 })
+	l.end()
+	c.say("a block that lost every copy is back: %v; %v", revived, c.owner().get(album, victim.Key))
 }

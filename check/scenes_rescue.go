@@ -5,6 +5,7 @@ package main
 // Scenes in which members must act before buckets go on.
 
 import (
+	"regexp"
 	"slices"
 	"strings"
 	"syscall"
@@ -91,14 +92,14 @@ func successor(c *Coop) {
 	calmer.Stop()
 	end()
 	for _, g := range []*Client{c.owners[0], c.guests[0], c.guests[1]} {
-		c.run(g.Node, "rescue", "restore", "--yes")
+		c.restoreBuckets(g.Node)
 		c.say("%s has restored", g.Member)
 	}
-if c.versions {
-c.share(c.guests[0], c.owners[0].Node, vaults[0])
-}
-for _, g := range c.guests {
-c.share(g, c.owners[0].Node, album)
+	if c.versions {
+		c.share(c.guests[0], c.owners[0].Node, vaults[0])
+	}
+	for _, g := range c.guests {
+		c.share(g, c.owners[0].Node, album)
 		g.setUnsure(false)
 		g.lost.Store(false)
 	}
@@ -116,29 +117,43 @@ c.share(g, c.owners[0].Node, album)
 	c.finish(l)
 }
 
-// lastLaptop destroys two homes of three, and reboots the third. The seats had agreed, so the owner must find everything.
+// lastLaptop destroys two homes of three, and reboots the third. The seats had agreed, so the owner must find
+// everything.
 func lastLaptop(c *Coop) {
-c.quiet()
-hosts := c.hosts()
-c.cutPower(hosts, func() {})
-c.destroy(hosts[1:]...)
-c.up(hosts[0])
-desk := c.owners[0]
-c.owners = c.owners[:1] // what is found shows only on this device
-var out string
-for _, b := range buckets {
-found := regexp.MustCompile(b + `-found-[0-9a-f]{8}`)
-named := within(90, func() bool {
-if !found.MatchString(out) {
-out, _ = c.try(desk.Node, "rescue", "read")
+	c.quiet()
+	hosts := c.hosts()
+	c.cutPower(hosts, func() {})
+	c.destroy(hosts[1:]...)
+	c.up(hosts[0])
+	desk := c.owners[0]
+	c.owners = c.owners[:1] // what is found shows only on this device
+	var out string
+	for _, b := range buckets {
+		found := regexp.MustCompile(b + `-found-[0-9a-f]{8}`)
+		named := within(90, func() bool {
+			if !found.MatchString(out) {
+				out, _ = c.try(desk.Node, "rescue", "read")
+			}
+			return found.MatchString(out)
+		})
+		if !named {
+			c.fail("P73 an owner can read what any laptop has", b+" is not in: "+out)
+			return
+		}
+		desk.names.Store(b, found.FindString(out))
+	}
+	c.readBack(1)
 }
-return found.MatchString(out)
-})
-if !named {
-c.fail("P73 an owner can read what any laptop has", b+" is not in: "+out)
-return
-}
-desk.names.Store(b, found.FindString(out))
-}
-c.readBack(1)
+
+// restoreBuckets follows the command's advice if it has set a former guest's versions apart. Nobody here forges any.
+func (c *Coop) restoreBuckets(desk *Node) {
+	args := []string{"rescue", "restore", "--yes"}
+	c.need(desk.Name+" restores", 120, func() bool {
+		out, err := c.try(desk, args...)
+		if err != nil && strings.Contains(out, "Add --with-doubted") && !slices.Contains(args, "--with-doubted") {
+			c.count("restores that needed --with-doubted", 1)
+			args = append(args, "--with-doubted")
+		}
+		return err == nil
+	})
 }

@@ -109,24 +109,24 @@ func overload(c *Coop) {
 
 // tangledStorm has the usual load, with whatever the scene's shape adds, in a storm and on tangled paths.
 func tangledStorm(c *Coop) {
-l := c.load(0.4)
-if c.versions {
-l.repeat(6, 0.3, l.versionRace)
-l.repeat(4, 1, l.besiege)
-}
-if c.large {
-l.repeat(1, 3, l.copyLarge)
-}
-sleep(20)
-c.weather(max(1, c.homes/3))
-c.finish(l)
+	l := c.load(0.4)
+	if c.versions {
+		l.repeat(6, 0.3, l.versionRace)
+		l.repeat(4, 1, l.besiege)
+	}
+	if c.large {
+		l.repeat(1, 3, l.copyLarge)
+	}
+	sleep(20)
+	c.weather(max(1, c.homes/3))
+	c.finish(l)
 }
 
 // weather plays a storm on tangled paths, with at most so many hosts down.
 func (c *Coop) weather(most int) {
-endStorm := c.storm(most, 2)
-endTangle := c.tangle()
-sleep(*length)
-endStorm()
-endTangle()
+	endStorm := c.storm(most, 2)
+	endTangle := c.tangle()
+	sleep(*length)
+	endStorm()
+	endTangle()
 }

@@ -6,7 +6,11 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
 	"slices"
+	"strings"
 	"syscall"
 )
 
@@ -65,100 +69,101 @@ const nextVersion = "v9.0.0"
 // The events of a rollout. The first two are recorded just before their commands, and the last once it is seen.
 const consents, carried, hasRelease = "consents to upgrades", "the last vote is cast", "has the release"
 
-// voted has members choose a release under load. The keeper of h0 never consents, and nor do two of the owner's devices.
+// voted has members choose a release under load. The keeper of h0 never consents, and nor do two of the owner's
+// devices.
 // With an odd seed there is a storm. With an even one there is none, and no request may fail while laptops restart.
 func voted(c *Coop) {
-bundle := filepath.Join(c.dir, "release")
-must(os.Mkdir(bundle, 0o700))
-shell("cp", os.Getenv("KEYROUTE_NEXT"), filepath.Join(bundle, "keyroute-"+nextVersion+"-linux-"+runtime.GOARCH))
-out, err := exec.Command(program, "upgrade", "hash", bundle).Output()
-must(err)
-hash := strings.TrimSpace(string(out))
-voters := []*Node{c.keeper("k0"), c.keeper("k1"), c.keeper("k2"), c.keeper("k3")}
-followers := c.hosts()[1:]
-for _, h := range followers {
-c.fault(consents, h.Name)
-c.run(h, "upgrade", "follow")
-}
-l := c.load(0.2)
-l.watchReleases()
-c.run(voters[0], "upgrade", "propose", bundle)
-for _, k := range voters[1:3] {
-c.run(k, "upgrade", "vote", hash)
-}
-sleep(20) // half of the homes are no majority
-began := c.now()
-c.fault(carried, "")
-c.run(voters[3], "upgrade", "vote", hash)
-stormy := *seed%2 == 1
-if stormy {
-end := c.storm(1, 4)
-sleep(*length)
-end()
-c.up(c.hosts()...)
-for _, h := range followers { // one that was killed on trial would wait an hour
-_, _ = c.try(h, "upgrade", "install", "--yes")
-}
-}
-c.demandUpgraded(followers...)
-if !stormy {
-sleep(15)
-c.demandNoRefusal("P72 a cooperative upgrades itself while it serves", began)
-}
-for _, n := range []*Node{c.owners[0].Node, c.guests[0].Node} {
-c.fault(consents, n.Name)
-c.run(n, "upgrade", "install", "--yes")
-}
-end := c.storm(2, 2)
-sleep(40)
-end()
-c.finish(l)
-c.demandUpgraded(followers...)
+	bundle := filepath.Join(c.dir, "release")
+	must(os.Mkdir(bundle, 0o700))
+	shell("cp", os.Getenv("KEYROUTE_NEXT"), filepath.Join(bundle, "keyroute-"+nextVersion+"-linux-"+runtime.GOARCH))
+	out, err := exec.Command(program, "upgrade", "hash", bundle).Output()
+	must(err)
+	hash := strings.TrimSpace(string(out))
+	voters := []*Node{c.keeper("k0"), c.keeper("k1"), c.keeper("k2"), c.keeper("k3")}
+	followers := c.hosts()[1:]
+	for _, h := range followers {
+		c.fault(consents, h.Name)
+		c.run(h, "upgrade", "follow")
+	}
+	l := c.load(0.2)
+	l.watchReleases()
+	c.run(voters[0], "upgrade", "propose", bundle)
+	for _, k := range voters[1:3] {
+		c.run(k, "upgrade", "vote", hash)
+	}
+	sleep(20) // half of the homes are no majority
+	began := c.now()
+	c.fault(carried, "")
+	c.run(voters[3], "upgrade", "vote", hash)
+	stormy := *seed%2 == 1
+	if stormy {
+		end := c.storm(1, 4)
+		sleep(*length)
+		end()
+		c.up(c.hosts()...)
+		for _, h := range followers { // one that was killed on trial would wait an hour
+			_, _ = c.try(h, "upgrade", "install", "--yes")
+		}
+	}
+	c.demandUpgraded(followers...)
+	if !stormy {
+		sleep(15)
+		c.demandNoRefusal("P72 a cooperative upgrades itself while it serves", began)
+	}
+	for _, n := range []*Node{c.owners[0].Node, c.guests[0].Node} {
+		c.fault(consents, n.Name)
+		c.run(n, "upgrade", "install", "--yes")
+	}
+	end := c.storm(2, 2)
+	sleep(40)
+	end()
+	c.finish(l)
+	c.demandUpgraded(followers...)
 }
 
 func (c *Coop) demandUpgraded(nodes ...*Node) {
-deadline := c.now() + 300
-for _, n := range nodes {
-var out string
-upgraded := within(deadline-c.now(), func() bool {
-out, _ = c.try(n, "upgrade")
-return strings.Contains(out, "This device runs "+nextVersion)
-})
-if !upgraded {
-c.fail("P72 every laptop that consents is upgraded", n.Name+": "+out)
-}
-}
-c.say("the rollout has ended")
+	deadline := c.now() + 300
+	for _, n := range nodes {
+		var out string
+		upgraded := within(deadline-c.now(), func() bool {
+			out, _ = c.try(n, "upgrade")
+			return strings.Contains(out, "This device runs "+nextVersion)
+		})
+		if !upgraded {
+			c.fail("P72 every laptop that consents is upgraded", n.Name+": "+out)
+		}
+	}
+	c.say("the rollout has ended")
 }
 
 // watchReleases records when each node first has any part of a release on its disk.
 func (l *Load) watchReleases() {
-seen := map[*Node]bool{}
-l.repeat(1, 0.2, func() {
-for _, n := range slices.Concat(l.hosts(), l.gateways()) {
-_, err := os.Stat(filepath.Join(n.dir, "programs"))
-if err == nil && !seen[n] {
-seen[n] = true
-l.fault(hasRelease, n.Name)
-}
-}
-})
+	seen := map[*Node]bool{}
+	l.repeat(1, 0.2, func() {
+		for _, n := range slices.Concat(l.hosts(), l.gateways()) {
+			_, err := os.Stat(filepath.Join(n.dir, "programs"))
+			if err == nil && !seen[n] {
+				seen[n] = true
+				l.fault(hasRelease, n.Name)
+			}
+		}
+	})
 }
 
 // judgeConsent demands that a node has a release only after the vote, and after its owner's consent.
 func judgeConsent(v *Verdict, ops []*Op) {
-chosen := false
-willing := map[string]bool{}
-for _, o := range ops {
-switch o.Code {
-case carried:
-chosen = true
-case consents:
-willing[o.Via] = true
-case hasRelease:
-if !chosen || !willing[o.Via] {
-v.fail("P71 no code reaches a device without a majority and its owner's consent", "", o)
-}
-}
-}
+	chosen := false
+	willing := map[string]bool{}
+	for _, o := range ops {
+		switch o.Code {
+		case carried:
+			chosen = true
+		case consents:
+			willing[o.Via] = true
+		case hasRelease:
+			if !chosen || !willing[o.Via] {
+				v.fail("P71 no code reaches a device without a majority and its owner's consent", "", o)
+			}
+		}
+	}
 }
