@@ -2,7 +2,7 @@
 
 **The problem.** Hosts compared their use only with what they offered. Five laptops that offered more than they had were filled to the last byte, after which no index could commit a deletion. A model tester found it.
 
-**Blocks.** A host now measures its disk each second, and spare copies, writes, repair and new records [stop in that order](../docs/contributors/volumes.md#full-disks).
+**Blocks.** A host now measures its disk each second, and spare copies, writes, repair and new records [stop in that order](../docs/contributors/space.md#full-disks).
 Scaling the limit for writes by the disk's share of the offer was rejected on paper: a large offer beside small homes has a low limit already, and would have lost most of it. The limit is capped at 85% of the real room instead.
 That keeps less for repair than the cooperative's plan wants, but the offer is then untrue, and `doctor` says so.
 
