@@ -170,6 +170,18 @@ func TestARemovedBucketComesBackWhole(t *testing.T) {
 	holdsKeys(t, b, "a", "b", "c/d", "c/e") // the first of those deletions ended the renaming
 }
 
+func TestADoubleClickOpensOneFolder(t *testing.T) {
+	c, p := demo(t)
+	coop.Must(t, c.Gateway(0).CreateBucket("nested").Put("outer/inner/file", nil))
+	p.click("Files", "nested")
+	p.open("outer")
+	p.lists("inner")
+	p.eval(item("inner") + `.dispatchEvent(new MouseEvent("click", {bubbles: true, detail: 2}))`)
+	p.lists("inner")
+	p.open("inner")
+	p.lists("file")
+}
+
 func TestThePageSaysWhatMustWaitForTheMorning(t *testing.T) {
 	c, p := demo(t)
 	b := c.Gateway(0).CreateBucket("night")

@@ -44,6 +44,16 @@ func (p *tab) recover(d *device, name, invitation, words string) {
 	p.sees("New bucket")
 }
 
+// repeatWords types the words of a phrase that the page asks for, each with a slip at its end.
+func (p *tab) repeatWords(words []string, slip string) {
+	labels := p.eval(`[...document.querySelectorAll(".field")].map(e => e.textContent)`)
+	for label := range strings.SplitSeq(labels, ",") {
+		var number int
+		fmt.Sscanf(label, "Word %d", &number)
+		p.fill(label, strings.ToUpper(words[number-1])+slip)
+	}
+}
+
 func TestFromAnInvitationToARestoredFile(t *testing.T) {
 	t.Parallel()
 	ann, bob, cat := street(t)
@@ -68,12 +78,7 @@ func TestFromAnInvitationToARestoredFile(t *testing.T) {
 	p.look("phrase")
 	p.click("I have written them down")
 	for _, slip := range []string{"x", ""} {
-		labels := p.eval(`[...document.querySelectorAll(".field")].map(e => e.textContent)`)
-		for label := range strings.SplitSeq(labels, ",") {
-			var number int
-			fmt.Sscanf(label, "Word %d", &number)
-			p.fill(label, strings.ToUpper(words[number-1])+slip)
-		}
+		p.repeatWords(words, slip)
 		if api.IsSetUp(dan.Dir) {
 			t.Fatal("Dan has joined before he knew his phrase")
 		}

@@ -38,6 +38,30 @@ func TestMembersChangeTheQuota(t *testing.T) {
 	p.sees("of 4.5 GB used")
 }
 
+func TestLendingIsSwitchedOnAndOff(t *testing.T) {
+	c, p := demo(t)
+	const lend = "Lend some of this computer's disk"
+	lends := func(want string) {
+		t.Helper()
+		if said := c.Gateway(0).Keyroute("lend"); !strings.Contains(said, want) {
+			t.Errorf("the command says %q, want %q", said, want)
+		}
+	}
+	p.click("Space")
+	p.fill(lend, "Up to 20 GB")
+	p.sees("since Keyroute started")
+	p.look("lending")
+	lends("lends up to 20 GB")
+
+	c.Gateway(0).Terminate()
+	c.Gateway(0).Restart()
+	p.visit(pageLink.FindString(c.Gateway(0).Keyroute("open", "--no-browser"))).click("Space")
+	p.await(labelled(lend) + `.selectedOptions[0].text === "Up to 20 GB"`)
+	p.fill(lend, "Off")
+	p.lacks("since Keyroute started")
+	lends("lends no disk")
+}
+
 func TestAMissingLaptopShowsOnEveryScreen(t *testing.T) {
 	t.Parallel()
 	c := coop.Start(t, "--homes", "5", "--laptops-per-home", "1")

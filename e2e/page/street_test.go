@@ -30,8 +30,10 @@ type device struct {
 }
 
 // newDevice has no node. One that its page starts is stopped at the end.
-func newDevice(t testing.TB) *device {
-	d := &device{t: t, Site: control.Site{Dir: filepath.Join(t.TempDir(), "keyroute")}}
+func newDevice(t testing.TB) *device { return deviceIn(t, t.TempDir()) }
+
+func deviceIn(t testing.TB, home string) *device {
+	d := &device{t: t, Site: control.Site{Dir: filepath.Join(home, "keyroute")}}
 	t.Cleanup(func() { d.command("stop").Run() })
 	return d
 }
@@ -83,11 +85,13 @@ func (d *device) setUp(action api.Action[api.SetupRequest, api.SetupPlan, api.Ne
 }
 
 // street founds a cooperative in which each of three members has a computer and a laptop.
-func street(t *testing.T) (ann, bob, cat *device) {
+func street(t *testing.T) (ann, bob, cat *device) { return streetOf(t, [3]string{"Ann", "Bob", "Cat"}) }
+
+func streetOf(t *testing.T, names [3]string) (first, second, third *device) {
 	coop.Program(t)
 	var own, laptops []*device
 	pledges := ""
-	for _, name := range []string{"Ann", "Bob", "Cat"} {
+	for _, name := range names {
 		computer, laptop := newDevice(t), newDevice(t)
 		code := computer.setUp(api.Found, api.SetupRequest{Name: name, Device: name + "'s desk"})
 		gift := api.SetupRequest{Text: code, Device: name + "'s attic", Gift: api.Gift{Capacity: 20e9}}
