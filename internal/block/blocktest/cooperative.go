@@ -2,9 +2,7 @@
 package blocktest
 
 import (
-	"bytes"
 	"context"
-	"errors"
 	"os"
 	"path/filepath"
 	"sync"
@@ -223,16 +221,6 @@ func (c *Cooperative) Put(g *Gateway, size int) Stored {
 	}
 	time.Sleep(time.Second)
 	return b
-}
-
-func (b Stored) Whole() block.Read {
-	return block.Read{Block: b.ID, Volume: b.Volume, BlockSize: len(b.Data), Length: len(b.Data),
-		Verify: func(offset int, got []byte) error {
-			if offset%block.ChunkSize != 0 || !bytes.Equal(got, b.Data[offset:offset+len(got)]) {
-				return errors.New("wrong bytes")
-			}
-			return nil
-		}}
 }
 
 func (c *Cooperative) Copies(ref block.Ref) (n int) {

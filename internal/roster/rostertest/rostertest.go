@@ -15,7 +15,7 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// Source is a roster.Source. Its threshold is 3 and its quota unlimited until they are set.
+// Source is a roster.Source. Its threshold is 3, and its quota is unlimited until it is set.
 type Source struct {
 	current atomic.Pointer[view]
 	behind  atomic.Bool
@@ -81,9 +81,6 @@ func (s *Source) NoteRescue(partition uint16, number uint64) {
 func (s *Source) SetQuota(bytes int64) {
 	s.update(func(v *view) { v.quota, v.peak = bytes, max(v.peak, bytes) })
 }
-
-// SetThreshold changes the threshold.
-func (s *Source) SetThreshold(t int) { s.update(func(v *view) { v.threshold = t }) }
 
 // Current implements roster.Source.
 func (s *Source) Current() roster.View { return s.current.Load() }
