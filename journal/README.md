@@ -15,6 +15,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Levels: neighbouring releases work together](levels.md)
 - [Upgrades by vote](upgrades-by-vote.md)
 - [Trying to break upgrades by vote](upgrades-tested.md)
+- [Upgrades from every release, and their unsigned objects](upgrades-from-every-release.md)
 - [A quick set of tests](quick-tests.md)
 - [One clock](one-clock.md)
 - [One way in for a request](one-way-in.md)
