@@ -5,6 +5,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -259,5 +260,20 @@ func widePlants(t float64, old *Op) []planted {
 			"P2 a change",
 			[]*Op{op("PUT", life, "meta/x", 0, 200, "", a), op("PUT", life, "meta/x", 2, 200, "", b), self, undone},
 		},
+	}
+}
+
+func TestTheManualHasEveryNameThatIsPrinted(t *testing.T) {
+	name := regexp.MustCompile(`\bP\d+\b`)
+	manual, _ := os.ReadFile("../docs/promises.md")
+	known := name.FindAllString(string(manual), -1)
+	files, _ := filepath.Glob("*.go")
+	for _, file := range files {
+		source, _ := os.ReadFile(file)
+		for _, printed := range name.FindAllString(string(source), -1) {
+			if !slices.Contains(known, printed) {
+				t.Errorf("%s names %s, which the manual lacks", file, printed)
+			}
+		}
 	}
 }

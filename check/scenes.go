@@ -28,7 +28,7 @@ var scenes = []scene{
 	{"limits", Shape{homes: 3}, limits},
 	{"versions", Shape{homes: 6, generation: 4, versions: true}, tangledStorm},
 	{"copies", Shape{homes: 6, generation: 4, large: true}, tangledStorm},
-	{"spread", Shape{homes: 21, large: true}, tangledStorm},
+	{"spread", Shape{homes: 21, awake: 8, large: true}, tangledStorm},
 	{"lending", Shape{homes: 6, settings: object{"uplink_mbit": 8, "cache_mb": 0}}, lending},
 	{"voted", Shape{homes: 6, versions: true, settings: object{"timers": object{"trial": "5s"}}}, voted},
 	{"last-laptop", Shape{homes: 3}, lastLaptop},
