@@ -137,6 +137,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [One seek for a small block](volumes-journal.md)
 - [One volume for an object, or a volume for each block](volumes-striping.md)
 - [A large object on several volumes](volumes-spread.md)
+- [The last trials for large reads and whole jobs](jobs-last-trials.md)
 - [Upload once, or three times](volumes-upload-once.md)
 - [Room for repair, and a way out of a full quota](quota-room-and-way-out.md)
 - [New blocks passed off as repair, and one quota over two kinds of host](quota-reserve-and-total.md)

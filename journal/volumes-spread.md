@@ -45,7 +45,7 @@ Spreading by itself made that 1.4 s, and starting as soon as the spare hosts hav
 
 ## Writes
 
-These are single runs of 300 MB on four cores of a busy machine. [The figures](../docs/figures/volumes.md#large-objects) have three seeds that I had not tuned to, and are worse.
+These are single runs of 300 MB on four cores of a busy machine. [The figures](#three-fresh-seeds) have three seeds that I had not tuned to, and are worse.
 
 | Up at 100 Mbit/s, s | aws | rclone | One PUT |
 |---|---|---|---|
@@ -54,6 +54,30 @@ These are single runs of 300 MB on four cores of a busy machine. [The figures](.
 
 Four of the six holders were in direct reach, so the floor is 29 s. The first seconds, in which three limits grow, and the wait for the slowest volume are most of the rest.
 The pacer's backlog jumped between 25 ms and 7 s at a gigabit, so the writer times its own blocks instead. Windows of 64 blocks took a gateway to 166 MB, and those that were kept take 137.
+
+## Three fresh seeds
+
+The aws cli and 300 MB among 30 laptops, in seconds: the median and range of seeds 901 to 903, on three cores of a VM with AMD EPYC. "One volume" is `1dbbcbb2`, which placed objects as 0.4 did.
+Each download begins a second after its upload, while third copies are still being made.
+
+```sh
+sudo bin/keyroute-lab waits workloads/member-lines.json --seed 901 --dir /dev/shm \
+  --tracks fast,gigabit,shared --tasks 'share,aws up,aws down,first'
+```
+
+| Wait, with the member's line in Mbit/s | One volume | Spread | Limit | Aim |
+|---|---|---|---|---|
+| Up at 100, private | 96 (92-96) | 44 (42-48) | 26 | 32: **missed** |
+| Up at 100, shared | 99 (96-129) | 41 (38-41) | 26 | 32: **missed** |
+| Up at 1,000, private | 111 (97-115) | 26 (21-29) | 6.2 | 12: **missed** |
+| Down at 500, private | 48 (46-48) | 30 (29-35) | 6.2 | 9: **missed** |
+| Down at 500, shared | 47 (46-50) | 27 (13-28) | 6.2 | 9: **missed** |
+| Down at 1,000, private | 53 (46-60) | 36 (35-39) | 6.2 | |
+| A shared film's first byte | 0.23 (0.23-0.67) | 0.07 (0.06-0.07) | 0.08 | 0.13 |
+| A seek's first byte | 0.15 (0.12-0.21) | 0.07 (0.06-0.07) | 0.08 | |
+| A seek's first MB | 0.62 (0.57-0.70) | 0.63 (0.47-0.67) | | |
+
+The limit of a first byte is two round trips. A gateway that remembers the record overlaps them.
 
 ## In the lab
 
