@@ -12,7 +12,7 @@ backed up, recovered on a new computer, restored a file and then everything, and
 | A first donor was told to have three members run a command, and had to find an invitation on another screen. | The dialog has the invitation, and names the button that those members use. |
 | After a recovery, Files showed no sign of the backups. | It links to them. |
 | `keyroute invite` named only `keyroute join`. "Come back later" did not say how. | Both name `keyroute open`. |
-| The second click of a double click fell on the next screen. | It opens nothing. This has no test. |
+| The second click of a double click fell on the next screen. | It opens nothing. |
 | restic must be installed, and Debian 12's 0.14 is too old. | **Still so.** Both messages say what to do, but that takes a terminal. |
 
 ## Wrong answers
@@ -51,3 +51,25 @@ backed up, recovered on a new computer, restored a file and then everything, and
 - A killed node's restic was expected to live on and hold its lock. It was gone within five seconds.
 
 Not tried: a real sleep, phone, desktop, systemd or polkit, a second local user, an interrupted rename, and any system but Linux.
+
+## A second walk, for the manual
+
+Another model founded a cooperative of three homes by commands, in one network namespace. It joined, donated, backed up, shared, undid, recovered and retired a laptop, and looked at 54 screens at both widths.
+The four wrong answers above about links, cache tags, left-out folders and a restored name were tried again, and are right. The other three were not tried again.
+
+| Found | Now |
+|---|---|
+| A donated laptop that waited for its keeper said that it "cannot reach the cooperative". `doctor` blamed sleeping laptops. | It says what it waits for. |
+| `backup restore latest Documents/will.odt` said that the backup had no such file. | It asks for the whole path. To resolve the path here would be wrong on a new computer. |
+| Five bytes showed as 0.005 kB. The advice to use `apt` gave Debian 12 a restic that is too old. | Mended |
+| The lending switch and the double click had no test. | Both work, and have one. |
+| Choosing a size to lend redraws Space and scrolls to its top, away from the answer. | **Still so** |
+| While `retire` waits for seats, its progress ends in "context deadline exceeded". It did finish, after two interruptions. | **Still so** |
+| A guest who may only read is offered Add, Rename and Delete. An upload is then refused, in plain words. | **Still so** |
+
+- **100,000 empty photos** took seven minutes in all, so the earlier run was probably still filling. The first screen came after 0.27 s, and the whole list after 2.9 s.
+  Frames took 17 ms at the median, 33 at the 95th percentile and 50 at worst. That is one run, on two cores that nine other nodes shared.
+- **`config.json`**, with the settings that 0.5 adds: of 46 variants, 24 read the same, 14 were refused with their cause, and 8 changed the name on purpose. Eleven slips in those settings were refused with their cause.
+- **Recipes.** `rclone mount --daemon` fails with no cause if `fusermount3` is missing. A file that was saved just before unmounting was stored only at the next mount. The recipe names the package, and warns of that.
+  conda-forge had no kopia here, and its DuckDB refused its own S3 extension as unsigned, so neither has a recipe.
+- **Pictures** come from `go test ./e2e/page -run Pictures -pictures`, which takes the manual's steps. Stronger compression left them at up to 78 kB, and 256 colours brought them under 34.
