@@ -40,7 +40,15 @@ func foundedBy(t *testing.T, commit string, timers map[string]string) *village {
 	for _, laptop := range v.laptops {
 		laptop.set(map[string]any{"timers": timers})
 	}
-	return v.meet()
+	v.meet()
+	// On a busy machine, a released program can take longer to find the laptops than one of its requests waits.
+	for _, person := range v.people {
+		coop.Eventually(t, time.Minute, func() error {
+			_, err := person.s3().ListBuckets(t.Context(), &s3.ListBucketsInput{})
+			return err
+		})
+	}
+	return v
 }
 
 // upgrade kills a node and starts this checkout's program on its directory.
