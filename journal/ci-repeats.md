@@ -27,3 +27,12 @@ A whole CI run on `3453e0ef`, at a load of 350, failed in four tests:
 | `TestAnExpelledMembersSpaceReturns` | Not traced. It waits four minutes for 52 settlements. At a load of 100 to 200 the whole test took 163 s, and 221 s on `f6aa1d22`, so it has little slack. |
 
 The fuzzers took 340 s in turn. Side by side they took 180 s, at that load.
+
+## A whole run on `7b82bcaf`, at a load of 370
+
+| Test | Cause | What was done |
+|---|---|---|
+| `TestReleaseArchive` | The archive lacked `check/`, which the journal links to. | It is packed. |
+| `TestUpgradeOneNodeAtATime/0.3` | Before any upgrade, a device of release 0.3 had found only one of three laptops when its first request gave up. | The set-up waits until each device reaches a quorum. |
+| `TestABlockWhoseCopiesAllSleepIsRebuiltAndAuthenticated` | A short read now pulls every row and uses the first to come, so it often never saw the spoilt one. It failed 4 of 18. | The other rows come later, so that the spoilt one is used. It passed 48 of 48. |
+| `TestAHostWithASickDiskIsGoneUntilItRecovers` | By reading: five hosts each tell four of five others that the host is back, so one run in 3,125 misses a given host. That one learns at its next beat, and the test waits only a minute. It passed the next 100 runs. | Nothing. The cost in life is a needless copy at worst. |

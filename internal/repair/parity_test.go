@@ -15,6 +15,7 @@ import (
 	"keyroute.example/keyroute/internal/block/read"
 	"keyroute.example/keyroute/internal/block/write"
 	"keyroute.example/keyroute/internal/placement"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // row is one that a host keeps.
@@ -158,9 +159,15 @@ func TestABlockWhoseCopiesAllSleepIsRebuiltAndAuthenticated(t *testing.T) {
 				fixture.Must(c, errors.Join(err, file.Close()))
 			}
 		}
-		slices.SortFunc(rows, func(x, y row) int { return int(x.ref.ID.Seq) - int(y.ref.ID.Seq) })
-		first := rows[int(b.ID.Seq)%len(rows)]
+		// A short read pulls every row and uses those that come first. The spoilt one must be among them.
+		first := rows[0]
 		spoil(first)
+		c.net.SetDelayFunc(func(from, _ identity.Key) time.Duration {
+			if slices.ContainsFunc(rows[1:], func(r row) bool { return r.bearer.Key == from }) {
+				return 60 * time.Millisecond
+			}
+			return 20 * time.Millisecond
+		})
 		fixture.Must(c, read(b, 0, b.Size))
 		c.await(time.Minute, "the spoilt row goes", func() bool { return !first.bearer.shelf.Has(first.ref, 0) })
 		for _, r := range rows {
