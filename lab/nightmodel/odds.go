@@ -63,8 +63,12 @@ func drawOdds(o options, towns, colluders int) (d odds) {
 				count(&d.held[when], liars >= majority)
 				count(&d.seized[when], liars >= majority || p.seized(planner, reports, floor, colludes))
 			}
+			t.asleep = 0
 			for _, l := range t.laptops {
 				l.asleep = l.habit == roster.Sleeps
+				if l.asleep {
+					t.asleep++
+				}
 			}
 		}
 	}
