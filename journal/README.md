@@ -118,6 +118,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Each epoch begins from one exact state](index-exact-start.md)
 - [A bench of laptops that stay awake, and up to 19 seats](index-bench.md)
 - [The whole night at full size](night-full-size.md)
+- [The full size, as the manual of 0.4 gave it](peak-earlier-figures.md)
 - [0.5 against 0.4](old-against-new-0.5.md)
 - [Compare-and-swap on one name](index-compare-and-swap.md)
 - [Retries that the search cannot reach](retries.md)

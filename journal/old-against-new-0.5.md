@@ -22,3 +22,32 @@ Both builds played `town-evening --scale 0.3 --duration 100s --no-audit` in turn
 | | 1, 0.3, on a starved machine: invalid | 383 | 185 / 1,023 | 621 / 3,151 | 1.67 |
 
 A clip comes 4% sooner for 1% more bytes, and as many requests are late. The prices stay.
+
+## No run at full size was valid
+
+Other tenants took between nothing and 65% of each virtual machine's processor time, and which machines they hit changed within minutes. One starved machine makes a whole run invalid.
+Of 112 machines, 29 failed a short test and were dropped. After the first runs half of the rest were dropped too, and the next runs were starved all the same.
+The mistake was to start four sets at once, before one had shown that the machines were good.
+
+All runs had `--full-store --records 6250 --no-audit`, and the town's also `--disks --room`. New is `7b82bcaf`. No reply was wrong in those that finished.
+
+| Workload | Build | Seed | On time, % | Ceiling | Copies asleep | No quorum | Late |
+|---|---|---|---|---|---|---|---|
+| `evening-peak` | 0.4 | 1 | 98.48 | 99.976 | 266 | 2,318 | 5,594 |
+| | new | 1 | 99.93 | 99.991 | 115 | 0 | 275 |
+| | 0.4 | 2 | 99.85 | 99.969 | 194 | 0 | 596 |
+| `town-evening` | 0.4 | 1 | 97.99 | 99.917 | 609 | 6,779 | 7,021 |
+| | new | 1 | 95.45 | 99.987 | 199 | 1,628 | 30,912 |
+| `long-night` | 0.4 | 1 | 69.85 | 98.11 | 2,045 | 42,295 | 7,335 |
+
+Only the ceiling and the sleeping copies say much about the product. In the town, those fell from 529 on `aacf1d8e` to 199, though with another seed.
+The 115 of `evening-peak` alone would miss its aim, which allows 54 misses. The town's 199 leave room for 17 late requests, and the last valid run had 375.
+
+| Run that did not finish | Why |
+|---|---|
+| `power-cut`, 0.4 | After 211 s one machine's lab failed with "device or resource busy". That was not traced. |
+| `long-night`, new, with `--known-habits` | Three machines had 34 to 58% of the others' speed. After seven minutes 6 objects were loaded and 31 had failed. Then a machine was lost. |
+| `power-cut`, new | It could not start without that machine. |
+| `evening-peak` and `town-evening`, new, seed 2 | Given up, as machines were losing 20 to 54% of their time. |
+
+So the question stays open. It is also not ruled out that the new build copes worse with starved machines: it has more seats, and more parity to make.

@@ -81,6 +81,6 @@ Old's first run had a machine at 99% of its processors. New's third was stopped 
 ## The soak
 
 `soak --scale 0.1` of d4ef32a, with [its level live set](soak-level-live-set.md), ran for seven days in 70 minutes. It was valid, with no violation, and every morning recovered.
-[The figures](../docs/figures/peak.md#a-soak) have the daily means. Blocks, files and the laptops' memory levelled off. The gateways' heap still gains 15 MB a day among 40, which is not explained.
+[The figures](peak-earlier-figures.md#a-soak) have the daily means. Blocks, files and the laptops' memory levelled off. The gateways' heap still gains 15 MB a day among 40, which is not explained.
 Records at present seats levelled off. Those at former seats still rise; they are kept for 20 generations awake.
 A third of all requests were refused, nearly all at night. With generations of 40 s every laptop claims that it never sleeps, so the true few are not believed, and partitions park.
