@@ -119,6 +119,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [A bench of laptops that stay awake, and up to 19 seats](index-bench.md)
 - [The whole night at full size](night-full-size.md)
 - [The full size, as the manual of 0.4 gave it](peak-earlier-figures.md)
+- [Slow commits on spinning disks](index-cold-start.md)
 - [0.5 against 0.4](old-against-new-0.5.md)
 - [Compare-and-swap on one name](index-compare-and-swap.md)
 - [Retries that the search cannot reach](retries.md)
@@ -508,6 +509,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`short-generation`](bug-short-generation.md): A short generation switched parking off
 - [`short-runs`](bug-short-runs.md): A laptop that restarted often never collected, and never counted silence
 - [`sibling-unfences`](bug-sibling-unfences.md): Given-up seats still served if their homes had other laptops, or one disk was emptied
+- [`sick-after-reboot`](bug-sick-after-reboot.md): Laptops called their disks failing after a power cut
 - [`sick-disk-wait`](bug-sick-disk-wait.md): One sick disk holds requests up
 - [`signed-link-header`](bug-signed-link-header.md): An upload link that signed a header and carried it in its query got 403
 - [`silent-exit`](bug-silent-exit.md): A cancelled call could end a node as if it had been stopped
