@@ -61,7 +61,7 @@ type town struct {
 }
 
 // Access has members share, revoke, expel and recover under load, while hosts are paused and killed. It uses only the
-// commands of docs/members/README.md, and S3. If from is set, the cooperative is founded and first used with that release.
+// commands of the members' manual, and S3. If from is set, the cooperative is founded and first used with that release.
 func Access(ctx context.Context, keyroute, from, logs string, cfg Config) (*Report, error) {
 	s, err := street.New(ctx, keyroute, logs)
 	if err != nil {

@@ -133,7 +133,7 @@ func (s town) logged(ctx context.Context, node, command string) error {
 	return errors.Join(err, os.WriteFile(path, fmt.Appendf(earlier, "%s: keyroute %s\n%s\n", node, command, out), 0o600))
 }
 
-// admit follows docs/members/README.md for one newcomer with a laptop. The voters are the three members from first on.
+// admit follows docs/members/votes.md for one newcomer with a laptop. The voters are the three members from first on.
 func (s town) admit(ctx context.Context, i, first int) (err error) {
 	do := func(node, input string, args ...string) (out string) {
 		if err == nil {
