@@ -77,7 +77,7 @@ func (l *Load) repeat(workers int, think float64, step func()) {
 		l.workers.Go(func() {
 			for !l.ended.Load() {
 				step()
-				l.rest(rand.ExpFloat64() * think)
+				l.rest(rand.ExpFloat64() * think * *leisure)
 			}
 		})
 	}
