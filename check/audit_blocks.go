@@ -105,7 +105,7 @@ func (c *Coop) outlastHistory() {
 			fmt.Sprintf("%d of %d blocks are in three homes", held(3), len(ids)),
 		)
 	}
-c.say("partition %d has gone from generation %d to %d", fullest.Partition, first, generation())
+	c.say("partition %d has gone from generation %d to %d", fullest.Partition, first, generation())
 	c.need("35 generations pass", 20*c.generation, func() bool { return generation() >= first+35 })
 	due := c.now()
 	// However short the timers, a round of collection takes 8 visits of 5 s, and 3 s a bucket. It takes two rounds.

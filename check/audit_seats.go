@@ -13,7 +13,7 @@ import (
 
 type seat struct {
 	Partition       int
-Successor int // zero in the original index
+	Successor       int // zero in the original index
 	Epoch, Records  uint64
 	Generation      uint64
 	Seats           []string
@@ -50,7 +50,7 @@ func (c *Coop) discord() (trouble string) {
 	newest := map[int][]seat{}
 	for _, h := range c.hosts() {
 		for _, s := range h.seats() {
-s.Partition += s.Successor * successorStep
+			s.Partition += s.Successor * successorStep
 			known := newest[s.Partition]
 			if len(known) == 0 || s.Epoch > known[0].Epoch {
 				newest[s.Partition] = []seat{s}
@@ -61,9 +61,9 @@ s.Partition += s.Successor * successorStep
 	}
 	for partition, seats := range newest {
 		c.checkSeats(partition, seats[0])
-if c.stuckForGood && newest[partition+successorStep] != nil {
-continue
-}
+		if c.stuckForGood && newest[partition+successorStep] != nil {
+			continue
+		}
 		serving := slices.DeleteFunc(slices.Clone(seats), func(s seat) bool { return !s.Serving })
 		used := slices.ContainsFunc(seats, func(s seat) bool { return s.Records > 0 })
 		differ := slices.ContainsFunc(serving, func(s seat) bool { return s.Digest != serving[0].Digest })

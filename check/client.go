@@ -35,7 +35,8 @@ type Client struct {
 	patience func() float64 // seconds after which it hangs up, if it ever does
 	between  func()         // if set, a conditional write loses its first answer, and this runs before its repeat
 
-	keyID, secret string // if it has an access key of its own
+	original      *Client // whose changes of access this client shares, if not its own
+	keyID, secret string  // if it has an access key of its own
 }
 
 func (c *Client) unsure() bool { return c.doubts.Load()%2 == 1 }
@@ -170,7 +171,8 @@ func (c *Client) send(o *Op, q request) (response, []byte) {
 		r = r.WithContext(ctx)
 	}
 	freezes := c.freezes.Load()
-	doubts := c.doubts.Load()
+	access := cmp.Or(c.original, c)
+	doubts := access.doubts.Load()
 	o.Via = c.Name
 	o.Start = c.record.now()
 	reply, err := web.Do(r)
@@ -181,7 +183,7 @@ func (c *Client) send(o *Op, q request) (response, []byte) {
 	}
 	o.End = c.record.now()
 	o.Slow = o.Slow || freezes%2 == 1 || freezes != c.freezes.Load()
-	o.Unsure = doubts%2 == 1 || doubts != c.doubts.Load()
+	o.Unsure = doubts%2 == 1 || doubts != access.doubts.Load()
 	if err != nil {
 		o.Code = "Broken"
 		if errors.Is(err, syscall.ECONNREFUSED) && o.End-o.Start < 0.05 {

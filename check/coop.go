@@ -74,7 +74,7 @@ type Coop struct {
 	cutting  sync.Mutex
 	faulting sync.WaitGroup
 
-stuckForGood bool // seats were destroyed, so a partition that has a successor need not serve again
+	stuckForGood bool // seats were destroyed, so a partition that has a successor need not serve again
 
 	largeObjects atomic.Int64 // how many copyLarge has stored
 	diskChanges  atomic.Int64 // how often a disk was destroyed or replaced

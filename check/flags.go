@@ -10,7 +10,7 @@ import (
 var program = os.Getenv("KEYROUTE")
 
 var (
-	leisure = flag.Float64("pauses", 1, "multiplies the clients' pauses, so that more scenes fit side by side")
+	leisure    = flag.Float64("pauses", 1, "multiplies the clients' pauses, so that more scenes fit side by side")
 	versioned  = flag.Bool("versions", false, "add versions and locks to the usual load")
 	largeToo   = flag.Bool("large", false, "add large objects and their copies to the usual load")
 	abandon    = flag.Bool("abandon", false, "add clients that hang up")

@@ -86,6 +86,7 @@ func (c *Client) swap(kind, bucket, key string, condition int64, repeats int) *O
 		sender := c
 		if repeats > 0 && o.Attempts == 1 && c.between == nil && rand.IntN(2) == 0 { // its first answer is lost
 			sender = &Client{
+				original: c,
 				Node:     c.Node,
 				record:   c.record,
 				patience: func() float64 { return pick(0.003, 0.01, 0.03, 0.1) },
@@ -183,7 +184,8 @@ func (l *Load) repeatLate() {
 	bucket := pick(buckets...)
 	key := fmt.Sprint(swapPrefix, marker, next())
 	other := l.owner()
-	g := &Client{Node: l.owner().Node, record: l.Record}
+	first := l.owner()
+	g := &Client{Node: first.Node, record: l.Record, original: first}
 	condition := pick[int64](ifAbsent, ifPresent)
 	if condition == ifPresent {
 		g.put(bucket, key, 24)

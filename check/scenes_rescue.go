@@ -70,7 +70,7 @@ func successor(c *Coop) {
 	}
 	if *seed%2 == 1 {
 		c.destroy(lost...)
-c.stuckForGood = true
+		c.stuckForGood = true
 	}
 	for _, h := range lost {
 		h.lost.Store(true)
