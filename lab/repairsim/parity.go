@@ -3,7 +3,6 @@ package repairsim
 import (
 	"slices"
 
-	"keyroute.example/keyroute/internal/block/parity"
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/mesh/identity"
@@ -49,14 +48,14 @@ func Protect(seed uint64, mix Mix, nights int) (p Protection) {
 			tireless[i] = host.Steady
 		}
 	}
-	stripes := t.backupStripes()
+	stripes, previewStripes := t.backupStripes(), t.stripesIn(0)
 	for range nights {
 		habits := t.draw(strays)
 		for i := range habits {
 			habits[i] = habits[i] == tireless[i]
 		}
 		for i, asleep := range [][]bool{t.draw(0.3), t.draw(0.5), habits} {
-			previews, restores := t.night(asleep, stripes)
+			previews, restores := t.night(asleep, stripes, previewStripes)
 			p.PreviewFails[i] += previews / float64(nights)
 			p.Restores[i] += restores / float64(nights)
 		}
@@ -69,7 +68,9 @@ func (t *town) exposed() (share float64) {
 	for _, group := range t.stripes {
 		for _, s := range group {
 			for _, part := range s.Parts {
-				covered[part.Ref.Volume] += min(len(s.bearers), 1)
+				if part.Size != previewSize {
+					covered[part.Ref.Volume] += min(len(s.bearers), 1)
+				}
 			}
 		}
 	}
@@ -81,19 +82,24 @@ func (t *town) exposed() (share float64) {
 	return share
 }
 
-// backupStripes lists the stripes of each volume's backups. A volume has none if any such block lacks one.
-func (t *town) backupStripes() [][]keptStripe {
+// stripesIn lists the stripes of each volume's blocks in a partition.
+func (t *town) stripesIn(partition uint16) [][]keptStripe {
 	stripes := make([][]keptStripe, layout.Volumes)
-	ofBackup := func(part parity.Part) bool { return part.Ref.ID.Partition == backupUnits }
 	for _, group := range t.stripes {
 		for _, s := range group {
 			for _, part := range s.Parts {
-				if ofBackup(part) {
+				if part.Ref.ID.Partition == partition {
 					stripes[part.Ref.Volume] = append(stripes[part.Ref.Volume], s)
 				}
 			}
 		}
 	}
+	return stripes
+}
+
+// backupStripes lists the stripes of each volume's backups. A volume has none if any such block lacks one.
+func (t *town) backupStripes() [][]keptStripe {
+	stripes := t.stripesIn(backupUnits)
 	var needed [layout.Volumes]int
 	for _, backup := range t.backups {
 		for _, v := range backup {
@@ -109,7 +115,7 @@ func (t *town) backupStripes() [][]keptStripe {
 }
 
 // night is the share of previews that cannot be read, and of restores that finish.
-func (t *town) night(asleep []bool, stripes [][]keptStripe) (previewFails, restores float64) {
+func (t *town) night(asleep []bool, stripes, previewStripes [][]keptStripe) (previewFails, restores float64) {
 	awake := func(key identity.Key) bool { return !asleep[t.index[key]] }
 	anyAwake := func(spares map[identity.Key]float64) bool {
 		for key := range spares {
@@ -119,18 +125,19 @@ func (t *town) night(asleep []bool, stripes [][]keptStripe) (previewFails, resto
 		}
 		return false
 	}
-	var dark [layout.Volumes]bool
+	var dark, previewsDark [layout.Volumes]bool
 	for v, plan := range t.plans {
 		if !all(plan[:placement.Copies], asleep) {
 			continue
 		}
 		dark[v] = !anyAwake(t.largeSpares[v])
-		if !anyAwake(t.previewSpares[v]) {
-			previewFails += 1.0 / layout.Volumes
-		}
+		previewsDark[v] = !anyAwake(t.previewSpares[v])
 	}
 	broken := func(s keptStripe) bool {
-		short := 0
+		short, dark := 0, &dark
+		if s.Parts[0].Size == previewSize {
+			dark = &previewsDark
+		}
 		for _, part := range s.Parts {
 			if dark[part.Ref.Volume] {
 				short++
@@ -142,6 +149,17 @@ func (t *town) night(asleep []bool, stripes [][]keptStripe) (previewFails, resto
 			}
 		}
 		return short > 0
+	}
+	for v := range layout.Volumes {
+		if !previewsDark[v] {
+			continue
+		}
+		previewFails += 1.0 / layout.Volumes
+		for _, s := range previewStripes[v] {
+			if !broken(s) {
+				previewFails -= 1 / float64(len(t.previews[v])*layout.Volumes)
+			}
+		}
 	}
 	lost := func(v uint16) bool { return dark[v] && (stripes[v] == nil || slices.ContainsFunc(stripes[v], broken)) }
 	for _, backup := range t.backups {

@@ -46,14 +46,15 @@ func newTownCooperative(seed uint64, scale float64) *cooperative {
 type town struct {
 	*cooperative
 	Mix
-	members int
-	view    roster.View
-	index   map[identity.Key]int
-	plans   [layout.Volumes][]int
-	parts   [layout.Volumes][]parity.Part // of photos and backups
-	backups [][2]uint16
-	used    []float64 // by host
-	uploads uint64
+	members  int
+	view     roster.View
+	index    map[identity.Key]int
+	plans    [layout.Volumes][]int
+	parts    [layout.Volumes][]parity.Part // of photos and backups
+	previews [layout.Volumes][]parity.Part // once they have had parity
+	backups  [][2]uint16
+	used     []float64 // by host
+	uploads  uint64
 
 	circles                    [placement.Groups][]roster.Device
 	stripes                    map[placement.Group][]keptStripe
@@ -107,6 +108,23 @@ func (t *town) indexes(hosts []roster.Device) (indexes []int) {
 
 func (t *town) previewBytes() float64    { return float64(t.members) * previewsGB * gb / layout.Volumes }
 func (t *town) largeBytes(v int) float64 { return float64(len(t.parts[v])) * unit }
+
+// previewParts stands for a volume's previews. They are short, so they share no stripe with whole blocks.
+// They are in partition zero, and each month gives a share of them new names, as if they had been replaced.
+func (t *town) previewParts(v int) []parity.Part {
+	const golden = 0.618034 // rounds as many volumes up as the mean needs
+	_, rounding := math.Modf(float64(v) * golden)
+	for seq := range uint32(t.previewBytes()/unit + rounding) {
+		if int(seq) == len(t.previews[v]) {
+			ref := block.Ref{Volume: block.Volume(v), ID: block.ID{Seq: seq}}
+			t.previews[v] = append(t.previews[v], parity.Part{Ref: ref, Size: previewSize})
+		}
+		if t.random.Float64() < t.Deletes {
+			t.previews[v][seq].Ref.ID.Upload[0]++
+		}
+	}
+	return t.previews[v]
+}
 
 func (t *town) countRequired() {
 	t.used = make([]float64, len(t.hosts))
@@ -191,8 +209,12 @@ func (t *town) protect() {
 	depth := placement.Depth(0).Next(len(t.hosts), int(stock.Volumes))
 	var covered [placement.Groups][]parity.Part
 	for v, parts := range t.parts {
+		g := depth.Group(uint16(v))
 		if ration.Covers(placement.CellOf(pack, uint16(v), 0)) {
-			covered[depth.Group(uint16(v))] = append(covered[depth.Group(uint16(v))], parts...)
+			covered[g] = append(covered[g], parts...)
+		}
+		if ration.Covers(placement.CellOf(preview, uint16(v), 0)) {
+			covered[g] = append(covered[g], t.previewParts(v)...)
 		}
 	}
 	var fresh [placement.Groups][]parity.Stripe
