@@ -154,6 +154,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [A backup on two volumes](spares-own-volumes.md)
 - [Parity against spare copies](spares-parity.md)
 - [Parity that hosts make](parity-by-hosts.md)
+- [Sleeping copies in the evening](parity-for-previews.md)
 - [One replicator](repair-one-queue.md)
 - [Repair that a household can afford](repair-affordable.md)
 - [Who decides which blocks get spare copies](spares-ration.md)

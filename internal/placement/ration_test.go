@@ -126,7 +126,7 @@ func TestBecomingPopularMovesNoCopiesByItself(t *testing.T) {
 	}
 }
 
-func TestParityComesAfterThreeCopiesOfPreviewsAndOnlyAmongEnoughHomes(t *testing.T) {
+func TestParityLeavesPreviewsThreeCopiesAndIsMadeOnlyAmongEnoughHomes(t *testing.T) {
 	preview, pack := KindOf(150_000), KindOf(16<<20)
 	s := Stock{Bytes: map[Cell]int64{}, Budget: 75 * Lots << 20}
 	for lot := range uint16(Lots) {
@@ -140,6 +140,20 @@ func TestParityComesAfterThreeCopiesOfPreviewsAndOnlyAmongEnoughHomes(t *testing
 	r = r.Next(s, ParityHomes)
 	if r.Cover[pack] < Lots || meanSpares(r, 150_000) < 3 || meanSpares(r, 16<<20) > 0 || r.Spend(s) > s.Budget {
 		t.Errorf("%+v", r)
+	}
+}
+
+func TestPreviewsGetParityOnlyAfterTheirFirstSpareCopy(t *testing.T) {
+	preview := KindOf(150_000)
+	for percent, covered := range map[int64]uint8{75: 0, 100: 0, 160: Lots} {
+		s := Stock{Bytes: map[Cell]int64{}, Budget: percent * Lots << 20}
+		for lot := range uint16(Lots) {
+			s.Bytes[CellOf(preview, lot, 0)] = 100 << 20
+		}
+		r := Ration{}.Next(s, ParityHomes)
+		if r.Cover[preview] != covered || r.Spend(s) > s.Budget {
+			t.Errorf("with %d%% to spend: %+v", percent, r)
+		}
 	}
 }
 
