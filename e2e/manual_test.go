@@ -36,6 +36,40 @@ func TestManualNamesRealTests(t *testing.T) {
 	}
 }
 
+// The row of a bug that has never been reproduced must say that it has "no test". A limit may have a test too.
+func TestManualOpenBugsAndTheirTestsAgree(t *testing.T) {
+	root := os.DirFS("..")
+	pages := sources(t, root, ".md")
+	_, rows, found := strings.Cut(pages["docs/known-issues.md"], "|---|\n")
+	if !found {
+		t.Fatal("docs/known-issues.md has no table")
+	}
+	bugs := matches("(?m)^\\| `?([^`|]+)", rows)
+	limits := matches("(?m)^### `(.+)`$", pages["docs/limits.md"])
+	var tested []string
+	for name, text := range sources(t, root, ".go") {
+		if !strings.HasSuffix(name, "_test.go") {
+			continue
+		}
+		for _, bug := range matches(`knownbug\.Open\(\w+, "([^"]+)"`, text) {
+			tested = append(tested, bug)
+			if !slices.Contains(bugs, bug) && !slices.Contains(limits, bug) {
+				t.Errorf("%s expects %s, which is in neither docs/known-issues.md nor docs/limits.md", name, bug)
+			}
+		}
+	}
+	untested := matches("(?m)^\\| `([^`]+)`.* no test\\b", rows)
+	for _, bug := range bugs {
+		has, saysNone := slices.Contains(tested, bug), slices.Contains(untested, bug)
+		if !has && !saysNone {
+			t.Errorf("docs/known-issues.md lists %s, but no test is marked as showing it", bug)
+		}
+		if has && saysNone {
+			t.Errorf("docs/known-issues.md says that %s has no test, but it has one", bug)
+		}
+	}
+}
+
 func TestCodeNamesRealPages(t *testing.T) {
 	root := os.DirFS("..")
 	for name, text := range sources(t, root, ".go") {
