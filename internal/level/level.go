@@ -13,7 +13,9 @@ const (
 	First Level = 1
 	// Releases adds the call status.release.
 	Releases Level = 2
+	// Checks adds the checks that laptops can make only once nearly all of them do. docs/contributors/upgrades.md lists them.
+	Checks Level = 3
 )
 
 // Supported is the highest level at which this program can take part.
-const Supported = Releases
+const Supported = Checks
