@@ -242,6 +242,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`bumped-date`](bug-bumped-date.md): A sync keeps a stale file if two uploads of it began in one second
 - [`busy-hosts`](bug-busy-hosts.md): Ten backups at once lost files, and were told that the homes were out of reach
 - [`carrier-test`](bug-carrier-test.md): A test of parking failed about once in a hundred runs
+- [`chosen-folder-in-cache-is-dropped`](bug-chosen-folder-in-cache-is-dropped.md): A chosen folder in a cache was never stored
 - [`clients-own-faults`](bug-clients-own-faults.md): Three clients lose data or give up, though the gateway answers rightly
 - [`clock-offset`](bug-clock-offset.md): Correcting a clock shut out the device's own S3 clients
 - [`close-before-retired`](bug-close-before-retired.md): `home close` took an unfinished retirement
@@ -264,6 +265,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`deleted-before-return`](bug-deleted-before-return.md): Deleting a bucket that a rescue has left empty ends the writes that return
 - [`deleted-data-returns`](bug-deleted-data-returns.md): A laptop that was off for a month kept deleted blocks on the disks for good
 - [`device-limit`](bug-device-limit.md): After 32 devices, revoked ones too, the phrase set up no more
+- [`disk-ejected-during-backup`](bug-disk-ejected-during-backup.md): A backup with nothing of a chosen disk was called complete
 - [`doctor-hangs`](bug-doctor-hangs.md): `doctor` never ended if the node was frozen
 - [`doctor-misses-repair`](bug-doctor-misses-repair.md): `status` and `doctor` were silent about some blocks that lack a copy
 - [`doctor-misses-unconfirmed`](bug-doctor-misses-unconfirmed.md): `status` and `doctor` found nothing wrong while a shared bucket waited for `device rekey`
@@ -324,6 +326,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`header-rot`](bug-header-rot.md): Rot in the index file's headers spun or crashed a host
 - [`host-retire-unchecked`](bug-host-retire-unchecked.md): `host --retire` retired the last laptop of a third home
 - [`ignored-date`](bug-ignored-date.md): A condition whose day had one digit was ignored
+- [`include-again-drops-folder`](bug-include-again-drops-folder.md): "Include again" stopped backing up a folder
 - [`index-page-fault`](bug-index-page-fault.md): A dead disk crashed its host, and a hung one froze it
 - [`interim-answer`](bug-interim-answer.md): The lab's client took an interim answer for the answer
 - [`interim-spins`](bug-interim-spins.md): Behind a tunnel, the aws cli and boto3 still spun if the node stopped or crashed
@@ -348,6 +351,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`less-disk-stops-repair`](bug-less-disk-stops-repair.md): Once keepers lowered their offers, older data was refused repair
 - [`lids-at-once`](bug-lids-at-once.md): Lids that close together stop a bucket
 - [`line-narrows`](bug-line-narrows.md): A line that narrowed failed large requests for ten minutes
+- [`linked-file-called-backed-up`](bug-linked-file-called-backed-up.md): A link to a file elsewhere passed for a backed-up file
 - [`listing-one-seat`](bug-listing-one-seat.md): One seat of five made a listing show an empty bucket
 - [`listing-reader`](bug-listing-reader.md): A read-only guest with a seat removed keys from listings for good
 - [`listing-turns`](bug-listing-turns.md): Gateways asked for a listing's turn in step, and none got it
@@ -518,6 +522,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`silent-stop`](bug-silent-stop.md): A clean stop of the node made the aws cli exit with 0, with a file missing or short
 - [`silent-timeout`](bug-silent-timeout.md): `aws s3 sync` exited with 0, and files were not stored
 - [`six-seniors`](bug-six-seniors.md): Six seniors could take over a cooperative that nobody watches
+- [`skipped-link-drops-its-target`](bug-skipped-link-drops-its-target.md): Skipping a link left out the folder that it led to
 - [`slow-ending`](bug-slow-ending.md): A retirement, or the word that repair was done, could come minutes after the last copy
 - [`slow-morning`](bug-slow-morning.md): Seats missed the 60 s after a night
 - [`slow-reader`](bug-slow-reader.md): A steady reader at 64 kbit/s was cut off as stalled

@@ -355,7 +355,9 @@ func TestAFolderWhoseFilesResticWouldPassOverIsNotCalledComplete(t *testing.T) {
 		{"odd", "", ""},
 		{"ann/old/tax", "ann/old", "tax is in one that is left out"},
 	} {
-		flaw := sourcesOf(paths(c.folders), paths(c.skipped)).flaw
+		found, err := surveyOf(t.Context(), Settings{Folders: paths(c.folders), Skipped: paths(c.skipped)}, nil)
+		l.must(err)
+		flaw := found.flaw()
 		if !strings.Contains(flaw, c.flaw) || c.flaw == "" && flaw != "" {
 			t.Errorf("%+v: %q", c, flaw)
 		}

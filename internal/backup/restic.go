@@ -211,6 +211,14 @@ type resticError struct {
 
 func (e *resticError) Unwrap() error { return e.cause }
 
+// code is restic's exit code, or -1 if it has none.
+func (e *resticError) code() int {
+	if exit, ok := errors.AsType[*exec.ExitError](e.cause); ok {
+		return exit.ExitCode()
+	}
+	return -1
+}
+
 func (e *resticError) Error() string {
 	return fmt.Sprintf("restic says: %.300s", cmp.Or(e.fatal, e.last, e.cause.Error()))
 }

@@ -116,6 +116,16 @@ type Entry struct {
 	Size int64  `json:"size"`
 }
 
+// entriesTo reads the lines of `restic ls`.
+func entriesTo(visit func(Entry)) func([]byte) {
+	return func(line []byte) {
+		var e Entry
+		if json.Unmarshal(line, &e) == nil && e.Path != "" {
+			visit(e)
+		}
+	}
+}
+
 // walk visits what is at a spot and directly in it, or at any depth with --recursive.
 func (s *Service) walk(ctx context.Context, at Spot, visit func(Entry), flags ...string) error {
 	if !hexadecimal.MatchString(at.Repository) || !hexadecimal.MatchString(at.ID) {
@@ -123,13 +133,12 @@ func (s *Service) walk(ctx context.Context, at Spot, visit func(Entry), flags ..
 	}
 	within := strings.TrimSuffix(inside(at.Path), "/") + "/"
 	found := false
-	read := func(line []byte) {
-		var e Entry
-		if json.Unmarshal(line, &e) == nil && e.Path != "" && strings.HasPrefix(e.Path+"/", within) {
+	read := entriesTo(func(e Entry) {
+		if strings.HasPrefix(e.Path+"/", within) {
 			found = true
 			visit(e)
 		}
-	}
+	})
 	err := s.look(ctx, at.Repository, read, append([]string{"ls", at.ID, inside(at.Path)}, flags...)...)
 	switch {
 	case err != nil || found:

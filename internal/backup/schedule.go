@@ -100,7 +100,7 @@ func (s *Service) step(ctx context.Context) (stepped bool, err error) {
 		failure = fmt.Sprintf("%s has failed, and will be tried again: %v", step, err)
 		s.Log.Warn("a step of the backup has failed; `keyroute backup` says why", "step", step)
 	}
-	s.record(func(r *Record) { r.Failure = failure })
+	s.update(func(r *State) { r.Failure = failure })
 	return true, err
 }
 

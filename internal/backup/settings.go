@@ -7,7 +7,6 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-	"strings"
 
 	"keyroute.example/keyroute/internal/wake"
 )
@@ -29,7 +28,7 @@ type Change struct {
 	Skip       []string `json:"skip,omitempty"`
 	Remove     []string `json:"remove,omitempty"` // from either list
 	EveryHours *int     `json:"every_hours,omitempty"`
-	Now        bool     `json:"now,omitempty"` // back up at once, as after any change of the lists
+	Now        bool     `json:"now,omitempty"` // back up at once, as after any change
 }
 
 // Change makes the whole change, or none of it.
@@ -42,16 +41,22 @@ func (s *Service) Change(ctx context.Context, c Change) (State, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	next := s.state
+	var again []string
+	for _, folder := range c.Add {
+		if next.covers(followed(folder)) {
+			again = append(again, followed(folder))
+		}
+	}
 	if err := next.apply(c); err != nil {
 		return State{}, err
 	}
 	if c.Now && len(next.Folders) == 0 {
 		return State{}, errNoFolders
 	}
-	if c.Now || len(c.Add)+len(c.Skip)+len(c.Remove) > 0 {
-		next.Asked++
-		next.Failure = ""
-	}
+	next.Asked++
+	next.Failure = ""
+	// A folder that is added again is taken as it is now, with no disk.
+	next.Disks = changed(next.Disks, nil, again)
 	if err := s.save(next); err != nil {
 		return State{}, err
 	}
@@ -61,7 +66,7 @@ func (s *Service) Change(ctx context.Context, c Change) (State, error) {
 }
 
 // apply makes new lists, as a backup may be using the old ones.
-func (s *Settings) apply(c Change) error {
+func (s *State) apply(c Change) error {
 	if c.EveryHours != nil {
 		s.EveryHours = *c.EveryHours
 	}
@@ -72,7 +77,7 @@ func (s *Settings) apply(c Change) error {
 		if !filepath.IsAbs(path) {
 			return fmt.Errorf("%q is not a whole path", path)
 		}
-		if _, err := os.Lstat(path); err != nil {
+		if _, err := os.Lstat(path); err != nil && !slices.Contains(s.Disks, path) {
 			return fmt.Errorf("%s cannot be found: %w", path, errors.Unwrap(err))
 		}
 	}
@@ -86,9 +91,41 @@ func (s *Settings) apply(c Change) error {
 			return fmt.Errorf("%s is on neither list", path)
 		}
 	}
-	s.Folders = changed(s.Folders, c.Add, slices.Concat(c.Remove, c.Skip))
-	s.Skipped = changed(s.Skipped, c.Skip, slices.Concat(c.Remove, c.Add))
+	added, skipped := cleaned(c.Add), cleaned(c.Skip)
+	s.Folders = changed(s.Folders, added, c.Remove)
+	s.Skipped = changed(changed(s.Skipped, nil, added), skipped, c.Remove)
+	// Only what is new is refused, so that lists which contradict each other can still be put right.
+	return errors.Join(checkApart(added, s.Skipped), checkApart(changed(s.Folders, nil, added), skipped))
+}
+
+// checkApart refuses to have a folder both chosen and left out.
+func checkApart(folders, skipped []string) error {
+	for _, folder := range folders {
+		for _, path := range skipped {
+			if isWithin(followed(folder), located(path)) || isWithin(located(folder)[0], located(path)) {
+				return fmt.Errorf("%s cannot be backed up while %s is left out: first remove the one that is listed",
+					folder, path)
+			}
+		}
+	}
 	return nil
+}
+
+// covers reports whether a path, which has no link above it, is in a chosen folder.
+func (s Settings) covers(path string) bool {
+	return slices.ContainsFunc(s.Folders, func(folder string) bool { return isWithin(path, []string{followed(folder)}) })
+}
+
+// Outside lists the skipped paths that are in no chosen folder. To stop skipping one does not back it up.
+func (s Settings) Outside() []string {
+	return slices.DeleteFunc(slices.Clone(s.Skipped), func(path string) bool { return s.covers(located(path)[0]) })
+}
+
+func cleaned(paths []string) (clean []string) {
+	for _, path := range paths {
+		clean = append(clean, filepath.Clean(path))
+	}
+	return clean
 }
 
 func changed(list, added, removed []string) []string {
@@ -117,7 +154,7 @@ func Browse(path string) (f Folder, err error) {
 	for _, entry := range entries {
 		inner := filepath.Join(path, entry.Name())
 		info, err := os.Stat(inner)
-		if err == nil && info.IsDir() && !strings.HasPrefix(entry.Name(), ".") {
+		if err == nil && info.IsDir() && !isHidden(entry.Name()) {
 			f.Folders = append(f.Folders, inner)
 		}
 	}

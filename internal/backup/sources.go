@@ -1,102 +1,127 @@
 package backup
 
 import (
+	"cmp"
 	"io"
-	"io/fs"
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 )
 
-// restic leaves out a folder that has a file with this name and beginning.
+// A folder that has a file with this name and beginning is a cache, and is left out.
 const (
 	cacheTag       = "CACHEDIR.TAG"
 	cacheSignature = "Signature: 8a477f597d28d172789f06886806bc55"
 )
 
-// sources is what one backup reads.
-type sources struct {
-	folders, skipped []string
-	flaw             string
+// followed is where a path leads. One that leads nowhere stays as it is.
+func followed(path string) string {
+	absolute, _ := filepath.Abs(path)
+	real, _ := filepath.EvalSymlinks(absolute)
+	return cmp.Or(real, absolute)
 }
 
-// sourcesOf follows a folder that is a link, of which restic would store only the link. It also notices one that is
-// gone or empty, as that of an unplugged disk is. restic would call such a backup a success.
-func sourcesOf(folders, skipped []string) (from sources) {
-	for _, path := range skipped {
-		absolute, _ := filepath.Abs(path)
-		real, err := filepath.EvalSymlinks(absolute)
-		if err == nil {
-			from.skipped = append(from.skipped, real)
-		}
+// located follows the links above each path, but not the path itself. To skip a link leaves out only that link: what
+// it leads to may be in a chosen folder.
+func located(paths ...string) (real []string) {
+	for _, path := range paths {
+		path = filepath.Clean(path)
+		real = append(real, filepath.Join(followed(filepath.Dir(path)), filepath.Base(path)))
 	}
+	return real
+}
+
+// nearest is the lowest of the folders that holds a path or is that path. It is empty if none does.
+func nearest(path string, folders []string) (found string) {
 	for _, folder := range folders {
-		real, err := filepath.EvalSymlinks(folder)
-		switch {
-		case err != nil:
-			from.flaw = "the folder " + folder + " is not there"
-		case isWithin(real, from.skipped):
-			from.flaw = "the folder " + folder + " is in one that is left out"
-		case !hasFile(real, from.skipped):
-			from.flaw = "the folder " + folder + " has no files that can be backed up"
-		default:
-			from.folders = append(from.folders, real)
-		}
-	}
-	link := from.linkOutwards()
-	if link != "" && from.flaw == "" {
-		from.flaw = link + " is only a link to a folder elsewhere: add it too, or leave it out"
-	}
-	return from
-}
-
-// linkOutwards finds a link to a folder that is neither backed up nor left out, as Pictures is once it has been moved
-// to a second disk. It looks like any folder, so its owner believes it safe. Links that are hidden or lie deeper are
-// mostly those of programs, and would keep every backup from being complete.
-func (from sources) linkOutwards() string {
-	decided := slices.Concat(from.folders, from.skipped)
-	for _, folder := range from.folders {
-		shown, _ := Browse(folder) // restic reports a folder that cannot be read
-		for _, inner := range shown.Folders {
-			real, err := filepath.EvalSymlinks(inner)
-			if err == nil && !isWithin(real, decided) {
-				return inner
-			}
-		}
-	}
-	return ""
-}
-
-func isWithin(path string, folders []string) bool {
-	return slices.ContainsFunc(folders, func(folder string) bool {
 		below, err := filepath.Rel(folder, path)
-		return err == nil && filepath.IsLocal(below)
-	})
-}
-
-func hasFile(folder string, skipped []string) (found bool) {
-	_ = filepath.WalkDir(folder, func(path string, entry fs.DirEntry, err error) error {
-		isSkipped := isWithin(path, skipped)
-		switch {
-		case err != nil:
-			return nil
-		case entry.IsDir() && (isSkipped || isCache(path)):
-			return fs.SkipDir
-		case !isSkipped && entry.Type().IsRegular():
-			found = true
-			return fs.SkipAll
+		if err == nil && filepath.IsLocal(below) && len(folder) > len(found) {
+			found = folder
 		}
-		return nil
-	})
+	}
 	return found
 }
 
+func isWithin(path string, folders []string) bool { return nearest(path, folders) != "" }
+
+func isHidden(name string) bool { return strings.HasPrefix(name, ".") }
+
 func isCache(folder string) bool {
-	tag, err := os.Open(filepath.Join(folder, cacheTag))
+	path := filepath.Join(folder, cacheTag)
+	if info, err := os.Stat(path); err != nil || !info.Mode().IsRegular() { // opening a pipe would never end
+		return false
+	}
+	tag, err := os.Open(path)
 	if err != nil {
 		return false
 	}
 	defer tag.Close()
 	beginning, _ := io.ReadAll(io.LimitReader(tag, int64(len(cacheSignature))))
 	return string(beginning) == cacheSignature
+}
+
+func isInCache(path string) bool {
+	above := filepath.Dir(path)
+	return above != path && (isCache(above) || isInCache(above))
+}
+
+// arguments tell restic to store what the survey has found.
+func (v *survey) arguments() (args []string) {
+	if slices.ContainsFunc(v.folders, isInCache) {
+		// restic's own rule for caches would drop the chosen folder. Of its patterns the last that fits counts, and
+		// a path sorts before those below it.
+		for _, path := range slices.Sorted(slices.Values(slices.Concat(v.caches, v.folders))) {
+			if slices.Contains(v.folders, path) {
+				args = append(args, "--exclude=!"+literal(path))
+			} else {
+				args = append(args, "--exclude="+literal(path))
+			}
+		}
+	} else {
+		args = append(args, "--exclude-caches")
+	}
+	for _, path := range v.skipped {
+		args = append(args, "--exclude="+literal(path))
+	}
+	return append(args, v.folders...)
+}
+
+// linkOutwards finds a link to something that is neither backed up nor skipped, as Pictures is once it has been moved
+// to a second disk. It looks like any folder or file, so its owner believes it safe. Links that are hidden or lie
+// deeper are mostly those of programs, and would keep every backup from being complete.
+func (v *survey) linkOutwards() string {
+	for _, folder := range v.folders {
+		entries, _ := os.ReadDir(folder) // the walk has reported a folder that cannot be read
+		for _, entry := range entries {
+			link := filepath.Join(folder, entry.Name())
+			target := targetOf(link)
+			if target == "" || isHidden(entry.Name()) || isWithin(link, v.skipped) || isWithin(target, v.skipped) {
+				continue
+			}
+			if len(nearest(target, v.folders)) <= len(nearest(target, v.caches)) {
+				return link
+			}
+		}
+	}
+	return ""
+}
+
+// targetOf is where a link leads, even if that is on a disk which is unplugged. It is empty for a link to a device,
+// and for what is no link.
+func targetOf(link string) string {
+	target, err := os.Readlink(link)
+	if err != nil {
+		return ""
+	}
+	info, err := os.Stat(link)
+	switch {
+	case err == nil && (info.IsDir() || info.Mode().IsRegular()):
+		return followed(link)
+	case err == nil:
+		return ""
+	case filepath.IsAbs(target):
+		return located(target)[0]
+	}
+	return filepath.Join(filepath.Dir(link), target)
 }

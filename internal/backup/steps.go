@@ -4,7 +4,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"os/exec"
 	"slices"
 	"strings"
 	"time"
@@ -83,22 +82,43 @@ func (s *Service) unlock(ctx context.Context) error {
 
 func (s *Service) backUp(ctx context.Context, state State) error {
 	began := s.now()
-	s.record(func(r *Record) { r.Unfinished = true })
-	from := sourcesOf(state.Folders, append([]string{s.Dir}, state.Skipped...))
+	s.update(func(r *State) { r.Unfinished = true })
+	chosen := state.Settings
+	chosen.Skipped = append([]string{followed(s.Dir)}, chosen.Skipped...)
+	from, err := surveyOf(ctx, chosen, nil)
+	if err != nil {
+		return err
+	}
+	disks := from.missDisks(state.Disks, chosen)
+	s.update(func(now *State) {
+		if now.Asked == state.Asked { // otherwise the member may just have given a disk up
+			now.Disks = disks
+		}
+	})
 	if len(from.folders) == 0 {
-		return errors.New(from.flaw)
+		return errors.New(from.flaw())
 	}
 	if err := s.prepare(ctx); err != nil {
 		return err
 	}
-	snapshot, flaw, err := s.store(ctx, from, began)
-	if err == nil && flaw == "" {
-		err = s.own(ctx, nil, "tag", "--add", completeTag, snapshot)
-	}
+	snapshot, err := s.store(ctx, from, began)
 	if err != nil {
 		return err
 	}
-	s.record(func(r *Record) {
+	stored, err := s.filesOf(ctx, snapshot)
+	if err != nil {
+		return err
+	}
+	if err := from.compare(ctx, chosen, stored); err != nil {
+		return err
+	}
+	flaw := from.flaw()
+	if flaw == "" {
+		if err := s.own(ctx, nil, "tag", "--add", completeTag, snapshot); err != nil {
+			return err
+		}
+	}
+	s.update(func(r *State) {
 		r.Stored = began
 		r.Unfinished = false
 		r.Answered = state.Asked
@@ -112,14 +132,9 @@ func (s *Service) backUp(ctx context.Context, state State) error {
 	return nil
 }
 
-// store makes a snapshot, and says what it lacks.
-func (s *Service) store(ctx context.Context, from sources, at time.Time) (snapshot, flaw string, err error) {
-	args := []string{
-		"backup", "--json", "--exclude-caches", "--host=" + s.Name, "--time=" + at.Local().Format(time.DateTime),
-	}
-	for _, path := range from.skipped {
-		args = append(args, "--exclude="+literal(path))
-	}
+// store makes a snapshot, and notes in the survey what restic could not read.
+func (s *Service) store(ctx context.Context, from *survey, at time.Time) (snapshot string, err error) {
+	args := []string{"backup", "--json", "--host=" + s.Name, "--time=" + at.Local().Format(time.DateTime)}
 	var last message
 	follow := func(line []byte) {
 		m := messageOf(line)
@@ -130,20 +145,26 @@ func (s *Service) store(ctx context.Context, from sources, at time.Time) (snapsh
 			last = m
 		}
 	}
-	err = s.own(ctx, follow, append(args, from.folders...)...)
-	failure, _ := errors.AsType[*resticError](err)
-	exit, exited := errors.AsType[*exec.ExitError](err)
-	switch {
-	case exited && exit.ExitCode() == someUnread:
-		return last.Snapshot, cmp.Or(from.flaw, cmp.Or(failure.item, "a file")+" cannot be read"), nil
-	case err != nil:
-		return "", "", err
-	case last.Snapshot == "":
-		return "", "", errors.New("restic has not said what it stored")
-	case last.Files == 0:
-		return last.Snapshot, cmp.Or(from.flaw, "it has no files"), nil
+	err = s.own(ctx, follow, append(args, from.arguments()...)...)
+	if failure, ok := errors.AsType[*resticError](err); ok && failure.code() == someUnread {
+		from.lacks("%s cannot be read", cmp.Or(failure.item, "a file"))
+		err = nil
 	}
-	return last.Snapshot, from.flaw, nil
+	if err == nil && last.Snapshot == "" {
+		err = errors.New("restic has not said what it stored")
+	}
+	return last.Snapshot, err
+}
+
+// filesOf lists the files and links in one of this device's snapshots.
+func (s *Service) filesOf(ctx context.Context, snapshot string) (map[pathHash]bool, error) {
+	files := map[pathHash]bool{}
+	add := entriesTo(func(e Entry) {
+		if e.Type != "dir" {
+			files[hashOf(e.Path)] = true
+		}
+	})
+	return files, s.own(ctx, add, "ls", "--json", "--no-lock", snapshot)
 }
 
 // check does without restic's cache. That would hide damage to the lists of files, which a new laptop must fetch.
@@ -153,7 +174,7 @@ func (s *Service) check(ctx context.Context) error {
 		err = s.own(ctx, nil, "check", "--read-data-subset="+sampleSize)
 	}
 	if err == nil {
-		s.record(func(r *Record) { r.Checked = s.now() })
+		s.update(func(r *State) { r.Checked = s.now() })
 	}
 	return err
 }
@@ -169,7 +190,7 @@ func (s *Service) prune(ctx context.Context) error {
 		err = s.own(ctx, nil, append([]string{"forget", "--prune"}, keep...)...)
 	}
 	if err == nil {
-		s.record(func(r *Record) { r.Pruned = s.now() })
+		s.update(func(r *State) { r.Pruned = s.now() })
 	}
 	return err
 }

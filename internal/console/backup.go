@@ -47,8 +47,13 @@ func (d *Desk) sayFolders(s backup.Settings) {
 	for _, folder := range s.Folders {
 		say(d.out, "  %s", status.Printable(folder))
 	}
+	outside := s.Outside()
 	for _, path := range s.Skipped {
-		say(d.out, "  but not %s", status.Printable(path))
+		if slices.Contains(outside, path) {
+			say(d.out, "  but not %s, which is in none of these anyway", status.Printable(path))
+		} else {
+			say(d.out, "  but not %s", status.Printable(path))
+		}
 	}
 }
 
@@ -166,9 +171,12 @@ func (d *Desk) ListBackedUp(ctx context.Context, which, path string) error {
 	}
 	entries, err := control.BackedUpFiles.At(ctx, d.site, spot)
 	for _, e := range entries {
-		if e.Type == "dir" {
+		switch e.Type {
+		case "dir":
 			say(d.out, "  %s/", status.Printable(e.Path))
-		} else {
+		case "symlink":
+			say(d.out, "  %s  (only a link)", status.Printable(e.Path))
+		default:
 			say(d.out, "  %s  (%s)", status.Printable(e.Path), Size(e.Size))
 		}
 	}

@@ -35,6 +35,7 @@ var (
 type BackupState struct {
 	backup.State
 	Verdict *status.Answer `json:"verdict,omitempty"`
+	Outside []string       `json:"outside,omitempty"` // the skipped paths that are in no chosen folder
 }
 
 func withBackup[Request, Reply any](
@@ -48,7 +49,7 @@ func backups(_ context.Context, n *node.Node, _ None) (BackupState, error) {
 		return BackupState{}, errNoGateway
 	}
 	state := n.Gateway.Backup.State()
-	return BackupState{State: state, Verdict: status.JudgeBackups(state, n.Now())}, nil
+	return BackupState{State: state, Verdict: status.JudgeBackups(state, n.Now()), Outside: state.Outside()}, nil
 }
 
 func listBackups(s *backup.Service, ctx context.Context, _ None) (backup.Catalogue, error) {

@@ -86,6 +86,7 @@ type BackupState = {
   repository: string;
   folders: string[] | null;
   skipped: string[] | null;
+  outside?: string[];
   every_hours: number;
   stored?: string;
   checked?: string;

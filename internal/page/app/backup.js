@@ -67,12 +67,16 @@ async function change(change) {
 }
 
 /** @type {(state: BackupState) => HTMLElement} */
-function foldersOf({ folders, skipped, every_hours }) {
+function foldersOf({ folders, skipped, outside, every_hours }) {
   const removal = (/** @type {string} */ label, /** @type {string} */ path) =>
     button(label, () => change({ remove: [path] }));
+  const skippedRow = (/** @type {string} */ path) =>
+    outside?.includes(path)
+      ? row("close", named(path), "Is left out, and is in no folder that is backed up", removal("Forget this", path))
+      : row("close", named(path), "Is left out", removal("Include again", path));
   const list = [
     ...(folders ?? []).map((path) => row("folder", named(path), null, removal("Stop backing up", path))),
-    ...(skipped ?? []).map((path) => row("close", named(path), "Is left out", removal("Include again", path))),
+    ...(skipped ?? []).map(skippedRow),
   ];
   const add = button("Add a folder", () => chooseFolder("Back up this folder", "add"), "primary");
   if (list.length === 0) return p(add);

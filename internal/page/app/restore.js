@@ -38,6 +38,7 @@ function snapshotRow(snapshot) {
 export function restoreScreen(snapshot, path, signal) {
   const open = (/** @type {string} */ key) => go({ screen: "backup", snapshot, key });
   const entryRow = (/** @type {BackedUp} */ entry) => {
+    if (entry.type === "symlink") return row("file", named(entry.name), "Only a link", null);
     const tool = button("Restore", () => restore(snapshot, entry.path));
     if (entry.type !== "dir") return row("file", named(entry.name), size(entry.size), tool);
     return row("folder", named(entry.name), null, [button("Open", () => open(entry.path)), tool]);

@@ -1,0 +1,137 @@
+package backup
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/safefile"
+)
+
+const (
+	// keptFile has the whole State, where a restored home folder cannot replace it.
+	keptFile = "backup-state.json"
+	// shownFile has the Settings and the Record, in the node's directory. Release 0.5 reads and writes only this one,
+	// refuses any other field in it, and runs again if an upgrade is taken back.
+	shownFile = "backup.json"
+)
+
+// State is what is backed up, and how that has gone.
+type State struct {
+	Settings
+	Record
+	Findings
+	Activity
+}
+
+// Record is how one device's backups have gone.
+type Record struct {
+	Repository string    `json:"repository"`       // its folder in the Bucket
+	Stored     time.Time `json:"stored,omitzero"`  // when the last backup began that was stored, even in part
+	Good       time.Time `json:"good,omitzero"`    // and the last that was complete
+	Flaw       string    `json:"flaw,omitempty"`   // what the one at Stored lacks
+	Checked    time.Time `json:"checked,omitzero"` // when a sample was last read back
+	Pruned     time.Time `json:"pruned,omitzero"`
+	Failure    string    `json:"failure,omitempty"` // of the last try
+	// Unfinished says that a backup has begun since Stored, and has failed or not yet ended.
+	Unfinished bool `json:"unfinished,omitempty"`
+	// Asked counts the requests for a backup at once, and Answered those for which one has been stored.
+	Asked    int `json:"asked,omitempty"`
+	Answered int `json:"answered,omitempty"`
+}
+
+// Findings is what earlier steps have seen, and later ones must not forget.
+type Findings struct {
+	Disks []string `json:"disks,omitempty"` // where disks with files were mounted, in the chosen folders
+}
+
+// Activity is what the node is doing now. It is not stored.
+type Activity struct {
+	Doing   string `json:"doing,omitempty"`
+	Percent int    `json:"percent,omitempty"`
+	Waiting bool   `json:"waiting,omitempty"` // for laptops that have refused
+	Tried   int    `json:"tried,omitempty"`   // is Asked as it was when the last try began that has ended
+}
+
+// load reads the state. Each change of the settings raises Asked, so a shown file with a lower count has come from a
+// backup, as has one of another device.
+func (s *Service) load() {
+	own := s.Device.String()[:16]
+	state, keptErr := decodeState(kept.In(s.Dir).Read(keptFile))
+	shown, shownErr := decodeState(os.ReadFile(filepath.Join(s.Dir, shownFile)))
+	isKept := state.Repository == own
+	if !isKept || shown.Repository == own && shown.Asked >= state.Asked {
+		state.Settings, state.Record = shown.Settings, shown.Record
+	}
+	if state.Repository != own {
+		state = State{Settings: state.Settings, Record: Record{Repository: own}}
+	}
+	if err := errors.Join(keptErr, shownErr); err != nil && len(state.Folders) == 0 {
+		state.Failure = fmt.Sprintf("%s cannot be read, so choose your folders again: %v", shownFile, err)
+	}
+	if state.EveryHours < 1 {
+		state.EveryHours = 24
+	}
+	s.state = state
+	if len(state.Folders)+len(shown.Folders) > 0 {
+		s.update(func(*State) {}) // so that both files agree
+	}
+}
+
+// decodeState gives the zero State for a file that is missing or cannot be read.
+func decodeState(text []byte, err error) (state State, _ error) {
+	if err == nil {
+		err = config.DecodeJSON(text, &state)
+	}
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return State{}, err
+	}
+	return state, nil
+}
+
+// State says how things stand.
+func (s *Service) State() State {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.state
+}
+
+// note changes what is not stored.
+func (s *Service) note(change func(*Activity)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	change(&s.state.Activity)
+}
+
+// update changes what is stored. Backups must go on when the disk is full, so a failure to store it is only logged.
+func (s *Service) update(change func(*State)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	change(&s.state)
+	if err := s.save(s.state); err != nil {
+		s.Log.Warn("could not note how the backup has gone", "error", err)
+	}
+}
+
+func (s *Service) save(state State) error {
+	state.Activity = Activity{}
+	whole, err := json.MarshalIndent(state, "", "  ")
+	if err != nil {
+		return err
+	}
+	if err := kept.In(s.Dir).Write(keptFile, whole); err != nil {
+		return err
+	}
+	state.Findings = Findings{}
+	shown, _ := json.MarshalIndent(state, "", "  ") // a part of what has just been encoded
+	if err := safefile.Write(filepath.Join(s.Dir, shownFile), shown, 0o600); err != nil {
+		s.Log.Warn("could not write "+shownFile, "error", err) // the change is made all the same
+	}
+	return nil
+}

@@ -1,0 +1,224 @@
+package backup
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"hash/maphash"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"keyroute.example/keyroute/internal/safefile"
+)
+
+// maxFlaws is how many flaws of one backup are named.
+const maxFlaws = 5
+
+// survey is what the disk holds of all that the member has chosen. restic exits with 0 whatever has vanished while it
+// ran, and whatever its patterns have dropped. So each backup is compared with a survey that was made before it.
+type survey struct {
+	// No path here has a link above it.
+	folders, skipped, caches []string
+	// places are the chosen folders and the disks that are mounted in them: all that can go away as a whole.
+	places []*place
+	files  map[pathHash]surveyed // and links
+	flaws  []string
+}
+
+type place struct {
+	path     string
+	isDisk   bool
+	hasFiles bool
+	above    *place
+}
+
+type surveyed struct {
+	likeness
+	in *place
+}
+
+// likeness is what a file keeps when it is moved, or when its disk is plugged in again.
+type likeness struct{ size, modified int64 }
+
+// pathHash stands for a path, so that a survey of a million files takes tens of megabytes and not hundreds.
+type pathHash uint64
+
+var pathSeed = maphash.MakeSeed()
+
+// hashOf takes a path within a backup. It replaces each byte that is not UTF-8, as restic's listings do.
+func hashOf(path string) pathHash { return pathHash(maphash.String(pathSeed, string([]rune(path)))) }
+
+// surveyOf reads the chosen folders. It tells visit, which may be nil, of each file and link.
+func surveyOf(ctx context.Context, chosen Settings, visit func(string, likeness)) (*survey, error) {
+	v := &survey{skipped: located(chosen.Skipped...), files: map[pathHash]surveyed{}}
+	done := make(chan struct{})
+	go func() { // a network share that hangs must not keep the node from stopping
+		defer close(done)
+		// A folder within another is read after that, so that its files count as its own.
+		outerFirst := func(a, b string) int { return cmp.Compare(followed(a), followed(b)) }
+		for _, folder := range slices.SortedFunc(slices.Values(chosen.Folders), outerFirst) {
+			v.add(ctx, folder, visit)
+		}
+		if link := v.linkOutwards(); link != "" {
+			v.lacks("%s is only a link to %s: add the folder that has its contents, or leave the link out",
+				link, targetOf(link))
+		}
+	}()
+	select {
+	case <-done:
+		return v, context.Cause(ctx)
+	case <-ctx.Done():
+		return nil, context.Cause(ctx)
+	}
+}
+
+func (v *survey) lacks(format string, args ...any) {
+	if flaw := fmt.Sprintf(format, args...); len(v.flaws) <= maxFlaws && !slices.Contains(v.flaws, flaw) {
+		v.flaws = append(v.flaws, flaw)
+	}
+}
+
+// flaw says what the backup lacks, or is empty.
+func (v *survey) flaw() string {
+	if len(v.flaws) > maxFlaws {
+		return strings.Join(v.flaws[:maxFlaws], "; ") + "; and more"
+	}
+	return strings.Join(v.flaws, "; ")
+}
+
+// add follows a folder that is a link, of which restic would store only the link.
+func (v *survey) add(ctx context.Context, folder string, visit func(string, likeness)) {
+	real, err := filepath.EvalSymlinks(folder)
+	switch {
+	case err != nil:
+		v.lacks("the folder %s is not there", folder)
+	case slices.Contains(v.folders, real):
+	case isWithin(real, v.skipped):
+		v.lacks("the folder %s is in one that is left out", folder)
+	case !v.walk(ctx, real, nil, visit).hasFiles:
+		v.lacks("the folder %s has no files that can be backed up", folder)
+	default:
+		v.folders = append(v.folders, real)
+	}
+}
+
+// walk reads a folder, and returns the place of its files. It is given that of the folder above, or nil for a chosen one.
+func (v *survey) walk(ctx context.Context, folder string, in *place, visit func(string, likeness)) *place {
+	if isDisk := isMounted(folder); isDisk || in == nil {
+		in = &place{path: folder, isDisk: isDisk, above: in}
+		v.places = append(v.places, in)
+	}
+	if isCache(folder) {
+		v.caches = append(v.caches, folder)
+		return in
+	}
+	entries, err := os.ReadDir(folder)
+	v.noteUnread(folder, err)
+	for _, entry := range entries {
+		path := filepath.Join(folder, entry.Name())
+		if ctx.Err() != nil || isWithin(path, v.skipped) {
+			continue
+		}
+		switch info, err := entry.Info(); {
+		case err != nil:
+			v.noteUnread(path, err)
+		case info.IsDir():
+			v.walk(ctx, path, in, visit)
+		case info.Mode().IsRegular() || info.Mode().Type() == fs.ModeSymlink:
+			like := likeness{info.Size(), info.ModTime().UnixNano()}
+			v.files[hashOf(inside(path))] = surveyed{like, in}
+			for p := in; p != nil && info.Mode().IsRegular(); p = p.above {
+				p.hasFiles = true
+			}
+			if visit != nil {
+				visit(path, like)
+			}
+		}
+	}
+	return in
+}
+
+func isMounted(folder string) bool {
+	return isMountRoot(folder) || !safefile.SameDisk(folder, filepath.Dir(folder))
+}
+
+func (v *survey) noteUnread(path string, err error) {
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		v.lacks("%s cannot be read", path)
+	}
+}
+
+// has reports whether a place of another survey is still there, and is not empty.
+func (v *survey) has(p *place) bool {
+	return slices.ContainsFunc(v.places, func(now *place) bool {
+		return now.path == p.path && now.hasFiles && (now.isDisk || !p.isDisk)
+	})
+}
+
+// missDisks notes each of the disks of earlier backups that is unplugged. All that is left of it is an empty folder,
+// which looks like any other. It returns the disks for the next backup to look for.
+func (v *survey) missDisks(earlier []string, chosen Settings) (disks []string) {
+	for _, disk := range earlier {
+		if !chosen.covers(disk) || isWithin(disk, v.skipped) {
+			continue
+		}
+		disks = append(disks, disk)
+		if !isMounted(disk) && isWithin(disk, v.folders) {
+			v.lacks("the disk at %s is not there: plug it in, or leave it out, or add it again to do without", disk)
+		}
+	}
+	for _, p := range v.places {
+		below := strings.TrimPrefix(p.path, nearest(p.path, v.folders))
+		// Programs mount and unmount hidden folders as they please.
+		if p.isDisk && p.hasFiles && !slices.ContainsFunc(strings.Split(below, string(filepath.Separator)), isHidden) {
+			disks = append(disks, p.path)
+		}
+	}
+	slices.Sort(disks)
+	return slices.Compact(disks)
+}
+
+// compare notes what a backup lacks of the survey. The one excuse for a file is that it was deleted meanwhile. That is
+// not so if the file is still there, under any name, or if its whole folder or disk has gone.
+func (v *survey) compare(ctx context.Context, chosen Settings, stored map[pathHash]bool) error {
+	missed := map[likeness]bool{}
+	lacking, reached := map[string]bool{}, map[string]bool{} // by the paths of places
+	for hash, file := range v.files {
+		tally := reached
+		if !stored[hash] {
+			missed[file.likeness] = true
+			tally = lacking
+		}
+		for p := file.in; p != nil; p = p.above {
+			tally[p.path] = true
+		}
+	}
+	if len(missed) == 0 {
+		return nil
+	}
+	passedOver := ""
+	now, err := surveyOf(ctx, chosen, func(path string, like likeness) {
+		if missed[like] && !stored[hashOf(inside(path))] {
+			passedOver = cmp.Or(passedOver, path)
+		}
+	})
+	if err != nil {
+		return err
+	}
+	for _, p := range v.places {
+		if p.hasFiles && lacking[p.path] && (!reached[p.path] || !now.has(p)) {
+			v.lacks("%s went away before it was stored", p.path)
+		}
+	}
+	if passedOver != "" {
+		v.lacks("it lacks %s, which may have been moved or unplugged meanwhile", passedOver)
+	}
+	if len(v.flaws) == 0 { // what cannot be read now may hold the missing files
+		v.flaws = now.flaws
+	}
+	return nil
+}
