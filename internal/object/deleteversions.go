@@ -25,19 +25,8 @@ type Deleted struct {
 func (g *Gateway) DeleteVersions(
 	ctx context.Context, bucketName, key string, ids []string, bypass bool,
 ) ([]Deleted, error) {
-	return g.deleteVersions(ctx, bucketName, key, ids, bypass, func(*draft) error { return nil })
-}
-
-// Prune implements Versions.
-func (g *Gateway) Prune(ctx context.Context, bucketName, key string, latest Summary, ids []string) ([]Deleted, error) {
-	return g.deleteVersions(ctx, bucketName, key, ids, false, func(d *draft) error {
-		now := public(d.record.Summary, key)
-		sameID := orNull(now.VersionID) == orNull(latest.VersionID)
-		sameContents := now.Marker || now.ETag == latest.ETag
-		if !d.record.Live || !sameID || !sameContents || !now.Modified.Equal(latest.Modified) {
-			return ErrChanged
-		}
-		return nil
+	return g.deleteVersions(ctx, bucketName, key, ids, func(d *draft, batch []string) ([]Deleted, error) {
+		return d.delete(ctx, batch, bypass)
 	})
 }
 
@@ -49,7 +38,7 @@ func orNull(id string) string {
 }
 
 func (g *Gateway) deleteVersions(
-	ctx context.Context, bucketName, key string, ids []string, bypass bool, check func(*draft) error,
+	ctx context.Context, bucketName, key string, ids []string, edit func(d *draft, batch []string) ([]Deleted, error),
 ) ([]Deleted, error) {
 	b, err := g.open(ctx, bucketName)
 	if err != nil {
@@ -64,10 +53,7 @@ func (g *Gateway) deleteVersions(
 	for batch := range slices.Chunk(ids, deleteBatch) {
 		var results []Deleted
 		stored, err = b.editHead(ctx, key, nil, func(d *draft) (err error) {
-			if err := check(d); err != nil {
-				return err
-			}
-			results, err = d.delete(ctx, batch, bypass)
+			results, err = edit(d, batch)
 			return err
 		})
 		if err != nil {

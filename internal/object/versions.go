@@ -61,9 +61,9 @@ type Versions interface {
 	// DeleteVersions has one result for each id. To delete one that is absent succeeds. With bypass, the bucket's
 	// owner overrides governance. Changes to one key take turns, so this is much faster than a call for each id.
 	DeleteVersions(ctx context.Context, bucket, key string, ids []string, bypass bool) ([]Deleted, error)
-	// Prune is DeleteVersions with no bypass. It fails with ErrChanged unless latest is still the key's newest
-	// version.
-	Prune(ctx context.Context, bucket, key string, latest Summary, ids []string) ([]Deleted, error)
+	// Prune is DeleteVersions with no bypass. It fails with ErrChanged if its grounds no longer hold, or if it would
+	// make an older version current.
+	Prune(ctx context.Context, bucket, key string, on Grounds, ids []string) ([]Deleted, error)
 	ListVersions(ctx context.Context, bucket string, query VersionQuery) (VersionPage, error)
 
 	SetRetention(ctx context.Context, bucket, key, id string, mode LockMode, until time.Time, bypass bool) error

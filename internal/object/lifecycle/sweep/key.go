@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sort"
 	"time"
 
 	"keyroute.example/keyroute/internal/object"
@@ -123,7 +124,11 @@ func (k key) oldCandidates() (candidates []old) {
 }
 
 func (k key) eraseOld(ctx context.Context, candidates []old) (erased int, _ error) {
-	var ids []string
+	var (
+		ids, followers []string
+		keep           int // how many newer old versions it takes for all of ids to be due
+	)
+	isDue := map[string]func(lifecycle.Subject) bool{}
 	for _, c := range candidates {
 		s, err := k.read(ctx, c.at)
 		if err != nil {
@@ -133,12 +138,39 @@ func (k key) eraseOld(ctx context.Context, candidates []old) (erased int, _ erro
 		if err != nil {
 			return 0, err
 		}
-		s.Since = next.Since
-		if k.rules.Noncurrent(s, c.newer).By(k.now) {
-			ids = append(ids, k.id(c.at))
+		dueWith := func(s lifecycle.Subject, newer int) bool {
+			s.Since = next.Since
+			return k.rules.Noncurrent(s, newer).By(k.now)
+		}
+		if !dueWith(s, c.newer) {
+			continue
+		}
+		fewest := sort.Search(c.newer, func(newer int) bool { return dueWith(s, newer) })
+		keep = max(keep, fewest)
+		ids = append(ids, k.id(c.at))
+		followers = append(followers, k.id(c.at-1))
+		isDue[k.id(c.at)] = func(s lifecycle.Subject) bool { return dueWith(s, fewest) }
+	}
+	stillDue := func(o *object.Object) error { // its tags may have changed. A marker, which is nil, has none.
+		if o == nil {
+			return nil
+		}
+		if due := isDue[cmp.Or(o.VersionID, object.NullVersion)]; due == nil || !due(k.subject(*o)) {
+			return errNotDue
+		}
+		return nil
+	}
+	return k.erase(ctx, ids, object.Grounds{Others: append(followers, k.newestOld(keep)...), Each: stillDue})
+}
+
+// newestOld returns the ids of the newest old versions that are no markers.
+func (k key) newestOld(count int) (ids []string) {
+	for at := 1; len(ids) < count; at++ {
+		if !k.versions[at].Marker {
+			ids = append(ids, k.id(at))
 		}
 	}
-	return k.erase(ctx, ids)
+	return ids
 }
 
 func (k key) removeMarker(ctx context.Context) error {
@@ -150,20 +182,21 @@ func (k key) removeMarker(ctx context.Context) error {
 	if err != nil || !k.rules.Marker(s).By(k.now) {
 		return err
 	}
-	_, err = k.erase(ctx, []string{k.id(0)})
+	_, err = k.erase(ctx, []string{k.id(0)}, object.Grounds{})
 	return err
 }
 
-// erase fails with object.ErrChanged if the key has another newest version by now, as one of these may have become
-// current. It passes over those that are locked.
-func (k key) erase(ctx context.Context, ids []string) (erased int, _ error) {
+// erase fails with object.ErrChanged if its grounds have gone, or if the key has another newest version by now. It
+// passes over versions that are locked.
+func (k key) erase(ctx context.Context, ids []string, on object.Grounds) (erased int, _ error) {
 	if len(ids) == 0 {
 		return 0, nil
 	}
 	if err := k.checkRules(ctx); err != nil {
 		return 0, err
 	}
-	results, err := k.objects.Prune(ctx, k.bucket, k.name, k.versions[0].Summary, ids)
+	on.Latest = k.versions[0].Summary
+	results, err := k.objects.Prune(ctx, k.bucket, k.name, on, ids)
 	for _, result := range results {
 		if result.Err == nil {
 			erased++
