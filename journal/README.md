@@ -289,6 +289,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`fast-clock-aborts-uploads`](bug-fast-clock-aborts-uploads.md): One wrong clock aborted others' uploads
 - [`final-undone`](bug-final-undone.md): Revoking a lost phone undid an expulsion that was final
 - [`first-disk-missed`](bug-first-disk-missed.md): `retire` refused over a disk that never existed
+- [`first-start-erases-folder`](bug-first-start-erases-folder.md): A device's first start erased the member's own folder `waiting`
 - [`forfeited-put`](bug-forfeited-put.md): PUTs were acknowledged into a bucket that no longer existed
 - [`forged-rescue-note`](bug-forged-rescue-note.md): Two lying homes can make a rescue necessary
 - [`forgotten-share`](bug-forgotten-share.md): A guest's devices disagreed on whether a shared bucket existed
@@ -489,6 +490,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`rot-forgotten`](bug-rot-forgotten.md): A restart forgot the rot that had been found
 - [`rot-seen-not-mended`](bug-rot-seen-not-mended.md): `status` found rotten copies, and nothing mended them
 - [`ruby-no-signs`](bug-ruby-no-signs.md): Ruby's SDK got no signs of life, and timed out on a full line
+- [`rule-erases-protected-version`](bug-rule-erases-protected-version.md): A lifecycle rule erased a version that it had to keep
+- [`rule-revives-deleted-object`](bug-rule-revives-deleted-object.md): A lifecycle rule brought deleted objects back
 - [`s3cmd-interim`](bug-s3cmd-interim.md): An s3cmd request that took over 22 s ended the command with "100 (Continue)"
 - [`s3cmd-mv-onto-itself`](bug-s3cmd-mv-onto-itself.md): `s3cmd mv` of a file into its own folder deleted it
 - [`s3fs-complete`](bug-s3fs-complete.md): `cp` into an s3fs mount exited with 0, and the file was not stored

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/api"
+	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/launch"
 	"keyroute.example/keyroute/internal/node"
@@ -68,6 +69,9 @@ func (c *runCmd) open(
 ) (*node.Node, func(context.Context, *node.Node) error, error) {
 	open := func() (*node.Node, error) { return node.Open(c.Dir, log) }
 	if c.AwaitSetup && !api.IsSetUp(c.Dir) {
+		if err := config.Claim(c.Dir); err != nil {
+			return nil, nil, err
+		}
 		n, server, err := control.AwaitSetUp(ctx, c.Dir, open)
 		return n, server.Serve, err
 	}

@@ -25,8 +25,7 @@ func (s directory) has(name string) bool {
 	return err == nil
 }
 
-// checkFree refuses a directory that holds a node, or another program's file under a name that set-up needs.
-// Set-up writes the settings first, so beside those all such files are its own.
+// checkFree refuses a directory that holds a node, or another program's file under a name that a node needs.
 func (s directory) checkFree() error {
 	if s.isSetUp() {
 		advice := ""
@@ -36,15 +35,7 @@ func (s directory) checkFree() error {
 		return fmt.Errorf("%s already holds a node, and is left alone%s: for a second node on this machine, "+
 			"choose another directory with --dir", s.Dir, advice)
 	}
-	taken := s.leftovers()
-	if s.has(config.File) {
-		taken = []string{config.File}
-	}
-	if len(taken) == 0 || config.IsOurs(s.Dir) {
-		return nil
-	}
-	return fmt.Errorf("%s holds a %s that may be another program's, and is left alone: "+
-		"choose another directory with --dir", s.Dir, taken[0])
+	return config.CheckUnused(s.Dir)
 }
 
 // setAside moves what an earlier set-up left into a folder. It deletes nothing: a node that has lost only its

@@ -64,3 +64,21 @@ func TestAnInterruptedSetUpCanBeRunAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestSetUpRefusesADirectoryWhereTheNodeWouldTakeAUsersFile(t *testing.T) {
+	for command, setUp := range setUpCommands() {
+		for file, refused := range map[string]bool{
+			"waiting/letter.txt": true, "found/letter.txt": true, "peers.json": true, "backup.json": true, "node.log": true,
+			"pending/letter.txt": false, "blocks/incoming/letter.txt": false, "spares/lost+found/1": false,
+		} {
+			s := newSetup(t)
+			path := filepath.Join(s.Dir, file)
+			must(t, os.MkdirAll(filepath.Dir(path), 0o700))
+			must(t, os.WriteFile(path, []byte("the only copy"), 0o600))
+			err := setUp(s)
+			if got, _ := os.ReadFile(path); string(got) != "the only copy" || api.IsSetUp(s.Dir) == refused {
+				t.Errorf("%s beside %s: %v", command, file, err)
+			}
+		}
+	}
+}

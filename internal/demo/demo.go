@@ -95,7 +95,7 @@ func Run(ctx context.Context, c Config) error {
 // claim takes the directory for this process. It must be a demo's, or empty of what a demo would replace.
 func claim(ctx context.Context, dir string) (*flock.Flock, error) {
 	if _, err := os.Stat(filepath.Join(dir, lockFile)); errors.Is(err, fs.ErrNotExist) {
-		for _, name := range []string{EnvFile, NodesFile, shapeFile, nodesDir, programPath} {
+		for _, name := range []string{EnvFile, NodesFile, shapeFile, nodesDir, nodesDir + ".new", programPath} {
 			if _, err := os.Lstat(filepath.Join(dir, name)); err == nil {
 				return nil, fmt.Errorf("%s holds no demo, and a new one would replace its %s: name another --dir",
 					dir, name)

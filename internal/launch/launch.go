@@ -39,6 +39,9 @@ var errSilent = errors.New("the node runs, but has not answered for two minutes.
 func Page(ctx context.Context, dir string) (string, error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, changeWait, errSilent)
 	defer cancel()
+	if err := config.Claim(dir); err != nil {
+		return "", err
+	}
 	var ended <-chan struct{} // nil until this has started the node
 	for {
 		link, err := askForLink(ctx, dir)
@@ -82,9 +85,6 @@ func isOccupied(dir string) bool {
 func start(dir string) (ended <-chan struct{}, _ error) {
 	program, err := autostart.Installed()
 	if err != nil {
-		return nil, err
-	}
-	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return nil, err
 	}
 	log, err := os.OpenFile(filepath.Join(dir, logFile), os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)

@@ -75,7 +75,7 @@ func (f *File) moveToDisk() error {
 			return err
 		}
 	}
-	disk, err := os.CreateTemp(f.dir, "keyroute-")
+	disk, err := Create(f.dir)
 	if err != nil {
 		return err
 	}

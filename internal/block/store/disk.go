@@ -15,6 +15,7 @@ import (
 	"sync/atomic"
 
 	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/scratch"
 )
 
 // The store's directory may be a mount point, with a disk that comes and goes. An empty one must never pass for a
@@ -46,11 +47,7 @@ func (s *Store) clearScratch() error {
 		return err
 	}
 	s.disk.prepared.Store(true)
-	leftovers, err := os.ReadDir(s.scratch())
-	for _, f := range leftovers {
-		err = errors.Join(err, os.RemoveAll(filepath.Join(s.scratch(), f.Name())))
-	}
-	return err
+	return scratch.Clear(s.scratch())
 }
 
 // restoreScratch makes the directory for new files, if that failed at the start or it has been lost since.

@@ -216,3 +216,13 @@ func TestADiskThatNeverHeldABlockIsNotMissed(t *testing.T) {
 		fixture.Must(t, os.RemoveAll(cfg.Dir))
 	}
 }
+
+func TestAStartLeavesOtherFilesOnItsDiskAlone(t *testing.T) {
+	dir := t.TempDir()
+	users := filepath.Join(dir, scratchName, "2026")
+	fixture.Must(t, os.Mkdir(filepath.Dir(users), 0o700))
+	fixture.Must(t, os.WriteFile(users, nil, 0o600))
+	<-openStore(t, dir, 1<<30).swept
+	_, err := os.Stat(users)
+	fixture.Must(t, err)
+}

@@ -14,6 +14,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/scratch"
 	"keyroute.example/keyroute/internal/wake"
 )
 
@@ -312,7 +313,7 @@ func (s *Store) prove() error {
 	if err := s.restoreScratch(); err != nil {
 		return err
 	}
-	f, err := os.CreateTemp(s.scratch(), "proof")
+	f, err := scratch.Create(s.scratch())
 	if err != nil {
 		return err
 	}

@@ -24,6 +24,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/scratch"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -283,7 +284,7 @@ func (s *Store) writeMark(path string, mark lap) error {
 
 // createJournal makes an empty one.
 func (s *Store) createJournal(size int64) (path string, _ error) {
-	f, err := os.CreateTemp(s.scratch(), "")
+	f, err := scratch.Create(s.scratch())
 	if err != nil {
 		return "", err
 	}

@@ -23,6 +23,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/scratch"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -250,7 +251,7 @@ func (s *Store) write(b block.Block, member identity.Key, replacing, journalled 
 	if err := s.makeShard(n); err != nil {
 		return err
 	}
-	f, err := os.CreateTemp(s.scratch(), "")
+	f, err := scratch.Create(s.scratch())
 	if err != nil {
 		return err
 	}

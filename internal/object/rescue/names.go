@@ -5,19 +5,34 @@ package rescue
 // has its own names, and a file takes a higher number before and after each action. A restore lands beside it.
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
+	"regexp"
 	"runtime/debug"
 	"time"
 
 	numbered "keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/scratch"
 )
 
 func (s *Service) folder() numbered.Folder { return numbered.At(s.Dir) }
 
 // suffix follows the tag in the names of this device's files.
 func (s *Service) suffix() string { return "-" + s.Objects.Device.String()[:8] + ".db" }
+
+// fileNames matches the files of any device.
+var fileNames = regexp.MustCompile(`^[0-9a-f]{8}-[0-9a-f]{8}\.db(\.\d+)?$`)
+
+// removeFiles leaves whatever else is in the folder, as it may be the user's.
+func (s *Service) removeFiles() error {
+	err := scratch.RemoveMatching(s.Dir, fileNames)
+	if errors.Is(err, os.ErrNotExist) {
+		return nil
+	}
+	return err
+}
 
 // pathToOpen gives the present file with a tag. If there is none it fails with os.ErrNotExist, unless it may be made.
 func (s *Service) pathToOpen(tag string, mayMake bool) (string, error) {

@@ -3,6 +3,8 @@ package rescue_test
 import (
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -55,7 +57,11 @@ func TestOneLaptopIsEnoughToReadABucket(t *testing.T) {
 		want(w.t, d.If(func(*object.Object) error { return nil }).Delete(ctx, found.Shown, "a"), object.ErrDenied)
 		want(w.t, d.DeleteBucket(ctx, found.Shown), object.ErrDenied)
 
+		users := filepath.Join(d.Dir, "letter.txt")
+		want(w.t, os.WriteFile(users, nil, 0o600), nil)
 		want(w.t, d.Forget(), nil)
+		_, err = os.Stat(users)
+		want(w.t, err, nil)
 		want(w.t, d.StatBucket(ctx, found.Shown), object.ErrUnavailable)
 	})
 }

@@ -92,7 +92,7 @@ func (s *Service) Forget() error {
 	defer s.acting.Unlock()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return errors.Join(s.closeFiles(), os.RemoveAll(s.Dir))
+	return errors.Join(s.closeFiles(), s.removeFiles())
 }
 
 // fileOf opens the file of one of the member's buckets, or makes it.

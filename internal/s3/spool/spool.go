@@ -12,6 +12,7 @@ import (
 	"sync/atomic"
 
 	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/scratch"
 )
 
 // leftFree is for the node's own state, and for the device's user.
@@ -25,9 +26,9 @@ type Dir struct {
 	promised atomic.Int64 // to the open Files
 }
 
-// In takes a directory over, and deletes what a crash has left there.
+// In deletes the temporary files that a crash has left in a directory, and makes new ones there.
 func In(path string) *Dir {
-	_ = os.RemoveAll(path) // what stays cannot be read
+	_ = scratch.Clear(path) // what stays cannot be read
 	return &Dir{path: path}
 }
 
@@ -49,7 +50,7 @@ func (d *Dir) Create(size int64) (*File, bool) {
 	f := &File{dir: d, size: size, inSum: crc32.NewIEEE(), outSum: crc32.NewIEEE()}
 	promised := d.promised.Add(size)
 	if free, err := safefile.FreeSpace(d.path); err == nil && free >= promised+leftFree {
-		f.file, _ = os.CreateTemp(d.path, "") // it stays nil
+		f.file, _ = scratch.Create(d.path) // it stays nil
 	}
 	if f.file == nil {
 		d.promised.Add(-size)

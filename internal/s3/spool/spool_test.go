@@ -5,6 +5,8 @@ import (
 	"errors"
 	"io"
 	"os"
+	"path/filepath"
+	"slices"
 	"testing"
 )
 
@@ -43,5 +45,21 @@ func TestNoFileIsMadeThatWouldFillTheDisk(t *testing.T) {
 	d := In(t.TempDir())
 	if _, ok := d.Create(1 << 60); ok || d.promised.Load() != 0 {
 		t.Error("an exabyte was promised")
+	}
+}
+
+func TestAStartDeletesOnlyWhatACrashHasLeft(t *testing.T) {
+	dir := t.TempDir()
+	left, ok := In(dir).Create(0)
+	if !ok {
+		t.Skip("the disk is nearly full")
+	}
+	users := []string{filepath.Join(dir, "2026"), filepath.Join(dir, "letter.txt")}
+	if err := errors.Join(left.file.Close(), os.WriteFile(users[0], nil, 0o600), os.WriteFile(users[1], nil, 0o600)); err != nil {
+		t.Fatal(err)
+	}
+	In(dir)
+	if got, _ := filepath.Glob(filepath.Join(dir, "*")); !slices.Equal(got, users) {
+		t.Errorf("%v are left", got)
 	}
 }
