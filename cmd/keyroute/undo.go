@@ -14,6 +14,7 @@ import (
 	"github.com/schollz/progressbar/v3"
 	"golang.org/x/term"
 
+	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/consent"
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/index"
@@ -63,7 +64,8 @@ func (*undoCmd) Help() string {
 }
 
 func (c *undoCmd) Run(ctx context.Context) error {
-	to, err := parseTime(c.To, time.Now())
+	settings, _ := config.Load(c.Dir) // Dial says what is wrong with the directory
+	to, err := parseTime(c.To, time.Now().Add(time.Duration(settings.ClockOffset)))
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"math"
 	"path/filepath"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -36,6 +37,7 @@ type Config struct {
 	Presence  presence.View
 	Collector index.Collector
 	Namer     holder.Namer
+	Now       func() time.Time // the corrected wall clock; nil means time.Now
 	Log       *slog.Logger
 	Metrics   prometheus.Registerer
 }
@@ -78,7 +80,7 @@ func Open(cfg Config) (*Host, error) {
 	h.Index, err = indexhost.Open(indexhost.Config{
 		Dir: filepath.Join(cfg.Dir, "index"), Memory: lineage.Memory(), Endpoint: cfg.Endpoint, Roster: cfg.Roster,
 		Presence: cfg.Presence, Secret: cfg.Secret, NeverRestored: cfg.Settings.NeverRestored, Log: cfg.Log,
-		Metrics: cfg.Metrics, Reserve: indexReserve(self),
+		Metrics: cfg.Metrics, Reserve: indexReserve(self), Now: cfg.Now,
 	})
 	if err != nil {
 		return nil, errors.Join(err, held.Close(), spares.Close())

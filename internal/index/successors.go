@@ -22,6 +22,9 @@ type family struct {
 
 // NewClient makes a client of the original index.
 func NewClient(config Config) *Client {
+	if config.Now == nil {
+		config.Now = time.Now
+	}
 	original := newClient(config)
 	original.family = &family{config: config, clients: map[roster.Hash]*Client{{}: original}}
 	return original

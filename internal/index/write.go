@@ -46,7 +46,7 @@ func (c *Client) reservationOf(name Name, stamp Stamp, result promised) Reservat
 	reservation.Promised = ticket.Earliest()
 	reservation.Slowest = ticket.Slowest(result.Config, length)
 	reservation.Uptime = ticket.Uptime(result.Config, length)
-	reservation.Taken = time.UnixMilli(ticket.Attest(Record{}, time.Now()).Taken)
+	reservation.Taken = time.UnixMilli(ticket.Attest(Record{}, c.family.config.Now()).Taken)
 	for _, a := range result.Answers {
 		if a.Body.Entry.Name == name && !a.Body.Entry.Stamp.IsZero() {
 			reservation.Held = append(reservation.Held, a.Body.Entry)
@@ -209,7 +209,7 @@ func (c *Client) sign(d *draft, ticket wire.Ticket) error {
 		return nil
 	}
 	if !guarded {
-		d.Record = ticket.Attest(d.Record, time.Now())
+		d.Record = ticket.Attest(d.Record, c.family.config.Now())
 		d.By = record.TagOf(c.device)
 	}
 	item, err := record.SignOn(c.countersigner(), *c.member, d.bucket, d.Record, d.generation, d.permit)

@@ -80,7 +80,7 @@ func Open(dir string, log *slog.Logger) (*Node, error) {
 // Host is nil until the roster makes this device a host.
 func (n *Node) Host() *host.Host { return n.host.Load() }
 
-// Now is the corrected wall clock. It stamps objects and checks S3 signatures, and decides nothing else.
+// Now is the corrected wall clock. It dates objects and writes, ends locks, and checks S3 signatures.
 func (n *Node) Now() time.Time { return time.Now().Add(time.Duration(n.Config.ClockOffset)) }
 
 // Handover lets others take this host's duties over before its lid closes. Resume follows it.
@@ -198,7 +198,7 @@ func (n *Node) connect() (err error) {
 	n.Presence.Watch(n.Mesh.Hint)
 	n.Index = index.NewClient(index.Config{
 		Endpoint: n.RPC, Roster: n.Roster, Presence: n.Presence, Member: n.member, Device: &n.Secret,
-		Metrics: n.Metrics,
+		Now: n.Now, Metrics: n.Metrics,
 	})
 	if n.member != nil {
 		n.Index.RecallRescues(filepath.Join(n.Dir, "rescues.cbor"))
@@ -227,7 +227,7 @@ func (n *Node) openHost() error {
 	}
 	h, err := host.Open(host.Config{
 		Dir: n.Dir, Settings: n.Config, Secret: n.Secret, Endpoint: n.RPC, Roster: n.Roster, Presence: n.Presence,
-		Collector: n.Index, Namer: n.Index, Log: n.Log, Metrics: n.Metrics,
+		Collector: n.Index, Namer: n.Index, Now: n.Now, Log: n.Log, Metrics: n.Metrics,
 	})
 	n.host.Store(h)
 	return err

@@ -18,6 +18,7 @@ const witnesses = 2
 type judge struct {
 	*file
 	roster      roster.View
+	now         time.Time
 	homes       int          // that have shown a copy of the bucket
 	withDoubted bool         // the owner has said to set nothing apart
 	policy      index.Record // the highest that counts; its stamp is zero if there is none
@@ -51,7 +52,7 @@ func (s *Service) judgeOf(f *file, withDoubted bool) (*judge, error) {
 	if err != nil {
 		return nil, err
 	}
-	j := &judge{file: f, roster: s.Roster.Current(), homes: len(a.Homes), withDoubted: withDoubted}
+	j := &judge{file: f, roster: s.Roster.Current(), now: s.Objects.Now(), homes: len(a.Homes), withDoubted: withDoubted}
 	policies, err := f.policies()
 	for _, v := range policies {
 		if !j.weigh(v).apart {
@@ -78,7 +79,7 @@ func (j *judge) doubts(v version) bool {
 // weigh sets a doubted version apart if too few homes have it. Every true write from before a revocation is doubted
 // too, so doubt alone would empty the bucket. And where only one home has a copy left, there is only its word to take.
 func (j *judge) weigh(v version) opened {
-	o := opened{version: v, ended: v.Record.Ended(j.floor), retained: v.isRetained(time.Now())}
+	o := opened{version: v, ended: v.Record.Ended(j.floor), retained: v.isRetained(j.now)}
 	o.unconfirmed = v.homes < witnesses && j.doubts(v)
 	o.apart = o.unconfirmed && !j.withDoubted && v.homes < j.homes
 	return o
