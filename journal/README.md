@@ -393,6 +393,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`node-not-restarted`](bug-node-not-restarted.md): Beside a node that was not yet restarted after an upgrade, commands gave obscure errors
 - [`offer-test`](bug-offer-test.md): The test of a full laptop's seats could pick a laptop that was not full
 - [`offset-hides-changes`](bug-offset-hides-changes.md): With `clock_offset`, `aws s3 sync` never backed up a changed file
+- [`seats-ignore-clock-offset`](bug-seats-ignore-clock-offset.md): Seats ignored `clock_offset`
 - [`old-code`](bug-old-code.md): An old `--all` code replaced the present one
 - [`old-index-rot`](bug-old-index-rot.md): Rot in an index of 0.1 or 0.2 stopped a bucket after the upgrade, or crashed the node
 - [`old-link`](bug-old-link.md): A version 2 link for 30 days is refused at first, and works from day 23
