@@ -53,13 +53,7 @@ func (d *draft) add(ctx context.Context, c change) error {
 	content, generation := c.under(d.slot)
 	d.generation = min(d.generation, generation)
 	if was := d.in.g.reinstated; was != nil {
-		present, err := d.find(ctx, was.ID())
-		if err != nil || !present.Deleted { // a version may be found both in its head and in its own record
-			return cmp.Or(err, errNothingToDo)
-		}
-		content.Summary.Label, content.Summary.Modified = was.Summary.Label, was.Summary.Modified
-		content.Detail.Lock = d.timed(was.Detail.Lock, d.earliest()) // its uptime was another partition's
-		return d.reinstate(ctx, format.AsVersion(d.Key, content))
+		return d.addFound(ctx, content, was)
 	}
 	return d.addContent(content, c.lock)
 }

@@ -154,3 +154,14 @@ func (d *draft) cover(content format.Content) error {
 	}
 	return d.addContent(d.slot.Dated(content), index.Lock{})
 }
+
+// addFound is add for content that has been copied from a found version.
+func (d *draft) addFound(ctx context.Context, content format.Content, was *format.Content) error {
+	present, err := d.find(ctx, was.ID())
+	if err != nil || !present.Deleted { // a version may be found both in its head and in its own record
+		return cmp.Or(err, errNothingToDo)
+	}
+	content.Summary.Label, content.Summary.Modified = was.Summary.Label, was.Summary.Modified
+	content.Detail.Lock = d.timed(was.Detail.Lock, d.earliest()) // its uptime was another partition's
+	return d.reinstate(ctx, format.AsVersion(d.Key, content))
+}
