@@ -212,7 +212,9 @@ func (m *machine) start() {
 	coop.Must(m.t, err)
 	m.running = append(m.running, m)
 	m.t.Cleanup(func() {
-		if m.kill(); m.t.Failed() {
+		m.kill()
+		coop.FailOnPanic(m.t, log)
+		if m.t.Failed() {
 			m.t.Logf("%s ends:\n%s", m.name, process.Tail(log))
 		}
 	})

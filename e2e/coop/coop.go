@@ -127,6 +127,7 @@ func StartIn(t testing.TB, dir string, argv ...string) *Coop {
 	c.argv = append(slices.Clone(argv), "--dir", c.Dir)
 	t.Cleanup(func() {
 		c.Stop(syscall.SIGTERM)
+		FailOnPanic(t, c.logs()...)
 		if t.Failed() {
 			c.showLogs()
 		}
@@ -200,9 +201,24 @@ func (c *Coop) Stop(signal syscall.Signal) *os.ProcessState {
 	return c.demo.End(signal)
 }
 
-func (c *Coop) showLogs() {
+// FailOnPanic fails the test if a node has logged a panic. A server recovers from one, and a client may then try again
+// with success, so nothing else would show it.
+func FailOnPanic(t testing.TB, logs ...string) {
+	t.Helper()
+	for _, log := range logs {
+		if trace := process.Panic(log); trace != "" {
+			t.Errorf("%s has a panic:\n%s", log, trace)
+		}
+	}
+}
+
+func (c *Coop) logs() []string {
 	paths, _ := filepath.Glob(filepath.Join(c.Dir, "logs", "*.log"))
-	for _, path := range paths {
+	return paths
+}
+
+func (c *Coop) showLogs() {
+	for _, path := range c.logs() {
 		c.t.Logf("%s ends:\n%s", filepath.Base(path), process.Tail(path))
 	}
 }

@@ -34,7 +34,10 @@ func newDevice(t testing.TB) *device { return deviceIn(t, t.TempDir()) }
 
 func deviceIn(t testing.TB, home string) *device {
 	d := &device{t: t, Site: control.Site{Dir: filepath.Join(home, "keyroute")}}
-	t.Cleanup(func() { d.command("stop").Run() })
+	t.Cleanup(func() {
+		d.command("stop").Run()
+		coop.FailOnPanic(t, filepath.Join(d.Dir, "log"), filepath.Join(d.Dir, "node.log"))
+	})
 	return d
 }
 

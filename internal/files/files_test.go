@@ -85,6 +85,27 @@ func TestAFileIsStoredWholeOrNotAtAll(t *testing.T) {
 	}
 }
 
+func TestANewFileIsStoredInPartsUnlessItsNameIsTakenMeanwhile(t *testing.T) {
+	h := newHome(t)
+	content := strings.Repeat("0123456", object.MinPartSize/5)
+	upload := uploadOf("film", content)
+	upload.Replace = false
+	file, err := h.store(t.Context(), upload, object.MinPartSize)
+	h.want(err, nil)
+	if w, err := h.get(Download{Path: upload.Path, ETag: file.ETag}, ""); err != nil || w.Body.String() != content {
+		t.Errorf("it reads back as %d bytes, %v", w.Body.Len(), err)
+	}
+
+	var theirs Download
+	slow := &Service{Queue: h.Queue, Now: h.Now}
+	slow.Stores = overtaken{h.Stores.For(object.Caller{}), func() { theirs = h.put("other", "theirs") }}
+	upload.Key, upload.Body = "other", strings.NewReader(content)
+	_, err = slow.store(t.Context(), upload, object.MinPartSize)
+	h.want(err, ErrTaken)
+	_, err = h.get(theirs, "")
+	h.want(err, nil)
+}
+
 // overtaken lets another writer go just before each conditional write.
 type overtaken struct {
 	object.Store

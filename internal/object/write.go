@@ -205,8 +205,10 @@ func (u *writing) reserve(ctx context.Context) (err error) {
 	var checking errgroup.Group
 	if u.upload != "" {
 		checking.Go(func() error { return u.check(ctx) })
+		u.slot, err = u.in.Reserve(ctx, u.name) // a condition is about the object, so a part takes no notice of it
+	} else {
+		u.slot, err = u.in.reserveAhead(ctx, u.name)
 	}
-	u.slot, err = u.in.reserveAhead(ctx, u.name)
 	if err == nil && u.slot != nil {
 		u.present = u.slot.Generation
 	} else if err == nil {

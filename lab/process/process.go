@@ -74,7 +74,8 @@ func (p *Process) End(signal syscall.Signal) *os.ProcessState {
 // Exited is closed when the process has ended.
 func (p *Process) Exited() <-chan struct{} { return p.exited }
 
-// Crash describes the end of a process that nobody asked to end. It is empty for any other.
+// Crash describes the end of a process that nobody asked to end, or a panic that it has survived. It is empty if there
+// was neither.
 func (p *Process) Crash() string {
 	select {
 	case <-p.exited:
@@ -83,17 +84,31 @@ func (p *Process) Crash() string {
 		}
 	default:
 	}
+	if trace := Panic(p.log); trace != "" {
+		return "has panicked:\n" + trace
+	}
+	return ""
+}
+
+// panicMarks begin the runtime's reports, and that of net/http, which recovers from a handler's panic.
+var panicMarks = []string{"panic: ", "fatal error: ", "panic serving "}
+
+// Panic returns the start of a panic in a log. It is empty if there is none.
+func Panic(log string) string {
+	data, _ := os.ReadFile(log)
+	for _, mark := range panicMarks {
+		if at := bytes.Index(data, []byte(mark)); at >= 0 {
+			return string(data[at:min(len(data), at+tailSize)])
+		}
+	}
 	return ""
 }
 
 // Tail returns the start of a panic if a log has one, and otherwise its end.
 func Tail(log string) string {
-	data, _ := os.ReadFile(log)
-	from := max(0, len(data)-tailSize)
-	for _, mark := range []string{"panic: ", "fatal error: "} {
-		if at := bytes.Index(data, []byte(mark)); at >= 0 {
-			from = at
-		}
+	if trace := Panic(log); trace != "" {
+		return trace
 	}
-	return string(data[from:min(len(data), from+tailSize)])
+	data, _ := os.ReadFile(log)
+	return string(data[max(0, len(data)-tailSize):])
 }
