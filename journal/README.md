@@ -342,6 +342,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`keys-stay-refused`](bug-keys-stay-refused.md): After one failed read of `s3-keys.json`, every request got 403
 - [`lapsed-keepers`](bug-lapsed-keepers.md): Laptops whose keepers' admissions lapsed vanished, with other members' only copies
 - [`laptop-writes`](bug-laptop-writes.md): A revoked device wrote through its member's donated laptop
+- [`large-file-never-stored`](bug-large-file-never-stored.md): The page could store no new file of over 1 GiB
 - [`last-copy-refused`](bug-last-copy-refused.md): Repair refused the last copy of a keeper's blocks
 - [`late-third-copies`](bug-late-third-copies.md): Third copies took minutes on full lines, or when two lids closed
 - [`late-carriers`](bug-late-carriers.md): Carriers that returned after a rescue did not hand in their writes
@@ -595,6 +596,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`upgrade-nothing-to-repair`](bug-upgrade-nothing-to-repair.md): `status` said "Nothing to repair" while everything was on removed laptops that were off
 - [`upgraded-unplugged`](bug-upgraded-unplugged.md): `retire` said "safe to unplug" if the disk was absent at the first start after an upgrade
 - [`uplink-setting`](bug-uplink-setting.md): `host --uplink 0.1` was accepted, and the node never started again
+- [`v2-link-reads-another-object`](bug-v2-link-reads-another-object.md): A version 2 link to one object opened any other
+- [`v2-link-unsigned-metadata`](bug-v2-link-unsigned-metadata.md): The holder of a version 2 link could add metadata
 - [`vary-origin`](bug-vary-origin.md): A script's `fetch` failed for a link that the page had shown in an `<img>`
 - [`waking-device-old-keys`](bug-waking-device-old-keys.md): A device that slept through a revocation sealed its first writes under keys that the revoked one had
 - [`warden-guard`](bug-warden-guard.md): The attack in a guard's test did not always land

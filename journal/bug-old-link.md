@@ -1,17 +1,19 @@
-# A version 2 link for 30 days is refused at first, and works from day 23
+# A version 2 link can outlast seven days
 
-**Fixed for a link that has been refused. Impossible for one that nobody tries early,** while version 2 links work at all.
-
-**Found** by a model tester of the clients. The link got 400 when it was made, and opened the object 24 days later, when its maker thought it dead.
+**Found** by a model tester of the clients. A link with a version 4 signature lasts at most 7 days. One with version 2 lasts as long as its maker has signed for, as on Amazon S3.
 
 **Cause.** Such a link says when it expires, but not when it was made.
 
-**Fix.** The gateway records a hash of each rightly signed link that it refuses as too long, in `refused-links/`, and refuses it from then on. S3 keys belong to one gateway, so no other need know.
-If it cannot record one, as past 10,000, the refusal says that the link will work later.
+**No bound is possible while boto3's default links work.** The link is a function of the key, the request and the second of expiry. So one that was made on day 0 for 30 days is the same bytes as one that was made an hour before that expiry, for boto3's default of an hour.
+Making a link involves no gateway, so the gateway's state is the same in both cases too. It must open both, or neither. That holds for a bound of any length.
 
-**Tests.** `TestAVersion2LinkThatWasRefusedNeverWorks`. `TestAVersion2LinkDoesNotWorkWeeksAfterItWasMade` is the expected failure.
+| Tried or considered | Result |
+|---|---|
+| Refuse a link that has over 7 days left, as 0.4 did | It failed when it was made, and opened the object from day 23, when its maker thought it dead. |
+| Also record each refused link, as 0.4 did | That misses a link which nobody tries early. The links that 0.4 recorded are still refused. |
+| Count 7 days from its first use | That misses the same link, and ends links that 0.5 promised would work. |
+| Take version 2 links only if a setting allows them | boto3's default links and `s3cmd signurl` stop working. |
 
-**Cost.** One look at the disk for each request by such a link. A later link for the same object, key and second of expiry is the same link, and is refused too. So is a good one that was tried while the gateway's clock was too far behind.
+**What holds.** A link ends when its maker said, and [its holder cannot move that time](bug-v2-link-reads-another-object.md). Removing its key ends it sooner.
 
-**Why the rest cannot be fixed.** In its last week, an untried link for 30 days is the same bytes as one made then for 7, and the gateway has seen neither. It must take both or neither.
-To take neither would end `s3cmd signurl`. Such a link works for at most 7 days, all within the time that its maker chose.
+**Tests.** `TestAVersion2LinkWorksForAllOfItsTermAndNoLonger` and `TestAVersion2LinkThatWasRefusedNeverWorks`.

@@ -41,7 +41,7 @@ func readAttributes(header http.Header) (object.Attributes, error) {
 		if name == "content-encoding" {
 			value = withoutAWSChunked(value)
 		}
-		if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) { // from a presigned URL
+		if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) { // from a form
 			return nil, refusal.InvalidArgument.Because("metadata must be fit to send as a header")
 		}
 		if isMeta {

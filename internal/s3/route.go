@@ -250,3 +250,11 @@ func (r *request) parseTarget() error {
 // v2Unsigned are the parameters that a version 2 signature leaves out. They only shape a listing.
 var v2Unsigned = slices.Concat(listParams, listV2Params, uploadsParams, bucketsParams, partsParams, versionsParams,
 	[]string{"list-type", "x-id"})
+
+// v2Signed lists the other parameters that some operation takes.
+func v2Signed() (names []string) {
+	for _, op := range operations {
+		names = append(append(names, op.selector), op.params...)
+	}
+	return slices.DeleteFunc(names, func(name string) bool { return name == "" || slices.Contains(v2Unsigned, name) })
+}

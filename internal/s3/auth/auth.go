@@ -79,9 +79,10 @@ type Verifier struct {
 	Names []string
 	// Lifted are the standard headers, in lower case, that a link may carry as parameters.
 	Lifted []string
-	// A version 2 link is taken to be for Region, and its signature leaves out the parameters in Unsigned.
-	Region   string
-	Unsigned []string
+	// Region is what a version 2 signature is taken to be for.
+	Region string
+	// Signed and Unsigned are the operations' parameters that a version 2 signature covers, and those it leaves out.
+	Signed, Unsigned []string
 	// Refused lists the version 2 links that must not work. It may be nil.
 	Refused *config.RefusedLinks
 
@@ -122,6 +123,7 @@ func (a *Verifier) key(id string) (config.S3Key, error) {
 
 // Verify checks a request's signature, which covers all but its body. It removes a link's signature from Query.
 func (a *Verifier) Verify(r *Request) (Signer, error) {
+	joinRepeated(r.Header)
 	if _, v2 := r.Query["AWSAccessKeyId"]; v2 && r.Header.Get("Authorization") == "" {
 		return a.verifyV2Link(r)
 	}
@@ -147,8 +149,17 @@ func (a *Verifier) Verify(r *Request) (Signer, error) {
 	if err := a.checkAge(r, signed, c.lifetime); err != nil {
 		return Signer{}, err
 	}
-	a.liftParameters(r)
-	return s, nil
+	return s, a.liftParameters(r)
+}
+
+// joinRepeated gives each header one value. A signature covers the lines of a header joined by commas, so whoever holds
+// it can cut a value in two. An operation that read only the first line would then act on what nobody has signed.
+func joinRepeated(header http.Header) {
+	for name, values := range header {
+		if len(values) > 1 {
+			header[name] = []string{strings.Join(values, ",")}
+		}
+	}
 }
 
 // signerOf returns who claims to have signed, and when.

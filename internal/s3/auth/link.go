@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"golang.org/x/net/http/httpguts"
+
 	"keyroute.example/keyroute/internal/s3/refusal"
 )
 
@@ -21,7 +23,10 @@ var signatureParams = []string{
 }
 
 // liftParameters removes the signature from the parameters, and turns those that were headers back into headers.
-func (a *Verifier) liftParameters(r *Request) {
+//
+// A parameter can hold any bytes. A line break would shift the lines of the signed text, and a name that is not ASCII
+// would escape the checks that go by its prefix. So what no real header could be is refused.
+func (a *Verifier) liftParameters(r *Request) error {
 	for name, value := range r.Query {
 		header, lower := http.CanonicalHeaderKey(name), strings.ToLower(name)
 		switch {
@@ -29,12 +34,16 @@ func (a *Verifier) liftParameters(r *Request) {
 		case lower == "x-amz-checksum-crc32" && value == "AAAAAA==":
 			// Unasked, version 3 of the JavaScript SDK sums the empty body that it has when it makes the link.
 		case strings.HasPrefix(lower, "x-amz-"), lower == "content-md5", slices.Contains(a.Lifted, lower):
+			if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) {
+				return refusal.InvalidArgument.Because("the parameter %q must be fit to send as a header", name)
+			}
 			r.Header[header] = []string{value}
 		default:
 			continue
 		}
 		delete(r.Query, name)
 	}
+	return nil
 }
 
 // verifyV2Link checks a link with a version 2 signature, which is what version 2 of the JavaScript SDK makes
@@ -43,8 +52,10 @@ func (a *Verifier) verifyV2Link(r *Request) (Signer, error) {
 	id := r.Query["AWSAccessKeyId"]
 	expires, signature := r.Query["Expires"], r.Query["Signature"]
 	delete(r.Query, "Expires")
-	a.liftParameters(r)
-	s, err := a.checkV2(id, signature, a.v2Texts(r, expires)...)
+	if err := a.liftParameters(r); err != nil {
+		return Signer{}, err
+	}
+	s, err := a.checkV2Request(r, id, signature, expires)
 	if err != nil {
 		return Signer{}, err
 	}

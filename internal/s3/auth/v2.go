@@ -48,12 +48,33 @@ func (a *Verifier) verifyV2Header(r *Request, credential string) (Signer, error)
 	if err := a.checkAge(r, signed, 0); err != nil {
 		return Signer{}, err
 	}
-	s, err := a.checkV2(id, signature, a.v2Texts(r, dateLine)...)
+	return a.checkV2Request(r, id, signature, dateLine)
+}
+
+// checkV2Request checks a version 2 signature, from a header or a link.
+func (a *Verifier) checkV2Request(r *Request, id, signature, date string) (Signer, error) {
+	for name, value := range r.Query {
+		if !slices.Contains(a.Unsigned, name) && a.readsAsMore(name+"="+value) {
+			return Signer{}, refusal.InvalidArgument.Because("a version 2 signature cannot cover the parameter %q, "+
+				"which holds a line break or another parameter: use version 4", name)
+		}
+	}
+	s, err := a.checkV2(id, signature, a.v2Texts(r, date)...)
 	if err != nil {
 		return Signer{}, err
 	}
 	s.Payload = cmp.Or(r.Header.Get("X-Amz-Content-Sha256"), s.Payload)
 	return s, nil
+}
+
+// readsAsMore reports whether a parameter would look like several things in the signed text. Version 2 escapes
+// nothing there, so the signature might then be that of another request.
+func (a *Verifier) readsAsMore(parameter string) bool {
+	isParameter := func(piece string) bool {
+		name, _, _ := strings.Cut(piece, "=")
+		return slices.Contains(a.Signed, name)
+	}
+	return strings.Contains(parameter, "\n") || slices.ContainsFunc(strings.Split(parameter, "&")[1:], isParameter)
 }
 
 // v2Texts are the spellings of what a version 2 signature covers. A link has its expiry for the date.

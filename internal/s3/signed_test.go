@@ -1,0 +1,80 @@
+package s3
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"net/http"
+	"net/url"
+	"strings"
+	"testing"
+	"time"
+)
+
+// linkFor is a version 2 link with the signature of a text. params are names and values in turn.
+func (f *fixture) linkFor(text, path, expires string, params ...string) string {
+	query := url.Values{"AWSAccessKeyId": {fullKey.ID}, "Expires": {expires}, "Signature": {signV2(text)}}
+	for i := 0; i < len(params); i += 2 {
+		query.Set(params[i], params[i+1])
+	}
+	return f.URL + path + "?" + query.Encode()
+}
+
+func inAnHour() string { return fmt.Sprint(time.Now().Add(time.Hour).Unix()) }
+
+func TestALineBreakInASignedValueOpensNoOtherObject(t *testing.T) {
+	t.Parallel()
+	f, soon := setup(t), inAnHour()
+	f.Do("PUT", "/box/diary", "private").Is(200)
+
+	// The visitor has chosen the download's name, and hides the true expiry and path in a header.
+	hidden := "\n" + soon + "\n/box/cat?response-content-disposition=cat"
+	text := "GET\n\n" + hidden + "\n9999999999\n/box/diary"
+	f.Use("GET", f.linkFor(text, "/box/diary", "9999999999", "content-type", hidden), "").Is(400, "InvalidArgument")
+
+	// The visitor has chosen the type, and hides them in a parameter.
+	hidden = "\n" + soon + "\n/box/cat"
+	text = "GET\n\n\n9999999999\n/box/diary?response-expires=" + hidden
+	f.Use("GET", f.linkFor(text, "/box/diary", "9999999999", "response-expires", hidden), "").Is(400, "InvalidArgument")
+}
+
+func TestOneSignedParameterCannotSwallowAnother(t *testing.T) {
+	t.Parallel()
+	f, soon := setup(t), inAnHour()
+	f.Do("PUT", "/box/k", "the current version").Is(200)
+	for name, status := range map[string]int{"a&versionId=old": 400, "Tom & Jerry&co=1": 200} {
+		text := "GET\n\n\n" + soon + "\n/box/k?response-content-disposition=" + name
+		f.Use("GET", f.linkFor(text, "/box/k", soon, "response-content-disposition", name), "").Is(status)
+	}
+}
+
+func TestALinkStoresNothingThatWasNotSigned(t *testing.T) {
+	t.Parallel()
+	f, soon := setup(t), inAnHour()
+	plain := "PUT\n\n\n" + soon + "\n/box/k"
+	for _, name := range []string{"x-amz-meta-u\u0130d", "x-amz-meta-\u212aey", "x-amz-webs\u0130te-redirect-location", "x-amz-a b"} {
+		f.Use("PUT", f.linkFor(plain, "/box/k", soon, name, "0"), "content").Is(400, "InvalidArgument")
+	}
+
+	r, err := http.NewRequest("PUT", f.linkFor("PUT\n\nimage/png\n"+soon+"\n/box/k", "/box/k", soon), strings.NewReader("content"))
+	must(t, err)
+	r.Header["Content-Type"] = []string{"image/png", "text/html"}
+	f.Send(r).Is(403, "SignatureDoesNotMatch")
+
+	hash := fmt.Sprintf("%x", sha256.Sum256([]byte("content")))
+	link := f.linkFor("PUT\n\n\n"+soon+"\nx-amz-content-sha256:"+hash+"\n/box/k", "/box/k", soon, "x-amz-content-sha256", hash)
+	f.Use("PUT", link, "another").Is(400, "XAmzContentSHA256Mismatch")
+	f.Do("HEAD", "/box/k", "").Is(404)
+	f.Use("PUT", link, "content").Is(200)
+}
+
+// Two lines of a header are signed just as one with a comma is.
+func TestASignedHeaderCannotBeCutAtAComma(t *testing.T) {
+	t.Parallel()
+	f := setup(t)
+	f.Do("PUT", "/box/a", "private").Is(200)
+	f.Do("PUT", "/box/a,b", "public").Is(200)
+	r := f.Request("PUT", "/box/copy", "", "X-Amz-Copy-Source", "box/a,b")
+	r.Header["X-Amz-Copy-Source"] = []string{"box/a", "b"}
+	f.Send(r).Is(200)
+	f.Holds("/box/copy", "public")
+}
