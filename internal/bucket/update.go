@@ -25,12 +25,15 @@ func (b *Bucket) Update(ctx context.Context, name string, edit Edit) (format.Con
 }
 
 // UpdateOnce is Update for a write that may have been made already. If it has, it returns the zero Content.
-// A nil write is a new one.
-func (b *Bucket) UpdateOnce(ctx context.Context, name string, w *attempt.Write, edit Edit) (format.Content, error) {
+// A nil write is a new one. unconditional is as in index.Edit.
+func (b *Bucket) UpdateOnce(
+	ctx context.Context, name string, w *attempt.Write, unconditional bool, edit Edit,
+) (_ format.Content, err error) {
+	write := index.Edit{Unconditional: unconditional}
 	if w == nil {
-		return b.Update(ctx, name, edit)
+		return b.update(ctx, name, write, edit)
 	}
-	id, err := b.WriteID(ctx, w)
+	write.ID, err = b.WriteID(ctx, w)
 	if err != nil {
 		return format.Content{}, err
 	}
@@ -41,7 +44,6 @@ func (b *Bucket) UpdateOnce(ctx context.Context, name string, w *attempt.Write, 
 		}
 		return c, generation, err
 	}
-	write := index.Edit{ID: id}
 	write.After, write.Retried = w.Sent()
 	return b.update(ctx, name, write, noting)
 }

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/copies"
 	"keyroute.example/keyroute/internal/index/indextest"
@@ -33,6 +34,8 @@ type scene struct {
 	t    *testing.T
 	gw   *indextest.Gateway
 	lost *atomic.Pointer[func(from identity.Key, call rpc.Call) bool]
+	// untraced has the seats ignore a reservation's search for a write, as those of release 0.5 do.
+	untraced *atomic.Bool
 	// fleeting has next make records that are not kept, like parts. What ends with those is then tested apart from the past.
 	fleeting bool
 }
@@ -46,6 +49,11 @@ type lossy struct {
 func (l lossy) Call(ctx context.Context, call rpc.Call) ([]byte, error) {
 	if lost := l.lost.Load(); lost != nil && *lost != nil && (*lost)(l.Self(), call) {
 		return nil, rpc.ErrBusy
+	}
+	var q wire.Request[wire.ReserveRequest]
+	if l.untraced != nil && l.untraced.Load() && call.Method == wire.Reserve.Method && codec.Unmarshal(call.Body, &q) == nil {
+		q.Body.Sought = wire.Sought{}
+		call.Body = codec.Marshal(q)
 	}
 	return l.Endpoint.Call(ctx, call)
 }
@@ -106,8 +114,9 @@ func play(t *testing.T, options indextest.Options, script func(s scene)) {
 	t.Parallel()
 	synctest.Test(t, func(t *testing.T) {
 		options.Delay = delay
-		s := scene{t: t, lost: new(atomic.Pointer[func(identity.Key, rpc.Call) bool])}
-		options.Wrap = func(e rpc.Endpoint) rpc.Endpoint { return lossy{Endpoint: e, scene: scene{lost: s.lost}} }
+		s := scene{t: t, lost: new(atomic.Pointer[func(identity.Key, rpc.Call) bool]), untraced: new(atomic.Bool)}
+		faults := s
+		options.Wrap = func(e rpc.Endpoint) rpc.Endpoint { return lossy{Endpoint: e, scene: faults} }
 		s.Cooperative = indextest.New(t, options)
 		s.gw = s.Gateway("owner")
 		s.expect(s.Gateway("owner"), "a", "")

@@ -8,8 +8,8 @@ import (
 // recallVersions bounds what a search reads.
 const recallVersions = 4096
 
-// ErrInDoubt means that nothing shows whether an earlier attempt at a write took effect.
-var ErrInDoubt = errors.New("an earlier attempt at this request may have taken effect, and has been replaced since")
+// ErrInDoubt means that nothing shows whether an attempt at a write took effect, and that none will from now on.
+var ErrInDoubt = errors.New("an attempt at this request may have taken effect, and has been replaced since")
 
 // Unproven wraps the error of a retried Edit's Next. This call has had no effect, but the search for an earlier one
 // could not cover all the name's writes. So the edit may have been refused for the sake of its own write.
@@ -17,12 +17,9 @@ type Unproven struct{ error }
 
 func (u Unproven) Unwrap() error { return u.error }
 
-var (
-	errSearched         = errors.New("the search has ended")
-	errNoEarlierAttempt = errors.New("no earlier attempt has taken effect")
-)
+var errSearched = errors.New("the search has ended")
 
-// recallBeforeWriting returns errNoEarlierAttempt if the edit may replace the settled record.
+// recallBeforeWriting returns errNoEffect if the edit may replace the settled record.
 //
 // A condition can hold a second time, as when the object that the first attempt made has been deleted. Writing again would
 // undo the later write. The search follows the reservation, whose bar stops a first attempt that is still on its way.
@@ -30,19 +27,19 @@ func (u *update) recallBeforeWriting(ctx context.Context) (Stamp, error) {
 	current := u.settled.Record
 	// An update that has sent a record had searched before that, and decide has seen the trail reach back to it.
 	if !u.Retried || len(u.sent) > 0 || current.Recalls(u.searched) {
-		return Stamp{}, errNoEarlierAttempt
+		return Stamp{}, errNoEffect
 	}
-	stamp, err := u.recall(ctx, current.Entry.Stamp, errNoEarlierAttempt)
+	stamp, err := u.recall(ctx, current.Entry.Stamp, errNoEffect)
 	if errors.As(err, new(Unproven)) {
 		return Stamp{}, ErrInDoubt
 	}
-	if errors.Is(err, errNoEarlierAttempt) {
+	if errors.Is(err, errNoEffect) {
 		u.searched = current.Entry.Stamp
 	}
 	return stamp, err
 }
 
-// recall searches the name's history for an earlier attempt, which the current record's trail may no longer reach.
+// recall searches the name's history for an earlier attempt, if neither the trail nor the seats' traces account for it.
 // If none has taken effect, it returns the refusal. That is Unproven if the history is too long or has been forgotten,
 // or for a guest, who may not read it. Records above the stamp highest are left out.
 func (u *update) recall(ctx context.Context, highest Stamp, refusal error) (Stamp, error) {
@@ -68,7 +65,7 @@ func (u *update) recall(ctx context.Context, highest Stamp, refusal error) (Stam
 			case included && v.Record.WriteID() != u.ID: // another write was made from it, so a majority had it
 				stamp, outcome = found, nil
 			case included && !passedOver:
-				outcome = ErrInDoubt
+				stamp, outcome = u.replaced(found)
 			case v.Record.Entry.Stamp.Compare(u.searched) <= 0:
 				outcome = refusal
 			case looked == recallVersions:

@@ -30,6 +30,7 @@ func TestARetryIsPlainlyRefusedOnlyIfNoAttemptTookEffect(t *testing.T) {
 	} {
 		t.Run(after, func(t *testing.T) {
 			play(t, indextest.Options{Homes: 3}, func(s scene) {
+				s.untraced.Store(true)
 				s.grant(s.friend(true))
 				gw := s.Gateway(c.member)
 				create := func(reserved index.Reservation) (r index.Record, _ uint64, _ error) {

@@ -4,8 +4,8 @@ package index
 // records, and bar all that lie below the new stamp. The gateway makes the next record from the newest, and puts it.
 //
 // If a rival's bar stops that record, it may still lie on some seats, and may yet take effect. So the gateway reserves
-// again, and learns from the newest record's trail what has become of it. Package host explains bars, and lab/swapmodel
-// checks the rules.
+// again, and learns what has become of it from the newest record's trail, or else from the seats' traces. Package host
+// explains bars, and lab/swapmodel checks the rules.
 
 import (
 	"cmp"
@@ -41,7 +41,7 @@ func (c contention) Error() string { return string(c) }
 
 func (contention) Unwrap() error { return ErrNoQuorum }
 
-// ErrOvertaken means that other writes have replaced the name's record, and it is unknown whether this one came first.
+// ErrOvertaken means that other writes have replaced the name's record, and the seats cannot tell if this one came first.
 var ErrOvertaken error = contention("other writes of the same name overtook this one, which may have taken effect")
 
 var errContended error = contention("too many devices are writing the same name at once")
@@ -56,6 +56,9 @@ type Edit struct {
 	After Stamp
 	// Resumes is set to carry on a plain write, whose ID the edit then has.
 	Resumes *Barred
+	// Unconditional says that its client has set no condition, and so takes success for no proof that rivals have lost.
+	// An edit that resumes a plain write always is.
+	Unconditional bool
 	// Next makes the record for a reservation, and names its generation as for Put. It may be called several times.
 	// Its error ends the update. It is returned as it is only if the edit has had no effect, and never will.
 	Next func(Reservation) (r Record, generation uint64, err error)
@@ -91,7 +94,7 @@ type update struct {
 func (c *Client) Update(ctx context.Context, bucket Bucket, name Name, edit Edit) (Stamp, error) {
 	u := &update{Client: c, Edit: edit, bucket: bucket, name: name, searched: edit.After}
 	if edit.Resumes != nil {
-		u.ID = edit.Resumes.sent.WriteID()
+		u.ID, u.Unconditional = edit.Resumes.sent.WriteID(), true
 		u.sent = append(u.sent, edit.Resumes.sent)
 	}
 	leave, err := c.lanes.enter(ctx, name)
@@ -179,11 +182,11 @@ func (u *update) reserveBallot(ctx context.Context) (*ballot, error) {
 }
 
 // promiseBallot has a majority promise a stamp, and show signed records. Only a first attempt may be part of a batch, as
-// those do not wait in the seats' queues.
+// those do not wait in the seats' queues. Nor do they search for a write.
 func (u *update) promiseBallot(ctx context.Context) (_ *ballot, err error) {
 	b := &ballot{reading: &reading{key: record.Key{Bucket: u.bucket.ID(), Name: u.name}}}
 	var wait time.Duration
-	if !u.tried {
+	if !u.tried && u.sought().Write == 0 {
 		u.tried, wait = true, u.batchWait(u.bucket, u.name)
 	}
 	if wait > 0 {
@@ -192,6 +195,7 @@ func (u *update) promiseBallot(ctx context.Context) (_ *ballot, err error) {
 		}
 	}
 	request := wire.ReserveRequest{Bucket: u.bucket, Name: u.name, Bars: true, Began: u.began, Deletes: u.deletes}
+	request.Sought, u.tried = u.sought(), true
 	b.stamp, b.promised, err = u.agree(ctx, request, u.ignored...)
 	return b, err
 }
@@ -284,21 +288,22 @@ func (u *update) decide(ctx context.Context, b *ballot) (Stamp, error) {
 	if err := u.settled.Understood(); err != nil {
 		return Stamp{}, u.unsettled(err)
 	}
-	if stamp, done := current.Includes(u.ID); done {
+	stamp, err := u.outcome(b)
+	switch {
+	case err == nil:
 		written := Record{Entry: Entry{Name: u.name, Stamp: stamp}}
 		if own := u.sentUnder(stamp); own != nil {
 			written = own.Record
 		}
 		return stamp, u.checkInTime(ctx, u.bucket, written, b.held.Floor)
+	case errors.Is(err, ErrOutranked): // the seats must catch up with each other, and no other update need wait for that
+		u.settled = record.Signed{}
+		u.lift(ctx, b, false)
+		return Stamp{}, err
+	case !errors.Is(err, errNoEffect):
+		return Stamp{}, err
 	}
-	if len(u.sent) > 0 && !current.Recalls(u.sent[0].Entry.Stamp) {
-		return Stamp{}, ErrOvertaken
-	}
-	// None of the records that were sent has taken effect. One never will if a majority has a higher one, or if an epoch has
-	// begun without it.
-	u.sent = slices.DeleteFunc(u.sent, func(d *draft) bool {
-		return d.Entry.Stamp.Compare(current.Entry.Stamp) < 0 || d.epoch < b.held.Config.Epoch
-	})
+	u.sent = u.pending(b)
 	lookup, err := u.interpret(ctx, u.bucket, u.name, lookupOf(u.settled, b.held), b.held.Floor)
 	if err != nil {
 		return Stamp{}, u.unsettled(err)
@@ -313,12 +318,62 @@ func (u *update) decide(ctx context.Context, b *ballot) (Stamp, error) {
 		u.refusal = err
 		return Stamp{}, u.unsettled(err)
 	}
-	stamp, err := u.recallBeforeWriting(ctx)
-	if !errors.Is(err, errNoEarlierAttempt) {
+	stamp, err = u.recallBeforeWriting(ctx)
+	if !errors.Is(err, errNoEffect) {
 		return stamp, err
 	}
 	r.Parent, r.Trail = current.Entry.Stamp, current.NextTrail()
 	return u.put(ctx, b, r, generation, nil)
+}
+
+// outcome returns the stamp under which the edit counts as made, or errNoEffect if nothing shows that it has been.
+func (u *update) outcome(b *ballot) (Stamp, error) {
+	current := u.settled.Record
+	if stamp, done := current.Includes(u.ID); done {
+		return stamp, nil
+	}
+	if len(u.sent) == 0 {
+		return u.outcomeOfEarlierCall(b)
+	}
+	first := u.sent[0].Entry.Stamp
+	if current.Recalls(first) {
+		return Stamp{}, errNoEffect
+	}
+	stamp, err := u.traced(b)
+	if errors.Is(err, errUntraced) {
+		if !current.ReachesPlain() || u.name.Guarded() {
+			return Stamp{}, ErrOvertaken
+		}
+		stamp, err = u.replaced(first)
+	}
+	if err == nil && len(u.pending(b)) > 0 { // it could take effect a second time
+		return Stamp{}, ErrOvertaken
+	}
+	return stamp, err
+}
+
+// outcomeOfEarlierCall is outcome for an update that has sent nothing itself.
+func (u *update) outcomeOfEarlierCall(b *ballot) (Stamp, error) {
+	current := u.settled.Record
+	if !u.Retried || current.Recalls(u.searched) {
+		return Stamp{}, errNoEffect
+	}
+	stamp, err := u.traced(b)
+	if errors.Is(err, errUntraced) { // recall reads the history before anything is written or refused
+		return Stamp{}, errNoEffect
+	}
+	if errors.Is(err, errNoEffect) {
+		u.searched = current.Entry.Stamp
+	}
+	return stamp, err
+}
+
+// pending returns the records that were sent and may yet take effect. One never will if a majority has a higher one, or
+// if an epoch has begun without it.
+func (u *update) pending(b *ballot) []*draft {
+	return slices.DeleteFunc(slices.Clone(u.sent), func(d *draft) bool {
+		return d.Entry.Stamp.Compare(u.settled.Record.Entry.Stamp) < 0 || d.epoch < b.held.Config.Epoch
+	})
 }
 
 func (u *update) reservation(b *ballot) Reservation {

@@ -115,11 +115,8 @@ func TestNoPlainWriteComesBetweenASwapAndItsParent(t *testing.T) {
 					return slow, generation, nil
 				}
 				_, err := s.gw.Update(s.t.Context(), s.Bucket, name("k"), index.Edit{Resumes: barred, Next: again})
-				if errors.Is(err, index.ErrOvertaken) {
-					s.expect(s.gw, "k", "new")
-				} else {
-					s.expect(s.gw, "k", "slow")
-				}
+				s.want(err, nil)
+				s.expect(s.gw, "k", "slow")
 			})
 		})
 	}
@@ -188,7 +185,7 @@ func (s scene) holdPuts(gw *indextest.Gateway, but ...*indextest.Host) (release 
 
 // The record reaches one seat. A reader writes it back, and others replace it, before its own gateway hears anything.
 func TestASwapThatTookEffectIsNotRefused(t *testing.T) {
-	for by, wanted := range map[string]error{"swaps": nil, "a plain write": index.ErrOvertaken} {
+	for by, plain := range map[string]bool{"swaps": false, "a plain write": true} {
 		t.Run(by, func(t *testing.T) {
 			play(t, indextest.Options{Homes: 3}, func(s scene) {
 				s.put("k", "old")
@@ -202,11 +199,11 @@ func TestASwapThatTookEffectIsNotRefused(t *testing.T) {
 				for i := range 3 {
 					s.want(s.swap(s.gw, fmt.Sprint(i), fmt.Sprint(i+1), nothing), nil)
 				}
-				if wanted != nil {
+				if plain {
 					s.put("k", "3")
 				}
 				release()
-				s.want(<-answer, wanted)
+				s.want(<-answer, nil)
 				s.expect(s.gw, "k", "3")
 			})
 		})

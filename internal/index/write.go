@@ -107,7 +107,7 @@ func (c *Client) askPromise(ctx context.Context, q wire.ReserveRequest, stamp St
 	result, err := quorum.Round[wire.ReserveRequest, wire.ReserveReply]{
 		Method: wire.Reserve, Write: true, Partition: key.Bucket.Partition(), Body: q,
 		Enough: unlessStraggling(func(answers []quorum.Answer[wire.ReserveReply], majority int) bool {
-			return q.Began == 0 || len(withoutQueued(answers)) >= majority
+			return q.Began == 0 || tracesAgree(withoutQueued(answers), majority)
 		}),
 		Valid: func(seat identity.Key, epoch uint64, reply wire.ReserveReply) bool {
 			if reply.Queued {

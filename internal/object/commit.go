@@ -18,7 +18,11 @@ import (
 type Condition func(current *Object) error
 
 // If implements Store.
-func (g *Gateway) If(condition Condition) Store { return g.onlyIf(condition) }
+func (g *Gateway) If(condition Condition) Store {
+	stricter := g.onlyIf(condition)
+	stricter.exclusive = true
+	return stricter
+}
 
 // onlyIf returns the same gateway with one more condition.
 func (g *Gateway) onlyIf(condition Condition) *Gateway {
@@ -78,7 +82,12 @@ func (c change) under(s *bucket.Slot) (_ format.Content, generation uint64) {
 }
 
 // swap is commit for a write that depends on the record which it replaces: it has a condition, or makes a version.
-func (b *objects) swap(ctx context.Context, c change) (format.Summary, error) {
+func (b *objects) swap(ctx context.Context, c change) (_ format.Summary, err error) {
+	defer func() {
+		if b.g.condition == nil && errors.Is(err, index.ErrInDoubt) { // a conflict is an answer only to a condition
+			err = bucket.Unsettled(index.ErrInDoubt)
+		}
+	}()
 	key := strings.TrimPrefix(c.name, format.KindObject)
 	w, err := b.writeOf(c)
 	if err != nil {

@@ -49,6 +49,8 @@ type Gateway struct {
 	*transfers
 	reinstated *format.Content // the version whose ID, date and lock its Copy gets
 	condition  Condition       // nil for plain writes
+	// exclusive says that the condition is a caller's, who may take success for proof that its rivals have lost.
+	exclusive bool
 }
 
 // transfers is what a Gateway has for moving the bytes of all its callers.

@@ -119,7 +119,7 @@ func (b *objects) swapOnce(
 		err := edit(d)
 		return d.Content(), d.generation, err
 	}
-	return b.UpdateOnce(ctx, format.KindObject+key, w, next)
+	return b.UpdateOnce(ctx, format.KindObject+key, w, !b.g.exclusive, next)
 }
 
 // makeRoom has the current version filed, so that the next head need not carry it. It ends as an edit that is blocked.

@@ -1,6 +1,7 @@
 package swapmodel
 
 import (
+	"maps"
 	"slices"
 
 	"keyroute.example/keyroute/lab/history"
@@ -21,6 +22,8 @@ type request struct {
 	epoch   int // of the replies
 	replies map[int]reply
 	sent    []sending
+	// momentary says that it counts as replaced at once. Unless somebody has read it, the history need not show it.
+	momentary bool
 }
 
 type sending struct {
@@ -76,7 +79,11 @@ func (q *request) reserve(bars bool) int {
 	}
 	stamp := (highest/10+1)*10 + q.id
 	q.reserved[q.id] = stamp
-	q.ask(call{verb: reserve, record: record{ancestor: ancestor{stamp: stamp}}, bars: bars})
+	c := call{verb: reserve, record: record{ancestor: ancestor{stamp: stamp}}, bars: bars}
+	if len(q.sent) > 0 && q.traces {
+		c.sought = q.sent[0].ancestor
+	}
+	q.ask(c)
 	return stamp
 }
 
@@ -126,7 +133,7 @@ func (q *request) update() history.Answer {
 // attempt follows the function of that name in package index.
 func (q *request) attempt(settled *record) (_ history.Answer, final bool) {
 	stamp := q.reserve(true)
-	epoch, spent := q.epoch, false
+	epoch, spent, replies := q.epoch, false, maps.Clone(q.replies)
 	liftBar := func() {
 		if !spent || q.fault == SentBarIsLifted {
 			q.ask(call{verb: lift, record: record{ancestor: ancestor{stamp: stamp}}})
@@ -156,6 +163,15 @@ func (q *request) attempt(settled *record) (_ history.Answer, final bool) {
 		}
 	}
 	*settled = newest
+	if q.isOvertaken(newest) {
+		if spent {
+			return "", false
+		}
+		if answer, noEffect := q.traced(newest, replies); !noEffect {
+			*settled = record{}
+			return answer, answer != ""
+		}
+	}
 	if answer, final := q.decide(newest, epoch); final || spent {
 		return answer, final
 	}
@@ -168,13 +184,52 @@ func (q *request) wentInBatch(own record) bool {
 	return q.batches && own.exact && len(q.sent) > 0 && own.stamp == q.sent[0].stamp
 }
 
-func (q *request) decide(current record, epoch int) (_ history.Answer, final bool) {
-	ancestry := current.ancestry()
-	if slices.ContainsFunc(ancestry, func(a ancestor) bool { return a.write == q.id }) && q.fault != TrailIsIgnored {
-		return history.Done, true
+// isOvertaken reports whether the record's trail says nothing of what the request has sent.
+func (q *request) isOvertaken(current record) bool {
+	return len(q.sent) > 0 && !current.includes(q.id) && current.oldest() > q.sent[0].stamp &&
+		q.fault != ShortTrailIsTrusted
+}
+
+// traced follows the function of that name in package index. With neither result, the seats are asked again.
+func (q *request) traced(current record, replies map[int]reply) (_ history.Answer, noEffect bool) {
+	reachesPlain := len(current.trail) < maxTrail || q.fault == FullTrailCovers
+	if !q.traces {
+		if reachesPlain {
+			return q.replaced(), false
+		}
+		return history.Unknown, false
 	}
-	if len(q.sent) > 0 && ancestry[len(ancestry)-1].stamp > q.sent[0].stamp && q.fault != ShortTrailIsTrusted {
-		return history.Unknown, true
+	fates := map[fate]int{}
+	for _, r := range replies {
+		if r.held.stamp == current.stamp {
+			fates[r.fate]++
+		}
+	}
+	switch majority := q.majority(); {
+	case fates[succeeded] >= majority:
+		return history.Done, false
+	case fates[passedOver] >= majority && len(q.sent) == 1:
+		return "", true
+	case fates[neverStored]+fates[passedOver] >= majority:
+		return history.Unknown, q.If == nil || q.fault == StrayIsRefused
+	case fates[stored] >= majority, fates[stored]+fates[neverStored] >= majority && reachesPlain:
+		return q.replaced(), q.fault == ReplacedIsMadeAgain
+	}
+	return "", false
+}
+
+// replaced answers a write whose record lies below a plain one that has taken effect.
+func (q *request) replaced() history.Answer {
+	if q.If == nil || q.fault == ReplacedConditionWins {
+		q.momentary = true
+		return history.Done
+	}
+	return history.Unknown
+}
+
+func (q *request) decide(current record, epoch int) (_ history.Answer, final bool) {
+	if current.includes(q.id) && q.fault != TrailIsIgnored {
+		return history.Done, true
 	}
 	q.sent = slices.DeleteFunc(q.sent, func(s sending) bool { return s.stamp < current.stamp || s.epoch < epoch })
 	if q.If == nil || *q.If == valueOf(current.write) {

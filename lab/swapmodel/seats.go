@@ -20,6 +20,12 @@ type record struct {
 
 func (r record) ancestry() []ancestor { return append([]ancestor{r.ancestor}, r.trail...) }
 
+func (r record) includes(write int) bool {
+	return slices.ContainsFunc(r.ancestry(), func(a ancestor) bool { return a.write == write })
+}
+
+func (r record) oldest() int { return r.ancestry()[len(r.trail)].stamp }
+
 type seat struct {
 	held    record
 	kept    []record
@@ -42,7 +48,8 @@ type call struct {
 	verb   verb
 	record record // of a reservation or a lift, only the stamp
 	bars   bool
-	ticket int // the epoch in which a put's stamp was promised
+	ticket int      // the epoch in which a put's stamp was promised
+	sought ancestor // the first record of a write that a reservation asks about
 }
 
 type status int
@@ -56,7 +63,40 @@ const (
 type reply struct {
 	status status
 	held   record
+	fate   fate
 }
+
+// fate is as in package wire.
+type fate int
+
+const (
+	neverStored fate = iota
+	succeeded
+	stored
+	passedOver
+)
+
+// search follows the function of that name in package host.
+func (s *seat) search(sought ancestor) fate {
+	records, highest := append(slices.Clone(s.kept), s.held), s.held.stamp
+	slices.SortFunc(records, newestFirst)
+	for _, r := range records {
+		switch {
+		case r.stamp > highest || r.stamp < sought.stamp:
+			continue
+		case r.write == sought.write:
+			return stored
+		case r.includes(sought.write):
+			return succeeded
+		case r.oldest() <= sought.stamp:
+			return passedOver
+		}
+		highest = r.oldest()
+	}
+	return neverStored
+}
+
+func newestFirst(a, b record) int { return b.stamp - a.stamp }
 
 func (s *seat) merge(r record) {
 	if r.stamp > s.held.stamp {

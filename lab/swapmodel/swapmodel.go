@@ -19,26 +19,31 @@ type Fault string
 
 // The faults.
 const (
-	None                Fault = ""
-	PutsPass            Fault = "puts pass a bar"
-	WriteBacksPass      Fault = "write-backs pass a bar"
-	CatchUpPasses       Fault = "catching up passes a bar"
-	HeldIsNoBar         Fault = "a conditional record is no bar"
-	KeptIsNoBar         Fault = "a conditional record is no bar once it is replaced"
-	SentBarIsLifted     Fault = "a bar is lifted after its record was sent"
-	SupersededCounts    Fault = "a seat with a higher record counts for a conditional one"
-	UnevenStart         Fault = "a seat serves though it began with other records"
-	MinorityDecides     Fault = "a record that only a minority has is acted on"
-	TrailIsIgnored      Fault = "a writer does not look for itself in the trail"
-	ShortTrailIsTrusted Fault = "a writer trusts a trail that ends too soon"
-	RepeatIsItsOwnChild Fault = "a repeated record names its first copy as its parent"
-	ReadIsNotKept       Fault = "a seat with a higher record does not keep one that is written back"
+	None                  Fault = ""
+	PutsPass              Fault = "puts pass a bar"
+	WriteBacksPass        Fault = "write-backs pass a bar"
+	CatchUpPasses         Fault = "catching up passes a bar"
+	HeldIsNoBar           Fault = "a conditional record is no bar"
+	KeptIsNoBar           Fault = "a conditional record is no bar once it is replaced"
+	SentBarIsLifted       Fault = "a bar is lifted after its record was sent"
+	SupersededCounts      Fault = "a seat with a higher record counts for a conditional one"
+	UnevenStart           Fault = "a seat serves though it began with other records"
+	MinorityDecides       Fault = "a record that only a minority has is acted on"
+	TrailIsIgnored        Fault = "a writer does not look for itself in the trail"
+	ShortTrailIsTrusted   Fault = "a writer trusts a trail that ends too soon"
+	RepeatIsItsOwnChild   Fault = "a repeated record names its first copy as its parent"
+	ReadIsNotKept         Fault = "a seat with a higher record does not keep one that is written back"
+	FullTrailCovers       Fault = "a full trail is taken to end with a plain write"
+	ReplacedIsMadeAgain   Fault = "a write that a plain one has replaced is made again"
+	ReplacedConditionWins Fault = "a conditional write that a plain one has replaced counts as made"
+	StrayIsRefused        Fault = "a write is refused though a seat may keep its record, and nothing passes over that"
 )
 
 // Faults lists all but None.
 var Faults = []Fault{
 	PutsPass, WriteBacksPass, CatchUpPasses, HeldIsNoBar, KeptIsNoBar, SentBarIsLifted, SupersededCounts, UnevenStart,
 	MinorityDecides, TrailIsIgnored, ShortTrailIsTrusted, RepeatIsItsOwnChild, ReadIsNotKept,
+	FullTrailCovers, ReplacedIsMadeAgain, ReplacedConditionWins, StrayIsRefused,
 }
 
 const requests, steps = 9, 1500
@@ -47,6 +52,7 @@ type world struct {
 	*rand.Rand
 	fault    Fault
 	batches  bool // first attempts go in batches
+	traces   bool // seats search for a write, which those of release 0.5 do not
 	now      int64
 	epoch    int
 	seats    []seat
@@ -63,7 +69,7 @@ type message struct {
 
 // Run plays one seed. It returns the requests, and an error unless one order explains their answers and the key's history.
 func Run(seed uint64, fault Fault) ([]history.BucketRequest, error) {
-	w := &world{Rand: rand.New(rand.NewPCG(seed, 1)), fault: fault, batches: seed%5 == 1, epoch: 1}
+	w := &world{Rand: rand.New(rand.NewPCG(seed, 1)), fault: fault, batches: seed%5 == 1, traces: seed%7 != 1, epoch: 1}
 	w.seats = slices.Repeat([]seat{{serves: true}}, []int{3, 3, 3, 5}[w.IntN(4)])
 	w.play()
 	all := []history.BucketRequest{{Verb: history.CreateBucket, Answer: history.Done}}
@@ -161,7 +167,11 @@ func (w *world) deliver(i int, lost bool) {
 		q.epoch = w.epoch
 		clear(q.replies)
 	}
-	q.replies[m.seat] = reply{status, s.held}
+	answer := reply{status: status, held: s.held}
+	if m.call.sought.write != 0 {
+		answer.fate = s.search(m.call.sought)
+	}
+	q.replies[m.seat] = answer
 }
 
 // checkPast fails if the key's history, read as record.Line does, shows a write that was refused or hides one that was
@@ -169,7 +179,7 @@ func (w *world) deliver(i int, lost bool) {
 func (w *world) checkPast() error {
 	merged := w.mergeQuorum()
 	records := append(merged.kept, merged.held)
-	slices.SortFunc(records, func(a, b record) int { return b.stamp - a.stamp })
+	slices.SortFunc(records, newestFirst)
 	shown := map[int]bool{}
 	var last record
 	for _, r := range records {
@@ -182,11 +192,11 @@ func (w *world) checkPast() error {
 		}
 	}
 	for _, q := range w.requests {
-		stored := q.Verb == history.Put && q.Answer == history.Done
+		kept := q.Verb == history.Put && q.Answer == history.Done && !q.momentary
 		if q.Verb == history.Get && q.Answer == history.Done && !shown[int(q.Value)] { //nolint:gosec // from 0 to 9
 			return fmt.Errorf("write %d was read, and the history is %+v", q.Value, records)
 		}
-		if stored && !shown[q.id] || q.Answer == history.Unmet && shown[q.id] {
+		if kept && !shown[q.id] || q.Answer == history.Unmet && shown[q.id] {
 			return fmt.Errorf("write %d is %s, and the history is %+v", q.id, q.Answer, records)
 		}
 	}

@@ -30,7 +30,7 @@ func TestNoHistoryIsWrong(t *testing.T) {
 }
 
 // rare has the seed at which to begin the search for a fault that few histories show.
-var rare = map[Fault]uint64{RepeatIsItsOwnChild: 6000}
+var rare = map[Fault]uint64{RepeatIsItsOwnChild: 6000, FullTrailCovers: 6000}
 
 func TestEachRuleIsNeeded(t *testing.T) {
 	t.Parallel()

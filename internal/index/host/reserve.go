@@ -113,7 +113,8 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 		return reply, err
 	}
 	reply.Held = held[0]
-	return reply, nil
+	reply.Trace, err = r.trace(key, q.Sought)
+	return reply, err
 }
 
 // barAndShow sets a bar at each stamp that has just been promised for q, and then returns what the names hold. It leaves out

@@ -57,10 +57,16 @@ func (r Record) Includes(id WriteID) (Stamp, bool) {
 }
 
 // Recalls reports whether r's trail reaches back to a stamp. Includes then misses no write from that one on.
-func (r Record) Recalls(stamp Stamp) bool {
+func (r Record) Recalls(stamp Stamp) bool { return r.Oldest().Compare(stamp) <= 0 }
+
+// Oldest is the stamp at which r's trail ends, or r's own if it has none.
+func (r Record) Oldest() Stamp {
 	ancestry := r.ancestry()
-	return ancestry[len(ancestry)-1].Stamp.Compare(stamp) <= 0
+	return ancestry[len(ancestry)-1].Stamp
 }
+
+// ReachesPlain reports whether Oldest is sure to be a plain write's, or zero.
+func (r Record) ReachesPlain() bool { return len(r.Trail) < MaxTrail }
 
 // Line follows one name's records back from the newest, and finds those that a conditional write has passed over. Seats
 // keep such a record like any other that has lost, but nobody ever saw it, and its writer may have been refused.

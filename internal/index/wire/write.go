@@ -39,6 +39,8 @@ type ReserveRequest struct {
 	Bars bool `cbor:"8,keyasint,omitzero"`
 	// Began is when an update did, in Unix nanoseconds. Seats serve the updates of one name in that order.
 	Began int64 `cbor:"9,keyasint,omitzero"`
+	// Sought, with Bars, has the seat search the name's past for a write.
+	Sought Sought `cbor:"10,keyasint,omitzero"`
 }
 
 // ReserveReply is a seat's promise to reserve only higher stamps for the rest of its epoch.
@@ -51,7 +53,8 @@ type ReserveReply struct {
 	Eras map[identity.Key]int `cbor:"6,keyasint,omitempty"`
 	Seen Seen                 `cbor:"7,keyasint,omitzero"` // as in the Promise
 	// Queued says that the seat has promised nothing yet, as an older update is under way.
-	Queued bool `cbor:"8,keyasint,omitzero"`
+	Queued bool  `cbor:"8,keyasint,omitzero"`
+	Trace  Trace `cbor:"9,keyasint,omitzero"` // of the write that is Sought
 }
 
 // PutRequest stores a signed record. Its writer sends a Ticket, and a reader who writes it back a Holder.

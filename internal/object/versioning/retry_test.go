@@ -2,6 +2,7 @@ package versioning
 
 import (
 	"errors"
+	"slices"
 	"testing"
 
 	"keyroute.example/keyroute/internal/object"
@@ -55,8 +56,11 @@ func TestAGuestsRetryMakesNoSecondVersion(t *testing.T) {
 		for range 20 { // more than a record's trail holds
 			s.must(put(nil, "later"))
 		}
-		s.want(put(here.Named("once", 2), "mine"), object.ErrConflict)
-		s.want(put(elsewhere("once", 2), "mine"), object.ErrConflict)
-		s.must(put(here.Named("refused", 2), "this gateway knows that the first attempt sent nothing"))
+		s.must(put(here.Named("once", 2), "mine"))
+		s.must(put(elsewhere("once", 2), "mine"))
+		s.must(put(here.Named("refused", 2), "its first attempt sent nothing"))
+		s.must(put(elsewhere("lost", 2), "its first attempt never arrived"))
+		retried := []string{"its first attempt never arrived", "its first attempt sent nothing"}
+		s.holds("a", slices.Concat(retried, slices.Repeat([]string{"later"}, 20), []string{"mine"})...)
 	})
 }

@@ -1,0 +1,98 @@
+package index
+
+// The newest record's trail may not reach back to an update's own write: a plain write has no trail, and others have a
+// short one. So a reservation that follows an unclear answer has each seat search its past for the write. The seats
+// answer once their bars are set, and show no contents, so guests can ask too.
+
+import (
+	"errors"
+
+	"keyroute.example/keyroute/internal/index/quorum"
+	"keyroute.example/keyroute/internal/index/wire"
+)
+
+var (
+	errNoEffect = errors.New("no earlier attempt has taken effect")
+	errUntraced = errors.New("the seats cannot tell what has become of the write")
+)
+
+// sought is what the update's next reservation asks about. Seats keep no trace of a record that does not last.
+func (u *update) sought() wire.Sought {
+	switch {
+	case len(u.sent) > 0 && u.sent[0].Lasts():
+		return wire.Sought{Write: u.ID, From: u.sent[0].Entry.Stamp}
+	case len(u.sent) == 0 && u.Retried:
+		return wire.Sought{Write: u.ID, From: u.searched}
+	}
+	return wire.Sought{}
+}
+
+// traced returns the stamp under which the sought write counts as made. It fails with errNoEffect if it was never on a
+// majority, with errUntraced if too few seats can tell, and with ErrOutranked if they must be asked again.
+//
+// A seat's word is not signed, so one seat alone never proves that a conditional write has won.
+func (u *update) traced(b *ballot) (Stamp, error) {
+	current, majority := u.settled.Record, b.held.Config.Majority()
+	var (
+		telling int
+		fates   = map[wire.Fate]int{}
+		same    = map[wire.Trace]int{}
+		stored  Stamp
+	)
+	for _, a := range b.promised.Answers {
+		trace := a.Body.Trace
+		if trace.Fate != wire.Untraced {
+			telling++
+		}
+		// A seat that is behind, or whose bar has been lifted, could still take the write's record.
+		if a.Body.Held.Stamp != current.Entry.Stamp || b.spent {
+			continue
+		}
+		fates[trace.Fate]++
+		same[trace]++
+		if trace.Fate == wire.Succeeded && same[trace] == majority {
+			return trace.Stamp, nil
+		}
+		if trace.Fate == wire.Stored {
+			stored = trace.Stamp
+		}
+	}
+	switch {
+	case telling < majority:
+		return Stamp{}, errUntraced
+	case fates[wire.PassedOver] >= majority && len(u.sent) == 1:
+		return Stamp{}, errNoEffect
+	case fates[wire.NeverStored]+fates[wire.PassedOver] >= majority:
+		// Another seat may keep a record that nothing passes over, and an undo could bring that back. So the write
+		// must not be refused.
+		if len(u.sent) > 0 && !u.Unconditional {
+			return Stamp{}, ErrInDoubt
+		}
+		return Stamp{}, errNoEffect
+	case fates[wire.Stored] >= majority,
+		fates[wire.Stored]+fates[wire.NeverStored] >= majority && current.ReachesPlain():
+		return u.replaced(stored)
+	}
+	return Stamp{}, ErrOutranked
+}
+
+// replaced is the outcome of a write whose record lies below a plain one that has taken effect. Nothing shows whether
+// anybody saw it. With no condition, it counts as made just before the plain one. Two rivals for a lock could both be
+// in that position, so a conditional write stays in doubt.
+func (u *update) replaced(stamp Stamp) (Stamp, error) {
+	if u.Unconditional {
+		return stamp, nil
+	}
+	return Stamp{}, ErrInDoubt
+}
+
+// tracesAgree reports whether a majority have given the same trace, as they do if no write is sought.
+func tracesAgree(answers []quorum.Answer[wire.ReserveReply], majority int) bool {
+	same := map[wire.Trace]int{}
+	for _, a := range answers {
+		if same[a.Body.Trace]++; same[a.Body.Trace] == majority {
+			return true
+		}
+	}
+	return false
+}

@@ -1,0 +1,159 @@
+package index_test
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/record"
+)
+
+// overwrite sets "k" by so many swaps, and then by a plain write if that is asked for.
+func (s scene) overwrite(value string, swaps int, plain bool) {
+	for range swaps {
+		s.want(s.update(s.t.Context(), s.gw, func(string) (string, error) { return value, nil }), nil)
+	}
+	if plain {
+		s.put("k", value)
+	}
+}
+
+// putAndResume carries a plain write on, which a bar must have stopped. It runs meanwhile between the two.
+func (s scene) putAndResume(gw *indextest.Gateway, r index.Record, generation uint64, meanwhile func()) error {
+	_, err := gw.Put(s.t.Context(), s.Bucket, r, generation)
+	barred, isBarred := errors.AsType[*index.Barred](err)
+	if !isBarred {
+		s.t.Fatalf("the plain write got %v", err)
+	}
+	meanwhile()
+	again := func(reserved index.Reservation) (index.Record, uint64, error) {
+		r.Entry.Stamp = reserved.Stamp
+		return r, generation, nil
+	}
+	_, err = gw.Update(s.t.Context(), s.Bucket, name("k"), index.Edit{Resumes: barred, Next: again})
+	return err
+}
+
+func TestAPlainWriteThatOthersOvertookSucceeds(t *testing.T) {
+	for by, c := range map[string]struct {
+		member          string
+		swaps           int
+		plain, untraced bool
+		value           string
+	}{
+		"a swap and a plain write":       {"owner", 1, true, false, "slow"},
+		"more swaps than a trail holds":  {"owner", record.MaxTrail + 2, false, false, "slow"},
+		"the same, for a guest":          {"friend", record.MaxTrail + 2, false, false, "slow"},
+		"a plain write, on seats of 0.5": {"owner", 1, true, true, "new"},
+	} {
+		t.Run(by, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 3}, func(s scene) {
+				s.untraced.Store(c.untraced)
+				s.grant(s.friend(true))
+				s.put("k", "old")
+				gw := s.Gateway(c.member)
+				slow, generation := s.next(gw, "k", "slow")
+				s.overwrite("new", c.swaps, c.plain)
+				s.want(s.putAndResume(gw, slow, generation, nothing), nil)
+				s.expect(s.gw, "k", c.value)
+			})
+		})
+	}
+}
+
+// A bar on two seats stops the write, and is then lifted. A reader finds the record on the third, and it is replaced.
+func TestAPlainWriteThatWasReadAndReplacedIsNotMadeAgain(t *testing.T) {
+	play(t, indextest.Options{Homes: 3}, func(s scene) {
+		s.put("k", "old")
+		seats := s.Seats()
+		slow, generation := s.next(s.gw, "k", "slow")
+		barred, lift, lifted := make(chan struct{}), make(chan struct{}), make(chan error)
+		go func() {
+			lifted <- s.update(s.t.Context(), s.seeing("owner", seats[1:]...), func(string) (string, error) {
+				close(barred)
+				<-lift
+				return "", errUnmet
+			})
+		}()
+		<-barred
+		s.want(s.putAndResume(s.gw, slow, generation, func() {
+			close(lift)
+			s.want(<-lifted, errUnmet)
+			s.expect(s.seeing("owner", seats[:2]...), "k", "slow")
+			s.put("k", "new")
+		}), nil)
+		s.expect(s.gw, "k", "new")
+	})
+}
+
+// The swap's record reaches one seat, and its gateway hears nothing until others have written.
+func TestASwapThatOthersOvertookGetsATrueAnswer(t *testing.T) {
+	for by, c := range map[string]struct {
+		read   bool // by somebody, so that it has taken effect
+		swaps  int
+		plain  bool
+		wanted error
+	}{
+		"swaps that follow it":             {true, record.MaxTrail + 2, false, nil},
+		"swaps that pass over it":          {false, record.MaxTrail + 2, false, errUnmet},
+		"one that does, and a plain write": {false, 1, true, errUnmet},
+	} {
+		t.Run(by, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 3}, func(s scene) {
+				s.put("k", "old")
+				seats, answer := s.Seats(), make(chan error, 1)
+				slow := s.gw
+				s.gw = s.seeing("owner", seats[1:]...)
+				s.expect(s.gw, "k", "old")
+				release := s.holdPuts(slow, seats[0])
+				go func() { answer <- s.swap(slow, "old", "mine", nothing) }()
+				time.Sleep(time.Second)
+				if c.read {
+					s.expect(s.seeing("owner", seats[:2]...), "k", "mine")
+				}
+				s.overwrite("new", c.swaps, c.plain)
+				release()
+				s.want(<-answer, c.wanted)
+				s.expect(s.gw, "k", "new")
+			})
+		})
+	}
+}
+
+func TestAGuestsRetryLearnsWhatBecameOfItsFirstAttempt(t *testing.T) {
+	const first, other = 7, 8
+	for after, c := range map[string]struct {
+		id            index.WriteID
+		unconditional bool
+		swaps         int
+		plain         bool
+		wanted        error
+		value         string
+	}{
+		"more swaps than a trail holds":    {first, false, record.MaxTrail + 2, false, nil, "later"},
+		"a swap and a plain write":         {first, false, 1, true, nil, "later"},
+		"a plain write":                    {first, false, 0, true, index.ErrInDoubt, "later"},
+		"a plain write, with no condition": {first, true, 0, true, nil, "later"},
+		"no first attempt":                 {other, false, record.MaxTrail + 2, true, nil, "retried"},
+	} {
+		t.Run(after, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 3}, func(s scene) {
+				s.grant(s.friend(true))
+				guest := s.Gateway("friend")
+				edit := index.Edit{ID: first, Next: func(reserved index.Reservation) (r index.Record, _ uint64, _ error) {
+					r.Entry = index.Entry{Name: name("k"), Stamp: reserved.Stamp, Summary: []byte("retried")}
+					return r, reserved.Generation, nil
+				}}
+				_, err := guest.Update(s.t.Context(), s.Bucket, name("k"), edit)
+				s.want(err, nil)
+				s.overwrite("later", c.swaps, c.plain)
+				edit.ID, edit.Retried, edit.Unconditional = c.id, true, c.unconditional
+				_, err = guest.Update(s.t.Context(), s.Bucket, name("k"), edit)
+				s.want(err, c.wanted)
+				s.expect(s.gw, "k", c.value)
+			})
+		})
+	}
+}
