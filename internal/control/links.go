@@ -10,6 +10,7 @@ import (
 	"net/http"
 	"time"
 
+	"keyroute.example/keyroute/internal/admit/lobby"
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/files"
 )
@@ -73,6 +74,7 @@ func followLink(site Site, w http.ResponseWriter, r *http.Request) {
 		refuse(w, err)
 		return
 	}
+	lobby.LetIn(r.Context())
 	serve := func(s *files.Service, w http.ResponseWriter, r *http.Request) error { return s.Serve(w, r, l.Download) }
 	streamFiles(serve)(site.Node, w, r) // only a running node signs links
 }

@@ -11,6 +11,7 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
+	"log"
 	"log/slog"
 	"net"
 	"net/http"
@@ -19,9 +20,9 @@ import (
 	"strings"
 	"time"
 
-	"golang.org/x/net/netutil"
 	"rsc.io/qr"
 
+	"keyroute.example/keyroute/internal/admit/lobby"
 	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/internal/s3"
 )
@@ -166,10 +167,23 @@ func (all *phones) listenFor(ctx context.Context, site Site, p *phone) error {
 	s.http = &http.Server{
 		Handler: nearbyOnly(host, s.routes()), TLSConfig: &tls.Config{Certificates: []tls.Certificate{certificate}},
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: phoneIdle, MaxHeaderBytes: phoneHeaderBytes,
-		ErrorLog: slog.NewLogLogger(site.Node.Log.Handler(), slog.LevelDebug), // a browser's first handshake fails
+		ErrorLog: log.New(phoneLog{site.Node.Log}, "", 0),
 	}
-	go func() { s.ended <- s.http.ServeTLS(netutil.LimitListener(listener, phoneConnections), "", "") }()
+	listener = lobby.Limit(s.http, listener, phoneConnections)
+	go func() { s.ended <- s.http.ServeTLS(listener, "", "") }()
 	return nil
+}
+
+// phoneLog takes what net/http has to say. A browser's first handshake always fails, so that is no cause for a warning.
+type phoneLog struct{ log *slog.Logger }
+
+func (l phoneLog) Write(line []byte) (int, error) {
+	if text := strings.TrimSpace(string(line)); strings.Contains(text, "TLS handshake error") {
+		l.log.Debug("a phone's handshake failed", "error", text)
+	} else {
+		l.log.Warn("a phone's request failed", "error", text)
+	}
+	return len(line), nil
 }
 
 // nearbyOnly is loopbackOnly for a phone. It also refuses the internet, which a router may forward to this device.

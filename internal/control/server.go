@@ -18,6 +18,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keyroute.example/keyroute/internal/admit/lobby"
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/node"
 	"keyroute.example/keyroute/internal/wake"
@@ -30,6 +31,11 @@ const (
 	addressSize   = 511 // padded, so that each address covers the last
 	maxRequest    = 1 << 20
 	headerTimeout = 10 * time.Second
+
+	// Any user of this machine can connect, and must not use up the node's memory or its files.
+	maxConnections = 256
+	maxHead        = 64 << 10 // a browser adds the cookies of every other port of this machine
+	maxOpenRequest = 1 << 10  // to a route that needs no token
 )
 
 // Address says how to reach a running node. Only its owner can read the file that holds it.
@@ -74,7 +80,7 @@ func newServer(site Site, address Address) *Server {
 		starts: make(chan chan<- error), started: make(chan struct{}), stops: make(chan struct{}, 1),
 	}
 	s.node.Store(site.Node)
-	s.http = &http.Server{Handler: loopbackOnly(s.routes()), ReadHeaderTimeout: headerTimeout}
+	s.http = &http.Server{Handler: loopbackOnly(s.routes()), ReadHeaderTimeout: headerTimeout, MaxHeaderBytes: maxHead}
 	return s
 }
 
@@ -89,6 +95,11 @@ func (s *Server) routes() http.Handler {
 			if !s.allows(r, e.Scope) {
 				http.Error(w, e.Scope.refusal(), http.StatusUnauthorized)
 				return
+			}
+			if e.Scope == Anyone {
+				r.Body = http.MaxBytesReader(w, r.Body, maxOpenRequest)
+			} else {
+				lobby.LetIn(r.Context())
 			}
 			if e.Path != uploadPath {
 				r.Body = http.MaxBytesReader(w, r.Body, maxRequest)
@@ -125,6 +136,7 @@ func listen(ctx context.Context, at string, site Site) (*Server, error) {
 		return nil, fmt.Errorf("%w; choose another \"control\" address in config.json", err)
 	}
 	s := newServer(site, Address{URL: "http://" + listener.Addr().String(), Token: rand.Text(), Secret: rand.Text()})
+	listener = lobby.Limit(s.http, listener, maxConnections)
 	go func() { s.ended <- s.http.Serve(listener) }()
 	return s, nil
 }

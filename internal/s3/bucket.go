@@ -105,7 +105,7 @@ func (r *request) readConfiguration() (string, error) {
 			Content string `xml:",innerxml"`
 		} `xml:",any"`
 	}
-	if xml.Unmarshal(body, &configuration) != nil {
+	if unmarshal(body, &configuration) != nil {
 		return "", refusal.MalformedXML.Because("the body is not a CreateBucketConfiguration. " + pathStyleHint)
 	}
 	for _, other := range configuration.Others {

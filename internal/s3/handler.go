@@ -61,6 +61,7 @@ type handler struct {
 	attempts *object.Attempts
 	auth     *auth.Verifier
 	shutOut  func() error
+	rooms    rooms
 	log      *slog.Logger
 	requests *prometheus.CounterVec
 	seconds  *prometheus.HistogramVec
@@ -119,6 +120,7 @@ type request struct {
 	signer      auth.Signer
 	form        *form.Form // nil unless a browser has posted one
 	attempt     *object.Attempt
+	awaitRoom   func(size int64) error // for a large document, until the request ends
 
 	// answering is set once the status line is beyond recall.
 	answering bool
@@ -181,6 +183,8 @@ func (h *handler) serve(ctx context.Context, r *request) (err error) {
 	if err = r.permit(r.bucket, op.writes()); err != nil {
 		return err
 	}
+	r.x.LetIn()
+	r.awaitRoom = func(size int64) error { return h.rooms.await(ctx, r.signer.Key.ID, size) }
 	r.attempt = h.beginAttempt(r, op)
 	r.entry = r.x.Place.Claim(r.claim())
 	for again := true; again; {

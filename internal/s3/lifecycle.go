@@ -23,7 +23,7 @@ func (r *request) putLifecycle(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	rules, err := lifecycle.Parse(string(text))
+	rules, err := parseRules(text)
 	if err != nil {
 		return err
 	}
@@ -33,6 +33,12 @@ func (r *request) putLifecycle(ctx context.Context) error {
 	}
 	r.w.Header().Set(transitionSizeHeader, rules.TransitionSize)
 	return r.bare(http.StatusOK, r.store.Configure(ctx, r.bucket, object.RulesSetting, rules.Encode()))
+}
+
+func parseRules(text []byte) (lifecycle.Config, error) {
+	parsing.Lock()
+	defer parsing.Unlock()
+	return lifecycle.Parse(string(text))
 }
 
 func (r *request) getLifecycle(ctx context.Context) error {

@@ -137,7 +137,7 @@ func (r *request) putACL(ctx context.Context) error {
 	}
 	switch {
 	case len(bytes.TrimSpace(body)) == 0:
-	case xml.Unmarshal(body, &policy) != nil:
+	case unmarshal(body, &policy) != nil:
 		return refusal.New(400, "MalformedACLError", "the body is not an AccessControlPolicy")
 	case len(policy.Grants) != 1 || policy.Grants[0].ID != ownerID || policy.Grants[0].Permission != "FULL_CONTROL":
 		return refusal.NotImplemented.Because("the only ACL is private; " +

@@ -81,7 +81,7 @@ func tagsInDocument(data []byte, most int) (string, error) {
 		XMLName xml.Name `xml:"Tagging"`
 		TagSet  *tagList
 	}
-	if xml.Unmarshal(data, &tagging) != nil || tagging.TagSet == nil {
+	if unmarshal(data, &tagging) != nil || tagging.TagSet == nil {
 		return "", refusal.MalformedXML.Because("tags come in a Tagging element that has a TagSet")
 	}
 	return tagging.TagSet.encode(most)

@@ -2,7 +2,6 @@ package s3
 
 import (
 	"encoding/xml"
-	"io"
 	"net/http"
 	"strconv"
 	"strings"
@@ -11,11 +10,7 @@ import (
 	"unicode/utf8"
 
 	"keyroute.example/keyroute/internal/s3/auth"
-	"keyroute.example/keyroute/internal/s3/refusal"
 )
-
-// maxDocument bounds a request's XML. 10,000 parts with checksums take under 3 MB.
-const maxDocument = 4 << 20
 
 // document builds an XML answer. encoding/xml is not used because it silently replaces the control
 // characters and stray bytes that a key may hold, and a listing would then name another object.
@@ -134,41 +129,5 @@ func (r *request) describe(d *document) {
 
 func (r *request) ok(d *document) error {
 	r.send(http.StatusOK, d)
-	return nil
-}
-
-// readDocument returns a small body, checked like any other.
-func (r *request) readDocument(withChecksum bool) ([]byte, error) {
-	p, err := r.openPayload(maxDocument, withChecksum)
-	if err != nil {
-		return nil, err
-	}
-	data, err := io.ReadAll(p)
-	if err != nil {
-		return nil, err
-	}
-	return data, p.checkMD5Of(data)
-}
-
-// expectNoBody refuses a write whose body would not be stored.
-func (r *request) expectNoBody() error {
-	if r.ContentLength == 0 {
-		return nil
-	}
-	data, err := r.readDocument(false)
-	if len(data) > 0 {
-		return refusal.InvalidRequest.Because("this operation takes no body")
-	}
-	return err
-}
-
-func (r *request) decodeDocument(into any, withChecksum bool) error {
-	data, err := r.readDocument(withChecksum)
-	if err != nil {
-		return err
-	}
-	if err := xml.Unmarshal(data, into); err != nil {
-		return refusal.MalformedXML.Because("the body is not the XML that this operation takes: %v", err)
-	}
 	return nil
 }

@@ -94,7 +94,8 @@ func (b *body) Read(p []byte) (int, error) {
 }
 
 func (b *body) invite() error {
-	if length := bodyLength(b.x.request); !b.x.Profile.CanBeHeld() || length >= 0 && length <= freeBody {
+	// A form is read before it has shown a key, and so must take no place on the line and no room on the disk.
+	if length := bodyLength(b.x.request); !b.x.signed || !b.x.Profile.CanBeHeld() || length >= 0 && length <= freeBody {
 		b.x.Answer.invite()
 		return nil
 	}

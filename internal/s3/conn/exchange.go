@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/admit"
+	"keyroute.example/keyroute/internal/admit/lobby"
 	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/s3/client"
 	"keyroute.example/keyroute/internal/s3/spool"
@@ -46,6 +47,7 @@ type Exchange struct {
 	spool    *spool.Dir
 	body     *body       // nil until it is asked for
 	stopping atomic.Bool // the request is to get errStopping
+	signed   bool        // its signature has been checked
 	watches  []func() bool
 }
 
@@ -80,6 +82,7 @@ func (d Door) Begin(w http.ResponseWriter, r *http.Request) (context.Context, *E
 			}
 		})
 	}
+	x.watch(lobby.Closed(r.Context()), func() { x.Place.End(admit.ErrGone) })
 	x.watch(over.stopping, func() {
 		x.stopping.Store(true)
 		x.Place.End(errStopping)
@@ -97,6 +100,12 @@ func (d Door) Begin(w http.ResponseWriter, r *http.Request) (context.Context, *E
 
 func (x *Exchange) watch(ctx context.Context, ended func()) {
 	x.watches = append(x.watches, context.AfterFunc(ctx, ended))
+}
+
+// LetIn says that the request has shown a key. Until then its connection may be closed to make room for another.
+func (x *Exchange) LetIn() {
+	x.signed = true
+	lobby.LetIn(x.request.Context())
 }
 
 // End hands the connection back to net/http.

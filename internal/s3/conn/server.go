@@ -1,7 +1,6 @@
 package conn
 
 import (
-	"container/list"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -10,13 +9,12 @@ import (
 	"net/http"
 	"time"
 
-	"golang.org/x/net/netutil"
-
+	"keyroute.example/keyroute/internal/admit/lobby"
 	"keyroute.example/keyroute/internal/s3/refusal"
 )
 
 const (
-	// maxConnections and maxHead bound the memory that clients can hold before they have shown a key.
+	// maxConnections and maxHead bound the memory that clients can hold before their requests have a place.
 	maxConnections = 1024
 	maxHead        = 32 << 10
 	// headWait is how long a client may take over a request's head.
@@ -35,7 +33,6 @@ var errStopping = refusal.Overdue.Because("the gateway is stopping")
 
 // Serve serves a handler until ctx ends, and closes the listener. tlsConfig may be nil.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, tlsConfig *tls.Config) error {
-	clients := &connections{open: map[net.Conn]bool{}, place: map[net.Conn]*list.Element{}}
 	stopping, refuseAll := context.WithCancel(context.WithoutCancel(ctx))
 	defer refuseAll()
 	server := &http.Server{
@@ -43,14 +40,14 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, tls
 		MaxHeaderBytes:    maxHead,
 		ReadHeaderTimeout: headWait,
 		IdleTimeout:       keepIdle,
-		ConnState:         clients.track,
 		ConnContext: func(ctx context.Context, c net.Conn) context.Context {
 			beneath, _ := c.LocalAddr().(*socket)
 			return context.WithValue(ctx, linkKey{}, link{raw: c, socket: beneath, stopping: stopping})
 		},
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 	}
-	listener = netutil.LimitListener(withSockets(ctx, listener), maxConnections)
+	clients := lobby.Limit(server, withSockets(ctx, listener), maxConnections)
+	listener = clients
 	if tlsConfig != nil {
 		listener = tls.NewListener(listener, tlsConfig)
 	}
@@ -67,6 +64,20 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, tls
 	if err := server.Shutdown(grace); !errors.Is(err, context.DeadlineExceeded) {
 		return err
 	}
-	clients.cut()
+	cut(clients.Open())
 	return server.Close()
+}
+
+// cut closes connections below TLS, whose own way of closing would tell a client that it has had everything.
+func cut(open []*lobby.Conn) {
+	for _, conn := range open {
+		if beneath, ok := conn.LocalAddr().(*socket); ok {
+			if a := beneath.answer.Load(); a != nil {
+				// Closing is what ends a write to a client that takes nothing.
+				time.AfterFunc(stopWait, func() { _ = beneath.tcp.Close() })
+				a.beforeCut()
+			}
+			_ = beneath.tcp.Close()
+		}
+	}
 }

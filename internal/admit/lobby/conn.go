@@ -1,0 +1,87 @@
+package lobby
+
+import (
+	"context"
+	"net"
+	"net/netip"
+	"sync/atomic"
+	"time"
+
+	"keyroute.example/keyroute/internal/wake"
+)
+
+// Where a connection is.
+const inLobby, inside = true, false
+
+// Conn is a Listener's connection.
+type Conn struct {
+	net.Conn
+	from    *Listener
+	machine netip.Addr // zero for this one, whose programs can each choose another loopback address
+	closed  context.Context
+	close   context.CancelFunc
+
+	// These change under the listener's lock.
+	waits   atomic.Bool // in the lobby
+	since   time.Time
+	charged int
+}
+
+func newConn(from *Listener, accepted net.Conn) *Conn {
+	c := &Conn{Conn: accepted, from: from}
+	c.closed, c.close = context.WithCancel(context.Background())
+	c.waits.Store(inLobby)
+	if remote, is := accepted.RemoteAddr().(*net.TCPAddr); is && !remote.IP.IsLoopback() {
+		c.machine = remote.AddrPort().Addr()
+	}
+	return c
+}
+
+func (c *Conn) Read(p []byte) (int, error) {
+	n, err := c.Conn.Read(p)
+	if c.waits.Load() {
+		c.from.mu.Lock()
+		defer c.from.mu.Unlock()
+		if c.waits.Load() {
+			c.from.setCharge(c, min(c.charged+n, mostCharged))
+		}
+	}
+	return n, err
+}
+
+// Close frees the connection's place.
+func (c *Conn) Close() error {
+	c.from.mu.Lock()
+	c.from.remove(c)
+	c.from.mu.Unlock()
+	return c.Conn.Close()
+}
+
+func (c *Conn) moveTo(where bool) {
+	c.from.mu.Lock()
+	defer c.from.mu.Unlock()
+	c.waits.Store(where)
+	c.since = time.Now()
+	c.from.setCharge(c, 0)
+	wake.Signal(c.from.changed)
+}
+
+// connKey finds the connection in a request's context.
+type connKey struct{}
+
+// LetIn says that the request with this context has shown a key. Its connection is then safe until it has been
+// answered.
+func LetIn(ctx context.Context) {
+	if c, limited := ctx.Value(connKey{}).(*Conn); limited {
+		c.moveTo(inside)
+	}
+}
+
+// Closed returns a context that ends when the server closes the connection of the request with this context. The
+// request's own does not end while its body is unread.
+func Closed(ctx context.Context) context.Context {
+	if c, limited := ctx.Value(connKey{}).(*Conn); limited {
+		return c.closed
+	}
+	return context.Background()
+}
