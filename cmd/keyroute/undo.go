@@ -177,6 +177,12 @@ func printPlan(out io.Writer, plan undo.Plan) {
 	} else if plan.ListsBucket {
 		fmt.Fprintln(out, "  list the bucket among yours again")
 	}
+	if plan.SwitchesVersioning {
+		fmt.Fprintln(out, "  switch versioning on for the whole bucket, for good, as versions come back")
+	}
+	if plan.SwitchesLocking {
+		fmt.Fprintln(out, "  switch object lock on for the whole bucket, for good, as locked versions come back")
+	}
 	if plan.MendsList {
 		fmt.Fprintln(out, "  mend the list of your buckets, which has records that cannot be read")
 	}

@@ -19,19 +19,33 @@ func (set *Set) HasNewestKey() error {
 }
 
 // Blank replaces a record that does not open with a blank tombstone, as only its hash says which name it has. It
-// returns a time that is no later than that write's.
-func (b *Bucket) Blank(ctx context.Context, spoilt index.Record) (time.Time, error) {
-	reserved, err := b.Index().Reserve(ctx, b.ID, spoilt.Entry.Name)
-	if err != nil {
-		return time.Time{}, Explain(err)
-	}
-	if err := b.staysShut(spoilt); err != nil {
-		return time.Time{}, err
-	}
-	blank := index.Record{Entry: index.Entry{Name: spoilt.Entry.Name, Stamp: reserved.Stamp, Deleted: true}}
-	blank.Undoes = true
-	_, err = b.Index().Put(ctx, b.ID, blank, reserved.Generation)
-	return reserved.Promised, Explain(err)
+// returns that write's stamp, and a time that is no later than its own. It fails with ErrConflict if the record has
+// been replaced meanwhile.
+func (b *Bucket) Blank(ctx context.Context, spoilt index.Record) (index.Stamp, time.Time, error) {
+	return b.replaceSpoilt(ctx, spoilt, func(s *Slot) (index.Record, error) {
+		blank := index.Record{Entry: index.Entry{Name: spoilt.Entry.Name, Stamp: s.Stamp, Deleted: true}}
+		blank.Undoes = true
+		return blank, nil
+	})
+}
+
+func (b *Bucket) replaceSpoilt(
+	ctx context.Context, spoilt index.Record, next func(*Slot) (index.Record, error),
+) (stamp index.Stamp, began time.Time, err error) {
+	stamp, err = b.UpdateHashed(ctx, spoilt.Entry.Name, index.Edit{}, func(s *Slot) (index.Record, uint64, error) {
+		if !s.Repeats && s.Current.Record.Entry.Stamp != spoilt.Entry.Stamp {
+			return index.Record{}, 0, ErrConflict
+		}
+		if err := b.staysShut(spoilt); err != nil {
+			return index.Record{}, 0, err
+		}
+		if began.IsZero() {
+			began = s.Promised
+		}
+		r, err := next(s)
+		return r, s.Generation, err
+	})
+	return stamp, began, err
 }
 
 // staysShut checks again that a record does not open. It must follow a reservation, which succeeds only once this
@@ -107,17 +121,13 @@ func (c *CatalogCheck) Mend(ctx context.Context) error {
 	return group.Wait()
 }
 
-func (c *CatalogCheck) mend(ctx context.Context, entry spoiltEntry) error {
+func (c *CatalogCheck) mend(ctx context.Context, entry spoiltEntry) (err error) {
 	if entry.was == nil {
-		_, err := c.catalog.Blank(ctx, entry.record)
+		_, _, err = c.catalog.Blank(ctx, entry.record)
 		return err
 	}
-	s, err := c.catalog.Reserve(ctx, entry.was.Summary.Name)
-	if err != nil {
-		return err
-	}
-	if err := c.catalog.staysShut(entry.record); err != nil {
-		return err
-	}
-	return s.Put(ctx, *entry.was, s.Generation) // with its date, which is the bucket's
+	_, _, err = c.catalog.replaceSpoilt(ctx, entry.record, func(s *Slot) (index.Record, error) {
+		return s.seal(*entry.was) // with its date, which is the bucket's
+	})
+	return err
 }

@@ -98,6 +98,12 @@ func (v Version) Hides() bool { return v.Deleted() || v.Marker && !v.Filed }
 // Made is when an S3 version was first stored, on its writer's word. Its own record can be much later.
 func (v Version) Made() time.Time { return v.Summary.Taken }
 
+// Content is the S3 version in a readable record. In an object's record, that is the current one.
+func (v Version) Content() format.Content { return format.AsVersion(v.Key, v.stored.Content) }
+
+// Head takes a readable record of an object apart.
+func (v Version) Head() format.Head { return format.HeadOf(v.stored.Content) }
+
 // Past is the history of one of the member's own buckets, which may have been deleted.
 type Past struct {
 	Exists    bool
@@ -154,6 +160,17 @@ func (p *Past) FloorBefore(ctx context.Context, t time.Time) (floor uint64, _ er
 
 // Versioned reports whether the bucket has versioning, or had when it was deleted.
 func (p *Past) Versioned() bool { return p.in.VersioningAtHand().Status != Unversioned }
+
+// Versioning is the bucket's, as far as this device has heard.
+func (p *Past) Versioning() Versioning { return p.in.VersioningAtHand() }
+
+// Object is a version whose blocks can be sought.
+func (p *Past) Object(key string, c format.Content) Object { return p.in.g.Loose(p.in.ID, key, c) }
+
+// NameOfVersion is how the index knows an S3 version's own record.
+func (p *Past) NameOfVersion(key string, id format.VersionID) index.Name {
+	return format.Hash(p.in.OwnKeys().NameKey(), format.VersionName(key, id))
+}
 
 // NameOf is how the index knows an object.
 func (p *Past) NameOf(key string) index.Name { return p.in.OwnKeys().Name(format.KindObject + key) }
@@ -216,38 +233,6 @@ func (p *Past) Revive(ctx context.Context) error {
 		return nil
 	}
 	return err
-}
-
-// Restore makes a readable version current again, as a new write that shares its blocks. It returns a time that is no
-// later than that write's.
-func (p *Past) Restore(ctx context.Context, v Version) (time.Time, error) {
-	was := v.stored
-	c := format.Content{Summary: was.Summary, Detail: format.Detail{Attributes: was.Detail.Attributes, Segments: was.Detail.Segments}}
-	return p.putBack(ctx, v, c)
-}
-
-// Remove is Restore for a time at which the version's name had no object.
-func (p *Past) Remove(ctx context.Context, v Version) (time.Time, error) {
-	if !v.Unreadable {
-		return p.putBack(ctx, v, format.Content{Deleted: true})
-	}
-	return p.in.Blank(ctx, v.Record)
-}
-
-func (p *Past) putBack(ctx context.Context, v Version, c format.Content) (time.Time, error) {
-	if !v.Setting && (p.Versioned() || !c.Deleted && v.stored.IsVersioned()) {
-		return p.putVersionBack(ctx, v, c.Deleted)
-	}
-	s, err := p.in.Reserve(ctx, v.stored.Summary.Name)
-	if err != nil {
-		return time.Time{}, err
-	}
-	generation := v.Generation // in which the seats still kept its blocks
-	if c.Deleted {
-		generation = s.Generation
-	}
-	_, err = s.Commit(ctx, c, generation)
-	return s.Promised, err
 }
 
 // ID is that of the bucket, which leave to drop its past must name.

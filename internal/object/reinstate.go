@@ -5,50 +5,64 @@ package object
 import (
 	"cmp"
 	"context"
-	"time"
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 )
 
-// reinstate adds a version to those of its object, or puts it back as it was. One that is locked gets only its
-// tags back.
-func (d *draft) reinstate(ctx context.Context, version format.Content) error {
-	present, err := d.find(ctx, version.ID())
+// Reinstatement puts one version back among those of its key.
+type Reinstatement struct {
+	Version format.Content   // as it is to be
+	Over    format.Content   // what was seen under its ID
+	Null    format.VersionID // the version that was "null" where it comes from
+}
+
+// reinstate fails with ErrChanged if the version is neither as it was seen, nor as it is to be.
+func (d *draft) reinstate(ctx context.Context, r Reinstatement) error {
+	version := format.AsVersion(d.Key, r.Version)
+	id := version.ID()
+	present, err := d.find(ctx, id)
 	if err != nil {
 		return err
 	}
-	if !present.Detail.Lock.IsZero() && !present.HasContentsOf(version) {
-		version.Summary.Label.ID = version.ID().Beside()
-		return d.reinstate(ctx, format.AsVersion(d.Key, version))
+	done := isUnchanged(present, version)
+	if !done && !isUnchanged(present, r.Over) {
+		return ErrChanged
 	}
-	// All that was stored without versioning has the zero ID, so that may be another's by now.
-	taken := version.ID() == format.VersionID{} && !present.HasContentsOf(version)
-	stays := !present.Deleted && (taken || !present.Detail.Lock.IsZero() || present.Repeats(version))
-	if stays && d.IsCurrent(version.ID()) && !d.Filed && present.Detail.Lock.IsZero() {
+	if d.IsCurrent(id) && !d.Filed && version.Detail.Lock.IsZero() {
+		d.Current = version
 		return nil
 	}
-	if stays {
-		d.place(present)
-		tags := version.Detail.Attributes[TagsAttribute]
-		if !taken && present.Detail.Attributes[TagsAttribute] != tags {
-			present.Detail.Attributes = present.Detail.Attributes.WithTags(tags)
-			d.insist(present)
+	if present.Deleted {
+		version.Detail.Taken = d.slot.Promised.UnixMilli() // lifecycle rules count its days afresh
+		if err := d.restoreNull(ctx, id, r.Null); err != nil {
+			return err
 		}
-		return nil
 	}
-	if version.ID() == (format.VersionID{}) && d.Null == nil {
-		d.Null = new(format.VersionID)
+	if zero := (format.VersionID{}); d.Null == nil && (id == zero || d.IsCurrent(zero)) {
+		d.Null = &zero // it gets a record of its own, which a write under suspension must know to delete
 	}
-	version.Detail.Taken = d.slot.Promised.UnixMilli()
 	d.place(version)
-	d.insist(version)
+	if !done {
+		d.insist(version)
+	}
 	return nil
 }
 
-// adopt switches on what a version needs of its bucket. A thief may have switched that off.
-func (b *objects) adopt(ctx context.Context, version format.Content) error {
-	locked := !version.Detail.Lock.IsZero()
+// restoreNull has a returning version be "null" only if it was. It takes that name from no version that exists.
+func (d *draft) restoreNull(ctx context.Context, id, null format.VersionID) error {
+	if (id == null) == (id == d.NullID()) {
+		return nil
+	}
+	holder, err := d.find(ctx, d.NullID())
+	if err == nil && holder.Deleted {
+		d.Null = &null
+	}
+	return err
+}
+
+// switchOn gives the bucket what versions need, and what locked ones need if locked is set.
+func (b *objects) switchOn(ctx context.Context, locked bool) error {
 	suits := func() bool {
 		v := b.VersioningAtHand()
 		return v.Status != Unversioned && (v.Locking || !locked)
@@ -78,7 +92,7 @@ func (g *Gateway) Reinstate(ctx context.Context, from index.Bucket, version form
 	if err != nil {
 		return err
 	}
-	if err := b.adopt(ctx, version); err != nil {
+	if err := b.switchOn(ctx, !version.Detail.Lock.IsZero()); err != nil {
 		return err
 	}
 	key, _ := format.KeyOf(version.Summary.Name)
@@ -103,58 +117,6 @@ func (g *Gateway) HasHad(ctx context.Context, bucketName string, version format.
 	return !stamp.IsZero(), err
 }
 
-// Predates reports whether an object's record has an older S3 version than another of its records.
-func (v Version) Predates(other Version) bool { return v.stored.ID().Compare(other.stored.ID()) < 0 }
-
-// putVersionBack is putBack in a bucket with versioning. It deletes no version. So what was current, and has since
-// been covered by others, becomes current again as a copy.
-func (p *Past) putVersionBack(ctx context.Context, v Version, remove bool) (began time.Time, err error) {
-	was := format.AsVersion(v.Key, v.stored.Content)
-	step := func(edit func(*draft) error) error {
-		_, err := p.in.editHead(ctx, v.Key, nil, func(d *draft) error {
-			if began.IsZero() {
-				began = d.slot.Promised
-			}
-			d.generation = min(d.generation, v.Generation) // in which the seats still kept its blocks
-			return edit(d)
-		})
-		return err
-	}
-	var versions []format.Content
-	if !remove {
-		versions = v.stored.Versions()
-	}
-	for _, version := range versions {
-		if err := p.in.adopt(ctx, version); err != nil {
-			return began, err
-		}
-		err := step(func(d *draft) error {
-			d.Null = cmp.Or(d.Null, v.stored.Summary.Label.Null)
-			return d.reinstate(ctx, version)
-		})
-		if err != nil {
-			return began, err
-		}
-	}
-	if v.Filed {
-		return began, nil
-	}
-	if remove || was.Summary.IsMarker() {
-		was = format.Content{Deleted: true}
-	}
-	err = step(func(d *draft) error { return d.cover(was) })
-	return began, err
-}
-
-// cover adds a copy of content, or a marker for a deletion, unless the object reads so already.
-func (d *draft) cover(content format.Content) error {
-	hidden := d.Current.Deleted || d.Current.Summary.IsMarker()
-	if hidden && content.Deleted || !hidden && d.Current.Repeats(content) {
-		return errNothingToDo
-	}
-	return d.addContent(d.slot.Dated(content), index.Lock{})
-}
-
 // addFound is add for content that has been copied from a found version.
 func (d *draft) addFound(ctx context.Context, content format.Content, was *format.Content) error {
 	present, err := d.find(ctx, was.ID())
@@ -163,5 +125,5 @@ func (d *draft) addFound(ctx context.Context, content format.Content, was *forma
 	}
 	content.Summary.Label, content.Summary.Modified = was.Summary.Label, was.Summary.Modified
 	content.Detail.Lock = d.timed(was.Detail.Lock, d.earliest()) // its uptime was another partition's
-	return d.reinstate(ctx, format.AsVersion(d.Key, content))
+	return d.reinstate(ctx, Reinstatement{Version: content, Over: present, Null: d.NullID()})
 }

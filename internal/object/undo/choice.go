@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"time"
 
-	"keyroute.example/keyroute/internal/consent"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/object/format"
 )
 
 // fallbacks is how many versions of one object are tried, from the wanted one back, while their blocks are missing.
@@ -25,7 +25,7 @@ const (
 	Expired  Action = "expired"  // the version of that time is no longer kept
 )
 
-// choice works out what one name needs, to be as it was just before a time.
+// choice finds what one name had just before a time, and what it has now.
 type choice struct {
 	before time.Time
 	floor  uint64 // of the bucket at that time
@@ -38,10 +38,16 @@ type choice struct {
 	ended   bool             // no earlier version matters
 	met     bool             // a version from before that time
 
-	written index.Stamp // of the latest write that is no undo's
-	writer  string      // the access key that made it
-	undone  time.Time   // when the latest write was taken, if it is an undo's and later than that time
-	skipped bool        // the version of that time, as it cannot be read
+	latest    *object.Version // the latest write that took effect
+	tombstone *object.Version // that it had then, if that opens
+	// mentioned has the S3 versions whose changes an object's records carry, from that time on. A change that was
+	// cut off shows nowhere else.
+	mentioned map[format.VersionID]bool
+
+	written bool      // it has a write that is no undo's
+	writer  string    // the access key that made the latest of those
+	undone  time.Time // when the latest write was taken, if it is an undo's and later than that time
+	skipped bool      // the version of that time, as it cannot be read
 }
 
 func (c *choice) meet(v object.Version, tookEffect bool) {
@@ -51,16 +57,22 @@ func (c *choice) meet(v object.Version, tookEffect bool) {
 	if v.Stands() {
 		c.current = &v
 	}
-	if c.written.IsZero() && !v.Record.Undoes {
-		c.written = v.Record.Entry.Stamp
+	if !c.written && !v.Record.Undoes {
+		c.written = true
 		c.writer = v.Author.AccessKey
 	}
 	if c.wasLocked(v) && (len(c.wanted) == 0 || !c.wasLocked(c.wanted[0])) {
 		c.wanted = []object.Version{v}
 		c.met, c.had, c.ended, c.skipped = true, true, true, false
 	}
+	if c.latest == nil && (tookEffect || c.met) {
+		c.latest = &v
+	}
 	if !tookEffect || c.ended {
 		return
+	}
+	if len(c.wanted) == 0 {
+		c.mention(v)
 	}
 	// An S3 version gets its own record only once another has taken its place.
 	filedLate := v.Filed && !v.Unreadable && !v.Deleted() && v.Record.Parent.IsZero() && v.Made().Before(c.before)
@@ -77,6 +89,9 @@ func (c *choice) meet(v object.Version, tookEffect bool) {
 	if !c.met {
 		c.met = true
 		c.had = !absent
+		if v.Deleted() && !v.Unreadable {
+			c.tombstone = &v
+		}
 	}
 	switch {
 	case absent:
@@ -86,6 +101,18 @@ func (c *choice) meet(v object.Version, tookEffect bool) {
 	default:
 		c.wanted = append(c.wanted, v)
 		c.ended = len(c.wanted) == fallbacks
+	}
+}
+
+func (c *choice) mention(v object.Version) {
+	if v.Unreadable || v.Filed || v.Setting {
+		return
+	}
+	if c.mentioned == nil {
+		c.mentioned = map[format.VersionID]bool{}
+	}
+	for _, change := range v.Head().Changes {
+		c.mentioned[change.ID()] = true
 	}
 }
 
@@ -100,21 +127,21 @@ func (c *choice) wasLocked(v object.Version) bool {
 // subject is the version by which the name is known. It is nil if there is none that matters.
 func (c *choice) subject() *object.Version { return cmp.Or(c.known, c.current) }
 
-// step names the version that goes and the one that comes back. So a write that is made after the plan was shown is
-// never taken back unseen.
-func (c *choice) step() consent.Step {
-	var goes, comes index.Stamp
-	if c.current != nil {
-		goes = c.current.Record.Entry.Stamp
-	}
-	// An undo rewrites an object's record with each S3 version that it brings back, and may have done so already.
-	if c.subject().VersionID != "" || len(c.wanted) > 0 && c.wanted[0].VersionID != "" {
-		goes = c.written
+// hadVersion reports whether what the name had was written with versioning.
+func (c *choice) hadVersion() bool { return len(c.wanted) > 0 && c.wanted[0].VersionID != "" }
+
+// isSpoilt reports whether the name's record does not open.
+func (c *choice) isSpoilt() bool { return c.current != nil && c.current.Unreadable }
+
+// stamps are those of the write that goes, and of the one that comes back.
+func (c *choice) stamps() (both [2]index.Stamp) {
+	if c.latest != nil {
+		both[0] = c.latest.Record.Entry.Stamp
 	}
 	if len(c.wanted) > 0 {
-		comes = c.wanted[0].Record.Entry.Stamp
+		both[1] = c.wanted[0].Record.Entry.Stamp
 	}
-	return consent.StepOf(c.subject().Record.Entry.Name, goes, comes)
+	return both
 }
 
 // skip gives up the first of the wanted versions.
@@ -123,30 +150,16 @@ func (c *choice) skip() {
 	c.skipped = true
 }
 
-// action takes how far the owner has let the bucket's past go.
-func (c *choice) action(dropped index.Since) Action {
-	hidden := c.current == nil || !c.current.Unreadable && c.current.Hides()
+// loss says why what the name had cannot come back, or is Nothing. It takes how far the owner has let the bucket's past
+// go.
+func (c *choice) loss(dropped index.Since) Action {
 	switch {
-	case len(c.wanted) > 0 && c.wanted[0].Hides():
-		if hidden && c.current != nil {
-			return Nothing
-		}
-		return Remove // its marker must come back, or it would not hide the versions that do
-	case len(c.wanted) > 0 && hidden:
-		return Undelete
-	case len(c.wanted) > 0 && !c.current.Unreadable && c.current.Repeats(c.wanted[0]):
-		if c.current.Predates(c.wanted[0]) { // which was a copy of it, and has been deleted by its id
-			return Undelete
-		}
-		return Nothing
 	case len(c.wanted) > 0:
-		return Revert
+		return Nothing
 	case c.had:
 		return Missing
 	case !c.met && c.oldest != nil && outlivedItsParent(*c.oldest, dropped):
 		return Expired
-	case !hidden && !c.current.Filed: // an undo deletes no S3 version
-		return Remove
 	}
 	return Nothing
 }

@@ -168,6 +168,15 @@ func (a altered) Put(ctx context.Context, bucket index.Bucket, r index.Record, g
 	return a.Index.Put(ctx, bucket, r, generation)
 }
 
+func (a altered) Update(ctx context.Context, bucket index.Bucket, name index.Name, edit index.Edit) (index.Stamp, error) {
+	return a.Index.Update(ctx, bucket, name, indextest.BeforePut(edit, func(r *index.Record) error {
+		if !name.Guarded() {
+			a.edit(r)
+		}
+		return nil
+	}))
+}
+
 func (s street) thief(edit func(*index.Record)) *object.Gateway {
 	return s.device("owner", func(c *object.Config) { c.Index = altered{c.Index, edit} })
 }
