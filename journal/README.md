@@ -243,9 +243,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`busy-hosts`](bug-busy-hosts.md): Ten backups at once lost files, and were told that the homes were out of reach
 - [`carrier-test`](bug-carrier-test.md): A test of parking failed about once in a hundred runs
 - [`chosen-folder-in-cache-is-dropped`](bug-chosen-folder-in-cache-is-dropped.md): A chosen folder in a cache was never stored
+- [`chosen-link-restores-nothing`](bug-chosen-link-restores-nothing.md): "Restored" brought only a link to the live folder
 - [`clients-own-faults`](bug-clients-own-faults.md): Three clients lose data or give up, though the gateway answers rightly
 - [`clock-offset`](bug-clock-offset.md): Correcting a clock shut out the device's own S3 clients
 - [`close-before-retired`](bug-close-before-retired.md): `home close` took an unfinished retirement
+- [`complete-backup-unrestorable`](bug-complete-backup-unrestorable.md): A new backup was called complete, and could not be restored
 - [`conditional-get`](bug-conditional-get.md): A conditional GET missed a write through a slow clock
 - [`config-overwritten`](bug-config-overwritten.md): Set-up replaced another program's `config.json`
 - [`copied-folders`](bug-copied-folders.md): Two folders that were moved to new disks stopped every bucket
@@ -262,6 +264,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`dead-disks-veto`](bug-dead-disks-veto.md): A seat with a dead disk kept a partition frozen for good
 - [`dead-share`](bug-dead-share.md): A guest's ListBuckets named a bucket that its owner had deleted
 - [`delete-bucket-loses-put`](bug-delete-bucket-loses-put.md): A PUT and a DeleteBucket both succeeded, and the object was gone
+- [`deleted-backup-called-complete`](bug-deleted-backup-called-complete.md): A deleted backup was given as the last complete one
 - [`deleted-before-return`](bug-deleted-before-return.md): Deleting a bucket that a rescue has left empty ends the writes that return
 - [`deleted-data-returns`](bug-deleted-data-returns.md): A laptop that was off for a month kept deleted blocks on the disks for good
 - [`device-limit`](bug-device-limit.md): After 32 devices, revoked ones too, the phrase set up no more
@@ -281,6 +284,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`endless-overload`](bug-endless-overload.md): A stall of half the hosts caused an outage that did not end
 - [`executor-away`](bug-executor-away.md): A clean restart made a seat depend on one other
 - [`expulsion-test`](bug-expulsion-test.md): A test's wait could match a vote that had been withdrawn
+- [`failed-check-still-complete`](bug-failed-check-still-complete.md): A backup was called complete after the check had failed
 - [`failed-write-after-copy`](bug-failed-write-after-copy.md): A write that failed could take effect after a later change of metadata
 - [`false-liars`](bug-false-liars.md): One host's word, or one member's blocks, stop repair
 - [`false-router`](bug-false-router.md): Anyone on the LAN could fill a node's memory by posing as its router
@@ -288,6 +292,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`far-client-silent`](bug-far-client-silent.md): Over a long path, `aws s3 sync` exited with 0 and files missing, with no fault
 - [`fast-clock-aborts-uploads`](bug-fast-clock-aborts-uploads.md): One wrong clock aborted others' uploads
 - [`final-undone`](bug-final-undone.md): Revoking a lost phone undid an expulsion that was final
+- [`first-backup-never-overdue`](bug-first-backup-never-overdue.md): A first backup that never ended raised no notice
 - [`first-disk-missed`](bug-first-disk-missed.md): `retire` refused over a disk that never existed
 - [`first-start-erases-folder`](bug-first-start-erases-folder.md): A device's first start erased the member's own folder `waiting`
 - [`forfeited-put`](bug-forfeited-put.md): PUTs were acknowledged into a bucket that no longer existed
@@ -331,6 +336,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`index-page-fault`](bug-index-page-fault.md): A dead disk crashed its host, and a hung one froze it
 - [`interim-answer`](bug-interim-answer.md): The lab's client took an interim answer for the answer
 - [`interim-spins`](bug-interim-spins.md): Behind a tunnel, the aws cli and boto3 still spun if the node stopped or crashed
+- [`interrupted-start-hides-backups`](bug-interrupted-start-hides-backups.md): One device's interrupted first backup broke every listing
 - [`invitation-lacks-open-host`](bug-invitation-lacks-open-host.md): An invitation did not name the one open host
 - [`invitation-twice`](bug-invitation-twice.md): Vouching for an invitation's second user shut the first out
 - [`java-expect`](bug-java-expect.md): On a busy line, Java's HTTP clients could not upload with `Expect: 100-continue`
@@ -339,6 +345,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`js2-silent-copy`](bug-js2-silent-copy.md): A slow copy that failed never ended for version 2 of Amazon's JavaScript SDK
 - [`keepers-leave`](bug-keepers-leave.md): When three of six keepers left, nobody could settle again
 - [`key-race`](bug-key-race.md): A removed S3 key went on working if another `key` command ran beside it
+- [`keyless-forms-shut-gateway`](bug-keyless-forms-shut-gateway.md): A client with no key shut everybody out of a gateway
 - [`keys-stay-refused`](bug-keys-stay-refused.md): After one failed read of `s3-keys.json`, every request got 403
 - [`lapsed-keepers`](bug-lapsed-keepers.md): Laptops whose keepers' admissions lapsed vanished, with other members' only copies
 - [`laptop-writes`](bug-laptop-writes.md): A revoked device wrote through its member's donated laptop
@@ -394,6 +401,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`node-not-restarted`](bug-node-not-restarted.md): Beside a node that was not yet restarted after an upgrade, commands gave obscure errors
 - [`offer-test`](bug-offer-test.md): The test of a full laptop's seats could pick a laptop that was not full
 - [`offset-hides-changes`](bug-offset-hides-changes.md): With `clock_offset`, `aws s3 sync` never backed up a changed file
+- [`overtaken-write`](bug-overtaken-write.md): Writes that raced on one key got 503, with no fault
+- [`phone-port-eats-memory`](bug-phone-port-eats-memory.md): Anybody on the home network could fill the node's memory through a phone's port
+- [`plain-put-gets-409`](bug-plain-put-gets-409.md): A guest's PUT with no condition got 409 if its first try had been lost
+- [`pruning-trusts-tags-and-dates`](bug-pruning-trusts-tags-and-dates.md): Pruning could drop a true backup for a false one
 - [`seats-ignore-clock-offset`](bug-seats-ignore-clock-offset.md): Seats ignored `clock_offset`
 - [`old-code`](bug-old-code.md): An old `--all` code replaced the present one
 - [`old-index-rot`](bug-old-index-rot.md): Rot in an index of 0.1 or 0.2 stopped a bucket after the upgrade, or crashed the node
@@ -588,6 +599,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`two-sick-no-rescue`](bug-two-sick-no-rescue.md): With two sick disks among five homes, hosts refused the rescue
 - [`udp-close`](bug-udp-close.md): A second Close returned before the port was free
 - [`uncollected-forgotten`](bug-uncollected-forgotten.md): A laptop that restarts daily never reported that its collection had stopped
+- [`undo-drops-null-version`](bug-undo-drops-null-version.md): An undo said that a `null` version was back, and it was not
+- [`undo-misses-cut-off-deletes`](bug-undo-misses-cut-off-deletes.md): An undo left deleted the versions whose deletion was cut off
+- [`undo-overwrites-later-writes`](bug-undo-overwrites-later-writes.md): An undo overwrote writes that came after its plan
+- [`undo-restores-later-tags`](bug-undo-restores-later-tags.md): An undo blamed a writer that was not there, and its rerun put later tags back
+- [`undo-revives-deleted-object`](bug-undo-revives-deleted-object.md): An undo made an object readable that was deleted both then and now
+- [`undo-skips-version-with-a-twin`](bug-undo-skips-version-with-a-twin.md): A version did not return if a copy of it was current
+- [`undo-switches-lock-on`](bug-undo-switches-lock-on.md): An undo switched versioning and object lock on, unasked
 - [`unknown-rescue`](bug-unknown-rescue.md): A rescue that knew nothing of an earlier one let old versions replace later writes
 - [`unnamed-setting`](bug-unnamed-setting.md): Three mistakes in `config.json` got unclear messages
 - [`unreadable-catalogue`](bug-unreadable-catalogue.md): One unreadable catalogue hid 64 volumes from repair
@@ -608,6 +626,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`will-names-sick`](bug-will-names-sick.md): A will named a laptop whose disk had failed
 - [`will-names-sleeper`](bug-will-names-sleeper.md): A restart and then a shutdown left a will that named a dead laptop
 - [`writer-edits-listing`](bug-writer-edits-listing.md): A guest who may write can hide or invent names in listings
+- [`xml-swells-gateway`](bug-xml-swells-gateway.md): A few requests within the limits made a gateway take gigabytes
 - [`young-block-waits`](bug-young-block-waits.md): A third copy came after 95 s
 - [`zero-ballot`](bug-zero-ballot.md): One ballot ended every node that heard it
 - [Repeats of the tests that failed by chance](ci-repeats.md)

@@ -11,6 +11,7 @@ import (
 	"encoding/hex"
 	"log/slog"
 	"net/http"
+	"path/filepath"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -48,6 +49,11 @@ type Service struct {
 
 	wake      chan struct{}
 	restoring atomic.Int32
+	inventory *inventory
+
+	// working is held by whoever changes the repository or compares it with the inventory. It guards the two times.
+	working          sync.Mutex
+	glanced, watched time.Time
 
 	mu    sync.Mutex
 	state State
@@ -57,6 +63,7 @@ type Service struct {
 func New(c Config) *Service {
 	s := &Service{Config: c, wake: make(chan struct{}, 1)}
 	s.Key = config.S3Key{ID: KeyID, Secret: rand.Text(), Bucket: Bucket}
+	s.inventory = loadInventory(filepath.Join(c.Dir, inventoryFile))
 	s.load()
 	return s
 }

@@ -3,78 +3,14 @@
 package backup
 
 import (
-	"context"
-	"net/http"
 	"os"
-	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
 	"testing"
-
-	"keyroute.example/keyroute/internal/object"
 )
 
-func (l *laptop) path(name string) string { return filepath.Join(l.home, name) }
-
-func (l *laptop) paths(names ...string) (whole []string) {
-	for _, name := range names {
-		whole = append(whole, l.path(name))
-	}
-	return whole
-}
-
-// backUpNow returns what the backup lacks, or why it has failed. It checks that the list of backups agrees.
-func (l *laptop) backUpNow() string {
-	l.t.Helper()
-	l.time = l.time.Add(lookEvery)
-	l.change(Change{Now: true})
-	if _, err := l.step(l.t.Context()); err != nil {
-		return err.Error()
-	}
-	flaw := l.State().Flaw
-	if newest := l.snapshots()[0]; newest.Complete != (flaw == "") {
-		l.t.Errorf("the flaw is %q, but the backup is listed as %+v", flaw, newest)
-	}
-	return flaw
-}
-
-func (l *laptop) backsUpAll() {
-	l.t.Helper()
-	if flaw := l.backUpNow(); flaw != "" {
-		l.t.Fatal(flaw)
-	}
-}
-
-// interrupted is a store that lets something happen once a backup has looked at the folders, before restic reads them.
-type interrupted struct {
-	object.Store
-	happen func()
-}
-
-func (i interrupted) Stat(ctx context.Context, bucket, key string) (object.Object, error) {
-	i.happen()
-	return i.Store.Stat(ctx, bucket, key)
-}
-
-// backUpBetween is backUpNow with one event just before restic reads the folders, and one just after.
-func (l *laptop) backUpBetween(before, after func()) string {
-	l.t.Helper()
-	store, s3 := l.Store, l.S3
-	defer func() { l.Store, l.S3 = store, s3 }()
-	l.Store = interrupted{store, sync.OnceFunc(before)}
-	after = sync.OnceFunc(after)
-	l.S3 = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/snapshots/") {
-			after()
-		}
-		s3.ServeHTTP(w, r)
-	})
-	return l.backUpNow()
-}
-
 func TestSkippingALinkLeavesOutOnlyTheLink(t *testing.T) {
-	l := newLaptop(t)
+	l := newQuickLaptop(t)
 	l.write(contents{"desk/note": "1", "papers/letter": "2", "papers/tax/2026": "3"})
 	l.must(os.Symlink(l.path("papers/tax"), l.path("desk/folder")))
 	l.must(os.Symlink(l.path("papers/letter"), l.path("desk/file")))
@@ -86,7 +22,7 @@ func TestSkippingALinkLeavesOutOnlyTheLink(t *testing.T) {
 }
 
 func TestAChosenFolderInACacheIsStoredAndNoOtherPartOfACache(t *testing.T) {
-	l := newLaptop(t)
+	l := newQuickLaptop(t)
 	l.write(contents{
 		"letter": "1", ".cache/mail/inbox": "2", ".cache/junk": "3", ".cache/mail/index/junk": "4",
 		".cache/" + cacheTag: cacheSignature, ".cache/mail/index/" + cacheTag: cacheSignature,
@@ -97,7 +33,7 @@ func TestAChosenFolderInACacheIsStoredAndNoOtherPartOfACache(t *testing.T) {
 }
 
 func TestAFolderCannotBeBothChosenAndLeftOut(t *testing.T) {
-	l := newLaptop(t)
+	l := newQuickLaptop(t)
 	l.write(contents{"papers/letter": "1", "work/old/plan": "2", "films/big": "3"})
 	l.change(Change{Add: l.paths("papers"), Skip: l.paths("work", "papers/letter")})
 	for _, c := range []Change{
@@ -123,7 +59,7 @@ func TestABackupIsCompleteOnlyIfWhatItLacksWasDeleted(t *testing.T) {
 		"a file moves to another chosen folder": {"disk/1.jpg", "papers/1.jpg", false, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
-			l := newLaptop(t)
+			l := newQuickLaptop(t)
 			l.write(contents{"papers/caf\xe9\xe9": "1", "disk/1.jpg": "22", "disk/z/2.jpg": "333"})
 			l.change(Change{Add: l.paths("papers", "disk")})
 			flaw := l.backUpBetween(func() { l.must(os.Rename(l.path(c.from), l.path(c.to))) }, func() {
@@ -141,7 +77,7 @@ func TestABackupIsCompleteOnlyIfWhatItLacksWasDeleted(t *testing.T) {
 func TestALinkToWhatNoBackupHasIsNamed(t *testing.T) {
 	for _, target := range []string{"elsewhere/thesis", "unplugged/photos", "papers/cache/mail"} {
 		t.Run(target, func(t *testing.T) {
-			l := newLaptop(t)
+			l := newQuickLaptop(t)
 			l.write(contents{
 				"papers/letter": "1", "elsewhere/thesis": "2", "papers/cache/mail/inbox": "3",
 				"papers/cache/" + cacheTag: cacheSignature,
@@ -152,5 +88,20 @@ func TestALinkToWhatNoBackupHasIsNamed(t *testing.T) {
 				t.Errorf("the flaw is %q", flaw)
 			}
 		})
+	}
+}
+
+func TestALinkIsNotRestoredInPlaceOfItsFolder(t *testing.T) {
+	l := newQuickLaptop(t)
+	l.write(contents{"papers/letter": "1", "disk/photo": "2"})
+	l.must(os.Symlink(l.path("disk"), l.path("papers/photos")))
+	l.change(Change{Add: l.paths("papers", "papers/photos")})
+	l.backsUpAll()
+	newest := l.snapshots()[0]
+	for _, path := range l.paths("papers/photos", "papers/photos/photo") {
+		_, err := l.PlanRestore(t.Context(), Wish{Spot: Spot{newest.Ref, path}, Into: l.path("new")})
+		if err == nil || !strings.Contains(err.Error(), l.path("disk")) {
+			t.Errorf("restoring %s: %v", path, err)
+		}
 	}
 }

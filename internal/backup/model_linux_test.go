@@ -50,7 +50,7 @@ func (u *usb) eject() {
 func TestABackupThatLacksADiskIsNotComplete(t *testing.T) {
 	for name, chosen := range map[string][]string{"chosen": {"papers", "usb"}, "in a chosen folder": {""}} {
 		t.Run(name, func(t *testing.T) {
-			l := newLaptop(t)
+			l := newQuickLaptop(t)
 			l.write(contents{"papers/letter": "1", "usb/saved while it was unplugged": "2"})
 			disk := l.mount("usb")
 			l.write(contents{"usb/photo": "3"})
@@ -187,7 +187,7 @@ func TestACompleteBackupRestoresWhatWasChosen(t *testing.T) {
 	})
 	for seed := range *seeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			l, draw := newLaptop(t), rand.New(rand.NewPCG(uint64(seed), 0))
+			l, draw := newQuickLaptop(t), rand.New(rand.NewPCG(uint64(seed), 0))
 			m, disk := drawHome(l, draw)
 			compared[seed] = 1 // and zero if it is skipped
 			nothing := func() {}

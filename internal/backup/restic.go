@@ -9,7 +9,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"net/http"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -17,10 +16,8 @@ import (
 	"slices"
 	"strings"
 	"sync"
-	"sync/atomic"
 	"time"
 
-	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/s3/conn"
 )
 
@@ -30,8 +27,13 @@ const (
 	// stopWait is how long restic gets to remove its lock.
 	stopWait = 5 * time.Second
 	maxLine  = 16 << 20
-	// fewRefusals is how many a member who is looking at their backups waits for.
-	fewRefusals = 4
+)
+
+// restic's exit codes.
+const (
+	someUnread  = 3 // the snapshot lacks files that could not be read
+	locked      = 11
+	interrupted = 130
 )
 
 const howToGetRestic = "Install it with `sudo apt install restic` from Debian 13 or Ubuntu 24.04 on, " +
@@ -59,36 +61,11 @@ type call struct {
 	repository string
 	args       []string
 	line       func([]byte) // is given each line of its output; may be nil
-	// refused is told of each 503. restic repeats those for many minutes, and says nothing. It may be nil.
-	refused func()
-}
-
-var errNoRoom = errors.New("there is no room for it. `keyroute status` says what is full")
-
-// watched tells of an answer's status.
-type watched struct {
-	http.ResponseWriter
-	answered func(status int)
-}
-
-func (w watched) Unwrap() http.ResponseWriter { return w.ResponseWriter }
-
-func (w watched) WriteHeader(status int) {
-	w.answered(status)
-	w.ResponseWriter.WriteHeader(status)
-}
-
-// handlerFor ends a call that finds no room, as no retry would find any.
-func (s *Service) handlerFor(c call, giveUp func(error)) http.Handler {
-	answered := func(status int) {
-		if status == http.StatusInsufficientStorage {
-			giveUp(errNoRoom)
-		}
-		if status == http.StatusServiceUnavailable && c.refused != nil {
-			c.refused()
-		}
-	}
-	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { s.S3.ServeHTTP(watched{w, answered}, r) })
+	complaint  func([]byte) // likewise for its errors
+	refused    func()       // is told of each 503; may be nil
+	impatient  bool         // it ends soon if laptops do not answer
+	// progress, if set, gives a number that changes as the work goes on. A call that stands still is then ended.
+	progress func() int64
 }
 
 // restic runs a call against a port of its own. That needs no certificate, whatever the member's S3 settings are.
@@ -102,7 +79,11 @@ func (s *Service) restic(ctx context.Context, c call) error {
 	defer stopServing()
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
-	go func() { _ = conn.Serve(serving, listener, s.handlerFor(c, giveUp), nil) }() // restic reports a dead port
+	own := &port{call: c, s3: s.S3, inventory: s.inventory, giveUp: giveUp, failures: map[string]int{}}
+	go func() { _ = conn.Serve(serving, listener, own, nil) }() // restic reports a dead port
+	if c.progress != nil {
+		go own.endIfStalled(ctx)
+	}
 
 	command := exec.CommandContext(ctx, "restic", c.args...)
 	command.Env = s.environment(fmt.Sprintf("s3:http://%s/%s/%s", listener.Addr(), Bucket, c.repository))
@@ -112,7 +93,7 @@ func (s *Service) restic(ctx context.Context, c call) error {
 		reading sync.WaitGroup
 		said    complaints
 	)
-	out, errs := linesTo(&reading, c.line), linesTo(&reading, said.add)
+	out, errs := linesTo(&reading, c.line), linesTo(&reading, said.add, c.complaint)
 	command.Stdout = out
 	command.Stderr = errs
 	err = command.Run()
@@ -132,16 +113,8 @@ func (s *Service) restic(ctx context.Context, c call) error {
 
 // look is restic for a member who waits for the answer. It changes nothing, and soon gives up at night.
 func (s *Service) look(ctx context.Context, repository string, line func([]byte), args ...string) error {
-	ctx, giveUp := context.WithCancelCause(ctx)
-	defer giveUp(nil)
-	var refusals atomic.Int32
-	refused := func() {
-		if refusals.Add(1) == fewRefusals {
-			giveUp(fmt.Errorf("%w: the laptops that hold this backup do not answer", object.ErrUnavailable))
-		}
-	}
 	args = append([]string{"--json", "--no-lock"}, args...)
-	return s.restic(ctx, call{repository: repository, args: args, line: line, refused: refused})
+	return s.restic(ctx, call{repository: repository, args: args, line: line, impatient: true})
 }
 
 // environment drops the member's own settings for restic, which could send this backup elsewhere.
@@ -157,14 +130,16 @@ func (s *Service) environment(repository string) []string {
 	)
 }
 
-func linesTo(reading *sync.WaitGroup, visit func([]byte)) *io.PipeWriter {
+func linesTo(reading *sync.WaitGroup, visitors ...func([]byte)) *io.PipeWriter {
 	r, w := io.Pipe()
 	reading.Go(func() {
 		lines := bufio.NewScanner(r)
 		lines.Buffer(nil, maxLine)
 		for lines.Scan() {
-			if visit != nil {
-				visit(lines.Bytes())
+			for _, visit := range visitors {
+				if visit != nil {
+					visit(lines.Bytes())
+				}
 			}
 		}
 		r.CloseWithError(lines.Err())
@@ -180,7 +155,8 @@ type message struct {
 	Message string  `json:"message"`
 
 	Snapshot string `json:"snapshot_id"`
-	Files    int64  `json:"total_files_processed"`
+	Files    int64  `json:"files_done"`
+	Bytes    int64  `json:"bytes_done"`
 }
 
 // messageOf is zero for a line that is not JSON.
@@ -220,6 +196,9 @@ func (e *resticError) code() int {
 }
 
 func (e *resticError) Error() string {
+	if e.code() == locked {
+		return "another restic is using these backups, or was when it crashed. A crashed one is passed over after 30 minutes"
+	}
 	return fmt.Sprintf("restic says: %.300s", cmp.Or(e.fatal, e.last, e.cause.Error()))
 }
 

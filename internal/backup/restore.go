@@ -6,101 +6,18 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path"
 	"path/filepath"
-	"regexp"
+	"runtime"
 	"slices"
 	"strings"
-	"time"
 	"unicode/utf8"
 
-	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/wake"
 )
-
-// maxRepositories is more than the devices that a member has ever had.
-const maxRepositories = 1000
-
-// Ref names a backup.
-type Ref struct {
-	Repository string `json:"repository"`
-	ID         string `json:"id"`
-}
-
-var hexadecimal = regexp.MustCompile(`^[0-9a-f]{8,64}$`)
-
-// Snapshot is one backup of one device. restic prints the same fields.
-type Snapshot struct {
-	Ref
-	Time     time.Time `json:"time"`
-	Device   string    `json:"hostname"`
-	Folders  []string  `json:"paths"`
-	Tags     []string  `json:"tags,omitempty"`
-	Complete bool      `json:"complete"`
-	// Top is the path, within the backup, of the lowest folder that holds all of it.
-	Top string `json:"top"`
-}
-
-// Catalogue is the backups of all the member's devices, the newest first.
-type Catalogue struct {
-	Snapshots []Snapshot `json:"snapshots"`
-	Failure   string     `json:"failure,omitempty"` // why there may be more
-}
-
-// List reads every device's repository. One that cannot be read does not hide the others.
-func (s *Service) List(ctx context.Context) (Catalogue, error) {
-	all := Catalogue{Snapshots: []Snapshot{}}
-	page, err := s.Store.List(ctx, Bucket, object.Query{Delimiter: "/", Max: maxRepositories})
-	if errors.Is(err, object.ErrNoBucket) && !errors.Is(err, object.ErrUnavailable) {
-		return all, nil
-	}
-	for _, folder := range page.Prefixes {
-		found, err := s.snapshotsIn(ctx, strings.TrimSuffix(folder, "/"))
-		if err != nil {
-			all.Failure = "some backups cannot be listed: " + err.Error()
-		}
-		all.Snapshots = append(all.Snapshots, found...)
-	}
-	slices.SortFunc(all.Snapshots, func(a, b Snapshot) int { return b.Time.Compare(a.Time) })
-	return all, err
-}
-
-func (s *Service) snapshotsIn(ctx context.Context, repository string) (found []Snapshot, _ error) {
-	if !hexadecimal.MatchString(repository) {
-		return nil, nil
-	}
-	var unread error
-	err := s.look(ctx, repository, func(line []byte) { unread = json.Unmarshal(line, &found) }, "snapshots")
-	for i, snapshot := range found {
-		found[i].Repository = repository
-		found[i].Complete = slices.Contains(snapshot.Tags, completeTag)
-		found[i].Top = topOf(snapshot.Folders)
-	}
-	return found, errors.Join(err, unread)
-}
-
-var driveLetter = regexp.MustCompile(`^([A-Za-z]):\\`)
-
-// inside is a device's path as restic has it in a backup. That device may have had another system than this one.
-func inside(native string) string {
-	if driveLetter.MatchString(native) {
-		native = strings.ReplaceAll(driveLetter.ReplaceAllString(native, "$1/"), `\`, "/")
-	}
-	return path.Join("/", native)
-}
-
-func topOf(folders []string) string {
-	top := "/"
-	for i, folder := range folders {
-		if i == 0 {
-			top = inside(folder)
-		}
-		for top != "/" && !strings.HasPrefix(inside(folder)+"/", top+"/") {
-			top = path.Dir(top)
-		}
-	}
-	return top
-}
 
 // Spot is a file or a folder in a backup.
 type Spot struct {
@@ -148,7 +65,18 @@ func (s *Service) walk(ctx context.Context, at Spot, visit func(Entry), flags ..
 	case !path.IsAbs(at.Path) && !driveLetter.MatchString(at.Path):
 		return fmt.Errorf("give the whole path that %s had, as `keyroute backup list` shows it", at.Path)
 	}
-	return fmt.Errorf("that backup has no %s", at.Path)
+	return fmt.Errorf("that backup has no %s%s", at.Path, s.whereToLook(ctx, at.Ref))
+}
+
+// whereToLook is advice for a member who has named a path by a link. It is empty if the backup cannot be read.
+func (s *Service) whereToLook(ctx context.Context, ref Ref) string {
+	all, _ := s.snapshotsIn(ctx, ref.Repository)
+	i := slices.IndexFunc(all, func(snapshot Snapshot) bool { return strings.HasPrefix(snapshot.ID, ref.ID) })
+	if i < 0 {
+		return ""
+	}
+	return ". Files are stored under their real paths, with no link in them. This backup has the folders " +
+		strings.Join(all[i].Folders, ", ")
 }
 
 // Entries lists a folder of a backup, or else the one file.
@@ -201,13 +129,18 @@ func (s *Service) PlanRestore(ctx context.Context, w Wish) (plan Restoration, er
 	if err != nil {
 		return plan, err
 	}
+	isLink := false
 	count := func(e Entry) {
+		isLink = isLink || e.Type == "symlink" && e.Path == inside(w.Path)
 		if e.Type != "dir" {
 			plan.Files++
 			plan.Bytes += e.Size
 		}
 	}
 	err = s.walk(ctx, w.Spot, count, "--recursive")
+	if err == nil && isLink { // restored, it would show today's files as if they were the backup's
+		err = fmt.Errorf("in that backup, %s is only a link%s", w.Path, s.whereToLook(ctx, w.Ref))
+	}
 	return plan, err
 }
 
@@ -231,12 +164,64 @@ func (s *Service) Restore(ctx context.Context, from Spot, into string, progress 
 			progress(int64(100 * m.Done))
 		}
 	}
-	err := s.restic(ctx, call{repository: from.Repository, args: args, line: follow})
+	c := call{repository: from.Repository, args: args, line: follow, complaint: s.inventory.suspecter()}
+	err := s.restic(ctx, c)
+	if blamesRepository(err) {
+		err = s.restoreHasFailed(from.Repository, err)
+	}
 	if err == nil {
 		_, err = os.Lstat(filepath.Join(unfinished, name)) // restic does not mind a pattern that matches nothing
 	}
-	if err != nil {
-		return fmt.Errorf("%w. What has been restored is in %s: do the same again to go on", err, unfinished)
+	if err == nil {
+		err = syncTree(unfinished)
 	}
-	return os.Rename(unfinished, into)
+	if err != nil {
+		return fmt.Errorf("%w. The unfinished restore is in %s", err, unfinished)
+	}
+	if err := os.Rename(unfinished, into); err != nil {
+		return err
+	}
+	return safefile.SyncDir(filepath.Dir(into))
+}
+
+// restoreHasFailed has this device's repository examined if the restore was from that, and adds what the member can do.
+func (s *Service) restoreHasFailed(repository string, err error) error {
+	if repository == s.State().Repository {
+		s.doubt("a restore has failed")
+		wake.Signal(s.wake)
+	}
+	if failure, _ := errors.AsType[*resticError](err); failure.item != "" {
+		err = fmt.Errorf("%q could not be restored: %w", failure.item, err)
+	}
+	return fmt.Errorf("%w. If `keyroute history %s` shows that a part of the backups was deleted, undo that", err, Bucket)
+}
+
+// syncTree makes restored files survive a power cut, which restic does not. It passes over those that their own
+// permissions close to it.
+func syncTree(top string) error {
+	return filepath.WalkDir(top, func(path string, entry fs.DirEntry, err error) error {
+		switch {
+		case err != nil:
+		case entry.IsDir():
+			err = safefile.SyncDir(path)
+		case entry.Type().IsRegular():
+			err = syncFile(path)
+		}
+		if errors.Is(err, fs.ErrPermission) {
+			return nil
+		}
+		return err
+	})
+}
+
+func syncFile(path string) error {
+	mode := os.O_RDONLY
+	if runtime.GOOS == "windows" { // which flushes only what is open for writing
+		mode = os.O_WRONLY
+	}
+	file, err := os.OpenFile(path, mode, 0)
+	if err != nil {
+		return err
+	}
+	return errors.Join(file.Sync(), file.Close())
 }

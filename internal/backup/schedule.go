@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"github.com/dustin/go-humanize/english"
 
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/wake"
@@ -21,6 +22,10 @@ const (
 	// checkEvery is under a day, so that each daily backup is checked.
 	checkEvery = 20 * time.Hour
 	pruneEvery = 7 * 24 * time.Hour
+	// watchEvery is how often the bucket is compared with the inventory between backups.
+	watchEvery = time.Hour
+	// salvageAfter is how long damaged backups are left as they are. An undo can make them whole for that long.
+	salvageAfter = 30 * 24 * time.Hour
 	// grace is how late a backup may be before status warns.
 	grace = 2 * 24 * time.Hour
 )
@@ -34,22 +39,26 @@ const (
 
 // next is the step that is due, or empty. It goes by the wall clock, which also runs during a sleep.
 func (s State) next(now time.Time) string {
-	due := func(last time.Time, every time.Duration) bool {
-		return now.Sub(last) >= every || last.After(now) // as after the clock has been set back
-	}
+	due := func(last time.Time, every time.Duration) bool { return isDue(last, every, now) }
 	switch {
 	case len(s.Folders) == 0:
 		return ""
 	case s.Unfinished || s.Asked != s.Answered || due(s.Stored, s.every()):
 		return backingUp
-	case s.Checked.Before(s.Stored) && due(s.Checked, checkEvery), s.Checked.After(now):
+	case s.Doubt != "", s.Checked.Before(s.Stored) && due(s.Checked, checkEvery), s.Checked.After(now):
 		return checking
+	case s.Damaged > 0 && now.Sub(s.DamagedSince) < salvageAfter:
+		return ""
 	// Old backups may have the only copy of what the last one lacks. So they go only once that is known to be
 	// complete, and has been read back.
 	case s.Flaw == "" && !s.Checked.Before(s.Stored) && due(s.Pruned, pruneEvery):
 		return pruning
 	}
 	return ""
+}
+
+func isDue(last time.Time, every time.Duration, now time.Time) bool {
+	return now.Sub(last) >= every || last.After(now) // as after the clock has been set back
 }
 
 func (s Settings) every() time.Duration { return time.Duration(s.EveryHours) * time.Hour }
@@ -77,6 +86,9 @@ func (s *Service) Run(ctx context.Context) error {
 
 // step takes the step that is due, if one is. One that fails stays due, so no later one is taken.
 func (s *Service) step(ctx context.Context) (stepped bool, err error) {
+	s.working.Lock()
+	defer s.working.Unlock()
+	s.watch(ctx)
 	state := s.State()
 	step := state.next(s.now())
 	if step == "" {
@@ -92,22 +104,37 @@ func (s *Service) step(ctx context.Context) (stepped bool, err error) {
 	case pruning:
 		err = s.prune(ctx)
 	}
-	if errors.Is(err, object.ErrUnavailable) {
-		err = errors.New("too few laptops answer")
-	}
+	s.saveInventory()
 	failure := ""
 	if err != nil && ctx.Err() == nil {
-		failure = fmt.Sprintf("%s has failed, and will be tried again: %v", step, err)
+		failure = fmt.Sprintf("%s has failed, and will be tried again: %s", step, plainly(err))
 		s.Log.Warn("a step of the backup has failed; `keyroute backup` says why", "step", step)
 	}
 	s.update(func(r *State) { r.Failure = failure })
 	return true, err
 }
 
+// watch notices between backups that files have gone from the bucket. If it cannot, the next look or backup will.
+func (s *Service) watch(ctx context.Context) {
+	state := s.State()
+	if len(state.Folders) > 0 && state.next(s.now()) == "" && isDue(s.watched, watchEvery, s.now()) {
+		s.watched = s.now()
+		_, _ = s.takeStock(ctx, "")
+	}
+}
+
+func plainly(err error) string {
+	if errors.Is(err, object.ErrUnavailable) {
+		return "too few laptops answer"
+	}
+	return err.Error()
+}
+
 // Verdict is how safe the device's folders are.
 type Verdict struct {
 	Text    string // empty if nothing is backed up
 	Overdue bool   // there is no recent backup that is complete, and can be read back
+	Damaged bool   // some backups have lost a part, which an undo may still bring back
 	Flawed  bool
 }
 
@@ -121,16 +148,26 @@ func (s State) Verdict(now time.Time) Verdict {
 		v.Text = "The last complete backup is from " + humanize.RelTime(s.Good, now, "ago", "ahead") + "."
 		v.Text = strings.Replace(v.Text, "from now", "from just now", 1)
 	}
-	for _, trouble := range []string{s.Flaw, s.Failure} {
+	troubles := []string{s.Flaw, s.Failure}
+	if s.Doubt != "" {
+		troubles = append(troubles, "it is not known that any can be restored, as "+s.Doubt)
+	}
+	if s.Damaged > 0 {
+		v.Damaged = true
+		troubles = append(troubles, fmt.Sprintf("files were deleted or overwritten in the bucket, so %s cannot be "+
+			"restored whole. `keyroute history %s` says when, and how to undo that",
+			english.Plural(s.Damaged, "backup", ""), Bucket))
+	}
+	for _, trouble := range troubles {
 		if trouble != "" {
 			v.Flawed = true
 			v.Text += " " + strings.ToUpper(trouble[:1]) + strings.TrimSuffix(trouble[1:], ".") + "."
 		}
 	}
-	isFirstTry := s.Stored.IsZero() && s.Failure == ""
+	isFirstTry := s.Stored.IsZero() && s.Failure == "" && (!s.Unfinished || now.Sub(s.Begun).Abs() <= grace)
 	isOld := !isFirstTry && now.Sub(s.Good) > s.every()+grace
 	// A new backup reuses what the earlier ones have stored. If that is damaged, only the check fails.
-	isUnproven := s.Failure != "" && now.Sub(s.Checked) > s.every()+grace
+	isUnproven := (s.Failure != "" || s.Doubt != "") && now.Sub(s.Checked) > s.every()+grace
 	v.Overdue = isOld || isUnproven
 	return v
 }

@@ -39,7 +39,8 @@ type Record struct {
 	Checked    time.Time `json:"checked,omitzero"` // when a sample was last read back
 	Pruned     time.Time `json:"pruned,omitzero"`
 	Failure    string    `json:"failure,omitempty"` // of the last try
-	// Unfinished says that a backup has begun since Stored, and has failed or not yet ended.
+	// Unfinished says that a backup has begun since Stored, and has failed or not yet ended, or that
+	// the one at Stored must be made again.
 	Unfinished bool `json:"unfinished,omitempty"`
 	// Asked counts the requests for a backup at once, and Answered those for which one has been stored.
 	Asked    int `json:"asked,omitempty"`
@@ -48,7 +49,22 @@ type Record struct {
 
 // Findings is what earlier steps have seen, and later ones must not forget.
 type Findings struct {
-	Disks []string `json:"disks,omitempty"` // where disks with files were mounted, in the chosen folders
+	Disks []string  `json:"disks,omitempty"` // where disks with files were mounted, in the chosen folders
+	Begun time.Time `json:"begun,omitzero"`  // when the first backup was first tried
+	// Doubt says why the stored backups may not be restorable. Only an examination that passes ends it.
+	Doubt string `json:"doubt,omitempty"`
+	// Damaged counts the backups that need something which the bucket has lost. The last was found at DamagedSince.
+	Damaged      int       `json:"damaged,omitempty"`
+	DamagedSince time.Time `json:"damaged_since,omitzero"`
+	// Reread says that the next backup must read every file, to store again what has been lost.
+	Reread bool `json:"reread,omitempty"`
+}
+
+// forgetBackups is for a device whose repository is not there. It makes a backup due.
+func (s *State) forgetBackups() {
+	s.Good, s.Checked, s.Pruned = time.Time{}, time.Time{}, time.Time{}
+	s.Flaw, s.Unfinished = "", true
+	s.Findings = Findings{Disks: s.Disks, Begun: s.Begun}
 }
 
 // Activity is what the node is doing now. It is not stored.

@@ -6,28 +6,23 @@ import (
 	"errors"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"keyroute.example/keyroute/internal/object"
 )
 
-const (
-	// completeTag is given to a snapshot once it is known to lack nothing. So a crash leaves none that seems complete.
-	completeTag = "complete"
-	// sampleSize is about how much a check reads back. That takes 13 s at 20 Mbit/s.
-	sampleSize = "32M"
-	// someUnread is restic's exit code for a snapshot that lacks files which it could not read.
-	someUnread = 3
-)
-
-// keep counts only the days, weeks and months that have a backup, so neither a long absence nor a wrong clock drops
-// any. Complete backups are counted apart, so that no other takes the place of one.
-var keep = []string{"--group-by=tags", "--keep-last=3", "--keep-daily=14", "--keep-weekly=8", "--keep-monthly=12"}
-
-// own runs restic on this device's repository.
-func (s *Service) own(ctx context.Context, line func([]byte), args ...string) error {
+// ownCall is a call on this device's repository.
+func (s *Service) ownCall(args ...string) call {
 	waiting := func() { s.note(func(a *Activity) { a.Waiting = true }) }
-	return s.restic(ctx, call{repository: s.State().Repository, args: args, line: line, refused: waiting})
+	return call{repository: s.State().Repository, args: args, refused: waiting}
+}
+
+// own runs one.
+func (s *Service) own(ctx context.Context, line func([]byte), args ...string) error {
+	c := s.ownCall(args...)
+	c.line = line
+	return s.restic(ctx, c)
 }
 
 // prepare makes the repository, or else removes the locks that a crash has left in it.
@@ -36,10 +31,11 @@ func (s *Service) prepare(ctx context.Context) error {
 	if err == nil {
 		return s.unlock(ctx)
 	}
-	absent := errors.Is(err, object.ErrNoKey) || errors.Is(err, object.ErrNoBucket)
-	if !absent || errors.Is(err, object.ErrUnavailable) {
+	if !isAbsent(err) {
 		return err
 	}
+	s.inventory.replace(nil)
+	s.update((*State).forgetBackups)
 	err = s.Store.CreateBucket(ctx, Bucket)
 	if err != nil && !errors.Is(err, object.ErrBucketExists) {
 		return err
@@ -82,7 +78,10 @@ func (s *Service) unlock(ctx context.Context) error {
 
 func (s *Service) backUp(ctx context.Context, state State) error {
 	began := s.now()
-	s.update(func(r *State) { r.Unfinished = true })
+	s.update(func(now *State) {
+		now.Unfinished = true
+		now.Begun = cmp.Or(now.Begun, began)
+	})
 	chosen := state.Settings
 	chosen.Skipped = append([]string{followed(s.Dir)}, chosen.Skipped...)
 	from, err := surveyOf(ctx, chosen, nil)
@@ -101,32 +100,24 @@ func (s *Service) backUp(ctx context.Context, state State) error {
 	if err := s.prepare(ctx); err != nil {
 		return err
 	}
+	// New files are worth storing even beside old ones that cannot be read. judge tries this again, and reports it.
+	_ = s.ensureWhole(ctx)
 	snapshot, err := s.store(ctx, from, began)
 	if err != nil {
 		return err
 	}
-	stored, err := s.filesOf(ctx, snapshot)
-	if err != nil {
+	if err := s.judge(ctx, snapshot, from, chosen); err != nil {
 		return err
 	}
-	if err := from.compare(ctx, chosen, stored); err != nil {
-		return err
-	}
-	flaw := from.flaw()
-	if flaw == "" {
-		if err := s.own(ctx, nil, "tag", "--add", completeTag, snapshot); err != nil {
-			return err
-		}
-	}
-	s.update(func(r *State) {
-		r.Stored = began
-		r.Unfinished = false
-		r.Answered = state.Asked
-		r.Flaw = ""
-		if flaw == "" {
-			r.Good = began
+	s.update(func(now *State) {
+		now.Stored = began
+		now.Unfinished = false
+		now.Answered = state.Asked
+		now.Flaw = ""
+		if from.flaw() == "" {
+			now.Good = began
 		} else {
-			r.Flaw = "the latest backup is not complete, as " + flaw
+			now.Flaw = "the latest backup is not complete, as " + from.flaw()
 		}
 	})
 	return nil
@@ -134,18 +125,28 @@ func (s *Service) backUp(ctx context.Context, state State) error {
 
 // store makes a snapshot, and notes in the survey what restic could not read.
 func (s *Service) store(ctx context.Context, from *survey, at time.Time) (snapshot string, err error) {
-	args := []string{"backup", "--json", "--host=" + s.Name, "--time=" + at.Local().Format(time.DateTime)}
-	var last message
-	follow := func(line []byte) {
+	c := s.ownCall("backup", "--json", "--host="+s.Name, "--time="+at.Local().Format(time.DateTime))
+	reread := s.State().Reread
+	if reread {
+		c.args = append(c.args, "--force")
+	}
+	c.args = append(c.args, from.arguments()...)
+	var (
+		last message
+		done atomic.Int64
+	)
+	c.progress = done.Load
+	c.line = func(line []byte) {
 		m := messageOf(line)
 		if m.Done > last.Done {
 			s.note(func(a *Activity) { a.Percent, a.Waiting = int(100*m.Done), false })
 		}
 		if m.Type != "" && last.Snapshot == "" {
 			last = m
+			done.Store(m.Files + m.Bytes)
 		}
 	}
-	err = s.own(ctx, follow, append(args, from.arguments()...)...)
+	err = s.restic(ctx, c)
 	if failure, ok := errors.AsType[*resticError](err); ok && failure.code() == someUnread {
 		from.lacks("%s cannot be read", cmp.Or(failure.item, "a file"))
 		err = nil
@@ -153,44 +154,40 @@ func (s *Service) store(ctx context.Context, from *survey, at time.Time) (snapsh
 	if err == nil && last.Snapshot == "" {
 		err = errors.New("restic has not said what it stored")
 	}
+	if err == nil && reread {
+		s.doubt("lost files have been stored again, and the older backups have not been examined since")
+		s.update(func(state *State) { state.Reread = false })
+	}
 	return last.Snapshot, err
 }
 
-// filesOf lists the files and links in one of this device's snapshots.
-func (s *Service) filesOf(ctx context.Context, snapshot string) (map[pathHash]bool, error) {
-	files := map[pathHash]bool{}
+var errLostMeanwhile = errors.New("a part of the backups has just been lost from the bucket " + Bucket)
+
+// judge marks a snapshot as complete if it has all that was chosen, and the bucket has all that it needs. Otherwise it
+// notes in the survey what is lacking.
+func (s *Service) judge(ctx context.Context, snapshot string, from *survey, chosen Settings) error {
+	stored := map[pathHash]bool{}
 	add := entriesTo(func(e Entry) {
 		if e.Type != "dir" {
-			files[hashOf(e.Path)] = true
+			stored[hashOf(e.Path)] = true
 		}
 	})
-	return files, s.own(ctx, add, "ls", "--json", "--no-lock", snapshot)
-}
-
-// check does without restic's cache. That would hide damage to the lists of files, which a new laptop must fetch.
-func (s *Service) check(ctx context.Context) error {
-	err := s.unlock(ctx)
-	if err == nil {
-		err = s.own(ctx, nil, "check", "--read-data-subset="+sampleSize)
+	if err := s.own(ctx, add, "ls", "--json", "--no-lock", snapshot); err != nil {
+		return err
 	}
-	if err == nil {
-		s.update(func(r *State) { r.Checked = s.now() })
+	if err := from.compare(ctx, chosen, stored); err != nil {
+		return err
 	}
-	return err
-}
-
-var errRestoring = errors.New("a restore is under way")
-
-func (s *Service) prune(ctx context.Context) error {
-	if s.restoring.Load() > 0 {
-		return errRestoring
+	switch err := s.ensureWhole(ctx); {
+	case err != nil && (s.State().Doubt == "" || ctx.Err() != nil):
+		return err
+	case err != nil: // the check goes on with the doubt, and makes a backup due once that has ended
+		from.lacks("%s: %s", s.State().Doubt, plainly(err))
+	case s.State().Reread:
+		return errLostMeanwhile
 	}
-	err := s.unlock(ctx)
-	if err == nil {
-		err = s.own(ctx, nil, append([]string{"forget", "--prune"}, keep...)...)
+	if from.flaw() != "" {
+		return nil
 	}
-	if err == nil {
-		s.update(func(r *State) { r.Pruned = s.now() })
-	}
-	return err
+	return s.markComplete(ctx, snapshot)
 }

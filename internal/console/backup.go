@@ -129,7 +129,12 @@ func (d *Desk) ListBackups(ctx context.Context) error {
 
 func timeOf(s backup.Snapshot) string {
 	text := s.Time.Local().Format("2006-01-02 15:04")
-	if !s.Complete {
+	switch {
+	case s.Damaged:
+		text += " (not complete: damaged)"
+	case s.Unverified:
+		text += " (not verified)"
+	case !s.Complete:
 		text += " (not complete)"
 	}
 	return text

@@ -44,10 +44,11 @@ func withBackup[Request, Reply any](
 	return withPart(func(g *gateway.Gateway) *backup.Service { return g.Backup }, answer)
 }
 
-func backups(_ context.Context, n *node.Node, _ None) (BackupState, error) {
+func backups(ctx context.Context, n *node.Node, _ None) (BackupState, error) {
 	if n.Gateway == nil {
 		return BackupState{}, errNoGateway
 	}
+	n.Gateway.Backup.Glance(ctx)
 	state := n.Gateway.Backup.State()
 	return BackupState{State: state, Verdict: status.JudgeBackups(state, n.Now()), Outside: state.Outside()}, nil
 }

@@ -36,6 +36,7 @@ func (n *Node) openStatus() error {
 		cfg.MassChanges = n.massChanges
 		cfg.IgnoredRules = n.Gateway.Sweeper.Ignored
 		cfg.Backups = n.Gateway.Backup.State
+		cfg.GlanceAtBackups = n.Gateway.Backup.Glance
 		cfg.Admission = n.VotesForAdmission
 		cfg.Measure = func(ctx context.Context, effort usage.Effort) (usage.Member, error) {
 			return usage.Measure(ctx, n.Gateway.Objects, effort)

@@ -74,7 +74,14 @@ type KeyTerms = { label: string; bucket?: string; read_only?: boolean };
 type Answer = { level: "good" | "notice" | "trouble"; text: string };
 
 type Ref = { repository: string; id: string };
-type Snapshot = Ref & { time: string; hostname: string; complete: boolean; top: string };
+type Snapshot = Ref & {
+  time: string;
+  hostname: string;
+  complete: boolean;
+  damaged?: boolean;
+  unverified?: boolean;
+  top: string;
+};
 type BackedUp = { name: string; path: string; type: string; size: number };
 type Lending = {
   offered_bytes: number;

@@ -14,6 +14,8 @@ func JudgeBackups(state backup.State, now time.Time) *Answer {
 		return nil
 	case verdict.Overdue:
 		return &Answer{Trouble, "You have no recent backup that you can rely on. " + verdict.Text}
+	case verdict.Damaged:
+		return &Answer{Trouble, verdict.Text}
 	case verdict.Flawed:
 		return &Answer{Notice, verdict.Text}
 	}

@@ -155,6 +155,8 @@ type Config struct {
 	MissingAfter time.Duration
 	// Backups says how the device's scheduled backups stand. It may be nil.
 	Backups func() backup.State
+	// GlanceAtBackups brings that up to date with the bucket. It may be nil.
+	GlanceAtBackups func(context.Context)
 	// Upgrade says how the device stands with the chosen release. It may be nil.
 	Upgrade func() upgrade.Standing
 	// Admission says how a newcomer's stands. needed is zero until a neighbour has said. It is nil on a laptop.
@@ -263,6 +265,9 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 			}
 		} else {
 			s.noteCodes(ctx, &r.Self)
+			if s.cfg.GlanceAtBackups != nil {
+				s.cfg.GlanceAtBackups(ctx)
+			}
 			changes := make(chan *Changes, 1)
 			go func() { changes <- s.checkChanges(ctx) }()
 			rules := make(chan *Answer, 1)

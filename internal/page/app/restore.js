@@ -31,7 +31,8 @@ function snapshotRow(snapshot) {
     button("Choose files", () => go({ screen: "backup", snapshot })),
     button("Restore all", () => restore(snapshot, snapshot.top)),
   ];
-  return row("backup", when(snapshot.time), !snapshot.complete && "Not complete", tools);
+  const lack = snapshot.damaged ? "Not complete: damaged" : "Not complete";
+  return row("backup", when(snapshot.time), snapshot.complete ? snapshot.unverified && "Not verified" : lack, tools);
 }
 
 /** @type {(snapshot: Snapshot, path: string, signal: AbortSignal) => HTMLElement} */

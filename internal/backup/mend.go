@@ -1,0 +1,218 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"path"
+	"regexp"
+	"slices"
+	"time"
+)
+
+const (
+	// sampleSize is about how much a check reads back. That takes 13 s at 20 Mbit/s.
+	sampleSize = "32M"
+	// spoiltFolder takes a repository's files whose contents are wrong. restic does not look there.
+	spoiltFolder = "spoilt"
+)
+
+// check reads a sample back, or examines a repository that is in doubt.
+func (s *Service) check(ctx context.Context) error {
+	if err := s.prepare(ctx); err != nil {
+		return err
+	}
+	if s.State().Doubt == "" {
+		// restic fails every check while a backup is damaged. Only an examination tells whether there is more.
+		if err := s.readSample(ctx); err != nil && (s.State().Damaged == 0 || !blamesRepository(err)) {
+			return err
+		}
+	}
+	if err := s.ensureWhole(ctx); err != nil {
+		return err
+	}
+	s.update(func(state *State) { state.Checked = s.now() })
+	return nil
+}
+
+// readSample does without restic's cache. That would hide damage to the lists of files, which a new laptop must fetch.
+func (s *Service) readSample(ctx context.Context) error {
+	c := s.ownCall("check", "--read-data-subset="+sampleSize)
+	c.complaint = s.inventory.suspecter()
+	err := s.restic(ctx, c)
+	if blamesRepository(err) {
+		s.doubt("a check of the stored files has failed")
+	}
+	return err
+}
+
+// ensureWhole returns nil only if the bucket has all that restic's index lists, and each backup that lacks something is
+// tagged as damaged. A new backup then stores again whatever is missing.
+func (s *Service) ensureWhole(ctx context.Context) error {
+	listed, err := s.takeStock(ctx, "")
+	if err != nil || s.State().Doubt == "" {
+		return err
+	}
+	err = s.examine(ctx, listed)
+	if blamesRepository(err) {
+		s.update(func(state *State) { state.Good = time.Time{} })
+		return fmt.Errorf("%w. If files in %s were deleted or overwritten, undo that, or delete the folder %s there "+
+			"to begin anew", err, Bucket, s.State().Repository)
+	}
+	return err
+}
+
+// examine ends a doubt. It erases nothing that a backup may need, so an undo can still bring everything back.
+func (s *Service) examine(ctx context.Context, listed map[string]string) error {
+	if err := s.setSpoiltAside(ctx, listed); err != nil {
+		return err
+	}
+	s.inventory.replace(listed)
+	if err := s.repair(ctx, nil, "index", "--no-cache"); err != nil {
+		return err
+	}
+	isDamaged, err := s.findDamaged(ctx)
+	if err != nil {
+		return err
+	}
+	all, err := s.ownSnapshots(ctx)
+	if err != nil {
+		return err
+	}
+	s.update(func(state *State) { state.noteSnapshots(all, isDamaged, s.now()) })
+	if err := s.tagJust(ctx, all, damagedTag, isDamaged); err != nil {
+		return err
+	}
+	if len(all) > 0 && !slices.ContainsFunc(all, isDamaged) {
+		if err := s.readSample(ctx); err != nil {
+			return err
+		}
+	}
+	s.update(func(state *State) { state.Doubt = "" })
+	return nil
+}
+
+// noteSnapshots makes the state agree with the device's backups, the newest first.
+func (s *State) noteSnapshots(all []Snapshot, isDamaged func(Snapshot) bool, now time.Time) {
+	var good Snapshot
+	s.Damaged = 0
+	for _, snapshot := range slices.Backward(all) {
+		switch {
+		case isDamaged(snapshot):
+			s.Damaged++
+			if !snapshot.Damaged || s.DamagedSince.IsZero() {
+				s.DamagedSince = now
+				s.Reread = true
+			}
+		case snapshot.has(completeTag):
+			good = snapshot
+		}
+	}
+	if good.Time.Unix() != s.Good.Unix() { // restic has whole seconds
+		s.Good = good.Time
+	}
+	if s.Reread || !good.has(verifiedTag) || s.Good.Unix() != s.Stored.Unix() {
+		s.Unfinished = true
+	}
+}
+
+// setSpoiltAside reads each file that has changed or is suspected. It takes those that it moves away out of listed.
+func (s *Service) setSpoiltAside(ctx context.Context, listed map[string]string) error {
+	sound := map[string]bool{}
+	for again := true; again; {
+		again = false
+		for key, expected := range s.inventory.all() {
+			etag, isThere := listed[key]
+			if !isThere || etag == expected || sound[key] || !contentFile.MatchString(key) {
+				continue
+			}
+			spoilt, err := s.setAsideIfSpoilt(ctx, key)
+			if err != nil {
+				return err
+			}
+			if !spoilt {
+				sound[key] = true
+				s.inventory.edit(func(etags map[string]string) { etags[key] = etag })
+				continue
+			}
+			delete(listed, key)
+			if expected == "" && !again { // only reading it has shown this, so any other file may be spoilt too
+				again = true
+				s.inventory.suspectAllBut(sound)
+			}
+		}
+	}
+	return nil
+}
+
+func (s *Service) setAsideIfSpoilt(ctx context.Context, key string) (spoilt bool, _ error) {
+	sum := sha256.New()
+	file, err := s.Store.Stat(ctx, Bucket, key)
+	if err == nil {
+		err = file.WriteRange(ctx, sum, 0, file.Size)
+	}
+	if err != nil {
+		return false, fmt.Errorf("%s/%s cannot be read back: %s. If `keyroute status --all` says that it is lost, "+
+			"delete it", Bucket, key, plainly(err))
+	}
+	if hex.EncodeToString(sum.Sum(nil)) == path.Base(key) {
+		return false, nil
+	}
+	aside := path.Join(s.State().Repository, spoiltFolder, path.Base(key))
+	if _, err := s.Store.Copy(ctx, file, Bucket, aside, nil); err != nil {
+		return true, err
+	}
+	return true, s.Store.Delete(ctx, Bucket, key)
+}
+
+// repair runs `restic repair`. That takes a file which it cannot read for a damaged one, so it is stopped as soon as
+// laptops do not answer.
+func (s *Service) repair(ctx context.Context, line func([]byte), args ...string) error {
+	c := s.ownCall(append([]string{"repair"}, args...)...)
+	c.line, c.impatient = line, true
+	return s.restic(ctx, c)
+}
+
+// What `restic repair snapshots --dry-run` prints for each snapshot, and then for a damaged one.
+var (
+	snapshotHeading = regexp.MustCompile(`^<?[sS]napshot ([0-9a-f]{8}) of `)
+	wouldRepair     = regexp.MustCompile(`^would (save new|delete empty) snapshot`)
+)
+
+// findDamaged has restic say which snapshots need something that its index lacks.
+func (s *Service) findDamaged(ctx context.Context) (func(Snapshot) bool, error) {
+	damaged, current := map[string]bool{}, ""
+	read := func(line []byte) {
+		if heading := snapshotHeading.FindSubmatch(line); heading != nil {
+			current = string(heading[1])
+		} else if wouldRepair.Match(line) {
+			damaged[current] = true
+		}
+	}
+	err := s.repair(ctx, read, "snapshots", "--dry-run")
+	return func(snapshot Snapshot) bool { return damaged[snapshot.ID[:8]] }, err
+}
+
+// salvage replaces each damaged backup by one with what is left of it, which is not complete.
+func (s *Service) salvage(ctx context.Context) error {
+	s.doubt("damaged backups are being replaced by what is left of them")
+	if err := s.own(ctx, nil, "tag", "--set="+damagedTag, "--tag="+damagedTag); err != nil {
+		return err
+	}
+	all, err := s.ownSnapshots(ctx)
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(all, func(snapshot Snapshot) bool { return snapshot.Damaged && snapshot.has(completeTag) }) {
+		return errNotTagged
+	}
+	return s.repair(ctx, nil, "snapshots", "--forget", "--tag="+damagedTag)
+}
+
+// blamesRepository reports whether restic has failed, other than by being stopped or by finding a lock.
+func blamesRepository(err error) bool {
+	failure, ok := errors.AsType[*resticError](err)
+	return ok && failure.code() > 0 && failure.code() != locked && failure.code() != interrupted
+}

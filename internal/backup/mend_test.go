@@ -1,0 +1,233 @@
+//go:build unix
+
+package backup
+
+import (
+	"context"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/block/fixture"
+	"keyroute.example/keyroute/internal/object"
+)
+
+var photo = string(fixture.RandomBytes(1, 100_000))
+
+// withPhoto has one complete backup, which has been checked.
+func withPhoto(t *testing.T) *laptop {
+	l := newQuickLaptop(t)
+	l.write(contents{"papers/photo": photo, "papers/letter": "1"})
+	l.change(Change{Add: l.paths("papers")})
+	l.after(0, backingUp, checking, pruning)
+	return l
+}
+
+func (l *laptop) stored(folder string) []object.Summary {
+	page, err := l.Store.List(l.t.Context(), Bucket, object.Query{Prefix: l.State().Repository + "/" + folder, Max: 100})
+	l.must(err)
+	return page.Objects
+}
+
+func (l *laptop) photoPack() object.Summary {
+	return slices.MaxFunc(l.stored("data/"), func(a, b object.Summary) int { return int(a.Size - b.Size) })
+}
+
+func (l *laptop) delete(files ...object.Summary) {
+	for _, file := range files {
+		l.must(l.Store.Delete(l.t.Context(), Bucket, file.Key))
+	}
+}
+
+func (l *laptop) spoil(file object.Summary) { l.put(file.Key, strings.Repeat("x", int(file.Size))) }
+
+// settle lets time pass, and takes steps until none is due.
+func (l *laptop) settle(wait time.Duration) Verdict {
+	l.t.Helper()
+	l.time = l.time.Add(wait)
+	for range 8 {
+		if stepped, _ := l.step(l.t.Context()); !stepped {
+			return l.State().Verdict(l.time)
+		}
+	}
+	l.t.Fatalf("the steps do not end: %+v", l.State())
+	return Verdict{}
+}
+
+func (l *laptop) restoresThePhoto() {
+	l.t.Helper()
+	l.must(os.RemoveAll(filepath.Join(l.Dir, cacheFolder))) // as on a new laptop
+	l.restores(l.snapshots()[0], "", contents{"papers/photo": photo, "papers/letter": "1"})
+}
+
+func TestWhatTheBucketHasLostIsStoredAgain(t *testing.T) {
+	for name, harm := range map[string]func(*laptop){
+		"a pack is deleted": func(l *laptop) { l.delete(l.photoPack()) },
+		"the packs and the index are overwritten": func(l *laptop) {
+			for _, file := range slices.Concat(l.stored("data/"), l.stored("index/")) {
+				l.spoil(file)
+			}
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := withPhoto(t)
+			harm(l)
+			l.Service = New(l.Config)
+			l.backsUpAll()
+			l.restoresThePhoto()
+		})
+	}
+}
+
+func TestABackupWhosePackGoesWhileItRunsIsNotComplete(t *testing.T) {
+	l := newQuickLaptop(t)
+	l.write(contents{"papers/photo": photo, "papers/letter": "1"})
+	l.change(Change{Add: l.paths("papers")})
+	if flaw := l.backUpBetween(func() {}, func() { l.delete(l.photoPack()) }); flaw == "" {
+		t.Fatal("it is called complete")
+	}
+}
+
+// stale is a store that goes on listing a file as it once was.
+type stale struct {
+	object.Store
+	file object.Summary
+}
+
+func (s stale) List(ctx context.Context, bucket string, query object.Query) (object.Page, error) {
+	page, err := s.Store.List(ctx, bucket, query)
+	for i, listed := range page.Objects {
+		if listed.Key == s.file.Key {
+			page.Objects[i] = s.file
+		}
+	}
+	return page, err
+}
+
+// spoilUnseen makes a file bad in a way that only reading it shows.
+func (l *laptop) spoilUnseen(file object.Summary) {
+	l.spoil(file)
+	l.Store = stale{l.Store, file}
+}
+
+func TestAFailedCheckOrRestoreStandsUntilItIsMended(t *testing.T) {
+	for name, fail := range map[string]func(*laptop) error{
+		"check": func(l *laptop) error { return l.check(l.t.Context()) },
+		"restore": func(l *laptop) error {
+			return l.Restore(l.t.Context(), Spot{l.snapshots()[0].Ref, "/"}, l.path("new"), func(int64) {})
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := withPhoto(t)
+			l.spoilUnseen(l.photoPack())
+			if fail(l) == nil {
+				t.Fatal("it has not failed")
+			}
+			l.Service = New(l.Config)
+			l.change(Change{Now: true})
+			if verdict := l.State().Verdict(l.time); !verdict.Flawed {
+				t.Errorf("%+v", verdict)
+			}
+			l.backsUpAll()
+			l.restoresThePhoto()
+		})
+	}
+}
+
+func TestABackupThatCannotBeMendedIsCalledDamagedAndLaterSalvaged(t *testing.T) {
+	l := withPhoto(t)
+	l.delete(l.photoPack())
+	l.must(os.Remove(l.path("papers/photo")))
+	verdict := l.settle(2 * time.Hour)
+	all := l.snapshots()
+	if len(all) != 2 || !all[0].Complete || all[1].Complete || !strings.Contains(verdict.Text, "1 backup cannot") {
+		t.Fatalf("%+v, and the backups are %+v", verdict, all)
+	}
+	if l.settle(8 * day); !slices.ContainsFunc(l.snapshots(), func(s Snapshot) bool { return s.ID == all[1].ID }) {
+		t.Error("it was changed while an undo could still make it whole")
+	}
+	if verdict := l.settle(30 * day); verdict.Flawed || !l.State().Pruned.Equal(l.time) {
+		t.Errorf("%+v: %+v", verdict, l.State())
+	}
+	all = l.snapshots()
+	if oldest := all[len(all)-1]; len(all) != 4 || oldest.Complete {
+		t.Errorf("the backups are %+v", all)
+	}
+}
+
+func TestADeletedBackupIsMadeAgain(t *testing.T) {
+	for _, folder := range []string{"", "snapshots/"} {
+		t.Run(folder, func(t *testing.T) {
+			l := withPhoto(t)
+			l.delete(l.stored(folder)...)
+			verdict := l.settle(2 * time.Hour)
+			if all := l.snapshots(); verdict.Flawed || len(all) != 1 || all[0].Time.Unix() != l.State().Good.Unix() {
+				t.Errorf("%+v, and the backups are %+v", verdict, all)
+			}
+		})
+	}
+}
+
+func TestABackupWhoseTagIsRefusedIsNotComplete(t *testing.T) {
+	l := newQuickLaptop(t)
+	l.write(contents{"papers/letter": "1"})
+	l.change(Change{Add: l.paths("papers")})
+	s3 := l.S3
+	l.S3 = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodPut && strings.Contains(r.URL.Path, "/snapshots/") && len(l.stored("snapshots/")) > 0 {
+			w.WriteHeader(http.StatusForbidden)
+			return
+		}
+		s3.ServeHTTP(w, r)
+	})
+	if flaw := l.backUpNow(); flaw == "" {
+		t.Error("it is called complete")
+	}
+}
+
+func TestAnotherDevicesInterruptedStartHidesNoBackups(t *testing.T) {
+	l := newQuickLaptop(t)
+	l.put("0123456789abcdef/keys/"+strings.Repeat("0", 64), "left by an interrupted start")
+	if all := l.snapshots(); len(all) > 0 {
+		t.Errorf("%+v", all)
+	}
+}
+
+func TestAGlanceShowsThatTheBackupsAreGone(t *testing.T) {
+	l := withPhoto(t)
+	if l.Glance(t.Context()); l.State().Verdict(l.time).Flawed {
+		t.Fatalf("with nothing deleted: %+v", l.State())
+	}
+	l.delete(l.stored("snapshots/")...)
+	l.time = l.time.Add(glanceEvery)
+	if l.Glance(t.Context()); !l.State().Verdict(l.time).Flawed {
+		t.Errorf("%+v", l.State())
+	}
+}
+
+func TestNoBackupIsCalledDamagedBecauseLaptopsSleep(t *testing.T) {
+	l := withPhoto(t)
+	before := l.stored("")
+	s3 := l.S3
+	l.S3 = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/index/") {
+			w.WriteHeader(http.StatusServiceUnavailable)
+			return
+		}
+		s3.ServeHTTP(w, r)
+	})
+	l.doubt("a restore has failed")
+	state := l.after(0, checking, "fails")
+	after := slices.DeleteFunc(l.stored(""), func(o object.Summary) bool { return strings.Contains(o.Key, "/locks/") })
+	if state.Doubt == "" || state.Damaged > 0 || state.Good.IsZero() || !slices.Equal(before, after) {
+		t.Errorf("%+v, and the files were %v and are %v", state, before, after)
+	}
+	l.S3 = s3
+	if verdict := l.after(0, checking).Verdict(l.time); verdict.Flawed {
+		t.Errorf("in the morning: %+v", verdict)
+	}
+}

@@ -1,0 +1,121 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"strconv"
+	"strings"
+	"sync"
+	"time"
+
+	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/wake"
+)
+
+const (
+	// fewRefusals is how often an impatient call may fail to get one thing. restic itself tries far more often.
+	fewRefusals = 4
+	// stallLimit is how long a backup may neither read a file nor ask the gateway anything, while the device is awake.
+	stallLimit = time.Hour
+)
+
+var (
+	errNoRoom  = errors.New("there is no room for it. `keyroute status` says what is full")
+	errAsleep  = fmt.Errorf("%w: the laptops that hold this backup do not answer", object.ErrUnavailable)
+	errStalled = errors.New("it has stood still for an hour. A disk or a network share may hang")
+)
+
+// port serves one run of restic. It watches the answers, as restic repeats a request for many minutes and says nothing.
+type port struct {
+	call
+	s3        http.Handler
+	inventory *inventory
+	giveUp    func(error)
+
+	mu       sync.Mutex
+	failures map[string]int // by request
+	serving  int
+	stirred  bool
+}
+
+func (p *port) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	if !strings.Contains(r.URL.Path, "/locks/") { // restic renews its lock even while it hangs
+		p.stir(1)
+		defer p.stir(-1)
+	}
+	answer := &watched{ResponseWriter: w, port: p, status: http.StatusOK}
+	defer func() { p.count(r, answer.hasFailed(r)) }() // the handler may panic, to break an answer off
+	p.s3.ServeHTTP(answer, r)
+	if answer.status < http.StatusMultipleChoices {
+		p.inventory.follow(r, w.Header())
+	}
+}
+
+func (p *port) count(r *http.Request, failed bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	request := r.Method + r.URL.String() + r.Header.Get("Range")
+	if !failed {
+		delete(p.failures, request)
+		return
+	}
+	p.failures[request]++
+	if p.impatient && p.failures[request] == fewRefusals {
+		p.giveUp(errAsleep)
+	}
+}
+
+// stir notes progress, and how many more requests are being served.
+func (p *port) stir(more int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.serving += more
+	p.stirred = true
+}
+
+// endIfStalled runs until ctx ends. A request that is being served counts as progress: the gateway ends a stuck one.
+func (p *port) endIfStalled(ctx context.Context) {
+	for last := p.progress(); wake.After(ctx, stallLimit); {
+		now := p.progress()
+		p.mu.Lock()
+		if now == last && !p.stirred && p.serving == 0 {
+			p.giveUp(errStalled)
+		}
+		last, p.stirred = now, false
+		p.mu.Unlock()
+	}
+}
+
+// watched sees an answer's status.
+type watched struct {
+	http.ResponseWriter
+	port    *port
+	status  int
+	written int64
+}
+
+func (w *watched) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+
+func (w *watched) WriteHeader(status int) {
+	w.status = status
+	if status == http.StatusInsufficientStorage { // no retry would find any room
+		w.port.giveUp(errNoRoom)
+	}
+	if status == http.StatusServiceUnavailable && w.port.refused != nil {
+		w.port.refused()
+	}
+	w.ResponseWriter.WriteHeader(status)
+}
+
+func (w *watched) Write(data []byte) (int, error) {
+	n, err := w.ResponseWriter.Write(data)
+	w.written += int64(n)
+	return n, err
+}
+
+func (w *watched) hasFailed(r *http.Request) bool {
+	length, _ := strconv.ParseInt(w.Header().Get("Content-Length"), 10, 64) // zero if it has none
+	return w.status >= http.StatusInternalServerError || r.Method == http.MethodGet && w.written < length
+}

@@ -1,0 +1,65 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"slices"
+)
+
+// What the node knows of a snapshot is in its tags, where the member's other devices see it too.
+const (
+	// completeTag is given once a snapshot is known to lack nothing. So a crash leaves none that seems complete.
+	completeTag = "complete"
+	// verifiedTag comes with completeTag. Release 0.5 gave that alone, and without looking into the snapshot.
+	verifiedTag = "verified"
+	// damagedTag says that the bucket has since lost something that the snapshot needs.
+	damagedTag = "damaged"
+	// postdatedTag says that a later complete backup has an earlier date, so that one of their clocks was wrong.
+	postdatedTag = "postdated"
+)
+
+var errNotTagged = errors.New("restic has not stored a backup's tags")
+
+func (s Snapshot) has(tag string) bool { return slices.Contains(s.Tags, tag) }
+
+// markComplete tags a new snapshot. restic exits with 0 even if it could not, so the result is read back.
+func (s *Service) markComplete(ctx context.Context, id string) error {
+	if err := s.own(ctx, nil, "tag", "--add="+completeTag+","+verifiedTag, id); err != nil {
+		return err
+	}
+	all, err := s.ownSnapshots(ctx)
+	if err != nil {
+		return err
+	}
+	i := slices.IndexFunc(all, func(snapshot Snapshot) bool { return snapshot.Original == id && snapshot.Complete })
+	if i < 0 {
+		return errNotTagged
+	}
+	return s.tagJust(ctx, all, postdatedTag, func(other Snapshot) bool { return other.Time.After(all[i].Time) })
+}
+
+// tagJust gives a tag to the snapshots that deserve it, and takes it from the others. Those that change get new IDs.
+func (s *Service) tagJust(ctx context.Context, all []Snapshot, tag string, deserves func(Snapshot) bool) error {
+	changes := map[string][]string{}
+	for _, snapshot := range all {
+		switch {
+		case deserves(snapshot) && !snapshot.has(tag):
+			changes["--add"] = append(changes["--add"], snapshot.ID)
+		case !deserves(snapshot) && snapshot.has(tag):
+			changes["--remove"] = append(changes["--remove"], snapshot.ID)
+		}
+	}
+	for change, ids := range changes {
+		if err := s.own(ctx, nil, append([]string{"tag", change, tag}, ids...)...); err != nil {
+			return err
+		}
+		left, err := s.listStored(ctx, s.State().Repository+"/snapshots/")
+		if err != nil {
+			return err
+		}
+		if slices.ContainsFunc(ids, func(id string) bool { return left[s.State().Repository+"/snapshots/"+id] != "" }) {
+			return errNotTagged
+		}
+	}
+	return nil
+}

@@ -1,0 +1,13 @@
+# Pruning could drop a true backup for a false one
+
+**Found by** a model tester of backup and restore, from reading.
+
+**How it showed.** Release 0.5 tagged backups as complete that [lacked a folder](bug-disk-ejected-during-backup.md), and pruning kept the last of each day whichever it was. A backup from a clock that was ahead stayed `latest`.
+
+**Cause.** Pruning and `latest` believed the tag and the date.
+
+**Fix.** New complete backups are also tagged `verified`. The others with the tag `complete` are not thinned out, and go once verified ones cover 12 months. A complete backup tags all with later dates as `postdated`, so they are counted apart and listed after it.
+
+**Tests.** `TestPruningDoesNotChooseAmongBackupsThatWereNeverVerified`, `TestUnverifiedBackupsGoAfterAYearOfVerifiedOnes` and `TestBackupsFromAClockThatWasAheadDoNotDisplaceALaterOne`.
+
+**Cost.** The backups of 0.5 take quota for a year.
