@@ -8,6 +8,7 @@ import (
 
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/era"
+	"keyroute.example/keyroute/internal/release"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
@@ -32,7 +33,8 @@ func (RevokePlan) needs() Needs { return OwnPhrase }
 // NewKeys is what a change of keys did to this member's unsettled votes. The guests of their buckets have not been
 // given the new keys: see FindGuests.
 type NewKeys struct {
-	Ended []EndedVote `json:"ended,omitempty"`
+	Ended         []EndedVote  `json:"ended,omitempty"`
+	EndedReleases []release.ID `json:"ended_releases,omitempty"`
 	// Unchecked are decisions for which a vote from before votes named their device still counts. A revoked device may
 	// have cast it.
 	Unchecked []Motion `json:"unchecked,omitempty"`
@@ -41,7 +43,8 @@ type NewKeys struct {
 // EndedVote no longer counts.
 type EndedVote struct {
 	Motion
-	Lapsed bool `json:"lapsed"` // the motion was in force, and now is not
+	Lapsed    bool `json:"lapsed"` // the motion was in force, and now is not
+	Objection bool `json:"objection"`
 }
 
 func (d *desk) planRevocation(_ context.Context, which Named) (plan RevokePlan, err error) {
@@ -71,6 +74,7 @@ func (d *desk) revoke(ctx context.Context, plan RevokePlan) (keys NewKeys, err e
 	device := plan.Device
 	statements := []statement.Statement{d.revocation(plan.me, device.Key)}
 	var voted []ledger.Standing
+	endorsed := d.state.EndorsedFrom(plan.me, device.Key)
 	if !device.Laptop {
 		next, err := era.Begin(d.state, d.phrase, device.Key)
 		if err != nil {
@@ -78,6 +82,9 @@ func (d *desk) revoke(ctx context.Context, plan RevokePlan) (keys NewKeys, err e
 		}
 		statements = append(statements, next)
 		voted = d.state.CastFrom(plan.me, device.Key)
+	}
+	if statements, err = d.state.Abstaining(d.self, statements...); err != nil {
+		return keys, err
 	}
 	if err := d.publishUpholding(ctx, statements...); err != nil {
 		return keys, err
@@ -97,7 +104,7 @@ func (d *desk) revoke(ctx context.Context, plan RevokePlan) (keys NewKeys, err e
 	if err := d.outrunLeaks(ctx); err != nil {
 		return keys, err
 	}
-	return NewKeys{Ended: d.endedVotes(plan.me, voted)}, nil
+	return NewKeys{Ended: d.endedVotes(plan.me, voted), EndedReleases: endorsed}, nil
 }
 
 // RekeyPlan is whose keys change.
@@ -146,8 +153,11 @@ func (d *desk) rekey(ctx context.Context, plan RekeyPlan) (keys NewKeys, err err
 func (d *desk) endedVotes(me identity.Key, voted []ledger.Standing) (ended []EndedVote) {
 	open := d.openByID()
 	for _, o := range voted {
-		if !slices.Contains(open[o.ID].Voters, me) {
-			ended = append(ended, EndedVote{Motion: d.motion(o.Motion), Lapsed: o.Carried && !d.state.InForce(o.ID)})
+		if !slices.Contains(open[o.ID].Voters, me) && !slices.Contains(open[o.ID].Objectors, me) {
+			ended = append(ended, EndedVote{
+				Motion: d.motion(o.Motion), Lapsed: o.Carried && !d.state.InForce(o.ID),
+				Objection: slices.Contains(o.Objectors, me),
+			})
 		}
 	}
 	return ended

@@ -104,15 +104,22 @@ func (d *Desk) Rekey(ctx context.Context, ask AskPhrase) error {
 }
 
 func (d *Desk) sayVotesAfter(keys api.NewKeys) {
-	if len(keys.Ended) > 0 {
+	if len(keys.Ended)+len(keys.EndedReleases) > 0 {
 		say(d.out, "\nThese unsettled votes of yours no longer count. Cast again those that you meant:")
 	}
 	for _, vote := range keys.Ended {
+		if vote.Objection {
+			say(d.out, "  keyroute object %s    # against the motion to %s", vote.ShortID(), vote.Text)
+			continue
+		}
 		lapsed := ""
 		if vote.Lapsed {
 			lapsed = ", which is NO LONGER IN FORCE"
 		}
 		say(d.out, "  %s    # to %s%s", command(vote.Motion), vote.Text, lapsed)
+	}
+	for _, id := range keys.EndedReleases {
+		say(d.out, "  keyroute upgrade vote %s    # for %s", id.Hash, id.Version)
 	}
 	if len(keys.Unchecked) > 0 {
 		say(d.out, "\nYour votes from before the upgrade for these decisions still count. "+

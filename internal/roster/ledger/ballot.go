@@ -234,17 +234,22 @@ func (s *State) ballotFor(
 		return b, nil
 	}
 	var last *ballotRecord
+	var words lastWords[*ballotRecord]
 	if p := s.polls[b.Motion]; p != nil {
-		last = p.last[member]
+		last, words = p.last[member], p.words[member]
 	}
+	b.Revocations = uint16(s.revocations(s.settled, member))
 	switch {
 	case last != nil && last.stance == stance && !last.fromVote():
-		b.Sequence = last.sequence
+		b.Sequence, b.Revocations = last.sequence, last.known
 		return b, nil
-	case last != nil && last.sequence == maxSequence:
+	case words.live != nil && words.live.sequence == maxSequence:
 		return b, fmt.Errorf("a member can change their mind on one motion %d times, and you have", maxSequence)
-	case last != nil:
-		b.Sequence = last.sequence + 1
+	case words.live != nil:
+		b.Sequence = words.live.sequence + 1
+	}
+	if words.silenced(s.papers, s.settled, member) {
+		b.Sequence = max(b.Sequence, sequenceAfterRevoked(words.revoked.sequence, maxSequence))
 	}
 	if stance == statement.For && senior && (last == nil || last.stance != statement.For) {
 		spending[class] += m.Weight()
@@ -273,11 +278,12 @@ func (s *State) isSettling(member identity.Key) bool {
 	})
 }
 
-// CastFrom lists the open motions that have a member's vote only from one device.
+// CastFrom lists the open motions that have a member's vote or objection only from one device.
 func (s *State) CastFrom(member, device identity.Key) (motions []Standing) {
 	for _, o := range s.Open() {
 		if p := s.polls[o.ID]; p != nil {
-			if b := p.last[member]; b != nil && b.stance == statement.For && (b.signer() == device || b.fromVote()) {
+			b := p.last[member]
+			if b != nil && b.stance != statement.Withdrawn && (b.signer() == device || b.fromVote()) {
 				motions = append(motions, o)
 			}
 		}

@@ -64,24 +64,42 @@ func (p *papers) revocation(c community, by agent) *revokeRecord {
 	return nil
 }
 
-// void reports whether a ballot may be a thief's, or is idle.
-func (p *papers) void(a *assembly, b *ballotRecord) bool { return p.stolen(a, b) || p.idle(a, b) }
+// void reports whether a ballot, or a vote that it rode on, may be a thief's, or whether it is idle.
+func (p *papers) void(a *assembly, b *ballotRecord) bool {
+	return p.stolen(a, b) || p.idle(a, b) ||
+		p.rodeOn(a, b, func(vote *ballotRecord) bool { return p.stolen(a, vote) })
+}
 
 // idle reports whether a ballot names no motion, or a settlement that rode on a vote since taken back.
 func (p *papers) idle(a *assembly, b *ballotRecord) bool {
-	m := p.motion(*b.motion)
-	return m == nil || m.RidesOnVote() && p.roleOf(a.community, *b.by) == person &&
-		slices.ContainsFunc(m.Keep, func(id roster.Hash) bool { return p.tookBack(a, b.member(), id) })
+	return p.motion(*b.motion) == nil ||
+		p.rodeOn(a, b, func(vote *ballotRecord) bool { return vote.stance != statement.For })
 }
 
-func (p *papers) tookBack(a *assembly, member identity.Key, motion roster.Hash) bool {
-	var last *ballotRecord
+// rodeOn reports whether a ballot for a settlement rode on a vote, and its member's last word on that matches.
+func (p *papers) rodeOn(a *assembly, b *ballotRecord, matches func(*ballotRecord) bool) bool {
+	m := p.motion(*b.motion)
+	if !m.RidesOnVote() || p.roleOf(a.community, *b.by) != person {
+		return false
+	}
+	return slices.ContainsFunc(m.Keep, func(id roster.Hash) bool {
+		last := p.lastWord(a, b.member(), id)
+		return last != nil && matches(last)
+	})
+}
+
+// lastWord is a member's on a motion, whether or not it counts. It is nil if they have said nothing.
+func (p *papers) lastWord(a *assembly, member identity.Key, motion roster.Hash) *ballotRecord {
+	var words lastWords[*ballotRecord]
 	for _, b := range p.ballots[motion] {
-		if b.member() == member && b.follows(last) && p.roleOf(a.community, *b.by) == person && !p.stolen(a, b) {
-			last = b
+		if b.member() == member && p.roleOf(a.community, *b.by) == person {
+			words = words.hear(a, b, p.stolen(a, b))
 		}
 	}
-	return last != nil && last.stance != statement.For
+	if words.silenced(p, a, member) {
+		return words.revoked
+	}
+	return words.live
 }
 
 // stolen reports whether a thief may have signed a ballot.

@@ -14,18 +14,6 @@ import (
 // doubtWeek is the weekly settlement from which Votes in doubt are void, but for those that it lists.
 const doubtWeek = 2
 
-// findRobbed notes the members, by their recovery keys, who have an own device that is shut out.
-func (p *papers) findRobbed() {
-	p.robbed = map[agent]bool{}
-	for _, c := range p.claims {
-		if c.host == nil && (p.claimedTwice(c.device) ||
-			slices.ContainsFunc(withKey(p.revokes, revokeDevice, c.device),
-				func(r *revokeRecord) bool { return *r.by == *c.by })) {
-			p.robbed[*c.by] = true
-		}
-	}
-}
-
 func (a *assembly) recoveryOf(member identity.Key) agent {
 	return agent{member, a.member(member).Recovery}
 }
@@ -34,7 +22,7 @@ func (a *assembly) recoveryOf(member identity.Key) agent {
 // for the settlement that lists such Votes.
 func (p *papers) voteStolen(a *assembly, b *ballotRecord) bool {
 	recovery := a.recoveryOf(b.member())
-	return p.robbed[recovery] && (a.week >= doubtWeek && !slices.Contains(a.oldVotes, b.id) ||
+	return p.revocations(a, b.member()) > 0 && (a.week >= doubtWeek && !slices.Contains(a.oldVotes, b.id) ||
 		slices.ContainsFunc(withKey(p.eras, eraMember, b.member()), func(e *eraRecord) bool {
 			return *e.by == recovery
 		}))
@@ -44,7 +32,7 @@ func (p *papers) voteStolen(a *assembly, b *ballotRecord) bool {
 func (t *tally) votesInDoubt() (votes []*ballotRecord) {
 	for _, id := range t.open {
 		for _, voter := range t.polls[id].voters {
-			if b := t.polls[id].last[voter]; t.carried[id] && b.fromVote() && t.robbed[t.settled.recoveryOf(voter)] {
+			if b := t.polls[id].last[voter]; t.carried[id] && b.fromVote() && t.revocations(t.settled, voter) > 0 {
 				votes = append(votes, b)
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"iter"
 	"slices"
 	"sort"
+	"sync"
 
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/logfile"
@@ -34,6 +35,7 @@ type ballotRecord struct {
 	by       *agent
 	motion   *roster.Hash
 	sequence uint16
+	known    uint16 // see statement.Ballot.Revocations
 	stance   statement.Stance
 	seen     bool
 }
@@ -45,6 +47,9 @@ func (b *ballotRecord) signer() identity.Key { return b.by.key }
 func (b *ballotRecord) follows(other *ballotRecord) bool {
 	return other == nil || b.sequence > other.sequence || b.sequence == other.sequence && b.stance > other.stance
 }
+
+func (b *ballotRecord) replacesAny() bool     { return b.follows(&ballotRecord{}) }
+func (b *ballotRecord) knownRevocations() int { return int(b.known) }
 
 // fromVote reports whether the member's own key signed, as it does only in a Vote.
 func (b *ballotRecord) fromVote() bool { return b.signer() == b.member() }
@@ -137,6 +142,7 @@ func (in intake) newRecord(id roster.Hash, s statement.Statement) (r record) {
 		if b := a.Ballot; b != nil && a.Signer != a.Member {
 			r = &ballotRecord{
 				by: by, motion: share(in.motions, b.Motion), sequence: b.Sequence, stance: b.Stance, seen: b.Seen,
+				known: b.Revocations,
 			}
 		} else if e := a.Era; e != nil {
 			r = &eraRecord{by: by, key: e.Key, number: int32(e.Number), revoked: int32(e.Revoked)}
@@ -180,8 +186,8 @@ type papers struct {
 	drained       []*drainedRecord
 	announcements []*announcementRecord
 	rescues       []*rescuesRecord
-	eras          []*eraRecord   // by member
-	robbed        map[agent]bool // see findRobbed
+	eras          []*eraRecord         // by member
+	shutOutCounts func() map[agent]int // see countShutOut
 }
 
 func arrange(founding []*claimRecord, records []record) *papers {
@@ -189,7 +195,6 @@ func arrange(founding []*claimRecord, records []record) *papers {
 		children: map[roster.Hash][]roster.Hash{}, ballots: map[roster.Hash][]*ballotRecord{},
 		claims: slices.Clone(founding),
 	}
-	hasVotes := false
 	for _, r := range records {
 		switch r := r.(type) {
 		case *motionRecord:
@@ -199,7 +204,6 @@ func arrange(founding []*claimRecord, records []record) *papers {
 			}
 		case *ballotRecord:
 			p.ballots[*r.motion] = append(p.ballots[*r.motion], r)
-			hasVotes = hasVotes || r.fromVote()
 		case *claimRecord:
 			p.claims = append(p.claims, r)
 		case *revokeRecord:
@@ -219,9 +223,7 @@ func arrange(founding []*claimRecord, records []record) *papers {
 	sortBy(p.claims, claimDevice)
 	sortBy(p.revokes, revokeDevice)
 	sortBy(p.eras, eraMember)
-	if hasVotes {
-		p.findRobbed()
-	}
+	p.shutOutCounts = sync.OnceValue(p.countShutOut)
 	return p
 }
 

@@ -19,6 +19,13 @@ type endorsementRecord struct {
 	statement.Endorsement
 }
 
+func (r *endorsementRecord) follows(other *endorsementRecord) bool {
+	return other == nil || r.Sequence > other.Sequence
+}
+
+func (r *endorsementRecord) replacesAny() bool     { return r.Sequence > 1 }
+func (r *endorsementRecord) knownRevocations() int { return int(r.Revocations) }
+
 // ReleaseVote is how the vote on one release stands.
 type ReleaseVote struct {
 	release.ID
@@ -29,38 +36,51 @@ type ReleaseVote struct {
 	Carried bool
 }
 
-// findEndorsements takes each senior's latest. Those of revoked devices count for nothing.
-func (s *State) findEndorsements() map[identity.Key]*endorsementRecord {
-	latest := map[identity.Key]*endorsementRecord{}
+// findEndorsements takes each senior's last words.
+func (s *State) findEndorsements() map[identity.Key]lastWords[*endorsementRecord] {
+	latest := map[identity.Key]lastWords[*endorsementRecord]{}
 	for _, r := range s.records {
-		r, ok := r.(*endorsementRecord)
-		if !ok || !s.mayEndorse(*r.by) || !r.Allowed(s.Week()) {
-			continue
-		}
-		earlier := latest[r.by.member]
-		if earlier == nil || r.Sequence > earlier.Sequence {
-			latest[r.by.member] = r
+		if r, ok := r.(*endorsementRecord); ok && s.isSeniorsDevice(*r.by) && r.Allowed(s.Week()) {
+			latest[r.by.member] = latest[r.by.member].hear(s.settled, r, s.shutOut(s.settled.community, *r.by))
 		}
 	}
 	return latest
 }
 
-// mayEndorse goes by what is settled, so that a few members can neither thin the electorate nor pad it.
-func (s *State) mayEndorse(by agent) bool {
-	return s.settled.isSenior(by.member) && s.isOwnDevice(by) && !s.shutOut(s.settled.community, by)
+// endorsed lists the releases for which a member's vote counts.
+func (s *State) endorsed(member identity.Key) []release.ID {
+	words := s.endorsements[member]
+	if words.live == nil || words.silenced(s.papers, s.settled, member) {
+		return nil
+	}
+	return slices.Compact(slices.Clone(words.live.Releases))
+}
+
+// EndorsedFrom lists the releases that have a member's vote from one device.
+func (s *State) EndorsedFrom(member, device identity.Key) []release.ID {
+	if last := s.endorsements[member].live; last == nil || last.by.key != device {
+		return nil
+	}
+	return s.endorsed(member)
+}
+
+// isSeniorsDevice goes by what is settled, so that a few members can neither thin the electorate nor pad it.
+func (s *State) isSeniorsDevice(by agent) bool {
+	return s.settled.isSenior(by.member) && s.isOwnDevice(by)
 }
 
 // MayEndorse reports whether a device's vote on a release would count.
 func (s *State) MayEndorse(device identity.Key) bool {
 	member, _ := s.Owner(device)
-	return s.mayEndorse(agent{member, device})
+	by := agent{member, device}
+	return s.isSeniorsDevice(by) && !s.shutOut(s.settled.community, by)
 }
 
 // ReleaseVotes lists the releases that have votes, the latest first.
 func (s *State) ReleaseVotes() (votes []ReleaseVote) {
 	voters := map[release.ID]map[identity.Key]bool{}
-	for member, r := range s.endorsements {
-		for _, id := range r.Releases {
+	for member := range s.endorsements {
+		for _, id := range s.endorsed(member) {
 			if voters[id] == nil {
 				voters[id] = map[identity.Key]bool{}
 			}
@@ -73,7 +93,7 @@ func (s *State) ReleaseVotes() (votes []ReleaseVote) {
 		c.inPerson = members
 		for _, member := range vote.Voters {
 			c.sign(member, person)
-			vote.Devices = append(vote.Devices, s.endorsements[member].by.key)
+			vote.Devices = append(vote.Devices, s.endorsements[member].live.by.key)
 		}
 		vote.Homes, vote.Needed = c.progress()
 		vote.Carried = c.holds()
@@ -103,13 +123,17 @@ func (s *State) Endorse(device identity.Secret, id release.ID, withdraw bool) (s
 	if !s.settled.isSenior(member) {
 		return statement.Statement{}, errors.New("only senior members vote on releases: `keyroute members` marks them")
 	}
-	var last statement.Endorsement
-	if r := s.endorsements[member]; r != nil {
-		last = r.Endorsement
+	next := statement.Endorsement{Sequence: 1, Revocations: uint16(s.revocations(s.settled, member))}
+	words := s.endorsements[member]
+	if words.live != nil {
+		next.Sequence = words.live.Sequence + 1
 	}
-	next := statement.Endorsement{Sequence: last.Sequence + 1}
+	if words.silenced(s.papers, s.settled, member) {
+		limit := statement.MaxEndorsements(s.Week())
+		next.Sequence = max(next.Sequence, sequenceAfterRevoked(words.revoked.Sequence, limit))
+	}
 	chosen := s.ChosenRelease().ID
-	for _, other := range slices.Compact(slices.Clone(last.Releases)) {
+	for _, other := range s.endorsed(member) {
 		if other != id && (withdraw || other == chosen) {
 			next.Releases = append(next.Releases, other)
 		}

@@ -42,7 +42,8 @@ type spender struct {
 
 // poll is the ballots that count on an open motion.
 type poll struct {
-	last      map[identity.Key]*ballotRecord // each member's last word
+	words     map[identity.Key]lastWords[*ballotRecord]
+	last      map[identity.Key]*ballotRecord // each member's last word, if it counts
 	voters    []identity.Key
 	objectors []identity.Key  // seniors only
 	sightings []*ballotRecord // of an expulsion: one from each home whose laptop saw it in force
@@ -97,21 +98,26 @@ func newTally(threshold int, p *papers, settled *assembly, proofs map[roster.Has
 
 func (t *tally) pollOf(id roster.Hash) *poll {
 	p, a, m := &poll{last: map[identity.Key]*ballotRecord{}}, t.settled, t.motion(id)
+	p.words = map[identity.Key]lastWords[*ballotRecord]{}
 	seen := map[identity.Key]bool{}
 	for _, b := range t.ballots[id] {
 		member := b.member()
-		if !a.member(member).Established || a.silences(member, id) || b.sequence > maxSequence || t.void(a, b) {
+		if !a.member(member).Established || a.silences(member, id) || b.sequence > maxSequence {
 			continue
 		}
+		stolen := t.stolen(a, b)
 		switch t.roleOf(a.community, *b.by) {
 		case person:
-			if b.follows(p.last[member]) {
-				p.last[member] = b
-			}
+			p.words[member] = p.words[member].hear(a, b, stolen)
 		case laptop:
-			if m.Kind == statement.Expel && a.keeps[member] > 0 && !seen[member] {
+			if m.Kind == statement.Expel && a.keeps[member] > 0 && !seen[member] && !stolen {
 				p.sightings, seen[member] = append(p.sightings, b), true
 			}
+		}
+	}
+	for member, words := range p.words {
+		if words.live != nil && !words.silenced(t.papers, a, member) {
+			p.last[member] = words.live
 		}
 	}
 	for _, member := range slices.SortedFunc(maps.Keys(p.last), identity.Key.Compare) {

@@ -17,11 +17,16 @@ const (
 type Endorsement struct {
 	Sequence uint16       `cbor:"1,keyasint"`
 	Releases []release.ID `cbor:"2,keyasint,omitempty"`
+	// Revocations is as in a Ballot.
+	Revocations uint16 `cbor:"3,keyasint,omitempty"`
 }
+
+// MaxEndorsements is the highest sequence number after so many weekly settlements.
+func MaxEndorsements(weeks int) int { return firstEndorsements + weeks*weeklyEndorsements }
 
 // Allowed reports whether a member may have come so far after so many weekly settlements.
 func (e Endorsement) Allowed(weeks int) bool {
-	return int(e.Sequence) <= firstEndorsements+weeks*weeklyEndorsements
+	return int(e.Sequence) <= MaxEndorsements(weeks)
 }
 
 // NewEndorsement signs a member's votes on releases.

@@ -62,6 +62,8 @@ type Ballot struct {
 	Stance   Stance      `cbor:"2,keyasint,omitempty"`
 	Sequence uint16      `cbor:"3,keyasint,omitempty"` // the highest is the signer's last word
 	Seen     bool        `cbor:"4,keyasint,omitempty"` // its signer's word that the settlement held when it signed
+	// Revocations is how many of the member's own devices the signer knew to be shut out.
+	Revocations uint16 `cbor:"5,keyasint,omitempty"`
 }
 
 // Era begins a new era of a member's keys. It is signed with the recovery key.
