@@ -31,6 +31,8 @@ const (
 	wordWell    = "well"    // it has just passed the checks of a trial
 	wordStopped = "stopped" // it ends because it was told to
 	wordRestart = "restart" // it ends to have the record's next program tried
+	// wordWithdrawn ends a trial whose release has lost its votes. A supervisor of 0.5 takes that for a failed trial.
+	wordWithdrawn = "withdrawn"
 
 	// leastPatience is how long a program on trial may be silent, unless its trial is longer.
 	leastPatience = 30 * time.Second
@@ -66,7 +68,8 @@ func (s Supervisor) Run(ctx context.Context) error {
 		go debug.FreeOSMemory()
 		var failure error
 		failure, err = s.try(ctx)
-		if failure != nil {
+		// A child can hear of a withdrawal just as its trial passes. The node must go on then too.
+		if failure != nil || errors.Is(err, upgrade.ErrWithdrawn) {
 			err = s.runChild(ctx, s.current(installed))
 		}
 	}
@@ -120,6 +123,9 @@ func (s Supervisor) try(ctx context.Context) (failure, end error) {
 	case errors.Is(failure, errStopped): // which is no fault of the program's
 		record.Tries--
 		failure = nil
+	case errors.Is(failure, upgrade.ErrWithdrawn): // nor is that, and the members may yet vote for it again
+		s.Log.Info("the new release has been withdrawn, so the old one runs again", "version", record.Next.Version)
+		record.Tries--
 	case isOccupied(s.Dir): // nor is it that another `keyroute run` has slipped in, which will do the upgrade
 		record.Tries--
 		failure, end = nil, fmt.Errorf("%w in %s", config.ErrRunning, s.Dir)
@@ -200,6 +206,8 @@ func (s Supervisor) start(ctx context.Context, program string, flags ...string) 
 		switch {
 		case last == wordRestart:
 			c.end = upgrade.ErrRestart
+		case last == wordWithdrawn:
+			c.end = upgrade.ErrWithdrawn
 		case last != wordStopped && ctx.Err() == nil:
 			c.end = fmt.Errorf("the node ended by itself (%v)", command.ProcessState)
 		}

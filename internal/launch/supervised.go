@@ -30,6 +30,9 @@ func Supervised(ctx context.Context, run func(context.Context) error) error {
 		fmt.Println(wordRestart)
 		return nil
 	}
+	if errors.Is(err, upgrade.ErrWithdrawn) {
+		fmt.Println(wordWithdrawn)
+	}
 	if err == nil {
 		fmt.Println(wordStopped)
 	}
@@ -37,11 +40,21 @@ func Supervised(ctx context.Context, run func(context.Context) error) error {
 }
 
 // StandTrial is a service that tells the supervisor while the node is well, until that has made this program current.
+// It ends the node if the release loses its votes before that.
 func StandTrial(ctx context.Context, n *node.Node) error {
-	for release.ShelfOf(n.Dir).Record().Current.Version != release.Running() {
-		if err := isWell(ctx, n); err != nil {
+	for {
+		// A program that was damaged and fetched again is current before its trial, too.
+		record := release.ShelfOf(n.Dir).Record()
+		if record.Current.Version == release.Running() && record.Next == (release.ID{}) {
+			break
+		}
+		switch err := isWell(ctx, n, record.Next); {
+		case errors.Is(err, upgrade.ErrWithdrawn):
+			context.AfterFunc(ctx, n.Stop) // once the node has taken this error for its own
+			return err
+		case err != nil:
 			n.Log.Debug("the new release does not work yet", "error", err)
-		} else {
+		default:
 			fmt.Println(wordWell)
 		}
 		if !wake.After(ctx, wellEvery) {
@@ -52,7 +65,7 @@ func StandTrial(ctx context.Context, n *node.Node) error {
 	return nil
 }
 
-func isWell(ctx context.Context, n *node.Node) error {
+func isWell(ctx context.Context, n *node.Node, tried release.ID) error {
 	commands, err := control.Dial(n.Dir)
 	if err != nil {
 		return err
@@ -62,5 +75,8 @@ func isWell(ctx context.Context, n *node.Node) error {
 	if err := commands.Ready(asking); err != nil {
 		return err
 	}
-	return n.Well(ctx)
+	if err := n.Well(ctx); err != nil {
+		return err
+	}
+	return n.Upgrade.StillCarried(ctx, tried)
 }

@@ -16,7 +16,8 @@ func (n *Node) openUpgrade() error {
 	n.Upgrade = upgrade.New(upgrade.Config{
 		Dir: n.Dir, Trial: time.Duration(n.Config.Timers.Trial), Metered: n.Config.Metered,
 		Endpoint: n.RPC, Roster: n.Roster, Asleep: n.Presence.Asleep, Log: n.Log,
-		IsIdle: func() bool { return n.Gateway == nil || n.Gateway.IsIdle() },
+		RefreshRoster: func(ctx context.Context) bool { return n.gossip.Refresh(ctx) },
+		IsIdle:        func() bool { return n.Gateway == nil || n.Gateway.IsIdle() },
 		Laptop: func() upgrade.Laptop {
 			if n.Host() == nil || n.tooOld(n.Roster.Current()) != nil {
 				return nil

@@ -43,6 +43,8 @@ type Config struct {
 	Roster   *ledger.Store
 	Asleep   func(identity.Key) bool
 	Log      *slog.Logger
+	// RefreshRoster fetches what other laptops know now, and reports whether it could.
+	RefreshRoster func(context.Context) bool
 	// IsIdle reports whether none of the owner's requests is in progress.
 	IsIdle func() bool
 	// Laptop returns nil unless the node takes part as one.
@@ -62,7 +64,8 @@ type Service struct {
 
 	busy, onTrial atomic.Bool // either makes it busy to other laptops
 	last          atomic.Pointer[Standing]
-	delay         atomic.Pointer[string] // see Standing
+	delay         atomic.Pointer[string]        // see Standing
+	voteAsked     atomic.Pointer[clock.Instant] // see hearVote
 }
 
 // New registers the service's handlers.
@@ -72,6 +75,7 @@ func New(cfg Config) *Service {
 	s.turns, s.opened = turn.NewMemory(cfg.Trial), clock.Now()
 	s.pieces = newSwarm(cfg.Endpoint, s.shelf)
 	s.delay.Store(new(""))
+	s.voteAsked.Store(&clock.Instant{})
 	s.last.Store(&Standing{Running: release.Running()})
 	askMethod.Handle(cfg.Endpoint, s.answer)
 	return s
@@ -156,28 +160,36 @@ func (s *Service) prepare(ctx context.Context, st Standing) (ready bool, rest ti
 			return wait("This device waits until "+string(obstacle)+".", rand.N(scene.LongestRest(s.Trial)))
 		}
 	}
-	s.awaitIdle(ctx)
 	if err := s.commit(ctx, st.Chosen); err != nil {
 		if laptop != nil {
 			laptop.Resume()
 			s.busy.Store(false)
+		}
+		if errors.Is(err, errVoteUnknown) {
+			return wait("This device waits, as "+err.Error()+".", s.Trial/10)
 		}
 		return wait("This device cannot restart: "+err.Error()+".", trialsBetweenTries*s.Trial)
 	}
 	return true, 0
 }
 
-// awaitIdle gives up after a while, since the owner has asked for the restart.
-func (s *Service) awaitIdle(ctx context.Context) {
-	ctx, cancel := context.WithTimeout(ctx, s.Trial)
-	defer cancel()
-	for !s.IsIdle() && ctx.Err() == nil {
-		wake.After(ctx, idlePoll)
+// awaitIdle waits for a moment with no request, in which the node knows how the vote stands. After a while it does
+// without the first, since the owner has asked for the restart.
+func (s *Service) awaitIdle(ctx context.Context) error {
+	for began := clock.Now(); ; {
+		err := s.hearVote(ctx)
+		if err != nil || s.IsIdle() || began.Awake() >= s.Trial || !wake.After(ctx, idlePoll) {
+			return err
+		}
 	}
 }
 
-// commit is the last step before a restart. The others may have taken minutes, so it looks at the consent again.
+// commit is the last step before a restart. The others may have taken minutes, so it looks at the vote and the
+// consent again.
 func (s *Service) commit(ctx context.Context, id release.ID) error {
+	if err := s.awaitIdle(ctx); err != nil {
+		return err
+	}
 	if st := s.Standing(); !st.Agreed || st.Chosen != id || ctx.Err() != nil {
 		return errors.New("the upgrade was called off")
 	}

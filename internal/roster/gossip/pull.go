@@ -69,7 +69,8 @@ type puller struct {
 	endpoint rpc.Endpoint
 	peer     identity.Key
 	place    place
-	limit    int // of its haul
+	limit    int  // of its haul
+	lifeline bool // see rpc.Method
 	calls    int
 	spent    time.Duration // in calls, less what their bytes have earned
 }
@@ -92,6 +93,7 @@ func call[Request, Reply any](
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	defer func(began time.Time) { p.spent += time.Since(began) }(time.Now())
+	method.Lifeline = p.lifeline
 	return method.Call(ctx, p.endpoint, rpc.Call{To: p.peer, Class: pace.Index}, request)
 }
 

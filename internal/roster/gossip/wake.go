@@ -69,6 +69,34 @@ func (g *Service) compareWidely(ctx context.Context) bool {
 	return answered.Load() || !laptop || len(hosts) == 0
 }
 
+// Refresh fetches what laptops of a few other homes know now. It reports whether it got all from most of those that
+// answered. It works on a laptop that the level has passed, too.
+func (g *Service) Refresh(ctx context.Context) bool {
+	var (
+		pulling       sync.WaitGroup
+		whole, broken atomic.Int32
+	)
+	ctx, giveUp := context.WithTimeout(ctx, callTimeout)
+	defer giveUp()
+	for _, host := range g.someHosts(wakeAsks) {
+		pulling.Go(func() {
+			p := &puller{
+				endpoint: g.Endpoint, peer: host, place: place{among: g.pulling}, limit: maxPull, lifeline: true,
+			}
+			defer p.place.leave()
+			err := g.pull(ctx, p)
+			if err == nil && whole.Add(1) == 1 {
+				time.AfterFunc(wakeGrace, giveUp)
+			}
+			if answered := p.calls > 1; err != nil && answered {
+				broken.Add(1)
+			}
+		})
+	}
+	pulling.Wait()
+	return whole.Load() > broken.Load()
+}
+
 // Spread waits until a laptop has all that this node has, or all its member's revocations if it has shut this device
 // out. It reports whether one did in time.
 func (g *Service) Spread(ctx context.Context) bool {
