@@ -94,6 +94,26 @@ func TestAHostWithASickDiskIsGoneUntilItRecovers(t *testing.T) {
 	})
 }
 
+func TestAHostThatReturnsTellsEverybodyItself(t *testing.T) {
+	withCourts(t, func(net *rpctest.Network, courts []*Court, sick *atomic.Bool) {
+		sick.Store(true)
+		courts[0].Woke()
+		if time.Sleep(time.Hour); judges(courts) != 5 {
+			t.Fatalf("%d hosts judge it gone", judges(courts))
+		}
+		for _, from := range courts[1:] {
+			for _, to := range courts[1:] {
+				net.Cut(from.self, to.self)
+			}
+		}
+		sick.Store(false)
+		courts[0].Woke()
+		if time.Sleep(time.Minute); judges(courts) != 0 {
+			t.Errorf("%d hosts have missed its return", judges(courts))
+		}
+	})
+}
+
 func TestALaptopThatOnlyStirsIsJudgedGone(t *testing.T) {
 	var slept atomic.Int64
 	wall := func() time.Time { return time.Now().Add(time.Duration(slept.Load())) }

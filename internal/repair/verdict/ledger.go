@@ -20,6 +20,8 @@ import (
 const (
 	// fanout reaches about 98% of hosts. Every beat and comparison carries a digest, which finds the rest.
 	fanout = 4
+	// toldAtOnce bounds the handshakes of a host that tells everybody.
+	toldAtOnce = 16
 	// gatherWait lets the verdicts on one home's laptops travel together.
 	gatherWait = 300 * time.Millisecond
 )
@@ -124,13 +126,22 @@ func (c *Court) keepSpreading(ctx context.Context) {
 		news := c.news
 		c.news = nil
 		c.mu.Unlock()
+		audience := c.audience()
+		// Whoever misses a host's return goes on copying its blocks for hours. So that host tells everybody itself.
+		if !slices.ContainsFunc(news, func(r record) bool { return r.Beat.Host == c.self && !r.gone() }) {
+			audience = audience[:min(len(audience), fanout)]
+		}
 		if len(news) > 0 {
-			calls.Go(func() { askAll(ctx, c.cfg.Endpoint, spreadMethod, c.audience(), news) })
+			calls.Go(func() {
+				for some := range slices.Chunk(audience, toldAtOnce) {
+					askAll(ctx, c.cfg.Endpoint, spreadMethod, some, news)
+				}
+			})
 		}
 	}
 }
 
-// audience is a few awake hosts, if possible ones that need no handshake.
+// audience lists the awake hosts in random order, first those that need no handshake.
 func (c *Court) audience() []identity.Key {
 	var near, far []identity.Key
 	gone := c.Gone()
@@ -145,6 +156,5 @@ func (c *Court) audience() []identity.Key {
 	}
 	shuffle(near)
 	shuffle(far)
-	all := append(near, far...)
-	return all[:min(len(all), fanout)]
+	return append(near, far...)
 }
