@@ -454,13 +454,30 @@ func TestAnExpelledMembersSpaceReturns(t *testing.T) {
 	for _, voter := range v.people[:3] {
 		voter.prints("52 weeks", "expel", "m4")
 	}
-	coop.Eventually(t, 4*time.Minute, holding(100_000, 200_000))
-	s, err := ledger.Open(v.laptops[0].dir)
-	coop.Must(t, err)
-	defer s.Close()
-	if week := s.State().Week(); week < ledger.ForfeitWeeks {
-		t.Errorf("the data went in week %d", week)
+	latestWeek := func() (week int) {
+		for _, laptop := range v.laptops {
+			s, err := ledger.Open(laptop.dir)
+			coop.Must(t, err)
+			week = max(week, s.State().Week())
+			s.Close()
+		}
+		return week
 	}
+	// Gossip takes one change a second, so a year has no fixed length. Each week must pass, with the data still there.
+	for week := 0; week < ledger.ForfeitWeeks; {
+		coop.Eventually(t, time.Minute, func() error {
+			kept, now := holding(5_100_000, 6_000_000)(), latestWeek()
+			if kept != nil && now < ledger.ForfeitWeeks {
+				return fmt.Errorf("in week %d: %w", now, kept)
+			}
+			if now <= week {
+				return fmt.Errorf("week %d does not end", now)
+			}
+			week = now
+			return nil
+		})
+	}
+	coop.Eventually(t, 3*time.Minute, holding(100_000, 200_000))
 	coop.Eventually(t, time.Minute, func() error { return v.people[3].put("photos", "dunes", nil) })
 	v.people[3].holds("photos", "beach", photo)
 }
