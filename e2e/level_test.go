@@ -41,12 +41,23 @@ func says(t *testing.T, n *coop.Node, want string, args ...string) {
 	})
 }
 
-// Six laptops go from the release before this one to this one. The last is left behind, and so is one device.
 func TestACooperativeUpgradesOneLaptopAtATime(t *testing.T) {
+	coop.Program(t)
+	t.Parallel()
+	upgradeOneAtATime(t, coop.Released(t, coop.Releases["0.5"]), level.Releases)
+}
+
+func TestACallWaitsForItsLevel(t *testing.T) {
+	coop.Program(t)
+	t.Parallel()
+	upgradeOneAtATime(t, programOfLevel(t, level.First), level.First)
+}
+
+// upgradeOneAtATime takes six laptops from an earlier program to this one. The last is left behind, and so is one device.
+func upgradeOneAtATime(t *testing.T, earlier string, supported level.Level) {
 	const week = 2 * time.Second
 	program := coop.Program(t)
-	t.Parallel()
-	c := coop.StartWith(t, programOfLevel(t, level.Supported-1), "demo", "--homes", "6", "--laptops-per-home", "1", "--gateways", "2")
+	c := coop.StartWith(t, earlier, "demo", "--homes", "6", "--laptops-per-home", "1", "--gateways", "2")
 	upgrade := func(n *coop.Node) {
 		n.Terminate()
 		n.Argv[0] = program
@@ -79,11 +90,13 @@ func TestACooperativeUpgradesOneLaptopAtATime(t *testing.T) {
 		serves()
 	}
 	time.Sleep(4 * week)
-	if got := levelOf(t, fresh); got != level.Supported-1 {
+	if got := levelOf(t, fresh); got != supported {
 		t.Fatalf("the level is %d with two homes of six behind", got)
 	}
 	says(t, fresh, "wait for these to be upgraded", "status")
-	says(t, fresh, "must be upgraded first", "version", "--laptops")
+	if supported < level.Releases {
+		says(t, fresh, "must be upgraded first", "version", "--laptops")
+	}
 
 	upgrade(laptops[4])
 	laggard := laptops[5]

@@ -21,7 +21,7 @@ import (
 	"keyroute.example/keyroute/e2e/coop"
 )
 
-// eachRelease runs a test on a village that a released program has founded.
+// eachRelease runs a test on a village that a program of an earlier protocol has founded.
 func eachRelease(t *testing.T, timers map[string]string, test func(v *village)) {
 	coop.Program(t)
 	t.Parallel()
@@ -30,7 +30,9 @@ func eachRelease(t *testing.T, timers map[string]string, test func(v *village)) 
 	defer running.Wait()
 	run := func(name string, test func(*testing.T)) { running.Go(func() { t.Run(name, test) }) }
 	for name, commit := range coop.Releases {
-		run(name, func(t *testing.T) { test(foundedBy(t, commit, timers)) })
+		if name < "0.5" {
+			run(name, func(t *testing.T) { test(foundedBy(t, commit, timers)) })
+		}
 	}
 }
 
