@@ -20,6 +20,7 @@ import (
 	"keyroute.example/keyroute/e2e/coop"
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/knownbug"
+	"keyroute.example/keyroute/internal/need"
 	"keyroute.example/keyroute/internal/s3"
 )
 
@@ -200,9 +201,7 @@ func testAWS(t *testing.T, c *coop.Coop) {
 
 func testBoto3(t *testing.T, c *coop.Coop) {
 	python := client(t, c, []string{"python3"})
-	if c.Command("python3", "-c", "import boto3").Run() != nil {
-		t.Skip("needs boto3 in python3")
-	}
+	need.Python(t, "python3", "boto3")
 	tree, out := newTree(t), t.TempDir()
 	python(filepath.Join("testdata", "roundtrip.py"), tree, out)
 	sameTree(t, out, tree)

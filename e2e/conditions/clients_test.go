@@ -13,6 +13,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/e2e/coop"
+	"keyroute.example/keyroute/internal/need"
 )
 
 const writers = 3
@@ -58,9 +59,8 @@ func TestOpenTofuLocksItsState(t *testing.T) {
 
 func TestDeltaLakeTakesSeveralWriters(t *testing.T) {
 	python := cmp.Or(os.Getenv("DELTA_PYTHON"), "python3")
-	if testing.Short() || exec.Command(python, "-c", "import deltalake, pyarrow").Run() != nil {
-		t.Skip("needs deltalake and pyarrow, in python3 or in $DELTA_PYTHON")
-	}
+	coop.Program(t)
+	need.Python(t, python, "deltalake, pyarrow")
 	c := startSmall(t)
 	script, err := os.ReadFile("testdata/append.py")
 	coop.Must(t, err)

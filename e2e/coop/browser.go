@@ -4,22 +4,20 @@ package coop
 
 import (
 	"context"
-	"os/exec"
 	"slices"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp"
+
+	"keyroute.example/keyroute/internal/need"
 )
 
 // Browser starts Chromium, and returns its first tab. It reaches only loopback, which it also knows as rebound.test.
 func Browser(t testing.TB, more ...chromedp.ExecAllocatorOption) context.Context {
-	path, err := exec.LookPath("chromium")
-	if err != nil {
-		t.Skip("needs chromium on PATH")
-	}
+	need.Programs(t, "chromium")
 	options := []chromedp.ExecAllocatorOption{
-		chromedp.ExecPath(path), chromedp.WindowSize(1200, 960), chromedp.WSURLReadTimeout(time.Minute),
+		chromedp.ExecPath("chromium"), chromedp.WindowSize(1200, 960), chromedp.WSURLReadTimeout(time.Minute),
 		chromedp.Flag("disable-quic", true), chromedp.Flag("disable-component-update", true),
 		chromedp.Flag("host-resolver-rules", "MAP rebound.test 127.0.0.1, MAP * ~NOTFOUND, EXCLUDE 127.0.0.1"),
 	}

@@ -14,6 +14,8 @@ import (
 	"github.com/aws/aws-sdk-go-v2/aws"
 	"github.com/aws/aws-sdk-go-v2/credentials"
 	"github.com/aws/aws-sdk-go-v2/service/s3"
+
+	"keyroute.example/keyroute/internal/need"
 )
 
 // Bucket is a bucket as seen through one gateway. Nothing is retried, so a test sees every refusal.
@@ -110,11 +112,7 @@ func Random(seed string, size int) []byte {
 // Need skips the test unless the programs are on PATH.
 func Need(t testing.TB, programs ...string) {
 	t.Helper()
-	for _, program := range programs {
-		if _, err := exec.LookPath(program); err != nil {
-			t.Skipf("needs %s on PATH", program)
-		}
-	}
+	need.Programs(t, programs...)
 }
 
 // Command prepares an S3 client program. Its environment has the demo's exports and a home of its own, and

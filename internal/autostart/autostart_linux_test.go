@@ -8,6 +8,8 @@ import (
 	"testing"
 
 	"github.com/kardianos/service"
+
+	"keyroute.example/keyroute/internal/need"
 )
 
 type detected struct{ service.System }
@@ -89,9 +91,7 @@ func TestUserServiceUnderSystemd(t *testing.T) {
 		t.Errorf("nothing holds the port: %s %v", unit, err)
 	}
 	t.Run("systemd accepts it", func(t *testing.T) {
-		if _, err := exec.LookPath("systemd-analyze"); err != nil {
-			t.Skip("needs systemd-analyze on PATH")
-		}
+		need.Programs(t, "systemd-analyze")
 		if out, err := exec.Command("systemd-analyze", "--user", "verify", path, holder).CombinedOutput(); err != nil || strings.Contains(string(out), "keyroute.") {
 			t.Errorf("%v: %s", err, out)
 		}

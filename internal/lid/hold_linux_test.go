@@ -16,6 +16,8 @@ import (
 	"time"
 
 	"github.com/godbus/dbus/v5"
+
+	"keyroute.example/keyroute/internal/need"
 )
 
 func TestALaptopIsHeldAwakeOnlyOnMains(t *testing.T) {
@@ -83,10 +85,11 @@ func (l *fakeLogind) Inhibit(what, _, _, mode string) (dbus.UnixFD, *dbus.Error)
 }
 
 func TestHoldsOnARealBus(t *testing.T) {
+	need.Programs(t, "dbus-daemon")
 	daemon := exec.CommandContext(t.Context(), "dbus-daemon", "--session", "--nofork", "--print-address", "--address=unix:tmpdir="+os.TempDir())
 	out, _ := daemon.StdoutPipe()
-	if daemon.Start() != nil {
-		t.Skip("dbus-daemon is not installed")
+	if err := daemon.Start(); err != nil {
+		t.Fatal(err)
 	}
 	t.Cleanup(func() { daemon.Wait() })
 	address, _ := bufio.NewReader(out).ReadString('\n')

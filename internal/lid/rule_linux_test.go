@@ -6,6 +6,8 @@ import (
 	"os/user"
 	"strings"
 	"testing"
+
+	"keyroute.example/keyroute/internal/need"
 )
 
 // askPolkit runs polkit on a bus of its own, with the rules in $1. It prints the locks that a user with no session gets.
@@ -26,8 +28,9 @@ done
 true`
 
 func TestPolkitGivesAnAbsentKeeperTheLocksAndNoMore(t *testing.T) {
-	if _, err := os.Stat("/usr/lib/polkit-1/polkitd"); err != nil || os.Geteuid() != 0 {
-		t.Skip("needs polkitd, and root")
+	need.Programs(t, "/usr/lib/polkit-1/polkitd")
+	if os.Geteuid() != 0 {
+		t.Skip("needs root")
 	}
 	dir := t.TempDir()
 	given := func() string {

@@ -6,13 +6,12 @@ import (
 	"strings"
 	"testing"
 
+	"keyroute.example/keyroute/internal/need"
 	"keyroute.example/keyroute/internal/shell"
 )
 
 func TestAQuotedWordIsPrintableAndReadsBack(t *testing.T) {
-	if _, err := exec.LookPath("bash"); err != nil {
-		t.Skip("it needs bash")
-	}
+	need.Programs(t, "bash")
 	for _, text := range []string{"a/b", "it's $(so)", "ü", "9.41\u202fAM.png", "a\x011", "it's\\\n", "\x1b[2J!"} {
 		word := shell.QuoteVisibly(text)
 		if strings.ContainsFunc(word, func(r rune) bool { return !strconv.IsPrint(r) }) {

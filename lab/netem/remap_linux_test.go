@@ -7,6 +7,8 @@ import (
 	"os/exec"
 	"testing"
 	"time"
+
+	"keyroute.example/keyroute/internal/need"
 )
 
 // linuxRouter masquerades, and does not filter its own input.
@@ -19,11 +21,7 @@ echo 1 >/proc/sys/net/ipv4/ip_forward
 nft 'table ip home { chain leaving { type nat hook postrouting priority srcnat; oifname eth0 masquerade; }; }'`
 
 func TestTheRemappingKindIsTheKernels(t *testing.T) {
-	for _, program := range []string{"nft", "ip", "nsenter"} {
-		if _, err := exec.LookPath(program); err != nil {
-			t.Skip(err)
-		}
-	}
+	need.Programs(t, "nft", "ip", "nsenter")
 	n := start(t, Config{Homes: []Home{testHome(Remapping), testHome(None), testHome(None)}})
 	router := n.Namespace(ID{1, 0})
 	inside, err := NewNamespace()

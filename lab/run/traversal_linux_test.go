@@ -11,6 +11,7 @@ import (
 	"strings"
 	"testing"
 
+	"keyroute.example/keyroute/internal/need"
 	"keyroute.example/keyroute/lab/load"
 	"keyroute.example/keyroute/lab/netem"
 	"keyroute.example/keyroute/lab/workload"
@@ -133,11 +134,7 @@ func shell(t *testing.T, ns *netem.Namespace, script string) (out []byte) {
 
 // The emulator is only the internet here. Each home's public device is a Linux router, with the node behind it.
 func TestThroughTheKernelsNAT(t *testing.T) {
-	for _, program := range []string{"nft", "ip", "nsenter"} {
-		if _, err := exec.LookPath(program); err != nil {
-			t.Skip(err)
-		}
-	}
+	need.Programs(t, "nft", "ip", "nsenter")
 	l, door := planBehind(t, netem.PortRestricted)
 	var hidden []string
 	for _, d := range l.Plan.Laptops {

@@ -8,6 +8,8 @@ import (
 	"regexp"
 	"strings"
 	"testing"
+
+	"keyroute.example/keyroute/internal/need"
 )
 
 // The larger searches have caught a rule that the small ones passed (journal/index-seat-change.md). They are off for
@@ -71,11 +73,7 @@ func TestModel(t *testing.T) {
 // spin searches a model, and reports whether its properties hold.
 func spin(t *testing.T, name, switches string) (out []byte, holds bool) {
 	t.Helper()
-	for _, program := range []string{"spin", "gcc"} {
-		if _, err := exec.LookPath(program); err != nil {
-			t.Skipf("%s is not installed", program)
-		}
-	}
+	need.Programs(t, "spin", "gcc")
 	dir := t.TempDir()
 	model, _ := filepath.Abs("model/" + name + ".pml")
 	for _, args := range [][]string{

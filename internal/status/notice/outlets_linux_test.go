@@ -12,6 +12,7 @@ import (
 	"github.com/godbus/dbus/v5"
 
 	"keyroute.example/keyroute/internal/config"
+	needs "keyroute.example/keyroute/internal/need"
 	"keyroute.example/keyroute/internal/status"
 )
 
@@ -64,10 +65,11 @@ func (d fakeDesktop) Notify(
 }
 
 func TestADesktopGetsNamesAsText(t *testing.T) {
+	needs.Programs(t, "dbus-daemon")
 	daemon := exec.CommandContext(t.Context(), "dbus-daemon", "--session", "--nofork", "--print-address", "--address=unix:tmpdir="+os.TempDir())
 	printed, _ := daemon.StdoutPipe()
 	if err := daemon.Start(); err != nil {
-		t.Skip(err)
+		t.Fatal(err)
 	}
 	t.Cleanup(func() { daemon.Wait() })
 	address, _ := bufio.NewReader(printed).ReadString('\n')
