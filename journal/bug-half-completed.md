@@ -8,6 +8,6 @@ If it changed the old object's metadata and aborted, the Abort stored the upload
 **Fix.** The ending names only the list of parts. Each Complete stores the object under a version of its own, which it reserves before it reads the upload. So a repeat outranks what came before it,
 and nothing that followed another Complete's answer. No other request stores the object.
 
-**Test.** `TestACompleteThatWasCutOffStoresItsObjectWhenItIsRepeated` and `TestAnUploadWhoseCompleteWasCutOffEndsWithoutReplacingALaterWrite`, at every call to the index.
+**Test.** `TestACompleteThatIsCutOffAndRepeatedStoresItsObjectOnce` and `TestAnUploadWhoseCompleteWasCutOffEndsWithoutReplacingALaterWrite`, at every call to the index.
 
 **Cost.** After a Complete that was cut off, a new part or another list of parts gets 503. An Abort waits 5 s, ends the upload and answers 503, since it cannot tell that the Complete has stopped. Its retry gets `NoSuchUpload`.

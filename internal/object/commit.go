@@ -42,6 +42,7 @@ type change struct {
 	began      time.Time      // of its upload; zero if it had none
 	slot       *bucket.Slot   // from reserveAhead, or nil
 	write      *attempt.Write // the same in each request that makes this very change; nil leaves that to the caller
+	completes  index.Stamp    // of the record of the multipart upload that it completes, if any
 	copies     bool           // it is a CopyObject
 	ahead      *ahead         // in place of a slot, in a bucket with versioning
 	lock       index.Lock     // that it asks for
@@ -59,7 +60,7 @@ func (b *objects) reserveAhead(ctx context.Context, name string) (*bucket.Slot, 
 // commit is the last step of each Put, Copy, CompleteUpload and Delete.
 func (b *objects) commit(ctx context.Context, c change) (_ format.Summary, err error) {
 	c = c.withoutLock()
-	if makesVersion(c.name, b.VersioningAtHand()) || b.g.condition != nil || !c.lock.IsZero() {
+	if makesVersion(c.name, b.VersioningAtHand()) || b.g.condition != nil || !c.lock.IsZero() || c.write != nil {
 		return b.swap(ctx, c)
 	}
 	if c.slot == nil {
@@ -81,7 +82,8 @@ func (c change) under(s *bucket.Slot) (_ format.Content, generation uint64) {
 	return s.DatedBy(c.content, c.began), cmp.Or(c.generation, s.Generation)
 }
 
-// swap is commit for a write that depends on the record which it replaces: it has a condition, or makes a version.
+// swap is commit for a write that depends on the record which it replaces: it has a condition, makes a version,
+// or must take effect only once.
 func (b *objects) swap(ctx context.Context, c change) (_ format.Summary, err error) {
 	defer func() {
 		if b.g.condition == nil && errors.Is(err, index.ErrInDoubt) { // a conflict is an answer only to a condition

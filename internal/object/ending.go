@@ -3,13 +3,15 @@ package object
 // An upload ends once, however many gateways complete or abort it at the same time. They first agree on an ending, in
 // a record of its own that is written once: either it is aborted, or it is completed from one list of parts. A Complete with that
 // list then stores the object, and only then deletes the upload's record. If it stops half way, the upload stays open for
-// a repeat. Nobody else stores the object, as that would replace what has been written since.
+// a repeat. All Completes of an upload make the same named write, which takes effect once. Nobody else stores the object, as
+// that would replace what has been written since.
 
 import (
 	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"keyroute.example/keyroute/internal/bucket"
@@ -35,7 +37,7 @@ var (
 )
 
 // complete ends a live upload, and returns its completion if it gets one.
-func (upload *found) complete(ctx context.Context, s *bucket.Slot, asked [32]byte, made *joined, finish func(Upload, []Part) (Attributes, error)) (*format.Completion, error) {
+func (upload *found) complete(ctx context.Context, asked [32]byte, made *joined, finish func(Upload, []Part) (Attributes, error)) (*format.Completion, error) {
 	about := uploadOf(upload.Content)
 	var more Attributes
 	if finish != nil {
@@ -45,43 +47,36 @@ func (upload *found) complete(ctx context.Context, s *bucket.Slot, asked [32]byt
 		}
 	}
 	made.Detail.Attributes = merged(about.Attributes, more)
-	c := change{name: format.KindObject + about.Key, content: made.Content, generation: made.generation, began: about.Started, slot: s}
+	c := change{name: format.KindObject + about.Key, content: made.Content, generation: made.generation, began: about.Started}
+	c.completes = upload.Stamp()
 	tested, err := upload.testEarly(ctx, c.name)
 	if err != nil {
 		return nil, err
 	}
-	chosen, first, err := upload.agree(ctx, format.Ending{Parts: asked})
+	chosen, err := upload.agree(ctx, format.Ending{Parts: asked, After: tested.Stamp()})
 	if err != nil {
 		return nil, err
 	}
 	if chosen.Parts != asked {
 		return upload.await(ctx, chosen)
 	}
-	// All Completes of one upload make the same write, and none makes it before there is an ending.
+	// Any other Complete may have made the write since there is an ending. The endings of release 0.5 have no After.
 	c.write = &attempt.Write{Name: upload.Summary.Name}
-	if !first {
-		c.write.MayFollow(upload.Stamp().EpochStart())
-	} else if tested != nil {
-		c.write.MayFollow(tested.Stamp())
-	}
+	c.write.MayFollow(slices.MaxFunc([]index.Stamp{chosen.After, upload.Stamp().EpochStart()}, index.Stamp.Compare))
 	done := &format.Completion{Parts: asked}
 	done.Result, err = upload.in.commit(ctx, c)
 	if errors.As(err, new(unmet)) || errors.Is(err, index.ErrInDoubt) { // the ending cannot be taken back
 		return nil, cmp.Or(bucket.NeverDenied(upload.giveUp(ctx)), errOutrun)
 	}
 	if err != nil {
-		return nil, err
+		return nil, bucket.NeverDenied(err)
 	}
 	return done, upload.close(ctx, done)
 }
 
-// testEarly refuses a conditional Complete while the upload can still stay open. It returns the record that it has
-// tested, if any.
+// testEarly refuses a conditional Complete while the upload can still stay open. It returns the object's record.
 func (upload *found) testEarly(ctx context.Context, name string) (*bucket.Record, error) {
 	b := upload.in
-	if b.g.condition == nil {
-		return nil, nil
-	}
 	current, err := b.Read(ctx, name)
 	if err != nil {
 		return nil, err
@@ -103,7 +98,7 @@ func (b *objects) abort(ctx context.Context, name string) error {
 	if err != nil || !upload.Live {
 		return cmp.Or(err, ErrNoUpload)
 	}
-	chosen, _, err := upload.agree(ctx, format.Ending{})
+	chosen, err := upload.agree(ctx, format.Ending{})
 	if err != nil {
 		return err
 	}
@@ -153,8 +148,8 @@ func (upload *found) completion(ctx context.Context) (*format.Completion, error)
 	return done, nil
 }
 
-// agree writes an ending unless there is one, and returns the one that holds. first says that this call wrote it.
-func (upload *found) agree(ctx context.Context, ending format.Ending) (_ format.Ending, first bool, _ error) {
+// agree writes an ending unless there is one, and returns the one that holds.
+func (upload *found) agree(ctx context.Context, ending format.Ending) (format.Ending, error) {
 	b, name := upload.in, upload.Lookup.Record.Entry.Name.Ending()
 	var earlier index.Lookup
 	_, err := b.UpdateHashed(ctx, name, index.Edit{}, func(s *bucket.Slot) (index.Record, uint64, error) {
@@ -170,10 +165,9 @@ func (upload *found) agree(ctx context.Context, ending format.Ending) (_ format.
 		return record, s.Generation, bucket.Explain(err)
 	})
 	if errors.Is(err, errEnded) {
-		ending, err = b.openEnding(ctx, earlier)
-		return ending, false, err
+		return b.openEnding(ctx, earlier)
 	}
-	return ending, true, err
+	return ending, err
 }
 
 // readEnding returns nil if there is none yet.

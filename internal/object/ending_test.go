@@ -134,7 +134,7 @@ func endsOnce(t *testing.T, stall time.Duration) {
 	}
 }
 
-func TestACompleteThatWasCutOffStoresItsObjectWhenItIsRepeated(t *testing.T) {
+func TestACompleteThatIsCutOffAndRepeatedStoresItsObjectOnce(t *testing.T) {
 	for _, between := range []string{"nothing", "a deletion", "a PUT", "other requests"} {
 		t.Run(between, func(t *testing.T) {
 			interrupted(t, func(t *testing.T, _ *objecttest.Hosts, other *object.Gateway, at func(func() error) *object.Gateway) {
@@ -144,6 +144,8 @@ func TestACompleteThatWasCutOffStoresItsObjectWhenItIsRepeated(t *testing.T) {
 					holds(t, other, bucket, "k", []byte("one"))
 					return
 				}
+				before, err := get(t, other, bucket, "k")
+				want(t, err, nil)
 				switch between {
 				case "a deletion":
 					want(t, other.Delete(t.Context(), bucket, "k"), nil)
@@ -155,8 +157,16 @@ func TestACompleteThatWasCutOffStoresItsObjectWhenItIsRepeated(t *testing.T) {
 					}
 				}
 				want(t, u.complete(other, 0), nil)
-				holds(t, other, bucket, "k", []byte("one"))
-				labelled(t, other, "upload")
+				switch stored := string(before) == "one"; {
+				case stored && between == "a deletion":
+					_, err := get(t, other, bucket, "k")
+					want(t, err, object.ErrNoKey)
+				case stored && between == "a PUT":
+					holds(t, other, bucket, "k", []byte("between"))
+				default:
+					holds(t, other, bucket, "k", []byte("one"))
+					labelled(t, other, "upload")
+				}
 				want(t, u.listed(other), object.ErrNoUpload)
 			})
 		})

@@ -12,7 +12,6 @@ import (
 	"strings"
 
 	"keyroute.example/keyroute/internal/block"
-	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/object/format"
 )
 
@@ -130,15 +129,8 @@ func (g *Gateway) CompleteUpload(ctx context.Context, bucketName, key, id string
 		return Summary{}, err
 	}
 	made, err := join(parts, records[1:])
-	var s *bucket.Slot
-	if upload.Live && err == nil {
-		if s, err = b.reserveAhead(ctx, format.KindObject+key); err != nil {
-			return Summary{}, err
-		}
-	}
 	if upload.Live {
-		// An earlier attempt at this call may have finished and removed the parts since. If it has not, the version
-		// outranks no write that followed another Complete.
+		// An earlier attempt at this call may have finished and removed the parts since.
 		again, err := b.read(ctx, uploadName(id, key))
 		if err != nil {
 			return Summary{}, err
@@ -149,7 +141,7 @@ func (g *Gateway) CompleteUpload(ctx context.Context, bucketName, key, id string
 	if !upload.Live {
 		done, err = upload.completion(ctx)
 	} else if err == nil {
-		done, err = upload.complete(ctx, s, asked, made, finish)
+		done, err = upload.complete(ctx, asked, made, finish)
 	}
 	if err == nil && (done == nil || done.Parts != asked) {
 		err = ErrNoUpload

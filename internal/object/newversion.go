@@ -47,6 +47,9 @@ func makesVersion(name string, versioning Versioning) bool {
 
 // add makes a write the current version.
 func (d *draft) add(ctx context.Context, c change) error {
+	if !c.completes.IsZero() && c.completes.Counter < d.slot.Floor() { // the bucket has been deleted and made again
+		return ErrNoUpload
+	}
 	if err := d.in.test(d.record); err != nil {
 		return err
 	}

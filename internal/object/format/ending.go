@@ -9,6 +9,8 @@ import (
 // Ending says how a multipart upload ends. The zero value aborts it.
 type Ending struct {
 	Parts [32]byte `cbor:"1,keyasint,omitzero"` // as in the Completion that it may have
+	// After is the stamp of the object's record before the ending was proposed. The completed object lies above it.
+	After index.Stamp `cbor:"5,keyasint,omitzero"` // stored endings may have the keys 2 to 4
 }
 
 // SealEnding makes the record that proposes an ending. As a tombstone it is no part of the bucket's contents.

@@ -27,6 +27,7 @@ type Hosts struct {
 	reserved map[record.Key]index.Stamp
 	bars     map[record.Key]index.Stamp // of the latest conditional record
 	verdicts map[index.Closing]bool
+	made     sync.Map // the stamps of the edits that had IDs
 	indexErr error
 	blockErr error
 
@@ -209,6 +210,9 @@ func (s seats) Update(ctx context.Context, bucket index.Bucket, name index.Name,
 		if stamp, done := parent.Includes(edit.ID); done {
 			return stamp, nil
 		}
+		if stamp, done := s.made.Load(edit.ID); done && edit.Retried && edit.Unconditional {
+			return stamp.(index.Stamp), nil
+		}
 		r, _, err := edit.Next(reserved)
 		if err != nil {
 			return index.Stamp{}, err
@@ -231,6 +235,9 @@ func (s seats) swap(bucket index.Bucket, r index.Record) error {
 	_, err := s.put(bucket, r)
 	if err == nil {
 		s.bars[record.Key{Bucket: bucket.ID(), Name: r.Entry.Name}] = r.Entry.Stamp
+	}
+	if err == nil && r.Write != 0 {
+		s.made.Store(r.Write, r.Entry.Stamp)
 	}
 	return err
 }

@@ -1,0 +1,96 @@
+package versioning
+
+import (
+	"context"
+	"testing"
+
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object"
+)
+
+// unclosing fails to delete an upload's record, as a gateway does that dies just before that.
+type unclosing struct{ index.Index }
+
+func (u unclosing) Put(ctx context.Context, in index.Bucket, r index.Record, generation uint64) (index.Stamp, error) {
+	if r.Fleeting && r.Entry.Deleted {
+		return index.Stamp{}, index.ErrNoQuorum
+	}
+	return u.Index.Put(ctx, in, r, generation)
+}
+
+// stalling runs meanwhile once it has agreed on an upload's ending.
+type stalling struct {
+	index.Index
+	meanwhile *func()
+}
+
+func (s stalling) Update(ctx context.Context, in index.Bucket, name index.Name, edit index.Edit) (index.Stamp, error) {
+	if name.Guarded() {
+		defer (*s.meanwhile)()
+	}
+	return s.Index.Update(ctx, in, name, edit)
+}
+
+// nameFor lets a member write to the bucket, and returns their name for it.
+func (s street) nameFor(member string) string {
+	if member == "owner" {
+		return bucket
+	}
+	guest := s.device(member, nil)
+	offer, err := s.owner.Share(s.t.Context(), bucket, guest.seats.Member.Key(), true)
+	s.must(err)
+	shared, err := guest.Accept(s.t.Context(), offer)
+	s.must(err)
+	return shared
+}
+
+// upload begins an upload to "k", and returns the request that completes it.
+func (s street) upload(d device, in, value string) (complete func(device) error) {
+	ctx := s.t.Context()
+	id, err := d.CreateUpload(ctx, in, "k", nil)
+	s.must(err)
+	part, err := d.PutPart(ctx, in, "k", id, 1, body(value))
+	s.must(err)
+	return func(d device) error {
+		_, err := d.CompleteUpload(ctx, in, "k", id, []object.Part{part}, nil)
+		return err
+	}
+}
+
+func TestARepeatedCompleteReplacesNoLaterWrite(t *testing.T) {
+	for _, member := range []string{"owner", "friend"} {
+		for write, later := range map[string]string{"PUT": "later", "DELETE": ""} {
+			t.Run(member+" "+write, func(t *testing.T) {
+				inStreet(t, 3, plain, func(s street) {
+					in := s.nameFor(member)
+					s.put("k", "old")
+					dying := s.device(member, func(c *object.Config) { c.Index = unclosing{c.Index} })
+					complete := s.upload(dying, in, "upload")
+					s.want(complete(dying), object.ErrUnavailable)
+					s.reads("k", "upload")
+					if later == "" {
+						s.hide("k")
+					} else {
+						s.put("k", later)
+					}
+					s.must(complete(s.device(member, nil)))
+					s.reads("k", later)
+				})
+			})
+		}
+	}
+}
+
+func TestASlowCompleteReplacesNothingThatFollowedItsRepeat(t *testing.T) {
+	inStreet(t, 3, plain, func(s street) {
+		var meanwhile func()
+		slow := s.device("owner", func(c *object.Config) { c.Index = stalling{c.Index, &meanwhile} })
+		complete := s.upload(slow, bucket, "upload")
+		meanwhile = func() {
+			s.must(complete(s.owner))
+			s.put("k", "later")
+		}
+		s.must(complete(slow))
+		s.reads("k", "later")
+	})
+}
