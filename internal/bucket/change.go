@@ -79,8 +79,19 @@ func (b *Bucket) updatePolicy(ctx context.Context, successor func(current *polic
 		if err != nil {
 			return nil, Explain(err)
 		}
+		if err := b.passFence(ctx, current, reserved.Stamp.Epoch()); err != nil {
+			return nil, err
+		}
+		if predates(reserved.Stamp, current) {
+			return nil, index.ErrOutranked
+		}
 		b.remember(current)
-		return successor(current)
+		p, err := successor(current)
+		if err != nil {
+			return nil, err
+		}
+		p.fenced = current.exists && current.restorer == 0 && p.versioning != current.versioning
+		return p, nil
 	}
 	next := func(reserved index.Reservation) (index.Record, uint64, error) {
 		p, err := plan(reserved)
@@ -99,6 +110,9 @@ func (b *Bucket) updatePolicy(ctx context.Context, successor func(current *polic
 		return nil, err
 	}
 	p := made[stamp]
+	if err := b.passFence(ctx, p, stamp.Epoch()); err != nil {
+		return nil, Unsettled(err)
+	}
 	if p.closing == nil { // a closing counts only with its outcome
 		b.remember(p)
 	}

@@ -98,19 +98,22 @@ func (s *Slot) Dated(c format.Content) format.Content {
 	return c
 }
 
-// Put stores c as it is. If a conditional write has come between, it goes on under a later stamp.
+// Put stores c as it is. If a conditional write or a new policy has come between, it goes on under a later stamp.
 func (s *Slot) Put(ctx context.Context, c format.Content, generation uint64) error {
 	b := s.bucket
 	record, err := s.seal(c)
 	if err != nil {
 		return err
 	}
+	if strings.HasPrefix(c.Summary.Name, format.KindObject) {
+		record.Under = s.policy.stamp
+	}
 	_, err = b.Index().Put(ctx, b.ID, record, generation)
 	if barred, resumable := errors.AsType[*index.Barred](err); resumable {
 		again := func(later *Slot, _ *Record) (format.Content, uint64, error) {
 			// It would replace a head, and with it versions that nothing else has yet.
 			if later.Versioning().Status != Unversioned && strings.HasPrefix(c.Summary.Name, format.KindObject) {
-				return c, generation, errNowVersioned
+				return c, generation, ErrNowVersioned
 			}
 			return c, generation, nil
 		}

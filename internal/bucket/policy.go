@@ -33,6 +33,7 @@ type policy struct {
 	// bucket.
 	restorer   uint64
 	versioning Versioning // which stays when the bucket is deleted, for an undo
+	fenced     bool       // it changes the versioning of a bucket that is in use; see fence.go
 	rules      RulesMark
 	policyEras
 }
@@ -54,6 +55,7 @@ type policyDetail struct {
 	Restorer uint64 `cbor:"13,keyasint,omitempty"`
 
 	Versioning Versioning `cbor:"20,keyasint,omitzero"`
+	Fenced     bool       `cbor:"21,keyasint,omitzero"`
 	Rules      RulesMark  `cbor:"25,keyasint,omitzero"`
 }
 
@@ -175,6 +177,9 @@ func (b *Bucket) fetchPolicy(ctx context.Context) (*policy, index.Lookup, error)
 	if err != nil {
 		return nil, lookup, Explain(err)
 	}
+	if err := b.passFence(ctx, p, lookup.Epoch); err != nil {
+		return nil, lookup, err
+	}
 	b.remember(p)
 	return p, lookup, nil
 }
@@ -216,7 +221,7 @@ func (b *Bucket) decodePolicy(record index.Record) (*policy, error) {
 	}
 	p.exists, p.keyIDs, p.due = !record.Entry.Deleted, d.KeyIDs, d.Due
 	p.link = d.Link
-	p.versioning = d.Versioning
+	p.versioning, p.fenced = d.Versioning, d.Fenced
 	p.rules = d.Rules
 	if b.successor != (roster.Hash{}) { // elsewhere only a thief can have set it, and no restore would clear it
 		p.restorer = d.Restorer
@@ -262,7 +267,7 @@ func (b *Bucket) encodePolicy(p *policy) (index.Record, error) {
 		return index.Record{}, err
 	}
 	d.Name, d.Restorer, d.Versioning = name, p.restorer, p.versioning
-	d.Rules = p.rules
+	d.Rules, d.Fenced = p.rules, p.fenced
 	if err := b.shareKeys(&d, p.wrapTo); err != nil {
 		return index.Record{}, err
 	}

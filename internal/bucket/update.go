@@ -115,6 +115,9 @@ func (b *Bucket) UpdateHashed(
 		if err != nil {
 			return index.Record{}, 0, err
 		}
+		if predates(reserved.Stamp, p) {
+			return index.Record{}, 0, index.ErrOutranked
+		}
 		return next(&Slot{Reservation: reserved, bucket: b, policy: p})
 	}
 	return b.runEdit(ctx, name, write)

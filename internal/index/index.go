@@ -90,6 +90,7 @@ type Lookup struct {
 	Leftover   bool   // it ended when its bucket was deleted, and Record is a tombstone with nothing sealed in it
 	Policy     Stamp  // the newest stamp of the bucket's policy that the quorum held
 	Generation uint64 // what a write that starts from this read puts on its blocks and its commit
+	Epoch      uint64 // of the seats that answered
 	Age        uint64 // how many generations have begun since the one that the record was written under
 }
 
@@ -131,6 +132,9 @@ type Index interface {
 	// if there is no rival. The edit takes effect at most once, under the stamp that is returned. Guarded names are
 	// written only in this way.
 	Update(ctx context.Context, bucket Bucket, name Name, edit Edit) (Stamp, error)
+	// Fence returns once an epoch has ended in which the bucket's policy was written, and has the seats end it. Each record
+	// that was sent in it has then taken effect, or never will under its ticket.
+	Fence(ctx context.Context, bucket Bucket, epoch uint64) error
 	// Changes passes apply every entry, tombstones included, that the cursor has not seen, in batches, one
 	// call at a time. Once it returns, a follower that keeps the highest stamp of each name has every
 	// write acknowledged before the call, and nothing that a later Get could miss. An entry may be passed

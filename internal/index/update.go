@@ -61,12 +61,13 @@ type Edit struct {
 	Unconditional bool
 	// Next makes the record for a reservation, and names its generation as for Put. It may be called several times.
 	// Its error ends the update. It is returned as it is only if the edit has had no effect, and never will.
+	// ErrOutranked asks for another reservation instead.
 	Next func(Reservation) (r Record, generation uint64, err error)
 
 	deletes bool // see wire.ReserveRequest
 }
 
-// Barred is the ErrOutranked of a plain write that a conditional one has stopped. An Edit can resume it.
+// Barred is the ErrOutranked of a plain write that a conditional one or a new policy has stopped. An Edit can resume it.
 type Barred struct{ sent *draft }
 
 func (*Barred) Error() string { return ErrOutranked.Error() }
@@ -107,10 +108,11 @@ func (c *Client) Update(ctx context.Context, bucket Bucket, name Name, edit Edit
 	for attempts := 1; attempts <= updateAttempts || time.Since(began) < updatePatience; attempts++ {
 		tried := time.Now()
 		stamp, err := u.attempt(ctx)
-		if err != nil && u.Retried && errors.Is(err, u.refusal) {
+		again := errors.Is(err, ErrOutranked)
+		if err != nil && !again && u.Retried && errors.Is(err, u.refusal) {
 			return u.recall(ctx, record.Top, err)
 		}
-		if !errors.Is(err, ErrOutranked) {
+		if !again {
 			return stamp, err
 		}
 		took := min(max(time.Since(tried), shortAttempt), longAttempt)

@@ -255,6 +255,9 @@ func (c *Client) follow(ctx context.Context, d *draft, ticket wire.Ticket) (resu
 			if err != nil {
 				return result, err
 			}
+			if !d.Under.IsZero() && again.Policy.Compare(d.Under) > 0 {
+				return result, &Barred{sent: d}
+			}
 			ticket = ticketOf(again, d.Entry.Stamp)
 		}
 		if err := c.sign(d, ticket); err != nil {

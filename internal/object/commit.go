@@ -73,7 +73,11 @@ func (b *objects) commit(ctx context.Context, c change) (_ format.Summary, err e
 		return b.swap(ctx, c)
 	}
 	content, generation := c.under(c.slot)
-	return content.Summary, c.slot.Put(ctx, content, generation)
+	err = c.slot.Put(ctx, content, generation)
+	if errors.Is(err, bucket.ErrNowVersioned) {
+		return b.swap(ctx, c)
+	}
+	return content.Summary, err
 }
 
 // under returns what to store in a slot. An upload is dated by its start, so a file that changed meanwhile is newer than

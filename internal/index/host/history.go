@@ -9,9 +9,6 @@ import (
 	"keyroute.example/keyroute/internal/index/wire"
 )
 
-// cutsPerGeneration bounds how often one device can hold up the writes to a whole partition.
-const cutsPerGeneration = 64
-
 // history lists a bucket's versions for its owner. A guest must not read what was deleted before they were let in.
 func (r *request) history(ctx context.Context, q wire.HistoryRequest) (reply wire.HistoryReply, err error) {
 	if !r.owns(q.Bucket) {
@@ -25,21 +22,6 @@ func (r *request) history(ctx context.Context, q wire.HistoryRequest) (reply wir
 		reply.Versions = nil
 	}
 	return reply, err
-}
-
-// cut ends an epoch for an owner who is about to let the past go. Kept items are stamped by epoch, so that is how the
-// owner draws a line under those that are there now.
-func (r *request) cut(ctx context.Context, q wire.CutRequest) (none struct{}, err error) {
-	if !r.owns(q.Bucket) {
-		return none, refusal(wire.Denied)
-	}
-	if err := r.read(ctx, q.Bucket, func(*store.Tx, record.BucketID) {}); err != nil || r.head.Epoch > q.Epoch {
-		return none, err
-	}
-	if r.Store.Status(r.partition).Writable(r.Self) && !r.quotas.cutting.Spend(r.from, 1, cutsPerGeneration, r.Generation()) {
-		return none, refusal(wire.Rejected)
-	}
-	return none, r.endEpoch(r.partition, q.Epoch)
 }
 
 // owns reports whether the caller is a device of the bucket's owner.

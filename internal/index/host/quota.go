@@ -40,7 +40,8 @@ type quotas struct {
 	naming  quota.Allowances // by writer; see mayName
 	locking quota.Allowances // by device; see fitsPast
 	idling  quota.Allowances // by device; see fits
-	cutting quota.Allowances // by device
+	cutting quota.Allowances // by device; see cut
+	fencing quota.Allowances // likewise
 	fellows *lru.Cache[ownerIn, fellowUsage]
 }
 

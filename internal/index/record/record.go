@@ -93,6 +93,9 @@ type Record struct {
 	// Amended was set only by 0.4, in a change of metadata whose stamp is from before a rescue. It is the epoch in which
 	// that change was reserved.
 	Amended uint64 `cbor:"-"`
+	// Under is not stored. A plain record that suits only one policy of its bucket has that policy's stamp here, and
+	// gets no new ticket under a later one.
+	Under Stamp `cbor:"-"`
 }
 
 // Ended reports whether the record ended with the deletion that set the floor. One that was written after a rescue did not end

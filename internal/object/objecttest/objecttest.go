@@ -28,6 +28,7 @@ type Hosts struct {
 	bars     map[record.Key]index.Stamp // of the latest conditional record
 	verdicts map[index.Closing]bool
 	made     sync.Map // the stamps of the edits that had IDs
+	fences   uint64   // how many epochs have ended
 	indexErr error
 	blockErr error
 
@@ -123,7 +124,16 @@ func (s seats) Get(_ context.Context, bucket index.Bucket, name index.Name) (ind
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	policy, err := s.admit(bucket, false)
-	return index.Lookup{Record: s.current(bucket, name), Policy: policy.Entry.Stamp, Generation: 1}, err
+	return index.Lookup{Record: s.current(bucket, name), Policy: policy.Entry.Stamp, Generation: 1, Epoch: s.epoch()}, err
+}
+
+func (s seats) epoch() uint64 { return s.fences + 1 }
+
+func (s seats) Fence(_ context.Context, _ index.Bucket, epoch uint64) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.fences = max(s.fences, epoch)
+	return s.indexErr
 }
 
 func (s seats) ReserveInBatch(ctx context.Context, bucket index.Bucket, name index.Name) (index.Reservation, error) {
@@ -136,7 +146,7 @@ func (s seats) Reserve(_ context.Context, bucket index.Bucket, name index.Name) 
 	policy, err := s.admit(bucket, true)
 	key := record.Key{Bucket: bucket.ID(), Name: name}
 	prior := slices.MaxFunc([]index.Stamp{s.reserved[key], s.records[bucket][name].Entry.Stamp}, index.Stamp.Compare)
-	counter, _ := record.NextCounter(prior.Counter, 1, policy.Floor)
+	counter, _ := record.NextCounter(prior.Counter, s.epoch(), policy.Floor)
 	s.reserved[key] = index.Stamp{Counter: counter, Tie: rand.Uint64()}
 	held := s.current(bucket, name)
 	reservation := index.Reservation{Stamp: s.reserved[key], Policy: policy.Entry.Stamp, Generation: 1}
@@ -187,7 +197,8 @@ func (s seats) put(bucket index.Bucket, r index.Record) (index.Stamp, error) {
 	policy, err := s.admit(bucket, true)
 	switch {
 	case err != nil:
-	case stamp.Compare(s.bars[record.Key{Bucket: bucket.ID(), Name: name}]) < 0:
+	case stamp.Compare(s.bars[record.Key{Bucket: bucket.ID(), Name: name}]) < 0,
+		!r.Under.IsZero() && r.Under != policy.Entry.Stamp && stamp.Epoch() < s.epoch():
 		err = new(index.Barred)
 	case name != index.PolicyName && !r.Entry.Deleted && stamp.Counter < s.settled(bucket).Floor:
 		err = index.ErrDeleted

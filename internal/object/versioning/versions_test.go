@@ -219,12 +219,17 @@ func TestAWriteFromBeforeVersioningReplacesNoVersions(t *testing.T) {
 			}
 			return nil
 		}))
-		go func() { _, _ = slow.Put(s.t.Context(), bucket, "a", nil, body("late")) }()
+		answer := make(chan error, 1)
+		go func() {
+			_, err := slow.Put(s.t.Context(), bucket, "a", nil, body("late"))
+			answer <- err
+		}()
 		time.Sleep(200 * time.Millisecond)
 		s.must(s.owner.SetVersioning(s.t.Context(), bucket, object.Enabled))
 		s.put("a", "2")
+		s.must(<-answer)
 		time.Sleep(time.Minute)
-		s.holds("a", "2", "1")
+		s.holds("a", "late", "2", "1")
 	})
 }
 

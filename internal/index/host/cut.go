@@ -1,0 +1,41 @@
+package host
+
+import (
+	"context"
+
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/wake"
+)
+
+// cutsPerGeneration bounds how often one device can hold up the writes to a whole partition.
+const cutsPerGeneration = 64
+
+// cut ends an epoch, for either of two reasons.
+//
+// A policy that changes a bucket's versioning counts only from the next epoch. Its writer may have stopped, so whoever
+// may use the bucket can end the epoch in which its policy was written.
+//
+// Kept items are stamped by epoch. So an owner who is about to let the past go draws a line under it in this way.
+func (r *request) cut(ctx context.Context, q wire.CutRequest) (none struct{}, err error) {
+	var policy record.Stamp
+	err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) { policy = r.policyOf(tx, id).stamp })
+	if err != nil || r.head.Epoch > q.Epoch {
+		return none, err
+	}
+	fences := !policy.IsZero() && policy.Epoch() == q.Epoch
+	switch {
+	case !fences && !r.owns(q.Bucket):
+		return none, refusal(wire.Denied)
+	case !r.Store.Status(r.partition).Writable(r.Self):
+	case fences:
+		// A refusal would stop the bucket. So a device that asks too often waits as long as one that leaves a bar.
+		if !r.quotas.fencing.Spend(r.from, 1, cutsPerGeneration, r.Generation()) && !wake.After(ctx, barPatience) {
+			return none, ctx.Err()
+		}
+	case !r.quotas.cutting.Spend(r.from, 1, cutsPerGeneration, r.Generation()):
+		return none, refusal(wire.Rejected)
+	}
+	return none, r.endEpoch(r.partition, q.Epoch)
+}
