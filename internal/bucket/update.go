@@ -94,6 +94,11 @@ func (b *Bucket) update(ctx context.Context, name string, write index.Edit, edit
 		drafts[s.Stamp] = d
 		s.Held = d.replaces
 		record, err := s.seal(d.content)
+		// A tombstone that deletes nothing must not take the room that seats keep for those which do.
+		wasAbsent := len(d.replaces) == 0 || d.replaces[0].Deleted
+		if wasAbsent && record.Entry.Deleted && len(record.Kin) == 0 {
+			record.Tidies = false
+		}
 		return record, d.generation, err
 	})
 	if err != nil {

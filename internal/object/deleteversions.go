@@ -87,7 +87,7 @@ func (d *draft) delete(ctx context.Context, ids []string, bypass bool) ([]Delete
 	if err := finding.Wait(); err != nil {
 		return nil, err
 	}
-	hadCurrent, changed := !d.Current.Deleted, false
+	hadCurrent := !d.Current.Deleted
 	for i, version := range versions {
 		if version.Deleted {
 			continue
@@ -97,9 +97,10 @@ func (d *draft) delete(ctx context.Context, ids []string, bypass bool) ([]Delete
 			return nil, err
 		}
 		results[i] = Deleted{Marker: version.Summary.IsMarker(), Err: err}
-		changed = changed || err == nil
 	}
-	if !changed {
+	// The head is written even if the versions are absent. A failed write of one may lie on a single seat, and must not
+	// appear once its deletion has been acknowledged.
+	if !slices.ContainsFunc(results, func(r Deleted) bool { return r.Err == nil }) {
 		return results, errNothingToDo
 	}
 	if hadCurrent && d.Current.Deleted && d.record.IsVersioned() {

@@ -258,3 +258,16 @@ func TestARepeatedRequestMakesOneVersion(t *testing.T) {
 		}
 	})
 }
+
+func TestAFailedPutDoesNotAppearAfterADeleteByID(t *testing.T) {
+	for name, versioning := range map[string]object.Versioning{"off": plain, "suspended": {Status: object.Suspended}} {
+		t.Run(name, func(t *testing.T) {
+			inStreet(t, 3, versioning, func(s street) {
+				reconnect := s.failOnOneSeat("k", "failed")
+				s.must(s.erase("k", object.NullVersion))
+				reconnect()
+				s.holds("k")
+			})
+		})
+	}
+}
