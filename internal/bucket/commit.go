@@ -145,10 +145,14 @@ func (s *Slot) noteEarlier(c *format.Content) {
 	}
 	var fetched, dated int64
 	for _, entry := range s.Held {
+		held, err := format.OpenSummary(s.policy.keys, entry)
+		if err == nil && !entry.Deleted && !c.Deleted && isSameVersion(held, c.Summary) {
+			fetched, dated = max(fetched, held.Earlier), max(dated, held.EarlierDate)
+			continue
+		}
 		if !entry.Deleted {
 			fetched = max(fetched, s.bucket.set.Now().UnixMilli())
 		}
-		held, err := format.OpenSummary(s.policy.keys, entry)
 		if err != nil {
 			continue
 		}
@@ -167,6 +171,12 @@ func (s *Slot) noteEarlier(c *format.Content) {
 	}
 	c.Summary.Earlier = matters(max(fetched, dated))
 	c.Summary.EarlierDate = matters(dated)
+}
+
+// isSameVersion reports whether two records of an object have the same ID, date and ETag. They do if only tags, a lock or
+// other versions have changed.
+func isSameVersion(a, b format.Summary) bool {
+	return a.Label.ID == b.Label.ID && a.Modified == b.Modified && a.MD5 == b.MD5 && a.Parts == b.Parts
 }
 
 // Store writes a record that names no blocks.

@@ -271,3 +271,29 @@ func TestAFailedPutDoesNotAppearAfterADeleteByID(t *testing.T) {
 		})
 	}
 }
+
+func TestAnObjectKeepsItsDateThroughChangesThatDoNotReplaceIt(t *testing.T) {
+	inStreet(t, 3, locking, func(s street) {
+		ctx, old := s.t.Context(), s.put("k", "old")
+		time.Sleep(5 * time.Second)
+		s.put("k", "new")
+		before, err := s.owner.Stat(ctx, bucket, "k")
+		s.must(err)
+		for name, change := range map[string]func() error{
+			"tags": func() error {
+				_, err := s.owner.SetTags(ctx, bucket, "k", "", "a=b")
+				return err
+			},
+			"a hold":                     func() error { return s.owner.SetHold(ctx, bucket, "k", "", true) },
+			"another version's deletion": func() error { return s.erase("k", old) },
+		} {
+			time.Sleep(5 * time.Second)
+			s.must(change())
+			after, err := s.owner.Stat(ctx, bucket, "k")
+			s.must(err)
+			if after.SharesDate || !after.Earlier.Equal(before.Earlier) {
+				s.t.Fatalf("after %s, the object counts as having replaced another at %v", name, after.Earlier)
+			}
+		}
+	})
+}
