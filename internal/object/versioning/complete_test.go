@@ -94,3 +94,19 @@ func TestASlowCompleteReplacesNothingThatFollowedItsRepeat(t *testing.T) {
 		s.reads("k", "later")
 	})
 }
+
+func TestASlowCompleteStoresNothingInTheBucketsNextLife(t *testing.T) {
+	for name, versioning := range map[string]object.Versioning{"plain": plain, "versioned": versioned} {
+		t.Run(name, func(t *testing.T) {
+			inStreet(t, 3, versioning, func(s street) {
+				meanwhile := func() {
+					s.must(s.owner.DeleteBucket(s.t.Context(), bucket))
+					s.must(s.owner.CreateBucketWith(s.t.Context(), bucket, versioning))
+				}
+				slow := s.device("owner", func(c *object.Config) { c.Index = stalling{c.Index, &meanwhile} })
+				s.want(s.upload(slow, bucket, "upload")(slow), object.ErrNoUpload)
+				s.holds("k")
+			})
+		})
+	}
+}
