@@ -123,21 +123,6 @@ func (r *Restore) Open(ctx context.Context, versioning Versioning) error {
 	return err
 }
 
-// Record reads one record of one of the member's buckets. It is a deletion if the name is absent, and then has the zero
-// Stamp if the name was never written.
-func (set *Set) Record(ctx context.Context, bucket, name string) (format.Content, index.Stamp, error) {
-	b, err := set.OpenBucket(ctx, bucket)
-	if err != nil {
-		return format.Content{}, index.Stamp{}, err
-	}
-	f, err := b.Read(ctx, name)
-	if err != nil {
-		return format.Content{}, index.Stamp{}, err
-	}
-	f.Content.Deleted = !f.Live
-	return f.Content, f.Stamp(), nil
-}
-
 // Relist adds an entry to the member's catalog, even one that is not yet restored, unless it has a record of that name.
 func (set *Set) Relist(ctx context.Context, entry format.Content) error {
 	catalog := set.ownBucket(catalogName)

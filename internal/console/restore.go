@@ -139,10 +139,41 @@ func (d *Desk) RestoreAs(ctx context.Context, request rescue.AsRequest) error {
 		plan: func(found rescue.AsResult) (bool, error) {
 			d.sayTally(request.Bucket, found.Tally, found.Sources)
 			say(d.out, "This fetches them and stores them again in %s, which takes as much of your quota.", request.As)
+			d.saySwitches(request.As, found.Switches)
 			return true, nil
 		},
-		result: func(done rescue.AsResult) error { return d.sayTransfer(request.As, done.Transfer) },
+		result: func(done rescue.AsResult) error { return d.sayRenamed(request.As, done) },
 	})
+}
+
+func (d *Desk) saySwitches(bucket string, s rescue.Switches) {
+	if s.Versioning {
+		say(d.out, "  Copying switches versioning on in %s, for good.", bucket)
+	}
+	if s.Locking {
+		say(d.out, "  Copying switches object lock on in %s, for good.", bucket)
+	}
+}
+
+// sayRenamed fails unless the new bucket has all that the laptops do.
+func (d *Desk) sayRenamed(into string, done rescue.AsResult) error {
+	failure := errors.Join(d.sayTransfer(into, done.Transfer), unreadIn(done.Sources))
+	if len(done.Left) > 0 {
+		say(d.out, "Some are not there as they were found. Among them:")
+		d.sayKeys(done.Left)
+	}
+	if done.Overruled > 0 {
+		failure = errors.Join(failure, fmt.Errorf("this has left alone %s that you have replaced or deleted in %s",
+			plural(int(done.Overruled), "object"), into))
+	}
+	return failure
+}
+
+func unreadIn(from rescue.Sources) error {
+	if len(from.Failed) == 0 {
+		return nil
+	}
+	return errors.New("some laptops' copies were not read to the end, so there may be more. Run this again")
 }
 
 func (d *Desk) sayTransfer(into string, t rescue.Transfer) error {
@@ -180,9 +211,14 @@ func (d *Desk) offerLacks(lacks []rescue.Lack, treatment rescue.Treatment) (goOn
 		say(d.out, "%s lacks %s, or has earlier versions. You can read them in the bucket %s. Among them:",
 			lack.Name, plural(int(lack.Objects), "object"), lack.Shown)
 		d.sayKeys(lack.Examples)
+		d.saySwitches(lack.Name, lack.Switches)
 		if lack.Locked > 0 {
 			say(d.out, "  %d of them are under a compliance lock, and can only be copied. They are under %s/older/.",
 				lack.Locked, lack.Others)
+		}
+		if lack.Sealed > 0 {
+			say(d.out, "  %d of them do not open on this device, and are not copied. Upgrade it, if a later release "+
+				"wrote them.", lack.Sealed)
 		}
 		if lack.Apart > 0 {
 			say(d.out, "  A revoked device or a former guest may have forged %d of them, which are under "+
@@ -205,7 +241,7 @@ func (d *Desk) sayTreated(lacks []rescue.Lack, treatment rescue.Treatment) (fail
 		if treatment == rescue.Ignore {
 			failures = errors.Join(failures, unshownIn(lack.Transfer))
 		} else {
-			failures = errors.Join(failures, d.sayTransfer(lack.Name, lack.Transfer))
+			failures = errors.Join(failures, d.sayTransfer(lack.Name, lack.Transfer), unreadIn(lack.Sources))
 		}
 	}
 	return failures

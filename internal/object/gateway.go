@@ -11,7 +11,6 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/object/lifecycle"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/seal"
@@ -47,8 +46,8 @@ type Config struct {
 type Gateway struct {
 	*bucket.Set
 	*transfers
-	reinstated *format.Content // the version whose ID, date and lock its Copy gets
-	condition  Condition       // nil for plain writes
+	reinstated *reinstated // set if its write stores what a rescue has found
+	condition  Condition   // nil for plain writes
 	// exclusive says that the condition is a caller's, who may take success for proof that its rivals have lost.
 	exclusive bool
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 
 	"keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 )
 
@@ -13,23 +14,24 @@ import (
 // it wants. A deleted bucket holds nothing.
 type Holding struct {
 	format.Head
-	in *objects
+	Record   *bucket.Record // as it was read
+	NoBucket bool
+	in       *objects
 }
 
-func (b *objects) holding(ctx context.Context, key string) (*Holding, error) {
-	record, err := b.Read(ctx, format.KindObject+key)
-	if errors.Is(err, ErrNoBucket) && record != nil { // its tombstone will still be there when the bucket is made again
-		err = nil
-	}
-	if err != nil {
+func (b *objects) holding(ctx context.Context, name string) (*Holding, error) {
+	record, err := b.Read(ctx, name)
+	// A tombstone will still be there when the bucket is made again.
+	noBucket := errors.Is(err, ErrNoBucket) && record != nil
+	if err != nil && !noBucket {
 		return nil, err
 	}
-	return &Holding{Head: headOf(record), in: b}, nil
+	return &Holding{Head: headOf(record), Record: record, NoBucket: noBucket, in: b}, nil
 }
 
 func (b *objects) emptyHolding(key string) *Holding {
 	absent := &bucket.Record{Content: format.Content{Summary: format.Summary{Name: format.KindObject + key}}}
-	return &Holding{Head: headOf(absent), in: b}
+	return &Holding{Head: headOf(absent), Record: absent, in: b}
 }
 
 // Version is Deleted if there is none. A change that the head still carries counts as made, even against a lock, as
@@ -76,8 +78,14 @@ func IsOneVersion(a, b format.Content) bool {
 	return a.HasContentsOf(b) && maps.Equal(a.Detail.Attributes.WithTags(""), b.Detail.Attributes.WithTags(""))
 }
 
-// isUnchanged reports whether a version is still as it was seen.
-func isUnchanged(now, seen format.Content) bool {
+// isStill reports whether nobody has written a name since it had a stamp. Seats drop old tombstones, and a deleted
+// bucket's records.
+func isStill(now *bucket.Record, seen index.Stamp, wasLive bool) bool {
+	return now.Stamp() == seen || now.Stamp().IsZero() && !wasLive
+}
+
+// IsUnchanged reports whether a version is still as it was seen.
+func IsUnchanged(now, seen format.Content) bool {
 	if now.Deleted || seen.Deleted {
 		return now.Deleted == seen.Deleted
 	}

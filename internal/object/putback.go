@@ -37,8 +37,7 @@ func (p *Past) replace(ctx context.Context, v, over Version, c format.Content) (
 	}
 	name := v.stored.Summary.Name
 	_, err = p.in.Update(ctx, name, func(s *bucket.Slot, current *bucket.Record) (format.Content, uint64, error) {
-		swept := current.Stamp().IsZero() && !over.Stands() // seats drop old tombstones, and a deleted bucket's records
-		if current.Stamp() != seen && !swept || makesVersion(name, s.Versioning()) {
+		if !isStill(current, seen, over.Stands()) || makesVersion(name, s.Versioning()) {
 			return c, 0, ErrChanged
 		}
 		if began.IsZero() {
@@ -62,7 +61,7 @@ func asChanged(err error) error {
 
 // Holding reads a key.
 func (p *Past) Holding(ctx context.Context, key string) (*Holding, error) {
-	return p.in.holding(ctx, key)
+	return p.in.holding(ctx, format.KindObject+key)
 }
 
 // EmptyHolding is that of a key whose record does not open, once Remove has replaced that.
@@ -96,7 +95,7 @@ func (h *Holding) Cover(ctx context.Context, version format.Content, generation 
 // the stamp, as a head is also rewritten just to file its changes. h then follows the edit.
 func (h *Holding) edit(ctx context.Context, generation uint64, edit func(*draft) error) (began time.Time, _ error) {
 	stored, err := h.in.editHead(ctx, h.Key, nil, func(d *draft) error {
-		if d.Serial > max(h.Serial, 1) || !isUnchanged(d.Current, h.Current) {
+		if d.Serial > max(h.Serial, 1) || !IsUnchanged(d.Current, h.Current) {
 			return ErrChanged
 		}
 		d.generation = min(d.generation, generation)

@@ -3,10 +3,8 @@ package object
 // An undo or a rescue brings versions back under the IDs, dates and locks that they had.
 
 import (
-	"cmp"
 	"context"
 
-	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 )
 
@@ -20,13 +18,14 @@ type Reinstatement struct {
 // reinstate fails with ErrChanged if the version is neither as it was seen, nor as it is to be.
 func (d *draft) reinstate(ctx context.Context, r Reinstatement) error {
 	version := format.AsVersion(d.Key, r.Version)
+	version.Waiver = r.Version.Waiver
 	id := version.ID()
 	present, err := d.find(ctx, id)
 	if err != nil {
 		return err
 	}
-	done := isUnchanged(present, version)
-	if !done && !isUnchanged(present, r.Over) {
+	done := IsUnchanged(present, version)
+	if !done && !IsUnchanged(present, r.Over) {
 		return ErrChanged
 	}
 	if d.IsCurrent(id) && !d.Filed && version.Detail.Lock.IsZero() {
@@ -84,46 +83,4 @@ func (b *objects) switchOn(ctx context.Context, locked bool) error {
 			v.Status = Enabled
 		}
 	})
-}
-
-// Reinstate stores a version that package rescue has found in another bucket. It moves the bytes.
-func (g *Gateway) Reinstate(ctx context.Context, from index.Bucket, version format.Content, bucketName string) error {
-	b, err := g.open(ctx, bucketName)
-	if err != nil {
-		return err
-	}
-	if err := b.switchOn(ctx, !version.Detail.Lock.IsZero()); err != nil {
-		return err
-	}
-	key, _ := format.KeyOf(version.Summary.Name)
-	reinstating := *g
-	reinstating.reinstated = &version
-	_, err = reinstating.Copy(ctx, g.Loose(from, key, version), bucketName, key, version.Detail.Attributes)
-	return err
-}
-
-// HasHad reports whether a bucket has a version, or still knows that it has been deleted.
-func (g *Gateway) HasHad(ctx context.Context, bucketName string, version format.Content) (bool, error) {
-	key, _ := format.KeyOf(version.Summary.Name)
-	record, _, err := g.Record(ctx, bucketName, format.KindObject+key)
-	if err != nil {
-		return false, err
-	}
-	head := format.HeadOf(record)
-	if head.IsCurrent(version.ID()) || head.Change(version.ID()) != nil {
-		return true, nil
-	}
-	_, stamp, err := g.Record(ctx, bucketName, version.Summary.Name)
-	return !stamp.IsZero(), err
-}
-
-// addFound is add for content that has been copied from a found version.
-func (d *draft) addFound(ctx context.Context, content format.Content, was *format.Content) error {
-	present, err := d.find(ctx, was.ID())
-	if err != nil || !present.Deleted { // a version may be found both in its head and in its own record
-		return cmp.Or(err, errNothingToDo)
-	}
-	content.Summary.Label, content.Summary.Modified = was.Summary.Label, was.Summary.Modified
-	content.Detail.Lock = d.timed(was.Detail.Lock, d.earliest()) // its uptime was another partition's
-	return d.reinstate(ctx, Reinstatement{Version: content, Over: present, Null: d.NullID()})
 }

@@ -160,6 +160,17 @@ func (h Head) Change(id VersionID) *Change {
 	return &h.Changes[i]
 }
 
+// Word is what the head says of a version, if it says anything.
+func (h Head) Word(id VersionID) (version Content, said bool) {
+	if h.IsCurrent(id) {
+		return h.Current, true
+	}
+	if change := h.Change(id); change != nil {
+		return AsVersion(h.Key, change.Content), true
+	}
+	return Content{}, false
+}
+
 // Versions lists the versions that the head itself holds, the current one first.
 func (h Head) Versions() (versions []Content) {
 	if !h.Current.Deleted {

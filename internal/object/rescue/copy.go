@@ -2,9 +2,7 @@ package rescue
 
 import (
 	"context"
-	"reflect"
 	"slices"
-	"strings"
 	"sync"
 
 	"golang.org/x/sync/errgroup"
@@ -45,37 +43,44 @@ type copier struct {
 	into    *bucket.Restore
 	holders *holders
 
-	mu     sync.Mutex
-	result *Restored
-	seen   []opened // the newest versions that the bucket has taken in this batch
+	mu       sync.Mutex
+	result   *Restored
+	seen     []opened // the newest versions that the bucket has taken in this batch
+	beheaded []string // the keys with versions whose current one is lost
 }
 
 func (c *copier) run(ctx context.Context) error {
 	_, err := c.from.histories(ctx, func(batch []history) error {
-		keys, ctx := errgroup.WithContext(ctx)
-		keys.SetLimit(parallelKeys)
-		for _, h := range batch {
-			_, isObject := h[0].objectKey()
-			// Unfinished uploads end with the old bucket, as their clients' ids are of no use in the new.
-			if isObject || strings.HasPrefix(h[0].Summary.Name, format.KindSetting) {
-				keys.Go(func() error { return c.copyName(ctx, h) })
-			}
-		}
-		if err := keys.Wait(); err != nil {
+		if err := inParallel(ctx, lasting(batch), c.copyName); err != nil {
 			return err
 		}
 		seen := c.seen
 		c.seen = nil
-		return c.from.markSeen(seen)
+		return c.from.markSeen(seen, forAll)
 	})
-	return err
+	if err != nil {
+		return err
+	}
+	return c.uncoverAll(ctx)
+}
+
+func lasting(batch []history) []history {
+	return slices.DeleteFunc(batch, func(h history) bool { return !h[0].lasts() })
+}
+
+func inParallel[T any](ctx context.Context, all []T, do func(context.Context, T) error) error {
+	group, ctx := errgroup.WithContext(ctx)
+	group.SetLimit(parallelKeys)
+	for _, one := range all {
+		group.Go(func() error { return do(ctx, one) })
+	}
+	return group.Wait()
 }
 
 // copyName makes the highest version whose contents exist current. A higher one may be of a write that failed, whose
 // blocks have been collected since. To take it would make the object unreadable for good.
 func (c *copier) copyName(ctx context.Context, h history) error {
-	h = slices.DeleteFunc(h, func(o opened) bool { return !o.counts() })
-	h = h[max(h.newest(), 0):]
+	h = h.counted()
 	for i, o := range h {
 		exists, sleepers := c.holders.have(ctx, c.blocksOf(o), everywhere)
 		if exists {
@@ -88,10 +93,19 @@ func (c *copier) copyName(ctx context.Context, h history) error {
 		if exists {
 			err := c.write(ctx, h[i:])
 			c.note(h, i)
+			if i == 0 {
+				c.noteTaken(o, len(h[0].Versions()) == len(o.Versions()))
+			}
 			return err
 		}
 		if len(sleepers) > 0 {
 			c.await(sleepers)
+			return nil
+		}
+		if key, _ := o.objectKey(); i == 0 && o.IsVersioned() && !format.IsVersion(o.Summary.Name) {
+			c.mu.Lock()
+			c.beheaded = append(c.beheaded, key)
+			c.mu.Unlock()
 			return nil
 		}
 	}
@@ -118,7 +132,7 @@ func (c *copier) write(ctx context.Context, h history) error {
 	}
 	live := !current.Deleted
 	for i, o := range slices.Backward(h) {
-		if o.Deleted && !live {
+		if o.Deleted && !live && len(o.Summary.Label.Unfiled) == 0 { // it deletes nothing
 			continue
 		}
 		if i > 0 && !c.keepsEarlier(ctx, o) {
@@ -145,8 +159,11 @@ func (c *copier) keepsEarlier(ctx context.Context, o opened) bool {
 // isSame reports whether one version is a restored copy of the other.
 func isSame(a, b format.Content) bool {
 	x, y := a.Summary, b.Summary
-	return x.Name == y.Name && x.Modified == y.Modified && a.Deleted == b.Deleted &&
-		reflect.DeepEqual(a.Detail.Segments, b.Detail.Segments) && reflect.DeepEqual(a.Detail.Attributes, b.Detail.Attributes)
+	if x.Name != y.Name || x.Modified != y.Modified || !object.IsUnchanged(a, b) {
+		return false
+	}
+	isSameChange := func(a, b format.Change) bool { return a.ID() == b.ID() && object.IsUnchanged(a.Content, b.Content) }
+	return slices.EqualFunc(format.HeadOf(a).Changes, format.HeadOf(b).Changes, isSameChange)
 }
 
 // note counts a name whose version at that position was chosen. Past the end, none was.
@@ -166,16 +183,32 @@ func (c *copier) note(h history, chosen int) {
 	}
 	switch {
 	case chosen == 0:
-		c.seen = append(c.seen, h[0])
 		return
 	case live:
 		c.result.Older++
 	default:
 		c.result.Missing++
 	}
-	if len(c.result.Examples) < maxExamples {
-		c.result.Examples = append(c.result.Examples, key)
+	c.result.Examples = withExample(c.result.Examples, key)
+}
+
+// noteTaken takes a name's newest record, which the bucket now has. A head is not whole if it has lost a version.
+func (c *copier) noteTaken(o opened, whole bool) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if whole {
+		c.seen = append(c.seen, o)
+		return
 	}
+	c.result.Missing++
+	c.result.Examples = withExample(c.result.Examples, o.title())
+}
+
+func withExample(examples []string, key string) []string {
+	if len(examples) == maxExamples || slices.Contains(examples, key) {
+		return examples
+	}
+	return append(examples, key)
 }
 
 func (c *copier) await(sleepers []identity.Key) {

@@ -30,7 +30,7 @@ const (
 var (
 	aboutTable   = []byte("about")   // aboutKey -> about
 	recordsTable = []byte("records") // name, stamp, print -> kept
-	seenTable    = []byte("seen")    // likewise -> 1; see markSeen
+	seenTable    = []byte("seen")    // likewise -> mark
 
 	aboutKey = []byte("about")
 )
@@ -47,14 +47,16 @@ type file struct {
 
 // about is what a file says of itself.
 type about struct {
-	Bucket   index.Bucket    `cbor:"1,keyasint"`
-	Name     string          `cbor:"2,keyasint,omitempty"` // as it is shown
-	Homes    []roster.HomeID `cbor:"3,keyasint,omitempty"` // that have shown a copy of the partition with the bucket
-	Views    uint64          `cbor:"4,keyasint,omitempty"` // the number of the tables that are shown
-	Records  int64           `cbor:"5,keyasint,omitempty"`
-	Compared []record.Sum    `cbor:"6,keyasint,omitempty"` // see markCompared
-	Lacking  int64           `cbor:"7,keyasint,omitempty"`
-	As       string          `cbor:"8,keyasint,omitempty"` // the bucket into which RestoreAs has begun to copy
+	Bucket      index.Bucket    `cbor:"1,keyasint"`
+	Name        string          `cbor:"2,keyasint,omitempty"` // as it is shown
+	Homes       []roster.HomeID `cbor:"3,keyasint,omitempty"` // that have shown a copy of the partition with the bucket
+	Views       uint64          `cbor:"4,keyasint,omitempty"` // the number of the tables that are shown
+	Records     int64           `cbor:"5,keyasint,omitempty"`
+	Compared    []record.Sum    `cbor:"6,keyasint,omitempty"` // see markCompared
+	Lacking     int64           `cbor:"7,keyasint,omitempty"`
+	As          string          `cbor:"8,keyasint,omitempty"` // the bucket into which RestoreAs has begun to copy
+	AsSince     int64           `cbor:"9,keyasint,omitempty"` // when, in Unix milliseconds
+	ComparedFor mark            `cbor:"10,keyasint,omitempty"`
 }
 
 // kept is one record in a file.
@@ -118,9 +120,14 @@ func aboutIn(tx *bbolt.Tx) (a about, err error) {
 
 func (a about) put(tx *bbolt.Tx) error { return tx.Bucket(aboutTable).Put(aboutKey, codec.Marshal(a)) }
 
-// view is for reads that clients cause, which may come at any moment.
+// view turns the panic that a damaged file causes into an error.
 func (f *file) view(read func(*bbolt.Tx) error) error {
 	return surviveDamage("a file of found records", func() error { return f.db.View(read) })
+}
+
+// update does the same for a change.
+func (f *file) update(write func(*bbolt.Tx) error) error {
+	return surviveDamage("a file of found records", func() error { return f.db.Update(write) })
 }
 
 func (f *file) about() (a about, err error) {
@@ -132,7 +139,7 @@ func (f *file) about() (a about, err error) {
 }
 
 func (f *file) change(edit func(*about)) error {
-	return f.db.Update(func(tx *bbolt.Tx) error {
+	return f.update(func(tx *bbolt.Tx) error {
 		a, err := aboutIn(tx)
 		if err != nil {
 			return err
@@ -143,7 +150,7 @@ func (f *file) change(edit func(*about)) error {
 }
 
 func (f *file) has(v found.Version) (has bool) {
-	_ = f.db.View(func(tx *bbolt.Tx) error { // if the file is closed, add says so
+	_ = f.view(func(tx *bbolt.Tx) error { // if the file is closed, add says so
 		has = tx.Bucket(recordsTable).Get(keyOf(v)) != nil
 		return nil
 	})
@@ -162,7 +169,7 @@ func (f *file) add(from found.Copy, page found.Page) error {
 		}
 		return append(homes, from.Laptop.Home)
 	}
-	return f.db.Update(func(tx *bbolt.Tx) error {
+	return f.update(func(tx *bbolt.Tx) error {
 		records := tx.Bucket(recordsTable)
 		a, err := aboutIn(tx)
 		keep := func(v found.Version, body []byte) error {
@@ -217,7 +224,7 @@ func (f *file) decode(stored []byte) (v version, err error) {
 func (f *file) walk(visit func(names [][]version) error) error {
 	for from := []byte{}; from != nil; {
 		var names [][]version
-		err := f.db.View(func(tx *bbolt.Tx) (err error) {
+		err := f.view(func(tx *bbolt.Tx) (err error) {
 			names, from, err = f.batch(tx.Bucket(recordsTable).Cursor(), from, batchBytes)
 			return err
 		})
@@ -232,10 +239,13 @@ func (f *file) walk(visit func(names [][]version) error) error {
 }
 
 // policies returns the versions of the bucket's policy, the highest first.
-func (f *file) policies() (versions []version, err error) {
-	err = f.db.View(func(tx *bbolt.Tx) error {
-		names, _, err := f.batch(tx.Bucket(recordsTable).Cursor(), index.PolicyName[:], 1)
-		if len(names) > 0 && names[0][0].item.Key.Name == index.PolicyName {
+func (f *file) policies() ([]version, error) { return f.versionsOf(index.PolicyName) }
+
+// versionsOf returns those of one name, the highest first.
+func (f *file) versionsOf(name index.Name) (versions []version, err error) {
+	err = f.view(func(tx *bbolt.Tx) error {
+		names, _, err := f.batch(tx.Bucket(recordsTable).Cursor(), name[:], 1)
+		if len(names) > 0 && names[0][0].item.Key.Name == name {
 			versions = names[0]
 		}
 		return err

@@ -124,6 +124,7 @@ type device struct {
 	t      *testing.T
 	client *indextest.Gateway
 	roster *hearing
+	eras   seal.Eras // nil if its member's keys have never changed
 	// beforePut, if set, is called with each record that the device sends to a successor, and may fail the write.
 	beforePut atomic.Pointer[func(index.Record) error]
 }
@@ -200,7 +201,7 @@ func (w *town) device(member string) *device {
 func (w *town) start(d *device, dir string) {
 	objects := object.New(object.Config{
 		Member: d.client.Member, Device: d.client.Key, Index: d.client.Client, Blocks: w.blocks.Blocks(),
-		Roster: d.roster, Successor: func(id roster.Hash) index.Index { return meddled{d.client.For(id), d} },
+		Eras: d.eras, Roster: d.roster, Successor: func(id roster.Hash) index.Index { return meddled{d.client.For(id), d} },
 	})
 	service := rescue.New(rescue.Config{
 		Dir: dir, Objects: objects, Endpoint: tapped{d.client.Endpoint, w},

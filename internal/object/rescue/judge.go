@@ -3,8 +3,12 @@ package rescue
 import (
 	"context"
 	"slices"
+	"strings"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
+
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/consent"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
@@ -22,7 +26,10 @@ type judge struct {
 	homes       int          // that have shown a copy of the bucket
 	withDoubted bool         // the owner has said to set nothing apart
 	policy      index.Record // the highest that counts; its stamp is zero if there is none
-	floor       uint64       // of the bucket's latest life that is known
+	recent      *lru.Cache[string, foundKey]
+	floor       uint64 // of the bucket's latest life that is known
+	// unopened, if set, is told by histories of each name's highest version if that does not open.
+	unopened func(opened)
 }
 
 // opened is a version in the clear.
@@ -47,12 +54,28 @@ func (o opened) objectKey() (key string, isObject bool) {
 	return format.KeyOf(o.Summary.Name)
 }
 
+// lasts reports whether the version is an object's or a setting's. Unfinished uploads end with their bucket, as their
+// clients' ids are of no use in another.
+func (o opened) lasts() bool {
+	_, isObject := o.objectKey()
+	return isObject || strings.HasPrefix(o.Summary.Name, format.KindSetting)
+}
+
+// title names one of those for the member.
+func (o opened) title() string {
+	if key, isObject := o.objectKey(); isObject {
+		return key
+	}
+	return "(the setting " + strings.TrimPrefix(o.Summary.Name, format.KindSetting) + ")"
+}
+
 func (s *Service) judgeOf(f *file, withDoubted bool) (*judge, error) {
 	a, err := f.about()
 	if err != nil {
 		return nil, err
 	}
 	j := &judge{file: f, roster: s.Roster.Current(), now: s.Objects.Now(), homes: len(a.Homes), withDoubted: withDoubted}
+	j.recent, _ = lru.New[string, foundKey](rememberedKeys) // fails only for a size below one
 	policies, err := f.policies()
 	for _, v := range policies {
 		if !j.weigh(v).apart {
@@ -62,6 +85,9 @@ func (s *Service) judgeOf(f *file, withDoubted bool) (*judge, error) {
 	}
 	return j, err
 }
+
+// versioning is that of the found bucket.
+func (j *judge) versioning() bucket.Versioning { return bucket.OpenPolicy(j.keys, j.policy).Versioning }
 
 // doubts reports whether somebody who may no longer write can have signed a version. A former guest keeps their
 // permit, and a revoked device its member's key. Only a remaining device's countersignature rules that out.
@@ -97,6 +123,12 @@ func (h history) newest() int {
 	return slices.IndexFunc(h, opened.counts)
 }
 
+// counted leaves out the versions that do not count, and those above the newest.
+func (h history) counted() history {
+	h = slices.DeleteFunc(slices.Clone(h), func(o opened) bool { return !o.counts() })
+	return h[max(h.newest(), 0):]
+}
+
 // isWithheld reports whether a version is set apart, and would otherwise be later than the newest.
 func (h history) isWithheld(i int) bool {
 	return h[i].apart && !slices.ContainsFunc(h[:i], opened.counts)
@@ -112,6 +144,9 @@ func (j *judge) histories(ctx context.Context, visit func([]history) error) (sea
 			}
 			h := j.open(versions)
 			sealed += int64(len(versions) - len(h))
+			if j.unopened != nil && (len(h) == 0 || h[0].item.Stamp != versions[0].item.Stamp) {
+				j.unopened(j.weigh(versions[0]))
+			}
 			if len(h) > 0 {
 				batch = append(batch, h)
 			}

@@ -4,23 +4,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"sync"
-	"sync/atomic"
 
-	"golang.org/x/sync/errgroup"
-
-	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/consent"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/found"
-	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/roster"
 )
-
-// parallelTransfers is how many objects are copied back at once.
-const parallelTransfers = 4
 
 // Treatment is what to do with found objects that their bucket lacks.
 type Treatment string
@@ -50,22 +41,20 @@ type Lack struct {
 	Objects  int64    `json:"objects"`
 	Apart    int64    `json:"apart"`  // of those. They are not copied, but the owner must hear of them before letting go.
 	Locked   int64    `json:"locked"` // of the others. They cannot be ignored.
+	Sealed   int64    `json:"sealed"` // of the objects. They do not open, so they can only be ignored.
 	Examples []string `json:"examples,omitempty"`
 	Sources           // a copy that has failed may have more
+	Switches
 	Transfer
-}
-
-// Transfer counts found objects that were to be stored anew.
-type Transfer struct {
-	Copied     int64 `json:"copied"`
-	Unreadable int64 `json:"unreadable"` // no laptop that answers has their contents
-	Unshown    int64 `json:"unshown"`    // were left alone, as they or the bucket had changed since the plan was shown
 }
 
 // Lacking compares found records with the member's buckets.
 func (s *Service) Lacking(ctx context.Context, q LackRequest) (lacks []Lack, _ error) {
 	if !slices.Contains([]Treatment{Show, CopyBack, Ignore}, q.Treatment) {
 		return nil, fmt.Errorf("there is no treatment %q", q.Treatment)
+	}
+	if err := s.Objects.HasNewestKey(); err != nil { // or what it cannot open would seem to be absent
+		return nil, err
 	}
 	s.acting.Lock()
 	defer s.endAction()
@@ -126,11 +115,9 @@ func (s *Service) suspects(inv *inventory, bucket index.Bucket) []found.Copy {
 // comparison is one of a file with the bucket that has its name now.
 type comparison struct {
 	*file
-	objects  *object.Gateway
-	unnamed  bool // so there is no such bucket
-	replaced bool // that bucket is another, whose stamps mean nothing here
 	transfer *transfer
 	steps    *consent.Steps
+	mark     mark
 
 	mu sync.Mutex
 	Lack
@@ -147,67 +134,91 @@ func (s *Service) compare(ctx context.Context, inv *inventory, bucket index.Buck
 	if err != nil {
 		return nil, err
 	}
-	_, named := inv.meanings[bucket]
-	c := &comparison{file: f, objects: s.Objects, unnamed: !named, replaced: s.isReplaced(inv, bucket)}
+	c := &comparison{file: f, steps: q.Steps, mark: forItself}
 	c.Name, c.Sources = inv.nameOf(bucket), sources
-	c.steps = q.Steps
-	c.transfer = s.newTransfer(f, c.Name)
-	_, err = j.tally(ctx, func(batch []history) error {
-		keys, ctx := errgroup.WithContext(ctx)
-		keys.SetLimit(parallelKeys)
-		for _, h := range batch {
-			keys.Go(func() error { return c.treatKey(ctx, h, q.Treatment) })
-		}
-		err := keys.Wait()
+	relation := itself
+	if _, named := inv.meanings[bucket]; !named {
+		relation, c.mark = madeUp, forAll
+	} else if s.isReplaced(inv, bucket) {
+		relation, c.mark = restored, forAll
+	}
+	if c.transfer, err = s.newTransfer(ctx, j, c.Name, relation); err != nil {
+		return nil, err
+	}
+	if relation == restored {
+		j.unopened = func(o opened) { c.treatSealed(o, q.Treatment) }
+	}
+	_, err = j.histories(ctx, func(batch []history) error {
+		err := inParallel(ctx, lasting(batch), func(ctx context.Context, h history) error {
+			return c.treatKey(ctx, h, q.Treatment)
+		})
 		seen := c.seen
 		c.seen = nil
-		return errors.Join(err, f.markSeen(seen))
+		return errors.Join(err, f.markSeen(seen, c.mark))
 	})
 	if err != nil {
 		return nil, err
 	}
 	c.Transfer = c.transfer.Transfer
 	if q.Treatment == Ignore {
-		return c, f.markCompared(copies, c.Unshown+c.Locked)
+		return c, f.markCompared(copies, c.Unshown+c.Locked, c.mark)
 	}
-	return c, f.markCompared(sources.readOf(copies), c.Objects-c.Copied)
+	return c, f.markCompared(sources.readOf(copies), c.Objects-c.Copied, c.mark)
 }
 
-// treatKey treats the newest version that counts, and the highest one if that is set apart.
+// treatKey treats the highest version if that is set apart, and then the newest that counts.
 func (c *comparison) treatKey(ctx context.Context, h history, treatment Treatment) error {
-	if newest := h.newest(); newest >= 0 {
-		if err := c.treat(ctx, h[newest:], treatment); err != nil {
+	if h[0].apart && !h[0].ended {
+		if err := c.treat(ctx, h, treatment); err != nil {
 			return err
 		}
 	}
-	if !h[0].apart || h[0].ended {
-		return nil
+	if newest := h.newest(); newest >= 0 {
+		return c.treat(ctx, h[newest:], treatment)
 	}
-	return c.treat(ctx, h, treatment)
+	return nil
+}
+
+// treatSealed takes a record that does not open. A later release may open it, so the owner must hear of it before
+// letting go.
+func (c *comparison) treatSealed(o opened, treatment Treatment) {
+	if o.Record.Entry.Deleted || o.ended || c.wasSeen(o, c.mark) {
+		return
+	}
+	c.Objects++
+	c.Sealed++
+	switch step := o.step(c.bucket); {
+	case treatment != Ignore:
+		c.steps.Show(step)
+	case c.steps.Allows(step):
+		c.seen = append(c.seen, o)
+	default:
+		c.transfer.count(&c.transfer.Unshown)
+	}
 }
 
 // treat is about the first of some versions of a key.
 func (c *comparison) treat(ctx context.Context, h history, treatment Treatment) error {
-	o := h[0]
-	if o.Deleted || c.wasSeen(o) {
+	o, t := h[0], c.transfer
+	if o.Deleted || c.wasSeen(o, c.mark) {
 		return nil
 	}
-	lacks, over, err := c.lacks(ctx, h)
+	n, err := t.need(ctx, h)
 	if err != nil {
 		return err
 	}
-	step := o.step(c.bucket, over)
 	switch {
-	case !lacks:
+	case !n.lacks():
 	case treatment == Show:
-		c.steps.Show(step)
-	case !c.transfer.may(c.steps, step):
+		c.steps.Show(t.step(n))
+	case !c.steps.Allows(t.step(n)):
+		t.count(&t.Unshown)
 		treatment = Show
 	}
-	locked := lacks && o.retained && !o.apart // if it were ignored, the owner could let go of it
-	settled := !lacks || treatment == Ignore && !locked
-	if lacks && treatment == CopyBack && !o.apart {
-		if settled, err = c.transfer.copy(ctx, o); err != nil {
+	locked := o.retained && !o.apart // if it were ignored, the owner could let go of it
+	settled := !n.lacks() || treatment == Ignore && !locked
+	if n.lacks() && treatment == CopyBack && !o.apart {
+		if settled, err = t.copy(ctx, n); err != nil {
 			return err
 		}
 	}
@@ -216,111 +227,17 @@ func (c *comparison) treat(ctx context.Context, h history, treatment Treatment) 
 	if settled { // or it would seem to be lacking once the key has been deleted, and its tombstone has expired
 		c.seen = append(c.seen, o)
 	}
-	if lacks {
-		c.Objects++
+	if !n.lacks() {
+		return nil
 	}
+	c.Objects++
 	if locked {
 		c.Locked++
 	}
-	if lacks && o.apart {
+	if o.apart {
 		c.Apart++
 	}
-	if key, _ := o.objectKey(); lacks && len(c.Examples) < maxExamples {
-		c.Examples = append(c.Examples, key)
-	}
+	c.Switches.add(t.switches(n))
+	c.Examples = withExample(c.Examples, o.title())
 	return nil
-}
-
-// lacks reports whether the first of a key's versions is later than what the bucket has. The answer is only shown to
-// the owner, so across a restore it may rest on dates. It also returns the stamp that a copy would replace.
-func (c *comparison) lacks(ctx context.Context, h history) (bool, index.Stamp, error) {
-	if c.unnamed {
-		return true, index.Stamp{}, nil
-	}
-	newest := h[0]
-	current, stamp, err := c.objects.Record(ctx, c.Name, newest.Summary.Name)
-	over := stamp
-	if current.Deleted { // as the bucket may be, until the first copy makes it again
-		over = index.Stamp{}
-	}
-	isCurrent := func(o opened) bool { // whatever the owner has done to its metadata since
-		return !o.Deleted && !current.Deleted && reflect.DeepEqual(o.Detail.Segments, current.Detail.Segments)
-	}
-	switch {
-	case errors.Is(err, object.ErrNoBucket):
-		return c.replaced, index.Stamp{}, nil // the owner may have deleted it because it seemed empty
-	case err != nil:
-		return false, stamp, err
-	case !c.replaced && newest.Record.Entry.Stamp.Compare(stamp) <= 0:
-		return false, over, nil
-	case newest.IsVersioned(): // a copy replaces nothing
-		lacked, err := c.transfer.lackedVersions(ctx, newest)
-		return len(lacked) > 0, index.Stamp{}, err
-	case !c.replaced:
-		return true, over, nil
-	case isCurrent(newest):
-		return false, over, nil
-	}
-	return slices.ContainsFunc(h, isCurrent) || newest.Summary.Modified > current.Summary.Modified, over, nil
-}
-
-// transfer stores found objects anew, as a client's copy would.
-type transfer struct {
-	objects *object.Gateway
-	from    index.Bucket
-	into    string
-	turns   chan struct{}
-	made    atomic.Bool
-
-	mu sync.Mutex
-	Transfer
-}
-
-func (s *Service) newTransfer(from *file, into string) *transfer {
-	return &transfer{objects: s.Objects, from: from.bucket, into: into, turns: make(chan struct{}, parallelTransfers)}
-}
-
-// may reports whether a step was shown, and counts it if not.
-func (t *transfer) may(shown *consent.Steps, step consent.Step) bool {
-	if shown.Allows(step) {
-		return true
-	}
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	t.Unshown++
-	return false
-}
-
-// makeBucket makes the bucket unless it exists.
-func (t *transfer) makeBucket(ctx context.Context) error {
-	if t.made.Load() {
-		return nil
-	}
-	err := t.objects.CreateBucket(ctx, t.into)
-	if err != nil && !errors.Is(err, object.ErrBucketExists) {
-		return err
-	}
-	t.made.Store(true)
-	return nil
-}
-
-// copy reports whether the object's contents could be read.
-func (t *transfer) copy(ctx context.Context, o opened) (copied bool, _ error) {
-	t.turns <- struct{}{}
-	defer func() { <-t.turns }()
-	if err := t.makeBucket(ctx); err != nil {
-		return false, err
-	}
-	err := t.store(ctx, o)
-	t.mu.Lock()
-	defer t.mu.Unlock()
-	switch {
-	case errors.Is(err, block.ErrMissing), errors.Is(err, block.ErrAsleep):
-		t.Unreadable++
-		return false, nil
-	case err != nil:
-		return false, err
-	}
-	t.Copied++
-	return true, nil
 }

@@ -128,6 +128,9 @@ func (s *Service) PlanRestore(ctx context.Context, q RestoreRequest) (Plan, erro
 }
 
 func (s *Service) plan(ctx context.Context, r route, q RestoreRequest) (plan Plan, _ *inventory, _ error) {
+	if err := s.Objects.HasNewestKey(); err != nil { // or what it cannot open would seem to be absent
+		return plan, nil, err
+	}
 	search, err := s.laptops.Search(ctx, r.Silent...)
 	if err != nil {
 		return plan, nil, err

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
-
-	"golang.org/x/sync/errgroup"
+	"sync"
 
 	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/consent"
@@ -28,11 +28,19 @@ type AsRequest struct {
 type AsResult struct {
 	Sources
 	Tally
+	Switches
 	Transfer
+	// Overruled counts the found objects that the member has replaced or deleted in the new bucket.
+	Overruled int64 `json:"overruled"`
+	// Left names some of those that the new bucket does not have in the end, for whatever reason.
+	Left []string `json:"left,omitempty"`
 }
 
-// RestoreAs writes only keys that the new bucket has never had, so it can be run again.
+// RestoreAs stores what the new bucket lacks, so it can be run again. It replaces nothing that a client has written.
 func (s *Service) RestoreAs(ctx context.Context, q AsRequest) (result AsResult, _ error) {
+	if err := s.Objects.HasNewestKey(); err != nil { // or what it cannot open would seem to be absent
+		return result, err
+	}
 	s.acting.Lock()
 	defer s.endAction()
 	j, sources, err := s.findOpen(ctx, q.Bucket, q.WithDoubted)
@@ -40,49 +48,133 @@ func (s *Service) RestoreAs(ctx context.Context, q AsRequest) (result AsResult, 
 		return result, err
 	}
 	result.Sources = sources
-	if err := s.checkUnused(ctx, j.file, q.As); err != nil {
+	empty, err := s.checkUnused(ctx, j.file, q.As)
+	if err != nil {
 		return result, err
 	}
-	if !q.Apply {
-		result.Tally, err = j.tally(ctx, func(batch []history) error {
-			for _, o := range standing(batch) {
-				q.Steps.Show(o.step(j.bucket))
-			}
-			return nil
-		})
+	t, err := s.newTransfer(ctx, j, q.As, renamed)
+	if err != nil {
 		return result, err
 	}
-	t := s.newTransfer(j.file, q.As)
-	if err := errors.Join(j.change(func(a *about) { a.As = q.As }), t.makeBucket(ctx)); err != nil {
+	if result.Tally, err = j.tally(ctx, nil); err != nil {
 		return result, err
 	}
-	result.Tally, err = j.tally(ctx, func(batch []history) error {
-		keys, ctx := errgroup.WithContext(ctx)
-		keys.SetLimit(parallelKeys)
-		for _, o := range standing(batch) {
-			keys.Go(func() error {
-				_, stamp, err := s.Objects.Record(ctx, q.As, o.Summary.Name)
-				if err == nil && (stamp.IsZero() || o.IsVersioned()) && t.may(q.Steps, o.step(j.bucket)) {
-					_, err = t.copy(ctx, o)
-				}
-				return err
-			})
-		}
-		return keys.Wait()
-	})
-	result.Transfer = t.Transfer
+	r := &renaming{transfer: t, steps: q.Steps, result: &result}
+	err = r.run(ctx, empty, q.Apply)
 	return result, err
 }
 
-// standing lists the newest versions that count, but for deletions.
-func standing(batch []history) (objects []opened) {
-	for _, h := range batch {
-		newest := h.newest()
-		if newest >= 0 && !h[newest].Deleted {
-			objects = append(objects, h[newest])
+// renaming is one run of RestoreAs.
+type renaming struct {
+	*transfer
+	steps *consent.Steps
+
+	noting sync.Mutex
+	result *AsResult
+}
+
+// run begins the copy afresh if the new bucket is empty.
+func (r *renaming) run(ctx context.Context, afresh, apply bool) error {
+	a, err := r.from.about()
+	if err != nil {
+		return err
+	}
+	r.since = a.AsSince
+	found := r.from.versioning()
+	if afresh {
+		r.since = math.MaxInt64
+		r.result.Versioning = found.Status != object.Unversioned && r.versioning.Status == object.Unversioned
+		r.result.Locking = found.Locking && !r.versioning.Locking
+	}
+	begins := consent.StepOf(r.from.bucket, found)
+	if !apply {
+		r.steps.Show(begins)
+		return r.each(ctx, r.show)
+	}
+	if !r.steps.Allows(begins) {
+		return consent.ErrChanged
+	}
+	if afresh {
+		if err := r.begin(ctx, found); err != nil {
+			return err
 		}
 	}
-	return objects
+	err = r.each(ctx, func(ctx context.Context, n need) (err error) {
+		if n.lacks() && r.steps.Allows(r.step(n)) {
+			_, err = r.copy(ctx, n)
+		}
+		return err
+	})
+	r.result.Copied, r.result.Unreadable = r.Copied, r.Unreadable
+	if err != nil {
+		return err
+	}
+	// Clients can write behind a pass, so only a second one can say how the bucket was left.
+	err = r.each(ctx, r.check)
+	r.result.Unshown = max(r.result.Unshown-r.Unreadable, 0)
+	return err
+}
+
+// each compares the newest record of each name with the new bucket.
+func (r *renaming) each(ctx context.Context, do func(context.Context, need) error) error {
+	_, err := r.from.histories(ctx, func(batch []history) error {
+		return inParallel(ctx, lasting(batch), func(ctx context.Context, h history) error {
+			if h = h.counted(); len(h) == 0 || h[0].Deleted {
+				return nil
+			}
+			n, err := r.need(ctx, h)
+			if err != nil {
+				return err
+			}
+			return do(ctx, n)
+		})
+	})
+	return err
+}
+
+func (r *renaming) show(_ context.Context, n need) error {
+	if n.lacks() {
+		r.steps.Show(r.step(n))
+	}
+	r.noting.Lock()
+	defer r.noting.Unlock()
+	r.result.Switches.add(r.switches(n))
+	return nil
+}
+
+func (r *renaming) check(_ context.Context, n need) error {
+	r.noting.Lock()
+	defer r.noting.Unlock()
+	switch {
+	case n.lacks():
+		r.result.Unshown++
+	case n.overruled:
+		r.result.Overruled++
+	default:
+		return nil
+	}
+	r.result.Left = withExample(r.result.Left, n.title())
+	return nil
+}
+
+// begin makes the new bucket, with the versioning of the found one.
+func (r *renaming) begin(ctx context.Context, found object.Versioning) error {
+	err := r.from.change(func(a *about) { a.As, a.AsSince = r.into, r.from.now.UnixMilli() })
+	if err != nil {
+		return err
+	}
+	if err := r.makeBucket(ctx, found); err != nil || found.Status == object.Unversioned {
+		return err
+	}
+	b, err := r.objects.OpenBucket(ctx, r.into)
+	if err != nil {
+		return err
+	}
+	return b.ChangeVersioning(ctx, func(v *object.Versioning) { // the bucket may have been there already
+		if !v.Locking {
+			*v = found
+		}
+	})
 }
 
 // findOpen gathers the latest bucket of a name that clients could use.
@@ -109,22 +201,24 @@ func (s *Service) findOpen(ctx context.Context, name string, withDoubted bool) (
 }
 
 // checkUnused keeps found objects from being mixed into a bucket that has others.
-func (s *Service) checkUnused(ctx context.Context, from *file, name string) error {
+func (s *Service) checkUnused(ctx context.Context, from *file, name string) (empty bool, _ error) {
 	a, err := from.about()
 	if err != nil {
-		return err
+		return false, err
 	}
 	if viewForm.MatchString(name) || bucket.IsShared(name) {
-		return fmt.Errorf("%q has a form that is kept for other buckets: choose another name", name)
+		return false, fmt.Errorf("%q has a form that is kept for other buckets: choose another name", name)
 	}
-	page, err := s.Objects.List(ctx, name, object.Query{Max: 1})
+	// A delete marker counts too, as it would hide the versions that are copied.
+	page, err := s.Objects.ListVersions(ctx, name, object.VersionQuery{Query: object.Query{Max: 1}})
 	switch {
 	case errors.Is(err, object.ErrNoBucket):
-		return nil
+		return true, nil
 	case err != nil:
-		return fmt.Errorf("%s cannot be made just now, so try another name, or see `keyroute rescue`: %w", name, err)
-	case len(page.Objects) > 0 && a.As != name:
-		return fmt.Errorf("you have a bucket %s with objects in it: choose a new name", name)
+		return false, fmt.Errorf("%s cannot be made just now, so try another name, or see `keyroute rescue`: %w",
+			name, err)
+	case len(page.Versions) > 0 && a.As != name:
+		return false, fmt.Errorf("you have a bucket %s with objects or versions in it: choose a new name", name)
 	}
-	return nil
+	return len(page.Versions) == 0, nil
 }

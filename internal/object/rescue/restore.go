@@ -201,12 +201,12 @@ func (s *Service) restoreBucket(ctx context.Context, inv *inventory, planned Pla
 	if err := c.run(ctx); err != nil || len(restored.Awaited) > 0 {
 		return restored, err
 	}
-	if err := into.Open(ctx, bucket.OpenPolicy(planned.from.keys, planned.from.policy).Versioning); err != nil {
+	if err := into.Open(ctx, planned.from.versioning()); err != nil {
 		return restored, err
 	}
 	restored.Open = true
 	if restored.Older+restored.Missing+planned.Apart > 0 || !s.isReplaced(inv, planned.from.bucket) {
 		return restored, nil
 	}
-	return restored, planned.from.markCompared(planned.readOf(inv.copies[planned.from.bucket]), 0)
+	return restored, planned.from.markCompared(planned.readOf(inv.copies[planned.from.bucket]), 0, forAll)
 }

@@ -93,6 +93,10 @@ func (s *Service) Situation(ctx context.Context, overview stuck.Overview) (now S
 	if now.Holding {
 		now.Visits = inv.visits()
 	}
+	now.Partial = s.Objects.HasNewestKey() != nil
+	if now.Partial {
+		return now, nil
+	}
 	return now, s.noteLacking(ctx, inv, &now)
 }
 
@@ -109,6 +113,9 @@ func (s *Service) noteLacking(ctx context.Context, inv *inventory, now *Situatio
 		a, err := f.about()
 		if err != nil {
 			return err
+		}
+		if a.ComparedFor != forAll && s.isReplaced(inv, bucket) {
+			a.Compared = nil
 		}
 		isLarge := func(c found.Copy) bool { return c.Sum.Count > quickCompare }
 		large := a.Records > quickCompare || slices.ContainsFunc(copies, isLarge)

@@ -23,37 +23,6 @@ func (v version) isRetained(now time.Time) bool {
 	return v.Record.Lock.Mode == index.Compliance && now.UnixMilli() <= v.Record.Lock.Until
 }
 
-// lackedVersions lists those of a record's versions of which a bucket has no trace.
-func (t *transfer) lackedVersions(ctx context.Context, o opened) (lacked []format.Content, _ error) {
-	for _, v := range o.Versions() {
-		had, err := t.objects.HasHad(ctx, t.into, v)
-		if err != nil {
-			return nil, err
-		}
-		if !had {
-			lacked = append(lacked, v)
-		}
-	}
-	return lacked, nil
-}
-
-// store copies what a record has. Versions keep their ids, dates and locks.
-func (t *transfer) store(ctx context.Context, o opened) error {
-	if !o.IsVersioned() {
-		key, _ := o.objectKey()
-		source := t.objects.Loose(t.from, key, o.Content)
-		_, err := t.objects.Copy(ctx, source, t.into, key, source.Attributes)
-		return err
-	}
-	lacked, err := t.lackedVersions(ctx, o)
-	for _, v := range lacked {
-		if failure := t.objects.Reinstate(ctx, t.from, v, t.into); failure != nil {
-			err = failure
-		}
-	}
-	return err
-}
-
 // portable returns a found record as the new bucket is to have it, or else the laptops that must first be asked.
 //
 // The versions that a head has yet to file are left out if their contents are on no laptop. Its current version is

@@ -99,13 +99,12 @@ func (k *keyTask) versionThen(head format.Head, id format.VersionID) (_ format.C
 	}
 	// A record that was filed later does not show that its version existed yet. A newer version in the head does.
 	covered := !head.Current.Deleted && id.Compare(head.Current.ID()) < 0
+	word, said := head.Word(id)
 	switch {
 	case !filed.Detail.Lock.IsZero() && !filedLater: // any writer can forge a head, and none a locked record
 		return filed, Nothing
-	case head.IsCurrent(id):
-		return head.Current, Nothing
-	case head.Change(id) != nil:
-		return format.AsVersion(k.key, head.Change(id).Content), Nothing
+	case said:
+		return word, Nothing
 	case filedLater && !covered && k.head.loss(k.run.dropped) == Nothing:
 		return gone, Nothing
 	}

@@ -11,9 +11,9 @@ import (
 
 // hasHead reports whether the seats have a record or a tombstone for the key.
 func (s street) hasHead(key string) bool {
-	_, stamp, err := s.device("owner", nil).Record(s.t.Context(), bucket, format.KindObject+key)
+	held, err := s.device("owner", nil).Holding(s.t.Context(), bucket, format.KindObject+key)
 	s.must(err)
-	return !stamp.IsZero()
+	return !held.Record.Stamp().IsZero()
 }
 
 func TestADeletionThatWasNeverFiledOutlastsAnIdleMonth(t *testing.T) {

@@ -1,0 +1,124 @@
+package object
+
+// These are the writes by which a rescue stores what it has found in another bucket. Each is a compare-and-swap on
+// what its Holding has read, and fails with ErrChanged otherwise. What it stores keeps its date.
+
+import (
+	"context"
+	"strings"
+
+	"keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object/format"
+)
+
+// Holding reads the record of an object or a setting, for a rescue. A setting's has no Head.
+func (g *Gateway) Holding(ctx context.Context, bucketName, name string) (*Holding, error) {
+	b, err := g.As(Caller{AccessKey: bucket.ByRestore}).open(ctx, bucketName)
+	if err != nil {
+		return nil, err
+	}
+	return b.holding(ctx, name)
+}
+
+// Deletion returns the record that says that a version has been deleted by its id, or nil.
+func (h *Holding) Deletion(ctx context.Context, id format.VersionID) (*bucket.Record, error) {
+	if change := h.Change(id); change != nil && change.Deleted {
+		return h.Record, nil
+	}
+	own, err := h.in.holding(ctx, format.VersionName(h.Key, id))
+	if err != nil || !own.Record.Deleted {
+		return nil, err
+	}
+	return own.Record, nil
+}
+
+// CopyOver stores a found setting, or an object that has no versions, in place of what is held.
+func (h *Holding) CopyOver(ctx context.Context, from index.Bucket, found format.Content) error {
+	if name := found.Summary.Name; strings.HasPrefix(name, format.KindSetting) {
+		_, err := h.in.Update(ctx, name, func(s *bucket.Slot, now *bucket.Record) (format.Content, uint64, error) {
+			if !isStill(now, h.Record.Stamp(), h.Record.Live) {
+				return found, 0, ErrChanged
+			}
+			return found, s.Generation, nil
+		})
+		return asChanged(err)
+	}
+	return h.copy(ctx, from, found, func(_ context.Context, d *draft, copied format.Content) error {
+		if !isStill(d.record, h.Record.Stamp(), h.Record.Live) {
+			return ErrChanged
+		}
+		return d.addContent(copied, index.Lock{})
+	})
+}
+
+// CopyVersion stores a found version among the others, with its ID and its lock.
+//
+// A write without versioning has the lowest ID, however late it is. So unless the version may cover it, as it is the
+// one with that stamp, a copy of it goes on top.
+func (h *Holding) CopyVersion(ctx context.Context, from index.Bucket, r Reinstatement, mayCover index.Stamp) error {
+	lock := r.Version.Detail.Lock
+	if err := h.in.switchOn(ctx, !lock.IsZero()); err != nil {
+		return err
+	}
+	return h.copy(ctx, from, r.Version, func(ctx context.Context, d *draft, copied format.Content) error {
+		copied.Summary.Label = r.Version.Summary.Label
+		copied.Detail.Lock = d.timed(lock, d.earliest()) // its uptime was another partition's
+		current, stamp := d.Current, d.record.Stamp()
+		err := d.reinstate(ctx, Reinstatement{Version: copied, Over: r.Over, Null: r.Null})
+		if err != nil || d.record.IsVersioned() || stamp.IsZero() || stamp == mayCover {
+			return err
+		}
+		return d.addContent(current, index.Lock{})
+	})
+}
+
+// adder puts content into a head, once its bytes have been stored.
+type adder func(context.Context, *draft, format.Content) error
+
+// reinstated is how a write stores what has been found.
+type reinstated struct {
+	date int64
+	add  adder
+}
+
+func (d *draft) addFound(ctx context.Context, copied format.Content, r *reinstated) error {
+	copied.Summary.Modified = r.date
+	return r.add(ctx, d, copied)
+}
+
+// copy moves the bytes, as a client's Copy would.
+func (h *Holding) copy(ctx context.Context, from index.Bucket, found format.Content, add adder) error {
+	g := h.in.g.onlyIf(func(*Object) error { return nil }) // add has the condition, and needs a swap for it
+	g.reinstated = &reinstated{date: found.Summary.Modified, add: add}
+	source := g.Loose(from, h.Key, found)
+	body, stop := source.Body(ctx, 0, source.Size)
+	defer stop()
+	w := write{name: format.KindObject + h.Key, copies: true, attributes: source.Attributes, body: body}
+	_, err := (&objects{Bucket: h.in.Bucket, g: g}).write(ctx, w)
+	return asChanged(err)
+}
+
+// Relabel gives a version that is held the tags and the lock of a found one.
+func (h *Holding) Relabel(ctx context.Context, r Reinstatement) error {
+	if err := h.in.switchOn(ctx, !r.Version.Detail.Lock.IsZero()); err != nil {
+		return err
+	}
+	_, err := h.in.editHead(ctx, h.Key, nil, func(d *draft) (err error) {
+		version, was, lock := r.Version, r.Over.Detail.Lock, r.Version.Detail.Lock
+		if lock.Mode != was.Mode || lock.Until != was.Until {
+			lock = d.timed(lock, d.earliest())
+			if now := d.slot.Slowest; lock.Mode == was.Mode && now.MillisTo(was.Due) > now.MillisTo(lock.Due) {
+				lock.Due = was.Due // as in SetRetention
+			}
+		}
+		if lock != was {
+			version.Detail.Lock = was
+			if version, err = d.relock(version, lock, true); err != nil {
+				return err
+			}
+		}
+		return d.reinstate(ctx, Reinstatement{Version: version, Over: r.Over})
+	})
+	return asChanged(err)
+}

@@ -1,0 +1,230 @@
+package rescue
+
+// This file compares what has been found of a name with what a bucket has. `lacking` and `restore --as` both go by it.
+
+import (
+	"context"
+	"maps"
+	"reflect"
+	"slices"
+
+	"keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/consent"
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/object/format"
+)
+
+// need is what a bucket lacks of one found record.
+type need struct {
+	opened
+	history history
+	held    *object.Holding // nil if the bucket has not been read
+
+	whole    bool                   // the record itself, which has no versions
+	versions []object.Reinstatement // or those that are absent, or lack their tags or locks
+	mayCover index.Stamp            // see object.Holding.CopyVersion
+	// overruled says that some of it is absent because the member has written or deleted it since.
+	overruled bool
+}
+
+func (n need) lacks() bool { return n.whole || len(n.versions) > 0 }
+
+// Switches says what a transfer switches on in its bucket. Neither can be switched off again.
+type Switches struct {
+	Versioning bool `json:"switches_versioning,omitempty"`
+	Locking    bool `json:"switches_locking,omitempty"`
+}
+
+func (s *Switches) add(more Switches) {
+	s.Versioning, s.Locking = s.Versioning || more.Versioning, s.Locking || more.Locking
+}
+
+func (t *transfer) switches(n need) Switches {
+	isLocked := func(r object.Reinstatement) bool { return !r.Version.Detail.Lock.IsZero() }
+	return Switches{
+		Versioning: len(n.versions) > 0 && t.versioning.Status == object.Unversioned,
+		Locking:    slices.ContainsFunc(n.versions, isLocked) && !t.versioning.Locking,
+	}
+}
+
+// step names what is stored, and what that replaces.
+func (t *transfer) step(n need) consent.Step {
+	if n.held == nil {
+		return n.step(t.from.bucket)
+	}
+	if n.whole {
+		return n.step(t.from.bucket, n.held.Record.Stamp())
+	}
+	facts := []any{t.switches(n)}
+	for _, r := range n.versions {
+		facts = append(facts, r.Over.ID(), r.Over.Deleted, r.Over.Detail.Lock, tagsOf(r.Over))
+	}
+	return n.step(t.from.bucket, facts...)
+}
+
+// need is about the first of some records of a name.
+func (t *transfer) need(ctx context.Context, h history) (need, error) {
+	if t.relation == madeUp {
+		return need{opened: h[0], history: h, whole: true}, nil
+	}
+	return t.compare(ctx, h)
+}
+
+func (t *transfer) compare(ctx context.Context, h history) (n need, err error) {
+	n.opened, n.history = h[0], h
+	name := n.Summary.Name
+	key, isObject := n.objectKey()
+	if isObject {
+		name = format.KindObject + key
+	}
+	if n.held, err = t.objects.Holding(ctx, t.into, name); err != nil {
+		return n, err
+	}
+	if t.relation == itself {
+		if n.overruled, err = t.outranks(ctx, n); err != nil || n.overruled {
+			return n, err
+		}
+	}
+	// In a copy of a bucket with versioning, what was stored before that is a version too.
+	if n.IsVersioned() || isObject && t.relation == renamed && t.from.versioning().Status != object.Unversioned {
+		return n, t.needVersions(ctx, &n)
+	}
+	now := n.held.Record
+	relabelled := !maps.Equal(now.Detail.Attributes, n.Detail.Attributes)
+	if hasBytesOf(now, n.Content) && !relabelled {
+		return n, nil
+	}
+	n.whole = t.isEarlier(now, h)
+	n.overruled = !n.whole
+	return n, nil
+}
+
+// outranks reports whether a record's own bucket has ended, or has a later write of its name. A rescue's copy does not
+// count, as that may be of an earlier record.
+func (t *transfer) outranks(ctx context.Context, n need) (_ bool, err error) {
+	held := n.held
+	if format.IsVersion(n.Summary.Name) {
+		if held, err = t.objects.Holding(ctx, t.into, n.Summary.Name); err != nil {
+			return false, err
+		}
+	}
+	order := held.Record.Stamp().Compare(n.Record.Entry.Stamp)
+	return held.NoBucket || order == 0 || order > 0 && !isRescued(held.Record), nil
+}
+
+// isEarlier reports whether the bucket's record is from before the first of some found ones.
+func (t *transfer) isEarlier(now *bucket.Record, h history) bool {
+	newest := h[0]
+	switch {
+	case now.Stamp().IsZero() || now.Lookup.Leftover:
+		return true
+	case t.relation == itself && now.Stamp().Compare(newest.Record.Entry.Stamp) < 0:
+		return true
+	case isRescued(now): // it has the date of its source, and dates decide only if that has not been found
+		isSource := func(o opened) bool {
+			return o.Summary.Modified == now.Summary.Modified && (o.Deleted && !now.Live || hasBytesOf(now, o.Content))
+		}
+		return slices.ContainsFunc(h, isSource) || newest.Summary.Modified > now.Summary.Modified
+	case t.relation == renamed, t.relation == madeUp:
+		return (!now.Live || now.Summary.IsMarker()) && !t.respects(now)
+	}
+	// The member has written it. They may only have relabelled an earlier version, or copied one back themselves.
+	isOutdated := func(o opened) bool { return o.Summary.Size > 0 && hasBytesOf(now, o.Content) }
+	return slices.IndexFunc(h, isOutdated) > 0 || newest.Record.Taken > now.Lookup.Record.Taken
+}
+
+// isRescued reports whether a restore or a transfer has written the record, and no client since.
+func isRescued(r *bucket.Record) bool {
+	return r.Detail.AccessKey == bucket.ByRestore && !r.Lookup.Guest
+}
+
+func hasBytesOf(now *bucket.Record, found format.Content) bool {
+	return now.Live && isCopyOf(now.Content, found)
+}
+
+// isCopyOf reports whether one has the bytes of a found record. A transfer joins an object's parts, which changes its
+// digest, but it keeps the date.
+func isCopyOf(c, found format.Content) bool {
+	a, b := c.Summary, found.Summary
+	switch {
+	case found.Deleted || a.Size != b.Size || a.IsMarker() != b.IsMarker():
+		return false
+	case a.Parts == b.Parts:
+		return a.MD5 == b.MD5
+	}
+	return a.Modified == b.Modified || reflect.DeepEqual(c.Detail.Segments, found.Detail.Segments)
+}
+
+// needVersions compares each version that a record has the word on.
+func (t *transfer) needVersions(ctx context.Context, n *need) error {
+	found, err := t.from.keyOf(n.held.Key)
+	if err != nil {
+		return err
+	}
+	heads := found.heads
+	if !format.IsVersion(n.Summary.Name) || len(heads) == 0 {
+		heads = n.history
+	}
+	if t.isEarlier(n.held.Record, heads) {
+		n.mayCover = n.held.Record.Stamp()
+	}
+	versions, err := found.decidedBy(n.opened)
+	if err != nil {
+		return err
+	}
+	for _, version := range versions {
+		if err := t.needVersion(ctx, n, found, version); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (t *transfer) needVersion(ctx context.Context, n *need, found foundKey, version format.Content) error {
+	isIt := func(c format.Content) bool {
+		unique := version.ID().Serial() != 0
+		return unique || isCopyOf(c, version) &&
+			maps.Equal(c.Detail.Attributes.WithTags(""), version.Detail.Attributes.WithTags(""))
+	}
+	present, exists, err := n.held.Locate(ctx, version.ID(), nil, isIt)
+	if err != nil {
+		return err
+	}
+	r := object.Reinstatement{Version: version, Over: present, Null: found.head().NullID()}
+	if exists {
+		if r.Version, err = t.relabelled(present, version, found); err == nil && !object.IsUnchanged(r.Version, present) {
+			n.versions = append(n.versions, r)
+		}
+		return err
+	}
+	deletion, err := n.held.Deletion(ctx, present.ID())
+	if deletion != nil && t.respects(deletion) {
+		n.overruled = true
+		return nil
+	}
+	r.Version.Summary.Label.ID = present.ID()
+	n.versions = append(n.versions, r)
+	return err
+}
+
+// relabelled is a version that the bucket has, with what only the found one has. No lock gets weaker, and tags that
+// the member has set since stay.
+func (t *transfer) relabelled(present, version format.Content, found foundKey) (format.Content, error) {
+	has, had, now := &present.Detail.Lock, version.Detail.Lock, t.from.now.UnixMilli()
+	has.Hold = has.Hold || had.Hold
+	stronger := has.Until < now || had.Mode > has.Mode || had.Mode == has.Mode && had.Until > has.Until
+	if had.Until >= now && stronger {
+		has.Mode, has.Until = had.Mode, had.Until
+	}
+	if tagsOf(present) == tagsOf(version) {
+		return present, nil
+	}
+	states, err := found.statesOf(version.ID())
+	if slices.ContainsFunc(states, func(c format.Content) bool { return !c.Deleted && tagsOf(c) == tagsOf(present) }) {
+		present.Detail.Attributes = present.Detail.Attributes.WithTags(tagsOf(version))
+	}
+	return present, err
+}
+
+func tagsOf(c format.Content) string { return c.Detail.Attributes[format.TagsAttribute] }
