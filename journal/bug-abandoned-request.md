@@ -21,4 +21,4 @@ so an empty object could come back. They refuse that too (`TestAnEmptyObjectThat
 
 **Cost.** A write that spans a sleep, or a forward step of the clock, gets 503 and must be sent again. A part of a multipart upload is the most that is repeated.
 
-**Not done.** A client that is cut off from a running gateway, and gives up sooner than the gateway does, cannot be told from one that waits. That is [cut-off-client](bug-cut-off-client.md).
+**Not done.** A client that is cut off from a running gateway, and gives up sooner than the gateway does, passed these checks. That is [cut-off-client](bug-cut-off-client.md).

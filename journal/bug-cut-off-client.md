@@ -1,11 +1,29 @@
-# A write whose client was cut off can replace that client's next one
+# A write whose client was cut off replaced that client's next one
 
-**Open.** The fix of [abandoned-request](bug-abandoned-request.md) left it. A model reviewer of the manual found that the promises did not say so. It has not been tried on real processes.
+**Fixed for a client that reaches the gateway directly. Open behind a proxy or a tunnel.**
 
-**How it shows.** A client on another machine has sent a write, and loses its path to the gateway. It gives up, and stores the same key through another gateway. The first then reserves a version, and replaces the later write.
+**Found** by a model reviewer of the manual, after the fix of [abandoned-request](bug-abandoned-request.md). It was then shown on real processes, with the client in a network namespace of its own, in two ways.
 
-**Cause.** No word of the client's giving up arrives. To the gateway this is the same as two clients that race, of which either may win.
+- The gateway has the request, but reaches no laptop. The client is cut off, gives up, and stores the key through another gateway. The laptops return, and the first write replaces the second.
+- Only the client's link is cut, just as it sends. It gives up and writes elsewhere. Its system delivers the old request later, and the packet that closes the connection is lost.
 
-**Why it stays.** Only the client knows that it has stopped waiting, and S3 has no way to ask it before a write. No fix was tried. The gateway itself gives up after 45 s without progress.
+**Cause.** A stamp is safe only if the client was still waiting when it was reserved. The gateway took silence for that.
 
-**Test.** `TestARequestWhoseClientWasCutOffReplacesNoLaterWrite` is the expected failure. It has no network: the cut is only that the request is never ended.
+**Fix.** After each reservation, the gateway sends a client on another machine one byte, and uses the stamp only once that is acknowledged. A system answers data for a closed connection with a reset, so the acknowledgement proves that the client had not given up.
+The bytes come from the TLS records of `HTTP/1.`, with which every answer begins. So clients that take no interim answer can be asked too.
+
+| Considered | Why not |
+|---|---|
+| Note the key's stamp when the request arrives | A gateway that is cut off from everybody reads it after the later write. |
+| Ask only if the request is over 2 s old | In the second way it is brand new. |
+| A TCP keepalive | A system acknowledges one even after its program has closed the connection. |
+| A whole `100 Continue` | Simple clients take it for the final answer. |
+
+**Cost.** A write from another machine takes one more round trip to the client, plus the delay of its acknowledgement, which is about 40 ms on Linux. It gets 503 if the client is out of reach for 10 s.
+The code for macOS and Windows has been compiled but not run. Windows needs version 1703 or later for such writes.
+
+**What stays open.** A proxy acknowledges bytes itself, and passes on nothing of a client that is cut off from it. So the gateway sees the same packets whether that client waits or has gone, and a tunnel cannot even be told from a local client.
+It could only refuse every such write. A phone's uploads to the page are not checked either.
+
+**Tests.** `TestARequestWhoseClientWasCutOffReplacesNoLaterWrite` cuts a real link. It replaces a test without a socket, which a false fix would have passed.
+`TestEveryOperationWorksFromAnotherMachine` and `TestAClientThatIsAskedManyTimesGetsItsWholeAnswer` guard the answers. `TestARequestWhoseClientWasCutOffFromAProxyReplacesNoLaterWrite` is the expected failure.

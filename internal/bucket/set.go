@@ -114,9 +114,10 @@ func (set *Set) FindBucket(ctx context.Context, name string) (*Bucket, error) {
 	return b, b.checkOpen(ctx)
 }
 
-// stillAwaited fails if the request has ended, or its client may have given up.
+// stillAwaited fails if the request has ended, or its client may have given up or lost its access.
 func (set *Set) stillAwaited(ctx context.Context) error {
-	return cmp.Or(Explain(ctx.Err()), set.Caller.Client.StillWaits())
+	err := set.Caller.Client.MayWrite(ctx)
+	return cmp.Or(Explain(ctx.Err()), err)
 }
 
 // InMemory lists the buckets that have been used lately.

@@ -2,6 +2,8 @@ package s3
 
 import (
 	"fmt"
+	"net"
+	"net/http"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -11,6 +13,8 @@ import (
 	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/s3/conn"
+	"keyroute.example/keyroute/internal/s3/s3test"
 )
 
 // The client is on another machine, and gives up while the gateway's lid is closed. The clock for elapsed time stands
@@ -48,14 +52,18 @@ func TestARequestThatSpansASleepReplacesNoLaterWrite(t *testing.T) {
 	}
 }
 
-// The client is on another machine, and gives up while the path to the gateway is cut, so its connection seems open.
-func TestARequestWhoseClientWasCutOffReplacesNoLaterWrite(t *testing.T) {
+// The client is cut off from a proxy or a tunnel, which so keeps its own connection to the gateway open.
+func TestARequestWhoseClientWasCutOffFromAProxyReplacesNoLaterWrite(t *testing.T) {
 	if knownbug.Open(t, "cut-off-client", `the object is "stale"`) {
 		return
 	}
-	cutOff, other := twoDesks(t)
-	cutOff.beforeReserve = sync.OnceFunc(func() { other.expect(200, "PUT", "/box/k", "later") })
-	cutOff.do("PUT", "/box/k", "stale")
+	behind, other := twoDesks(t)
+	behind.beforeReserve = sync.OnceFunc(func() { other.expect(200, "PUT", "/box/k", "later") })
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	go conn.Serve(t.Context(), listener, behind.handler, nil)
+	proxy := s3test.Client{T: t, URL: "http://" + listener.Addr().String(), Key: fullKey, HTTP: new(http.Client)}
+	proxy.Do("PUT", "/box/k", "stale", "X-Forwarded-For", "192.0.2.1")
 	if got := other.expect(200, "GET", "/box/k", "").Body.String(); got != "later" {
 		t.Errorf("the object is %q", got)
 	}

@@ -120,6 +120,7 @@ type request struct {
 	signer      auth.Signer
 	form        *form.Form // nil unless a browser has posted one
 	attempt     *object.Attempt
+	keyHolds    func() error           // fails once the key that signed it has been removed
 	awaitRoom   func(size int64) error // for a large document, until the request ends
 
 	// answering is set once the status line is beyond recall.
@@ -184,6 +185,8 @@ func (h *handler) serve(ctx context.Context, r *request) (err error) {
 		return err
 	}
 	r.x.LetIn()
+	r.keyHolds = func() error { return h.auth.StillHolds(r.signer.Key) }
+	r.x.Client.Confirm = r.confirm
 	r.awaitRoom = func(size int64) error { return h.rooms.await(ctx, r.signer.Key.ID, size) }
 	r.attempt = h.beginAttempt(r, op)
 	r.entry = r.x.Place.Claim(r.claim())
@@ -191,6 +194,15 @@ func (h *handler) serve(ctx context.Context, r *request) (err error) {
 		again, err = h.try(ctx, r, op)
 	}
 	return err
+}
+
+// confirm is asked after each reservation of a stamp. So no stamp that is used outranks a write which was made after
+// the client gave up, or after its key was removed.
+func (r *request) confirm(ctx context.Context) error {
+	if err := r.x.Confirm(ctx); err != nil {
+		return err
+	}
+	return r.keyHolds()
 }
 
 // accept checks who has signed a request, and finds its operation.

@@ -3,7 +3,6 @@ package s3
 import (
 	"context"
 	"encoding/xml"
-	"io"
 	"maps"
 	"net/http"
 	"time"
@@ -52,8 +51,7 @@ func (r *request) keepAlive() {
 		r.w.Header().Set("Content-Type", "application/xml")
 		confine(r.w.Header())
 	}
-	_, _ = io.WriteString(r.w, filler) // a failure cancels the context, and so the work
-	r.x.Flush()
+	r.w.Pad(filler)
 }
 
 func (r *request) endPatientAnswer(ctx context.Context, d *document, failure error) error {

@@ -7,7 +7,6 @@ package lobby
 
 import (
 	"context"
-	"crypto/tls"
 	"maps"
 	"net"
 	"net/http"
@@ -64,8 +63,8 @@ func Limit(server *http.Server, listener net.Listener, most int) *Listener {
 }
 
 func beneath(c net.Conn) *Conn {
-	if secure, is := c.(*tls.Conn); is {
-		c = secure.NetConn()
+	if layer, is := c.(interface{ NetConn() net.Conn }); is { // as TLS is
+		return beneath(layer.NetConn())
 	}
 	return c.(*Conn)
 }

@@ -121,6 +121,19 @@ func (a *Verifier) key(id string) (config.S3Key, error) {
 	return key, nil
 }
 
+// errKeyEnded is no 403, which would say that the request has had no effect. Its repeat gets one.
+var errKeyEnded = refusal.Overdue.Because("the access key was removed or changed during the request")
+
+// StillHolds fails if a key has been removed since it signed a request, or been given another secret or other limits.
+func (a *Verifier) StillHolds(signed config.S3Key) error {
+	key, err := a.key(signed.ID)
+	key.Label = signed.Label
+	if errors.Is(err, refusal.UnknownKey) || err == nil && key != signed {
+		return errKeyEnded
+	}
+	return err
+}
+
 // Verify checks a request's signature, which covers all but its body. It removes a link's signature from Query.
 func (a *Verifier) Verify(r *Request) (Signer, error) {
 	joinRepeated(r.Header)

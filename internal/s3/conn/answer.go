@@ -35,6 +35,7 @@ type Answer struct {
 	control *http.ResponseController
 	raw     net.Conn       // nil if the client can take no interim answer
 	socket  *socket        // nil if it is not TCP
+	remote  *remote        // nil if the client is on this machine
 	resets  bool           // the connection is reset unless the answer is whole
 	place   *admit.Request // is ended if a sign cannot be sent
 
@@ -45,6 +46,7 @@ type Answer struct {
 	interim bool      // one is unfinished
 	unsent  string    // of its first line
 	begun   bool      // the status has been written
+	padded  bool      // all of the body so far came from Pad
 	ended   bool
 	awaited time.Time // since when the gateway has waited for the client's body, if it does
 	kept    []byte
@@ -52,6 +54,7 @@ type Answer struct {
 
 func newAnswer(w http.ResponseWriter, x *Exchange, over link) *Answer {
 	a := &Answer{ResponseWriter: w, control: x.control, place: x.Place}
+	a.remote, _ = over.raw.(*remote)
 	first := signGap
 	if x.request.ContentLength != 0 && x.expectsContinue() {
 		first = holdWithin
@@ -96,13 +99,34 @@ func (a *Answer) sign() {
 	case !a.awaited.IsZero() && time.Since(a.awaited) > signGap/2: // it may have stopped to read the interim answer
 		a.endInterim()
 	default:
-		if !a.interim {
-			a.interim, a.unsent = true, interimLine
-			a.linger(0)
-		}
-		next := cmp.Or(a.unsent, interimFiller)
-		a.unsent = next[1:]
-		a.writeRaw(next[:1])
+		a.continueInterim()
+	}
+}
+
+// continueInterim sends one more byte of an interim answer. It needs a.mu.
+func (a *Answer) continueInterim() {
+	if !a.interim {
+		a.interim, a.unsent = true, interimLine
+		a.linger(0)
+	}
+	next, n := cmp.Or(a.unsent, interimFiller), a.sentEarly()+1
+	a.unsent = next[n:]
+	a.writeRaw(next[:n])
+}
+
+// Pad sends at once a piece of an answer of 200, after which any number of spaces may follow.
+func (a *Answer) Pad(text string) {
+	a.mu.Lock()
+	defer a.mu.Unlock()
+	a.endInterim()
+	a.begun, a.padded = true, true
+	a.pad(text)
+}
+
+// pad needs a.mu.
+func (a *Answer) pad(text string) {
+	if _, err := a.write([]byte(text)); err == nil { // a failure ends the request's context
+		_ = a.control.Flush()
 	}
 }
 
@@ -184,7 +208,7 @@ func (a *Answer) writeKeeping(p []byte, keep int) (int, error) {
 	a.timer.Stop()
 	defer a.putOff()
 	a.endInterim()
-	a.begun = true
+	a.begun, a.padded = true, false
 	kept, now := a.kept, max(len(p)-keep, 0)
 	a.kept = nil
 	if _, err := a.write(kept); err != nil {

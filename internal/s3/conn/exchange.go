@@ -48,6 +48,7 @@ type Exchange struct {
 	body     *body       // nil until it is asked for
 	stopping atomic.Bool // the request is to get errStopping
 	signed   bool        // its signature has been checked
+	probes   probes
 	watches  []func() bool
 }
 

@@ -31,7 +31,7 @@ const (
 // errStopping is better than a closed connection, which the aws cli does not report if it ends its last try.
 var errStopping = refusal.Overdue.Because("the gateway is stopping")
 
-// Serve serves a handler until ctx ends, and closes the listener. tlsConfig may be nil.
+// Serve serves a handler until ctx ends, and closes the listener. tlsConfig may be nil on loopback.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, tlsConfig *tls.Config) error {
 	stopping, refuseAll := context.WithCancel(context.WithoutCancel(ctx))
 	defer refuseAll()
@@ -49,7 +49,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, tls
 	clients := lobby.Limit(server, withSockets(ctx, listener), maxConnections)
 	listener = clients
 	if tlsConfig != nil {
-		listener = tls.NewListener(listener, tlsConfig)
+		listener = secured{listener, tlsConfig}
 	}
 	failed := make(chan error, 1)
 	go func() { failed <- server.Serve(listener) }()

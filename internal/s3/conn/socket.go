@@ -49,7 +49,7 @@ func (l sockets) Accept() (net.Conn, error) {
 	_ = tcp.SetReadBuffer(receiveBuffer)
 	_ = tcp.SetWriteBuffer(sendBuffer)
 	s := &socket{Addr: tcp.LocalAddr(), tcp: tcp}
-	if from, _ := tcp.RemoteAddr().(*net.TCPAddr); from == nil || !from.IP.IsLoopback() {
+	if isRemote(tcp) {
 		s.pulse = l.pulse
 	}
 	return socketConn{tcp, s}, nil

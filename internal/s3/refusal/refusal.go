@@ -139,6 +139,8 @@ func own(err error) *Error {
 		return Overdue
 	case errors.Is(err, admit.ErrSlept):
 		return Overdue.Because("%v", admit.ErrSlept)
+	case errors.Is(err, admit.ErrSilent):
+		return Overdue.Because("%v", err)
 	case errors.Is(err, admit.ErrCrowded):
 		return SlowDown.Because("%v", admit.ErrCrowded)
 	}

@@ -27,3 +27,12 @@ func shows(conn *net.TCPConn, event int16) (shown bool) {
 	}
 	return shown || err != nil
 }
+
+// delivery reports whether the connection is open at both ends, and whether all that was sent has been acknowledged.
+func delivery(fd uintptr) (open, acknowledged bool, err error) {
+	info, err := unix.GetsockoptTCPInfo(int(fd), unix.IPPROTO_TCP, unix.TCP_INFO)
+	if err != nil {
+		return false, false, err
+	}
+	return info.State == unix.BPF_TCP_ESTABLISHED, info.Unacked == 0 && info.Notsent_bytes == 0, nil
+}
