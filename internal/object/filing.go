@@ -110,6 +110,9 @@ func file(ctx context.Context, b *bucket.Bucket, key string, change format.Chang
 		return nil
 	}
 	err = slot.File(ctx, change.Content, held, head.Lookup.Generation)
+	if errors.Is(err, index.ErrOutranked) { // another gateway has filed a large version directly
+		return file(ctx, b, key, change)
+	}
 	if errors.Is(err, ErrLockTooLong) {
 		return refusal{ErrLockTooLong, held}
 	}

@@ -22,9 +22,6 @@ const (
 // errNothingToDo ends an edit of a head that has found no reason to write.
 var errNothingToDo = errors.New("the object's versions are to stay as they are")
 
-// errTooLarge ends one whose versions have more parts than a record can name.
-var errTooLarge = errors.New("two versions do not fit in one record")
-
 // unfiled ends an edit that can go on once these changes have been filed.
 type unfiled struct{ head format.Head }
 
@@ -85,6 +82,7 @@ func (b *objects) swapHead(
 		return format.Content{}, bucket.Explain(err)
 	}
 	defer endTurn()
+	large := &largeEdit{in: b, key: key}
 	for {
 		stored, err := b.swapOnce(ctx, key, w, func(d *draft) error {
 			if len(d.Changes) > maxCarried {
@@ -92,12 +90,15 @@ func (b *objects) swapHead(
 			}
 			err := edit(d)
 			if err == nil && !d.Fits() {
-				return errTooLarge
+				return d.overflow()
 			}
 			return err
 		})
-		if errors.Is(err, errTooLarge) {
-			err = b.makeRoom(ctx, key)
+		if over, isOver := errors.AsType[tooLarge](err); isOver {
+			err = large.advance(ctx, over.draft)
+		}
+		if errors.Is(err, errEditAgain) {
+			continue
 		}
 		blocked, isBlocked := errors.AsType[unfiled](err)
 		if !isBlocked {
@@ -120,20 +121,6 @@ func (b *objects) swapOnce(
 		return d.Content(), d.generation, err
 	}
 	return b.UpdateOnce(ctx, format.KindObject+key, w, !b.g.exclusive, next)
-}
-
-// makeRoom has the current version filed, so that the next head need not carry it. It ends as an edit that is blocked.
-func (b *objects) makeRoom(ctx context.Context, key string) error {
-	stored, err := b.tidying().swapOnce(ctx, key, nil, func(d *draft) error {
-		if !d.Current.Deleted && !d.Filed {
-			d.note(d.Current)
-		}
-		return nil
-	})
-	if err != nil {
-		return err
-	}
-	return unfiled{format.HeadOf(stored)}
 }
 
 // settle files a head's changes, and takes back those that the seats refuse.

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/seal"
 )
@@ -184,13 +185,22 @@ func (h Head) Versions() (versions []Content) {
 	return versions
 }
 
-// Fits reports whether one record can name the blocks of all those versions.
+// maxDetails leaves a quarter of a record for the list of its uploads, its summary and its signatures.
+const maxDetails = index.MaxRecord / 4 * 3
+
+// Fits reports whether one record can hold all those versions, and name their blocks. A single version always counts as
+// fitting, as nothing could be left out for it.
 func (h Head) Fits() bool {
-	segments := 0
-	for _, version := range h.Versions() {
-		segments += len(version.Detail.Segments)
+	versions := h.Versions()
+	if len(versions) < 2 {
+		return true
 	}
-	return segments <= MaxParts
+	segments, size := 0, 0
+	for _, version := range versions {
+		segments += len(version.Detail.Segments)
+		size += len(codec.Marshal(version.Detail))
+	}
+	return segments <= MaxParts && size <= maxDetails
 }
 
 // allSegments adds those of a head's changes, whose blocks nothing else may keep.

@@ -1,0 +1,142 @@
+package object
+
+// A head carries a whole version beside the current one until that is filed, and two large versions do not fit in one
+// record. There are two ways round that.
+//
+// If the edit displaces the current version, that one is filed first. The new head then need not carry it.
+//
+// Otherwise the edit changes an older version, or brings one back. That goes straight to the version's own record:
+//
+//  1. The record is replaced by compare-and-swap, if neither it nor the head has changed since the edit saw them.
+//  2. The head is written again, and its changes are filed. A rival that has read the old record so either begins again,
+//     or shows in the record.
+//  3. If the record still has the change, it is written once more. A rival's deletion that most seats refused for the new
+//     lock may lie on one seat, and must not spread.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+
+	"keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object/format"
+)
+
+// largeSteps bounds how often one edit may turn out too large. With no rival, it does so twice at most.
+const largeSteps = 32
+
+var (
+	errEditAgain = errors.New("the edit must be made again")
+	errBusyKey   = fmt.Errorf("%w: other devices keep changing this object's large versions", ErrUnavailable)
+)
+
+// tooLarge ends an edit whose draft does not fit in a record, although it carries no earlier change.
+type tooLarge struct{ draft *draft }
+
+func (tooLarge) Error() string { return "two versions do not fit in one record" }
+
+// overflow is the error of an edit whose draft does not fit.
+func (d *draft) overflow() error {
+	for _, change := range headOf(d.record).Changes {
+		if !d.in.g.filings.done.Contains(change.Token) {
+			return d.blocked()
+		}
+	}
+	return tooLarge{d}
+}
+
+// largeEdit carries out an edit whose drafts are too large.
+type largeEdit struct {
+	in    *objects
+	key   string
+	steps int
+	held  *bucket.Record // of the version that it changes, read before the latest draft was made
+}
+
+// advance returns nil once the edit has taken effect, and errEditAgain if it needs a new draft.
+func (e *largeEdit) advance(ctx context.Context, d *draft) (err error) {
+	if e.steps++; e.steps > largeSteps {
+		return errBusyKey
+	}
+	if before := headOf(d.record); !before.Current.Deleted && !before.Filed {
+		return e.fileCurrent(ctx)
+	}
+	if len(d.Changes) != 1 {
+		return bucket.Explain(tooLarge{d})
+	}
+	change := d.Changes[0]
+	if e.held != nil && e.held.Summary.Name == change.Summary.Name {
+		err := e.fileDirectly(ctx, d, change)
+		if !errors.Is(err, errEditAgain) && !errors.Is(err, index.ErrInDoubt) {
+			return err
+		}
+	}
+	e.held, err = e.in.Read(ctx, change.Summary.Name)
+	if err != nil {
+		return err
+	}
+	return errEditAgain
+}
+
+// fileCurrent has the current version filed. It ends as an edit that is blocked.
+func (e *largeEdit) fileCurrent(ctx context.Context) error {
+	stored, err := e.in.tidying().swapOnce(ctx, e.key, nil, func(d *draft) error {
+		if d.Current.Deleted || d.Filed {
+			return errEditAgain
+		}
+		d.note(d.Current)
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	return unfiled{format.HeadOf(stored)}
+}
+
+// fileDirectly takes the three steps for a draft's only change.
+func (e *largeEdit) fileDirectly(ctx context.Context, d *draft, change format.Change) error {
+	b := e.in
+	err := b.FileIf(ctx, change.Content, d.generation, func(held *bucket.Record) error {
+		head, err := b.Read(ctx, format.KindObject+e.key)
+		if err == nil && (head.Stamp() != d.record.Stamp() || held.Stamp() != e.held.Stamp()) {
+			return errEditAgain
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	err = e.confirm(ctx, d, change)
+	if err != nil && !errors.Is(err, errEditAgain) {
+		return bucket.Unsettled(err)
+	}
+	return err
+}
+
+// confirm takes the second step and the third.
+func (e *largeEdit) confirm(ctx context.Context, d *draft, change format.Change) error {
+	b, before := e.in.tidying(), headOf(d.record)
+	stored, err := b.swapOnce(ctx, e.key, nil, func(now *draft) error {
+		// If the version is no longer an older one, the head itself must hold it.
+		if now.Current.Deleted || now.Current.ID().Compare(change.ID()) <= 0 {
+			return errEditAgain
+		}
+		if d.Null != nil && now.NullID() == before.NullID() {
+			now.Null = d.Null
+		}
+		return nil
+	})
+	if err != nil {
+		return err
+	}
+	if err := b.settle(ctx, format.HeadOf(stored)); err != nil {
+		return err
+	}
+	return b.FileIf(ctx, change.Content, d.generation, func(held *bucket.Record) error {
+		if !isFiled(change, held) {
+			return errEditAgain
+		}
+		return nil
+	})
+}
