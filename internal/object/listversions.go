@@ -3,6 +3,7 @@ package object
 import (
 	"cmp"
 	"context"
+	"encoding/hex"
 	"maps"
 	"slices"
 	"strings"
@@ -98,6 +99,9 @@ func (b *objects) addRow(page *VersionPage, row versionRow) {
 	}
 	listed := ListedVersion{Summary: b.listed(row.Summary, row.Key), Latest: row.latest}
 	page.Versions, page.NextVersion = append(page.Versions, listed), listed.VersionID
+	if b.VersioningAtHand().Status != Unversioned { // "null" may name a later version by the next page
+		page.NextVersion = hex.EncodeToString(row.Summary.Label.ID[:])
+	}
 }
 
 func (b *objects) startOf(ctx context.Context, q VersionQuery) (position, error) {

@@ -84,7 +84,7 @@ func (g *Gateway) SetVersioning(ctx context.Context, bucketName string, status V
 	return b.ChangeVersioning(ctx, func(v *Versioning) { v.Status = status })
 }
 
-// StatVersion implements Versions. It takes two rounds, however many versions the key has.
+// StatVersion implements Versions. It finds a version in two rounds, however many versions the key has.
 func (g *Gateway) StatVersion(ctx context.Context, bucketName, key, id string) (Object, error) {
 	if id == "" {
 		return g.Stat(ctx, bucketName, key)
@@ -94,10 +94,24 @@ func (g *Gateway) StatVersion(ctx context.Context, bucketName, key, id string) (
 		return Object{}, err
 	}
 	record, err := b.read(ctx, format.KindObject+key)
-	if err != nil {
-		return Object{}, err
+	for err == nil {
+		o, absent := record.version(ctx, key, id)
+		if id != NullVersion || !errors.Is(absent, ErrNoVersion) {
+			return o, absent
+		}
+		// A write may have replaced "null" between the two rounds. The new one is current, so its head is enough.
+		was := record.Summary.Label.NullID()
+		record, err = b.read(ctx, format.KindObject+key)
+		if err == nil && record.Summary.Label.NullID() == was {
+			return Object{}, absent
+		}
 	}
-	head := headOf(record.Record)
+	return Object{}, err
+}
+
+// version is StatVersion's second round, for an object's record.
+func (record *found) version(ctx context.Context, key, id string) (Object, error) {
+	b, head := record.in, headOf(record.Record)
 	wanted, err := parseID(id, head)
 	if err != nil {
 		return Object{}, err
