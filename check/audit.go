@@ -70,14 +70,8 @@ func (c *Coop) refusals(from, to float64) (failed []*Op, total int) {
 func (c *Coop) demandNoRefusal(promise string, from float64) {
 	failed, total := c.refusals(from, c.now())
 	c.count("requests that "+promise[:3]+" forbids to fail", total)
-	// A write that races a conditional one can be refused with no fault. That is named apart, so that it hides no
-	// other.
 	for _, o := range failed {
-		if strings.Contains(o.Message, "the same name") {
-			c.fail(promise+" (a race on one key)", "", o)
-		} else {
-			c.fail(promise, "", o)
-		}
+		c.fail(promise, "", o)
 	}
 }
 

@@ -50,6 +50,17 @@ func (w *write) attach(r read) {
 	}
 }
 
+// addTry joins another try of a Complete to it. However often it is sent, it takes effect once, by its first success.
+func (w *write) addTry(o *Op) {
+	w.start = min(w.start, o.Start)
+	switch {
+	case o.ok() && (!w.acked || o.End < w.end):
+		w.op, w.end, w.acked = o, o.End, true
+	case !w.acked:
+		w.end = max(w.end, o.End)
+	}
+}
+
 type history struct {
 	writes  []*write
 	reads   []read
@@ -66,7 +77,7 @@ func histories(v *Verdict, bucket string, ops []*Op) map[string]*history {
 		}
 		return keys[key]
 	}
-	firstTry := map[int64]float64{}
+	completes := map[[2]int64]*write{} // by number and content
 	for _, o := range ops {
 		if o.FromBucket == bucket && (o.ok() || o.Code == "NoSuchKey") {
 			h := of(o.FromKey)
@@ -83,9 +94,13 @@ func histories(v *Verdict, bucket string, ops []*Op) map[string]*history {
 			}
 		case isWrite(o):
 			w := &write{op: o, start: o.Start, end: o.End, id: o.Write, content: o.Content, acked: o.ok()}
-			if o.Kind == "COMPLETE" { // a later try may only report what the first did
-				firstTry[o.Write] = cmp.Or(firstTry[o.Write], o.Start)
-				w.start = firstTry[o.Write]
+			if o.Kind == "COMPLETE" {
+				same := [2]int64{o.Write, o.Content}
+				if first := completes[same]; first != nil {
+					first.addTry(o)
+					continue
+				}
+				completes[same] = w
 			}
 			h.writes = append(h.writes, w)
 			if o.ok() && o.If != 0 && o.If != ifPresent {

@@ -83,6 +83,19 @@ func TestPlantedFaultsOfConditionsAreNamed(t *testing.T) {
 	})
 }
 
+func TestACompleteThatTakesEffectTwiceIsNamed(t *testing.T) {
+	cutOff := Op{Kind: "COMPLETE", Write: 2, Content: 2, Status: 503}
+	complete := Op{Kind: "COMPLETE", Write: 2, Content: 2}
+	put := Op{Kind: "PUT", Write: 3, Content: 3}
+	sees := func(write int64) Op { return Op{Kind: "GET", Write: write, Content: write} }
+	judgeAll(t, []planted{
+		{"a repeat that only reports", "", inTurn(cutOff, sees(2), put, complete, sees(3))},
+		{"a repeat of one that had no effect", "", inTurn(cutOff, put, complete, sees(2))},
+		{"a repeat of one that was seen", "P19", inTurn(cutOff, sees(2), put, complete, sees(2))},
+		{"a repeat of one that succeeded", "P19", inTurn(complete, put, complete, sees(2))},
+	})
+}
+
 func TestPlantedFaultsOfUpgradesAreNamed(t *testing.T) {
 	did := func(what, who string) Op { return Op{Kind: "FAULT", Code: what, Via: who} }
 	judgeAll(t, []planted{
