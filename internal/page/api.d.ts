@@ -43,6 +43,8 @@ type UndoPlan = {
   makes_bucket?: boolean;
   lists_bucket?: boolean;
   mends_list?: boolean;
+  switches_versioning?: boolean;
+  switches_locking?: boolean;
   settings?: number;
   long_ago?: boolean;
 };

@@ -110,6 +110,8 @@ function effectsOf(plan) {
   return [
     plan.makes_bucket && h("li", "", "Make the bucket again, shared with nobody"),
     !plan.makes_bucket && (plan.lists_bucket || plan.mends_list) && h("li", "", "Mend the list of your buckets"),
+    plan.switches_versioning && h("li", "", "Switch versioning on for the whole bucket, for good"),
+    plan.switches_locking && h("li", "", "Switch object lock on for the whole bucket, for good"),
     ...effects.map(([action, say]) => effect(plan.objects?.[action], say)),
     effect(plan.earlier, (files) => `Use an even earlier version of ${files}, as the right one cannot be read`),
     Boolean(plan.settings) && h("li", "", "Put back the bucket's settings"),
