@@ -37,13 +37,13 @@ func (s *Service) checkChanges(ctx context.Context) *Changes {
 		return nil
 	}
 	who := s.Authors()
-	var buckets []string
-	for i := range found {
-		found[i].By = who(found[i].Author)
-		buckets = append(buckets, found[i].Bucket)
+	var subjects []string // the member is told of each change, and not just of a bucket's first
+	for i, c := range found {
+		found[i].By = who(c.Author)
+		subjects = append(subjects, fmt.Sprintf("%s by %s on %s", c.Bucket, found[i].By, c.Began.Format(time.DateOnly)))
 	}
 	answer := describeChanges(found)
-	s.note(LargeChange, "Many of your files were deleted or overwritten", answer, buckets...)
+	s.note(LargeChange, "Many of your files were deleted or overwritten", answer, subjects...)
 	return &Changes{Answer: answer, Found: found}
 }
 
@@ -66,7 +66,7 @@ func describeChanges(found []undo.MassChange) Answer {
 		text.WriteString(". ")
 	}
 	if more := len(found) - maxChanges; more > 0 {
-		fmt.Fprintf(&text, "The same goes for %s. ", plural(more, "more bucket"))
+		fmt.Fprintf(&text, "Before those came %s. ", plural(more, "more such change"))
 	}
 	fmt.Fprintf(&text, "All of it is kept for %d days. If you did not mean it, remove that key or revoke that device. "+
 		"Then `keyroute history %s` shows when it began, and `keyroute undo` puts it back.", index.Retention,

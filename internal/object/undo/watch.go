@@ -23,9 +23,9 @@ const (
 	massWithin = 24 * time.Hour
 	// massLately is how long a mass change is reported, unless it is undone.
 	massLately = 14 * 24 * time.Hour
-	// sampleNames are looked at, and of each its latest sampleVersions.
-	sampleNames, sampleVersions = 500, 16
-	parallelBuckets             = 4
+	// sampleNames are looked at, each with all its writes within massLately.
+	sampleNames     = 500
+	parallelBuckets = 4
 )
 
 var errSampled = errors.New("the sample is complete")
@@ -71,7 +71,8 @@ type lives struct {
 }
 
 func (l *lives) meet(v object.Version, tookEffect bool) {
-	if !tookEffect || v.Setting || l.undone || len(l.all) == sampleVersions {
+	longAgo := l.newer != nil && l.now.Sub(l.newer.Taken()) > massLately+massWithin
+	if !tookEffect || v.Setting || l.undone || longAgo {
 		return
 	}
 	if l.claim != nil && !v.Deleted() && !v.Unreadable && l.claim.Repeats(v) {
@@ -98,14 +99,14 @@ func (l *lives) meet(v object.Version, tookEffect bool) {
 	}
 }
 
-// Watch returns the largest recent mass change in each of the member's own buckets, deleted ones too, the worst first.
+// Watch returns the recent mass changes in the member's own buckets, deleted ones too, the latest first.
 // A bucket that cannot be read does not hide those in the others.
 func Watch(ctx context.Context, objects *object.Gateway) ([]MassChange, error) {
 	names, err := objects.BucketsWithPast(ctx)
 	if err != nil {
 		return nil, err
 	}
-	changes := make([]MassChange, len(names))
+	changes := make([][]MassChange, len(names))
 	var watching errgroup.Group
 	watching.SetLimit(parallelBuckets)
 	for i, name := range names {
@@ -115,27 +116,25 @@ func Watch(ctx context.Context, objects *object.Gateway) ([]MassChange, error) {
 		})
 	}
 	err = watching.Wait()
-	slices.SortStableFunc(changes, func(a, b MassChange) int { return b.Percent - a.Percent })
-	return slices.DeleteFunc(changes, func(c MassChange) bool { return c.Percent == 0 }), err
+	all := slices.Concat(changes...)
+	slices.SortStableFunc(all, func(a, b MassChange) int { return b.Began.Compare(a.Began) })
+	return all, err
 }
 
-func watchBucket(ctx context.Context, objects *object.Gateway, name string) (MassChange, error) {
+func watchBucket(ctx context.Context, objects *object.Gateway, name string) ([]MassChange, error) {
 	past, err := objects.Past(ctx, name)
 	if errors.Is(err, object.ErrNoBucket) { // it was listed, and never made
-		return MassChange{}, nil
+		return nil, nil
 	} else if err != nil {
-		return MassChange{}, err
+		return nil, err
 	}
 	now := objects.Now().Add(index.Leeway) // the seats' clocks may be ahead
 	sample, err := sampleOf(ctx, past, now, index.TagOf(objects.Device))
-	// Objects and their older versions are judged apart, as either may far outnumber the other.
-	change := largestChange(slices.DeleteFunc(slices.Clone(sample), func(l life) bool { return l.filed }), now)
-	ofVersions := largestChange(slices.DeleteFunc(sample, func(l life) bool { return !l.filed }), now)
-	if ofVersions.Percent > change.Percent {
-		change = ofVersions
+	changes := massChanges(sample, now)
+	for i := range changes {
+		changes[i].Bucket, changes[i].BucketDeleted = name, !past.Exists
 	}
-	change.Bucket, change.BucketDeleted = name, !past.Exists
-	return change, err
+	return changes, err
 }
 
 // sampleOf reads from a random name to the end, and then from the start, until it has enough.
@@ -162,43 +161,4 @@ func sampleOf(ctx context.Context, past *object.Past, now time.Time, self index.
 		}
 	}
 	return sample, nil
-}
-
-// largestChange tries the end of each life as the start of a mass change. Of equal ones it takes the earliest, as an
-// attack may first overwrite and then delete.
-func largestChange(sample []life, now time.Time) (largest MassChange) {
-	for _, first := range sample {
-		if first.until.IsZero() || now.Sub(first.until) > massLately {
-			continue
-		}
-		change, existing := changeFrom(sample, first)
-		ended, most := change.Deleted+change.Overwritten, largest.Deleted+largest.Overwritten
-		if ended < massLeast || ended*massShare < existing {
-			continue
-		}
-		if ended > most || ended == most && change.Began.Before(largest.Began) {
-			largest = change
-			largest.Percent = 100 * ended / existing
-		}
-	}
-	return largest
-}
-
-// changeFrom counts the objects that existed as one life ended, and those of them that its author ended soon after.
-func changeFrom(sample []life, first life) (change MassChange, existing int) {
-	change = MassChange{Author: first.endedBy, Began: first.until}
-	for _, l := range sample {
-		if !l.spans(change.Began) {
-			continue
-		}
-		existing++
-		switch {
-		case l.until.IsZero() || l.endedBy != change.Author || l.until.Sub(change.Began) > massWithin:
-		case l.deleted:
-			change.Deleted++
-		default:
-			change.Overwritten++
-		}
-	}
-	return change, existing
 }

@@ -26,7 +26,10 @@ func TestAnUndoTakesBackDeletionsThatWereCutOff(t *testing.T) {
 			moment()
 		}
 		ids, before := s.holds("a", "4", "3", "2", "1"), moment()
-		s.want(s.stoppedDevice().erase(s.t.Context(), bucket, "a", false, ids[1:]...), object.ErrUnavailable)
+		stopped := s.stoppedDevice()
+		s.want(stopped.erase(s.t.Context(), bucket, "a", false, ids[2:]...), object.ErrUnavailable)
+		_, err := stopped.StatVersion(s.t.Context(), bucket, "a", ids[2])
+		s.want(err, object.ErrNoVersion)
 		s.undo("", before)
 		s.holdsUnder(ids, "a", "4", "3", "2", "1")
 	})
