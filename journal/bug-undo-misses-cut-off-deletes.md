@@ -13,4 +13,7 @@ It compares those with what a client's reads give now. The closing check does th
 
 **Test.** `TestAnUndoTakesBackDeletionsThatWereCutOff`. `TestAnUndoGivesWhatClientsSawThen` undoes random histories, and judges by clients' reads alone.
 
-**Not done.** `history` still gives such a deletion the time and the author of the request that finished it.
+**What failed.** At first `history` and the page went on dating a deletion by its tombstone. That is later than the head, so an undo to the time shown no longer took it back.
+They now show the head's time and author, even before there is a tombstone. For that they read a history with versions twice: `TestTheTimeThatIsShownForADeletionByIDTakesItBack`.
+
+**Not done.** "Large changes" samples single records, and so still goes by the tombstones.

@@ -59,7 +59,7 @@ func FindLosses(ctx context.Context, objects *object.Gateway, scope Scope) (Loss
 		return found, err
 	}
 	begin := func() *lastChange { return new(lastChange) }
-	err = follow(ctx, past, scope.query(past), begin, func(names []*lastChange) error {
+	err = followShown(ctx, past, scope.query(past), begin, func(names []*lastChange) error {
 		for _, l := range names {
 			if l.lost == nil || l.lost.Setting || l.change.Record.Taken == 0 || !scope.has(past, *l.lost) {
 				continue

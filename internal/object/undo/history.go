@@ -175,7 +175,7 @@ func Read(ctx context.Context, objects *object.Gateway, scope Scope) (History, e
 	}
 	h, all := History{BucketDeleted: !past.Exists}, bursts{}
 	begin := func() *story { return &story{bursts: bursts{}} }
-	err = follow(ctx, past, scope.query(past), begin, func(stories []*story) error {
+	err = followShown(ctx, past, scope.query(past), begin, func(stories []*story) error {
 		for _, s := range stories {
 			if s.key == nil || s.key.Setting || !scope.has(past, *s.key) {
 				continue
@@ -205,10 +205,19 @@ func (h *History) addWrites(s *story) {
 	first := len(h.Writes) == 0
 	h.Writes = append(h.Writes, slices.DeleteFunc(s.writes, func(w Write) bool { return w.Kind == "" })...)
 	if !first {
-		slices.SortStableFunc(h.Writes, func(a, b Write) int { return b.Time.Compare(a.Time) })
+		slices.SortStableFunc(h.Writes, func(a, b Write) int { // a deletion by id shares its time with a head's write
+			return cmp.Or(b.Time.Compare(a.Time), cmp.Compare(a.rank(), b.rank()))
+		})
 	}
 	h.Cut = h.Cut || s.cut || len(h.Writes) > maxRows
 	h.Writes = h.Writes[:min(len(h.Writes), maxRows)]
+}
+
+func (w Write) rank() int {
+	if w.Kind == Erased {
+		return 0
+	}
+	return 1
 }
 
 // bursts holds writes by the burstGap in which they began, so that a long history takes little memory.

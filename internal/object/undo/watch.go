@@ -52,10 +52,6 @@ type life struct {
 	filed       bool // it is that of an S3 version's own record
 }
 
-func (l life) spans(t time.Time) bool {
-	return l.from.Before(t) && (l.until.IsZero() || !l.until.Before(t))
-}
-
 // lives gathers those of one name.
 type lives struct {
 	now    time.Time

@@ -135,3 +135,41 @@ func TestAnUndoCoversNoVersionThatIsMadeWhileItRuns(t *testing.T) {
 		s.holds("a", "new work", "junk", "good")
 	})
 }
+
+func TestTheTimeThatIsShownForADeletionByIDTakesItBack(t *testing.T) {
+	for _, how := range []string{"finished", "cut off", "finished by another"} {
+		t.Run(how, func(t *testing.T) {
+			inStreet(t, 3, versioned, func(s street) {
+				ctx, oldest := s.t.Context(), s.put("a", "1")
+				for _, value := range []string{"2", "3"} {
+					s.put("a", value)
+					moment()
+				}
+				deleter := s.stoppedDevice()
+				if how == "finished" {
+					deleter = s.owner
+				}
+				deleter.Gateway = deleter.As(object.Caller{AccessKey: "KEY"})
+				if err := deleter.erase(ctx, bucket, "a", false, oldest); (err == nil) != (how == "finished") {
+					s.t.Fatal(err)
+				}
+				if how == "finished by another" {
+					s.put("a", "4")
+				}
+				moment()
+				history, err := undo.Read(ctx, s.owner.Gateway, undo.Scope{Bucket: bucket})
+				s.must(err)
+				losses, err := undo.FindLosses(ctx, s.owner.Gateway, undo.Scope{Bucket: bucket})
+				s.must(err)
+				burst := slices.IndexFunc(history.Bursts, func(b undo.Burst) bool { return b.Author.AccessKey == "KEY" })
+				loss := slices.IndexFunc(losses.Latest, func(l undo.Loss) bool { return l.Author.AccessKey == "KEY" })
+				if burst < 0 || loss < 0 || !losses.Latest[loss].Time.Equal(history.Bursts[burst].First) {
+					s.t.Fatalf("the history is %+v, and the losses are %+v", history, losses)
+				}
+				s.undo("", history.Bursts[burst].First)
+				_, err = s.owner.StatVersion(ctx, bucket, "a", oldest)
+				s.must(err)
+			})
+		})
+	}
+}
