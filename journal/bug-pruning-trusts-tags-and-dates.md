@@ -1,6 +1,6 @@
 # Pruning could drop a true backup for a false one
 
-**Found by** a model tester of backup and restore, from reading.
+**Found by** a model tester of backup and restore, from reading. A model tester of the operator's tools then saw a prune remove the newest backup, once a fast clock had been corrected.
 
 **How it showed.** Release 0.5 tagged backups as complete that [lacked a folder](bug-disk-ejected-during-backup.md), and pruning kept the last of each day whichever it was. A backup from a clock that was ahead stayed `latest`.
 

@@ -9,7 +9,6 @@ import (
 	"log/slog"
 	"maps"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -19,6 +18,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/need"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/objecttest"
 	"keyroute.example/keyroute/internal/s3"
@@ -39,10 +39,15 @@ type laptop struct {
 }
 
 func newLaptop(t *testing.T) *laptop {
-	if _, err := exec.LookPath("restic"); err != nil || testing.Short() {
+	if testing.Short() {
 		t.Skip("runs restic")
 	}
+	need.Programs(t, "restic")
 	t.Parallel()
+	return laptopOf(t)
+}
+
+func laptopOf(t *testing.T) *laptop {
 	home, _ := filepath.EvalSymlinks(t.TempDir())
 	l, store := &laptop{t: t, home: filepath.Join(home, "a[n]n"), time: time.Now().Add(-100 * day)}, objecttest.New(t)
 	l.hosts = objecttest.NewHosts()

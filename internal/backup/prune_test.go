@@ -3,9 +3,10 @@
 package backup
 
 import (
-	"slices"
 	"testing"
 	"time"
+
+	"keyroute.example/keyroute/internal/need"
 )
 
 // plant makes a snapshot as some earlier run has left it.
@@ -37,12 +38,34 @@ func TestPruningDoesNotChooseAmongBackupsThatWereNeverVerified(t *testing.T) {
 }
 
 func TestBackupsFromAClockThatWasAheadDoNotDisplaceALaterOne(t *testing.T) {
-	l := withPhoto(t)
-	l.time = l.time.Add(400 * day)
+	l := newQuickLaptop(t)
+	l.time = time.Date(2025, 3, 5, 12, 0, 0, 0, time.UTC)
+	l.write(contents{"papers/letter": "1"})
+	l.change(Change{Add: l.paths("papers")})
 	l.backsUpAll()
-	l.after(-399*day, backingUp, checking)
-	all := l.snapshots()
-	if len(all) != 3 || slices.IndexFunc(all, func(s Snapshot) bool { return s.Time.Unix() == l.time.Unix() }) != 0 {
+	l.time = l.time.Add(20 * time.Minute)
+	for range 3 {
+		l.backsUpAll()
+	}
+	l.after(0, checking, pruning)
+	l.after(-10*time.Minute, backingUp, checking, pruning)
+	if all := l.snapshots(); !all[0].Time.Equal(l.time) {
 		t.Errorf("the last was made at %v, but the backups are %+v", l.time, all)
+	}
+}
+
+func TestANewTimeZoneMisdatesNoBackup(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs restic")
+	}
+	need.Programs(t, "restic")
+	l := laptopOf(t)
+	t.Log("the node starts at", l.time) // which fixes its zone
+	t.Setenv("TZ", "Pacific/Chatham")
+	l.write(contents{"papers/letter": "1"})
+	l.change(Change{Add: l.paths("papers")})
+	l.backsUpAll()
+	if dated := l.snapshots()[0].Time; dated.Unix() != l.time.Unix() {
+		t.Errorf("a backup of %v is dated %v", l.time, dated)
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"runtime"
 	"slices"
 	"strings"
 	"sync"
@@ -125,9 +126,19 @@ func (s *Service) environment(repository string) []string {
 		"RESTIC_PASSWORD="+Password(s.Member),
 		"RESTIC_CACHE_DIR="+filepath.Join(s.Dir, cacheFolder),
 		"RESTIC_PROGRESS_FPS=1",
+		"TZ=UTC",
 		"AWS_ACCESS_KEY_ID="+s.Key.ID,
 		"AWS_SECRET_ACCESS_KEY="+s.Key.Secret,
 	)
+}
+
+// resticZone is the one in which restic reads a time. The node keeps the zone that it started in, while a laptop
+// travels, so restic is told to use UTC. On Windows it cannot be told.
+func resticZone() *time.Location {
+	if runtime.GOOS == "windows" {
+		return time.Local
+	}
+	return time.UTC
 }
 
 func linesTo(reading *sync.WaitGroup, visitors ...func([]byte)) *io.PipeWriter {

@@ -153,6 +153,9 @@ func (s *Service) Restore(ctx context.Context, from Spot, into string, progress 
 	if err := os.MkdirAll(unfinished, 0o700); err != nil {
 		return err
 	}
+	if err := openFolders(unfinished); err != nil {
+		return err
+	}
 	above, name := path.Split(inside(from.Path))
 	args := []string{"restore", "--json", "--no-lock", from.ID + ":" + above, "--target=" + unfinished}
 	if name != "" {
@@ -194,6 +197,21 @@ func (s *Service) restoreHasFailed(repository string, err error) error {
 		err = fmt.Errorf("%q could not be restored: %w", failure.item, err)
 	}
 	return fmt.Errorf("%w. If `keyroute history %s` shows that a part of the backups was deleted, undo that", err, Bucket)
+}
+
+// openFolders lets restic go on in what it has left. It gives folders their permissions even if it has not filled them,
+// and does so again at the end.
+func openFolders(top string) error {
+	return filepath.WalkDir(top, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil || !entry.IsDir() {
+			return err
+		}
+		info, err := entry.Info()
+		if err != nil || info.Mode()&0o700 == 0o700 {
+			return err
+		}
+		return os.Chmod(path, info.Mode()|0o700)
+	})
 }
 
 // syncTree makes restored files survive a power cut, which restic does not. It passes over those that their own

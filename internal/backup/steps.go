@@ -125,7 +125,7 @@ func (s *Service) backUp(ctx context.Context, state State) error {
 
 // store makes a snapshot, and notes in the survey what restic could not read.
 func (s *Service) store(ctx context.Context, from *survey, at time.Time) (snapshot string, err error) {
-	c := s.ownCall("backup", "--json", "--host="+s.Name, "--time="+at.Local().Format(time.DateTime))
+	c := s.ownCall("backup", "--json", "--host="+s.Name, "--time="+at.In(resticZone()).Format(time.DateTime))
 	reread := s.State().Reread
 	if reread {
 		c.args = append(c.args, "--force")

@@ -1,0 +1,70 @@
+package backup
+
+import (
+	"net/http"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"keyroute.example/keyroute/internal/need"
+	"keyroute.example/keyroute/internal/safefile"
+)
+
+func TestARestoredFolderOutlastsAPowerCut(t *testing.T) {
+	need.Programs(t, "mkfs.ext4", "mount")
+	l := withPhoto(t)
+	mount := func(name string) {
+		l.must(os.Mkdir(l.path(name), 0o700))
+		if err := exec.Command("mount", "-o", "loop", l.path(name+".img"), l.path(name)).Run(); err != nil {
+			t.Skip("needs to mount an image: ", err)
+		}
+		t.Cleanup(func() { l.must(syscall.Unmount(l.path(name), syscall.MNT_DETACH)) })
+	}
+	l.must(exec.Command("mkfs.ext4", "-q", "-b", "4096", l.path("disk.img"), "16M").Run())
+	mount("disk")
+	l.must(l.Restore(t.Context(), Spot{l.snapshots()[0].Ref, l.path("papers")}, l.path("disk/new"), func(int64) {}))
+	l.must(safefile.SyncDir(l.path("disk"))) // as the file system does by itself within seconds
+	image, err := os.ReadFile(l.path("disk.img"))
+	l.must(err)
+	l.must(os.WriteFile(l.path("after.img"), image, 0o600))
+	mount("after")
+	if got, err := os.ReadFile(l.path("after/new/papers/photo")); string(got) != photo {
+		t.Errorf("the photo has %d bytes: %v", len(got), err)
+	}
+}
+
+// Root may write anywhere, so this looks at the permissions with which restic finds the folder.
+func TestARestoreGoesOnInAReadOnlyFolder(t *testing.T) {
+	l := withPhoto(t)
+	l.must(os.Chmod(l.path("papers"), 0o555))
+	t.Cleanup(func() { l.must(exec.Command("chmod", "-R", "u+w", l.home).Run()) })
+	l.backsUpAll()
+	from, parent := Spot{l.snapshots()[0].Ref, l.path("papers")}, l.path("out")
+	l.write(contents{"out/new/in the way": ""})
+	into := filepath.Join(parent, "new")
+	if l.Restore(t.Context(), from, into, func(int64) {}) == nil {
+		t.Fatal("the first try has not failed")
+	}
+	l.must(os.RemoveAll(into))
+	modeIn := func(prefix string) os.FileMode {
+		entries, _ := os.ReadDir(parent)
+		info, err := os.Stat(filepath.Join(parent, entries[0].Name(), "papers"))
+		if err != nil || !strings.HasPrefix(entries[0].Name(), prefix) {
+			return 0
+		}
+		return info.Mode().Perm()
+	}
+	s3, found := l.S3, sync.OnceValue(func() os.FileMode { return modeIn("new (unfinished") })
+	l.S3 = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		found()
+		s3.ServeHTTP(w, r)
+	})
+	l.must(l.Restore(t.Context(), from, into, func(int64) {}))
+	if found() != 0o755 || modeIn("new") != 0o555 {
+		t.Errorf("restic found the folder as %v, and left it as %v", found(), modeIn("new"))
+	}
+}
