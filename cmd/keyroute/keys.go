@@ -2,7 +2,6 @@ package main
 
 import (
 	"context"
-	"errors"
 	"os"
 	"runtime"
 
@@ -19,7 +18,7 @@ func (f dirFlag) keys() console.Keys { return console.Keys{Dir: f.Dir, Out: os.S
 
 type settingsCmd struct {
 	dirFlag
-	Key   string `help:"The S3 key to use. The default is the first." placeholder:"NAME"`
+	Key   string `help:"The S3 key to use. The default is your own, which opens every bucket." placeholder:"NAME"`
 	Shell string `enum:"auto,sh,powershell" default:"auto" help:"The shell to write for: sh or powershell."`
 }
 
@@ -57,12 +56,7 @@ type keyAddCmd struct {
 	ReadOnly   bool   `help:"Let it read, but not write or delete."`
 }
 
-func (c *keyAddCmd) Run() error {
-	if c.Bucket == "" && !c.AllBuckets {
-		return errors.New("--bucket is empty: name a bucket, or give --all-buckets")
-	}
-	return c.keys().Add(c.Name, c.Bucket, c.ReadOnly)
-}
+func (c *keyAddCmd) Run() error { return c.keys().Add(c.Name, c.Bucket, c.ReadOnly) }
 
 type keyRemoveCmd struct {
 	dirFlag

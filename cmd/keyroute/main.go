@@ -69,11 +69,41 @@ func main() {
 		args[0] = "version"
 	}
 	command, err := parser.Parse(args)
+	if err == nil {
+		err = checkNoneEmpty(command, args)
+	}
 	if err != nil {
-		if args[0] == "settings" { // the shell is about to run what it prints, and must not go on with other settings
+		if asksForSettings(args) { // the shell is about to run what it prints, and must not go on with other settings
 			fmt.Print(shellNamed("auto").Failure(os.Getenv))
 		}
 		parser.Fatalf("%v\nAdd --help to see how the command is used.", err)
 	}
 	parser.FatalIfErrorf(command.Run())
+}
+
+// checkNoneEmpty refuses an empty value, which is what a script's unset variable gives. A command would take it for
+// one that was left out, and that often means every bucket, the member's own key, or another node's directory.
+func checkNoneEmpty(command *kong.Context, args []string) error {
+	for i, arg := range args {
+		flag, value, joined := strings.Cut(arg, "=")
+		switch {
+		case arg == "--" && strings.HasSuffix(command.Command(), "<program>"): // the rest is another program's
+			return nil
+		case joined && value == "" && strings.HasPrefix(flag, "--"):
+			return fmt.Errorf("%s is empty: give it a value, or leave it out", flag)
+		case arg == "":
+			return fmt.Errorf("the argument after %q is empty: give it a value, or leave it out", args[max(0, i-1)])
+		}
+	}
+	return nil
+}
+
+// asksForSettings reports whether the first command that a line names is that one, even if the line cannot be parsed.
+func asksForSettings(args []string) bool {
+	for i, arg := range args {
+		if commands[arg] != nil && (i == 0 || args[i-1] != "--dir" && args[i-1] != "--key") {
+			return arg == "settings"
+		}
+	}
+	return false
 }

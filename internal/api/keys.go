@@ -69,7 +69,7 @@ func (d *desk) editKeys(change func([]config.S3Key) ([]config.S3Key, error)) err
 
 func findKey(keys []config.S3Key, name string) (int, error) {
 	i := slices.IndexFunc(keys, func(key config.S3Key) bool { return key.Label == name || key.ID == name })
-	if i < 0 {
+	if i < 0 || name == "" { // a key need not have a label
 		return 0, fmt.Errorf("there is no S3 key %q: `keyroute key list` lists them, and `keyroute key add` makes one",
 			name)
 	}

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,7 +18,7 @@ import (
 const answerWait = 2 * time.Second
 
 // FindGateway says how S3 clients reach this device's gateway, whether or not its node is running. It takes the name
-// of an S3 key, and an empty one means the first.
+// of an S3 key, and an empty one means the member's own.
 var FindGateway = question("/v1/gateway", control.Everything, (*desk).findGateway)
 
 // Gateway is what an S3 client must be told.
@@ -34,12 +33,12 @@ func (d *desk) findGateway(ctx context.Context, key Named) (g Gateway, err error
 	if err != nil {
 		return g, err
 	}
-	i := 0
-	if key.Name != "" || len(keys) == 0 {
-		i, err = findKey(keys, cmp.Or(key.Name, defaultKey))
-		if err != nil {
-			return g, err
-		}
+	i, err := findKey(keys, key.Name)
+	if key.Name == "" {
+		i, err = findOwnKey(keys)
+	}
+	if err != nil {
+		return g, err
 	}
 	g.Key = keys[i]
 	g.Endpoint, err = s3Endpoint(ctx, d.site.Dir)
@@ -49,6 +48,22 @@ func (d *desk) findGateway(ctx context.Context, key Named) (g Gateway, err error
 	certificate, err := s3.LoadCertificate(d.site.Dir)
 	g.Certificate = certificate.Certificate
 	return g, err
+}
+
+// findOwnKey never takes a key that is limited. To a client with one, all other buckets seem gone, and a mirror deletes
+// its copies of them.
+func findOwnKey(keys []config.S3Key) (int, error) {
+	found := -1
+	for i, key := range keys {
+		if key.Bucket == "" && !key.ReadOnly && (found < 0 || key.Label == defaultKey) {
+			found = i
+		}
+	}
+	if found < 0 {
+		return 0, errors.New("there is no S3 key that reads and writes every bucket: make one with `keyroute key add " +
+			defaultKey + " --all-buckets`, or name another with --key")
+	}
+	return found, nil
 }
 
 var errNoS3 = errors.New(`this node serves no S3: set "s3" to "` + ownS3 + `" in its config.json, and start it again`)

@@ -67,7 +67,7 @@ func reach(key api.KeyTerms) string {
 }
 
 // Settings prints the commands with which the aws cli, rclone and restic reach this device's gateway, whether or not
-// its node is running. An empty name means the first key. If it fails, it prints commands that fail.
+// its node is running. An empty name means the member's own key. If it fails, it prints commands that fail.
 func (k Keys) Settings(ctx context.Context, name string, shell clientenv.Shell) error {
 	var script string
 	found, err := k.gateway(ctx, name)

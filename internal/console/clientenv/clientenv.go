@@ -116,7 +116,7 @@ func (w *script) variables() {
 	w.trust("AWS_CA_BUNDLE", oneFile(cmp.Or(w.getenv("AWS_CA_BUNDLE"), w.getenv("REQUESTS_CA_BUNDLE"))))
 
 	w.line("# rclone lsd keyroute:")
-	w.line("# To mirror one bucket to another, use `rclone sync --checksum`: two devices' dates may disagree.")
+	w.line("# To mirror, run `rclone sync`, and then again with --checksum: each finds changes that the other misses.")
 	w.rcloneRemote()
 	w.trust("RCLONE_CA_CERT", strings.FieldsFunc(w.getenv("RCLONE_CA_CERT"), isComma))
 
@@ -144,9 +144,13 @@ func (w *script) rcloneRemote() {
 		{"session_token", ""},
 		{"download_url", ""},
 	}
-	w.set("RCLONE_CONFIG_KEYROUTE_CHUNK_SIZE", "8M")   // the aws cli can then move its uploads part by part
-	w.set("RCLONE_CONFIG_KEYROUTE_COPY_CUTOFF", "50T") // beyond which it would copy in ranges that have to be read
-	connection, outranked := ":s3", false
+	const (
+		chunkSize  = "8M"  // the aws cli can then move its uploads part by part
+		copyCutoff = "50T" // beyond which it would copy in ranges that have to be read
+	)
+	w.set("RCLONE_CONFIG_KEYROUTE_CHUNK_SIZE", chunkSize)
+	w.set("RCLONE_CONFIG_KEYROUTE_COPY_CUTOFF", copyCutoff)
+	connection, outranked := ":s3,chunk_size="+chunkSize+",copy_cutoff="+copyCutoff, false
 	for _, option := range options {
 		variable := strings.ToUpper(option.name)
 		if option.value != "" {

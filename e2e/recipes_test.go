@@ -1,0 +1,68 @@
+//go:build unix
+
+package e2e
+
+import (
+	"os"
+	"strings"
+	"testing"
+
+	"keyroute.example/keyroute/e2e/coop"
+	"keyroute.example/keyroute/internal/need"
+)
+
+// recipe is the lines of the manual's recipes that match a pattern.
+func recipe(t *testing.T, pattern string) string {
+	page, err := os.ReadFile("../docs/members/recipes.md")
+	coop.Must(t, err)
+	lines := matches(`(?m)^(`+pattern+`.*)$`, string(page))
+	if len(lines) == 0 {
+		t.Fatalf("no recipe begins with %s", pattern)
+	}
+	return "\n" + strings.Join(lines, "\n") + "\n"
+}
+
+func TestTheManualsMirrorsCopyAChangeOfTheSameSize(t *testing.T) {
+	t.Parallel()
+	need.Programs(t, "aws", "rclone", "s3cmd")
+	gateway := coop.Start(t, "--homes", "3", "--laptops-per-home", "1").Gateway(0)
+	for _, name := range []string{"pictures", "papers", "letters", "one", "two"} {
+		gateway.CreateBucket(name)
+	}
+	settings := coop.Run(t, withSettings(t, gateway.Dir, "", `"$0" settings --dir "$1"`))
+	advised := matches("(?m)^#.*mirror.*?`(rclone [^`]*)`", settings)[0] + " keyroute:one keyroute:two\n"
+	rclone, aws, s3cmd := recipe(t, "rclone sync"), recipe(t, "aws s3 sync"), recipe(t, "s3cmd .*~/Documents")
+	// Dates have whole seconds, so each change comes in a later one.
+	const vault = "sleep 1; head -c 9000000 /dev/urandom >Pictures/vault\n"
+	for name, script := range map[string]string{
+		"between buckets": strings.Repeat(vault+"aws s3 cp Pictures/vault s3://one/\n"+advised, 2) +
+			"rclone cat keyroute:two/vault | cmp - Pictures/vault",
+		"rclone": vault + "aws s3 cp Pictures/vault s3://pictures/; echo 1 >Pictures/a; touch -r diary Pictures/a" + rclone +
+			vault + "echo 2 >Pictures/a; touch -r diary Pictures/a" + rclone + recipe(t, "rclone check"),
+		"aws": "echo 1 >Documents/a" + aws + "sleep 2; echo 2 >Documents/a" + aws + "cmp Documents/a Copy/a",
+		"s3cmd": `at=${AWS_ENDPOINT_URL#*//}; printf '[default]\nhost_base=%s\nhost_bucket=%s\nuse_https=False\n' $at $at >.s3cfg
+			cd Documents; echo a >1; echo b >2; echo c >3` + s3cmd + "mv 2 3; mv 1 2; echo d >1" + s3cmd +
+			"rclone check --download . keyroute:letters",
+	} {
+		t.Run(name, func(t *testing.T) {
+			coop.Run(t, withSettings(t, gateway.Dir, "", "set -e; mkdir Pictures Documents\n"+script))
+		})
+	}
+}
+
+// After an outage s3fs can take a file for absent, and replace it.
+func TestTheManualsMountOfS3fsChangesNoFile(t *testing.T) {
+	t.Parallel()
+	need.Programs(t, "s3fs", "fusermount")
+	fuse, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
+	if err != nil {
+		t.Skipf("needs FUSE: %v", err)
+	}
+	fuse.Close()
+	gateway := coop.Start(t, "--homes", "3", "--laptops-per-home", "1").Gateway(0)
+	bucket := gateway.CreateBucket("pictures")
+	bucket.Put("diary", []byte("ten years"))
+	script := "mkdir Bucket" + recipe(t, "s3fs ") + "cat Bucket/diary; cp diary Bucket/; fusermount -u Bucket"
+	contains(t, coop.Run(t, withSettings(t, gateway.Dir, "", script)), "ten years")
+	bucket.Holds("diary", []byte("ten years"))
+}
