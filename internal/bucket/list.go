@@ -12,7 +12,7 @@ import (
 
 // Page returns part of a listing of objects, which reflects every write acknowledged before the call.
 func (b *Bucket) Page(ctx context.Context, query listing.Query) (listing.Page, error) {
-	page, err := b.listing.Page(ctx, query)
+	page, err := b.listing.Page(ctx, query, b.set.Caller.Place)
 	if err != nil {
 		return listing.Page{}, b.explainListing(ctx, err)
 	}
@@ -41,7 +41,7 @@ func (b *Bucket) Under(ctx context.Context, prefix string) ([]format.Summary, er
 
 // First is listing.Bucket.First.
 func (b *Bucket) First(ctx context.Context, prefix, after string, most int) ([]format.Summary, error) {
-	records, err := b.listing.First(ctx, prefix, after, most)
+	records, err := b.listing.First(ctx, prefix, after, most, b.set.Caller.Place)
 	if len(records) > 0 && (strings.HasPrefix(prefix, format.KindUpload) ||
 		strings.HasPrefix(prefix, format.KindPart)) {
 		b.HasUploads.Store(true)

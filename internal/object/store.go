@@ -124,6 +124,7 @@ type Page struct {
 	Prefixes  []string
 	Truncated bool
 	Next      string // the After of the following page
+	Inside    bool   // likewise
 }
 
 // Upload names a multipart upload.

@@ -50,12 +50,14 @@ func (r *request) listQuery(after string) (query object.Query, encoded bool, err
 	return query, encoded, err
 }
 
-func (r *request) list(ctx context.Context, after string) (l listing, err error) {
+// list takes from start only where the page begins, and whether it may be short.
+func (r *request) list(ctx context.Context, start object.Query) (l listing, err error) {
 	var query object.Query
-	query, l.encoded, err = r.listQuery(after)
+	query, l.encoded, err = r.listQuery(start.After)
 	if err != nil {
 		return l, err
 	}
+	query.Inside, query.MayBeShort = start.Inside, start.MayBeShort
 	if query.Max == 0 {
 		err = r.store.StatBucket(ctx, r.bucket)
 	} else {
@@ -117,8 +119,9 @@ func (l listing) entries(markup string) *document {
 	return l.document
 }
 
+// listObjects gives no short page, as its clients may go on from the last key that they were shown.
 func (r *request) listObjects(ctx context.Context) error {
-	l, err := r.list(ctx, r.query["marker"])
+	l, err := r.list(ctx, object.Query{After: r.query["marker"]})
 	if err != nil {
 		return err
 	}
@@ -133,16 +136,17 @@ func (r *request) listObjectsV2(ctx context.Context) error {
 	if r.query["list-type"] != "2" {
 		return refusal.InvalidArgument.Because("the only list-type is 2")
 	}
-	after := r.query["start-after"]
+	from := object.Query{After: r.query["start-after"], MayBeShort: true}
 	token, continued := r.query["continuation-token"]
 	if token != "" {
-		last, err := base64.RawURLEncoding.DecodeString(token)
+		encoded, inside := strings.CutPrefix(token, insideMark)
+		last, err := base64.RawURLEncoding.DecodeString(encoded)
 		if err != nil {
 			return refusal.InvalidArgument.Because("the continuation token is not one that a listing gave")
 		}
-		after = string(last)
+		from.After, from.Inside = string(last), inside
 	}
-	l, err := r.list(ctx, after)
+	l, err := r.list(ctx, from)
 	if err != nil {
 		return err
 	}
@@ -154,11 +158,22 @@ func (r *request) listObjectsV2(ctx context.Context) error {
 		l.key("StartAfter", start, l.encoded)
 	}
 	if l.Truncated {
-		l.text("NextContinuationToken", base64.RawURLEncoding.EncodeToString([]byte(l.Next)))
+		l.text("NextContinuationToken", tokenAfter(l.Page))
 	}
 	owner := ""
 	if strings.EqualFold(r.query["fetch-owner"], "true") {
 		owner = ownerElement
 	}
 	return r.ok(l.entries(owner))
+}
+
+// insideMark starts the token of a page that ends inside a folder which it has not shown. It is no letter of base64.
+const insideMark = "."
+
+func tokenAfter(page object.Page) string {
+	token := base64.RawURLEncoding.EncodeToString([]byte(page.Next))
+	if page.Inside {
+		return insideMark + token
+	}
+	return token
 }

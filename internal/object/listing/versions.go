@@ -7,23 +7,6 @@ import (
 	"keyroute.example/keyroute/internal/object/format"
 )
 
-// manyMarkers in a row mean that a folder has been deleted, and that a listing will need all of its pages.
-const manyMarkers = 16
-
-// withoutMarkers leaves out the objects that are hidden, and so the folders that hold no others. It counts in passed
-// those that it has met since the last object that is not.
-func withoutMarkers(next seeker, passed *int) seeker {
-	return func(ctx context.Context, from string) (format.Summary, bool, error) {
-		for *passed = 0; ; *passed++ {
-			s, found, err := next(ctx, from)
-			if err != nil || !found || !s.IsMarker() {
-				return s, found, err
-			}
-			from = s.Name + "\x00"
-		}
-	}
-}
-
 // Row is a record of an object or a version, or else a common prefix of some.
 type Row struct {
 	Key     string
