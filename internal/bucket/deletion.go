@@ -5,17 +5,20 @@ import (
 	"context"
 	"encoding/binary"
 	"errors"
+	"fmt"
 	"math/rand/v2"
-	"strings"
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/seal"
 )
 
+// deleteAttempts bounds the attempts that other devices may end.
+const deleteAttempts = 8
+
 var (
-	errHasUploads = errors.New("the bucket has unfinished uploads")
-	errKept       = errors.New("another device has ended the attempt")
+	errInUse = fmt.Errorf("%w: other devices keep using the bucket, which stays for now", ErrUnavailable)
+	errKept  = errors.New("another device has ended the attempt")
 )
 
 // objectSeen names an object whose record the seats have. It may yet turn out to have come too late for another
@@ -40,7 +43,7 @@ func (set *Set) DeleteBucket(ctx context.Context, name string) error {
 	if b.ownKeys == nil {
 		return set.forget(ctx, name)
 	}
-	for {
+	for range deleteAttempts {
 		ended, err := b.destroy(ctx)
 		switch seen, full := errors.AsType[objectSeen](err); {
 		case full:
@@ -57,6 +60,7 @@ func (set *Set) DeleteBucket(ctx context.Context, name string) error {
 			return nil
 		}
 	}
+	return errInUse
 }
 
 // destroy makes one attempt, and returns the floor of the life that it has ended. Package index describes the steps.
@@ -68,10 +72,15 @@ func (b *Bucket) destroy(ctx context.Context) (ended uint64, err error) {
 	if !p.exists {
 		return 0, cmp.Or(b.bury(ctx, p), ErrNoBucket)
 	}
-	if err := b.seemsEmpty(ctx, p); err != nil { // a closing would hold up the users of a full bucket
+	search := &search{in: b, seen: index.Cursor{Dir: b.set.Scratch}, unfinished: map[string]index.Stamp{}}
+	if err := search.prepare(ctx, p); err != nil {
 		return 0, err
 	}
+	floor := p.floor
 	p, err = b.changePolicy(ctx, func(p *policy) error {
+		if p.exists && p.floor != floor { // the search was of an earlier life
+			return errKept
+		}
 		p.closing = &index.Closing{ID: rand.Uint64() | 1}
 		if p.exists && p.restorer != 0 { // the owner gives up a bucket of which nothing was found
 			return nil
@@ -81,11 +90,7 @@ func (b *Bucket) destroy(ctx context.Context) (ended uint64, err error) {
 	if err != nil || p.closing == nil || !p.exists {
 		return 0, cmp.Or(err, errKept)
 	}
-	unfinished := map[string]index.Stamp{}
-	generation, objection := b.checkEmpty(ctx, p, func(name string, lookup index.Lookup) error {
-		unfinished[name] = lookup.Next()
-		return nil
-	})
+	generation, objection := search.look(ctx, p, search.note)
 	deleted, err := b.Index().Decide(ctx, b.ID, *p.closing, objection == nil, cmp.Or(generation, b.generation.Load()))
 	if err != nil {
 		return 0, NeverDenied(Explain(err))
@@ -94,8 +99,8 @@ func (b *Bucket) destroy(ctx context.Context) (ended uint64, err error) {
 		_, _ = b.changePolicy(ctx, (*policy).usable) // without the mark, others need not look for the outcome
 		return 0, cmp.Or(objection, errKept)
 	}
-	if len(unfinished) > 0 && b.sealsSafely(p) == nil {
-		defer b.Linger(ctx, func(ctx context.Context, b *Bucket) { b.release(ctx, p, unfinished) })
+	if len(search.unfinished) > 0 && b.sealsSafely(p) == nil {
+		defer b.Linger(ctx, func(ctx context.Context, b *Bucket) { b.release(ctx, p, search.unfinished) })
 	}
 	gone := *p
 	gone.end()
@@ -140,41 +145,6 @@ func (b *Bucket) bury(ctx context.Context, p *policy) error {
 		return nil
 	}
 	return err
-}
-
-// seemsEmpty is checkEmpty for a bucket that is not closing. It lists the objects rather than read thousands of parts.
-func (b *Bucket) seemsEmpty(ctx context.Context, p *policy) error {
-	_, err := b.checkEmpty(ctx, p, func(string, index.Lookup) error { return errHasUploads })
-	if !errors.Is(err, errHasUploads) {
-		return err
-	}
-	if objects, err := b.First(ctx, format.KindObject, "", 1); err != nil || len(objects) > 0 {
-		return cmp.Or(err, ErrNotEmpty)
-	}
-	return nil
-}
-
-// checkEmpty fails if the bucket holds objects, and passes unfinished the records of uploads and parts. Those end with
-// the bucket, as do settings and guests' records that do not open.
-func (b *Bucket) checkEmpty(
-	ctx context.Context, p *policy, unfinished func(name string, lookup index.Lookup) error,
-) (generation uint64, err error) {
-	var objection error
-	record := index.Record{Entry: index.Entry{Stamp: p.stamp}, Floor: p.floor}
-	generation, err = b.Index().Contents(ctx, b.ID, record, b.set.Caller.Place, func(lookup index.Lookup) error {
-		c, err := format.Open(b.ownKeys, lookup.Record)
-		switch name := c.Summary.Name; {
-		case err != nil && !lookup.Guest && !lookup.Record.Entry.Name.IsLockable():
-			return err
-		case err != nil:
-		case strings.HasPrefix(name, format.KindObject), format.IsVersion(name):
-			objection = objectSeen(name)
-		case strings.HasPrefix(name, format.KindUpload), strings.HasPrefix(name, format.KindPart):
-			objection = unfinished(name, lookup)
-		}
-		return objection
-	})
-	return generation, cmp.Or(objection, Explain(err))
 }
 
 // release frees the blocks of a deleted bucket's uploads, which seats would keep as long as they do its other

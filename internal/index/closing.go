@@ -36,8 +36,10 @@ const (
 var closingWaits = budget.Backoff{First: 50 * time.Millisecond, Max: 500 * time.Millisecond}
 
 // Contents implements Index.
-func (c *Client) Contents(ctx context.Context, bucket Bucket, policy Record, place *admit.Request, check func(Lookup) error) (uint64, error) {
-	f := &follower{Client: c, request: wire.ScanRequest{Bucket: bucket, Closing: &policy.Entry.Stamp}, cursor: &Cursor{}}
+func (c *Client) Contents(
+	ctx context.Context, bucket Bucket, policy Record, seen *Cursor, place *admit.Request, check func(Lookup) error,
+) (uint64, error) {
+	f := &follower{Client: c, request: wire.ScanRequest{Bucket: bucket, Closing: &policy.Entry.Stamp}, cursor: seen}
 	f.get = func(ctx context.Context, name Name) (Lookup, error) {
 		lookup, _, err := c.readUnder(ctx, bucket, name, policy.Entry.Stamp, nil)
 		return lookup, err

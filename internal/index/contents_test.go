@@ -64,7 +64,7 @@ func TestSeatsLookThroughABucketAPageAtATime(t *testing.T) {
 			}
 			return false
 		})
-		_, err := s.gw.Contents(s.t.Context(), s.Bucket, index.Record{}, nil, func(found index.Lookup) error {
+		_, err := s.gw.Contents(s.t.Context(), s.Bucket, index.Record{}, new(index.Cursor), nil, func(found index.Lookup) error {
 			delete(live, found.Record.Entry.Name)
 			return nil
 		})

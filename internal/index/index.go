@@ -119,8 +119,10 @@ type Index interface {
 	ReserveInBatch(ctx context.Context, bucket Bucket, name Name) (Reservation, error)
 	// Contents passes check each live record of a bucket, and fails with the first error from it. If the policy
 	// is a closing that has been Put, any record that it misses counts only once the bucket has been kept. Each page is
-	// progress for place, which may be nil.
-	Contents(ctx context.Context, bucket Bucket, policy Record, place *admit.Request, check func(Lookup) error) (generation uint64, err error)
+	// progress for place, which may be nil. It leaves out the records that check has accepted in earlier calls with seen.
+	Contents(
+		ctx context.Context, bucket Bucket, policy Record, seen *Cursor, place *admit.Request, check func(Lookup) error,
+	) (generation uint64, err error)
 	// Decide proposes the outcome on a closing, and returns the one that holds. To propose that the bucket is
 	// deleted, the caller must have Put the closing, and then have found no Contents in that generation.
 	Decide(ctx context.Context, bucket Bucket, closing Closing, deleted bool, generation uint64) (bool, error)

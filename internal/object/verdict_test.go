@@ -41,9 +41,9 @@ type slowLook struct {
 	pause func()
 }
 
-func (s slowLook) Contents(ctx context.Context, b index.Bucket, policy index.Record, place *admit.Request, check func(index.Lookup) error) (uint64, error) {
+func (s slowLook) Contents(ctx context.Context, b index.Bucket, policy index.Record, seen *index.Cursor, place *admit.Request, check func(index.Lookup) error) (uint64, error) {
 	s.pause()
-	return s.Index.Contents(ctx, b, policy, place, check)
+	return s.Index.Contents(ctx, b, policy, seen, place, check)
 }
 
 // A write reaches the seats just too late for one device's deletion, and a second deleting device sees its record.

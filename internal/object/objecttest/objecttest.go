@@ -163,7 +163,8 @@ func (s seats) Reserve(_ context.Context, bucket index.Bucket, name index.Name) 
 }
 
 func (s seats) Contents(
-	_ context.Context, bucket index.Bucket, policy index.Record, place *admit.Request, check func(index.Lookup) error,
+	_ context.Context, bucket index.Bucket, policy index.Record, _ *index.Cursor, _ *admit.Request,
+	check func(index.Lookup) error,
 ) (uint64, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()

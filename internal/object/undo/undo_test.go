@@ -318,7 +318,7 @@ func TestABucketThatIsDeletedWithItsObjectsComesBack(t *testing.T) {
 // blindfolded finds every bucket empty.
 type blindfolded struct{ index.Index }
 
-func (blindfolded) Contents(context.Context, index.Bucket, index.Record, *admit.Request, func(index.Lookup) error) (uint64, error) {
+func (blindfolded) Contents(context.Context, index.Bucket, index.Record, *index.Cursor, *admit.Request, func(index.Lookup) error) (uint64, error) {
 	return 0, nil
 }
 
