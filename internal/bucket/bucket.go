@@ -57,6 +57,9 @@ type Record struct {
 	// deletion, a blank tombstone, or a guest's record that does not open. The guest could have deleted the name
 	// anyway. As an error, such a record would stop every listing, and nobody could overwrite it.
 	void bool
+	// Newer is set if the record is void because it claims a later format. It may be a true one, so nobody may be told
+	// that its name is absent. It can still be overwritten.
+	Newer error
 }
 
 // Stamp is zero if the name was never written.
@@ -119,13 +122,19 @@ func (b *Bucket) openRecord(ctx context.Context, lookup index.Lookup) (_ *Record
 	if f.void || lookup.Record.Entry.Stamp.IsZero() {
 		return f, nil
 	}
-	var c format.Content
-	f.void, err = b.Unseal(ctx, lookup, func(keys *seal.Bucket) (err error) {
-		c, err = format.Open(keys, lookup.Record)
-		return err
+	var (
+		c    format.Content
+		shut error
+	)
+	f.void, err = b.Unseal(ctx, lookup, func(keys *seal.Bucket) error {
+		c, shut = format.Open(keys, lookup.Record)
+		return shut
 	})
 	if err != nil {
 		return nil, err
+	}
+	if errors.Is(shut, seal.ErrLaterFormat) && !lookup.Record.Entry.Deleted {
+		f.Newer = Explain(shut)
 	}
 	if !f.void {
 		f.Content, f.Live = c, !c.Deleted

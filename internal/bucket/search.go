@@ -9,6 +9,7 @@ import (
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/internal/seal"
 )
 
 // A search is repeated before its bucket is closed, until one look takes under quickLook, but at most earlyLooks times.
@@ -60,6 +61,8 @@ func (s *search) look(
 		c, err := format.Open(b.ownKeys, lookup.Record)
 		switch name := c.Summary.Name; {
 		case err != nil && !lookup.Guest && !lookup.Record.Entry.Name.IsLockable():
+			return err
+		case errors.Is(err, seal.ErrLaterFormat) && !lookup.Guest:
 			return err
 		case err != nil:
 		case strings.HasPrefix(name, format.KindObject), format.IsVersion(name):

@@ -132,6 +132,9 @@ func (b *objects) test(record *bucket.Record) error {
 	if b.g.condition == nil {
 		return nil
 	}
+	if record.Newer != nil {
+		return record.Newer
+	}
 	var current *Object
 	if record.Live && !record.Summary.IsMarker() {
 		key, _ := format.KeyOf(record.Summary.Name)

@@ -71,6 +71,9 @@ func (g *Gateway) deleteVersions(
 
 // delete deletes those of the versions that no lock keeps. If the current one is among them, the next takes its place.
 func (d *draft) delete(ctx context.Context, ids []string, bypass bool) ([]Deleted, error) {
+	if d.record.Newer != nil { // it may hold other versions than these
+		return nil, d.record.Newer
+	}
 	results, versions := make([]Deleted, len(ids)), make([]format.Content, len(ids))
 	var finding errgroup.Group
 	for i, given := range ids {
@@ -147,7 +150,7 @@ func (d *draft) uncover(ctx context.Context) error {
 	if err == nil && !next.Deleted {
 		d.place(next)
 	}
-	return err
+	return unlessNewer(err)
 }
 
 // DeleteBucket deletes a bucket that has no object and no version. It first finishes the deletions of versions that

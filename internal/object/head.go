@@ -177,6 +177,9 @@ func (d *draft) find(ctx context.Context, id format.VersionID) (format.Content, 
 		return d.Current, nil
 	}
 	version, _, err := d.in.weigh(ctx, d.Head, id)
+	if d.in.g.Caller.Undoes { // what it replaces stays in the history
+		err = unlessNewer(err)
+	}
 	return version, err
 }
 

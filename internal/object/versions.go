@@ -10,6 +10,7 @@ import (
 	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/internal/seal"
 )
 
 // NullVersion is the ID of what is stored while a bucket's versioning is off or suspended.
@@ -121,7 +122,7 @@ func (record *found) version(ctx context.Context, key, id string) (Object, error
 		return Object{}, err
 	}
 	if version.Deleted {
-		return Object{}, ErrNoVersion
+		return Object{}, cmp.Or(record.Newer, ErrNoVersion)
 	}
 	if record.Live && !record.IsVersioned() && record.HasContentsOf(version) {
 		return record.current(key) // so that a copy onto itself cannot bring it back once it has been replaced
@@ -134,7 +135,7 @@ func (record *found) version(ctx context.Context, key, id string) (Object, error
 // current returns the object in a record, unless that is absent or hidden.
 func (f *found) current(key string) (Object, error) {
 	if !f.Live {
-		return Object{}, ErrNoKey
+		return Object{}, cmp.Or(f.Newer, ErrNoKey)
 	}
 	o := f.object(key)
 	if o.Marker {
@@ -196,7 +197,16 @@ func (b *objects) weigh(
 	}
 	version = format.Gone(head.Key, id)
 	version.Detail.Lock = filed.Lookup.Record.Lock // of a record that does not open
-	return version, false, nil
+	return version, false, filed.Newer
+}
+
+// unlessNewer passes over a version that claims a later format. The junk of a guest or a thief can do that too, and must
+// not stop a listing, an undo, or the deletion of another version.
+func unlessNewer(err error) error {
+	if errors.Is(err, seal.ErrLaterFormat) {
+		return nil
+	}
+	return err
 }
 
 // parseID reads a version's id as clients give it.

@@ -19,6 +19,9 @@ const (
 // ErrUnknownKey means that a record is sealed under a key that this member has not been given.
 var ErrUnknownKey = errors.New("the record is sealed under a key that was not shared")
 
+// ErrLaterFormat means that a field claims a format which this program does not know.
+var ErrLaterFormat = errors.New("needs a newer keyroute")
+
 // Bucket hashes the names and seals the records of one bucket.
 type Bucket struct {
 	base      func(era int) (Key, error) // only the owner has it
@@ -78,7 +81,7 @@ func (b *Bucket) Open(place, sealed []byte) ([]byte, error) {
 	if sealed[0] == firstEraFormat {
 		headerSize = 1 + drawnSize
 	} else if sealed[0] != laterEraFormat {
-		return nil, fmt.Errorf("the record has format %d, which needs a newer keyroute", sealed[0])
+		return nil, fmt.Errorf("the record has format %d, which %w", sealed[0], ErrLaterFormat)
 	}
 	copy(id[:], sealed[1:headerSize])
 	aead, err := b.cipher(id)
