@@ -224,7 +224,7 @@ the plan from which the work began, which is not in the repository. Start with [
 
 ## Bugs
 
-One entry for each bug: who found it, how it showed, its cause, its fix and its test. [The README](../docs/known-issues.md) lists those that are open.
+One entry for each bug: who found it, how it showed, its cause, its fix and its test. [Known issues](../docs/known-issues.md) lists those that are open.
 
 - [`abandoned-request`](bug-abandoned-request.md): A gateway woke, and committed what its client had given up on
 - [`abort-and-complete`](bug-abort-and-complete.md): An Abort and a Complete both succeeded
@@ -234,6 +234,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`aws-mv-onto-itself`](bug-aws-mv-onto-itself.md): `aws s3 mv --recursive` onto itself deleted every file of 8 MiB or more
 - [`aws-silent-copy`](bug-aws-silent-copy.md): `aws s3 cp` between buckets exited with 0, and there was no copy
 - [`aws-spins`](bug-aws-spins.md): If the node stopped during an upload, the aws cli and boto3 spun for ever
+- [`aws-sync-down-keeps-old-bytes`](bug-aws-sync-down-keeps-old-bytes.md): The recipe's `aws s3 sync` to a folder kept old bytes
 - [`backdated-conditions`](bug-backdated-conditions.md): Dating an upload by its start made two conditions answer wrongly
 - [`batch-delete`](bug-batch-delete.md): A batch delete got 503 while it made progress, on every try
 - [`beating-host`](bug-beating-host.md): A host that beat but never answered was never replaced
@@ -242,15 +243,18 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`bumped-date`](bug-bumped-date.md): A sync keeps a stale file if two uploads of it began in one second
 - [`busy-hosts`](bug-busy-hosts.md): Ten backups at once lost files, and were told that the homes were out of reach
 - [`carrier-test`](bug-carrier-test.md): A test of parking failed about once in a hundred runs
+- [`checksum-mirror-stale`](bug-checksum-mirror-stale.md): The advised `rclone sync --checksum` kept old bytes
 - [`chosen-folder-in-cache-is-dropped`](bug-chosen-folder-in-cache-is-dropped.md): A chosen folder in a cache was never stored
 - [`chosen-link-restores-nothing`](bug-chosen-link-restores-nothing.md): "Restored" brought only a link to the live folder
 - [`clients-own-faults`](bug-clients-own-faults.md): Three clients lose data or give up, though the gateway answers rightly
 - [`clock-offset`](bug-clock-offset.md): Correcting a clock shut out the device's own S3 clients
 - [`close-before-retired`](bug-close-before-retired.md): `home close` took an unfinished retirement
 - [`complete-backup-unrestorable`](bug-complete-backup-unrestorable.md): A new backup was called complete, and could not be restored
+- [`complete-lands-in-new-bucket`](bug-complete-lands-in-new-bucket.md): A deleted bucket's upload was completed into the new bucket of that name
 - [`conditional-get`](bug-conditional-get.md): A conditional GET missed a write through a slow clock
 - [`config-overwritten`](bug-config-overwritten.md): Set-up replaced another program's `config.json`
 - [`copied-folders`](bug-copied-folders.md): Two folders that were moved to new disks stopped every bucket
+- [`copy-back-overwrites-new-write`](bug-copy-back-overwrites-new-write.md): A rescue's copy replaced a client's acknowledged write
 - [`copy-checksum`](bug-copy-checksum.md): A copy got a checksum that was not of its bytes
 - [`copy-fences-itself`](bug-copy-fences-itself.md): One lost packet made a change of metadata fail for as long as a seat slept
 - [`copy-skips-failed-write`](bug-copy-skips-failed-write.md): A failed PUT replaced a later change of metadata, if the metadata had been changed before
@@ -264,6 +268,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`dead-disks-veto`](bug-dead-disks-veto.md): A seat with a dead disk kept a partition frozen for good
 - [`dead-share`](bug-dead-share.md): A guest's ListBuckets named a bucket that its owner had deleted
 - [`delete-bucket-loses-put`](bug-delete-bucket-loses-put.md): A PUT and a DeleteBucket both succeeded, and the object was gone
+- [`delete-bucket-never-ends`](bug-delete-bucket-never-ends.md): DeleteBucket never answered while another device looked at the bucket
 - [`deleted-backup-called-complete`](bug-deleted-backup-called-complete.md): A deleted backup was given as the last complete one
 - [`deleted-before-return`](bug-deleted-before-return.md): Deleting a bucket that a rescue has left empty ends the writes that return
 - [`deleted-data-returns`](bug-deleted-data-returns.md): A laptop that was off for a month kept deleted blocks on the disks for good
@@ -274,6 +279,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`doctor-misses-unconfirmed`](bug-doctor-misses-unconfirmed.md): `status` and `doctor` found nothing wrong while a shared bucket waited for `device rekey`
 - [`doctor-stale-node`](bug-doctor-stale-node.md): `doctor` called the versions good on a node that had not been restarted
 - [`doctor-wrong-disk`](bug-doctor-wrong-disk.md): `doctor` measured the wrong disk when `blocks/` was on another
+- [`earlier-look-hides-left-out`](bug-earlier-look-hides-left-out.md): An earlier `rescue lacking` hid what a restore left out
 - [`early-verdict`](bug-early-verdict.md): A laptop could be judged gone after 46 hours, not 48
 - [`emptied-stays-out`](bug-emptied-stays-out.md): An emptied seat did not catch up while half of the homes slept
 - [`empty-disk-restarted`](bug-empty-disk-restarted.md): An emptied disk let given-up seats serve, if its node was restarted
@@ -285,6 +291,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`executor-away`](bug-executor-away.md): A clean restart made a seat depend on one other
 - [`expulsion-test`](bug-expulsion-test.md): A test's wait could match a vote that had been withdrawn
 - [`failed-check-still-complete`](bug-failed-check-still-complete.md): A backup was called complete after the check had failed
+- [`failed-put-outlives-null-delete`](bug-failed-put-outlives-null-delete.md): A failed PUT appeared after an acknowledged delete by id
 - [`failed-write-after-copy`](bug-failed-write-after-copy.md): A write that failed could take effect after a later change of metadata
 - [`false-liars`](bug-false-liars.md): One host's word, or one member's blocks, stop repair
 - [`false-router`](bug-false-router.md): Anyone on the LAN could fill a node's memory by posing as its router
@@ -295,6 +302,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`first-backup-never-overdue`](bug-first-backup-never-overdue.md): A first backup that never ended raised no notice
 - [`first-disk-missed`](bug-first-disk-missed.md): `retire` refused over a disk that never existed
 - [`first-start-erases-folder`](bug-first-start-erases-folder.md): A device's first start erased the member's own folder `waiting`
+- [`flaky-expelled-space`](bug-flaky-expelled-space.md): The test of an expelled member's space timed the roster
+- [`flaky-sick-disk`](bug-flaky-sick-disk.md): A host could miss another's return, and a test failed by chance
 - [`forfeited-put`](bug-forfeited-put.md): PUTs were acknowledged into a bucket that no longer existed
 - [`forged-rescue-note`](bug-forged-rescue-note.md): Two lying homes can make a rescue necessary
 - [`forgotten-share`](bug-forgotten-share.md): A guest's devices disagreed on whether a shared bucket existed
@@ -345,22 +354,31 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`js2-silent-copy`](bug-js2-silent-copy.md): A slow copy that failed never ended for version 2 of Amazon's JavaScript SDK
 - [`keepers-leave`](bug-keepers-leave.md): When three of six keepers left, nobody could settle again
 - [`key-race`](bug-key-race.md): A removed S3 key went on working if another `key` command ran beside it
+- [`keyless-device-lets-go`](bug-keyless-device-lets-go.md): A device without the newest key found nothing lacking, and let go
+- [`keyless-device-restores-nothing`](bug-keyless-device-restores-nothing.md): A device without the newest key finished a restore with no bucket
 - [`keyless-forms-shut-gateway`](bug-keyless-forms-shut-gateway.md): A client with no key shut everybody out of a gateway
 - [`keys-stay-refused`](bug-keys-stay-refused.md): After one failed read of `s3-keys.json`, every request got 403
+- [`lacking-hides-newest-after-copy`](bug-lacking-hides-newest-after-copy.md): After one `rescue lacking --copy`, a newer version was hidden
+- [`lacking-misses-locks-and-metadata`](bug-lacking-misses-locks-and-metadata.md): Locks, metadata and settings that only lost laptops had were never offered back
+- [`lacking-misses-write-after-delete`](bug-lacking-misses-write-after-delete.md): `rescue lacking` missed a write that was dated before the deletion that it followed
 - [`lapsed-keepers`](bug-lapsed-keepers.md): Laptops whose keepers' admissions lapsed vanished, with other members' only copies
 - [`laptop-writes`](bug-laptop-writes.md): A revoked device wrote through its member's donated laptop
+- [`large-change-hidden`](bug-large-change-hidden.md): A key could overwrite a whole bucket and raise no alarm
 - [`large-file-never-stored`](bug-large-file-never-stored.md): The page could store no new file of over 1 GiB
 - [`last-copy-refused`](bug-last-copy-refused.md): Repair refused the last copy of a keeper's blocks
-- [`late-third-copies`](bug-late-third-copies.md): Third copies took minutes on full lines, or when two lids closed
 - [`late-carriers`](bug-late-carriers.md): Carriers that returned after a rescue did not hand in their writes
 - [`late-mount`](bug-late-mount.md): A disk that was mounted after the start was never listed
 - [`late-open-drops-note`](bug-late-open-drops-note.md): A run that opened its index late did not count as live
+- [`late-put-destroys-null-version`](bug-late-put-destroys-null-version.md): A PUT that was under way as versioning began replaced the `null` version
+- [`late-third-copies`](bug-late-third-copies.md): Third copies took minutes on full lines, or when two lids closed
+- [`later-format-called-absent`](bug-later-format-called-absent.md): A version in a later sealed format "did not exist"
 - [`latin-name`](bug-latin-name.md): A name that is not UTF-8 spoilt its folder's listing
 - [`leaving-after-waking`](bug-leaving-after-waking.md): A laptop that woke declined seats for a minute
 - [`less-disk-stops-repair`](bug-less-disk-stops-repair.md): Once keepers lowered their offers, older data was refused repair
 - [`lids-at-once`](bug-lids-at-once.md): Lids that close together stop a bucket
 - [`line-narrows`](bug-line-narrows.md): A line that narrowed failed large requests for ten minutes
 - [`linked-file-called-backed-up`](bug-linked-file-called-backed-up.md): A link to a file elsewhere passed for a backed-up file
+- [`list-behind-markers-never-ends`](bug-list-behind-markers-never-ends.md): After a large folder was deleted with versioning, every LIST got 503
 - [`listing-one-seat`](bug-listing-one-seat.md): One seat of five made a listing show an empty bucket
 - [`listing-reader`](bug-listing-reader.md): A read-only guest with a seat removed keys from listings for good
 - [`listing-turns`](bug-listing-turns.md): Gateways asked for a listing's turn in step, and none got it
@@ -381,11 +399,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`mixed-generations-freeze`](bug-mixed-generations-freeze.md): A crash as a short generation ended froze a partition whose third seat had a long one
 - [`morning-needs-witness`](bug-morning-needs-witness.md): Two live seats of three waited for a witness
 - [`most-seats`](bug-most-seats.md): Homes that hold most of a partition's seats can hide its writes
+- [`mount-append-zeroes-file`](bug-mount-append-zeroes-file.md): With the recipe for `rclone mount`, an append could destroy the file
 - [`mutual-sleepers`](bug-mutual-sleepers.md): Two nodes that took each other for asleep could not meet over the trees
 - [`names-in-log`](bug-names-in-log.md): A failed ListBuckets logged a bucket's name
 - [`nap-mutes-sources`](bug-nap-mutes-sources.md): A laptop that napped during a repair shunned its healthy sources
 - [`narrow-ipv6`](bug-narrow-ipv6.md): A narrow IPv6 path failed large requests, though IPv4 was sound
 - [`narrow-line`](bug-narrow-line.md): A stranger's frame cut off bulk data on a narrow line
+- [`new-time-zone-misdates-backups`](bug-new-time-zone-misdates-backups.md): After a change of time zone, `restore latest` gave an older backup
 - [`newcomer-loses-devices`](bug-newcomer-loses-devices.md): Later newcomers took devices from an earlier one
 - [`night-blip`](bug-night-blip.md): A short outage at night stopped every bucket until the morning
 - [`night-newcomer`](bug-night-newcomer.md): A device that started at night read nothing
@@ -399,13 +419,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`no-room-for-repair`](bug-no-room-for-repair.md): Repair stopped with the disks half empty
 - [`no-status-line`](bug-no-status-line.md): A read that failed after a few bytes had no status line
 - [`node-not-restarted`](bug-node-not-restarted.md): Beside a node that was not yet restarted after an upgrade, commands gave obscure errors
+- [`null-marker-repeats-versions`](bug-null-marker-repeats-versions.md): A listing showed versions twice, if a page had ended at `null`
+- [`null-version-called-absent`](bug-null-version-called-absent.md): A read of the `null` version got 404, although the key always had one
 - [`offer-test`](bug-offer-test.md): The test of a full laptop's seats could pick a laptop that was not full
 - [`offset-hides-changes`](bug-offset-hides-changes.md): With `clock_offset`, `aws s3 sync` never backed up a changed file
-- [`overtaken-write`](bug-overtaken-write.md): Writes that raced on one key got 503, with no fault
-- [`phone-port-eats-memory`](bug-phone-port-eats-memory.md): Anybody on the home network could fill the node's memory through a phone's port
-- [`plain-put-gets-409`](bug-plain-put-gets-409.md): A guest's PUT with no condition got 409 if its first try had been lost
-- [`pruning-trusts-tags-and-dates`](bug-pruning-trusts-tags-and-dates.md): Pruning could drop a true backup for a false one
-- [`seats-ignore-clock-offset`](bug-seats-ignore-clock-offset.md): Seats ignored `clock_offset`
 - [`old-code`](bug-old-code.md): An old `--all` code replaced the present one
 - [`old-index-rot`](bug-old-index-rot.md): Rot in an index of 0.1 or 0.2 stopped a bucket after the upgrade, or crashed the node
 - [`old-link`](bug-old-link.md): A version 2 link for 30 days is refused at first, and works from day 23
@@ -426,15 +443,19 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`over-its-offer`](bug-over-its-offer.md): A laptop stayed over a lowered offer, and `doctor` called that good
 - [`overtaken-pull`](bug-overtaken-pull.md): A restore from busy, narrow lines could be told that its holders slept
 - [`overtaken-upload`](bug-overtaken-upload.md): An upload that another overtook was dated too late, so a sync kept its old contents
+- [`overtaken-write`](bug-overtaken-write.md): Writes that raced on one key got 503, with no fault
 - [`owls-outvoted`](bug-owls-outvoted.md): Buckets parked for the night, though enough homes never slept
 - [`own-share-alias`](bug-own-share-alias.md): An owner who accepted their own code got a second name for the bucket
 - [`parts-keep-quota`](bug-parts-keep-quota.md): The parts in a deleted bucket keep their quota if the node stops
 - [`pasted-at-prompt`](bug-pasted-at-prompt.md): A whole code that was pasted at a terminal was refused as damaged
+- [`phone-port-eats-memory`](bug-phone-port-eats-memory.md): Anybody on the home network could fill the node's memory through a phone's port
+- [`plain-put-gets-409`](bug-plain-put-gets-409.md): A guest's PUT with no condition got 409 if its first try had been lost
 - [`planted-faults`](bug-planted-faults.md): The test of planted faults needed a second of real time
 - [`player-test`](bug-player-test.md): The test of a skipping player sometimes counted too many bytes
 - [`port-taken`](bug-port-taken.md): Another user of the device can take the S3 port while the node is stopped
 - [`preview-test`](bug-preview-test.md): A test counted the tail of a download as a preview's bytes
 - [`provision-again`](bug-provision-again.md): A second `provision` brought removed S3 keys back
+- [`pruning-trusts-tags-and-dates`](bug-pruning-trusts-tags-and-dates.md): Pruning could drop a true backup for a false one
 - [`put-makes-bucket`](bug-put-makes-bucket.md): An object's PUT made a bucket, and its bytes were dropped
 - [`quick-restarts`](bug-quick-restarts.md): Quick restarts with one of three homes asleep blocked new buckets
 - [`quota-early`](bug-quota-early.md): A quota was "used up" at 77%
@@ -444,6 +465,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`reader-writes`](bug-reader-writes.md): A guest who "may read" wrote and deleted
 - [`readmitted-member`](bug-readmitted-member.md): One lapsed vote deleted every bucket of a readmitted member
 - [`recover-keeps-all-eras`](bug-recover-keeps-all-eras.md): An interrupted `recover` left every future key on the device for good
+- [`refetched-program-is-killed`](bug-refetched-program-is-killed.md): A program that was fetched again never passed its trial, and was killed
 - [`refused-as-outage`](bug-refused-as-outage.md): A guest without access was told that the homes are out of reach
 - [`refused-but-done`](bug-refused-but-done.md): A batch delete or a CreateBucket got 403, and took effect
 - [`refused-delete-aborts-uploads`](bug-refused-delete-aborts-uploads.md): A DeleteBucket that was refused had destroyed the uploads
@@ -454,6 +476,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`removed-disk-put-back`](bug-removed-disk-put-back.md): Just after a removed laptop's disk was put back, `status` said to switch off the only copies
 - [`removed-disk-unplugged`](bug-removed-disk-unplugged.md): "Nothing to repair" while a removed laptop missed the disk with the only copies
 - [`removed-doctor`](bug-removed-doctor.md): `doctor` told the keeper of a removed laptop to offer more disk
+- [`removed-key-writes-later`](bug-removed-key-writes-later.md): A removed S3 key could still overwrite files
 - [`removed-naps`](bug-removed-naps.md): After a nap of removed laptops, `status` said "Nothing to repair" while they had the only copies
 - [`removed-not-upgraded`](bug-removed-not-upgraded.md): `status` gave the signal to wipe removed laptops that had not been upgraded
 - [`removed-seat-wiped`](bug-removed-seat-wiped.md): `status` said "Nothing to repair" while a revoked laptop was a seat that the others needed
@@ -462,6 +485,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`repair-room`](bug-repair-room.md): Altered programs can take the room that is kept for repair
 - [`repaired-but-reported`](bug-repaired-but-reported.md): `status` said that blocks were only on a removed laptop, long after they were repaired
 - [`repeat-then-copy`](bug-repeat-then-copy.md): After a repeated Complete, an object's metadata could not be changed while a laptop slept
+- [`repeated-complete-overwrites`](bug-repeated-complete-overwrites.md): A repeated Complete put its object back over a later PUT or DELETE
 - [`replayed-roots`](bug-replayed-roots.md): After a power cut, one host took every tree with old claims
 - [`rescue-copy-leaps`](bug-rescue-copy-leaps.md): A change of metadata after a rescue outranked the next sixteen writes
 - [`rescue-deleted-bucket`](bug-rescue-deleted-bucket.md): A returning laptop deleted a bucket that had taken writes since a rescue
@@ -485,6 +509,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`rescue-wait-skipped`](bug-rescue-wait-skipped.md): A restart let a rescue serve before the seats that it gave up had stopped
 - [`rescues-rot`](bug-rescues-rot.md): A flipped bit in `rescues.cbor` kept a device from its buckets
 - [`restarts-unroute`](bug-restarts-unroute.md): After a few restarts of the hosts, a device was in no tree
+- [`restore-as-changes-versions`](bug-restore-as-changes-versions.md): `rescue restore --as` changed `null` versions, and dropped the state of versioning
+- [`restore-as-skips-keys`](bug-restore-as-skips-keys.md): `rescue restore --as` left objects out if the new name had been used before
+- [`restore-never-resumes`](bug-restore-never-resumes.md): An interrupted restore with a read-only folder could never go on
+- [`restore-revives-deleted-version`](bug-restore-revives-deleted-version.md): A restore made a version current that had been deleted by its id
+- [`restored-folder-empty-after-power-cut`](bug-restored-folder-empty-after-power-cut.md): A restored folder had empty files after a power cut
 - [`restored-host-retires`](bug-restored-host-retires.md): `host --disk` on a restored laptop retired it
 - [`restored-no-advice`](bug-restored-no-advice.md): After every laptop was restored, `status` did not say why buckets had stopped
 - [`retire-owes-records`](bug-retire-owes-records.md): `retire` called a laptop safe to unplug while it held index records without a seat
@@ -507,19 +536,25 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`rule-revives-deleted-object`](bug-rule-revives-deleted-object.md): A lifecycle rule brought deleted objects back
 - [`s3cmd-interim`](bug-s3cmd-interim.md): An s3cmd request that took over 22 s ended the command with "100 (Continue)"
 - [`s3cmd-mv-onto-itself`](bug-s3cmd-mv-onto-itself.md): `s3cmd mv` of a file into its own folder deleted it
+- [`s3cmd-sync-stores-wrong-file`](bug-s3cmd-sync-stores-wrong-file.md): The recipe's `s3cmd sync` stored one file under another's name
+- [`s3fs-append-during-restart`](bug-s3fs-append-during-restart.md): With the recipe for s3fs, an append during an outage replaced the file
 - [`s3fs-complete`](bug-s3fs-complete.md): `cp` into an s3fs mount exited with 0, and the file was not stored
 - [`s3fs-slow-line`](bug-s3fs-slow-line.md): s3fs could not store 50 MB over a line of 1 Mbit/s
 - [`salvage-end-503`](bug-salvage-end-503.md): A name whose deletion came back after a rescue got 503 in place of 404
 - [`same-start-304`](bug-same-start-304.md): Two uploads that began in one second got one date, however far apart they ended
+- [`seats-ignore-clock-offset`](bug-seats-ignore-clock-offset.md): Seats ignored `clock_offset`
 - [`second-amend`](bug-second-amend.md): Metadata that had been changed before could not be changed while one laptop of three slept
 - [`second-fsync`](bug-second-fsync.md): A second fsync was trusted after the first had failed
 - [`second-interface`](bug-second-interface.md): A laptop could not answer packets that arrived at an interface with no default route
 - [`second-request-dropped`](bug-second-request-dropped.md): A prompt dropped the codes that followed an empty line
 - [`second-rescue-fork`](bug-second-rescue-fork.md): Seats that a rescue gave up served again once its own seats were revoked
 - [`second-rescue-refused`](bug-second-rescue-refused.md): Given-up seats that could not serve kept hosts from taking a second rescue
+- [`second-version-too-large`](bug-second-version-too-large.md): A second version of thousands of parts with checksums got 503 at every try
 - [`seen-in-future`](bug-seen-in-future.md): `status` said "last seen -3 seconds ago"
 - [`self-copy`](bug-self-copy.md): Changing an object's metadata undid a racing PUT or DELETE
 - [`self-copy-metadata`](bug-self-copy-metadata.md): A copy onto itself that kept the metadata undid a racing change of it
+- [`settings-empty-key`](bug-settings-empty-key.md): `settings --key ""` printed the key to every bucket
+- [`settings-takes-an-apps-key`](bug-settings-takes-an-apps-key.md): `keyroute settings` printed an application's key
 - [`settlement-replaced`](bug-settlement-replaced.md): Replacing the last settlement un-admitted a member, or skipped the week for objections
 - [`setup-rerun`](bug-setup-rerun.md): An interrupted set-up could not be run again
 - [`several-old-disks`](bug-several-old-disks.md): Two disks restored from backups agreed on an old version
@@ -583,6 +618,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`sync-misses-edit`](bug-sync-misses-edit.md): A file that changed during its upload was never backed up again by `aws s3 sync`
 - [`sync-slow-clock`](bug-sync-slow-clock.md): An overwrite through a slow clock is never copied by `aws s3 sync` between buckets
 - [`tab-in-header`](bug-tab-in-header.md): A tab in metadata got SignatureDoesNotMatch
+- [`tags-outdate-an-object`](bug-tags-outdate-an-object.md): After tagging, an object got 412 for its own date
 - [`thin-links`](bug-thin-links.md): Twelve strangers halved the hosts' links
 - [`tiny-home`](bug-tiny-home.md): With one tiny home of three, writes got no third copy
 - [`tls-big-puts`](bug-tls-big-puts.md): With TLS, two large PUTs shut out every other upload of the aws cli
@@ -592,6 +628,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`two-big-puts`](bug-two-big-puts.md): Two large PUTs shut every other upload of over 1 MiB out of the gateway
 - [`two-cores`](bug-two-cores.md): The README's test command could not pass on two cores
 - [`two-dead-laptops`](bug-two-dead-laptops.md): Two dead laptops among four homes were not replaced
+- [`two-large-versions-loop`](bug-two-large-versions-loop.md): With two large versions, a hold or an undo looped and filled the index
 - [`two-rescues`](bug-two-rescues.md): After a second rescue, the laptops of the first brought back no overwrite or deletion
 - [`two-retire`](bug-two-retire.md): Two retirements at once left two homes, and `status` did not say so
 - [`two-retire-at-once`](bug-two-retire-at-once.md): Two laptops retired at once, and new objects got two copies
@@ -617,6 +654,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`v2-link-reads-another-object`](bug-v2-link-reads-another-object.md): A version 2 link to one object opened any other
 - [`v2-link-unsigned-metadata`](bug-v2-link-unsigned-metadata.md): The holder of a version 2 link could add metadata
 - [`vary-origin`](bug-vary-origin.md): A script's `fetch` failed for a link that the page had shown in an `<img>`
+- [`version-lost-as-versioning-begins`](bug-version-lost-as-versioning-begins.md): A PUT got 200 and a version id, and that version never existed
 - [`waking-device-old-keys`](bug-waking-device-old-keys.md): A device that slept through a revocation sealed its first writes under keys that the revoked one had
 - [`warden-guard`](bug-warden-guard.md): The attack in a guard's test did not always land
 - [`wide-backup`](bug-wide-backup.md): Transfers that filled a line got 503 after 45 s, on every try
@@ -625,6 +663,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`will-names-revoked`](bug-will-names-revoked.md): A will named a revoked laptop, which then went for good
 - [`will-names-sick`](bug-will-names-sick.md): A will named a laptop whose disk had failed
 - [`will-names-sleeper`](bug-will-names-sleeper.md): A restart and then a shutdown left a will that named a dead laptop
+- [`withdrawn-expulsion-returns`](bug-withdrawn-expulsion-returns.md): A withdrawn vote came back, and a member was expelled with two votes
+- [`withdrawn-release-after-sleep`](bug-withdrawn-release-after-sleep.md): A device that woke installed a release that had no votes
+- [`withdrawn-release-returns`](bug-withdrawn-release-returns.md): A withdrawn release was carried again, and laptops installed it
 - [`writer-edits-listing`](bug-writer-edits-listing.md): A guest who may write can hide or invent names in listings
 - [`xml-swells-gateway`](bug-xml-swells-gateway.md): A few requests within the limits made a gateway take gigabytes
 - [`young-block-waits`](bug-young-block-waits.md): A third copy came after 95 s
