@@ -100,7 +100,7 @@ async function revoke({ key }) {
   if (!done) return;
   refresh();
   notify("It has been shut out.");
-  if (!laptop) await afterNewKeys(done.result.ended);
+  if (!laptop) await afterNewKeys(done.result.ended ?? done.result.ended_releases);
 }
 
 /** @type {() => Promise<void>} */
@@ -115,7 +115,7 @@ async function rekey() {
 }
 
 /** A thief may have added a guest, so the member sees the guests before any gets the new keys.
- * @type {(endedVotes: Motion[] | undefined) => Promise<void>} */
+ * @type {(endedVotes: unknown[] | undefined) => Promise<void>} */
 async function afterNewKeys(endedVotes) {
   if (endedVotes) notify("Some of your recent votes no longer count. Under Members, give again those you meant.", true);
   const unfinished = "Buckets that you share take no new files yet. Check who has access, and choose Change my keys.";
