@@ -518,8 +518,13 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"a trail that ends too soon proves nothing", "update.go",
-		"len(u.sent) > 0 && !current", "false && !current",
+		"if current.Recalls(first) {", "if true {",
 		"TestASwapThatTookEffectIsNotRefused/a_plain",
+	},
+	{
+		"a replaced conditional write stays in doubt", "trace.go",
+		"if u.Unconditional {", "if true {",
+		"TestAGuestsRetryLearnsWhatBecameOfItsFirstAttempt",
 	},
 	{
 		"a bar stays once its record is sent", "update.go",

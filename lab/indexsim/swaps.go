@@ -46,6 +46,10 @@ func (c *client) swap(ctx context.Context, key int, expected uint64) {
 	}
 	c.gateway.Forget()
 	_, err := c.gateway.Update(ctx, c.c.Bucket, name(key), index.Edit{Next: next})
+	// Only a conditional write may end in doubt. Like one that had no quorum, it may or may not have taken effect.
+	if errors.Is(err, index.ErrInDoubt) {
+		err = index.ErrOvertaken
+	}
 	if errors.Is(err, errUnmet) {
 		c.note(call, nil, access{key: key, value: seen})
 	} else {
