@@ -43,6 +43,9 @@ func (c *Coop) searchAll() {
 		log := filepath.Join(c.out, n.Name+".log")
 		if _, err := os.Stat(log); err == nil {
 			c.count("logs searched for names and keys", 1)
+			if found := search(log, "panic serving "); found != "" { // net/http recovers, so the node has not died
+				c.fail("P31 no request makes a node panic", found)
+			}
 			found := search(log, marker, accessSecret)
 			if found != "" {
 				promise := "P45 logs hold no names (names-in-log)"
