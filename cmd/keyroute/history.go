@@ -168,7 +168,7 @@ func (c *historyForgetCmd) forget(ctx context.Context, node *control.Client, buc
 		return err
 	}
 	fmt.Println("Forgotten. It stops counting against you within a minute or two. " +
-		"The laptops erase it within four days,")
+		"The laptops erase it within four days unless one stays away,")
 	fmt.Println("and uploads must wait for that if it fills much of their disks.")
 	return nil
 }

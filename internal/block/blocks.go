@@ -35,7 +35,7 @@ var (
 	ErrFull    = errors.New("the cooperative's disks are full")
 	ErrQuota   = errors.New("this member's quota is used up")
 	// ErrUncollected and ErrKept are also an ErrQuota.
-	ErrUncollected = fmt.Errorf("%w by failed uploads and deleted objects, whose space comes back within four days", ErrQuota)
+	ErrUncollected = fmt.Errorf("%w by failed uploads and deleted objects, whose space mostly comes back within four days", ErrQuota)
 	ErrKept        = fmt.Errorf("%w by deleted and overwritten objects, which are kept for 30 days so that they can be brought back. "+
 		"Wait for that, or free their room with `keyroute history forget BUCKET`, which takes the recovery phrase. "+
 		"In a cooperative of few homes, most of that room comes back only after four days", ErrQuota)

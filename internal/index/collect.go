@@ -5,6 +5,7 @@ package index
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -12,10 +13,30 @@ import (
 	"keyroute.example/keyroute/internal/index/successor"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/roster"
-	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
-	"keyroute.example/keyroute/mesh/pace"
 )
+
+// Poll is what the hosts have said of some uploads.
+type Poll struct {
+	// Unopposed are those that all seats call garbage, and to which no host has objected. A silent host may still have
+	// a record that names them, so this alone is no ground for deleting anything.
+	Unopposed [][16]byte
+	Turnout   Turnout
+}
+
+// Turnout says of each host whose word is needed whether it has answered.
+type Turnout map[identity.Key]bool
+
+// IsComplete reports whether all have.
+func (t Turnout) IsComplete() bool { return !slices.Contains(slices.Collect(maps.Values(t)), false) }
+
+// add takes in another question. A host must have answered both.
+func (t Turnout) add(other Turnout) {
+	for host, answered := range other {
+		before, asked := t[host]
+		t[host] = answered && (before || !asked)
+	}
+}
 
 // poll is one index's word on the uploads that it may name.
 type poll struct {
@@ -23,15 +44,17 @@ type poll struct {
 	uploads []Upload
 	garbage [][16]byte
 	err     error
+	turnout Turnout
 	filed   bool // see Client.filed
+	filers  Turnout
 }
 
-// Garbage implements Collector. An upload is garbage only if every index that may name it says so.
-func (c *Client) Garbage(ctx context.Context, partition uint16, uploads []Upload) ([][16]byte, error) {
+// Poll implements Collector. An upload is garbage only if every index that may name it says so.
+func (c *Client) Poll(ctx context.Context, partition uint16, uploads []Upload) (Poll, error) {
 	view := c.original().roster.Current()
 	var polls []*poll
 	for _, index := range successor.Chain(view, partition) {
-		p := &poll{index: index}
+		p := &poll{index: index, turnout: Turnout{}}
 		for _, upload := range uploads {
 			if mayName(view, index, partition, upload) {
 				p.uploads = append(p.uploads, upload)
@@ -42,14 +65,22 @@ func (c *Client) Garbage(ctx context.Context, partition uint16, uploads []Upload
 		}
 	}
 	if len(polls) == 0 {
-		return nil, nil
+		return Poll{}, nil
 	}
 	c.ask(ctx, view, partition, polls)
 	// That an earlier index is silent is no failure. It may be for good, and then keeps its blocks until they are let go.
 	if err := polls[len(polls)-1].err; err != nil {
-		return nil, err
+		return Poll{}, err
 	}
-	return agreed(view, partition, uploads, polls), nil
+	result := Poll{Unopposed: agreed(view, partition, uploads, polls), Turnout: Turnout{}}
+	for _, p := range polls {
+		if p.err == nil {
+			result.Turnout.add(p.turnout)
+		} else if p.filed {
+			result.Turnout.add(p.filers)
+		}
+	}
+	return result, nil
 }
 
 // mayName reports whether an index's word is needed on an upload. A successor that nobody uses has no records but those
@@ -76,12 +107,12 @@ func (c *Client) ask(ctx context.Context, view roster.View, partition uint16, po
 	var group sync.WaitGroup
 	last := polls[len(polls)-1]
 	for _, p := range polls[:len(polls)-1] {
-		group.Go(func() { p.garbage, p.err = c.For(p.index.ID).unused(sooner, partition, p.uploads) })
+		group.Go(func() { p.garbage, p.err = c.For(p.index.ID).unused(sooner, partition, p.uploads, p.turnout) })
 		if slices.ContainsFunc(p.uploads, func(u Upload) bool { return roster.GivenUp(view, u.Member, p.index, partition) }) {
-			group.Go(func() { p.filed = c.filed(sooner, partition, p.index, last.index) })
+			group.Go(func() { p.filed, p.filers = c.filed(sooner, partition, p.index, last.index) })
 		}
 	}
-	last.garbage, last.err = c.For(last.index.ID).unused(ctx, partition, last.uploads)
+	last.garbage, last.err = c.For(last.index.ID).unused(ctx, partition, last.uploads, last.turnout)
 	group.Wait()
 }
 
@@ -131,27 +162,18 @@ func withheld(view roster.View, partition uint16, upload Upload) bool {
 
 // filed reports whether every ranked host that answers has filed all its records of one index in another.
 // Hosts file only while that index is stuck, so one that is merely slow is never excused.
-func (c *Client) filed(ctx context.Context, partition uint16, from, into roster.Successor) bool {
-	ctx, cancel := context.WithTimeout(ctx, vetoPatience)
-	defer cancel()
+func (c *Client) filed(ctx context.Context, partition uint16, from, into roster.Successor) (bool, Turnout) {
 	judge := c.original().directory.Jury()
 	panel := judge.Open(partition).Panel
 	request := wire.FiledRequest{Partition: partition, From: from.ID, Into: into.ID}
-	var group sync.WaitGroup
-	var mu sync.Mutex
 	var answered []identity.Key
-	all := true
-	for _, key := range slices.DeleteFunc(panel.WithBench(len(panel.Hosts)), judge.Asleep) {
-		group.Go(func() {
-			done, err := wire.Filed.Call(ctx, judge.Endpoint, rpc.Call{To: key, Class: pace.Index}, request)
-			mu.Lock()
-			defer mu.Unlock()
-			if err == nil {
-				answered = append(answered, key)
-				all = all && done
-			}
-		})
+	turnout, all := Turnout{}, true
+	for key, a := range askEach(ctx, judge.Endpoint, wire.Filed, request, panel.WithBench(len(panel.Hosts)), judge.Asleep) {
+		turnout[key] = a.err == nil
+		if a.err == nil {
+			answered = append(answered, key)
+			all = all && a.reply
+		}
 	}
-	group.Wait()
-	return all && keepersAmong(panel, answered)
+	return all && keepersAmong(panel, answered), turnout
 }

@@ -34,7 +34,7 @@ func (s scene) chainOf(h *indextest.Host) seat.Chain {
 // spared fails if a collector would delete the upload.
 func (s scene) spared() {
 	s.t.Helper()
-	if garbage, _ := s.Collector().Garbage(s.t.Context(), s.Bucket.Partition(), []index.Upload{upload}); len(garbage) > 0 {
+	if garbage, _ := s.Collector().Poll(s.t.Context(), s.Bucket.Partition(), []index.Upload{upload}); len(garbage.Unopposed) > 0 {
 		s.t.Error("the blocks of an acknowledged write are garbage")
 	}
 }

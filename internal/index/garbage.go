@@ -2,6 +2,7 @@ package index
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"slices"
 	"sync"
@@ -25,7 +26,8 @@ const (
 
 // unused returns the uploads that this index has no use for. It needs every seat, not a majority: a record that only one of them
 // holds can still become the current stamp. A partition has no garbage while it is salvaging.
-func (c *Client) unused(ctx context.Context, partition uint16, uploads []Upload) ([][16]byte, error) {
+// It adds the hosts that it asks to turnout.
+func (c *Client) unused(ctx context.Context, partition uint16, uploads []Upload, turnout Turnout) ([][16]byte, error) {
 	var (
 		garbage [][16]byte
 		future  []Upload
@@ -56,7 +58,7 @@ func (c *Client) unused(ctx context.Context, partition uint16, uploads []Upload)
 				future = append(future, Upload{ID: upload.ID})
 			}
 		}
-		if unused, err = c.unneeded(ctx, result.Config, result.Chain, unused); err != nil {
+		if unused, err = c.unneeded(ctx, result.Config, result.Chain, unused, turnout); err != nil {
 			return nil, err
 		}
 		garbage = append(garbage, unused...)
@@ -65,47 +67,81 @@ func (c *Client) unused(ctx context.Context, partition uint16, uploads []Upload)
 		return garbage, nil
 	}
 	// No honest writer has read such a generation, and it would never expire. It counts as the oldest.
-	unnamed, err := c.unused(ctx, partition, future)
+	unnamed, err := c.unused(ctx, partition, future, turnout)
 	return append(garbage, unnamed...), err
 }
 
-// unneeded takes what all of an epoch's seats call garbage, and returns that of it which no other ranked
-// host has a record for. Four homes that keep a copy must answer, so a bare majority of seats can delete nothing.
-func (c *Client) unneeded(ctx context.Context, epoch seat.Config, chain seat.Chain, garbage [][16]byte) ([][16]byte, error) {
+// unneeded takes what all of an epoch's seats call garbage, and returns that of it to which no ranked host objects.
+func (c *Client) unneeded(
+	ctx context.Context, epoch seat.Config, chain seat.Chain, garbage [][16]byte, turnout Turnout,
+) ([][16]byte, error) {
+	left, asked, err := c.unopposed(ctx, epoch, chain, garbage)
+	if err == nil && len(left) < len(garbage) { // a host that objects to some cannot say that it abstains on the rest
+		left, asked, err = c.unopposed(ctx, epoch, chain, left)
+	}
+	turnout.add(asked)
+	return left, err
+}
+
+// unopposed asks once. Four homes that keep a copy must vouch, so a bare majority of seats can delete nothing.
+func (c *Client) unopposed(
+	ctx context.Context, epoch seat.Config, chain seat.Chain, garbage [][16]byte,
+) ([][16]byte, Turnout, error) {
 	if len(garbage) == 0 {
-		return nil, nil
+		return nil, nil, nil
 	}
 	judge := c.directory.Jury()
 	panel := judge.Open(epoch.Partition).Panel
 	request := wire.NeededRequest{News: wire.News{Partition: epoch.Partition, Epoch: epoch.Epoch, Chain: chain}, Uploads: garbage}
+	// The seats are asked again, for the records that they have set aside. They have just answered, so they are awake.
+	hosts := append(epoch.Keys(), slices.DeleteFunc(panel.WithBench(panel.Homes), epoch.Has)...)
+	asleep := func(key identity.Key) bool { return !epoch.Has(key) && judge.Asleep(key) }
+	var vouched []identity.Key
+	turnout, needed := Turnout{}, map[[16]byte]bool{}
+	for key, a := range askEach(ctx, judge.Endpoint, wire.Needed, request, hosts, asleep) {
+		turnout[key] = a.err == nil || abstains(a.err)
+		if a.err == nil {
+			vouched = append(vouched, key)
+		}
+		for _, id := range a.reply {
+			needed[id] = true
+		}
+	}
+	if !keepersAmong(panel, vouched) {
+		return nil, nil, fmt.Errorf("%w to agree on a collection", ErrNoQuorum)
+	}
+	return slices.DeleteFunc(garbage, func(id [16]byte) bool { return needed[id] }), turnout, nil
+}
+
+func abstains(err error) bool {
+	remote, isRemote := errors.AsType[*rpc.RemoteError](err)
+	return isRemote && remote.Message == wire.Abstention
+}
+
+// vote is one host's answer to a collector.
+type vote[Reply any] struct {
+	reply Reply
+	err   error
+}
+
+// askEach calls the hosts together. One that is asleep fails without a call.
+func askEach[Request, Reply any](
+	ctx context.Context, endpoint rpc.Endpoint, method rpc.Typed[Request, Reply], request Request,
+	hosts []identity.Key, asleep func(identity.Key) bool,
+) map[identity.Key]*vote[Reply] {
 	ctx, cancel := context.WithTimeout(ctx, vetoPatience)
 	defer cancel()
-	var mu sync.Mutex
 	var group sync.WaitGroup
-	var answered []identity.Key
-	needed := map[[16]byte]bool{}
-	others := slices.DeleteFunc(panel.WithBench(panel.Homes), func(key identity.Key) bool {
-		return epoch.Has(key) || judge.Asleep(key)
-	})
-	// The seats are asked again, for the records that they have set aside.
-	for _, key := range append(epoch.Keys(), others...) {
-		group.Go(func() {
-			named, err := wire.Needed.Call(ctx, judge.Endpoint, rpc.Call{To: key, Class: pace.Index}, request)
-			mu.Lock()
-			defer mu.Unlock()
-			if err == nil {
-				answered = append(answered, key)
-			}
-			for _, id := range named {
-				needed[id] = true
-			}
-		})
+	votes := map[identity.Key]*vote[Reply]{}
+	for _, key := range hosts {
+		v := &vote[Reply]{err: rpc.ErrUnreachable}
+		votes[key] = v
+		if !asleep(key) {
+			group.Go(func() { v.reply, v.err = method.Call(ctx, endpoint, rpc.Call{To: key, Class: pace.Index}, request) })
+		}
 	}
 	group.Wait()
-	if !keepersAmong(panel, answered) {
-		return nil, fmt.Errorf("%w to agree on a collection", ErrNoQuorum)
-	}
-	return slices.DeleteFunc(garbage, func(id [16]byte) bool { return needed[id] }), nil
+	return votes
 }
 
 // keepersAmong reports whether the hosts speak for enough of the homes that keep a copy.

@@ -24,12 +24,13 @@ func (s scene) age(generations uint64) {
 	s.Await(time.Duration(generations+1)*generation, "generations", func() bool { return s.Latest().Generation >= until })
 }
 
-func (s scene) garbage(want bool) {
+func (s scene) garbage(want bool) index.Turnout {
 	s.t.Helper()
-	garbage, err := s.Collector().Garbage(s.t.Context(), s.Bucket.Partition(), []index.Upload{upload})
-	if err != nil || slices.Contains(garbage, upload.ID) != want {
-		s.t.Fatalf("garbage is %x, %v; want the upload in it: %v", garbage, err, want)
+	garbage, err := s.Collector().Poll(s.t.Context(), s.Bucket.Partition(), []index.Upload{upload})
+	if err != nil || slices.Contains(garbage.Unopposed, upload.ID) != want {
+		s.t.Fatalf("garbage is %x, %v; want the upload in it: %v", garbage.Unopposed, err, want)
 	}
+	return garbage.Turnout
 }
 
 func TestGatewaySleepsBeforeItsCommit(t *testing.T) {
@@ -133,7 +134,9 @@ func TestAHostThatCannotWriteHoldsNoCollectionUp(t *testing.T) {
 		s.replaced(time.Minute, full)
 		s.outlastThePast()
 		s.age(3)
-		s.garbage(true)
+		if turnout := s.garbage(true); !turnout.IsComplete() {
+			s.t.Error("it is waited for")
+		}
 	})
 }
 

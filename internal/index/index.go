@@ -151,6 +151,6 @@ type Upload = wire.Upload
 
 // Collector is a host's access to the partitions.
 type Collector interface {
-	// Garbage returns those of the uploads that no record names and no record ever can.
-	Garbage(ctx context.Context, partition uint16, uploads []Upload) ([][16]byte, error)
+	// Poll asks which of the uploads no record names, and no record ever can.
+	Poll(ctx context.Context, partition uint16, uploads []Upload) (Poll, error)
 }

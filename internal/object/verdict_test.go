@@ -154,8 +154,8 @@ func partsAreFreed(t *testing.T, tombstones error) {
 			a.t.Error("the part still takes quota")
 		}
 		time.Sleep(10 * time.Minute)
-		garbage, err := a.Collector().Garbage(ctx, a.Bucket.Partition(), parts)
-		if want(a.t, err, nil); len(garbage) != 1 {
+		garbage, err := a.Collector().Poll(ctx, a.Bucket.Partition(), parts)
+		if want(a.t, err, nil); len(garbage.Unopposed) != 1 {
 			a.t.Fatal("the part's blocks are kept")
 		}
 	})

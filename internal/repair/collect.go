@@ -2,7 +2,6 @@ package repair
 
 import (
 	"context"
-	"fmt"
 	"maps"
 	"math"
 	"path/filepath"
@@ -24,6 +23,8 @@ const (
 	minVisitGap = 5 * time.Second
 	// A visit rests for up to maxRest after each partition.
 	maxRest = 3 * time.Second
+	// A visit counts as at most longestVisit of time awake, as the node may have been paused during it.
+	longestVisit = 10 * time.Minute
 	// garbageCalls is how many partitions are asked at once when a copy waits for the answer.
 	garbageCalls = 8
 	// garbagePatience is how long a copy waits for one partition.
@@ -32,46 +33,27 @@ const (
 	stoppedAfter = 7 * groups
 )
 
-// condemned is an upload that was garbage at the last visit, up to a generation.
-type condemned struct {
-	_          struct{} `cbor:",toarray"`
-	Partition  uint16
-	Upload     block.UploadID
-	Generation uint64
-}
-
-// collector deletes blocks that the index calls garbage at two visits in a row.
+// collector deletes the blocks of uploads to which no host has objected for a grace period, once all have consented.
 //
 // The wall clock only says which partitions have blocks old enough to ask about, so a wrong one deletes nothing early.
 // The collector visits the groups in turn and sleeps for a part of the grace period before each, so it is awake for a
-// whole period between two visits to one group. After a restart it trusts its saved lists only if they show that this
-// order was kept.
+// whole period between two visits to one group. It measures time by those visits.
 //
-// A group's turn may come every night, when too few homes answer. So a partition that fails is a guest at each next visit,
-// and once that has found garbage in it, at the same visit a period later.
+// A group's turn may come every night, when few homes answer. So a partition that fails is asked again at each next
+// visit, and so is an upload that waits for a host which is awake.
 type collector struct {
 	*Service
-	visit  uint64
-	lists  [groups]groupFile // those that could not be saved, as on a full disk
-	failed map[uint16]int    // how many visits in a row each partition has failed
-}
-
-type groupFile struct {
-	_       struct{} `cbor:",toarray"`
-	Visit   uint64
-	Uploads []condemned
+	visit    uint64
+	consents consents
+	failed   map[uint16]int // how many visits in a row each partition has failed
 }
 
 func (s *Service) collect(ctx context.Context) {
 	c := collector{Service: s}
-	cursor := filepath.Join(s.cfg.Dir, "collect.v1")
+	cursor, heard := filepath.Join(s.cfg.Dir, "collect.v1"), filepath.Join(s.cfg.Dir, "consents.v1")
 	load(cursor, &c.visit)
-	for group := range uint64(groups) { // a list is always older than the cursor, unless that was lost
-		var list groupFile
-		if load(c.path(group), &list) && list.Visit > c.visit {
-			c.visit = list.Visit
-		}
-	}
+	load(heard, &c.consents)
+	c.visit = max(c.visit, c.consents.Visit) // the cursor may have been lost
 	failures := filepath.Join(s.cfg.Dir, "uncollected.v1")
 	load(failures, &c.failed)
 	s.uncollected.Store(c.stopped())
@@ -79,8 +61,14 @@ func (s *Service) collect(ctx context.Context) {
 	for timer.Wait(ctx, c.visit, c.visitGap()) {
 		c.visit++
 		s.save(cursor, c.visit)
-		before := c.failed
-		if c.visitGroup(ctx); ctx.Err() != nil {
+		before, hadNone := c.failed, c.consents.isEmpty()
+		began := clock.Now()
+		c.visitGroup(ctx)
+		c.consents.Awake += c.visitGap() + min(began.Awake(), longestVisit)
+		if !hadNone || !c.consents.isEmpty() {
+			s.save(heard, c.consents)
+		}
+		if ctx.Err() != nil {
 			return // the counts are those of only part of a visit
 		}
 		if !maps.Equal(before, c.failed) {
@@ -107,58 +95,79 @@ func (c *collector) stopped() (partitions int64) {
 	return partitions
 }
 
-func (c *collector) path(visit uint64) string {
-	return filepath.Join(c.cfg.Dir, fmt.Sprintf("garbage-%d.v1", visit%groups))
-}
-
 func (c *collector) visitGroup(ctx context.Context) {
-	group := c.visit % groups
-	last := c.lists[group]
-	if last.Visit == 0 {
-		load(c.path(c.visit), &last)
-	}
-	ripe, listed := map[condemned]bool{}, map[uint16]bool{}
-	for _, upload := range last.Uploads {
-		ripe[upload], listed[upload.Partition] = last.Visit+groups <= c.visit, true
-	}
-	held := map[uint16][]store.Info{}
-	for info, err := range c.cfg.Store.All() {
-		if p := info.ID.Partition; err == nil && (uint64(p)%groups == group || listed[p] || c.failed[p] > 0) {
-			held[p] = append(held[p], info)
-		}
-	}
-	maps.DeleteFunc(held, func(_ uint16, blocks []store.Info) bool {
-		return !slices.ContainsFunc(blocks, func(info store.Info) bool { return c.ageOf(info) == old })
-	})
-	next, failedBefore := groupFile{Visit: c.visit}, c.failed
+	c.consents.begin(c.visit)
+	due, failedBefore := c.due(), c.failed
 	c.failed = map[uint16]int{}
-	for partition, blocks := range held {
-		garbage, err := c.garbageIn(ctx, partition, blocks, c.cfg.Store.Header)
-		if err != nil {
+	for partition, blocks := range due {
+		if c.visitPartition(ctx, partition, blocks) != nil {
 			c.failed[partition] = failedBefore[partition] + 1
-		}
-		for _, upload := range last.Uploads {
-			if err != nil && upload.Partition == partition {
-				next.Uploads = append(next.Uploads, upload)
-			}
-		}
-		for id, generation := range garbage {
-			if upload := (condemned{Partition: partition, Upload: id, Generation: generation}); !ripe[upload] {
-				next.Uploads = append(next.Uploads, upload)
-			}
-		}
-		for _, info := range blocks {
-			if generation, ok := garbage[info.ID.Upload]; ok && ripe[condemned{Partition: partition, Upload: info.ID.Upload, Generation: generation}] {
-				c.discard(info, generation)
-			}
 		}
 		if !wake.After(ctx, c.rest()) {
 			return
 		}
 	}
-	if c.lists[group] = (groupFile{}); len(next.Uploads)+len(last.Uploads) > 0 && !c.save(c.path(c.visit), next) {
-		c.lists[group] = next
+}
+
+// due returns the blocks to ask about now, by partition. It forgets the uploads of which no block is left.
+func (c *collector) due() map[uint16][]store.Info {
+	hasTurn := func(p uint16) bool { return uint64(p)%groups == c.visit%groups || c.failed[p] > 0 }
+	isDue, held := map[*consent]bool{}, map[*consent]bool{}
+	for _, uploads := range c.consents.Uploads {
+		for _, u := range uploads {
+			isDue[u] = u.isDue(c.visit, c.cfg.Presence.Asleep)
+		}
 	}
+	due, hasOld := map[uint16][]store.Info{}, map[uint16]bool{}
+	for info, err := range c.cfg.Store.All() {
+		if err != nil {
+			continue
+		}
+		p := info.ID.Partition
+		u := c.consents.Uploads[p][info.ID.Upload]
+		held[u] = true
+		hasOld[p] = hasOld[p] || c.ageOf(info) == old
+		if hasTurn(p) || isDue[u] {
+			due[p] = append(due[p], info)
+		}
+	}
+	for p, uploads := range c.consents.Uploads {
+		maps.DeleteFunc(uploads, func(_ block.UploadID, u *consent) bool { return !held[u] })
+		if len(uploads) == 0 {
+			delete(c.consents.Uploads, p)
+		}
+	}
+	maps.DeleteFunc(due, func(p uint16, _ []store.Info) bool { return !hasOld[p] })
+	return due
+}
+
+func (c *collector) visitPartition(ctx context.Context, partition uint16, blocks []store.Info) error {
+	unopposed, turnout, err := c.poll(ctx, partition, blocks, c.cfg.Store.Header)
+	if err != nil {
+		return err
+	}
+	uploads := c.consents.Uploads[partition]
+	if uploads == nil && len(unopposed) > 0 {
+		uploads = map[block.UploadID]*consent{}
+		c.consents.Uploads[partition] = uploads
+	}
+	patience := silentGenerations * c.cfg.Roster.Current().Generation()
+	silent, garbage := c.consents.hear(turnout, patience), map[block.UploadID]bool{}
+	for id, generation := range unopposed {
+		if u := uploads[id]; u == nil || u.Generation != generation {
+			uploads[id] = &consent{Generation: generation, Since: c.visit, Began: c.consents.Awake}
+		}
+		garbage[id] = c.consents.count(uploads[id], silent, patience)
+	}
+	for _, info := range blocks {
+		id := info.ID.Upload
+		if generation, ok := unopposed[id]; !ok {
+			delete(uploads, id)
+		} else if garbage[id] {
+			c.discard(info, generation)
+		}
+	}
+	return nil
 }
 
 // discard deletes garbage, unless its writer has meanwhile stored it again with a later generation.
@@ -178,18 +187,18 @@ func (c *collector) discard(info store.Info, generation uint64) {
 	c.meters.collected.Add(float64(info.Size))
 }
 
-// garbageIn asks a partition about the uploads of blocks, each at the latest generation among them, and
-// returns those that are garbage with that generation.
-func (s *Service) garbageIn(
+// poll asks a partition about the uploads of blocks, each at the latest generation among them, and
+// returns those that are unopposed with that generation.
+func (s *Service) poll(
 	ctx context.Context, partition uint16, blocks []store.Info, header headerSource,
-) (map[block.UploadID]uint64, error) {
+) (map[block.UploadID]uint64, index.Turnout, error) {
 	latest, examples := map[block.UploadID]uint64{}, map[block.UploadID]block.Ref{}
 	for _, info := range blocks {
 		latest[info.ID.Upload] = max(latest[info.ID.Upload], info.Generation)
 		examples[info.ID.Upload] = info.Ref
 	}
 	if partition >= index.Partitions {
-		return latest, nil // no record can name them
+		return latest, nil, nil // no record can name them
 	}
 	uploads := make([]index.Upload, 0, len(latest))
 	for id, generation := range latest {
@@ -199,17 +208,17 @@ func (s *Service) garbageIn(
 		}
 		uploads = append(uploads, upload)
 	}
-	ids, err := s.cfg.Collector.Garbage(ctx, partition, uploads)
+	poll, err := s.cfg.Collector.Poll(ctx, partition, uploads)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	garbage := make(map[block.UploadID]uint64, len(ids))
-	for _, id := range ids {
+	unopposed := make(map[block.UploadID]uint64, len(poll.Unopposed))
+	for _, id := range poll.Unopposed {
 		if generation, asked := latest[id]; asked {
-			garbage[id] = generation
+			unopposed[id] = generation
 		}
 	}
-	return garbage, nil
+	return unopposed, poll.Turnout, nil
 }
 
 // upload names an upload in full. A writer chooses its IDs, so one could reuse another partition's.
@@ -226,23 +235,29 @@ func (g garbageSet) has(id block.ID, generation uint64) bool {
 	return ok && generation <= limit
 }
 
-// garbageAmong is garbageIn for blocks of any partitions, leaving out those that are slow to answer.
-func (s *Service) garbageAmong(ctx context.Context, blocks []store.Info, header headerSource) garbageSet {
+// garbageAmong is poll for blocks of any partitions, leaving out those that are slow to answer. What is unopposed is
+// likely garbage. It is certain if every host has answered.
+func (s *Service) garbageAmong(
+	ctx context.Context, blocks []store.Info, header headerSource,
+) (likely, certain garbageSet) {
 	byPartition := map[uint16][]store.Info{}
 	for _, info := range blocks {
 		byPartition[info.ID.Partition] = append(byPartition[info.ID.Partition], info)
 	}
 	var mu sync.Mutex
-	all := garbageSet{}
+	likely, certain = garbageSet{}, garbageSet{}
 	each(slices.Collect(maps.Keys(byPartition)), garbageCalls, func(partition uint16) {
 		ctx, cancel := context.WithTimeout(ctx, garbagePatience)
 		defer cancel()
-		garbage, _ := s.garbageIn(ctx, partition, byPartition[partition], header)
+		garbage, turnout, _ := s.poll(ctx, partition, byPartition[partition], header)
 		mu.Lock()
 		defer mu.Unlock()
 		for id, generation := range garbage {
-			all[upload{partition, id}] = generation
+			likely[upload{partition, id}] = generation
+			if turnout.IsComplete() {
+				certain[upload{partition, id}] = generation
+			}
 		}
 	})
-	return all
+	return likely, certain
 }

@@ -198,6 +198,12 @@ func TestHolderReturnsAfterCollection(t *testing.T) {
 		b, kept, sleeper := c.write(1), c.write(2), c.ranking(0, 1)[0]
 		c.index.Host(sleeper.Key).Sleep()
 		sleeper.sleep()
+		var failed []block.Block
+		for range silentGenerations { // after which nobody waits for the sleeper, even for later garbage
+			failed = append(failed, c.upload(c.lookup(3)))
+			time.Sleep(generation)
+		}
+		c.want(3, "while the sleeper may yet object", failed...)
 		c.must(c.commit(1, c.lookup(1)))
 		time.Sleep(collectTime)
 		c.want(1, "only the sleeper's copy", b)
@@ -235,13 +241,13 @@ func TestGarbageDoesNotHoldUpARetirement(t *testing.T) {
 // garbageFunc is an index that calls everything garbage unless it returns an error.
 type garbageFunc func() error
 
-func (f garbageFunc) Garbage(_ context.Context, _ uint16, uploads []index.Upload) (ids [][16]byte, err error) {
+func (f garbageFunc) Poll(_ context.Context, _ uint16, uploads []index.Upload) (poll index.Poll, err error) {
 	for _, u := range uploads {
 		if u.Generation == 1 {
-			ids = append(ids, u.ID)
+			poll.Unopposed = append(poll.Unopposed, u.ID)
 		}
 	}
-	return ids, f()
+	return poll, f()
 }
 
 func shortGrace(f garbageFunc) func(*cooperative) {

@@ -93,8 +93,8 @@ type host struct {
 // noGarbage is an index that names everything.
 type noGarbage struct{}
 
-func (noGarbage) Garbage(context.Context, uint16, []index.Upload) ([][16]byte, error) {
-	return nil, nil
+func (noGarbage) Poll(context.Context, uint16, []index.Upload) (index.Poll, error) {
+	return index.Poll{}, nil
 }
 
 func newCooperative(t *testing.T) *cooperative {

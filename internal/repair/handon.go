@@ -153,7 +153,12 @@ func (s *Service) handOnVolume(ctx context.Context, v block.Volume, answered []i
 	if s.retiring() {
 		unplaced = slices.DeleteFunc(unplaced, func(info store.Info) bool { return s.ageOf(info) != old })
 		if len(unplaced) <= planBlocks || len(unplaced) == len(held) {
-			garbage := s.garbageAmong(ctx, unplaced, s.cfg.Store.Header)
+			garbage, certain := s.garbageAmong(ctx, unplaced, s.cfg.Store.Header)
+			for _, info := range unplaced { // a silent host may need it, so it must not be the last copy
+				if !certain.has(info.ID, info.Generation) && len(having(lists, info)) == 0 {
+					delete(garbage, upload{info.ID.Partition, info.ID.Upload})
+				}
+			}
 			s.handingOn.mu.Lock()
 			defer s.handingOn.mu.Unlock()
 			maps.Copy(garbage, s.handingOn.garbage[v])

@@ -211,7 +211,8 @@ func (f *fetcher) withoutGarbage(ctx context.Context, j *job, wants []*want) []*
 			suspected = append(suspected, w)
 		}
 	}
-	maps.Copy(j.garbage, f.garbageAmong(ctx, suspects, f.headersOf(ctx, j.volume, suspected)))
+	likely, _ := f.garbageAmong(ctx, suspects, f.headersOf(ctx, j.volume, suspected))
+	maps.Copy(j.garbage, likely)
 	return slices.DeleteFunc(wants, func(w *want) bool { return j.garbage.has(w.ID, w.Generation) })
 }
 

@@ -65,7 +65,7 @@ func judgeSpace(view roster.View, homes []Home, heard map[identity.Key]reply) *A
 		return &Answer{Trouble, "The cooperative is full, so uploads are being refused. " +
 			"What is free is kept for repair. Add laptops or homes, or delete objects: " +
 			"their space comes back when they can no longer be undone, after 30 days. " +
-			"`keyroute history forget` brings that down to four days at most."}
+			"`keyroute history forget` brings that down to four days, unless a laptop stays away."}
 	case limit != "":
 		return &Answer{Notice, limit[1:]}
 	case outgrown(view.Hosts(), used/roster.Copies):

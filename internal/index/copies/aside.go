@@ -23,8 +23,9 @@ import (
 // vetoPatience is how long a host tries to catch up before it holds a collection back with a stale copy.
 const vetoPatience = 1500 * time.Millisecond
 
-// errCannotCatchUp makes a host count as a sleeper does. Its stale copy would hold every collection up, that of its own disk too.
-var errCannotCatchUp = errors.New("this host cannot store the records that would tell")
+// errCannotCatchUp lets a collection go on without this host. Its stale copy would hold every one up, that of its own
+// disk too.
+var errCannotCatchUp = errors.New(wire.Abstention)
 
 func (s *Copier) handleAny() {
 	view := func(source wire.Source, read func(*store.Tx)) error {
@@ -135,7 +136,7 @@ func (s *Copier) tidy(p uint16, on shelf) error {
 // needed answers a collector with the uploads that a record on this host names.
 func (s *Copier) needed(ctx context.Context, _ identity.Key, q wire.NeededRequest) ([][16]byte, error) {
 	p := q.News.Partition % record.Partitions
-	named, err := s.named(p, q.Uploads)
+	named, err := s.named(p, shelves, q.Uploads)
 	if err != nil || len(named) == 0 {
 		return nil, err
 	}
@@ -158,10 +159,13 @@ func (s *Copier) needed(ctx context.Context, _ identity.Key, q wire.NeededReques
 	})
 	<-ctx.Done()
 	if s.tidyAside(p) == nil {
-		named, err = s.named(p, named)
+		named, err = s.named(p, shelves, named)
 	}
 	if len(named) > 0 && s.host.Ailing() {
-		return nil, errCannotCatchUp
+		named, err = s.named(p, asides, named) // these are known to be more than stale
+		if len(named) == 0 && err == nil {
+			return nil, errCannotCatchUp
+		}
 	}
 	if len(named) > 0 {
 		s.disputed[p].Store(true)
@@ -169,8 +173,8 @@ func (s *Copier) needed(ctx context.Context, _ identity.Key, q wire.NeededReques
 	return named, err
 }
 
-func (s *Copier) named(p uint16, uploads [][16]byte) (named [][16]byte, err error) {
-	for _, on := range shelves {
+func (s *Copier) named(p uint16, among []shelf, uploads [][16]byte) (named [][16]byte, err error) {
+	for _, on := range among {
 		err = errors.Join(err, s.host.Store.View(on.of(p), func(tx *store.Tx) error {
 			for _, upload := range uploads {
 				if tx.Names(upload) || tx.Kept(upload) {

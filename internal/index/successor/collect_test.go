@@ -48,10 +48,10 @@ func orphan(like index.Upload) index.Upload {
 // wantGarbage fails unless a holder is told that just the wanted ones among the uploads are garbage.
 func (s scene) wantGarbage(why string, among []index.Upload, want ...index.Upload) {
 	s.t.Helper()
-	got, err := s.holder.Garbage(s.t.Context(), s.Bucket.Partition(), among)
+	got, err := s.holder.Poll(s.t.Context(), s.Bucket.Partition(), among)
 	for i, u := range among {
-		if slices.Contains(got, u.ID) != slices.Contains(want, u) {
-			s.t.Fatalf("%s: upload %d is garbage: %v (%v)", why, i, slices.Contains(got, u.ID), err)
+		if slices.Contains(got.Unopposed, u.ID) != slices.Contains(want, u) {
+			s.t.Fatalf("%s: upload %d is garbage: %v (%v)", why, i, slices.Contains(got.Unopposed, u.ID), err)
 		}
 	}
 }

@@ -116,13 +116,13 @@ func (h *history) letGo() {
 
 // check returns how many uploads are garbage.
 func (h *history) check() int {
-	garbage, _ := h.holder.Garbage(h.t.Context(), h.Bucket.Partition(), h.uploads) // then there is none
+	garbage, _ := h.holder.Poll(h.t.Context(), h.Bucket.Partition(), h.uploads) // then there is none
 	for _, needed := range slices.AppendSeq(slices.Clone(h.earlier), maps.Values(h.current)) {
-		if slices.Contains(garbage, needed.ID) {
+		if slices.Contains(garbage.Unopposed, needed.ID) {
 			h.t.Fatalf("an upload of generation %x is garbage, with the owner in successor %d", needed.Generation, h.at.Number)
 		}
 	}
-	return len(garbage)
+	return len(garbage.Unopposed)
 }
 
 // finish expects all the rest to become garbage.

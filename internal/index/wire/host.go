@@ -148,6 +148,10 @@ type FetchRequest struct {
 	Keys   []record.Key `cbor:"2,keyasint,omitempty"`
 }
 
+// Abstention is the error with which a host answers Needed if it cannot bring its copy up to date. Collectors know it
+// by its text, which must not change.
+const Abstention = "this host cannot store the records that would tell"
+
 // NeededRequest asks about uploads that the seats of an epoch call garbage.
 type NeededRequest struct {
 	News    News       `cbor:"1,keyasint,omitempty"`

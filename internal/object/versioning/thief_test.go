@@ -90,9 +90,9 @@ func (s street) uploadOf(key string) [16]byte {
 func (s street) collects(upload [16]byte, want bool) {
 	s.t.Helper()
 	asked := []index.Upload{{ID: upload, Generation: 1}}
-	garbage, err := s.Collector().Garbage(s.t.Context(), s.Bucket.Partition(), asked)
-	if err != nil || (len(garbage) > 0) != want {
-		s.t.Fatalf("%d uploads are garbage, %v", len(garbage), err)
+	garbage, err := s.Collector().Poll(s.t.Context(), s.Bucket.Partition(), asked)
+	if err != nil || (len(garbage.Unopposed) > 0) != want {
+		s.t.Fatalf("%d uploads are garbage, %v", len(garbage.Unopposed), err)
 	}
 }
 
