@@ -113,6 +113,8 @@ type Usage struct {
 	Kept int64 `cbor:"5,keyasint,omitempty"`
 	// Examples come with Kept.
 	Examples Examples `cbor:"6,keyasint,omitzero"`
+	// LapsedQuota is the largest quota that has been in force, if the roster has forgotten it.
+	LapsedQuota int64 `cbor:"7,keyasint,omitempty"`
 }
 
 // Report is the bytes of at most MaxReport members on the host that sends it.

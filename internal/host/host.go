@@ -87,7 +87,8 @@ func Open(cfg Config) (*Host, error) {
 	}
 	h.Blocks = holder.New(holder.Config{
 		Store: held, Shelf: shelf, Index: cfg.Namer, Holdings: filepath.Join(cfg.Dir, "repair", "holdings.v1"),
-		Endpoint: cfg.Endpoint, Roster: cfg.Roster, Secret: cfg.Secret, Log: cfg.Log,
+		PeakQuota: filepath.Join(cfg.Dir, "repair", "peak-quota.v1"),
+		Endpoint:  cfg.Endpoint, Roster: cfg.Roster, Secret: cfg.Secret, Log: cfg.Log,
 	})
 	h.Repair = repair.Open(repair.Config{
 		Dir: filepath.Join(cfg.Dir, "repair"), Timers: cfg.Settings.Timers, Store: held, Shelf: shelf,

@@ -21,6 +21,12 @@ const (
 // errPastCopies is an ErrFull, on which senders turn to the next host.
 var errPastCopies = fmt.Errorf("%w: the block's writer is past its quota", block.ErrFull)
 
+// WithLapsed allows for a quota that has been in force, and that the roster has forgotten.
+func (l Limits) WithLapsed(quota int64) Limits {
+	l.lapsed = quota
+	return l
+}
+
 // Copy decides on a block that another host passes on. It refuses more of a member than honest uploads and their
 // repair could have brought to this host.
 func (l Limits) Copy(member identity.Key, u Usage) Decision {
@@ -50,7 +56,8 @@ func (l Limits) Copy(member identity.Key, u Usage) Decision {
 // quota, because quotas shrink as others join, and older blocks must still be repaired.
 func (l Limits) copies(member identity.Key) float64 {
 	capacity := float64(l.Self.Capacity)
-	due := max(l.Part(), min(l.share*float64(l.view.PeakQuota(member)), oldQuotaShare*capacity))
+	peak := max(l.view.PeakQuota(member), l.lapsed)
+	due := max(l.Part(), min(l.share*float64(peak), oldQuotaShare*capacity))
 	margin := min(due, max(0, capacity-due)/marginShare)
 	// A small host may hold a copy of a large object that a larger one took.
 	overdraft := float64(max(l.Self.Capacity, l.average) / overdraftShare)

@@ -35,6 +35,7 @@ type Limits struct {
 	night    float64 // its share among the hosts that are awake, if it is night
 	repaired float64 // what Writes will be once a loss has been repaired
 	average  int64   // of the hosts' weights
+	lapsed   int64   // see WithLapsed
 }
 
 // LimitsOf works out a host's limits by day, for a disk that has all the room that it offers.

@@ -161,7 +161,7 @@ func (c *Cooperative) AddHomes(n int, capacity int64) {
 		})
 		h.Config = holder.Config{
 			Store: h.Store, Index: c.Index, Holdings: filepath.Join(c.TempDir(), "holdings"), Endpoint: h.Endpoint,
-			Roster: c.Roster, Secret: secret,
+			PeakQuota: filepath.Join(c.TempDir(), "peak"), Roster: c.Roster, Secret: secret,
 		}
 		h.Server = holder.New(h.Config)
 		spares, err := store.Open(store.Config{Dir: c.TempDir()})

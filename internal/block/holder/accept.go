@@ -30,6 +30,7 @@ func (s *Server) room(l quota.Limits, size int, fresh bool) error {
 
 // accepts says why this host takes no new block from a member, if so.
 func (s *Server) accepts(ctx context.Context, view roster.View, w quota.Write) error {
+	s.seeQuota()
 	l := s.limits(view)
 	err := s.room(l, int(min(max(w.Total, 0), block.MaxSize)), true)
 	if err != nil {
@@ -49,7 +50,16 @@ func (s *Server) acceptsCopy(ctx context.Context, view roster.View, member ident
 	if err != nil {
 		return err
 	}
-	return s.decide(ctx, view, member, func(u quota.Usage) quota.Decision { return l.Copy(member, u) }).Refusal
+	rule := func(u quota.Usage) quota.Decision { return l.WithLapsed(s.lapsedQuota(view)).Copy(member, u) }
+	known := s.peak.get()
+	if err = s.decide(ctx, view, member, rule).Refusal; err == nil {
+		return nil
+	}
+	s.recallQuota(ctx, view)
+	if s.peak.get() == known {
+		return err
+	}
+	return s.decide(ctx, view, member, rule).Refusal
 }
 
 // decide measures what a rule needs of a member's usage, until the rule has its answer.

@@ -1,12 +1,16 @@
 package holder_test
 
 import (
+	"context"
 	"errors"
+	"os"
 	"testing"
+	"time"
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/blocktest"
 	"keyroute.example/keyroute/internal/block/fixture"
+	"keyroute.example/keyroute/internal/block/holder"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
@@ -81,4 +85,41 @@ func TestAHostIsNoWriter(t *testing.T) {
 			c.Fatalf("the block was stored: %v", err)
 		}
 	})
+}
+
+func TestBlocksStoredUnderALapsedQuotaAreStillCopied(t *testing.T) {
+	for name, test := range map[string]struct {
+		unaware []int // the hosts that have not seen it
+		copies  bool
+	}{
+		"the host has seen it":       {[]int{0, 1, 3}, true},
+		"most other homes have":      {[]int{2, 3}, true},
+		"only one other home claims": {[]int{1, 2, 3}, false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			withCopying(t, func(c copying) {
+				c.Roster.SetQuota(smallHost * 6 / 5)
+				running, stop := context.WithCancel(c.Context())
+				for _, h := range c.Hosts {
+					go h.Report(running)
+				}
+				time.Sleep(time.Minute)
+				stop()
+				c.Roster.LapseQuota(copySize)
+				for _, i := range test.unaware {
+					fixture.Must(c, os.Remove(c.Hosts[fixture.SecretOf("host", i).Key()].Config.PeakQuota))
+				}
+				for _, h := range c.Hosts {
+					h.Server = holder.New(h.Config)
+				}
+				var err error
+				for n := 0; n < smallHost/4/copySize && err == nil; n++ {
+					err = c.push(fixture.SecretOf("modest"), n)
+				}
+				if (err == nil) != test.copies {
+					c.Fatalf("the copies end with %v", err)
+				}
+			})
+		})
+	}
 }

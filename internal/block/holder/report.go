@@ -72,6 +72,7 @@ func (s *Server) Report(ctx context.Context) {
 	var saving sync.WaitGroup
 	defer saving.Wait()
 	saving.Go(func() { s.holdings.keep(ctx, s.cfg.Log) })
+	saving.Go(func() { s.keepPeak(ctx) })
 	r := reporter{Server: s, self: s.cfg.Secret.Key(), informed: map[identity.Key]bool{}}
 	r.taken = map[identity.Key]int64{}
 	for member, told := range s.holdings.on(r.self) {

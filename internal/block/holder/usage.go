@@ -75,6 +75,7 @@ func (s *Server) serveUsage(ctx context.Context, from identity.Key, request bloc
 	view := s.cfg.Roster.Current()
 	usage := s.usage(ctx, view, request.Member, request.Live)
 	usage.Fill = s.fill(s.limits(view))
+	usage.LapsedQuota = s.lapsedQuota(view)
 	return usage, nil
 }
 

@@ -82,6 +82,11 @@ func (s *Source) SetQuota(bytes int64) {
 	s.update(func(v *view) { v.quota, v.peak = bytes, max(v.peak, bytes) })
 }
 
+// LapseQuota changes the quota, and forgets all earlier ones, as the roster does when a vote lapses.
+func (s *Source) LapseQuota(bytes int64) {
+	s.update(func(v *view) { v.quota, v.peak = bytes, bytes })
+}
+
 // Current implements roster.Source.
 func (s *Source) Current() roster.View { return s.current.Load() }
 
