@@ -66,6 +66,7 @@ func (d disks) allowance() allowance {
 	headroom := d.headroom(d.free + d.spares + d.blocks)
 	blocks := left - headroom
 	if d.apart {
+		headroom = d.headroom(d.free + d.spares)
 		blocks = d.freeApart - d.headroom(d.freeApart+d.blocks)
 	}
 	pastOffer := d.blocks+d.index > d.offer-d.offer/headroomShare/2

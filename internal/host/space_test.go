@@ -52,3 +52,12 @@ func TestAHostAtItsOfferIsCrowded(t *testing.T) {
 		t.Error("it is not crowded with over half of its headroom used")
 	}
 }
+
+func TestBlocksOnAnotherDiskTakeNoRoomFromTheIndex(t *testing.T) {
+	d := disks{offer: 4000 * gb, free: 5 * gb, apart: true, freeApart: 2000 * gb}
+	empty := d.allowance()
+	d.blocks = 2000 * gb
+	if got := d.allowance(); got.crowded || got.spares != empty.spares {
+		t.Errorf("%+v, and with no blocks %+v", got, empty)
+	}
+}
