@@ -3,6 +3,7 @@ package repair
 import (
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
@@ -151,9 +152,56 @@ func (s *Service) recheck() {
 	}
 }
 
-// scrub reads every block once in a period, and any that a reader doubts at once.
+// scrubbed is a store as the scrub sees it.
+type scrubbed struct {
+	store   *store.Store
+	cursor  string                // the name of its file
+	volumes func() []block.Volume // in order
+	check   func(block.Ref)
+	doubts  <-chan block.Ref
+	pace    func(usual float64) float64
+}
+
+// scrub reads every block and every spare copy once in a period, and any block that a reader doubts at once.
 func (s *Service) scrub(ctx context.Context) {
-	period, path := time.Duration(s.cfg.Timers.Scrub), filepath.Join(s.cfg.Dir, "scrub.v1")
+	var spares sync.WaitGroup
+	defer spares.Wait()
+	spares.Go(func() {
+		s.scrubStore(ctx, scrubbed{
+			store: s.cfg.Shelf.Spares, cursor: "scrub-spares.v1", volumes: s.spareVolumes(), check: s.spares.Check,
+			pace: func(usual float64) float64 { return usual },
+		})
+	})
+	s.scrubStore(ctx, scrubbed{
+		store: s.cfg.Store, cursor: "scrub.v1", volumes: s.stock.volumes, doubts: s.doubts, pace: s.rot.pace,
+		check: func(ref block.Ref) { _, _ = s.read(ref) }, // which reports what it finds
+	})
+}
+
+// spareVolumes returns a function that lists the volumes with spare copies. That takes a pass over their store, so it
+// looks again only scrubSteps times in a period.
+func (s *Service) spareVolumes() func() []block.Volume {
+	var (
+		volumes []block.Volume
+		listed  time.Time
+	)
+	return func() []block.Volume {
+		if time.Since(listed) < time.Duration(s.cfg.Timers.Scrub)/scrubSteps {
+			return volumes
+		}
+		held := map[block.Volume]bool{}
+		for info, err := range s.cfg.Shelf.Spares.All() {
+			if err == nil {
+				held[info.Volume] = true
+			}
+		}
+		volumes, listed = slices.Sorted(maps.Keys(held)), time.Now()
+		return volumes
+	}
+}
+
+func (s *Service) scrubStore(ctx context.Context, of scrubbed) {
+	period, path := time.Duration(s.cfg.Timers.Scrub), filepath.Join(s.cfg.Dir, of.cursor)
 	step := min(max(period/scrubSteps, minScrubStep), maxScrubStep)
 	var cursor scrubCursor
 	load(path, &cursor)
@@ -162,11 +210,11 @@ func (s *Service) scrub(ctx context.Context) {
 	for credit := 0.0; ctx.Err() == nil; {
 		select {
 		case <-ctx.Done():
-		case ref := <-s.doubts:
-			_, _ = s.read(ref)
+		case ref := <-of.doubts:
+			of.check(ref)
 			wake.After(ctx, doubtGap)
 		case <-timer.C:
-			credit = s.scrubSome(ctx, &cursor, credit+float64(s.cfg.Store.Usage().Bytes)*s.rot.pace(float64(step)/float64(period)))
+			credit = s.scrubSome(ctx, of, &cursor, credit+float64(of.store.Usage().Bytes)*of.pace(float64(step)/float64(period)))
 			timer.Reset(step)
 		}
 		if cursor != saved && (ctx.Err() != nil || time.Since(savedAt) > saveScrubEvery) {
@@ -177,9 +225,9 @@ func (s *Service) scrub(ctx context.Context) {
 }
 
 // scrubSome reads credit bytes, or one pass if that is less, and returns what it overspent.
-func (s *Service) scrubSome(ctx context.Context, cursor *scrubCursor, credit float64) float64 {
+func (s *Service) scrubSome(ctx context.Context, of scrubbed, cursor *scrubCursor, credit float64) float64 {
 	const slack = 2048 // that a file takes beyond its data, on average
-	volumes := s.stock.volumes()
+	volumes := of.volumes()
 	for range len(volumes) + 1 {
 		if credit <= 0 || len(volumes) == 0 {
 			break
@@ -188,14 +236,14 @@ func (s *Service) scrubSome(ctx context.Context, cursor *scrubCursor, credit flo
 		if !found {
 			*cursor = scrubCursor{Volume: volumes[at%len(volumes)]}
 		}
-		held, _ := s.cfg.Store.List(cursor.Volume) // the census reports a failure
+		held, _ := of.store.List(cursor.Volume) // the census reports a failure
 		for ; int64(cursor.Next) < int64(len(held)); cursor.Next++ {
 			if credit <= 0 || ctx.Err() != nil {
 				return credit
 			}
-			_ = s.replicator.Disk.Use(ctx, queue.Move, func() error { // read reports what it finds
-				_, err := s.read(held[cursor.Next].Ref)
-				return err
+			_ = s.replicator.Disk.Use(ctx, queue.Move, func() error {
+				of.check(held[cursor.Next].Ref)
+				return nil
 			})
 			credit -= float64(held[cursor.Next].Size + slack)
 		}

@@ -328,3 +328,13 @@ func TestSparesWaitForReadersUnlessTheyAreWhatIsRead(t *testing.T) {
 		})
 	}, withSpares)
 }
+
+func TestTheScrubFindsADamagedSpare(t *testing.T) {
+	withCooperative(t, 12, func(c *cooperative) {
+		small, _ := c.mixed()
+		b := small[0]
+		h := c.ranking(b.Volume, 4)[3]
+		fixture.Must(c, os.Truncate(h.shelf.Spares.Path(b.Ref), 500))
+		c.await(2*time.Hour, "a good copy", func() bool { _, err := h.shelf.Spares.Get(b.Ref); return err == nil })
+	}, withSpares, func(c *cooperative) { c.timers.Scrub = config.Duration(time.Hour) })
+}

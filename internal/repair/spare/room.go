@@ -80,9 +80,7 @@ func (r *room) run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case ref := <-r.doubts:
-			if _, err := r.Shelf.Spares.Get(ref); errors.Is(err, block.ErrDamaged) && r.Shelf.Spares.Delete(ref) == nil {
-				r.refetch(ref.Volume)
-			}
+			r.check(ref)
 		case <-r.wake:
 		case <-timer.C:
 		}
@@ -94,6 +92,13 @@ func (r *room) run(ctx context.Context) {
 		}
 		timer.Reset(lookEvery)
 		wake.After(ctx, lookGap)
+	}
+}
+
+// check reads a copy, and has it replaced if it is damaged.
+func (r *room) check(ref block.Ref) {
+	if _, err := r.Shelf.Spares.Get(ref); errors.Is(err, block.ErrDamaged) && r.Shelf.Spares.Delete(ref) == nil {
+		r.refetch(ref.Volume)
 	}
 }
 

@@ -230,6 +230,9 @@ func (s *Service) Read(ref block.Ref, lent bool) {
 // Promote turns this host's spare copies of a volume into required ones, so that repair need not send them.
 func (s *Service) Promote(ctx context.Context, v block.Volume) { s.fetcher.promote(ctx, v) }
 
+// Check reads a spare copy or a row of parity, and has it replaced if it is damaged.
+func (s *Service) Check(ref block.Ref) { s.fetcher.room.check(ref) }
+
 // Doubt says that a reader found a block bad. It does not block.
 func (s *Service) Doubt(ref block.Ref) {
 	select {
