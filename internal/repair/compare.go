@@ -207,11 +207,12 @@ func (s *Service) serveCompare(ctx context.Context, from identity.Key, request c
 		}
 	}
 	s.court.Sync(ctx, from, request.Verdicts)
-	reply, full := compareReply{Verdicts: s.court.Digest(), Full: s.stock.refuses(volumes...)}, s.stock.full()
+	reply, full := compareReply{Verdicts: s.court.Digest()}, s.stock.full()
 	if request.Placement != s.cfg.Roster.Current().Placement() {
 		return reply, nil
 	}
 	have := s.stock.summarise(volumes)
+	reply.Full = s.stock.refuses(volumes...) // only now is it known which can be listed
 	for _, d := range request.Digests {
 		sum := have[d.Volume].sum
 		if d.Sum != sum && s.fetcher.wasSupplied(d) {

@@ -273,3 +273,15 @@ func TestAMembersDeviceCannotPullAheadOfRepair(t *testing.T) {
 		}
 	})
 }
+
+func TestALenderGivesItsDiskBackAfterAPassingFault(t *testing.T) {
+	withLenders(t, 1, plenty, func(v village) {
+		l := v.lenders[0]
+		back := v.hide(filepath.Join(l.dir, "incoming"), func(dir string) error { return os.WriteFile(dir, nil, 0o600) })
+		l.Store().Health().Condemn(os.ErrPermission)
+		l.SetOffer(v.Context(), 0)
+		time.Sleep(10 * time.Minute)
+		back()
+		v.await(time.Hour, "an empty disk", func() bool { return l.State().Held == 0 })
+	})
+}

@@ -28,7 +28,8 @@ func (s *Service) serveList(_ context.Context, _ identity.Key, request listReque
 		before, _ = s.sight()
 	}
 	held, err := s.stock.list(request.Volume)
-	if err != nil {
+	// A host that fails to answer counts as a sleeper, which has its copies. So it says that it has none, and takes none.
+	if err != nil && (removed || !s.cfg.Store.Unlistable(request.Volume)) {
 		return listReply{}, err
 	}
 	reply := s.page(held, request)

@@ -163,3 +163,15 @@ func TestALossIsLookedIntoOnceTheDiskIsBack(t *testing.T) {
 		})
 	}
 }
+
+func TestBlocksInAFolderThatCannotBeListedAreCopiedElsewhere(t *testing.T) {
+	withCooperative(t, 5, func(c *cooperative) {
+		r := c.ranking(0, 5)
+		blocks := c.store(0, 3, r[:3]...)
+		blindings["half listed"](c, r[0], blocks[0].Ref)
+		c.await(24*time.Hour, "three other homes", func() bool { return c.heldWithout(r[:1], blocks) })
+		r[1].Retiring, r[1].Weight = true, 0
+		c.publish()
+		c.await(time.Hour, "a retirement", func() bool { return count(blocks, r[1].has) == 0 && c.heldWithout(r[:2], blocks) })
+	})
+}

@@ -208,12 +208,13 @@ func (k *stock) noteRefusal(v block.Volume) (room bool) {
 }
 
 // refuses reports whether other hosts should take the blocks that this one lacks of any of the volumes. One
-// member's excess must not make it full: it goes on fetching everybody else's.
+// member's excess must not make it full: it goes on fetching everybody else's. Of a volume that it cannot list,
+// it lacks all.
 func (k *stock) refuses(volumes ...block.Volume) bool {
 	k.mu.Lock()
 	excess := slices.ContainsFunc(volumes, func(v block.Volume) bool { return time.Since(k.excess[v]) < refusalMemory })
 	k.mu.Unlock()
-	return excess || k.full()
+	return excess || slices.ContainsFunc(volumes, k.store.Unlistable) || k.full()
 }
 
 func (k *stock) full() bool {

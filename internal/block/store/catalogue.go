@@ -56,6 +56,7 @@ type shard struct {
 	stale        atomic.Bool // the catalogue counts blocks that have been deleted or replaced
 	synced       atomic.Bool // the last survey found or made every good file durable, and no sync has failed since
 	exact        atomic.Bool // the last survey left a record for each good file, and no others
+	unlistable   atomic.Bool // the last survey could not read its directory
 	warmed       time.Time   // guarded by Store.warming
 	counted      tally       // its part of the store's usage; guarded by Store.mu
 	unlisted     int         // files that survey could not verify; guarded by Store.mu
@@ -122,6 +123,9 @@ func (s *Store) All() iter.Seq2[Info, error] {
 		}
 	}
 }
+
+// Unlistable reports whether the folder for a volume's blocks could not be read at the latest try.
+func (s *Store) Unlistable(v block.Volume) bool { return s.shards[shardOf(v)].unlistable.Load() }
 
 // Unlisted counts the blocks' files that the latest listings left out, because they are damaged or cannot be read.
 func (s *Store) Unlisted() (files int) {
@@ -294,7 +298,7 @@ func (s *Store) warm(n int) {
 // survey lists a shard, and makes its catalogue and the store's usage agree with its files.
 func (s *Store) survey(n int) ([]Info, error) {
 	shard := &s.shards[n]
-	if !shard.exists.Load() && !shard.stale.Load() {
+	if !shard.exists.Load() && !shard.stale.Load() && !shard.unlistable.Load() {
 		return nil, nil
 	}
 	shard.Lock()
@@ -302,6 +306,7 @@ func (s *Store) survey(n int) ([]Info, error) {
 	defer shard.stale.Store(false) // last, so that nobody reads usage before it is right
 	shard.exact.Store(false)
 	files, err := s.files(n)
+	shard.unlistable.Store(err != nil)
 	if err != nil {
 		return nil, err
 	}

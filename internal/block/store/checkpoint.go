@@ -60,6 +60,7 @@ func (s *Store) noteJournals(paths []string) {
 	j := &s.journal
 	j.mu.Lock()
 	defer j.mu.Unlock()
+	paths = slices.DeleteFunc(paths, func(path string) bool { return slices.Contains(j.abandoned, path) })
 	news := !slices.Equal(paths, j.found) && !slices.Contains(paths, j.path)
 	j.found = paths
 	if news && len(paths) > 0 {
@@ -74,27 +75,68 @@ func (s *Store) replay() error {
 	j.mu.Lock()
 	unread := j.unread()
 	j.mu.Unlock()
-	for i, path := range unread {
-		if i > 0 { // a restore from a backup has left two
+	previous := ""
+	for _, path := range unread {
+		if previous != "" { // a restore from a backup has left two, or an earlier run has abandoned one
 			if err := s.syncEntries(); err != nil {
 				return err
 			}
-			if err := safefile.Remove(unread[i-1]); err != nil {
+			if err := safefile.Remove(previous); err != nil {
 				return err
 			}
 		}
-		entries, size, err := readEntries(path)
+		kept, err := s.replayOne(path)
 		if err != nil {
 			return err
 		}
-		for ref, e := range entries {
-			// A file that reads well may lie only in memory, after a sync that failed in the last run.
-			e.spoilt = s.restore(path, *e) != nil
-			s.shards[shardOf(ref.Volume)].stale.Store(true)
+		previous = ""
+		if kept {
+			previous = path
 		}
-		j.use(path, size, entries)
 	}
 	return nil
+}
+
+// replayOne reports whether the file is the journal now. Of one that is damaged, it saves what it can.
+func (s *Store) replayOne(path string) (kept bool, _ error) {
+	var (
+		entries map[block.Ref]*entry
+		size    int64
+	)
+	damaged, failure := s.failsAlone(func() (err error) {
+		entries, size, err = readEntries(path)
+		return err
+	})
+	if failure != nil && !damaged {
+		return false, failure
+	}
+	for ref, e := range entries {
+		// A file that reads well may lie only in memory, after a sync that failed in the last run.
+		e.spoilt = s.restore(path, *e) != nil
+		s.shards[shardOf(ref.Volume)].stale.Store(true)
+	}
+	s.journal.use(path, size, entries)
+	if !damaged {
+		return true, nil
+	}
+	if err := s.syncEntries(); err != nil {
+		return false, err
+	}
+	defer hold(s.journal.appending)()
+	s.abandonJournal(failure)
+	return false, nil
+}
+
+// abandonJournal has the store go on with a new one. The file stays, as the next start may be able to read more of it.
+// The files of its entries must be durable. It needs s.journal.appending.
+func (s *Store) abandonJournal(why error) {
+	s.log.Warn("the journal of new blocks is damaged, so a new one takes its place", "err", why)
+	j := &s.journal
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	j.abandoned = append(j.abandoned, j.path)
+	j.found = slices.DeleteFunc(slices.Clone(j.found), func(path string) bool { return path == j.path })
+	j.path, j.size, j.lap, j.entries = "", 0, lap{}, map[block.Ref]*entry{}
 }
 
 // restore writes a block's file from its entry, and does not sync it.
@@ -126,8 +168,8 @@ func (s *Store) checkpoint(create bool) error {
 	j.mu.Lock()
 	path := j.path
 	j.mu.Unlock()
-	_, err := os.Stat(path)
-	if errors.Is(err, fs.ErrNotExist) {
+	var err error
+	if _, missing := os.Stat(path); errors.Is(missing, fs.ErrNotExist) {
 		err = s.findJournal(create)
 	}
 	for empty := false; err == nil && !empty; { // writers go on meanwhile, until it is full
@@ -195,13 +237,25 @@ func (s *Store) syncEntry(path string, ref block.Ref, e entry) error {
 	if err != nil || e.spoilt {
 		err = s.restore(path, e)
 	}
-	if errors.Is(err, block.ErrDamaged) { // so is the entry. That is one more rotten block, which repair must replace.
-		return nil
+	if errors.Is(err, block.ErrDamaged) || err != nil && s.beyondRestoring(path, ref, e) {
+		return nil // that is one more rotten block, which repair must replace
 	}
 	if err != nil {
 		return err
 	}
 	return s.flush(ref, nil)
+}
+
+// beyondRestoring reports whether an entry, or the folder for its file, lies in a bad place on a disk that works.
+func (s *Store) beyondRestoring(path string, ref block.Ref, e entry) bool {
+	damaged, _ := s.failsAlone(func() error {
+		if _, _, err := readEntry(path, e); err != nil {
+			return err
+		}
+		_, err := s.files(shardOf(ref.Volume))
+		return err
+	})
+	return damaged
 }
 
 // beginLap ends the entries if all their files are durable, and reports whether they were.
@@ -226,7 +280,13 @@ func (s *Store) beginLap() (empty bool, _ error) {
 	if s.running.Err() == nil {
 		_, _ = rand.Read(mark[:]) // it never fails
 	}
-	if err := s.writeMark(path, mark); err != nil {
+	damaged, err := s.failsAlone(func() error { return s.writeMark(path, mark) })
+	if damaged {
+		s.abandonJournal(err)
+		_ = os.Remove(path) // nothing in it is needed, and it does no harm if it stays
+		return true, nil
+	}
+	if err != nil {
 		return false, err
 	}
 	j.mu.Lock()

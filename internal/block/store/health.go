@@ -308,6 +308,32 @@ func (s *Store) Health() *Health { return s.health }
 // WatchDisk has the disk prove, again and again until ctx ends, that it works.
 func (s *Store) WatchDisk(ctx context.Context) { s.health.run(ctx, s.prove) }
 
+// failsAlone runs f, and reports whether it fails both before and after the disk has proved that it works. The fault is
+// then in the one file or folder that f uses.
+func (s *Store) failsAlone(f func() error) (alone bool, err error) {
+	isDamage := func(err error) bool { return refusedByDisk(err) && !errors.Is(err, os.ErrNotExist) }
+	if err = f(); !isDamage(err) {
+		return false, err
+	}
+	if proof := s.prove(); proof != nil && !DiskFull(proof) {
+		return false, err
+	}
+	err = f()
+	return isDamage(err), err
+}
+
+// Recover gives a sick disk one chance to prove itself. It is for a store that nobody runs WatchDisk for.
+func (s *Store) Recover() {
+	if s.health.Fault() == nil {
+		return
+	}
+	err := s.health.do(listing, s.prove)
+	s.health.mu.Lock()
+	defer s.health.mu.Unlock()
+	s.health.cure = 1
+	s.health.proved(err)
+}
+
 // prove creates, syncs, reads and deletes a file.
 func (s *Store) prove() error {
 	if err := s.restoreScratch(); err != nil {

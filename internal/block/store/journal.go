@@ -54,6 +54,7 @@ type journal struct {
 	entries          map[block.Ref]*entry // of this lap
 	timer            *time.Timer          // of the next checkpoint; nil if none is due
 	found            []string             // the journals that the disk had at the latest look
+	abandoned        []string             // those that this run has found it cannot read or write
 }
 
 // entry is where a block lies in the journal.
@@ -221,7 +222,7 @@ func decodeEntry(raw []byte) (b block.Block, member identity.Key, length int, _ 
 	return b, member, wholePages(entryPrefix + len(contents)), err
 }
 
-// readEntries lists a journal's entries, all spoilt. It looks at every page, as a whole entry may follow a torn one.
+// readEntries lists a journal's entries, all spoilt. If it fails, it still returns those that it could read.
 func readEntries(path string) (entries map[block.Ref]*entry, size int64, _ error) {
 	f, err := os.Open(path)
 	if err != nil {
@@ -232,29 +233,43 @@ func readEntries(path string) (entries map[block.Ref]*entry, size int64, _ error
 	if err != nil {
 		return nil, 0, err
 	}
+	size = min(info.Size(), mostJournal)
+	entries, err = scanEntries(f, size)
+	return entries, size, err
+}
+
+// scanEntries looks at every page, as a whole entry may follow one that is torn or cannot be read. If the mark cannot
+// be read, entries of every lap count. At worst those bring back blocks that were deleted.
+func scanEntries(f io.ReaderAt, size int64) (entries map[block.Ref]*entry, failure error) {
 	entries = map[block.Ref]*entry{}
+	read := func(into []byte, offset int) bool {
+		_, err := f.ReadAt(into, int64(offset))
+		if err != nil && !errors.Is(err, io.EOF) {
+			failure = err
+			return false
+		}
+		return true
+	}
 	var mark lap
-	if _, err := f.ReadAt(mark[:], 0); err != nil && !errors.Is(err, io.EOF) {
-		return nil, 0, err
+	markKnown := read(mark[:], 0)
+	if markKnown && mark == (lap{}) {
+		return entries, nil
 	}
-	if mark == (lap{}) {
-		return entries, info.Size(), nil
-	}
-	raw := make([]byte, min(info.Size(), mostJournal))
-	if _, err := io.ReadFull(f, raw); err != nil {
-		return nil, 0, err
+	raw := make([]byte, size)
+	for offset := pageSize; offset+pageSize <= len(raw); offset += pageSize {
+		read(raw[offset:][:pageSize], offset)
 	}
 	for offset := pageSize; offset+pageSize <= len(raw); offset += pageSize {
-		if lap(raw[offset:]) != mark {
+		if markKnown && lap(raw[offset:]) != mark {
 			continue
 		}
 		b, _, length, err := decodeEntry(raw[offset:])
-		if err == nil {
+		if err == nil && (markKnown || entries[b.Ref] == nil) { // the latest lap lies first
 			stored := time.Unix(0, int64(binary.BigEndian.Uint64(raw[offset+timeOffset:])))
 			entries[b.Ref] = &entry{offset: int64(offset), length: length, stored: stored, spoilt: true}
 		}
 	}
-	return entries, int64(len(raw)), nil
+	return entries, failure
 }
 
 // readEntry returns a block that the journal has.

@@ -82,7 +82,7 @@ type Upload struct {
 	Stored time.Time // the latest block
 }
 
-// Uploads lists a member's uploads by partition. It reads only the catalogues, and leaves out any that fails.
+// Uploads lists a member's uploads by partition. It goes by the catalogues, and leaves out a shard that cannot be listed.
 func (s *Store) Uploads(member identity.Key) map[uint16]map[block.UploadID]Upload {
 	all, _ := attempt(s.health, listing, func() (map[uint16]map[block.UploadID]Upload, error) {
 		all := map[uint16]map[block.UploadID]Upload{}
@@ -90,8 +90,7 @@ func (s *Store) Uploads(member identity.Key) map[uint16]map[block.UploadID]Uploa
 			if !s.shards[n].exists.Load() {
 				continue
 			}
-			records, _ := s.readCatalogue(n)
-			for _, r := range records {
+			for _, r := range s.catalogued(n) {
 				if r.account != accountOf(member) {
 					continue
 				}
@@ -110,4 +109,16 @@ func (s *Store) Uploads(member identity.Key) map[uint16]map[block.UploadID]Uploa
 		return all, nil
 	})
 	return all
+}
+
+// catalogued returns a shard's records. It first rebuilds a catalogue that has lost some of those that usage counts.
+func (s *Store) catalogued(n int) []Info {
+	s.mu.Lock()
+	counted := s.shards[n].counted.blocks
+	s.mu.Unlock()
+	records, _ := s.readCatalogue(n)
+	if int64(len(records)) < counted {
+		records, _ = s.survey(n) // the census reports a failure
+	}
+	return records
 }

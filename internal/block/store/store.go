@@ -14,6 +14,7 @@ import (
 	"os"
 	"path/filepath"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -511,11 +512,27 @@ func (s *Store) Delete(ref block.Ref) error {
 func (s *Store) DeleteBelow(ref block.Ref, floor uint64) error {
 	return s.health.do(writing, func() error {
 		defer s.lock(ref)()
-		if h, err := s.header(ref); err == nil && h.Generation >= floor {
-			return nil
+		generation, err := s.generationOf(ref)
+		if errors.Is(err, block.ErrNotHeld) || err == nil && generation < floor {
+			return s.remove(ref)
 		}
-		return s.remove(ref)
+		return err
 	})
+}
+
+// generationOf goes by the catalogue if the block's header cannot be read. It needs the block's lock.
+func (s *Store) generationOf(ref block.Ref) (uint64, error) {
+	h, err := s.header(ref)
+	if err == nil || errors.Is(err, block.ErrNotHeld) {
+		return h.Generation, err
+	}
+	records, whole := s.readCatalogue(shardOf(ref.Volume))
+	for _, record := range slices.Backward(records) {
+		if whole && record.Ref == ref {
+			return record.Generation, nil
+		}
+	}
+	return 0, err
 }
 
 // DeleteIf deletes a block if ok, which is called while nothing can change the block or confirm it.

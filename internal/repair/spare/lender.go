@@ -192,6 +192,7 @@ func (l *Lender) round(ctx context.Context) {
 	if held == nil {
 		return
 	}
+	held.Recover()
 	rest := l.cfg.Device.Rest(ctx)
 	room := min(offer, held.Usage().Bytes+l.cfg.Device.Free()-ownersRoom)
 	held.SetCapacity(max(room, 0))
