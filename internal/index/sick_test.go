@@ -184,3 +184,57 @@ func TestARottenSeatAddsUnderASecondToAStreamOfWrites(t *testing.T) {
 		}
 	})
 }
+
+func TestRotOnTwoSeatsMendsItself(t *testing.T) {
+	for _, homes := range []int{3, 4, 5} {
+		for _, found := range []string{"at a start", "while they run"} {
+			t.Run(fmt.Sprint(homes, " homes, ", found), func(t *testing.T) {
+				play(t, indextest.Options{Homes: homes, Hints: true}, func(s scene) {
+					s.put("a", "first value")
+					s.put("b", "second value")
+					time.Sleep(time.Minute)
+					seats := s.Seats()
+					s.only(seats[1:]...) // so that the first ends up with more than it had
+					s.put("c", "third value")
+					if found == "at a start" {
+						each(s.Hosts, (*indextest.Host).Kill)
+					}
+					s.rot(seats[0], []byte("first value"))
+					s.rot(seats[1], []byte("second value"))
+					s.drop(nil)
+					if found == "at a start" {
+						each(s.Hosts, (*indextest.Host).Start)
+					}
+					for _, key := range []string{"a", "b"} {
+						go s.gw.Get(s.t.Context(), s.Bucket, name(key))
+					}
+					time.Sleep(time.Minute)
+					s.expect(s.gw, "a", "first value")
+					s.expect(s.gw, "b", "second value")
+					s.expect(s.gw, "c", "third value")
+					s.put("d", "1")
+				})
+			})
+		}
+	}
+}
+
+func TestAWriteThatRotsOnAllItsSeatsIsNotCalledAbsent(t *testing.T) {
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		holders := s.Seats()[:2]
+		s.only(holders...)
+		s.put("b", "second value")
+		each(s.Hosts, (*indextest.Host).Kill)
+		for _, h := range holders {
+			s.rot(h, []byte("second value"))
+		}
+		s.drop(nil)
+		each(s.Hosts, (*indextest.Host).Start)
+		time.Sleep(time.Minute)
+		if _, err := s.Gateway("owner").Get(s.t.Context(), s.Bucket, name("b")); err == nil {
+			s.t.Fatal("the partition serves without an acknowledged write")
+		}
+	})
+}

@@ -107,6 +107,7 @@ func (s *Verifier) Serve() {
 // Run keeps the ranked hosts informed until ctx ends.
 func (s *Verifier) Run(ctx context.Context) {
 	s.host.Tasks.Go(s.acquit)
+	s.host.Tasks.Go(s.regain)
 	s.host.Tasks.Go(s.compareRescues)
 	for wake.After(ctx, local.Jitter(local.CheckEvery)) {
 		s.host.Paused(ctx)

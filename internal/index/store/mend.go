@@ -2,7 +2,8 @@ package store
 
 // Mending writes a new file from every entry of the old one that is whole. A partition whose records then have the
 // digest that they should has lost nothing, and carries on. Any other is marked blank: its seat votes only as an
-// empty disk may, and serves again in the next epoch, after copying what it lacks.
+// empty disk may, and serves again in the next epoch, after copying what it lacks. What it has lost is
+// noted, in case too many seats are blank for there to be a next epoch.
 
 import (
 	"bytes"
@@ -98,14 +99,27 @@ func (m *mender) fill() (lost int, err error) {
 	m.partition(0).set(hostTable, formatKey, []byte{format})
 	// A partition that has lost its digest along with its records would pass for an empty one.
 	blind := m.known == nil && (m.hurt[""] || m.hurt[string(totalsTable)] && m.hurt[string(recordsTable)])
+	earlier, losses := m.partition(0).Losses(), map[uint16]Loss{}
 	for number, was := range m.stated {
 		t, state := m.partition(number), was.state
+		loss, noted := earlier[number]
+		noted = noted && state.Blank && loss.Epoch == state.Config.Epoch
 		if t.sum != was.sum || blind && t.sum.Count == 0 {
+			if !state.Blank {
+				loss, noted = Loss{Epoch: state.Config.Epoch, Held: was.sum}, state.Known()
+			}
+			loss.Lacking = loss.Held.Sub(t.sum)
 			state.Blank, lost = true, lost+1
+		}
+		if noted {
+			losses[number] = loss
 		}
 		if state.Known() {
 			t.set(statesTable, t.key(), codec.Marshal(state))
 		}
+	}
+	if len(earlier)+len(losses) > 0 {
+		m.partition(0).SetNote(lossesNote, codec.Marshal(losses))
 	}
 	return lost, m.commit()
 }

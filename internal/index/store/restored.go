@@ -98,6 +98,7 @@ func (s *Store) blank(t *Tx, loaded map[uint16]*Tx, certain bool) {
 			t.set(statesTable, (&Tx{number: number}).key(), codec.Marshal(p.state))
 		}
 	}
+	t.SetNote(lossesNote, nil) // a copy may lack votes too
 	t.SetNote(suspectedNote, codec.Marshal(suspected))
 }
 
