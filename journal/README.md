@@ -271,6 +271,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`delete-bucket-never-ends`](bug-delete-bucket-never-ends.md): DeleteBucket never answered while another device looked at the bucket
 - [`deleted-backup-called-complete`](bug-deleted-backup-called-complete.md): A deleted backup was given as the last complete one
 - [`deleted-before-return`](bug-deleted-before-return.md): Deleting a bucket that a rescue has left empty ends the writes that return
+- [`deleted-catalogue-keeps-quota-full`](bug-deleted-catalogue-keeps-quota-full.md): With `catalogue.v1` deleted, deleting objects did not relieve the quota
 - [`deleted-data-returns`](bug-deleted-data-returns.md): A laptop that was off for a month kept deleted blocks on the disks for good
 - [`device-limit`](bug-device-limit.md): After 32 devices, revoked ones too, the phrase set up no more
 - [`disk-ejected-during-backup`](bug-disk-ejected-during-backup.md): A backup with nothing of a chosen disk was called complete
@@ -362,6 +363,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`lacking-misses-locks-and-metadata`](bug-lacking-misses-locks-and-metadata.md): Locks, metadata and settings that only lost laptops had were never offered back
 - [`lacking-misses-write-after-delete`](bug-lacking-misses-write-after-delete.md): `rescue lacking` missed a write that was dated before the deletion that it followed
 - [`lapsed-keepers`](bug-lapsed-keepers.md): Laptops whose keepers' admissions lapsed vanished, with other members' only copies
+- [`lapsed-quota-blocks-repair`](bug-lapsed-quota-blocks-repair.md): Files stored under a larger quota were never repaired once that vote had lapsed
 - [`laptop-writes`](bug-laptop-writes.md): A revoked device wrote through its member's donated laptop
 - [`large-change-hidden`](bug-large-change-hidden.md): A key could overwrite a whole bucket and raise no alarm
 - [`large-file-never-stored`](bug-large-file-never-stored.md): The page could store no new file of over 1 GiB
@@ -374,6 +376,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`later-format-called-absent`](bug-later-format-called-absent.md): A version in a later sealed format "did not exist"
 - [`latin-name`](bug-latin-name.md): A name that is not UTF-8 spoilt its folder's listing
 - [`leaving-after-waking`](bug-leaving-after-waking.md): A laptop that woke declined seats for a minute
+- [`lent-disk-never-recovers`](bug-lent-disk-never-recovers.md): After a passing disk error, `lend off` never freed the disk
 - [`less-disk-stops-repair`](bug-less-disk-stops-repair.md): Once keepers lowered their offers, older data was refused repair
 - [`lids-at-once`](bug-lids-at-once.md): Lids that close together stop a bucket
 - [`line-narrows`](bug-line-narrows.md): A line that narrowed failed large requests for ten minutes
@@ -389,6 +392,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`loosened-checks`](bug-loosened-checks.md): Checks had been loosened after they failed
 - [`lost-folder`](bug-lost-folder.md): A laptop that lost a folder of blocks refused their repair
 - [`lost-key-404`](bug-lost-key-404.md): A month after a rescue, guests take a guest's write for a deletion
+- [`lost-objection-erases-blocks`](bug-lost-objection-erases-blocks.md): Collection took a lost or late objection for consent
 - [`mc-mirror`](bug-mc-mirror.md): `mc mirror -a` copied nothing, and exited with 0
 - [`mc-mv-loses-file`](bug-mc-mv-loses-file.md): `mc mv` between buckets exited with 0, and the file was in neither
 - [`mend-rename`](bug-mend-rename.md): A power cut between two renames discarded a mended index
@@ -481,6 +485,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`removed-not-upgraded`](bug-removed-not-upgraded.md): `status` gave the signal to wipe removed laptops that had not been upgraded
 - [`removed-seat-wiped`](bug-removed-seat-wiped.md): `status` said "Nothing to repair" while a revoked laptop was a seat that the others needed
 - [`removed-seats`](bug-removed-seats.md): The index stayed on removed laptops that held every seat
+- [`renewed-block-collected`](bug-renewed-block-collected.md): Collection deleted a renewed block whose header was damaged
 - [`repair-not-there`](bug-repair-not-there.md): `status` showed repair that was done, and passed over a removed laptop's disk
 - [`repair-room`](bug-repair-room.md): Altered programs can take the room that is kept for repair
 - [`repaired-but-reported`](bug-repaired-but-reported.md): `status` said that blocks were only on a removed laptop, long after they were repaired
@@ -531,6 +536,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`rewritten-backup`](bug-rewritten-backup.md): A backup that had to be rewritten was not seen to be one
 - [`rot-forgotten`](bug-rot-forgotten.md): A restart forgot the rot that had been found
 - [`rot-seen-not-mended`](bug-rot-seen-not-mended.md): `status` found rotten copies, and nothing mended them
+- [`rotten-folder-never-mended`](bug-rotten-folder-never-mended.md): Rot in one folder of `blocks/` left its blocks in two homes for good
 - [`ruby-no-signs`](bug-ruby-no-signs.md): Ruby's SDK got no signs of life, and timed out on a full line
 - [`rule-erases-protected-version`](bug-rule-erases-protected-version.md): A lifecycle rule erased a version that it had to keep
 - [`rule-revives-deleted-object`](bug-rule-revives-deleted-object.md): A lifecycle rule brought deleted objects back
@@ -553,6 +559,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`seen-in-future`](bug-seen-in-future.md): `status` said "last seen -3 seconds ago"
 - [`self-copy`](bug-self-copy.md): Changing an object's metadata undid a racing PUT or DELETE
 - [`self-copy-metadata`](bug-self-copy-metadata.md): A copy onto itself that kept the metadata undid a racing change of it
+- [`separate-disk-refuses`](bug-separate-disk-refuses.md): Blocks on a second disk counted against the system disk
 - [`settings-empty-key`](bug-settings-empty-key.md): `settings --key ""` printed the key to every bucket
 - [`settings-takes-an-apps-key`](bug-settings-takes-an-apps-key.md): `keyroute settings` printed an application's key
 - [`settlement-replaced`](bug-settlement-replaced.md): Replacing the last settlement un-admitted a member, or skipped the week for objections
@@ -586,6 +593,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`snapshot-ends`](bug-snapshot-ends.md): A bucket's snapshots stopped after a mass deletion, or by one seat's number
 - [`space-test`](bug-space-test.md): The test of an expelled member's space raced its own set-up
 - [`spare-order`](bug-spare-order.md): The ration of spare copies depended on the order of reports
+- [`spares-never-scrubbed`](bug-spares-never-scrubbed.md): The scrub never read spare copies
 - [`sparse-night`](bug-sparse-night.md): A fast bedtime stops buckets for the night
 - [`split-paste`](bug-split-paste.md): A paste that pauses at an empty line loses its later codes
 - [`split-write`](bug-split-write.md): A change of seats held writes up for too long
@@ -632,6 +640,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`two-rescues`](bug-two-rescues.md): After a second rescue, the laptops of the first brought back no overwrite or deletion
 - [`two-retire`](bug-two-retire.md): Two retirements at once left two homes, and `status` did not say so
 - [`two-retire-at-once`](bug-two-retire-at-once.md): Two laptops retired at once, and new objects got two copies
+- [`two-rotten-bits`](bug-two-rotten-bits.md): One flipped bit on each of two laptops stopped a bucket for good
 - [`two-seats`](bug-two-seats.md): Two seats needed a rescue if one was lost
 - [`two-sick-no-rescue`](bug-two-sick-no-rescue.md): With two sick disks among five homes, hosts refused the rescue
 - [`udp-close`](bug-udp-close.md): A second Close returned before the port was free
@@ -646,6 +655,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`unknown-rescue`](bug-unknown-rescue.md): A rescue that knew nothing of an earlier one let old versions replace later writes
 - [`unnamed-setting`](bug-unnamed-setting.md): Three mistakes in `config.json` got unclear messages
 - [`unreadable-catalogue`](bug-unreadable-catalogue.md): One unreadable catalogue hid 64 volumes from repair
+- [`unreadable-journal-stops-store`](bug-unreadable-journal-stops-store.md): A block journal that could not be read stopped every put and delete
 - [`unshare-undone`](bug-unshare-undone.md): A rescue gave a former guest their access back for good
 - [`upgrade-full-disk`](bug-upgrade-full-disk.md): An upgrade on a full disk cost a host its seats
 - [`upgrade-nothing-to-repair`](bug-upgrade-nothing-to-repair.md): `status` said "Nothing to repair" while everything was on removed laptops that were off
