@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"strings"
 	"sync"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -16,6 +18,11 @@ import (
 
 // parallelChanges fills a home's uplink with calls to the index, and leaves the gateway room for its other work.
 const parallelChanges = 64
+
+// checkWait is how long a renaming tries to make sure that a file is under one of its names.
+const checkWait = 5 * time.Minute
+
+var errUnchecked = errors.New("a file may be under neither name, in which case undo brings it back")
 
 // Change deletes some files and folders, or renames one.
 type Change struct {
@@ -95,9 +102,7 @@ func (s *Service) MakeChange(
 	changes.SetLimit(parallelChanges)
 	walked := s.walkAll(ctx, c, func(o object.Summary) error {
 		changes.Go(func() error {
-			changed, err := queued(ctx, s, 0, func(ctx context.Context, r request) (bool, error) {
-				return r.change(ctx, c, o.Key, shown)
-			})
+			changed, err := s.change(ctx, c, o.Key, shown)
 			if errors.Is(err, object.ErrNoKey) { // somebody else has deleted it
 				return nil
 			}
@@ -120,36 +125,100 @@ func (s *Service) MakeChange(
 	return done, cmp.Or(err, walked)
 }
 
-// change deletes a renamed file only once it is stored under its new name. So an interruption loses nothing.
-func (r request) change(ctx context.Context, c Change, key string, shown *consent.Steps) (changed bool, _ error) {
-	o, err := r.Stat(ctx, c.Bucket, key)
-	if err != nil || !shown.Allows(stepOf(o.Summary)) {
-		return false, err
-	}
-	if c.To != "" {
-		if err := r.copyTo(ctx, o, c.target(key)); err != nil {
-			return false, err
+// change takes one step, and reports whether the file was still as the plan showed it.
+func (s *Service) change(ctx context.Context, c Change, key string, shown *consent.Steps) (changed bool, _ error) {
+	var deleted *object.Object
+	err := s.do(ctx, func(ctx context.Context, r request) (err error) {
+		deleted, err = r.change(ctx, c, key, shown)
+		return err
+	})
+	if c.To != "" && deleted != nil {
+		kept, failure := s.keepUnlessCopied(ctx, *deleted, Path{c.Bucket, key}, c.target(key))
+		if failure != nil {
+			return false, fmt.Errorf("%w: %s (%s)", errUnchecked, key, failure.Error())
+		}
+		if kept {
+			err = cmp.Or(err, consent.ErrChanged)
 		}
 	}
-	err = r.If(func(current *object.Object) error {
-		if current != nil && !shown.Allows(stepOf(current.Summary)) {
-			return consent.ErrChanged
-		}
-		return nil
-	}).Delete(ctx, c.Bucket, key)
 	if errors.Is(err, consent.ErrChanged) {
 		return false, nil
 	}
 	return true, err
 }
 
-// copyTo replaces only a file with the same contents, such as an interrupted renaming leaves.
-func (r request) copyTo(ctx context.Context, o object.Object, to Path) error {
-	_, err := r.If(func(there *object.Object) error {
-		if there != nil && there.ETag != o.ETag {
-			return fmt.Errorf("%w: %s", ErrTaken, to.Key)
+// change deletes a renamed file only once it is stored under its new name. So an interruption loses nothing. It returns
+// the file if it may have deleted it, even with an error.
+func (r request) change(
+	ctx context.Context, c Change, key string, shown *consent.Steps,
+) (deleted *object.Object, _ error) {
+	o, err := r.Stat(ctx, c.Bucket, key)
+	if err != nil {
+		return nil, err
+	}
+	if !shown.Allows(stepOf(o.Summary)) {
+		return nil, consent.ErrChanged
+	}
+	if c.To != "" {
+		if _, err := r.If(freeOr(o)).Copy(ctx, o, c.Bucket, c.target(key).Key, o.Attributes); err != nil {
+			return nil, err
+		}
+	}
+	var sent atomic.Pointer[object.Object]
+	err = r.If(func(current *object.Object) error {
+		switch {
+		case current == nil && sent.Load() == nil:
+			return object.ErrNoKey
+		case current != nil && !shown.Allows(stepOf(current.Summary)):
+			return consent.ErrChanged
+		case c.To != "":
+			if err := r.checkCopied(ctx, o, c.target(key)); err != nil {
+				return err
+			}
+		}
+		sent.Store(&o)
+		return nil
+	}).Delete(ctx, c.Bucket, key)
+	return sent.Load(), err
+}
+
+// keepUnlessCopied puts a renamed file back if its copy has gone, and reports whether it had.
+//
+// Somebody who saw the file under both names may have deleted the copy. No write can depend on two keys, so only a look
+// after the delete can rule that out. That look is owed even if the renaming has been stopped, or the machine has slept.
+func (s *Service) keepUnlessCopied(ctx context.Context, o object.Object, from, to Path) (kept bool, err error) {
+	check := func(ctx context.Context, r request) error {
+		err := r.checkCopied(ctx, o, to)
+		if kept = errors.Is(err, consent.ErrChanged); !kept {
+			return err
+		}
+		body, stop := o.Body(ctx, 0, o.Size)
+		defer stop()
+		_, err = r.If(freeOr(o)).Put(ctx, from.Bucket, from.Key, o.Attributes, body)
+		return err
+	}
+	ctx = context.WithoutCancel(ctx)
+	trying, cancel := context.WithTimeout(ctx, checkWait)
+	defer cancel()
+	err = patiently(trying, func() error { return s.do(ctx, check) })
+	return kept, err
+}
+
+// checkCopied fails with consent.ErrChanged unless the path has the file's contents.
+func (r request) checkCopied(ctx context.Context, o object.Object, to Path) error {
+	copied, err := r.Stat(ctx, to.Bucket, to.Key)
+	if errors.Is(err, object.ErrNoKey) || err == nil && copied.ETag != o.ETag {
+		return consent.ErrChanged
+	}
+	return err
+}
+
+// freeOr lets a write replace only a file with the same contents, such as an interrupted renaming leaves.
+func freeOr(same object.Object) object.Condition {
+	return func(there *object.Object) error {
+		if there != nil && there.ETag != same.ETag {
+			return fmt.Errorf("%w: %s", ErrTaken, there.Key)
 		}
 		return nil
-	}).Copy(ctx, o, to.Bucket, to.Key, o.Attributes)
-	return err
+	}
 }

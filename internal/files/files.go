@@ -6,13 +6,16 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
 	"sync/atomic"
+	"time"
 	"unicode/utf8"
 
 	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/wake"
 )
 
 var (
@@ -65,7 +68,8 @@ func checkNewKey(key string) error {
 // request is one piece of work with a place in the gateway's queue.
 type request struct {
 	object.Store
-	place *admit.Request
+	caller object.Caller
+	place  *admit.Request
 }
 
 // queued runs work once the queue lets it in, and ends it if it makes no progress. sends is the length of its body.
@@ -81,8 +85,8 @@ func queued[T any](
 	if err != nil {
 		return result, err
 	}
-	store := s.Stores.For(object.Caller{Place: place, Client: client, Retry: retry})
-	result, err = work(ctx, request{Store: store, place: place})
+	caller := object.Caller{Place: place, Client: client, Retry: retry}
+	result, err = work(ctx, request{Store: s.Stores.For(caller), caller: caller, place: place})
 	if err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("%w: %w", context.Cause(ctx), err)
 	}
@@ -95,6 +99,21 @@ func (s *Service) do(ctx context.Context, work func(context.Context, request) er
 		return none, work(ctx, r)
 	})
 	return err
+}
+
+// mayPass reports whether waiting may mend a failure.
+func mayPass(err error) bool {
+	passing := []error{object.ErrUnavailable, object.ErrOverloaded, admit.ErrCrowded, admit.ErrOverdue, admit.ErrSlept}
+	return slices.ContainsFunc(passing, func(reason error) bool { return errors.Is(err, reason) })
+}
+
+// patiently repeats a step while its failure may pass, until ctx ends.
+func patiently(ctx context.Context, step func() error) error {
+	for {
+		if err := step(); !mayPass(err) || !wake.After(ctx, time.Second) {
+			return err
+		}
+	}
 }
 
 // checkFree fails with ErrTaken if there is a file at the path.

@@ -97,12 +97,18 @@ func (s *Service) list(ctx context.Context, bucket string, query object.Query) (
 
 // walk visits a file, or all that is in a folder at any depth.
 func (s *Service) walk(ctx context.Context, p Path, visit func(object.Summary) error) error {
+	return walk(ctx, s.list, p, visit)
+}
+
+type lister func(ctx context.Context, bucket string, query object.Query) (object.Page, error)
+
+func walk(ctx context.Context, list lister, p Path, visit func(object.Summary) error) error {
 	query := object.Query{Prefix: p.Key, Max: pageSize}
 	if !p.IsFolder() {
 		query.Max = 1 // a key comes before all that begin with it
 	}
 	for {
-		page, err := s.list(ctx, p.Bucket, query)
+		page, err := list(ctx, p.Bucket, query)
 		if err != nil {
 			return err
 		}
