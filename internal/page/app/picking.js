@@ -1,16 +1,24 @@
 // The ways to choose files for an upload.
 
-import { attempt, button, h } from "./dom.js";
+import { attempt, button, h, notify } from "./dom.js";
 import { icon } from "./icons.js";
 import { upload } from "./uploads.js";
+import { count } from "./words.js";
+
+/** The browser's chooser gives the page no sign of such a file. */
+const unseenNames = "It leaves out any whose name is not in UTF-8. If you drop a folder here, you are told of those.";
 
 /** A button that opens the system's choice of files, or of a folder.
  * @type {(into: Path, folder: boolean) => Child} */
 export function picker({ bucket, key }, folder) {
   const input = h("input", { type: "file", multiple: true, hidden: true, webkitdirectory: folder });
   input.onchange = () => {
-    for (const file of input.files ?? []) upload({ bucket, key: key + (file.webkitRelativePath || file.name) }, file);
+    const files = Array.from(input.files ?? []);
     input.value = "";
+    upload(
+      files.map((file) => ({ path: { bucket, key: key + (file.webkitRelativePath || file.name) }, content: file })),
+    );
+    if (folder) notify(`The browser has found ${count(files.length, "file")}. ${unseenNames}`);
   };
   const label = folder ? "Add a folder" : [icon("upload"), "Add files"];
   return [button(label, () => input.click(), folder ? "wide-only" : "primary"), input];
@@ -25,23 +33,29 @@ export function acceptDrops(area, into) {
   area.ondrop = (event) => {
     area.classList.remove("dropping");
     const entries = Array.from(event.dataTransfer?.items ?? []).flatMap((item) => item.webkitGetAsEntry() ?? []);
-    attempt(() => uploadAll(entries, into));
+    attempt(() => upload(filesIn(entries, into)));
   };
 }
 
 /** One file that cannot be read does not keep the others from being stored.
- * @type {(entries: FileSystemEntry[], into: Path) => Promise<void>} */
-async function uploadAll(entries, { bucket, key }) {
+ * @param {FileSystemEntry[]} entries @param {Path} into
+ * @returns {AsyncGenerator<import("./uploads.js").Chosen>} */
+async function* filesIn(entries, { bucket, key }) {
   const unread = [];
   for (const entry of entries) {
+    // The browser gives such an entry the path of the folder around it, which would then be listed for ever.
+    if (!entry.name) {
+      unread.push(`one in ${entry.fullPath.slice(1) || "the drop"} whose name is not in UTF-8`);
+      continue;
+    }
     const path = { bucket, key: key + entry.fullPath.slice(1) };
     try {
       if (entry.isFile) {
-        upload(path, await fileOf(/** @type {FileSystemFileEntry} */ (entry)));
+        yield { path, content: await fileOf(/** @type {FileSystemFileEntry} */ (entry)) };
         continue;
       }
       const inside = await entriesOf(/** @type {FileSystemDirectoryEntry} */ (entry));
-      if (inside.length === 0) upload({ bucket, key: `${path.key}/` }, new Blob());
+      if (inside.length === 0) yield { path: { bucket, key: `${path.key}/` }, content: new Blob() };
       for (const next of inside) entries.push(next);
     } catch {
       unread.push(entry.fullPath.slice(1));

@@ -14,6 +14,8 @@ const taken = 412;
 const unavailable = 503;
 
 /** @typedef {{path: Path, content: Blob, replace: boolean, sent: number, why?: string}} Upload */
+/** @typedef {{path: Path, content: Blob}} Chosen */
+/** @typedef {Iterable<Chosen> | AsyncIterable<Chosen>} Source */
 
 export const uploadPanel = h("section", { className: "uploads stack", ariaLabel: "Uploads", hidden: true });
 
@@ -33,6 +35,7 @@ class Batch {
   #stored = { files: 0, bytes: 0 };
   #bytes = 0;
   #workers = 0;
+  #listings = 0;
   #stop = new AbortController();
 
   #title = h("strong", { role: "status" });
@@ -56,11 +59,32 @@ class Batch {
 
   /** @returns {number} */
   unsaved() {
-    return this.#waiting.length + this.#sending.size + this.#clashing.length + this.#failed.length;
+    return this.#left() + this.#clashing.length + this.#failed.length;
+  }
+
+  /** A listing that goes on counts as one more file.
+   * @returns {number} */
+  #left() {
+    return this.#waiting.length + this.#sending.size + this.#listings;
+  }
+
+  /** @param {Source} source @returns {Promise<void>} */
+  async addAll(source) {
+    this.#listings++;
+    this.#draw();
+    try {
+      for await (const { path, content } of source) {
+        if (this.#stop.signal.aborted) return;
+        this.#add({ path, content, replace: path.key.endsWith("/"), sent: 0 });
+      }
+    } finally {
+      this.#listings--;
+      this.#draw();
+    }
   }
 
   /** @param {Upload} upload @returns {void} */
-  add(upload) {
+  #add(upload) {
     this.#waiting.push(upload);
     this.#bytes += upload.content.size;
     if (this.#workers < atOnce) this.#work();
@@ -70,7 +94,7 @@ class Batch {
   /** @param {Upload[]} uploads @param {(upload: Upload) => Upload | undefined} change @returns {void} */
   #again(uploads, change) {
     for (const upload of uploads.map(change)) {
-      if (upload) this.add({ ...upload, sent: 0, why: undefined });
+      if (upload) this.#add({ ...upload, sent: 0, why: undefined });
     }
     this.#draw();
   }
@@ -135,7 +159,7 @@ class Batch {
   /** @returns {void} */
   #draw() {
     if (this.#stop.signal.aborted) return;
-    const left = this.#waiting.length + this.#sending.size;
+    const left = this.#left();
     const sending = [...this.#sending];
     const sent = sending.reduce((sum, upload) => sum + upload.sent, this.#stored.bytes);
     const held = sending.some((upload) => upload.why);
@@ -175,10 +199,11 @@ function renumbered(upload) {
 /** How many files the member has added that are not stored. @type {() => number} */
 export const unsaved = () => batch?.unsaved() ?? 0;
 
-/** @type {(path: Path, content: Blob) => void} */
-export function upload(path, content) {
+/** Ends once all the files have been listed, or the member has pressed Stop.
+ * @type {(source: Source) => Promise<void>} */
+export function upload(source) {
   if (!batch || batch.unsaved() === 0) batch = new Batch();
-  batch.add({ path, content, replace: path.key.endsWith("/"), sent: 0 });
+  return batch.addAll(source);
 }
 
 /** @type {(stored: (bucket: string, file: StoredFile) => void, signal: AbortSignal) => void} */
