@@ -15,7 +15,8 @@ import (
 )
 
 const (
-	metaPrefix = "x-amz-meta-"
+	metaPrefix        = "x-amz-meta-"
+	redirectAttribute = "x-amz-website-redirect-location"
 	// maxMetadata and maxAttributes are S3's limits on user metadata and on all stored headers.
 	maxMetadata   = 2 << 10
 	maxAttributes = 8 << 10
@@ -24,16 +25,15 @@ const (
 // contentHeaders are the standard headers that are kept with an object.
 var contentHeaders = []string{
 	"cache-control", "content-disposition", "content-encoding", "content-language", "content-type", "expires",
-	"x-amz-website-redirect-location",
+	redirectAttribute,
 }
 
 // readAttributes picks from a write's headers those to keep.
 func readAttributes(header http.Header) (object.Attributes, error) {
 	attributes := object.Attributes{}
-	var metadata, total int
 	for name, values := range header {
 		name = strings.ToLower(name)
-		field, isMeta := strings.CutPrefix(name, metaPrefix)
+		isMeta := strings.HasPrefix(name, metaPrefix)
 		if !isMeta && !slices.Contains(contentHeaders, name) {
 			continue
 		}
@@ -44,20 +44,34 @@ func readAttributes(header http.Header) (object.Attributes, error) {
 		if !httpguts.ValidHeaderFieldName(name) || !httpguts.ValidHeaderFieldValue(value) { // from a form
 			return nil, refusal.InvalidArgument.Because("metadata must be fit to send as a header")
 		}
-		if isMeta {
-			metadata += len(field) + len(value)
-		} else if value == "" {
-			continue
+		if isMeta || value != "" {
+			attributes[name] = value
 		}
-		total += len(name) + len(value)
-		attributes[name] = value
 	}
-	if metadata > maxMetadata || total > maxAttributes {
-		return nil, refusal.MetadataSize
+	if err := checkSize(attributes); err != nil {
+		return nil, err
 	}
 	text, err := tagsInHeader(header)
 	setTags(attributes, text)
 	return attributes, err
+}
+
+// checkSize counts only the attributes that are stored headers.
+func checkSize(attributes object.Attributes) error {
+	var metadata, total int
+	for name, value := range attributes {
+		field, isMeta := strings.CutPrefix(name, metaPrefix)
+		if isMeta {
+			metadata += len(field) + len(value)
+		}
+		if isMeta || slices.Contains(contentHeaders, name) {
+			total += len(name) + len(value)
+		}
+	}
+	if metadata > maxMetadata || total > maxAttributes {
+		return refusal.MetadataSize
+	}
+	return nil
 }
 
 func withoutAWSChunked(encodings string) string {

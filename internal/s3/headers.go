@@ -108,6 +108,8 @@ func (op *operation) honours(name string, values []string) bool {
 		return true
 	case op.makesKey() && objectHeaders.has(name, values):
 		return true
+	case checksum.OfHeader(name) != nil: // those that store an object without its bytes cannot check them
+		return !op.copies && op.name != "CreateMultipartUpload"
 	}
-	return commonHeaders.has(name, values) || checksum.OfHeader(name) != nil
+	return commonHeaders.has(name, values)
 }

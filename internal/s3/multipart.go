@@ -241,6 +241,9 @@ func (r *request) objectChecksum(upload object.Upload, parts []object.Part) (obj
 		}
 	}
 	kind := cmp.Or(r.Header.Get(typeAttribute), upload.Attributes[typeAttribute], checksum.TypeOf(claimed))
+	if begun := upload.Attributes[typeAttribute]; begun != "" && begun != kind {
+		return nil, refusal.BadDigest.Because("the upload was begun with a checksum of the type %s", begun)
+	}
 	value, known := a.Join(kind, parts)
 	withoutCount, _, _ := strings.Cut(value, "-")
 	switch {

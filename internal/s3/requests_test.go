@@ -132,8 +132,11 @@ func TestACopyOntoItselfStartsAgainFromAWriteThatCameBetween(t *testing.T) {
 	}{{"PUT", "new", "", 200, 200}, {"PUT", "new", fmt.Sprintf("%x", md5.Sum([]byte("old"))), 412, 200}, {"DELETE", "", "", 404, 404}} {
 		b.expect(200, "PUT", "/box/k", "old")
 		a.beforeReserve = sync.OnceFunc(func() { b.do(c.method, "/box/k", c.body) })
-		a.expect(c.copied, "PUT", "/box/k", "", "X-Amz-Copy-Source", "box/k", "X-Amz-Metadata-Directive", "REPLACE",
-			"Content-Language", "eo", "X-Amz-Copy-Source-If-Match", c.condition)
+		headers := []string{"X-Amz-Copy-Source", "box/k", "X-Amz-Metadata-Directive", "REPLACE", "Content-Language", "eo"}
+		if c.condition != "" {
+			headers = append(headers, "X-Amz-Copy-Source-If-Match", c.condition)
+		}
+		a.expect(c.copied, "PUT", "/box/k", "", headers...)
 		if w := b.expect(c.got, "GET", "/box/k", ""); c.got == 200 {
 			equal(t, "content", w.Body.String(), "new")
 			equal(t, "has the copy's metadata", w.Header().Get("Content-Language") == "eo", c.copied == 200)
