@@ -60,7 +60,7 @@ func (g *Gateway) Delete(ctx context.Context, bucketName, key string) error {
 
 // Body streams a range of the object as the content of a write.
 func (o Object) Body(ctx context.Context, offset, length int64) (body Body, stop func()) {
-	r, stop := piped(ctx, func(ctx context.Context, w io.Writer) error { return o.writeProven(ctx, w, offset, length) })
+	r, stop := piped(ctx, func(ctx context.Context, w io.Writer) error { return o.WriteRange(ctx, w, offset, length) })
 	return Body{Reader: r, Size: length}, stop
 }
 

@@ -2,7 +2,7 @@ package object
 
 import (
 	"context"
-	"fmt"
+	"errors"
 	"io"
 	"iter"
 	"sync"
@@ -20,6 +20,8 @@ const (
 	// A range of over streamed bytes is a player's or a browser's, which can use its first bytes.
 	streamed = 8 * format.PlainBlock
 )
+
+var errPastEnd = errors.New("the object ends before the range does")
 
 // piece is the part of a range that lies in one block.
 type piece struct {
@@ -121,9 +123,19 @@ func (p fetched) open() ([]byte, error) {
 	return plain[p.skip : p.skip+p.keep], nil
 }
 
-// writeRange reads blocks that this version names and no others, so it cannot mix versions.
+// writeRange writes bytes that this version's record vouches for, through the chunks' signatures or else its ETag.
 func (f *found) writeRange(ctx context.Context, w io.Writer, offset, length int64) error {
-	w = f.checkingWhole(w, offset, length)
+	switch {
+	case length == 0 || !f.isUnsigned():
+		return f.writeBlocks(ctx, w, offset, length)
+	case offset <= 0 && length == f.Summary.Size:
+		return f.writeBlocks(ctx, f.checkingETag(w), offset, length)
+	}
+	return f.writeProven(ctx, w, max(offset, 0), length)
+}
+
+// writeBlocks reads blocks that this version names and no others, so it cannot mix versions.
+func (f *found) writeBlocks(ctx context.Context, w io.Writer, offset, length int64) error {
 	g, left, sent := f.in.g, length, f.follow(max(offset, 0), length)
 	reachable := sync.OnceValue(f.reachable(ctx, max(offset, 0), length))
 	ahead := newWindow(ctx, g.spare, g.down, readAhead, 1, func(p fetched) error {
@@ -153,7 +165,7 @@ func (f *found) writeRange(ctx context.Context, w io.Writer, offset, length int6
 		return err
 	}
 	if left != 0 {
-		return fmt.Errorf("the object ends %d bytes before the range does", left)
+		return errPastEnd
 	}
 	sent()
 	return nil

@@ -15,13 +15,14 @@ import (
 	"slices"
 	"time"
 
+	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/object/format"
 )
 
-// rememberedProofs is more than the objects that a client copies at once.
-const rememberedProofs = 64
+// rememberedProofs is enough for a restore that jumps among a backup's packs. A proof takes 48 bytes for each block.
+const rememberedProofs = 1024
 
 var errForged = bucket.Explain(errors.New("a laptop or a device has sent forged bytes for this object"))
 
@@ -40,11 +41,7 @@ type etagCheck struct {
 	parts   hash.Hash // of the MD5s of the segments before it
 }
 
-// checkingWhole adds the check to a writer, if the range needs it and allows it.
-func (f *found) checkingWhole(w io.Writer, offset, length int64) io.Writer {
-	if offset > 0 || length != f.Summary.Size || !f.isUnsigned() {
-		return w
-	}
+func (f *found) checkingETag(w io.Writer) io.Writer {
 	return &etagCheck{to: w, summary: f.Summary, left: f.Detail.Segments, segment: md5.New(), parts: md5.New()}
 }
 
@@ -67,11 +64,13 @@ func (c *etagCheck) Write(p []byte) (int, error) {
 	return c.to.Write(p)
 }
 
-// proof describes an unsigned object, from a read that matched the ETag. Clients copy a large object in hundreds of
+// proof describes an unsigned object, from a read that matched the ETag. Clients fetch a large object in hundreds of
 // ranges, and it spares all but the first of them that read.
 type proof struct {
-	turn  chan struct{} // full while a request uses spans
-	spans spans         // nil until such a read has ended
+	turn chan struct{} // full while a request uses the rest
+	// The read may outlast a client's patience, so the next request goes on with it.
+	check io.Writer // nil until it has begun
+	spans spans     // they count only once they reach the object's end
 }
 
 // span is at most one block of an object.
@@ -83,19 +82,23 @@ type span struct {
 // spans gains one for each write.
 type spans []span
 
-func (s *spans) Write(p []byte) (int, error) {
-	var offset int64
-	if len(*s) > 0 {
-		offset = (*s)[len(*s)-1].end
+func (s *spans) end() int64 {
+	if len(*s) == 0 {
+		return 0
 	}
+	return (*s)[len(*s)-1].end
+}
+
+func (s *spans) Write(p []byte) (int, error) {
+	offset := s.end()
 	*s = append(*s, span{offset: offset, end: offset + int64(len(p)), hash: sha256.Sum256(p)})
 	return len(p), nil
 }
 
 // provenSpans reads the whole object, unless the gateway has lately done so.
-func (o Object) provenSpans(ctx context.Context) (spans, error) {
-	g := o.stored.in.g
-	id := sha256.Sum256(codec.Marshal([]any{o.ETag, o.stored.Detail.Segments}))
+func (f *found) provenSpans(ctx context.Context) (spans, error) {
+	g := f.in.g
+	id := sha256.Sum256(codec.Marshal([]any{f.Summary.MD5, f.Summary.Parts, f.Summary.Size, f.Detail.Segments}))
 	p := &proof{turn: make(chan struct{}, 1)}
 	known, isKnown, _ := g.proofs.PeekOrAdd(id, p)
 	if isKnown {
@@ -113,23 +116,37 @@ func (o Object) provenSpans(ctx context.Context) (spans, error) {
 		}
 	}
 	defer func() { <-p.turn }()
-	if p.spans != nil {
+	if p.check == nil {
+		p.check = f.checkingETag(&p.spans)
+	}
+	done := p.spans.end()
+	if done == f.Summary.Size {
 		return p.spans, nil
 	}
-	var read spans
-	if err := o.WriteRange(ctx, &read, 0, o.Size); err != nil {
-		return nil, err
+	err := f.writeBlocks(ctx, moving{p.check, g.Caller.Place}, done, f.Summary.Size-done)
+	if errors.Is(err, errForged) { // the true bytes may come next time
+		p.check, p.spans = nil, nil
 	}
-	p.spans = read
-	return read, nil
+	return p.spans, err
 }
 
-// writeProven is WriteRange for a copy. That will sign the bytes, so even a range of them must be beyond doubt.
-func (o Object) writeProven(ctx context.Context, w io.Writer, offset, length int64) error {
-	if !o.Unsigned || length == o.Size {
-		return o.WriteRange(ctx, w, offset, length)
+// moving counts each write as a request's progress.
+type moving struct {
+	io.Writer
+	place *admit.Request
+}
+
+func (m moving) Write(p []byte) (int, error) {
+	m.place.Moved()
+	return m.Writer.Write(p)
+}
+
+// writeProven writes a range of an unsigned object.
+func (f *found) writeProven(ctx context.Context, w io.Writer, offset, length int64) error {
+	if offset+length > f.Summary.Size {
+		return errPastEnd
 	}
-	all, err := o.provenSpans(ctx)
+	all, err := f.provenSpans(ctx)
 	if err != nil {
 		return err
 	}
@@ -139,7 +156,7 @@ func (o Object) writeProven(ctx context.Context, w io.Writer, offset, length int
 		return nil
 	}
 	from, to := needed[0].offset, needed[len(needed)-1].end
-	r, stop := piped(ctx, func(ctx context.Context, w io.Writer) error { return o.WriteRange(ctx, w, from, to-from) })
+	r, stop := piped(ctx, func(ctx context.Context, w io.Writer) error { return f.writeBlocks(ctx, w, from, to-from) })
 	defer stop()
 	for _, s := range needed {
 		data := make([]byte, s.end-s.offset)

@@ -2,8 +2,10 @@ package object_test
 
 import (
 	"bytes"
+	"context"
 	"io"
 	"slices"
+	"sync/atomic"
 	"testing"
 
 	"keyroute.example/keyroute/internal/block"
@@ -152,6 +154,55 @@ func TestACopiedRangeOfAnUnsignedObjectIsProven(t *testing.T) {
 	_, shared, err := owner.CopyPart(t.Context(), bucket, "copy", id, 1, part)
 	if shared || err != nil {
 		t.Errorf("a part has taken the blocks over: %t, %v", shared, err)
+	}
+}
+
+func TestNoByteOfAForgedRangeIsServed(t *testing.T) {
+	t.Parallel()
+	hosts, owner, other := pair(t)
+	old := putUnsigned(t, hosts, owner, random(1, 3*format.PlainBlock))
+	want(t, statK(t, owner).WriteRange(t.Context(), io.Discard, 0, 1), nil)
+	forgeBlock(hosts, old, 1)
+	for _, g := range []*object.Gateway{owner, other, other} { // only the first has read the true bytes
+		var out bytes.Buffer
+		want(t, statK(t, g).WriteRange(t.Context(), &out, format.PlainBlock, 10), object.ErrUnavailable)
+		if out.Len() > 0 {
+			t.Errorf("%d bytes went out", out.Len())
+		}
+	}
+}
+
+// heldBlocks gives only some of an object's blocks.
+type heldBlocks struct {
+	block.Blocks
+	gives func(seq uint32) bool
+}
+
+func (h heldBlocks) Read(ctx context.Context, read block.Read) ([]byte, error) {
+	if !h.gives(read.Block.Seq) {
+		return nil, context.DeadlineExceeded
+	}
+	return h.Blocks.Read(ctx, read)
+}
+
+// A client may time out long before a large object has been read.
+func TestTheProofOfARangeGoesOnWhereItWasCutOff(t *testing.T) {
+	t.Parallel()
+	hosts, owner, _ := pair(t)
+	const last = 20 // further than a read goes ahead
+	content := random(1, last*format.PlainBlock+1)
+	putUnsigned(t, hosts, owner, content)
+	var withheld atomic.Uint32
+	withheld.Store(last)
+	owner.Blocks = heldBlocks{owner.Blocks, func(seq uint32) bool { return seq != withheld.Load() }}
+	var out bytes.Buffer
+	if statK(t, owner).WriteRange(t.Context(), &out, 2*format.PlainBlock, 10) == nil {
+		t.Error("a range was served without the rest")
+	}
+	withheld.Store(0)
+	want(t, statK(t, owner).WriteRange(t.Context(), &out, 2*format.PlainBlock, 10), nil)
+	if !bytes.Equal(out.Bytes(), content[2*format.PlainBlock:][:10]) {
+		t.Error("the range differs")
 	}
 }
 
