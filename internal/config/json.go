@@ -122,12 +122,14 @@ func encodeJSON(v any) []byte {
 	return append(data, '\n')
 }
 
-func writeJSON(dir, name string, v any) error {
+func writeJSON(dir, name string, v any) error { return writeText(dir, name, encodeJSON(v)) }
+
+func writeText(dir, name string, text []byte) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
 	// People link the files that they edit, and a rename would replace the link.
 	path := filepath.Join(dir, name)
 	target, _ := filepath.EvalSymlinks(path) // empty if there is no file yet
-	return safefile.Write(cmp.Or(target, path), encodeJSON(v), 0o600)
+	return safefile.Write(cmp.Or(target, path), text, 0o600)
 }

@@ -55,7 +55,7 @@ func Load(dir string) (Config, error) { return load(dir, func(*Config) {}) }
 // load checks the settings only after edit, which can thus mend them.
 func load(dir string, edit func(*Config)) (Config, error) {
 	path := filepath.Join(dir, File)
-	data, err := os.ReadFile(path)
+	data, err := settingsText(dir)
 	if errors.Is(err, fs.ErrNotExist) {
 		return Config{}, missing(dir + " holds no Keyroute node: " + setUpAdvice)
 	} else if err != nil {
@@ -99,7 +99,11 @@ func Save(dir string, c Config) error {
 	if err := c.Validate(); err != nil {
 		return err
 	}
-	return writeJSON(dir, File, c)
+	if err := writeJSON(dir, File, c); err != nil {
+		return err
+	}
+	_ = AcceptSettings(dir) // they count all the same, as an edit does, and the next start accepts them
+	return nil
 }
 
 // Validate names every setting that a node cannot run with.

@@ -41,27 +41,33 @@ func S3Keys(dir string) ([]S3Key, error) {
 }
 
 // s3KeyFiles are the list that people may edit, and the node's own copy. One that is missing is empty.
-type s3KeyFiles struct{ shown, kept s3KeyList }
+type s3KeyFiles struct {
+	shown, kept s3KeyList
+	// file is what shown was read from, and accepted the last edit that was taken over. An edit keeps the edition, so
+	// only their dates tell a backup that was made before it.
+	file, accepted version
+}
 
-func (f s3KeyFiles) restored() bool { return f.kept.Edition != "" && f.shown.Edition != f.kept.Edition }
+func (f s3KeyFiles) restored() bool {
+	return f.kept.Edition != "" && (f.shown.Edition != f.kept.Edition || f.file.isRestored(f.accepted))
+}
 
 func readS3KeyFiles(dir string) (files s3KeyFiles, err error) {
-	if files.shown, err = readS3KeyList(filepath.Join(dir, S3KeysFile)); err != nil {
+	files.file, err = readVersion(dir, S3KeysFile)
+	if files.shown, err = decodeS3KeyList(filepath.Join(dir, S3KeysFile), files.file.Text, err); err != nil {
 		return s3KeyFiles{}, err
 	}
 	// This comes second, as it is written first: a copy that is older than the list would pass for the truth.
 	if own := kept.In(dir); own.Begun() {
+		if files.accepted, err = acceptedVersion(dir, S3KeysFile); err != nil {
+			return s3KeyFiles{}, err
+		}
 		data, err := own.Read(S3KeysFile)
 		if files.kept, err = decodeS3KeyList(own.Path(S3KeysFile), data, err); err != nil {
 			return s3KeyFiles{}, err
 		}
 	}
 	return files, nil
-}
-
-func readS3KeyList(path string) (s3KeyList, error) {
-	data, err := os.ReadFile(path)
-	return decodeS3KeyList(path, data, err)
 }
 
 func decodeS3KeyList(path string, data []byte, reading error) (list s3KeyList, err error) {
@@ -116,7 +122,10 @@ func KeepS3Keys(dir string) error {
 		case files.kept.Edition == "":
 			return SaveS3Keys(dir, files.shown.Keys)
 		}
-		return own.Write(S3KeysFile, encodeJSON(files.shown))
+		if err := own.Write(S3KeysFile, encodeJSON(files.shown)); err != nil {
+			return err
+		}
+		return files.file.accept(dir, S3KeysFile)
 	})
 }
 
@@ -139,15 +148,16 @@ var ErrNoKey = errors.New("no such S3 key")
 
 // S3KeyLookup finds credentials by ID. A key that is added or removed counts from the next request,
 // at the cost of one stat each. While the file is malformed every key is refused, since the edit that
-// broke it may have been meant to remove one. Any error but ErrNoKey means that the file could not be read,
-// and the next lookup tries again. Report, if set, is told why, once for each spell.
+// broke it may have been meant to remove one. Any error but ErrNoKey means that the file could not be read, or
+// may be an old copy, and the next lookup tries again. Report, if set, is told why, once for each spell.
 func S3KeyLookup(dir string, report func(error)) func(id string) (S3Key, error) {
 	var (
-		path    = filepath.Join(dir, S3KeysFile)
-		mu      sync.Mutex
-		read    fs.FileInfo
-		keys    []S3Key
-		failing bool
+		path      = filepath.Join(dir, S3KeysFile)
+		mu        sync.Mutex
+		read      fs.FileInfo
+		keys      []S3Key
+		failing   bool
+		mayBeCopy = true // only a start makes it one, so this never comes back
 	)
 	return func(id string) (S3Key, error) {
 		info, err := os.Stat(path)
@@ -156,12 +166,17 @@ func S3KeyLookup(dir string, report func(error)) func(id string) (S3Key, error) 
 		}
 		mu.Lock()
 		defer mu.Unlock()
+		if err == nil && mayBeCopy {
+			err = kept.CheckOriginal(dir)
+			mayBeCopy = err != nil
+		}
 		if err == nil && (info == nil || read == nil || !os.SameFile(read, info) ||
 			!read.ModTime().Equal(info.ModTime()) || read.Size() != info.Size()) {
 			read = info
 			keys, err = S3Keys(dir)
 		}
 		_, unread := errors.AsType[*fs.PathError](err)
+		unread = unread || errors.Is(err, kept.ErrCopy)
 		if err != nil && !(unread && failing) && report != nil {
 			report(err)
 		}

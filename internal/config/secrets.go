@@ -39,7 +39,10 @@ func SaveDeviceSecret(dir string, s identity.Secret) error { return writeSecret(
 func SaveMemberSecret(dir string, s identity.Secret) error { return writeSecret(dir, MemberFile, s) }
 
 func readSecret(dir, name, advice string) (identity.Secret, error) {
-	path := kept.In(dir).Path(name)
+	path, err := kept.In(dir).Find(name)
+	if err != nil {
+		return identity.Secret{}, err
+	}
 	data, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) {
 		return identity.Secret{}, missing(dir + " " + advice)

@@ -95,6 +95,9 @@ func (all *phones) serve(ctx context.Context, site Site) {
 }
 
 func (all *phones) listen(ctx context.Context, site Site) {
+	if kept.CheckOriginal(site.Dir) != nil { // one may have been revoked since the copy was made
+		return
+	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for _, p := range all.added {

@@ -35,6 +35,8 @@ type Folder struct {
 	path string
 	// plain is set until Begin has been called. The path is then the node's directory, and names have no numbers.
 	plain bool
+	// err is why it is not known which folder is the node's. Every read and write then fails with it.
+	err error
 }
 
 // In finds the folder of the node that lives in dir.
@@ -43,7 +45,12 @@ type Folder struct {
 // whole directory may have been moved to another disk. Then it is the latest, as backups go from old laptops to new
 // ones.
 func In(dir string) Folder {
-	entries, _ := os.ReadDir(filepath.Join(dir, Name)) // before Begin there are none
+	unknown := Folder{path: filepath.Join(dir, Name, unfinished+"unknown")}
+	entries, err := os.ReadDir(filepath.Join(dir, Name))
+	if err != nil && !errors.Is(err, fs.ErrNotExist) { // before Begin it does not exist
+		unknown.err = err
+		return unknown
+	}
 	var folders []Folder
 	for _, entry := range slices.Backward(entries) {
 		if entry.IsDir() && !strings.HasPrefix(entry.Name(), unfinished) {
@@ -53,30 +60,31 @@ func In(dir string) Folder {
 	if len(folders) == 0 {
 		return Folder{path: dir, plain: true}
 	}
-	return folders[max(0, slices.IndexFunc(folders, Folder.isOriginal))]
+	if len(folders) == 1 {
+		return folders[0]
+	}
+	for _, folder := range folders {
+		original, err := folder.isOriginal()
+		if original {
+			return folder
+		}
+		unknown.err = errors.Join(unknown.err, err)
+	}
+	if unknown.err != nil {
+		return unknown
+	}
+	return folders[0]
 }
 
 // At is any other folder whose files are numbered in the same way.
 func At(path string) Folder { return Folder{path: path} }
-
-func (f Folder) isOriginal() bool {
-	noted, err := os.ReadFile(f.Path(birthFile))
-	return err == nil && string(noted) == safefile.Birth(f.path)
-}
-
-func (f Folder) noteBirth() error {
-	if f.isOriginal() {
-		return nil
-	}
-	return f.Write(birthFile, []byte(safefile.Birth(f.path)))
-}
 
 // Begin gives the node in dir its folder, with a copy of those of the named files that it has. From then on the
 // files in dir itself are not read. It is called at each start, so that a folder which has moved is known again.
 // The caller holds the directory's lock.
 func Begin(dir string, names ...string) error {
 	if own := In(dir); !own.plain {
-		return own.noteBirth()
+		return own.adopt(dir)
 	}
 	parent := filepath.Join(dir, Name)
 	name := time.Now().UTC().Format("20060102T150405.000-") + rand.Text()[:8]
@@ -116,8 +124,14 @@ func (f Folder) Name() string {
 }
 
 // numbers gives the highest number of each file.
-func (f Folder) numbers() map[string]int64 {
-	entries, _ := os.ReadDir(f.path) // opening a file then fails, and says why
+func (f Folder) numbers() (map[string]int64, error) {
+	if f.err != nil || f.plain {
+		return nil, f.err
+	}
+	entries, err := os.ReadDir(f.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, err
+	}
 	highest := map[string]int64{}
 	for _, entry := range entries {
 		name, number := split(entry.Name())
@@ -125,7 +139,7 @@ func (f Folder) numbers() map[string]int64 {
 			highest[name] = number
 		}
 	}
-	return highest
+	return highest, nil
 }
 
 // Names lists the files, without their numbers.
@@ -153,17 +167,27 @@ func (f Folder) numbered(name string, number int64) string {
 	return filepath.Join(f.path, fmt.Sprint(name, ".", number))
 }
 
-// Path is where a file's present contents are, if it has any.
-func (f Folder) Path(name string) string { return f.numbered(name, f.numbers()[name]) }
+// Find says where a file's present contents are, if it has any.
+func (f Folder) Find(name string) (string, error) {
+	numbers, err := f.numbers()
+	return f.numbered(name, numbers[name]), err
+}
 
-// After is where the contents belong that follow those at a Path. Once they are there, call Tidy. Its number is higher
-// even if a restore has deleted that file meanwhile, or an earlier backup would outrank the new contents.
+// Path is Find for a message. If the folder cannot be listed, it names a file that does not exist.
+func (f Folder) Path(name string) string {
+	path, _ := f.Find(name)
+	return path
+}
+
+// After is where the contents belong that follow those that Find gave. Once they are there, call Tidy. Its number is
+// higher even if a restore has deleted that file meanwhile, or an earlier backup would outrank the new contents.
 func (f Folder) After(path string) string {
 	if f.plain {
 		return path
 	}
 	name, number := split(filepath.Base(path))
-	return f.numbered(name, max(number, f.numbers()[name])+1)
+	numbers, _ := f.numbers() // without them, the number that Find gave is the highest
+	return f.numbered(name, max(number, numbers[name])+1)
 }
 
 // Tidy deletes a file's earlier contents. Those that stay do no harm.
@@ -171,7 +195,7 @@ func (f Folder) Tidy(name string) {
 	if f.plain {
 		return
 	}
-	present := f.numbers()[name]
+	_, present := split(filepath.Base(f.Path(name)))
 	entries, _ := os.ReadDir(f.path)
 	for _, entry := range entries {
 		if other, number := split(entry.Name()); other == name && number < present {
@@ -182,16 +206,28 @@ func (f Folder) Tidy(name string) {
 
 // Read returns a file's present contents.
 func (f Folder) Read(name string) ([]byte, error) {
-	data, err := os.ReadFile(f.Path(name))
+	data, err := f.readOnce(name)
 	if errors.Is(err, fs.ErrNotExist) { // another process may have written the next just now
-		return os.ReadFile(f.Path(name))
+		return f.readOnce(name)
 	}
 	return data, err
 }
 
+func (f Folder) readOnce(name string) ([]byte, error) {
+	path, err := f.Find(name)
+	if err != nil {
+		return nil, err
+	}
+	return os.ReadFile(path)
+}
+
 // Write replaces a file's contents durably. Only its owner can read them. One process at a time may write each file.
 func (f Folder) Write(name string, data []byte) error {
-	if err := safefile.Write(f.After(f.Path(name)), data, 0o600); err != nil {
+	path, err := f.Find(name)
+	if err != nil {
+		return err
+	}
+	if err := safefile.Write(f.After(path), data, 0o600); err != nil {
 		return err
 	}
 	f.Tidy(name)

@@ -12,8 +12,10 @@ import (
 // `rclone sync` does, and the node then writes its files again.
 type Memory struct {
 	folder Folder
-	large  []string
-	files  map[string]remembered
+	// original is unset for a copy that Begin could not adopt. That must not come to pass for the original.
+	original bool
+	large    []string
+	files    map[string]remembered
 }
 
 type remembered struct {
@@ -23,20 +25,24 @@ type remembered struct {
 
 // Remember starts a Memory. It leaves out the large files, which their owners must write again.
 func (f Folder) Remember(large ...string) *Memory {
-	return &Memory{folder: f, large: large, files: map[string]remembered{}}
+	original, _ := f.isOriginal() // Begin has reported the error
+	return &Memory{folder: f, original: original, large: large, files: map[string]remembered{}}
 }
 
 // Mend takes in what has been written since its last call, and writes again what has been deleted.
 func (m *Memory) Mend() error {
 	f := m.folder
-	if f.plain {
-		return nil
+	if f.plain || f.err != nil {
+		return f.err
 	}
 	err := os.MkdirAll(f.path, 0o700)
 	if err != nil {
 		return err
 	}
-	present := f.numbers()
+	present, err := f.numbers()
+	if err != nil {
+		return err
+	}
 	for name, number := range present {
 		if number <= m.files[name].number || slices.Contains(m.large, name) {
 			continue
@@ -49,6 +55,9 @@ func (m *Memory) Mend() error {
 		if present[name] < file.number {
 			err = errors.Join(err, safefile.Write(f.numbered(name, file.number), file.data, 0o600))
 		}
+	}
+	if !m.original {
+		return err
 	}
 	return errors.Join(err, f.noteBirth())
 }

@@ -16,11 +16,15 @@ import (
 // FileCheckEvery is how soon a running node notices that a restore has replaced or deleted one of its files.
 const FileCheckEvery = 2 * time.Second
 
-// KeepFiles puts the identity, keys and roster of the node in dir out of reach of a restored backup. The caller
-// holds the directory's lock.
+// KeepFiles puts the identity, keys, roster and settings of the node in dir out of reach of a restored backup. The
+// caller holds the directory's lock.
 func KeepFiles(dir string) error {
-	return kept.Begin(dir, config.DeviceFile, config.MemberFile, era.FileName, logfile.Name, logfile.CooperativeFile,
+	err := kept.Begin(dir, config.DeviceFile, config.MemberFile, era.FileName, logfile.Name, logfile.CooperativeFile,
 		release.FollowingFile)
+	if err != nil {
+		return err
+	}
+	return config.AcceptSettings(dir)
 }
 
 // keepFiles is KeepFiles at a node's start. A host whose disk is full must still serve, so a failure is only logged.
@@ -40,7 +44,8 @@ func (n *Node) mendFiles(ctx context.Context) error {
 		if !config.IsThere(n.Dir) {
 			return
 		}
-		err := errors.Join(n.files.Mend(), n.Roster.SaveIfDeleted(), config.KeepS3Keys(n.Dir))
+		err := errors.Join(n.files.Mend(), n.Roster.SaveIfDeleted(), config.KeepS3Keys(n.Dir),
+			config.KeepSettings(n.Dir))
 		if err != nil && !failing {
 			n.Log.Warn("could not check this node's keys and roster on its disk", "error", err)
 		}

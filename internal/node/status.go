@@ -11,6 +11,7 @@ import (
 	"keyroute.example/keyroute/internal/files"
 	"keyroute.example/keyroute/internal/host"
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/kept"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/undo"
 	"keyroute.example/keyroute/internal/object/usage"
@@ -37,6 +38,7 @@ func (n *Node) openStatus() error {
 		cfg.IgnoredRules = n.Gateway.Sweeper.Ignored
 		cfg.Backups = n.Gateway.Backup.State
 		cfg.GlanceAtBackups = n.Gateway.Backup.Glance
+		cfg.CheckOriginal = func() error { return kept.CheckOriginal(n.Dir) }
 		cfg.Admission = n.VotesForAdmission
 		cfg.Measure = func(ctx context.Context, effort usage.Effort) (usage.Member, error) {
 			return usage.Measure(ctx, n.Gateway.Objects, effort)

@@ -25,12 +25,13 @@ const (
 	FullStore      Kind = "space"
 	LargeChange    Kind = "large-change"
 	OldBackup      Kind = "backup"
+	CopiedNode     Kind = "copied"
 	WaitingVote    Kind = "vote"
 	WaitingUpgrade Kind = "upgrade"
 )
 
 // Kinds lists them all.
-var Kinds = slices.Concat([]Kind{Membership, OldBackup, WaitingVote}, laptopKinds, dataKinds)
+var Kinds = slices.Concat([]Kind{Membership, OldBackup, CopiedNode, WaitingVote}, laptopKinds, dataKinds)
 
 // Need is something that will not pass until this device's member acts.
 type Need struct {
@@ -94,6 +95,11 @@ func (s *Service) gatherNeeds(self Self, state *ledger.State, homes []Home, hear
 	needs := Needs{List: []Need{}}
 	if self.Trouble != "" {
 		needs.add(Membership, "This device's membership", Answer{Trouble, self.Trouble})
+	}
+	if s.cfg.CheckOriginal != nil {
+		if err := s.cfg.CheckOriginal(); err != nil {
+			needs.add(CopiedNode, "This device refuses its S3 keys", Answer{Trouble, "Note that " + err.Error() + "."})
+		}
 	}
 	if s.cfg.Backups != nil {
 		backups := JudgeBackups(s.cfg.Backups(), s.cfg.Now())

@@ -157,6 +157,8 @@ type Config struct {
 	Backups func() backup.State
 	// GlanceAtBackups brings that up to date with the bucket. It may be nil.
 	GlanceAtBackups func(context.Context)
+	// CheckOriginal fails while a member's device waits for word on the copy that it has started from. It may be nil.
+	CheckOriginal func() error
 	// Upgrade says how the device stands with the chosen release. It may be nil.
 	Upgrade func() upgrade.Standing
 	// Admission says how a newcomer's stands. needed is zero until a neighbour has said. It is nil on a laptop.

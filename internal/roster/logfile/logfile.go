@@ -150,7 +150,9 @@ func Load(dir string, take Taker) (*File, Head, error) {
 }
 
 func (f *File) load(take Taker) (c Head, err error) {
-	f.path = f.folder.Path(Name)
+	if f.path, err = f.folder.Find(Name); err != nil {
+		return c, err
+	}
 	open, err := os.Open(f.path)
 	if err != nil {
 		return c, err

@@ -1,0 +1,69 @@
+package kept
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"keyroute.example/keyroute/internal/safefile"
+)
+
+// CopyFile is in the directory of a node that has started from a copy, until its owner deletes it.
+const CopyFile = "copied.txt"
+
+// ErrCopy means that a node may have lost decisions. Nothing in it tells a directory that was moved from one that a
+// restore has put in the place of a later one.
+var ErrCopy = errors.New("this node has started from a copy of its directory, which may be an old one")
+
+const copyAdvice = "It refuses S3 keys and phones, as some may have been removed since. Check `keyroute key list`, " +
+	"`keyroute device list`, `keyroute backup` and the phones on your page, and then delete"
+
+// CheckOriginal returns ErrCopy, with advice, until the owner has accepted the copy that the node has started from.
+func CheckOriginal(dir string) error {
+	path := filepath.Join(dir, CopyFile)
+	text, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	own := In(dir)
+	if err := errors.Join(err, own.err); err != nil {
+		return err
+	}
+	if !strings.Contains(string(text), own.copyMark()) { // a restore has brought back the file about an earlier copy
+		return nil
+	}
+	return fmt.Errorf("%w. %s %s", ErrCopy, copyAdvice, path)
+}
+
+func (f Folder) copyMark() string { return "(copy " + safefile.Birth(f.path) + ")" }
+
+// isOriginal reports whether the folder is the one that the node last ran in.
+func (f Folder) isOriginal() (bool, error) {
+	noted, err := f.Read(birthFile)
+	if errors.Is(err, fs.ErrNotExist) {
+		return false, nil
+	}
+	return err == nil && string(noted) == safefile.Birth(f.path), err
+}
+
+func (f Folder) noteBirth() error {
+	if original, err := f.isOriginal(); original || err != nil {
+		return err
+	}
+	return f.Write(birthFile, []byte(safefile.Birth(f.path)))
+}
+
+// adopt makes the folder of the node in dir its original, and leaves the CopyFile if it was not.
+func (f Folder) adopt(dir string) error {
+	if original, err := f.isOriginal(); original || err != nil {
+		return err
+	}
+	text := fmt.Sprintf("Note that %v. %s this file.\n%s\n", ErrCopy, copyAdvice, f.copyMark())
+	if err := safefile.Write(filepath.Join(dir, CopyFile), []byte(text), 0o600); err != nil {
+		return err
+	}
+	return f.noteBirth()
+}
