@@ -14,6 +14,8 @@ import (
 type Configured struct {
 	Text string
 	By   Author // zero for a guest
+	// Taken is when the seats took it, in Unix milliseconds. It tells two settings of the same text apart.
+	Taken int64
 }
 
 // Setting implements Store.
@@ -45,7 +47,7 @@ func (b *objects) setting(ctx context.Context, name string) (s Configured, polic
 		return s, policy, err
 	}
 	if f.Live && mayConfigure(name, f.Lookup.Guest) {
-		s.Text = f.Detail.Attributes[name]
+		s.Text, s.Taken = f.Detail.Attributes[name], f.Lookup.Record.Taken
 	}
 	if f.Live && !f.Lookup.Guest {
 		s.By = Author{Member: b.ID.Owner, Device: f.Lookup.Record.By, AccessKey: f.Detail.AccessKey}

@@ -35,9 +35,10 @@ type Sweeper struct {
 	done     map[string]occasion // the last whole pass over each bucket
 }
 
-// occasion is what calls for a pass. Things fall due at midnight UTC, so one a day is enough for the same rules.
+// occasion is what calls for a pass. Things fall due at midnight UTC, so one a day is enough until the rules are set again.
 type occasion struct {
 	rules [sha256.Size]byte
+	taken int64
 	date  string
 }
 
@@ -93,7 +94,7 @@ func (s *Sweeper) sweep(ctx context.Context, name string, last occasion) (_ occa
 		return last, err
 	}
 	p.now, err = s.objects.AgreedTime(ctx, name)
-	present := occasion{rules: sha256.Sum256([]byte(p.set.Text)), date: p.now.UTC().Format(time.DateOnly)}
+	present := occasion{rules: sha256.Sum256([]byte(p.set.Text)), taken: p.set.Taken, date: p.now.UTC().Format(time.DateOnly)}
 	if err != nil || present == last {
 		return last, err
 	}

@@ -62,3 +62,21 @@ func TestAnUndoSaysThatAnOlderRuleGoesOn(t *testing.T) {
 		}
 	})
 }
+
+func TestRulesThatAreSetAgainActOnWhatAnUndoHasBroughtBack(t *testing.T) {
+	inStreet(t, func(s *street) {
+		const overdue = everything + "<Expiration><Date>1999-01-01T00:00:00Z</Date></Expiration>"
+		s.put("k", "text")
+		s.setClocks(11 * time.Hour)
+		q := undo.Request{Scope: undo.Scope{Bucket: bucket}, To: s.owner.Now()}
+		s.setClocks(12 * time.Hour)
+		s.rule(overdue)
+		s.sweepOn(1)
+		s.undo(q)
+		s.holds("text")
+		time.Sleep(time.Minute)
+		s.rule(overdue)
+		s.sweepOn(1)
+		s.holds("")
+	})
+}
