@@ -82,6 +82,11 @@ func (s *Store) start() error {
 	if err != nil {
 		return fmt.Errorf("open %s: %w", s.path(), err)
 	}
+	return s.syncFolder()
+}
+
+// syncFolder makes the names of the file and of its folder durable.
+func (s *Store) syncFolder() error {
 	return errors.Join(safefile.SyncDir(s.config.Dir), safefile.SyncDir(filepath.Dir(s.config.Dir)))
 }
 

@@ -51,7 +51,7 @@ func (s *Store) mend(cause error, known *memory) error {
 		s.found = s.trace()
 	}
 	fresh := s.path() + newSuffix
-	if err := os.RemoveAll(fresh); err != nil {
+	if err := errors.Join(os.MkdirAll(s.config.Dir, 0o700), os.RemoveAll(fresh)); err != nil {
 		return err
 	}
 	db, err := openFile(fresh, options)
@@ -76,7 +76,7 @@ func (s *Store) mend(cause error, known *memory) error {
 		}
 	}
 	s.rewritten = true
-	return errors.Join(safefile.Rename(fresh, s.path()), safefile.SyncDir(s.config.Dir))
+	return errors.Join(safefile.Rename(fresh, s.path()), s.syncFolder())
 }
 
 // fill returns how many partitions have lost records.

@@ -309,3 +309,22 @@ func TestAStoreThatCannotBeOpenedStartsAndKeepsTrying(t *testing.T) {
 		}
 	})
 }
+
+func TestARunningStoreOutlivesItsFolder(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := Config{Dir: filepath.Join(t.TempDir(), "index"), Boot: 1}
+		s := open(t, config)
+		defer s.Close()
+		all := sample(t, s, 60)
+		if err := os.RemoveAll(config.Dir); err != nil {
+			t.Skip("this system keeps files that are open:", err)
+		}
+		_ = merge(s, item(2, record.Name{1}, 1)) // which finds the file gone
+		time.Sleep(time.Minute)
+		_, missing := os.Stat(s.path())
+		if err := errors.Join(missing, s.Failure()); err != nil {
+			t.Fatal(err)
+		}
+		expectWholeOrBlank(t, s, all)
+	})
+}
