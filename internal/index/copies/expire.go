@@ -18,7 +18,8 @@ const (
 	// KeptGenerations is for how much awake time a copy is kept that is neither a seat's nor a standby's, and
 	// a record that has been set aside.
 	KeptGenerations = 30
-	// In a large cooperative an unused copy goes sooner. The bench then has at least 15 others, and changes with habits.
+	// In a large cooperative an unused copy goes sooner, if the seats have all its records. The bench then has at
+	// least 15 others, and changes with habits.
 	keptIfLarge = 7
 	// idleSteps is how often in a generation that time is counted. The count is stored, as laptops restart.
 	idleSteps = 8
@@ -52,21 +53,22 @@ func (s *Copier) keepExpiring(ctx context.Context) {
 	for s.host.AfterShare(ctx, idleSteps, 0) {
 		s.host.Paused(ctx)
 		s.endDisputes(ctx)
-		for _, p := range s.countIdle() {
-			if s.servesWithout(ctx, p) {
+		for p, generations := range s.countIdle() {
+			if s.servesWithout(ctx, p) && (generations >= KeptGenerations || s.isRedundant(ctx, p)) {
 				s.drop(p)
 			}
 		}
 	}
 }
 
-// countIdle returns the partitions whose time is up. If the count cannot be stored, that only keeps them for longer.
-func (s *Copier) countIdle() (due []uint16) {
+// countIdle returns the partitions whose time may be up, with their idle generations. If the count cannot be stored,
+// that only keeps them for longer.
+func (s *Copier) countIdle() map[uint16]int {
 	s.mu.Lock()
 	used := maps.Clone(s.used)
 	clear(s.used)
 	s.mu.Unlock()
-	idle := map[uint16]int{}
+	idle, due := map[uint16]int{}, map[uint16]int{}
 	for _, number := range s.host.Store.Stocked() {
 		if number < record.Partitions && !used[number] && !s.host.Store.Status(number).Config.Has(s.host.Self.Key) {
 			idle[number] = 1
@@ -81,7 +83,7 @@ func (s *Copier) countIdle() (due []uint16) {
 		_ = codec.Unmarshal(tx.Note(idleNote), &before) // there is none at first
 		for p := range idle {
 			if idle[p] += before[p]; idle[p] >= kept*idleSteps {
-				due = append(due, p)
+				due[p] = idle[p] / idleSteps
 			}
 		}
 		if !maps.Equal(idle, before) {
@@ -109,6 +111,28 @@ func (s *Copier) servesWithout(ctx context.Context, p uint16) bool {
 		}
 	}
 	return sound >= st.Config.Majority()
+}
+
+// isRedundant reports whether seats in two homes have each record of a copy, or a later one. Records that the seats
+// may have dropped as spent do not count.
+func (s *Copier) isRedundant(ctx context.Context, p uint16) bool {
+	for next := new(record.Key); next != nil; {
+		var page, stamps []record.Item // without their bodies, the seats only compare them
+		err := s.host.Store.View(p, func(tx *store.Tx) error {
+			expiry := &judge{tx: tx, view: s.host.Roster.Current(), returned: s.host.Returned}
+			page, next = Page(tx, *next)
+			for _, item := range page {
+				if !expiry.spent(item) {
+					stamps = append(stamps, record.Item{Key: item.Key, Stamp: item.Stamp})
+				}
+			}
+			return nil
+		})
+		if err != nil || s.leavePage(ctx, p, stamps) != nil {
+			return false
+		}
+	}
+	return true
 }
 
 // drop deletes a copy. It stops if the copy comes into use.
