@@ -5,6 +5,7 @@ package block
 // what it does for any new block, with the data from its own disk.
 
 import (
+	"errors"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -20,6 +21,9 @@ var (
 	}
 )
 
+// ErrHalfCloned says that a clone has failed, but that a holder may have stored the twin all the same.
+var ErrHalfCloned = errors.New("the block may have been cloned in one home")
+
 // Twin is a new block that is to have the bytes of a stored one, and to lie in the same volume.
 type Twin struct {
 	Source     Ref
@@ -27,6 +31,7 @@ type Twin struct {
 	Key        *UploadKey // of ID's upload
 	Generation uint64
 	Total      int64 // the bytes of that upload
+	Begins     bool  // it is that upload's first block in the volume, so the holders may still turn the upload away
 }
 
 // Sign makes the twin's header from that of its source.

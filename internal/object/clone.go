@@ -2,8 +2,9 @@ package object
 
 import (
 	"context"
-
-	"golang.org/x/sync/errgroup"
+	"errors"
+	"slices"
+	"sync"
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/bucket"
@@ -13,12 +14,16 @@ import (
 // cloneCalls blocks are cloned at once, for all of a gateway's requests. That keeps the holders' disks busy.
 const cloneCalls = 48
 
+// cloneTries is how often a copy begins again with clones, before all that is left of it is carried.
+const cloneTries = 3
+
 // twin is a block of a new upload, and the stored block whose bytes it is to have.
 type twin struct {
 	block.Twin
 	in     *format.Segment
 	volume block.Volume
 	stored bool
+	failed bool // to be cloned, so that it must be carried
 }
 
 // clone stores the blocks of extents in a partition again, each extent as a new upload of this bucket.
@@ -30,18 +35,23 @@ func (b *objects) clone(
 	for i, e := range extents {
 		key := block.NewUploadKey(b.g.Device)
 		segments[i] = format.Segment{Upload: key.ID, Key: e.Key, Size: e.Size, Digests: e.Digests}
+		begun := map[block.Volume]bool{}
 		for seq := range e.Blocks() {
 			t := &twin{in: &segments[i], volume: e.Volume(e.First + seq)}
-			t.Twin = block.Twin{Key: &key, Generation: generation, Total: e.Size}
+			t.Twin = block.Twin{Key: &key, Generation: generation, Total: e.Size, Begins: !begun[t.volume]}
+			begun[t.volume] = true
 			t.ID = block.ID{Partition: b.ID.Partition(), Upload: key.ID, Seq: seq}
 			t.Source.ID = block.ID{Partition: partition, Upload: e.Upload, Seq: e.First + seq}
 			t.Source.Volume = t.volume
 			twins = append(twins, t)
 		}
 	}
-	b.cloneInPlace(ctx, twins)
-	if err := b.carry(ctx, twins); err != nil {
-		return nil, err
+	for try, done := 0, false; !done; try++ {
+		var err error
+		done, err = b.storeTwins(ctx, twins, try < cloneTries)
+		if err != nil {
+			return nil, err
+		}
 	}
 	volumes := map[*format.Segment][]block.Volume{}
 	for _, t := range twins {
@@ -53,24 +63,66 @@ func (b *objects) clone(
 	return segments, nil
 }
 
-// cloneInPlace has the holders store as many of the twins as they can.
-func (b *objects) cloneInPlace(ctx context.Context, twins []*twin) {
-	var calls errgroup.Group
+// storeTwins stores those that are not yet stored, and reports false if some must be stored once more. Those that begin
+// go first, so that a full quota turns a copy away as early as it does a PUT.
+func (b *objects) storeTwins(ctx context.Context, twins []*twin, mayClone bool) (done bool, _ error) {
+	first := slices.DeleteFunc(slices.Clone(twins), func(t *twin) bool { return !t.Begins })
+	for _, some := range [][]*twin{first, twins} {
+		if mayClone {
+			if strayed := b.cloneInPlace(ctx, some); len(strayed) > 0 {
+				b.renameUploads(twins, strayed)
+				return false, nil
+			}
+		}
+		if err := b.carry(ctx, some); err != nil {
+			return false, err
+		}
+	}
+	return true, nil
+}
+
+// renameUploads has some segments begin again as new uploads. Blocks are collected by the upload, so a stray one would
+// stay, and be repaired, for as long as a record named its upload.
+func (b *objects) renameUploads(twins []*twin, segments map[*format.Segment]bool) {
+	keys := map[*format.Segment]*block.UploadKey{}
+	for s := range segments {
+		keys[s] = new(block.NewUploadKey(b.g.Device))
+		s.Upload = keys[s].ID
+	}
 	for _, t := range twins {
+		if key := keys[t.in]; key != nil {
+			t.Key, t.ID.Upload, t.volume, t.stored = key, key.ID, t.Source.Volume, false
+		}
+	}
+}
+
+// cloneInPlace has the holders store as many of the twins as they can. It returns the segments of which a twin may
+// have been left on too few.
+func (b *objects) cloneInPlace(ctx context.Context, twins []*twin) (strayed map[*format.Segment]bool) {
+	var calls sync.WaitGroup
+	failures := make([]error, len(twins))
+	for i, t := range twins {
+		if t.stored || t.failed {
+			continue
+		}
 		if b.g.clones.Acquire(ctx, 1) != nil {
 			break
 		}
-		calls.Go(func() error {
+		calls.Go(func() {
 			defer b.g.clones.Release(1)
-			err := b.g.Blocks.Clone(ctx, t.Twin)
-			t.stored = err == nil
+			failures[i] = b.g.Blocks.Clone(ctx, t.Twin)
+			t.stored, t.failed = failures[i] == nil, failures[i] != nil
 			b.g.Caller.Place.Moved()
-			return err
 		})
 	}
-	if err := calls.Wait(); err != nil {
-		b.g.Log.Debug("some blocks of a copy have to pass through this device", "error", err)
+	calls.Wait()
+	strayed = map[*format.Segment]bool{}
+	for i, t := range twins {
+		if errors.Is(failures[i], block.ErrHalfCloned) {
+			strayed[t.in] = true
+		}
 	}
+	return strayed
 }
 
 // carry fetches the twins that are not yet stored, and stores them as any other blocks. Their holders may be asleep, or
@@ -114,5 +166,6 @@ func (t *twin) carry(ctx context.Context, g *Gateway, upload block.Upload) error
 		return block.ErrMissing
 	}
 	t.volume, err = upload.Put(ctx, t.ID.Seq, t.Generation, sealed)
+	t.stored = err == nil
 	return err
 }

@@ -5,6 +5,7 @@ import (
 	"crypto/md5"
 	"fmt"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"testing"
 
@@ -149,6 +150,49 @@ func (h halfAsleep) Clone(ctx context.Context, twin block.Twin) error {
 		return block.ErrAsleep
 	}
 	return h.Blocks.Clone(ctx, twin)
+}
+
+// straying leaves some twins on one holder, and notes their uploads.
+type straying struct {
+	block.Blocks
+	strays  func(block.Twin) bool
+	uploads *sync.Map
+}
+
+func (s straying) Clone(ctx context.Context, twin block.Twin) error {
+	if !s.strays(twin) {
+		return s.Blocks.Clone(ctx, twin)
+	}
+	s.uploads.Store(twin.ID.Upload, true)
+	return block.ErrHalfCloned
+}
+
+// Read fails for those uploads, as it would once they had been collected.
+func (s straying) Read(ctx context.Context, read block.Read) ([]byte, error) {
+	if _, strayed := s.uploads.Load(read.Block.Upload); strayed {
+		return nil, block.ErrMissing
+	}
+	return s.Blocks.Read(ctx, read)
+}
+
+func TestACopyNamesNoUploadThatHasStrayBlocks(t *testing.T) {
+	t.Parallel()
+	var calls atomic.Int64
+	for name, strays := range map[string]func(block.Twin) bool{
+		"every block":       func(block.Twin) bool { return true },
+		"one block":         func(twin block.Twin) bool { return twin.ID.Seq == 3 },
+		"ever other blocks": func(block.Twin) bool { return calls.Add(1)%5 == 0 },
+	} {
+		t.Run(name, func(t *testing.T) {
+			content := random(9*mib + 5)
+			a, _ := twoDesks(t)
+			a.expect(200, "PUT", "/other", "")
+			a.expect(200, "PUT", "/box/k", content)
+			a.gateway.Blocks = straying{a.gateway.Blocks, strays, new(sync.Map)}
+			a.expect(200, "PUT", "/other/whole", "", "X-Amz-Copy-Source", "box/k")
+			a.holdsLong("/other/whole", content)
+		})
+	}
 }
 
 func TestBlocksThatCannotBeClonedAreCarried(t *testing.T) {

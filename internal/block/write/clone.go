@@ -1,10 +1,10 @@
 package write
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"sync"
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
@@ -19,6 +19,8 @@ import (
 const (
 	// clonePatience is how long a block waits for two holders, whose disks may have a queue of others.
 	clonePatience = 15 * time.Second
+	// admitPatience is how much of that a first block waits for them to look at its member's quota.
+	admitPatience = 5 * time.Second
 	// lastClonePatience is how much longer it waits for the third. To fetch the block would take that one longer.
 	lastClonePatience = 2 * time.Second
 )
@@ -44,6 +46,9 @@ func (c *Writer) Clone(ctx context.Context, twin block.Twin) error {
 		job.holders = append(job.holders, host.Key)
 	}
 	usable := slices.DeleteFunc(slices.Clone(job.holders), c.contacts.Doubted)
+	if twin.Begins && twin.Total > block.MaxSize { // holders take any block of a long upload for one that is under way
+		usable = c.admitting(ctx, usable, twin.Total)
+	}
 	if len(usable) < block.Quorum {
 		return errFewHolders
 	}
@@ -55,13 +60,34 @@ func (c *Writer) Clone(ctx context.Context, twin block.Twin) error {
 		Header: twin.Sign(c.cfg.Secret, source), Source: &twin.Source.ID, Nonce: block.NewNonce(),
 		Duty: block.CheckThird, Total: twin.Total,
 	}
-	have, err := job.gather(ctx, usable)
+	have, refusals := job.gather(ctx, usable)
+	if refusals == len(usable) {
+		return errFewHolders
+	}
 	if len(have) < block.Quorum {
-		return cmp.Or(err, errFewHolders)
+		return block.ErrHalfCloned
 	}
 	c.count("cloned")
 	job.orderThird(ctx, have)
 	return nil
+}
+
+// admitting leaves out the hosts that turn a new upload away, or do not answer.
+func (c *Writer) admitting(ctx context.Context, hosts []identity.Key, total int64) (willing []identity.Key) {
+	ctx, cancel := context.WithTimeout(ctx, admitPatience)
+	defer cancel()
+	refusals := make([]error, len(hosts))
+	var asking sync.WaitGroup
+	for i, host := range hosts {
+		asking.Go(func() { _, refusals[i] = c.ask(ctx, host, total, false) })
+	}
+	asking.Wait()
+	for i, host := range hosts {
+		if refusals[i] == nil {
+			willing = append(willing, host)
+		}
+	}
+	return willing
 }
 
 // header returns the first true header of a block that any of the hosts shows.
@@ -92,8 +118,9 @@ func (job cloning) without(hosts ...identity.Key) []identity.Key {
 	return slices.DeleteFunc(slices.Clone(job.holders), func(k identity.Key) bool { return slices.Contains(hosts, k) })
 }
 
-// gather has the hosts clone the block, and returns those that have. Later blocks pass over any that was too slow.
-func (job cloning) gather(ctx context.Context, hosts []identity.Key) (have []identity.Key, failure error) {
+// gather has the hosts clone the block, and returns those that have, and how many have said that they have not.
+// Later blocks pass over any that was too slow.
+func (job cloning) gather(ctx context.Context, hosts []identity.Key) (have []identity.Key, refusals int) {
 	answers := make(chan contact.Delivery, len(hosts))
 	awaited := map[identity.Key]bool{}
 	for _, host := range hosts {
@@ -107,23 +134,24 @@ func (job cloning) gather(ctx context.Context, hosts []identity.Key) (have []ide
 		select {
 		case d := <-answers:
 			delete(awaited, d.To)
-			failure = cmp.Or(failure, d.Err)
 			if d.Err == nil {
 				have = append(have, d.To)
 			} else if errors.Is(d.Err, context.DeadlineExceeded) {
 				job.contacts.Lagged(d.To)
+			} else if _, unknown := block.StatusOf(d.Err); unknown == nil {
+				refusals++
 			}
 		case <-late:
 			for host := range awaited {
 				job.contacts.Lagged(host)
 			}
-			return have, failure
+			return have, refusals
 		}
 		if len(have) == block.Quorum {
 			late = time.After(lastClonePatience)
 		}
 	}
-	return have, failure
+	return have, refusals
 }
 
 // orderThird has a holder see to a copy that is missing. If that fails, its next comparison of the volume does.

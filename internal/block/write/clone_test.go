@@ -2,6 +2,7 @@ package write_test
 
 import (
 	"bytes"
+	"errors"
 	"os"
 	"testing"
 	"time"
@@ -68,6 +69,9 @@ func TestACloneNeedsTwoHomesAndThenGetsAThird(t *testing.T) {
 					if (err == nil) != (faulty == 1) || (err == nil) != (c.Copies(ref) >= block.Quorum) {
 						c.Fatalf("with %d faulty there are %d copies: %v", faulty, c.Copies(ref), err)
 					}
+					if err != nil && c.Copies(ref) > 0 && !errors.Is(err, block.ErrHalfCloned) {
+						c.Fatalf("a copy is left behind after %v", err)
+					}
 					time.Sleep(2 * time.Minute)
 					if err == nil && c.Copies(ref) < 3 {
 						c.Fatal("no third copy was made")
@@ -76,4 +80,28 @@ func TestACloneNeedsTwoHomesAndThenGetsAThird(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestCopiesStopAtTheQuota(t *testing.T) {
+	blocktest.WithCooperative(t, 10, func(c *blocktest.Cooperative) {
+		const size, fitting = 100_000, 20
+		c.Roster.SetQuota(fitting * size)
+		g := c.Gateway()
+		var sources []blocktest.Stored
+		for range fitting - 2 {
+			sources = append(sources, c.Put(g, size))
+		}
+		copies := 0
+		for _, source := range sources {
+			time.Sleep(time.Minute)
+			twin, _ := twinOf(c, g, source)
+			twin.Total, twin.Begins = 2*block.MaxSize, true
+			if g.Clone(c.Context(), twin) == nil {
+				copies++
+			}
+		}
+		if copies > fitting/2 {
+			c.Errorf("with room for 2 blocks, %d copies began", copies)
+		}
+	})
 }
