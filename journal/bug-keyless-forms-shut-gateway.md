@@ -8,12 +8,14 @@
 
 - The machine with the most such connections loses its oldest, so a flood from one costs the others nothing.
 - A new connection has a second to show its key, unless its machine holds half of all places without one. Otherwise newcomers to a busy gateway would close each other's.
-- All such connections together may have sent 4 MiB. By estimate a head of many short lines takes twenty times its size once parsed, so a bound on connections alone left room for hundreds of megabytes.
+- Beyond 4 KiB each, all such connections together may have sent 4 MiB. By estimate a head of many short lines takes twenty times its size once parsed, so a bound on connections alone left room for hundreds of megabytes.
 
 A form that expects leave to send now gets it at once. Before, it could take a place on the line, and room on the disk, with no key.
 
-A shorter time-out was no fix, as a client simply connects again.
+**What failed.** A shorter time-out is no fix, as a client simply connects again. A first form of the budget counted bytes beneath TLS, and closed the connection that had sent the most.
+A model tester of the fixes showed that it reset honest uploads, both in a burst from browsers and beside a flood. TLS reads ahead into the body, so a newcomer was always the largest.
+Now only bytes that the server has read count, the budget picks its victim as the places do, and a signed request is let in before its CORS rules are looked up.
 
-**Cost.** When dozens of large uploads have a wrong key at once, some get a broken connection in place of their 403.
+**Cost.** When dozens of large uploads have a wrong key at once, some get a broken connection in place of their 403. A failed TLS handshake is no longer logged.
 
 **Tests.** `TestFormsThatNeverShowAKeyShutNobodyOut`, and those of `internal/admit/lobby`.

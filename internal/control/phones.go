@@ -11,7 +11,6 @@ import (
 	"crypto/x509"
 	"errors"
 	"fmt"
-	"log"
 	"log/slog"
 	"net"
 	"net/http"
@@ -165,25 +164,14 @@ func (all *phones) listenFor(ctx context.Context, site Site, p *phone) error {
 	s.entered = func() { all.noteUsed(site, p) }
 	s.most = Files
 	s.http = &http.Server{
-		Handler: nearbyOnly(host, s.routes()), TLSConfig: &tls.Config{Certificates: []tls.Certificate{certificate}},
+		Handler:           nearbyOnly(host, s.routes()),
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: phoneIdle, MaxHeaderBytes: phoneHeaderBytes,
-		ErrorLog: log.New(phoneLog{site.Node.Log}, "", 0),
+		ErrorLog: slog.NewLogLogger(site.Node.Log.Handler(), slog.LevelWarn),
 	}
+	listener = tls.NewListener(listener, &tls.Config{Certificates: []tls.Certificate{certificate}})
 	listener = lobby.Limit(s.http, listener, phoneConnections)
-	go func() { s.ended <- s.http.ServeTLS(listener, "", "") }()
+	go func() { s.ended <- s.http.Serve(listener) }()
 	return nil
-}
-
-// phoneLog takes what net/http has to say. A browser's first handshake always fails, so that is no cause for a warning.
-type phoneLog struct{ log *slog.Logger }
-
-func (l phoneLog) Write(line []byte) (int, error) {
-	if text := strings.TrimSpace(string(line)); strings.Contains(text, "TLS handshake error") {
-		l.log.Debug("a phone's handshake failed", "error", text)
-	} else {
-		l.log.Warn("a phone's request failed", "error", text)
-	}
-	return len(line), nil
 }
 
 // nearbyOnly is loopbackOnly for a phone. It also refuses the internet, which a router may forward to this device.

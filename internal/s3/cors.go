@@ -126,7 +126,7 @@ func (r *request) preflight(ctx context.Context) error {
 		return refusal.New(400, "BadRequest", "a preflight needs Origin and Access-Control-Request-Method")
 	}
 	headers := commaList(r.Header, "Access-Control-Request-Headers")
-	err := r.allowOrigin(ctx, method, headers)
+	err := r.allowOrigin(ctx, r.Header.Get("Origin"), method, headers)
 	if errors.Is(err, errNoCORS) || errors.Is(err, object.ErrNoBucket) || errors.Is(err, object.ErrDenied) {
 		return errCORS
 	}
@@ -137,8 +137,8 @@ func (r *request) preflight(ctx context.Context) error {
 const varies = "Origin, Access-Control-Request-Headers, Access-Control-Request-Method"
 
 // allowOrigin sets the headers of the first rule that allows the request.
-func (r *request) allowOrigin(ctx context.Context, method string, headers []string) error {
-	origin, out := r.Header.Get("Origin"), r.w.Header()
+func (r *request) allowOrigin(ctx context.Context, origin, method string, headers []string) error {
+	out := r.w.Header()
 	if !bucketName.MatchString(r.bucket) {
 		return errCORS
 	}

@@ -169,11 +169,15 @@ func (h *handler) serve(ctx context.Context, r *request) (err error) {
 		r.op = "Preflight"
 		return h.unsigned(ctx, r, r.preflight)
 	}
-	if r.Header.Get("Origin") != "" { // before the signature, so that a page can read why its link was refused
-		allow := func(ctx context.Context) error { return r.allowOrigin(ctx, r.Method, nil) }
+	origin := r.Header.Get("Origin") // a form's fields are about to replace the headers
+	op, err := h.accept(r)
+	if err == nil {
+		r.x.LetIn()
+	}
+	if origin != "" { // whatever the signature, so that a page can read why its link was refused
+		allow := func(ctx context.Context) error { return r.allowOrigin(ctx, origin, r.Method, nil) }
 		_ = h.unsigned(ctx, r, allow) // the browser enforces a refusal
 	}
-	op, err := h.accept(r)
 	if err != nil {
 		return err
 	}
@@ -184,7 +188,6 @@ func (h *handler) serve(ctx context.Context, r *request) (err error) {
 	if err = r.permit(r.bucket, op.writes()); err != nil {
 		return err
 	}
-	r.x.LetIn()
 	r.keyHolds = func() error { return h.auth.StillHolds(r.signer.Key) }
 	r.x.Client.Confirm = r.confirm
 	r.awaitRoom = func(size int64) error { return h.rooms.await(ctx, r.signer.Key.ID, size) }

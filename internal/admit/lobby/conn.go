@@ -2,6 +2,9 @@ package lobby
 
 import (
 	"context"
+	"crypto/tls"
+	"errors"
+	"io"
 	"net"
 	"net/netip"
 	"sync/atomic"
@@ -22,10 +25,25 @@ type Conn struct {
 	close   context.CancelFunc
 
 	// These change under the listener's lock.
-	waits   atomic.Bool // in the lobby
-	since   time.Time
-	charged int
+	waits atomic.Bool // in the lobby
+	since time.Time
+	sent  int
 }
+
+// tlsLayer is what a tls.Conn has beyond other connections.
+type tlsLayer interface {
+	ConnectionState() tls.ConnectionState
+	CloseWrite() error
+	NetConn() net.Conn
+}
+
+// secureConn shows net/http that a connection has TLS.
+type secureConn struct {
+	*Conn
+	tlsLayer
+}
+
+func (c *Conn) charge() int { return max(c.sent-allowance, 0) }
 
 func newConn(from *Listener, accepted net.Conn) *Conn {
 	c := &Conn{Conn: accepted, from: from}
@@ -39,11 +57,16 @@ func newConn(from *Listener, accepted net.Conn) *Conn {
 
 func (c *Conn) Read(p []byte) (int, error) {
 	n, err := c.Conn.Read(p)
+	if plain, is := errors.AsType[tls.RecordHeaderError](err); is && plain.Conn != nil {
+		// net/http tells a client of this mistake only if it has made the handshake itself.
+		_, _ = io.WriteString(plain.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nThis port takes only HTTPS.\n")
+		_ = plain.Conn.Close()
+	}
 	if c.waits.Load() {
 		c.from.mu.Lock()
 		defer c.from.mu.Unlock()
 		if c.waits.Load() {
-			c.from.setCharge(c, min(c.charged+n, mostCharged))
+			c.from.setSent(c, c.sent+n)
 		}
 	}
 	return n, err
@@ -62,7 +85,7 @@ func (c *Conn) moveTo(where bool) {
 	defer c.from.mu.Unlock()
 	c.waits.Store(where)
 	c.since = time.Now()
-	c.from.setCharge(c, 0)
+	c.from.setSent(c, 0)
 	wake.Signal(c.from.changed)
 }
 

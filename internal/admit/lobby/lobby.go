@@ -21,8 +21,9 @@ import (
 const (
 	// grace is how long a connection has to show its key, unless its machine is crowding the lobby.
 	grace = time.Second
-	// budget bounds what all in the lobby have sent. A parsed head can take twenty times its size.
-	budget = 4 << 20
+	// A parsed head can take twenty times its size. So budget bounds what all in the lobby have sent beyond allowance,
+	// which is what net/http reads at once, and more than a usual head.
+	budget, allowance = 4 << 20, 4 << 10
 	// mostCharged is more than a server keeps of a request without a key. Beyond that it only discards a refused body.
 	mostCharged = 128 << 10
 )
@@ -40,16 +41,16 @@ type Listener struct {
 	charged int
 }
 
-// Limit returns what the server is to serve, beneath any TLS. It sets the server's ConnState, and adds to its
-// ConnContext. It also turns HTTP/2 off, with which a bound on connections would be none on requests.
+// Limit returns what the server is to serve. It sets the server's ConnState, and adds to its ConnContext.
+//
+// Any TLS must be the given listener's, since what TLS reads ahead must not count against a client. It must not offer
+// HTTP/2, with which a bound on connections would be none on requests.
 func Limit(server *http.Server, listener net.Listener, most int) *Listener {
 	l := &Listener{Listener: listener, most: most, changed: make(chan struct{}, 1), open: map[*Conn]bool{}}
 	l.closed, l.close = context.WithCancel(context.Background())
-	server.Protocols = new(http.Protocols)
-	server.Protocols.SetHTTP1(true)
 	server.ConnState = func(c net.Conn, state http.ConnState) {
 		if state == http.StateIdle {
-			beneath(c).moveTo(inLobby)
+			connOf(c).moveTo(inLobby)
 		}
 	}
 	own := server.ConnContext
@@ -57,14 +58,14 @@ func Limit(server *http.Server, listener net.Listener, most int) *Listener {
 		if own != nil {
 			ctx = own(ctx, c)
 		}
-		return context.WithValue(ctx, connKey{}, beneath(c))
+		return context.WithValue(ctx, connKey{}, connOf(c))
 	}
 	return l
 }
 
-func beneath(c net.Conn) *Conn {
-	if layer, is := c.(interface{ NetConn() net.Conn }); is { // as TLS is
-		return beneath(layer.NetConn())
+func connOf(c net.Conn) *Conn {
+	if secure, is := c.(secureConn); is {
+		return secure.Conn
 	}
 	return c.(*Conn)
 }
@@ -84,6 +85,9 @@ func (l *Listener) Accept() (net.Conn, error) {
 			_ = c.Close()
 			return nil, net.ErrClosed
 		}
+	}
+	if layer, is := accepted.(tlsLayer); is {
+		return secureConn{c, layer}, nil
 	}
 	return c, nil
 }
@@ -106,8 +110,8 @@ func (l *Listener) enter(c *Conn) bool {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	if len(l.open) >= l.most {
-		leaving := l.firstToLeave()
-		if leaving == nil {
+		leaving, crowd := l.firstToLeave(func(*Conn) int { return 1 })
+		if leaving == nil || time.Since(leaving.since) < grace && crowd <= l.most/2 {
 			return false
 		}
 		l.dismiss(leaving)
@@ -117,50 +121,52 @@ func (l *Listener) enter(c *Conn) bool {
 	return true
 }
 
-// firstToLeave takes the machine with the most in the lobby, so that its flood costs no other machine a connection.
-// It returns the one of those that has waited longest, or nil. It needs l.mu, as do all below.
-func (l *Listener) firstToLeave() (first *Conn) {
-	crowd := map[netip.Addr]int{}
+// firstToLeave takes the machine that uses the most of something in the lobby, so that its flood costs no other machine
+// a connection. It returns the one of its users that has waited longest, or nil, and how much the machine uses.
+// It needs l.mu, as do all below.
+func (l *Listener) firstToLeave(uses func(*Conn) int) (first *Conn, used int) {
+	by := map[netip.Addr]int{}
 	for c := range l.open {
 		if c.waits.Load() {
-			crowd[c.machine]++
+			by[c.machine] += uses(c)
 		}
 	}
 	for c := range l.open {
 		switch {
-		case !c.waits.Load():
-		case first == nil, crowd[c.machine] > crowd[first.machine]:
-			first = c
-		case crowd[c.machine] == crowd[first.machine] && c.since.Before(first.since):
-			first = c
+		case !c.waits.Load(), uses(c) == 0:
+		case by[c.machine] > used, by[c.machine] == used && c.since.Before(first.since):
+			first, used = c, by[c.machine]
 		}
 	}
-	if first != nil && time.Since(first.since) < grace && crowd[first.machine] <= l.most/2 {
-		return nil
-	}
-	return first
+	return first, used
 }
 
-// setCharge notes how much a connection has sent. Past the budget, it dismisses those that have sent the most.
-func (l *Listener) setCharge(c *Conn, sent int) {
+// setSent notes how much a connection has sent in the lobby, and keeps all of them within the budget.
+func (l *Listener) setSent(c *Conn, sent int) {
 	if !l.open[c] {
 		return
 	}
-	l.charged += sent - c.charged
-	c.charged = sent
+	l.charged -= c.charge()
+	c.sent = min(sent, mostCharged)
+	l.charged += c.charge()
 	for l.charged > budget {
-		l.dismiss(slices.MaxFunc(slices.Collect(maps.Keys(l.open)), func(a, b *Conn) int { return a.charged - b.charged }))
+		leaving, _ := l.firstToLeave((*Conn).charge)
+		l.dismiss(leaving)
 	}
 }
 
 func (l *Listener) dismiss(c *Conn) {
 	l.remove(c)
-	_ = c.Conn.Close() // beneath TLS, so it does not wait for the client
+	beneath := c.Conn
+	if layer, is := beneath.(tlsLayer); is { // whose own Close would wait for the client
+		beneath = layer.NetConn()
+	}
+	_ = beneath.Close()
 }
 
 func (l *Listener) remove(c *Conn) {
-	l.charged -= c.charged
-	c.charged = 0
+	l.charged -= c.charge()
+	c.sent = 0
 	delete(l.open, c)
 	c.close()
 	wake.Signal(l.changed)

@@ -2,12 +2,15 @@ package lobby
 
 import (
 	"bufio"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
 	"net/http"
+	"net/http/httptest"
 	"os"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -120,12 +123,64 @@ func TestLargeHeadsWithoutAKeyShareABudget(t *testing.T) {
 		held := 0
 		for _, c := range large {
 			if isOpen(c) {
-				held += size
+				held += size - allowance
 			}
 		}
 		if held > budget || held < budget/2 {
 			t.Errorf("%d bytes are held", held)
 		}
 		s.answers(small, "Host: x\r\n\r\n")
+	})
+}
+
+// TLS reads a whole record, and so some of the body, before the server has seen the head.
+func TestABurstOfUploadsOverTLSLosesNoConnection(t *testing.T) {
+	const uploads = 400
+	var arrived sync.WaitGroup
+	arrived.Add(uploads)
+	all, failed := make(chan struct{}), make(chan error, uploads)
+	server := httptest.NewUnstartedServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		arrived.Done()
+		select {
+		case <-all:
+		case <-t.Context().Done():
+		}
+		LetIn(r.Context())
+		io.Copy(io.Discard, r.Body)
+	}))
+	certified := httptest.NewTLSServer(nil)
+	certified.Close()
+	server.Listener = Limit(server.Config, tls.NewListener(server.Listener, certified.TLS), 1024)
+	server.Start()
+	t.Cleanup(server.Close)
+	go func() { arrived.Wait(); close(all) }()
+	for range uploads {
+		c, err := tls.Dial("tcp", server.Listener.Addr().String(), &tls.Config{InsecureSkipVerify: true, DynamicRecordSizingDisabled: true})
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer c.Close()
+		go func() {
+			io.WriteString(c, "PUT / HTTP/1.1\r\nHost: x\r\nContent-Length: 50000\r\n\r\n"+strings.Repeat("x", 50_000))
+			_, err := http.ReadResponse(bufio.NewReader(c), nil)
+			failed <- err
+		}()
+	}
+	for range uploads {
+		if err := <-failed; err != nil {
+			t.Fatal(err)
+		}
+	}
+}
+
+func TestAFloodThatFillsTheBudgetCostsNoNewcomerItsConnection(t *testing.T) {
+	withSite(t, 1024, func(s site) {
+		head := func(size int) string { return "POST /key HTTP/1.1\r\nCookie: " + strings.Repeat("x", size) }
+		other := s.dial(2, head(30_000))
+		for range 1000 {
+			s.dial(1, head(10_000))
+		}
+		s.answers(s.dial(1, head(30_000)), "\r\nHost: x\r\n\r\n")
+		s.answers(other, "\r\nHost: x\r\n\r\n")
 	})
 }

@@ -54,7 +54,9 @@ type Answer struct {
 
 func newAnswer(w http.ResponseWriter, x *Exchange, over link) *Answer {
 	a := &Answer{ResponseWriter: w, control: x.control, place: x.Place}
-	a.remote, _ = over.raw.(*remote)
+	if over.socket != nil {
+		a.remote = over.socket.remote
+	}
 	first := signGap
 	if x.request.ContentLength != 0 && x.expectsContinue() {
 		first = holdWithin

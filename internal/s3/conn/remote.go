@@ -10,8 +10,6 @@ package conn
 import (
 	"context"
 	"crypto/tls"
-	"errors"
-	"io"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -44,11 +42,13 @@ func (l secured) Accept() (net.Conn, error) {
 	if err != nil {
 		return nil, err
 	}
-	if !isRemote(conn) {
+	s, isTCP := conn.LocalAddr().(*socket)
+	if !isTCP || !isRemote(conn) {
 		return tls.Server(conn, l.config), nil
 	}
 	beneath := &trickle{Conn: conn}
-	return &remote{Conn: tls.Server(beneath, l.config), trickle: beneath}, nil
+	s.remote = &remote{Conn: tls.Server(beneath, l.config), trickle: beneath}
+	return s.remote, nil
 }
 
 func isRemote(conn net.Conn) bool {
@@ -71,16 +71,6 @@ func (r *remote) Write(p []byte) (int, error) {
 	return sent + n, err
 }
 
-// Read tells a client that speaks no TLS of its mistake. net/http does that only for a bare tls.Conn.
-func (r *remote) Read(p []byte) (int, error) {
-	n, err := r.Conn.Read(p)
-	if plain, is := errors.AsType[tls.RecordHeaderError](err); is && plain.Conn != nil {
-		_, _ = io.WriteString(plain.Conn, "HTTP/1.0 400 Bad Request\r\n\r\nThis gateway takes only HTTPS.\n")
-		_ = plain.Conn.Close()
-	}
-	return n, err
-}
-
 // sendEarly writes the next letter of answerStart.
 func (r *remote) sendEarly() error {
 	_, err := r.Conn.Write([]byte{answerStart[r.early.Add(1)-1]})
@@ -95,9 +85,6 @@ type trickle struct {
 	holding bool
 	held    []byte
 }
-
-// NetConn is as for a tls.Conn.
-func (t *trickle) NetConn() net.Conn { return t.Conn }
 
 // Write first sends all that is held, unless it is to hold more.
 func (t *trickle) Write(p []byte) (int, error) {

@@ -46,13 +46,13 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, tls
 		},
 		ErrorLog: slog.NewLogLogger(slog.Default().Handler(), slog.LevelWarn),
 	}
-	clients := lobby.Limit(server, withSockets(ctx, listener), maxConnections)
-	listener = clients
+	listener = withSockets(ctx, listener)
 	if tlsConfig != nil {
 		listener = secured{listener, tlsConfig}
 	}
+	clients := lobby.Limit(server, listener, maxConnections)
 	failed := make(chan error, 1)
-	go func() { failed <- server.Serve(listener) }()
+	go func() { failed <- server.Serve(clients) }()
 	select {
 	case err := <-failed:
 		return err

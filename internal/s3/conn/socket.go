@@ -22,6 +22,7 @@ const (
 type socket struct {
 	net.Addr
 	tcp    *net.TCPConn
+	remote *remote                // nil if the client is on this machine
 	pulse  *clock.Watch           // see admit.Client
 	answer atomic.Pointer[Answer] // in progress, if its client takes interim answers
 }
