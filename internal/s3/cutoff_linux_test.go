@@ -148,3 +148,15 @@ func TestAClientThatIsAskedManyTimesGetsItsWholeAnswer(t *testing.T) {
 		})
 	}
 }
+
+// The deletes of one key take turns, so they can share no probe.
+func TestALongBatchFromASimpleClientOnAnotherMachineEnds(t *testing.T) {
+	if testing.Short() {
+		t.Skip("waits for hundreds of real acknowledgements")
+	}
+	t.Parallel()
+	d, _ := twoDesks(t)
+	d.expect(200, "PUT", "/box?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+	batch := "<Delete>" + strings.Repeat("<Object><Key>k</Key></Object>", 200) + "</Delete>"
+	equal(t, "deletes", len(farFrom(t, d.handler).Do("POST", "/box?delete", batch).Is(200).Fields("Key")), 200)
+}

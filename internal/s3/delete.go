@@ -5,6 +5,7 @@ import (
 	"context"
 	"encoding/xml"
 	"errors"
+	"net/http"
 	"slices"
 	"sync/atomic"
 
@@ -120,16 +121,28 @@ func (r *request) deleteObjects(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := r.deleteAll(ctx, batch.Objects); err != nil {
+	work := func(http.Header) (*document, error) { return r.deleteBatch(ctx, batch.Objects, batch.Quiet) }
+	if r.x.HasFewProbes() { // an answer that has begun has spaces to spare
+		return r.answerPatiently(ctx, work)
+	}
+	d, err := work(nil)
+	if err != nil {
 		return err
 	}
+	return r.ok(d)
+}
+
+func (r *request) deleteBatch(ctx context.Context, deletions []*deletion, quiet bool) (*document, error) {
+	if err := r.deleteAll(ctx, deletions); err != nil {
+		return nil, err
+	}
 	d := newDocument("DeleteResult")
-	for _, o := range batch.Objects {
-		if o.refused != nil || !batch.Quiet {
+	for _, o := range deletions {
+		if o.refused != nil || !quiet {
 			d.deletion(ctx, o)
 		}
 	}
-	return r.ok(d)
+	return d, nil
 }
 
 func (d *document) deletion(ctx context.Context, o *deletion) {

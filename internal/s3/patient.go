@@ -59,8 +59,8 @@ func (r *request) endPatientAnswer(ctx context.Context, d *document, failure err
 		d = r.errorDocument(refusal.Of(ctx, failure))
 	}
 	// Amazon's SDKs read the Error, and some would take a broken answer for a success. Other clients read only the
-	// status, or only as far as the document's end.
-	whole := failure == nil || r.x.Profile.ReadsLateErrors
+	// status, or only as far as the document's end. None can be trusted to look for it after a batch delete.
+	whole := failure == nil || r.x.Profile.ReadsLateErrors && r.op != "DeleteObjects"
 	if whole {
 		d.close(d.root)
 	}

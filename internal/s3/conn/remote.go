@@ -24,8 +24,8 @@ const (
 	// answerStart begins every answer, interim or final. It is good for over 150 probes.
 	answerStart = "HTTP/1."
 	// After promptProbes, each probe that uses it up waits probeStep longer than the last. More writes then share one,
-	// and it lasts for three minutes.
-	promptProbes, probeStep = 16, 20 * time.Millisecond
+	// and it lasts for 50 s.
+	promptProbes, probeStep = 16, 5 * time.Millisecond
 )
 
 var errNoProbe = refusal.Overdue.Because("the request has taken too long for the gateway to tell " +
@@ -148,7 +148,7 @@ func (x *Exchange) Confirm(ctx context.Context) error {
 	if p.err != nil || p.acknowledged > earlier {
 		return p.err
 	}
-	if x.Answer.hasFewProbes() {
+	if x.HasFewProbes() {
 		wake.After(ctx, time.Duration(p.acknowledged-promptProbes)*probeStep)
 	}
 	p.sent.Add(1)
@@ -159,11 +159,12 @@ func (x *Exchange) Confirm(ctx context.Context) error {
 	return p.err
 }
 
-// hasFewProbes reports whether nothing but answerStart can be sent early.
-func (a *Answer) hasFewProbes() bool {
+// HasFewProbes reports whether Confirm can be called only so often before the answer begins.
+func (x *Exchange) HasFewProbes() bool {
+	a := x.Answer
 	a.mu.Lock()
 	defer a.mu.Unlock()
-	return a.raw == nil && !a.padded
+	return a.remote != nil && a.raw == nil && !a.padded
 }
 
 // probe sends one byte.
