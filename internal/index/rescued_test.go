@@ -15,6 +15,7 @@ import (
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/safefile"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -196,5 +197,21 @@ func TestAHostComparesItsRescuesOnlyOnce(t *testing.T) {
 		kill(s.Hosts...)
 		start(seats...)
 		s.expect(s.gw, "a", "1")
+	})
+}
+
+func TestGivenUpSeatsThatAreHalfOfTheirRosterServeNothing(t *testing.T) {
+	if knownbug.Open(t, "old-rescue-serves", `the seats that were given up answer`) {
+		return
+	}
+	play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
+		gone := s.Seats()[:3]
+		s.asEarlierRelease(s.giveUp(gone...)...)
+		s.Grow(3)
+		each(gone, (*indextest.Host).Resume)
+		time.Sleep(time.Minute)
+		if _, err := s.Gateway("owner").Get(s.t.Context(), s.Bucket, name("a")); err == nil {
+			s.t.Fatal("the seats that were given up answer")
+		}
 	})
 }

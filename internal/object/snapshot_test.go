@@ -25,6 +25,7 @@ import (
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/snapshot"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/seal"
@@ -437,6 +438,12 @@ func (f forger) GetHinted(ctx context.Context, b index.Bucket, name index.Name, 
 
 // forge makes a snapshot that lacks the key "hidden", with one of the owner's devices.
 func (a *album) forge() {
+	if !a.tryForging() {
+		a.t.Fatal("the forgery did not take")
+	}
+}
+
+func (a *album) tryForging() (hidden bool) {
 	a.fill(a.owner, bucket, 300)
 	a.settle()
 	a.tap(noTurns)
@@ -450,9 +457,18 @@ func (a *album) forge() {
 	a.fill(thief, bucket, 100)
 	a.all(thief, bucket)
 	time.Sleep(20 * time.Second)
-	if slices.Contains(a.all(a.owner, bucket), "hidden") {
-		a.t.Fatal("the forgery did not take")
+	return !slices.Contains(a.all(a.owner, bucket), "hidden")
+}
+
+func TestAStolenDeviceHidesNoNameFromListings(t *testing.T) {
+	if knownbug.Open(t, "thief-spoils-listings", `the listing lacks an object`) {
+		return
 	}
+	inAlbum(t, 3, func(a *album) {
+		if a.tryForging() {
+			a.t.Fatal("the listing lacks an object")
+		}
+	})
 }
 
 func TestSeatsRefuseFalseSnapshots(t *testing.T) {

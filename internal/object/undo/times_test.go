@@ -6,8 +6,11 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/undo"
+	"keyroute.example/keyroute/internal/rpc"
 )
 
 func TestAnUndoThatTookTwoRunsCanBeTakenBackWhole(t *testing.T) {
@@ -68,5 +71,38 @@ func TestTheHistoryOfADeletedBucketShowsNothingAsAboutToGo(t *testing.T) {
 				s.t.Errorf("%s: %+v", key, latest)
 			}
 		}
+	})
+}
+
+func TestTwoWrongClocksMisleadNoUndo(t *testing.T) {
+	if knownbug.Open(t, "undo-wrong-clocks", `the bucket holds map\[\], not`) {
+		return
+	}
+	inStreet(t, func(s street) {
+		for _, h := range s.Hosts[:2] {
+			h.SetClock(time.Hour)
+		}
+		s.lost.Store(new(func(call rpc.Call) bool { return call.To == s.Hosts[2].Key && call.Method == wire.Reserve.Method }))
+		saved, before := s.fill(1), s.moment()
+		s.put(s.owner, "0", "junk")
+		s.undo(undo.Scope{}, before)
+		s.holds(saved)
+	})
+}
+
+// The thief takes a ticket, and uses it a minute later.
+func TestAWriteWithAnOldTicketIsUndone(t *testing.T) {
+	if knownbug.Open(t, "backdated-writes", `the bucket holds map\[0:junk\], not`) {
+		return
+	}
+	inStreet(t, func(s street) {
+		saved, before := s.fill(1), time.Time{}
+		s.put(s.thief(func(*index.Record) {
+			time.Sleep(time.Minute)
+			before = s.moment()
+			s.holds(saved)
+		}), "0", "junk")
+		s.undo(undo.Scope{}, before)
+		s.holds(saved)
 	})
 }
