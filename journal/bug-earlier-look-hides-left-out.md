@@ -6,8 +6,8 @@
 
 **Cause.** The device had noted that "the bucket" had those records, and took that to mean the bucket's replacement too.
 
-**Fix.** Each note says which of the two it is about.
+**Fix.** Each note says which bucket it is about, so it does not outlast a second restore either.
 
 **Cost.** The notes of 0.5 count only for the old bucket, so what was ignored after a restore is listed once more.
 
-**Test.** `TestWhatARestoreLeftOutIsLackingThoughTheOldBucketHadIt`.
+**Test.** `TestWhatARestoreLeftOutIsLackingThoughTheOldBucketHadIt` and `TestWhatWasCopiedBackIsLackingAgainIfASecondLossTakesTheCopy`.

@@ -9,7 +9,7 @@
 **Fix.** Each write is a compare-and-swap. Without versioning it demands the stamp that was read, and that versioning is still off. So does the mending of a record that does not open.
 With versioning it demands that no version has been made, and that the current one and the one being changed are as they were read.
 
-**Cost.** A conditional write shares its rounds only when many are under way. A record that does not open takes two writes, and reads as absent between them. No format changes.
+**Cost.** A conditional write shares its rounds only when many are under way. On a busy machine, 6,000 empty objects came back in 18 s, against 12 s (one run each). A record that does not open takes two writes, and reads as absent between them. No format changes.
 
 **Test.** `TestAnUndoSparesAWriteThatComesAfterItsPageWasRead` and `TestAnUndoCoversNoVersionThatIsMadeWhileItRuns`.
 

@@ -21,16 +21,31 @@ func (g *Gateway) Holding(ctx context.Context, bucketName, name string) (*Holdin
 	return b.holding(ctx, name)
 }
 
-// Deletion returns the record that says that a version has been deleted by its id, or nil.
-func (h *Holding) Deletion(ctx context.Context, id format.VersionID) (*bucket.Record, error) {
+// LastHad reports whether the bucket knows that it has had a version which is now absent. It also returns when the seats
+// took the record that says so, in Unix milliseconds.
+func (h *Holding) LastHad(ctx context.Context, id format.VersionID) (taken int64, had bool, _ error) {
 	if change := h.Change(id); change != nil && change.Deleted {
-		return h.Record, nil
+		return h.Record.Lookup.Record.Taken, true, nil
 	}
 	own, err := h.in.holding(ctx, format.VersionName(h.Key, id))
-	if err != nil || !own.Record.Deleted {
-		return nil, err
+	if err != nil {
+		return 0, false, err
 	}
-	return own.Record, nil
+	if own.Record.Deleted || id.Serial() == 0 || id.Serial() > h.Serial {
+		return own.Record.Lookup.Record.Taken, own.Record.Deleted, nil
+	}
+	// A version that is deleted while it is current leaves no tombstone, so only an earlier head knows of it.
+	name := h.Record.Lookup.Record.Entry.Name
+	query := index.HistoryQuery{First: name, Last: &name}
+	err = h.in.Index().History(ctx, h.in.ID, query, func(heads []index.Version) error {
+		for _, head := range heads {
+			if c, err := format.Open(h.in.OwnKeys(), head.Record); err == nil && !c.Deleted && c.ID() == id {
+				taken, had = max(taken, head.Record.Taken), true
+			}
+		}
+		return nil
+	})
+	return taken, had, bucket.Explain(err)
 }
 
 // CopyOver stores a found setting, or an object that has no versions, in place of what is held.

@@ -56,7 +56,7 @@ func (c *copier) run(ctx context.Context) error {
 		}
 		seen := c.seen
 		c.seen = nil
-		return c.from.markSeen(seen, forAll)
+		return c.from.markSeen(seen, c.service.markOf(c.from.bucket))
 	})
 	if err != nil {
 		return err

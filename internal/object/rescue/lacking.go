@@ -138,9 +138,9 @@ func (s *Service) compare(ctx context.Context, inv *inventory, bucket index.Buck
 	c.Name, c.Sources = inv.nameOf(bucket), sources
 	relation := itself
 	if _, named := inv.meanings[bucket]; !named {
-		relation, c.mark = madeUp, forAll
+		relation, c.mark = madeUp, s.markOf(bucket)
 	} else if s.isReplaced(inv, bucket) {
-		relation, c.mark = restored, forAll
+		relation, c.mark = restored, s.markOf(bucket)
 	}
 	if c.transfer, err = s.newTransfer(ctx, j, c.Name, relation); err != nil {
 		return nil, err

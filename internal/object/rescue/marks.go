@@ -1,25 +1,31 @@
 package rescue
 
 import (
+	"math"
 	"slices"
 
 	"go.etcd.io/bbolt"
 
+	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/found"
+	"keyroute.example/keyroute/internal/roster"
 )
 
 // maxCompared is more than the copies that a bucket has at one time.
 const maxCompared = 256
 
-// mark says for which bucket a version is no longer lacking. A higher one includes the lower.
+// mark says for which bucket of its name a version is no longer lacking. Each restore makes a new bucket, and may leave
+// out what the last one had. So a mark counts the restores.
 type mark byte
 
-const (
-	// forItself is the version's own bucket. That has had it, but a restore may yet leave it out. Release 0.5 wrote
-	// only this mark.
-	forItself mark = 1
-	forAll    mark = 2 // the bucket that has replaced that one too
-)
+// forItself is for the version's own bucket. Release 0.5 wrote only this mark.
+const forItself mark = 1
+
+// markOf is for the bucket that has taken the name of a found one.
+func (s *Service) markOf(replaced index.Bucket) mark {
+	now := roster.IndexOf(s.Roster.Current(), s.member.Key(), replaced.Partition())
+	return forItself + mark(min(now.Number, math.MaxUint8-1))
+}
 
 // markSeen notes versions that the bucket has had, or that its owner does not want.
 func (f *file) markSeen(versions []opened, m mark) error {

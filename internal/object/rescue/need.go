@@ -127,7 +127,7 @@ func (t *transfer) isEarlier(now *bucket.Record, h history) bool {
 		}
 		return slices.ContainsFunc(h, isSource) || newest.Summary.Modified > now.Summary.Modified
 	case t.relation == renamed, t.relation == madeUp:
-		return (!now.Live || now.Summary.IsMarker()) && !t.respects(now)
+		return (!now.Live || now.Summary.IsMarker()) && now.Lookup.Record.Taken < t.since
 	}
 	// The member has written it. They may only have relabelled an earlier version, or copied one back themselves.
 	isOutdated := func(o opened) bool { return o.Summary.Size > 0 && hasBytesOf(now, o.Content) }
@@ -198,8 +198,8 @@ func (t *transfer) needVersion(ctx context.Context, n *need, found foundKey, ver
 		}
 		return err
 	}
-	deletion, err := n.held.Deletion(ctx, present.ID())
-	if deletion != nil && t.respects(deletion) {
+	taken, had, err := n.held.LastHad(ctx, present.ID())
+	if had && taken >= t.since {
 		n.overruled = true
 		return nil
 	}

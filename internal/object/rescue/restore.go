@@ -208,5 +208,6 @@ func (s *Service) restoreBucket(ctx context.Context, inv *inventory, planned Pla
 	if restored.Older+restored.Missing+planned.Apart > 0 || !s.isReplaced(inv, planned.from.bucket) {
 		return restored, nil
 	}
-	return restored, planned.from.markCompared(planned.readOf(inv.copies[planned.from.bucket]), 0, forAll)
+	old := planned.from.bucket
+	return restored, planned.from.markCompared(planned.readOf(inv.copies[old]), 0, s.markOf(old))
 }

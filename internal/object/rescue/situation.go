@@ -114,7 +114,7 @@ func (s *Service) noteLacking(ctx context.Context, inv *inventory, now *Situatio
 		if err != nil {
 			return err
 		}
-		if a.ComparedFor != forAll && s.isReplaced(inv, bucket) {
+		if a.ComparedFor != s.markOf(bucket) && s.isReplaced(inv, bucket) {
 			a.Compared = nil
 		}
 		isLarge := func(c found.Copy) bool { return c.Sum.Count > quickCompare }

@@ -7,7 +7,6 @@ import (
 	"sync/atomic"
 
 	"keyroute.example/keyroute/internal/block"
-	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/object"
 )
 
@@ -59,11 +58,6 @@ func (s *Service) newTransfer(ctx context.Context, from *judge, into string, r r
 		err = nil
 	}
 	return t, err
-}
-
-// respects reports whether a deletion in the bucket is the member's word on a found object.
-func (t *transfer) respects(deletion *bucket.Record) bool {
-	return deletion.Lookup.Record.Taken >= t.since
 }
 
 func (t *transfer) count(which *int64) {
