@@ -147,6 +147,10 @@ func (c *historyForgetCmd) forget(ctx context.Context, node *control.Client, buc
 	if err != nil {
 		return err
 	}
+	if plan.OldBucket {
+		fmt.Println("This bucket has been restored. Nothing that it held before that is erased, " +
+			"until you also run: keyroute rescue let-go")
+	}
 	if plan.Records == 0 {
 		fmt.Println("Nothing to forget.")
 		return nil
@@ -167,8 +171,12 @@ func (c *historyForgetCmd) forget(ctx context.Context, node *control.Client, buc
 	if _, err := control.ForgetPast.Call(ctx, node, control.Forget{Bucket: bucket, Leave: leave}); err != nil {
 		return err
 	}
+	erased := "it"
+	if plan.OldBucket {
+		erased = "what was stored since the restore"
+	}
 	fmt.Println("Forgotten. It stops counting against you within a minute or two. " +
-		"The laptops erase it within four days unless one stays away,")
+		"The laptops erase " + erased + " within four days unless one stays away,")
 	fmt.Println("and uploads must wait for that if it fills much of their disks.")
 	return nil
 }

@@ -158,6 +158,14 @@ func (p *Past) FloorBefore(ctx context.Context, t time.Time) (floor uint64, _ er
 	return floor, err
 }
 
+// HasOldBucket reports whether the bucket has been restored, and its owner has not let go of the one that it replaced.
+func (p *Past) HasOldBucket() bool {
+	if p.life.Successor == (roster.Hash{}) {
+		return false
+	}
+	return !slices.Contains(p.in.g.Roster.Current().LetGo(p.in.ID.Owner), p.life.Successor)
+}
+
 // Versioned reports whether the bucket has versioning, or had when it was deleted.
 func (p *Past) Versioned() bool { return p.in.VersioningAtHand().Status != Unversioned }
 

@@ -12,6 +12,7 @@ import (
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/rescue"
+	"keyroute.example/keyroute/internal/object/undo"
 	"keyroute.example/keyroute/internal/seal"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -286,5 +287,50 @@ func TestWhatARestoreLeftOutIsLackingThoughTheOldBucketHadIt(t *testing.T) {
 		w.leaveOnly(w.owner.stat("photos", "a"), w.Hosts[3:]...)
 		w.loseAndRegain(func() {})
 		w.owner.lacks("photos", rescue.CopyBack, "a")
+	})
+}
+
+func TestWhatWasCopiedBackIsLackingAgainIfASecondLossTakesTheCopy(t *testing.T) {
+	inTown(t, 5, func(w *town) {
+		lost := w.loseAfter(func() { w.owner.put("photos", contents{"a": "1"}) })
+		first := w.succeed()
+		w.owner.restore()
+		w.comeBack(lost)
+		w.owner.copyBack()
+		w.leaveOnly(w.owner.stat("photos", "a"))
+		w.lose(first, 3)
+		w.succeed()
+		w.owner.restore()
+		lacks, err := w.owner.Lacking(w.t.Context(), rescue.LackRequest{})
+		if err != nil || len(lacks) != 2 { // the copy, and the first record, whose contents still exist
+			w.t.Fatalf("%+v, %v", lacks, err)
+		}
+	})
+}
+
+func TestForgettingSaysThatARestoredBucketsOldOneStays(t *testing.T) {
+	inTown(t, 5, func(w *town) {
+		w.lose(original, 3)
+		s := w.succeed()
+		w.owner.restore()
+		for _, stays := range []bool{true, false} {
+			plan, err := undo.PlanForgetting(w.t.Context(), w.owner.Objects, "photos", 0)
+			if err != nil || plan.OldBucket != stays {
+				w.t.Fatalf("%+v, %v", plan, err)
+			}
+			w.Roster.LetGo(w.owner.client.Member.Key(), s.ID)
+		}
+	})
+}
+
+// A version that is deleted while it is current leaves no tombstone.
+func TestAVersionThatWasDeletedSinceTheRestoreIsLackingOnNoDevice(t *testing.T) {
+	inTown(t, 5, func(w *town) {
+		want(w.t, w.owner.SetVersioning(w.t.Context(), "photos", object.Enabled), nil)
+		w.owner.put("photos", contents{"a": "1"})
+		w.loseAndRegain(func() {})
+		w.owner.erase("photos", "a", w.owner.stat("photos", "a").VersionID)
+		w.device("owner").copyBack()
+		w.owner.holds("photos", contents{})
 	})
 }

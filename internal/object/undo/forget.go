@@ -16,6 +16,8 @@ type Forgetting struct {
 	Records  int64 `json:"records"` // with deletions and settings
 	Versions int64 `json:"versions"`
 	Bytes    int64 `json:"bytes"`
+	// OldBucket says that the bucket which a restore has replaced keeps its own records, and their blocks.
+	OldBucket bool `json:"old_bucket,omitempty"`
 }
 
 // PlanForgetting spares what was replaced in the present generation and so many before it, unless days is zero.
@@ -24,7 +26,7 @@ func PlanForgetting(ctx context.Context, objects *object.Gateway, bucket string,
 	if err != nil {
 		return Forgetting{}, err
 	}
-	f := Forgetting{ID: past.ID()}
+	f := Forgetting{ID: past.ID(), OldBucket: past.HasOldBucket()}
 	if f.Through, err = past.Cut(ctx); err != nil {
 		return f, err
 	}
