@@ -144,7 +144,7 @@ func isWrite(o *Op) bool {
 func withoutEffect(o *Op) bool {
 	return o.Kind == "DAMAGED-PUT" || o.Status == 403 && o.Kind != "BATCH-DELETE" || o.Status == 404 ||
 		o.Status == 412 ||
-		o.Status == 409 && o.Attempts == 1 ||
+		o.Status == 409 && o.Attempts == 1 && o.If == 0 || // a conditional write that was replaced at once is in doubt
 		o.Code == "InvalidPart" ||
 		o.Status == 501 ||
 		o.Kind == "PUT" && o.Code == "SlowDown"

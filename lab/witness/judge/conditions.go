@@ -12,7 +12,7 @@ func (c *court) checkConditions(r *register) {
 		case op.If == "":
 		case v.settled == never:
 			c.checkRefusal(r, op)
-		case op.Unmet(), op.Conflicted():
+		case op.Unmet():
 			c.find(Unconditional, r.key+" has a version that was refused", op, v.first)
 		case op.If == record.NoObject:
 			found := *op

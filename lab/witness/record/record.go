@@ -103,8 +103,8 @@ const NoObject = "none"
 // Unmet reports whether a write was refused for its condition.
 func (o *Op) Unmet() bool { return o.If != "" && (o.Status == 412 || o.Absent()) }
 
-// Conflicted reports whether a conditional upload lost a race as it was completed.
-func (o *Op) Conflicted() bool { return o.If != "" && o.Kind == Multipart && o.Status == 409 }
+// Conflicted reports whether a conditional write met another. It may have taken effect before that one.
+func (o *Op) Conflicted() bool { return o.If != "" && o.Status == 409 }
 
 // Accepted reports whether the reply's header was a success.
 func (o *Op) Accepted() bool { return o.Status/100 == 2 }
