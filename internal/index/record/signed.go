@@ -3,6 +3,7 @@ package record
 import (
 	"errors"
 	"fmt"
+	"reflect"
 	"slices"
 
 	"keyroute.example/keyroute/internal/codec"
@@ -89,6 +90,13 @@ func (s Signed) Understood() error {
 		return ErrNewer
 	}
 	return nil
+}
+
+// IsSameWrite reports whether two records differ at most in their time and parent. A writer signs both if the seats move
+// during its write, as those fields must fit the new ticket.
+func (s Signed) IsSameWrite(other Signed) bool {
+	other.Record.Taken, other.Record.Parent, other.Signature = s.Record.Taken, s.Record.Parent, s.Signature
+	return reflect.DeepEqual(s, other)
 }
 
 // Owner is the member whose bucket a verified record is in.
