@@ -10,7 +10,9 @@ import (
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -180,5 +182,32 @@ func TestLyingProposerCannotUseUpTheBallots(t *testing.T) {
 		s.drop(nil)
 		s.Await(time.Minute, "a new epoch", func() bool { return s.Latest().Epoch > l.news.Epoch && s.Converged() })
 		s.put("a", "2")
+	})
+}
+
+// The liar and one other seat have acknowledged the write. That one sleeps, and the third has missed it.
+func TestALiarKeepsNoWriteOutOfTheNextEpochWhileASeatSleeps(t *testing.T) {
+	if knownbug.Open(t, "proposer-leaves-out", `a is "old"`) {
+		return
+	}
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		s.put("a", "old")
+		seats, key := s.Seats(), record.Key{Bucket: s.Bucket.ID(), Name: name("a")}
+		s.only(seats[:2]...)
+		s.put("a", "new")
+		seats[1].Sleep()
+		s.want(seats[0].Server.Store.Update(s.Bucket.Partition(), func(tx *store.Tx) error {
+			kept := slices.Collect(tx.Past(key.Bucket, record.NameStamp{Name: key.Name, Stamp: record.Top}))[0]
+			kept.Body = slices.Clone(kept.Body)
+			old, err := record.Decode(kept.Body)
+			tx.Replace(record.Unkeep(kept, old))
+			tx.Replace(record.Item{Key: kept.Key})
+			return err
+		}), nil)
+		s.drop(nil)
+		s.nextEpoch()
+		seats[1].Wake()
+		time.Sleep(10 * time.Minute)
+		s.expect(s.Gateway("owner"), "a", "new")
 	})
 }

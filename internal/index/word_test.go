@@ -321,3 +321,20 @@ func TestTwoSeatsOfThreeGoOnAfterOneOpensItsFileLate(t *testing.T) {
 		})
 	}
 }
+
+func TestAMistakenWordThatNoLaptopCanTellUndoesNoWrite(t *testing.T) {
+	if knownbug.Open(t, "wrong-word", `a is "old"`) {
+		return
+	}
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		seats, image := s.forgetful()
+		seats[1].Sleep()
+		seats[0].Restore(image)
+		seats[0].Start()
+		s.drop(nil)
+		time.Sleep(time.Minute)
+		_, _ = seats[0].Server.Resume() // a fix may refuse the word
+		time.Sleep(time.Minute)
+		s.refuses(s.Gateway("owner"), "a")
+	})
+}

@@ -4,6 +4,7 @@ import (
 	"testing"
 
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 )
 
@@ -82,4 +83,14 @@ func TestARetriedCopyIsNotRefusedForItsChangedSource(t *testing.T) {
 	a.holds("/box/one", "first")
 	copyAs(409, "two", "2", "X-Amz-Copy-Source-If-Match", etag)
 	copyAs(412, "three", "1", "X-Amz-Copy-Source-If-Match", etag)
+}
+
+func TestARetryWithoutANameIsNotRefusedByAnotherGateway(t *testing.T) {
+	if knownbug.Open(t, "unmarked-retry", `412`) {
+		return
+	}
+	a, b := twoDesks(t)
+	a.loseAnswer()
+	a.expect(503, "PUT", "/box/k", "mine", "If-None-Match", "*")
+	b.expect(409, "PUT", "/box/k", "mine", "If-None-Match", "*")
 }

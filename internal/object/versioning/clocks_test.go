@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 )
 
@@ -93,5 +94,23 @@ func TestAThiefCannotLengthenALockPastTheLimitByItsUptime(t *testing.T) {
 		}
 		slow := s.deviceAhead(-9 * year)
 		s.must(slow.SetRetention(s.t.Context(), bucket, "a", "", object.Compliance, time.Now().Add(2*day), false))
+	})
+}
+
+func TestALockEndsAtItsDateThoughAllLaptopsSlept(t *testing.T) {
+	if knownbug.Open(t, "long-lock", `protected by object lock`) {
+		return
+	}
+	inStreet(t, 3, locking, func(s street) {
+		id := s.putLocked("a", "backup", lockFor(object.Compliance, time.Hour))
+		for _, h := range s.Hosts {
+			h.Sleep()
+		}
+		time.Sleep(time.Hour)
+		for _, h := range s.Hosts {
+			h.Wake()
+		}
+		time.Sleep(2 * generation)
+		s.must(s.erase("a", id))
 	})
 }

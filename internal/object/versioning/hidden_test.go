@@ -9,6 +9,7 @@ import (
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/seal"
@@ -85,6 +86,27 @@ func TestAHiddenLockKeepsItsVersionUntilItEnds(t *testing.T) {
 				s.forget()
 				s.age(3)
 				s.collects(upload, true)
+			})
+		})
+	}
+}
+
+func TestAThiefCannotHideALockedVersion(t *testing.T) {
+	for how, hide := range map[string]hider{"early ticket": withAnEarlyTicket, "altered seat": withAnAlteredSeat} {
+		t.Run(how, func(t *testing.T) {
+			if knownbug.Open(t, "hidden-lock", `the version does not exist`) {
+				return
+			}
+			inStreet(t, 3, locking, func(s street) {
+				ctx, th := s.t.Context(), s.thief()
+				id, lock := s.put("a", "backup"), lockFor(object.Compliance, day)
+				hide(th, versionName("a", id), func(d device) {
+					s.must(d.SetRetention(ctx, bucket, "a", id, lock.Mode, lock.Until, false))
+				})
+				s.must(th.delete(format.KindObject + "a"))
+				s.age(1)
+				_, err := s.device("owner", nil).StatVersion(ctx, bucket, "a", id)
+				s.must(err)
 			})
 		})
 	}
