@@ -12,7 +12,7 @@
 The node shares the port only if nothing answers on it, so a second node with the same setting still fails.
 
 **Tests.** `TestAServicesS3PortCannotBeTaken` kills the node beside that process, and tries the port as the same user and as another. `TestUserServiceUnderSystemd` has `systemd-analyze` check the unit, which has not run under a real systemd.
-`TestWhoeverTakesTheS3PortReadsNoUpload` has a node with no service, and is expected to fail.
+`TestWhoeverTakesAPlainS3PortReadsNoUpload` has a node with no service and no TLS, and is expected to fail.
 
 **Cost.** One more idle process, which reads `config.json` every 10 s. It keeps the program's file busy, so `cp` cannot replace that. A service from an earlier release must be installed again.
 

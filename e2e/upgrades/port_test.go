@@ -1,0 +1,36 @@
+//go:build unix
+
+package upgrades
+
+import (
+	"net"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/e2e/coop"
+	"keyroute.example/keyroute/internal/knownbug"
+	"keyroute.example/keyroute/internal/release/releasetest"
+)
+
+func TestADeviceTakesConnectionsWhileItsNewProgramStarts(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "upgrade-closes-port", `during the restart: .*connection refused`) {
+		return
+	}
+	s := newStreet(t, coop.Program(t), 3, 1)
+	device, starting := s.voters[1], filepath.Join(t.TempDir(), "starting")
+	s.carry(s.propose(releasetest.Bundle(t, "v9.0.0", script("v9.0.0", "touch "+starting+"; exec cat"))))
+	s.says(device, "to v9.0.0", "upgrade", "install", "--yes")
+	coop.Eventually(t, time.Minute, func() error {
+		_, err := os.Stat(starting)
+		return err
+	})
+	conn, err := net.Dial("tcp", strings.TrimPrefix(device.S3Endpoint, "http://"))
+	if err != nil {
+		t.Fatalf("during the restart: %v", err)
+	}
+	conn.Close()
+}
