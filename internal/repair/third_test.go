@@ -44,6 +44,14 @@ func TestThirdCopiesComeFromTheHolderWhoseLineIsFree(t *testing.T) {
 	})
 }
 
+func TestAHolderThatDeclinesAThirdCopyLosesItsHeadStart(t *testing.T) {
+	withCooperative(t, 6, func(c *cooperative) {
+		c.ranking(0, 2)[1].endpoint.SetBacklog(time.Minute)
+		blocks, _ := c.write(0, 1)
+		c.await(800*time.Millisecond, "three homes", func() bool { return c.placed(blocks) })
+	})
+}
+
 func TestStalledOrderCostsAThirdCopySeconds(t *testing.T) {
 	withCooperative(t, 6, func(c *cooperative) {
 		c.ranking(0, 2)[1].takeOrdersAndStall()

@@ -147,7 +147,11 @@ func (q *Queue) suits(p *plan, host identity.Key, w *Want) bool {
 		return false
 	}
 	own := q.standing(p, host)
-	if !slices.ContainsFunc(w.Sources, func(other identity.Key) bool { return q.standing(p, other) < own }) {
+	isBetter := func(other identity.Key) bool {
+		declined := w.Rank == Third && q.source(other).busyUntil[Third].After(q.now) // so it has had its head start
+		return q.standing(p, other) < own && !declined
+	}
+	if !slices.ContainsFunc(w.Sources, isBetter) {
 		return true
 	}
 	if w.Rank != Third {
