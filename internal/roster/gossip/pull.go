@@ -41,6 +41,7 @@ type listReply struct {
 	Anchor  roster.Hash        `cbor:"2,keyasint,omitzero"`
 	IDs     []roster.Hash      `cbor:"3,keyasint,omitempty"`
 	More    bool               `cbor:"4,keyasint,omitempty"`
+	Behind  bool               `cbor:"5,keyasint,omitempty"` // it has not caught up since it started or woke
 }
 
 type fetchRequest struct {
@@ -71,6 +72,7 @@ type puller struct {
 	place    place
 	limit    int  // of its haul
 	lifeline bool // see rpc.Method
+	behind   bool // as the peer has said of itself
 	calls    int
 	spent    time.Duration // in calls, less what their bytes have earned
 }
@@ -116,6 +118,7 @@ func (g *Service) pull(ctx context.Context, p *puller) error {
 			return err
 		}
 		p.earn(len(page.IDs) * len(roster.Hash{}))
+		p.behind = p.behind || page.Behind
 		if !known && first == nil {
 			if page.Charter == nil || page.Charter.Hash() != s.Cooperative() {
 				return errors.New("the peer did not send this cooperative's charter")
@@ -165,6 +168,7 @@ func bucketDigest(s *ledger.State, b int) []byte {
 }
 
 func (g *Service) onList(_ context.Context, from identity.Key, request listRequest) (reply listReply, _ error) {
+	reply.Behind = !g.Store.CaughtUp() // before the state is read, which is then no older
 	s := g.Store.State()
 	if !mayRead(s, from) {
 		return reply, rpc.ErrDenied

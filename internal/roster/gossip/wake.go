@@ -69,8 +69,8 @@ func (g *Service) compareWidely(ctx context.Context) bool {
 	return answered.Load() || !laptop || len(hosts) == 0
 }
 
-// Refresh fetches what laptops of a few other homes know now. It reports whether it got all from most of those that
-// answered. It works on a laptop that the level has passed, too.
+// Refresh fetches what laptops of a few homes know now. It reports whether it got all from most of those that answered.
+// One that has heard from no other home since it woke does not count. A laptop that the level has passed may ask too.
 func (g *Service) Refresh(ctx context.Context) bool {
 	var (
 		pulling       sync.WaitGroup
@@ -85,6 +85,9 @@ func (g *Service) Refresh(ctx context.Context) bool {
 			}
 			defer p.place.leave()
 			err := g.pull(ctx, p)
+			if p.behind {
+				return
+			}
 			if err == nil && whole.Add(1) == 1 {
 				time.AfterFunc(wakeGrace, giveUp)
 			}
