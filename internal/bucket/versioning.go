@@ -128,12 +128,14 @@ func (s *Slot) sealVersion(c format.Content, held *Record) (index.Record, error)
 }
 
 // FileIf replaces a version's own record if check accepts the one that is there, with no other write in between.
-func (b *Bucket) FileIf(ctx context.Context, c format.Content, generation uint64, check func(held *Record) error) error {
+func (b *Bucket) FileIf(
+	ctx context.Context, c format.Content, generation uint64, check func(held *Record) error,
+) (index.Stamp, error) {
 	hash, err := b.Hash(ctx, c.Summary.Name)
 	if err != nil {
-		return err
+		return index.Stamp{}, err
 	}
-	_, err = b.UpdateHashed(ctx, hash, index.Edit{}, func(s *Slot) (index.Record, uint64, error) {
+	stamp, err := b.UpdateHashed(ctx, hash, index.Edit{}, func(s *Slot) (index.Record, uint64, error) {
 		held, err := b.openRecord(ctx, s.Current)
 		if err == nil && !s.Repeats {
 			err = check(held)
@@ -145,12 +147,12 @@ func (b *Bucket) FileIf(ctx context.Context, c format.Content, generation uint64
 		return record, generation, err
 	})
 	if errors.Is(err, index.ErrLocked) { // a seat that has missed the lock may have the record
-		return Unsettled(err)
+		return stamp, Unsettled(err)
 	}
 	if err == nil {
 		b.listing.Wrote()
 	}
-	return err
+	return stamp, err
 }
 
 // File is Put for a version's own record, which replaces held.

@@ -12,6 +12,8 @@ package object
 //     or shows in the record.
 //  3. If the record still has the change, it is written once more. A rival's deletion that most seats refused for the new
 //     lock may lie on one seat, and must not spread.
+//
+// Readers see the change from the first step on, and others may build on it. So it is never made a second time.
 
 import (
 	"context"
@@ -28,6 +30,7 @@ const largeSteps = 32
 
 var (
 	errEditAgain = errors.New("the edit must be made again")
+	errFollowed  = errors.New("another change has followed this one")
 	errBusyKey   = fmt.Errorf("%w: other devices keep changing this object's large versions", ErrUnavailable)
 )
 
@@ -68,7 +71,7 @@ func (e *largeEdit) advance(ctx context.Context, d *draft) (err error) {
 	change := d.Changes[0]
 	if e.held != nil && e.held.Summary.Name == change.Summary.Name {
 		err := e.fileDirectly(ctx, d, change)
-		if !errors.Is(err, errEditAgain) && !errors.Is(err, index.ErrInDoubt) {
+		if !errors.Is(err, errEditAgain) {
 			return err
 		}
 	}
@@ -97,46 +100,57 @@ func (e *largeEdit) fileCurrent(ctx context.Context) error {
 // fileDirectly takes the three steps for a draft's only change.
 func (e *largeEdit) fileDirectly(ctx context.Context, d *draft, change format.Change) error {
 	b := e.in
-	err := b.FileIf(ctx, change.Content, d.generation, func(held *bucket.Record) error {
+	stamp, err := b.FileIf(ctx, change.Content, d.generation, func(held *bucket.Record) error {
 		head, err := b.Read(ctx, format.KindObject+e.key)
 		if err == nil && (head.Stamp() != d.record.Stamp() || held.Stamp() != e.held.Stamp()) {
 			return errEditAgain
 		}
 		return err
 	})
+	if errors.Is(err, index.ErrInDoubt) {
+		return bucket.Unsettled(err)
+	}
 	if err != nil {
 		return err
 	}
-	err = e.confirm(ctx, d, change)
-	if err != nil && !errors.Is(err, errEditAgain) {
+	if err := e.rewriteHead(ctx, d, change); err != nil {
 		return bucket.Unsettled(err)
 	}
-	return err
+	_, err = b.tidying().FileIf(ctx, change.Content, d.generation, func(held *bucket.Record) error {
+		switch {
+		case isFiled(change, held):
+			return nil
+		case held.Lookup.Record.Recalls(stamp), !held.Live && change.Detail.Lock.IsZero():
+			return errFollowed
+		}
+		return errBusyKey // the rival may have decided on the old record
+	})
+	if err != nil && !errors.Is(err, errFollowed) {
+		return bucket.Unsettled(err)
+	}
+	return nil
 }
 
-// confirm takes the second step and the third.
-func (e *largeEdit) confirm(ctx context.Context, d *draft, change format.Change) error {
+// rewriteHead is the second step.
+func (e *largeEdit) rewriteHead(ctx context.Context, d *draft, change format.Change) error {
 	b, before := e.in.tidying(), headOf(d.record)
 	stored, err := b.swapOnce(ctx, e.key, nil, func(now *draft) error {
-		// If the version is no longer an older one, the head itself must hold it.
-		if now.Current.Deleted || now.Current.ID().Compare(change.ID()) <= 0 {
-			return errEditAgain
-		}
 		if d.Null != nil && now.NullID() == before.NullID() {
 			now.Null = d.Null
 		}
-		return nil
+		isOlder := !now.Current.Deleted && now.Current.ID().Compare(change.ID()) > 0
+		if isOlder || now.Change(change.ID()) != nil {
+			return nil
+		}
+		// The versions above it have been deleted meanwhile, so the head itself must hold what its record says.
+		held, err := b.Read(ctx, change.Summary.Name)
+		if err == nil && held.Live {
+			now.place(format.AsVersion(e.key, held.Content))
+		}
+		return err
 	})
 	if err != nil {
 		return err
 	}
-	if err := b.settle(ctx, format.HeadOf(stored)); err != nil {
-		return err
-	}
-	return b.FileIf(ctx, change.Content, d.generation, func(held *bucket.Record) error {
-		if !isFiled(change, held) {
-			return errEditAgain
-		}
-		return nil
-	})
+	return b.settle(ctx, format.HeadOf(stored))
 }

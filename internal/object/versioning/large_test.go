@@ -105,3 +105,29 @@ func TestOfAHoldAndADeletionOfALargeVersionOneSucceeds(t *testing.T) {
 		})
 	}
 }
+
+func TestAChangeOfALargeVersionDoesNotUndoOneThatFollowedIt(t *testing.T) {
+	long(t)
+	inStreet(t, 3, locking, func(s street) {
+		s.twoLarge(format.MaxParts/2+1, nil)
+		isHeld := func() bool {
+			o, err := s.owner.StatVersion(s.briefly(), bucket, "a", object.NullVersion)
+			s.must(err)
+			return o.Lock.Hold
+		}
+		hold := func() {
+			if isHeld() {
+				s.t.Error("the version is held already")
+			}
+			s.must(s.owner.SetHold(s.briefly(), bucket, "a", object.NullVersion, true))
+		}
+		hold()
+		left := new(atomic.Int32)
+		left.Store(4) // which follows two drafts and the first step
+		slow := s.device("owner", func(c *object.Config) { c.Index = stepping{c.Index, left, hold} })
+		s.must(slow.SetHold(s.briefly(), bucket, "a", object.NullVersion, false))
+		if !isHeld() {
+			s.t.Fatal("the hold has been ended twice")
+		}
+	})
+}
