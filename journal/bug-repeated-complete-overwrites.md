@@ -12,6 +12,6 @@ The ending notes the object's stamp, so the search covers only writes that came 
 
 **Cost.** A Complete takes one more round. The ending has a new sealed field, which 0.5 ignores.
 If the key was overwritten and the seats cannot search, a repeat gets 503 until the upload is aborted. That takes a guest and seats of 0.5, or a history that was forgotten in between.
-A first Complete through a gateway of 0.5 leaves no name to find.
+A first Complete through a gateway of 0.5 leaves no name, and is [found by its contents](bug-old-half-complete-overwrites.md).
 
 **Tests.** `TestARepeatedCompleteReplacesNoLaterWrite`, `TestASlowCompleteReplacesNothingThatFollowedItsRepeat` and `TestACompleteThatIsCutOffAndRepeatedStoresItsObjectOnce`.

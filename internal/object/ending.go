@@ -53,17 +53,27 @@ func (upload *found) complete(ctx context.Context, asked [32]byte, made *joined,
 	if err != nil {
 		return nil, err
 	}
-	chosen, err := upload.agree(ctx, format.Ending{Parts: asked, After: tested.Stamp()})
+	chosen, err := upload.agree(ctx, format.Ending{Parts: asked, After: tested.Stamp(), Named: true})
 	if err != nil {
 		return nil, err
 	}
 	if chosen.Parts != asked {
 		return upload.await(ctx, chosen)
 	}
-	// Any other Complete may have made the write since there is an ending. The endings of release 0.5 have no After.
+	done := &format.Completion{Parts: asked}
+	if !chosen.Named {
+		stored, err := upload.storedPlainly(ctx, tested, made.Content)
+		if err != nil {
+			return nil, err
+		}
+		if stored != nil {
+			done.Result = *stored
+			return done, upload.close(ctx, done)
+		}
+	}
+	// Any other Complete may have made the write since there is an ending.
 	c.write = &attempt.Write{Name: upload.Summary.Name}
 	c.write.MayFollow(slices.MaxFunc([]index.Stamp{chosen.After, upload.Stamp().EpochStart()}, index.Stamp.Compare))
-	done := &format.Completion{Parts: asked}
 	done.Result, err = upload.in.commit(ctx, c)
 	if errors.As(err, new(unmet)) || errors.Is(err, index.ErrInDoubt) { // the ending cannot be taken back
 		return nil, cmp.Or(bucket.NeverDenied(upload.giveUp(ctx)), errOutrun)

@@ -2,10 +2,15 @@ package versioning
 
 import (
 	"context"
+	"crypto/md5"
+	"crypto/sha256"
+	"fmt"
 	"testing"
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/internal/seal"
 )
 
 // unclosing fails to delete an upload's record, as a gateway does that dies just before that.
@@ -106,6 +111,51 @@ func TestASlowCompleteStoresNothingInTheBucketsNextLife(t *testing.T) {
 				slow := s.device("owner", func(c *object.Config) { c.Index = stalling{c.Index, &meanwhile} })
 				s.want(s.upload(slow, bucket, "upload")(slow), object.ErrNoUpload)
 				s.holds("k")
+			})
+		})
+	}
+}
+
+// halfCompleteAsBefore leaves an upload as release 0.5 did if it stopped after the ending, or after its plain write.
+func (s street) halfCompleteAsBefore(id string, part object.Part, stores bool) {
+	ctx, old := s.t.Context(), s.thief()
+	name := format.Hash(old.keys.NameKey(), format.KindUpload+id+"k").Ending()
+	ending := format.Ending{Parts: sha256.Sum256(fmt.Appendf(nil, "1 %q\n", part.ETag))}
+	next := func(reserved index.Reservation) (index.Record, uint64, error) {
+		r, err := format.SealEnding(old.keys, seal.KeyID{}, name, reserved.Stamp, ending)
+		return r, reserved.Generation, err
+	}
+	_, err := old.seats.Update(ctx, s.Bucket, name, index.Edit{Next: next})
+	s.must(err)
+	if !stores {
+		return
+	}
+	b, err := s.owner.OpenBucket(ctx, bucket)
+	s.must(err)
+	stored, err := b.Read(ctx, format.KindPart+id+"00001")
+	s.must(err)
+	c := stored.Content
+	c.Detail.Segments[0].MD5 = c.Summary.MD5
+	c.Detail.Segments = format.Trimmed(c.Detail.Segments)
+	c.Summary = format.Summary{Name: format.KindObject + "k", Size: part.Size, MD5: md5.Sum(c.Summary.MD5[:]), Parts: 1}
+	s.must(old.write(c))
+	s.reads("k", "upload")
+}
+
+func TestACompleteThatAnEarlierReleaseBeganStoresItsObjectOnce(t *testing.T) {
+	for wanted, stored := range map[string]bool{"later": true, "upload": false} {
+		t.Run(wanted, func(t *testing.T) {
+			inStreet(t, 3, plain, func(s street) {
+				ctx := s.t.Context()
+				id, err := s.owner.CreateUpload(ctx, bucket, "k", nil)
+				s.must(err)
+				part, err := s.owner.PutPart(ctx, bucket, "k", id, 1, body("upload"))
+				s.must(err)
+				s.halfCompleteAsBefore(id, part, stored)
+				s.put("k", "later")
+				_, err = s.owner.CompleteUpload(ctx, bucket, "k", id, []object.Part{part}, nil)
+				s.must(err)
+				s.reads("k", wanted)
 			})
 		})
 	}
