@@ -12,6 +12,6 @@ so every version has a stamp above all plain writes. It uses a call that 0.5 has
 
 **Cost.** PutBucketVersioning and PutObjectLockConfiguration take a change of epoch, during which writes to that partition wait. After 64 in a day, each takes 2 s more.
 The policy has a new field, which 0.5 ignores. So the bug stays while the device that writes, or the one that changes the versioning, runs 0.5.
-Seats of 0.5 end an epoch only for the owner, and only 64 times a day. If they have not, the bucket's writes get 503 until an owner's device asks again or the epoch ends.
+Seats of 0.5 end an epoch only for the owner, and [only 64 times a day](bug-versioning-stops-bucket-on-old-seats.md). If a change is cut off there, guests get 503 until an owner's device uses the bucket or the epoch ends.
 
 **Tests.** `TestAVersionWhoseStampIsFromBeforeVersioningExists` and `TestAGuestFinishesAChangeOfVersioningThatWasCutOff`.

@@ -147,15 +147,18 @@ func TestAFailedWriteDoesNotReplaceTheNullVersionLater(t *testing.T) {
 }
 
 // unfencing stops before it has the epoch ended.
-type unfencing struct{ index.Index }
+type unfencing struct {
+	index.Index
+	failure error
+}
 
-func (unfencing) Fence(context.Context, index.Bucket, uint64) error { return index.ErrNoQuorum }
+func (u unfencing) Fence(context.Context, index.Bucket, uint64) error { return u.failure }
 
 func TestAGuestFinishesAChangeOfVersioningThatWasCutOff(t *testing.T) {
 	inStreet(t, 3, plain, func(s street) {
 		ctx, shared := s.t.Context(), s.nameFor("friend")
 		s.put("k", "old")
-		dying := s.device("owner", func(c *object.Config) { c.Index = unfencing{c.Index} })
+		dying := s.device("owner", func(c *object.Config) { c.Index = unfencing{c.Index, index.ErrNoQuorum} })
 		s.want(dying.SetVersioning(ctx, bucket, object.Enabled), object.ErrUnavailable)
 		_, err := s.device("friend", nil).Put(ctx, shared, "k", nil, body("guest's"))
 		s.must(err)
@@ -170,5 +173,16 @@ func TestVersioningCanBeChangedAnyNumberOfTimes(t *testing.T) {
 			s.must(s.owner.SetVersioning(s.t.Context(), bucket, object.Enabled))
 			s.must(s.owner.SetVersioning(s.t.Context(), bucket, object.Suspended))
 		}
+	})
+}
+
+func TestAChangeOfVersioningThatTheSeatsRefuseLeavesTheBucketAsItWas(t *testing.T) {
+	inStreet(t, 3, versioned, func(s street) {
+		s.put("k", "1")
+		s.owner = s.device("owner", func(c *object.Config) { c.Index = unfencing{c.Index, index.ErrFenceRefused} })
+		s.want(s.owner.SetVersioning(s.t.Context(), bucket, object.Suspended), object.ErrUnavailable)
+		s.put("k", "2")
+		s.put("k", "3")
+		s.holds("k", "3", "2", "1")
 	})
 }
