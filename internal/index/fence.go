@@ -18,7 +18,8 @@ var errUnfenced = fmt.Errorf("%w: a change of the bucket's settings has not fini
 // Fence implements Index.
 func (c *Client) Fence(ctx context.Context, bucket Bucket, epoch uint64) error {
 	_, err := quorum.Round[wire.CutRequest, struct{}]{
-		Method: wire.Cut, Partition: bucket.Partition(), Write: true, Body: wire.CutRequest{Bucket: bucket, Epoch: epoch},
+		Method: wire.Cut, Partition: bucket.Partition(), Write: true,
+		Body: wire.CutRequest{Bucket: bucket, Epoch: epoch, Fences: true},
 	}.Run(ctx, c.directory)
 	if errors.Is(err, ErrDenied) { // seats of release 0.5 end an epoch only for the owner
 		return errUnfenced

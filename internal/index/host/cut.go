@@ -19,17 +19,19 @@ const cutsPerGeneration = 64
 //
 // Kept items are stamped by epoch. So an owner who is about to let the past go draws a line under it in this way.
 func (r *request) cut(ctx context.Context, q wire.CutRequest) (none struct{}, err error) {
+	if !q.Fences && !r.owns(q.Bucket) {
+		return none, refusal(wire.Denied)
+	}
 	var policy record.Stamp
 	err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) { policy = r.policyOf(tx, id).stamp })
 	if err != nil || r.head.Epoch > q.Epoch {
 		return none, err
 	}
-	fences := !policy.IsZero() && policy.Epoch() == q.Epoch
 	switch {
-	case !fences && !r.owns(q.Bucket):
+	case q.Fences && (policy.IsZero() || policy.Epoch() != q.Epoch):
 		return none, refusal(wire.Denied)
 	case !r.Store.Status(r.partition).Writable(r.Self):
-	case fences:
+	case q.Fences:
 		// A refusal would stop the bucket. So a device that asks too often waits as long as one that leaves a bar.
 		if !r.quotas.fencing.Spend(r.from, 1, cutsPerGeneration, r.Generation()) && !wake.After(ctx, barPatience) {
 			return none, ctx.Err()

@@ -16,10 +16,11 @@ var History = quorum[HistoryRequest, HistoryReply](rpc.Method{
 // Cut is answered only by a seat of a later epoch than the request's. A seat of that one ends it.
 var Cut = quorum[CutRequest, struct{}](rpc.Method{ID: 188, Name: "index.cut", Access: rpc.Members, ReadOnly: true})
 
-// CutRequest comes from the owner of a bucket in the partition, or from a guest if the bucket's policy is of that epoch.
+// CutRequest comes from the owner of a bucket in the partition, unless it Fences.
 type CutRequest struct {
 	Bucket record.Bucket `cbor:"1,keyasint,omitzero"`
 	Epoch  uint64        `cbor:"2,keyasint,omitzero"`
+	Fences bool          `cbor:"3,keyasint,omitzero"` // the bucket's policy is of that epoch, and waits for its end
 }
 
 // HistoryPage is the bytes at which a page ends.
