@@ -19,6 +19,7 @@ func (s street) buryNull() {
 	set(object.Enabled)
 	s.put("k", "3")
 	set(object.Suspended)
+	time.Sleep(time.Second)                                          // until "null" has been filed
 	_, err := s.owner.SetTags(s.t.Context(), bucket, "k", "", "a=b") // after which the head no longer carries "null"
 	s.must(err)
 }
