@@ -21,8 +21,8 @@ import (
 // writers.
 const aheadPatience = time.Second
 
-// recentVersions is more than the writes that a record remembers.
-const recentVersions = 32
+// A retry looks for its version among the recent ones first, and then in pages of older ones.
+const recentVersions, olderVersions = 32, 1000
 
 var errLapsed = errors.New("the blocks took too long for the reservation")
 
@@ -147,11 +147,15 @@ func (b *objects) madeBy(ctx context.Context, key string, w *attempt.Write) (*fo
 	if err := b.settle(ctx, headOf(record)); err != nil { // that attempt may have failed to file its lock
 		return nil, err
 	}
-	rows, _, err := b.versionRows(ctx, position{key: key}, Query{Prefix: key, Max: recentVersions})
-	for _, row := range rows {
-		stored := row.Summary.Label.ID
-		if row.Key == key && stored == format.NewVersionID(stored.Serial(), uint64(id)) {
-			return &row.Summary, nil
+	page := Query{Prefix: key, Max: recentVersions}
+	for at := (&position{key: key}); at != nil && at.key == key; page.Max = olderVersions {
+		var rows []versionRow
+		rows, at, err = b.versionRows(ctx, *at, page)
+		for _, row := range rows {
+			stored := row.Summary.Label.ID
+			if row.Key == key && stored == format.NewVersionID(stored.Serial(), uint64(id)) {
+				return &row.Summary, nil
+			}
 		}
 	}
 	return nil, err

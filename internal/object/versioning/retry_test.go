@@ -64,3 +64,22 @@ func TestAGuestsRetryMakesNoSecondVersion(t *testing.T) {
 		s.holds("a", slices.Concat(retried, slices.Repeat([]string{"later"}, 20), []string{"mine"})...)
 	})
 }
+
+func TestARetryNamesItsVersionHoweverManyHaveFollowed(t *testing.T) {
+	long(t)
+	inStreet(t, 3, versioned, func(s street) {
+		put := func(number int) string {
+			retrying := s.owner.As(object.Caller{Attempt: elsewhere("once", number)})
+			stored, err := retrying.Put(s.t.Context(), bucket, "a", nil, body("mine"))
+			s.must(err)
+			return stored.VersionID
+		}
+		first := put(1)
+		for range 40 {
+			s.put("a", "later")
+		}
+		if again := put(2); again != first {
+			s.t.Fatalf("the request made %q, and its retry names %q", first, again)
+		}
+	})
+}
