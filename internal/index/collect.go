@@ -47,6 +47,7 @@ type poll struct {
 	turnout Turnout
 	filed   bool // see Client.filed
 	filers  Turnout
+	named   map[[16]byte]bool // see Client.namedOnLaptops
 }
 
 // Poll implements Collector. An upload is garbage only if every index that may name it says so.
@@ -108,7 +109,14 @@ func (c *Client) ask(ctx context.Context, view roster.View, partition uint16, po
 	last := polls[len(polls)-1]
 	for _, p := range polls[:len(polls)-1] {
 		group.Go(func() { p.garbage, p.err = c.For(p.index.ID).unused(sooner, partition, p.uploads, p.turnout) })
-		if slices.ContainsFunc(p.uploads, func(u Upload) bool { return roster.GivenUp(view, u.Member, p.index, partition) }) {
+		var givenUp [][16]byte
+		for _, u := range p.uploads {
+			if roster.UploadsGivenUp(view, u.Member, p.index, partition) {
+				givenUp = append(givenUp, u.ID)
+			}
+		}
+		if len(givenUp) > 0 {
+			group.Go(func() { p.named = c.For(p.index.ID).namedOnLaptops(sooner, partition, givenUp) })
 			group.Go(func() { p.filed, p.filers = c.filed(sooner, partition, p.index, last.index) })
 		}
 	}
@@ -126,9 +134,9 @@ func agreed(view roster.View, partition uint16, uploads []Upload, polls []*poll)
 			unused[id] = true
 		}
 		for _, u := range p.uploads {
-			// A member who has let go may also have written to another's bucket, and their list of such buckets may have
-			// been lost. So the last index must speak for the silent one, and have all that the laptops still hold of it.
-			excused := p.err != nil && p.filed && last[u.ID] && roster.UploadsGivenUp(view, u.Member, p.index, partition)
+			// A member who has let go may also have written to another's bucket, and only a record says whose an upload
+			// is. If one names it and has been filed, the last index keeps it until that owner too has let go.
+			excused := p.err != nil && p.named[u.ID] && p.filed && last[u.ID]
 			kept[u.ID] = kept[u.ID] || !unused[u.ID] && !excused
 		}
 	}
@@ -176,4 +184,19 @@ func (c *Client) filed(ctx context.Context, partition uint16, from, into roster.
 		}
 	}
 	return all && keepersAmong(panel, answered), turnout
+}
+
+// namedOnLaptops returns those of the uploads for which some ranked host has a record. It needs no quorum.
+func (c *Client) namedOnLaptops(ctx context.Context, partition uint16, uploads [][16]byte) map[[16]byte]bool {
+	judge := c.directory.Jury()
+	panel, named := judge.Open(partition).Panel, map[[16]byte]bool{}
+	for batch := range slices.Chunk(uploads, wire.MaxUploads) {
+		request := wire.NeededRequest{News: wire.News{Partition: partition}, Uploads: batch}
+		for _, a := range askEach(ctx, judge.Endpoint, wire.Needed, request, panel.WithBench(len(panel.Hosts)), judge.Asleep) {
+			for _, id := range a.reply {
+				named[id] = named[id] || slices.Contains(batch, id)
+			}
+		}
+	}
+	return named
 }

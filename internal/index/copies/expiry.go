@@ -130,7 +130,10 @@ func (s *Copier) keepSweeping(ctx context.Context) {
 	for wake.After(ctx, min(sweepEvery, s.host.Generation()/sweepShare)) {
 		for _, p := range s.host.Store.Partitions((*seat.State).Known) {
 			st := s.host.Store.Status(p)
-			if st.Sum.Count == 0 || !s.maySweep(st.State, st.Sum) || s.swept[p].Swap(st.Config.Generation) == st.Config.Generation {
+			if st.Sum.Count == 0 || !s.maySweep(st.State, st.Sum) || s.isRelic(st.Config) {
+				continue
+			}
+			if s.swept[p].Swap(st.Config.Generation) == st.Config.Generation {
 				continue
 			}
 			if err := s.sweep(ctx, p, nil); err != nil {

@@ -2,6 +2,7 @@ package copies
 
 import (
 	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/successor"
 	"keyroute.example/keyroute/internal/roster"
 )
@@ -24,4 +25,14 @@ func (j *judge) awaitsOwner(item record.Item, signed record.Signed) bool {
 	}
 	origin, known := successor.Origin(j.view, p, signed.Generation)
 	return !known || j.returned == nil || !j.returned(origin.ID, p)
+}
+
+// isRelic reports whether this host has, without a seat, a copy of a partition that has a successor and has not
+// returned. Its records stay although their owners have let go, as only they tell collectors whose the blocks are.
+func (s *Copier) isRelic(config seat.Config) bool {
+	view := s.host.Roster.Current()
+	if !successor.Succeeded(view, config.Partition) || config.Has(s.host.Self.Key) {
+		return false
+	}
+	return s.host.Returned == nil || !s.host.Returned(successor.Of(view).ID, config.Partition)
 }

@@ -33,14 +33,13 @@ type Indexes struct {
 
 // Open opens the original index and the successors that the roster has, and registers their handlers.
 func Open(config Config) (*Indexes, error) {
+	x := &Indexes{changed: make(chan struct{}, 1)}
+	config.Returned = func(index roster.Hash, p uint16) bool { return x.filer.returned(index, p) }
 	original, err := New(config)
 	if err != nil {
 		return nil, err
 	}
-	x := &Indexes{
-		config: config, router: successor.NewRouter(config.Endpoint, config.Roster),
-		changed: make(chan struct{}, 1), servers: []*Server{original},
-	}
+	x.config, x.router, x.servers = config, successor.NewRouter(config.Endpoint, config.Roster), []*Server{original}
 	x.filer = newFiler(x)
 	config.Roster.Watch(func(roster.View) { wake.Signal(x.changed) })
 	x.openSuccessors()
@@ -113,7 +112,6 @@ func (x *Indexes) openSuccessor(index roster.Successor) {
 	config.Endpoint = x.router.Endpoint(index.ID)
 	config.Roster = successor.Roster(config.Roster, index.ID)
 	config.Log = log
-	config.Returned = x.filer.returned
 	config.Metrics = nil // their names are taken
 	config.Founds = func(p uint16) bool { return index.Covers(p) && (x.config.Founds == nil || x.config.Founds(p)) }
 	s, err := New(config)

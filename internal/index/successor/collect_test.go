@@ -10,7 +10,6 @@ import (
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/store"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -101,7 +100,7 @@ func TestAStuckPartitionKeepsItsBlocksUntilTheirMemberLetsGo(t *testing.T) {
 		s.wantGarbage("another has let go", all, orphan(fresh))
 		s.Roster.LetGo(s.gw.Member.Key(), next.ID)
 		time.Sleep(5 * generation)
-		s.wantGarbage("the owner has let go", all, left, orphan(left), orphan(fresh))
+		s.wantGarbage("the owner has let go", all, left, orphan(fresh)) // nothing says whose orphan(left) is
 		s.awaitFiled(next, 0)
 	})
 }
@@ -119,7 +118,11 @@ func TestAGuestWhoLetsGoFreesNothingOfAnAbsentOwners(t *testing.T) {
 		all := []index.Upload{written, orphan(written), owners}
 		s.wantGarbage("before the record is filed", all)
 		time.Sleep(outlast)
-		s.wantGarbage("long after", all, orphan(written))
+		s.wantGarbage("long after", all)
+		s.restore(s.gw, next)
+		s.Roster.LetGo(s.gw.Member.Key(), next.ID)
+		time.Sleep(5 * generation)
+		s.wantGarbage("both have let go", all, written)
 	})
 }
 
@@ -278,15 +281,12 @@ func TestAGuestsUploadsWaitForTheOwnersThatTheGuestNames(t *testing.T) {
 		s.restore(s.gw, next)
 		s.Roster.LetGo(owner, next.ID)
 		time.Sleep(4 * generation)
-		s.wantGarbage("both have let go", all, written)
+		s.wantGarbage("both have let go, but it may be of a third member's bucket", all)
 	})
 }
 
 // No record of the guest's list names the bucket.
 func TestAGuestWhoLetsGoFreesNothingThatOnlyLostLaptopsName(t *testing.T) {
-	if knownbug.Open(t, "guest-lets-go", "the lost laptops have its record: upload 0 is garbage: true") {
-		return
-	}
 	play(t, collecting(7), func(s scene) {
 		written, next := s.loseGuestsWrite()
 		s.Roster.LetGo(written.Member, next.ID)
@@ -336,5 +336,25 @@ func TestRecordsAreFiledAnewWhenAPartitionStopsAgain(t *testing.T) {
 		s.awaitFiled(next, 0)
 		s.wreck(original)
 		s.awaitFiled(next, 1)
+	})
+}
+
+func TestLettingGoFreesWhatOnlyRestartedStandbysName(t *testing.T) {
+	long(t)
+	play(t, collecting(9), func(s scene) {
+		left := []index.Upload{s.in(original).upload("left")}
+		time.Sleep(5 * generation)
+		for _, h := range s.seats(original) {
+			h.Kill()
+		}
+		next := s.Succeed(s.running()...)
+		s.restore(s.gw, next)
+		s.awaitFiled(next, 1)
+		s.Roster.LetGo(s.gw.Member.Key(), next.ID)
+		for _, h := range s.running() {
+			h.Start()
+		}
+		time.Sleep(10 * generation)
+		s.wantGarbage("the owner has let go", left, left...)
 	})
 }
