@@ -11,5 +11,3 @@
 **Test.** `TestAFrozenNodeIsReported` in `cmd/keyroute`.
 
 **Cost.** None.
-
-**Not covered.** A node that freezes after that first answer, and other commands. They wait until they are interrupted.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -64,13 +65,19 @@ func Occupy(dir string) (release func() error, _ error) {
 }
 
 func occupy(dir string) (release func() error, _ error) {
+	running := fmt.Errorf("%w in %s", ErrRunning, dir)
 	lock := flock.New(filepath.Join(dir, LockFile))
 	if locked, err := lock.TryLock(); err != nil {
 		return nil, err
 	} else if !locked {
-		return nil, fmt.Errorf("%w in %s", ErrRunning, dir)
+		return nil, running
 	}
-	return lock.Close, nil
+	// A restore can replace that file, which earlier releases go by. So the directory is locked too, where it can be.
+	whole := flock.New(dir, flock.SetFlag(os.O_RDONLY))
+	if locked, err := whole.TryLock(); err == nil && !locked {
+		return nil, errors.Join(running, lock.Close())
+	}
+	return func() error { return errors.Join(whole.Close(), lock.Close()) }, nil
 }
 
 // Change edits a node's settings, and returns the result.

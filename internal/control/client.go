@@ -18,6 +18,7 @@ import (
 	"keyroute.example/keyroute/internal/consent"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/status"
+	"keyroute.example/keyroute/internal/wake"
 )
 
 // ErrNotRunning means that no node answers for a directory.
@@ -25,6 +26,9 @@ var ErrNotRunning = errors.New("the node is not running; start it with `keyroute
 
 // frozenAfter is how long a node may take over a question that needs no other node.
 const frozenAfter = 20 * time.Second
+
+// watchEvery is how long a call waits between such questions. It is longer, so that those ask none themselves.
+const watchEvery = 30 * time.Second
 
 var errFrozen = fmt.Errorf("the node runs, but has not answered in %v. If it was suspended, as by Ctrl-Z, resume it. "+
 	"Otherwise check its disk, and restart it", frozenAfter)
@@ -129,8 +133,42 @@ func (c *Client) call(ctx context.Context, method, path string, body []byte, rep
 	return json.NewDecoder(stream).Decode(reply)
 }
 
-// Open returns the body of a successful reply.
+// Open returns the body of a successful reply. Some calls rightly take hours, so it has no time limit. It ends if the
+// node is frozen.
 func (c *Client) Open(ctx context.Context, method, path string, body []byte) (io.ReadCloser, error) {
+	ctx, end := context.WithCancelCause(ctx)
+	go c.endIfFrozen(ctx, end)
+	stream, err := c.open(ctx, method, path, body)
+	if err != nil {
+		end(nil)
+		return nil, err
+	}
+	return watchedReply{stream, end}, nil
+}
+
+// endIfFrozen runs until ctx ends. It takes two silences in a row, as a busy machine can cause one.
+func (c *Client) endIfFrozen(ctx context.Context, end func(error)) {
+	for wasSilent := false; wake.After(ctx, watchEvery); {
+		_, err := c.Self(ctx)
+		isSilent := errors.Is(err, errFrozen)
+		if isSilent && wasSilent {
+			end(err)
+		}
+		wasSilent = isSilent
+	}
+}
+
+type watchedReply struct {
+	io.ReadCloser
+	end func(error)
+}
+
+func (r watchedReply) Close() error {
+	defer r.end(nil)
+	return r.ReadCloser.Close()
+}
+
+func (c *Client) open(ctx context.Context, method, path string, body []byte) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, method, c.URL+path, bytes.NewReader(body))
 	if err != nil {
 		return nil, err

@@ -123,11 +123,15 @@ func lastWords(dir string) string {
 func Stop(ctx context.Context, dir string) error {
 	ctx, cancel := context.WithTimeoutCause(ctx, changeWait, errSilent)
 	defer cancel()
-	node, err := control.Dial(dir)
-	if err != nil {
-		return err
+	err := askToStop(ctx, dir)
+	// A node has its directory for some time before it answers. Looking leaves lock files, so there must be a node.
+	for errors.Is(err, control.ErrNotRunning) && config.IsThere(dir) && isOccupied(dir) {
+		if !wake.After(ctx, poll) {
+			return context.Cause(ctx)
+		}
+		err = askToStop(ctx, dir)
 	}
-	if err := node.Stop(ctx); err != nil {
+	if err != nil {
 		return err
 	}
 	for isOccupied(dir) {
@@ -136,6 +140,14 @@ func Stop(ctx context.Context, dir string) error {
 		}
 	}
 	return nil
+}
+
+func askToStop(ctx context.Context, dir string) error {
+	node, err := control.Dial(dir)
+	if err != nil {
+		return err
+	}
+	return node.Stop(ctx)
 }
 
 // Browser opens a link in the user's browser. Other users can read a program's arguments, and would race it to the
