@@ -8,6 +8,8 @@
 
 **Fix.** Such a start writes `copied.txt`. Until its owner deletes that, a member's device refuses its S3 keys and phones, `keyroute settings` fails, and a notice says what to check. The deleted node's own files cannot be had back.
 
+**Still open.** A model tester of the fixes ran `rclone sync` from the same device's earlier directory. That keeps the node's folder and replaces only the files in it, so nothing is noticed, and a removed key works again. Idea: a folder within it that each change makes anew.
+
 **Not taken.** Refusing to start. A stopped node makes no backups and tells nobody, and a donated laptop must come back from an old disk by itself.
 
 **Tests.** `TestANodeThatStartsFromACopyRefusesItsKeysUntilItsOwnerAgrees`.

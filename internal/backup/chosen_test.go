@@ -105,3 +105,14 @@ func TestALinkIsNotRestoredInPlaceOfItsFolder(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileThatIsMovedOverAStoredOneIsMissed(t *testing.T) {
+	l := newQuickLaptop(t)
+	l.write(contents{"papers/archive/thesis": "old", "papers/work/thesis": "the new one"})
+	l.change(Change{Add: l.paths("papers")})
+	move := func(from, to string) func() { return func() { l.must(os.Rename(l.path(from), l.path(to))) } }
+	flaw := l.backUpBetween(move("papers/work/thesis", "away"), move("away", "papers/archive/thesis"))
+	if !strings.Contains(flaw, "archive/thesis") {
+		t.Errorf("the flaw is %q", flaw)
+	}
+}

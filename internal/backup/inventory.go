@@ -34,7 +34,7 @@ var (
 
 // inventory is what this device has left in its repository. restic trusts its index, and builds new backups on files
 // that have been deleted or overwritten. Comparing the bucket with the inventory shows that, for the cost of a listing.
-// An inventory that is lost or old only costs an examination.
+// An inventory that is lost or old only costs reading the files that it lacks.
 type inventory struct {
 	path string
 

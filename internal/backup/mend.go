@@ -17,7 +17,11 @@ const (
 	sampleSize = "32M"
 	// spoiltFolder takes a repository's files whose contents are wrong. restic does not look there.
 	spoiltFolder = "spoilt"
+	// readingSpell is how long an examination reads before it lets a backup go first. A whole repository can take days.
+	readingSpell = 10 * time.Minute
 )
+
+var errStillReading = errors.New("they are still being read back")
 
 // check reads a sample back, or examines a repository that is in doubt.
 func (s *Service) check(ctx context.Context) error {
@@ -30,7 +34,10 @@ func (s *Service) check(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := s.ensureWhole(ctx); err != nil {
+	switch err := s.ensureWhole(ctx); {
+	case errors.Is(err, errStillReading):
+		return nil // the doubt keeps this step due
+	case err != nil:
 		return err
 	}
 	s.update(func(state *State) { state.Checked = s.now() })
@@ -118,15 +125,19 @@ func (s *State) noteSnapshots(all []Snapshot, isDamaged func(Snapshot) bool, now
 	}
 }
 
-// setSpoiltAside reads each file that has changed or is suspected. It takes those that it moves away out of listed.
+// setSpoiltAside reads each file that is new, changed or suspected. It takes those that it moves away out of listed.
 func (s *Service) setSpoiltAside(ctx context.Context, listed map[string]string) error {
-	sound := map[string]bool{}
+	sound, began := map[string]bool{}, s.now()
 	for again := true; again; {
 		again = false
-		for key, expected := range s.inventory.all() {
-			etag, isThere := listed[key]
-			if !isThere || etag == expected || sound[key] || !contentFile.MatchString(key) {
+		known := s.inventory.all()
+		for key, etag := range listed {
+			expected, isKnown := known[key]
+			if etag == expected || sound[key] || !contentFile.MatchString(key) {
 				continue
+			}
+			if isDue(began, readingSpell, s.now()) {
+				return errStillReading
 			}
 			spoilt, err := s.setAsideIfSpoilt(ctx, key)
 			if err != nil {
@@ -138,7 +149,7 @@ func (s *Service) setSpoiltAside(ctx context.Context, listed map[string]string) 
 				continue
 			}
 			delete(listed, key)
-			if expected == "" && !again { // only reading it has shown this, so any other file may be spoilt too
+			if isKnown && expected == "" && !again { // only reading it has shown this, so any other file may be spoilt too
 				again = true
 				s.inventory.suspectAllBut(sound)
 			}

@@ -231,3 +231,13 @@ func TestNoBackupIsCalledDamagedBecauseLaptopsSleep(t *testing.T) {
 		t.Errorf("in the morning: %+v", verdict)
 	}
 }
+
+// So it is after a crash, and after the upgrade from release 0.5.
+func TestAFileThatTheInventoryLacksIsReadBeforeItIsTrusted(t *testing.T) {
+	l := withPhoto(t)
+	l.spoil(l.photoPack())
+	l.must(os.Remove(filepath.Join(l.Dir, inventoryFile)))
+	l.Service = New(l.Config)
+	l.backsUpAll()
+	l.restoresThePhoto()
+}

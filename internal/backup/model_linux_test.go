@@ -209,3 +209,18 @@ func TestACompleteBackupRestoresWhatWasChosen(t *testing.T) {
 		})
 	}
 }
+
+func TestAFolderThatIsMadeAgainWithoutItsDiskIsNotComplete(t *testing.T) {
+	l := newQuickLaptop(t)
+	disk := l.mount("usb")
+	l.write(contents{"usb/photos/1.jpg": "1"})
+	l.change(Change{Add: l.paths("usb/photos")})
+	l.backsUpAll()
+	disk.eject()
+	l.write(contents{"usb/photos/.library": "2"})
+	if flaw := l.backUpNow(); !strings.Contains(flaw, disk.at+" is not there") {
+		t.Errorf("the flaw is %q", flaw)
+	}
+	l.change(Change{Add: l.paths("usb/photos")})
+	l.backsUpAll()
+}

@@ -13,6 +13,7 @@ import (
 	"runtime"
 	"slices"
 	"strings"
+	"time"
 	"unicode/utf8"
 
 	"keyroute.example/keyroute/internal/safefile"
@@ -27,10 +28,11 @@ type Spot struct {
 
 // Entry describes one.
 type Entry struct {
-	Name string `json:"name"`
-	Path string `json:"path"`
-	Type string `json:"type"` // such as "dir" or "file"
-	Size int64  `json:"size"`
+	Name     string    `json:"name"`
+	Path     string    `json:"path"`
+	Type     string    `json:"type"` // such as "dir" or "file"
+	Size     int64     `json:"size"`
+	Modified time.Time `json:"mtime"`
 }
 
 // entriesTo reads the lines of `restic ls`.
@@ -196,7 +198,8 @@ func (s *Service) restoreHasFailed(repository string, err error) error {
 	if failure, _ := errors.AsType[*resticError](err); failure.item != "" {
 		err = fmt.Errorf("%q could not be restored: %w", failure.item, err)
 	}
-	return fmt.Errorf("%w. If `keyroute history %s` shows that a part of the backups was deleted, undo that", err, Bucket)
+	return fmt.Errorf("%w. If `keyroute history %s` shows that files were deleted there, undo that for each of them",
+		err, Bucket)
 }
 
 // openFolders lets restic go on in what it has left. It gives folders their permissions even if it has not filled them,

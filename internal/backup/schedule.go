@@ -96,6 +96,13 @@ func (s *Service) step(ctx context.Context) (stepped bool, err error) {
 	}
 	s.note(func(a *Activity) { a.Doing = step })
 	defer s.note(func(a *Activity) { *a = Activity{Tried: state.Asked} })
+	saving, stopSaving := context.WithCancel(ctx)
+	defer stopSaving()
+	go func() { // after a crash, all that the inventory lacks must be read back
+		for wake.After(saving, lookEvery) {
+			s.saveInventory()
+		}
+	}()
 	switch step {
 	case backingUp:
 		err = s.backUp(ctx, state)
@@ -155,7 +162,8 @@ func (s State) Verdict(now time.Time) Verdict {
 	if s.Damaged > 0 {
 		v.Damaged = true
 		troubles = append(troubles, fmt.Sprintf("files were deleted or overwritten in the bucket, so %s cannot be "+
-			"restored whole. `keyroute history %s` says when, and how to undo that",
+			"restored whole. `keyroute history %s` says when. Undo that for each of those files alone: to undo the "+
+			"whole bucket also removes all later backups",
 			english.Plural(s.Damaged, "backup", ""), Bucket))
 	}
 	for _, trouble := range troubles {

@@ -41,12 +41,6 @@ func (s *Service) Change(ctx context.Context, c Change) (State, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	next := s.state
-	var again []string
-	for _, folder := range c.Add {
-		if next.covers(followed(folder)) {
-			again = append(again, followed(folder))
-		}
-	}
 	if err := next.apply(c); err != nil {
 		return State{}, err
 	}
@@ -55,8 +49,12 @@ func (s *Service) Change(ctx context.Context, c Change) (State, error) {
 	}
 	next.Asked++
 	next.Failure = ""
-	// A folder that is added again is taken as it is now, with no disk.
-	next.Disks = changed(next.Disks, nil, again)
+	// A folder that is added is taken as it is now, whatever disk it was once on.
+	next.Disks = slices.DeleteFunc(slices.Clone(next.Disks), func(disk string) bool {
+		return slices.ContainsFunc(c.Add, func(folder string) bool {
+			return isWithin(followed(folder), []string{disk}) && !isMounted(disk)
+		})
+	})
 	if err := s.save(next); err != nil {
 		return State{}, err
 	}

@@ -88,7 +88,7 @@ func (s *Service) backUp(ctx context.Context, state State) error {
 	if err != nil {
 		return err
 	}
-	disks := from.missDisks(state.Disks, chosen)
+	disks := from.missDisks(state.Disks)
 	s.update(func(now *State) {
 		if now.Asked == state.Asked { // otherwise the member may just have given a disk up
 			now.Disks = disks
@@ -166,10 +166,10 @@ var errLostMeanwhile = errors.New("a part of the backups has just been lost from
 // judge marks a snapshot as complete if it has all that was chosen, and the bucket has all that it needs. Otherwise it
 // notes in the survey what is lacking.
 func (s *Service) judge(ctx context.Context, snapshot string, from *survey, chosen Settings) error {
-	stored := map[pathHash]bool{}
+	stored := map[pathHash]likeness{}
 	add := entriesTo(func(e Entry) {
 		if e.Type != "dir" {
-			stored[hashOf(e.Path)] = true
+			stored[hashOf(e.Path)] = likeness{e.Size, e.Modified.UnixNano()}
 		}
 	})
 	if err := s.own(ctx, add, "ls", "--json", "--no-lock", snapshot); err != nil {

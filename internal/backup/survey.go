@@ -130,6 +130,9 @@ func (v *survey) walk(ctx context.Context, folder string, in *place, visit func(
 			v.walk(ctx, path, in, visit)
 		case info.Mode().IsRegular() || info.Mode().Type() == fs.ModeSymlink:
 			like := likeness{info.Size(), info.ModTime().UnixNano()}
+			if !info.Mode().IsRegular() {
+				like.size = 0 // as restic lists a link
+			}
 			v.files[hashOf(inside(path))] = surveyed{like, in}
 			for p := in; p != nil && info.Mode().IsRegular(); p = p.above {
 				p.hasFiles = true
@@ -161,14 +164,23 @@ func (v *survey) has(p *place) bool {
 
 // missDisks notes each of the disks of earlier backups that is unplugged. All that is left of it is an empty folder,
 // which looks like any other. It returns the disks for the next backup to look for.
-func (v *survey) missDisks(earlier []string, chosen Settings) (disks []string) {
+func (v *survey) missDisks(earlier []string) (disks []string) {
 	for _, disk := range earlier {
-		if !chosen.covers(disk) || isWithin(disk, v.skipped) {
+		if isWithin(disk, v.skipped) {
 			continue
 		}
 		disks = append(disks, disk)
-		if !isMounted(disk) && isWithin(disk, v.folders) {
-			v.lacks("the disk at %s is not there: plug it in, or leave it out, or add it again to do without", disk)
+		isOnIt := func(folder string) bool { return isWithin(folder, []string{disk}) }
+		if (isWithin(disk, v.folders) || slices.ContainsFunc(v.folders, isOnIt)) && !isMounted(disk) {
+			v.lacks("the disk at %s is not there: plug it in, leave it out, or add its folder again to do without", disk)
+		}
+	}
+	for _, folder := range v.folders {
+		for ; folder != filepath.Dir(folder); folder = filepath.Dir(folder) {
+			if isMounted(folder) {
+				disks = append(disks, folder)
+				break
+			}
 		}
 	}
 	for _, p := range v.places {
@@ -184,12 +196,12 @@ func (v *survey) missDisks(earlier []string, chosen Settings) (disks []string) {
 
 // compare notes what a backup lacks of the survey. The one excuse for a file is that it was deleted meanwhile. That is
 // not so if the file is still there, under any name, or if its whole folder or disk has gone.
-func (v *survey) compare(ctx context.Context, chosen Settings, stored map[pathHash]bool) error {
+func (v *survey) compare(ctx context.Context, chosen Settings, stored map[pathHash]likeness) error {
 	missed := map[likeness]bool{}
 	lacking, reached := map[string]bool{}, map[string]bool{} // by the paths of places
 	for hash, file := range v.files {
 		tally := reached
-		if !stored[hash] {
+		if _, isStored := stored[hash]; !isStored {
 			missed[file.likeness] = true
 			tally = lacking
 		}
@@ -202,7 +214,10 @@ func (v *survey) compare(ctx context.Context, chosen Settings, stored map[pathHa
 	}
 	passedOver := ""
 	now, err := surveyOf(ctx, chosen, func(path string, like likeness) {
-		if missed[like] && !stored[hashOf(inside(path))] {
+		hash := hashOf(inside(path))
+		storedLike, isStored := stored[hash]
+		hasReplaced := like != storedLike && like != v.files[hash].likeness
+		if missed[like] && (!isStored || hasReplaced) {
 			passedOver = cmp.Or(passedOver, path)
 		}
 	})

@@ -1,0 +1,13 @@
+# A file that was moved over another during a backup was missed
+
+**Found by** a model tester of the fixes.
+
+**How it showed.** A new thesis was moved over an old one that restic had passed. The backup was called complete, and had only the old one.
+
+**Cause.** A missing file was excused if its new path was in the backup.
+
+**Fix.** The stored file's size and date are compared too. A file that is both moved and changed meanwhile still counts as a new one, and is in the next backup.
+
+**Tests.** `TestAFileThatIsMovedOverAStoredOneIsMissed`.
+
+**Cost.** None.
