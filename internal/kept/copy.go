@@ -58,12 +58,21 @@ func (f Folder) noteBirth() error {
 
 // adopt makes the folder of the node in dir its original, and leaves the CopyFile if it was not.
 func (f Folder) adopt(dir string) error {
-	if original, err := f.isOriginal(); original || err != nil {
+	if original, err := f.isAsLeft(); original || err != nil {
 		return err
 	}
 	text := fmt.Sprintf("Note that %v. %s this file.\n%s\n", ErrCopy, copyAdvice, f.copyMark())
 	if err := safefile.Write(filepath.Join(dir, CopyFile), []byte(text), 0o600); err != nil {
 		return err
 	}
-	return f.noteBirth()
+	return errors.Join(f.noteBirth(), f.reseal())
+}
+
+// isAsLeft reports whether neither the folder nor what is in it has been replaced by a copy.
+func (f Folder) isAsLeft() (bool, error) {
+	if original, err := f.isOriginal(); !original {
+		return false, err
+	}
+	originals, copies, err := f.countSeals()
+	return originals > 0 || copies == 0, err
 }

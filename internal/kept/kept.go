@@ -35,6 +35,8 @@ type Folder struct {
 	path string
 	// plain is set until Begin has been called. The path is then the node's directory, and names have no numbers.
 	plain bool
+	// sealed is set for a node's own folder.
+	sealed bool
 	// err is why it is not known which folder is the node's. Every read and write then fails with it.
 	err error
 }
@@ -54,7 +56,7 @@ func In(dir string) Folder {
 	var folders []Folder
 	for _, entry := range slices.Backward(entries) {
 		if entry.IsDir() && !strings.HasPrefix(entry.Name(), unfinished) {
-			folders = append(folders, Folder{path: filepath.Join(dir, Name, entry.Name())})
+			folders = append(folders, Folder{path: filepath.Join(dir, Name, entry.Name()), sealed: true})
 		}
 	}
 	if len(folders) == 0 {
@@ -226,6 +228,11 @@ func (f Folder) Write(name string, data []byte) error {
 	path, err := f.Find(name)
 	if err != nil {
 		return err
+	}
+	if f.sealed {
+		if err := f.reseal(); err != nil {
+			return err
+		}
 	}
 	if err := safefile.Write(f.After(path), data, 0o600); err != nil {
 		return err

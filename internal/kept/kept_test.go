@@ -90,3 +90,32 @@ func TestANumberIsNotUsedAgainAfterItsFileWasDeleted(t *testing.T) {
 	}
 	holds(t, dir, "third")
 }
+
+func TestARestoreThatDeletesIsNoticedThoughItKeepsTheFolder(t *testing.T) {
+	for _, running := range []bool{false, true} {
+		dir, backup := newNode(t, "first"), t.TempDir()
+		if safefile.Birth(dir) == "" {
+			t.Skip("this file system does not tell a folder from its copy")
+		}
+		own := In(dir)
+		must(t, own.Write("key", []byte("leaked")))
+		restore(t, dir, backup)
+		time.Sleep(20 * time.Millisecond) // the times of files are coarse
+		must(t, own.Write("key", []byte("present")))
+		memory := own.Remember()
+		must(t, memory.Mend())
+		entries, err := os.ReadDir(own.path)
+		must(t, err)
+		for _, entry := range entries {
+			must(t, os.RemoveAll(filepath.Join(own.path, entry.Name())))
+		}
+		restore(t, backup, dir)
+		if running {
+			must(t, memory.Mend())
+		}
+		must(t, Begin(dir))
+		if err := CheckOriginal(dir); (err == nil) != running {
+			t.Errorf("running %v: %v", running, err)
+		}
+	}
+}

@@ -25,7 +25,7 @@ type remembered struct {
 
 // Remember starts a Memory. It leaves out the large files, which their owners must write again.
 func (f Folder) Remember(large ...string) *Memory {
-	original, _ := f.isOriginal() // Begin has reported the error
+	original, _ := f.isAsLeft() // Begin has reported the error
 	return &Memory{folder: f, original: original, large: large, files: map[string]remembered{}}
 }
 
@@ -58,6 +58,9 @@ func (m *Memory) Mend() error {
 	}
 	if !m.original {
 		return err
+	}
+	if originals, _, unread := f.countSeals(); originals == 0 && unread == nil {
+		err = errors.Join(err, f.reseal())
 	}
 	return errors.Join(err, f.noteBirth())
 }
