@@ -428,6 +428,7 @@ func TestAnExpelledMembersSpaceReturns(t *testing.T) {
 	pest, photo := v.people[4], coop.Random("photo", 100_000)
 	v.people[3].store("photos", "beach", photo)
 	pest.store("films", "long", coop.Random("long", 5_000_000))
+	errLess := errors.New("data has gone")
 	holding := func(least, most int64) func() error {
 		return func() error {
 			for _, laptop := range v.laptops {
@@ -436,7 +437,10 @@ func TestAnExpelledMembersSpaceReturns(t *testing.T) {
 				if err == nil {
 					err = node.Get(t.Context(), "/v1/status?data=none", &r)
 				}
-				if err != nil || r.Self.Disk.Used < least || r.Self.Disk.Used > most {
+				if err == nil && r.Self.Disk.Used < least {
+					return fmt.Errorf("%s holds %+v: %w", laptop.name, r.Self.Disk, errLess)
+				}
+				if err != nil || r.Self.Disk.Used > most {
 					return fmt.Errorf("%s holds %+v: %v", laptop.name, r.Self.Disk, err)
 				}
 			}
@@ -467,8 +471,11 @@ func TestAnExpelledMembersSpaceReturns(t *testing.T) {
 	for week := 0; week < ledger.ForfeitWeeks; {
 		coop.Eventually(t, time.Minute, func() error {
 			kept, now := holding(5_100_000, 6_000_000)(), latestWeek()
+			if errors.Is(kept, errLess) && now < ledger.ForfeitWeeks {
+				t.Fatalf("in week %d: %v", now, kept)
+			}
 			if kept != nil && now < ledger.ForfeitWeeks {
-				return fmt.Errorf("in week %d: %w", now, kept)
+				return kept
 			}
 			if now <= week {
 				return fmt.Errorf("week %d does not end", now)

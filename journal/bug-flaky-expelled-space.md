@@ -8,4 +8,6 @@
 
 **Fix.** The test was wrong, and is replaced. Each week must end within a minute. The data must still be on every laptop in each week before the 52nd, which the old test checked only afterwards. Collection then has three minutes of its own.
 
+**What failed.** A model reviewer planted an erasure at week 30, which the first replacement waited out. It now fails at once.
+
 **Cost.** None in the product.
