@@ -88,6 +88,8 @@ linters:
             - { pkg: keyroute.example/keyroute/internal/health, desc: a higher layer }
         mesh:
           files: ["${base-path}/mesh/**"]
+          list-mode: lax
+          allow: [keyroute.example/keyroute/internal/knownbug] # for the tests of its open bugs
           deny:
             - { pkg: keyroute.example/keyroute/internal, desc: the mesh is public and knows nothing of storage }
         only-shows:

@@ -1,0 +1,185 @@
+//go:build linux
+
+package openbugs
+
+import (
+	"testing"
+
+	"keyroute.example/keyroute/internal/knownbug"
+)
+
+func TestNewKeysShutGuestsOut(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "new-keys-shut-guests-out", `the guest now gets: REFUSED 403`) {
+		return
+	}
+	play(t, "access/new_keys_shut_guests_out.py")
+}
+
+func TestSelectAllCannotDelete(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "select-all-cannot-delete", `request body too large`) {
+		return
+	}
+	play(t, "access/select_all_cannot_delete.py")
+}
+
+func TestSeventeenthOfferNeverShown(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "seventeenth-offer-never-shown", `does not offer it`) {
+		return
+	}
+	play(t, "access/seventeenth_offer_never_shown.py")
+}
+
+func TestMendedSeatStopsBucket(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "mended-seat-stops-bucket", `requests failed`) {
+		return
+	}
+	play(t, "index/mended_seat_stops_bucket.py")
+}
+
+func TestPowerCutWaitsForLaggard(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "power-cut-waits-for-laggard", `after all three had started`) {
+		return
+	}
+	play(t, "index/power_cut_waits_for_laggard.py")
+}
+
+func TestDoctorTrustsDeadLastingAddress(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "doctor-trusts-dead-lasting-address", `doctor said good everywhere`) {
+		return
+	}
+	play(t, "network/doctor_trusts_dead_lasting_address.py")
+}
+
+func TestFifthNewcomerNeverGetsIn(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "fifth-newcomer-never-gets-in", `is still not admitted`) {
+		return
+	}
+	play(t, "network/fifth_newcomer_never_gets_in.py")
+}
+
+func TestIdleOpenLaptopSendsMore(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "idle-open-laptop-sends-more", `the busiest idle laptop sends`) {
+		return
+	}
+	play(t, "network/idle_open_laptop_sends_more.py")
+}
+
+func TestLastingNameIgnored(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "lasting-name-ignored", `no service \d+ s after`) {
+		return
+	}
+	play(t, "network/lasting_name_ignored.py")
+}
+
+func TestNarrowPathStopsDownloads(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "narrow-path-stops-downloads", `the download`) {
+		return
+	}
+	play(t, "network/narrow_path_stops_downloads.py")
+}
+
+func TestNewcomerNeverLearnsLastingName(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "newcomer-never-learns-lasting-name", `still out of touch`) {
+		return
+	}
+	play(t, "network/newcomer_never_learns_lasting_name.py")
+}
+
+func TestRelayedCallsPassUplinkLimit(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "relayed-calls-pass-uplink-limit", `limit 1 Mbit/s; sent`) {
+		return
+	}
+	play(t, "network/relayed_calls_pass_uplink_limit.py")
+}
+
+func TestLostFileNotNamed(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "lost-file-not-named", `named in the text: False`) {
+		return
+	}
+	play(t, "page/lost_file_not_named.py")
+}
+
+func TestWrongPhraseDeadEnd(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "wrong-phrase-dead-end", `the right phrase is refused`) {
+		return
+	}
+	play(t, "page/wrong_phrase_dead_end.py")
+}
+
+func TestLockOutlastsPowerCut(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "lock-outlasts-power-cut", `BUG`) {
+		return
+	}
+	play(t, "record/lock_outlasts_power_cut.py")
+}
+
+func TestAbandonedUploadsHoldTheLine(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "abandoned-uploads-hold-the-line", `BUG`) {
+		return
+	}
+	play(t, "stress/abandoned_uploads_hold_the_line.py")
+}
+
+func TestListingStaysBrokenAfterFullDisk(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "listing-stays-broken-after-full-disk", `BUG`) {
+		return
+	}
+	play(t, "stress/listing_stays_broken_after_full_disk.py")
+}
+
+func TestStatusSaysUploadsRefused(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "status-says-uploads-refused", `BUG`) {
+		return
+	}
+	play(t, "stress/status_says_uploads_refused.py")
+}
+
+func TestNewLaptopCalledTooOld(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "new-laptop-called-too-old", `too old: True`) {
+		return
+	}
+	play(t, "upgrade/new_laptop_called_too_old.py", "0.4")
+}
+
+func TestSecondNewcomerNotFinal(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "second-newcomer-not-final", `'bob': 'new'`) {
+		return
+	}
+	play(t, "upgrade/second_newcomer_not_final.py")
+}
+
+func TestUsageOmitsOldGuestObjects(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "usage-omits-old-guest-objects", `'guest': 0`) {
+		return
+	}
+	play(t, "upgrade/usage_omits_old_guest_objects.py", "0.4", "0.3")
+}
+
+func TestTrialKilledWhileOthersSleep(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "trial-killed-while-others-sleep", `the new release has failed`) {
+		return
+	}
+	play(t, "access-again/trial_killed_while_others_sleep.py")
+}

@@ -1,0 +1,40 @@
+//go:build linux
+
+package openbugs
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"testing"
+
+	"keyroute.example/keyroute/e2e/coop"
+	"keyroute.example/keyroute/internal/need"
+)
+
+func TestMain(m *testing.M) { coop.Main(m) }
+
+// variables tell a script where the programs of earlier releases are.
+var variables = map[string]string{"0.3": "KEYROUTE_03", "0.4": "KEYROUTE_OLD"}
+
+// play runs a script of testdata, which makes namespaces of its own. It exits with 0 only if the promise holds.
+// Run by hand, a script takes the argument "control", which leaves the bug's trigger out.
+func play(t *testing.T, script string, releases ...string) {
+	t.Helper()
+	if os.Geteuid() != 0 {
+		t.Skip("namespaces need root")
+	}
+	need.Programs(t, "chromium", "ip", "nft", "unshare")
+	need.Python(t, "python3", "boto3")
+	scripts, err := filepath.Abs("testdata")
+	coop.Must(t, err)
+	command := exec.CommandContext(t.Context(), "python3", filepath.Join(scripts, script))
+	command.Dir = "../.."
+	command.Env = append(os.Environ(), "PYTHONPATH="+scripts, "PYTHONDONTWRITEBYTECODE=1", "KEYROUTE="+coop.Program(t))
+	for _, release := range releases {
+		command.Env = append(command.Env, variables[release]+"="+coop.Released(t, coop.Releases[release]))
+	}
+	if output, err := command.CombinedOutput(); err != nil {
+		t.Errorf("%s: %v\n%s", script, err, output)
+	}
+}
