@@ -9,6 +9,7 @@ import (
 	"os"
 	"path"
 	"reflect"
+	"regexp"
 	"slices"
 	"strings"
 	"testing"
@@ -36,15 +37,21 @@ func TestManualNamesRealTests(t *testing.T) {
 	}
 }
 
-// The row of a bug that has never been reproduced must say that it has "no test". A limit may have a test too.
+// A bug has a row or a section, which must say if it has no test. A limit may have a test too.
 func TestManualOpenBugsAndTheirTestsAgree(t *testing.T) {
 	root := os.DirFS("..")
 	pages := sources(t, root, ".md")
-	_, rows, found := strings.Cut(pages["docs/known-issues.md"], "|---|\n")
-	if !found {
-		t.Fatal("docs/known-issues.md has no table")
+	var bugs, untested []string
+	for _, entry := range regexp.MustCompile("(?m)^(?:\\||###) `").Split(pages["docs/known-issues.md"], -1)[1:] {
+		bug, text, _ := strings.Cut(entry, "`")
+		bugs = append(bugs, bug)
+		if strings.Contains(text, "It has no test.") {
+			untested = append(untested, bug)
+		}
 	}
-	bugs := matches("(?m)^\\| `?([^`|]+)", rows)
+	if len(bugs) == 0 {
+		t.Fatal("docs/known-issues.md lists nothing")
+	}
 	limits := matches("(?m)^### `(.+)`$", pages["docs/limits.md"])
 	var tested []string
 	for name, text := range sources(t, root, ".go") {
@@ -58,7 +65,6 @@ func TestManualOpenBugsAndTheirTestsAgree(t *testing.T) {
 			}
 		}
 	}
-	untested := matches("(?m)^\\| `([^`]+)`.* no test\\b", rows)
 	for _, bug := range bugs {
 		has, saysNone := slices.Contains(tested, bug), slices.Contains(untested, bug)
 		if !has && !saysNone {

@@ -228,6 +228,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 - [`abandoned-request`](bug-abandoned-request.md): A gateway woke, and committed what its client had given up on
 - [`abort-and-complete`](bug-abort-and-complete.md): An Abort and a Complete both succeeded
+- [`add-folder-leaves-files-out`](bug-add-folder-leaves-files-out.md): "Add a folder" leaves out files whose names are not in UTF-8
+- [`advised-undo-removes-later-backups`](bug-advised-undo-removes-later-backups.md): The advised undo removed all later backups
 - [`after-rescue`](bug-after-rescue.md): Seats that a rescue gave up served old answers, and acknowledged writes that were then lost
 - [`aio-silent-put`](bug-aio-silent-put.md): aiobotocore reported uploads as saved that were never sent
 - [`awake-copies-not-asked`](bug-awake-copies-not-asked.md): A read got "every laptop is asleep" while all three copies were awake
@@ -249,15 +251,18 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`clients-own-faults`](bug-clients-own-faults.md): Three clients lose data or give up, though the gateway answers rightly
 - [`clock-offset`](bug-clock-offset.md): Correcting a clock shut out the device's own S3 clients
 - [`close-before-retired`](bug-close-before-retired.md): `home close` took an unfinished retirement
+- [`commands-hang`](bug-commands-hang.md): Commands waited for ever on a frozen node
 - [`complete-backup-unrestorable`](bug-complete-backup-unrestorable.md): A new backup was called complete, and could not be restored
 - [`complete-lands-in-new-bucket`](bug-complete-lands-in-new-bucket.md): A deleted bucket's upload was completed into the new bucket of that name
 - [`conditional-get`](bug-conditional-get.md): A conditional GET missed a write through a slow clock
 - [`config-overwritten`](bug-config-overwritten.md): Set-up replaced another program's `config.json`
 - [`copied-folders`](bug-copied-folders.md): Two folders that were moved to new disks stopped every bucket
+- [`copies-pass-a-full-quota`](bug-copies-pass-a-full-quota.md): Copies between buckets were taken with a full quota
 - [`copy-back-overwrites-new-write`](bug-copy-back-overwrites-new-write.md): A rescue's copy replaced a client's acknowledged write
 - [`copy-checksum`](bug-copy-checksum.md): A copy got a checksum that was not of its bytes
 - [`copy-fences-itself`](bug-copy-fences-itself.md): One lost packet made a change of metadata fail for as long as a seat slept
 - [`copy-skips-failed-write`](bug-copy-skips-failed-write.md): A failed PUT replaced a later change of metadata, if the metadata had been changed before
+- [`copy-takes-double`](bug-copy-takes-double.md): A copy that only one holder could clone was stored six times
 - [`create-race`](bug-create-race.md): Devices that raced to make a bucket were all told that it existed
 - [`crowded-gateway`](bug-crowded-gateway.md): A backup lost files beside a program that kept adding requests
 - [`curl-silent-put`](bug-curl-silent-put.md): If the node stopped during an upload to a link, `curl -f` exited with 0
@@ -274,12 +279,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`deleted-catalogue-keeps-quota-full`](bug-deleted-catalogue-keeps-quota-full.md): With `catalogue.v1` deleted, deleting objects did not relieve the quota
 - [`deleted-data-returns`](bug-deleted-data-returns.md): A laptop that was off for a month kept deleted blocks on the disks for good
 - [`device-limit`](bug-device-limit.md): After 32 devices, revoked ones too, the phrase set up no more
+- [`disk-above-chosen-folder`](bug-disk-above-chosen-folder.md): A folder that was made again without its disk passed for the chosen one
 - [`disk-ejected-during-backup`](bug-disk-ejected-during-backup.md): A backup with nothing of a chosen disk was called complete
 - [`doctor-hangs`](bug-doctor-hangs.md): `doctor` never ended if the node was frozen
 - [`doctor-misses-repair`](bug-doctor-misses-repair.md): `status` and `doctor` were silent about some blocks that lack a copy
 - [`doctor-misses-unconfirmed`](bug-doctor-misses-unconfirmed.md): `status` and `doctor` found nothing wrong while a shared bucket waited for `device rekey`
 - [`doctor-stale-node`](bug-doctor-stale-node.md): `doctor` called the versions good on a node that had not been restarted
 - [`doctor-wrong-disk`](bug-doctor-wrong-disk.md): `doctor` measured the wrong disk when `blocks/` was on another
+- [`dropped-folder-never-ends`](bug-dropped-folder-never-ends.md): A dropped folder was stored again and again
 - [`earlier-look-hides-left-out`](bug-earlier-look-hides-left-out.md): An earlier `rescue lacking` hid what a restore left out
 - [`early-verdict`](bug-early-verdict.md): A laptop could be judged gone after 46 hours, not 48
 - [`emptied-stays-out`](bug-emptied-stays-out.md): An emptied seat did not catch up while half of the homes slept
@@ -292,6 +299,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`executor-away`](bug-executor-away.md): A clean restart made a seat depend on one other
 - [`expulsion-test`](bug-expulsion-test.md): A test's wait could match a vote that had been withdrawn
 - [`failed-check-still-complete`](bug-failed-check-still-complete.md): A backup was called complete after the check had failed
+- [`failed-listing-yields-restored-key`](bug-failed-listing-yields-restored-key.md): One failed listing of `kept/` yielded a restored key
 - [`failed-put-outlives-null-delete`](bug-failed-put-outlives-null-delete.md): A failed PUT appeared after an acknowledged delete by id
 - [`failed-write-after-copy`](bug-failed-write-after-copy.md): A write that failed could take effect after a later change of metadata
 - [`false-liars`](bug-false-liars.md): One host's word, or one member's blocks, stop repair
@@ -305,8 +313,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`first-start-erases-folder`](bug-first-start-erases-folder.md): A device's first start erased the member's own folder `waiting`
 - [`flaky-expelled-space`](bug-flaky-expelled-space.md): The test of an expelled member's space timed the roster
 - [`flaky-sick-disk`](bug-flaky-sick-disk.md): A host could miss another's return, and a test failed by chance
+- [`flaky-third-copies`](bug-flaky-third-copies.md): Third copies waited for a holder that had declined, and a test failed by chance
 - [`forfeited-put`](bug-forfeited-put.md): PUTs were acknowledged into a bucket that no longer existed
 - [`forged-rescue-note`](bug-forged-rescue-note.md): Two lying homes can make a rescue necessary
+- [`forget-after-restore-erases-nothing`](bug-forget-after-restore-erases-nothing.md): After a restore, `history forget` promised to erase what stayed
 - [`forgotten-share`](bug-forgotten-share.md): A guest's devices disagreed on whether a shared bucket existed
 - [`forgotten-while-lapsed`](bug-forgotten-while-lapsed.md): A guest's devices disagreed on a shared bucket that was forgotten while its owner was out
 - [`fork-outlasts-note`](bug-fork-outlasts-note.md): Given-up seats that had become sure went on serving after the rescue's note reached them
@@ -331,6 +341,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`growth`](bug-growth.md): Requests were refused while the cooperative grew
 - [`guest-bucket`](bug-guest-bucket.md): A guest could not upload one file with rclone, and `rmdir` dropped a full shared bucket
 - [`guest-crash`](bug-guest-crash.md): A guest's upload record crashed the owner's node
+- [`guest-lets-go`](bug-guest-lets-go.md): A guest's `let-go` freed blocks of another member's bucket
 - [`guest-lockout`](bug-guest-lockout.md): A guest's invisible records stopped all the owner's writes
 - [`guest-quota`](bug-guest-quota.md): `status` charged a guest's uploads to the owner, and hosts charged the guest
 - [`guest-write-unlisted`](bug-guest-write-unlisted.md): After a rescue, ListBuckets left out a bucket that only a guest had written to
@@ -340,7 +351,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`hand-over-revocation`](bug-hand-over-revocation.md): A hand-over readmitted revoked laptops
 - [`handover-drops-laptop`](bug-handover-drops-laptop.md): A laptop that was added during a hand-over was removed without a word
 - [`header-rot`](bug-header-rot.md): Rot in the index file's headers spun or crashed a host
+- [`headers-silently-ignored`](bug-headers-silently-ignored.md): Some headers got 200 and were not honoured
 - [`host-retire-unchecked`](bug-host-retire-unchecked.md): `host --retire` retired the last laptop of a third home
+- [`idle-copy-dropped-uncompared`](bug-idle-copy-dropped-uncompared.md): An idle copy of the index was dropped after seven days, whatever it held
 - [`ignored-date`](bug-ignored-date.md): A condition whose day had one digit was ignored
 - [`include-again-drops-folder`](bug-include-again-drops-folder.md): "Include again" stopped backing up a folder
 - [`index-page-fault`](bug-index-page-fault.md): A dead disk crashed its host, and a hung one froze it
@@ -362,10 +375,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`lacking-hides-newest-after-copy`](bug-lacking-hides-newest-after-copy.md): After one `rescue lacking --copy`, a newer version was hidden
 - [`lacking-misses-locks-and-metadata`](bug-lacking-misses-locks-and-metadata.md): Locks, metadata and settings that only lost laptops had were never offered back
 - [`lacking-misses-write-after-delete`](bug-lacking-misses-write-after-delete.md): `rescue lacking` missed a write that was dated before the deletion that it followed
+- [`lacking-revives-deleted-version`](bug-lacking-revives-deleted-version.md): `rescue lacking --copy` brought back a version that was deleted since the restore
 - [`lapsed-keepers`](bug-lapsed-keepers.md): Laptops whose keepers' admissions lapsed vanished, with other members' only copies
 - [`lapsed-quota-blocks-repair`](bug-lapsed-quota-blocks-repair.md): Files stored under a larger quota were never repaired once that vote had lapsed
 - [`laptop-writes`](bug-laptop-writes.md): A revoked device wrote through its member's donated laptop
 - [`large-change-hidden`](bug-large-change-hidden.md): A key could overwrite a whole bucket and raise no alarm
+- [`large-edit-made-twice`](bug-large-edit-made-twice.md): An edit of a large older version took effect twice
 - [`large-file-never-stored`](bug-large-file-never-stored.md): The page could store no new file of over 1 GiB
 - [`last-copy-refused`](bug-last-copy-refused.md): Repair refused the last copy of a keeper's blocks
 - [`late-carriers`](bug-late-carriers.md): Carriers that returned after a rescue did not hand in their writes
@@ -404,6 +419,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`morning-needs-witness`](bug-morning-needs-witness.md): Two live seats of three waited for a witness
 - [`most-seats`](bug-most-seats.md): Homes that hold most of a partition's seats can hide its writes
 - [`mount-append-zeroes-file`](bug-mount-append-zeroes-file.md): With the recipe for `rclone mount`, an append could destroy the file
+- [`moved-over-file-in-no-backup`](bug-moved-over-file-in-no-backup.md): A file that was moved over another during a backup was missed
 - [`mutual-sleepers`](bug-mutual-sleepers.md): Two nodes that took each other for asleep could not meet over the trees
 - [`names-in-log`](bug-names-in-log.md): A failed ListBuckets logged a bucket's name
 - [`nap-mutes-sources`](bug-nap-mutes-sources.md): A laptop that napped during a repair shunned its healthy sources
@@ -428,6 +444,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`offer-test`](bug-offer-test.md): The test of a full laptop's seats could pick a laptop that was not full
 - [`offset-hides-changes`](bug-offset-hides-changes.md): With `clock_offset`, `aws s3 sync` never backed up a changed file
 - [`old-code`](bug-old-code.md): An old `--all` code replaced the present one
+- [`old-half-complete-overwrites`](bug-old-half-complete-overwrites.md): A Complete that 0.5 had left half done still overwrote later writes
 - [`old-index-rot`](bug-old-index-rot.md): Rot in an index of 0.1 or 0.2 stopped a bucket after the upgrade, or crashed the node
 - [`old-link`](bug-old-link.md): A version 2 link for 30 days is refused at first, and works from day 23
 - [`old-partition`](bug-old-partition.md): Seats of an old partition were not replaced
@@ -449,6 +466,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`overtaken-upload`](bug-overtaken-upload.md): An upload that another overtook was dated too late, so a sync kept its old contents
 - [`overtaken-write`](bug-overtaken-write.md): Writes that raced on one key got 503, with no fault
 - [`owls-outvoted`](bug-owls-outvoted.md): Buckets parked for the night, though enough homes never slept
+- [`own-laptop-vouches-for-withdrawn-release`](bug-own-laptop-vouches-for-withdrawn-release.md): A device took a withdrawn release on the word of a laptop that had slept too
 - [`own-share-alias`](bug-own-share-alias.md): An owner who accepted their own code got a second name for the bucket
 - [`parts-keep-quota`](bug-parts-keep-quota.md): The parts in a deleted bucket keep their quota if the node stops
 - [`pasted-at-prompt`](bug-pasted-at-prompt.md): A whole code that was pasted at a terminal was refused as damaged
@@ -480,17 +498,21 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`removed-disk-put-back`](bug-removed-disk-put-back.md): Just after a removed laptop's disk was put back, `status` said to switch off the only copies
 - [`removed-disk-unplugged`](bug-removed-disk-unplugged.md): "Nothing to repair" while a removed laptop missed the disk with the only copies
 - [`removed-doctor`](bug-removed-doctor.md): `doctor` told the keeper of a removed laptop to offer more disk
+- [`removed-index-folder-never-returns`](bug-removed-index-folder-never-returns.md): A running laptop whose `index/` was removed stayed out of service
 - [`removed-key-writes-later`](bug-removed-key-writes-later.md): A removed S3 key could still overwrite files
 - [`removed-naps`](bug-removed-naps.md): After a nap of removed laptops, `status` said "Nothing to repair" while they had the only copies
 - [`removed-not-upgraded`](bug-removed-not-upgraded.md): `status` gave the signal to wipe removed laptops that had not been upgraded
 - [`removed-seat-wiped`](bug-removed-seat-wiped.md): `status` said "Nothing to repair" while a revoked laptop was a seat that the others needed
 - [`removed-seats`](bug-removed-seats.md): The index stayed on removed laptops that held every seat
+- [`rename-loses-files-after-lid`](bug-rename-loses-files-after-lid.md): A renaming deleted files whose copies had gone
 - [`renewed-block-collected`](bug-renewed-block-collected.md): Collection deleted a renewed block whose header was damaged
 - [`repair-not-there`](bug-repair-not-there.md): `status` showed repair that was done, and passed over a removed laptop's disk
 - [`repair-room`](bug-repair-room.md): Altered programs can take the room that is kept for repair
 - [`repaired-but-reported`](bug-repaired-but-reported.md): `status` said that blocks were only on a removed laptop, long after they were repaired
+- [`repeat-names-no-version`](bug-repeat-names-no-version.md): After 32 later versions, a repeated request got 200 with no version id
 - [`repeat-then-copy`](bug-repeat-then-copy.md): After a repeated Complete, an object's metadata could not be changed while a laptop slept
 - [`repeated-complete-overwrites`](bug-repeated-complete-overwrites.md): A repeated Complete put its object back over a later PUT or DELETE
+- [`replaced-lock-admits-second-node`](bug-replaced-lock-admits-second-node.md): A restore that replaced `lock` let a second node in
 - [`replayed-roots`](bug-replayed-roots.md): After a power cut, one host took every tree with old claims
 - [`rescue-copy-leaps`](bug-rescue-copy-leaps.md): A change of metadata after a rescue outranked the next sixteen writes
 - [`rescue-deleted-bucket`](bug-rescue-deleted-bucket.md): A returning laptop deleted a bucket that had taken writes since a rescue
@@ -518,6 +540,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`restore-as-skips-keys`](bug-restore-as-skips-keys.md): `rescue restore --as` left objects out if the new name had been used before
 - [`restore-never-resumes`](bug-restore-never-resumes.md): An interrupted restore with a read-only folder could never go on
 - [`restore-revives-deleted-version`](bug-restore-revives-deleted-version.md): A restore made a version current that had been deleted by its id
+- [`restore-that-deletes`](bug-restore-that-deletes.md): A backup's node silently took the place of a stopped one
+- [`restored-config`](bug-restored-config.md): A restored home folder brought old decisions back
 - [`restored-folder-empty-after-power-cut`](bug-restored-folder-empty-after-power-cut.md): A restored folder had empty files after a power cut
 - [`restored-host-retires`](bug-restored-host-retires.md): `host --disk` on a restored laptop retired it
 - [`restored-no-advice`](bug-restored-no-advice.md): After every laptop was restored, `status` did not say why buckets had stopped
@@ -540,6 +564,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ruby-no-signs`](bug-ruby-no-signs.md): Ruby's SDK got no signs of life, and timed out on a full line
 - [`rule-erases-protected-version`](bug-rule-erases-protected-version.md): A lifecycle rule erased a version that it had to keep
 - [`rule-revives-deleted-object`](bug-rule-revives-deleted-object.md): A lifecycle rule brought deleted objects back
+- [`rules-set-again-do-nothing`](bug-rules-set-again-do-nothing.md): Lifecycle rules that were set again did nothing until the next day
 - [`s3cmd-interim`](bug-s3cmd-interim.md): An s3cmd request that took over 22 s ended the command with "100 (Continue)"
 - [`s3cmd-mv-onto-itself`](bug-s3cmd-mv-onto-itself.md): `s3cmd mv` of a file into its own folder deleted it
 - [`s3cmd-sync-stores-wrong-file`](bug-s3cmd-sync-stores-wrong-file.md): The recipe's `s3cmd sync` stored one file under another's name
@@ -616,7 +641,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`steward-duel`](bug-steward-duel.md): Many stewards kept each other from moving a partition off revoked laptops
 - [`stolen-before-contact`](bug-stolen-before-contact.md): A device that was stolen just after `recover` held every era
 - [`stop-behind-tunnel`](bug-stop-behind-tunnel.md): Behind a tunnel, one stop makes `aws s3 sync` exit with 0 and files missing
+- [`stop-does-not-stop`](bug-stop-does-not-stop.md): Uploads began again after Stop
 - [`stop-hangs`](bug-stop-hangs.md): A node whose disk hung never finished stopping
+- [`stop-misses-starting-node`](bug-stop-misses-starting-node.md): `keyroute stop` left a starting node to run
 - [`stop-while-sending`](bug-stop-while-sending.md): A clean stop sent no 503 to a client that was still sending slowly
 - [`store-under-wine`](bug-store-under-wine.md): Two tests of the block store failed under Wine
 - [`stranger-blocks-recovery`](bug-stranger-blocks-recovery.md): One address stopped every recovery from a phrase
@@ -631,7 +658,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`tiny-home`](bug-tiny-home.md): With one tiny home of three, writes got no third copy
 - [`tls-big-puts`](bug-tls-big-puts.md): With TLS, two large PUTs shut out every other upload of the aws cli
 - [`tls-settings`](bug-tls-settings.md): With S3 on all addresses, `keyroute settings` printed an endpoint that no client accepted
+- [`trial-killed-while-others-sleep`](bug-trial-killed-while-others-sleep.md): A good release failed its trial while all other laptops slept
 - [`twin-epoch`](bug-twin-epoch.md): A laptop that held another epoch with the same number never rejoined
+- [`twin-record-unreadable`](bug-twin-record-unreadable.md): After an unshare or a revocation, an object got 503 while one of three homes was off
 - [`two-addresses`](bug-two-addresses.md): With a cable beside Wi-Fi, the open host lost every neighbour
 - [`two-big-puts`](bug-two-big-puts.md): Two large PUTs shut every other upload of over 1 MiB out of the gateway
 - [`two-cores`](bug-two-cores.md): The README's test command could not pass on two cores
@@ -652,11 +681,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`undo-revives-deleted-object`](bug-undo-revives-deleted-object.md): An undo made an object readable that was deleted both then and now
 - [`undo-skips-version-with-a-twin`](bug-undo-skips-version-with-a-twin.md): A version did not return if a copy of it was current
 - [`undo-switches-lock-on`](bug-undo-switches-lock-on.md): An undo switched versioning and object lock on, unasked
+- [`unknown-pack-is-trusted`](bug-unknown-pack-is-trusted.md): An examination trusted every file that the inventory lacked
 - [`unknown-rescue`](bug-unknown-rescue.md): A rescue that knew nothing of an earlier one let old versions replace later writes
 - [`unnamed-setting`](bug-unnamed-setting.md): Three mistakes in `config.json` got unclear messages
 - [`unreadable-catalogue`](bug-unreadable-catalogue.md): One unreadable catalogue hid 64 volumes from repair
 - [`unreadable-journal-stops-store`](bug-unreadable-journal-stops-store.md): A block journal that could not be read stopped every put and delete
 - [`unshare-undone`](bug-unshare-undone.md): A rescue gave a former guest their access back for good
+- [`unsigned-ranges`](bug-unsigned-ranges.md): A guest could forge ranges of objects that 0.4 stored
+- [`upgrade-closes-port`](bug-upgrade-closes-port.md): A device refuses S3 connections while it upgrades
 - [`upgrade-full-disk`](bug-upgrade-full-disk.md): An upgrade on a full disk cost a host its seats
 - [`upgrade-nothing-to-repair`](bug-upgrade-nothing-to-repair.md): `status` said "Nothing to repair" while everything was on removed laptops that were off
 - [`upgraded-unplugged`](bug-upgraded-unplugged.md): `retire` said "safe to unplug" if the disk was absent at the first start after an upgrade
@@ -665,6 +697,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`v2-link-unsigned-metadata`](bug-v2-link-unsigned-metadata.md): The holder of a version 2 link could add metadata
 - [`vary-origin`](bug-vary-origin.md): A script's `fetch` failed for a link that the page had shown in an `<img>`
 - [`version-lost-as-versioning-begins`](bug-version-lost-as-versioning-begins.md): A PUT got 200 and a version id, and that version never existed
+- [`versioning-stops-bucket-on-old-seats`](bug-versioning-stops-bucket-on-old-seats.md): On seats of 0.5, the 65th change of versioning in a day stopped the bucket
 - [`waking-device-old-keys`](bug-waking-device-old-keys.md): A device that slept through a revocation sealed its first writes under keys that the revoked one had
 - [`warden-guard`](bug-warden-guard.md): The attack in a guard's test did not always land
 - [`wide-backup`](bug-wide-backup.md): Transfers that filled a line got 503 after 45 s, on every try
@@ -680,6 +713,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`xml-swells-gateway`](bug-xml-swells-gateway.md): A few requests within the limits made a gateway take gigabytes
 - [`young-block-waits`](bug-young-block-waits.md): A third copy came after 95 s
 - [`zero-ballot`](bug-zero-ballot.md): One ballot ended every node that heard it
+- [`zip-breaks-on-a-delete`](bug-zip-breaks-on-a-delete.md): A folder's zip broke off if one of its files was deleted
+- [`zip-does-not-wait`](bug-zip-does-not-wait.md): A folder's zip broke off after 10 s of silence
+- [`zip-merges-two-files`](bug-zip-merges-two-files.md): A folder's zip gave two files one name
 - [Repeats of the tests that failed by chance](ci-repeats.md)
 - [What the fixes cost on the data path](fixes-cost.md)
 - [Every promise and upgrade, checked from outside](promises-checked.md)

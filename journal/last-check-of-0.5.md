@@ -11,7 +11,7 @@ The machine was free for only part of the time, so some scenes ran with a lighte
 | Run | What happened | Now |
 |---|---|---|
 | `overload` (31) | A conditional PUT of 20 kB waited 83 s behind large blocks, until the load ended. Half of that size took 0.2 s. | A small PUT that found its room full had queued behind all large blocks. With that fixed, the same seed held, once. |
-| `voted` (42) | With no fault, 22 writes got 503 because others of the same key overtook them. Twelve came before any laptop restarted, and no request failed for another cause until the storm. | It is a limit, [`overtaken-write`](../docs/limits.md#overtaken-write). The checks that forbid any refusal still fail on it, and name it apart. |
+| `voted` (42) | With no fault, 22 writes got 503 because others of the same key overtook them. Twelve came before any laptop restarted, and no request failed for another cause until the storm. | It is a limit, `overtaken-write`. The checks that forbid any refusal still fail on it, and name it apart. |
 
 ## What the checker got wrong
 

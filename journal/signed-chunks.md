@@ -15,7 +15,7 @@ Only the last was built. It takes 0.4% more bytes, and 46 more in a record for e
 Its effect on whole jobs and workloads was not measured. A listing has one byte in place of the signer, so a block that is fetched on its word is checked once the record has come.
 
 A guest who writes can keep the signing secret, and a record's word on who uploaded it is the guest's own. So a segment has a mark that only its writer's devices can make, and only the owner's are cloned to another bucket.
-Objects of 0.4 stayed forgeable by their own guests. Whole reads and copies of them are now checked against the ETag, which leaves [ranges](../docs/limits.md#unsigned-ranges). The third design would end that too.
+Objects of 0.4 stayed forgeable by their own guests. Whole reads and copies of them are now checked against the ETag, which leaves ranges. The third design would end that too.
 
 ## What was tried
 

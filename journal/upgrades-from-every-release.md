@@ -12,7 +12,7 @@ The advice was to copy them to another bucket. Reading the code showed that this
 | Check only whole copies | The aws cli copies in ranges of 8 MiB, so its large copies would go unchecked. |
 | Read the whole object for each copied range | A GiB would be read 128 times. |
 | **Read it once, and remember each block's hash** | Chosen for copied ranges. Such a copy reads its source twice. |
-| The same for downloaded ranges | A film would be fetched whole before its first byte. So those stay [a limit](../docs/limits.md#unsigned-ranges). |
+| The same for downloaded ranges | A film would be fetched whole before its first byte. So those stay a limit. |
 | Proofs against the blocks' signed headers | That would cover ranges, but changes sources, caches and parity, for objects that one command signs. |
 
 Only the chosen two were built, and their time was not measured. Forgeries were tried against hosts in memory, and not on real processes.
