@@ -17,6 +17,7 @@ Excusing a laptop on a verdict that it is gone would cut the 30 days to two.
 **Tests.** `TestALateOrLostObjectionIsNoConsent`, and those of `internal/repair/consent_test.go`. `TestHolderReturnsAfterCollection` had demanded a collection while a host slept, and now demands it only after the wait.
 
 **Cost.** While a ranked laptop is away and not revoked, disk comes back up to 30 days later, counted in the holder's time awake. Partitions with waiting garbage are polled up to eight times a day, where it was once.
+Other hosts take such garbage from a retiring laptop that has its last copy. At first they did not, and a model tester of this fix found that `retire` then never ended.
 Holders that still run 0.5 keep the old rule for their own copies.
 
 **Not covered.** A host that cannot write cannot tell a stale record in its copy from one that only it has, and abstains for both.

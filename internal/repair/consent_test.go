@@ -73,7 +73,6 @@ func TestTheAnswersOfHostsThatAreNeverAwakeTogetherAddUpAcrossRestarts(t *testin
 }
 
 func TestARetiringHostDoesNotLeaveWithTheLastCopyThatASleeperMayNeed(t *testing.T) {
-	var awake atomic.Bool
 	withCooperative(t, 4, func(c *cooperative) {
 		h := c.ranking(0, 1)[0]
 		for _, other := range c.hosts {
@@ -85,12 +84,11 @@ func TestARetiringHostDoesNotLeaveWithTheLastCopyThatASleeperMayNeed(t *testing.
 		h.Retiring, h.Weight = true, 0
 		c.publish()
 		drained := func() bool { left, _, _ := h.Remaining(); return left == 0 }
-		if time.Sleep(grace); drained() && c.homes(b) == 1 {
+		c.await(grace, "drained", drained)
+		if !c.heldWithout([]*host{h}, []block.Block{b}) {
 			c.Fatal("it may leave with the only copy")
 		}
-		awake.Store(true)
-		c.await(2*grace, "drained", drained)
 	}, shortGrace(nil), func(c *cooperative) {
-		c.collector = turnoutFunc(func() index.Turnout { return index.Turnout{{1}: awake.Load()} })
+		c.collector = turnoutFunc(func() index.Turnout { return index.Turnout{{1}: false} })
 	})
 }

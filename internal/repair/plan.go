@@ -211,7 +211,17 @@ func (f *fetcher) withoutGarbage(ctx context.Context, j *job, wants []*want) []*
 			suspected = append(suspected, w)
 		}
 	}
-	likely, _ := f.garbageAmong(ctx, suspects, f.headersOf(ctx, j.volume, suspected))
+	likely, certain := f.garbageAmong(ctx, suspects, f.headersOf(ctx, j.volume, suspected))
+	view := f.cfg.Roster.Current()
+	stays := func(key identity.Key) bool {
+		host, _ := view.Device(key)
+		return !host.Retiring
+	}
+	for _, w := range suspected { // a retiring host does not leave with the last copy of what a silent one may need
+		if !certain.has(w.ID, w.Generation) && !slices.ContainsFunc(w.sources, stays) {
+			delete(likely, upload{w.ID.Partition, w.ID.Upload})
+		}
+	}
 	maps.Copy(j.garbage, likely)
 	return slices.DeleteFunc(wants, func(w *want) bool { return j.garbage.has(w.ID, w.Generation) })
 }
