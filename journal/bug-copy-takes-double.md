@@ -14,4 +14,6 @@
 
 **Cost.** Each try leaves its blocks as garbage for 2 to 4 days, like a failed upload.
 
-**Not covered.** Stray blocks of earlier copies stay until their object is deleted.
+**What failed.** At first any upload began again. A model tester of this fix then got 507 for a copy of 0.47 quotas with one rotten block, as the first try's clones still counted. So only one of up to 16 tried blocks does (`TestALongCopyIsNotStoredAgainForOneStrayBlock`).
+
+**Not covered.** A fault that begins after the first blocks of a longer copy still leaves strays. Stray blocks of earlier copies stay until their object is deleted.

@@ -16,3 +16,4 @@ After a restart it also does once it has copied enough whole seats to have every
 **Cost.** One more note in the index file, which 0.5 ignores.
 
 **Not covered.** Among three seats, two that have each lost several records, and that both lacked other writes too, can prove nothing. The bucket then needs a rescue.
+Among four, two seats that lose several records while they run and take writes wait until one of their nodes is restarted. A model tester of this fix found that.

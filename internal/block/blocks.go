@@ -77,7 +77,7 @@ type Blocks interface {
 	// they can all be read together while laptops sleep.
 	NewPrivateUpload(ctx context.Context, partition uint16, key UploadKey, affinity UploadID, size int64) Upload
 	// Clone returns once two homes that hold the twin's source have fsynced the twin. It moves no data, and fails if
-	// they cannot. Unless that is ErrHalfCloned, the twin may then be put like any other block.
+	// they cannot. The twin may then be put like any other block. After ErrHalfCloned, that leaves a stray.
 	Clone(ctx context.Context, twin Twin) error
 	// Read fetches part of a block from any copy or cache. The caller does not change the result.
 	Read(ctx context.Context, read Read) ([]byte, error)

@@ -3,6 +3,7 @@ package object
 import (
 	"context"
 	"errors"
+	"maps"
 	"slices"
 	"sync"
 
@@ -16,6 +17,10 @@ const cloneCalls = 48
 
 // cloneTries is how often a copy begins again with clones, before all that is left of it is carried.
 const cloneTries = 3
+
+// maxRedone is the most blocks that an upload gives up in order to be rid of strays. They count against the quota for a
+// while, so more could have the copy refused.
+const maxRedone = 16
 
 // twin is a block of a new upload, and the stored block whose bytes it is to have.
 type twin struct {
@@ -69,7 +74,7 @@ func (b *objects) storeTwins(ctx context.Context, twins []*twin, mayClone bool) 
 	first := slices.DeleteFunc(slices.Clone(twins), func(t *twin) bool { return !t.Begins })
 	for _, some := range [][]*twin{first, twins} {
 		if mayClone {
-			if strayed := b.cloneInPlace(ctx, some); len(strayed) > 0 {
+			if strayed := worthRedoing(twins, b.cloneInPlace(ctx, some)); len(strayed) > 0 {
 				b.renameUploads(twins, strayed)
 				return false, nil
 			}
@@ -79,6 +84,18 @@ func (b *objects) storeTwins(ctx context.Context, twins []*twin, mayClone bool) 
 		}
 	}
 	return true, nil
+}
+
+// worthRedoing leaves out the segments that have come too far to begin again.
+func worthRedoing(twins []*twin, segments map[*format.Segment]bool) map[*format.Segment]bool {
+	tried := map[*format.Segment]int{}
+	for _, t := range twins {
+		if t.stored || t.failed {
+			tried[t.in]++
+		}
+	}
+	maps.DeleteFunc(segments, func(s *format.Segment, _ bool) bool { return tried[s] > maxRedone })
+	return segments
 }
 
 // renameUploads has some segments begin again as new uploads. Blocks are collected by the upload, so a stray one would

@@ -195,6 +195,17 @@ func TestACopyNamesNoUploadThatHasStrayBlocks(t *testing.T) {
 	}
 }
 
+func TestALongCopyIsNotStoredAgainForOneStrayBlock(t *testing.T) {
+	t.Parallel()
+	a, _ := twoDesks(t)
+	a.expect(200, "PUT", "/other", "")
+	a.expect(200, "PUT", "/box/k", random(20*mib))
+	a.gateway.Blocks = straying{a.gateway.Blocks, func(twin block.Twin) bool { return twin.ID.Seq == 19 }, new(sync.Map)}
+	counted := a.countTraffic()
+	a.expect(200, "PUT", "/other/whole", "", "X-Amz-Copy-Source", "box/k")
+	equal(t, "blocks", counted.String(), "read 1, sent 1, cloned 19")
+}
+
 func TestBlocksThatCannotBeClonedAreCarried(t *testing.T) {
 	t.Parallel()
 	content := random(9*mib + 5)
