@@ -17,6 +17,7 @@ import (
 
 	"github.com/anishathalye/porcupine"
 
+	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
@@ -205,6 +206,8 @@ func (r *run) send(d device, q request) error {
 		a, err = answer{absent: true}, nil
 	case errors.Is(err, errIsMarker):
 		return nil
+	case q.verb == create && errors.Is(err, index.ErrInDoubt): // a plain write has overtaken it
+		a, op.Return = answer{unknown: true}, math.MaxInt64
 	case err != nil && !errors.Is(err, object.ErrUnavailable):
 		r.t.Errorf("%+v: %v", q, err)
 	case err != nil && slices.Contains([]verb{get, listed, visible, listAll}, q.verb):
