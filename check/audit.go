@@ -54,9 +54,10 @@ func (c *Coop) recover(l *Load) {
 }
 
 // refusals lists the requests that failed although they began and ended in a span of time.
+// A first attempt's 409 counts as neither failed nor served: judgeConflicts weighs it once all its rivals have ended.
 func (c *Coop) refusals(from, to float64) (failed []*Op, total int) {
 	for _, o := range c.all() {
-		if o.Kind != "FAULT" && o.Kind != "DAMAGED-PUT" && o.Start >= from && o.End <= to {
+		if o.Kind != "FAULT" && o.Kind != "DAMAGED-PUT" && !o.conflicted() && o.Start >= from && o.End <= to {
 			// A write that meets the deletion of its bucket gets 503 with no fault at all.
 			total++
 			if (!o.ok() && o.Status/100 != 4 && o.Status != 304 || o.Cut) && !mortal(o.Bucket) {

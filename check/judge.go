@@ -44,6 +44,7 @@ func judge(v *Verdict, ops []*Op) {
 		}
 		for key, h := range histories(v, bucket, buckets[bucket]) {
 			v.count("looks at a key judged", len(h.reads))
+			judgeConflicts(v, bucket+"/"+key, h)
 			if judgeKey(v, bucket+"/"+key, h) {
 				searchKey(v, bucket+"/"+key, h)
 				judgeConditions(v, bucket+"/"+key, h)
@@ -144,7 +145,7 @@ func isWrite(o *Op) bool {
 func withoutEffect(o *Op) bool {
 	return o.Kind == "DAMAGED-PUT" || o.Status == 403 && o.Kind != "BATCH-DELETE" || o.Status == 404 ||
 		o.Status == 412 ||
-		o.Status == 409 && o.Attempts == 1 && o.If == 0 || // a conditional write that was replaced at once is in doubt
+		o.Status == 409 && o.Attempts == 1 && o.If == 0 || // with a condition, see conflicted
 		o.Code == "InvalidPart" ||
 		o.Status == 501 ||
 		o.Kind == "PUT" && o.Code == "SlowDown"

@@ -106,3 +106,21 @@ func judgeConditions(v *Verdict, name string, h *history) {
 		}
 	}
 }
+
+// judgeConflicts demands a rival for each first attempt's 409: another write that overlaps it, or one that had failed
+// and could still take effect.
+func judgeConflicts(v *Verdict, name string, h *history) {
+	for _, w := range h.writes[1:] {
+		if !w.op.conflicted() {
+			continue
+		}
+		v.count("conditional writes whose first attempt got 409", 1)
+		if !slices.ContainsFunc(h.writes[1:], func(other *write) bool {
+			undecided := !other.acked && !other.op.conflicted()
+			return other != w && other.op.Code != "NotRunning" && other.start <= w.end &&
+				(other.end >= w.start || undecided)
+		}) {
+			v.fail("P67 only a write with a rival gets 409", name, w.op)
+		}
+	}
+}

@@ -21,7 +21,7 @@ type write struct {
 	start, end  float64
 	id, content int64 // both zero for a deletion
 	acked       bool
-	deadline    float64 // of a failed write: when a write that began later had taken effect
+	deadline    float64 // of a failed write: when a write that began later had taken effect, or its 409 came
 	replacedBy  *write
 
 	// The write had taken effect by `by`, and was still current at `until`.
@@ -178,6 +178,8 @@ func judgeKey(v *Verdict, name string, h *history) bool {
 		w.by, w.until, w.byOp, w.untilOp, w.deadline = never, w.start, w.op, w.op, never
 		if w.acked {
 			w.by = w.end
+		} else if w.op.conflicted() {
+			w.deadline = w.end
 		}
 		byID[w.id] = append(byID[w.id], w)
 		byContent[w.content] = append(byContent[w.content], w)
@@ -205,6 +207,10 @@ func judgeKey(v *Verdict, name string, h *history) bool {
 			} else if later.acked && later.start > w.end && later.by < w.deadline {
 				w.deadline, w.replacedBy = later.by, later
 			}
+		}
+		if w.until > w.deadline && w.op.conflicted() {
+			v.fail("P67 a write is not current after its 409", name, w.op, w.untilOp)
+			return false
 		}
 		if w.until > w.deadline {
 			v.fail(

@@ -85,6 +85,11 @@ func keyPlants(t float64, old *Op) []planted {
 		}
 		return ops
 	}
+	conflict := func(from, to float64) *Op {
+		o := op("PUT", from, to, 409, "ConditionalRequestConflict", a)
+		o.If, o.Attempts = ifPresent, 1
+		return o
+	}
 	made := func() *Op { return op("MAKE-BUCKET", 0, 1, 200, "", 0) }
 	return []planted{
 		{"nothing", "", nil},
@@ -114,6 +119,16 @@ func keyPlants(t float64, old *Op) []planted {
 			[]*Op{op("DELETE", 0, 1, 503, "", 0), put(2, 3, b), absent(4)},
 		},
 		{"a SlowDown that took effect", "P7", []*Op{op("PUT", 0, 1, 503, "SlowDown", a), get(2, a)}},
+		{"a 409 that was replaced at once", "", []*Op{conflict(0, 4), get(1, a), put(2, 3, b), get(5, b)}},
+		{"a 409 that stays current", "P67 a write is not", []*Op{conflict(0, 4), put(1, 2, b), get(3, a), get(5, a)}},
+		{"a 409 that lands later", "P67 a write is not", []*Op{conflict(0, 3), put(1, 2, b), get(4, b), get(5, a)}},
+		{
+			"a 409 that is listed later",
+			"P20",
+			[]*Op{conflict(0, 3), put(1, 2, b), listing(func(p *Page) { p.Objects[old.Key] = a })},
+		},
+		{"a 409 with no rival", "P67 only a write", []*Op{conflict(0, 1), put(2, 3, b)}},
+		{"a 409 with an undecided rival", "", []*Op{op("PUT", 0, 1, 503, "", b), conflict(2, 3)}},
 		{"a read from the future", "P23", []*Op{get(0, a), put(2, 3, a)}},
 		{
 			"one write's metadata on another's bytes",

@@ -67,6 +67,9 @@ type Listed struct {
 
 func (o *Op) ok() bool { return o.Status/100 == 2 && o.Code == "" }
 
+// conflicted says whether a conditional write's only attempt got 409. It was never made, or had been replaced by then.
+func (o *Op) conflicted() bool { return o.Status == 409 && o.Attempts == 1 && o.If != 0 }
+
 func (o *Op) String() string {
 	s := fmt.Sprintf(
 		"[%.3f %.3f] %s via %s %s/%s -> %d %s",

@@ -30,6 +30,8 @@ type Tally struct {
 	Answered int `json:"answered"`
 	// Slowest is the longest that an answered request took, of those that moved at most smallObject bytes.
 	Slowest time.Duration `json:"slowest_small_ns"`
+	// Conflicted is how many conditional writes got 409. They are not among the answered.
+	Conflicted int `json:"conflicted"`
 }
 
 // Report is the outcome of a run.
@@ -137,6 +139,9 @@ func Judge(rec record.Record, found ...judge.Violation) *Report {
 }
 
 func (t Tally) add(op record.Op) Tally {
+	if op.Conflicted() {
+		t.Conflicted++
+	}
 	if t.Sent++; op.Answered() {
 		if t.Answered++; max(op.Sent.Size, op.Got.Size) <= smallObject && op.Kind != record.Copy {
 			t.Slowest = max(t.Slowest, (op.End - op.Start).Round(10*time.Millisecond))
@@ -162,9 +167,9 @@ func (r *Report) Save(dir string) error {
 func (r *Report) Print(w io.Writer) error {
 	printf := func(format string, args ...any) { _, _ = fmt.Fprintf(w, format, args...) }
 	printf("%d requests, %d sightings of a key, %d MB of hosts' disks searched\n", len(r.Record.Ops), r.Sightings, r.Searched/1e6)
-	printf("{sent answered slowest}: %v\nfaults: %v\n", r.Kinds, r.Faults)
+	printf("{sent answered slowest conflicted}: %v\nfaults: %v\n", r.Kinds, r.Faults)
 	if len(r.Access) > 0 {
-		printf("%d changes of rights; {sent answered slowest}: %v\n", len(r.Record.Changes), r.Access)
+		printf("%d changes of rights; {sent answered slowest conflicted}: %v\n", len(r.Record.Changes), r.Access)
 	} else {
 		printf("%-15s %7s %8s %7s %7s %7s %7s  %-16s  %-16s  %s\n", "scene", "sent", "answered", "slowest", "seats", "service", "copies",
 			" cpu disk  write", " and in recovery", "blocks in 0, 1, 2, 3 homes")

@@ -30,6 +30,11 @@ func (c *court) checkConditions(r *register) {
 	for parent, v := range successors {
 		parent.seenBy(v.write, v.settled)
 	}
+	for _, v := range r.versions {
+		if v.write.Conflicted() && v.current > v.write.End {
+			c.find(Unconditional, r.key+": a write was current after its 409", v.write, v.last)
+		}
+	}
 	for parent, v := range successors {
 		for _, other := range r.versions {
 			// The other follows the parent, and precedes the write.
@@ -83,4 +88,20 @@ func (c *court) checkRefusal(r *register, op *record.Op) {
 	if len(r.copies) == 0 { // one whose reply was lost may have stored anything
 		c.find(Unconditional, r.key+": a write was refused though its condition held", op, named.write)
 	}
+}
+
+// checkRival fails a 409 unless another write of the key overlaps it, or had failed and could still take effect.
+func (c *court) checkRival(op *record.Op, all []record.Op) {
+	for i := range all {
+		other := &all[i]
+		if other == op || other.Key != op.Key || !other.Kind.Writes() || other.Unsent || other.Start > op.End {
+			continue
+		}
+		shed := other.Kind == record.Put && other.Code == "SlowDown"
+		decided := other.Answered() || other.Conflicted() || other.Denied() || shed
+		if other.End >= op.Start || !decided {
+			return
+		}
+	}
+	c.find(WrongError, op.Key+": a write got 409 with no rival", op)
 }

@@ -33,6 +33,13 @@ func TestConditions(t *testing.T) {
 		"a plain write came first":    {[]record.Op{first, swap(2, 3, "", "b", 200), swap(4, 5, "a", "c", 200)}, false},
 		"a plain write comes last":    {[]record.Op{first, swap(3, 4, "", "b", 200), swap(2, 5, "a", "c", 200), seen(6, "b")}, true},
 		"a plain write comes between": {[]record.Op{first, swap(3, 4, "", "b", 200), swap(2, 5, "a", "c", 200), seen(6, "c")}, false},
+
+		"a 409 was replaced at once":   {[]record.Op{first, swap(2, 7, "a", "b", 409), seen(3, "b"), swap(5, 6, "", "c", 200), seen(8, "c")}, true},
+		"a 409 stays current":          {[]record.Op{first, swap(2, 7, "a", "b", 409), swap(5, 6, "", "c", 503), seen(3, "b"), seen(8, "b")}, false},
+		"a 409 lands later":            {[]record.Op{first, swap(2, 5, "a", "b", 409), swap(3, 4, "", "c", 503), seen(6, "a"), seen(8, "b")}, false},
+		"a 409 is built on later":      {[]record.Op{first, swap(2, 5, "a", "b", 409), swap(3, 4, "", "c", 503), swap(6, 7, "b", "d", 200)}, false},
+		"a 409 has no rival":           {[]record.Op{first, swap(2, 3, "a", "b", 409), swap(4, 5, "", "c", 200)}, false},
+		"a 409 has an undecided rival": {[]record.Op{first, swap(2, 3, "", "c", 503), swap(4, 5, "a", "b", 409)}, true},
 	} {
 		if violations, _ := Check(record.Record{Ops: c.ops}); (len(violations) == 0) != c.legal {
 			t.Errorf("%s: %+v", name, violations)

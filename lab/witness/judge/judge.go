@@ -81,6 +81,9 @@ func Check(r record.Record) (violations []Violation, sightings int) {
 		op := &r.Ops[i]
 		c.checkReply(op)
 		c.checkAccess(op)
+		if op.Conflicted() {
+			c.checkRival(op, r.Ops)
+		}
 		switch {
 		case op.Expect == record.Racing:
 			racing = append(racing, op)
@@ -208,6 +211,7 @@ func (c *court) checkReply(op *record.Op) {
 	disturbed := func() bool {
 		return c.during(op, func(f record.Fault) bool { return slices.Contains(f.On, op.Gateway) })
 	}
+	failed := !op.Answered() && !op.Conflicted() // checkRival weighs a conflict
 	switch {
 	case op.Wrong != "":
 		c.find(WrongBytes, op.Wrong, op)
@@ -215,7 +219,7 @@ func (c *court) checkReply(op *record.Op) {
 		c.find(WrongBytes, "a write was acknowledged with another ETag", op)
 	case op.Expect == record.Refused && (op.Status != 503 || op.End-op.Start > op.Within):
 		c.find(NotRefused, said, op)
-	case op.Expect == record.Served && !op.Answered(), op.Expect == record.Spared && !op.Answered() && op.Code != "SlowDown":
+	case op.Expect == record.Served && failed, op.Expect == record.Spared && failed && op.Code != "SlowDown":
 		c.find(NotServed, said, op)
 	case op.Silence > longestSilence && op.Sent.Size <= smallBody && op.Kind != record.Copy && !disturbed():
 		c.find(Hung, said, op)

@@ -103,7 +103,7 @@ const NoObject = "none"
 // Unmet reports whether a write was refused for its condition.
 func (o *Op) Unmet() bool { return o.If != "" && (o.Status == 412 || o.Absent()) }
 
-// Conflicted reports whether a conditional write met another. It may have taken effect before that one.
+// Conflicted reports whether a conditional write met another. It was never made, or has been replaced already.
 func (o *Op) Conflicted() bool { return o.If != "" && o.Status == 409 }
 
 // Accepted reports whether the reply's header was a success.
@@ -119,7 +119,7 @@ func (o *Op) Denied() bool { return o.Status == 403 }
 
 // Answered reports whether the request was carried out in full.
 func (o *Op) Answered() bool {
-	return o.Accepted() && o.Error == "" || o.Absent() || o.Unmet() || o.Conflicted() ||
+	return o.Accepted() && o.Error == "" || o.Absent() || o.Unmet() ||
 		o.Expect == Racing && (o.Status == 404 || o.Status == 409)
 }
 
