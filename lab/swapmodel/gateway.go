@@ -22,7 +22,7 @@ type request struct {
 	epoch   int // of the replies
 	replies map[int]reply
 	sent    []sending
-	// momentary says that it counts as replaced at once. Unless somebody has read it, the history need not show it.
+	// momentary says that it counts as replaced at once.
 	momentary bool
 }
 

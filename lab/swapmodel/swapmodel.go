@@ -6,6 +6,7 @@
 package swapmodel
 
 import (
+	"errors"
 	"fmt"
 	"iter"
 	"math/rand/v2"
@@ -45,6 +46,9 @@ var Faults = []Fault{
 	MinorityDecides, TrailIsIgnored, ShortTrailIsTrusted, RepeatIsItsOwnChild, ReadIsNotKept,
 	FullTrailCovers, ReplacedIsMadeAgain, ReplacedConditionWins, StrayIsRefused,
 }
+
+// errNotKept is the open bug overtaken-write-not-kept. Run returns it only for a history with nothing else wrong.
+var errNotKept = errors.New("an overtaken write was acknowledged and not kept")
 
 const requests, steps = 9, 1500
 
@@ -191,14 +195,17 @@ func (w *world) checkPast() error {
 			last = r
 		}
 	}
+	var notKept error
 	for _, q := range w.requests {
-		kept := q.Verb == history.Put && q.Answer == history.Done && !q.momentary
+		missing := q.Verb == history.Put && q.Answer == history.Done && !shown[q.id]
 		if q.Verb == history.Get && q.Answer == history.Done && !shown[int(q.Value)] { //nolint:gosec // from 0 to 9
 			return fmt.Errorf("write %d was read, and the history is %+v", q.Value, records)
 		}
-		if kept && !shown[q.id] || q.Answer == history.Unmet && shown[q.id] {
+		if missing && q.momentary {
+			notKept = fmt.Errorf("%w: write %d, and the history is %+v", errNotKept, q.id, records)
+		} else if missing || q.Answer == history.Unmet && shown[q.id] {
 			return fmt.Errorf("write %d is %s, and the history is %+v", q.id, q.Answer, records)
 		}
 	}
-	return nil
+	return notKept
 }
