@@ -60,9 +60,20 @@ func (set *Set) Versioning(ctx context.Context, name string) (Versioning, error)
 	return p.versioning, nil
 }
 
+// versioningPatience bounds a change of versioning. It is as long as any request may go without progress.
+const versioningPatience = 45 * time.Second
+
 // ChangeVersioning lets the owner edit a bucket's versioning.
+//
+// A change that is written, but neither fenced nor withdrawn, can stop the bucket. So the end of ctx keeps a change from
+// being written, and does not cut off one that is under way.
 func (b *Bucket) ChangeVersioning(ctx context.Context, edit func(*Versioning)) error {
-	_, err := b.changePolicy(ctx, func(p *policy) error {
+	lasting, cancel := context.WithTimeout(context.WithoutCancel(ctx), versioningPatience)
+	defer cancel()
+	_, err := b.changePolicy(lasting, func(p *policy) error {
+		if err := ctx.Err(); err != nil {
+			return Explain(err)
+		}
 		if err := p.usable(); err != nil {
 			return err
 		}

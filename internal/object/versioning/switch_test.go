@@ -1,6 +1,7 @@
 package versioning
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"testing"
@@ -181,6 +182,37 @@ func TestAChangeOfVersioningThatTheSeatsRefuseLeavesTheBucketAsItWas(t *testing.
 		s.put("k", "1")
 		s.owner = s.device("owner", func(c *object.Config) { c.Index = unfencing{c.Index, index.ErrFenceRefused} })
 		s.want(s.owner.SetVersioning(s.t.Context(), bucket, object.Suspended), object.ErrUnavailable)
+		s.put("k", "2")
+		s.put("k", "3")
+		s.holds("k", "3", "2", "1")
+	})
+}
+
+// abandoned has its client hang up as soon as a record is written, and then refuses to end the epoch.
+type abandoned struct {
+	index.Index
+	hangUp func()
+}
+
+func (a abandoned) Update(ctx context.Context, b index.Bucket, name index.Name, edit index.Edit) (index.Stamp, error) {
+	stamp, err := a.Index.Update(ctx, b, name, edit)
+	a.hangUp()
+	return stamp, cmp.Or(err, ctx.Err())
+}
+
+func (abandoned) Fence(ctx context.Context, _ index.Bucket, _ uint64) error {
+	return cmp.Or(ctx.Err(), index.ErrFenceRefused)
+}
+
+func TestARefusedChangeOfVersioningIsTakenBackThoughItsClientHangsUp(t *testing.T) {
+	inStreet(t, 3, versioned, func(s street) {
+		s.put("k", "1")
+		ctx, hangUp := context.WithCancel(s.t.Context())
+		defer hangUp()
+		s.owner = s.device("owner", func(c *object.Config) { c.Index = abandoned{c.Index, hangUp} })
+		if s.owner.SetVersioning(ctx, bucket, object.Suspended) == nil {
+			s.t.Fatal("the change was acknowledged")
+		}
 		s.put("k", "2")
 		s.put("k", "3")
 		s.holds("k", "3", "2", "1")
