@@ -12,21 +12,23 @@ import (
 	"keyroute.example/keyroute/internal/object"
 )
 
+// mostListings bounds how often a zip catches up with a folder that keeps changing.
+const mostListings = 8
+
+var errFolderChanged = fmt.Errorf("%w: the folder changed while it was being downloaded", object.ErrChanged)
+
 // zip writes a folder as an archive. It compresses nothing, as the archive only crosses this machine.
 func (s *Service) zip(ctx context.Context, out *answer, folder Path) error {
 	return s.do(ctx, func(ctx context.Context, r request) error {
 		insistent := r.caller
 		insistent.Retry = true
 		z := &zipping{
-			request: r, insistent: s.Stores.For(insistent), folder: folder, out: out, archive: zip.NewWriter(out),
+			request: r, insistent: s.Stores.For(insistent), folder: folder, out: out,
+			archive: zip.NewWriter(taker{out, r.place}), added: map[string]string{}, missed: map[string]bool{},
 			names: names{folders: map[string]string{"": ""}, taken: map[string]bool{}},
 		}
-		err := walk(ctx, z.list, folder, func(listed object.Summary) error { return z.add(ctx, listed.Key) })
-		if err != nil {
+		if err := z.addAll(ctx); err != nil {
 			return err
-		}
-		if len(z.names.taken) == 0 && folder.Key != "" {
-			return object.ErrNoKey
 		}
 		return z.archive.Close()
 	})
@@ -40,6 +42,48 @@ type zipping struct {
 	out       *answer
 	archive   *zip.Writer
 	names     names
+	added     map[string]string // the ETags of its files, by key
+	missed    map[string]bool   // the ETags of files that had gone when their turn came
+}
+
+// addAll lists the folder until the archive lacks nothing. A renamed file looks deleted, or moves to a page that has
+// been listed already, and only another listing shows its new name.
+func (z *zipping) addAll(ctx context.Context) error {
+	for listing := range mostListings {
+		var listed, lacking, gone int
+		err := walk(ctx, z.list, z.folder, func(o object.Summary) error {
+			listed++
+			if _, has := z.added[o.Key]; has && !z.mayBeRenamed(o) {
+				return nil
+			}
+			lacking++
+			err := z.add(ctx, o.Key)
+			if z.added[o.Key] != o.ETag {
+				z.missed[o.ETag] = true
+			}
+			if errors.Is(err, object.ErrNoKey) {
+				gone++
+				return nil
+			}
+			return err
+		})
+		switch {
+		case err != nil:
+			return err
+		case listed == 0 && listing > 0: // the folder itself was renamed or deleted
+			return errFolderChanged
+		case listed == 0 && z.folder.Key != "":
+			return object.ErrNoKey
+		case lacking == 0, listing > 0 && gone == 0 && listed < pageSize:
+			return nil
+		}
+	}
+	return errFolderChanged
+}
+
+// mayBeRenamed reports whether a name in the archive has since been given to a file that the archive missed.
+func (z *zipping) mayBeRenamed(o object.Summary) bool {
+	return z.added[o.Key] != o.ETag && z.missed[o.ETag]
 }
 
 // try takes a step. An archive cannot be resumed, so once it has begun, waiting is better than breaking it off.
@@ -57,6 +101,7 @@ func (z *zipping) list(ctx context.Context, bucket string, query object.Query) (
 		page, err = store.List(ctx, bucket, query)
 		return err
 	})
+	z.place.Moved()
 	return page, err
 }
 
@@ -66,12 +111,11 @@ func (z *zipping) add(ctx context.Context, key string) error {
 		o, err = store.Stat(ctx, z.folder.Bucket, key)
 		return err
 	})
-	if errors.Is(err, object.ErrNoKey) { // it has been deleted since it was listed
-		return nil
-	}
+	z.place.Moved()
 	if err != nil {
 		return err
 	}
+	z.added[key] = o.ETag
 	name := z.names.ofFile
 	if strings.HasSuffix(key, "/") && o.Size == 0 {
 		name = z.names.ofFolder
@@ -81,7 +125,7 @@ func (z *zipping) add(ctx context.Context, key string) error {
 	if err != nil || o.Size == 0 {
 		return err
 	}
-	sent := &counter{Writer: taker{entry, z.place}}
+	sent := &counter{Writer: entry}
 	return z.try(ctx, func(object.Store) error { return o.WriteRange(ctx, sent, sent.bytes, o.Size-sent.bytes) })
 }
 

@@ -7,11 +7,17 @@ import (
 	"io"
 	"io/fs"
 	"maps"
+	"net/http/httptest"
 	"strings"
 	"sync"
 	"testing"
+	"testing/synctest"
+	"time"
 
+	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/object/objecttest"
+	"keyroute.example/keyroute/internal/wake"
 )
 
 // unpacked downloads a folder, and returns its files' contents by their paths.
@@ -107,4 +113,58 @@ func TestAZipThatHasBegunWaitsOutAnOutage(t *testing.T) {
 	if got := h.unpacked("f/"); !maps.Equal(got, files) {
 		t.Errorf("it has %.20q", got)
 	}
+}
+
+func TestAZipHasFilesThatAreRenamedMeanwhileOrBreaksOff(t *testing.T) {
+	for _, to := range []string{"f/0", "g/"} {
+		t.Run(to, func(t *testing.T) {
+			h := newHome(t)
+			files, store := h.withFolder(), h.Stores.For(object.Caller{})
+			rename := sync.OnceFunc(func() {
+				for key := range files {
+					o, err := store.Stat(t.Context(), "mine", key)
+					h.want(err, nil)
+					_, err = store.Copy(t.Context(), o, "mine", to+key[2:], nil)
+					h.want(err, nil)
+					h.want(store.Delete(t.Context(), "mine", key), nil)
+				}
+			})
+			h.Stores = meddled{store, func(o object.Object) (object.Object, error) {
+				rename()
+				return o, nil
+			}}
+			if to == "g/" {
+				h.want(h.zip(t.Context(), &answer{to: httptest.NewRecorder(), begun: true}, Path{"mine", "f/"}), object.ErrChanged)
+			} else if got := h.unpacked("f/"); got["f/02"] != "second" || got["f/03"] != "third" {
+				t.Errorf("it has %.20q", got)
+			}
+		})
+	}
+}
+
+func TestEmptyFilesCountAsAZipsProgress(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		h := home{Service: &Service{Stores: objecttest.New(t), Queue: admit.NewQueue(), Now: time.Now}, t: t}
+		h.want(h.MakeBucket(t.Context(), "mine"), nil)
+		files := map[string]string{"f/1": "", "f/2": "", "f/3": "", "f/4": ""}
+		for key := range files {
+			h.put(key, "")
+		}
+		h.Stores = distant{h.Stores.For(object.Caller{})}
+		if got := h.unpacked("f/"); !maps.Equal(got, files) {
+			t.Errorf("it has %q", got)
+		}
+	})
+}
+
+// distant takes 20 s for each Stat.
+type distant struct{ object.Store }
+
+func (d distant) For(object.Caller) object.Store { return d }
+
+func (d distant) Stat(ctx context.Context, bucket, key string) (object.Object, error) {
+	if !wake.After(ctx, 20*time.Second) {
+		return object.Object{}, ctx.Err()
+	}
+	return d.Store.Stat(ctx, bucket, key)
 }
