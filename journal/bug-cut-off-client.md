@@ -11,7 +11,7 @@
 
 **Fix.** After each reservation, the gateway sends a client on another machine one byte, and uses the stamp only once that is acknowledged. A system answers data for a closed connection with a reset, so the acknowledgement proves that the client had not given up.
 The bytes come from the TLS records of `HTTP/1.`, with which every answer begins. So clients that take no interim answer can be asked too.
-A model tester of the fixes used those bytes up with a batch of 200 deletes of one key. Such a client's batch now begins its answer after 20 s, and goes on with spaces (`TestALongBatchFromASimpleClientOnAnotherMachineEnds`).
+At first [a long batch used those bytes up](bug-remote-batch-runs-out-of-probes.md).
 
 | Considered | Why not |
 |---|---|

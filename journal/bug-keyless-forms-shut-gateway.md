@@ -12,9 +12,7 @@
 
 A form that expects leave to send now gets it at once. Before, it could take a place on the line, and room on the disk, with no key.
 
-**What failed.** A shorter time-out is no fix, as a client simply connects again. A first form of the budget counted bytes beneath TLS, and closed the connection that had sent the most.
-A model tester of the fixes showed that it reset honest uploads, both in a burst from browsers and beside a flood. TLS reads ahead into the body, so a newcomer was always the largest.
-Now only bytes that the server has read count, the budget picks its victim as the places do, and a signed request is let in before its CORS rules are looked up.
+**What failed.** A shorter time-out is no fix, as a client simply connects again. A first form of the budget reset honest uploads, [in a burst](bug-honest-burst-is-reset.md) and [beside a flood](bug-keyless-forms-shut-uploads-out.md).
 
 **Cost.** When dozens of large uploads have a wrong key at once, some get a broken connection in place of their 403. A failed TLS handshake is no longer logged.
 
