@@ -13,6 +13,7 @@ import (
 	"hash"
 	"io"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"keyroute.example/keyroute/internal/admit"
@@ -71,6 +72,8 @@ type proof struct {
 	// The read may outlast a client's patience, so the next request goes on with it.
 	check io.Writer // nil until it has begun
 	spans spans     // they count only once they reach the object's end
+	// Requests that waited for a read share its failure, or each would wait for the same laptops in its turn.
+	outage atomic.Pointer[error]
 }
 
 // span is at most one block of an object.
@@ -105,6 +108,7 @@ func (f *found) provenSpans(ctx context.Context) (spans, error) {
 		p = known
 	}
 	defer g.proofs.Add(id, p) // as the latest to be used
+	earlier := p.outage.Load()
 	for waiting := true; waiting; {
 		select {
 		case p.turn <- struct{}{}:
@@ -123,9 +127,18 @@ func (f *found) provenSpans(ctx context.Context) (spans, error) {
 	if done == f.Summary.Size {
 		return p.spans, nil
 	}
+	if outage := p.outage.Load(); outage != earlier {
+		return nil, *outage
+	}
 	err := f.writeBlocks(ctx, moving{p.check, g.Caller.Place}, done, f.Summary.Size-done)
 	if errors.Is(err, errForged) { // the true bytes may come next time
 		p.check, p.spans = nil, nil
+	}
+	if err != nil && errors.Is(context.Cause(ctx), admit.ErrOverdue) {
+		overdue := bucket.Explain(admit.ErrOverdue)
+		p.outage.Store(&overdue)
+	} else if errors.Is(err, ErrUnavailable) && ctx.Err() == nil { // a client that hangs up fails nobody else
+		p.outage.Store(&err)
 	}
 	return p.spans, err
 }

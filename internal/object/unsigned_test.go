@@ -5,8 +5,11 @@ import (
 	"context"
 	"io"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/object"
@@ -244,4 +247,25 @@ func TestUnsignedChunksAreReadButNotCloned(t *testing.T) {
 		t.Error("the copy was not sealed anew")
 	}
 	holds(t, owner, "private", "k", content)
+}
+
+func TestRangesThatWaitForOneProofFailTogether(t *testing.T) {
+	t.Parallel()
+	synctest.Test(t, func(t *testing.T) {
+		hosts, owner, _ := pair(t)
+		putUnsigned(t, hosts, owner, random(1, format.PlainBlock))
+		owner.Blocks = heldBlocks{owner.Blocks, func(uint32) bool {
+			time.Sleep(12 * time.Second)
+			return false
+		}}
+		began := time.Now()
+		var ranges sync.WaitGroup
+		for offset := range int64(10) {
+			ranges.Go(func() { want(t, statK(t, owner).WriteRange(t.Context(), io.Discard, offset, 1), object.ErrUnavailable) })
+		}
+		ranges.Wait()
+		if took := time.Since(began); took > 15*time.Second {
+			t.Errorf("the last failed after %v", took)
+		}
+	})
 }
