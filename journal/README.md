@@ -352,6 +352,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`handover-drops-laptop`](bug-handover-drops-laptop.md): A laptop that was added during a hand-over was removed without a word
 - [`header-rot`](bug-header-rot.md): Rot in the index file's headers spun or crashed a host
 - [`headers-silently-ignored`](bug-headers-silently-ignored.md): Some headers got 200 and were not honoured
+- [`honest-burst-is-reset`](bug-honest-burst-is-reset.md): Signed uploads were reset in a burst
 - [`host-retire-unchecked`](bug-host-retire-unchecked.md): `host --retire` retired the last laptop of a third home
 - [`idle-copy-dropped-uncompared`](bug-idle-copy-dropped-uncompared.md): An idle copy of the index was dropped after seven days, whatever it held
 - [`ignored-date`](bug-ignored-date.md): A condition whose day had one digit was ignored
@@ -371,6 +372,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`keyless-device-lets-go`](bug-keyless-device-lets-go.md): A device without the newest key found nothing lacking, and let go
 - [`keyless-device-restores-nothing`](bug-keyless-device-restores-nothing.md): A device without the newest key finished a restore with no bucket
 - [`keyless-forms-shut-gateway`](bug-keyless-forms-shut-gateway.md): A client with no key shut everybody out of a gateway
+- [`keyless-forms-shut-uploads-out`](bug-keyless-forms-shut-uploads-out.md): Stalled forms with no key shut other machines' uploads out
 - [`keys-stay-refused`](bug-keys-stay-refused.md): After one failed read of `s3-keys.json`, every request got 403
 - [`lacking-hides-newest-after-copy`](bug-lacking-hides-newest-after-copy.md): After one `rescue lacking --copy`, a newer version was hidden
 - [`lacking-misses-locks-and-metadata`](bug-lacking-misses-locks-and-metadata.md): Locks, metadata and settings that only lost laptops had were never offered back
@@ -448,6 +450,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`old-index-rot`](bug-old-index-rot.md): Rot in an index of 0.1 or 0.2 stopped a bucket after the upgrade, or crashed the node
 - [`old-link`](bug-old-link.md): A version 2 link for 30 days is refused at first, and works from day 23
 - [`old-partition`](bug-old-partition.md): Seats of an old partition were not replaced
+- [`old-ranges-fail-one-by-one`](bug-old-ranges-fail-one-by-one.md): Ranges of an object of 0.4 failed one after another
 - [`old-rescue-never-collects`](bug-old-rescue-never-collects.md): A partition that was rescued under 0.1 never gave space back
 - [`old-rescue-undoes-writes`](bug-old-rescue-undoes-writes.md): After a rescue under 0.1, returning laptops replaced later writes
 - [`old-votes`](bug-old-votes.md): After an upgrade, expelled members returned and admitted ones were shut out
@@ -494,6 +497,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`rekey-stuck`](bug-rekey-stuck.md): One sleeping bucket, or many buckets, kept `device rekey` from finishing
 - [`remade-unlisted`](bug-remade-unlisted.md): After a rescue, ListBuckets left out a bucket that held objects
 - [`remap-test`](bug-remap-test.md): The test of the remapping NAT gave each packet half a second
+- [`remote-batch-runs-out-of-probes`](bug-remote-batch-runs-out-of-probes.md): A batch delete from another machine got 503 after minutes
 - [`removed-disk-mended`](bug-removed-disk-mended.md): "Nothing to repair" as soon as a removed laptop's disk was mended
 - [`removed-disk-put-back`](bug-removed-disk-put-back.md): Just after a removed laptop's disk was put back, `status` said to switch off the only copies
 - [`removed-disk-unplugged`](bug-removed-disk-unplugged.md): "Nothing to repair" while a removed laptop missed the disk with the only copies
@@ -505,6 +509,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`removed-seat-wiped`](bug-removed-seat-wiped.md): `status` said "Nothing to repair" while a revoked laptop was a seat that the others needed
 - [`removed-seats`](bug-removed-seats.md): The index stayed on removed laptops that held every seat
 - [`rename-loses-files-after-lid`](bug-rename-loses-files-after-lid.md): A renaming deleted files whose copies had gone
+- [`rename-revives-deleted-files`](bug-rename-revives-deleted-files.md): A renaming brings back files that were deleted under their new name
 - [`renewed-block-collected`](bug-renewed-block-collected.md): Collection deleted a renewed block whose header was damaged
 - [`repair-not-there`](bug-repair-not-there.md): `status` showed repair that was done, and passed over a removed laptop's disk
 - [`repair-room`](bug-repair-room.md): Altered programs can take the room that is kept for repair
@@ -716,6 +721,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`zip-breaks-on-a-delete`](bug-zip-breaks-on-a-delete.md): A folder's zip broke off if one of its files was deleted
 - [`zip-does-not-wait`](bug-zip-does-not-wait.md): A folder's zip broke off after 10 s of silence
 - [`zip-merges-two-files`](bug-zip-merges-two-files.md): A folder's zip gave two files one name
+- [`zip-of-empty-files-breaks-off`](bug-zip-of-empty-files-breaks-off.md): The zip of many empty files broke off after 45 s
+- [`zip-whole-without-renamed-files`](bug-zip-whole-without-renamed-files.md): A zip ended as if whole, without files that were renamed meanwhile
 - [Repeats of the tests that failed by chance](ci-repeats.md)
 - [What the fixes cost on the data path](fixes-cost.md)
 - [Every promise and upgrade, checked from outside](promises-checked.md)

@@ -188,8 +188,8 @@ func (r request) change(
 // after the delete can rule that out. That look is owed even if the renaming has been stopped, or the machine has slept.
 func (s *Service) keepUnlessCopied(ctx context.Context, o object.Object, from, to Path) (kept bool, err error) {
 	check := func(ctx context.Context, r request) error {
-		err := r.checkCopied(ctx, o, to)
-		if kept = errors.Is(err, consent.ErrChanged); !kept {
+		_, err := r.Stat(ctx, to.Bucket, to.Key) // a copy that has been edited since is still the file
+		if kept = errors.Is(err, object.ErrNoKey); !kept {
 			return err
 		}
 		body, stop := o.Body(ctx, 0, o.Size)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"keyroute.example/keyroute/internal/consent"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 )
 
@@ -68,5 +69,34 @@ func TestARenamedFileStaysIfItsDuplicateIsDeletedMeanwhile(t *testing.T) {
 				t.Errorf("the file holds %q, %v", w.Body, err)
 			}
 		})
+	}
+}
+
+func TestARenamedFileThatIsEditedDoesNotReturn(t *testing.T) {
+	h := newHome(t)
+	h.checkOldNameStaysFree(func() { h.put("new", "edited") })
+}
+
+func TestARenamedFileThatIsDeletedDoesNotReturn(t *testing.T) {
+	if knownbug.Open(t, "rename-revives-deleted-files", `is back under its old name`) {
+		return
+	}
+	h := newHome(t)
+	h.checkOldNameStaysFree(func() { h.want(h.Stores.For(object.Caller{}).Delete(t.Context(), "mine", "new"), nil) })
+}
+
+// checkOldNameStaysFree renames a file, and lets another device act as soon as the original has gone.
+func (h home) checkOldNameStaysFree(other func()) {
+	h.t.Helper()
+	old := h.put("old", "photo")
+	slow := &Service{Queue: h.Queue, Now: h.Now, Stores: slowToDelete{h.Stores.For(object.Caller{}), other, true, nil}}
+	ctx, change, steps := h.t.Context(), Change{Bucket: "mine", Keys: []string{"old"}, To: "new"}, new(consent.Steps)
+	_, err := h.PlanChange(ctx, change, steps)
+	h.want(err, nil)
+	steps.Close()
+	_, err = slow.MakeChange(ctx, change, steps, func(int64) {})
+	h.want(err, nil)
+	if _, err := h.Stat(ctx, old.Path); err == nil {
+		h.t.Error("the file is back under its old name")
 	}
 }
