@@ -239,6 +239,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`aws-sync-down-keeps-old-bytes`](bug-aws-sync-down-keeps-old-bytes.md): The recipe's `aws s3 sync` to a folder kept old bytes
 - [`backdated-conditions`](bug-backdated-conditions.md): Dating an upload by its start made two conditions answer wrongly
 - [`batch-delete`](bug-batch-delete.md): A batch delete got 503 while it made progress, on every try
+- [`batch-fails-late`](bug-batch-fails-late.md): Over HTTP/1.0, a remote batch that fails ends like one that succeeded
+- [`batch-of-one-key-hangs`](bug-batch-of-one-key-hangs.md): A batch that deletes many versions of one key hangs while laptops sleep
 - [`beating-host`](bug-beating-host.md): A host that beat but never answered was never replaced
 - [`big-copy`](bug-big-copy.md): A copy of over 5 GiB to another bucket could never be read
 - [`bound-seats`](bug-bound-seats.md): A partition never ended its epoch
@@ -261,6 +263,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`copy-back-overwrites-new-write`](bug-copy-back-overwrites-new-write.md): A rescue's copy replaced a client's acknowledged write
 - [`copy-checksum`](bug-copy-checksum.md): A copy got a checksum that was not of its bytes
 - [`copy-fences-itself`](bug-copy-fences-itself.md): One lost packet made a change of metadata fail for as long as a seat slept
+- [`copy-refused-for-own-garbage`](bug-copy-refused-for-own-garbage.md): A copy that began again was refused for its own first try
 - [`copy-skips-failed-write`](bug-copy-skips-failed-write.md): A failed PUT replaced a later change of metadata, if the metadata had been changed before
 - [`copy-takes-double`](bug-copy-takes-double.md): A copy that only one holder could clone was stored six times
 - [`create-race`](bug-create-race.md): Devices that raced to make a bucket were all told that it existed
@@ -468,6 +471,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`overtaken-pull`](bug-overtaken-pull.md): A restore from busy, narrow lines could be told that its holders slept
 - [`overtaken-upload`](bug-overtaken-upload.md): An upload that another overtook was dated too late, so a sync kept its old contents
 - [`overtaken-write`](bug-overtaken-write.md): Writes that raced on one key got 503, with no fault
+- [`overtaken-write-not-kept`](bug-overtaken-write-not-kept.md): A write that a plain one overtook can be acknowledged, and missing from the history
 - [`owls-outvoted`](bug-owls-outvoted.md): Buckets parked for the night, though enough homes never slept
 - [`own-laptop-vouches-for-withdrawn-release`](bug-own-laptop-vouches-for-withdrawn-release.md): A device took a withdrawn release on the word of a laptop that had slept too
 - [`own-share-alias`](bug-own-share-alias.md): An owner who accepted their own code got a second name for the bucket
@@ -553,6 +557,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`retire-owes-records`](bug-retire-owes-records.md): `retire` called a laptop safe to unplug while it held index records without a seat
 - [`retire-stalls`](bug-retire-stalls.md): A rotten copy elsewhere, or its own sick disk, stopped `retire` without a word
 - [`retire-unplugged`](bug-retire-unplugged.md): `retire` said "safe to unplug" of blocks that it could not see
+- [`retire-waits-for-absent-laptop`](bug-retire-waits-for-absent-laptop.md): `retire` did not end while another laptop was off
 - [`retiring-then-revoked`](bug-retiring-then-revoked.md): `status` said "Nothing to repair" after a laptop was revoked in mid-retirement
 - [`retry-quota`](bug-retry-quota.md): Held retries used up the aws cli's allowance, and a restore missed files
 - [`revoke-unasked`](bug-revoke-unasked.md): With no terminal, `device revoke` gave a thief's guest the new keys unasked
@@ -570,6 +575,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`rule-erases-protected-version`](bug-rule-erases-protected-version.md): A lifecycle rule erased a version that it had to keep
 - [`rule-revives-deleted-object`](bug-rule-revives-deleted-object.md): A lifecycle rule brought deleted objects back
 - [`rules-set-again-do-nothing`](bug-rules-set-again-do-nothing.md): Lifecycle rules that were set again did nothing until the next day
+- [`running-seats-never-count-again`](bug-running-seats-never-count-again.md): Two running seats that find rot under writes stop the bucket
 - [`s3cmd-interim`](bug-s3cmd-interim.md): An s3cmd request that took over 22 s ended the command with "100 (Continue)"
 - [`s3cmd-mv-onto-itself`](bug-s3cmd-mv-onto-itself.md): `s3cmd mv` of a file into its own folder deleted it
 - [`s3cmd-sync-stores-wrong-file`](bug-s3cmd-sync-stores-wrong-file.md): The recipe's `s3cmd sync` stored one file under another's name
@@ -702,6 +708,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`v2-link-unsigned-metadata`](bug-v2-link-unsigned-metadata.md): The holder of a version 2 link could add metadata
 - [`vary-origin`](bug-vary-origin.md): A script's `fetch` failed for a link that the page had shown in an `<img>`
 - [`version-lost-as-versioning-begins`](bug-version-lost-as-versioning-begins.md): A PUT got 200 and a version id, and that version never existed
+- [`versioning-hang-up-stops-bucket`](bug-versioning-hang-up-stops-bucket.md): On seats of 0.5, a refused change of versioning stopped the bucket if its client hung up
 - [`versioning-stops-bucket-on-old-seats`](bug-versioning-stops-bucket-on-old-seats.md): On seats of 0.5, the 65th change of versioning in a day stopped the bucket
 - [`waking-device-old-keys`](bug-waking-device-old-keys.md): A device that slept through a revocation sealed its first writes under keys that the revoked one had
 - [`warden-guard`](bug-warden-guard.md): The attack in a guard's test did not always land

@@ -183,3 +183,27 @@ func TestTrialKilledWhileOthersSleep(t *testing.T) {
 	}
 	play(t, "access-again/trial_killed_while_others_sleep.py")
 }
+
+func TestBatchOfOneKeyHangs(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "batch-of-one-key-hangs", `BUG`) {
+		return
+	}
+	play(t, "late-again/batch_of_one_key_hangs.py")
+}
+
+func TestBatchFailsLate(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "batch-fails-late", `(?m)^done$`) {
+		return
+	}
+	play(t, "late-again/batch_fails_late.py")
+}
+
+func TestRunningSeatsNeverCountAgain(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "running-seats-never-count-again", `stopped: True`) {
+		return
+	}
+	play(t, "erasing-again/running_seats_never_count_again.py")
+}
