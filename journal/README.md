@@ -380,6 +380,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`lacking-hides-newest-after-copy`](bug-lacking-hides-newest-after-copy.md): After one `rescue lacking --copy`, a newer version was hidden
 - [`lacking-misses-locks-and-metadata`](bug-lacking-misses-locks-and-metadata.md): Locks, metadata and settings that only lost laptops had were never offered back
 - [`lacking-misses-write-after-delete`](bug-lacking-misses-write-after-delete.md): `rescue lacking` missed a write that was dated before the deletion that it followed
+- [`lacking-overwrites-members-revert`](bug-lacking-overwrites-members-revert.md): `rescue lacking --copy` overwrote a return to earlier contents
 - [`lacking-revives-deleted-version`](bug-lacking-revives-deleted-version.md): `rescue lacking --copy` brought back a version that was deleted since the restore
 - [`lapsed-keepers`](bug-lapsed-keepers.md): Laptops whose keepers' admissions lapsed vanished, with other members' only copies
 - [`lapsed-quota-blocks-repair`](bug-lapsed-quota-blocks-repair.md): Files stored under a larger quota were never repaired once that vote had lapsed
@@ -546,6 +547,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`rescues-rot`](bug-rescues-rot.md): A flipped bit in `rescues.cbor` kept a device from its buckets
 - [`restarts-unroute`](bug-restarts-unroute.md): After a few restarts of the hosts, a device was in no tree
 - [`restore-as-changes-versions`](bug-restore-as-changes-versions.md): `rescue restore --as` changed `null` versions, and dropped the state of versioning
+- [`restore-as-puts-labels-back`](bug-restore-as-puts-labels-back.md): A further `rescue restore --as` undid a client's change of tags or of a hold
 - [`restore-as-skips-keys`](bug-restore-as-skips-keys.md): `rescue restore --as` left objects out if the new name had been used before
 - [`restore-never-resumes`](bug-restore-never-resumes.md): An interrupted restore with a read-only folder could never go on
 - [`restore-revives-deleted-version`](bug-restore-revives-deleted-version.md): A restore made a version current that had been deleted by its id

@@ -8,7 +8,7 @@
 
 **Fix.** Metadata, tags, holds, retention and settings are compared. Copying makes no lock weaker, and replaces only tags that the found records show to be earlier ones.
 
-**Cost.** Two or three reads for each version. A device that did not make the restore can offer a hold that the member has lifted since.
+**Cost.** Two or three reads for each version.
 
 **Test.** `TestALockThatOnlyLostLaptopsHadIsLacking` and `TestMetadataAndSettingsThatOnlyLostLaptopsHadAreLacking`.
 

@@ -35,17 +35,29 @@ func (h *Holding) LastHad(ctx context.Context, id format.VersionID) (taken int64
 		return own.Record.Lookup.Record.Taken, own.Record.Deleted, nil
 	}
 	// A version that is deleted while it is current leaves no tombstone, so only an earlier head knows of it.
-	name := h.Record.Lookup.Record.Entry.Name
+	writes, err := h.Writes(ctx)
+	for _, w := range writes {
+		if w.Live && w.ID() == id {
+			return w.Lookup.Record.Taken, true, err
+		}
+	}
+	return 0, false, err
+}
+
+// Writes returns those of the name that the seats still keep, the latest first.
+func (h *Holding) Writes(ctx context.Context) (writes []*bucket.Record, _ error) {
+	name := format.Hash(h.in.OwnKeys().NameKey(), h.Record.Summary.Name)
 	query := index.HistoryQuery{First: name, Last: &name}
-	err = h.in.Index().History(ctx, h.in.ID, query, func(heads []index.Version) error {
-		for _, head := range heads {
-			if c, err := format.Open(h.in.OwnKeys(), head.Record); err == nil && !c.Deleted && c.ID() == id {
-				taken, had = max(taken, head.Record.Taken), true
+	err := h.in.Index().History(ctx, h.in.ID, query, func(page []index.Version) error {
+		for _, v := range page {
+			if c, err := format.Open(h.in.OwnKeys(), v.Record); err == nil {
+				lookup := index.Lookup{Record: v.Record, Guest: v.Writer != h.in.ID.Owner}
+				writes = append(writes, &bucket.Record{Content: c, Lookup: lookup, Live: !c.Deleted})
 			}
 		}
 		return nil
 	})
-	return taken, had, bucket.Explain(err)
+	return writes, bucket.Explain(err)
 }
 
 // CopyOver stores a found setting, or an object that has no versions, in place of what is held.

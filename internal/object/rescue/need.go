@@ -95,9 +95,9 @@ func (t *transfer) compare(ctx context.Context, h history) (n need, err error) {
 	if hasBytesOf(now, n.Content) && !relabelled {
 		return n, nil
 	}
-	n.whole = t.isEarlier(now, h)
+	n.whole, err = t.isEarlier(ctx, n.held, h)
 	n.overruled = !n.whole
-	return n, nil
+	return n, err
 }
 
 // outranks reports whether a record's own bucket has ended, or has a later write of its name. A rescue's copy does not
@@ -114,24 +114,46 @@ func (t *transfer) outranks(ctx context.Context, n need) (_ bool, err error) {
 }
 
 // isEarlier reports whether the bucket's record is from before the first of some found ones.
-func (t *transfer) isEarlier(now *bucket.Record, h history) bool {
-	newest := h[0]
+func (t *transfer) isEarlier(ctx context.Context, held *object.Holding, h history) (bool, error) {
+	now, newest := held.Record, h[0]
 	switch {
 	case now.Stamp().IsZero() || now.Lookup.Leftover:
-		return true
+		return true, nil
 	case t.relation == itself && now.Stamp().Compare(newest.Record.Entry.Stamp) < 0:
-		return true
+		return true, nil
 	case isRescued(now): // it has the date of its source, and dates decide only if that has not been found
 		isSource := func(o opened) bool {
 			return o.Summary.Modified == now.Summary.Modified && (o.Deleted && !now.Live || hasBytesOf(now, o.Content))
 		}
-		return slices.ContainsFunc(h, isSource) || newest.Summary.Modified > now.Summary.Modified
+		return slices.ContainsFunc(h, isSource) || newest.Summary.Modified > now.Summary.Modified, nil
 	case t.relation == renamed, t.relation == madeUp:
-		return (!now.Live || now.Summary.IsMarker()) && now.Lookup.Record.Taken < t.since
+		return (!now.Live || now.Summary.IsMarker()) && now.Lookup.Record.Taken < t.since, nil
 	}
-	// The member has written it. They may only have relabelled an earlier version, or copied one back themselves.
-	isOutdated := func(o opened) bool { return o.Summary.Size > 0 && hasBytesOf(now, o.Content) }
-	return slices.IndexFunc(h, isOutdated) > 0 || newest.Record.Taken > now.Lookup.Record.Taken
+	if newest.Record.Taken > now.Lookup.Record.Taken {
+		return true, nil
+	}
+	return onlyCaughtUp(ctx, held, h)
+}
+
+// onlyCaughtUp reports whether the member's writes of a name have merely relabelled what was restored, or copied later
+// found versions back, short of the newest. Any other write, even a return to earlier contents, is their own word.
+func onlyCaughtUp(ctx context.Context, held *object.Holding, h history) (bool, error) {
+	place := func(r *bucket.Record) int {
+		return slices.IndexFunc(h, func(o opened) bool { return o.Summary.Size > 0 && hasBytesOf(r, o.Content) })
+	}
+	reached := place(held.Record)
+	if reached <= 0 {
+		return false, nil
+	}
+	writes, err := held.Writes(ctx)
+	for _, w := range writes {
+		if at := place(w); isRescued(w) {
+			return at < 0 || at >= reached, err
+		} else if at < reached {
+			return false, err
+		}
+	}
+	return true, err
 }
 
 // isRescued reports whether a restore or a transfer has written the record, and no client since.
@@ -166,8 +188,14 @@ func (t *transfer) needVersions(ctx context.Context, n *need) error {
 	if !format.IsVersion(n.Summary.Name) || len(heads) == 0 {
 		heads = n.history
 	}
-	if t.isEarlier(n.held.Record, heads) {
-		n.mayCover = n.held.Record.Stamp()
+	if !n.held.Record.IsVersioned() {
+		earlier, err := t.isEarlier(ctx, n.held, heads)
+		if err != nil {
+			return err
+		}
+		if earlier {
+			n.mayCover = n.held.Record.Stamp()
+		}
 	}
 	versions, err := found.decidedBy(n.opened)
 	if err != nil {
@@ -193,10 +221,7 @@ func (t *transfer) needVersion(ctx context.Context, n *need, found foundKey, ver
 	}
 	r := object.Reinstatement{Version: version, Over: present, Null: found.head().NullID()}
 	if exists {
-		if r.Version, err = t.relabelled(present, version, found); err == nil && !object.IsUnchanged(r.Version, present) {
-			n.versions = append(n.versions, r)
-		}
-		return err
+		return t.needLabels(ctx, n, found, r)
 	}
 	taken, had, err := n.held.LastHad(ctx, present.ID())
 	if had && taken >= t.since {
@@ -207,24 +232,3 @@ func (t *transfer) needVersion(ctx context.Context, n *need, found foundKey, ver
 	n.versions = append(n.versions, r)
 	return err
 }
-
-// relabelled is a version that the bucket has, with what only the found one has. No lock gets weaker, and tags that
-// the member has set since stay.
-func (t *transfer) relabelled(present, version format.Content, found foundKey) (format.Content, error) {
-	has, had, now := &present.Detail.Lock, version.Detail.Lock, t.from.now.UnixMilli()
-	has.Hold = has.Hold || had.Hold
-	stronger := has.Until < now || had.Mode > has.Mode || had.Mode == has.Mode && had.Until > has.Until
-	if had.Until >= now && stronger {
-		has.Mode, has.Until = had.Mode, had.Until
-	}
-	if tagsOf(present) == tagsOf(version) {
-		return present, nil
-	}
-	states, err := found.statesOf(version.ID())
-	if slices.ContainsFunc(states, func(c format.Content) bool { return !c.Deleted && tagsOf(c) == tagsOf(present) }) {
-		present.Detail.Attributes = present.Detail.Attributes.WithTags(tagsOf(version))
-	}
-	return present, err
-}
-
-func tagsOf(c format.Content) string { return c.Detail.Attributes[format.TagsAttribute] }

@@ -334,3 +334,38 @@ func TestAVersionThatWasDeletedSinceTheRestoreIsLackingOnNoDevice(t *testing.T) 
 		w.owner.holds("photos", contents{})
 	})
 }
+
+func TestAFurtherRunLeavesAClientsTagsAndHoldsAlone(t *testing.T) {
+	inTown(t, 5, func(w *town) {
+		ctx := w.t.Context()
+		want(w.t, w.owner.SetVersioning(ctx, "photos", object.Enabled), nil)
+		want(w.t, w.owner.SetLocking(ctx, "photos", object.DefaultRetention{}), nil)
+		w.owner.put("photos", contents{"tagged": "1", "held": "1"})
+		label := func(bucket, tags string, hold bool) {
+			_, err := w.owner.SetTags(ctx, bucket, "tagged", "", tags)
+			want(w.t, errors.Join(err, w.owner.SetHold(ctx, bucket, "held", "", hold)), nil)
+		}
+		label("photos", "expire=yes", true)
+		w.owner.restoreAs()
+		label("copy", "", false)
+		before := w.owner.see("copy")
+		if done, after := w.owner.restoreAs(), w.owner.see("copy"); done.Overruled != 2 || !slices.Equal(after, before) {
+			w.t.Fatalf("it has left %v, after %+v", after, done)
+		}
+	})
+}
+
+func TestAnEditThatWasTakenBackIsALaterWrite(t *testing.T) {
+	inTown(t, 5, func(w *town) {
+		w.owner.put("photos", contents{"edited": "good", "reverted": "good", "copied": "1"})
+		w.owner.put("photos", contents{"reverted": "spoilt"})
+		w.loseAndRegain(func() {
+			w.owner.put("photos", contents{"edited": "spoilt", "copied": "2"})
+			w.owner.put("photos", contents{"copied": "3"})
+		})
+		w.owner.put("photos", contents{"edited": "edited"})
+		w.owner.put("photos", contents{"edited": "good", "reverted": "good", "copied": "2"})
+		w.device("owner").lacks("photos", rescue.CopyBack, "copied")
+		w.owner.holds("photos", contents{"edited": "good", "reverted": "good", "copied": "3"})
+	})
+}
