@@ -48,9 +48,8 @@ func TestTheBlocksOfAStuckPartitionGoOnlyOnceTheirMemberLetsGo(t *testing.T) {
 
 		ix.Roster.LetGo(c.gateway.Member.Key(), next.ID)
 		time.Sleep(collectTime + generation)
-		for _, b := range []block.Block{left, failed} {
-			c.want(0, "an old block that was not restored", b)
-		}
+		c.want(0, "an old block that was not restored", left)
+		c.want(3, "an old block that only a lost laptop may name", failed)
 		c.want(3, "the blocks that the successor names", restored, fresh)
 
 		// The others must learn who wrote a block that they no longer have, or they would fetch it again.
