@@ -45,7 +45,7 @@ func TestManualOpenBugsAndTheirTestsAgree(t *testing.T) {
 	for _, entry := range regexp.MustCompile("(?m)^(?:\\||###) `").Split(pages["docs/known-issues.md"], -1)[1:] {
 		bug, text, _ := strings.Cut(entry, "`")
 		bugs = append(bugs, bug)
-		if strings.Contains(text, "It has no test.") {
+		if strings.Contains(text, "It has no test") {
 			untested = append(untested, bug)
 		}
 	}

@@ -305,6 +305,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`failed-listing-yields-restored-key`](bug-failed-listing-yields-restored-key.md): One failed listing of `kept/` yielded a restored key
 - [`failed-put-outlives-null-delete`](bug-failed-put-outlives-null-delete.md): A failed PUT appeared after an acknowledged delete by id
 - [`failed-write-after-copy`](bug-failed-write-after-copy.md): A write that failed could take effect after a later change of metadata
+- [`failed-write-surfaces-late`](bug-failed-write-surfaces-late.md): A failed write can become current after an epoch has begun without it
 - [`false-liars`](bug-false-liars.md): One host's word, or one member's blocks, stop repair
 - [`false-router`](bug-false-router.md): Anyone on the LAN could fill a node's memory by posing as its router
 - [`fan-out`](bug-fan-out.md): Batch deletes and ListBuckets took a gateway to four times its memory
@@ -314,6 +315,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`first-backup-never-overdue`](bug-first-backup-never-overdue.md): A first backup that never ended raised no notice
 - [`first-disk-missed`](bug-first-disk-missed.md): `retire` refused over a disk that never existed
 - [`first-start-erases-folder`](bug-first-start-erases-folder.md): A device's first start erased the member's own folder `waiting`
+- [`flaky-expect-continue`](bug-flaky-expect-continue.md): A test left an upload under way for the next one
 - [`flaky-expelled-space`](bug-flaky-expelled-space.md): The test of an expelled member's space timed the roster
 - [`flaky-sick-disk`](bug-flaky-sick-disk.md): A host could miss another's return, and a test failed by chance
 - [`flaky-third-copies`](bug-flaky-third-copies.md): Third copies waited for a holder that had declined, and a test failed by chance

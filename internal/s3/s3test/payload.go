@@ -78,6 +78,8 @@ func expectContinue(t *testing.T, f *Client) {
 		wire := onTheWire(t, f.Request("PUT", c.target, c.body, "Expect", "100-continue"))
 		Equal(t, c.target, f.exchange(wire[:len(wire)-len(c.body)], false), c.first)
 	}
+	// The empty PUT was whole when its client left, so it may yet take effect, unless a later write shuts it out.
+	f.Do("DELETE", "/box/empty", "").Is(204)
 }
 
 func refusalReachesAClientThatSendsFirst(t *testing.T, f *Client) {
