@@ -6,7 +6,6 @@ import (
 	"testing"
 	"time"
 
-	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
 )
