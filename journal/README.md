@@ -344,6 +344,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`gone-and-old-disk`](bug-gone-and-old-disk.md): A verdict or a revocation let one old disk undo writes
 - [`ground-address`](bug-ground-address.md): A host with a ground address drew another node's packets
 - [`growth`](bug-growth.md): Requests were refused while the cooperative grew
+- [`growth-refuses-a-write`](bug-growth-refuses-a-write.md): A write can be refused while a cooperative with slow disks grows
 - [`guest-bucket`](bug-guest-bucket.md): A guest could not upload one file with rclone, and `rmdir` dropped a full shared bucket
 - [`guest-crash`](bug-guest-crash.md): A guest's upload record crashed the owner's node
 - [`guest-lets-go`](bug-guest-lets-go.md): A guest's `let-go` freed blocks of another member's bucket
