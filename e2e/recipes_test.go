@@ -66,3 +66,11 @@ func TestTheManualsMountOfS3fsChangesNoFile(t *testing.T) {
 	contains(t, coop.Run(t, withSettings(t, gateway.Dir, "", script)), "ten years")
 	bucket.Holds("diary", []byte("ten years"))
 }
+
+func TestManualAdvisesNoWritableMount(t *testing.T) {
+	for line := range strings.Lines(strings.TrimSpace(recipe(t, "(?:rclone mount|s3fs) "))) {
+		if !strings.Contains(line, " --read-only ") && !strings.Contains(line, " -o ro,") {
+			t.Errorf("this mount can be written through: %s", line)
+		}
+	}
+}

@@ -6,8 +6,10 @@
 
 **Cause.** rclone's cache stores a file of which it could fetch only a part. It also believes a listing for five minutes.
 
-**Fix.** The recipe turns the cache off, so that rclone refuses to change a part of a file. It believes a listing for one second.
+**What failed.** The recipe first only turned the cache off. A second model tester lost data through that mount too, across an outage. That script was not kept.
 
-**Tests.** None in CI, which has no `fusermount3`. The recipe was run by script.
+**Fix.** Every mount in the manual is read-only. rclone's believes a listing for one second.
 
-**Cost.** Files cannot be edited in place, and folders are listed more often. A read within two seconds of a replacement can still be cut off.
+**Test.** `TestManualAdvisesNoWritableMount`.
+
+**Cost.** Nothing can be stored through a mount. A read within two seconds of a replacement can still be cut off.
