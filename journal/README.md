@@ -414,6 +414,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`long-look`](bug-long-look.md): DeleteBucket could fail on every try after millions of deletions
 - [`long-replies`](bug-long-replies.md): Any reply of the index could be 8 MiB
 - [`loosened-checks`](bug-loosened-checks.md): Checks had been loosened after they failed
+- [`lost-blocks-unnoticed-in-backups`](bug-lost-blocks-unnoticed-in-backups.md): A backup whose blocks were lost counted as complete
 - [`lost-folder`](bug-lost-folder.md): A laptop that lost a folder of blocks refused their repair
 - [`lost-key-404`](bug-lost-key-404.md): A month after a rescue, guests take a guest's write for a deletion
 - [`lost-objection-erases-blocks`](bug-lost-objection-erases-blocks.md): Collection took a lost or late objection for consent
@@ -428,6 +429,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`morning-needs-witness`](bug-morning-needs-witness.md): Two live seats of three waited for a witness
 - [`most-seats`](bug-most-seats.md): Homes that hold most of a partition's seats can hide its writes
 - [`mount-append-zeroes-file`](bug-mount-append-zeroes-file.md): With the recipe for `rclone mount`, an append could destroy the file
+- [`moved-and-changed-file-in-no-backup`](bug-moved-and-changed-file-in-no-backup.md): A file that was moved and changed during a backup was not in it
 - [`moved-over-file-in-no-backup`](bug-moved-over-file-in-no-backup.md): A file that was moved over another during a backup was missed
 - [`mutual-sleepers`](bug-mutual-sleepers.md): Two nodes that took each other for asleep could not meet over the trees
 - [`names-in-log`](bug-names-in-log.md): A failed ListBuckets logged a bucket's name
@@ -559,6 +561,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`restored-folder-empty-after-power-cut`](bug-restored-folder-empty-after-power-cut.md): A restored folder had empty files after a power cut
 - [`restored-host-retires`](bug-restored-host-retires.md): `host --disk` on a restored laptop retired it
 - [`restored-no-advice`](bug-restored-no-advice.md): After every laptop was restored, `status` did not say why buckets had stopped
+- [`resumed-restore-zeroes-file`](bug-resumed-restore-zeroes-file.md): A restore that was run again left a file of zeros
 - [`retire-owes-records`](bug-retire-owes-records.md): `retire` called a laptop safe to unplug while it held index records without a seat
 - [`retire-stalls`](bug-retire-stalls.md): A rotten copy elsewhere, or its own sick disk, stopped `retire` without a word
 - [`retire-unplugged`](bug-retire-unplugged.md): `retire` said "safe to unplug" of blocks that it could not see

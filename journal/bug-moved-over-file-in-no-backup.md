@@ -6,7 +6,7 @@
 
 **Cause.** A missing file was excused if its new path was in the backup.
 
-**Fix.** The stored file's size and date are compared too. A file that is both moved and changed meanwhile still counts as a new one, and is in the next backup.
+**Fix.** The stored file's size and date are compared too. A file that is also changed has [its own entry](bug-moved-and-changed-file-in-no-backup.md).
 
 **Tests.** `TestAFileThatIsMovedOverAStoredOneIsMissed`.
 

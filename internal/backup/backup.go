@@ -49,11 +49,12 @@ type Service struct {
 
 	wake      chan struct{}
 	restoring atomic.Int32
+	filling   sync.Map // the folders of the restores that are under way
 	inventory *inventory
 
-	// working is held by whoever changes the repository or compares it with the inventory. It guards the two times.
-	working          sync.Mutex
-	glanced, watched time.Time
+	// working is held by whoever changes the repository or compares it with the inventory. It guards the times.
+	working                  sync.Mutex
+	glanced, watched, sought time.Time
 
 	mu    sync.Mutex
 	state State

@@ -3,9 +3,13 @@
 package backup
 
 import (
+	"cmp"
+	"maps"
+	"net/http"
 	"os"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 )
 
@@ -114,5 +118,75 @@ func TestAFileThatIsMovedOverAStoredOneIsMissed(t *testing.T) {
 	flaw := l.backUpBetween(move("papers/work/thesis", "away"), move("away", "papers/archive/thesis"))
 	if !strings.Contains(flaw, "archive/thesis") {
 		t.Errorf("the flaw is %q", flaw)
+	}
+}
+
+func TestAFileThatIsMovedAndChangedIsInTheBackup(t *testing.T) {
+	for name, c := range map[string]struct{ before, after contents }{
+		"under a new name":                {nil, contents{"papers/final": "the thesis, edited"}},
+		"over a stored file":              {nil, contents{"papers/old": "the thesis, edited"}},
+		"while another takes its old one": {contents{"papers/thesis": "next"}, contents{"papers/final": ""}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := newQuickLaptop(t)
+			l.write(contents{"papers/old": "old", "papers/thesis": "the thesis"})
+			l.change(Change{Add: l.paths("papers")})
+			wanted := contents{"papers/old": "old"}
+			flaw := l.backUpBetween(func() {
+				l.must(os.Rename(l.path("papers/thesis"), l.path("away")))
+				l.write(c.before)
+			}, func() {
+				for name, edited := range c.after {
+					l.must(os.Rename(l.path("away"), l.path(name)))
+					if edited != "" {
+						l.write(contents{name: edited})
+					}
+				}
+			})
+			maps.Copy(wanted, c.before)
+			for name, edited := range c.after {
+				wanted[name] = cmp.Or(edited, "the thesis")
+			}
+			all := l.snapshots()
+			if flaw != "" || len(all) != 1 {
+				t.Fatalf("the flaw is %q, and the backups are %+v", flaw, all)
+			}
+			l.restores(all[0], "", wanted)
+		})
+	}
+}
+
+func TestFoldersThatNeverRestAreCompleteUnlessAFileKeepsEscaping(t *testing.T) {
+	for name, escapes := range map[string]bool{"a file escapes": true, "files come and go": false} {
+		t.Run(name, func(t *testing.T) {
+			l, at := newQuickLaptop(t), "papers/file"
+			l.write(contents{"papers/letter": "1", at: "22"})
+			if birthOf(l.path(at)) == 0 {
+				t.Skip("needs a disk that has dates of birth")
+			}
+			l.change(Change{Add: l.paths("papers")})
+			var mu sync.Mutex
+			s3, isAway := l.S3, false
+			l.S3 = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+				mu.Lock()
+				switch {
+				case r.Method != http.MethodPut:
+				case strings.Contains(r.URL.Path, "/locks/") && !isAway: // restic is about to read
+					l.must(os.Rename(l.path(at), l.path("away")))
+					isAway = true
+				case strings.Contains(r.URL.Path, "/snapshots/"):
+					at, isAway = at+"+", false
+					if escapes {
+						l.must(os.Rename(l.path("away"), l.path(at)))
+					}
+					l.write(contents{at: at})
+				}
+				mu.Unlock()
+				s3.ServeHTTP(w, r)
+			})
+			if flaw := l.backUpNow(); escapes && !strings.Contains(flaw, "file+++") || !escapes && flaw != "" {
+				t.Errorf("the flaw is %q", flaw)
+			}
+		})
 	}
 }

@@ -12,7 +12,9 @@ import (
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/fixture"
+	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
 )
 
@@ -240,4 +242,34 @@ func TestAFileThatTheInventoryLacksIsReadBeforeItIsTrusted(t *testing.T) {
 	l.Service = New(l.Config)
 	l.backsUpAll()
 	l.restoresThePhoto()
+}
+
+// loseBlocks takes a file's contents from every laptop. It is still listed.
+func (l *laptop) loseBlocks(file object.Summary) {
+	stored, err := l.Store.Stat(l.t.Context(), Bucket, file.Key)
+	l.must(err)
+	l.hosts.Tamper(func(_ map[index.Bucket]map[index.Name]index.Record, blocks map[block.ID][]byte) {
+		delete(blocks, stored.Locations()[0].Block)
+	})
+}
+
+func TestNoBackupIsCompleteWhileTheLaptopsHaveLostAPartOfIt(t *testing.T) {
+	l := withPhoto(t)
+	lost := l.photoPack()
+	l.loseBlocks(lost)
+	if flaw := l.backUpNow(); !strings.Contains(flaw, lost.Key) {
+		t.Fatalf("the flaw is %q", flaw)
+	}
+	l.delete(lost) // as it advises
+	l.backsUpAll()
+	l.restoresThePhoto()
+}
+
+func TestLostBlocksAreNoticedBetweenBackups(t *testing.T) {
+	l := withPhoto(t)
+	l.loseBlocks(l.photoPack())
+	l.time = l.time.Add(checkEvery)
+	if _, err := l.step(t.Context()); !l.State().Verdict(l.time).Flawed {
+		t.Errorf("%+v, %v", l.State(), err)
+	}
 }

@@ -146,20 +146,25 @@ func (s *Service) PlanRestore(ctx context.Context, w Wish) (plan Restoration, er
 	return plan, err
 }
 
-// Restore gives the new folder its name only once it is whole. The same restore goes on in what an earlier one has left.
+// Restore gives the new folder its name only once every file has been read back and compared with the backup. The same
+// restore goes on in what an earlier one has left.
 func (s *Service) Restore(ctx context.Context, from Spot, into string, progress func(percent int64)) error {
 	s.restoring.Add(1)
 	defer s.restoring.Add(-1)
 	unfinished := fmt.Sprintf("%s (unfinished %.3x)", into, sha256.Sum256([]byte(from.ID+from.Path)))
+	if _, busy := s.filling.LoadOrStore(unfinished, nil); busy {
+		return errRestoring
+	}
+	defer s.filling.Delete(unfinished)
 	// The folders above the restored one may have been all that kept other users from it.
 	if err := os.MkdirAll(unfinished, 0o700); err != nil {
 		return err
 	}
-	if err := openFolders(unfinished); err != nil {
+	if err := prepareToResume(unfinished); err != nil {
 		return err
 	}
 	above, name := path.Split(inside(from.Path))
-	args := []string{"restore", "--json", "--no-lock", from.ID + ":" + above, "--target=" + unfinished}
+	args := []string{"restore", "--json", "--no-lock", "--verify", from.ID + ":" + above, "--target=" + unfinished}
 	if name != "" {
 		args = append(args, "--include=/"+literal(name))
 	}
@@ -202,18 +207,23 @@ func (s *Service) restoreHasFailed(repository string, err error) error {
 		err, Bucket)
 }
 
-// openFolders lets restic go on in what it has left. It gives folders their permissions even if it has not filled them,
-// and does so again at the end.
-func openFolders(top string) error {
+// prepareToResume lets restic go on in what it has left. Even after a failure it gives folders their permissions, and
+// files their other names. It cannot write in such a folder. And it replaces a file that has several names by an empty
+// one, in which it then writes only the parts that the old one lacked. So those files are restored from the start.
+func prepareToResume(top string) error {
 	return filepath.WalkDir(top, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || !entry.IsDir() {
+		if err != nil {
 			return err
 		}
-		info, err := entry.Info()
-		if err != nil || info.Mode()&0o700 == 0o700 {
+		switch info, err := entry.Info(); {
+		case err != nil:
 			return err
+		case info.IsDir() && info.Mode()&0o700 != 0o700:
+			return os.Chmod(path, info.Mode()|0o700)
+		case info.Mode().IsRegular() && hasOtherNames(info):
+			return os.Remove(path)
 		}
-		return os.Chmod(path, info.Mode()|0o700)
+		return nil
 	})
 }
 

@@ -7,9 +7,11 @@ import (
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
+	"keyroute.example/keyroute/internal/block/fixture"
 	"keyroute.example/keyroute/internal/need"
 	"keyroute.example/keyroute/internal/safefile"
 )
@@ -66,5 +68,40 @@ func TestARestoreGoesOnInAReadOnlyFolder(t *testing.T) {
 	l.must(l.Restore(t.Context(), from, into, func(int64) {}))
 	if found() != 0o755 || modeIn("new") != 0o555 {
 		t.Errorf("restic found the folder as %v, and left it as %v", found(), modeIn("new"))
+	}
+}
+
+// restic links a file's other names even if it could not fill the file.
+func TestAResumedRestoreKeepsTheContentsOfAFileWithTwoNames(t *testing.T) {
+	l := newQuickLaptop(t)
+	film := string(fixture.RandomBytes(2, 9<<20)) // more than one of restic's chunks
+	l.write(contents{"papers/film": film})
+	l.must(os.Link(l.path("papers/film"), l.path("papers/link")))
+	l.change(Change{Add: l.paths("papers")})
+	l.backsUpAll()
+	beginning := l.photoPack().Key
+	film += "the end, which goes in another pack"
+	l.write(contents{"papers/film": film})
+	l.backsUpAll()
+
+	s3, from := l.S3, Spot{l.snapshots()[0].Ref, l.path("papers")}
+	var refuses atomic.Bool
+	refuses.Store(true)
+	l.S3 = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if refuses.Load() && strings.HasSuffix(r.URL.Path, beginning) {
+			w.WriteHeader(http.StatusNotFound)
+			return
+		}
+		s3.ServeHTTP(w, r)
+	})
+	if l.Restore(t.Context(), from, l.path("new"), func(int64) {}) == nil {
+		t.Fatal("the first try has not failed")
+	}
+	refuses.Store(false)
+	l.must(l.Restore(t.Context(), from, l.path("new"), func(int64) {}))
+	for _, path := range l.paths("new/papers/film", "new/papers/link") {
+		if got, err := os.ReadFile(path); string(got) != film {
+			t.Errorf("%s has %d zeros in %d bytes: %v", path, strings.Count(string(got), "\x00"), len(got), err)
+		}
 	}
 }

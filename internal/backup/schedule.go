@@ -127,6 +127,9 @@ func (s *Service) watch(ctx context.Context) {
 	if len(state.Folders) > 0 && state.next(s.now()) == "" && isDue(s.watched, watchEvery, s.now()) {
 		s.watched = s.now()
 		_, _ = s.takeStock(ctx, "")
+		if isDue(s.sought, checkEvery, s.now()) {
+			s.seekLost(ctx)
+		}
 	}
 }
 

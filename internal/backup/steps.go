@@ -102,11 +102,11 @@ func (s *Service) backUp(ctx context.Context, state State) error {
 	}
 	// New files are worth storing even beside old ones that cannot be read. judge tries this again, and reports it.
 	_ = s.ensureWhole(ctx)
-	snapshot, err := s.store(ctx, from, began)
+	snapshots, from, err := s.storeInPasses(ctx, from, chosen, disks, began)
 	if err != nil {
 		return err
 	}
-	if err := s.judge(ctx, snapshot, from, chosen); err != nil {
+	if err := s.judge(ctx, snapshots, from); err != nil {
 		return err
 	}
 	s.update(func(now *State) {
@@ -121,6 +121,51 @@ func (s *Service) backUp(ctx context.Context, state State) error {
 		}
 	})
 	return nil
+}
+
+// maxPasses bounds a backup of folders in which files never stop coming and going, as a browser's do. After the last
+// pass, a file counts as deleted unless one with its date of birth is still there.
+const maxPasses = 3
+
+// storeInPasses makes snapshots until one leaves no file unaccounted for. It returns them all, and the survey of the
+// last, which says what that one lacks.
+func (s *Service) storeInPasses(
+	ctx context.Context, from *survey, chosen Settings, disks []string, at time.Time,
+) (snapshots []string, _ *survey, _ error) {
+	for {
+		snapshot, err := s.store(ctx, from, at)
+		if err != nil {
+			return nil, nil, err
+		}
+		snapshots = append(snapshots, snapshot)
+		stored, err := s.filesIn(ctx, snapshot)
+		if err != nil {
+			return nil, nil, err
+		}
+		next, err := from.compare(ctx, chosen, stored)
+		if next == nil {
+			return snapshots, from, err
+		}
+		next.missDisks(disks)
+		if len(snapshots) == maxPasses || next.flaw() != "" {
+			from.flaws = next.flaws
+			if next.moved != "" {
+				from.lacks(lacksMoved, next.moved)
+			}
+			return snapshots, from, nil
+		}
+		from = next
+	}
+}
+
+func (s *Service) filesIn(ctx context.Context, snapshot string) (map[pathHash]likeness, error) {
+	stored := map[pathHash]likeness{}
+	add := entriesTo(func(e Entry) {
+		if e.Type != "dir" {
+			stored[hashOf(e.Path)] = likeness{e.Size, e.Modified.UnixNano()}
+		}
+	})
+	return stored, s.own(ctx, add, "ls", "--json", "--no-lock", snapshot)
 }
 
 // store makes a snapshot, and notes in the survey what restic could not read.
@@ -163,21 +208,10 @@ func (s *Service) store(ctx context.Context, from *survey, at time.Time) (snapsh
 
 var errLostMeanwhile = errors.New("a part of the backups has just been lost from the bucket " + Bucket)
 
-// judge marks a snapshot as complete if it has all that was chosen, and the bucket has all that it needs. Otherwise it
-// notes in the survey what is lacking.
-func (s *Service) judge(ctx context.Context, snapshot string, from *survey, chosen Settings) error {
-	stored := map[pathHash]likeness{}
-	add := entriesTo(func(e Entry) {
-		if e.Type != "dir" {
-			stored[hashOf(e.Path)] = likeness{e.Size, e.Modified.UnixNano()}
-		}
-	})
-	if err := s.own(ctx, add, "ls", "--json", "--no-lock", snapshot); err != nil {
-		return err
-	}
-	if err := from.compare(ctx, chosen, stored); err != nil {
-		return err
-	}
+// judge marks the last of a backup's snapshots as complete if it has all that was chosen, and the laptops have all that
+// it needs. It then drops the others. Otherwise it notes in the survey what is lacking.
+func (s *Service) judge(ctx context.Context, snapshots []string, from *survey) error {
+	s.seekLost(ctx)
 	switch err := s.ensureWhole(ctx); {
 	case err != nil && (s.State().Doubt == "" || ctx.Err() != nil):
 		return err
@@ -189,5 +223,11 @@ func (s *Service) judge(ctx context.Context, snapshot string, from *survey, chos
 	if from.flaw() != "" {
 		return nil
 	}
-	return s.markComplete(ctx, snapshot)
+	last := len(snapshots) - 1
+	if last > 0 {
+		if err := s.own(ctx, nil, append([]string{"forget"}, snapshots[:last]...)...); err != nil {
+			return err
+		}
+	}
+	return s.markComplete(ctx, snapshots[last])
 }

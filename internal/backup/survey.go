@@ -12,11 +12,15 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/djherbis/times"
+
 	"keyroute.example/keyroute/internal/safefile"
 )
 
 // maxFlaws is how many flaws of one backup are named.
 const maxFlaws = 5
+
+const lacksMoved = "it lacks %s, which may have been moved or unplugged meanwhile"
 
 // survey is what the disk holds of all that the member has chosen. restic exits with 0 whatever has vanished while it
 // ran, and whatever its patterns have dropped. So each backup is compared with a survey that was made before it.
@@ -27,6 +31,8 @@ type survey struct {
 	places []*place
 	files  map[pathHash]surveyed // and links
 	flaws  []string
+	// moved, in a survey for a further pass, is a file that the last pass has surely missed.
+	moved string
 }
 
 type place struct {
@@ -38,7 +44,8 @@ type place struct {
 
 type surveyed struct {
 	likeness
-	in *place
+	born int64 // which a file keeps even if it is changed; zero if the disk does not say
+	in   *place
 }
 
 // likeness is what a file keeps when it is moved, or when its disk is plugged in again.
@@ -133,7 +140,7 @@ func (v *survey) walk(ctx context.Context, folder string, in *place, visit func(
 			if !info.Mode().IsRegular() {
 				like.size = 0 // as restic lists a link
 			}
-			v.files[hashOf(inside(path))] = surveyed{like, in}
+			v.files[hashOf(inside(path))] = surveyed{like, birthOf(path), in}
 			for p := in; p != nil && info.Mode().IsRegular(); p = p.above {
 				p.hasFiles = true
 			}
@@ -143,6 +150,14 @@ func (v *survey) walk(ctx context.Context, folder string, in *place, visit func(
 		}
 	}
 	return in
+}
+
+func birthOf(path string) int64 {
+	dates, err := times.Lstat(path)
+	if err != nil || !dates.HasBirthTime() {
+		return 0
+	}
+	return dates.BirthTime().UnixNano()
 }
 
 func isMounted(folder string) bool {
@@ -196,33 +211,43 @@ func (v *survey) missDisks(earlier []string) (disks []string) {
 
 // compare notes what a backup lacks of the survey. The one excuse for a file is that it was deleted meanwhile. That is
 // not so if the file is still there, under any name, or if its whole folder or disk has gone.
-func (v *survey) compare(ctx context.Context, chosen Settings, stored map[pathHash]likeness) error {
-	missed := map[likeness]bool{}
+//
+// A file that was both moved and changed can look just like one that was deleted and one that was made. If that may
+// have happened, compare returns the survey for a further pass, which stores the file under its new name.
+func (v *survey) compare(ctx context.Context, chosen Settings, stored map[pathHash]likeness) (next *survey, _ error) {
+	missed, displaced := map[likeness]bool{}, map[likeness]bool{}
+	missedBirths := map[int64]bool{}
 	lacking, reached := map[string]bool{}, map[string]bool{} // by the paths of places
 	for hash, file := range v.files {
 		tally := reached
-		if _, isStored := stored[hash]; !isStored {
+		if like, isStored := stored[hash]; !isStored {
 			missed[file.likeness] = true
+			missedBirths[file.born] = file.born != 0
 			tally = lacking
+		} else if like != file.likeness {
+			displaced[file.likeness] = true
 		}
 		for p := file.in; p != nil; p = p.above {
 			tally[p.path] = true
 		}
 	}
-	if len(missed) == 0 {
-		return nil
+	if len(missed)+len(displaced) == 0 {
+		return nil, nil
 	}
-	passedOver := ""
+	passedOver, suspects := "", map[pathHash]string{}
 	now, err := surveyOf(ctx, chosen, func(path string, like likeness) {
 		hash := hashOf(inside(path))
 		storedLike, isStored := stored[hash]
-		hasReplaced := like != storedLike && like != v.files[hash].likeness
-		if missed[like] && (!isStored || hasReplaced) {
+		switch {
+		case isStored && (like == storedLike || like == v.files[hash].likeness):
+		case missed[like]:
 			passedOver = cmp.Or(passedOver, path)
+		case len(missed) > 0 || displaced[like]:
+			suspects[hash] = path
 		}
 	})
 	if err != nil {
-		return err
+		return nil, err
 	}
 	for _, p := range v.places {
 		if p.hasFiles && lacking[p.path] && (!reached[p.path] || !now.has(p)) {
@@ -230,10 +255,18 @@ func (v *survey) compare(ctx context.Context, chosen Settings, stored map[pathHa
 		}
 	}
 	if passedOver != "" {
-		v.lacks("it lacks %s, which may have been moved or unplugged meanwhile", passedOver)
+		v.lacks(lacksMoved, passedOver)
 	}
-	if len(v.flaws) == 0 { // what cannot be read now may hold the missing files
+	if len(v.flaws) == 0 && len(missed) > 0 { // what cannot be read now may hold the missing files
 		v.flaws = now.flaws
 	}
-	return nil
+	if len(v.flaws) > 0 || len(suspects) == 0 {
+		return nil, nil
+	}
+	for hash, path := range suspects {
+		if born := now.files[hash].born; missedBirths[born] && born != v.files[hash].born {
+			now.moved = path
+		}
+	}
+	return now, nil
 }

@@ -3,6 +3,8 @@ package object
 import (
 	"context"
 	"errors"
+	"maps"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -47,6 +49,23 @@ func (f *found) probe(ctx context.Context, read block.Read) error {
 		return bucket.Explain(err)
 	}
 	return nil
+}
+
+// IsLost reports whether an object that Stat returned has a block that its holders lack, although all of them answer,
+// and of which no other copy is found. It reads only the blocks that no holder lists.
+func (o Object) IsLost(ctx context.Context) bool {
+	blocks, reads := o.stored.in.g.Blocks, map[block.Ref]block.Read{}
+	for p := range o.stored.pieces(0, o.Size) {
+		if _, allAsleep := blocks.Asleep(p.read.Volume); !allAsleep {
+			reads[block.Ref{ID: p.read.Block, Volume: p.read.Volume}] = p.read
+		}
+	}
+	return slices.ContainsFunc(blocks.Unseen(ctx, slices.Collect(maps.Keys(reads))), func(ref block.Ref) bool {
+		if someAsleep, _ := blocks.Asleep(ref.Volume); !someAsleep {
+			blocks.DropCache() // which would answer for the holders
+		}
+		return errors.Is(o.stored.probe(ctx, reads[ref]), block.ErrMissing)
+	})
 }
 
 // spaced picks up to so many of the blocks, evenly from the last one back.

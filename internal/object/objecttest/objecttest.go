@@ -359,4 +359,8 @@ func (holders) DropCache() {}
 
 func (holders) Asleep(block.Volume) (some, all bool) { return false, false }
 
-func (holders) Unseen(context.Context, []block.Ref) []block.Ref { return nil }
+func (h holders) Unseen(_ context.Context, refs []block.Ref) []block.Ref {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	return slices.DeleteFunc(slices.Clone(refs), func(ref block.Ref) bool { return h.blocks[ref.ID] != nil })
+}

@@ -1,0 +1,13 @@
+# A file that was moved and changed during a backup was not in it
+
+**Found by** a model developer, as what [an earlier fix](bug-moved-over-file-in-no-backup.md) had left.
+
+**Cause.** A missing file was sought by its size and date. Once changed, it passed for deleted. A file whose old name another took was not sought at all.
+
+**Fix.** If a file is missing while another is not stored as it now is, restic makes a further pass. Only the last snapshot stays.
+
+**What was rejected.** To call such a backup incomplete would fail every backup of a folder that a browser uses. So after a third pass the date of birth decides: a file that has the missing one's makes the backup incomplete. One that is written anew under another name in that very pass counts as deleted and made, which on the disk it is.
+
+**Tests.** `TestAFileThatIsMovedAndChangedIsInTheBackup`, `TestFoldersThatNeverRestAreCompleteUnlessAFileKeepsEscaping`.
+
+**Cost.** Busy folders are scanned up to three times. Each file takes one more system call.
