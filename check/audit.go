@@ -7,6 +7,7 @@ package main
 import (
 	"cmp"
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -56,16 +57,23 @@ func (c *Coop) recover(l *Load) {
 // refusals lists the requests that failed although they began and ended in a span of time.
 // A first attempt's 409 counts as neither failed nor served: judgeConflicts weighs it once all its rivals have ended.
 func (c *Coop) refusals(from, to float64) (failed []*Op, total int) {
-	for _, o := range c.all() {
+	ops := c.all()
+	for _, o := range ops {
 		if o.Kind != "FAULT" && o.Kind != "DAMAGED-PUT" && !o.conflicted() && o.Start >= from && o.End <= to {
-			// A write that meets the deletion of its bucket gets 503 with no fault at all.
 			total++
-			if (!o.ok() && o.Status/100 != 4 && o.Status != 304 || o.Cut) && !mortal(o.Bucket) {
+			if (!o.ok() && o.Status/100 != 4 && o.Status != 304 || o.Cut) && !meetsDeletion(o, ops) {
 				failed = append(failed, o)
 			}
 		}
 	}
 	return failed, total
+}
+
+// meetsDeletion says whether another request was deleting o's bucket. That can give a 503 with no fault at all.
+func meetsDeletion(o *Op, ops []*Op) bool {
+	return slices.ContainsFunc(ops, func(d *Op) bool {
+		return d != o && d.Kind == "DELETE-BUCKET" && d.Bucket == o.Bucket && d.Start < o.End && d.End > o.Start
+	})
 }
 
 func (c *Coop) demandNoRefusal(promise string, from float64) {

@@ -173,7 +173,7 @@ func (c *Client) send(o *Op, q request) (response, []byte) {
 	freezes := c.freezes.Load()
 	access := cmp.Or(c.original, c)
 	doubts := access.doubts.Load()
-	o.Via = c.Name
+	o.Via, o.Punctual = c.Name, c.punctual
 	o.Start = c.record.now()
 	reply, err := web.Do(r)
 	var data []byte

@@ -168,6 +168,7 @@ func (c *Client) deleteMany(bucket string, keys []string) {
 	)
 	var result struct {
 		Deleted []string `xml:"Deleted>Key"`
+		Error   []struct{ Key, Code, Message string }
 	}
 	_ = xml.Unmarshal(data, &result)
 	for _, key := range keys {
@@ -175,8 +176,12 @@ func (c *Client) deleteMany(bucket string, keys []string) {
 		o.Key = key
 		if o.ok() && !slices.Contains(result.Deleted, key) {
 			o.Status = 503
-			o.Code = field(data, "Code")
-			o.Message = field(data, "Message")
+			o.Wrong = "a batch says nothing of a key"
+			for _, failure := range result.Error {
+				if failure.Key == key {
+					o.Code, o.Message, o.Wrong = failure.Code, failure.Message, ""
+				}
+			}
 			if o.Code == "AccessDenied" {
 				o.Status = 403
 			}

@@ -5,12 +5,15 @@ package main
 // Requests about versions and locks.
 
 import (
+	"cmp"
 	"crypto/md5"
 	"encoding/base64"
 	"encoding/xml"
+	"fmt"
 	"maps"
 	"net/url"
-	"slices"
+	"strconv"
+	"strings"
 	"time"
 )
 
@@ -58,11 +61,15 @@ func (c *Client) mark(bucket, key string) *Op {
 
 func (c *Client) addVersion(o *Op, q request) *Op {
 	reply, _ := c.send(o, q)
-	if o.ok() {
-		o.Version = reply.Header.Get("X-Amz-Version-Id")
-		if len(o.Version) != 32 {
-			o.Wrong = "no version id"
-		}
+	if !o.ok() {
+		return c.done(o)
+	}
+	o.Version = cmp.Or(reply.Header.Get("X-Amz-Version-Id"), nullVersion)
+	if len(o.Version) != 32 && (o.Version != nullVersion || !switched(o.Bucket)) {
+		o.Wrong = "no version id"
+	}
+	if o.Kind == "V-MARK" && o.Version == nullVersion && reply.Header.Get("X-Amz-Delete-Marker") == "" {
+		o.Kind = "V-DELETE" // versioning had not begun
 	}
 	return c.done(o)
 }
@@ -114,27 +121,91 @@ func (c *Client) getCurrent(bucket, key string) *Op {
 	return c.fetch(o, request{method: "GET", stream: true}, 0, 0, nil)
 }
 
+// setTag gives a version a tag that no other has had.
+func (c *Client) setTag(made *Op) *Op {
+	const form = "<Tagging><TagSet><Tag><Key>n</Key><Value>%s%d</Value></Tag></TagSet></Tagging>"
+	o, query := about("V-TAG", made)
+	o.Write = next()
+	query.Set("tagging", "")
+	c.send(o, withMD5(request{method: "PUT", query: query, body: fmt.Appendf(nil, form, marker, o.Write)}))
+	return c.done(o)
+}
+
+func (c *Client) getTag(made *Op) *Op {
+	o, query := about("V-TAGS", made)
+	query.Set("tagging", "")
+	_, data := c.send(o, request{method: "GET", query: query})
+	o.Write, _ = strconv.ParseInt(strings.TrimPrefix(field(data, "Value"), marker), 10, 64)
+	return c.done(o)
+}
+
+// configure changes one of a bucket's settings.
+func (c *Client) configure(bucket, setting, document string) *Op {
+	o := &Op{Kind: "CONFIGURE", Bucket: bucket}
+	c.send(o, withMD5(request{method: "PUT", query: url.Values{setting: {""}}, body: []byte(document)}))
+	return c.done(o)
+}
+
+func (c *Client) setVersioning(bucket, status string) *Op {
+	const form = "<VersioningConfiguration><Status>%s</Status></VersioningConfiguration>"
+	return c.configure(bucket, "versioning", fmt.Sprintf(form, status))
+}
+
 // listVersions lists the versions and markers of one key, which must be no other key's prefix.
+// All its pages are recorded as one request.
 func (c *Client) listVersions(bucket, key string) *Op {
-	o := &Op{Kind: "V-LIST", Bucket: bucket}
-	_, data := c.send(o, request{method: "GET", query: url.Values{"versions": {""}, "prefix": {key}}})
-	o.Key = key
-	var reply struct {
-		Version, DeleteMarker []struct {
-			ID   string `xml:"VersionId"`
-			ETag string
-			Size int
+	query := url.Values{"versions": {""}, "prefix": {key}, "max-keys": {pick("2", "1000")}}
+	began := c.record.now()
+	var versions []Listed
+	for {
+		o := &Op{Kind: "V-LIST", Bucket: bucket, Versions: versions}
+		_, data := c.send(o, request{method: "GET", query: query})
+		o.Key = key
+		if !o.ok() {
+			return c.done(o)
 		}
+		if !o.addPage(data, query) {
+			o.Start = began
+			return c.done(o)
+		}
+		versions = o.Versions
 	}
-	if o.ok() && xml.Unmarshal(data, &reply) != nil {
+}
+
+// addPage adds a page to a listing of one key's versions. It says whether another follows, and aims the query at that.
+func (o *Op) addPage(data []byte, query url.Values) bool {
+	const most = 1000 // far more than any key has
+	var page struct {
+		IsTruncated bool
+		NextKey     string `xml:"NextKeyMarker"`
+		NextVersion string `xml:"NextVersionIdMarker"`
+		Elements    []struct {
+			XMLName  xml.Name
+			ID       string `xml:"VersionId"`
+			ETag     string
+			Size     int
+			IsLatest bool
+		} `xml:",any"`
+	}
+	if xml.Unmarshal(data, &page) != nil {
 		o.Wrong = "a listing that is no XML"
 	}
-	for _, entry := range slices.Concat(reply.Version, reply.DeleteMarker) {
+	for _, entry := range page.Elements {
+		if name := entry.XMLName.Local; name != "Version" && name != "DeleteMarker" {
+			continue
+		}
 		what, known := contentOf(entry.ETag)
-		if entry.ETag != "" && (!known || what.size != entry.Size) {
+		switch {
+		case entry.ETag != "" && (!known || what.size != entry.Size):
 			o.Wrong = "an ETag or size that nobody wrote"
+		case entry.IsLatest != (len(o.Versions) == 0):
+			o.Wrong = "IsLatest is not on the first version alone"
+		case len(o.Versions) > most:
+			o.Wrong = "a listing that never ends"
 		}
 		o.Versions = append(o.Versions, Listed{entry.ID, what.id})
 	}
-	return c.done(o)
+	query.Set("key-marker", page.NextKey)
+	query.Set("version-id-marker", page.NextVersion)
+	return page.IsTruncated && o.Wrong == ""
 }

@@ -30,6 +30,7 @@ type Node struct {
 	dir, ip, s3 string
 	disk        string // where its own file system is mounted, if it has one
 	skew        time.Duration
+	punctual    bool         // its clock is right, and so are the laptops'
 	program     string       // if it runs an earlier release
 	freezes     atomic.Int64 // odd while it is frozen
 	busy        atomic.Bool  // a fault has it, or it is lost
@@ -103,6 +104,7 @@ func (c *Coop) newNode(name, member, home string) *Node {
 	n.skew = []time.Duration{0, -50, 7, 900}[len(c.nodes)%4] * time.Hour
 	if home == "" {
 		n.s3 = n.ip + ":7476"
+		n.punctual = c.rightClocks && n.skew == 0
 	} else if c.rightClocks {
 		n.skew = 0
 	}
@@ -145,6 +147,11 @@ func (c *Coop) owner() *Client {
 			return g
 		}
 	}
+}
+
+// desk is the owner's gateway whose clock is right.
+func (c *Coop) desk() *Client {
+	return c.owners[slices.IndexFunc(c.owners, func(g *Client) bool { return g.punctual })]
 }
 
 func (c *Coop) config(n *Node) object {
@@ -251,12 +258,17 @@ func (c *Coop) found() {
 	c.up(slices.Concat(c.hosts(), c.gateways())...)
 }
 
-// adopt gives a node that set itself up the settings and the S3 key of the others.
-func (c *Coop) adopt(n *Node) {
+// configure gives a stopped node the scene's settings.
+func (c *Coop) configure(n *Node) {
 	config := object{}
 	readJSON(filepath.Join(n.dir, "config.json"), &config)
 	maps.Copy(config, c.config(n))
 	writeJSON(filepath.Join(n.dir, "config.json"), config)
+}
+
+// adopt gives a node that set itself up the settings and the S3 key of the others.
+func (c *Coop) adopt(n *Node) {
+	c.configure(n)
 	if n.Home == "" {
 		shell("cp", filepath.Join(c.node("k0").dir, "s3-keys.json"), n.dir)
 	}

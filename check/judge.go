@@ -143,8 +143,7 @@ func isWrite(o *Op) bool {
 
 // withoutEffect says whether the documents rule out that a failed write took effect.
 func withoutEffect(o *Op) bool {
-	return o.Kind == "DAMAGED-PUT" || o.Status == 403 && o.Kind != "BATCH-DELETE" || o.Status == 404 ||
-		o.Status == 412 ||
+	return o.Kind == "DAMAGED-PUT" || o.Status == 403 || o.Status == 404 || o.Status == 412 ||
 		o.Status == 409 && o.Attempts == 1 && o.If == 0 || // with a condition, see conflicted
 		o.Code == "InvalidPart" ||
 		o.Status == 501 ||

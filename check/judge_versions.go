@@ -5,6 +5,7 @@ package main
 // One order of a key's requests must explain its versions and locks.
 
 import (
+	"fmt"
 	"maps"
 	"slices"
 	"strings"
@@ -15,6 +16,12 @@ import (
 // lockSlack is how exactly, in seconds, the manual says that laptops count a lock's time.
 const lockSlack = 2
 
+// nullVersion is the id of what is written while versioning is off or suspended. A key has at most one such version.
+const nullVersion = "null"
+
+// switched says whether a bucket's versioning is started and suspended under load.
+func switched(bucket string) bool { return strings.HasPrefix(bucket, switchedPrefix) }
+
 func addsVersion(o *Op) bool { return o.Kind == "V-PUT" || o.Kind == "V-MARK" }
 
 // unanswered says that a request may or may not have taken effect.
@@ -22,6 +29,8 @@ func unanswered(o *Op) bool { return !o.ok() && o.Status/100 != 4 }
 
 type version struct {
 	made  *Op
+	id    string // empty if no reply named it
+	tag   int64
 	mode  string
 	until float64
 	held  bool
@@ -36,7 +45,7 @@ func (v version) withLock(o *Op) version {
 	return v
 }
 
-// resists says whether a lock must refuse a request, and whether it may. A retention may outlast its date.
+// resists says whether a lock must refuse a request, and whether it may. judgeLockEnd bounds a retention.
 func (v version) resists(o *Op) (must, may bool) {
 	running := o.End < v.until-lockSlack
 	if o.Kind == "V-DELETE" {
@@ -60,16 +69,38 @@ type sighting struct {
 	shown bool
 }
 
+// without removes the version with an id, if there is one.
+func (s stack) without(id string) stack {
+	return slices.DeleteFunc(slices.Clone(s), func(v version) bool { return id != "" && v.id == id })
+}
+
+// add gives the stacks that may follow a PUT, or a DELETE with no id.
+func (s stack) add(o *Op) (next []any) {
+	with := func(id string) stack { return append(s.without(id), version{made: o, id: id}.withLock(o)) }
+	if unanswered(o) {
+		next = append(next, s)
+	}
+	overtaken := slices.ContainsFunc(s, func(v version) bool { return v.made.ok() && v.made.Start > o.End })
+	if o.Status/100 == 4 || overtaken {
+		return next
+	}
+	if unanswered(o) && switched(o.Bucket) { // no reply says whether versioning was on
+		next = append(next, with(nullVersion))
+		if o.Kind == "V-MARK" {
+			next = append(next, s.without(nullVersion))
+		}
+	}
+	return append(next, with(o.Version))
+}
+
 // step gives the stacks that may follow a request. Without locks, any refusal passes, and so does any success.
 func (s stack) step(o *Op, locks bool) []any {
-	at := slices.IndexFunc(s, func(v version) bool { return o.Version != "" && v.made.Version == o.Version })
+	at := slices.IndexFunc(s, func(v version) bool { return o.Version != "" && v.id == o.Version })
 	after := s
 	var right bool
 	switch {
 	case addsVersion(o):
-		after = append(slices.Clone(s), version{made: o}.withLock(o))
-		overtaken := slices.ContainsFunc(s, func(v version) bool { return v.made.ok() && v.made.Start > o.End })
-		right = o.Status/100 != 4 && !overtaken
+		return s.add(o)
 	case o.Kind == "V-CURRENT":
 		top := &Op{}
 		if len(s) > 0 {
@@ -80,6 +111,10 @@ func (s stack) step(o *Op, locks bool) []any {
 		right = o.Status == 404 || o.Kind == "V-DELETE" && o.ok() || o.Status == 403 && !locks
 	case o.Kind == "V-GET":
 		right = o.Write == s[at].made.Write && o.Content == s[at].made.Content
+	case s[at].made.Kind == "V-MARK" && o.Kind != "V-DELETE":
+		right = o.Status == 404 || o.Status == 405
+	case o.Kind == "V-TAGS":
+		right = o.ok() && o.Write == s[at].tag
 	case o.Status == 403:
 		_, may := s[at].resists(o)
 		right = may || !locks
@@ -87,9 +122,12 @@ func (s stack) step(o *Op, locks bool) []any {
 		must, _ := s[at].resists(o)
 		right = o.Status/100 != 4 && (!must || !locks)
 		after = slices.Clone(s)
-		if o.Kind == "V-DELETE" {
+		switch o.Kind {
+		case "V-DELETE":
 			after = slices.Delete(after, at, at+1)
-		} else {
+		case "V-TAG":
+			after[at].tag = o.Write
+		default:
 			after[at] = s[at].withLock(o)
 		}
 	}
@@ -125,7 +163,7 @@ func searchVersions(steps []porcupine.Operation, locks bool) porcupine.CheckResu
 // versionSteps gives the requests that an order must explain, but for listings.
 func versionSteps(requests []*Op) (steps []porcupine.Operation) {
 	for _, o := range requests {
-		reads := o.Kind == "V-GET" || o.Kind == "V-CURRENT"
+		reads := o.Kind == "V-GET" || o.Kind == "V-CURRENT" || o.Kind == "V-TAGS"
 		noAccess := o.Unsure && (o.Status == 403 || o.Code == "NoSuchBucket")
 		noEffect := o.Code == "NotRunning" || o.Kind == "V-PUT" && o.Code == "SlowDown"
 		if o.Kind == "V-LIST" || reads && unanswered(o) || noAccess || noEffect {
@@ -135,7 +173,7 @@ func versionSteps(requests []*Op) (steps []porcupine.Operation) {
 		if unanswered(o) { // it may take effect late, but not after a later write
 			end = never
 			for _, later := range requests {
-				if addsVersion(later) && later.ok() && later.Start > o.End {
+				if (addsVersion(later) || later.Kind == "V-DELETE") && later.ok() && later.Start > o.End {
 					end = min(end, later.End)
 				}
 			}
@@ -167,16 +205,24 @@ func judgeVersionList(v *Verdict, list *Op, writes []*Op) {
 		}
 		made := left[at]
 		left = slices.Delete(left, at, at+1)
-		if above != nil && above.Kind == made.Kind && made.ok() && above.End < made.Start {
+		if anonymous(made) {
+			continue
+		}
+		if above != nil && made.ok() && above.End < made.Start {
 			v.fail("P69 versions are listed newest first", "", above, made, list)
 		}
 		above = made
 	}
 }
 
-// sightings gives what the listings say of one write. A marker whose write failed cannot be told from another.
+// anonymous says that a listing cannot tell this write's marker from another's.
+func anonymous(made *Op) bool {
+	return made.Kind == "V-MARK" && (!made.ok() || made.Version == nullVersion)
+}
+
+// sightings gives what the listings say of one write.
 func sightings(made *Op, lists []*Op) (steps []porcupine.Operation) {
-	if made.Kind == "V-MARK" && !made.ok() {
+	if anonymous(made) {
 		return nil
 	}
 	for _, list := range lists {
@@ -186,11 +232,37 @@ func sightings(made *Op, lists []*Op) (steps []porcupine.Operation) {
 	return steps
 }
 
+// judgeLockEnd demands that a retention ends once its bucket has served for as long as it had to run.
+// Only time between two answers that came in quick succession counts as served.
+func judgeLockEnd(v *Verdict, made *Op, requests []*Op) {
+	const quick, rounding = 1.5, 1
+	served, last := 0.0, made
+	for _, o := range distinct(slices.Clone(requests)...) {
+		if o.Kind != "V-DELETE" || o.Version != made.Version {
+			continue
+		}
+		if o.Status == 403 && o.Punctual && served > made.Until-made.Start+rounding+lockSlack {
+			v.fail("P70 a lock ends once its bucket has served its time", fmt.Sprintf("%.1f s", served), made, o)
+			return
+		}
+		if !unanswered(last) && !unanswered(o) && o.End-last.End < quick {
+			served += o.End - last.End
+		}
+		last = o
+	}
+	v.count("ends of locks timed", 1)
+}
+
 func judgeVersionsOfKey(v *Verdict, requests []*Op) {
 	writes := slices.DeleteFunc(slices.Clone(requests), func(o *Op) bool { return !addsVersion(o) })
 	lists := slices.DeleteFunc(slices.Clone(requests), func(o *Op) bool { return o.Kind != "V-LIST" || !o.ok() })
 	for _, list := range lists {
 		judgeVersionList(v, list, writes)
+	}
+	for _, made := range writes {
+		if made.ok() && made.Punctual && made.Until > 0 && made.Until < never {
+			judgeLockEnd(v, made, requests)
+		}
 	}
 	steps := versionSteps(requests)
 	// Each search adds the sightings of only one write, as those of all would have too many orders.

@@ -135,6 +135,7 @@ func (c *Coop) load(think float64) *Load {
 	}
 	if c.versions {
 		l.repeat(3, think*10, l.versionRace)
+		l.repeat(1, 3, l.switchVersioning)
 		l.repeat(2, 1, l.besiege)
 	}
 	if c.large {

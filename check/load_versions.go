@@ -13,25 +13,46 @@ import (
 
 var vaults = []string{marker + "-vault-a", marker + "-vault-b", marker + "-vault-c"}
 
+const switchedPrefix = "switched-"
+
 // stockVaults makes the buckets with locks, and shares the first with the guest who writes.
 func (c *Coop) stockVaults() {
-	owner := c.owners[0]
 	for _, b := range vaults {
-		c.need("a bucket with locks is made", 90, func() bool {
-			o := &Op{Kind: "MAKE-BUCKET", Bucket: b}
-			owner.send(
-				o,
-				request{method: "PUT", header: map[string]string{"X-Amz-Bucket-Object-Lock-Enabled": "true"}},
-			)
-			return owner.done(o).ok() || o.Status == 409
-		})
+		c.makeVault(b)
 	}
-	c.share(c.guests[0], owner.Node, vaults[0])
+	c.share(c.guests[0], c.owners[0].Node, vaults[0])
 }
 
-// versionRace has all gateways work on one new key, for few enough requests that every order can be tried.
-func (l *Load) versionRace() {
-	bucket := pick(vaults...)
+func (c *Coop) makeVault(bucket string) {
+	owner := c.owners[0]
+	c.need("a bucket with locks is made", 90, func() bool {
+		o := &Op{Kind: "MAKE-BUCKET", Bucket: bucket}
+		owner.send(o, request{method: "PUT", header: map[string]string{"X-Amz-Bucket-Object-Lock-Enabled": "true"}})
+		return owner.done(o).ok() || o.Status == 409
+	})
+}
+
+// switchVersioning races in a new bucket, whose versioning is meanwhile started, suspended and started again.
+func (l *Load) switchVersioning() {
+	bucket := fmt.Sprint(switchedPrefix, marker, next())
+	if !l.owner().makeBucket(bucket).ok() {
+		return
+	}
+	for _, status := range []string{"Enabled", "Suspended", "Enabled", "Suspended"} {
+		var change sync.WaitGroup
+		change.Go(func() {
+			sleep(0.3 * rand.Float64())
+			l.owner().setVersioning(bucket, status)
+		})
+		l.raceIn(bucket)
+		change.Wait()
+	}
+}
+
+func (l *Load) versionRace() { l.raceIn(pick(vaults...)) }
+
+// raceIn has all gateways work on one new key, for few enough requests that every order can be tried.
+func (l *Load) raceIn(bucket string) {
 	key := fmt.Sprint(marker, next(), ".txt")
 	rivals := slices.Clone(l.owners)
 	if bucket == vaults[0] {
@@ -60,8 +81,10 @@ func (l *Load) versionRace() {
 
 // versionStep makes one request about a version or its key.
 func (c *Client) versionStep(made *Op) *Op {
-	x := rand.IntN(20)
+	x := rand.IntN(23)
 	switch {
+	case x < 4 && switched(made.Bucket):
+		return c.putVersion(made.Bucket, made.Key, "", 0)
 	case x < 4:
 		return c.putVersion(made.Bucket, made.Key, pick("", "", "", governance, compliance, holdOn), 0)
 	case x < 6:
@@ -72,8 +95,12 @@ func (c *Client) versionStep(made *Op) *Op {
 		return c.listVersions(made.Bucket, made.Key)
 	case x < 14 || made.Kind == "V-MARK":
 		return c.deleteVersion(made, rand.IntN(2) == 0)
-	case x < 17:
+	case x < 17 && !switched(made.Bucket):
 		return c.setLock(made, pick(governance, compliance, holdOn, holdOff))
+	case x < 18:
+		return c.setTag(made)
+	case x < 20:
+		return c.getTag(made)
 	}
 	return c.getVersion(made)
 }

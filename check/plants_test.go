@@ -16,7 +16,7 @@ import (
 // inTurn gives the requests one key, and times that follow each other.
 func inTurn(requests ...Op) (ops []*Op) {
 	for i, o := range requests {
-		o.Bucket, o.Key = "b", "k"
+		o.Bucket, o.Key = cmp.Or(o.Bucket, "b"), "k"
 		o.Start, o.End = float64(2*i), float64(2*i+1)
 		o.Status = cmp.Or(o.Status, 200)
 		ops = append(ops, &o)
@@ -46,9 +46,12 @@ func TestPlantedFaultsOfVersionsAndLocksAreNamed(t *testing.T) {
 	there := Op{Kind: "V-GET", Version: "a", Write: 2, Content: 2}
 	gone := Op{Kind: "V-GET", Version: "a", Status: 404}
 	lock := func(mode string, until float64) Op { return Op{Kind: "V-LOCK", Version: "a", Lock: mode, Until: until} }
+	absent := Op{Kind: "V-CURRENT", Status: 404}
+	tag := func(n int64) Op { return Op{Kind: "V-TAG", Version: "a", Write: n} }
+	tags := func(n int64) Op { return Op{Kind: "V-TAGS", Version: "a", Write: n} }
 	list := func(entries ...Listed) Op { return Op{Kind: "V-LIST", Versions: entries} }
 	judgeAll(t, []planted{
-		{"nothing", "", inTurn(a, b, mark, there, list(Listed{"b", 3}, Listed{"a", 2}, Listed{"m", 0}), remove, gone)},
+		{"nothing", "", inTurn(a, b, mark, there, list(Listed{"m", 0}, Listed{"b", 3}, Listed{"a", 2}), remove, gone)},
 		{"a failed write that shows", "", inTurn(failed, current, list(Listed{"x", 2}))},
 		{"a lock that has ended", "", inTurn(a, lock(compliance, 5), refused, remove, gone)},
 		{"a bypass", "", inTurn(a, lock(governance, never), refused, force, gone)},
@@ -61,6 +64,10 @@ func TestPlantedFaultsOfVersionsAndLocksAreNamed(t *testing.T) {
 		{"an unlisted marker", "P69", inTurn(a, mark, list(Listed{"a", 2}))},
 		{"one write with two versions", "P69", inTurn(failed, list(Listed{"x", 2}, Listed{"y", 2}))},
 		{"the oldest first", "P69", inTurn(a, b, list(Listed{"a", 2}, Listed{"b", 3}))},
+		{"a marker under an older version", "P69", inTurn(a, mark, list(Listed{"a", 2}, Listed{"m", 0}))},
+		{"a failed write that shows after a delete by id", "P69", inTurn(failed, remove, absent, current)},
+		{"tags that stay", "", inTurn(a, tag(7), b, tags(7))},
+		{"tags that go back", "P69", inTurn(a, tag(7), tag(8), tags(7))},
 		{"compliance that is bypassed", "P70", inTurn(a, lock(compliance, never), force)},
 		{"compliance that is weakened", "P70", inTurn(a, lock(compliance, never), lock(governance, never))},
 		{"a lock that ends early", "P70", inTurn(a, lock(compliance, 10), remove)},
@@ -68,6 +75,51 @@ func TestPlantedFaultsOfVersionsAndLocksAreNamed(t *testing.T) {
 		{"a hold that does not hold", "P70", inTurn(a, lock(holdOn, 0), force)},
 		{"a hold that does not end", "P70", inTurn(a, lock(holdOn, 0), lock(holdOff, 0), refused)},
 		{"a refused delete that took effect", "P69", inTurn(a, lock(holdOn, 0), refused, gone)},
+	})
+}
+
+func TestPlantedFaultsOfNullVersionsAreNamed(t *testing.T) {
+	put := func(id string, write int64) Op {
+		return Op{Kind: "V-PUT", Bucket: switchedPrefix, Version: id, Write: write, Content: write}
+	}
+	failed := put("", 3)
+	failed.Status = 503
+	null := func(write int64) Op { return Op{Kind: "V-GET", Version: nullVersion, Write: write, Content: write} }
+	both := Op{Kind: "V-LIST", Versions: []Listed{{nullVersion, 3}, {nullVersion, 2}}}
+	judgeAll(t, []planted{
+		{"one replaces another", "", inTurn(put(nullVersion, 2), put("b", 4), put(nullVersion, 3), null(3))},
+		{"a failed write replaces it", "", inTurn(put(nullVersion, 2), failed, null(3))},
+		{"a version with an id replaces it", "P69", inTurn(put(nullVersion, 2), put("b", 3), null(3))},
+		{"it outlasts its replacement", "P69", inTurn(put(nullVersion, 2), put(nullVersion, 3), both)},
+	})
+}
+
+func TestALockThatOutlastsItsTimeInServiceIsNamed(t *testing.T) {
+	siege := func(outage int) []*Op {
+		ops := []*Op{{Kind: "V-PUT", Version: "a", Lock: compliance, Until: 8, Status: 200, Punctual: true}}
+		for i := range 20 {
+			at := float64(i + 1)
+			o := &Op{Kind: "V-DELETE", Version: "a", Start: at, End: at + 0.1, Status: 403, Punctual: true}
+			if i < outage {
+				o.Status = 503
+			}
+			ops = append(ops, o)
+		}
+		return ops
+	}
+	judgeAll(t, []planted{
+		{"an outage as long as the delay", "", siege(10)},
+		{"a shorter one", "P70 a lock ends", siege(3)},
+	})
+}
+
+func TestABatchThatWasRefusedHasNoEffect(t *testing.T) {
+	put := Op{Kind: "PUT", Write: 2, Content: 2}
+	absent := Op{Kind: "GET", Status: 404, Code: "NoSuchKey"}
+	batch := func(status int) Op { return Op{Kind: "BATCH-DELETE", Status: status, Unsure: true} }
+	judgeAll(t, []planted{
+		{"503", "", inTurn(put, batch(503), absent)},
+		{"403", "P2 ", inTurn(put, batch(403), absent)},
 	})
 }
 

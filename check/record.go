@@ -41,6 +41,7 @@ type Op struct {
 	Version  string   `json:"version,omitempty"`  // the id that a request names, or that a write was given
 	Lock     string   `json:"lock,omitempty"`     // a mode of retention, or ON or OFF for a legal hold
 	Until    float64  `json:"until,omitempty"`    // when that retention may end
+	Punctual bool     `json:"punctual,omitempty"` // the laptops' clocks are right, and so is this gateway's
 	Bypass   bool     `json:"bypass,omitempty"`   // the owner asks to pass over governance, or to end a hold
 	Versions []Listed `json:"versions,omitempty"` // what a listing of one key's versions showed
 

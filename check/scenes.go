@@ -27,6 +27,11 @@ var (
 var scenes = []scene{
 	{"limits", Shape{homes: 3}, limits},
 	{"versions", Shape{homes: 6, generation: 4, versions: true}, tangledStorm},
+	{"calm-versions", Shape{homes: 6, generation: 20, versions: true, rightClocks: true}, calmVersions},
+	{"rules", Shape{homes: 6, rightClocks: true}, rules},
+	{"undo-versions", Shape{homes: 6, rightClocks: true}, undoVersions},
+	{"lacking", Shape{homes: 6}, lacking},
+	{"rise", Shape{homes: 6, release: "KEYROUTE_LAST", settings: object{"timers": object{"settle": "15s"}}}, rise},
 	{"copies", Shape{homes: 6, generation: 4, large: true}, tangledStorm},
 	{"spread", Shape{homes: 21, awake: 8, large: true}, tangledStorm},
 	{"lending", Shape{homes: 6, settings: object{"uplink_mbit": 8, "cache_mb": 0}}, lending},

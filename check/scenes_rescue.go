@@ -78,15 +78,7 @@ func successor(c *Coop) {
 	c.changeDisk()
 	c.up(c.hosts()...)
 	l := c.load(0.1)
-	c.need("rescue advises a successor", 200, func() bool {
-		out, _ := c.try(c.owners[0].Node, "rescue")
-		return strings.Contains(out, "rescue successor") && strings.Contains(out, album)
-	})
-	c.say("stuck")
-	for _, k := range signers {
-		c.run(k, "rescue", "successor", "--yes")
-	}
-	c.fault("successor", "")
+	c.startSuccessor(signers)
 	end := c.storm(1, 3)
 	calmer := time.AfterFunc(25*time.Second, end) // nothing promises that a command ends well in a storm
 	_, _ = c.try(c.owners[0].Node, "rescue", "restore", "--yes")
@@ -116,6 +108,53 @@ func successor(c *Coop) {
 	sleep(40)
 	end()
 	c.finish(l)
+}
+
+func (c *Coop) startSuccessor(signers []*Node) {
+	c.need("rescue advises a successor", 200, func() bool {
+		out, _ := c.try(c.owners[0].Node, "rescue")
+		return strings.Contains(out, "rescue successor") && strings.Contains(out, album)
+	})
+	c.say("stuck")
+	for _, k := range signers {
+		c.run(k, "rescue", "successor", "--yes")
+	}
+	c.fault("successor", "")
+}
+
+// lacking restores a bucket whose last writes only lost laptops have. When those return, the owner must be told of the
+// writes, be unable to let go of them, and get them back.
+func lacking(c *Coop) {
+	const promise = "P18 the owner is told what laptops that return have"
+	signers := c.quiet()
+	desk := c.owners[0]
+	lost := c.albumSeats(2)
+	others := slices.DeleteFunc(c.hosts(), func(h *Node) bool { return slices.Contains(lost, h) })
+	c.cutPower(others, func() {})
+	var late []string
+	for range 5 {
+		key := freshKey()
+		c.need("two laptops take a write", 90, func() bool { return desk.put(album, key, 70_000).ok() })
+		late = append(late, key)
+	}
+	c.cutPower(lost, func() {})
+	c.up(others...)
+	c.startSuccessor(signers)
+	c.run(desk.Node, "rescue", "restore", "--yes", "--anyway", "--with-doubted")
+	c.up(lost...)
+	c.fault("the lost laptops return", "")
+	var out string
+	if !within(90, func() bool {
+		out, _ = c.try(desk.Node, "rescue", "lacking")
+		return !slices.ContainsFunc(late, func(key string) bool { return !strings.Contains(out, key) })
+	}) {
+		c.fail(promise, out)
+	}
+	if out, err := c.try(desk.Node, "rescue", "let-go", "--yes", "--phrase-file", c.phrase("owner")); err == nil {
+		c.fail(promise, "let-go was not refused: "+out)
+	}
+	c.run(desk.Node, "rescue", "lacking", "--copy", "--yes")
+	c.readBack(3) // the judge now demands every acknowledged write, the late ones too
 }
 
 // lastLaptop destroys two homes of three, and reboots the third. The seats had agreed, so the owner must find

@@ -24,7 +24,6 @@ func undo(c *Coop) {
 		o := writers[0].makeBucket(bucket)
 		return o.ok() || o.Status == 409
 	})
-	desk := c.owners[slices.IndexFunc(c.owners, func(g *Client) bool { return g.skew == 0 })]
 	l := c.load(0.3)
 	changes := &Load{Coop: c}
 	changes.repeat(8, 0.15, func() {
@@ -48,16 +47,8 @@ func undo(c *Coop) {
 	history := aside.all()
 	for until := c.now() + *length*0.6; c.now() < until; {
 		at := began + 2 + (ended-began-2)*rand.Float64()
-		to := c.began.Add(time.Duration(at * 1e9)).UTC().Format("2006-01-02T15:04:05.000Z")
-		end = c.storm(2, 0.7)
-		sleep(3 * rand.Float64())
-		_, err := c.try(desk.Node, "undo", bucket, "--to", to, "--yes")
-		end()
-		if err != nil { // nothing promises that a command ends well in a storm
-			c.count("undos that were interrupted and run again", 1)
-			c.run(desk.Node, "undo", bucket, "--to", to, "--yes")
-		}
-		c.fault("undo", to)
+		to := c.began.Add(time.Duration(at * 1e9)).UTC().Format(undoTime)
+		c.undoInAStorm(bucket, to)
 		parallel(upTo(keys), 8, func(i int) {
 			var got *Op
 			c.need("a read", 120, func() bool {
@@ -84,6 +75,20 @@ func undo(c *Coop) {
 	must(saveRecord(filepath.Join(c.out, "undo.jsonl.gz"), aside.all()))
 	c.recover(l)
 	c.readBack(3)
+}
+
+const undoTime = "2006-01-02T15:04:05.000Z"
+
+func (c *Coop) undoInAStorm(bucket, to string) {
+	end := c.storm(2, 0.7)
+	sleep(3 * rand.Float64())
+	_, err := c.try(c.desk().Node, "undo", bucket, "--to", to, "--yes")
+	end()
+	if err != nil { // nothing promises that a command ends well in a storm
+		c.count("undos that were interrupted and run again", 1)
+		c.run(c.desk().Node, "undo", bucket, "--to", to, "--yes")
+	}
+	c.fault("undo", to)
 }
 
 // couldHold says whether a read shows a write that had begun at a time, and that no acknowledged one had yet replaced.

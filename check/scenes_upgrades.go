@@ -3,6 +3,7 @@
 package main
 
 import (
+	"encoding/json"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -61,6 +62,42 @@ func upgrade(c *Coop) {
 	sleep(40)
 	end()
 	c.finish(l)
+}
+
+// rise upgrades the last release one laptop at a time, and keeps the load up until the level has risen.
+// One of the owner's gateways and both guests are never upgraded.
+func rise(c *Coop) {
+	desk := c.owners[0].Node
+	l := c.load(0.2)
+	for _, n := range append(c.hosts()[1:], desk, c.owners[1].Node) {
+		c.replaceProgram(n)
+		sleep(4)
+	}
+	before := c.level(desk)
+	c.replaceProgram(c.hosts()[0])
+	if !within(180, func() bool { return c.level(desk) > before }) {
+		c.fail("P72 the level rises once the laptops support it", fmt.Sprint("it is still ", before))
+	}
+	c.say("the level is %d", c.level(desk))
+	sleep(15)
+	end := c.storm(2, 2)
+	sleep(*length / 3)
+	end()
+	c.finish(l)
+}
+
+func (c *Coop) replaceProgram(n *Node) {
+	c.fault("upgrade", n.Name)
+	c.stop(syscall.SIGTERM, n)
+	n.program = os.Getenv("KEYROUTE")
+	c.up(n)
+}
+
+func (c *Coop) level(n *Node) int {
+	var status struct{ Level int }
+	out, _ := c.try(n, "status", "--json")
+	_ = json.Unmarshal([]byte(out), &status)
+	return status.Level
 }
 
 // nextVersion is what the program in KEYROUTE_NEXT must call itself.
