@@ -281,6 +281,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`deleted-before-return`](bug-deleted-before-return.md): Deleting a bucket that a rescue has left empty ends the writes that return
 - [`deleted-catalogue-keeps-quota-full`](bug-deleted-catalogue-keeps-quota-full.md): With `catalogue.v1` deleted, deleting objects did not relieve the quota
 - [`deleted-data-returns`](bug-deleted-data-returns.md): A laptop that was off for a month kept deleted blocks on the disks for good
+- [`demos-share-a-port`](bug-demos-share-a-port.md): Two demos could choose one port
 - [`device-limit`](bug-device-limit.md): After 32 devices, revoked ones too, the phrase set up no more
 - [`disk-above-chosen-folder`](bug-disk-above-chosen-folder.md): A folder that was made again without its disk passed for the chosen one
 - [`disk-ejected-during-backup`](bug-disk-ejected-during-backup.md): A backup with nothing of a chosen disk was called complete
@@ -726,6 +727,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`will-names-revoked`](bug-will-names-revoked.md): A will named a revoked laptop, which then went for good
 - [`will-names-sick`](bug-will-names-sick.md): A will named a laptop whose disk had failed
 - [`will-names-sleeper`](bug-will-names-sleeper.md): A restart and then a shutdown left a will that named a dead laptop
+- [`wish-dropped`](bug-wish-dropped.md): A flaky test that was right: the keeper's offer was dropped
 - [`withdrawn-expulsion-returns`](bug-withdrawn-expulsion-returns.md): A withdrawn vote came back, and a member was expelled with two votes
 - [`withdrawn-release-after-sleep`](bug-withdrawn-release-after-sleep.md): A device that woke installed a release that had no votes
 - [`withdrawn-release-returns`](bug-withdrawn-release-returns.md): A withdrawn release was carried again, and laptops installed it

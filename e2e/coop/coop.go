@@ -152,7 +152,7 @@ func Attach(t testing.TB) *Coop {
 	return c
 }
 
-// starting lets one demo start at a time, since two could otherwise pick the same free port.
+// starting lets one demo start at a time, as a start takes several cores.
 var starting sync.Mutex
 
 // Reopen runs the demo's command again, after Stop.

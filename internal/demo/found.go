@@ -2,13 +2,11 @@ package demo
 
 import (
 	"cmp"
-	cryptorand "crypto/rand"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io/fs"
-	"math/rand/v2"
-	"net"
 	"os"
 	"path/filepath"
 	"strconv"
@@ -29,10 +27,6 @@ const (
 	capacityGB = 100
 	// maxNodes keeps a slip of the finger from filling the machine with processes.
 	maxNodes = 200
-
-	// Ports come from below every system's ephemeral range, so that no outgoing connection takes the port
-	// of a node while it is down.
-	firstPort, lastPort = 10000, 32000
 )
 
 // Shape is the size of a demo.
@@ -137,7 +131,7 @@ func (s Shape) plan() (provision.Plan, error) {
 	if err != nil {
 		return provision.Plan{}, err
 	}
-	plan := provision.Plan{Seed: cryptorand.Text(), Threshold: 3}
+	plan := provision.Plan{Seed: rand.Text(), Threshold: 3}
 	for i := range s.Homes {
 		plan.Members = append(plan.Members, provision.Member{Name: memberName(i)})
 		plan.Homes = append(plan.Homes, homeName(i))
@@ -163,31 +157,4 @@ func (s Shape) plan() (provision.Plan, error) {
 		plan.Nodes = append(plan.Nodes, planned)
 	}
 	return plan, nil
-}
-
-// freeAddresses finds loopback ports that are free for both TCP and UDP.
-func freeAddresses(n int) (addresses []string, err error) {
-	for _, offset := range rand.Perm(lastPort - firstPort) {
-		address := "127.0.0.1:" + strconv.Itoa(firstPort+offset)
-		if err = tryBind(address); err == nil {
-			addresses = append(addresses, address)
-			if len(addresses) == n {
-				return addresses, nil
-			}
-		}
-	}
-	return nil, fmt.Errorf("there are not %d free ports on loopback: %w", n, err)
-}
-
-func tryBind(address string) error {
-	tcp, err := net.Listen("tcp", address)
-	if err != nil {
-		return err
-	}
-	defer tcp.Close()
-	udp, err := net.ListenPacket("udp", address)
-	if err != nil {
-		return err
-	}
-	return udp.Close()
 }
