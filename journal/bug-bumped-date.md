@@ -1,6 +1,8 @@
 # A sync keeps a stale file if two uploads of it began in one second
 
-**Open, and impossible without a wrong answer to readers.** **Found by** a model tester of the clients.
+**Now.** `TestAnUploadThatBeginsInTheSecondOfTheLastIsOlderThanAnEditDuringIt` passes. The rest of this entry is from before that.
+
+**Then open, and impossible without a wrong answer to readers.** **Found by** a model tester of the clients.
 
 **How it shows.** A key is stored in second S. The next upload of it begins at S+0.1 and takes some seconds, and at S+0.5 the file is saved again with the same size.
 The object is dated S+1, so `aws s3 sync` skips the file and exits with 0. That happened in 10 rounds of 10, and in none of 4 with the first upload 5 s earlier.
@@ -23,4 +25,4 @@ A request with the date S is the same from a holder of either version. And some 
 | Refuse or delay the second upload | The client has opened the file by then, so a later start hides more changes. |
 | Answer no upload before its second is over | A program that stores one file at a time would store one a second. |
 
-**Test.** `TestAnUploadThatBeginsInTheSecondOfTheLastIsOlderThanAnEditDuringIt` is expected to fail.
+**Test.** `TestAnUploadThatBeginsInTheSecondOfTheLastIsOlderThanAnEditDuringIt` was expected to fail.

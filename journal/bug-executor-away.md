@@ -1,5 +1,7 @@
 # A clean restart made a seat depend on one other
 
+**Now.** Its expected failure was removed in 356c1275 (Count a rebooted disk on its keeper's word, and delete wills). The rest of this entry is from before that.
+
 **Fixed in part, and the rest is impossible**: see the argument below. Found by a model tester of the wills, on real processes, as `night-restart` and `evening-shutdowns`. No release had wills.
 
 **How it showed.** A node was restarted while both other seats slept. In the morning it could go on with only one of them, its will's executor, where the note in memory would have served beside either.
@@ -28,4 +30,4 @@ before it can know which will come. With nobody there, or both, the same holds f
 
 **Tests.** `TestASeatThatIsRestartedAloneGoesOnWithEitherOther`, `TestTheLastTwoToShutDownGoOnWithoutTheFirst` and `TestTwoSeatsGoOnAfterUnannouncedRebootsSoonAfterTheThirdHasGone`.
 `TestAWillThatIsRestoredIsNotInheritedAgain` plays the argument, and its guard shows the loss if the note is kept beside the will.
-`TestARestartOutlastsTheLossOfItsExecutor` and `TestTwoSeatsGoOnAfterUnannouncedRebootsInTurn` are the expected failures, one for each row.
+`TestARestartOutlastsTheLossOfItsExecutor` and `TestTwoSeatsGoOnAfterUnannouncedRebootsInTurn` were the expected failures, one for each row.

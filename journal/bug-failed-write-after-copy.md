@@ -1,5 +1,7 @@
 # A write that failed could take effect after a later change of metadata
 
+**Now.** Its expected failure was removed in 602618a6 (Delete rescue, with its fence, leases and hand-ins). The rest of this entry is from before that.
+
 **Fixed**, but for a write that failed before a rescue. That part is **impossible** while such copies are allowed. Found by the model that fixed [self-copy](bug-self-copy.md), as a cost of that fix. A PUT failed. A copy of the object onto itself was acknowledged, and the PUT then replaced it.
 
 **Cause.** The copy's version lies just above its source, so that a write which is on its way wins. A write that has failed looks the same. It may lie on a few seats, still be in the network, or lie on former seats.
@@ -26,7 +28,7 @@ For 30 generations after a rescue older contents are not lifted. A write that ha
 
 **What stays open.** Three seats of five are lost, and two come back with a PUT. If the third had it too, it was acknowledged, and the copy repeated stale contents: the PUT must return. If not, it failed, and must not.
 No laptop that is left can tell which. So either acknowledged contents are lost to a `chmod`, or a failed PUT replaces one, or every such copy of an older object is refused for 30 generations. The second does the least harm.
-`TestAWriteThatFailedBeforeARescueDoesNotReplaceAChangeOfMetadata` is the expected failure.
+`TestAWriteThatFailedBeforeARescueDoesNotReplaceAChangeOfMetadata` was the expected failure.
 
 **Tried and failed.** A first form read the notice only after the write was stored. In 9 of 120 simulated storms of PUTs, copies, restarts and sleeps, a PUT was read, got 503, and was then undone by the copy.
 The present form had no such case, no lost PUT and no replaced copy in 180: see `TestAWriteThatFollowsTheSeatsDoesNotAppearUnderAChangeOfMetadata`.

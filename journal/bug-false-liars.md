@@ -1,5 +1,7 @@
 # One host's word, or one member's blocks, stop repair
 
+**Now.** `TestARevokedWritersForkedBlocksHoldUpNoRetirement` passes. The rest of this entry is from before that.
+
 **Fixed. The last case ended later, with [a key for each upload](volumes-upload-keys.md).** **Found by** a model reviewer of blocks and repair. Both ways take an altered program.
 
 **One host's word.** A host with no part in a volume told its next holder that the true holders were liars, and that holder no longer fetched from them.
@@ -16,4 +18,4 @@ An admitted writer gains nothing by that, as it can delete the object. So for a 
 It leaves the block behind once three other homes have signed for those bytes and proved them. `TestARevokedWritersForkedBlockIsLeftBehindOnlyInThreeOtherHomes` shows that. The cost is up to three more copies of such a block.
 
 **What is left.** A host keeps one file under each name. If fewer than three other homes are free of other versions, as among four homes or when the writer has reached them all, `retire` still waits, and says why.
-Keeping rival versions side by side would close that. It changes the store's names, its catalogue, comparisons and reads, and was not built. `TestARevokedWritersForkedBlocksHoldUpNoRetirement` is the expected failure.
+Keeping rival versions side by side would close that. It changes the store's names, its catalogue, comparisons and reads, and was not built. `TestARevokedWritersForkedBlocksHoldUpNoRetirement` was the expected failure.

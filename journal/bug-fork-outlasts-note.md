@@ -1,6 +1,8 @@
 # Given-up seats that had become sure went on serving after the rescue's note reached them
 
-**Open.** Found by a model tester of the latest fixes, on real processes. It is what [second-rescue-fork](bug-second-rescue-fork.md) leaves, and no regression.
+**Now.** Its expected failure was removed in 602618a6 (Delete rescue, with its fence, leases and hand-ins). The rest of this entry is from before that.
+
+**Then open.** Found by a model tester of the latest fixes, on real processes. It is what [second-rescue-fork](bug-second-rescue-fork.md) leaves, and no regression.
 It is wider than [cut-off-seats](bug-cut-off-seats.md) was said to be: the device need not be cut off.
 
 **How it showed.** Of five homes, two were lost and the rest rescued. A key was overwritten and another added. All that had been on went off. The first two woke, two of the rescue's laptops were revoked from devices that had missed it, and the first two served.
@@ -14,4 +16,4 @@ The survey takes no partition for given up while a holder is sure. A device does
 
 **Not tried.** It was found too late for a fix to be tested. Sure seats, or devices, could refuse whenever the roster notes a later rescue. That would turn these answers into an outage, but let two lying homes stop any partition at once.
 
-**Test.** `TestGivenUpSeatsStopServingOnceTheNoteReachesThem` is the expected failure. It read the old value in 10 runs of 10, five minutes after the holder's return. It passed as often with the note there throughout, or with both nodes killed and started.
+**Test.** `TestGivenUpSeatsStopServingOnceTheNoteReachesThem` was the expected failure. It read the old value in 10 runs of 10, five minutes after the holder's return. It passed as often with the note there throughout, or with both nodes killed and started.

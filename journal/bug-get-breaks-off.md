@@ -1,5 +1,7 @@
 # A GET that could not finish began anyway, if one holder was awake
 
+**Now.** `TestAShortDownloadIsRefusedAtOnceIfTheHolderThatIsAwakeLacksItsEnd` passes. The rest of this entry is from before that.
+
 **Fixed for the ordinary case.** Found by a model tester of the core, on real processes.
 
 **How it showed.** A holder was off for the second half of an upload, and came on only after the laptops with that half had gone off. Each GET sent the first half, hung for 20 s and broke the connection. No byte was wrong.
@@ -14,4 +16,4 @@
 
 **Not covered.** Shorter reads, a gap between two of those runs, and blocks that none of three holders has though all are awake. Those GETs still break off, as when a lid closes during one.
 To be sure, every GET would have to ask after every block before its first byte.
-`TestAShortDownloadIsRefusedAtOnceIfTheHolderThatIsAwakeLacksItsEnd` is the expected failure.
+`TestAShortDownloadIsRefusedAtOnceIfTheHolderThatIsAwakeLacksItsEnd` was the expected failure.

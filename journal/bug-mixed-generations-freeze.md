@@ -1,6 +1,8 @@
 # A crash as a short generation ended froze a partition whose third seat had a long one
 
-**Open.** Found by a model tester of the latest fixes, on real processes. It is what [the fix for mixed generations](bug-mixed-generations.md) leaves, and no regression.
+**Now.** `TestABucketServesIfAHostDiesAsAShortGenerationEnds` passes. The rest of this entry is from before that.
+
+**Then open.** Found by a model tester of the latest fixes, on real processes. It is what [the fix for mixed generations](bug-mixed-generations.md) leaves, and no regression.
 
 **How it showed.** Among three homes, two laptops had a `generation` of 1 s, and the third a day. One of the two was killed while generations were ending. One to three of 100 buckets answered 503 for the 75 s that were watched,
 and served 3 s after its return. No answer was wrong. That took 2 of 5 kills. With 40 buckets and 2 s it was 0 of 6, and with 1 s on all laptops 0 of 10. With 48 minutes on the third, the buckets returned unaided after about 35 s.
@@ -11,4 +13,4 @@ and served 3 s after its return. No answer was wrong. That took 2 of 5 kills. Wi
 **What was tried.** With `hurried` skipped once the epoch has been frozen for 20 s, the test passed 10 runs of 10. That was not landed, and nothing else was run on it.
 The check keeps a lying proposer from expiring the uploads in progress, and such a proposer can freeze an epoch. No time was left to weigh that against an outage which ends by itself, and takes settings that the docs advise against.
 
-**Test.** `TestABucketServesIfAHostDiesAsAShortGenerationEnds` is the expected failure. It failed 10 runs of 10.
+**Test.** `TestABucketServesIfAHostDiesAsAShortGenerationEnds` was the expected failure. It failed 10 runs of 10.

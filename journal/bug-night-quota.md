@@ -1,5 +1,7 @@
 # At night a member could use only a fifth of their quota
 
+**Now.** `TestDeletingAtNightFreesTheQuotaOnLaptopsThatSleep` passes. The rest of this entry is from before that.
+
 **Fixed for a quota that is free when the lids close.** Two limits remain, of which one has no fix and the other was not attempted.
 **Found by** a model tester of the core. Among 15 homes, two laptops stayed awake. After 41 MB of an empty quota of 200, every PUT got 503.
 
@@ -26,4 +28,4 @@ Among over 64 laptops, evenly spread data is never reported, so a member can rea
 - A sleeper cannot learn of a deletion, and only it knows which uploads it has. So its share stays charged until it wakes. Reports by upload would mend that, at the price of every host keeping every other's list.
 
 **Tests.** `TestTheLaptopsThatStayAwakeTakeWhatIsLeftOfAQuota`, `TestAQuotaCanBeFilledAtNightAmongManyLaptops`, `TestAFirstNightTakesOnlyWhatIsLeftOfAQuota` and `TestAQuotaThatWasFilledAtNightIsNotFilledAgainByDay`.
-`TestDeletingAtNightFreesTheQuotaOnLaptopsThatSleep` is the expected failure.
+`TestDeletingAtNightFreesTheQuotaOnLaptopsThatSleep` was the expected failure.

@@ -1,6 +1,8 @@
 # A rescue that only half of the homes still hold is not believed
 
-**Open.** Found by the model that fixed [second-rescue-fork](bug-second-rescue-fork.md), in simulation.
+**Now.** Its expected failure was removed in 602618a6 (Delete rescue, with its fence, leases and hand-ins). The rest of this entry is from before that.
+
+**Then open.** Found by the model that fixed [second-rescue-fork](bug-second-rescue-fork.md), in simulation.
 
 **How it shows.** Three homes of five are rescued, and one of them is revoked. Only then do the two given-up laptops return. The two holders serve the devices that know them. The other two never follow, and a new device gets 503.
 `keyroute rescue` finds nothing stuck, since the rescue's seats can carry on.
@@ -8,7 +10,7 @@
 **Cause.** A hearing counts only the hosts and votes of the present ranking, so the rescue is no longer backed.
 
 **Way out.** With one holder off the partition is stuck, and a second rescue keeps every write: `TestASecondRescueMendsOneThatOnlyHalfOfTheHomesStillHold`.
-`TestANewDeviceBelievesARescueThatOnlyHalfOfTheHomesStillHold` is the expected failure.
+`TestANewDeviceBelievesARescueThatOnlyHalfOfTheHomesStillHold` was the expected failure.
 
 **Rejected.** To believe a rescue because the roster notes it, or to count removed laptops' votes, would let colluders who can sign a plan take any partition. A hearing sees the same in both cases.
 

@@ -1,5 +1,7 @@
 # After a rescue from older copies, returning overwrites and deletions were refused
 
+**Now.** Its expected failure was removed in 602618a6 (Delete rescue, with its fence, leases and hand-ins). The rest of this entry is from before that.
+
 **Fixed** if a seat that was on until the end returns, and **open** in one case below. Found by a model tester of the core, on real processes.
 
 **How it showed.** Four of seven laptops were off for three generations. They came back just long enough to hear the last epoch from its last seat, but not to copy its records. The members rescued, and the three seats returned.
@@ -41,8 +43,8 @@ On real processes, with a laptop that left 30 s after 50 changes, none came back
 
 **Cost.** After each burst of writes to a partition, each of its seats and standbys asks a majority of the seats, and makes one commit for all partitions that came to rest together. Steady writes cause none of that.
 
-**Still open.** A digest covers all or nothing. So a laptop that left within about 10 s of a write to the partition, or with a failed one, or under an earlier release, still cannot vouch for its last two generations.
-`TestTheLastWritesOfASeatThatLeftEarlyComeBackAfterARescueFromOlderCopies` is the expected failure. For the very last write no record can help: the laptop holds the same whether or not the other seats got it.
+**Then still open.** A digest covers all or nothing. So a laptop that left within about 10 s of a write to the partition, or with a failed one, or under an earlier release, still cannot vouch for its last two generations.
+`TestTheLastWritesOfASeatThatLeftEarlyComeBackAfterARescueFromOlderCopies` was the expected failure. For the very last write no record can help: the laptop holds the same whether or not the other seats got it.
 The write may be to any bucket of the partition. Two more things void the digest; both were read in the code, and not run:
 
 - It counts tombstones. A laptop that hears of a later generation before the rescue, and drops one that has expired, no longer has the agreed records.

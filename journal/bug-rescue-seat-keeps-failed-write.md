@@ -1,5 +1,7 @@
 # A seat of a rescue from older copies kept its failed writes
 
+**Now.** Its expected failure was removed in 602618a6 (Delete rescue, with its fence, leases and hand-ins). The rest of this entry is from before that.
+
 **Fixed** if a later copy is left, and **open** if none is. Found by a model tester of the rescue's fixes, on real processes.
 
 **How it showed.** PUTs over 24 objects failed, and left their records on one seat, which went off. Their blocks were collected. Then all seats were lost, and that laptop was on for the rescue.
@@ -19,8 +21,8 @@ It now compares the digest before it gathers, and keeps those.
 **Cost.** In a rescue with no seat's copy, one more call from each seat to each host, and one more comparison of copies for a seat that is not the latest.
 One altered host can claim a date there, and so undo an old write that only one home has and cannot show.
 
-**Still open.** If no other copy is dated two generations after the write, the laptop holds just what it would had the write been acknowledged. It keeps the record, whose blocks the lost seats may have collected.
-A copy does not count if its date was guessed after an upgrade, or was taken within 30 generations of an earlier rescue that had no whole copy. `TestARescuesSeatGivesUpAFailedWriteIfNoCopyIsLater` is the expected failure.
+**Then still open.** If no other copy is dated two generations after the write, the laptop holds just what it would had the write been acknowledged. It keeps the record, whose blocks the lost seats may have collected.
+A copy does not count if its date was guessed after an upgrade, or was taken within 30 generations of an earlier rescue that had no whole copy. `TestARescuesSeatGivesUpAFailedWriteIfNoCopyIsLater` was the expected failure.
 
 **Rejected.** To ask the same proof of a rescue's seat as of a [laptop that returns](bug-rescue-refuses-returning-writes.md). A laptop that left a busy partition has none for its last two generations.
 If its copy is the latest, every overwrite and deletion of that time would be undone, in favour of versions whose blocks are gone. That takes no failed write, so it would be the commoner loss.

@@ -1,6 +1,8 @@
 # A rescue of the catalog alone left a bucket out of ListBuckets
 
-**Open** for a bucket that its owner does not write to again. Suspected by a model tester of the core, and shown by a model fixer in a Go test. It has not been tried on real processes.
+**Now.** Its expected failure was removed in 602618a6 (Delete rescue, with its fence, leases and hand-ins). The rest of this entry is from before that.
+
+**Then open** for a bucket that its owner does not write to again. Suspected by a model tester of the core, and shown by a model fixer in a Go test. It has not been tried on real processes.
 
 **How it shows.** A bucket is made. Its entry reaches only seats of the owner's catalog that a rescue gives up, while its policy lies in a partition that carries on. The bucket answers by name, and ListBuckets leaves it out.
 
@@ -12,4 +14,4 @@
 Within 30 generations of the rescue the entry is stored anew, which changes the bucket's date.
 
 **What is left.** A device finds a bucket by a hash of its name, and only the entry holds the name. To list the bucket unasked, policies would have to carry their names, and seats would have to list an owner's buckets.
-That changes the format and the protocol, and was not tried. `TestABucketWhoseEntryARescueLostIsListed` is expected to fail.
+That changes the format and the protocol, and was not tried. `TestABucketWhoseEntryARescueLostIsListed` was expected to fail.

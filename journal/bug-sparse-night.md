@@ -1,5 +1,7 @@
 # A fast bedtime stops buckets for the night
 
+**Now.** `TestANightIsServedThoughBedtimeTakesAMinute` passes. The rest of this entry is from before that.
+
 **Ended by [the bench](index-bench.md). The rest of this entry is from before it.**
 
 **Tried, and smaller. What is left is [lids-at-once](bug-lids-at-once.md)**, which no rule closes unless those who never sleep are given the seats by day. Found by a model reviewer of the journal.
@@ -21,4 +23,4 @@ Nothing marks the first lids of such a bedtime as more than a day's comings and 
 
 **Cost.** Four colluders who have seats at night and claim never to sleep get their majority without a lying proposer. [The odds](../docs/contributors/collusion.md#what-is-left) already allow for that.
 
-**Tests.** `TestAtNightSeatsThatNeverSleepLeadAndAreLeftAMajority`. `TestANightIsServedThoughBedtimeTakesAMinute` is the expected failure.
+**Tests.** `TestAtNightSeatsThatNeverSleepLeadAndAreLeftAMajority`. `TestANightIsServedThoughBedtimeTakesAMinute` was the expected failure.

@@ -1,12 +1,14 @@
 # A paste that pauses at an empty line loses its later codes
 
-**Open.** **Found by** a model tester, as what the fix for [second-request-dropped](bug-second-request-dropped.md) left.
+**Now.** `TestAPasteThatPausesAtAnEmptyLineLosesNoCode` passes. The rest of this entry is from before that.
+
+**Then open.** **Found by** a model tester, as what the fix for [second-request-dropped](bug-second-request-dropped.md) left.
 
 **How it shows.** A code and an empty line reach the prompt, and a second code follows after a pause. The prompt returns the first alone.
 
 **Cause.** The prompt asks for Enter on an empty line. Up to the pause, the paste is the same bytes as one code and that Enter.
 
-**Test.** `TestAPasteThatPausesAtAnEmptyLineLosesNoCode` is the expected failure, on a real pseudo-terminal.
+**Test.** `TestAPasteThatPausesAtAnEmptyLineLosesNoCode` was the expected failure, on a real pseudo-terminal.
 
 **No fix was built.** No rule that goes by those bytes can tell the two apart.
 

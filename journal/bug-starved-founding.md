@@ -1,5 +1,7 @@
 # Dozens of new nodes on a few cores take minutes to make a first bucket
 
+**Now.** Its expected failure was removed in 602618a6 (Delete rescue, with its fence, leases and hand-ins). The rest of this entry is from before that.
+
 **Its cause went** in 0.5, [with the fence](rescue-deleted.md). 0.4 only eased it, and still took about three times as long as 0.3. **Found by** a model reviewer of the manual, whose lab of 62 new laptops on three cores answered 503 for 75 s, where 0.3 served after 5 s.
 
 **How it shows.** `keyroute demo --homes 22 --laptops-per-home N`, then CreateBucket until it succeeds. Each row is one run, on five cores that other work shared.
@@ -52,4 +54,4 @@ Now a review passes over the partitions that the answers cannot settle, and a ho
 What is left is in the mesh: with 66 laptops, 70% of the fence's calls went unanswered, and its reviews took 11% of the time.
 
 **Test.** `TestASlowHostComesToHearHalfOfTheHomes` fails without the order. `TestAHostWithSlowReviewsGoesOnAsking` and `TestAReviewPassesOverWhatNoAnswerCanSettle` fail without the last two changes.
-`TestTheFenceAtMostDoublesTheSessionsOfAFounding` is the expected failure: to found one partition among 66 laptops, 1,002 pairs of nodes talk, and 62 but for the fence. When all partitions are founded, every pair talks anyway.
+`TestTheFenceAtMostDoublesTheSessionsOfAFounding` was the expected failure: to found one partition among 66 laptops, 1,002 pairs of nodes talk, and 62 but for the fence. When all partitions are founded, every pair talks anyway.

@@ -1,6 +1,8 @@
 # A rescue that knew nothing of an earlier one let old versions replace later writes
 
-**Fixed** at any size, if any laptop or member's device that was on during or after the first rescue is in touch before the second. **Open** otherwise, within the limits below. Found by a model tester of the core, on real processes.
+**Now.** Its expected failure was removed in 602618a6 (Delete rescue, with its fence, leases and hand-ins). The rest of this entry is from before that.
+
+**Fixed** at any size, if any laptop or member's device that was on during or after the first rescue is in touch before the second. **Then open** otherwise, within the limits below. Found by a model tester of the core, on real processes.
 
 **How it showed.** Three homes were rescued once. Later all their laptops were away, were replaced and revoked, and the members rescued again and wrote. The old laptops returned. A few epochs later the old version was back, for good.
 The same happens in simulation if the only old laptop that answers had slept through the first rescue.
@@ -21,7 +23,7 @@ See also `TestAPlanIsRefusedIfTheRosterHasARescueOfItsNumber`, `TestForgedNotesL
 
 **Cost.** A new kind of statement, of up to 5 KB for each laptop. Of a partition's 255 numbers, the first fix may use up 132. Two lying homes can use up 223, and notes then protect no later rescue.
 
-**Still open.** If no node that has the note is in touch, only the first fix orders the two rescues, within its limits. `TestARescueOutranksOneThatNoNodeHasHeardOf` is the expected failure.
+**Then still open.** If no node that has the note is in touch, only the first fix orders the two rescues, within its limits. `TestARescueOutranksOneThatNoNodeHasHeardOf` was the expected failure.
 The two rescues then share no signer's device, laptop or message, so only a clock or the changes to the roster could order them, and 255 numbers hold neither.
 To close that, versions would have to be wider.
 

@@ -1,6 +1,8 @@
 # A will named a lost laptop rather than one whose disk failed for a moment
 
-**Open.** Found by a model tester of the latest fixes, on real processes. It came with [the fix for sick executors](bug-will-names-sick.md). No release had wills.
+**Now.** Its expected failure was removed in 356c1275 (Count a rebooted disk on its keeper's word, and delete wills). The rest of this entry is from before that.
+
+**Then open.** Found by a model tester of the latest fixes, on real processes. It came with [the fix for sick executors](bug-will-names-sick.md). No release had wills.
 
 **How it showed.** Among three homes, one laptop was lost. A second's `blocks/` was read-only for 30 s, and meanwhile the third was shut down. When both were well again, every bucket answered 503. No answer was wrong.
 
@@ -13,4 +15,4 @@ The past is the same, and each future needs the other executor. A will that name
 
 **Not tried.** Hosts could tell each other whether the index file still takes writes. That would spare a fault of `blocks/` alone, but not one of the whole disk.
 
-**Tests.** `TestAWillServesIfTheFellowIsLostAndTheDiskRecovers` is the expected failure. `TestAWillServesIfTheFellowReturnsAndTheDiskStaysSick` is the other future.
+**Tests.** `TestAWillServesIfTheFellowIsLostAndTheDiskRecovers` was the expected failure. `TestAWillServesIfTheFellowReturnsAndTheDiskStaysSick` is the other future.

@@ -1,5 +1,7 @@
 # A guest who may write can hide or invent names in listings
 
+**Now.** Its expected failure was removed in 51b1947b (Let only an owner's devices make a bucket's snapshot). The rest of this entry is from before that.
+
 **Fixed** in 0.5, when [guests stopped making snapshots](listings-owner-only.md). This is the account of 0.4, which fixed it for the owner's listings, and for everybody's in buckets of up to 4,096 records. For a stolen device that is not yet revoked no fix exists: it is the owner to everyone.
 The manual admitted it. It takes an altered program, and GET is not affected.
 
@@ -10,7 +12,7 @@ To know that a page lacks no name, a reader must have opened every record, or be
 A majority of the seats say how large the bucket is, so the forger cannot claim that. Nor can it stop the check by keeping the turn. Guests leave up to 255 changes to the owner, so that a few photos make nobody read everything.
 Such a copy never goes back to a lower version, so a rescue ends it (`TestAListingFromTheRecordsFollowsARescue`).
 
-**Tests.** `TestAGuestWhoMayWriteHidesNoNameInListings` and `TestTheOwnerBelievesNoGuestsSnapshotOfALargeBucket`. `TestAGuestBelievesNoGuestsSnapshotOfALargeBucket` is the expected failure.
+**Tests.** `TestAGuestWhoMayWriteHidesNoNameInListings` and `TestTheOwnerBelievesNoGuestsSnapshotOfALargeBucket`. `TestAGuestBelievesNoGuestsSnapshotOfALargeBucket` was the expected failure.
 
 **Cost.** In simulation, with four homes on 20 Mbit/s uplinks and 3,000 keys in a guest's snapshot, 400 fresh devices of guests each listed one page at the same instant.
 The quickest took 1.1 s, the median 14 s and the slowest 26 s, and none failed. The hosts sent each 660 KB. Later listings fetch only changes.
