@@ -201,6 +201,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Status: ask the holders, and only when someone looks](status-ask-on-demand.md)
 - [Building the eras](key-eras.md)
 - [Why records still carry the member's signature](dating-records.md)
+- [Checking a copied record as a write is checked](checking-copies.md)
 - [What a second pass over the roster found](roster-second-pass.md)
 - [Five years of roster in a laptop's memory](roster-five-years.md)
 - [Laptops settle, and colluders gain nothing by waiting](roster-weekly-settlements.md)
@@ -359,6 +360,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`handover-drops-laptop`](bug-handover-drops-laptop.md): A laptop that was added during a hand-over was removed without a word
 - [`header-rot`](bug-header-rot.md): Rot in the index file's headers spun or crashed a host
 - [`headers-silently-ignored`](bug-headers-silently-ignored.md): Some headers got 200 and were not honoured
+- [`hidden-lock`](bug-hidden-lock.md): A stolen device hides a locked version
 - [`honest-burst-is-reset`](bug-honest-burst-is-reset.md): Signed uploads were reset in a burst
 - [`host-retire-unchecked`](bug-host-retire-unchecked.md): `host --retire` retired the last laptop of a third home
 - [`idle-copy-dropped-uncompared`](bug-idle-copy-dropped-uncompared.md): An idle copy of the index was dropped after seven days, whatever it held

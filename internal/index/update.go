@@ -145,11 +145,18 @@ func (u *update) attempt(ctx context.Context) (_ Stamp, err error) {
 	if b.stamp.Epoch() != b.held.Config.Epoch || newest.Compare(b.stamp) >= 0 {
 		return Stamp{}, ErrOutranked
 	}
+	own := u.sentUnder(newest)
+	// Seats may hold a locked record that they have not acknowledged, as a ticket of this epoch could still replace it.
+	if own != nil && !own.Lock.IsZero() && own.epoch == b.held.Config.Epoch {
+		if !own.repeatsIn(own.epoch) {
+			return Stamp{}, errContended
+		}
+		return u.repeat(ctx, b, own)
+	}
 	if len(holders) >= b.held.Config.Majority() || newest.IsZero() {
 		u.settled = found.signed
 	}
 	if newest != u.settled.Record.Entry.Stamp {
-		own := u.sentUnder(newest)
 		if own != nil && own.repeatsIn(b.held.Config.Epoch) {
 			return u.repeat(ctx, b, own)
 		}

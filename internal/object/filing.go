@@ -7,6 +7,7 @@ package object
 import (
 	"context"
 	"errors"
+	"fmt"
 	"strconv"
 	"sync"
 
@@ -22,14 +23,22 @@ import (
 // rememberedFilings spares a gateway the check that a change has been filed.
 const rememberedFilings = 4096
 
+// filingAttempts bounds the stamps that one filing reserves. Each but the last was lost to another writer.
+const filingAttempts = 16
+
+var (
+	errFileAgain   = errors.New("the change must be filed again")
+	errBusyVersion = fmt.Errorf("%w: another device keeps writing this version", ErrUnavailable)
+)
+
 // filings is what a gateway knows of changes, by their tokens.
 type filings struct {
-	done     *lru.Cache[uint64, struct{}]
+	done     *lru.Cache[uint64, bool] // true if the seats acknowledged this gateway's own record
 	underWay singleflight.Group
 }
 
 func newFilings() *filings {
-	done, _ := lru.New[uint64, struct{}](rememberedFilings) // fails only for a size below one
+	done, _ := lru.New[uint64, bool](rememberedFilings) // fails only for a size below one
 	return &filings{done: done}
 }
 
@@ -75,9 +84,10 @@ func (b *objects) fileOnce(ctx context.Context, key string, change format.Change
 		return nil
 	}
 	outcome := known.underWay.DoChan(strconv.FormatUint(change.Token, 16), func() (any, error) {
-		err := file(context.WithoutCancel(ctx), b.Unawaited().Tidying(), key, change)
+		f := &filing{in: b.Unawaited().Tidying(), key: key, change: change}
+		err := f.run(context.WithoutCancel(ctx))
 		if err == nil {
-			known.done.Add(change.Token, struct{}{})
+			known.done.Add(change.Token, f.acknowledged)
 		}
 		return nil, err
 	})
@@ -89,17 +99,46 @@ func (b *objects) fileOnce(ctx context.Context, key string, change format.Change
 	}
 }
 
-// file writes one change to its version's record.
+// secureLock sees to it that no write which began before a change can still hide its lock. It is not enough that the record
+// has the lock. Seats vouch for that only by acknowledging a write of it.
+func (b *objects) secureLock(ctx context.Context, key string, change format.Change) error {
+	acknowledged, _ := b.g.filings.done.Peek(change.Token)
+	if acknowledged || change.Deleted || change.Detail.Lock.IsZero() {
+		return nil
+	}
+	return (&filing{in: b.Unawaited().Tidying(), key: key, change: change, secures: true}).run(ctx)
+}
+
+// filing writes one change to its version's record.
+type filing struct {
+	in      *bucket.Bucket
+	key     string
+	change  format.Change
+	secures bool // a locked record is written again, even if it needs no change
+
+	acknowledged bool // the seats have acknowledged its write of the change
+}
+
+func (f *filing) run(ctx context.Context) error {
+	for range filingAttempts {
+		if err := f.attempt(ctx); !errors.Is(err, errFileAgain) {
+			return err
+		}
+	}
+	return errBusyVersion
+}
+
+// attempt reserves one stamp.
 //
 // The head is read after the stamp has been reserved. If it still has the change, then any later change to the version
 // is decided later, and is filed under a higher stamp. So a slow gateway brings nothing back.
-func file(ctx context.Context, b *bucket.Bucket, key string, change format.Change) error {
-	name := change.Summary.Name
+func (f *filing) attempt(ctx context.Context) error {
+	b, change, name := f.in, f.change, f.change.Summary.Name
 	slot, err := b.Reserve(ctx, name)
 	if err != nil {
 		return err
 	}
-	records, err := b.ReadAll(ctx, format.KindObject+key, name)
+	records, err := b.ReadAll(ctx, format.KindObject+f.key, name)
 	if err != nil {
 		return err
 	}
@@ -107,11 +146,15 @@ func file(ctx context.Context, b *bucket.Bucket, key string, change format.Chang
 	due := headOf(head).Change(change.ID())
 	outdated := due == nil || due.Token != change.Token
 	if outdated && !lacksRetention(held, change, slot.Slowest) || isFiled(change, held) {
+		if f.secures && held.Live && !held.Lookup.Record.Lock.IsZero() {
+			return f.rewrite(ctx, held)
+		}
 		return nil
 	}
 	err = slot.File(ctx, change.Content, held, head.Lookup.Generation)
-	if errors.Is(err, index.ErrOutranked) { // another gateway has filed a large version directly
-		return file(ctx, b, key, change)
+	f.acknowledged = err == nil
+	if errors.Is(err, index.ErrOutranked) { // another gateway is writing the same record
+		return errFileAgain
 	}
 	if errors.Is(err, ErrLockTooLong) {
 		return refusal{ErrLockTooLong, held}
@@ -126,11 +169,33 @@ func file(ctx context.Context, b *bucket.Bucket, key string, change format.Chang
 	case isFiled(change, now):
 		return nil
 	case now.Stamp() != held.Stamp(): // another gateway has filed it, and perhaps a later change too
-		return file(ctx, b, key, change)
+		return errFileAgain
 	case now.Lookup.Record.Lock.IsZero(): // the lock is one seat's word
 		return bucket.Unsettled(err)
 	}
 	return refusal{ErrLocked, now}
+}
+
+// rewrite stores a locked record again under a new stamp. It swaps, as the head may have a later change.
+func (f *filing) rewrite(ctx context.Context, held *bucket.Record) error {
+	stamp, err := f.in.FileIf(ctx, held.Content, held.Lookup.Generation, func(now *bucket.Record) error {
+		if now.Stamp() != held.Stamp() {
+			return errFileAgain
+		}
+		return nil
+	})
+	if errors.Is(err, index.ErrInDoubt) || errors.Is(err, index.ErrOvertaken) {
+		return errFileAgain
+	}
+	if err != nil {
+		return err
+	}
+	// A swap also succeeds if a later record says that it was made from this one, which a thief's may.
+	now, err := f.in.Read(ctx, f.change.Summary.Name)
+	if err == nil && now.Stamp() != stamp {
+		return errFileAgain
+	}
+	return err
 }
 
 // isFiled reports whether a version's record says what the change does. A deletion needs its tombstone even if there

@@ -67,6 +67,11 @@ func (b *objects) editHead(
 	for _, r := range refused { // the seats' clocks differ. The next edit takes the change back.
 		err = r
 	}
+	for _, change := range urgent.Changes {
+		if err == nil {
+			err = b.secureLock(ctx, key, change)
+		}
+	}
 	if err != nil {
 		return stored, bucket.Unsettled(err)
 	}

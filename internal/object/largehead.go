@@ -125,7 +125,10 @@ func (e *largeEdit) fileDirectly(ctx context.Context, d *draft, change format.Ch
 		}
 		return errBusyKey // the rival may have decided on the old record
 	})
-	if err != nil && !errors.Is(err, errFollowed) {
+	if errors.Is(err, errFollowed) {
+		err = b.secureLock(ctx, e.key, change)
+	}
+	if err != nil {
 		return bucket.Unsettled(err)
 	}
 	return nil

@@ -40,6 +40,36 @@ func (r *request) keepsLocks(tx *store.Tx, w write) bool {
 	return true
 }
 
+// outbid reports whether a locked record, which this seat has taken, may yet lose to a write that ignores the lock. That
+// write's ticket would have a promise which this seat made before it held the lock. So a record that a majority do not
+// call outbid is safe, and otherwise its writer stores it again under a higher stamp.
+//
+// A promise is noted before the store is read for it, and here the store is written first. So one sees the other.
+func (r *request) outbid(w write) (outbid bool, _ error) {
+	guard, epoch := w.signed.Record.Guard(), r.head.Epoch
+	// A promise leaves memory only once as high a record is on disk, so memory is searched first.
+	unwarned := r.promises.reservation(r.partition, epoch, w.item.Key).without(guard)
+	err := r.Store.View(r.partition, func(tx *store.Tx) error {
+		held := tx.Get(w.item.Key)
+		outbid = higher(unwarned, held.Stamp).Compare(w.item.Stamp) > 0 || guardOf(held) != guard
+		return r.enter(tx, tx.State().Config.Epoch == epoch)
+	})
+	return outbid, err
+}
+
+// missedLock reports whether a lock has been stored since a promise's view of the store began. See outbid.
+func (r *request) missedLock(key record.Key, seen wire.Seen) (missed bool, _ error) {
+	if !key.Name.IsLockable() {
+		return false, nil
+	}
+	err := r.Store.View(r.partition, func(tx *store.Tx) error {
+		held := tx.Get(key)
+		missed = held.Stamp != seen.Held && guardOf(held) != seen.Guard
+		return nil
+	})
+	return missed, err
+}
+
 // guardOf is zero unless the item is a locked record.
 func guardOf(item record.Item) record.Guard {
 	if !item.Key.Name.IsLockable() {

@@ -9,7 +9,7 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// maxPromises bounds what failed writes leave in a host's memory, to about 9 MB.
+// maxPromises bounds what failed writes leave in a host's memory, to about 12 MB.
 const maxPromises = 32768
 
 // promises holds the stamps that a host's seats have reserved and not yet stored. They need no disk: each
@@ -45,6 +45,17 @@ type promise struct {
 	signers []identity.Key
 	// seen is what the seat signed with stamp.
 	seen wire.Seen
+	// guard is what it signed with the latest promise, and unguarded the highest stamp that it promised with another.
+	guard     record.Guard
+	unguarded record.Stamp
+}
+
+// without is the highest stamp that a record may have whose promise does not show the guard.
+func (p promise) without(guard record.Guard) record.Stamp {
+	if guard == p.guard {
+		return p.unguarded
+	}
+	return p.written
 }
 
 // admits reports whether whoever signed the doubted record has been promised one.
@@ -60,6 +71,7 @@ func (p promise) with(next promise) promise {
 	if next.stamp.Compare(p.stamp) > 0 {
 		p.stamp, p.seen = next.stamp, next.seen
 	}
+	p.guard, p.unguarded = next.guard, p.without(next.guard)
 	p.written = higher(p.written, next.written)
 	for _, signer := range next.signers {
 		if !slices.Contains(p.signers, signer) {

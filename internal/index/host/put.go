@@ -34,6 +34,17 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutRep
 			r.queues.done(w.item.Key, r.from, entry.Stamp.Tie)
 		}
 	}()
+	reply, err = r.take(ctx, w)
+	if err != nil || reply.Outranked || q.Holder != nil || claimed.Record.Lock.IsZero() {
+		return reply, err
+	}
+	reply.Outranked, err = r.outbid(w)
+	return reply, err
+}
+
+// take checks a record and stores it.
+func (r *request) take(ctx context.Context, w write) (reply wire.PutReply, err error) {
+	q, claimed, entry := w.PutRequest, w.signed, w.signed.Record.Entry
 	account := store.Account(w.item, claimed)
 	var (
 		config seat.Config

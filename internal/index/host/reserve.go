@@ -90,7 +90,7 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 				next.written = stamp
 			}
 			if !higher(next.stamp, next.written).IsZero() {
-				next.signers = []identity.Key{signer}
+				next.signers, next.guard = []identity.Key{signer}, reply.Seen.Guard
 			}
 			return next, nil
 		})
@@ -99,6 +99,13 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 		return reply, r.endEpoch(r.partition, r.head.Epoch)
 	}
 	reply.Counter = stamp.Counter
+	if err != nil {
+		return reply, err
+	}
+	missed, err := r.missedLock(key, reply.Seen)
+	if missed {
+		return r.reserve(ctx, q)
+	}
 	if err != nil || r.part != nil {
 		return reply, err
 	}

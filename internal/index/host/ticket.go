@@ -86,7 +86,8 @@ func (r *request) truePledges(config seat.Config, w write) wire.Ticket {
 		}
 		promised.Seen = pledge.Seen
 		// Signatures are most of what a write costs a seat, and it need not check one that it remembers making.
-		remembered := s.Key == r.Self.Key && own.stamp == w.item.Stamp && own.seen == pledge.Seen
+		// It also remembers a promise that missed a lock, although it has not signed that.
+		remembered := s.Key == r.Self.Key && own.stamp == w.item.Stamp && own.seen == pledge.Seen && !w.item.Key.Name.IsLockable()
 		if remembered && !w.item.Key.Name.Guarded() || promised.SignedBy(s.Key, pledge.Signature) {
 			ticket.Pledges[uint8(i)] = pledge
 		}

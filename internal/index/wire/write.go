@@ -80,7 +80,7 @@ type Attempt struct {
 
 // PutReply says that the seat has the record or a higher one, unless it is Outranked or Disowned.
 type PutReply struct {
-	Outranked bool `cbor:"1,keyasint,omitzero"` // it met a bar
+	Outranked bool `cbor:"1,keyasint,omitzero"` // it met a bar, or is locked and may yet lose to a rival
 	Disowned  bool `cbor:"2,keyasint,omitzero"` // it is being written back, and was never written in the proper way
 }
 

@@ -1,22 +1,27 @@
 package versioning
 
-// These are the limit hidden-lock: a thief can hide a locked version, and no more.
+// With an altered seat, a thief can hide a locked version, and no more.
 
 import (
+	"slices"
+	"sync"
 	"testing"
 	"time"
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/seal"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // hider sets a lock on the version of "a", and has the thief's tombstone replace it all the same.
-type hider func(th thief, name string, lock func(device))
+type hider func(th thief, name string, lock func(device) error)
 
 func (th thief) tombstone(name string) (index.Record, uint64) {
 	reserved, err := th.seats.Reserve(th.t.Context(), th.Bucket, format.Hash(th.keys.NameKey(), name))
@@ -28,14 +33,49 @@ func (th thief) tombstone(name string) (index.Record, uint64) {
 	return r, reserved.Generation
 }
 
-func withAnEarlyTicket(th thief, name string, lock func(device)) {
-	lock(th.street.device("owner", func(c *object.Config) {
+// atEveryAttempt overtakes each write of the lock, so that its client is refused.
+func atEveryAttempt(th thief, name string, lock func(device) error) {
+	th.want(lock(th.street.device("owner", func(c *object.Config) {
 		c.Index = beforePut{c.Index, func(index.Record) { th.must(th.delete(name)) }}
-	}))
+	})), object.ErrUnavailable)
 }
 
-func withAnAlteredSeat(th thief, name string, lock func(device)) {
-	lock(th.owner)
+// racedOnce returns a device before whose first plain write something happens.
+func (s street) racedOnce(race func()) device {
+	race = sync.OnceFunc(race)
+	return s.device("owner", func(c *object.Config) { c.Index = beforePut{c.Index, func(index.Record) { race() }} })
+}
+
+func withAnEarlyTicket(th thief, name string, lock func(device) error) {
+	th.must(lock(th.racedOnce(func() { th.must(th.delete(name)) })))
+}
+
+// withATicketKeptBack sends the tombstone only after the lock's answer, and one seat has missed the lock.
+func withATicketKeptBack(meanwhile func(thief)) hider {
+	return func(th thief, name string, lock func(device) error) {
+		behind := th.Seats()[0].Key
+		th.intercept.Store(new(func(from identity.Key, call rpc.Call) error {
+			if call.Method == wire.Survey.Method || call.To == behind && call.Method == wire.Put.Method && from != th.Device {
+				return rpc.ErrBusy
+			}
+			return nil
+		}))
+		var (
+			tombstone  index.Record
+			generation uint64
+		)
+		th.must(lock(th.racedOnce(func() {
+			tombstone, generation = th.tombstone(name)
+			meanwhile(th)
+		})))
+		_, _ = th.seats.Put(th.t.Context(), th.Bucket, tombstone, generation) // one seat is enough
+		time.Sleep(time.Second)
+		th.intercept.Store(nil)
+	}
+}
+
+func withAnAlteredSeat(th thief, name string, lock func(device) error) {
+	th.must(lock(th.owner))
 	r, generation := th.tombstone(name)
 	item, err := record.Sign(th.seats.Member, th.Bucket, r, generation, nil)
 	th.must(err)
@@ -51,16 +91,17 @@ func TestAHiddenLockKeepsItsVersionUntilItEnds(t *testing.T) {
 		hide  hider
 		idle  int  // generations
 		again bool // the thief writes another tombstone, which fast clocks date after the lock
-	}{"early ticket": {withAnEarlyTicket, 1, false}, "altered seat": {withAnAlteredSeat, index.Retention + 3, true}} {
+	}{"early ticket": {atEveryAttempt, 1, false}, "altered seat": {withAnAlteredSeat, index.Retention + 3, true}} {
 		t.Run(how, func(t *testing.T) {
 			inStreet(t, 3, locking, func(s street) {
 				ctx, th := s.t.Context(), s.thief()
 				id := s.put("a", "backup")
 				upload, lock := s.uploadOf("a"), lockFor(object.Compliance, time.Duration(c.idle+7)*generation)
 				var before time.Time
-				c.hide(th, versionName("a", id), func(d device) {
-					s.must(d.SetRetention(ctx, bucket, "a", id, lock.Mode, lock.Until, false))
+				c.hide(th, versionName("a", id), func(d device) error {
+					err := d.SetRetention(ctx, bucket, "a", id, lock.Mode, lock.Until, false)
 					before = moment()
+					return err
 				})
 				s.must(th.delete(format.KindObject + "a"))
 				s.age(c.idle)
@@ -92,16 +133,21 @@ func TestAHiddenLockKeepsItsVersionUntilItEnds(t *testing.T) {
 }
 
 func TestAThiefCannotHideALockedVersion(t *testing.T) {
-	for how, hide := range map[string]hider{"early ticket": withAnEarlyTicket, "altered seat": withAnAlteredSeat} {
+	for how, hide := range map[string]hider{
+		"early ticket":                   withAnEarlyTicket,
+		"ticket kept back":               withATicketKeptBack(func(thief) {}),
+		"ticket kept back, head deleted": withATicketKeptBack(func(th thief) { th.must(th.delete(format.KindObject + "a")) }),
+		"altered seat":                   withAnAlteredSeat,
+	} {
 		t.Run(how, func(t *testing.T) {
-			if knownbug.Open(t, "hidden-lock", `the version does not exist`) {
+			if how == "altered seat" && knownbug.Open(t, "hidden-lock", `the version does not exist`) {
 				return
 			}
 			inStreet(t, 3, locking, func(s street) {
 				ctx, th := s.t.Context(), s.thief()
 				id, lock := s.put("a", "backup"), lockFor(object.Compliance, day)
-				hide(th, versionName("a", id), func(d device) {
-					s.must(d.SetRetention(ctx, bucket, "a", id, lock.Mode, lock.Until, false))
+				hide(th, versionName("a", id), func(d device) error {
+					return d.SetRetention(ctx, bucket, "a", id, lock.Mode, lock.Until, false)
 				})
 				s.must(th.delete(format.KindObject + "a"))
 				s.age(1)
@@ -110,4 +156,27 @@ func TestAThiefCannotHideALockedVersion(t *testing.T) {
 			})
 		})
 	}
+}
+
+// Each gateway files the others' versions too, and so outbids their locked records.
+func TestRacingPutsWithLocksAllSucceed(t *testing.T) {
+	inStreet(t, 3, locking, func(s street) {
+		const devices, each = 6, 8
+		var writers sync.WaitGroup
+		for range devices {
+			d := s.device("owner", nil)
+			writers.Go(func() {
+				for range each {
+					locked := object.WithLock(nil, lockFor(object.Compliance, day))
+					if _, err := d.Put(s.t.Context(), bucket, "a", locked, body("backup")); err != nil {
+						s.t.Error(err)
+					}
+				}
+			})
+		}
+		began := time.Now()
+		writers.Wait()
+		s.t.Log("they took", time.Since(began))
+		s.holds("a", slices.Repeat([]string{"backup"}, devices*each)...)
+	})
 }

@@ -143,7 +143,7 @@ func TestForgettingFreesNoLockedVersionThatWasOutranked(t *testing.T) {
 				}))
 			}}
 		})
-		s.must(raced.SetRetention(ctx, bucket, "a", "", object.Compliance, time.Now().Add(day), true))
+		s.want(raced.SetRetention(ctx, bucket, "a", "", object.Compliance, time.Now().Add(day), true), object.ErrUnavailable)
 		s.must(th.delete(format.KindObject + "a"))
 		s.forget()
 		s.age(3)
