@@ -3,6 +3,7 @@ package e2e
 import (
 	"bufio"
 	"errors"
+	"fmt"
 	"net"
 	"net/url"
 	"runtime"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"golang.org/x/sys/unix"
 
 	"keyroute.example/keyroute/e2e/coop"
@@ -46,9 +48,14 @@ func TestAServicesS3PortCannotBeTaken(t *testing.T) {
 		if unix.Geteuid() == 0 && anotherUserShares(t, endpoint.Host) {
 			t.Error("another user shares the port")
 		}
-		if _, err := new(net.Dialer).DialContext(t.Context(), "tcp", endpoint.Host); !errors.Is(err, syscall.ECONNREFUSED) {
-			t.Errorf("a client is not refused: %v", err)
-		}
+		coop.Eventually(t, time.Minute, func() error { // it is refused until the holder has taken over
+			_, err := owner.s3().ListBuckets(t.Context(), nil, func(o *s3.Options) { o.RetryMaxAttempts = 1 })
+			if errors.Is(err, syscall.ECONNREFUSED) {
+				return err
+			}
+			contains(t, fmt.Sprint(err), "node is stopped or restarting")
+			return nil
+		})
 		owner.start()
 		coop.Eventually(t, time.Minute, func() error {
 			_, err := owner.s3().ListBuckets(t.Context(), nil)
@@ -57,14 +64,17 @@ func TestAServicesS3PortCannotBeTaken(t *testing.T) {
 	}
 }
 
-// anotherUserShares does as the node does. A socket belongs to its thread's user for files.
+// anotherUserShares asks the kernel to share the port. A socket belongs to its thread's user for files.
 func anotherUserShares(t *testing.T, address string) bool {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	const nobody = 65534
 	coop.Must(t, unix.Setfsuid(nobody))
 	defer unix.Setfsuid(0)
-	listener, err := port.Listen(t.Context(), address)
+	sharing := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
+		return raw.Control(func(fd uintptr) { coop.Must(t, unix.SetsockoptInt(int(fd), unix.SOL_SOCKET, unix.SO_REUSEPORT, 1)) })
+	}}
+	listener, err := sharing.Listen(t.Context(), "tcp", address)
 	if err == nil {
 		listener.Close()
 	}

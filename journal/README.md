@@ -363,6 +363,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`hidden-lock`](bug-hidden-lock.md): A stolen device hides a locked version
 - [`honest-burst-is-reset`](bug-honest-burst-is-reset.md): Signed uploads were reset in a burst
 - [`host-retire-unchecked`](bug-host-retire-unchecked.md): `host --retire` retired the last laptop of a third home
+- [`hung-release`](bug-hung-release.md): A release that hung stopped the device for three minutes
 - [`idle-copy-dropped-uncompared`](bug-idle-copy-dropped-uncompared.md): An idle copy of the index was dropped after seven days, whatever it held
 - [`ignored-date`](bug-ignored-date.md): A condition whose day had one digit was ignored
 - [`include-again-drops-folder`](bug-include-again-drops-folder.md): "Include again" stopped backing up a folder
@@ -710,7 +711,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`unreadable-journal-stops-store`](bug-unreadable-journal-stops-store.md): A block journal that could not be read stopped every put and delete
 - [`unshare-undone`](bug-unshare-undone.md): A rescue gave a former guest their access back for good
 - [`unsigned-ranges`](bug-unsigned-ranges.md): A guest could forge ranges of objects that 0.4 stored
-- [`upgrade-closes-port`](bug-upgrade-closes-port.md): A device refuses S3 connections while it upgrades
+- [`upgrade-closes-port`](bug-upgrade-closes-port.md): A device refused S3 connections while it upgraded
 - [`upgrade-full-disk`](bug-upgrade-full-disk.md): An upgrade on a full disk cost a host its seats
 - [`upgrade-nothing-to-repair`](bug-upgrade-nothing-to-repair.md): `status` said "Nothing to repair" while everything was on removed laptops that were off
 - [`upgraded-unplugged`](bug-upgraded-unplugged.md): `retire` said "safe to unplug" if the disk was absent at the first start after an upgrade

@@ -8,7 +8,7 @@
 
 **Cause.** An S3 client sends its body before the server has proved anything, and any user may listen on a free port above 1023.
 
-**Fix.** `keyroute service install` adds a second unit, whose process binds the port with `SO_REUSEPORT` and never listens. Linux then lets only the same user listen there, and refuses clients at once.
+**Fix.** `keyroute service install` adds a second unit, whose process binds the port with `SO_REUSEPORT`. Linux then lets only the same user listen there. Clients [get 503](bug-upgrade-closes-port.md) while the node is stopped.
 The node shares the port only if nothing answers on it, so a second node with the same setting still fails.
 
 **Tests.** `TestAServicesS3PortCannotBeTaken` kills the node beside that process, and tries the port as the same user and as another. `TestUserServiceUnderSystemd` has `systemd-analyze` check the unit, which has not run under a real systemd.

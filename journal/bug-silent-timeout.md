@@ -1,6 +1,6 @@
 # `aws s3 sync` exited with 0, and files were not stored
 
-**Fixed while the node runs or [stops cleanly](bug-silent-stop.md). Impossible for a node that is paused or has crashed, or is [down behind a tunnel](bug-stop-behind-tunnel.md)**, as that can send nothing, and the cli drops its own error.
+**Fixed while the node runs or [stops cleanly](bug-silent-stop.md). Impossible for a node that is paused or has crashed, or is [down behind a tunnel](bug-stop-behind-tunnel.md) with no service**, as that can send nothing, and the cli drops its own error.
 
 **Found** by a model tester of the clients. Four default syncs on a 20 Mbit/s line printed nothing, and 27 of 100 files were missing.
 

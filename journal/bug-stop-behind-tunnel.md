@@ -1,6 +1,6 @@
 # Behind a tunnel, one stop makes `aws s3 sync` exit with 0 and files missing
 
-**Impossible to fix in the node,** which is not running when the tries fail. It is a case of [silent-timeout](bug-silent-timeout.md), and shares its row and its expected failure.
+**Fixed for a service under systemd,** whose second unit [answers 503 in place of the node](bug-upgrade-closes-port.md) (`TestAServicesS3PortCannotBeTaken`). Elsewhere nothing is running when the tries fail. That is a case of [silent-timeout](bug-silent-timeout.md), and shares its row and its expected failure.
 
 **Found by** a model tester of the fixes.
 
@@ -8,4 +8,4 @@
 
 **Cause.** The stop's 503 uses up one try. The tunnel turns the other two from refused connections, which the cli reports, into closed ones, whose error it loses. That is inferred from the control, which had no tunnel and passed.
 
-**What to do.** Run the sync again after any stop.
+**What to do.** Without that service, run the sync again after any stop.

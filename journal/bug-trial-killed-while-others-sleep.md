@@ -1,14 +1,15 @@
 # A good release failed its trial while all other laptops slept
 
-**Found by** a model tester of the fix for [withdrawn-release-after-sleep](bug-withdrawn-release-after-sleep.md), on real processes. That fix caused it.
+**Fixed,** if the installed program is 0.6 or later. **Found by** a model tester of the fix for [withdrawn-release-after-sleep](bug-withdrawn-release-after-sleep.md), on real processes. That fix caused it.
 
-**How it showed.** A laptop on trial reached its keeper's device, but no other laptop, for the whole trial. The old program ran again, and one of three tries was used. The manual had said that it would wait.
+**How it showed.** A laptop on trial reached its keeper's device, but no other laptop, for the whole trial. The old program ran again, and one of three tries was used.
 
-**Cause.** A program that cannot learn how the vote stands does not call itself well.
+**Cause.** A program that cannot learn how the vote stands does not call itself well. From inside, that looks just like a release whose own gossip is broken.
 
-**What was done.** Only the manual was corrected, and the behaviour stays as a cost of that fix. The other two choices were rejected on paper.
-To pass the trial would keep a release that may have been withdrawn. To wait, or to count no try, would never be rid of a release whose own gossip is broken, as that looks the same from inside.
+**Fix.** A program on trial also says that it is alive. If it stays alive but not well, the old program returns with the try uncounted, and takes the same checks for as long. The try counts only if it passes them.
 
-**Test.** None. The tester's script still reports it.
+**Tests.** `TestAProgramThatIsAliveButNotWellIsOnlyUnproved`, `TestAnUnprovedTryCountsOnlyIfTheOldProgramFaresBetter`.
 
-**Cost.** Such a laptop tries again an hour later. A member's device needs `keyroute upgrade install` again.
+**Cost.** If the others wake in just those three minutes, the try still counts.
+
+**Rejected.** To pass the trial would keep a release that may have been withdrawn. To wait would never be rid of one whose gossip is broken.

@@ -176,14 +176,6 @@ func TestUsageOmitsOldGuestObjects(t *testing.T) {
 	play(t, "upgrade/usage_omits_old_guest_objects.py", "0.4", "0.3")
 }
 
-func TestTrialKilledWhileOthersSleep(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "trial-killed-while-others-sleep", `the new release has failed`) {
-		return
-	}
-	play(t, "access-again/trial_killed_while_others_sleep.py")
-}
-
 func TestBatchOfOneKeyHangs(t *testing.T) {
 	knownbug.Slow(t)
 	if knownbug.Open(t, "batch-of-one-key-hangs", `BUG`) {

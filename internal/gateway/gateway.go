@@ -4,12 +4,10 @@ package gateway
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"log/slog"
 	"net"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -71,8 +69,8 @@ type Gateway struct {
 	IsIdle  func() bool
 	Lender  *spare.Lender
 
-	listeners []net.Listener
-	serve     func(context.Context, net.Listener) error
+	sockets port.Sockets
+	serve   func(context.Context, net.Listener) error
 }
 
 // Open starts listening. Requests wait until Run.
@@ -85,12 +83,12 @@ func Open(cfg Config) (*Gateway, error) {
 			return nil, err
 		}
 	}
-	listener, err := port.Listen(context.Background(), cfg.Settings.S3)
+	sockets, err := port.Open(cfg.Dir, cfg.Settings.S3, cfg.Log)
 	if err != nil {
 		return nil, fmt.Errorf("%w; choose another \"s3\" address in config.json", err)
 	}
-	g.URL = Endpoint(listener.Addr().(*net.TCPAddr), secure != nil)
-	g.listeners = append(listenAtTwin(listener, cfg.Log), listener)
+	g.URL = Endpoint(sockets.Listeners[0].Addr().(*net.TCPAddr), secure != nil)
+	g.sockets = sockets
 	g.openBlocks(cfg)
 	temporary := filepath.Join(cfg.Dir, "waiting")
 	g.Objects = object.New(object.Config{
@@ -131,23 +129,6 @@ func Open(cfg Config) (*Gateway, error) {
 	return g, nil
 }
 
-// listenAtTwin keeps another user from what clients send to "localhost". Stopping the node would not protect them.
-func listenAtTwin(first net.Listener, log *slog.Logger) []net.Listener {
-	address := port.Twin(first.Addr().String())
-	if address == "" {
-		return nil
-	}
-	twin, err := port.Listen(context.Background(), address)
-	if err == nil {
-		return []net.Listener{twin}
-	}
-	if !errors.Is(err, syscall.EADDRNOTAVAIL) && !errors.Is(err, syscall.EAFNOSUPPORT) { // as without IPv6
-		log.Warn("another program may receive what S3 clients send to localhost: give them this node's address instead",
-			"address", first.Addr().String(), "error", err)
-	}
-	return nil
-}
-
 // Endpoint is the URL at which this device's own clients reach a gateway that listens on an address.
 func Endpoint(listening *net.TCPAddr, secure bool) string {
 	scheme := "http://"
@@ -163,8 +144,9 @@ func Endpoint(listening *net.TCPAddr, secure bool) string {
 // Run serves until ctx ends.
 func (g *Gateway) Run(ctx context.Context) error {
 	defer g.Rescue.Close()
+	defer g.sockets.Close()
 	group, ctx := errgroup.WithContext(ctx)
-	for _, listener := range g.listeners {
+	for _, listener := range g.sockets.Listeners {
 		group.Go(func() error { return g.serve(ctx, listener) })
 	}
 	group.Go(func() error { return g.Objects.Run(ctx) })

@@ -18,10 +18,12 @@ import (
 	"os/exec"
 	"runtime/debug"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/gateway/port"
 	"keyroute.example/keyroute/internal/release"
 	"keyroute.example/keyroute/internal/upgrade"
 	"keyroute.example/keyroute/internal/wake"
@@ -29,12 +31,14 @@ import (
 
 const (
 	wordWell    = "well"    // it has just passed the checks of a trial
+	wordAlive   = "alive"   // it has just answered a command. A supervisor of 0.5 ignores that.
 	wordStopped = "stopped" // it ends because it was told to
 	wordRestart = "restart" // it ends to have the record's next program tried
 	// wordWithdrawn ends a trial whose release has lost its votes. A supervisor of 0.5 takes that for a failed trial.
 	wordWithdrawn = "withdrawn"
 
-	// leastPatience is how long a program on trial may be silent, unless its trial is longer.
+	// leastPatience is how long a program on trial may be silent once it has said that it is alive. To start, or to be
+	// well again, it has the length of its trial if that is longer.
 	leastPatience = 30 * time.Second
 	// stopWait outlasts a node's own limit on a stop.
 	stopWait = 70 * time.Second
@@ -59,6 +63,7 @@ func (s Supervisor) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	defer port.Keep(s.Dir)()
 	if program := s.current(installed); program == installed {
 		err = s.Here(ctx)
 	} else {
@@ -126,6 +131,11 @@ func (s Supervisor) try(ctx context.Context) (failure, end error) {
 	case errors.Is(failure, upgrade.ErrWithdrawn): // nor is that, and the members may yet vote for it again
 		s.Log.Info("the new release has been withdrawn, so the old one runs again", "version", record.Next.Version)
 		record.Tries--
+	case errors.Is(failure, errUnproved): // the old program counts the try if it fares better
+		s.Log.Info("the new release could not prove itself, so the old one runs again",
+			"version", record.Next.Version, "error", failure)
+		record.Tries--
+		record.Failure, record.Unproved = failure.Error(), true
 	case isOccupied(s.Dir): // nor is it that another `keyroute run` has slipped in, which will do the upgrade
 		record.Tries--
 		failure, end = nil, fmt.Errorf("%w in %s", config.ErrRunning, s.Dir)
@@ -138,7 +148,10 @@ func (s Supervisor) try(ctx context.Context) (failure, end error) {
 	return failure, end
 }
 
-var errStopped = errors.New("the node was stopped")
+var (
+	errStopped  = errors.New("the node was stopped")
+	errUnproved = errors.New("it could not reach its disk or any laptop")
+)
 
 // passTrial returns the running child, once that is the current program. After an error none is left running.
 func (s Supervisor) passTrial(ctx context.Context, shelf release.Shelf, record release.Record) (*child, error) {
@@ -152,7 +165,7 @@ func (s Supervisor) passTrial(ctx context.Context, shelf release.Shelf, record r
 	}
 	lock := shelf.TrialLock()
 	defer lock.Close()
-	patience := max(record.Trial, cmp.Or(s.patience, leastPatience))
+	patience := cmp.Or(s.patience, leastPatience)
 	err = c.watch(record.Trial, patience, func() { _, _ = lock.TryLock() }) // a command may have it for a moment
 	if err == nil {
 		err = shelf.SaveRecord(release.Record{Current: record.Next})
@@ -168,6 +181,7 @@ func (s Supervisor) passTrial(ctx context.Context, shelf release.Shelf, record r
 type child struct {
 	process *os.Process
 	well    chan struct{}
+	alive   atomic.Pointer[clock.Instant] // when it last said so; nil if it never has
 	ended   chan struct{}
 	end     error // once ended is closed: nil if it was told to stop
 }
@@ -219,8 +233,11 @@ func (c *child) listen(output io.Reader) (last string) {
 	lines := bufio.NewScanner(output)
 	for lines.Scan() {
 		last = lines.Text()
-		if last == wordWell {
+		switch last {
+		case wordWell:
 			wake.Signal(c.well)
+		case wordAlive:
+			c.alive.Store(new(clock.Now()))
 		}
 	}
 	_, _ = io.Copy(io.Discard, output) // after a line that is too long
@@ -243,7 +260,10 @@ func (c *child) kill() {
 func (c *child) watch(trial, patience time.Duration, onWell func()) error {
 	var first clock.Instant
 	last := clock.Now()
-	for last.Awake() < patience {
+	for last.Awake() < max(trial, patience) {
+		if alive := c.alive.Load(); alive != nil && alive.Awake() >= patience {
+			return fmt.Errorf("it hung for %v", patience)
+		}
 		select {
 		case <-c.ended:
 			return cmp.Or(c.end, errStopped)
@@ -260,5 +280,8 @@ func (c *child) watch(trial, patience time.Duration, onWell func()) error {
 			return nil
 		}
 	}
-	return fmt.Errorf("it hung, or could not reach its disk or any laptop, for %v", patience)
+	if alive := c.alive.Load(); alive != nil && alive.Awake() < patience/2 {
+		return fmt.Errorf("%w for %v", errUnproved, max(trial, patience))
+	}
+	return fmt.Errorf("it hung for %v", max(trial, patience))
 }

@@ -6,12 +6,14 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"keyroute.example/keyroute/internal/autostart"
@@ -19,6 +21,7 @@ import (
 	"keyroute.example/keyroute/internal/release"
 	"keyroute.example/keyroute/internal/release/releasetest"
 	"keyroute.example/keyroute/internal/upgrade"
+	"keyroute.example/keyroute/internal/wake"
 )
 
 // The test's own program stands for the installed one, and shell scripts for later releases. Each notes that it ran.
@@ -183,4 +186,33 @@ func TestALaterProgramKnowsTheInstalledOne(t *testing.T) {
 	if got, _ := autostart.Installed(); string(told) != self || got != "/opt/keyroute" {
 		t.Errorf("%s tells %q, and this one names %q", self, told, got)
 	}
+}
+
+func TestAProgramThatHangsAfterItsStartIsNotWaitedForAllItsTrial(t *testing.T) {
+	d := newDevice(t)
+	d.stage("v9.0.0", "echo alive; echo well; exec cat", time.Hour)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	d.wantRuns(d.run(ctx, upgrade.ErrRestart, 30*time.Millisecond), "here v9.0.0 installed")
+	if record := d.Record(); record.Tries != 1 || !strings.Contains(record.Failure, "hung") {
+		t.Errorf("it leaves %+v", record)
+	}
+}
+
+func TestAProgramThatIsAliveButNotWellIsOnlyUnproved(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c := &child{well: make(chan struct{}, 1)}
+		output, words := io.Pipe()
+		defer words.Close()
+		go c.listen(output)
+		go func() {
+			fmt.Fprintln(words, wordWell)
+			for wake.After(t.Context(), wellEvery) {
+				fmt.Fprintln(words, wordAlive)
+			}
+		}()
+		if err := c.watch(3*time.Minute, leastPatience, func() {}); !errors.Is(err, errUnproved) {
+			t.Errorf("the trial ends with %v", err)
+		}
+	})
 }

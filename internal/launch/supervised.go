@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"sync"
 	"time"
 
 	"keyroute.example/keyroute/internal/control"
@@ -42,6 +43,17 @@ func Supervised(ctx context.Context, run func(context.Context) error) error {
 // StandTrial is a service that tells the supervisor while the node is well, until that has made this program current.
 // It ends the node if the release loses its votes before that.
 func StandTrial(ctx context.Context, n *node.Node) error {
+	var beating sync.WaitGroup
+	defer beating.Wait()
+	trial, end := context.WithCancel(ctx)
+	defer end()
+	beating.Go(func() { // apart from the other checks, which wait for other laptops
+		for wake.After(trial, wellEvery) {
+			if isAlive(trial, n.Dir) {
+				fmt.Println(wordAlive)
+			}
+		}
+	})
 	for {
 		// A program that was damaged and fetched again is current before its trial, too.
 		record := release.ShelfOf(n.Dir).Record()
@@ -63,6 +75,14 @@ func StandTrial(ctx context.Context, n *node.Node) error {
 	}
 	n.Upgrade.SetOnTrial(false)
 	return nil
+}
+
+func isAlive(ctx context.Context, dir string) bool {
+	commands, err := control.Dial(dir)
+	if err == nil {
+		_, err = commands.Self(ctx)
+	}
+	return err == nil
 }
 
 func isWell(ctx context.Context, n *node.Node, tried release.ID) error {

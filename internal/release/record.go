@@ -33,6 +33,8 @@ type Record struct {
 	Trial   time.Duration `json:"trial,omitempty"`   // for how long it must work
 	Tries   int           `json:"tries,omitempty"`   // that have begun
 	Failure string        `json:"failure,omitempty"` // what became of the last
+	// Unproved says that the last try is not counted yet, as its failure may have been no fault of the program's.
+	Unproved bool `json:"unproved,omitempty"`
 }
 
 // TriesOf counts how often a release has been tried.

@@ -10,7 +10,9 @@ import (
 	"strings"
 	"time"
 
+	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/release"
+	"keyroute.example/keyroute/internal/wake"
 )
 
 // inspectWait allows for a virus scanner on a slow laptop.
@@ -64,4 +66,28 @@ func (s *Service) Well(ctx context.Context) error {
 		}
 	}
 	return errors.New("it reaches no other laptop")
+}
+
+// judgeUnproved decides on a trial in which the new program ran, but was not well. That is so while all other laptops
+// sleep, and also if its own networking is broken. So this program takes the same checks for as long, and the try counts
+// only if it passes them.
+func (s *Service) judgeUnproved(ctx context.Context) {
+	record := s.shelf.Record()
+	if !record.Unproved {
+		return
+	}
+	s.last.Store(new(s.Standing()))
+	for began := clock.Now(); began.Awake() < s.Trial; {
+		if s.hearVote(ctx) == nil && s.Well(ctx) == nil {
+			s.Log.Error("the new release has failed where this one works",
+				"version", record.Next.Version, "error", record.Failure)
+			record.Tries++
+			break
+		}
+		if !wake.After(ctx, consentPoll) {
+			return
+		}
+	}
+	record.Unproved = false
+	_ = s.shelf.SaveRecord(record) // if that fails, no other try can begin either
 }

@@ -89,6 +89,7 @@ func (s *Service) Run(ctx context.Context) error {
 	defer cancel()
 	fetching.Go(func() { s.keepFetching(ctx) })
 	changed := s.watchRoster()
+	s.judgeUnproved(ctx)
 	for ctx.Err() == nil {
 		st := s.Standing()
 		s.last.Store(&st)
@@ -200,6 +201,6 @@ func (s *Service) commit(ctx context.Context, id release.ID) error {
 func (s *Service) countTry(id release.ID, failure string) error {
 	record := s.shelf.Record()
 	record.Tries = record.TriesOf(id) + 1
-	record.Next, record.Trial, record.Failure = id, s.Trial, failure
+	record.Next, record.Trial, record.Failure, record.Unproved = id, s.Trial, failure, false
 	return s.shelf.SaveRecord(record)
 }

@@ -1,14 +1,20 @@
-// Package port keeps a gateway's S3 port from the device's other users while the node is stopped.
+// Package port opens a gateway's S3 port, and on Linux looks after it while the node is not running.
 //
-// A second process binds the port and does not listen, so clients are refused at once. If it listened, they would
-// time out, which the aws cli does not report. Linux lets only the same user share such a port.
+// A keeper owns the listening sockets and lends them to the node, so a restart refuses no connection. While no node has
+// them, the keeper answers 503. It never leaves a client to time out, which the aws cli does not report.
+//
+// The keeper is the process of `keyroute run`, which outlasts upgrades, or else that of Hold, which outlasts the node.
+// Hold also binds the port at all times. Linux then lets only the same user listen there.
 package port
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"net"
+	"syscall"
 	"time"
 
 	"keyroute.example/keyroute/internal/config"
@@ -18,11 +24,63 @@ import (
 // lookEvery is how soon a changed setting is followed, or a port that was busy is tried again.
 const lookEvery = 10 * time.Second
 
+// Sockets listen at an S3 address, and then at its Twin if they can.
+type Sockets struct {
+	Listeners []net.Listener
+	loan      io.Closer // nil unless they are a keeper's
+}
+
+// Open borrows the sockets from the keeper of the node in dir, or opens them if it gets none.
+func Open(dir, address string, log *slog.Logger) (Sockets, error) {
+	s := borrow(dir, address)
+	if len(s.Listeners) == 0 {
+		first, err := Listen(context.Background(), address)
+		if err != nil {
+			return s, err
+		}
+		s.Listeners = append(s.Listeners, first)
+	}
+	err := s.addTwin()
+	if err != nil && !errors.Is(err, syscall.EADDRNOTAVAIL) && !errors.Is(err, syscall.EAFNOSUPPORT) { // no IPv6
+		// Stopping the node would not protect them.
+		log.Warn("another program may receive what S3 clients send to localhost: give them this node's address instead",
+			"address", s.Listeners[0].Addr().String(), "error", err)
+	}
+	return s, nil
+}
+
+// addTwin keeps another user from what clients send to "localhost".
+func (s *Sockets) addTwin() error {
+	address := Twin(s.Listeners[0].Addr().String())
+	if address == "" || len(s.Listeners) > 1 {
+		return nil
+	}
+	twin, err := Listen(context.Background(), address)
+	if err == nil {
+		s.Listeners = append(s.Listeners, twin)
+	}
+	return err
+}
+
+// Close gives the sockets back, or closes the port if they were not borrowed.
+func (s Sockets) Close() {
+	for _, listener := range s.Listeners {
+		_ = listener.Close() // its server may have done so
+	}
+	if s.loan != nil {
+		_ = s.loan.Close()
+	}
+}
+
+// Keep makes this process the keeper for the node in dir, whenever no other is. It opens no port until a node asks.
+func Keep(dir string) (stop func()) { return keep(dir, false) }
+
 // Hold keeps the port of the node in dir until ctx ends. It reports the result of each try.
 func Hold(ctx context.Context, dir string, report func(address string, err error)) {
 	var named, twin reservation
 	defer named.release()
 	defer twin.release()
+	defer keep(dir, true)()
 	for going := true; going; going = wake.After(ctx, lookEvery) {
 		settings, err := config.Load(dir)
 		if err != nil { // a bad setting stops the node, and is no reason to let go

@@ -15,3 +15,7 @@ func Listen(ctx context.Context, address string) (net.Listener, error) {
 }
 
 func reserve(*net.TCPAddr) (io.Closer, error) { return nil, errors.ErrUnsupported }
+
+func borrow(string, string) Sockets { return Sockets{} }
+
+func keep(string, bool) (stop func()) { return func() {} }

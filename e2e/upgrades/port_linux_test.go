@@ -1,5 +1,3 @@
-//go:build unix
-
 package upgrades
 
 import (
@@ -11,16 +9,13 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/e2e/coop"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/release/releasetest"
 )
 
 func TestADeviceTakesConnectionsWhileItsNewProgramStarts(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "upgrade-closes-port", `during the restart: .*connection refused`) {
-		return
-	}
-	s := newStreet(t, coop.Program(t), 3, 1)
+	program := coop.Program(t)
+	t.Parallel()
+	s := newStreet(t, program, 3, 1)
 	device, starting := s.voters[1], filepath.Join(t.TempDir(), "starting")
 	s.carry(s.propose(releasetest.Bundle(t, "v9.0.0", script("v9.0.0", "touch "+starting+"; exec cat"))))
 	s.says(device, "to v9.0.0", "upgrade", "install", "--yes")
