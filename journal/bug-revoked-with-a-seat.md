@@ -1,6 +1,6 @@
 # A revoked device overwrites or deletes, with one altered seat
 
-**Fixed for one seat while most seats are honest and up. The rest is open:** two homes together, one seat while too few others answer, and the 30 days after a rescue.
+**Fixed for one seat while most seats are honest and up. The rest is open:** two homes together, one seat while too many others are lost or have restarted, and the 30 days after a rescue.
 The manual admitted it, and a model reviewer of the roster showed it in simulation: one seat of five made a forged deletion last.
 
 **Cause.** A revoked device keeps the key that signs records. It gets no ticket, but write-backs, catching up and seat changes took a seat's word for any record whose signature holds.
@@ -21,9 +21,24 @@ A revoked device's or former guest's write that only one honest seat has can be 
 
 **Tried first.** A seat took a write-back only if a second seat held the same bytes. The others still caught up with the forgery, and an honest write got 503 while two of its three holders slept.
 
-**What remains, and why.** A write whose other holders have gone looks just like a forgery, to every host that is left. To refuse it would stop the bucket of a member whose device and laptop were stolen together, so it is taken.
+**What remains, and why.** A write whose other holders are lost looks just like a forgery, to every host that is left. To refuse it would stop the bucket of a member whose device and laptop were stolen together, so it is taken.
 Likewise a write that lying seats have hidden, or that a rescue left out, is known only by the two homes that hand it in. [A ticket in each record](dating-records.md) would tell them apart, but the records of earlier releases have none, and a thief would forge those.
-`TestTwoHomesOfferNoRecordOfARevokedDevice` is the expected failure.
+`TestOneSeatPassesOnNoRecordOfARevokedDeviceOnceOthersAreLost` is the expected failure.
+
+## While few answer
+
+A record was also taken if too few seats answered. Two sleepers among five seats were then enough for a forgery. In a stuck partition it spread to every survivor, and so had the two homes that a restore asks for.
+
+**Fix.** The copy now fails while the silent seats could still have the record disowned. It is never left out, as it may be an acknowledged write.
+A seat that is off, and removed or judged gone, is not waited for unless the partition is stuck without it. Otherwise three homes would stop for good when a laptop is stolen with a device.
+A restore used to take the word of the only home that was left. It now waits for `--with-doubted`. `--anyway` does not leave such records out, as that would restore an empty bucket.
+
+**Tests.** `TestOneSeatPassesOnNoRecordOfARevokedDeviceWhileFewAnswer`, `TestARestoreTakesNoRecordOfARevokedDeviceOnOneHomesWord`.
+The first used to expect the true value while the two slept, and `TestTheLastWriteOfARevokedDeviceIsKept` the doubted one. No host can tell those two runs apart, so both now expect a refusal, and the right value once a sleeper wakes.
+
+**Cost.** `TestARevokedDevicesTrueWriteStopsNoBucketForGood` has the honest case. One of three homes sleeps through a write, the writer is revoked, and that home wakes only after another has gone.
+The whole partition then refuses for as long as that other is away, where it used to answer. In one simulated run each, it answered within 2 s of that laptop's waking, rebooting or being revoked.
+The same holds for a guest's write and the end of their grant. Nothing waits if two awake seats have the record.
 
 ## A seat's word for what it cannot know
 

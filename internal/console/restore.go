@@ -37,6 +37,10 @@ func (d *Desk) offerRestore(plan rescue.Plan, anyway bool) (goOn bool, _ error) 
 		return false, nil
 	}
 	d.sayPlan(plan)
+	if plan.RestsOnOneHome() {
+		return false, errors.New("nothing was changed, as only one home has a copy of what is set apart. Switch on a " +
+			"laptop in another home, or add --with-doubted if you trust that one")
+	}
 	if plan.Blocked() && !anyway {
 		return false, errors.New("nothing was changed. See to that, or add --anyway to restore what there is")
 	}

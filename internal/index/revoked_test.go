@@ -106,20 +106,70 @@ func TestOneSeatPassesOnNoRecordOfARevokedDevice(t *testing.T) {
 	})
 }
 
-// Two seats of five are cut off, so no majority can disown what a third shows.
+// forgeWhileTwoAreAway has one seat of five show a forgery, which no majority can disown without those two.
+func (s *scene) forgeWhileTwoAreAway(leave func(*indextest.Host)) (away []*indextest.Host) {
+	s.put("a", "1")
+	time.Sleep(time.Minute)
+	stolen, seats := s.gw, s.Seats()
+	s.replaceGateway()
+	forged := s.forge(stolen, name("a"), 1, nil)
+	each(seats[3:], leave)
+	s.plant(seats[0], forged)
+	time.Sleep(time.Minute)
+	return seats[3:]
+}
+
 func TestOneSeatPassesOnNoRecordOfARevokedDeviceWhileFewAnswer(t *testing.T) {
-	if knownbug.Open(t, "revoked-with-a-seat", `a is "", <nil>; want "1"`) {
+	play(t, indextest.Options{Homes: 5}, func(s scene) {
+		away := s.forgeWhileTwoAreAway((*indextest.Host).Sleep)
+		s.refuses(s.gw, "a")
+		away[0].Wake()
+		time.Sleep(2 * time.Minute)
+		s.expect(s.gw, "a", "1")
+		s.put("a", "2")
+	})
+}
+
+func TestOneSeatPassesOnNoRecordOfARevokedDeviceOnceOthersAreLost(t *testing.T) {
+	if knownbug.Open(t, "revoked-with-a-seat", `the forgery is read`) {
 		return
 	}
 	play(t, indextest.Options{Homes: 5}, func(s scene) {
-		s.put("a", "1")
-		time.Sleep(time.Minute)
-		stolen, seats := s.gw, s.Seats()
-		s.replaceGateway()
-		forged := s.forge(stolen, name("a"), 1, nil)
-		kill(seats[3:]...)
-		s.plant(seats[0], forged)
-		time.Sleep(time.Minute)
-		s.expect(s.gw, "a", "1")
+		s.forgeWhileTwoAreAway(func(h *indextest.Host) { h.Kill(); s.Revoke(h.Key) })
+		if got, err := s.get(s.gw, "a"); err == nil && got != "1" {
+			s.t.Fatal("the forgery is read")
+		}
 	})
+}
+
+// Of three homes, one has slept through a device's last write. It wakes only once another has gone.
+func TestARevokedDevicesTrueWriteStopsNoBucketForGood(t *testing.T) {
+	for title, end := range map[string]func(scene, *indextest.Host){
+		"that one wakes":      func(_ scene, h *indextest.Host) { h.Wake() },
+		"that one reboots":    func(_ scene, h *indextest.Host) { h.Kill(); h.Start() },
+		"that one is revoked": func(s scene, h *indextest.Host) { h.Kill(); s.Dismiss(h) },
+	} {
+		t.Run(title, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+				behind, away := s.Hosts[1], s.Hosts[2]
+				s.put("a", "1")
+				behind.Sleep()
+				time.Sleep(time.Minute)
+				s.put("a", "2")
+				away.Sleep()
+				s.replaceGateway()
+				behind.Wake()
+				time.Sleep(10 * time.Minute)
+				s.refuses(s.gw, "a")
+				if awaited := behind.Server.Halts().Awaited; !slices.Contains(awaited, away.Key) {
+					s.t.Error("the report does not name the laptop that is waited for")
+				}
+				end(s, away)
+				took := s.Await(2*time.Minute, "an answer", func() bool { _, err := s.get(s.gw, "a"); return err == nil })
+				s.t.Log("it answers after", took)
+				s.expect(s.gw, "a", "2")
+				s.put("a", "3")
+			})
+		})
+	}
 }

@@ -5,7 +5,10 @@ package copies
 //
 // A write of this epoch was promised by a majority, each of which remembers that until it has stored as high a stamp. One
 // that an earlier epoch acknowledged is on a majority. So a record that a majority disown is forged, or at most a write
-// that failed in an earlier epoch. If too few answer, it may be the only awake copy of an acknowledged write, and is taken.
+// that failed in an earlier epoch.
+//
+// If too few answer, it may be a forgery, or the only awake copy of an acknowledged write. So the host neither takes it nor
+// leaves it out: the copy fails, and is tried again. It is taken only if the seats that can still answer could not disown it.
 //
 // A seat that has a later record cannot disown an earlier one. So the host first takes that later record, and the doubted one
 // does not become current on such a seat's word.
@@ -32,7 +35,10 @@ import (
 // vouchers is how many seats' word is enough for a record. One may be the liar.
 const vouchers = 2
 
-var errDisowned = errors.New("the seats disown every version of a record that they are shown")
+var (
+	errDisowned  = errors.New("the seats disown every version of a record that they are shown")
+	errUnvouched = errors.New("too few seats answer to tell whether a record of a revoked device or a former guest is true")
+)
 
 // doubter tells which records need the seats' word, within one transaction.
 type doubter struct {
@@ -215,15 +221,17 @@ func (pl *puller) canvass(ctx context.Context, state seat.State, open []*questio
 	type answer struct {
 		from  identity.Key
 		asked []*question
+		heard bool
 		wire.VouchReply
 	}
 	unasked := pl.likeliestFirst(state.Config)
+	var silent []identity.Key
 	answers, awaited, ended := make(chan answer, len(unasked)), 0, false
 	ask := func(seats int) {
 		for ; seats > 0 && len(unasked) > 0; seats, unasked, awaited = seats-1, unasked[1:], awaited+1 {
 			a := answer{from: unasked[0], asked: slices.Clone(open)}
 			go func() {
-				a.VouchReply = pl.askSeat(asking, state, a.from, a.asked)
+				a.VouchReply, a.heard = pl.askSeat(asking, state, a.from, a.asked)
 				answers <- a
 			}()
 		}
@@ -236,11 +244,15 @@ func (pl *puller) canvass(ctx context.Context, state seat.State, open []*questio
 			ask(len(unasked))
 		case a := <-answers:
 			ended = ended || a.Epoch > pl.source.Epoch
+			if !a.heard {
+				silent = append(silent, a.from)
+			}
 			for i, testimony := range a.Testimonies {
 				a.asked[i].hear(a.from, a.Unsure, testimony)
 			}
 			open = slices.DeleteFunc(open, func(q *question) bool { return q.vouched >= vouchers || q.disowned >= state.Config.Majority() })
 			if awaited--; len(open) == 0 {
+				pl.host.AwaitWitnesses(state.Config, nil)
 				return nil
 			} else if awaited == 0 {
 				ask(len(unasked))
@@ -250,7 +262,25 @@ func (pl *puller) canvass(ctx context.Context, state seat.State, open []*questio
 	if ended {
 		return local.ErrSuperseded
 	}
-	return ctx.Err()
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	return pl.awaitSilent(state.Config, open, silent)
+}
+
+// awaitSilent fails if the silent seats could yet have one of the records disowned. A seat that is lost is waited for
+// only where the partition is stuck without it anyway. Or a laptop that is stolen with a device would stop it for good.
+func (pl *puller) awaitSilent(epoch seat.Config, open []*question, silent []identity.Key) error {
+	if len(epoch.Seats)-len(silent) < epoch.Majority() {
+		return errUnvouched
+	}
+	awaited := slices.DeleteFunc(silent, pl.host.Lost)
+	undecided := func(q *question) bool { return q.disowned+len(awaited) >= epoch.Majority() }
+	if !slices.ContainsFunc(open, undecided) {
+		return nil
+	}
+	pl.host.AwaitWitnesses(epoch, awaited)
+	return errUnvouched
 }
 
 func (q *question) hear(from identity.Key, unsure bool, testimony wire.Testimony) {
@@ -285,7 +315,7 @@ func (pl *puller) likeliestFirst(config seat.Config) []identity.Key {
 }
 
 // askSeat returns no testimonies if the seat has none to give. A liar must gain nothing by telling only some seats of a new epoch.
-func (pl *puller) askSeat(ctx context.Context, state seat.State, to identity.Key, questions []*question) wire.VouchReply {
+func (pl *puller) askSeat(ctx context.Context, state seat.State, to identity.Key, questions []*question) (_ wire.VouchReply, heard bool) {
 	request := wire.VouchRequest{Source: wire.Source{Partition: pl.source.Partition, Epoch: pl.source.Epoch}}
 	for _, q := range questions {
 		request.Doubts = append(request.Doubts, q.Doubt)
@@ -299,7 +329,8 @@ func (pl *puller) askSeat(ctx context.Context, state seat.State, to identity.Key
 	if err != nil || len(reply.Testimonies) != len(questions) {
 		reply.Testimonies = nil
 	}
-	return reply
+	_, unable := errors.AsType[*rpc.RemoteError](err) // its disk cannot be read
+	return reply, err == nil || unable
 }
 
 // policyOf is that of the item's bucket, or a zero one.

@@ -89,6 +89,7 @@ func (s *Reporter) Report() (h Report) {
 		rebooted = rebooted || slices.Contains(prospect.Rebooted, s.host.Self.Key)
 		switch {
 		case prospect.Able:
+			h.Awaited = append(h.Awaited, s.host.AwaitedWitnesses(st.Config)...)
 			if asked && s.unaccounted(st) && !s.observer.Succeeded(p) {
 				h.Uncarried++
 			}

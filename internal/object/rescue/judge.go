@@ -23,11 +23,13 @@ type judge struct {
 	*file
 	roster      roster.View
 	now         time.Time
-	homes       int          // that have shown a copy of the bucket
-	withDoubted bool         // the owner has said to set nothing apart
-	policy      index.Record // the highest that counts; its stamp is zero if there is none
-	recent      *lru.Cache[string, foundKey]
-	floor       uint64 // of the bucket's latest life that is known
+	homes       int  // that have shown a copy of the bucket
+	withDoubted bool // the owner has said to set nothing apart
+	// onlyReads says that nothing is stored from it. Where only one home has a copy left, its word is then taken.
+	onlyReads bool
+	policy    index.Record // the highest that counts; its stamp is zero if there is none
+	recent    *lru.Cache[string, foundKey]
+	floor     uint64 // of the bucket's latest life that is known
 	// unopened, if set, is told by histories of each name's highest version if that does not open.
 	unopened func(opened)
 }
@@ -37,6 +39,7 @@ type opened struct {
 	version
 	format.Content
 	unconfirmed bool // it is doubted, and fewer than witnesses homes have it
+	alone       bool // but no other home has a copy of the bucket
 	apart       bool // and so it does not count
 	ended       bool // it is from before its bucket was last deleted
 	retained    bool // see isRetained
@@ -70,13 +73,18 @@ func (o opened) title() string {
 }
 
 func (s *Service) judgeOf(f *file, withDoubted bool) (*judge, error) {
-	a, err := f.about()
+	return s.prepare(&judge{file: f, withDoubted: withDoubted})
+}
+
+// prepare completes a judge that has its file and its rules.
+func (s *Service) prepare(j *judge) (*judge, error) {
+	a, err := j.about()
 	if err != nil {
 		return nil, err
 	}
-	j := &judge{file: f, roster: s.Roster.Current(), now: s.Objects.Now(), homes: len(a.Homes), withDoubted: withDoubted}
+	j.roster, j.now, j.homes = s.Roster.Current(), s.Objects.Now(), len(a.Homes)
 	j.recent, _ = lru.New[string, foundKey](rememberedKeys) // fails only for a size below one
-	policies, err := f.policies()
+	policies, err := j.policies()
 	for _, v := range policies {
 		if !j.weigh(v).apart {
 			j.policy, j.floor = v.Record, v.Record.Floor
@@ -103,11 +111,13 @@ func (j *judge) doubts(v version) bool {
 }
 
 // weigh sets a doubted version apart if too few homes have it. Every true write from before a revocation is doubted
-// too, so doubt alone would empty the bucket. And where only one home has a copy left, there is only its word to take.
+// too, so doubt alone would empty the bucket.
 func (j *judge) weigh(v version) opened {
 	o := opened{version: v, ended: v.Record.Ended(j.floor), retained: v.isRetained(j.now)}
 	o.unconfirmed = v.homes < witnesses && j.doubts(v)
-	o.apart = o.unconfirmed && !j.withDoubted && v.homes < j.homes
+	o.alone = o.unconfirmed && v.homes >= j.homes
+	believed := j.withDoubted || o.alone && j.onlyReads
+	o.apart = o.unconfirmed && !believed
 	return o
 }
 
@@ -179,7 +189,9 @@ type Tally struct {
 	Older   int64     `json:"older"`           // versions that were replaced or deleted
 	// Apart counts versions that a revoked device or a former guest may have forged, and that do not count.
 	Apart int64 `json:"apart"`
-	// Unconfirmed counts the objects and deletions of which the same is true, but which do count.
+	// Alone counts those of them that the only home with a copy has. They may be all of an honest bucket.
+	Alone int64 `json:"alone,omitempty"`
+	// Unconfirmed counts the objects and deletions that may be forged too, but which do count.
 	Unconfirmed int64 `json:"unconfirmed"`
 	Sealed      int64 `json:"sealed"` // records that this device's keys do not open
 }
@@ -209,6 +221,9 @@ func (t *Tally) add(h history, i int) {
 	o, isNewest := h[i], i == h.newest()
 	if h.isWithheld(i) {
 		t.Apart++
+		if o.alone {
+			t.Alone++
+		}
 		return
 	}
 	if !o.apart && o.Summary.Time().After(t.Latest) {

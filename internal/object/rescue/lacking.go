@@ -80,7 +80,7 @@ func (s *Service) Lacking(ctx context.Context, q LackRequest) (lacks []Lack, _ e
 			continue
 		}
 		shown := Found{Name: inv.meanings[bucket].name}
-		if err := s.show(ctx, c.file, q.WithDoubted, &shown); err != nil {
+		if err := s.show(ctx, judge{file: c.file, withDoubted: q.WithDoubted}, &shown); err != nil {
 			return lacks, err
 		}
 		c.Shown, c.Others = shown.Shown, shown.Others

@@ -67,6 +67,12 @@ func (p Plan) Blocked() bool {
 	return len(p.Unnamed)+p.Unheard > 0 || slices.ContainsFunc(p.Buckets, incomplete)
 }
 
+// RestsOnOneHome reports whether versions are set apart that no second home could have confirmed. Anyway does not leave
+// those out, as that would empty a bucket whose owner has once revoked a device.
+func (p Plan) RestsOnOneHome() bool {
+	return slices.ContainsFunc(p.Buckets, func(b Planned) bool { return b.Alone > 0 })
+}
+
 // step is the whole restore, as it is done only once. It leaves out which laptops and devices are on, and the contents
 // of a bucket that still takes writes. Those change by themselves, and such a bucket is restored as it is by then.
 func (p Plan) step() consent.Step {

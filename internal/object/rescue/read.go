@@ -47,7 +47,7 @@ func (s *Service) Read(ctx context.Context, q ReadRequest) (result ReadResult, _
 			return result, err
 		}
 		report := Found{Name: m.name, Replaced: s.isReplaced(inv, bucket), Sources: sources}
-		if err := s.show(ctx, f, q.WithDoubted, &report); err != nil {
+		if err := s.show(ctx, judge{file: f, withDoubted: q.WithDoubted, onlyReads: true}, &report); err != nil {
 			return result, err
 		}
 		result.Buckets = append(result.Buckets, report)

@@ -42,7 +42,7 @@ func (s *Service) Restore(ctx context.Context, q RestoreRequest) (out Outcome, _
 	r := s.routeOf(overview)
 	plan := func() (inv *inventory, err error) {
 		out.Plan, inv, err = s.plan(ctx, r, q)
-		out.Blocked = out.Plan.Blocked() && !q.Anyway
+		out.Blocked = out.Plan.Blocked() && !q.Anyway || out.Plan.RestsOnOneHome()
 		return inv, err
 	}
 	if _, err := plan(); err != nil || out.Blocked {

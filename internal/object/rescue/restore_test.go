@@ -506,3 +506,25 @@ func TestARestoreSaysThatAnotherDeviceHasOpenedABucket(t *testing.T) {
 		}
 	})
 }
+
+// One laptop is left, and nothing tells its records from any that the thief has signed since.
+func TestARestoreTakesNoRecordOfARevokedDeviceOnOneHomesWord(t *testing.T) {
+	inTown(t, 3, func(w *town) {
+		stolen := w.device("owner")
+		stolen.put("photos", contents{"a": "true", "b": "true"})
+		time.Sleep(time.Minute)
+		w.revoke(stolen)
+		w.lose(original, 2)
+		w.succeed()
+		out, err := w.owner.Restore(w.t.Context(), rescue.RestoreRequest{Anyway: true})
+		if err != nil || !out.Blocked || out.Plan.Buckets[0].Apart != 2 {
+			w.t.Fatalf("the restore has come to %+v, %v", out, err)
+		}
+		w.owner.holds(w.owner.read(rescue.ReadRequest{}).Shown, contents{"a": "true", "b": "true"})
+		out, err = w.owner.Restore(w.t.Context(), rescue.RestoreRequest{Anyway: true, WithDoubted: true})
+		if err != nil || !out.Done {
+			w.t.Fatalf("with the owner's word, the restore has come to %+v, %v", out, err)
+		}
+		w.owner.holds("photos", contents{"a": "true", "b": "true"})
+	})
+}

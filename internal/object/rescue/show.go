@@ -34,8 +34,9 @@ func viewName(name, view, tag string) string {
 func viewTable(view string, number uint64) []byte { return fmt.Append(nil, view, number) }
 
 // show makes the file's views anew. Clients see the earlier ones until both are whole.
-func (s *Service) show(ctx context.Context, f *file, withDoubted bool, report *Found) error {
-	j, err := s.judgeOf(f, withDoubted)
+func (s *Service) show(ctx context.Context, rules judge, report *Found) error {
+	f := rules.file
+	j, err := s.prepare(&rules)
 	if err != nil {
 		return err
 	}
