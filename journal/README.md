@@ -324,6 +324,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`forfeited-put`](bug-forfeited-put.md): PUTs were acknowledged into a bucket that no longer existed
 - [`forged-rescue-note`](bug-forged-rescue-note.md): Two lying homes can make a rescue necessary
 - [`forget-after-restore-erases-nothing`](bug-forget-after-restore-erases-nothing.md): After a restore, `history forget` promised to erase what stayed
+- [`forgotten-deletions`](bug-forgotten-deletions.md): A restore brought back objects that were deleted over 30 days ago
 - [`forgotten-share`](bug-forgotten-share.md): A guest's devices disagreed on whether a shared bucket existed
 - [`forgotten-while-lapsed`](bug-forgotten-while-lapsed.md): A guest's devices disagreed on a shared bucket that was forgotten while its owner was out
 - [`fork-outlasts-note`](bug-fork-outlasts-note.md): Given-up seats that had become sure went on serving after the rescue's note reached them

@@ -10,7 +10,7 @@ import (
 type rescueReadCmd struct {
 	dirFlag
 	Bucket      string `arg:"" optional:"" help:"One of your buckets. Left out, all of them."`
-	WithDoubted bool   `help:"Also count what a revoked device or a former guest may have forged."`
+	WithDoubted bool   `help:"Also count what is set apart, as it may be forged or deleted long ago."`
 }
 
 func (*rescueReadCmd) Help() string {

@@ -24,7 +24,7 @@ type rescueRestoreCmd struct {
 	Bucket      string   `arg:"" optional:"" help:"With --as: the one bucket to copy."`
 	As          string   `help:"Store that bucket's objects again under a new name, and change no other." placeholder:"NEW"`
 	Name        []string `help:"The name of a bucket, if no record has it. Give it once for each." placeholder:"BUCKET"`
-	WithDoubted bool     `help:"Also count what a revoked device or a former guest may have forged."`
+	WithDoubted bool     `help:"Also count what is set apart, as it may be forged or deleted long ago."`
 	Anyway      bool     `help:"Take laptops that do not answer for lost, and restore what there is."`
 }
 
@@ -61,7 +61,7 @@ type rescueLackingCmd struct {
 	Bucket      string `arg:"" optional:"" help:"Compare every laptop's copy of this bucket. Left out, only the likely ones of all."`
 	Copy        bool   `help:"Store those objects in their buckets, over what is there." xor:"treatment"`
 	Ignore      bool   `help:"Have this device say no more of them." xor:"treatment"`
-	WithDoubted bool   `help:"Also count what a revoked device or a former guest may have forged."`
+	WithDoubted bool   `help:"Also count what is set apart, as it may be forged or deleted long ago."`
 }
 
 func (c *rescueLackingCmd) Run(ctx context.Context) error {

@@ -66,8 +66,9 @@ func (d *Desk) sayTally(name string, t rescue.Tally, from rescue.Sources) {
 		say(d.out, "  Its latest change is from %s.", t.Latest.Local().Format(time.DateTime))
 	}
 	if t.Apart > 0 {
-		say(d.out, "  Set apart: %s that too few homes have, and that a revoked device or a former guest may have "+
-			"forged.\n  `keyroute rescue read` shows them. Add --with-doubted if they are true.",
+		say(d.out, "  Set apart: %s that too few homes have. You may have deleted them long ago,\n"+
+			"  or a revoked device or a former guest may have forged them.\n"+
+			"  `keyroute rescue read` shows them. Add --with-doubted if they are true.",
 			plural(int(t.Apart), "version"))
 	}
 	if t.Unconfirmed > 0 {

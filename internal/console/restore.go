@@ -225,8 +225,9 @@ func (d *Desk) offerLacks(lacks []rescue.Lack, treatment rescue.Treatment) (goOn
 				"wrote them.", lack.Sealed)
 		}
 		if lack.Apart > 0 {
-			say(d.out, "  A revoked device or a former guest may have forged %d of them, which are under "+
-				"%s/doubted/.\n  Add --with-doubted if they are true, or they are not copied.", lack.Apart, lack.Others)
+			say(d.out, "  A revoked device or a former guest may have forged %d of them, "+
+				"or you may have deleted them long ago.\n  They are under "+
+				"%s/doubted/. Add --with-doubted if they are true, or they are not copied.", lack.Apart, lack.Others)
 		}
 	}
 	say(d.out, "They may be of writes that failed, or of objects that you deleted long ago.")

@@ -36,6 +36,10 @@ type Shelf struct {
 	Number uint16        `cbor:"2,keyasint"` // in the laptop's store
 	Sum    record.Sum    `cbor:"3,keyasint"` // zero for the past
 	Past   bool          `cbor:"4,keyasint,omitzero"`
+	// Passed is the generations of the latest epoch that the laptop knows, and Whole says that the shelf has all of the
+	// bucket's records with which that began. Release 0.5 says neither.
+	Passed uint64 `cbor:"5,keyasint,omitzero"`
+	Whole  bool   `cbor:"6,keyasint,omitzero"`
 }
 
 // Aside reports whether the shelf is anything but the laptop's copy of the partition: records that it set aside because

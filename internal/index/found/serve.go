@@ -6,6 +6,7 @@ import (
 	"iter"
 
 	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
@@ -14,13 +15,14 @@ import (
 
 // Serve answers owners from a laptop's store, whatever the state of its partitions.
 func Serve(endpoint rpc.Endpoint, members roster.Source, held *store.Store) {
-	s := &server{roster: members, store: held}
+	s := &server{self: endpoint.Self(), roster: members, store: held}
 	shelvesCall.Handle(endpoint, s.shelves)
 	listCall.Handle(endpoint, s.list)
 	fetchCall.Handle(endpoint, s.fetch)
 }
 
 type server struct {
+	self   identity.Key
 	roster roster.Source
 	store  *store.Store
 }
@@ -48,7 +50,7 @@ func (s *server) shelves(_ context.Context, from identity.Key, start place) (rep
 		}
 		err := s.store.View(number, func(tx *store.Tx) error {
 			if !start.Past {
-				reply.add(tx, start, member)
+				reply.add(tx, start, member, s.isWhole(tx))
 				start.Bucket = record.BucketID{}
 			}
 			if reply.Next == nil {
@@ -63,8 +65,16 @@ func (s *server) shelves(_ context.Context, from identity.Key, start place) (rep
 	return reply, nil
 }
 
+// isWhole reports whether the laptop has all the records with which the latest epoch that it knows began.
+func (s *server) isWhole(tx *store.Tx) bool {
+	state := tx.State()
+	sits := state.Config.RunOf(s.self) != 0 && !state.Blank && !state.Unsure
+	return sits || state.Config.StartsWith(tx.Sum()) || state.Config.Carries(tx.Sum())
+}
+
 // add lists the member's buckets under one of the store's numbers.
-func (r *shelvesReply) add(tx *store.Tx, start place, member identity.Key) {
+func (r *shelvesReply) add(tx *store.Tx, start place, member identity.Key, whole bool) {
+	shelf := Shelf{Number: start.Number, Passed: seat.Passed(tx.State().Config.Generation), Whole: whole}
 	for held := range tx.Buckets(start.Bucket) {
 		if len(r.Shelves) == pageLength {
 			r.Next = &place{Number: start.Number, Bucket: held.Range.Bucket}
@@ -72,7 +82,8 @@ func (r *shelvesReply) add(tx *store.Tx, start place, member identity.Key) {
 		}
 		bucket := bucketOf(tx.Items(held.Range))
 		if bucket.Owner == member && bucket.ID() == held.Range.Bucket {
-			r.Shelves = append(r.Shelves, Shelf{Bucket: bucket, Number: start.Number, Sum: held.Sum})
+			shelf.Bucket, shelf.Sum = bucket, held.Sum
+			r.Shelves = append(r.Shelves, shelf)
 		}
 	}
 }

@@ -57,6 +57,7 @@ type about struct {
 	As          string          `cbor:"8,keyasint,omitempty"` // the bucket into which RestoreAs has begun to copy
 	AsSince     int64           `cbor:"9,keyasint,omitempty"` // when, in Unix milliseconds
 	ComparedFor mark            `cbor:"10,keyasint,omitempty"`
+	Readings    readings        `cbor:"11,keyasint,omitzero"`
 }
 
 // kept is one record in a file.
@@ -158,7 +159,7 @@ func (f *file) has(v found.Version) (has bool) {
 }
 
 // add keeps a page of a copy.
-func (f *file) add(from found.Copy, page found.Page) error {
+func (f *file) add(from reading, page found.Page) error {
 	if len(page.Known)+len(page.Items) == 0 {
 		return nil
 	}
@@ -173,6 +174,9 @@ func (f *file) add(from found.Copy, page found.Page) error {
 		records := tx.Bucket(recordsTable)
 		a, err := aboutIn(tx)
 		keep := func(v found.Version, body []byte) error {
+			if err := from.note(tx, a.Readings, v.Name); err != nil {
+				return err
+			}
 			k, stored := kept{Body: body}, records.Get(keyOf(v))
 			if stored != nil {
 				if err := codec.Unmarshal(stored, &k); err != nil {
@@ -201,8 +205,9 @@ func (f *file) add(from found.Copy, page found.Page) error {
 // version is a record that has been read from a file.
 type version struct {
 	record.Signed
-	item  record.Item
-	homes int
+	item    record.Item
+	homes   int
+	sighted sighting // of its name
 }
 
 func (v version) key() []byte { return keyOf(found.VersionOf(v.item)) }
@@ -225,7 +230,7 @@ func (f *file) walk(visit func(names [][]version) error) error {
 	for from := []byte{}; from != nil; {
 		var names [][]version
 		err := f.view(func(tx *bbolt.Tx) (err error) {
-			names, from, err = f.batch(tx.Bucket(recordsTable).Cursor(), from, batchBytes)
+			names, from, err = f.batch(tx, from, batchBytes)
 			return err
 		})
 		if err == nil {
@@ -244,7 +249,7 @@ func (f *file) policies() ([]version, error) { return f.versionsOf(index.PolicyN
 // versionsOf returns those of one name, the highest first.
 func (f *file) versionsOf(name index.Name) (versions []version, err error) {
 	err = f.view(func(tx *bbolt.Tx) error {
-		names, _, err := f.batch(tx.Bucket(recordsTable).Cursor(), name[:], 1)
+		names, _, err := f.batch(tx, name[:], 1)
 		if len(names) > 0 && names[0][0].item.Key.Name == name {
 			versions = names[0]
 		}
@@ -254,15 +259,21 @@ func (f *file) versionsOf(name index.Name) (versions []version, err error) {
 }
 
 // batch also returns the key at which the next one starts, or nil.
-func (f *file) batch(c *bbolt.Cursor, from []byte, most int) (names [][]version, next []byte, err error) {
+func (f *file) batch(tx *bbolt.Tx, from []byte, most int) (names [][]version, next []byte, err error) {
+	c := tx.Bucket(recordsTable).Cursor()
 	key, value := c.Seek(from)
 	for size := 0; key != nil && size < most; {
+		sighted, err := sightingIn(tx, index.Name(key))
+		if err != nil {
+			return nil, nil, err
+		}
 		var versions []version
 		for name := key[:len(index.Name{})]; bytes.HasPrefix(key, name); key, value = c.Next() {
 			v, err := f.decode(value)
 			if err != nil {
 				return nil, nil, err
 			}
+			v.sighted = sighted
 			versions, size = append(versions, v), size+len(value)
 		}
 		slices.Reverse(versions)

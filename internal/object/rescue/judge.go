@@ -23,13 +23,16 @@ type judge struct {
 	*file
 	roster      roster.View
 	now         time.Time
-	homes       int  // that have shown a copy of the bucket
+	homes       int // that have shown a copy of the bucket
+	readings    readings
 	withDoubted bool // the owner has said to set nothing apart
 	// onlyReads says that nothing is stored from it. Where only one home has a copy left, its word is then taken.
 	onlyReads bool
-	policy    index.Record // the highest that counts; its stamp is zero if there is none
-	recent    *lru.Cache[string, foundKey]
-	floor     uint64 // of the bucket's latest life that is known
+	// compares says that it looks for what a bucket lacks. Its seats may have hidden that, so their word is not final.
+	compares bool
+	policy   index.Record // the highest that counts; its stamp is zero if there is none
+	recent   *lru.Cache[string, foundKey]
+	floor    uint64 // of the bucket's latest life that is known
 	// unopened, if set, is told by histories of each name's highest version if that does not open.
 	unopened func(opened)
 }
@@ -41,6 +44,7 @@ type opened struct {
 	unconfirmed bool // it is doubted, and fewer than witnesses homes have it
 	alone       bool // but no other home has a copy of the bucket
 	apart       bool // and so it does not count
+	forgotten   bool // it is apart, and two homes show that its name has been deleted since
 	ended       bool // it is from before its bucket was last deleted
 	retained    bool // see isRetained
 }
@@ -83,6 +87,7 @@ func (s *Service) prepare(j *judge) (*judge, error) {
 		return nil, err
 	}
 	j.roster, j.now, j.homes = s.Roster.Current(), s.Objects.Now(), len(a.Homes)
+	j.readings = a.Readings
 	j.recent, _ = lru.New[string, foundKey](rememberedKeys) // fails only for a size below one
 	policies, err := j.policies()
 	for _, v := range policies {
@@ -141,7 +146,7 @@ func (h history) counted() history {
 
 // isWithheld reports whether a version is set apart, and would otherwise be later than the newest.
 func (h history) isWithheld(i int) bool {
-	return h[i].apart && !slices.ContainsFunc(h[:i], opened.counts)
+	return h[i].apart && !h[i].forgotten && !slices.ContainsFunc(h[:i], opened.counts)
 }
 
 // histories passes visit a batch of names at a time, as file.walk does. It returns how many versions do not open.
@@ -169,12 +174,23 @@ func (j *judge) histories(ctx context.Context, visit func([]history) error) (sea
 	return sealed, err
 }
 
+// mayBeDeleted reports whether a name's versions may have been followed by a tombstone that no laptop has any more.
+func (j *judge) mayBeDeleted(versions []version) bool {
+	lasts := func(v version) bool {
+		return !j.readings.mayHaveForgotten(v.sighted, v.Generation) || v.isRetained(j.now)
+	}
+	return len(versions) > 0 && !versions[0].Record.Entry.Deleted && !slices.ContainsFunc(versions, lasts)
+}
+
 func (j *judge) open(versions []version) (h history) {
+	old := j.mayBeDeleted(versions)
+	forgotten := old && j.readings.areSure()
 	for _, v := range versions {
 		content, err := format.Open(j.keys, v.Record)
 		if err == nil {
 			o := j.weigh(v)
-			o.Content = content
+			o.Content, o.forgotten = content, forgotten && !j.compares
+			o.apart = o.apart || o.forgotten || old && !j.withDoubted
 			h = append(h, o)
 		}
 	}
@@ -187,7 +203,7 @@ type Tally struct {
 	Bytes   int64     `json:"bytes"`
 	Latest  time.Time `json:"latest,omitzero"` // the date of the latest write or deletion
 	Older   int64     `json:"older"`           // versions that were replaced or deleted
-	// Apart counts versions that a revoked device or a former guest may have forged, and that do not count.
+	// Apart counts versions that may have been forged, or deleted long ago, and that do not count.
 	Apart int64 `json:"apart"`
 	// Alone counts those of them that the only home with a copy has. They may be all of an honest bucket.
 	Alone int64 `json:"alone,omitempty"`

@@ -80,7 +80,7 @@ func (s *Service) Lacking(ctx context.Context, q LackRequest) (lacks []Lack, _ e
 			continue
 		}
 		shown := Found{Name: inv.meanings[bucket].name}
-		if err := s.show(ctx, judge{file: c.file, withDoubted: q.WithDoubted}, &shown); err != nil {
+		if err := s.show(ctx, q.rules(c.file), &shown); err != nil {
 			return lacks, err
 		}
 		c.Shown, c.Others = shown.Shown, shown.Others
@@ -112,6 +112,10 @@ func (s *Service) suspects(inv *inventory, bucket index.Bucket) []found.Copy {
 	return slices.DeleteFunc(slices.Clone(copies), func(c found.Copy) bool { return !c.SetAside() })
 }
 
+func (q LackRequest) rules(f *file) judge {
+	return judge{file: f, withDoubted: q.WithDoubted, compares: true}
+}
+
 // comparison is one of a file with the bucket that has its name now.
 type comparison struct {
 	*file
@@ -130,7 +134,7 @@ func (s *Service) compare(ctx context.Context, inv *inventory, bucket index.Buck
 	if err != nil {
 		return nil, err
 	}
-	j, err := s.judgeOf(f, q.WithDoubted)
+	j, err := s.prepare(new(q.rules(f)))
 	if err != nil {
 		return nil, err
 	}

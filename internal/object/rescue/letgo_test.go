@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index/indextest"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/rescue"
 	"keyroute.example/keyroute/internal/roster"
@@ -166,20 +165,40 @@ func TestWhatIsSetApartIsLackingButIsCopiedOnlyOnRequest(t *testing.T) {
 	})
 }
 
-// The device still has what an earlier `rescue read` found.
+// The old record is on a laptop that was off, or the device still has it from an earlier `rescue read`.
 func TestARestoreBringsBackNothingThatWasDeletedLongAgo(t *testing.T) {
-	if knownbug.Open(t, "forgotten-deletions", `photos holds map."deleted":"" "kept":"1"`) {
-		return
-	}
 	const generation = time.Minute
-	inAgingTown(t, 5, generation, func(w *town) {
-		w.owner.put("photos", contents{"deleted": "", "kept": "1"})
-		w.owner.read(rescue.ReadRequest{})
-		want(w.t, w.owner.Delete(w.t.Context(), "photos", "deleted"), nil)
-		time.Sleep(40 * generation)
-		w.lose(original, 3)
-		w.succeed()
-		w.owner.restore()
-		w.owner.holds("photos", contents{"kept": "1"})
-	})
+	for title, c := range map[string]struct {
+		onLaptop    bool
+		lost, apart int
+	}{
+		"on the device":                  {false, 3, 0},
+		"on a laptop, one other is left": {true, 3, 1},
+	} {
+		t.Run(title, func(t *testing.T) {
+			inAgingTown(t, 5, generation, func(w *town) {
+				w.owner.put("photos", contents{"deleted": "", "kept": ""})
+				if c.onLaptop {
+					leaveOut(w.Hosts[0])
+				} else {
+					w.owner.read(rescue.ReadRequest{})
+				}
+				w.owner.put("photos", contents{"later": ""})
+				want(w.t, w.owner.Delete(w.t.Context(), "photos", "deleted"), nil)
+				time.Sleep(40 * generation)
+				w.lose(original, c.lost)
+				if c.onLaptop {
+					w.comeBack(w.Hosts[:1])
+				}
+				w.succeed()
+				if others := w.owner.all(w.owner.read(rescue.ReadRequest{}).Others); len(others) != 1 {
+					w.t.Errorf("the old record is not shown: %v", others)
+				}
+				if found := w.owner.restore().Plan.Buckets[0]; found.Apart != int64(c.apart) {
+					w.t.Errorf("found %+v", found.Tally)
+				}
+				w.owner.holds("photos", contents{"kept": "", "later": ""})
+			})
+		})
+	}
 }
