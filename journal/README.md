@@ -261,6 +261,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`config-overwritten`](bug-config-overwritten.md): Set-up replaced another program's `config.json`
 - [`copied-folders`](bug-copied-folders.md): Two folders that were moved to new disks stopped every bucket
 - [`copies-pass-a-full-quota`](bug-copies-pass-a-full-quota.md): Copies between buckets were taken with a full quota
+- [`copy-back-covers-later-write`](bug-copy-back-covers-later-write.md): `lacking --copy` put an old version over a later plain write
 - [`copy-back-overwrites-new-write`](bug-copy-back-overwrites-new-write.md): A rescue's copy replaced a client's acknowledged write
 - [`copy-checksum`](bug-copy-checksum.md): A copy got a checksum that was not of its bytes
 - [`copy-fences-itself`](bug-copy-fences-itself.md): One lost packet made a change of metadata fail for as long as a seat slept
@@ -387,6 +388,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`keys-stay-refused`](bug-keys-stay-refused.md): After one failed read of `s3-keys.json`, every request got 403
 - [`lacking-hides-newest-after-copy`](bug-lacking-hides-newest-after-copy.md): After one `rescue lacking --copy`, a newer version was hidden
 - [`lacking-misses-locks-and-metadata`](bug-lacking-misses-locks-and-metadata.md): Locks, metadata and settings that only lost laptops had were never offered back
+- [`lacking-misses-undone-versions`](bug-lacking-misses-undone-versions.md): `rescue lacking` missed versions that an undo had brought back
 - [`lacking-misses-write-after-delete`](bug-lacking-misses-write-after-delete.md): `rescue lacking` missed a write that was dated before the deletion that it followed
 - [`lacking-overwrites-members-revert`](bug-lacking-overwrites-members-revert.md): `rescue lacking --copy` overwrote a return to earlier contents
 - [`lacking-revives-deleted-version`](bug-lacking-revives-deleted-version.md): `rescue lacking --copy` brought back a version that was deleted since the restore
@@ -557,10 +559,12 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`rescues-rot`](bug-rescues-rot.md): A flipped bit in `rescues.cbor` kept a device from its buckets
 - [`restarts-unroute`](bug-restarts-unroute.md): After a few restarts of the hosts, a device was in no tree
 - [`restore-as-changes-versions`](bug-restore-as-changes-versions.md): `rescue restore --as` changed `null` versions, and dropped the state of versioning
+- [`restore-as-fast-clock-revives-deletes`](bug-restore-as-fast-clock-revives-deletes.md): With a fast clock, a second `restore --as` undid deletions
 - [`restore-as-puts-labels-back`](bug-restore-as-puts-labels-back.md): A further `rescue restore --as` undid a client's change of tags or of a hold
 - [`restore-as-skips-keys`](bug-restore-as-skips-keys.md): `rescue restore --as` left objects out if the new name had been used before
 - [`restore-never-resumes`](bug-restore-never-resumes.md): An interrupted restore with a read-only folder could never go on
 - [`restore-revives-deleted-version`](bug-restore-revives-deleted-version.md): A restore made a version current that had been deleted by its id
+- [`restore-revives-once-locked-versions`](bug-restore-revives-once-locked-versions.md): A restore revived deleted versions that had once had a lock
 - [`restore-that-deletes`](bug-restore-that-deletes.md): A backup's node silently took the place of a stopped one
 - [`restored-config`](bug-restored-config.md): A restored home folder brought old decisions back
 - [`restored-folder-empty-after-power-cut`](bug-restored-folder-empty-after-power-cut.md): A restored folder had empty files after a power cut

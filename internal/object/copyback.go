@@ -5,6 +5,7 @@ package object
 
 import (
 	"context"
+	"slices"
 	"strings"
 
 	"keyroute.example/keyroute/internal/bucket"
@@ -21,27 +22,32 @@ func (g *Gateway) Holding(ctx context.Context, bucketName, name string) (*Holdin
 	return b.holding(ctx, name)
 }
 
-// LastHad reports whether the bucket knows that it has had a version which is now absent. It also returns when the seats
-// took the record that says so, in Unix milliseconds.
-func (h *Holding) LastHad(ctx context.Context, id format.VersionID) (taken int64, had bool, _ error) {
-	if change := h.Change(id); change != nil && change.Deleted {
-		return h.Record.Lookup.Record.Taken, true, nil
-	}
+// DeletedBy returns the write that deleted a version which is now absent, or nil if the bucket knows of none.
+func (h *Holding) DeletedBy(ctx context.Context, id format.VersionID) (*bucket.Record, error) {
 	own, err := h.in.holding(ctx, format.VersionName(h.Key, id))
 	if err != nil {
-		return 0, false, err
+		return nil, err
 	}
-	if own.Record.Deleted || id.Serial() == 0 || id.Serial() > h.Serial {
-		return own.Record.Lookup.Record.Taken, own.Record.Deleted, nil
+	var deletion *bucket.Record
+	if own.Record.Deleted {
+		deletion = own.Record
+	} else if h.Change(id) == nil && (id.Serial() == 0 || id.Serial() > h.Serial) {
+		return nil, nil
 	}
-	// A version that is deleted while it is current leaves no tombstone, so only an earlier head knows of it.
+	// Any gateway may file a tombstone, and later heads may carry it on. So the first head that has it decides.
+	// A version that is deleted while it is current leaves no tombstone, and only the head before knows of it.
 	writes, err := h.Writes(ctx)
-	for _, w := range writes {
-		if w.Live && w.ID() == id {
-			return w.Lookup.Record.Taken, true, err
+	had, carried := false, false
+	for _, w := range slices.Backward(writes) {
+		word, said := format.HeadOf(w.Content).Word(id)
+		carries := format.HeadOf(w.Content).Change(id) != nil && word.Deleted
+		has := said && !word.Deleted
+		if carries && !carried || had && !has && !own.Record.Deleted {
+			deletion = w
 		}
+		had, carried = w.Live && w.ID() == id, carries
 	}
-	return 0, false, err
+	return deletion, err
 }
 
 // Writes returns those of the name that the seats still keep, the latest first.
@@ -81,8 +87,8 @@ func (h *Holding) CopyOver(ctx context.Context, from index.Bucket, found format.
 
 // CopyVersion stores a found version among the others, with its ID and its lock.
 //
-// A write without versioning has the lowest ID, however late it is. So unless the version may cover it, as it is the
-// one with that stamp, a copy of it goes on top.
+// A write without versioning has the lowest ID, however late it is. So if such a one is current, a copy of it goes on top,
+// unless the key's record has the stamp that may be covered.
 func (h *Holding) CopyVersion(ctx context.Context, from index.Bucket, r Reinstatement, mayCover index.Stamp) error {
 	lock := r.Version.Detail.Lock
 	if err := h.in.switchOn(ctx, !lock.IsZero()); err != nil {
@@ -93,11 +99,20 @@ func (h *Holding) CopyVersion(ctx context.Context, from index.Bucket, r Reinstat
 		copied.Detail.Lock = d.timed(lock, d.earliest()) // its uptime was another partition's
 		current, stamp := d.Current, d.record.Stamp()
 		err := d.reinstate(ctx, Reinstatement{Version: copied, Over: r.Over, Null: r.Null})
-		if err != nil || d.record.IsVersioned() || stamp.IsZero() || stamp == mayCover {
+		if err != nil || !ShowsPlainWrite(d.record) || stamp.IsZero() || stamp == mayCover {
 			return err
 		}
 		return d.addContent(current, index.Lock{})
 	})
+}
+
+// ShowsPlainWrite reports whether a write without versioning may decide what a key's record gives. It is false once a
+// rescue has put versions there, as that has then settled their order.
+func ShowsPlainWrite(r *bucket.Record) bool {
+	if !r.IsVersioned() {
+		return true
+	}
+	return r.Detail.AccessKey != bucket.ByRestore && (!r.Live || r.ID().Serial() == 0)
 }
 
 // adder puts content into a head, once its bytes have been stored.

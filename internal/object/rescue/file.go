@@ -55,9 +55,9 @@ type about struct {
 	Compared    []record.Sum    `cbor:"6,keyasint,omitempty"` // see markCompared
 	Lacking     int64           `cbor:"7,keyasint,omitempty"`
 	As          string          `cbor:"8,keyasint,omitempty"` // the bucket into which RestoreAs has begun to copy
-	AsSince     int64           `cbor:"9,keyasint,omitempty"` // when, in Unix milliseconds
 	ComparedFor mark            `cbor:"10,keyasint,omitempty"`
 	Readings    readings        `cbor:"11,keyasint,omitzero"`
+	AsSince     uint64          `cbor:"12,keyasint,omitempty"` // the first epoch of that copy. Release 0.5 has a date, under 9.
 }
 
 // kept is one record in a file.

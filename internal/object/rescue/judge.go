@@ -185,11 +185,13 @@ func (j *judge) mayBeDeleted(versions []version) bool {
 func (j *judge) open(versions []version) (h history) {
 	old := j.mayBeDeleted(versions)
 	forgotten := old && j.readings.areSure()
-	for _, v := range versions {
+	for i, v := range versions {
 		content, err := format.Open(j.keys, v.Record)
 		if err == nil {
 			o := j.weigh(v)
 			o.Content, o.forgotten = content, forgotten && !j.compares
+			// A lock lets a record outlast its bucket only while nothing has rightly replaced it.
+			o.ended = o.ended || i > 0 && !o.retained && v.Record.Entry.Stamp.Counter < j.floor && !v.Record.Lock.IsZero()
 			o.apart = o.apart || o.forgotten || old && !j.withDoubted
 			h = append(h, o)
 		}

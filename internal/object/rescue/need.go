@@ -127,13 +127,34 @@ func (t *transfer) isEarlier(ctx context.Context, held *object.Holding, h histor
 		}
 		return slices.ContainsFunc(h, isSource) || newest.Summary.Modified > now.Summary.Modified, nil
 	case t.relation == renamed, t.relation == madeUp:
-		return (!now.Live || now.Summary.IsMarker()) && now.Lookup.Record.Taken < t.since, nil
+		return (!now.Live || now.Summary.IsMarker()) && t.precedes(now), nil
 	}
 	if newest.Record.Taken > now.Lookup.Record.Taken {
 		return true, nil
 	}
 	return onlyCaughtUp(ctx, held, h)
 }
+
+// isPlainWriteEarlier is isEarlier for the key's last write without versioning.
+func (t *transfer) isPlainWriteEarlier(ctx context.Context, held object.Holding, h history) (bool, error) {
+	if !held.Record.IsVersioned() {
+		return t.isEarlier(ctx, &held, h)
+	}
+	writes, err := held.Writes(ctx)
+	if err != nil {
+		return false, err
+	}
+	last := slices.IndexFunc(writes, func(w *bucket.Record) bool { return !w.IsVersioned() })
+	if last < 0 || t.precedes(writes[last]) { // only its contents can tell
+		isFound := func(o opened) bool { return hasBytesOf(held.Record, o.Content) }
+		return !held.Record.Live || slices.ContainsFunc(h, isFound), nil
+	}
+	held.Record = writes[last]
+	return t.isEarlier(ctx, &held, h)
+}
+
+// precedes reports whether a record is from before its bucket began to be a copy.
+func (t *transfer) precedes(r *bucket.Record) bool { return r.Stamp().Epoch() < t.since }
 
 // onlyCaughtUp reports whether the member's writes of a name have merely relabelled what was restored, or copied later
 // found versions back, short of the newest. Any other write, even a return to earlier contents, is their own word.
@@ -188,8 +209,8 @@ func (t *transfer) needVersions(ctx context.Context, n *need) error {
 	if !format.IsVersion(n.Summary.Name) || len(heads) == 0 {
 		heads = n.history
 	}
-	if !n.held.Record.IsVersioned() {
-		earlier, err := t.isEarlier(ctx, n.held, heads)
+	if object.ShowsPlainWrite(n.held.Record) {
+		earlier, err := t.isPlainWriteEarlier(ctx, *n.held, heads)
 		if err != nil {
 			return err
 		}
@@ -223,12 +244,25 @@ func (t *transfer) needVersion(ctx context.Context, n *need, found foundKey, ver
 	if exists {
 		return t.needLabels(ctx, n, found, r)
 	}
-	taken, had, err := n.held.LastHad(ctx, present.ID())
-	if had && taken >= t.since {
+	deletion, err := n.held.DeletedBy(ctx, present.ID())
+	if err != nil {
+		return err
+	}
+	if deletion != nil && t.isLaterWord(deletion, n.opened) {
 		n.overruled = true
 		return nil
 	}
 	r.Version.Summary.Label.ID = present.ID()
 	n.versions = append(n.versions, r)
-	return err
+	return nil
+}
+
+// isLaterWord reports whether the member has deleted a version after a found record had it. A restore only repeats
+// the deletions that it has found, and an undo may have followed those.
+func (t *transfer) isLaterWord(deletion *bucket.Record, found opened) bool {
+	if t.relation != itself {
+		return !isRescued(deletion) && !t.precedes(deletion)
+	}
+	sameName := deletion.Lookup.Record.Entry.Name == found.Record.Entry.Name
+	return !sameName || deletion.Stamp().Compare(found.Record.Entry.Stamp) > 0
 }

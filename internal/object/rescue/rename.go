@@ -10,6 +10,7 @@ import (
 
 	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/consent"
+	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
 )
 
@@ -82,7 +83,7 @@ func (r *renaming) run(ctx context.Context, afresh, apply bool) error {
 	r.since = a.AsSince
 	found := r.from.versioning()
 	if afresh {
-		r.since = math.MaxInt64
+		r.since = math.MaxUint64
 		r.result.Versioning = found.Status != object.Unversioned && r.versioning.Status == object.Unversioned
 		r.result.Locking = found.Locking && !r.versioning.Locking
 	}
@@ -159,7 +160,16 @@ func (r *renaming) check(_ context.Context, n need) error {
 
 // begin makes the new bucket, with the versioning of the found one.
 func (r *renaming) begin(ctx context.Context, found object.Versioning) error {
-	err := r.from.change(func(a *about) { a.As, a.AsSince = r.into, r.from.now.UnixMilli() })
+	past, err := r.objects.Past(ctx, r.into)
+	var ended index.Since
+	if err == nil { // the stamps of earlier deletions then lie below those of all later ones, whatever the clocks say
+		ended, err = past.Cut(ctx)
+	}
+	if err != nil && !errors.Is(err, object.ErrNoBucket) {
+		return err
+	}
+	r.since = ended.Epoch + 1
+	err = r.from.change(func(a *about) { a.As, a.AsSince = r.into, r.since })
 	if err != nil {
 		return err
 	}

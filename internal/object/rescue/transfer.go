@@ -38,8 +38,8 @@ type transfer struct {
 	into       string
 	relation   relation
 	versioning object.Versioning // of that bucket, before the transfer
-	// since is when the bucket began to be a copy, in Unix milliseconds. Earlier deletions were of other objects.
-	since int64
+	// since is the epoch in which the bucket began to be a copy. Earlier deletions were of other objects.
+	since uint64
 
 	turns chan struct{}
 	made  atomic.Bool

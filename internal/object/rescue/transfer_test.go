@@ -369,3 +369,81 @@ func TestAnEditThatWasTakenBackIsALaterWrite(t *testing.T) {
 		w.owner.holds("photos", contents{"edited": "good", "reverted": "good", "copied": "3"})
 	})
 }
+
+// The restore has the deletions, each in another form, and only the lost laptops have their undo.
+func TestVersionsThatAnUndoBroughtBackAreLacking(t *testing.T) {
+	inTown(t, 5, func(w *town) {
+		ctx := w.t.Context()
+		want(w.t, w.owner.SetVersioning(ctx, "photos", object.Enabled), nil)
+		w.owner.put("photos", contents{"only": "1", "older": "1"})
+		older := w.owner.stat("photos", "older").VersionID
+		w.owner.put("photos", contents{"older": "2"})
+		time.Sleep(time.Minute)
+		before := time.Now()
+		time.Sleep(time.Minute)
+		w.owner.erase("photos", "only", w.owner.stat("photos", "only").VersionID)
+		w.owner.erase("photos", "older", older)
+		var undone []string
+		w.loseAndRegain(func() {
+			request := undo.Request{Scope: undo.Scope{Bucket: "photos"}, To: before}
+			_, err := undo.Undoer{Objects: w.owner.Objects, Seek: w.blocks.Seek}.Apply(ctx, request, func(int64) {})
+			want(w.t, err, nil)
+			undone = w.owner.versions("photos")
+		})
+		w.owner.copyBack()
+		w.owner.hasVersions("photos", undone)
+		w.owner.holds("photos", contents{"only": "1", "older": "2"})
+	})
+}
+
+func TestACopyRevivesNoVersionThatWasLockedInAnEarlierLife(t *testing.T) {
+	inTown(t, 3, func(w *town) {
+		ctx := w.t.Context()
+		want(w.t, w.owner.SetVersioning(ctx, "photos", object.Enabled), nil)
+		want(w.t, w.owner.SetLocking(ctx, "photos", object.DefaultRetention{}), nil)
+		w.owner.put("photos", contents{"a": "deleted"})
+		want(w.t, w.owner.SetHold(ctx, "photos", "a", "", true), nil)
+		want(w.t, w.owner.SetHold(ctx, "photos", "a", "", false), nil)
+		w.owner.erase("photos", "a", w.owner.stat("photos", "a").VersionID)
+		want(w.t, w.owner.DeleteBucket(ctx, "photos"), nil)
+		want(w.t, w.owner.CreateBucket(ctx, "photos"), nil)
+		w.owner.put("photos", contents{"a": "present"})
+		w.owner.restoreAs()
+		w.owner.hasVersions("copy", w.owner.versions("photos"))
+	})
+}
+
+func TestAFurtherRunRevivesNoDeletionWhateverTheClocksSay(t *testing.T) {
+	inTown(t, 3, func(w *town) {
+		for _, h := range w.Hosts {
+			h.SetClock(-time.Hour)
+		}
+		w.owner.put("photos", contents{"a": "1", "b": "1"})
+		w.owner.restoreAs()
+		want(w.t, w.owner.Delete(w.t.Context(), "copy", "a"), nil)
+		w.owner.restoreAs()
+		w.owner.holds("copy", contents{"b": "1"})
+	})
+}
+
+// A marker that comes and goes leaves a head, although the key's current version is still a plain write.
+func TestACopyCoversNoLaterPlainWriteThatAHeadHolds(t *testing.T) {
+	inTown(t, 5, func(w *town) {
+		ctx := w.t.Context()
+		w.owner.put("photos", contents{"written": "1", "deleted": "1", "restored": "1"})
+		w.loseAndRegain(func() {
+			want(w.t, w.owner.SetVersioning(ctx, "photos", object.Enabled), nil)
+			w.owner.put("photos", contents{"written": "2", "deleted": "2", "restored": "2"})
+		})
+		w.owner.put("photos", contents{"written": "3"})
+		want(w.t, w.owner.Delete(ctx, "photos", "deleted"), nil)
+		want(w.t, w.owner.SetVersioning(ctx, "photos", object.Enabled), nil)
+		for _, key := range []string{"written", "deleted", "restored"} {
+			marker, err := w.owner.Remove(ctx, "photos", key)
+			want(w.t, err, nil)
+			w.owner.erase("photos", key, marker.VersionID)
+		}
+		w.owner.copyBack()
+		w.owner.holds("photos", contents{"written": "3", "restored": "2"})
+	})
+}
