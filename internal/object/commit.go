@@ -59,7 +59,10 @@ func (b *objects) reserveAhead(ctx context.Context, name string) (*bucket.Slot, 
 
 // commit is the last step of each Put, Copy, CompleteUpload and Delete.
 func (b *objects) commit(ctx context.Context, c change) (_ format.Summary, err error) {
-	c = c.withoutLock()
+	c, err = c.withoutLock().fitted()
+	if err != nil {
+		return format.Summary{}, err
+	}
 	if makesVersion(c.name, b.VersioningAtHand()) || b.g.condition != nil || !c.lock.IsZero() || c.write != nil {
 		return b.swap(ctx, c)
 	}
@@ -78,6 +81,16 @@ func (b *objects) commit(ctx context.Context, c change) (_ format.Summary, err e
 		return b.swap(ctx, c)
 	}
 	return content.Summary, err
+}
+
+// fitted returns the change as one record can hold it.
+func (c change) fitted() (change, error) {
+	detail, fits := c.content.Detail.Fitted()
+	if !fits {
+		return c, ErrTooManyParts
+	}
+	c.content.Detail = detail
+	return c, nil
 }
 
 // under returns what to store in a slot. An upload is dated by its start, so a file that changed meanwhile is newer than

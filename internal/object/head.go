@@ -3,6 +3,7 @@ package object
 import (
 	"context"
 	"errors"
+	"fmt"
 	"math/rand/v2"
 	"slices"
 
@@ -17,10 +18,14 @@ const (
 	maxCarried = 8
 	// maxSerial is far beyond any true one. A head that a thief has given more starts again from the time.
 	maxSerial = 1 << 62
+	// maxSwaps bounds how often one edit begins again. With no rival, it does so twice at most.
+	maxSwaps = 32
 )
 
 // errNothingToDo ends an edit of a head that has found no reason to write.
 var errNothingToDo = errors.New("the object's versions are to stay as they are")
+
+var errBusyKey = fmt.Errorf("%w: other devices keep changing this object's versions", ErrUnavailable)
 
 // unfiled ends an edit that can go on once these changes have been filed.
 type unfiled struct{ head format.Head }
@@ -88,7 +93,7 @@ func (b *objects) swapHead(
 	}
 	defer endTurn()
 	large := &largeEdit{in: b, key: key}
-	for {
+	for range maxSwaps {
 		stored, err := b.swapOnce(ctx, key, w, func(d *draft) error {
 			if len(d.Changes) > maxCarried {
 				return unfiled{d.Head}
@@ -113,19 +118,34 @@ func (b *objects) swapHead(
 			return format.Content{}, err
 		}
 	}
+	return format.Content{}, errBusyKey
 }
 
+// swapOnce is one update of the head. If earlier changes block the edit, it files them under its reservation, for which
+// rivals wait. Otherwise a rival could add the next change each time.
 func (b *objects) swapOnce(
 	ctx context.Context, key string, w *attempt.Write, edit func(*draft) error,
 ) (format.Content, error) {
 	next := func(s *bucket.Slot, current *bucket.Record) (format.Content, uint64, error) {
-		d := &draft{Head: headOf(current), in: b, slot: s, record: current, generation: s.Generation}
-		knownFiled := func(c format.Change) bool { return b.g.filings.done.Contains(c.Token) }
-		d.Changes = slices.DeleteFunc(d.Changes, knownFiled)
+		d := b.newDraft(s, current)
 		err := edit(d)
+		if blocked, isBlocked := errors.AsType[unfiled](err); isBlocked {
+			if _, err := b.fileChanges(ctx, blocked.head); err != nil {
+				return format.Content{}, 0, err
+			}
+			d = b.newDraft(s, current)
+			err = edit(d)
+		}
 		return d.Content(), d.generation, err
 	}
 	return b.UpdateOnce(ctx, format.KindObject+key, w, !b.g.exclusive, next)
+}
+
+// newDraft leaves out the changes that are known to have been filed.
+func (b *objects) newDraft(s *bucket.Slot, current *bucket.Record) *draft {
+	d := &draft{Head: headOf(current), in: b, slot: s, record: current, generation: s.Generation}
+	d.Changes = slices.DeleteFunc(d.Changes, func(c format.Change) bool { return b.g.filings.done.Contains(c.Token) })
+	return d
 }
 
 // settle files a head's changes, and takes back those that the seats refuse.

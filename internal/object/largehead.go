@@ -18,20 +18,15 @@ package object
 import (
 	"context"
 	"errors"
-	"fmt"
 
 	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 )
 
-// largeSteps bounds how often one edit may turn out too large. With no rival, it does so twice at most.
-const largeSteps = 32
-
 var (
 	errEditAgain = errors.New("the edit must be made again")
 	errFollowed  = errors.New("another change has followed this one")
-	errBusyKey   = fmt.Errorf("%w: other devices keep changing this object's large versions", ErrUnavailable)
 )
 
 // tooLarge ends an edit whose draft does not fit in a record, although it carries no earlier change.
@@ -42,7 +37,7 @@ func (tooLarge) Error() string { return "two versions do not fit in one record" 
 // overflow is the error of an edit whose draft does not fit.
 func (d *draft) overflow() error {
 	for _, change := range headOf(d.record).Changes {
-		if !d.in.g.filings.done.Contains(change.Token) {
+		if carried := d.Change(change.ID()); carried != nil && carried.Token == change.Token {
 			return d.blocked()
 		}
 	}
@@ -51,21 +46,19 @@ func (d *draft) overflow() error {
 
 // largeEdit carries out an edit whose drafts are too large.
 type largeEdit struct {
-	in    *objects
-	key   string
-	steps int
-	held  *bucket.Record // of the version that it changes, read before the latest draft was made
+	in   *objects
+	key  string
+	held *bucket.Record // of the version that it changes, read before the latest draft was made
 }
 
 // advance returns nil once the edit has taken effect, and errEditAgain if it needs a new draft.
 func (e *largeEdit) advance(ctx context.Context, d *draft) (err error) {
-	if e.steps++; e.steps > largeSteps {
-		return errBusyKey
-	}
-	if before := headOf(d.record); !before.Current.Deleted && !before.Filed {
+	before := headOf(d.record)
+	if !before.Current.Deleted && !before.Filed {
 		return e.fileCurrent(ctx)
 	}
-	if len(d.Changes) != 1 {
+	// The three steps store the change and nothing else, so it must be all that the edit does.
+	if len(d.Changes) != 1 || !d.IsCurrent(before.Current.ID()) {
 		return bucket.Explain(tooLarge{d})
 	}
 	change := d.Changes[0]

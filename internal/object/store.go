@@ -23,6 +23,9 @@ const (
 	MaxPutSize  = format.MaxPartSize
 )
 
+// PartChecksumsAttribute is left out of an object whose record has no room for it.
+const PartChecksumsAttribute = format.PartChecksumsAttribute
+
 // BatchWidth is explained at Store.InBatches.
 const BatchWidth = index.BatchWidth
 
@@ -38,6 +41,7 @@ var (
 	ErrInvalidPart  = errors.New("a part is missing or has another ETag")
 	ErrPartOrder    = errors.New("the parts are not in ascending order")
 	ErrPartTooSmall = errors.New("a part other than the last is smaller than 5 MiB")
+	ErrTooManyParts = errors.New("the parts lie in more places than one record can list: upload larger parts")
 	ErrDenied       = bucket.ErrDenied
 	ErrNoSpace      = bucket.ErrNoSpace
 	ErrUnavailable  = bucket.ErrUnavailable

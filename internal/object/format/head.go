@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 
+	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/seal"
@@ -188,8 +189,30 @@ func (h Head) Versions() (versions []Content) {
 // maxDetails leaves a quarter of a record for the list of its uploads, its summary and its signatures.
 const maxDetails = index.MaxRecord / 4 * 3
 
-// Fits reports whether one record can hold all those versions, and name their blocks. A single version always counts as
-// fitting, as nothing could be left out for it.
+// PartChecksumsAttribute holds the checksums of an object's parts. It is the one attribute that may be left out.
+const PartChecksumsAttribute = "part-checksums"
+
+// maxVersion bounds one version's detail and its list of uploads. It leaves room for the most tags, for a head's
+// summary and deletions, and for signatures.
+const maxVersion = index.MaxRecord - 80<<10
+
+// Fitted returns the detail as a record can hold it, if any can.
+func (d Detail) Fitted() (_ Detail, fits bool) {
+	if d.fits() {
+		return d, true
+	}
+	d.Attributes = maps.Clone(d.Attributes)
+	delete(d.Attributes, PartChecksumsAttribute)
+	return d, d.fits()
+}
+
+func (d Detail) fits() bool {
+	const listedUpload = 1 + len(block.UploadID{})
+	return len(codec.Marshal(d))+len(d.Segments)*listedUpload <= maxVersion
+}
+
+// Fits reports whether one record can hold all those versions, and name their blocks. A single version always does, as
+// it has been Fitted.
 func (h Head) Fits() bool {
 	versions := h.Versions()
 	if len(versions) < 2 {

@@ -9,9 +9,9 @@ import (
 
 // partsAttribute holds the checksums of an object's parts, one after another. As on S3, only an object whose own
 // checksum is Composite has them.
-const partsAttribute = "part-checksums"
+const partsAttribute = object.PartChecksumsAttribute
 
-// maxPartsText holds 10,000 of SHA-256. More might keep the object's record from being stored.
+// maxPartsText holds 10,000 of SHA-256. Each read of the object fetches it.
 const maxPartsText = 440_000
 
 // KeepParts adds the parts' checksums to an object's attributes. Join has found that each part has one.

@@ -90,6 +90,7 @@ var storeErrors = []struct {
 	{object.ErrInvalidPart, 400, "InvalidPart"},
 	{object.ErrPartOrder, 400, "InvalidPartOrder"},
 	{object.ErrPartTooSmall, 400, "EntityTooSmall"},
+	{object.ErrTooManyParts, 400, "EntityTooLarge"},
 	{object.ErrNoVersion, 404, "NoSuchVersion"},
 	{object.ErrBadVersion, 400, "InvalidArgument"},
 	{object.ErrLocked, 403, "AccessDenied"},

@@ -1,0 +1,118 @@
+package versioning
+
+import (
+	"context"
+	"slices"
+	"strconv"
+	"strings"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/internal/placement"
+)
+
+// followed runs after once each of its updates of a head has ended.
+type followed struct {
+	index.Index
+	after func()
+}
+
+func (f followed) Update(ctx context.Context, in index.Bucket, name index.Name, edit index.Edit) (index.Stamp, error) {
+	if !name.IsLockable() {
+		defer f.after()
+	}
+	return f.Index.Update(ctx, in, name, edit)
+}
+
+// tagged returns a device. After so many of its updates, another one changes the tags of a version of "a".
+func (s street) tagged(id string, times int) (_ device, updates *int) {
+	updates = new(int)
+	tag := func() {
+		if *updates++; *updates <= times {
+			_, err := s.owner.SetTags(s.t.Context(), bucket, "a", id, "n="+strconv.Itoa(*updates))
+			s.must(err)
+		}
+	}
+	return s.device("owner", func(c *object.Config) { c.Index = followed{c.Index, tag} }), updates
+}
+
+// Each of the copy's drafts carries a rival's change, which a reader on the same device files meanwhile.
+func TestALargeCopyIsNotTakenForARivalsChange(t *testing.T) {
+	long(t)
+	inStreet(t, 3, versioned, func(s street) {
+		s.largeSource(format.MaxParts/2+1, 1)
+		id := s.isCurrent(s.copyLarge(s.owner)).VersionID
+		copier, _ := s.tagged(id, 3)
+		s.isCurrent(s.copyLarge(copier.If(func(*object.Object) error {
+			_, err := copier.StatVersion(s.t.Context(), bucket, "a", id)
+			time.Sleep(20 * delay)
+			return err
+		})))
+	})
+}
+
+func TestALargeCopyGetsPastADeviceThatKeepsTagging(t *testing.T) {
+	long(t)
+	inStreet(t, 3, versioned, func(s street) {
+		s.largeSource(format.MaxParts/2+1, 1)
+		id := s.isCurrent(s.copyLarge(s.owner)).VersionID
+		const changes = 8
+		copier, updates := s.tagged(id, changes)
+		s.isCurrent(s.copyLarge(copier))
+		if *updates > changes {
+			s.t.Error("the copy went on for as long as its rival did")
+		}
+	})
+}
+
+func TestTheMostPartsWithChecksumsAreStoredHoweverWidelyTheyAreSpread(t *testing.T) {
+	long(t)
+	for volumes, keeps := range map[int]bool{2: true, placement.MaxWidth: false} {
+		t.Run(strconv.Itoa(volumes), func(t *testing.T) {
+			inStreet(t, 3, versioned, func(s street) {
+				s.largeSource(format.MaxParts, volumes)
+				s.put("a", "small")
+				source, err := s.owner.Stat(s.t.Context(), bucket, "source")
+				s.must(err)
+				sums := object.Attributes{"part-checksums": strings.Repeat("x", 440_000)}
+				current := s.isCurrent(s.owner.Copy(s.t.Context(), source, bucket, "a", sums))
+				if _, kept := current.Attributes["part-checksums"]; kept != keeps {
+					s.t.Errorf("the checksums of its parts are kept: %t", kept)
+				}
+			})
+		})
+	}
+}
+
+// largeSource stores "source", each of whose parts lies in so many volumes.
+func (s street) largeSource(parts uint16, volumes int) {
+	part := format.Segment{Upload: block.UploadID{1}, Size: format.Stretch}
+	part.MD5[0], part.Mark[0], part.Signer[0] = 1, 1, 1
+	part.Volumes = slices.Repeat([]format.VolumeRun{{Volume: 1000}}, volumes)
+	large := format.Content{Detail: format.Detail{Segments: slices.Repeat([]format.Segment{part}, int(parts))}}
+	large.Summary = format.Summary{Name: format.KindObject + "source", Size: int64(parts) * part.Size, Parts: parts}
+	s.must(s.thief().write(large))
+}
+
+// copyLarge copies "source" to "a".
+func (s street) copyLarge(by object.Store) (object.Summary, error) {
+	source, err := by.Stat(s.t.Context(), bucket, "source")
+	s.must(err)
+	return by.Copy(s.t.Context(), source, bucket, "a", nil)
+}
+
+// isCurrent fails unless a write of "a" has succeeded, and made its current version.
+func (s street) isCurrent(stored object.Summary, err error) object.Object {
+	s.t.Helper()
+	s.must(err)
+	current, err := s.owner.Stat(s.t.Context(), bucket, "a")
+	s.must(err)
+	if current.VersionID != stored.VersionID {
+		s.t.Fatalf("the version %q was acknowledged, and %q is current", stored.VersionID, current.VersionID)
+	}
+	return current
+}
