@@ -33,11 +33,11 @@ func (c *Coop) recover(l *Load) {
 	parallel(buckets, len(buckets), func(b string) {
 		for _, g := range c.owners {
 			var o *Op
-			if !g.lost.Load() && !within(healed+120-c.now(), func() bool {
+			if !g.lost.Load() && !within(healed+45-c.now(), func() bool {
 				o = g.put(b, hotKey(3), 100)
 				return o.ok() || o.Status == 507
 			}) {
-				c.fail("P35 service returns unaided within 120 s", "", o)
+				c.fail("P35 service returns unaided within 45 s", "", o)
 			}
 		}
 	})
@@ -123,7 +123,7 @@ func (c *Coop) readBack(homes int) {
 	for _, g := range c.owners {
 		for _, b := range buckets {
 			if !g.lost.Load() && !within(30, func() bool { return g.list(b, "", "", "", 100, 1000).ok() }) {
-				c.fail("P35 service returns unaided within 120 s", "no listing of "+b)
+				c.fail("P35 service returns unaided within 45 s", "no listing of "+b)
 			}
 		}
 	}

@@ -40,8 +40,8 @@ func powerCuts(c *Coop) {
 	flowing := func() {
 		began := c.now()
 		for _, b := range buckets {
-			if !within(began+120-c.now(), func() bool { return c.owner().put(b, hotKey(3), 100).ok() }) {
-				c.fail("P35 service returns unaided within 120 s", "after a power cut, in "+b)
+			if !within(began+45-c.now(), func() bool { return c.owner().put(b, hotKey(3), 100).ok() }) {
+				c.fail("P35 service returns unaided within 45 s", "after a power cut, in "+b)
 			}
 		}
 		c.say("writes flow after %.1f s", c.now()-began)

@@ -128,13 +128,13 @@ func lacking(c *Coop) {
 	const promise = "P18 the owner is told what laptops that return have"
 	signers := c.quiet()
 	desk := c.owners[0]
-	lost := c.albumSeats(2)
+	lost := c.albumSeats(3)
 	others := slices.DeleteFunc(c.hosts(), func(h *Node) bool { return slices.Contains(lost, h) })
 	c.cutPower(others, func() {})
 	var late []string
 	for range 5 {
 		key := freshKey()
-		c.need("two laptops take a write", 90, func() bool { return desk.put(album, key, 70_000).ok() })
+		c.need("most seats take a write", 90, func() bool { return desk.put(album, key, 70_000).ok() })
 		late = append(late, key)
 	}
 	c.cutPower(lost, func() {})
