@@ -423,6 +423,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`long-replies`](bug-long-replies.md): Any reply of the index could be 8 MiB
 - [`loosened-checks`](bug-loosened-checks.md): Checks had been loosened after they failed
 - [`lost-blocks-unnoticed-in-backups`](bug-lost-blocks-unnoticed-in-backups.md): A backup whose blocks were lost counted as complete
+- [`lost-file-not-named`](bug-lost-file-not-named.md): `status` said to store lost objects again, and named none
 - [`lost-folder`](bug-lost-folder.md): A laptop that lost a folder of blocks refused their repair
 - [`lost-key-404`](bug-lost-key-404.md): A month after a rescue, guests take a guest's write for a deletion
 - [`lost-objection-erases-blocks`](bug-lost-objection-erases-blocks.md): Collection took a lost or late objection for consent
@@ -666,6 +667,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`status-samples-others`](bug-status-samples-others.md): A shared library hid the loss of a member's own objects from `status`
 - [`status-says-lost`](bug-status-says-lost.md): `status` called safe objects lost
 - [`status-says-safe`](bug-status-says-safe.md): `status` confirmed copies that were known to be damaged
+- [`status-says-uploads-refused`](bug-status-says-uploads-refused.md): `status` called the quota full while uploads succeeded
 - [`status-while-handing-in`](bug-status-while-handing-in.md): `status` said "Nothing to repair" while laptops were handing in writes after a rescue
 - [`steward-duel`](bug-steward-duel.md): Many stewards kept each other from moving a partition off revoked laptops
 - [`stolen-before-contact`](bug-stolen-before-contact.md): A device that was stolen just after `recover` held every era

@@ -104,14 +104,6 @@ func TestRelayedCallsPassUplinkLimit(t *testing.T) {
 	play(t, "network/relayed_calls_pass_uplink_limit.py")
 }
 
-func TestLostFileNotNamed(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "lost-file-not-named", `named in the text: False`) {
-		return
-	}
-	play(t, "page/lost_file_not_named.py")
-}
-
 func TestWrongPhraseDeadEnd(t *testing.T) {
 	knownbug.Slow(t)
 	if knownbug.Open(t, "wrong-phrase-dead-end", `the right phrase is refused`) {
@@ -142,14 +134,6 @@ func TestListingStaysBrokenAfterFullDisk(t *testing.T) {
 		return
 	}
 	play(t, "stress/listing_stays_broken_after_full_disk.py")
-}
-
-func TestStatusSaysUploadsRefused(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "status-says-uploads-refused", `BUG`) {
-		return
-	}
-	play(t, "stress/status_says_uploads_refused.py")
 }
 
 func TestNewLaptopCalledTooOld(t *testing.T) {

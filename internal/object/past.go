@@ -63,11 +63,6 @@ func (v Version) Repeats(other Version) bool {
 	return v.stored.Repeats(other.stored.Content)
 }
 
-// SharesBlocks reports whether two readable versions take the same room on the laptops.
-func (v Version) SharesBlocks(other Version) bool {
-	return v.stored.HasContentsOf(other.stored.Content)
-}
-
 // IsFiledToo reports whether the current S3 version in an object's record also has a record of its own.
 func (v Version) IsFiledToo() bool { return v.stored.Detail.Filed }
 

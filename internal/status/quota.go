@@ -17,7 +17,7 @@ import (
 // quotaNotice is the percentage of the quota from which a member is warned.
 const quotaNotice = 80
 
-// addMeasured adds the old versions, unfinished uploads and kept objects, which no listing shows.
+// addMeasured allows for old versions, unfinished uploads, kept objects and shared blocks, which no listing shows.
 func (c *census) addMeasured(ctx context.Context, depth Depth) {
 	if c.cfg.Measure == nil {
 		return
@@ -29,10 +29,17 @@ func (c *census) addMeasured(ctx context.Context, depth Depth) {
 		ctx, cancel = context.WithTimeout(ctx, sampleWait/4) // the check of the copies matters more
 		defer cancel()
 	}
-	m, _ := c.cfg.Measure(ctx, effort) // after a failure the laptops' figure must do
+	m, err := c.cfg.Measure(ctx, effort)
 	c.Kept = m.Total.Kept
 	c.Unlisted = m.Total.Versions + m.Total.Unfinished
-	c.Used += c.Unlisted
+	if err != nil || m.Unread > 0 { // a listing charges each copy of an object in full
+		c.Used += c.Unlisted
+		c.Estimated = true
+		return
+	}
+	c.Used = m.Total.Charged
+	c.Unlisted = min(c.Unlisted, c.Used)
+	c.Estimated = c.Estimated || m.Total.Estimated
 }
 
 // addUnlisted adds what the laptops hold of this member beyond the objects that were listed. Their figure is too high

@@ -137,6 +137,8 @@ type Data struct {
 	// FewestHomes is the least number of homes that confirmed a checked block.
 	FewestHomes int  `json:"fewest_homes"`
 	counted     bool // every bucket could be listed
+	// Lost names each object counted in Missing, as bucket/key.
+	Lost []string `json:"lost,omitempty"`
 	// Waiting names the first few of the objects counted in Asleep.
 	Waiting []Waiting `json:"waiting,omitempty"`
 }

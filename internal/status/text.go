@@ -67,6 +67,9 @@ func (r Report) Rows() [][]string {
 	rows = append(rows, r.Needs.Rows(r.Answers...)...)
 	if r.Data != nil {
 		rows = append(rows, sentenceRows("Is my data safe?", r.Data.Text)...)
+		for _, name := range r.Data.Lost[min(len(r.Data.Lost), maxWaiting):] { // the text has the first
+			rows = append(rows, []string{"", "Also lost: " + name})
+		}
 		for _, w := range r.Data.Waiting {
 			rows = append(rows, []string{"", w.Object + " waits for " + strings.Join(w.Laptops, ", ") + "."})
 		}

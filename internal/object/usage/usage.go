@@ -166,7 +166,10 @@ func (b *Bucket) measureOwn(ctx context.Context, objects *object.Gateway, effort
 		return err
 	}
 	past.WithParts = true
-	c := counter{member: objects.Member.Key(), left: effort, times: 1}
+	c := counter{
+		member: objects.Member.Key(), left: effort, times: 1,
+		charged: map[block.UploadID]bool{}, kept: map[block.UploadID]int64{},
+	}
 	err = past.Walk(ctx, index.HistoryQuery{}, c.read)
 	if err != nil && !errors.Is(err, errSampled) {
 		return err
@@ -184,19 +187,17 @@ type counter struct {
 	left   Effort
 	times  float64 // that the bucket is as large as what was read
 
-	newer   *object.Version  // the last that was read, if it has the present name
-	holding []object.Version // the latest of that name's whose blocks have been counted
+	newer *object.Version // the last that was read, if it has the present name
+	// Copies and undos name the blocks of earlier uploads, which take room only once.
+	charged map[block.UploadID]bool
+	kept    map[block.UploadID]int64 // the sizes of those that no standing version is known to name
 }
-
-// remembered is how many of a name's contents a counter can recognise, as an undo puts an earlier one back.
-const remembered = 8
 
 func (c *counter) read(versions []object.Version) error {
 	for _, v := range versions {
 		name := v.Record.Entry.Name
 		if c.newer != nil && c.newer.Record.Entry.Name != name {
 			c.newer = nil
-			c.holding = c.holding[:0]
 			c.left--
 		}
 		if c.left == 0 {
@@ -213,29 +214,44 @@ func (c *counter) count(v object.Version) {
 	if v.Writer != c.member || v.Unreadable || v.Setting || v.Deleted() || v.Marker {
 		return
 	}
-	replaced := v.Since != index.Since{} || v.Leftover
+	if !v.Stands() {
+		replaced := v.Since != index.Since{} || v.Leftover // otherwise its write failed
+		if replaced && !v.Part && (c.newer == nil || !c.newer.Spares(v)) {
+			c.keep(v)
+		}
+		return
+	}
+	c.charge(v)
 	switch {
-	case v.Stands() && v.Part:
+	case v.Part:
 		c.Unfinished += v.Size
-		c.Charged += Charge(v.Size)
-	case v.Stands() && v.Filed:
+	case v.Filed:
 		c.Versions += v.Size
-		c.Charged += Charge(v.Size)
-	case v.Stands() && v.IsFiledToo(): // and that record passes for an older version's
+	default:
 		c.Objects++
 		c.Bytes += v.Size
-		c.Versions -= v.Size
-	case v.Stands():
-		c.addObject(v.Size)
-	case !replaced || v.Part: // a write that failed, or a part that its object has taken over
-		return
-	case c.newer != nil && c.newer.Spares(v), slices.ContainsFunc(c.holding, v.SharesBlocks):
-		return
-	default:
-		c.Kept += v.Size
+		if v.IsFiledToo() { // and that record passes for an older version's
+			c.Versions -= v.Size
+		}
 	}
-	if len(c.holding) < remembered {
-		c.holding = append(c.holding, v)
+}
+
+func (c *counter) charge(v object.Version) {
+	for _, s := range v.Content().Detail.Segments {
+		if !c.charged[s.Upload] {
+			c.charged[s.Upload] = true
+			c.Charged += Charge(s.Size)
+			c.Kept -= c.kept[s.Upload]
+		}
+	}
+}
+
+func (c *counter) keep(v object.Version) {
+	for _, s := range v.Content().Detail.Segments {
+		if !c.charged[s.Upload] {
+			c.Kept += s.Size - c.kept[s.Upload]
+			c.kept[s.Upload] = s.Size
+		}
 	}
 }
 

@@ -122,6 +122,24 @@ func TestEachByteIsCountedOnceAsWhatItIs(t *testing.T) {
 	})
 }
 
+func TestCopiesThatShareBlocksAreChargedOnce(t *testing.T) {
+	inStreet(t, func(s street) {
+		const size = 100_000
+		s.put("film", size)
+		source, err := s.owner.Stat(s.Context(), bucket, "film")
+		s.must(err)
+		for _, key := range []string{"a", "b", "c", "d"} {
+			_, err = s.owner.Copy(s.Context(), source, bucket, key, nil)
+			s.must(err)
+		}
+		s.must(s.owner.Delete(s.Context(), bucket, "film"))
+		want := usage.Use{Objects: 4, Bytes: 4 * size, Charged: usage.Charge(size)}
+		if got := s.measure(s.owner, usage.Exact).Total; got != want {
+			s.Fatalf("got %+v, want %+v", got, want)
+		}
+	})
+}
+
 func TestOldVersionsAreCountedApart(t *testing.T) {
 	inStreet(t, func(s street) {
 		s.put("a", 1)
