@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -21,7 +22,38 @@ const (
 	countWidth = 16
 )
 
-type objectName struct{ bucket, key string }
+// objectName has a version only if it names one that is not current.
+type objectName struct{ bucket, key, version string }
+
+func (n objectName) String() string {
+	if n.version != "" {
+		return n.bucket + "/" + n.key + " (version " + n.version + ")"
+	}
+	return n.bucket + "/" + n.key
+}
+
+// oldVersions passes visit a bucket's versions that have blocks and are not current, from so many pages.
+func (c *census) oldVersions(ctx context.Context, bucket string, pages int, visit func([]objectName) error) error {
+	versioning, err := c.cfg.Objects.Versioning(ctx, bucket)
+	page := object.VersionPage{Truncated: versioning.Status != object.Unversioned}
+	for ; err == nil && page.Truncated && pages > 0; pages-- {
+		query := object.VersionQuery{Query: object.Query{After: page.Next, Max: 1000}, AfterVersion: page.NextVersion}
+		page, err = c.cfg.Objects.ListVersions(ctx, bucket, query)
+		var names []objectName
+		for _, v := range page.Versions {
+			if !v.Latest && v.Size > 0 {
+				names = append(names, objectName{bucket, v.Key, v.VersionID})
+			}
+		}
+		if err == nil {
+			err = visit(names)
+		}
+	}
+	if gone(err) {
+		return nil
+	}
+	return err
+}
 
 // countAll counts every object, and passes visit those that have blocks.
 func (c *census) countAll(ctx context.Context, buckets []object.Bucket, visit func([]objectName) error) error {
@@ -38,6 +70,9 @@ func (c *census) countAll(ctx context.Context, buckets []object.Bucket, visit fu
 					return err
 				}
 			}
+		}
+		if err := c.oldVersions(ctx, b.Name, math.MaxInt, visit); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -57,15 +92,23 @@ func (c *census) countSome(ctx context.Context, buckets []object.Bucket) ([]obje
 			if err != nil && !gone(err) {
 				return err
 			}
+			var old []objectName
+			if err := c.oldVersions(ctx, b.Name, 1, func(names []objectName) error {
+				old = names
+				return nil
+			}); err != nil {
+				return err
+			}
 			mu.Lock()
 			defer mu.Unlock()
 			c.shutOut = c.shutOut || errors.Is(err, object.ErrDenied)
 			c.Estimated = c.Estimated || weight > 1
+			drawing := &own
 			if b.Shared {
-				shared.add(c.count(b, objects, weight), weight)
-			} else {
-				own.add(c.count(b, objects, weight), weight)
+				drawing = &shared
 			}
+			drawing.add(c.count(b, objects, weight), weight)
+			drawing.add(old, weight)
 			return nil
 		})
 	}
@@ -99,7 +142,7 @@ func (c *census) count(b object.Bucket, objects []object.Summary, weight float64
 		if !o.Others {
 			used += usage.Charge(o.Size)
 		}
-		names = append(names, objectName{b.Name, o.Key})
+		names = append(names, objectName{bucket: b.Name, key: o.Key})
 	}
 	c.Objects += int64(weight * float64(len(objects)))
 	c.Bytes += int64(weight * float64(bytes))

@@ -84,9 +84,16 @@ func TestNothingIsCalledLostUntilEveryLaptopHasLooked(t *testing.T) {
 	}
 }
 
+// unversioned is a store whose buckets have no versioning.
+type unversioned struct{ object.Store }
+
+func (unversioned) Versioning(context.Context, string) (object.Versioning, error) {
+	return object.Versioning{}, nil
+}
+
 // library is a member's three objects, beside another member's 6,000.
 type library struct {
-	object.Store
+	unversioned
 	ownSeen atomic.Int64
 }
 
@@ -124,7 +131,7 @@ func TestDataIsNotCalledSafeWhileTheIndexLacksAWrite(t *testing.T) {
 
 // archive is a bucket of five million objects, beside one of 2,000.
 type archive struct {
-	object.Store
+	unversioned
 	lists, smallSeen atomic.Int64
 }
 

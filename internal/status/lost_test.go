@@ -36,6 +36,27 @@ func TestEveryLostObjectIsNamed(t *testing.T) {
 	}
 }
 
+func TestALostOldVersionIsNamed(t *testing.T) {
+	ctx, objects := t.Context(), objecttest.New(t)
+	must := func(err error) {
+		t.Helper()
+		if err != nil {
+			t.Fatal(err)
+		}
+	}
+	must(objects.CreateBucket(ctx, "papers"))
+	must(objects.SetVersioning(ctx, "papers", object.Enabled))
+	old, err := objects.Put(ctx, "papers", "will", nil, object.Body{Reader: strings.NewReader("x"), Size: 1})
+	must(err)
+	must(objects.Delete(ctx, "papers", "will"))
+	for _, depth := range []Depth{Sample, Everything} {
+		d := (&Service{cfg: Config{Objects: objects}}).checkData(ctx, rostertest.New().Current(), Report{}, nil, depth)
+		if d.Level != Trouble || !strings.Contains(d.Text, "papers/will (version "+old.VersionID+")") {
+			t.Errorf("it says %q", d.Text)
+		}
+	}
+}
+
 func TestTheQuotaIsJudgedByWhatIsChargedAndNotByWhatIsListed(t *testing.T) {
 	measure := func(context.Context, usage.Effort) (usage.Member, error) {
 		return usage.Member{Total: usage.Use{Charged: 7}}, nil
