@@ -9,7 +9,6 @@ import (
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
-	"keyroute.example/keyroute/internal/knownbug"
 )
 
 // writeFor writes to every bucket twice a second, and returns how many writes it tried and the errors of those that failed.
@@ -39,18 +38,7 @@ func (s scene) writeFor(length time.Duration) (tried int, failed []error) {
 }
 
 // The disks are slow, but fast enough to take every write. No host fails, so no seat has to move in a hurry.
-// About one run in three shows the bug, so it makes twenty.
 func TestGrowthOnSlowDisksFailsNoWrite(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "growth-refuses-a-write", `while growing, \d+ of \d+ writes failed`) {
-		return
-	}
-	for run := range 20 {
-		t.Run(fmt.Sprint("run ", run), growOnSlowDisks)
-	}
-}
-
-func growOnSlowDisks(t *testing.T) {
 	long(t)
 	play(t, indextest.Options{Homes: 27, Buckets: 4, Hints: true, Generation: 32 * time.Minute}, func(s scene) {
 		s.writeFor(30 * time.Second)

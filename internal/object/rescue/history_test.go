@@ -125,11 +125,14 @@ func TestTheOwnerIsToldOfAWriteThatALaptopHasSetAside(t *testing.T) {
 		w.owner.put("photos", contents{"a": "old"})
 		time.Sleep(time.Minute)
 		only := w.Hosts[0]
-		w.tap(func(call rpc.Call) bool { return call.Method != wire.Put.Method || call.To == only.Key })
+		toOneSeat := func(call rpc.Call) bool { return call.Method != wire.Put.Method || call.To == only.Key }
+		// A routine comparison would otherwise bring the write to a second seat, and it would rightly take effect.
+		w.tap(func(call rpc.Call) bool { return toOneSeat(call) && call.Method != wire.Survey.Method })
 		ended := make(chan error)
 		go func() { ended <- w.owner.tryPut("photos", "a", "failed") }()
 		time.Sleep(500 * time.Millisecond)
 		only.Kill()
+		w.tap(toOneSeat)
 		if err := <-ended; err == nil {
 			w.t.Fatal("the write has not failed")
 		}
