@@ -238,3 +238,32 @@ func TestAWriteThatRotsOnAllItsSeatsIsNotCalledAbsent(t *testing.T) {
 		}
 	})
 }
+
+// Each of the two loses several records and gains one that it had missed, so neither comes back to its old digest.
+func TestTwoRunningSeatsOfFourCountAgainThoughTheyHadMissedWrites(t *testing.T) {
+	play(t, indextest.Options{Homes: 4, Hints: true}, func(s scene) {
+		values := map[string]string{"a": "rots first", "b": "rots first", "c": "rots second", "d": "rots second"}
+		for key, value := range values {
+			s.put(key, value)
+		}
+		time.Sleep(time.Minute)
+		seats := s.Seats()
+		for i, key := range []string{"e", "f"} {
+			s.only(s.besides(seats[i : i+1])...)
+			s.put(key, "missed")
+			values[key] = "missed"
+		}
+		s.rot(seats[0], []byte("rots first"))
+		s.rot(seats[1], []byte("rots second"))
+		for _, key := range []string{"a", "c"} {
+			go s.gw.Get(s.t.Context(), s.Bucket, name(key))
+		}
+		time.Sleep(roundTrip)
+		s.drop(nil)
+		time.Sleep(time.Minute)
+		for key, value := range values {
+			s.expect(s.gw, key, value)
+		}
+		s.put("g", "1")
+	})
+}

@@ -55,20 +55,33 @@ func (s *Verifier) copyFromSeats(ctx context.Context, ours store.Status, silent 
 	if !othersBlank {
 		return false
 	}
-	whole, source := 0, wire.Source{Partition: config.Partition, Epoch: config.Epoch}
+	// A run that has served may have lost a write that is still on its way to the others. Only a seat that was frozen
+	// before the copy can take no such write later.
+	served := config.Live(seat.Voter{Seat: s.host.Self})
+	stuck := config.Quorum(reports.Voters(config)) == nil
+	whole := 0
 	for key, report := range reports {
 		switch {
 		case report.Unsure: // as in caughtUp
 		case report.Blank:
 			_ = s.copier.Absorb(ctx, key, config) // no proof rests on it
-		case s.copier.Pull(ctx, key, source, copies.Complete, pace.Copy) == nil:
-			whole++
+		default:
+			final := !served || stuck && s.freeze(ctx, seat.Seat{Key: key, Boot: report.Boot}, config)
+			source := wire.Source{Partition: config.Partition, Epoch: config.Epoch, Boot: report.Boot}
+			if s.copier.Pull(ctx, key, source, copies.Complete, pace.Copy) == nil && final {
+				whole++
+			}
 		}
 	}
-	// A run that has served may have taken a write that is still on its way to the others. And a seat that has
-	// accepted a proposal has vouched for more than acknowledged writes.
-	served := config.Live(seat.Voter{Seat: s.host.Self})
-	return whole > len(config.Seats)-config.Majority() && !served && ours.Accepted == nil
+	// A seat that has accepted a proposal has vouched for more than acknowledged writes.
+	return whole > len(config.Seats)-config.Majority() && ours.Accepted == nil
+}
+
+// freeze reports whether another seat will take no more writes in the epoch.
+func (s *Verifier) freeze(ctx context.Context, other seat.Seat, config seat.Config) bool {
+	answer, err := s.host.AskToFreeze(ctx, other.Key, config)
+	report := answer.Report
+	return err == nil && report.Boot == other.Boot && report.Epoch == config.Epoch && report.Promised != seat.Ballot{}
 }
 
 // countAgain clears the seat's mark if its records are covered, or include all that it has lost.

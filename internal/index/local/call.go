@@ -77,6 +77,15 @@ func (s *Host) ReportOf(ctx context.Context, of identity.Key, p uint16) (seat.Re
 	return answer.Report, err
 }
 
+// AskToFreeze freezes an epoch at another seat, with the lowest ballot. That seat then proposes, if it can.
+func (s *Host) AskToFreeze(ctx context.Context, other identity.Key, epoch seat.Config) (wire.Answer, error) {
+	ctx, cancel := context.WithTimeout(ctx, StepTimeout)
+	defer cancel()
+	news := wire.News{Partition: epoch.Partition, Epoch: epoch.Epoch}
+	order := wire.Order{News: news, Boot: s.Self.Boot, Ballot: seat.Ballot{Round: 1, Boot: 1}}
+	return Call(ctx, s, wire.Freeze, rpc.Call{To: other, Class: pace.Index}, order)
+}
+
 // Reports asks an epoch's seats how they stand, this host too. It leaves out those that are away or in another epoch.
 func (s *Host) Reports(ctx context.Context, epoch seat.Config) seat.Reports {
 	var mu sync.Mutex

@@ -110,14 +110,12 @@ func (s *Proposer) send(ctx context.Context, method wire.Step, to identity.Key, 
 func (s *Proposer) AskForChange(ctx context.Context, old seat.Config) {
 	ctx, cancel := context.WithTimeout(ctx, local.StepTimeout)
 	defer cancel()
-	news := wire.News{Partition: old.Partition, Epoch: old.Epoch}
-	order := wire.Order{News: news, Boot: s.host.Self.Boot, Ballot: seat.Ballot{Round: 1, Boot: 1}}
 	for _, key := range old.Keys() {
 		if key == s.host.Self.Key || s.host.BeliefOf(key).Absent() {
 			continue
 		}
 		// One is enough, and the others go on taking writes until it proposes.
-		if answer, err := s.send(ctx, wire.Freeze, key, order); err == nil && !answer.Report.Blank {
+		if answer, err := s.host.AskToFreeze(ctx, key, old); err == nil && !answer.Report.Blank {
 			s.verifier.Hear(old.Partition, answer.Chain)
 			return
 		}
