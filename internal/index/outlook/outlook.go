@@ -156,7 +156,7 @@ func (o Outlook) WantedWithout(hosts []identity.Key) bool {
 	rest := maps.Clone(o.Present)
 	maps.DeleteFunc(rest, func(key identity.Key, _ seat.Report) bool { return slices.Contains(hosts, key) })
 	planned := o.Planner.Plan(rest)
-	return len(planned) >= seat.Fewest && o.CalledFor(planned, rest)
+	return (len(planned) >= seat.Fewest || o.IsPair(planned)) && o.CalledFor(planned, rest)
 }
 
 // hasUnsure reports whether a seat that is to stay is unsure. Only a new epoch lets it serve.
@@ -219,6 +219,17 @@ func (o Outlook) Stopped() bool {
 	return !slices.ContainsFunc(o.Present.Voters(o.Config), o.Config.Live)
 }
 
+// Serves reports whether a majority of the seats seem to take writes.
+func (o Outlook) Serves() bool {
+	serving := 0
+	for _, v := range o.Present.Voters(o.Config) {
+		if o.Config.Live(v) && !o.Present[v.Seat.Key].Unsure && (v.Seat != o.self || o.Writable(o.self)) {
+			serving++
+		}
+	}
+	return serving >= o.Config.Majority()
+}
+
 // Hasty reports whether a change should rather do without a late seat than wait to be sure of it. Where lids are many,
 // another has often just closed.
 func (o Outlook) Hasty() bool {
@@ -264,5 +275,8 @@ func (o Outlook) StandbyHosts() []identity.Key { return o.Planner.Standbys(o.Pla
 
 // AsksForChange reports whether this host is a live seat that has lost records, and a new epoch seems possible.
 func (o Outlook) AsksForChange() bool {
+	if o.Unsure && o.Config.Sleeper(o.self.Key) { // the other two know, and must stay unfrozen while it copies
+		return false
+	}
 	return o.Blank && slices.Contains(o.Config.Seats, o.self) && o.Possible && o.Planner.Enough(o.Planned)
 }

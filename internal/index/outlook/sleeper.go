@@ -19,3 +19,9 @@ func (o Outlook) thirdIsLost(planned []seat.Seat, reports seat.Reports) bool {
 	key, away := Third(o.Config, planned, reports)
 	return away && o.lost(key)
 }
+
+// IsPair reports whether the planned seats are two of an epoch that has three at most. They can go on by themselves.
+func (o Outlook) IsPair(planned []seat.Seat) bool {
+	old := o.Config
+	return len(planned) == seat.Fewest-1 && len(old.Seats) <= seat.Fewest && old.Has(planned[0].Key) && old.Has(planned[1].Key)
+}

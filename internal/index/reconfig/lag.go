@@ -72,15 +72,37 @@ func (pr *attempt) closeGaps(ctx context.Context, planned []seat.Seat) ([]seat.S
 	if planned = pr.Planner.Plan(pr.reports); !pr.CalledFor(planned, pr.reports) {
 		return nil, nil, errLagging
 	}
-	rest := slices.DeleteFunc(slices.Clone(planned), func(s seat.Seat) bool { return pr.lags(s.Key) })
-	if len(rest) >= seat.Fewest && pr.Planner.Enough(rest) {
-		planned = rest
+	planned, err := pr.withoutLaggards(planned)
+	if err != nil {
+		return nil, nil, err
 	}
 	lagging := func(key identity.Key) bool { return key != pr.host.Self.Key && pr.lags(key) }
 	if old.Quorum(slices.DeleteFunc(pr.reports.Voters(old), func(v seat.Voter) bool { return lagging(v.Seat.Key) })) == nil {
 		return planned, old.Keys(), nil
 	}
 	return planned, slices.DeleteFunc(old.Keys(), lagging), nil
+}
+
+// withoutLaggards leaves out the hosts that are far behind, if the rest can serve. Writes would wait for their whole copy.
+//
+// The third of three seats is then kept as a sleeper is. It still votes, and serves once a later change has given it the records.
+func (pr *attempt) withoutLaggards(planned []seat.Seat) ([]seat.Seat, error) {
+	rest := slices.DeleteFunc(slices.Clone(planned), func(s seat.Seat) bool { return pr.lags(s.Key) })
+	if len(rest) == len(planned) || !pr.Planner.Enough(rest) {
+		return planned, nil
+	}
+	if len(rest) >= seat.Fewest {
+		return rest, nil
+	}
+	third, isThird := pr.Config.Third(rest)
+	if !isThird || pr.reports[third.Key].Ailing { // a disk that takes no writes fails its copy at once
+		return planned, nil
+	}
+	if !pr.CalledFor(rest, pr.reports) {
+		return nil, errLagging
+	}
+	pr.behind = third.Key
+	return rest, nil
 }
 
 // copyAhead has the hosts copy from this one, and reports whether it waited for them all. It stops waiting once a change

@@ -66,8 +66,15 @@ func (pr *attempt) preceded() bool {
 		reports[pr.host.Self.Key] = pr.Present[pr.host.Self.Key]
 	}
 	return slices.ContainsFunc(pr.observer.Ahead(pr.Outlook, reports), func(k identity.Key) bool {
-		return reports[k].Busy
+		return reports[k].Busy && !pr.awaitsCopy(reports[k])
 	})
+}
+
+// awaitsCopy reports whether a seat's change may be waiting for a long copy, although the epoch has stopped serving. That is
+// so if the seat is far behind, or has not heard that this one is frozen.
+func (pr *attempt) awaitsCopy(other seat.Report) bool {
+	unaware := pr.Frozen() && other.Promised == seat.Ballot{}
+	return !pr.Config.Parked() && !pr.Serves() && (unaware || farBehind(pr.Config, other.Sum, pr.Sum))
 }
 
 // leavesVoid reports whether this seat is a sure one of a void epoch, whose change falls to the others. See ahead.

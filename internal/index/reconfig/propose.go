@@ -41,6 +41,7 @@ type attempt struct {
 	skipped []identity.Key        // not probed, as they seem asleep
 	shunned []identity.Key
 	excused []identity.Key // not asked, but told the result
+	behind  identity.Key   // the third of three seats, if it is left to catch up
 	unused  bool           // the partition is one of hundreds here that are empty, and no request waits for it
 	stalled bool
 	hurried bool // the probe did not wait for every host
@@ -292,6 +293,7 @@ func (pr *attempt) reason(next seat.Config) string {
 func (pr *attempt) keepThird(next seat.Config) seat.Config {
 	old, longest := pr.Config, pr.Length*outlook.OverdueGenerations
 	key, away := outlook.Third(old, next.Seats, pr.reports)
+	away = away || !pr.behind.IsZero() && key == pr.behind && pr.IsPair(next.Seats)
 	if !away || pr.host.Lost(key) || !pr.host.Ranking.Admitted(key) || old.Due(pr.Awake, longest) {
 		return next
 	}
