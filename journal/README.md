@@ -308,7 +308,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`failed-listing-yields-restored-key`](bug-failed-listing-yields-restored-key.md): One failed listing of `kept/` yielded a restored key
 - [`failed-put-outlives-null-delete`](bug-failed-put-outlives-null-delete.md): A failed PUT appeared after an acknowledged delete by id
 - [`failed-write-after-copy`](bug-failed-write-after-copy.md): A write that failed could take effect after a later change of metadata
-- [`failed-write-surfaces-late`](bug-failed-write-surfaces-late.md): A failed write can become current after an epoch has begun without it
+- [`failed-write-surfaces-late`](bug-failed-write-surfaces-late.md): A test let its failed write reach a second seat
 - [`false-liars`](bug-false-liars.md): One host's word, or one member's blocks, stop repair
 - [`false-router`](bug-false-router.md): Anyone on the LAN could fill a node's memory by posing as its router
 - [`fan-out`](bug-fan-out.md): Batch deletes and ListBuckets took a gateway to four times its memory
@@ -347,8 +347,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`given-up-for-good`](bug-given-up-for-good.md): A laptop that was once given up was never copied from again
 - [`gone-and-old-disk`](bug-gone-and-old-disk.md): A verdict or a revocation let one old disk undo writes
 - [`ground-address`](bug-ground-address.md): A host with a ground address drew another node's packets
+- [`growth-refuses-a-write`](bug-growth-refuses-a-write.md): A write was refused while a cooperative with slow disks grew
 - [`growth`](bug-growth.md): Requests were refused while the cooperative grew
-- [`growth-refuses-a-write`](bug-growth-refuses-a-write.md): A write can be refused while a cooperative with slow disks grows
 - [`guest-bucket`](bug-guest-bucket.md): A guest could not upload one file with rclone, and `rmdir` dropped a full shared bucket
 - [`guest-crash`](bug-guest-crash.md): A guest's upload record crashed the owner's node
 - [`guest-lets-go`](bug-guest-lets-go.md): A guest's `let-go` freed blocks of another member's bucket
@@ -430,6 +430,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`mc-mirror`](bug-mc-mirror.md): `mc mirror -a` copied nothing, and exited with 0
 - [`mc-mv-loses-file`](bug-mc-mv-loses-file.md): `mc mv` between buckets exited with 0, and the file was in neither
 - [`mend-rename`](bug-mend-rename.md): A power cut between two renames discarded a mended index
+- [`mended-seat-stops-bucket`](bug-mended-seat-stops-bucket.md): One laptop's mended index stopped a bucket of three seats
 - [`mended-without-note`](bug-mended-without-note.md): A node that had mended its index file kept no restart note
 - [`metered-forwards`](bug-metered-forwards.md): A metered host carried other members' data over the trees
 - [`misled-gateway`](bug-misled-gateway.md): A gateway that had believed lying founders never found the true seats
@@ -497,6 +498,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`planted-faults`](bug-planted-faults.md): The test of planted faults needed a second of real time
 - [`player-test`](bug-player-test.md): The test of a skipping player sometimes counted too many bytes
 - [`port-taken`](bug-port-taken.md): Another user of the device can take the S3 port while the node is stopped
+- [`power-cut-waits-for-laggard`](bug-power-cut-waits-for-laggard.md): After a power cut, three homes waited for the laptop that was behind
 - [`preview-test`](bug-preview-test.md): A test counted the tail of a download as a preview's bytes
 - [`provision-again`](bug-provision-again.md): A second `provision` brought removed S3 keys back
 - [`pruning-trusts-tags-and-dates`](bug-pruning-trusts-tags-and-dates.md): Pruning could drop a true backup for a false one
@@ -594,7 +596,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`rule-erases-protected-version`](bug-rule-erases-protected-version.md): A lifecycle rule erased a version that it had to keep
 - [`rule-revives-deleted-object`](bug-rule-revives-deleted-object.md): A lifecycle rule brought deleted objects back
 - [`rules-set-again-do-nothing`](bug-rules-set-again-do-nothing.md): Lifecycle rules that were set again did nothing until the next day
-- [`running-seats-never-count-again`](bug-running-seats-never-count-again.md): Two running seats that find rot under writes stop the bucket
+- [`running-seats-never-count-again`](bug-running-seats-never-count-again.md): Two running seats that found rot under writes stopped the bucket
 - [`s3cmd-interim`](bug-s3cmd-interim.md): An s3cmd request that took over 22 s ended the command with "100 (Continue)"
 - [`s3cmd-mv-onto-itself`](bug-s3cmd-mv-onto-itself.md): `s3cmd mv` of a file into its own folder deleted it
 - [`s3cmd-sync-stores-wrong-file`](bug-s3cmd-sync-stores-wrong-file.md): The recipe's `s3cmd sync` stored one file under another's name

@@ -1,8 +1,11 @@
-# A failed write can become current after an epoch has begun without it
+# A test let its failed write reach a second seat
 
-**Open,** and seen only on simulated laptops. A run of CI found it.
+**The test was wrong, and not the product.** A run of CI found it.
 
-**How it shows.** In `TestTheOwnerIsToldOfAWriteThatALaptopHasSetAside`, one seat of five takes a write and is killed. The other four begin an epoch without it. When the fifth returns, the next epoch should set its record aside, and now and then makes it current.
-That happened in 1 run of 100 on 0.5, and in 5 of 160 on 0.6.
+**How it showed.** In `TestTheOwnerIsToldOfAWriteThatALaptopHasSetAside`, one seat of five takes a write, and is killed half a second later. The write should be set aside when that seat returns.
+It was current instead in 1 run of 100 on 0.5, and in 5 of 160 on 0.6.
 
-**Cause.** Not found. Prints showed that no other seat merged the record from the fifth through `puller.apply`, unless as a mirror. The next thing to try is whether the fifth proposes the change before its copy is aligned.
+**Cause.** A failing run printed each seat's digest at the moment of the kill. A second seat already had the write, and the next epoch began with that digest.
+Seats compare digests every 15 s, and the test dropped only the gateway's calls. A failed write that a quorum's seat holds may take effect.
+
+**Fix.** The test also drops the seats' comparisons until the kill. Its demands are the same, and it passed 500 runs of 500.

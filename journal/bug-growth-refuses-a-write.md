@@ -1,10 +1,15 @@
-# A write can be refused while a cooperative with slow disks grows
+# A write was refused while a cooperative with slow disks grew
 
-**Open,** and seen only on simulated laptops. A run of CI found it. No fix has been tried.
+A run of CI found it, on simulated laptops.
 
-**How it shows.** 18 homes join 27, and each commit takes 3 s. One write of 1,440 got "6 of its 13 laptops answer, and 7 must".
-With two processors each, 11 runs of 39 failed on 0.5, and 14 of 39 on 0.6.
+**How it showed.** 18 homes join 27, and each commit takes 3 s. One write of 1,440 got "6 of its 13 laptops answer, and 7 must". 11 runs of 39 failed on 0.5, and 14 of 39 on 0.6.
 
-**Cause.** Not traced.
+**Cause.** A gateway's rounds share one budget for repeated calls. The writes that had waited for a slow change of seats kept it empty.
+In one failure, a round ended after 10 s with no call open and six seats never asked. In another, it had not asked twelve seats again for 15 s.
 
-**Test.** `TestGrowthOnSlowDisksFailsNoWrite` keeps its workload and its demands. It now makes twenty runs, and is marked as expected to fail, so only `scripts/known-bugs` runs it.
+**Fix.** A round whose answers and open calls can make no quorum may ask a seat every 4 s, whatever the budget says (`quorum/repeats.go`).
+A seat that is only late, or has said that it is busy, gets no further call for that. So the budget still protects overloaded seats.
+
+**Cost.** While a bucket's seats are unready, each waiting request may ask each of them every 4 s.
+
+**Test.** `TestGrowthOnSlowDisksFailsNoWrite` runs in CI again, unchanged. It passed 50 runs of 50.

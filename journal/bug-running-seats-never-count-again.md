@@ -1,9 +1,14 @@
-# Two running seats that find rot under writes stop the bucket
+# Two running seats that found rot under writes stopped the bucket
 
-**Open.** A model tester of the fix for [two-rotten-bits](bug-two-rotten-bits.md) found it.
+A model tester of the fix for [two-rotten-bits](bug-two-rotten-bits.md) found it.
 
-**How it shows.** Among four homes, two seats mend their index while a client writes. The bucket gave 503 for the 125 s that it was watched. Restarting either node ended that, and nothing was lost.
+**How it showed.** Among four homes, two seats mend their index while a client writes. The bucket gave 503 for the 125 s that it was watched. Restarting either node ended that, and nothing was lost.
 
-**Cause,** by reading. A mended seat counts again after a restart, or once it has exactly its old digest. One write that it had missed spoils that digest for good.
+**Cause.** A seat that had served in this run could not count again by copying the whole seats. It might have lost a write that was still on its way to them.
+That left the proof by its old digest, which one missed write spoils for good.
 
-**Test.** `TestRunningSeatsNeverCountAgain` is the expected failure. Its control passed for the tester, and failed in its set-up in both reruns.
+**Fix.** If the epoch has no quorum, the seat freezes each whole seat before it copies from that one. A frozen seat takes no later write, and every majority includes one of those that were copied.
+
+**Cost.** None, as such an epoch serves nothing.
+
+**Test.** `TestTwoRunningSeatsOfFourCountAgainThoughTheyHadMissedWrites`.

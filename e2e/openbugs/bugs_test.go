@@ -32,22 +32,6 @@ func TestSeventeenthOfferNeverShown(t *testing.T) {
 	play(t, "access/seventeenth_offer_never_shown.py")
 }
 
-func TestMendedSeatStopsBucket(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "mended-seat-stops-bucket", `requests failed`) {
-		return
-	}
-	play(t, "index/mended_seat_stops_bucket.py")
-}
-
-func TestPowerCutWaitsForLaggard(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "power-cut-waits-for-laggard", `after all three had started`) {
-		return
-	}
-	play(t, "index/power_cut_waits_for_laggard.py")
-}
-
 func TestDoctorTrustsDeadLastingAddress(t *testing.T) {
 	knownbug.Slow(t)
 	if knownbug.Open(t, "doctor-trusts-dead-lasting-address", `doctor said good everywhere`) {
@@ -174,12 +158,4 @@ func TestBatchFailsLate(t *testing.T) {
 		return
 	}
 	play(t, "late-again/batch_fails_late.py")
-}
-
-func TestRunningSeatsNeverCountAgain(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "running-seats-never-count-again", `stopped: True`) {
-		return
-	}
-	play(t, "erasing-again/running_seats_never_count_again.py")
 }
