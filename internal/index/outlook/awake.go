@@ -7,10 +7,21 @@ import (
 	"context"
 	"time"
 
+	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/wake"
 )
 
-const awakeNote = "awake"
+const (
+	awakeNote = "awake"
+	// lockedGap is how often a host that has locks stores its spells. A lock ends late by what a power cut leaves uncounted.
+	lockedGap = 4 * time.Second
+	// A host carries at most mostCarried into the next epoch, and at most one part in carriedShare of a generation. So a
+	// generation that was put off does not cut the next one short, which would expire the uploads under way.
+	mostCarried, carriedShare = 3 * time.Second, 8
+)
 
 // spell is the time for which a host has been awake in one epoch.
 type spell struct {
@@ -22,18 +33,37 @@ type spell struct {
 // spell adds up all runs, for a partition's latest epoch.
 func (s *Observer) spell(p uint16) spell {
 	facts := s.Facts(p)
-	now := spell{Epoch: facts.Epoch, Awake: facts.Began.Awake()}
-	if earlier := s.spells[p]; earlier.Epoch == now.Epoch {
-		now.Awake += earlier.Awake
+	return spell{Epoch: facts.Epoch, Awake: facts.awake()}
+}
+
+func (f Facts) awake() time.Duration { return f.before + f.Began.Awake() }
+
+// headStart is how far this host has counted beyond the uptime that an epoch names. last is of the epoch before, or nil.
+//
+// An epoch names whole seconds, as they were before the change that began it. A host counts on from its own figure, or
+// each change would make every lock end a little later.
+func (s *Observer) headStart(epoch seat.Config, last *Facts) time.Duration {
+	if earlier := s.spells[epoch.Partition]; earlier.Epoch == epoch.Epoch {
+		return earlier.Awake
 	}
-	return now
+	if last == nil {
+		return 0
+	}
+	counted := record.Moment{Uptime: last.uptime.Add(last.awake().Milliseconds()), Generation: s.host.Generation()}
+	most := min(mostCarried, counted.Generation/carriedShare)
+	millis := min(max(-counted.MillisTo(epoch.Uptime()), 0), float64(most.Milliseconds()))
+	return time.Duration(millis) * time.Millisecond
 }
 
 // Run stores the spells until ctx ends, which bounds the time that a crash leaves uncounted.
 func (s *Observer) Run(ctx context.Context) {
-	for s.host.AfterShare(ctx, SettleShare, local.CheckEvery) {
+	for stored := clock.Now(); wake.After(ctx, lockedGap); {
 		s.host.Paused(ctx)
-		s.StoreSpells()
+		due := stored.Awake() >= max(s.host.Generation()/SettleShare, local.CheckEvery)
+		if due || s.host.Store.HasLocks(s.host.Now()) {
+			stored = clock.Now()
+			s.StoreSpells()
+		}
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/index/chains"
@@ -40,6 +41,9 @@ type Facts struct {
 	Stocked       bool           // and that it has records
 	// Lacks says of each host that has shown its digest whether it is over seat.QuickCopy behind. It is never changed in place.
 	Lacks map[identity.Key]bool
+
+	uptime record.Uptime // that the epoch names
+	before time.Duration // awake since then, before Began
 }
 
 // Observer is safe for concurrent use.
@@ -63,9 +67,9 @@ func New(host *local.Host, verifier *chains.Verifier) *Observer {
 
 // latest needs s.mu.
 func (s *Observer) latest(p uint16) *Facts {
-	epoch := s.host.Store.Status(p).Config.Epoch
-	if s.facts[p] == nil || s.facts[p].Epoch != epoch {
-		s.facts[p] = &Facts{Epoch: epoch, Began: clock.Now()}
+	config := s.host.Store.Status(p).Config
+	if last := s.facts[p]; last == nil || last.Epoch != config.Epoch {
+		s.facts[p] = &Facts{Epoch: config.Epoch, Began: clock.Now(), uptime: config.Uptime(), before: s.headStart(config, last)}
 	}
 	return s.facts[p]
 }

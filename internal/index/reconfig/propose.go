@@ -164,6 +164,9 @@ func (pr *attempt) choose(
 	if err := pr.align(ctx, sources); err != nil {
 		return none, err
 	}
+	if now := pr.observer.Assess(old.Partition); now.Config.Epoch == old.Epoch { // the copies may have taken minutes
+		pr.Awake = now.Awake
+	}
 	next := old.Next(pr.Awake, pr.Length)
 	if next.Seats, err = pr.install(ctx, sources, planned); err != nil {
 		return none, err

@@ -91,6 +91,7 @@ func (t *Tx) Replace(item record.Item) {
 	}
 	was, now := decodeBody(old), decodeBody(item)
 	t.noteWrite(old, was.Record.Entry.Deleted, item.Stamp)
+	t.noteLock(now.Record.Lock)
 	dropped := was.Record.Uploads
 	t.chargeFor(old, was, -Cost(old))
 	t.chargeFor(item, now, Cost(item))

@@ -237,7 +237,7 @@ func (s *Scheduler) schedule(p uint16, u urgency) (look time.Time, start bool) {
 		} else if u == empty && o.Stopped() { // the seats ahead may have lost their disks, and then never propose
 			wait = time.Duration(o.Turn) * startGrace
 		}
-		if o.Ample() && !slices.ContainsFunc(o.Config.Keys(), s.goesSoon) {
+		if o.Ample() && !o.Config.Due(o.Awake, o.Length) && !slices.ContainsFunc(o.Config.Keys(), s.goesSoon) {
 			wait += ampleWait
 		}
 		self := s.host.Self

@@ -114,3 +114,42 @@ func TestALockEndsAtItsDateThoughAllLaptopsSlept(t *testing.T) {
 		s.must(s.erase("a", id))
 	})
 }
+
+// endsOnTime has every clock run fast, so that only the time in service holds the lock.
+func (s street) endsOnTime(id string, until time.Time, slack time.Duration) {
+	s.setClocks(year)
+	time.Sleep(time.Until(until) - 3*time.Second)
+	s.want(s.deviceAhead(year).erase(s.t.Context(), bucket, "a", false, id), object.ErrLocked)
+	time.Sleep(time.Until(until) + slack)
+	s.must(s.erase("a", id))
+}
+
+func TestALockEndsOnTimeAfterAPowerCut(t *testing.T) {
+	inStreet(t, 3, locking, func(s street) {
+		s.Roster.SetGeneration(day)
+		time.Sleep(5 * time.Minute)
+		lock := lockFor(object.Compliance, 5*time.Minute)
+		id := s.putLocked("a", "backup", lock)
+		time.Sleep(4 * time.Minute)
+		for _, h := range s.Hosts {
+			h.Kill()
+		}
+		for _, h := range s.Hosts {
+			h.Start()
+		}
+		s.endsOnTime(id, lock.Until, 2*time.Second)
+	})
+}
+
+func TestALockEndsOnTimeThoughTheSeatsChangeOften(t *testing.T) {
+	inStreet(t, 5, locking, func(s street) {
+		lock := lockFor(object.Compliance, 20*generation+generation/2)
+		id := s.putLocked("a", "backup", lock)
+		s.Net.SetDelay(75 * time.Millisecond)
+		for last := s.Seats()[4]; time.Until(lock.Until) > generation; time.Sleep(37 * time.Second) {
+			last.Stop()
+			last.Resume()
+		}
+		s.endsOnTime(id, lock.Until, 0)
+	})
+}
