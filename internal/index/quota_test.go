@@ -146,3 +146,16 @@ func TestAGuestCannotUseUpTheRoomForItsRevocation(t *testing.T) {
 		}
 	})
 }
+
+// The other seats are a majority, and have room for gigabytes of these. The small one must copy all that they take.
+func TestDeletionsOfNothingFitTheSmallestSeat(t *testing.T) {
+	play(t, indextest.Options{Homes: 3}, func(s scene) {
+		s.SetCapacity(s.Hosts[0], 100e6)
+		s.fill("real", 20)
+		s.fillQuota("absent", true, 1)
+		each(s.Hosts, func(h *indextest.Host) { h.Server.SetCrowded(true) })
+		for i := range 20 {
+			s.put(fmt.Sprint("real", i), "")
+		}
+	})
+}

@@ -20,6 +20,9 @@ const (
 // kept is their bytes.
 func (r *request) fitsPast(tx *store.Tx, w write, kept int64) bool {
 	bound := quota.Records(r.Roster.Current())
+	if deletesNothing(tx.Get(w.item.Key), w.item, w.signed) {
+		bound = quota.Fitting(r.Roster.Current(), tx.State().Config.Keys())
+	}
 	switch {
 	case w.item.Key.Name.Guarded(), kept <= pastForObjects*bound:
 		return true

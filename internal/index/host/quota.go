@@ -129,11 +129,11 @@ func (r *request) fits(tx *store.Tx, item record.Item, signed record.Signed, els
 			return false
 		}
 		// Any access key can delete keys that do not exist. That must not use up the room for deleting those that do.
-		idle := !signed.Record.Tidies && !item.Key.Name.Guarded() && !deletesLive(old, item, signed)
-		if !idle || used <= bound/idleShare {
+		if !deletesNothing(old, item, signed) {
 			return true
 		}
-		return r.quotas.idling.Spend(r.from, growth, bound/quota.Steps, r.Generation())
+		bound = quota.Fitting(r.Roster.Current(), tx.State().Config.Keys())
+		return used <= bound/idleShare || r.quotas.idling.Spend(r.from, growth, bound/quota.Steps, r.Generation())
 	case signed.Record.Tidies:
 		return used+growth <= bound+bound/tidyingShare
 	case revives(old, signed):
@@ -143,6 +143,11 @@ func (r *request) fits(tx *store.Tx, item record.Item, signed record.Signed, els
 		used -= min(tx.Usage(store.Guests(signed.Owner())), bound/guestsRebate)
 	}
 	return !r.Crowded.Load() && used+growth <= bound && tx.Usage(store.Deletions(signed.Writer)) <= bound+bound/2
+}
+
+// deletesNothing reports whether a record is a tombstone that frees no room.
+func deletesNothing(old, item record.Item, signed record.Signed) bool {
+	return signed.Record.Entry.Deleted && !signed.Record.Tidies && !item.Key.Name.Guarded() && !deletesLive(old, item, signed)
 }
 
 // revives reports whether an object takes the place of a tombstone, which frees nothing in the owner's account.

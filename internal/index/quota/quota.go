@@ -32,6 +32,17 @@ func Records(view roster.View) int64 {
 	return min(max(view.Quota(), Least), max(average/share, Smallest))
 }
 
+// Fitting is Records, but no more than the smallest of the hosts could give one owner. A seat must copy whatever the others take.
+func Fitting(view roster.View, hosts []identity.Key) int64 {
+	bound := Records(view)
+	for _, key := range hosts {
+		if host, admitted := view.Device(key); admitted && !host.Retiring {
+			bound = min(bound, max(host.Capacity/share, Smallest))
+		}
+	}
+	return bound
+}
+
 // Allowances holds one allowance for each member. The zero value is ready.
 type Allowances struct {
 	mu sync.Mutex
