@@ -26,6 +26,8 @@ const (
 	holdForChange = time.Second
 	// holdForNews is how long it waits for word of its own epoch, which is usually on its way.
 	holdForNews = 150 * time.Millisecond
+	// dropAfter is how long a request may wait for the disk, and still be carried out although its sender has left.
+	dropAfter = 2 * time.Second
 	// spareBytesPerSecond bounds the records that a host sends without being the lead. They only save a reader
 	// some waiting, so on a busy seat they must not fill the uplink.
 	spareBytesPerSecond = 64 << 10
@@ -52,7 +54,9 @@ type request struct {
 	epoch       uint64
 	lead, brief bool
 	terse       bool
-	only        []record.Name // set if it reads nothing but these, and the policy
+	arrived     time.Time
+	left        <-chan struct{} // closed once the sender no longer waits
+	only        []record.Name   // set if it reads nothing but these, and the policy
 	head        wire.Head
 	part        *batchPart // nil unless it is one write of a batch
 }
@@ -84,10 +88,10 @@ func serve[Q, A any](s *Server, method rpc.Typed[wire.Request[Q], wire.Reply[A]]
 			return wire.Reply[A]{Head: wire.Head{Status: wire.Unready}}, nil
 		}
 		r := &request{Server: s, from: from, partition: q.Partition, epoch: q.Epoch, lead: q.Lead, brief: q.Brief}
-		r.terse = q.Terse
+		r.terse, r.arrived, r.left = q.Terse, time.Now(), ctx.Done()
 		r.head.Busy = !s.calls.Allow() && s.Endpoint.Backlog(pace.Index, 0) > busyQueue
 		r.head.Hot = s.isHot(q.Partition)
-		for arrived := time.Now(); ; {
+		for {
 			st := s.Store.Status(q.Partition)
 			r.describe(st.State)
 			body, err := answer(r, ctx, q.Body)
@@ -111,7 +115,7 @@ func serve[Q, A any](s *Server, method rpc.Typed[wire.Request[Q], wire.Reply[A]]
 				hold = holdForChange
 				s.seats.scheduler.Await(q.Partition)
 			}
-			if hold -= time.Since(arrived); hold <= 0 || !wake.AfterOr(ctx, hold, st.Changed) {
+			if hold -= time.Since(r.arrived); hold <= 0 || !wake.AfterOr(ctx, hold, st.Changed) {
 				return wire.Reply[A]{Head: r.head}, nil
 			}
 		}
@@ -134,8 +138,21 @@ func (r *request) enter(tx *store.Tx, ready bool) error {
 		return refusal(wire.Behind)
 	case !ready:
 		return refusal(wire.Unready)
+	case r.abandoned():
+		return context.Canceled
 	}
 	return nil
+}
+
+// abandoned reports whether the request has waited for long, and nobody waits for it any more. To drop it is as safe as to
+// lose its message. A seat that is slower than the others would otherwise queue their writes without end.
+func (r *request) abandoned() bool {
+	select {
+	case <-r.left:
+		return time.Since(r.arrived) > dropAfter
+	default:
+		return false
+	}
 }
 
 func (r *request) get(ctx context.Context, q wire.GetRequest) (reply wire.GetReply, err error) {

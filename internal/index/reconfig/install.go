@@ -156,7 +156,7 @@ func (s *Voter) markInstalled(p uint16, epoch uint64) error {
 	if s.host.Store.Status(p).Installed(s.host.Self) {
 		return nil
 	}
-	return s.host.Store.Update(p, func(tx *store.Tx) error {
+	return s.host.Store.UpdateFirst(p, func(tx *store.Tx) error {
 		state := tx.State()
 		if state.Config.Epoch == epoch {
 			state.Matched = true

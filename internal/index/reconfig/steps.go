@@ -149,7 +149,7 @@ func (s *Voter) vote(from identity.Key, order wire.Order, ballot seat.Ballot, st
 		return false, nil
 	}
 	taken := false
-	err := s.host.Store.Update(p, func(tx *store.Tx) error {
+	err := s.host.Store.UpdateFirst(p, func(tx *store.Tx) error {
 		state := tx.State()
 		if state.Config.Epoch != order.News.Epoch || !state.Config.Has(s.host.Self.Key) {
 			return nil
