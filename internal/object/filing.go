@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"strconv"
 	"sync"
+	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/sync/errgroup"
@@ -23,8 +24,11 @@ import (
 // rememberedFilings spares a gateway the check that a change has been filed.
 const rememberedFilings = 4096
 
-// filingAttempts bounds the stamps that one filing reserves. Each but the last was lost to another writer.
+// filingAttempts bounds the stamps that one filing reserves. Each but the last was lost to another writer, or met the end of a lock.
 const filingAttempts = 16
+
+// A change that a lock refuses is sent again every lockEndGap, if the lock has under lockEndPatience left.
+const lockEndGap, lockEndPatience = 500 * time.Millisecond, 5 * time.Second
 
 var (
 	errFileAgain   = errors.New("the change must be filed again")
@@ -172,8 +176,17 @@ func (f *filing) attempt(ctx context.Context) error {
 		return errFileAgain
 	case now.Lookup.Record.Lock.IsZero(): // the lock is one seat's word
 		return bucket.Unsettled(err)
+	case isEnding(now.Lookup.Record.Lock, slot.Slowest):
+		time.Sleep(lockEndGap)
+		return errFileAgain
 	}
 	return refusal{ErrLocked, now}
+}
+
+// isEnding reports whether a lock is worth waiting for. Seats' clocks differ a little, so the majority that files a change
+// may be a moment behind the one that allowed it.
+func isEnding(lock index.Lock, now index.Moment) bool {
+	return lock.Holds(now) && !lock.Holds(now.Add(lockEndPatience))
 }
 
 // rewrite stores a locked record again under a new stamp. It swaps, as the head may have a later change.

@@ -21,6 +21,12 @@ type Moment struct {
 	Generation time.Duration // the length of one
 }
 
+// Add returns the moment after so much more time in service.
+func (m Moment) Add(d time.Duration) Moment {
+	m.Date, m.Uptime = m.Date.Add(d), m.Uptime.Add(d.Milliseconds())
+	return m
+}
+
 // MillisTo is how long it is until an uptime. It is a float, as a thief can name numbers that would overflow.
 func (m Moment) MillisTo(u Uptime) float64 {
 	generations := float64(u.Generations) - float64(m.Uptime.Generations)
