@@ -82,6 +82,9 @@ func (r *request) take(ctx context.Context, w write) (reply wire.PutReply, err e
 	if err := r.checkTicket(config, &w); err != nil {
 		return reply, err
 	}
+	if w.signed.Record.Lock.Mode != record.NoRetention {
+		r.seats.observer.StoreStaleSpells()
+	}
 	elsewhere := r.usageElsewhere(ctx, account, usage)
 	kept = max(kept, r.usageElsewhere(ctx, store.History(w.signed.Writer), kept))
 	err = r.store(config, w, func(tx *store.Tx) (bool, error) {

@@ -57,18 +57,29 @@ func (s *Observer) headStart(epoch seat.Config, last *Facts) time.Duration {
 
 // Run stores the spells until ctx ends, which bounds the time that a crash leaves uncounted.
 func (s *Observer) Run(ctx context.Context) {
-	for stored := clock.Now(); wake.After(ctx, lockedGap); {
+	for wake.After(ctx, lockedGap) {
 		s.host.Paused(ctx)
-		due := stored.Awake() >= max(s.host.Generation()/SettleShare, local.CheckEvery)
+		due := s.unstored() >= max(s.host.Generation()/SettleShare, local.CheckEvery)
 		if due || s.host.Store.HasLocks(s.host.Now()) {
-			stored = clock.Now()
 			s.StoreSpells()
 		}
 	}
 }
 
+// unstored is the time awake that a crash would leave uncounted.
+func (s *Observer) unstored() time.Duration { return s.stored.Load().Awake() }
+
+// StoreStaleSpells must precede the write of a lock. A power cut could otherwise take the uptime back to long before the
+// lock was set. It does nothing once Run is storing them often.
+func (s *Observer) StoreStaleSpells() {
+	if s.unstored() > lockedGap+time.Second {
+		s.StoreSpells()
+	}
+}
+
 // StoreSpells should precede a clean stop.
 func (s *Observer) StoreSpells() {
+	defer s.stored.Store(new(clock.Now()))
 	spells, held := map[uint16]spell{}, s.host.Held()
 	for _, p := range held {
 		if now := s.spell(p); now.Epoch > 0 {

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keyroute.example/keyroute/internal/clock"
@@ -50,7 +51,8 @@ type Facts struct {
 type Observer struct {
 	host     *local.Host
 	verifier *chains.Verifier
-	spells   map[uint16]spell // of earlier runs; never changed
+	spells   map[uint16]spell              // of earlier runs; never changed
+	stored   atomic.Pointer[clock.Instant] // when this run's spells last were
 
 	mu    sync.Mutex
 	facts map[uint16]*Facts
@@ -59,6 +61,7 @@ type Observer struct {
 // New makes an Observer.
 func New(host *local.Host, verifier *chains.Verifier) *Observer {
 	s := &Observer{host: host, verifier: verifier, facts: map[uint16]*Facts{}}
+	s.stored.Store(new(clock.Now()))
 	if !host.Store.Recall(awakeNote, &s.spells) {
 		s.spells = nil
 	}

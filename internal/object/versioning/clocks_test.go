@@ -6,8 +6,11 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 func (s street) setClocks(ahead time.Duration) {
@@ -125,20 +128,24 @@ func (s street) endsOnTime(id string, until time.Time, slack time.Duration) {
 }
 
 func TestALockEndsOnTimeAfterAPowerCut(t *testing.T) {
-	inStreet(t, 3, locking, func(s street) {
-		s.Roster.SetGeneration(day)
-		time.Sleep(5 * time.Minute)
-		lock := lockFor(object.Compliance, 5*time.Minute)
-		id := s.putLocked("a", "backup", lock)
-		time.Sleep(4 * time.Minute)
-		for _, h := range s.Hosts {
-			h.Kill()
-		}
-		for _, h := range s.Hosts {
-			h.Start()
-		}
-		s.endsOnTime(id, lock.Until, 2*time.Second)
-	})
+	for name, after := range map[string]time.Duration{"at once": 0, "later": 4 * time.Minute} {
+		t.Run(name, func(t *testing.T) {
+			inStreet(t, 3, locking, func(s street) {
+				s.Roster.SetGeneration(day)
+				time.Sleep(5 * time.Minute)
+				lock := lockFor(object.Compliance, 5*time.Minute)
+				id := s.putLocked("a", "backup", lock)
+				time.Sleep(after)
+				for _, h := range s.Hosts {
+					h.Kill()
+				}
+				for _, h := range s.Hosts {
+					h.Start()
+				}
+				s.endsOnTime(id, lock.Until, 2*time.Second)
+			})
+		})
+	}
 }
 
 func TestALockEndsOnTimeThoughTheSeatsChangeOften(t *testing.T) {
@@ -151,5 +158,21 @@ func TestALockEndsOnTimeThoughTheSeatsChangeOften(t *testing.T) {
 			last.Resume()
 		}
 		s.endsOnTime(id, lock.Until, 0)
+	})
+}
+
+// The deletion is decided by seats for which the lock has ended, and filed with one for which it has not.
+func TestADeletionSucceedsThoughTheSeatsEndItsLockASecondApart(t *testing.T) {
+	inStreet(t, 3, locking, func(s street) {
+		lock := lockFor(object.Compliance, 10*time.Second)
+		id := s.putLocked("a", "backup", lock)
+		time.Sleep(time.Until(lock.Until) + time.Millisecond)
+		s.intercept.Store(new(func(_ identity.Key, call rpc.Call) error {
+			if call.Method == wire.Put.Method {
+				s.setClocks(-time.Second)
+			}
+			return nil
+		}))
+		s.must(s.erase("a", id))
 	})
 }
