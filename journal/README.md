@@ -277,12 +277,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`dead-before-upgrade`](bug-dead-before-upgrade.md): A laptop that died before its upgrade counted as running, and blocked a rescue
 - [`dead-disks-veto`](bug-dead-disks-veto.md): A seat with a dead disk kept a partition frozen for good
 - [`dead-share`](bug-dead-share.md): A guest's ListBuckets named a bucket that its owner had deleted
+- [`delete-as-lock-ends`](bug-delete-as-lock-ends.md): A delete got 503 just as its lock ended
 - [`delete-bucket-loses-put`](bug-delete-bucket-loses-put.md): A PUT and a DeleteBucket both succeeded, and the object was gone
 - [`delete-bucket-never-ends`](bug-delete-bucket-never-ends.md): DeleteBucket never answered while another device looked at the bucket
 - [`deleted-backup-called-complete`](bug-deleted-backup-called-complete.md): A deleted backup was given as the last complete one
 - [`deleted-before-return`](bug-deleted-before-return.md): Deleting a bucket that a rescue has left empty ends the writes that return
 - [`deleted-catalogue-keeps-quota-full`](bug-deleted-catalogue-keeps-quota-full.md): With `catalogue.v1` deleted, deleting objects did not relieve the quota
 - [`deleted-data-returns`](bug-deleted-data-returns.md): A laptop that was off for a month kept deleted blocks on the disks for good
+- [`deletes-fill-disks`](bug-deletes-fill-disks.md): Deletes of absent keys filled small disks
 - [`demos-share-a-port`](bug-demos-share-a-port.md): Two demos could choose one port
 - [`device-limit`](bug-device-limit.md): After 32 devices, revoked ones too, the phrase set up no more
 - [`disk-above-chosen-folder`](bug-disk-above-chosen-folder.md): A folder that was made again without its disk passed for the chosen one
@@ -392,6 +394,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`lacking-misses-write-after-delete`](bug-lacking-misses-write-after-delete.md): `rescue lacking` missed a write that was dated before the deletion that it followed
 - [`lacking-overwrites-members-revert`](bug-lacking-overwrites-members-revert.md): `rescue lacking --copy` overwrote a return to earlier contents
 - [`lacking-revives-deleted-version`](bug-lacking-revives-deleted-version.md): `rescue lacking --copy` brought back a version that was deleted since the restore
+- [`lagging-seat-memory`](bug-lagging-seat-memory.md): A seat that fell behind kept every write waiting
 - [`lapsed-keepers`](bug-lapsed-keepers.md): Laptops whose keepers' admissions lapsed vanished, with other members' only copies
 - [`lapsed-quota-blocks-repair`](bug-lapsed-quota-blocks-repair.md): Files stored under a larger quota were never repaired once that vote had lapsed
 - [`laptop-writes`](bug-laptop-writes.md): A revoked device wrote through its member's donated laptop
@@ -417,6 +420,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`listing-one-seat`](bug-listing-one-seat.md): One seat of five made a listing show an empty bucket
 - [`listing-reader`](bug-listing-reader.md): A read-only guest with a seat removed keys from listings for good
 - [`listing-turns`](bug-listing-turns.md): Gateways asked for a listing's turn in step, and none got it
+- [`lock-outlasts-power-cut`](bug-lock-outlasts-power-cut.md): After a short power cut, a lock ended up to 15 minutes late
 - [`lone-later-epoch`](bug-lone-later-epoch.md): One laptop with a later epoch stops three that were restored
 - [`long-list`](bug-long-list.md): A volume of over 100,000 blocks was listed only in part
 - [`long-look`](bug-long-look.md): DeleteBucket could fail on every try after millions of deletions
@@ -503,6 +507,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`provision-again`](bug-provision-again.md): A second `provision` brought removed S3 keys back
 - [`pruning-trusts-tags-and-dates`](bug-pruning-trusts-tags-and-dates.md): Pruning could drop a true backup for a false one
 - [`put-makes-bucket`](bug-put-makes-bucket.md): An object's PUT made a bucket, and its bytes were dropped
+- [`quick-bedtime`](bug-quick-bedtime.md): Lids can close faster than seats move
 - [`quick-restarts`](bug-quick-restarts.md): Quick restarts with one of three homes asleep blocked new buckets
 - [`quota-early`](bug-quota-early.md): A quota was "used up" at 77%
 - [`quota-not-freed`](bug-quota-not-freed.md): A quota was "used up" with an empty bucket
@@ -727,6 +732,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`upgrade-nothing-to-repair`](bug-upgrade-nothing-to-repair.md): `status` said "Nothing to repair" while everything was on removed laptops that were off
 - [`upgraded-unplugged`](bug-upgraded-unplugged.md): `retire` said "safe to unplug" if the disk was absent at the first start after an upgrade
 - [`uplink-setting`](bug-uplink-setting.md): `host --uplink 0.1` was accepted, and the node never started again
+- [`uptime-drifts`](bug-uptime-drifts.md): Each change of seats made locks end later
 - [`v2-link-reads-another-object`](bug-v2-link-reads-another-object.md): A version 2 link to one object opened any other
 - [`v2-link-unsigned-metadata`](bug-v2-link-unsigned-metadata.md): The holder of a version 2 link could add metadata
 - [`vary-origin`](bug-vary-origin.md): A script's `fetch` failed for a link that the page had shown in an `<img>`

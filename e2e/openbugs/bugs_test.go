@@ -96,14 +96,6 @@ func TestWrongPhraseDeadEnd(t *testing.T) {
 	play(t, "page/wrong_phrase_dead_end.py")
 }
 
-func TestLockOutlastsPowerCut(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "lock-outlasts-power-cut", `BUG`) {
-		return
-	}
-	play(t, "record/lock_outlasts_power_cut.py")
-}
-
 func TestAbandonedUploadsHoldTheLine(t *testing.T) {
 	knownbug.Slow(t)
 	if knownbug.Open(t, "abandoned-uploads-hold-the-line", `BUG`) {
