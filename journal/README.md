@@ -233,6 +233,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`advised-undo-removes-later-backups`](bug-advised-undo-removes-later-backups.md): The advised undo removed all later backups
 - [`after-rescue`](bug-after-rescue.md): Seats that a rescue gave up served old answers, and acknowledged writes that were then lost
 - [`aio-silent-put`](bug-aio-silent-put.md): aiobotocore reported uploads as saved that were never sent
+- [`album-stays-open`](bug-album-stays-open.md): A former guest's page went on showing the album
 - [`awake-copies-not-asked`](bug-awake-copies-not-asked.md): A read got "every laptop is asleep" while all three copies were awake
 - [`aws-mv-onto-itself`](bug-aws-mv-onto-itself.md): `aws s3 mv --recursive` onto itself deleted every file of 8 MiB or more
 - [`aws-silent-copy`](bug-aws-silent-copy.md): `aws s3 cp` between buckets exited with 0, and there was no copy
@@ -304,6 +305,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`empty-peers`](bug-empty-peers.md): A power cut emptied peers.json, and the device was lost to the mesh
 - [`empty-put-refused`](bug-empty-put-refused.md): After an empty PUT was refused, an older boto3 hung on its next one
 - [`endless-overload`](bug-endless-overload.md): A stall of half the hosts caused an outage that did not end
+- [`every-503-blames-laptops`](bug-every-503-blames-laptops.md): The page blamed sleeping laptops for every refusal
 - [`executor-away`](bug-executor-away.md): A clean restart made a seat depend on one other
 - [`expulsion-test`](bug-expulsion-test.md): A test's wait could match a vote that had been withdrawn
 - [`failed-check-still-complete`](bug-failed-check-still-complete.md): A backup was called complete after the check had failed
@@ -447,9 +449,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`moved-over-file-in-no-backup`](bug-moved-over-file-in-no-backup.md): A file that was moved over another during a backup was missed
 - [`mutual-sleepers`](bug-mutual-sleepers.md): Two nodes that took each other for asleep could not meet over the trees
 - [`names-in-log`](bug-names-in-log.md): A failed ListBuckets logged a bucket's name
+- [`namesake-warns-one-voter`](bug-namesake-warns-one-voter.md): Only one voter was warned of a newcomer's name
 - [`nap-mutes-sources`](bug-nap-mutes-sources.md): A laptop that napped during a repair shunned its healthy sources
 - [`narrow-ipv6`](bug-narrow-ipv6.md): A narrow IPv6 path failed large requests, though IPv4 was sound
 - [`narrow-line`](bug-narrow-line.md): A stranger's frame cut off bulk data on a narrow line
+- [`new-keys-shut-guests-out`](bug-new-keys-shut-guests-out.md): The page promised new keys to guests who need a new code
 - [`new-time-zone-misdates-backups`](bug-new-time-zone-misdates-backups.md): After a change of time zone, `restore latest` gave an older backup
 - [`newcomer-loses-devices`](bug-newcomer-loses-devices.md): Later newcomers took devices from an earlier one
 - [`night-blip`](bug-night-blip.md): A short outage at night stopped every bucket until the morning
@@ -534,8 +538,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`removed-not-upgraded`](bug-removed-not-upgraded.md): `status` gave the signal to wipe removed laptops that had not been upgraded
 - [`removed-seat-wiped`](bug-removed-seat-wiped.md): `status` said "Nothing to repair" while a revoked laptop was a seat that the others needed
 - [`removed-seats`](bug-removed-seats.md): The index stayed on removed laptops that held every seat
+- [`rename-hides-alarm`](bug-rename-hides-alarm.md): A renaming was reported as a large deletion
 - [`rename-loses-files-after-lid`](bug-rename-loses-files-after-lid.md): A renaming deleted files whose copies had gone
 - [`rename-revives-deleted-files`](bug-rename-revives-deleted-files.md): A renaming brings back files that were deleted under their new name
+- [`rename-splits-folder`](bug-rename-splits-folder.md): A renaming merged folders unasked, or stopped halfway
 - [`renewed-block-collected`](bug-renewed-block-collected.md): Collection deleted a renewed block whose header was damaged
 - [`repair-not-there`](bug-repair-not-there.md): `status` showed repair that was done, and passed over a removed laptop's disk
 - [`repair-room`](bug-repair-room.md): Altered programs can take the room that is kept for repair
@@ -619,6 +625,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`second-rescue-refused`](bug-second-rescue-refused.md): Given-up seats that could not serve kept hosts from taking a second rescue
 - [`second-version-too-large`](bug-second-version-too-large.md): A second version of thousands of parts with checksums got 503 at every try
 - [`seen-in-future`](bug-seen-in-future.md): `status` said "last seen -3 seconds ago"
+- [`select-all-cannot-delete`](bug-select-all-cannot-delete.md): A large selection could not be deleted
 - [`self-copy`](bug-self-copy.md): Changing an object's metadata undid a racing PUT or DELETE
 - [`self-copy-metadata`](bug-self-copy-metadata.md): A copy onto itself that kept the metadata undid a racing change of it
 - [`separate-disk-refuses`](bug-separate-disk-refuses.md): Blocks on a second disk counted against the system disk
@@ -626,8 +633,10 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`settings-takes-an-apps-key`](bug-settings-takes-an-apps-key.md): `keyroute settings` printed an application's key
 - [`settlement-replaced`](bug-settlement-replaced.md): Replacing the last settlement un-admitted a member, or skipped the week for objections
 - [`setup-rerun`](bug-setup-rerun.md): An interrupted set-up could not be run again
+- [`seventeenth-offer-never-shown`](bug-seventeenth-offer-never-shown.md): The 17th shared bucket was never offered
 - [`several-old-disks`](bug-several-old-disks.md): Two disks restored from backups agreed on an old version
 - [`share-returns`](bug-share-returns.md): A deleted share came back to a guest's list when its owner used the name again
+- [`shared-buckets-lack-owner`](bug-shared-buckets-lack-owner.md): Two shared buckets of one name looked the same
 - [`shared-name-dot`](bug-shared-name-dot.md): A guest got a bucket name that rclone and restic refuse
 - [`shared-port`](bug-shared-port.md): Two nodes that started together could both serve one S3 port
 - [`shared-with-all`](bug-shared-with-all.md): The code of a bucket shared with everyone outlives a membership
@@ -653,6 +662,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`small-answers`](bug-small-answers.md): Six small ways in which S3's answers were wrong
 - [`small-fourth-home`](bug-small-fourth-home.md): A fourth, smaller home stopped every write
 - [`snapshot-ends`](bug-snapshot-ends.md): A bucket's snapshots stopped after a mass deletion, or by one seat's number
+- [`space-never-updates`](bug-space-never-updates.md): Space kept an old answer, and named no dead laptop
 - [`space-test`](bug-space-test.md): The test of an expelled member's space raced its own set-up
 - [`spare-order`](bug-spare-order.md): The ration of spare copies depended on the order of reports
 - [`spares-never-scrubbed`](bug-spares-never-scrubbed.md): The scrub never read spare copies
@@ -684,6 +694,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`stop-hangs`](bug-stop-hangs.md): A node whose disk hung never finished stopping
 - [`stop-misses-starting-node`](bug-stop-misses-starting-node.md): `keyroute stop` left a starting node to run
 - [`stop-while-sending`](bug-stop-while-sending.md): A clean stop sent no 503 to a client that was still sending slowly
+- [`stopped-work-not-counted`](bug-stopped-work-not-counted.md): Work that stopped did not say how far it had got
 - [`store-under-wine`](bug-store-under-wine.md): Two tests of the block store failed under Wine
 - [`stranger-blocks-recovery`](bug-stranger-blocks-recovery.md): One address stopped every recovery from a phrase
 - [`stranger-crash`](bug-stranger-crash.md): Any stranger could crash any node
@@ -715,11 +726,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`uncollected-forgotten`](bug-uncollected-forgotten.md): A laptop that restarts daily never reported that its collection had stopped
 - [`undo-drops-null-version`](bug-undo-drops-null-version.md): An undo said that a `null` version was back, and it was not
 - [`undo-misses-cut-off-deletes`](bug-undo-misses-cut-off-deletes.md): An undo left deleted the versions whose deletion was cut off
+- [`undo-of-rename`](bug-undo-of-rename.md): Undoing a renaming left both names
 - [`undo-overwrites-later-writes`](bug-undo-overwrites-later-writes.md): An undo overwrote writes that came after its plan
 - [`undo-restores-later-tags`](bug-undo-restores-later-tags.md): An undo blamed a writer that was not there, and its rerun put later tags back
 - [`undo-revives-deleted-object`](bug-undo-revives-deleted-object.md): An undo made an object readable that was deleted both then and now
 - [`undo-skips-version-with-a-twin`](bug-undo-skips-version-with-a-twin.md): A version did not return if a copy of it was current
 - [`undo-switches-lock-on`](bug-undo-switches-lock-on.md): An undo switched versioning and object lock on, unasked
+- [`unheard-revocation-called-done`](bug-unheard-revocation-called-done.md): The page called a device shut out before any laptop knew
 - [`unknown-pack-is-trusted`](bug-unknown-pack-is-trusted.md): An examination trusted every file that the inventory lacked
 - [`unknown-rescue`](bug-unknown-rescue.md): A rescue that knew nothing of an earlier one let old versions replace later writes
 - [`unnamed-setting`](bug-unnamed-setting.md): Three mistakes in `config.json` got unclear messages
@@ -752,6 +765,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`withdrawn-release-after-sleep`](bug-withdrawn-release-after-sleep.md): A device that woke installed a release that had no votes
 - [`withdrawn-release-returns`](bug-withdrawn-release-returns.md): A withdrawn release was carried again, and laptops installed it
 - [`writer-edits-listing`](bug-writer-edits-listing.md): A guest who may write can hide or invent names in listings
+- [`wrong-phrase-dead-end`](bug-wrong-phrase-dead-end.md): A mistyped phrase left a device stuck
 - [`xml-swells-gateway`](bug-xml-swells-gateway.md): A few requests within the limits made a gateway take gigabytes
 - [`young-block-waits`](bug-young-block-waits.md): A third copy came after 95 s
 - [`zero-ballot`](bug-zero-ballot.md): One ballot ended every node that heard it

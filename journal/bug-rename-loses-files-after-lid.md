@@ -7,8 +7,10 @@
 **Fix.** The delete's condition looks for the copy, once its stamp is reserved. That alone leaves a window, as no write can depend on two keys. So the copy is also looked for after every delete that may have been sent, even a failed one. If it has gone, the original is stored again.
 That second look outlasts Stop and a sleep. If it cannot be made for five minutes, the renaming fails and names the file.
 
-**What is left.** If the copy goes in that window, and the node then dies before its second look, the file is only in the history. Closing that takes a transaction over two keys, which the index does not have.
+Each file has a note in `renamings/` until that look is made. After a crash, the next start finds the original in the history, and makes the look.
 
-**Cost.** Two more reads of the index for each file.
+**What is left.** A guest can read no history, so in a shared bucket a crash at that moment still leaves the file only there.
 
-**Test.** `TestARenamedFileStaysIfItsDuplicateIsDeletedMeanwhile`.
+**Cost.** Two more reads of the index, and one small synced file, for each file.
+
+**Tests.** `TestARenamedFileStaysIfItsDuplicateIsDeletedMeanwhile`, `TestAFileThatACrashLeftUnderNeitherNameReturnsAtTheNextStart`. `TestAGuestsFileThatACrashLeftUnderNeitherNameReturns` is the expected failure.

@@ -1,16 +1,18 @@
 # A renaming brings back files that were deleted under their new name
 
-**Fixed for edited files. Open for deleted ones.**
+**Fixed for edited files. In part for deleted ones.**
 
 **Found** by a model tester of the fixes. A lid closed during a renaming. Another device deleted or edited files that had only their new name. The first woke, and stored them under the old one.
 
 **Cause.** The fix of [rename-loses-files-after-lid](bug-rename-loses-files-after-lid.md) puts a file back if its copy has gone. It cannot tell whether the copy went before the original or after it. It also took an edited copy for a lost one.
 
-**Fix.** Nothing is put back while any file has the new name.
+**Fix.** Nothing is put back while any file has the new name. Nor is it if the history proves the order: the copy's delete is dated later than the original's by more than that one took to be answered. The page counts the files that it puts back.
+
+**What is left.** There is no such proof if the lid closed while the original's delete was on its way, within two minutes of a crash, or for a guest.
 
 **What failed.** With nothing put back, the older bug returned: 1 file of 46 was left only in the history. That is worse than a file too many, so putting back stays.
-By reading, the dates of the two deletes do not order them either. A delete is dated when its stamp is promised, which may be before a sleep, and takes effect after it.
+By reading, the dates of the two deletes alone do not order them either. A delete is dated when its stamp is promised, which may be before a sleep, and takes effect after it.
 
-**Cost.** None.
+**Cost.** Two reads of the history for a copy that has gone.
 
-**Tests.** `TestARenamedFileThatIsEditedDoesNotReturn`. `TestARenamedFileThatIsDeletedDoesNotReturn` is the expected failure.
+**Tests.** `TestARenamedFileThatIsEditedDoesNotReturn`, `TestACopyThatIsDeletedAfterItsOriginalStaysDeleted`. `TestARenamedFileThatIsDeletedDoesNotReturn` is the expected failure.

@@ -8,30 +8,6 @@ import (
 	"keyroute.example/keyroute/internal/knownbug"
 )
 
-func TestNewKeysShutGuestsOut(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "new-keys-shut-guests-out", `the guest now gets: REFUSED 403`) {
-		return
-	}
-	play(t, "access/new_keys_shut_guests_out.py")
-}
-
-func TestSelectAllCannotDelete(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "select-all-cannot-delete", `request body too large`) {
-		return
-	}
-	play(t, "access/select_all_cannot_delete.py")
-}
-
-func TestSeventeenthOfferNeverShown(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "seventeenth-offer-never-shown", `does not offer it`) {
-		return
-	}
-	play(t, "access/seventeenth_offer_never_shown.py")
-}
-
 func TestDoctorTrustsDeadLastingAddress(t *testing.T) {
 	knownbug.Slow(t)
 	if knownbug.Open(t, "doctor-trusts-dead-lasting-address", `doctor said good everywhere`) {
@@ -86,14 +62,6 @@ func TestRelayedCallsPassUplinkLimit(t *testing.T) {
 		return
 	}
 	play(t, "network/relayed_calls_pass_uplink_limit.py")
-}
-
-func TestWrongPhraseDeadEnd(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "wrong-phrase-dead-end", `the right phrase is refused`) {
-		return
-	}
-	play(t, "page/wrong_phrase_dead_end.py")
 }
 
 func TestAbandonedUploadsHoldTheLine(t *testing.T) {

@@ -3,9 +3,11 @@ package page
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 
 	"keyroute.example/keyroute/e2e/coop"
+	"keyroute.example/keyroute/internal/knownbug"
 )
 
 func photosNamed(t *testing.T, files ...string) string {
@@ -23,8 +25,19 @@ func TestADroppedFolderNamesWhatItLacksAndStopsWhenTold(t *testing.T) {
 	c.Gateway(0).CreateBucket("album")
 	p.click("Devices", "Files", "album")
 
+	// No test can answer the browser's chooser, so that is given the handle of what is dropped.
+	p.eval(`addEventListener("drop", event => {
+		const handle = event.dataTransfer.items[0].getAsFileSystemHandle()
+		window.showDirectoryPicker = () => handle
+	}, {once: true})`)
+
 	// The browser gives no name for what is named in Latin-1.
 	p.drop(photosNamed(t, "a.txt", "caf\xe9.txt", "\xe9t\xe9/in.txt", "z.txt"))
+	p.sees("2 files stored", "2 of those could not be read", "in Photos/")
+	p.click("Close", "Dismiss")
+	p.open("Photos")
+	p.lists("a.txt", "z.txt")
+	p.click("Add a folder")
 	p.sees("2 files stored", "2 of those could not be read", "in Photos/")
 	p.click("Close")
 
@@ -41,8 +54,28 @@ func TestADroppedFolderNamesWhatItLacksAndStopsWhenTold(t *testing.T) {
 	p.drop(fileOf(t, "1.txt", "one"), fileOf(t, "2.txt", "two"))
 	p.await("!!window.goOn")
 	p.click("Stop")
+	p.sees("0 files had been stored, and 1 or more had not")
 	p.eval("new Promise(done => { goOn(); setTimeout(done) })")
 	if hidden := p.eval(`document.querySelector(".uploads").hidden`); hidden != "true" {
 		t.Error("the uploads have begun again")
+	}
+}
+
+func TestALinkInADroppedFolderIsStoredOrNamed(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "add-folder-leaves-files-out", `the link is neither stored nor named`) {
+		return
+	}
+	c, p := demo(t)
+	b := c.Gateway(0).CreateBucket("album")
+	p.click("Devices", "Files", "album")
+	photos := photosNamed(t, "a.txt")
+	coop.Must(t, os.Symlink(fileOf(t, "will", "All to Bob"), filepath.Join(photos, "will.odt")))
+	p.drop(photos)
+	p.sees(" stored")
+	listed, err := b.List()
+	coop.Must(t, err)
+	if len(listed) < 2 && !strings.Contains(p.eval("document.body.innerText"), "will.odt") {
+		t.Error("the link is neither stored nor named")
 	}
 }

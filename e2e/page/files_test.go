@@ -5,6 +5,7 @@ package page
 import (
 	"archive/zip"
 	"bytes"
+	"errors"
 	"io/fs"
 	"maps"
 	"slices"
@@ -93,7 +94,7 @@ func TestFilesAreStoredFoundRenamedDeletedAndBroughtBack(t *testing.T) {
 	p.fill("New name", "letter.txt")
 	p.click("Rename")
 	p.sees("is there already")
-	p.click("Cancel")
+	p.click("Cancel", "Select nothing")
 	b.Holds("letter.txt", []byte("third"))
 
 	t.Log("a deletion spares what has come since it was shown")
@@ -124,7 +125,7 @@ func TestFilesAreStoredFoundRenamedDeletedAndBroughtBack(t *testing.T) {
 	p.sees("Done: 1 change")
 	b.Holds("taxes/notes.txt", []byte("notes"))
 	p.fill("What to put back", "Only tax/")
-	p.clickBeside("files deleted", "Go back to before this")
+	p.clickBeside("files renamed", "Go back to before this")
 	p.sees("Bring back 3 files")
 	coop.Must(t, b.Put("tax/unseen.txt", []byte("unseen")))
 	p.click("Go back")
@@ -162,12 +163,16 @@ func TestARemovedBucketComesBackWhole(t *testing.T) {
 
 	p.click("Undo")
 	p.sees("This bucket has been removed")
-	p.clickBeside("4 files deleted", "Go back to before this")
-	p.sees("Make the bucket again", "Bring back 4 files")
+	p.clickBeside("3 files deleted", "Go back to before this")
+	p.sees("Make the bucket again", "Bring back 3 files")
 	p.look("undo-plan")
 	p.click("Go back")
-	p.sees("Done: 4 changes")
-	holdsKeys(t, b, "a", "b", "c/d", "c/e") // the first of those deletions ended the renaming
+	p.sees("Done: 3 changes")
+	holdsKeys(t, b, "a", "b", "c/e")
+	p.clickBeside("1 file renamed", "Go back to before this")
+	p.click("Go back")
+	p.sees("Done: 2 changes")
+	holdsKeys(t, b, "a", "b", "c/d")
 }
 
 func TestADoubleClickOpensOneFolder(t *testing.T) {
@@ -194,11 +199,38 @@ func TestThePageSaysWhatMustWaitForTheMorning(t *testing.T) {
 	p.drop(fileOf(t, "late.txt", "late"))
 	p.tick("stored.txt")
 	p.click("Download")
-	p.sees("in the morning", "This goes on once they do")
+	p.sees("in the morning", "This is tried again by itself")
 	p.look("night")
 	for _, laptop := range c.Hosts() {
 		laptop.Resume()
 	}
 	p.sees("1 file stored")
 	b.Holds("late.txt", []byte("late"))
+}
+
+func TestAChangeAsksBeforeItJoinsFoldersAndSaysHowFarItGot(t *testing.T) {
+	c, p := demo(t)
+	b := c.Gateway(0).CreateBucket("papers")
+	for _, key := range []string{"a/1", "a/2", "b/3"} {
+		coop.Must(t, b.Put(key, []byte(key)))
+	}
+	p.click("Devices", "Files", "papers")
+	p.tick("a")
+	p.click("Rename")
+	p.fill("New name", "b")
+	p.click("Rename")
+	p.sees("Join the two folders?")
+	holdsKeys(t, b, "a/1", "a/2", "b/3")
+	coop.Must(t, errors.Join(b.Put("b/1", nil), b.Put("b/2", nil)))
+	p.click("Join them")
+	p.sees("is there already", "done for 0 of 2 files")
+
+	t.Log("a selection of some megabytes")
+	planned := p.eval(`import("./node.js").then(async ({plan}) => {
+		const keys = ["b/3", ...Array.from({length: 20000}, (_, i) => "c".repeat(100) + i)]
+		return (await plan("files/change", {bucket: "papers", keys})).plan.files
+	})`)
+	if planned != "1" {
+		t.Errorf("it has %s files", planned)
+	}
 }

@@ -11,9 +11,12 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/chromedp/chromedp"
+
 	"keyroute.example/keyroute/e2e/coop"
 	"keyroute.example/keyroute/internal/api"
 	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/phrase"
 )
 
@@ -137,7 +140,12 @@ func TestFromAnInvitationToARestoredFile(t *testing.T) {
 	p.click("Shut it out")
 	p.sees("Are these your guests?", "Bob")
 	p.look("guests")
-	p.click("Yes, they are")
+	p.click("Cancel", "Dismiss", "Files", "letters")
+	p.drop(fileOf(t, "early.txt", "early"))
+	p.sees("Not stored: early.txt", "confirmed its guests")
+	p.click("Close", "Devices", "Change my keys")
+	p.fill("Your recovery phrase", strings.Join(words, " "))
+	p.click("Change them", "Yes, they are")
 	p.sees("Revoked")
 	p.click("Undo", "Bring back", "Go back")
 	p.sees("Done: 1 change")
@@ -191,12 +199,17 @@ func TestABucketIsSharedByNameWithAMemberWhoIsAway(t *testing.T) {
 	if got := string(p.downloaded("speech.txt")); got != "Friends!" {
 		t.Errorf("the speech says %q", got)
 	}
+	p.lacks("Add files")
+	p.lacks("Rename")
 	p.drop(fileOf(t, "heckle.bin", string(coop.Random("heckle", 20<<20))))
 	p.sees("Not stored: heckle.bin", "not allowed")
 	p.look("upload-refused")
 	p.click("Close", "Files")
-	p.sees("Shared with you")
+	p.sees("Shared with you", "From Ann", "You may look and download")
 	p.look("buckets")
+	p.click("wedding")
+	p.lists("speech.txt")
+	guest, p := p, newTab(t)
 
 	ann.node.Signal(syscall.SIGCONT)
 	p.visit(ann.link()).click("wedding", "Share")
@@ -204,8 +217,9 @@ func TestABucketIsSharedByNameWithAMemberWhoIsAway(t *testing.T) {
 	p.click("End it")
 	p.sees("May look, add and delete")
 	p.lacks("May look and download")
-	p.visit(bob.link()).click("wedding")
+	p = guest
 	p.sees("stopped sharing it")
+	p.lacks("speech.txt")
 	p.click("Remove this bucket", "Remove")
 	p.sees("Make your first bucket")
 	p.lacks("wedding")
@@ -255,4 +269,53 @@ func TestALaptopIsDonatedAndAKeyIsMade(t *testing.T) {
 
 	p.visit(laptop.link()).sees("This laptop is donated", "the home that Ann keeps", "of 3.0 GB")
 	p.look("laptop")
+}
+
+func TestTheNamesakeIsPointedOutAndAnUnheardRevocationIsPending(t *testing.T) {
+	t.Parallel()
+	ann, bob, _ := street(t)
+	request := newDevice(t).setUp(api.Join, api.SetupRequest{Text: ann.ticket(), Name: "Cat"})
+	coop.Run(t, bob.command("vouch", request))
+	p := newTab(t).visit(ann.link())
+	p.click("Members", "Vote for this")
+	p.sees("who has the same name")
+	p.click("Cancel", "Devices")
+	p.clickBeside("attic", "Revoke")
+	p.fill("Your recovery phrase", ann.phrase)
+	for _, laptop := range ann.laptops {
+		laptop.node.Signal(syscall.SIGSTOP)
+	}
+	p.click("Shut it out")
+	p.sees("No laptop has heard", "is pending")
+	if shown := p.eval("document.body.innerText"); strings.Contains(shown, "has been shut out") {
+		t.Errorf("the page says:\n%s", shown)
+	}
+	p.do(chromedp.Reload())
+	p.sees("is pending")
+	for _, laptop := range ann.laptops {
+		laptop.node.Signal(syscall.SIGCONT)
+	}
+	p.sees("Revoked")
+}
+
+func TestGuestsWithACodeAreSaidToNeedANewOne(t *testing.T) {
+	t.Parallel()
+	ann, _, _ := street(t)
+	p := newTab(t).visit(ann.link())
+	p.makeBucket("photos")
+	coop.Run(t, ann.command("bucket", "share", "photos", "--all"))
+	coop.Run(t, ann.command("bucket", "share", "photos", "Bob"))
+	p.click("Devices", "Change my keys")
+	p.fill("Your recovery phrase", ann.phrase)
+	p.click("Change them")
+	p.sees("needs the new code from keyroute bucket share photos --all")
+	p.look("guests-with-code")
+	p.clickBeside("Bob", "Not my guest")
+	p.lacks("Bob")
+	p.click("Yes, they are")
+	p.lacks("Are these your guests?")
+	left, err := api.ListAccess.At(t.Context(), ann.Site, control.BucketName{Bucket: "photos"})
+	if err != nil || len(left) != 1 || !left[0].All {
+		t.Errorf("these have access: %+v, %v", left, err)
+	}
 }

@@ -82,7 +82,7 @@ func TestAMissingLaptopShowsOnEveryScreen(t *testing.T) {
 	p.sees(missing)
 	p.look("missing")
 	p.click("Space")
-	p.sees("Nobody has heard from it")
+	p.sees("Nobody has heard from it", "As of", "Laptops that do not answer")
 	p.look("space-missing")
 	p = newTab(t).visit(keeper.Control().PageURL())
 	p.sees(missing)

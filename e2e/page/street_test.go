@@ -24,9 +24,10 @@ var pageLink = regexp.MustCompile(`http://\S+/app/#\S+`)
 // device is a node's directory.
 type device struct {
 	control.Site
-	t      testing.TB
-	phrase string
-	node   *process.Process
+	t       testing.TB
+	phrase  string
+	node    *process.Process
+	laptops []*device // of its whole street
 }
 
 // newDevice has no node. One that its page starts is stopped at the end.
@@ -113,6 +114,7 @@ func streetOf(t *testing.T, names [3]string) (first, second, third *device) {
 	}
 	for _, d := range own {
 		d.awaitIndex()
+		d.laptops = laptops
 	}
 	return own[0], own[1], own[2]
 }

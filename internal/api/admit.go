@@ -30,7 +30,7 @@ type VouchPlan struct {
 	Forfeited *Person `json:"forfeited,omitempty"`
 }
 
-// Newcomer is somebody whose request was given.
+// Newcomer is somebody whose admission is voted on.
 type Newcomer struct {
 	Key       identity.Key `json:"key"`
 	Name      string       `json:"name"`
@@ -80,12 +80,17 @@ func (d *desk) newcomer(request *statement.Request) (Newcomer, error) {
 		n.Already = new(d.person(m.Key))
 		return n, nil
 	}
+	n.Namesakes = d.namesakesOf(n)
+	return n, nil
+}
+
+func (d *desk) namesakesOf(n Newcomer) (namesakes []Person) {
 	for _, other := range d.state.Members() {
 		if other.Key != n.Key && !other.Expelled && sameName(other.Name, n.Name) {
-			n.Namesakes = append(n.Namesakes, d.person(other.Key))
+			namesakes = append(namesakes, d.person(other.Key))
 		}
 	}
-	return n, nil
+	return namesakes
 }
 
 // LongID is enough of a key that nobody can grind a twin.
@@ -119,6 +124,11 @@ func (d *desk) planVouchingByName(text string) (plan VouchPlan, err error) {
 		}
 		if err := d.checkHandOver(m); err != nil {
 			return plan, err
+		}
+		if m.Request != nil {
+			n := Newcomer{Key: m.Request.Card.Key, Name: m.Request.Card.Name}
+			n.Namesakes = d.namesakesOf(n)
+			plan.Newcomers = append(plan.Newcomers, n)
 		}
 	}
 	plan.Ballots, err = d.ballots(statement.For, motions...)

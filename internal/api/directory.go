@@ -20,7 +20,7 @@ import (
 
 const (
 	// CodeFile keeps the code that set-up showed, for whoever has closed the window.
-	CodeFile = "code.txt"
+	CodeFile = node.CodeFile
 	// ownListen differs from a host's port, so that one machine can be both.
 	ownListen = ":7474"
 	ownS3     = "127.0.0.1:7476"

@@ -8,14 +8,20 @@ import (
 
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/era"
+	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/node"
+	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/logfile"
 	"keyroute.example/keyroute/internal/safefile"
 )
 
-// leftovers lists the files that set-up writes between the settings and the device's key, of those that are there.
+// leftovers lists the files that set-up writes after the settings, of those that are there.
 func (s directory) leftovers() []string {
 	names := []string{
 		config.MemberFile, era.FileName, config.S3KeysFile, logfile.Name, logfile.CooperativeFile, CodeFile,
+	}
+	if s.isSetUp() { // these go last, as the node is whole while it has the second
+		names = append(names, config.DeviceFile, kept.Name)
 	}
 	return slices.DeleteFunc(names, func(name string) bool { return !s.has(name) })
 }
@@ -27,7 +33,7 @@ func (s directory) has(name string) bool {
 
 // checkFree refuses a directory that holds a node, or another program's file under a name that a node needs.
 func (s directory) checkFree() error {
-	if s.isSetUp() {
+	if s.isSetUp() && !s.isUnprovenRecovery() {
 		advice := ""
 		if s.has(CodeFile) {
 			advice = fmt.Sprintf(" (the code that it printed is in %s)", CodeFile)
@@ -36,6 +42,16 @@ func (s directory) checkFree() error {
 			"choose another directory with --dir", s.Dir, advice)
 	}
 	return config.CheckUnused(s.Dir)
+}
+
+// isUnprovenRecovery reports whether the node may be replaced, as its phrase may have been mistyped.
+func (s directory) isUnprovenRecovery() bool {
+	store, err := ledger.Open(s.Dir)
+	if err != nil {
+		return false
+	}
+	defer store.Close()
+	return node.IsUnprovenRecovery(s.Dir, store.State())
 }
 
 // setAside moves what an earlier set-up left into a folder. It deletes nothing: a node that has lost only its

@@ -19,6 +19,7 @@ import (
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // catalogName is the bucket that lists a member's buckets. S3 cannot name it.
@@ -65,7 +66,20 @@ type Info struct {
 	Name    string
 	Created time.Time
 	Shared  bool // by another member, who owns it
+	// These are of a shared one, and zero if they cannot be found out.
+	Owner  identity.Key
+	Rights Rights
 }
+
+// Rights is what a guest may do in a bucket.
+type Rights string
+
+// A guest who may write may also read.
+const (
+	NoRights Rights = "none"
+	MayRead  Rights = "read"
+	MayWrite Rights = "write"
+)
 
 // Unchecked is why Buckets failed. Its text may be logged, and so leaves the name out.
 type Unchecked struct {
@@ -91,11 +105,12 @@ func (set *Set) Buckets(ctx context.Context) ([]Info, error) {
 	for name, i := range latest {
 		entry := entries[i]
 		group.Go(func() error {
-			present, err := set.isPresent(checking, name)
+			info := Info{Name: name, Created: entry.Time(), Shared: IsShared(name)}
+			present, err := set.isPresent(checking, &info)
 			if err != nil {
 				return &Unchecked{Name: name, cause: err}
 			} else if present {
-				buckets[i] = Info{Name: name, Created: entry.Time(), Shared: IsShared(name)}
+				buckets[i] = info
 			}
 			return nil
 		})
@@ -110,13 +125,15 @@ func (set *Set) Buckets(ctx context.Context) ([]Info, error) {
 
 // isPresent checks a listed bucket, which may have been deleted or never made. A shared one counts even if
 // access has ended: a program that mirrors all buckets would delete its copy of one that is missing.
-func (set *Set) isPresent(ctx context.Context, name string) (bool, error) {
+// It adds to info what it learns of a shared one.
+func (set *Set) isPresent(ctx context.Context, info *Info) (bool, error) {
+	name := info.Name
 	if !IsShared(name) {
 		b := set.ownBucket(name)
 		lookup, err := b.Index().Get(ctx, b.ID, index.PolicyName)
 		policy := lookup.Record // its detail may be spoilt, which must not hide the other buckets
 		if err == nil && b.unrestored && policy.Entry.Stamp.IsZero() {
-			return false, errUnrestored
+			return false, ErrUnrestored
 		}
 		return !policy.Entry.Stamp.IsZero() && !policy.Entry.Deleted, Explain(err)
 	}
@@ -128,7 +145,12 @@ func (set *Set) isPresent(ctx context.Context, name string) (bool, error) {
 	switch {
 	case err == nil:
 		b.noteLife(ctx, p.floor)
+		info.Owner, info.Rights = b.ID.Owner, MayRead
+		if index.Allows(p.grants, set.member.Key(), true) {
+			info.Rights = MayWrite
+		}
 	case ungranted:
+		info.Owner, info.Rights = b.ID.Owner, NoRights
 		seen := b.share.Load().Floor
 		return !ended.Gone && (seen == nil || *seen >= ended.Floor), nil
 	case errors.Is(err, ErrNoBucket):

@@ -10,7 +10,8 @@ import (
 )
 
 var (
-	errOvertaken = fmt.Errorf("%w: other devices changed this bucket meanwhile; see `keyroute bucket access`",
+	// ErrChangedMeanwhile refuses a change of a policy that is no longer as it was seen.
+	ErrChangedMeanwhile = fmt.Errorf("%w: other devices changed this bucket meanwhile; see `keyroute bucket access`",
 		ErrUnavailable)
 	errNotOwner = fmt.Errorf("%w: only the bucket's owner can do this", ErrDenied)
 )

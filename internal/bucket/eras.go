@@ -25,14 +25,15 @@ const policyPurpose = "keyroute bucket policy v1"
 // renewWait bounds the renewal of one bucket, as the homes that keep it may be asleep.
 const renewWait = time.Minute
 
+// These say why nothing new may be sealed for a bucket.
 var (
 	errBehind = fmt.Errorf("%w: somebody's keys have just changed, and this device has not heard of it yet",
 		ErrUnavailable)
-	errUnconfirmed = fmt.Errorf("%w: the owner's keys have changed, and they have not confirmed whom this bucket is "+
+	ErrUnconfirmed = fmt.Errorf("%w: the owner's keys have changed, and they have not confirmed whom this bucket is "+
 		"shared with. `keyroute device rekey` does that", ErrUnavailable)
-	errLeaked = fmt.Errorf("%w: a revoked device of yours, or of the bucket's owner, holds the present keys. "+
+	ErrLeaked = fmt.Errorf("%w: a revoked device of yours, or of the bucket's owner, holds the present keys. "+
 		"`keyroute device rekey` changes them", ErrUnavailable)
-	errGuestMovedOn = fmt.Errorf("%w: a guest of this bucket has revoked a device that holds its keys. "+
+	ErrGuestMovedOn = fmt.Errorf("%w: a guest of this bucket has revoked a device that holds its keys. "+
 		"They change when a device of its owner's next runs", ErrUnavailable)
 )
 
@@ -119,11 +120,11 @@ func (b *Bucket) sealsSafely(p *policy) error {
 	case p.era > era:
 		return errBehind
 	case b.set.Eras.Leaked(b.ID.Owner), b.set.Eras.Leaked(b.set.member.Key()):
-		return errLeaked
+		return ErrLeaked
 	case !trusted || p.keyID().Era() < era:
-		return errUnconfirmed
+		return ErrUnconfirmed
 	case b.granteeMovedOn(p):
-		return errGuestMovedOn
+		return ErrGuestMovedOn
 	}
 	return nil
 }
@@ -214,7 +215,7 @@ func (b *Bucket) renewing(p *policy, apply func(*policy) (*policy, error)) (*pol
 	case slices.ContainsFunc(next.grants, func(grant index.Grant) bool {
 		return !index.Allows(base.grants, grant.Member, grant.Write)
 	}):
-		return nil, errUnconfirmed
+		return nil, ErrUnconfirmed
 	}
 	return next, nil
 }
@@ -317,7 +318,7 @@ func (set *Set) Confirm(ctx context.Context, seen Sharing) error {
 	_, err = b.changePolicyFrom(ctx, start, func(p *policy) error {
 		p.confirmed = true
 		if !slices.Equal(p.grants, seen.Grants) {
-			return errOvertaken
+			return ErrChangedMeanwhile
 		}
 		return p.usable()
 	})

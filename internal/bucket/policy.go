@@ -124,7 +124,7 @@ func (p *policy) usable() error {
 	case !p.exists:
 		return ErrNoBucket
 	case p.restorer != 0:
-		return errUnrestored
+		return ErrUnrestored
 	case p.lacking != nil:
 		return Explain(p.lacking)
 	case p.keys == nil && p.link != nil:
@@ -148,7 +148,7 @@ func (b *Bucket) prefetchPolicy(ctx context.Context) (wait func()) {
 // current returns a policy no older than the version that a quorum has named.
 func (b *Bucket) current(ctx context.Context, stamp index.Stamp) (*policy, error) {
 	if b.always && b.unrestored {
-		return nil, errUnrestored
+		return nil, ErrUnrestored
 	}
 	if b.always {
 		return b.catalogPolicy(), nil

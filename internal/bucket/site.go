@@ -15,7 +15,8 @@ import (
 )
 
 var (
-	errUnrestored = fmt.Errorf("%w: the laptops that kept this are lost, and `keyroute rescue restore` "+
+	// ErrUnrestored lasts until the owner acts.
+	ErrUnrestored = fmt.Errorf("%w: the laptops that kept this are lost, and `keyroute rescue restore` "+
 		"has not finished",
 		ErrUnavailable)
 	errLeft = fmt.Errorf("%w: a restore began during the write, and may lack it", ErrUnavailable)
@@ -126,7 +127,7 @@ func (b *Bucket) checkOpen(ctx context.Context) error {
 	}
 	p, _, err := b.fetchPolicy(ctx)
 	if err == nil && !opened(p) {
-		return errUnrestored
+		return ErrUnrestored
 	}
 	return err
 }

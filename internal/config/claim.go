@@ -19,8 +19,8 @@ var nodeNames = []string{
 	File, DeviceFile, MemberFile, S3KeysFile,
 	"backup-cache", "backup.json", "code.txt", "cooperative", "disks", "era.key", "fillings.json", "found",
 	"habit.json", "index", "kept", "lent", "marks.cbor", "metrics.token", "newcomer", "notices.json", "offers.cbor",
-	"peers.json", "peers.json.new", "phones.cbor", "programs", "refused-links", "repair", "rescues.cbor",
-	"roster.cbor", "roster.cbor.new", "s3-cert.pem", "s3-key.pem", "spares", "terms.json", "trust", "unanswered",
+	"peers.json", "peers.json.new", "phones.cbor", "programs", "refused-links", "renamings", "repair",
+	"rescues.cbor", "roster.cbor", "roster.cbor.new", "s3-cert.pem", "s3-key.pem", "spares", "terms.json", "trust", "unanswered",
 	"waiting", "week.json",
 }
 

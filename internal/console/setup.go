@@ -114,7 +114,8 @@ func (s Setup) sayRecovered(made api.NewNode) {
 		made.Member.Short())
 	if made.Unreached != "" {
 		say(s.Out, "\nIt has not reached the cooperative yet: "+
-			"%s.\nIf you have ever revoked a device of your own or changed your keys, "+
+			"%s.\nIf a word of the phrase was wrong, run `keyroute recover` again before you start the node.\n"+
+			"If you have ever revoked a device of your own or changed your keys, "+
 			"it lacks the newest key. Once its node is online, `keyroute device rekey` on this device mends that.",
 			made.Unreached)
 	}

@@ -9,18 +9,25 @@ import (
 	"keyroute.example/keyroute/internal/files"
 	"keyroute.example/keyroute/internal/gateway"
 	"keyroute.example/keyroute/internal/node"
+	"keyroute.example/keyroute/internal/object"
 )
 
 // uploadPath alone takes a body of any size.
 const uploadPath = "/v1/files/content"
 
+const (
+	changePath = "/v1/files/change"
+	// maxChange holds the longest keys of all the 200,000 items that the page shows of a folder.
+	maxChange = 256 << 20
+)
+
 var (
-	_ = post("/v1/files/buckets", Files, withFiles(listBuckets))
+	_ = post("/v1/files/buckets", Files, withObjects(listBuckets))
 	_ = post("/v1/files/buckets/make", Files, withFiles(onBucket((*files.Service).MakeBucket)))
 	_ = post("/v1/files/buckets/remove", Files, withFiles(onBucket((*files.Service).RemoveBucket)))
 	_ = post("/v1/files/list", Files, withFiles((*files.Service).List))
 	_ = post("/v1/files/usage", Files, withFiles((*files.Service).Usage))
-	_ = job("/v1/files/change", Files, work.planChange, work.change)
+	_ = job(changePath, Files, work.planChange, work.change)
 	_ = stream(http.MethodPut, uploadPath, Files, streamFiles(upload))
 	_ = stream(http.MethodGet, "/v1/files/thumbnail", Files, streamFiles(thumbnail))
 	_ = stream(http.MethodPut, "/v1/files/thumbnail", Files, streamFiles(keepThumbnail))
@@ -53,13 +60,19 @@ func streamFiles(
 			err = serve(n.Gateway.Files, w, r)
 		}
 		if err != nil {
-			refuse(w, err)
+			refuse(w, blame(n, err))
 		}
 	}
 }
 
-func listBuckets(s *files.Service, ctx context.Context, _ None) ([]files.Bucket, error) {
-	return s.Buckets(ctx)
+func listBuckets(ctx context.Context, n *node.Node, _ *object.Gateway, _ None) ([]files.Bucket, error) {
+	buckets, err := n.Gateway.Files.Buckets(ctx)
+	for i, b := range buckets {
+		if !b.Owner.IsZero() {
+			buckets[i].OwnerName = n.Roster.State().Name(b.Owner)
+		}
+	}
+	return buckets, err
 }
 
 func onBucket(
@@ -70,9 +83,9 @@ func onBucket(
 	}
 }
 
-func (w work) planChange(ctx context.Context, c files.Change) (files.Tally, error) {
+func (w work) planChange(ctx context.Context, c files.Change) (files.Planned, error) {
 	if w.Gateway == nil {
-		return files.Tally{}, errNoGateway
+		return files.Planned{}, errNoGateway
 	}
 	return w.Gateway.Files.PlanChange(ctx, c, w.steps)
 }

@@ -76,7 +76,8 @@ func job[Request, Plan, Result any](
 			return
 		}
 		report(w, func(progress func(int64)) (Result, error) {
-			return carryOut(work{Node: n, steps: steps, progress: progress}, r.Context(), agreed.Request)
+			result, err := carryOut(work{Node: n, steps: steps, progress: progress}, r.Context(), agreed.Request)
+			return result, blame(n, err)
 		})
 	}
 	return Job[Request, Plan, Result]{
@@ -94,7 +95,9 @@ func requestTo(path string, request any) consent.Step {
 func report[Result any](w http.ResponseWriter, run func(progress func(int64)) (Result, error)) {
 	out := json.NewEncoder(w)
 	seldom := rate.NewLimiter(progressPerSecond, 1)
+	var taken int64
 	result, err := run(func(steps int64) {
+		taken = steps
 		if seldom.Allow() {
 			_ = out.Encode(Progress[Result]{Steps: steps}) // if the caller has gone, the request's context ends
 			_ = http.NewResponseController(w).Flush()
@@ -104,7 +107,7 @@ func report[Result any](w http.ResponseWriter, run func(progress func(int64)) (R
 		refuse(w, err)
 		return
 	}
-	last := Progress[Result]{Ended: true, Result: result}
+	last := Progress[Result]{Steps: taken, Ended: true, Result: result}
 	if err != nil {
 		last.Failure = err.Error()
 		last.Plain = meaningOf(err).plain

@@ -6,10 +6,15 @@ import (
 
 	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/consent"
+	"keyroute.example/keyroute/internal/era"
 	"keyroute.example/keyroute/internal/files"
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/node"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/seal"
 )
 
 // plainHeader has a refusal in the words of the page, where those differ from its body's.
@@ -24,13 +29,27 @@ type meaning struct {
 }
 
 // meanings has outages before absences, so that a failure to find out is never reported as one.
+// Before both come the refusals that no waiting mends. Only a 503 with plain words may be waited out.
 var meanings = []meaning{
+	{
+		bucket.ErrUnconfirmed, 409,
+		"this bucket takes no files until its owner has confirmed its guests, with Change my keys under Devices",
+	},
+	{bucket.ErrLeaked, 503, ""},
+	{bucket.ErrChangedMeanwhile, 503, ""},
+	{bucket.ErrGuestMovedOn, 503, ""},
+	{bucket.ErrUnrestored, 503, ""},
+	{era.ErrLacking, 503, ""},
+	{index.ErrWentBack, 503, ""},
+	{record.ErrNewer, 503, ""},
+	{seal.ErrLaterFormat, 503, ""},
 	{
 		block.ErrAsleep, 503,
 		"the laptops that hold this are asleep. It must wait until they wake, usually in the morning",
 	},
 	{block.ErrMissing, 503, "no laptop that is awake has all of this. Try again in the morning"},
 	{object.ErrOverloaded, 503, "the laptops are busy. Try again in a moment"},
+	{admit.ErrCrowded, 503, "this computer is busy with other requests. Try again in a moment"},
 	{admit.ErrSlept, 503, "this computer went to sleep meanwhile. Try again"},
 	{admit.ErrOverdue, 503, tooFewAwake},
 	{object.ErrUnavailable, 503, tooFewAwake},
@@ -66,4 +85,15 @@ func refuse(w http.ResponseWriter, err error) {
 		w.Header().Set(plainHeader, m.plain)
 	}
 	http.Error(w, err.Error(), m.status)
+}
+
+// blame tells a device that has been shut out why no laptop answers it. n may be nil.
+func blame(n *node.Node, err error) error {
+	if n == nil || err == nil || meaningOf(err).plain != tooFewAwake {
+		return err
+	}
+	if self := n.Status.Self(); !self.Admitted && self.Trouble != "" {
+		return &Error{Status: http.StatusServiceUnavailable, Message: self.Trouble}
+	}
+	return err
 }

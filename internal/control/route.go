@@ -158,7 +158,7 @@ func (r Route[Request, Reply]) serveJSON(site Site, w http.ResponseWriter, incom
 	}
 	reply, err := r.answer(incoming.Context(), site, request)
 	if err != nil {
-		refuse(w, err)
+		refuse(w, blame(site.Node, err))
 		return
 	}
 	w.Header().Set("Content-Type", "application/json")

@@ -14,6 +14,7 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -101,7 +102,9 @@ func (s *Server) routes() http.Handler {
 			} else {
 				lobby.LetIn(r.Context())
 			}
-			if e.Path != uploadPath {
+			if strings.HasPrefix(e.Path, changePath) {
+				r.Body = http.MaxBytesReader(w, r.Body, maxChange)
+			} else if e.Path != uploadPath {
 				r.Body = http.MaxBytesReader(w, r.Body, maxRequest)
 			}
 			e.serve(Site{Dir: s.dir, Node: s.node.Load(), server: s}, w, r)

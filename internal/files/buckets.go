@@ -6,12 +6,17 @@ import (
 	"strings"
 
 	"keyroute.example/keyroute/internal/s3"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // Bucket is one of the member's own, or one that they have accepted.
 type Bucket struct {
 	Name   string `json:"name"`
 	Shared bool   `json:"shared"` // by another member, who owns it
+	// These are of a shared one. OwnerName is for the caller to fill in.
+	Owner     identity.Key `json:"-"`
+	OwnerName string       `json:"owner,omitempty"`
+	Rights    string       `json:"rights,omitempty"`
 }
 
 // Buckets lists them.
@@ -21,7 +26,7 @@ func (s *Service) Buckets(ctx context.Context) ([]Bucket, error) {
 		listed, err := r.Buckets(ctx)
 		buckets := []Bucket{}
 		for _, b := range listed {
-			buckets = append(buckets, Bucket{Name: b.Name, Shared: b.Shared})
+			buckets = append(buckets, Bucket{Name: b.Name, Shared: b.Shared, Owner: b.Owner, Rights: string(b.Rights)})
 		}
 		return buckets, err
 	})

@@ -8,7 +8,6 @@ import (
 	"strings"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -18,11 +17,6 @@ import (
 
 // parallelChanges fills a home's uplink with calls to the index, and leaves the gateway room for its other work.
 const parallelChanges = 64
-
-// checkWait is how long a renaming tries to make sure that a file is under one of its names.
-const checkWait = 5 * time.Minute
-
-var errUnchecked = errors.New("a file may be under neither name, in which case undo brings it back")
 
 // Change deletes some files and folders, or renames one.
 type Change struct {
@@ -36,6 +30,15 @@ type Changed struct {
 	Tally
 	// Unshown counts the files that were left alone, as they had changed since the plan was shown.
 	Unshown int64 `json:"unshown"`
+	// Returned counts those that have their old name again, as their copies were deleted meanwhile.
+	Returned int64 `json:"returned"`
+}
+
+// Planned is what a Change would do.
+type Planned struct {
+	Tally
+	// Joins says that the new name is another folder's, which has no different file under any of the names.
+	Joins bool `json:"joins,omitempty"`
 }
 
 func stepOf(o object.Summary) consent.Step {
@@ -61,26 +64,32 @@ func (c Change) checkRenaming() error {
 	return checkNewKey(c.To)
 }
 
-func (s *Service) walkAll(ctx context.Context, c Change, visit func(object.Summary) error) error {
-	for _, key := range c.Keys {
-		if err := s.walk(ctx, Path{c.Bucket, key}, visit); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // PlanChange counts the files that a change would affect, and shows a step for each.
-func (s *Service) PlanChange(ctx context.Context, c Change, steps *consent.Steps) (t Tally, err error) {
+func (s *Service) PlanChange(ctx context.Context, c Change, steps *consent.Steps) (t Planned, err error) {
+	there := map[string]string{} // the ETags of what has the new name
 	if c.To != "" {
 		if err := c.checkRenaming(); err != nil {
 			return t, err
 		}
+		err = s.walk(ctx, Path{c.Bucket, c.To}, func(o object.Summary) error {
+			there[o.Key] = o.ETag
+			return nil
+		})
+		if err != nil {
+			return t, err
+		}
+		t.Joins = len(there) > 0 && Path{Key: c.To}.IsFolder()
 	}
 	found := false
-	err = s.walkAll(ctx, c, func(o object.Summary) error {
-		if c.To != "" && len(c.target(o.Key).Key) > object.MaxKey {
-			return checkNewKey(c.target(o.Key).Key)
+	err = s.walkAll(ctx, c.Bucket, c.Keys, func(o object.Summary) error {
+		if c.To != "" {
+			to := c.target(o.Key).Key
+			if len(to) > object.MaxKey {
+				return checkNewKey(to)
+			}
+			if etag, taken := there[to]; taken && etag != o.ETag {
+				return fmt.Errorf("%w: %s", ErrTaken, to)
+			}
 		}
 		found = true
 		t.add(o)
@@ -100,21 +109,21 @@ func (s *Service) MakeChange(
 	var mu sync.Mutex
 	changes, ctx := errgroup.WithContext(ctx)
 	changes.SetLimit(parallelChanges)
-	walked := s.walkAll(ctx, c, func(o object.Summary) error {
+	walked := s.walkAll(ctx, c.Bucket, c.Keys, func(o object.Summary) error {
 		changes.Go(func() error {
-			changed, err := s.change(ctx, c, o.Key, shown)
-			if errors.Is(err, object.ErrNoKey) { // somebody else has deleted it
-				return nil
-			}
-			if err != nil {
-				return err
-			}
+			err := s.change(ctx, c, o.Key, shown)
 			mu.Lock()
 			defer mu.Unlock()
-			if changed {
+			switch {
+			case err == nil:
 				done.add(o)
-			} else {
+			case errors.Is(err, object.ErrNoKey): // somebody else has deleted it
+			case errors.Is(err, errReturned):
+				done.Returned++
+			case errors.Is(err, consent.ErrChanged):
 				done.Unshown++
+			default:
+				return err
 			}
 			progress(done.Files)
 			return nil
@@ -125,26 +134,15 @@ func (s *Service) MakeChange(
 	return done, cmp.Or(err, walked)
 }
 
-// change takes one step, and reports whether the file was still as the plan showed it.
-func (s *Service) change(ctx context.Context, c Change, key string, shown *consent.Steps) (changed bool, _ error) {
-	var deleted *object.Object
-	err := s.do(ctx, func(ctx context.Context, r request) (err error) {
-		deleted, err = r.change(ctx, c, key, shown)
+// change takes one step. It fails with consent.ErrChanged if the file is no longer as the plan showed it.
+func (s *Service) change(ctx context.Context, c Change, key string, shown *consent.Steps) error {
+	if c.To != "" {
+		return s.rename(ctx, c, key, shown)
+	}
+	return s.do(ctx, func(ctx context.Context, r request) error {
+		_, err := r.change(ctx, c, key, shown)
 		return err
 	})
-	if c.To != "" && deleted != nil {
-		kept, failure := s.keepUnlessCopied(ctx, *deleted, Path{c.Bucket, key}, c.target(key))
-		if failure != nil {
-			return false, fmt.Errorf("%w: %s (%s)", errUnchecked, key, failure.Error())
-		}
-		if kept {
-			err = cmp.Or(err, consent.ErrChanged)
-		}
-	}
-	if errors.Is(err, consent.ErrChanged) {
-		return false, nil
-	}
-	return true, err
 }
 
 // change deletes a renamed file only once it is stored under its new name. So an interruption loses nothing. It returns
@@ -180,28 +178,6 @@ func (r request) change(
 		return nil
 	}).Delete(ctx, c.Bucket, key)
 	return sent.Load(), err
-}
-
-// keepUnlessCopied puts a renamed file back if its copy has gone, and reports whether it had.
-//
-// Somebody who saw the file under both names may have deleted the copy. No write can depend on two keys, so only a look
-// after the delete can rule that out. That look is owed even if the renaming has been stopped, or the machine has slept.
-func (s *Service) keepUnlessCopied(ctx context.Context, o object.Object, from, to Path) (kept bool, err error) {
-	check := func(ctx context.Context, r request) error {
-		_, err := r.Stat(ctx, to.Bucket, to.Key) // a copy that has been edited since is still the file
-		if kept = errors.Is(err, object.ErrNoKey); !kept {
-			return err
-		}
-		body, stop := o.Body(ctx, 0, o.Size)
-		defer stop()
-		_, err = r.If(freeOr(o)).Put(ctx, from.Bucket, from.Key, o.Attributes, body)
-		return err
-	}
-	ctx = context.WithoutCancel(ctx)
-	trying, cancel := context.WithTimeout(ctx, checkWait)
-	defer cancel()
-	err = patiently(trying, func() error { return s.do(ctx, check) })
-	return kept, err
 }
 
 // checkCopied fails with consent.ErrChanged unless the path has the file's contents.

@@ -15,6 +15,7 @@ import (
 	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/object/undo"
 	"keyroute.example/keyroute/internal/wake"
 )
 
@@ -27,9 +28,13 @@ var (
 
 // Service is the files of one member.
 type Service struct {
-	Stores object.Stores
-	Queue  *admit.Queue
-	Now    clock.Wall
+	Stores  object.Stores
+	Queue   *admit.Queue
+	Now     clock.Wall
+	Dir     string // the node's
+	History interface {
+		LastDeletion(ctx context.Context, bucket, key string) (undo.Deletion, error)
+	}
 
 	used atomic.Bool // the page has been, since the last sweep
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/hex"
 	"fmt"
+	"slices"
 	"strings"
 	"time"
 
@@ -125,4 +126,50 @@ func walk(ctx context.Context, list lister, p Path, visit func(object.Summary) e
 		}
 		query.After = page.Next
 	}
+}
+
+// walkAll is walk for several files and folders, and visits each file once. One listing serves all that lie close
+// together, and those in between are skipped.
+func (s *Service) walkAll(ctx context.Context, bucket string, keys []string, visit func(object.Summary) error) error {
+	if len(keys) == 1 {
+		return s.walk(ctx, Path{bucket, keys[0]}, visit)
+	}
+	keys = slices.Sorted(slices.Values(keys))
+	holds := func(key, file string) bool {
+		return key == file || Path{Key: key}.IsFolder() && strings.HasPrefix(file, key)
+	}
+	for after := ""; len(keys) > 0; {
+		page, err := s.list(ctx, bucket, object.Query{After: max(after, justBefore(keys[0])), Max: pageSize})
+		if err != nil {
+			return err
+		}
+		for _, o := range page.Objects {
+			for len(keys) > 0 && keys[0] < o.Key && !holds(keys[0], o.Key) {
+				keys = keys[1:]
+			}
+			if len(keys) == 0 || !holds(keys[0], o.Key) {
+				continue
+			}
+			if err := visit(o); err != nil {
+				return err
+			}
+		}
+		if !page.Truncated {
+			break
+		}
+		after = page.Next
+	}
+	return nil
+}
+
+// justBefore sorts before a key, with hardly any other between the two.
+func justBefore(key string) string {
+	if key == "" {
+		return ""
+	}
+	stem, last := key[:len(key)-1], key[len(key)-1]
+	if last == 0 {
+		return stem
+	}
+	return stem + string([]byte{last - 1, 0xff})
 }

@@ -3,6 +3,7 @@ package node
 import (
 	"context"
 	"errors"
+	"io/fs"
 	"log/slog"
 	"net"
 	"os"
@@ -86,4 +87,25 @@ func (n *Node) standInFor(dir string) (err error) {
 	n.closers = append(n.closers, func() error { n.Roster.Close(); return nil })
 	n.eras, err = era.Open(dir, n.Secret, member, n.Roster)
 	return err
+}
+
+// CodeFile keeps the code that set-up showed, for whoever has closed the window.
+const CodeFile = "code.txt"
+
+var errUnknownPhrase = errors.New("the cooperative knows no member with the phrase that this device was given. " +
+	"One of its words may be wrong, or it may be for another cooperative. Stop this node, and run " +
+	"`keyroute recover` again")
+
+// IsUnprovenRecovery reports whether a directory was set up from a phrase that no cooperative has recognised yet. One
+// wrong word in 256 passes the phrase's checksum. Such a device has never been able to store anything.
+func IsUnprovenRecovery(dir string, state *ledger.State) bool {
+	lacks := func(name string) bool {
+		_, err := os.Lstat(filepath.Join(dir, name))
+		return errors.Is(err, fs.ErrNotExist)
+	}
+	if state.Known() || !lacks(CodeFile) || !lacks(NewcomerFile) {
+		return false
+	}
+	_, err := config.MemberSecret(dir)
+	return err == nil
 }

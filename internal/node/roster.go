@@ -167,6 +167,9 @@ func (n *Node) trouble() (text string, shutOut bool) {
 			". A newcomer can still ask members to run `keyroute vouch` with the request in code.txt")
 	} else if n.mended && !n.Roster.State().Known() {
 		err = errMending
+	} else if votes, needed := n.VotesForAdmission(); votes == 0 && needed > 0 &&
+		IsUnprovenRecovery(n.Dir, n.Roster.State()) {
+		err = errUnknownPhrase
 	}
 	if err == nil {
 		return "", false

@@ -6,9 +6,10 @@ type Scope = Path & { prefix: boolean };
 type Named = { name: string };
 type Pasted = { text: string };
 
-type Bucket = { name: string; shared: boolean };
+type Bucket = { name: string; shared: boolean; owner?: string; rights?: "none" | "read" | "write" };
 type StoredFile = { key: string; size: number; modified: string; etag: string; media?: string };
 type Tally = { files: number; bytes: number };
+type Changed = Tally & { unshown: number; returned: number };
 type Usage = Tally & { largest: (Tally & Named)[] };
 type Use = {
   objects: number;
@@ -146,6 +147,7 @@ interface Questions {
   "offers/decline": [Pasted, None];
   "guests/plan": [None, { buckets: SharedBucket[] | null; failure?: string }];
   "guests/confirm": [SharedBucket[], None];
+  "guests/exposed": [None, string[] | null];
   history: [Scope, { bucket_deleted?: boolean; bursts?: Burst[]; writes?: Write[] }];
   "history/buckets": [None, string[] | null];
   "history/losses": [Scope, { latest: Loss[]; cut?: boolean }];
@@ -197,7 +199,7 @@ interface Actions {
 interface Jobs {
   undo: [Scope & { to: string }, UndoPlan, UndoPlan];
   "backup/restore": [Ref & { path: string }, Tally & { into: string }, string];
-  "files/change": [{ bucket: string; keys: string[]; to?: string }, Tally, Tally & { unshown: number }];
+  "files/change": [{ bucket: string; keys: string[]; to?: string }, Tally & { joins?: boolean }, Changed];
 }
 
 type Needs = "nothing" | "consent" | "own phrase" | "any phrase" | "new phrase";
@@ -217,6 +219,7 @@ type Upgrades = {
 type StatusReport = {
   data?: Answer;
   needs: { list: Need[] };
+  homes: (Named & { laptops: (Named & { awake: boolean; gone: boolean })[] })[] | null;
   self: { disk?: { used_bytes: number; offered_bytes: number } };
   answers: (Answer & { id: string; question: string })[];
 };
@@ -226,3 +229,8 @@ type Child = Node | string | false | null | undefined | Child[];
 type Place = { screen: string; bucket?: string; key?: string; search?: string; snapshot?: Snapshot };
 /** A folder, or a file. */
 type Item = { key: string; file?: StoredFile };
+
+// Only Chromium has this.
+interface Window {
+  showDirectoryPicker?: () => Promise<FileSystemDirectoryHandle>;
+}

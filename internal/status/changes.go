@@ -105,6 +105,8 @@ func (s *Service) Authors() func(object.Author) string {
 		}
 		if a.AccessKey == bucket.ByRestore {
 			text = "`keyroute rescue restore` on " + text
+		} else if a.AccessKey == undo.ByRenaming {
+			text += ", in a renaming"
 		} else if a.AccessKey != "" {
 			text = fmt.Sprintf("the S3 key %.40q of %s", s.keyName(a), text)
 		}

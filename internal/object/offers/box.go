@@ -21,11 +21,10 @@ const (
 	// noteLife is how long a laptop keeps a note, and how long an owner goes on leaving it.
 	noteLife = 30 * 24 * time.Hour
 	maxNote  = 1 << 10
-	// The first two keep one member from crowding out the notes of others.
-	maxBetweenTwo = 16
-	maxFromOne    = 1000
-	maxForOne     = 256
-	maxInAll      = 10_000
+	// maxFromOne keeps one member from crowding out the notes of others.
+	maxFromOne = 1000
+	maxForOne  = 256
+	maxInAll   = 10_000
 )
 
 var (
@@ -85,23 +84,24 @@ func (b *box) add(n heldNote) {
 	b.notes = slices.DeleteFunc(b.notes, func(held heldNote) bool {
 		return samePair(held) && held.About == n.About || n.left.Sub(held.left) > noteLife
 	})
-	b.makeRoom(maxBetweenTwo, samePair)
-	b.makeRoom(maxFromOne, func(held heldNote) bool { return held.from == n.from })
 	b.makeRoom(maxForOne, func(held heldNote) bool { return held.To == n.To })
+	b.makeRoom(maxFromOne, func(held heldNote) bool { return held.from == n.from })
 	b.makeRoom(maxInAll, func(heldNote) bool { return true })
 	b.notes = append(b.notes, n)
 }
 
-// makeRoom drops the oldest note of a kind that has reached its limit.
+// makeRoom drops a note of a kind that has reached its limit: the oldest from the member who has left the most.
 func (b *box) makeRoom(limit int, ofKind func(heldNote) bool) {
-	count := 0
+	count, most, from := 0, 0, map[identity.Key]int{}
 	for _, held := range b.notes {
 		if ofKind(held) {
 			count++
+			from[held.from]++
+			most = max(most, from[held.from])
 		}
 	}
 	if count >= limit {
-		oldest := slices.IndexFunc(b.notes, ofKind)
+		oldest := slices.IndexFunc(b.notes, func(held heldNote) bool { return ofKind(held) && from[held.from] == most })
 		b.notes = slices.Delete(b.notes, oldest, oldest+1)
 	}
 }

@@ -112,7 +112,12 @@ func (s *Service) Send(to identity.Key, offer bucket.Offer) {
 func (s *Service) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		rest := seldom
-		for _, l := range slices.Backward(s.recall(&s.Sent)) {
+		// A full box drops the note that was left first. So the newest goes at once, and then last.
+		letters := s.recall(&s.Sent)
+		if len(letters) > 1 {
+			letters = slices.Insert(letters, 0, letters[len(letters)-1])
+		}
+		for _, l := range letters {
 			if len(s.sent) > 0 { // a new letter goes first
 				break
 			}

@@ -67,6 +67,14 @@ func TestAnOfferReachesOnlyItsGuestAndOutlastsRestarts(t *testing.T) {
 		ann.Send(bob.Member.Key(), offer)
 		runBriefly(ann)
 		hears("bob", offer)
+
+		for i := range byte(20) {
+			ann.Send(bob.Member.Key(), bucket.Offer{Bucket: index.Bucket{Owner: ann.Member.Key(), Salt: [16]byte{i + 1}}})
+		}
+		runBriefly(ann)
+		if got := bob.Received(t.Context()); len(got) != 21 {
+			t.Errorf("%d of 21 buckets are offered", len(got))
+		}
 	})
 }
 
@@ -78,7 +86,7 @@ func TestOneMemberCannotCrowdOutAnothersNote(t *testing.T) {
 		b.add(heldNote{from: eve, note: note{To: identity.Key{4, byte(i), byte(i >> 8)}}})
 		b.add(heldNote{from: eve, note: note{To: bob, About: index.BucketID{byte(i), byte(i >> 8)}}})
 	}
-	if notes := b.notesFor(bob); len(b.notes) != maxFromOne+1 || len(notes) != maxBetweenTwo+1 || notes[0].Era != 7 {
+	if notes := b.notesFor(bob); len(b.notes) != maxFromOne+1 || len(notes) != maxForOne || notes[0].Era != 7 {
 		t.Errorf("%d notes are held, and %d of them for Bob", len(b.notes), len(notes))
 	}
 }

@@ -27,6 +27,7 @@ const (
 	Added       Kind = "added"
 	Overwritten Kind = "overwritten"
 	Deleted     Kind = "deleted"
+	Renamed     Kind = "renamed" // by the page; only a Burst has this kind
 	Erased      Kind = "deleted by version id"
 	Uncovered   Kind = "taken back to an older version" // as the current one was deleted by its id
 	Relabelled  Kind = "given new tags or a new lock"
@@ -57,6 +58,8 @@ type Burst struct {
 	Author  object.Author `json:"author"`
 	By      string        `json:"by"` // as in a Write
 	Objects int64         `json:"objects"`
+
+	copies int64 // that a renaming has made, whose Objects count its deletions
 }
 
 // History is what has happened in a scope, newest first.
@@ -148,7 +151,15 @@ func (s *story) name(before *object.Version) {
 	}
 	if kind != "" && s.newer.Record.Taken != 0 {
 		at := s.newer.Taken()
-		s.bursts.add(Burst{First: at, Last: at, Kind: kind, Author: s.newer.Author, Objects: 1})
+		b := Burst{First: at, Last: at, Kind: kind, Author: authorOf(*s.newer), Objects: 1}
+		// Both halves of a renaming are one burst, so that an undo to its start leaves only the old names.
+		if s.newer.Author.AccessKey == ByRenaming && (kind == Added || kind == Deleted) {
+			b.Kind = Renamed
+			if kind == Added {
+				b.Objects, b.copies = 0, 1
+			}
+		}
+		s.bursts.add(b)
 	}
 }
 
@@ -245,6 +256,7 @@ func (b Burst) with(other Burst) Burst {
 		b.Last = other.Last
 	}
 	b.Objects += other.Objects
+	b.copies += other.copies
 	return b
 }
 
@@ -260,6 +272,9 @@ func (all bursts) joined() (joined []Burst) {
 		}
 		latest[like] = len(joined)
 		joined = append(joined, b)
+	}
+	for i, b := range joined {
+		joined[i].Objects, joined[i].copies = max(b.Objects, b.copies), 0
 	}
 	slices.Reverse(joined)
 	return joined

@@ -46,10 +46,12 @@ type MassChange struct {
 
 // life is the time for which one version was an object's current one.
 type life struct {
-	from, until time.Time // until is zero if it lasts, or if an undo has since dealt with the object
-	endedBy     object.Author
-	deleted     bool // rather than overwritten
-	filed       bool // it is that of an S3 version's own record
+	from, until  time.Time // until is zero if it lasts, or if an undo has since dealt with the object
+	endedBy      object.Author
+	deleted      bool // rather than overwritten
+	filed        bool // it is that of an S3 version's own record
+	version      *object.Version
+	mayHaveMoved bool // its deletion says that it is a renaming's or an undo's
 }
 
 // lives gathers those of one name.
@@ -79,9 +81,11 @@ func (l *lives) meet(v object.Version, tookEffect bool) {
 	if !v.Hides() && l.newer != nil && l.newer.Continues(v) {
 		l.all[len(l.all)-1].from = v.Taken()
 	} else if !v.Hides() {
-		one := life{from: v.Taken(), filed: v.Filed}
+		one := life{from: v.Taken(), filed: v.Filed, version: &v}
 		if l.newer != nil {
-			one.until, one.endedBy, one.deleted = l.newer.Taken(), l.newer.Author, l.newer.Hides()
+			one.until, one.endedBy, one.deleted = l.newer.Taken(), authorOf(*l.newer), l.newer.Hides()
+			moves := l.newer.Author.AccessKey == ByRenaming || l.newer.Record.Undoes
+			one.mayHaveMoved = moves && one.deleted && !v.Unreadable && !v.Filed
 		} else if !v.Current || v.Leftover {
 			one.until, one.deleted = l.now, true
 		}
@@ -127,6 +131,11 @@ func watchBucket(ctx context.Context, objects *object.Gateway, name string) ([]M
 	now := objects.Now().Add(index.Leeway) // the seats' clocks may be ahead
 	sample, err := sampleOf(ctx, past, now, index.TagOf(objects.Device))
 	changes := massChanges(sample, now)
+	if err == nil && len(changes) > 0 && slices.ContainsFunc(sample, func(l life) bool { return l.mayHaveMoved }) {
+		// With no self, this device's undo hides no life through which another goes on.
+		sample, err = followMoves(ctx, past, sample, func() *lives { return &lives{now: now} })
+		changes = massChanges(sample, now)
+	}
 	for i := range changes {
 		changes[i].Bucket, changes[i].BucketDeleted = name, !past.Exists
 	}

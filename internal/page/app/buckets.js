@@ -6,7 +6,7 @@ import { icon } from "./icons.js";
 import { ask } from "./node.js";
 import { go } from "./places.js";
 import { isPhone } from "./session.js";
-import { offers } from "./sharing.js";
+import { offers, rightsOf } from "./sharing.js";
 import { backupBucket, isKeyroutes, isShared, titleOf } from "./words.js";
 
 /** @type {(signal: AbortSignal) => HTMLElement} */
@@ -30,8 +30,12 @@ export function bucketsScreen(signal) {
 
 /** @type {(buckets: Bucket[]) => HTMLElement} */
 function shelf(buckets) {
-  const open = (/** @type {Bucket} */ { name }) =>
-    button([icon("bucket"), named(titleOf(name))], () => go({ screen: "files", bucket: name }), "bucket");
+  const open = (/** @type {Bucket} */ { name, shared, owner, rights }) => {
+    const may = rights === "none" ? "Your access has ended" : `You may ${rightsOf({ write: rights === "write" })}`;
+    const whose = shared && h("span", "hint", owner ? ["From ", named(owner), `. ${may}.`] : name);
+    const label = h("span", "", named(titleOf(name)), whose);
+    return button([icon("bucket"), label], () => go({ screen: "files", bucket: name }), "bucket");
+  };
   return h("div", "shelf", buckets.map(open));
 }
 

@@ -1,8 +1,8 @@
 // What a member can do with files and folders that they have chosen.
 
-import { dialog, progressIn, runJob } from "./dialogs.js";
+import { carryOut, dialog, runJob } from "./dialogs.js";
 import { field, h, named, notify, p } from "./dom.js";
-import { ask, confirmJob, plan, send, store } from "./node.js";
+import { ask, plan, send, store } from "./node.js";
 import { go, refresh } from "./places.js";
 import { count, isShared, nameOf, parentOf, size } from "./words.js";
 
@@ -36,11 +36,19 @@ export async function makeFolder({ bucket, key }) {
 }
 
 /** Draws the folder again even after a failure, as a part may have been done.
- * @type {(done: {unshown: number} | undefined, text: string) => void} */
+ * @type {(done: Changed | undefined, text: string) => void} */
 function report(done, text) {
   refresh();
+  if (done?.returned)
+    notify(`The old name stays for ${count(done.returned, "file")}, as somebody deleted the new one meanwhile.`, true);
   if (done?.unshown) notify(`This has left alone ${count(done.unshown, "file")} that changed meanwhile.`, true);
-  else if (done) notify(text);
+  else if (done && !done.returned) notify(text);
+}
+
+/** @type {(folder: string) => Promise<boolean | undefined>} */
+function agreesToJoin(folder) {
+  const body = p("There is a folder ", named(nameOf(folder)), " already. None of its files would be lost.");
+  return dialog({ title: "Join the two folders?", body, yes: "Join them" }, async () => true);
 }
 
 /** @type {(path: Path) => Promise<void>} */
@@ -55,8 +63,9 @@ export async function rename({ bucket, key }) {
     async (signal) => {
       const request = { bucket, keys: [key], to: parentOf(key) + typedName(name) + (key.endsWith("/") ? "/" : "") };
       const planned = await plan("files/change", request);
+      if (planned.plan.joins && !(await agreesToJoin(request.to))) return undefined;
       begun = true;
-      return confirmJob("files/change", request, planned.digest, progressIn(meter, planned.plan.files), signal);
+      return carryOut("files/change", request, planned.digest, { meter, files: planned.plan.files }, signal);
     },
   );
   if (begun) report(done, "Renamed.");
@@ -72,7 +81,7 @@ export async function remove(bucket, items) {
     body: p(`That is ${count(files, "file")}, of ${size(bytes)}. ${who} can undo this for 30 days.`),
     yes: "Delete",
     grave: true,
-    steps: files,
+    files,
   });
   await runJob("files/change", { bucket, keys }, describe, (done) => report(done, "Deleted."));
 }

@@ -1,10 +1,11 @@
 // The member's computers and laptops.
 
-import { act, dialog } from "./dialogs.js";
+import { act, actAtOnce, dialog } from "./dialogs.js";
 import {
   button,
   copyable,
   field,
+  fill,
   h,
   heading,
   hint,
@@ -21,16 +22,21 @@ import { keysSection } from "./keys.js";
 import { showInvitation } from "./members.js";
 import { ask, send } from "./node.js";
 import { phonesSection } from "./phones.js";
-import { refresh } from "./places.js";
+import { pause, refresh } from "./places.js";
 import { startsByItself } from "./running.js";
 import { end } from "./session.js";
 import { guestOf, rightsOf } from "./sharing.js";
 import { upgradeSection } from "./upgrade.js";
-import { size } from "./words.js";
+import { size, titleOf } from "./words.js";
 
 /** @type {(place: Place, signal: AbortSignal) => HTMLElement} */
 export function devicesScreen(_, signal) {
-  const list = later(async () => rows(((await ask("devices", {}, signal)) ?? []).map(deviceRow), ""));
+  const list = later(async () => {
+    const devices = (await ask("devices", {}, signal)) ?? [];
+    const heard = devices.some(({ standing }) => standing === "revoked") ? untilHeard(signal) : Promise.resolve();
+    const drawn = devices.map((device) => deviceRow(device, heard));
+    return rows(drawn, "");
+  });
   const tools = h("div", "tools", button("Add a computer", addComputer), button("Add a donated laptop", addLaptop));
   const own = h("div", "tools", button("Change my keys", rekey), button("Stop Keyroute", stop));
   const sections = [
@@ -43,8 +49,23 @@ export function devicesScreen(_, signal) {
   return h("div", "screen", heading("Devices"), sections);
 }
 
-/** @type {(device: ListedDevice) => HTMLElement} */
-function deviceRow(device) {
+/** A revocation that only this computer knows of has no effect.
+ * @type {(heard: Promise<void>) => HTMLElement} */
+function revocation(heard) {
+  const state = h("span", "", "Its revocation is pending, until a laptop confirms it");
+  heard.then(() => fill(state, "Revoked"));
+  return state;
+}
+
+/** Resolves once a laptop has all of this computer's news, or the screen has gone.
+ * @type {(signal: AbortSignal) => Promise<void>} */
+async function untilHeard(signal) {
+  const isHeard = async () => (await send("/v1/roster/spread", { signal })).json();
+  while (!signal.aborted && !(await isHeard().catch(() => false))) await pause(2, signal);
+}
+
+/** @type {(device: ListedDevice, heard: Promise<void>) => HTMLElement} */
+function deviceRow(device, heard) {
   const role = device.laptop ? `Donated, with ${size(device.capacity ?? 0)}` : "Opens all your files";
   const revoked = device.standing === "revoked";
   const standing = device.standing !== "admitted" && ` · ${device.standing}`;
@@ -52,7 +73,7 @@ function deviceRow(device) {
   return row(
     "laptop",
     named(device.name),
-    [revoked ? "Revoked" : [role, standing], ` · ${device.key.slice(0, 8)}`],
+    [revoked ? revocation(heard) : [role, standing], ` · ${device.key.slice(0, 8)}`],
     tool,
   );
 }
@@ -94,13 +115,16 @@ async function revoke({ key }) {
     const effect = laptop
       ? "If it still works, leave it running for a few days, so that the other laptops can copy from it."
       : "Your keys change, so it cannot read what you store from now on. Your phrase stays the same.";
-    const title = ["Shut ", named(device.name), " out for ever?"];
+    const title = ["Shut ", named(device.name), ` (${key.slice(0, 8)}) out for ever?`];
     return { title, body: p(effect), yes: "Shut it out", grave: true };
   });
   if (!done) return;
   refresh();
-  notify("It has been shut out.");
-  if (!laptop) await afterNewKeys(done.result.ended ?? done.result.ended_releases);
+  if (!done.unheard) notify("It has been shut out.");
+  if (laptop) return;
+  await afterNewKeys(done.result.ended ?? done.result.ended_releases);
+  for (const bucket of (await ask("guests/exposed", {})) ?? [])
+    notify(["That computer has the code of ", named(titleOf(bucket)), ". Ask its owner for a new code."], true);
 }
 
 /** @type {() => Promise<void>} */
@@ -124,13 +148,24 @@ async function afterNewKeys(endedVotes) {
   if (failure || !confirmed) notify(unfinished, true);
 }
 
+/** @type {(shared: SharedBucket, guest: Access) => HTMLElement} */
+function guestRow(shared, guest) {
+  const command = `keyroute bucket share ${shared.bucket} --all${guest.write ? " --write" : ""}`;
+  const code = guest.all && [", but needs the new code from ", h("code", "", command)];
+  const drop = button("Not my guest", async () => {
+    await actAtOnce("unshare", { bucket: shared.bucket, member: guest.member?.key, all: guest.all });
+    shared.access = shared.access?.filter((other) => other !== guest) ?? null;
+    element.remove();
+  });
+  const element = row("person", guestOf(guest), [named(shared.bucket), `: may ${rightsOf(guest)}`, code], drop);
+  return element;
+}
+
 /** @type {(buckets: SharedBucket[]) => Promise<unknown>} */
 function confirmGuests(buckets) {
-  const guests = buckets.flatMap(({ bucket, access }) =>
-    (access ?? []).map((one) => row("person", guestOf(one), [named(bucket), `: may ${rightsOf(one)}`])),
-  );
+  const guests = buckets.flatMap((shared) => (shared.access ?? []).map((guest) => guestRow(shared, guest)));
   const body = [
-    p("They are about to get your new keys. Check that you gave each of them access."),
+    p("Those who are named are about to get your new keys. Check that you gave each of them access."),
     rows(guests, "Nobody."),
   ];
   return dialog({ title: "Are these your guests?", body, yes: "Yes, they are" }, () => ask("guests/confirm", buckets));

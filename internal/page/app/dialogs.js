@@ -2,6 +2,7 @@
 
 import { button, field, fill, h, hint, messageOf, notify, problem, secretBox, sentence } from "./dom.js";
 import { confirm, confirmJob, plan } from "./node.js";
+import { count } from "./words.js";
 
 /** @typedef {{title: Child, body?: Child, yes?: string, grave?: boolean}} Question */
 
@@ -89,7 +90,7 @@ export async function actAtOnce(path, request) {
 
 /** Shows a job's plan, and then its progress. If it was begun, ended is told its result, or none after a failure.
  * @template {keyof Jobs} J
- * @param {J} path @param {Jobs[J][0]} request @param {(plan: Jobs[J][1]) => Question & {steps: number}} describe
+ * @param {J} path @param {Jobs[J][0]} request @param {(plan: Jobs[J][1]) => Question & {files?: number}} describe
  * @param {(result: Jobs[J][2] | undefined) => void} ended @returns {Promise<void>} */
 export async function runJob(path, request, describe, ended) {
   const planned = await plan(path, request);
@@ -99,7 +100,7 @@ export async function runJob(path, request, describe, ended) {
   const result = await dialog({ ...question, body: [question.body, meter] }, async (signal) => {
     begun = true;
     try {
-      return await confirmJob(path, request, planned.digest, progressIn(meter, question.steps), signal);
+      return await carryOut(path, request, planned.digest, { meter, files: question.files }, signal);
     } catch (error) {
       notify(sentence(messageOf(error)), true); // the dialog closes, as its plan serves only once
       return undefined;
@@ -108,9 +109,23 @@ export async function runJob(path, request, describe, ended) {
   if (begun) ended(result);
 }
 
-/** @type {(where: HTMLElement, max: number) => (steps: number) => void} */
-export function progressIn(where, max) {
-  return (value) => {
-    if (max > 1) fill(where, h("progress", { max, value }), hint(`${Math.floor((100 * value) / max)}% done`));
+/** Confirms a job, and shows its progress. That counts files, or with none given, percent. A failure says how far it got.
+ * @template {keyof Jobs} J
+ * @param {J} path @param {Jobs[J][0]} request @param {string} digest
+ * @param {{meter: HTMLElement, files?: number}} shown @param {AbortSignal} signal
+ * @returns {Promise<Jobs[J][2]>} */
+export async function carryOut(path, request, digest, { meter, files }, signal) {
+  const max = files ?? 100;
+  let done = 0;
+  const progress = (/** @type {number} */ value) => {
+    done = value;
+    if (max > 1) fill(meter, h("progress", { max, value }), hint(`${Math.floor((100 * value) / max)}% done`));
   };
+  try {
+    return await confirmJob(path, request, digest, progress, signal);
+  } catch (error) {
+    if (!files || files === 1) throw error;
+    const tally = `It is known to be done for ${done.toLocaleString()} of ${count(files, "file")}`;
+    throw new Error(`${messageOf(error).replace(/\.$/, "")}. ${tally}`);
+  }
 }

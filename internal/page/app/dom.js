@@ -59,7 +59,9 @@ export const problem = (error) => h("p", { className: "problem", role: "alert" }
 export function notify(text, failed = false) {
   const notice = h("div", failed ? "notice failed" : "notice", p(text));
   notice.append(iconButton("close", "Dismiss", () => notice.remove()));
-  document.querySelector(".notice:not(.failed)")?.remove();
+  for (const old of document.querySelectorAll(".notice")) {
+    if (!old.matches(".failed") || old.textContent === notice.textContent) old.remove();
+  }
   document.getElementById("notices")?.append(notice);
   if (!failed) setTimeout(() => notice.remove(), 6000);
 }

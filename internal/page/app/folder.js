@@ -7,7 +7,7 @@ import { Grid } from "./grid.js";
 import { icon } from "./icons.js";
 import { ask, Refusal } from "./node.js";
 import { acceptDrops, picker } from "./picking.js";
-import { go, refresh } from "./places.js";
+import { go, pause, refresh } from "./places.js";
 import { share } from "./sharing.js";
 import { showThumbnail } from "./thumbnails.js";
 import { earlierVersions } from "./undo.js";
@@ -17,6 +17,8 @@ import { count, isShared, nameOf, parentOf, size, titleOf, when } from "./words.
 
 /** No browser scrolls much further than this many rows. */
 const maxItems = 200_000;
+/** How often a guest's page asks whether their access has ended. */
+const accessSeconds = 10;
 
 /** @type {(place: Place, signal: AbortSignal) => HTMLElement} */
 export function folderScreen({ bucket = "", key = "", search = "" }, signal) {
@@ -72,12 +74,30 @@ class Folder {
       "header",
       "heading",
       trail(path),
-      h("div", "tools", sharing, picker(path, true), picker(path, false)),
+      h("div", "tools", sharing, h("div", "tools changes", picker(path, true), picker(path, false))),
     );
     this.element = h("div", "screen folder", top, this.#bar, this.#note, this.#grid.element, this.#count);
     acceptDrops(this.element, path);
     watchUploads((bucket, file) => this.#stored(bucket, file), signal);
     this.#list(signal).catch((error) => this.#failed(error));
+    if (isShared(path.bucket)) this.#followRights(signal);
+  }
+
+  /** Offers a guest only what they may do, and shows them nothing once their access has ended.
+   * @param {AbortSignal} signal @returns {Promise<void>} */
+  async #followRights(signal) {
+    const { bucket } = this.#path;
+    const all = await ask("files/buckets", {}, signal).catch(() => []); // the listing tells of an outage
+    this.element.classList.toggle(
+      "read-only",
+      all.some(({ name, rights }) => name === bucket && rights && rights !== "write"),
+    );
+    for (await pause(accessSeconds, signal); !signal.aborted; await pause(accessSeconds, signal)) {
+      const answer = document.hidden || (await ask("access", { bucket }, signal).catch((error) => error));
+      if (!(answer instanceof Refusal && [403, 404].includes(answer.status))) continue;
+      if (this.#byKey.size > 0) refresh();
+      return;
+    }
   }
 
   /** @param {AbortSignal} signal @returns {Promise<void>} */
@@ -144,7 +164,7 @@ class Folder {
     if (this.#search) return h("div", "card empty", h("h2", "", "Nothing here has that in its name"));
     const { bucket, key } = this.#path;
     const removal = !key && !isShared(bucket) && button("Remove this bucket", () => removeBucket(bucket), "link");
-    const advice = hint("Drop files or folders here, or choose Add files.");
+    const advice = h("p", "hint changes", "Drop files or folders here, or choose Add files.");
     return h("div", "card empty", icon("upload"), h("h2", "", "Nothing is here yet"), advice, removal);
   }
 
@@ -172,7 +192,7 @@ class Folder {
   /** @param {string} key @returns {void} */
   #press(key) {
     const [first, ...others] = this.#grid.chosen();
-    if (!first) return;
+    if (!first || this.element.classList.contains("read-only")) return;
     if (key === "Delete") attempt(() => remove(this.#path.bucket, [first, ...others]));
     if (key === "F2" && others.length === 0) attempt(() => rename({ bucket: this.#path.bucket, key: first.key }));
   }
@@ -195,7 +215,7 @@ class Folder {
       searching,
       this.#search
         ? button("Show all", () => go({ screen: "files", ...this.#path }))
-        : button("New folder", () => makeFolder(this.#path)),
+        : button("New folder", () => makeFolder(this.#path), "changes"),
       iconButton("grid", "Switch between list and pictures", otherView),
     ];
   }
@@ -211,10 +231,10 @@ class Folder {
     const path = { bucket: this.#path.bucket, key: items[0].key };
     const forOne = items.length === 1 && [
       button("Download", () => download(path)),
-      button("Rename", () => rename(path)),
+      button("Rename", () => rename(path), "changes"),
       items[0].file && !isShared(path.bucket) && button("Versions", () => earlierVersions(path)),
     ];
-    const deletion = button("Delete", () => remove(path.bucket, items));
+    const deletion = button("Delete", () => remove(path.bucket, items), "changes");
     const clear = iconButton("close", "Select nothing", () => this.#grid.select([]));
     fill(this.#bar, clear, p(`${items.length.toLocaleString()} selected`), h("div", "tools", forOne, deletion));
   }

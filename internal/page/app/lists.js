@@ -21,8 +21,12 @@ export function searchable(all, nameOf, draw, ifNone) {
   const list = h("div", "", longList(all, draw, ifNone));
   const words = h("input", { type: "search", placeholder: "Search by name", ariaLabel: "Search by name" });
   words.oninput = () => {
-    const found = all.filter((one) => nameOf(one).toLowerCase().includes(words.value.toLowerCase()));
+    const found = all.filter((one) => folded(nameOf(one)).includes(folded(words.value)));
     fill(list, longList(found, draw, "Nothing has that in its name."));
   };
   return [all.length > atFirst && words, list];
 }
+
+/** Ignores case, and whether an accent is stored with its letter or after it.
+ * @type {(text: string) => string} */
+const folded = (text) => text.normalize().toLowerCase();

@@ -7,7 +7,7 @@ import { pause } from "./places.js";
 /** Seconds between questions, each of which has the node ask the member's laptops. */
 const every = 60;
 
-/** Trouble shows above every screen. Anything less is a mark on the screen that deals with it. */
+/** Trouble shows above every screen, as does a large change. Anything less is a mark on the screen that deals with it. */
 export const needsBanner = h("div", "trouble stack");
 
 /** @type {(level: Answer["level"], title: string, text: string) => HTMLElement} */
@@ -36,7 +36,9 @@ export function showNeeds(needs) {
     needs.some(({ kind }) => kind !== "vote"),
   );
   // The page has the device's membership from its stage, and sooner.
-  const grave = needs.filter(({ kind, level }) => level === "trouble" && kind !== "membership");
+  const grave = needs.filter(
+    ({ kind, level }) => kind === "large-change" || (level === "trouble" && kind !== "membership"),
+  );
   if (JSON.stringify(grave) === shown) return; // or one that has been opened would close
   shown = JSON.stringify(grave);
   fill(

@@ -6,10 +6,12 @@ const plainHeader = "Plain-Words";
 
 /** The node's refusal, with a sentence for the member. */
 export class Refusal extends Error {
-  /** @param {number} status @param {string} text */
-  constructor(status, text) {
-    super(text.trim());
+  /** @param {number} status @param {string | null} plain @param {string} text */
+  constructor(status, plain, text) {
+    super(plain ?? text.trim());
     this.status = status;
+    /** The node has plain words for each outage that waiting may end. */
+    this.mayPass = status === 503 && plain !== null;
   }
 }
 
@@ -20,7 +22,7 @@ export async function send(url, options = {}) {
     throw options.signal?.reason ?? new Silence();
   });
   if (response.status === 401) throw end();
-  if (!response.ok) throw new Refusal(response.status, response.headers.get(plainHeader) ?? (await response.text()));
+  if (!response.ok) throw new Refusal(response.status, response.headers.get(plainHeader), await response.text());
   return response;
 }
 
@@ -66,9 +68,9 @@ export async function confirmJob(path, request, digest, progress, signal) {
   const response = await post(`${path}/confirm`, { request, digest }, signal);
   for await (const line of linesOf(response)) {
     const { ended, failure, plain, result, steps } = JSON.parse(line);
+    progress(steps ?? 0);
     if (failure) throw new Error(`this was not finished: ${plain ?? failure}`);
     if (ended) return result;
-    progress(steps ?? 0);
   }
   throw new Error("this was interrupted, and may be done only in part. Nothing is lost: do it again for the rest");
 }
@@ -105,8 +107,9 @@ export async function store(path, content, { replace = false, progress, signal }
   });
   signal?.removeEventListener("abort", abort);
   if (request.status === 0) throw new Error("the upload broke off, or the file could not be read");
+  if (request.status === 401) throw end();
   if (request.status !== 200)
-    throw new Refusal(request.status, request.getResponseHeader(plainHeader) ?? request.responseText);
+    throw new Refusal(request.status, request.getResponseHeader(plainHeader), request.responseText);
   return JSON.parse(request.responseText);
 }
 

@@ -16,7 +16,7 @@ export function backupList(own, signal) {
       const its = snapshots.filter((snapshot) => snapshot.repository === repository);
       const removal = repository !== own && button("Delete these backups", () => removeAll(repository, name), "link");
       return section(
-        ["Backups of ", repository === own ? "this computer" : named(name)],
+        ["Backups of ", repository === own ? "this computer" : [named(name), ` (${repository.slice(0, 8)})`]],
         longList(its, snapshotRow, ""),
         p(removal),
       );
@@ -66,7 +66,6 @@ function restore({ repository, id }, path) {
       hint("Keep this page open meanwhile. At night, it may have to wait for laptops to wake."),
     ],
     yes: "Restore",
-    steps: 100,
   });
   return runJob("backup/restore", { repository, id, path }, describe, (into) => {
     if (into) dialog({ title: "Restored", body: p("You will find it in ", h("strong", "", named(into)), ".") });
@@ -76,11 +75,11 @@ function restore({ repository, id }, path) {
 /** @type {(repository: string, name: string) => Promise<void>} */
 function removeAll(repository, name) {
   const describe = (/** @type {Tally} */ { files, bytes }) => ({
-    title: ["Delete all backups of ", named(name), "?"],
+    title: ["Delete all backups of ", named(name), ` (${repository.slice(0, 8)})?`],
     body: p(`That frees ${size(bytes)}. First restore what you still need. You can undo this for 30 days.`),
     yes: "Delete",
     grave: true,
-    steps: files,
+    files,
   });
   return runJob("files/change", { bucket: backupBucket, keys: [`${repository}/`] }, describe, refresh);
 }

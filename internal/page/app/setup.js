@@ -1,7 +1,7 @@
 // The screens of a device that has no node yet.
 
-import { form, submit } from "./dialogs.js";
-import { button, field, fill, h, hint, later, notify, p, secretBox } from "./dom.js";
+import { dialog, form, submit } from "./dialogs.js";
+import { button, field, fill, h, hint, later, p, secretBox, sentence } from "./dom.js";
 import { icon } from "./icons.js";
 import { ask, confirm, plan } from "./node.js";
 import { go } from "./places.js";
@@ -101,6 +101,7 @@ function phraseScreen(words, join) {
     list,
     p("If you lose this computer, they are the ", h("strong", "", "only way back to your files"), "."),
     hint("They are never shown again, and nobody can reset them. Anyone who has them can read your files."),
+    hint("If you reload or close this page before you have joined, they open nothing, and you get others."),
   ];
   const next = () => turnTo(checkScreen(words, join));
   return sheet("Your recovery phrase", form(body, submit("I have written them down"), next));
@@ -138,11 +139,19 @@ function recoverScreen() {
     const asked = request();
     const { digest } = await plan("setup/recover", asked);
     const { result } = await confirm("setup/recover", asked, digest, phrase.value);
-    const advice = "If your files do not open once it is, choose Devices, and then Change my keys.";
-    if (result.unreached) notify(`The cooperative has not been reached yet. ${advice}`, true);
-    turnTo(startScreen());
+    if (!result.unreached || (await startsAnyway(result.unreached))) turnTo(startScreen());
   };
   return sheet("Get your files on this computer", form(body, backOr("Continue"), recover));
+}
+
+/** @type {(why: string) => Promise<boolean | undefined>} */
+function startsAnyway(why) {
+  const body = [
+    p(sentence(why)),
+    p("A word of your phrase may be wrong. Choose Cancel to compare it with your paper."),
+    hint("If you go on, and your files do not open once it is reached, choose Devices, and then Change my keys."),
+  ];
+  return dialog({ title: "The cooperative has not been reached", body, yes: "Go on anyway" }, async () => true);
 }
 
 /** @type {() => HTMLElement} */
@@ -162,3 +171,8 @@ function donateScreen() {
   };
   return sheet("Donate this laptop", form(body, backOr("Donate"), donate));
 }
+
+// A reload draws other words, and those on the paper would then open nothing.
+addEventListener("beforeunload", (event) => {
+  if (document.querySelector(".phrase, .pairs")) event.preventDefault();
+});

@@ -2,16 +2,17 @@
 
 import { stop } from "./devices.js";
 import { runJob } from "./dialogs.js";
-import { button, fill, h, heading, hint, later, named, p, problem, section } from "./dom.js";
+import { button, fill, h, heading, hint, later, named, p, problem, row, section } from "./dom.js";
 import { lendingSection } from "./lending.js";
+import { searchable } from "./lists.js";
 import { changeQuota } from "./members.js";
 import { finding, needsList, showNeeds } from "./needs.js";
 import { ask, statusReport } from "./node.js";
-import { go, refresh } from "./places.js";
+import { go, pause, refresh } from "./places.js";
 import { startsByItself, staysAwake } from "./running.js";
 import { sheet } from "./setup.js";
 import { upgradeSection } from "./upgrade.js";
-import { backupBucket, count, isKeyroutes, size, thumbnailBucket, titleOf } from "./words.js";
+import { backupBucket, count, isKeyroutes, size, thumbnailBucket, titleOf, when } from "./words.js";
 
 /** @type {(used: number, of: number, what: string, ...notes: Child[]) => HTMLElement} */
 function gauge(used, of, what, ...notes) {
@@ -29,6 +30,41 @@ function findings({ data, answers, needs }, ...elsewhere) {
     "card rows",
     all.map(({ level, question, text }) => finding(level, question, text)),
   );
+}
+
+/** @type {(report: StatusReport) => Child} */
+function silentLaptops({ homes }) {
+  const silent = (homes ?? []).flatMap((home) =>
+    home.laptops.filter(({ awake }) => !awake).map((laptop) => ({ home, laptop })),
+  );
+  const draw = (/** @type {(typeof silent)[number]} */ { home, laptop }) =>
+    row("laptop", named(laptop.name), [
+      "Kept by ",
+      named(home.name),
+      laptop.gone ? " · judged lost" : " · asleep or off",
+    ]);
+  const list = searchable(silent, ({ home, laptop }) => `${home.name} ${laptop.name}`, draw, "");
+  return silent.length > 0 && section("Laptops that do not answer", list);
+}
+
+/** A report asks every laptop, so a screen that is left open stops asking after ten minutes.
+ * @type {(signal: AbortSignal, draw: (report: StatusReport) => Child) => HTMLElement} */
+function followReport(signal, draw) {
+  const load = async () => {
+    const report = await statusReport(signal);
+    const age = hint(`As of ${when(new Date().toISOString())}. `, button("Check again", refresh, "link"));
+    return [age, draw(report), silentLaptops(report)];
+  };
+  const part = later(load);
+  const renew = async () => {
+    for (let minutes = 0; minutes < 10; minutes++) {
+      await pause(60, signal);
+      if (signal.aborted) return;
+      if (!document.hidden) fill(part, await load().catch(problem));
+    }
+  };
+  renew();
+  return part;
 }
 
 /** @type {(report: StatusReport) => Child} */
@@ -58,8 +94,7 @@ export function spaceScreen(_, signal) {
     ];
   });
   const needs = h("div", "stack");
-  const health = later(async () => {
-    const report = await statusReport(signal);
+  const health = followReport(signal, (report) => {
     showNeeds(report.needs.list);
     fill(needs, needsOf(report));
     return findings(report, "votes", "share", "store");
@@ -120,14 +155,13 @@ function removeThumbnails(bucket) {
     "That includes those of photos that you have deleted. The others are made again when you look at them.",
   );
   const question = { title: "Remove all thumbnails?", body, yes: "Remove" };
-  return runJob("files/change", { bucket, keys: [""] }, ({ files }) => ({ ...question, steps: files }), refresh);
+  return runJob("files/change", { bucket, keys: [""] }, ({ files }) => ({ ...question, files }), refresh);
 }
 
 /** All that a donated laptop shows.
  * @type {(self: Progress, signal: AbortSignal) => HTMLElement} */
 export function laptopScreen({ member = "", trouble }, signal) {
-  const health = later(async () => {
-    const report = await statusReport(signal);
+  const health = followReport(signal, (report) => {
     const { disk } = report.self;
     return [
       disk && gauge(disk.used_bytes, disk.offered_bytes, "holds members' files"),

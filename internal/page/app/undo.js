@@ -122,12 +122,12 @@ function effectsOf(plan) {
 function undo(scope, to) {
   const describe = (/** @type {UndoPlan} */ plan) => {
     const list = effectsOf(plan);
-    if (list.length === 0) return { title: "Nothing to undo", body: p("All is as it was at that time."), steps: 0 };
+    if (list.length === 0) return { title: "Nothing to undo", body: p("All is as it was at that time.") };
     const warning =
       plan.long_ago && p("That is over 30 days ago. Files that were deleted so long ago do not come back.");
     const body = [p(`To go back to ${when(to)}, this will:`), h("ul", "effects", list), warning];
-    const steps = total(plan, "undelete", "revert", "remove");
-    return { title: "Undo?", body: [body, hint("You can undo this too.")], yes: "Go back", steps };
+    const files = total(plan, "undelete", "revert", "remove");
+    return { title: "Undo?", body: [body, hint("You can undo this too.")], yes: "Go back", files };
   };
   return runJob("undo", { ...scope, to }, describe, (done) => {
     refresh();

@@ -1,6 +1,6 @@
 // The files that are on their way in, and the panel that shows them. They go on while the member looks elsewhere.
 
-import { button, fill, h, hint, messageOf, named, p, sentence } from "./dom.js";
+import { button, fill, h, hint, messageOf, named, notify, p, sentence } from "./dom.js";
 import { Refusal, store } from "./node.js";
 import { pause } from "./places.js";
 import { ended, Silence } from "./session.js";
@@ -11,7 +11,6 @@ import { count, nameOf, size } from "./words.js";
 const atOnce = 2;
 const retrySeconds = 15;
 const taken = 412;
-const unavailable = 503;
 
 /** @typedef {{path: Path, content: Blob, replace: boolean, sent: number, why?: string}} Upload */
 /** @typedef {{path: Path, content: Blob}} Chosen */
@@ -101,6 +100,11 @@ class Batch {
 
   /** @returns {void} */
   #dismiss() {
+    if (this.#left() > 0) {
+      const more = this.#listings > 0 ? " or more" : "";
+      const rest = `${(this.unsaved() - this.#listings).toLocaleString()}${more} had not been`;
+      notify(`Stopped. ${count(this.#stored.files, "file")} had been stored, and ${rest}.`, true);
+    }
     this.#stop.abort();
     uploadPanel.hidden = true;
     batch = undefined;
@@ -139,7 +143,7 @@ class Batch {
         this.#stored.bytes += file.size;
         return file;
       } catch (error) {
-        const passing = error instanceof Silence || (error instanceof Refusal && error.status === unavailable);
+        const passing = error instanceof Silence || (error instanceof Refusal && error.mayPass);
         if (!passing || signal.aborted) throw error;
         upload.why = error.message;
         progress(0);
@@ -162,12 +166,12 @@ class Batch {
     const left = this.#left();
     const sending = [...this.#sending];
     const sent = sending.reduce((sum, upload) => sum + upload.sent, this.#stored.bytes);
-    const held = sending.some((upload) => upload.why);
-    const advice = held ? "The laptops do not answer just now. This goes on once they do" : "Keep this page open";
+    const held = sending.find((upload) => upload.why)?.why;
+    const advice = held ? [sentence(held), " This is tried again by itself."] : "Keep this page open.";
     uploadPanel.hidden = false;
     const title = left ? `Storing ${count(left, "file")}…` : `${count(this.#stored.files, "file")} stored`;
     if (this.#title.textContent !== title) fill(this.#title, title);
-    fill(this.#detail, left > 0 && `${size(sent)} of ${size(this.#bytes)}. ${advice}.`);
+    fill(this.#detail, left > 0 && [`${size(sent)} of ${size(this.#bytes)}. `, advice]);
     if (this.#bar.hidden !== !left || !this.#close.textContent) fill(this.#close, left ? "Stop" : "Close");
     Object.assign(this.#bar, { hidden: !left, max: this.#bytes || 1, value: sent });
     this.#onClashes.hidden = this.#clashing.length === 0;
