@@ -294,6 +294,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`doctor-misses-repair`](bug-doctor-misses-repair.md): `status` and `doctor` were silent about some blocks that lack a copy
 - [`doctor-misses-unconfirmed`](bug-doctor-misses-unconfirmed.md): `status` and `doctor` found nothing wrong while a shared bucket waited for `device rekey`
 - [`doctor-stale-node`](bug-doctor-stale-node.md): `doctor` called the versions good on a node that had not been restarted
+- [`doctor-trusts-dead-lasting-address`](bug-doctor-trusts-dead-lasting-address.md): `doctor` called a lasting address good that led nowhere
 - [`doctor-wrong-disk`](bug-doctor-wrong-disk.md): `doctor` measured the wrong disk when `blocks/` was on another
 - [`dropped-folder-never-ends`](bug-dropped-folder-never-ends.md): A dropped folder was stored again and again
 - [`earlier-look-hides-left-out`](bug-earlier-look-hides-left-out.md): An earlier `rescue lacking` hid what a restore left out
@@ -318,6 +319,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`fan-out`](bug-fan-out.md): Batch deletes and ListBuckets took a gateway to four times its memory
 - [`far-client-silent`](bug-far-client-silent.md): Over a long path, `aws s3 sync` exited with 0 and files missing, with no fault
 - [`fast-clock-aborts-uploads`](bug-fast-clock-aborts-uploads.md): One wrong clock aborted others' uploads
+- [`fifth-newcomer-never-gets-in`](bug-fifth-newcomer-never-gets-in.md): Four waiting devices locked every further one at their address out
 - [`final-undone`](bug-final-undone.md): Revoking a lost phone undid an expulsion that was final
 - [`first-backup-never-overdue`](bug-first-backup-never-overdue.md): A first backup that never ended raised no notice
 - [`first-disk-missed`](bug-first-disk-missed.md): `retire` refused over a disk that never existed
@@ -405,6 +407,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`large-file-never-stored`](bug-large-file-never-stored.md): The page could store no new file of over 1 GiB
 - [`large-write-stored-nowhere`](bug-large-write-stored-nowhere.md): A write of thousands of parts got 200, and was stored nowhere
 - [`last-copy-refused`](bug-last-copy-refused.md): Repair refused the last copy of a keeper's blocks
+- [`lasting-name-ignored`](bug-lasting-name-ignored.md): A laptop's new address was ignored for ten minutes, though its lasting name was right
 - [`late-carriers`](bug-late-carriers.md): Carriers that returned after a rescue did not hand in their writes
 - [`late-mount`](bug-late-mount.md): A disk that was mounted after the start was never listed
 - [`late-open-drops-note`](bug-late-open-drops-note.md): A run that opened its index late did not count as live
@@ -456,6 +459,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`new-keys-shut-guests-out`](bug-new-keys-shut-guests-out.md): The page promised new keys to guests who need a new code
 - [`new-time-zone-misdates-backups`](bug-new-time-zone-misdates-backups.md): After a change of time zone, `restore latest` gave an older backup
 - [`newcomer-loses-devices`](bug-newcomer-loses-devices.md): Later newcomers took devices from an earlier one
+- [`newcomer-never-learns-lasting-name`](bug-newcomer-never-learns-lasting-name.md): Invitations and waiting newcomers never got the lasting address
 - [`night-blip`](bug-night-blip.md): A short outage at night stopped every bucket until the morning
 - [`night-newcomer`](bug-night-newcomer.md): A device that started at night read nothing
 - [`night-no-volume`](bug-night-no-volume.md): At night, writes were refused although two homes were awake

@@ -142,6 +142,7 @@ type Hop struct {
 // Ticket is what another node needs in order to reach this one, or its mesh, for the first time.
 type Ticket struct {
 	Key       identity.Key     `json:"key"`
-	Endpoints []netip.AddrPort `json:"endpoints"` // this node's own
-	Peers     []netip.AddrPort `json:"peers"`     // others that anyone can reach, or may be able to
+	Endpoints []netip.AddrPort `json:"endpoints"`         // this node's own
+	Peers     []netip.AddrPort `json:"peers"`             // others that anyone can reach, or may be able to
+	Lasting   []string         `json:"lasting,omitempty"` // a few hosts' Config.Lasting
 }

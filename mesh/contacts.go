@@ -43,10 +43,10 @@ type peerCache struct {
 
 // Ticket says how to reach this node and its mesh.
 func (n *Node) Ticket() Ticket {
+	t := Ticket{Key: n.key, Lasting: n.lastingForTicket()}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	l := n.router.Status().Locator
-	t := Ticket{Key: n.key}
 	public := []netip.AddrPort{l.Public}
 	if n.mapping != nil { // no neighbour may have confirmed it yet
 		public = append(public, n.mapping.Outside)
@@ -111,21 +111,28 @@ func (n *Node) keepInTouch(ctx context.Context) {
 	}
 }
 
-func (n *Node) resolve(ctx context.Context, peers []string) (endpoints []netip.AddrPort) {
+func (n *Node) resolve(ctx context.Context, peers []string) []netip.AddrPort {
+	endpoints, err := Resolve(ctx, peers)
+	if err != nil && ctx.Err() == nil {
+		n.unresolved.Do(func() { n.cfg.Log.Warn("cannot resolve a peer", "error", err) })
+	}
+	return endpoints
+}
+
+// Resolve looks up each "host:port". It returns the endpoints that it found, even if it failed for some.
+func Resolve(ctx context.Context, peers []string) (endpoints []netip.AddrPort, failures error) {
 	for _, peer := range peers {
+		var addrs []netip.Addr
 		host, port, err := splitPeer(peer)
-		if err != nil {
-			continue // Listen has checked this node's own, so another node has made it up
+		if err == nil {
+			addrs, err = net.DefaultResolver.LookupNetIP(ctx, "ip", host)
 		}
-		addrs, err := net.DefaultResolver.LookupNetIP(ctx, "ip", host)
-		if err != nil && ctx.Err() == nil {
-			n.cfg.Log.Warn("cannot resolve a peer", "peer", peer, "error", err)
-		}
+		failures = errors.Join(failures, err)
 		for _, addr := range addrs {
 			endpoints = append(endpoints, netip.AddrPortFrom(addr.Unmap(), port))
 		}
 	}
-	return endpoints
+	return endpoints, failures
 }
 
 // localEndpoints lists where a socket can be reached on this machine's interfaces. A locator holds only the

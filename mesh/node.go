@@ -14,6 +14,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/time/rate"
+
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
 	"keyroute.example/keyroute/mesh/portmap"
@@ -55,7 +57,9 @@ type Node struct {
 	watchers map[*watcher]struct{}
 
 	lasting        map[identity.Key]string // see LastingAddresses
-	lastingLeadsTo []netip.AddrPort        // what cfg.Lasting last resolved to
+	lastingStates  map[WayBack]LastingState
+	unresolved     rate.Sometimes   // warns of a name that cannot be looked up
+	lastingLeadsTo []netip.AddrPort // what cfg.Lasting last resolved to
 }
 
 var _ Network = (*Node)(nil)
@@ -88,6 +92,8 @@ func Listen(cfg Config) (*Node, error) {
 	settings.Lasting = cfg.Lasting
 	n.lasting = map[identity.Key]string{}
 	maps.Copy(n.lasting, cache.Lasting)
+	n.lastingStates, n.linkLost = map[WayBack]LastingState{}, []func(identity.Key){n.doubtWayBack}
+	n.unresolved.Interval = lastingGap
 	if !cfg.NoSpray {
 		settings.Sockets = &n.sockets
 	}

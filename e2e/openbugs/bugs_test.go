@@ -8,22 +8,6 @@ import (
 	"keyroute.example/keyroute/internal/knownbug"
 )
 
-func TestDoctorTrustsDeadLastingAddress(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "doctor-trusts-dead-lasting-address", `doctor said good everywhere`) {
-		return
-	}
-	play(t, "network/doctor_trusts_dead_lasting_address.py")
-}
-
-func TestFifthNewcomerNeverGetsIn(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "fifth-newcomer-never-gets-in", `is still not admitted`) {
-		return
-	}
-	play(t, "network/fifth_newcomer_never_gets_in.py")
-}
-
 func TestIdleOpenLaptopSendsMore(t *testing.T) {
 	knownbug.Slow(t)
 	if knownbug.Open(t, "idle-open-laptop-sends-more", `the busiest idle laptop sends`) {
@@ -32,28 +16,12 @@ func TestIdleOpenLaptopSendsMore(t *testing.T) {
 	play(t, "network/idle_open_laptop_sends_more.py")
 }
 
-func TestLastingNameIgnored(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "lasting-name-ignored", `no service \d+ s after`) {
-		return
-	}
-	play(t, "network/lasting_name_ignored.py")
-}
-
 func TestNarrowPathStopsDownloads(t *testing.T) {
 	knownbug.Slow(t)
 	if knownbug.Open(t, "narrow-path-stops-downloads", `the download`) {
 		return
 	}
 	play(t, "network/narrow_path_stops_downloads.py")
-}
-
-func TestNewcomerNeverLearnsLastingName(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "newcomer-never-learns-lasting-name", `still out of touch`) {
-		return
-	}
-	play(t, "network/newcomer_never_learns_lasting_name.py")
 }
 
 func TestRelayedCallsPassUplinkLimit(t *testing.T) {

@@ -10,6 +10,7 @@ import (
 	"keyroute.example/keyroute/internal/phrase"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/statement"
+	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -24,6 +25,16 @@ type Invitation struct {
 	Device      identity.Key // that made it
 	Member      identity.Key // whose device that is; zero if it is not admitted yet
 	Endpoints   []netip.AddrPort
+
+	lasting []string // which travel in a code of their own
+}
+
+// withLasting joins the code of the lasting addresses to the invitation's own, so that people copy them as one word.
+func (inv Invitation) withLasting(code string) string {
+	if len(inv.lasting) == 0 {
+		return code
+	}
+	return code + "-" + paste.Encode(paste.Lasting, inv.lasting)
 }
 
 // approved is an invitation that members voted for beforehand. Whoever uses it first is admitted.
@@ -64,6 +75,7 @@ var uses = map[paste.Kind]string{
 	paste.Founder:    "give it to `keyroute donate` on the founder's laptop",
 	paste.Pledge:     "give it, with the other founders' pledges, to `keyroute found finish`",
 	paste.Charter:    "give it to `keyroute join` on each founding device",
+	paste.Lasting:    "it is only the end of an invitation, so copy all of that",
 	paste.Share:      "give it to `keyroute bucket accept`",
 }
 
@@ -114,7 +126,15 @@ func decodeOne[T any](text string, kind paste.Kind) (v T, err error) {
 // parseInvitation finds an invitation or ticket in text.
 func parseInvitation(text string) (Invitation, error) {
 	inv, err := decodeOne[Invitation](text, paste.Invitation)
-	return inv.tidied(), err
+	return inv.tidied().lastingFrom(text), err
+}
+
+// lastingFrom adds the lasting addresses in the text that held the invitation.
+func (inv Invitation) lastingFrom(text string) Invitation {
+	inv.lasting, _ = decodeOne[[]string](text, paste.Lasting) // there may be none
+	inv.lasting = slices.DeleteFunc(inv.lasting, func(address string) bool { return !mesh.MayBeLasting(address) })
+	inv.lasting = inv.lasting[:min(len(inv.lasting), mesh.LastingTries)]
+	return inv
 }
 
 func (inv Invitation) tidied() Invitation {
@@ -128,5 +148,5 @@ func (inv Invitation) peers() (peers []string) {
 	for _, e := range inv.Endpoints {
 		peers = append(peers, e.String())
 	}
-	return peers
+	return append(peers, inv.lasting...)
 }

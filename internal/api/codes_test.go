@@ -2,6 +2,7 @@ package api
 
 import (
 	"net/netip"
+	"slices"
 	"strings"
 	"testing"
 
@@ -57,5 +58,15 @@ func TestANameIsFoundHoweverItsAccentsAreTyped(t *testing.T) {
 	got, err := pick([]string{"Zoe", "Zo\u00eb"}, "zoe\u0308", "member", "", func(name string) (string, string) { return name, strings.Repeat("0", 16) })
 	if err != nil || got != "Zo\u00eb" {
 		t.Errorf("%q, %v", got, err)
+	}
+}
+
+func TestAnInvitationCarriesLastingAddressesBesideItsOldForm(t *testing.T) {
+	inv := Invitation{lasting: []string{"home.example:7475", "no port"}}
+	old := paste.Encode(paste.Invitation, Invitation{})
+	text := inv.withLasting(paste.Encode(paste.Invitation, inv))
+	got, err := parseInvitation(text)
+	if err != nil || !strings.HasPrefix(text, old) || !slices.Equal(got.peers(), inv.lasting[:1]) {
+		t.Errorf("%s gives the peers %q, and %v", text, got.peers(), err)
 	}
 }

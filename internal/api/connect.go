@@ -13,6 +13,7 @@ import (
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/paste"
 	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -60,7 +61,7 @@ func (d *desk) makeTicket(ctx context.Context, q TicketRequest) (Ticket, error) 
 	if err != nil {
 		return Ticket{}, err
 	}
-	return Ticket{Code: paste.Encode(paste.Invitation, inv), HomeOnly: homeOnly}, nil
+	return Ticket{Code: inv.withLasting(paste.Encode(paste.Invitation, inv)), HomeOnly: homeOnly}, nil
 }
 
 func (d *desk) invitation(ctx context.Context, public string) (inv Invitation, homeOnly bool, err error) {
@@ -81,7 +82,7 @@ func (d *desk) invitation(ctx context.Context, public string) (inv Invitation, h
 	}
 	inv = Invitation{
 		Cooperative: reach.Cooperative, Member: reach.Member, Device: reach.Ticket.Key,
-		Endpoints: endpoints[:min(len(endpoints), maxEndpoints)],
+		Endpoints: endpoints[:min(len(endpoints), maxEndpoints)], lasting: reach.Ticket.Lasting,
 	}
 	return inv, !slices.ContainsFunc(endpoints, isPublic), nil
 }
@@ -116,7 +117,13 @@ func (d *desk) dial(ctx context.Context, q Pasted) (None, error) {
 		return None{}, fmt.Errorf("that ticket is from another cooperative (%s, and this is %s)",
 			ticket.Cooperative.Short(), reach.Cooperative.Short())
 	}
-	return control.DialPeers.At(ctx, d.site, ticket.Endpoints)
+	return control.DialPeers.At(ctx, d.site, ticket.presentEndpoints(ctx))
+}
+
+// presentEndpoints adds where the lasting addresses lead now.
+func (inv Invitation) presentEndpoints(ctx context.Context) []netip.AddrPort {
+	named, _ := mesh.Resolve(ctx, inv.lasting) // the other endpoints may do
+	return slices.Concat(inv.Endpoints, named[:min(len(named), maxEndpoints)])
 }
 
 func (d *desk) awaitLink(ctx context.Context, q Pasted) (identity.Key, error) {
@@ -124,13 +131,14 @@ func (d *desk) awaitLink(ctx context.Context, q Pasted) (identity.Key, error) {
 	if err != nil {
 		return identity.Key{}, err
 	}
+	endpoints := ticket.presentEndpoints(ctx)
 	for range connectWait / connectPoll {
 		reach, err := control.FindReach.At(ctx, d.site, None{})
 		if err != nil {
 			return identity.Key{}, err
 		}
 		for _, link := range reach.Links {
-			if link.Key == ticket.Device || slices.Contains(ticket.Endpoints, link.Endpoint) {
+			if link.Key == ticket.Device || slices.Contains(endpoints, link.Endpoint) {
 				return link.Key, nil
 			}
 		}

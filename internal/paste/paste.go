@@ -41,7 +41,7 @@ var (
 var (
 	alphabet = base32.NewEncoding("abcdefghijklmnopqrstuvwxyz234567").WithPadding(base32.NoPadding)
 	// marker takes in the first digit of the count, which is zero, so that prose is not taken for a code.
-	marker = regexp.MustCompile(`keyroute(invitation|approved|request|offer|founder|pledge|charter|share)([1-9])(?:0|$)`)
+	marker = regexp.MustCompile(`keyroute(invitation|approved|request|offer|founder|pledge|charter|share|lasting)([1-9])(?:0|$)`)
 )
 
 // Kind says what a code holds.
@@ -57,6 +57,8 @@ const (
 	Pledge     Kind = "pledge"
 	Charter    Kind = "charter"
 	Share      Kind = "share"
+	// Lasting follows an invitation, with laptops' lasting addresses. Releases up to 0.5 take it for text, and skip it.
+	Lasting Kind = "lasting"
 )
 
 // Code is an intact code.

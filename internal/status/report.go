@@ -69,19 +69,21 @@ type Topic struct {
 
 // Self describes the device that made a report.
 type Self struct {
-	Name       string     `json:"name"`
-	Protocol   uint8      `json:"protocol"`
-	Admitted   bool       `json:"admitted"`
-	Trouble    string     `json:"trouble,omitempty"` // with its membership
-	Waiting    string     `json:"waiting,omitempty"` // how a newcomer's admission stands
-	Votes      string     `json:"votes,omitempty"`   // the motions that wait for members
-	Codes      string     `json:"codes,omitempty"`   // advice on buckets that are shared with everyone
-	Retiring   bool       `json:"retiring,omitempty"`
-	S3Endpoint string     `json:"s3_endpoint,omitempty"`
-	Disk       *Disk      `json:"disk,omitempty"` // nil unless it is a host
-	Mesh       mesh.Stats `json:"mesh"`
-	Peers      []Peer     `json:"peers"`
-	WaysBack   []string   `json:"ways_back,omitempty"` // the laptops that have lasting addresses
+	Name            string     `json:"name"`
+	Protocol        uint8      `json:"protocol"`
+	Admitted        bool       `json:"admitted"`
+	Trouble         string     `json:"trouble,omitempty"` // with its membership
+	Waiting         string     `json:"waiting,omitempty"` // how a newcomer's admission stands
+	Votes           string     `json:"votes,omitempty"`   // the motions that wait for members
+	Codes           string     `json:"codes,omitempty"`   // advice on buckets that are shared with everyone
+	Retiring        bool       `json:"retiring,omitempty"`
+	S3Endpoint      string     `json:"s3_endpoint,omitempty"`
+	Disk            *Disk      `json:"disk,omitempty"` // nil unless it is a host
+	Mesh            mesh.Stats `json:"mesh"`
+	Peers           []Peer     `json:"peers"`
+	WaysBack        []string   `json:"ways_back,omitempty"`         // the laptops that answer at their lasting addresses
+	SilentWaysBack  []string   `json:"silent_ways_back,omitempty"`  // those that do not
+	UntriedWaysBack []string   `json:"untried_ways_back,omitempty"` // those of which this device cannot tell
 }
 
 // Disk is a host's use of the space that it offers.

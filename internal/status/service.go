@@ -124,7 +124,7 @@ const (
 type Mesh interface {
 	Ping(context.Context, identity.Key) (mesh.Pong, error)
 	Stats() mesh.Stats
-	LastingAddresses() map[identity.Key]string
+	WaysBack() map[mesh.WayBack]mesh.LastingState
 	Links() []mesh.Link
 }
 
@@ -314,7 +314,7 @@ func (s *Service) Self() Self {
 	}
 	s.noteMembership(&self, state)
 	names := Names(state)
-	self.WaysBack = waysBack(names, s.cfg.Mesh.LastingAddresses())
+	self.noteWaysBack(names, s.cfg.Mesh.WaysBack())
 	for _, link := range s.cfg.Mesh.Links() {
 		self.Peers = append(self.Peers, Peer{link.Key, names[link.Key], link.Endpoint.String(), link.Kind.String(), link.RTT, link.Protocol})
 	}

@@ -20,6 +20,7 @@ func TestTheDoctorAsksForAWayBack(t *testing.T) {
 	}{
 		"nobody has one":     {Self{Mesh: mesh.Stats{Public: here}}, Answer{Notice, "No laptop is known"}},
 		"another has one":    {Self{Mesh: mesh.Stats{Public: here}, WaysBack: known}, Answer{Good, known[0]}},
+		"it is silent":       {Self{Mesh: mesh.Stats{Public: here}, SilentWaysBack: known}, Answer{Notice, "No answer"}},
 		"its own is right":   {Self{Mesh: named(here), WaysBack: known, Disk: &Disk{}}, Answer{Good, known[0]}},
 		"its own is stale":   {Self{Mesh: named(there), WaysBack: known, Disk: &Disk{}}, Answer{Notice, "does not lead"}},
 		"its own is unknown": {Self{Mesh: named(), WaysBack: known, Disk: &Disk{}}, Answer{Notice, "does not lead"}},

@@ -15,6 +15,10 @@ const (
 // what is left. One source alone gets the whole rate; many heavy ones hold the bucket just above
 // their own use, which always leaves room for a light one.
 type Fair struct {
+	// Reserve is the largest usual cost. Every draw needs room for that, or else a flood of small draws would hold the
+	// bucket below what a light source needs for one large one.
+	Reserve float64
+
 	rate, burst float64
 	tokens      float64
 	at          time.Duration
@@ -38,7 +42,7 @@ func (f *Fair) SetRate(rate, burst float64) { f.rate, f.burst = rate, burst }
 // Allow draws cost for a source, if it may.
 func (f *Fair) Allow(now time.Duration, source uint64, cost int) bool {
 	c := f.cell(now, source)
-	if c.used+float64(cost) > f.tokens {
+	if c.used+max(float64(cost), min(f.Reserve, f.burst/2)) > f.tokens {
 		return false
 	}
 	f.draw(c, cost)

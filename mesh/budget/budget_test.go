@@ -41,3 +41,20 @@ func TestFewLightSourcesAreTakenForHeavyOnes(t *testing.T) {
 		t.Errorf("%d of 400 light sources were refused", refused)
 	}
 }
+
+func TestAFloodOfSmallDrawsLeavesRoomForALargeOne(t *testing.T) {
+	f, refused := New(15_000, 60_000, 1), 0
+	f.Reserve = 1400
+	for tick := range 6000 {
+		now := time.Duration(tick) * 10 * time.Millisecond
+		for i := range 50 {
+			f.Allow(now, uint64((tick+i)%50), 100)
+		}
+		if tick >= 1000 && tick%1000 == 0 && !f.Allow(now, 1000, 1400) {
+			refused++
+		}
+	}
+	if refused > 0 {
+		t.Errorf("the light source was refused %d times of 5", refused)
+	}
+}

@@ -6,6 +6,7 @@ import (
 
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/link"
+	"keyroute.example/keyroute/mesh/trust"
 	"keyroute.example/keyroute/mesh/wire"
 )
 
@@ -129,6 +130,12 @@ func (r *Router) WaysIn() []netip.AddrPort { return r.overlay.WaysIn() }
 func (r *Router) Contacts() (open, others []netip.AddrPort) {
 	return r.overlay.KnownContacts()
 }
+
+// Standing is a node's, as this one sees it.
+func (r *Router) Standing(key identity.Key) trust.Standing { return r.table.View.Standing(key) }
+
+// Dialable reports whether this node may send to an endpoint that another has named.
+func (r *Router) Dialable(endpoint netip.AddrPort) bool { return r.table.Dialable(endpoint) }
 
 // UpdateLasting brings a list of hosts' lasting addresses, which may be from an earlier run, up to date.
 func (r *Router) UpdateLasting(addresses map[identity.Key]string) { r.overlay.UpdateLasting(addresses) }

@@ -84,6 +84,15 @@ func (ov *Overlay) agedWayIn(id wire.ID, l *wire.Locator) bool {
 // UpdateLasting brings a list of hosts' lasting addresses up to date. A host whose locator is not known keeps its
 // entry, as it may only be asleep.
 func (ov *Overlay) UpdateLasting(addresses map[identity.Key]string) {
+	if len(ov.View.Hosts()) == 0 { // a newcomer has no roster, and takes the word of the peers that it was invited to
+		for _, p := range ov.Links {
+			k := ov.contacts.find(p.Addr)
+			if k != nil && k.pinned && p.Locator != nil && p.Locator.Lasting != "" && len(addresses) < learntOpen {
+				addresses[p.Key] = p.Locator.Lasting
+			}
+		}
+		return
+	}
 	for key := range addresses {
 		if !ov.View.Standing(key).Host {
 			delete(addresses, key)

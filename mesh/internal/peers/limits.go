@@ -84,6 +84,7 @@ func (tb *Table) InitLimits() {
 	}
 	rate := tb.LineShare()
 	tb.Limits.strangers = budget.New(rate*strangerShare, rate*strangerShare*burstSeconds, salt)
+	tb.Limits.strangers.Reserve = wire.MaxPacket + IPOverhead
 	tb.Limits.Anonymous = budget.New(rate*anonymousShare, rate*anonymousShare*burstSeconds, salt)
 }
 
