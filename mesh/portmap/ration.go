@@ -13,25 +13,37 @@ import (
 // upnpBytes is for all the answers of one search or one mapping. A router's description has a few thousand.
 const upnpBytes = 1 << 20
 
-var errLongAnswer = errors.New("the answers are too long for a router's")
+var (
+	errLongAnswer = errors.New("the answers are too long for a router's")
+	errElsewhere  = errors.New("the router's answer leads elsewhere")
+)
 
-// Anyone on the LAN can answer a search, and goupnp keeps all that it is sent. Its one hook is this variable.
+// A router may be hostile, as on shared Wi-Fi, and goupnp keeps all that it is sent. Its one hook is this variable.
 func init() { goupnp.HTTPClientDefault = &http.Client{Transport: rationed{}} }
 
 type rationKey struct{}
 
-// withRation limits what the requests of a context read, if they go by rationed.
-func withRation(ctx context.Context) context.Context {
-	return context.WithValue(ctx, rationKey{}, new(atomic.Int64))
+type ration struct {
+	router string
+	used   atomic.Int64
+}
+
+// withRation limits where the requests of a context go and what they read, if they go by rationed.
+func withRation(ctx context.Context, router string) context.Context {
+	return context.WithValue(ctx, rationKey{}, &ration{router: router})
 }
 
 // rationed is the default transport to a request that has no ration.
 type rationed struct{}
 
 func (rationed) RoundTrip(r *http.Request) (*http.Response, error) {
+	limits, ok := r.Context().Value(rationKey{}).(*ration)
+	if redirected := r.Response != nil; ok && (redirected || r.URL.Hostname() != limits.router) {
+		return nil, errElsewhere
+	}
 	response, err := http.DefaultTransport.RoundTrip(r)
-	if used, ok := r.Context().Value(rationKey{}).(*atomic.Int64); ok && err == nil {
-		response.Body = rationedBody{response.Body, used}
+	if ok && err == nil {
+		response.Body = rationedBody{response.Body, &limits.used}
 	}
 	return response, err
 }

@@ -25,7 +25,7 @@ func TestAFalseRouterCannotFillMemory(t *testing.T) {
 	defer router.Close()
 	describe := func(path string) goupnp.MaybeRootDevice {
 		at, _ := url.Parse(router.URL + path)
-		root, err := goupnp.DeviceByURLCtx(withRation(t.Context()), at)
+		root, err := goupnp.DeviceByURLCtx(withRation(t.Context(), "127.0.0.1"), at)
 		return goupnp.MaybeRootDevice{Root: root, Location: at, Err: err}
 	}
 	if err := describe("/long").Err; !strings.Contains(fmt.Sprint(err), errLongAnswer.Error()) {

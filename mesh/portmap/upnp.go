@@ -10,6 +10,7 @@ import (
 	"github.com/huin/goupnp"
 	igd "github.com/huin/goupnp/dcps/internetgateway2"
 	"github.com/huin/goupnp/soap"
+	"github.com/jackpal/gateway"
 )
 
 const (
@@ -52,16 +53,23 @@ func (u *upnp) open(ctx context.Context, want uint16) (netip.AddrPort, time.Dura
 	// A router that has restarted may listen on another port, so it is searched for afresh.
 	search, cancel := context.WithTimeout(ctx, upnpWait)
 	defer cancel()
-	devices, err := goupnp.DiscoverDevicesCtx(withRation(search), upnpRouter)
-	if err == nil {
-		err = errors.New("no router answers")
+	router, err := gateway.DiscoverGateway()
+	if err != nil {
+		return netip.AddrPort{}, 0, err
 	}
-	for _, device := range devices {
-		for _, line := range connections(device) {
-			var outside netip.AddrPort
-			if outside, err = u.add(search, line, device.Location.Hostname(), want); err == nil {
-				return outside, lease, nil
-			}
+	at, err := locate(search, router.String(), ssdpGroup)
+	if err != nil {
+		return netip.AddrPort{}, 0, err
+	}
+	root, err := goupnp.DeviceByURLCtx(withRation(search, router.String()), at)
+	lines := connections(goupnp.MaybeRootDevice{Root: root, Location: at, Err: err})
+	if err == nil {
+		err = errors.New("the router has no line")
+	}
+	for _, line := range lines {
+		var outside netip.AddrPort
+		if outside, err = u.add(search, line, router.String(), want); err == nil {
+			return outside, lease, nil
 		}
 	}
 	return netip.AddrPort{}, 0, err
@@ -94,7 +102,7 @@ func (u *upnp) add(ctx context.Context, line connection, router string, want uin
 	if err != nil {
 		return outside, err
 	}
-	ctx, cancel := context.WithTimeout(withRation(ctx), upnpWait)
+	ctx, cancel := context.WithTimeout(withRation(ctx, router), upnpWait)
 	defer cancel()
 	text, err := line.GetExternalIPAddressCtx(ctx)
 	if err != nil {
@@ -139,5 +147,5 @@ func addressTowards(router string) (string, error) {
 }
 
 func (u *upnp) remove(ctx context.Context) error {
-	return u.line.DeletePortMappingCtx(withRation(ctx), "", u.outside, "UDP")
+	return u.line.DeletePortMappingCtx(withRation(ctx, u.router), "", u.outside, "UDP")
 }
