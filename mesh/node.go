@@ -111,6 +111,7 @@ func Listen(cfg Config) (*Node, error) {
 	n.mu.Lock()
 	n.timer = time.AfterFunc(0, n.tick)
 	n.out.transit = transit{waiting: map[netip.AddrPort]int{}, timer: time.AfterFunc(time.Hour, n.passTrain)}
+	n.out.limiter = limiter{bits: cfg.UplinkLimit, timer: time.AfterFunc(time.Hour, n.passCalls)}
 	n.mu.Unlock()
 	go conn.Read(n.receive, n.reopened)
 	n.running.Go(func() { n.keepInTouch(ctx) })
@@ -177,6 +178,7 @@ func (n *Node) Close() error {
 	n.closed = true
 	n.timer.Stop()
 	n.out.transit.timer.Stop()
+	n.out.limiter.timer.Stop()
 	n.sockets.close()
 	n.mu.Unlock()
 	if was {
@@ -262,6 +264,8 @@ func (n *Node) tick() {
 }
 
 func (n *Node) passTrain() { n.do(func(time.Duration) { n.out.passTrain() }) }
+
+func (n *Node) passCalls() { n.do(func(time.Duration) { n.out.passCalls() }) }
 
 func (n *Node) receive(from netip.AddrPort, packet []byte, arrived time.Time) {
 	n.receiving.Lock()

@@ -28,6 +28,7 @@ type outbox struct {
 
 	receiving bool // a packet, so whatever bulk data leaves is being passed on
 	transit   transit
+	limiter   limiter
 	passed    int // bytes of that, since the pacer was last told
 
 	datagrams []Datagram
@@ -49,7 +50,7 @@ func (o *outbox) TransmitWhole(to netip.AddrPort, packet []byte) {
 		write = hole.WriteWhole
 	}
 	if write(to, packet) == nil && !nat.Private(to) {
-		o.pacer.Charge(o.now, pace.Control, len(packet)+headerSize(to))
+		o.charge(pace.Control, len(packet)+headerSize(to))
 	}
 }
 
@@ -72,9 +73,14 @@ func (o *outbox) flush() {
 	}
 	// A write fails when there is no route, which to a datagram is the same as being lost.
 	if write(o.to, o.packets...) == nil && !nat.Private(o.to) {
-		o.pacer.Charge(o.now, o.class, len(o.buffer)+headerSize(o.to)*len(o.packets))
+		o.charge(o.class, len(o.buffer)+headerSize(o.to)*len(o.packets))
 	}
 	o.buffer, o.packets = o.buffer[:0], o.packets[:0]
+}
+
+func (o *outbox) charge(class pace.Class, size int) {
+	o.pacer.Charge(o.now, class, size)
+	o.limiter.charge(o.now, size)
 }
 
 // headerSize is the IP and UDP headers of a packet.

@@ -45,7 +45,7 @@ func (o *outbox) holds(to netip.AddrPort, class pace.Class, packet []byte) bool 
 	t := &o.transit
 	// A request need not wait, but the short end of a train must not overtake the rest.
 	if class < pace.Live || nat.Private(to) || len(packet) < MaxPayload/2 && t.waiting[to] == 0 || !o.pacer.Measured() {
-		return false
+		return o.holdsCall(to, class, packet)
 	}
 	if len(t.queue) == 0 && o.pacer.Behind(o.now) < transitAhead {
 		o.passed += len(packet)

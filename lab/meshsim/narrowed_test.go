@@ -37,3 +37,22 @@ func TestALineThatNarrowsInUseCarriesBulkDataAgain(t *testing.T) {
 		}
 	}
 }
+
+func TestALineThatIsNarrowerInwardsCarriesDownloads(t *testing.T) {
+	for _, line := range [][2]int{{1500, 1400}, {1420, 1280}, {1280, 1420}} {
+		w := NewWorld(Options{Seed: 1, Nodes: 8, Gateways: 1, NAT: true, Punch: true})
+		device, host, arrived := w.Gateways[0], w.Hosts[0], 0
+		device.Home.MTU, device.Home.InwardMTU = line[0], line[1]
+		device.OnDatagram = func(router.Datagram) { arrived++ }
+		w.Run(30 * time.Second)
+		host.Router.Connect(w.Now(), device.Key) // a full packet does not wait for a path
+		w.Run(3 * time.Second)
+		for range 10 {
+			_ = host.Send(device, router.SendOptions{Class: pace.Live, Punch: true}, make([]byte, router.MaxBulkPayload))
+			w.Run(time.Second)
+		}
+		if arrived != 10 {
+			t.Errorf("with %d bytes outwards and %d inwards, %d full packets of 10 arrive", line[0], line[1], arrived)
+		}
+	}
+}

@@ -53,12 +53,13 @@ type Network struct {
 
 // Home is a line, its NAT and the devices behind it.
 type Home struct {
-	NAT     nat.Kind
-	Remaps  bool          // a packet that comes unasked makes the NAT use another port towards its sender
-	Delay   time.Duration // one way, to the middle of the network
-	Timeout time.Duration // of an idle mapping
-	MTU     int           // zero means 1,500
-	Devices []*Device
+	NAT       nat.Kind
+	Remaps    bool          // a packet that comes unasked makes the NAT use another port towards its sender
+	Delay     time.Duration // one way, to the middle of the network
+	Timeout   time.Duration // of an idle mapping
+	MTU       int           // zero means 1,500
+	InwardMTU int           // zero means the same
+	Devices   []*Device
 	// Sent is the bytes that have left by the uplink.
 	Sent [pace.Classes]int
 
@@ -162,7 +163,7 @@ func (d *Device) transmitFrom(s socket, to netip.AddrPort, class pace.Class, pac
 	if !nat.Private(to) {
 		d.Home.Sent[class] += len(packet) + ipOverhead
 		e.from, e.home = d.Home.outbound(n, s, to), n.byAddress[to.Addr()]
-		if e.home == nil || e.home == d.Home || len(packet)+ipOverhead > min(cmp.Or(d.Home.MTU, 1500), cmp.Or(e.home.MTU, 1500)) || n.Loss > 0 && n.Random.Float64() < n.Loss {
+		if e.home == nil || e.home == d.Home || len(packet)+ipOverhead > min(cmp.Or(d.Home.MTU, 1500), cmp.Or(e.home.InwardMTU, e.home.MTU, 1500)) || n.Loss > 0 && n.Random.Float64() < n.Loss {
 			return
 		}
 		e.at = n.now + d.Home.Delay + e.home.Delay

@@ -181,6 +181,9 @@ func ParseRelay(b []byte) (Relay, error) {
 // Size is the length of a UDP payload.
 type Size uint16
 
+// SizeBothWays, added to a probe's length, asks for an answer that is as long. Releases up to 0.5 send a short one.
+const SizeBothWays Size = 1 << 15
+
 func (m *Size) fields(c *coder) { number(c, m, 2) }
 
 // HopAck says that a routed frame reached the next hop.

@@ -80,7 +80,8 @@ func (tb *Table) Dialable(e netip.AddrPort) bool {
 type Arrival struct {
 	Kind     link.Kind
 	Addr     netip.AddrPort // if it came directly
-	Via      *Peer          // the relay or the last hop, if not
+	Length   int            // of the packet, likewise
+	Via      *Peer          // the relay or the last hop, if it came otherwise
 	Src      wire.ID        // whom that peer named as its source
 	Hops     int
 	Stranger bool

@@ -77,9 +77,26 @@ func (tb *Table) probeSize(p *Peer, size int, ofLine bool) {
 		p.width = &width{to: p.Addr}
 	}
 	p.width.probedAt, p.width.ofLine = tb.Now, ofLine
+	stated := wire.Size(size)
+	if ofLine { // others go by the line's limit for what they send to it
+		stated |= wire.SizeBothWays
+	}
+	tb.sendPadded(p, wire.FrameSize, stated)
+}
+
+// OnSize answers a probe that came in a packet of the given length. The answer is never longer.
+func (tb *Table) OnSize(p *Peer, stated wire.Size, length int) {
+	if stated == wire.Size(length)|wire.SizeBothWays && length >= mtu.Least && p.Standing.Admitted && p.Current != nil {
+		tb.sendPadded(p, wire.FrameSized, stated)
+	} else {
+		tb.Queue(p, wire.FrameSized, &stated)
+	}
+}
+
+func (tb *Table) sendPadded(p *Peer, t wire.FrameType, stated wire.Size) {
+	size := int(stated &^ wire.SizeBothWays)
 	// The table's own buffers may hold the packet that called for this probe.
-	packet := append(wire.AppendFrame(session.Begin(make([]byte, size)), wire.FrameSize, new(wire.Size(size))),
-		byte(wire.FramePadding))
+	packet := append(wire.AppendFrame(session.Begin(make([]byte, size)), t, &stated), byte(wire.FramePadding))
 	packet = p.Current.Seal(packet[:size-session.TagSize])
 	if env, ok := tb.Env.(Unfragmenting); ok {
 		tb.noteSent(p.Addr)
