@@ -80,7 +80,7 @@ func (c *serviceHoldCmd) Run(ctx context.Context) error {
 			fmt.Printf("The S3 address is %q.\n", address)
 		}
 	})
-	return nil
+	return autostart.Interrupted()
 }
 
 type serviceRunCmd struct{ serviceFlags }

@@ -36,18 +36,42 @@ var validName = regexp.MustCompile(`^[A-Za-z][A-Za-z0-9_-]{0,63}$`)
 var unprivileged = runtime.GOOS != "windows" && os.Geteuid() != 0
 
 // unit replaces the library's, which no user's systemd would ever start (it is wanted by a target that
-// only the system's has) and which quotes too little.
+// only the system's has) and which quotes too little. 75 is the status of errInterrupted.
 const unit = `[Unit]
 Description=Keyroute node
 StartLimitIntervalSec=0
 
 [Service]
 {{range Dependencies}}{{.}}
-{{end}}Restart=always
+{{end}}SuccessExitStatus=75
+RestartForceExitStatus=75 SIGHUP SIGINT SIGTERM SIGPIPE
+Restart=on-failure
 RestartSec=5
 
 [Install]
 WantedBy=default.target
+`
+
+// plist replaces the library's, with which launchd starts a node again after any end, or after none.
+const plist = `<?xml version="1.0" encoding="UTF-8"?>
+<plist version="1.0">
+<dict>
+<key>Label</key><string>{{Name | html}}</string>
+<key>ProgramArguments</key>
+<array>
+<string>{{Path | html}}</string>
+{{range Arguments}}<string>{{. | html}}</string>
+{{end}}</array>
+<key>EnvironmentVariables</key>
+<dict>
+{{range EnvVars}}{{.}}
+{{end}}</dict>
+<key>RunAtLoad</key><true/>
+<key>KeepAlive</key><dict><key>SuccessfulExit</key><false/></dict>
+<key>StandardErrorPath</key><string>{{StandardErrorPath | html}}</string>
+<key>StandardOutPath</key><string>{{StandardOutPath | html}}</string>
+</dict>
+</plist>
 `
 
 // execStart quotes a command for systemd, which expands % in every word and $ in all but the first.
@@ -74,9 +98,10 @@ func (s Service) open(p service.Interface) (service.Service, error) {
 	config := &service.Config{
 		Name: s.Name, DisplayName: s.Name, Description: "Keyroute node", Executable: program,
 		Arguments: []string{"run", "--dir", s.Dir},
+		EnvVars:   map[string]string{serviceVariable: "1"},
 		Option: service.KeyValue{
 			"UserService": unprivileged, "SystemdScript": unit,
-			"RunAtLoad": true, "KeepAlive": true, "LogDirectory": s.Dir, // launchd
+			"LaunchdConfig": plist, "LogDirectory": s.Dir, // launchd
 			"OnFailure": "restart", // Windows
 		},
 	}
@@ -84,7 +109,7 @@ func (s Service) open(p service.Interface) (service.Service, error) {
 		config.Name, config.Arguments = s.Name+".port", []string{"service", "hold", "--dir", s.Dir}
 	}
 	if unprivileged { // a service's own PATH lacks Homebrew and the user's folders, where restic often is
-		config.EnvVars = map[string]string{"PATH": os.Getenv("PATH")}
+		config.EnvVars["PATH"] = os.Getenv("PATH")
 	}
 	switch {
 	case runtime.GOOS == "windows":
@@ -191,7 +216,8 @@ func (s Service) Run(ctx context.Context, node func(context.Context) error) erro
 	done := make(chan struct{})
 	system, err := s.open(program{
 		start: func() {
-			if err := node(ctx); ctx.Err() == nil {
+			// After `keyroute stop` the service stays, with no node: its account may not stop it.
+			if err := node(ctx); err != nil && ctx.Err() == nil {
 				fmt.Fprintln(os.Stderr, "the node ended:", err)
 				os.Exit(1) // the only way to have the manager start it again
 			}

@@ -21,6 +21,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keyroute.example/keyroute/internal/autostart"
 	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/gateway/port"
@@ -33,6 +34,7 @@ const (
 	wordWell    = "well"    // it has just passed the checks of a trial
 	wordAlive   = "alive"   // it has just answered a command. A supervisor of 0.5 ignores that.
 	wordStopped = "stopped" // it ends because it was told to
+	wordSignal  = "signal"  // before wordStopped, if it was no command that told it
 	wordRestart = "restart" // it ends to have the record's next program tried
 	// wordWithdrawn ends a trial whose release has lost its votes. A supervisor of 0.5 takes that for a failed trial.
 	wordWithdrawn = "withdrawn"
@@ -54,7 +56,8 @@ type Supervisor struct {
 	// Here runs the node in this process. That is done until its first upgrade.
 	Here func(context.Context) error
 
-	patience time.Duration // zero is leastPatience
+	patience  time.Duration // zero is leastPatience
+	interrupt func()        // as a signal to this process would
 }
 
 // Run returns once the node has stopped, or has failed outside a trial.
@@ -64,6 +67,8 @@ func (s Supervisor) Run(ctx context.Context) error {
 		return err
 	}
 	defer port.Keep(s.Dir)()
+	ctx, s.interrupt = context.WithCancel(ctx)
+	defer s.interrupt()
 	if program := s.current(installed); program == installed {
 		err = s.Here(ctx)
 	} else {
@@ -77,6 +82,9 @@ func (s Supervisor) Run(ctx context.Context) error {
 		if failure != nil || errors.Is(err, upgrade.ErrWithdrawn) {
 			err = s.runChild(ctx, s.current(installed))
 		}
+	}
+	if err == nil && ctx.Err() != nil {
+		return autostart.Interrupted()
 	}
 	return err
 }
@@ -216,7 +224,7 @@ func (s Supervisor) start(ctx context.Context, program string, flags ...string) 
 	go func() {
 		defer close(c.ended)
 		defer forget()
-		last := c.listen(output)
+		last := c.listen(output, s.interrupt)
 		switch {
 		case last == wordRestart:
 			c.end = upgrade.ErrRestart
@@ -229,13 +237,15 @@ func (s Supervisor) start(ctx context.Context, program string, flags ...string) 
 	return c, nil
 }
 
-func (c *child) listen(output io.Reader) (last string) {
+func (c *child) listen(output io.Reader, onSignal func()) (last string) {
 	lines := bufio.NewScanner(output)
 	for lines.Scan() {
 		last = lines.Text()
 		switch last {
 		case wordWell:
 			wake.Signal(c.well)
+		case wordSignal:
+			onSignal()
 		case wordAlive:
 			c.alive.Store(new(clock.Now()))
 		}

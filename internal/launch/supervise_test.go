@@ -204,7 +204,7 @@ func TestAProgramThatIsAliveButNotWellIsOnlyUnproved(t *testing.T) {
 		c := &child{well: make(chan struct{}, 1)}
 		output, words := io.Pipe()
 		defer words.Close()
-		go c.listen(output)
+		go c.listen(output, nil)
 		go func() {
 			fmt.Fprintln(words, wordWell)
 			for wake.After(t.Context(), wellEvery) {
@@ -215,4 +215,20 @@ func TestAProgramThatIsAliveButNotWellIsOnlyUnproved(t *testing.T) {
 			t.Errorf("the trial ends with %v", err)
 		}
 	})
+}
+
+func TestAServiceEndsWellOnlyByCommand(t *testing.T) {
+	t.Setenv("KEYROUTE_SERVICE", "1")
+	d := newDevice(t)
+	signalled, signal := context.WithCancel(t.Context())
+	signal()
+	if d.run(t.Context(), nil, 0) != nil || d.run(signalled, nil, 0) == nil {
+		t.Error("the installed program does not tell a command from a signal")
+	}
+	for script, well := range map[string]bool{"echo stopped": true, "echo signal; echo stopped": false} {
+		d.SaveRecord(release.Record{Current: d.stage("v9.0.0", script, 0)})
+		if err := d.run(t.Context(), nil, 0); (err == nil) != well {
+			t.Errorf("%q ends the service with %v", script, err)
+		}
+	}
 }

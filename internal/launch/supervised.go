@@ -34,6 +34,9 @@ func Supervised(ctx context.Context, run func(context.Context) error) error {
 	if errors.Is(err, upgrade.ErrWithdrawn) {
 		fmt.Println(wordWithdrawn)
 	}
+	if err == nil && ctx.Err() != nil {
+		fmt.Println(wordSignal)
+	}
 	if err == nil {
 		fmt.Println(wordStopped)
 	}
