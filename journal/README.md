@@ -456,7 +456,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`nap-mutes-sources`](bug-nap-mutes-sources.md): A laptop that napped during a repair shunned its healthy sources
 - [`narrow-ipv6`](bug-narrow-ipv6.md): A narrow IPv6 path failed large requests, though IPv4 was sound
 - [`narrow-line`](bug-narrow-line.md): A stranger's frame cut off bulk data on a narrow line
+- [`narrow-path-stops-downloads`](bug-narrow-path-stops-downloads.md): A line that was narrow only inwards made downloads hang
 - [`new-keys-shut-guests-out`](bug-new-keys-shut-guests-out.md): The page promised new keys to guests who need a new code
+- [`new-laptop-called-too-old`](bug-new-laptop-called-too-old.md): `doctor` called a new laptop of this very release too old
 - [`new-time-zone-misdates-backups`](bug-new-time-zone-misdates-backups.md): After a change of time zone, `restore latest` gave an older backup
 - [`newcomer-loses-devices`](bug-newcomer-loses-devices.md): Later newcomers took devices from an earlier one
 - [`newcomer-never-learns-lasting-name`](bug-newcomer-never-learns-lasting-name.md): Invitations and waiting newcomers never got the lasting address
@@ -529,6 +531,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`refused-but-done`](bug-refused-but-done.md): A batch delete or a CreateBucket got 403, and took effect
 - [`refused-delete-aborts-uploads`](bug-refused-delete-aborts-uploads.md): A DeleteBucket that was refused had destroyed the uploads
 - [`rekey-stuck`](bug-rekey-stuck.md): One sleeping bucket, or many buckets, kept `device rekey` from finishing
+- [`relayed-calls-pass-uplink-limit`](bug-relayed-calls-pass-uplink-limit.md): A laptop sent three times its `--uplink` while it passed on small calls
 - [`remade-unlisted`](bug-remade-unlisted.md): After a rescue, ListBuckets left out a bucket that held objects
 - [`remap-test`](bug-remap-test.md): The test of the remapping NAT gave each packet half a second
 - [`remote-batch-runs-out-of-probes`](bug-remote-batch-runs-out-of-probes.md): A batch delete from another machine got 503 after minutes
@@ -624,6 +627,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`second-amend`](bug-second-amend.md): Metadata that had been changed before could not be changed while one laptop of three slept
 - [`second-fsync`](bug-second-fsync.md): A second fsync was trusted after the first had failed
 - [`second-interface`](bug-second-interface.md): A laptop could not answer packets that arrived at an interface with no default route
+- [`second-newcomer-not-final`](bug-second-newcomer-not-final.md): Among few homes, only the first of two overlapping decisions became final
 - [`second-request-dropped`](bug-second-request-dropped.md): A prompt dropped the codes that followed an empty line
 - [`second-rescue-fork`](bug-second-rescue-fork.md): Seats that a rescue gave up served again once its own seats were revoked
 - [`second-rescue-refused`](bug-second-rescue-refused.md): Given-up seats that could not serve kept hosts from taking a second rescue
@@ -633,6 +637,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`self-copy`](bug-self-copy.md): Changing an object's metadata undid a racing PUT or DELETE
 - [`self-copy-metadata`](bug-self-copy-metadata.md): A copy onto itself that kept the metadata undid a racing change of it
 - [`separate-disk-refuses`](bug-separate-disk-refuses.md): Blocks on a second disk counted against the system disk
+- [`service-restarts-stopped-node`](bug-service-restarts-stopped-node.md): `keyroute stop` said that the node had stopped, and its service started it again
 - [`settings-empty-key`](bug-settings-empty-key.md): `settings --key ""` printed the key to every bucket
 - [`settings-takes-an-apps-key`](bug-settings-takes-an-apps-key.md): `keyroute settings` printed an application's key
 - [`settlement-replaced`](bug-settlement-replaced.md): Replacing the last settlement un-admitted a member, or skipped the week for objections

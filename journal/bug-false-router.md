@@ -12,4 +12,6 @@
 
 **Cost.** The package sets goupnp's default HTTP client, which behaves as before for other callers.
 
-**Left.** Such a program can still keep the port from being mapped, and have the node send a GET to an address of its choice, whose answer it does not see.
+**The second fix.** Such a program could still keep the port from being mapped, and have the node send a GET to an address of its choice.
+A search now takes only the default gateway's answer, requests go only to that address, and no redirection is followed (`TestOnlyTheRouterIsBelievedInASearch`, `TestAFalseRouterCannotHaveAnotherServerAsked`).
+A UPnP router that is not the default gateway is no longer used, as with PCP and NAT-PMP.

@@ -16,22 +16,6 @@ func TestIdleOpenLaptopSendsMore(t *testing.T) {
 	play(t, "network/idle_open_laptop_sends_more.py")
 }
 
-func TestNarrowPathStopsDownloads(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "narrow-path-stops-downloads", `the download`) {
-		return
-	}
-	play(t, "network/narrow_path_stops_downloads.py")
-}
-
-func TestRelayedCallsPassUplinkLimit(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "relayed-calls-pass-uplink-limit", `limit 1 Mbit/s; sent`) {
-		return
-	}
-	play(t, "network/relayed_calls_pass_uplink_limit.py")
-}
-
 func TestAbandonedUploadsHoldTheLine(t *testing.T) {
 	knownbug.Slow(t)
 	if knownbug.Open(t, "abandoned-uploads-hold-the-line", `BUG`) {
@@ -46,22 +30,6 @@ func TestListingStaysBrokenAfterFullDisk(t *testing.T) {
 		return
 	}
 	play(t, "stress/listing_stays_broken_after_full_disk.py")
-}
-
-func TestNewLaptopCalledTooOld(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "new-laptop-called-too-old", `too old: True`) {
-		return
-	}
-	play(t, "upgrade/new_laptop_called_too_old.py", "0.4")
-}
-
-func TestSecondNewcomerNotFinal(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "second-newcomer-not-final", `'bob': 'new'`) {
-		return
-	}
-	play(t, "upgrade/second_newcomer_not_final.py")
 }
 
 func TestUsageOmitsOldGuestObjects(t *testing.T) {

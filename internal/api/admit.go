@@ -209,7 +209,8 @@ func (d *desk) invite(ctx context.Context, plan InvitePlan) (Invitations, error)
 	for range plan.Count {
 		secret := identity.Generate()
 		m.Keep = append(m.Keep, roster.Hash(secret.Key()))
-		codes = append(codes, paste.Encode(paste.Approved, approved{plan.invitation, secret.Seed()}))
+		code := paste.Encode(paste.Approved, approved{plan.invitation, secret.Seed()})
+		codes = append(codes, plan.invitation.withLasting(code))
 	}
 	votes, err := vote(d, ctx, Ballots{stance: statement.For, motions: []*statement.Motion{m}})
 	if err != nil {

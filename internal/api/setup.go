@@ -159,7 +159,7 @@ func (d *desk) planJoining(_ context.Context, q SetupRequest) (plan SetupPlan, e
 	if err != nil {
 		return plan, err
 	}
-	inv := welcome.Invitation.tidied()
+	inv := welcome.Invitation.tidied().lastingFrom(q.Text)
 	if d.directory().isSetUp() {
 		return SetupPlan{
 			Becomes: GivenMorePeers, Cooperative: inv.Cooperative.Short(), Peers: inv.peers(), invitation: inv,

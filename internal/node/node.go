@@ -112,7 +112,7 @@ func (n *Node) Run(ctx context.Context, services ...func(context.Context, *Node)
 	}
 	parts = append(parts, n.followRestores, n.tellMember, n.keepOutlook)
 	if n.Gateway != nil {
-		parts = append(parts, n.settleIn, n.Gateway.Run, n.keepMarks)
+		parts = append(parts, n.settleIn, n.Gateway.Run, n.keepMarks, n.repeatRiders)
 	}
 	for _, serve := range services {
 		parts = append(parts, func(ctx context.Context) error { return serve(ctx, n) })

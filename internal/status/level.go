@@ -11,13 +11,14 @@ func (r *Report) noteLevels(state *ledger.State) {
 	for _, home := range r.Homes {
 		for i := range home.Laptops {
 			home.Laptops[i].Supports = state.Announcement(home.Laptops[i].Key).Program.Supports
+			home.Laptops[i].Unannounced = !state.IsProgramKnown(home.Laptops[i].Key)
 		}
 	}
 }
 
 // levels says who must upgrade, among nodes that speak one protocol.
 func (r Report) levels() Answer {
-	tooOld := names(r.Homes, func(l Laptop) bool { return l.Supports < r.Level })
+	tooOld := names(r.Homes, func(l Laptop) bool { return l.Supports < r.Level && !l.Unannounced })
 	if tooOld != "" {
 		return Answer{Trouble,
 			"These laptops run a Keyroute that is too old for the cooperative, and count as asleep: " +
@@ -33,10 +34,15 @@ func (r Report) levels() Answer {
 			newest = max(newest, laptop.Supports)
 		}
 	}
-	behind := names(r.Homes, func(l Laptop) bool { return l.Supports < newest })
+	behind := names(r.Homes, func(l Laptop) bool { return l.Supports < newest && !l.Unannounced })
 	if behind != "" {
 		return Answer{Notice, "Some laptops run a newer Keyroute. Its new features wait for these to be upgraded: " +
 			behind + "."}
+	}
+	unknown := names(r.Homes, func(l Laptop) bool { return l.Supports < newest })
+	if unknown != "" {
+		return Answer{Notice, "These laptops have not said which Keyroute they run: " + unknown +
+			". Start them. If they stay on this list, upgrade them."}
 	}
 	return Answer{Good, "Every laptop that answered works with this device's Keyroute."}
 }

@@ -196,6 +196,8 @@ type Laptop struct {
 	Protocol uint8 `json:"other_protocol,omitempty"`
 	// Supports is the highest level of its program, by the roster.
 	Supports level.Level `json:"supports_level"`
+	// Unannounced says that Supports is only the least that it can be.
+	Unannounced bool `json:"level_unannounced,omitempty"`
 	// LastSeen is about when it fell silent. It is zero if it is awake, or nobody knows.
 	LastSeen time.Time `json:"last_seen,omitzero"`
 	// Links are its neighbours, as positions in the list of all homes' laptops.

@@ -202,14 +202,56 @@ func (s *State) Cast(
 			ridden = append(ridden, b.Motion)
 		}
 	}
-	if stance == statement.For && len(ridden) > 0 && s.votesSettle() && s.settled.isSenior(d.Member) &&
-		!s.isSettling(d.Member) {
-		slices.SortFunc(ridden, roster.Hash.Compare)
-		settle := &statement.Motion{Kind: statement.Settle, Attempt: 1, Parent: s.settled.head, Keep: ridden}
-		statements = append(statements, statement.Statement{Motion: settle},
-			statement.NewBallot(s.cooperative, device, d.Member, statement.Ballot{Motion: settle.ID()}))
+	if stance == statement.For && len(ridden) > 0 {
+		statements = append(statements, s.rider(device, d.Member, ridden)...)
 	}
 	return statements, nil
+}
+
+// rider is the vote to settle that comes with a member's votes for motions, if any does.
+func (s *State) rider(device identity.Secret, member identity.Key, ridden []roster.Hash) []statement.Statement {
+	if !s.votesSettle() || !s.settled.isSenior(member) || s.isSettling(member) {
+		return nil
+	}
+	slices.SortFunc(ridden, roster.Hash.Compare)
+	settle := &statement.Motion{Kind: statement.Settle, Attempt: 1, Parent: s.settled.head, Keep: ridden}
+	return []statement.Statement{
+		{Motion: settle}, statement.NewBallot(s.cooperative, device, member, statement.Ballot{Motion: settle.ID()}),
+	}
+}
+
+// RideAgain is the vote to settle that came with a vote of this device, if another settlement has overtaken it.
+// It is only for the first motion whose voters could settle it, so that all of them sign the same.
+func (s *State) RideAgain(device identity.Secret) []statement.Statement {
+	if !s.Known() || !s.votesSettle() {
+		return nil
+	}
+	d, _ := s.Enrolled(device.Key())
+	first := slices.IndexFunc(s.open, s.votersCouldSettle)
+	if !d.Admitted || first < 0 {
+		return nil
+	}
+	id := s.open[first]
+	vote := s.polls[id].last[d.Member]
+	if vote == nil || vote.stance != statement.For || vote.signer() != device.Key() {
+		return nil
+	}
+	statements := s.rider(device, d.Member, []roster.Hash{id})
+	if len(statements) == 0 || s.Has(statements[1].ID()) {
+		return nil
+	}
+	return statements
+}
+
+func (s *State) votersCouldSettle(id roster.Hash) bool {
+	if !s.carried[id] || s.motion(id).Kind == statement.Settle {
+		return false
+	}
+	c := newCount(s.settled, s.threshold)
+	for _, vote := range s.polls[id].last {
+		c.add(vote, person)
+	}
+	return c.holds()
 }
 
 // MayVote reports whether a member's vote for a motion would count.

@@ -70,6 +70,12 @@ func (s *State) Announcement(laptop identity.Key) statement.Announcement {
 	}
 }
 
+// IsProgramKnown is false for a laptop that was added after the founding and has announced nothing. It may run the
+// founding program, or a later one that has not started yet.
+func (s *State) IsProgramKnown(laptop identity.Key) bool {
+	return s.announced[laptop] != nil || slices.ContainsFunc(s.claimsOf(laptop), (*claimRecord).founding)
+}
+
 func (o *origin) foundingLevel() level.Level {
 	if o.charter == nil {
 		return level.First

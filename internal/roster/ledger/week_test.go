@@ -392,6 +392,27 @@ func TestASmallCooperativeSettlesVotesThatCameWeeksApart(t *testing.T) {
 	}
 }
 
+func TestOverlappingDecisionsAllBecomeFinalAmongFewHomes(t *testing.T) {
+	w := newWorld(t, 3, 3)
+	motions := []*statement.Motion{w.admission("ann"), w.admission("bob"), w.admission("cat"), w.admission("dan")}
+	for _, voter := range strings.Fields(trio) {
+		for _, m := range motions {
+			w.cast(statement.For, voter, m)
+		}
+	}
+	w.cast(statement.Withdrawn, "m0", motions[3])
+	for range motions {
+		for _, voter := range strings.Fields(trio) {
+			w.add(w.RideAgain(secret(voter + "-pc"))...)
+		}
+	}
+	for name, want := range map[string]bool{"ann": true, "bob": true, "cat": true, "dan": false} {
+		if w.settled.isSenior(key(name)) != want {
+			t.Errorf("%s is senior: %v", name, !want)
+		}
+	}
+}
+
 func TestAVoteToSettleThatWasOvertakenIsCastAgain(t *testing.T) {
 	w := newWorld(t, 7, 7)
 	w.admit("ann", trio)
