@@ -328,6 +328,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`flaky-expelled-space`](bug-flaky-expelled-space.md): The test of an expelled member's space timed the roster
 - [`flaky-sick-disk`](bug-flaky-sick-disk.md): A host could miss another's return, and a test failed by chance
 - [`flaky-third-copies`](bug-flaky-third-copies.md): Third copies waited for a holder that had declined, and a test failed by chance
+- [`flooded-newcomer`](bug-flooded-newcomer.md): During a flood of keys, a new device took over half a minute to get in touch
 - [`forfeited-put`](bug-forfeited-put.md): PUTs were acknowledged into a bucket that no longer existed
 - [`forged-rescue-note`](bug-forged-rescue-note.md): Two lying homes can make a rescue necessary
 - [`forget-after-restore-erases-nothing`](bug-forget-after-restore-erases-nothing.md): After a restore, `history forget` promised to erase what stayed
