@@ -209,8 +209,7 @@ func (d *desk) invite(ctx context.Context, plan InvitePlan) (Invitations, error)
 	for range plan.Count {
 		secret := identity.Generate()
 		m.Keep = append(m.Keep, roster.Hash(secret.Key()))
-		code := paste.Encode(paste.Approved, approved{plan.invitation, secret.Seed()})
-		codes = append(codes, plan.invitation.withLasting(code))
+		codes = append(codes, plan.invitation.encode(paste.Approved, approved{plan.invitation, secret.Seed()}))
 	}
 	votes, err := vote(d, ctx, Ballots{stance: statement.For, motions: []*statement.Motion{m}})
 	if err != nil {

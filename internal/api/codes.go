@@ -6,6 +6,7 @@ import (
 	"net/netip"
 	"slices"
 
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/paste"
 	"keyroute.example/keyroute/internal/phrase"
 	"keyroute.example/keyroute/internal/roster"
@@ -26,11 +27,20 @@ type Invitation struct {
 	Member      identity.Key // whose device that is; zero if it is not admitted yet
 	Endpoints   []netip.AddrPort
 
-	lasting []string // which travel in a code of their own
+	lasting []string    // which travel in a code of their own
+	founded level.Level // see codeVersion
 }
 
-// withLasting joins the code of the lasting addresses to the invitation's own, so that people copy them as one word.
-func (inv Invitation) withLasting(code string) string {
+// codeVersion is that of the codes which lead into a cooperative that was founded at a level. A release that cannot read
+// its charter then refuses them, and says why. foundingLevel is the reverse.
+func codeVersion(founded level.Level) int { return 1 + max(0, int(founded)-int(level.Releases)) }
+
+func foundingLevel(version int) level.Level { return level.Releases + level.Level(version-1) }
+
+// encode writes v, which is or holds the invitation. The lasting addresses are joined to it, so that people copy both
+// as one word.
+func (inv Invitation) encode(kind paste.Kind, v any) string {
+	code := paste.EncodeVersion(kind, codeVersion(inv.founded), v)
 	if len(inv.lasting) == 0 {
 		return code
 	}

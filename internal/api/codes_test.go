@@ -9,6 +9,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/paste"
 )
 
@@ -47,7 +48,7 @@ func FuzzCodes(f *testing.F) {
 		}
 		var d draft
 		if codec.Unmarshal(body, &d) == nil {
-			if charter, err := d.charter(); err == nil && len(charter.Homes) < minHomes {
+			if charter, err := d.charter(level.Supported); err == nil && len(charter.Homes) < minHomes {
 				t.Error("too few homes")
 			}
 		}
@@ -64,9 +65,40 @@ func TestANameIsFoundHoweverItsAccentsAreTyped(t *testing.T) {
 func TestAnInvitationCarriesLastingAddressesBesideItsOldForm(t *testing.T) {
 	inv := Invitation{lasting: []string{"home.example:7475", "no port"}}
 	old := paste.Encode(paste.Invitation, Invitation{})
-	text := inv.withLasting(paste.Encode(paste.Invitation, inv))
+	text := inv.encode(paste.Invitation, inv)
 	got, err := parseInvitation(text)
 	if err != nil || !strings.HasPrefix(text, old) || !slices.Equal(got.peers(), inv.lasting[:1]) {
 		t.Errorf("%s gives the peers %q, and %v", text, got.peers(), err)
+	}
+}
+
+// Release 0.5 writes and reads only codes of version 1, and builds a charter of level 2 from them.
+func TestAllFoundersBuildTheSameCharterWhateverTheirRelease(t *testing.T) {
+	own, pledges := founders(t, "Ann", "Bob", "Cat")
+	ours := charterOf(t, pledges)
+	if strings.Contains(ours, "keyroute-charter-1-") {
+		t.Error("0.5 would take this code, and build another charter from it")
+	}
+	d, err := decodeOne[draft](ours, paste.Charter)
+	must(t, err)
+	for i, c := range []struct {
+		code string
+		want level.Level
+	}{{ours, level.Supported}, {paste.Encode(paste.Charter, d), level.Releases}} {
+		plan, err := (&desk{site: own[i]}).planJoining(t.Context(), SetupRequest{Text: c.code})
+		must(t, err)
+		if got := plan.charter.Level(); got != c.want {
+			t.Errorf("the cooperative begins at level %d, want %d", got, c.want)
+		}
+	}
+}
+
+func TestAnInvitationIsRefusedByReleasesThatCannotReadTheCharter(t *testing.T) {
+	for founded, want := range map[level.Level]string{level.First: "-1-", level.Releases: "-1-", level.Checks: "-2-"} {
+		inv := Invitation{founded: founded}
+		code := inv.encode(paste.Invitation, inv)
+		if _, err := parseInvitation(code); err != nil || !strings.Contains(code, want) {
+			t.Errorf("founded at level %d: %s, %v", founded, code, err)
+		}
 	}
 }

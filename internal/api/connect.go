@@ -61,7 +61,7 @@ func (d *desk) makeTicket(ctx context.Context, q TicketRequest) (Ticket, error) 
 	if err != nil {
 		return Ticket{}, err
 	}
-	return Ticket{Code: inv.withLasting(paste.Encode(paste.Invitation, inv)), HomeOnly: homeOnly}, nil
+	return Ticket{Code: inv.encode(paste.Invitation, inv), HomeOnly: homeOnly}, nil
 }
 
 func (d *desk) invitation(ctx context.Context, public string) (inv Invitation, homeOnly bool, err error) {
@@ -82,7 +82,7 @@ func (d *desk) invitation(ctx context.Context, public string) (inv Invitation, h
 	}
 	inv = Invitation{
 		Cooperative: reach.Cooperative, Member: reach.Member, Device: reach.Ticket.Key,
-		Endpoints: endpoints[:min(len(endpoints), maxEndpoints)], lasting: reach.Ticket.Lasting,
+		Endpoints: endpoints[:min(len(endpoints), maxEndpoints)], lasting: reach.Ticket.Lasting, founded: reach.Founded,
 	}
 	return inv, !slices.ContainsFunc(endpoints, isPublic), nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/control"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/paste"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/statement"
@@ -101,15 +102,16 @@ func (*desk) drawUpCharter(_ context.Context, q CharterRequest) (Charter, error)
 		}
 	}
 	slices.SortFunc(d.Pledges, func(a, b pledge) int { return a.Laptop.Device.Compare(b.Laptop.Device) })
-	charter, err := d.charter()
+	charter, err := d.charter(level.Supported)
 	if err != nil {
 		return Charter{}, err
 	}
 	return d.describe(charter), nil
 }
 
-// charter gives each founder one home, however many laptops they pledged.
-func (d draft) charter() (*statement.Charter, error) {
+// charter gives each founder one home, however many laptops they pledged. All founders must build the same, so the
+// level is that of the release which drew it up.
+func (d draft) charter(founded level.Level) (*statement.Charter, error) {
 	if len(d.Pledges) > maxPledges {
 		return nil, fmt.Errorf("a charter takes at most %d laptops: add the rest afterwards", maxPledges)
 	}
@@ -142,11 +144,15 @@ func (d draft) charter() (*statement.Charter, error) {
 			"each founder runs `keyroute found start`, then `keyroute donate` on their laptop, which prints the pledge",
 			need, len(cards))
 	}
-	return statement.NewCharter(d.Threshold, d.Quota, cards, homes, devices)
+	c := &statement.Charter{
+		Format: int(founded), Threshold: d.Threshold, Quota: d.Quota, Members: cards, Homes: homes, Devices: devices,
+	}
+	return c, c.Check()
 }
 
 func (d draft) describe(c *statement.Charter) Charter {
-	described := Charter{Cooperative: c.Hash().Short(), Threshold: c.Threshold, Code: paste.Encode(paste.Charter, d)}
+	described := Charter{Cooperative: c.Hash().Short(), Threshold: c.Threshold}
+	described.Code = paste.EncodeVersion(paste.Charter, codeVersion(c.Level()), d)
 	for _, m := range c.Members {
 		for _, f := range c.Devices {
 			if f.Member == m.Key && f.Capacity > 0 {
@@ -164,7 +170,7 @@ func (d *desk) planCharter(code paste.Code) (plan SetupPlan, err error) {
 	if err := code.Decode(&given); err != nil {
 		return plan, err
 	}
-	charter, err := given.charter()
+	charter, err := given.charter(foundingLevel(code.Version))
 	if err != nil {
 		return plan, err
 	}

@@ -5,6 +5,7 @@ import (
 	"net/netip"
 
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/node"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/statement"
@@ -19,6 +20,7 @@ type Reach struct {
 	Ticket      mesh.Ticket  `json:"ticket"`
 	Port        uint16       `json:"port"` // of its UDP socket
 	Links       []mesh.Link  `json:"links"`
+	Founded     level.Level  `json:"founding_level"`
 }
 
 var (
@@ -36,7 +38,7 @@ func findReach(_ context.Context, n *node.Node, _ None) (Reach, error) {
 	view := n.Roster.Current()
 	self, _ := view.Device(n.Mesh.Self())
 	return Reach{
-		Cooperative: view.Cooperative(), Member: self.Member,
+		Cooperative: view.Cooperative(), Member: self.Member, Founded: n.Roster.State().FoundingLevel(),
 		Ticket: n.Mesh.Ticket(), Port: n.Mesh.Stats().Local.Port(), Links: n.Mesh.Links(),
 	}, nil
 }

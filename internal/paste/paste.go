@@ -1,7 +1,7 @@
 // Package paste writes structures as codes that survive chat and email, and finds them again in
 // whatever was pasted.
 //
-// A code is "keyroute-KIND-1-", five hexadecimal digits that count the characters to come, and then
+// A code is "keyroute-KIND-VERSION-", five hexadecimal digits that count the characters to come, and then
 // the structure and a checksum in base 32. Reading looks only at ASCII letters and digits, in either
 // case, so line breaks, spaces, quotes and "> " change nothing, and the count ends the code before
 // any text that follows it.
@@ -25,7 +25,9 @@ const (
 	// MaxText is the most text that is searched for codes.
 	MaxText = 1 << 20
 
-	version      = "1"
+	// LatestVersion is the highest that this program reads. Of a higher one it says that the code is from a newer release.
+	LatestVersion = 2
+
 	countDigits  = 5
 	checksumSize = 6
 )
@@ -63,8 +65,9 @@ const (
 
 // Code is an intact code.
 type Code struct {
-	Kind Kind
-	body []byte
+	Kind    Kind
+	Version int
+	body    []byte
 }
 
 // Decode reads the code's structure.
@@ -75,16 +78,24 @@ func (c Code) Decode(v any) error {
 	return nil
 }
 
-// Encode writes v as a code.
-func Encode(kind Kind, v any) string { return Code{kind, codec.Marshal(v)}.String() }
+// Encode writes v as a code of the first version.
+func Encode(kind Kind, v any) string { return EncodeVersion(kind, 1, v) }
+
+// EncodeVersion writes v as a code that earlier releases refuse, unless they know the version.
+func EncodeVersion(kind Kind, version int, v any) string {
+	return Code{kind, version, codec.Marshal(v)}.String()
+}
 
 // String is the code as people send it.
 func (c Code) String() string {
-	text := alphabet.EncodeToString(slices.Concat(c.body, checksum(c.Kind, c.body)))
-	return fmt.Sprintf("keyroute-%s-%s-%0*x%s", c.Kind, version, countDigits, len(text), text)
+	text := alphabet.EncodeToString(slices.Concat(c.body, checksum(c.Kind, c.Version, c.body)))
+	return fmt.Sprintf("keyroute-%s-%d-%0*x%s", c.Kind, c.Version, countDigits, len(text), text)
 }
 
-func checksum(kind Kind, body []byte) []byte {
+func checksum(kind Kind, version int, body []byte) []byte {
+	if version > 1 {
+		kind += Kind(strconv.Itoa(version))
+	}
 	sum := sha256.Sum256(append([]byte(kind), body...))
 	return sum[:checksumSize]
 }
@@ -111,10 +122,11 @@ func Find(text string) ([]Code, error) {
 			break
 		}
 		kind, rest := Kind(text[at[2]:at[3]]), text[at[5]:]
-		if text[at[4]:at[5]] != version {
+		version := int(text[at[4]] - '0')
+		if version > LatestVersion {
 			return nil, fmt.Errorf("the %s code is damaged, or from a newer Keyroute than this one", kind)
 		}
-		body, rest, err := cut(kind, rest)
+		body, rest, err := cut(kind, version, rest)
 		if err != nil {
 			if found > 0 {
 				return nil, fmt.Errorf("code number %d, a %s, is %w; ask for it again, and copy all of it",
@@ -124,7 +136,7 @@ func Find(text string) ([]Code, error) {
 		}
 		text = rest
 		if !seen[string(body)] {
-			codes, seen[string(body)] = append(codes, Code{kind, body}), true
+			codes, seen[string(body)] = append(codes, Code{kind, version, body}), true
 		}
 	}
 	if len(codes) == 0 {
@@ -133,7 +145,7 @@ func Find(text string) ([]Code, error) {
 	return codes, nil
 }
 
-func cut(kind Kind, text string) (body []byte, rest string, err error) {
+func cut(kind Kind, version int, text string) (body []byte, rest string, err error) {
 	if len(text) < countDigits {
 		return nil, "", ErrShort
 	}
@@ -146,7 +158,7 @@ func cut(kind Kind, text string) (body []byte, rest string, err error) {
 	}
 	raw, err := alphabet.DecodeString(text[:count])
 	body = raw[:max(0, len(raw)-checksumSize)]
-	if err != nil || !bytes.Equal(raw[len(body):], checksum(kind, body)) {
+	if err != nil || !bytes.Equal(raw[len(body):], checksum(kind, version, body)) {
 		return nil, "", ErrDamaged
 	}
 	return body, text[count:], nil

@@ -66,7 +66,7 @@ func (s *State) Announcement(laptop identity.Key) statement.Announcement {
 		return r.Announcement
 	}
 	return statement.Announcement{
-		Program: statement.Program{Supports: s.foundingLevel(), Generation: roster.DefaultGeneration},
+		Program: statement.Program{Supports: s.FoundingLevel(), Generation: roster.DefaultGeneration},
 	}
 }
 
@@ -76,7 +76,8 @@ func (s *State) IsProgramKnown(laptop identity.Key) bool {
 	return s.announced[laptop] != nil || slices.ContainsFunc(s.claimsOf(laptop), (*claimRecord).founding)
 }
 
-func (o *origin) foundingLevel() level.Level {
+// FoundingLevel is the charter's. No program that supports less can read the roster.
+func (o *origin) FoundingLevel() level.Level {
 	if o.charter == nil {
 		return level.First
 	}
