@@ -46,6 +46,8 @@ func wayToNeighbour(t *testing.T, isRight, hasRoster bool) (n, host *Node, way W
 			t.Fatal("the address was never learnt")
 		}
 	}
+	n.stop() // from here on only the test tries the address
+	n.running.Wait()
 	return n, host, WayBack{named.Key(), cfg.Lasting}
 }
 
