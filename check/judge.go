@@ -75,6 +75,7 @@ func judgeReply(v *Verdict, o *Op) {
 	case o.Code == "NoSuchUpload" || o.Code == "InvalidPart" || o.Kind == "PART" && o.Code == "NoSuchKey":
 		v.fail("P14 a multipart upload can be carried on", "", o)
 	case o.Code == "RequestTimeout" && o.Slow: // the client did stall
+	case missedItsDate(o):
 	case o.Status == 400 || o.Code == "InternalError" || o.Status == 501:
 		v.fail("P28 a failure is a 503, a 507 or a broken connection", "", o)
 	}

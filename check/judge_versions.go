@@ -27,6 +27,11 @@ func addsVersion(o *Op) bool { return o.Kind == "V-PUT" || o.Kind == "V-MARK" }
 // unanswered says that a request may or may not have taken effect.
 func unanswered(o *Op) bool { return !o.ok() && o.Status/100 != 4 }
 
+// missedItsDate says that a PUT was refused after the date of its own retention had passed.
+func missedItsDate(o *Op) bool {
+	return o.Kind == "V-PUT" && o.Code == "InvalidArgument" && o.Until > 0 && o.End > o.Until
+}
+
 type version struct {
 	made  *Op
 	id    string // empty if no reply named it
@@ -165,7 +170,7 @@ func versionSteps(requests []*Op) (steps []porcupine.Operation) {
 	for _, o := range requests {
 		reads := o.Kind == "V-GET" || o.Kind == "V-CURRENT" || o.Kind == "V-TAGS"
 		noAccess := o.Unsure && (o.Status == 403 || o.Code == "NoSuchBucket")
-		noEffect := o.Code == "NotRunning" || o.Kind == "V-PUT" && o.Code == "SlowDown"
+		noEffect := o.Code == "NotRunning" || o.Kind == "V-PUT" && o.Code == "SlowDown" || missedItsDate(o)
 		if o.Kind == "V-LIST" || reads && unanswered(o) || noAccess || noEffect {
 			continue
 		}

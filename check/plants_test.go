@@ -49,6 +49,9 @@ func TestPlantedFaultsOfVersionsAndLocksAreNamed(t *testing.T) {
 	absent := Op{Kind: "V-CURRENT", Status: 404}
 	tag := func(n int64) Op { return Op{Kind: "V-TAG", Version: "a", Write: n} }
 	tags := func(n int64) Op { return Op{Kind: "V-TAGS", Version: "a", Write: n} }
+	dated := func(until float64) Op {
+		return Op{Kind: "V-PUT", Write: 2, Content: 2, Lock: compliance, Until: until, Status: 400, Code: "InvalidArgument"}
+	}
 	list := func(entries ...Listed) Op { return Op{Kind: "V-LIST", Versions: entries} }
 	judgeAll(t, []planted{
 		{"nothing", "", inTurn(a, b, mark, there, list(Listed{"m", 0}, Listed{"b", 3}, Listed{"a", 2}), remove, gone)},
@@ -66,6 +69,9 @@ func TestPlantedFaultsOfVersionsAndLocksAreNamed(t *testing.T) {
 		{"the oldest first", "P69", inTurn(a, b, list(Listed{"a", 2}, Listed{"b", 3}))},
 		{"a marker under an older version", "P69", inTurn(a, mark, list(Listed{"a", 2}, Listed{"m", 0}))},
 		{"a failed write that shows after a delete by id", "P69", inTurn(failed, remove, absent, current)},
+		{"a date that passes during the PUT", "", inTurn(dated(0.5), absent)},
+		{"a date in the future that is refused", "P28", inTurn(dated(9))},
+		{"a PUT that is refused for its date and stored", "P69", inTurn(dated(0.5), current)},
 		{"tags that stay", "", inTurn(a, tag(7), b, tags(7))},
 		{"tags that go back", "P69", inTurn(a, tag(7), tag(8), tags(7))},
 		{"compliance that is bypassed", "P70", inTurn(a, lock(compliance, never), force)},
