@@ -5,8 +5,10 @@ import (
 	"sync"
 	"testing"
 	"testing/synctest"
+	"time"
 
 	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -48,5 +50,19 @@ func TestAFoundingOpensFewSessions(t *testing.T) {
 		if len(pairs) > len(s.Hosts) {
 			t.Errorf("%d pairs of nodes talked before the first write, among %d hosts", len(pairs), len(s.Hosts))
 		}
+	})
+}
+
+func TestTwoFoundersOfThreeGoOnIfTheThirdIsLostAtOnce(t *testing.T) {
+	if knownbug.Open(t, "unfounded-partitions", "too few of the homes") {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		s := scene{t: t, Cooperative: indextest.New(t, indextest.Options{Homes: 3, Hints: true, Delay: delay})}
+		s.Hosts[2].Kill()
+		s.Dismiss(s.Hosts[2])
+		time.Sleep(5 * time.Minute)
+		s.gw = s.Gateway("owner")
+		s.put("a", "1")
 	})
 }

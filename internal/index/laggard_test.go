@@ -57,6 +57,7 @@ func (s scene) cutPowerWithOneBehind(laggard *indextest.Host) {
 }
 
 func TestAfterAPowerCutTwoSeatsServeWhileTheThirdCatchesUp(t *testing.T) {
+	long(t)
 	for _, place := range []int{0, 2} {
 		t.Run(fmt.Sprint("seat ", place), func(t *testing.T) {
 			play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
@@ -82,6 +83,7 @@ func TestASeatThatIsLeftToCatchUpStillGivesItsWrites(t *testing.T) {
 
 // A seat freezes its epoch if a conditional write is left in doubt. The first seat is waiting for the copy by then.
 func TestAFrozenSeatDoesNotWaitForTheThirdsCopy(t *testing.T) {
+	long(t)
 	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
 		laggard := s.Seats()[2]
 		s.cutPowerWithOneBehind(laggard)
@@ -96,6 +98,7 @@ func TestAFrozenSeatDoesNotWaitForTheThirdsCopy(t *testing.T) {
 }
 
 func TestTwoSeatsServeWhileTheThirdMendsItsIndex(t *testing.T) {
+	long(t)
 	for _, place := range []int{0, 2} {
 		t.Run(fmt.Sprint("seat ", place), func(t *testing.T) {
 			play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
@@ -110,4 +113,39 @@ func TestTwoSeatsServeWhileTheThirdMendsItsIndex(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestTwoSeatsServeAfterAPowerCutWhileAThirdThatLostItsSeatCatchesUp(t *testing.T) {
+	long(t)
+	play(t, indextest.Options{Homes: 3, Hints: true, Generation: 5 * time.Minute}, func(s scene) {
+		s.put("a", "1")
+		laggard := s.Seats()[2]
+		laggard.Kill()
+		s.replaced(time.Hour, laggard)
+		s.cutPowerWithOneBehind(laggard)
+		s.servesWithout(laggard)
+	})
+}
+
+func TestTwoSeatsOutlastASecondPowerCutWhileTheThirdRefillsItsDisk(t *testing.T) {
+	long(t)
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		laggard := s.Seats()[0]
+		laggard.Restore(nil)
+		s.cutPowerWithOneBehind(laggard)
+		start(s.besides([]*indextest.Host{laggard})...)
+		time.Sleep(10 * time.Second)
+		s.servesWithout(laggard)
+	})
+}
+
+func TestTheSecondSeatRestartsWhileTheThirdCatchesUp(t *testing.T) {
+	long(t)
+	play(t, indextest.Options{Homes: 3, Hints: true, Generation: 2 * time.Minute}, func(s scene) {
+		laggard := s.Seats()[2]
+		s.cutPowerWithOneBehind(laggard)
+		time.Sleep(20 * time.Second)
+		s.Seats()[1].Start()
+		s.servesWithout(laggard)
+	})
 }
