@@ -50,27 +50,11 @@ func TestTheManualsMirrorsCopyAChangeOfTheSameSize(t *testing.T) {
 	}
 }
 
-// After an outage s3fs can take a file for absent, and replace it.
-func TestTheManualsMountOfS3fsChangesNoFile(t *testing.T) {
-	t.Parallel()
-	need.Programs(t, "s3fs", "fusermount")
-	fuse, err := os.OpenFile("/dev/fuse", os.O_RDWR, 0)
-	if err != nil {
-		t.Skipf("needs FUSE: %v", err)
-	}
-	fuse.Close()
-	gateway := coop.Start(t, "--homes", "3", "--laptops-per-home", "1").Gateway(0)
-	bucket := gateway.CreateBucket("pictures")
-	bucket.Put("diary", []byte("ten years"))
-	script := "mkdir Bucket" + recipe(t, "s3fs ") + "cat Bucket/diary; cp diary Bucket/; fusermount -u Bucket"
-	contains(t, coop.Run(t, withSettings(t, gateway.Dir, "", script)), "ten years")
-	bucket.Holds("diary", []byte("ten years"))
-}
-
-func TestManualAdvisesNoWritableMount(t *testing.T) {
-	for line := range strings.Lines(strings.TrimSpace(recipe(t, "(?:rclone mount|s3fs) "))) {
-		if !strings.Contains(line, " --read-only ") && !strings.Contains(line, " -o ro,") {
-			t.Errorf("this mount can be written through: %s", line)
+// Even read-only, s3fs and rclone's mount can give a file that never existed.
+func TestManualAdvisesNoMount(t *testing.T) {
+	for line := range strings.Lines(recipe(t, "(?:rclone|s3fs) ")) {
+		if strings.HasPrefix(line, "rclone mount") || strings.HasPrefix(line, "s3fs") {
+			t.Errorf("it advises %s", line)
 		}
 	}
 }

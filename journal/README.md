@@ -240,11 +240,13 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`aws-spins`](bug-aws-spins.md): If the node stopped during an upload, the aws cli and boto3 spun for ever
 - [`aws-sync-down-keeps-old-bytes`](bug-aws-sync-down-keeps-old-bytes.md): The recipe's `aws s3 sync` to a folder kept old bytes
 - [`backdated-conditions`](bug-backdated-conditions.md): Dating an upload by its start made two conditions answer wrongly
+- [`backup-swallows-itself`](bug-backup-swallows-itself.md): Each backup stored all the earlier ones again
 - [`batch-delete`](bug-batch-delete.md): A batch delete got 503 while it made progress, on every try
 - [`batch-fails-late`](bug-batch-fails-late.md): Over HTTP/1.0, a remote batch that fails ends like one that succeeded
 - [`batch-of-one-key-hangs`](bug-batch-of-one-key-hangs.md): A batch that deletes many versions of one key hangs while laptops sleep
 - [`beating-host`](bug-beating-host.md): A host that beat but never answered was never replaced
 - [`big-copy`](bug-big-copy.md): A copy of over 5 GiB to another bucket could never be read
+- [`bound-disk-gone-called-complete`](bug-bound-disk-gone-called-complete.md): A backup without a bind-mounted disk was called complete
 - [`bound-seats`](bug-bound-seats.md): A partition never ended its epoch
 - [`bumped-date`](bug-bumped-date.md): A sync keeps a stale file if two uploads of it began in one second
 - [`busy-hosts`](bug-busy-hosts.md): Ten backups at once lost files, and were told that the homes were out of reach
@@ -450,6 +452,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`most-seats`](bug-most-seats.md): Homes that hold most of a partition's seats can hide its writes
 - [`mount-append-zeroes-file`](bug-mount-append-zeroes-file.md): With the recipe for `rclone mount`, an append could destroy the file
 - [`moved-and-changed-file-in-no-backup`](bug-moved-and-changed-file-in-no-backup.md): A file that was moved and changed during a backup was not in it
+- [`moved-file-name-reused`](bug-moved-file-name-reused.md): A backup lacked a moved file whose name was used again
 - [`moved-over-file-in-no-backup`](bug-moved-over-file-in-no-backup.md): A file that was moved over another during a backup was missed
 - [`mutual-sleepers`](bug-mutual-sleepers.md): Two nodes that took each other for asleep could not meet over the trees
 - [`names-in-log`](bug-names-in-log.md): A failed ListBuckets logged a bucket's name

@@ -6,10 +6,11 @@
 
 **Cause.** rclone's cache stores a file of which it could fetch only a part. It also believes a listing for five minutes.
 
-**What failed.** The recipe first only turned the cache off. A second model tester lost data through that mount too, across an outage. That script was not kept.
+**What failed.** The recipe first turned the cache off. A second model tester then lost a file through a restart, although `fsync` had succeeded, and found empty files confirmed before they were stored.
+It next mounted read-only. But a file that was replaced during a read came out as two versions joined, with rclone and with s3fs. s3fs also cut a replaced file short, and made an empty copy after an outage. Each of the gateway's answers was right.
 
-**Fix.** Every mount in the manual is read-only. rclone's believes a listing for one second.
+**Fix.** The manual advises no mount, and says why.
 
-**Test.** `TestManualAdvisesNoWritableMount`.
+**Test.** `TestManualAdvisesNoMount`.
 
-**Cost.** Nothing can be stored through a mount. A read within two seconds of a replacement can still be cut off.
+**Cost.** Members have no mounted folder.

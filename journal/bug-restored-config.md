@@ -9,10 +9,12 @@
 **Fix.** The backups' state is now in `kept/`. `backup.json` counts only if it is this device's, and its count of changes is not lower.
 For the two files that people edit, `kept/` has the last accepted text and its date. Other text with an earlier date has come from a restore, and is undone.
 
-A restore that gives files today's date still passes for an edit: it leaves the same bytes and dates as a person who changes a setting back. So does one that dates `s3-keys.json` more than two seconds after writing it, under a running node, which matters only for a key that was removed by hand.
+A restore that gives files today's date still passes for an edit: it leaves the same bytes and dates as a person who changes a setting back.
+
+A removed S3 key no longer depends on dates. `kept/` has a fingerprint of every key that has counted, and one that has gone is dropped from any later list. The rest of that edit counts. A removal counts even in a file of an older edition, as an editor may save.
 
 **Not taken.** An edition in `config.json`, as `s3-keys.json` has. Release 0.5 refuses an unknown setting, and must still start if an upgrade is taken back.
 
-**Tests.** `TestARestoredHomeFolderChangesNothingThatIsBackedUp`, `TestAnEditOfTheSettingsCountsAndARestoreDoesNot` and `TestAKeyThatWasRemovedByHandIsNotRestored`.
+**Tests.** `TestARestoredHomeFolderChangesNothingThatIsBackedUp`, `TestAnEditOfTheSettingsCountsAndARestoreDoesNot`, `TestAKeyThatWasRemovedByHandIsNotRestored`, `TestARemovedKeyNeverReturnsAndTheRestOfAnEditCounts` and `TestARemovalCountsThoughACommandHasSavedTheFileMeanwhile`. `TestSettingsThatAreRestoredWithTodaysDateDoNotCount` is the expected failure.
 
-**Cost.** Moving an old `config.json` into place no longer takes effect until it is saved anew.
+**Cost.** Moving an old `config.json` into place no longer takes effect until it is saved anew. A key that was removed by mistake needs a new secret.

@@ -10,6 +10,6 @@
 
 **Not taken.** `-o retries=20` only lengthens the outage that it takes.
 
-**Tests.** `TestTheManualsMountOfS3fsChangesNoFile`.
+**Tests.** `TestManualAdvisesNoMount`: reading [proved unsafe too](bug-mount-append-zeroes-file.md).
 
 **Cost.** No writing through s3fs.

@@ -28,6 +28,8 @@ const (
 	KeyID = "keyroute-backup"
 
 	cacheFolder = "backup-cache"
+	// repositoryDigits of a device's key name its folder in the Bucket.
+	repositoryDigits = 16
 )
 
 // Config is what a Service is built from.

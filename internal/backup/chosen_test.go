@@ -190,3 +190,13 @@ func TestFoldersThatNeverRestAreCompleteUnlessAFileKeepsEscaping(t *testing.T) {
 		})
 	}
 }
+
+func TestABackupDoesNotStoreTheBackups(t *testing.T) {
+	l := newQuickLaptop(t)
+	mounted := "Keyroute/" + Bucket + "/"
+	repository := mounted + l.State().Repository
+	l.write(contents{mounted + "notes": "1", repository + "/config": "2", repository + "/keys/3": "3"})
+	l.change(Change{Add: l.paths("Keyroute")})
+	l.backsUpAll()
+	l.restores(l.snapshots()[0], "", contents{mounted + "notes": "1"})
+}

@@ -224,3 +224,16 @@ func TestAFolderThatIsMadeAgainWithoutItsDiskIsNotComplete(t *testing.T) {
 	l.change(Change{Add: l.paths("usb/photos")})
 	l.backsUpAll()
 }
+
+func TestAMountThatHasLostAllItsFilesIsAMissingDisk(t *testing.T) {
+	l := newQuickLaptop(t)
+	disk := l.mount("Pictures")
+	l.write(contents{"letter": "1", "Pictures/photo": "2"})
+	l.change(Change{Add: l.paths("")})
+	l.backsUpAll()
+	disk.eject()
+	l.mount("Pictures") // as a bind mount shows the empty folder where its disk should be
+	if flaw := l.backUpNow(); !strings.Contains(flaw, disk.at+" is not there") {
+		t.Errorf("the flaw is %q", flaw)
+	}
+}

@@ -61,6 +61,18 @@ func isCache(folder string) bool {
 	return string(beginning) == cacheSignature
 }
 
+// isRepository reports whether a folder holds a device's backups, in a mount or a mirror of their bucket. To store
+// those would add all the earlier backups to each new one.
+func isRepository(folder string) bool {
+	has := func(name string) bool {
+		_, err := os.Stat(filepath.Join(folder, name))
+		return err == nil
+	}
+	name, above := filepath.Base(folder), filepath.Dir(folder)
+	return len(name) == repositoryDigits && hexadecimal.MatchString(name) && has("config") && has("keys") &&
+		(filepath.Base(above) == Bucket || isMounted(above))
+}
+
 func isInCache(path string) bool {
 	above := filepath.Dir(path)
 	return above != path && (isCache(above) || isInCache(above))

@@ -78,7 +78,7 @@ type Activity struct {
 // load reads the state. Each change of the settings raises Asked, so a shown file with a lower count has come from a
 // backup, as has one of another device.
 func (s *Service) load() {
-	own := s.Device.String()[:16]
+	own := s.Device.String()[:repositoryDigits]
 	state, keptErr := decodeState(kept.In(s.Dir).Read(keptFile))
 	shown, shownErr := decodeState(os.ReadFile(filepath.Join(s.Dir, shownFile)))
 	isKept := state.Repository == own

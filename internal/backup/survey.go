@@ -133,6 +133,8 @@ func (v *survey) walk(ctx context.Context, folder string, in *place, visit func(
 		switch info, err := entry.Info(); {
 		case err != nil:
 			v.noteUnread(path, err)
+		case info.IsDir() && isRepository(path):
+			v.skipped = append(v.skipped, path)
 		case info.IsDir():
 			v.walk(ctx, path, in, visit)
 		case info.Mode().IsRegular() || info.Mode().Type() == fs.ModeSymlink:
@@ -186,7 +188,10 @@ func (v *survey) missDisks(earlier []string) (disks []string) {
 		}
 		disks = append(disks, disk)
 		isOnIt := func(folder string) bool { return isWithin(folder, []string{disk}) }
-		if (isWithin(disk, v.folders) || slices.ContainsFunc(v.folders, isOnIt)) && !isMounted(disk) {
+		holdsChosen := slices.ContainsFunc(v.folders, isOnIt)
+		// A mount that is bound to a disk stays when that goes, and is then empty.
+		isEmpty := !holdsChosen && slices.ContainsFunc(v.places, func(p *place) bool { return p.path == disk && !p.hasFiles })
+		if isEmpty || (isWithin(disk, v.folders) || holdsChosen) && !isMounted(disk) {
 			v.lacks("the disk at %s is not there: plug it in, leave it out, or add its folder again to do without", disk)
 		}
 	}

@@ -5,10 +5,12 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
 	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/safefile"
 )
 
@@ -94,5 +96,77 @@ func TestANodeThatStartsFromACopyRefusesItsKeysUntilItsOwnerAgrees(t *testing.T)
 	for _, lookup := range []func(string) (S3Key, error){lookup, S3KeyLookup(dir, nil)} {
 		_, err := lookup(key.ID)
 		must(t, err)
+	}
+}
+
+func accepts(t *testing.T, dir string, wanted ...S3Key) {
+	t.Helper()
+	for range 2 {
+		if keys, err := S3Keys(dir); err != nil || !slices.Equal(keys, wanted) {
+			t.Fatalf("the keys are %+v, %v; want %+v", keys, err, wanted)
+		}
+		must(t, KeepS3Keys(dir))
+	}
+}
+
+// openKeys returns a function that saves other keys in the file as it is now, as an editor or a restore does.
+func openKeys(t *testing.T, dir string) (save func(...S3Key)) {
+	files, err := readS3KeyFiles(dir)
+	must(t, err)
+	return func(keys ...S3Key) {
+		files.shown.Keys = keys
+		must(t, writeJSON(dir, S3KeysFile, files.shown))
+	}
+}
+
+func TestARemovedKeyNeverReturnsAndTheRestOfAnEditCounts(t *testing.T) {
+	dir, a, b, c := t.TempDir(), NewS3Key("a"), NewS3Key("b"), NewS3Key("c")
+	must(t, errors.Join(kept.Begin(dir), SaveS3Keys(dir, []S3Key{a, b})))
+	save := openKeys(t, dir)
+	save(b)
+	accepts(t, dir, b)
+	save(a, b) // a restore with today's date
+	accepts(t, dir, b)
+	save(a, c)
+	accepts(t, dir, c)
+}
+
+func TestARemovalCountsThoughACommandHasSavedTheFileMeanwhile(t *testing.T) {
+	dir, a, b, c := t.TempDir(), NewS3Key("a"), NewS3Key("b"), NewS3Key("c")
+	must(t, errors.Join(kept.Begin(dir), SaveS3Keys(dir, []S3Key{a, b})))
+	save := openKeys(t, dir)
+	must(t, SaveS3Keys(dir, []S3Key{b, c}))
+	save(a, b) // a restore, which removes nothing
+	accepts(t, dir, b, c)
+	save(a)
+	accepts(t, dir, c)
+}
+
+func TestSettingsThatAreRestoredWithTodaysDateDoNotCount(t *testing.T) {
+	if knownbug.Open(t, "restored-config", `the name is "first" again`) {
+		return
+	}
+	dir, settings := t.TempDir(), Default()
+	path := filepath.Join(dir, File)
+	settings.Name = "first"
+	must(t, errors.Join(Save(dir, settings), kept.Begin(dir)))
+	restore := backUp(t, path)
+	_, err := Change(dir, func(c *Config) { c.Name = "second" })
+	restore()
+	must(t, errors.Join(err, os.Chtimes(path, time.Time{}, time.Now())))
+	if c, _ := Load(dir); c.Name != "second" {
+		t.Errorf("the name is %q again", c.Name)
+	}
+}
+
+func TestARestoreThatDeletesLeavesAStoppedNodeItsKeys(t *testing.T) {
+	if knownbug.Open(t, "restore-that-deletes", `the later key is gone`) {
+		return
+	}
+	dir, backup, later := t.TempDir(), t.TempDir(), NewS3Key("later")
+	must(t, errors.Join(kept.Begin(dir), os.CopyFS(backup, os.DirFS(dir)), SaveS3Keys(dir, []S3Key{later})))
+	must(t, errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(backup)), kept.Begin(dir)))
+	if keys, _ := S3Keys(dir); !slices.Contains(keys, later) {
+		t.Error("the later key is gone")
 	}
 }

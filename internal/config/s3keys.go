@@ -34,10 +34,7 @@ func NewS3Key(label string) S3Key {
 // S3Keys reads the credentials that this device's gateway accepts. With no file there are none.
 func S3Keys(dir string) ([]S3Key, error) {
 	files, err := readS3KeyFiles(dir)
-	if files.restored() {
-		return files.kept.Keys, err
-	}
-	return files.shown.Keys, err
+	return files.valid(), err
 }
 
 // s3KeyFiles are the list that people may edit, and the node's own copy. One that is missing is empty.
@@ -46,6 +43,19 @@ type s3KeyFiles struct {
 	// file is what shown was read from, and accepted the last edit that was taken over. An edit keeps the edition, so
 	// only their dates tell a backup that was made before it.
 	file, accepted version
+	past           pastKeys
+}
+
+// valid lists the keys that count. A removal always does, even in an old copy of the file, and is never taken back.
+func (f s3KeyFiles) valid() []S3Key {
+	keys, had, has := f.shown.Keys, f.past.Ever, f.kept.Keys
+	if f.restored() {
+		keys, had, has = f.kept.Keys, f.past.Editions[f.shown.Edition], f.shown.Keys
+	}
+	return slices.DeleteFunc(slices.Clone(keys), func(key S3Key) bool {
+		isSame := func(other S3Key) bool { return other.ID == key.ID && other.Secret == key.Secret }
+		return slices.Contains(had, fingerprint(key)) && !slices.ContainsFunc(has, isSame)
+	})
 }
 
 func (f s3KeyFiles) restored() bool {
@@ -60,6 +70,9 @@ func readS3KeyFiles(dir string) (files s3KeyFiles, err error) {
 	// This comes second, as it is written first: a copy that is older than the list would pass for the truth.
 	if own := kept.In(dir); own.Begun() {
 		if files.accepted, err = acceptedVersion(dir, S3KeysFile); err != nil {
+			return s3KeyFiles{}, err
+		}
+		if files.past, err = readPastKeys(own); err != nil {
 			return s3KeyFiles{}, err
 		}
 		data, err := own.Read(S3KeysFile)
@@ -94,7 +107,7 @@ func SaveS3Keys(dir string, keys []S3Key) error {
 	}
 	if own := kept.In(dir); own.Begun() {
 		list.Edition = rand.Text()[:16]
-		if err := own.Write(S3KeysFile, encodeJSON(list)); err != nil {
+		if err := keepList(own, list); err != nil {
 			return err
 		}
 	}
@@ -117,13 +130,20 @@ func KeepS3Keys(dir string) error {
 		switch {
 		case err != nil:
 			return err
-		case files.restored():
+		case files.restored() && len(files.valid()) == len(files.kept.Keys):
 			return writeJSON(dir, S3KeysFile, files.kept)
-		case files.kept.Edition == "":
-			return SaveS3Keys(dir, files.shown.Keys)
+		case files.restored(), files.kept.Edition == "":
+			return SaveS3Keys(dir, files.valid())
 		}
-		if err := own.Write(S3KeysFile, encodeJSON(files.shown)); err != nil {
+		edited := files.shown
+		edited.Keys = files.valid()
+		if err := keepList(own, edited); err != nil {
 			return err
+		}
+		if len(edited.Keys) < len(files.shown.Keys) {
+			if err := writeJSON(dir, S3KeysFile, edited); err != nil {
+				return err
+			}
 		}
 		return files.file.accept(dir, S3KeysFile)
 	})
