@@ -9,6 +9,8 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"errors"
+	"io"
+	"math"
 	"os"
 	"path/filepath"
 	"slices"
@@ -51,7 +53,7 @@ func Begin(memory, dir string, found, now Position, needed func(seat.Boot) bool)
 	if Erase(memory, dir) != nil { // it would vouch for the file as it is now, whatever this run adds
 		return nil, nil
 	}
-	file, err := os.OpenFile(path(memory, dir), os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	file, err := os.OpenFile(path(memory, dir), os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
 	if err != nil {
 		return nil, next.Earlier
 	}
@@ -81,10 +83,36 @@ func reaches(found, noted uint64) bool { return noted <= found }
 
 // Commit must be called before anyone hears of a commit.
 func (n *Note) Commit(number uint64) {
+	n.putBack()
 	if n != nil && n.file != nil {
 		if _, err := n.file.WriteAt(binary.BigEndian.AppendUint64(nil, number), 0); err != nil {
 			n.Withdraw()
 		}
+	}
+}
+
+// putBack writes the note again if something has only deleted it, as logind does when its user logs out. The open file
+// still has every commit. One that was erased or withdrawn is empty too, and stays away.
+func (n *Note) putBack() {
+	if n == nil || n.file == nil {
+		return
+	}
+	name := n.file.Name()
+	if _, err := os.Lstat(name); !errors.Is(err, os.ErrNotExist) {
+		return
+	}
+	data, err := io.ReadAll(io.NewSectionReader(n.file, 0, math.MaxInt64))
+	if err != nil || len(data) <= commitSize || Memory() != filepath.Dir(name) {
+		return
+	}
+	file, err := os.OpenFile(name, os.O_RDWR|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return
+	}
+	_ = n.file.Close()
+	n.file = file
+	if _, err := file.Write(data); err != nil {
+		n.Withdraw()
 	}
 }
 
@@ -98,6 +126,7 @@ func (n *Note) Withdraw() {
 
 // Close leaves the note for the next run.
 func (n *Note) Close() {
+	n.putBack()
 	if n != nil && n.file != nil {
 		_ = n.file.Close() // there is no disk behind it
 		n.file = nil
@@ -106,6 +135,7 @@ func (n *Note) Close() {
 
 // Erase does to a directory's note what a reboot would.
 func Erase(memory, dir string) error {
+	_ = os.Truncate(path(memory, dir), 0) // see putBack. There may be none.
 	if err := os.Remove(path(memory, dir)); !errors.Is(err, os.ErrNotExist) {
 		return err
 	}
