@@ -376,6 +376,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`host-retire-unchecked`](bug-host-retire-unchecked.md): `host --retire` retired the last laptop of a third home
 - [`hung-release`](bug-hung-release.md): A release that hung stopped the device for three minutes
 - [`idle-copy-dropped-uncompared`](bug-idle-copy-dropped-uncompared.md): An idle copy of the index was dropped after seven days, whatever it held
+- [`idle-open-laptop-sends-more`](bug-idle-open-laptop-sends-more.md): An idle laptop with the only open port sends four times what the manual says
 - [`ignored-date`](bug-ignored-date.md): A condition whose day had one digit was ignored
 - [`include-again-drops-folder`](bug-include-again-drops-folder.md): "Include again" stopped backing up a folder
 - [`index-page-fault`](bug-index-page-fault.md): A dead disk crashed its host, and a hung one froze it
@@ -429,6 +430,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`listing-reader`](bug-listing-reader.md): A read-only guest with a seat removed keys from listings for good
 - [`listing-turns`](bug-listing-turns.md): Gateways asked for a listing's turn in step, and none got it
 - [`lock-outlasts-power-cut`](bug-lock-outlasts-power-cut.md): After a short power cut, a lock ended up to 15 minutes late
+- [`logout-erases-note`](bug-logout-erases-note.md): After a logout, the next restart of a node counted as a reboot
 - [`lone-later-epoch`](bug-lone-later-epoch.md): One laptop with a later epoch stops three that were restored
 - [`long-list`](bug-long-list.md): A volume of over 100,000 blocks was listed only in part
 - [`long-look`](bug-long-look.md): DeleteBucket could fail on every try after millions of deletions
@@ -730,6 +732,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`two-cores`](bug-two-cores.md): The README's test command could not pass on two cores
 - [`two-dead-laptops`](bug-two-dead-laptops.md): Two dead laptops among four homes were not replaced
 - [`two-large-versions-loop`](bug-two-large-versions-loop.md): With two large versions, a hold or an undo looped and filled the index
+- [`two-releases-behind`](bug-two-releases-behind.md): A laptop that the level had passed never heard of a later release
 - [`two-rescues`](bug-two-rescues.md): After a second rescue, the laptops of the first brought back no overwrite or deletion
 - [`two-retire`](bug-two-retire.md): Two retirements at once left two homes, and `status` did not say so
 - [`two-retire-at-once`](bug-two-retire-at-once.md): Two laptops retired at once, and new objects got two copies

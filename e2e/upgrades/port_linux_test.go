@@ -9,12 +9,25 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/e2e/coop"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/release/releasetest"
 )
 
 func TestADeviceTakesConnectionsWhileItsNewProgramStarts(t *testing.T) {
 	program := coop.Program(t)
 	t.Parallel()
+	takesConnectionsDuringARestart(t, program)
+}
+
+func TestADeviceOfTheLastReleaseTakesConnectionsWhileItUpgrades(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "upgrade-closes-port", `during the restart: .*connection refused`) {
+		return
+	}
+	takesConnectionsDuringARestart(t, coop.Released(t, coop.Releases["0.5"]))
+}
+
+func takesConnectionsDuringARestart(t *testing.T, program string) {
 	s := newStreet(t, program, 3, 1)
 	device, starting := s.voters[1], filepath.Join(t.TempDir(), "starting")
 	s.carry(s.propose(releasetest.Bundle(t, "v9.0.0", script("v9.0.0", "touch "+starting+"; exec cat"))))

@@ -18,6 +18,7 @@ import (
 
 	"keyroute.example/keyroute/internal/autostart"
 	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/release"
 	"keyroute.example/keyroute/internal/release/releasetest"
 	"keyroute.example/keyroute/internal/upgrade"
@@ -231,4 +232,16 @@ func TestAServiceEndsWellOnlyByCommand(t *testing.T) {
 			t.Errorf("%q ends the service with %v", script, err)
 		}
 	}
+}
+
+func TestAProgramThatHangsAsItStartsIsSoonTakenBack(t *testing.T) {
+	if knownbug.Open(t, "hung-release", `the device was stopped for 3m`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		began := time.Now()
+		if err := new(child).watch(3*time.Minute, leastPatience, nil); err == nil || time.Since(began) > time.Minute {
+			t.Errorf("the device was stopped for %v: %v", time.Since(began), err)
+		}
+	})
 }

@@ -88,6 +88,7 @@ func (s *Service) Run(ctx context.Context) error {
 	defer fetching.Wait()
 	defer cancel()
 	fetching.Go(func() { s.keepFetching(ctx) })
+	fetching.Go(func() { s.followVoteWhileTooOld(ctx) })
 	changed := s.watchRoster()
 	s.judgeUnproved(ctx)
 	for ctx.Err() == nil {

@@ -9,8 +9,10 @@ import (
 	"slices"
 
 	"keyroute.example/keyroute/internal/clock"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/release"
 	"keyroute.example/keyroute/internal/roster/ledger"
+	"keyroute.example/keyroute/internal/wake"
 )
 
 var (
@@ -46,4 +48,14 @@ func (s *Service) StillCarried(ctx context.Context, id release.ID) error {
 		return ErrWithdrawn
 	}
 	return nil
+}
+
+// followVoteWhileTooOld asks for the roster now and then once the level has passed this program. Such a laptop hears no
+// gossip, and the release that it last knew of may have been replaced and deleted.
+func (s *Service) followVoteWhileTooOld(ctx context.Context) {
+	for wake.After(ctx, s.Trial) {
+		if s.LastStanding().Laptop && s.Roster.State().Level() > level.Supported {
+			s.RefreshRoster(ctx)
+		}
+	}
 }

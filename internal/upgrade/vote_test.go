@@ -4,14 +4,21 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/release"
+	"keyroute.example/keyroute/internal/roster/clerk"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/rostertest"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/internal/rpc/rpctest"
+	"keyroute.example/keyroute/mesh"
 )
 
 func TestNoRestartRestsOnAnOldViewOfTheVote(t *testing.T) {
@@ -63,4 +70,60 @@ func TestNoRestartRestsOnAnOldViewOfTheVote(t *testing.T) {
 			t.Errorf("with the release carried again: %v", err)
 		}
 	})
+}
+
+func TestALaptopThatTheLevelHasPassedGoesOnAskingForTheVote(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		signer, dir := rostertest.NewSigner(3, 3), t.TempDir()
+		store, err := ledger.Create(dir, signer.Cooperative, signer.Charter)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer store.Close()
+		var asked atomic.Bool
+		s := New(Config{
+			Dir: dir, Roster: store, Endpoint: rpctest.New().Add(rostertest.Key("m0-host"), nil),
+			RefreshRoster: func(context.Context) bool { asked.Store(true); return true },
+		})
+		asks := func() bool {
+			ctx, cancel := context.WithTimeout(t.Context(), time.Hour)
+			defer cancel()
+			return s.Run(ctx) == nil && asked.Load()
+		}
+		if asks() {
+			t.Error("a laptop that hears gossip asks too")
+		}
+		passLevel(t, store)
+		if !asks() {
+			t.Error("the laptop never learns of a later vote")
+		}
+	})
+}
+
+// passLevel has the three laptops settle a level that this program lacks.
+func passLevel(t *testing.T, store *ledger.Store) {
+	ctx, cancel := context.WithTimeout(t.Context(), 10*time.Minute)
+	defer cancel()
+	var clerks sync.WaitGroup
+	for i := range 3 {
+		clerks.Go(func() {
+			_ = clerk.Run(ctx, clerk.Config{
+				Dir: t.TempDir(), Week: time.Minute, Secret: rostertest.Secret(fmt.Sprintf("m%d-host", i)),
+				Store: store, Network: allLinked{store}, Log: slog.New(slog.DiscardHandler),
+				Program: statement.Program{Supports: level.Supported + 1, Generation: time.Hour},
+			})
+		})
+	}
+	if clerks.Wait(); store.State().Level() <= level.Supported {
+		t.Fatal("the level has not risen")
+	}
+}
+
+type allLinked struct{ store *ledger.Store }
+
+func (a allLinked) Links() (links []mesh.Link) {
+	for _, host := range a.store.State().Hosts() {
+		links = append(links, mesh.Link{Key: host.Key})
+	}
+	return links
 }
