@@ -422,6 +422,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`leaving-after-waking`](bug-leaving-after-waking.md): A laptop that woke declined seats for a minute
 - [`lent-disk-never-recovers`](bug-lent-disk-never-recovers.md): After a passing disk error, `lend off` never freed the disk
 - [`less-disk-stops-repair`](bug-less-disk-stops-repair.md): Once keepers lowered their offers, older data was refused repair
+- [`level-rises-after-take-back`](bug-level-rises-after-take-back.md): The level rose after all laptops had been taken back to 0.5
 - [`lids-at-once`](bug-lids-at-once.md): Lids that close together stop a bucket
 - [`line-narrows`](bug-line-narrows.md): A line that narrowed failed large requests for ten minutes
 - [`linked-file-called-backed-up`](bug-linked-file-called-backed-up.md): A link to a file elsewhere passed for a backed-up file

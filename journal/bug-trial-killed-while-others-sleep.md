@@ -13,3 +13,5 @@
 **Cost.** If the others wake in just those three minutes, the try still counts.
 
 **Rejected.** To pass the trial would keep a release that may have been withdrawn. To wait would never be rid of one whose gossip is broken.
+
+**The tester's script** waits for a verdict while the others sleep, and now times out, as there is none. With them woken after 70 s, the release passed its second trial and was never called failed.

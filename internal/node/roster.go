@@ -99,7 +99,7 @@ func (n *Node) runClerk(ctx context.Context) error {
 	return clerk.Run(ctx, clerk.Config{
 		Habits: n.habits, Daytime: func() bool { return placement.Daytime(n.Roster.Current(), n.Presence.Asleep) },
 		Dir: n.Dir, Week: time.Duration(n.Config.Timers.Settle), Secret: n.Secret, Store: n.Roster,
-		Network: n.Mesh, Log: n.Log, Program: statement.Program{
+		Network: n.Mesh, Log: n.Log, OnTrial: n.Upgrade.IsOnTrial, Program: statement.Program{
 			Supports: level.Supported, Generation: time.Duration(n.Config.Timers.Generation),
 		},
 	})

@@ -7,7 +7,7 @@ import (
 
 // noteLevels takes the levels from the roster, since a laptop that is too old does not answer.
 func (r *Report) noteLevels(state *ledger.State) {
-	r.Level = state.Level()
+	r.Level, r.ComingLevel = state.Level(), state.ComingLevel()
 	for _, home := range r.Homes {
 		for i := range home.Laptops {
 			home.Laptops[i].Supports = state.Announcement(home.Laptops[i].Key).Program.Supports
@@ -27,6 +27,14 @@ func (r Report) levels() Answer {
 	if level.Supported < r.Level {
 		return Answer{Notice, "The cooperative uses a newer Keyroute than this device. " +
 			"Upgrade it, or it may be unable to read some of what others write."}
+	}
+	if r.ComingLevel > r.Level {
+		text := "The cooperative moves to a newer Keyroute's level within a week. That is final, " +
+			"so take no laptop back to an earlier release."
+		if late := names(r.Homes, func(l Laptop) bool { return l.Supports < r.ComingLevel }); late != "" {
+			text += " These must run the newer one by then: " + late + "."
+		}
+		return Answer{Notice, text}
 	}
 	newest := r.Level
 	for _, home := range r.Homes {

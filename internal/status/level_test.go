@@ -16,3 +16,11 @@ func TestALaptopThatHasNotRunIsNotCalledTooOld(t *testing.T) {
 		}
 	}
 }
+
+func TestALevelThatASettlementHasNamedIsCalledFinal(t *testing.T) {
+	homes := []Home{{Laptops: []Laptop{{Name: "attic", Supports: level.Releases}}}}
+	got := Report{Level: level.Releases, ComingLevel: level.Checks, Homes: homes}.levels()
+	if got.Level != Notice || !strings.Contains(got.Text, "take no laptop back") || !strings.Contains(got.Text, "attic") {
+		t.Error(got)
+	}
+}

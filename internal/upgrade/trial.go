@@ -52,6 +52,9 @@ func (s *Service) inspect(ctx context.Context, id release.ID) error {
 // SetOnTrial says whether this program may yet be taken back. Other laptops do not count on it meanwhile.
 func (s *Service) SetOnTrial(on bool) { s.onTrial.Store(on) }
 
+// IsOnTrial is what SetOnTrial last said.
+func (s *Service) IsOnTrial() bool { return s.onTrial.Load() }
+
 // Well is what a program must go on passing during its trial. Above all it must be able to fetch the next release.
 func (s *Service) Well(ctx context.Context) error {
 	if laptop := s.Laptop(); laptop != nil {

@@ -53,6 +53,10 @@ func (a *announcer) check(c Config) error {
 func (a *announcer) wanted(c Config, s *ledger.State, last statement.Announcement) statement.Announcement {
 	next := last
 	next.Program = c.Program
+	// A rise of the level cannot be undone, so it must not rest on a program that can.
+	if c.OnTrial != nil && c.OnTrial() {
+		next.Program.Supports = last.Program.Supports
+	}
 	if c.Habits == nil {
 		return next
 	}

@@ -67,3 +67,26 @@ func TestALaptopBecomesSteadyAfterAWeekIfOthersSleep(t *testing.T) {
 		})
 	}
 }
+
+func TestAProgramAnnouncesItsLevelOnlyAfterItsTrial(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		signer := rostertest.NewSigner(3, 3)
+		store, err := ledger.Create(t.TempDir(), signer.Cooperative, signer.Charter)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer store.Close()
+		for _, want := range []level.Level{signer.Charter.Level(), level.Supported + 1} {
+			ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+			_ = Run(ctx, Config{
+				Dir: t.TempDir(), Secret: rostertest.Secret("m0-host"), Store: store, Network: &line{},
+				Program: statement.Program{Supports: level.Supported + 1, Generation: time.Hour},
+				OnTrial: func() bool { return want <= level.Supported }, Log: slog.New(slog.DiscardHandler),
+			})
+			cancel()
+			if got := store.State().Announcement(rostertest.Key("m0-host")).Program.Supports; got != want {
+				t.Errorf("it has announced level %d, want %d", got, want)
+			}
+		}
+	})
+}

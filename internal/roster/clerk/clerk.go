@@ -37,6 +37,7 @@ type Config struct {
 	Dir     string
 	Week    time.Duration     // zero for DefaultWeek
 	Program statement.Program // what it announces; zero to announce nothing
+	OnTrial func() bool       // whether the program may yet be taken back; nil for never
 	Habits  *habit.Tracker    // nil to announce none
 	Daytime func() bool       // whether most laptops are awake; nil for always
 	Secret  identity.Secret
