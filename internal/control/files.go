@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 	"encoding/json"
+	"errors"
 	"io"
 	"net/http"
 
@@ -98,8 +99,11 @@ func upload(s *files.Service, w http.ResponseWriter, r *http.Request) error {
 	query := r.URL.Query()
 	stored, err := s.Store(r.Context(), files.Upload{
 		Path: files.Path{Bucket: query.Get("bucket"), Key: query.Get("key")},
-		Body: r.Body, Size: r.ContentLength, Replace: query.Get("replace") == "true",
+		Body: r.Body, Size: r.ContentLength, Replace: query.Get("replace") == "true", Over: query.Get("over"),
 	})
+	if taken, ok := errors.AsType[files.Taken](err); ok {
+		w.Header().Set("Taken-By", taken.ETag)
+	}
 	if err != nil {
 		_, _ = io.Copy(io.Discard, r.Body) // a browser reads no refusal until it has sent everything
 		return err

@@ -121,11 +121,11 @@ func patiently(ctx context.Context, step func() error) error {
 	}
 }
 
-// checkFree fails with ErrTaken if there is a file at the path.
-func (r request) checkFree(ctx context.Context, p Path) error {
-	_, err := r.Stat(ctx, p.Bucket, p.Key)
+// check tests a condition on the file at a path, if there is one.
+func (r request) check(ctx context.Context, p Path, condition object.Condition) error {
+	current, err := r.Stat(ctx, p.Bucket, p.Key)
 	if err == nil {
-		return ErrTaken
+		return condition(&current)
 	}
 	if errors.Is(err, object.ErrNoKey) {
 		return nil

@@ -26,8 +26,15 @@ type Upload struct {
 	Path
 	Body    io.Reader
 	Size    int64
-	Replace bool
+	Replace bool   // whatever is there
+	Over    string // otherwise the ETag of the one file that it may replace
 }
+
+// Taken is ErrTaken for an upload. It names the version that the member may agree to replace.
+type Taken struct{ ETag string }
+
+func (Taken) Error() string { return ErrTaken.Error() }
+func (Taken) Unwrap() error { return ErrTaken }
 
 // Store stores the whole file, or nothing of it.
 func (s *Service) Store(ctx context.Context, u Upload) (File, error) {
@@ -45,10 +52,10 @@ func (s *Service) store(ctx context.Context, u Upload, partSize int64) (File, er
 	attributes := object.Attributes{"content-type": kind}
 	stored, err := queued(ctx, s, u.Size, func(ctx context.Context, r request) (object.Summary, error) {
 		if !u.Replace {
-			if err := r.checkFree(ctx, u.Path); err != nil {
+			if err := r.check(ctx, u.Path, u.mayReplace); err != nil {
 				return object.Summary{}, err
 			}
-			r.Store = r.If(isFree) // that check spares the line, but another writer may still come first
+			r.Store = r.If(u.mayReplace) // that check spares the line, but another writer may still come first
 		}
 		if u.Size > partSize {
 			return r.putInParts(ctx, u, attributes, partSize)
@@ -58,9 +65,9 @@ func (s *Service) store(ctx context.Context, u Upload, partSize int64) (File, er
 	return fileOf(stored), err
 }
 
-func isFree(current *object.Object) error {
-	if current != nil {
-		return ErrTaken
+func (u Upload) mayReplace(current *object.Object) error {
+	if current != nil && current.ETag != u.Over {
+		return Taken{current.ETag}
 	}
 	return nil
 }

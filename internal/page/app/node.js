@@ -15,6 +15,15 @@ export class Refusal extends Error {
   }
 }
 
+/** Another file has an upload's name. */
+export class Taken extends Error {
+  /** @param {string} etag @param {string} text */
+  constructor(etag, text) {
+    super(text.trim());
+    this.etag = etag;
+  }
+}
+
 /** @type {(url: string, options?: RequestInit) => Promise<Response>} */
 export async function send(url, options = {}) {
   const headers = { Authorization: await authorize() };
@@ -91,11 +100,11 @@ async function* linesOf(response) {
 
 /** Stores a file. fetch cannot tell how far an upload has come.
  * @param {Path} path @param {Blob} content
- * @param {{replace?: boolean, progress?: (bytes: number) => void, signal?: AbortSignal}} how
+ * @param {{replace?: boolean, over?: string, progress?: (bytes: number) => void, signal?: AbortSignal}} how
  * @returns {Promise<StoredFile>} */
-export async function store(path, content, { replace = false, progress, signal } = {}) {
+export async function store(path, content, { replace = false, over = "", progress, signal } = {}) {
   const request = new XMLHttpRequest();
-  request.open("PUT", `/v1/files/content?${new URLSearchParams({ ...path, replace: String(replace) })}`);
+  request.open("PUT", `/v1/files/content?${new URLSearchParams({ ...path, replace: String(replace), over })}`);
   request.setRequestHeader("Authorization", await authorize());
   request.upload.onprogress = (event) => progress?.(event.loaded);
   signal?.throwIfAborted();
@@ -108,6 +117,8 @@ export async function store(path, content, { replace = false, progress, signal }
   signal?.removeEventListener("abort", abort);
   if (request.status === 0) throw new Error("the upload broke off, or the file could not be read");
   if (request.status === 401) throw end();
+  const etag = request.getResponseHeader("Taken-By");
+  if (etag) throw new Taken(etag, request.responseText);
   if (request.status !== 200)
     throw new Refusal(request.status, request.getResponseHeader(plainHeader), request.responseText);
   return JSON.parse(request.responseText);

@@ -1,7 +1,7 @@
 // The files that are on their way in, and the panel that shows them. They go on while the member looks elsewhere.
 
 import { button, fill, h, hint, messageOf, named, notify, p, sentence } from "./dom.js";
-import { Refusal, store } from "./node.js";
+import { Refusal, store, Taken } from "./node.js";
 import { pause } from "./places.js";
 import { ended, Silence } from "./session.js";
 import { keepThumbnail } from "./thumbnails.js";
@@ -10,9 +10,9 @@ import { count, nameOf, size } from "./words.js";
 /** A browser opens six connections to the node. Thumbnails take three, and one is left for all else. */
 const atOnce = 2;
 const retrySeconds = 15;
-const taken = 412;
 
-/** @typedef {{path: Path, content: Blob, replace: boolean, sent: number, why?: string}} Upload */
+/** An upload that is sent again after a clash replaces only the version that it met, which is over.
+ * @typedef {{path: Path, content: Blob, replace: boolean, over?: string, sent: number, why?: string}} Upload */
 /** @typedef {{path: Path, content: Blob}} Chosen */
 /** @typedef {Iterable<Chosen> | AsyncIterable<Chosen>} Source */
 
@@ -48,7 +48,7 @@ class Batch {
 
   constructor() {
     const skip = button("Skip", () => this.#again(this.#clashing.splice(0), () => undefined));
-    const replace = button("Replace", () => this.#again(this.#clashing.splice(0), (u) => ({ ...u, replace: true })));
+    const replace = button("Replace", () => this.#again(this.#clashing.splice(0), (u) => u));
     const both = button("Keep both", () => this.#again(this.#clashing.splice(0), renumbered));
     this.#onClashes.append(h("div", "tools", skip, both, replace));
     this.#onFailures.append(button("Try again", () => this.#again(this.#failed.splice(0), (u) => u)));
@@ -138,7 +138,12 @@ class Batch {
     };
     for (;;) {
       try {
-        const file = await store(upload.path, upload.content, { replace: upload.replace, progress, signal });
+        const file = await store(upload.path, upload.content, {
+          replace: upload.replace,
+          over: upload.over,
+          progress,
+          signal,
+        });
         this.#stored.files++;
         this.#stored.bytes += file.size;
         return file;
@@ -156,7 +161,8 @@ class Batch {
   #refused(upload, error) {
     upload.why = messageOf(error);
     this.#bytes -= upload.content.size;
-    const clashes = error instanceof Refusal && error.status === taken;
+    const clashes = error instanceof Taken;
+    if (clashes) upload.over = error.etag;
     (clashes ? this.#clashing : this.#failed).push(upload);
   }
 
@@ -197,7 +203,7 @@ function some(uploads) {
 function renumbered(upload) {
   const ending = /(?: \((\d{1,3})\))?(\.[^./]*)?$/;
   const key = upload.path.key.replace(ending, (_, n = 1, extension = "") => ` (${Number(n) + 1})${extension}`);
-  return { ...upload, path: { ...upload.path, key } };
+  return { ...upload, over: undefined, path: { ...upload.path, key } };
 }
 
 /** How many files the member has added that are not stored. @type {() => number} */
