@@ -11,6 +11,6 @@ Each file has a note in `renamings/` until that look is made. After a crash, the
 
 **What is left.** A guest can read no history, so in a shared bucket a crash at that moment still leaves the file only there.
 
-**Cost.** Two more reads of the index, and one small synced file, for each file.
+**Cost.** Two more reads of the index, and one small synced file, for each file. A device whose own disk is full refuses to rename.
 
 **Tests.** `TestARenamedFileStaysIfItsDuplicateIsDeletedMeanwhile`, `TestAFileThatACrashLeftUnderNeitherNameReturnsAtTheNextStart`. `TestAGuestsFileThatACrashLeftUnderNeitherNameReturns` is the expected failure.

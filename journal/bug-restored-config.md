@@ -11,7 +11,7 @@ For the two files that people edit, `kept/` has the last accepted text and its d
 
 A restore that gives files today's date still passes for an edit: it leaves the same bytes and dates as a person who changes a setting back.
 
-A removed S3 key no longer depends on dates. `kept/` has a fingerprint of every key that has counted, and one that has gone is dropped from any later list. The rest of that edit counts. A removal counts even in a file of an older edition, as an editor may save.
+A removed S3 key no longer depends on dates. `kept/` has a fingerprint of every key that has counted, and one that has gone is dropped from any later list. The rest of that edit counts. A removal counts even in a file of an older edition, as an editor may save. That is not so for an edition of 0.5, whose first keys are unknown: a model tester of the fixes showed that guessing them lets a restore remove a key.
 
 **Not taken.** An edition in `config.json`, as `s3-keys.json` has. Release 0.5 refuses an unknown setting, and must still start if an upgrade is taken back.
 

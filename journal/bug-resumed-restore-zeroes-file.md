@@ -8,6 +8,8 @@
 
 **Fix.** Files with several names are removed before a restore goes on. Every restore also ends with restic's `--verify`, so no other fault of this kind can be called restored. Two restores cannot fill one folder at once.
 
-**Test.** `TestAResumedRestoreKeepsTheContentsOfAFileWithTwoNames`.
+**What failed.** A model tester of the fixes found that the check failed every restore of a file that its owner may not read. Such a file is now written whole in one run, and not read back.
+
+**Tests.** `TestAResumedRestoreKeepsTheContentsOfAFileWithTwoNames`, `TestAFileThatItsOwnerMayNotReadIsRestored`.
 
 **Cost.** Each restored file is read once from the local disk. Linked files are fetched again.

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -67,6 +68,8 @@ func (s *Service) List(ctx context.Context) (Catalogue, error) {
 // newestFirst puts the last complete backup before those that were made earlier, whatever their dates say.
 func newestFirst(a, b Snapshot) int {
 	switch {
+	case a.Time.Equal(b.Time): // of one backup's passes, only the last has the tags of a complete one
+		return cmp.Compare(len(b.Tags), len(a.Tags))
 	case a.has(postdatedTag) == b.has(postdatedTag):
 		return b.Time.Compare(a.Time)
 	case a.has(postdatedTag):

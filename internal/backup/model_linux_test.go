@@ -237,3 +237,26 @@ func TestAMountThatHasLostAllItsFilesIsAMissingDisk(t *testing.T) {
 		t.Errorf("the flaw is %q", flaw)
 	}
 }
+
+func TestAFurtherPassLosesNothingThatAnEarlierOneStored(t *testing.T) {
+	for name, isDisk := range map[string]bool{"a hidden disk": true, "a folder": false} {
+		t.Run(name, func(t *testing.T) {
+			l := newQuickLaptop(t)
+			goes := func() { l.must(os.Rename(l.path("papers/.vault"), l.path("away"))) }
+			if isDisk {
+				goes = l.mount("papers/.vault").eject
+			}
+			l.write(contents{"papers/.vault/will": "1", "papers/letter": "2", "papers/goes": "333"})
+			l.change(Change{Add: l.paths("papers")})
+			flaw := l.backUpBetween(func() { l.must(os.Remove(l.path("papers/goes"))) }, func() {
+				l.write(contents{"papers/comes": "4444"})
+				goes()
+			})
+			all := l.snapshots()
+			if flaw != "" || isDisk && len(all) > 1 {
+				t.Errorf("the flaw is %q, and the backups are %+v", flaw, all)
+			}
+			l.restores(all[len(all)-1], "", contents{"papers/.vault/will": "1", "papers/letter": "2"})
+		})
+	}
+}

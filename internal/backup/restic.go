@@ -164,6 +164,9 @@ type message struct {
 	Done    float64 `json:"percent_done"` // from 0 to 1
 	Item    string  `json:"item"`         // that an error is about
 	Message string  `json:"message"`
+	Error   struct {
+		Message string `json:"message"`
+	} `json:"error"`
 
 	Snapshot string `json:"snapshot_id"`
 	Files    int64  `json:"files_done"`

@@ -174,8 +174,19 @@ func (s *Service) Restore(ctx context.Context, from Spot, into string, progress 
 			progress(int64(100 * m.Done))
 		}
 	}
-	c := call{repository: from.Repository, args: args, line: follow, complaint: s.inventory.suspecter()}
-	err := s.restic(ctx, c)
+	suspect, closed := s.inventory.suspecter(), 0
+	complaint := func(line []byte) {
+		if isClosedToCheck(messageOf(line), unfinished) {
+			closed++
+		} else {
+			suspect(line)
+		}
+	}
+	err := s.restic(ctx, call{repository: from.Repository, args: args, line: follow, complaint: complaint})
+	failure, failed := errors.AsType[*resticError](err)
+	if failed && closed > 0 && strings.TrimSpace(failure.fatal) == fmt.Sprintf("There were %d errors", closed) {
+		err = nil
+	}
 	if blamesRepository(err) {
 		err = s.restoreHasFailed(from.Repository, err)
 	}
@@ -194,6 +205,16 @@ func (s *Service) Restore(ctx context.Context, from Spot, into string, progress 
 	return safefile.SyncDir(filepath.Dir(into))
 }
 
+// isClosedToCheck reports whether restic says only that a restored file's own mode keeps it from reading that back.
+// Such a file is always written whole, in one run. Only the check names a file by its place on the disk.
+func isClosedToCheck(m message, top string) bool {
+	if !isWithin(m.Item, []string{top}) || m.Error.Message != "open "+m.Item+": permission denied" {
+		return false
+	}
+	info, err := os.Lstat(m.Item)
+	return errors.Is(err, fs.ErrPermission) || err == nil && info.Mode()&0o400 == 0
+}
+
 // restoreHasFailed has this device's repository examined if the restore was from that, and adds what the member can do.
 func (s *Service) restoreHasFailed(repository string, err error) error {
 	if repository == s.State().Repository {
@@ -210,6 +231,7 @@ func (s *Service) restoreHasFailed(repository string, err error) error {
 // prepareToResume lets restic go on in what it has left. Even after a failure it gives folders their permissions, and
 // files their other names. It cannot write in such a folder. And it replaces a file that has several names by an empty
 // one, in which it then writes only the parts that the old one lacked. So those files are restored from the start.
+// So are those that cannot be read back.
 func prepareToResume(top string) error {
 	return filepath.WalkDir(top, func(path string, entry fs.DirEntry, err error) error {
 		if err != nil {
@@ -220,7 +242,7 @@ func prepareToResume(top string) error {
 			return err
 		case info.IsDir() && info.Mode()&0o700 != 0o700:
 			return os.Chmod(path, info.Mode()|0o700)
-		case info.Mode().IsRegular() && hasOtherNames(info):
+		case info.Mode().IsRegular() && (hasOtherNames(info) || info.Mode()&0o400 == 0):
 			return os.Remove(path)
 		}
 		return nil

@@ -105,3 +105,21 @@ func TestAResumedRestoreKeepsTheContentsOfAFileWithTwoNames(t *testing.T) {
 		}
 	}
 }
+
+func TestAFileThatItsOwnerMayNotReadIsRestored(t *testing.T) {
+	if testing.Short() || os.Geteuid() != 0 {
+		t.Skip("runs restic as root")
+	}
+	need.Programs(t, "restic", "setpriv")
+	l := laptopOf(t)
+	l.write(contents{"papers/shadow": "secret"})
+	l.must(os.Chmod(l.path("papers/shadow"), 0))
+	l.change(Change{Add: l.paths("papers")})
+	l.backsUpAll()
+	restic, err := exec.LookPath("restic")
+	l.must(err)
+	l.write(contents{"bin/restic": "#!/bin/sh\nexec setpriv --bounding-set -dac_override,-dac_read_search " + restic + ` "$@"`})
+	l.must(os.Chmod(l.path("bin/restic"), 0o700))
+	t.Setenv("PATH", l.path("bin")+":"+os.Getenv("PATH"))
+	l.restores(l.snapshots()[0], "", contents{"papers/shadow": "secret"})
+}

@@ -102,11 +102,11 @@ func (s *Service) backUp(ctx context.Context, state State) error {
 	}
 	// New files are worth storing even beside old ones that cannot be read. judge tries this again, and reports it.
 	_ = s.ensureWhole(ctx)
-	snapshots, from, err := s.storeInPasses(ctx, from, chosen, disks, began)
+	passes, from, err := s.storeInPasses(ctx, from, chosen, began)
 	if err != nil {
 		return err
 	}
-	if err := s.judge(ctx, snapshots, from); err != nil {
+	if err := s.judge(ctx, passes, from); err != nil {
 		return err
 	}
 	s.update(func(now *State) {
@@ -127,32 +127,48 @@ func (s *Service) backUp(ctx context.Context, state State) error {
 // pass, a file counts as deleted unless one with its date of birth is still there.
 const maxPasses = 3
 
+// pass is one of a backup's snapshots.
+type pass struct {
+	snapshot string
+	stored   map[pathHash]likeness
+}
+
+// covers reports whether it has a file at each of another's paths.
+func (p pass) covers(other pass) bool {
+	for path := range other.stored {
+		if _, has := p.stored[path]; !has {
+			return false
+		}
+	}
+	return true
+}
+
 // storeInPasses makes snapshots until one leaves no file unaccounted for. It returns them all, and the survey of the
 // last, which says what that one lacks.
 func (s *Service) storeInPasses(
-	ctx context.Context, from *survey, chosen Settings, disks []string, at time.Time,
-) (snapshots []string, _ *survey, _ error) {
+	ctx context.Context, from *survey, chosen Settings, at time.Time,
+) (passes []pass, _ *survey, _ error) {
 	for {
 		snapshot, err := s.store(ctx, from, at)
 		if err != nil {
 			return nil, nil, err
 		}
-		snapshots = append(snapshots, snapshot)
 		stored, err := s.filesIn(ctx, snapshot)
 		if err != nil {
 			return nil, nil, err
 		}
+		passes = append(passes, pass{snapshot, stored})
 		next, err := from.compare(ctx, chosen, stored)
 		if next == nil {
-			return snapshots, from, err
+			return passes, from, err
 		}
-		next.missDisks(disks)
-		if len(snapshots) == maxPasses || next.flaw() != "" {
-			from.flaws = next.flaws
+		hasGone := func(p *place) bool { return p.hasFiles && !next.has(p) }
+		wouldLackMore := next.flaw() != "" || slices.ContainsFunc(from.places, hasGone)
+		if len(passes) == maxPasses || wouldLackMore {
 			if next.moved != "" {
 				from.lacks(lacksMoved, next.moved)
 			}
-			return snapshots, from, nil
+			return passes, from, nil
 		}
 		from = next
 	}
@@ -209,8 +225,8 @@ func (s *Service) store(ctx context.Context, from *survey, at time.Time) (snapsh
 var errLostMeanwhile = errors.New("a part of the backups has just been lost from the bucket " + Bucket)
 
 // judge marks the last of a backup's snapshots as complete if it has all that was chosen, and the laptops have all that
-// it needs. It then drops the others. Otherwise it notes in the survey what is lacking.
-func (s *Service) judge(ctx context.Context, snapshots []string, from *survey) error {
+// it needs. It then drops those that it covers. Otherwise it notes in the survey what is lacking.
+func (s *Service) judge(ctx context.Context, passes []pass, from *survey) error {
 	s.seekLost(ctx)
 	switch err := s.ensureWhole(ctx); {
 	case err != nil && (s.State().Doubt == "" || ctx.Err() != nil):
@@ -223,11 +239,14 @@ func (s *Service) judge(ctx context.Context, snapshots []string, from *survey) e
 	if from.flaw() != "" {
 		return nil
 	}
-	last := len(snapshots) - 1
-	if last > 0 {
-		if err := s.own(ctx, nil, append([]string{"forget"}, snapshots[:last]...)...); err != nil {
+	last := passes[len(passes)-1]
+	for _, earlier := range passes[:len(passes)-1] {
+		if !last.covers(earlier) {
+			continue
+		}
+		if err := s.own(ctx, nil, "forget", earlier.snapshot); err != nil {
 			return err
 		}
 	}
-	return s.markComplete(ctx, snapshots[last])
+	return s.markComplete(ctx, last.snapshot)
 }

@@ -269,7 +269,8 @@ func (v *survey) compare(ctx context.Context, chosen Settings, stored map[pathHa
 		return nil, nil
 	}
 	for hash, path := range suspects {
-		if born := now.files[hash].born; missedBirths[born] && born != v.files[hash].born {
+		file := now.files[hash]
+		if displaced[file.likeness] || missedBirths[file.born] && file.born != v.files[hash].born {
 			now.moved = path
 		}
 	}

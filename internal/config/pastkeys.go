@@ -37,33 +37,24 @@ func readPastKeys(own kept.Folder) (p pastKeys, _ error) {
 	return p, nil
 }
 
-// notePastKeys takes a list that counts, or has counted.
-func notePastKeys(own kept.Folder, list s3KeyList) error {
-	p, err := readPastKeys(own)
-	if err != nil || len(list.Keys) == 0 {
-		return err
-	}
-	_, knowsEdition := p.Editions[list.Edition]
-	known := len(p.Ever)
-	for _, key := range list.Keys {
-		if !knowsEdition {
-			p.Editions[list.Edition] = append(p.Editions[list.Edition], fingerprint(key))
-		}
-		if !slices.Contains(p.Ever, fingerprint(key)) {
-			p.Ever = append(p.Ever, fingerprint(key))
-		}
-	}
-	if knowsEdition && known == len(p.Ever) {
-		return nil
-	}
-	return own.Write(pastKeysFile, encodeJSON(p))
-}
-
-// keepList replaces the node's own list, and notes the one that it had.
+// keepList replaces the node's own list. It first notes the keys that have counted so far, and those with which a new
+// edition begins. A failure to note them must not hold up a removal.
 func keepList(own kept.Folder, list s3KeyList) error {
 	data, err := own.Read(S3KeysFile)
-	if before, err := decodeS3KeyList(S3KeysFile, data, err); err == nil {
-		_ = notePastKeys(own, before) // a failure must not hold up a removal
+	before, err := decodeS3KeyList(S3KeysFile, data, err)
+	if past, unread := readPastKeys(own); err == nil && unread == nil {
+		past.Ever = slices.Compact(slices.Sorted(slices.Values(append(past.Ever, fingerprints(before.Keys)...))))
+		if list.Edition != before.Edition {
+			past.Editions[list.Edition] = fingerprints(list.Keys)
+		}
+		_ = own.Write(pastKeysFile, encodeJSON(past))
 	}
 	return own.Write(S3KeysFile, encodeJSON(list))
+}
+
+func fingerprints(keys []S3Key) (all []string) {
+	for _, key := range keys {
+		all = append(all, fingerprint(key))
+	}
+	return all
 }

@@ -170,3 +170,14 @@ func TestARestoreThatDeletesLeavesAStoppedNodeItsKeys(t *testing.T) {
 		t.Error("the later key is gone")
 	}
 }
+
+func TestARestoreKeepsAKeyThatWasAddedByHandBeforeTheUpgrade(t *testing.T) {
+	dir, a, b, c := t.TempDir(), NewS3Key("a"), NewS3Key("b"), NewS3Key("c")
+	must(t, kept.Begin(dir))
+	edited := s3KeyList{Format: format, Edition: "of 0.5", Keys: []S3Key{a, b}}
+	must(t, errors.Join(kept.In(dir).Write(S3KeysFile, encodeJSON(edited)), writeJSON(dir, S3KeysFile, edited)))
+	restore := openKeys(t, dir)
+	must(t, SaveS3Keys(dir, []S3Key{a, b, c}))
+	restore(a)
+	accepts(t, dir, a, b, c)
+}

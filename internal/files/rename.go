@@ -48,7 +48,7 @@ func (s *Service) rename(ctx context.Context, c Change, key string, shown *conse
 	m := move{c.Bucket, []byte(key), []byte(c.target(key).Key)}
 	note, err := s.note(m)
 	if err != nil {
-		return err
+		return fmt.Errorf("a renaming needs a little room on this computer's disk, to be safe from a crash: %w", err)
 	}
 	var (
 		deleted *object.Object
