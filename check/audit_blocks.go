@@ -68,13 +68,16 @@ func (c *Coop) outlastHistory() {
 		func(a, b seat) int { return cmp.Compare(a.Records, b.Records) },
 	)
 	generation := func() (latest uint64) {
-		for _, h := range c.hosts() {
-			for _, s := range h.seats() {
-				if s.Serving && s.Partition == fullest.Partition {
-					latest = max(latest, s.Generation)
+		c.need("a seat of the album serves", 45, func() (serves bool) { // none does while an epoch ends
+			for _, h := range c.hosts() {
+				for _, s := range h.seats() {
+					if s.Serving && s.Partition == fullest.Partition {
+						latest, serves = max(latest, s.Generation), true
+					}
 				}
 			}
-		}
+			return serves
+		})
 		return latest
 	}
 	var ids []string
