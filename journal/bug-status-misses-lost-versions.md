@@ -8,4 +8,6 @@
 
 **Cost.** One more listing for each such bucket. Without `--all`, old versions are drawn only from the first thousand.
 
-**Test.** `TestALostOldVersionIsNamed`.
+**What failed.** At first old versions shared one drawing with the objects, and crowded them out. One that was deleted meanwhile failed the whole check. A model tester of the fix found both.
+
+**Tests.** `TestALostOldVersionIsNamed` and `TestOldVersionsNeitherCrowdObjectsOutNorFailTheCheckByGoing`.

@@ -81,8 +81,8 @@ func (c *census) countAll(ctx context.Context, buckets []object.Bucket, visit fu
 // countSome counts the objects of small buckets, and estimates those of large ones. It draws some that have blocks.
 func (c *census) countSome(ctx context.Context, buckets []object.Bucket) ([]objectName, error) {
 	var (
-		mu          sync.Mutex
-		own, shared reservoir // apart, or a large library would hide the loss of the member's own few
+		mu                    sync.Mutex
+		own, shared, versions reservoir // apart, or the many would hide the loss of the member's own few
 	)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(countWidth)
@@ -108,12 +108,12 @@ func (c *census) countSome(ctx context.Context, buckets []object.Bucket) ([]obje
 				drawing = &shared
 			}
 			drawing.add(c.count(b, objects, weight), weight)
-			drawing.add(old, weight)
+			versions.add(old, 1)
 			return nil
 		})
 	}
 	err := group.Wait()
-	return slices.Concat(own.names(), shared.names()), err
+	return slices.Concat(own.names(), shared.names(), versions.names()), err
 }
 
 // sample returns some of a bucket's objects, and how many each stands for. That is one only if they are all.

@@ -120,6 +120,30 @@ func TestASharedLibraryDoesNotCrowdAMembersOwnObjectsOutOfTheSample(t *testing.T
 	}
 }
 
+// pruned is a library whose many old versions are deleted as soon as they have been listed.
+type pruned struct{ library }
+
+func (*pruned) Versioning(context.Context, string) (object.Versioning, error) {
+	return object.Versioning{Status: object.Enabled}, nil
+}
+
+func (*pruned) ListVersions(context.Context, string, object.VersionQuery) (object.VersionPage, error) {
+	old := object.ListedVersion{Summary: object.Summary{Size: 1, VersionID: "old"}}
+	return object.VersionPage{Versions: slices.Repeat([]object.ListedVersion{old}, 10_000)}, nil
+}
+
+func (*pruned) StatVersion(context.Context, string, string, string) (object.Object, error) {
+	return object.Object{}, object.ErrNoVersion
+}
+
+func TestOldVersionsNeitherCrowdObjectsOutNorFailTheCheckByGoing(t *testing.T) {
+	objects := &pruned{}
+	d := (&Service{cfg: Config{Objects: objects}}).checkData(t.Context(), rostertest.New().Current(), Report{}, nil, Sample)
+	if n := objects.ownSeen.Load(); n != 3 || d.Level != Good {
+		t.Errorf("%d of the member's 3 objects were checked, and it says %q", n, d.Text)
+	}
+}
+
 func TestDataIsNotCalledSafeWhileTheIndexLacksAWrite(t *testing.T) {
 	for lacks, want := range map[bool]Level{false: Good, true: Trouble} {
 		s := &Service{cfg: Config{Objects: &library{}, Lacks: func(context.Context) bool { return lacks }}}
