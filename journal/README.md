@@ -600,6 +600,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`restored-config`](bug-restored-config.md): A restored home folder brought old decisions back
 - [`restored-folder-empty-after-power-cut`](bug-restored-folder-empty-after-power-cut.md): A restored folder had empty files after a power cut
 - [`restored-host-retires`](bug-restored-host-retires.md): `host --disk` on a restored laptop retired it
+- [`restored-lock-ends-by-clocks`](bug-restored-lock-ends-by-clocks.md): A restored lock ended by the clocks alone
 - [`restored-no-advice`](bug-restored-no-advice.md): After every laptop was restored, `status` did not say why buckets had stopped
 - [`resumed-restore-zeroes-file`](bug-resumed-restore-zeroes-file.md): A restore that was run again left a file of zeros
 - [`retire-owes-records`](bug-retire-owes-records.md): `retire` called a laptop safe to unplug while it held index records without a seat

@@ -96,7 +96,7 @@ func (h *Holding) CopyVersion(ctx context.Context, from index.Bucket, r Reinstat
 	}
 	return h.copy(ctx, from, r.Version, func(ctx context.Context, d *draft, copied format.Content) error {
 		copied.Summary.Label = r.Version.Summary.Label
-		copied.Detail.Lock = d.timed(lock, d.earliest()) // its uptime was another partition's
+		copied.Detail.Lock = d.slot.Timed(lock, d.slot.Earliest()) // its uptime was another partition's
 		current, stamp := d.Current, d.record.Stamp()
 		err := d.reinstate(ctx, Reinstatement{Version: copied, Over: r.Over, Null: r.Null})
 		if err != nil || !ShowsPlainWrite(d.record) || stamp.IsZero() || stamp == mayCover {
@@ -149,7 +149,7 @@ func (h *Holding) Relabel(ctx context.Context, r Reinstatement) error {
 	_, err := h.in.editHead(ctx, h.Key, nil, func(d *draft) (err error) {
 		version, was, lock := r.Version, r.Over.Detail.Lock, r.Version.Detail.Lock
 		if lock.Mode != was.Mode || lock.Until != was.Until {
-			lock = d.timed(lock, d.earliest())
+			lock = d.slot.Timed(lock, d.slot.Earliest())
 			if now := d.slot.Slowest; lock.Mode == was.Mode && now.MillisTo(was.Due) > now.MillisTo(lock.Due) {
 				lock.Due = was.Due // as in SetRetention
 			}

@@ -96,7 +96,7 @@ func (d *draft) lockOfNew(asked index.Lock) (index.Lock, error) {
 	if !versioning.Locking && !asked.IsZero() {
 		return index.Lock{}, ErrNoLocking
 	}
-	lock, from := asked, d.earliest()
+	lock, from := asked, d.slot.Earliest()
 	if asked.Mode == NoRetention {
 		from = max(d.slot.Promised.UnixMilli(), d.in.g.Now().UnixMilli())
 		lock = versioning.Default.From(time.UnixMilli(from))
@@ -105,26 +105,7 @@ func (d *draft) lockOfNew(asked index.Lock) (index.Lock, error) {
 	if !lock.IsZero() {
 		lock.ID = rand.Uint64()
 	}
-	return d.timed(lock, from), d.in.CheckLock(lock, d.slot.Taken)
-}
-
-// earliest is the present in Unix milliseconds, by the seats' clocks or this device's. A fast one so shortens no lock.
-func (d *draft) earliest() int64 { return min(d.slot.Taken.UnixMilli(), d.in.g.Now().UnixMilli()) }
-
-// timed has a retention last for as much uptime as lies between from and its date.
-func (d *draft) timed(lock index.Lock, from int64) index.Lock {
-	if lock.Mode == NoRetention {
-		return lock
-	}
-	left := lock.Until - from
-	if lock.Mode == Compliance { // a slow clock must not have it refused
-		left = min(left, int64(d.in.LockYears())*index.LockYear.Milliseconds())
-	}
-	lock.Due = index.Uptime{}
-	if left > 0 {
-		lock.Due = d.slot.Uptime.Add(left)
-	}
-	return lock
+	return d.slot.Timed(lock, from), d.in.CheckLock(lock, d.slot.Taken)
 }
 
 // CreateLockedBucket implements Versions.
@@ -158,7 +139,7 @@ func (g *Gateway) SetRetention(
 		if err := d.in.CheckLock(lock, d.slot.Taken); err != nil {
 			return version, err
 		}
-		lock = d.timed(lock, d.earliest())
+		lock = d.slot.Timed(lock, d.slot.Earliest())
 		binds := was.Mode == Compliance || !waived
 		now := d.slot.Slowest
 		if binds && now.MillisTo(was.Due) > now.MillisTo(lock.Due) {

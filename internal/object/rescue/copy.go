@@ -8,6 +8,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/mesh/identity"
@@ -42,6 +43,7 @@ type copier struct {
 	from    *judge
 	into    *bucket.Restore
 	holders *holders
+	timed   func(index.Lock) index.Lock
 
 	mu       sync.Mutex
 	result   *Restored
@@ -49,8 +51,11 @@ type copier struct {
 	beheaded []string // the keys with versions whose current one is lost
 }
 
-func (c *copier) run(ctx context.Context) error {
-	_, err := c.from.histories(ctx, func(batch []history) error {
+func (c *copier) run(ctx context.Context) (err error) {
+	if c.timed, err = c.into.Timer(ctx); err != nil {
+		return err
+	}
+	_, err = c.from.histories(ctx, func(batch []history) error {
 		if err := inParallel(ctx, lasting(batch), c.copyName); err != nil {
 			return err
 		}
@@ -121,6 +126,13 @@ func (c *copier) blocksOf(o opened) []object.Location {
 func (c *copier) write(ctx context.Context, h history) error {
 	chosen := h[0].Content
 	current, err := c.into.Current(ctx, chosen.Summary.Name)
+	if lock := &chosen.Detail.Lock; format.IsVersion(chosen.Summary.Name) && lock.Until >= current.Detail.Lock.Until {
+		// An earlier run has timed it, and the uptime may have fallen behind since. Seats let no lock end sooner.
+		then := index.Moment{Uptime: lock.Due, Generation: c.from.roster.Generation()}
+		if then.MillisTo(current.Detail.Lock.Due) > 0 {
+			lock.Due = current.Detail.Lock.Due
+		}
+	}
 	if err != nil || isSame(current, chosen) {
 		return err
 	}

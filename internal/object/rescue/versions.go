@@ -29,6 +29,7 @@ func (v version) isRetained(now time.Time) bool {
 // filed again, as that one's own record need not have been found.
 func (c *copier) portable(ctx context.Context, o opened) (_ format.Content, sleepers []identity.Key) {
 	o.Detail.Taken = cmp.Or(o.Detail.Taken, o.Record.Taken)
+	o.Detail.Lock = c.timed(o.Detail.Lock)
 	if !o.IsVersioned() || format.IsVersion(o.Summary.Name) {
 		return o.Content, nil
 	}
@@ -40,6 +41,9 @@ func (c *copier) portable(ctx context.Context, o opened) (_ format.Content, slee
 		}
 		return !exists
 	})
+	for i, change := range head.Changes {
+		head.Changes[i].Detail.Lock = c.timed(change.Detail.Lock)
+	}
 	if head.Filed && !head.Current.Deleted && head.Change(head.Current.ID()) == nil {
 		head.Changes = append(head.Changes, format.Change{Content: head.Current, Token: rand.Uint64()})
 	}

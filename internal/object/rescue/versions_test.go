@@ -9,6 +9,8 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/rescue"
@@ -120,5 +122,35 @@ func TestALockedVersionCannotBeIgnoredAndLetGo(t *testing.T) {
 				w.t.Fatalf("after %s the owner is told %+v", treatment, now)
 			}
 		}
+	})
+}
+
+// The first run is cut off, and the successor is then out of service for an hour.
+func TestARestoredLockLastsThoughEveryClockIsFast(t *testing.T) {
+	inTown(t, 5, func(w *town) {
+		ctx, locked := w.t.Context(), w.storeVersions()
+		before := w.owner.versions("photos")
+		w.lose(original, 3)
+		w.succeed()
+		w.owner.beforePut.Store(new(func(r index.Record) error {
+			if len(r.Uploads) > 0 && !r.Entry.Name.IsLockable() {
+				time.Sleep(5 * time.Second)
+				return index.ErrNoQuorum
+			}
+			return nil
+		}))
+		_, err := w.owner.Restore(ctx, rescue.RestoreRequest{Anyway: true})
+		want(w.t, err, index.ErrNoQuorum)
+		w.owner.beforePut.Store(nil)
+		each(w.running(), (*indextest.Host).Sleep)
+		time.Sleep(time.Hour)
+		each(w.running(), (*indextest.Host).Wake)
+		time.Sleep(time.Minute)
+		w.owner.restore()
+		w.owner.hasVersions("photos", before)
+		each(w.running(), func(h *indextest.Host) { h.SetClock(10 * 24 * time.Hour) })
+		results, err := w.owner.DeleteVersions(ctx, "photos", "a", []string{locked}, true)
+		want(w.t, err, nil)
+		want(w.t, results[0].Err, object.ErrLocked)
 	})
 }
