@@ -787,6 +787,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`withdrawn-release-returns`](bug-withdrawn-release-returns.md): A withdrawn release was carried again, and laptops installed it
 - [`writer-edits-listing`](bug-writer-edits-listing.md): A guest who may write can hide or invent names in listings
 - [`wrong-phrase-dead-end`](bug-wrong-phrase-dead-end.md): A mistyped phrase left a device stuck
+- [`wrong-word`](bug-wrong-word.md): A keeper's word for a restored disk undid acknowledged writes
 - [`xml-swells-gateway`](bug-xml-swells-gateway.md): A few requests within the limits made a gateway take gigabytes
 - [`young-block-waits`](bug-young-block-waits.md): A third copy came after 95 s
 - [`zero-ballot`](bug-zero-ballot.md): One ballot ended every node that heard it

@@ -35,4 +35,4 @@ A file that alone is written over, followed by a reboot, differs from an image o
 | Seats remember how far each other's files had got | It shows nothing if the image is from after they last spoke. An image from two epochs back, or from before the run that the epoch names, is seen already, once a seat tells of that epoch. |
 | Take a returning seat's overwrites on its word alone | New names come back so already. For overwrites it would revive a failed write after any power cut. |
 
-`TestTwoOldDisksGiveNoOldAnswer` is the expected failure.
+Seats now [wait for an absent one](bug-wrong-word.md) if a device or a standby knows of the write. `TestTwoOldDisksGiveNoOldAnswer` is the expected failure.

@@ -61,6 +61,29 @@ func (c *Client) mark(bucket Bucket, entry Entry, generation uint64, epoch seat.
 	}
 }
 
+// noteLastWrite takes a name that has just been marked.
+func (c *Client) noteLastWrite(key record.Key) {
+	if m, marked := c.marks.Peek(key); marked {
+		c.lastWrites.Add(key.Bucket.Partition(), m.stored(key))
+	}
+}
+
+// tellMarks answers a host that fears old disks. The latest writes are the first that those lose.
+func (f *family) tellMarks(_ context.Context, _ identity.Key, q wire.MarksRequest) (told []wire.Mark, _ error) {
+	f.mu.Lock()
+	c := f.clients[q.Successor]
+	f.mu.Unlock()
+	if c == nil {
+		return nil, nil
+	}
+	for _, m := range slices.Backward(c.allMarks()) {
+		if m.Key.Bucket.Partition() == q.Partition && m.Stamp.Epoch() >= q.Epoch && len(told) < wire.MaxMarks {
+			told = append(told, wire.Mark{Key: m.Key, Stamp: m.Stamp})
+		}
+	}
+	return told, nil
+}
+
 // wentBack reports whether the answers lack a record that the seats must still have. It may have been dropped with
 // its tombstone, or after its bucket was deleted.
 func (c *Client) wentBack(ctx context.Context, bucket Bucket, name Name, m mark, result quorum.Result[wire.GetReply]) (bool, error) {
@@ -85,6 +108,11 @@ func (c *Client) unmarkFormerMembers(view roster.View) {
 	for _, key := range c.marks.Keys() {
 		if m, ok := c.marks.Peek(key); ok && !view.IsMember(m.owner) {
 			c.marks.Remove(key)
+		}
+	}
+	for _, m := range c.lastWrites.Values() {
+		if !view.IsMember(m.Owner) {
+			c.lastWrites.Remove(m.Key.Bucket.Partition())
 		}
 	}
 }

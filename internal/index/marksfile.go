@@ -17,7 +17,8 @@ import (
 // storeMarksEvery bounds the marks that a crash loses. The whole file, of up to 1.6 MB, is written each time.
 const storeMarksEvery = time.Minute
 
-// storedMarks has the marks of each index, the least recently used first.
+// storedMarks has the marks of each index, the least recently used first. The last write in each partition
+// follows them twice, which tells it from the others in a form that release 0.5 can read.
 type storedMarks map[roster.Hash][]storedMark
 
 type storedMark struct {
@@ -44,8 +45,13 @@ func (c *Client) RecallMarks(path string) error {
 	}
 	for id, marks := range stored {
 		client := c.For(id)
-		for _, m := range marks {
-			client.marks.Add(m.Key, mark{stamp: m.Stamp, owner: m.Owner, passed: m.Passed})
+		for i, m := range marks {
+			if i > 0 && m == marks[i-1] {
+				client.lastWrites.Add(m.Key.Bucket.Partition(), m)
+			}
+			if known, _ := client.marks.Peek(m.Key); known.stamp.Compare(m.Stamp) < 0 {
+				client.marks.Add(m.Key, mark{stamp: m.Stamp, owner: m.Owner, passed: m.Passed})
+			}
 		}
 		client.unmarkFormerMembers(c.roster.Current())
 	}
@@ -69,12 +75,23 @@ func (f *family) allMarks() storedMarks {
 	defer f.mu.Unlock()
 	all := storedMarks{}
 	for id, client := range f.clients {
-		for _, key := range client.marks.Keys() {
-			m, kept := client.marks.Peek(key)
-			if kept {
-				all[id] = append(all[id], storedMark{Key: key, Stamp: m.stamp, Owner: m.owner, Passed: m.passed})
-			}
-		}
+		all[id] = client.allMarks()
 	}
 	return all
+}
+
+func (c *Client) allMarks() (all []storedMark) {
+	for _, key := range c.marks.Keys() {
+		if m, kept := c.marks.Peek(key); kept {
+			all = append(all, m.stored(key))
+		}
+	}
+	for _, m := range c.lastWrites.Values() {
+		all = append(all, m, m)
+	}
+	return all
+}
+
+func (m mark) stored(key record.Key) storedMark {
+	return storedMark{Key: key, Stamp: m.stamp, Owner: m.owner, Passed: m.passed}
 }

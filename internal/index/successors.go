@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index/successor"
+	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/roster"
 )
 
@@ -27,6 +28,7 @@ func NewClient(config Config) *Client {
 	}
 	original := newClient(config)
 	original.family = &family{config: config, clients: map[roster.Hash]*Client{{}: original}}
+	wire.Marks.Handle(config.Endpoint, original.family.tellMarks)
 	return original
 }
 

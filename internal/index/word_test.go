@@ -322,7 +322,7 @@ func TestTwoSeatsOfThreeGoOnAfterOneOpensItsFileLate(t *testing.T) {
 	}
 }
 
-func TestAMistakenWordThatNoLaptopCanTellUndoesNoWrite(t *testing.T) {
+func TestAMistakenWordThatNoNodeCanTellUndoesNoWrite(t *testing.T) {
 	if knownbug.Open(t, "wrong-word", `a is "old"`) {
 		return
 	}
@@ -330,6 +330,7 @@ func TestAMistakenWordThatNoLaptopCanTellUndoesNoWrite(t *testing.T) {
 		seats, image := s.forgetful()
 		seats[1].Sleep()
 		seats[0].Restore(image)
+		s.Net.Remove(s.gw.Key)
 		seats[0].Start()
 		s.drop(nil)
 		time.Sleep(time.Minute)

@@ -239,6 +239,7 @@ func (c *Client) send(ctx context.Context, d *draft, ticket wire.Ticket) (Stamp,
 // noteStored takes a record that a majority has. floor is the highest that they named.
 func (c *Client) noteStored(ctx context.Context, d *draft, epoch seat.Config, floor uint64) error {
 	c.mark(d.bucket, d.Entry, d.generation, epoch)
+	c.noteLastWrite(record.Key{Bucket: d.bucket.ID(), Name: d.Entry.Name})
 	c.written.Add(fullName{d.bucket, d.Entry.Name}, struct{}{})
 	return c.checkInTime(ctx, d.bucket, d.Record, floor)
 }

@@ -38,6 +38,9 @@ func (h *Host) Lineage() seat.Lineage {
 	return h.Store.Lineage()
 }
 
+// OnWord reports whether the Lineage rests on the keeper's word.
+func (h *Host) OnWord() bool { return h.word.Load() != nil }
+
 // Word says what TakeWord would do.
 func (h *Host) Word() (Word, error) {
 	if err := h.Store.Failure(); err != nil {

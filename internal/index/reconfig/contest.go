@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // contest is what a run remembers of the attempts to end a partition's epoch, its own and others'.
@@ -12,6 +14,7 @@ type contest struct {
 	epoch  uint64
 	frozen time.Time // when this run first took part in ending the epoch
 	stall  stall
+	marks  map[identity.Key][]wire.Mark // by device; see askDevices
 
 	// These outlast the epoch.
 	opened   opening

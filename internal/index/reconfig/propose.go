@@ -89,6 +89,9 @@ func (s *Proposer) Change(ctx context.Context, p uint16, unused bool, canWait fu
 		return errPassedOver
 	}
 
+	if err := pr.askDevices(ctx); err != nil {
+		return err
+	}
 	if err := pr.vetOwnCopy(ctx); err != nil {
 		return err
 	}
@@ -166,6 +169,9 @@ func (pr *attempt) choose(
 	}
 	if now := pr.observer.Assess(old.Partition); now.Config.Epoch == old.Epoch { // the copies may have taken minutes
 		pr.Awake = now.Awake
+	}
+	if err := pr.vetDisks(ctx, sources); err != nil {
+		return none, err
 	}
 	next := old.Next(pr.Awake, pr.Length)
 	if next.Seats, err = pr.install(ctx, sources, planned); err != nil {

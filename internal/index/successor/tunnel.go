@@ -59,6 +59,14 @@ func Endpoint(real rpc.Endpoint, id roster.Hash) rpc.Endpoint {
 	return endpoint{Endpoint: real, id: id}
 }
 
+// Real is the node's own endpoint, under that of any index.
+func Real(of rpc.Endpoint) rpc.Endpoint {
+	if tunnelled, ok := of.(endpoint); ok {
+		return tunnelled.Endpoint
+	}
+	return of
+}
+
 func (e endpoint) Call(ctx context.Context, call rpc.Call) ([]byte, error) {
 	if call.Size() > call.Method.RequestLimit() {
 		return nil, rpc.ErrTooLarge

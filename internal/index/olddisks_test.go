@@ -1,0 +1,100 @@
+package index_test
+
+import (
+	"context"
+	"slices"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// waitsFor fails unless "a" is refused while a seat sleeps, and is "new" once that wakes.
+func (s scene) waitsFor(sleeper *indextest.Host) {
+	s.t.Helper()
+	time.Sleep(3 * time.Minute)
+	s.refuses(s.Gateway("owner"), "a")
+	names := func(h *indextest.Host) bool { return slices.Contains(h.Server.Halts().Awaited, sleeper.Key) }
+	if !slices.ContainsFunc(s.Hosts, names) {
+		s.t.Error("no report names the laptop that is waited for")
+	}
+	sleeper.Wake()
+	time.Sleep(2 * time.Minute)
+	s.expect(s.Gateway("owner"), "a", "new")
+}
+
+func TestAMistakenWordUndoesNoWriteThatADeviceKnowsOf(t *testing.T) {
+	for title, inAdvance := range map[string]bool{"given later": false, "given before any device is heard": true} {
+		t.Run(title, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+				seats, image := s.forgetful()
+				seats[1].Sleep()
+				seats[0].Restore(image)
+				seats[0].NeverRestored = inAdvance
+				seats[2].Crash()
+				s.drop(func(_ identity.Key, call rpc.Call) bool { return call.To == s.gw.Key })
+				seats[2].Resume()
+				seats[0].Start()
+				time.Sleep(10 * time.Second)
+				s.drop(nil)
+				_, _ = seats[0].Server.Resume() // the reads decide
+				s.waitsFor(seats[1])
+			})
+		})
+	}
+}
+
+// Three seats of five have a write. Two of them go back to images, and the third sleeps.
+func TestTwoOldDisksUndoNoWriteThatAnotherNodeKnowsOf(t *testing.T) {
+	for witness, homes := range map[string]int{"a device": 5, "a standby": 6} {
+		t.Run(witness, func(t *testing.T) {
+			play(t, indextest.Options{Homes: homes, Hints: true}, func(s scene) {
+				s.put("a", "old")
+				time.Sleep(time.Minute)
+				synctest.Wait()
+				seats := s.Seats()
+				images := [][]byte{seats[1].Disk(), seats[2].Disk()}
+				s.drop(func(from identity.Key, call rpc.Call) bool {
+					copies := call.Method == wire.Survey.Method && among(seats[3:], from)
+					return copies || call.Method == wire.Put.Method && among(seats[3:], call.To)
+				})
+				s.put("a", "new")
+				time.Sleep(time.Minute)
+				if witness == "a standby" {
+					s.Net.Remove(s.gw.Key)
+				}
+				for i, image := range images {
+					seats[i+1].Restore(image)
+				}
+				seats[0].Sleep()
+				start(seats[1:3]...)
+				s.drop(nil)
+				s.waitsFor(seats[0])
+			})
+		})
+	}
+}
+
+func TestAFalseMarkStopsNoPartitionByItself(t *testing.T) {
+	play(t, indextest.Options{Homes: 5, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		lie := []wire.Mark{{Key: record.Key{Bucket: s.Bucket.ID(), Name: name("a")}, Stamp: record.Top}}
+		wire.Marks.Handle(s.gw.Endpoint, func(context.Context, identity.Key, wire.MarksRequest) ([]wire.Mark, error) {
+			return lie, nil
+		})
+		for _, fault := range []func(){
+			func() { kill(s.Hosts...); start(s.Hosts...) },
+			func() { kill(s.Hosts...); s.Dismiss(s.Hosts[0]); start(s.Hosts[1:]...) },
+			s.Hosts[1].Sleep,
+		} {
+			fault()
+			time.Sleep(time.Minute)
+			s.put("a", "2")
+		}
+	})
+}
