@@ -754,6 +754,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`undo-switches-lock-on`](bug-undo-switches-lock-on.md): An undo switched versioning and object lock on, unasked
 - [`unheard-revocation-called-done`](bug-unheard-revocation-called-done.md): The page called a device shut out before any laptop knew
 - [`unfounded-partitions`](bug-unfounded-partitions.md): A founder that is lost at once leaves partitions stuck
+- [`undo-wrong-clocks`](bug-undo-wrong-clocks.md): With two wrong clocks, an undo picked the wrong version
 - [`unknown-pack-is-trusted`](bug-unknown-pack-is-trusted.md): An examination trusted every file that the inventory lacked
 - [`unknown-rescue`](bug-unknown-rescue.md): A rescue that knew nothing of an earlier one let old versions replace later writes
 - [`unnamed-setting`](bug-unnamed-setting.md): Three mistakes in `config.json` got unclear messages

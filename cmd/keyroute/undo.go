@@ -86,6 +86,15 @@ func (c *undoCmd) undo(ctx context.Context, node *control.Client, q undo.Request
 		fmt.Printf("That is over %d days ago. Objects that were deleted so long ago do not come back.\n",
 			index.Retention)
 	}
+	if plan.Unsure.Objects > 0 {
+		printTally(os.Stdout, "The laptops' clocks differ from this device's, so the time is uncertain for %s:", plan.Unsure)
+	}
+	if plan.NeedsExactTime {
+		return fmt.Errorf("nothing was changed. Give a time that `keyroute history %s` prints", shell.QuoteVisibly(c.Path))
+	}
+	if plan.IsEmpty() && plan.Unsure.Objects > 0 {
+		return errUnsure
+	}
 	if plan.IsEmpty() {
 		fmt.Printf("Nothing to undo: all that is known is as it was at %s.\n", exactTime(q.To))
 		hintAtFolder(q.Scope)
@@ -116,6 +125,8 @@ func (c *undoCmd) undo(ctx context.Context, node *control.Client, q undo.Request
 	return printUndone(os.Stdout, q, done)
 }
 
+var errUnsure = errors.New("some objects may not be as they were at that time. `keyroute doctor` names wrong clocks")
+
 // printUndone fails unless the undo has left everything as it was at that time.
 func printUndone(out io.Writer, q undo.Request, done undo.Plan) error {
 	fmt.Fprintf(out, "Done: %s.\n", count(done.Writes(), "change"))
@@ -141,6 +152,9 @@ func printUndone(out io.Writer, q undo.Request, done undo.Plan) error {
 		again := undoCommand(q.Scope, exactTime(q.To))
 		failures = append(failures, errors.New("not everything is as it was, and more may be changing. "+
 			"Stop what writes there, and run: "+again))
+	}
+	if done.Unsure.Objects > 0 {
+		failures = append(failures, errUnsure)
 	}
 	if done.Lost() > 0 {
 		failures = append(failures, errors.New(count(done.Lost(), "object")+" could not be put back as of that time"))

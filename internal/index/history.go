@@ -44,6 +44,8 @@ type Past interface {
 	History(ctx context.Context, bucket Bucket, query HistoryQuery, visit func([]Version) error) error
 	// Cut has the seats end their epoch, and returns it. Whatever is replaced from now on is kept since a later one.
 	Cut(ctx context.Context, bucket Bucket) (Since, error)
+	// Skew compares the clocks of the seats that are awake with this device's.
+	Skew(ctx context.Context, bucket Bucket) (Skew, error)
 	// DropPast stores the owner's leave to drop the past up to an epoch that has ended. The seats drop it within seconds.
 	DropPast(ctx context.Context, bucket Bucket, leave Forget) error
 	// Dropped returns how far the latest such leave reaches, or zero.

@@ -224,6 +224,12 @@ func (p *Past) open(sealed index.Version) (v Version, wanted bool) {
 	return v, isObject || v.Setting || v.Part && p.WithParts
 }
 
+// Skew is index.Past.Skew.
+func (p *Past) Skew(ctx context.Context) (index.Skew, error) {
+	skew, err := p.in.Index().Skew(ctx, p.in.ID)
+	return skew, bucket.Explain(err)
+}
+
 // Catalog checks the member's list of buckets, for the bucket's present life.
 func (p *Past) Catalog(ctx context.Context) (*bucket.CatalogCheck, error) {
 	return p.in.g.CheckCatalog(ctx, p.life)

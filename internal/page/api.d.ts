@@ -39,6 +39,7 @@ type UndoPlan = {
   objects: Partial<Record<UndoAction, UndoTally>> | null;
   earlier: UndoTally;
   unshown: UndoTally;
+  unsure?: UndoTally;
   bucket_changed?: boolean;
   rules_stay?: boolean;
   makes_bucket?: boolean;

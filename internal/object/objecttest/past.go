@@ -37,3 +37,5 @@ func (h *Hosts) Seek(_ context.Context, objects []object.Object) ([]object.Prese
 	}
 	return found, nil
 }
+
+func (seats) Skew(context.Context, index.Bucket) (index.Skew, error) { return index.Skew{}, nil }

@@ -63,6 +63,11 @@ func (r *run) walk(ctx context.Context) (_ Plan, err error) {
 	r.plan.LongAgo = r.Objects.Now().Sub(r.To) > index.Retention*r.Objects.Generation
 	r.versioning = r.past.Versioning()
 	r.keys = map[string][]format.VersionID{}
+	if !r.checks {
+		if err := r.findUnsure(ctx); err != nil {
+			return r.plan, err
+		}
+	}
 	// The keys come last, so that no plain write follows the switching on of versioning.
 	if err := r.walkNames(ctx); err != nil {
 		return r.plan, err
@@ -71,7 +76,7 @@ func (r *run) walk(ctx context.Context) (_ Plan, err error) {
 		return r.plan, err
 	}
 	// This device's clock may be slow, and must not refuse a time that the history shows.
-	if !r.later && r.plan.IsEmpty() && r.To.After(r.Objects.Now().Add(index.Leeway)) {
+	if !r.checks && !r.later && r.plan.IsEmpty() && r.To.After(r.Objects.Now().Add(index.Leeway)) {
 		return Plan{}, ErrFuture
 	}
 	if r.Key == "" {

@@ -2,6 +2,7 @@ package undo_test
 
 import (
 	"context"
+	"slices"
 	"testing"
 	"time"
 
@@ -74,19 +75,61 @@ func TestTheHistoryOfADeletedBucketShowsNothingAsAboutToGo(t *testing.T) {
 	})
 }
 
-func TestTwoWrongClocksMisleadNoUndo(t *testing.T) {
+// misdate has two seats with wrong clocks date all writes.
+func (s street) misdate(by time.Duration) {
+	for _, h := range s.Hosts[:2] {
+		h.SetClock(by)
+	}
+	s.lost.Store(new(func(call rpc.Call) bool { return call.To == s.Hosts[2].Key && call.Method == wire.Reserve.Method }))
+}
+
+func TestAnUndoNamesWhatTwoWrongClocksMayHaveMisdated(t *testing.T) {
+	for _, by := range []time.Duration{time.Hour, -time.Hour} {
+		t.Run(by.String(), func(t *testing.T) {
+			inStreet(t, func(s street) {
+				s.misdate(by)
+				saved, before := s.fill(1), s.moment()
+				s.put(s.owner, "0", "junk")
+				s.lost.Store(nil)
+				_, plan := s.shown(undo.Request{Scope: undo.Scope{Bucket: bucket}, To: before})
+				if !plan.NeedsExactTime || !slices.Equal(plan.Unsure.First, []string{"0"}) {
+					s.t.Fatalf("%+v", plan)
+				}
+				h, err := undo.Read(s.t.Context(), s.owner, undo.Scope{Bucket: bucket, Key: "0"})
+				s.must(err)
+				if done := s.undo(undo.Scope{}, h.Writes[0].Time); done.NeedsExactTime {
+					s.t.Fatalf("%+v", done)
+				}
+				s.holds(saved)
+			})
+		})
+	}
+}
+
+func TestOneWrongClockLeavesAnUndoSure(t *testing.T) {
+	inStreet(t, func(s street) {
+		s.Hosts[0].SetClock(time.Hour)
+		saved, before := s.fill(1), s.moment()
+		s.put(s.owner, "0", "junk")
+		if done := s.undo(undo.Scope{}, before); done.Unsure.Objects > 0 {
+			s.t.Fatalf("%+v", done)
+		}
+		s.holds(saved)
+	})
+}
+
+func TestTwoClocksThatWereWrongMisleadNoUndo(t *testing.T) {
 	if knownbug.Open(t, "undo-wrong-clocks", `the bucket holds map\[\], not`) {
 		return
 	}
 	inStreet(t, func(s street) {
-		for _, h := range s.Hosts[:2] {
-			h.SetClock(time.Hour)
-		}
-		s.lost.Store(new(func(call rpc.Call) bool { return call.To == s.Hosts[2].Key && call.Method == wire.Reserve.Method }))
+		s.misdate(time.Hour)
 		saved, before := s.fill(1), s.moment()
 		s.put(s.owner, "0", "junk")
-		s.undo(undo.Scope{}, before)
-		s.holds(saved)
+		s.misdate(0)
+		if done := s.undo(undo.Scope{}, before); done.Unsure.Objects == 0 {
+			s.holds(saved)
+		}
 	})
 }
 
