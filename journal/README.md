@@ -589,6 +589,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`rescue-wait-skipped`](bug-rescue-wait-skipped.md): A restart let a rescue serve before the seats that it gave up had stopped
 - [`rescues-rot`](bug-rescues-rot.md): A flipped bit in `rescues.cbor` kept a device from its buckets
 - [`restarts-unroute`](bug-restarts-unroute.md): After a few restarts of the hosts, a device was in no tree
+- [`restore-as-again-after-upgrade`](bug-restore-as-again-after-upgrade.md): `restore --as` revived a version in a copy that 0.5 had begun
 - [`restore-as-changes-versions`](bug-restore-as-changes-versions.md): `rescue restore --as` changed `null` versions, and dropped the state of versioning
 - [`restore-as-fast-clock-revives-deletes`](bug-restore-as-fast-clock-revives-deletes.md): With a fast clock, a second `restore --as` undid deletions
 - [`restore-as-puts-labels-back`](bug-restore-as-puts-labels-back.md): A further `rescue restore --as` undid a client's change of tags or of a hold

@@ -57,7 +57,7 @@ type about struct {
 	As          string          `cbor:"8,keyasint,omitempty"` // the bucket into which RestoreAs has begun to copy
 	ComparedFor mark            `cbor:"10,keyasint,omitempty"`
 	Readings    readings        `cbor:"11,keyasint,omitzero"`
-	AsSince     uint64          `cbor:"12,keyasint,omitempty"` // the first epoch of that copy. Release 0.5 has a date, under 9.
+	AsSince     uint64          `cbor:"12,keyasint,omitempty"` // the first epoch of that copy. Zero if release 0.5 began it.
 }
 
 // kept is one record in a file.

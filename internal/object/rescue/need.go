@@ -244,6 +244,11 @@ func (t *transfer) needVersion(ctx context.Context, n *need, found foundKey, ver
 	if exists {
 		return t.needLabels(ctx, n, found, r)
 	}
+	// Release 0.5 noted no start, and copied a plain object under a new ID. So it has copied each whose key has a record.
+	if t.relation == renamed && t.since == 0 && !n.IsVersioned() && !n.held.Record.Stamp().IsZero() {
+		n.overruled = !hasBytesOf(n.held.Record, version)
+		return nil
+	}
 	deletion, err := n.held.DeletedBy(ctx, present.ID())
 	if err != nil {
 		return err

@@ -447,3 +447,24 @@ func TestACopyCoversNoLaterPlainWriteThatAHeadHolds(t *testing.T) {
 		w.owner.holds("photos", contents{"written": "3", "restored": "2"})
 	})
 }
+
+// That release stored what had no version as a new version.
+func TestAFurtherRunAddsNothingThatRelease05HadCopied(t *testing.T) {
+	inTown(t, 3, func(w *town) {
+		ctx, stored := w.t.Context(), contents{"kept": "1", "deleted": "2"}
+		w.owner.put("photos", stored)
+		want(w.t, w.owner.CreateBucket(ctx, "copy"), nil)
+		for _, bucket := range []string{"photos", "copy"} {
+			want(w.t, w.owner.SetVersioning(ctx, bucket, object.Enabled), nil)
+		}
+		w.owner.put("copy", stored)
+		want(w.t, w.owner.NoteEarlierCopy(w.Bucket, "copy"), nil)
+		w.owner.erase("copy", "deleted", w.owner.stat("copy", "deleted").VersionID)
+		before := w.owner.versions("copy")
+		done := w.owner.restoreAs()
+		w.owner.hasVersions("copy", before)
+		if done.Overruled != 1 {
+			w.t.Fatalf("%+v", done)
+		}
+	})
+}
