@@ -33,6 +33,7 @@ func TestAMistakenWordUndoesNoWriteThatADeviceKnowsOf(t *testing.T) {
 		t.Run(title, func(t *testing.T) {
 			play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
 				seats, image := s.forgetful()
+				s.put("a", "new")
 				seats[1].Sleep()
 				seats[0].Restore(image)
 				seats[0].NeverRestored = inAdvance

@@ -182,6 +182,7 @@ func TestASeatThatWasLeftOnAnotherBranchJoinsAndKeepsItsRecords(t *testing.T) {
 		time.Sleep(time.Minute)
 		s.put("b", "1")
 		time.Sleep(time.Minute)
+		s.gw.Forget() // or it would warn the seats
 		fourth.Sleep()
 		for i, h := range three {
 			h.Restore(disks[i])
@@ -210,6 +211,7 @@ func TestALaterEpochStopsSeatsThatWentOnFromImages(t *testing.T) {
 		}
 		s.put("b", "1")
 		time.Sleep(time.Minute)
+		s.gw.Forget() // or it would warn the seats
 		fourth.Sleep()
 		for i, h := range three {
 			h.Restore(disks[i])

@@ -25,6 +25,7 @@ func (s scene) forgetful() (seats []*indextest.Host, oldDisk []byte) {
 	oldDisk = seats[0].Disk()
 	s.only(seats[:len(seats)/2+1]...)
 	s.put("a", "new")
+	s.gw.Forget() // or it would warn the seats
 	return seats, oldDisk
 }
 

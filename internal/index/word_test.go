@@ -122,6 +122,7 @@ func TestAWordIsInNoImageOfTheDisk(t *testing.T) {
 		fellow.Wake()
 		time.Sleep(time.Minute)
 		s.put("a", "new")
+		s.gw.Forget() // or it would warn the seats
 		fellow.Sleep()
 		h.Restore(image)
 		h.Start()
