@@ -689,6 +689,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`sparse-night`](bug-sparse-night.md): A fast bedtime stops buckets for the night
 - [`split-paste`](bug-split-paste.md): A paste that pauses at an empty line loses its later codes
 - [`split-write`](bug-split-write.md): A change of seats held writes up for too long
+- [`spoilt-name`](bug-spoilt-name.md): A thief spoilt an unused bucket name for good
 - [`spoilt-policy`](bug-spoilt-policy.md): One spoilt policy ended its bucket, and failed ListBuckets and `rekey`
 - [`stale-304`](bug-stale-304.md): After a DELETE and a PUT through a slow clock, a conditional GET called the old version current
 - [`stale-page`](bug-stale-page.md): A seat answered from an older page

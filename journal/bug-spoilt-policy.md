@@ -16,4 +16,4 @@ Seats refuse a floor that lies in a later epoch, as that would leave no version 
 
 **Cost.** A list of earlier keys that is spoilt is lost. The owner still opens every record, but guests open only those under the bucket's first key and the new ones.
 
-**Limits.** A thief can still spoil a name that has no bucket, and the member must then choose another. With [an altered seat](dating-records.md) a thief can still plant a floor.
+**Limits.** A thief can still spoil [a name that has no bucket](bug-spoilt-name.md). With [an altered seat](dating-records.md) a thief can still plant a floor.

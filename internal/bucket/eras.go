@@ -289,12 +289,16 @@ func (b *Bucket) renew(ctx context.Context) (unconfirmed Sharing, err error) {
 	ctx, cancel := context.WithTimeout(ctx, renewWait)
 	defer cancel()
 	p, _, err := b.fetchPolicy(ctx)
-	if err != nil || !p.exists || p.restorer != 0 {
+	if err != nil || p.restorer != 0 {
 		return unconfirmed, err
 	}
 	if mended := b.mended(p); mended != nil {
-		unconfirmed = Sharing{Grants: mended.grants, Spoilt: true}
-	} else if b.wantsRenewal(p) {
+		return Sharing{Grants: mended.grants, Spoilt: true}, nil // even if it is deleted, as nobody could make it again
+	}
+	if !p.exists {
+		return unconfirmed, nil
+	}
+	if b.wantsRenewal(p) {
 		_, err = b.changePolicy(ctx, (*policy).usable)
 	} else if _, trusted := b.trusts(p); !trusted {
 		unconfirmed.Grants = p.grants
@@ -319,6 +323,9 @@ func (set *Set) Confirm(ctx context.Context, seen Sharing) error {
 		p.confirmed = true
 		if !slices.Equal(p.grants, seen.Grants) {
 			return ErrChangedMeanwhile
+		}
+		if seen.Spoilt && !p.exists {
+			return nil
 		}
 		return p.usable()
 	})

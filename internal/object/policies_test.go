@@ -59,6 +59,32 @@ func TestANameThatAThiefHasSpoiltCanBeUsedAfterTheRevocation(t *testing.T) {
 	}
 }
 
+// The member's attempt to make the bucket puts its name on their list.
+func TestASpoiltNameCanBeUsedAfterAnotherRekey(t *testing.T) {
+	for _, deleted := range []bool{false, true} {
+		a := newAges(t)
+		ann, invented := a.device("ann"), maps.Clone(a.eras)
+		invented["ann"] = 1000
+		thief := a.gateway(keyring{a, "ann", invented, -1})
+		want(t, thief.CreateBucket(t.Context(), bucket), nil)
+		if deleted {
+			want(t, thief.DeleteBucket(t.Context(), bucket), nil)
+		}
+		a.unlist(ann)
+		a.revoke("ann")
+		a.confirm(ann)
+		if ann.CreateBucket(t.Context(), bucket) == nil {
+			t.Fatal("the name is not spoilt")
+		}
+		a.revoke("ann")
+		a.confirm(ann)
+		if deleted {
+			want(t, ann.CreateBucket(t.Context(), bucket), nil)
+		}
+		want(t, put(t, ann, bucket, "a", []byte{1}), nil)
+	}
+}
+
 // It begins with what a rescue by release 0.4 could leave: a bucket in use, whose entry was removed and has expired.
 func TestABucketThatOnlyAGuestHasWrittenToIsListed(t *testing.T) {
 	if knownbug.Open(t, "guest-write-unlisted", `the buckets are \[\]`) {
