@@ -25,6 +25,7 @@ import (
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/provision"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/logfile"
@@ -355,7 +356,18 @@ func TestARevocationChangesTheKeysAndThePhraseRecoversEveryEra(t *testing.T) {
 }
 
 // Most of the seats sleep through a revocation. The thief's program ignores it, and writes as soon as they wake.
-func TestARevokedDeviceWritesNothingThroughLaptopsThatSlept(t *testing.T) {
+func TestARevokedDeviceWritesNothingThroughLaptopsThatSlept(t *testing.T) { robSleepers(t, false) }
+
+func TestARevokedDeviceWritesNothingThroughLaptopsThatCannotHear(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "revocation-lag", "the thief's write was acknowledged") {
+		return
+	}
+	robSleepers(t, true)
+}
+
+// robSleepers may first switch off all that have heard of the revocation.
+func robSleepers(t *testing.T, unheard bool) {
 	v := town(t, 5, 5, time.Hour)
 	stolen, sleepers, awake := v.people[4], v.laptops[:3], v.laptops[3:]
 	member, err := config.MemberSecret(stolen.dir)
@@ -395,7 +407,14 @@ func TestARevokedDeviceWritesNothingThroughLaptopsThatSlept(t *testing.T) {
 			return nil
 		})
 	}
-	trying, stop := context.WithTimeout(t.Context(), 10*time.Second)
+	patience := 10 * time.Second
+	if unheard {
+		for _, m := range append([]*machine{owner}, slices.Concat(awake, v.people[:4])...) {
+			m.kill()
+		}
+		patience += 2 * ledger.MaxUnconfirmed
+	}
+	trying, stop := context.WithTimeout(t.Context(), patience)
 	defer stop()
 	time.AfterFunc(time.Second, func() { // the thief's calls are waiting in their sockets by then
 		for _, laptop := range sleepers {

@@ -60,9 +60,34 @@ func (s *Service) RestoreAs(ctx context.Context, q AsRequest) (result AsResult, 
 	if result.Tally, err = j.tally(ctx, nil); err != nil {
 		return result, err
 	}
+	if empty && q.Apply {
+		if err := s.disownCopy(q.As); err != nil {
+			return result, err
+		}
+	}
 	r := &renaming{transfer: t, steps: q.Steps, result: &result}
 	err = r.run(ctx, empty, q.Apply)
 	return result, err
+}
+
+// disownCopy ends all earlier copies into a bucket that has been emptied, so that none goes on among other objects.
+func (s *Service) disownCopy(name string) error {
+	buckets, err := s.stored()
+	for _, id := range buckets {
+		f, err := s.fileOf(id)
+		if err != nil {
+			return err
+		}
+		err = f.change(func(a *about) {
+			if a.As == name {
+				a.As = ""
+			}
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return err
 }
 
 // renaming is one run of RestoreAs.

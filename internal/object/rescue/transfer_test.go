@@ -468,3 +468,21 @@ func TestAFurtherRunAddsNothingThatRelease05HadCopied(t *testing.T) {
 		}
 	})
 }
+
+func TestACopyIsNotMixedIntoThatOfAnotherBucket(t *testing.T) {
+	inTown(t, 3, func(w *town) {
+		ctx := w.t.Context()
+		want(w.t, w.owner.CreateBucket(ctx, "papers"), nil)
+		w.owner.put("papers", contents{"b": "1"})
+		w.owner.put("photos", contents{"a": "1"})
+		w.owner.restoreAs()
+		want(w.t, w.owner.Delete(ctx, "copy", "a"), nil)
+		_, err := w.owner.RestoreAs(ctx, rescue.AsRequest{Bucket: "papers", As: "copy", Apply: true})
+		want(w.t, err, nil)
+		w.owner.put("photos", contents{"c": "1"})
+		if _, err := w.owner.RestoreAs(ctx, rescue.AsRequest{Bucket: "photos", As: "copy", Apply: true}); err == nil {
+			w.t.Error("the first copy goes on")
+		}
+		w.owner.holds("copy", contents{"b": "1"})
+	})
+}
