@@ -592,6 +592,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`restore-as-again-after-upgrade`](bug-restore-as-again-after-upgrade.md): `restore --as` revived a version in a copy that 0.5 had begun
 - [`restore-as-changes-versions`](bug-restore-as-changes-versions.md): `rescue restore --as` changed `null` versions, and dropped the state of versioning
 - [`restore-as-fast-clock-revives-deletes`](bug-restore-as-fast-clock-revives-deletes.md): With a fast clock, a second `restore --as` undid deletions
+- [`restore-as-mixes-buckets`](bug-restore-as-mixes-buckets.md): `restore --as` mixed two buckets into one
 - [`restore-as-puts-labels-back`](bug-restore-as-puts-labels-back.md): A further `rescue restore --as` undid a client's change of tags or of a hold
 - [`restore-as-skips-keys`](bug-restore-as-skips-keys.md): `rescue restore --as` left objects out if the new name had been used before
 - [`restore-never-resumes`](bug-restore-never-resumes.md): An interrupted restore with a read-only folder could never go on
@@ -762,6 +763,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`unnamed-setting`](bug-unnamed-setting.md): Three mistakes in `config.json` got unclear messages
 - [`unreadable-catalogue`](bug-unreadable-catalogue.md): One unreadable catalogue hid 64 volumes from repair
 - [`unreadable-journal-stops-store`](bug-unreadable-journal-stops-store.md): A block journal that could not be read stopped every put and delete
+- [`unshare-stops-bucket`](bug-unshare-stops-bucket.md): After a grant had ended, three homes that slept in turn stopped
 - [`unshare-undone`](bug-unshare-undone.md): A rescue gave a former guest their access back for good
 - [`unsigned-ranges`](bug-unsigned-ranges.md): A guest could forge ranges of objects that 0.4 stored
 - [`upgrade-closes-port`](bug-upgrade-closes-port.md): A device refused S3 connections while it upgraded

@@ -11,6 +11,7 @@ import (
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/knownbug"
+	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -143,6 +144,22 @@ func TestOneSeatPassesOnNoRecordOfARevokedDeviceOnceOthersAreLost(t *testing.T) 
 }
 
 // Of three homes, one has slept through a device's last write. It wakes only once another has gone.
+func TestASleeperTakesARevokedDevicesTrueWriteFromOneSeat(t *testing.T) {
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		s.Hosts[1].Sleep()
+		time.Sleep(time.Minute)
+		s.put("a", "2")
+		s.Hosts[2].Sleep()
+		s.replaceGateway()
+		s.Hosts[1].Wake()
+		time.Sleep(time.Minute)
+		s.expect(s.gw, "a", "2")
+		s.put("a", "3")
+	})
+}
+
+// Of three homes, one misses a device's last write while it is awake. Another goes before it has caught up.
 func TestARevokedDevicesTrueWriteStopsNoBucketForGood(t *testing.T) {
 	for title, end := range map[string]func(scene, *indextest.Host){
 		"that one wakes":      func(_ scene, h *indextest.Host) { h.Wake() },
@@ -151,14 +168,16 @@ func TestARevokedDevicesTrueWriteStopsNoBucketForGood(t *testing.T) {
 	} {
 		t.Run(title, func(t *testing.T) {
 			play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
-				behind, away := s.Hosts[1], s.Hosts[2]
+				behind, away, stolen := s.Hosts[1], s.Hosts[2], s.gw.Key
 				s.put("a", "1")
-				behind.Sleep()
-				time.Sleep(time.Minute)
+				s.drop(func(from identity.Key, call rpc.Call) bool {
+					return call.Method == wire.Survey.Method || from == stolen && call.To == behind.Key
+				})
 				s.put("a", "2")
 				away.Sleep()
+				s.Net.Remove(stolen)
 				s.replaceGateway()
-				behind.Wake()
+				s.drop(nil)
 				time.Sleep(10 * time.Minute)
 				s.refuses(s.gw, "a")
 				if awaited := behind.Server.Halts().Awaited; !slices.Contains(awaited, away.Key) {

@@ -121,6 +121,7 @@ func (pl *puller) substitute(ctx context.Context, q *question) (record.Item, err
 type question struct {
 	wire.Doubt
 	vouched, disowned int
+	absent            int // of the disowners: those that have not served throughout the epoch, and so lack true records too
 	// sure and unsure are the highest that a disowner of that kind has. Each is nil until one has answered.
 	sure, unsure *holding
 	ahead        []identity.Key // the sure seats that have a later record
@@ -249,6 +250,9 @@ func (pl *puller) canvass(ctx context.Context, state seat.State, open []*questio
 			}
 			for i, testimony := range a.Testimonies {
 				a.asked[i].hear(a.from, a.Unsure, testimony)
+				if testimony.Disowns && (a.Unsure || a.Slept) {
+					a.asked[i].absent++
+				}
 			}
 			open = slices.DeleteFunc(open, func(q *question) bool { return q.vouched >= vouchers || q.disowned >= state.Config.Majority() })
 			if awaited--; len(open) == 0 {
@@ -270,12 +274,13 @@ func (pl *puller) canvass(ctx context.Context, state seat.State, open []*questio
 
 // awaitSilent fails if the silent seats could yet have one of the records disowned. A seat that is lost is waited for
 // only where the partition is stuck without it anyway. Or a laptop that is stolen with a device would stop it for good.
+// A seat that has been away is no reason to wait either. Or any ended grant could stop three homes that sleep in turn.
 func (pl *puller) awaitSilent(epoch seat.Config, open []*question, silent []identity.Key) error {
 	if len(epoch.Seats)-len(silent) < epoch.Majority() {
 		return errUnvouched
 	}
 	awaited := slices.DeleteFunc(silent, pl.host.Lost)
-	undecided := func(q *question) bool { return q.disowned+len(awaited) >= epoch.Majority() }
+	undecided := func(q *question) bool { return q.disowned-q.absent+len(awaited) >= epoch.Majority() }
 	if !slices.ContainsFunc(open, undecided) {
 		return nil
 	}

@@ -24,7 +24,7 @@ func (s *Server) vouch(_ context.Context, _ identity.Key, q wire.VouchRequest) (
 	}
 	err = s.Store.View(p, func(tx *store.Tx) error {
 		state := tx.State()
-		reply = wire.VouchReply{Epoch: state.Config.Epoch, Unsure: state.Unsure}
+		reply = wire.VouchReply{Epoch: state.Config.Epoch, Unsure: state.Unsure, Slept: s.SleptIn(state.Config)}
 		if reply.Epoch != q.Source.Epoch || !slices.Contains(state.Config.Seats, s.Self) || state.Blank || s.Sick.Load() {
 			return nil
 		}

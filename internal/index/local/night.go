@@ -84,4 +84,5 @@ func (h *Host) Woke() {
 	h.leaveUntil.Store(nil)
 	h.Window.restart()
 	h.Peers.pardonAll()
+	h.noteSleep()
 }

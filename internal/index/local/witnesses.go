@@ -3,15 +3,18 @@ package local
 import (
 	"slices"
 	"sync"
+	"sync/atomic"
 
+	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// witnesses has, by partition, the seats without whose word a doubted record cannot be copied. It only serves reports.
+// witnesses is what a host notes of each partition for the sake of doubted records.
 type witnesses struct {
 	mu      sync.Mutex
-	awaited map[uint16]awaitedSeats
+	awaited map[uint16]awaitedSeats          // without whose word one cannot be copied; only for reports
+	slept   [record.Partitions]atomic.Uint64 // the last epoch in which this host did
 }
 
 type awaitedSeats struct {
@@ -39,4 +42,15 @@ func (h *Host) AwaitedWitnesses(epoch seat.Config) []identity.Key {
 		return nil
 	}
 	return slices.DeleteFunc(slices.Clone(awaited.keys), func(key identity.Key) bool { return !h.BeliefOf(key).Absent() })
+}
+
+func (h *Host) noteSleep() {
+	for _, p := range h.Held() {
+		h.witnesses.slept[p].Store(h.Store.Status(p).Config.Epoch)
+	}
+}
+
+// SleptIn reports whether this seat has slept through some of an epoch.
+func (h *Host) SleptIn(epoch seat.Config) bool {
+	return epoch.Sleeper(h.Self.Key) || h.witnesses.slept[epoch.Partition].Load() == epoch.Epoch
 }

@@ -36,6 +36,7 @@ type VouchReply struct {
 	Epoch       uint64      `cbor:"1,keyasint,omitzero"`
 	Testimonies []Testimony `cbor:"2,keyasint,omitempty"`
 	Unsure      bool        `cbor:"3,keyasint,omitempty"`
+	Slept       bool        `cbor:"4,keyasint,omitempty"` // through some of the epoch
 }
 
 // Testimony is what a seat knows of a record.
