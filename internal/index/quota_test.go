@@ -159,3 +159,38 @@ func TestDeletionsOfNothingFitTheSmallestSeat(t *testing.T) {
 		}
 	})
 }
+
+func TestOverwritesBesideASmallSeatStopNoDeletionOfNothing(t *testing.T) {
+	long(t)
+	play(t, indextest.Options{Homes: 3}, func(s scene) {
+		s.SetCapacity(s.Hosts[0], 100e6)
+		for range 18 {
+			if err := s.putLarge(s.gw, s.Bucket, "a", false); err != nil {
+				s.t.Fatal(err)
+			}
+		}
+		s.put("absent", "")
+	})
+}
+
+// A clean-up of versions is run again from its list. The repeats take more than a device's daily allowance.
+func TestDeletionsOfVersionsCanBeRepeatedWhenThePastIsFull(t *testing.T) {
+	long(t)
+	play(t, indextest.Options{Homes: 3}, func(s scene) {
+		s.Roster.SetQuota(1)
+		for s.putLarge(s.gw, s.Bucket, "a", false) == nil {
+		}
+		remove := func(tidies bool) error {
+			r, generation := s.next(s.gw, "a", "")
+			r.Detail, r.Tidies = make([]byte, 1<<20), tidies
+			_, err := s.gw.Put(s.t.Context(), s.Bucket, r, generation)
+			return err
+		}
+		if err := errors.Join(remove(true), remove(false)); err != nil {
+			s.t.Fatal(err)
+		}
+		if err := remove(false); !errors.Is(err, index.ErrQuota) {
+			s.t.Fatalf("repeats without end got %v", err)
+		}
+	})
+}

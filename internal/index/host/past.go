@@ -19,21 +19,41 @@ const (
 // fitsPast reports whether the writer's kept records leave room for a write, which will join them sooner or later.
 // kept is their bytes.
 func (r *request) fitsPast(tx *store.Tx, w write, kept int64) bool {
-	bound := quota.Records(r.Roster.Current())
-	if deletesNothing(tx.Get(w.item.Key), w.item, w.signed) {
-		bound = quota.Fitting(r.Roster.Current(), tx.State().Config.Keys())
-	}
+	bound, old := quota.Records(r.Roster.Current()), tx.Get(w.item.Key)
 	switch {
+	case deletesNothing(old, w.item, w.signed) && !r.fitsSmallSeat(tx, w, kept):
+		return false
 	case w.item.Key.Name.Guarded(), kept <= pastForObjects*bound:
 		return true
-	case deletesLive(tx.Get(w.item.Key), w.item, w.signed):
+	case deletesLive(old, w.item, w.signed):
 		return true
-	case w.signed.Record.Tidies && kept <= pastForTidying*bound:
+	case tidies(old, w.signed) && kept <= pastForTidying*bound:
 		return true
 	}
 	// A backup program must still be able to lock its repository, in order to restore or prune. Seats cannot tell
 	// a lock from any other object, so each device may write a few. The same goes for deletions of nothing.
 	return kept <= pastForLocks*bound && r.quotas.locking.Spend(r.from, store.Cost(w.item), bound/quota.Steps, r.Generation())
+}
+
+// fitsSmallSeat slows deletions of nothing down, once the writer's kept records are much for the smallest seat. It never
+// stops them, as plain overwrites may rightly have kept far more.
+func (r *request) fitsSmallSeat(tx *store.Tx, w write, kept int64) bool {
+	view := r.Roster.Current()
+	small := quota.Fitting(view, tx.State().Config.Keys())
+	if kept <= small || small == quota.Records(view) {
+		return true
+	}
+	return r.quotas.idling.Spend(r.from, store.Cost(w.item), small/quota.Steps, r.Generation())
+}
+
+// tidies reports whether a write files or deletes versions. The first repeat of such a deletion counts too, as a client
+// sends one after an interruption.
+func tidies(old record.Item, signed record.Signed) bool {
+	if signed.Record.Tidies || !signed.Record.Entry.Deleted {
+		return signed.Record.Tidies
+	}
+	was, err := record.Decode(old.Body)
+	return err == nil && was.Record.Entry.Deleted && was.Record.Tidies
 }
 
 // deletesLive reports whether a tombstone replaces a live record, and is not padded. Live records are bounded, so this

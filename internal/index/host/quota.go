@@ -147,7 +147,7 @@ func (r *request) fits(tx *store.Tx, item record.Item, signed record.Signed, els
 
 // deletesNothing reports whether a record is a tombstone that frees no room.
 func deletesNothing(old, item record.Item, signed record.Signed) bool {
-	return signed.Record.Entry.Deleted && !signed.Record.Tidies && !item.Key.Name.Guarded() && !deletesLive(old, item, signed)
+	return signed.Record.Entry.Deleted && !tidies(old, signed) && !item.Key.Name.Guarded() && !deletesLive(old, item, signed)
 }
 
 // revives reports whether an object takes the place of a tombstone, which frees nothing in the owner's account.
