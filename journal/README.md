@@ -308,6 +308,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`empty-peers`](bug-empty-peers.md): A power cut emptied peers.json, and the device was lost to the mesh
 - [`empty-put-refused`](bug-empty-put-refused.md): After an empty PUT was refused, an older boto3 hung on its next one
 - [`endless-overload`](bug-endless-overload.md): A stall of half the hosts caused an outage that did not end
+- [`even-epoch-at-dusk`](bug-even-epoch-at-dusk.md): A shrinking epoch kept one sleeper too many
 - [`every-503-blames-laptops`](bug-every-503-blames-laptops.md): The page blamed sleeping laptops for every refusal
 - [`executor-away`](bug-executor-away.md): A clean restart made a seat depend on one other
 - [`expulsion-test`](bug-expulsion-test.md): A test's wait could match a vote that had been withdrawn

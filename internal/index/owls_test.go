@@ -182,3 +182,24 @@ func TestARefusalTakesThreeSecondsJustAfterTheLidsClose(t *testing.T) {
 		s.within(4*time.Second, "a refusal", func() { s.refuses(s.gw, "a") })
 	})
 }
+
+// Five of the bench never sleep. Of the other ten, five go one by one, and the rest at once. It is not yet night.
+func TestAShrinkingEpochDoesNotLeaveHalfOfItsSeatsToSleepers(t *testing.T) {
+	play(t, large, func(s scene) {
+		for _, h := range s.bench()[:5] {
+			h.SetHabit(roster.UpEveryNight)
+		}
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		sleepers := slices.DeleteFunc(s.bench(), func(h *indextest.Host) bool {
+			return s.Roster.Current().Habit(h.Key) == roster.UpEveryNight
+		})
+		for _, h := range sleepers[:5] {
+			h.Sleep()
+			time.Sleep(15 * time.Second)
+		}
+		each(sleepers[5:], (*indextest.Host).Sleep)
+		time.Sleep(15 * time.Second)
+		s.put("a", "2")
+	})
+}

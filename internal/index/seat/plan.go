@@ -101,7 +101,20 @@ func (p Planner) Plan(reports Reports) []Seat {
 	}
 	// The first seat proposes, so no lid should cut its changes short.
 	slices.SortStableFunc(seats, func(a, b Seat) int { return cmp.Compare(p.habit(b), p.habit(a)) })
+	if p.shedsSleeper(seats) {
+		seats = seats[:len(seats)-1]
+	}
 	return seats
+}
+
+// shedsSleeper is Trims for an epoch that the night would cut anyway, however narrow it is. It has one more lid that can stop
+// it than the odd one below. If half of its seats never sleep, no lids can stop that one, which even a pressed change wants.
+func (p Planner) shedsSleeper(seats []Seat) bool {
+	owls := len(slices.DeleteFunc(slices.Clone(seats), func(s Seat) bool { return p.habit(s) != roster.UpEveryNight }))
+	if !p.Large() || len(seats)%2 == 1 || owls < p.lastingMajority() {
+		return false
+	}
+	return 2*owls == len(seats) || 2*owls < len(seats) && !p.Pressed
 }
 
 // Trims reports whether so many seats are one too many. An even number stops after as many losses as the odd one below
