@@ -1,6 +1,6 @@
 # A delete got 503 just as its lock ended
 
-A model tester found it.
+**Fixed in part.** A model tester found it.
 
 **How it showed.** A delete by id, sent as the version's lock ran out, got 503 where 403 or 204 was due.
 
@@ -10,4 +10,4 @@ A model tester found it.
 
 **Cost.** Such a delete can take 5 s longer. It still gets 503 if a seat's clock is further behind than that, as its outcome is then unknown.
 
-**Test.** `TestADeletionSucceedsThoughTheSeatsEndItsLockASecondApart`.
+**Test.** `TestADeletionSucceedsThoughTheSeatsEndItsLockASecondApart`. `TestADeletionIsAnsweredThoughTheSeatsEndItsLockFarApart` is the expected failure.

@@ -1,6 +1,7 @@
 package versioning
 
 import (
+	"errors"
 	"math"
 	"testing"
 	"time"
@@ -161,18 +162,31 @@ func TestALockEndsOnTimeThoughTheSeatsChangeOften(t *testing.T) {
 	})
 }
 
-// The deletion is decided by seats for which the lock has ended, and filed with one for which it has not.
+// deleteAsTheLockEnds has a deletion decided by seats for which the lock has ended, and filed with some that are so far behind.
+func (s street) deleteAsTheLockEnds(behind time.Duration) error {
+	lock := lockFor(object.Compliance, 10*time.Second)
+	id := s.putLocked("a", "backup", lock)
+	time.Sleep(time.Until(lock.Until) + time.Millisecond)
+	s.intercept.Store(new(func(_ identity.Key, call rpc.Call) error {
+		if call.Method == wire.Put.Method {
+			s.setClocks(-behind)
+		}
+		return nil
+	}))
+	return s.erase("a", id)
+}
+
 func TestADeletionSucceedsThoughTheSeatsEndItsLockASecondApart(t *testing.T) {
+	inStreet(t, 3, locking, func(s street) { s.must(s.deleteAsTheLockEnds(time.Second)) })
+}
+
+func TestADeletionIsAnsweredThoughTheSeatsEndItsLockFarApart(t *testing.T) {
+	if knownbug.Open(t, "delete-as-lock-ends", `may have taken effect`) {
+		return
+	}
 	inStreet(t, 3, locking, func(s street) {
-		lock := lockFor(object.Compliance, 10*time.Second)
-		id := s.putLocked("a", "backup", lock)
-		time.Sleep(time.Until(lock.Until) + time.Millisecond)
-		s.intercept.Store(new(func(_ identity.Key, call rpc.Call) error {
-			if call.Method == wire.Put.Method {
-				s.setClocks(-time.Second)
-			}
-			return nil
-		}))
-		s.must(s.erase("a", id))
+		if err := s.deleteAsTheLockEnds(30 * time.Second); errors.Is(err, object.ErrUnavailable) {
+			s.t.Fatal(err)
+		}
 	})
 }
