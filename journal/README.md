@@ -516,6 +516,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`own-share-alias`](bug-own-share-alias.md): An owner who accepted their own code got a second name for the bucket
 - [`parts-keep-quota`](bug-parts-keep-quota.md): The parts in a deleted bucket keep their quota if the node stops
 - [`pasted-at-prompt`](bug-pasted-at-prompt.md): A whole code that was pasted at a terminal was refused as damaged
+- [`pause-fails-a-trial`](bug-pause-fails-a-trial.md): A pause of 33 s failed a good release's trial
 - [`phone-port-eats-memory`](bug-phone-port-eats-memory.md): Anybody on the home network could fill the node's memory through a phone's port
 - [`plain-put-gets-409`](bug-plain-put-gets-409.md): A guest's PUT with no condition got 409 if its first try had been lost
 - [`planted-faults`](bug-planted-faults.md): The test of planted faults needed a second of real time

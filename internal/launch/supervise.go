@@ -18,7 +18,6 @@ import (
 	"os/exec"
 	"runtime/debug"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"keyroute.example/keyroute/internal/autostart"
@@ -41,7 +40,8 @@ const (
 
 	// leastPatience is how long a program on trial may be silent once it has said that it is alive. To start, or to be
 	// well again, it has the length of its trial if that is longer.
-	leastPatience = 30 * time.Second
+	leastPatience    = 30 * time.Second
+	looksPerPatience = 30
 	// stopWait outlasts a node's own limit on a stop.
 	stopWait = 70 * time.Second
 	// outputWait ends the wait for last words, if a program that the child has started still holds its output.
@@ -189,7 +189,7 @@ func (s Supervisor) passTrial(ctx context.Context, shelf release.Shelf, record r
 type child struct {
 	process *os.Process
 	well    chan struct{}
-	alive   atomic.Pointer[clock.Instant] // when it last said so; nil if it never has
+	alive   chan struct{}
 	ended   chan struct{}
 	end     error // once ended is closed: nil if it was told to stop
 }
@@ -208,7 +208,9 @@ func (s Supervisor) start(ctx context.Context, program string, flags ...string) 
 	if err := command.Start(); err != nil {
 		return nil, err
 	}
-	c := &child{process: command.Process, well: make(chan struct{}, 1), ended: make(chan struct{})}
+	c := &child{
+		process: command.Process, well: make(chan struct{}, 1), alive: make(chan struct{}, 1), ended: make(chan struct{}),
+	}
 	forget := context.AfterFunc(ctx, func() {
 		_ = input.Close()
 		select {
@@ -247,7 +249,7 @@ func (c *child) listen(output io.Reader, onSignal func()) (last string) {
 		case wordSignal:
 			onSignal()
 		case wordAlive:
-			c.alive.Store(new(clock.Now()))
+			wake.Signal(c.alive)
 		}
 	}
 	_, _ = io.Copy(io.Discard, output) // after a line that is too long
@@ -265,33 +267,41 @@ func (c *child) kill() {
 	<-c.ended
 }
 
-// watch returns nil once the child has been well for the length of a trial. Only time awake counts, so a closed lid
-// neither passes nor fails it.
+// watch returns nil once the child has been well for the length of a trial, awake.
 func (c *child) watch(trial, patience time.Duration, onWell func()) error {
+	looks := time.NewTicker(patience / looksPerPatience)
+	defer looks.Stop()
+	return c.judge(looks.C, trial, patience, onWell)
+}
+
+// judge counts silence in looks, of which it misses all while its own process stands still. So neither a closed lid nor
+// a paused machine fails a trial.
+func (c *child) judge(looks <-chan time.Time, trial, patience time.Duration, onWell func()) error {
 	var first clock.Instant
-	last := clock.Now()
-	for last.Awake() < max(trial, patience) {
-		if alive := c.alive.Load(); alive != nil && alive.Awake() >= patience {
-			return fmt.Errorf("it hung for %v", patience)
-		}
+	var unwell, silent time.Duration
+	started := false
+	for unwell < max(trial, patience) && (!started || silent < patience) {
 		select {
 		case <-c.ended:
 			return cmp.Or(c.end, errStopped)
-		case <-time.After(patience / 30):
-			continue
+		case <-looks:
+			unwell += patience / looksPerPatience
+			silent += patience / looksPerPatience
+		case <-c.alive:
+			started, silent = true, 0
 		case <-c.well:
-		}
-		onWell()
-		last = clock.Now()
-		if first.IsZero() {
-			first = last
-		}
-		if first.Awake() >= trial {
-			return nil
+			onWell()
+			unwell, silent = 0, 0
+			if first.IsZero() {
+				first = clock.Now()
+			}
+			if first.Awake() >= trial {
+				return nil
+			}
 		}
 	}
-	if alive := c.alive.Load(); alive != nil && alive.Awake() < patience/2 {
-		return fmt.Errorf("%w for %v", errUnproved, max(trial, patience))
+	if silent < patience/2 {
+		return fmt.Errorf("%w for %v", errUnproved, unwell)
 	}
-	return fmt.Errorf("it hung for %v", max(trial, patience))
+	return fmt.Errorf("it hung for %v", silent)
 }

@@ -202,7 +202,7 @@ func TestAProgramThatHangsAfterItsStartIsNotWaitedForAllItsTrial(t *testing.T) {
 
 func TestAProgramThatIsAliveButNotWellIsOnlyUnproved(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		c := &child{well: make(chan struct{}, 1)}
+		c := &child{well: make(chan struct{}, 1), alive: make(chan struct{}, 1)}
 		output, words := io.Pipe()
 		defer words.Close()
 		go c.listen(output, nil)
@@ -242,6 +242,23 @@ func TestAProgramThatHangsAsItStartsIsSoonTakenBack(t *testing.T) {
 		began := time.Now()
 		if err := new(child).watch(3*time.Minute, leastPatience, nil); err == nil || time.Since(began) > time.Minute {
 			t.Errorf("the device was stopped for %v: %v", time.Since(began), err)
+		}
+	})
+}
+
+func TestAPauseOfBothProgramsFailsNoTrial(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, looks := &child{well: make(chan struct{}, 1), alive: make(chan struct{}, 1)}, make(chan time.Time, 1)
+		verdict := make(chan error, 1)
+		go func() { verdict <- c.judge(looks, 3*time.Minute, leastPatience, func() {}) }()
+		wake.Signal(c.alive)
+		wake.Signal(c.well)
+		time.Sleep(time.Hour)
+		looks <- time.Now() // a ticker keeps one
+		synctest.Wait()
+		wake.Signal(c.well)
+		if err := <-verdict; err != nil {
+			t.Error(err)
 		}
 	})
 }
