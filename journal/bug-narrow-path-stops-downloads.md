@@ -12,4 +12,4 @@
 
 **Cost.** Twice the bytes for probes: one more full packet every 15 s on a line in use.
 
-**Not covered.** A neighbour of 0.5 sends a short answer, which hides the fault. Nothing measures a narrow IPv4 link between two providers, which is neither node's own line. That was not tried.
+**Not covered.** A neighbour of 0.5 sends a short answer, which hides the fault. Nothing measures a narrow IPv4 link between two providers, which is neither node's own line. The simulator shows that. Both are listed as `narrow-link`.

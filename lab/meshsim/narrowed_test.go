@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/mesh/pace"
 	"keyroute.example/keyroute/mesh/router"
 )
@@ -38,21 +39,35 @@ func TestALineThatNarrowsInUseCarriesBulkDataAgain(t *testing.T) {
 	}
 }
 
+// downloads counts how many of ten full packets get from a host to a device.
+func downloads(narrow func(host, device *Home)) (arrived int) {
+	w := NewWorld(Options{Seed: 1, Nodes: 8, Gateways: 1, NAT: true, Punch: true})
+	device, host := w.Gateways[0], w.Hosts[0]
+	narrow(host.Home, device.Home)
+	device.OnDatagram = func(router.Datagram) { arrived++ }
+	w.Run(30 * time.Second)
+	host.Router.Connect(w.Now(), device.Key) // a full packet does not wait for a path
+	w.Run(3 * time.Second)
+	for range 10 {
+		_ = host.Send(device, router.SendOptions{Class: pace.Live, Punch: true}, make([]byte, router.MaxBulkPayload))
+		w.Run(time.Second)
+	}
+	return arrived
+}
+
 func TestALineThatIsNarrowerInwardsCarriesDownloads(t *testing.T) {
-	for _, line := range [][2]int{{1500, 1400}, {1420, 1280}, {1280, 1420}} {
-		w := NewWorld(Options{Seed: 1, Nodes: 8, Gateways: 1, NAT: true, Punch: true})
-		device, host, arrived := w.Gateways[0], w.Hosts[0], 0
-		device.Home.MTU, device.Home.InwardMTU = line[0], line[1]
-		device.OnDatagram = func(router.Datagram) { arrived++ }
-		w.Run(30 * time.Second)
-		host.Router.Connect(w.Now(), device.Key) // a full packet does not wait for a path
-		w.Run(3 * time.Second)
-		for range 10 {
-			_ = host.Send(device, router.SendOptions{Class: pace.Live, Punch: true}, make([]byte, router.MaxBulkPayload))
-			w.Run(time.Second)
-		}
-		if arrived != 10 {
+	for _, line := range [][2]int{{1500, 1400}, {1420, 1280}, {1420, 576}, {1280, 1420}} {
+		if arrived := downloads(func(_, device *Home) { device.MTU, device.InwardMTU = line[0], line[1] }); arrived != 10 {
 			t.Errorf("with %d bytes outwards and %d inwards, %d full packets of 10 arrive", line[0], line[1], arrived)
 		}
+	}
+}
+
+func TestANarrowLinkBetweenTwoHomesCarriesDownloads(t *testing.T) {
+	if knownbug.Open(t, "narrow-link", `full packets of 10 arrive`) {
+		return
+	}
+	if arrived := downloads(func(host, device *Home) { host.NarrowTo = map[*Home]int{device: 1400} }); arrived == 0 {
+		t.Error("no full packets of 10 arrive")
 	}
 }

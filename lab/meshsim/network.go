@@ -59,6 +59,7 @@ type Home struct {
 	Timeout   time.Duration // of an idle mapping
 	MTU       int           // zero means 1,500
 	InwardMTU int           // zero means the same
+	NarrowTo  map[*Home]int // the MTU of the way to a home, if that is less than either line's
 	Devices   []*Device
 	// Sent is the bytes that have left by the uplink.
 	Sent [pace.Classes]int
@@ -163,7 +164,7 @@ func (d *Device) transmitFrom(s socket, to netip.AddrPort, class pace.Class, pac
 	if !nat.Private(to) {
 		d.Home.Sent[class] += len(packet) + ipOverhead
 		e.from, e.home = d.Home.outbound(n, s, to), n.byAddress[to.Addr()]
-		if e.home == nil || e.home == d.Home || len(packet)+ipOverhead > min(cmp.Or(d.Home.MTU, 1500), cmp.Or(e.home.InwardMTU, e.home.MTU, 1500)) || n.Loss > 0 && n.Random.Float64() < n.Loss {
+		if e.home == nil || e.home == d.Home || len(packet)+ipOverhead > min(cmp.Or(d.Home.NarrowTo[e.home], d.Home.MTU, 1500), cmp.Or(e.home.InwardMTU, e.home.MTU, 1500)) || n.Loss > 0 && n.Random.Float64() < n.Loss {
 			return
 		}
 		e.at = n.now + d.Home.Delay + e.home.Delay

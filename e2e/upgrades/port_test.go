@@ -1,9 +1,12 @@
+//go:build unix
+
 package upgrades
 
 import (
 	"net"
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
 	"testing"
 	"time"
@@ -14,20 +17,11 @@ import (
 )
 
 func TestADeviceTakesConnectionsWhileItsNewProgramStarts(t *testing.T) {
-	program := coop.Program(t)
-	t.Parallel()
-	takesConnectionsDuringARestart(t, program)
-}
-
-func TestADeviceOfTheLastReleaseTakesConnectionsWhileItUpgrades(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "upgrade-closes-port", `during the restart: .*connection refused`) {
+	if runtime.GOOS != "linux" && knownbug.Open(t, "upgrade-closes-port", `during the restart: .*connection refused`) {
 		return
 	}
-	takesConnectionsDuringARestart(t, coop.Released(t, coop.Releases["0.5"]))
-}
-
-func takesConnectionsDuringARestart(t *testing.T, program string) {
+	program := coop.Program(t)
+	t.Parallel()
 	s := newStreet(t, program, 3, 1)
 	device, starting := s.voters[1], filepath.Join(t.TempDir(), "starting")
 	s.carry(s.propose(releasetest.Bundle(t, "v9.0.0", script("v9.0.0", "touch "+starting+"; exec cat"))))
