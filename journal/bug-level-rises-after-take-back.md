@@ -12,3 +12,4 @@ By reading, a program on trial could bring the same about, as it announced its l
 **Tests.** `TestALevelThatASettlementHasNamedIsCalledFinal`, `TestAProgramAnnouncesItsLevelOnlyAfterItsTrial`.
 
 **Not changed.** Laptops that go back after that moment are still left behind, as in the tester's script: 0.5 makes the second settlement, by its own rule. To name the level a week later would only move the moment.
+`TestTheLevelDoesNotRisePastLaptopsThatHaveAllGoneBack` is the expected failure.

@@ -64,3 +64,18 @@ func TestSixSeniorsAloneRemoveNoFifthOfTheHomes(t *testing.T) {
 		t.Errorf("six seniors have removed %d of %d homes", removed, homes)
 	}
 }
+
+func TestTheLevelDoesNotRisePastLaptopsThatHaveAllGoneBack(t *testing.T) {
+	if knownbug.Open(t, "level-rises-after-take-back", `no laptop supports`) {
+		return
+	}
+	w := newWorld(t, 9, 9)
+	was := w.Level()
+	w.announce(nine, nextLevel, roster.DefaultGeneration)
+	w.weeks(1, nine)
+	w.wantLevel(was)
+	w.announce(nine, was, roster.DefaultGeneration)
+	if w.weeks(1, nine); w.Level() != was {
+		t.Errorf("the level is %d, which no laptop supports", w.Level())
+	}
+}
