@@ -17,17 +17,19 @@ const (
 
 // surplus is the further transfers that a fast line needs to stay busy in one direction. All requests share it.
 type surplus struct {
-	mu    sync.Mutex
-	taken int
-	pace  fade.Sum
+	mu       sync.Mutex
+	taken    int
+	underWay int // all transfers in its direction, until they are delivered
+	pace     fade.Sum
 }
 
-// take reports whether there was room for one more transfer, which must then be given back.
-func (s *surplus) take() bool {
+// take reports whether there was room for one more transfer, which must then be given back. All requests together
+// get no more than a lone one, which has so many of its own: that keeps the line busy, and bounds the memory.
+func (s *surplus) take(own int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	earned := int(perBlock * (s.pace.Value(paceMemory) - usualPace))
-	if s.taken >= min(earned, mostSurplus) {
+	if s.taken >= min(earned, mostSurplus) || s.underWay >= own+mostSurplus {
 		return false
 	}
 	s.taken++
@@ -38,6 +40,13 @@ func (s *surplus) giveBack(transfers int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.taken -= transfers
+}
+
+// count adds to the transfers that are under way.
+func (s *surplus) count(transfers int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.underWay += transfers
 }
 
 // moved counts a block towards the pace.

@@ -34,7 +34,7 @@ func (w *window[T]) reserve() error {
 		switch {
 		case w.borrowed+1 < w.limit && w.spare.TryAcquire(w.cost):
 			w.borrowed++
-		case w.surplus.take():
+		case w.surplus.take(w.limit):
 			w.extra++
 		default:
 			err := w.deliverOldest()
@@ -50,6 +50,7 @@ func (w *window[T]) reserve() error {
 func (w *window[T]) start(transfer func(context.Context) (T, error)) {
 	result := make(chan T, 1)
 	w.pending = append(w.pending, result)
+	w.surplus.count(1)
 	go func() {
 		if value, err := transfer(w.ctx); err != nil {
 			w.cancel(err)
@@ -77,6 +78,7 @@ func (w *window[T]) deliverOldest() error {
 	select {
 	case value := <-w.pending[0]:
 		w.pending = w.pending[1:]
+		w.surplus.count(-1)
 		if len(w.pending) > 0 { // small objects say little of the line
 			w.surplus.moved()
 		}
@@ -92,6 +94,7 @@ func (w *window[T]) deliverOldest() error {
 
 func (w *window[T]) close() {
 	w.cancel(nil)
+	w.surplus.count(-len(w.pending))
 	w.surplus.giveBack(w.extra)
 	w.spare.Release(int64(w.borrowed) * w.cost)
 }

@@ -2,6 +2,8 @@ package object
 
 import (
 	"context"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -35,5 +37,39 @@ func TestAWindowFollowsItsLine(t *testing.T) {
 		if w.close(); up.taken != 0 || !spare.TryAcquire(spareBlocks) {
 			t.Error("some memory is still taken")
 		}
+	})
+}
+
+func TestManyRequestsOnAFastLineHoldNoMoreBlocksThanOneMay(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		var (
+			spare, down = semaphore.NewWeighted(spareBlocks), &surplus{}
+			held        atomic.Int32
+			requests    sync.WaitGroup
+		)
+		for i := range 10 {
+			requests.Go(func() {
+				time.Sleep(time.Duration(i) * time.Microsecond)
+				w := newWindow(t.Context(), spare, down, readAhead, 1, func(struct{}) error {
+					held.Add(-1)
+					return nil
+				})
+				defer w.close()
+				for range 100 {
+					_ = w.reserve()
+					if n := held.Add(1); n > readAhead+mostSurplus {
+						t.Errorf("%d blocks are held", n)
+						return
+					}
+					w.start(func(context.Context) (struct{}, error) {
+						time.Sleep(20 * time.Millisecond)
+						return struct{}{}, nil
+					})
+				}
+				_ = w.finish()
+			})
+		}
+		requests.Wait()
+		time.Sleep(time.Second)
 	})
 }
