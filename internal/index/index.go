@@ -134,8 +134,8 @@ type Index interface {
 	// if there is no rival. The edit takes effect at most once, under the stamp that is returned. Guarded names are
 	// written only in this way.
 	Update(ctx context.Context, bucket Bucket, name Name, edit Edit) (Stamp, error)
-	// Fence returns once an epoch has ended in which the bucket's policy was written, and has the seats end it. Each record
-	// that was sent in it has then taken effect, or never will under its ticket.
+	// Fence returns once an epoch has ended, and has the seats end it. A reader may end only that of the bucket's policy.
+	// Each record that was sent in it has then taken effect, or never will under its ticket.
 	Fence(ctx context.Context, bucket Bucket, epoch uint64) error
 	// Changes passes apply every entry, tombstones included, that the cursor has not seen, in batches, one
 	// call at a time. Once it returns, a follower that keeps the highest stamp of each name has every

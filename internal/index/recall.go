@@ -65,7 +65,7 @@ func (u *update) recall(ctx context.Context, highest Stamp, refusal error) (Stam
 			case included && v.Record.WriteID() != u.ID: // another write was made from it, so a majority had it
 				stamp, outcome = found, nil
 			case included && !passedOver:
-				stamp, outcome = u.replaced(found)
+				stamp, outcome = u.replaced(ctx, found)
 			case v.Record.Entry.Stamp.Compare(u.searched) <= 0:
 				outcome = refusal
 			case looked == recallVersions:

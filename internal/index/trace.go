@@ -5,7 +5,10 @@ package index
 // answer once their bars are set, and show no contents, so guests can ask too.
 
 import (
+	"cmp"
+	"context"
 	"errors"
+	"slices"
 
 	"keyroute.example/keyroute/internal/index/quorum"
 	"keyroute.example/keyroute/internal/index/wire"
@@ -31,7 +34,7 @@ func (u *update) sought() wire.Sought {
 // majority, with errUntraced if too few seats can tell, and with ErrOutranked if they must be asked again.
 //
 // A seat's word is not signed, so one seat alone never proves that a conditional write has won.
-func (u *update) traced(b *ballot) (Stamp, error) {
+func (u *update) traced(ctx context.Context, b *ballot) (Stamp, error) {
 	current, majority := u.settled.Record, b.held.Config.Majority()
 	var (
 		telling int
@@ -69,9 +72,12 @@ func (u *update) traced(b *ballot) (Stamp, error) {
 			return Stamp{}, ErrInDoubt
 		}
 		return Stamp{}, errNoEffect
-	case fates[wire.Stored] >= majority,
-		fates[wire.Stored]+fates[wire.NeverStored] >= majority && current.ReachesPlain():
-		return u.replaced(stored)
+	case fates[wire.Stored] >= majority:
+		return u.replaced(ctx, stored)
+	case fates[wire.Stored]+fates[wire.NeverStored] >= majority && current.ReachesPlain():
+		if _, err := u.replaced(ctx, stored); err != nil { // the seats of the next epoch will agree
+			return Stamp{}, err
+		}
 	}
 	return Stamp{}, ErrOutranked
 }
@@ -79,11 +85,25 @@ func (u *update) traced(b *ballot) (Stamp, error) {
 // replaced is the outcome of a write whose record lies below a plain one that has taken effect. Nothing shows whether
 // anybody saw it. With no condition, it counts as made just before the plain one. Two rivals for a lock could both be
 // in that position, so a conditional write stays in doubt.
-func (u *update) replaced(stamp Stamp) (Stamp, error) {
+func (u *update) replaced(ctx context.Context, stamp Stamp) (Stamp, error) {
 	if u.Unconditional {
-		return stamp, nil
+		return stamp, u.keptForGood(ctx, stamp)
 	}
 	return Stamp{}, ErrInDoubt
+}
+
+// keptForGood returns nil if the history will always show a record that the seats now show. It does once the record's
+// epoch has ended. Until then too few seats may have it, or a rival's record that passes over it may yet arrive. So that
+// epoch is ended, and the seats must be asked again.
+func (u *update) keptForGood(ctx context.Context, stamp Stamp) error {
+	open := func(d *draft) bool { return d.epoch >= u.epoch }
+	if stamp.Epoch() < u.epoch && !slices.ContainsFunc(u.sent, open) {
+		return nil
+	}
+	if err := u.Fence(ctx, u.bucket, u.epoch); err != nil {
+		return cmp.Or(ctx.Err(), ErrOvertaken)
+	}
+	return ErrOutranked
 }
 
 // tracesAgree reports whether a majority have given the same trace, as they do if no write is sought.

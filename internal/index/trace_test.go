@@ -41,12 +41,13 @@ func TestAPlainWriteThatOthersOvertookSucceeds(t *testing.T) {
 		member          string
 		swaps           int
 		plain, untraced bool
+		wanted          error
 		value           string
 	}{
-		"a swap and a plain write":       {"owner", 1, true, false, "slow"},
-		"more swaps than a trail holds":  {"owner", record.MaxTrail + 2, false, false, "slow"},
-		"the same, for a guest":          {"friend", record.MaxTrail + 2, false, false, "slow"},
-		"a plain write, on seats of 0.5": {"owner", 1, true, true, "new"},
+		"a swap and a plain write":        {"owner", 1, true, false, nil, "slow"},
+		"more swaps than a trail holds":   {"owner", record.MaxTrail + 2, false, false, nil, "slow"},
+		"the same, for a guest":           {"friend", record.MaxTrail + 2, false, false, nil, "slow"},
+		"unless seats of 0.5 cannot tell": {"owner", 1, true, true, index.ErrOvertaken, "new"},
 	} {
 		t.Run(by, func(t *testing.T) {
 			play(t, indextest.Options{Homes: 3}, func(s scene) {
@@ -56,7 +57,7 @@ func TestAPlainWriteThatOthersOvertookSucceeds(t *testing.T) {
 				gw := s.Gateway(c.member)
 				slow, generation := s.next(gw, "k", "slow")
 				s.overwrite("new", c.swaps, c.plain)
-				s.want(s.putAndResume(gw, slow, generation, nothing), nil)
+				s.want(s.putAndResume(gw, slow, generation, nothing), c.wanted)
 				s.expect(s.gw, "k", c.value)
 			})
 		})
@@ -86,6 +87,47 @@ func TestAPlainWriteThatWasReadAndReplacedIsNotMadeAgain(t *testing.T) {
 		}), nil)
 		s.expect(s.gw, "k", "new")
 	})
+}
+
+// A bar on two seats stops the write, and is then lifted. A plain write replaces it before the third seat passes it on.
+func TestAPlainWriteThatOneSeatHasIsNotAcknowledgedUntilMostKeepIt(t *testing.T) {
+	for _, member := range []string{"owner", "friend"} {
+		t.Run(member, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 3}, func(s scene) {
+				s.grant(s.friend(true))
+				s.nextEpoch()
+				s.put("k", "old")
+				seats := s.Seats()
+				writer, others := s.Gateway(member), s.seeing("owner", seats[1:]...)
+				slow, generation := s.next(writer, "k", "slow")
+				barred, lift, lifted := make(chan struct{}), make(chan struct{}), make(chan error)
+				go func() {
+					lifted <- s.update(s.t.Context(), others, func(string) (string, error) {
+						close(barred)
+						<-lift
+						return "", errUnmet
+					})
+				}()
+				<-barred
+				s.want(s.putAndResume(writer, slow, generation, func() {
+					close(lift)
+					s.want(<-lifted, errUnmet)
+					s.put("k", "new")
+					s.confine(writer, seats[:2]...)
+				}), nil)
+				kept := false
+				s.want(others.History(s.t.Context(), s.Bucket, index.HistoryQuery{}, func(versions []index.Version) error {
+					for _, v := range versions {
+						kept = kept || string(v.Record.Entry.Summary) == "slow"
+					}
+					return nil
+				}), nil)
+				if !kept {
+					s.t.Error("the history lacks an acknowledged write")
+				}
+			})
+		})
+	}
 }
 
 // The swap's record reaches one seat, and its gateway hears nothing until others have written.

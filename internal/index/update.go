@@ -87,8 +87,9 @@ type update struct {
 	refusal error          // the last that Next has returned
 	ignored []identity.Key // seats that have shown a record which the others disown
 
-	tried    bool  // it has reserved before
-	searched Stamp // the history has no earlier attempt up to this record
+	epoch    uint64 // of its latest ballot
+	tried    bool   // it has reserved before
+	searched Stamp  // the history has no earlier attempt up to this record
 }
 
 // Update implements Index.
@@ -108,11 +109,10 @@ func (c *Client) Update(ctx context.Context, bucket Bucket, name Name, edit Edit
 	for attempts := 1; attempts <= updateAttempts || time.Since(began) < updatePatience; attempts++ {
 		tried := time.Now()
 		stamp, err := u.attempt(ctx)
-		again := errors.Is(err, ErrOutranked)
-		if err != nil && !again && u.Retried && errors.Is(err, u.refusal) {
-			return u.recall(ctx, record.Top, err)
+		if err != nil && !errors.Is(err, ErrOutranked) && u.Retried && errors.Is(err, u.refusal) {
+			stamp, err = u.recall(ctx, record.Top, err)
 		}
-		if !again {
+		if !errors.Is(err, ErrOutranked) {
 			return stamp, err
 		}
 		took := min(max(time.Since(tried), shortAttempt), longAttempt)
@@ -175,6 +175,7 @@ func (u *update) reserveBallot(ctx context.Context) (*ballot, error) {
 		return nil, err
 	}
 	result := b.promised
+	u.epoch = result.Config.Epoch
 	u.lanes.setClock(ticketOf(result, b.stamp).Earliest())
 	b.held = quorum.Result[wire.GetReply]{Config: result.Config, Policy: result.Policy, Floor: result.Floor}
 	for _, a := range result.Answers {
@@ -297,7 +298,7 @@ func (u *update) decide(ctx context.Context, b *ballot) (Stamp, error) {
 	if err := u.settled.Understood(); err != nil {
 		return Stamp{}, u.unsettled(err)
 	}
-	stamp, err := u.outcome(b)
+	stamp, err := u.outcome(ctx, b)
 	switch {
 	case err == nil:
 		written := Record{Entry: Entry{Name: u.name, Stamp: stamp}}
@@ -336,24 +337,21 @@ func (u *update) decide(ctx context.Context, b *ballot) (Stamp, error) {
 }
 
 // outcome returns the stamp under which the edit counts as made, or errNoEffect if nothing shows that it has been.
-func (u *update) outcome(b *ballot) (Stamp, error) {
+func (u *update) outcome(ctx context.Context, b *ballot) (Stamp, error) {
 	current := u.settled.Record
 	if stamp, done := current.Includes(u.ID); done {
 		return stamp, nil
 	}
 	if len(u.sent) == 0 {
-		return u.outcomeOfEarlierCall(b)
+		return u.outcomeOfEarlierCall(ctx, b)
 	}
 	first := u.sent[0].Entry.Stamp
 	if current.Recalls(first) {
 		return Stamp{}, errNoEffect
 	}
-	stamp, err := u.traced(b)
+	stamp, err := u.traced(ctx, b)
 	if errors.Is(err, errUntraced) {
-		if !current.ReachesPlain() || u.name.Guarded() {
-			return Stamp{}, ErrOvertaken
-		}
-		stamp, err = u.replaced(first)
+		stamp, err = first, u.untraced()
 	}
 	if err == nil && len(u.pending(b)) > 0 { // it could take effect a second time
 		return Stamp{}, ErrOvertaken
@@ -361,13 +359,27 @@ func (u *update) outcome(b *ballot) (Stamp, error) {
 	return stamp, err
 }
 
+// untraced returns nil if a write counts as made, although no seat may have its record. It does if a plain one has
+// replaced it, and the history would not keep it anyway. See replaced.
+func (u *update) untraced() error {
+	switch {
+	case !u.settled.Record.ReachesPlain() || u.name.Guarded():
+		return ErrOvertaken
+	case !u.Unconditional:
+		return ErrInDoubt
+	case u.sent[0].Lasts():
+		return ErrOvertaken
+	}
+	return nil
+}
+
 // outcomeOfEarlierCall is outcome for an update that has sent nothing itself.
-func (u *update) outcomeOfEarlierCall(b *ballot) (Stamp, error) {
+func (u *update) outcomeOfEarlierCall(ctx context.Context, b *ballot) (Stamp, error) {
 	current := u.settled.Record
 	if !u.Retried || current.Recalls(u.searched) {
 		return Stamp{}, errNoEffect
 	}
-	stamp, err := u.traced(b)
+	stamp, err := u.traced(ctx, b)
 	if errors.Is(err, errUntraced) { // recall reads the history before anything is written or refused
 		return Stamp{}, errNoEffect
 	}

@@ -22,8 +22,6 @@ type request struct {
 	epoch   int // of the replies
 	replies map[int]reply
 	sent    []sending
-	// momentary says that it counts as replaced at once.
-	momentary bool
 }
 
 type sending struct {
@@ -167,7 +165,7 @@ func (q *request) attempt(settled *record) (_ history.Answer, final bool) {
 		if spent {
 			return "", false
 		}
-		if answer, noEffect := q.traced(newest, replies); !noEffect {
+		if answer, noEffect := q.traced(newest, epoch, replies); !noEffect {
 			*settled = record{}
 			return answer, answer != ""
 		}
@@ -191,10 +189,9 @@ func (q *request) isOvertaken(current record) bool {
 }
 
 // traced follows the function of that name in package index. With neither result, the seats are asked again.
-func (q *request) traced(current record, replies map[int]reply) (_ history.Answer, noEffect bool) {
-	reachesPlain := len(current.trail) < maxTrail || q.fault == FullTrailCovers
+func (q *request) traced(current record, epoch int, replies map[int]reply) (_ history.Answer, noEffect bool) {
 	if !q.traces {
-		if reachesPlain {
+		if len(current.trail) < maxTrail && q.fault == UntracedIsReplaced {
 			return q.replaced(), false
 		}
 		return history.Unknown, false
@@ -212,7 +209,12 @@ func (q *request) traced(current record, replies map[int]reply) (_ history.Answe
 		return "", true
 	case fates[neverStored]+fates[passedOver] >= majority:
 		return history.Unknown, q.If == nil || q.fault == StrayIsRefused
-	case fates[stored] >= majority, fates[stored]+fates[neverStored] >= majority && reachesPlain:
+	case fates[stored]+fates[neverStored] < majority:
+	case q.If == nil && q.sent[len(q.sent)-1].epoch >= epoch && q.fault != OpenEpochKeeps:
+		if q.world.epoch == epoch && !q.gone {
+			q.change()
+		}
+	case q.If != nil || fates[stored] >= majority:
 		return q.replaced(), q.fault == ReplacedIsMadeAgain
 	}
 	return "", false
@@ -221,7 +223,6 @@ func (q *request) traced(current record, replies map[int]reply) (_ history.Answe
 // replaced answers a write whose record lies below a plain one that has taken effect.
 func (q *request) replaced() history.Answer {
 	if q.If == nil || q.fault == ReplacedConditionWins {
-		q.momentary = true
 		return history.Done
 	}
 	return history.Unknown

@@ -6,7 +6,6 @@
 package swapmodel
 
 import (
-	"errors"
 	"fmt"
 	"iter"
 	"math/rand/v2"
@@ -34,7 +33,8 @@ const (
 	ShortTrailIsTrusted   Fault = "a writer trusts a trail that ends too soon"
 	RepeatIsItsOwnChild   Fault = "a repeated record names its first copy as its parent"
 	ReadIsNotKept         Fault = "a seat with a higher record does not keep one that is written back"
-	FullTrailCovers       Fault = "a full trail is taken to end with a plain write"
+	UntracedIsReplaced    Fault = "a write that the seats cannot trace counts as replaced by a plain one"
+	OpenEpochKeeps        Fault = "a replaced write counts as kept before its epoch has ended"
 	ReplacedIsMadeAgain   Fault = "a write that a plain one has replaced is made again"
 	ReplacedConditionWins Fault = "a conditional write that a plain one has replaced counts as made"
 	StrayIsRefused        Fault = "a write is refused though a seat may keep its record, and nothing passes over that"
@@ -44,11 +44,8 @@ const (
 var Faults = []Fault{
 	PutsPass, WriteBacksPass, CatchUpPasses, HeldIsNoBar, KeptIsNoBar, SentBarIsLifted, SupersededCounts, UnevenStart,
 	MinorityDecides, TrailIsIgnored, ShortTrailIsTrusted, RepeatIsItsOwnChild, ReadIsNotKept,
-	FullTrailCovers, ReplacedIsMadeAgain, ReplacedConditionWins, StrayIsRefused,
+	UntracedIsReplaced, OpenEpochKeeps, ReplacedIsMadeAgain, ReplacedConditionWins, StrayIsRefused,
 }
-
-// errNotKept is the open bug overtaken-write-not-kept. Run returns it only for a history with nothing else wrong.
-var errNotKept = errors.New("an overtaken write was acknowledged and not kept")
 
 const requests, steps = 9, 1500
 
@@ -195,17 +192,14 @@ func (w *world) checkPast() error {
 			last = r
 		}
 	}
-	var notKept error
 	for _, q := range w.requests {
 		missing := q.Verb == history.Put && q.Answer == history.Done && !shown[q.id]
 		if q.Verb == history.Get && q.Answer == history.Done && !shown[int(q.Value)] { //nolint:gosec // from 0 to 9
 			return fmt.Errorf("write %d was read, and the history is %+v", q.Value, records)
 		}
-		if missing && q.momentary {
-			notKept = fmt.Errorf("%w: write %d, and the history is %+v", errNotKept, q.id, records)
-		} else if missing || q.Answer == history.Unmet && shown[q.id] {
+		if missing || q.Answer == history.Unmet && shown[q.id] {
 			return fmt.Errorf("write %d is %s, and the history is %+v", q.id, q.Answer, records)
 		}
 	}
-	return notKept
+	return nil
 }

@@ -1,11 +1,9 @@
 package swapmodel
 
 import (
-	"errors"
 	"flag"
 	"testing"
 
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/lab/history"
 )
 
@@ -16,7 +14,7 @@ func TestNoHistoryIsWrong(t *testing.T) {
 	answers := map[history.Answer]int{}
 	for seed := range *seeds {
 		requests, err := Run(seed, None)
-		if err != nil && !errors.Is(err, errNotKept) { // the next test has that
+		if err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
 		for _, r := range requests {
@@ -31,19 +29,8 @@ func TestNoHistoryIsWrong(t *testing.T) {
 	}
 }
 
-func TestTheHistoryShowsEveryAcknowledgedWrite(t *testing.T) {
-	if knownbug.Open(t, "overtaken-write-not-kept", `an overtaken write was acknowledged and not kept`) {
-		return
-	}
-	for seed := range *seeds {
-		if _, err := Run(seed, None); err != nil {
-			t.Fatalf("seed %d: %v", seed, err)
-		}
-	}
-}
-
 // rare has the seed at which to begin the search for a fault that few histories show.
-var rare = map[Fault]uint64{RepeatIsItsOwnChild: 6000, FullTrailCovers: 6000}
+var rare = map[Fault]uint64{RepeatIsItsOwnChild: 6000, OpenEpochKeeps: 22000}
 
 func TestEachRuleIsNeeded(t *testing.T) {
 	t.Parallel()
@@ -52,7 +39,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 			t.Parallel()
 			for seed := range *seeds {
 				seed += rare[fault]
-				if _, err := Run(seed, fault); err != nil && !errors.Is(err, errNotKept) {
+				if _, err := Run(seed, fault); err != nil {
 					t.Log("wrong at seed", seed)
 					return
 				}
