@@ -11,3 +11,6 @@
 **Cost.** Such a change is refused until the allowance has refilled. A gateway of 0.5 can see it for a moment. If the device stops between its two writes, the bucket still waits for the allowance or for another of the owner's devices.
 
 **Test.** `TestAChangeOfVersioningThatTheSeatsRefuseLeavesTheBucketAsItWas`.
+
+**Still open** for the start of versioning or of object lock, as taking that back [lost versions](bug-withdrawn-versioning-loses-version.md).
+`TestABucketServesThoughSeatsOfAnEarlierReleaseRefuseToBeginVersioning` is the expected failure.

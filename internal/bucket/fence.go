@@ -35,7 +35,13 @@ func predates(stamp index.Stamp, p *policy) bool { return stamp.Epoch() < p.firs
 
 // withdraw gives a bucket its earlier versioning back, if the seats will not end a fenced policy's epoch. The bucket would
 // otherwise stop until they do. It must be written in that same epoch, so that the policy has never counted.
+//
+// A gateway of release 0.5 knows no fence, and may have made or locked versions under the policy. So versioning and
+// object lock are never switched off again.
 func (b *Bucket) withdraw(ctx context.Context, fenced *policy, before Versioning) error {
+	if before.Status == Unversioned || before.Locking != fenced.versioning.Locking {
+		return errUnchanged
+	}
 	next := func(reserved index.Reservation) (index.Record, uint64, error) {
 		replaced := !reserved.Repeats && reserved.Current.Record.Entry.Stamp != fenced.stamp
 		if replaced || !predates(reserved.Stamp, fenced) {

@@ -9,6 +9,7 @@ import (
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
@@ -216,5 +217,34 @@ func TestARefusedChangeOfVersioningIsTakenBackThoughItsClientHangsUp(t *testing.
 		s.put("k", "2")
 		s.put("k", "3")
 		s.holds("k", "3", "2", "1")
+	})
+}
+
+// A gateway of 0.5 goes by a policy as soon as it is written, and may have made or locked versions under it.
+func TestVersioningAndLockingAreNeverTakenBack(t *testing.T) {
+	inStreet(t, 3, plain, func(s street) {
+		ctx := s.t.Context()
+		refused := s.device("owner", func(c *object.Config) { c.Index = unfencing{c.Index, index.ErrFenceRefused} })
+		becomes := func(wanted object.Versioning) {
+			s.t.Helper()
+			if got, err := s.owner.Versioning(ctx, bucket); err != nil || got != wanted {
+				s.t.Fatalf("the bucket has %+v, %v", got, err)
+			}
+		}
+		s.want(refused.SetVersioning(ctx, bucket, object.Enabled), object.ErrUnavailable)
+		becomes(versioned)
+		s.want(refused.SetLocking(ctx, bucket, object.DefaultRetention{}), object.ErrUnavailable)
+		becomes(locking)
+	})
+}
+
+func TestABucketServesThoughSeatsOfAnEarlierReleaseRefuseToBeginVersioning(t *testing.T) {
+	if knownbug.Open(t, "versioning-stops-bucket-on-old-seats", `only so many changes of versioning`) {
+		return
+	}
+	inStreet(t, 3, plain, func(s street) {
+		s.owner = s.device("owner", func(c *object.Config) { c.Index = unfencing{c.Index, index.ErrFenceRefused} })
+		s.want(s.owner.SetVersioning(s.t.Context(), bucket, object.Enabled), object.ErrUnavailable)
+		s.put("k", "1")
 	})
 }
