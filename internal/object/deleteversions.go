@@ -114,7 +114,9 @@ func (d *draft) delete(ctx context.Context, ids []string, bypass bool) ([]Delete
 
 // deleteOne applies the gateway's condition to the version itself.
 func (d *draft) deleteOne(version format.Content, bypass bool) error {
-	if err := d.in.test(&bucket.Record{Content: version, Live: true}); err != nil {
+	tested := &bucket.Record{Content: version, Live: true}
+	tested.Summary.Label.Null = d.Null // so that it has the id by which clients know it
+	if err := d.in.test(tested); err != nil {
 		return err
 	}
 	unlocked, err := d.relock(version, index.Lock{}, bypass && !version.Detail.Lock.Hold)

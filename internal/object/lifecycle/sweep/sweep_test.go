@@ -217,6 +217,19 @@ func TestExpiryUnderSuspensionErasesOnlyTheNullVersion(t *testing.T) {
 	})
 }
 
+func TestAnOldNullVersionFromASuspensionIsErasedLikeAnyOther(t *testing.T) {
+	inStreet(t, func(s *street) {
+		s.versioning(object.Suspended)
+		s.put("k", "null")
+		s.versioning(object.Enabled)
+		s.put("k", "old")
+		s.put("k", "new")
+		s.rule(everything + eraseOld(1, ""))
+		s.sweepOn(2)
+		s.holds("new")
+	})
+}
+
 func TestARuleHidesALockedVersionAndNeverErasesIt(t *testing.T) {
 	inStreet(t, func(s *street) {
 		ctx := s.t.Context()
