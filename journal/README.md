@@ -260,6 +260,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`commands-hang`](bug-commands-hang.md): Commands waited for ever on a frozen node
 - [`complete-backup-unrestorable`](bug-complete-backup-unrestorable.md): A new backup was called complete, and could not be restored
 - [`complete-lands-in-new-bucket`](bug-complete-lands-in-new-bucket.md): A deleted bucket's upload was completed into the new bucket of that name
+- [`complete-repeated-days-later`](bug-complete-repeated-days-later.md): A Complete that was repeated after 30 days replaced a later write
 - [`conditional-get`](bug-conditional-get.md): A conditional GET missed a write through a slow clock
 - [`config-overwritten`](bug-config-overwritten.md): Set-up replaced another program's `config.json`
 - [`copied-folders`](bug-copied-folders.md): Two folders that were moved to new disks stopped every bucket
@@ -510,10 +511,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`overtaken-pull`](bug-overtaken-pull.md): A restore from busy, narrow lines could be told that its holders slept
 - [`overtaken-upload`](bug-overtaken-upload.md): An upload that another overtook was dated too late, so a sync kept its old contents
 - [`overtaken-write`](bug-overtaken-write.md): Writes that raced on one key got 503, with no fault
-- [`overtaken-write-not-kept`](bug-overtaken-write-not-kept.md): A write that a plain one overtook can be acknowledged, and missing from the history
+- [`overtaken-write-not-kept`](bug-overtaken-write-not-kept.md): A write that a plain one overtook could be acknowledged, and missing from the history
 - [`owls-outvoted`](bug-owls-outvoted.md): Buckets parked for the night, though enough homes never slept
 - [`own-laptop-vouches-for-withdrawn-release`](bug-own-laptop-vouches-for-withdrawn-release.md): A device took a withdrawn release on the word of a laptop that had slept too
 - [`own-share-alias`](bug-own-share-alias.md): An owner who accepted their own code got a second name for the bucket
+- [`parallel-transfers-swell-gateway`](bug-parallel-transfers-swell-gateway.md): A client's parallel transfers could take a gateway to the bound on its memory
 - [`parts-keep-quota`](bug-parts-keep-quota.md): The parts in a deleted bucket keep their quota if the node stops
 - [`pasted-at-prompt`](bug-pasted-at-prompt.md): A whole code that was pasted at a terminal was refused as damaged
 - [`pause-fails-a-trial`](bug-pause-fails-a-trial.md): A pause of 33 s failed a good release's trial
@@ -565,6 +567,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`repaired-but-reported`](bug-repaired-but-reported.md): `status` said that blocks were only on a removed laptop, long after they were repaired
 - [`repeat-names-no-version`](bug-repeat-names-no-version.md): After 32 later versions, a repeated request got 200 with no version id
 - [`repeat-then-copy`](bug-repeat-then-copy.md): After a repeated Complete, an object's metadata could not be changed while a laptop slept
+- [`repeated-complete-lacks-checksum`](bug-repeated-complete-lacks-checksum.md): After an overwrite, a repeated Complete lacked the first answer's checksum
 - [`repeated-complete-overwrites`](bug-repeated-complete-overwrites.md): A repeated Complete put its object back over a later PUT or DELETE
 - [`replace-hits-later-write`](bug-replace-hits-later-write.md): The page's Replace overwrote a version that the member had not been asked about
 - [`repeated-delete-gets-507`](bug-repeated-delete-gets-507.md): With a full index, a repeated delete by id got 507
@@ -628,6 +631,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`ruby-no-signs`](bug-ruby-no-signs.md): Ruby's SDK got no signs of life, and timed out on a full line
 - [`rule-erases-protected-version`](bug-rule-erases-protected-version.md): A lifecycle rule erased a version that it had to keep
 - [`rule-revives-deleted-object`](bug-rule-revives-deleted-object.md): A lifecycle rule brought deleted objects back
+- [`rule-stops-at-null-version`](bug-rule-stops-at-null-version.md): No lifecycle rule acted on a key with an old `null` version from a suspension
 - [`rules-set-again-do-nothing`](bug-rules-set-again-do-nothing.md): Lifecycle rules that were set again did nothing until the next day
 - [`running-seats-never-count-again`](bug-running-seats-never-count-again.md): Two running seats that found rot under writes stopped the bucket
 - [`s3cmd-interim`](bug-s3cmd-interim.md): An s3cmd request that took over 22 s ended the command with "100 (Continue)"
@@ -793,6 +797,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`withdrawn-expulsion-returns`](bug-withdrawn-expulsion-returns.md): A withdrawn vote came back, and a member was expelled with two votes
 - [`withdrawn-release-after-sleep`](bug-withdrawn-release-after-sleep.md): A device that woke installed a release that had no votes
 - [`withdrawn-release-returns`](bug-withdrawn-release-returns.md): A withdrawn release was carried again, and laptops installed it
+- [`withdrawn-versioning-loses-version`](bug-withdrawn-versioning-loses-version.md): A refused start of versioning lost the versions that a gateway of 0.5 had made
 - [`writer-edits-listing`](bug-writer-edits-listing.md): A guest who may write can hide or invent names in listings
 - [`wrong-phrase-dead-end`](bug-wrong-phrase-dead-end.md): A mistyped phrase left a device stuck
 - [`wrong-word`](bug-wrong-word.md): A keeper's word for a restored disk undid acknowledged writes

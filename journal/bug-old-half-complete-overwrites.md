@@ -10,3 +10,4 @@
 A Complete that a gateway of 0.5 is still running, or repeats itself, has the old bug.
 
 **Test.** `TestACompleteThatAnEarlierReleaseBeganStoresItsObjectOnce`.
+The first fix missed a plain write that a rival had barred, as its record then looks like a conditional one. The test's case `resumed` shows that.

@@ -94,7 +94,8 @@ func (r request) putInParts(
 		}
 		parts = append(parts, part)
 	}
-	return r.CompleteUpload(ctx, u.Bucket, u.Key, id, parts, nil)
+	completed, err := r.CompleteUpload(ctx, u.Bucket, u.Key, id, parts, nil)
+	return completed.Summary, err
 }
 
 func (r request) body(from io.Reader, size int64) object.Body {

@@ -11,6 +11,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
@@ -26,6 +27,10 @@ import (
 // completeGrace is how long others wait for a Complete whose ending has been chosen.
 const completeGrace = 5 * time.Second
 
+// forgottenAge is that of parts whose upload expires when it is completed. The seats may be about to forget an ending
+// that named them, and the write that followed it, so a repeat would store the object again.
+const forgottenAge = index.Retention - 1
+
 // completeWaits spaces their looks at it.
 var completeWaits = budget.Backoff{First: 200 * time.Millisecond, Max: time.Second}
 
@@ -39,6 +44,9 @@ var (
 // complete ends a live upload, and returns its completion if it gets one.
 func (upload *found) complete(ctx context.Context, asked [32]byte, made *joined, finish func(Upload, []Part) (Attributes, error)) (*format.Completion, error) {
 	about := uploadOf(upload.Content)
+	if made.age >= forgottenAge {
+		return nil, upload.giveUp(ctx)
+	}
 	var more Attributes
 	if finish != nil {
 		var err error
@@ -64,7 +72,8 @@ func (upload *found) complete(ctx context.Context, asked [32]byte, made *joined,
 	if chosen.Parts != asked {
 		return upload.await(ctx, chosen)
 	}
-	done := &format.Completion{Parts: asked}
+	done := &format.Completion{Parts: asked, Attributes: maps.Clone(made.Detail.Attributes)}
+	delete(done.Attributes, PartChecksumsAttribute)
 	if !chosen.Named {
 		stored, err := upload.storedPlainly(ctx, tested, made.Content)
 		if err != nil {
@@ -156,7 +165,11 @@ func (upload *found) completion(ctx context.Context) (*format.Completion, error)
 		return nil, err
 	}
 	done := upload.Detail.Completed
-	if done != nil && upload.Detail.CompletedAs != nil {
+	if done == nil {
+		return nil, nil
+	}
+	done.Attributes = upload.Detail.Attributes
+	if upload.Detail.CompletedAs != nil {
 		done.Result.Label = *upload.Detail.CompletedAs
 	}
 	return done, nil
@@ -227,6 +240,9 @@ func (upload *found) await(ctx context.Context, chosen format.Ending) (*format.C
 // close deletes the upload's record, and then its parts. It goes on if the client leaves.
 func (upload *found) close(ctx context.Context, done *format.Completion) error {
 	tombstone := format.Content{Deleted: true, Detail: format.Detail{Completed: done}}
+	if done != nil {
+		tombstone.Detail.Attributes = done.Attributes
+	}
 	if done != nil && done.Result.Label.Serial != 0 {
 		label := done.Result.Label
 		label.Unfiled = nil
@@ -253,7 +269,10 @@ func (upload *found) close(ctx context.Context, done *format.Completion) error {
 // giveUp deletes an upload whose Complete seems to have stopped. If it has not, its result is kept for a repeat.
 func (upload *found) giveUp(ctx context.Context) error {
 	_, err := upload.in.Update(ctx, upload.Summary.Name, func(s *bucket.Slot, now *bucket.Record) (format.Content, uint64, error) {
-		tombstone := format.Content{Deleted: true, Detail: format.Detail{Completed: now.Detail.Completed}}
+		tombstone := format.Content{Deleted: true}
+		if now.Detail.Completed != nil {
+			tombstone.Detail = now.Detail
+		}
 		return s.Dated(tombstone), s.Generation, nil
 	})
 	if err == nil {

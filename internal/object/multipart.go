@@ -105,16 +105,22 @@ func (g *Gateway) Uploads(ctx context.Context, bucketName, prefix string) ([]Upl
 	return uploads, err
 }
 
+// Completed is what an upload has become. Each repeat of its Complete gets the same.
+type Completed struct {
+	Summary
+	Attributes Attributes // without the checksums of its parts. Releases up to 0.5 kept none.
+}
+
 // CompleteUpload makes an object that takes over the parts' blocks, unless the upload ends in another way first.
-func (g *Gateway) CompleteUpload(ctx context.Context, bucketName, key, id string, parts []Part, finish func(Upload, []Part) (Attributes, error)) (Summary, error) {
+func (g *Gateway) CompleteUpload(ctx context.Context, bucketName, key, id string, parts []Part, finish func(Upload, []Part) (Attributes, error)) (Completed, error) {
 	b, _, err := g.openUpload(ctx, bucketName, id)
 	if err != nil {
-		return Summary{}, err
+		return Completed{}, err
 	}
 	wanted, request := []string{uploadName(id, key)}, sha256.New()
 	for i, part := range parts {
 		if i > 0 && part.Number <= parts[i-1].Number {
-			return Summary{}, ErrPartOrder
+			return Completed{}, ErrPartOrder
 		}
 		wanted = append(wanted, partName(id, part.Number))
 		fmt.Fprintf(request, "%d %q\n", part.Number, part.ETag)
@@ -122,18 +128,18 @@ func (g *Gateway) CompleteUpload(ctx context.Context, bucketName, key, id string
 	asked := [32]byte(request.Sum(nil))
 	records, err := b.readAll(ctx, wanted...)
 	if err != nil {
-		return Summary{}, err
+		return Completed{}, err
 	}
 	upload := records[0]
 	if err := b.WritableAt(ctx, upload.Record); err != nil {
-		return Summary{}, err
+		return Completed{}, err
 	}
 	made, err := join(parts, records[1:])
 	if upload.Live {
 		// An earlier attempt at this call may have finished and removed the parts since.
 		again, err := b.read(ctx, uploadName(id, key))
 		if err != nil {
-			return Summary{}, err
+			return Completed{}, err
 		}
 		upload = again
 	}
@@ -147,9 +153,9 @@ func (g *Gateway) CompleteUpload(ctx context.Context, bucketName, key, id string
 		err = ErrNoUpload
 	}
 	if err != nil {
-		return Summary{}, err
+		return Completed{}, err
 	}
-	return public(done.Result, key), nil
+	return Completed{Summary: public(done.Result, key), Attributes: done.Attributes}, nil
 }
 
 // joined is an object that is made of parts.
@@ -157,6 +163,7 @@ type joined struct {
 	format.Content
 	parts      []Part
 	generation uint64 // the oldest in which they were seen
+	age        uint64 // of the youngest, in generations
 }
 
 // join checks the stored parts against the request, and makes one object of them.
@@ -164,7 +171,7 @@ func join(wanted []Part, records []*found) (*joined, error) {
 	if len(records) == 0 || len(records) > MaxParts {
 		return nil, ErrInvalidPart
 	}
-	j, sums := &joined{generation: records[0].Lookup.Generation}, md5.New()
+	j, sums := &joined{generation: records[0].Lookup.Generation, age: records[0].Lookup.Age}, md5.New()
 	for i, record := range records {
 		part := partOf(record.Content)
 		if !record.Live || part.ETag != wanted[i].ETag || len(record.Detail.Segments) != 1 {
@@ -179,6 +186,7 @@ func join(wanted []Part, records []*found) (*joined, error) {
 		segment := record.Detail.Segments[0]
 		segment.MD5 = record.Summary.MD5
 		j.Detail.Segments = append(j.Detail.Segments, segment)
+		j.age = min(j.age, record.Lookup.Age)
 		j.generation = min(j.generation, record.Lookup.Generation)
 	}
 	j.Detail.Segments = format.Trimmed(j.Detail.Segments)

@@ -34,7 +34,8 @@ func TestUploadCarriesOnThroughAnotherGateway(t *testing.T) {
 		t.Fatalf("%v, %v", parts, err)
 	}
 	complete := func(parts ...object.Part) (object.Summary, error) {
-		return b.CompleteUpload(ctx, bucket, "k", id, parts, nil)
+		done, err := b.CompleteUpload(ctx, bucket, "k", id, parts, nil)
+		return done.Summary, err
 	}
 	_, err = complete(last, first)
 	want(t, err, object.ErrPartOrder)

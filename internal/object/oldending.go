@@ -23,7 +23,9 @@ func (upload *found) storedPlainly(
 	if current.Live && current.HasContentsOf(made) {
 		return &current.Summary, nil
 	}
-	if newest.Recalls(began) { // no plain write has taken effect since the upload began
+	// Without versioning, a conditional record too can be such a write, which a bar has stopped once.
+	versioned := b.VersioningAtHand().Status != Unversioned
+	if newest.Entry.Stamp.Compare(began) <= 0 || versioned && newest.Recalls(began) {
 		return nil, nil
 	}
 	var line index.Line

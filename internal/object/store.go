@@ -195,7 +195,7 @@ type Store interface {
 	Uploads(ctx context.Context, bucket, prefix string) ([]Upload, error)
 	// CompleteUpload joins the parts named by Number and ETag. finish, if set, sees the stored parts before
 	// the commit, as Body.Finish does. Repeating a successful call returns the same result and writes nothing.
-	CompleteUpload(ctx context.Context, bucket, key, id string, parts []Part, finish func(Upload, []Part) (Attributes, error)) (Summary, error)
+	CompleteUpload(ctx context.Context, bucket, key, id string, parts []Part, finish func(Upload, []Part) (Attributes, error)) (Completed, error)
 	// AbortUpload ends an upload. It and CompleteUpload never both succeed.
 	AbortUpload(ctx context.Context, bucket, key, id string) error
 }

@@ -137,8 +137,8 @@ func (s slowStore) Copy(ctx context.Context, source object.Object, _, _ string, 
 
 func (s slowStore) CompleteUpload(ctx context.Context, _, _, _ string, _ []object.Part,
 	_ func(object.Upload, []object.Part) (object.Attributes, error),
-) (object.Summary, error) {
-	return object.Summary{ETag: "joined"}, s.wait(ctx)
+) (object.Completed, error) {
+	return object.Completed{Summary: object.Summary{ETag: "joined"}}, s.wait(ctx)
 }
 
 // Put waits after every byte.

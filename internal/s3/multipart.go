@@ -168,28 +168,24 @@ func (r *request) completeUpload(ctx context.Context) error {
 }
 
 func (r *request) joinParts(ctx context.Context, listed []object.Part, header http.Header) (*document, error) {
-	var kept, described object.Attributes
-	repeated := true
 	stored, err := r.store.CompleteUpload(ctx, r.bucket, r.key, r.query["uploadId"], listed,
 		func(upload object.Upload, held []object.Part) (object.Attributes, error) {
-			repeated = false
-			described = upload.Attributes
 			parts, err := r.matchParts(listed, held)
-			if err == nil {
-				kept, err = r.objectChecksum(upload, parts)
+			if err != nil {
+				return nil, err
 			}
-			return kept, err
+			return r.objectChecksum(upload, parts)
 		})
 	if err != nil {
 		return nil, err
 	}
-	if repeated { // the checksum is with the object, unless that has been replaced since
+	kept := stored.Attributes
+	if kept == nil { // an earlier release left them only with the object
 		if o, err := r.store.StatVersion(ctx, r.bucket, r.key, stored.VersionID); err == nil && o.ETag == stored.ETag {
 			kept = o.Attributes
-			described = o.Attributes
 		}
 	}
-	r.aboutNew(ctx, header, stored, described)
+	r.aboutNew(ctx, header, stored.Summary, kept)
 	d := r.aboutObject("CompleteMultipartUploadResult", false)
 	d.text("Location", r.location())
 	d.etag(stored.ETag)

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"testing"
 
+	buckets "keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/format"
@@ -86,6 +87,39 @@ func TestARepeatedCompleteReplacesNoLaterWrite(t *testing.T) {
 	}
 }
 
+func TestACompleteThatIsRepeatedOnceItsEndingIsForgottenReplacesNothing(t *testing.T) {
+	long(t)
+	inStreet(t, 3, plain, func(s street) {
+		dying := s.device("owner", func(c *object.Config) { c.Index = unclosing{c.Index} })
+		complete := s.upload(dying, bucket, "upload")
+		s.want(complete(dying), object.ErrUnavailable)
+		s.put("k", "later")
+		s.age(index.Retention + 3)
+		s.want(complete(s.owner), object.ErrNoUpload)
+		s.reads("k", "later")
+	})
+}
+
+func TestARepeatedCompleteGetsTheChecksumOfTheFirst(t *testing.T) {
+	inStreet(t, 3, plain, func(s street) {
+		ctx := s.t.Context()
+		id, err := s.owner.CreateUpload(ctx, bucket, "k", nil)
+		s.must(err)
+		part, err := s.owner.PutPart(ctx, bucket, "k", id, 1, body("upload"))
+		s.must(err)
+		sum := func(object.Upload, []object.Part) (object.Attributes, error) {
+			return object.Attributes{"checksum": "1"}, nil
+		}
+		for range 2 {
+			done, err := s.owner.CompleteUpload(ctx, bucket, "k", id, []object.Part{part}, sum)
+			if err != nil || done.Attributes["checksum"] != "1" {
+				s.t.Fatalf("it got %v, %v", done.Attributes, err)
+			}
+			s.put("k", "later")
+		}
+	})
+}
+
 func TestASlowCompleteReplacesNothingThatFollowedItsRepeat(t *testing.T) {
 	inStreet(t, 3, plain, func(s street) {
 		var meanwhile func()
@@ -117,7 +151,8 @@ func TestASlowCompleteStoresNothingInTheBucketsNextLife(t *testing.T) {
 }
 
 // halfCompleteAsBefore leaves an upload as release 0.5 did if it stopped after the ending, or after its plain write.
-func (s street) halfCompleteAsBefore(id string, part object.Part, stores bool) {
+// That was resumed if a conditional one had barred it.
+func (s street) halfCompleteAsBefore(id string, part object.Part, stores, resumed bool) {
 	ctx, old := s.t.Context(), s.thief()
 	name := format.Hash(old.keys.NameKey(), format.KindUpload+id+"k").Ending()
 	ending := format.Ending{Parts: sha256.Sum256(fmt.Appendf(nil, "1 %q\n", part.ETag))}
@@ -138,21 +173,33 @@ func (s street) halfCompleteAsBefore(id string, part object.Part, stores bool) {
 	c.Detail.Segments[0].MD5 = c.Summary.MD5
 	c.Detail.Segments = format.Trimmed(c.Detail.Segments)
 	c.Summary = format.Summary{Name: format.KindObject + "k", Size: part.Size, MD5: md5.Sum(c.Summary.MD5[:]), Parts: 1}
-	s.must(old.write(c))
+	if resumed {
+		_, err = b.Update(ctx, c.Summary.Name, func(slot *buckets.Slot, _ *buckets.Record) (format.Content, uint64, error) {
+			return c, slot.Generation, nil
+		})
+	} else {
+		err = old.write(c)
+	}
+	s.must(err)
 	s.reads("k", "upload")
 }
 
 func TestACompleteThatAnEarlierReleaseBeganStoresItsObjectOnce(t *testing.T) {
-	for wanted, stored := range map[string]bool{"later": true, "upload": false} {
-		t.Run(wanted, func(t *testing.T) {
+	for how, wanted := range map[string]string{"stored": "later", "resumed": "later", "not stored": "upload"} {
+		t.Run(how, func(t *testing.T) {
 			inStreet(t, 3, plain, func(s street) {
 				ctx := s.t.Context()
 				id, err := s.owner.CreateUpload(ctx, bucket, "k", nil)
 				s.must(err)
 				part, err := s.owner.PutPart(ctx, bucket, "k", id, 1, body("upload"))
 				s.must(err)
-				s.halfCompleteAsBefore(id, part, stored)
-				s.put("k", "later")
+				s.halfCompleteAsBefore(id, part, how != "not stored", how == "resumed")
+				var later object.Store = s.owner
+				if how == "resumed" { // so that the key has had no plain record
+					later = later.If(func(*object.Object) error { return nil })
+				}
+				_, err = later.Put(ctx, bucket, "k", nil, body("later"))
+				s.must(err)
 				_, err = s.owner.CompleteUpload(ctx, bucket, "k", id, []object.Part{part}, nil)
 				s.must(err)
 				s.reads("k", wanted)
