@@ -4,7 +4,7 @@
 
 **Cause.** On a fast line, a gateway lets 22 more blocks be on their way, so that one request can keep the line busy. Ten requests got those on top of the 30 that they had already, beside a full cache.
 
-**Fix.** The further blocks are given only while all requests together have fewer than a lone one may.
+**Fix.** The further blocks are given only while all requests together have fewer than a lone one may. Requests that join it add their own until its further blocks have arrived.
 
 | `go test ./e2e -run TestLargeFile`, on three cores of a busy machine | The gateway's peak, MB |
 |---|---|

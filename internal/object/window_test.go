@@ -55,8 +55,7 @@ func TestManyRequestsOnAFastLineHoldNoMoreBlocksThanOneMay(t *testing.T) {
 					return nil
 				})
 				defer w.close()
-				for range 100 {
-					_ = w.reserve()
+				for end := time.Now().Add(time.Second); w.reserve() == nil && time.Now().Before(end); {
 					if n := held.Add(1); n > readAhead+mostSurplus {
 						t.Errorf("%d blocks are held", n)
 						return
