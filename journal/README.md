@@ -628,6 +628,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`rot-forgotten`](bug-rot-forgotten.md): A restart forgot the rot that had been found
 - [`rot-seen-not-mended`](bug-rot-seen-not-mended.md): `status` found rotten copies, and nothing mended them
 - [`rotten-folder-never-mended`](bug-rotten-folder-never-mended.md): Rot in one folder of `blocks/` left its blocks in two homes for good
+- [`rough-edges`](bug-rough-edges.md): Small faults of the page and of `retire`
 - [`ruby-no-signs`](bug-ruby-no-signs.md): Ruby's SDK got no signs of life, and timed out on a full line
 - [`rule-erases-protected-version`](bug-rule-erases-protected-version.md): A lifecycle rule erased a version that it had to keep
 - [`rule-revives-deleted-object`](bug-rule-revives-deleted-object.md): A lifecycle rule brought deleted objects back

@@ -48,8 +48,12 @@ func TestLendingIsSwitchedOnAndOff(t *testing.T) {
 		}
 	}
 	p.click("Space")
+	p.await(labelled(lend) + ` && !!(window.drawn = document.querySelector("main"))`)
 	p.fill(lend, "Up to 20 GB")
 	p.sees("since Keyroute started")
+	if p.eval("drawn.isConnected") != "true" {
+		t.Error("the screen was drawn anew, which scrolls away from the choice")
+	}
 	p.look("lending")
 	lends("lends up to 20 GB")
 

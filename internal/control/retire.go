@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"errors"
 	"time"
 
 	"keyroute.example/keyroute/internal/node"
@@ -48,8 +49,16 @@ func retirement(ctx context.Context, n *node.Node, _ None) (r Retirement, err er
 	ctx, cancel := context.WithTimeout(ctx, seatPatience)
 	defer cancel()
 	if err := h.Index.Retire(ctx); err != nil {
-		r.Seats = err.Error()
+		r.Seats = whySeatsStay(err)
 	}
 	r.Safe = r.Seats == ""
 	return r, nil
+}
+
+// whySeatsStay does not call it a failure that one request's wait has run out. The next request goes on.
+func whySeatsStay(err error) string {
+	if errors.Is(err, context.DeadlineExceeded) {
+		return "this laptop is still passing on its part of the index"
+	}
+	return err.Error()
 }
