@@ -29,7 +29,8 @@ func unanswered(o *Op) bool { return !o.ok() && o.Status/100 != 4 }
 
 // missedItsDate says that a PUT was refused after the date of its own retention had passed.
 func missedItsDate(o *Op) bool {
-	return o.Kind == "V-PUT" && o.Code == "InvalidArgument" && o.Until > 0 && o.End > o.Until
+	forItsDate := o.Code == "InvalidArgument" && strings.Contains(o.Message, "date must be in the future")
+	return o.Kind == "V-PUT" && forItsDate && o.Until > 0 && o.End > o.Until
 }
 
 type version struct {

@@ -125,7 +125,8 @@ func (c *Coop) readVersionsBack() {
 		var o *Op
 		answered := within(deadline-c.now(), func() bool {
 			o = read(c.owner())
-			return o.ok() && !o.Cut || o.Status == 404 || o.Status == 405 // a marker may have taken the id null
+			isMarker := o.Status == 405 && o.Version == nullVersion
+			return o.ok() && !o.Cut || o.Status == 404 || isMarker
 		})
 		if !answered {
 			c.fail("P2 P12 every saved object can be read at the end", "", o)

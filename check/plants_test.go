@@ -50,7 +50,8 @@ func TestPlantedFaultsOfVersionsAndLocksAreNamed(t *testing.T) {
 	tag := func(n int64) Op { return Op{Kind: "V-TAG", Version: "a", Write: n} }
 	tags := func(n int64) Op { return Op{Kind: "V-TAGS", Version: "a", Write: n} }
 	dated := func(until float64) Op {
-		return Op{Kind: "V-PUT", Write: 2, Content: 2, Lock: compliance, Until: until, Status: 400, Code: "InvalidArgument"}
+		return Op{Kind: "V-PUT", Write: 2, Content: 2, Lock: compliance, Until: until, Status: 400, Code: "InvalidArgument",
+			Message: "the retain until date must be in the future"}
 	}
 	list := func(entries ...Listed) Op { return Op{Kind: "V-LIST", Versions: entries} }
 	judgeAll(t, []planted{
