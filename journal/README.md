@@ -358,8 +358,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`given-up-for-good`](bug-given-up-for-good.md): A laptop that was once given up was never copied from again
 - [`gone-and-old-disk`](bug-gone-and-old-disk.md): A verdict or a revocation let one old disk undo writes
 - [`ground-address`](bug-ground-address.md): A host with a ground address drew another node's packets
-- [`growth-refuses-a-write`](bug-growth-refuses-a-write.md): A write was refused while a cooperative with slow disks grew
 - [`growth`](bug-growth.md): Requests were refused while the cooperative grew
+- [`growth-refuses-a-write`](bug-growth-refuses-a-write.md): A write was refused while a cooperative with slow disks grew
 - [`guest-bucket`](bug-guest-bucket.md): A guest could not upload one file with rclone, and `rmdir` dropped a full shared bucket
 - [`guest-crash`](bug-guest-crash.md): A guest's upload record crashed the owner's node
 - [`guest-lets-go`](bug-guest-lets-go.md): A guest's `let-go` freed blocks of another member's bucket
@@ -369,6 +369,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`guests-thief`](bug-guests-thief.md): A guest's revoked device read on until the bucket's owner ran
 - [`half-close`](bug-half-close.md): A client that closed its side of the connection got status 499
 - [`half-completed`](bug-half-completed.md): After a Complete was cut off, its repeat stored nothing, and an Abort stored the upload
+- [`half-parked`](bug-half-parked.md): A partition stopped for good after a minority had voted to park it
 - [`hand-over-revocation`](bug-hand-over-revocation.md): A hand-over readmitted revoked laptops
 - [`handover-drops-laptop`](bug-handover-drops-laptop.md): A laptop that was added during a hand-over was removed without a word
 - [`header-rot`](bug-header-rot.md): Rot in the index file's headers spun or crashed a host
@@ -569,8 +570,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`repeat-then-copy`](bug-repeat-then-copy.md): After a repeated Complete, an object's metadata could not be changed while a laptop slept
 - [`repeated-complete-lacks-checksum`](bug-repeated-complete-lacks-checksum.md): After an overwrite, a repeated Complete lacked the first answer's checksum
 - [`repeated-complete-overwrites`](bug-repeated-complete-overwrites.md): A repeated Complete put its object back over a later PUT or DELETE
-- [`replace-hits-later-write`](bug-replace-hits-later-write.md): The page's Replace overwrote a version that the member had not been asked about
 - [`repeated-delete-gets-507`](bug-repeated-delete-gets-507.md): With a full index, a repeated delete by id got 507
+- [`replace-hits-later-write`](bug-replace-hits-later-write.md): The page's Replace overwrote a version that the member had not been asked about
 - [`replaced-lock-admits-second-node`](bug-replaced-lock-admits-second-node.md): A restore that replaced `lock` let a second node in
 - [`replayed-roots`](bug-replayed-roots.md): After a power cut, one host took every tree with old claims
 - [`rescue-copy-leaps`](bug-rescue-copy-leaps.md): A change of metadata after a rescue outranked the next sixteen writes
@@ -763,9 +764,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`undo-revives-deleted-object`](bug-undo-revives-deleted-object.md): An undo made an object readable that was deleted both then and now
 - [`undo-skips-version-with-a-twin`](bug-undo-skips-version-with-a-twin.md): A version did not return if a copy of it was current
 - [`undo-switches-lock-on`](bug-undo-switches-lock-on.md): An undo switched versioning and object lock on, unasked
-- [`unheard-revocation-called-done`](bug-unheard-revocation-called-done.md): The page called a device shut out before any laptop knew
-- [`unfounded-partitions`](bug-unfounded-partitions.md): A founder that is lost at once leaves partitions stuck
 - [`undo-wrong-clocks`](bug-undo-wrong-clocks.md): With two wrong clocks, an undo picked the wrong version
+- [`unfounded-partitions`](bug-unfounded-partitions.md): A founder that is lost at once leaves partitions stuck
+- [`unheard-revocation-called-done`](bug-unheard-revocation-called-done.md): The page called a device shut out before any laptop knew
 - [`unknown-pack-is-trusted`](bug-unknown-pack-is-trusted.md): An examination trusted every file that the inventory lacked
 - [`unknown-rescue`](bug-unknown-rescue.md): A rescue that knew nothing of an earlier one let old versions replace later writes
 - [`unnamed-setting`](bug-unnamed-setting.md): Three mistakes in `config.json` got unclear messages

@@ -62,6 +62,9 @@ func (s *Voter) vetChoice(
 	}) {
 		return forced, nil
 	}
+	if relent && !c.fair(next) {
+		c.excusePinned(ctx, next)
+	}
 	if !c.fair(next) {
 		c.verify(ctx, next)
 	}
@@ -147,6 +150,17 @@ func (c *choice) verify(ctx context.Context, next seat.Config) {
 		return !next.Has(key) && (!ok || report.Leaving || lags(key) && slices.Contains(bench, key))
 	})
 	c.ready = slices.DeleteFunc(slices.Clone(c.willing), lags)
+}
+
+// excusePinned lets the next epoch pass over seats that have voted to park other records than this one's. They must keep
+// those as they are, so no proposer can give them the next epoch's.
+func (c *choice) excusePinned(ctx context.Context, next seat.Config) {
+	reports := c.canvass(ctx, wire.Freeze, c.st.Config.Keys(), c.st) // with no ballot, so it only reports
+	c.willing = slices.DeleteFunc(slices.Clone(c.willing), func(key identity.Key) bool {
+		r := reports[key]
+		return !next.Has(key) && r.Sum != c.st.Sum && seat.State{Accepted: r.Accepted}.Pinned(r.Sum)
+	})
+	c.ready = c.willing
 }
 
 // forced reports whether every quorum has a seat that is bound to a value which would be refused today. Paxos must
