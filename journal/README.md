@@ -375,6 +375,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`header-rot`](bug-header-rot.md): Rot in the index file's headers spun or crashed a host
 - [`headers-silently-ignored`](bug-headers-silently-ignored.md): Some headers got 200 and were not honoured
 - [`hidden-lock`](bug-hidden-lock.md): A stolen device hides a locked version
+- [`hold-starves`](bug-hold-starves.md): Racing holds and tags of one locked version got 503
 - [`honest-burst-is-reset`](bug-honest-burst-is-reset.md): Signed uploads were reset in a burst
 - [`host-retire-unchecked`](bug-host-retire-unchecked.md): `host --retire` retired the last laptop of a third home
 - [`hung-release`](bug-hung-release.md): A release that hung stopped the device for three minutes
@@ -489,6 +490,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`offer-test`](bug-offer-test.md): The test of a full laptop's seats could pick a laptop that was not full
 - [`offset-hides-changes`](bug-offset-hides-changes.md): With `clock_offset`, `aws s3 sync` never backed up a changed file
 - [`old-code`](bug-old-code.md): An old `--all` code replaced the present one
+- [`old-gateway-locked-puts-fail`](bug-old-gateway-locked-puts-fail.md): Gateways of 0.5 got 503 for racing locked writes
 - [`old-half-complete-overwrites`](bug-old-half-complete-overwrites.md): A Complete that 0.5 had left half done still overwrote later writes
 - [`old-index-rot`](bug-old-index-rot.md): Rot in an index of 0.1 or 0.2 stopped a bucket after the upgrade, or crashed the node
 - [`old-link`](bug-old-link.md): A version 2 link for 30 days is refused at first, and works from day 23
@@ -772,7 +774,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`unnamed-setting`](bug-unnamed-setting.md): Three mistakes in `config.json` got unclear messages
 - [`unreadable-catalogue`](bug-unreadable-catalogue.md): One unreadable catalogue hid 64 volumes from repair
 - [`unreadable-journal-stops-store`](bug-unreadable-journal-stops-store.md): A block journal that could not be read stopped every put and delete
-- [`unshare-stops-bucket`](bug-unshare-stops-bucket.md): After a grant had ended, three homes that slept in turn stopped
+- [`unshare-stops-listing`](bug-unshare-stops-listing.md): After a grant had ended, three homes that slept in turn stopped
 - [`unshare-undone`](bug-unshare-undone.md): A rescue gave a former guest their access back for good
 - [`unsigned-ranges`](bug-unsigned-ranges.md): A guest could forge ranges of objects that 0.4 stored
 - [`upgrade-closes-port`](bug-upgrade-closes-port.md): A device refused S3 connections while it upgraded

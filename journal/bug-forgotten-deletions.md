@@ -12,5 +12,5 @@ To let the found files expire was rejected, as they can be the last copy.
 
 **Test.** `TestARestoreBringsBackNothingThatWasDeletedLongAgo`. Its first case was the expected failure.
 
-**Cost.** One more small table in each found file, which 0.5 ignores. With no seat left, a true old object is set apart if one of the copies lacks it.
+**Cost.** One more small table in each found file, which 0.5 ignores. With no seat of 0.6 left, a true old object is set apart if one of the copies lacks it.
 Laptops of 0.5 name no generation, so the rule needs one of 0.6. If every copy that is left has the object, its deletion is one of the writes that only the lost laptops had.

@@ -36,8 +36,8 @@ A restore used to take the word of the only home that was left. It now waits for
 **Tests.** `TestOneSeatPassesOnNoRecordOfARevokedDeviceWhileFewAnswer`, `TestARestoreTakesNoRecordOfARevokedDeviceOnOneHomesWord`.
 The first used to expect the true value while the two slept, and `TestTheLastWriteOfARevokedDeviceIsKept` the doubted one. No host can tell those two runs apart, so both now expect a refusal, and the right value once a sleeper wakes.
 
-**Cost.** `TestARevokedDevicesTrueWriteStopsNoBucketForGood` has the honest case. One of three homes misses a write while it is awake. Before it catches up, the writer is revoked and another home goes. A home that [slept through the write](bug-unshare-stops-bucket.md) causes no wait.
-The whole partition then refuses for as long as that other is away, where it used to answer. In one simulated run each, it answered within 2 s of that laptop's waking, rebooting or being revoked.
+**Cost.** `TestARevokedDevicesTrueWriteStopsNoBucketForGood` has the honest case. One of three homes misses a write while it is awake. Before it catches up, the writer is revoked and another home goes. A home that [slept through the write](bug-unshare-stops-listing.md) causes no wait.
+Reads of that record, listings of its bucket and changes of seats then wait for as long as that other is away. In simulation, the read was answered within 2 s of that laptop's waking, rebooting or being revoked.
 The same holds for a guest's write and the end of their grant. Nothing waits if two awake seats have the record.
 
 ## A seat's word for what it cannot know

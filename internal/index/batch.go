@@ -206,7 +206,7 @@ func (c *Client) sendInBatch(ctx context.Context, d *draft, p *batchPlace) (Stam
 
 func (c *Client) putBatch(ctx context.Context, places []*batchPlace) {
 	b := places[0].batch
-	q := wire.PutBatchRequest{Bucket: b.bucket, Epoch: b.Config.Epoch, Claims: b.Answers[0].Body.Claims}
+	q := wire.PutBatchRequest{Bucket: b.bucket, Epoch: b.Config.Epoch, Claims: b.Answers[0].Body.Claims, Secures: true}
 	q.Pledges, q.Bodies = map[uint8]wire.BatchPledge{}, make([][]byte, len(q.Claims))
 	for _, a := range b.Answers {
 		q.Pledges[placeOf(b.Config, a.Seat)] = a.Body.Pledge(q.Claims)

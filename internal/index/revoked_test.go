@@ -145,18 +145,31 @@ func TestOneSeatPassesOnNoRecordOfARevokedDeviceOnceOthersAreLost(t *testing.T) 
 
 // Of three homes, one has slept through a device's last write. It wakes only once another has gone.
 func TestASleeperTakesARevokedDevicesTrueWriteFromOneSeat(t *testing.T) {
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) { s.missLastWrite(s.Hosts[1].Sleep, s.Hosts[1].Wake) })
+}
+
+func TestASeatThatWasCutOffTakesARevokedDevicesTrueWrite(t *testing.T) {
+	if knownbug.Open(t, "unshare-stops-listing", `a is "", too few of the homes`) {
+		return
+	}
 	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
-		s.put("a", "1")
-		s.Hosts[1].Sleep()
-		time.Sleep(time.Minute)
-		s.put("a", "2")
-		s.Hosts[2].Sleep()
-		s.replaceGateway()
-		s.Hosts[1].Wake()
-		time.Sleep(time.Minute)
-		s.expect(s.gw, "a", "2")
-		s.put("a", "3")
+		key := s.Hosts[1].Key
+		s.missLastWrite(func() { s.Net.Isolate(key) }, func() { s.Net.Rejoin(key) })
 	})
+}
+
+func (s scene) missLastWrite(leave, comeBack func()) {
+	s.put("a", "1")
+	leave()
+	time.Sleep(time.Minute)
+	s.put("a", "2")
+	time.Sleep(time.Minute)
+	s.Hosts[2].Sleep()
+	s.replaceGateway()
+	comeBack()
+	time.Sleep(time.Minute)
+	s.expect(s.gw, "a", "2")
+	s.put("a", "3")
 }
 
 // Of three homes, one misses a device's last write while it is awake. Another goes before it has caught up.

@@ -265,7 +265,9 @@ func (c *Client) follow(ctx context.Context, d *draft, ticket wire.Ticket) (resu
 			return result, err
 		}
 		d.epoch = ticket.Epoch
-		result, err = c.store(ctx, wire.PutRequest{Bucket: d.bucket, Body: d.body, Ticket: ticket, Earlier: d.earlier})
+		result, err = c.store(ctx, wire.PutRequest{
+			Bucket: d.bucket, Body: d.body, Ticket: ticket, Earlier: d.earlier, Secures: !d.Lock.IsZero(),
+		})
 		if !errors.Is(err, quorum.ErrStale) {
 			return result, err
 		}

@@ -8,6 +8,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strconv"
 	"sync"
 	"time"
@@ -19,6 +20,7 @@ import (
 	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/internal/wake"
 )
 
 // rememberedFilings spares a gateway the check that a change has been filed.
@@ -26,6 +28,9 @@ const rememberedFilings = 4096
 
 // filingAttempts bounds the stamps that one filing reserves. Each but the last was lost to another writer, or met the end of a lock.
 const filingAttempts = 16
+
+// longFiling is the most that an attempt counts for in the pause after it. A longer one has waited for the seats.
+const longFiling = 250 * time.Millisecond
 
 // A change that a lock refuses is sent again every lockEndGap, if the lock has under lockEndPatience left.
 const lockEndGap, lockEndPatience = 500 * time.Millisecond, 5 * time.Second
@@ -124,10 +129,14 @@ type filing struct {
 }
 
 func (f *filing) run(ctx context.Context) error {
-	for range filingAttempts {
+	for lost := range filingAttempts {
+		began := time.Now()
 		if err := f.attempt(ctx); !errors.Is(err, errFileAgain) {
 			return err
 		}
+		// Rivals that all tried again at once would go on outbidding each other.
+		took := min(time.Since(began), longFiling)
+		wake.After(ctx, rand.N(took*time.Duration(lost)+1))
 	}
 	return errBusyVersion
 }
@@ -151,7 +160,7 @@ func (f *filing) attempt(ctx context.Context) error {
 	outdated := due == nil || due.Token != change.Token
 	if outdated && !lacksRetention(held, change, slot.Slowest) || isFiled(change, held) {
 		if f.secures && held.Live && !held.Lookup.Record.Lock.IsZero() {
-			return f.rewrite(ctx, held)
+			return f.rewrite(ctx)
 		}
 		return nil
 	}
@@ -190,14 +199,15 @@ func isEnding(lock index.Lock, now index.Moment) bool {
 }
 
 // rewrite stores a locked record again under a new stamp. It swaps, as the head may have a later change.
-func (f *filing) rewrite(ctx context.Context, held *bucket.Record) error {
-	stamp, err := f.in.FileIf(ctx, held.Content, held.Lookup.Generation, func(now *bucket.Record) error {
-		if now.Stamp() != held.Stamp() {
+func (f *filing) rewrite(ctx context.Context) error {
+	stamp, err := f.in.Refile(ctx, f.change.Summary.Name, func(held *bucket.Record, now index.Moment) error {
+		if !held.Live || held.Lookup.Record.Lock.IsZero() || lacksRetention(held, f.change, now) {
 			return errFileAgain
 		}
 		return nil
 	})
-	if errors.Is(err, index.ErrInDoubt) || errors.Is(err, index.ErrOvertaken) {
+	// A seat refuses it for a lock if a later change has reached that seat first.
+	if errors.Is(err, index.ErrInDoubt) || errors.Is(err, index.ErrOvertaken) || errors.Is(err, ErrLocked) {
 		return errFileAgain
 	}
 	if err != nil {

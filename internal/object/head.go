@@ -41,6 +41,7 @@ type draft struct {
 	// generation is the oldest in which the blocks that it names were written, or seen in another record.
 	generation uint64
 	awaited    []uint64 // the tokens of the changes that must be filed before the client has its answer
+	addsNoLock bool     // the client has asked for none, so there is none to secure
 }
 
 // editHead replaces an object's head by what edit makes of it, and returns that. w is as for bucket.UpdateOnce.
@@ -48,9 +49,10 @@ func (b *objects) editHead(
 	ctx context.Context, key string, w *attempt.Write, edit func(*draft) error,
 ) (format.Content, error) {
 	var awaited []uint64
+	addsNoLock := false
 	stored, err := b.swapHead(ctx, key, w, func(d *draft) error {
 		err := edit(d)
-		awaited = append(awaited, d.awaited...)
+		awaited, addsNoLock = append(awaited, d.awaited...), d.addsNoLock
 		return err
 	})
 	if errors.Is(err, errNothingToDo) {
@@ -73,7 +75,7 @@ func (b *objects) editHead(
 		err = r
 	}
 	for _, change := range urgent.Changes {
-		if err == nil {
+		if err == nil && !addsNoLock {
 			err = b.secureLock(ctx, key, change)
 		}
 	}

@@ -153,7 +153,7 @@ func (g *Gateway) SetRetention(
 func (g *Gateway) SetHold(ctx context.Context, bucketName, key, id string, on bool) error {
 	return g.changeLock(ctx, bucketName, key, id, func(d *draft, version format.Content) (format.Content, error) {
 		lock := version.Detail.Lock
-		lock.Hold = on
+		lock.Hold, d.addsNoLock = on, !on
 		return d.relock(version, lock, true)
 	})
 }
@@ -195,7 +195,8 @@ func (d *draft) relock(version format.Content, lock index.Lock, override bool) (
 
 // SetTags implements Versions.
 func (g *Gateway) SetTags(ctx context.Context, bucketName, key, id, tags string) (Summary, error) {
-	return g.changeVersion(ctx, bucketName, key, id, func(_ *draft, version format.Content) (format.Content, error) {
+	return g.changeVersion(ctx, bucketName, key, id, func(d *draft, version format.Content) (format.Content, error) {
+		d.addsNoLock = true
 		version.Detail.Attributes = version.Detail.Attributes.WithTags(tags)
 		return version, nil
 	})

@@ -118,7 +118,7 @@ func (r *request) putBatch(ctx context.Context, q wire.PutBatchRequest) ([]bool,
 	var puts sync.WaitGroup // at once, so that they share commits
 	for i, body := range q.Bodies {
 		puts.Go(func() {
-			one := wire.PutRequest{Bucket: q.Bucket, Body: body, Ticket: wire.Ticket{Epoch: q.Epoch}}
+			one := wire.PutRequest{Bucket: q.Bucket, Body: body, Ticket: wire.Ticket{Epoch: q.Epoch}, Secures: q.Secures}
 			reply, err := forks[i].put(ctx, one)
 			stored[i] = err == nil && reply == wire.PutReply{}
 		})

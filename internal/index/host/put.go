@@ -35,7 +35,7 @@ func (r *request) put(ctx context.Context, q wire.PutRequest) (reply wire.PutRep
 		}
 	}()
 	reply, err = r.take(ctx, w)
-	if err != nil || reply.Outranked || q.Holder != nil || claimed.Record.Lock.IsZero() {
+	if err != nil || reply.Outranked || !q.Secures || claimed.Record.Lock.IsZero() {
 		return reply, err
 	}
 	reply.Outranked, err = r.outbid(w)

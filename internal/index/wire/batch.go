@@ -123,6 +123,7 @@ type PutBatchRequest struct {
 	Bucket  record.Bucket         `cbor:"1,keyasint,omitzero"`
 	Epoch   uint64                `cbor:"2,keyasint,omitzero"`
 	Claims  []StampClaim          `cbor:"3,keyasint,omitzero"`
-	Pledges map[uint8]BatchPledge `cbor:"4,keyasint,omitzero"` // by the seat's place in the epoch
-	Bodies  [][]byte              `cbor:"5,keyasint,omitzero"` // one for each claim; empty if it is not sent now
+	Pledges map[uint8]BatchPledge `cbor:"4,keyasint,omitzero"`  // by the seat's place in the epoch
+	Bodies  [][]byte              `cbor:"5,keyasint,omitzero"`  // one for each claim; empty if it is not sent now
+	Secures bool                  `cbor:"10,keyasint,omitzero"` // as in a PutRequest
 }

@@ -66,6 +66,8 @@ type PutRequest struct {
 	// Earlier lists, from the first on, the stamps under which a conditional record has been sent before. It keeps the parent
 	// that it had then, which their tickets bear out.
 	Earlier []Attempt `cbor:"5,keyasint,omitempty"`
+	// Secures says that the writer stores a locked record again if that may yet lose. Release 0.5 does not.
+	Secures bool `cbor:"10,keyasint,omitzero"`
 }
 
 // MaxEarlier bounds a PutRequest's Earlier.

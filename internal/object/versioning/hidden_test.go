@@ -3,6 +3,7 @@ package versioning
 // With an altered seat, a thief can hide a locked version, and no more.
 
 import (
+	"fmt"
 	"slices"
 	"sync"
 	"testing"
@@ -178,5 +179,47 @@ func TestRacingPutsWithLocksAllSucceed(t *testing.T) {
 		writers.Wait()
 		s.t.Log("they took", time.Since(began))
 		s.holds("a", slices.Repeat([]string{"backup"}, devices*each)...)
+	})
+}
+
+func TestRacingHoldsAndTagsOfOneVersionAllSucceed(t *testing.T) {
+	inStreet(t, 5, locking, func(s street) {
+		ctx, id := s.t.Context(), s.putLocked("a", "backup", lockFor(object.Compliance, day))
+		var clients sync.WaitGroup
+		repeat := func(change func(i int) error) {
+			clients.Go(func() {
+				for i := range 20 {
+					if err := change(i); err != nil {
+						s.t.Error(err)
+					}
+				}
+			})
+		}
+		began := time.Now()
+		for range 3 {
+			d := s.device("owner", nil)
+			repeat(func(i int) error { return d.SetHold(ctx, bucket, "a", id, i%2 == 0) })
+			repeat(func(i int) error {
+				_, err := d.SetTags(ctx, bucket, "a", id, fmt.Sprint("a=", i))
+				return err
+			})
+		}
+		clients.Wait()
+		s.t.Log("they took", time.Since(began))
+	})
+}
+
+// Another gateway files the change meanwhile, and then one of its own.
+func TestTagsOfALockedVersionAreWrittenOnce(t *testing.T) {
+	inStreet(t, 3, locking, func(s street) {
+		ctx, th := s.t.Context(), s.thief()
+		id := s.putLocked("a", "backup", lockFor(object.Compliance, day))
+		d := s.racedOnce(func() { s.must(s.owner.SetHold(ctx, bucket, "a", id, true)) })
+		_, err := d.SetTags(ctx, bucket, "a", id, "a=1")
+		s.must(err)
+		held, err := th.seats.Get(ctx, s.Bucket, format.Hash(th.keys.NameKey(), versionName("a", id)))
+		if err != nil || held.Record.Exact || !held.Record.Lock.Hold {
+			s.t.Fatalf("the record was written again, or has lost its hold: %+v, %v", held.Record.Lock, err)
+		}
 	})
 }

@@ -1,12 +1,12 @@
 # After a grant had ended, three homes that slept in turn stopped
 
-**Fixed.** [The wait for silent seats](bug-revoked-with-a-seat.md#while-few-answer) caused it. A model tester of that fix showed it on real processes.
+**Fixed for a laptop that slept. Open for one that was cut off.** [The wait for silent seats](bug-revoked-with-a-seat.md#while-few-answer) caused it. A model tester of that fix showed it on real processes.
 
-**How it showed.** One laptop of three slept while a guest wrote and the sharing ended. It woke after another had gone to sleep, and the partition refused requests until that one was back.
+**How it showed.** One laptop of three slept while a guest wrote and the sharing ended. It woke after another had gone to sleep, and listings and reads of that file got 503 until that one was back.
 
 **Cause.** The sleeper disowned the guest's record, as it does all that was written in its absence. With the silent seat that could have been a majority, so the copy waited.
 
 **Fix.** Only a seat that has served throughout the epoch gives a reason to wait. A lying seat can so again pass a forgery to a sleeper that wakes while the third seat is away. That needs an altered laptop, and the outage did not.
 A laptop that was cut off from the network, and did not sleep, still waits. It sees just what it would if the liar had kept silent for a while.
 
-**Test.** `TestASleeperTakesARevokedDevicesTrueWriteFromOneSeat`.
+**Test.** `TestASleeperTakesARevokedDevicesTrueWriteFromOneSeat`. `TestASeatThatWasCutOffTakesARevokedDevicesTrueWrite` is the expected failure.

@@ -38,3 +38,24 @@ func (r *Restore) Timer(ctx context.Context) (func(index.Lock) index.Lock, error
 	from := s.Earliest()
 	return func(lock index.Lock) index.Lock { return s.Timed(lock, from) }, nil
 }
+
+// Refile stores a version's own record again as it is, under a new stamp, if check accepts it.
+func (b *Bucket) Refile(
+	ctx context.Context, name string, check func(held *Record, now index.Moment) error,
+) (index.Stamp, error) {
+	hash, err := b.Hash(ctx, name)
+	if err != nil {
+		return index.Stamp{}, err
+	}
+	return b.UpdateHashed(ctx, hash, index.Edit{}, func(s *Slot) (index.Record, uint64, error) {
+		held, err := b.openRecord(ctx, s.Current)
+		if err == nil {
+			err = check(held, s.Slowest)
+		}
+		if err != nil {
+			return index.Record{}, 0, err
+		}
+		record, err := s.sealVersion(held.Content, held)
+		return record, s.Generation, err
+	})
+}
