@@ -6,7 +6,7 @@
 
 **Fix.** If a file is missing while another is not stored as it now is, restic makes a further pass.
 
-**What failed.** At first only the last snapshot stayed. A model tester of the fixes took a folder away between two passes, and it was in no backup. An earlier pass now stays unless the last has all its paths, and none follows once a disk has gone.
+**What failed.** At first only the last snapshot stayed. A model tester of the fixes took a folder away between two passes, and it was in no backup. An earlier pass now stays unless the last has all its paths, and none follows once a disk has gone. That backup is then not complete.
 
 **What was rejected.** To call such a backup incomplete would fail every backup of a folder that a browser uses. So after a third pass the date of birth decides: a file that has the missing one's makes the backup incomplete. One that is written anew under another name in that very pass counts as deleted and made, which on the disk it is.
 

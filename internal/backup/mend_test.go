@@ -15,6 +15,7 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/fixture"
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 )
 
@@ -271,5 +272,18 @@ func TestLostBlocksAreNoticedBetweenBackups(t *testing.T) {
 	l.time = l.time.Add(checkEvery)
 	if _, err := l.step(t.Context()); !l.State().Verdict(l.time).Flawed {
 		t.Errorf("%+v, %v", l.State(), err)
+	}
+}
+
+func TestAnEarlierBackupWhoseBlocksAreLostIsNotListedAsComplete(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "lost-backup-still-listed-complete", `is still listed as complete`) {
+		return
+	}
+	l := withPhoto(t)
+	l.loseBlocks(l.photoPack())
+	l.backUpNow()
+	if all := l.snapshots(); all[len(all)-1].Complete {
+		t.Error("the first backup is still listed as complete")
 	}
 }

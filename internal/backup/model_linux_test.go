@@ -253,7 +253,7 @@ func TestAFurtherPassLosesNothingThatAnEarlierOneStored(t *testing.T) {
 				goes()
 			})
 			all := l.snapshots()
-			if flaw != "" || isDisk && len(all) > 1 {
+			if (flaw != "") != isDisk || isDisk && len(all) > 1 {
 				t.Errorf("the flaw is %q, and the backups are %+v", flaw, all)
 			}
 			l.restores(all[len(all)-1], "", contents{"papers/.vault/will": "1", "papers/letter": "2"})

@@ -167,6 +167,8 @@ func (s *Service) storeInPasses(
 		if len(passes) == maxPasses || wouldLackMore {
 			if next.moved != "" {
 				from.lacks(lacksMoved, next.moved)
+			} else if len(passes) < maxPasses {
+				from.lacks("a file may have been moved meanwhile, and a folder went away before that could be made sure of")
 			}
 			return passes, from, nil
 		}

@@ -61,9 +61,6 @@ func (o Object) IsLost(ctx context.Context) bool {
 		}
 	}
 	return slices.ContainsFunc(blocks.Unseen(ctx, slices.Collect(maps.Keys(reads))), func(ref block.Ref) bool {
-		if someAsleep, _ := blocks.Asleep(ref.Volume); !someAsleep {
-			blocks.DropCache() // which would answer for the holders
-		}
 		return errors.Is(o.stored.probe(ctx, reads[ref]), block.ErrMissing)
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/consent"
 	"keyroute.example/keyroute/internal/files"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/undo"
 )
@@ -151,5 +152,21 @@ func TestAFileThatACrashLeftUnderNeitherNameReturnsAtTheNextStart(t *testing.T) 
 		}
 		page.Stores = interrupted{s.owner, sync.OnceFunc(func() { s.put(s.owner, "new", "") }), crash, nothing, new(bool)}
 		s.rename(page, "old", "new")
+	})
+}
+
+func TestRenamingHundredsOfEqualFilesRaisesNoAlarm(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "equal-files-rename-alarm", `the renaming is reported`) {
+		return
+	}
+	inStreet(t, func(s street) {
+		for i := range 450 {
+			s.put(s.owner, fmt.Sprint("a/", i), "the same")
+		}
+		s.rename(s.page(s.owner), "a/", "b/")
+		if found := s.watch(); len(found) > 0 {
+			s.t.Errorf("the renaming is reported as %+v", found)
+		}
 	})
 }
