@@ -748,6 +748,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`two-big-puts`](bug-two-big-puts.md): Two large PUTs shut every other upload of over 1 MiB out of the gateway
 - [`two-cores`](bug-two-cores.md): The README's test command could not pass on two cores
 - [`two-dead-laptops`](bug-two-dead-laptops.md): Two dead laptops among four homes were not replaced
+- [`two-emptied-disks`](bug-two-emptied-disks.md): Two emptied disks of four leave partitions stuck
 - [`two-large-versions-loop`](bug-two-large-versions-loop.md): With two large versions, a hold or an undo looped and filled the index
 - [`two-releases-behind`](bug-two-releases-behind.md): A laptop that the level had passed never heard of a later release
 - [`two-rescues`](bug-two-rescues.md): After a second rescue, the laptops of the first brought back no overwrite or deletion

@@ -179,3 +179,18 @@ func TestAGatewayThatForgetsShowsAStaleAnswer(t *testing.T) {
 		s.expect(s.gw, "a", "")
 	})
 }
+
+// Any three seats of four include one of the two whole ones, so no write is missing.
+func TestTwoWholeSeatsOfFourRefillTwoEmptiedDisks(t *testing.T) {
+	if knownbug.Open(t, "two-emptied-disks", "too few of the homes") {
+		return
+	}
+	play(t, indextest.Options{Homes: 4, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		emptied := s.Seats()[:2]
+		each(emptied, func(h *indextest.Host) { h.Restore(nil) })
+		start(emptied...)
+		time.Sleep(5 * time.Minute)
+		s.expect(s.gw, "a", "1")
+	})
+}
