@@ -787,6 +787,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`v2-link-reads-another-object`](bug-v2-link-reads-another-object.md): A version 2 link to one object opened any other
 - [`v2-link-unsigned-metadata`](bug-v2-link-unsigned-metadata.md): The holder of a version 2 link could add metadata
 - [`vary-origin`](bug-vary-origin.md): A script's `fetch` failed for a link that the page had shown in an `<img>`
+- [`version-leaves-history`](bug-version-leaves-history.md): A version that was current can be missing from the history
 - [`version-lost-as-versioning-begins`](bug-version-lost-as-versioning-begins.md): A PUT got 200 and a version id, and that version never existed
 - [`versioning-hang-up-stops-bucket`](bug-versioning-hang-up-stops-bucket.md): On seats of 0.5, a refused change of versioning stopped the bucket if its client hung up
 - [`versioning-stops-bucket-on-old-seats`](bug-versioning-stops-bucket-on-old-seats.md): On seats of 0.5, the 65th change of versioning in a day stopped the bucket

@@ -1,6 +1,6 @@
 # A write was refused while a cooperative with slow disks grew
 
-A run of CI found it, on simulated laptops.
+**Fixed in part.** A run of CI found it, on simulated laptops.
 
 **How it showed.** 18 homes join 27, and each commit takes 3 s. One write of 1,440 got "6 of its 13 laptops answer, and 7 must". 11 runs of 39 failed on 0.5, and 14 of 39 on 0.6.
 
@@ -12,4 +12,7 @@ A seat that is only late, or has said that it is busy, gets no further call for 
 
 **Cost.** While a bucket's seats are unready, each waiting request may ask each of them every 4 s.
 
-**Test.** `TestGrowthOnSlowDisksFailsNoWrite` runs in CI again, unchanged. It passed 50 runs of 50.
+**Test.** `TestWaitingReadsAreAnsweredThoughTheBudgetForRepeatsIsSpent`.
+
+**What is left.** With this fix alone, `TestGrowthOnSlowDisksFailsNoWrite` passed 50 runs of 50, on one processor each. On later code and 32 busy processors, its one run failed in another way:
+5 writes of 1,440 got "7 of its 9 laptops are handing over". That is not traced, and the test stays a slow expected failure.

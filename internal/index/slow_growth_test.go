@@ -1,6 +1,7 @@
 package index_test
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"sync"
@@ -9,6 +10,7 @@ import (
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/knownbug"
 )
 
 // writeFor writes to every bucket twice a second, and returns how many writes it tried and the errors of those that failed.
@@ -38,7 +40,22 @@ func (s scene) writeFor(length time.Duration) (tried int, failed []error) {
 }
 
 // The disks are slow, but fast enough to take every write. No host fails, so no seat has to move in a hurry.
+// Few runs show the bug, so it makes up to two hundred.
 func TestGrowthOnSlowDisksFailsNoWrite(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "growth-refuses-a-write", `while growing, \d+ of \d+ writes failed`) {
+		return
+	}
+	for batch := 0; batch < 10 && !t.Failed(); batch++ {
+		t.Run(fmt.Sprint("batch ", batch), func(t *testing.T) {
+			for run := range 20 {
+				t.Run(fmt.Sprint("run ", run), growOnSlowDisks)
+			}
+		})
+	}
+}
+
+func growOnSlowDisks(t *testing.T) {
 	long(t)
 	play(t, indextest.Options{Homes: 27, Buckets: 4, Hints: true, Generation: 32 * time.Minute}, func(s scene) {
 		s.writeFor(30 * time.Second)
@@ -50,6 +67,25 @@ func TestGrowthOnSlowDisksFailsNoWrite(t *testing.T) {
 		s.slowDisks(3 * time.Second)
 		if tried, failed := s.writeFor(3 * time.Minute); len(failed) > 0 {
 			s.t.Errorf("while growing, %d of %d writes failed, first with: %v", len(failed), tried, failed[0])
+		}
+	})
+}
+
+// So many reads find the seats unready that their repeats use up the gateway's budget.
+func TestWaitingReadsAreAnsweredThoughTheBudgetForRepeatsIsSpent(t *testing.T) {
+	play(t, indextest.Options{Homes: 3}, func(s scene) {
+		s.put("a", "1")
+		each(s.Hosts, func(h *indextest.Host) { h.Server.SetSick(true) })
+		errs := make([]error, 200)
+		var reads sync.WaitGroup
+		for i := range errs {
+			reads.Go(func() { _, errs[i] = s.getKnowing(s.gw, fmt.Sprint(i)) })
+		}
+		time.Sleep(2 * time.Second)
+		each(s.Hosts, func(h *indextest.Host) { h.Server.SetSick(false) })
+		reads.Wait()
+		if err := cmp.Or(errs...); err != nil {
+			s.t.Fatal(err)
 		}
 	})
 }
