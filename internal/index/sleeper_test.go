@@ -3,11 +3,15 @@ package index_test
 import (
 	"fmt"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // downToTwo lets one of the last three seats go, and writes a value that it misses. The other homes are switched off.
@@ -96,5 +100,67 @@ func TestASleeperPutsANewGenerationOffButNotForEver(t *testing.T) {
 		if s.expect(s.gw, "a", "newer"); s.Latest().Generation != was+1 {
 			t.Fatalf("%+v", s.Latest())
 		}
+	})
+}
+
+// crashUnaware has a seat take part in a change, and crash before it hears of the result. The next epoch keeps it as a sleeper.
+func (s scene) crashUnaware() (pair []*indextest.Host, third *indextest.Host) {
+	s.put("a", "older")
+	s.Await(time.Minute, "agreement", s.Converged)
+	seats, was := s.Seats(), s.Latest().Epoch
+	pair, third = seats[:2], seats[2]
+	var voting atomic.Bool
+	s.drop(func(from identity.Key, call rpc.Call) bool {
+		voting.CompareAndSwap(false, call.Method == wire.Accept.Method)
+		return voting.Load() && (from == third.Key || call.To == third.Key)
+	})
+	pair[0].Crash()
+	pair[0].Resume()
+	s.Await(time.Minute, "a change", func() bool { return s.Latest().Epoch > was })
+	third.Crash()
+	s.drop(nil)
+	pair[0].Crash()
+	pair[0].Resume()
+	time.Sleep(time.Minute)
+	if now := s.Latest(); now.Epoch < was+2 || !slices.Contains(now.Seats, third.Key) {
+		s.t.Fatalf("%+v", now)
+	}
+	return pair, third
+}
+
+func TestASleeperThatNeverHeardOfItsLastEpochStillCounts(t *testing.T) {
+	for fate, befall := range map[string]func(*indextest.Host){
+		"another is off":     (*indextest.Host).Kill,
+		"another is emptied": func(h *indextest.Host) { h.Restore(nil); h.Start() },
+	} {
+		t.Run(fate, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+				pair, third := s.crashUnaware()
+				s.put("a", "newer")
+				befall(pair[0])
+				third.Resume()
+				time.Sleep(time.Minute)
+				s.expect(s.gw, "a", "newer")
+				s.put("b", "1")
+			})
+		})
+	}
+}
+
+func TestASleeperThatNeverHeardOfItsLastEpochLetsNoOldDiskUndoAWrite(t *testing.T) {
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		pair, third := s.crashUnaware()
+		synctest.Wait()
+		oldDisk := pair[0].Disk()
+		s.put("a", "newer")
+		pair[1].Sleep()
+		pair[0].Restore(oldDisk)
+		pair[0].Start()
+		third.Resume()
+		time.Sleep(3 * time.Minute)
+		s.refuses(s.gw, "a")
+		pair[1].Wake()
+		time.Sleep(time.Minute)
+		s.expect(s.gw, "a", "newer")
 	})
 }

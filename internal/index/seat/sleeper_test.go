@@ -58,3 +58,32 @@ func TestASleeperIsTrustedOnlyIfItsDiskHasBeenASeatsThroughout(t *testing.T) {
 		}
 	}
 }
+
+// It gains nothing by that: it would count just the same if the news of that epoch had come late.
+func TestASleeperNeedNotHaveHeardOfTheEpochThatGaveItTheRecords(t *testing.T) {
+	before, given := config(3, 0, 1, 2), config(4, 0, 1, 2)
+	runs := []Seat{given.Seats[2], {Key: secrets[2].Key(), Boot: 2}}
+	for name, c := range map[string]struct {
+		disk  State
+		runs  []Seat
+		blank bool
+	}{
+		"a seat":           {State{Config: before}, runs, false},
+		"a newcomer":       {State{Config: config(3, 0, 1, 6), Matched: true}, runs, false},
+		"a standby":        {State{Config: config(3, 0, 1, 6)}, runs, true},
+		"not installed":    {State{Config: before, Unsure: true}, runs, true},
+		"lost records":     {State{Config: before, Matched: true, Blank: true}, runs, true},
+		"before that run":  {State{Config: before}, runs[1:], true},
+		"an earlier epoch": {State{Config: config(2, 0, 1, 2)}, runs, true},
+	} {
+		learn := func(s State, head Config) State {
+			s, _ = s.Learn(c.runs, record.Sum{Count: 1}, trust.Founding, Chain{signed(head)})
+			return s
+		}
+		head := keeping(keeping(given))
+		next, stepwise := learn(c.disk, head), learn(learn(c.disk, given), head)
+		if next.Blank != c.blank || stepwise.Blank && !next.Blank || !next.Unsure {
+			t.Errorf("%s: blank %v, or %v step by step; unsure %v", name, next.Blank, stepwise.Blank, next.Unsure)
+		}
+	}
+}
