@@ -1,9 +1,11 @@
-# Over HTTP/1.0, a remote batch that fails ends like one that succeeded
+# Over HTTP/1.0, a remote batch that failed ended like one that had succeeded
 
-**Open.** No fix has been tried. A model tester of the fixes found it.
+**Found** by a model tester of the fixes. `curl -f` exited with 0.
 
-**How it shows.** A long batch delete from another machine fails after its answer has begun with 200. `curl -f` exits with 0.
+**Cause.** The fix of [remote-batch-runs-out-of-probes](bug-remote-batch-runs-out-of-probes.md) begins the answer early, and in HTTP/1.0 the end of the connection is also the end of a whole body. Slow copies and Completes had the same fault.
 
-**Cause.** The fix of [remote-batch-runs-out-of-probes](bug-remote-batch-runs-out-of-probes.md) begins the answer early, and in HTTP/1.0 the end of the connection is also the end of a whole body.
+**Fix.** Such a connection is reset.
 
-**Test.** `TestBatchFailsLate` is the expected failure.
+**Cost.** The client may not get the text of the error.
+
+**Test.** `TestAnAnswerThatIsCutShortDoesNotLookWholeOverHTTP10`.

@@ -1,9 +1,11 @@
-# A batch that deletes many versions of one key hangs while laptops sleep
+# A batch that deleted many versions of one key hung while laptops slept
 
-**Open.** No fix has been tried. A model tester of the fixes found it, on 0.5 too.
+**Found** by a model tester of the fixes, on 0.5 too. A batch of 60 versions, each with its ETag, had no answer after 100 s.
 
-**How it shows.** A batch of 60 versions, each with its ETag, had no answer after 100 s. With 60 keys it gets 503 after 10 s.
+**Cause.** The steps waited for the key's turn and failed one after another, and each failure counted as progress.
 
-**Cause,** by reading. The steps wait for the key's turn and fail one after another, and each failure counts as progress.
+**Fix.** Only a step that has an outcome counts. The batch gets 503 after 45 s without one.
 
-**Test.** `TestBatchOfOneKeyHangs` is the expected failure.
+**Cost.** None.
+
+**Test.** `TestDeletesThatFailOneAfterAnotherAreNoProgress`.

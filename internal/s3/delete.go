@@ -71,7 +71,6 @@ func isFinal(err error) bool {
 
 // deleteStep makes one delete, or several that name versions and no condition.
 func (r *request) deleteStep(ctx context.Context, deletions ...*deletion) (err error) {
-	defer r.x.Place.Moved()
 	first := deletions[0]
 	store := r.store
 	if first.ETag != nil {
@@ -83,8 +82,10 @@ func (r *request) deleteStep(ctx context.Context, deletions ...*deletion) (err e
 		err = r.deleteVersions(ctx, store, deletions)
 	}
 	if len(deletions) == 1 && isFinal(err) {
-		first.refused = err
-		return nil
+		first.refused, err = err, nil
+	}
+	if err == nil { // the steps of one key take turns, and could fail one after another for hours
+		r.x.Place.Moved()
 	}
 	return err
 }

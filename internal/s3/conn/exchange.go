@@ -165,6 +165,11 @@ func (x *Exchange) Flush() { _ = x.control.Flush() }
 // HangUp sends what has been written, and closes the connection without the end of the answer.
 func (x *Exchange) HangUp() {
 	x.Flush()
+	// In HTTP/1.0 a plain end is that of a whole answer. So the connection is reset, below any TLS.
+	if tcp := x.Client.Socket; tcp != nil && !x.request.ProtoAtLeast(1, 1) {
+		_ = tcp.SetLinger(0)
+		_ = tcp.Close()
+	}
 	if conn, _, err := x.control.Hijack(); err == nil {
 		_ = conn.Close()
 	}
