@@ -13,7 +13,7 @@ import (
 // Cursor says which of a bucket's entries a follower wants, and marks how many of those it has seen. The zero value
 // wants all, and has seen none. It belongs to one follower of one bucket, and to one call at a time.
 //
-// It keeps a digest in memory for each range of up to wire.MaxScanned names, and 40 bytes on the disk for each name.
+// It keeps a digest in memory for each range of up to wire.MaxScanned names, and up to 100 bytes on the disk for each name.
 type Cursor struct {
 	// Since, if set, leaves out the names that are as they were in that snapshot.
 	Since snapshot.Rank
@@ -101,6 +101,9 @@ func (c *Cursor) split(span record.Range) error {
 	}
 	for i, some := range divided {
 		if err := c.save(span.Child(i), nil, some); err != nil {
+			for i := range divided { // the range keeps its stamps, and may move on without them
+				delete(c.ranges, span.Child(i))
+			}
 			return err
 		}
 	}

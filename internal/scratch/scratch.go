@@ -27,31 +27,40 @@ type Place struct {
 	Offset int64
 	Length int
 	room   int
+	spare  area // where the piece that it has replaced lay
+}
+
+// area is a stretch of a File.
+type area struct {
+	offset int64
+	room   int
 }
 
 // In makes an empty File, which will use the directory if it grows. An empty dir means the system's temporary one.
 func In(dir string) *File { return &File{dir: dir} }
 
 // Add stores a piece.
-func (f *File) Add(data []byte) (Place, error) { return f.put(data, Place{}, len(data)) }
+func (f *File) Add(data []byte) (Place, error) { return f.put(data, area{}, len(data)) }
 
-// Replace stores a piece in place of another, and leaves it room to grow.
+// Replace stores a piece in place of another, and leaves it room to grow. The two take turns in two areas, so the old one
+// stays whole if the write fails.
 func (f *File) Replace(old Place, data []byte) (Place, error) {
-	return f.put(data, old, len(data)+len(data)/4)
+	place, err := f.put(data, old.spare, len(data)+len(data)/4)
+	place.spare = area{offset: old.Offset, room: old.room}
+	return place, err
 }
 
-func (f *File) put(data []byte, at Place, room int) (Place, error) {
+func (f *File) put(data []byte, at area, room int) (Place, error) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	if len(data) > at.room {
-		at = Place{Offset: f.size, room: room}
+		at = area{offset: f.size, room: room}
 		f.size += int64(room)
 	}
-	at.Length = len(data)
-	if err := f.write(data, at.Offset); err != nil {
+	if err := f.write(data, at.offset); err != nil {
 		return Place{}, fmt.Errorf("write a temporary file: %w", err)
 	}
-	return at, nil
+	return Place{Offset: at.offset, Length: len(data), room: at.room}, nil
 }
 
 func (f *File) write(data []byte, offset int64) error {
