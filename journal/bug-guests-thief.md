@@ -12,4 +12,6 @@
 
 **Cost.** After a named guest revokes a device or changes their keys, every guest's writes to that bucket get 503 until one of the owner's devices has run. Reads go on.
 
-**Not covered.** A bucket that is shared with `--all`, and one whose policy has no room for another key.
+If the policy has no room for another key, writes get 503 until the owner stops sharing with that guest. The first fix let them go on: `TestAGuestsRevokedDeviceReadsNothingLaterUnderAFullPolicy`.
+
+**Not covered.** A bucket that is shared with `--all`.

@@ -33,6 +33,8 @@ var (
 		"shared with. `keyroute device rekey` does that", ErrUnavailable)
 	ErrLeaked = fmt.Errorf("%w: a revoked device of yours, or of the bucket's owner, holds the present keys. "+
 		"`keyroute device rekey` changes them", ErrUnavailable)
+	errNoRoomForKey = fmt.Errorf("%w: a guest of this bucket has revoked a device that holds its keys, and it has no "+
+		"room for more. Its owner must stop sharing it with that guest, or copy it to a new bucket", ErrUnavailable)
 	ErrGuestMovedOn = fmt.Errorf("%w: a guest of this bucket has revoked a device that holds its keys. "+
 		"They change when a device of its owner's next runs", ErrUnavailable)
 )
@@ -123,8 +125,10 @@ func (b *Bucket) sealsSafely(p *policy) error {
 		return ErrLeaked
 	case !trusted || p.keyID().Era() < era:
 		return ErrUnconfirmed
-	case b.granteeMovedOn(p):
+	case b.wantsKeyForGrantee(p):
 		return ErrGuestMovedOn
+	case b.granteeMovedOn(p):
+		return errNoRoomForKey
 	}
 	return nil
 }
@@ -138,12 +142,17 @@ func (b *Bucket) wantsRenewal(p *policy) bool {
 	if !trusted {
 		return p.era <= era && len(p.grants) == 0
 	}
-	return p.keyID().Era() < era || p.due != nil && len(p.grantees) > 0 || b.granteeMovedOn(p)
+	return p.keyID().Era() < era || p.due != nil && len(p.grantees) > 0 || b.wantsKeyForGrantee(p)
 }
 
-// granteeMovedOn reports whether a device that a grantee has revoked could open p's keys, and p has room for another.
+// wantsKeyForGrantee reports whether a grantee has moved on, and p has room for another key.
+func (b *Bucket) wantsKeyForGrantee(p *policy) bool {
+	return len(p.grants)+len(p.keyIDs) < p.keyLimit() && b.granteeMovedOn(p)
+}
+
+// granteeMovedOn reports whether a device that a grantee has revoked could open p's keys.
 func (b *Bucket) granteeMovedOn(p *policy) bool {
-	return len(p.grants)+len(p.keyIDs) < p.keyLimit() && slices.ContainsFunc(p.grants, func(grant index.Grant) bool {
+	return slices.ContainsFunc(p.grants, func(grant index.Grant) bool {
 		era, _ := b.set.Eras.Of(grant.Member)
 		return era > p.grantees[grant.Member]
 	})
@@ -203,7 +212,7 @@ func (b *Bucket) renewing(p *policy, apply func(*policy) (*policy, error)) (*pol
 		}
 	}
 	switch {
-	case trusted && b.granteeMovedOn(p):
+	case trusted && b.wantsKeyForGrantee(p):
 		next.rotate()
 	case trusted:
 	case next.confirmed || len(base.grants) == 0 || len(next.grants) == 0:

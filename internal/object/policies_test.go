@@ -21,9 +21,6 @@ func (a *ages) unlist(g *object.Gateway) {
 
 // Keys and grants share a policy's room. Repeated grants stand in for the keys of 30,000 changes.
 func TestAGuestsRevokedDeviceReadsNothingLaterUnderAFullPolicy(t *testing.T) {
-	if knownbug.Open(t, "guests-thief", `later was read`) {
-		return
-	}
 	a := newAges(t)
 	ann, bob := a.device("ann"), a.device("bob")
 	want(t, ann.CreateBucket(t.Context(), bucket), nil)
