@@ -77,12 +77,12 @@ func (a *Attempt) Write(description string) (*Write, error) {
 	if a == nil {
 		return nil, nil
 	}
-	a.log.mu.Lock()
-	defer a.log.mu.Unlock()
 	name := digest(a.name + description)
 	if a.invocation == nil {
-		return a.log.unanswered.take(a, name)
+		return a.noted(name)
 	}
+	a.log.mu.Lock()
+	defer a.log.mu.Unlock()
 	known := a.invocation
 	if known.writes == nil {
 		known.writes = map[string]*Write{}

@@ -7,6 +7,7 @@ import (
 	"crypto/rand"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -14,6 +15,7 @@ import (
 	"strings"
 
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/safefile"
 )
 
 // note is a write whose client has not been told what became of it.
@@ -46,6 +48,21 @@ func loadUnanswered(dir string) unanswered {
 	return u
 }
 
+// noted returns a write once its note would outlast a power cut. Other requests do not wait for the disk meanwhile.
+func (a *Attempt) noted(likeness string) (*Write, error) {
+	u := &a.log.unanswered
+	a.log.mu.Lock()
+	write, err := u.take(a, likeness)
+	a.log.mu.Unlock()
+	if err == nil && u.dir != "" {
+		err = errors.Join(safefile.SyncDir(u.dir), safefile.SyncDir(filepath.Dir(u.dir)))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("this device's disk cannot take the note of a conditional write: %w", err)
+	}
+	return write, nil
+}
+
 // take gives a request the note of a like write whose client has had no answer and waits for none, or else a new one.
 // A like request whose client still waits is a rival.
 func (u *unanswered) take(a *Attempt, likeness string) (*Write, error) {
@@ -64,7 +81,7 @@ func (u *unanswered) take(a *Attempt, likeness string) (*Write, error) {
 	}
 	n := &note{likeness: likeness, write: &Write{Name: rand.Text(), Presumed: true}, holder: a}
 	if err := u.save(n); err != nil {
-		return nil, fmt.Errorf("this device's disk cannot take the note of a conditional write: %w", err)
+		return nil, err
 	}
 	if len(u.notes) >= maxUnanswered {
 		u.drop(u.notes[0])
@@ -88,7 +105,6 @@ func (u *unanswered) release(a *Attempt, answered bool) {
 
 func (u *unanswered) path(n *note) string { return filepath.Join(u.dir, n.likeness+"-"+n.write.Name) }
 
-// save does not wait for the disk. A power cut ends the client too, unless that is on another machine.
 func (u *unanswered) save(n *note) error {
 	if u.dir == "" {
 		return nil
