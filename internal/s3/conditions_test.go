@@ -225,6 +225,37 @@ func TestAnOverwriteThroughASlowClockIsNewerThanAnEarlierCopy(t *testing.T) {
 	}
 }
 
+func TestAnUploadThatWaitedForAPausedGatewayIsDatedByItsSignature(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, _ := twoDesks(t)
+		r := signedPut(t, "old")
+		r.RemoteAddr = "127.0.0.1:1"
+		edited := time.Now().Add(9 * time.Second)
+		time.Sleep(12 * time.Second)
+		equal(t, "status", record(d.handler, r).Code, 200)
+		date, err := time.Parse(time.RFC3339, field(d.expect(200, "GET", "/box", ""), "LastModified"))
+		if err != nil || !date.Before(edited) {
+			t.Errorf("it is dated %v, and its file was edited at %v: %v", date, edited, err)
+		}
+	})
+}
+
+func TestAnObjectWhoseMarkerIsRemovedIsUnmodifiedSinceItsDate(t *testing.T) {
+	if knownbug.Open(t, "undeleted-object-gets-412", `412`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		d, _ := twoDesks(t)
+		d.expect(200, "PUT", "/box?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+		d.expect(200, "PUT", "/box/k", "only")
+		date := d.expect(200, "HEAD", "/box/k", "").Header().Get("Last-Modified")
+		time.Sleep(2 * time.Second)
+		marker := d.expect(204, "DELETE", "/box/k", "").Header().Get("X-Amz-Version-Id")
+		d.expect(204, "DELETE", "/box/k?versionId="+marker, "")
+		d.expect(200, "GET", "/box/k", "", "If-Unmodified-Since", date)
+	})
+}
+
 func TestADateThatTwoVersionsShareSatisfiesNoCondition(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		d, _ := twoDesks(t)

@@ -258,9 +258,18 @@ func (h *handler) storeFor(r *request, retry bool) object.Store {
 	c := object.Caller{Place: r.x.Place, Client: r.x.Client, Retry: retry, AccessKey: r.signer.Key.ID}
 	c.Attempt = r.attempt
 	if auth.IsLocal(r.RemoteAddr) { // its files are dated by the clock that Now corrects
-		c.ClockLag = max(time.Until(h.auth.Now()), 0)
+		c.ClockLag = max(time.Until(h.auth.Now()), h.unread(r), 0)
 	}
 	return h.stores.For(c)
+}
+
+// unread is at least how long a PUT lay in its socket, as it does while the node is paused. Its file may have been edited
+// meanwhile. A link tells nothing, as it is signed ahead.
+func (h *handler) unread(r *request) time.Duration {
+	if r.op != "PutObject" || r.Header.Get("Authorization") == "" || r.signer.SignedBy().IsZero() {
+		return 0
+	}
+	return h.auth.Now().Sub(r.signer.SignedBy()) - r.x.Place.Age()
 }
 
 // unsigned does work that any page in the member's browser can ask for.

@@ -53,6 +53,15 @@ type Signer struct {
 	previous   string // the last signature
 }
 
+// SignedBy is the end of the second in which the signature was made. It is zero for one of version 2.
+func (s *Signer) SignedBy() time.Time {
+	signed, err := time.Parse(stampLayout, s.stamp)
+	if err != nil {
+		return time.Time{}
+	}
+	return signed.Add(time.Second)
+}
+
 // check verifies the next signature in the chain, made over the given lines.
 func (s *Signer) check(algorithm, signature string, lines ...string) bool {
 	mac := hmac.New(sha256.New, s.signingKey)
