@@ -242,8 +242,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`backdated-conditions`](bug-backdated-conditions.md): Dating an upload by its start made two conditions answer wrongly
 - [`backup-swallows-itself`](bug-backup-swallows-itself.md): Each backup stored all the earlier ones again
 - [`batch-delete`](bug-batch-delete.md): A batch delete got 503 while it made progress, on every try
-- [`batch-fails-late`](bug-batch-fails-late.md): Over HTTP/1.0, a remote batch that fails ends like one that succeeded
-- [`batch-of-one-key-hangs`](bug-batch-of-one-key-hangs.md): A batch that deletes many versions of one key hangs while laptops sleep
+- [`batch-fails-late`](bug-batch-fails-late.md): Over HTTP/1.0, a remote batch that failed ended like one that had succeeded
+- [`batch-of-one-key-hangs`](bug-batch-of-one-key-hangs.md): A batch that deleted many versions of one key hung while laptops slept
 - [`beating-host`](bug-beating-host.md): A host that beat but never answered was never replaced
 - [`big-copy`](bug-big-copy.md): A copy of over 5 GiB to another bucket could never be read
 - [`bound-disk-gone-called-complete`](bug-bound-disk-gone-called-complete.md): A backup without a bind-mounted disk was called complete
@@ -261,6 +261,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`complete-backup-unrestorable`](bug-complete-backup-unrestorable.md): A new backup was called complete, and could not be restored
 - [`complete-lands-in-new-bucket`](bug-complete-lands-in-new-bucket.md): A deleted bucket's upload was completed into the new bucket of that name
 - [`complete-repeated-days-later`](bug-complete-repeated-days-later.md): A Complete that was repeated after 30 days replaced a later write
+- [`completes-make-puts-fail`](bug-completes-make-puts-fail.md): Plain PUTs of a very busy key get 503 while Completes race with them
 - [`conditional-get`](bug-conditional-get.md): A conditional GET missed a write through a slow clock
 - [`config-overwritten`](bug-config-overwritten.md): Set-up replaced another program's `config.json`
 - [`copied-folders`](bug-copied-folders.md): Two folders that were moved to new disks stopped every bucket
@@ -413,6 +414,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`large-change-hidden`](bug-large-change-hidden.md): A key could overwrite a whole bucket and raise no alarm
 - [`large-edit-made-twice`](bug-large-edit-made-twice.md): An edit of a large older version took effect twice
 - [`large-file-never-stored`](bug-large-file-never-stored.md): The page could store no new file of over 1 GiB
+- [`large-head-edit-goes-back`](bug-large-head-edit-goes-back.md): New tags on a large old version can be read, and then vanish
 - [`large-write-stored-nowhere`](bug-large-write-stored-nowhere.md): A write of thousands of parts got 200, and was stored nowhere
 - [`last-copy-refused`](bug-last-copy-refused.md): Repair refused the last copy of a keeper's blocks
 - [`lasting-name-ignored`](bug-lasting-name-ignored.md): A laptop's new address was ignored for ten minutes, though its lasting name was right
@@ -433,6 +435,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`list-behind-markers-never-ends`](bug-list-behind-markers-never-ends.md): After a large folder was deleted with versioning, every LIST got 503
 - [`listing-one-seat`](bug-listing-one-seat.md): One seat of five made a listing show an empty bucket
 - [`listing-reader`](bug-listing-reader.md): A read-only guest with a seat removed keys from listings for good
+- [`listing-stays-broken-after-full-disk`](bug-listing-stays-broken-after-full-disk.md): A guest's listings kept failing once its disk had been full
 - [`listing-turns`](bug-listing-turns.md): Gateways asked for a listing's turn in step, and none got it
 - [`lock-outlasts-power-cut`](bug-lock-outlasts-power-cut.md): After a short power cut, a lock ended up to 15 minutes late
 - [`logout-erases-note`](bug-logout-erases-note.md): After a logout, the next restart of a node counted as a reboot
@@ -545,6 +548,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`refused-as-outage`](bug-refused-as-outage.md): A guest without access was told that the homes are out of reach
 - [`refused-but-done`](bug-refused-but-done.md): A batch delete or a CreateBucket got 403, and took effect
 - [`refused-delete-aborts-uploads`](bug-refused-delete-aborts-uploads.md): A DeleteBucket that was refused had destroyed the uploads
+- [`refused-for-room-and-stored`](bug-refused-for-room-and-stored.md): A PUT that gets 507 can be stored all the same
 - [`rekey-stuck`](bug-rekey-stuck.md): One sleeping bucket, or many buckets, kept `device rekey` from finishing
 - [`relayed-calls-pass-uplink-limit`](bug-relayed-calls-pass-uplink-limit.md): A laptop sent three times its `--uplink` while it passed on small calls
 - [`remade-unlisted`](bug-remade-unlisted.md): After a rescue, ListBuckets left out a bucket that held objects
@@ -572,7 +576,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`repeat-then-copy`](bug-repeat-then-copy.md): After a repeated Complete, an object's metadata could not be changed while a laptop slept
 - [`repeated-complete-lacks-checksum`](bug-repeated-complete-lacks-checksum.md): After an overwrite, a repeated Complete lacked the first answer's checksum
 - [`repeated-complete-overwrites`](bug-repeated-complete-overwrites.md): A repeated Complete put its object back over a later PUT or DELETE
-- [`repeated-delete-gets-507`](bug-repeated-delete-gets-507.md): With a full index, a repeated delete by id got 507
+- [`repeated-delete-gets-507`](bug-repeated-delete-gets-507.md): With a full index, a repeated delete by ID gets 507
 - [`replace-hits-later-write`](bug-replace-hits-later-write.md): The page's Replace overwrote a version that the member had not been asked about
 - [`replaced-lock-admits-second-node`](bug-replaced-lock-admits-second-node.md): A restore that replaced `lock` let a second node in
 - [`replayed-roots`](bug-replayed-roots.md): After a power cut, one host took every tree with old claims
@@ -734,6 +738,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`stranger-hides-revocation`](bug-stranger-hides-revocation.md): Three strangers kept every roster change from a host
 - [`stranger-memory`](bug-stranger-memory.md): Strangers swelled a host to gigabytes, and any reply could do the like
 - [`sync-misses-edit`](bug-sync-misses-edit.md): A file that changed during its upload was never backed up again by `aws s3 sync`
+- [`sync-misses-edit-during-pause`](bug-sync-misses-edit-during-pause.md): An upload to a paused node was dated by its waking, so a sync never sent a later edit
 - [`sync-slow-clock`](bug-sync-slow-clock.md): An overwrite through a slow clock is never copied by `aws s3 sync` between buckets
 - [`tab-in-header`](bug-tab-in-header.md): A tab in metadata got SignatureDoesNotMatch
 - [`tags-outdate-an-object`](bug-tags-outdate-an-object.md): After tagging, an object got 412 for its own date
@@ -760,6 +765,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`udp-close`](bug-udp-close.md): A second Close returned before the port was free
 - [`unaware-sleeper`](bug-unaware-sleeper.md): Among three homes, one emptied disk stopped buckets for good
 - [`uncollected-forgotten`](bug-uncollected-forgotten.md): A laptop that restarts daily never reported that its collection had stopped
+- [`undeleted-object-gets-412`](bug-undeleted-object-gets-412.md): An object whose marker is removed gets 412 for its own date
 - [`undo-drops-null-version`](bug-undo-drops-null-version.md): An undo said that a `null` version was back, and it was not
 - [`undo-misses-cut-off-deletes`](bug-undo-misses-cut-off-deletes.md): An undo left deleted the versions whose deletion was cut off
 - [`undo-of-rename`](bug-undo-of-rename.md): Undoing a renaming left both names
@@ -773,6 +779,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`unheard-revocation-called-done`](bug-unheard-revocation-called-done.md): The page called a device shut out before any laptop knew
 - [`unknown-pack-is-trusted`](bug-unknown-pack-is-trusted.md): An examination trusted every file that the inventory lacked
 - [`unknown-rescue`](bug-unknown-rescue.md): A rescue that knew nothing of an earlier one let old versions replace later writes
+- [`unmarked-retry`](bug-unmarked-retry.md): An unmarked retry of a conditional write is not always recognised
 - [`unnamed-setting`](bug-unnamed-setting.md): Three mistakes in `config.json` got unclear messages
 - [`unreadable-catalogue`](bug-unreadable-catalogue.md): One unreadable catalogue hid 64 volumes from repair
 - [`unreadable-journal-stops-store`](bug-unreadable-journal-stops-store.md): A block journal that could not be read stopped every put and delete

@@ -1,13 +1,9 @@
-# With a full index, a repeated delete by id got 507
+# With a full index, a repeated delete by ID gets 507
 
-A model tester of the core found it.
+**Open.** No fix has been built. **Found** by a model tester of the core. It came with the fix of [failed-put-outlives-null-delete](bug-failed-put-outlives-null-delete.md).
 
-**How it showed.** A member fills their room in the index, deletes most versions by id, and runs that clean-up again. Batches that named versions which were gone got 507.
+**Cause,** by reading. Such a delete writes a tombstone that deletes nothing, and seats have no room for those.
 
-**Cause.** Since [failed-put-outlives-null-delete](bug-failed-put-outlives-null-delete.md), such a delete writes a tombstone. Seats held it to the small allowance for tombstones that delete nothing.
+**What to try.** End the epoch in place of writing, as that shuts a failed write out too. To answer with neither would bring the older bug back.
 
-**Fix.** A tombstone that replaces a real deletion of versions has the same room as that deletion. This happens once for each, so it is bounded.
-
-**Cost.** Further repeats still come out of the allowance, and get 507 once that is spent.
-
-**Test.** `TestDeletionsOfVersionsCanBeRepeatedWhenThePastIsFull`.
+**Test.** None.
