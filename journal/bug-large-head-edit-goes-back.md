@@ -6,4 +6,4 @@
 
 **What to try.** Decide the change in the head, without the version's parts. That is a new format.
 
-**Test.** `TestTagsThatWereReadOnALargeVersionStayWhenItBecomesCurrent` is the expected failure.
+**Test.** None. Two attempts that stalled the deletion between its draft and its put did not show it.

@@ -5,14 +5,11 @@ import (
 	"slices"
 	"strconv"
 	"strings"
-	"sync"
-	"sync/atomic"
 	"testing"
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/placement"
@@ -89,58 +86,6 @@ func TestTheMostPartsWithChecksumsAreStoredHoweverWidelyTheyAreSpread(t *testing
 			})
 		})
 	}
-}
-
-// drafting runs meanwhile between each draft of a record and its put.
-type drafting struct {
-	index.Index
-	meanwhile func()
-}
-
-func (d drafting) Update(ctx context.Context, in index.Bucket, name index.Name, edit index.Edit) (index.Stamp, error) {
-	next := edit.Next
-	edit.Next = func(reserved index.Reservation) (index.Record, uint64, error) {
-		defer d.meanwhile()
-		return next(reserved)
-	}
-	return d.Index.Update(ctx, in, name, edit)
-}
-
-func TestTagsThatWereReadOnALargeVersionStayWhenItBecomesCurrent(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "large-head-edit-goes-back", `the tags were "a=b", and are ""`) {
-		return
-	}
-	inStreet(t, 3, versioned, func(s street) {
-		s.largeSource(format.MaxParts/2+1, 1)
-		older, newer := s.isCurrent(s.copyLarge(s.owner)).VersionID, s.isCurrent(s.copyLarge(s.owner)).VersionID
-		tags := func() string {
-			o, err := s.owner.StatVersion(s.t.Context(), bucket, "a", older)
-			s.must(err)
-			return o.Attributes[object.TagsAttribute]
-		}
-		drafted, tagged, erased := make(chan struct{}), make(chan struct{}), make(chan error)
-		stall := sync.OnceFunc(func() {
-			close(drafted)
-			<-tagged
-		})
-		eraser := s.device("owner", func(c *object.Config) { c.Index = drafting{c.Index, stall} })
-		go func() { erased <- eraser.erase(s.t.Context(), bucket, "a", false, newer) }()
-		<-drafted
-		readTwice := func() {
-			seen := tags()
-			close(tagged)
-			s.must(<-erased)
-			if now := tags(); now != seen {
-				s.t.Errorf("the tags were %q, and are %q", seen, now)
-			}
-		}
-		left := new(atomic.Int32)
-		left.Store(4) // which follows two drafts and the first step
-		tagger := s.device("owner", func(c *object.Config) { c.Index = stepping{c.Index, left, readTwice} })
-		_, err := tagger.SetTags(s.t.Context(), bucket, "a", older, "a=b")
-		s.must(err)
-	})
 }
 
 // largeSource stores "source", each of whose parts lies in so many volumes.
