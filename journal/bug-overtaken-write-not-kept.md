@@ -19,3 +19,9 @@ Any writer of a bucket may now end an epoch, at the pace that is set for changes
 **Cost.** Such a race costs its partition a change of epoch. Where the seats cannot trace the write, as those of 0.5 cannot, it gets 503 as it did in that release.
 
 **Tests.** `TestAPlainWriteThatOneSeatHasIsNotAcknowledgedUntilMostKeepIt`. `TestNoHistoryIsWrong` has the demand again, and held on 100,000 seeds.
+
+**In the simulator.** Before the fix, `lab/indexsim` once reported that a value had "left the history", at seed 4, after a one-way cut and two epochs begun for unsure seats. It did not recur in 300 runs.
+`TestAnOvertakenWriteOutlastsAChangeWithoutItsSeat` has that shape: the one seat with the record misses a change, returns unsure, and gives the record up. It failed 20 runs of 20 before the fix, and none of 200 with it.
+The simulator's log does not say how that value was written, so this is its likely cause, and not a proven one.
+
+The other suspect was a write that a majority has, and whose successor lies only on the seat that missed it. `TestAWriteIsKeptThoughItsSuccessorsSeatMissedIt` passes with or without the fix.
