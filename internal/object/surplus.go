@@ -19,7 +19,7 @@ const (
 type surplus struct {
 	mu       sync.Mutex
 	taken    int
-	underWay int // all transfers in its direction, until they are delivered
+	underWay int // all transfers in its direction, and one more block for each request
 	pace     fade.Sum
 }
 
@@ -29,7 +29,7 @@ func (s *surplus) take(own int) bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	earned := int(perBlock * (s.pace.Value(paceMemory) - usualPace))
-	if s.taken >= min(earned, mostSurplus) || s.underWay >= own+mostSurplus {
+	if s.taken >= min(earned, mostSurplus) || s.underWay > own+mostSurplus {
 		return false
 	}
 	s.taken++

@@ -25,6 +25,7 @@ type window[T any] struct {
 func newWindow[T any](ctx context.Context, spare *semaphore.Weighted, s *surplus, limit int, cost int64,
 	deliver func(T) error) *window[T] {
 	ctx, cancel := context.WithCancelCause(ctx)
+	s.count(1) // the block that it is delivering
 	return &window[T]{ctx: ctx, cancel: cancel, spare: spare, surplus: s, limit: limit, cost: cost, deliver: deliver}
 }
 
@@ -94,7 +95,7 @@ func (w *window[T]) deliverOldest() error {
 
 func (w *window[T]) close() {
 	w.cancel(nil)
-	w.surplus.count(-len(w.pending))
+	w.surplus.count(-len(w.pending) - 1)
 	w.surplus.giveBack(w.extra)
 	w.spare.Release(int64(w.borrowed) * w.cost)
 }
