@@ -34,6 +34,7 @@ type Writer struct {
 	contacts   *contact.Book
 	placements *lru.Cache[block.UploadID, *spread]
 	passing    passing
+	kept       kept
 
 	mu     sync.Mutex
 	recent recent
