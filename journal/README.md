@@ -378,7 +378,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`hidden-lock`](bug-hidden-lock.md): A stolen device hides a locked version
 - [`hold-starves`](bug-hold-starves.md): Racing holds and tags of one locked version got 503
 - [`honest-burst-is-reset`](bug-honest-burst-is-reset.md): Signed uploads were reset in a burst
-- [`host-fakes-copy`](bug-host-fakes-copy.md): A laptop that never stored its blocks counted as a copy
 - [`host-retire-unchecked`](bug-host-retire-unchecked.md): `host --retire` retired the last laptop of a third home
 - [`hung-release`](bug-hung-release.md): A release that hung stopped the device for three minutes
 - [`idle-copy-dropped-uncompared`](bug-idle-copy-dropped-uncompared.md): An idle copy of the index was dropped after seven days, whatever it held
@@ -430,7 +429,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`lent-disk-never-recovers`](bug-lent-disk-never-recovers.md): After a passing disk error, `lend off` never freed the disk
 - [`less-disk-stops-repair`](bug-less-disk-stops-repair.md): Once keepers lowered their offers, older data was refused repair
 - [`level-rises-after-take-back`](bug-level-rises-after-take-back.md): The level rose after all laptops had been taken back to 0.5
-- [`lid-closes-on-a-download`](bug-lid-closes-on-a-download.md): A download that could not finish began all the same
 - [`lids-at-once`](bug-lids-at-once.md): Lids that close together stop a bucket
 - [`line-narrows`](bug-line-narrows.md): A line that narrowed failed large requests for ten minutes
 - [`linked-file-called-backed-up`](bug-linked-file-called-backed-up.md): A link to a file elsewhere passed for a backed-up file
@@ -571,7 +569,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`rename-revives-deleted-files`](bug-rename-revives-deleted-files.md): A renaming brings back files that were deleted under their new name
 - [`rename-splits-folder`](bug-rename-splits-folder.md): A renaming merged folders unasked, or stopped halfway
 - [`renewed-block-collected`](bug-renewed-block-collected.md): Collection deleted a renewed block whose header was damaged
-- [`repair-blocked`](bug-repair-blocked.md): Repair waited for a sleeper, or was refused for a quota
 - [`repair-not-there`](bug-repair-not-there.md): `status` showed repair that was done, and passed over a removed laptop's disk
 - [`repair-room`](bug-repair-room.md): Altered programs can take the room that is kept for repair
 - [`repaired-but-reported`](bug-repaired-but-reported.md): `status` said that blocks were only on a removed laptop, long after they were repaired
@@ -705,7 +702,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`space-test`](bug-space-test.md): The test of an expelled member's space raced its own set-up
 - [`spare-order`](bug-spare-order.md): The ration of spare copies depended on the order of reports
 - [`spares-never-scrubbed`](bug-spares-never-scrubbed.md): The scrub never read spare copies
-- [`spares-pass-their-limit`](bug-spares-pass-their-limit.md): Spare copies once took 0.79 bytes for each live one
 - [`sparse-night`](bug-sparse-night.md): A fast bedtime stops buckets for the night
 - [`split-paste`](bug-split-paste.md): A paste that pauses at an empty line loses its later codes
 - [`split-write`](bug-split-write.md): A change of seats held writes up for too long
@@ -723,7 +719,6 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`status-misses-lost-write`](bug-status-misses-lost-write.md): `status` said that the data was safe while the index lacked a write
 - [`status-no-repair`](bug-status-no-repair.md): `status` said "Nothing to repair" while blocks lacked a copy
 - [`status-no-rescue`](bug-status-no-rescue.md): Neither status nor doctor said that buckets waited for a rescue
-- [`status-overclaims`](bug-status-overclaims.md): `status` said "Yes" without saying what it had not checked
 - [`status-samples-others`](bug-status-samples-others.md): A shared library hid the loss of a member's own objects from `status`
 - [`status-says-lost`](bug-status-says-lost.md): `status` called safe objects lost
 - [`status-says-safe`](bug-status-says-safe.md): `status` confirmed copies that were known to be damaged

@@ -24,9 +24,4 @@ An order now goes on while its source sends this host 256 KiB of third copies in
 | The same, only if both others sleep | Fewer such copies, and it misses a holder that has restarted and forgotten. |
 | **The holder that owes the copy tells the other once it is made** | One datagram. Without it after 35 s, and with a holder asleep, the other finds a stand-in. |
 
-**3. Both holders sleep within seconds of the write.** Only the gateway then has the bytes. It keeps its last 16 MiB for a minute, and sends a block whose holders are both away to its third holder, unless that lists it (`TestAThirdCopyIsMadeThoughBothHoldersSleepAtOnce`).
-That costs the memory, and no call while either holder is awake.
-
-**What failed.** Sending it to a stand-in if the third holder slept too. That made a needless fourth copy in `TestStatusFollowsTheCopies`.
-
-**What is left.** If the third holder or the gateway is away too, or the gateway has dropped the block, its third copy waits until a holder wakes.
+**What is left.** If both holders sleep within seconds of a write, its third copy waits until one wakes.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"maps"
 	"slices"
-	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -15,18 +14,17 @@ import (
 )
 
 const (
-	// probeWidth blocks are probed at once. No more are begun after probeTime, or a client would give up on a download
-	// that can finish.
-	probeWidth, probeTime = 32, 5 * time.Second
+	// maxProbes bounds the reads before a long download's first byte.
+	maxProbes = 32
 	// A range of up to shortRange is fetched all at once, so its probes only wait for that, and cost no call.
 	shortRange = 2 * format.PlainBlock
 )
 
 // reachable returns a function that fails if a range has blocks that nobody awake can serve. A client can do something
-// useful with a refusal, and nothing with half an object.
+// useful with a refusal, and nothing with half an object. It costs no call while every required host is awake.
 //
-// A holder that is awake may have slept through part of the upload, or lost a block. So the holders say which they have,
-// while the first is fetched. One chunk is then read of each other block, which may still have a spare copy.
+// A holder that is awake may have slept through part of the upload. So the holders say which blocks they have, while
+// the first one is fetched. One chunk is then read of each other block, which may still have a spare copy.
 func (f *found) reachable(ctx context.Context, offset, length int64) func() error {
 	refs, probeOf := f.doubtful(offset, length)
 	unseen := make(chan []block.Ref, 1)
@@ -37,14 +35,8 @@ func (f *found) reachable(ctx context.Context, offset, length int64) func() erro
 	}
 	return func() error {
 		probes, ctx := errgroup.WithContext(ctx)
-		probes.SetLimit(probeWidth)
-		refs := <-unseen
-		began, probed := time.Now(), map[block.Ref]bool{}
-		for _, ref := range slices.Concat(spaced(refs, probeWidth), refs) {
-			if !probed[ref] && ctx.Err() == nil && time.Since(began) < probeTime {
-				probed[ref] = true
-				probes.Go(func() error { return f.probe(ctx, probeOf[ref]()) })
-			}
+		for _, ref := range spaced(<-unseen, maxProbes) {
+			probes.Go(func() error { return f.probe(ctx, probeOf[ref]()) })
 		}
 		return probes.Wait()
 	}
@@ -82,8 +74,7 @@ func spaced(refs []block.Ref, most int) (picked []block.Ref) {
 	return picked
 }
 
-// doubtful lists a range's blocks after its first, and a read of one chunk of each. Of a short range it lists only those
-// that have some required host away, as its first byte would otherwise always wait for its last.
+// doubtful lists a range's blocks after its first that have some required host away, and a read of one chunk of each.
 func (f *found) doubtful(offset, length int64) (refs []block.Ref, probeOf map[block.Ref]func() block.Read) {
 	probeOf = map[block.Ref]func() block.Read{}
 	partition := f.in.ID.Partition()
@@ -101,7 +92,7 @@ func (f *found) doubtful(offset, length int64) (refs []block.Ref, probeOf map[bl
 			if _, known := thin[volume]; !known {
 				thin[volume], _ = f.in.g.Blocks.Asleep(volume)
 			}
-			if thin[volume] || length > shortRange {
+			if thin[volume] {
 				ref := block.Ref{ID: block.ID{Partition: partition, Upload: s.Upload, Seq: uint32(seq)}, Volume: volume}
 				refs = append(refs, ref)
 				probeOf[ref] = func() block.Read { return pieceOf(s, partition, max(from, seq*format.PlainBlock), 1).read }

@@ -3,7 +3,6 @@ package object_test
 import (
 	"bytes"
 	"context"
-	"maps"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -11,9 +10,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
-	"keyroute.example/keyroute/internal/object/format"
 )
 
 // night has one volume's required hosts asleep.
@@ -117,60 +114,4 @@ func refusedWithoutItsEnd(t *testing.T, length int64) {
 		}
 		time.Sleep(time.Minute) // for the reads that were abandoned
 	})
-}
-
-// spared has only spare copies awake.
-type spared struct{ block.Blocks }
-
-func (spared) Asleep(block.Volume) (some, all bool) { return true, true }
-
-func (spared) Unseen(_ context.Context, refs []block.Ref) []block.Ref { return refs }
-
-// refusedWithout reads an object of so many blocks, of which one is nowhere.
-func refusedWithout(t *testing.T, count int, lost uint32, onlySpares bool) {
-	synctest.Test(t, func(t *testing.T) {
-		hosts, owner, _ := pair(t)
-		want(t, put(t, owner, bucket, "k", random(1, (count-1)*format.PlainBlock+1)), nil)
-		hosts.Tamper(func(_ records, held blocks) {
-			maps.DeleteFunc(held, func(id block.ID, _ []byte) bool { return id.Seq == lost })
-		})
-		owner.Blocks = searching{owner.Blocks}
-		if onlySpares {
-			owner.Blocks = spared{owner.Blocks}
-		}
-		var out bytes.Buffer
-		o := statK(t, owner)
-		if err := o.WriteRange(t.Context(), &out, 0, o.Size); out.Len() > 0 {
-			t.Errorf("it broke off after %d bytes: %v", out.Len(), err)
-		}
-		time.Sleep(time.Minute) // for the reads that were abandoned
-	})
-}
-
-// searching takes a second to give a block up.
-type searching struct{ block.Blocks }
-
-func (s searching) Read(ctx context.Context, read block.Read) ([]byte, error) {
-	data, err := s.Blocks.Read(ctx, read)
-	if err != nil {
-		time.Sleep(time.Second)
-	}
-	return data, err
-}
-
-func TestADownloadThatLacksItsLastBlockFailsBeforeItsFirstByte(t *testing.T) {
-	refusedWithout(t, 21, 20, false)
-}
-
-func TestADownloadFromManySpareCopiesIsRefusedAtOnceForOneGap(t *testing.T) {
-	for _, gap := range []uint32{61, 62} {
-		refusedWithout(t, 65, gap, true)
-	}
-}
-
-func TestAShortDownloadThatHasLostItsEndFailsBeforeItsFirstByte(t *testing.T) {
-	if knownbug.Open(t, "lid-closes-on-a-download", `it broke off after \d+ bytes`) {
-		return
-	}
-	refusedWithout(t, 2, 1, false)
 }

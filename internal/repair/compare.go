@@ -29,7 +29,6 @@ type walk struct {
 	summary
 	ahead      []identity.Key // the hosts that it has yet to come to
 	counted    []identity.Key // in distinct homes
-	passed     []identity.Key // they lack the blocks, and are not about to fetch them
 	reached    bool           // it has come to this host, in a home where no other counted
 	answered   []identity.Key
 	complete   []identity.Key // this host, and those that have all of its blocks
@@ -55,8 +54,7 @@ func (w *walk) discount(host identity.Key) {
 
 // compare tells the hosts that should hold each volume what this host has of it. A host counts unless
 // it has said that it is full, has been caught lying, or shirks. Above all a silent one counts: that is why a
-// sleep of any length short of a verdict moves nothing. But a host is passed over for a volume that it lacks and is
-// not fetching: see heirs.go and idlers.go.
+// sleep of any length short of a verdict moves nothing.
 //
 // A routine comparison also calls hosts that seem asleep, and challenges those that claim to agree.
 func (s *Service) compare(ctx context.Context, volumes []block.Volume, routine bool) {
@@ -74,14 +72,13 @@ func (s *Service) compare(ctx context.Context, volumes []block.Volume, routine b
 	}
 	var mu sync.Mutex
 	for ctx.Err() == nil {
-		asks, passed := map[identity.Key][]digest{}, map[identity.Key][]identity.Key{}
+		asks := map[identity.Key][]digest{}
 		for v, w := range walks {
 			for _, host := range w.advance(o) {
 				if host == s.self {
 					w.reached = true
 				} else {
 					asks[host] = append(asks[host], digest{Volume: v, Sum: w.sum})
-					passed[host] = append(passed[host], w.passed...)
 				}
 			}
 		}
@@ -91,28 +88,22 @@ func (s *Service) compare(ctx context.Context, volumes []block.Volume, routine b
 		each(slices.Collect(maps.Keys(asks)), compareCalls, func(host identity.Key) {
 			var reply compareReply
 			if routine || !s.cfg.Presence.Asleep(host) {
-				reply = s.askCompare(ctx, o, host, asks[host], passed[host]...)
+				reply = s.askCompare(ctx, o, host, asks[host])
 			}
 			if routine && len(reply.Sums) > 0 {
 				s.challenge(ctx, o, host, asks[host], reply.Sums)
-				s.tryIdler(ctx, host, asks[host], reply)
 			}
 			counts := !slices.Contains(s.uncounted(), host)
 			mu.Lock()
 			defer mu.Unlock()
 			for i, d := range asks[host] {
-				w := walks[d.Volume]
-				passes := s.idles(host, d.Volume) || len(reply.Sums) == 0 && s.sleepingHeir(o, d.Volume, host)
-				if counts && !passes {
-					s.step(w, d.Volume, host, reply, i, routine)
-					continue
-				}
-				w.discount(host)
-				if passes {
-					w.passed = append(w.passed, host)
-				}
-				if len(reply.Sums) == 0 {
-					s.schedule.await(host, d.Volume)
+				if counts {
+					s.step(walks[d.Volume], d.Volume, host, reply, i, routine)
+				} else {
+					walks[d.Volume].discount(host)
+					if len(reply.Sums) == 0 {
+						s.schedule.await(host, d.Volume)
+					}
 				}
 			}
 		})
@@ -177,17 +168,9 @@ func (s *Service) step(w *walk, v block.Volume, host identity.Key, reply compare
 	}
 }
 
-// askCompare returns a reply with no sums unless the host answered under the same roster. The host is told which
-// others have been passed over, or it would leave the blocks to them.
-func (s *Service) askCompare(
-	ctx context.Context, o outlook, host identity.Key, digests []digest, passed ...identity.Key,
-) compareReply {
+// askCompare returns a reply with no sums unless the host answered under the same roster.
+func (s *Service) askCompare(ctx context.Context, o outlook, host identity.Key, digests []digest) compareReply {
 	request := compareRequest{Placement: o.view.Placement(), Verdicts: s.court.Digest(), Liars: s.uncounted(), Digests: digests}
-	for _, other := range passed {
-		if len(request.Liars) < maxLiars && !slices.Contains(request.Liars, other) {
-			request.Liars = append(request.Liars, other)
-		}
-	}
 	reply, err := ask(ctx, s, compareMethod, rpc.Call{To: host, Class: pace.Copy}, request)
 	if err != nil {
 		s.court.Missed(host)

@@ -72,8 +72,6 @@ type Service struct {
 	handingOn    *handOnQueue
 	liars        liars
 	shirkers     shirkers
-	idlers       sync.Map // a set of idler
-	pastHolders  pastHolders
 	losses       losses
 	short        shortfall
 	doubts       chan block.Ref
@@ -107,7 +105,6 @@ func Open(cfg Config) *Service {
 	})
 	load(s.lossesPath(), &s.losses.file)
 	load(s.shortPath(), &s.short.file)
-	load(s.pastHoldersPath(), &s.pastHolders)
 	s.loadDamage()
 	s.loadShirkers()
 	s.court = verdict.Open(verdict.Config{

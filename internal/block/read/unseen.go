@@ -4,7 +4,6 @@ import (
 	"context"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
@@ -39,43 +38,32 @@ func (r *Reader) Unseen(ctx context.Context, refs []block.Ref) []block.Ref {
 }
 
 // askHolders returns as soon as one holder has shown all the blocks, as another may just have closed its lid.
-// If all seem awake and none answers, that speaks of a busy line, and not against any block.
 func (r *Reader) askHolders(ctx context.Context, volume block.Volume, ids []block.ID, seen *sync.Map) {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	var asking sync.WaitGroup
-	var answered atomic.Bool
 	for _, host := range placement.Holders(r.cfg.Roster.Current(), uint16(volume), nil) {
 		if r.cfg.Endpoint.Health().Doubted(host.Key) {
 			continue
 		}
 		asking.Go(func() {
-			hasAll, err := r.askHolder(ctx, host.Key, volume, ids, seen)
-			if err == nil {
-				answered.Store(true)
-			}
-			if hasAll {
+			if r.askHolder(ctx, host.Key, volume, ids, seen) {
 				cancel()
 			}
 		})
 	}
 	asking.Wait()
-	if someAsleep, _ := r.Asleep(volume); !someAsleep && !answered.Load() {
-		for _, id := range ids {
-			seen.Store(block.Ref{ID: id, Volume: volume}, true)
-		}
-	}
 }
 
 // askHolder reports whether the host has all the blocks.
 func (r *Reader) askHolder(ctx context.Context, host identity.Key, volume block.Volume, ids []block.ID,
-	seen *sync.Map) (hasAll bool, _ error) {
-	hasAll = true
+	seen *sync.Map) bool {
+	hasAll := true
 	for some := range slices.Chunk(ids, serve.MaxListed) {
 		question := serve.ListedQuery{Volume: volume, Blocks: some}
 		has, err := serve.ListedMethod.Call(ctx, r.cfg.Endpoint, rpc.Call{To: host, Class: pace.Index}, question)
 		if err != nil || len(has) != len(some) {
-			return false, err
+			return false
 		}
 		for i, id := range some {
 			hasAll = hasAll && has[i]
@@ -84,5 +72,5 @@ func (r *Reader) askHolder(ctx context.Context, host identity.Key, volume block.
 			}
 		}
 	}
-	return hasAll, nil
+	return hasAll
 }

@@ -151,9 +151,6 @@ func (u *upload) store(ctx context.Context, ch *choice, b block.Block, s *sendin
 	if result.Err == nil {
 		ch.passed(result.Last.To, b.Size, result.Last.Passing)
 	}
-	if lacking := slices.DeleteFunc(slices.Clone(holders), result.Has); result.Err == nil && len(lacking) > 0 {
-		c.keep(&keptBlock{Block: b, total: u.size, receipts: result.Receipts, third: lacking[0], stored: time.Now()})
-	}
 	if result.Err == nil && width == 1 && b.Size == block.MaxSize {
 		c.passing.arrived(time.Since(began) - result.Last.Passing)
 	}

@@ -34,7 +34,6 @@ type Writer struct {
 	contacts   *contact.Book
 	placements *lru.Cache[block.UploadID, *spread]
 	passing    passing
-	kept       kept
 
 	mu     sync.Mutex
 	recent recent
