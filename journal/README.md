@@ -50,6 +50,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [The outside check, on the bench, conditions, habits and parity](outside-check-of-the-bench.md)
 - [The outside check, on shared rounds and the journal of blocks](outside-check-of-shared-rounds.md)
 - [The last outside check of 0.5](last-check-of-0.5.md)
+- [The scenes, during the fixes of 0.6](scenes-of-0.6.md)
 - [Old against new at full size, and the bottleneck step by step](old-against-new-full-size.md)
 - [Old against new at full size, in strict turns, up to capacity](old-against-new-capacity.md)
 
@@ -157,6 +158,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Sleeping copies in the evening](parity-for-previews.md)
 - [One replicator](repair-one-queue.md)
 - [Repair that a household can afford](repair-affordable.md)
+- [An attempt at repair's open bugs](repair-attempt.md)
 - [Who decides which blocks get spare copies](spares-ration.md)
 - [Spare copies that follow reads, and only reads](spares-following-reads.md)
 - [Members' lines, through brokers](lending.md)
@@ -240,6 +242,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`aws-spins`](bug-aws-spins.md): If the node stopped during an upload, the aws cli and boto3 spun for ever
 - [`aws-sync-down-keeps-old-bytes`](bug-aws-sync-down-keeps-old-bytes.md): The recipe's `aws s3 sync` to a folder kept old bytes
 - [`backdated-conditions`](bug-backdated-conditions.md): Dating an upload by its start made two conditions answer wrongly
+- [`backup-misses-swaps`](bug-backup-misses-swaps.md): A backup can be called complete after a disk or a file was swapped
 - [`backup-swallows-itself`](bug-backup-swallows-itself.md): Each backup stored all the earlier ones again
 - [`batch-delete`](bug-batch-delete.md): A batch delete got 503 while it made progress, on every try
 - [`batch-fails-late`](bug-batch-fails-late.md): Over HTTP/1.0, a remote batch that failed ended like one that had succeeded
@@ -419,6 +422,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`last-copy-refused`](bug-last-copy-refused.md): Repair refused the last copy of a keeper's blocks
 - [`lasting-name-ignored`](bug-lasting-name-ignored.md): A laptop's new address was ignored for ten minutes, though its lasting name was right
 - [`late-carriers`](bug-late-carriers.md): Carriers that returned after a rescue did not hand in their writes
+- [`late-collection`](bug-late-collection.md): Deleted blocks stayed after 35 generations
 - [`late-mount`](bug-late-mount.md): A disk that was mounted after the start was never listed
 - [`late-open-drops-note`](bug-late-open-drops-note.md): A run that opened its index late did not count as live
 - [`late-put-destroys-null-version`](bug-late-put-destroys-null-version.md): A PUT that was under way as versioning began replaced the `null` version
@@ -502,6 +506,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`old-ranges-fail-one-by-one`](bug-old-ranges-fail-one-by-one.md): Ranges of an object of 0.4 failed one after another
 - [`old-rescue-never-collects`](bug-old-rescue-never-collects.md): A partition that was rescued under 0.1 never gave space back
 - [`old-rescue-undoes-writes`](bug-old-rescue-undoes-writes.md): After a rescue under 0.1, returning laptops replaced later writes
+- [`old-seats-fail-plain-puts`](bug-old-seats-fail-plain-puts.md): While laptops run 0.5, a PUT that races with a Complete can get 503
 - [`old-votes`](bug-old-votes.md): After an upgrade, expelled members returned and admitted ones were shut out
 - [`one-home-stops-all`](bug-one-home-stops-all.md): With three seats, one lost home and a restart stopped every bucket
 - [`one-returns`](bug-one-returns.md): A keeper who revoked their dead laptop did not get their writes back after a rescue
@@ -521,6 +526,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`owls-outvoted`](bug-owls-outvoted.md): Buckets parked for the night, though enough homes never slept
 - [`own-laptop-vouches-for-withdrawn-release`](bug-own-laptop-vouches-for-withdrawn-release.md): A device took a withdrawn release on the word of a laptop that had slept too
 - [`own-share-alias`](bug-own-share-alias.md): An owner who accepted their own code got a second name for the bucket
+- [`page-small-faults`](bug-page-small-faults.md): Small faults of the page
 - [`parallel-transfers-swell-gateway`](bug-parallel-transfers-swell-gateway.md): A client's parallel transfers could take a gateway to the bound on its memory
 - [`parts-keep-quota`](bug-parts-keep-quota.md): The parts in a deleted bucket keep their quota if the node stops
 - [`pasted-at-prompt`](bug-pasted-at-prompt.md): A whole code that was pasted at a terminal was refused as damaged

@@ -19,3 +19,6 @@ To ask when the word is given would be too early. With `never_restored` nobody c
 **Cost.** One call, at level 3, which devices of 0.5 do not answer. If a seat is away after a power cut, and an owner's device is off, each partition with records waits up to 2 s longer.
 Under a word, it also waits until its proposer has run for 15 s. A standby that has copied a failed write from the absent seat keeps the partition waiting for that seat, and so can a member's lie.
 Each proposer asks for itself, so one that first tries after the device has gone knows nothing.
+
+**Two gaps,** which a model tester of the fix showed on real processes. A proposer takes whom to ask from its own policies, so it asks nobody about a bucket that was made after the image.
+And a device stores its marks only once a minute, so a crash just after a write loses that mark.
