@@ -19,8 +19,8 @@ import (
 )
 
 // spareBlocks bounds the blocks in memory beyond the first of each transfer. It covers a 100 Mbit/s
-// downlink for a second.
-const spareBlocks = 12
+// downlink for more than a second.
+const spareBlocks = 20
 
 // Config is what a Gateway is built from.
 type Config struct {

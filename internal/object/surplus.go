@@ -23,13 +23,20 @@ type surplus struct {
 	pace     fade.Sum
 }
 
-// take reports whether there was room for one more transfer, which must then be given back. All requests together
-// get no more than a lone one, which has so many of its own: that keeps the line busy, and bounds the memory.
-func (s *surplus) take(own int) bool {
+// crowded reports whether all requests together hold as many blocks as a lone one may, which has so many of its own.
+// That keeps the line busy, and bounds the memory.
+func (s *surplus) crowded(own int) bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.underWay > own+mostSurplus
+}
+
+// take reports whether there was room for one more transfer, which must then be given back.
+func (s *surplus) take() bool {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	earned := int(perBlock * (s.pace.Value(paceMemory) - usualPace))
-	if s.taken >= min(earned, mostSurplus) || s.underWay > own+mostSurplus {
+	if s.taken >= min(earned, mostSurplus) {
 		return false
 	}
 	s.taken++

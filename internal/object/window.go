@@ -32,10 +32,10 @@ func newWindow[T any](ctx context.Context, spare *semaphore.Weighted, s *surplus
 // reserve delivers results until there is room for one more transfer.
 func (w *window[T]) reserve() error {
 	for len(w.pending) > w.borrowed+w.extra {
-		switch {
-		case w.borrowed+1 < w.limit && w.spare.TryAcquire(w.cost):
+		switch room := !w.surplus.crowded(w.limit); {
+		case room && w.borrowed+1 < w.limit && w.spare.TryAcquire(w.cost):
 			w.borrowed++
-		case w.surplus.take(w.limit):
+		case room && w.surplus.take():
 			w.extra++
 		default:
 			err := w.deliverOldest()
