@@ -7,4 +7,6 @@ That was 1 seed of 400 (237) after the fix of [power-cut-waits-for-laggard](bug-
 
 **Cause.** Not traced. The runs whose logs were read had epochs of three seats, and a disk that went back.
 
+[overtaken-write-not-kept](bug-overtaken-write-not-kept.md) gave the same symptom, and may be the whole cause. With its fix, 225 runs of those two seeds passed. That proves little, as they were not repeated without it.
+
 **Test.** `TestNoVersionLeavesTheHistoryAtDusk` is the expected failure. It plays seeds until one fails.
