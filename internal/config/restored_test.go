@@ -131,6 +131,26 @@ func TestARemovedKeyNeverReturnsAndTheRestOfAnEditCounts(t *testing.T) {
 	accepts(t, dir, c)
 }
 
+// An editor empties the file, or moves it away, before it writes.
+func TestARemovalCountsThoughTheNodeLooksWhileItIsBeingSaved(t *testing.T) {
+	dir, leaked, other := t.TempDir(), NewS3Key("leaked"), NewS3Key("other")
+	must(t, errors.Join(kept.Begin(dir), SaveS3Keys(dir, []S3Key{leaked, other})))
+	files, err := readS3KeyFiles(dir)
+	must(t, err)
+	files.shown.Keys = []S3Key{other}
+	editor, err := os.Create(filepath.Join(dir, S3KeysFile))
+	must(t, err)
+	accepts(t, dir, leaked, other)
+	_, err = editor.Write(encodeJSON(files.shown))
+	must(t, errors.Join(err, editor.Close()))
+	accepts(t, dir, other)
+
+	must(t, errors.Join(os.Remove(editor.Name()), KeepS3Keys(dir)))
+	if files, err := readS3KeyFiles(dir); err != nil || !slices.Equal(files.shown.Keys, []S3Key{other}) {
+		t.Errorf("a deleted list comes back as %+v, %v", files.shown, err)
+	}
+}
+
 func TestARemovalCountsThoughACommandHasSavedTheFileMeanwhile(t *testing.T) {
 	dir, a, b, c := t.TempDir(), NewS3Key("a"), NewS3Key("b"), NewS3Key("c")
 	must(t, errors.Join(kept.Begin(dir), SaveS3Keys(dir, []S3Key{a, b})))

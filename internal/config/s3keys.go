@@ -13,6 +13,7 @@ import (
 	"sync"
 
 	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/safefile"
 )
 
 // S3KeysFile holds the credentials that a gateway accepts.
@@ -83,11 +84,14 @@ func readS3KeyFiles(dir string) (files s3KeyFiles, err error) {
 	return files, nil
 }
 
+// isBlank is true of a file that an editor has emptied, or a restore has made room for, and is about to write.
+func isBlank(text []byte) bool { return len(bytes.Trim(text, "\x00")) == 0 }
+
 func decodeS3KeyList(path string, data []byte, reading error) (list s3KeyList, err error) {
 	if reading != nil && !errors.Is(reading, fs.ErrNotExist) {
 		return list, reading
 	}
-	if len(bytes.Trim(data, "\x00")) == 0 { // a restore makes room for a file before it writes it
+	if isBlank(data) {
 		return list, nil
 	}
 	if err = DecodeJSON(data, &list); err == nil {
@@ -115,7 +119,7 @@ func SaveS3Keys(dir string, keys []S3Key) error {
 }
 
 // KeepS3Keys makes the list that people see agree with the node's own copy: it takes an edit over, and undoes a
-// restore.
+// restore. It never replaces a file that is in the middle of being saved.
 func KeepS3Keys(dir string) error {
 	files, err := readS3KeyFiles(dir)
 	own := kept.In(dir)
@@ -130,6 +134,14 @@ func KeepS3Keys(dir string) error {
 		switch {
 		case err != nil:
 			return err
+		case files.restored() && files.file.Modified.IsZero():
+			err := safefile.Create(filepath.Join(dir, S3KeysFile), encodeJSON(files.kept), 0o600)
+			if errors.Is(err, fs.ErrExist) {
+				return nil
+			}
+			return err
+		case isBlank(files.file.Text):
+			return nil
 		case files.restored() && len(files.valid()) == len(files.kept.Keys):
 			return writeJSON(dir, S3KeysFile, files.kept)
 		case files.restored(), files.kept.Edition == "":

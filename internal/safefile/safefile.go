@@ -13,7 +13,19 @@ import (
 
 // Write replaces the file at path. Once it returns nil, the new contents survive a power cut.
 // The file is never readable under a looser mode than perm.
-func Write(path string, data []byte, perm fs.FileMode) error {
+func Write(path string, data []byte, perm fs.FileMode) error { return write(path, data, perm, Rename) }
+
+// Create is Write for a file that is not there. It gives fs.ErrExist if another program has made it first.
+func Create(path string, data []byte, perm fs.FileMode) error {
+	return write(path, data, perm, func(from, to string) error {
+		if err := os.Link(from, to); err != nil {
+			return err
+		}
+		return os.Remove(from)
+	})
+}
+
+func write(path string, data []byte, perm fs.FileMode, move func(from, to string) error) error {
 	dir := filepath.Dir(path)
 	f, err := os.CreateTemp(dir, "."+filepath.Base(path)+".*")
 	if err != nil {
@@ -21,7 +33,7 @@ func Write(path string, data []byte, perm fs.FileMode) error {
 	}
 	_, err = f.Write(data)
 	if err = errors.Join(err, f.Chmod(perm), f.Sync(), f.Close()); err == nil {
-		err = Rename(f.Name(), path)
+		err = move(f.Name(), path)
 	}
 	if err != nil {
 		return errors.Join(err, os.Remove(f.Name()))
