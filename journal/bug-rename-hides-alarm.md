@@ -10,4 +10,4 @@
 
 **Test.** `TestARenamingIsOneChangeToUndoAndRaisesNoAlarm`, `TestARenamingHidesNoMassChange`.
 
-**Cost.** For 14 days after a large renaming, each check reads that bucket's whole history. If that takes too long, the alarm stands. So it does for hundreds of equal files, which is the open bug `equal-files-rename-alarm`.
+**Cost.** For 14 days after a large renaming, each check reads that bucket's whole history. If that takes too long, the alarm stands.

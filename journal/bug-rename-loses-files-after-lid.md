@@ -9,8 +9,8 @@ That second look outlasts Stop and a sleep. If it cannot be made for five minute
 
 Each file has a note in `renamings/` until that look is made. After a crash, the next start finds the original in the history, and makes the look.
 
-**What is left.** A guest can read no history, so in a shared bucket a crash at that moment still leaves the file only there.
+A guest can read no history. So in a shared bucket the note is written again just before the delete, with what it takes to read the original. Nothing tells a guest the order of the two deletes, so after a crash the file returns whenever both names are free: see [rename-revives-deleted-files](bug-rename-revives-deleted-files.md).
 
-**Cost.** Two more reads of the index, and one small synced file, for each file. A device whose own disk is full refuses to rename.
+**Cost.** Two more reads of the index, and one small synced file, for each file; two such files in a shared bucket. A device whose own disk is full refuses to rename.
 
-**Tests.** `TestARenamedFileStaysIfItsDuplicateIsDeletedMeanwhile`, `TestAFileThatACrashLeftUnderNeitherNameReturnsAtTheNextStart`. `TestAGuestsFileThatACrashLeftUnderNeitherNameReturns` is the expected failure.
+**Tests.** `TestARenamedFileStaysIfItsDuplicateIsDeletedMeanwhile`, `TestAFileThatACrashLeftUnderNeitherNameReturnsAtTheNextStart`, `TestAGuestsFileThatACrashLeftUnderNeitherNameReturns`.

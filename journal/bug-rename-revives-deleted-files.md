@@ -13,6 +13,7 @@ The first case is common. On real processes, a node was paused while it renamed 
 
 **What failed.** With nothing put back, the older bug returned: 1 file of 46 was left only in the history. That is worse than a file too many, so putting back stays.
 By reading, the dates of the two deletes alone do not order them either. A delete is dated when its stamp is promised, which may be before a sleep, and takes effect after it.
+Nor do the two minutes within which seats take a write bound that. One seat can take the delete and sleep, as it does if it is on the renaming laptop, and hand it on hours later. So that bound was not used after a sleep. The look after a crash does use it, and by reading could then leave a file only in the history.
 
 **Cost.** Two reads of the history for a copy that has gone.
 

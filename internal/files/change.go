@@ -140,15 +140,15 @@ func (s *Service) change(ctx context.Context, c Change, key string, shown *conse
 		return s.rename(ctx, c, key, shown)
 	}
 	return s.do(ctx, func(ctx context.Context, r request) error {
-		_, err := r.change(ctx, c, key, shown)
+		_, err := r.change(ctx, c, key, shown, nil)
 		return err
 	})
 }
 
 // change deletes a renamed file only once it is stored under its new name. So an interruption loses nothing. It returns
-// the file if it may have deleted it, even with an error.
+// the file if it may have deleted it, even with an error. A renaming calls copied between its two writes.
 func (r request) change(
-	ctx context.Context, c Change, key string, shown *consent.Steps,
+	ctx context.Context, c Change, key string, shown *consent.Steps, copied func(original object.Object) error,
 ) (deleted *object.Object, _ error) {
 	o, err := r.Stat(ctx, c.Bucket, key)
 	if err != nil {
@@ -159,6 +159,9 @@ func (r request) change(
 	}
 	if c.To != "" {
 		if _, err := r.If(freeOr(o)).Copy(ctx, o, c.Bucket, c.target(key).Key, o.Attributes); err != nil {
+			return nil, err
+		}
+		if err := copied(o); err != nil {
 			return nil, err
 		}
 	}

@@ -34,6 +34,7 @@ type Service struct {
 	Dir     string // the node's
 	History interface {
 		LastDeletion(ctx context.Context, bucket, key string) (undo.Deletion, error)
+		Retrace(key string, trace []byte) (object.Object, error)
 	}
 
 	used atomic.Bool // the page has been, since the last sweep

@@ -14,6 +14,7 @@ import (
 	"path/filepath"
 	"time"
 
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/consent"
 	"keyroute.example/keyroute/internal/index"
@@ -42,23 +43,32 @@ type move struct {
 	Bucket string `cbor:"1,keyasint"`
 	From   []byte `cbor:"2,keyasint"`
 	To     []byte `cbor:"3,keyasint"`
+	// Trace finds the original for a guest, who can read no history. It is noted just before that is deleted.
+	Trace []byte `cbor:"4,keyasint,omitempty"`
 }
 
 func (s *Service) rename(ctx context.Context, c Change, key string, shown *consent.Steps) error {
-	m := move{c.Bucket, []byte(key), []byte(c.target(key).Key)}
-	note, err := s.note(m)
-	if err != nil {
-		return fmt.Errorf("a renaming needs a little room on this computer's disk, to be safe from a crash: %w", err)
+	m := move{Bucket: c.Bucket, From: []byte(key), To: []byte(c.target(key).Key)}
+	note := filepath.Join(s.Dir, notesFolder, rand.Text())
+	if err := m.write(note); err != nil {
+		return err
+	}
+	copied := func(original object.Object) error {
+		if !bucket.IsShared(m.Bucket) {
+			return nil
+		}
+		m.Trace = original.Trace()
+		return m.write(note)
 	}
 	var (
 		deleted *object.Object
 		took    time.Duration
 	)
-	err = s.do(ctx, func(ctx context.Context, r request) (err error) {
+	err := s.do(ctx, func(ctx context.Context, r request) (err error) {
 		r.caller.AccessKey = undo.ByRenaming
 		r.Store = s.Stores.For(r.caller)
 		began := time.Now()
-		deleted, err = r.change(ctx, c, key, shown)
+		deleted, err = r.change(ctx, c, key, shown, copied)
 		if err == nil {
 			took = max(time.Since(began), time.Since(began.Round(0))) // only the wall clock counts a sleep
 		}
@@ -78,13 +88,15 @@ func (s *Service) rename(ctx context.Context, c Change, key string, shown *conse
 	return err
 }
 
-func (s *Service) note(m move) (path string, _ error) {
-	folder := filepath.Join(s.Dir, notesFolder)
-	if err := os.MkdirAll(folder, 0o700); err != nil {
-		return "", err
+func (m move) write(note string) error {
+	err := os.MkdirAll(filepath.Dir(note), 0o700)
+	if err == nil {
+		err = safefile.WriteChecked(note, codec.Marshal(m))
 	}
-	path = filepath.Join(folder, rand.Text())
-	return path, safefile.WriteChecked(path, codec.Marshal(m))
+	if err != nil {
+		return fmt.Errorf("a renaming needs a little room on this computer's disk, to be safe from a crash: %w", err)
+	}
+	return nil
 }
 
 // keepUnlessCopied puts a renamed file back if its copy has gone, and then fails with errReturned. But a copy that was
@@ -150,9 +162,24 @@ func (s *Service) finishRenaming(ctx context.Context, note string) error {
 	if err := codec.Unmarshal(data, &m); err != nil {
 		return err
 	}
+	if m.Trace != nil {
+		return s.finishAsGuest(ctx, m)
+	}
 	original, err := s.History.LastDeletion(ctx, m.Bucket, string(m.From))
 	if err != nil || !original.ByRenaming {
 		return err
 	}
 	return s.keepUnlessCopied(ctx, m, original.Of, index.Leeway) // no seat takes a write later than that after its date
+}
+
+func (s *Service) finishAsGuest(ctx context.Context, m move) error {
+	original, err := s.History.Retrace(string(m.From), m.Trace)
+	if err != nil {
+		return err
+	}
+	err = s.keepUnlessCopied(ctx, m, original, 0)
+	if mayPass(err) && original.IsLost(ctx) { // its blocks have been freed since, so no later try would find them
+		return nil
+	}
+	return err
 }

@@ -3,11 +3,13 @@ package undo
 // A renaming is a copy and a deletion. This file puts the two together again.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
 	"time"
 
+	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/object"
@@ -34,6 +36,11 @@ type Deletion struct {
 
 // Deletions finds them.
 type Deletions struct{ Objects *object.Gateway }
+
+// Retrace finds a deleted object for one who can see no history.
+func (d Deletions) Retrace(key string, trace []byte) (object.Object, error) {
+	return d.Objects.Retrace(key, trace)
+}
 
 // latestWrites gathers the deletions that end a name's history, and then what they deleted.
 type latestWrites struct{ deletion, deleted *object.Version }
@@ -70,17 +77,19 @@ func (d Deletions) LastDeletion(ctx context.Context, bucket, key string) (Deleti
 // followMoves lets each life that ended with a renaming, or with the undo of one, go on as that of the object which has
 // its blocks. So it counts against whoever ends that one. It reads the whole history.
 func followMoves(ctx context.Context, past *object.Past, sample []life, begin func() *lives) ([]life, error) {
-	alike := map[string][]life{} // by ETag
+	alike := map[likeness]*equals{}
 	for _, l := range sample {
 		if l.mayHaveMoved {
-			alike[l.version.ETag] = nil
+			e := cmp.Or(alike[l.likeness()], new(equals))
+			e.waiting = append(e.waiting, l)
+			alike[l.likeness()] = e
 		}
 	}
 	err := follow(ctx, past, index.HistoryQuery{}, begin, func(names []*lives) error {
 		for _, name := range names {
 			for _, l := range name.all {
-				if known, wanted := alike[l.version.ETag]; wanted && len(known) < maxAlike {
-					alike[l.version.ETag] = append(known, l)
+				if e := alike[l.likeness()]; e != nil {
+					e.meet(l)
 				}
 			}
 		}
@@ -93,11 +102,12 @@ func followMoves(ctx context.Context, past *object.Past, sample []life, begin fu
 	continued := map[record.NameStamp]bool{}
 	for i, l := range sample {
 		for l.mayHaveMoved {
-			at := slices.IndexFunc(alike[l.version.ETag], l.goesOnAs)
+			known := alike[l.likeness()].known
+			at := slices.IndexFunc(known, l.goesOnAs)
 			if at < 0 {
 				break
 			}
-			l = alike[l.version.ETag][at]
+			l = known[at]
 			continued[l.id()] = true
 		}
 		l.from, l.version = sample[i].from, sample[i].version
@@ -106,8 +116,41 @@ func followMoves(ctx context.Context, past *object.Past, sample []life, begin fu
 	return slices.DeleteFunc(sample, func(l life) bool { return continued[l.id()] }), nil
 }
 
-// maxAlike bounds the memory for a bucket that is full of equal files.
+// likeness is the same for lives that have the same blocks.
+type likeness struct {
+	etag  string
+	first block.UploadID
+}
+
+func (l life) likeness() likeness {
+	like := likeness{etag: l.version.ETag}
+	if l.version.Size > 0 {
+		like.first = l.version.Content().Detail.Segments[0].Upload
+	}
+	return like
+}
+
+// maxAlike bounds the memory for a bucket that is full of empty files, or of copies of one.
 const maxAlike = 200
+
+// equals gathers the lives of one likeness.
+type equals struct {
+	known   []life
+	waiting []life // those that may have moved, and that none has continued since they were met
+}
+
+// meet keeps the first maxAlike lives, and then only one for which another waits.
+func (e *equals) meet(l life) {
+	before := len(e.waiting)
+	e.waiting = slices.DeleteFunc(e.waiting, func(earlier life) bool { return earlier.goesOnAs(l) })
+	if len(e.known) >= maxAlike && len(e.waiting) == before {
+		return
+	}
+	e.known = append(e.known, l)
+	if l.mayHaveMoved {
+		e.waiting = append(e.waiting, l)
+	}
+}
 
 // goesOnAs reports whether a later life has the same blocks, and outlasts this one. An undo takes its steps in any
 // order, so that may begin somewhat after this one has ended.

@@ -4,14 +4,16 @@ import (
 	"context"
 	"fmt"
 	"os"
+	"strings"
 	"sync"
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/consent"
 	"keyroute.example/keyroute/internal/files"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/undo"
 )
@@ -23,6 +25,11 @@ func (s street) page(g *object.Gateway) *files.Service {
 }
 
 func (s street) rename(page *files.Service, from, to string) {
+	s.t.Helper()
+	s.renameIn(bucket, page, from, to)
+}
+
+func (s street) renameIn(bucket string, page *files.Service, from, to string) {
 	s.t.Helper()
 	change, steps := files.Change{Bucket: bucket, Keys: []string{from}, To: to}, new(consent.Steps)
 	_, err := page.PlanChange(s.t.Context(), change, steps)
@@ -155,18 +162,48 @@ func TestAFileThatACrashLeftUnderNeitherNameReturnsAtTheNextStart(t *testing.T) 
 	})
 }
 
-func TestRenamingHundredsOfEqualFilesRaisesNoAlarm(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "equal-files-rename-alarm", `the renaming is reported`) {
-		return
-	}
+func TestAGuestsFileThatACrashLeftUnderNeitherNameReturns(t *testing.T) {
 	inStreet(t, func(s street) {
-		for i := range 450 {
-			s.put(s.owner, fmt.Sprint("a/", i), "the same")
+		ctx, friend := s.t.Context(), s.device("friend", nil)
+		s.put(s.owner, "old", "photo")
+		offer, err := s.owner.Share(ctx, bucket, s.Member("friend").Key(), true)
+		s.must(err)
+		shared, err := friend.Accept(ctx, offer)
+		s.must(err)
+		page, restarted := s.page(friend), s.page(s.device("friend", nil))
+		crash := func() {
+			s.must(os.CopyFS(restarted.Dir, os.DirFS(page.Dir)))
+			s.holds(nil)
+			running, stop := context.WithTimeout(ctx, 2*time.Second)
+			defer stop()
+			s.must(restarted.Run(running))
+			s.holds(map[string]string{"old": "photo"})
 		}
-		s.rename(s.page(s.owner), "a/", "b/")
-		if found := s.watch(); len(found) > 0 {
-			s.t.Errorf("the renaming is reported as %+v", found)
-		}
+		page.Stores = interrupted{friend, sync.OnceFunc(func() { s.put(s.owner, "new", "") }), crash, nothing, new(bool)}
+		s.renameIn(shared, page, "old", "new")
 	})
+}
+
+func TestRenamingHundredsOfEqualFilesRaisesNoAlarm(t *testing.T) {
+	for name, content := range map[string]string{"equal": "the same", "empty": ""} {
+		t.Run(name, func(t *testing.T) {
+			inStreet(t, func(s street) {
+				var storing errgroup.Group
+				storing.SetLimit(32)
+				for i := range 300 {
+					storing.Go(func() error {
+						body := object.Body{Reader: strings.NewReader(content), Size: int64(len(content))}
+						_, err := s.owner.Put(s.t.Context(), bucket, fmt.Sprint("a/", i), nil, body)
+						return err
+					})
+				}
+				s.must(storing.Wait())
+				s.moment()
+				s.rename(s.page(s.owner), "a/", "b/")
+				if found := s.watch(); len(found) > 0 {
+					s.t.Errorf("the renaming is reported as %+v", found)
+				}
+			})
+		})
+	}
 }
