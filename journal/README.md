@@ -314,6 +314,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`empty-peers`](bug-empty-peers.md): A power cut emptied peers.json, and the device was lost to the mesh
 - [`empty-put-refused`](bug-empty-put-refused.md): After an empty PUT was refused, an older boto3 hung on its next one
 - [`endless-overload`](bug-endless-overload.md): A stall of half the hosts caused an outage that did not end
+- [`equal-files-rename-alarm`](bug-equal-files-rename-alarm.md): Renaming hundreds of equal files was reported as a large deletion
 - [`even-epoch-at-dusk`](bug-even-epoch-at-dusk.md): A shrinking epoch kept one sleeper too many
 - [`every-503-blames-laptops`](bug-every-503-blames-laptops.md): The page blamed sleeping laptops for every refusal
 - [`executor-away`](bug-executor-away.md): A clean restart made a seat depend on one other
@@ -449,6 +450,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`long-look`](bug-long-look.md): DeleteBucket could fail on every try after millions of deletions
 - [`long-replies`](bug-long-replies.md): Any reply of the index could be 8 MiB
 - [`loosened-checks`](bug-loosened-checks.md): Checks had been loosened after they failed
+- [`lost-backup-still-listed-complete`](bug-lost-backup-still-listed-complete.md): Backups whose blocks were lost stayed listed as complete
 - [`lost-blocks-unnoticed-in-backups`](bug-lost-blocks-unnoticed-in-backups.md): A backup whose blocks were lost counted as complete
 - [`lost-file-not-named`](bug-lost-file-not-named.md): `status` said to store lost objects again, and named none
 - [`lost-folder`](bug-lost-folder.md): A laptop that lost a folder of blocks refused their repair

@@ -6,7 +6,7 @@
 
 **Fix.** Before a backup is called complete, and every 20 hours, the holders are asked for each block of the repository. One that none lists is read. If it is missing, no backup is complete until the file has been read back or deleted. The node does not delete it by itself, as a sleeping laptop may have a copy.
 
-**What is left.** A model tester of the fixes found `lost-backup-still-listed-complete`: the examination stops at the lost file, before it tags the earlier backups. The gateway's cache also answers for a block while it has that. To drop the cache first was taken back, as it may hold the last copy.
+**What is left.** [Earlier backups](bug-lost-backup-still-listed-complete.md) needed a further fix. The gateway's cache answers for a block while it has that. To drop the cache first was taken back, as it may hold the last copy.
 
 **Tests.** `TestNoBackupIsCompleteWhileTheLaptopsHaveLostAPartOfIt`, `TestLostBlocksAreNoticedBetweenBackups`.
 

@@ -34,6 +34,7 @@ type Snapshot struct {
 	Tags     []string  `json:"tags,omitempty"`
 	Complete bool      `json:"complete"`
 	Damaged  bool      `json:"damaged,omitempty"` // the bucket has lost a part of it, so it is not Complete
+	Doubted  bool      `json:"doubted,omitempty"` // it may have, so it is not Complete either
 	// Unverified says that it is Complete only by the word of release 0.5, which could miss a whole folder.
 	Unverified bool   `json:"unverified,omitempty"`
 	Original   string `json:"original,omitempty"` // its ID before it was first tagged
@@ -96,7 +97,8 @@ func (s *Service) snapshotsIn(ctx context.Context, repository string) (found []S
 	err = s.look(ctx, repository, func(line []byte) { unread = json.Unmarshal(line, &found) }, "snapshots")
 	for i, snapshot := range found {
 		found[i].Repository = repository
-		found[i].Complete = snapshot.has(completeTag) && !snapshot.has(damagedTag)
+		found[i].Complete = snapshot.has(completeTag) && !snapshot.has(damagedTag) && !snapshot.has(doubtedTag)
+		found[i].Doubted = snapshot.has(doubtedTag)
 		found[i].Damaged = snapshot.has(damagedTag)
 		found[i].Unverified = found[i].Complete && !snapshot.has(verifiedTag)
 		found[i].Top = topOf(snapshot.Folders)

@@ -11,6 +11,8 @@ import (
 	"strings"
 	"sync"
 	"testing"
+
+	"keyroute.example/keyroute/internal/knownbug"
 )
 
 func TestSkippingALinkLeavesOutOnlyTheLink(t *testing.T) {
@@ -159,35 +161,58 @@ func TestAFileThatIsMovedAndChangedIsInTheBackup(t *testing.T) {
 func TestFoldersThatNeverRestAreCompleteUnlessAFileKeepsEscaping(t *testing.T) {
 	for name, escapes := range map[string]bool{"a file escapes": true, "files come and go": false} {
 		t.Run(name, func(t *testing.T) {
-			l, at := newQuickLaptop(t), "papers/file"
-			l.write(contents{"papers/letter": "1", at: "22"})
-			if birthOf(l.path(at)) == 0 {
-				t.Skip("needs a disk that has dates of birth")
-			}
-			l.change(Change{Add: l.paths("papers")})
-			var mu sync.Mutex
-			s3, isAway := l.S3, false
-			l.S3 = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-				mu.Lock()
-				switch {
-				case r.Method != http.MethodPut:
-				case strings.Contains(r.URL.Path, "/locks/") && !isAway: // restic is about to read
-					l.must(os.Rename(l.path(at), l.path("away")))
-					isAway = true
-				case strings.Contains(r.URL.Path, "/snapshots/"):
-					at, isAway = at+"+", false
-					if escapes {
-						l.must(os.Rename(l.path("away"), l.path(at)))
-					}
-					l.write(contents{at: at})
-				}
-				mu.Unlock()
-				s3.ServeHTTP(w, r)
-			})
+			l := restless(t, escapes)
 			if flaw := l.backUpNow(); escapes && !strings.Contains(flaw, "file+++") || !escapes && flaw != "" {
 				t.Errorf("the flaw is %q", flaw)
 			}
 		})
+	}
+}
+
+// restless has a file that is away whenever restic reads, and is then back under a longer name: moved, or written anew.
+func restless(t *testing.T, moved bool) *laptop {
+	l, at := newQuickLaptop(t), "papers/file"
+	l.write(contents{"papers/letter": "1", at: "22"})
+	if birthOf(l.path(at)) == 0 {
+		t.Skip("needs a disk that has dates of birth")
+	}
+	l.change(Change{Add: l.paths("papers")})
+	var mu sync.Mutex
+	s3, isAway := l.S3, false
+	l.S3 = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		mu.Lock()
+		switch {
+		case r.Method != http.MethodPut:
+		case strings.Contains(r.URL.Path, "/locks/") && !isAway: // restic is about to read
+			l.must(os.Rename(l.path(at), l.path("away")))
+			isAway = true
+		case strings.Contains(r.URL.Path, "/snapshots/"):
+			at, isAway = at+"+", false
+			if moved {
+				l.must(os.Rename(l.path("away"), l.path(at)))
+			}
+			l.write(contents{at: at})
+		}
+		mu.Unlock()
+		s3.ServeHTTP(w, r)
+	})
+	return l
+}
+
+// On the disk this looks just like files that come and go. Only a snapshot of the file system would hold it still.
+func TestAFileThatIsSavedUnderANewNameInEveryPassIsInTheBackup(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "backup-misses-swaps", `no version of the file is in`) {
+		return
+	}
+	l := restless(t, false)
+	if flaw := l.backUpNow(); flaw != "" {
+		return
+	}
+	stored, err := l.filesIn(t.Context(), l.snapshots()[0].ID)
+	l.must(err)
+	if len(stored) < 2 {
+		t.Error("no version of the file is in a backup that is called complete")
 	}
 }
 

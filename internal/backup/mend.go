@@ -63,8 +63,10 @@ func (s *Service) ensureWhole(ctx context.Context) error {
 		return err
 	}
 	err = s.examine(ctx, listed)
+	if blamesRepository(err) || err != nil && !errors.Is(err, errStillReading) && s.staysLost(ctx) {
+		s.distrustAll(ctx)
+	}
 	if blamesRepository(err) {
-		s.update(func(state *State) { state.Good = time.Time{} })
 		return fmt.Errorf("%w. If files in %s were deleted or overwritten, undo that, or delete the folder %s there "+
 			"to begin anew", err, Bucket, s.State().Repository)
 	}
@@ -94,6 +96,11 @@ func (s *Service) examine(ctx context.Context, listed map[string]string) error {
 	}
 	if len(all) > 0 && !slices.ContainsFunc(all, isDamaged) {
 		if err := s.readSample(ctx); err != nil {
+			return err
+		}
+	}
+	if slices.ContainsFunc(all, func(snapshot Snapshot) bool { return snapshot.Doubted }) {
+		if err := s.trustAll(ctx); err != nil {
 			return err
 		}
 	}

@@ -15,7 +15,6 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/fixture"
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 )
 
@@ -246,12 +245,19 @@ func TestAFileThatTheInventoryLacksIsReadBeforeItIsTrusted(t *testing.T) {
 }
 
 // loseBlocks takes a file's contents from every laptop. It is still listed.
-func (l *laptop) loseBlocks(file object.Summary) {
+func (l *laptop) loseBlocks(file object.Summary) (putBack func()) {
 	stored, err := l.Store.Stat(l.t.Context(), Bucket, file.Key)
 	l.must(err)
+	id, content := stored.Locations()[0].Block, []byte(nil)
 	l.hosts.Tamper(func(_ map[index.Bucket]map[index.Name]index.Record, blocks map[block.ID][]byte) {
-		delete(blocks, stored.Locations()[0].Block)
+		content = blocks[id]
+		delete(blocks, id)
 	})
+	return func() {
+		l.hosts.Tamper(func(_ map[index.Bucket]map[index.Name]index.Record, blocks map[block.ID][]byte) {
+			blocks[id] = content
+		})
+	}
 }
 
 func TestNoBackupIsCompleteWhileTheLaptopsHaveLostAPartOfIt(t *testing.T) {
@@ -276,14 +282,16 @@ func TestLostBlocksAreNoticedBetweenBackups(t *testing.T) {
 }
 
 func TestAnEarlierBackupWhoseBlocksAreLostIsNotListedAsComplete(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "lost-backup-still-listed-complete", `is still listed as complete`) {
-		return
-	}
 	l := withPhoto(t)
-	l.loseBlocks(l.photoPack())
-	l.backUpNow()
-	if all := l.snapshots(); all[len(all)-1].Complete {
-		t.Error("the first backup is still listed as complete")
+	putBack := l.loseBlocks(l.photoPack())
+	l.time = l.time.Add(checkEvery)
+	_, _ = l.step(t.Context()) // the examination fails
+	if all, state := l.snapshots(), l.State(); all[0].Complete || !all[0].Doubted || !state.Good.IsZero() {
+		t.Errorf("it is still listed as complete: %+v, %+v", all, state)
 	}
+	putBack()
+	if verdict, all := l.settle(0), l.snapshots(); verdict.Flawed || len(all) != 1 || !all[0].Complete {
+		t.Errorf("once a laptop with the blocks is back: %+v, %+v", verdict, all)
+	}
+	l.restoresThePhoto()
 }

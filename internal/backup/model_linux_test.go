@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"io/fs"
@@ -259,4 +260,54 @@ func TestAFurtherPassLosesNothingThatAnEarlierOneStored(t *testing.T) {
 			l.restores(all[len(all)-1], "", contents{"papers/.vault/will": "1", "papers/letter": "2"})
 		})
 	}
+}
+
+func TestADiskThatHasTakenAnothersPlaceIsNoticed(t *testing.T) {
+	for name, chosen := range map[string]string{"chosen": "usb", "in a chosen folder": "", "above one": "usb/DCIM"} {
+		t.Run(name, func(t *testing.T) {
+			l := newQuickLaptop(t)
+			first := l.mount("usb")
+			l.write(contents{"letter": "1", "usb/DCIM/.index": "2", "usb/DCIM/1.jpg": "3", "usb/DCIM/2.jpg": "4"})
+			l.change(Change{Add: l.paths(chosen)})
+			l.backsUpAll()
+			first.eject()
+			l.mount("usb")
+			l.write(contents{"usb/DCIM/.index": "5", "usb/DCIM/3.jpg": "6"})
+			for range 2 {
+				l.Service = New(l.Config)
+				if flaw := l.backUpNow(); !strings.Contains(flaw, first.at+" is not the one") {
+					t.Errorf("the flaw is %q", flaw)
+				}
+			}
+			l.change(Change{Add: l.paths(cmp.Or(chosen, "usb"))})
+			l.backsUpAll()
+		})
+	}
+}
+
+func TestADiskThatIsSwappedDuringABackupIsNoticed(t *testing.T) {
+	l := newQuickLaptop(t)
+	first := l.mount("usb")
+	l.write(contents{"usb/.index": "1", "usb/1.jpg": "22", "usb/2.jpg": "333"})
+	l.change(Change{Add: l.paths("usb")})
+	flaw := l.backUpBetween(func() {
+		first.eject()
+		l.mount("usb")
+		l.write(contents{"usb/.index": "4444"})
+	}, func() {})
+	if !strings.Contains(flaw, first.at+" went away") {
+		t.Errorf("the flaw is %q", flaw)
+	}
+}
+
+func TestADiskWhoseFilesAreAllReplacedIsStillTheSame(t *testing.T) {
+	l := newQuickLaptop(t)
+	if birthOf(l.mount("usb").at) == 0 {
+		t.Skip("needs a disk that has dates of birth")
+	}
+	l.write(contents{"usb/1.jpg": "1"})
+	l.change(Change{Add: l.paths("usb")})
+	l.backsUpAll()
+	l.must(os.Rename(l.path("usb/1.jpg"), l.path("usb/2.jpg")))
+	l.backsUpAll()
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"os"
 	"path/filepath"
 	"slices"
@@ -55,6 +56,10 @@ func (s *Service) Change(ctx context.Context, c Change) (State, error) {
 			return isWithin(followed(folder), []string{disk}) && !isMounted(disk)
 		})
 	})
+	next.Marks = maps.Clone(next.Marks)
+	for _, folder := range c.Add {
+		delete(next.Marks, nearest(followed(folder), next.Disks))
+	}
 	if err := s.save(next); err != nil {
 		return State{}, err
 	}

@@ -49,8 +49,9 @@ type Record struct {
 
 // Findings is what earlier steps have seen, and later ones must not forget.
 type Findings struct {
-	Disks []string  `json:"disks,omitempty"` // where disks with files were mounted, in the chosen folders
-	Begun time.Time `json:"begun,omitzero"`  // when the first backup was first tried
+	Disks []string        `json:"disks,omitempty"` // where disks with files were mounted, in the chosen folders
+	Marks map[string]Mark `json:"marks,omitempty"` // of those disks
+	Begun time.Time       `json:"begun,omitzero"`  // when the first backup was first tried
 	// Doubt says why the stored backups may not be restorable. Only an examination that passes ends it.
 	Doubt string `json:"doubt,omitempty"`
 	// Damaged counts the backups that need something which the bucket has lost. The last was found at DamagedSince.
@@ -64,7 +65,7 @@ type Findings struct {
 func (s *State) forgetBackups() {
 	s.Good, s.Checked, s.Pruned = time.Time{}, time.Time{}, time.Time{}
 	s.Flaw, s.Unfinished = "", true
-	s.Findings = Findings{Disks: s.Disks, Begun: s.Begun}
+	s.Findings = Findings{Disks: s.Disks, Marks: s.Marks, Begun: s.Begun}
 }
 
 // Activity is what the node is doing now. It is not stored.

@@ -89,9 +89,10 @@ func (s *Service) backUp(ctx context.Context, state State) error {
 		return err
 	}
 	disks := from.missDisks(state.Disks)
+	marks := from.missSwapped(disks, state.Marks)
 	s.update(func(now *State) {
 		if now.Asked == state.Asked { // otherwise the member may just have given a disk up
-			now.Disks = disks
+			now.Disks, now.Marks = disks, marks
 		}
 	})
 	if len(from.folders) == 0 {

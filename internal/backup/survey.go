@@ -40,6 +40,7 @@ type place struct {
 	isDisk   bool
 	hasFiles bool
 	above    *place
+	mark     Mark
 }
 
 type surveyed struct {
@@ -116,7 +117,7 @@ func (v *survey) add(ctx context.Context, folder string, visit func(string, like
 // walk reads a folder, and returns the place of its files. It is given that of the folder above, or nil for a chosen one.
 func (v *survey) walk(ctx context.Context, folder string, in *place, visit func(string, likeness)) *place {
 	if isDisk := isMounted(folder); isDisk || in == nil {
-		in = &place{path: folder, isDisk: isDisk, above: in}
+		in = &place{path: folder, isDisk: isDisk, above: in, mark: Mark{Born: birthOf(folder)}}
 		v.places = append(v.places, in)
 	}
 	if isCache(folder) {
@@ -143,6 +144,7 @@ func (v *survey) walk(ctx context.Context, folder string, in *place, visit func(
 				like.size = 0 // as restic lists a link
 			}
 			v.files[hashOf(inside(path))] = surveyed{like, birthOf(path), in}
+			in.mark.see(path)
 			for p := in; p != nil && info.Mode().IsRegular(); p = p.above {
 				p.hasFiles = true
 			}
@@ -172,9 +174,9 @@ func (v *survey) noteUnread(path string, err error) {
 	}
 }
 
-// has reports whether a place of another survey is still there, and is not empty.
+// has reports whether a place of another survey is still there, is not empty, and has not been swapped.
 func (v *survey) has(p *place) bool {
-	return slices.ContainsFunc(v.places, func(now *place) bool {
+	return p.mark.fits(p.path) && slices.ContainsFunc(v.places, func(now *place) bool {
 		return now.path == p.path && now.hasFiles && (now.isDisk || !p.isDisk)
 	})
 }

@@ -14,6 +14,8 @@ const (
 	verifiedTag = "verified"
 	// damagedTag says that the bucket has since lost something that the snapshot needs.
 	damagedTag = "damaged"
+	// doubtedTag says that the bucket has lost something, and that it is not known which snapshots need that.
+	doubtedTag = "doubted"
 	// postdatedTag says that a later complete backup has an earlier date, so that one of their clocks was wrong.
 	postdatedTag = "postdated"
 )

@@ -132,6 +132,8 @@ func timeOf(s backup.Snapshot) string {
 	switch {
 	case s.Damaged:
 		text += " (not complete: damaged)"
+	case s.Doubted:
+		text += " (may be damaged)"
 	case s.Unverified:
 		text += " (not verified)"
 	case !s.Complete:
@@ -160,7 +162,7 @@ func (d *Desk) findBackup(ctx context.Context, which, path string) (backup.Spot,
 		return backup.Spot{}, fmt.Errorf("%q fits backups of several devices: give an ID from `keyroute backup list`",
 			which)
 	}
-	chosen := fits[max(0, slices.IndexFunc(fits, func(s backup.Snapshot) bool { return s.Complete }))]
+	chosen := fits[max(0, slices.IndexFunc(fits, func(s backup.Snapshot) bool { return s.Complete || s.Doubted && !s.Damaged }))]
 	say(d.out, "The backup of %s from %s:", status.Printable(chosen.Device), timeOf(chosen))
 	if chosen.ID != fits[0].ID {
 		say(d.out, "(There is a later one, %.*s from %s.)", shortID, fits[0].ID, timeOf(fits[0]))

@@ -83,6 +83,7 @@ type Snapshot = Ref & {
   hostname: string;
   complete: boolean;
   damaged?: boolean;
+  doubted?: boolean;
   unverified?: boolean;
   top: string;
 };

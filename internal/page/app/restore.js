@@ -31,7 +31,7 @@ function snapshotRow(snapshot) {
     button("Choose files", () => go({ screen: "backup", snapshot })),
     button("Restore all", () => restore(snapshot, snapshot.top)),
   ];
-  const lack = snapshot.damaged ? "Not complete: damaged" : "Not complete";
+  const lack = snapshot.damaged ? "Not complete: damaged" : snapshot.doubted ? "May be damaged" : "Not complete";
   return row("backup", when(snapshot.time), snapshot.complete ? snapshot.unverified && "Not verified" : lack, tools);
 }
 
