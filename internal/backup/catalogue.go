@@ -60,7 +60,7 @@ func (s *Service) List(ctx context.Context) (Catalogue, error) {
 		if err != nil {
 			all.Failure = "some backups cannot be listed: " + err.Error()
 		}
-		all.Snapshots = append(all.Snapshots, found...)
+		all.Snapshots = append(all.Snapshots, slices.DeleteFunc(found, Snapshot.isDraft)...)
 	}
 	slices.SortFunc(all.Snapshots, newestFirst)
 	return all, err

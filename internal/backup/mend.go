@@ -213,22 +213,6 @@ func (s *Service) findDamaged(ctx context.Context) (func(Snapshot) bool, error) 
 	return func(snapshot Snapshot) bool { return damaged[snapshot.ID[:8]] }, err
 }
 
-// salvage replaces each damaged backup by one with what is left of it, which is not complete.
-func (s *Service) salvage(ctx context.Context) error {
-	s.doubt("damaged backups are being replaced by what is left of them")
-	if err := s.own(ctx, nil, "tag", "--set="+damagedTag, "--tag="+damagedTag); err != nil {
-		return err
-	}
-	all, err := s.ownSnapshots(ctx)
-	if err != nil {
-		return err
-	}
-	if slices.ContainsFunc(all, func(snapshot Snapshot) bool { return snapshot.Damaged && snapshot.has(completeTag) }) {
-		return errNotTagged
-	}
-	return s.repair(ctx, nil, "snapshots", "--forget", "--tag="+damagedTag)
-}
-
 // blamesRepository reports whether restic has failed, other than by being stopped or by finding a lock.
 func blamesRepository(err error) bool {
 	failure, ok := errors.AsType[*resticError](err)

@@ -161,6 +161,44 @@ func TestABackupThatCannotBeMendedIsCalledDamagedAndLaterSalvaged(t *testing.T) 
 	}
 }
 
+func TestASalvagedBackupHasNoFileWithAPieceCutOut(t *testing.T) {
+	l := newQuickLaptop(t)
+	l.write(contents{"papers/letter": "1"})
+	l.change(Change{Add: l.paths("papers")})
+	l.backsUpAll()
+	cut := contents{}
+	for _, name := range []string{"photo", "$HOME *", "two\nlines", "caf\xe9", `a\b`, "ends in a space "} {
+		cut["papers/"+name] = photo
+	}
+	l.write(cut)
+	l.backsUpAll()
+	l.delete(l.photoPack())
+	for name := range cut {
+		l.must(os.Remove(l.path(name)))
+	}
+	l.must(l.ensureWhole(t.Context()))
+
+	// The first try ends just after restic has made its draft.
+	stopped, stop := context.WithCancel(t.Context())
+	s3, before := l.S3, len(l.stored("snapshots/"))
+	l.S3 = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodDelete && strings.Contains(r.URL.Path, "/locks/") && len(l.stored("snapshots/")) > before {
+			defer stop()
+		}
+		s3.ServeHTTP(w, r)
+	})
+	if err := l.salvage(stopped); err == nil || len(l.snapshots()) != 2 {
+		t.Errorf("interrupted, it gives %v and leaves %+v", err, l.snapshots())
+	}
+	l.must(l.salvage(t.Context()))
+	l.must(l.ensureWhole(t.Context()))
+	all := l.snapshots()
+	if len(l.stored("snapshots/")) != 2 || all[0].Complete || all[0].Damaged {
+		t.Errorf("the backups are %+v", all)
+	}
+	l.restores(all[0], "", contents{"papers/letter": "1"})
+}
+
 func TestADeletedBackupIsMadeAgain(t *testing.T) {
 	for _, folder := range []string{"", "snapshots/"} {
 		t.Run(folder, func(t *testing.T) {

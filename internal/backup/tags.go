@@ -16,6 +16,8 @@ const (
 	damagedTag = "damaged"
 	// doubtedTag says that the bucket has lost something, and that it is not known which snapshots need that.
 	doubtedTag = "doubted"
+	// salvagingTag is on a damaged snapshot that is being replaced. Its draft has that and restic's repairedTag.
+	salvagingTag, repairedTag = "salvaging", "repaired"
 	// postdatedTag says that a later complete backup has an earlier date, so that one of their clocks was wrong.
 	postdatedTag = "postdated"
 )

@@ -1,0 +1,119 @@
+package backup
+
+// `restic repair snapshots` cuts the lost pieces out of a file, and joins the rest under its name. Such a file restores
+// with no error. So what restic makes is only a draft, which nobody is shown until those files are out of it.
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+// cutFile matches what `restic repair snapshots` prints for a file that it has changed.
+var cutFile = regexp.MustCompile(`^\s*file (".*"): `)
+
+var errStillCut = errors.New("restic has not taken the damaged files out of a backup")
+
+func (s Snapshot) isDraft() bool { return s.has(salvagingTag) && s.has(repairedTag) }
+
+// salvage replaces each damaged backup by one with the files that are still whole, which is not complete.
+func (s *Service) salvage(ctx context.Context) error {
+	s.doubt("damaged backups are being replaced by what is left of them")
+	drafts, err := s.drafts(ctx)
+	if err == nil && len(drafts) > 0 { // of an interrupted salvage
+		err = s.own(ctx, nil, append([]string{"forget"}, drafts...)...)
+	}
+	if err != nil {
+		return err
+	}
+	if err := s.own(ctx, nil, "tag", "--set="+damagedTag+","+salvagingTag, "--tag="+damagedTag); err != nil {
+		return err
+	}
+	all, err := s.ownSnapshots(ctx)
+	if err != nil {
+		return err
+	}
+	for _, snapshot := range all {
+		if !snapshot.Damaged {
+			continue
+		}
+		if !snapshot.has(salvagingTag) || snapshot.isDraft() {
+			return errNotTagged
+		}
+		if err := s.salvageOne(ctx, snapshot.ID); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// salvageOne forgets the damaged backup last, so that after an interruption it can begin again.
+func (s *Service) salvageOne(ctx context.Context, id string) error {
+	var cut []string
+	note := func(line []byte) {
+		if found := cutFile.FindSubmatch(line); found != nil {
+			path, _ := strconv.Unquote(string(found[1])) // restic has quoted it as Go does
+			cut = append(cut, path)
+		}
+	}
+	if err := s.repair(ctx, note, "snapshots", id); err != nil {
+		return err
+	}
+	if err := s.leaveOut(ctx, cut); err != nil {
+		return err
+	}
+	drafts, err := s.drafts(ctx)
+	if err != nil || len(drafts) == 0 { // restic itself forgets a backup of which nothing is left
+		return err
+	}
+	left, err := s.filesIn(ctx, drafts[0])
+	if err != nil {
+		return err
+	}
+	if slices.ContainsFunc(cut, func(path string) bool { _, has := left[hashOf(path)]; return has }) {
+		return errStillCut
+	}
+	if err := s.own(ctx, nil, "tag", "--set="+damagedTag, drafts[0]); err != nil {
+		return err
+	}
+	if drafts, err = s.drafts(ctx); err != nil || len(drafts) > 0 {
+		return cmp.Or(err, errNotTagged)
+	}
+	return s.own(ctx, nil, "forget", id)
+}
+
+func (s *Service) drafts(ctx context.Context) (ids []string, _ error) {
+	all, err := s.ownSnapshots(ctx)
+	for _, snapshot := range all {
+		if snapshot.isDraft() {
+			ids = append(ids, snapshot.ID)
+		}
+	}
+	return ids, err
+}
+
+// leaveOut takes files out of the draft. They may be too many for a command line.
+func (s *Service) leaveOut(ctx context.Context, paths []string) error {
+	if len(paths) == 0 {
+		return nil
+	}
+	// In such a list restic expands variables, and trims each line. It ignores a slash at the end.
+	escape := strings.NewReplacer("$", "$$", "\n", "[\t-\v]")
+	var patterns strings.Builder
+	for _, path := range paths {
+		fmt.Fprintf(&patterns, "%s/\n", escape.Replace(literal(path)))
+	}
+	list := filepath.Join(s.Dir, cacheFolder, "cut-files")
+	defer os.Remove(list)
+	if err := os.WriteFile(list, []byte(patterns.String()), 0o600); err != nil {
+		return err
+	}
+	return s.own(ctx, nil, "rewrite", "--forget", "--exclude-file="+list, "--tag="+salvagingTag+","+repairedTag)
+}
