@@ -231,6 +231,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 
 - [`abandoned-request`](bug-abandoned-request.md): A gateway woke, and committed what its client had given up on
 - [`abort-and-complete`](bug-abort-and-complete.md): An Abort and a Complete both succeeded
+- [`add-folder-drops-ordinary-names`](bug-add-folder-drops-ordinary-names.md): "Add a folder" left out files with such names as "Why?.pdf"
 - [`add-folder-leaves-files-out`](bug-add-folder-leaves-files-out.md): "Add a folder" leaves out files whose names are not in UTF-8
 - [`advised-undo-removes-later-backups`](bug-advised-undo-removes-later-backups.md): The advised undo removed all later backups
 - [`after-rescue`](bug-after-rescue.md): Seats that a rescue gave up served old answers, and acknowledged writes that were then lost
@@ -658,6 +659,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`s3fs-complete`](bug-s3fs-complete.md): `cp` into an s3fs mount exited with 0, and the file was not stored
 - [`s3fs-slow-line`](bug-s3fs-slow-line.md): s3fs could not store 50 MB over a line of 1 Mbit/s
 - [`salvage-end-503`](bug-salvage-end-503.md): A name whose deletion came back after a rescue got 503 in place of 404
+- [`salvaged-file-restored-spliced`](bug-salvaged-file-restored-spliced.md): A salvaged backup restored a file with a piece cut out
 - [`same-start-304`](bug-same-start-304.md): Two uploads that began in one second got one date, however far apart they ended
 - [`seats-ignore-clock-offset`](bug-seats-ignore-clock-offset.md): Seats ignored `clock_offset`
 - [`second-amend`](bug-second-amend.md): Metadata that had been changed before could not be changed while one laptop of three slept

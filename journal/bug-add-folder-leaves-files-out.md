@@ -8,10 +8,8 @@
 
 **Tried.** `webkitEntries` of the chooser is empty.
 
-**Fix.** In Chromium the button takes a handle on the folder, which shows such entries without their names. The page reports them, as it does for a drop. Other browsers have only the older chooser, and are untested.
+**Fix.** A drop shows such entries without their names, and the page reports them. So a folder is added only by a drop. A handle on the folder shows them too, but [hides others](bug-add-folder-drops-ordinary-names.md).
 
 **Links.** A second model tester found that Chromium passes over symbolic links. Neither a drop's entries nor a handle shows them. The page says that this can happen, which is no fix.
-
-**Cost.** Chromium refuses a handle on some folders, such as the home folder. Those must be dropped.
 
 **Tests.** `TestADroppedFolderNamesWhatItLacksAndStopsWhenTold`. `TestALinkInADroppedFolderIsStoredOrNamed` is the expected failure.

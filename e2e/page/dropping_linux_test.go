@@ -25,21 +25,17 @@ func TestADroppedFolderNamesWhatItLacksAndStopsWhenTold(t *testing.T) {
 	c.Gateway(0).CreateBucket("album")
 	p.click("Devices", "Files", "album")
 
-	// No test can answer the browser's chooser, so that is given the handle of what is dropped.
-	p.eval(`addEventListener("drop", event => {
-		const handle = event.dataTransfer.items[0].getAsFileSystemHandle()
-		window.showDirectoryPicker = () => handle
-	}, {once: true})`)
-
 	// The browser gives no name for what is named in Latin-1.
-	p.drop(photosNamed(t, "a.txt", "caf\xe9.txt", "\xe9t\xe9/in.txt", "z.txt"))
+	p.drop(photosNamed(t, "a.txt", "caf\xe9.txt", "\xe9t\xe9/in.txt", "Trip: Rome./Why?.url"))
 	p.sees("2 files stored", "2 of those could not be read", "in Photos/")
 	p.click("Close", "Dismiss")
 	p.open("Photos")
-	p.lists("a.txt", "z.txt")
+	p.lists("a.txt", "Trip: Rome.")
+
+	// Each of the browser's choosers would leave some of those out, and give no sign of it.
+	p.eval(`window.showDirectoryPicker = () => new Promise(() => {})`)
 	p.click("Add a folder")
-	p.sees("2 files stored", "2 of those could not be read", "in Photos/")
-	p.click("Close")
+	p.sees("drop it on this page")
 
 	// This drop is still being listed when its first file is stopped.
 	p.eval(`(() => {

@@ -48,7 +48,7 @@ func TestFilesAreStoredFoundRenamedDeletedAndBroughtBack(t *testing.T) {
 	}
 
 	t.Log("a file is replaced only if the member says so")
-	p.do(chromedp.SetUploadFiles(chromedp.CSS("input[type=file]:not([webkitdirectory])"),
+	p.do(chromedp.SetUploadFiles(chromedp.CSS("input[type=file]"),
 		[]string{fileOf(t, "letter.txt", "second")}))
 	p.sees("Already in the folder: letter.txt")
 	p.look("folder-with-clash")

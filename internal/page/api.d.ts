@@ -231,8 +231,3 @@ type Child = Node | string | false | null | undefined | Child[];
 type Place = { screen: string; bucket?: string; key?: string; search?: string; snapshot?: Snapshot };
 /** A folder, or a file. */
 type Item = { key: string; file?: StoredFile };
-
-// Only Chromium has this.
-interface Window {
-  showDirectoryPicker?: () => Promise<FileSystemDirectoryHandle>;
-}

@@ -3,29 +3,28 @@
 import { attempt, button, h, notify } from "./dom.js";
 import { icon } from "./icons.js";
 import { upload } from "./uploads.js";
-import { count } from "./words.js";
 
 /** A browser gives the page no sign of these. */
 const unseenLinks = "A browser passes over any symbolic links in a folder. Add what those lead to by itself.";
-/** Nor does the older of its choosers of these. */
-const unseenNames = "It may leave out links, and names that are not in UTF-8, so compare that with your folder.";
 
-/** A button that opens the system's choice of files, or of a folder.
- * @type {(into: Path, folder: boolean) => Child} */
-export function picker({ bucket, key }, folder) {
-  if (folder && window.showDirectoryPicker)
-    return button("Add a folder", () => addFolder({ bucket, key }), "wide-only");
-  const input = h("input", { type: "file", multiple: true, hidden: true, webkitdirectory: folder });
+/** A browser's choosers of a folder each leave files out unseen: one those named like "Why?.pdf", and the other those
+ * that it cannot read or name. Only a drop shows the page them all.
+ * @type {() => HTMLElement} */
+export function folderAdvice() {
+  const advice = "Drag the folder from your file manager, and drop it on this page.";
+  return button("Add a folder", () => notify(advice), "wide-only");
+}
+
+/** A button that opens the system's choice of files.
+ * @type {(into: Path) => Child} */
+export function picker({ bucket, key }) {
+  const input = h("input", { type: "file", multiple: true, hidden: true });
   input.onchange = () => {
     const files = Array.from(input.files ?? []);
     input.value = "";
-    upload(
-      files.map((file) => ({ path: { bucket, key: key + (file.webkitRelativePath || file.name) }, content: file })),
-    );
-    if (folder) notify(`The browser has found ${count(files.length, "file")}. ${unseenNames}`);
+    upload(files.map((file) => ({ path: { bucket, key: key + file.name }, content: file })));
   };
-  const label = folder ? "Add a folder" : [icon("upload"), "Add files"];
-  return [button(label, () => input.click(), folder ? "wide-only" : "primary"), input];
+  return [button([icon("upload"), "Add files"], () => input.click(), "primary"), input];
 }
 
 /** @type {(area: HTMLElement, into: Path) => void} */
@@ -66,44 +65,7 @@ async function* filesIn(entries, { bucket, key }) {
       unread.push(entry.fullPath.slice(1));
     }
   }
-  failIfAny(unread);
-}
-
-/** @type {(unread: string[]) => void} */
-function failIfAny(unread) {
   if (unread.length) throw new Error(`${unread.length} of those could not be read or stored, such as ${unread[0]}`);
-}
-
-/** Unlike a list of files, a handle on a folder shows the entries that the browser cannot name.
- * @type {(into: Path) => Promise<void>} */
-async function addFolder(into) {
-  const folder = await window.showDirectoryPicker?.().catch(() => undefined);
-  notify(folder ? unseenLinks : "No folder was chosen. If the browser refuses one, drop it here instead.");
-  if (folder) await upload(filesUnder(folder, into));
-}
-
-/** @param {FileSystemDirectoryHandle} top @param {Path} into
- * @returns {AsyncGenerator<import("./uploads.js").Chosen>} */
-async function* filesUnder(top, { bucket, key }) {
-  const unread = [];
-  /** @type {[FileSystemHandle, string][]} */
-  const handles = [[top, ""]];
-  for (const [handle, above] of handles) {
-    const name = above + handle.name;
-    try {
-      if (!handle.name) unread.push(`one in ${above || "your choice"} whose name is not in UTF-8`);
-      else if (handle instanceof FileSystemFileHandle)
-        yield { path: { bucket, key: key + name }, content: await handle.getFile() };
-      else if (handle instanceof FileSystemDirectoryHandle) {
-        const before = handles.length;
-        for await (const inside of handle.values()) handles.push([inside, `${name}/`]);
-        if (handles.length === before) yield { path: { bucket, key: `${key}${name}/` }, content: new Blob() };
-      }
-    } catch {
-      unread.push(name);
-    }
-  }
-  failIfAny(unread);
 }
 
 /** @type {(entry: FileSystemFileEntry) => Promise<File>} */
