@@ -203,3 +203,25 @@ func TestAShrinkingEpochDoesNotLeaveHalfOfItsSeatsToSleepers(t *testing.T) {
 		s.put("a", "2")
 	})
 }
+
+// Nine seats and a standby are left, and four seats never sleep. One lid closes, and the other four do once it has been noticed.
+func TestAShrunkenEpochReplacesASleeperBeforeMoreLidsClose(t *testing.T) {
+	play(t, large, func(s scene) {
+		owls, sleepers := s.bench()[:4], s.bench()[4:]
+		s.put("a", "1")
+		holdAwake(owls...)
+		for _, h := range sleepers[:5] {
+			h.Sleep()
+			time.Sleep(15 * time.Second)
+		}
+		sleepers = slices.DeleteFunc(s.Seats(), func(h *indextest.Host) bool { return slices.Contains(owls, h) })
+		if len(sleepers) != 5 {
+			s.t.Fatalf("the epoch is %+v", s.Latest())
+		}
+		sleepers[0].Sleep()
+		time.Sleep(indextest.HintDelay + 3*time.Second)
+		each(sleepers[1:], (*indextest.Host).Sleep)
+		time.Sleep(15 * time.Second)
+		s.put("a", "2")
+	})
+}

@@ -31,6 +31,8 @@ const (
 
 	// An epoch is ample while at most one seat in ampleShare does not serve.
 	ampleShare = 8
+	// roomySeats can lose one, and then five more at once.
+	roomySeats = 13
 )
 
 // Facts is what this run has heard of a partition's latest epoch. Its lists are only appended to.

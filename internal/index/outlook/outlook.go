@@ -259,6 +259,11 @@ func (o Outlook) Ample() bool {
 	return serving > seat.Ideal(o.Planner.Homes, false) && serving >= seats-seats/ampleShare
 }
 
+// Shrunken reports whether an epoch has lost seats to the evening, and is left with so few that a handful of lids can stop it.
+func (o Outlook) Shrunken() bool {
+	return len(o.Config.Seats) < min(o.Planner.Size(), roomySeats)
+}
+
 // Spares lists the best n candidates that have no seat and seem awake.
 func (o Outlook) Spares(n int) []identity.Key {
 	var keys []identity.Key

@@ -237,7 +237,8 @@ func (s *Scheduler) schedule(p uint16, u urgency) (look time.Time, start bool) {
 		} else if u == empty && o.Stopped() { // the seats ahead may have lost their disks, and then never propose
 			wait = time.Duration(o.Turn) * startGrace
 		}
-		if o.Ample() && !o.Config.Due(o.Awake, o.Length) && !slices.ContainsFunc(o.Config.Keys(), s.goesSoon) {
+		atRisk := o.Shrunken() && o.Absent() > 0 || slices.ContainsFunc(o.Config.Keys(), s.goesSoon)
+		if o.Ample() && !o.Config.Due(o.Awake, o.Length) && !atRisk {
 			wait += ampleWait
 		}
 		self := s.host.Self
