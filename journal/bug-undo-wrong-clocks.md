@@ -14,6 +14,6 @@ At first it wrote in any case. The test showed that a second undo could then not
 | Seal the writer's own time into each record | One wrong clock on a writer looks just like two on the seats. Undos that are right today would then exit with 1. |
 | For `backdated-writes`, name each write within two minutes before the time | That is nearly every undo to a time from `history`, as the stolen device has mostly made the last true writes too. |
 
-**Tests.** `TestAnUndoNamesWhatTwoWrongClocksMayHaveMisdated`, `TestOneWrongClockLeavesAnUndoSure`. `TestTwoClocksThatWereWrongMisleadNoUndo` is the expected failure.
+**Tests.** `TestAnUndoNamesWhatTwoWrongClocksMayHaveMisdated`, `TestOneWrongClockLeavesAnUndoSure`. `TestTwoWrongClocksMisleadNoUndo` and `TestTwoClocksThatWereWrongMisleadNoUndo` are the expected failures. Both want the right version, and take no warning for it.
 
 **Cost.** One more round for the plan and one for the undo. Each waits a second if a seat is silent.

@@ -156,28 +156,34 @@ func TestALongForgottenForgeryDeletesNothing(t *testing.T) {
 
 // The write is on three seats of five, of which two then sleep. It looks just like a forgery.
 func TestTheLastWriteOfARevokedDeviceIsKept(t *testing.T) {
-	play(t, indextest.Options{Homes: 8, Hints: true}, func(s scene) {
-		s.put("a", "1")
-		time.Sleep(time.Minute)
-		holders := s.Seats()[:3]
-		s.drop(func(_ identity.Key, call rpc.Call) bool {
-			return call.Method == wire.Survey.Method || (call.Method == wire.Reserve.Method || call.Method == wire.Put.Method) && !among(holders, call.To)
+	for title, end := range map[string]func(scene, []*indextest.Host){
+		"one wakes":       func(_ scene, sleepers []*indextest.Host) { sleepers[0].Wake() },
+		"neither returns": func(s scene, sleepers []*indextest.Host) { kill(sleepers...); s.Dismiss(sleepers...) },
+	} {
+		t.Run(title, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 8, Hints: true}, func(s scene) {
+				s.put("a", "1")
+				time.Sleep(time.Minute)
+				holders := s.Seats()[:3]
+				s.drop(func(_ identity.Key, call rpc.Call) bool {
+					writes := call.Method == wire.Reserve.Method || call.Method == wire.Put.Method
+					return call.Method == wire.Survey.Method || writes && !among(holders, call.To)
+				})
+				s.put("a", "2")
+				s.put("b", "1")
+				s.replaceGateway()
+				each(holders[:2], (*indextest.Host).Sleep)
+				s.drop(nil)
+				s.refuses(s.gw, "a")
+				time.Sleep(10 * time.Minute)
+				end(s, holders[:2])
+				time.Sleep(2 * time.Minute)
+				s.expect(s.gw, "a", "2")
+				kill(holders[0], holders[2])
+				s.expect(s.gw, "b", "1")
+			})
 		})
-		s.put("a", "2")
-		s.put("b", "1")
-		s.replaceGateway()
-		holders[0].Sleep()
-		holders[1].Sleep()
-		s.drop(nil)
-		s.refuses(s.gw, "a")
-		time.Sleep(10 * time.Minute)
-		holders[0].Wake()
-		time.Sleep(2 * time.Minute)
-		s.expect(s.gw, "a", "2")
-		holders[0].Kill()
-		holders[2].Kill()
-		s.expect(s.gw, "b", "1")
-	})
+	}
 }
 
 // Seats that differed for good could not park.

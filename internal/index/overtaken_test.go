@@ -26,23 +26,7 @@ func TestAnOvertakenWriteOutlastsAChangeWithoutItsSeat(t *testing.T) {
 	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
 		s.put("k", "old")
 		seats := s.Seats()
-		writer, rival := s.Gateway("owner"), s.seeing("owner", seats[1:]...)
-		slow, generation := s.next(writer, "k", "slow")
-		barred, lift, lifted := make(chan struct{}), make(chan struct{}), make(chan error)
-		go func() {
-			lifted <- s.update(s.t.Context(), rival, func(string) (string, error) {
-				close(barred)
-				<-lift
-				return "", errUnmet
-			})
-		}()
-		<-barred
-		s.want(s.putAndResume(writer, slow, generation, func() {
-			close(lift)
-			s.want(<-lifted, errUnmet)
-			s.put("k", "new")
-			s.confine(writer, seats[:2]...)
-		}), nil)
+		s.putOvertaken(s.Gateway("owner"))
 		s.changeWithout(seats[0])
 		s.remembers("k", "new*", "slow", "old")
 	})

@@ -2,12 +2,15 @@ package index_test
 
 import (
 	"errors"
+	"regexp"
+	"slices"
 	"testing"
 	"time"
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/knownbug"
 )
 
 // overwrite sets "k" by so many swaps, and then by a plain write if that is asked for.
@@ -64,32 +67,48 @@ func TestAPlainWriteThatOthersOvertookSucceeds(t *testing.T) {
 	}
 }
 
-// A bar on two seats stops the write, and is then lifted. A reader finds the record on the third, and it is replaced.
+// putOnFirstSeat writes "slow" while a bar on the other seats stops it. It lifts the bar, runs meanwhile, and carries the
+// write on, which must succeed.
+func (s scene) putOnFirstSeat(writer *indextest.Gateway, meanwhile func()) {
+	rival := s.seeing("owner", s.Seats()[1:]...)
+	slow, generation := s.next(writer, "k", "slow")
+	barred, lift, lifted := make(chan struct{}), make(chan struct{}), make(chan error)
+	go func() {
+		lifted <- s.update(s.t.Context(), rival, func(string) (string, error) {
+			close(barred)
+			<-lift
+			return "", errUnmet
+		})
+	}()
+	<-barred
+	s.want(s.putAndResume(writer, slow, generation, func() {
+		close(lift)
+		s.want(<-lifted, errUnmet)
+		meanwhile()
+	}), nil)
+}
+
+// putOvertaken has a plain write replace "slow" before the first seat passes that on.
+func (s scene) putOvertaken(writer *indextest.Gateway) {
+	seats := s.Seats()
+	s.putOnFirstSeat(writer, func() {
+		s.put("k", "new")
+		s.confine(writer, seats[:2]...)
+	})
+}
+
 func TestAPlainWriteThatWasReadAndReplacedIsNotMadeAgain(t *testing.T) {
 	play(t, indextest.Options{Homes: 3}, func(s scene) {
 		s.put("k", "old")
 		seats := s.Seats()
-		slow, generation := s.next(s.gw, "k", "slow")
-		barred, lift, lifted := make(chan struct{}), make(chan struct{}), make(chan error)
-		go func() {
-			lifted <- s.update(s.t.Context(), s.seeing("owner", seats[1:]...), func(string) (string, error) {
-				close(barred)
-				<-lift
-				return "", errUnmet
-			})
-		}()
-		<-barred
-		s.want(s.putAndResume(s.gw, slow, generation, func() {
-			close(lift)
-			s.want(<-lifted, errUnmet)
+		s.putOnFirstSeat(s.gw, func() {
 			s.expect(s.seeing("owner", seats[:2]...), "k", "slow")
 			s.put("k", "new")
-		}), nil)
+		})
 		s.expect(s.gw, "k", "new")
 	})
 }
 
-// A bar on two seats stops the write, and is then lifted. A plain write replaces it before the third seat passes it on.
 func TestAPlainWriteThatOneSeatHasIsNotAcknowledgedUntilMostKeepIt(t *testing.T) {
 	for _, member := range []string{"owner", "friend"} {
 		t.Run(member, func(t *testing.T) {
@@ -97,37 +116,32 @@ func TestAPlainWriteThatOneSeatHasIsNotAcknowledgedUntilMostKeepIt(t *testing.T)
 				s.grant(s.friend(true))
 				s.nextEpoch()
 				s.put("k", "old")
-				seats := s.Seats()
-				writer, others := s.Gateway(member), s.seeing("owner", seats[1:]...)
-				slow, generation := s.next(writer, "k", "slow")
-				barred, lift, lifted := make(chan struct{}), make(chan struct{}), make(chan error)
-				go func() {
-					lifted <- s.update(s.t.Context(), others, func(string) (string, error) {
-						close(barred)
-						<-lift
-						return "", errUnmet
-					})
-				}()
-				<-barred
-				s.want(s.putAndResume(writer, slow, generation, func() {
-					close(lift)
-					s.want(<-lifted, errUnmet)
-					s.put("k", "new")
-					s.confine(writer, seats[:2]...)
-				}), nil)
-				kept := false
-				s.want(others.History(s.t.Context(), s.Bucket, index.HistoryQuery{}, func(versions []index.Version) error {
-					for _, v := range versions {
-						kept = kept || string(v.Record.Entry.Summary) == "slow"
-					}
-					return nil
-				}), nil)
-				if !kept {
-					s.t.Error("the history lacks an acknowledged write")
-				}
+				others := s.seeing("owner", s.Seats()[1:]...)
+				s.putOvertaken(s.Gateway(member))
+				s.gw = others
+				s.remembers("k", "new*", "slow", "old")
 			})
 		})
 	}
+}
+
+// Those seats cannot say what became of the write. It must be made again or be in the history, and not be refused.
+func TestAnOvertakenPlainWriteSucceedsOnSeatsOfAnEarlierRelease(t *testing.T) {
+	if knownbug.Open(t, "old-seats-fail-plain-puts", regexp.QuoteMeta(index.ErrOvertaken.Error())) {
+		return
+	}
+	play(t, indextest.Options{Homes: 3}, func(s scene) {
+		s.untraced.Store(true)
+		s.put("k", "old")
+		writer := s.Gateway("owner")
+		slow, generation := s.next(writer, "k", "slow")
+		s.overwrite("new", 1, true)
+		s.want(s.putAndResume(writer, slow, generation, nothing), nil)
+		isSlow := func(v index.Version) bool { return string(v.Record.Entry.Summary) == "slow" }
+		if !slices.ContainsFunc(s.versions(s.gw, index.HistoryQuery{}), isSlow) {
+			s.t.Error("the history lacks an acknowledged write")
+		}
+	})
 }
 
 // The swap's record reaches one seat, and its gateway hears nothing until others have written.

@@ -118,6 +118,20 @@ func TestOneWrongClockLeavesAnUndoSure(t *testing.T) {
 	})
 }
 
+// The undo is not only to warn, but to bring the bucket back.
+func TestTwoWrongClocksMisleadNoUndo(t *testing.T) {
+	if knownbug.Open(t, "undo-wrong-clocks", `the bucket holds map\[\], not`) {
+		return
+	}
+	inStreet(t, func(s street) {
+		s.misdate(time.Hour)
+		saved, before := s.fill(1), s.moment()
+		s.put(s.owner, "0", "junk")
+		s.undo(undo.Scope{}, before)
+		s.holds(saved)
+	})
+}
+
 func TestTwoClocksThatWereWrongMisleadNoUndo(t *testing.T) {
 	if knownbug.Open(t, "undo-wrong-clocks", `the bucket holds map\[\], not`) {
 		return
@@ -127,9 +141,8 @@ func TestTwoClocksThatWereWrongMisleadNoUndo(t *testing.T) {
 		saved, before := s.fill(1), s.moment()
 		s.put(s.owner, "0", "junk")
 		s.misdate(0)
-		if done := s.undo(undo.Scope{}, before); done.Unsure.Objects == 0 {
-			s.holds(saved)
-		}
+		s.undo(undo.Scope{}, before)
+		s.holds(saved)
 	})
 }
 
