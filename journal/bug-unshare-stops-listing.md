@@ -9,4 +9,6 @@
 **Fix.** Only a seat that has served throughout the epoch gives a reason to wait. A lying seat can so again pass a forgery to a sleeper that wakes while the third seat is away. That needs an altered laptop, and the outage did not.
 A laptop that was cut off from the network, and did not sleep, still waits. It sees just what it would if the liar had kept silent for a while.
 
+The refusal used to blame a handover. It now says that laptops may be waiting for those that do not answer, and that `status` names them. `TestARevokedDevicesTrueWriteStopsNoBucketForGood` checks both.
+
 **Test.** `TestASleeperTakesARevokedDevicesTrueWriteFromOneSeat`. `TestASeatThatWasCutOffTakesARevokedDevicesTrueWrite` is the expected failure.

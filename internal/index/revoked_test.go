@@ -2,7 +2,9 @@ package index_test
 
 import (
 	"context"
+	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -193,6 +195,9 @@ func TestARevokedDevicesTrueWriteStopsNoBucketForGood(t *testing.T) {
 				s.drop(nil)
 				time.Sleep(10 * time.Minute)
 				s.refuses(s.gw, "a")
+				if _, err := s.get(s.gw, "a"); !strings.Contains(fmt.Sprint(err), "wait for the 1 that") {
+					s.t.Error("the refusal does not mention the laptop that is waited for:", err)
+				}
 				if awaited := behind.Server.Halts().Awaited; !slices.Contains(awaited, away.Key) {
 					s.t.Error("the report does not name the laptop that is waited for")
 				}

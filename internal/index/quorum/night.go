@@ -63,6 +63,10 @@ func (r *run[Q, A]) refusal() error {
 	case answers+unready >= r.need():
 		cause = fmt.Sprintf("%d of its %d laptops are handing over, have restarted or have a failing disk: try again soon",
 			unready, seats)
+		if away := seats - answers - unready - busy; away > 0 {
+			cause = fmt.Sprintf("%d of its %d laptops are handing over, have restarted, have a failing disk or wait for the %d that "+
+				"do not answer: try again soon, and if that lasts, `keyroute status` names those to wake", unready, seats, away)
+		}
 	case answers+unready+busy >= r.need():
 		cause = fmt.Sprintf("%d of its %d laptops are too busy to answer: try again soon", busy, seats)
 	default:
