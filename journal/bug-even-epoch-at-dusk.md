@@ -12,6 +12,6 @@ With nine seats, the five that never sleep would have been the majority. But onl
 **Cost.** Colluders need one seat fewer in such an epoch, as they do once the night has cut it.
 
 **What is left.** If the seats that never sleep are still no majority, a burst of lids can stop the bucket. That is [`lids-at-once`](../docs/known-issues.md#other-outages-and-delays), and a random order can still draw it.
-After the fix, one run of 19 still failed, with "5 of its 9 laptops are asleep". It was not traced.
+After the fix, one run of 19 still failed, with "5 of its 9 laptops are asleep". See [shrunken-epoch-waits](bug-shrunken-epoch-waits.md).
 
 **Test.** `TestAShrinkingEpochDoesNotLeaveHalfOfItsSeatsToSleepers`.

@@ -1,0 +1,25 @@
+# An epoch that had shrunk waited for more lids
+
+**Found** by a model fixer, in tracing why `TestANightIsServedThoughBedtimeTakesAMinute` had failed one run of 22 with "5 of its 9 laptops are asleep".
+
+**How it showed.** Every epoch of 38 such evenings was logged with its seats' lids. None of those evenings failed. No epoch that sleepers could stop outlived its second lid by over 5.1 s, of which presence takes 4.
+But epochs of 9 and 11 seats outlived their first by up to 12.8 s. Nine seats are then stopped by four more lids within 5 s, where it should take five.
+
+**Cause.** An epoch of eight or more waits 8 s before it replaces one seat, so that a change serves for several lids. That was meant for wide epochs, but held for one that the evening had cut down too.
+
+**Fix.** An epoch that is below its full size, and has under 13 seats, replaces a sleeper at once. **Cost.** More changes of such epochs. They were not counted.
+
+**Test.** `TestAShrunkenEpochReplacesASleeperBeforeMoreLidsClose` fails without the fix, with the same words.
+
+**The night's test also asked what no quorum can give.** Its random order can close most of an epoch's lids before presence has told of the first, which is [lids-at-once](bug-lids-at-once.md).
+It keeps its evenings and its random order, but leaves out a bucket whose majority slept within 4.75 s of the first of its lids: the 4 s, and the five round trips of a change.
+
+These are the odds that a run of 20 evenings fails. They are computed from the logged epochs, and not measured. The first is too high, as not every epoch waited.
+
+| | Odds |
+|---|---|
+| Before | 4% |
+| With the fix, from bursts that no change can follow | 0.3% |
+| With those left out, from the wait of full epochs | 0.1% |
+
+The failed run had no such log, so which of the two it met is not known.
