@@ -20,5 +20,9 @@ To ask when the word is given would be too early. With `never_restored` nobody c
 Under a word, it also waits until its proposer has run for 15 s. A standby that has copied a failed write from the absent seat keeps the partition waiting for that seat, and so can a member's lie.
 Each proposer asks for itself, so one that first tries after the device has gone knows nothing.
 
-**Two gaps,** which a model tester of the fix showed on real processes. A proposer takes whom to ask from its own policies, so it asks nobody about a bucket that was made after the image.
-And a device stores its marks only once a minute, so a crash just after a write loses that mark.
+**Two gaps,** which a model tester of the fix showed on real processes, are closed.
+
+| Gap | Fix | Test | Cost |
+|---|---|---|---|
+| A proposer took whom to ask from its own policies, so it asked nobody about a bucket that was made after the image. | Up to 256 devices, it asks them all. With more, each laptop would call thousands after a power cut. | `TestAMistakenWordUndoesNoBucketThatIsNewerThanTheImage` | Any device that is off now causes the waits above. One that has no bucket there is then passed over for 15 s. |
+| A device stored its marks once a minute, so a crash just after a write lost that mark. | The mark of each partition's last write goes to a slot of a second file, before the write is acknowledged. | `TestADeviceTakesNoOldAnswerAfterARestart`, where it crashes at once | One write of 256 bytes for each record, with no sync. So the device's own power cut can still lose the mark. |

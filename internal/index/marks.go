@@ -65,6 +65,7 @@ func (c *Client) mark(bucket Bucket, entry Entry, generation uint64, epoch seat.
 func (c *Client) noteLastWrite(key record.Key) {
 	if m, marked := c.marks.Peek(key); marked {
 		c.lastWrites.Add(key.Bucket.Partition(), m.stored(key))
+		c.storeLastWrite(m.stored(key))
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 
 // Every seat is put back from an image, so only the device can know that an answer is old.
 func TestADeviceTakesNoOldAnswerAfterARestart(t *testing.T) {
-	for _, how := range []string{"it is stopped", "it crashes later"} {
+	for _, how := range []string{"it is stopped", "it crashes later", "it crashes at once"} {
 		t.Run(how, func(t *testing.T) {
 			play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
 				file := filepath.Join(s.t.TempDir(), "marks")
@@ -29,7 +29,7 @@ func TestADeviceTakesNoOldAnswerAfterARestart(t *testing.T) {
 				s.put("a", "new")
 				if how == "it is stopped" {
 					stop()
-				} else {
+				} else if how == "it crashes later" {
 					time.Sleep(time.Minute)
 				}
 				synctest.Wait()

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"io/fs"
+	"os"
 	"time"
 
 	"keyroute.example/keyroute/internal/codec"
@@ -14,7 +15,7 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// storeMarksEvery bounds the marks that a crash loses. The whole file, of up to 1.6 MB, is written each time.
+// storeMarksEvery bounds the marks that a crash loses, but for those of last writes. The whole file, of up to 1.6 MB, is written each time.
 const storeMarksEvery = time.Minute
 
 // storedMarks has the marks of each index, the least recently used first. The last write in each partition
@@ -33,8 +34,8 @@ type storedMark struct {
 // only knows less, as a new one does.
 func (c *Client) RecallMarks(path string) error {
 	data, err := safefile.ReadChecked(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
+	if errors.Is(err, fs.ErrNotExist) { // its owner may have deleted it, to accept older answers
+		return safefile.Remove(slotsPath(path))
 	}
 	var stored storedMarks
 	if err == nil {
@@ -42,6 +43,12 @@ func (c *Client) RecallMarks(path string) error {
 	}
 	if err != nil {
 		return err
+	}
+	if stored == nil {
+		stored = storedMarks{}
+	}
+	for _, last := range readSlots(path) {
+		stored[last.Successor] = append(stored[last.Successor], last.Mark, last.Mark)
 	}
 	for id, marks := range stored {
 		client := c.For(id)
@@ -62,11 +69,21 @@ func (c *Client) RecallMarks(path string) error {
 // as a full disk must not stop the device.
 func (c *Client) KeepMarks(ctx context.Context, path string) {
 	f := c.family
-	for running := true; running; {
-		running = wake.After(ctx, storeMarksEvery)
+	store := func() {
 		if f.marked.Swap(false) && safefile.WriteChecked(path, codec.Marshal(f.allMarks())) != nil {
 			f.marked.Store(true)
 		}
+	}
+	if slots, err := os.OpenFile(slotsPath(path), os.O_WRONLY|os.O_CREATE, 0o600); err == nil {
+		f.slots.Store(slots)
+		defer slots.Close()
+		defer f.slots.Store(nil)
+	}
+	f.marked.Store(true) // the slots count only beside the file
+	store()
+	for running := true; running; {
+		running = wake.After(ctx, storeMarksEvery)
+		store()
 	}
 }
 

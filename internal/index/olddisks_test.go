@@ -50,6 +50,23 @@ func TestAMistakenWordUndoesNoWriteThatADeviceKnowsOf(t *testing.T) {
 	}
 }
 
+// Neither seat that answers has a record that names the bucket's owner.
+func TestAMistakenWordUndoesNoBucketThatIsNewerThanTheImage(t *testing.T) {
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		synctest.Wait()
+		seats := s.Seats()
+		image := seats[0].Disk()
+		s.only(seats[:2]...)
+		s.put("a", "new")
+		seats[1].Sleep()
+		seats[0].Restore(image)
+		seats[0].NeverRestored = true
+		seats[0].Start()
+		s.drop(nil)
+		s.waitsFor(seats[1])
+	})
+}
+
 // Three seats of five have a write. Two of them go back to images, and the third sleeps.
 func TestTwoOldDisksUndoNoWriteThatAnotherNodeKnowsOf(t *testing.T) {
 	for witness, homes := range map[string]int{"a device": 5, "a standby": 6} {

@@ -3,6 +3,7 @@ package index
 import (
 	"context"
 	"maps"
+	"os"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -18,7 +19,8 @@ type family struct {
 	config  Config
 	mu      sync.Mutex
 	clients map[roster.Hash]*Client
-	marked  atomic.Bool // since the marks were last stored
+	marked  atomic.Bool             // since the marks were last stored
+	slots   atomic.Pointer[os.File] // see storeLastWrite; nil unless KeepMarks runs
 }
 
 // NewClient makes a client of the original index.

@@ -29,7 +29,7 @@ import (
 
 const (
 	// A device has markPatience to answer, and so many are asked at once.
-	markPatience, devicesAtOnce = 2 * time.Second, 64
+	markPatience, devicesAtOnce = 2 * time.Second, 256
 	// hearingTime is how long a laptop that has started may take to reach the devices that are on.
 	hearingTime = 15 * time.Second
 	// markEpochs is how many epochs back a write's stamp may be from. No tombstone expires in so few.
@@ -82,6 +82,7 @@ func (pr *attempt) askDevices(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	devices = append(devices, pr.otherDevices(devices)...)
 	request := wire.MarksRequest{
 		Successor: successor.Of(pr.host.Roster.Current()).ID, Partition: old.Partition, Epoch: old.Epoch - min(old.Epoch, markEpochs),
 	}
@@ -98,6 +99,9 @@ func (pr *attempt) askDevices(ctx context.Context) error {
 			marks, err := wire.Marks.Call(ctx, successor.Real(pr.host.Endpoint), rpc.Call{To: device, Class: pace.Index}, request)
 			if errors.Is(err, rpc.ErrNotYet) || errors.Is(err, rpc.ErrNoMethod) { // it cannot say, however long the wait
 				return nil
+			}
+			if err != nil && time.Since(pr.host.Started) >= hearingTime {
+				pr.missed.Add(device, time.Now())
 			}
 			mu.Lock()
 			defer mu.Unlock()
@@ -142,6 +146,21 @@ func (pr *attempt) users() (devices []identity.Key, _ error) {
 		}
 	}
 	return devices, err
+}
+
+// otherDevices lists the rest, if all can be asked at once. An old disk lacks the buckets and the guests that are newer
+// than it. One that has just failed to answer is left out, or hundreds of empty partitions would each wait for it.
+func (pr *attempt) otherDevices(users []identity.Key) (others []identity.Key) {
+	all := pr.host.Roster.Current().Gateways()
+	if len(all) > devicesAtOnce {
+		return nil
+	}
+	for _, device := range all {
+		if missed, _ := pr.missed.Peek(device.Key); time.Since(missed) >= hearingTime && !slices.Contains(users, device.Key) {
+			others = append(others, device.Key)
+		}
+	}
+	return others
 }
 
 // vetDisks merges the frozen records, and fails if a device or a standby knows of a write that they lack.

@@ -66,6 +66,7 @@ type Proposer struct {
 	checker   *reconcile.Checker
 	moved     prometheus.Counter
 	epochs    *prometheus.CounterVec
+	missed    *lru.Cache[identity.Key, time.Time] // when each device last failed to tell its marks
 
 	mu     sync.Mutex
 	untold map[identity.Key][]wire.News // see tell
@@ -86,9 +87,10 @@ func NewVoter(
 // NewProposer makes the Proposer of the voter's host.
 func NewProposer(voter *Voter, checker *reconcile.Checker) *Proposer {
 	host := voter.host
+	missed, _ := lru.New[identity.Key, time.Time](devicesAtOnce) // only a size of zero fails
 	return &Proposer{
 		host: host, copier: voter.copier, verifier: voter.verifier, observer: voter.observer, scheduler: voter.scheduler,
-		contests: voter.contests, voter: voter, checker: checker, untold: map[identity.Key][]wire.News{},
+		contests: voter.contests, voter: voter, checker: checker, missed: missed, untold: map[identity.Key][]wire.News{},
 		moved: host.Counter("seat_moves_total", "Seats that this host has moved from one host to another."),
 		epochs: promauto.With(host.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "keyroute_index_epochs_total", Help: "Epochs that this host has begun.",
