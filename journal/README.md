@@ -689,6 +689,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`shared-with-all`](bug-shared-with-all.md): The code of a bucket shared with everyone outlives a membership
 - [`short-generation`](bug-short-generation.md): A short generation switched parking off
 - [`short-runs`](bug-short-runs.md): A laptop that restarted often never collected, and never counted silence
+- [`shrunken-epoch-waits`](bug-shrunken-epoch-waits.md): An epoch that had shrunk waited for more lids
 - [`sibling-unfences`](bug-sibling-unfences.md): Given-up seats still served if their homes had other laptops, or one disk was emptied
 - [`sick-after-reboot`](bug-sick-after-reboot.md): Laptops called their disks failing after a power cut
 - [`sick-disk-wait`](bug-sick-disk-wait.md): One sick disk holds requests up

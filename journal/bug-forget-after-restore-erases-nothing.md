@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `TestForgettingSaysThatARestoredBucketsOldOneStays`.
+
+**Still open:** the old bucket's copy stays. `TestForgettingErasesWhatWasDeletedSinceARestore` is the expected failure.

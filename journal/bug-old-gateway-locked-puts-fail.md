@@ -10,3 +10,4 @@
 
 **What remains.** A gateway of 0.6 and two of 0.5 raced on one version's hold and tags. The latter got 503 for 10 of 51 requests in two runs, and for none of 94 in one run before the fix for hidden locks.
 By reading, the swap that secures a hold bars their filing, which 0.5 does not try again.
+`TestOldGatewayHoldsFail` is the expected failure, on real processes. It got its first 503 within 3 s, and none in 60 s with all three devices at 0.5.

@@ -9,3 +9,6 @@
 **Fix.** In a copy that 0.5 began, an object without versions is copied only if its key has no record, as 0.5 did. If the key now gives something else, the command names it.
 
 **Test.** `TestAFurtherRunAddsNothingThatRelease05HadCopied`.
+
+**A report that `restore --as` revives a deleted `null` version** gave no more detail, and may have been this bug. `TestAFurtherRunLeavesACopyAsItsClientsHaveLeftIt` looks for another way: random requests to the copy, and then a further run.
+Two seeds of 150 brought versions back. Both had emptied the copy, which then begins afresh, as the manual says. The test now keeps an object there.

@@ -39,3 +39,11 @@ func TestUsageOmitsOldGuestObjects(t *testing.T) {
 	}
 	play(t, "upgrade/usage_omits_old_guest_objects.py", "0.4", "0.3")
 }
+
+func TestOldGatewayHoldsFail(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "old-gateway-holds-fail", `the devices of 0.5 got \['503`) {
+		return
+	}
+	play(t, "upgrade/old_gateway_holds_fail.py", "0.5")
+}

@@ -15,7 +15,7 @@ import (
 func TestMain(m *testing.M) { coop.Main(m) }
 
 // variables tell a script where the programs of earlier releases are.
-var variables = map[string]string{"0.3": "KEYROUTE_03", "0.4": "KEYROUTE_OLD"}
+var variables = map[string]string{"0.3": "KEYROUTE_03", "0.4": "KEYROUTE_OLD", "0.5": "KEYROUTE_05"}
 
 // play runs a script of testdata, which makes namespaces of its own. It exits with 0 only if the promise holds.
 // Run by hand, a script takes the argument "control", which leaves the bug's trigger out.

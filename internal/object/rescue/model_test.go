@@ -59,33 +59,33 @@ func (d *device) see(bucket string) (all []seen) {
 func pick[T any](random *rand.Rand, from ...T) T { return from[random.IntN(len(from))] }
 
 // play makes random requests, of which some are refused.
-func (d *device) play(random *rand.Rand, requests int) {
+func (d *device) play(random *rand.Rand, bucket string, requests int) {
 	ctx := d.t.Context()
 	for range requests {
 		fresh := fmt.Sprint(random.Uint32())
-		v := pick(random, append(d.see("photos"), seen{key: "a", id: object.NullVersion})...)
+		v := pick(random, append(d.see(bucket), seen{key: "a", id: object.NullVersion})...)
 		var err error
 		kind := pick(random, "put", "put", "put", "delete", "erase", "tag", "lock", "copy", "switch")
 		switch kind {
 		case "put":
-			err = d.tryPut("photos", pick(random, "a", "b", "c"), fresh)
+			err = d.tryPut(bucket, pick(random, "a", "b", "c"), fresh)
 		case "delete":
-			err = d.Delete(ctx, "photos", v.key)
+			err = d.Delete(ctx, bucket, v.key)
 		case "erase":
-			_, err = d.DeleteVersions(ctx, "photos", v.key, []string{v.id}, false)
+			_, err = d.DeleteVersions(ctx, bucket, v.key, []string{v.id}, false)
 		case "tag":
-			_, err = d.SetTags(ctx, "photos", v.key, v.id, fresh)
+			_, err = d.SetTags(ctx, bucket, v.key, v.id, fresh)
 		case "lock":
-			if err = d.SetLocking(ctx, "photos", object.DefaultRetention{}); err == nil {
-				err = d.SetRetention(ctx, "photos", v.key, v.id, object.Compliance, time.Now().AddDate(0, 1, 0), false)
+			if err = d.SetLocking(ctx, bucket, object.DefaultRetention{}); err == nil {
+				err = d.SetRetention(ctx, bucket, v.key, v.id, object.Compliance, time.Now().AddDate(0, 1, 0), false)
 			}
 		case "copy":
 			var source object.Object
-			if source, err = d.StatVersion(ctx, "photos", v.key, v.id); err == nil {
-				_, err = d.Copy(ctx, source, "photos", pick(random, v.key, "b"), object.Attributes{"label": fresh})
+			if source, err = d.StatVersion(ctx, bucket, v.key, v.id); err == nil {
+				_, err = d.Copy(ctx, source, bucket, pick(random, v.key, "b"), object.Attributes{"label": fresh})
 			}
 		case "switch":
-			err = d.SetVersioning(ctx, "photos", pick(random, object.Enabled, object.Enabled, object.Suspended))
+			err = d.SetVersioning(ctx, bucket, pick(random, object.Enabled, object.Enabled, object.Suspended))
 		}
 		d.t.Logf("%s %s %s: %v", kind, v.key, v.id, err)
 	}
@@ -99,13 +99,13 @@ func TestARescueGivesWhatClientsSawBeforeTheLoss(t *testing.T) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			inTown(t, 5, func(w *town) {
 				random := rand.New(rand.NewPCG(seed, 0))
-				w.owner.play(random, random.IntN(25))
+				w.owner.play(random, "photos", random.IntN(25))
 				early, late := w.owner.see("photos"), []seen(nil)
 				if done, got := w.owner.restoreAs(), w.owner.see("copy"); done.Unshown > 0 || !slices.Equal(got, early) {
 					w.t.Fatalf("the copy has\n%v\nand not\n%v", got, early)
 				}
 				w.loseAndRegain(func() {
-					w.owner.play(random, random.IntN(15))
+					w.owner.play(random, "photos", random.IntN(15))
 					late = w.owner.see("photos")
 				})
 				if got := w.owner.see("photos"); !slices.Equal(got, early) {
@@ -115,6 +115,27 @@ func TestARescueGivesWhatClientsSawBeforeTheLoss(t *testing.T) {
 				w.owner.put("photos", contents{rewritten: "since"})
 				pick(random, w.owner, w.device("owner")).copyBackAsShown()
 				w.owner.hasRegained(late, rewritten)
+			})
+		})
+	}
+}
+
+// Clients use the copy, and delete or replace some of its versions. The found bucket does not change.
+func TestAFurtherRunLeavesACopyAsItsClientsHaveLeftIt(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			inTown(t, 5, func(w *town) {
+				random := rand.New(rand.NewPCG(seed, 1))
+				w.owner.put("photos", contents{"a": "first"})
+				w.owner.play(random, "photos", random.IntN(20))
+				w.owner.restoreAs()
+				w.owner.play(random, "copy", random.IntN(12))
+				w.owner.put("copy", contents{"own": "1"}) // or it may be empty, and is then begun afresh
+				before := w.owner.see("copy")
+				w.owner.restoreAs()
+				if after := w.owner.see("copy"); !slices.Equal(after, before) {
+					w.t.Fatalf("the copy had\n%v\nand now has\n%v", before, after)
+				}
 			})
 		})
 	}

@@ -10,9 +10,11 @@ import (
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/rescue"
 	"keyroute.example/keyroute/internal/object/undo"
+	"keyroute.example/keyroute/internal/roster/rostertest"
 	"keyroute.example/keyroute/internal/seal"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -319,6 +321,35 @@ func TestForgettingSaysThatARestoredBucketsOldOneStays(t *testing.T) {
 				w.t.Fatalf("%+v, %v", plan, err)
 			}
 			w.Roster.LetGo(w.owner.client.Member.Key(), s.ID)
+		}
+	})
+}
+
+func TestForgettingErasesWhatWasDeletedSinceARestore(t *testing.T) {
+	if knownbug.Open(t, "forget-after-restore-erases-nothing", "the forgotten object is still served") {
+		return
+	}
+	inTown(t, 5, func(w *town) {
+		ctx := w.t.Context()
+		w.owner.put("photos", contents{"secret": "1", "other": "2"})
+		w.lose(original, 3)
+		w.succeed()
+		w.owner.restore()
+		want(w.t, w.owner.Delete(ctx, "photos", "secret"), nil)
+		plan, err := undo.PlanForgetting(ctx, w.owner.Objects, "photos", 0)
+		want(w.t, err, nil)
+		past, err := w.owner.Objects.Past(ctx, "photos")
+		want(w.t, err, nil)
+		recovery := rostertest.RecoveryOf(w.owner.client.Member.Key())
+		want(w.t, past.Drop(ctx, index.SignForget(recovery, plan.ID, plan.Through)), nil)
+		time.Sleep(time.Minute)
+		reader := w.device("owner")
+		found, err := reader.Read(ctx, rescue.ReadRequest{})
+		want(w.t, err, nil)
+		for _, b := range found.Buckets {
+			if _, err := reader.get(b.Shown, "secret"); err == nil {
+				w.t.Errorf("the forgotten object is still served, in %s", b.Shown)
+			}
 		}
 	})
 }
