@@ -9,10 +9,12 @@ But epochs of 9 and 11 seats outlived their first by up to 12.8 s. Nine seats ar
 
 **Fix.** An epoch that is below its full size, and has under 13 seats, replaces a sleeper at once. **Cost.** More changes of such epochs. They were not counted.
 
+In 25 evenings with the fix, such epochs mostly ended 4.8 s after their first lid, and 6.5 s after it at the latest.
+
 **Test.** `TestAShrunkenEpochReplacesASleeperBeforeMoreLidsClose` fails without the fix, with the same words.
 
 **The night's test also asked what no quorum can give.** Its random order can close most of an epoch's lids before presence has told of the first, which is [lids-at-once](bug-lids-at-once.md).
-It keeps its evenings and its random order, but leaves out a bucket whose majority slept within 4.75 s of the first of its lids: the 4 s, and the five round trips of a change.
+It keeps its evenings and its random order, but leaves out a bucket whose majority slept within 6 s of the first of its lids: the 4 s, and 2 s for a change. That takes 0.8 s, or more if it meets another closed lid.
 
 These are the odds that a run of 20 evenings fails. They are computed from the logged epochs, and not measured. The first is too high, as not every epoch waited.
 

@@ -123,9 +123,9 @@ func closeLidsWithinAMinute(t *testing.T) {
 			time.Sleep(time.Minute / time.Duration(len(sleepers)))
 		}
 		time.Sleep(time.Minute)
-		// A change takes five round trips, once presence has told of the lid.
+		// Once presence has told of a lid, a change takes five round trips, and waits for any seat that has just gone too.
 		s.All = slices.DeleteFunc(s.All, func(bucket index.Bucket) bool {
-			return s.mostSleptWithin(options.HintDelay+5*roundTrip, bucket, lids)
+			return s.mostSleptWithin(options.HintDelay+2*time.Second, bucket, lids)
 		})
 		if tried, failed := s.writeFor(time.Second / 2); len(failed) > 0 || tried == 0 {
 			s.t.Fatalf("%d of %d buckets refuse: %v", len(failed), tried, failed)
