@@ -4,6 +4,7 @@ import (
 	"fmt"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -24,6 +25,13 @@ var errPastCopies = fmt.Errorf("%w: the block's writer is past its quota", block
 // WithLapsed allows for a quota that has been in force, and that the roster has forgotten.
 func (l Limits) WithLapsed(quota int64) Limits {
 	l.lapsed = quota
+	return l
+}
+
+// WithFull allows for hosts that have no room, whose share of a member's blocks falls to the others.
+func (l Limits) WithFull(full func(identity.Key) bool) Limits {
+	roomy := without(l.view.Hosts(), l.Self, func(host identity.Key) bool { return l.Gone[host] || full(host) })
+	l.share = max(l.share, layout.New(roomy).Share(l.Self.Weight))
 	return l
 }
 

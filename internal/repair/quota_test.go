@@ -1,10 +1,12 @@
 package repair
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/repair/transfer"
 	"keyroute.example/keyroute/internal/roster"
 )
@@ -102,5 +104,34 @@ func TestKeptBlocksAreRepairedBesideAFullQuota(t *testing.T) {
 			h.start()
 		}
 		c.await(time.Hour, "three copies", func() bool { return c.allIn(3, blocks) })
+	})
+}
+
+func TestTheOnlyHostsWithRoomRepairAllOfAQuota(t *testing.T) {
+	withCooperative(t, 0, func(c *cooperative) {
+		const homes, stored = 12, 120
+		for home := range homes {
+			c.enrol(home, 64<<20).Weight = 2 << 20
+		}
+		devices := c.devices()
+		for i := range devices {
+			devices[i].Capacity = devices[i].Weight
+		}
+		c.roster.Set(devices...)
+		c.roster.SetQuota(stored * store.Footprint(blockSize))
+		for _, h := range c.hosts {
+			h.start()
+		}
+		var blocks []block.Block
+		full := c.hosts[3:]
+		for i := range stored { // each is down to one copy
+			blocks = append(blocks, c.store(block.Volume(i%len(full)), 1, full[i%len(full)])...)
+		}
+		for _, h := range full {
+			h.store.SetCapacity(h.store.Usage().Bytes)
+		}
+		c.await(time.Hour, "three copies", func() bool {
+			return !slices.ContainsFunc(blocks, func(b block.Block) bool { return c.homes(b) < 3 })
+		})
 	})
 }

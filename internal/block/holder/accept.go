@@ -51,14 +51,11 @@ func (s *Server) acceptsCopy(ctx context.Context, view roster.View, member ident
 		return err
 	}
 	rule := func(u quota.Usage) quota.Decision { return l.WithLapsed(s.lapsedQuota(view)).Copy(member, u) }
-	known := s.peak.get()
 	if err = s.decide(ctx, view, member, rule).Refusal; err == nil {
 		return nil
 	}
-	s.recallQuota(ctx, view)
-	if s.peak.get() == known {
-		return err
-	}
+	s.recallQuota(ctx, view) // the answers also say who is full
+	l = l.WithFull(func(host identity.Key) bool { return s.disks.fill(host) >= 1 })
 	return s.decide(ctx, view, member, rule).Refusal
 }
 

@@ -56,12 +56,15 @@ func (d *disks) due(host identity.Key) bool {
 	return true
 }
 
-// fill is this host's disk as in block.Usage.
-func (s *Server) fill(l quota.Limits) float32 {
-	if l.Writes == 0 {
-		return 0
+// fill is this host's disk as in block.Usage. It is at least one if the host takes no block, however few it has.
+func (s *Server) fill(l quota.Limits) (fill float32) {
+	if l.Writes > 0 {
+		fill = float32(float64(s.cfg.Store.Room(identity.Key{}).Used) / l.Writes)
 	}
-	return float32(float64(s.cfg.Store.Room(identity.Key{}).Used) / l.Writes)
+	if s.room(l, block.MaxSize, true) != nil {
+		return max(fill, 1)
+	}
+	return fill
 }
 
 // Full reports whether this host refuses new blocks for lack of room.
