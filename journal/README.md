@@ -579,6 +579,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`rename-revives-deleted-files`](bug-rename-revives-deleted-files.md): A renaming brings back files that were deleted under their new name
 - [`rename-splits-folder`](bug-rename-splits-folder.md): A renaming merged folders unasked, or stopped halfway
 - [`renewed-block-collected`](bug-renewed-block-collected.md): Collection deleted a renewed block whose header was damaged
+- [`repair-blocked`](bug-repair-blocked.md): Repair waited for a sleeper, or was refused for a quota
 - [`repair-not-there`](bug-repair-not-there.md): `status` showed repair that was done, and passed over a removed laptop's disk
 - [`repair-room`](bug-repair-room.md): Altered programs can take the room that is kept for repair
 - [`repaired-but-reported`](bug-repaired-but-reported.md): `status` said that blocks were only on a removed laptop, long after they were repaired

@@ -29,6 +29,7 @@ type walk struct {
 	summary
 	ahead      []identity.Key // the hosts that it has yet to come to
 	counted    []identity.Key // in distinct homes
+	passed     []identity.Key // sleepers that have yet to replace a lost holder
 	reached    bool           // it has come to this host, in a home where no other counted
 	answered   []identity.Key
 	complete   []identity.Key // this host, and those that have all of its blocks
@@ -54,7 +55,8 @@ func (w *walk) discount(host identity.Key) {
 
 // compare tells the hosts that should hold each volume what this host has of it. A host counts unless
 // it has said that it is full, has been caught lying, or shirks. Above all a silent one counts: that is why a
-// sleep of any length short of a verdict moves nothing.
+// sleep of any length short of a verdict moves nothing. But a sleeper is passed over for a volume that it has only
+// inherited: see heirs.go.
 //
 // A routine comparison also calls hosts that seem asleep, and challenges those that claim to agree.
 func (s *Service) compare(ctx context.Context, volumes []block.Volume, routine bool) {
@@ -72,13 +74,14 @@ func (s *Service) compare(ctx context.Context, volumes []block.Volume, routine b
 	}
 	var mu sync.Mutex
 	for ctx.Err() == nil {
-		asks := map[identity.Key][]digest{}
+		asks, passed := map[identity.Key][]digest{}, map[identity.Key][]identity.Key{}
 		for v, w := range walks {
 			for _, host := range w.advance(o) {
 				if host == s.self {
 					w.reached = true
 				} else {
 					asks[host] = append(asks[host], digest{Volume: v, Sum: w.sum})
+					passed[host] = append(passed[host], w.passed...)
 				}
 			}
 		}
@@ -88,7 +91,7 @@ func (s *Service) compare(ctx context.Context, volumes []block.Volume, routine b
 		each(slices.Collect(maps.Keys(asks)), compareCalls, func(host identity.Key) {
 			var reply compareReply
 			if routine || !s.cfg.Presence.Asleep(host) {
-				reply = s.askCompare(ctx, o, host, asks[host])
+				reply = s.askCompare(ctx, o, host, asks[host], passed[host]...)
 			}
 			if routine && len(reply.Sums) > 0 {
 				s.challenge(ctx, o, host, asks[host], reply.Sums)
@@ -97,13 +100,18 @@ func (s *Service) compare(ctx context.Context, volumes []block.Volume, routine b
 			mu.Lock()
 			defer mu.Unlock()
 			for i, d := range asks[host] {
-				if counts {
-					s.step(walks[d.Volume], d.Volume, host, reply, i, routine)
-				} else {
-					walks[d.Volume].discount(host)
-					if len(reply.Sums) == 0 {
-						s.schedule.await(host, d.Volume)
-					}
+				w := walks[d.Volume]
+				passes := len(reply.Sums) == 0 && s.sleepingHeir(o, d.Volume, host)
+				if counts && !passes {
+					s.step(w, d.Volume, host, reply, i, routine)
+					continue
+				}
+				w.discount(host)
+				if passes {
+					w.passed = append(w.passed, host)
+				}
+				if len(reply.Sums) == 0 {
+					s.schedule.await(host, d.Volume)
 				}
 			}
 		})
@@ -168,9 +176,17 @@ func (s *Service) step(w *walk, v block.Volume, host identity.Key, reply compare
 	}
 }
 
-// askCompare returns a reply with no sums unless the host answered under the same roster.
-func (s *Service) askCompare(ctx context.Context, o outlook, host identity.Key, digests []digest) compareReply {
+// askCompare returns a reply with no sums unless the host answered under the same roster. The host is told which
+// others have been passed over, or it would leave the blocks to them.
+func (s *Service) askCompare(
+	ctx context.Context, o outlook, host identity.Key, digests []digest, passed ...identity.Key,
+) compareReply {
 	request := compareRequest{Placement: o.view.Placement(), Verdicts: s.court.Digest(), Liars: s.uncounted(), Digests: digests}
+	for _, other := range passed {
+		if len(request.Liars) < maxLiars && !slices.Contains(request.Liars, other) {
+			request.Liars = append(request.Liars, other)
+		}
+	}
 	reply, err := ask(ctx, s, compareMethod, rpc.Call{To: host, Class: pace.Copy}, request)
 	if err != nil {
 		s.court.Missed(host)

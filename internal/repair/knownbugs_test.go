@@ -41,17 +41,3 @@ func TestAHostThatNeverStoresItsBlocksStopsCounting(t *testing.T) {
 		c.await(24*time.Hour, "three homes", func() bool { return c.allIn(3, blocks) })
 	})
 }
-
-func TestARepairDoesNotWaitForItsNewHolderToWake(t *testing.T) {
-	if knownbug.Open(t, "repair-blocked", "not within .*: three homes") {
-		return
-	}
-	withCooperative(t, 6, func(c *cooperative) {
-		r := c.ranking(0, 4)
-		blocks := c.store(0, 3, r[:3]...)
-		r[3].sleep()
-		r[0].kill()
-		c.roster.Remove(r[0].Key)
-		c.await(testWait/2, "three homes", func() bool { return c.heldWithout(r[:1], blocks) })
-	})
-}

@@ -37,12 +37,12 @@ const (
 // reconciler decides which volumes to compare. One goroutine owns it.
 type reconciler struct {
 	*Service
-	known    map[block.Volume]censusEntry // nil before the first census
-	changes  uint64                       // as of the last census
-	cursor   block.Volume                 // of the routine
-	credit   float64                      // volumes that the routine owes
-	sweptAt  time.Time
-	censusAt time.Time
+	known      map[block.Volume]censusEntry // nil before the first census
+	knownUnder outlook                      // of the last census
+	cursor     block.Volume                 // of the routine
+	credit     float64                      // volumes that the routine owes
+	sweptAt    time.Time
+	censusAt   time.Time
 }
 
 type censusEntry struct {
@@ -63,7 +63,7 @@ func (s *Service) reconcile(ctx context.Context) {
 	timer := time.NewTimer(minStep)
 	defer timer.Stop()
 	for {
-		changed := r.changes != s.changes.Load()
+		changed := r.knownUnder.changes != s.changes.Load()
 		if (changed || r.known != nil && s.schedule.woke.Load()) && !wake.After(ctx, changeWait) {
 			return
 		}
@@ -130,7 +130,7 @@ func (r *reconciler) census() {
 		switch {
 		case r.known == nil: // third copies that were owed are forgotten in a restart
 		case had && e.hosts != last.hosts:
-		case !had && o.changes != r.changes:
+		case !had && o.changes != r.knownUnder.changes:
 		case now.blocks > last.blocks && (!belongs || o.bereaved(v)):
 		default:
 			continue
@@ -142,11 +142,15 @@ func (r *reconciler) census() {
 			r.schedule.soon(v)
 		}
 	}
+	if r.known != nil { // since the last census, volumes have been begun and repairs have ended
+		r.notePastHolders(r.knownUnder, known)
+	}
 	for _, v := range r.short.review(o, known, sees) {
 		r.schedule.soon(v)
 	}
 	r.saveShortfall()
-	r.known, r.changes, r.censusAt = known, o.changes, time.Now()
+	r.known, r.knownUnder, r.censusAt = known, o, time.Now()
+	r.notePastHolders(o, known)
 }
 
 // checkOwn makes due n of the volumes that belong here, whether or not they have any blocks.

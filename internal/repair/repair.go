@@ -72,6 +72,7 @@ type Service struct {
 	handingOn    *handOnQueue
 	liars        liars
 	shirkers     shirkers
+	pastHolders  pastHolders
 	losses       losses
 	short        shortfall
 	doubts       chan block.Ref
@@ -105,6 +106,7 @@ func Open(cfg Config) *Service {
 	})
 	load(s.lossesPath(), &s.losses.file)
 	load(s.shortPath(), &s.short.file)
+	load(s.pastHoldersPath(), &s.pastHolders)
 	s.loadDamage()
 	s.loadShirkers()
 	s.court = verdict.Open(verdict.Config{

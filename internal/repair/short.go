@@ -15,7 +15,7 @@ import (
 )
 
 // shortfall is the volumes whose blocks here may lack a copy. A receiver counts only what it has planned, so this is
-// what shows a new holder that sleeps, is full, or has not heard. It is only reported, and never acted on.
+// what shows a new holder that sleeps, is full, or has not heard. It is reported, and heirs.go acts on it.
 type shortfall struct {
 	mu      sync.Mutex
 	file    shortFile
@@ -86,6 +86,14 @@ func (f *shortfall) review(o outlook, held map[block.Volume]censusEntry, sees bo
 	f.unsaved = f.unsaved || !slices.Equal(lost, f.file.Lost)
 	f.file.Lost, f.reviewed = lost, &o
 	return doubted
+}
+
+// seenWhole lists the hosts that have had all of a volume since the doubt about it arose, if there is one.
+func (f *shortfall) seenWhole(v block.Volume) (hosts []identity.Key, inDoubt bool) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	hosts, inDoubt = f.file.Doubts[v]
+	return hosts, inDoubt
 }
 
 func (f *shortfall) doubting() bool {

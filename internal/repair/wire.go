@@ -36,7 +36,7 @@ type holdings struct {
 type compareRequest struct {
 	Placement roster.Hash    `cbor:"1,keyasint,omitempty"`
 	Verdicts  uint64         `cbor:"2,keyasint,omitempty"`
-	Liars     []identity.Key `cbor:"3,keyasint,omitempty"` // hosts that failed the caller's challenges, or shirk
+	Liars     []identity.Key `cbor:"3,keyasint,omitempty"` // hosts whose copies the caller does not count
 	Digests   []digest       `cbor:"4,keyasint,omitempty"`
 }
 
