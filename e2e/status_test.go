@@ -81,7 +81,8 @@ func TestStatusFollowsTheCopies(t *testing.T) {
 		return r.Data.Level == status.Good && r.Data.Safe == 1 && r.Data.Bytes == 100_000 && r.Awake.LaptopsAwake == 14 && r.Awake.HomesAwake == 7 &&
 			strings.HasPrefix(r.Repair.Text, "Nothing to repair")
 	})
-	contains(t, gateway.Keyroute("status"), "Yes.", "1 confirmed in three homes", "14 of 14 laptops", "Repair", "/page/#")
+	contains(t, gateway.Keyroute("status"), "Yes.", "1 confirmed in three homes", "found but not read",
+		"14 of 14 laptops", "Repair", "/page/#")
 	if r := report(t, c.Hosts()[0]); r.Data != nil || r.Self.Disk == nil {
 		t.Errorf("a host reports the data %+v and the disk %+v", r.Data, r.Self.Disk)
 	}

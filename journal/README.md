@@ -732,6 +732,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`status-misses-lost-write`](bug-status-misses-lost-write.md): `status` said that the data was safe while the index lacked a write
 - [`status-no-repair`](bug-status-no-repair.md): `status` said "Nothing to repair" while blocks lacked a copy
 - [`status-no-rescue`](bug-status-no-rescue.md): Neither status nor doctor said that buckets waited for a rescue
+- [`status-overclaims`](bug-status-overclaims.md): `status` said "Yes" without saying what it had not checked
 - [`status-samples-others`](bug-status-samples-others.md): A shared library hid the loss of a member's own objects from `status`
 - [`status-says-lost`](bug-status-says-lost.md): `status` called safe objects lost
 - [`status-says-safe`](bug-status-says-safe.md): `status` confirmed copies that were known to be damaged

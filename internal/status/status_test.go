@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/rostertest"
 	"keyroute.example/keyroute/mesh"
@@ -162,5 +163,18 @@ func TestRepairIsNotGreenAboutLaptopsThatDidNotAnswer(t *testing.T) {
 func TestOneHostCannotDateASleeper(t *testing.T) {
 	if got, _ := middle([]map[uint32]int64{{7: 1 << 62}, nil, {7: 600}, {7: -5}}, 7); got != 10*time.Minute {
 		t.Errorf("got %v", got)
+	}
+}
+
+func TestAVerdictSaysWhatWasNotChecked(t *testing.T) {
+	for blocks, want := range map[int]string{
+		sampleBlocks:     " The copies were found but not read",
+		sampleBlocks + 1: " That is a sample",
+	} {
+		c := &census{Data: Data{Checked: 1, Safe: 1}, blocks: sampleBlocks}
+		c.choose(make([]object.Location, blocks))
+		if !strings.HasPrefix(c.unchecked(), want) {
+			t.Errorf("of an object of %d blocks it says %q", blocks, c.unchecked())
+		}
 	}
 }
