@@ -10,6 +10,10 @@ fewer than three homes as old as itself outrank. If the holders seem awake, and 
 
 **Test.** `TestFormerHoldersServeWhileTheNewOnesSleep`. The tester's script read 64 of 64 objects.
 
-**Cost.** Those calls, for a read that is about to fail. Asking every laptop would be complete, but each failed read at night would call the whole cooperative.
+**A second fix.** That still missed a home that changes of weight had pushed far down. A retry, or an answer that has begun, now goes on to every awake laptop, 96 at a time (`TestARetryAsksTheLeastLikelyLaptopBeforeAllCopiesAreSaidToSleep`).
 
-**Limit.** A former holder is still missed if changes of weight alone have pushed its home below the eighth place, or if over 24 awake laptops are likelier.
+**Cost.** Those calls, and a round trip for each wave, for a read that is about to fail.
+
+**What failed.** Asking everybody on a first try. A plain refusal at night then called 30 hosts, where `TestAllAsleepIsPromptAndAsksFew` allows 9.
+
+**What is left.** A first try can still miss such a home. So can a retry once the gateway has spent its ration of calls. The roster has no past weights, which would tell whom to ask.

@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/roster/rostertest"
 )
@@ -74,5 +75,42 @@ func TestFormerHoldersServeWhileTheNewOnesSleep(t *testing.T) {
 				})
 			})
 		}
+	}
+}
+
+func TestARetryAsksTheLeastLikelyLaptopBeforeAllCopiesAreSaidToSleep(t *testing.T) {
+	readFromUnlikely(t, true)
+}
+
+func TestAFirstTryFindsTheLeastLikelyLaptop(t *testing.T) {
+	if knownbug.Open(t, "awake-copies-not-asked", "is asleep or unreachable") {
+		return
+	}
+	readFromUnlikely(t, false)
+}
+
+// Changes of weight can leave a former holder anywhere in the ranking.
+func readFromUnlikely(t *testing.T, retried bool) {
+	for _, known := range []time.Duration{-1, 0} {
+		village(t, 3, func(c *town) {
+			var blocks []stored
+			for range 64 {
+				blocks = append(blocks, c.store(1000, 3)[0])
+			}
+			c.addHomes(200, 1)
+			g := c.gateway(0)
+			founder := func(h *host) bool { return slices.Contains(c.hosts[:3], h) }
+			b := blocks[slices.IndexFunc(blocks, func(b stored) bool {
+				return !slices.ContainsFunc(c.ranking(b.Volume, 110), founder)
+			})]
+			for _, h := range c.ranking(b.Volume, placement.Copies) {
+				c.sleep(h.node, known)
+			}
+			read := b.whole()
+			read.Retried = retried
+			if _, err := c.try(g, read); err != nil {
+				c.Errorf("sleep known after %v: %v", known, err)
+			}
+		})
 	}
 }

@@ -52,12 +52,13 @@ type Actions struct {
 // Planner plans all of a gateway's reads together, as they share its sources. It is not safe for concurrent use.
 type Planner struct {
 	Tuning
-	world  World
-	random *rand.Rand
-	now    time.Time
-	reads  []*Read // oldest first
-	out    Actions
-	races  budget.Retry
+	world   World
+	random  *rand.Rand
+	now     time.Time
+	reads   []*Read // oldest first
+	out     Actions
+	races   budget.Retry
+	recalls budget.Retry // questions to hosts that are unlikely ever to have held a volume
 
 	peers   *simplelru.LRU[identity.Key, *peer]
 	lines   *simplelru.LRU[roster.HomeID, *line]
@@ -93,8 +94,9 @@ func (r *Read) holding(s *source) holding { return holding{s.key, r.Volume} }
 func New(world World, tuning Tuning, seed uint64) *Planner {
 	return &Planner{
 		Tuning: tuning, world: world, random: rand.New(rand.NewPCG(seed, 0)), //nolint:gosec // it only spreads load
-		races: budget.Retry{Share: tuning.RaceShare, PerSecond: 0.5, Burst: 8},
-		peers: newLRU[identity.Key, *peer](peersKept), lines: newLRU[roster.HomeID, *line](peersKept),
+		races:   budget.Retry{Share: tuning.RaceShare, PerSecond: 0.5, Burst: 8},
+		recalls: budget.Retry{PerSecond: recallRate, Burst: recallBurst},
+		peers:   newLRU[identity.Key, *peer](peersKept), lines: newLRU[roster.HomeID, *line](peersKept),
 		uploads: newLRU[block.UploadID, *upload](uploadsKept), strays: newLRU[block.Volume, identity.Key](straysKept),
 	}
 }

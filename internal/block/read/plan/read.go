@@ -49,8 +49,9 @@ type Read struct {
 	stranded bool
 	polled   time.Time
 	search   []roster.Device // the hosts that a search of everyone has yet to ask
-	recalled bool            // it has asked the volume's former holders
 	wave     int             // zero until that begins
+	former   []roster.Device // the hosts that a search for former holders has yet to ask; nil until that begins
+	recalled int             // how many it has asked
 }
 
 // state is a source's last word on a read's block.

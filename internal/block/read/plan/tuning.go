@@ -125,3 +125,7 @@ const likely, unlikely = 0.7, 0.1
 
 // A search of every host asks firstWave at once, then twice as many, up to maxWave.
 const firstWave, maxWave = 6, 96
+
+// A gateway may put recallBurst questions to unlikely hosts, which is over two for each in the largest cooperative. It
+// earns recallRate more a second.
+const recallBurst, recallRate = 2048, 4
