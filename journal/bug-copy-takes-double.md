@@ -16,4 +16,6 @@
 
 **What failed.** At first any upload began again. A model tester of this fix then got 507 for a copy of 0.47 quotas with one rotten block, as the first try's clones still counted. So only one of up to 16 tried blocks does (`TestALongCopyIsNotStoredAgainForOneStrayBlock`).
 
-**Not covered.** A fault that begins after the first blocks of a longer copy still leaves strays. Stray blocks of earlier copies stay until their object is deleted.
+**A later fault.** A block that one holder may have cloned is sent to the same volume, where other hosts stand in. The clone is then one of its copies (`TestAFaultLateInACopyLeavesNoStrayBlock`, `TestAHalfClonedBlockIsCompletedInItsOwnVolume`).
+
+**Not covered.** Stand-ins refuse a new block if they know that two of its holders are full. It then goes to another volume, and leaves a stray. Strays stay until their object is deleted.

@@ -77,7 +77,7 @@ type Blocks interface {
 	// they can all be read together while laptops sleep.
 	NewPrivateUpload(ctx context.Context, partition uint16, key UploadKey, affinity UploadID, size int64) Upload
 	// Clone returns once two homes that hold the twin's source have fsynced the twin. It moves no data, and fails if
-	// they cannot. The twin may then be put like any other block. After ErrHalfCloned, that leaves a stray.
+	// they cannot. The twin may then be put like any other block. After ErrHalfCloned, only PutIn leaves no stray.
 	Clone(ctx context.Context, twin Twin) error
 	// Read fetches part of a block from any copy or cache. The caller does not change the result.
 	Read(ctx context.Context, read Read) ([]byte, error)
@@ -103,6 +103,9 @@ type Upload interface {
 	// Put returns once the block is fsynced in two homes. It changes volume if it must. Several calls may
 	// run at once. data must never change afterwards, as an attempt that lost may still be sending it.
 	Put(ctx context.Context, seq uint32, generation uint64, data []byte) (Volume, error)
+	// PutIn is Put for a block of which one volume may have a copy already. Other hosts stand in for its holders that
+	// are away. It fails rather than change volume.
+	PutIn(ctx context.Context, volume Volume, seq uint32, generation uint64, data []byte) error
 }
 
 // Read asks for whole chunks of one block.

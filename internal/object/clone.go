@@ -29,6 +29,7 @@ type twin struct {
 	volume block.Volume
 	stored bool
 	failed bool // to be cloned, so that it must be carried
+	half   bool // one holder may have cloned it all the same
 }
 
 // clone stores the blocks of extents in a partition again, each extent as a new upload of this bucket.
@@ -108,7 +109,7 @@ func (b *objects) renameUploads(twins []*twin, segments map[*format.Segment]bool
 	}
 	for _, t := range twins {
 		if key := keys[t.in]; key != nil {
-			t.Key, t.ID.Upload, t.volume, t.stored = key, key.ID, t.Source.Volume, false
+			t.Key, t.ID.Upload, t.volume, t.stored, t.half = key, key.ID, t.Source.Volume, false, false
 		}
 	}
 }
@@ -136,7 +137,7 @@ func (b *objects) cloneInPlace(ctx context.Context, twins []*twin) (strayed map[
 	strayed = map[*format.Segment]bool{}
 	for i, t := range twins {
 		if errors.Is(failures[i], block.ErrHalfCloned) {
-			strayed[t.in] = true
+			t.half, strayed[t.in] = true, true
 		}
 	}
 	return strayed
@@ -181,6 +182,10 @@ func (t *twin) carry(ctx context.Context, g *Gateway, upload block.Upload) error
 	}
 	if len(sealed) != read.BlockSize || read.Verify(0, sealed) != nil { // as in piece.fetch
 		return block.ErrMissing
+	}
+	if t.half && upload.PutIn(ctx, t.volume, t.ID.Seq, t.Generation, sealed) == nil { // so that clone is no stray
+		t.stored = true
+		return nil
 	}
 	t.volume, err = upload.Put(ctx, t.ID.Seq, t.Generation, sealed)
 	t.stored = err == nil

@@ -56,6 +56,11 @@ func (u countedUpload) Put(ctx context.Context, seq uint32, generation uint64, d
 	return u.Upload.Put(ctx, seq, generation, data)
 }
 
+func (u countedUpload) PutIn(ctx context.Context, v block.Volume, seq uint32, generation uint64, data []byte) error {
+	u.sent.Add(1)
+	return u.Upload.PutIn(ctx, v, seq, generation, data)
+}
+
 func (c *traffic) NewUpload(ctx context.Context, p uint16, k block.UploadKey, a block.UploadID, n int64) block.Upload {
 	return countedUpload{c.Blocks.NewUpload(ctx, p, k, a, n), c}
 }
@@ -204,6 +209,34 @@ func TestALongCopyIsNotStoredAgainForOneStrayBlock(t *testing.T) {
 	counted := a.countTraffic()
 	a.expect(200, "PUT", "/other/whole", "", "X-Amz-Copy-Source", "box/k")
 	equal(t, "blocks", counted.String(), "read 1, sent 1, cloned 19")
+}
+
+// unmoving has uploads that cannot choose a new volume.
+type unmoving struct{ block.Blocks }
+
+type unmovingUpload struct{ block.Upload }
+
+func (unmovingUpload) Put(context.Context, uint32, uint64, []byte) (block.Volume, error) {
+	return 0, block.ErrNoVolume
+}
+
+func (u unmoving) NewPrivateUpload(
+	ctx context.Context, p uint16, k block.UploadKey, a block.UploadID, n int64,
+) block.Upload {
+	return unmovingUpload{u.Blocks.NewPrivateUpload(ctx, p, k, a, n)}
+}
+
+func TestAFaultLateInACopyLeavesNoStrayBlock(t *testing.T) {
+	t.Parallel()
+	content := random(20 * mib)
+	a, _ := twoDesks(t)
+	a.expect(200, "PUT", "/other", "")
+	a.expect(200, "PUT", "/box/k", content)
+	hosts := a.gateway.Blocks
+	a.gateway.Blocks = straying{unmoving{hosts}, func(twin block.Twin) bool { return twin.ID.Seq == 19 }, new(sync.Map)}
+	a.expect(200, "PUT", "/other/whole", "", "X-Amz-Copy-Source", "box/k")
+	a.gateway.Blocks = hosts
+	a.holdsLong("/other/whole", content)
 }
 
 func TestBlocksThatCannotBeClonedAreCarried(t *testing.T) {

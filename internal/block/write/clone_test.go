@@ -105,3 +105,29 @@ func TestCopiesStopAtTheQuota(t *testing.T) {
 		}
 	})
 }
+
+func TestAHalfClonedBlockIsCompletedInItsOwnVolume(t *testing.T) {
+	for fault, befall := range map[string]func(*blocktest.Cooperative, *blocktest.Host){
+		"silent": func(c *blocktest.Cooperative, h *blocktest.Host) { c.Sleep(h, false) },
+		"full":   func(_ *blocktest.Cooperative, h *blocktest.Host) { h.Store.SetCapacity(1) },
+	} {
+		t.Run(fault, func(t *testing.T) {
+			blocktest.WithCooperative(t, 5, func(c *blocktest.Cooperative) {
+				g := c.Gateway()
+				source := c.Put(g, block.MaxSize)
+				for _, h := range c.Holders(source.Volume)[:2] {
+					befall(c, h)
+				}
+				twin, ref := twinOf(c, g, source)
+				if err := g.Clone(c.Context(), twin); !errors.Is(err, block.ErrHalfCloned) {
+					c.Fatal(err)
+				}
+				u := g.NewUpload(c.Context(), ref.ID.Partition, *twin.Key, c.NewID(), twin.Total)
+				fixture.Must(c, u.PutIn(c.Context(), ref.Volume, ref.ID.Seq, twin.Generation, source.Data))
+				if time.Sleep(2 * time.Minute); c.Copies(ref) != 3 {
+					c.Errorf("the block has %d copies", c.Copies(ref))
+				}
+			})
+		})
+	}
+}

@@ -8,6 +8,7 @@ import (
 	"keyroute.example/keyroute/internal/block/blocktest"
 	"keyroute.example/keyroute/internal/block/fixture"
 	"keyroute.example/keyroute/internal/knownbug"
+	"keyroute.example/keyroute/internal/rpc"
 )
 
 func TestAThirdCopyIsMadeThoughBothHoldersSleepAtOnce(t *testing.T) {
@@ -49,6 +50,36 @@ func TestABackupWithinItsQuotaIsTakenAtNight(t *testing.T) {
 				c.Fatalf("refused after %d MiB: %v", stored, err)
 			}
 			time.Sleep(time.Second)
+		}
+	})
+}
+
+func TestAHalfClonedBlockIsCompletedThoughTwoHoldersAreKnownToBeFull(t *testing.T) {
+	if knownbug.Open(t, "copy-takes-double", "the clone is left as a stray") {
+		return
+	}
+	blocktest.WithCooperative(t, 0, func(c *blocktest.Cooperative) {
+		c.AddHomes(5, 32<<20)
+		g := c.Gateway()
+		source := c.Put(g, block.MaxSize)
+		for _, h := range c.Holders(source.Volume)[:2] {
+			for past := 0; past < 2; {
+				if h.Full() {
+					past++
+				}
+				key := c.NewKey(g)
+				filler := key.Sign(h.Secret, block.Ref{ID: block.ID{Upload: key.ID}}, 1, source.Data)
+				fixture.Must(c, h.Store.PutVerified(filler, h.Key))
+			}
+			for key := range c.Hosts {
+				_, err := block.UsageMethod.Call(c.Context(), h.Endpoint, rpc.Call{To: key}, block.UsageRequest{Fill: 1.1})
+				fixture.Must(c, err)
+			}
+		}
+		twin, ref := twinOf(c, g, source)
+		u := g.NewUpload(c.Context(), ref.ID.Partition, *twin.Key, c.NewID(), twin.Total)
+		if err := u.PutIn(c.Context(), ref.Volume, ref.ID.Seq, twin.Generation, source.Data); err != nil {
+			c.Errorf("the clone is left as a stray: %v", err)
 		}
 	})
 }

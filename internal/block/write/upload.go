@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/roster"
 )
 
@@ -176,6 +178,27 @@ func (u *upload) Put(ctx context.Context, seq uint32, generation uint64, data []
 	volume, err := u.place(ctx, p, id, generation, data, &sending{Turn: turn, size: len(data)})
 	turn.End(err == nil)
 	return volume, err
+}
+
+// PutIn implements Upload.
+func (u *upload) PutIn(ctx context.Context, volume block.Volume, seq uint32, generation uint64, data []byte) error {
+	turn, err := u.request.Take(ctx, len(data))
+	if err != nil {
+		return err
+	}
+	ref := block.Ref{ID: block.ID{Partition: u.partition, Upload: u.key.ID, Seq: seq}, Volume: volume}
+	b, s := u.key.Sign(u.writer.cfg.Secret, ref, generation, data), &sending{Turn: turn, size: len(data)}
+	err = block.ErrNoVolume
+	for try := 0; try < maxVolumeTries && err != nil && ctx.Err() == nil; try++ { // hosts that fail become doubted
+		hosts := placement.Ranking(u.writer.cfg.Roster.Current(), uint16(volume), nil, placement.Reach)
+		hosts = slices.DeleteFunc(hosts, func(host roster.Device) bool { return u.writer.contacts.Doubted(host.Key) })
+		if len(hosts) < block.Quorum {
+			break
+		}
+		err = u.store(ctx, &choice{volume: volume, holders: hosts[:min(len(hosts), placement.Copies)]}, b, s)
+	}
+	turn.End(err == nil)
+	return err
 }
 
 // place tries volumes until one stores a block.

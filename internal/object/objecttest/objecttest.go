@@ -325,6 +325,13 @@ func (u upload) Put(_ context.Context, seq uint32, _ uint64, data []byte) (block
 	return block.Volume(seq / 3), u.blockErr
 }
 
+func (u upload) PutIn(ctx context.Context, volume block.Volume, seq uint32, generation uint64, data []byte) error {
+	u.id.Seq = seq
+	u.twins.Store(u.id, volume)
+	_, err := u.Put(ctx, seq, generation, data)
+	return err
+}
+
 func (h holders) Read(_ context.Context, read block.Read) ([]byte, error) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
