@@ -6,8 +6,11 @@
 
 **Fix.** A program also says twice a second that it answers commands. Once it has said so, 30 s of silence end its trial.
 
-**Test.** `TestAProgramThatHangsAfterItsStartIsNotWaitedForAllItsTrial`.
+A member's device has no store to open, so there the 30 s count from the program's start.
 
-**Cost.** A laptop that stalls for 30 s fails a good release's trial.
+**Tests.** `TestAProgramThatHangsAfterItsStartIsNotWaitedForAllItsTrial`, `TestAMembersDeviceDoesNotWaitAWholeTrialForAProgramToStart` and `TestALaptopHasAWholeTrialToOpenItsStore`.
 
-**Left.** A program that hangs before its first answer still has three minutes, as a sound one may take long to open a large store.
+**Cost.** A laptop that stalls for 30 s fails a good release's trial. So does a member's device that takes as long to start.
+
+**Left.** On a laptop, a program that hangs before its first answer still has three minutes, as a sound one may take long to open a large store. The others stand in for it meanwhile.
+A limit taken from the old program's own start was rejected on paper: one cold cache would then fail a sound release. `TestALaptopsProgramThatHangsAsItStartsIsSoonTakenBack` is the expected failure.

@@ -24,6 +24,7 @@ import (
 	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/gateway/port"
+	"keyroute.example/keyroute/internal/host"
 	"keyroute.example/keyroute/internal/release"
 	"keyroute.example/keyroute/internal/upgrade"
 	"keyroute.example/keyroute/internal/wake"
@@ -38,8 +39,8 @@ const (
 	// wordWithdrawn ends a trial whose release has lost its votes. A supervisor of 0.5 takes that for a failed trial.
 	wordWithdrawn = "withdrawn"
 
-	// leastPatience is how long a program on trial may be silent once it has said that it is alive. To start, or to be
-	// well again, it has the length of its trial if that is longer.
+	// leastPatience is how long a program on trial may be silent. To open a laptop's store, or to be well again, it has
+	// the length of its trial if that is longer.
 	leastPatience    = 30 * time.Second
 	looksPerPatience = 30
 	// stopWait outlasts a node's own limit on a stop.
@@ -171,6 +172,7 @@ func (s Supervisor) passTrial(ctx context.Context, shelf release.Shelf, record r
 	if err != nil {
 		return nil, err
 	}
+	c.opensStore = host.HasStore(s.Dir)
 	lock := shelf.TrialLock()
 	defer lock.Close()
 	patience := cmp.Or(s.patience, leastPatience)
@@ -192,6 +194,8 @@ type child struct {
 	alive   chan struct{}
 	ended   chan struct{}
 	end     error // once ended is closed: nil if it was told to stop
+
+	opensStore bool // before its first word, which may then take minutes
 }
 
 func (s Supervisor) start(ctx context.Context, program string, flags ...string) (*child, error) {
@@ -279,7 +283,7 @@ func (c *child) watch(trial, patience time.Duration, onWell func()) error {
 func (c *child) judge(looks <-chan time.Time, trial, patience time.Duration, onWell func()) error {
 	var first clock.Instant
 	var unwell, silent time.Duration
-	started := false
+	started := !c.opensStore
 	for unwell < max(trial, patience) && (!started || silent < patience) {
 		select {
 		case <-c.ended:

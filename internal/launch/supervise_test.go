@@ -234,16 +234,49 @@ func TestAServiceEndsWellOnlyByCommand(t *testing.T) {
 	}
 }
 
-func TestAProgramThatHangsAsItStartsIsSoonTakenBack(t *testing.T) {
+func TestAMembersDeviceDoesNotWaitAWholeTrialForAProgramToStart(t *testing.T) {
+	d := newDevice(t)
+	d.stage("v9.0.0", "exec cat", time.Hour)
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	err := d.run(ctx, upgrade.ErrRestart, 30*time.Millisecond)
+	if record := d.Record(); err != nil || record.Tries != 1 || !strings.Contains(record.Failure, "hung") {
+		t.Errorf("it ends with %v, and leaves %+v", err, record)
+	}
+}
+
+func TestALaptopHasAWholeTrialToOpenItsStore(t *testing.T) {
+	d := newDevice(t)
+	os.Mkdir(filepath.Join(d.dir, "index"), 0o700)
+	d.stage("v9.0.0", "sleep 0.5; echo stopped", time.Hour)
+	d.wantRuns(d.run(t.Context(), upgrade.ErrRestart, 30*time.Millisecond), "here v9.0.0")
+}
+
+func TestALaptopsProgramThatHangsAsItStartsIsSoonTakenBack(t *testing.T) {
 	if knownbug.Open(t, "hung-release", `the device was stopped for 3m`) {
 		return
 	}
 	synctest.Test(t, func(t *testing.T) {
-		began := time.Now()
-		if err := new(child).watch(3*time.Minute, leastPatience, nil); err == nil || time.Since(began) > time.Minute {
+		began, c := time.Now(), &child{opensStore: true}
+		if err := c.watch(3*time.Minute, leastPatience, nil); err == nil || time.Since(began) > time.Minute {
 			t.Errorf("the device was stopped for %v: %v", time.Since(began), err)
 		}
 	})
+}
+
+func TestAProgramThatCrashesAtEveryStartAfterItsTrialIsTakenBack(t *testing.T) {
+	if knownbug.Open(t, "bad-after-trial", `after ten starts the node still does not run: .*ended by itself`) {
+		return
+	}
+	d := newDevice(t)
+	d.stage("v9.0.0", `case "$*" in *--on-trial) `+untilKept+`esac; exit 1`, 30*time.Millisecond)
+	err := d.run(t.Context(), upgrade.ErrRestart, 0)
+	for start := 1; start < 10 && err != nil; start++ { // as a service manager would
+		err = d.run(t.Context(), nil, 0)
+	}
+	if err != nil {
+		t.Errorf("after ten starts the node still does not run: %v", err)
+	}
 }
 
 func TestAPauseOfBothProgramsFailsNoTrial(t *testing.T) {
