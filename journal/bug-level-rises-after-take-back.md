@@ -1,6 +1,6 @@
 # The level rose after all laptops had been taken back to 0.5
 
-**Fixed only in what is said and announced.** **Found by** a model tester of the operators' tools, on real processes.
+**Fixed in part.** **Found by** a model tester of the operators' tools, on real processes.
 
 **How it showed.** The manual allowed going back until the level rose. Four laptops did so. A week later the level rose all the same, and they counted as asleep. Nothing was lost.
 
@@ -9,7 +9,11 @@
 **Fix.** `status` and `doctor` say when a rise is final, and the manual's limit for going back is that moment.
 By reading, a program on trial could bring the same about, as it announced its level at once. It now waits until it has passed.
 
-**Tests.** `TestALevelThatASettlementHasNamedIsCalledFinal`, `TestAProgramAnnouncesItsLevelOnlyAfterItsTrial`.
+A laptop also signs no settlement that would raise the level past its own program. That changes no format, and no rule of the tally. So if half of the homes go back to 0.6 or later, the level waits for them.
 
-**Not changed.** Laptops that go back after that moment are still left behind, as in the tester's script: 0.5 makes the second settlement, by its own rule. To name the level a week later would only move the moment.
-`TestTheLevelDoesNotRisePastLaptopsThatHaveAllGoneBack` is the expected failure.
+**Tests.** `TestALevelThatASettlementHasNamedIsCalledFinal`, `TestAProgramAnnouncesItsLevelOnlyAfterItsTrial`, `TestTheLevelWaitsWhileMostLaptopsHaveGoneBack`. The last has no twin on real processes.
+
+**Cost.** While the level so waits, no week is settled, and open motions do not become final. A home that is to be left behind stops signing a week sooner.
+
+**Left.** Laptops that go back to 0.5 make the second settlement by their own rule, as in the tester's script. A settlement in person also makes the level count, and fewer than half of the homes are left behind as before.
+To name the level a week later would only move the moment. `TestTheLevelDoesNotRisePastLaptopsThatHaveAllGoneBackToTheLastRelease` is the expected failure, with the real 0.5.

@@ -54,7 +54,7 @@ type Report struct {
 	Homes   []Home    `json:"homes"`
 	// Level is the cooperative's, which every laptop must support.
 	Level level.Level `json:"level"`
-	// ComingLevel is the level after the next settlement. Nothing can stop a rise to it.
+	// ComingLevel is the level after the next settlement, whatever the laptops support by then.
 	ComingLevel level.Level `json:"coming_level"`
 	// RemovedOnOtherProtocols names the first few removed laptops that run another version.
 	RemovedOnOtherProtocols []string `json:"removed_on_other_protocols,omitempty"`

@@ -56,6 +56,12 @@ func (s *State) Level() level.Level {
 // ComingLevel is the level after the next settlement.
 func (s *State) ComingLevel() level.Level { return s.settled.levelAtHead }
 
+// wouldPass reports whether the next settlement would raise the level past a laptop's program. Such a laptop does not
+// sign it. So if most homes have gone back to an earlier release, they stop the weeks, and not the cooperative.
+func (s *State) wouldPass(laptop identity.Key) bool {
+	return s.ComingLevel() > max(s.Level(), s.Announcement(laptop).Program.Supports)
+}
+
 // Generation implements View.
 func (s *State) Generation() time.Duration { return s.generation }
 

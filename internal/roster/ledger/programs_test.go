@@ -49,6 +49,20 @@ func TestTheLevelRisesOnlyWhenQuorumsHoldWithoutTheLaggards(t *testing.T) {
 	}
 }
 
+func TestTheLevelWaitsWhileMostLaptopsHaveGoneBack(t *testing.T) {
+	for _, back := range []string{nine, "m0 m1 m2 m3 m4"} {
+		w := newWorld(t, 9, 9)
+		w.announce(nine, nextLevel, roster.DefaultGeneration)
+		w.weeks(1, nine)
+		w.announce(back, level.Supported, roster.DefaultGeneration)
+		w.weeks(3, nine)
+		w.wantLevel(level.Supported)
+		w.announce(back, nextLevel, roster.DefaultGeneration)
+		w.weeks(1, nine)
+		w.wantLevel(nextLevel)
+	}
+}
+
 func TestTheLevelNeverFalls(t *testing.T) {
 	w := newWorld(t, 9, 9)
 	w.announce(nine, nextLevel, roster.DefaultGeneration)

@@ -263,7 +263,7 @@ func (s *State) Duties(host identity.Secret, weekIsUp bool) (statements []statem
 			sign(statement.Ballot{Motion: id})
 		}
 	}
-	if !weekIsUp {
+	if !weekIsUp || s.wouldPass(self) {
 		return statements
 	}
 	var sequence uint16
