@@ -245,6 +245,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`backdated-conditions`](bug-backdated-conditions.md): Dating an upload by its start made two conditions answer wrongly
 - [`backup-misses-swaps`](bug-backup-misses-swaps.md): A backup can be called complete after a disk or a file was swapped
 - [`backup-swallows-itself`](bug-backup-swallows-itself.md): Each backup stored all the earlier ones again
+- [`bad-after-trial`](bug-bad-after-trial.md): A release that fails after its trial is kept
 - [`batch-delete`](bug-batch-delete.md): A batch delete got 503 while it made progress, on every try
 - [`batch-fails-late`](bug-batch-fails-late.md): Over HTTP/1.0, a remote batch that failed ended like one that had succeeded
 - [`batch-of-one-key-hangs`](bug-batch-of-one-key-hangs.md): A batch that deleted many versions of one key hung while laptops slept
@@ -436,6 +437,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`lent-disk-never-recovers`](bug-lent-disk-never-recovers.md): After a passing disk error, `lend off` never freed the disk
 - [`less-disk-stops-repair`](bug-less-disk-stops-repair.md): Once keepers lowered their offers, older data was refused repair
 - [`level-rises-after-take-back`](bug-level-rises-after-take-back.md): The level rose after all laptops had been taken back to 0.5
+- [`lid-during-a-turn`](bug-lid-during-a-turn.md): A lid that closes while another laptop upgrades stops a bucket
 - [`lids-at-once`](bug-lids-at-once.md): Lids that close together stop a bucket
 - [`line-narrows`](bug-line-narrows.md): A line that narrowed failed large requests for ten minutes
 - [`linked-file-called-backed-up`](bug-linked-file-called-backed-up.md): A link to a file elsewhere passed for a backed-up file
@@ -462,6 +464,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`mend-rename`](bug-mend-rename.md): A power cut between two renames discarded a mended index
 - [`mended-seat-stops-bucket`](bug-mended-seat-stops-bucket.md): One laptop's mended index stopped a bucket of three seats
 - [`mended-without-note`](bug-mended-without-note.md): A node that had mended its index file kept no restart note
+- [`mesh-unproved-address`](bug-mesh-unproved-address.md): A peer can turn its traffic on an address that it does not own
 - [`metered-forwards`](bug-metered-forwards.md): A metered host carried other members' data over the trees
 - [`misled-gateway`](bug-misled-gateway.md): A gateway that had believed lying founders never found the true seats
 - [`mixed-generations`](bug-mixed-generations.md): Hosts with different `generation` settings kept partitions frozen
@@ -643,6 +646,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`revoked-with-a-seat`](bug-revoked-with-a-seat.md): A revoked device overwrites or deletes, with one altered seat
 - [`rewrite-stops-repair`](bug-rewrite-stops-repair.md): After a member replaced a backup, repair of a lost home stopped short
 - [`rewritten-backup`](bug-rewritten-backup.md): A backup that had to be rewritten was not seen to be one
+- [`roster-races`](bug-roster-races.md): Two changes of the roster that cross can undo one of them
 - [`rot-forgotten`](bug-rot-forgotten.md): A restart forgot the rot that had been found
 - [`rot-seen-not-mended`](bug-rot-seen-not-mended.md): `status` found rotten copies, and nothing mended them
 - [`rotten-folder-never-mended`](bug-rotten-folder-never-mended.md): Rot in one folder of `blocks/` left its blocks in two homes for good
@@ -821,6 +825,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`will-names-revoked`](bug-will-names-revoked.md): A will named a revoked laptop, which then went for good
 - [`will-names-sick`](bug-will-names-sick.md): A will named a laptop whose disk had failed
 - [`will-names-sleeper`](bug-will-names-sleeper.md): A restart and then a shutdown left a will that named a dead laptop
+- [`windows-service-programs`](bug-windows-service-programs.md): On Windows a service's commands do not follow its upgrade
 - [`wish-dropped`](bug-wish-dropped.md): A flaky test that was right: the keeper's offer was dropped
 - [`withdrawn-expulsion-returns`](bug-withdrawn-expulsion-returns.md): A withdrawn vote came back, and a member was expelled with two votes
 - [`withdrawn-release-after-sleep`](bug-withdrawn-release-after-sleep.md): A device that woke installed a release that had no votes

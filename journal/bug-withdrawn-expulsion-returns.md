@@ -21,5 +21,5 @@ Nodes of 0.5 forget such a word, and all nodes must count alike, so the rule sta
 **Cost.** Ballots and endorsements have a new field, which 0.5 ignores. From level 3, a thief with a member's help can cancel the unsettled votes that their victim cast before the latest revocation, until the victim casts them again.
 A device that stays at 0.5 does not keep a revoked device's word. If it did the revoking, its next vote on that question may not count until it is upgraded.
 
-**Not covered.** Below level 3, the vote can still return if the revoking device runs 0.5, or had not heard of the withdrawal.
+**Not covered.** Below level 3, the vote can still return if the revoking device runs 0.5, or had not heard of the withdrawal. That is `withdrawn-vote-below-level-3`, and `TestAWithdrawalThatTheRevokingDeviceHasMissedStaysInForce` is its expected failure.
 By reading, the roster's bounds can also drop a withdrawal: it keeps 24 of one member on open motions of one kind that are not in force. That was not tried.

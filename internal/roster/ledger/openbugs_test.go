@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"keyroute.example/keyroute/internal/knownbug"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/statement"
 )
@@ -65,17 +66,19 @@ func TestSixSeniorsAloneRemoveNoFifthOfTheHomes(t *testing.T) {
 	}
 }
 
-func TestTheLevelDoesNotRisePastLaptopsThatHaveAllGoneBack(t *testing.T) {
-	if knownbug.Open(t, "level-rises-after-take-back", `no laptop supports`) {
+func TestAWithdrawalThatTheRevokingDeviceHasMissedStaysInForce(t *testing.T) {
+	if knownbug.Open(t, "withdrawn-vote-below-level-3", `a withdrawn vote has expelled m4`) {
 		return
 	}
-	w := newWorld(t, 9, 9)
-	was := w.Level()
-	w.announce(nine, nextLevel, roster.DefaultGeneration)
-	w.weeks(1, nine)
-	w.wantLevel(was)
-	w.announce(nine, was, roster.DefaultGeneration)
-	if w.weeks(1, nine); w.Level() != was {
-		t.Errorf("the level is %d, which no laptop supports", w.Level())
+	w := newWorldAt(t, level.Releases, 5, 4)
+	w.add(w.claim("m0", "m0-tablet", ""))
+	expel := w.Propose(statement.Motion{Kind: statement.Expel, Subject: key("m4")})
+	w.cast(statement.For, "m0", expel)
+	sleeper := w.State
+	w.addSigned(w.Cast(secret("m0-tablet"), statement.Withdrawn, expel))
+	w.addSigned(sleeper.Abstaining(secret("m0-pc"), w.revoke("m0", "m0-tablet")))
+	w.cast(statement.For, "m1 m2", expel)
+	if w.State = w.with(sleeper.records); !w.IsMember(key("m4")) {
+		t.Error("a withdrawn vote has expelled m4")
 	}
 }
