@@ -81,11 +81,19 @@ func TestTheLevelDoesNotRisePastLaptopsThatHaveAllGoneBackToTheLastRelease(t *te
 	restartAs(t, program, week, append(c.Hosts(), device)...)
 	awaitReport(t, device, func(r status.Report) bool { return r.ComingLevel >= level.Checks })
 	restartAs(t, earlier, week, c.Hosts()...)
-	if now := awaitReport(t, device, func(status.Report) bool { return true }); now.Level >= level.Checks {
+	if highestLevel(t, c) >= level.Checks {
 		t.Skip("the laptops did not go back within a week")
 	}
 	time.Sleep(3 * week)
-	if now := awaitReport(t, device, func(status.Report) bool { return true }); now.Level >= level.Checks {
-		t.Errorf("the level is %d, which no laptop supports", now.Level)
+	if now := highestLevel(t, c); now >= level.Checks {
+		t.Errorf("the level is %d, which no laptop supports", now)
 	}
+}
+
+// highestLevel asks every laptop, as one that the level has passed tells nobody.
+func highestLevel(t *testing.T, c *coop.Coop) (highest level.Level) {
+	for _, laptop := range c.Hosts() {
+		highest = max(highest, awaitReport(t, laptop, func(status.Report) bool { return true }).Level)
+	}
+	return highest
 }
