@@ -143,9 +143,16 @@ func (s *Slot) noteEarlier(c *format.Content) {
 	if !strings.HasPrefix(s.name, format.KindObject) {
 		return
 	}
-	var fetched, dated int64
+	var fetched, dated, sole int64
 	for _, entry := range s.Held {
 		held, err := format.OpenSummary(s.policy.keys, entry)
+		if err == nil && !entry.Deleted && len(s.Held) == 1 {
+			sole = soleDate(held)
+			if held.IsMarker() && uncovers(c, held) && c.Summary.Modified == sole { // the marker has hidden this very version
+				fetched = s.bucket.set.Now().UnixMilli()
+				continue
+			}
+		}
 		if err == nil && !entry.Deleted && !c.Deleted && isSameVersion(held, c.Summary) {
 			fetched, dated = max(fetched, held.Earlier), max(dated, held.EarlierDate)
 			continue
@@ -171,6 +178,26 @@ func (s *Slot) noteEarlier(c *format.Content) {
 	}
 	c.Summary.Earlier = matters(max(fetched, dated))
 	c.Summary.EarlierDate = matters(dated)
+	if c.Summary.IsMarker() && sole != 0 && sole/1000 < c.Summary.Modified/1000 {
+		c.Summary.EarlierDate = sole
+	}
+}
+
+// soleDate is the date of the version that a head shows or hides, if every earlier one had an earlier second. Otherwise it
+// is zero. A marker has it as an EarlierDate that lies before its own second.
+func soleDate(head format.Summary) int64 {
+	switch {
+	case head.IsMarker() && head.EarlierDate/1000 < head.Modified/1000:
+		return head.EarlierDate
+	case !head.IsMarker() && head.EarlierDate == 0:
+		return head.Modified
+	}
+	return 0
+}
+
+// uncovers reports whether c makes an object current that is older than the head's version.
+func uncovers(c *format.Content, head format.Summary) bool {
+	return !c.Deleted && !c.Summary.IsMarker() && c.Summary.Label.ID.Compare(head.Label.ID) < 0
 }
 
 // isSameVersion reports whether two records of an object have the same ID, date and ETag. They do if only tags, a lock or

@@ -241,19 +241,42 @@ func TestAnUploadThatWaitedForAPausedGatewayIsDatedByItsSignature(t *testing.T) 
 }
 
 func TestAnObjectWhoseMarkerIsRemovedIsUnmodifiedSinceItsDate(t *testing.T) {
-	if knownbug.Open(t, "undeleted-object-gets-412", `412`) {
-		return
+	// A step is a PUT (p), a DELETE (d) or a pause (.). A digit removes what the step with that index has made.
+	for steps, status := range map[string]int{
+		"p.d2":      200,
+		"p.p.d4":    200,
+		"p.d.d.24":  200,
+		"p.d.d.42":  200,
+		"p.d2.d5":   200,
+		"p.p.d04":   200,
+		"pp.d3":     412,
+		"ppd2":      412,
+		"pp.d13":    412,
+		"pp.p.d35":  412,
+		"p.d.p42":   412,
+		"pp.d.d.35": 412,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			d, _ := twoDesks(t)
+			d.expect(200, "PUT", "/box?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+			ids := make([]string, len(steps))
+			for i, step := range steps {
+				switch step {
+				case 'p':
+					ids[i] = d.expect(200, "PUT", "/box/k", fmt.Sprint(i)).Header().Get("X-Amz-Version-Id")
+				case 'd':
+					ids[i] = d.expect(204, "DELETE", "/box/k", "").Header().Get("X-Amz-Version-Id")
+				case '.':
+					time.Sleep(2 * time.Second)
+				default:
+					d.expect(204, "DELETE", "/box/k?versionId="+ids[step-'0'], "")
+				}
+			}
+			t.Log(steps)
+			date := d.expect(200, "HEAD", "/box/k", "").Header().Get("Last-Modified")
+			d.expect(status, "GET", "/box/k", "", "If-Unmodified-Since", date)
+		})
 	}
-	synctest.Test(t, func(t *testing.T) {
-		d, _ := twoDesks(t)
-		d.expect(200, "PUT", "/box?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
-		d.expect(200, "PUT", "/box/k", "only")
-		date := d.expect(200, "HEAD", "/box/k", "").Header().Get("Last-Modified")
-		time.Sleep(2 * time.Second)
-		marker := d.expect(204, "DELETE", "/box/k", "").Header().Get("X-Amz-Version-Id")
-		d.expect(204, "DELETE", "/box/k?versionId="+marker, "")
-		d.expect(200, "GET", "/box/k", "", "If-Unmodified-Since", date)
-	})
 }
 
 func TestADateThatTwoVersionsShareSatisfiesNoCondition(t *testing.T) {
