@@ -6,6 +6,6 @@
 
 **Fix.** The head is written whenever the deletion of any id succeeds, alone or in a batch. That holds for every id, as a failed undo can bring back any version.
 
-**Cost.** Deleting an absent version writes a record, as deleting an absent key does. If the key is absent too, it counts against the same allowance, and so can get 507 when the index is full.
+**Cost.** Deleting an absent version writes a record, as deleting an absent key does. If the key is absent too, it counts against the same allowance, and [ends the epoch](bug-repeated-delete-gets-507.md) when that is spent.
 
 **Test.** `TestAFailedPutDoesNotAppearAfterADeleteByID`.

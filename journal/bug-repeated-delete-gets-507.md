@@ -1,9 +1,13 @@
-# With a full index, a repeated delete by ID gets 507
+# With a full index, a repeated delete by ID got 507
 
-**Open.** No fix has been built. **Found** by a model tester of the core. It came with the fix of [failed-put-outlives-null-delete](bug-failed-put-outlives-null-delete.md).
+**Found** by a model tester of the core. A member filled their room in the index, deleted most versions by ID, and ran that clean-up again. Batches that named versions which were gone got 507.
 
-**Cause,** by reading. Such a delete writes a tombstone that deletes nothing, and seats have no room for those.
+**Cause.** Since [failed-put-outlives-null-delete](bug-failed-put-outlives-null-delete.md), such a delete writes a tombstone. Seats have only a small allowance for tombstones that delete nothing.
 
-**What to try.** End the epoch in place of writing, as that shuts a failed write out too. To answer with neither would bring the older bug back.
+**Fix.** A tombstone that replaces a real deletion of versions has the same room as that deletion, which covers the first repeat.
+If a delete that finds no version is still refused, its gateway ends the epoch and looks again. That shuts a failed write out as the tombstone would. With neither, the older bug came back in the last test below.
 
-**Test.** None.
+**Cost.** Each such refusal costs the partition a change of epoch, which deletes at the same time share. Past 64 in a generation, a device waits 2 s for each.
+Seats of 0.5 end no epoch for a guest, and only those 64 for the owner, so the answer can still be 507 there.
+
+**Tests.** `TestDeletionsOfVersionsCanBeRepeatedWhenThePastIsFull`, `TestADeleteOfAnAbsentVersionNeedsNoRoom` and `TestADeleteThatFindsNoRoomStillShutsAFailedPutOut`.

@@ -52,7 +52,7 @@ func (g *Gateway) deleteVersions(
 	)
 	for batch := range slices.Chunk(ids, deleteBatch) {
 		var results []Deleted
-		stored, err = b.editHead(ctx, key, nil, func(d *draft) (err error) {
+		stored, err = b.deleteInHead(ctx, key, func(d *draft) (err error) {
 			results, err = edit(d, batch)
 			return err
 		})
@@ -67,6 +67,29 @@ func (g *Gateway) deleteVersions(
 		}
 	}
 	return all, nil
+}
+
+// deleteInHead is editHead for deletions. One of absent versions is written only to shut failed writes out. If the seats
+// have no room for that, the end of their epoch does the same.
+func (b *objects) deleteInHead(ctx context.Context, key string, edit func(*draft) error) (format.Content, error) {
+	var last *draft
+	stored, refusal := b.editHead(ctx, key, nil, func(d *draft) error {
+		last = d
+		return edit(d)
+	})
+	if !errors.Is(refusal, index.ErrQuota) || last == nil || !last.idle {
+		return stored, refusal
+	}
+	if err := b.Index().Fence(ctx, b.ID, last.slot.Stamp.Epoch()); err != nil {
+		return stored, refusal
+	}
+	return b.editHead(ctx, key, nil, func(d *draft) error {
+		err := edit(d)
+		if err == nil && d.idle {
+			return errNothingToDo
+		}
+		return err
+	})
 }
 
 // delete deletes those of the versions that no lock keeps. If the current one is among them, the next takes its place.
@@ -91,6 +114,7 @@ func (d *draft) delete(ctx context.Context, ids []string, bypass bool) ([]Delete
 		return nil, err
 	}
 	hadCurrent := !d.Current.Deleted
+	d.idle = true
 	for i, version := range versions {
 		if version.Deleted {
 			continue
@@ -100,6 +124,7 @@ func (d *draft) delete(ctx context.Context, ids []string, bypass bool) ([]Delete
 			return nil, err
 		}
 		results[i] = Deleted{Marker: version.Summary.IsMarker(), Err: err}
+		d.idle = d.idle && err != nil
 	}
 	// The head is written even if the versions are absent. A failed write of one may lie on a single seat, and must not
 	// appear once its deletion has been acknowledged.

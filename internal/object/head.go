@@ -42,6 +42,7 @@ type draft struct {
 	generation uint64
 	awaited    []uint64 // the tokens of the changes that must be filed before the client has its answer
 	addsNoLock bool     // the client has asked for none, so there is none to secure
+	idle       bool     // it is a deletion that has found no version to delete
 }
 
 // editHead replaces an object's head by what edit makes of it, and returns that. w is as for bucket.UpdateOnce.
