@@ -561,7 +561,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`refused-as-outage`](bug-refused-as-outage.md): A guest without access was told that the homes are out of reach
 - [`refused-but-done`](bug-refused-but-done.md): A batch delete or a CreateBucket got 403, and took effect
 - [`refused-delete-aborts-uploads`](bug-refused-delete-aborts-uploads.md): A DeleteBucket that was refused had destroyed the uploads
-- [`refused-for-room-and-stored`](bug-refused-for-room-and-stored.md): A PUT that gets 507 can be stored all the same
+- [`refused-for-room-and-stored`](bug-refused-for-room-and-stored.md): A PUT that got 507 could be stored all the same
 - [`rekey-stuck`](bug-rekey-stuck.md): One sleeping bucket, or many buckets, kept `device rekey` from finishing
 - [`relayed-calls-pass-uplink-limit`](bug-relayed-calls-pass-uplink-limit.md): A laptop sent three times its `--uplink` while it passed on small calls
 - [`remade-unlisted`](bug-remade-unlisted.md): After a rescue, ListBuckets left out a bucket that held objects
@@ -590,7 +590,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`repeat-then-copy`](bug-repeat-then-copy.md): After a repeated Complete, an object's metadata could not be changed while a laptop slept
 - [`repeated-complete-lacks-checksum`](bug-repeated-complete-lacks-checksum.md): After an overwrite, a repeated Complete lacked the first answer's checksum
 - [`repeated-complete-overwrites`](bug-repeated-complete-overwrites.md): A repeated Complete put its object back over a later PUT or DELETE
-- [`repeated-delete-gets-507`](bug-repeated-delete-gets-507.md): With a full index, a repeated delete by ID gets 507
+- [`repeated-delete-gets-507`](bug-repeated-delete-gets-507.md): With a full index, a repeated delete by ID got 507
 - [`replace-hits-later-write`](bug-replace-hits-later-write.md): The page's Replace overwrote a version that the member had not been asked about
 - [`replaced-lock-admits-second-node`](bug-replaced-lock-admits-second-node.md): A restore that replaced `lock` let a second node in
 - [`replayed-roots`](bug-replayed-roots.md): After a power cut, one host took every tree with old claims
@@ -783,7 +783,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`udp-close`](bug-udp-close.md): A second Close returned before the port was free
 - [`unaware-sleeper`](bug-unaware-sleeper.md): Among three homes, one emptied disk stopped buckets for good
 - [`uncollected-forgotten`](bug-uncollected-forgotten.md): A laptop that restarts daily never reported that its collection had stopped
-- [`undeleted-object-gets-412`](bug-undeleted-object-gets-412.md): An object whose marker is removed gets 412 for its own date
+- [`undeleted-object-gets-412`](bug-undeleted-object-gets-412.md): An object whose marker was removed got 412 for its own date
 - [`undo-drops-null-version`](bug-undo-drops-null-version.md): An undo said that a `null` version was back, and it was not
 - [`undo-misses-cut-off-deletes`](bug-undo-misses-cut-off-deletes.md): An undo left deleted the versions whose deletion was cut off
 - [`undo-of-rename`](bug-undo-of-rename.md): Undoing a renaming left both names

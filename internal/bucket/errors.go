@@ -29,6 +29,7 @@ func Explain(err error) error {
 		{index.ErrInDoubt, ErrConflict},
 		{index.ErrDeleted, ErrNoBucket},
 		{seal.ErrUnknownKey, ErrDenied},
+		{index.ErrPartlyRefused, ErrUnavailable},
 		{index.ErrQuota, ErrNoSpace},
 		{block.ErrFull, ErrNoSpace},
 		{block.ErrQuota, ErrNoSpace},

@@ -41,6 +41,7 @@ var meanings = []meaning{
 	{bucket.ErrUnrestored, 503, ""},
 	{era.ErrLacking, 503, ""},
 	{index.ErrWentBack, 503, ""},
+	{index.ErrPartlyRefused, 503, ""},
 	{record.ErrNewer, 503, ""},
 	{seal.ErrLaterFormat, 503, ""},
 	{

@@ -72,6 +72,7 @@ type batchPlace struct {
 
 	body   []byte
 	stored *quorum.Result[[]bool] // nil unless a majority has the record
+	lacked bool                   // every seat has said that it has not taken the record
 }
 
 // ReserveInBatch implements Index.
@@ -191,6 +192,7 @@ func (c *Client) sendInBatch(ctx context.Context, d *draft, p *batchPlace) (Stam
 	if err != nil {
 		return Stamp{}, err
 	}
+	d.reached = p.body != nil && !p.lacked
 	if errors.Is(p.err, ErrNoQuorum) {
 		return Stamp{}, p.err
 	}
@@ -224,6 +226,8 @@ func (c *Client) putBatch(ctx context.Context, places []*batchPlace) {
 		if err == nil && p.body != nil && !slices.ContainsFunc(result.Answers, lacks) {
 			p.stored = &result
 		}
+		has := func(a quorum.Answer[[]bool]) bool { return a.Body[p.at] }
+		p.lacked = result.Whole && !slices.ContainsFunc(result.Answers, has)
 	}
 }
 
@@ -235,5 +239,9 @@ func (c *Client) storeBatch(ctx context.Context, q wire.PutBatchRequest, bytes i
 	return quorum.Round[wire.PutBatchRequest, []bool]{
 		Method: wire.PutBatch, Write: true, Partition: q.Bucket.Partition(), Everyone: true, Parcel: true, Body: q,
 		Valid: func(_ identity.Key, _ uint64, stored []bool) bool { return len(stored) == len(q.Bodies) },
+		// Seats that take nothing may have no room. Only the other seats' answers then allow a plain refusal.
+		Enough: unlessStraggling(func(answers []quorum.Answer[[]bool], _ int) bool {
+			return slices.ContainsFunc(answers, func(a quorum.Answer[[]bool]) bool { return slices.Contains(a.Body, true) })
+		}),
 	}.Run(ctx, c.directory)
 }

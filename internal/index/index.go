@@ -20,7 +20,7 @@ const (
 	MaxRecord  = record.MaxSize    // bytes in an encoded record
 )
 
-// Errors that a gateway passes on to its client. After ErrNoQuorum or ErrQuota a write may or may not take effect.
+// Errors that a gateway passes on to its client. After ErrNoQuorum a write may or may not take effect.
 var (
 	ErrNoQuorum = quorum.ErrNoQuorum
 	ErrDenied   = quorum.ErrDenied
@@ -28,6 +28,9 @@ var (
 	ErrQuota    = quorum.ErrQuota
 	ErrPastFull = quorum.ErrPastFull
 )
+
+// ErrPartlyRefused comes with an ErrQuota if some seat may have the record. Without it, the write has had no effect.
+var ErrPartlyRefused = errors.New("one of the laptops may have had room, so the write may still take effect")
 
 // Ungranted is an ErrDenied that only a new policy can end.
 type Ungranted = quorum.Ungranted

@@ -424,11 +424,11 @@ func (u *update) put(
 	u.sent = append(u.sent, d)
 	if b.place != nil {
 		_, err = u.sendInBatch(ctx, d, b.place)
-		return b.stamp, err
+		return b.stamp, unlessReached(err, u.sent...)
 	}
 	d.attempt = &wire.Attempt{Stamp: b.stamp, Ticket: ticketOf(b.promised, b.stamp)}
 	_, err = u.send(ctx, d, d.attempt.Ticket)
-	return b.stamp, err
+	return b.stamp, unlessReached(err, u.sent...)
 }
 
 // unsettled keeps an error from reading as a refusal, while a record that was sent may still take effect.

@@ -188,6 +188,7 @@ type draft struct {
 	permit     *record.Permit
 	body       []byte // nil until it is signed
 	epoch      uint64 // the last in which it may have been stored
+	reached    bool   // some seat may have stored it
 
 	attempt *wire.Attempt  // only of a conditional record that went alone
 	earlier []wire.Attempt // see wire.PutRequest
@@ -231,9 +232,18 @@ func (c *Client) send(ctx context.Context, d *draft, ticket wire.Ticket) (Stamp,
 		if d.Closing != nil { // it may be stored all the same, and nobody would then propose its outcome
 			c.abandoned.Add(closingOf{d.bucket, *d.Closing}, struct{}{})
 		}
-		return Stamp{}, err
+		return Stamp{}, unlessReached(err, d)
 	}
 	return result.Policy, c.noteStored(ctx, d, result.Config, result.Floor)
+}
+
+// unlessReached lets a refusal for room stand alone only if no seat can have any of a write's records.
+func unlessReached(err error, sent ...*draft) error {
+	reached := slices.ContainsFunc(sent, func(d *draft) bool { return d.reached })
+	if reached && errors.Is(err, ErrQuota) && !errors.Is(err, ErrPartlyRefused) {
+		return fmt.Errorf("%w (%w)", err, ErrPartlyRefused)
+	}
+	return err
 }
 
 // noteStored takes a record that a majority has. floor is the highest that they named.
@@ -268,6 +278,7 @@ func (c *Client) follow(ctx context.Context, d *draft, ticket wire.Ticket) (resu
 		result, err = c.store(ctx, wire.PutRequest{
 			Bucket: d.bucket, Body: d.body, Ticket: ticket, Earlier: d.earlier, Secures: !d.Lock.IsZero(),
 		})
+		d.reached = d.reached || !result.Whole || len(result.Answers) > 0
 		if !errors.Is(err, quorum.ErrStale) {
 			return result, err
 		}

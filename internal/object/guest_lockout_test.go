@@ -23,7 +23,7 @@ func TestAGuestsRecordsDoNotLockTheOwnerOut(t *testing.T) {
 			m.onPut = func(r *index.Record) { r.Entry.Summary, r.Detail = nil, make([]byte, size) }
 			if err := put(v.t, guest, shared, fmt.Sprint(n), nil); errors.Is(err, object.ErrNoSpace) {
 				size /= 4
-			} else {
+			} else if !object.LacksRoom(err) {
 				want(v.t, err, nil)
 			}
 		}

@@ -48,6 +48,11 @@ var (
 	ErrOverloaded   = bucket.ErrOverloaded
 )
 
+// LacksRoom reports whether a write has failed for want of room. Unless it is an ErrNoSpace, it may still take effect.
+func LacksRoom(err error) bool {
+	return errors.Is(err, ErrNoSpace) || errors.Is(err, index.ErrPartlyRefused)
+}
+
 // What package s3 needs of package bucket, as it reaches storage only through this one.
 type (
 	Bucket          = bucket.Info

@@ -165,7 +165,7 @@ func (b *objects) lookUp(ctx context.Context, head format.Head, id format.Versio
 	// The change may be a true one whose writer has stopped. Only the seats can tell, by taking it or refusing it.
 	head.Changes = []format.Change{*head.Change(id)}
 	_, err = b.fileChanges(ctx, head)
-	if errors.Is(err, ErrDenied) || errors.Is(err, ErrNoSpace) {
+	if errors.Is(err, ErrDenied) || LacksRoom(err) {
 		return version, nil
 	}
 	if err == nil {

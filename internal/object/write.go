@@ -45,7 +45,7 @@ func (b *objects) write(ctx context.Context, w write) (_ format.Content, err err
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
 	defer func() {
-		if errors.Is(err, ErrNoSpace) { // parts that were left behind may be taking the room
+		if LacksRoom(err) { // parts that were left behind may be taking the room
 			b.HasUploads.Store(true)
 			wake.Signal(b.g.crowded)
 		}

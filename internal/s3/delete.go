@@ -200,7 +200,7 @@ func (r *request) deleteAll(ctx context.Context, deletions []*deletion) error {
 			return nil
 		}
 		err := r.deleteStep(ctx, step...)
-		if err != nil && !errors.Is(err, object.ErrNoSpace) { // only an absent key's delete needs room, and the others free some
+		if err != nil && !object.LacksRoom(err) { // only an absent key's delete needs room, and the others free some
 			failed.Store(true)
 		}
 		if !errors.Is(err, object.ErrDenied) {

@@ -1,12 +1,17 @@
 package versioning
 
 import (
+	"cmp"
+	"context"
 	"errors"
 	"fmt"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/mesh/identity"
@@ -49,7 +54,9 @@ func (s street) flood(write func(n int) error) int {
 			s.t.Logf("refused after %d writes, at %.1f MB", n, float64(s.indexBytes())/1e6)
 			return n
 		}
-		s.must(err)
+		if !errors.Is(err, index.ErrPartlyRefused) {
+			s.must(err)
+		}
 		if s.indexBytes() > smallDisk/8 {
 			s.t.Fatalf("%d writes have taken an eighth of each disk", n)
 		}
@@ -96,5 +103,73 @@ func TestEmptyVersionsAreBoundedAndCanStillBeDeleted(t *testing.T) {
 		})
 		s.must(s.erase(longKey(0), ids...))
 		s.must(s.owner.DeleteBucket(s.t.Context(), bucket))
+	})
+}
+
+// Many writes at once share their rounds.
+func TestAWriteThatIsRefusedForRoomIsNotStored(t *testing.T) {
+	for _, versioning := range []object.Versioning{plain, versioned} {
+		for _, c := range []struct{ full, writes int }{{2, 1}, {2, 60}, {3, 1}, {3, 60}} {
+			t.Run(fmt.Sprint(versioning.Status, c), func(t *testing.T) {
+				inStreet(t, 3, versioning, func(s street) {
+					s.put("first", "x")
+					for _, h := range s.Seats()[:c.full] {
+						h.Server.SetCrowded(true)
+					}
+					answers := make([]error, c.writes)
+					var writers sync.WaitGroup
+					for i := range answers {
+						writers.Go(func() { _, answers[i] = s.owner.Put(s.t.Context(), bucket, fmt.Sprint(i), nil, body("x")) })
+					}
+					writers.Wait()
+					time.Sleep(time.Minute)
+					for i, err := range answers {
+						if c.full == 3 {
+							s.want(err, object.ErrNoSpace)
+						}
+						if errors.Is(err, object.ErrNoSpace) {
+							s.reads(fmt.Sprint(i), "")
+						} else if err != nil {
+							s.want(err, object.ErrUnavailable)
+						}
+					}
+				})
+			})
+		}
+	}
+}
+
+func TestADeleteOfAnAbsentVersionNeedsNoRoom(t *testing.T) {
+	long(t)
+	inStreet(t, 3, plain, func(s street) {
+		s.shrinkDisks()
+		n := s.flood(func(n int) error { return s.owner.Delete(s.t.Context(), bucket, longKey(n)) })
+		for i := range 20 {
+			s.must(s.erase(longKey(n+i), object.NullVersion))
+		}
+	})
+}
+
+// noRoom refuses the record of every update.
+type noRoom struct{ index.Index }
+
+func (x noRoom) Update(ctx context.Context, in index.Bucket, name index.Name, edit index.Edit) (index.Stamp, error) {
+	next := edit.Next
+	edit.Next = func(reserved index.Reservation) (index.Record, uint64, error) {
+		_, _, err := next(reserved)
+		return index.Record{}, 0, cmp.Or(err, index.ErrQuota)
+	}
+	return x.Index.Update(ctx, in, name, edit)
+}
+
+func TestADeleteThatFindsNoRoomStillShutsAFailedPutOut(t *testing.T) {
+	inStreet(t, 3, plain, func(s street) {
+		full := s.device("owner", func(c *object.Config) { c.Index = noRoom{c.Index} })
+		s.put("live", "x")
+		s.want(full.erase(s.t.Context(), bucket, "live", false, object.NullVersion), object.ErrNoSpace)
+		reconnect := s.failOnOneSeat("k", "failed")
+		s.must(full.erase(s.t.Context(), bucket, "k", false, object.NullVersion))
+		reconnect()
+		s.holds("k")
 	})
 }
