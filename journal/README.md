@@ -421,7 +421,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`large-change-hidden`](bug-large-change-hidden.md): A key could overwrite a whole bucket and raise no alarm
 - [`large-edit-made-twice`](bug-large-edit-made-twice.md): An edit of a large older version took effect twice
 - [`large-file-never-stored`](bug-large-file-never-stored.md): The page could store no new file of over 1 GiB
-- [`large-head-edit-goes-back`](bug-large-head-edit-goes-back.md): New tags on a large old version can be read, and then vanish
+- [`large-head-edit-goes-back`](bug-large-head-edit-goes-back.md): New tags on a large old version could be read, and then vanish
 - [`large-write-stored-nowhere`](bug-large-write-stored-nowhere.md): A write of thousands of parts got 200, and was stored nowhere
 - [`last-copy-refused`](bug-last-copy-refused.md): Repair refused the last copy of a keeper's blocks
 - [`lasting-name-ignored`](bug-lasting-name-ignored.md): A laptop's new address was ignored for ten minutes, though its lasting name was right

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/object/listing"
 	"keyroute.example/keyroute/internal/seal"
@@ -60,6 +61,16 @@ type Record struct {
 	// Newer is set if the record is void because it claims a later format. It may be a true one, so nobody may be told
 	// that its name is absent. It can still be overwritten.
 	Newer error
+}
+
+// UnlessJunk drops the error of a record that claims a later format, as long as no release can have written one. A guest
+// or a thief has then made it up, and must not stop a listing, an undo or a deletion.
+func (b *Bucket) UnlessJunk(err error) error {
+	outgrown := b.set.Roster != nil && b.set.Roster.Current().ComingLevel() > level.Supported
+	if errors.Is(err, seal.ErrLaterFormat) && !outgrown {
+		return nil
+	}
+	return err
 }
 
 // Stamp is zero if the name was never written.

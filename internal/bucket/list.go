@@ -78,5 +78,5 @@ func (b source) Read(ctx context.Context, name index.Name) (listing.Record, erro
 	if err != nil {
 		return listing.Record{}, err
 	}
-	return listing.Record{Stamp: f.Stamp(), Summary: f.Summary, Live: f.Live}, nil
+	return listing.Record{Stamp: f.Stamp(), Summary: f.Summary, Live: f.Live}, b.UnlessJunk(f.Newer)
 }

@@ -62,7 +62,7 @@ func (s *search) look(
 		switch name := c.Summary.Name; {
 		case err != nil && !lookup.Guest && !lookup.Record.Entry.Name.IsLockable():
 			return err
-		case errors.Is(err, seal.ErrLaterFormat) && !lookup.Guest:
+		case errors.Is(err, seal.ErrLaterFormat) && (!lookup.Guest || b.UnlessJunk(err) != nil):
 			return err
 		case err != nil:
 		case strings.HasPrefix(name, format.KindObject), format.IsVersion(name):

@@ -177,7 +177,7 @@ func (d *draft) uncover(ctx context.Context) error {
 	if err == nil && !next.Deleted {
 		d.place(next)
 	}
-	return unlessNewer(err)
+	return d.in.UnlessJunk(err)
 }
 
 // DeleteBucket deletes a bucket that has no object and no version. It first finishes the deletions of versions that

@@ -48,7 +48,7 @@ func (g *Gateway) Open(ctx context.Context, bucketName, key string, wanted func(
 	f, err := b.readHinted(ctx, format.KindObject+key, func(record index.Record) { guess(b.openHint(record)) })
 	var o Object
 	if err == nil {
-		o, err = f.current(key)
+		o, err = f.latest(ctx, key)
 	}
 	if err != nil {
 		early.abandon(g)

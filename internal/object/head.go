@@ -206,7 +206,7 @@ func (d *draft) find(ctx context.Context, id format.VersionID) (format.Content, 
 	}
 	version, _, err := d.in.weigh(ctx, d.Head, id)
 	if d.in.g.Caller.Undoes { // what it replaces stays in the history
-		err = unlessNewer(err)
+		err = d.in.UnlessJunk(err)
 	}
 	return version, err
 }

@@ -14,6 +14,8 @@ package object
 //     lock may lie on one seat, and must not spread.
 //
 // Readers see the change from the first step on, and others may build on it. So it is never made a second time.
+// Until the second, a rival may have made the version current as it was before. So where a head may lag in that way,
+// the version's own record counts.
 
 import (
 	"context"
@@ -149,4 +151,31 @@ func (e *largeEdit) rewriteHead(ctx context.Context, d *draft, change format.Cha
 		return err
 	}
 	return b.settle(ctx, format.HeadOf(stored))
+}
+
+// mayLag reports whether the head's current version was once an older one, and is to be as its own record says.
+func mayLag(head format.Head) bool {
+	id := head.Current.ID()
+	return head.Filed && !head.Current.Deleted && id.Serial() < head.Serial && head.Change(id) == nil
+}
+
+// caughtUp gives a version the tags and the lock of its own record, which are all that can change.
+func caughtUp(version format.Content, filed *bucket.Record) format.Content {
+	if filed.Live && filed.HasContentsOf(version) {
+		version.Detail.Attributes, version.Detail.Lock = filed.Detail.Attributes, filed.Detail.Lock
+	}
+	return version
+}
+
+// latest is current for a reader, and asks for the version's own record if the head may lag.
+func (f *found) latest(ctx context.Context, key string) (Object, error) {
+	if !f.Live || !f.Detail.Filed || f.Summary.IsMarker() || !mayLag(headOf(f.Record)) {
+		return f.current(key)
+	}
+	filed, err := f.in.Read(ctx, format.VersionName(key, f.ID()))
+	if err != nil {
+		return Object{}, err
+	}
+	f.Content = caughtUp(f.Content, filed)
+	return f.current(key)
 }

@@ -240,7 +240,7 @@ func (m *merger) addFiled(ctx context.Context, row listing.Row) error {
 	now := headOf(record)
 	version, err := m.in.lookUp(ctx, now, id)
 	if err != nil || version.Deleted {
-		return unlessNewer(err)
+		return m.in.UnlessJunk(err)
 	}
 	madeSince := id.Serial() > head.Serial && id.Serial() <= now.Serial && !now.Current.Deleted
 	if !madeSince {

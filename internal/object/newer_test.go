@@ -7,8 +7,10 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/object/objecttest"
+	"keyroute.example/keyroute/internal/roster/rostertest"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 func TestAVersionOfALaterSealedFormatIsNotCalledAbsent(t *testing.T) {
@@ -42,12 +44,10 @@ func TestAVersionOfALaterSealedFormatIsNotCalledAbsent(t *testing.T) {
 }
 
 func TestAListingDoesNotSkipAVersionOfALaterSealedFormat(t *testing.T) {
-	if knownbug.Open(t, "later-format-called-absent", `1 of 2 versions are listed`) {
-		return
-	}
 	synctest.Test(t, func(t *testing.T) {
-		hosts, writer, reader := pair(t)
-		want(t, writer.SetVersioning(t.Context(), bucket, object.Enabled), nil)
+		hosts, member := objecttest.NewHosts(), identity.Generate()
+		writer := hosts.Gateway(member)
+		want(t, writer.CreateBucketWith(t.Context(), bucket, object.Versioning{Status: object.Enabled}), nil)
 		for range 2 {
 			want(t, put(t, writer, bucket, "k", nil), nil)
 			synctest.Wait()
@@ -64,9 +64,33 @@ func TestAListingDoesNotSkipAVersionOfALaterSealedFormat(t *testing.T) {
 				}
 			}
 		})
-		page, err := reader.ListVersions(t.Context(), bucket, object.VersionQuery{Query: object.Query{Max: 10}})
-		if err == nil && len(page.Versions) != 2 {
-			t.Errorf("%d of 2 versions are listed", len(page.Versions))
+		config, roster := hosts.Config(member), rostertest.New()
+		roster.Outgrow()
+		config.Roster = roster
+		reader, all := object.New(config), object.VersionQuery{Query: object.Query{Max: 10}}
+		for range 2 {
+			_, err = reader.ListVersions(t.Context(), bucket, all)
+			want(t, err, object.ErrUnavailable)
 		}
+		_, err = hosts.Gateway(member).ListVersions(t.Context(), bucket, all) // at its own level, the record is junk
+		want(t, err, nil)
+	})
+}
+
+func TestAGuestsObjectOfALaterSealedFormatIsNeitherSkippedNorDeletedWithItsBucket(t *testing.T) {
+	inVillage(t, func(v village, owner *object.Gateway, _ *meddler) {
+		ctx := v.t.Context()
+		want(v.t, owner.Delete(ctx, bucket, "a"), nil)
+		guest, m, shared := v.guest(owner)
+		m.onPut = func(r *index.Record) { r.Entry.Summary[0] = 4 }
+		v.put(guest, shared, "k")
+		v.lists(owner, bucket) // at its own level, the record is junk
+
+		v.Roster.Outgrow()
+		behind := object.New(object.Config{Member: v.Member("owner"), Index: v.Gateway("owner"), Roster: v.Roster})
+		_, err := behind.List(ctx, bucket, object.Query{Max: 10})
+		want(v.t, err, object.ErrUnavailable)
+		want(v.t, behind.DeleteBucket(ctx, bucket), object.ErrUnavailable)
+		want(v.t, owner.DeleteBucket(ctx, bucket), nil)
 	})
 }

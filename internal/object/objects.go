@@ -22,7 +22,7 @@ func (g *Gateway) Stat(ctx context.Context, bucketName, key string) (Object, err
 	if err != nil {
 		return Object{}, err
 	}
-	return f.current(key)
+	return f.latest(ctx, key)
 }
 
 func (f *found) object(key string) Object {

@@ -10,7 +10,6 @@ import (
 	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
-	"keyroute.example/keyroute/internal/seal"
 )
 
 // NullVersion is the ID of what is stored while a bucket's versioning is off or suspended.
@@ -188,6 +187,8 @@ func (b *objects) weigh(
 	switch {
 	case filed.Live && !filed.Detail.Lock.IsZero():
 		return format.AsVersion(head.Key, filed.Content), change != nil && !isFiled(*change, filed), nil
+	case head.IsCurrent(id) && mayLag(head):
+		return caughtUp(head.Current, filed), false, nil
 	case head.IsCurrent(id):
 		return head.Current, false, nil
 	case change != nil:
@@ -198,15 +199,6 @@ func (b *objects) weigh(
 	version = format.Gone(head.Key, id)
 	version.Detail.Lock = filed.Lookup.Record.Lock // of a record that does not open
 	return version, false, filed.Newer
-}
-
-// unlessNewer passes over a version that claims a later format. The junk of a guest or a thief can do that too, and must
-// not stop a listing, an undo, or the deletion of another version.
-func unlessNewer(err error) error {
-	if errors.Is(err, seal.ErrLaterFormat) {
-		return nil
-	}
-	return err
 }
 
 // parseID reads a version's id as clients give it.

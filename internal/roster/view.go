@@ -91,6 +91,8 @@ type View interface {
 	PeakQuota(member identity.Key) int64
 	// Level says which calls and formats may be used. It never falls.
 	Level() level.Level
+	// ComingLevel rises about a week before Level does. Nothing may be written by it.
+	ComingLevel() level.Level
 	// Generation is the time awake by which garbage ages. Every node goes by this, whatever its own setting.
 	Generation() time.Duration
 	// Habit is a host's latest word on its nights. A laptop that has gone to sleep changes it only when it wakes.

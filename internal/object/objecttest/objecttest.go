@@ -57,7 +57,14 @@ func (h *Hosts) Gateway(member identity.Secret) *object.Gateway {
 
 // GatewayWithEras is Gateway for members whose keys change.
 func (h *Hosts) GatewayWithEras(member identity.Secret, eras seal.Eras) *object.Gateway {
-	return object.New(object.Config{Member: member, Eras: eras, Index: seats{h, member.Key()}, Blocks: holders{h}})
+	config := h.Config(member)
+	config.Eras = eras
+	return object.New(config)
+}
+
+// Config is that of a Gateway, for a test to change.
+func (h *Hosts) Config(member identity.Secret) object.Config {
+	return object.Config{Member: member, Index: seats{h, member.Key()}, Blocks: holders{h}}
 }
 
 // Fail makes every index call and every block call fail with these errors, until they are set to nil.

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -86,6 +88,65 @@ func TestTheMostPartsWithChecksumsAreStoredHoweverWidelyTheyAreSpread(t *testing
 			})
 		})
 	}
+}
+
+// drafting runs meanwhile between each draft of a record and its put.
+type drafting struct {
+	index.Index
+	meanwhile func()
+}
+
+func (d drafting) Update(ctx context.Context, in index.Bucket, name index.Name, edit index.Edit) (index.Stamp, error) {
+	next := edit.Next
+	edit.Next = func(reserved index.Reservation) (index.Record, uint64, error) {
+		defer d.meanwhile()
+		return next(reserved)
+	}
+	return d.Index.Update(ctx, in, name, edit)
+}
+
+// The current version's deletion is drafted just before the tags go to the older one's record, and stored just after.
+func TestTagsThatWereReadOnALargeVersionStayWhenItBecomesCurrent(t *testing.T) {
+	long(t)
+	inStreet(t, 3, versioned, func(s street) {
+		ctx := s.t.Context()
+		s.largeSource(format.MaxParts/2+1, 1)
+		older, newer := s.isCurrent(s.copyLarge(s.owner)).VersionID, s.isCurrent(s.copyLarge(s.owner)).VersionID
+		isTagged := func(o object.Object, err error) {
+			s.t.Helper()
+			s.must(err)
+			if tags := o.Attributes[object.TagsAttribute]; tags != "a=b" {
+				s.t.Errorf("the tags are %q", tags)
+			}
+		}
+		drafted, tagged, erased := make(chan struct{}), make(chan struct{}), make(chan error)
+		stall := sync.OnceFunc(func() {
+			close(drafted)
+			<-tagged
+		})
+		eraser := s.device("owner", func(c *object.Config) { c.Index = drafting{c.Index, stall} })
+		beginErasing := func() {
+			go func() { erased <- eraser.erase(ctx, bucket, "a", false, newer) }()
+			<-drafted
+		}
+		endErasing := func() {
+			isTagged(s.owner.StatVersion(ctx, bucket, "a", older))
+			close(tagged)
+			s.must(<-erased)
+			isTagged(s.owner.StatVersion(ctx, bucket, "a", older))
+			isTagged(s.owner.Stat(ctx, bucket, "a"))
+			isTagged(s.owner.Open(ctx, bucket, "a", func(object.Object) (int64, int64) { return 0, 0 }))
+		}
+		var first, second atomic.Int32
+		first.Store(5) // which follows four updates of the head
+		second.Store(6)
+		tagger := s.device("owner", func(c *object.Config) {
+			c.Index = stepping{stepping{c.Index, &first, beginErasing}, &second, endErasing}
+		})
+		_, err := tagger.SetTags(ctx, bucket, "a", older, "a=b")
+		s.must(err)
+		isTagged(s.owner.Stat(ctx, bucket, "a"))
+	})
 }
 
 // largeSource stores "source", each of whose parts lies in so many volumes.

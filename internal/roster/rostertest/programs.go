@@ -16,3 +16,8 @@ func (s *Source) SetGeneration(length time.Duration) {
 func (v *view) Generation() time.Duration { return cmp.Or(v.generation, roster.DefaultGeneration) }
 
 func (v *view) Level() level.Level { return level.Supported }
+
+// Outgrow has the cooperative come to a level that this program does not support.
+func (s *Source) Outgrow() { s.update(func(v *view) { v.ahead = 1 }) }
+
+func (v *view) ComingLevel() level.Level { return level.Supported + v.ahead }

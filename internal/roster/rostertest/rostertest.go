@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -118,6 +119,7 @@ type view struct {
 	threshold       int
 	lockYears       int
 	generation      time.Duration
+	ahead           level.Level // of level.Supported
 	quota, peak     int64
 	placement       roster.Hash
 	members         map[identity.Key]bool
