@@ -230,6 +230,7 @@ the plan from which the work began, which is not in the repository. Start with [
 One entry for each bug: who found it, how it showed, its cause, its fix and its test. [Known issues](../docs/known-issues.md) lists those that are open.
 
 - [`abandoned-request`](bug-abandoned-request.md): A gateway woke, and committed what its client had given up on
+- [`abandoned-uploads-hold-the-line`](bug-abandoned-uploads-hold-the-line.md): Uploads whose clients have gone hold the line
 - [`abort-and-complete`](bug-abort-and-complete.md): An Abort and a Complete both succeeded
 - [`add-folder-drops-ordinary-names`](bug-add-folder-drops-ordinary-names.md): "Add a folder" left out files with such names as "Why?.pdf"
 - [`add-folder-leaves-files-out`](bug-add-folder-leaves-files-out.md): "Add a folder" leaves out files whose names are not in UTF-8
@@ -266,7 +267,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`complete-backup-unrestorable`](bug-complete-backup-unrestorable.md): A new backup was called complete, and could not be restored
 - [`complete-lands-in-new-bucket`](bug-complete-lands-in-new-bucket.md): A deleted bucket's upload was completed into the new bucket of that name
 - [`complete-repeated-days-later`](bug-complete-repeated-days-later.md): A Complete that was repeated after 30 days replaced a later write
-- [`completes-make-puts-fail`](bug-completes-make-puts-fail.md): Plain PUTs of a very busy key get 503 while Completes race with them
+- [`completes-make-puts-fail`](bug-completes-make-puts-fail.md): Plain PUTs of a very busy key got 503 while Completes raced with them
 - [`conditional-get`](bug-conditional-get.md): A conditional GET missed a write through a slow clock
 - [`config-overwritten`](bug-config-overwritten.md): Set-up replaced another program's `config.json`
 - [`copied-folders`](bug-copied-folders.md): Two folders that were moved to new disks stopped every bucket

@@ -1,9 +1,16 @@
-# Plain PUTs of a very busy key get 503 while Completes race with them
+# Plain PUTs of a very busy key got 503 while Completes raced with them
 
-**Open.** No fix has been built. **Found** by a model tester of the core, with 128 clients and 8 uploads. It came with the fix of [repeated-complete-overwrites](bug-repeated-complete-overwrites.md).
+**Found** by a model tester of the core, with 128 clients and 8 uploads. It came with the fix of [repeated-complete-overwrites](bug-repeated-complete-overwrites.md).
 
-**Cause,** by reading. Each Complete sets a bar. The PUTs that it stops go on as updates, and set further bars. An update loses its attempt whenever the newest plain record is not yet on a majority.
+**Cause.** Each Complete sets a bar. The PUTs that it stops go on as updates, and set further bars. An update loses its attempt whenever the newest plain record is not yet on a majority, so new PUTs starved them.
 
-**What to try.** Have a gateway's fresh PUTs of a key wait behind its updates of that key.
+**Fix.** A gateway's new plain write waits for those of the same name that it has resumed as updates. It waits only for those that came before it.
 
-**Test.** `TestCompletesMakePutsFail` is the expected failure.
+**Cost.** A key with such races takes fewer writes. One run each of the tester's script, for 55 s on four shared cores:
+
+| | PUTs stored | PUTs with 503 | Completes | Slowest request |
+|---|---|---|---|---|
+| Before | 6,267 | 76 | 13 | 65 s |
+| After | 3,880 | 0 | 142 | 11 s |
+
+**Test.** `TestANewPlainWriteWaitsForOneOfItsNameThatGoesOnAsAnUpdate`.

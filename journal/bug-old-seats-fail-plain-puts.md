@@ -1,7 +1,15 @@
 # While laptops run 0.5, a PUT that races with a Complete can get 503
 
-**Open. Found** by a model tester of the fixes, on real processes. Six clients put one key while two completed uploads of it. 43 of 1,345 and 57 of 1,567 PUTs failed. None did with upgraded laptops, or before the fix of [overtaken-write-not-kept](bug-overtaken-write-not-kept.md).
+**Fixed in part. Found** by a model tester of the fixes, on real processes. Six clients put one key while two completed uploads of it. It came with the fix of [overtaken-write-not-kept](bug-overtaken-write-not-kept.md).
 
-**Cause,** by reading. A Complete bars the PUT, and seats of 0.5 cannot say whether the history keeps it. So `update.untraced` refuses. That fix stays, as without it such a PUT got 200 and could be missing from the history.
+**Cause.** A Complete bars the PUT, and seats of 0.5 cannot say whether the history keeps it. So the gateway refused.
 
-**Test.** None yet.
+**Fix.** The gateway reads the name's history itself. The write has succeeded if another was made from it. It is made again if a conditional record of this epoch passes over it.
+Otherwise the gateway has the epoch ended, after which all seats agree on whether they have it. With the tester's script and laptops of 0.5, 87 of 4,175 PUTs failed before, and none of 2,271 after, in one run each.
+
+**What is left.** Seats of 0.5 show a guest no history, and end only 64 epochs a day for a device. To succeed without either would acknowledge a write that the history may lack.
+
+**Cost.** Those 64 are shared with [changes of versioning](bug-versioning-stops-bucket-on-old-seats.md).
+
+**Tests.** `TestAnOvertakenPlainWriteSucceedsOnSeatsOfAnEarlierRelease`, `TestAPlainWriteThatWasReadAndReplacedIsNotMadeAgainOnOldSeats`, and a case of `TestAPlainWriteThatOneSeatHasIsNotAcknowledgedUntilMostKeepIt`.
+`TestAGuestsOvertakenPlainWriteSucceedsOnSeatsOfAnEarlierRelease` is the expected failure.

@@ -16,14 +16,6 @@ func TestIdleOpenLaptopSendsMore(t *testing.T) {
 	play(t, "network/idle_open_laptop_sends_more.py")
 }
 
-func TestCompletesMakePutsFail(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "completes-make-puts-fail", `BUG`) {
-		return
-	}
-	play(t, "stress/completes_make_puts_fail.py")
-}
-
 func TestAbandonedUploadsHoldTheLine(t *testing.T) {
 	knownbug.Slow(t)
 	if knownbug.Open(t, "abandoned-uploads-hold-the-line", `BUG`) {

@@ -2,6 +2,7 @@ package index
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 )
@@ -17,10 +18,12 @@ type lanes struct {
 	mu    sync.Mutex
 	lag   time.Duration // of this device's clock behind the seats'
 	calls int64
+	// resumed has a channel for each plain write that goes on as an update, which is closed when that ends.
+	resumed map[fullName][]chan struct{}
 }
 
 func newLanes() *lanes {
-	l := new(lanes)
+	l := &lanes{resumed: map[fullName][]chan struct{}{}}
 	for i := range l.places {
 		l.places[i] = make(chan struct{}, laneWidth)
 	}
@@ -39,6 +42,39 @@ func (l *lanes) enter(ctx context.Context, name Name) (leave func(), _ error) {
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
+}
+
+// resume notes a plain write that goes on as an update, until end is called.
+func (l *lanes) resume(name fullName) (end func()) {
+	ended := make(chan struct{})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	l.resumed[name] = append(l.resumed[name], ended)
+	return func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		close(ended)
+		l.resumed[name] = slices.DeleteFunc(l.resumed[name], func(other chan struct{}) bool { return other == ended })
+		if len(l.resumed[name]) == 0 {
+			delete(l.resumed, name)
+		}
+	}
+}
+
+// awaitResumed has a new plain write wait for those of its name that go on as updates. Their bars would stop it, so that
+// it became one more. And it would cost them their attempts, as each must first write the newest record back.
+func (l *lanes) awaitResumed(ctx context.Context, name fullName) error {
+	l.mu.Lock()
+	earlier := slices.Clone(l.resumed[name])
+	l.mu.Unlock()
+	for _, ended := range earlier {
+		select {
+		case <-ended:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	return nil
 }
 
 // setClock notes the seats' time, so that a device whose clock is fast does not always come last. A small difference is

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"regexp"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -47,10 +48,12 @@ func TestAPlainWriteThatOthersOvertookSucceeds(t *testing.T) {
 		wanted          error
 		value           string
 	}{
-		"a swap and a plain write":        {"owner", 1, true, false, nil, "slow"},
-		"more swaps than a trail holds":   {"owner", record.MaxTrail + 2, false, false, nil, "slow"},
-		"the same, for a guest":           {"friend", record.MaxTrail + 2, false, false, nil, "slow"},
-		"unless seats of 0.5 cannot tell": {"owner", 1, true, true, index.ErrOvertaken, "new"},
+		"a swap and a plain write":      {"owner", 1, true, false, nil, "slow"},
+		"more swaps than a trail holds": {"owner", record.MaxTrail + 2, false, false, nil, "slow"},
+		"the same, for a guest":         {"friend", record.MaxTrail + 2, false, false, nil, "slow"},
+		"on seats of 0.5":               {"owner", 1, true, true, nil, "slow"},
+		"more swaps, on seats of 0.5":   {"owner", record.MaxTrail + 2, false, true, nil, "slow"},
+		"unless it is a guest's":        {"friend", 1, true, true, index.ErrOvertaken, "new"},
 	} {
 		t.Run(by, func(t *testing.T) {
 			play(t, indextest.Options{Homes: 3}, func(s scene) {
@@ -97,8 +100,15 @@ func (s scene) putOvertaken(writer *indextest.Gateway) {
 	})
 }
 
-func TestAPlainWriteThatWasReadAndReplacedIsNotMadeAgain(t *testing.T) {
+func TestAPlainWriteThatWasReadAndReplacedIsNotMadeAgain(t *testing.T) { readAndReplaced(t, false) }
+
+func TestAPlainWriteThatWasReadAndReplacedIsNotMadeAgainOnOldSeats(t *testing.T) {
+	readAndReplaced(t, true)
+}
+
+func readAndReplaced(t *testing.T, untraced bool) {
 	play(t, indextest.Options{Homes: 3}, func(s scene) {
+		s.untraced.Store(untraced)
 		s.put("k", "old")
 		seats := s.Seats()
 		s.putOnFirstSeat(s.gw, func() {
@@ -110,14 +120,18 @@ func TestAPlainWriteThatWasReadAndReplacedIsNotMadeAgain(t *testing.T) {
 }
 
 func TestAPlainWriteThatOneSeatHasIsNotAcknowledgedUntilMostKeepIt(t *testing.T) {
-	for _, member := range []string{"owner", "friend"} {
-		t.Run(member, func(t *testing.T) {
+	for by, c := range map[string]struct {
+		member   string
+		untraced bool
+	}{"owner": {"owner", false}, "friend": {"friend", false}, "on seats of 0.5": {"owner", true}} {
+		t.Run(by, func(t *testing.T) {
 			play(t, indextest.Options{Homes: 3}, func(s scene) {
+				s.untraced.Store(c.untraced)
 				s.grant(s.friend(true))
 				s.nextEpoch()
 				s.put("k", "old")
 				others := s.seeing("owner", s.Seats()[1:]...)
-				s.putOvertaken(s.Gateway(member))
+				s.putOvertaken(s.Gateway(c.member))
 				s.gw = others
 				s.remembers("k", "new*", "slow", "old")
 			})
@@ -127,13 +141,21 @@ func TestAPlainWriteThatOneSeatHasIsNotAcknowledgedUntilMostKeepIt(t *testing.T)
 
 // Those seats cannot say what became of the write. It must be made again or be in the history, and not be refused.
 func TestAnOvertakenPlainWriteSucceedsOnSeatsOfAnEarlierRelease(t *testing.T) {
-	if knownbug.Open(t, "old-seats-fail-plain-puts", regexp.QuoteMeta(index.ErrOvertaken.Error())) {
-		return
+	overtakeOnOldSeats(t, "owner")
+}
+
+func TestAGuestsOvertakenPlainWriteSucceedsOnSeatsOfAnEarlierRelease(t *testing.T) {
+	if !knownbug.Open(t, "old-seats-fail-plain-puts", regexp.QuoteMeta(index.ErrOvertaken.Error())) {
+		overtakeOnOldSeats(t, "friend")
 	}
+}
+
+func overtakeOnOldSeats(t *testing.T, member string) {
 	play(t, indextest.Options{Homes: 3}, func(s scene) {
 		s.untraced.Store(true)
+		s.grant(s.friend(true))
 		s.put("k", "old")
-		writer := s.Gateway("owner")
+		writer := s.Gateway(member)
 		slow, generation := s.next(writer, "k", "slow")
 		s.overwrite("new", 1, true)
 		s.want(s.putAndResume(writer, slow, generation, nothing), nil)
@@ -141,6 +163,29 @@ func TestAnOvertakenPlainWriteSucceedsOnSeatsOfAnEarlierRelease(t *testing.T) {
 		if !slices.ContainsFunc(s.versions(s.gw, index.HistoryQuery{}), isSlow) {
 			s.t.Error("the history lacks an acknowledged write")
 		}
+	})
+}
+
+// A new write's record would be the newest without being on a majority, and so cost the resumed one its attempt.
+func TestANewPlainWriteWaitsForOneOfItsNameThatGoesOnAsAnUpdate(t *testing.T) {
+	play(t, indextest.Options{Homes: 3}, func(s scene) {
+		slow, generation := s.next(s.gw, "k", "slow")
+		s.overwrite("swapped", 1, false)
+		_, err := s.gw.Put(s.t.Context(), s.Bucket, slow, generation)
+		barred, _ := errors.AsType[*index.Barred](err)
+		var later sync.WaitGroup
+		again := func(reserved index.Reservation) (index.Record, uint64, error) {
+			s.put("other", "is not held up")
+			later.Go(func() { s.put("k", "new") })
+			time.Sleep(time.Second)
+			s.expect(s.Gateway("owner"), "k", "swapped")
+			slow.Entry.Stamp = reserved.Stamp
+			return slow, generation, nil
+		}
+		_, err = s.gw.Update(s.t.Context(), s.Bucket, name("k"), index.Edit{Resumes: barred, Next: again})
+		s.want(err, nil)
+		later.Wait()
+		s.expect(s.gw, "k", "new")
 	})
 }
 

@@ -98,6 +98,7 @@ func (c *Client) Update(ctx context.Context, bucket Bucket, name Name, edit Edit
 	if edit.Resumes != nil {
 		u.ID, u.Unconditional = edit.Resumes.sent.WriteID(), true
 		u.sent = append(u.sent, edit.Resumes.sent)
+		defer c.lanes.resume(fullName{bucket, name})()
 	}
 	leave, err := c.lanes.enter(ctx, name)
 	if err != nil {
@@ -351,7 +352,7 @@ func (u *update) outcome(ctx context.Context, b *ballot) (Stamp, error) {
 	}
 	stamp, err := u.traced(ctx, b)
 	if errors.Is(err, errUntraced) {
-		stamp, err = first, u.untraced()
+		stamp, err = u.untraced(ctx)
 	}
 	if err == nil && len(u.pending(b)) > 0 { // it could take effect a second time
 		return Stamp{}, ErrOvertaken
@@ -359,18 +360,19 @@ func (u *update) outcome(ctx context.Context, b *ballot) (Stamp, error) {
 	return stamp, err
 }
 
-// untraced returns nil if a write counts as made, although no seat may have its record. It does if a plain one has
-// replaced it, and the history would not keep it anyway. See replaced.
-func (u *update) untraced() error {
+// untraced is outcome for a write that the seats cannot trace. If the history would not keep it anyway, it counts as made
+// once a plain one has replaced it, although no seat may have its record. See replaced.
+func (u *update) untraced(ctx context.Context) (Stamp, error) {
+	first := u.sent[0]
 	switch {
+	case u.Unconditional && first.Lasts():
+		return u.recallSent(ctx)
 	case !u.settled.Record.ReachesPlain() || u.name.Guarded():
-		return ErrOvertaken
+		return Stamp{}, ErrOvertaken
 	case !u.Unconditional:
-		return ErrInDoubt
-	case u.sent[0].Lasts():
-		return ErrOvertaken
+		return Stamp{}, ErrInDoubt
 	}
-	return nil
+	return first.Entry.Stamp, nil
 }
 
 // outcomeOfEarlierCall is outcome for an update that has sent nothing itself.

@@ -22,6 +22,9 @@ type promised = quorum.Result[wire.ReserveReply]
 
 // Reserve implements Index.
 func (c *Client) Reserve(ctx context.Context, bucket Bucket, name Name) (Reservation, error) {
+	if err := c.lanes.awaitResumed(ctx, fullName{bucket, name}); err != nil {
+		return Reservation{}, err
+	}
 	wait := c.batchWait(bucket, name)
 	if wait > 0 {
 		return c.reserveTogether(ctx, bucket, name, wait)

@@ -4,6 +4,7 @@ package conn
 
 import (
 	"context"
+	"errors"
 	"io"
 	"net/http"
 	"strings"
@@ -15,6 +16,7 @@ import (
 	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/s3/client"
 	"keyroute.example/keyroute/internal/s3/spool"
+	"keyroute.example/keyroute/internal/wake"
 )
 
 const (
@@ -25,6 +27,8 @@ const (
 	drainWait = 3 * time.Second
 	// halfCloseWithin is sooner than any client gives up.
 	halfCloseWithin = 100 * time.Millisecond
+	// hangUpLook is how often a request with a body asks whether its client has hung up.
+	hangUpLook = time.Second
 )
 
 // Door is what all of a gateway's exchanges share.
@@ -92,6 +96,7 @@ func (d Door) Begin(w http.ResponseWriter, r *http.Request) (context.Context, *E
 	x.Answer = newAnswer(w, x, over)
 	if r.ContentLength != 0 { // net/http itself reads a body that the operation does not, and sets no deadline
 		_ = x.control.SetReadDeadline(began.Add(ClientIdle))
+		x.watchForHangUp()
 	} else if x.expectsContinue() {
 		// net/http skips this for an empty body, and botocore then misreads the connection's next answer.
 		x.Answer.WriteHeader(http.StatusContinue)
@@ -101,6 +106,27 @@ func (d Door) Begin(w http.ResponseWriter, r *http.Request) (context.Context, *E
 
 func (x *Exchange) watch(ctx context.Context, ended func()) {
 	x.watches = append(x.watches, context.AfterFunc(ctx, ended))
+}
+
+// watchForHangUp ends a request whose client has gone while its body is unread. net/http would notice that only at the
+// body's end, after the blocks had waited for the line and crossed it.
+func (x *Exchange) watchForHangUp() {
+	if x.Client.Socket == nil {
+		return
+	}
+	ctx, stop := context.WithCancel(x.ctx)
+	first := time.AfterFunc(hangUpLook, func() {
+		for !errors.Is(x.Client.StillWaits(), admit.ErrGone) {
+			if !wake.After(ctx, hangUpLook) {
+				return
+			}
+		}
+		x.Place.End(admit.ErrGone)
+	})
+	x.watches = append(x.watches, func() bool {
+		stop()
+		return first.Stop()
+	})
 }
 
 // LetIn says that the request has shown a key. Until then its connection may be closed to make room for another.

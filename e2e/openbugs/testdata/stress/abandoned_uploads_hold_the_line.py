@@ -1,8 +1,8 @@
-"""A program begins 64 uploads of 3 MiB on a line of 5 Mbit/s, and resets its connections. The gateway goes on sending their blocks, which it will never commit.
+"""A program begins 64 uploads of 3 MiB on a line of 5 Mbit/s, and closes its connections with bytes unsent. The gateway goes on sending their blocks, which it will never commit.
 The only live upload, of 300 KB, gets no answer for a minute. control: bodies of 1,000,000 bytes, which the gateway reads whole."""
 
 from pair import *
-import socket, struct
+import socket
 
 
 def run():
@@ -26,7 +26,6 @@ def run():
     begun = pmap(begin, range(64), 64)
     time.sleep(3)
     for s in begun:
-        s.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
         s.close()
     time.sleep(5)
     t = now()
