@@ -375,6 +375,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`guest-lockout`](bug-guest-lockout.md): A guest's invisible records stopped all the owner's writes
 - [`guest-quota`](bug-guest-quota.md): `status` charged a guest's uploads to the owner, and hosts charged the guest
 - [`guest-write-unlisted`](bug-guest-write-unlisted.md): After a rescue, ListBuckets left out a bucket that only a guest had written to
+- [`guests-overtaken-complete`](bug-guests-overtaken-complete.md): A guest's Complete or retry got 503 if others overtook it
 - [`guests-thief`](bug-guests-thief.md): A guest's revoked device read on until the bucket's owner ran
 - [`half-close`](bug-half-close.md): A client that closed its side of the connection got status 499
 - [`half-completed`](bug-half-completed.md): After a Complete was cut off, its repeat stored nothing, and an Abort stored the upload
@@ -811,6 +812,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`upgraded-unplugged`](bug-upgraded-unplugged.md): `retire` said "safe to unplug" if the disk was absent at the first start after an upgrade
 - [`uplink-setting`](bug-uplink-setting.md): `host --uplink 0.1` was accepted, and the node never started again
 - [`uptime-drifts`](bug-uptime-drifts.md): Each change of seats made locks end later
+- [`usage-omits-old-guest-objects`](bug-usage-omits-old-guest-objects.md): `usage` showed nobody what a guest had stored under 0.3
 - [`v2-link-reads-another-object`](bug-v2-link-reads-another-object.md): A version 2 link to one object opened any other
 - [`v2-link-unsigned-metadata`](bug-v2-link-unsigned-metadata.md): The holder of a version 2 link could add metadata
 - [`vary-origin`](bug-vary-origin.md): A script's `fetch` failed for a link that the page had shown in an `<img>`

@@ -9,4 +9,4 @@
 **Why it stays.** Faster signs were not tried. An interim answer has its status after 12 of them, and botocore [spins](bug-interim-spins.md) if the stream ends after that, so the gap also sets how long the aws cli can be held.
 This client is built on botocore. A shorter gap would change how the most used clients wait, to mend a failure that loses nothing.
 
-**Test.** None. The gateway keeps its documented gap.
+**Test.** `TestAClientThatWaitsFifteenSecondsHearsSomething` is the expected failure.

@@ -24,14 +24,6 @@ func TestAbandonedUploadsHoldTheLine(t *testing.T) {
 	play(t, "stress/abandoned_uploads_hold_the_line.py")
 }
 
-func TestUsageOmitsOldGuestObjects(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "usage-omits-old-guest-objects", `'guest': 0`) {
-		return
-	}
-	play(t, "upgrade/usage_omits_old_guest_objects.py", "0.4", "0.3")
-}
-
 func TestOldGatewayHoldsFail(t *testing.T) {
 	knownbug.Slow(t)
 	if knownbug.Open(t, "old-gateway-holds-fail", `the devices of 0.5 got \['503`) {

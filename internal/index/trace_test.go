@@ -223,6 +223,32 @@ func TestASwapThatOthersOvertookGetsATrueAnswer(t *testing.T) {
 	}
 }
 
+// It may have been sent before, as any Complete may. Its own record reaches one seat, and others pass over it.
+func TestAGuestsWriteThatIsOvertakenDuringARetryIsMade(t *testing.T) {
+	play(t, indextest.Options{Homes: 3}, func(s scene) {
+		s.grant(s.friend(true))
+		s.put("k", "old")
+		seats, guest, answer := s.Seats(), s.Gateway("friend"), make(chan error, 1)
+		s.gw = s.seeing("owner", seats[1:]...)
+		s.expect(s.gw, "k", "old")
+		edit := index.Edit{ID: 7, Retried: true, Unconditional: true}
+		edit.Next = func(reserved index.Reservation) (r index.Record, _ uint64, _ error) {
+			r.Entry = index.Entry{Name: name("k"), Stamp: reserved.Stamp, Summary: []byte("guest's")}
+			return r, reserved.Generation, nil
+		}
+		release := s.holdPuts(guest, seats[0])
+		go func() {
+			_, err := guest.Update(s.t.Context(), s.Bucket, name("k"), edit)
+			answer <- err
+		}()
+		time.Sleep(time.Second)
+		s.overwrite("new", 1, true)
+		release()
+		s.want(<-answer, nil)
+		s.expect(s.gw, "k", "guest's")
+	})
+}
+
 func TestAGuestsRetryLearnsWhatBecameOfItsFirstAttempt(t *testing.T) {
 	const first, other = 7, 8
 	for after, c := range map[string]struct {

@@ -314,7 +314,12 @@ func (u *update) decide(ctx context.Context, b *ballot) (Stamp, error) {
 	case !errors.Is(err, errNoEffect):
 		return Stamp{}, err
 	}
+	hasSent := len(u.sent) > 0
 	u.sent = u.pending(b)
+	// The seats have been asked only about what followed this call's own record. A guest has nobody else to ask for the rest.
+	if hasSent && len(u.sent) == 0 && u.Retried && !current.Recalls(u.searched) {
+		return Stamp{}, ErrOutranked
+	}
 	lookup, err := u.interpret(ctx, u.bucket, u.name, lookupOf(u.settled, b.held), b.held.Floor)
 	if err != nil {
 		return Stamp{}, u.unsettled(err)
@@ -352,7 +357,7 @@ func (u *update) outcome(ctx context.Context, b *ballot) (Stamp, error) {
 	}
 	stamp, err := u.traced(ctx, b)
 	if errors.Is(err, errUntraced) {
-		stamp, err = u.untraced(ctx)
+		stamp, err = u.untraced(ctx, first)
 	}
 	if err == nil && len(u.pending(b)) > 0 { // it could take effect a second time
 		return Stamp{}, ErrOvertaken
@@ -362,17 +367,16 @@ func (u *update) outcome(ctx context.Context, b *ballot) (Stamp, error) {
 
 // untraced is outcome for a write that the seats cannot trace. If the history would not keep it anyway, it counts as made
 // once a plain one has replaced it, although no seat may have its record. See replaced.
-func (u *update) untraced(ctx context.Context) (Stamp, error) {
-	first := u.sent[0]
+func (u *update) untraced(ctx context.Context, first Stamp) (Stamp, error) {
 	switch {
-	case u.Unconditional && first.Lasts():
+	case u.Unconditional && u.sent[0].Lasts():
 		return u.recallSent(ctx)
 	case !u.settled.Record.ReachesPlain() || u.name.Guarded():
 		return Stamp{}, ErrOvertaken
 	case !u.Unconditional:
 		return Stamp{}, ErrInDoubt
 	}
-	return first.Entry.Stamp, nil
+	return first, nil
 }
 
 // outcomeOfEarlierCall is outcome for an update that has sent nothing itself.

@@ -24,6 +24,7 @@ import (
 	s3conn "keyroute.example/keyroute/internal/s3/conn"
 
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/s3/spool"
 )
@@ -126,6 +127,21 @@ func TestAClientWhoseKernelHoldsTheBodyHearsSomethingEveryMinute(t *testing.T) {
 		status, _, err := wholeAnswer(conn)
 		must(p, err)
 		equal(p, "status", status, 200)
+	})
+}
+
+// Python's s3fs sends a file again after so much silence. Amazon's C++ SDK waits even less.
+func TestAClientThatWaitsFifteenSecondsHearsSomething(t *testing.T) {
+	if knownbug.Open(t, "fsspec-never-ends", `i/o timeout`) {
+		return
+	}
+	withPipes(t, slowStore{takes: 30 * time.Second}, func(p *pipes) {
+		conn := p.ask("PUT", "/box/a", "x", "User-Agent", "aiobotocore/2 Botocore/1")
+		defer conn.Close()
+		go func() { _, _ = io.WriteString(conn, "x") }()
+		must(p, conn.SetReadDeadline(time.Now().Add(15*time.Second)))
+		_, err := conn.Read(make([]byte, 1))
+		must(p, err)
 	})
 }
 

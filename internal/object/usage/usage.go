@@ -21,7 +21,6 @@ import (
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/seal"
-	"keyroute.example/keyroute/mesh/identity"
 )
 
 // Effort is how many names of each bucket are looked at.
@@ -167,7 +166,7 @@ func (b *Bucket) measureOwn(ctx context.Context, objects *object.Gateway, effort
 	}
 	past.WithParts = true
 	c := counter{
-		member: objects.Member.Key(), left: effort, times: 1,
+		left: effort, times: 1,
 		charged: map[block.UploadID]bool{}, kept: map[block.UploadID]int64{},
 	}
 	err = past.Walk(ctx, index.HistoryQuery{}, c.read)
@@ -183,9 +182,8 @@ func (b *Bucket) measureOwn(ctx context.Context, objects *object.Gateway, effort
 // counter reads one bucket's history.
 type counter struct {
 	Use
-	member identity.Key
-	left   Effort
-	times  float64 // that the bucket is as large as what was read
+	left  Effort
+	times float64 // that the bucket is as large as what was read
 
 	newer *object.Version // the last that was read, if it has the present name
 	// Copies and undos name the blocks of earlier uploads, which take room only once.
@@ -211,7 +209,8 @@ func (c *counter) read(versions []object.Version) error {
 }
 
 func (c *counter) count(v object.Version) {
-	if v.Writer != c.member || v.Unreadable || v.Setting || v.Deleted() || v.Marker {
+	// A version is its uploader's, whoever has written its record since. Listings go by the same mark.
+	if v.Unreadable || v.Setting || v.Deleted() || v.Marker || v.Content().Summary.Guest != 0 {
 		return
 	}
 	if !v.Stands() {

@@ -186,6 +186,25 @@ func TestAGuestsObjectsAreTheGuests(t *testing.T) {
 	})
 }
 
+// The guest's record of the owner's object names no guest, like every record of release 0.3.
+func TestAnObjectIsCountedOnceWhoeverHasLastChangedItsRecord(t *testing.T) {
+	inStreet(t, func(s street) {
+		offer, err := s.owner.Share(s.Context(), bucket, s.friend.Member.Key(), true)
+		s.must(err)
+		shared, err := s.friend.Accept(s.Context(), offer)
+		s.must(err)
+		s.put("mine", 1)
+		_, err = s.friend.Put(s.Context(), shared, "theirs", nil, body(20))
+		s.must(err)
+		_, err = s.friend.SetTags(s.Context(), shared, "mine", "", "a=b")
+		s.must(err)
+		_, err = s.owner.SetTags(s.Context(), bucket, "theirs", "", "a=b")
+		s.must(err)
+		s.uses(s.owner, usage.Use{Objects: 1, Bytes: 1})
+		s.uses(s.friend, usage.Use{Objects: 1, Bytes: 20})
+	})
+}
+
 func TestALargeBucketIsEstimated(t *testing.T) {
 	inStreet(t, func(s street) {
 		const objects = 600
