@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"time"
 )
 
 const keepMonths = 12
@@ -49,17 +50,19 @@ func (s *Service) prune(ctx context.Context) error {
 	return nil
 }
 
-// outlived names the backups of release 0.5 that are followed by verified ones of all the months that are kept. It takes
-// the newest first.
+// outlived names the backups of release 0.5, and those of a clock that was behind, that are followed by verified ones of
+// all the months that are kept. It takes the newest first.
 func outlived(all []Snapshot) (ids []string) {
-	months := map[string]bool{}
+	months, keptFrom := map[string]bool{}, time.Time{}
 	for _, snapshot := range all {
-		switch {
+		switch follows := snapshot.follows(); {
 		case snapshot.has(postdatedTag):
-		case snapshot.Unverified && len(months) >= keepMonths:
-			ids = append(ids, snapshot.ID)
-		case snapshot.Complete && !snapshot.Unverified:
+		case len(months) < keepMonths && snapshot.Complete && !snapshot.Unverified:
 			months[snapshot.Time.Format("2006-01")] = true
+			keptFrom = snapshot.Time
+		case len(months) < keepMonths:
+		case snapshot.Unverified, !follows.IsZero() && follows.Before(keptFrom):
+			ids = append(ids, snapshot.ID)
 		}
 	}
 	return ids

@@ -3,6 +3,7 @@
 package backup
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -67,5 +68,38 @@ func TestANewTimeZoneMisdatesNoBackup(t *testing.T) {
 	l.backsUpAll()
 	if dated := l.snapshots()[0].Time; dated.Unix() != l.time.Unix() {
 		t.Errorf("a backup of %v is dated %v", l.time, dated)
+	}
+}
+
+func TestBackupsFromAClockThatWasBehindAreKeptOnceItIsRight(t *testing.T) {
+	l := newQuickLaptop(t)
+	l.write(contents{"papers/letter": "1"})
+	today := time.Date(2025, 3, 5, 12, 0, 0, 0, time.UTC)
+	for month := range 14 {
+		l.plant(today.AddDate(0, -1-month, 0), completeTag, verifiedTag)
+	}
+	l.time = time.Date(2018, 1, 1, 12, 0, 0, 0, time.UTC)
+	l.change(Change{Add: l.paths("papers")})
+	l.backsUpAll()
+	l.time = l.time.Add(day)
+	l.backsUpAll()
+	l.after(today.Sub(l.time), backingUp, checking, pruning)
+	all := l.snapshots()
+	if misdated := slices.DeleteFunc(all, func(s Snapshot) bool { return s.Time.Year() != 2018 }); len(misdated) != 2 {
+		t.Errorf("of the two before the last, these are left: %+v", misdated)
+	}
+}
+
+func TestBackupsFromAClockThatWasBehindGoAYearAfterTheyWereMade(t *testing.T) {
+	made := time.Date(2025, 3, 5, 12, 0, 0, 0, time.UTC)
+	all := []Snapshot{{Ref: Ref{ID: "slow"}, Time: made.AddDate(-7, 0, 0), Complete: true, Tags: []string{followsTag(made)}}}
+	for month := 1; month <= keepMonths; month++ {
+		if ids := outlived(all); len(ids) > 0 {
+			t.Errorf("%q go after %d months", ids, month-1)
+		}
+		all = slices.Insert(all, 0, Snapshot{Time: made.AddDate(0, month, 0), Complete: true})
+	}
+	if ids := outlived(all); !slices.Equal(ids, []string{"slow"}) {
+		t.Errorf("%q go", ids)
 	}
 }

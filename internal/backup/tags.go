@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 )
 
 // What the node knows of a snapshot is in its tags, where the member's other devices see it too.
@@ -20,11 +21,25 @@ const (
 	salvagingTag, repairedTag = "salvaging", "repaired"
 	// postdatedTag says that a later complete backup has an earlier date, so that one of their clocks was wrong.
 	postdatedTag = "postdated"
+	// followsPrefix begins the tag of that later backup, which ends with the latest of those dates.
+	followsPrefix = "follows-"
 )
 
 var errNotTagged = errors.New("restic has not stored a backup's tags")
 
 func (s Snapshot) has(tag string) bool { return slices.Contains(s.Tags, tag) }
+
+func followsTag(date time.Time) string { return followsPrefix + date.UTC().Format(time.DateOnly) }
+
+// follows is the date of a backup that was made before this one, although it is dated later. It is zero if none is.
+func (s Snapshot) follows() time.Time {
+	for _, tag := range s.Tags {
+		if date, err := time.Parse(followsPrefix+time.DateOnly, tag); err == nil {
+			return date
+		}
+	}
+	return time.Time{}
+}
 
 // markComplete tags a new snapshot. restic exits with 0 even if it could not, so the result is read back.
 func (s *Service) markComplete(ctx context.Context, id string) error {
@@ -39,8 +54,16 @@ func (s *Service) markComplete(ctx context.Context, id string) error {
 	if i < 0 {
 		return errNotTagged
 	}
+	// Either clock may be the wrong one, so both sides are counted apart.
+	if latest := slices.MaxFunc(all, byTime).Time; latest.After(all[i].Time) {
+		if err := s.tagJust(ctx, all[i:i+1], followsTag(latest), func(Snapshot) bool { return true }); err != nil {
+			return err
+		}
+	}
 	return s.tagJust(ctx, all, postdatedTag, func(other Snapshot) bool { return other.Time.After(all[i].Time) })
 }
+
+func byTime(a, b Snapshot) int { return a.Time.Compare(b.Time) }
 
 // tagJust gives a tag to the snapshots that deserve it, and takes it from the others. Those that change get new IDs.
 func (s *Service) tagJust(ctx context.Context, all []Snapshot, tag string, deserves func(Snapshot) bool) error {
