@@ -333,6 +333,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`far-client-silent`](bug-far-client-silent.md): Over a long path, `aws s3 sync` exited with 0 and files missing, with no fault
 - [`fast-clock-aborts-uploads`](bug-fast-clock-aborts-uploads.md): One wrong clock aborted others' uploads
 - [`fifth-newcomer-never-gets-in`](bug-fifth-newcomer-never-gets-in.md): Four waiting devices locked every further one at their address out
+- [`file-saved-during-upload-is-mixed`](bug-file-saved-during-upload-is-mixed.md): The page stored a mix of two versions of a file
 - [`final-undone`](bug-final-undone.md): Revoking a lost phone undid an expulsion that was final
 - [`first-backup-never-overdue`](bug-first-backup-never-overdue.md): A first backup that never ended raised no notice
 - [`first-disk-missed`](bug-first-disk-missed.md): `retire` refused over a disk that never existed
@@ -707,6 +708,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`silent-timeout`](bug-silent-timeout.md): `aws s3 sync` exited with 0, and files were not stored
 - [`six-seniors`](bug-six-seniors.md): Six seniors could take over a cooperative that nobody watches
 - [`skipped-link-drops-its-target`](bug-skipped-link-drops-its-target.md): Skipping a link left out the folder that it led to
+- [`slow-clock-backups-pruned-at-once`](bug-slow-clock-backups-pruned-at-once.md): Backups of a clock that was behind were erased as soon as it was right
 - [`slow-ending`](bug-slow-ending.md): A retirement, or the word that repair was done, could come minutes after the last copy
 - [`slow-morning`](bug-slow-morning.md): Seats missed the 60 s after a night
 - [`slow-reader`](bug-slow-reader.md): A steady reader at 64 kbit/s was cut off as stalled
@@ -820,6 +822,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`version-lost-as-versioning-begins`](bug-version-lost-as-versioning-begins.md): A PUT got 200 and a version id, and that version never existed
 - [`versioning-hang-up-stops-bucket`](bug-versioning-hang-up-stops-bucket.md): On seats of 0.5, a refused change of versioning stopped the bucket if its client hung up
 - [`versioning-stops-bucket-on-old-seats`](bug-versioning-stops-bucket-on-old-seats.md): On seats of 0.5, the 65th change of versioning in a day stopped the bucket
+- [`versions-brings-back-wrong-one`](bug-versions-brings-back-wrong-one.md): "Bring back" in the Versions dialog put another version in place
 - [`waking-device-old-keys`](bug-waking-device-old-keys.md): A device that slept through a revocation sealed its first writes under keys that the revoked one had
 - [`warden-guard`](bug-warden-guard.md): The attack in a guard's test did not always land
 - [`wide-backup`](bug-wide-backup.md): Transfers that filled a line got 503 after 45 s, on every try

@@ -1,3 +1,18 @@
 # Small faults of the page
 
-**Open. Found** by a model tester of the page. [Its row](../docs/known-issues.md#the-page-and-the-commands) lists them. No fix has been tried, and they have no test.
+**Fixed but for one. Found** by a model tester of the page.
+
+| It showed | Cause | Fix | Test |
+|---|---|---|---|
+| "Until two homes are awake", though three had to be | The text counted only copies. | It names no number. | `TestOneHomeOfFourIsNotToldThatTwoWouldDo` |
+| A former guest's Space gave two figures | The gauge counted only buckets that can be listed. | It takes the report's figure if that is higher. | `TestAFormerGuestsSpaceCountsWhatTheyLeftBehind` |
+| A used invitation hid the votes | Any trouble took their place. | Both are shown. | `TestANewcomerGetsPastAnAddressInUseAndAUsedInvitation` |
+| An address in use failed only after the phrase | Only the node's start opened it. | The page's plan tries it first. | The same |
+| Red notices stayed | Only Dismiss removed them. | So does choosing a screen in the menu. | `TestVersionsBringsBackTheChosenOneAndBackClosesAFile` |
+| Back left the album of an open photo | The viewer had no entry in the history. | It has one. No real phone was tried. | The same |
+| The chooser refused `~/Documents` | Only a shell expanded that. | The page does. | `TestThePhraseAloneRestoresABackupOnANewComputer` |
+| restic's advice on stale locks | | It did not show again, so only the test is new. | `TestALockIsExplainedWithoutResticsAdvice` |
+
+**Cost.** None.
+
+**What is left.** Within a minute of a nap, Space says how to vote for a successor "if the laptops or their disks are gone for good". A report cannot tell a nap from a fire in its first two days, and after a fire that is the advice which members need at once. `TestANapBringsNoAdviceToVoteForASuccessor` is the expected failure.

@@ -40,6 +40,7 @@ func TestThePhraseAloneRestoresABackupOnANewComputer(t *testing.T) {
 	p.click("Add a folder", "Papers")
 	p.sees("tax")
 	p.look("choose-folder")
+	p.fill("Folder", "~/Papers")
 	p.click("Back up this folder")
 	p.sees("The last complete backup is from", "Backups of this computer", "A sample was last read back")
 	p.look("backup")

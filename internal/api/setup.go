@@ -4,11 +4,15 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"io"
+	"net"
 	"net/netip"
 	"os"
 
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/control"
+	"keyroute.example/keyroute/internal/gateway/port"
 	"keyroute.example/keyroute/internal/node"
 	"keyroute.example/keyroute/internal/paste"
 	"keyroute.example/keyroute/internal/roster"
@@ -39,6 +43,7 @@ type SetupRequest struct {
 	S3     string `json:"s3,omitempty"`
 	TLS    *bool  `json:"tls,omitempty"` // for S3; the default is on if several people have accounts here
 	Gift   Gift   `json:"gift,omitzero"`
+	Starts bool   `json:"starts,omitempty"` // the node is to start at once, so its addresses must be free
 }
 
 // Gift is what a donated laptop gives.
@@ -133,7 +138,28 @@ func (d *desk) planNode(becomes Becomes, q SetupRequest, inv Invitation) (SetupP
 	if err := d.directory().checkFree(); err != nil {
 		return plan, err
 	}
-	return plan, errors.Join(statement.CheckName(c.Name), c.Validate(), badRequest)
+	err := errors.Join(statement.CheckName(c.Name), c.Validate(), badRequest)
+	if err == nil && q.Starts {
+		err = checkAddresses(*c)
+	}
+	return plan, err
+}
+
+// checkAddresses finds an address that is in use while the member can still choose another.
+func checkAddresses(c config.Config) error {
+	try := func(address string, open func() (io.Closer, error)) error {
+		socket, err := open()
+		if err != nil {
+			return fmt.Errorf("the address %s cannot be used, so give another under More settings: %w", address, err)
+		}
+		return socket.Close()
+	}
+	ctx, sockets := context.Background(), new(net.ListenConfig)
+	err := try(c.Listen, func() (io.Closer, error) { return sockets.ListenPacket(ctx, "udp", c.Listen) })
+	if err != nil || c.S3 == "" {
+		return err
+	}
+	return try(c.S3, func() (io.Closer, error) { return port.Listen(ctx, c.S3) })
 }
 
 func (d *desk) planFounding(_ context.Context, q SetupRequest) (SetupPlan, error) {

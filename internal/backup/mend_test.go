@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -332,4 +333,31 @@ func TestAnEarlierBackupWhoseBlocksAreLostIsNotListedAsComplete(t *testing.T) {
 		t.Errorf("once a laptop with the blocks is back: %+v, %+v", verdict, all)
 	}
 	l.restoresThePhoto()
+}
+
+// So it is if a restic outlives the node that started it.
+func TestALockIsExplainedWithoutResticsAdvice(t *testing.T) {
+	l := withPhoto(t)
+	s3 := l.S3
+	stays, leave := context.WithCancel(t.Context())
+	locked := make(chan struct{})
+	hasLocked := sync.OnceFunc(func() { close(locked) })
+	other := New(l.Config)
+	other.Key = l.Key
+	other.S3 = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodDelete && strings.Contains(r.URL.Path, "/locks/") {
+			hasLocked()
+			<-stays.Done()
+		}
+		s3.ServeHTTP(w, r)
+	})
+	var running sync.WaitGroup
+	running.Go(func() { _ = other.own(t.Context(), nil, "snapshots") })
+	<-locked
+	err := l.check(t.Context())
+	leave()
+	running.Wait()
+	if err == nil || !strings.Contains(err.Error(), "another restic is using") || l.State().Doubt != "" {
+		t.Errorf("%v: %+v", err, l.State())
+	}
 }

@@ -32,7 +32,15 @@ type Need = Answer & { kind: string; title: string };
 
 type Loss = { key: string; time: string; deleted: boolean; size: number; days_left: number; by: string };
 type Burst = { first: string; kind: string; by: string; objects: number };
-type Write = { time?: string; kind: string; by: string; size: number; deletes?: boolean; unreadable?: boolean };
+type Write = {
+  time?: string;
+  kind: string;
+  by: string;
+  size: number;
+  deletes?: boolean;
+  unreadable?: boolean;
+  aside?: boolean;
+};
 type UndoTally = { objects: number; versions?: number; bytes: number; first: string[] | null };
 type UndoAction = "undelete" | "revert" | "remove" | "missing" | "expired";
 type UndoPlan = {
@@ -124,6 +132,7 @@ type SetupRequest = Pasted & {
   name?: string;
   device?: string;
   listen?: string;
+  starts?: boolean;
   s3?: string;
   gift?: { capacity: number };
 };
@@ -219,7 +228,7 @@ type Upgrades = {
   releases: ReleaseVotes[] | null;
 };
 type StatusReport = {
-  data?: Answer;
+  data?: Answer & { used_bytes: number };
   needs: { list: Need[] };
   homes: (Named & { laptops: (Named & { awake: boolean; gone: boolean })[] })[] | null;
   self: { disk?: { used_bytes: number; offered_bytes: number } };

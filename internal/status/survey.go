@@ -214,7 +214,7 @@ func countAwake(self Self, homes []Home, refused int) Awake {
 				"ask a member to run `keyroute members`.",
 				plural(refused, "laptop"))}
 	case a.HomesAwake < layout.Copies-1:
-		a.Answer = Answer{Trouble, count + " Nothing can be stored until two homes are awake."}
+		a.Answer = Answer{Trouble, count + " Nothing can be stored until more homes are awake."}
 	case 2*a.LaptopsAwake <= a.Laptops:
 		a.Answer = Answer{Notice, count + " With so many asleep, some requests will be refused."}
 	default:

@@ -78,3 +78,10 @@ func TestADeviceThatLaptopsAnswerIsNotSaidToBeCutOff(t *testing.T) {
 	homes := slices.Repeat([]Home{{Laptops: []Laptop{{Awake: true}}}}, 3)
 	says(t, countAwake(Self{Admitted: true}, homes, 0).Answer, Good, "3 of 3 laptops")
 }
+
+func TestOneHomeOfFourIsNotToldThatTwoWouldDo(t *testing.T) {
+	homes := append(slices.Repeat([]Home{{Laptops: []Laptop{{}}}}, 3), Home{Laptops: []Laptop{{Awake: true}}})
+	self := Self{Admitted: true}
+	self.Mesh.Routed = true
+	says(t, countAwake(self, homes, 0).Answer, Trouble, "until more homes are awake")
+}

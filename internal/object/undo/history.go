@@ -44,6 +44,7 @@ type Write struct {
 
 	Deletes    bool   `json:"deletes,omitempty"`
 	Unreadable bool   `json:"unreadable,omitempty"`
+	Aside      bool   `json:"aside,omitempty"` // it changed one S3 version's own record, and not which is current
 	Size       int64  `json:"size"`
 	ETag       string `json:"etag,omitempty"`
 	Current    bool   `json:"current,omitempty"`
@@ -165,6 +166,7 @@ func (s *story) name(before *object.Version) {
 
 func writeOf(v object.Version) Write {
 	w := Write{Kind: PassedOver, Author: v.Author, Deletes: v.Hides(), Unreadable: v.Unreadable, DaysLeft: v.Left}
+	w.Aside = v.Filed
 	w.Current = v.Current && !v.Filed && (v.Deleted() || !v.Leftover)
 	if v.Leftover && !v.Deleted() {
 		w.DaysLeft = index.Retention // they begin once the seats sweep it away

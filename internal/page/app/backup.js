@@ -107,9 +107,10 @@ async function chooseFolder(yes, list) {
     path.focus();
   };
   await browse("");
+  const home = path.value;
   const body = [field("Folder", path, "Open it below, or type its path."), inside];
   const done = await dialog({ title: "Choose a folder", body, yes }, () =>
-    ask("backup/change", { [list]: [path.value] }),
+    ask("backup/change", { [list]: [path.value.replace(/^~(?=$|[/\\])/, () => home)] }),
   );
   if (done) refresh();
 }

@@ -54,7 +54,7 @@ export const messageOf = (error) => (error instanceof Error ? error.message : St
 /** @type {(error: unknown) => HTMLElement} */
 export const problem = (error) => h("p", { className: "problem", role: "alert" }, sentence(messageOf(error)));
 
-/** Tells of something that has happened. A failure stays until it is dismissed.
+/** Tells of something that has happened. A failure stays until it is dismissed, or the member goes to another screen.
  * @type {(text: Child, failed?: boolean) => void} */
 export function notify(text, failed = false) {
   const notice = h("div", failed ? "notice failed" : "notice", p(text));
@@ -64,6 +64,11 @@ export function notify(text, failed = false) {
   }
   document.getElementById("notices")?.append(notice);
   if (!failed) setTimeout(() => notice.remove(), 6000);
+}
+
+/** @type {() => void} */
+export function dismissNotices() {
+  for (const notice of document.querySelectorAll(".notice")) notice.remove();
 }
 
 /** Runs what a member has asked for, and tells them if it fails.

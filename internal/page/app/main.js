@@ -3,7 +3,7 @@
 import { backupScreen } from "./backup.js";
 import { bucketsScreen } from "./buckets.js";
 import { devicesScreen } from "./devices.js";
-import { button, fill, h, hint, named, p, problem } from "./dom.js";
+import { button, dismissNotices, fill, h, hint, named, p, problem } from "./dom.js";
 import { folderScreen } from "./folder.js";
 import { icon } from "./icons.js";
 import { membersScreen } from "./members.js";
@@ -49,7 +49,11 @@ let progress;
 function navigation(current, who) {
   const offered = Object.entries(screens).filter(([screen]) => !isPhone() || onPhones.includes(screen));
   const links = offered.map(([screen, [label, shape]]) => {
-    const link = button([icon(shape), label], () => go({ screen }), `to-${screen}`);
+    const open = () => {
+      dismissNotices();
+      go({ screen });
+    };
+    const link = button([icon(shape), label], open, `to-${screen}`);
     link.ariaCurrent = screen === current ? "page" : null;
     return link;
   });

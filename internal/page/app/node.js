@@ -112,10 +112,13 @@ export async function store(path, content, { replace = false, over = "", progres
   signal?.addEventListener("abort", abort);
   await new Promise((resolve) => {
     request.onloadend = resolve;
-    request.send(content);
+    // A browser compares a file's date with the chosen one's each time it opens it. So it breaks off before the last
+    // byte, and nothing is stored, if the file has been saved again meanwhile.
+    request.send(new Blob([content.slice(0, -1), content.slice(-1)]));
   });
   signal?.removeEventListener("abort", abort);
-  if (request.status === 0) throw new Error("the upload broke off, or the file could not be read");
+  if (request.status === 0)
+    throw new Error("the upload broke off, or the file has changed or cannot be read. Add it again");
   if (request.status === 401) throw end();
   const etag = request.getResponseHeader("Taken-By");
   if (etag) throw new Taken(etag, request.responseText);

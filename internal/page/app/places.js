@@ -8,11 +8,32 @@ export function refresh() {
   dispatchEvent(new PopStateEvent("popstate"));
 }
 
+/** The dialog for which the history's present entry was made. That entry outlasts it.
+ * @type {HTMLDialogElement | undefined} */
+let covering;
+
 /** @type {(place: Place) => void} */
 export function go(place) {
-  history.pushState(place, "");
+  if (covering) history.replaceState(place, "");
+  else history.pushState(place, "");
+  covering = undefined;
   refresh();
 }
+
+/** For a dialog that fills the screen, and so looks like a place.
+ * @type {(dialog: HTMLDialogElement) => void} */
+export function closeOnBack(dialog) {
+  if (!covering) history.pushState(here(), "");
+  covering = dialog;
+}
+
+addEventListener("popstate", (event) => {
+  if (!event.isTrusted || !covering) return;
+  event.stopImmediatePropagation(); // the screen below stays as it is
+  if (covering.open) covering.close();
+  else history.back();
+  covering = undefined;
+});
 
 /** Resolves early if the signal is aborted.
  * @type {(seconds: number, signal: AbortSignal) => Promise<void>} */

@@ -63,7 +63,13 @@ function commonFields(servesS3) {
   return {
     invitation,
     more: h("details", "", h("summary", "", "More settings"), h("div", "stack", fields)),
-    request: () => ({ text: invitation.value, device: device.value.trim(), listen: listen.value, s3: s3.value }),
+    request: () => ({
+      text: invitation.value,
+      device: device.value.trim(),
+      listen: listen.value,
+      s3: s3.value,
+      starts: true,
+    }),
   };
 }
 

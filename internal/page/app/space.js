@@ -72,20 +72,20 @@ const needsOf = ({ needs }) => needs.list.length > 0 && section("Needs you", nee
 
 /** @type {(place: Place, signal: AbortSignal) => HTMLElement} */
 export function spaceScreen(_, signal) {
+  // Only a report counts what lies in a bucket that is no longer shared with the member.
+  let reported = 0;
+  let drawOwn = () => {};
   const space = later(async () => {
     const { store, promise, yours } = await ask("usage", {}, signal);
     if (!yours) return null;
     const { total, buckets } = yours;
     const kept = total.kept_bytes > 0 && hint(`Deleted and replaced files take ${size(total.kept_bytes)} beside this.`);
     const vote = p(button("Propose another quota", () => changeQuota(store), "link"));
-    const own = gauge(
-      total.used_bytes,
-      store.quota_bytes,
-      total.estimated ? "used, roughly" : "used",
-      kept,
-      hint(promise),
-      vote,
-    );
+    const own = h("div", "stack");
+    const what = total.estimated ? "used, roughly" : "used";
+    drawOwn = () =>
+      fill(own, gauge(Math.max(total.used_bytes, reported), store.quota_bytes, what, kept, hint(promise), vote));
+    drawOwn();
     const all = store.known ? gauge(store.used_bytes, store.room_bytes, "used", hint(store.text)) : hint(store.text);
     const cards = buckets.map((bucket) => usageCard(bucket, signal));
     return [
@@ -96,6 +96,9 @@ export function spaceScreen(_, signal) {
   const needs = h("div", "stack");
   const health = followReport(signal, (report) => {
     showNeeds(report.needs.list);
+    const before = reported;
+    reported = report.data?.used_bytes ?? 0;
+    if (reported !== before) drawOwn();
     fill(needs, needsOf(report));
     return findings(report, "votes", "share", "store");
   });

@@ -82,7 +82,8 @@ function lossList(bucket, losses) {
 /** @type {(path: Path) => Promise<void>} */
 export async function earlierVersions(path) {
   const scope = { ...path, prefix: false };
-  const writes = ((await ask("history", scope)).writes ?? []).filter((write) => write.kind !== "passed over");
+  const all = (await ask("history", scope)).writes ?? [];
+  const writes = all.filter(({ kind, aside }) => kind !== "passed over" && !aside); // so each has replaced the next
   const versions = writes.flatMap((write, i) => {
     if (write.deletes || write.unreadable) return [];
     const replaced = writes[i - 1]?.time;

@@ -5,6 +5,7 @@ import { showModal } from "./dialogs.js";
 import { button, fill, h, hint, iconButton, messageOf, named, p, sentence } from "./dom.js";
 import { icon } from "./icons.js";
 import { ask } from "./node.js";
+import { closeOnBack } from "./places.js";
 import { loadImage } from "./thumbnails.js";
 import { nameOf, size, when } from "./words.js";
 
@@ -84,6 +85,7 @@ export async function view(bucket, files, first) {
     if (step && !(target instanceof HTMLMediaElement)) show(step);
   };
   const closed = showModal(viewer);
+  closeOnBack(viewer);
   show(0);
   await closed;
   stopPlayer(stage);

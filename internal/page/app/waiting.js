@@ -6,8 +6,14 @@ import { follow } from "./places.js";
 import { sheet } from "./setup.js";
 
 /** @type {(now: Progress) => Child} */
-function standing({ trouble, online, donated, votes = 0, needed }) {
-  if (trouble) return problem(trouble);
+function standing(now) {
+  if (!now.trouble) return headway(now);
+  const canBeVotedIn = now.code && now.needed; // as after an invitation that somebody else has used
+  return [problem(now.trouble), Boolean(canBeVotedIn) && headway(now)];
+}
+
+/** @type {(now: Progress) => Child} */
+function headway({ online, donated, votes = 0, needed }) {
   if (!online) return [p("Looking for the cooperative…"), hint("If this lasts, check that this computer is online.")];
   if (donated) return p("Waiting to be added…");
   if (!needed) return p("Asking for the votes…");
