@@ -635,6 +635,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`restored-lock-ends-by-clocks`](bug-restored-lock-ends-by-clocks.md): A restored lock ended by the clocks alone
 - [`restored-no-advice`](bug-restored-no-advice.md): After every laptop was restored, `status` did not say why buckets had stopped
 - [`resumed-restore-zeroes-file`](bug-resumed-restore-zeroes-file.md): A restore that was run again left a file of zeros
+- [`retire-leaves-unreadable-blocks`](bug-retire-leaves-unreadable-blocks.md): `retire` said "safe to unplug" of last copies that it could not read
 - [`retire-owes-records`](bug-retire-owes-records.md): `retire` called a laptop safe to unplug while it held index records without a seat
 - [`retire-stalls`](bug-retire-stalls.md): A rotten copy elsewhere, or its own sick disk, stopped `retire` without a word
 - [`retire-unplugged`](bug-retire-unplugged.md): `retire` said "safe to unplug" of blocks that it could not see

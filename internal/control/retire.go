@@ -42,7 +42,7 @@ func retirement(ctx context.Context, n *node.Node, _ None) (r Retirement, err er
 	}
 	progress := h.Repair.Progress()
 	r.Contested = progress.Contested
-	r.Damaged = progress.Damaged + progress.Forked + h.Store.Unlisted()
+	r.Damaged = progress.Damaged + progress.Forked + len(h.Store.Unlisted())
 	if !r.Retiring || r.Blocks > 0 {
 		return r, nil
 	}

@@ -13,6 +13,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/fade"
 	"keyroute.example/keyroute/internal/repair/queue"
 	"keyroute.example/keyroute/mesh/identity"
@@ -84,13 +85,14 @@ func (s *Service) Holds(ref block.Ref) bool {
 	return err == nil
 }
 
-// Remaining counts the blocks on the disk that anyone may still need from it: all but those that are
-// garbage, damaged or forked. Any other leaves the disk only once three other hosts have it. It fails unless the
-// disk works, and is the only one that has held blocks.
+// Remaining counts the blocks on the disk that anyone may still need from it: all but those that are garbage or
+// forked, and the unreadable ones that three other homes have. Any other leaves the disk only once three other hosts
+// have it. It fails unless the disk works, and is the only one that has held blocks.
 func (s *Service) Remaining() (blocks, bytes int64, err error) {
 	if err := s.trustDisk(); err != nil {
 		return 0, 0, err
 	}
+	var unreadable []store.Info
 	for info, err := range s.cfg.Store.All() {
 		if err != nil {
 			return 0, 0, err
@@ -101,9 +103,23 @@ func (s *Service) Remaining() (blocks, bytes int64, err error) {
 		if s.stock.isDamaged(info.Ref) {
 			_, _ = s.read(info.Ref) // to be sure
 		}
-		if !garbage && !s.stock.isDamaged(info.Ref) {
+		switch {
+		case garbage:
+		case s.stock.isDamaged(info.Ref):
+			unreadable = append(unreadable, info)
+		default:
 			blocks, bytes = blocks+1, bytes+int64(info.Size)
 		}
+	}
+	for _, ref := range s.cfg.Store.Unlisted() {
+		unreadable = append(unreadable, store.Info{Ref: ref})
+	}
+	needed, err := s.stillNeeded(unreadable)
+	if err != nil {
+		return 0, 0, err
+	}
+	for _, info := range needed {
+		blocks, bytes = blocks+1, bytes+int64(info.Size)
 	}
 	return blocks, bytes, s.trustDisk() // it may have been unplugged meanwhile
 }

@@ -73,6 +73,7 @@ type Service struct {
 	liars        liars
 	shirkers     shirkers
 	pastHolders  pastHolders
+	dispensable  sync.Map // when each unreadable block was last found to be so: see unreadable.go
 	losses       losses
 	short        shortfall
 	doubts       chan block.Ref

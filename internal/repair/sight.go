@@ -33,7 +33,7 @@ func (s *Service) sight() (sight, error) {
 	if err := s.blindness(); err != nil {
 		return blind, err
 	}
-	if bad := len(s.stock.damage()) + s.cfg.Store.Unlisted(); bad > 0 && s.outlook().removed(s.self) {
+	if bad := len(s.stock.damage()) + len(s.cfg.Store.Unlisted()); bad > 0 && s.outlook().removed(s.self) {
 		return flawed, fmt.Errorf("%d of its blocks are damaged or cannot be read", bad)
 	}
 	return whole, nil

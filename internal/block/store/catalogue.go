@@ -59,7 +59,7 @@ type shard struct {
 	unlistable   atomic.Bool // the last survey could not read its directory
 	warmed       time.Time   // guarded by Store.warming
 	counted      tally       // its part of the store's usage; guarded by Store.mu
-	unlisted     int         // files that survey could not verify; guarded by Store.mu
+	unlisted     []block.Ref // files that survey could not verify; guarded by Store.mu
 }
 
 // tally is what some blocks add to usage.
@@ -127,14 +127,14 @@ func (s *Store) All() iter.Seq2[Info, error] {
 // Unlistable reports whether the folder for a volume's blocks could not be read at the latest try.
 func (s *Store) Unlistable(v block.Volume) bool { return s.shards[shardOf(v)].unlistable.Load() }
 
-// Unlisted counts the blocks' files that the latest listings left out, because they are damaged or cannot be read.
-func (s *Store) Unlisted() (files int) {
+// Unlisted returns the blocks whose files the latest listings left out, because they are damaged or cannot be read.
+func (s *Store) Unlisted() (refs []block.Ref) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for n := range s.shards {
-		files += s.shards[n].unlisted
+		refs = append(refs, s.shards[n].unlisted...)
 	}
-	return files
+	return refs
 }
 
 func (s *Store) listing(n int) ([]Info, error) {
@@ -158,7 +158,7 @@ func (s *Store) load() {
 	for n := range shardCount {
 		if shard := &s.shards[n]; shard.exists.Load() {
 			records, _ := s.readCatalogue(n)
-			s.recount(n, records, 0)
+			s.recount(n, records, nil)
 			shard.stale.Store(false)
 		}
 	}
@@ -224,7 +224,7 @@ func (s *Store) count(n int, blocks ...Info) {
 }
 
 // recount replaces a shard's part of usage, whatever has become of the records that once added to it.
-func (s *Store) recount(n int, held []Info, unlisted int) {
+func (s *Store) recount(n int, held []Info, unlisted []block.Ref) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	shard := &s.shards[n]
@@ -319,14 +319,15 @@ func (s *Store) survey(n int) ([]Info, error) {
 		}
 	}
 	clean = clean && len(held) == len(records)
-	unlisted, wasSynced, synced := 0, shard.synced.Load(), true
+	var unlisted []block.Ref
+	wasSynced, synced := shard.synced.Load(), true
 	for ref := range files {
 		if info, err := s.adopt(ref, wasSynced); err == nil {
 			held, clean = append(held, info), false
 		} else if !errors.Is(err, block.ErrNotHeld) {
 			s.log.Warn("ignoring an uncatalogued block", "err", err)
 			_, unread := errors.AsType[*fs.PathError](err) // so it may yet prove good
-			unlisted, synced = unlisted+1, synced && !unread
+			unlisted, synced = append(unlisted, ref), synced && !unread
 		}
 	}
 	s.recount(n, held, unlisted)

@@ -37,7 +37,7 @@ func TestRebuildingACatalogueKeepsTheGoodChunksOfAShortFile(t *testing.T) {
 	fixture.Must(t, s.Put(b, fixture.Alice.Key()))
 	fixture.Must(t, os.Truncate(s.Path(b.Ref), int64(prefixSize+2*block.ChunkSize)))
 	fixture.Must(t, os.Remove(s.cataloguePath(0)))
-	if refs := refsOf(t, s); len(refs) > 0 || s.Unlisted() != 1 || !s.Has(b.Ref, 2*block.ChunkSize) {
+	if refs := refsOf(t, s); len(refs) > 0 || len(s.Unlisted()) != 1 || !s.Has(b.Ref, 2*block.ChunkSize) {
 		t.Errorf("lists %v and leaves out %d; the file is kept: %v", refs, s.Unlisted(), s.Has(b.Ref, 0))
 	}
 }
@@ -165,7 +165,7 @@ func TestBlocksThatCannotBeCataloguedAreWrittenOnceAndKeepTheirAge(t *testing.T)
 	s, rewrites := countRewrites(t, s.dir, longAgo)
 	for range 3 {
 		held, err := s.List(good.Volume)
-		if err != nil || len(held) != 1 || s.Unlisted() != 1 || !held[0].Stored.Equal(longAgo) || rewrites.Load() != 1 {
+		if err != nil || len(held) != 1 || len(s.Unlisted()) != 1 || !held[0].Stored.Equal(longAgo) || rewrites.Load() != 1 {
 			t.Fatalf("lists %+v, after %d writes; %v", held, rewrites.Load(), err)
 		}
 	}

@@ -1,0 +1,15 @@
+# `retire` said "safe to unplug" of last copies that it could not read
+
+**Found by** a model tester of the operator's tools, on real processes.
+
+**How it showed.** A laptop could not open its blocks, for wrong permissions, and their other two holders had lost their disks. `retire` handed on none of ten blocks, and said that it was safe. The files were whole.
+
+**Cause.** `Remaining` left out every block that was damaged, unreadable or missing from the listing, without asking whether any other laptop had it.
+
+**Fix.** Such a block counts until three other homes list it, or the index calls it garbage. If its holders answer and no laptop lists it, `retire` fails and names the file. A block that can be read again has its volume compared at once.
+
+**What was rejected.** Failing for any error of reading. One bad sector would then stop a retirement, although two other laptops have the block.
+
+**Cost.** A laptop with damaged blocks waits for their repair elsewhere. One with a last copy that cannot be saved must be revoked without retiring.
+
+**Tests.** `TestNothingIsSafeToUnplugWhileItsLastCopiesCannotBeRead` and `TestAnUnreadableBlockHoldsARetirementUpUntilThreeOtherHomesHaveIt`. `TestUnreadableGarbageHoldsNoRetirementUp` is the control.
