@@ -232,14 +232,22 @@ func (set *Set) openExisting(ctx context.Context, name string) (*Bucket, *policy
 	return b, p, err
 }
 
+// Entered is one write of a catalog's entry.
+type Entered struct {
+	Taken       time.Time
+	EndsRestore bool // a restore had written all that it was going to
+}
+
 // EachLife passes visit each write, current or kept, of the catalog's entries for the member's own buckets.
-func (set *Set) EachLife(ctx context.Context, visit func(l Life, taken time.Time)) error {
+func (set *Set) EachLife(ctx context.Context, visit func(Life, Entered)) error {
 	catalog := set.Catalog()
 	return Explain(catalog.Index().History(ctx, catalog.ID, index.HistoryQuery{}, func(versions []index.Version) error {
 		for _, v := range versions {
 			entry, err := format.OpenSummary(catalog.ownKeys, v.Record.Entry)
 			if err == nil && strings.HasPrefix(entry.Name, format.KindBucket) && !IsShared(bucketOf(entry.Name)) {
-				visit(LifeOf(entry.Name), time.UnixMilli(v.Record.Taken))
+				whole, err := format.Open(catalog.ownKeys, v.Record)
+				ends := err == nil && whole.Detail.AccessKey == ByRestore
+				visit(LifeOf(entry.Name), Entered{Taken: time.UnixMilli(v.Record.Taken), EndsRestore: ends})
 			}
 		}
 		return nil

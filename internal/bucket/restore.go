@@ -95,12 +95,9 @@ func (r *Restore) Write(ctx context.Context, c format.Content) error {
 	if err != nil {
 		return Explain(err)
 	}
-	p, _, err := b.fetchPolicy(ctx)
+	p, err := r.ownPolicy(ctx)
 	if err != nil {
 		return err
-	}
-	if !p.exists || p.restorer != r.token {
-		return errOtherRestore
 	}
 	if err := b.sealsSafely(p); err != nil {
 		return err
@@ -111,8 +108,40 @@ func (r *Restore) Write(ctx context.Context, c format.Content) error {
 	return s.Put(ctx, c, reserved.Generation)
 }
 
+// ownPolicy fails unless the bucket's policy still names this restore.
+func (r *Restore) ownPolicy(ctx context.Context) (*policy, error) {
+	p, _, err := r.bucket.fetchPolicy(ctx)
+	if err == nil && (!p.exists || p.restorer != r.token) {
+		return nil, errOtherRestore
+	}
+	return p, err
+}
+
+// noteEnd writes the bucket's entry in the catalog again, so that an undo can tell when the restore ended. Policies have
+// no history. As in Write, a slow restore is outranked.
+func (r *Restore) noteEnd(ctx context.Context) error {
+	catalog := r.bucket.set.As(Caller{AccessKey: ByRestore}).ownBucket(catalogName)
+	catalog.unrestored = false // no client is given this copy
+	name := r.bucket.Life(0).Entry()
+	s, err := catalog.Reserve(ctx, name)
+	if err != nil {
+		return err
+	}
+	if _, err := r.ownPolicy(ctx); err != nil {
+		return err
+	}
+	entry, err := catalog.Read(ctx, name)
+	if err != nil || !entry.Live {
+		return err
+	}
+	return s.Put(ctx, entry.Content, s.Generation)
+}
+
 // Open gives the bucket to its owner.
 func (r *Restore) Open(ctx context.Context, versioning Versioning) error {
+	if err := r.noteEnd(ctx); err != nil {
+		return err
+	}
 	_, err := r.bucket.changePolicy(ctx, func(p *policy) error {
 		if !p.exists || p.restorer != r.token {
 			return errOtherRestore

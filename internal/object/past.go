@@ -129,25 +129,26 @@ func (g *Gateway) Past(ctx context.Context, name string) (*Past, error) {
 // BucketsWithPast lists the member's own buckets, with those that were deleted lately.
 func (g *Gateway) BucketsWithPast(ctx context.Context) ([]string, error) {
 	names := map[string]bool{}
-	err := g.EachLife(ctx, func(l bucket.Life, _ time.Time) { names[l.Bucket] = true })
+	err := g.EachLife(ctx, func(l bucket.Life, _ bucket.Entered) { names[l.Bucket] = true })
 	return slices.Sorted(maps.Keys(names)), err
 }
 
-// FloorBefore is the floor of the latest life of the bucket that began before a time. It fails if the bucket has been
-// restored since, as every object would then seem to be new.
+// FloorBefore is the floor of the latest life of the bucket that began before a time. It fails if a restore of the bucket
+// has ended since, as what that wrote would then seem to be new.
 func (p *Past) FloorBefore(ctx context.Context, t time.Time) (floor uint64, _ error) {
-	var before, since bool
-	err := p.in.g.EachLife(ctx, func(l bucket.Life, taken time.Time) {
+	var before, since, openedSince bool
+	err := p.in.g.EachLife(ctx, func(l bucket.Life, entered bucket.Entered) {
 		switch {
 		case l != p.in.Life(l.Floor):
-		case taken.Before(t):
+		case entered.Taken.Before(t):
 			before = true
 			floor = max(floor, l.Floor)
 		default:
 			since = true
+			openedSince = openedSince || entered.EndsRestore
 		}
 	})
-	if err == nil && since && !before && p.life.Successor != (roster.Hash{}) {
+	if err == nil && (since && !before || openedSince) && p.life.Successor != (roster.Hash{}) {
 		return 0, ErrBeforeRestore
 	}
 	return floor, err
