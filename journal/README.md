@@ -619,6 +619,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`rescue-wait-skipped`](bug-rescue-wait-skipped.md): A restart let a rescue serve before the seats that it gave up had stopped
 - [`rescues-rot`](bug-rescues-rot.md): A flipped bit in `rescues.cbor` kept a device from its buckets
 - [`restarts-unroute`](bug-restarts-unroute.md): After a few restarts of the hosts, a device was in no tree
+- [`restore-again-hides-newest`](bug-restore-again-hides-newest.md): A second run of a restore hid the newest version from `rescue lacking`
 - [`restore-as-again-after-upgrade`](bug-restore-as-again-after-upgrade.md): `restore --as` revived a version in a copy that 0.5 had begun
 - [`restore-as-changes-versions`](bug-restore-as-changes-versions.md): `rescue restore --as` changed `null` versions, and dropped the state of versioning
 - [`restore-as-fast-clock-revives-deletes`](bug-restore-as-fast-clock-revives-deletes.md): With a fast clock, a second `restore --as` undid deletions
@@ -790,6 +791,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`uncollected-forgotten`](bug-uncollected-forgotten.md): A laptop that restarts daily never reported that its collection had stopped
 - [`undeleted-object-gets-412`](bug-undeleted-object-gets-412.md): An object whose marker was removed got 412 for its own date
 - [`undo-drops-null-version`](bug-undo-drops-null-version.md): An undo said that a `null` version was back, and it was not
+- [`undo-into-a-restore-empties-bucket`](bug-undo-into-a-restore-empties-bucket.md): An undo to a time during a restore removed what that wrote later
 - [`undo-misses-cut-off-deletes`](bug-undo-misses-cut-off-deletes.md): An undo left deleted the versions whose deletion was cut off
 - [`undo-of-rename`](bug-undo-of-rename.md): Undoing a renaming left both names
 - [`undo-overwrites-later-writes`](bug-undo-overwrites-later-writes.md): An undo overwrote writes that came after its plan

@@ -2,6 +2,7 @@ package rescue
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"sync"
 
@@ -47,8 +48,8 @@ type copier struct {
 
 	mu       sync.Mutex
 	result   *Restored
-	seen     []opened // the newest versions that the bucket has taken in this batch
-	beheaded []string // the keys with versions whose current one is lost
+	untaken  map[string]bool // the keys in the file of the newest records that the bucket lacks, or has only in part
+	beheaded []string        // the keys with versions whose current one is lost
 }
 
 func (c *copier) run(ctx context.Context) (err error) {
@@ -56,17 +57,43 @@ func (c *copier) run(ctx context.Context) (err error) {
 		return err
 	}
 	_, err = c.from.histories(ctx, func(batch []history) error {
-		if err := inParallel(ctx, lasting(batch), c.copyName); err != nil {
+		return inParallel(ctx, lasting(batch), func(ctx context.Context, h history) error {
+			if h = h.counted(); len(h) == 0 {
+				return nil
+			}
+			taken, err := c.copyName(ctx, h)
+			if !taken {
+				c.mu.Lock()
+				defer c.mu.Unlock()
+				c.untaken[string(h[0].key())] = true
+			}
 			return err
-		}
-		seen := c.seen
-		c.seen = nil
-		return c.from.markSeen(seen, c.service.markOf(c.from.bucket))
+		})
 	})
 	if err != nil {
 		return err
 	}
 	return c.uncoverAll(ctx)
+}
+
+// markTaken must wait until this run has opened the bucket. Till then a later run may put an older version in place of
+// one that this run has written.
+func (c *copier) markTaken(ctx context.Context) error {
+	m := c.service.markOf(c.from.bucket)
+	_, err := c.from.histories(ctx, func(batch []history) error {
+		var taken, untaken []opened
+		for _, h := range lasting(batch) {
+			switch h = h.counted(); {
+			case len(h) == 0:
+			case !c.untaken[string(h[0].key())]:
+				taken = append(taken, h[0])
+			case c.from.wasSeen(h[0], m): // by an unfinished run of release 0.5
+				untaken = append(untaken, h[0])
+			}
+		}
+		return errors.Join(c.from.markSeen(taken, m), c.from.markSeen(untaken, unseen))
+	})
+	return err
 }
 
 func lasting(batch []history) []history {
@@ -84,8 +111,8 @@ func inParallel[T any](ctx context.Context, all []T, do func(context.Context, T)
 
 // copyName makes the highest version whose contents exist current. A higher one may be of a write that failed, whose
 // blocks have been collected since. To take it would make the object unreadable for good.
-func (c *copier) copyName(ctx context.Context, h history) error {
-	h = h.counted()
+// It reports whether the bucket now has the newest, whole.
+func (c *copier) copyName(ctx context.Context, h history) (taken bool, _ error) {
 	for i, o := range h {
 		exists, sleepers := c.holders.have(ctx, c.blocksOf(o), everywhere)
 		if exists {
@@ -93,29 +120,30 @@ func (c *copier) copyName(ctx context.Context, h history) error {
 			exists = len(sleepers) == 0
 		}
 		if err := ctx.Err(); err != nil {
-			return err
+			return false, err
 		}
 		if exists {
-			err := c.write(ctx, h[i:])
+			written, err := c.write(ctx, h[i:])
 			c.note(h, i)
-			if i == 0 {
-				c.noteTaken(o, len(h[0].Versions()) == len(o.Versions()))
+			if i == 0 && len(h[0].Versions()) != len(o.Versions()) {
+				c.noteMaimed(o)
+				return false, err
 			}
-			return err
+			return written && i == 0, err
 		}
 		if len(sleepers) > 0 {
 			c.await(sleepers)
-			return nil
+			return false, nil
 		}
 		if key, _ := o.objectKey(); i == 0 && o.IsVersioned() && !format.IsVersion(o.Summary.Name) {
 			c.mu.Lock()
 			c.beheaded = append(c.beheaded, key)
 			c.mu.Unlock()
-			return nil
+			return false, nil
 		}
 	}
 	c.note(h, len(h))
-	return nil
+	return false, nil
 }
 
 func (c *copier) blocksOf(o opened) []object.Location {
@@ -123,7 +151,8 @@ func (c *copier) blocksOf(o opened) []object.Location {
 }
 
 // write stores a name's versions, the oldest first, so that the seats keep all but the last as its history.
-func (c *copier) write(ctx context.Context, h history) error {
+// It reports whether the bucket now has the first.
+func (c *copier) write(ctx context.Context, h history) (written bool, _ error) {
 	chosen := h[0].Content
 	current, err := c.into.Current(ctx, chosen.Summary.Name)
 	if lock := &chosen.Detail.Lock; format.IsVersion(chosen.Summary.Name) && lock.Until >= current.Detail.Lock.Until {
@@ -134,13 +163,14 @@ func (c *copier) write(ctx context.Context, h history) error {
 		}
 	}
 	if err != nil || isSame(current, chosen) {
-		return err
+		return err == nil, err
 	}
 	if current.Summary.Name != "" && !c.into.Hidden() { // the owner may have written it
-		return nil
+		return false, nil
 	}
 	if format.IsVersion(chosen.Summary.Name) { // an earlier record's lock would keep the later ones out
-		return c.into.Write(ctx, chosen)
+		err := c.into.Write(ctx, chosen)
+		return err == nil, err
 	}
 	live := !current.Deleted
 	for i, o := range slices.Backward(h) {
@@ -151,11 +181,11 @@ func (c *copier) write(ctx context.Context, h history) error {
 			continue
 		}
 		if err := c.into.Write(ctx, o.Content); err != nil {
-			return err
+			return false, err
 		}
 		live = !o.Deleted
 	}
-	return nil
+	return true, nil
 }
 
 // keepsEarlier reports whether a version that is not the newest is written too. It is current for a moment, so no
@@ -180,9 +210,6 @@ func isSame(a, b format.Content) bool {
 
 // note counts a name whose version at that position was chosen. Past the end, none was.
 func (c *copier) note(h history, chosen int) {
-	if len(h) == 0 {
-		return
-	}
 	key, isObject := h[0].objectKey()
 	if !isObject {
 		return
@@ -204,14 +231,10 @@ func (c *copier) note(h history, chosen int) {
 	c.result.Examples = withExample(c.result.Examples, key)
 }
 
-// noteTaken takes a name's newest record, which the bucket now has. A head is not whole if it has lost a version.
-func (c *copier) noteTaken(o opened, whole bool) {
+// noteMaimed takes a name's newest record, which is a head that has lost a version.
+func (c *copier) noteMaimed(o opened) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	if whole {
-		c.seen = append(c.seen, o)
-		return
-	}
 	c.result.Missing++
 	c.result.Examples = withExample(c.result.Examples, o.title())
 }

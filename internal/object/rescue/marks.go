@@ -18,8 +18,11 @@ const maxCompared = 256
 // out what the last one had. So a mark counts the restores.
 type mark byte
 
-// forItself is for the version's own bucket. Release 0.5 wrote only this mark.
-const forItself mark = 1
+const (
+	unseen mark = iota
+	// forItself is for the version's own bucket. Release 0.5 wrote only this mark.
+	forItself
+)
 
 // markOf is for the bucket that has taken the name of a found one.
 func (s *Service) markOf(replaced index.Bucket) mark {

@@ -197,7 +197,7 @@ func (s *Service) restoreBucket(ctx context.Context, inv *inventory, planned Pla
 	if err != nil || planned.Lost {
 		return restored, err
 	}
-	c := &copier{service: s, from: planned.from, into: into, holders: h, result: &restored}
+	c := &copier{service: s, from: planned.from, into: into, holders: h, result: &restored, untaken: map[string]bool{}}
 	if err := c.run(ctx); err != nil || len(restored.Awaited) > 0 {
 		return restored, err
 	}
@@ -205,7 +205,10 @@ func (s *Service) restoreBucket(ctx context.Context, inv *inventory, planned Pla
 		return restored, err
 	}
 	restored.Open = true
-	if restored.Older+restored.Missing+planned.Apart > 0 || !s.isReplaced(inv, planned.from.bucket) {
+	if err := c.markTaken(ctx); err != nil {
+		return restored, err
+	}
+	if len(c.untaken) > 0 || planned.Apart > 0 || !s.isReplaced(inv, planned.from.bucket) {
 		return restored, nil
 	}
 	old := planned.from.bucket

@@ -17,6 +17,7 @@ import (
 	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/rescue"
+	"keyroute.example/keyroute/internal/object/undo"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 )
@@ -328,6 +329,60 @@ func TestARestoreWaitsForBlocksOnLaptopsThatMayOnlySleep(t *testing.T) {
 		time.Sleep(time.Minute)
 		w.owner.restore()
 		w.owner.holds("photos", contents{"a": "new"})
+	})
+}
+
+// restoreInPart has a first run write "a", and wait for the laptop that alone has the contents of "b".
+func (w *town) restoreInPart() (newestA object.Object, hasB *indextest.Host) {
+	w.owner.put("photos", contents{"a": "old"})
+	w.owner.put("photos", contents{"a": "new", "b": "1"})
+	time.Sleep(time.Minute)
+	newestA, hasB = w.owner.stat("photos", "a"), w.Hosts[0]
+	w.leaveOnly(w.owner.stat("photos", "b"), hasB)
+	each(w.Hosts, (*indextest.Host).Kill)
+	each(w.Hosts[1:], (*indextest.Host).Start)
+	w.succeed()
+	out, err := w.owner.Restore(w.t.Context(), rescue.RestoreRequest{})
+	if err != nil || out.Done || out.Buckets[0].Objects != 1 {
+		w.t.Fatalf("%+v, %v", out, err)
+	}
+	return newestA, hasB
+}
+
+func TestAVersionThatOnlyAnUnfinishedRestoreWroteIsLacking(t *testing.T) {
+	inTown(t, 3, func(w *town) {
+		newest, hasB := w.restoreInPart()
+		hasB.Start()
+		time.Sleep(time.Minute)
+		w.leaveOnly(newest)
+		w.owner.restore()
+		w.owner.holds("photos", contents{"a": "old", "b": "1"})
+		w.leaveOnly(newest, w.Hosts[1])
+		w.owner.copyBack()
+		w.owner.holds("photos", contents{"a": "new", "b": "1"})
+	})
+}
+
+func TestNoUndoGoesBackIntoARestore(t *testing.T) {
+	inTown(t, 3, func(w *town) {
+		_, hasB := w.restoreInPart()
+		undoTo := func(moment time.Time) error {
+			request := undo.Request{Scope: undo.Scope{Bucket: "photos"}, To: moment}
+			_, err := undo.Undoer{Objects: w.owner.Objects, Seek: w.blocks.Seek}.Apply(w.t.Context(), request, func(int64) {})
+			return err
+		}
+		hasB.Start()
+		time.Sleep(time.Minute)
+		during := time.Now()
+		time.Sleep(time.Minute)
+		w.owner.restore()
+		time.Sleep(time.Minute)
+		after := time.Now()
+		time.Sleep(time.Minute)
+		w.owner.put("photos", contents{"b": "junk"})
+		want(w.t, undoTo(during), object.ErrBeforeRestore)
+		want(w.t, undoTo(after), nil)
+		w.owner.holds("photos", contents{"a": "new", "b": "1"})
 	})
 }
 

@@ -72,5 +72,6 @@ func (c *copier) uncover(ctx context.Context, key string, ids []format.VersionID
 	}
 	mended.Content = content
 	c.note(history{found.heads[0], mended}, 1)
-	return c.write(ctx, slices.Concat(history{mended}, found.heads[1:]))
+	_, err = c.write(ctx, slices.Concat(history{mended}, found.heads[1:]))
+	return err
 }
