@@ -380,6 +380,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`guests-thief`](bug-guests-thief.md): A guest's revoked device read on until the bucket's owner ran
 - [`half-close`](bug-half-close.md): A client that closed its side of the connection got status 499
 - [`half-completed`](bug-half-completed.md): After a Complete was cut off, its repeat stored nothing, and an Abort stored the upload
+- [`half-deleted-version`](bug-half-deleted-version.md): A version that the seats kept was listed, but was not current
 - [`half-parked`](bug-half-parked.md): A partition stopped for good after a minority had voted to park it
 - [`hand-over-revocation`](bug-hand-over-revocation.md): A hand-over readmitted revoked laptops
 - [`handover-drops-laptop`](bug-handover-drops-laptop.md): A laptop that was added during a hand-over was removed without a word

@@ -43,6 +43,8 @@ type draft struct {
 	awaited    []uint64 // the tokens of the changes that must be filed before the client has its answer
 	addsNoLock bool     // the client has asked for none, so there is none to secure
 	idle       bool     // it is a deletion that has found no version to delete
+	// outlived has the versions that it deletes whose retention has run out. Other seats may not agree that it has.
+	outlived []format.VersionID
 }
 
 // editHead replaces an object's head by what edit makes of it, and returns that. w is as for bucket.UpdateOnce.
@@ -72,9 +74,10 @@ func (b *objects) editHead(
 		return !slices.Contains(awaited, c.Token)
 	})
 	refused, err := b.fileChanges(ctx, urgent)
-	for _, r := range refused { // the seats' clocks differ. The next edit takes the change back.
+	for _, r := range refused { // the seats' clocks differ
 		err = r
 	}
+	b.mend(ctx, key, refused)
 	for _, change := range urgent.Changes {
 		if err == nil && !addsNoLock {
 			err = b.secureLock(ctx, key, change)
@@ -154,12 +157,37 @@ func (b *objects) newDraft(s *bucket.Slot, current *bucket.Record) *draft {
 // settle files a head's changes, and takes back those that the seats refuse.
 func (b *objects) settle(ctx context.Context, head format.Head) error {
 	refused, err := b.fileChanges(ctx, head)
-	if err != nil || len(refused) == 0 {
+	if err != nil {
 		return err
 	}
-	_, err = b.tidying().swapOnce(ctx, head.Key, nil, func(d *draft) error {
+	return b.takeBack(ctx, head.Key, refused)
+}
+
+// mend takes refused changes back for whoever has met them. Until then the head may lack a version that the seats keep,
+// and requests would differ on whether it is there.
+func (b *objects) mend(ctx context.Context, key string, refused refusals) {
+	unawaited := &objects{Bucket: b.Unawaited(), g: b.g}
+	if err := unawaited.takeBack(context.WithoutCancel(ctx), key, refused); err != nil {
+		b.g.Log.Debug("a refused change stays in its object's record", "error", err)
+	}
+}
+
+// takeBack has a key's head drop the changes that the seats have refused.
+func (b *objects) takeBack(ctx context.Context, key string, refused refusals) error {
+	if len(refused) == 0 {
+		return nil
+	}
+	_, err := b.tidying().swapOnce(ctx, key, nil, func(d *draft) error {
 		for _, change := range slices.Clone(d.Changes) {
-			if r, isRefused := refused[change.Token]; isRefused {
+			r, isRefused := refused[change.Token]
+			if !isRefused {
+				continue
+			}
+			now, err := b.Read(ctx, change.Summary.Name)
+			if err != nil {
+				return err
+			}
+			if !isFiled(change, now) { // another gateway may have met other seats
 				d.takeBack(change.Content, r)
 			}
 		}

@@ -2,7 +2,10 @@ package versioning
 
 import (
 	"errors"
+	"fmt"
 	"math"
+	"strings"
+	"sync"
 	"testing"
 	"time"
 
@@ -188,5 +191,72 @@ func TestADeletionIsAnsweredThoughTheSeatsEndItsLockFarApart(t *testing.T) {
 		if err := s.deleteAsTheLockEnds(30 * time.Second); errors.Is(err, object.ErrUnavailable) {
 			s.t.Fatal(err)
 		}
+	})
+}
+
+func TestAVersionWhoseDeletionTheSeatsRefuseIsCurrentAgain(t *testing.T) {
+	for _, older := range [][]string{nil, {"older"}} {
+		t.Run(fmt.Sprint(older), func(t *testing.T) {
+			inStreet(t, 3, locking, func(s street) {
+				for _, value := range older {
+					s.put("a", value)
+				}
+				if s.deleteAsTheLockEnds(30*time.Second) == nil {
+					s.t.Fatal("the seats have ended the lock")
+				}
+				s.reads("a", "backup")
+				s.holds("a", append([]string{"backup"}, older...)...)
+			})
+		})
+	}
+}
+
+// The deletion's gateway stops after it has written the head.
+func TestAListingMakesAVersionCurrentAgainIfTheSeatsRefuseItsDeletion(t *testing.T) {
+	for _, older := range [][]string{nil, {"older"}} {
+		t.Run(fmt.Sprint(older), func(t *testing.T) {
+			inStreet(t, 3, locking, func(s street) {
+				for _, value := range older {
+					s.put("a", value)
+				}
+				lock := lockFor(object.Compliance, 10*time.Second)
+				id := s.putLocked("a", "backup", lock)
+				s.must(s.erase("a", object.NullVersion)) // so that the head carries no change
+				time.Sleep(time.Until(lock.Until) + time.Millisecond)
+				s.want(s.stoppedDevice().erase(s.t.Context(), bucket, "a", false, id), object.ErrUnavailable)
+				s.reads("a", strings.Join(older, ""))
+				s.setClocks(-time.Minute)
+				page, err := s.owner.ListVersions(s.t.Context(), bucket, object.VersionQuery{Query: object.Query{Max: 10}})
+				s.must(err)
+				for i, listed := range page.Versions {
+					if listed.Latest != (i == 0) {
+						s.t.Errorf("version %d is the latest: %t", i, listed.Latest)
+					}
+				}
+				s.reads("a", "backup")
+				s.holds("a", append([]string{"backup"}, older...)...)
+			})
+		})
+	}
+}
+
+// The deletion's record has its ticket when a reader meets seats that are behind, and takes the deletion back.
+func TestADeletionThatAReaderHasTakenBackIsNotAcknowledged(t *testing.T) {
+	inStreet(t, 3, locking, func(s street) {
+		lock := lockFor(object.Compliance, 10*time.Second)
+		id := s.putLocked("a", "backup", lock)
+		time.Sleep(time.Until(lock.Until) + time.Millisecond)
+		read := sync.OnceFunc(func() {
+			s.setClocks(-time.Minute)
+			_, err := s.owner.StatVersion(s.t.Context(), bucket, "a", id)
+			s.must(err)
+			s.setClocks(0)
+		})
+		eraser := s.device("owner", func(c *object.Config) { c.Index = beforePut{c.Index, func(index.Record) { read() }} })
+		if eraser.erase(s.t.Context(), bucket, "a", false, id) != nil {
+			s.must(s.erase("a", id))
+		}
+		s.reads("a", "")
+		s.holds("a")
 	})
 }

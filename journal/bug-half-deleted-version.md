@@ -1,0 +1,15 @@
+# A version that the seats kept was listed, but was not current
+
+**Found** by the checker's scene `voted`, on saturated cores. A delete by ID got 503 after the lock's date. Three minutes later the version was read by its ID and listed alone, but not as the latest, and a plain GET got 404.
+
+**Cause.** One majority's counts ended the lock, so the head dropped the version. Another's did not, so [the filing was refused](bug-delete-as-lock-ends.md). Only the key's next write took the change back.
+Why the counts were over 20 s apart was not traced. A seat starts to count an epoch only when it first looks at the partition, which a busy one may do late.
+
+**Fix.** Whoever meets the refusal takes the change back at once: the deleter, a read by ID, or a listing of versions.
+By reading, a taking back could already race with another gateway's filing, and so undo an acknowledged delete. It now reads the version's record under the head's reservation, and such a delete writes the head once more before it answers.
+
+**What is left.** The version reads as deleted until it is taken back. To end its lock in a step of its own would prevent that, but a failed delete would then change what the version shows.
+
+**Cost.** Deleting a version whose retention has run out takes two more rounds, and one more record.
+
+**Tests.** `TestAVersionWhoseDeletionTheSeatsRefuseIsCurrentAgain`, `TestAListingMakesAVersionCurrentAgainIfTheSeatsRefuseItsDeletion` and `TestADeletionThatAReaderHasTakenBackIsNotAcknowledged`.
