@@ -6,6 +6,7 @@ import (
 	"context"
 	"net/http"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -359,5 +360,14 @@ func TestALockIsExplainedWithoutResticsAdvice(t *testing.T) {
 	running.Wait()
 	if err == nil || !strings.Contains(err.Error(), "another restic is using") || l.State().Doubt != "" {
 		t.Errorf("%v: %+v", err, l.State())
+	}
+}
+
+func TestALockIsNoDamageToARestic016(t *testing.T) {
+	failure := &resticError{cause: exec.Command("false").Run()} // it has no exit code for a lock
+	failure.add([]byte("unable to create lock in backend: repository is already locked by PID 7 on kitchen by ann"))
+	failure.add([]byte("the `unlock` command can be used to remove stale locks"))
+	if blamesRepository(failure) || !strings.Contains(failure.Error(), "another restic is using") {
+		t.Errorf("it is taken for damage: %v", failure)
 	}
 }

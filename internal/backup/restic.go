@@ -203,6 +203,9 @@ func (e *resticError) Unwrap() error { return e.cause }
 
 // code is restic's exit code, or -1 if it has none.
 func (e *resticError) code() int {
+	if strings.Contains(e.fatal+e.last, "the `unlock` command can be used") { // for which 0.16 has no code of its own
+		return locked
+	}
 	if exit, ok := errors.AsType[*exec.ExitError](e.cause); ok {
 		return exit.ExitCode()
 	}
