@@ -731,6 +731,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`split-write`](bug-split-write.md): A change of seats held writes up for too long
 - [`spoilt-name`](bug-spoilt-name.md): A thief spoilt an unused bucket name for good
 - [`spoilt-policy`](bug-spoilt-policy.md): One spoilt policy ended its bucket, and failed ListBuckets and `rekey`
+- [`spoilt-snapshot-vanishes-untold`](bug-spoilt-snapshot-vanishes-untold.md): A backup whose own file was overwritten vanished, and nobody was told
 - [`stale-304`](bug-stale-304.md): After a DELETE and a PUT through a slow clock, a conditional GET called the old version current
 - [`stale-page`](bug-stale-page.md): A seat answered from an older page
 - [`stale-revocation`](bug-stale-revocation.md): Crossing revocations left later writes readable

@@ -32,6 +32,8 @@ var (
 	shortID = regexp.MustCompile(`\b[0-9a-f]{8}`)
 )
 
+func isSnapshot(key string) bool { return strings.Contains(key, "/snapshots/") }
+
 // inventory is what this device has left in its repository. restic trusts its index, and builds new backups on files
 // that have been deleted or overwritten. Comparing the bucket with the inventory shows that, for the cost of a listing.
 // An inventory that is lost or old only costs reading the files that it lacks.
@@ -92,6 +94,16 @@ func (v *inventory) suspectAllBut(sound map[string]bool) {
 			}
 		}
 	})
+}
+
+// expect takes in one of restic's requests before it is served. It reports whether the inventory must be saved first:
+// after a crash, a backup that the node has removed must not seem to have vanished.
+func (v *inventory) expect(r *http.Request) bool {
+	if r.Method != http.MethodDelete || !isSnapshot(r.URL.Path) {
+		return false
+	}
+	v.follow(r, nil)
+	return true
 }
 
 // follow takes in one of restic's requests that has succeeded.

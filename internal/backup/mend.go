@@ -78,6 +78,8 @@ func (s *Service) examine(ctx context.Context, listed map[string]string) error {
 	if err := s.setSpoiltAside(ctx, listed); err != nil {
 		return err
 	}
+	known := s.inventory.all()
+	s.update(func(state *State) { state.noteVanished(known, listed, s.now()) })
 	s.inventory.replace(listed)
 	if err := s.repair(ctx, nil, "index", "--no-cache"); err != nil {
 		return err
@@ -106,6 +108,26 @@ func (s *Service) examine(ctx context.Context, listed map[string]string) error {
 	}
 	s.update(func(state *State) { state.Doubt = "" })
 	return nil
+}
+
+// noteVanished compares the inventory with a listing. restic cannot miss a backup whose own file has gone.
+func (s *State) noteVanished(known, listed map[string]string, now time.Time) {
+	vanished := slices.DeleteFunc(slices.Clone(s.awaited(now)), func(key string) bool { return listed[key] != "" })
+	for key := range known {
+		if isSnapshot(key) && listed[key] == "" && !slices.Contains(vanished, key) {
+			vanished = append(vanished, key)
+			s.VanishedSince = now
+		}
+	}
+	s.Vanished = vanished
+}
+
+// awaited are the vanished backups while an undo can bring them back.
+func (s State) awaited(now time.Time) []string {
+	if now.Sub(s.VanishedSince) >= salvageAfter {
+		return nil
+	}
+	return s.Vanished
 }
 
 // noteSnapshots makes the state agree with the device's backups, the newest first.

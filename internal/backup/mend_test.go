@@ -201,6 +201,44 @@ func TestASalvagedBackupHasNoFileWithAPieceCutOut(t *testing.T) {
 	l.restores(all[0], "", contents{"papers/letter": "1"})
 }
 
+func TestABackupThatHasVanishedIsToldOfAndCanBeBroughtBack(t *testing.T) {
+	for name, harm := range map[string]func(*laptop, object.Summary){
+		"deleted": func(l *laptop, file object.Summary) { l.delete(file) }, "overwritten": (*laptop).spoil,
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := withPhoto(t)
+			file, content := l.stored("snapshots/")[0], new(strings.Builder)
+			stored, err := l.Store.Stat(t.Context(), Bucket, file.Key)
+			l.must(err)
+			l.must(stored.WriteRange(t.Context(), content, 0, stored.Size))
+			l.must(os.Remove(l.path("papers/photo")))
+			l.backsUpAll()
+			harm(l, file)
+			state := l.after(8*day, backingUp, checking) // and no pruning
+			if verdict := state.Verdict(l.time); !verdict.Damaged || !strings.Contains(verdict.Text, file.Key) {
+				t.Errorf("%+v", verdict)
+			}
+			if verdict := state.Verdict(l.time.Add(salvageAfter)); verdict.Damaged {
+				t.Errorf("once no undo helps: %+v", verdict)
+			}
+			l.put(file.Key, content.String())
+			if verdict := l.settle(2 * time.Hour); verdict.Damaged {
+				t.Errorf("after an undo: %+v", verdict)
+			}
+			l.restores(l.snapshots()[2], "", contents{"papers/photo": photo, "papers/letter": "1"})
+		})
+	}
+}
+
+func TestABackupThatTheNodeRemovedJustBeforeACrashHasNotVanished(t *testing.T) {
+	l := withPhoto(t)
+	l.must(l.own(t.Context(), nil, "forget", l.snapshots()[0].ID))
+	l.Service = New(l.Config)
+	if verdict := l.settle(2 * time.Hour); verdict.Damaged {
+		t.Errorf("%+v", verdict)
+	}
+}
+
 func TestADeletedBackupIsMadeAgain(t *testing.T) {
 	for _, folder := range []string{"", "snapshots/"} {
 		t.Run(folder, func(t *testing.T) {

@@ -47,7 +47,7 @@ func (s State) next(now time.Time) string {
 		return backingUp
 	case s.Doubt != "", s.Checked.Before(s.Stored) && due(s.Checked, checkEvery), s.Checked.After(now):
 		return checking
-	case s.Damaged > 0 && now.Sub(s.DamagedSince) < salvageAfter:
+	case s.Damaged > 0 && now.Sub(s.DamagedSince) < salvageAfter, len(s.awaited(now)) > 0:
 		return ""
 	// Old backups may have the only copy of what the last one lacks. So they go only once that is known to be
 	// complete, and has been read back.
@@ -174,6 +174,12 @@ func (s State) Verdict(now time.Time) Verdict {
 			v.Flawed = true
 			v.Text += " " + strings.ToUpper(trouble[:1]) + strings.TrimSuffix(trouble[1:], ".") + "."
 		}
+	}
+	if gone := s.awaited(now); len(gone) > 0 { // which is no flaw of those that are left
+		v.Damaged = true
+		v.Text += fmt.Sprintf(" Something has deleted or overwritten %s, such as %s/%s. If that was not you, undo it "+
+			"for each of those files alone. `keyroute history %[2]s` says when it was.",
+			english.Plural(len(gone), "earlier backup", ""), Bucket, gone[0])
 	}
 	isFirstTry := s.Stored.IsZero() && s.Failure == "" && (!s.Unfinished || now.Sub(s.Begun).Abs() <= grace)
 	isOld := !isFirstTry && now.Sub(s.Good) > s.every()+grace

@@ -57,6 +57,9 @@ type Findings struct {
 	// Damaged counts the backups that need something which the bucket has lost. The last was found at DamagedSince.
 	Damaged      int       `json:"damaged,omitempty"`
 	DamagedSince time.Time `json:"damaged_since,omitzero"`
+	// Vanished are the keys of backups that something else has deleted or overwritten. The last was found at VanishedSince.
+	Vanished      []string  `json:"vanished,omitempty"`
+	VanishedSince time.Time `json:"vanished_since,omitzero"`
 	// Reread says that the next backup must read every file, to store again what has been lost.
 	Reread bool `json:"reread,omitempty"`
 }
