@@ -517,6 +517,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`old-ranges-fail-one-by-one`](bug-old-ranges-fail-one-by-one.md): Ranges of an object of 0.4 failed one after another
 - [`old-rescue-never-collects`](bug-old-rescue-never-collects.md): A partition that was rescued under 0.1 never gave space back
 - [`old-rescue-undoes-writes`](bug-old-rescue-undoes-writes.md): After a rescue under 0.1, returning laptops replaced later writes
+- [`old-restic-restore-never-ends`](bug-old-restic-restore-never-ends.md): With restic 0.16, an interrupted restore could fail at every rerun
 - [`old-seats-fail-plain-puts`](bug-old-seats-fail-plain-puts.md): While laptops run 0.5, a PUT that races with a Complete can get 503
 - [`old-votes`](bug-old-votes.md): After an upgrade, expelled members returned and admitted ones were shut out
 - [`one-home-stops-all`](bug-one-home-stops-all.md): With three seats, one lost home and a restart stopped every bucket
@@ -636,6 +637,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`restored-host-retires`](bug-restored-host-retires.md): `host --disk` on a restored laptop retired it
 - [`restored-lock-ends-by-clocks`](bug-restored-lock-ends-by-clocks.md): A restored lock ended by the clocks alone
 - [`restored-no-advice`](bug-restored-no-advice.md): After every laptop was restored, `status` did not say why buckets had stopped
+- [`resumed-restore-overwrites-edit`](bug-resumed-restore-overwrites-edit.md): A restore that was run again replaced the member's edits
 - [`resumed-restore-zeroes-file`](bug-resumed-restore-zeroes-file.md): A restore that was run again left a file of zeros
 - [`retire-leaves-unreadable-blocks`](bug-retire-leaves-unreadable-blocks.md): `retire` said "safe to unplug" of last copies that it could not read
 - [`retire-owes-records`](bug-retire-owes-records.md): `retire` called a laptop safe to unplug while it held index records without a seat

@@ -160,15 +160,21 @@ func (s *Service) Restore(ctx context.Context, from Spot, into string, progress 
 	if err := os.MkdirAll(unfinished, 0o700); err != nil {
 		return err
 	}
+	if err := s.refuseEdits(ctx, from, unfinished); err != nil {
+		return err
+	}
 	if err := prepareToResume(unfinished); err != nil {
 		return err
 	}
+	lease := s.leaseOf(unfinished)
+	lease.endIn(leaseAhead)
 	above, name := path.Split(inside(from.Path))
 	args := []string{"restore", "--json", "--no-lock", "--verify", from.ID + ":" + above, "--target=" + unfinished}
 	if name != "" {
 		args = append(args, "--include=/"+literal(name))
 	}
 	follow := func(line []byte) {
+		lease.endIn(leaseAhead)
 		m := messageOf(line)
 		if m.Type == "status" {
 			progress(int64(100 * m.Done))
@@ -183,6 +189,7 @@ func (s *Service) Restore(ctx context.Context, from Spot, into string, progress 
 		}
 	}
 	err := s.restic(ctx, call{repository: from.Repository, args: args, line: follow, complaint: complaint})
+	lease.endIn(0)
 	failure, failed := errors.AsType[*resticError](err)
 	if failed && closed > 0 && strings.TrimSpace(failure.fatal) == fmt.Sprintf("There were %d errors", closed) {
 		err = nil
@@ -202,6 +209,7 @@ func (s *Service) Restore(ctx context.Context, from Spot, into string, progress 
 	if err := os.Rename(unfinished, into); err != nil {
 		return err
 	}
+	_ = os.Remove(string(lease))
 	return safefile.SyncDir(filepath.Dir(into))
 }
 
@@ -226,27 +234,6 @@ func (s *Service) restoreHasFailed(repository string, err error) error {
 	}
 	return fmt.Errorf("%w. If `keyroute history %s` shows that files were deleted there, undo that for each of them",
 		err, Bucket)
-}
-
-// prepareToResume lets restic go on in what it has left. Even after a failure it gives folders their permissions, and
-// files their other names. It cannot write in such a folder. And it replaces a file that has several names by an empty
-// one, in which it then writes only the parts that the old one lacked. So those files are restored from the start.
-// So are those that cannot be read back.
-func prepareToResume(top string) error {
-	return filepath.WalkDir(top, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil {
-			return err
-		}
-		switch info, err := entry.Info(); {
-		case err != nil:
-			return err
-		case info.IsDir() && info.Mode()&0o700 != 0o700:
-			return os.Chmod(path, info.Mode()|0o700)
-		case info.Mode().IsRegular() && (hasOtherNames(info) || info.Mode()&0o400 == 0):
-			return os.Remove(path)
-		}
-		return nil
-	})
 }
 
 // syncTree makes restored files survive a power cut, which restic does not. It passes over those that their own

@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"errors"
+	"io/fs"
 	"net/http"
 	"os"
 	"os/exec"
@@ -10,8 +12,10 @@ import (
 	"sync/atomic"
 	"syscall"
 	"testing"
+	"time"
 
 	"keyroute.example/keyroute/internal/block/fixture"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/need"
 	"keyroute.example/keyroute/internal/safefile"
 )
@@ -68,6 +72,61 @@ func TestARestoreGoesOnInAReadOnlyFolder(t *testing.T) {
 	l.must(l.Restore(t.Context(), from, into, func(int64) {}))
 	if found() != 0o755 || modeIn("new") != 0o555 {
 		t.Errorf("restic found the folder as %v, and left it as %v", found(), modeIn("new"))
+	}
+}
+
+func TestAResumedRestoreReplacesNoEdit(t *testing.T) { editAndResume(t, 0) }
+
+func TestAResumedRestoreReplacesNoEditFromJustAfterACrash(t *testing.T) {
+	if knownbug.Open(t, "edit-during-a-restore", "after an edit: <nil>") {
+		return
+	}
+	editAndResume(t, leaseAhead)
+}
+
+func editAndResume(t *testing.T, leaseLeft time.Duration) {
+	l := newQuickLaptop(t)
+	l.write(contents{"papers/thesis": "chapter one", "papers/misdated": ""})
+	l.must(os.Chtimes(l.path("papers/misdated"), time.Time{}, time.Now().AddDate(1, 0, 0)))
+	l.change(Change{Add: l.paths("papers")})
+	l.backsUpAll()
+	from := Spot{l.snapshots()[0].Ref, l.path("papers")}
+	restore := func() error { return l.Restore(t.Context(), from, l.path("new"), func(int64) {}) }
+	l.write(contents{"new/in the way": ""})
+	if err := restore(); !errors.Is(err, os.ErrExist) {
+		t.Fatalf("the first try gives %v", err)
+	}
+	l.must(os.RemoveAll(l.path("new")))
+	found, err := fs.Glob(os.DirFS(l.home), "new (*/papers/thesis")
+	l.must(err)
+	thesis := l.path(found[0])
+	if leaseLeft > 0 {
+		l.leaseOf(filepath.Dir(filepath.Dir(thesis))).endIn(leaseLeft)
+	}
+	time.Sleep(20 * time.Millisecond) // the times of files are coarse
+	l.must(os.WriteFile(thesis, []byte("chapter two"), 0o600))
+	l.must(os.WriteFile(thesis+".notes", nil, 0o600))
+	for range 2 {
+		if err := restore(); err == nil || !strings.Contains(err.Error(), "1 in all") || !strings.Contains(err.Error(), "papers/thesis") {
+			t.Fatalf("after an edit: %v", err)
+		}
+	}
+	l.must(os.Rename(thesis, l.path("edited")))
+	l.must(restore())
+	for path, wanted := range map[string]string{"edited": "chapter two", "new/papers/thesis": "chapter one"} {
+		if got, err := os.ReadFile(l.path(path)); string(got) != wanted {
+			t.Errorf("%s has %q: %v", path, got, err)
+		}
+	}
+}
+
+func TestAResumedRestoreFindsNoPipeInItsWay(t *testing.T) {
+	top := t.TempDir()
+	if err := errors.Join(syscall.Mkfifo(filepath.Join(top, "pipe"), 0o600), prepareToResume(top)); err != nil {
+		t.Fatal(err)
+	}
+	if left, err := os.ReadDir(top); err != nil || len(left) > 0 {
+		t.Errorf("%v is left: %v", left, err)
 	}
 }
 

@@ -1,0 +1,78 @@
+package backup
+
+import (
+	"context"
+	"crypto/sha256"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path"
+	"path/filepath"
+	"strings"
+	"time"
+)
+
+// lease is a file whose date says until when restic may have written in the folder of an unfinished restore. Whatever
+// has a later date there is the member's work.
+type lease string
+
+// leaseAhead covers what restic writes between its last report and a crash.
+const leaseAhead = time.Minute
+
+func (s *Service) leaseOf(unfinished string) lease {
+	return lease(filepath.Join(s.Dir, cacheFolder, fmt.Sprintf("restoring-%.8x", sha256.Sum256([]byte(unfinished)))))
+}
+
+// endIn moves the lease's end. A restore must also work while the node's disk is full, so it goes on if this fails.
+func (l lease) endIn(d time.Duration) {
+	_ = os.MkdirAll(filepath.Dir(string(l)), 0o700)
+	_ = os.WriteFile(string(l), nil, 0o600)
+	_ = os.Chtimes(string(l), time.Time{}, time.Now().Add(d))
+}
+
+// refuseEdits fails if restic would replace a file that has been changed since its last run in a folder.
+func (s *Service) refuseEdits(ctx context.Context, from Spot, unfinished string) error {
+	ended, err := os.Stat(string(s.leaseOf(unfinished)))
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	above, _ := path.Split(inside(from.Path))
+	var edited []string
+	look := func(e Entry) {
+		file := filepath.Join(unfinished, strings.TrimPrefix(e.Path, above))
+		info, err := os.Lstat(file)
+		if err == nil && info.Mode().IsRegular() && info.ModTime().After(ended.ModTime()) && !info.ModTime().Equal(e.Modified) {
+			edited = append(edited, file)
+		}
+	}
+	if err := s.walk(ctx, from, look, "--recursive"); err != nil || len(edited) == 0 {
+		return err
+	}
+	return fmt.Errorf("going on would replace files that have been changed since this restore stopped, %d in all. "+
+		"First move them out of its folder: %q", len(edited), edited[:min(len(edited), 20)])
+}
+
+// prepareToResume lets restic go on in what it has left. Even after a failure it gives folders their permissions, and
+// files their other names. It cannot write in such a folder. And it replaces a file that has several names by an empty
+// one, in which it then writes only the parts that the old one lacked. So those files are restored from the start.
+// So are those that cannot be read back, and pipes and devices, which restic 0.16 does not replace.
+func prepareToResume(top string) error {
+	return filepath.WalkDir(top, func(path string, entry fs.DirEntry, err error) error {
+		if err != nil {
+			return err
+		}
+		switch info, err := entry.Info(); {
+		case err != nil:
+			return err
+		case info.IsDir() && info.Mode()&0o700 != 0o700:
+			return os.Chmod(path, info.Mode()|0o700)
+		case info.Mode().IsRegular() && (hasOtherNames(info) || info.Mode()&0o400 == 0),
+			info.Mode()&(fs.ModeNamedPipe|fs.ModeDevice) != 0:
+			return os.Remove(path)
+		}
+		return nil
+	})
+}

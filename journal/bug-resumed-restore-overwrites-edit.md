@@ -1,0 +1,16 @@
+# A restore that was run again replaced the member's edits
+
+**Fixed between runs.** Found by a model tester of the clients. What is left is `edit-during-a-restore`.
+
+**How it showed.** A restore was interrupted, and the member worked on a document in its unfinished folder. The next run put the backup's version back, and exited with 0.
+
+**Cause.** restic cannot tell an edited file from one that it has half written.
+
+**Fix.** The node notes until when restic may have written. A run refuses to go on while a file of the backup has a later date in that folder, and names it.
+
+**Test.** `TestAResumedRestoreReplacesNoEdit` fails without the fix.
+
+**Cost.** A run that goes on lists the backup once more. After a power cut it may name a file that restic itself wrote, which can then be moved out like any other.
+
+**Still open.** An edit is not seen if it is made while restic runs, within a minute of a crash, or on a device whose node could not write the note. restic dates a half-written file just as an editor does.
+A hidden folder would end that, but would keep days of restored files, and their disk, from the member. It was not built.
