@@ -10,7 +10,7 @@
 
 **Test.** `TestAResumedRestoreReplacesNoEdit` fails without the fix.
 
-**Cost.** A run that goes on lists the backup once more. After a power cut it may name a file that restic itself wrote, which can then be moved out like any other.
+**Cost.** A run that finds such files lists the backup once more. After a power cut it may name a file that restic itself wrote, which can then be moved out like any other.
 
 **Still open.** An edit is not seen if it is made while restic runs, within a minute of a crash, or on a device whose node could not write the note. restic dates a half-written file just as an editor does.
 A hidden folder would end that, but would keep days of restored files, and their disk, from the member. It was not built.

@@ -39,12 +39,21 @@ func (s *Service) refuseEdits(ctx context.Context, from Spot, unfinished string)
 	} else if err != nil {
 		return err
 	}
+	later := map[string]time.Time{}
+	_ = filepath.Walk(unfinished, func(file string, info fs.FileInfo, err error) error {
+		if err == nil && info.Mode().IsRegular() && info.ModTime().After(ended.ModTime()) {
+			later[file] = info.ModTime()
+		}
+		return nil // what is closed to the node is closed to the member too
+	})
+	if len(later) == 0 {
+		return nil
+	}
 	above, _ := path.Split(inside(from.Path))
 	var edited []string
 	look := func(e Entry) {
 		file := filepath.Join(unfinished, strings.TrimPrefix(e.Path, above))
-		info, err := os.Lstat(file)
-		if err == nil && info.Mode().IsRegular() && info.ModTime().After(ended.ModTime()) && !info.ModTime().Equal(e.Modified) {
+		if date, isLater := later[file]; isLater && !date.Equal(e.Modified) {
 			edited = append(edited, file)
 		}
 	}
