@@ -13,15 +13,14 @@ In 25 evenings with the fix, such epochs mostly ended 4.8 s after their first li
 
 **Test.** `TestAShrunkenEpochReplacesASleeperBeforeMoreLidsClose` fails without the fix, with the same words.
 
-**The night's test also asked what no quorum can give.** Its random order can close most of an epoch's lids before presence has told of the first, which is [lids-at-once](bug-lids-at-once.md).
-It keeps its evenings and its random order, but leaves out a bucket whose majority slept within 6 s of the first of its lids: the 4 s, and 2 s for a change. That takes 0.8 s, or more if it meets another closed lid.
+**What is left.** The night's test is unchanged. Its random order can still close most of an epoch's lids before presence has told of the first, which is [lids-at-once](bug-lids-at-once.md).
+A form that left such buckets out was tried and taken back, as it was a waiver.
 
-These are the odds that a run of 20 evenings fails. They are computed from the logged epochs, and not measured. The first is too high, as not every epoch waited.
+These are the odds that a run of 20 evenings fails. They are computed from the logged epochs, and not measured.
 
-| | Odds |
-|---|---|
-| Before | 4% |
-| With the fix, from bursts that no change can follow | 0.3% |
-| With those left out, from the wait of full epochs | 0.1% |
+| | Odds | But |
+|---|---|---|
+| Before | 4% | Not every epoch waited, so that is too high. |
+| With the fix | 0.4% | A change that meets another closed lid takes longer, so that is too low. |
 
-The failed run had no such log, so which of the two it met is not known.
+The failed run had no such log, so whether it met the wait or such a burst is not known.

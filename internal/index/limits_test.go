@@ -6,14 +6,12 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
-	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/roster"
@@ -92,7 +90,6 @@ func TestThreeSeatsGoOnByAWordAfterAPowerCutThoughOneDiskIsFull(t *testing.T) {
 }
 
 // Sixteen homes never sleep, which is enough. All other lids close within a minute, and presence is as late as on a busy mesh.
-// Every bucket must serve, unless most of its seats went before a change could follow the first lid. No quorum survives that.
 func TestANightIsServedThoughBedtimeTakesAMinute(t *testing.T) {
 	long(t)
 	// The order of the lids decides, so twenty are tried.
@@ -116,40 +113,15 @@ func closeLidsWithinAMinute(t *testing.T) {
 		}
 		s.writeFor(time.Second)
 		time.Sleep(time.Minute)
-		lids := map[identity.Key]time.Time{}
 		for _, i := range rand.Perm(len(sleepers)) {
 			sleepers[i].Sleep()
-			lids[sleepers[i].Key] = time.Now()
 			time.Sleep(time.Minute / time.Duration(len(sleepers)))
 		}
 		time.Sleep(time.Minute)
-		// Once presence has told of a lid, a change takes five round trips, and waits for any seat that has just gone too.
-		s.All = slices.DeleteFunc(s.All, func(bucket index.Bucket) bool {
-			return s.mostSleptWithin(options.HintDelay+2*time.Second, bucket, lids)
-		})
-		if tried, failed := s.writeFor(time.Second / 2); len(failed) > 0 || tried == 0 {
+		if tried, failed := s.writeFor(time.Second / 2); len(failed) > 0 {
 			s.t.Fatalf("%d of %d buckets refuse: %v", len(failed), tried, failed)
 		}
 	})
-}
-
-// mostSleptWithin reports whether the bucket's latest epoch lost its majority so soon after the first of its lids closed.
-func (s scene) mostSleptWithin(limit time.Duration, bucket index.Bucket, lids map[identity.Key]time.Time) bool {
-	var latest seat.Config
-	for _, h := range s.Hosts {
-		if held := h.Server.Store.Status(bucket.Partition()).Config; held.Epoch > latest.Epoch {
-			latest = held
-		}
-	}
-	var closed []time.Time
-	for _, key := range latest.Keys() {
-		if at, slept := lids[key]; slept {
-			closed = append(closed, at)
-		}
-	}
-	slices.SortFunc(closed, time.Time.Compare)
-	spare := len(latest.Seats) - latest.Majority()
-	return len(closed) > spare && closed[spare].Sub(closed[0]) <= limit
 }
 
 func TestAMajorityOfSeatsHidesNoWriteFromADeviceThatHasSeenIt(t *testing.T) {
