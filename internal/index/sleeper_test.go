@@ -164,3 +164,25 @@ func TestASleeperThatNeverHeardOfItsLastEpochLetsNoOldDiskUndoAWrite(t *testing.
 		s.expect(s.gw, "a", "newer")
 	})
 }
+
+// Four seats become three, of which two alone sign a further epoch. A power cut then ends the trails, and one of the two loses
+// its disk. It hears first from the fourth, which has slept through it all.
+func TestAnEmptiedSeatLeavesASleepersOldEpoch(t *testing.T) {
+	play(t, indextest.Options{Homes: 6, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		ranked := s.ranked()
+		emptied, fellow, fourth, third := ranked[0], ranked[1], ranked[2], ranked[5]
+		for _, step := range []func(){
+			third.Sleep, ranked[4].Sleep, ranked[3].Sleep, third.Wake, fourth.Sleep, third.Sleep,
+			func() { emptied.Crash(); emptied.Resume() },
+			func() { emptied.Restore(nil); start(fellow, third) },
+			func() { kill(fellow, third); start(ranked[2:5]...) },
+			emptied.Start,
+			func() { start(fellow, third) },
+		} {
+			step()
+			time.Sleep(time.Minute)
+		}
+		s.expect(s.gw, "a", "1")
+	})
+}

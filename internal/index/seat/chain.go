@@ -91,10 +91,18 @@ func (l Link) message(cooperative [32]byte) (purpose string, message []byte) {
 // the chain stays a few links long however many epochs pass. The link keeps all its votes, which show
 // whoever knows the old head that this one extends it. The first link after a recovery stays, as its votes
 // show who took that.
+//
+// Nor does a link that only two have signed drop the last that more have. That one may be the only proof that a wider
+// epoch has ended, whose other seats have slept since.
 func (c Chain) Extend(founding Config, link Link) Chain {
 	kept := 1 + slices.IndexFunc(c, func(l Link) bool {
 		return !l.Recovery() && l.Config.Rescued() && l.Config.Rescues() == link.Config.Rescues()
 	})
+	for i := kept; i < len(c) && len(link.Votes) < Fewest; i++ {
+		if len(c[i].Votes) >= Fewest {
+			kept = i + 1
+		}
+	}
 	for i := kept; ; i++ {
 		anchor := c[:i].Head(founding)
 		votes := slices.DeleteFunc(slices.Clone(link.Votes), func(v Vote) bool { return !anchor.Has(v.Key) })
