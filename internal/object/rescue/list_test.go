@@ -154,6 +154,24 @@ func TestABucketWhoseNameIsLostHoldsUpTheRestoreUntilTheOwnerSaysIt(t *testing.T
 	})
 }
 
+// Any look at the laptops leaves each bucket's policy in a file of the device's.
+func TestABucketOfWhichOnlyThePolicyWasFoundNeverLooksEmpty(t *testing.T) {
+	inTown(t, 5, func(w *town) {
+		w.owner.put("photos", contents{"a": "1"})
+		want(w.t, w.owner.CreateBucket(w.t.Context(), "papers"), nil)
+		w.owner.read(rescue.ReadRequest{Bucket: "papers"})
+		lost := w.loseWith(w.Bucket)
+		w.succeed()
+		w.owner.restore()
+		_, err := w.owner.List(w.t.Context(), "photos", object.Query{Max: 1})
+		want(w.t, err, object.ErrUnavailable)
+		w.owner.holds("papers", contents{})
+		w.comeBack(lost)
+		w.owner.restore()
+		w.owner.holds("photos", contents{"a": "1"})
+	})
+}
+
 func TestAListedBucketOfWhichNothingIsFoundNeverLooksEmpty(t *testing.T) {
 	for _, ending := range []string{"it is deleted", "its laptops return"} {
 		t.Run(ending, func(t *testing.T) {

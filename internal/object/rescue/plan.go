@@ -251,7 +251,7 @@ func (s *Service) planBucket(ctx context.Context, inv *inventory, r route, name 
 	if s.isWhole(inv.view, into) {
 		sources = append(sources, into) // a stolen device can mark any bucket as unrestored
 	}
-	listed := now.restoring
+	listed, failed := now.restoring, false
 	for _, in := range sources {
 		was, err := s.examine(ctx, inv, bucket.BucketIn(s.member, name, in.ID), withDoubted)
 		if err != nil {
@@ -261,19 +261,20 @@ func (s *Service) planBucket(ctx context.Context, inv *inventory, r route, name 
 		erased := !was.erased.IsZero() && !was.Latest.After(was.erased)
 		opened := was.made && !was.restoring
 		used := s.isWhole(inv.view, in) && was.Objects+was.Apart > 0
-		if !erased && (opened || used) {
+		failed = failed || len(was.Failed) > 0
+		if !erased && (opened && was.read || used) {
 			c, isStuck := r.Case(in, partition)
 			planned = Planned{Name: name, Sources: was.Sources, Tally: was.Tally, from: was.judge, into: into.ID}
 			planned.stuck = isStuck
 			planned.Old = isStuck && !c.Current
-			planned.Stale = planned.Old && len(inv.Silent) > 0 || len(was.Failed) > 0
+			planned.Stale = planned.Old && len(inv.Silent) > 0 || failed
 			planned.Shared = len(was.policy.Grants) > 0
 			return planned, true, nil
 		}
 		if (erased || was.deleted) && !now.restoring {
 			break
 		}
-		listed = listed || was.listed || was.restoring
+		listed = listed || was.listed || was.made
 	}
 	return Planned{Name: name, Lost: true, into: into.ID}, listed, nil
 }
@@ -283,6 +284,8 @@ type examined struct {
 	state
 	Sources
 	Tally
+	// read is false if only its policy may have been fetched, as every look at the laptops does. That does not show it empty.
+	read bool
 }
 
 func (s *Service) examine(ctx context.Context, inv *inventory, bucket index.Bucket, withDoubted bool) (e examined, err error) {
@@ -293,9 +296,14 @@ func (s *Service) examine(ctx context.Context, inv *inventory, bucket index.Buck
 		}
 	}
 	e.state, err = s.stateOf(inv, bucket, withDoubted)
-	if err == nil && exists {
-		e.Tally, err = e.tally(ctx, nil)
+	if err != nil || !exists {
+		return e, err
 	}
+	if e.Tally, err = e.tally(ctx, nil); err != nil {
+		return e, err
+	}
+	a, err := e.about()
+	e.read = a.Readings.Finished > 0 || e.Objects+e.Apart > 0
 	return e, err
 }
 
