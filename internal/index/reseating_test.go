@@ -1,6 +1,7 @@
 package index_test
 
 import (
+	"slices"
 	"strconv"
 	"testing"
 	"time"
@@ -30,6 +31,24 @@ func TestASeatWithAnEmptiedDiskIsReportedUntilItServes(t *testing.T) {
 		if seat, _ := emptied.Seat(); !seat.Serving || seat.Records == 0 {
 			s.t.Errorf("nothing is reported of %+v", seat)
 		}
+	})
+}
+
+func TestARevokedSeatIsReportedUntilItIsReplaced(t *testing.T) {
+	play(t, indextest.Options{Homes: 4, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		dead, rest := s.Hosts[0], s.Hosts[1:]
+		s.slowDisks(2 * time.Second)
+		dead.Kill()
+		s.Dismiss(dead)
+		s.Await(time.Minute, "the change", func() bool {
+			seated := slices.Contains(s.Latest().Seats, dead.Key)
+			if seated && s.reseating(rest) == 0 {
+				s.t.Fatalf("nothing is reported of %+v", s.Latest())
+			}
+			return !seated
+		})
+		s.Await(time.Minute, "the report's end", func() bool { return s.reseating(rest) == 0 })
 	})
 }
 

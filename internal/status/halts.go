@@ -50,7 +50,7 @@ func (r *Repair) noteHalts(homes []Home, heard map[identity.Key]reply) {
 }
 
 // noteReseating withholds the answer on which keepers go on to the next laptop, while the last is not back in its
-// seats.
+// seats, or replaced in them.
 func (r *Repair) noteReseating(heard map[identity.Key]reply) {
 	var most int64
 	for _, host := range heard {
@@ -58,6 +58,6 @@ func (r *Repair) noteReseating(heard map[identity.Key]reply) {
 	}
 	if most > 0 {
 		r.lackCopies()
-		r.Text += " Laptops that have restarted are catching up. Stop no other meanwhile."
+		r.Text += " Laptops are catching up after a restart or a removal. Stop no other meanwhile."
 	}
 }

@@ -51,7 +51,7 @@ func TestSeatsThatAreCatchingUpAreNotNothingToRepair(t *testing.T) {
 	heard := map[identity.Key]reply{{1}: {}, {2}: {vitals: vitals{Work: Work{Reseating: 170}}}}
 	r := sumRepair(heard)
 	r.noteReseating(heard)
-	says(t, r.Answer, Notice, "No copying is under way. Laptops that have restarted are catching up. Stop no other")
+	says(t, r.Answer, Notice, "No copying is under way. Laptops are catching up after a restart or a removal. Stop no other")
 }
 
 func TestRepairNamesUpgradedLaptopsThatMayHaveMissedARescue(t *testing.T) {

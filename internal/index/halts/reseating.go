@@ -6,8 +6,8 @@ import (
 	"keyroute.example/keyroute/internal/index/seat"
 )
 
-// Reseating counts this host's partitions in which an awake seat has restarted, is unsure or has lost its records, and serves again only
-// after a change that is due. One that has to wait for sleepers is for Report, if it stops anything. It sends nothing.
+// Reseating counts this host's partitions that lack a seat until a change that is due. That seat has been removed, or is awake and has
+// restarted, is unsure or has lost its records. One that has to wait for sleepers is for Report, if it stops anything. It sends nothing.
 func (s *Reporter) Reseating() (partitions int) {
 	for _, p := range s.host.Store.Partitions((*seat.State).Known) {
 		st := s.host.Store.Status(p)
@@ -20,11 +20,12 @@ func (s *Reporter) Reseating() (partitions int) {
 			report, awake := reports[held.Key]
 			return awake && report.Boot != held.Boot
 		})
-		restarted = restarted || st.Unsure
-		if !restarted && !st.Blank {
+		removed := slices.ContainsFunc(c.Seats, func(held seat.Seat) bool { return !s.host.Ranking.Admitted(held.Key) })
+		short := restarted || removed || st.Unsure
+		if !short && !st.Blank {
 			continue
 		}
-		if o := s.observer.Assess(p); restarted && o.Wanted && o.Possible || o.AsksForChange() {
+		if o := s.observer.Assess(p); short && o.Wanted && o.Possible || o.AsksForChange() {
 			partitions++
 		}
 	}

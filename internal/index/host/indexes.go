@@ -210,7 +210,7 @@ func (x *Indexes) Seats() (seats []SeatStatus) {
 // Stranded counts the partitions that this host knows to rest on removed laptops.
 func (x *Indexes) Stranded() int { return x.sum((*Server).Stranded) }
 
-// Reseating counts the partitions in which an awake laptop has yet to serve again after a restart or a loss.
+// Reseating counts the partitions that lack a seat after a restart, a loss or a removal, until a change that is due.
 func (x *Indexes) Reseating() int { return x.sum((*Server).Reseating) }
 
 // Halts says why partitions cannot go on.

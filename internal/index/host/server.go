@@ -153,7 +153,7 @@ func (s *Server) Depart() {
 // Stranded counts the partitions that this host knows to rest on removed laptops.
 func (s *Server) Stranded() int { return s.seats.visitor.Stranded() }
 
-// Reseating counts the partitions in which an awake laptop has yet to serve again after a restart or a loss.
+// Reseating counts the partitions that lack a seat after a restart, a loss or a removal, until a change that is due.
 func (s *Server) Reseating() int { return s.seats.reporter.Reseating() }
 
 // Halts says why partitions cannot go on.
