@@ -310,6 +310,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`earlier-look-hides-left-out`](bug-earlier-look-hides-left-out.md): An earlier `rescue lacking` hid what a restore left out
 - [`early-verdict`](bug-early-verdict.md): A laptop could be judged gone after 46 hours, not 48
 - [`edit-of-keys-undone`](bug-edit-of-keys-undone.md): A key that was removed by hand could go on working
+- [`emptied-seat-follows-sleeper`](bug-emptied-seat-follows-sleeper.md): A seat with an emptied disk followed a sleeper's old epoch, and its partition stopped
 - [`emptied-stays-out`](bug-emptied-stays-out.md): An emptied seat did not catch up while half of the homes slept
 - [`empty-disk-restarted`](bug-empty-disk-restarted.md): An emptied disk let given-up seats serve, if its node was restarted
 - [`empty-disk-unfences`](bug-empty-disk-unfences.md): One emptied disk let seats that a rescue gave up serve again
@@ -503,6 +504,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`no-room-for-repair`](bug-no-room-for-repair.md): Repair stopped with the disks half empty
 - [`no-status-line`](bug-no-status-line.md): A read that failed after a few bytes had no status line
 - [`node-not-restarted`](bug-node-not-restarted.md): Beside a node that was not yet restarted after an upgrade, commands gave obscure errors
+- [`nothing-to-repair-before-seats-move`](bug-nothing-to-repair-before-seats-move.md): `status` said "Nothing to repair" while a revoked laptop still had seats
 - [`null-marker-repeats-versions`](bug-null-marker-repeats-versions.md): A listing showed versions twice, if a page had ended at `null`
 - [`null-version-called-absent`](bug-null-version-called-absent.md): A read of the `null` version got 404, although the key always had one
 - [`offer-test`](bug-offer-test.md): The test of a full laptop's seats could pick a laptop that was not full
@@ -629,6 +631,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`restore-as-puts-labels-back`](bug-restore-as-puts-labels-back.md): A further `rescue restore --as` undid a client's change of tags or of a hold
 - [`restore-as-skips-keys`](bug-restore-as-skips-keys.md): `rescue restore --as` left objects out if the new name had been used before
 - [`restore-never-resumes`](bug-restore-never-resumes.md): An interrupted restore with a read-only folder could never go on
+- [`restore-opens-empty-bucket`](bug-restore-opens-empty-bucket.md): A restore opened as empty a bucket of which no record had been read
 - [`restore-revives-deleted-version`](bug-restore-revives-deleted-version.md): A restore made a version current that had been deleted by its id
 - [`restore-revives-once-locked-versions`](bug-restore-revives-once-locked-versions.md): A restore revived deleted versions that had once had a lock
 - [`restore-that-deletes`](bug-restore-that-deletes.md): A backup's node silently took the place of a stopped one

@@ -16,4 +16,7 @@ At first it wrote in any case. The test showed that a second undo could then not
 
 **Tests.** `TestAnUndoNamesWhatTwoWrongClocksMayHaveMisdated`, `TestOneWrongClockLeavesAnUndoSure`. `TestTwoWrongClocksMisleadNoUndo` and `TestTwoClocksThatWereWrongMisleadNoUndo` are the expected failures. Both want the right version, and take no warning for it.
 
+**Times can also run backwards,** as a model tester of the clients showed with clocks under a second off. Nothing keeps a write's time above its parent's, so an undo to the later write's time takes both back.
+No fix was tried. The seats would have to attest the parent's time. `TestAnUndoToATimeFromTheHistoryGivesTheWriteBeforeIt` is the expected failure.
+
 **Cost.** One more round for the plan and one for the undo. Each waits a second if a seat is silent.

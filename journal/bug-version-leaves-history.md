@@ -1,12 +1,13 @@
 # A version that was current can be missing from the history
 
-**Open,** and seen only in the index's simulator. A model fixer found it while running fresh seeds. No fix has been tried.
+**Ended by the fix of [overtaken-write-not-kept](bug-overtaken-write-not-kept.md),** as far as runs can show. A model fixer found it in the index's simulator, and it was seen nowhere else.
 
-**How it shows.** `TestDusk` reports "value 33 was current in generation 1, and has left the history". In one run its upload then counted as garbage. No read was wrong.
-That was 1 seed of 400 (237) after the fix of [power-cut-waits-for-laggard](bug-power-cut-waits-for-laggard.md), and 1 of about 700 (1225) before it. A seed does not repeat its run exactly.
+**How it showed.** `TestDusk` reported "value 33 was current in generation 1, and has left the history". In one run its upload then counted as garbage. No read was wrong.
+That was 2 seeds of about 1,100, which were 237 and 1225. A seed does not repeat its run exactly.
 
-**Cause.** Not traced. The runs whose logs were read had epochs of three seats, and a disk that went back.
+**Cause.** Those runs were not traced. They had epochs of three seats, and a disk that went back. An overtaken write that only such a seat had gives the same symptom.
 
-[overtaken-write-not-kept](bug-overtaken-write-not-kept.md) gave the same symptom, and may be the whole cause. With its fix, 225 runs of those two seeds passed. That proves little, as they were not repeated without it.
+**Evidence.** With that fix, seeds 1 to 2,900 did not show it. At the earlier rate about five would have, and none has odds of 1 in 200. That rate rests on two failures, though.
+One seed failed in another way: [emptied-seat-follows-sleeper](bug-emptied-seat-follows-sleeper.md).
 
-**Test.** `TestNoVersionLeavesTheHistoryAtDusk` is the expected failure. It plays seeds until one fails.
+**Tests.** `TestAnOvertakenWriteOutlastsAChangeWithoutItsSeat` fails without that fix. `TestDusk` still checks the history.

@@ -146,6 +146,25 @@ func TestTwoClocksThatWereWrongMisleadNoUndo(t *testing.T) {
 	})
 }
 
+// No clock is a second off, but the later of two quick writes gets the earlier time.
+func TestAnUndoToATimeFromTheHistoryGivesTheWriteBeforeIt(t *testing.T) {
+	if knownbug.Open(t, "undo-wrong-clocks", `the bucket holds map\[0:draft\], not`) {
+		return
+	}
+	inStreet(t, func(s street) {
+		s.put(s.owner, "0", "draft")
+		s.moment()
+		s.misdate(900 * time.Millisecond)
+		s.put(s.owner, "0", "final")
+		s.misdate(-900 * time.Millisecond)
+		s.put(s.owner, "0", "junk")
+		h, err := undo.Read(s.t.Context(), s.owner, undo.Scope{Bucket: bucket, Key: "0"})
+		s.must(err)
+		s.undo(undo.Scope{}, h.Writes[0].Time)
+		s.holds(objects{"0": "final"})
+	})
+}
+
 // The thief takes a ticket, and uses it a minute later.
 func TestAWriteWithAnOldTicketIsUndone(t *testing.T) {
 	if knownbug.Open(t, "backdated-writes", `the bucket holds map\[0:junk\], not`) {
