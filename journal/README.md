@@ -761,6 +761,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`stop-does-not-stop`](bug-stop-does-not-stop.md): Uploads began again after Stop
 - [`stop-hangs`](bug-stop-hangs.md): A node whose disk hung never finished stopping
 - [`stop-misses-starting-node`](bug-stop-misses-starting-node.md): `keyroute stop` left a starting node to run
+- [`stop-on-full-disk`](bug-stop-on-full-disk.md): `keyroute stop` on a full disk did not keep a service's node stopped
 - [`stop-while-sending`](bug-stop-while-sending.md): A clean stop sent no 503 to a client that was still sending slowly
 - [`stopped-work-not-counted`](bug-stopped-work-not-counted.md): Work that stopped did not say how far it had got
 - [`store-under-wine`](bug-store-under-wine.md): Two tests of the block store failed under Wine

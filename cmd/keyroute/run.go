@@ -5,6 +5,7 @@ import (
 	"errors"
 	"log/slog"
 	"os"
+	"sync/atomic"
 	"time"
 
 	"keyroute.example/keyroute/internal/api"
@@ -44,11 +45,13 @@ func (c *runCmd) Run(ctx context.Context) error {
 }
 
 func (c *runCmd) runHere(ctx context.Context, log *slog.Logger) error {
-	return limitStop(ctx, func(stopping func()) error {
+	var running atomic.Pointer[node.Node]
+	err := limitStop(ctx, func(stopping func()) error {
 		n, serve, err := c.open(ctx, log)
 		if err != nil {
 			return err
 		}
+		running.Store(n)
 		log.Info("started", "name", n.Config.Name, "address", n.Secret.Key().Address(), "host", n.Host() != nil,
 			"gateway", n.Gateway != nil)
 		watch := func(ctx context.Context, _ *node.Node) error { context.AfterFunc(ctx, stopping); return nil }
@@ -61,6 +64,12 @@ func (c *runCmd) runHere(ctx context.Context, log *slog.Logger) error {
 		}
 		return errors.Join(n.Run(ctx, services...), n.Close())
 	})
+	// An error would have a service manager or a supervisor start the node again.
+	if n := running.Load(); err != nil && n != nil && n.IsDismissed() {
+		log.Error("the node has stopped as it was told to, but not cleanly", "error", err)
+		return nil
+	}
+	return err
 }
 
 // open returns the node, and what serves its control API.

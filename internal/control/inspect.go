@@ -69,7 +69,7 @@ func stop(site Site, w http.ResponseWriter, _ *http.Request) {
 		wake.Signal(site.server.stops)
 		return
 	}
-	site.Node.Stop()
+	site.Node.Dismiss()
 }
 
 func seats(_ context.Context, n *node.Node, _ None) ([]indexhost.SeatStatus, error) {

@@ -62,6 +62,8 @@ type Node struct {
 	growth  atomic.Pointer[int64] // as in status.Work
 	gossip  *gossip.Service
 	closers []func() error
+
+	dismissed atomic.Bool
 }
 
 // Open reads a node's directory and opens its sockets. The caller must Close it.
@@ -103,6 +105,15 @@ func (n *Node) Resume() {
 
 // Stop makes Run return.
 func (n *Node) Stop() { n.stop() }
+
+// Dismiss is Stop on the owner's command.
+func (n *Node) Dismiss() {
+	n.dismissed.Store(true)
+	n.stop()
+}
+
+// IsDismissed reports whether the owner wants the node to stay stopped.
+func (n *Node) IsDismissed() bool { return n.dismissed.Load() }
 
 // Run serves, along with any further services, until ctx ends, Stop is called or a part fails.
 func (n *Node) Run(ctx context.Context, services ...func(context.Context, *Node) error) error {
