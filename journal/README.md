@@ -217,6 +217,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Proving that a release's data still opens](upgrade-test.md)
 - [A second look at the changes after 0.1](second-look.md)
 - [A second review: eras, the index, the roster and the tests](second-review.md)
+- [What a review of 0.5 suspected, and two nodes that may have died](leads-of-the-design-review.md)
 - [Tests that changed with the fixes, and a second reader's verdict](changed-tests.md)
 - [Tests that changed with 0.5, and a second reader's verdict](changed-tests-0.5.md)
 - [A lab that does not flatter the store](lab-honest-store.md)
