@@ -585,6 +585,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`removed-not-upgraded`](bug-removed-not-upgraded.md): `status` gave the signal to wipe removed laptops that had not been upgraded
 - [`removed-seat-wiped`](bug-removed-seat-wiped.md): `status` said "Nothing to repair" while a revoked laptop was a seat that the others needed
 - [`removed-seats`](bug-removed-seats.md): The index stayed on removed laptops that held every seat
+- [`rename-delete-lands-late`](bug-rename-delete-lands-late.md): A renaming's unanswered delete took effect after its copy had been deleted
 - [`rename-hides-alarm`](bug-rename-hides-alarm.md): A renaming was reported as a large deletion
 - [`rename-loses-files-after-lid`](bug-rename-loses-files-after-lid.md): A renaming deleted files whose copies had gone
 - [`rename-revives-deleted-files`](bug-rename-revives-deleted-files.md): A renaming brings back files that were deleted under their new name

@@ -17,7 +17,6 @@ import (
 	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/consent"
-	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/undo"
 	"keyroute.example/keyroute/internal/safefile"
@@ -78,7 +77,14 @@ func (s *Service) rename(ctx context.Context, c Change, key string, shown *conse
 		ctx := context.WithoutCancel(ctx)
 		trying, cancel := context.WithTimeout(ctx, checkWait)
 		defer cancel()
-		look := patiently(trying, func() error { return s.keepUnlessCopied(ctx, m, *deleted, took) })
+		look := patiently(trying, func() error {
+			if took == 0 {
+				if err := s.settle(ctx, m); err != nil {
+					return err
+				}
+			}
+			return s.keepUnlessCopied(ctx, m, *deleted, took)
+		})
 		if look != nil && !errors.Is(look, errReturned) {
 			return fmt.Errorf("%w: %s (%s)", errUnchecked, key, look.Error())
 		}
@@ -97,6 +103,23 @@ func (m move) write(note string) error {
 		return fmt.Errorf("a renaming needs a little room on this computer's disk, to be safe from a crash: %w", err)
 	}
 	return nil
+}
+
+// settle is for a delete with no answer. A seat that sleeps may hold it, and hand it on long after the look. So an
+// original that is still there is stored again under a later stamp, which moves no bytes.
+func (s *Service) settle(ctx context.Context, m move) error {
+	return s.do(ctx, func(ctx context.Context, r request) error {
+		r.caller.AccessKey = undo.ByRenaming
+		r.Store = s.Stores.For(r.caller)
+		o, err := r.Stat(ctx, m.Bucket, string(m.From))
+		if err == nil {
+			_, err = r.Copy(ctx, o, m.Bucket, string(m.From), o.Attributes)
+		}
+		if errors.Is(err, object.ErrNoKey) || errors.Is(err, object.ErrChanged) { // that delete, or a later write, stands
+			return nil
+		}
+		return err
+	})
 }
 
 // keepUnlessCopied puts a renamed file back if its copy has gone, and then fails with errReturned. But a copy that was
@@ -162,6 +185,9 @@ func (s *Service) finishRenaming(ctx context.Context, note string) error {
 	if err := codec.Unmarshal(data, &m); err != nil {
 		return err
 	}
+	if err := s.settle(ctx, m); err != nil {
+		return err
+	}
 	if m.Trace != nil {
 		return s.finishAsGuest(ctx, m)
 	}
@@ -169,7 +195,7 @@ func (s *Service) finishRenaming(ctx context.Context, note string) error {
 	if err != nil || !original.ByRenaming {
 		return err
 	}
-	return s.keepUnlessCopied(ctx, m, original.Of, index.Leeway) // no seat takes a write later than that after its date
+	return s.keepUnlessCopied(ctx, m, original.Of, 0)
 }
 
 func (s *Service) finishAsGuest(ctx context.Context, m move) error {

@@ -27,6 +27,11 @@ func authorOf(v object.Version) object.Author {
 	return v.Author
 }
 
+// isSettled reports whether a write is an interrupted renaming's, which has stored an object again just as it was.
+func isSettled(v, earlier object.Version) bool {
+	return v.Author.AccessKey == ByRenaming && !v.Unreadable && !earlier.Unreadable && v.Repeats(earlier)
+}
+
 // Deletion is how an object came to be absent.
 type Deletion struct {
 	At         time.Time // by the seats' clocks

@@ -14,8 +14,11 @@ import (
 	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/consent"
 	"keyroute.example/keyroute/internal/files"
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/undo"
+	"keyroute.example/keyroute/internal/rpc"
 )
 
 func (s street) page(g *object.Gateway) *files.Service {
@@ -159,6 +162,81 @@ func TestAFileThatACrashLeftUnderNeitherNameReturnsAtTheNextStart(t *testing.T) 
 		}
 		page.Stores = interrupted{s.owner, sync.OnceFunc(func() { s.put(s.owner, "new", "") }), crash, nothing, new(bool)}
 		s.rename(page, "old", "new")
+	})
+}
+
+// The renaming device is often a seat too, and then sleeps with the only record of its last delete. The member sees
+// both names, and deletes the copy.
+func TestAFileStaysThoughTheDeleteOfItsOriginalTakesEffectLate(t *testing.T) {
+	for _, night := range []string{"tidy wake start", "tidy start wake", "start tidy wake", "look tidy wake"} {
+		t.Run(night, func(t *testing.T) {
+			inStreet(t, func(s street) {
+				s.put(s.owner, "old", "photo")
+				lone, page, restarted := s.Hosts[0], s.page(s.owner), s.page(s.owner)
+				events := map[string]func(){
+					"look": nothing,
+					"tidy": func() {
+						time.Sleep(index.Leeway + time.Minute)
+						s.holds(map[string]string{"old": "photo", "new": "photo"})
+						s.put(s.owner, "new", "")
+					},
+					"wake": func() {
+						lone.Wake()
+						time.Sleep(6 * time.Minute)
+					},
+					"start": func() {
+						running, stop := context.WithTimeout(s.t.Context(), time.Minute)
+						defer stop()
+						s.must(restarted.Run(running))
+					},
+				}
+				passNight := func() {
+					for event := range strings.FieldsSeq(night) {
+						events[event]()
+					}
+					s.holds(map[string]string{"old": "photo"})
+				}
+				ctx, stop := context.WithCancel(s.t.Context())
+				cutOff := sync.OnceFunc(func() {
+					s.must(os.CopyFS(restarted.Dir, os.DirFS(page.Dir)))
+					s.lost.Store(new(func(call rpc.Call) bool { return call.Method == wire.Put.Method && call.To != lone.Key }))
+					time.AfterFunc(time.Second, stop)
+				})
+				failed := func() {
+					lone.Sleep()
+					time.Sleep(5 * time.Second)
+					s.lost.Store(nil)
+					if strings.Contains(night, "start") { // the node has crashed, and so takes no look now
+						passNight()
+					}
+				}
+				page.Stores = interrupted{s.owner, cutOff, failed, nothing, new(bool)}
+				change, steps := files.Change{Bucket: bucket, Keys: []string{"old"}, To: "new"}, new(consent.Steps)
+				_, err := page.PlanChange(ctx, change, steps)
+				s.must(err)
+				steps.Close()
+				if _, err = page.MakeChange(ctx, change, steps, func(int64) {}); err == nil {
+					s.t.Fatal("one seat acknowledged a delete")
+				}
+				if strings.Contains(night, "look") {
+					passNight()
+				}
+			})
+		})
+	}
+}
+
+func TestWhatARenamingStoresAgainRaisesNoAlarm(t *testing.T) {
+	inStreet(t, func(s street) {
+		for key := range s.fillFolder() {
+			o, err := s.owner.Stat(s.t.Context(), bucket, key)
+			s.must(err)
+			_, err = s.owner.As(object.Caller{AccessKey: undo.ByRenaming}).Copy(s.t.Context(), o, bucket, key, o.Attributes)
+			s.must(err)
+		}
+		if found := s.watch(); len(found) > 0 {
+			s.t.Errorf("it is reported as %+v", found)
+		}
 	})
 }
 

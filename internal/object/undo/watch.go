@@ -78,7 +78,7 @@ func (l *lives) meet(v object.Version, tookEffect bool) {
 		l.undone = true
 		return
 	}
-	if !v.Hides() && l.newer != nil && l.newer.Continues(v) {
+	if !v.Hides() && l.newer != nil && (l.newer.Continues(v) || isSettled(*l.newer, v)) {
 		l.all[len(l.all)-1].from = v.Taken()
 	} else if !v.Hides() {
 		one := life{from: v.Taken(), filed: v.Filed, version: &v}
