@@ -11,7 +11,8 @@ By reading, a program on trial could bring the same about, as it announced its l
 
 A laptop also signs no settlement that would raise the level past its own program. That changes no format, and no rule of the tally. So if half of the homes go back to 0.6 or later, the level waits for them.
 
-**Tests.** `TestALevelThatASettlementHasNamedIsCalledFinal`, `TestAProgramAnnouncesItsLevelOnlyAfterItsTrial`, `TestTheLevelWaitsWhileMostLaptopsHaveGoneBack`. The last has no twin on real processes.
+**Tests.** `TestALevelThatASettlementHasNamedIsCalledFinal`, `TestAProgramAnnouncesItsLevelOnlyAfterItsTrial`, `TestTheLevelWaitsWhileMostLaptopsHaveGoneBack`.
+Once, four real laptops went back from a build of level 4 after it had been named. Three weeks of 20 s later they still served at level 3, and it rose once they had upgraded again.
 
 **Cost.** While the level so waits, no week is settled, and open motions do not become final. A home that is to be left behind stops signing a week sooner.
 
