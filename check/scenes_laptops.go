@@ -154,6 +154,7 @@ func churn(c *Coop) {
 	}
 	for _, h := range []*Node{c.node("h0"), c.node("h1")} {
 		c.claim(h)
+		c.up(h) // the storm may have only just started it
 		out, _ := c.try(h, "retire")
 		if !strings.Contains(out, "It is safe to unplug") {
 			c.fail("P15 a laptop can retire", h.Name+": "+out)
