@@ -733,6 +733,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`space-test`](bug-space-test.md): The test of an expelled member's space raced its own set-up
 - [`spare-order`](bug-spare-order.md): The ration of spare copies depended on the order of reports
 - [`spares-never-scrubbed`](bug-spares-never-scrubbed.md): The scrub never read spare copies
+- [`spares-pass-their-limit`](bug-spares-pass-their-limit.md): Spare copies took more than their budget, on an overloaded machine
 - [`sparse-night`](bug-sparse-night.md): A fast bedtime stops buckets for the night
 - [`split-paste`](bug-split-paste.md): A paste that pauses at an empty line loses its later codes
 - [`split-write`](bug-split-write.md): A change of seats held writes up for too long

@@ -24,4 +24,6 @@ An order now goes on while its source sends this host 256 KiB of third copies in
 | The same, only if both others sleep | Fewer such copies, and it misses a holder that has restarted and forgotten. |
 | **The holder that owes the copy tells the other once it is made** | One datagram. Without it after 35 s, and with a holder asleep, the other finds a stand-in. |
 
+**What failed.** Having the gateway keep its latest blocks, and send the third copy. It covered only 16 MiB, and [upset a test of `status`](repair-attempt.md).
+
 **What is left.** If both holders sleep within seconds of a write, its third copy waits until one wakes.

@@ -234,10 +234,13 @@ func TestDamagedSpareIsReplaced(t *testing.T) {
 type unnamed struct {
 	sync.Map
 	asked atomic.Int32
+	down  atomic.Bool
 }
 
 func (u *unnamed) Named(_ context.Context, _ uint16, uploads [][16]byte) (map[[16]byte]bool, error) {
-	u.asked.Add(1)
+	if u.asked.Add(1); u.down.Load() {
+		return nil, context.DeadlineExceeded
+	}
 	named := map[[16]byte]bool{}
 	for _, id := range uploads {
 		_, gone := u.Load(block.UploadID(id))
