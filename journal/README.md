@@ -623,12 +623,14 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`rescue-then-copy`](bug-rescue-then-copy.md): A change of metadata after a rescue kept a missing write from coming back
 - [`rescue-unlists-bucket`](bug-rescue-unlists-bucket.md): A rescue of the catalog alone left a bucket out of ListBuckets
 - [`rescue-wait-skipped`](bug-rescue-wait-skipped.md): A restart let a rescue serve before the seats that it gave up had stopped
+- [`rescued-null-gets-an-id`](bug-rescued-null-gets-an-id.md): `rescue lacking --copy` gives a `null` version an ID
 - [`rescues-rot`](bug-rescues-rot.md): A flipped bit in `rescues.cbor` kept a device from its buckets
 - [`restarts-unroute`](bug-restarts-unroute.md): After a few restarts of the hosts, a device was in no tree
 - [`restore-again-hides-newest`](bug-restore-again-hides-newest.md): A second run of a restore hid the newest version from `rescue lacking`
 - [`restore-as-again-after-upgrade`](bug-restore-as-again-after-upgrade.md): `restore --as` revived a version in a copy that 0.5 had begun
 - [`restore-as-changes-versions`](bug-restore-as-changes-versions.md): `rescue restore --as` changed `null` versions, and dropped the state of versioning
 - [`restore-as-fast-clock-revives-deletes`](bug-restore-as-fast-clock-revives-deletes.md): With a fast clock, a second `restore --as` undid deletions
+- [`restore-as-keeps-deleted`](bug-restore-as-keeps-deleted.md): A further `restore --as` said nothing of deletions that it had found since
 - [`restore-as-mixes-buckets`](bug-restore-as-mixes-buckets.md): `restore --as` mixed two buckets into one
 - [`restore-as-puts-labels-back`](bug-restore-as-puts-labels-back.md): A further `rescue restore --as` undid a client's change of tags or of a hold
 - [`restore-as-skips-keys`](bug-restore-as-skips-keys.md): `rescue restore --as` left objects out if the new name had been used before

@@ -14,3 +14,9 @@ When the laptop woke, `rescue lacking` did not name the key, and `let-go` succee
 **What remains.** Such a mark of 0.5 stays if another device opens the bucket.
 
 **Test.** `TestAVersionThatOnlyAnUnfinishedRestoreWroteIsLacking`.
+The case of a name that had a record already was found by reading, and has no test.
+
+**Two more leads** of that tester come from reading, and nobody has run them.
+
+- A list of buckets that is made again may leave deleted buckets of healthy partitions out of `keyroute history` (`relist`).
+- If an old whole copy is read after a newer one that is not whole, live objects may be set apart (`reading.note`).

@@ -170,6 +170,10 @@ func (d *Desk) sayRenamed(into string, done rescue.AsResult) error {
 		failure = errors.Join(failure, fmt.Errorf("this has left alone %s that you have replaced or deleted in %s",
 			plural(int(done.Overruled), "object"), into))
 	}
+	if done.Outdated {
+		failure = errors.Join(failure, fmt.Errorf("%s still has objects or versions whose deletion has been found since they "+
+			"were copied. Delete those that you do not want", into))
+	}
 	return failure
 }
 

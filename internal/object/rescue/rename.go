@@ -12,6 +12,7 @@ import (
 	"keyroute.example/keyroute/internal/consent"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/object/format"
 )
 
 // AsRequest asks for a bucket's found objects to be stored under another name. That reuses no name, so it waits for
@@ -33,7 +34,9 @@ type AsResult struct {
 	Transfer
 	// Overruled counts the found objects that the member has replaced or deleted in the new bucket.
 	Overruled int64 `json:"overruled"`
-	// Left names some of those that the new bucket does not have in the end, for whatever reason.
+	// Outdated says that the new bucket has copies of objects or versions whose deletion has been found since.
+	Outdated bool `json:"outdated,omitempty"`
+	// Left names some of the objects that are not as they were found in the end, for whatever reason.
 	Left []string `json:"left,omitempty"`
 }
 
@@ -138,7 +141,63 @@ func (r *renaming) run(ctx context.Context, afresh, apply bool) error {
 	// Clients can write behind a pass, so only a second one can say how the bucket was left.
 	err = r.each(ctx, r.check)
 	r.result.Unshown = max(r.result.Unshown-r.Unreadable, 0)
+	if err != nil || afresh {
+		return err
+	}
+	_, err = r.from.histories(ctx, func(batch []history) error { return inParallel(ctx, batch, r.checkDeletions) })
 	return err
+}
+
+// checkDeletions names a key if an earlier run has copied a version that is now known to be deleted. That stays, as
+// clients may have come to rely on it.
+func (r *renaming) checkDeletions(ctx context.Context, h history) error {
+	key, isObject := h[0].objectKey()
+	if !isObject {
+		return nil
+	}
+	once := map[format.VersionID][]format.Content{}
+	for _, o := range h.counted() {
+		for _, version := range o.Versions() {
+			once[version.ID()] = append(once[version.ID()], version)
+		}
+	}
+	found, err := r.from.keyOf(key)
+	if err != nil {
+		return err
+	}
+	for id, versions := range once {
+		states, err := found.statesOf(id)
+		if err != nil {
+			return err
+		}
+		if !states[0].Deleted {
+			continue
+		}
+		copied, err := r.hasCopyOf(ctx, key, versions)
+		if copied {
+			r.noting.Lock()
+			defer r.noting.Unlock()
+			r.result.Outdated, r.result.Left = true, withExample(r.result.Left, key)
+		}
+		if copied || err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// hasCopyOf takes some states of one version.
+func (r *renaming) hasCopyOf(ctx context.Context, key string, states []format.Content) (bool, error) {
+	held, err := r.objects.Holding(ctx, r.into, format.KindObject+key)
+	if err != nil {
+		return false, err
+	}
+	_, exists, err := held.Locate(ctx, states[0].ID(), nil, func(c format.Content) bool {
+		return slices.ContainsFunc(states, func(state format.Content) bool {
+			return isCopyOf(c, state) && c.Summary.Modified == state.Summary.Modified
+		})
+	})
+	return exists, err
 }
 
 // each compares the newest record of each name with the new bucket.

@@ -12,6 +12,7 @@ import (
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/rescue"
 	"keyroute.example/keyroute/internal/rpc"
@@ -103,6 +104,62 @@ func TestVersionsAndLocksAreCopiedToANewName(t *testing.T) {
 			_, err := w.owner.RestoreAs(w.t.Context(), rescue.AsRequest{Bucket: "photos", As: "copy", Apply: true})
 			want(w.t, err, nil)
 			w.owner.hasVersions("copy", w.owner.versions("photos"))
+		}
+	})
+}
+
+func TestAFurtherRunNamesCopiesWhoseDeletionItHasFoundSince(t *testing.T) {
+	for _, versioned := range []bool{false, true} {
+		t.Run(fmt.Sprint("versioned: ", versioned), func(t *testing.T) {
+			inTown(t, 3, func(w *town) {
+				if versioned {
+					want(w.t, w.owner.SetVersioning(w.t.Context(), "photos", object.Enabled), nil)
+				}
+				w.owner.put("photos", contents{"current": "1", "older": "1", "stays": "1"})
+				deleted := map[string]string{}
+				for _, key := range []string{"current", "older"} {
+					deleted[key] = w.owner.stat("photos", key).VersionID
+				}
+				w.owner.put("photos", contents{"older": "2", "stays": "2"})
+				w.owner.restoreAs()
+				for _, bucket := range []string{"photos", "copy"} {
+					for key, id := range deleted {
+						w.owner.erase(bucket, key, id)
+					}
+					named := []string{"current", "older"}
+					if bucket == "copy" {
+						named = nil
+					}
+					if done := w.owner.restoreAs(); !slices.Equal(slices.Sorted(slices.Values(done.Left)), named) {
+						w.t.Fatalf("after the deletions in %s it says %+v", bucket, done)
+					}
+				}
+			})
+		})
+	}
+}
+
+// The restore has put an earlier version in the place of one whose contents were away.
+func TestANullVersionIsCopiedBackAsNull(t *testing.T) {
+	if knownbug.Open(t, "rescued-null-gets-an-id", "the null version is not the newest") {
+		return
+	}
+	inTown(t, 5, func(w *town) {
+		ctx := w.t.Context()
+		w.owner.put("photos", contents{"a": "old"})
+		w.owner.put("photos", contents{"a": "newest"})
+		want(w.t, w.owner.SetVersioning(ctx, "photos", object.Enabled), nil)
+		time.Sleep(time.Minute)
+		null, err := w.owner.StatVersion(ctx, "photos", "a", object.NullVersion)
+		want(w.t, err, nil)
+		w.leaveOnly(null)
+		w.lose(original, 3)
+		w.succeed()
+		w.owner.restore()
+		w.leaveOnly(null, w.running()...)
+		w.owner.copyBack()
+		if now, err := w.owner.StatVersion(ctx, "photos", "a", object.NullVersion); err != nil || now.Size != null.Size {
+			w.t.Fatalf("the null version is not the newest: %v, %s", err, w.owner.versions("photos"))
 		}
 	})
 }
