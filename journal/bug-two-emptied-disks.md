@@ -8,3 +8,5 @@
 A [mended file](bug-running-seats-never-count-again.md) counts again by copying the whole seats, but it still has its votes.
 
 **Test.** `TestTwoWholeSeatsOfFourRefillTwoEmptiedDisks` is the expected failure. It empties both at once.
+
+A later model tester saw it once among five homes too, beside other faults: 308 partitions were still stuck after two minutes.
