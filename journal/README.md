@@ -749,6 +749,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`starved-founding`](bug-starved-founding.md): Dozens of new nodes on a few cores take minutes to make a first bucket
 - [`state-rots`](bug-state-rots.md): A flipped bit in a small file of state was believed
 - [`status-blank-seats`](bug-status-blank-seats.md): "Nothing to repair" while an emptied laptop's seats had not caught up
+- [`status-catching-up-for-minutes`](bug-status-catching-up-for-minutes.md): `status` said for five minutes that laptops were catching up
 - [`status-misses-disk`](bug-status-misses-disk.md): `status` did not name a sick disk
 - [`status-misses-lost-versions`](bug-status-misses-lost-versions.md): `status --all` said "Yes" while a locked old version was lost
 - [`status-misses-lost-write`](bug-status-misses-lost-write.md): `status` said that the data was safe while the index lacked a write

@@ -7,4 +7,7 @@ Every key read back, and 95 s later every block had three homes. The cores were 
 
 **Cause.** Unknown. The four blocks that the checker printed were of one volume, and had a spare copy in a third home.
 
-**Fix and test.** None was tried, as no time was left. It was seen once and not repeated, so it has no expected failure.
+**What was tried.** The scene was played three more times with its seed, on saturated cores. Without the reboots, every block had three homes in time.
+With them, both runs ended at [`one-home-stops-all`](bug-one-home-stops-all.md) before the second repair.
+
+**Fix and test.** None. It was seen once and has no known cause, so it has no expected failure.
