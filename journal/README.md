@@ -722,6 +722,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`skipped-link-drops-its-target`](bug-skipped-link-drops-its-target.md): Skipping a link left out the folder that it led to
 - [`slow-clock-backups-pruned-at-once`](bug-slow-clock-backups-pruned-at-once.md): Backups of a clock that was behind were erased as soon as it was right
 - [`slow-ending`](bug-slow-ending.md): A retirement, or the word that repair was done, could come minutes after the last copy
+- [`slow-line-backup-resends`](bug-slow-line-backup-resends.md): On a slow line, the backup abandoned its uploads and began them again
 - [`slow-morning`](bug-slow-morning.md): Seats missed the 60 s after a night
 - [`slow-reader`](bug-slow-reader.md): A steady reader at 64 kbit/s was cut off as stalled
 - [`slow-refusal`](bug-slow-refusal.md): A bucket whose seats slept took 10 s to refuse

@@ -57,6 +57,17 @@ func FindRestic(ctx context.Context) error {
 	return nil
 }
 
+// patience keeps restic from abandoning an upload after five minutes. On a slow line its packs wait longer than that
+// for their turn, and the gateway itself ends a request that is stuck. restic 0.16 has no such limit, and no such flag.
+func patience(ctx context.Context) []string {
+	const flag = "--stuck-request-timeout"
+	help, _ := exec.CommandContext(ctx, "restic", "--help").Output() // the call itself reports a restic that does not run
+	if !strings.Contains(string(help), flag) {
+		return nil
+	}
+	return []string{flag + "=24h"}
+}
+
 // call is one run of restic.
 type call struct {
 	repository string
@@ -87,6 +98,9 @@ func (s *Service) restic(ctx context.Context, c call) error {
 		go own.endIfStalled(ctx)
 	}
 
+	if !c.impatient {
+		c.args = append(patience(ctx), c.args...)
+	}
 	command := exec.CommandContext(ctx, "restic", c.args...)
 	command.Env = s.environment(fmt.Sprintf("s3:http://%s/%s/%s", listener.Addr(), Bucket, c.repository))
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }
