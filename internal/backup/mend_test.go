@@ -165,7 +165,8 @@ func TestABackupThatCannotBeMendedIsCalledDamagedAndLaterSalvaged(t *testing.T) 
 
 func TestASalvagedBackupHasNoFileWithAPieceCutOut(t *testing.T) {
 	l := newQuickLaptop(t)
-	l.write(contents{"papers/letter": "1"})
+	whole := contents{"papers/letter": "1", "papers/caf\xe8": "1", "papers/two\tlines": "1"}
+	l.write(whole)
 	l.change(Change{Add: l.paths("papers")})
 	l.backsUpAll()
 	cut := contents{}
@@ -198,7 +199,7 @@ func TestASalvagedBackupHasNoFileWithAPieceCutOut(t *testing.T) {
 	if len(l.stored("snapshots/")) != 2 || all[0].Complete || all[0].Damaged {
 		t.Errorf("the backups are %+v", all)
 	}
-	l.restores(all[0], "", contents{"papers/letter": "1"})
+	l.restores(all[0], "", whole)
 }
 
 func TestABackupThatHasVanishedIsToldOfAndCanBeBroughtBack(t *testing.T) {

@@ -11,7 +11,6 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strconv"
 	"strings"
 )
@@ -66,19 +65,26 @@ func (s *Service) salvageOne(ctx context.Context, id string) error {
 	if err := s.repair(ctx, note, "snapshots", id); err != nil {
 		return err
 	}
+	before, err := s.namesInDraft(ctx)
+	if err != nil {
+		return err
+	}
 	if err := s.leaveOut(ctx, cut); err != nil {
 		return err
+	}
+	after, err := s.namesInDraft(ctx)
+	if err != nil {
+		return err
+	}
+	for _, path := range cut {
+		name := hashOf(path)
+		if before[name]--; after[name] > max(before[name], 0) {
+			return errStillCut
+		}
 	}
 	drafts, err := s.drafts(ctx)
 	if err != nil || len(drafts) == 0 { // restic itself forgets a backup of which nothing is left
 		return err
-	}
-	left, err := s.filesIn(ctx, drafts[0])
-	if err != nil {
-		return err
-	}
-	if slices.ContainsFunc(cut, func(path string) bool { _, has := left[hashOf(path)]; return has }) {
-		return errStillCut
 	}
 	if err := s.own(ctx, nil, "tag", "--set="+damagedTag, drafts[0]); err != nil {
 		return err
@@ -99,13 +105,28 @@ func (s *Service) drafts(ctx context.Context) (ids []string, _ error) {
 	return ids, err
 }
 
+// namesInDraft counts the files of each name, as names that are not UTF-8 can look alike in restic's listing.
+func (s *Service) namesInDraft(ctx context.Context) (map[pathHash]int, error) {
+	drafts, err := s.drafts(ctx)
+	if err != nil || len(drafts) == 0 {
+		return map[pathHash]int{}, err
+	}
+	names := map[pathHash]int{}
+	count := entriesTo(func(e Entry) {
+		if e.Type != "dir" {
+			names[hashOf(e.Path)]++
+		}
+	})
+	return names, s.own(ctx, count, "ls", "--json", "--no-lock", drafts[0])
+}
+
 // leaveOut takes files out of the draft. They may be too many for a command line.
 func (s *Service) leaveOut(ctx context.Context, paths []string) error {
 	if len(paths) == 0 {
 		return nil
 	}
 	// In such a list restic expands variables, and trims each line. It ignores a slash at the end.
-	escape := strings.NewReplacer("$", "$$", "\n", "[\t-\v]")
+	escape := strings.NewReplacer("$", "$$", "\n", "[^\x01-\t\v-\U0010FFFF]")
 	var patterns strings.Builder
 	for _, path := range paths {
 		fmt.Fprintf(&patterns, "%s/\n", escape.Replace(literal(path)))
