@@ -365,6 +365,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`fuzz-deadline`](bug-fuzz-deadline.md): Go reported the end of a fuzzer's time as a failure
 - [`garbage-fills-one`](bug-garbage-fills-one.md): One member's deleted objects could bring one host near its limit
 - [`garbage-returns`](bug-garbage-returns.md): Garbage could pass back and forth between its holders
+- [`gateway-heap-grows`](bug-gateway-heap-grows.md): A gateway's memory grows slowly
 - [`get-breaks-off`](bug-get-breaks-off.md): A GET that could not finish began anyway, if one holder was awake
 - [`ghost-uploads`](bug-ghost-uploads.md): A bucket that was made again listed the uploads of the deleted one
 - [`given-up-for-good`](bug-given-up-for-good.md): A laptop that was once given up was never copied from again
@@ -534,6 +535,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`other-localhost`](bug-other-localhost.md): Another user could receive what clients sent to `localhost`, while the node ran
 - [`outage-queue`](bug-outage-queue.md): In an outage, queued uploads were refused one by one, over minutes
 - [`over-its-offer`](bug-over-its-offer.md): A laptop stayed over a lowered offer, and `doctor` called that good
+- [`overload-no-recovery`](bug-overload-no-recovery.md): After an overload, requests still failed a minute later
 - [`overtaken-pull`](bug-overtaken-pull.md): A restore from busy, narrow lines could be told that its holders slept
 - [`overtaken-upload`](bug-overtaken-upload.md): An upload that another overtook was dated too late, so a sync kept its old contents
 - [`overtaken-write`](bug-overtaken-write.md): Writes that raced on one key got 503, with no fault

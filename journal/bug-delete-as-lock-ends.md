@@ -8,6 +8,6 @@
 
 **Fix.** A filing that is refused by a lock with under 5 s left is sent again every half second. The seats' rule is unchanged.
 
-**Cost.** Such a delete can take 5 s longer. It still gets 503 if a seat's clock is further behind than that, as its outcome is then unknown.
+**Cost.** Such a delete can take 5 s longer. It still gets 503 if a seat's clock is further behind than that, and is then [taken back](bug-half-deleted-version.md). That can happen with no fault, in a new cooperative on busy processors.
 
 **Test.** `TestADeletionSucceedsThoughTheSeatsEndItsLockASecondApart`. `TestADeletionIsAnsweredThoughTheSeatsEndItsLockFarApart` is the expected failure.
