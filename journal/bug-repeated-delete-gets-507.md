@@ -7,7 +7,8 @@
 **Fix.** A tombstone that replaces a real deletion of versions has the same room as that deletion, which covers the first repeat.
 If a delete that finds no version is still refused, its gateway ends the epoch and looks again. That shuts a failed write out as the tombstone would. With neither, the older bug came back in the last test below.
 
-**Cost.** Each such refusal costs the partition a change of epoch, which deletes at the same time share. Past 64 in a generation, a device waits 2 s for each.
+**Cost.** Each such refusal costs the partition a change of epoch, which deletes at the same time share. They first wait 2 s.
+Without that wait, the changes starved a batch's own deletes on real processes, and it got 503 after 36 s.
 Seats of 0.5 end no epoch for a guest, and only those 64 for the owner, so the answer can still be 507 there.
 
-**Tests.** `TestDeletionsOfVersionsCanBeRepeatedWhenThePastIsFull`, `TestADeleteOfAnAbsentVersionNeedsNoRoom` and `TestADeleteThatFindsNoRoomStillShutsAFailedPutOut`.
+**Tests.** `TestDeletionsOfVersionsCanBeRepeatedWhenThePastIsFull`, `TestADeleteOfAnAbsentVersionNeedsNoRoom`, `TestDeletesThatFindNoRoomLeaveEpochsLongEnoughForOtherWrites` and `TestADeleteThatFindsNoRoomStillShutsAFailedPutOut`.

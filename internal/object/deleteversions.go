@@ -4,16 +4,22 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/internal/wake"
 )
 
 // deleteBatch is how many deletions one head takes. They must fit in its summary, beside the longest key.
 const deleteBatch = 64
+
+// fenceGap is how long a deletion waits before it ends an epoch. That costs every write under way in the partition its
+// attempt, so the epochs must last long enough for those to get through.
+const fenceGap = 2 * time.Second
 
 // Deleted is what has become of one version that was to be deleted.
 type Deleted struct {
@@ -103,6 +109,7 @@ func (b *objects) deleteInHead(ctx context.Context, key string, edit func(*draft
 	if !errors.Is(refusal, index.ErrQuota) || last == nil || !last.idle {
 		return stored, refusal
 	}
+	wake.After(ctx, fenceGap)
 	if err := b.Index().Fence(ctx, b.ID, last.slot.Stamp.Epoch()); err != nil {
 		return stored, refusal
 	}

@@ -162,6 +162,19 @@ func (x noRoom) Update(ctx context.Context, in index.Bucket, name index.Name, ed
 	return x.Index.Update(ctx, in, name, edit)
 }
 
+func TestDeletesThatFindNoRoomLeaveEpochsLongEnoughForOtherWrites(t *testing.T) {
+	inStreet(t, 3, plain, func(s street) {
+		full := s.device("owner", func(c *object.Config) { c.Index = noRoom{c.Index} })
+		began, epoch := time.Now(), s.Latest().Epoch
+		for i := range 10 {
+			s.must(full.erase(s.t.Context(), bucket, fmt.Sprint(i), false, object.NullVersion))
+		}
+		if ended := s.Latest().Epoch - epoch; 2*float64(ended) > time.Since(began).Seconds() {
+			s.t.Errorf("%d epochs have ended in %v", ended, time.Since(began))
+		}
+	})
+}
+
 func TestADeleteThatFindsNoRoomStillShutsAFailedPutOut(t *testing.T) {
 	inStreet(t, 3, plain, func(s street) {
 		full := s.device("owner", func(c *object.Config) { c.Index = noRoom{c.Index} })
