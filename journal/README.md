@@ -599,6 +599,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`repaired-but-reported`](bug-repaired-but-reported.md): `status` said that blocks were only on a removed laptop, long after they were repaired
 - [`repeat-names-no-version`](bug-repeat-names-no-version.md): After 32 later versions, a repeated request got 200 with no version id
 - [`repeat-then-copy`](bug-repeat-then-copy.md): After a repeated Complete, an object's metadata could not be changed while a laptop slept
+- [`repeated-complete-invalid-part`](bug-repeated-complete-invalid-part.md): A repeated Complete got 400 although its object was stored
 - [`repeated-complete-lacks-checksum`](bug-repeated-complete-lacks-checksum.md): After an overwrite, a repeated Complete lacked the first answer's checksum
 - [`repeated-complete-overwrites`](bug-repeated-complete-overwrites.md): A repeated Complete put its object back over a later PUT or DELETE
 - [`repeated-delete-gets-507`](bug-repeated-delete-gets-507.md): With a full index, a repeated delete by ID got 507
@@ -783,6 +784,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`sync-slow-clock`](bug-sync-slow-clock.md): An overwrite through a slow clock is never copied by `aws s3 sync` between buckets
 - [`tab-in-header`](bug-tab-in-header.md): A tab in metadata got SignatureDoesNotMatch
 - [`tags-outdate-an-object`](bug-tags-outdate-an-object.md): After tagging, an object got 412 for its own date
+- [`taken-back`](bug-taken-back.md): A change that another request had taken back was acknowledged
 - [`thin-links`](bug-thin-links.md): Twelve strangers halved the hosts' links
 - [`tiny-home`](bug-tiny-home.md): With one tiny home of three, writes got no third copy
 - [`tls-big-puts`](bug-tls-big-puts.md): With TLS, two large PUTs shut out every other upload of the aws cli

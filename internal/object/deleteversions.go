@@ -57,18 +57,11 @@ func (g *Gateway) deleteVersions(
 		stored format.Content
 	)
 	for batch := range slices.Chunk(ids, deleteBatch) {
-		var (
-			results  []Deleted
-			outlived []format.VersionID
-		)
+		var results []Deleted
 		stored, err = b.deleteInHead(ctx, key, func(d *draft) (err error) {
 			results, err = edit(d, batch)
-			outlived = d.outlived
 			return err
 		})
-		if err == nil && len(outlived) > 0 {
-			stored, err = b.confirmGone(ctx, key, outlived)
-		}
 		if err != nil {
 			return nil, err
 		}
@@ -80,22 +73,6 @@ func (g *Gateway) deleteVersions(
 		}
 	}
 	return all, nil
-}
-
-// confirmGone writes the head once more, after deletions have been filed that other seats could have refused. A gateway
-// that has met those seats has then taken the deletion back already, or never will.
-func (b *objects) confirmGone(ctx context.Context, key string, ids []format.VersionID) (format.Content, error) {
-	stored, err := b.deleteInHead(ctx, key, func(d *draft) error {
-		d.idle = true
-		if slices.ContainsFunc(ids, d.IsCurrent) {
-			return ErrLocked
-		}
-		return nil
-	})
-	if err != nil {
-		return stored, bucket.Unsettled(err)
-	}
-	return stored, nil
 }
 
 // deleteInHead is editHead for deletions. One of absent versions is written only to shut failed writes out. If the seats
@@ -181,9 +158,6 @@ func (d *draft) deleteOne(version format.Content, bypass bool) error {
 	if d.IsCurrent(version.ID()) && !d.Filed && version.Detail.Lock.IsZero() {
 		d.Current.Deleted = true
 		return nil
-	}
-	if lock := version.Detail.Lock; lock.Mode != NoRetention && !lock.Retains(d.slot.Slowest) {
-		d.outlived = append(d.outlived, version.ID())
 	}
 	gone := format.Gone(d.Key, version.ID())
 	gone.Waiver = unlocked.Waiver

@@ -97,6 +97,37 @@ func (upload *found) complete(ctx context.Context, asked [32]byte, made *joined,
 	return done, upload.close(ctx, done)
 }
 
+// completedEarlier is complete for a list that does not fit the parts. It may have done so when an earlier Complete read
+// them, as a part that was under way can still be replaced. The refusal is then no true answer.
+func (upload *found) completedEarlier(ctx context.Context, asked [32]byte, refusal error) (*format.Completion, error) {
+	b, key := upload.in, uploadOf(upload.Content).Key
+	chosen, err := b.readEnding(ctx, upload.Lookup.Record.Entry.Name.Ending())
+	if err != nil {
+		return nil, err
+	}
+	if chosen == nil || chosen.Parts != asked {
+		return nil, refusal
+	}
+	stored, err := b.madeBy(ctx, key, &attempt.Write{Name: upload.Summary.Name})
+	if err != nil {
+		return nil, bucket.NeverDenied(err)
+	}
+	if stored == nil {
+		return upload.await(ctx, *chosen)
+	}
+	record, err := b.Read(ctx, format.KindObject+key)
+	if err != nil {
+		return nil, bucket.NeverDenied(err)
+	}
+	version, err := b.lookUp(ctx, headOf(record), stored.Label.ID)
+	if err != nil || version.Deleted || version.Summary.MD5 != stored.MD5 { // it has just been replaced
+		return nil, cmp.Or(bucket.NeverDenied(err), errCompleting)
+	}
+	done := &format.Completion{Parts: asked, Result: *stored, Attributes: maps.Clone(version.Detail.Attributes)}
+	delete(done.Attributes, PartChecksumsAttribute)
+	return done, upload.close(ctx, done)
+}
+
 // testEarly refuses a conditional Complete while the upload can still stay open. It returns the object's record.
 func (upload *found) testEarly(ctx context.Context, name string) (*bucket.Record, error) {
 	b := upload.in

@@ -7,6 +7,8 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"golang.org/x/sync/errgroup"
+
 	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/bucket/attempt"
 	"keyroute.example/keyroute/internal/index"
@@ -43,7 +45,7 @@ type draft struct {
 	awaited    []uint64 // the tokens of the changes that must be filed before the client has its answer
 	addsNoLock bool     // the client has asked for none, so there is none to secure
 	idle       bool     // it is a deletion that has found no version to delete
-	// outlived has the versions that it deletes whose retention has run out. Other seats may not agree that it has.
+	// outlived has the versions whose retention it ends or weakens, as that has run out. Other seats may not agree.
 	outlived []format.VersionID
 }
 
@@ -51,11 +53,17 @@ type draft struct {
 func (b *objects) editHead(
 	ctx context.Context, key string, w *attempt.Write, edit func(*draft) error,
 ) (format.Content, error) {
-	var awaited []uint64
+	var (
+		awaited   []uint64
+		refusable []format.Change
+	)
 	addsNoLock := false
 	stored, err := b.swapHead(ctx, key, w, func(d *draft) error {
 		err := edit(d)
 		awaited, addsNoLock = append(awaited, d.awaited...), d.addsNoLock
+		refusable = slices.DeleteFunc(slices.Clone(d.Changes), func(c format.Change) bool {
+			return !slices.Contains(d.outlived, c.ID())
+		})
 		return err
 	})
 	if errors.Is(err, errNothingToDo) {
@@ -83,10 +91,38 @@ func (b *objects) editHead(
 			err = b.secureLock(ctx, key, change)
 		}
 	}
+	if err == nil && len(refusable) > 0 {
+		err = b.confirm(ctx, key, refusable)
+	}
 	if err != nil {
 		return stored, bucket.Unsettled(err)
 	}
 	return stored, nil
+}
+
+// confirm fails unless changes that other seats could have refused have been made for good. A change leaves the head if a
+// rival takes it back, just as if it had been filed. So the head is written once more, after which no rival can, and the
+// versions' own records must show the changes.
+func (b *objects) confirm(ctx context.Context, key string, changes []format.Change) error {
+	_, err := b.tidying().deleteInHead(ctx, key, func(d *draft) error {
+		d.idle = true
+		var reading errgroup.Group
+		for _, change := range changes {
+			reading.Go(func() error {
+				record, err := b.Read(ctx, change.Summary.Name)
+				if err != nil {
+					return err
+				}
+				isBack := d.IsCurrent(change.ID()) && (change.Deleted || d.Current.Detail.Lock != change.Detail.Lock)
+				if isBack || !isFiled(change, record) {
+					return ErrLocked
+				}
+				return nil
+			})
+		}
+		return reading.Wait()
+	})
+	return err
 }
 
 // swapHead is the compare-and-swap of editHead. It first files whatever earlier changes stand in its way.
@@ -163,8 +199,8 @@ func (b *objects) settle(ctx context.Context, head format.Head) error {
 	return b.takeBack(ctx, head.Key, refused)
 }
 
-// mend takes refused changes back for whoever has met them. Until then the head may lack a version that the seats keep,
-// and requests would differ on whether it is there.
+// mend takes a request's own refused changes back. Until then the head may lack a version that the seats keep, and
+// requests would differ on whether it is there. Readers must not: a gateway of 0.5 would acknowledge the change all the same.
 func (b *objects) mend(ctx context.Context, key string, refused refusals) {
 	unawaited := &objects{Bucket: b.Unawaited(), g: b.g}
 	if err := unawaited.takeBack(context.WithoutCancel(ctx), key, refused); err != nil {

@@ -242,15 +242,6 @@ func (m *merger) addFiled(ctx context.Context, row listing.Row) error {
 	if err != nil || version.Deleted {
 		return m.in.UnlessJunk(err)
 	}
-	if deleted || now.Change(id) != nil { // the seats have refused its deletion, and it may be current again
-		record, err = m.in.Read(ctx, format.KindObject+row.Key)
-		if err != nil {
-			return err
-		}
-		if mended := headOf(record); mended.IsCurrent(id) {
-			head, m.heads[row.Key] = mended, mended
-		}
-	}
 	madeSince := id.Serial() > head.Serial && id.Serial() <= now.Serial && !now.Current.Deleted
 	if !madeSince {
 		head.Null = cmp.Or(head.Null, now.Null)

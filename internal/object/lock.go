@@ -178,6 +178,9 @@ func (d *draft) relock(version format.Content, lock index.Lock, override bool) (
 	if !was.Yields(lock, d.slot.Slowest, override && owner) {
 		return version, ErrLocked
 	}
+	if now := d.slot.Slowest; was.Mode != NoRetention && !was.Retains(now) && was.Exceeds(lock, now) {
+		d.outlived = append(d.outlived, version.ID())
+	}
 	switch {
 	case lock.IsZero():
 		lock = index.Lock{}

@@ -148,6 +148,8 @@ func (g *Gateway) CompleteUpload(ctx context.Context, bucketName, key, id string
 		done, err = upload.completion(ctx)
 	} else if err == nil {
 		done, err = upload.complete(ctx, asked, made, finish)
+	} else {
+		done, err = upload.completedEarlier(ctx, asked, err)
 	}
 	if err == nil && (done == nil || done.Parts != asked) {
 		err = ErrNoUpload

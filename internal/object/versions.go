@@ -163,8 +163,7 @@ func (b *objects) lookUp(ctx context.Context, head format.Head, id format.Versio
 	}
 	// The change may be a true one whose writer has stopped. Only the seats can tell, by taking it or refusing it.
 	head.Changes = []format.Change{*head.Change(id)}
-	refused, err := b.fileChanges(ctx, head)
-	b.mend(ctx, head.Key, refused)
+	_, err = b.fileChanges(ctx, head)
 	if errors.Is(err, ErrDenied) || LacksRoom(err) {
 		return version, nil
 	}

@@ -207,3 +207,43 @@ func TestACompleteThatAnEarlierReleaseBeganStoresItsObjectOnce(t *testing.T) {
 		})
 	}
 }
+
+// The part's new record has its stamp when the Complete begins, and is stored when that has stopped.
+func TestARepeatedCompleteIsNotRefusedForAPartThatWasReplacedMeanwhile(t *testing.T) {
+	for _, versioning := range []object.Versioning{plain, versioned} {
+		for _, replaced := range []bool{false, true} {
+			t.Run(fmt.Sprint(versioning.Status, replaced), func(t *testing.T) {
+				inStreet(t, 3, versioning, func(s street) {
+					ctx := s.t.Context()
+					id, err := s.owner.CreateUpload(ctx, bucket, "k", object.Attributes{"color": "red"})
+					s.must(err)
+					part, err := s.owner.PutPart(ctx, bucket, "k", id, 1, body("upload"))
+					s.must(err)
+					dying := s.device("owner", func(c *object.Config) { c.Index = unclosing{c.Index} })
+					complete := func(index.Record) {
+						_, err := dying.CompleteUpload(ctx, bucket, "k", id, []object.Part{part}, nil)
+						s.want(err, object.ErrUnavailable)
+					}
+					slow := s.device("owner", func(c *object.Config) { c.Index = beforePut{c.Index, complete} })
+					_, err = slow.PutPart(ctx, bucket, "k", id, 1, body("other bytes"))
+					s.must(err)
+					first, err := s.owner.Stat(ctx, bucket, "k")
+					s.must(err)
+					if replaced {
+						s.put("k", "later")
+					}
+
+					done, err := s.owner.CompleteUpload(ctx, bucket, "k", id, []object.Part{part}, nil)
+					if replaced && versioning == plain { // nothing is left that tells its ETag
+						s.want(err, object.ErrUnavailable)
+						return
+					}
+					s.must(err)
+					if done.ETag != first.ETag || done.VersionID != first.VersionID || done.Attributes["color"] != "red" {
+						s.t.Errorf("the repeat got %+v, and the object is %+v", done, first.Summary)
+					}
+				})
+			})
+		}
+	}
+}
