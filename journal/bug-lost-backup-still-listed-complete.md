@@ -4,10 +4,12 @@
 
 **Cause.** The examination stops at a file that it cannot read, before it finds the backups that need that file.
 
-**Fix.** If an examination fails while the laptops lack a file, or by restic's own verdict, the device has no last complete backup. Each one that was complete is tagged `doubted`, which the member's other devices see too. The next examination that passes removes the tag. Laptops that merely sleep change nothing.
+**Fix.** If an examination fails while the laptops lack a file, or by restic's own verdict, the device has no last complete backup. It stores the empty file `doubted` in the repository, which the member's other devices see too. The next examination that passes removes it. Laptops that merely sleep change nothing.
+
+**What failed.** At first each backup was tagged. A model tester of the fixes showed that the new IDs keep an interrupted restore from going on.
 
 **Not taken.** To delete the lost file, which would show just which backups need it. A laptop that once held its blocks may still return.
 
 **Test.** `TestAnEarlierBackupWhoseBlocksAreLostIsNotListedAsComplete`.
 
-**Cost.** Backups that do not need the file are listed as "may be damaged" too, until it is back or deleted. Tagging changes their IDs. A device of 0.5 does not know the tag.
+**Cost.** Backups that do not need the file are listed as "may be damaged" too, until it is back or deleted. A device of 0.5 ignores that file.

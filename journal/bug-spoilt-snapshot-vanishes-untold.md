@@ -4,8 +4,10 @@
 
 **Cause.** An examination counted as damaged only the backups that were still there.
 
-**Fix.** It also notes each backup that the inventory has and the bucket lacks. The member is told, and nothing is pruned, until those are back or 30 days have passed. The node saves its inventory before it removes a backup itself, so that a crash raises no such alarm.
+**Fix.** It also notes each backup that the inventory has and the bucket lacks. The member is told, and nothing is pruned, until those are back or 30 days have passed. The history says which of them the node removed itself.
 
-**Tests.** `TestABackupThatHasVanishedIsToldOfAndCanBeBroughtBack`, `TestABackupThatTheNodeRemovedJustBeforeACrashHasNotVanished`.
+**What failed.** At first the inventory alone decided. A model tester of the fixes restored an older one, and the node reported its own pruning.
 
-**Cost.** A member who removes or tags a backup with their own restic is told of that too, and the node's pruning waits. One write of the inventory for each backup that is removed or tagged.
+**Tests.** `TestABackupThatHasVanishedIsToldOfAndCanBeBroughtBack`, `TestABackupThatTheNodeRemovedItselfHasNotVanished`.
+
+**Cost.** A member who removes or tags a backup with their own restic is told of that too, and the node's pruning waits. One read of the history for each backup that is missing.

@@ -5,6 +5,7 @@
 package backup
 
 import (
+	"context"
 	"crypto/hkdf"
 	"crypto/rand"
 	"crypto/sha256"
@@ -18,6 +19,7 @@ import (
 
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/object/undo"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -42,6 +44,10 @@ type Config struct {
 	S3     http.Handler // which must know the Service's Key
 	Now    func() time.Time
 	Log    *slog.Logger
+	// History says who has deleted a file.
+	History interface {
+		LastDeletion(ctx context.Context, bucket, key string) (undo.Deletion, error)
+	}
 }
 
 // Service is one device's backups, and its view of those of the member's other devices.

@@ -12,6 +12,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -21,6 +22,7 @@ import (
 	"keyroute.example/keyroute/internal/need"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/objecttest"
+	"keyroute.example/keyroute/internal/object/undo"
 	"keyroute.example/keyroute/internal/s3"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -36,6 +38,16 @@ type laptop struct {
 	home  string
 	hosts *objecttest.Hosts
 	time  time.Time
+	// others has the keys that another program has deleted.
+	others sync.Map
+}
+
+// LastDeletion stands in for the history, which these tests' seats do not keep.
+func (l *laptop) LastDeletion(_ context.Context, _, key string) (undo.Deletion, error) {
+	if _, byOther := l.others.Load(key); byOther {
+		return undo.Deletion{At: l.time, AccessKey: "OTHER"}, nil
+	}
+	return undo.Deletion{At: l.time, AccessKey: KeyID}, nil
 }
 
 func newLaptop(t *testing.T) *laptop {
@@ -57,7 +69,7 @@ func laptopOf(t *testing.T) *laptop {
 	l.Service = New(Config{
 		Dir: filepath.Join(l.home, ".node"), Name: "kitchen", Device: identity.Key{1}, Member: identity.Generate(),
 		Store: store, Now: func() time.Time { return l.time }, Log: slog.New(slog.DiscardHandler),
-		S3: handler,
+		S3: handler, History: l,
 	})
 	return l
 }

@@ -93,12 +93,16 @@ func (s *Service) snapshotsIn(ctx context.Context, repository string) (found []S
 	if len(files) == 0 {
 		return nil, err
 	}
+	doubted, err := s.isDoubted(ctx, repository)
+	if err != nil {
+		return nil, err
+	}
 	var unread error
 	err = s.look(ctx, repository, func(line []byte) { unread = json.Unmarshal(line, &found) }, "snapshots")
 	for i, snapshot := range found {
 		found[i].Repository = repository
-		found[i].Complete = snapshot.has(completeTag) && !snapshot.has(damagedTag) && !snapshot.has(doubtedTag)
-		found[i].Doubted = snapshot.has(doubtedTag)
+		found[i].Complete = snapshot.has(completeTag) && !snapshot.has(damagedTag) && !doubted
+		found[i].Doubted = doubted && snapshot.has(completeTag)
 		found[i].Damaged = snapshot.has(damagedTag)
 		found[i].Unverified = found[i].Complete && !snapshot.has(verifiedTag)
 		found[i].Top = topOf(snapshot.Folders)

@@ -96,16 +96,6 @@ func (v *inventory) suspectAllBut(sound map[string]bool) {
 	})
 }
 
-// expect takes in one of restic's requests before it is served. It reports whether the inventory must be saved first:
-// after a crash, a backup that the node has removed must not seem to have vanished.
-func (v *inventory) expect(r *http.Request) bool {
-	if r.Method != http.MethodDelete || !isSnapshot(r.URL.Path) {
-		return false
-	}
-	v.follow(r, nil)
-	return true
-}
-
 // follow takes in one of restic's requests that has succeeded.
 func (v *inventory) follow(r *http.Request, answer http.Header) {
 	key := strings.TrimPrefix(r.URL.Path, "/"+Bucket+"/")

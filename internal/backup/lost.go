@@ -3,10 +3,13 @@ package backup
 import (
 	"context"
 	"maps"
+	"net/http"
 	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"keyroute.example/keyroute/internal/object"
 )
 
 // seekWidth files are looked for at once, which leaves the line to the member's own requests.
@@ -54,12 +57,24 @@ func (s *Service) lostOf(ctx context.Context, files map[string]string) (lost []s
 	return lost
 }
 
-// distrustAll is for a repository that lacks something, while no examination can tell which backups need that.
+// doubtedFile is in a repository that lacks something, while no examination can tell which backups need that. restic
+// ignores it. Tags would give every backup a new ID, just when people restore.
+const doubtedFile = "/doubted"
+
+func (s *Service) isDoubted(ctx context.Context, repository string) (bool, error) {
+	_, err := s.Store.Stat(ctx, Bucket, repository+doubtedFile)
+	if isAbsent(err) {
+		return false, nil
+	}
+	return err == nil, err
+}
+
+// distrustAll has all the member's devices list none of this one's backups as complete.
 func (s *Service) distrustAll(ctx context.Context) {
 	s.update(func(state *State) { state.Good = time.Time{} })
-	all, err := s.ownSnapshots(ctx)
-	if err == nil {
-		err = s.tagJust(ctx, all, doubtedTag, func(snapshot Snapshot) bool { return snapshot.has(completeTag) })
+	doubted, err := s.isDoubted(ctx, s.State().Repository)
+	if err == nil && !doubted {
+		_, err = s.Store.Put(ctx, Bucket, s.State().Repository+doubtedFile, nil, object.Body{Reader: http.NoBody})
 	}
 	if err != nil && ctx.Err() == nil { // the examination stays due, and leads here again
 		s.Log.Warn("could not mark the backups that may be damaged")
@@ -68,9 +83,9 @@ func (s *Service) distrustAll(ctx context.Context) {
 
 // trustAll takes that back, once each backup that lacks something is tagged as damaged.
 func (s *Service) trustAll(ctx context.Context) error {
-	all, err := s.ownSnapshots(ctx)
-	if err != nil {
+	doubted, err := s.isDoubted(ctx, s.State().Repository)
+	if !doubted {
 		return err
 	}
-	return s.tagJust(ctx, all, doubtedTag, func(Snapshot) bool { return false })
+	return s.Store.Delete(ctx, Bucket, s.State().Repository+doubtedFile)
 }

@@ -11,38 +11,68 @@ import (
 // witnesses is how many of a disk's files are remembered.
 const witnesses = 16
 
+// fewEdits of those may have other contents, as on a stick that holds just one file.
+const fewEdits = 2
+
 // earliestBirth is later than the fixed dates that systems make up for the top folder of a FAT disk.
 var earliestBirth = time.Date(1990, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano()
 
 // Mark tells a disk or a folder from another that has taken its place. Cards and sticks of one make have one label, and
 // so are all mounted at one path. No system gives an ID for every kind of disk.
 type Mark struct {
-	Born  int64    `json:"born,omitempty"` // of its top folder
-	Files []string `json:"files"`          // an even sample of those in it
+	Born  int64     `json:"born,omitempty"` // of its top folder
+	Files []Witness `json:"files"`          // an even sample of those in it
 }
 
+// Witness is one of a disk's files. Its path alone says little: folders are renamed, and cameras name their files alike.
+type Witness struct {
+	Path     string `json:"path"`
+	Size     int64  `json:"size"`
+	Modified int64  `json:"modified"`
+}
+
+// zoneless is what stays of a likeness when the time zone changes, which moves the dates on a FAT disk.
+func zoneless(size, modified int64) likeness { return likeness{size, modified % int64(15*time.Minute)} }
+
 // see may take a file into the sample, which holds those whose paths have the lowest hashes.
-func (m *Mark) see(path string) {
-	hash := hashOf(path)
-	at, known := slices.BinarySearchFunc(m.Files, hash, func(file string, hash pathHash) int {
-		return cmp.Compare(hashOf(file), hash)
+func (m *Mark) see(file Witness) {
+	at, known := slices.BinarySearchFunc(m.Files, hashOf(file.Path), func(other Witness, hash pathHash) int {
+		return cmp.Compare(hashOf(other.Path), hash)
 	})
-	if !known && at < witnesses && utf8.ValidString(path) { // JSON would alter any other
-		m.Files = slices.Insert(m.Files, at, path)
+	if !known && at < witnesses && utf8.ValidString(file.Path) { // JSON would alter any other
+		m.Files = slices.Insert(m.Files, at, file)
 		m.Files = m.Files[:min(len(m.Files), witnesses)]
 	}
 }
 
-// fits reports whether a folder is the one that was marked: it has the same date of birth, or half of the same files.
-func (m Mark) fits(folder string) bool {
+// fits reports whether a folder is the one that was marked: it has the same date of birth, or half of the same files
+// are still there, under any name.
+func (m Mark) fits(folder string, now *survey) bool {
 	if m.Born > earliestBirth && m.Born == birthOf(folder) {
 		return true
 	}
-	gone := 0
-	for _, path := range m.Files {
-		if _, err := os.Lstat(path); err != nil {
-			gone++
+	missed, edited := map[likeness]int{}, 0
+	for _, file := range m.Files {
+		like := zoneless(file.Size, file.Modified)
+		switch info, err := os.Lstat(file.Path); {
+		case err == nil && zoneless(info.Size(), info.ModTime().UnixNano()) == like:
+		case err == nil && edited < fewEdits:
+			edited++
+		default:
+			missed[like]++
 		}
+	}
+	for _, file := range now.files {
+		if len(missed) == 0 {
+			break
+		}
+		if like := zoneless(file.size, file.modified); missed[like] > 0 && isWithin(file.in.path, []string{folder}) {
+			delete(missed, like)
+		}
+	}
+	gone := 0
+	for _, files := range missed {
+		gone += files
 	}
 	return 2*gone <= len(m.Files)
 }
@@ -55,8 +85,8 @@ func (v *survey) missSwapped(disks []string, earlier map[string]Mark) map[string
 		now := Mark{Born: birthOf(disk)}
 		for _, p := range v.places {
 			if nearest(p.path, disks) == disk {
-				for _, path := range p.mark.Files {
-					now.see(path)
+				for _, file := range p.mark.Files {
+					now.see(file)
 				}
 			}
 		}
@@ -64,7 +94,7 @@ func (v *survey) missSwapped(disks []string, earlier map[string]Mark) map[string
 		switch {
 		case len(now.Files) == 0 || !isMounted(disk): // missDisks reports that, if anything on it is still chosen
 			now = old
-		case !old.fits(disk):
+		case !old.fits(disk, v):
 			now = old
 			v.lacks("the disk at %s is not the one that was there before: plug that in, or add its folder again to "+
 				"back this one up", disk)

@@ -78,8 +78,11 @@ func (s *Service) examine(ctx context.Context, listed map[string]string) error {
 	if err := s.setSpoiltAside(ctx, listed); err != nil {
 		return err
 	}
-	known := s.inventory.all()
-	s.update(func(state *State) { state.noteVanished(known, listed, s.now()) })
+	gone, err := s.findVanished(ctx, listed)
+	if err != nil {
+		return err
+	}
+	s.update(func(state *State) { state.noteVanished(gone, listed, s.now()) })
 	s.inventory.replace(listed)
 	if err := s.repair(ctx, nil, "index", "--no-cache"); err != nil {
 		return err
@@ -101,20 +104,39 @@ func (s *Service) examine(ctx context.Context, listed map[string]string) error {
 			return err
 		}
 	}
-	if slices.ContainsFunc(all, func(snapshot Snapshot) bool { return snapshot.Doubted }) {
-		if err := s.trustAll(ctx); err != nil {
-			return err
-		}
+	if err := s.trustAll(ctx); err != nil {
+		return err
 	}
 	s.update(func(state *State) { state.Doubt = "" })
 	return nil
 }
 
-// noteVanished compares the inventory with a listing. restic cannot miss a backup whose own file has gone.
-func (s *State) noteVanished(known, listed map[string]string, now time.Time) {
+// findVanished gives the backups of the inventory that an undo could bring back. restic cannot miss one whose own file
+// has gone. The inventory may be an old one, so the history says whether the node removed them itself.
+func (s *Service) findVanished(ctx context.Context, listed map[string]string) (gone []string, _ error) {
+	for key := range s.inventory.all() {
+		if !isSnapshot(key) || listed[key] != "" {
+			continue
+		}
+		deletion, err := s.History.LastDeletion(ctx, Bucket, key)
+		if err != nil {
+			return nil, err
+		}
+		_, err = s.Store.Stat(ctx, Bucket, s.asideOf(key))
+		if err != nil && !isAbsent(err) {
+			return nil, err
+		}
+		if wasSpoilt := err == nil; !deletion.At.IsZero() && (wasSpoilt || deletion.AccessKey != KeyID) {
+			gone = append(gone, key)
+		}
+	}
+	return gone, nil
+}
+
+func (s *State) noteVanished(gone []string, listed map[string]string, now time.Time) {
 	vanished := slices.DeleteFunc(slices.Clone(s.awaited(now)), func(key string) bool { return listed[key] != "" })
-	for key := range known {
-		if isSnapshot(key) && listed[key] == "" && !slices.Contains(vanished, key) {
+	for _, key := range gone {
+		if !slices.Contains(vanished, key) {
 			vanished = append(vanished, key)
 			s.VanishedSince = now
 		}
@@ -200,11 +222,14 @@ func (s *Service) setAsideIfSpoilt(ctx context.Context, key string) (spoilt bool
 	if hex.EncodeToString(sum.Sum(nil)) == path.Base(key) {
 		return false, nil
 	}
-	aside := path.Join(s.State().Repository, spoiltFolder, path.Base(key))
-	if _, err := s.Store.Copy(ctx, file, Bucket, aside, nil); err != nil {
+	if _, err := s.Store.Copy(ctx, file, Bucket, s.asideOf(key), nil); err != nil {
 		return true, err
 	}
 	return true, s.Store.Delete(ctx, Bucket, key)
+}
+
+func (s *Service) asideOf(key string) string {
+	return path.Join(s.State().Repository, spoiltFolder, path.Base(key))
 }
 
 // repair runs `restic repair`. That takes a file which it cannot read for a damaged one, so it is stopped as soon as

@@ -44,6 +44,7 @@ func (l *laptop) photoPack() object.Summary {
 func (l *laptop) delete(files ...object.Summary) {
 	for _, file := range files {
 		l.must(l.Store.Delete(l.t.Context(), Bucket, file.Key))
+		l.others.Store(file.Key, nil)
 	}
 }
 
@@ -231,9 +232,14 @@ func TestABackupThatHasVanishedIsToldOfAndCanBeBroughtBack(t *testing.T) {
 	}
 }
 
-func TestABackupThatTheNodeRemovedJustBeforeACrashHasNotVanished(t *testing.T) {
+// A crash leaves an old inventory, and so does a restore of the node's directory.
+func TestABackupThatTheNodeRemovedItselfHasNotVanished(t *testing.T) {
 	l := withPhoto(t)
+	path := filepath.Join(l.Dir, inventoryFile)
+	old, err := os.ReadFile(path)
+	l.must(err)
 	l.must(l.own(t.Context(), nil, "forget", l.snapshots()[0].ID))
+	l.must(os.WriteFile(path, old, 0o600))
 	l.Service = New(l.Config)
 	if verdict := l.settle(2 * time.Hour); verdict.Damaged {
 		t.Errorf("%+v", verdict)
@@ -362,11 +368,14 @@ func TestLostBlocksAreNoticedBetweenBackups(t *testing.T) {
 
 func TestAnEarlierBackupWhoseBlocksAreLostIsNotListedAsComplete(t *testing.T) {
 	l := withPhoto(t)
-	putBack := l.loseBlocks(l.photoPack())
+	id, putBack := l.snapshots()[0].ID, l.loseBlocks(l.photoPack())
 	l.time = l.time.Add(checkEvery)
 	_, _ = l.step(t.Context()) // the examination fails
 	if all, state := l.snapshots(), l.State(); all[0].Complete || !all[0].Doubted || !state.Good.IsZero() {
 		t.Errorf("it is still listed as complete: %+v, %+v", all, state)
+	}
+	if now := l.snapshots()[0].ID; now != id {
+		t.Errorf("its ID is %s now, by which no restore of %s can go on", now, id)
 	}
 	putBack()
 	if verdict, all := l.settle(0), l.snapshots(); verdict.Flawed || len(all) != 1 || !all[0].Complete {

@@ -311,3 +311,37 @@ func TestADiskWhoseFilesAreAllReplacedIsStillTheSame(t *testing.T) {
 	l.must(os.Rename(l.path("usb/1.jpg"), l.path("usb/2.jpg")))
 	l.backsUpAll()
 }
+
+// mountFAT mounts a disk that has no dates of birth.
+func (l *laptop) mountFAT(name string) *usb {
+	u := &usb{l: l, at: l.path(name), in: true}
+	l.must(os.MkdirAll(u.at, 0o700))
+	if err := syscall.Mount("none", u.at, "ramfs", 0, ""); err != nil {
+		l.t.Skip("needs to mount a disk: ", err)
+	}
+	l.t.Cleanup(u.eject)
+	return u
+}
+
+func TestACardIsKnownByItsFilesAndNotByTheirNames(t *testing.T) {
+	l := newQuickLaptop(t)
+	shoot := func(photo string) {
+		for _, name := range strings.Split("abcdefgh", "") {
+			l.write(contents{"card/DCIM/" + name: photo})
+		}
+	}
+	first := l.mountFAT("card")
+	shoot("wedding")
+	l.change(Change{Add: l.paths("card")})
+	l.backsUpAll()
+	for _, names := range [][2]string{{"card/DCIM", "card/2026"}, {"card/2026", "card/DCIM"}} {
+		l.must(os.Rename(l.path(names[0]), l.path(names[1])))
+		l.backsUpAll()
+	}
+	first.eject()
+	l.mountFAT("card")
+	shoot("holiday")
+	if flaw := l.backUpNow(); !strings.Contains(flaw, first.at+" is not the one") {
+		t.Errorf("the flaw is %q", flaw)
+	}
+}

@@ -32,7 +32,6 @@ type port struct {
 	call
 	s3        http.Handler
 	inventory *inventory
-	save      func() // the inventory
 	giveUp    func(error)
 
 	mu       sync.Mutex
@@ -45,9 +44,6 @@ func (p *port) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if !strings.Contains(r.URL.Path, "/locks/") { // restic renews its lock even while it hangs
 		p.stir(1)
 		defer p.stir(-1)
-	}
-	if p.inventory.expect(r) {
-		p.save()
 	}
 	answer := &watched{ResponseWriter: w, port: p, status: http.StatusOK}
 	defer func() { p.count(r, answer.hasFailed(r)) }() // the handler may panic, to break an answer off

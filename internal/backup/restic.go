@@ -91,8 +91,7 @@ func (s *Service) restic(ctx context.Context, c call) error {
 	defer stopServing()
 	ctx, giveUp := context.WithCancelCause(ctx)
 	defer giveUp(nil)
-	own := &port{call: c, s3: s.S3, inventory: s.inventory, save: s.saveInventory, giveUp: giveUp}
-	own.failures = map[string]int{}
+	own := &port{call: c, s3: s.S3, inventory: s.inventory, giveUp: giveUp, failures: map[string]int{}}
 	go func() { _ = conn.Serve(serving, listener, own, nil) }() // restic reports a dead port
 	if c.progress != nil {
 		go own.endIfStalled(ctx)

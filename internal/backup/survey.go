@@ -144,7 +144,7 @@ func (v *survey) walk(ctx context.Context, folder string, in *place, visit func(
 				like.size = 0 // as restic lists a link
 			}
 			v.files[hashOf(inside(path))] = surveyed{like, birthOf(path), in}
-			in.mark.see(path)
+			in.mark.see(Witness{path, info.Size(), like.modified})
 			for p := in; p != nil && info.Mode().IsRegular(); p = p.above {
 				p.hasFiles = true
 			}
@@ -176,7 +176,7 @@ func (v *survey) noteUnread(path string, err error) {
 
 // has reports whether a place of another survey is still there, is not empty, and has not been swapped.
 func (v *survey) has(p *place) bool {
-	return p.mark.fits(p.path) && slices.ContainsFunc(v.places, func(now *place) bool {
+	return p.mark.fits(p.path, v) && slices.ContainsFunc(v.places, func(now *place) bool {
 		return now.path == p.path && now.hasFiles && (now.isDisk || !p.isDisk)
 	})
 }

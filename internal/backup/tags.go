@@ -15,8 +15,6 @@ const (
 	verifiedTag = "verified"
 	// damagedTag says that the bucket has since lost something that the snapshot needs.
 	damagedTag = "damaged"
-	// doubtedTag says that the bucket has lost something, and that it is not known which snapshots need that.
-	doubtedTag = "doubted"
 	// salvagingTag is on a damaged snapshot that is being replaced. Its draft has that and restic's repairedTag.
 	salvagingTag, repairedTag = "salvaging", "repaired"
 	// postdatedTag says that a later complete backup has an earlier date, so that one of their clocks was wrong.
@@ -43,6 +41,9 @@ func (s Snapshot) follows() time.Time {
 
 // markComplete tags a new snapshot. restic exits with 0 even if it could not, so the result is read back.
 func (s *Service) markComplete(ctx context.Context, id string) error {
+	if err := s.trustAll(ctx); err != nil {
+		return err
+	}
 	if err := s.own(ctx, nil, "tag", "--add="+completeTag+","+verifiedTag, id); err != nil {
 		return err
 	}

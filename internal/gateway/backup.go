@@ -6,13 +6,14 @@ import (
 	"keyroute.example/keyroute/internal/backup"
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/object/undo"
 )
 
 func (g *Gateway) openBackup(cfg Config, s3 http.Handler) {
 	g.Backup = backup.New(backup.Config{
 		Dir: cfg.Dir, Name: cfg.Settings.Name, Device: cfg.Secret.Key(), Member: cfg.Member,
 		Store: g.Objects.For(object.Caller{AccessKey: backup.KeyID}),
-		S3:    s3, Now: cfg.Now, Log: cfg.Log,
+		S3:    s3, Now: cfg.Now, Log: cfg.Log, History: undo.Deletions{Objects: g.Objects},
 	})
 }
 

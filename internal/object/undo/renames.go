@@ -36,6 +36,7 @@ func isSettled(v, earlier object.Version) bool {
 type Deletion struct {
 	At         time.Time // by the seats' clocks
 	ByRenaming bool      // on this device
+	AccessKey  string
 	Of         object.Object
 }
 
@@ -76,7 +77,7 @@ func (d Deletions) LastDeletion(ctx context.Context, bucket, key string) (Deleti
 	}
 	by := l.deletion.Author
 	isOwn := by.AccessKey == ByRenaming && by.Device == index.TagOf(d.Objects.Device)
-	return Deletion{At: l.deletion.Taken(), ByRenaming: isOwn, Of: l.deleted.Object}, nil
+	return Deletion{At: l.deletion.Taken(), ByRenaming: isOwn, AccessKey: by.AccessKey, Of: l.deleted.Object}, nil
 }
 
 // followMoves lets each life that ended with a renaming, or with the undo of one, go on as that of the object which has
