@@ -10,6 +10,10 @@
 
 **What was rejected.** Failing for any error of reading. One bad sector would then stop a retirement, although two other laptops have the block.
 
+**What failed.** A model tester of this fix found two faults, both mended.
+Half a block from a power cut, which no record named, made `retire` fail: a file that is in no catalogue, and reads as damaged, now holds nothing up (`TestAWriteThatAPowerCutToreHoldsNoRetirementUp`).
+And once the permissions of catalogues were mended too, the blocks waited up to an hour for a census: `Remaining` now has their volumes compared.
+
 **Cost.** A laptop with damaged blocks waits for their repair elsewhere. One with a last copy that cannot be saved must be revoked without retiring.
 
 **Tests.** `TestNothingIsSafeToUnplugWhileItsLastCopiesCannotBeRead` and `TestAnUnreadableBlockHoldsARetirementUpUntilThreeOtherHomesHaveIt`. `TestUnreadableGarbageHoldsNoRetirementUp` is the control.

@@ -85,7 +85,7 @@ func (s *Service) Holds(ref block.Ref) bool {
 	return err == nil
 }
 
-// Remaining counts the blocks on the disk that anyone may still need from it: all but those that are garbage or
+// Remaining counts the blocks on the disk that anyone may still need from it: all but those that are garbage, torn or
 // forked, and the unreadable ones that three other homes have. Any other leaves the disk only once three other hosts
 // have it. It fails unless the disk works, and is the only one that has held blocks.
 func (s *Service) Remaining() (blocks, bytes int64, err error) {
@@ -93,6 +93,7 @@ func (s *Service) Remaining() (blocks, bytes int64, err error) {
 		return 0, 0, err
 	}
 	var unreadable []store.Info
+	good := map[block.Volume]int{}
 	for info, err := range s.cfg.Store.All() {
 		if err != nil {
 			return 0, 0, err
@@ -109,10 +110,18 @@ func (s *Service) Remaining() (blocks, bytes int64, err error) {
 			unreadable = append(unreadable, info)
 		default:
 			blocks, bytes = blocks+1, bytes+int64(info.Size)
+			good[info.Volume]++
+		}
+	}
+	for v, n := range good {
+		if s.retiring() && s.stock.hasGrown(v, n) { // files that can be read again would wait for the next census
+			s.schedule.soon(v)
 		}
 	}
 	for _, ref := range s.cfg.Store.Unlisted() {
-		unreadable = append(unreadable, store.Info{Ref: ref})
+		if !s.isTorn(ref) {
+			unreadable = append(unreadable, store.Info{Ref: ref})
+		}
 	}
 	needed, err := s.stillNeeded(unreadable)
 	if err != nil {

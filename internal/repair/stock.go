@@ -160,6 +160,13 @@ func (k *stock) blocksOf(v block.Volume) int {
 	return max(k.blocks[v], 1)
 }
 
+// hasGrown reports whether a volume had fewer than n blocks when it was last listed.
+func (k *stock) hasGrown(v block.Volume, n int) bool {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	return n > k.blocks[v]
+}
+
 func (k *stock) noteDeleted(ref block.Ref) {
 	k.mu.Lock()
 	defer k.mu.Unlock()

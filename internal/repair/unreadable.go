@@ -5,7 +5,9 @@ package repair
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"slices"
 	"time"
 
@@ -22,6 +24,14 @@ const (
 	// searchPatience is how long the hosts of one volume are waited for.
 	searchPatience = 10 * time.Second
 )
+
+// isTorn reports whether an unlisted file can be read, and is no whole block. A power cut leaves such files of writes
+// that it did not let finish. They can never be handed on, and are never collected.
+func (s *Service) isTorn(ref block.Ref) bool {
+	_, err := s.cfg.Store.Get(ref)
+	_, unread := errors.AsType[*fs.PathError](err)
+	return errors.Is(err, block.ErrDamaged) && !unread
+}
 
 // stillNeeded returns those of the unreadable blocks that this host may not yet leave with. It fails for one that waiting
 // will not save.
@@ -67,7 +77,7 @@ func (s *Service) shortElsewhere(v block.Volume, blocks []store.Info) (short []s
 		switch {
 		case !lacksCopies(info) || certain.has(info.ID, info.Generation) || !last && likely.has(info.ID, info.Generation):
 			s.dispensable.Store(info.Ref, time.Now())
-		case last && heardAll:
+		case last && heardAll && !likely.has(info.ID, info.Generation): // else it waits for the index's silent hosts
 			return nil, fmt.Errorf("some of its blocks are damaged or cannot be read, and no laptop that is awake has them. "+
 				"Check the disk, and the permissions of files such as %s. If they cannot be saved, revoke this laptop",
 				s.cfg.Store.Path(info.Ref))
