@@ -562,6 +562,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`quick-restarts`](bug-quick-restarts.md): Quick restarts with one of three homes asleep blocked new buckets
 - [`quota-early`](bug-quota-early.md): A quota was "used up" at 77%
 - [`quota-not-freed`](bug-quota-not-freed.md): A quota was "used up" with an empty bucket
+- [`races-stop-bucket`](bug-races-stop-bucket.md): Racing PUTs spent the allowance for changes of versioning
 - [`rationed-told-to-revoke`](bug-rationed-told-to-revoke.md): `device add` told a member who only had to wait to revoke devices
 - [`rclone-held`](bug-rclone-held.md): Beside an upload by the aws cli on a narrow line, rclone stored no photo
 - [`reader-writes`](bug-reader-writes.md): A guest who "may read" wrote and deleted

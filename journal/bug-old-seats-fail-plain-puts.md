@@ -5,11 +5,11 @@
 **Cause.** A Complete bars the PUT, and seats of 0.5 cannot say whether the history keeps it. So the gateway refused.
 
 **Fix.** The gateway reads the name's history itself. The write has succeeded if another was made from it. It is made again if a conditional record of this epoch passes over it.
-Otherwise the gateway has the epoch ended, after which all seats agree on whether they have it. With the tester's script and laptops of 0.5, 87 of 4,175 PUTs failed before, and none of 2,271 after, in one run each.
 
-**What is left.** Seats of 0.5 show a guest no history, and end only 64 epochs a day for a device. To succeed without either would acknowledge a write that the history may lack.
+**What is left.** Seats of 0.5 show a guest no history. And in other races only the end of the epoch would tell. To succeed without that would acknowledge a write that the history may lack.
 
-**Cost.** Those 64 are shared with [changes of versioning](bug-versioning-stops-bucket-on-old-seats.md).
+**What was taken back.** With the epoch ended in those races, none of 2,271 PUTs of the tester's script failed, against 87 of 4,175. But that [could stop a bucket](bug-races-stop-bucket.md).
 
-**Tests.** `TestAnOvertakenPlainWriteSucceedsOnSeatsOfAnEarlierRelease`, `TestAPlainWriteThatWasReadAndReplacedIsNotMadeAgainOnOldSeats`, and a case of `TestAPlainWriteThatOneSeatHasIsNotAcknowledgedUntilMostKeepIt`.
-`TestAGuestsOvertakenPlainWriteSucceedsOnSeatsOfAnEarlierRelease` is the expected failure.
+**Cost.** Such a write reads a page of history.
+
+**Tests.** `TestAnOvertakenPlainWriteSucceedsOnSeatsOfAnEarlierRelease`. `TestAGuestsOvertakenPlainWriteSucceedsOnSeatsOfAnEarlierRelease` is the expected failure.

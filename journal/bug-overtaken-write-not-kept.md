@@ -16,7 +16,7 @@ Any writer of a bucket may now end an epoch, at the pace that is set for changes
 | Succeed if a majority has stored the record | A rival's record that passes over it may lie on another seat, or be on its way. The model's fault `OpenEpochKeeps` shows that at seed 22,021. |
 | Write it again | Somebody may have read it, and would see it twice. That is the fault `ReplacedIsMadeAgain`. |
 
-**Cost.** Such a race costs its partition a change of epoch. Where the seats cannot trace the write, as those of 0.5 cannot, its gateway [reads the history](bug-old-seats-fail-plain-puts.md).
+**Cost.** Such a race costs its partition a change of epoch. Where the seats cannot trace the write, as those of 0.5 cannot, it gets 503 unless [the history tells](bug-old-seats-fail-plain-puts.md).
 
 **Tests.** `TestAPlainWriteThatOneSeatHasIsNotAcknowledgedUntilMostKeepIt`. `TestNoHistoryIsWrong` has the demand again, and held on 100,000 seeds.
 

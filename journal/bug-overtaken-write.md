@@ -21,7 +21,7 @@ The question and the answer are new fields of the reservation. A seat of 0.5 giv
 **Cost.** A seat reads up to 32 MiB for one search. A retried write no longer shares its first round with others.
 A conditional write that a plain one has directly replaced gets 409, as two rivals can both be in that position.
 A write with no condition counts as made and replaced at once there. The history could lack it, which was [another bug](bug-overtaken-write-not-kept.md).
-While most of a bucket's seats run 0.5, a guest's or a conditional write that over 16 conditional ones have overtaken still gets 503.
+While most of a bucket's seats run 0.5, a write that over 16 conditional ones have overtaken can still get 503.
 
 **Tests.** `TestAPlainWriteThatOthersOvertookSucceeds`, `TestAPlainWriteThatWasReadAndReplacedIsNotMadeAgain`, `TestASwapThatOthersOvertookGetsATrueAnswer` and `TestOnlyAConditionalWriteIsRefusedForARace`.
 `lab/swapmodel` has the rule, and four faults that each remove a part of it.

@@ -9,6 +9,6 @@ If a delete that finds no version is still refused, its gateway ends the epoch a
 
 **Cost.** Each such refusal costs the partition a change of epoch, which deletes at the same time share. They first wait 2 s.
 Without that wait, the changes starved a batch's own deletes on real processes, and it got 503 after 36 s.
-Seats of 0.5 end no epoch for a guest, and only those 64 for the owner, so the answer can still be 507 there.
+Below level 3 [no epoch is ended](bug-races-stop-bucket.md), so the answer can still be 507 there.
 
 **Tests.** `TestDeletionsOfVersionsCanBeRepeatedWhenThePastIsFull`, `TestADeleteOfAnAbsentVersionNeedsNoRoom`, `TestDeletesThatFindNoRoomLeaveEpochsLongEnoughForOtherWrites` and `TestADeleteThatFindsNoRoomStillShutsAFailedPutOut`.

@@ -14,6 +14,3 @@
 
 **Still open** for the start of versioning or of object lock, as taking that back [lost versions](bug-withdrawn-versioning-loses-version.md).
 `TestABucketServesThoughSeatsOfAnEarlierReleaseRefuseToBeginVersioning` is the expected failure.
-
-**Other requests spend the allowance too,** as a model tester of the fixes showed on real processes. An overtaken PUT ends an epoch, and so can a delete by ID with a full index. A device's very first change of versioning can then stop its bucket.
-No fix was tried. A smaller budget for those requests would also refuse them on upgraded seats, which a device cannot tell apart before the level rises.

@@ -88,7 +88,8 @@ func (u *update) recall(ctx context.Context, highest Stamp, refusal error) (Stam
 }
 
 // recallSent is traced for seats that cannot search, as those of release 0.5 cannot. It is for a write with no condition.
-// A guest may not read the history, and gets ErrOvertaken.
+// It fails with ErrOvertaken for a guest, who may not read the history, and wherever only the end of the epoch would tell.
+// Those seats end few epochs for a device, and a bucket stops if none is left for a change of its versioning.
 func (u *update) recallSent(ctx context.Context) (stamp Stamp, outcome error) {
 	first, current := u.sent[0].Entry.Stamp, u.settled.Record.Entry.Stamp
 	var line Line
@@ -106,8 +107,10 @@ func (u *update) recallSent(ctx context.Context) (stamp Stamp, outcome error) {
 			case r.Entry.Stamp.Compare(first) < 0:
 			case included && r.WriteID() != u.ID: // another write was made from it, so a majority had it
 				stamp, outcome = found, nil
+			case included && u.isPast(found): // see replaced
+				stamp, outcome = found, nil
 			case included:
-				stamp, outcome = u.replaced(ctx, found)
+				outcome = ErrOvertaken
 			case r.Recalls(first) && len(u.sent) == 1 && r.Entry.Stamp.Epoch() == u.epoch: // a bar has kept it from any majority
 				outcome = errNoEffect
 			case looked == recallVersions:
@@ -128,8 +131,8 @@ func (u *update) recallSent(ctx context.Context) (stamp Stamp, outcome error) {
 		return stamp, outcome
 	}
 	// These seats lack the write. Once its epoch has ended they all do, unless the owner has had the past forgotten.
-	if err := u.keptForGood(ctx, first); err != nil {
-		return Stamp{}, err
+	if !u.isPast(first) {
+		return Stamp{}, ErrOvertaken
 	}
 	if dropped, err := u.Dropped(ctx, u.bucket); err != nil || dropped.Epoch >= first.Epoch() {
 		return Stamp{}, ErrOvertaken

@@ -96,14 +96,19 @@ func (u *update) replaced(ctx context.Context, stamp Stamp) (Stamp, error) {
 // epoch has ended. Until then too few seats may have it, or a rival's record that passes over it may yet arrive. So that
 // epoch is ended, and the seats must be asked again.
 func (u *update) keptForGood(ctx context.Context, stamp Stamp) error {
-	open := func(d *draft) bool { return d.epoch >= u.epoch }
-	if stamp.Epoch() < u.epoch && !slices.ContainsFunc(u.sent, open) {
+	if u.isPast(stamp) {
 		return nil
 	}
 	if err := u.Fence(ctx, u.bucket, u.epoch); err != nil {
 		return cmp.Or(ctx.Err(), ErrOvertaken)
 	}
 	return ErrOutranked
+}
+
+// isPast reports whether the epochs of a record and of all that the update has sent have ended.
+func (u *update) isPast(stamp Stamp) bool {
+	open := func(d *draft) bool { return d.epoch >= u.epoch }
+	return stamp.Epoch() < u.epoch && !slices.ContainsFunc(u.sent, open)
 }
 
 // tracesAgree reports whether a majority have given the same trace, as they do if no write is sought.

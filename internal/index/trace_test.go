@@ -71,7 +71,7 @@ func TestAPlainWriteThatOthersOvertookSucceeds(t *testing.T) {
 }
 
 // putOnFirstSeat writes "slow" while a bar on the other seats stops it. It lifts the bar, runs meanwhile, and carries the
-// write on, which must succeed.
+// write on. That must succeed, unless the seats cannot trace it.
 func (s scene) putOnFirstSeat(writer *indextest.Gateway, meanwhile func()) {
 	rival := s.seeing("owner", s.Seats()[1:]...)
 	slow, generation := s.next(writer, "k", "slow")
@@ -84,11 +84,15 @@ func (s scene) putOnFirstSeat(writer *indextest.Gateway, meanwhile func()) {
 		})
 	}()
 	<-barred
+	var wanted error
+	if s.untraced.Load() {
+		wanted = index.ErrOvertaken
+	}
 	s.want(s.putAndResume(writer, slow, generation, func() {
 		close(lift)
 		s.want(<-lifted, errUnmet)
 		meanwhile()
-	}), nil)
+	}), wanted)
 }
 
 // putOvertaken has a plain write replace "slow" before the first seat passes that on.
@@ -110,28 +114,27 @@ func readAndReplaced(t *testing.T, untraced bool) {
 	play(t, indextest.Options{Homes: 3}, func(s scene) {
 		s.untraced.Store(untraced)
 		s.put("k", "old")
-		seats := s.Seats()
+		seats, epoch := s.Seats(), s.Latest().Epoch
 		s.putOnFirstSeat(s.gw, func() {
 			s.expect(s.seeing("owner", seats[:2]...), "k", "slow")
 			s.put("k", "new")
 		})
+		if untraced && s.Latest().Epoch != epoch {
+			s.t.Error("it has spent one of the few epochs that such seats end for a device")
+		}
 		s.expect(s.gw, "k", "new")
 	})
 }
 
 func TestAPlainWriteThatOneSeatHasIsNotAcknowledgedUntilMostKeepIt(t *testing.T) {
-	for by, c := range map[string]struct {
-		member   string
-		untraced bool
-	}{"owner": {"owner", false}, "friend": {"friend", false}, "on seats of 0.5": {"owner", true}} {
-		t.Run(by, func(t *testing.T) {
+	for _, member := range []string{"owner", "friend"} {
+		t.Run(member, func(t *testing.T) {
 			play(t, indextest.Options{Homes: 3}, func(s scene) {
-				s.untraced.Store(c.untraced)
 				s.grant(s.friend(true))
 				s.nextEpoch()
 				s.put("k", "old")
 				others := s.seeing("owner", s.Seats()[1:]...)
-				s.putOvertaken(s.Gateway(c.member))
+				s.putOvertaken(s.Gateway(member))
 				s.gw = others
 				s.remembers("k", "new*", "slow", "old")
 			})

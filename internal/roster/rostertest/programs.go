@@ -15,7 +15,10 @@ func (s *Source) SetGeneration(length time.Duration) {
 
 func (v *view) Generation() time.Duration { return cmp.Or(v.generation, roster.DefaultGeneration) }
 
-func (v *view) Level() level.Level { return level.Supported }
+// SetLevel puts another level in the place of level.Supported.
+func (s *Source) SetLevel(l level.Level) { s.update(func(v *view) { v.level = l }) }
+
+func (v *view) Level() level.Level { return cmp.Or(v.level, level.Supported) }
 
 // Outgrow has the cooperative come to a level that this program does not support.
 func (s *Source) Outgrow() { s.update(func(v *view) { v.ahead = 1 }) }

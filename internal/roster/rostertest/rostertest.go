@@ -119,6 +119,7 @@ type view struct {
 	threshold       int
 	lockYears       int
 	generation      time.Duration
+	level           level.Level
 	ahead           level.Level // of level.Supported
 	quota, peak     int64
 	placement       roster.Hash
