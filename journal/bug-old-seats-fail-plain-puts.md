@@ -5,6 +5,7 @@
 **Cause.** A Complete bars the PUT, and seats of 0.5 cannot say whether the history keeps it. So the gateway refused.
 
 **Fix.** The gateway reads the name's history itself. The write has succeeded if another was made from it. It is made again if a conditional record of this epoch passes over it.
+That only halves the refusals. In one run each of the tester's script, 89 of 3,499 PUTs failed before, and 29 of 2,290 after.
 
 **What is left.** Seats of 0.5 show a guest no history. And in other races only the end of the epoch would tell. To succeed without that would acknowledge a write that the history may lack.
 
