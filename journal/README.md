@@ -724,6 +724,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`silent-timeout`](bug-silent-timeout.md): `aws s3 sync` exited with 0, and files were not stored
 - [`six-seniors`](bug-six-seniors.md): Six seniors could take over a cooperative that nobody watches
 - [`skipped-link-drops-its-target`](bug-skipped-link-drops-its-target.md): Skipping a link left out the folder that it led to
+- [`sleepers-make-backups-may-be-damaged`](bug-sleepers-make-backups-may-be-damaged.md): Sleeping laptops made sound backups seem damaged
 - [`slow-clock-backups-pruned-at-once`](bug-slow-clock-backups-pruned-at-once.md): Backups of a clock that was behind were erased as soon as it was right
 - [`slow-ending`](bug-slow-ending.md): A retirement, or the word that repair was done, could come minutes after the last copy
 - [`slow-line-backup-resends`](bug-slow-line-backup-resends.md): On a slow line, the backup abandoned its uploads and began them again

@@ -10,4 +10,4 @@
 
 **Cost.** Such backups take quota for a year. After a clock was far ahead, the backups from before that are no longer thinned out until its date has passed.
 
-**What is left.** By reading: beside a backup that is dated far ahead, those of a right clock and of a slow one have the same tag.
+**What failed.** At first the tag had the latest date of all. A model tester of the fixes showed that, beside a backup dated far ahead, those of a right clock and of a slow one then had one tag. It now has the date from which the clock went back: `TestASlowClocksBackupsAreCountedApartBesideOneThatIsFarAhead`.

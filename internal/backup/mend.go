@@ -63,6 +63,9 @@ func (s *Service) ensureWhole(ctx context.Context) error {
 		return err
 	}
 	err = s.examine(ctx, listed)
+	if failure, ok := errors.AsType[*resticError](err); ok && failure.unanswered { // so its verdict proves nothing
+		err = errAsleep
+	}
 	if blamesRepository(err) || err != nil && !errors.Is(err, errStillReading) && s.staysLost(ctx) {
 		s.distrustAll(ctx)
 	}

@@ -419,3 +419,21 @@ func TestALockIsNoDamageToARestic016(t *testing.T) {
 		t.Errorf("it is taken for damage: %v", failure)
 	}
 }
+
+func TestASampleThatLaptopsDoNotAnswerIsNoVerdictOnTheBackups(t *testing.T) {
+	l := withPhoto(t)
+	s3, pack := l.S3, l.photoPack().Key
+	l.S3 = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if r.Method == http.MethodGet && strings.HasSuffix(r.URL.Path, pack) {
+			// restic gives up at once on this failure, and on a 503 only after minutes.
+			http.Error(w, "<Error><Code>AccessDenied</Code></Error>", http.StatusNotImplemented)
+			return
+		}
+		s3.ServeHTTP(w, r)
+	})
+	l.doubt("a restore has failed")
+	state := l.after(0, checking, "fails")
+	if state.Good.IsZero() || strings.Contains(state.Failure, "begin anew") || !l.snapshots()[0].Complete {
+		t.Errorf("%+v", state)
+	}
+}

@@ -67,6 +67,13 @@ func (p *port) count(r *http.Request, failed bool) {
 	}
 }
 
+// isOwed reports whether the last try of some request has failed.
+func (p *port) isOwed() bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return len(p.failures) > 0
+}
+
 // stir notes progress, and how many more requests are being served.
 func (p *port) stir(more int) {
 	p.mu.Lock()

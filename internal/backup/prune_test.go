@@ -103,3 +103,22 @@ func TestBackupsFromAClockThatWasBehindGoAYearAfterTheyWereMade(t *testing.T) {
 		t.Errorf("%q go", ids)
 	}
 }
+
+func TestASlowClocksBackupsAreCountedApartBesideOneThatIsFarAhead(t *testing.T) {
+	var all []Snapshot
+	for _, c := range []struct{ year, follows int }{{2035, 1}, {2024, 2035}, {2025, 2035}, {2018, 2025}, {2019, 2025}, {2026, 2035}} {
+		made := Snapshot{Time: time.Date(c.year, 3, 5, 12, 0, 0, 0, time.UTC)}
+		date := dateToFollow(all, made.Time)
+		if date.Year() != c.follows {
+			t.Errorf("that of %d follows %v", c.year, date)
+		}
+		for i, other := range all {
+			all[i].Tags = []string{followsTag(other.follows())}
+			if other.Time.After(made.Time) {
+				all[i].Tags = append(all[i].Tags, postdatedTag)
+			}
+		}
+		made.Tags = []string{followsTag(date)}
+		all = append(all, made)
+	}
+}

@@ -121,7 +121,7 @@ func (s *Service) restic(ctx context.Context, c call) error {
 	case errors.Is(err, exec.ErrNotFound):
 		return cmp.Or(FindRestic(ctx), err)
 	case err != nil:
-		return &resticError{complaints: said, cause: err}
+		return &resticError{complaints: said, cause: err, unanswered: own.isOwed()}
 	}
 	return nil
 }
@@ -211,6 +211,8 @@ func (c *complaints) add(line []byte) {
 type resticError struct {
 	complaints
 	cause error
+	// unanswered says that the gateway could not serve something that restic wanted.
+	unanswered bool
 }
 
 func (e *resticError) Unwrap() error { return e.cause }

@@ -56,15 +56,38 @@ func (s *Service) markComplete(ctx context.Context, id string) error {
 		return errNotTagged
 	}
 	// Either clock may be the wrong one, so both sides are counted apart.
-	if latest := slices.MaxFunc(all, byTime).Time; latest.After(all[i].Time) {
-		if err := s.tagJust(ctx, all[i:i+1], followsTag(latest), func(Snapshot) bool { return true }); err != nil {
+	if date := dateToFollow(all, all[i].Time); !date.IsZero() {
+		if err := s.tagJust(ctx, all[i:i+1], followsTag(date), func(Snapshot) bool { return true }); err != nil {
 			return err
 		}
 	}
 	return s.tagJust(ctx, all, postdatedTag, func(other Snapshot) bool { return other.Time.After(all[i].Time) })
 }
 
-func byTime(a, b Snapshot) int { return a.Time.Compare(b.Time) }
+// dateToFollow is the date from which the clock went back before a new backup, or zero if none is dated later. So the
+// backups of each such spell are counted apart, even beside one that is dated far ahead.
+func dateToFollow(all []Snapshot, at time.Time) time.Time {
+	var left, earlier, spells []time.Time
+	for _, other := range all {
+		if other.Time.After(at) && other.has(postdatedTag) {
+			earlier = append(earlier, other.Time)
+		} else if other.Time.After(at) {
+			left = append(left, other.Time)
+		}
+		if other.follows().After(at) {
+			spells = append(spells, other.follows())
+		}
+	}
+	switch {
+	case len(left) > 0: // it has just gone back
+		return slices.MaxFunc(left, time.Time.Compare)
+	case len(earlier) == 0:
+		return time.Time{}
+	case len(spells) > 0:
+		return slices.MinFunc(spells, time.Time.Compare)
+	}
+	return slices.MaxFunc(earlier, time.Time.Compare)
+}
 
 // tagJust gives a tag to the snapshots that deserve it, and takes it from the others. Those that change get new IDs.
 func (s *Service) tagJust(ctx context.Context, all []Snapshot, tag string, deserves func(Snapshot) bool) error {
