@@ -6,11 +6,12 @@
 
 **Cause.** restic cannot tell an edited file from one that it has half written.
 
-**Fix.** The node notes until when restic may have written. A run refuses to go on while a file of the backup has a later date in that folder, and names it.
+**Fix.** A file in the folder notes until when restic may have written. A run refuses to go on while a file of the backup has been written or moved there since, and names it.
+The first fix kept that note under the folder's path, and went by the date that a move keeps. A model tester got past both.
 
 **Test.** `TestAResumedRestoreReplacesNoEdit` fails without the fix.
 
 **Cost.** A run that finds such files lists the backup once more. After a power cut it may name a file that restic itself wrote, which can then be moved out like any other.
 
-**Still open.** An edit is not seen if it is made while restic runs, within a minute of a crash, or on a device whose node could not write the note. restic dates a half-written file just as an editor does.
+**Still open.** An edit is not seen if it is made while restic runs, or within a minute of a crash. Nor is a file that is moved there on Windows. restic dates a half-written file just as an editor does.
 A hidden folder would end that, but would keep days of restored files, and their disk, from the member. It was not built.

@@ -166,7 +166,7 @@ func (s *Service) Restore(ctx context.Context, from Spot, into string, progress 
 	if err := prepareToResume(unfinished); err != nil {
 		return err
 	}
-	lease := s.leaseOf(unfinished)
+	lease := leaseOf(unfinished)
 	lease.endIn(leaseAhead)
 	above, name := path.Split(inside(from.Path))
 	args := []string{"restore", "--json", "--no-lock", "--verify", from.ID + ":" + above, "--target=" + unfinished}
@@ -209,8 +209,7 @@ func (s *Service) Restore(ctx context.Context, from Spot, into string, progress 
 	if err := os.Rename(unfinished, into); err != nil {
 		return err
 	}
-	_ = os.Remove(string(lease))
-	return safefile.SyncDir(filepath.Dir(into))
+	return errors.Join(os.Remove(string(leaseOf(into))), safefile.SyncDir(filepath.Dir(into)))
 }
 
 // isClosedToCheck reports whether restic says only that a restored file's own mode keeps it from reading that back.

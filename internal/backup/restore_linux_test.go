@@ -91,21 +91,24 @@ func editAndResume(t *testing.T, leaseLeft time.Duration) {
 	l.change(Change{Add: l.paths("papers")})
 	l.backsUpAll()
 	from := Spot{l.snapshots()[0].Ref, l.path("papers")}
-	restore := func() error { return l.Restore(t.Context(), from, l.path("new"), func(int64) {}) }
-	l.write(contents{"new/in the way": ""})
+	into := l.path("first/new")
+	restore := func() error { return l.Restore(t.Context(), from, into, func(int64) {}) }
+	l.write(contents{"first/new/in the way": ""})
 	if err := restore(); !errors.Is(err, os.ErrExist) {
 		t.Fatalf("the first try gives %v", err)
 	}
-	l.must(os.RemoveAll(l.path("new")))
-	found, err := fs.Glob(os.DirFS(l.home), "new (*/papers/thesis")
+	l.must(errors.Join(os.RemoveAll(into), os.Rename(l.path("first"), l.path("disk"))))
+	into = l.path("disk/new")
+	found, err := fs.Glob(os.DirFS(l.home), "disk/new (*/papers/thesis")
 	l.must(err)
 	thesis := l.path(found[0])
 	if leaseLeft > 0 {
-		l.leaseOf(filepath.Dir(filepath.Dir(thesis))).endIn(leaseLeft)
+		leaseOf(filepath.Dir(filepath.Dir(thesis))).endIn(leaseLeft)
 	}
 	time.Sleep(20 * time.Millisecond) // the times of files are coarse
 	l.must(os.WriteFile(thesis, []byte("chapter two"), 0o600))
 	l.must(os.WriteFile(thesis+".notes", nil, 0o600))
+	l.must(os.Chtimes(thesis, time.Time{}, time.Now().AddDate(-1, 0, 0))) // as if it had been moved here
 	for range 2 {
 		if err := restore(); err == nil || !strings.Contains(err.Error(), "1 in all") || !strings.Contains(err.Error(), "papers/thesis") {
 			t.Fatalf("after an edit: %v", err)
@@ -113,7 +116,7 @@ func editAndResume(t *testing.T, leaseLeft time.Duration) {
 	}
 	l.must(os.Rename(thesis, l.path("edited")))
 	l.must(restore())
-	for path, wanted := range map[string]string{"edited": "chapter two", "new/papers/thesis": "chapter one"} {
+	for path, wanted := range map[string]string{"edited": "chapter two", "disk/new/papers/thesis": "chapter one"} {
 		if got, err := os.ReadFile(l.path(path)); string(got) != wanted {
 			t.Errorf("%s has %q: %v", path, got, err)
 		}

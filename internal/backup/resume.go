@@ -2,7 +2,6 @@ package backup
 
 import (
 	"context"
-	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -20,20 +19,18 @@ type lease string
 // leaseAhead covers what restic writes between its last report and a crash.
 const leaseAhead = time.Minute
 
-func (s *Service) leaseOf(unfinished string) lease {
-	return lease(filepath.Join(s.Dir, cacheFolder, fmt.Sprintf("restoring-%.8x", sha256.Sum256([]byte(unfinished)))))
-}
+// leaseOf is in the folder itself, so that it follows a disk to another path.
+func leaseOf(unfinished string) lease { return lease(filepath.Join(unfinished, ".keyroute-restoring")) }
 
-// endIn moves the lease's end. A restore must also work while the node's disk is full, so it goes on if this fails.
+// endIn moves the lease's end. If that fails, the lease ends too early, which at worst makes the next run refuse.
 func (l lease) endIn(d time.Duration) {
-	_ = os.MkdirAll(filepath.Dir(string(l)), 0o700)
 	_ = os.WriteFile(string(l), nil, 0o600)
 	_ = os.Chtimes(string(l), time.Time{}, time.Now().Add(d))
 }
 
 // refuseEdits fails if restic would replace a file that has been changed since its last run in a folder.
 func (s *Service) refuseEdits(ctx context.Context, from Spot, unfinished string) error {
-	ended, err := os.Stat(string(s.leaseOf(unfinished)))
+	ended, err := os.Stat(string(leaseOf(unfinished)))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
 	} else if err != nil {
@@ -41,7 +38,7 @@ func (s *Service) refuseEdits(ctx context.Context, from Spot, unfinished string)
 	}
 	later := map[string]time.Time{}
 	_ = filepath.Walk(unfinished, func(file string, info fs.FileInfo, err error) error {
-		if err == nil && info.Mode().IsRegular() && info.ModTime().After(ended.ModTime()) {
+		if err == nil && info.Mode().IsRegular() && touched(file, info).After(ended.ModTime()) {
 			later[file] = info.ModTime()
 		}
 		return nil // what is closed to the node is closed to the member too
