@@ -311,6 +311,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`earlier-look-hides-left-out`](bug-earlier-look-hides-left-out.md): An earlier `rescue lacking` hid what a restore left out
 - [`early-verdict`](bug-early-verdict.md): A laptop could be judged gone after 46 hours, not 48
 - [`edit-of-keys-undone`](bug-edit-of-keys-undone.md): A key that was removed by hand could go on working
+- [`edited-stick-never-complete`](bug-edited-stick-never-complete.md): A stick whose files were edited is taken for another disk
 - [`emptied-seat-follows-sleeper`](bug-emptied-seat-follows-sleeper.md): A seat with an emptied disk followed a sleeper's old epoch, and its partition stopped
 - [`emptied-stays-out`](bug-emptied-stays-out.md): An emptied seat did not catch up while half of the homes slept
 - [`empty-disk-restarted`](bug-empty-disk-restarted.md): An emptied disk let given-up seats serve, if its node was restarted

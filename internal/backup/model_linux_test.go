@@ -13,6 +13,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"keyroute.example/keyroute/internal/knownbug"
 )
 
 var seeds = flag.Int("backup-seeds", 4, "how many homes TestACompleteBackupRestoresWhatWasChosen draws")
@@ -344,4 +346,23 @@ func TestACardIsKnownByItsFilesAndNotByTheirNames(t *testing.T) {
 	if flaw := l.backUpNow(); !strings.Contains(flaw, first.at+" is not the one") {
 		t.Errorf("the flaw is %q", flaw)
 	}
+}
+
+func TestAStickWhoseFilesAreAllEditedIsStillTheSame(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "edited-stick-never-complete", `is not the one that was there before`) {
+		return
+	}
+	l := newQuickLaptop(t)
+	l.mountFAT("stick")
+	save := func(content string) {
+		for _, name := range strings.Split("abcdefgh", "") {
+			l.write(contents{"stick/" + name: content})
+		}
+	}
+	save("draft")
+	l.change(Change{Add: l.paths("stick")})
+	l.backsUpAll()
+	save("the final text")
+	l.backsUpAll()
 }
