@@ -8,6 +8,8 @@
 
 **Fix.** A bucket counts as found only if a copy of it has been read to the end, or some of its objects have. Otherwise it stays at 503, as one of which nothing is found.
 
+The first fix left `restore --as` and `rescue read` out, as a model tester of it showed. All three now ask in one place.
+
 **Cost.** An empty bucket that only 0.5 has read, and that no laptop still has, stays at 503 until its owner deletes it.
 
 **Test.** `TestABucketOfWhichOnlyThePolicyWasFoundNeverLooksEmpty`.

@@ -284,7 +284,6 @@ type examined struct {
 	state
 	Sources
 	Tally
-	// read is false if only its policy may have been fetched, as every look at the laptops does. That does not show it empty.
 	read bool
 }
 
@@ -302,9 +301,18 @@ func (s *Service) examine(ctx context.Context, inv *inventory, bucket index.Buck
 	if e.Tally, err = e.tally(ctx, nil); err != nil {
 		return e, err
 	}
-	a, err := e.about()
-	e.read = a.Readings.Finished > 0 || e.Objects+e.Apart > 0
+	e.read, err = e.wasRead(ctx)
 	return e, err
+}
+
+// wasRead is false if only the bucket's policy may have been fetched, as every look at the laptops does. That does not
+// show it empty.
+func (j *judge) wasRead(ctx context.Context) (bool, error) {
+	if a, err := j.about(); err != nil || a.Readings.Finished > 0 {
+		return err == nil, err
+	}
+	t, err := j.tally(ctx, nil)
+	return t.Objects+t.Apart > 0, err
 }
 
 // isReplaced reports whether the member has left a bucket's index, so that its name means another.

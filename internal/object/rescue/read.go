@@ -46,6 +46,15 @@ func (s *Service) Read(ctx context.Context, q ReadRequest) (result ReadResult, _
 		if err != nil {
 			return result, err
 		}
+		j, err := s.judgeOf(f, q.WithDoubted)
+		if err != nil {
+			return result, err
+		}
+		if read, err := j.wasRead(ctx); err != nil {
+			return result, err
+		} else if !read {
+			continue
+		}
 		report := Found{Name: m.name, Replaced: s.isReplaced(inv, bucket), Sources: sources}
 		if err := s.show(ctx, judge{file: f, withDoubted: q.WithDoubted, onlyReads: true}, &report); err != nil {
 			return result, err

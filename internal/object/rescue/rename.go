@@ -282,13 +282,9 @@ func (s *Service) findOpen(ctx context.Context, name string, withDoubted bool) (
 		if name == "" || name != known && name != viewName(known, newestView, tagOf(bucket)) {
 			continue
 		}
-		_, sources, err := s.gather(ctx, bucket, inv.copies[bucket])
-		if err != nil {
-			return nil, sources, err
-		}
-		st, err := s.stateOf(inv, bucket, withDoubted)
-		if err != nil || !st.restoring {
-			return st.judge, sources, err
+		was, err := s.examine(ctx, inv, bucket, withDoubted)
+		if err != nil || was.read && !was.restoring {
+			return was.judge, was.Sources, err
 		}
 	}
 	return nil, Sources{}, errNothingFound(name)
