@@ -116,6 +116,7 @@ func TestUpgradeOfLaptopsThatARescueGaveUp(t *testing.T) {
 	abroad := v.machine("ann-abroad")
 	abroad.setUp("recover", "--phrase-file", ann.phrase, "--s3", "127.0.0.1:0", v.laptops[0].run("ticket"))
 	abroad.start()
+	abroad.sees("admitted (this one)", "device", "list")
 	want := map[string][]byte{"note": []byte("before"), "photo": coop.Random("photo", 1_500_000)}
 	ann.store("photos", "note", want["note"])
 	coop.Must(t, ann.put("photos", "photo", want["photo"]))
