@@ -335,6 +335,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`fan-out`](bug-fan-out.md): Batch deletes and ListBuckets took a gateway to four times its memory
 - [`far-client-silent`](bug-far-client-silent.md): Over a long path, `aws s3 sync` exited with 0 and files missing, with no fault
 - [`fast-clock-aborts-uploads`](bug-fast-clock-aborts-uploads.md): One wrong clock aborted others' uploads
+- [`fast-clock-keeps-old-backups`](bug-fast-clock-keeps-old-backups.md): After a clock was far ahead, older backups are not thinned out
 - [`fifth-newcomer-never-gets-in`](bug-fifth-newcomer-never-gets-in.md): Four waiting devices locked every further one at their address out
 - [`file-saved-during-upload-is-mixed`](bug-file-saved-during-upload-is-mixed.md): The page stored a mix of two versions of a file
 - [`final-undone`](bug-final-undone.md): Revoking a lost phone undid an expulsion that was final

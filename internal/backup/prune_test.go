@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/need"
 )
 
@@ -120,5 +121,23 @@ func TestASlowClocksBackupsAreCountedApartBesideOneThatIsFarAhead(t *testing.T) 
 		}
 		made.Tags = []string{followsTag(date)}
 		all = append(all, made)
+	}
+}
+
+func TestBackupsFromBeforeAClockWasFarAheadGoInTime(t *testing.T) {
+	if knownbug.Open(t, "fast-clock-keeps-old-backups", "two years later, none goes") {
+		return
+	}
+	made := time.Date(2023, 3, 5, 12, 0, 0, 0, time.UTC)
+	ahead := Snapshot{Time: made.AddDate(12, 0, 0), Complete: true, Tags: []string{postdatedTag}}
+	all := []Snapshot{ahead, {Ref: Ref{ID: "before"}, Time: made, Complete: true}}
+	for month := 1; month <= 24; month++ {
+		next := Snapshot{Time: made.AddDate(0, month, 0), Complete: true}
+		next.Tags = []string{followsTag(dateToFollow(all, next.Time))}
+		all = slices.Insert(all, 1, next)
+	}
+	// restic thins backups out only among those with the same tags, so this one could go only as outlived.
+	if !all[1].follows().IsZero() && !slices.Contains(outlived(all), "before") {
+		t.Error("two years later, none goes")
 	}
 }
