@@ -8,7 +8,7 @@
 
 **Fix.** A bucket counts as found only if a copy of it has been read to the end, or some of its objects have. Otherwise it stays at 503, as one of which nothing is found.
 
-The first fix left `restore --as` and `rescue read` out, as a model tester of it showed. All three now ask in one place.
+The first fix left `restore --as` and `rescue read` out, as a model tester of it showed. All three now ask in one place. Another showed that `rescue read` then offered the placeholder that a restore leaves, which is now passed over too.
 
 **Cost.** An empty bucket that only 0.5 has read, and that no laptop still has, stays at 503 until its owner deletes it.
 

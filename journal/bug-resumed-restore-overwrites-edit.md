@@ -11,7 +11,7 @@ The first fix kept that note under the folder's path, and went by the date that 
 
 **Test.** `TestAResumedRestoreReplacesNoEdit` fails without the fix.
 
-**Cost.** A run that finds such files lists the backup once more. After a power cut it may name a file that restic itself wrote, which can then be moved out like any other.
+**Cost.** A run that finds such files lists the backup once more. After a power cut, a `chown`, or a move of the folder to another disk, it may name a file that restic itself wrote, which can then be moved out like any other.
 
-**Still open.** An edit is not seen if it is made while restic runs, or within a minute of a crash. Nor is a file that is moved there on Windows. restic dates a half-written file just as an editor does.
+**Still open.** An edit is not seen if it is made while restic runs, or within a minute of a crash. Nor is a folder that is moved there, as a model tester showed, or on Windows a file. restic dates a half-written file just as an editor does.
 A hidden folder would end that, but would keep days of restored files, and their disk, from the member. It was not built.

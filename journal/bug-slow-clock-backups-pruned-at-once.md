@@ -11,3 +11,4 @@
 **Cost.** Such backups take quota for a year. After a clock was far ahead, the backups from before that are no longer thinned out until its date has passed.
 
 **What failed.** At first the tag had the latest date of all. A model tester of the fixes showed that, beside a backup dated far ahead, those of a right clock and of a slow one then had one tag. It now has the date from which the clock went back: `TestASlowClocksBackupsAreCountedApartBesideOneThatIsFarAhead`.
+Another tester showed that a second spell then got the first one's date, and was erased with it. It now takes the latest that fits: `TestASecondSpellOfASlowClockIsCountedFromItsOwnStart`.

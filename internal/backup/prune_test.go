@@ -106,8 +106,19 @@ func TestBackupsFromAClockThatWasBehindGoAYearAfterTheyWereMade(t *testing.T) {
 }
 
 func TestASlowClocksBackupsAreCountedApartBesideOneThatIsFarAhead(t *testing.T) {
+	backUpIn(t, []dated{{2035, 1}, {2024, 2035}, {2025, 2035}, {2018, 2025}, {2019, 2025}, {2026, 2035}})
+}
+
+func TestASecondSpellOfASlowClockIsCountedFromItsOwnStart(t *testing.T) {
+	backUpIn(t, []dated{{2024, 1}, {2010, 2024}, {2025, 1}, {2011, 2025}, {2012, 2025}, {2013, 2025}, {2026, 1}})
+}
+
+type dated struct{ year, follows int }
+
+// backUpIn dates backups in turn, and checks the year that each follows.
+func backUpIn(t *testing.T, years []dated) {
 	var all []Snapshot
-	for _, c := range []struct{ year, follows int }{{2035, 1}, {2024, 2035}, {2025, 2035}, {2018, 2025}, {2019, 2025}, {2026, 2035}} {
+	for _, c := range years {
 		made := Snapshot{Time: time.Date(c.year, 3, 5, 12, 0, 0, 0, time.UTC)}
 		date := dateToFollow(all, made.Time)
 		if date.Year() != c.follows {

@@ -74,7 +74,7 @@ func dateToFollow(all []Snapshot, at time.Time) time.Time {
 		} else if other.Time.After(at) {
 			left = append(left, other.Time)
 		}
-		if other.follows().After(at) {
+		if other.follows().After(at) && !other.Time.After(at) {
 			spells = append(spells, other.follows())
 		}
 	}
@@ -83,8 +83,8 @@ func dateToFollow(all []Snapshot, at time.Time) time.Time {
 		return slices.MaxFunc(left, time.Time.Compare)
 	case len(earlier) == 0:
 		return time.Time{}
-	case len(spells) > 0:
-		return slices.MinFunc(spells, time.Time.Compare)
+	case len(spells) > 0: // the latest spell that has reached this date goes on
+		return slices.MaxFunc(spells, time.Time.Compare)
 	}
 	return slices.MaxFunc(earlier, time.Time.Compare)
 }

@@ -162,15 +162,19 @@ func TestABucketOfWhichOnlyThePolicyWasFoundNeverLooksEmpty(t *testing.T) {
 		w.owner.read(rescue.ReadRequest{Bucket: "papers"})
 		lost := w.loseWith(w.Bucket)
 		w.succeed()
-		if found, err := w.owner.Read(w.t.Context(), rescue.ReadRequest{Bucket: "photos"}); err != nil || len(found.Buckets) > 0 {
-			w.t.Errorf("a read offers %+v, %v", found.Buckets, err)
+		offersNothing := func() {
+			if found, err := w.owner.Read(w.t.Context(), rescue.ReadRequest{Bucket: "photos"}); err != nil || len(found.Buckets) > 0 {
+				w.t.Errorf("a read offers %+v, %v", found.Buckets, err)
+			}
 		}
+		offersNothing()
 		if done, err := w.owner.RestoreAs(w.t.Context(), rescue.AsRequest{Bucket: "photos", As: "copy", Apply: true}); err == nil {
 			w.t.Errorf("a copy is made: %+v", done)
 		}
 		w.owner.restore()
 		_, err := w.owner.List(w.t.Context(), "photos", object.Query{Max: 1})
 		want(w.t, err, object.ErrUnavailable)
+		offersNothing()
 		w.owner.holds("papers", contents{})
 		w.comeBack(lost)
 		w.owner.restore()

@@ -305,10 +305,10 @@ func (s *Service) examine(ctx context.Context, inv *inventory, bucket index.Buck
 	return e, err
 }
 
-// wasRead is false if only the bucket's policy may have been fetched, as every look at the laptops does. That does not
-// show it empty.
+// wasRead is false if only the bucket's policy may have been fetched, as every look at the laptops does, or if it is
+// the placeholder that a restore leaves. Neither shows it empty.
 func (j *judge) wasRead(ctx context.Context) (bool, error) {
-	if a, err := j.about(); err != nil || a.Readings.Finished > 0 {
+	if a, err := j.about(); err != nil || a.Readings.Finished > 0 && !bucket.OpenPolicy(j.keys, j.policy).Restoring {
 		return err == nil, err
 	}
 	t, err := j.tally(ctx, nil)
