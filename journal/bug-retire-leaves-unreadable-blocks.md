@@ -10,9 +10,11 @@
 
 **What was rejected.** Failing for any error of reading. One bad sector would then stop a retirement, although two other laptops have the block.
 
-**What failed.** A model tester of this fix found two faults, both mended.
-Half a block from a power cut, which no record named, made `retire` fail: a file that is in no catalogue, and reads as damaged, now holds nothing up (`TestAWriteThatAPowerCutToreHoldsNoRetirementUp`).
+**What failed.** A model tester of this fix found two faults.
+Half a block from a power cut, which no record named, made `retire` fail: it holds nothing up once the index calls it garbage (`TestAWriteThatAPowerCutToreHoldsNoRetirementUp`).
 And once the permissions of catalogues were mended too, the blocks waited up to an hour for a census: `Remaining` now has their volumes compared.
+A model tester of the fixes found that excusing every damaged file without a catalogue made `retire` say "safe" of a live last copy with one bad byte. Now only the index excuses one (`TestNothingIsSafeToUnplugWhileARecordMayNameADamagedLastCopy`).
+So a torn write that no other laptop has still makes `retire` wait or fail while a host of its poll is silent, and fail in a partition's first generation, when the index calls nothing garbage.
 
 **Cost.** A laptop with damaged blocks waits for their repair elsewhere. One with a last copy that cannot be saved must be revoked without retiring.
 

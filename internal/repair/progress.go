@@ -85,7 +85,7 @@ func (s *Service) Holds(ref block.Ref) bool {
 	return err == nil
 }
 
-// Remaining counts the blocks on the disk that anyone may still need from it: all but those that are garbage, torn or
+// Remaining counts the blocks on the disk that anyone may still need from it: all but those that are garbage or
 // forked, and the unreadable ones that three other homes have. Any other leaves the disk only once three other hosts
 // have it. It fails unless the disk works, and is the only one that has held blocks.
 func (s *Service) Remaining() (blocks, bytes int64, err error) {
@@ -119,9 +119,7 @@ func (s *Service) Remaining() (blocks, bytes int64, err error) {
 		}
 	}
 	for _, ref := range s.cfg.Store.Unlisted() {
-		if !s.isTorn(ref) {
-			unreadable = append(unreadable, store.Info{Ref: ref})
-		}
+		unreadable = append(unreadable, store.Info{Ref: ref})
 	}
 	needed, err := s.stillNeeded(unreadable)
 	if err != nil {

@@ -2,12 +2,11 @@ package repair
 
 // A retiring host cannot hand on a block that it cannot read. But the file may be whole, or have the last good chunks.
 // So it holds the retirement up like any other, until three other homes have the block or nobody needs it.
+// A write that a power cut tore looks like a damaged last copy, so only the index can excuse it.
 
 import (
 	"context"
-	"errors"
 	"fmt"
-	"io/fs"
 	"slices"
 	"time"
 
@@ -24,14 +23,6 @@ const (
 	// searchPatience is how long the hosts of one volume are waited for.
 	searchPatience = 10 * time.Second
 )
-
-// isTorn reports whether an unlisted file can be read, and is no whole block. A power cut leaves such files of writes
-// that it did not let finish. They can never be handed on, and are never collected.
-func (s *Service) isTorn(ref block.Ref) bool {
-	_, err := s.cfg.Store.Get(ref)
-	_, unread := errors.AsType[*fs.PathError](err)
-	return errors.Is(err, block.ErrDamaged) && !unread
-}
 
 // stillNeeded returns those of the unreadable blocks that this host may not yet leave with. It fails for one that waiting
 // will not save.
