@@ -720,6 +720,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`sick-after-reboot`](bug-sick-after-reboot.md): Laptops called their disks failing after a power cut
 - [`sick-disk-wait`](bug-sick-disk-wait.md): One sick disk holds requests up
 - [`signed-link-header`](bug-signed-link-header.md): An upload link that signed a header and carried it in its query got 403
+- [`sigv2-refuses-some-reads`](bug-sigv2-refuses-some-reads.md): Some reads that boto3 signs with SigV2 are refused
 - [`silent-exit`](bug-silent-exit.md): A cancelled call could end a node as if it had been stopped
 - [`silent-host`](bug-silent-host.md): One host that never replied stopped the others' repair
 - [`silent-stop`](bug-silent-stop.md): A clean stop of the node made the aws cli exit with 0, with a file missing or short

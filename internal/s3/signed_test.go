@@ -8,6 +8,9 @@ import (
 	"strings"
 	"testing"
 	"time"
+
+	"keyroute.example/keyroute/internal/knownbug"
+	"keyroute.example/keyroute/internal/s3/s3test"
 )
 
 // linkFor is a version 2 link with the signature of a text. params are names and values in turn.
@@ -77,4 +80,38 @@ func TestASignedHeaderCannotBeCutAtAComma(t *testing.T) {
 	r.Header["X-Amz-Copy-Source"] = []string{"box/a", "b"}
 	f.Send(r).Is(200)
 	f.Holds("/box/copy", "public")
+}
+
+// boto3 signs only the parameters on an old list, which lacks these.
+func TestReadsAsBoto3SignsThemWithVersion2(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "sigv2-refuses-some-reads", `got 403 .*SignatureDoesNotMatch`) {
+		return
+	}
+	f := setup(t)
+	f.Do("PUT", "/safe", "", "X-Amz-Bucket-Object-Lock-Enabled", "true").Is(200)
+	f.Do("PUT", "/safe/k", "text", lockModeHeader, "GOVERNANCE", "X-Amz-Object-Lock-Legal-Hold", "ON",
+		"X-Amz-Object-Lock-Retain-Until-Date", time.Now().Add(time.Hour).UTC().Format(time.RFC3339)).Is(200)
+	get := func(target, signed string) s3test.Answer {
+		r, err := http.NewRequest("GET", f.URL+target, nil)
+		must(t, err)
+		date, amz := time.Now().UTC().Format(http.TimeFormat), ""
+		r.Header.Set("Date", date)
+		if strings.HasSuffix(target, "?attributes") {
+			r.Header.Set("X-Amz-Object-Attributes", "ETag")
+			amz = "x-amz-object-attributes:ETag\n"
+		}
+		r.Header.Set("Authorization", "AWS full:"+signV2("GET\n\n\n"+date+"\n"+amz+signed))
+		return f.Send(r)
+	}
+	reads := []string{"/safe/k?retention", "/safe/k?legal-hold", "/safe/k?attributes", "/safe/?encryption"}
+	for _, target := range reads {
+		if status := get(target, target).Status; status != 200 {
+			t.Fatalf("%s, signed in full, has the status %d", target, status)
+		}
+	}
+	for _, target := range reads {
+		path, _, _ := strings.Cut(target, "?")
+		get(target, path).Is(200)
+	}
 }
