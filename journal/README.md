@@ -604,6 +604,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`repeat-then-copy`](bug-repeat-then-copy.md): After a repeated Complete, an object's metadata could not be changed while a laptop slept
 - [`repeated-complete-invalid-part`](bug-repeated-complete-invalid-part.md): A repeated Complete got 400 although its object was stored
 - [`repeated-complete-lacks-checksum`](bug-repeated-complete-lacks-checksum.md): After an overwrite, a repeated Complete lacked the first answer's checksum
+- [`repeated-complete-lacks-version-id`](bug-repeated-complete-lacks-version-id.md): A repeated Complete loses its version ID
 - [`repeated-complete-overwrites`](bug-repeated-complete-overwrites.md): A repeated Complete put its object back over a later PUT or DELETE
 - [`repeated-delete-gets-507`](bug-repeated-delete-gets-507.md): With a full index, a repeated delete by ID got 507
 - [`replace-hits-later-write`](bug-replace-hits-later-write.md): The page's Replace overwrote a version that the member had not been asked about

@@ -274,7 +274,8 @@ func (upload *found) close(ctx context.Context, done *format.Completion) error {
 	if done != nil {
 		tombstone.Detail.Attributes = done.Attributes
 	}
-	if done != nil && done.Result.Label.Serial != 0 {
+	// The result is a head, or a version that an earlier Complete has made. Only a head has a Serial.
+	if done != nil && (format.Content{Summary: done.Result}).IsVersioned() {
 		label := done.Result.Label
 		label.Unfiled = nil
 		tombstone.Detail.CompletedAs = &label

@@ -247,3 +247,30 @@ func TestARepeatedCompleteIsNotRefusedForAPartThatWasReplacedMeanwhile(t *testin
 		}
 	}
 }
+
+// The second Complete finds the version that the first has made, and leaves the answer for the third.
+func TestEveryRepeatOfACompleteGetsItsVersionID(t *testing.T) {
+	for name, versioning := range map[string]object.Versioning{"plain": plain, "versioned": versioned, "suspended": {Status: object.Suspended}} {
+		t.Run(name, func(t *testing.T) {
+			inStreet(t, 3, versioning, func(s street) {
+				ctx := s.t.Context()
+				id, err := s.owner.CreateUpload(ctx, bucket, "k", nil)
+				s.must(err)
+				part, err := s.owner.PutPart(ctx, bucket, "k", id, 1, body("upload"))
+				s.must(err)
+				dying := s.device("owner", func(c *object.Config) { c.Index = unclosing{c.Index} })
+				_, err = dying.CompleteUpload(ctx, bucket, "k", id, []object.Part{part}, nil)
+				s.want(err, object.ErrUnavailable)
+				first, err := s.owner.Stat(ctx, bucket, "k")
+				s.must(err)
+				for repeat := range 2 {
+					done, err := s.owner.CompleteUpload(ctx, bucket, "k", id, []object.Part{part}, nil)
+					s.must(err)
+					if done.VersionID != first.VersionID {
+						s.t.Errorf("repeat %d got the version %q, want %q", repeat+1, done.VersionID, first.VersionID)
+					}
+				}
+			})
+		})
+	}
+}
