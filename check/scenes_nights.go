@@ -119,7 +119,7 @@ func (c *Coop) oneNight(stay int, gap, dark float64) {
 	rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
 	sleepers := hosts[stay:]
 	wake := map[*Node]func(){}
-	victim := pick(sleepers[len(sleepers)-3:]...)
+	victim := pick(sleepers[max(0, len(sleepers)-3):]...)
 	kind := pick("old disk", "empty disk", "")
 	if *goodDisks {
 		kind = ""

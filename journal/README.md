@@ -50,7 +50,9 @@ the plan from which the work began, which is not in the repository. Start with [
 - [The outside check, on the bench, conditions, habits and parity](outside-check-of-the-bench.md)
 - [The outside check, on shared rounds and the journal of blocks](outside-check-of-shared-rounds.md)
 - [The last outside check of 0.5](last-check-of-0.5.md)
-- [The scenes, during the fixes of 0.6](scenes-of-0.6.md)
+- [The scenes and scripts, on 0.6](scenes-of-0.6.md)
+- [The last outside check of 0.6](last-check-of-0.6.md)
+- [What the fixes of 0.6 cost](cost-of-0.6.md)
 - [Old against new at full size, and the bottleneck step by step](old-against-new-full-size.md)
 - [Old against new at full size, in strict turns, up to capacity](old-against-new-capacity.md)
 
