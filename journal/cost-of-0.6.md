@@ -26,6 +26,19 @@ Two earlier commits had the same command:
 | 5d910131: processor, s | 372, 317, 345 | 392, 352, 315 |
 | 5d910131: on time, % | 100, 99.93, 100 | 100, 100, 100 |
 
+## `long-night` at a0ca2ee1
+
+`keyroute-lab run workloads/long-night.json --scale 0.03 --duration 45s --known-habits`
+
+| | 0.5 | With the fixes |
+|---|---|---|
+| On time, % | 99.70, 98.80, 99.55 | 97.59, 99.25, 98.65 |
+| Refused, as most seats slept | 0, 5, 0 | 7, 0, 7 |
+| Wall, s | 213, 196, 253 | 213, 230, 225 |
+| Processor, s | 425, 502, 487 | 455, 435, 451 |
+
+The fixes did worse in two pairs of three, which was not traced. The machine's cores were contended in the first run with the fixes, and in the second of 0.5.
+
 ## `long-night` at 5d910131
 
 `keyroute-lab run workloads/long-night.json --scale 0.05 --duration 90s --known-habits`
