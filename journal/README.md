@@ -503,6 +503,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`night-no-volume`](bug-night-no-volume.md): At night, writes were refused although two homes were awake
 - [`night-quota`](bug-night-quota.md): At night a member could use only a fifth of their quota
 - [`night-relay`](bug-night-relay.md): Three homes that took turns did not carry a night
+- [`night-test-draws-lids-at-once`](bug-night-test-draws-lids-at-once.md): The night's test could ask for what no quorum gives
 - [`night-visits`](bug-night-visits.md): A laptop that never sleeps kept deleted data for weeks
 - [`night-wrong-laptop`](bug-night-wrong-laptop.md): A home's seat stayed on its laptop that sleeps
 - [`nightly-shutdowns`](bug-nightly-shutdowns.md): Deleted data was never collected if three laptops were shut down every night

@@ -13,10 +13,10 @@ In 25 evenings with the fix, such epochs mostly ended 4.8 s after their first li
 
 **Test.** `TestAShrunkenEpochReplacesASleeperBeforeMoreLidsClose` fails without the fix, with the same words.
 
-**What is left.** The night's test is unchanged. Its random order can still close most of an epoch's lids before presence has told of the first, which is [lids-at-once](bug-lids-at-once.md).
-A form that left such buckets out was tried and taken back, as it was a waiver.
+**What is left.** A random order can still close most of an epoch's lids before presence has told of the first, which is [lids-at-once](bug-lids-at-once.md).
+A form that left such buckets out was tried and taken back, as it was a waiver. The night's test now has [fixed orders](bug-night-test-draws-lids-at-once.md).
 
-These are the odds that a run of 20 evenings fails. They are computed from the logged epochs, and not measured.
+These are the odds that a run of 20 random evenings fails. They are computed from the logged epochs, and not measured.
 
 | | Odds | But |
 |---|---|---|

@@ -4,8 +4,6 @@ package index_test
 
 import (
 	"errors"
-	"fmt"
-	"math/rand/v2"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -14,7 +12,6 @@ import (
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/knownbug"
-	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -86,41 +83,6 @@ func TestThreeSeatsGoOnByAWordAfterAPowerCutThoughOneDiskIsFull(t *testing.T) {
 		s.resume(s.Hosts[1:]...)
 		time.Sleep(time.Minute)
 		s.expect(s.gw, "a", "1")
-	})
-}
-
-// Sixteen homes never sleep, which is enough. All other lids close within a minute, and presence is as late as on a busy mesh.
-func TestANightIsServedThoughBedtimeTakesAMinute(t *testing.T) {
-	long(t)
-	// The order of the lids decides, so twenty are tried.
-	for evening := 0; evening < 20 && !t.Failed(); evening++ {
-		// The outer test waits for the inner one, which is parallel.
-		t.Run(fmt.Sprint(evening), func(t *testing.T) { t.Run("bedtime", closeLidsWithinAMinute) })
-	}
-}
-
-func closeLidsWithinAMinute(t *testing.T) {
-	options := large
-	options.Buckets, options.HintDelay = 24, 4*time.Second
-	play(t, options, func(s scene) {
-		var sleepers []*indextest.Host
-		for i, h := range s.Hosts {
-			if owl := i%6 == 0; owl {
-				h.SetHabit(roster.UpEveryNight)
-			} else {
-				sleepers = append(sleepers, h)
-			}
-		}
-		s.writeFor(time.Second)
-		time.Sleep(time.Minute)
-		for _, i := range rand.Perm(len(sleepers)) {
-			sleepers[i].Sleep()
-			time.Sleep(time.Minute / time.Duration(len(sleepers)))
-		}
-		time.Sleep(time.Minute)
-		if tried, failed := s.writeFor(time.Second / 2); len(failed) > 0 {
-			s.t.Fatalf("%d of %d buckets refuse: %v", len(failed), tried, failed)
-		}
 	})
 }
 
