@@ -1,7 +1,13 @@
-# Some reads that boto3 signs with SigV2 are refused
+# Some reads that boto3 signs with SigV2 were refused
 
-**Open. Found** by a model tester. GetObjectRetention, GetObjectLegalHold, GetObjectAttributes and GetBucketEncryption get 403 `SignatureDoesNotMatch`. With SigV4 they work.
+**Fixed for reads. Found** by a model tester. GetObjectRetention, GetObjectLegalHold, GetObjectAttributes and GetBucketEncryption got 403 `SignatureDoesNotMatch`.
 
-**Cause.** boto3 signs only the parameters on an old list, so for `?retention` it signs the bare path. `v2Texts` demands every parameter but those that only shape a listing. If it took the bare path, a link to an object would also open its retention. No fix has been tried.
+**Cause.** boto3 signs only the parameters on an old list, so for `?retention` it signs the bare path. The gateway demanded every parameter but those that only shape a listing.
 
-**Test.** `TestReadsAsBoto3SignsThemWithVersion2` is the expected failure. It signs by hand, and first shows that the four reads work if their parameter is signed.
+**Fix.** A GET that is signed in its header may leave out the seven selectors that boto3 does. A link must still sign them.
+
+**Test.** `TestReadsAsBoto3SignsThemWithVersion2` fails without the fix.
+
+**Cost.** Whoever overhears a SigV2 GET can read those facts of the same object or bucket for 15 minutes, in which they could already repeat the GET.
+
+**What is left** is `sigv2-refuses-some-settings`. boto3 signs DeleteBucketEncryption just as DeleteBucket, and PutObjectLegalHold just as PutObject. To take those would let one write's signature open another, so they are refused, now with the true reason: `TestAVersion2SignatureOfOneWriteOpensNoOther`. `TestALegalHoldAsBoto3SignsItWithVersion2` is the expected failure.

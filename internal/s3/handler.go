@@ -91,7 +91,7 @@ func New(c Config) http.Handler {
 		door:     conn.Door{Queue: c.Queue, Spool: c.Spool, Wall: c.Now},
 		auth: &auth.Verifier{
 			Keys: c.Keys, Now: c.Now, Names: c.Names, Lifted: contentHeaders,
-			Region: Region, Signed: v2Signed(), Unsigned: v2Unsigned, Refused: c.RefusedLinks,
+			Region: Region, Signed: v2Signed(), Unsigned: v2Unsigned, Omitted: v2Omitted, Refused: c.RefusedLinks,
 		},
 		shutOut: c.ShutOut,
 		log:     c.Log,

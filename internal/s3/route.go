@@ -251,6 +251,12 @@ func (r *request) parseTarget() error {
 var v2Unsigned = slices.Concat(listParams, listV2Params, uploadsParams, bucketsParams, partsParams, versionsParams,
 	[]string{"list-type", "x-id"})
 
+// v2Omitted are the selectors that boto3 leaves out of a version 2 signature. Each reads facts about an object, or a
+// bucket's setting that cannot be changed. A write must sign them, or DeleteBucket's signature would do for another.
+var v2Omitted = []string{
+	"retention", "legal-hold", "attributes", "encryption", "policyStatus", "publicAccessBlock", "ownershipControls",
+}
+
 // v2Signed lists the other parameters that some operation takes.
 func v2Signed() (names []string) {
 	for _, op := range operations {

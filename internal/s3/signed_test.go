@@ -82,36 +82,62 @@ func TestASignedHeaderCannotBeCutAtAComma(t *testing.T) {
 	f.Holds("/box/copy", "public")
 }
 
+// sendV2 sends a request that has in its header a version 2 signature of the path that is given as signed.
+func (f *fixture) sendV2(method, target, signed string, body ...string) s3test.Answer {
+	r, err := http.NewRequest(method, f.URL+target, strings.NewReader(strings.Join(body, "")))
+	must(f.T, err)
+	date, amz := time.Now().UTC().Format(http.TimeFormat), ""
+	r.Header.Set("Date", date)
+	if strings.HasSuffix(target, "?attributes") {
+		r.Header.Set("X-Amz-Object-Attributes", "ETag")
+		amz = "x-amz-object-attributes:ETag\n"
+	}
+	r.Header.Set("Authorization", "AWS full:"+signV2(method+"\n\n\n"+date+"\n"+amz+signed))
+	return f.Send(r)
+}
+
 // boto3 signs only the parameters on an old list, which lacks these.
 func TestReadsAsBoto3SignsThemWithVersion2(t *testing.T) {
 	t.Parallel()
-	if knownbug.Open(t, "sigv2-refuses-some-reads", `got 403 .*SignatureDoesNotMatch`) {
+	f, soon := setup(t), inAnHour()
+	f.Do("PUT", "/safe", "", "X-Amz-Bucket-Object-Lock-Enabled", "true").Is(200)
+	f.Do("PUT", "/safe/k", "text", lockModeHeader, "GOVERNANCE", "X-Amz-Object-Lock-Legal-Hold", "ON",
+		"X-Amz-Object-Lock-Retain-Until-Date", time.Now().Add(time.Hour).UTC().Format(time.RFC3339)).Is(200)
+	for _, target := range []string{
+		"/safe/k?retention", "/safe/k?legal-hold", "/safe/k?attributes",
+		"/safe/?encryption", "/safe/?policyStatus", "/safe/?publicAccessBlock", "/safe/?ownershipControls",
+	} {
+		path, selector, _ := strings.Cut(target, "?")
+		f.sendV2("GET", target, target).Is(200)
+		f.sendV2("GET", target, path).Is(200)
+		f.Use("GET", f.linkFor("GET\n\n\n"+soon+"\n"+path, path, soon, selector, ""), "").Is(403, "SignatureDoesNotMatch")
+	}
+	for _, target := range []string{"/safe/k?tagging", "/safe/k?retention&versionId=null"} {
+		f.sendV2("GET", target, "/safe/k").Is(403, "SignatureDoesNotMatch")
+	}
+}
+
+func TestAVersion2SignatureOfOneWriteOpensNoOther(t *testing.T) {
+	t.Parallel()
+	f := setup(t)
+	f.sendV2("DELETE", "/box/?encryption", "/box/?encryption").Is(204)
+	for _, target := range []string{"PUT /box/k?legal-hold", "PUT /box/k?retention", "DELETE /box/?encryption"} {
+		method, target, _ := strings.Cut(target, " ")
+		path, _, _ := strings.Cut(target, "?")
+		answer := f.sendV2(method, target, path).Is(403, "SignatureDoesNotMatch")
+		if !strings.Contains(answer.Field("Message"), "use version 4") {
+			t.Errorf("%s gives %q", target, answer.Body)
+		}
+	}
+}
+
+func TestALegalHoldAsBoto3SignsItWithVersion2(t *testing.T) {
+	t.Parallel()
+	if knownbug.Open(t, "sigv2-refuses-some-settings", `got 403 .*use version 4`) {
 		return
 	}
 	f := setup(t)
 	f.Do("PUT", "/safe", "", "X-Amz-Bucket-Object-Lock-Enabled", "true").Is(200)
-	f.Do("PUT", "/safe/k", "text", lockModeHeader, "GOVERNANCE", "X-Amz-Object-Lock-Legal-Hold", "ON",
-		"X-Amz-Object-Lock-Retain-Until-Date", time.Now().Add(time.Hour).UTC().Format(time.RFC3339)).Is(200)
-	get := func(target, signed string) s3test.Answer {
-		r, err := http.NewRequest("GET", f.URL+target, nil)
-		must(t, err)
-		date, amz := time.Now().UTC().Format(http.TimeFormat), ""
-		r.Header.Set("Date", date)
-		if strings.HasSuffix(target, "?attributes") {
-			r.Header.Set("X-Amz-Object-Attributes", "ETag")
-			amz = "x-amz-object-attributes:ETag\n"
-		}
-		r.Header.Set("Authorization", "AWS full:"+signV2("GET\n\n\n"+date+"\n"+amz+signed))
-		return f.Send(r)
-	}
-	reads := []string{"/safe/k?retention", "/safe/k?legal-hold", "/safe/k?attributes", "/safe/?encryption"}
-	for _, target := range reads {
-		if status := get(target, target).Status; status != 200 {
-			t.Fatalf("%s, signed in full, has the status %d", target, status)
-		}
-	}
-	for _, target := range reads {
-		path, _, _ := strings.Cut(target, "?")
-		get(target, path).Is(200)
-	}
+	f.Do("PUT", "/safe/k", "text").Is(200)
+	f.sendV2("PUT", "/safe/k?legal-hold", "/safe/k", "<LegalHold><Status>ON</Status></LegalHold>").Is(200)
 }

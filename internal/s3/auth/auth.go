@@ -92,6 +92,8 @@ type Verifier struct {
 	Region string
 	// Signed and Unsigned are the operations' parameters that a version 2 signature covers, and those it leaves out.
 	Signed, Unsigned []string
+	// Omitted are those of Signed that a GET may leave out, if it is signed in its header.
+	Omitted []string
 	// Refused lists the version 2 links that must not work. It may be nil.
 	Refused *config.RefusedLinks
 

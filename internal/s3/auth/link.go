@@ -55,7 +55,7 @@ func (a *Verifier) verifyV2Link(r *Request) (Signer, error) {
 	if err := a.liftParameters(r); err != nil {
 		return Signer{}, err
 	}
-	s, err := a.checkV2Request(r, id, signature, expires)
+	s, err := a.checkV2Request(r, id, signature, expires, nil)
 	if err != nil {
 		return Signer{}, err
 	}

@@ -5,7 +5,9 @@ import (
 	"crypto/hmac"
 	"crypto/sha1"
 	"encoding/base64"
+	"errors"
 	"maps"
+	"net/http"
 	"net/mail"
 	"slices"
 	"strings"
@@ -48,18 +50,27 @@ func (a *Verifier) verifyV2Header(r *Request, credential string) (Signer, error)
 	if err := a.checkAge(r, signed, 0); err != nil {
 		return Signer{}, err
 	}
-	return a.checkV2Request(r, id, signature, dateLine)
+	if r.Method != http.MethodGet {
+		return a.checkV2Request(r, id, signature, dateLine, nil)
+	}
+	// A link's signature cannot get here, as its expiry is no date.
+	return a.checkV2Request(r, id, signature, dateLine, a.Omitted)
 }
 
-// checkV2Request checks a version 2 signature, from a header or a link.
-func (a *Verifier) checkV2Request(r *Request, id, signature, date string) (Signer, error) {
+// checkV2Request checks a version 2 signature, from a header or a link. It need not cover the optional parameters.
+func (a *Verifier) checkV2Request(r *Request, id, signature, date string, optional []string) (Signer, error) {
 	for name, value := range r.Query {
 		if !slices.Contains(a.Unsigned, name) && a.readsAsMore(name+"="+value) {
 			return Signer{}, refusal.InvalidArgument.Because("a version 2 signature cannot cover the parameter %q, "+
 				"which holds a line break or another parameter: use version 4", name)
 		}
 	}
-	s, err := a.checkV2(id, signature, a.v2Texts(r, date)...)
+	s, err := a.checkV2(id, signature, append(a.v2Texts(r, date, nil), a.v2Texts(r, date, optional)...)...)
+	if errors.Is(err, refusal.Signature) {
+		if _, partly := a.checkV2(id, signature, a.v2Texts(r, date, a.Omitted)...); partly == nil {
+			err = refusal.Signature.Because("this version 2 signature leaves out what is asked for: use version 4")
+		}
+	}
 	if err != nil {
 		return Signer{}, err
 	}
@@ -78,7 +89,7 @@ func (a *Verifier) readsAsMore(parameter string) bool {
 }
 
 // v2Texts are the spellings of what a version 2 signature covers. A link has its expiry for the date.
-func (a *Verifier) v2Texts(r *Request, date string) []string {
+func (a *Verifier) v2Texts(r *Request, date string, without []string) []string {
 	lines := []string{r.Method, r.Header.Get("Content-Md5"), r.Header.Get("Content-Type"), date}
 	var amz []string
 	for name := range r.Header {
@@ -92,7 +103,7 @@ func (a *Verifier) v2Texts(r *Request, date string) []string {
 	}
 	query, separator := "", "?"
 	for _, name := range slices.Sorted(maps.Keys(r.Query)) {
-		if !slices.Contains(a.Unsigned, name) {
+		if !slices.Contains(a.Unsigned, name) && !slices.Contains(without, name) {
 			query += separator + name
 			separator = "&"
 			if value := r.Query[name]; value != "" {
