@@ -94,6 +94,9 @@ func (v *village) startSuccessor(voters ...*machine) {
 	v.t.Helper()
 	for i, want := range []string{"1 of 3", "2 of 3", "Carried"} {
 		voters[i].sees(fmt.Sprint("Votes so far: ", i), "rescue")
+		if i == 1 {
+			voters[i].sees("Votes so far: 1", "status")
+		}
 		voters[i].prints(want, "rescue", "successor", "--yes")
 	}
 }
@@ -136,7 +139,8 @@ func TestBucketsOutlastTwoLossesOfHalfTheHomes(t *testing.T) {
 	together(append(slices.Clone(lost), tablet), (*machine).crash)
 
 	ann.sees("refuse all requests: backup, photos", "rescue")
-	ann.sees("keyroute rescue successor", "status")
+	ann.sees("keyroute rescue successor", "rescue")
+	ann.sees("disks are gone for good, run `keyroute rescue`.", "status") // which cannot tell this from a nap
 	ann.refuses("no successor serves yet", "rescue", "restore", "--yes")
 	ann.givesBack(ann.shownAs("backup"), folder, "--no-lock")
 	ann.refuses("add --yes", "rescue", "successor")

@@ -1,6 +1,6 @@
 # Small faults of the page
 
-**Fixed but for one. Found** by a model tester of the page.
+**Found** by a model tester of the page.
 
 | It showed | Cause | Fix | Test |
 |---|---|---|---|
@@ -11,8 +11,7 @@
 | Red notices stayed | Only Dismiss removed them. | So does choosing a screen in the menu. | `TestVersionsBringsBackTheChosenOneAndBackClosesAFile` |
 | Back left the album of an open photo | The viewer had no entry in the history. | It has one. No real phone was tried. | The same |
 | The chooser refused `~/Documents` | Only a shell expanded that. | The page does. | `TestThePhraseAloneRestoresABackupOnANewComputer` |
+| A nap brought the advice to vote for a successor | A report cannot tell a nap from a fire, and said all that `keyroute rescue` does. | Until somebody has voted, it only names that command. | `TestBucketsOutlastTwoLossesOfHalfTheHomes` |
 | restic's advice on stale locks | | It did not show again, so only the test is new. | `TestALockIsExplainedWithoutResticsAdvice` |
 
-**Cost.** None.
-
-**What is left.** Within a minute of a nap, Space says how to vote for a successor "if the laptops or their disks are gone for good". A report cannot tell a nap from a fire in its first two days, and after a fire that is the advice which members need at once. `TestANapBringsNoAdviceToVoteForASuccessor` is the expected failure.
+**Cost.** After a fire, the first member needs one more command to learn of the vote.

@@ -9,14 +9,12 @@ import (
 	"regexp"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/aws/aws-sdk-go-v2/service/s3"
 	"github.com/aws/aws-sdk-go-v2/service/s3/types"
 
 	"keyroute.example/keyroute/e2e/coop"
 	"keyroute.example/keyroute/internal/api"
-	"keyroute.example/keyroute/internal/knownbug"
 )
 
 func TestAFileThatIsSavedAgainWhileItIsSentIsNotStored(t *testing.T) {
@@ -142,29 +140,4 @@ func TestAFormerGuestsSpaceCountsWhatTheyLeftBehind(t *testing.T) {
 	coop.Run(t, ann.command("bucket", "unshare", "wedding", "Bob"))
 	p.click("Space")
 	p.await(`/^\d{3}(\.\d)? kB/.test(document.querySelector(".figure")?.innerText)`)
-}
-
-func TestANapBringsNoAdviceToVoteForASuccessor(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "page-small-faults", `a nap brings the advice`) {
-		return
-	}
-	c, _ := demo(t)
-	c.Gateway(0).CreateBucket("papers")
-	for _, laptop := range c.Hosts()[1:] {
-		laptop.Pause()
-		defer laptop.Resume()
-	}
-	computer, report := newDevice(t), ""
-	computer.Dir = c.Gateway(0).Dir
-	coop.Eventually(t, 3*time.Minute, func() error { // Space shows this report's sentences
-		out, _ := computer.command("status", "--json").Output()
-		if report = string(out); !strings.Contains(report, "cannot answer") {
-			return errors.New(report)
-		}
-		return nil
-	})
-	if strings.Contains(report, "rescue successor") {
-		t.Error("a nap brings the advice to vote for a successor")
-	}
 }

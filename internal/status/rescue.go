@@ -29,6 +29,11 @@ type Advice struct {
 
 // Advise takes an Overview with no View if there is no sign that anything is stuck.
 func (s *Service) Advise(ctx context.Context, overview stuck.Overview) (Advice, error) {
+	return s.advise(ctx, overview, true)
+}
+
+// advise is Advise for one who may not have asked for a rescue.
+func (s *Service) advise(ctx context.Context, overview stuck.Overview, asked bool) (Advice, error) {
 	a, state := Advice{Level: Good}, s.cfg.Roster()
 	var cases []stuck.Case
 	if overview.View != nil {
@@ -54,7 +59,7 @@ func (s *Service) Advise(ctx context.Context, overview stuck.Overview) (Advice, 
 		a.say(Trouble, "Meanwhile `keyroute rescue read` shows what any laptop still has of your buckets.")
 	}
 	if a.Stuck > 0 && deadEnds > 0 {
-		a.saySuccessor(state)
+		a.saySuccessor(state, asked)
 	}
 	a.sayRestore()
 	return a, ctx.Err()
@@ -104,12 +109,17 @@ func (a *Advice) sayWaits(state *ledger.State, cases []stuck.Case, answering []i
 	}
 }
 
-func (a *Advice) saySuccessor(state *ledger.State) {
+// saySuccessor says how to vote. A nap looks just like a loss, so one who has not asked is told only once another has voted.
+func (a *Advice) saySuccessor(state *ledger.State, asked bool) {
 	votes := 0
 	for _, p := range state.Proposals() {
 		if !p.InForce {
 			votes = max(votes, len(p.Voters))
 		}
+	}
+	if !asked && votes == 0 {
+		a.say(Trouble, "If the laptops or their disks are gone for good, run `keyroute rescue`.")
+		return
 	}
 	a.say(Trouble, "If the laptops or their disks are gone for good, %s must run `keyroute rescue successor`. "+
 		"Votes so far: %d.",
@@ -189,7 +199,7 @@ func (s *Service) noteRescue(ctx context.Context, r *Report, state *ledger.State
 	if r.Repair.Halted != "" || unlisted || slices.ContainsFunc(state.Successors(), untaken) {
 		overview, _ = s.cfg.Survey(ctx) // it fails only with ctx, which the report then does too
 	}
-	advice, _ := s.Advise(ctx, overview)
+	advice, _ := s.advise(ctx, overview, false)
 	if len(advice.Lines) > 0 {
 		r.Rescue = &Answer{advice.Level, strings.Join(advice.Lines, " ")}
 	}
