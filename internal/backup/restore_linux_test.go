@@ -123,6 +123,60 @@ func editAndResume(t *testing.T, leaseLeft time.Duration) {
 	}
 }
 
+// interrupt leaves a restore of papers unfinished. It returns its folder, and a function that runs it again.
+func (l *laptop) interrupt() (unfinished string, resume func() error) {
+	l.change(Change{Add: l.paths("papers")})
+	l.backsUpAll()
+	from := Spot{l.snapshots()[0].Ref, l.path("papers")}
+	resume = func() error { return l.Restore(l.t.Context(), from, l.path("disk/new"), func(int64) {}) }
+	l.write(contents{"disk/new/in the way": ""})
+	if err := resume(); !errors.Is(err, os.ErrExist) {
+		l.t.Fatalf("the first try gives %v", err)
+	}
+	l.must(os.RemoveAll(l.path("disk/new")))
+	found, err := fs.Glob(os.DirFS(l.home), "disk/new (*")
+	l.must(err)
+	return l.path(found[0]), resume
+}
+
+func TestAResumedRestoreReplacesNoFileOfAFolderThatWasMovedThere(t *testing.T) {
+	l := newQuickLaptop(t)
+	if birthOf(l.home) == 0 {
+		t.Skip("needs a disk that has dates of birth")
+	}
+	l.write(contents{"papers/work/thesis": "chapter one", "mine/thesis": "chapter two"})
+	l.must(os.Chtimes(l.path("mine/thesis"), time.Time{}, time.Unix(1e9, 0)))
+	unfinished, resume := l.interrupt()
+	work := filepath.Join(unfinished, "papers/work")
+	l.must(errors.Join(os.RemoveAll(work), os.Rename(l.path("mine"), work)))
+	if err := resume(); err == nil || !strings.Contains(err.Error(), "work/thesis") {
+		t.Fatalf("after the move: %v", err)
+	}
+	l.must(os.Rename(work, l.path("mine")))
+	l.must(resume())
+	for path, wanted := range map[string]string{"mine/thesis": "chapter two", "disk/new/papers/work/thesis": "chapter one"} {
+		if got, err := os.ReadFile(l.path(path)); string(got) != wanted {
+			t.Errorf("%s has %q: %v", path, got, err)
+		}
+	}
+}
+
+func TestARestoreGoesOnAfterItsFolderWasMovedToAnotherDisk(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "moved-restore-refuses", "changed since this restore stopped") {
+		return
+	}
+	l := newQuickLaptop(t)
+	l.write(contents{"papers/thesis": "chapter one"})
+	unfinished, resume := l.interrupt()
+	// The restore stopped an hour ago, before restic had dated the file.
+	l.must(os.Chtimes(filepath.Join(unfinished, "papers/thesis"), time.Time{}, time.Now().Add(-time.Hour)))
+	leaseOf(unfinished).endIn(-time.Hour)
+	l.must(os.Rename(l.path("disk"), l.path("small disk")))
+	l.must(exec.Command("cp", "-a", l.path("small disk"), l.path("disk")).Run())
+	l.must(resume())
+}
+
 func TestAResumedRestoreFindsNoPipeInItsWay(t *testing.T) {
 	top := t.TempDir()
 	if err := errors.Join(syscall.Mkfifo(filepath.Join(top, "pipe"), 0o600), prepareToResume(top)); err != nil {

@@ -36,21 +36,24 @@ func (s *Service) refuseEdits(ctx context.Context, from Spot, unfinished string)
 	} else if err != nil {
 		return err
 	}
-	later := map[string]time.Time{}
+	// A file in a folder that was moved here keeps its times. But restic has touched none before its own folder was made.
+	began := time.Unix(0, birthOf(unfinished))
+	isRestics := func(at time.Time) bool { return !at.Before(began) && !at.After(ended.ModTime()) }
+	foreign := map[string]time.Time{}
 	_ = filepath.Walk(unfinished, func(file string, info fs.FileInfo, err error) error {
-		if err == nil && info.Mode().IsRegular() && touched(file, info).After(ended.ModTime()) {
-			later[file] = info.ModTime()
+		if err == nil && info.Mode().IsRegular() && !isRestics(touched(file, info)) {
+			foreign[file] = info.ModTime()
 		}
 		return nil // what is closed to the node is closed to the member too
 	})
-	if len(later) == 0 {
+	if len(foreign) == 0 {
 		return nil
 	}
 	above, _ := path.Split(inside(from.Path))
 	var edited []string
 	look := func(e Entry) {
 		file := filepath.Join(unfinished, strings.TrimPrefix(e.Path, above))
-		if date, isLater := later[file]; isLater && !date.Equal(e.Modified) {
+		if date, isForeign := foreign[file]; isForeign && !date.Equal(e.Modified) {
 			edited = append(edited, file)
 		}
 	}
