@@ -265,6 +265,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`chosen-link-restores-nothing`](bug-chosen-link-restores-nothing.md): "Restored" brought only a link to the live folder
 - [`clients-own-faults`](bug-clients-own-faults.md): Three clients lose data or give up, though the gateway answers rightly
 - [`clock-offset`](bug-clock-offset.md): Correcting a clock shut out the device's own S3 clients
+- [`clock-reset-twice-erases-backup`](bug-clock-reset-twice-erases-backup.md): A clock that was reset twice had the last backup but one erased
 - [`close-before-retired`](bug-close-before-retired.md): `home close` took an unfinished retirement
 - [`commands-hang`](bug-commands-hang.md): Commands waited for ever on a frozen node
 - [`complete-backup-unrestorable`](bug-complete-backup-unrestorable.md): A new backup was called complete, and could not be restored
@@ -337,7 +338,8 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`fan-out`](bug-fan-out.md): Batch deletes and ListBuckets took a gateway to four times its memory
 - [`far-client-silent`](bug-far-client-silent.md): Over a long path, `aws s3 sync` exited with 0 and files missing, with no fault
 - [`fast-clock-aborts-uploads`](bug-fast-clock-aborts-uploads.md): One wrong clock aborted others' uploads
-- [`fast-clock-keeps-old-backups`](bug-fast-clock-keeps-old-backups.md): After a clock was far ahead, older backups are not thinned out
+- [`fast-clock-keeps-old-backups`](bug-fast-clock-keeps-old-backups.md): After a clock was far ahead, older backups were not thinned out
+- [`fast-clock-silences-overdue`](bug-fast-clock-silences-overdue.md): A backup that was dated ahead silenced the warning of late backups
 - [`fifth-newcomer-never-gets-in`](bug-fifth-newcomer-never-gets-in.md): Four waiting devices locked every further one at their address out
 - [`file-saved-during-upload-is-mixed`](bug-file-saved-during-upload-is-mixed.md): The page stored a mix of two versions of a file
 - [`final-undone`](bug-final-undone.md): Revoking a lost phone undid an expulsion that was final
@@ -486,6 +488,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`moved-and-changed-file-in-no-backup`](bug-moved-and-changed-file-in-no-backup.md): A file that was moved and changed during a backup was not in it
 - [`moved-file-name-reused`](bug-moved-file-name-reused.md): A backup lacked a moved file whose name was used again
 - [`moved-over-file-in-no-backup`](bug-moved-over-file-in-no-backup.md): A file that was moved over another during a backup was missed
+- [`moved-restore-refuses`](bug-moved-restore-refuses.md): A restore that was moved to another disk takes its own files for edited ones
 - [`mutual-sleepers`](bug-mutual-sleepers.md): Two nodes that took each other for asleep could not meet over the trees
 - [`names-in-log`](bug-names-in-log.md): A failed ListBuckets logged a bucket's name
 - [`namesake-warns-one-voter`](bug-namesake-warns-one-voter.md): Only one voter was warned of a newcomer's name
@@ -724,7 +727,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`sick-after-reboot`](bug-sick-after-reboot.md): Laptops called their disks failing after a power cut
 - [`sick-disk-wait`](bug-sick-disk-wait.md): One sick disk holds requests up
 - [`signed-link-header`](bug-signed-link-header.md): An upload link that signed a header and carried it in its query got 403
-- [`sigv2-refuses-some-reads`](bug-sigv2-refuses-some-reads.md): Some reads that boto3 signs with SigV2 are refused
+- [`sigv2-refuses-some-reads`](bug-sigv2-refuses-some-reads.md): Some reads that boto3 signs with SigV2 were refused
 - [`silent-exit`](bug-silent-exit.md): A cancelled call could end a node as if it had been stopped
 - [`silent-host`](bug-silent-host.md): One host that never replied stopped the others' repair
 - [`silent-stop`](bug-silent-stop.md): A clean stop of the node made the aws cli exit with 0, with a file missing or short
@@ -733,6 +736,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`skipped-link-drops-its-target`](bug-skipped-link-drops-its-target.md): Skipping a link left out the folder that it led to
 - [`sleepers-make-backups-may-be-damaged`](bug-sleepers-make-backups-may-be-damaged.md): Sleeping laptops made sound backups seem damaged
 - [`slow-clock-backups-pruned-at-once`](bug-slow-clock-backups-pruned-at-once.md): Backups of a clock that was behind were erased as soon as it was right
+- [`slow-clock-ends-the-30-days`](bug-slow-clock-ends-the-30-days.md): A wrong clock ended the 30 days in which an undo mends a backup
 - [`slow-ending`](bug-slow-ending.md): A retirement, or the word that repair was done, could come minutes after the last copy
 - [`slow-line-backup-resends`](bug-slow-line-backup-resends.md): On a slow line, the backup abandoned its uploads and began them again
 - [`slow-morning`](bug-slow-morning.md): Seats missed the 60 s after a night

@@ -44,6 +44,8 @@ type Config struct {
 	S3     http.Handler // which must know the Service's Key
 	Now    func() time.Time
 	Log    *slog.Logger
+	// LaptopsTime is the time by the clocks of the Bucket's seats. It measures how long an undo is possible.
+	LaptopsTime func(context.Context) (time.Time, error)
 	// History says who has deleted a file.
 	History interface {
 		LastDeletion(ctx context.Context, bucket, key string) (undo.Deletion, error)

@@ -38,6 +38,7 @@ type laptop struct {
 	home  string
 	hosts *objecttest.Hosts
 	time  time.Time
+	ahead time.Duration // of the laptops' clocks
 	// others has the keys that another program has deleted.
 	others sync.Map
 }
@@ -70,6 +71,7 @@ func laptopOf(t *testing.T) *laptop {
 		Dir: filepath.Join(l.home, ".node"), Name: "kitchen", Device: identity.Key{1}, Member: identity.Generate(),
 		Store: store, Now: func() time.Time { return l.time }, Log: slog.New(slog.DiscardHandler),
 		S3: handler, History: l,
+		LaptopsTime: func(context.Context) (time.Time, error) { return l.time.Add(-l.ahead), nil },
 	})
 	return l
 }

@@ -85,7 +85,11 @@ func (s *Service) examine(ctx context.Context, listed map[string]string) error {
 	if err != nil {
 		return err
 	}
-	s.update(func(state *State) { state.noteVanished(gone, listed, s.now()) })
+	now, err := s.LaptopsTime(ctx)
+	if err != nil {
+		return err
+	}
+	s.update(func(state *State) { state.noteVanished(gone, listed, now) })
 	s.inventory.replace(listed)
 	if err := s.repair(ctx, nil, "index", "--no-cache"); err != nil {
 		return err
@@ -98,7 +102,7 @@ func (s *Service) examine(ctx context.Context, listed map[string]string) error {
 	if err != nil {
 		return err
 	}
-	s.update(func(state *State) { state.noteSnapshots(all, isDamaged, s.now()) })
+	s.update(func(state *State) { state.noteSnapshots(all, isDamaged, now) })
 	if err := s.tagJust(ctx, all, damagedTag, isDamaged); err != nil {
 		return err
 	}

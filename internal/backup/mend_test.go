@@ -232,6 +232,37 @@ func TestABackupThatHasVanishedIsToldOfAndCanBeBroughtBack(t *testing.T) {
 	}
 }
 
+func TestAWrongClockDoesNotEndTheWaitForAnUndo(t *testing.T) {
+	for name, c := range map[string]struct {
+		lost        string
+		found, then time.Duration // how far the clock is ahead
+	}{
+		"a backup vanishes under a slow clock": {lost: "snapshots/", found: -3000 * day},
+		"one is damaged, and the clock leaps":  {lost: "data/", then: 3000 * day},
+	} {
+		t.Run(name, func(t *testing.T) {
+			l := withPhoto(t)
+			file := l.photoPack()
+			if c.lost == "snapshots/" {
+				file = l.stored(c.lost)[0]
+			}
+			l.must(os.Remove(l.path("papers/photo")))
+			l.backsUpAll()
+			l.delete(file)
+			pruned := l.State().Pruned
+			for _, ahead := range []time.Duration{c.found, c.then, 0} {
+				l.time, l.ahead = l.time.Add(ahead-l.ahead), ahead
+				for range 4 { // a step that fails stays due
+					_, _ = l.step(t.Context())
+				}
+			}
+			if state := l.State(); !state.Pruned.Equal(pruned) || !state.Verdict(l.time).Damaged {
+				t.Errorf("%+v", state)
+			}
+		})
+	}
+}
+
 // A crash leaves an old inventory, and so does a restore of the node's directory.
 func TestABackupThatTheNodeRemovedItselfHasNotVanished(t *testing.T) {
 	l := withPhoto(t)

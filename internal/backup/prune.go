@@ -7,7 +7,7 @@ import (
 	"time"
 )
 
-const keepMonths = 12
+const keepDays, keepWeeks, keepMonths = 14, 8, 12
 
 // keep counts only the days, weeks and months that have a backup, so neither a long absence nor a wrong clock drops
 // any. Backups with different tags are counted apart, so that no other takes the place of a complete one.
@@ -16,10 +16,15 @@ const keepMonths = 12
 // with some folder.
 var keep = []string{
 	"--tag=" + verifiedTag, "--tag=", "--group-by=tags",
-	"--keep-last=3", "--keep-daily=14", "--keep-weekly=8", fmt.Sprint("--keep-monthly=", keepMonths),
+	"--keep-last=3", fmt.Sprint("--keep-daily=", keepDays), fmt.Sprint("--keep-weekly=", keepWeeks),
+	fmt.Sprint("--keep-monthly=", keepMonths),
 }
 
-var errRestoring = errors.New("a restore is under way")
+var (
+	errRestoring  = errors.New("a restore is under way")
+	errClockAhead = errors.New("this computer's clock is ahead of the laptops', by which an undo can still bring back " +
+		"what was deleted from " + Bucket)
+)
 
 func (s *Service) prune(ctx context.Context) error {
 	if s.restoring.Load() > 0 {
@@ -27,6 +32,9 @@ func (s *Service) prune(ctx context.Context) error {
 	}
 	if _, err := s.takeStock(ctx, ""); err != nil || s.State().Doubt != "" {
 		return err // a doubt makes the check due instead
+	}
+	if err := s.refuseEarlyPrune(ctx); err != nil {
+		return err
 	}
 	if err := s.unlock(ctx); err != nil {
 		return err
@@ -50,20 +58,59 @@ func (s *Service) prune(ctx context.Context) error {
 	return nil
 }
 
-// outlived names the backups of release 0.5, and those of a clock that was behind, that are followed by verified ones of
-// all the months that are kept. It takes the newest first.
+// refuseEarlyPrune fails if an undo can still mend a backup, although this device's clock says that it is too late.
+func (s *Service) refuseEarlyPrune(ctx context.Context) error {
+	state := s.State()
+	if state.Damaged == 0 && len(state.Vanished) == 0 {
+		return nil
+	}
+	now, err := s.LaptopsTime(ctx)
+	if err == nil && state.awaitsUndo(now) {
+		return errClockAhead
+	}
+	return err
+}
+
+// outlived names the backups that restic would keep for ever, as no new ones get their tags: those of release 0.5, and
+// those of earlier spells. Such a one goes once others fill all the periods that are kept.
 func outlived(all []Snapshot) (ids []string) {
-	months, keptFrom := map[string]bool{}, time.Time{}
-	for _, snapshot := range all {
-		switch follows := snapshot.follows(); {
-		case snapshot.has(postdatedTag):
-		case len(months) < keepMonths && snapshot.Complete && !snapshot.Unverified:
-			months[snapshot.Time.Format("2006-01")] = true
-			keptFrom = snapshot.Time
-		case len(months) < keepMonths:
-		case snapshot.Unverified, !follows.IsZero() && follows.Before(keptFrom):
-			ids = append(ids, snapshot.ID)
+	for _, old := range all {
+		later := periodsAfter(old, all)
+		if old.has(postdatedTag) || len(later.months) < keepMonths {
+			continue
+		}
+		delete(later.months, old.Time.Format(monthOnly)) // whose last may be that of a slow clock
+		isCovered := len(later.days) >= keepDays && len(later.weeks) >= keepWeeks && len(later.months) >= keepMonths
+		if old.Unverified || old.has(verifiedTag) && later.spell > old.spell() && isCovered {
+			ids = append(ids, old.ID)
 		}
 	}
 	return ids
+}
+
+const monthOnly = "2006-01"
+
+// periods are those in which some backups are dated.
+type periods struct {
+	days, months map[string]bool
+	weeks        map[[2]int]bool
+	spell        int // the last of theirs
+}
+
+// periodsAfter counts the verified backups that were made after one, and are dated later too. So a clock that has gone
+// back can only make that one stay longer.
+func periodsAfter(old Snapshot, all []Snapshot) periods {
+	later := periods{days: map[string]bool{}, months: map[string]bool{}, weeks: map[[2]int]bool{}}
+	for _, other := range all {
+		isSound := other.Complete && !other.Unverified && !other.has(postdatedTag)
+		if !isSound || other.spell() < old.spell() || !other.Time.After(old.Time) {
+			continue
+		}
+		year, week := other.Time.ISOWeek()
+		later.days[other.Time.Format(time.DateOnly)] = true
+		later.weeks[[2]int{year, week}] = true
+		later.months[other.Time.Format(monthOnly)] = true
+		later.spell = max(later.spell, other.spell())
+	}
+	return later
 }

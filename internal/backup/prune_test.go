@@ -3,11 +3,11 @@
 package backup
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/need"
 )
 
@@ -91,64 +91,130 @@ func TestBackupsFromAClockThatWasBehindAreKeptOnceItIsRight(t *testing.T) {
 	}
 }
 
-func TestBackupsFromAClockThatWasBehindGoAYearAfterTheyWereMade(t *testing.T) {
-	made := time.Date(2025, 3, 5, 12, 0, 0, 0, time.UTC)
-	all := []Snapshot{{Ref: Ref{ID: "slow"}, Time: made.AddDate(-7, 0, 0), Complete: true, Tags: []string{followsTag(made)}}}
-	for month := 1; month <= keepMonths; month++ {
-		if ids := outlived(all); len(ids) > 0 {
-			t.Errorf("%q go after %d months", ids, month-1)
-		}
-		all = slices.Insert(all, 0, Snapshot{Time: made.AddDate(0, month, 0), Complete: true})
+func TestTheLastBackupButOneStaysAfterTheClockWasResetTwice(t *testing.T) {
+	l := newQuickLaptop(t)
+	l.write(contents{"papers/letter": "1"})
+	today, reset := time.Date(2025, 3, 5, 12, 0, 0, 0, time.UTC), time.Date(2018, 1, 1, 12, 0, 0, 0, time.UTC)
+	for month := range keepMonths {
+		l.plant(today.AddDate(0, -1-month, 0), completeTag, verifiedTag)
 	}
-	if ids := outlived(all); !slices.Equal(ids, []string{"slow"}) {
-		t.Errorf("%q go", ids)
+	l.change(Change{Add: l.paths("papers")})
+	for _, l.time = range []time.Time{reset.Add(time.Hour), reset} {
+		l.backsUpAll()
 	}
-}
-
-func TestASlowClocksBackupsAreCountedApartBesideOneThatIsFarAhead(t *testing.T) {
-	backUpIn(t, []dated{{2035, 1}, {2024, 2035}, {2025, 2035}, {2018, 2025}, {2019, 2025}, {2026, 2035}})
-}
-
-func TestASecondSpellOfASlowClockIsCountedFromItsOwnStart(t *testing.T) {
-	backUpIn(t, []dated{{2024, 1}, {2010, 2024}, {2025, 1}, {2011, 2025}, {2012, 2025}, {2013, 2025}, {2026, 1}})
-}
-
-type dated struct{ year, follows int }
-
-// backUpIn dates backups in turn, and checks the year that each follows.
-func backUpIn(t *testing.T, years []dated) {
-	var all []Snapshot
-	for _, c := range years {
-		made := Snapshot{Time: time.Date(c.year, 3, 5, 12, 0, 0, 0, time.UTC)}
-		date := dateToFollow(all, made.Time)
-		if date.Year() != c.follows {
-			t.Errorf("that of %d follows %v", c.year, date)
-		}
-		for i, other := range all {
-			all[i].Tags = []string{followsTag(other.follows())}
-			if other.Time.After(made.Time) {
-				all[i].Tags = append(all[i].Tags, postdatedTag)
-			}
-		}
-		made.Tags = []string{followsTag(date)}
-		all = append(all, made)
+	l.after(today.Sub(l.time), backingUp, checking, pruning)
+	if all := l.snapshots(); len(all) != keepMonths+3 {
+		t.Errorf("the backups are %+v", all)
 	}
 }
 
 func TestBackupsFromBeforeAClockWasFarAheadGoInTime(t *testing.T) {
-	if knownbug.Open(t, "fast-clock-keeps-old-backups", "two years later, none goes") {
-		return
-	}
 	made := time.Date(2023, 3, 5, 12, 0, 0, 0, time.UTC)
-	ahead := Snapshot{Time: made.AddDate(12, 0, 0), Complete: true, Tags: []string{postdatedTag}}
-	all := []Snapshot{ahead, {Ref: Ref{ID: "before"}, Time: made, Complete: true}}
-	for month := 1; month <= 24; month++ {
-		next := Snapshot{Time: made.AddDate(0, month, 0), Complete: true}
-		next.Tags = []string{followsTag(dateToFollow(all, next.Time))}
-		all = slices.Insert(all, 1, next)
+	var c chronicle
+	c.backUp(made)
+	c.backUp(made.AddDate(12, 0, 0))
+	for month := 1; month <= keepDays; month++ {
+		if ids := outlived(c); len(ids) > 0 {
+			t.Errorf("%q go after %d months", ids, month-1)
+		}
+		c.backUp(made.AddDate(0, month, 0))
 	}
-	// restic thins backups out only among those with the same tags, so this one could go only as outlived.
-	if !all[1].follows().IsZero() && !slices.Contains(outlived(all), "before") {
-		t.Error("two years later, none goes")
+	if ids := outlived(c); !slices.Equal(ids, []string{"0"}) {
+		t.Errorf("%q go", ids)
+	}
+}
+
+func TestBackupsFromAClockThatWasBehindGoAYearAfterTheyWereMade(t *testing.T) {
+	made := time.Date(2025, 3, 5, 12, 0, 0, 0, time.UTC)
+	var c chronicle
+	for month := range 2 * keepMonths {
+		c.backUp(made.AddDate(0, month-2*keepMonths, 0))
+	}
+	slow := fmt.Sprint(len(c))
+	c.backUp(made.AddDate(-7, 0, 0))
+	c.backUp(made.AddDate(-7, 0, -1)) // so that it is not for restic to thin the first out
+	for month := range keepMonths {
+		if slices.Contains(outlived(c), slow) {
+			t.Errorf("it goes after %d months", month)
+		}
+		c.backUp(made.AddDate(0, month, 0))
+		c.backUp(made.AddDate(0, month, 1))
+	}
+	if !slices.Contains(outlived(c), slow) {
+		t.Error("it stays")
+	}
+}
+
+// restic goes by dates among the backups with the same tags. That is safe only if those were made in that order.
+func TestNoClockMakesAnEarlierBackupDisplaceALaterOne(t *testing.T) {
+	const backups, dates = 6, 5
+	var try func(c chronicle)
+	try = func(c chronicle) {
+		for i, later := range c {
+			for _, earlier := range c[:i] {
+				if slices.Equal(earlier.Tags, later.Tags) && earlier.Time.After(later.Time) || earlier.spell() > later.spell() {
+					t.Fatalf("in the order of their making: %+v", c)
+				}
+			}
+		}
+		for year := 0; year < dates && len(c) < backups; year++ {
+			next := slices.Clone(c)
+			next.backUp(time.Date(2020+year, 3, 5, 12, 0, 0, 0, time.UTC))
+			try(next)
+		}
+	}
+	try(nil)
+}
+
+// chronicle is complete backups in the order of their making, with the tags that markComplete gives.
+type chronicle []Snapshot
+
+func (c *chronicle) backUp(at time.Time) {
+	made := Snapshot{Ref: Ref{ID: fmt.Sprint(len(*c))}, Time: at, Complete: true, Tags: completeTags(*c, at)}
+	for i, other := range *c {
+		tags := slices.DeleteFunc(slices.Clone(other.Tags), func(tag string) bool { return tag == postdatedTag })
+		if other.Time.After(at) {
+			tags = append(tags, postdatedTag)
+		}
+		(*c)[i].Tags = tags
+	}
+	*c = append(*c, made)
+}
+
+func TestABackupOfAnEarlierSpellGoesOnlyIfLaterOnesLeaveItNoPlace(t *testing.T) {
+	made := time.Date(2023, 3, 5, 12, 0, 0, 0, time.UTC)
+	verified := func(tags ...string) Snapshot {
+		return Snapshot{Ref: Ref{ID: "old"}, Time: made, Complete: true, Tags: append(tags, completeTag, verifiedTag)}
+	}
+	// later gives backups like one: those of some days in a row, in each of some months.
+	later := func(like Snapshot, months, days int) (all []Snapshot) {
+		for month := range months {
+			for day := range days {
+				like.ID, like.Time = "", made.AddDate(0, 1+month, day)
+				all = append(all, like)
+			}
+		}
+		return all
+	}
+	old, good := verified("spell-1"), verified("spell-2")
+	sameMonth, damaged := good, good
+	sameMonth.ID, sameMonth.Time, damaged.Complete = "", made.AddDate(0, 0, 1), false
+	for name, c := range map[string]struct {
+		all  []Snapshot
+		goes bool
+	}{
+		"twelve months":        {append(later(good, 12, 2), old), true},
+		"eleven months":        {append(later(good, 11, 2), old), false},
+		"thirteen days":        {append(later(good, 13, 1), old), false},
+		"its own month":        {append(later(good, 11, 2), sameMonth, old), false},
+		"damaged ones":         {append(later(damaged, 12, 2), old), false},
+		"postdated ones":       {append(later(verified("spell-2", postdatedTag), 12, 2), old), false},
+		"ones made earlier":    {append(later(verified(), 12, 2), sameMonth, old), false},
+		"restic's own to thin": {append(later(old, 12, 2), old), false},
+		"it is not complete":   {append(later(good, 12, 2), Snapshot{Ref: old.Ref, Time: made}), false},
+	} {
+		if ids := outlived(c.all); slices.Contains(ids, "old") != c.goes {
+			t.Errorf("%s: %q go", name, ids)
+		}
 	}
 }

@@ -47,7 +47,7 @@ func (s State) next(now time.Time) string {
 		return backingUp
 	case s.Doubt != "", s.Checked.Before(s.Stored) && due(s.Checked, checkEvery), s.Checked.After(now):
 		return checking
-	case s.Damaged > 0 && now.Sub(s.DamagedSince) < salvageAfter, len(s.awaited(now)) > 0:
+	case s.awaitsUndo(now):
 		return ""
 	// Old backups may have the only copy of what the last one lacks. So they go only once that is known to be
 	// complete, and has been read back.
@@ -55,6 +55,11 @@ func (s State) next(now time.Time) string {
 		return pruning
 	}
 	return ""
+}
+
+// awaitsUndo reports whether an undo can still mend a backup, whose other files must then stay.
+func (s State) awaitsUndo(now time.Time) bool {
+	return s.Damaged > 0 && now.Sub(s.DamagedSince) < salvageAfter || len(s.awaited(now)) > 0
 }
 
 func isDue(last time.Time, every time.Duration, now time.Time) bool {
@@ -182,9 +187,12 @@ func (s State) Verdict(now time.Time) Verdict {
 			english.Plural(len(gone), "earlier backup", ""), Bucket, gone[0])
 	}
 	isFirstTry := s.Stored.IsZero() && s.Failure == "" && (!s.Unfinished || now.Sub(s.Begun).Abs() <= grace)
-	isOld := !isFirstTry && now.Sub(s.Good) > s.every()+grace
+	isLate := func(last time.Time) bool { // a date that lies ahead says nothing of how long ago it was
+		return now.Sub(last) > s.every()+grace || last.After(now)
+	}
+	isOld := !isFirstTry && isLate(s.Good)
 	// A new backup reuses what the earlier ones have stored. If that is damaged, only the check fails.
-	isUnproven := (s.Failure != "" || s.Doubt != "") && now.Sub(s.Checked) > s.every()+grace
+	isUnproven := (s.Failure != "" || s.Doubt != "") && isLate(s.Checked)
 	v.Overdue = isOld || isUnproven
 	return v
 }

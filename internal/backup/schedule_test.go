@@ -21,6 +21,20 @@ func TestAFirstBackupThatNeverEndsBecomesOverdue(t *testing.T) {
 	}
 }
 
+func TestABackupThatIsDatedAheadDoesNotPassForARecentOne(t *testing.T) {
+	now := time.Date(2027, 1, 15, 0, 0, 0, 0, time.UTC)
+	ahead := now.AddDate(1, 0, 0)
+	for _, record := range []Record{
+		{Stored: now, Good: ahead, Checked: now, Flaw: "a folder is not there"},
+		{Stored: now, Good: now, Checked: ahead, Failure: "the check has failed"},
+	} {
+		s := State{Settings: Settings{Folders: []string{"/home"}, EveryHours: 24}, Record: record}
+		if v := s.Verdict(now); !v.Overdue {
+			t.Errorf("%+v: %+v", record, v)
+		}
+	}
+}
+
 func TestABackupIsEndedOnlyOnceItStandsStill(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		ctx, giveUp := context.WithCancelCause(t.Context())

@@ -55,6 +55,7 @@ type Findings struct {
 	// Doubt says why the stored backups may not be restorable. Only an examination that passes ends it.
 	Doubt string `json:"doubt,omitempty"`
 	// Damaged counts the backups that need something which the bucket has lost. The last was found at DamagedSince.
+	// That and VanishedSince are by the laptops' clocks.
 	Damaged      int       `json:"damaged,omitempty"`
 	DamagedSince time.Time `json:"damaged_since,omitzero"`
 	// Vanished are the keys of backups that something else has deleted or overwritten. The last was found at VanishedSince.

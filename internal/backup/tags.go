@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strconv"
+	"strings"
 	"time"
 )
 
@@ -19,24 +21,39 @@ const (
 	salvagingTag, repairedTag = "salvaging", "repaired"
 	// postdatedTag says that a later complete backup has an earlier date, so that one of their clocks was wrong.
 	postdatedTag = "postdated"
-	// followsPrefix begins the tag of that later backup, which ends with the latest of those dates.
-	followsPrefix = "follows-"
+	// spellPrefix begins the tag that numbers a complete backup's spell. The first spell, 0, has no tag.
+	spellPrefix = "spell-"
 )
 
 var errNotTagged = errors.New("restic has not stored a backup's tags")
 
 func (s Snapshot) has(tag string) bool { return slices.Contains(s.Tags, tag) }
 
-func followsTag(date time.Time) string { return followsPrefix + date.UTC().Format(time.DateOnly) }
-
-// follows is the date of a backup that was made before this one, although it is dated later. It is zero if none is.
-func (s Snapshot) follows() time.Time {
+// spell counts how often the clock had gone back when a complete backup was made. So backups were made in the order
+// of their spells, and within a spell in the order of their dates, whichever of those are wrong.
+func (s Snapshot) spell() int {
 	for _, tag := range s.Tags {
-		if date, err := time.Parse(followsPrefix+time.DateOnly, tag); err == nil {
-			return date
+		if number, isSpell := strings.CutPrefix(tag, spellPrefix); isSpell {
+			spell, _ := strconv.Atoi(number)
+			return max(spell, 0)
 		}
 	}
-	return time.Time{}
+	return 0
+}
+
+// completeTags are those for a new complete backup. It begins a spell if the last one has a later date.
+func completeTags(all []Snapshot, at time.Time) []string {
+	spell := 0
+	for _, other := range all {
+		if other.has(completeTag) && other.Time.After(at) {
+			spell = max(spell, other.spell()+1)
+		}
+		spell = max(spell, other.spell())
+	}
+	if spell == 0 {
+		return []string{completeTag, verifiedTag}
+	}
+	return []string{completeTag, verifiedTag, spellPrefix + strconv.Itoa(spell)}
 }
 
 // markComplete tags a new snapshot. restic exits with 0 even if it could not, so the result is read back.
@@ -44,49 +61,25 @@ func (s *Service) markComplete(ctx context.Context, id string) error {
 	if err := s.trustAll(ctx); err != nil {
 		return err
 	}
-	if err := s.own(ctx, nil, "tag", "--add="+completeTag+","+verifiedTag, id); err != nil {
-		return err
-	}
 	all, err := s.ownSnapshots(ctx)
 	if err != nil {
 		return err
 	}
-	i := slices.IndexFunc(all, func(snapshot Snapshot) bool { return snapshot.Original == id && snapshot.Complete })
+	i := slices.IndexFunc(all, func(snapshot Snapshot) bool { return snapshot.ID == id })
 	if i < 0 {
 		return errNotTagged
 	}
-	// Either clock may be the wrong one, so both sides are counted apart.
-	if date := dateToFollow(all, all[i].Time); !date.IsZero() {
-		if err := s.tagJust(ctx, all[i:i+1], followsTag(date), func(Snapshot) bool { return true }); err != nil {
-			return err
-		}
+	at := all[i].Time
+	if err := s.own(ctx, nil, "tag", "--add="+strings.Join(completeTags(all, at), ","), id); err != nil {
+		return err
 	}
-	return s.tagJust(ctx, all, postdatedTag, func(other Snapshot) bool { return other.Time.After(all[i].Time) })
-}
-
-// dateToFollow is the date from which the clock went back before a new backup, or zero if none is dated later. So the
-// backups of each such spell are counted apart, even beside one that is dated far ahead.
-func dateToFollow(all []Snapshot, at time.Time) time.Time {
-	var left, earlier, spells []time.Time
-	for _, other := range all {
-		if other.Time.After(at) && other.has(postdatedTag) {
-			earlier = append(earlier, other.Time)
-		} else if other.Time.After(at) {
-			left = append(left, other.Time)
-		}
-		if other.follows().After(at) && !other.Time.After(at) {
-			spells = append(spells, other.follows())
-		}
+	if all, err = s.ownSnapshots(ctx); err != nil {
+		return err
 	}
-	switch {
-	case len(left) > 0: // it has just gone back
-		return slices.MaxFunc(left, time.Time.Compare)
-	case len(earlier) == 0:
-		return time.Time{}
-	case len(spells) > 0: // the latest spell that has reached this date goes on
-		return slices.MaxFunc(spells, time.Time.Compare)
+	if !slices.ContainsFunc(all, func(snapshot Snapshot) bool { return snapshot.Original == id && snapshot.Complete }) {
+		return errNotTagged
 	}
-	return slices.MaxFunc(earlier, time.Time.Compare)
+	return s.tagJust(ctx, all, postdatedTag, func(other Snapshot) bool { return other.Time.After(at) })
 }
 
 // tagJust gives a tag to the snapshots that deserve it, and takes it from the others. Those that change get new IDs.

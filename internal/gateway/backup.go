@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"context"
 	"net/http"
+	"time"
 
 	"keyroute.example/keyroute/internal/backup"
 	"keyroute.example/keyroute/internal/config"
@@ -14,7 +16,18 @@ func (g *Gateway) openBackup(cfg Config, s3 http.Handler) {
 		Dir: cfg.Dir, Name: cfg.Settings.Name, Device: cfg.Secret.Key(), Member: cfg.Member,
 		Store: g.Objects.For(object.Caller{AccessKey: backup.KeyID}),
 		S3:    s3, Now: cfg.Now, Log: cfg.Log, History: undo.Deletions{Objects: g.Objects},
+		LaptopsTime: g.timeOfBackups,
 	})
+}
+
+// timeOfBackups is the time by the clocks of the backups' seats.
+func (g *Gateway) timeOfBackups(ctx context.Context) (time.Time, error) {
+	past, err := g.Objects.Past(ctx, backup.Bucket)
+	if err != nil {
+		return time.Time{}, err
+	}
+	skew, err := past.Skew(ctx)
+	return g.Objects.Now().Round(0).Add(skew.Ahead - skew.Behind), err
 }
 
 type keyLookup = func(id string) (config.S3Key, error)
