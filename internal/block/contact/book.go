@@ -2,8 +2,6 @@
 package contact
 
 import (
-	"cmp"
-	"context"
 	"errors"
 	"log/slog"
 	"sync"
@@ -11,12 +9,10 @@ import (
 
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
-	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/budget"
 	"keyroute.example/keyroute/mesh/identity"
-	"keyroute.example/keyroute/mesh/pace"
 )
 
 const (
@@ -24,13 +20,6 @@ const (
 	hostMemory = 256
 	// A host that refused a block is avoided for refusalMemory, and one that only lagged for lagMemory.
 	refusalMemory, lagMemory = 30 * time.Second, 10 * time.Second
-	// quietBeforePing is how long a transfer may show no progress before its receiver is pinged: it may
-	// only be waiting its turn in our own queue, or for a disk.
-	quietBeforePing = 100 * time.Millisecond
-	// A ping is overdue after pingPatience and one and a half round trips.
-	pingPatience = 90 * time.Millisecond
-	// longSilence is when a host counts as gone whatever the budget: longer than any queue holds a packet.
-	longSilence = time.Second
 	// Each transfer earns retryShare of a second attempt, and each second retryRate of one. No more than
 	// retryBurst are saved up, which covers the transfers that one sleeper interrupts.
 	retryShare, retryRate, retryBurst = 0.1, 0.2, 6
@@ -119,29 +108,3 @@ func (c *Book) Direct(host identity.Key) bool {
 // MayRetry spends an early second attempt, if one can be afforded. When everything is slow, racing every
 // transfer would double the load that made it so.
 func (c *Book) MayRetry() bool { return c.retries.Spend(time.Now()) }
-
-// unresponsive reports whether a host has gone quiet since a transfer started and ignored a ping. It sends
-// that ping, which all transfers to the host share.
-func (c *Book) unresponsive(ctx context.Context, host identity.Key, started time.Time) (silent bool) {
-	peer, quietSince := c.endpoint.Health().Of(host), started
-	if peer.Heard.After(started) {
-		quietSince = peer.Heard
-	}
-	if time.Since(quietSince) < quietBeforePing {
-		return false
-	}
-	patience := pingPatience + cmp.Or(c.endpoint.Path(host).RTT, ColdRoundTrip)*3/2
-	c.with(host, func(n *note) {
-		if ignored := time.Since(n.pingedAt); n.pingedAt.After(quietSince) {
-			silent = ignored > patience && (ignored > longSilence || peer.Asleep || c.MayRetry())
-			return
-		}
-		n.pingedAt = time.Now()
-		go func() {
-			if _, err := c.endpoint.Call(ctx, rpc.Call{To: host, Method: block.PingMethod, Class: pace.Index}); err != nil && ctx.Err() != nil {
-				c.with(host, func(n *note) { n.pingedAt = time.Time{} }) // its transfer has ended, so another must ping again
-			}
-		}()
-	})
-	return silent
-}

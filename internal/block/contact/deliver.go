@@ -67,7 +67,7 @@ func (c *Book) Deliver(ctx context.Context, call rpc.Call, request block.StoreRe
 		}
 	}()
 	go func() {
-		check := time.NewTicker(quietBeforePing / 2)
+		check, watch := time.NewTicker(WatchEvery), c.Watch(call.To, started)
 		defer check.Stop()
 		for {
 			select {
@@ -81,7 +81,7 @@ func (c *Book) Deliver(ctx context.Context, call rpc.Call, request block.StoreRe
 				if call.Size() < mesh.MaxPayload && peers.Of(call.To).Heard.After(started) {
 					arrived.CompareAndSwap(nil, &started)
 				}
-				if c.unresponsive(ctx, call.To, started) {
+				if watch.stalled(ctx) {
 					check.Stop()
 					peers.Missed(call.To)
 					news(Delivery{To: call.To, Stalled: true})

@@ -211,7 +211,7 @@ func (u *upload) place(ctx context.Context, p *lane, id block.ID, generation uin
 			return 0, err
 		}
 		b := u.key.Sign(u.writer.cfg.Secret, block.Ref{ID: id, Volume: ch.volume}, generation, data)
-		if failure = u.storePatiently(ctx, ch, b, s); failure == nil || ctx.Err() != nil || errors.Is(failure, block.ErrBusy) {
+		if failure = u.storeUnlessDeserted(ctx, p, ch, b, s); failure == nil || ctx.Err() != nil || errors.Is(failure, block.ErrBusy) {
 			return ch.volume, failure
 		}
 		u.writer.count("volume_failed")

@@ -1,0 +1,67 @@
+package write_test
+
+import (
+	"fmt"
+	"sync"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/block/blocktest"
+	"keyroute.example/keyroute/internal/block/fixture"
+)
+
+func TestASmallObjectLeavesAVolumeOnceTwoOfItsHoldersSleep(t *testing.T) {
+	for awake := range 3 {
+		t.Run(fmt.Sprint("holder ", awake, " is awake"), func(t *testing.T) {
+			bothWays(t, 9, func(c *blocktest.Cooperative) {
+				g := c.Gateway()
+				for i, h := range c.Holders(c.Put(g, 1000).Volume) {
+					if i != awake {
+						c.Sleep(h, false)
+					}
+				}
+				start := time.Now()
+				b, err := c.TryPut(g, 100_000)
+				fixture.Must(c, err)
+				if took := time.Since(start); took > time.Second || c.Copies(b.Ref) < 2 {
+					c.Errorf("with a queue of %v: %d copies after %v", c.Lines, c.Copies(b.Ref), took)
+				}
+			})
+		})
+	}
+}
+
+func TestASmallObjectKeepsItsVolumeWhileTheWritersOwnLineFlaps(t *testing.T) {
+	bothWays(t, 9, func(c *blocktest.Cooperative) {
+		g := c.Gateway()
+		first := c.Put(g, 1000)
+		for _, h := range c.Hosts {
+			c.Sleep(h, false)
+			time.AfterFunc(900*time.Millisecond, func() { c.Wake(h) })
+		}
+		if b := c.Put(g, 100_000); b.Volume != first.Volume {
+			c.Errorf("with a queue of %v it has moved", c.Lines)
+		}
+	})
+}
+
+func TestLaterBlocksDoNotHideASleeperFromAnEarlierOne(t *testing.T) {
+	for sleeper := range 3 {
+		blocktest.WithCooperative(t, 9, func(c *blocktest.Cooperative) {
+			g := c.Gateway()
+			c.Sleep(c.Holders(c.Put(g, 1000).Volume)[sleeper], false)
+			var puts sync.WaitGroup
+			defer puts.Wait()
+			for i := range 20 {
+				key, start := c.NewKey(g), time.Now()
+				puts.Go(func() {
+					_, err := g.NewUpload(c.Context(), 7, key, key.ID, 10_000).Put(c.Context(), 0, 1, make([]byte, 10_000))
+					if took := time.Since(start); err != nil || took > 500*time.Millisecond {
+						c.Errorf("block %d, after %v: %v", i, took, err)
+					}
+				})
+				time.Sleep(110 * time.Millisecond)
+			}
+		})
+	}
+}
