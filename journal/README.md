@@ -802,6 +802,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`tiny-home`](bug-tiny-home.md): With one tiny home of three, writes got no third copy
 - [`tls-big-puts`](bug-tls-big-puts.md): With TLS, two large PUTs shut out every other upload of the aws cli
 - [`tls-settings`](bug-tls-settings.md): With S3 on all addresses, `keyroute settings` printed an endpoint that no client accepted
+- [`torn-write-holds-retirement`](bug-torn-write-holds-retirement.md): Half a block from a power cut holds a retirement up
 - [`trial-killed-while-others-sleep`](bug-trial-killed-while-others-sleep.md): A good release failed its trial while all other laptops slept
 - [`twin-epoch`](bug-twin-epoch.md): A laptop that held another epoch with the same number never rejoined
 - [`twin-record-unreadable`](bug-twin-record-unreadable.md): After an unshare or a revocation, an object got 503 while one of three homes was off
