@@ -819,6 +819,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`two-rotten-bits`](bug-two-rotten-bits.md): One flipped bit on each of two laptops stopped a bucket for good
 - [`two-seats`](bug-two-seats.md): Two seats needed a rescue if one was lost
 - [`two-sick-no-rescue`](bug-two-sick-no-rescue.md): With two sick disks among five homes, hosts refused the rescue
+- [`two-sleeping-holders`](bug-two-sleeping-holders.md): A small PUT took 2.4 s if two of its holders had just gone to sleep
 - [`udp-close`](bug-udp-close.md): A second Close returned before the port was free
 - [`unaware-sleeper`](bug-unaware-sleeper.md): Among three homes, one emptied disk stopped buckets for good
 - [`uncollected-forgotten`](bug-uncollected-forgotten.md): A laptop that restarts daily never reported that its collection had stopped
