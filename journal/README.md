@@ -322,6 +322,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`empty-disk-waits`](bug-empty-disk-waits.md): Among many homes, an emptied disk waited hours for its blocks
 - [`empty-peers`](bug-empty-peers.md): A power cut emptied peers.json, and the device was lost to the mesh
 - [`empty-put-refused`](bug-empty-put-refused.md): After an empty PUT was refused, an older boto3 hung on its next one
+- [`empty-seats-wait-in-turn`](bug-empty-seats-wait-in-turn.md): The seats of an empty partition waited two minutes for each other
 - [`endless-overload`](bug-endless-overload.md): A stall of half the hosts caused an outage that did not end
 - [`equal-files-rename-alarm`](bug-equal-files-rename-alarm.md): Renaming hundreds of equal files was reported as a large deletion
 - [`even-epoch-at-dusk`](bug-even-epoch-at-dusk.md): A shrinking epoch kept one sleeper too many
@@ -360,6 +361,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`fork-outlasts-note`](bug-fork-outlasts-note.md): Given-up seats that had become sure went on serving after the rescue's note reached them
 - [`former-guest-unsalvaged`](bug-former-guest-unsalvaged.md): After a rescue, a former guest's writes never came back
 - [`former-members-bucket`](bug-former-members-bucket.md): A guest could not drop a former member's bucket for a year
+- [`founder-holds-old-epoch`](bug-founder-holds-old-epoch.md): A removed founder's old epoch kept new homes from taking a partition over
 - [`founders-retired`](bug-founders-retired.md): Once the founding laptops were replaced, a device that started got 503
 - [`fragments-fool-mtu`](bug-fragments-fool-mtu.md): On a narrow line the packet test passed in fragments
 - [`fsspec-never-ends`](bug-fsspec-never-ends.md): Python's s3fs barely progresses on a slow line
@@ -464,6 +466,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`lone-later-epoch`](bug-lone-later-epoch.md): One laptop with a later epoch stops three that were restored
 - [`long-list`](bug-long-list.md): A volume of over 100,000 blocks was listed only in part
 - [`long-look`](bug-long-look.md): DeleteBucket could fail on every try after millions of deletions
+- [`long-read-never-ends`](bug-long-read-never-ends.md): A long read of an epoch that nobody confirmed never ended
 - [`long-replies`](bug-long-replies.md): Any reply of the index could be 8 MiB
 - [`loosened-checks`](bug-loosened-checks.md): Checks had been loosened after they failed
 - [`lost-backup-still-listed-complete`](bug-lost-backup-still-listed-complete.md): Backups whose blocks were lost stayed listed as complete
@@ -845,6 +848,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`unshare-stops-listing`](bug-unshare-stops-listing.md): After a grant had ended, three homes that slept in turn stopped
 - [`unshare-undone`](bug-unshare-undone.md): A rescue gave a former guest their access back for good
 - [`unsigned-ranges`](bug-unsigned-ranges.md): A guest could forge ranges of objects that 0.4 stored
+- [`unsure-waits-for-removed`](bug-unsure-waits-for-removed.md): Unsure seats left a change to a removed laptop, and their partition stopped
 - [`upgrade-closes-port`](bug-upgrade-closes-port.md): A device refused S3 connections while it upgraded
 - [`upgrade-full-disk`](bug-upgrade-full-disk.md): An upgrade on a full disk cost a host its seats
 - [`upgrade-nothing-to-repair`](bug-upgrade-nothing-to-repair.md): `status` said "Nothing to repair" while everything was on removed laptops that were off

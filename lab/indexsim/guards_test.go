@@ -91,6 +91,11 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestAWriteThatAnEpochBeganWithoutNeverTakesEffect/it_alone",
 	},
 	{
+		"an unsure seat that proposes drops its own records", "reconfig/install.go",
+		"errDeferred\n\t}\n\treturn sound, pr.align(ctx, sound)", "errDeferred\n\t}\n\treturn sound, nil",
+		"TestAnUnsureSeatEndsTheEpochIfNoSureOneCan",
+	},
+	{
 		"an unsure seat is not absorbed", "chains/acquit.go",
 		" && !report.Unsure", "",
 		"TestAWriteThatAnEpochBeganWithoutNeverTakesEffect/the_others",

@@ -23,6 +23,8 @@ const (
 	sleeperPatience = 600 * time.Millisecond
 	// callsAtOnce gets through a whole ranking in a second or two if its hosts answer.
 	callsAtOnce = 4
+	// extraRounds is how often a hearing that is left in doubt asks the seats that unranked hosts have named.
+	extraRounds = 2
 )
 
 // Jury holds one node's hearings. It is safe for concurrent use.
@@ -113,12 +115,17 @@ func (c Jury) Hear(ctx context.Context, h Hearing, enough func() bool) bool {
 	waves := [][]identity.Key{h.Hosts[:h.Homes], h.Hosts[h.Homes:]}
 	tick := time.NewTicker(waveGap)
 	defer tick.Stop()
+	extra := extraRounds
 	for due, news := false, true; !news || !enough(); {
 		news = false
 		queue = slices.DeleteFunc(queue, needless)
 		for len(waves) > 0 && (due || len(awake)+len(queue) == 0) {
 			queue = append(queue, slices.DeleteFunc(slices.Clone(waves[0]), needless)...)
 			waves, due = waves[1:], false
+		}
+		if waiting+len(queue) == 0 && extra > 0 {
+			extra--
+			ask(h.disputants())
 		}
 		if waiting+len(queue) == 0 {
 			return false
@@ -135,7 +142,7 @@ func (c Jury) Hear(ctx context.Context, h Hearing, enough func() bool) bool {
 			delete(awake, a.from)
 			if a.err == nil && a.chain.Verify(trust, h.nearest(a.chain)) == nil {
 				h.Said[a.from], news = a.chain, true
-				// Only the ranking's word is followed up, or a liar could keep a hearing going for ever.
+				// Only the ranking's word is always followed up, or a liar could keep a hearing going for ever.
 				if h.Has(a.from) {
 					ask(a.chain.Head(h.Founding).Keys())
 				}
@@ -147,6 +154,22 @@ func (c Jury) Hear(ctx context.Context, h Hearing, enough func() bool) bool {
 		}
 	}
 	return true
+}
+
+// disputants lists the seats of the tips, if there are several and none is backed. They may show that all but one have ended.
+func (h Hearing) disputants() (keys []identity.Key) {
+	tips := h.Tips()
+	if len(tips) < 2 {
+		return nil
+	}
+	for _, tip := range tips {
+		head := tip.Head(h.Founding)
+		if h.Backed(h.Holders(head)) {
+			return nil
+		}
+		keys = append(keys, head.Keys()...)
+	}
+	return keys
 }
 
 // nearest picks a verified chain that is likely to share its links with the given one.

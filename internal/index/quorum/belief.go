@@ -187,7 +187,10 @@ func (r *run[Q, A]) disbelieve(ctx context.Context) error {
 		}
 		c.err = nil
 	}
-	if r.idle() >= r.patience {
+	if r.doubted.IsZero() {
+		r.doubted = time.Now()
+	}
+	if max(r.idle(), time.Since(r.doubted)) >= r.patience { // the bytes of answers that are dropped are no progress
 		return fmt.Errorf("%w (the other homes do not confirm the laptops that answer)", ErrNoQuorum)
 	}
 	if r.epoch(r.Partition) == r.current {

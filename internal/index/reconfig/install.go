@@ -31,38 +31,44 @@ func (pr *attempt) vetOwnCopy(ctx context.Context) error {
 			disks = append(disks, v.Seat)
 		}
 	}
-	disks, err := pr.sound(disks)
-	if err != nil {
-		return err
-	}
-	return pr.align(ctx, disks)
+	_, err := pr.sound(ctx, disks)
+	return err
 }
 
-// sound returns the sources whose records count. If this host is unsure and its own do not, it must leave the change to those.
-func (pr *attempt) sound(sources []seat.Seat) ([]seat.Seat, error) {
-	old := pr.Config
+// sound returns the sources whose records count, and leaves this host with no others. If it is unsure and its own do not
+// count, the change falls to those sources. If none of them can propose, it takes their records as a steward does.
+func (pr *attempt) sound(ctx context.Context, sources []seat.Seat) ([]seat.Seat, error) {
+	old, self := pr.Config, pr.host.Self
 	if !pr.Unsure {
-		return old.Sound(sources, pr.reports), nil
+		sound := old.Sound(sources, pr.reports)
+		if old.Has(self.Key) {
+			return sound, nil
+		}
+		return sound, pr.align(ctx, sound)
 	}
-	if !slices.Contains(sources, pr.host.Self) {
-		sources = append(slices.Clone(sources), pr.host.Self)
+	if !slices.Contains(sources, self) {
+		sources = append(slices.Clone(sources), self)
 	}
-	if _, reported := pr.reports[pr.host.Self.Key]; !reported {
+	if _, reported := pr.reports[self.Key]; !reported {
 		return nil, errDeferred
 	}
 	sound := old.Sound(sources, pr.reports)
-	if !slices.Contains(sound, pr.host.Self) {
+	proposes := func(s seat.Seat) bool { return pr.host.Ranking.Admitted(s.Key) && !pr.reports[s.Key].Ailing }
+	switch {
+	case slices.Contains(sound, self):
+		return sound, nil
+	case len(sound) == 0 || slices.ContainsFunc(sound, proposes):
 		return nil, errDeferred
 	}
-	return sound, nil
+	return sound, pr.align(ctx, sound)
 }
 
-// align makes a steward's copy equal to a seat's, as it may hold writes that the partition has forgotten.
+// align makes this host's copy equal to a source's, as it may hold writes that the partition has forgotten.
 func (pr *attempt) align(ctx context.Context, sources []seat.Seat) error {
 	old := pr.Config
 	own := pr.host.Store.Status(old.Partition).Sum
 	equal := slices.ContainsFunc(sources, func(s seat.Seat) bool { return pr.reports[s.Key].Sum == own })
-	if old.Has(pr.host.Self.Key) || len(sources) == 0 || equal {
+	if len(sources) == 0 || equal {
 		return nil
 	}
 	from := wire.Source{Partition: old.Partition, Epoch: old.Epoch, Boot: sources[0].Boot}

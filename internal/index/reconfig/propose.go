@@ -161,10 +161,7 @@ func (pr *attempt) choose(
 	if old.Parked() {
 		sources = nil // this host has the records, and the other wardens' are of no epoch
 	}
-	if sources, err = pr.sound(sources); err != nil {
-		return none, err
-	}
-	if err := pr.align(ctx, sources); err != nil {
+	if sources, err = pr.sound(ctx, sources); err != nil {
 		return none, err
 	}
 	if now := pr.observer.Assess(old.Partition); now.Config.Epoch == old.Epoch { // the copies may have taken minutes

@@ -53,8 +53,8 @@ type urgency int
 const (
 	awaited urgency = iota
 	stocked
-	// exposed is empty, with several seats asleep or removed, or one that leaves a bare majority. No bucket could be
-	// made in it if it stopped.
+	// exposed is empty, with several seats asleep or removed, one that leaves a bare majority, or one that is unsure. No
+	// bucket could be made in it if it stopped.
 	exposed
 	empty
 	urgencies
@@ -174,7 +174,7 @@ func (s *Scheduler) urgency(p uint16, now time.Time) urgency {
 		return awaited
 	case st.Sum.Count > 0 || facts.Stocked || s.host.Scene().Laptops >= outlook.FewSeatsFrom:
 		return stocked
-	case facts.Steward, !st.Config.Parked() && s.thinned(st.Config):
+	case facts.Steward, len(facts.Unsure) > 0, !st.Config.Parked() && s.thinned(st.Config):
 		return exposed
 	}
 	return empty

@@ -1,0 +1,66 @@
+package index_test
+
+import (
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/rpc"
+)
+
+// The only sure seat is on a removed laptop, which may call nobody. Most seats are admitted, so no steward steps in.
+func TestAnUnsureSeatEndsTheEpochIfNoSureOneCan(t *testing.T) {
+	for name, lose := range map[string]func(*indextest.Host){
+		"the third is away":    (*indextest.Host).Kill,
+		"the third is emptied": func(h *indextest.Host) { h.Restore(nil); h.Start() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+				pair, unsure := s.sleepsOnAFailedWrite(func() {})
+				s.put("b", "missed")
+				s.stopProposals()
+				s.Grow(2)
+				unsure.Wake()
+				time.Sleep(time.Minute)
+				if !unsure.Server.Store.Status(s.Bucket.Partition()).Unsure {
+					t.Fatal("the sleeper has the epoch's start")
+				}
+				lose(pair[1])
+				s.Dismiss(pair[0])
+				s.drop(nil)
+				s.switchOff(time.Minute, pair[0])
+				s.expect(s.Gateway("owner"), "a", "kept")
+				s.expect(s.Gateway("owner"), "b", "missed")
+				s.put("c", "1")
+			})
+		})
+	}
+}
+
+// The one sure seat has no records. It has heard that both others are unsure, and so leaves the change to them. But the
+// disk of one has since been emptied, and the other sees that the epoch is not void.
+func TestSeatsOfAnEmptyPartitionDoNotWaitLongForEachOther(t *testing.T) {
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		seats := s.Seats()
+		sure, emptied, unsure := seats[0], seats[1], seats[2]
+		s.abandon(unsure, "a", "failed")
+		unsure.Sleep()
+		s.drop(nil)
+		emptied.Crash()
+		emptied.Resume()
+		time.Sleep(time.Minute)
+		s.stopProposals()
+		unsure.Wake()
+		time.Sleep(20 * time.Second)
+		news := wire.News{Partition: s.Bucket.Partition(), Epoch: s.Latest().Epoch}
+		claims := wire.Claims{Boot: emptied.Server.Self.Boot, Claims: []wire.Claim{{News: news, Unsure: true}}}
+		_, err := wire.Check.Call(s.t.Context(), emptied.Endpoint, rpc.Call{To: sure.Key}, claims)
+		s.want(err, nil)
+		emptied.Restore(nil)
+		emptied.Start()
+		s.drop(nil)
+		s.Await(45*time.Second, "a new epoch", s.Converged)
+		s.expect(s.gw, "a", "")
+	})
+}
