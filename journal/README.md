@@ -406,6 +406,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`idle-open-laptop-sends-more`](bug-idle-open-laptop-sends-more.md): An idle laptop with the only open port sends four times what the manual says
 - [`ignored-date`](bug-ignored-date.md): A condition whose day had one digit was ignored
 - [`include-again-drops-folder`](bug-include-again-drops-folder.md): "Include again" stopped backing up a folder
+- [`incomplete-backups-ignore-wrong-clock`](bug-incomplete-backups-ignore-wrong-clock.md): With no complete backup, `latest` meant one of a fast clock
 - [`index-page-fault`](bug-index-page-fault.md): A dead disk crashed its host, and a hung one froze it
 - [`interim-answer`](bug-interim-answer.md): The lab's client took an interim answer for the answer
 - [`interim-spins`](bug-interim-spins.md): Behind a tunnel, the aws cli and boto3 still spun if the node stopped or crashed

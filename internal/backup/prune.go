@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 )
 
@@ -12,8 +13,8 @@ const keepDays, keepWeeks, keepMonths = 14, 8, 12
 // keep counts only the days, weeks and months that have a backup, so neither a long absence nor a wrong clock drops
 // any. Backups with different tags are counted apart, so that no other takes the place of a complete one.
 //
-// It is for those that are verified, or have no tag. Of those that release 0.5 called complete, any may be the only one
-// with some folder.
+// It is for those that are verified, or have no tag but that of a spell. Of those that release 0.5 called complete,
+// any may be the only one with some folder.
 var keep = []string{
 	"--tag=" + verifiedTag, "--tag=", "--group-by=tags",
 	"--keep-last=3", fmt.Sprint("--keep-daily=", keepDays), fmt.Sprint("--keep-weekly=", keepWeeks),
@@ -51,7 +52,13 @@ func (s *Service) prune(ctx context.Context) error {
 			return err
 		}
 	}
-	if err := s.own(ctx, nil, append([]string{"forget", "--prune"}, keep...)...); err != nil {
+	args := append([]string{"forget", "--prune"}, keep...)
+	for _, snapshot := range all {
+		if filter := "--tag=" + spellTag(snapshot.spell()); snapshot.spell() > 0 && !slices.Contains(args, filter) {
+			args = append(args, filter)
+		}
+	}
+	if err := s.own(ctx, nil, args...); err != nil {
 		return err
 	}
 	s.update(func(state *State) { state.Pruned = s.now() })
@@ -81,7 +88,8 @@ func outlived(all []Snapshot) (ids []string) {
 		}
 		delete(later.months, old.Time.Format(monthOnly)) // whose last may be that of a slow clock
 		isCovered := len(later.days) >= keepDays && len(later.weeks) >= keepWeeks && len(later.months) >= keepMonths
-		if old.Unverified || old.has(verifiedTag) && later.spell > old.spell() && isCovered {
+		isThinned := old.has(verifiedTag) || old.spell() > 0
+		if old.Unverified || isThinned && later.spell > old.spell() && isCovered {
 			ids = append(ids, old.ID)
 		}
 	}

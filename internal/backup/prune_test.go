@@ -4,6 +4,7 @@ package backup
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"testing"
 	"time"
@@ -108,6 +109,37 @@ func TestTheLastBackupButOneStaysAfterTheClockWasResetTwice(t *testing.T) {
 	}
 }
 
+func TestBackupsThatAreNotCompleteAreOrderedAndThinnedAsTheyWereMade(t *testing.T) {
+	l := newQuickLaptop(t)
+	l.write(contents{"papers/letter": "1"})
+	today := time.Date(2025, 3, 5, 12, 0, 0, 0, time.UTC)
+	l.plant(today.AddDate(1, 0, 0))
+	for minute := range 4 {
+		l.plant(today.Add(time.Duration(minute-9)*time.Minute), spellTag(1))
+	}
+	l.change(Change{Add: l.paths("papers")})
+	l.must(os.Symlink(t.TempDir(), l.path("papers/link")))
+	l.time = today.Add(-time.Hour)
+	if l.backUpNow() == "" {
+		t.Fatal("it is complete")
+	}
+	last := l.snapshots()[0]
+	if !last.Time.Equal(l.time) {
+		t.Errorf("the last was made at %v, but the first in the list is %+v", l.time, last)
+	}
+	l.must(os.Remove(l.path("papers/link")))
+	l.plant(today.Add(-10*time.Minute), spellTag(1)) // restic 0.17 and later keep the oldest of a group too
+	l.change(Change{Now: true})
+	l.after(2*time.Hour, backingUp, checking, pruning)
+	left := map[int]int{}
+	for _, snapshot := range l.snapshots() {
+		left[snapshot.spell()]++
+	}
+	if left[1] > 4 || left[2] != 2 {
+		t.Errorf("the spells have %v", left)
+	}
+}
+
 func TestBackupsFromBeforeAClockWasFarAheadGoInTime(t *testing.T) {
 	made := time.Date(2023, 3, 5, 12, 0, 0, 0, time.UTC)
 	var c chronicle
@@ -166,11 +198,11 @@ func TestNoClockMakesAnEarlierBackupDisplaceALaterOne(t *testing.T) {
 	try(nil)
 }
 
-// chronicle is complete backups in the order of their making, with the tags that markComplete gives.
+// chronicle is complete backups in the order of their making, with the tags that tagNew gives.
 type chronicle []Snapshot
 
 func (c *chronicle) backUp(at time.Time) {
-	made := Snapshot{Ref: Ref{ID: fmt.Sprint(len(*c))}, Time: at, Complete: true, Tags: completeTags(*c, at)}
+	made := Snapshot{Ref: Ref{ID: fmt.Sprint(len(*c))}, Time: at, Complete: true, Tags: tagsFor(*c, at, true)}
 	for i, other := range *c {
 		tags := slices.DeleteFunc(slices.Clone(other.Tags), func(tag string) bool { return tag == postdatedTag })
 		if other.Time.After(at) {
@@ -212,6 +244,7 @@ func TestABackupOfAnEarlierSpellGoesOnlyIfLaterOnesLeaveItNoPlace(t *testing.T) 
 		"ones made earlier":    {append(later(verified(), 12, 2), sameMonth, old), false},
 		"restic's own to thin": {append(later(old, 12, 2), old), false},
 		"it is not complete":   {append(later(good, 12, 2), Snapshot{Ref: old.Ref, Time: made}), false},
+		"nor is it of spell 0": {append(later(good, 12, 2), Snapshot{Ref: old.Ref, Time: made, Tags: []string{"spell-1"}}), true},
 	} {
 		if ids := outlived(c.all); slices.Contains(ids, "old") != c.goes {
 			t.Errorf("%s: %q go", name, ids)

@@ -239,10 +239,14 @@ func (s *Service) judge(ctx context.Context, passes []pass, from *survey) error 
 	case s.State().Reread:
 		return errLostMeanwhile
 	}
+	last := passes[len(passes)-1]
 	if from.flaw() != "" {
+		// Only its place among the others depends on this, and a repository that is in doubt may refuse.
+		if err := s.tagNew(ctx, last.snapshot, false); err != nil {
+			s.Log.Warn("could not tag a backup that is not complete")
+		}
 		return nil
 	}
-	last := passes[len(passes)-1]
 	for _, earlier := range passes[:len(passes)-1] {
 		if !last.covers(earlier) {
 			continue
@@ -251,5 +255,8 @@ func (s *Service) judge(ctx context.Context, passes []pass, from *survey) error 
 			return err
 		}
 	}
-	return s.markComplete(ctx, last.snapshot)
+	if err := s.trustAll(ctx); err != nil {
+		return err
+	}
+	return s.tagNew(ctx, last.snapshot, true)
 }

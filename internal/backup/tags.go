@@ -19,9 +19,10 @@ const (
 	damagedTag = "damaged"
 	// salvagingTag is on a damaged snapshot that is being replaced. Its draft has that and restic's repairedTag.
 	salvagingTag, repairedTag = "salvaging", "repaired"
-	// postdatedTag says that a later complete backup has an earlier date, so that one of their clocks was wrong.
+	// postdatedTag says that a later backup has an earlier date, so that one of their clocks was wrong. Only a complete
+	// backup changes it on complete ones.
 	postdatedTag = "postdated"
-	// spellPrefix begins the tag that numbers a complete backup's spell. The first spell, 0, has no tag.
+	// spellPrefix begins the tag that numbers a backup's spell. The first spell, 0, has no tag.
 	spellPrefix = "spell-"
 )
 
@@ -29,7 +30,7 @@ var errNotTagged = errors.New("restic has not stored a backup's tags")
 
 func (s Snapshot) has(tag string) bool { return slices.Contains(s.Tags, tag) }
 
-// spell counts how often the clock had gone back when a complete backup was made. So backups were made in the order
+// spell counts how often the clock had gone back when a backup was made. So backups were made in the order
 // of their spells, and within a spell in the order of their dates, whichever of those are wrong.
 func (s Snapshot) spell() int {
 	for _, tag := range s.Tags {
@@ -41,26 +42,28 @@ func (s Snapshot) spell() int {
 	return 0
 }
 
-// completeTags are those for a new complete backup. It begins a spell if the last one has a later date.
-func completeTags(all []Snapshot, at time.Time) []string {
+func spellTag(spell int) string { return spellPrefix + strconv.Itoa(spell) }
+
+// tagsFor gives the tags of a new backup. It begins a spell if the last one has a later date.
+func tagsFor(all []Snapshot, at time.Time, isComplete bool) (tags []string) {
+	if isComplete {
+		tags = []string{completeTag, verifiedTag}
+	}
 	spell := 0
 	for _, other := range all {
-		if other.has(completeTag) && other.Time.After(at) {
+		if other.Time.After(at) {
 			spell = max(spell, other.spell()+1)
 		}
 		spell = max(spell, other.spell())
 	}
-	if spell == 0 {
-		return []string{completeTag, verifiedTag}
+	if spell > 0 {
+		tags = append(tags, spellTag(spell))
 	}
-	return []string{completeTag, verifiedTag, spellPrefix + strconv.Itoa(spell)}
+	return tags
 }
 
-// markComplete tags a new snapshot. restic exits with 0 even if it could not, so the result is read back.
-func (s *Service) markComplete(ctx context.Context, id string) error {
-	if err := s.trustAll(ctx); err != nil {
-		return err
-	}
+// tagNew tags a new snapshot. restic exits with 0 even if it could not, so the result is read back.
+func (s *Service) tagNew(ctx context.Context, id string, isComplete bool) error {
 	all, err := s.ownSnapshots(ctx)
 	if err != nil {
 		return err
@@ -70,14 +73,19 @@ func (s *Service) markComplete(ctx context.Context, id string) error {
 		return errNotTagged
 	}
 	at := all[i].Time
-	if err := s.own(ctx, nil, "tag", "--add="+strings.Join(completeTags(all, at), ","), id); err != nil {
-		return err
+	if tags := tagsFor(all, at, isComplete); len(tags) > 0 {
+		if err := s.own(ctx, nil, "tag", "--add="+strings.Join(tags, ","), id); err != nil {
+			return err
+		}
+		if all, err = s.ownSnapshots(ctx); err != nil {
+			return err
+		}
+		if !slices.ContainsFunc(all, func(made Snapshot) bool { return made.Original == id && made.Complete == isComplete }) {
+			return errNotTagged
+		}
 	}
-	if all, err = s.ownSnapshots(ctx); err != nil {
-		return err
-	}
-	if !slices.ContainsFunc(all, func(snapshot Snapshot) bool { return snapshot.Original == id && snapshot.Complete }) {
-		return errNotTagged
+	if !isComplete { // so that the last complete one stays the first of those in the list
+		all = slices.DeleteFunc(all, func(other Snapshot) bool { return other.has(completeTag) })
 	}
 	return s.tagJust(ctx, all, postdatedTag, func(other Snapshot) bool { return other.Time.After(at) })
 }
