@@ -697,6 +697,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`s3fs-slow-line`](bug-s3fs-slow-line.md): s3fs could not store 50 MB over a line of 1 Mbit/s
 - [`salvage-end-503`](bug-salvage-end-503.md): A name whose deletion came back after a rescue got 503 in place of 404
 - [`salvaged-file-restored-spliced`](bug-salvaged-file-restored-spliced.md): A salvaged backup restored a file with a piece cut out
+- [`same-restore-command-takes-newer-backup`](bug-same-restore-command-takes-newer-backup.md): A restore that was run again restored another backup
 - [`same-start-304`](bug-same-start-304.md): Two uploads that began in one second got one date, however far apart they ended
 - [`seats-ignore-clock-offset`](bug-seats-ignore-clock-offset.md): Seats ignored `clock_offset`
 - [`second-amend`](bug-second-amend.md): Metadata that had been changed before could not be changed while one laptop of three slept
@@ -710,6 +711,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`seen-in-future`](bug-seen-in-future.md): `status` said "last seen -3 seconds ago"
 - [`select-all-cannot-delete`](bug-select-all-cannot-delete.md): A large selection could not be deleted
 - [`self-copy`](bug-self-copy.md): Changing an object's metadata undid a racing PUT or DELETE
+- [`self-copy-gets-503`](bug-self-copy-gets-503.md): A copy onto itself gets 503 while others write its key
 - [`self-copy-metadata`](bug-self-copy-metadata.md): A copy onto itself that kept the metadata undid a racing change of it
 - [`separate-disk-refuses`](bug-separate-disk-refuses.md): Blocks on a second disk counted against the system disk
 - [`service-restarts-stopped-node`](bug-service-restarts-stopped-node.md): `keyroute stop` said that the node had stopped, and its service started it again

@@ -146,12 +146,17 @@ func (s *Service) PlanRestore(ctx context.Context, w Wish) (plan Restoration, er
 	return plan, err
 }
 
+// Unfinished is the folder that a restore of the spot fills, until it is whole and takes the name into.
+func (from Spot) Unfinished(into string) string {
+	return fmt.Sprintf("%s (unfinished %.3x)", into, sha256.Sum256([]byte(from.ID+from.Path)))
+}
+
 // Restore gives the new folder its name only once every file has been read back and compared with the backup. The same
 // restore goes on in what an earlier one has left.
 func (s *Service) Restore(ctx context.Context, from Spot, into string, progress func(percent int64)) error {
 	s.restoring.Add(1)
 	defer s.restoring.Add(-1)
-	unfinished := fmt.Sprintf("%s (unfinished %.3x)", into, sha256.Sum256([]byte(from.ID+from.Path)))
+	unfinished := from.Unfinished(into)
 	if _, busy := s.filling.LoadOrStore(unfinished, nil); busy {
 		return errRestoring
 	}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -144,39 +145,44 @@ func timeOf(s backup.Snapshot) string {
 
 // findBackup takes an ID, a day or "latest". Of several it picks the last that is complete, but it never guesses
 // between devices: a new laptop's first backup is later than all of the lost one's.
-func (d *Desk) findBackup(ctx context.Context, which, path string) (backup.Spot, error) {
+func (d *Desk) findBackup(ctx context.Context, which string) (chosen backup.Snapshot, fits []backup.Snapshot, _ error) {
 	all, err := askNode(ctx, d, control.ListBackups, api.None{})
 	if err != nil {
-		return backup.Spot{}, err
+		return chosen, nil, err
 	}
 	byID := func(s backup.Snapshot) bool { return len(which) >= shortID && strings.HasPrefix(s.ID, which) }
-	fits := slices.DeleteFunc(all.Snapshots, func(s backup.Snapshot) bool {
+	fits = slices.DeleteFunc(all.Snapshots, func(s backup.Snapshot) bool {
 		return which != "latest" && which != s.Time.Local().Format(time.DateOnly) && !byID(s)
 	})
 	switch {
 	case all.Failure != "" && !slices.ContainsFunc(fits, byID):
-		return backup.Spot{}, errors.New(all.Failure)
+		return chosen, nil, errors.New(all.Failure)
 	case len(fits) == 0:
-		return backup.Spot{}, fmt.Errorf("no backup fits %q: `keyroute backup list` has their days and IDs", which)
+		return chosen, nil, fmt.Errorf("no backup fits %q: `keyroute backup list` has their days and IDs", which)
 	case slices.ContainsFunc(fits, func(s backup.Snapshot) bool { return s.Repository != fits[0].Repository }):
-		return backup.Spot{}, fmt.Errorf("%q fits backups of several devices: give an ID from `keyroute backup list`",
+		return chosen, nil, fmt.Errorf("%q fits backups of several devices: give an ID from `keyroute backup list`",
 			which)
 	}
-	chosen := fits[max(0, slices.IndexFunc(fits, func(s backup.Snapshot) bool { return s.Complete || s.Doubted && !s.Damaged }))]
+	chosen = fits[max(0, slices.IndexFunc(fits, func(s backup.Snapshot) bool { return s.Complete || s.Doubted && !s.Damaged }))]
 	say(d.out, "The backup of %s from %s:", status.Printable(chosen.Device), timeOf(chosen))
 	if chosen.ID != fits[0].ID {
 		say(d.out, "(There is a later one, %.*s from %s.)", shortID, fits[0].ID, timeOf(fits[0]))
 	}
-	return backup.Spot{Ref: chosen.Ref, Path: cmp.Or(path, chosen.Top)}, nil
+	return chosen, fits, nil
+}
+
+// spotIn is a path in a backup, or all of it if that is empty.
+func spotIn(s backup.Snapshot, path string) backup.Spot {
+	return backup.Spot{Ref: s.Ref, Path: cmp.Or(path, s.Top)}
 }
 
 // ListBackedUp prints a folder of a backup.
 func (d *Desk) ListBackedUp(ctx context.Context, which, path string) error {
-	spot, err := d.findBackup(ctx, which, path)
+	chosen, _, err := d.findBackup(ctx, which)
 	if err != nil {
 		return err
 	}
-	entries, err := control.BackedUpFiles.At(ctx, d.site, spot)
+	entries, err := control.BackedUpFiles.At(ctx, d.site, spotIn(chosen, path))
 	for _, e := range entries {
 		switch e.Type {
 		case "dir":
@@ -192,13 +198,16 @@ func (d *Desk) ListBackedUp(ctx context.Context, which, path string) error {
 
 // RestoreBackup restores a file or a folder, or all with an empty path, into a new folder.
 func (d *Desk) RestoreBackup(ctx context.Context, which, path, into string) error {
-	spot, err := d.findBackup(ctx, which, path)
+	chosen, fits, err := d.findBackup(ctx, which)
 	if err != nil {
 		return err
 	}
-	wish := backup.Wish{Spot: spot, Into: into}
+	wish := backup.Wish{Spot: spotIn(chosen, path), Into: into}
 	return runJob(ctx, d, control.RestoreBackup, wish, jobTalk[backup.Restoration, string]{
 		plan: func(plan backup.Restoration) (bool, error) {
+			if err := refuseAnotherBackup(chosen, fits, path, plan.Into); err != nil {
+				return false, err
+			}
 			say(d.out, "Restoring %s (%s) into the new folder %s. At night, that may have to wait for laptops.",
 				plural(int(plan.Files), "file"), Size(plan.Bytes), plan.Into)
 			return true, nil
@@ -208,4 +217,18 @@ func (d *Desk) RestoreBackup(ctx context.Context, which, path, into string) erro
 			return nil
 		},
 	})
+}
+
+// refuseAnotherBackup fails if the same command has begun to restore another backup than the one that it means now.
+// The member may want to go on with that, or may have given it up long ago.
+func refuseAnotherBackup(chosen backup.Snapshot, fits []backup.Snapshot, path, into string) error {
+	for _, other := range fits {
+		unfinished := spotIn(other, path).Unfinished(into)
+		if _, err := os.Lstat(unfinished); err == nil && other.ID != chosen.ID {
+			return fmt.Errorf("a restore of the backup from %s is unfinished in %s. So name the backup by its ID: "+
+				"%.*s to go on with that, or %.*s for the one from %s",
+				timeOf(other), unfinished, shortID, other.ID, shortID, chosen.ID, timeOf(chosen))
+		}
+	}
+	return nil
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/s3/s3test"
 )
@@ -122,6 +123,16 @@ func TestABatchDeleteGets403OnlyIfItHadNoEffect(t *testing.T) {
 		equal(t, "keys left", field(owner.expect(200, "GET", "/box?list-type=2", ""), "KeyCount"), fmt.Sprint(maxBatch-inTime))
 		time.Sleep(time.Minute)
 	})
+}
+
+func TestACopyOntoItselfGetsItsTurnAmongWritersThatNeverRest(t *testing.T) {
+	if knownbug.Open(t, "self-copy-gets-503", "has changed since it was read") {
+		return
+	}
+	a, b := twoDesks(t)
+	b.expect(200, "PUT", "/box/k", "old")
+	a.beforeReserve = func() { b.expect(200, "PUT", "/box/k", "new") }
+	a.expect(200, "PUT", "/box/k", "", "X-Amz-Copy-Source", "box/k", "X-Amz-Metadata-Directive", "REPLACE")
 }
 
 func TestACopyOntoItselfStartsAgainFromAWriteThatCameBetween(t *testing.T) {
