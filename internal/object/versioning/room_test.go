@@ -94,7 +94,7 @@ func TestEmptyVersionsAreBoundedAndCanStillBeDeleted(t *testing.T) {
 	inStreet(t, 3, versioned, func(s street) {
 		s.shrinkDisks()
 		var ids []string
-		s.flood(func(int) error {
+		writes := s.flood(func(int) error {
 			padding := object.Attributes{"padding": longKey(0)}
 			stored, err := s.owner.Put(s.t.Context(), bucket, longKey(0), padding, body(""))
 			if err == nil {
@@ -103,8 +103,27 @@ func TestEmptyVersionsAreBoundedAndCanStillBeDeleted(t *testing.T) {
 			return err
 		})
 		s.must(s.erase(longKey(0), ids...))
+		if inDoubt := writes - len(ids); inDoubt > 0 {
+			s.eraseUnacknowledged(longKey(0), ids, inDoubt)
+		}
 		s.must(s.owner.DeleteBucket(s.t.Context(), bucket))
 	})
+}
+
+// eraseUnacknowledged deletes what is left of a key whose acknowledged versions have been deleted. A write that only some
+// seats had room for is told that it may still take effect, so each of those may have left one version. No other may.
+func (s street) eraseUnacknowledged(key string, acknowledged []string, inDoubt int) {
+	page, err := s.owner.ListVersions(s.t.Context(), bucket, object.VersionQuery{Query: object.Query{Max: 1000}})
+	s.must(err)
+	if len(page.Versions) > inDoubt {
+		s.t.Fatalf("%d versions are left, though only %d writes were in doubt", len(page.Versions), inDoubt)
+	}
+	for _, version := range page.Versions {
+		if slices.Contains(acknowledged, version.VersionID) {
+			s.t.Fatalf("version %s has been deleted, and is listed", version.VersionID)
+		}
+		s.must(s.erase(key, version.VersionID))
+	}
 }
 
 // Many writes at once share their rounds.
