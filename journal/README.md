@@ -398,6 +398,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`header-rot`](bug-header-rot.md): Rot in the index file's headers spun or crashed a host
 - [`headers-silently-ignored`](bug-headers-silently-ignored.md): Some headers got 200 and were not honoured
 - [`hidden-lock`](bug-hidden-lock.md): A stolen device hides a locked version
+- [`hints-out-of-order`](bug-hints-out-of-order.md): A laptop that had woken could be taken to sleep on
 - [`hold-starves`](bug-hold-starves.md): Racing holds and tags of one locked version got 503
 - [`honest-burst-is-reset`](bug-honest-burst-is-reset.md): Signed uploads were reset in a burst
 - [`host-retire-unchecked`](bug-host-retire-unchecked.md): `host --retire` retired the last laptop of a third home
@@ -678,6 +679,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`revoked-with-a-seat`](bug-revoked-with-a-seat.md): A revoked device overwrites or deletes, with one altered seat
 - [`rewrite-stops-repair`](bug-rewrite-stops-repair.md): After a member replaced a backup, repair of a lost home stopped short
 - [`rewritten-backup`](bug-rewritten-backup.md): A backup that had to be rewritten was not seen to be one
+- [`room-test-forgets-a-write-in-doubt`](bug-room-test-forgets-a-write-in-doubt.md): A test took a write in doubt for one that had failed
 - [`roster-races`](bug-roster-races.md): Two changes of the roster that cross can undo one of them
 - [`rot-forgotten`](bug-rot-forgotten.md): A restart forgot the rot that had been found
 - [`rot-seen-not-mended`](bug-rot-seen-not-mended.md): `status` found rotten copies, and nothing mended them

@@ -79,6 +79,10 @@ type Service struct {
 	self tag
 	lost chan identity.Key
 
+	// telling is held from a change of turns until the watchers have been told, so that no later change overtakes it.
+	// It is taken before mu, which the watchers need in order to read.
+	telling sync.Mutex
+
 	mu                 sync.RWMutex
 	turns              table
 	hosts              map[tag]identity.Key
@@ -265,6 +269,8 @@ func (s *Service) fallBack(d difference) bool {
 		theirs.merge(n)
 	}
 	var forgotten []identity.Key
+	s.telling.Lock()
+	defer s.telling.Unlock()
 	s.mu.Lock()
 	before := s.ahead
 	s.ahead = map[tag]bool{}
@@ -303,6 +309,8 @@ func (s *Service) learn(notices []notice) bool {
 		asleep bool
 	}
 	var changes []change
+	s.telling.Lock()
+	defer s.telling.Unlock()
 	s.mu.Lock()
 	for _, n := range notices {
 		host, known := s.hosts[n.Host]

@@ -2,6 +2,7 @@ package presence_test
 
 import (
 	"context"
+	"runtime"
 	"slices"
 	"sync/atomic"
 	"testing"
@@ -85,6 +86,28 @@ func TestSleepAndWakingReachEveryone(t *testing.T) {
 		network.Rejoin(nodes[0].key)
 		time.Sleep(20 * time.Second)
 		expect(t, nodes, nodes[0], false)
+	})
+}
+
+// Each notice is handled by a goroutine of its own. A watcher that was told of a sleep last would go on believing it.
+func TestAWatcherIsToldOfChangesInTheirOrder(t *testing.T) {
+	ring(t, func(_ *rpctest.Network, nodes []*node) {
+		n := nodes[0]
+		var toldAsleep, returned atomic.Bool
+		n.Watch(func(_ identity.Key, asleep bool) {
+			if asleep {
+				go func() { n.Return(); returned.Store(true) }()
+				for i := 0; i < 10_000 && !returned.Load(); i++ { // the later change gets its chance to overtake
+					runtime.Gosched()
+				}
+			}
+			toldAsleep.Store(asleep)
+		})
+		n.Leave()
+		synctest.Wait()
+		if n.Asleep(n.key) || toldAsleep.Load() {
+			t.Errorf("asleep: %v, but the watcher was last told %v", n.Asleep(n.key), toldAsleep.Load())
+		}
 	})
 }
 

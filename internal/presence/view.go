@@ -8,6 +8,6 @@ import "keyroute.example/keyroute/mesh/identity"
 // on a host without asking.
 type View interface {
 	Asleep(host identity.Key) bool
-	// Watch adds a function to call, without blocking, when a hint changes.
+	// Watch adds a function to call, without blocking, when a hint changes. It is told of changes one at a time, in their order.
 	Watch(func(host identity.Key, asleep bool))
 }

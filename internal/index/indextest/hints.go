@@ -16,6 +16,8 @@ const HintDelay = time.Second
 type hints struct {
 	delay time.Duration
 
+	telling sync.Mutex // keeps the calls to watchers in the order of the changes, as presence.View promises
+
 	mu      sync.RWMutex
 	asleep  map[identity.Key]bool
 	changes int
@@ -69,6 +71,8 @@ func (v *hints) set(key identity.Key, asleep bool) {
 	v.changes++
 	change := v.changes
 	time.AfterFunc(v.delay, func() {
+		v.telling.Lock()
+		defer v.telling.Unlock()
 		for _, tell := range v.apply(key, asleep, change) {
 			tell()
 		}

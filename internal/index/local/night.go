@@ -52,7 +52,7 @@ func (h *Host) WatchScene(changed, enrolled func()) {
 	}
 	h.Presence.Watch(func(key identity.Key, _ bool) {
 		c.mu.Lock()
-		if h.Jury.Asleep(key) { // hints may arrive out of order
+		if h.Jury.Asleep(key) {
 			c.asleep[key] = true
 		} else {
 			delete(c.asleep, key)
