@@ -1,6 +1,7 @@
 package index_test
 
 import (
+	"context"
 	"testing"
 	"time"
 
@@ -62,5 +63,23 @@ func TestSeatsOfAnEmptyPartitionDoNotWaitLongForEachOther(t *testing.T) {
 		s.drop(nil)
 		s.Await(45*time.Second, "a new epoch", s.Converged)
 		s.expect(s.gw, "a", "")
+	})
+}
+
+// Nobody can take the seat, and the lid may stay open after all. Until the seat serves, the other two can spare neither.
+func TestAnUnsureSeatThatCannotBeHandedOverIsGivenTheRecords(t *testing.T) {
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		pair, unsure := s.sleepsOnAFailedWrite(func() {})
+		s.stopProposals()
+		unsure.Wake()
+		time.Sleep(time.Minute)
+		ctx, cancel := context.WithTimeout(s.t.Context(), time.Second)
+		defer cancel()
+		if unsure.Server.Handover(ctx) == nil {
+			s.t.Fatal("the seat has been handed over")
+		}
+		s.drop(nil)
+		s.Await(30*time.Second, "a new epoch", s.Converged)
+		s.expect(s.seeing("owner", pair[0], unsure), "a", "kept")
 	})
 }

@@ -26,13 +26,14 @@ type Outlook struct {
 
 	self seat.Seat
 	lost func(identity.Key) bool
+	soon func(identity.Key) bool // the host is handing its seats over
 }
 
 // Assess sends nothing.
 func (s *Observer) Assess(p uint16) Outlook {
 	o := Outlook{
 		Status: s.host.Store.Status(p), Length: s.host.Generation(), Present: seat.Reports{},
-		self: s.host.Self, lost: s.host.Lost,
+		self: s.host.Self, lost: s.host.Lost, soon: func(key identity.Key) bool { return s.host.BeliefOf(key).Soon },
 	}
 	facts := s.Facts(p)
 	o.Awake = s.spell(p).Awake
@@ -159,11 +160,12 @@ func (o Outlook) WantedWithout(hosts []identity.Key) bool {
 	return (len(planned) >= seat.Fewest || o.IsPair(planned)) && o.CalledFor(planned, rest)
 }
 
-// hasUnsure reports whether a seat that is to stay is unsure. Only a new epoch lets it serve.
+// hasUnsure reports whether a seat that is to stay is unsure. Only a new epoch lets it serve. One that is leaving
+// because of its disk could not take the records.
 func (o Outlook) hasUnsure(planned []seat.Seat, reports seat.Reports) bool {
 	return slices.ContainsFunc(planned, func(s seat.Seat) bool {
 		report := reports[s.Key]
-		return o.Config.Has(s.Key) && report.Unsure && !report.Leaving
+		return o.Config.Has(s.Key) && report.Unsure && (!report.Leaving || o.soon(s.Key) && !report.Ailing)
 	})
 }
 
