@@ -657,6 +657,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`restore-revives-deleted-version`](bug-restore-revives-deleted-version.md): A restore made a version current that had been deleted by its id
 - [`restore-revives-once-locked-versions`](bug-restore-revives-once-locked-versions.md): A restore revived deleted versions that had once had a lock
 - [`restore-that-deletes`](bug-restore-that-deletes.md): A backup's node silently took the place of a stopped one
+- [`restore-trusts-rotten-found-file`](bug-restore-trusts-rotten-found-file.md): A flipped bit among the found records made a restore put an older version in place
 - [`restored-config`](bug-restored-config.md): A restored home folder brought old decisions back
 - [`restored-folder-empty-after-power-cut`](bug-restored-folder-empty-after-power-cut.md): A restored folder had empty files after a power cut
 - [`restored-host-retires`](bug-restored-host-retires.md): `host --disk` on a restored laptop retired it
@@ -664,6 +665,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`restored-no-advice`](bug-restored-no-advice.md): After every laptop was restored, `status` did not say why buckets had stopped
 - [`resumed-restore-overwrites-edit`](bug-resumed-restore-overwrites-edit.md): A restore that was run again replaced the member's edits
 - [`resumed-restore-zeroes-file`](bug-resumed-restore-zeroes-file.md): A restore that was run again left a file of zeros
+- [`retire-ignores-unreadable-index`](bug-retire-ignores-unreadable-index.md): `retire` called a laptop safe to unplug that could not open its index
 - [`retire-leaves-unreadable-blocks`](bug-retire-leaves-unreadable-blocks.md): `retire` said "safe to unplug" of last copies that it could not read
 - [`retire-owes-records`](bug-retire-owes-records.md): `retire` called a laptop safe to unplug while it held index records without a seat
 - [`retire-stalls`](bug-retire-stalls.md): A rotten copy elsewhere, or its own sick disk, stopped `retire` without a word
@@ -853,6 +855,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`unshare-stops-listing`](bug-unshare-stops-listing.md): After a grant had ended, three homes that slept in turn stopped
 - [`unshare-undone`](bug-unshare-undone.md): A rescue gave a former guest their access back for good
 - [`unsigned-ranges`](bug-unsigned-ranges.md): A guest could forge ranges of objects that 0.4 stored
+- [`unsure-seat-that-leaves`](bug-unsure-seat-that-leaves.md): An unsure seat served nothing for a minute after a handover that had failed
 - [`unsure-waits-for-removed`](bug-unsure-waits-for-removed.md): Unsure seats left a change to a removed laptop, and their partition stopped
 - [`upgrade-closes-port`](bug-upgrade-closes-port.md): A device refused S3 connections while it upgraded
 - [`upgrade-full-disk`](bug-upgrade-full-disk.md): An upgrade on a full disk cost a host its seats

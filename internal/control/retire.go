@@ -5,6 +5,7 @@ import (
 	"errors"
 	"time"
 
+	"keyroute.example/keyroute/internal/index/host"
 	"keyroute.example/keyroute/internal/node"
 	"keyroute.example/keyroute/internal/roster"
 )
@@ -22,7 +23,7 @@ type Retirement struct {
 	// Contested is those of Blocks that too few homes can take, as a revoked device gave them another version.
 	Contested int    `json:"contested,omitempty"`
 	Seats     string `json:"seats,omitempty"` // why index seats are still here, once no block is
-	Disk      string `json:"disk,omitempty"`  // why the blocks cannot be counted
+	Disk      string `json:"disk,omitempty"`  // why the blocks cannot be counted, or the index read
 	Safe      bool   `json:"safe"`
 }
 
@@ -50,6 +51,9 @@ func retirement(ctx context.Context, n *node.Node, _ None) (r Retirement, err er
 	defer cancel()
 	if err := h.Index.Retire(ctx); err != nil {
 		r.Seats = whySeatsStay(err)
+		if errors.Is(err, host.ErrUnreadable) && h.Index.Fault() != nil { // or the disk may only be busy
+			r.Disk = err.Error()
+		}
 	}
 	r.Safe = r.Seats == ""
 	return r, nil

@@ -1,10 +1,14 @@
 package index_test
 
 import (
+	"errors"
+	"os"
+	"path/filepath"
 	"testing"
 	"time"
 
 	"keyroute.example/keyroute/internal/index/copies"
+	"keyroute.example/keyroute/internal/index/host"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/store"
@@ -92,5 +96,21 @@ func TestALaptopCannotLeaveRecordsWithoutLimit(t *testing.T) {
 		if taken == 0 || taken > 16 {
 			s.t.Fatalf("one seat took %d records of 1 MiB, with a credit of 16 MiB", taken)
 		}
+	})
+}
+
+// It cannot tell what the file has.
+func TestALaptopThatCannotOpenItsIndexDoesNotRetire(t *testing.T) {
+	play(t, indextest.Options{Homes: 5, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		h := s.Seats()[0]
+		h.Kill()
+		file := filepath.Join(h.Dir, store.FileName)
+		s.want(errors.Join(os.Rename(file, file+".away"), os.Mkdir(file, 0o700)), nil)
+		h.Start()
+		time.Sleep(time.Minute)
+		s.want(h.Server.Retire(s.t.Context()), host.ErrUnreadable)
+		s.want(errors.Join(os.Remove(file), os.Rename(file+".away", file)), nil)
+		s.retire(h)
 	})
 }

@@ -2,20 +2,28 @@ package host
 
 import (
 	"context"
+	"errors"
 	"fmt"
 
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/successor"
 )
 
 // leavingAtOnce is how many partitions a retiring laptop compares together.
 const leavingAtOnce = 16
 
+// ErrUnreadable means that a laptop cannot tell what it has to pass on.
+var ErrUnreadable = errors.New("the index cannot be read")
+
 // Retire is Handover for a laptop that leaves for good. It also fails while the laptop carries parked records,
-// or has any that the other laptops may lack.
+// has any that the other laptops may lack, or cannot read its file.
 func (s *Server) Retire(ctx context.Context) error {
+	if err := s.Store.View(0, func(*store.Tx) error { return nil }); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnreadable, err)
+	}
 	if err := s.Handover(ctx); err != nil {
 		return err
 	}

@@ -1,6 +1,11 @@
 package rescue
 
-import "keyroute.example/keyroute/internal/index"
+import (
+	"go.etcd.io/bbolt"
+
+	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/index"
+)
 
 // NoteEarlierCopy leaves the bucket's file as RestoreAs of release 0.5 did.
 func (s *Service) NoteEarlierCopy(of index.Bucket, name string) error {
@@ -9,4 +14,25 @@ func (s *Service) NoteEarlierCopy(of index.Bucket, name string) error {
 		return err
 	}
 	return f.change(func(a *about) { a.As = name })
+}
+
+// Rot flips a bit in the middle of the highest record of each name but the policy, in the bucket's file.
+func (s *Service) Rot(of index.Bucket) error {
+	f, err := s.fileOf(of)
+	if err != nil {
+		return err
+	}
+	return f.walk(func(names [][]version) error {
+		return f.update(func(tx *bbolt.Tx) error {
+			for _, versions := range names {
+				if v := versions[0]; v.item.Key.Name != index.PolicyName {
+					v.item.Body[len(v.item.Body)/2] ^= 1
+					if err := tx.Bucket(recordsTable).Put(v.key(), codec.Marshal(kept{Body: v.item.Body})); err != nil {
+						return err
+					}
+				}
+			}
+			return nil
+		})
+	})
 }

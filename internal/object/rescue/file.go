@@ -150,12 +150,15 @@ func (f *file) change(edit func(*about)) error {
 	})
 }
 
-func (f *file) has(v found.Version) (has bool) {
-	_ = f.view(func(tx *bbolt.Tx) error { // if the file is closed, add says so
-		has = tx.Bucket(recordsTable).Get(keyOf(v)) != nil
-		return nil
-	})
-	return has
+// has checks the record's signature, so that one which has rotted here is fetched again.
+func (f *file) has(v found.Version) bool {
+	return f.view(func(tx *bbolt.Tx) error { // if the file is closed, add says so
+		stored, err := f.decode(tx.Bucket(recordsTable).Get(keyOf(v)))
+		if err == nil {
+			_, err = record.Verify(stored.item)
+		}
+		return err
+	}) == nil
 }
 
 // add keeps a page of a copy.
@@ -177,19 +180,20 @@ func (f *file) add(from reading, page found.Page) error {
 			if err := from.note(tx, a.Readings, v.Name); err != nil {
 				return err
 			}
-			k, stored := kept{Body: body}, records.Get(keyOf(v))
-			if stored != nil {
-				if err := codec.Unmarshal(stored, &k); err != nil {
-					return err
-				}
-			} else {
+			var k kept
+			if stored := records.Get(keyOf(v)); stored == nil {
 				a.Records++
+			} else if err := codec.Unmarshal(stored, &k); err != nil {
+				return err
+			}
+			if body == nil {
+				body = k.Body
 			}
 			homes := witnessed(k.Homes)
-			if stored != nil && len(homes) == len(k.Homes) {
+			if bytes.Equal(body, k.Body) && len(homes) == len(k.Homes) {
 				return nil
 			}
-			return records.Put(keyOf(v), codec.Marshal(kept{Body: k.Body, Homes: homes}))
+			return records.Put(keyOf(v), codec.Marshal(kept{Body: body, Homes: homes}))
 		}
 		for _, v := range page.Known {
 			err = errors.Join(err, keep(v, nil))

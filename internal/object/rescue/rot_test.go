@@ -1,0 +1,22 @@
+package rescue_test
+
+import (
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/object/rescue"
+)
+
+func TestARestoreFetchesAgainWhatHasRottedOnTheDevice(t *testing.T) {
+	inTown(t, 5, func(w *town) {
+		w.owner.put("photos", contents{"a": "draft"})
+		w.owner.put("photos", contents{"a": "final"})
+		time.Sleep(time.Minute)
+		w.lose(original, 3)
+		w.owner.read(rescue.ReadRequest{})
+		want(w.t, w.owner.Rot(w.Bucket), nil)
+		w.succeed()
+		w.owner.restore()
+		w.owner.holds("photos", contents{"a": "final"})
+	})
+}
