@@ -465,6 +465,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`listing-turns`](bug-listing-turns.md): Gateways asked for a listing's turn in step, and none got it
 - [`lock-outlasts-power-cut`](bug-lock-outlasts-power-cut.md): After a short power cut, a lock ended up to 15 minutes late
 - [`logout-erases-note`](bug-logout-erases-note.md): After a logout, the next restart of a node counted as a reboot
+- [`lone-frozen-seat-waits`](bug-lone-frozen-seat-waits.md): A seat that had frozen itself waited for turns that nobody would take
 - [`lone-later-epoch`](bug-lone-later-epoch.md): One laptop with a later epoch stops three that were restored
 - [`long-list`](bug-long-list.md): A volume of over 100,000 blocks was listed only in part
 - [`long-look`](bug-long-look.md): DeleteBucket could fail on every try after millions of deletions

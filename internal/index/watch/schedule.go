@@ -26,6 +26,8 @@ const (
 	startGrace = 20 * time.Second
 	// hastyStagger replaces the stagger of an endangered epoch, whose first seat may be one more that has gone.
 	hastyStagger = 600 * time.Millisecond
+	// loneWait is how long a seat that has frozen itself gives the others to do the same, before the turns become hasty.
+	loneWait = 5 * time.Second
 	// ampleWait lets one change of a wide epoch serve for several lids. Each costs every seat three commits.
 	ampleWait = 8 * time.Second
 	// stuckGap is how often a partition without a quorum asks after its silent seats.
@@ -236,6 +238,9 @@ func (s *Scheduler) schedule(p uint16, u urgency) (look time.Time, start bool) {
 			wait = time.Duration(o.Turn) * hastyStagger
 		} else if u == empty && o.Stopped() { // the seats ahead may have lost their disks, and then never propose
 			wait = time.Duration(o.Turn) * startGrace
+		}
+		if o.Promised.Boot == s.host.Self.Boot { // it has frozen itself, and the seats ahead may know of no reason for a change
+			wait = min(wait, loneWait+time.Duration(o.Turn)*hastyStagger)
 		}
 		atRisk := o.Shrunken() && o.Absent() > 0 || slices.ContainsFunc(o.Config.Keys(), s.goesSoon)
 		if o.Ample() && !o.Config.Due(o.Awake, o.Length) && !atRisk {
