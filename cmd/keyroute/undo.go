@@ -140,6 +140,10 @@ func printUndone(out io.Writer, q undo.Request, done undo.Plan) error {
 	if done.Unshown.Objects > 0 {
 		printTally(out, "This has left alone %s that changed after the plan was shown:", done.Unshown)
 	}
+	if done.Unseen.Objects > 0 {
+		fmt.Fprintf(out, "The contents of %s were on no laptop that is awake. When more are, run: keyroute status --all\n",
+			count(done.Unseen.Objects, "object"))
+	}
 	if done.BucketChanged {
 		fmt.Fprintln(out, "The bucket has been deleted or hidden again meanwhile.")
 	}
@@ -208,6 +212,7 @@ func printPlan(out io.Writer, plan undo.Plan) {
 		{plan.Objects[undo.Revert], "put back %s, overwritten since"},
 		{plan.Objects[undo.Remove], "remove %s, added since"},
 		{&plan.Earlier, "use an even earlier version of %s, as that of the time cannot be read"},
+		{&plan.Unseen, "count on sleeping laptops for %s, whose contents are on none that is awake"},
 		{plan.Objects[undo.Missing], "leave %s alone, as no version of the time can be read"},
 		{plan.Objects[undo.Expired], "leave %s alone, as the version of the time is no longer kept"},
 	} {

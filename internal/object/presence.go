@@ -9,7 +9,7 @@ type Presence int
 const (
 	Whole   Presence = iota
 	Asleep           // some block may be on a laptop that did not answer
-	Missing          // every laptop that should have some block has said that it has not
+	Missing          // every laptop that is not gone has said that it lacks some block
 )
 
 // Seeker looks for the blocks of objects, and returns the presence of each.

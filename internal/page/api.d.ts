@@ -46,6 +46,7 @@ type UndoAction = "undelete" | "revert" | "remove" | "missing" | "expired";
 type UndoPlan = {
   objects: Partial<Record<UndoAction, UndoTally>> | null;
   earlier: UndoTally;
+  unseen: UndoTally;
   unshown: UndoTally;
   unsure?: UndoTally;
   bucket_changed?: boolean;

@@ -21,8 +21,17 @@ type shelf Copy
 func (shelf) Work() Work             { return Work{} }
 func (s shelf) Holds(block.Ref) Copy { return Copy(s) }
 
-// search has a census look for one block in each of many volumes, among laptops in homes of their own.
+// search returns what status says of the blocks of lookFor.
 func search(t *testing.T, homes int, removed []int, has func(i int) (c Copy, awake bool), nightly ...int) Data {
+	c, all := lookFor(t, homes, removed, has, nightly...)
+	for _, b := range all {
+		c.tally([]*copies{b})
+	}
+	return c.Data
+}
+
+// lookFor has a census look for one block in each of many volumes, among laptops in homes of their own.
+func lookFor(t *testing.T, homes int, removed []int, has func(i int) (c Copy, awake bool), nightly ...int) (*census, []*copies) {
 	net := rpctest.New()
 	defer net.Close()
 	var hosts []roster.Device
@@ -51,10 +60,7 @@ func search(t *testing.T, homes int, removed []int, has func(i int) (c Copy, awa
 	}
 	c.find(t.Context(), all)
 	c.findNightly(t.Context(), all)
-	for _, b := range all {
-		c.tally([]*copies{b})
-	}
-	return c.Data
+	return c, all
 }
 
 // The first three homes hold everything, and repair, which takes days on home lines, has only begun.
@@ -81,6 +87,17 @@ func TestNothingIsCalledLostUntilEveryLaptopHasLooked(t *testing.T) {
 	}
 	if d := search(t, 50, nil, founders(NoCopy, true)); d.Missing != sampleObjects {
 		t.Errorf("when it is lost: %+v", d)
+	}
+}
+
+func TestAnUndoTakesNoBlockForLostWhileAFormerHolderSleeps(t *testing.T) {
+	for want, awake := range map[object.Presence]bool{object.Asleep: false, object.Missing: true} {
+		c, blocks := lookFor(t, 50, nil, func(i int) (Copy, bool) { return NoCopy, i >= 3 || awake })
+		for _, b := range blocks {
+			if got := c.presence(b); got != want {
+				t.Fatalf("with the former holders awake: %v, volume %d has the presence %d", awake, b.ref.Volume, got)
+			}
+		}
 	}
 }
 

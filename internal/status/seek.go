@@ -34,12 +34,12 @@ func (c *census) seek(ctx context.Context, objects []object.Object) ([]object.Pr
 	return found, ctx.Err()
 }
 
-// presence calls a block missing once its own holders and all others that are awake have denied it, as a read does.
+// presence calls a block missing only once every laptop has denied it. Any may be a stand-in or a former holder.
 func (c *census) presence(b *copies) object.Presence {
 	switch {
 	case len(b.homes) > 0 || b.spare:
 		return object.Whole
-	case c.silent(b) > 0 || b.unseen || c.unfetched:
+	case !c.lookedEverywhere(b):
 		return object.Asleep
 	}
 	return object.Missing

@@ -2,7 +2,6 @@ package rescue
 
 import (
 	"context"
-	"slices"
 	"sync"
 	"time"
 
@@ -87,7 +86,7 @@ func (h *holders) have(ctx context.Context, blocks []object.Location, where reac
 		}
 		laptops := where(h.view, uint16(volume))
 		if len(h.lacking(ctx, refs, laptops)) > 0 {
-			return false, h.sleepers(uint16(volume), laptops)
+			return false, h.sleepers(laptops)
 		}
 	}
 	return true, nil
@@ -109,18 +108,14 @@ func (h *holders) lacking(ctx context.Context, refs []block.Ref, laptops []roste
 	return refs
 }
 
-// sleepers lists the laptops whose silence leaves it open whether a volume's block is lost: those that should have
-// it, and any that has fallen silent during the restore. The member has not seen the latter in the plan, so they are
-// never taken for lost.
-func (h *holders) sleepers(volume uint16, asked []roster.Device) (sleepers []identity.Key) {
-	likely := keysOf(placement.Former(h.view, volume))
-	likely = likely[:min(len(likely), placement.Copies)]
-	likely = append(likely, keysOf(atHolders(h.view, volume))...)
-	for _, laptop := range asked[:min(len(asked), placement.Reach)] {
+// sleepers lists the laptops whose silence leaves it open whether a block is lost. Any may be a stand-in or a former
+// holder. The member has not seen in the plan those that fell silent during the restore, so they are never taken for
+// lost.
+func (h *holders) sleepers(asked []roster.Device) (sleepers []identity.Key) {
+	for _, laptop := range asked {
 		believed, wasBelieved := h.standing(laptop.Key)
 		_, admitted := h.view.Device(laptop.Key)
-		expected := admitted && !h.anyway && slices.Contains(likely, laptop.Key)
-		if !believed && (wasBelieved || expected) {
+		if !believed && (wasBelieved || admitted && !h.anyway) {
 			sleepers = append(sleepers, laptop.Key)
 		}
 	}

@@ -18,6 +18,7 @@ import (
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/rescue"
 	"keyroute.example/keyroute/internal/object/undo"
+	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 )
@@ -326,6 +327,35 @@ func TestARestoreWaitsForBlocksOnLaptopsThatMayOnlySleep(t *testing.T) {
 		}
 		w.owner.refuses("photos", "a")
 		sleeper.Start()
+		time.Sleep(time.Minute)
+		w.owner.restore()
+		w.owner.holds("photos", contents{"a": "new"})
+	})
+}
+
+// Blocks follow a change of the roster only while their holders are on.
+func TestARestoreWaitsForASilentFormerHolder(t *testing.T) {
+	inTown(t, 3, func(w *town) {
+		w.owner.put("photos", contents{"a": "old"})
+		w.owner.put("photos", contents{"a": "new"})
+		time.Sleep(time.Minute)
+		newest, former := w.owner.stat("photos", "a"), w.Hosts[0]
+		w.leaveOnly(newest, former)
+		each(w.Hosts, (*indextest.Host).Kill)
+		each(w.Hosts[1:], (*indextest.Host).Start)
+		w.succeed()
+		for slices.ContainsFunc(placement.Holders(w.Roster.Current(), uint16(newest.Locations()[0].Volume), nil),
+			func(holder roster.Device) bool { return holder.Key == former.Key }) {
+			w.Grow(1)
+			w.SetCapacity(w.Hosts[len(w.Hosts)-1], 1<<50)
+		}
+		time.Sleep(time.Minute)
+
+		out, err := w.owner.Restore(w.t.Context(), rescue.RestoreRequest{})
+		if err != nil || out.Done || !slices.Equal(out.Buckets[0].Awaited, indextest.Keys(w.Hosts[:1])) {
+			w.t.Fatalf("%+v, %v", out, err)
+		}
+		former.Start()
 		time.Sleep(time.Minute)
 		w.owner.restore()
 		w.owner.holds("photos", contents{"a": "new"})

@@ -50,6 +50,8 @@ type Plan struct {
 	SwitchesLocking    bool `json:"switches_locking,omitempty"`
 	// Earlier counts the objects among those that get an earlier version, as the one of that time cannot be read.
 	Earlier Tally `json:"earlier"`
+	// Unseen counts the objects that are put back although no laptop that is awake has all of their contents.
+	Unseen Tally `json:"unseen"`
 	// Unshown counts the objects and settings that have changed since the plan was shown, and so were not as of that
 	// time when the undo ended.
 	Unshown Tally `json:"unshown"`

@@ -234,6 +234,7 @@ func (r *run) skipMissing(ctx context.Context, tasks []task) error {
 			own := found[start:ends[i]]
 			start = ends[i]
 			if !slices.Contains(own, object.Missing) {
+				r.noteUnseen(t, own)
 				continue
 			}
 			if err := t.giveUp(ctx, own); err != nil {
@@ -242,6 +243,17 @@ func (r *run) skipMissing(ctx context.Context, tasks []task) error {
 			again = append(again, t)
 		}
 		tasks = again
+	}
+}
+
+// noteUnseen counts what a task has sought in vain, as that may yet prove lost.
+func (r *run) noteUnseen(t task, found []object.Presence) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for i, o := range t.sought() {
+		if found[i] == object.Asleep {
+			r.plan.Unseen.add(change{key: o.Key, size: o.Size})
+		}
 	}
 }
 

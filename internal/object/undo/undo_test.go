@@ -212,6 +212,25 @@ func TestAVersionWithMissingBlocksIsSkipped(t *testing.T) {
 	})
 }
 
+func TestAVersionThatMayBeOnASleeperIsPutBackAndNamed(t *testing.T) {
+	inStreet(t, func(s street) {
+		s.put(s.owner, "key", "draft")
+		s.put(s.owner, "key", "final")
+		q := undo.Request{Scope: undo.Scope{Bucket: bucket}, To: s.moment()}
+		s.put(s.owner, "key", "bad")
+		u, _ := s.shown(q)
+		u.Seek = func(_ context.Context, sought []object.Object) ([]object.Presence, error) {
+			return slices.Repeat([]object.Presence{object.Asleep}, len(sought)), nil
+		}
+		done, err := u.Apply(s.t.Context(), q, func(int64) {})
+		s.must(err)
+		if done.Unseen.Objects != 1 || done.Unseen.First[0] != "key" || done.Lost() > 0 {
+			s.t.Errorf("%+v", done)
+		}
+		s.holds(objects{"key": "final"})
+	})
+}
+
 func TestAnObjectWhoseEarlierVersionIsGoneIsLeftAlone(t *testing.T) {
 	for how, end := range map[string]func(s street){
 		"expired": func(s street) { s.age(index.Retention + 2) },

@@ -115,6 +115,7 @@ function effectsOf(plan) {
     plan.switches_locking && h("li", "", "Switch object lock on for the whole bucket, for good"),
     ...effects.map(([action, say]) => effect(plan.objects?.[action], say)),
     effect(plan.earlier, (files) => `Use an even earlier version of ${files}, as the right one cannot be read`),
+    effect(plan.unseen, (files) => `Count on sleeping laptops for ${files}, whose contents are on none that is awake`),
     effect(plan.unsure, (files) => `Perhaps pick the wrong version of ${files}, as some laptops' clocks are wrong`),
     Boolean(plan.settings) && h("li", "", "Put back the bucket's settings"),
   ].filter(Boolean);
