@@ -9,6 +9,7 @@ import (
 
 	buckets "keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/seal"
@@ -273,4 +274,28 @@ func TestEveryRepeatOfACompleteGetsItsVersionID(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestARepeatedCompleteGetsItsVersionIDThoughThatVersionIsDeleted(t *testing.T) {
+	if knownbug.Open(t, "repeat-loses-id-after-delete", `the repeat got the version "", want`) {
+		return
+	}
+	inStreet(t, 3, versioned, func(s street) {
+		ctx := s.t.Context()
+		id, err := s.owner.CreateUpload(ctx, bucket, "k", nil)
+		s.must(err)
+		part, err := s.owner.PutPart(ctx, bucket, "k", id, 1, body("upload"))
+		s.must(err)
+		dying := s.device("owner", func(c *object.Config) { c.Index = unclosing{c.Index} })
+		_, err = dying.CompleteUpload(ctx, bucket, "k", id, []object.Part{part}, nil)
+		s.want(err, object.ErrUnavailable)
+		first, err := s.owner.Stat(ctx, bucket, "k")
+		s.must(err)
+		s.must(s.erase("k", first.VersionID))
+		done, err := s.owner.CompleteUpload(ctx, bucket, "k", id, []object.Part{part}, nil)
+		s.must(err)
+		if done.VersionID != first.VersionID {
+			s.t.Errorf("the repeat got the version %q, want %q", done.VersionID, first.VersionID)
+		}
+	})
 }
