@@ -11,6 +11,9 @@ import (
 	"keyroute.example/keyroute/internal/need"
 )
 
+// s3cfg points s3cmd at the gateway.
+const s3cfg = `at=${AWS_ENDPOINT_URL#*//}; printf '[default]\nhost_base=%s\nhost_bucket=%s\nuse_https=False\n' $at $at >.s3cfg;`
+
 // recipe is the lines of the manual's recipes that match a pattern.
 func recipe(t *testing.T, pattern string) string {
 	page, err := os.ReadFile("../docs/members/recipes.md")
@@ -40,13 +43,29 @@ func TestTheManualsMirrorsCopyAChangeOfTheSameSize(t *testing.T) {
 		"rclone": vault + "aws s3 cp Pictures/vault s3://pictures/; echo 1 >Pictures/a; touch -r diary Pictures/a" + rclone +
 			vault + "echo 2 >Pictures/a; touch -r diary Pictures/a" + rclone + recipe(t, "rclone check"),
 		"aws": "echo 1 >Documents/a" + aws + "sleep 2; echo 2 >Documents/a" + aws + "cmp Documents/a Copy/a",
-		"s3cmd": `at=${AWS_ENDPOINT_URL#*//}; printf '[default]\nhost_base=%s\nhost_bucket=%s\nuse_https=False\n' $at $at >.s3cfg
-			cd Documents; echo a >1; echo b >2; echo c >3` + s3cmd + "mv 2 3; mv 1 2; echo d >1" + s3cmd +
+		"s3cmd": s3cfg + "cd Documents; echo a >1; echo b >2; echo c >3" + s3cmd + "mv 2 3; mv 1 2; echo d >1" + s3cmd +
 			"rclone check --download . keyroute:letters",
 	} {
 		t.Run(name, func(t *testing.T) {
 			coop.Run(t, withSettings(t, gateway.Dir, "", "set -e; mkdir Pictures Documents\n"+script))
 		})
+	}
+}
+
+func TestTheManualsMirrorsLeaveNoFileOutUnsaid(t *testing.T) {
+	t.Parallel()
+	need.Programs(t, "rclone", "s3cmd", "iconv")
+	gateway := coop.Start(t, "--homes", "3", "--laptops-per-home", "1").Gateway(0)
+	gateway.CreateBucket("pictures")
+	gateway.CreateBucket("letters")
+	const folders = `set -e; mkdir Pictures Documents disk; echo a >disk/a; ln -s ../disk Pictures/linked; ln -s ../disk Documents/linked
+		echo b >Pictures/` + "caf\u00e9; echo c >Pictures/cafe\u0301\n"
+	for name, script := range map[string]string{
+		"rclone": recipe(t, "rclone sync") + `[ "$(rclone cat keyroute:pictures | sort | xargs)" = "a b c" ]`,
+		"s3cmd": s3cfg + recipe(t, "(?:s3cmd put|find) ") + `[ "$(rclone cat keyroute:letters)" = a ]
+			echo d >"Documents/$(printf 'caf\351s')"; if` + recipe(t, "find ") + "then exit 1; fi",
+	} {
+		t.Run(name, func(t *testing.T) { coop.Run(t, withSettings(t, gateway.Dir, "", folders+script)) })
 	}
 }
 

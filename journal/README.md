@@ -578,9 +578,11 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`quota-not-freed`](bug-quota-not-freed.md): A quota was "used up" with an empty bucket
 - [`races-stop-bucket`](bug-races-stop-bucket.md): Racing PUTs spent the allowance for changes of versioning
 - [`rationed-told-to-revoke`](bug-rationed-told-to-revoke.md): `device add` told a member who only had to wait to revoke devices
+- [`rclone-download-mixes-versions`](bug-rclone-download-mixes-versions.md): rclone joined two versions of a large file
 - [`rclone-held`](bug-rclone-held.md): Beside an upload by the aws cli on a narrow line, rclone stored no photo
 - [`reader-writes`](bug-reader-writes.md): A guest who "may read" wrote and deleted
 - [`readmitted-member`](bug-readmitted-member.md): One lapsed vote deleted every bucket of a readmitted member
+- [`recipes-leave-files-out`](bug-recipes-leave-files-out.md): The recipes for mirrors left files out
 - [`recover-keeps-all-eras`](bug-recover-keeps-all-eras.md): An interrupted `recover` left every future key on the device for good
 - [`refetched-program-is-killed`](bug-refetched-program-is-killed.md): A program that was fetched again never passed its trial, and was killed
 - [`refused-as-outage`](bug-refused-as-outage.md): A guest without access was told that the homes are out of reach
@@ -612,6 +614,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`repair-not-there`](bug-repair-not-there.md): `status` showed repair that was done, and passed over a removed laptop's disk
 - [`repair-room`](bug-repair-room.md): Altered programs can take the room that is kept for repair
 - [`repaired-but-reported`](bug-repaired-but-reported.md): `status` said that blocks were only on a removed laptop, long after they were repaired
+- [`repeat-loses-id-after-delete`](bug-repeat-loses-id-after-delete.md): A repeated Complete loses its version ID once that version is deleted
 - [`repeat-names-no-version`](bug-repeat-names-no-version.md): After 32 later versions, a repeated request got 200 with no version id
 - [`repeat-then-copy`](bug-repeat-then-copy.md): After a repeated Complete, an object's metadata could not be changed while a laptop slept
 - [`repeated-complete-invalid-part`](bug-repeated-complete-invalid-part.md): A repeated Complete got 400 although its object was stored
@@ -844,6 +847,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`undo-revives-deleted-object`](bug-undo-revives-deleted-object.md): An undo made an object readable that was deleted both then and now
 - [`undo-skips-version-with-a-twin`](bug-undo-skips-version-with-a-twin.md): A version did not return if a copy of it was current
 - [`undo-switches-lock-on`](bug-undo-switches-lock-on.md): An undo switched versioning and object lock on, unasked
+- [`undo-takes-sleepers-for-lost`](bug-undo-takes-sleepers-for-lost.md): An undo and a restore took contents on sleeping laptops for lost
 - [`undo-wrong-clocks`](bug-undo-wrong-clocks.md): With two wrong clocks, an undo picked the wrong version
 - [`unfounded-partitions`](bug-unfounded-partitions.md): A founder that is lost at once leaves partitions stuck
 - [`unheard-revocation-called-done`](bug-unheard-revocation-called-done.md): The page called a device shut out before any laptop knew

@@ -6,6 +6,8 @@ package clientenv
 // to the gateway what the member believes to be elsewhere. With its usual ten tries, rclone spends minutes on each
 // file whose laptops sleep while readable ones wait. It still goes over the files that failed twice more at the end.
 //
+// It fetches a file in one stream. Its ranges carry no condition, so several could be of different versions.
+//
 // A small file costs round trips and hardly any bytes, so it takes 64 at once to fill a line. The gateway knows its
 // line, and lets them go as fast as that allows. On a slow one they wait for longer than rclone would, so its time-out
 // is off. The gateway itself ends a request that makes no progress.
@@ -28,10 +30,10 @@ case $(command -v rclone) in /*) eval 'rclone() (
   for word; do case $word in keyroute:*)
     if keyroute_wide "$@"; then
       export RCLONE_TRANSFERS="${RCLONE_TRANSFERS:-64}" RCLONE_CHECKERS="${RCLONE_CHECKERS:-128}" \
-        RCLONE_TIMEOUT="${RCLONE_TIMEOUT:-0}" RCLONE_BUFFER_SIZE="${RCLONE_BUFFER_SIZE:-2M}" \
-        RCLONE_MULTI_THREAD_STREAMS="${RCLONE_MULTI_THREAD_STREAMS:-2}"
+        RCLONE_TIMEOUT="${RCLONE_TIMEOUT:-0}" RCLONE_BUFFER_SIZE="${RCLONE_BUFFER_SIZE:-2M}"
     fi
-    export RCLONE_LOW_LEVEL_RETRIES="${RCLONE_LOW_LEVEL_RETRIES:-2}" RCLONE_TRANSFERS="${RCLONE_TRANSFERS:-8}"
+    export RCLONE_LOW_LEVEL_RETRIES="${RCLONE_LOW_LEVEL_RETRIES:-2}" RCLONE_TRANSFERS="${RCLONE_TRANSFERS:-8}" \
+      RCLONE_MULTI_THREAD_STREAMS="${RCLONE_MULTI_THREAD_STREAMS:-1}"
     break ;;
   esac; done
   exec env rclone "$@"

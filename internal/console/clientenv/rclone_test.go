@@ -25,10 +25,6 @@ func TestRcloneRunsWideOnlyWithTheGatewayAlone(t *testing.T) {
 		must(os.Truncate(film, 201<<20))
 	}
 	must(os.Mkdir(filepath.Join(dir, "bin"), 0o700))
-	const fake = "#!/bin/sh\necho $RCLONE_TRANSFERS/$RCLONE_CHECKERS/$RCLONE_TIMEOUT"
-	must(os.WriteFile(filepath.Join(dir, "bin", "rclone"), []byte(fake), 0o700))
-	settings, err := POSIX.Script(Gateway{Endpoint: "http://127.0.0.1:0"}, func(string) string { return "" })
-	must(err)
 	for command, want := range map[string]string{
 		"rclone -v sync bin keyroute:b":                       "64/128/0",
 		"rclone copy keyroute:a keyroute:b":                   "64/128/0",
@@ -40,11 +36,36 @@ func TestRcloneRunsWideOnlyWithTheGatewayAlone(t *testing.T) {
 		"rclone mount keyroute:b bin":                         "8//",
 		"rclone copy bin drive:a":                             "//",
 	} {
-		shell := exec.CommandContext(t.Context(), "sh", "-euc", settings+command)
-		shell.Dir, shell.Env = dir, []string{"PATH=" + dir + "/bin:" + os.Getenv("PATH")}
-		out, err := shell.CombinedOutput()
-		if err != nil || strings.TrimSpace(string(out)) != want {
-			t.Errorf("%s: got %q, %v; want %q", command, out, err, want)
+		if got := askRclone(t, dir, command, "$RCLONE_TRANSFERS/$RCLONE_CHECKERS/$RCLONE_TIMEOUT"); got != want {
+			t.Errorf("%s: got %q, want %q", command, got, want)
 		}
 	}
+}
+
+func TestRcloneFetchesAFileFromTheGatewayInOneStream(t *testing.T) {
+	dir := t.TempDir()
+	for _, command := range []string{"rclone copy keyroute:b .", "rclone copyto keyroute:b/a a", "rclone sync keyroute:b drive:a"} {
+		if got := askRclone(t, dir, command, "$RCLONE_MULTI_THREAD_STREAMS"); got != "1" {
+			t.Errorf("%s has %q streams", command, got)
+		}
+	}
+}
+
+// askRclone runs a command in dir with the settings, and with an rclone that prints some variables.
+func askRclone(t *testing.T, dir, command, variables string) string {
+	bin := t.TempDir()
+	if err := os.WriteFile(filepath.Join(bin, "rclone"), []byte("#!/bin/sh\necho "+variables), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	settings, err := POSIX.Script(Gateway{Endpoint: "http://127.0.0.1:0"}, func(string) string { return "" })
+	if err != nil {
+		t.Fatal(err)
+	}
+	shell := exec.CommandContext(t.Context(), "sh", "-euc", settings+command)
+	shell.Dir, shell.Env = dir, []string{"PATH=" + bin + ":" + os.Getenv("PATH")}
+	out, err := shell.CombinedOutput()
+	if err != nil {
+		t.Fatalf("%s: %v: %s", command, err, out)
+	}
+	return strings.TrimSpace(string(out))
 }
