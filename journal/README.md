@@ -478,6 +478,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`lost-folder`](bug-lost-folder.md): A laptop that lost a folder of blocks refused their repair
 - [`lost-key-404`](bug-lost-key-404.md): A month after a rescue, guests take a guest's write for a deletion
 - [`lost-objection-erases-blocks`](bug-lost-objection-erases-blocks.md): Collection took a lost or late objection for consent
+- [`mapped-file-stays-stale`](bug-mapped-file-stays-stale.md): Complete backups keep a file's old contents after a write through mmap
 - [`mc-mirror`](bug-mc-mirror.md): `mc mirror -a` copied nothing, and exited with 0
 - [`mc-mv-loses-file`](bug-mc-mv-loses-file.md): `mc mv` between buckets exited with 0, and the file was in neither
 - [`mend-rename`](bug-mend-rename.md): A power cut between two renames discarded a mended index
@@ -557,6 +558,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`owls-outvoted`](bug-owls-outvoted.md): Buckets parked for the night, though enough homes never slept
 - [`own-laptop-vouches-for-withdrawn-release`](bug-own-laptop-vouches-for-withdrawn-release.md): A device took a withdrawn release on the word of a laptop that had slept too
 - [`own-share-alias`](bug-own-share-alias.md): An owner who accepted their own code got a second name for the bucket
+- [`page-calls-own-upload-a-clash`](bug-page-calls-own-upload-a-clash.md): After an outage, the page takes its own upload for another file
 - [`page-small-faults`](bug-page-small-faults.md): Small faults of the page
 - [`parallel-transfers-swell-gateway`](bug-parallel-transfers-swell-gateway.md): A client's parallel transfers could take a gateway to the bound on its memory
 - [`parts-keep-quota`](bug-parts-keep-quota.md): The parts in a deleted bucket keep their quota if the node stops
@@ -570,6 +572,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`power-cut-waits-for-laggard`](bug-power-cut-waits-for-laggard.md): After a power cut, three homes waited for the laptop that was behind
 - [`preview-test`](bug-preview-test.md): A test counted the tail of a download as a preview's bytes
 - [`provision-again`](bug-provision-again.md): A second `provision` brought removed S3 keys back
+- [`prune-during-a-restore`](bug-prune-during-a-restore.md): A prune erased the backup that an unfinished restore needed
 - [`pruning-trusts-tags-and-dates`](bug-pruning-trusts-tags-and-dates.md): Pruning could drop a true backup for a false one
 - [`put-makes-bucket`](bug-put-makes-bucket.md): An object's PUT made a bucket, and its bytes were dropped
 - [`quick-bedtime`](bug-quick-bedtime.md): Lids can close faster than seats move
@@ -667,6 +670,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`restored-host-retires`](bug-restored-host-retires.md): `host --disk` on a restored laptop retired it
 - [`restored-lock-ends-by-clocks`](bug-restored-lock-ends-by-clocks.md): A restored lock ended by the clocks alone
 - [`restored-no-advice`](bug-restored-no-advice.md): After every laptop was restored, `status` did not say why buckets had stopped
+- [`resume-overwrites-edit-under-old-name`](bug-resume-overwrites-edit-under-old-name.md): A resumed restore replaced an edit under a name that is not UTF-8
 - [`resumed-restore-overwrites-edit`](bug-resumed-restore-overwrites-edit.md): A restore that was run again replaced the member's edits
 - [`resumed-restore-zeroes-file`](bug-resumed-restore-zeroes-file.md): A restore that was run again left a file of zeros
 - [`retire-ignores-unreadable-index`](bug-retire-ignores-unreadable-index.md): `retire` called a laptop safe to unplug that could not open its index

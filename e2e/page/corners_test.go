@@ -15,6 +15,7 @@ import (
 
 	"keyroute.example/keyroute/e2e/coop"
 	"keyroute.example/keyroute/internal/api"
+	"keyroute.example/keyroute/internal/knownbug"
 )
 
 func TestAFileThatIsSavedAgainWhileItIsSentIsNotStored(t *testing.T) {
@@ -140,4 +141,26 @@ func TestAFormerGuestsSpaceCountsWhatTheyLeftBehind(t *testing.T) {
 	coop.Run(t, ann.command("bucket", "unshare", "wedding", "Bob"))
 	p.click("Space")
 	p.await(`/^\d{3}(\.\d)? kB/.test(document.querySelector(".figure")?.innerText)`)
+}
+
+func TestAnUploadWhoseAnswerWasLostIsNoClash(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "page-calls-own-upload-a-clash", `Already in the folder: letter`) {
+		return
+	}
+	c, p := demo(t)
+	c.Gateway(0).CreateBucket("papers")
+	p.click("Devices", "Files", "papers")
+	p.sees("Nothing is here yet")
+	p.eval(`(() => {
+		const send = XMLHttpRequest.prototype.send
+		XMLHttpRequest.prototype.send = function (body) {
+			XMLHttpRequest.prototype.send = send
+			Object.defineProperty(this, "status", {value: 503})
+			this.getResponseHeader = name => name === "Taken-By" ? null : "too few laptops answer"
+			send.call(this, body)
+		}
+	})()`)
+	p.drop(fileOf(t, "letter", "text"))
+	p.sees("1 file stored")
 }

@@ -161,6 +161,7 @@ func (s *Service) Restore(ctx context.Context, from Spot, into string, progress 
 		return errRestoring
 	}
 	defer s.filling.Delete(unfinished)
+	s.noteRestore(from, false)
 	// The folders above the restored one may have been all that kept other users from it.
 	if err := os.MkdirAll(unfinished, 0o700); err != nil {
 		return err
@@ -214,6 +215,7 @@ func (s *Service) Restore(ctx context.Context, from Spot, into string, progress 
 	if err := os.Rename(unfinished, into); err != nil {
 		return err
 	}
+	s.noteRestore(from, true)
 	return errors.Join(os.Remove(string(leaseOf(into))), safefile.SyncDir(filepath.Dir(into)))
 }
 

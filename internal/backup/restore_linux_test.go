@@ -18,6 +18,7 @@ import (
 	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/need"
 	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 func TestARestoredFolderOutlastsAPowerCut(t *testing.T) {
@@ -159,6 +160,73 @@ func TestAResumedRestoreReplacesNoFileOfAFolderThatWasMovedThere(t *testing.T) {
 			t.Errorf("%s has %q: %v", path, got, err)
 		}
 	}
+}
+
+func TestAResumedRestoreReplacesNoEditUnderANameInAnOldEncoding(t *testing.T) {
+	l := newQuickLaptop(t)
+	const letter = "papers/B\xfccher/letter"
+	l.write(contents{letter: "old"})
+	l.must(os.Chtimes(l.path(letter), time.Time{}, time.Unix(1e9, 0)))
+	unfinished, resume := l.interrupt()
+	leaseOf(unfinished).endIn(-time.Hour)
+	l.must(os.WriteFile(filepath.Join(unfinished, letter), []byte("new"), 0o600))
+	if err := resume(); err == nil || !strings.Contains(err.Error(), "1 in all") {
+		t.Errorf("after an edit: %v", err)
+	}
+}
+
+func TestNoBackupIsRemovedWhileARestoreMayGoOn(t *testing.T) {
+	l := newQuickLaptop(t)
+	l.write(contents{"papers/thesis": "chapter one"})
+	_, resume := l.interrupt()
+	l.Service = New(l.Config)
+	state := l.after(0, checking)
+	if state.awaitsRestore(l.time.Add(resumeWithin)) {
+		t.Error("a restore that was given up stops pruning for good")
+	}
+	l.must(resume())
+	l.after(0, pruning)
+}
+
+func TestNoBackupIsRemovedWhileAnotherDevicesRestoreMayGoOn(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "prune-during-a-restore", `the steps were .*removing old backups`) {
+		return
+	}
+	l := newQuickLaptop(t)
+	l.write(contents{"papers/thesis": "chapter one", "new/in the way": ""})
+	l.change(Change{Add: l.paths("papers")})
+	l.backsUpAll()
+	own, other := l.Service, l.Config
+	other.Dir, other.Device = t.TempDir(), identity.Key{2}
+	l.Service = New(other)
+	err := l.Restore(t.Context(), Spot{l.snapshots()[0].Ref, l.path("papers")}, l.path("new"), func(int64) {})
+	if !errors.Is(err, os.ErrExist) {
+		t.Fatalf("the first try gives %v", err)
+	}
+	l.Service = own
+	l.after(0, checking)
+}
+
+// Linux dates a file only when a mapped page is first written after a flush. That flush comes within 30 s.
+func TestAFileThatIsWrittenThroughMemoryIsBackedUpAgain(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "mapped-file-stays-stale", `map\[papers/data:old\] restored`) {
+		return
+	}
+	l := newQuickLaptop(t)
+	l.write(contents{"papers/data": "---"})
+	file, err := os.OpenFile(l.path("papers/data"), os.O_RDWR, 0)
+	l.must(err)
+	mapped, err := syscall.Mmap(int(file.Fd()), 0, 3, syscall.PROT_READ|syscall.PROT_WRITE, syscall.MAP_SHARED)
+	l.must(err)
+	copy(mapped, "old")
+	l.change(Change{Add: l.paths("papers")})
+	l.backsUpAll()
+	copy(mapped, "new")
+	l.must(errors.Join(syscall.Munmap(mapped), file.Sync(), file.Close()))
+	l.backsUpAll()
+	l.restores(l.snapshots()[0], "", contents{"papers/data": "new"})
 }
 
 func TestARestoreGoesOnAfterItsFolderWasMovedToAnotherDisk(t *testing.T) {

@@ -39,10 +39,13 @@ func (s *Service) refuseEdits(ctx context.Context, from Spot, unfinished string)
 	// A file in a folder that was moved here keeps its times. But restic has touched none before its own folder was made.
 	began := time.Unix(0, birthOf(unfinished))
 	isRestics := func(at time.Time) bool { return !at.Before(began) && !at.After(ended.ModTime()) }
-	foreign := map[string]time.Time{}
+	foreign := map[pathHash]map[string]time.Time{} // names that are not UTF-8 can look alike in restic's listing
 	_ = filepath.Walk(unfinished, func(file string, info fs.FileInfo, err error) error {
 		if err == nil && info.Mode().IsRegular() && !isRestics(touched(file, info)) {
-			foreign[file] = info.ModTime()
+			if foreign[hashOf(file)] == nil {
+				foreign[hashOf(file)] = map[string]time.Time{}
+			}
+			foreign[hashOf(file)][file] = info.ModTime()
 		}
 		return nil // what is closed to the node is closed to the member too
 	})
@@ -52,9 +55,12 @@ func (s *Service) refuseEdits(ctx context.Context, from Spot, unfinished string)
 	above, _ := path.Split(inside(from.Path))
 	var edited []string
 	look := func(e Entry) {
-		file := filepath.Join(unfinished, strings.TrimPrefix(e.Path, above))
-		if date, isForeign := foreign[file]; isForeign && !date.Equal(e.Modified) {
-			edited = append(edited, file)
+		alike := foreign[hashOf(filepath.Join(unfinished, strings.TrimPrefix(e.Path, above)))]
+		for file, date := range alike {
+			if !date.Equal(e.Modified) {
+				edited = append(edited, file)
+				delete(alike, file)
+			}
 		}
 	}
 	if err := s.walk(ctx, from, look, "--recursive"); err != nil || len(edited) == 0 {
@@ -84,4 +90,38 @@ func prepareToResume(top string) error {
 		}
 		return nil
 	})
+}
+
+// resumeWithin is how long no backup is removed after a restore that has not finished.
+const resumeWithin = 30 * 24 * time.Hour
+
+// noteRestore notes that a restore has begun, or has finished.
+func (s *Service) noteRestore(from Spot, finished bool) {
+	if from.Repository != s.State().Repository {
+		return
+	}
+	s.update(func(state *State) {
+		restores := map[string]time.Time{from.ID + from.Path: s.now()}
+		for spot, begun := range state.Restores {
+			if spot != from.ID+from.Path && mayResume(begun, s.now()) {
+				restores[spot] = begun
+			}
+		}
+		if finished {
+			delete(restores, from.ID+from.Path)
+		}
+		state.Restores = restores
+	})
+}
+
+func mayResume(begun, now time.Time) bool { return now.Sub(begun).Abs() < resumeWithin }
+
+// awaitsRestore reports whether the member may yet run a restore again, whose backup must then stay.
+func (s State) awaitsRestore(now time.Time) bool {
+	for _, begun := range s.Restores {
+		if mayResume(begun, now) {
+			return true
+		}
+	}
+	return false
 }

@@ -61,6 +61,8 @@ type Findings struct {
 	// Vanished are the keys of backups that something else has deleted or overwritten. The last was found at VanishedSince.
 	Vanished      []string  `json:"vanished,omitempty"`
 	VanishedSince time.Time `json:"vanished_since,omitzero"`
+	// Restores are this device's restores of its own backups that have not finished, and when each was last begun.
+	Restores map[string]time.Time `json:"restores,omitempty"`
 	// Reread says that the next backup must read every file, to store again what has been lost.
 	Reread bool `json:"reread,omitempty"`
 }
