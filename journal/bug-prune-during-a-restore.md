@@ -10,4 +10,4 @@
 
 **Cost.** A restore that is given up keeps old backups, and their quota, for 30 days. The state has one more field.
 
-**What is left.** A device does not know of another's restore, as no device writes in another's repository. `TestNoBackupIsRemovedWhileAnotherDevicesRestoreMayGoOn` is the expected failure.
+**What is left.** The 30 days go by the device's clock alone. A device does not know of another's restore, as no device writes in another's repository. `TestNoBackupIsRemovedWhileAnotherDevicesRestoreMayGoOn` is the expected failure.

@@ -8,4 +8,6 @@
 
 **Test.** `TestARestoreThatIsRunAgainTakesNoOtherBackup` has the rule. The tester's case was run again on real processes, with the ID that the refusal gave.
 
-**Cost.** None. The command does not notice a restore of a backup that has since been removed, or has got another ID with a new tag.
+**Cost.** None.
+
+**What is left** is `repeated-restore-takes-newer-backup`, which a model tester of the fixes showed. The command looks only beside the folder that it would make now, and knows the earlier backup only by its ID, which changes with each new tag. `TestARestoreThatIsRunAgainKnowsABackupWithANewID` is the expected failure.

@@ -4,8 +4,10 @@
 
 **Cause.** The 30 days were counted by the device's clock, which has no bearing on how long an undo is possible.
 
-**Fix.** The finding is dated by the clocks of the bucket's seats, and a prune asks them again before it erases anything.
+**Fix.** The finding is also dated by the clocks of the bucket's seats, and a prune asks them again before it erases anything. The device's own 30 days count from the later of the two dates.
 
-**Test.** `TestAWrongClockDoesNotEndTheWaitForAnUndo` fails without the fix, for both directions.
+**Tests.** `TestAWrongClockDoesNotEndTheWaitForAnUndo` fails without the fix, for both directions.
 
-**Cost.** One more call to the seats for each examination, and for each prune after a loss. It does not help if most seats have wrong clocks.
+**Cost.** One more call to the seats for each examination, and for each prune after a loss. After a loss, a device prunes nothing until its clock is 30 days past the later date, which a wrong clock can put off for years.
+
+**What failed.** At first only the seats' date was noted. A model tester of the fixes showed that laptops with reset clocks then ended the wait at once, and that a device with a fast clock never warned: `TestALossIsToldOfForThirtyDaysWhileTheLaptopsClocksAreBehind`.

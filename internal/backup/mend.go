@@ -85,10 +85,11 @@ func (s *Service) examine(ctx context.Context, listed map[string]string) error {
 	if err != nil {
 		return err
 	}
-	now, err := s.LaptopsTime(ctx)
+	laptops, err := s.LaptopsTime(ctx)
 	if err != nil {
 		return err
 	}
+	now := clocks{s.now(), laptops}
 	s.update(func(state *State) { state.noteVanished(gone, listed, now) })
 	s.inventory.replace(listed)
 	if err := s.repair(ctx, nil, "index", "--no-cache"); err != nil {
@@ -140,12 +141,26 @@ func (s *Service) findVanished(ctx context.Context, listed map[string]string) (g
 	return gone, nil
 }
 
-func (s *State) noteVanished(gone []string, listed map[string]string, now time.Time) {
-	vanished := slices.DeleteFunc(slices.Clone(s.awaited(now)), func(key string) bool { return listed[key] != "" })
+// clocks are the times by this device's clock and by the laptops'.
+type clocks struct{ device, laptops time.Time }
+
+// later dates a loss for the device's own clock, which may be slow now and right tomorrow.
+func (c clocks) later() time.Time {
+	if c.laptops.After(c.device) {
+		return c.laptops
+	}
+	return c.device
+}
+
+func (s *State) noteVanished(gone []string, listed map[string]string, now clocks) {
+	if len(s.awaited(now.device)) == 0 && now.laptops.Sub(s.LossFound) >= salvageAfter {
+		s.Vanished = nil
+	}
+	vanished := slices.DeleteFunc(slices.Clone(s.Vanished), func(key string) bool { return listed[key] != "" })
 	for _, key := range gone {
 		if !slices.Contains(vanished, key) {
 			vanished = append(vanished, key)
-			s.VanishedSince = now
+			s.VanishedSince, s.LossFound = now.later(), now.laptops
 		}
 	}
 	s.Vanished = vanished
@@ -160,7 +175,7 @@ func (s State) awaited(now time.Time) []string {
 }
 
 // noteSnapshots makes the state agree with the device's backups, the newest first.
-func (s *State) noteSnapshots(all []Snapshot, isDamaged func(Snapshot) bool, now time.Time) {
+func (s *State) noteSnapshots(all []Snapshot, isDamaged func(Snapshot) bool, now clocks) {
 	var good Snapshot
 	s.Damaged = 0
 	for _, snapshot := range slices.Backward(all) {
@@ -168,7 +183,7 @@ func (s *State) noteSnapshots(all []Snapshot, isDamaged func(Snapshot) bool, now
 		case isDamaged(snapshot):
 			s.Damaged++
 			if !snapshot.Damaged || s.DamagedSince.IsZero() {
-				s.DamagedSince = now
+				s.DamagedSince, s.LossFound = now.later(), now.laptops
 				s.Reread = true
 			}
 		case snapshot.has(completeTag):

@@ -263,6 +263,19 @@ func TestAWrongClockDoesNotEndTheWaitForAnUndo(t *testing.T) {
 	}
 }
 
+func TestALossIsToldOfForThirtyDaysWhileTheLaptopsClocksAreBehind(t *testing.T) {
+	device := time.Date(2027, 1, 15, 0, 0, 0, 0, time.UTC)
+	now := clocks{device, device.AddDate(-8, 0, 0)}
+	var vanished, damaged State
+	vanished.noteVanished([]string{"snapshots/1"}, nil, now)
+	damaged.noteSnapshots(make([]Snapshot, 1), func(Snapshot) bool { return true }, now)
+	for _, state := range []State{vanished, damaged} {
+		if !state.awaitsUndo(device.Add(salvageAfter-time.Hour)) || state.awaitsUndo(device.Add(salvageAfter)) {
+			t.Errorf("%+v", state)
+		}
+	}
+}
+
 // A crash leaves an old inventory, and so does a restore of the node's directory.
 func TestABackupThatTheNodeRemovedItselfHasNotVanished(t *testing.T) {
 	l := withPhoto(t)

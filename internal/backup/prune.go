@@ -72,7 +72,7 @@ func (s *Service) refuseEarlyPrune(ctx context.Context) error {
 		return nil
 	}
 	now, err := s.LaptopsTime(ctx)
-	if err == nil && state.awaitsUndo(now) {
+	if err == nil && now.Sub(state.LossFound) < salvageAfter {
 		return errClockAhead
 	}
 	return err

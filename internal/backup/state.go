@@ -55,12 +55,14 @@ type Findings struct {
 	// Doubt says why the stored backups may not be restorable. Only an examination that passes ends it.
 	Doubt string `json:"doubt,omitempty"`
 	// Damaged counts the backups that need something which the bucket has lost. The last was found at DamagedSince.
-	// That and VanishedSince are by the laptops' clocks.
 	Damaged      int       `json:"damaged,omitempty"`
 	DamagedSince time.Time `json:"damaged_since,omitzero"`
 	// Vanished are the keys of backups that something else has deleted or overwritten. The last was found at VanishedSince.
 	Vanished      []string  `json:"vanished,omitempty"`
 	VanishedSince time.Time `json:"vanished_since,omitzero"`
+	// LossFound is when the last of either was found, by the laptops' clocks. Any clock may be wrong, so the wait for an
+	// undo must have ended by those too.
+	LossFound time.Time `json:"loss_found,omitzero"`
 	// Restores are this device's restores of its own backups that have not finished, and when each was last begun.
 	Restores map[string]time.Time `json:"restores,omitempty"`
 	// Reread says that the next backup must read every file, to store again what has been lost.

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"keyroute.example/keyroute/internal/backup"
+	"keyroute.example/keyroute/internal/knownbug"
 )
 
 func TestARestoreThatIsRunAgainTakesNoOtherBackup(t *testing.T) {
@@ -30,5 +31,21 @@ func TestARestoreThatIsRunAgainTakesNoOtherBackup(t *testing.T) {
 		if err != nil {
 			t.Errorf("%s: %v", name, err)
 		}
+	}
+}
+
+func TestARestoreThatIsRunAgainKnowsABackupWithANewID(t *testing.T) {
+	if knownbug.Open(t, "repeated-restore-takes-newer-backup", "takes the newer one") {
+		return
+	}
+	into := filepath.Join(t.TempDir(), "Restored")
+	begun := backup.Snapshot{Ref: backup.Ref{ID: "aaaaaaaa"}, Original: "00000000"}
+	if err := os.Mkdir(spotIn(begun, "").Unfinished(into), 0o700); err != nil {
+		t.Fatal(err)
+	}
+	begun.ID = "cccccccc" // as with each new tag
+	newer := backup.Snapshot{Ref: backup.Ref{ID: "bbbbbbbb"}}
+	if refuseAnotherBackup(newer, []backup.Snapshot{newer, begun}, "", into) == nil {
+		t.Error("the same command takes the newer one")
 	}
 }
