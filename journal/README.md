@@ -332,6 +332,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`failed-check-still-complete`](bug-failed-check-still-complete.md): A backup was called complete after the check had failed
 - [`failed-listing-yields-restored-key`](bug-failed-listing-yields-restored-key.md): One failed listing of `kept/` yielded a restored key
 - [`failed-put-outlives-null-delete`](bug-failed-put-outlives-null-delete.md): A failed PUT appeared after an acknowledged delete by id
+- [`failed-read-locks-listings`](bug-failed-read-locks-listings.md): A read that failed left a seat's listings of a bucket locked
 - [`failed-write-after-copy`](bug-failed-write-after-copy.md): A write that failed could take effect after a later change of metadata
 - [`failed-write-surfaces-late`](bug-failed-write-surfaces-late.md): A test let its failed write reach a second seat
 - [`false-liars`](bug-false-liars.md): One host's word, or one member's blocks, stop repair

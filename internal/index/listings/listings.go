@@ -72,10 +72,9 @@ func New(h *local.Host, depot *parcel.Depot, allows Access, standsBy func(p uint
 
 // Since describes a bucket by its snapshot and the changes since. The caller has checked that tx is a seat's.
 func (k *Server) Since(tx *store.Tx, id record.BucketID, q wire.SinceRequest, brief bool) wire.SinceReply {
-	r := k.recall(id)
-	k.refresh(tx, id, r)
-	reply, hash := r.account, r.hash
-	r.mu.Unlock()
+	var reply wire.SinceReply
+	var hash snapshot.Hash
+	k.recall(tx, id, func(r *recent) { reply, hash = r.account, r.hash })
 	if reply.More && q.Partial {
 		reply = k.account(tx, id, true)
 		hash = snapshot.HashChanges(reply.Changes)

@@ -34,14 +34,18 @@ type printed struct {
 	print snapshot.Hash
 }
 
-// recall returns what is known of the bucket, locked.
-func (k *Server) recall(id record.BucketID) *recent {
+// recall passes read how the bucket stands, under its lock. A read of tx panics if the file is damaged or has been closed,
+// and that must not leave the lock held.
+func (k *Server) recall(tx *store.Tx, id record.BucketID, read func(*recent)) *recent {
 	r, known := k.recent.Get(id)
 	if !known {
 		r = &recent{}
 		k.recent.Add(id, r)
 	}
 	r.mu.Lock()
+	defer r.mu.Unlock()
+	k.refresh(tx, id, r)
+	read(r)
 	return r
 }
 
@@ -70,14 +74,13 @@ func (k *Server) refresh(tx *store.Tx, id record.BucketID, r *recent) {
 // eachEntry passes visit the place and the entry of each name that has a record, until it returns false.
 func (k *Server) eachEntry(tx *store.Tx, id record.BucketID, names []record.Name, visit func(int, printed) bool) {
 	known := make([]printed, len(names))
-	r := k.recall(id)
-	k.refresh(tx, id, r)
-	for i, name := range names {
-		if e := r.entries[name]; e != nil {
-			known[i] = *e
+	r := k.recall(tx, id, func(r *recent) {
+		for i, name := range names {
+			if e := r.entries[name]; e != nil {
+				known[i] = *e
+			}
 		}
-	}
-	r.mu.Unlock()
+	})
 	for i, e := range known {
 		if e.print == (snapshot.Hash{}) {
 			signed, err := record.Decode(tx.Get(record.Key{Bucket: id, Name: names[i]}).Body)
