@@ -618,7 +618,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`repair-not-there`](bug-repair-not-there.md): `status` showed repair that was done, and passed over a removed laptop's disk
 - [`repair-room`](bug-repair-room.md): Altered programs can take the room that is kept for repair
 - [`repaired-but-reported`](bug-repaired-but-reported.md): `status` said that blocks were only on a removed laptop, long after they were repaired
+- [`repeat-gets-404-after-abort`](bug-repeat-gets-404-after-abort.md): A repeated Complete got 404 although it had stored its object
 - [`repeat-loses-id-after-delete`](bug-repeat-loses-id-after-delete.md): A repeated Complete loses its version ID once that version is deleted
+- [`repeat-loses-id-as-versioning-begins`](bug-repeat-loses-id-as-versioning-begins.md): A repeat lost its version ID if versioning had begun during the first attempt
 - [`repeat-names-no-version`](bug-repeat-names-no-version.md): After 32 later versions, a repeated request got 200 with no version id
 - [`repeat-then-copy`](bug-repeat-then-copy.md): After a repeated Complete, an object's metadata could not be changed while a laptop slept
 - [`repeated-complete-invalid-part`](bug-repeated-complete-invalid-part.md): A repeated Complete got 400 although its object was stored

@@ -38,14 +38,14 @@ var (
 	errEnded      = errors.New("the upload has an ending")
 	errOutrun     = fmt.Errorf("%w as its upload was being completed: begin the upload again", ErrConflict)
 	errCompleting = fmt.Errorf("%w: a request to complete the upload has not finished: send the same one again, or abort the upload", ErrUnavailable)
-	errGivenUp    = fmt.Errorf("%w: the upload is gone, but a request to complete it had begun, and may yet store the object", ErrUnavailable)
+	errGivenUp    = fmt.Errorf("%w: the upload is gone, but a request to complete it had begun, and may have stored the object or yet do so", ErrUnavailable)
 )
 
 // complete ends a live upload, and returns its completion if it gets one.
 func (upload *found) complete(ctx context.Context, asked [32]byte, made *joined, finish func(Upload, []Part) (Attributes, error)) (*format.Completion, error) {
 	about := uploadOf(upload.Content)
 	if made.age >= forgottenAge {
-		return nil, upload.giveUp(ctx)
+		return nil, upload.giveUp(ctx, nil)
 	}
 	var more Attributes
 	if finish != nil {
@@ -89,7 +89,7 @@ func (upload *found) complete(ctx context.Context, asked [32]byte, made *joined,
 	c.write.MayFollow(slices.MaxFunc([]index.Stamp{chosen.After, upload.Stamp().EpochStart()}, index.Stamp.Compare))
 	done.Result, err = upload.in.commit(ctx, c)
 	if errors.As(err, new(unmet)) || errors.Is(err, index.ErrInDoubt) { // the ending cannot be taken back
-		return nil, cmp.Or(bucket.NeverDenied(upload.giveUp(ctx)), errOutrun)
+		return nil, cmp.Or(bucket.NeverDenied(upload.giveUp(ctx, knownFailure(err))), errOutrun)
 	}
 	if err != nil {
 		return nil, bucket.NeverDenied(err)
@@ -97,8 +97,19 @@ func (upload *found) complete(ctx context.Context, asked [32]byte, made *joined,
 	return done, upload.close(ctx, done)
 }
 
+// repeated is complete for an upload that is not live. One that was given up has no result, though its object may be stored.
+func (upload *found) repeated(ctx context.Context, asked [32]byte) (*format.Completion, error) {
+	if present, err := upload.isOfPresentLife(ctx); err != nil || !present {
+		return nil, err
+	}
+	if upload.Detail.Completed == nil {
+		return upload.completedEarlier(ctx, asked, ErrNoUpload)
+	}
+	return upload.completion(ctx)
+}
+
 // completedEarlier is complete for a list that does not fit the parts. It may have done so when an earlier Complete read
-// them, as a part that was under way can still be replaced. The refusal is then no true answer.
+// them, as they can have been replaced or dropped since. The refusal is then no true answer.
 func (upload *found) completedEarlier(ctx context.Context, asked [32]byte, refusal error) (*format.Completion, error) {
 	b, key := upload.in, uploadOf(upload.Content).Key
 	chosen, err := b.readEnding(ctx, upload.Lookup.Record.Entry.Name.Ending())
@@ -113,7 +124,11 @@ func (upload *found) completedEarlier(ctx context.Context, asked [32]byte, refus
 		return nil, bucket.NeverDenied(err)
 	}
 	if stored == nil {
-		return upload.await(ctx, *chosen)
+		done, err := upload.await(ctx, *chosen)
+		if err == nil && done == nil {
+			err = errGivenUp
+		}
+		return done, err
 	}
 	record, err := b.Read(ctx, format.KindObject+key)
 	if err != nil {
@@ -158,7 +173,7 @@ func (b *objects) abort(ctx context.Context, name string) error {
 	}
 	switch _, err = upload.await(ctx, chosen); {
 	case errors.Is(err, errCompleting):
-		return cmp.Or(bucket.NeverDenied(upload.giveUp(ctx)), errGivenUp)
+		return cmp.Or(bucket.NeverDenied(upload.giveUp(ctx, nil)), errGivenUp)
 	case err == nil && chosen != format.Ending{}:
 		return ErrNoUpload
 	}
@@ -189,10 +204,15 @@ func (b *objects) stillOpen(ctx context.Context, name string) (*found, error) {
 	return nil, cmp.Or(err, ErrNoUpload)
 }
 
+// isOfPresentLife reports whether the upload has a record from since its bucket was last made.
+func (upload *found) isOfPresentLife(ctx context.Context) (bool, error) {
+	floor, err := upload.in.FloorAt(ctx, upload.Record)
+	return err == nil && !upload.Stamp().IsZero() && upload.Stamp().Counter >= floor, err
+}
+
 // completion returns how an upload that is not live was completed, if it was in its bucket's present life.
 func (upload *found) completion(ctx context.Context) (*format.Completion, error) {
-	floor, err := upload.in.FloorAt(ctx, upload.Record)
-	if err != nil || upload.Stamp().Counter < floor {
+	if present, err := upload.isOfPresentLife(ctx); err != nil || !present {
 		return nil, err
 	}
 	done := upload.Detail.Completed
@@ -298,10 +318,18 @@ func (upload *found) close(ctx context.Context, done *format.Completion) error {
 	}
 }
 
-// giveUp deletes an upload whose Complete seems to have stopped. If it has not, its result is kept for a repeat.
-func (upload *found) giveUp(ctx context.Context) error {
+// knownFailure is a result that fits no list of parts, if the error proves that the object was not stored.
+func knownFailure(err error) *format.Completion {
+	if errors.As(err, new(unmet)) {
+		return new(format.Completion)
+	}
+	return nil
+}
+
+// giveUp deletes an upload whose Complete has failed, or seems to have stopped. An earlier result is kept for a repeat.
+func (upload *found) giveUp(ctx context.Context, result *format.Completion) error {
 	_, err := upload.in.Update(ctx, upload.Summary.Name, func(s *bucket.Slot, now *bucket.Record) (format.Content, uint64, error) {
-		tombstone := format.Content{Deleted: true}
+		tombstone := format.Content{Deleted: true, Detail: format.Detail{Completed: result}}
 		if now.Detail.Completed != nil {
 			tombstone.Detail = now.Detail
 		}

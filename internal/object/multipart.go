@@ -145,7 +145,7 @@ func (g *Gateway) CompleteUpload(ctx context.Context, bucketName, key, id string
 	}
 	var done *format.Completion
 	if !upload.Live {
-		done, err = upload.completion(ctx)
+		done, err = upload.repeated(ctx, asked)
 	} else if err == nil {
 		done, err = upload.complete(ctx, asked, made, finish)
 	} else {

@@ -113,9 +113,6 @@ func (d *draft) dropNull() error {
 func (b *objects) storedEarlier(ctx context.Context, key string, w *attempt.Write, c change) (format.Summary, error) {
 	supposed := c.content.Summary
 	supposed.Modified = cmp.Or(c.began, b.g.Now()).UnixMilli()
-	if !c.copies && !makesVersion(c.name, b.VersioningAtHand()) {
-		return supposed, nil
-	}
 	stored, err := b.madeBy(ctx, key, w)
 	switch {
 	case err != nil:
@@ -136,6 +133,9 @@ func (b *objects) madeBy(ctx context.Context, key string, w *attempt.Write) (*fo
 	}
 	record, err := b.Read(ctx, format.KindObject+key)
 	if err != nil {
+		return nil, err
+	}
+	if _, err := b.FloorAt(ctx, record); err != nil { // this fetches the policy, if versioning has begun unheard
 		return nil, err
 	}
 	if b.VersioningAtHand().Status == Unversioned {

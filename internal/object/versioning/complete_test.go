@@ -299,3 +299,55 @@ func TestARepeatedCompleteGetsItsVersionIDThoughThatVersionIsDeleted(t *testing.
 		}
 	})
 }
+
+// A client that is told of no such upload believes that it has written nothing.
+func TestARepeatedCompleteIsNotDeniedAfterAnAbortGaveItUp(t *testing.T) {
+	for _, replaced := range []bool{false, true} {
+		t.Run(fmt.Sprint("replaced=", replaced), func(t *testing.T) {
+			inStreet(t, 3, plain, func(s street) {
+				ctx := s.t.Context()
+				complete := s.upload(s.owner, bucket, "upload")
+				s.want(complete(s.device("owner", func(c *object.Config) { c.Index = unclosing{c.Index} })), object.ErrUnavailable)
+				open, err := s.owner.Uploads(ctx, bucket, "")
+				s.must(err)
+				s.want(s.owner.AbortUpload(ctx, bucket, "k", open[0].ID), object.ErrUnavailable)
+				if replaced {
+					s.put("k", "later")
+					s.want(complete(s.owner), object.ErrUnavailable)
+					s.reads("k", "later")
+					return
+				}
+				s.must(complete(s.owner))
+				s.must(complete(s.owner))
+				s.reads("k", "upload")
+			})
+		})
+	}
+}
+
+func TestASlowCompleteGetsTheVersionIDOfARepeatThatFollowedTheStartOfVersioning(t *testing.T) {
+	inStreet(t, 3, plain, func(s street) {
+		ctx := s.t.Context()
+		var meanwhile func()
+		slow := s.device("owner", func(c *object.Config) { c.Index = stalling{c.Index, &meanwhile} })
+		id, err := slow.CreateUpload(ctx, bucket, "k", nil)
+		s.must(err)
+		part, err := slow.PutPart(ctx, bucket, "k", id, 1, body("upload"))
+		s.must(err)
+		var ids []string
+		complete := func(d device) {
+			done, err := d.CompleteUpload(ctx, bucket, "k", id, []object.Part{part}, nil)
+			s.must(err)
+			ids = append(ids, done.VersionID)
+		}
+		meanwhile = func() {
+			s.must(s.owner.SetVersioning(ctx, bucket, object.Enabled))
+			complete(s.owner)
+		}
+		complete(slow)
+		complete(s.owner)
+		if ids[0] == "" || ids[1] != ids[0] || ids[2] != ids[0] {
+			s.t.Errorf("the answers named the versions %q", ids)
+		}
+	})
+}
