@@ -14,10 +14,14 @@ If only one answers, the writer looks for another volume while the attempts go o
 |---|---|---|
 | 0.5 | 2 of 30 | 2.40 s |
 | Before | 9 of 120 | 2.45 s |
-| After | 0 of 115 | 1.20 s |
+| After | 0 of 381 | 1.21 s |
 
 **What was rejected.** Dropping the last wait. It is what carries a block over a flap of the writer's own line, and among three homes there is no better volume.
 Large objects stay as they were: they have the time, and each move can leave a stray block.
+
+**What failed.** A model tester of the fix found that a small PUT then rode out only 6 s without two homes, where it had ridden out 8. The early search had used up the time of the later one. They are now separate (`TestTheEarlySearchForAVolumeTakesNothingFromASmallObjectsPatience`).
+
+**What is left.** The test's slowest GET was 0.80 s in 477 runs, where the limit is 1 s. The two slowest asked a laptop that had just gone to sleep, and then waited about 0.5 s for a relayed source.
 
 **Cost.** A ping to each quiet holder of a small block that is late, a few times a second.
 

@@ -56,9 +56,16 @@ func (u *upload) awaitReplacement(ctx context.Context, p *lane, ch *choice, bega
 	for _, host := range gone {
 		c.cfg.Endpoint.Health().Missed(host)
 	}
-	ch.broken.Store(true)
-	next, err := u.volume(ctx, p)
-	return err == nil && next.volume != ch.volume && deserters(ctx, watches) != nil
+	// This search is not the lane's. If the attempts fail, the block gets a new one, with all its time.
+	next, err := c.choose(ctx, p, ch, u.size, false)
+	if err != nil || next.volume == ch.volume || deserters(ctx, watches) == nil {
+		return false
+	}
+	c.recent.set(next, ch)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.current = next
+	return true
 }
 
 // deserters returns the holders that have gone, if just one still answers. If none does, the fault is more likely in

@@ -65,3 +65,14 @@ func TestLaterBlocksDoNotHideASleeperFromAnEarlierOne(t *testing.T) {
 		})
 	}
 }
+
+func TestTheEarlySearchForAVolumeTakesNothingFromASmallObjectsPatience(t *testing.T) {
+	bothWays(t, 3, func(c *blocktest.Cooperative) {
+		g := c.Gateway()
+		for _, h := range c.Holders(c.Put(g, 1000).Volume)[1:] {
+			c.Sleep(h, false)
+			time.AfterFunc(7*time.Second, func() { c.Wake(h) })
+		}
+		c.Put(g, 9000)
+	})
+}
