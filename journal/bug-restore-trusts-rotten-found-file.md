@@ -7,6 +7,7 @@
 **Cause.** A record was verified only when it was added, and was never fetched again.
 
 **Fix.** Each gathering checks the signature of every record that a laptop lists and the file has. One that fails is fetched again.
+At first that left out a record whose framing had rotted, which stopped the restore with a bare error. A second model tester found that.
 
 **Cost.** A signature check for each record of each copy that is read. It was not measured. A rotten record that no answering laptop has is treated as before.
 

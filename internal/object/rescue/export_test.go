@@ -16,8 +16,8 @@ func (s *Service) NoteEarlierCopy(of index.Bucket, name string) error {
 	return f.change(func(a *about) { a.As = name })
 }
 
-// Rot flips a bit in the middle of the highest record of each name but the policy, in the bucket's file.
-func (s *Service) Rot(of index.Bucket) error {
+// Rot flips a bit in the highest record of each name but the policy, in the bucket's file. at picks the byte by the stored size.
+func (s *Service) Rot(of index.Bucket, at func(size int) int) error {
 	f, err := s.fileOf(of)
 	if err != nil {
 		return err
@@ -26,8 +26,9 @@ func (s *Service) Rot(of index.Bucket) error {
 		return f.update(func(tx *bbolt.Tx) error {
 			for _, versions := range names {
 				if v := versions[0]; v.item.Key.Name != index.PolicyName {
-					v.item.Body[len(v.item.Body)/2] ^= 1
-					if err := tx.Bucket(recordsTable).Put(v.key(), codec.Marshal(kept{Body: v.item.Body})); err != nil {
+					stored := codec.Marshal(kept{Body: v.item.Body})
+					stored[at(len(stored))] ^= 1
+					if err := tx.Bucket(recordsTable).Put(v.key(), stored); err != nil {
 						return err
 					}
 				}

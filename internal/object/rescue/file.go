@@ -184,7 +184,10 @@ func (f *file) add(from reading, page found.Page) error {
 			if stored := records.Get(keyOf(v)); stored == nil {
 				a.Records++
 			} else if err := codec.Unmarshal(stored, &k); err != nil {
-				return err
+				if body == nil {
+					return err
+				}
+				k = kept{} // it has rotted, and has been fetched again
 			}
 			if body == nil {
 				body = k.Body
