@@ -494,6 +494,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`most-seats`](bug-most-seats.md): Homes that hold most of a partition's seats can hide its writes
 - [`mount-append-zeroes-file`](bug-mount-append-zeroes-file.md): With the recipe for `rclone mount`, an append could destroy the file
 - [`moved-and-changed-file-in-no-backup`](bug-moved-and-changed-file-in-no-backup.md): A file that was moved and changed during a backup was not in it
+- [`moved-block-stays`](bug-moved-block-stays.md): A write that changes volume leaves a block behind
 - [`moved-file-name-reused`](bug-moved-file-name-reused.md): A backup lacked a moved file whose name was used again
 - [`moved-over-file-in-no-backup`](bug-moved-over-file-in-no-backup.md): A file that was moved over another during a backup was missed
 - [`moved-restore-refuses`](bug-moved-restore-refuses.md): A restore that was moved to another disk takes its own files for edited ones

@@ -23,6 +23,6 @@ Large objects stay as they were: they have the time, and each move can leave a s
 
 **What is left.** The test's slowest GET was 0.80 s in 477 runs, where the limit is 1 s. The two slowest asked a laptop that had just gone to sleep, and then waited about 0.5 s for a relayed source.
 
-**Cost.** A ping to each quiet holder of a small block that is late, a few times a second.
+**Cost.** A ping to each quiet holder of a small block that is late, a few times a second. And a shorter pause of two holders now [leaves a block behind](bug-moved-block-stays.md).
 
 **Tests.** `TestASmallObjectLeavesAVolumeOnceTwoOfItsHoldersSleep` and `TestLaterBlocksDoNotHideASleeperFromAnEarlierOne` fail without the fix. `TestASmallObjectKeepsItsVolumeWhileTheWritersOwnLineFlaps` guards against moving too readily.

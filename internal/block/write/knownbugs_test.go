@@ -83,3 +83,22 @@ func TestAHalfClonedBlockIsCompletedThoughTwoHoldersAreKnownToBeFull(t *testing.
 		}
 	})
 }
+
+func TestASmallObjectThatChangesVolumeLeavesNoBlockBehind(t *testing.T) {
+	if knownbug.Open(t, "moved-block-stays", "a block is left in the first volume") {
+		return
+	}
+	blocktest.WithCooperative(t, 9, func(c *blocktest.Cooperative) {
+		g := c.Gateway()
+		first := c.Put(g, 1000).Volume
+		for _, h := range c.Holders(first)[1:] {
+			c.Sleep(h, false)
+			time.AfterFunc(time.Second, func() { c.Wake(h) })
+		}
+		b := c.Put(g, 9000)
+		time.Sleep(time.Hour)
+		if b.Volume != first && c.Copies(block.Ref{ID: b.ID, Volume: first}) > 0 {
+			c.Error("a block is left in the first volume")
+		}
+	})
+}
