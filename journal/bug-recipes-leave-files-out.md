@@ -6,6 +6,6 @@
 
 **Fix.** The recipes pass the flags that follow links and keep names apart. s3cmd has none for names that are not UTF-8, so its recipe ends with a command that fails on one.
 
-**What failed.** The flags cannot go into `keyroute settings`: a sync into a folder would then delete behind its links. So the old commands still leave those files out.
+**What failed.** The flags cannot go into `keyroute settings`: a sync into a folder would then delete behind its links. So the old commands still leave those files out. One pipe for both checks hid `find`'s status, as a second model tester showed, so they are two lines.
 
 **Test.** `TestTheManualsMirrorsLeaveNoFileOutUnsaid` runs the manual's lines.

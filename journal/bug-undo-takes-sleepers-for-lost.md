@@ -7,8 +7,10 @@
 
 **Cause.** Each guessed which laptops should have a block, and took the denial of the others for proof. The undo counted only the present holders. The restore cut its list of former holders to three, and that list begins with the present ones.
 
-**Fix.** Neither guesses. A block is lost once every laptop has denied it, but for those that are judged lost (the undo) or revoked or given up with `--anyway` (the restore). `status` already had that rule. An undo's plan names the objects that it puts back without having seen their contents.
+**Fix.** Neither guesses. A block is lost once every laptop has denied it, but for those that are judged lost (the undo) or revoked or given up with `--anyway` (the restore). `status` already had that rule. An undo names the objects that it puts back although their holders lack them, and exits with 1.
 
-**Cost.** While any laptop sleeps, an undo puts back a version that is truly lost, and does not go on to an earlier one. It says so, and exits with 0. A restore waits for every silent laptop if some block is not found, so it needs `--anyway` more often.
+**What failed.** At first it exited with 0 then. A second model tester showed a version that was truly lost being made current with that status.
+
+**Cost.** While any laptop sleeps, an undo puts back a version that is truly lost, and does not go on to an earlier one. The object is then unreadable until its owner undoes it to an earlier time. A restore waits for every silent laptop if some block is not found, so it needs `--anyway` more often.
 
 **Tests.** `TestAnUndoTakesNoBlockForLostWhileAFormerHolderSleeps` and `TestARestoreWaitsForASilentFormerHolder` fail without the fix. `TestAVersionThatMayBeOnASleeperIsPutBackAndNamed` covers the report.

@@ -140,10 +140,6 @@ func printUndone(out io.Writer, q undo.Request, done undo.Plan) error {
 	if done.Unshown.Objects > 0 {
 		printTally(out, "This has left alone %s that changed after the plan was shown:", done.Unshown)
 	}
-	if done.Unseen.Objects > 0 {
-		fmt.Fprintf(out, "The contents of %s were on no laptop that is awake. When more are, run: keyroute status --all\n",
-			count(done.Unseen.Objects, "object"))
-	}
 	if done.BucketChanged {
 		fmt.Fprintln(out, "The bucket has been deleted or hidden again meanwhile.")
 	}
@@ -159,6 +155,10 @@ func printUndone(out io.Writer, q undo.Request, done undo.Plan) error {
 	}
 	if done.Unsure.Objects > 0 {
 		failures = append(failures, errUnsure)
+	}
+	if done.Unseen.Objects > 0 {
+		failures = append(failures, errors.New(count(done.Unseen.Objects, "object")+" may be lost, or only on laptops "+
+			"that sleep. When more are awake, run: keyroute status --all"))
 	}
 	if done.Lost() > 0 {
 		failures = append(failures, errors.New(count(done.Lost(), "object")+" could not be put back as of that time"))

@@ -16,6 +16,7 @@ func TestAnUndoFailsUnlessAllIsAsItWas(t *testing.T) {
 	for _, done := range []undo.Plan{
 		{Objects: all, Unshown: undo.Tally{Objects: 1}},
 		{Objects: all, Earlier: undo.Tally{Objects: 1}},
+		{Objects: all, Unseen: undo.Tally{Objects: 1}},
 		{Objects: all, BucketChanged: true},
 	} {
 		if printUndone(io.Discard, undo.Request{}, done) == nil {

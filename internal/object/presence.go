@@ -8,7 +8,8 @@ type Presence int
 // From the best to the worst.
 const (
 	Whole   Presence = iota
-	Asleep           // some block may be on a laptop that did not answer
+	Asleep           // a laptop that should have some block did not answer
+	Astray           // those that should have some block lack it, and another did not answer
 	Missing          // every laptop that is not gone has said that it lacks some block
 )
 

@@ -91,9 +91,15 @@ func TestNothingIsCalledLostUntilEveryLaptopHasLooked(t *testing.T) {
 }
 
 func TestAnUndoTakesNoBlockForLostWhileAFormerHolderSleeps(t *testing.T) {
-	for want, awake := range map[object.Presence]bool{object.Asleep: false, object.Missing: true} {
+	for _, awake := range []bool{false, true} {
 		c, blocks := lookFor(t, 50, nil, func(i int) (Copy, bool) { return NoCopy, i >= 3 || awake })
 		for _, b := range blocks {
+			want := object.Astray
+			if awake {
+				want = object.Missing
+			} else if c.silent(b) > 0 {
+				want = object.Asleep
+			}
 			if got := c.presence(b); got != want {
 				t.Fatalf("with the former holders awake: %v, volume %d has the presence %d", awake, b.ref.Volume, got)
 			}

@@ -39,8 +39,10 @@ func (c *census) presence(b *copies) object.Presence {
 	switch {
 	case len(b.homes) > 0 || b.spare:
 		return object.Whole
-	case !c.lookedEverywhere(b):
+	case c.silent(b) > 0 || b.unseen || c.unfetched:
 		return object.Asleep
+	case !c.lookedEverywhere(b):
+		return object.Astray
 	}
 	return object.Missing
 }

@@ -50,7 +50,7 @@ type Plan struct {
 	SwitchesLocking    bool `json:"switches_locking,omitempty"`
 	// Earlier counts the objects among those that get an earlier version, as the one of that time cannot be read.
 	Earlier Tally `json:"earlier"`
-	// Unseen counts the objects that are put back although no laptop that is awake has all of their contents.
+	// Unseen counts the objects that are put back although their holders lack them, as a sleeper may have them.
 	Unseen Tally `json:"unseen"`
 	// Unshown counts the objects and settings that have changed since the plan was shown, and so were not as of that
 	// time when the undo ended.

@@ -246,12 +246,12 @@ func (r *run) skipMissing(ctx context.Context, tasks []task) error {
 	}
 }
 
-// noteUnseen counts what a task has sought in vain, as that may yet prove lost.
+// noteUnseen counts what a task puts back although it may well prove lost.
 func (r *run) noteUnseen(t task, found []object.Presence) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	for i, o := range t.sought() {
-		if found[i] == object.Asleep {
+		if found[i] == object.Astray {
 			r.plan.Unseen.add(change{key: o.Key, size: o.Size})
 		}
 	}

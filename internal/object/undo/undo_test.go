@@ -220,7 +220,7 @@ func TestAVersionThatMayBeOnASleeperIsPutBackAndNamed(t *testing.T) {
 		s.put(s.owner, "key", "bad")
 		u, _ := s.shown(q)
 		u.Seek = func(_ context.Context, sought []object.Object) ([]object.Presence, error) {
-			return slices.Repeat([]object.Presence{object.Asleep}, len(sought)), nil
+			return slices.Repeat([]object.Presence{object.Astray}, len(sought)), nil
 		}
 		done, err := u.Apply(s.t.Context(), q, func(int64) {})
 		s.must(err)

@@ -138,6 +138,8 @@ function undo(scope, to) {
     const lost = total(done, "missing", "expired") + done.earlier.objects;
     const unshown = done.unshown.objects;
     if (lost) notify(`${count(lost, "file")} could not be put back as of that time.`, true);
+    const unseen = done.unseen.objects;
+    if (unseen) notify(`${count(unseen, "file")} may be lost, or only on laptops that sleep.`, true);
     if (unshown) notify(`This has left alone ${count(unshown, "file")} that changed meanwhile.`, true);
     if (done.bucket_changed) notify("The bucket has been deleted or hidden again meanwhile.", true);
     if (done.rules_stay) notify("The bucket's lifecycle rules are still set, and may delete more.", true);
