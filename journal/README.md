@@ -540,6 +540,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`old-rescue-undoes-writes`](bug-old-rescue-undoes-writes.md): After a rescue under 0.1, returning laptops replaced later writes
 - [`old-restic-restore-never-ends`](bug-old-restic-restore-never-ends.md): With restic 0.16, an interrupted restore could fail at every rerun
 - [`old-seats-fail-plain-puts`](bug-old-seats-fail-plain-puts.md): While laptops run 0.5, a PUT that races with a Complete can get 503
+- [`old-twin-completes-again`](bug-old-twin-completes-again.md): A stalled Complete undid a PUT, after a device of 0.5 had completed the same upload
 - [`old-votes`](bug-old-votes.md): After an upgrade, expelled members returned and admitted ones were shut out
 - [`one-home-stops-all`](bug-one-home-stops-all.md): With three seats, one lost home and a restart stopped every bucket
 - [`one-returns`](bug-one-returns.md): A keeper who revoked their dead laptop did not get their writes back after a rescue

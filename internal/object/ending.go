@@ -74,7 +74,9 @@ func (upload *found) complete(ctx context.Context, asked [32]byte, made *joined,
 	}
 	done := &format.Completion{Parts: asked, Attributes: maps.Clone(made.Detail.Attributes)}
 	delete(done.Attributes, PartChecksumsAttribute)
+	c.isDue = upload.unclosedSince(chosen.After)
 	if !chosen.Named {
+		c.isDue = upload.unclosedSince(tested.Stamp())
 		stored, err := upload.storedPlainly(ctx, tested, made.Content)
 		if err != nil {
 			return nil, err
@@ -88,6 +90,9 @@ func (upload *found) complete(ctx context.Context, asked [32]byte, made *joined,
 	c.write = &attempt.Write{Name: upload.Summary.Name}
 	c.write.MayFollow(slices.MaxFunc([]index.Stamp{chosen.After, upload.Stamp().EpochStart()}, index.Stamp.Compare))
 	done.Result, err = upload.in.commit(ctx, c)
+	if errors.Is(err, errClosed) {
+		return upload.awaitTwin(ctx, chosen)
+	}
 	if errors.As(err, new(unmet)) || errors.Is(err, index.ErrInDoubt) { // the ending cannot be taken back
 		return nil, cmp.Or(bucket.NeverDenied(upload.giveUp(ctx, knownFailure(err))), errOutrun)
 	}
@@ -124,11 +129,7 @@ func (upload *found) completedEarlier(ctx context.Context, asked [32]byte, refus
 		return nil, bucket.NeverDenied(err)
 	}
 	if stored == nil {
-		done, err := upload.await(ctx, *chosen)
-		if err == nil && done == nil {
-			err = errGivenUp
-		}
-		return done, err
+		return upload.awaitTwin(ctx, *chosen)
 	}
 	record, err := b.Read(ctx, format.KindObject+key)
 	if err != nil {
@@ -286,6 +287,15 @@ func (upload *found) await(ctx context.Context, chosen format.Ending) (*format.C
 		wake.After(ctx, wait)
 	}
 	return nil, errCompleting
+}
+
+// awaitTwin is await for a Complete whose own list of parts has been chosen.
+func (upload *found) awaitTwin(ctx context.Context, chosen format.Ending) (*format.Completion, error) {
+	done, err := upload.await(ctx, chosen)
+	if err == nil && done == nil {
+		err = errGivenUp
+	}
+	return done, err
 }
 
 // close deletes the upload's record, and then its parts. It goes on if the client leaves.

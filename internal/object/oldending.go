@@ -61,3 +61,20 @@ func (upload *found) storedPlainly(
 	}
 	return nil, bucket.Explain(err)
 }
+
+var errClosed = errors.New("the upload has been closed")
+
+// unclosedSince keeps a Complete from replacing any but the given record once its upload is closed. A device of an
+// earlier release may have completed it meanwhile, with a write that has no name.
+func (upload *found) unclosedSince(known index.Stamp) func(context.Context, *bucket.Record) error {
+	return func(ctx context.Context, replaced *bucket.Record) error {
+		if replaced.Stamp() == known {
+			return nil
+		}
+		now, err := upload.in.read(ctx, upload.Summary.Name)
+		if err == nil && !now.Live {
+			return errClosed
+		}
+		return err
+	}
+}

@@ -163,9 +163,14 @@ func (s street) halfCompleteAsBefore(id string, part object.Part, stores, resume
 	}
 	_, err := old.seats.Update(ctx, s.Bucket, name, index.Edit{Next: next})
 	s.must(err)
-	if !stores {
-		return
+	if stores {
+		s.storeAsBefore(id, part, resumed)
 	}
+}
+
+// storeAsBefore makes the write with which release 0.5 completed an upload, and returns its summary.
+func (s street) storeAsBefore(id string, part object.Part, resumed bool) format.Summary {
+	ctx, old := s.t.Context(), s.thief()
 	b, err := s.owner.OpenBucket(ctx, bucket)
 	s.must(err)
 	stored, err := b.Read(ctx, format.KindPart+id+"00001")
@@ -183,6 +188,43 @@ func (s street) halfCompleteAsBefore(id string, part object.Part, stores, resume
 	}
 	s.must(err)
 	s.reads("k", "upload")
+	return c.Summary
+}
+
+// stallBesideOldTwin has a device of 0.5 store an upload's object, and the key overwritten, while a Complete stalls.
+func stallBesideOldTwin(t *testing.T, twinCloses bool) {
+	inStreet(t, 3, plain, func(s street) {
+		ctx := s.t.Context()
+		var meanwhile func()
+		slow := s.device("owner", func(c *object.Config) { c.Index = stalling{c.Index, &meanwhile} })
+		id, err := slow.CreateUpload(ctx, bucket, "k", nil)
+		s.must(err)
+		part, err := slow.PutPart(ctx, bucket, "k", id, 1, body("upload"))
+		s.must(err)
+		meanwhile = func() {
+			done := format.Completion{Parts: sha256.Sum256(fmt.Appendf(nil, "1 %q\n", part.ETag)), Result: s.storeAsBefore(id, part, false)}
+			if twinCloses {
+				b, err := s.owner.OpenBucket(ctx, bucket)
+				s.must(err)
+				s.must(b.Store(ctx, format.KindUpload+id+"k", format.Content{Deleted: true, Detail: format.Detail{Completed: &done}}))
+			}
+			s.put("k", "later")
+		}
+		_, err = slow.CompleteUpload(ctx, bucket, "k", id, []object.Part{part}, nil)
+		s.must(err)
+		s.reads("k", "later")
+	})
+}
+
+func TestASlowCompleteReplacesNothingThatFollowedAnEarlierReleasesRepeat(t *testing.T) {
+	stallBesideOldTwin(t, true)
+}
+
+func TestASlowCompleteReplacesNothingThatFollowedAnEarlierReleasesUnansweredRepeat(t *testing.T) {
+	if knownbug.Open(t, "old-twin-completes-again", `"upload".*"later"`) {
+		return
+	}
+	stallBesideOldTwin(t, false)
 }
 
 func TestACompleteThatAnEarlierReleaseBeganStoresItsObjectOnce(t *testing.T) {
