@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -141,6 +142,9 @@ func TestBucketsOutlastTwoLossesOfHalfTheHomes(t *testing.T) {
 	ann.sees("refuse all requests: backup, photos", "rescue")
 	ann.sees("keyroute rescue successor", "rescue")
 	ann.sees("disks are gone for good, run `keyroute rescue`.", "status") // which cannot tell this from a nap
+	if out, _ := ann.command("status").CombinedOutput(); strings.Contains(string(out), "rescue successor") {
+		t.Errorf("before any vote, status advises one: %s", out)
+	}
 	ann.refuses("no successor serves yet", "rescue", "restore", "--yes")
 	ann.givesBack(ann.shownAs("backup"), folder, "--no-lock")
 	ann.refuses("add --yes", "rescue", "successor")

@@ -10,4 +10,4 @@
 
 **Cost.** A restore that is given up keeps old backups, and their quota, for 30 days. The state has one more field.
 
-**What is left.** The 30 days go by the device's clock alone. A device does not know of another's restore, as no device writes in another's repository. `TestNoBackupIsRemovedWhileAnotherDevicesRestoreMayGoOn` is the expected failure.
+**What is left.** The 30 days go by the device's clock alone. One that goes back makes them longer: at first it ended them, as a model tester of the fixes showed. One that leaps ahead still does. A device does not know of another's restore, as no device writes in another's repository. `TestNoBackupIsRemovedWhileAnotherDevicesRestoreMayGoOn` is the expected failure.

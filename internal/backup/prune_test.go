@@ -172,8 +172,12 @@ func TestBackupsFromAClockThatWasBehindGoAYearAfterTheyWereMade(t *testing.T) {
 		c.backUp(made.AddDate(0, month, 0))
 		c.backUp(made.AddDate(0, month, 1))
 	}
-	if !slices.Contains(outlived(c), slow) {
-		t.Error("it stays")
+	var wanted []string // it, and all that were made before it
+	for _, snapshot := range c[:2*keepMonths+1] {
+		wanted = append(wanted, snapshot.ID)
+	}
+	if ids := outlived(c); !slices.Equal(ids, wanted) {
+		t.Errorf("%q go", ids)
 	}
 }
 

@@ -184,6 +184,9 @@ func TestNoBackupIsRemovedWhileARestoreMayGoOn(t *testing.T) {
 	if state.awaitsRestore(l.time.Add(resumeWithin)) {
 		t.Error("a restore that was given up stops pruning for good")
 	}
+	if !state.awaitsRestore(l.time.AddDate(-8, 0, 0)) {
+		t.Error("a clock that is reset ends the wait")
+	}
 	l.must(resume())
 	l.after(0, pruning)
 }

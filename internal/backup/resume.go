@@ -114,7 +114,8 @@ func (s *Service) noteRestore(from Spot, finished bool) {
 	})
 }
 
-func mayResume(begun, now time.Time) bool { return now.Sub(begun).Abs() < resumeWithin }
+// mayResume holds too if the clock has gone back, as after the power cut that ended the restore.
+func mayResume(begun, now time.Time) bool { return now.Sub(begun) < resumeWithin }
 
 // awaitsRestore reports whether the member may yet run a restore again, whose backup must then stay.
 func (s State) awaitsRestore(now time.Time) bool {
