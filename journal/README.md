@@ -621,6 +621,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`repair-room`](bug-repair-room.md): Altered programs can take the room that is kept for repair
 - [`repaired-but-reported`](bug-repaired-but-reported.md): `status` said that blocks were only on a removed laptop, long after they were repaired
 - [`repeat-gets-404-after-abort`](bug-repeat-gets-404-after-abort.md): A repeated Complete got 404 although it had stored its object
+- [`repeat-gets-503-after-abort`](bug-repeat-gets-503-after-abort.md): A repeated Complete misses its object after an Abort and a change
 - [`repeat-loses-id-after-delete`](bug-repeat-loses-id-after-delete.md): A repeated Complete loses its version ID once that version is deleted
 - [`repeat-loses-id-as-versioning-begins`](bug-repeat-loses-id-as-versioning-begins.md): A repeat lost its version ID if versioning had begun during the first attempt
 - [`repeat-names-no-version`](bug-repeat-names-no-version.md): After 32 later versions, a repeated request got 200 with no version id

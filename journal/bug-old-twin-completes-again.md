@@ -8,6 +8,10 @@
 
 **Still open.** If the device of 0.5 has stored the object and not yet closed the upload, it is stored twice. Only the key's history could tell. That was not tried, as guests cannot read it, and would be refused whenever a write raced their Complete.
 
-**Cost.** A Complete that races a write of its key takes one more read for each try.
+**What failed.** At first every changed key caused that read. A second model tester showed that with a round trip of 1.2 s it outlasts the writer's turn, so that a Complete of a busy key with versions failed after 45 s. The read is now left out if the key's record shows that it has had no plain write. Only the tester's script covers that.
+
+**Cost.** In a bucket with no versions, a Complete that races a write of its key takes one more read for each try.
+
+**A lead.** About 5% of the Completes that went to both releases lost their version ID on a later repeat, before this fix too. The cause is unknown.
 
 **Tests.** `TestASlowCompleteReplacesNothingThatFollowedAnEarlierReleasesRepeat` fails without the fix. `TestASlowCompleteReplacesNothingThatFollowedAnEarlierReleasesUnansweredRepeat` is expected to fail.

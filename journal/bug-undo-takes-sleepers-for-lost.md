@@ -9,7 +9,7 @@
 
 **Fix.** Neither guesses. A block is lost once every laptop has denied it, but for those that are judged lost (the undo) or revoked or given up with `--anyway` (the restore). `status` already had that rule. An undo names the objects that it puts back although their holders lack them, and exits with 1.
 
-**What failed.** At first it exited with 0 then. A second model tester showed a version that was truly lost being made current with that status.
+**What failed.** At first it exited with 0 then. A second model tester showed a version that was truly lost being made current with that status. A third showed the same with one holder asleep, so two denials now suffice for the warning.
 
 **Cost.** While any laptop sleeps, an undo puts back a version that is truly lost, and does not go on to an earlier one. The object is then unreadable until its owner undoes it to an earlier time. A restore waits for every silent laptop if some block is not found, so it needs `--anyway` more often.
 

@@ -23,9 +23,7 @@ func (upload *found) storedPlainly(
 	if current.Live && current.HasContentsOf(made) {
 		return &current.Summary, nil
 	}
-	// Without versioning, a conditional record too can be such a write, which a bar has stopped once.
-	versioned := b.VersioningAtHand().Status != Unversioned
-	if newest.Entry.Stamp.Compare(began) <= 0 || versioned && newest.Recalls(began) {
+	if !upload.mayHidePlainWrite(newest) {
 		return nil, nil
 	}
 	var line index.Line
@@ -62,13 +60,21 @@ func (upload *found) storedPlainly(
 	return nil, bucket.Explain(err)
 }
 
+// mayHidePlainWrite reports whether the key may have had a plain write since the upload began.
+func (upload *found) mayHidePlainWrite(newest index.Record) bool {
+	began := upload.Stamp().EpochStart()
+	// Without versioning, a conditional record too can be such a write, which a bar has stopped once.
+	versioned := upload.in.VersioningAtHand().Status != Unversioned
+	return newest.Entry.Stamp.Compare(began) > 0 && (!versioned || !newest.Recalls(began))
+}
+
 var errClosed = errors.New("the upload has been closed")
 
 // unclosedSince keeps a Complete from replacing any but the given record once its upload is closed. A device of an
 // earlier release may have completed it meanwhile, with a write that has no name.
 func (upload *found) unclosedSince(known index.Stamp) func(context.Context, *bucket.Record) error {
 	return func(ctx context.Context, replaced *bucket.Record) error {
-		if replaced.Stamp() == known {
+		if replaced.Stamp() == known || !upload.mayHidePlainWrite(replaced.Lookup.Record) {
 			return nil
 		}
 		now, err := upload.in.read(ctx, upload.Summary.Name)

@@ -8,8 +8,8 @@ type Presence int
 // From the best to the worst.
 const (
 	Whole   Presence = iota
-	Asleep           // a laptop that should have some block did not answer
-	Astray           // those that should have some block lack it, and another did not answer
+	Asleep           // most laptops that should have some block did not answer
+	Astray           // most of them lack it, and some laptop did not answer
 	Missing          // every laptop that is not gone has said that it lacks some block
 )
 

@@ -97,7 +97,7 @@ func TestAnUndoTakesNoBlockForLostWhileAFormerHolderSleeps(t *testing.T) {
 			want := object.Astray
 			if awake {
 				want = object.Missing
-			} else if c.silent(b) > 0 {
+			} else if c.silent(b) > 1 {
 				want = object.Asleep
 			}
 			if got := c.presence(b); got != want {

@@ -39,7 +39,7 @@ func (c *census) presence(b *copies) object.Presence {
 	switch {
 	case len(b.homes) > 0 || b.spare:
 		return object.Whole
-	case c.silent(b) > 0 || b.unseen || c.unfetched:
+	case c.silent(b) > 1 || b.unseen || c.unfetched: // a write has two copies at least
 		return object.Asleep
 	case !c.lookedEverywhere(b):
 		return object.Astray

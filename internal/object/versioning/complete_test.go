@@ -393,3 +393,19 @@ func TestASlowCompleteGetsTheVersionIDOfARepeatThatFollowedTheStartOfVersioning(
 		}
 	})
 }
+
+func TestARepeatAfterAnAbortFindsItsObjectThoughVersioningHasBegun(t *testing.T) {
+	if knownbug.Open(t, "repeat-gets-503-after-abort", `may have stored the object`) {
+		return
+	}
+	inStreet(t, 3, plain, func(s street) {
+		ctx := s.t.Context()
+		complete := s.upload(s.owner, bucket, "upload")
+		s.want(complete(s.device("owner", func(c *object.Config) { c.Index = unclosing{c.Index} })), object.ErrUnavailable)
+		open, err := s.owner.Uploads(ctx, bucket, "")
+		s.must(err)
+		s.want(s.owner.AbortUpload(ctx, bucket, "k", open[0].ID), object.ErrUnavailable)
+		s.must(s.owner.SetVersioning(ctx, bucket, object.Enabled))
+		s.must(complete(s.owner))
+	})
+}
