@@ -8,7 +8,7 @@
 
 **Still open.** If the device of 0.5 has stored the object and not yet closed the upload, it is stored twice. Only the key's history could tell. That was not tried, as guests cannot read it, and would be refused whenever a write raced their Complete.
 
-**What failed.** At first every changed key caused that read. A second model tester showed that with a round trip of 1.2 s it outlasts the writer's turn, so that a Complete of a busy key with versions failed after 45 s. The read is now left out if the key's record shows that it has had no plain write. Only the tester's script covers that.
+**What failed.** At first every changed key caused that read. A second model tester showed that with a round trip of 1.2 s it outlasts the writer's turn, so that a Complete of a busy key with versions failed after 45 s. The read is now left out if the key's record shows that it has had no plain write, or if versioning was on before the Complete chose its ending. Only the tester's script covers that.
 
 **Cost.** In a bucket with no versions, a Complete that races a write of its key takes one more read for each try.
 

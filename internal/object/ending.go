@@ -61,6 +61,7 @@ func (upload *found) complete(ctx context.Context, asked [32]byte, made *joined,
 	if err != nil {
 		return nil, err
 	}
+	versioned := makesVersion(c.name, upload.in.VersioningAtHand())
 	tested, err := upload.testEarly(ctx, c.name)
 	if err != nil {
 		return nil, err
@@ -74,9 +75,9 @@ func (upload *found) complete(ctx context.Context, asked [32]byte, made *joined,
 	}
 	done := &format.Completion{Parts: asked, Attributes: maps.Clone(made.Detail.Attributes)}
 	delete(done.Attributes, PartChecksumsAttribute)
-	c.isDue = upload.unclosedSince(chosen.After)
+	known := chosen.After // up to here, the key has had no plain write of this upload
 	if !chosen.Named {
-		c.isDue = upload.unclosedSince(tested.Stamp())
+		known = tested.Stamp()
 		stored, err := upload.storedPlainly(ctx, tested, made.Content)
 		if err != nil {
 			return nil, err
@@ -85,6 +86,9 @@ func (upload *found) complete(ctx context.Context, asked [32]byte, made *joined,
 			done.Result = *stored
 			return done, upload.close(ctx, done)
 		}
+	}
+	if !versioned || known != tested.Stamp() { // no plain write follows the start of versioning
+		c.isDue = upload.unclosedSince(known)
 	}
 	// Any other Complete may have made the write since there is an ending.
 	c.write = &attempt.Write{Name: upload.Summary.Name}
