@@ -11,7 +11,7 @@ import (
 
 // Releases are the commits whose data every later version must open. CHANGELOG.md has the same list.
 var Releases = map[string]string{
-	"0.1": "8073cfd", "0.2": "a12b2de", "0.3": "cabdba9", "0.4": "8f9785b", "0.5": "c97d9b1d",
+	"0.1": "8073cfd", "0.2": "a12b2de", "0.3": "cabdba9", "0.4": "8f9785b", "0.5": "c97d9b1d", "0.6": "332580fa",
 }
 
 // Released builds the program of a commit, and returns its path.

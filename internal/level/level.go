@@ -15,7 +15,9 @@ const (
 	Releases Level = 2
 	// Checks adds the checks that laptops can make only once nearly all of them do. docs/contributors/upgrades.md lists them.
 	Checks Level = 3
+	// Fourth adds the rules that bind every writer, and their formats. docs/contributors/upgrades.md lists them.
+	Fourth Level = 4
 )
 
 // Supported is the highest level at which this program can take part.
-const Supported = Checks
+const Supported = Fourth
