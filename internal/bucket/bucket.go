@@ -6,10 +6,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keyroute.example/keyroute/internal/bucket/format"
+	"keyroute.example/keyroute/internal/bucket/listing"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/level"
-	"keyroute.example/keyroute/internal/object/format"
-	"keyroute.example/keyroute/internal/object/listing"
 	"keyroute.example/keyroute/internal/seal"
 )
 

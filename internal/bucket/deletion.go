@@ -8,8 +8,8 @@ import (
 	"fmt"
 	"math/rand/v2"
 
+	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/seal"
 )
 

@@ -5,9 +5,9 @@ import (
 	"errors"
 	"strings"
 
+	"keyroute.example/keyroute/internal/bucket/format"
+	"keyroute.example/keyroute/internal/bucket/listing"
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/object/format"
-	"keyroute.example/keyroute/internal/object/listing"
 )
 
 // Page returns part of a listing of objects, which reflects every write acknowledged before the call.

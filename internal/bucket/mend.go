@@ -7,8 +7,8 @@ import (
 	"context"
 	"time"
 
+	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/object/format"
 )
 
 // HasNewestKey fails on a device that cannot open what the member's other devices write.

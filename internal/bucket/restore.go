@@ -7,9 +7,9 @@ import (
 	"math/rand/v2"
 	"strings"
 
+	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/seal"
 )

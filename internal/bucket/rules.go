@@ -9,8 +9,8 @@ import (
 	"encoding/binary"
 	"slices"
 
+	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/object/format"
 )
 
 // RulesMark is a keyed hash of the rules' text, or zero if there are none.

@@ -7,8 +7,8 @@ import (
 	"errors"
 
 	"keyroute.example/keyroute/internal/bucket/attempt"
+	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/object/format"
 )
 
 // errUnchanged ends an update that finds nothing to do.

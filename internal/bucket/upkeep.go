@@ -8,8 +8,8 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"

@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"time"
 
+	"keyroute.example/keyroute/internal/bucket/format"
+	"keyroute.example/keyroute/internal/bucket/listing"
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/object/format"
-	"keyroute.example/keyroute/internal/object/listing"
 	"keyroute.example/keyroute/internal/roster"
 )
 

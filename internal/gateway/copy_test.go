@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/block/fixture"
+	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/object"
-	"keyroute.example/keyroute/internal/object/format"
 )
 
 // moveInParts copies an object in ranges of a size, and deletes it.

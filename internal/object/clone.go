@@ -9,7 +9,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/bucket"
-	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/internal/bucket/format"
 )
 
 // cloneCalls blocks are cloned at once, for all of a gateway's requests. That keeps the holders' disks busy.

@@ -9,8 +9,8 @@ import (
 	"strings"
 
 	"keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/object/format"
 )
 
 // Holding reads the record of an object or a setting, for a rescue. A setting's has no Head.

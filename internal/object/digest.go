@@ -4,7 +4,7 @@ import (
 	"crypto/md5"
 	"hash"
 
-	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/internal/bucket/format"
 )
 
 // digester works out the MD5 of a body, and of each of its stretches.

@@ -5,7 +5,7 @@ import (
 	"fmt"
 
 	"keyroute.example/keyroute/internal/bucket"
-	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/internal/bucket/format"
 )
 
 // StoreSecondName writes the catalog entry that release 0.3 wrote when a member accepted their own offer.

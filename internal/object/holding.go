@@ -6,8 +6,8 @@ import (
 	"maps"
 
 	"keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/object/format"
 )
 
 // Holding is what a bucket has under one key, as a client would read it. An undo or a rescue compares that with what

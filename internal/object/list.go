@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"context"
 
-	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/internal/bucket/format"
 )
 
 // List returns a page that reflects every write acknowledged before the call.

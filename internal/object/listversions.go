@@ -8,8 +8,8 @@ import (
 	"slices"
 	"strings"
 
-	"keyroute.example/keyroute/internal/object/format"
-	"keyroute.example/keyroute/internal/object/listing"
+	"keyroute.example/keyroute/internal/bucket/format"
+	"keyroute.example/keyroute/internal/bucket/listing"
 )
 
 // VersionQuery selects a page of versions. Its After is a key, and AfterVersion may be one of that key's ids.

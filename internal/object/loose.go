@@ -2,9 +2,9 @@ package object
 
 import (
 	"keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/object/format"
 )
 
 // Loose makes an Object of a version that no quorum has named, as package rescue finds them. Nothing need keep its

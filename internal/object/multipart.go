@@ -12,7 +12,7 @@ import (
 	"strings"
 
 	"keyroute.example/keyroute/internal/block"
-	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/internal/bucket/format"
 )
 
 // A multipart upload and its parts are records in the bucket, so any gateway can carry it on and its

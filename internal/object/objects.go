@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
-	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/internal/bucket/format"
 )
 
 // Stat finds the current version of an object.

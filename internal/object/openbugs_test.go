@@ -6,8 +6,8 @@ import (
 	"testing"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/knownbug"
-	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/mesh/identity"
 )
 

@@ -5,8 +5,8 @@ import (
 	"fmt"
 
 	"keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/codec"
-	"keyroute.example/keyroute/internal/object/format"
 )
 
 // Parts lists some of the parts stored so far.

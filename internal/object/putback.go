@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/object/format"
 )
 
 // Restore makes a readable version of a setting, or of an object without versioning, current again. The new write

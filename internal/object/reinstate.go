@@ -5,7 +5,7 @@ package object
 import (
 	"context"
 
-	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/internal/bucket/format"
 )
 
 // Reinstatement puts one version back among those of its key.

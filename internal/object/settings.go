@@ -5,8 +5,8 @@ import (
 	"fmt"
 	"strings"
 
+	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/wake"
 )
 

@@ -8,8 +8,8 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/object/format"
 )
 
 // NullVersion is the ID of what is stored while a bucket's versioning is off or suspended.

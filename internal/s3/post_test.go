@@ -9,7 +9,7 @@ import (
 	"testing"
 	"time"
 
-	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/s3/s3test"
 	"keyroute.example/keyroute/internal/seal"
 )

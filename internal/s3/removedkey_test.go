@@ -7,8 +7,8 @@ import (
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/config"
-	"keyroute.example/keyroute/internal/object/format"
 )
 
 // withChangingKey has the gateway find, under any id, whatever the result holds.

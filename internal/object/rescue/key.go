@@ -3,7 +3,7 @@ package rescue
 import (
 	"slices"
 
-	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/internal/bucket/format"
 )
 
 // rememberedKeys spares each version of a key the opening of all its heads.

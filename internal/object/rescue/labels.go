@@ -6,9 +6,9 @@ import (
 	"context"
 	"slices"
 
+	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
-	"keyroute.example/keyroute/internal/object/format"
 )
 
 func tagsOf(c format.Content) string { return c.Detail.Attributes[format.TagsAttribute] }

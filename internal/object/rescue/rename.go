@@ -9,10 +9,10 @@ import (
 	"sync"
 
 	"keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/consent"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
-	"keyroute.example/keyroute/internal/object/format"
 )
 
 // AsRequest asks for a bucket's found objects to be stored under another name. That reuses no name, so it waits for

@@ -11,8 +11,8 @@ import (
 	"go.etcd.io/bbolt"
 	bolterrors "go.etcd.io/bbolt/errors"
 
+	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/codec"
-	"keyroute.example/keyroute/internal/object/format"
 )
 
 // A file is shown as two buckets, whose names have one of these words. Each has a table, from its keys to the keys

@@ -8,7 +8,7 @@ import (
 	"maps"
 	"slices"
 
-	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/internal/bucket/format"
 )
 
 // uncoverAll writes the heads of such keys. Only a walk through all records finds a key's versions.

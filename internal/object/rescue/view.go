@@ -9,10 +9,10 @@ import (
 
 	"go.etcd.io/bbolt"
 
+	"keyroute.example/keyroute/internal/bucket/format"
+	"keyroute.example/keyroute/internal/bucket/listing"
 	"keyroute.example/keyroute/internal/index/found"
 	"keyroute.example/keyroute/internal/object"
-	"keyroute.example/keyroute/internal/object/format"
-	"keyroute.example/keyroute/internal/object/listing"
 )
 
 var viewForm = regexp.MustCompile(`-(` + newestView + `|` + othersView + `)-([0-9a-f]{8})$`)

@@ -4,9 +4,9 @@ import (
 	"cmp"
 	"time"
 
+	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
-	"keyroute.example/keyroute/internal/object/format"
 )
 
 // fallbacks is how many versions of one object are tried, from the wanted one back, while their blocks are missing.

@@ -11,9 +11,9 @@ import (
 	"slices"
 	"time"
 
+	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/consent"
 	"keyroute.example/keyroute/internal/object"
-	"keyroute.example/keyroute/internal/object/format"
 )
 
 // keyTask is what one key with versions needs.

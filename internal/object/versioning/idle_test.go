@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
-	"keyroute.example/keyroute/internal/object/format"
 )
 
 // hasHead reports whether the seats have a record or a tombstone for the key.

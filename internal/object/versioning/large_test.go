@@ -10,9 +10,9 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
-	"keyroute.example/keyroute/internal/object/format"
 )
 
 // twoLarge gives "a" two versions of so many parts. The older is "null".

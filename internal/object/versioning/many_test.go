@@ -11,8 +11,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/object"
-	"keyroute.example/keyroute/internal/object/format"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
+	"keyroute.example/keyroute/internal/bucket/sorted"
 	"keyroute.example/keyroute/internal/index/snapshot"
-	"keyroute.example/keyroute/internal/object/sorted"
 )
 
 // merger takes a snapshot's merges further, beside the adding of changes. A pack takes seconds to send. Were the

@@ -10,10 +10,10 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keyroute.example/keyroute/internal/bucket/format"
+	"keyroute.example/keyroute/internal/bucket/sorted"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/snapshot"
-	"keyroute.example/keyroute/internal/object/format"
-	"keyroute.example/keyroute/internal/object/sorted"
 )
 
 const (

@@ -18,8 +18,8 @@ import (
 
 	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/codec"
-	"keyroute.example/keyroute/internal/object/format"
 )
 
 // rememberedProofs is enough for a restore that jumps among a backup's packs. A proof takes 48 bytes for each block.

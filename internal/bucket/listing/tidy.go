@@ -8,9 +8,9 @@ import (
 	"slices"
 	"time"
 
+	"keyroute.example/keyroute/internal/bucket/sorted"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/snapshot"
-	"keyroute.example/keyroute/internal/object/sorted"
 )
 
 // Hosts cannot sort what they cannot read, so the devices of a bucket's owner keep its snapshot, one at a time.

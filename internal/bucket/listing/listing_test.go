@@ -9,7 +9,7 @@ import (
 	"testing/synctest"
 	"time"
 
-	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/internal/bucket/format"
 )
 
 // slowBucket takes a second for each record. It has a hundred markers in each folder, and then the live keys.

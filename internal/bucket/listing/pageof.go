@@ -3,7 +3,7 @@ package listing
 import (
 	"context"
 
-	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/internal/bucket/format"
 )
 
 // PageOf answers a query for objects from any sorted set. next returns the first record whose name is from or later.

@@ -5,9 +5,9 @@ import (
 	"math/rand/v2"
 	"strings"
 
+	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/record"
-	"keyroute.example/keyroute/internal/object/format"
 )
 
 // A sample is of about sampledRecords, from ranges that have at most sampledRange each.

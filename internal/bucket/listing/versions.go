@@ -4,7 +4,7 @@ import (
 	"context"
 	"strings"
 
-	"keyroute.example/keyroute/internal/object/format"
+	"keyroute.example/keyroute/internal/bucket/format"
 )
 
 // Row is a record of an object or a version, or else a common prefix of some.

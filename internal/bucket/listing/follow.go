@@ -10,11 +10,11 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"keyroute.example/keyroute/internal/bucket/format"
+	"keyroute.example/keyroute/internal/bucket/sorted"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/snapshot"
-	"keyroute.example/keyroute/internal/object/format"
-	"keyroute.example/keyroute/internal/object/sorted"
 	"keyroute.example/keyroute/internal/wake"
 )
 
