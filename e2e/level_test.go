@@ -44,7 +44,7 @@ func says(t *testing.T, n *coop.Node, want string, args ...string) {
 func TestACooperativeUpgradesOneLaptopAtATime(t *testing.T) {
 	coop.Program(t)
 	t.Parallel()
-	upgradeOneAtATime(t, coop.Released(t, coop.Releases["0.5"]), level.Releases)
+	upgradeOneAtATime(t, coop.Released(t, coop.Releases["0.6"]), level.Checks)
 }
 
 func TestACallWaitsForItsLevel(t *testing.T) {

@@ -94,7 +94,8 @@ func TestAllFoundersBuildTheSameCharterWhateverTheirRelease(t *testing.T) {
 }
 
 func TestAnInvitationIsRefusedByReleasesThatCannotReadTheCharter(t *testing.T) {
-	for founded, want := range map[level.Level]string{level.First: "-1-", level.Releases: "-1-", level.Checks: "-2-"} {
+	versions := map[level.Level]string{level.First: "-1-", level.Releases: "-1-", level.Checks: "-2-", level.Fourth: "-3-"}
+	for founded, want := range versions {
 		inv := Invitation{founded: founded}
 		code := inv.encode(paste.Invitation, inv)
 		if _, err := parseInvitation(code); err != nil || !strings.Contains(code, want) {

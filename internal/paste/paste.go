@@ -26,7 +26,7 @@ const (
 	MaxText = 1 << 20
 
 	// LatestVersion is the highest that this program reads. Of a higher one it says that the code is from a newer release.
-	LatestVersion = 2
+	LatestVersion = 3
 
 	countDigits  = 5
 	checksumSize = 6

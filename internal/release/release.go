@@ -16,7 +16,7 @@ import (
 )
 
 // version follows the first heading of the changelog. scripts/release can set another, with the linker's -X.
-var version = "v0.6.0"
+var version = "v0.7.0"
 
 // System is what this program was built for, as a release names it.
 const System = runtime.GOOS + "-" + runtime.GOARCH
