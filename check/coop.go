@@ -13,6 +13,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
@@ -31,7 +32,7 @@ type Node struct {
 	disk        string // where its own file system is mounted, if it has one
 	skew        time.Duration
 	punctual    bool         // its clock is right, and so are the laptops'
-	program     string       // if it runs an earlier release
+	program     string       // if it runs another than the rest
 	freezes     atomic.Int64 // odd while it is frozen
 	busy        atomic.Bool  // a fault has it, or it is lost
 	lost        atomic.Bool
@@ -52,6 +53,7 @@ type Shape struct {
 	ownDisks     bool    // each host has an ext4 file system of its own
 	settings     object
 	release      string // the variable that names the earlier release which founds it
+	needs        string // the variable that names another program which the scene runs
 	awake        int    // the first so many homes have a laptop that never sleeps
 	rightClocks  bool   // on the hosts
 	versions     bool   // the load has versions and locks
@@ -107,6 +109,9 @@ func (c *Coop) newNode(name, member, home string) *Node {
 		n.punctual = c.rightClocks && n.skew == 0
 	} else if c.rightClocks {
 		n.skew = 0
+	}
+	if slices.Contains(strings.Split(*altered, ","), name) {
+		n.program = os.Getenv("KEYROUTE_ALTERED")
 	}
 	must(os.MkdirAll(filepath.Dir(n.dir), 0o700))
 	c.nodes = append(c.nodes, n)

@@ -35,6 +35,8 @@ var (
 	keep      = flag.Bool("keep", false, "keep the record and the logs of a scene that passes too")
 	onDisk    = flag.Bool("disk", false, "keep the nodes' directories on the disk, and not in memory")
 	lag       = flag.Bool("lag", false, "make every node stutter, and drop one packet in a hundred")
+	listOnly  = flag.Bool("list", false, "print the scenes that can be played with the programs named in the environment")
+	altered   = flag.String("altered", "", "the hosts, as in h0,h3, that run the program in KEYROUTE_ALTERED")
 	replay    = flag.String("judge", "", "judge this saved record, and play nothing")
 	inside    = flag.String("inside", "", "(internal) play one scene in this directory")
 	reboots   = flag.Bool("reboots", false, "every start of a node follows a reboot, as on macOS and Windows")

@@ -28,6 +28,9 @@ func main() {
 		judge(v, ops)
 		v.print()
 		os.Exit(min(1, len(v.broken)))
+	case *listOnly:
+		fmt.Println(strings.Join(playable(), "\n"))
+		return
 	case *inside != "":
 		os.Exit(play(flag.Arg(0)))
 	case program == "":
@@ -36,14 +39,23 @@ func main() {
 	names := flag.Args()
 	status := 0
 	if len(names) == 0 {
-		for _, s := range scenes {
-			names = append(names, s.name)
-		}
+		names = playable()
 	}
 	for _, name := range names {
 		status = max(status, isolate(name))
 	}
 	os.Exit(status)
+}
+
+// playable names the scenes, but for those that need a program which the environment does not name.
+func playable() (names []string) {
+	for _, s := range scenes {
+		lacks := func(variable string) bool { return variable != "" && os.Getenv(variable) == "" }
+		if !lacks(s.shape.release) && !lacks(s.shape.needs) {
+			names = append(names, s.name)
+		}
+	}
+	return names
 }
 
 // isolate plays a scene with a network, mounts and process ids of its own, so that nothing can leave it or outlast it.

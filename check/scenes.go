@@ -35,7 +35,7 @@ var scenes = []scene{
 	{"copies", Shape{homes: 6, generation: 4, large: true}, tangledStorm},
 	{"spread", Shape{homes: 21, awake: 8, large: true}, tangledStorm},
 	{"lending", Shape{homes: 6, settings: object{"uplink_mbit": 8, "cache_mb": 0}}, lending},
-	{"voted", Shape{homes: 6, versions: true, settings: object{"timers": object{"trial": "5s"}}}, voted},
+	{"voted", Shape{homes: 6, versions: true, needs: "KEYROUTE_NEXT", settings: object{"timers": object{"trial": "5s"}}}, voted},
 	{"last-laptop", Shape{homes: 3}, lastLaptop},
 	{"hung-journals", Shape{homes: 6, ownDisks: true}, hungStorm},
 	{"calm", Shape{homes: 6, pairs: 2}, calm},
