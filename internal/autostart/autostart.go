@@ -37,6 +37,7 @@ var unprivileged = runtime.GOOS != "windows" && os.Geteuid() != 0
 
 // unit replaces the library's, which no user's systemd would ever start (it is wanted by a target that
 // only the system's has) and which quotes too little. 75 is the status of errInterrupted.
+// By default systemd would stop the node if the kernel killed its restic for memory.
 const unit = `[Unit]
 Description=Keyroute node
 StartLimitIntervalSec=0
@@ -47,6 +48,7 @@ StartLimitIntervalSec=0
 RestartForceExitStatus=75 SIGHUP SIGINT SIGTERM SIGPIPE
 Restart=on-failure
 RestartSec=5
+OOMPolicy=continue
 
 [Install]
 WantedBy=default.target

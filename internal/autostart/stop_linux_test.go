@@ -27,3 +27,12 @@ func TestAServiceStartsANodeAgainAfterASignal(t *testing.T) {
 		}
 	}
 }
+
+func TestAServiceOutlivesAResticThatIsKilledForMemory(t *testing.T) {
+	home := underSystemd(t)
+	_, err := Service{Name: "keyroute", Dir: "/node"}.Install(t.Context())
+	must(t, err)
+	if !has(filepath.Join(home, ".config/systemd/user/keyroute.service"), "OOMPolicy=continue") {
+		t.Error("systemd would stop the whole unit")
+	}
+}

@@ -17,12 +17,7 @@ func Write(path string, data []byte, perm fs.FileMode) error { return write(path
 
 // Create is Write for a file that is not there. It gives fs.ErrExist if another program has made it first.
 func Create(path string, data []byte, perm fs.FileMode) error {
-	return write(path, data, perm, func(from, to string) error {
-		if err := os.Link(from, to); err != nil {
-			return err
-		}
-		return os.Remove(from)
-	})
+	return write(path, data, perm, RenameNew)
 }
 
 func write(path string, data []byte, perm fs.FileMode, move func(from, to string) error) error {
