@@ -23,11 +23,3 @@ func TestAbandonedUploadsHoldTheLine(t *testing.T) {
 	}
 	play(t, "stress/abandoned_uploads_hold_the_line.py")
 }
-
-func TestOldGatewayHoldsFail(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "old-gateway-holds-fail", `the devices of 0.5 got \['503`) {
-		return
-	}
-	play(t, "upgrade/old_gateway_holds_fail.py", "0.5")
-}

@@ -72,7 +72,6 @@ func (b *Bucket) editPolicy(
 // updatePolicy replaces the policy by the one that successor makes of it, and returns that.
 func (b *Bucket) updatePolicy(ctx context.Context, successor func(current *policy) (*policy, error)) (*policy, error) {
 	made := map[index.Stamp]*policy{}
-	var before Versioning
 	plan := func(reserved index.Reservation) (*policy, error) {
 		if reserved.Repeats {
 			return new(*made[reserved.Current.Record.Entry.Stamp]), nil
@@ -92,7 +91,6 @@ func (b *Bucket) updatePolicy(ctx context.Context, successor func(current *polic
 		if err != nil {
 			return nil, err
 		}
-		before = current.versioning
 		p.fenced = current.exists && current.restorer == 0 && p.versioning != current.versioning
 		return p, nil
 	}
@@ -114,9 +112,6 @@ func (b *Bucket) updatePolicy(ctx context.Context, successor func(current *polic
 	}
 	p := made[stamp]
 	if err := b.passFence(ctx, p, stamp.Epoch()); err != nil {
-		if errors.Is(err, index.ErrFenceRefused) && b.withdraw(ctx, p, before) == nil {
-			return nil, err
-		}
 		return nil, Unsettled(err)
 	}
 	if p.closing == nil { // a closing counts only with its outcome

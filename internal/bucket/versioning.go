@@ -65,7 +65,7 @@ const versioningPatience = 45 * time.Second
 
 // ChangeVersioning lets the owner edit a bucket's versioning.
 //
-// A change that is written, but neither fenced nor withdrawn, can stop the bucket. So the end of ctx keeps a change from
+// A change that is written but not fenced holds up the bucket's next request. So the end of ctx keeps a change from
 // being written, and does not cut off one that is under way.
 func (b *Bucket) ChangeVersioning(ctx context.Context, edit func(*Versioning)) error {
 	lasting, cancel := context.WithTimeout(context.WithoutCancel(ctx), versioningPatience)

@@ -9,10 +9,6 @@ import (
 	"keyroute.example/keyroute/internal/index/wire"
 )
 
-// ErrFenceRefused comes from seats of release 0.5, which end only so many epochs a day for one device.
-var ErrFenceRefused = errors.New("until the bucket's laptops are upgraded, they allow this device only so many " +
-	"changes of versioning a day: try again in an hour")
-
 var errUnfenced = fmt.Errorf("%w: a change of the bucket's settings has not finished", ErrNoQuorum)
 
 // Fence implements Index.
@@ -21,11 +17,8 @@ func (c *Client) Fence(ctx context.Context, bucket Bucket, epoch uint64) error {
 		Method: wire.Cut, Partition: bucket.Partition(), Write: true,
 		Body: wire.CutRequest{Bucket: bucket, Epoch: epoch, Fences: true},
 	}.Run(ctx, c.directory)
-	if errors.Is(err, ErrDenied) { // seats of release 0.5 end an epoch only for the owner
+	if errors.Is(err, ErrDenied) { // a reader has asked for another epoch than the policy's
 		return errUnfenced
-	}
-	if errors.Is(err, quorum.ErrRejected) {
-		return ErrFenceRefused
 	}
 	return err
 }

@@ -87,59 +87,6 @@ func (u *update) recall(ctx context.Context, highest Stamp, refusal error) (Stam
 	return stamp, outcome
 }
 
-// recallSent is traced for seats that cannot search, as those of release 0.5 cannot. It is for a write with no condition.
-// It fails with ErrOvertaken for a guest, who may not read the history, and wherever only the end of the epoch would tell.
-// Those seats end few epochs for a device, and a bucket stops if none is left for a change of its versioning.
-func (u *update) recallSent(ctx context.Context) (stamp Stamp, outcome error) {
-	first, current := u.sent[0].Entry.Stamp, u.settled.Record.Entry.Stamp
-	var line Line
-	looked := 0
-	outcome = errUntraced
-	err := u.History(ctx, u.bucket, HistoryQuery{First: u.name, Last: &u.name}, func(versions []Version) error {
-		for _, v := range versions {
-			r := v.Record
-			if r.Entry.Stamp.Compare(current) > 0 || line.PassedOver(r) {
-				continue
-			}
-			found, included := r.Includes(u.ID)
-			looked++
-			switch {
-			case r.Entry.Stamp.Compare(first) < 0:
-			case included && r.WriteID() != u.ID: // another write was made from it, so a majority had it
-				stamp, outcome = found, nil
-			case included && u.isPast(found): // see replaced
-				stamp, outcome = found, nil
-			case included:
-				outcome = ErrOvertaken
-			case r.Recalls(first) && len(u.sent) == 1 && r.Entry.Stamp.Epoch() == u.epoch: // a bar has kept it from any majority
-				outcome = errNoEffect
-			case looked == recallVersions:
-				outcome = ErrOvertaken
-			default:
-				continue
-			}
-			return errSearched
-		}
-		return nil
-	})
-	switch {
-	case errors.Is(err, ErrDenied):
-		return Stamp{}, ErrOvertaken
-	case err != nil && !errors.Is(err, errSearched):
-		return Stamp{}, u.unsettled(err)
-	case !errors.Is(outcome, errUntraced):
-		return stamp, outcome
-	}
-	// These seats lack the write. Once its epoch has ended they all do, unless the owner has had the past forgotten.
-	if !u.isPast(first) {
-		return Stamp{}, ErrOvertaken
-	}
-	if dropped, err := u.Dropped(ctx, u.bucket); err != nil || dropped.Epoch >= first.Epoch() {
-		return Stamp{}, ErrOvertaken
-	}
-	return Stamp{}, errNoEffect
-}
-
 // ifOldest is what a search comes to if the history has nothing before v. What v replaced is then missing. That is in
 // order after Retention, for which no client goes on trying. Any sooner, the owner has had the past forgotten.
 func (u *update) ifOldest(v Version, refusal error) error {

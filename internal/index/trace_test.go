@@ -2,8 +2,6 @@ package index_test
 
 import (
 	"errors"
-	"regexp"
-	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -11,7 +9,6 @@ import (
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/record"
-	"keyroute.example/keyroute/internal/knownbug"
 )
 
 // overwrite sets "k" by so many swaps, and then by a plain write if that is asked for.
@@ -51,9 +48,7 @@ func TestAPlainWriteThatOthersOvertookSucceeds(t *testing.T) {
 		"a swap and a plain write":      {"owner", 1, true, false, nil, "slow"},
 		"more swaps than a trail holds": {"owner", record.MaxTrail + 2, false, false, nil, "slow"},
 		"the same, for a guest":         {"friend", record.MaxTrail + 2, false, false, nil, "slow"},
-		"on seats of 0.5":               {"owner", 1, true, true, nil, "slow"},
-		"more swaps, on seats of 0.5":   {"owner", record.MaxTrail + 2, false, true, nil, "slow"},
-		"unless it is a guest's":        {"friend", 1, true, true, index.ErrOvertaken, "new"},
+		"unless the search is too long": {"owner", 1, true, true, index.ErrOvertaken, "new"},
 	} {
 		t.Run(by, func(t *testing.T) {
 			play(t, indextest.Options{Homes: 3}, func(s scene) {
@@ -106,7 +101,7 @@ func (s scene) putOvertaken(writer *indextest.Gateway) {
 
 func TestAPlainWriteThatWasReadAndReplacedIsNotMadeAgain(t *testing.T) { readAndReplaced(t, false) }
 
-func TestAPlainWriteThatWasReadAndReplacedIsNotMadeAgainOnOldSeats(t *testing.T) {
+func TestAPlainWriteThatWasReadAndReplacedIsNotMadeAgainIfTheSearchIsTooLong(t *testing.T) {
 	readAndReplaced(t, true)
 }
 
@@ -114,14 +109,11 @@ func readAndReplaced(t *testing.T, untraced bool) {
 	play(t, indextest.Options{Homes: 3}, func(s scene) {
 		s.untraced.Store(untraced)
 		s.put("k", "old")
-		seats, epoch := s.Seats(), s.Latest().Epoch
+		seats := s.Seats()
 		s.putOnFirstSeat(s.gw, func() {
 			s.expect(s.seeing("owner", seats[:2]...), "k", "slow")
 			s.put("k", "new")
 		})
-		if untraced && s.Latest().Epoch != epoch {
-			s.t.Error("it has spent one of the few epochs that such seats end for a device")
-		}
 		s.expect(s.gw, "k", "new")
 	})
 }
@@ -140,33 +132,6 @@ func TestAPlainWriteThatOneSeatHasIsNotAcknowledgedUntilMostKeepIt(t *testing.T)
 			})
 		})
 	}
-}
-
-// Those seats cannot say what became of the write. It must be made again or be in the history, and not be refused.
-func TestAnOvertakenPlainWriteSucceedsOnSeatsOfAnEarlierRelease(t *testing.T) {
-	overtakeOnOldSeats(t, "owner")
-}
-
-func TestAGuestsOvertakenPlainWriteSucceedsOnSeatsOfAnEarlierRelease(t *testing.T) {
-	if !knownbug.Open(t, "old-seats-fail-plain-puts", regexp.QuoteMeta(index.ErrOvertaken.Error())) {
-		overtakeOnOldSeats(t, "friend")
-	}
-}
-
-func overtakeOnOldSeats(t *testing.T, member string) {
-	play(t, indextest.Options{Homes: 3}, func(s scene) {
-		s.untraced.Store(true)
-		s.grant(s.friend(true))
-		s.put("k", "old")
-		writer := s.Gateway(member)
-		slow, generation := s.next(writer, "k", "slow")
-		s.overwrite("new", 1, true)
-		s.want(s.putAndResume(writer, slow, generation, nothing), nil)
-		isSlow := func(v index.Version) bool { return string(v.Record.Entry.Summary) == "slow" }
-		if !slices.ContainsFunc(s.versions(s.gw, index.HistoryQuery{}), isSlow) {
-			s.t.Error("the history lacks an acknowledged write")
-		}
-	})
 }
 
 // A new write's record would be the newest without being on a majority, and so cost the resumed one its attempt.

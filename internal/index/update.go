@@ -357,7 +357,7 @@ func (u *update) outcome(ctx context.Context, b *ballot) (Stamp, error) {
 	}
 	stamp, err := u.traced(ctx, b)
 	if errors.Is(err, errUntraced) {
-		stamp, err = u.untraced(ctx, first)
+		stamp, err = u.untraced(first)
 	}
 	if err == nil && len(u.pending(b)) > 0 { // it could take effect a second time
 		return Stamp{}, ErrOvertaken
@@ -367,11 +367,9 @@ func (u *update) outcome(ctx context.Context, b *ballot) (Stamp, error) {
 
 // untraced is outcome for a write that the seats cannot trace. If the history would not keep it anyway, it counts as made
 // once a plain one has replaced it, although no seat may have its record. See replaced.
-func (u *update) untraced(ctx context.Context, first Stamp) (Stamp, error) {
+func (u *update) untraced(first Stamp) (Stamp, error) {
 	switch {
-	case u.Unconditional && u.sent[0].Lasts():
-		return u.recallSent(ctx)
-	case !u.settled.Record.ReachesPlain() || u.name.Guarded():
+	case u.Unconditional && u.sent[0].Lasts(), !u.settled.Record.ReachesPlain() || u.name.Guarded():
 		return Stamp{}, ErrOvertaken
 	case !u.Unconditional:
 		return Stamp{}, ErrInDoubt

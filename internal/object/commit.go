@@ -46,8 +46,6 @@ type change struct {
 	copies     bool           // it is a CopyObject
 	ahead      *ahead         // in place of a slot, in a bucket with versioning
 	lock       index.Lock     // that it asks for
-	// isDue, if set, is asked about each record that the change is about to replace.
-	isDue func(context.Context, *bucket.Record) error
 }
 
 // reserveAhead takes a plain write's first round early. It returns nil for a conditional one, which would hold up other

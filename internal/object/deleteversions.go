@@ -11,7 +11,6 @@ import (
 	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/wake"
 )
 
@@ -85,10 +84,6 @@ func (b *objects) deleteInHead(ctx context.Context, key string, edit func(*draft
 		return edit(d)
 	})
 	if !errors.Is(refusal, index.ErrQuota) || last == nil || !last.idle {
-		return stored, refusal
-	}
-	// Seats of release 0.5 end few epochs for a device, and a change of versioning needs one.
-	if b.g.Roster != nil && b.g.Roster.Current().Level() < level.Checks {
 		return stored, refusal
 	}
 	wake.After(ctx, fenceGap)

@@ -61,7 +61,6 @@ func (upload *found) complete(ctx context.Context, asked [32]byte, made *joined,
 	if err != nil {
 		return nil, err
 	}
-	versioned := makesVersion(c.name, upload.in.VersioningAtHand())
 	tested, err := upload.testEarly(ctx, c.name)
 	if err != nil {
 		return nil, err
@@ -75,9 +74,7 @@ func (upload *found) complete(ctx context.Context, asked [32]byte, made *joined,
 	}
 	done := &format.Completion{Parts: asked, Attributes: maps.Clone(made.Detail.Attributes)}
 	delete(done.Attributes, PartChecksumsAttribute)
-	known := chosen.After // up to here, the key has had no plain write of this upload
 	if !chosen.Named {
-		known = tested.Stamp()
 		stored, err := upload.storedPlainly(ctx, tested, made.Content)
 		if err != nil {
 			return nil, err
@@ -87,16 +84,10 @@ func (upload *found) complete(ctx context.Context, asked [32]byte, made *joined,
 			return done, upload.close(ctx, done)
 		}
 	}
-	if !versioned || known != tested.Stamp() { // no plain write follows the start of versioning
-		c.isDue = upload.unclosedSince(known)
-	}
 	// Any other Complete may have made the write since there is an ending.
 	c.write = &attempt.Write{Name: upload.Summary.Name}
 	c.write.MayFollow(slices.MaxFunc([]index.Stamp{chosen.After, upload.Stamp().EpochStart()}, index.Stamp.Compare))
 	done.Result, err = upload.in.commit(ctx, c)
-	if errors.Is(err, errClosed) {
-		return upload.awaitTwin(ctx, chosen)
-	}
 	if errors.As(err, new(unmet)) || errors.Is(err, index.ErrInDoubt) { // the ending cannot be taken back
 		return nil, cmp.Or(bucket.NeverDenied(upload.giveUp(ctx, knownFailure(err))), errOutrun)
 	}

@@ -200,7 +200,7 @@ func (b *objects) settle(ctx context.Context, head format.Head) error {
 }
 
 // mend takes a request's own refused changes back. Until then the head may lack a version that the seats keep, and
-// requests would differ on whether it is there. Readers must not: a gateway of 0.5 would acknowledge the change all the same.
+// requests would differ on whether it is there.
 func (b *objects) mend(ctx context.Context, key string, refused refusals) {
 	unawaited := &objects{Bucket: b.Unawaited(), g: b.g}
 	if err := unawaited.takeBack(context.WithoutCancel(ctx), key, refused); err != nil {

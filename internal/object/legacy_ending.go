@@ -67,20 +67,3 @@ func (upload *found) mayHidePlainWrite(newest index.Record) bool {
 	versioned := upload.in.VersioningAtHand().Status != Unversioned
 	return newest.Entry.Stamp.Compare(began) > 0 && (!versioned || !newest.Recalls(began))
 }
-
-var errClosed = errors.New("the upload has been closed")
-
-// unclosedSince keeps a Complete from replacing any but the given record once its upload is closed. A device of an
-// earlier release may have completed it meanwhile, with a write that has no name.
-func (upload *found) unclosedSince(known index.Stamp) func(context.Context, *bucket.Record) error {
-	return func(ctx context.Context, replaced *bucket.Record) error {
-		if replaced.Stamp() == known || !upload.mayHidePlainWrite(replaced.Lookup.Record) {
-			return nil
-		}
-		now, err := upload.in.read(ctx, upload.Summary.Name)
-		if err == nil && !now.Live {
-			return errClosed
-		}
-		return err
-	}
-}

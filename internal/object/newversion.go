@@ -50,11 +50,6 @@ func (d *draft) add(ctx context.Context, c change) error {
 	if !c.completes.IsZero() && c.completes.Counter < d.slot.Floor() { // the bucket has been deleted and made again
 		return ErrNoUpload
 	}
-	if c.isDue != nil {
-		if err := c.isDue(ctx, d.record); err != nil {
-			return err
-		}
-	}
 	if err := d.in.test(d.record); err != nil {
 		return err
 	}

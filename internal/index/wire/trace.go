@@ -19,7 +19,7 @@ type Fate uint8
 
 // The fates.
 const (
-	// Untraced says nothing. The search was too long, the past has been forgotten, or the seat runs release 0.5.
+	// Untraced says nothing. The search was too long, or the past has been forgotten.
 	Untraced Fate = iota
 	// Succeeded says that another write was made from it. So it has taken effect.
 	Succeeded

@@ -191,42 +191,6 @@ func (s street) storeAsBefore(id string, part object.Part, resumed bool) format.
 	return c.Summary
 }
 
-// stallBesideOldTwin has a device of 0.5 store an upload's object, and the key overwritten, while a Complete stalls.
-func stallBesideOldTwin(t *testing.T, twinCloses bool) {
-	inStreet(t, 3, plain, func(s street) {
-		ctx := s.t.Context()
-		var meanwhile func()
-		slow := s.device("owner", func(c *object.Config) { c.Index = stalling{c.Index, &meanwhile} })
-		id, err := slow.CreateUpload(ctx, bucket, "k", nil)
-		s.must(err)
-		part, err := slow.PutPart(ctx, bucket, "k", id, 1, body("upload"))
-		s.must(err)
-		meanwhile = func() {
-			done := format.Completion{Parts: sha256.Sum256(fmt.Appendf(nil, "1 %q\n", part.ETag)), Result: s.storeAsBefore(id, part, false)}
-			if twinCloses {
-				b, err := s.owner.OpenBucket(ctx, bucket)
-				s.must(err)
-				s.must(b.Store(ctx, format.KindUpload+id+"k", format.Content{Deleted: true, Detail: format.Detail{Completed: &done}}))
-			}
-			s.put("k", "later")
-		}
-		_, err = slow.CompleteUpload(ctx, bucket, "k", id, []object.Part{part}, nil)
-		s.must(err)
-		s.reads("k", "later")
-	})
-}
-
-func TestASlowCompleteReplacesNothingThatFollowedAnEarlierReleasesRepeat(t *testing.T) {
-	stallBesideOldTwin(t, true)
-}
-
-func TestASlowCompleteReplacesNothingThatFollowedAnEarlierReleasesUnansweredRepeat(t *testing.T) {
-	if knownbug.Open(t, "old-twin-completes-again", `"upload".*"later"`) {
-		return
-	}
-	stallBesideOldTwin(t, false)
-}
-
 func TestACompleteThatAnEarlierReleaseBeganStoresItsObjectOnce(t *testing.T) {
 	for how, wanted := range map[string]string{"stored": "later", "resumed": "later", "not stored": "upload"} {
 		t.Run(how, func(t *testing.T) {

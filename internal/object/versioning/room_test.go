@@ -13,7 +13,6 @@ import (
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/store"
-	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -191,17 +190,6 @@ func TestDeletesThatFindNoRoomLeaveEpochsLongEnoughForOtherWrites(t *testing.T) 
 		}
 		if ended := s.Latest().Epoch - epoch; 2*float64(ended) > time.Since(began).Seconds() {
 			s.t.Errorf("%d epochs have ended in %v", ended, time.Since(began))
-		}
-	})
-}
-
-func TestADeleteThatFindsNoRoomEndsNoEpochWhileSeatsMayRunAnEarlierRelease(t *testing.T) {
-	inStreet(t, 3, plain, func(s street) {
-		s.Roster.SetLevel(level.Releases)
-		full, epoch := s.device("owner", func(c *object.Config) { c.Index = noRoom{c.Index} }), s.Latest().Epoch
-		s.want(full.erase(s.t.Context(), bucket, "k", false, object.NullVersion), object.ErrNoSpace)
-		if s.Latest().Epoch != epoch {
-			s.t.Error("an epoch has ended")
 		}
 	})
 }

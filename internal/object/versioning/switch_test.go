@@ -1,7 +1,6 @@
 package versioning
 
 import (
-	"cmp"
 	"context"
 	"sync"
 	"testing"
@@ -9,7 +8,6 @@ import (
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/wire"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
@@ -175,76 +173,5 @@ func TestVersioningCanBeChangedAnyNumberOfTimes(t *testing.T) {
 			s.must(s.owner.SetVersioning(s.t.Context(), bucket, object.Enabled))
 			s.must(s.owner.SetVersioning(s.t.Context(), bucket, object.Suspended))
 		}
-	})
-}
-
-func TestAChangeOfVersioningThatTheSeatsRefuseLeavesTheBucketAsItWas(t *testing.T) {
-	inStreet(t, 3, versioned, func(s street) {
-		s.put("k", "1")
-		s.owner = s.device("owner", func(c *object.Config) { c.Index = unfencing{c.Index, index.ErrFenceRefused} })
-		s.want(s.owner.SetVersioning(s.t.Context(), bucket, object.Suspended), object.ErrUnavailable)
-		s.put("k", "2")
-		s.put("k", "3")
-		s.holds("k", "3", "2", "1")
-	})
-}
-
-// abandoned has its client hang up as soon as a record is written, and then refuses to end the epoch.
-type abandoned struct {
-	index.Index
-	hangUp func()
-}
-
-func (a abandoned) Update(ctx context.Context, b index.Bucket, name index.Name, edit index.Edit) (index.Stamp, error) {
-	stamp, err := a.Index.Update(ctx, b, name, edit)
-	a.hangUp()
-	return stamp, cmp.Or(err, ctx.Err())
-}
-
-func (abandoned) Fence(ctx context.Context, _ index.Bucket, _ uint64) error {
-	return cmp.Or(ctx.Err(), index.ErrFenceRefused)
-}
-
-func TestARefusedChangeOfVersioningIsTakenBackThoughItsClientHangsUp(t *testing.T) {
-	inStreet(t, 3, versioned, func(s street) {
-		s.put("k", "1")
-		ctx, hangUp := context.WithCancel(s.t.Context())
-		defer hangUp()
-		s.owner = s.device("owner", func(c *object.Config) { c.Index = abandoned{c.Index, hangUp} })
-		if s.owner.SetVersioning(ctx, bucket, object.Suspended) == nil {
-			s.t.Fatal("the change was acknowledged")
-		}
-		s.put("k", "2")
-		s.put("k", "3")
-		s.holds("k", "3", "2", "1")
-	})
-}
-
-// A gateway of 0.5 goes by a policy as soon as it is written, and may have made or locked versions under it.
-func TestVersioningAndLockingAreNeverTakenBack(t *testing.T) {
-	inStreet(t, 3, plain, func(s street) {
-		ctx := s.t.Context()
-		refused := s.device("owner", func(c *object.Config) { c.Index = unfencing{c.Index, index.ErrFenceRefused} })
-		becomes := func(wanted object.Versioning) {
-			s.t.Helper()
-			if got, err := s.owner.Versioning(ctx, bucket); err != nil || got != wanted {
-				s.t.Fatalf("the bucket has %+v, %v", got, err)
-			}
-		}
-		s.want(refused.SetVersioning(ctx, bucket, object.Enabled), object.ErrUnavailable)
-		becomes(versioned)
-		s.want(refused.SetLocking(ctx, bucket, object.DefaultRetention{}), object.ErrUnavailable)
-		becomes(locking)
-	})
-}
-
-func TestABucketServesThoughSeatsOfAnEarlierReleaseRefuseToBeginVersioning(t *testing.T) {
-	if knownbug.Open(t, "versioning-stops-bucket-on-old-seats", `only so many changes of versioning`) {
-		return
-	}
-	inStreet(t, 3, plain, func(s street) {
-		s.owner = s.device("owner", func(c *object.Config) { c.Index = unfencing{c.Index, index.ErrFenceRefused} })
-		s.want(s.owner.SetVersioning(s.t.Context(), bucket, object.Enabled), object.ErrUnavailable)
-		s.put("k", "1")
 	})
 }
