@@ -59,7 +59,7 @@ func (c *Coop) recover(l *Load) {
 func (c *Coop) refusals(from, to float64) (failed []*Op, total int) {
 	ops := c.all()
 	for _, o := range ops {
-		if o.Kind != "FAULT" && o.Kind != "DAMAGED-PUT" && !o.conflicted() && o.Start >= from && o.End <= to {
+		if o.Kind != "FAULT" && o.Kind != "DAMAGED-PUT" && !o.conflicted() && !o.Repeated && o.Start >= from && o.End <= to {
 			total++
 			if (!o.ok() && o.Status/100 != 4 && o.Status != 304 || o.Cut) && !meetsDeletion(o, ops) {
 				failed = append(failed, o)

@@ -25,7 +25,7 @@ import (
 	"time"
 )
 
-// Client speaks S3 to one gateway. It never retries.
+// Client speaks S3 to one gateway. It repeats a request only if it is an sdk.
 type Client struct {
 	*Node
 	record   *Record
@@ -33,7 +33,8 @@ type Client struct {
 	want     int            // the status that its writes must get
 	doubts   atomic.Int64   // odd while its access is changing
 	patience func() float64 // seconds after which it hangs up, if it ever does
-	between  func()         // if set, a conditional write loses its first answer, and this runs before its repeat
+	repeats  int            // how often it may repeat a write
+	between  func()         // if set, a write loses its first answer, and this runs before its repeat
 
 	original      *Client // whose changes of access this client shares, if not its own
 	keyID, secret string  // if it has an access key of its own
@@ -51,6 +52,9 @@ func (c *Client) name(bucket string) string {
 	if name, ok := c.names.Load(bucket); ok {
 		return name.(string)
 	}
+	if c.original != nil {
+		return c.original.name(bucket)
+	}
 	return bucket
 }
 
@@ -61,6 +65,7 @@ type request struct {
 	body   []byte
 	stall  func() // half way through the body
 	short  bool   // give up half way through the body
+	bucket bool   // it goes to the bucket, although it is about one key
 	stream bool   // leave a good reply's body to the caller
 }
 
@@ -140,6 +145,20 @@ func (c *Client) link(bucket, key string, days int) string {
 	return r.URL.String() + "&X-Amz-Signature=" + c.signature(r, stamp, "host:"+c.s3+"\n", "host")
 }
 
+// statusOfCode gives the status that goes with an error which comes inside a 200.
+var statusOfCode = map[string]int{
+	"AccessDenied":               403,
+	"NoSuchBucket":               404,
+	"NoSuchKey":                  404,
+	"NoSuchUpload":               404,
+	"NoSuchVersion":              404,
+	"ConditionalRequestConflict": 409,
+	"PreconditionFailed":         412,
+	"ServiceUnavailable":         503,
+	"SlowDown":                   503,
+	"InsufficientStorage":        507,
+}
+
 // send makes one request and fills in the outcome. The caller records it with done.
 func (c *Client) send(o *Op, q request) (response, []byte) {
 	var body io.Reader = bytes.NewReader(q.body)
@@ -153,9 +172,13 @@ func (c *Client) send(o *Op, q request) (response, []byte) {
 		body = io.MultiReader(bytes.NewReader(q.body[:half]), pause{q.stall, io.EOF}, bytes.NewReader(q.body[half:]))
 		o.Slow = true
 	}
+	path := c.path(o.Bucket, o.Key)
+	if q.bucket {
+		path = c.path(o.Bucket, "")
+	}
 	r, err := http.NewRequest(
 		q.method,
-		"http://"+c.s3+cmp.Or(c.path(o.Bucket, o.Key), "/")+"?"+strings.ReplaceAll(q.query.Encode(), "+", "%20"),
+		"http://"+c.s3+cmp.Or(path, "/")+"?"+strings.ReplaceAll(q.query.Encode(), "+", "%20"),
 		body,
 	)
 	must(err)
@@ -206,6 +229,9 @@ func (c *Client) send(o *Op, q request) (response, []byte) {
 	}
 	if xml.Unmarshal(data, &failure) == nil {
 		o.Code, o.Message = failure.Code, failure.Message
+		if o.Status == 200 { // a slow request can fail after its head
+			o.Status = cmp.Or(statusOfCode[o.Code], 500)
+		}
 	}
 	return response{reply.Header, reply.ContentLength, reply.Body}, data
 }

@@ -60,24 +60,37 @@ func (c *Client) mark(bucket, key string) *Op {
 }
 
 func (c *Client) addVersion(o *Op, q request) *Op {
-	reply, _ := c.send(o, q)
-	if !o.ok() {
-		return c.done(o)
-	}
-	o.Version = cmp.Or(reply.Header.Get("X-Amz-Version-Id"), nullVersion)
+	return c.write(o, q, func(o *Op, reply response, body []byte) {
+		id := reply.Header.Get("X-Amz-Version-Id")
+		if late := o.How != "" && o.End-o.Start > 20; id != "" || !late { // by then the head has gone out
+			o.name(id, reply.Header.Get("X-Amz-Delete-Marker") != "")
+		}
+		if o.Kind != "V-PUT" {
+			return
+		}
+		what, known := contentOf(cmp.Or(field(body, "ETag"), reply.Header.Get("ETag")))
+		if !known || o.Content != anyContent && o.Content != what.id {
+			o.Wrong = "the ETag is not the content's"
+		}
+		o.Content = what.id
+	})
+}
+
+// name notes the version that an acknowledged write has made.
+func (o *Op) name(id string, isMarker bool) {
+	o.Version = cmp.Or(id, nullVersion)
 	if len(o.Version) != 32 && (o.Version != nullVersion || !switched(o.Bucket)) {
 		o.Wrong = "no version id"
 	}
-	if o.Kind == "V-MARK" && o.Version == nullVersion && reply.Header.Get("X-Amz-Delete-Marker") == "" {
+	if o.Kind == "V-MARK" && o.Version == nullVersion && !isMarker {
 		o.Kind = "V-DELETE" // versioning had not begun
 	}
-	return c.done(o)
 }
 
-// about begins a request about the version that an acknowledged write made.
+// about begins a request about the version that an acknowledged write made, or with no id about the current one.
 func about(kind string, made *Op) (*Op, url.Values) {
 	o := &Op{Kind: kind, Bucket: made.Bucket, Key: made.Key, Version: made.Version}
-	return o, url.Values{"versionId": {made.Version}}
+	return o, versionQuery(made.Version)
 }
 
 func (c *Client) deleteVersion(made *Op, bypass bool) *Op {
@@ -107,8 +120,7 @@ func (c *Client) setLock(made *Op, lock string) *Op {
 		o.Bypass = true
 		q.header[bypassHeader] = "true"
 	}
-	c.send(o, q)
-	return c.done(o)
+	return c.write(o, q, ignoreReply)
 }
 
 func (c *Client) getVersion(made *Op) *Op {
@@ -127,8 +139,8 @@ func (c *Client) setTag(made *Op) *Op {
 	o, query := about("V-TAG", made)
 	o.Write = next()
 	query.Set("tagging", "")
-	c.send(o, withMD5(request{method: "PUT", query: query, body: fmt.Appendf(nil, form, marker, o.Write)}))
-	return c.done(o)
+	q := withMD5(request{method: "PUT", query: query, body: fmt.Appendf(nil, form, marker, o.Write)})
+	return c.write(o, q, ignoreReply)
 }
 
 func (c *Client) getTag(made *Op) *Op {

@@ -25,6 +25,7 @@ func judge(v *Verdict, ops []*Op) {
 			judgeReply(v, o)
 		}
 	}
+	ops = judgeRepeats(v, ops)
 	judgeUploads(v, ops)
 	judgeVersions(v, ops)
 	judgeConsent(v, ops)
@@ -55,7 +56,7 @@ func judge(v *Verdict, ops []*Op) {
 
 // judgeReply checks what can be said of one reply alone.
 func judgeReply(v *Verdict, o *Op) {
-	race := mortal(o.Bucket)
+	race := mortal(o.Bucket) || o.How == byCopy && mortal(o.FromBucket)
 	switch {
 	case o.Wrong != "":
 		v.fail("P23 a reply is true in itself", o.Wrong, o)
@@ -72,16 +73,18 @@ func judgeReply(v *Verdict, o *Op) {
 		o.Kind == "FIND-BUCKET" && !race && o.ok() && o.Content == 0:
 		v.fail("P24 an outage is never a 404", "the bucket exists", o)
 	case o.Upload != "" && (o.Code == "NoSuchUpload" || o.Code == "InvalidPart"): // judgeUploads has these
+	case o.How == byComplete && o.Attempts > 1 && o.Code == "NoSuchUpload": // it may have been aborted meanwhile
 	case o.Code == "NoSuchUpload" || o.Code == "InvalidPart" || o.Kind == "PART" && o.Code == "NoSuchKey":
 		v.fail("P14 a multipart upload can be carried on", "", o)
 	case o.Code == "RequestTimeout" && o.Slow: // the client did stall
 	case missedItsDate(o):
+	case o.Code == "InvalidRequest" && o.FromVersion != "": // right for a marker, so judgeVersions has it
 	case o.Status == 400 || o.Code == "InternalError" || o.Status == 501:
 		v.fail("P28 a failure is a 503, a 507 or a broken connection", "", o)
 	}
+	completes := strings.HasPrefix(o.Kind, "COMPLETE") || o.How == byComplete
 	// Each block that is stored counts as progress.
-	if !o.Slow && o.End-o.Start > answerLimit*float64(1+o.Size>>20) && !strings.HasPrefix(o.Kind, "COMPLETE") &&
-		!o.ok() {
+	if !o.Slow && o.End-o.Start > answerLimit*float64(1+o.Size>>20) && !completes && !o.ok() {
 		v.fail("P26 a request without progress gets 503 after 45 s", fmt.Sprintf("%.1f s", o.End-o.Start), o)
 	}
 }

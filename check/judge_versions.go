@@ -19,132 +19,30 @@ const lockSlack = 2
 // nullVersion is the id of what is written while versioning is off or suspended. A key has at most one such version.
 const nullVersion = "null"
 
-// switched says whether a bucket's versioning is started and suspended under load.
-func switched(bucket string) bool { return strings.HasPrefix(bucket, switchedPrefix) }
+// switched says whether a bucket's versioning may be off or suspended.
+func switched(bucket string) bool { return strings.Contains(bucket, switchedPrefix) }
 
 func addsVersion(o *Op) bool { return o.Kind == "V-PUT" || o.Kind == "V-MARK" }
 
+func readsVersion(o *Op) bool {
+	return o.Kind == "V-GET" || o.Kind == "V-CURRENT" || o.Kind == "V-TAGS"
+}
+
 // unanswered says that a request may or may not have taken effect.
 func unanswered(o *Op) bool { return !o.ok() && o.Status/100 != 4 }
+
+// inDoubt says the same of a request about a version. A 409 leaves that open too, and a 507 does not.
+func inDoubt(o *Op) bool { return !o.ok() && !saysNoEffect(o) }
+
+// copiesInPlace says that a copy's source is what it replaces, so that it must read and write in one step.
+func copiesInPlace(o *Op) bool {
+	return o.How == byCopy && o.FromKey == o.Key && (o.FromVersion == "" || o.FromVersion == nullVersion)
+}
 
 // missedItsDate says that a PUT was refused after the date of its own retention had passed.
 func missedItsDate(o *Op) bool {
 	forItsDate := o.Code == "InvalidArgument" && strings.Contains(o.Message, "date must be in the future")
 	return o.Kind == "V-PUT" && forItsDate && o.Until > 0 && o.End > o.Until
-}
-
-type version struct {
-	made  *Op
-	id    string // empty if no reply named it
-	tag   int64
-	mode  string
-	until float64
-	held  bool
-}
-
-func (v version) withLock(o *Op) version {
-	if o.Lock == holdOn || o.Lock == holdOff {
-		v.held = o.Lock == holdOn
-	} else {
-		v.mode, v.until = o.Lock, o.Until
-	}
-	return v
-}
-
-// resists says whether a lock must refuse a request, and whether it may. judgeLockEnd bounds a retention.
-func (v version) resists(o *Op) (must, may bool) {
-	running := o.End < v.until-lockSlack
-	if o.Kind == "V-DELETE" {
-		retained := v.mode == compliance || v.mode == governance && !o.Bypass
-		return v.held || retained && running, v.held || retained
-	}
-	if o.Lock == holdOff { // only the owner ends a hold
-		return v.held && !o.Bypass, v.held && !o.Bypass
-	}
-	weakens := v.mode == compliance && o.Lock == governance
-	changesMode := v.mode == governance && o.Lock == compliance && !o.Bypass
-	return weakens && running, weakens || changesMode
-}
-
-// stack is a key's versions, the oldest first.
-type stack []version
-
-// sighting is what a listing says of one version. A listing is no snapshot, so each has a moment of its own.
-type sighting struct {
-	made  *Op
-	shown bool
-}
-
-// without removes the version with an id, if there is one.
-func (s stack) without(id string) stack {
-	return slices.DeleteFunc(slices.Clone(s), func(v version) bool { return id != "" && v.id == id })
-}
-
-// add gives the stacks that may follow a PUT, or a DELETE with no id.
-func (s stack) add(o *Op) (next []any) {
-	with := func(id string) stack { return append(s.without(id), version{made: o, id: id}.withLock(o)) }
-	if unanswered(o) {
-		next = append(next, s)
-	}
-	overtaken := slices.ContainsFunc(s, func(v version) bool { return v.made.ok() && v.made.Start > o.End })
-	if o.Status/100 == 4 || overtaken {
-		return next
-	}
-	if unanswered(o) && switched(o.Bucket) { // no reply says whether versioning was on
-		next = append(next, with(nullVersion))
-		if o.Kind == "V-MARK" {
-			next = append(next, s.without(nullVersion))
-		}
-	}
-	return append(next, with(o.Version))
-}
-
-// step gives the stacks that may follow a request. Without locks, any refusal passes, and so does any success.
-func (s stack) step(o *Op, locks bool) []any {
-	at := slices.IndexFunc(s, func(v version) bool { return o.Version != "" && v.id == o.Version })
-	after := s
-	var right bool
-	switch {
-	case addsVersion(o):
-		return s.add(o)
-	case o.Kind == "V-CURRENT":
-		top := &Op{}
-		if len(s) > 0 {
-			top = s[len(s)-1].made
-		}
-		right = o.Write == top.Write && o.Content == top.Content
-	case at < 0:
-		right = o.Status == 404 || o.Kind == "V-DELETE" && o.ok() || o.Status == 403 && !locks
-	case o.Kind == "V-GET":
-		right = o.Write == s[at].made.Write && o.Content == s[at].made.Content
-	case s[at].made.Kind == "V-MARK" && o.Kind != "V-DELETE":
-		right = o.Status == 404 || o.Status == 405
-	case o.Kind == "V-TAGS":
-		right = o.ok() && o.Write == s[at].tag
-	case o.Status == 403:
-		_, may := s[at].resists(o)
-		right = may || !locks
-	default:
-		must, _ := s[at].resists(o)
-		right = o.Status/100 != 4 && (!must || !locks)
-		after = slices.Clone(s)
-		switch o.Kind {
-		case "V-DELETE":
-			after = slices.Delete(after, at, at+1)
-		case "V-TAG":
-			after[at].tag = o.Write
-		default:
-			after[at] = s[at].withLock(o)
-		}
-	}
-	var next []any
-	if right {
-		next = append(next, after)
-	}
-	if unanswered(o) {
-		next = append(next, s)
-	}
-	return next
 }
 
 func searchVersions(steps []porcupine.Operation, locks bool) porcupine.CheckResult {
@@ -166,20 +64,24 @@ func searchVersions(steps []porcupine.Operation, locks bool) porcupine.CheckResu
 	return porcupine.CheckOperationsTimeout(model.ToModel(), steps, searchTime)
 }
 
+// beyondTheKey says that a request had no effect, for a reason that the key's versions do not show.
+func beyondTheKey(o *Op) bool {
+	noAccess := o.Unsure && (o.Status == 403 || o.Code == "NoSuchBucket")
+	shed := o.Kind == "V-PUT" && o.How == "" && o.Code == "SlowDown"
+	return noAccess || shed || missedItsDate(o) || o.Status == 507 || o.Code == "NotRunning" || o.Code == "NoSuchUpload"
+}
+
 // versionSteps gives the requests that an order must explain, but for listings.
 func versionSteps(requests []*Op) (steps []porcupine.Operation) {
 	for _, o := range requests {
-		reads := o.Kind == "V-GET" || o.Kind == "V-CURRENT" || o.Kind == "V-TAGS"
-		noAccess := o.Unsure && (o.Status == 403 || o.Code == "NoSuchBucket")
-		noEffect := o.Code == "NotRunning" || o.Kind == "V-PUT" && o.Code == "SlowDown" || missedItsDate(o)
-		if o.Kind == "V-LIST" || reads && unanswered(o) || noAccess || noEffect {
+		if o.Kind == "V-LIST" || readsVersion(o) && unanswered(o) || beyondTheKey(o) {
 			continue
 		}
 		end := o.End
-		if unanswered(o) { // it may take effect late, but not after a later write
+		if inDoubt(o) && !o.conflicted() { // it may take effect late, but not after a later write
 			end = never
 			for _, later := range requests {
-				if (addsVersion(later) || later.Kind == "V-DELETE") && later.ok() && later.Start > o.End {
+				if (addsVersion(later) || later.Kind == "V-DELETE") && later.ok() && !later.Optional && later.Start > o.End {
 					end = min(end, later.End)
 				}
 			}
@@ -189,29 +91,32 @@ func versionSteps(requests []*Op) (steps []porcupine.Operation) {
 	return steps
 }
 
+// isOf says whether a write may have made this entry of a listing.
 func (entry Listed) isOf(made *Op) bool {
-	if made.ok() {
+	if made.Version != "" {
 		return entry == Listed{made.Version, made.Content}
 	}
-	return entry.Content == made.Content
+	return entry.Content == made.Content || made.Content == anyContent && entry.Content != 0
 }
 
 // judgeVersionList demands that each entry has a write of its own, and that no version stands above a later one.
 func judgeVersionList(v *Verdict, list *Op, writes []*Op) {
-	left := slices.Clone(writes)
+	// An entry takes the write that says most about it, and so leaves the vaguer ones to the others.
+	left := slices.Concat(
+		only(writes, func(w *Op) bool { return w.Version != "" }),
+		only(writes, func(w *Op) bool { return w.Version == "" && w.Content != anyContent }),
+		only(writes, func(w *Op) bool { return w.Version == "" && w.Content == anyContent }),
+	)
 	var above *Op
 	for _, entry := range list.Versions {
-		at := slices.IndexFunc(left, func(w *Op) bool { return w.ok() && entry.isOf(w) })
-		if at < 0 {
-			at = slices.IndexFunc(left, entry.isOf)
-		}
+		at := slices.IndexFunc(left, entry.isOf)
 		if at < 0 {
 			v.fail("P69 a listing shows only versions that were written, once each", entry.ID, list)
 			return
 		}
 		made := left[at]
 		left = slices.Delete(left, at, at+1)
-		if anonymous(made) {
+		if anonymous(made, writes) {
 			continue
 		}
 		if above != nil && made.ok() && above.End < made.Start {
@@ -221,16 +126,20 @@ func judgeVersionList(v *Verdict, list *Op, writes []*Op) {
 	}
 }
 
-// anonymous says that a listing cannot tell this write's marker from another's.
-func anonymous(made *Op) bool {
-	return made.Kind == "V-MARK" && (!made.ok() || made.Version == nullVersion)
+// anonymous says that a listing cannot tell this write's version from another's.
+func anonymous(made *Op, writes []*Op) bool {
+	if made.Version != "" && made.Version != nullVersion {
+		return false
+	}
+	lookalike := func(w *Op) bool {
+		alike := w.Content == made.Content || w.Content == anyContent
+		return w != made && alike && (made.Version == "" || w.Version == "" || w.Version == nullVersion)
+	}
+	return made.Kind == "V-MARK" || made.Content == anyContent || slices.ContainsFunc(writes, lookalike)
 }
 
 // sightings gives what the listings say of one write.
 func sightings(made *Op, lists []*Op) (steps []porcupine.Operation) {
-	if anonymous(made) {
-		return nil
-	}
 	for _, list := range lists {
 		seen := sighting{made, slices.ContainsFunc(list.Versions, func(e Listed) bool { return e.isOf(made) })}
 		steps = append(steps, porcupine.Operation{Input: seen, Call: nanos(list.Start), Return: nanos(list.End)})
@@ -260,8 +169,8 @@ func judgeLockEnd(v *Verdict, made *Op, requests []*Op) {
 }
 
 func judgeVersionsOfKey(v *Verdict, requests []*Op) {
-	writes := slices.DeleteFunc(slices.Clone(requests), func(o *Op) bool { return !addsVersion(o) })
-	lists := slices.DeleteFunc(slices.Clone(requests), func(o *Op) bool { return o.Kind != "V-LIST" || !o.ok() })
+	writes := only(requests, func(o *Op) bool { return addsVersion(o) && !saysNoEffect(o) })
+	lists := only(requests, func(o *Op) bool { return o.Kind == "V-LIST" && o.ok() })
 	for _, list := range lists {
 		judgeVersionList(v, list, writes)
 	}
@@ -270,35 +179,130 @@ func judgeVersionsOfKey(v *Verdict, requests []*Op) {
 			judgeLockEnd(v, made, requests)
 		}
 	}
+	judgeRivals(v, requests)
 	steps := versionSteps(requests)
 	// Each search adds the sightings of only one write, as those of all would have too many orders.
+	searches := [][]porcupine.Operation{steps}
 	for _, made := range writes {
-		all := slices.Concat(steps, sightings(made, lists))
+		if !anonymous(made, writes) && len(lists) > 0 {
+			searches = append(searches, slices.Concat(steps, sightings(made, lists)))
+		}
+	}
+	for _, all := range searches {
 		switch searchVersions(all, true) {
 		case porcupine.Unknown:
 			v.count("keys on which the search of versions timed out", 1)
 			return
 		case porcupine.Illegal:
-			promise := "P69 a version stays until it is deleted by its id"
-			if searchVersions(all, false) == porcupine.Ok {
-				promise = "P70 a lock holds, and only a lock refuses"
-			}
-			v.fail(promise, "no order explains these, with what is listed of "+made.String(), distinct(requests...)...)
+			v.fail(blame(all), "no order explains these", distinct(shortestFailure(all, requests)...)...)
 			return
 		}
 	}
 	v.count("keys with versions searched in full", 1)
 }
 
+// shortestFailure gives the requests that had begun when the record could first not be explained.
+func shortestFailure(steps []porcupine.Operation, requests []*Op) []*Op {
+	for _, last := range distinct(slices.Clone(requests)...) {
+		begun := only(steps, func(s porcupine.Operation) bool { return s.Call <= nanos(last.End) })
+		if searchVersions(begun, true) == porcupine.Illegal {
+			return only(requests, func(o *Op) bool { return o.Start <= last.End })
+		}
+	}
+	return slices.Clone(requests)
+}
+
+// blame names the promise without which an order would explain the steps.
+func blame(steps []porcupine.Operation) string {
+	if searchVersions(steps, false) == porcupine.Ok {
+		return "P70 a lock holds, and only a lock refuses"
+	}
+	explainedBy := func(excuse func(o *Op) (counts bool)) bool {
+		var excused []porcupine.Operation
+		copies := map[*Op]*Op{}
+		for _, step := range steps { // sightings come last
+			switch in := step.Input.(type) {
+			case sighting:
+				step.Input = sighting{copies[in.made], in.shown}
+			case *Op:
+				copies[in] = new(*in)
+				if step.Input = copies[in]; !excuse(copies[in]) {
+					continue
+				}
+			}
+			excused = append(excused, step)
+		}
+		return searchVersions(excused, true) == porcupine.Ok
+	}
+	switch {
+	case explainedBy(ignoringConditions):
+		return "P67 a condition and its write are one step, under any name"
+	case explainedBy(copyingLate):
+		return "P2 a change of metadata undoes no write, under any name"
+	}
+	return "P69 a version stays until it is deleted by its id"
+}
+
+func ignoringConditions(o *Op) (counts bool) {
+	refused := o.If != 0 && saysNoEffect(o)
+	o.If = 0
+	return !refused
+}
+
+func copyingLate(o *Op) (counts bool) {
+	if copiesInPlace(o) && o.ok() {
+		o.How = ""
+	}
+	return true
+}
+
+// judgeRivals demands a rival for each first attempt's 409, as judgeConflicts does for a key without versions.
+func judgeRivals(v *Verdict, requests []*Op) {
+	for _, o := range only(requests, (*Op).conflicted) {
+		if !slices.ContainsFunc(requests, func(other *Op) bool {
+			writes := !readsVersion(other) && other.Kind != "V-LIST" && other.Code != "NotRunning"
+			undecided := inDoubt(other) && !other.conflicted()
+			return other != o && writes && other.Start <= o.End && (other.End >= o.Start || undecided)
+		}) {
+			v.fail("P67 only a write with a rival gets 409", "", o)
+		}
+	}
+}
+
+// sourceRead gives the read with which an acknowledged copy began.
+func sourceRead(o *Op) *Op {
+	read := *o
+	read.Kind, read.How, read.If, read.Write = "V-GET", "", 0, anyContent
+	read.Bucket, read.Key, read.Version = o.FromBucket, o.FromKey, o.FromVersion
+	return &read
+}
+
+// mayLackSource says whether somebody had begun to delete a copy's source by the time that it ended.
+func mayLackSource(o *Op, source []*Op) bool {
+	return slices.ContainsFunc(source, func(d *Op) bool {
+		hits := o.FromVersion == "" || d.Version == o.FromVersion || o.FromVersion == nullVersion
+		return (d.Kind == "V-DELETE" || d.Kind == "V-MARK") && hits && d.Start < o.End
+	})
+}
+
 func judgeVersions(v *Verdict, ops []*Op) {
+	ops = only(ops, func(o *Op) bool { return strings.HasPrefix(o.Kind, "V-") })
+	all := map[string][]*Op{}
+	for _, o := range ops {
+		all[o.Key] = append(all[o.Key], o)
+	}
 	keys := map[string][]*Op{}
 	for _, o := range ops {
-		if !strings.HasPrefix(o.Kind, "V-") {
+		if o.Status == 403 {
+			v.count("refusals by locks", 1)
+		}
+		readsFirst := o.How == byCopy && !copiesInPlace(o)
+		if readsFirst && saysNoEffect(o) && o.Status != 412 && mayLackSource(o, all[o.FromKey]) {
 			continue
 		}
 		keys[o.Key] = append(keys[o.Key], o)
-		if o.Status == 403 {
-			v.count("refusals by locks", 1)
+		if readsFirst && o.ok() {
+			keys[o.FromKey] = append(keys[o.FromKey], sourceRead(o))
 		}
 	}
 	parallel(slices.Collect(maps.Values(keys)), 4, func(requests []*Op) { judgeVersionsOfKey(v, requests) })

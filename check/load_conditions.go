@@ -5,10 +5,8 @@ package main
 // Conditional writes beside plain ones.
 
 import (
-	"crypto/md5"
 	"fmt"
 	"math/rand/v2"
-	"net/url"
 	"slices"
 )
 
@@ -17,8 +15,7 @@ const ifAbsent, ifPresent = -2, -3
 
 const swapPrefix = "swap/"
 
-// swap makes a conditional PUT, COPY, COMPLETE or DELETE. With repeats it tries again as Amazon's SDKs do, and all
-// its attempts are then one request, which may take effect only once.
+// swap makes a conditional PUT, COPY, COMPLETE or DELETE. With repeats it tries again as Amazon's SDKs do.
 func (c *Client) swap(kind, bucket, key string, condition int64, repeats int) *Op {
 	o := &Op{Kind: kind, Bucket: bucket, Key: key, If: condition, Want: c.want}
 	q := request{method: "DELETE", header: map[string]string{}}
@@ -39,86 +36,16 @@ func (c *Client) swap(kind, bucket, key string, condition int64, repeats int) *O
 				source.Key,
 			)
 		case "COMPLETE":
-			step := &Op{Kind: "BEGIN-UPLOAD", Bucket: bucket, Key: key}
-			sum := md5.Sum(data)
-			_, reply := c.send(step, request{method: "POST", query: url.Values{"uploads": {""}}, header: q.header})
-			if !c.done(step).ok() {
-				return step
-			}
-			id := field(reply, "UploadId")
-			tag := fmt.Sprintf("%x-1", md5.Sum(sum[:]))
-			etags.Store(tag, what)
-			tags.Store(what.id, tag)
-			step = &Op{Kind: "PART", Bucket: bucket, Key: key}
-			c.send(step, request{method: "PUT", query: url.Values{"uploadId": {id}, "partNumber": {"1"}}, body: data})
-			if !c.done(step).ok() {
-				return step
-			}
-			list := completion(partEntry("1", fmt.Sprintf("%x", sum)))
-			q = request{
-				method: "POST",
-				query:  url.Values{"uploadId": {id}},
-				header: map[string]string{},
-				body:   list,
+			var failed *Op
+			if q, failed = c.stage(bucket, key, o.Write, what); failed != nil {
+				return failed
 			}
 			repeats = 0
 		}
 	}
-	switch tag, _ := tags.Load(condition); condition {
-	case ifAbsent:
-		q.header["If-None-Match"] = "*"
-	case ifPresent:
-		q.header["If-Match"] = "*"
-	default:
-		q.header["If-Match"] = fmt.Sprintf("%q", tag)
-	}
-	invocation := fmt.Sprintf("00000000-0000-4000-8000-%012d", next())
-	began := c.record.now()
-	slow := false
-	for {
-		o.Attempts++
-		if repeats > 0 {
-			q.header["Amz-Sdk-Invocation-Id"], q.header["Amz-Sdk-Request"] = invocation, fmt.Sprintf(
-				"attempt=%d; max=9",
-				o.Attempts,
-			)
-		}
-		sender := c
-		if repeats > 0 && o.Attempts == 1 && c.between == nil && rand.IntN(2) == 0 { // its first answer is lost
-			sender = &Client{
-				original: c,
-				Node:     c.Node,
-				record:   c.record,
-				patience: func() float64 { return pick(0.003, 0.01, 0.03, 0.1) },
-			}
-		}
-		o.Status, o.Code, o.Message = 0, "", ""
-		sender.send(o, q)
-		took := o.End - o.Start
-		if took > answerLimit && !o.Slow && !o.ok() && kind != "COMPLETE" {
-			o.Wrong = fmt.Sprintf("P26: an attempt was refused after %.1f s", took)
-		}
-		if c.between != nil && o.Attempts == 1 {
-			slow = true
-			c.between()
-			continue
-		}
-		if repeats > 0 && o.Attempts == 1 && o.ok() && rand.IntN(2) == 0 { // as if that answer had been lost
-			slow = true
-			sleep(pick(0.1, 0.5, 1.5))
-			continue
-		}
-		if o.ok() || o.Status/100 == 4 || o.Attempts > repeats {
-			break
-		}
-		slow = true
-		sleep(pick(0.01, 0.1, 1))
-	}
-	o.Start, o.Slow = began, o.Slow || slow
-	if o.Attempts > 1 && (o.Code == "SlowDown" || o.Code == "NotRunning") {
-		o.Code = "Broken" // an earlier attempt may have taken effect
-	}
-	return c.done(o)
+	sender := c.twin()
+	sender.repeats, sender.between = repeats, c.between
+	return sender.write(o, withCondition(q, condition), ignoreReply)
 }
 
 // contest has every gateway that may write fight over one new key, for few enough requests that all orders can be
@@ -184,8 +111,7 @@ func (l *Load) repeatLate() {
 	bucket := pick(buckets...)
 	key := fmt.Sprint(swapPrefix, marker, next())
 	other := l.owner()
-	first := l.owner()
-	g := &Client{Node: first.Node, record: l.Record, original: first}
+	g := l.owner().twin()
 	condition := pick[int64](ifAbsent, ifPresent)
 	if condition == ifPresent {
 		g.put(bucket, key, 24)

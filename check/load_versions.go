@@ -119,7 +119,7 @@ func (l *Load) besiege() {
 
 // readVersionsBack lists each key that has versions, and reads each version that was acknowledged.
 func (c *Coop) readVersionsBack() {
-	writes := slices.DeleteFunc(c.all(), func(o *Op) bool { return o.Kind != "V-PUT" || !o.ok() })
+	writes := slices.DeleteFunc(c.all(), func(o *Op) bool { return o.Kind != "V-PUT" || !o.ok() || o.Version == "" })
 	deadline := c.now() + 90
 	insist := func(read func(*Client) *Op) {
 		var o *Op

@@ -27,14 +27,20 @@ type Op struct {
 	Write   int64 `json:"write,omitempty"`   // the write's number, which travels as user metadata
 	Content int64 `json:"content,omitempty"` // the content's number, which its bytes and its ETag show
 
-	If       int64 `json:"if,omitempty"` // the condition of a write
-	Attempts int   `json:"attempts,omitempty"`
+	If  int64  `json:"if,omitempty"`  // the condition of a write
+	How string `json:"how,omitempty"` // the way in which a version is added or deleted, if not the plain one
+
+	Invocation int64 `json:"invocation,omitempty"` // the mark that all attempts at one write share
+	Attempts   int   `json:"attempts,omitempty"`   // how many have been made, with this one
+	Repeated   bool  `json:"repeated,omitempty"`   // another follows, so the client never got this answer
+	Optional   bool  `json:"-"`                    // the judge's note that it may only report an earlier attempt
 
 	Size int `json:"size,omitempty"` // of the request's body
 
-	FromBucket string `json:"from_bucket,omitempty"` // a copy's source
-	FromKey    string `json:"from_key,omitempty"`
-	Page       *Page  `json:"page,omitempty"`
+	FromBucket  string `json:"from_bucket,omitempty"` // a copy's source
+	FromKey     string `json:"from_key,omitempty"`
+	FromVersion string `json:"from_version,omitempty"`
+	Page        *Page  `json:"page,omitempty"`
 
 	Upload string `json:"upload,omitempty"` // the multipart upload that a request of the wide load is about
 
@@ -87,13 +93,22 @@ func (o *Op) String() string {
 		s += fmt.Sprintf(" write=%d content=%d", o.Write, o.Content)
 	}
 	if o.If != 0 {
-		s += fmt.Sprintf(" if=%d attempts=%d", o.If, o.Attempts)
+		s += fmt.Sprintf(" if=%d", o.If)
+	}
+	if o.How != "" {
+		s += " by " + o.How
+	}
+	if o.Invocation != 0 {
+		s += fmt.Sprintf(" attempt %d of #%d", o.Attempts, o.Invocation)
 	}
 	if o.Page != nil && len(o.Page.Objects) < 3 {
 		s += fmt.Sprint(" ", o.Page.Objects)
 	}
-	if o.Version != "" || o.Lock != "" {
-		s += fmt.Sprintf(" version=%s lock=%s until=%.0f bypass=%v", o.Version, o.Lock, o.Until, o.Bypass)
+	if o.Version != "" {
+		s += " version=" + o.Version
+	}
+	if o.Lock != "" || o.Bypass {
+		s += fmt.Sprintf(" lock=%s until=%.0f bypass=%v", o.Lock, o.Until, o.Bypass)
 	}
 	if o.Versions != nil {
 		s += fmt.Sprint(" ", o.Versions)
@@ -102,7 +117,7 @@ func (o *Op) String() string {
 		s += " upload " + o.Upload[:min(8, len(o.Upload))]
 	}
 	if o.FromKey != "" {
-		s += " from " + o.FromBucket + "/" + o.FromKey
+		s += " from " + o.FromBucket + "/" + o.FromKey + " " + o.FromVersion
 	}
 	if o.Message != "" {
 		s += fmt.Sprintf(" %.170q", o.Message)

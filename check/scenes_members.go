@@ -49,28 +49,30 @@ func grants(c *Coop) {
 		})
 		sleep(2)
 		if rand.IntN(3) == 0 {
-			who := pick(c.owners[0], c.guests[0])
-			everyone := slices.Concat(c.owners, c.guests)
-			for _, g := range everyone { // a shared bucket takes no writes until it has the new keys
-				g.setUnsure(true)
-			}
-			c.need("new keys", 200, func() bool {
-				out, err := c.try(who.Node, "device", "rekey", "--yes", "--phrase-file", c.phrase(who.Member))
-				return err == nil && !strings.Contains(out, "not finished")
-			})
-			c.fault("change keys", who.Member)
-			c.need(
-				"the guest can write with the new keys",
-				200,
-				func() bool { return c.guests[0].put(album, hotKey(0), 100).ok() },
-			)
-			for _, g := range everyone {
-				g.setUnsure(false)
-			}
+			c.rekey(pick(c.owners[0], c.guests[0]))
 		}
 	}
 	end()
 	c.finish(l)
+}
+
+// rekey changes a member's keys.
+func (c *Coop) rekey(who *Client) {
+	everyone := slices.Concat(c.owners, c.guests)
+	for _, g := range everyone { // a shared bucket takes no writes until it has the new keys
+		g.setUnsure(true)
+	}
+	c.need("new keys", 200, func() bool {
+		out, err := c.try(who.Node, "device", "rekey", "--yes", "--phrase-file", c.phrase(who.Member))
+		return err == nil && !strings.Contains(out, "not finished")
+	})
+	c.fault("change keys", who.Member)
+	c.need("the guest can write with the new keys", 200, func() bool {
+		return c.guests[0].put(album, hotKey(0), 100).ok()
+	})
+	for _, g := range everyone {
+		g.setUnsure(false)
+	}
 }
 
 // admit follows the manual for a newcomer who brings a home and a laptop.

@@ -10,6 +10,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"os/exec"
+	"slices"
 	"sync"
 	"time"
 )
@@ -36,6 +37,11 @@ func readJSON(path string, v any) {
 	data, err := os.ReadFile(path)
 	must(err)
 	must(json.Unmarshal(data, v))
+}
+
+// only gives the items that pass a test, and leaves the slice as it is.
+func only[T any](items []T, passes func(T) bool) []T {
+	return slices.DeleteFunc(slices.Clone(items), func(item T) bool { return !passes(item) })
 }
 
 func upTo(n int) (numbers []int) {
