@@ -24,7 +24,7 @@ type Cursor struct {
 
 	ranges map[record.Range]seenRange
 	stamps *scratch.File
-	sum    record.Sum
+	sum    record.Tally
 	marks  map[Name]snapshot.Mark // see Freeze
 	rounds int                    // changes the lead, in case the last one sent a damaged entry
 }
@@ -39,7 +39,7 @@ type seenRange struct {
 // Freeze returns the digest of all the stamps seen so far. Until Thaw, Marks says how those differ from the present ones.
 func (c *Cursor) Freeze() record.Sum {
 	c.marks = map[Name]snapshot.Mark{}
-	return c.sum
+	return c.sum.Sum()
 }
 
 // Marks says how each name that has changed stood at Freeze. It calls every record live, which at worst has a listing
@@ -81,7 +81,7 @@ func (c *Cursor) advance(span record.Range, sum *record.Sum, was, now map[Name]S
 		if was[name] == now[name] {
 			continue
 		}
-		c.sum = c.sum.Add(record.Change(record.Key{Bucket: span.Bucket, Name: name}, was[name], now[name]))
+		c.sum.Change(record.Key{Bucket: span.Bucket, Name: name}, was[name], now[name])
 		if _, marked := c.marks[name]; c.marks != nil && !marked {
 			c.marks[name] = snapshot.Mark{Name: name, Stamp: was[name], Live: !was[name].IsZero()}
 		}

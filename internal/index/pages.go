@@ -17,6 +17,7 @@ import (
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/snapshot"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
@@ -169,6 +170,9 @@ func (c *Client) Publish(ctx context.Context, d *Delta, packs [][]byte, head *sn
 	request := wire.PublishRequest{Bucket: d.Bucket, Packs: packs}
 	if head != nil {
 		head.Device = c.device
+		if c.roster.Current().Level() < level.Fourth {
+			head.Sum = head.Sum.Checksum()
+		}
 		request.Snapshot = wire.Marked{Signed: snapshot.Sign(*c.member, d.Bucket.ID(), *head).Signed, Marks: marks}
 	}
 	size := len(request.Snapshot.Signed) + len(marks)*markSize

@@ -125,9 +125,11 @@ func (c *contents) list(ctx context.Context) error {
 	}
 	head, m := snapshot.Head{Number: 1, Device: c.device}, manifest{Format: 1, Series: 1}
 	m.Set, head.Packs = set.Encode()
+	var tally record.Tally
 	for _, item := range c.items {
-		head.Sum = head.Sum.Add(record.SumOf(item.Key, item.Stamp))
+		tally.Add(item.Key, item.Stamp)
 	}
+	head.Sum = tally.Sum()
 	salt := c.bucket.Salt[:]
 	sealed, err := c.keys.Seal(seal.KeyID{}, slices.Concat([]byte("listing manifest "), salt), codec.Marshal(m))
 	head.Sealed = slices.Concat(salt, sealed)

@@ -55,7 +55,8 @@ func (v *view) untidy() bool {
 	if v.Snapshot.Signed == nil {
 		return len(v.Changes) >= snapshot.MinRecords
 	}
-	return len(v.settled()) >= foldAt || v.set.Merging()
+	settled := len(v.settled())
+	return settled >= foldAt || settled > 0 && v.GainsHash() || v.set.Merging()
 }
 
 func (v *view) settled() []index.Change {
@@ -188,7 +189,7 @@ func (v *view) fold(ctx context.Context, merges *merger) error {
 	if err != nil {
 		return err
 	}
-	head.Sum = v.Snapshot.After(v.pages.Bucket, folded)
+	head.Sum = v.After(folded)
 	return v.bucket.shared.index.Publish(ctx, v.Delta, out.packs, &head, marks)
 }
 

@@ -91,12 +91,12 @@ func (pl *puller) missedLately(ctx context.Context) (keys []record.Key, all bool
 			goesOn, err = m.add(tx, request, reply)
 			return err
 		})
-		if err != nil || m.hoped == m.theirs {
+		if err != nil || m.hoped.Sum().Matches(m.theirs) {
 			return m.keys, true, err
 		}
 		listed += uint64(request.Most)
 		// Seats store writes in slightly different orders, so a few may be missing well before the rest.
-		stray := m.theirs.Ahead(m.hoped) > 0 && listed < wire.MaxLatest
+		stray := m.theirs.Ahead(m.hoped.Checksum()) > 0 && listed < wire.MaxLatest
 		if reply.Next == 0 || (!goesOn && !stray) {
 			break
 		}
@@ -111,7 +111,7 @@ type missed struct {
 	seen   map[record.Key]bool // that differ
 	keys   []record.Key        // to fetch
 	theirs record.Sum          // the source's digest at the first page
-	hoped  record.Sum          // this copy's then, with the listed stamps in place of its own
+	hoped  record.Tally        // this copy's then, with the listed stamps in place of its own
 }
 
 // add takes a page. It reports whether this host lacks some of its oldest, and so probably earlier ones too.
@@ -120,7 +120,7 @@ func (m *missed) add(tx *store.Tx, request wire.LatestRequest, reply wire.Latest
 		return false, errBadReply
 	}
 	if request.Below == 0 {
-		m.theirs, m.hoped = reply.Sum, tx.Sum()
+		m.theirs, m.hoped = reply.Sum, tx.Sum().Tally()
 	}
 	for i, theirs := range reply.Latest {
 		if m.compare(tx, theirs) && i >= len(reply.Latest)*3/4 {
@@ -139,7 +139,7 @@ func (m *missed) compare(tx *store.Tx, theirs wire.KeyStamp) (wanted bool) {
 		return false
 	}
 	m.seen[theirs.Key] = true
-	m.hoped = m.hoped.Add(record.Change(theirs.Key, ours, theirs.Stamp))
+	m.hoped.Change(theirs.Key, ours, theirs.Stamp)
 	if !m.mode.wants(ours, theirs.Stamp) {
 		return false
 	}

@@ -120,6 +120,7 @@ func (s *Server) Run(ctx context.Context) error {
 	s.Tasks.Go(s.listings.Run)
 	s.Tasks.Go(s.verifier.Run)
 	s.Tasks.Go(s.keepScrubbing)
+	s.Tasks.Go(s.Store.CompleteHashes)
 	for ctx.Err() == nil {
 		select {
 		case <-s.Store.Ailing():

@@ -147,7 +147,7 @@ func (k *Server) account(tx *store.Tx, id record.BucketID, partial bool) wire.Si
 	if reply.Changes, reply.More = tx.Changes(id, snapshot.MaxChanges); reply.More && !partial {
 		reply.Changes = nil
 	}
-	if !reply.More && s.After(id, reply.Changes) != reply.Sum { // the marks are damaged
+	if !reply.More && !s.After(id, reply.Changes).Matches(reply.Sum) { // the marks are damaged
 		k.host.Tasks.Go(func(context.Context) { _ = k.drop(id, s.Rank) }) // the next listing tries again
 		return wire.SinceReply{Sum: reply.Sum, More: true}
 	}

@@ -12,11 +12,7 @@ import (
 // Scan answers wire.Scan. The caller has checked that tx is a seat's. floor is the bucket's.
 func Scan(tx *store.Tx, id record.BucketID, floor uint64, q wire.ScanRequest, lead bool) wire.ScanReply {
 	span := record.Range{Bucket: id, First: q.First, Depth: q.Depth}
-	children := tx.Children(span)
-	var reply wire.ScanReply
-	for _, child := range children {
-		reply.Sum = reply.Sum.Add(child)
-	}
+	reply := wire.ScanReply{Sum: tx.RangeSum(span)}
 	if q.Have != nil && *q.Have == reply.Sum {
 		return reply
 	}
@@ -24,13 +20,13 @@ func Scan(tx *store.Tx, id record.BucketID, floor uint64, q wire.ScanRequest, le
 		reply.Replaced = true
 		return reply
 	}
-	tooLarge := wire.ScanReply{Sum: reply.Sum, Children: children}
+	tooLarge := func() wire.ScanReply { return wire.ScanReply{Sum: reply.Sum, Children: tx.Children(span)} }
 	if q.Split || len(q.Cells) == 0 {
-		return tooLarge
+		return tooLarge()
 	}
 	stamps, fits := askedAbout(tx, span, reply.Sum.Count, floor, q)
 	if !fits {
-		return tooLarge
+		return tooLarge()
 	}
 	for cell, hash := range wire.HashCells(stamps, len(q.Cells)) {
 		reply.Differs = append(reply.Differs, hash != q.Cells[cell])
@@ -40,7 +36,7 @@ func Scan(tx *store.Tx, id record.BucketID, floor uint64, q wire.ScanRequest, le
 	})
 	entries, fits := entriesOf(tx, id, stamps)
 	if !fits {
-		return tooLarge
+		return tooLarge()
 	}
 	reply.Hash = wire.HashEntries(entries)
 	if lead {

@@ -11,6 +11,7 @@ import (
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
 )
@@ -59,6 +60,9 @@ func (s *Voter) Serve() {
 		}
 		st := s.host.Store.Status(order.News.Partition)
 		if _, fits := st.Accept(*order.Proposal); !fits {
+			return nil
+		}
+		if order.Proposal.Link.Config.Hashed() && s.host.Roster.Current().Level() < level.Fourth { // 0.6 could not read it
 			return nil
 		}
 		if err := s.vet(ctx, st, *order.Proposal); err != nil {

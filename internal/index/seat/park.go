@@ -6,14 +6,16 @@ package seat
 // So the morning needs any one of the night's hosts, and not most of them. model/parking.pml checks these rules.
 
 import (
+	"encoding/binary"
+	"slices"
 	"time"
 
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// sumWords is the length of a digest in Config.Given.
-const sumWords = 8
+// A digest takes sumWords in Config.Given, and its hash hashWords more.
+const sumWords, hashWords = 8, 8
 
 // Park is the parked epoch that follows this one. It begins no generation, as that would change the digest.
 func (c Config) Park(wardens []identity.Key, sum record.Sum, awake time.Duration) Config {
@@ -24,22 +26,32 @@ func (c Config) Park(wardens []identity.Key, sum record.Sum, awake time.Duration
 	for _, word := range []uint64{sum.Count, sum.Weight, sum.Hi, sum.Lo} {
 		next.Given = append(next.Given, uint32(word>>32), uint32(word))
 	}
+	if sum != sum.Checksum() {
+		for word := range slices.Chunk(sum.Hash[:], 4) {
+			next.Given = append(next.Given, binary.BigEndian.Uint32(word))
+		}
+	}
 	return next
 }
 
 // Parked reports whether the epoch is a parked one.
 func (c Config) Parked() bool {
-	return len(c.Given) == sumWords && len(c.Seats) > 0 && c.Seats[0].Boot == 0
+	hasDigest := len(c.Given) == sumWords || len(c.Given) == sumWords+hashWords
+	return hasDigest && len(c.Seats) > 0 && c.Seats[0].Boot == 0
 }
 
 // ParkedSum is the digest of a parked epoch's records.
 func (c Config) ParkedSum() record.Sum {
 	word := func(i int) uint64 { return uint64(c.Given[2*i])<<32 | uint64(c.Given[2*i+1]) }
-	return record.Sum{Count: word(0), Weight: word(1), Hi: word(2), Lo: word(3)}
+	sum := record.Sum{Count: word(0), Weight: word(1), Hi: word(2), Lo: word(3)}
+	for i, part := range c.Given[sumWords:] {
+		binary.BigEndian.PutUint32(sum.Hash[4*i:], part)
+	}
+	return sum
 }
 
 // Carries reports whether the epoch is parked, and a copy with that digest is its records.
-func (c Config) Carries(sum record.Sum) bool { return c.Parked() && c.ParkedSum() == sum }
+func (c Config) Carries(sum record.Sum) bool { return c.Parked() && c.ParkedSum().Matches(sum) }
 
 // Pinned reports whether a copy with that digest must stay as it is. It may be the only one of a parked epoch,
 // from the moment that its host votes for that.

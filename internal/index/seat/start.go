@@ -17,7 +17,25 @@ import (
 )
 
 // StartsWith reports whether the epoch begins with the records that have this digest.
-func (c Config) StartsWith(sum record.Sum) bool { return c.Start != nil && *c.Start == sum }
+func (c Config) StartsWith(sum record.Sum) bool { return c.Start != nil && c.Start.Matches(sum) }
+
+// Hashed reports whether the epoch names its records by a digest with a hash, as it may from level.Fourth.
+func (c Config) Hashed() bool { return c.named().Hash != record.Sum{}.Hash }
+
+// dropsHash reports whether the next epoch names its records by a checksum alone, although this one has a hash. A lying
+// proposer could then start it on seats that hold different records.
+func (c Config) dropsHash(next Config) bool { return c.Hashed() && !next.named().Hashed() }
+
+// named is the digest of the records that the epoch begins with or parks, or zero.
+func (c Config) named() record.Sum {
+	switch {
+	case c.Start != nil:
+		return *c.Start
+	case c.Parked():
+		return c.ParkedSum()
+	}
+	return record.Sum{}
+}
 
 // marked is StartsWith for an epoch that release 0.4 or an earlier one decided. Those stored 32 bits of each seat's own digest.
 func (c Config) marked(seat int, sum record.Sum) bool {

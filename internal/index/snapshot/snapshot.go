@@ -150,11 +150,20 @@ func HashChanges(changes []Change) Hash {
 
 // After is the digest of the snapshot's stamps with the changes made.
 func (s Snapshot) After(bucket record.BucketID, changes []Change) record.Sum {
-	sum := s.Sum
+	tally := s.Sum.Tally()
 	for _, c := range changes {
-		sum = sum.Add(record.Change(record.Key{Bucket: bucket, Name: c.Was.Name}, c.Was.Stamp, c.Now))
+		tally.Change(record.Key{Bucket: bucket, Name: c.Was.Name}, c.Was.Stamp, c.Now)
 	}
-	return sum
+	return tally.Sum()
+}
+
+// Before is the digest of a set of stamps with the changes undone.
+func Before(bucket record.BucketID, sum record.Sum, changes []Change) record.Sum {
+	tally := sum.Tally()
+	for _, c := range changes {
+		tally.Change(record.Key{Bucket: bucket, Name: c.Was.Name}, c.Now, c.Was.Stamp)
+	}
+	return tally.Sum()
 }
 
 // Span is part of a pack.

@@ -45,7 +45,7 @@ var (
 	totalsTable  = []byte("totals2")  // nothing, or bucket -> sum
 	slicesTable  = []byte("slices2")  // bucket, a name's first byte -> sum
 	usageTable   = []byte("usage2")   // no partition: owner -> the cost of its records
-	tables       = [][]byte{hostTable, usageTable, statesTable, recordsTable, namedTable, totalsTable, slicesTable, snapshotsTable, marksTable, keptTable, versionsTable, latestTable}
+	tables       = [][]byte{hostTable, usageTable, statesTable, recordsTable, namedTable, totalsTable, slicesTable, hashesTable, snapshotsTable, marksTable, keptTable, versionsTable, latestTable}
 
 	formatKey = []byte("format")
 	bootsKey  = []byte("boots") // the latest runs
@@ -154,7 +154,7 @@ func (s *Store) inspect() error {
 			found = fmt.Errorf("%w: an entry of %q has the wrong checksum", ErrDamaged, table)
 		case bytes.Equal(table, recordsTable):
 			p, item := splitRecord(key, value)
-			sums[p] = sums[p].Add(record.SumOf(item.Key, item.Stamp))
+			sums[p] = sums[p].Add(record.ChecksumOf(item.Key, item.Stamp))
 		case bytes.Equal(table, totalsTable) && len(key) == prefixSize:
 			stated[binary.BigEndian.Uint16(key)] = decodeSum(value)
 		}
@@ -273,6 +273,7 @@ func (s *Store) load(t *Tx, loaded map[uint16]*Tx, commit uint64) (boots []seat.
 		next = nil
 		for key, value := range t.scan(totalsTable, nil, from) {
 			of(key).sum = decodeSum(value)
+			of(key).total = t.withHash(key[:prefixSize], of(key).sum)
 			next = binary.BigEndian.AppendUint16(nil, binary.BigEndian.Uint16(key)+1)
 			break
 		}

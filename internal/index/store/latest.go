@@ -59,7 +59,8 @@ func (t *Tx) Recent() iter.Seq[record.Key] {
 func (t *Tx) update(apply func(*Tx) error) error {
 	before := t.sum
 	err := apply(t)
-	if t.sum != before {
+	changed := len(t.unsettled) > 0 || t.sum != before
+	if t.settle(); changed {
 		t.listWritten()
 	}
 	t.written = nil

@@ -33,7 +33,7 @@ func (t *Tx) HasRegained(loss Loss) bool {
 	if loss.Held.Count == 0 { // the digest itself was lost
 		return false
 	}
-	if t.Sum() == loss.Held {
+	if t.sum == loss.Held {
 		return true
 	}
 	if loss.Lacking.Count != 1 {
@@ -41,7 +41,7 @@ func (t *Tx) HasRegained(loss Loss) bool {
 	}
 	for bucket := range t.Buckets(record.BucketID{}) {
 		for item := range t.Items(bucket.Range) {
-			if record.SumOf(item.Key, item.Stamp) == loss.Lacking {
+			if record.ChecksumOf(item.Key, item.Stamp) == loss.Lacking {
 				return true
 			}
 		}

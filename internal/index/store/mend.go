@@ -176,6 +176,9 @@ func (m *mender) partition(number uint16) *Tx {
 
 // commit also begins another transaction.
 func (m *mender) commit() error {
+	for _, t := range m.copied {
+		t.settle()
+	}
 	if _, err := m.tx.Commit(); err != nil {
 		return err
 	}

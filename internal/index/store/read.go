@@ -15,11 +15,13 @@ type Tx struct {
 	tx     *pages.Tx
 	number uint16
 	state  seat.State
-	sum    record.Sum
+	sum    record.Sum // without its hash
+	total  record.Sum // the same with its hash, if the partition has all its hashes; see settle
 	store  *Store
 
 	commitBegan  time.Time // zero outside Store.commit
 	written      []record.Key
+	unsettled    map[string]*record.Tally // by key in hashesTable
 	dirty        bool
 	stateChanged bool
 }
@@ -35,7 +37,10 @@ const (
 func (t *Tx) State() seat.State { return t.state }
 
 // Sum is the digest of the whole partition.
-func (t *Tx) Sum() record.Sum { return t.sum }
+func (t *Tx) Sum() record.Sum {
+	t.settle()
+	return t.shown(t.total)
+}
 
 // Get returns the item under key. Its stamp is zero if there is none.
 func (t *Tx) Get(key record.Key) record.Item {
@@ -67,43 +72,59 @@ func (t *Tx) NameStamps(r record.Range) []record.NameStamp {
 func (t *Tx) Buckets(from record.BucketID) iter.Seq[record.RangeSum] {
 	return func(yield func(record.RangeSum) bool) {
 		for rest, value := range t.scan(totalsTable, t.key(), from[:]) {
-			if !yield(record.RangeSum{Range: record.Range{Bucket: record.BucketID(rest)}, Sum: decodeSum(value)}) {
+			if !yield(record.RangeSum{Range: record.Range{Bucket: record.BucketID(rest)}, Sum: t.digest(t.key(rest), decodeSum(value))}) {
 				return
 			}
 		}
 	}
 }
 
-// RangeSum is the digest of a range.
+// RangeSum is the digest of a range. Only those of a slice or more can be added up: see record.Sequence.
 func (t *Tx) RangeSum(r record.Range) record.Sum {
-	if r.Depth == 0 {
-		return decodeSum(t.lookup(totalsTable, t.key(r.Bucket[:])))
+	switch {
+	case r.Depth == 0:
+		key := t.key(r.Bucket[:])
+		return t.digest(key, decodeSum(t.lookup(totalsTable, key)))
+	case r.Depth < sliceDepth:
+		var tally record.Tally
+		for _, child := range t.Children(r) {
+			tally.Merge(child.Tally())
+		}
+		return tally.Sum()
+	case r.Depth == sliceDepth:
+		key := t.key(r.Bucket[:], r.First[:1])
+		return t.digest(key, decodeSum(t.lookup(slicesTable, key)))
 	}
-	if r.Depth == sliceDepth {
-		return decodeSum(t.lookup(slicesTable, t.key(r.Bucket[:], r.First[:1])))
+	var sequence record.Sequence
+	for item := range t.Items(r) {
+		sequence.Append(item.Key, item.Stamp)
 	}
-	var sum record.Sum
-	for _, child := range t.Children(r) {
-		sum = sum.Add(child)
-	}
-	return sum
+	return t.shown(sequence.Sum())
 }
 
 // Children returns the digests of a range's children.
 func (t *Tx) Children(r record.Range) []record.Sum {
 	sums := make([]record.Sum, record.Fanout)
-	add := func(name record.Name, sum record.Sum) { sums[r.Branch(name)] = sums[r.Branch(name)].Add(sum) }
 	if r.Depth >= sliceDepth {
+		var sequences [record.Fanout]record.Sequence
 		for item := range t.Items(r) {
-			add(item.Key.Name, record.SumOf(item.Key, item.Stamp))
+			sequences[r.Branch(item.Key.Name)].Append(item.Key, item.Stamp)
+		}
+		for i := range sums {
+			sums[i] = t.shown(sequences[i].Sum())
 		}
 		return sums
 	}
+	var tallies [record.Fanout]record.Tally
 	for rest, value := range t.scan(slicesTable, t.key(r.Bucket[:]), r.First[:1]) {
-		if !r.Contains(record.Name{rest[0]}) {
+		name := record.Name{rest[0]}
+		if !r.Contains(name) {
 			break
 		}
-		add(record.Name{rest[0]}, decodeSum(value))
+		tallies[r.Branch(name)].Merge(t.digest(t.key(r.Bucket[:], rest), decodeSum(value)).Tally())
+	}
+	for i := range sums {
+		sums[i] = tallies[i].Sum()
 	}
 	return sums
 }
@@ -141,6 +162,9 @@ func decodeSum(value []byte) record.Sum {
 	word := func(i int) uint64 { return binary.BigEndian.Uint64(value[8*i:]) }
 	return record.Sum{Count: word(0), Weight: word(1), Hi: word(2), Lo: word(3)}
 }
+
+// encodeSum leaves the hash out.
+func encodeSum(sum record.Sum) []byte { return words(sum.Count, sum.Weight, sum.Hi, sum.Lo) }
 
 func words(values ...uint64) []byte {
 	out := make([]byte, 0, 8*len(values))

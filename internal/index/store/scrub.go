@@ -33,7 +33,7 @@ func (s *Store) Scrub(ctx context.Context) error {
 			return err
 		}
 		for from := []byte{}; from != nil; {
-			if err := step(number, func(t *Tx) (err error) { from, err = t.checkSlices(from); return err }); err != nil {
+			if err := step(number, func(t *Tx) error { from = t.checkSlices(from); return nil }); err != nil {
 				return err
 			}
 		}
@@ -50,39 +50,29 @@ func (s *Store) Scrub(ctx context.Context) error {
 
 // checkTotals adds the slices' digests up to the buckets', and those up to the partition's.
 func (t *Tx) checkTotals() error {
-	var sum record.Sum
-	for bucket := range t.Buckets(record.BucketID{}) {
-		var parts record.Sum
-		for _, child := range t.Children(bucket.Range) {
-			parts = parts.Add(child)
-		}
-		if sum = sum.Add(bucket.Sum); parts != bucket.Sum {
+	var partition record.Tally
+	for bucket, value := range t.scan(totalsTable, t.key(), make([]byte, len(record.BucketID{}))) {
+		sum := t.withHash(t.key(bucket), decodeSum(value))
+		if partition.Merge(sum.Tally()); !t.addSlices(bucket).Matches(sum) {
 			return fmt.Errorf("%w: a bucket's digests disagree", ErrDamaged)
 		}
 	}
-	if sum != t.sum {
+	if !partition.Sum().Matches(t.total) {
 		return fmt.Errorf("%w: a partition's digests disagree", ErrDamaged)
 	}
 	return nil
 }
 
 // checkSlices compares some records with their digests, and returns where to go on.
-func (t *Tx) checkSlices(from []byte) (next []byte, _ error) {
+func (t *Tx) checkSlices(from []byte) (next []byte) {
 	read := uint64(0)
-	for key, value := range t.scan(slicesTable, t.key(), from) {
+	for rest, value := range t.scan(slicesTable, t.key(), from) {
 		if read >= scrubStep {
-			return bytes.Clone(key), nil
+			return bytes.Clone(rest)
 		}
-		var sum record.Sum
-		bucket := record.BucketID(key)
-		for item := range t.Items(record.Range{Bucket: bucket, First: record.Name{key[len(bucket)]}, Depth: sliceDepth}) {
-			sum = sum.Add(record.SumOf(item.Key, item.Stamp))
-		}
-		if read += sum.Count; sum != decodeSum(value) {
-			return nil, fmt.Errorf("%w: some records do not match their digest", ErrDamaged)
-		}
+		read += t.checkedSlice(rest, t.withHash(t.key(rest), decodeSum(value))).Count
 	}
-	return nil, nil
+	return nil
 }
 
 // checkEntries reads some of a table, and returns where to go on.

@@ -167,7 +167,7 @@ func (t *Tx) SetSnapshot(bucket record.Bucket, s snapshot.Snapshot, hint []snaps
 		marks[mark.Name] = mark
 	}
 	switch present := t.Snapshot(id); {
-	case present.Signed != nil && t.extended(id, present.Sum, marks) == s.Sum:
+	case present.Signed != nil && t.extended(id, present.Sum, marks).Matches(s.Sum):
 	case t.completeFromNothing(id, s.Sum, marks) || t.completeFromLatest(id, s.Sum, marks):
 		if !t.DropSnapshot(id) {
 			return false
@@ -184,24 +184,28 @@ func (t *Tx) SetSnapshot(bucket record.Bucket, s snapshot.Snapshot, hint []snaps
 
 // extended is the digest of the present snapshot with the marked stamps put in.
 func (t *Tx) extended(bucket record.BucketID, sum record.Sum, marks map[record.Name]snapshot.Mark) record.Sum {
+	tally := sum.Tally()
 	for name, mark := range marks {
 		was, marked := t.mark(bucket, name)
 		if !marked {
 			was.Stamp = t.stamp(bucket, name)
 		}
-		sum = sum.Add(record.Change(record.Key{Bucket: bucket, Name: name}, was.Stamp, mark.Stamp))
+		tally.Change(record.Key{Bucket: bucket, Name: name}, was.Stamp, mark.Stamp)
 	}
-	return sum
+	return tally.Sum()
 }
 
 // completeFromNothing marks every other record as new, if the marks are the whole of a small bucket's snapshot.
 func (t *Tx) completeFromNothing(bucket record.BucketID, wanted record.Sum, marks map[record.Name]snapshot.Mark) bool {
-	var sum record.Sum
-	for name, mark := range marks {
-		sum = sum.Add(record.SumOf(record.Key{Bucket: bucket, Name: name}, mark.Stamp))
-	}
 	all := record.Range{Bucket: bucket}
-	if sum != wanted || t.RangeSum(all).Count > 4*snapshot.MaxChanges {
+	if t.RangeSum(all).Count > 4*snapshot.MaxChanges {
+		return false
+	}
+	var tally record.Tally
+	for name, mark := range marks {
+		tally.Add(record.Key{Bucket: bucket, Name: name}, mark.Stamp)
+	}
+	if !tally.Sum().Matches(wanted) {
 		return false
 	}
 	for _, holding := range t.NameStamps(all) {
@@ -215,13 +219,13 @@ func (t *Tx) completeFromNothing(bucket record.BucketID, wanted record.Sum, mark
 // completeFromLatest adds marks for the writes that came after the given marks were made. It goes back
 // through the latest writes until the digest is the wanted one.
 func (t *Tx) completeFromLatest(bucket record.BucketID, wanted record.Sum, marks map[record.Name]snapshot.Mark) bool {
-	sum := t.RangeSum(record.Range{Bucket: bucket})
+	tally := t.RangeSum(record.Range{Bucket: bucket}).Tally()
 	for name, mark := range marks {
-		sum = sum.Add(record.Change(record.Key{Bucket: bucket, Name: name}, t.stamp(bucket, name), mark.Stamp))
+		tally.Change(record.Key{Bucket: bucket, Name: name}, t.stamp(bucket, name), mark.Stamp)
 	}
 	added := map[record.Name]bool{}
 	for _, write := range slices.Backward(t.store.replaced) {
-		if sum == wanted {
+		if tally.Checksum() == wanted.Checksum() {
 			break
 		}
 		name := write.was.Name
@@ -232,8 +236,8 @@ func (t *Tx) completeFromLatest(bucket record.BucketID, wanted record.Sum, marks
 		if !marked {
 			later.Stamp = t.stamp(bucket, name)
 		}
-		sum = sum.Add(record.Change(record.Key{Bucket: bucket, Name: name}, later.Stamp, write.was.Stamp))
+		tally.Change(record.Key{Bucket: bucket, Name: name}, later.Stamp, write.was.Stamp)
 		marks[name], added[name] = write.was, true
 	}
-	return sum == wanted
+	return tally.Sum().Matches(wanted)
 }

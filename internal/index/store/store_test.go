@@ -80,6 +80,7 @@ func TestDigestsAndUploadsMatchTheRecords(t *testing.T) {
 		}
 		s.View(partition, func(tx *Tx) error {
 			for key := range want {
+				var parent record.Range
 				for r := (record.Range{Bucket: key.Bucket}); r.Depth < 6; r = r.Child(r.Branch(key.Name)) {
 					var sum record.Sum
 					for other, i := range want {
@@ -87,7 +88,14 @@ func TestDigestsAndUploadsMatchTheRecords(t *testing.T) {
 							sum = sum.Add(record.SumOf(other, i.Stamp))
 						}
 					}
-					if tx.RangeSum(r) != sum || len(tx.NameStamps(r)) != int(sum.Count) {
+					if r.Depth > sliceDepth {
+						sum = sum.Checksum()
+					}
+					if r.Depth > 0 && tx.RangeSum(r) != tx.Children(parent)[parent.Branch(key.Name)] {
+						t.Fatalf("range %+v has another digest as a child", r)
+					}
+					parent = r
+					if got := tx.RangeSum(r); !got.Hashed() || !got.Matches(sum) || len(tx.NameStamps(r)) != int(sum.Count) {
 						t.Fatalf("range %+v", r)
 					}
 				}

@@ -105,9 +105,9 @@ func (t *Tx) Replace(item record.Item) {
 	}
 	t.set(recordsTable, t.key(key.Bucket[:], key.Name[:]), value)
 
-	change := record.Change(key, old.Stamp, item.Stamp)
-	t.sum = t.sum.Add(change)
-	t.addSum(totalsTable, t.key(), change)
+	var change record.Tally
+	change.Change(key, old.Stamp, item.Stamp)
+	t.sum = t.addSum(totalsTable, t.key(), change)
 	t.addSum(totalsTable, t.key(key.Bucket[:]), change)
 	t.addSum(slicesTable, t.key(key.Bucket[:], key.Name[:1]), change)
 
@@ -154,12 +154,17 @@ func (t *Tx) count(table []byte, uploads [][16]byte, by int64) {
 	}
 }
 
-func (t *Tx) addSum(table, key []byte, change record.Sum) {
+// addSum changes a stored range's digest, and returns its checksum.
+func (t *Tx) addSum(table, key []byte, change record.Tally) record.Sum {
+	before := decodeSum(t.lookup(table, key))
+	t.tally(key, before, change)
+	sum := before.Add(change.Checksum())
 	var value []byte
-	if sum := decodeSum(t.lookup(table, key)).Add(change); sum.Count > 0 {
-		value = words(sum.Count, sum.Weight, sum.Hi, sum.Lo)
+	if sum.Count > 0 {
+		value = encodeSum(sum)
 	}
 	t.set(table, key, value)
+	return sum
 }
 
 // DropSome deletes records, as many as fit a commit. The partition is marked blank, so that an epoch which was
