@@ -103,11 +103,15 @@ func upgradeOneAtATime(t *testing.T, earlier string, supported level.Level) {
 	says(t, laggard, "too old for the cooperative, so it counts as asleep", "doctor")
 	says(t, fresh, "count as asleep: "+laggard.Name, "status")
 	says(t, fresh, "5 laptops run", "version", "--laptops")
+	says(t, old, "uses a newer Keyroute than this device", "status")
+	if err := old.Bucket("photos").Put("1", []byte("too late")); err == nil {
+		t.Error("the laptops have taken a write from a device that the level has passed")
+	}
+	upgrade(old)
 	serves()
 	serves()
 
 	upgrade(laggard)
 	says(t, fresh, "6 laptops run", "version", "--laptops")
-	says(t, old, "uses a newer Keyroute than this device", "status")
 	serves()
 }

@@ -8,18 +8,22 @@ import (
 	"keyroute.example/keyroute/internal/roster"
 )
 
-var errTooOld = errors.New("this laptop's Keyroute is too old for the cooperative, so it counts as asleep. " +
-	"Install a newer one and restart it. Nothing that it holds is lost")
+var (
+	errLaptopTooOld = errors.New("this laptop's Keyroute is too old for the cooperative, so it counts as asleep. " +
+		"Install a newer one and restart it. Nothing that it holds is lost")
+	errDeviceTooOld = errors.New("this device's Keyroute is too old for the cooperative, so the laptops refuse it. " +
+		"Run `keyroute upgrade install`, or install a newer one by hand. Nothing is lost")
+)
 
 // followLevel holds the node's calls to the cooperative's level. It precedes the first call.
 func (n *Node) followLevel() {
 	bowOut := sync.OnceFunc(func() {
-		n.Log.Error(errTooOld.Error())
+		n.Log.Error(errLaptopTooOld.Error())
 		n.RPC.Silence()
 	})
 	follow := func(view roster.View) {
-		n.RPC.SetLevel(view.Level())
-		if n.tooOld(view) != nil {
+		n.RPC.SetLevel(min(view.Level(), level.Supported))
+		if errors.Is(n.tooOld(view), errLaptopTooOld) {
 			bowOut()
 		}
 	}
@@ -27,11 +31,22 @@ func (n *Node) followLevel() {
 	n.Roster.Watch(follow)
 }
 
-// tooOld fails for a laptop that lacks the cooperative's level, as it could vote on records that it misreads.
-// A member's own device votes on nothing, so it goes on, and refuses only the records that it does not understand.
+// tooOld fails for a program that lacks the cooperative's level. A laptop could vote on records that it misreads, and a
+// member's device could write against the level's rules.
 func (n *Node) tooOld(view roster.View) error {
-	if _, laptop := roster.Laptop(view, n.Secret.Key()); laptop && view.Level() > level.Supported {
-		return errTooOld
+	if view.Level() <= level.Supported {
+		return nil
 	}
-	return nil
+	if _, laptop := roster.Laptop(view, n.Secret.Key()); laptop {
+		return errLaptopTooOld
+	}
+	return errDeviceTooOld
+}
+
+// whyRefused says why the cooperative refuses this device, if it does.
+func (n *Node) whyRefused() error {
+	if err := n.gossip.ShutOut(); err != nil {
+		return err
+	}
+	return n.tooOld(n.Roster.Current())
 }

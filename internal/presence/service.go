@@ -49,12 +49,13 @@ var (
 	compare = rpc.Typed[digests, difference]{
 		Method: rpc.Method{
 			ID: 17, Name: "presence.compare", Access: rpc.Members, ReadOnly: true, MaxReply: 1 << 20,
-			Patience: patience,
+			Patience: patience, AnyProgram: true,
 		},
 	}
 	probe = rpc.Typed[struct{}, struct{}]{
 		Method: rpc.Method{
 			ID: 18, Name: "presence.probe", Access: rpc.Members, ReadOnly: true, MaxReply: 64, Patience: patience,
+			AnyProgram: true,
 		},
 	}
 )

@@ -98,7 +98,7 @@ func (n *Node) startCall(c *call) bool {
 
 // sendRequest sends the request from its start.
 func (n *Node) sendRequest(now time.Time, c *call) {
-	p := packet{kind: kindRequest, flags: uint8(c.class), id: c.id, method: c.Method.ID}
+	p := packet{kind: kindRequest, flags: uint8(c.class) | n.stated, id: c.id, method: c.Method.ID}
 	cold := c.peer.path.Kind == mesh.NoPath
 	if c.Size() > onePacket {
 		if c.Punch {
@@ -238,6 +238,10 @@ func (n *Node) onServerPacket(now time.Time, d mesh.Datagram, p *packet) {
 
 func (n *Node) onReply(now time.Time, c *call, d mesh.Datagram, p *packet) {
 	via := d.Via
+	if n.shutsOut(c.Method, p) {
+		n.cancelCall(c, errPeerTooOld)
+		return
+	}
 	if p.total > c.Method.ReplyLimit() && (p.status() == statusOK || !p.whole()) {
 		n.cancelCall(c, ErrLongReply)
 		return

@@ -64,6 +64,7 @@ type Method struct {
 	Level      level.Level // that added it; zero for the first
 	ReadOnly   bool        // harmless if replayed, so it may ride in a first handshake message
 	Lifeline   bool        // a node that is silenced may still call it
+	AnyProgram bool        // even one that the level has passed, so that it can learn of that and upgrade
 	MaxRequest int         // zero means 64 KiB
 	MaxReply   int         // zero means MaxMessage
 	// Patience is how long a call may make no progress. With zero, a caller's deadline decides, or else the call's

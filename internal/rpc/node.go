@@ -38,6 +38,7 @@ type Node struct {
 	log     *slog.Logger
 	health  health.Table
 	level   atomic.Uint32
+	stated  uint8 // see levelFlags
 	started time.Time
 	ctx     context.Context // ends at Close
 	stop    context.CancelFunc
@@ -89,7 +90,7 @@ func New(c Config) *Node {
 	n := &Node{
 		network: c.Network, self: c.Network.Self(), pacer: c.Network.Pacer(), gate: c.Gate, log: c.Log,
 		started: time.Now(), peers: map[identity.Key]*peer{}, calls: map[uint64]*call{}, jobs: map[jobKey]*job{},
-		admission: newAdmission(), retries: newRetries(),
+		admission: newAdmission(), retries: newRetries(), stated: levelFlags(level.Supported),
 		nextID: rand.Uint64(), // it only has to differ from the last life's
 	}
 	n.SetLevel(level.Supported)
@@ -184,7 +185,7 @@ func (n *Node) Handle(m Method, h Handler) {
 func (n *Node) Notify(to identity.Key, m Method, body []byte) {
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	p := packet{kind: kindNotify, method: m.ID, data: body}
+	p := packet{kind: kindNotify, flags: n.stated, method: m.ID, data: body}
 	switch {
 	case n.closed, !n.mayUse(m):
 	case len(body) > MaxNotify:

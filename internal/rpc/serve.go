@@ -97,6 +97,12 @@ func (n *Node) accept(now time.Time, d mesh.Datagram, p *packet) *job {
 		}
 		return nil
 	}
+	if refusal == statusOK && n.shutsOut(reg.method, p) {
+		if answer {
+			n.refuseTooOld(key, reg.method)
+		}
+		return nil
+	}
 	j := &job{reg: reg, source: d.Source, began: now, size: p.total}
 	if refusal == statusOK {
 		j.class = p.class()
@@ -160,7 +166,7 @@ func (n *Node) sendReply(now time.Time, j *job) {
 	case j.earned > 0 && (dataHeader+len(j.reply) > j.earned || len(j.reply) > onePacket):
 		n.report(j)
 	case len(j.reply) > onePacket:
-		n.enqueue(now, &j.exchange, packet{kind: kindReply, flags: uint8(j.status), id: j.id, run: j.run},
+		n.enqueue(now, &j.exchange, packet{kind: kindReply, flags: uint8(j.status) | n.stated, id: j.id, run: j.run},
 			message{head: j.reply})
 		if len(j.out.flights) == 0 {
 			n.report(j) // the reply waits its turn, and the caller would take that for a loss
@@ -175,7 +181,7 @@ func (n *Node) sendReply(now time.Time, j *job) {
 // sendWhole sends a reply of one packet, which is not acknowledged: a caller who misses it asks again.
 func (n *Node) sendWhole(key jobKey, class pace.Class, answers uint16, code status, reply []byte) {
 	n.send(key.from, mesh.SendOptions{Class: class}, &packet{
-		kind: kindReply, flags: uint8(code), id: key.id, train: answers, total: len(reply), data: reply,
+		kind: kindReply, flags: uint8(code) | n.stated, id: key.id, train: answers, total: len(reply), data: reply,
 	})
 }
 
@@ -264,7 +270,7 @@ func (j *job) key() jobKey { return jobKey{j.peer.key, j.id} }
 
 func (n *Node) onNotify(now time.Time, d mesh.Datagram, p *packet) {
 	reg, refusal := n.lookUp(d.From, p.method, len(p.data))
-	if refusal != statusOK || d.Early && !reg.method.ReadOnly {
+	if refusal != statusOK || d.Early && !reg.method.ReadOnly || n.shutsOut(reg.method, p) {
 		return
 	}
 	j, body := &job{source: d.Source, size: len(p.data)}, bytes.Clone(p.data)

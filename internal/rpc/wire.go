@@ -44,6 +44,7 @@ const (
 	flagProve = 0x40 // on a request's acknowledgement: the reply waits for a packet that is no replay
 	flagTimed = 0x20 // on an acknowledgement: it answers a train
 	flagKnown = 0x10 // on a poll, and its answer: the server had acknowledged the call before it was sent
+	levelMask = 0x70 // on a request, a reply or a notification: see levelFlags
 	codeMask  = 0x0f // the class of a request, or the status of a reply
 
 	commonHeader = 10

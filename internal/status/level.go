@@ -25,12 +25,12 @@ func (r Report) levels() Answer {
 				tooOld + ". Upgrade them. Nothing is lost meanwhile."}
 	}
 	if level.Supported < r.Level {
-		return Answer{Notice, "The cooperative uses a newer Keyroute than this device. " +
-			"Upgrade it, or it may be unable to read some of what others write."}
+		return Answer{Trouble, "The cooperative uses a newer Keyroute than this device, so the laptops refuse it. " +
+			"Run `keyroute upgrade install`, or install a newer one by hand. Nothing is lost meanwhile."}
 	}
 	if r.ComingLevel > r.Level {
 		text := "The cooperative moves to a newer Keyroute's level within a week. That is final, " +
-			"so take no laptop back to an earlier release."
+			"so take no laptop back to an earlier release. From then on, members' devices need it too."
 		if late := names(r.Homes, func(l Laptop) bool { return l.Supports < r.ComingLevel }); late != "" {
 			text += " These must run the newer one by then: " + late + "."
 		}

@@ -17,7 +17,7 @@ import (
 
 var releaseMethod = rpc.Typed[struct{}, string]{Method: rpc.Method{
 	ID: 206, Name: "status.release", Level: level.Releases, Access: rpc.Members, ReadOnly: true,
-	MaxRequest: 16, MaxReply: 128,
+	AnyProgram: true, MaxRequest: 16, MaxReply: 128,
 }}
 
 // Release is one build of Keyroute, and the laptops that say that they run it.

@@ -19,7 +19,7 @@ const seenAsked = 5
 
 // seenMethod gives the seconds since each sleeper fell silent, by its tag.
 var seenMethod = rpc.Typed[struct{}, map[uint32]int64]{
-	Method: rpc.Method{ID: 146, Name: "status.seen", Access: rpc.Members, ReadOnly: true, MaxRequest: 16},
+	Method: rpc.Method{ID: 146, Name: "status.seen", Access: rpc.Members, ReadOnly: true, AnyProgram: true, MaxRequest: 16},
 }
 
 // sleepers notes when presence first called each sleeping host asleep.

@@ -32,7 +32,7 @@ const (
 )
 
 var (
-	vitalsMethod = rpc.Typed[struct{}, vitals]{Method: rpc.Method{ID: 144, Name: "status.vitals", Access: rpc.Members, ReadOnly: true, MaxRequest: 16}}
+	vitalsMethod = rpc.Typed[struct{}, vitals]{Method: rpc.Method{ID: 144, Name: "status.vitals", Access: rpc.Members, ReadOnly: true, AnyProgram: true, MaxRequest: 16}}
 	holdsMethod  = rpc.Typed[[]block.Ref, []Copy]{Method: rpc.Method{ID: 145, Name: "status.holds", Access: rpc.Members}}
 
 	errNotHost = errors.New("not a host")

@@ -31,7 +31,7 @@ const (
 )
 
 var pieceMethod = rpc.Typed[pieceRequest, pieceReply]{Method: rpc.Method{
-	ID: 246, Name: "upgrade.piece", Access: rpc.Members, ReadOnly: true, Lifeline: true,
+	ID: 246, Name: "upgrade.piece", Access: rpc.Members, ReadOnly: true, Lifeline: true, AnyProgram: true,
 	MaxRequest: 2 << 10, MaxReply: release.PieceSize + 4<<10,
 }}
 

@@ -13,7 +13,9 @@ import (
 // Nothing is pulled from a device that is shut out, so it hands in its member's revocations itself. Otherwise a
 // readmission would let a lost device back in. The reply says whether they hold.
 var disownMethod = rpc.Typed[[][]byte, bool]{
-	Method: rpc.Method{ID: 4, Name: "roster.disown", Access: rpc.Anyone, MaxRequest: 160 << 10, MaxReply: 16},
+	Method: rpc.Method{
+		ID: 4, Name: "roster.disown", Access: rpc.Anyone, AnyProgram: true, MaxRequest: 160 << 10, MaxReply: 16,
+	},
 }
 
 // maxTold is how many peers a device that is shut out remembers having told.

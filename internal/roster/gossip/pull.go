@@ -55,10 +55,14 @@ type fetchReply struct {
 
 var (
 	listMethod = rpc.Typed[listRequest, listReply]{
-		Method: rpc.Method{ID: 2, Name: "roster.list", Access: rpc.Anyone, MaxRequest: 4 << 10, MaxReply: 4 << 20},
+		Method: rpc.Method{
+			ID: 2, Name: "roster.list", Access: rpc.Anyone, AnyProgram: true, MaxRequest: 4 << 10, MaxReply: 4 << 20,
+		},
 	}
 	fetchMethod = rpc.Typed[fetchRequest, fetchReply]{
-		Method: rpc.Method{ID: 3, Name: "roster.fetch", Access: rpc.Anyone, MaxRequest: 40 << 10, MaxReply: 1 << 20},
+		Method: rpc.Method{
+			ID: 3, Name: "roster.fetch", Access: rpc.Anyone, AnyProgram: true, MaxRequest: 40 << 10, MaxReply: 1 << 20,
+		},
 	}
 
 	errMalformed = errors.New("malformed roster")
