@@ -260,6 +260,11 @@ func TestUpgradeAllAtOnceAfterARescue(t *testing.T) {
 		coop.Eventually(t, time.Minute, func() error { return ann.put("photos", "after", want["after"]) })
 
 		restartAll((*machine).upgrade)
+		// For all that the others know, the laptop that is off holds a later rescue.
+		ann.isRefused("photos", "refused", nil)
+		ann.sees("revoke any that are gone for good", "status")
+		cat := v.people[2]
+		cat.run("device", "revoke", "--yes", "cat-laptop", "--phrase-file", cat.phrase)
 		ann.holdsExactly("photos", want)
 		upgraded := time.Now().Format(time.RFC3339Nano)
 		coop.Must(t, ann.put("photos", "upgraded", nil))

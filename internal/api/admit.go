@@ -211,8 +211,12 @@ func (d *desk) invite(ctx context.Context, plan InvitePlan) (Invitations, error)
 		m.Keep = append(m.Keep, roster.Hash(secret.Key()))
 		codes = append(codes, plan.invitation.encode(paste.Approved, approved{plan.invitation, secret.Seed()}))
 	}
+	panel := d.state.NamePanel(d.self, m)
 	votes, err := vote(d, ctx, Ballots{stance: statement.For, motions: []*statement.Motion{m}})
 	if err != nil {
+		return Invitations{}, err
+	}
+	if err := d.publish(ctx, panel...); err != nil {
 		return Invitations{}, err
 	}
 	return Invitations{Codes: codes, Votes: votes}, nil

@@ -4,12 +4,15 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"keyroute.example/keyroute/internal/control"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/paste"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/statement"
+	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/status"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -19,7 +22,8 @@ var (
 	ListDevices = question("/v1/devices", control.Everything, admitted((*desk).listDevices))
 	// NameDevices names the first few of anybody's devices, and counts the rest.
 	NameDevices = question("/v1/devices/names", control.Files, admitted((*desk).nameDevices))
-	// AddLaptop takes the laptop whose offer is in the text into this member's home.
+	// AddLaptop takes the laptop whose offer is in the text into this member's home. The text may instead name one that
+	// the hand-over of that home lacked.
 	AddLaptop = action("/v1/device/add", control.Everything, admitted((*desk).planLaptop), (*desk).addLaptop)
 )
 
@@ -33,13 +37,19 @@ type ListedDevice struct {
 func (d *desk) listDevices(context.Context, None) (list []ListedDevice, _ error) {
 	me, _ := d.state.Owner(d.self.Key())
 	for _, e := range d.state.DevicesOf(me) {
-		list = append(list, ListedDevice{Device: deviceOf(e), Standing: deviceStanding(e), This: e.Key == d.self.Key()})
+		list = append(list, ListedDevice{Device: deviceOf(e), Standing: d.deviceStanding(e), This: e.Key == d.self.Key()})
+	}
+	for _, e := range d.state.Adoptable(me) {
+		list = append(list, ListedDevice{Device: deviceOf(e), Standing: d.deviceStanding(e)})
 	}
 	return list, nil
 }
 
-func deviceStanding(e ledger.Enrolled) string {
-	switch {
+func (d *desk) deviceStanding(e ledger.Enrolled) string {
+	switch adopter, waits := d.state.Adopter(e.Key); {
+	case waits:
+		return fmt.Sprintf("added during a hand-over: it waits until %s runs `keyroute device add %s`",
+			d.memberName(adopter), e.Key.Short())
 	case e.Revoked:
 		return "revoked"
 	case e.Abandoned:
@@ -63,6 +73,7 @@ type LaptopPlan struct {
 	// HandOvers are pending, and do not name the laptop. Each is taken back in the same step, and proposed anew.
 	HandOvers []Motion `json:"hand_overs,omitempty"`
 
+	adopter   identity.Key // set if an earlier keeper has added it
 	offer     statement.Offer
 	home      roster.HomeID
 	handOvers []*statement.Motion
@@ -87,8 +98,15 @@ func (d *desk) planLaptop(_ context.Context, q Pasted) (plan LaptopPlan, err err
 		return plan, err
 	}
 	offer, err := decodeOne[statement.Offer](q.Text, paste.Offer)
+	adoptable := d.state.Adoptable(me)
+	if errors.Is(err, paste.ErrNone) && len(adoptable) > 0 {
+		return d.planAdoption(me, adoptable, strings.TrimSpace(q.Text))
+	}
 	if err != nil {
 		return plan, err
+	}
+	if adopter, waits := d.state.Adopter(offer.Device); waits && adopter == me {
+		return d.planAdoption(me, adoptable, offer.Device.String())
 	}
 	plan.offer = offer
 	plan.Laptop = Device{Key: offer.Device, Name: offer.Name, Laptop: true, Capacity: offer.Capacity}
@@ -116,11 +134,34 @@ func (d *desk) planLaptop(_ context.Context, q Pasted) (plan LaptopPlan, err err
 		return plan, fmt.Errorf("%s cannot be added, as %w", offer.Name, err)
 	}
 	plan.home = homes[0]
-	plan.handOvers = d.pendingHandOvers(me)
+	return d.withHandOvers(me, plan), nil
+}
+
+func (d *desk) planAdoption(me identity.Key, adoptable []ledger.Enrolled, which string) (plan LaptopPlan, err error) {
+	laptop, err := pick(adoptable, which, "laptop that waits for you", "keyroute device list",
+		func(e ledger.Enrolled) (string, string) { return e.Name, e.Key.String() })
+	if err != nil {
+		return plan, err
+	}
+	if d.state.Level() < level.Fourth {
+		return plan, fmt.Errorf("%s cannot be taken over yet: %w", laptop.Name, rpc.ErrNotYet)
+	}
+	return d.withHandOvers(me, LaptopPlan{Laptop: deviceOf(laptop), adopter: me}), nil
+}
+
+func (d *desk) withHandOvers(keeper identity.Key, plan LaptopPlan) LaptopPlan {
+	plan.handOvers = d.pendingHandOvers(keeper)
 	for _, m := range plan.handOvers {
 		plan.HandOvers = append(plan.HandOvers, d.motion(m))
 	}
-	return plan, nil
+	return plan
+}
+
+func (d *desk) claimOf(plan LaptopPlan) statement.Statement {
+	if plan.adopter.IsZero() {
+		return statement.NewClaim(d.state.Cooperative(), d.phrase.Recovery(), plan.offer, plan.home)
+	}
+	return statement.NewAdoption(d.state.Cooperative(), d.phrase.Recovery(), plan.adopter, plan.Laptop.Key)
 }
 
 func (d *desk) addLaptop(ctx context.Context, plan LaptopPlan) (anew []NewHandOver, err error) {
@@ -131,8 +172,7 @@ func (d *desk) addLaptop(ctx context.Context, plan LaptopPlan) (anew []NewHandOv
 			return nil, err
 		}
 	}
-	claim := statement.NewClaim(d.state.Cooperative(), d.phrase.Recovery(), plan.offer, plan.home)
-	if err := d.publish(ctx, append(statements, claim)...); err != nil {
+	if err := d.publish(ctx, append(statements, d.claimOf(plan))...); err != nil {
 		return nil, err
 	}
 	for _, old := range plan.handOvers {

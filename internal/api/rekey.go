@@ -83,9 +83,6 @@ func (d *desk) revoke(ctx context.Context, plan RevokePlan) (keys NewKeys, err e
 		statements = append(statements, next)
 		voted = d.state.CastFrom(plan.me, device.Key)
 	}
-	if statements, err = d.state.Abstaining(d.self, statements...); err != nil {
-		return keys, err
-	}
 	if err := d.publishUpholding(ctx, statements...); err != nil {
 		return keys, err
 	}

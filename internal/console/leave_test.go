@@ -44,6 +44,23 @@ func TestALaptopAddedDuringAHandOverGoesWithTheHome(t *testing.T) {
 	}
 }
 
+func TestANewKeeperTakesInALaptopThatTheHandOverLacks(t *testing.T) {
+	o, ctx := newOffice(t, 8, 7, "m7-pc"), t.Context()
+	transfer := &statement.Transfer{
+		Heir: rostertest.Key("m7"), Home: statement.HomeOf(rostertest.Key("m0")), Laptops: []identity.Key{rostertest.Key("m0-host")},
+	}
+	o.hear(o.Votes(&statement.Motion{Kind: statement.HandOver, Subject: rostertest.Key("m0"), Transfer: transfer}, "m0 m1 m2 m7")...)
+	o.hear(o.Claim("m0", "late", "m0"))
+	must(t, o.desk().Devices())
+	if want := "keyroute device add " + rostertest.Key("late").Short(); !strings.Contains(o.out.String(), want) {
+		t.Errorf("the new keeper is not told to run %s:\n%s", want, o.out.String())
+	}
+	must(t, o.desk().AddLaptop(ctx, rostertest.Key("late").Short(), phraseOf("m7")))
+	if d, _ := o.desk().state.Device(rostertest.Key("late")); d.Member != rostertest.Key("m7") {
+		t.Errorf("the new keeper does not keep it: %+v", d)
+	}
+}
+
 // Revoking devices is for ever, and does not help a member who only has to wait.
 func TestALaptopThatHasNoRoomIsRefusedWithTheRostersReason(t *testing.T) {
 	o := newOffice(t, 3, 3, "m0-pc")

@@ -30,8 +30,9 @@ func (r *Repair) noteHalts(homes []Home, heard map[identity.Key]reply) {
 			"Some buckets wait for: "+laptops+". Switch them on. If they are gone for good, run `keyroute rescue`.")
 	}
 	if laptops := names(homes, func(l Laptop) bool { return heard[l.Key].Work.Uncompared }); laptops != "" {
-		steps = append(steps, "These laptops were upgraded, and must first meet about half of the others: "+laptops+
-			". Switch more laptops on. If an earlier `keyroute rescue` gave them up, and the laptops that took part "+
+		steps = append(steps, "These laptops were upgraded, and must first hear once from all the others: "+laptops+
+			". Switch on those that are off, and revoke any that are gone for good. "+
+			"If an earlier `keyroute rescue` gave these up, and the laptops that took part "+
 			"are gone for good, run `keyroute rescue`.")
 	}
 	if all.Uncarried > 0 {

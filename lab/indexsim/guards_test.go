@@ -186,27 +186,22 @@ var guards = []struct{ name, file, with, without, test string }{
 		"TestTwoRestoredFilesLoseNoWrite",
 	},
 	{
-		"an upgraded host proposes nothing before it has compared its rescues", "chains/rescued.go",
+		"an upgraded host proposes nothing before it has compared its rescues", "chains/legacy_rescued.go",
 		"c.pending != nil && !c.pending[state.Config.Partition] ||", "true ||",
 		"TestGivenUpSeatsServeNothingAfterTheirUpgrade/they_are_alone",
 	},
 	{
-		"a laptop is only its share of a home in that comparison", "chains/rescued.go",
-		"heard += weight", "heard += homeWeight",
-		"TestGivenUpSeatsServeNothingAfterTheirUpgrade/their_homes_have_siblings",
+		"that comparison waits for every near laptop", "chains/legacy_rescued.go",
+		"c.answers[key]; !answered {\n\t\t\treturn false", "c.answers[key]; !answered && 2*len(c.answers) < 10 {\n\t\t\treturn false",
+		"TestGivenUpSeatsThatAreHalfOfTheirRosterServeNothing",
 	},
 	{
-		"that comparison allows for one emptied disk", "chains/rescued.go",
-		"if answer.NewFile {", "if answer.NewFile && false {",
-		"TestGivenUpSeatsServeNothingAfterTheirUpgrade/a_holder",
-	},
-	{
-		"and waits for a rescue that the roster has noted", "chains/rescued.go",
+		"and waits for a rescue that the roster has noted", "chains/legacy_rescued.go",
 		"if epoch.Rescues() < min(", "if false && epoch.Rescues() < min(",
 		"TestGivenUpSeatsServeNothingAfterTheirUpgrade/the_holders",
 	},
 	{
-		"a device never goes back on a rescue", "quorum/rescued.go",
+		"a device never goes back on a rescue", "quorum/legacy_rescued.go",
 		"return seen != nil &&", "return false && seen != nil &&",
 		"TestADeviceThatHasSeenARescueNeverUsesTheSeatsThatItGaveUp",
 	},

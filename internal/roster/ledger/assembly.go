@@ -210,17 +210,6 @@ func (c community) handOver(keeper identity.Key, t *statement.Transfer) {
 	}
 }
 
-// heirOf is the last keeper of a home to have inherited a laptop, if any has.
-func (c community) heirOf(laptop identity.Key, id roster.HomeID) (identity.Key, bool) {
-	home := c.homes[id]
-	for _, keeper := range slices.Backward(append(slices.Clip(home.former), home.Keeper)) {
-		if c.handed[agent{keeper, laptop}] {
-			return keeper, true
-		}
-	}
-	return identity.Key{}, false
-}
-
 // removal is the zero removal for a member who was never removed.
 func (a *assembly) removal(member identity.Key) removal {
 	return *cmp.Or(a.removals[member], &removal{})
@@ -271,11 +260,13 @@ func (a *assembly) finalise(id roster.Hash, m *statement.Motion, byHand bool) bo
 	if a.moot(m) {
 		return true
 	}
-	shift := a.shift(m)
+	makesSenior := a.makesSenior(m)
 	if !a.apply(id, m, int(a.round)) {
 		return false
 	}
-	a.turnover = a.turnover.plus(shift)
+	if makesSenior {
+		a.newSeniors++
+	}
 	switch m.Kind {
 	case statement.Invite:
 		for _, key := range m.Keep {

@@ -28,7 +28,7 @@ func (p *papers) roleOf(c community, by agent) role {
 	}
 	r := nobody
 	inherited, handedOver := c.handed[by]
-	if inherited {
+	if inherited || !handedOver && p.adoption(c, by) != nil {
 		r = laptop
 	}
 	for _, claim := range p.claimsOf(by.key) {
@@ -93,7 +93,7 @@ func (p *papers) lastWord(a *assembly, member identity.Key, motion roster.Hash) 
 	var words lastWords[*ballotRecord]
 	for _, b := range p.ballots[motion] {
 		if b.member() == member && p.roleOf(a.community, *b.by) == person {
-			words = words.hear(a, b, p.stolen(a, b))
+			words = words.hear(b, p.stolen(a, b))
 		}
 	}
 	if words.silenced(p, a, member) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sort"
 
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
@@ -99,13 +100,18 @@ func (s *State) Vet(device identity.Key, claim *statement.Claim, admission *stat
 	}
 	for _, id := range s.open {
 		m := s.motion(id)
-		if m.Pass != nil && m.Pass.Key == pass {
+		// A user whom the roster already holds may yet be the one whom the panel chooses.
+		if m.Pass != nil && m.Pass.Key == pass && (s.hasTitle(id) || !s.Has(admission.ID())) {
 			return ErrInviteUsed
 		}
 		approved = approved || m.Kind == statement.Invite && s.carried[id] && slices.Contains(m.Keep, roster.Hash(pass))
 	}
 	if !approved {
 		return ErrNotYet
+	}
+	// With no panel, a second user could be let in elsewhere at this moment. So such invitations end at level 4.
+	if s.Level() >= level.Fourth && !s.needsPanel(pass) {
+		return ErrInviteUsed
 	}
 	return nil
 }

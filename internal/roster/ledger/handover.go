@@ -75,5 +75,5 @@ func (s *State) revocationOf(d roster.Device) *revokeRecord {
 			return r
 		}
 	}
-	return nil
+	return s.adoptedRevocation(d)
 }

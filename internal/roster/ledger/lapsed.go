@@ -17,7 +17,7 @@ func (t *tally) mayHaveHeld(id roster.Hash) bool {
 	if m.Kind == statement.Expel || m.Kind == statement.Leave || m.Kind == statement.Settle {
 		return false
 	}
-	if _, closed := t.settled.closed[id]; closed || m.Pass != nil {
+	if _, closed := t.settled.closed[id]; closed || m.Pass != nil && t.hasTitle(id) {
 		return true
 	}
 	return len(t.evidence(id)) >= t.threshold

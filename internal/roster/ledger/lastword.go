@@ -10,8 +10,6 @@ package ledger
 import (
 	"slices"
 
-	"keyroute.example/keyroute/internal/level"
-	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -34,11 +32,10 @@ type lastWords[W word[W]] struct {
 	revoked W // the last of all, if its device is shut out
 }
 
-// hear takes in a word. Until the cooperative has level.Checks, nodes of 0.5 take part, which forget a revoked
-// device's words. All nodes must count alike, so until then only Abstaining keeps a withdrawal in force.
-func (l lastWords[W]) hear(a *assembly, w W, shutOut bool) lastWords[W] {
+// hear takes in a word.
+func (l lastWords[W]) hear(w W, shutOut bool) lastWords[W] {
 	var none W
-	if shutOut && a.levelBefore >= level.Checks && w.replacesAny() && w.follows(l.revoked) {
+	if shutOut && w.replacesAny() && w.follows(l.revoked) {
 		l.revoked = w
 	}
 	if !shutOut && w.follows(l.live) {
@@ -77,32 +74,4 @@ func (p *papers) countShutOut() map[agent]int {
 // sequenceAfterRevoked is the sequence number with which a member goes on from a revoked device's.
 func sequenceAfterRevoked(revoked uint16, limit int) uint16 {
 	return uint16(min(int(revoked), limit-spareSequences)) + 1
-}
-
-// Abstaining returns statements that revoke a member's devices. Wherever one of those had changed the member's mind,
-// the device that revokes it signs that the member has no vote. So nodes that forget the revoked device's word do not
-// go back to an earlier one.
-func (s *State) Abstaining(device identity.Secret, change ...statement.Statement) ([]statement.Statement, error) {
-	fresh, err := s.unseen(change)
-	if err != nil {
-		return nil, err
-	}
-	next, all := s.with(fresh), slices.Clone(change)
-	member, _ := s.Owner(device.Key())
-	known := uint16(next.revocations(next.settled, member))
-	for _, id := range s.open {
-		b := s.polls[id].words[member].live
-		if b != nil && b.replacesAny() && next.stolen(next.settled, b) {
-			all = append(all, statement.NewBallot(s.cooperative, device, member, statement.Ballot{
-				Motion: id, Stance: statement.Withdrawn, Sequence: sequenceAfterRevoked(b.sequence, maxSequence),
-				Revocations: known,
-			}))
-		}
-	}
-	if e := s.endorsements[member].live; e != nil && e.replacesAny() && next.shutOut(next.settled.community, *e.by) {
-		all = append(all, statement.NewEndorsement(s.cooperative, device, member, statement.Endorsement{
-			Sequence: sequenceAfterRevoked(e.Sequence, statement.MaxEndorsements(s.Week())), Revocations: known,
-		}))
-	}
-	return all, nil
 }

@@ -33,24 +33,18 @@ func (w *world) endorseFrom(device string, id release.ID, withdraw bool) {
 	w.addSigned([]statement.Statement{s}, err)
 }
 
-// Below level.Checks it is the revoking device that keeps a withdrawal in force. From there on it need not know of it.
-func forEachWayToRevoke(t *testing.T, test func(w *world, revokeTablet func())) {
-	for _, founded := range []level.Level{level.Releases, level.Checks} {
+func atEachLevel(t *testing.T, test func(w *world, revokeTablet func())) {
+	for _, founded := range []level.Level{level.Releases, level.Checks, level.Fourth} {
 		t.Run(fmt.Sprint("level ", founded), func(t *testing.T) {
 			w := newWorldAt(t, founded, 5, 4)
 			w.add(w.claim("m0", "m0-tablet", ""))
-			test(w, func() {
-				if founded < level.Checks {
-					w.addSigned(w.Abstaining(secret("m0-pc"), w.revoke("m0", "m0-tablet")))
-				}
-				w.add(w.revoke("m0", "m0-tablet"))
-			})
+			test(w, func() { w.add(w.revoke("m0", "m0-tablet")) })
 		})
 	}
 }
 
 func TestAWithdrawnExpulsionOutlastsARevocation(t *testing.T) {
-	forEachWayToRevoke(t, func(w *world, revokeTablet func()) {
+	atEachLevel(t, func(w *world, revokeTablet func()) {
 		expel := w.Propose(statement.Motion{Kind: statement.Expel, Subject: key("m4")})
 		w.cast(statement.For, "m0", expel)
 		sleeper := w.State
@@ -69,7 +63,7 @@ func TestAWithdrawnExpulsionOutlastsARevocation(t *testing.T) {
 }
 
 func TestAWithdrawnReleaseOutlastsARevocation(t *testing.T) {
-	forEachWayToRevoke(t, func(w *world, revokeTablet func()) {
+	atEachLevel(t, func(w *world, revokeTablet func()) {
 		w.endorse(seventh, false, "m0")
 		w.endorse(sixth, false, "m0 m1 m2")
 		sleeper := w.State
@@ -114,7 +108,7 @@ func TestAThiefCannotOutrankAVoteCastAfterTheRevocation(t *testing.T) {
 // in any order and more than once, and prune as they go.
 func TestOnlyTheLastWordCountsInAnyOrderOfDelivery(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		founded := rapid.SampledFrom([]level.Level{level.Releases, level.Checks}).Draw(t, "level")
+		founded := rapid.SampledFrom([]level.Level{level.Releases, level.Checks, level.Fourth}).Draw(t, "level")
 		w := newWorldAt(t, founded, 9, rapid.SampledFrom([]int{4, 8}).Draw(t, "homes"))
 		start, devices := w.State, []string{"m0-pc", "m0-a", "m0-b", "m0-c"}
 		for _, device := range devices[1:] {
@@ -134,9 +128,6 @@ func TestOnlyTheLastWordCountsInAnyOrderOfDelivery(t *testing.T) {
 				endorses, endorsedFrom = !endorses, device
 			case step == 4 && len(devices) > 1:
 				devices = slices.DeleteFunc(devices, func(other string) bool { return other == device })
-				if founded < level.Checks || rapid.Bool().Draw(t, "has heard all") {
-					w.addSigned(w.Abstaining(secret(devices[0]), w.revoke("m0", device)))
-				}
 				w.add(w.revoke("m0", device))
 				if stanceFrom == device {
 					stance = statement.Withdrawn
@@ -165,4 +156,18 @@ func TestOnlyTheLastWordCountsInAnyOrderOfDelivery(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestAWithdrawalThatTheRevokingDeviceHasMissedStaysInForce(t *testing.T) {
+	w := newWorldAt(t, level.Releases, 5, 4)
+	w.add(w.claim("m0", "m0-tablet", ""))
+	expel := w.Propose(statement.Motion{Kind: statement.Expel, Subject: key("m4")})
+	w.cast(statement.For, "m0", expel)
+	sleeper := w.State
+	w.addSigned(w.Cast(secret("m0-tablet"), statement.Withdrawn, expel))
+	w.addSigned(sleeper.Upholding(secret("m0-pc"), w.revoke("m0", "m0-tablet")))
+	w.cast(statement.For, "m1 m2", expel)
+	if w.State = w.with(sleeper.records); !w.IsMember(key("m4")) {
+		t.Error("a withdrawn vote has expelled m4")
+	}
 }

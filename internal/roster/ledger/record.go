@@ -150,6 +150,12 @@ func (in intake) newRecord(id roster.Hash, s statement.Statement) (r record) {
 			r = &announcementRecord{laptop: a.Signer, Announcement: *a.Announcement}
 		} else if a.Endorsement != nil {
 			r = &endorsementRecord{by: by, Endorsement: *a.Endorsement}
+		} else if len(a.Panel) > 0 {
+			r = &panelRecord{by: by, laptops: a.Panel}
+		} else if a.Countersigns != nil {
+			r = &countersignatureRecord{laptop: a.Signer, Countersignature: *a.Countersigns}
+		} else if !a.Adopts.IsZero() {
+			r = &adoptionRecord{by: by, laptop: a.Adopts}
 		} else if a.LockYears != 0 {
 			r = &lockYearsRecord{by: by, years: a.LockYears}
 		} else if a.Drained != 0 {
@@ -188,12 +194,16 @@ type papers struct {
 	rescues       []*rescuesRecord
 	eras          []*eraRecord         // by member
 	shutOutCounts func() map[agent]int // see countShutOut
+
+	panels            map[roster.Hash][]*panelRecord // by the panel's ID
+	countersignatures []*countersignatureRecord      // by pass
+	adoptions         []*adoptionRecord              // by laptop
 }
 
 func arrange(founding []*claimRecord, records []record) *papers {
 	p := &papers{
 		children: map[roster.Hash][]roster.Hash{}, ballots: map[roster.Hash][]*ballotRecord{},
-		claims: slices.Clone(founding),
+		claims: slices.Clone(founding), panels: map[roster.Hash][]*panelRecord{},
 	}
 	for _, r := range records {
 		switch r := r.(type) {
@@ -218,11 +228,20 @@ func arrange(founding []*claimRecord, records []record) *papers {
 			p.rescues = append(p.rescues, r)
 		case *eraRecord:
 			p.eras = append(p.eras, r)
+		case *panelRecord:
+			id := r.laptops.ID()
+			p.panels[id] = append(p.panels[id], r)
+		case *countersignatureRecord:
+			p.countersignatures = append(p.countersignatures, r)
+		case *adoptionRecord:
+			p.adoptions = append(p.adoptions, r)
 		}
 	}
 	sortBy(p.claims, claimDevice)
 	sortBy(p.revokes, revokeDevice)
 	sortBy(p.eras, eraMember)
+	sortBy(p.countersignatures, countersignedPass)
+	sortBy(p.adoptions, adoptedLaptop)
 	p.shutOutCounts = sync.OnceValue(p.countShutOut)
 	return p
 }

@@ -41,7 +41,7 @@ func (s *State) findEndorsements() map[identity.Key]lastWords[*endorsementRecord
 	latest := map[identity.Key]lastWords[*endorsementRecord]{}
 	for _, r := range s.records {
 		if r, ok := r.(*endorsementRecord); ok && s.isSeniorsDevice(*r.by) && r.Allowed(s.Week()) {
-			latest[r.by.member] = latest[r.by.member].hear(s.settled, r, s.shutOut(s.settled.community, *r.by))
+			latest[r.by.member] = latest[r.by.member].hear(r, s.shutOut(s.settled.community, *r.by))
 		}
 	}
 	return latest

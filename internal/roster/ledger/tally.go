@@ -3,7 +3,9 @@ package ledger
 import (
 	"maps"
 	"slices"
+	"sync"
 
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
@@ -64,6 +66,8 @@ type tally struct {
 	carried map[roster.Hash]bool // open motions in force
 	ousted  ousted
 	holders []roster.Hash // see passHolders
+
+	approvals func() map[identity.Key][]*statement.Motion // see findApprovals
 }
 
 // ousted maps each member whom an open expulsion removes to the motions that do it.
@@ -80,6 +84,7 @@ func newTally(threshold int, p *papers, settled *assembly, proofs map[roster.Has
 		papers: p, threshold: threshold, settled: settled, proofs: proofs,
 		polls: map[roster.Hash]*poll{}, spent: map[spender]int{}, carried: map[roster.Hash]bool{},
 	}
+	t.approvals = sync.OnceValue(t.findApprovals)
 	for id, m := range p.allMotions() {
 		if _, closed := t.settled.closed[id]; closed || m.Kind == statement.Settle || t.settled.moot(m) {
 			continue
@@ -108,7 +113,7 @@ func (t *tally) pollOf(id roster.Hash) *poll {
 		stolen := t.stolen(a, b)
 		switch t.roleOf(a.community, *b.by) {
 		case person:
-			p.words[member] = p.words[member].hear(a, b, stolen)
+			p.words[member] = p.words[member].hear(b, stolen)
 		case laptop:
 			if m.Kind == statement.Expel && a.keeps[member] > 0 && !seen[member] && !stolen {
 				p.sightings, seen[member] = append(p.sightings, b), true
@@ -160,15 +165,21 @@ func (t *tally) forSeniors(m *statement.Motion) bool {
 }
 
 // support counts the votes that stand for an open motion, and says whether one of them is within a senior's
-// allowance. A motion falls only if all its voters have overdrawn, so fewer than t cannot undo one by overdrawing.
+// allowance.
 func (t *tally) support(id roster.Hash, x ousted) (votes int, allowed bool) {
 	m := t.motion(id)
 	class := t.classOf(m)
+	// If one vote within its allowance were enough, two seniors could lend theirs to a motion of each of the others.
+	// So where homes are at stake, a senior who has overdrawn has no vote, and t seniors have one allowance between them.
+	strict := t.settled.levelBefore >= level.Fourth && (class == admitsHome || class == expelsKeeper)
 	for _, v := range t.polls[id].voters {
-		if senior := t.settled.member(v).Senior; !x.voids(v, id) && (senior || !t.forSeniors(m)) {
-			votes++
-			allowed = allowed || senior && t.spent[spender{v, class}] <= allowance[class]
+		senior := t.settled.member(v).Senior
+		overdrawn := t.spent[spender{v, class}] > allowance[class]
+		if x.voids(v, id) || !senior && t.forSeniors(m) || strict && overdrawn {
+			continue
 		}
+		votes++
+		allowed = allowed || senior && !overdrawn
 	}
 	return votes, allowed
 }

@@ -12,40 +12,48 @@ import (
 )
 
 const (
-	// Between confirmations, laptops settle one new senior for every growthShare confirmed homes that take part, and
-	// one expulsion of such a home for every shrinkShare.
-	growthShare, shrinkShare = 2, 4
+	// Between confirmations, laptops settle one hand-over or readmission that makes a senior for every growthShare
+	// confirmed homes that take part.
+	growthShare = 2
 	// A member who joins more than unrationed others may claim a ration of devices, revoked ones included. Laptops give
 	// another when half of one is left, up to maxRations in all. None is taken back, as blocks rest on their devices'
 	// claims.
 	unrationed, ration, maxRations = 256, 10, 4096
 )
 
-// turnover counts what shifts power.
-type turnover struct{ seniors, expelled int }
-
 // unwatched is what has happened since the keepers of most homes last acted in person.
 type unwatched struct {
-	confirmed int32 // the round in which they did
-	turnover
+	confirmed        int32 // the round in which they did
+	newSeniors       int
 	counted          []int32 // after each round, how many members count towards the quota at most; zero for all
 	rations, dropped int     // since the founding: rations given, and motions dropped
 }
 
-// shift is the turnover that a motion would bring.
-func (a *assembly) shift(m *statement.Motion) (t turnover) {
-	switch subject := a.member(m.Subject); {
-	case m.Kind == statement.AdmitHome, m.Kind == statement.Readmit && subject.Senior,
-		m.Kind == statement.HandOver && !a.isSenior(m.Transfer.Heir):
-		t.seniors++
-	case m.Kind == statement.Expel:
-		t.expelled = a.presentHomes(func(h Home) bool { return h.Keeper == m.Subject })
+// changesHomes reports whether a motion adds a home to those that decide and hold data, or takes one away. A home that
+// has no laptop taking part does neither. Only the keepers of most homes make such a motion final.
+func (a *assembly) changesHomes(m *statement.Motion) bool {
+	switch m.Kind {
+	case statement.AdmitHome:
+		return true
+	case statement.Readmit:
+		return a.keeps[m.Subject] > 0
+	case statement.Expel:
+		return a.presentHomes(func(h Home) bool { return h.Keeper == m.Subject }) > 0
 	}
-	return t
+	return false
 }
 
-func (t turnover) plus(o turnover) turnover {
-	return turnover{t.seniors + o.seniors, t.expelled + o.expelled}
+// makesSenior reports whether a motion adds to the seniors.
+func (a *assembly) makesSenior(m *statement.Motion) bool {
+	switch m.Kind {
+	case statement.AdmitHome:
+		return true
+	case statement.Readmit:
+		return a.member(m.Subject).Senior
+	case statement.HandOver:
+		return !a.isSenior(m.Transfer.Heir)
+	}
+	return false
 }
 
 func (a *assembly) presentHomes(counts func(Home) bool) (n int) {
@@ -57,13 +65,13 @@ func (a *assembly) presentHomes(counts func(Home) bool) (n int) {
 	return n
 }
 
-// bears reports whether more turnover is within the shares, and leaves so many colluders, with all whom they
-// may have made seniors, fewer than the other confirmed homes. In a small cooperative they can be most homes anyway.
-func (a *assembly) bears(more turnover, colluders int) bool {
-	homes := a.presentHomes(func(h Home) bool { return !a.bounded || h.Round <= int(a.confirmed) }) - more.expelled
-	all := a.turnover.plus(more)
-	outnumbered := colluders+all.seniors < homes-colluders || homes+all.expelled < 2*colluders
-	return outnumbered && all.seniors <= homes/growthShare && all.expelled <= homes/shrinkShare
+// bears reports whether so many more seniors are within the share, and leave so many colluders, with all whom they may
+// have made seniors, fewer than the other confirmed homes. In a small cooperative they can be most homes anyway.
+func (a *assembly) bears(more, colluders int) bool {
+	homes := a.presentHomes(func(h Home) bool { return !a.bounded || h.Round <= int(a.confirmed) })
+	seniors := a.newSeniors + more
+	outnumbered := colluders+seniors < homes-colluders || homes < 2*colluders
+	return outnumbered && seniors <= homes/growthShare
 }
 
 // noteWatch follows a settlement, once its motions have been carried out.
@@ -73,7 +81,7 @@ func (a *assembly) noteWatch(w *statement.Week) {
 	}
 	counted := int32(0)
 	if w == nil || w.Confirmed || !a.bounded {
-		a.confirmed, a.turnover, a.bounded = a.round, turnover{}, a.bounded || w != nil && w.Bounded
+		a.confirmed, a.newSeniors, a.bounded = a.round, 0, a.bounded || w != nil && w.Bounded
 		if a.bounded {
 			counted = int32(a.admitted())
 		}

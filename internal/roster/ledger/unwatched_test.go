@@ -49,34 +49,65 @@ func TestSixSeniorsNeverBecomeMostHomes(t *testing.T) {
 	}
 }
 
-func TestMostKeepersConfirmGrowthAndItGoesOn(t *testing.T) {
+func TestSixSeniorsAloneSettleNoChangeOfHomes(t *testing.T) {
+	const homes = 30
+	w, all := newWorld(t, homes, homes), numbered("m", 0, homes)
+	for i := range homes / 5 {
+		w.expel(fmt.Sprint("m", homes-1-i), sixSeniors)
+		w.invent(fmt.Sprint("fake", i))
+		w.weeks(3, all)
+	}
+	if settled := w.settled.presentHomes(func(Home) bool { return true }); settled != homes || len(w.Hosts()) != homes {
+		t.Errorf("of %d homes, %d are settled and %d in force", homes, settled, len(w.Hosts()))
+	}
+}
+
+// Two of the six vote for everything, and each of the others spends their allowance on a motion of their own.
+func TestSeniorsCannotLendTheirVotesToKeepMoreHomesOut(t *testing.T) {
+	const homes = 20
+	w := newWorld(t, homes, homes)
+	for i := 2; i < 6; i++ {
+		w.expel(fmt.Sprint("m", homes-i), fmt.Sprint("m0 m1 m", i))
+	}
+	if out := homes - len(w.Hosts()); out > 2 {
+		t.Errorf("six seniors keep %d of %d homes out", out, homes)
+	}
+}
+
+func TestMostKeepersSettleAHome(t *testing.T) {
 	for name, confirm := range map[string]func(w *world, waiting *statement.Motion){
 		"by settling": func(w *world, _ *statement.Motion) { w.vote(w.settlement(nil, nil), numbered("m", 6, 20)) },
-		"by voting":   func(w *world, waiting *statement.Motion) { w.vote(waiting, numbered("m", 6, 14)) },
+		"by voting":   func(w *world, waiting *statement.Motion) { w.vote(waiting, numbered("m", 6, 11)) },
 	} {
-		w, running := newWorld(t, 20, 20), numbered("m", 0, 20)
-		grow := func(i int) (settled bool) {
-			keeper := fmt.Sprint("new", i)
-			w.invent(keeper)
-			running += " " + keeper
-			w.weeks(3, running)
-			return w.KeepsSettledHome(key(keeper))
-		}
-		for i := range 8 {
-			if settled := grow(i); settled != (i < 7) {
-				t.Fatalf("%s: home %d: settled is %v", name, i, settled)
-			}
-		}
-		w.want("new7-host")
+		w, running := newWorld(t, 20, 20), numbered("m", 0, 20)+" new"
+		w.invent("new")
+		w.weeks(3, running)
+		w.want("new-host")
 		open := w.Open()
-		if len(open) != 1 || open[0].Wanting != 8 || open[0].Keepers != 8 {
+		if len(open) != 1 || open[0].Wanting != 5 || open[0].Keepers != 5 {
 			t.Fatalf("%s: %+v", name, open)
 		}
 		confirm(w, open[0].Motion)
-		if w.weeks(2, running); !w.KeepsSettledHome(key("new7")) || !grow(8) {
+		if w.weeks(2, running); !w.KeepsSettledHome(key("new")) {
 			t.Errorf("%s: the cooperative cannot grow", name)
 		}
 		w.wantSameForSleepers()
+	}
+}
+
+func TestSixSeniorsMakeOnlySoManySeniorsByHandingHomesOver(t *testing.T) {
+	w, keeper := newWorld(t, 20, 20), "m0"
+	w.crowd("heir", 8, numbered("m", 0, 20))
+	for i := range 8 {
+		heir := fmt.Sprint("heir", i)
+		m := handOver(keeper, heir, "m0-host")
+		m.Transfer.Home = statement.HomeOf(key("m0"))
+		w.vote(m, strings.Join([]string{sixSeniors, keeper, heir}, " "))
+		w.weeks(3, numbered("m", 0, 20))
+		if settled := w.KeepsSettledHome(key(heir)); settled != (i < 7) {
+			t.Fatalf("hand-over %d: settled is %v", i, settled)
+		}
+		keeper = heir
 	}
 }
 

@@ -25,10 +25,10 @@ const (
 
 // wanting is, for each carried motion, how many more seniors must vote for it before laptops settle it.
 //
-// An admission needs only its t votes, and makes a member with little power. Anything else needs 2t seniors or most
-// homes, so t colluders never get a home, a senior or an expulsion settled. Each objection cancels one vote. A senior
-// who has signed a proposal to settle a motion counts as having voted for it. Past the room for members, or the
-// turnover that the cooperative bears, a motion needs most homes.
+// An admission needs only its t votes, and makes a member with little power. To add or remove a home takes most homes.
+// Anything else needs 2t seniors or most homes, so t colluders never get a senior or an expulsion settled. Each
+// objection cancels one vote. A senior who has signed a proposal to settle a motion counts as having voted for it. Past
+// the room for members, or the new seniors that the cooperative bears, a motion needs most homes.
 //
 // If lean, admissions need as many seniors as anything else. homes is how many more would make most homes.
 func (s *State) wanting(lean bool) (wanting, homes map[roster.Hash]int) {
@@ -44,7 +44,7 @@ func (s *State) wanting(lean bool) (wanting, homes map[roster.Hash]int) {
 	noticed := func(id roster.Hash) bool { return slices.Contains(s.settled.weekly.Next, id) }
 	ordered := slices.Concat(slices.DeleteFunc(slices.Clone(s.open), func(id roster.Hash) bool { return !noticed(id) }),
 		slices.DeleteFunc(slices.Clone(s.open), noticed))
-	wanting, homes, due := map[roster.Hash]int{}, map[roster.Hash]int{}, turnover{}
+	wanting, homes, dueSeniors := map[roster.Hash]int{}, map[roster.Hash]int{}, 0
 	for _, id := range ordered {
 		m, p := s.motion(id), s.polls[id]
 		if !s.carried[id] || m.Kind == statement.Leave {
@@ -58,15 +58,18 @@ func (s *State) wanting(lean bool) (wanting, homes map[roster.Hash]int) {
 		wanting[id] = max(0, s.wide()+len(p.objectors)-s.seniors(all))
 		most := s.shortOfMost(all)
 		homes[id] = most
-		switch shift := s.settled.shift(m); {
+		switch {
 		case most == 0:
 			wanting[id] = 0
-		case s.classOf(m) != admitsMember:
-			if shift != (turnover{}) && !noticed(id) && !s.settled.bears(due.plus(shift), s.wide()) {
+		case s.settled.changesHomes(m):
+			wanting[id] = most
+		case s.settled.makesSenior(m):
+			if !noticed(id) && !s.settled.bears(dueSeniors+1, s.wide()) {
 				wanting[id] = most
 			} else if wanting[id] == 0 || noticed(id) {
-				due = due.plus(shift)
+				dueSeniors++
 			}
+		case s.classOf(m) != admitsMember:
 		case lean && wanting[id] > 0:
 		case m.Pass != nil && s.settled.hasPass(m.Pass.Key):
 			wanting[id] = min(wanting[id], max(0, len(p.objectors)-len(all)))
@@ -254,6 +257,7 @@ func (s *State) Duties(host identity.Secret, weekIsUp bool) (statements []statem
 		!slices.ContainsFunc(s.ballots[a.head], func(b *ballotRecord) bool { return b.signer() == self })) {
 		sign(statement.Ballot{Motion: a.head, Seen: true})
 	}
+	statements = append(statements, s.dueCountersignatures(host)...)
 	if a.keeps[keeper] == 0 {
 		return statements
 	}

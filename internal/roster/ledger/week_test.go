@@ -76,9 +76,9 @@ func TestSixSeniorsSettleOrUndoAnExpulsion(t *testing.T) {
 		t.Fatal("the overruled motion stays open")
 	}
 
-	w.expel("m7", trio)
+	w.expel("m13", trio)
 	w.cast(statement.For, "m9 m10 m11", w.settlement(nil, nil))
-	if w.weeks(2, nine); !w.SettledMember(key("m7")).Expelled {
+	if w.weeks(2, nine); !w.SettledMember(key("m13")).Expelled {
 		t.Error("three voters and three who ran `settle` were not enough")
 	}
 	w.wantSameForSleepers()
@@ -348,16 +348,19 @@ func TestAHomeIsHandedOverWithItsLaptops(t *testing.T) {
 
 func TestAnApprovedInvitationAdmitsOnePerson(t *testing.T) {
 	w := newWorld(t, 12, 9)
-	invite := &statement.Motion{Kind: statement.Invite, Keep: []roster.Hash{roster.Hash(key("first")), roster.Hash(key("second"))}}
-	knock := func(name, pass string) error {
-		admission, claim := statement.NewAdmission(w.cooperative, w.admission(name).Request, secret(pass)), w.claim(name, name+"-pc", "")
-		err := w.Vet(key(name+"-pc"), claim.Claim, admission)
-		if err == nil {
-			w.add(claim, statement.Statement{Motion: admission})
-		}
-		return err
+	invite := &statement.Motion{
+		Kind: statement.Invite, Subject: key("m0"), Keep: []roster.Hash{roster.Hash(key("first")), roster.Hash(key("second"))},
 	}
+	knock := func(name, pass string) error { // and again, once the panel has heard
+		if err := w.knock(name, pass); err != nil {
+			return err
+		}
+		w.work(nine, false)
+		return w.knock(name, pass)
+	}
+	panel := w.NamePanel(secret("m0-pc"), invite)
 	w.cast(statement.For, "m0 m1", invite)
+	w.add(panel...)
 	w.add(statement.Statement{Motion: statement.NewAdmission(w.cooperative, w.admission("eve").Request, secret("first"))})
 	if err := knock("ann", "first"); !errors.Is(err, ErrNotYet) {
 		t.Fatal(err)

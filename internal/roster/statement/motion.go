@@ -38,7 +38,8 @@ type Motion struct {
 	Subject identity.Key `cbor:"3,keyasint,omitzero"`  // the member, or the home's keeper
 	Attempt int          `cbor:"4,keyasint,omitempty"` // tells a motion from one like it that is closed
 	// Parent is, for Settle, the settlement before. For Expel, Readmit and Leave it is the settlement that last
-	// removed the member, so that a motion from before a removal means nothing after it.
+	// removed the member, so that a motion from before a removal means nothing after it. For Invite it is the ID of the
+	// Panel, and zero below level 4. That has no field of its own, as earlier releases must find the same ID.
 	Parent roster.Hash `cbor:"5,keyasint,omitzero"`
 	// Keep lists, for Settle, the motions that become final, and for Invite the invitations' keys. An Expel
 	// in a stored roster may list motions on which the member's vote still counts.
@@ -77,7 +78,7 @@ type Pass struct {
 }
 
 // Transfer says to whom a HandOver gives the home. It names the laptops, since a claim has no date and the old
-// keeper could otherwise go on adding some.
+// keeper could otherwise go on adding some. The heir can adopt one that it lacks.
 type Transfer struct {
 	Heir    identity.Key   `cbor:"1,keyasint"`
 	Home    roster.HomeID  `cbor:"2,keyasint"`

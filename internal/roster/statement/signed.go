@@ -43,6 +43,10 @@ type Act struct {
 
 	Announcement *Announcement `cbor:"20,keyasint,omitempty"` // the signer is a laptop
 	Endorsement  *Endorsement  `cbor:"21,keyasint,omitempty"` // the signer is a member's own device
+
+	Panel        Panel             `cbor:"22,keyasint,omitempty"`
+	Countersigns *Countersignature `cbor:"23,keyasint,omitempty"`
+	Adopts       identity.Key      `cbor:"24,keyasint,omitzero"` // see NewAdoption
 }
 
 // Stance is what a ballot says of its motion.
@@ -86,6 +90,11 @@ func NewEra(cooperative roster.Hash, recovery identity.Secret, member identity.K
 	return newSigned(cooperative, recovery, Act{Member: member, Era: &e})
 }
 
+// NewAdoption has a keeper take over a laptop that an earlier keeper added to the home, and that no hand-over named.
+func NewAdoption(cooperative roster.Hash, recovery identity.Secret, keeper, laptop identity.Key) Statement {
+	return newSigned(cooperative, recovery, Act{Member: keeper, Adopts: laptop})
+}
+
 // NewDrained signs that a laptop is safe to unplug.
 func NewDrained(cooperative roster.Hash, laptop identity.Secret, sequence uint64) Statement {
 	return newSigned(cooperative, laptop, Act{Drained: sequence})
@@ -125,6 +134,10 @@ func (s *Signed) valid(cooperative roster.Hash) bool {
 	case a.Announcement != nil && (!a.Announcement.valid() || len(s.Body) > maxBallotBody):
 		return false
 	case a.Endorsement != nil && (len(a.Endorsement.Releases) > maxEndorsed || len(s.Body) > maxBallotBody):
+		return false
+	case len(a.Panel) > MaxPanel, len(a.Panel) > 0 && len(s.Body) > maxPanelBody:
+		return false
+	case (a.Countersigns != nil || !a.Adopts.IsZero()) && len(s.Body) > maxBallotBody:
 		return false
 	case a.Era != nil && (a.Era.Number < 1 || a.Era.Number > MaxEra):
 		return false

@@ -1,7 +1,7 @@
 package ledger
 
 // Under 0.4, laptops noted in the roster the numbers of the index's rescues. Nothing signs such a note any more. Stored
-// ones are still read, for the hosts that are yet to be upgraded: see internal/index/chains/rescued.go.
+// ones are still read, for the hosts that are yet to be upgraded: see internal/index/chains/legacy_rescued.go.
 
 import (
 	"keyroute.example/keyroute/internal/roster"

@@ -4,8 +4,9 @@ package chains
 // not go on with their own branch when they are upgraded.
 //
 // An upgrade is a restart, so no seat serves until its epoch has been ended. It is therefore enough that a host with an
-// earlier release's file proposes nothing until it has compared its rescues with those of half of the homes. A rescue
-// served only once most homes held it, so one of that half has it. There are no new rescues, so one comparison lasts.
+// earlier release's file proposes nothing until it has compared its rescues with those of all the near laptops. A
+// rescue served only once most homes held it. But homes may have joined since, so no smaller share of today's is sure
+// to include one of those. There are no new rescues, so one comparison lasts.
 
 import (
 	"context"
@@ -17,7 +18,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"keyroute.example/keyroute/internal/index/jury"
 	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/successor"
@@ -43,17 +43,15 @@ const (
 
 var errUnread = errors.New("the index file cannot be read")
 
-// progress is the stored part of a comparison.
+// progress is the stored part of a comparison. 0.5 and 0.6 also wrote the key 2.
 type progress struct {
 	Pending []uint16 `cbor:"1,keyasint,omitempty"` // in order
-	NewFile bool     `cbor:"2,keyasint,omitzero"`  // it held nothing when this release first opened it
 }
 
 // comparison is what a host has yet to compare.
 type comparison struct {
 	mu      sync.Mutex
 	pending map[uint16]bool // nil until the index file has been read
-	newFile bool
 
 	// Only compareRescues uses the rest.
 	answers map[identity.Key]wire.PastRescuesReply
@@ -89,7 +87,6 @@ func (s *Verifier) loadComparison() bool {
 	original := successor.Of(s.host.Roster.Current()).ID == roster.Hash{} // no successor was ever rescued
 	if original && !s.host.Store.Recall(comparisonNote, &stored) {
 		stored.Pending = s.host.Store.Partitions((*seat.State).Known)
-		stored.NewFile = len(stored.Pending) == 0
 	}
 	pending := map[uint16]bool{}
 	for _, p := range stored.Pending {
@@ -98,14 +95,14 @@ func (s *Verifier) loadComparison() bool {
 	c := &s.comparison
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	c.pending, c.newFile = pending, stored.NewFile
+	c.pending = pending
 	return true
 }
 
 func (c *comparison) progress() (now progress, loaded bool) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	return progress{Pending: slices.Sorted(maps.Keys(c.pending)), NewFile: c.newFile}, c.pending != nil
+	return progress{Pending: slices.Sorted(maps.Keys(c.pending))}, c.pending != nil
 }
 
 // compareRescues returns once the file says that nothing is left to compare.
@@ -219,8 +216,10 @@ func (s *Verifier) compared(p uint16) bool {
 	if epoch.Rescues() < min(s.host.Roster.Current().LastRescue(p), mostNoted) {
 		return false
 	}
-	if !half(s.host.Jury.Open(p).Panel, c.answers) {
-		return false
+	for _, key := range s.host.Jury.Open(p).Hosts {
+		if _, answered := c.answers[key]; !answered {
+			return false
+		}
 	}
 	if len(s.claimants(p)) == 0 {
 		return true
@@ -231,33 +230,9 @@ func (s *Verifier) compared(p uint16) bool {
 	return time.Since(c.claimed[p]) >= claimPatience
 }
 
-// half reports whether half of the near homes have answered. Each laptop is only its share of its home, as it was
-// when most homes had to hold a rescue. Otherwise the two sets need have no laptop in common. That one laptop
-// may since have had its disk emptied, so the heaviest with a new file is not counted.
-func half(panel jury.Panel, answers map[identity.Key]wire.PastRescuesReply) bool {
-	const homeWeight = 720720 // divides evenly among any likely number of laptops
-	laptops := make([]int, panel.Homes)
-	for i := range panel.Hosts {
-		laptops[panel.List.Ranks[i]]++
-	}
-	heard, doubtful, all := 0, 0, 0
-	for i, key := range panel.Hosts {
-		weight := homeWeight / laptops[panel.List.Ranks[i]]
-		all += weight
-		answer, answered := answers[key]
-		if answered {
-			heard += weight
-		}
-		if answer.NewFile {
-			doubtful = max(doubtful, weight)
-		}
-	}
-	return 2*(heard-doubtful) >= all || heard == all
-}
-
 // tellRescues fails while the index file cannot be read, as the host would then seem to hold none.
 func (s *Verifier) tellRescues(context.Context, identity.Key, struct{}) (wire.PastRescuesReply, error) {
-	now, loaded := s.comparison.progress()
+	_, loaded := s.comparison.progress()
 	if !loaded {
 		return wire.PastRescuesReply{}, errUnread
 	}
@@ -265,5 +240,5 @@ func (s *Verifier) tellRescues(context.Context, identity.Key, struct{}) (wire.Pa
 	for _, p := range s.host.Store.Partitions(func(state *seat.State) bool { return state.Config.Rescued() }) {
 		held[p] = s.host.Store.Status(p).Config.Rescues()
 	}
-	return wire.PastRescuesReply{Rescues: held, NewFile: now.NewFile}, nil
+	return wire.PastRescuesReply{Rescues: held}, nil
 }

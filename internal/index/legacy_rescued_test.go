@@ -15,7 +15,6 @@ import (
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/safefile"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -150,13 +149,18 @@ func TestGivenUpSeatsServeNothingAfterTheirUpgrade(t *testing.T) {
 	}
 }
 
-// The hosts are misled: the three have no note of the rescue, and with new homes they make half of the roster.
+// The hosts are misled, as 0.6 was by new homes that made up half of the roster, and have ended their comparison.
 func TestADeviceThatHasSeenARescueNeverUsesTheSeatsThatItGaveUp(t *testing.T) {
 	play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
 		gone := s.Seats()[:3]
 		rest := s.giveUp(gone...)
 		s.asEarlierRelease(rest...)
 		s.Grow(3)
+		each(gone, (*indextest.Host).Resume)
+		for _, h := range gone {
+			s.edit(h, func(tx *store.Tx) { tx.SetNote("comparison", codec.Marshal(struct{}{})) })
+		}
+		each(gone, (*indextest.Host).Crash)
 		each(gone, (*indextest.Host).Resume)
 		time.Sleep(time.Minute)
 		s.expect(s.Gateway("owner"), "a", "old")
@@ -201,9 +205,6 @@ func TestAHostComparesItsRescuesOnlyOnce(t *testing.T) {
 }
 
 func TestGivenUpSeatsThatAreHalfOfTheirRosterServeNothing(t *testing.T) {
-	if knownbug.Open(t, "old-rescue-serves", `the seats that were given up answer`) {
-		return
-	}
 	play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
 		gone := s.Seats()[:3]
 		s.asEarlierRelease(s.giveUp(gone...)...)

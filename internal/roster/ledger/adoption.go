@@ -1,0 +1,87 @@
+package ledger
+
+// A hand-over names its laptops, as a claim has no date and the old keeper could otherwise go on adding some. So one
+// that is added while the hand-over is carried elsewhere is not named. It waits until the new keeper adopts it.
+
+import (
+	"slices"
+
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+type adoptionRecord struct {
+	header
+	by     *agent // the new keeper, and their recovery key
+	laptop identity.Key
+}
+
+func adoptedLaptop(r *adoptionRecord) identity.Key { return r.laptop }
+
+// adoption finds the statement by which a member has adopted a laptop, if there is one.
+func (p *papers) adoption(c community, by agent) *adoptionRecord {
+	for _, r := range withKey(p.adoptions, adoptedLaptop, by.key) {
+		if r.by.member == by.member && c.speaksFor(*r.by) {
+			return r
+		}
+	}
+	return nil
+}
+
+// keeperOf is the last keeper of a laptop's home to have inherited or adopted it, or else the member who claimed it.
+func (s *State) keeperOf(c *claimRecord) identity.Key {
+	home := s.now.homes[c.host.home]
+	keepers := append(slices.Clip(home.former), home.Keeper)
+	for i, keeper := range slices.Backward(keepers) {
+		by := agent{keeper, c.device}
+		followsClaimer := slices.Contains(keepers[:i], c.member())
+		if s.now.handed[by] || followsClaimer && s.adoption(s.now, by) != nil {
+			return keeper
+		}
+	}
+	return c.member()
+}
+
+// isAdoptable reports whether a member may ever have taken over the home of a laptop from whoever claimed it. That
+// stays true if the hand-over lapses, since the laptop may have signed settlements for them.
+func (s *State) isAdoptable(member, laptop identity.Key) bool {
+	c, tenures := s.leadingClaim(s.claimsOf(laptop)), s.tenures()
+	if c == nil || c.host == nil || c.member() == member {
+		return false
+	}
+	claimerKeptIt := tenures[tenure{c.member(), c.host.home}] ||
+		slices.Contains(s.now.homes[c.host.home].former, c.member())
+	return claimerKeptIt && tenures[tenure{member, c.host.home}]
+}
+
+// Adopter is the keeper for whose adoption a laptop waits, if it does.
+func (s *State) Adopter(laptop identity.Key) (keeper identity.Key, waits bool) {
+	d := s.laptops[laptop]
+	if d == nil || d.Revoked || d.Admitted || d.Abandoned {
+		return identity.Key{}, false
+	}
+	home := s.now.homes[d.Home]
+	return home.Keeper, home.Keeper != d.Member && slices.Contains(home.former, d.Member) && s.IsMember(home.Keeper)
+}
+
+// Adoptable lists the laptops that wait for a keeper's adoption.
+func (s *State) Adoptable(keeper identity.Key) []Enrolled {
+	return slices.DeleteFunc(s.Devices(), func(d Enrolled) bool {
+		adopter, waits := s.Adopter(d.Key)
+		return !waits || adopter != keeper
+	})
+}
+
+// adoptedRevocation finds the revocation of an adopted laptop by an earlier keeper. That may have been signed just
+// before the adoption, and the laptop be stolen. Nothing dates it, so it counts for ever.
+func (s *State) adoptedRevocation(d roster.Device) *revokeRecord {
+	if s.adoption(s.now, agent{d.Member, d.Key}) == nil {
+		return nil
+	}
+	for _, keeper := range s.now.homes[d.Home].former {
+		if r := s.revocation(s.now, agent{keeper, d.Key}); r != nil {
+			return r
+		}
+	}
+	return nil
+}

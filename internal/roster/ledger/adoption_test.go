@@ -1,0 +1,69 @@
+package ledger
+
+import (
+	"testing"
+
+	"keyroute.example/keyroute/internal/roster/statement"
+)
+
+func (w *world) adopt(keeper, laptop string) {
+	w.add(statement.NewAdoption(w.cooperative, recovery(keeper), key(keeper), key(laptop)))
+}
+
+// crossed has m0 add a laptop on a device that has not heard of the hand-over to m10.
+func crossed(t *testing.T) *world {
+	w := newWorld(t, 12, 9)
+	w.cast(statement.For, "m0 m10 m1 m2 m3 m4 m5", handOver("m0", "m10", "m0-host"))
+	w.add(w.claim("m0", "m10-host", "m0"))
+	return w
+}
+
+func TestALaptopThatAHandOverLacksJoinsTheHomeOnceItsNewKeeperAdoptsIt(t *testing.T) {
+	for weeks := range 4 {
+		w := crossed(t)
+		w.weeks(weeks, nine)
+		if waiting := w.Adoptable(key("m10")); len(waiting) != 1 || waiting[0].Key != key("m10-host") {
+			t.Fatalf("these wait for the new keeper: %v", waiting)
+		}
+		w.adopt("m10", "m10-host")
+		w.want("m0-host m10-host")
+		w.weeks(3, nine+" m10")
+		w.add(w.revoke("m10", "m0-host"))
+		week := w.Week()
+		for range IdleWeeks + 2 { // it takes five homes, so the adopted laptop must sign for its own
+			w.want("m10-host")
+			w.weeks(1, "m10 m1 m2 m3 m4")
+		}
+		if owner, _ := w.Owner(key("m10-host")); owner != key("m10") || w.Week() != week+IdleWeeks+2 {
+			t.Errorf("it belongs to %s, and %d weeks were settled", w.Name(owner), w.Week()-week)
+		}
+		w.wantSameForSleepers()
+	}
+}
+
+func TestAnAdoptionUndoesNoRevocation(t *testing.T) {
+	for _, revoker := range []string{"m0", "m10"} {
+		w := crossed(t)
+		w.weeks(4, nine)
+		w.adopt("m10", "m10-host")
+		w.add(w.revoke(revoker, "m10-host"))
+		for range 3 {
+			w.want("m0-host !m10-host")
+			w.wantSameForSleepers()
+			w.weeks(1, nine)
+		}
+	}
+}
+
+func TestOnlyAHomesNewKeeperAdopts(t *testing.T) {
+	w := crossed(t)
+	w.add(w.claim("m1", "intruder", "m0"))
+	before := w.Digest()
+	w.adopt("m1", "m10-host")
+	w.adopt("m10", "m1-host")
+	w.adopt("m10", "intruder")
+	w.add(statement.NewAdoption(w.cooperative, secret("m10-pc"), key("m10"), key("m10-host")))
+	if w.want("!m10-host !intruder"); w.Digest() != before {
+		t.Error("the roster keeps an adoption that has no effect")
+	}
+}
