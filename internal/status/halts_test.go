@@ -59,7 +59,7 @@ func TestRepairNamesUpgradedLaptopsThatMayHaveMissedARescue(t *testing.T) {
 	heard := map[identity.Key]reply{laptop.Key: {vitals: vitals{Work: Work{Uncompared: true}}}}
 	r := sumRepair(heard)
 	r.noteHalts([]Home{{Laptops: []Laptop{laptop}}}, heard)
-	if r.Level != Trouble || !strings.Contains(r.Text, "half of the others: attic") {
+	if r.Level != Trouble || !strings.Contains(r.Text, "from all the others: attic") {
 		t.Errorf("%+v", r.Answer)
 	}
 }

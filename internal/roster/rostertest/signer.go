@@ -29,7 +29,7 @@ type Signer struct {
 
 // NewSigner founds a cooperative with a threshold of 3.
 func NewSigner(members, homes int) *Signer {
-	c := &statement.Charter{Format: 1, Threshold: 3}
+	c := &statement.Charter{Format: statement.Format, Threshold: 3}
 	for i := range members {
 		name := fmt.Sprint("m", i)
 		member := Key(name)
