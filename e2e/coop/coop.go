@@ -7,14 +7,11 @@ package coop
 
 import (
 	"encoding/json"
-	"flag"
 	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime"
 	"slices"
-	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -32,44 +29,6 @@ const (
 	startWait           = 150 * time.Second
 	firstPoll, lastPoll = 50 * time.Millisecond, 500 * time.Millisecond
 )
-
-var buildDir string
-
-// Main runs a package's tests, and then removes the program that they built.
-func Main(m *testing.M) {
-	var err error
-	if buildDir, err = os.MkdirTemp("", "keyroute-e2e-"); err != nil {
-		panic(err)
-	}
-	defer os.RemoveAll(buildDir)
-	// The tests spend half their time waiting. A -parallel on the command line is read later, and wins.
-	if err := flag.Set("test.parallel", strconv.Itoa(runtime.GOMAXPROCS(0)*3/2)); err != nil {
-		panic(err)
-	}
-	m.Run()
-}
-
-var build = sync.OnceValues(func() (string, error) {
-	program := filepath.Join(buildDir, "keyroute")
-	if out, err := exec.Command("go", "build", "-o", program, "keyroute.example/keyroute/cmd/keyroute").CombinedOutput(); err != nil {
-		return "", fmt.Errorf("building keyroute: %w\n%s", err, out)
-	}
-	return program, nil
-})
-
-// Program returns the path of a keyroute built from this checkout. It skips the test under -short.
-func Program(t testing.TB) string {
-	t.Helper()
-	if testing.Short() {
-		t.Skip("starts processes")
-	}
-	if buildDir == "" {
-		t.Fatal("call coop.Main from TestMain")
-	}
-	program, err := build()
-	Must(t, err)
-	return program
-}
 
 // Must ends the test on an error.
 func Must(t testing.TB, err error) {

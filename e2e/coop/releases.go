@@ -19,13 +19,14 @@ func Released(t testing.TB, commit string) string {
 	t.Helper()
 	Need(t, "git", "tar")
 	root := filepath.Dir(strings.TrimSpace(Run(t, exec.Command("go", "env", "GOMOD"))))
-	source := t.TempDir()
-	archive := filepath.Join(source, "source.tar")
-	out, err := exec.Command("git", "-C", root, "archive", "-o", archive, commit).CombinedOutput()
-	if err != nil {
+	if out, err := exec.Command("git", "-C", root, "cat-file", "-e", commit+"^{commit}").CombinedOutput(); err != nil {
 		t.Skipf("needs a git checkout with its history: %s", out)
 	}
-	Run(t, exec.Command("tar", "-C", source, "-xf", archive))
-	Run(t, exec.Command("go", "-C", source, "build", "-trimpath", "-o", "keyroute", "./cmd/keyroute"))
-	return filepath.Join(source, "keyroute")
+	return builtOnce(t, commit, func(program string) {
+		source := t.TempDir()
+		archive := filepath.Join(source, "source.tar")
+		Run(t, exec.Command("git", "-C", root, "archive", "-o", archive, commit))
+		Run(t, exec.Command("tar", "-C", source, "-xf", archive))
+		Run(t, exec.Command("go", "-C", source, "build", "-trimpath", "-o", program, "./cmd/keyroute"))
+	})
 }

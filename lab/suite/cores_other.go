@@ -1,0 +1,12 @@
+//go:build unix && !linux
+
+package main
+
+import "runtime"
+
+// Only Linux can pin a process, so elsewhere the cores are just counted.
+func ownCores() ([]int, error) { return make([]int, runtime.NumCPU()), nil }
+
+func pinned(_ []int, argv []string) []string { return argv }
+
+func whenIdle(argv []string) []string { return append([]string{"nice", "-n", "19"}, argv...) }

@@ -1,0 +1,57 @@
+//go:build unix
+
+package main
+
+import (
+	"regexp"
+	"runtime"
+)
+
+// A kind says what a package's tests need of the machine.
+type kind int
+
+const (
+	// ordinary tests may wait on the real clock. Each gets one core.
+	ordinary kind = iota
+	// simulated tests run on a virtual clock, so they may be kept waiting. Their files are in memory, since to wait for a
+	// real disk would test nothing.
+	simulated
+	// processes tests start other programs or use the system's network, which no seed controls. Each gets two cores.
+	processes
+)
+
+var (
+	startProcesses = regexp.MustCompile(`^(e2e(/.*)?|check|cmd/.*|mesh|internal/(backup|launch|lid)|lab/(disk|netem|process|run|seeded|shard|steer))$`)
+	simulate       = regexp.MustCompile(`^(internal/(block|bucket|gateway|index|object|repair|roster)(/.*)?|lab/(.*sim|.*model|hostile)|mesh/router)$`)
+	// The stores' tests are about the disk. The seats' tests compile models, which a folder in memory may not let run.
+	needDisk = regexp.MustCompile(`/store(/|$)|^internal/index/seat$`)
+	// concurrent packages are those that also run under the race detector.
+	concurrent = regexp.MustCompile(`^(internal/(block|bucket|index|object|placement|repair|rpc|s3)|mesh)(/|$)`)
+	// The quick set has these tests of real processes, to show that the program works.
+	quickProcesses = map[string]bool{"e2e TestS3FromOutside": true, "e2e TestGatewaysAgree": true}
+)
+
+func kindOf(pkg string) kind {
+	switch {
+	case startProcesses.MatchString(pkg):
+		return processes
+	case simulate.MatchString(pkg):
+		return simulated
+	}
+	return ordinary
+}
+
+func (k kind) cores() int {
+	if k == processes {
+		return 2
+	}
+	return 1
+}
+
+// memoryDir is a folder in memory, or "" for the usual temporary one.
+func memoryDir() string {
+	if runtime.GOOS == "linux" {
+		return "/dev/shm"
+	}
+	return ""
+}

@@ -1,0 +1,115 @@
+//go:build unix
+
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"path/filepath"
+	"time"
+
+	"keyroute.example/keyroute/lab/seeded"
+)
+
+// quickLimit is the longest that a test of the quick set takes. Four cores then finish the set in five minutes.
+const quickLimit = 2 * time.Second
+
+type suite struct {
+	options
+	root, dir, overlay string
+	packages           []string
+	times              times
+	found              map[string][]string // the seeds of seedsFile, by package and test
+
+	reserved, spare *queue
+	results         *results
+}
+
+func newSuite(ctx context.Context, o options) (*suite, error) {
+	s := &suite{options: o, results: newResults(os.Stdout)}
+	cores, err := ownCores()
+	if err != nil {
+		return nil, err
+	}
+	s.reserved = newQueue(cores, func(j job, cores []int) { s.play(ctx, j, pinned(cores, s.argv(j))) })
+	s.spare = newQueue(cores, func(j job, _ []int) { s.play(ctx, j, whenIdle(s.argv(j))) })
+	if s.root, err = os.Getwd(); err != nil {
+		return nil, err
+	}
+	if s.times, err = loadTimes(); err != nil {
+		return nil, err
+	}
+	if s.found, err = loadSeeds(); err != nil {
+		return nil, err
+	}
+	if s.packages, err = packagesWithTests(ctx, s.root, o.patterns); err != nil {
+		return nil, err
+	}
+	library, err := seeded.Library()
+	if err != nil {
+		return nil, err
+	}
+	if s.dir, err = os.MkdirTemp("", "keyroute-suite-"); err != nil {
+		return nil, err
+	}
+	if s.overlay, err = library.Write(s.dir); err != nil {
+		s.close()
+		return nil, err
+	}
+	return s, nil
+}
+
+func (s *suite) close() { _ = os.RemoveAll(s.dir) }
+
+func (s *suite) environment() []string {
+	return append(os.Environ(), "KEYROUTE_PROGRAMS="+filepath.Join(s.dir, "programs"), "GORACE=atexit_sleep_ms=0")
+}
+
+// enqueue builds the test programs in one way, and queues their tests.
+func (s *suite) enqueue(ctx context.Context, b build) error {
+	packages := s.packagesOf(b)
+	if len(packages) == 0 {
+		return nil
+	}
+	if err := s.compile(ctx, b, packages); err != nil {
+		return err
+	}
+	byQueue := map[*queue][]job{}
+	for _, pkg := range packages {
+		tests, err := s.testsOf(ctx, b, pkg)
+		if err != nil {
+			return err
+		}
+		q := s.reserved
+		if kindOf(pkg) == simulated {
+			q = s.spare
+		}
+		for _, test := range tests {
+			byQueue[q] = append(byQueue[q], s.jobsOf(b, pkg, test)...)
+		}
+	}
+	for q, jobs := range byQueue {
+		s.results.expect(len(jobs))
+		q.add(jobs)
+	}
+	fmt.Printf("built %d packages (%s) after %v\n", len(packages), b, s.results.elapsed())
+	return nil
+}
+
+func (s *suite) jobsOf(b build, pkg, test string) []job {
+	j := job{build: b, pkg: pkg, test: test, seed: s.seed, cores: kindOf(pkg).cores()}
+	name := pkg + " " + test
+	j.short = b == raceBuild || !s.all && !quickProcesses[name]
+	j.expected = s.times.expected(j)
+	if tooSlow := j.expected > quickLimit; !s.all && j.short && tooSlow && !s.record {
+		return nil
+	}
+	jobs := []job{j}
+	if s.all && s.seed == "" && b == plainBuild {
+		for _, j.seed = range s.found[name] {
+			jobs = append(jobs, j)
+		}
+	}
+	return jobs
+}
