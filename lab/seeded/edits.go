@@ -47,7 +47,11 @@ func readFromSystem(b []byte) {
 	{"internal/runtime/maps/table.go", "typ.Hasher(", "seededHash(typ, "},
 	{"internal/runtime/maps/table.go", "Offset = rand()", "Offset = seededOrder()"},
 	{"runtime/select.go", "cheaprandn(uint32(norder + 1))", "uint32(seededOrder() % uint64(norder+1))"},
+	{"runtime/chan.go", "\tlock mutex\n", "\tlock mutex\n\tserial uintptr\n"},
+	{"runtime/chan.go", "\tc.dataqsiz = uint(size)\n", "\tc.dataqsiz = uint(size)\n\tc.serial = channelsMade.Add(1)\n"},
+	{"runtime/select.go", "sortkey() uintptr {\n\treturn uintptr(unsafe.Pointer(c))\n", "sortkey() uintptr {\n\treturn c.serial\n"},
 	{"runtime/time.go", "t.rand = cheaprand()", "t.rand = tieBreak(getg().bubble)"},
+	{"runtime/time.go", "if gp.preemptStop {", "if gp.preemptStop && gp.bubble == nil {"}, // or the collector decides which stopped timers are dropped
 
 	// The goroutines of a bubble take turns.
 	{"runtime/synctest.go", "type synctestBubble struct {\n", "type synctestBubble struct {\n\tturns turns\n"},

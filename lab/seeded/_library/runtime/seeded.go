@@ -156,6 +156,9 @@ func waitsForCollector(gp *g) bool {
 	return gp.waitreason == waitReasonWaitForGCCycle || gp.waitreason == waitReasonGCWeakToStrongWait
 }
 
+// channelsMade numbers channels. A select starts its timers in that order, and not in the order of addresses.
+var channelsMade atomic.Uintptr
+
 // tieBreak orders a bubble's timers that are due at the same time.
 func tieBreak(bubble *synctestBubble) uint32 {
 	t := &bubble.turns
