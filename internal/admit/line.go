@@ -74,6 +74,9 @@ func (r *Request) Take(ctx context.Context, size int) (*Turn, error) {
 	}
 	r.changeTurns(1)
 	l.waiting = append(l.waiting, t)
+	if len(r.coming) > 0 {
+		r.arrive(r.coming[0])
+	}
 	l.grant()
 	l.mu.Unlock()
 	if err := r.await(ctx, t.granted); err != nil {

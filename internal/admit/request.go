@@ -26,9 +26,10 @@ type Request struct {
 	line    *line
 	moved   func()
 	joined  time.Time
-	number  uint64 // in order of arrival
-	served  uint64 // when it arrived or last had a turn, in the same order
-	turns   int    // waiting or on their way
+	number  uint64          // in order of arrival
+	served  uint64          // when it arrived or last had a turn, in the same order
+	turns   int             // waiting or on their way
+	coming  []chan struct{} // see Announce
 	welcome chan struct{}
 	lease   *time.Timer // nil unless it was invited
 	left    bool
@@ -102,23 +103,54 @@ func (r *Request) AwaitInvitation(ctx context.Context) error {
 	return r.await(ctx, r.welcome)
 }
 
+// Announce says that another goroutine is about to Take a turn for a block. AwaitTurns counts the block from now on,
+// as that goroutine may be slow to start. Call the function when the block has been sent, or has failed.
+func (r *Request) Announce() (done func()) {
+	if r == nil {
+		return func() {}
+	}
+	l, queued := r.line, make(chan struct{})
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	r.coming = append(r.coming, queued)
+	return func() {
+		l.mu.Lock()
+		defer l.mu.Unlock()
+		if slices.Contains(r.coming, queued) {
+			r.arrive(queued)
+		}
+	}
+}
+
+// arrive ends an announcement. It needs l.mu.
+func (r *Request) arrive(queued chan struct{}) {
+	r.coming = without(r.coming, queued)
+	close(queued)
+}
+
 // AwaitTurns waits until none of the request's blocks waits for a turn. It is for a client that can be given no sign
 // after its last byte, so that little of its body is left to send by then.
 func (r *Request) AwaitTurns(ctx context.Context) error {
-	l := r.line
-	for {
-		l.mu.Lock()
-		i := slices.IndexFunc(l.waiting, func(t *Turn) bool { return t.request == r })
-		if i < 0 {
-			l.mu.Unlock()
-			return nil
-		}
-		t := l.waiting[i]
-		l.mu.Unlock()
-		if err := r.await(ctx, t.granted); err != nil {
+	for next := r.nextWait(); next != nil; next = r.nextWait() {
+		if err := r.await(ctx, next); err != nil {
 			return err
 		}
 	}
+	return nil
+}
+
+// nextWait returns a channel that is closed when one of the request's blocks has moved up, or nil if all are on their way.
+func (r *Request) nextWait() chan struct{} {
+	l := r.line
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	if len(r.coming) > 0 {
+		return r.coming[0]
+	}
+	if i := slices.IndexFunc(l.waiting, func(t *Turn) bool { return t.request == r }); i >= 0 {
+		return l.waiting[i].granted
+	}
+	return nil
 }
 
 // invite needs l.mu. While long bodies hold every place, a short one has one more.

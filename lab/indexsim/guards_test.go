@@ -1,25 +1,7 @@
 package indexsim
 
-import (
-	"encoding/json"
-	"flag"
-	"os"
-	"os/exec"
-	"path/filepath"
-	"strconv"
-	"strings"
-	"testing"
-)
-
-var (
-	// The mutants show that each guard's test can fail. They are off because each needs a build of its own. CI turns
-	// them on, and so should any change to the index (journal/index-simulator.md).
-	mutate      = flag.Bool("guards", false, "rebuild the index without each guard, and expect its test to fail")
-	mutantSeeds = flag.Int("guard-seeds", 0, "with -guards, also count how many of this many seeds then fail")
-)
-
 // guards lists each safety rule of the index, as an edit that removes it, with the test that then fails.
-var guards = []struct{ name, file, with, without, test string }{
+var guards = []guard{
 	{
 		"a restarted host is a new seat", "seat/state.go",
 		"slices.Contains(s.Config.Seats, self) &&", "s.Config.Epoch > 0 && s.Config.Has(self.Key) &&",
@@ -137,7 +119,7 @@ var guards = []struct{ name, file, with, without, test string }{
 	},
 	{
 		"founders ask further hosts", "reconfig/probe.go",
-		"extraAsked = 4", "extraAsked = 0",
+		"pr.Spares(extraAsked)", "pr.Spares(0)",
 		"TestWipedFoundersDoNotFoundAgain",
 	},
 	{
@@ -561,43 +543,4 @@ var guards = []struct{ name, file, with, without, test string }{
 		"!bytes.Equal(held.Body, w.item.Body)", "!bytes.Equal(held.Key.Name[:], w.item.Key.Name[:])",
 		"TestWriteBackNeedsASeatThatHoldsTheRecord",
 	},
-}
-
-// TestGuards always checks that the edits still apply. With -guards it builds and runs them.
-func TestGuards(t *testing.T) {
-	root, err := filepath.Abs("../../internal/index")
-	if err != nil {
-		t.Fatal(err)
-	}
-	for _, g := range guards {
-		t.Run(g.name, func(t *testing.T) {
-			t.Parallel()
-			path := filepath.Join(root, g.file)
-			source, err := os.ReadFile(path)
-			if err != nil || strings.Count(string(source), g.with) != 1 {
-				t.Fatalf("%s should hold %q once: %v", g.file, g.with, err)
-			}
-			if !*mutate {
-				return
-			}
-			edited, overlay := filepath.Join(t.TempDir(), "edited.go"), filepath.Join(t.TempDir(), "overlay.json")
-			replace, _ := json.Marshal(map[string]any{"Replace": map[string]string{path: edited}})
-			for name, text := range map[string][]byte{edited: []byte(strings.Replace(string(source), g.with, g.without, 1)), overlay: replace} {
-				if err := os.WriteFile(name, text, 0o600); err != nil {
-					t.Fatal(err)
-				}
-			}
-			out, _ := exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-count=1", "-overlay", overlay, "-run", g.test, root).CombinedOutput()
-			if !strings.Contains(string(out), "--- FAIL: "+g.test) {
-				t.Fatalf("%s does not fail without the guard:\n%s", g.test, out)
-			}
-			_, failure, _ := strings.Cut(string(out), "_test.go:")
-			t.Logf("%s: %.110s", g.test, strings.SplitN(failure, "\n", 2)[0])
-			if *mutantSeeds > 0 {
-				out, _ = exec.CommandContext(t.Context(), "go", "test", "-vet=off", "-count=1", "-overlay", overlay,
-					"-run", "TestSeeds", ".", "-seeds", strconv.Itoa(*mutantSeeds)).CombinedOutput()
-				t.Logf("without %q, %d of %d seeds fail", g.name, strings.Count(string(out), "--- FAIL: TestSeeds/"), *mutantSeeds)
-			}
-		})
-	}
 }
