@@ -1,0 +1,46 @@
+# A seed gives one history
+
+## The problem
+
+Ten runs of the index's simulator with seed 1 gave ten histories. The product draws random numbers at 90 places, and keys, maps, `select` and the scheduler add more.
+So the gate drew new luck in each run. It refused changes for bugs that their authors had never been shown, and that nobody could repeat.
+
+## The options
+
+| Option | Why, or why not |
+|---|---|
+| Pass a source of randomness to every package | It leaves maps, `select` and the scheduler, and so repeats nothing. |
+| Patch Go to one processor, no preemption and no collector | A trial repeated 25 runs of 25, and 8 of 10 with the collector on. But it needs addresses to repeat, as maps hash pointers. Those depend on every allocation, and so on the checkout's path. Slow tests cannot run without a collector. |
+| Give each `synctest` bubble its own scheduler (kept) | One goroutine holds the turn until it blocks. Preemption, system calls, the collector and other processors then change nothing. Code outside a bubble is scheduled as ever, so one build serves tests on the real clock too. |
+
+Pointers are hashed by a number that their object draws. It is kept in the object's weak handle, which the collector frees with it. That also orders a context's children, with no edit to `context`.
+
+## What still differed
+
+Each row is four seeds of the simulator, run side by side with 1 to 5 processors and `GOGC` from 40 to 220.
+
+| After | Runs with the commonest trace | The next cause |
+|---|---|---|
+| The first version | 1 of 4 | The allocator yields while it clears a large object, if the collector asks. That ended a turn. |
+| Only the program's own yields end a turn | 4 of 5 | Guessed: the next holder could start before the last had updated the bubble's counts. |
+| That order fixed | 5 of 10 | Guessed: `cleanHead` stops early if the collector wants to preempt. |
+| That ignored in a bubble | 5 of 10 | Found by printing every draw: `select` starts its timers in the order of its channels' addresses. |
+| Channels ordered by creation | **10 of 10** | |
+
+Both guesses were real by reading, and stay fixed, but neither moved the count. Printing the draws took three minutes, and should have come first. Files' dates of birth and `sync.Pool` were suspected too, wrongly.
+
+## The race detector
+
+It follows happens-before, and a change of turn makes no such edge. So the gate runs it on the seeded runtime too, and repeats.
+A bubble that is never preempted cannot show a bug between two critical sections with no blocking between them. `scripts/search` therefore runs the detector on Go's own runtime.
+
+## What it found at once
+
+The simulated tests had one failure in 1,681, on 10 seeds of 10. Go's own runtime passed it 13 times of 13.
+A client that gets no signs must have its body read only while none of its blocks waits. But each block joined the queue from a new goroutine, and the reader could run ahead of that.
+Go usually starts such a goroutine in time, and a busy laptop need not. The block is now announced before the goroutine starts.
+
+## The guards
+
+Each of 109 mutants was a build of its own, about 4,000 processor seconds in all, by extrapolation from four. A switch in the product's source would have put 109 ways to turn safety off next to the rules.
+The test now copies each guarded function, with its edit, to the top of that function in an overlay. One build and all the runs took 230 processor seconds, a cold cache included.
