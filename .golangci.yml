@@ -127,6 +127,7 @@ linters:
       analyze-types: true
       forbid:
         - { pattern: '^control\.Client\.(Get|Post|Open)$', msg: call a declared route instead }
+        - { pattern: '^index\.(Index|Client)\.(Put|Update|Reserve|ReserveInBatch)$', msg: every change of a record goes through bucket.Commit }
     errcheck:
       exclude-functions: # these never fail
         - (hash.Hash).Write
@@ -140,7 +141,9 @@ linters:
     presets: [std-error-handling]
     rules:
       - { path: _test\.go, linters: [errcheck, bodyclose, forbidigo] }
-      - { path: ^(internal/control|e2e|lab)/, linters: [forbidigo] } # the client itself, and those that stand for other programs
+      - { path: ^(e2e|lab)/, linters: [forbidigo] } # those stand for other programs
+      - { path: ^internal/control/, linters: [forbidigo], text: declared route } # the client itself
+      - { path: ^internal/(index/|bucket/(commit|slot|site)\.go), linters: [forbidigo], text: bucket.Commit } # the path itself
 
 formatters:
   enable: [gofmt]

@@ -33,7 +33,8 @@ type Caller struct {
 	Batches bool
 	// Undoes is set if its writes put earlier versions back. See index.Record.
 	Undoes bool
-	tidies bool // see Bucket.Tidying
+	tidies bool   // see Bucket.Tidying
+	tally  *tally // see Bucket.Begin
 }
 
 // As returns the same buckets, working for a caller.
@@ -44,10 +45,10 @@ func (set *Set) As(c Caller) *Set {
 // use returns a bucket that works for set's caller.
 func (set *Set) use(known *state) *Bucket { return &Bucket{state: known, set: set} }
 
-// Unawaited is for work that goes on whatever becomes of the caller's client.
+// Unawaited is for work that goes on whatever becomes of the caller's client. It is Aside too.
 func (b *Bucket) Unawaited() *Bucket {
 	c := b.set.Caller
-	c.Client = nil
+	c.Client, c.tally = nil, nil
 	return b.set.As(c).use(b.state)
 }
 

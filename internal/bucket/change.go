@@ -13,7 +13,9 @@ var (
 	// ErrChangedMeanwhile refuses a change of a policy that is no longer as it was seen.
 	ErrChangedMeanwhile = fmt.Errorf("%w: other devices changed this bucket meanwhile; see `keyroute bucket access`",
 		ErrUnavailable)
-	errNotOwner = fmt.Errorf("%w: only the bucket's owner can do this", ErrDenied)
+	// errUnchanged ends an edit that finds nothing to do.
+	errUnchanged = errors.New("the policy is to stay as it is")
+	errNotOwner  = fmt.Errorf("%w: only the bucket's owner can do this", ErrDenied)
 )
 
 // changePolicy lets the owner edit the policy, and returns one that is final: every later policy descends from
@@ -28,11 +30,13 @@ func (b *Bucket) changePolicy(ctx context.Context, edit func(*policy) error) (*p
 // changePolicyFrom is changePolicy for an edit of what start makes of the current policy.
 func (b *Bucket) changePolicyFrom(
 	ctx context.Context, start func(*policy) *policy, edit func(*policy) error,
-) (*policy, error) {
+) (p *policy, err error) {
 	if b.ownKeys == nil {
 		return nil, errNotOwner
 	}
-	p, err := b.editPolicy(ctx, start, edit)
+	b, conclude := b.Begin()
+	defer conclude(&err)
+	p, err = b.editPolicy(ctx, start, edit)
 	// A key that a final policy lists as due can seal new records.
 	for err == nil && p.exists && p.closing == nil && p.due != nil {
 		listed := p
@@ -49,7 +53,6 @@ func (b *Bucket) changePolicyFrom(
 		if errors.Is(err, errUnchanged) { // the edit got in, and the bucket has been deleted since
 			return listed, nil
 		}
-		err = NeverDenied(err)
 	}
 	return p, err
 }
@@ -106,13 +109,13 @@ func (b *Bucket) updatePolicy(ctx context.Context, successor func(current *polic
 		record, err := b.encodePolicy(p)
 		return record, reserved.Generation, Explain(err)
 	}
-	stamp, err := b.runEdit(ctx, index.PolicyName, index.Edit{Next: next})
+	result, err := b.Commit(ctx, Write{Hash: index.PolicyName, policy: next})
 	if err != nil {
 		return nil, err
 	}
-	p := made[stamp]
-	if err := b.passFence(ctx, p, stamp.Epoch()); err != nil {
-		return nil, Unsettled(err)
+	p := made[result.Stamp]
+	if err := b.passFence(ctx, p, result.Stamp.Epoch()); err != nil {
+		return nil, err
 	}
 	if p.closing == nil { // a closing counts only with its outcome
 		b.remember(p)

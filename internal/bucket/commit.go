@@ -1,240 +1,314 @@
 package bucket
 
+// Every change of a record goes through Commit. The linter lets no other file write to the index.
+//
+// The index has two protocols, and both lie inside Commit. A swap is made from the record that it replaces, so rivals take
+// turns. A blind write does not look at that record, so it waits for nobody, and the highest stamp wins.
+
 import (
-	"cmp"
 	"context"
+	"encoding/binary"
 	"errors"
-	"slices"
-	"strings"
-	"time"
 
-	"golang.org/x/sync/errgroup"
-
+	"keyroute.example/keyroute/internal/bucket/attempt"
 	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/seal"
+	"keyroute.example/keyroute/internal/level"
 )
 
-// Slot is a version that has been reserved for one name.
-type Slot struct {
-	index.Reservation
-	bucket *Bucket
-	name   string
-	policy *policy
-	// When it was asked for, by the clock that stops while a lid is closed and by the one that can be set.
-	asked clock.Instant
+// Write is one change of one record. Unless it says otherwise it is a swap: no other write comes between the record that
+// Expect and Edit are shown, and the one that they make.
+type Write struct {
+	Name string
+	// ID is the same in each attempt at the write, which then takes effect once. It is nil if nobody repeats the write.
+	// The seats are asked about earlier attempts before Expect or Edit can refuse this one.
+	ID *attempt.Write
+	// Expect, if it is set, checks what the write was decided from.
+	Expect Expectation
+	Edit   Edit
+	// Exclusive says that the client takes success for proof that its rivals have lost.
+	Exclusive bool
+
+	// Blind says that the write replaces whatever is there. Edit must not look at the current record, which may be nil.
+	Blind bool
+	// Slot is the first round of a blind write, if that was taken ahead.
+	Slot *Slot
+
+	// Hash and Seal take the place of Name and Edit, for a record that has no sealed name.
+	Hash index.Name
+	Seal func(*Slot) (r index.Record, generation uint64, err error)
+
+	bound  bool    // see Slot.Bound
+	held   *Record // likewise
+	policy func(index.Reservation) (index.Record, uint64, error)
 }
 
-// Reserve is the first round of a write. It fails if the bucket is absent, or this member may not write there.
-func (b *Bucket) Reserve(ctx context.Context, name string) (*Slot, error) {
-	hash, err := b.Hash(ctx, name)
-	if err != nil {
-		return nil, err
+// Expectation fails if a write must not replace the current record.
+type Expectation func(s *Slot, current *Record) error
+
+// Edit makes the content that replaces the current record. generation is the oldest in which its segments were written, or
+// seen in another record. An Edit may be called several times.
+type Edit func(s *Slot, current *Record) (c format.Content, generation uint64, err error)
+
+// Still expects that nobody has written a name since it had a stamp, and fails with ErrChanged otherwise. A record that
+// was not live may have gone since, as seats drop old tombstones and a deleted bucket's records.
+func Still(seen index.Stamp, wasLive bool) Expectation {
+	return func(_ *Slot, current *Record) error {
+		if current.Stamp() == seen || current.Stamp().IsZero() && !wasLive {
+			return nil
+		}
+		return ErrChanged
 	}
-	s, err := b.reserveOnce(ctx, name, hash)
-	if err == nil && b.ownKeys != nil && b.wantsRenewal(s.policy) {
-		if _, err = b.changePolicy(ctx, (*policy).usable); err == nil {
-			s, err = b.reserveOnce(ctx, name, hash)
+}
+
+// AsItIs stores content that names no blocks, with the date that it has.
+func AsItIs(c format.Content) Edit {
+	return func(s *Slot, _ *Record) (format.Content, uint64, error) { return c, s.Generation, nil }
+}
+
+// Bound returns a write that was decided from reads which followed the slot's reservation. Whatever has changed since those
+// reads outranks the slot's stamp, and would not outrank a later one. So the write never goes on under another.
+// held is the record that it replaces, if the name is that of a version's own record.
+func (s *Slot) Bound(c format.Content, generation uint64, held *Record) Write {
+	edit := func(*Slot, *Record) (format.Content, uint64, error) { return c, generation, nil }
+	return Write{Name: s.name, Edit: edit, Blind: true, Slot: s, bound: true, held: held}
+}
+
+// Result is the end of a Commit.
+type Result struct {
+	Outcome index.Outcome
+	Stamp   index.Stamp    // under which the write has taken effect
+	Content format.Content // that has taken effect
+	// Repeated says that an earlier attempt had made the write. Content is then empty if the seats no longer show its record.
+	Repeated bool
+}
+
+// HasContent reports whether the result shows what was stored.
+func (r Result) HasContent() bool { return r.Content.Summary.Name != "" }
+
+// Commit makes a write. It returns an error unless the outcome is Applied. If the outcome is Unknown, so is the error's type.
+// Any other error therefore says that this call has had no effect, and never will.
+func (b *Bucket) Commit(ctx context.Context, w Write) (Result, error) {
+	c := &commit{Write: w, in: b, drafts: map[index.Stamp]draft{}}
+	result, err := c.run(ctx)
+	if result.Outcome != index.Refused {
+		b.NoteEffect()
+	}
+	if err == nil && w.Name != "" {
+		b.listing.Wrote()
+	}
+	switch {
+	case err == nil:
+		return result, nil
+	case result.Outcome != index.Refused:
+		return Result{Outcome: index.Unknown}, asUnknown(err)
+	case w.ID != nil && errors.Is(err, c.refusal):
+		return result, Refusal{err}
+	}
+	return result, err
+}
+
+// commit is one call of Commit.
+type commit struct {
+	Write
+	in      *Bucket
+	id      index.WriteID
+	drafts  map[index.Stamp]draft
+	refusal error // the last error that it has given the index in place of a record
+}
+
+// draft is what an Edit has made.
+type draft struct {
+	content    format.Content
+	generation uint64
+	replaces   *Record // nil in a blind write
+}
+
+var refused = Result{Outcome: index.Refused}
+
+func (c *commit) run(ctx context.Context) (_ Result, err error) {
+	if c.Name != "" {
+		if c.Hash, err = c.in.Hash(ctx, c.Name); err != nil {
+			return refused, err
 		}
 	}
-	if err == nil {
-		err = b.sealsSafely(s.policy)
+	edit := index.Edit{Unconditional: !c.Exclusive}
+	if c.ID != nil {
+		hash, err := c.in.Hash(ctx, "write "+c.ID.Name) // with the bucket's key, as hosts see the result
+		if err != nil {
+			return refused, err
+		}
+		c.id = index.WriteID(binary.BigEndian.Uint64(hash[:]))
+		edit.ID = c.id
+		edit.After, edit.Retried = c.ID.Sent()
 	}
-	return s, err
+	if c.Blind && !edit.Retried { // only a swap can search for an earlier attempt
+		return c.putBlindly(ctx)
+	}
+	return c.swap(ctx, edit)
 }
 
-func (b *Bucket) reserveOnce(ctx context.Context, name string, hash index.Name) (_ *Slot, err error) {
-	s := &Slot{bucket: b, name: name, asked: clock.Wall(b.set.Now).Now()}
-	fetched := b.prefetchPolicy(ctx)
-	reserve := b.Index().Reserve
-	if b.set.Caller.Batches {
-		reserve = b.Index().ReserveInBatch
+// putBlindly goes on as a swap if a conditional write or a new policy has come between.
+func (c *commit) putBlindly(ctx context.Context) (_ Result, err error) {
+	b, s := c.in, c.Slot
+	if s == nil {
+		if s, err = b.Reserve(ctx, c.Name); err != nil {
+			return refused, err
+		}
 	}
-	s.Reservation, err = reserve(ctx, b.ID, hash)
-	fetched()
+	d, err := c.edit(s, c.held)
 	if err != nil {
-		return nil, b.explainRefusal(ctx, err)
+		return refused, err
 	}
-	b.noteGeneration(s.Generation)
-	if s.policy, err = b.writable(ctx, s.Policy); err != nil {
-		return nil, err
-	}
-	return s, b.set.stillAwaited(ctx)
-}
-
-// Floor is that of the bucket's present life. See index.Record.
-func (s *Slot) Floor() uint64 { return s.policy.floor }
-
-// Keys are what a record is to be sealed with.
-func (s *Slot) Keys() (*seal.Bucket, seal.KeyID) { return s.policy.keys, s.policy.keyID() }
-
-// Age is at least how long ago the stamp was asked for.
-func (s *Slot) Age() time.Duration { return s.asked.Elapsed() }
-
-// Commit stores c under the reserved version. generation is the oldest in which c's segments were written or
-// seen in another record.
-func (s *Slot) Commit(ctx context.Context, c format.Content, generation uint64) (format.Summary, error) {
-	c = s.Dated(c)
-	return c.Summary, s.Put(ctx, c, generation)
-}
-
-// DatedBy is Dated for an object that has been on its way since began, unless that is zero.
-func (s *Slot) DatedBy(c format.Content, began time.Time) format.Content {
-	c = s.Dated(c)
-	if !began.IsZero() {
-		c.Summary.Modified = min(c.Summary.Modified, began.Add(-s.bucket.set.Caller.ClockLag).UnixMilli())
-	}
-	return c
-}
-
-// Dated dates an object by its client's clock, if that is slow. Uploads and parts expire by the gateway's.
-func (s *Slot) Dated(c format.Content) format.Content {
-	c.Summary.Name = s.name
-	c.Summary.Modified = s.bucket.set.Now().UnixMilli()
-	if strings.HasPrefix(s.name, format.KindObject) {
-		c.Summary.Modified -= s.bucket.set.Caller.ClockLag.Milliseconds()
-	}
-	return c
-}
-
-// Put stores c as it is. If a conditional write or a new policy has come between, it goes on under a later stamp.
-func (s *Slot) Put(ctx context.Context, c format.Content, generation uint64) error {
-	b := s.bucket
-	record, err := s.seal(c)
+	record, err := s.seal(ctx, d)
 	if err != nil {
-		return err
+		return refused, err
 	}
-	if strings.HasPrefix(c.Summary.Name, format.KindObject) {
+	record.Write = c.id
+	if s.holdsObject() {
 		record.Under = s.policy.stamp
 	}
-	_, err = b.Index().Put(ctx, b.ID, record, generation)
-	if barred, resumable := errors.AsType[*index.Barred](err); resumable {
-		again := func(later *Slot, _ *Record) (format.Content, uint64, error) {
-			// It would replace a head, and with it versions that nothing else has yet.
-			if later.Versioning().Status != Unversioned && strings.HasPrefix(c.Summary.Name, format.KindObject) {
-				return c, generation, ErrNowVersioned
-			}
-			return c, generation, nil
-		}
-		_, err = b.update(ctx, c.Summary.Name, index.Edit{Resumes: barred}, again)
-		return NeverDenied(err)
+	c.drafts[s.Stamp] = d
+	c.ID.MayFollow(index.Stamp{Counter: s.Stamp.Counter - 1})
+	put, err := b.Index().Put(ctx, b.ID, record, d.generation)
+	barred, isBarred := errors.AsType[*index.Barred](err)
+	if !isBarred || c.bound {
+		return c.resultOf(ctx, put, Explain(err))
 	}
-	if err != nil {
-		return NeverDenied(Explain(err))
+	// Readers may have seen the first record, so the second has the same content. The edit can still refuse the new policy.
+	edit := c.Edit
+	c.Edit = func(later *Slot, current *Record) (format.Content, uint64, error) {
+		_, _, err := edit(later, current)
+		return d.content, d.generation, err
 	}
-	b.listing.Wrote()
-	return nil
+	return c.swap(ctx, index.Edit{Resumes: barred})
 }
 
-// seal makes the record that stores c under the slot's stamp.
-func (s *Slot) seal(c format.Content) (index.Record, error) {
-	caller := s.bucket.set.Caller
-	s.noteEarlier(&c)
-	c.Detail.AccessKey = caller.AccessKey
-	record, err := format.Seal(s.policy.keys, s.policy.keyID(), s.Stamp, c)
-	record.Undoes, record.Tidies = caller.Undoes, caller.tidies
-	return record, Explain(err)
-}
-
-// noteEarlier records what a client can know of the versions that c replaces. A date has whole seconds, and is that of
-// an upload's start on its writer's clock. So a condition needs more than c's own date to tell it from them.
-func (s *Slot) noteEarlier(c *format.Content) {
-	if !strings.HasPrefix(s.name, format.KindObject) {
-		return
+// swap takes an index.Edit that lacks only its Next.
+func (c *commit) swap(ctx context.Context, edit index.Edit) (Result, error) {
+	b, fetched := c.in, func() {}
+	if c.policy == nil {
+		fetched = b.prefetchPolicy(ctx)
 	}
-	var fetched, dated, sole int64
-	for _, entry := range s.Held {
-		held, err := format.OpenSummary(s.policy.keys, entry)
-		if err == nil && !entry.Deleted && len(s.Held) == 1 {
-			sole = soleDate(held)
-			if held.IsMarker() && uncovers(c, held) && c.Summary.Modified == sole { // the marker has hidden this very version
-				fetched = s.bucket.set.Now().UnixMilli()
-				continue
-			}
-		}
-		if err == nil && !entry.Deleted && !c.Deleted && isSameVersion(held, c.Summary) {
-			fetched, dated = max(fetched, held.Earlier), max(dated, held.EarlierDate)
-			continue
-		}
-		if !entry.Deleted {
-			fetched = max(fetched, s.bucket.set.Now().UnixMilli())
-		}
-		if err != nil {
-			continue
-		}
-		fetched = max(fetched, held.Earlier)
-		if entry.Deleted { // the tombstones of release 0.4 have the date in Earlier
-			dated = max(dated, cmp.Or(held.EarlierDate, held.Earlier))
-		} else {
-			dated = max(dated, held.EarlierDate, held.Modified)
-		}
+	defer fetched()
+	asked := clock.Wall(b.set.Now).Now()
+	edit.Next = func(reserved index.Reservation) (r index.Record, generation uint64, _ error) {
+		fetched()
+		b.noteGeneration(reserved.Generation)
+		r, generation, c.refusal = c.next(ctx, &Slot{Reservation: reserved, bucket: b, name: c.Name, asked: asked})
+		asked = clock.Wall(b.set.Now).Now()
+		return r, generation, c.refusal
 	}
-	matters := func(millis int64) int64 {
-		if c.Deleted || millis/1000 >= c.Summary.Modified/1000 {
-			return millis
-		}
-		return 0
-	}
-	c.Summary.Earlier = matters(max(fetched, dated))
-	c.Summary.EarlierDate = matters(dated)
-	if c.Summary.IsMarker() && sole != 0 && sole/1000 < c.Summary.Modified/1000 {
-		c.Summary.EarlierDate = sole
-	}
-}
-
-// soleDate is the date of the version that a head shows or hides, if every earlier one had an earlier second. Otherwise it
-// is zero. A marker has it as an EarlierDate that lies before its own second.
-func soleDate(head format.Summary) int64 {
+	updated, err := b.Index().Update(ctx, b.ID, c.Hash, edit)
 	switch {
-	case head.IsMarker() && head.EarlierDate/1000 < head.Modified/1000:
-		return head.EarlierDate
-	case !head.IsMarker() && head.EarlierDate == 0:
-		return head.Modified
+	case err == nil || errors.Is(err, c.refusal): // which has its meaning in S3 already
+	case updated.Outcome == index.Refused:
+		err = b.explainRefusal(ctx, err)
+	default:
+		err = Explain(err)
 	}
-	return 0
+	return c.resultOf(ctx, updated, err)
 }
 
-// uncovers reports whether c makes an object current that is older than the head's version.
-func uncovers(c *format.Content, head format.Summary) bool {
-	return !c.Deleted && !c.Summary.IsMarker() && c.Summary.Label.ID.Compare(head.Label.ID) < 0
-}
-
-// isSameVersion reports whether two records of an object have the same ID, date and ETag. They do if only tags, a lock or
-// other versions have changed.
-func isSameVersion(a, b format.Summary) bool {
-	return a.Label.ID == b.Label.ID && a.Modified == b.Modified && a.MD5 == b.MD5 && a.Parts == b.Parts
-}
-
-// Store writes a record that names no blocks.
-func (b *Bucket) Store(ctx context.Context, name string, c format.Content) error {
-	s, err := b.Reserve(ctx, name)
-	if err == nil {
-		_, err = s.Commit(ctx, c, s.Generation)
+// next makes a swap's record for a slot that lacks its policy.
+func (c *commit) next(ctx context.Context, s *Slot) (_ index.Record, generation uint64, err error) {
+	if c.policy != nil {
+		return c.policy(s.Reservation)
 	}
-	return err
-}
-
-// Erase writes a tombstone even if the name seems absent. An earlier write that failed may lie on one seat, and
-// must not appear after this has been acknowledged.
-func (b *Bucket) Erase(ctx context.Context, name string) error {
-	return b.Store(ctx, name, format.Content{Deleted: true})
-}
-
-// EraseAll erases names that a listing has just shown. If they are many, they share their rounds.
-func (b *Bucket) EraseAll(ctx context.Context, names ...string) error {
-	caller := b.set.Caller
-	caller.Batches = len(names) > 1
-	b = b.set.As(caller).use(b.state)
-	group, ctx := b.set.newCalls(ctx)
-	for some := range slices.Chunk(names, index.BatchWidth/ParallelCalls) {
-		group.Go(func() error {
-			var each errgroup.Group
-			for _, name := range some {
-				each.Go(func() error { return b.Erase(ctx, name) })
-			}
-			return each.Wait()
-		})
+	if s.policy, err = c.in.sealingPolicy(ctx, s.Policy); err != nil {
+		return index.Record{}, 0, err
 	}
-	return group.Wait()
+	if predates(s.Stamp, s.policy) {
+		return index.Record{}, 0, index.ErrOutranked
+	}
+	if c.Seal != nil {
+		return c.Seal(s)
+	}
+	d, err := c.plan(ctx, s)
+	if err != nil {
+		return index.Record{}, 0, err
+	}
+	replaced := d.replaces.Lookup.Record.Entry
+	s.Held = nil
+	if !replaced.Stamp.IsZero() {
+		s.Held = []index.Entry{replaced}
+	}
+	record, err := s.seal(ctx, d)
+	if err != nil {
+		return index.Record{}, 0, err
+	}
+	// A tombstone that deletes nothing must not take the room that seats keep for those which do.
+	wasAbsent := replaced.Stamp.IsZero() || replaced.Deleted
+	if wasAbsent && record.Entry.Deleted && len(record.Kin) == 0 {
+		record.Tidies = false
+	}
+	c.drafts[s.Stamp] = d
+	c.ID.MayFollow(replaced.Stamp)
+	return record, d.generation, nil
+}
+
+// plan makes a swap's draft. If the current record is the swap's own, it is sent again as it was decided.
+func (c *commit) plan(ctx context.Context, s *Slot) (draft, error) {
+	if s.Repeats && !c.Blind {
+		return c.drafts[s.Current.Record.Entry.Stamp], nil
+	}
+	current, err := c.in.openRecord(ctx, s.Current)
+	if err != nil {
+		return draft{}, err
+	}
+	current.Summary.Name = c.Name
+	if c.Expect != nil {
+		if err := c.Expect(s, current); err != nil {
+			return draft{}, err
+		}
+	}
+	return c.edit(s, current)
+}
+
+func (c *commit) edit(s *Slot, current *Record) (d draft, err error) {
+	d.content, d.generation, err = c.Edit(s, current)
+	d.content.Summary.Name, d.replaces = c.Name, current
+	return d, err
+}
+
+// resultOf adds the content that has taken effect.
+func (c *commit) resultOf(ctx context.Context, from index.Result, err error) (Result, error) {
+	result := Result{Outcome: from.Outcome, Stamp: from.Stamp, Repeated: from.Repeated}
+	switch {
+	case err != nil && from.Outcome == index.Refused:
+		return refused, err
+	case err != nil:
+		return Result{Outcome: index.Unknown}, err
+	case !from.Repeated:
+		result.Content = c.drafts[from.Stamp].content
+	case c.ID != nil && c.ID.Presumed: // a new request that was told of success could believe that it holds a lock
+		return Result{Outcome: index.Unknown}, Explain(index.ErrInDoubt)
+	case from.Earlier != nil:
+		earlier, err := c.in.openRecord(ctx, *from.Earlier)
+		if err != nil {
+			return Result{Outcome: index.Unknown}, err
+		}
+		result.Content = earlier.Content
+	}
+	return result, nil
+}
+
+// seal makes the record that stores a draft under the slot's stamp. Every record with a sealed name passes here, after its
+// reservation and before it is sent. An error keeps it from being sent.
+func (s *Slot) seal(_ context.Context, d draft) (index.Record, error) {
+	set, c := s.bucket.set, d.content
+	s.noteEarlier(&c)
+	c.Detail.AccessKey = set.Caller.AccessKey
+	if set.Caller.Attempt == nil || !set.HasLevel(level.Fourth) {
+		c.Detail.Receipt = format.Receipt{}
+	}
+	record, err := format.Seal(s.policy.keys, s.policy.keyID(), s.Stamp, c)
+	record.Undoes, record.Tidies = set.Caller.Undoes, set.Caller.tidies
+	// The seats let a locked record be followed only by the same sealed contents, which a later key would not give.
+	if held := d.replaces; held != nil && held.Live && !held.Lookup.Record.Lock.IsZero() && held.HasContentsOf(c) {
+		was := held.Lookup.Record
+		record.Entry.Summary, record.Detail, record.Uploads = was.Entry.Summary, was.Detail, was.Uploads
+	}
+	return record, Explain(err)
 }

@@ -65,6 +65,9 @@ func (set *Set) DeleteBucket(ctx context.Context, name string) error {
 
 // destroy makes one attempt, and returns the floor of the life that it has ended. Package index describes the steps.
 func (b *Bucket) destroy(ctx context.Context) (ended uint64, err error) {
+	deleting, conclude := b.Begin()
+	defer conclude(&err)
+	b = b.Aside() // only the decision deletes the bucket
 	p, _, err := b.fetchPolicy(ctx)
 	if err != nil {
 		return 0, err
@@ -93,18 +96,20 @@ func (b *Bucket) destroy(ctx context.Context) (ended uint64, err error) {
 	generation, objection := search.look(ctx, p, search.note)
 	deleted, err := b.Index().Decide(ctx, b.ID, *p.closing, objection == nil, cmp.Or(generation, b.generation.Load()))
 	if err != nil {
-		return 0, NeverDenied(Explain(err))
+		deleting.NoteEffect()
+		return 0, Explain(err)
 	}
 	if !deleted {
 		_, _ = b.changePolicy(ctx, (*policy).usable) // without the mark, others need not look for the outcome
 		return 0, cmp.Or(objection, errKept)
 	}
+	deleting.NoteEffect()
 	if len(search.unfinished) > 0 && b.sealsSafely(p) == nil {
 		defer b.Linger(ctx, func(ctx context.Context, b *Bucket) { b.release(ctx, p, search.unfinished) })
 	}
 	gone := *p
 	gone.end()
-	return p.floor, NeverDenied(b.bury(ctx, &gone))
+	return p.floor, b.bury(ctx, &gone)
 }
 
 // end works into a closing policy the outcome that its bucket is deleted. Every device must arrive at the
@@ -154,7 +159,9 @@ func (b *Bucket) release(ctx context.Context, closed *policy, stamps map[string]
 	for name, stamp := range stamps {
 		s := &Slot{Reservation: index.Reservation{Stamp: stamp}, bucket: b, name: name, policy: closed}
 		group.Go(func() error {
-			return s.Put(ctx, s.Dated(format.Content{Deleted: true}), b.generation.Load())
+			tombstone := s.Dated(format.Content{Deleted: true})
+			_, err := b.Commit(ctx, s.Bound(tombstone, b.generation.Load(), nil))
+			return err
 		})
 	}
 	if err := group.Wait(); err != nil {

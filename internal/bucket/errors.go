@@ -15,6 +15,7 @@ var (
 	ErrNoBucket     = errors.New("the bucket does not exist")
 	ErrBucketExists = errors.New("you already have a bucket of this name")
 	ErrNotEmpty     = errors.New("the bucket is not empty")
+	ErrChanged      = errors.New("the object has changed since it was read")
 	ErrConflict     = errors.New("the write met another")
 	ErrDenied       = errors.New("access denied")
 	ErrNoSpace      = errors.New("no space")
@@ -29,7 +30,6 @@ func Explain(err error) error {
 		{index.ErrInDoubt, ErrConflict},
 		{index.ErrDeleted, ErrNoBucket},
 		{seal.ErrUnknownKey, ErrDenied},
-		{index.ErrPartlyRefused, ErrUnavailable},
 		{index.ErrQuota, ErrNoSpace},
 		{block.ErrFull, ErrNoSpace},
 		{block.ErrQuota, ErrNoSpace},
@@ -43,18 +43,4 @@ func Explain(err error) error {
 		return err
 	}
 	return fmt.Errorf("%w: %w", ErrUnavailable, err)
-}
-
-// Unsettled keeps the failure of a write that may have taken effect from reading as a refusal.
-func Unsettled(err error) error {
-	return fmt.Errorf("%w: the write may have taken effect: %s", ErrUnavailable, err.Error())
-}
-
-// NeverDenied is for the failure of a write that has been sent. If access ended just then, a seat that had not yet
-// heard may have the record.
-func NeverDenied(err error) error {
-	if errors.Is(err, ErrDenied) {
-		return Unsettled(err)
-	}
-	return err
 }

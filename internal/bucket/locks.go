@@ -30,32 +30,10 @@ func (s *Slot) Timed(lock index.Lock, from int64) index.Lock {
 func (r *Restore) Timer(ctx context.Context) (func(index.Lock) index.Lock, error) {
 	b := r.bucket
 	name := index.Name(b.ownKeys.Name("the uptime")).Lockable() // seats tell the uptime only for such names
-	reserved, err := b.Index().Reserve(ctx, b.ID, name)
+	s, err := b.promise(ctx, "", name)
 	if err != nil {
-		return nil, Explain(err)
+		return nil, err
 	}
-	s := &Slot{Reservation: reserved, bucket: b}
 	from := s.Earliest()
 	return func(lock index.Lock) index.Lock { return s.Timed(lock, from) }, nil
-}
-
-// Refile stores a version's own record again as it is, under a new stamp, if check accepts it.
-func (b *Bucket) Refile(
-	ctx context.Context, name string, check func(held *Record, now index.Moment) error,
-) (index.Stamp, error) {
-	hash, err := b.Hash(ctx, name)
-	if err != nil {
-		return index.Stamp{}, err
-	}
-	return b.UpdateHashed(ctx, hash, index.Edit{}, func(s *Slot) (index.Record, uint64, error) {
-		held, err := b.openRecord(ctx, s.Current)
-		if err == nil {
-			err = check(held, s.Slowest)
-		}
-		if err != nil {
-			return index.Record{}, 0, err
-		}
-		record, err := s.sealVersion(held.Content, held)
-		return record, s.Generation, err
-	})
 }

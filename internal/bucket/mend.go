@@ -31,8 +31,8 @@ func (b *Bucket) Blank(ctx context.Context, spoilt index.Record) (index.Stamp, t
 
 func (b *Bucket) replaceSpoilt(
 	ctx context.Context, spoilt index.Record, next func(*Slot) (index.Record, error),
-) (stamp index.Stamp, began time.Time, err error) {
-	stamp, err = b.UpdateHashed(ctx, spoilt.Entry.Name, index.Edit{}, func(s *Slot) (index.Record, uint64, error) {
+) (_ index.Stamp, began time.Time, err error) {
+	seal := func(s *Slot) (index.Record, uint64, error) {
 		if !s.Repeats && s.Current.Record.Entry.Stamp != spoilt.Entry.Stamp {
 			return index.Record{}, 0, ErrConflict
 		}
@@ -44,8 +44,9 @@ func (b *Bucket) replaceSpoilt(
 		}
 		r, err := next(s)
 		return r, s.Generation, err
-	})
-	return stamp, began, err
+	}
+	result, err := b.Commit(ctx, Write{Hash: spoilt.Entry.Name, Seal: seal})
+	return result.Stamp, began, err
 }
 
 // staysShut checks again that a record does not open. It must follow a reservation, which succeeds only once this
@@ -127,7 +128,7 @@ func (c *CatalogCheck) mend(ctx context.Context, entry spoiltEntry) (err error) 
 		return err
 	}
 	_, _, err = c.catalog.replaceSpoilt(ctx, entry.record, func(s *Slot) (index.Record, error) {
-		return s.seal(*entry.was) // with its date, which is the bucket's
+		return s.seal(ctx, draft{content: *entry.was}) // with its date, which is the bucket's
 	})
 	return err
 }

@@ -91,21 +91,20 @@ func (r *Restore) Current(ctx context.Context, name string) (format.Content, err
 // uses the opened bucket reserves later, and so outranks this write. A slow restore therefore undoes nothing.
 func (r *Restore) Write(ctx context.Context, c format.Content) error {
 	b := r.bucket
-	reserved, err := b.Index().Reserve(ctx, b.ID, format.Hash(b.ownKeys.NameKey(), c.Summary.Name))
-	if err != nil {
-		return Explain(err)
-	}
-	p, err := r.ownPolicy(ctx)
+	s, err := b.promise(ctx, c.Summary.Name, format.Hash(b.ownKeys.NameKey(), c.Summary.Name))
 	if err != nil {
 		return err
 	}
-	if err := b.sealsSafely(p); err != nil {
+	if s.policy, err = r.ownPolicy(ctx); err != nil {
+		return err
+	}
+	if err := b.sealsSafely(s.policy); err != nil {
 		return err
 	}
 	// An overwrite counts as an undo's, or the key's history would look like an attack.
-	b = b.set.As(Caller{AccessKey: ByRestore, Undoes: len(reserved.Held) > 0}).use(b.state)
-	s := &Slot{Reservation: reserved, bucket: b, name: c.Summary.Name, policy: p}
-	return s.Put(ctx, c, reserved.Generation)
+	s.bucket = b.set.As(Caller{AccessKey: ByRestore, Undoes: len(s.Held) > 0}).use(b.state)
+	_, err = s.bucket.Commit(ctx, s.Bound(c, s.Generation, nil))
+	return err
 }
 
 // ownPolicy fails unless the bucket's policy still names this restore.
@@ -134,7 +133,8 @@ func (r *Restore) noteEnd(ctx context.Context) error {
 	if err != nil || !entry.Live {
 		return err
 	}
-	return s.Put(ctx, entry.Content, s.Generation)
+	_, err = catalog.Commit(ctx, s.Bound(entry.Content, s.Generation, nil))
+	return err
 }
 
 // Open gives the bucket to its owner.
@@ -156,13 +156,10 @@ func (r *Restore) Open(ctx context.Context, versioning Versioning) error {
 func (set *Set) Relist(ctx context.Context, entry format.Content) error {
 	catalog := set.ownBucket(catalogName)
 	catalog.unrestored = false // no client is given this copy
-	f, err := catalog.Read(ctx, entry.Summary.Name)
-	if err != nil || !f.Stamp().IsZero() {
-		return err
+	unwritten := Still(index.Stamp{}, false)
+	_, err := catalog.Commit(ctx, Write{Name: entry.Summary.Name, Expect: unwritten, Edit: AsItIs(entry)})
+	if errors.Is(err, ErrChanged) {
+		return nil
 	}
-	s, err := catalog.Reserve(ctx, entry.Summary.Name)
-	if err != nil {
-		return err
-	}
-	return s.Put(ctx, entry, s.Generation)
+	return err
 }

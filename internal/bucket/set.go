@@ -13,6 +13,7 @@ import (
 
 	"keyroute.example/keyroute/internal/bucket/listing"
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/seal"
 	"keyroute.example/keyroute/mesh/identity"
@@ -130,3 +131,8 @@ func (set *Set) InMemory() (buckets []*Bucket) {
 
 // Unnamed returns a bucket of which only the id is known, and on which no call may be made.
 func (set *Set) Unnamed(id index.Bucket) *Bucket { return set.use(&state{ID: id}) }
+
+// HasLevel reports whether the cooperative may use a level's formats.
+func (set *Set) HasLevel(l level.Level) bool {
+	return set.Roster == nil || set.Roster.Current().Level() >= l
+}

@@ -227,13 +227,8 @@ func (b *Bucket) noteLife(ctx context.Context, floor uint64) {
 	}
 	if outdated(&f.Detail.Share) {
 		f.Detail.Floor, f.Detail.Dismissed = new(max(floor, *cmp.Or(f.Detail.Floor, &floor))), false
-		unlessChanged := func(s *Slot, current *Record) (format.Content, uint64, error) {
-			if current.Stamp() != f.Stamp() {
-				return format.Content{}, 0, errUnchanged
-			}
-			return f.Content, s.Generation, nil
-		}
-		if _, err := b.set.Catalog().Update(ctx, f.Summary.Name, unlessChanged); err != nil {
+		w := Write{Name: f.Summary.Name, Expect: Still(f.Stamp(), true), Edit: AsItIs(f.Content)}
+		if _, err := b.set.Catalog().Commit(ctx, w); err != nil {
 			return // the next listing tries again
 		}
 	}

@@ -141,19 +141,19 @@ type leavable struct {
 	bucket *Bucket
 }
 
-func (l leavable) Put(ctx context.Context, in index.Bucket, r index.Record, generation uint64) (index.Stamp, error) {
+func (l leavable) Put(ctx context.Context, in index.Bucket, r index.Record, generation uint64) (index.Result, error) {
 	return l.check(l.Index.Put(ctx, in, r, generation))
 }
 
-func (l leavable) Update(ctx context.Context, in index.Bucket, name index.Name, edit index.Edit) (index.Stamp, error) {
+func (l leavable) Update(ctx context.Context, in index.Bucket, name index.Name, edit index.Edit) (index.Result, error) {
 	return l.check(l.Index.Update(ctx, in, name, edit))
 }
 
-func (l leavable) check(stamp index.Stamp, err error) (index.Stamp, error) {
+func (l leavable) check(result index.Result, err error) (index.Result, error) {
 	if err == nil && l.bucket.leftBehind() {
-		return stamp, errLeft
+		return index.Result{Outcome: index.Unknown}, errLeft
 	}
-	return stamp, err
+	return result, err
 }
 
 // isLeftBehind reports whether a shared bucket's owner has left it for a successor. Its seats may never answer again,

@@ -126,61 +126,6 @@ func (b *Bucket) Tidying() *Bucket {
 	return b.set.As(c).use(b.state)
 }
 
-// sealVersion is seal for a version's own record, which replaces held.
-//
-// If that is locked, its sealed contents are repeated as they are. The seats would refuse them under a later key.
-func (s *Slot) sealVersion(c format.Content, held *Record) (index.Record, error) {
-	record, err := s.seal(c)
-	was := held.Lookup.Record
-	if held.Live && !was.Lock.IsZero() && held.HasContentsOf(c) {
-		record.Entry.Summary, record.Detail, record.Uploads = was.Entry.Summary, was.Detail, was.Uploads
-	}
-	return record, err
-}
-
-// FileIf replaces a version's own record if check accepts the one that is there, with no other write in between.
-func (b *Bucket) FileIf(
-	ctx context.Context, c format.Content, generation uint64, check func(held *Record) error,
-) (index.Stamp, error) {
-	hash, err := b.Hash(ctx, c.Summary.Name)
-	if err != nil {
-		return index.Stamp{}, err
-	}
-	stamp, err := b.UpdateHashed(ctx, hash, index.Edit{}, func(s *Slot) (index.Record, uint64, error) {
-		held, err := b.openRecord(ctx, s.Current)
-		if err == nil && !s.Repeats {
-			err = check(held)
-		}
-		if err != nil {
-			return index.Record{}, 0, err
-		}
-		record, err := s.sealVersion(c, held)
-		return record, generation, err
-	})
-	if errors.Is(err, index.ErrLocked) { // a seat that has missed the lock may have the record
-		return stamp, Unsettled(err)
-	}
-	if err == nil {
-		b.listing.Wrote()
-	}
-	return stamp, err
-}
-
-// File is Put for a version's own record, which replaces held.
-func (s *Slot) File(ctx context.Context, c format.Content, held *Record, generation uint64) error {
-	record, err := s.sealVersion(c, held)
-	if err != nil {
-		return err
-	}
-	b := s.bucket
-	_, err = b.Index().Put(ctx, b.ID, record, generation)
-	if err != nil {
-		return Explain(err)
-	}
-	b.listing.Wrote()
-	return nil
-}
-
 // Rows is listing.Bucket.Rows.
 func (b *Bucket) Rows(ctx context.Context, kind, from string, q listing.Query) ([]listing.Row, error) {
 	rows, err := b.listing.Rows(ctx, kind, from, q)

@@ -58,6 +58,10 @@ type HistoryQuery struct {
 	Last  *Name // nil for no limit
 	// ChangedAfter lets the seats leave out the names that have been as they are since then.
 	ChangedAfter time.Time
+	// UpTo, unless it is zero, lets them leave out the later writes of First.
+	UpTo Stamp
+	// Own selects only the records that this device's member has signed. From level.Fourth on, a guest may ask for those.
+	Own bool
 }
 
 // Version is one write of a name.
@@ -78,8 +82,11 @@ func (v Version) place() record.NameStamp {
 
 // History implements Past.
 func (c *Client) History(ctx context.Context, bucket Bucket, query HistoryQuery, visit func([]Version) error) error {
-	request := wire.HistoryRequest{Bucket: bucket, Last: query.Last}
+	request := wire.HistoryRequest{Bucket: bucket, Last: query.Last, Own: query.Own}
 	request.After = record.NameStamp{Name: query.First, Stamp: record.Top}
+	if !query.UpTo.IsZero() {
+		request.After.Stamp = Stamp{Counter: query.UpTo.Counter + 1}
+	}
 	if !query.ChangedAfter.IsZero() {
 		request.ChangedAfter = query.ChangedAfter.UnixMilli()
 	}

@@ -29,7 +29,7 @@ var (
 	ErrPastFull = quorum.ErrPastFull
 )
 
-// ErrPartlyRefused comes with an ErrQuota if some seat may have the record. Without it, the write has had no effect.
+// ErrPartlyRefused describes an ErrQuota whose outcome is Unknown.
 var ErrPartlyRefused = errors.New("one of the laptops may have had room, so the write may still take effect")
 
 // Ungranted is an ErrDenied that only a new policy can end.
@@ -131,12 +131,12 @@ type Index interface {
 	Decide(ctx context.Context, bucket Bucket, closing Closing, deleted bool, generation uint64) (bool, error)
 	// Put signs the record and stores it on a majority. generation is that of the Lookup made before its
 	// uploads were written, or of the oldest one in which they were seen named by another record.
-	// If it fails with a *Barred, an Update can resume the write.
-	Put(ctx context.Context, bucket Bucket, record Record, generation uint64) (policy Stamp, err error)
+	// The record's Write, if it is set, lets a later Update find it. If it fails with a *Barred, an Update can resume the write.
+	Put(ctx context.Context, bucket Bucket, record Record, generation uint64) (Result, error)
 	// Update replaces a name's record by one that is made from it, with no other write in between. That takes two rounds
 	// if there is no rival. The edit takes effect at most once, under the stamp that is returned. Guarded names are
-	// written only in this way.
-	Update(ctx context.Context, bucket Bucket, name Name, edit Edit) (Stamp, error)
+	// written only in this way. For an edit that is Retried, Refused also says that no earlier call has taken effect.
+	Update(ctx context.Context, bucket Bucket, name Name, edit Edit) (Result, error)
 	// Fence returns once an epoch has ended, and has the seats end it. A reader may end only that of the bucket's policy.
 	// Each record that was sent in it has then taken effect, or never will under its ticket.
 	Fence(ctx context.Context, bucket Bucket, epoch uint64) error

@@ -28,7 +28,8 @@ func (s scene) updatePolicy(gw *indextest.Gateway, policy func(index.Reservation
 		r.Entry.Stamp = reserved.Stamp
 		return r, reserved.Generation, nil
 	}
-	stamp, err := gw.Update(s.t.Context(), s.Bucket, index.PolicyName, index.Edit{Next: next})
+	result, err := gw.Update(s.t.Context(), s.Bucket, index.PolicyName, index.Edit{Next: next})
+	stamp := result.Stamp
 	if err != nil {
 		s.t.Error(err)
 	}

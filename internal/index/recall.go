@@ -11,12 +11,6 @@ const recallVersions = 4096
 // ErrInDoubt means that nothing shows whether an attempt at a write took effect, and that none will from now on.
 var ErrInDoubt = errors.New("an attempt at this request may have taken effect, and has been replaced since")
 
-// Unproven wraps the error of a retried Edit's Next. This call has had no effect, but the search for an earlier one
-// could not cover all the name's writes. So the edit may have been refused for the sake of its own write.
-type Unproven struct{ error }
-
-func (u Unproven) Unwrap() error { return u.error }
-
 var errSearched = errors.New("the search has ended")
 
 // recallBeforeWriting returns errNoEffect if the edit may replace the settled record.
@@ -30,9 +24,6 @@ func (u *update) recallBeforeWriting(ctx context.Context) (Stamp, error) {
 		return Stamp{}, errNoEffect
 	}
 	stamp, err := u.recall(ctx, current.Entry.Stamp, errNoEffect)
-	if errors.As(err, new(Unproven)) {
-		return Stamp{}, ErrInDoubt
-	}
 	if errors.Is(err, errNoEffect) {
 		u.searched = current.Entry.Stamp
 	}
@@ -40,8 +31,8 @@ func (u *update) recallBeforeWriting(ctx context.Context) (Stamp, error) {
 }
 
 // recall searches the name's history for an earlier attempt, if neither the trail nor the seats' traces account for it.
-// If none has taken effect, it returns the refusal. That is Unproven if the history is too long or has been forgotten,
-// or for a guest, who may not read it. Records above the stamp highest are left out.
+// If none has taken effect, it returns the refusal. It fails with ErrInDoubt if the history is too long or has been
+// forgotten, or for a guest, who may not read it. Records above the stamp highest are left out.
 func (u *update) recall(ctx context.Context, highest Stamp, refusal error) (Stamp, error) {
 	if u.settled.Record.Recalls(u.searched) { // the trail has every write that is left, and decide has searched it
 		return Stamp{}, refusal
@@ -50,7 +41,7 @@ func (u *update) recall(ctx context.Context, highest Stamp, refusal error) (Stam
 		line    Line
 		looked  int
 		stamp   Stamp
-		outcome error = Unproven{refusal}
+		outcome = ErrInDoubt
 	)
 	query := HistoryQuery{First: u.name, Last: &u.name}
 	err := u.History(ctx, u.bucket, query, func(versions []Version) error {
@@ -69,7 +60,7 @@ func (u *update) recall(ctx context.Context, highest Stamp, refusal error) (Stam
 			case v.Record.Entry.Stamp.Compare(u.searched) <= 0:
 				outcome = refusal
 			case looked == recallVersions:
-				outcome = Unproven{refusal}
+				outcome = ErrInDoubt
 			default:
 				outcome = u.ifOldest(v, refusal)
 				continue
@@ -79,7 +70,7 @@ func (u *update) recall(ctx context.Context, highest Stamp, refusal error) (Stam
 		return nil
 	})
 	if errors.Is(err, ErrDenied) {
-		return Stamp{}, Unproven{refusal}
+		return Stamp{}, ErrInDoubt
 	}
 	if err != nil && !errors.Is(err, errSearched) {
 		return Stamp{}, err
@@ -93,5 +84,5 @@ func (u *update) ifOldest(v Version, refusal error) error {
 	if v.Record.Parent.Compare(u.searched) <= 0 || v.Age >= Retention {
 		return refusal
 	}
-	return Unproven{refusal}
+	return ErrInDoubt
 }

@@ -1,7 +1,6 @@
 package index_test
 
 import (
-	"errors"
 	"testing"
 	"time"
 
@@ -21,8 +20,8 @@ func TestARetryIsPlainlyRefusedOnlyIfNoAttemptTookEffect(t *testing.T) {
 		wanted   error
 		unproven bool
 	}{
-		"a guest's write and a plain one":    {"friend", first, 0, true, 0, errUnmet, true},
-		"a guest's write and 17 swaps":       {"friend", first, 17, false, 0, errUnmet, true},
+		"a guest's write and a plain one":    {"friend", first, 0, true, 0, index.ErrInDoubt, true},
+		"a guest's write and 17 swaps":       {"friend", first, 17, false, 0, index.ErrInDoubt, true},
 		"writes that are all in the trail":   {"friend", other, 3, false, 0, errUnmet, false},
 		"an owner's write, long ago":         {"owner", first, 20, false, 21 * time.Minute, nil, false},
 		"another's write, long ago":          {"owner", other, 20, false, 21 * time.Minute, errUnmet, false},
@@ -47,10 +46,10 @@ func TestARetryIsPlainlyRefusedOnlyIfNoAttemptTookEffect(t *testing.T) {
 				}
 				time.Sleep(c.wait)
 				refuse := func(index.Reservation) (index.Record, uint64, error) { return index.Record{}, 0, errUnmet }
-				_, err = gw.Update(s.t.Context(), s.Bucket, name("k"), index.Edit{ID: c.id, Retried: true, Next: refuse})
+				result, err := gw.Update(s.t.Context(), s.Bucket, name("k"), index.Edit{ID: c.id, Retried: true, Next: refuse})
 				s.want(err, c.wanted)
-				if errors.As(err, new(index.Unproven)) != c.unproven {
-					s.t.Errorf("got %#v", err)
+				if (result.Outcome == index.Unknown) != c.unproven {
+					s.t.Errorf("the outcome is %v", result.Outcome)
 				}
 				if c.unproven { // nor is it written again if its condition holds
 					again := index.Edit{ID: c.id, Retried: true, Next: create}

@@ -11,7 +11,6 @@ import (
 	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -60,7 +59,7 @@ type Edit struct {
 	// An edit that resumes a plain write always is.
 	Unconditional bool
 	// Next makes the record for a reservation, and names its generation as for Put. It may be called several times.
-	// Its error ends the update. It is returned as it is only if the edit has had no effect, and never will.
+	// Its error ends the update. It is returned as it is only if the outcome is Refused.
 	// ErrOutranked asks for another reservation instead.
 	Next func(Reservation) (r Record, generation uint64, err error)
 
@@ -84,33 +83,42 @@ type update struct {
 
 	sent    []*draft       // those of its records that may have taken effect or may yet, from the lowest stamp up
 	settled record.Signed  // the last record that it has seen on a majority
-	refusal error          // the last that Next has returned
+	refusal error          // what Next has returned in the latest attempt
 	ignored []identity.Key // seats that have shown a record which the others disown
 
 	epoch    uint64 // of its latest ballot
+	policy   Stamp  // likewise
 	tried    bool   // it has reserved before
 	searched Stamp  // the history has no earlier attempt up to this record
 }
 
 // Update implements Index.
-func (c *Client) Update(ctx context.Context, bucket Bucket, name Name, edit Edit) (Stamp, error) {
+func (c *Client) Update(ctx context.Context, bucket Bucket, name Name, edit Edit) (Result, error) {
 	u := &update{Client: c, Edit: edit, bucket: bucket, name: name, searched: edit.After}
 	if edit.Resumes != nil {
 		u.ID, u.Unconditional = edit.Resumes.sent.WriteID(), true
 		u.sent = append(u.sent, edit.Resumes.sent)
 		defer c.lanes.resume(fullName{bucket, name})()
 	}
-	leave, err := c.lanes.enter(ctx, name)
+	stamp, err := u.run(ctx)
+	return u.conclude(ctx, stamp, err)
+}
+
+// run makes attempts until one has taken effect, or cannot be followed by another.
+func (u *update) run(ctx context.Context) (Stamp, error) {
+	leave, err := u.lanes.enter(ctx, u.name)
 	if err != nil {
 		return Stamp{}, err
 	}
 	defer leave()
-	u.began = c.lanes.now()
+	u.began = u.lanes.now()
 	began := time.Now()
 	for attempts := 1; attempts <= updateAttempts || time.Since(began) < updatePatience; attempts++ {
 		tried := time.Now()
+		u.refusal = nil
 		stamp, err := u.attempt(ctx)
-		if err != nil && !errors.Is(err, ErrOutranked) && u.Retried && errors.Is(err, u.refusal) {
+		refused := u.refusal != nil && !errors.Is(err, ErrOutranked) && len(u.sent) == 0
+		if refused && u.Retried {
 			stamp, err = u.recall(ctx, record.Top, err)
 		}
 		if !errors.Is(err, ErrOutranked) {
@@ -137,7 +145,7 @@ type ballot struct {
 func (u *update) attempt(ctx context.Context) (_ Stamp, err error) {
 	b, err := u.reserveBallot(ctx)
 	if err != nil {
-		return Stamp{}, u.unsettled(err)
+		return Stamp{}, err
 	}
 	// An update that left the queue and came back would bar the next one's record, and then have to write that back.
 	defer func() { u.lift(ctx, b, errors.Is(err, ErrOutranked)) }()
@@ -162,7 +170,7 @@ func (u *update) attempt(ctx context.Context) (_ Stamp, err error) {
 			return u.repeat(ctx, b, own)
 		}
 		if err := u.writeBack(ctx, b); err != nil {
-			return Stamp{}, u.unsettled(err)
+			return Stamp{}, err
 		}
 	}
 	return u.decide(ctx, b)
@@ -176,7 +184,7 @@ func (u *update) reserveBallot(ctx context.Context) (*ballot, error) {
 		return nil, err
 	}
 	result := b.promised
-	u.epoch = result.Config.Epoch
+	u.epoch, u.policy = result.Config.Epoch, result.Policy
 	u.lanes.setClock(ticketOf(result, b.stamp).Earliest())
 	b.held = quorum.Result[wire.GetReply]{Config: result.Config, Policy: result.Policy, Floor: result.Floor}
 	for _, a := range result.Answers {
@@ -276,7 +284,8 @@ func (u *update) repeat(ctx context.Context, b *ballot, own *draft) (Stamp, erro
 	reservation.Current, reservation.Repeats = Lookup{Record: own.Record, Guest: own.permit != nil}, true
 	r, generation, err := u.Next(reservation)
 	if err != nil {
-		return Stamp{}, u.unsettled(err)
+		u.refusal = err
+		return Stamp{}, err
 	}
 	if !own.Exact { // a trail ends with the latest plain write
 		r.Parent, r.Trail = own.Entry.Stamp, own.NextTrail()
@@ -297,7 +306,7 @@ func (d *draft) repeatsIn(epoch uint64) bool {
 func (u *update) decide(ctx context.Context, b *ballot) (Stamp, error) {
 	current := u.settled.Record
 	if err := u.settled.Understood(); err != nil {
-		return Stamp{}, u.unsettled(err)
+		return Stamp{}, err
 	}
 	stamp, err := u.outcome(ctx, b)
 	switch {
@@ -322,7 +331,7 @@ func (u *update) decide(ctx context.Context, b *ballot) (Stamp, error) {
 	}
 	lookup, err := u.interpret(ctx, u.bucket, u.name, lookupOf(u.settled, b.held), b.held.Floor)
 	if err != nil {
-		return Stamp{}, u.unsettled(err)
+		return Stamp{}, err
 	}
 	if lookup.Record.Entry.Stamp != current.Entry.Stamp { // a closing policy has been replaced meanwhile
 		return Stamp{}, ErrOutranked
@@ -332,7 +341,7 @@ func (u *update) decide(ctx context.Context, b *ballot) (Stamp, error) {
 	r, generation, err := u.Next(reservation)
 	if err != nil {
 		u.refusal = err
-		return Stamp{}, u.unsettled(err)
+		return Stamp{}, err
 	}
 	stamp, err = u.recallBeforeWriting(ctx)
 	if !errors.Is(err, errNoEffect) {
@@ -421,28 +430,16 @@ func (u *update) put(
 	}
 	d, err := u.draft(ctx, u.bucket, r, generation)
 	if err != nil {
-		return Stamp{}, u.unsettled(err)
+		return Stamp{}, err
 	}
 	d.earlier = earlier
 	b.spent, b.ended = true, true
 	u.sent = append(u.sent, d)
 	if b.place != nil {
 		_, err = u.sendInBatch(ctx, d, b.place)
-		return b.stamp, unlessReached(err, u.sent...)
+		return b.stamp, err
 	}
 	d.attempt = &wire.Attempt{Stamp: b.stamp, Ticket: ticketOf(b.promised, b.stamp)}
 	_, err = u.send(ctx, d, d.attempt.Ticket)
-	return b.stamp, unlessReached(err, u.sent...)
+	return b.stamp, err
 }
-
-// unsettled keeps an error from reading as a refusal, while a record that was sent may still take effect.
-func (u *update) unsettled(err error) error {
-	says := func(kind error) bool { return errors.Is(err, kind) }
-	if len(u.sent) == 0 || slices.ContainsFunc(undecided, says) {
-		return err
-	}
-	return fmt.Errorf("%w: the write may have taken effect before this: %s", ErrNoQuorum, err.Error())
-}
-
-// undecided are the errors that say nothing of a write's effect.
-var undecided = []error{ErrOutranked, ErrNoQuorum, context.Canceled, context.DeadlineExceeded}

@@ -218,7 +218,7 @@ func TestAnEditThatIsRepeatedUnderItsIDTakesEffectOnce(t *testing.T) {
 		first, err := s.gw.Update(s.t.Context(), s.Bucket, name("k"), edit)
 		s.want(err, nil)
 		s.want(s.swap(s.gw, "1", "2", nothing), nil)
-		if again, err := s.Gateway("owner").Update(s.t.Context(), s.Bucket, name("k"), edit); err != nil || again != first {
+		if again, err := s.Gateway("owner").Update(s.t.Context(), s.Bucket, name("k"), edit); err != nil || again.Stamp != first.Stamp || !again.Repeated {
 			s.t.Fatal(again, err)
 		}
 		s.expect(s.gw, "k", "2")

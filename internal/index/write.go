@@ -168,19 +168,21 @@ func placeOf(epoch seat.Config, key identity.Key) uint8 {
 }
 
 // Put implements Index.
-func (c *Client) Put(ctx context.Context, bucket Bucket, r Record, generation uint64) (Stamp, error) {
-	r.Lineage = record.Lineage{}
+func (c *Client) Put(ctx context.Context, bucket Bucket, r Record, generation uint64) (Result, error) {
+	r.Lineage = record.Lineage{Write: r.Write}
 	d, err := c.draft(ctx, bucket, r, generation)
 	if err != nil {
-		return Stamp{}, err
+		return Result{Outcome: Refused}, err
 	}
 	if place, batched := c.batcher.places.Peek(r.Entry.Stamp); batched {
 		c.batcher.places.Remove(r.Entry.Stamp)
-		return c.sendInBatch(ctx, d, place)
+		_, err = c.sendInBatch(ctx, d, place)
+	} else {
+		ticket, _ := c.tickets.Peek(r.Entry.Stamp)
+		c.tickets.Remove(r.Entry.Stamp)
+		_, err = c.send(ctx, d, ticket)
 	}
-	ticket, _ := c.tickets.Peek(r.Entry.Stamp)
-	c.tickets.Remove(r.Entry.Stamp)
-	return c.send(ctx, d, ticket)
+	return Result{Outcome: outcomeOf(err, d), Stamp: r.Entry.Stamp}, err
 }
 
 // draft is a record on its way to the seats. It is signed once there is a ticket, from which it takes its provenance.
@@ -235,18 +237,9 @@ func (c *Client) send(ctx context.Context, d *draft, ticket wire.Ticket) (Stamp,
 		if d.Closing != nil { // it may be stored all the same, and nobody would then propose its outcome
 			c.abandoned.Add(closingOf{d.bucket, *d.Closing}, struct{}{})
 		}
-		return Stamp{}, unlessReached(err, d)
+		return Stamp{}, err
 	}
 	return result.Policy, c.noteStored(ctx, d, result.Config, result.Floor)
-}
-
-// unlessReached lets a refusal for room stand alone only if no seat can have any of a write's records.
-func unlessReached(err error, sent ...*draft) error {
-	reached := slices.ContainsFunc(sent, func(d *draft) bool { return d.reached })
-	if reached && errors.Is(err, ErrQuota) && !errors.Is(err, ErrPartlyRefused) {
-		return fmt.Errorf("%w (%w)", err, ErrPartlyRefused)
-	}
-	return err
 }
 
 // noteStored takes a record that a majority has. floor is the highest that they named.

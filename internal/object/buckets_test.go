@@ -305,7 +305,7 @@ func (a aging) Reserve(ctx context.Context, b index.Bucket, name index.Name) (in
 	return reserved, err
 }
 
-func (a aging) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64) (index.Stamp, error) {
+func (a aging) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64) (index.Result, error) {
 	*a.committed = generation
 	return a.Index.Put(ctx, b, r, generation)
 }

@@ -29,16 +29,31 @@ func (g *Gateway) onlyIf(condition Condition) *Gateway {
 	stricter := *g
 	stricter.condition = condition
 	if g.condition != nil {
-		stricter.condition = func(current *Object) error { return cmp.Or(g.condition(current), condition(current)) }
+		stricter.condition = func(current *Object) error {
+			if err := g.condition(current); err != nil {
+				return err
+			}
+			return condition(current)
+		}
 	}
 	return &stricter
 }
+
+// basedOn returns the same gateway, for a write that was decided from more than its condition.
+func (g *Gateway) basedOn(basis func(context.Context, *draft) error) *Gateway {
+	stricter := *g
+	stricter.basis = basis
+	return &stricter
+}
+
+// looksBack reports whether the gateway's writes depend on what they replace.
+func (g *Gateway) looksBack() bool { return g.condition != nil || g.basis != nil }
 
 // change is a write of an object's record.
 type change struct {
 	name       string
 	content    format.Content
-	generation uint64         // as for bucket.Slot.Commit; zero if it names no blocks
+	generation uint64         // as for bucket.Edit; zero if it names no blocks
 	began      time.Time      // of its upload; zero if it had none
 	slot       *bucket.Slot   // from reserveAhead, or nil
 	write      *attempt.Write // the same in each request that makes this very change; nil leaves that to the caller
@@ -51,36 +66,55 @@ type change struct {
 // reserveAhead takes a plain write's first round early. It returns nil for a conditional one, which would hold up other
 // writers for as long as it waited.
 func (b *objects) reserveAhead(ctx context.Context, name string) (*bucket.Slot, error) {
-	if b.g.condition != nil {
+	if b.g.looksBack() {
 		return nil, nil
 	}
 	return b.Reserve(ctx, name)
 }
 
-// commit is the last step of each Put, Copy, CompleteUpload and Delete.
-func (b *objects) commit(ctx context.Context, c change) (_ format.Summary, err error) {
+// errNowVersioned means that a blind write has had no effect, and must be made as a version.
+var errNowVersioned = fmt.Errorf("%w: versioning was switched on during the write", ErrUnavailable)
+
+// commit is the last step of each write that replaces an object or a setting. It returns what has been stored.
+func (b *objects) commit(ctx context.Context, c change) (_ format.Content, err error) {
 	c, err = c.withoutLock().fitted()
 	if err != nil {
-		return format.Summary{}, err
+		return format.Content{}, err
 	}
-	if makesVersion(c.name, b.VersioningAtHand()) || b.g.condition != nil || !c.lock.IsZero() || c.write != nil {
-		return b.swap(ctx, c)
+	id, err := b.writeOf(c)
+	if err != nil {
+		return format.Content{}, err
 	}
-	if c.slot == nil {
-		c.slot, err = b.Reserve(ctx, c.name)
-		if err != nil {
-			return format.Summary{}, err
+	key, isObject := strings.CutPrefix(c.name, format.KindObject)
+	versioned := makesVersion(c.name, b.VersioningAtHand())
+	repeats := isObject && id.WasSent() // an earlier attempt may have made a head, and left its changes unfinished
+	if needsHead := versioned || repeats || b.g.looksBack() || !c.lock.IsZero(); !needsHead {
+		result, err := b.Commit(ctx, bucket.Write{Name: c.name, ID: id, Blind: true, Slot: c.slot, Edit: c.blindly})
+		if err == nil {
+			return b.storedBy(ctx, result, c)
+		}
+		if !errors.Is(err, errNowVersioned) || result.Outcome != index.Refused {
+			return format.Content{}, err
 		}
 	}
-	if makesVersion(c.name, c.slot.Versioning()) {
-		return b.swap(ctx, c)
+	edit := func(d *draft) error { return d.add(ctx, c) }
+	result, err := c.ahead.finish(edit)
+	if errors.Is(err, errLapsed) {
+		result, err = b.editHead(ctx, key, id, edit)
 	}
-	content, generation := c.under(c.slot)
-	err = c.slot.Put(ctx, content, generation)
-	if errors.Is(err, bucket.ErrNowVersioned) {
-		return b.swap(ctx, c)
+	if err != nil {
+		return format.Content{}, err
 	}
-	return content.Summary, err
+	return b.storedBy(ctx, result, c)
+}
+
+// blindly is the change as a blind write. That must not replace a head, which has versions that nothing else has yet.
+func (c change) blindly(s *bucket.Slot, _ *bucket.Record) (format.Content, uint64, error) {
+	if makesVersion(c.name, s.Versioning()) {
+		return format.Content{}, 0, errNowVersioned
+	}
+	content, generation := c.under(s)
+	return content, generation, nil
 }
 
 // fitted returns the change as one record can hold it.
@@ -98,42 +132,6 @@ func (c change) fitted() (change, error) {
 func (c change) under(s *bucket.Slot) (_ format.Content, generation uint64) {
 	return s.DatedBy(c.content, c.began), cmp.Or(c.generation, s.Generation)
 }
-
-// swap is commit for a write that depends on the record which it replaces: it has a condition, makes a version,
-// or must take effect only once.
-func (b *objects) swap(ctx context.Context, c change) (_ format.Summary, err error) {
-	defer func() {
-		if b.g.condition == nil && errors.Is(err, index.ErrInDoubt) { // a conflict is an answer only to a condition
-			err = bucket.Unsettled(index.ErrInDoubt)
-		}
-	}()
-	key := strings.TrimPrefix(c.name, format.KindObject)
-	w, err := b.writeOf(c)
-	if err != nil {
-		return format.Summary{}, err
-	}
-	edit := func(d *draft) error { return d.add(ctx, c) }
-	stored, err := c.ahead.finish(edit)
-	if errors.Is(err, errLapsed) {
-		stored, err = b.editHead(ctx, key, w, edit)
-	}
-	if errors.As(err, new(unmet)) && errors.As(err, new(index.Unproven)) {
-		// The condition's own error would tell the client that no attempt at its request has taken effect.
-		err = errInDoubt
-	}
-	if err != nil || stored.Summary.Name != "" {
-		return stored.Summary, err
-	}
-	if w == nil { // a version that was to be reinstated is there already
-		return c.content.Summary, nil
-	}
-	if w.Presumed { // a new request that was told of success could believe that it holds a lock
-		return format.Summary{}, errInDoubt
-	}
-	return b.storedEarlier(ctx, key, w, c)
-}
-
-var errInDoubt = bucket.Explain(index.ErrInDoubt)
 
 // unmet is the error of a Condition.
 type unmet struct{ error }
@@ -157,20 +155,4 @@ func (b *objects) test(record *bucket.Record) error {
 		return unmet{err}
 	}
 	return nil
-}
-
-// writeOf lets a client's retry find that an earlier attempt has taken effect. The content counts too, so a client that
-// reuses a request's name for another write loses nothing. A copy's does not, as its source may have changed meanwhile.
-func (b *objects) writeOf(c change) (*attempt.Write, error) {
-	request := b.g.Caller.Attempt
-	if c.write != nil || !request.IsNamed() && b.g.condition == nil {
-		return c.write, nil
-	}
-	description := CopyWrite
-	if !c.copies {
-		summary, attributes := c.content.Summary, c.content.Detail.Attributes
-		description = fmt.Sprintf("%q %t %d %x %q", c.name, c.content.Deleted, summary.Size, summary.MD5, attributes)
-	}
-	w, err := request.Write(description)
-	return w, bucket.Explain(err)
 }

@@ -12,6 +12,7 @@ import (
 	"cmp"
 	"context"
 	"crypto/md5"
+	"errors"
 
 	"golang.org/x/sync/errgroup"
 
@@ -22,19 +23,20 @@ import (
 // Copy implements Store.
 func (g *Gateway) Copy(
 	ctx context.Context, source Object, bucketName, key string, attributes Attributes,
-) (Summary, error) {
+) (_ Summary, err error) {
 	b, err := g.open(ctx, bucketName)
 	if err != nil {
 		return Summary{}, err
 	}
+	b, conclude := b.begin()
+	defer conclude(&err)
 	from, name := source.stored, format.KindObject+key
 	keepsKeys, err := b.mayHoldKeysOf(ctx, from)
 	if err != nil {
 		return Summary{}, err
 	}
-	ontoItself := keepsKeys && from.in.ID == b.ID && name == from.Summary.Name
-	if ontoItself {
-		b.g = g.onlyIf(source.isCurrent)
+	if ontoItself := keepsKeys && from.in.ID == b.ID && source.Key == key; ontoItself {
+		b.g = g.basedOn(from.isStillThere)
 		keepsKeys = !source.Unsigned // this is how a member has an object of an earlier release signed
 	}
 	if !keepsKeys {
@@ -55,12 +57,20 @@ func (g *Gateway) Copy(
 		return Summary{}, err
 	}
 	stored, err := b.commit(ctx, c)
-	return public(stored, key), err
+	return public(stored.Summary, key), err
 }
 
-// isCurrent is the Condition of a copy onto itself, which must not bring back contents that have been replaced.
-func (o Object) isCurrent(current *Object) error {
-	if current == nil || current.stored.ID() != o.stored.ID() || !current.stored.Repeats(o.stored.Content) {
+// isStillThere is the basis of a copy onto its own key, which must not bring back contents that have been replaced or
+// deleted. The id by which the source was found, be it none or "null", must name the same version in the head.
+func (source *found) isStillThere(ctx context.Context, d *draft) error {
+	if d.record.Newer != nil {
+		return d.record.Newer
+	}
+	now, err := d.named(ctx, source.asked)
+	if err != nil && !errors.Is(err, ErrNoKey) && !errors.Is(err, ErrNoVersion) {
+		return err
+	}
+	if err != nil || now.ID() != source.ID() || !now.Repeats(source.Content) {
 		return ErrChanged
 	}
 	return nil
@@ -110,7 +120,7 @@ func (b *objects) cloneObject(ctx context.Context, source *found, c *change) (er
 // CopyPart implements Store.
 func (g *Gateway) CopyPart(
 	ctx context.Context, bucketName, key, id string, number int, source Range,
-) (_ Part, copied bool, _ error) {
+) (_ Part, copied bool, err error) {
 	if number < 1 || number > MaxParts {
 		return Part{}, false, ErrInvalidPart
 	}
@@ -118,6 +128,8 @@ func (g *Gateway) CopyPart(
 	if err != nil {
 		return Part{}, false, err
 	}
+	b, conclude := b.begin()
+	defer conclude(&err)
 	extent, isExtent := source.Of.stored.ExtentAt(source.Offset, source.Length)
 	if !isExtent || source.Of.Unsigned { // only its own ETag vouches for an unsigned object's blocks
 		return Part{}, false, nil
@@ -137,7 +149,7 @@ func (g *Gateway) CopyPart(
 	if err != nil {
 		return Part{}, false, err
 	}
-	c.Summary, err = slot.Commit(ctx, c, generation)
+	c, err = b.commitPart(ctx, slot, partName(id, number), c, generation)
 	return partOf(c), err == nil, err
 }
 

@@ -68,18 +68,14 @@ func (h *Holding) Writes(ctx context.Context) (writes []*bucket.Record, _ error)
 
 // CopyOver stores a found setting, or an object that has no versions, in place of what is held.
 func (h *Holding) CopyOver(ctx context.Context, from index.Bucket, found format.Content) error {
+	unchanged := bucket.Still(h.Record.Stamp(), h.Record.Live)
 	if name := found.Summary.Name; strings.HasPrefix(name, format.KindSetting) {
-		_, err := h.in.Update(ctx, name, func(s *bucket.Slot, now *bucket.Record) (format.Content, uint64, error) {
-			if !isStill(now, h.Record.Stamp(), h.Record.Live) {
-				return found, 0, ErrChanged
-			}
-			return found, s.Generation, nil
-		})
+		_, err := h.in.Commit(ctx, bucket.Write{Name: name, Expect: unchanged, Edit: bucket.AsItIs(found), Exclusive: true})
 		return asChanged(err)
 	}
 	return h.copy(ctx, from, found, func(_ context.Context, d *draft, copied format.Content) error {
-		if !isStill(d.record, h.Record.Stamp(), h.Record.Live) {
-			return ErrChanged
+		if err := unchanged(d.slot, d.record); err != nil {
+			return err
 		}
 		return d.addContent(copied, index.Lock{})
 	})
@@ -137,7 +133,9 @@ func (h *Holding) copy(ctx context.Context, from index.Bucket, found format.Cont
 	body, stop := source.Body(ctx, 0, source.Size)
 	defer stop()
 	w := write{name: format.KindObject + h.Key, copies: true, attributes: source.Attributes, body: body}
-	_, err := (&objects{Bucket: h.in.Bucket, g: g}).write(ctx, w)
+	b, conclude := (&objects{Bucket: h.in.Bucket, g: g}).begin()
+	_, err := b.write(ctx, w)
+	conclude(&err)
 	return asChanged(err)
 }
 
@@ -146,7 +144,8 @@ func (h *Holding) Relabel(ctx context.Context, r Reinstatement) error {
 	if err := h.in.switchOn(ctx, !r.Version.Detail.Lock.IsZero()); err != nil {
 		return err
 	}
-	_, err := h.in.editHead(ctx, h.Key, nil, func(d *draft) (err error) {
+	b, conclude := h.in.begin()
+	_, err := b.editHead(ctx, h.Key, nil, func(d *draft) (err error) {
 		version, was, lock := r.Version, r.Over.Detail.Lock, r.Version.Detail.Lock
 		if lock.Mode != was.Mode || lock.Until != was.Until {
 			lock = d.slot.Timed(lock, d.slot.Earliest())
@@ -162,5 +161,6 @@ func (h *Holding) Relabel(ctx context.Context, r Reinstatement) error {
 		}
 		return d.reinstate(ctx, Reinstatement{Version: version, Over: r.Over})
 	})
+	conclude(&err)
 	return asChanged(err)
 }

@@ -3,12 +3,14 @@ package object
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/bucket/attempt"
 	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/wake"
@@ -31,7 +33,7 @@ type Deleted struct {
 func (g *Gateway) DeleteVersions(
 	ctx context.Context, bucketName, key string, ids []string, bypass bool,
 ) ([]Deleted, error) {
-	return g.deleteVersions(ctx, bucketName, key, ids, func(d *draft, batch []string) ([]Deleted, error) {
+	return g.deleteVersions(ctx, bucketName, key, ids, func(d *draft, batch []string) error {
 		return d.delete(ctx, batch, bypass)
 	})
 }
@@ -43,29 +45,28 @@ func orNull(id string) string {
 	return id
 }
 
+// deletion deletes some of a key's versions in its head, and notes their fates in the receipt.
+type deletion func(d *draft, ids []string) error
+
 func (g *Gateway) deleteVersions(
-	ctx context.Context, bucketName, key string, ids []string, edit func(d *draft, batch []string) ([]Deleted, error),
-) ([]Deleted, error) {
+	ctx context.Context, bucketName, key string, ids []string, edit deletion,
+) (all []Deleted, err error) {
 	b, err := g.open(ctx, bucketName)
 	if err != nil {
 		return nil, err
 	}
-	b = b.tidying()
+	b, conclude := b.tidying().begin()
+	defer conclude(&err)
 	b.HasUploads.Store(true) // as in Remove
-	var (
-		all    []Deleted
-		stored format.Content
-	)
+	var stored format.Content
 	for batch := range slices.Chunk(ids, deleteBatch) {
-		var results []Deleted
-		stored, err = b.deleteInHead(ctx, key, func(d *draft) (err error) {
-			results, err = edit(d, batch)
-			return err
-		})
+		stored, err = b.deleteBatch(ctx, key, batch, edit)
 		if err != nil {
 			return nil, err
 		}
-		all = append(all, results...)
+		for _, fate := range stored.Detail.Receipt.Fates {
+			all = append(all, deletedOf(fate))
+		}
 	}
 	if !stored.Deleted && len(stored.Summary.Label.Unfiled) > maxCarried { // each listing would fetch them
 		if _, err := b.editHead(ctx, key, nil, func(*draft) error { return nil }); err != nil {
@@ -75,22 +76,61 @@ func (g *Gateway) deleteVersions(
 	return all, nil
 }
 
+// deletedOf gives a Refusal for a version that stays, as earlier attempts were sought before its fate was decided.
+func deletedOf(fate format.Fate) Deleted {
+	switch fate {
+	case format.FateLocked:
+		return Deleted{Err: Refusal{Cause: ErrLocked}}
+	case format.FateMalformed:
+		return Deleted{Err: Refusal{Cause: ErrBadVersion}}
+	}
+	return Deleted{Marker: fate == format.FateMarkerGone}
+}
+
+// deleteBatch returns the head that it has stored, if any. The receipt has a fate for each id in any case.
+func (b *objects) deleteBatch(ctx context.Context, key string, ids []string, edit deletion) (format.Content, error) {
+	id, err := b.writeID(fmt.Sprintf("delete %q %q", key, ids))
+	if err != nil {
+		return format.Content{}, err
+	}
+	var fates []format.Fate
+	result, err := b.deleteInHead(ctx, key, id, func(d *draft) error {
+		err := edit(d, ids)
+		fates = d.receipt.Fates
+		return err
+	})
+	stored := result.Content
+	switch {
+	case err != nil || len(stored.Detail.Receipt.Fates) == len(ids):
+		return stored, err
+	case !result.Repeated: // there was nothing to write
+		stored.Detail.Receipt.Fates = fates
+	case result.HasContent() && len(ids) == 1: // a head is written only if some version goes
+		stored.Detail.Receipt.Fates = []format.Fate{format.FateGone}
+	default:
+		return stored, errUnshown
+	}
+	return stored, nil
+}
+
 // deleteInHead is editHead for deletions. One of absent versions is written only to shut failed writes out. If the seats
 // have no room for that, the end of their epoch does the same.
-func (b *objects) deleteInHead(ctx context.Context, key string, edit func(*draft) error) (format.Content, error) {
+func (b *objects) deleteInHead(
+	ctx context.Context, key string, id *attempt.Write, edit func(*draft) error,
+) (bucket.Result, error) {
 	var last *draft
-	stored, refusal := b.editHead(ctx, key, nil, func(d *draft) error {
+	result, refusal := b.editHead(ctx, key, id, func(d *draft) error {
 		last = d
 		return edit(d)
 	})
-	if !errors.Is(refusal, index.ErrQuota) || last == nil || !last.idle {
-		return stored, refusal
+	if !errors.Is(bucket.Cause(refusal), index.ErrQuota) || last == nil || !last.idle {
+		return result, refusal
 	}
 	wake.After(ctx, fenceGap)
 	if err := b.Index().Fence(ctx, b.ID, last.slot.Stamp.Epoch()); err != nil {
-		return stored, refusal
+		return result, refusal
 	}
-	return b.editHead(ctx, key, nil, func(d *draft) error {
+	return b.editHead(ctx, key, id, func(d *draft) error {
 		err := edit(d)
 		if err == nil && d.idle {
 			return errNothingToDo
@@ -100,16 +140,17 @@ func (b *objects) deleteInHead(ctx context.Context, key string, edit func(*draft
 }
 
 // delete deletes those of the versions that no lock keeps. If the current one is among them, the next takes its place.
-func (d *draft) delete(ctx context.Context, ids []string, bypass bool) ([]Deleted, error) {
+func (d *draft) delete(ctx context.Context, ids []string, bypass bool) error {
 	if d.record.Newer != nil { // it may hold other versions than these
-		return nil, d.record.Newer
+		return d.record.Newer
 	}
-	results, versions := make([]Deleted, len(ids)), make([]format.Content, len(ids))
+	fates, versions := make([]format.Fate, len(ids)), make([]format.Content, len(ids))
+	d.receipt.Fates = fates
 	var finding errgroup.Group
 	for i, given := range ids {
 		id, err := parseID(given, d.Head)
 		if err != nil {
-			results[i].Err, versions[i].Deleted = err, true
+			fates[i] = format.FateMalformed
 			continue
 		}
 		finding.Go(func() (err error) {
@@ -118,37 +159,46 @@ func (d *draft) delete(ctx context.Context, ids []string, bypass bool) ([]Delete
 		})
 	}
 	if err := finding.Wait(); err != nil {
-		return nil, err
+		return err
 	}
-	hadCurrent := !d.Current.Deleted
+	hadCurrent, someGo := !d.Current.Deleted, false
 	d.idle = true
 	for i, version := range versions {
-		if version.Deleted {
+		if fates[i] == format.FateMalformed {
 			continue
 		}
 		err := d.deleteOne(version, bypass)
-		if err != nil && !errors.Is(err, ErrLocked) {
-			return nil, err
+		switch {
+		case errors.Is(err, ErrLocked):
+			fates[i] = format.FateLocked
+			continue
+		case err != nil:
+			return err
+		case !version.Deleted && version.Summary.IsMarker():
+			fates[i] = format.FateMarkerGone
 		}
-		results[i] = Deleted{Marker: version.Summary.IsMarker(), Err: err}
-		d.idle = d.idle && err != nil
+		someGo, d.idle = true, d.idle && version.Deleted
 	}
 	// The head is written even if the versions are absent. A failed write of one may lie on a single seat, and must not
 	// appear once its deletion has been acknowledged.
-	if !slices.ContainsFunc(results, func(r Deleted) bool { return r.Err == nil }) {
-		return results, errNothingToDo
+	if !someGo {
+		return errNothingToDo
 	}
 	if hadCurrent && d.Current.Deleted && d.record.IsVersioned() {
-		return results, d.uncover(ctx)
+		return d.uncover(ctx)
 	}
-	return results, nil
+	return nil
 }
 
-// deleteOne applies the gateway's condition to the version itself.
+// deleteOne applies the gateway's condition to the version itself. To a client's condition, an absent version is
+// like an absent key: of two clients that delete it, only one is told that it has.
 func (d *draft) deleteOne(version format.Content, bypass bool) error {
-	tested := &bucket.Record{Content: version, Live: true}
+	if version.Deleted && !d.in.g.exclusive {
+		return nil
+	}
+	tested := &bucket.Record{Content: version, Live: !version.Deleted}
 	tested.Summary.Label.Null = d.Null // so that it has the id by which clients know it
-	if err := d.in.test(tested); err != nil {
+	if err := d.in.test(tested); err != nil || version.Deleted {
 		return err
 	}
 	unlocked, err := d.relock(version, index.Lock{}, bypass && !version.Detail.Lock.Hold)

@@ -12,7 +12,6 @@ import (
 	"errors"
 	"fmt"
 	"maps"
-	"slices"
 	"time"
 
 	"keyroute.example/keyroute/internal/bucket"
@@ -36,7 +35,7 @@ var completeWaits = budget.Backoff{First: 200 * time.Millisecond, Max: time.Seco
 
 var (
 	errEnded      = errors.New("the upload has an ending")
-	errOutrun     = fmt.Errorf("%w as its upload was being completed: begin the upload again", ErrConflict)
+	errOutrun     = Unknown{Cause: fmt.Errorf("%w as its upload was being completed: begin the upload again", ErrConflict)}
 	errCompleting = fmt.Errorf("%w: a request to complete the upload has not finished: send the same one again, or abort the upload", ErrUnavailable)
 	errGivenUp    = fmt.Errorf("%w: the upload is gone, but a request to complete it had begun, and may have stored the object or yet do so", ErrUnavailable)
 )
@@ -45,7 +44,7 @@ var (
 func (upload *found) complete(ctx context.Context, asked [32]byte, made *joined, finish func(Upload, []Part) (Attributes, error)) (*format.Completion, error) {
 	about := uploadOf(upload.Content)
 	if made.age >= forgottenAge {
-		return nil, upload.giveUp(ctx, nil)
+		return nil, upload.aside().giveUp(ctx, nil)
 	}
 	var more Attributes
 	if finish != nil {
@@ -81,21 +80,43 @@ func (upload *found) complete(ctx context.Context, asked [32]byte, made *joined,
 		}
 		if stored != nil {
 			done.Result = *stored
+			upload.in.NoteEffect()
 			return done, upload.close(ctx, done)
 		}
 	}
-	// Any other Complete may have made the write since there is an ending.
-	c.write = &attempt.Write{Name: upload.Summary.Name}
-	c.write.MayFollow(slices.MaxFunc([]index.Stamp{chosen.After, upload.Stamp().EpochStart()}, index.Stamp.Compare))
-	done.Result, err = upload.in.commit(ctx, c)
-	if errors.As(err, new(unmet)) || errors.Is(err, index.ErrInDoubt) { // the ending cannot be taken back
-		return nil, cmp.Or(bucket.NeverDenied(upload.giveUp(ctx, knownFailure(err))), errOutrun)
+	c.write = upload.completeID(chosen)
+	stored, err := upload.in.commit(ctx, c)
+	inDoubt := errors.Is(err, index.ErrInDoubt) && upload.in.g.condition != nil
+	if errors.As(err, new(unmet)) || inDoubt { // the ending cannot be taken back
+		upload.in.NoteEffect()
+		if err := upload.giveUp(ctx, knownFailure(err)); err != nil {
+			return nil, err
+		}
+		return nil, errOutrun
+	}
+	if errors.Is(err, ErrDenied) { // a denied request must have changed nothing, and the upload now takes no more parts
+		upload.in.NoteEffect()
 	}
 	if err != nil {
-		return nil, bucket.NeverDenied(err)
+		return nil, err
 	}
+	done.Result = stored.Summary
 	return done, upload.close(ctx, done)
 }
+
+// completeID is the ID of the write that stores the upload's object. Any Complete may have sent it since there is an ending.
+func (upload *found) completeID(chosen format.Ending) *attempt.Write {
+	id := &attempt.Write{Name: upload.Summary.Name}
+	after := chosen.After
+	if began := upload.Stamp().EpochStart(); upload.Live && began.Compare(after) > 0 {
+		after = began
+	}
+	id.MayFollow(after)
+	return id
+}
+
+// aside returns the same upload, for commits that are no effect of the request.
+func (upload *found) aside() *found { return &found{Record: upload.Record, in: upload.in.aside()} }
 
 // repeated is complete for an upload that is not live. One that was given up has no result, though its object may be stored.
 func (upload *found) repeated(ctx context.Context, asked [32]byte) (*format.Completion, error) {
@@ -119,22 +140,15 @@ func (upload *found) completedEarlier(ctx context.Context, asked [32]byte, refus
 	if chosen == nil || chosen.Parts != asked {
 		return nil, refusal
 	}
-	stored, err := b.madeBy(ctx, key, &attempt.Write{Name: upload.Summary.Name})
-	if err != nil {
-		return nil, bucket.NeverDenied(err)
-	}
-	if stored == nil {
+	b.NoteEffect() // whatever fails from here on, a Complete with these parts has begun
+	stored, err := b.recall(ctx, change{name: format.KindObject + key, write: upload.completeID(*chosen)})
+	if errors.Is(err, errNotMade) {
 		return upload.awaitTwin(ctx, *chosen)
 	}
-	record, err := b.Read(ctx, format.KindObject+key)
 	if err != nil {
-		return nil, bucket.NeverDenied(err)
+		return nil, err
 	}
-	version, err := b.lookUp(ctx, headOf(record), stored.Label.ID)
-	if err != nil || version.Deleted || version.Summary.MD5 != stored.MD5 { // it has just been replaced
-		return nil, cmp.Or(bucket.NeverDenied(err), errCompleting)
-	}
-	done := &format.Completion{Parts: asked, Result: *stored, Attributes: maps.Clone(version.Detail.Attributes)}
+	done := &format.Completion{Parts: asked, Result: stored.Summary, Attributes: maps.Clone(stored.Detail.Attributes)}
 	delete(done.Attributes, PartChecksumsAttribute)
 	return done, upload.close(ctx, done)
 }
@@ -167,9 +181,15 @@ func (b *objects) abort(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
+	if chosen == (format.Ending{}) {
+		b.NoteEffect()
+	}
 	switch _, err = upload.await(ctx, chosen); {
 	case errors.Is(err, errCompleting):
-		return cmp.Or(bucket.NeverDenied(upload.giveUp(ctx, nil)), errGivenUp)
+		if err := upload.giveUp(ctx, nil); err != nil {
+			return err
+		}
+		return errGivenUp
 	case err == nil && chosen != format.Ending{}:
 		return ErrNoUpload
 	}
@@ -222,11 +242,11 @@ func (upload *found) completion(ctx context.Context) (*format.Completion, error)
 	return done, nil
 }
 
-// agree writes an ending unless there is one, and returns the one that holds.
+// agree writes an ending unless there is one, and returns the one that holds. That alone stores no object.
 func (upload *found) agree(ctx context.Context, ending format.Ending) (format.Ending, error) {
 	b, name := upload.in, upload.Lookup.Record.Entry.Name.Ending()
 	var earlier index.Lookup
-	_, err := b.UpdateHashed(ctx, name, index.Edit{}, func(s *bucket.Slot) (index.Record, uint64, error) {
+	propose := func(s *bucket.Slot) (index.Record, uint64, error) {
 		if upload.Stamp().Counter < s.Floor() { // the bucket has been deleted and made again
 			return index.Record{}, 0, ErrNoUpload
 		}
@@ -237,7 +257,8 @@ func (upload *found) agree(ctx context.Context, ending format.Ending) (format.En
 		keys, keyID := s.Keys()
 		record, err := format.SealEnding(keys, keyID, name, s.Stamp, ending)
 		return record, s.Generation, bucket.Explain(err)
-	})
+	}
+	_, err := b.Aside().Commit(ctx, bucket.Write{Hash: name, Seal: propose, Exclusive: true})
 	if errors.Is(err, errEnded) {
 		return b.openEnding(ctx, earlier)
 	}
@@ -274,7 +295,7 @@ func (upload *found) await(ctx context.Context, chosen format.Ending) (*format.C
 	for wait, began := time.Duration(0), time.Now(); time.Since(began) < completeGrace; {
 		now, err := upload.in.read(ctx, upload.Summary.Name)
 		if err != nil {
-			return nil, bucket.NeverDenied(err)
+			return nil, err
 		} else if !now.Live {
 			return now.completion(ctx)
 		}
@@ -309,7 +330,7 @@ func (upload *found) close(ctx context.Context, done *format.Completion) error {
 	go func() {
 		ctx, b := context.WithoutCancel(ctx), upload.in.Unawaited()
 		if err := b.Store(ctx, upload.Summary.Name, tombstone); err != nil {
-			closed <- bucket.Unsettled(err)
+			closed <- err
 			return
 		}
 		upload.in.dropParts(ctx, uploadOf(upload.Content).ID)
@@ -333,13 +354,14 @@ func knownFailure(err error) *format.Completion {
 
 // giveUp deletes an upload whose Complete has failed, or seems to have stopped. An earlier result is kept for a repeat.
 func (upload *found) giveUp(ctx context.Context, result *format.Completion) error {
-	_, err := upload.in.Update(ctx, upload.Summary.Name, func(s *bucket.Slot, now *bucket.Record) (format.Content, uint64, error) {
+	end := func(s *bucket.Slot, now *bucket.Record) (format.Content, uint64, error) {
 		tombstone := format.Content{Deleted: true, Detail: format.Detail{Completed: result}}
 		if now.Detail.Completed != nil {
 			tombstone.Detail = now.Detail
 		}
 		return s.Dated(tombstone), s.Generation, nil
-	})
+	}
+	_, err := upload.in.Commit(ctx, bucket.Write{Name: upload.Summary.Name, Edit: end, Exclusive: true})
 	if err == nil {
 		upload.in.dropParts(ctx, uploadOf(upload.Content).ID)
 	}

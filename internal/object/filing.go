@@ -164,8 +164,9 @@ func (f *filing) attempt(ctx context.Context) error {
 		}
 		return nil
 	}
-	err = slot.File(ctx, change.Content, held, head.Lookup.Generation)
-	f.acknowledged = err == nil
+	_, failure := b.Commit(ctx, slot.Bound(change.Content, head.Lookup.Generation, held))
+	f.acknowledged = failure == nil
+	err = bucket.Cause(failure)             // what follows finds the outcome out by reading
 	if errors.Is(err, index.ErrOutranked) { // another gateway is writing the same record
 		return errFileAgain
 	}
@@ -173,7 +174,7 @@ func (f *filing) attempt(ctx context.Context) error {
 		return refusal{ErrLockTooLong, held}
 	}
 	if !errors.Is(err, ErrLocked) {
-		return err
+		return failure
 	}
 	now, readErr := b.Read(ctx, name)
 	switch {
@@ -184,7 +185,7 @@ func (f *filing) attempt(ctx context.Context) error {
 	case now.Stamp() != held.Stamp(): // another gateway has filed it, and perhaps a later change too
 		return errFileAgain
 	case now.Lookup.Record.Lock.IsZero(): // the lock is one seat's word
-		return bucket.Unsettled(err)
+		return failure
 	case isEnding(now.Lookup.Record.Lock, slot.Slowest):
 		time.Sleep(lockEndGap)
 		return errFileAgain
@@ -200,14 +201,16 @@ func isEnding(lock index.Lock, now index.Moment) bool {
 
 // rewrite stores a locked record again under a new stamp. It swaps, as the head may have a later change.
 func (f *filing) rewrite(ctx context.Context) error {
-	stamp, err := f.in.Refile(ctx, f.change.Summary.Name, func(held *bucket.Record, now index.Moment) error {
-		if !held.Live || held.Lookup.Record.Lock.IsZero() || lacksRetention(held, f.change, now) {
-			return errFileAgain
+	again := func(s *bucket.Slot, held *bucket.Record) (format.Content, uint64, error) {
+		if !held.Live || held.Lookup.Record.Lock.IsZero() || lacksRetention(held, f.change, s.Slowest) {
+			return format.Content{}, 0, errFileAgain
 		}
-		return nil
-	})
+		return held.Content, s.Generation, nil
+	}
+	result, err := f.in.Commit(ctx, bucket.Write{Name: f.change.Summary.Name, Edit: again, Exclusive: true})
+	cause := bucket.Cause(err)
 	// A seat refuses it for a lock if a later change has reached that seat first.
-	if errors.Is(err, index.ErrInDoubt) || errors.Is(err, index.ErrOvertaken) || errors.Is(err, ErrLocked) {
+	if errors.Is(cause, index.ErrInDoubt) || errors.Is(cause, index.ErrOvertaken) || errors.Is(cause, ErrLocked) {
 		return errFileAgain
 	}
 	if err != nil {
@@ -215,7 +218,7 @@ func (f *filing) rewrite(ctx context.Context) error {
 	}
 	// A swap also succeeds if a later record says that it was made from this one, which a thief's may.
 	now, err := f.in.Read(ctx, f.change.Summary.Name)
-	if err == nil && now.Stamp() != stamp {
+	if err == nil && now.Stamp() != result.Stamp {
 		return errFileAgain
 	}
 	return err

@@ -48,6 +48,8 @@ type Gateway struct {
 	*transfers
 	reinstated *reinstated // set if its write stores what a rescue has found
 	condition  Condition   // nil for plain writes
+	// basis, if it is set, checks in the head what else the write was decided from.
+	basis func(context.Context, *draft) error
 	// exclusive says that the condition is a caller's, who may take success for proof that its rivals have lost.
 	exclusive bool
 }
@@ -133,10 +135,21 @@ func (g *Gateway) open(ctx context.Context, name string) (*objects, error) {
 	return &objects{Bucket: b, g: g}, err
 }
 
+// begin is bucket.Bucket.Begin. Each request that writes calls it, and defers conclude.
+func (b *objects) begin() (_ *objects, conclude func(*error)) {
+	tallied, conclude := b.Begin()
+	return &objects{Bucket: tallied, g: b.g}, conclude
+}
+
+// aside is bucket.Bucket.Aside.
+func (b *objects) aside() *objects { return &objects{Bucket: b.Aside(), g: b.g} }
+
 // found is a record of an object, an upload or a part.
 type found struct {
 	*bucket.Record
 	in *objects
+	// asked is the id by which a client has named the version. It is empty for the current one.
+	asked string
 	// loose marks a version that no quorum has named.
 	loose bool
 	// early is the first block, if Open has begun to fetch it.

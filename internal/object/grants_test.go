@@ -40,9 +40,9 @@ func (h hooked) Reserve(ctx context.Context, b index.Bucket, name index.Name) (i
 	return h.Index.Reserve(ctx, b, name)
 }
 
-func (h hooked) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64) (index.Stamp, error) {
+func (h hooked) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64) (index.Result, error) {
 	if err := h.hook(&r, false); err != nil {
-		return index.Stamp{}, err
+		return index.Result{}, err
 	}
 	policy, err := h.Index.Put(ctx, b, r, generation)
 	if err == nil {
@@ -51,9 +51,9 @@ func (h hooked) Put(ctx context.Context, b index.Bucket, r index.Record, generat
 	return policy, err
 }
 
-func (h hooked) Update(ctx context.Context, b index.Bucket, name index.Name, edit index.Edit) (index.Stamp, error) {
+func (h hooked) Update(ctx context.Context, b index.Bucket, name index.Name, edit index.Edit) (index.Result, error) {
 	if err := h.hook(nil, false); err != nil {
-		return index.Stamp{}, err
+		return index.Result{}, err
 	}
 	var last *index.Record
 	stamp, err := h.Index.Update(ctx, b, name, indextest.BeforePut(edit, func(r *index.Record) error {

@@ -42,69 +42,81 @@ type draft struct {
 	record *bucket.Record // that it replaces
 	// generation is the oldest in which the blocks that it names were written, or seen in another record.
 	generation uint64
-	awaited    []uint64 // the tokens of the changes that must be filed before the client has its answer
-	addsNoLock bool     // the client has asked for none, so there is none to secure
-	idle       bool     // it is a deletion that has found no version to delete
+	receipt    format.Receipt
+	idle       bool // it is a deletion that has found no version to delete
 	// outlived has the versions whose retention it ends or weakens, as that has run out. Other seats may not agree.
 	outlived []format.VersionID
 }
 
-// editHead replaces an object's head by what edit makes of it, and returns that. w is as for bucket.UpdateOnce.
+// editHead replaces an object's head by what edit makes of it, and finishes the changes that the client waits for.
+// The result has no content if there was nothing to do, or if the edit has gone straight to a version's own record.
 func (b *objects) editHead(
-	ctx context.Context, key string, w *attempt.Write, edit func(*draft) error,
-) (format.Content, error) {
-	var (
-		awaited   []uint64
-		refusable []format.Change
-	)
-	addsNoLock := false
-	stored, err := b.swapHead(ctx, key, w, func(d *draft) error {
-		err := edit(d)
-		awaited, addsNoLock = append(awaited, d.awaited...), d.addsNoLock
-		refusable = slices.DeleteFunc(slices.Clone(d.Changes), func(c format.Change) bool {
-			return !slices.Contains(d.outlived, c.ID())
-		})
-		return err
-	})
+	ctx context.Context, key string, id *attempt.Write, edit func(*draft) error,
+) (bucket.Result, error) {
+	result, err := b.swapHead(ctx, key, id, edit)
 	if errors.Is(err, errNothingToDo) {
-		return stored, nil
+		return result, nil
 	}
-	if err != nil || len(stored.Summary.Label.Unfiled) == 0 {
-		return stored, err
+	if err != nil || len(result.Content.Summary.Label.Unfiled) == 0 {
+		return result, err
 	}
-	all, urgent := format.HeadOf(stored), format.HeadOf(stored)
+	head, receipt := format.HeadOf(result.Content), result.Content.Detail.Receipt
+	if result.Repeated && receipt.IsZero() {
+		receipt = fullReceipt(head)
+	}
 	go func() {
-		if _, err := b.fileChanges(context.WithoutCancel(ctx), all); err != nil {
+		if _, err := b.fileChanges(context.WithoutCancel(ctx), head); err != nil {
 			b.g.Log.Debug("a version stays in its object's record until the next write", "error", err)
 		}
 	}()
-	urgent.Changes = slices.DeleteFunc(urgent.Changes, func(c format.Change) bool {
-		return !slices.Contains(awaited, c.Token)
-	})
-	refused, err := b.fileChanges(ctx, urgent)
-	for _, r := range refused { // the seats' clocks differ
-		err = r
-	}
-	b.mend(ctx, key, refused)
-	for _, change := range urgent.Changes {
-		if err == nil && !addsNoLock {
-			err = b.secureLock(ctx, key, change)
+	return result, b.finish(ctx, head, receipt)
+}
+
+// fullReceipt stands for a receipt that a head lacks, as all do below level.Fourth. It supposes the most that can be left to do.
+func fullReceipt(head format.Head) (receipt format.Receipt) {
+	for _, change := range head.Changes {
+		receipt.Awaited = append(receipt.Awaited, change.Token)
+		if change.Waiver != nil {
+			receipt.Refusable = append(receipt.Refusable, change.Token)
 		}
 	}
-	if err == nil && len(refusable) > 0 {
-		err = b.confirm(ctx, key, refusable)
+	return receipt
+}
+
+// finish does what is left of a write once its head is stored. A repeat does it too, as the first attempt may have stopped here.
+func (b *objects) finish(ctx context.Context, head format.Head, receipt format.Receipt) error {
+	among := func(tokens []uint64) []format.Change {
+		return slices.DeleteFunc(slices.Clone(head.Changes), func(c format.Change) bool { return !slices.Contains(tokens, c.Token) })
+	}
+	awaited, refusable := among(receipt.Awaited), among(receipt.Refusable)
+	head.Changes = awaited
+	refused, err := b.fileChanges(ctx, head)
+	b.mend(ctx, head.Key, refused)
+	for _, r := range refused { // the seats' clocks differ
+		return r
 	}
 	if err != nil {
-		return stored, bucket.Unsettled(err)
+		return err
 	}
-	return stored, nil
+	for _, change := range awaited {
+		if receipt.AddsNoLock {
+			break
+		}
+		if err := b.secureLock(ctx, head.Key, change); err != nil {
+			return err
+		}
+	}
+	if len(refusable) == 0 {
+		return nil
+	}
+	return b.confirm(ctx, head.Key, refusable)
 }
 
 // confirm fails unless changes that other seats could have refused have been made for good. A change leaves the head if a
 // rival takes it back, just as if it had been filed. So the head is written once more, after which no rival can, and the
 // versions' own records must show the changes.
 func (b *objects) confirm(ctx context.Context, key string, changes []format.Change) error {
-	_, err := b.tidying().deleteInHead(ctx, key, func(d *draft) error {
+	_, err := b.tidying().deleteInHead(ctx, key, nil, func(d *draft) error {
 		d.idle = true
 		var reading errgroup.Group
 		for _, change := range changes {
@@ -127,16 +139,16 @@ func (b *objects) confirm(ctx context.Context, key string, changes []format.Chan
 
 // swapHead is the compare-and-swap of editHead. It first files whatever earlier changes stand in its way.
 func (b *objects) swapHead(
-	ctx context.Context, key string, w *attempt.Write, edit func(*draft) error,
-) (format.Content, error) {
+	ctx context.Context, key string, id *attempt.Write, edit func(*draft) error,
+) (bucket.Result, error) {
 	endTurn, err := b.g.turns.take(ctx, b.ID, key)
 	if err != nil {
-		return format.Content{}, bucket.Explain(err)
+		return bucket.Result{}, bucket.Explain(err)
 	}
 	defer endTurn()
 	large := &largeEdit{in: b, key: key}
 	for range maxSwaps {
-		stored, err := b.swapOnce(ctx, key, w, func(d *draft) error {
+		result, err := b.swapOnce(ctx, key, id, func(d *draft) error {
 			if len(d.Changes) > maxCarried {
 				return unfiled{d.Head}
 			}
@@ -154,20 +166,20 @@ func (b *objects) swapHead(
 		}
 		blocked, isBlocked := errors.AsType[unfiled](err)
 		if !isBlocked {
-			return stored, err
+			return result, err
 		}
 		if err := b.settle(ctx, blocked.head); err != nil {
-			return format.Content{}, err
+			return bucket.Result{}, err
 		}
 	}
-	return format.Content{}, errBusyKey
+	return bucket.Result{}, errBusyKey
 }
 
 // swapOnce is one update of the head. If earlier changes block the edit, it files them under its reservation, for which
 // rivals wait. Otherwise a rival could add the next change each time.
 func (b *objects) swapOnce(
-	ctx context.Context, key string, w *attempt.Write, edit func(*draft) error,
-) (format.Content, error) {
+	ctx context.Context, key string, id *attempt.Write, edit func(*draft) error,
+) (bucket.Result, error) {
 	next := func(s *bucket.Slot, current *bucket.Record) (format.Content, uint64, error) {
 		d := b.newDraft(s, current)
 		err := edit(d)
@@ -178,9 +190,9 @@ func (b *objects) swapOnce(
 			d = b.newDraft(s, current)
 			err = edit(d)
 		}
-		return d.Content(), d.generation, err
+		return d.content(), d.generation, err
 	}
-	return b.UpdateOnce(ctx, format.KindObject+key, w, !b.g.exclusive, next)
+	return b.Commit(ctx, bucket.Write{Name: format.KindObject + key, ID: id, Edit: next, Exclusive: b.g.exclusive})
 }
 
 // newDraft leaves out the changes that are known to have been filed.
@@ -188,6 +200,18 @@ func (b *objects) newDraft(s *bucket.Slot, current *bucket.Record) *draft {
 	d := &draft{Head: headOf(current), in: b, slot: s, record: current, generation: s.Generation}
 	d.Changes = slices.DeleteFunc(d.Changes, func(c format.Change) bool { return b.g.filings.done.Contains(c.Token) })
 	return d
+}
+
+// content puts the head together, with its receipt.
+func (d *draft) content() format.Content {
+	c := d.Content()
+	c.Detail.Receipt = d.receipt
+	for _, change := range d.Changes {
+		if slices.Contains(d.outlived, change.ID()) {
+			c.Detail.Receipt.Refusable = append(c.Detail.Receipt.Refusable, change.Token)
+		}
+	}
+	return c
 }
 
 // settle files a head's changes, and takes back those that the seats refuse.
@@ -213,7 +237,7 @@ func (b *objects) takeBack(ctx context.Context, key string, refused refusals) er
 	if len(refused) == 0 {
 		return nil
 	}
-	_, err := b.tidying().swapOnce(ctx, key, nil, func(d *draft) error {
+	_, err := b.aside().tidying().swapOnce(ctx, key, nil, func(d *draft) error {
 		for _, change := range slices.Clone(d.Changes) {
 			r, isRefused := refused[change.Token]
 			if !isRefused {
@@ -232,7 +256,7 @@ func (b *objects) takeBack(ctx context.Context, key string, refused refusals) er
 	return err
 }
 
-// tidying is bucket.Bucket.Tidying.
+// tidying returns the same bucket for writes that only file or delete versions. Those get some room past a full quota.
 func (b *objects) tidying() *objects { return &objects{Bucket: b.Tidying(), g: b.g} }
 
 // takeBack makes the head agree with the seats, and loses no contents in doing so.
@@ -297,7 +321,9 @@ func (d *draft) note(version format.Content) (token uint64) {
 
 // insist is note for a change that the client waits for. Seats enforce a lock only once it has been filed, and a
 // deletion relieves the quota only then.
-func (d *draft) insist(version format.Content) { d.awaited = append(d.awaited, d.note(version)) }
+func (d *draft) insist(version format.Content) {
+	d.receipt.Awaited = append(d.receipt.Awaited, d.note(version))
+}
 
 // push makes a version current, and has the one that was filed.
 func (d *draft) push(version format.Content) {

@@ -7,7 +7,6 @@ import (
 
 	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/bucket/format"
-	"keyroute.example/keyroute/internal/index"
 )
 
 // Holding is what a bucket has under one key, as a client would read it. An undo or a rescue compares that with what
@@ -76,12 +75,6 @@ func (h *Holding) Locate(
 // IsOneVersion reports whether two versions differ at most in what a client can change: their tags and their locks.
 func IsOneVersion(a, b format.Content) bool {
 	return a.HasContentsOf(b) && maps.Equal(a.Detail.Attributes.WithTags(""), b.Detail.Attributes.WithTags(""))
-}
-
-// isStill reports whether nobody has written a name since it had a stamp. Seats drop old tombstones, and a deleted
-// bucket's records.
-func isStill(now *bucket.Record, seen index.Stamp, wasLive bool) bool {
-	return now.Stamp() == seen || now.Stamp().IsZero() && !wasLive
 }
 
 // IsUnchanged reports whether a version is still as it was seen.

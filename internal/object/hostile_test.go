@@ -31,17 +31,17 @@ func (m *meddler) Decide(ctx context.Context, b index.Bucket, c index.Closing, d
 	return m.Index.Decide(ctx, b, c, deleted, generation)
 }
 
-func (m *meddler) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64) (index.Stamp, error) {
+func (m *meddler) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64) (index.Result, error) {
 	if m.onPut != nil {
 		m.onPut(&r)
 	}
 	if m.failFleeting && r.Fleeting {
-		return index.Stamp{}, index.ErrNoQuorum
+		return index.Result{}, index.ErrNoQuorum
 	}
 	return m.Index.Put(ctx, b, r, generation)
 }
 
-func (m *meddler) Update(ctx context.Context, b index.Bucket, name index.Name, edit index.Edit) (index.Stamp, error) {
+func (m *meddler) Update(ctx context.Context, b index.Bucket, name index.Name, edit index.Edit) (index.Result, error) {
 	return m.Index.Update(ctx, b, name, indextest.BeforePut(edit, func(r *index.Record) error {
 		if m.onPut != nil && edit.Resumes == nil {
 			m.onPut(r)

@@ -23,7 +23,6 @@ import (
 
 	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/bucket/format"
-	"keyroute.example/keyroute/internal/index"
 )
 
 var (
@@ -79,7 +78,7 @@ func (e *largeEdit) advance(ctx context.Context, d *draft) (err error) {
 
 // fileCurrent has the current version filed. It ends as an edit that is blocked.
 func (e *largeEdit) fileCurrent(ctx context.Context) error {
-	stored, err := e.in.tidying().swapOnce(ctx, e.key, nil, func(d *draft) error {
+	result, err := e.in.aside().tidying().swapOnce(ctx, e.key, nil, func(d *draft) error {
 		if d.Current.Deleted || d.Filed {
 			return errEditAgain
 		}
@@ -89,50 +88,50 @@ func (e *largeEdit) fileCurrent(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return unfiled{format.HeadOf(stored)}
+	return unfiled{format.HeadOf(result.Content)}
 }
 
 // fileDirectly takes the three steps for a draft's only change.
 func (e *largeEdit) fileDirectly(ctx context.Context, d *draft, change format.Change) error {
 	b := e.in
-	stamp, err := b.FileIf(ctx, change.Content, d.generation, func(held *bucket.Record) error {
+	w := bucket.Write{Name: change.Summary.Name, Exclusive: true}
+	w.Edit = func(*bucket.Slot, *bucket.Record) (format.Content, uint64, error) {
+		return change.Content, d.generation, nil
+	}
+	w.Expect = func(_ *bucket.Slot, held *bucket.Record) error {
 		head, err := b.Read(ctx, format.KindObject+e.key)
 		if err == nil && (head.Stamp() != d.record.Stamp() || held.Stamp() != e.held.Stamp()) {
 			return errEditAgain
 		}
 		return err
-	})
-	if errors.Is(err, index.ErrInDoubt) {
-		return bucket.Unsettled(err)
 	}
+	first, err := b.Commit(ctx, w)
 	if err != nil {
 		return err
 	}
 	if err := e.rewriteHead(ctx, d, change); err != nil {
-		return bucket.Unsettled(err)
+		return err
 	}
-	_, err = b.tidying().FileIf(ctx, change.Content, d.generation, func(held *bucket.Record) error {
+	w.Expect = func(_ *bucket.Slot, held *bucket.Record) error {
 		switch {
 		case isFiled(change, held):
 			return nil
-		case held.Lookup.Record.Recalls(stamp), !held.Live && change.Detail.Lock.IsZero():
+		case held.Lookup.Record.Recalls(first.Stamp), !held.Live && change.Detail.Lock.IsZero():
 			return errFollowed
 		}
 		return errBusyKey // the rival may have decided on the old record
-	})
+	}
+	_, err = b.tidying().Commit(ctx, w)
 	if errors.Is(err, errFollowed) {
-		err = b.secureLock(ctx, e.key, change)
+		return b.secureLock(ctx, e.key, change)
 	}
-	if err != nil {
-		return bucket.Unsettled(err)
-	}
-	return nil
+	return err
 }
 
 // rewriteHead is the second step.
 func (e *largeEdit) rewriteHead(ctx context.Context, d *draft, change format.Change) error {
 	b, before := e.in.tidying(), headOf(d.record)
-	stored, err := b.swapOnce(ctx, e.key, nil, func(now *draft) error {
+	result, err := b.swapOnce(ctx, e.key, nil, func(now *draft) error {
 		if d.Null != nil && now.NullID() == before.NullID() {
 			now.Null = d.Null
 		}
@@ -150,7 +149,7 @@ func (e *largeEdit) rewriteHead(ctx context.Context, d *draft, change format.Cha
 	if err != nil {
 		return err
 	}
-	return b.settle(ctx, format.HeadOf(stored))
+	return b.settle(ctx, format.HeadOf(result.Content))
 }
 
 // mayLag reports whether the head's current version was once an older one, and is to be as its own record says.

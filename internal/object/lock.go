@@ -2,10 +2,12 @@ package object
 
 import (
 	"context"
+	"fmt"
 	"maps"
 	"math/rand/v2"
 	"time"
 
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
@@ -129,7 +131,8 @@ func (g *Gateway) SetLocking(ctx context.Context, bucketName string, retention D
 func (g *Gateway) SetRetention(
 	ctx context.Context, bucketName, key, id string, mode LockMode, until time.Time, bypass bool,
 ) error {
-	return g.changeLock(ctx, bucketName, key, id, func(d *draft, version format.Content) (format.Content, error) {
+	asked := fmt.Sprint("retain ", mode, until.UnixMilli(), bypass)
+	return g.changeLock(ctx, bucketName, key, id, asked, func(d *draft, version format.Content) (format.Content, error) {
 		was := version.Detail.Lock
 		waived := bypass && d.in.IsOwn()
 		if was.Retains(d.slot.Slowest) && mode != was.Mode && !waived { // seats would let governance become compliance
@@ -151,9 +154,10 @@ func (g *Gateway) SetRetention(
 
 // SetHold implements Versions. Only the bucket's owner can end a hold.
 func (g *Gateway) SetHold(ctx context.Context, bucketName, key, id string, on bool) error {
-	return g.changeLock(ctx, bucketName, key, id, func(d *draft, version format.Content) (format.Content, error) {
+	asked := fmt.Sprint("hold ", on)
+	return g.changeLock(ctx, bucketName, key, id, asked, func(d *draft, version format.Content) (format.Content, error) {
 		lock := version.Detail.Lock
-		lock.Hold, d.addsNoLock = on, !on
+		lock.Hold, d.receipt.AddsNoLock = on, !on
 		return d.relock(version, lock, true)
 	})
 }
@@ -161,8 +165,8 @@ func (g *Gateway) SetHold(ctx context.Context, bucketName, key, id string, on bo
 // versionEdit returns what a version is to become.
 type versionEdit func(d *draft, version format.Content) (format.Content, error)
 
-func (g *Gateway) changeLock(ctx context.Context, bucketName, key, id string, edit versionEdit) error {
-	_, err := g.changeVersion(ctx, bucketName, key, id, func(d *draft, version format.Content) (format.Content, error) {
+func (g *Gateway) changeLock(ctx context.Context, bucketName, key, id, asked string, edit versionEdit) error {
+	_, err := g.changeVersion(ctx, bucketName, key, id, asked, func(d *draft, version format.Content) (format.Content, error) {
 		// A thief can switch locking off in the policy, and the owner must still be able to end a hold.
 		if !d.slot.Versioning().Locking && version.Detail.Lock.IsZero() {
 			return version, ErrNoLocking
@@ -198,21 +202,29 @@ func (d *draft) relock(version format.Content, lock index.Lock, override bool) (
 
 // SetTags implements Versions.
 func (g *Gateway) SetTags(ctx context.Context, bucketName, key, id, tags string) (Summary, error) {
-	return g.changeVersion(ctx, bucketName, key, id, func(d *draft, version format.Content) (format.Content, error) {
-		d.addsNoLock = true
+	return g.changeVersion(ctx, bucketName, key, id, "tag "+tags, func(d *draft, version format.Content) (format.Content, error) {
+		d.receipt.AddsNoLock = true
 		version.Detail.Attributes = version.Detail.Attributes.WithTags(tags)
 		return version, nil
 	})
 }
 
-// changeVersion edits a version that is no delete marker.
-func (g *Gateway) changeVersion(ctx context.Context, bucketName, key, id string, edit versionEdit) (Summary, error) {
+// changeVersion edits a version that is no delete marker. asked describes the edit.
+func (g *Gateway) changeVersion(
+	ctx context.Context, bucketName, key, id, asked string, edit versionEdit,
+) (_ Summary, err error) {
 	b, err := g.open(ctx, bucketName)
 	if err != nil {
 		return Summary{}, err
 	}
+	b, conclude := b.begin()
+	defer conclude(&err)
+	write, err := b.writeID(fmt.Sprintf("%q %q %q", key, id, asked))
+	if err != nil {
+		return Summary{}, err
+	}
 	var changed Summary
-	_, err = b.editHead(ctx, key, nil, func(d *draft) error {
+	result, err := b.editHead(ctx, key, write, func(d *draft) error {
 		version, err := d.named(ctx, id)
 		if err != nil {
 			return err
@@ -233,7 +245,28 @@ func (g *Gateway) changeVersion(ctx context.Context, bucketName, key, id string,
 		d.insist(edited)
 		return nil
 	})
-	return changed, err
+	if err != nil || !result.Repeated {
+		return changed, err
+	}
+	return changedEarlier(result, key, id)
+}
+
+// changedEarlier describes the version that an earlier attempt has edited.
+func changedEarlier(result bucket.Result, key, given string) (Summary, error) {
+	if !result.HasContent() {
+		return Summary{}, errUnshown
+	}
+	head := format.HeadOf(result.Content)
+	id, err := parseID(given, head)
+	if given == "" || err == nil && head.IsCurrent(id) {
+		return public(result.Content.Summary, key), nil
+	}
+	version, said := head.Word(id)
+	if !said {
+		return Summary{}, errUnshown
+	}
+	version.Summary.Label.Null = head.Null
+	return public(version.Summary, key), nil
 }
 
 // named is find for an id as clients give it. The version must exist.

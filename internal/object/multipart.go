@@ -6,12 +6,14 @@ import (
 	"crypto/md5"
 	"crypto/sha256"
 	"encoding/hex"
+	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/bucket/format"
 )
 
@@ -56,11 +58,13 @@ func (g *Gateway) openUpload(ctx context.Context, bucketName, id string) (*objec
 }
 
 // CreateUpload starts a multipart upload.
-func (g *Gateway) CreateUpload(ctx context.Context, bucketName, key string, attributes Attributes) (string, error) {
+func (g *Gateway) CreateUpload(ctx context.Context, bucketName, key string, attributes Attributes) (_ string, err error) {
 	b, err := g.open(ctx, bucketName)
 	if err != nil {
 		return "", err
 	}
+	b, conclude := b.begin()
+	defer conclude(&err)
 	if err := b.checkAsked(ctx, attributes); err != nil {
 		return "", err
 	}
@@ -71,7 +75,7 @@ func (g *Gateway) CreateUpload(ctx context.Context, bucketName, key string, attr
 }
 
 // PutPart stores or replaces one part.
-func (g *Gateway) PutPart(ctx context.Context, bucketName, key, id string, number int, body Body) (Part, error) {
+func (g *Gateway) PutPart(ctx context.Context, bucketName, key, id string, number int, body Body) (_ Part, err error) {
 	if number < 1 || number > MaxParts {
 		return Part{}, ErrInvalidPart
 	}
@@ -79,11 +83,24 @@ func (g *Gateway) PutPart(ctx context.Context, bucketName, key, id string, numbe
 	if err != nil {
 		return Part{}, err
 	}
+	b, conclude := b.begin()
+	defer conclude(&err)
 	c, err := b.write(ctx, write{name: partName(id, number), upload: uploadName(id, key), affinity: affinity, body: body})
 	if err != nil {
 		return Part{}, err
 	}
 	return partOf(c), nil
+}
+
+// commitPart stores a part under its slot. A repeat simply stores it again.
+func (b *objects) commitPart(
+	ctx context.Context, slot *bucket.Slot, name string, c format.Content, generation uint64,
+) (format.Content, error) {
+	dated := func(s *bucket.Slot, _ *bucket.Record) (format.Content, uint64, error) {
+		return s.Dated(c), generation, nil
+	}
+	result, err := b.Commit(ctx, bucket.Write{Name: name, Blind: true, Slot: slot, Edit: dated})
+	return result.Content, err
 }
 
 // Uploads lists the unfinished uploads.
@@ -112,11 +129,13 @@ type Completed struct {
 }
 
 // CompleteUpload makes an object that takes over the parts' blocks, unless the upload ends in another way first.
-func (g *Gateway) CompleteUpload(ctx context.Context, bucketName, key, id string, parts []Part, finish func(Upload, []Part) (Attributes, error)) (Completed, error) {
+func (g *Gateway) CompleteUpload(ctx context.Context, bucketName, key, id string, parts []Part, finish func(Upload, []Part) (Attributes, error)) (_ Completed, err error) {
 	b, _, err := g.openUpload(ctx, bucketName, id)
 	if err != nil {
 		return Completed{}, err
 	}
+	b, conclude := b.begin()
+	defer conclude(&err)
 	wanted, request := []string{uploadName(id, key)}, sha256.New()
 	for i, part := range parts {
 		if i > 0 && part.Number <= parts[i-1].Number {
@@ -154,10 +173,20 @@ func (g *Gateway) CompleteUpload(ctx context.Context, bucketName, key, id string
 	if err == nil && (done == nil || done.Parts != asked) {
 		err = ErrNoUpload
 	}
+	if isEndingsWord(err) {
+		return Completed{}, Refusal{Cause: err}
+	}
 	if err != nil {
 		return Completed{}, err
 	}
 	return Completed{Summary: public(done.Result, key), Attributes: done.Attributes}, nil
+}
+
+// isEndingsWord reports whether a Complete is refused for a reason that is given only once the upload's ending has ruled
+// out every Complete with the same parts.
+func isEndingsWord(err error) bool {
+	reasons := []error{ErrNoUpload, ErrInvalidPart, ErrPartTooSmall}
+	return errors.As(err, new(unmet)) || slices.ContainsFunc(reasons, func(r error) bool { return errors.Is(err, r) })
 }
 
 // joined is an object that is made of parts.
@@ -198,11 +227,13 @@ func join(wanted []Part, records []*found) (*joined, error) {
 }
 
 // AbortUpload ends an upload and frees its parts.
-func (g *Gateway) AbortUpload(ctx context.Context, bucketName, key, id string) error {
+func (g *Gateway) AbortUpload(ctx context.Context, bucketName, key, id string) (err error) {
 	b, _, err := g.openUpload(ctx, bucketName, id)
 	if err != nil {
 		return err
 	}
+	b, conclude := b.begin()
+	defer conclude(&err)
 	return b.abort(ctx, uploadName(id, key))
 }
 

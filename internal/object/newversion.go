@@ -4,14 +4,12 @@ package object
 // the new head, and is filed once the client has its answer.
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"strings"
 	"time"
 
 	"keyroute.example/keyroute/internal/bucket"
-	"keyroute.example/keyroute/internal/bucket/attempt"
 	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/index"
@@ -21,23 +19,22 @@ import (
 // writers.
 const aheadPatience = time.Second
 
-// A retry looks for its version among the recent ones first, and then in pages of older ones.
-const recentVersions, olderVersions = 32, 1000
-
 var errLapsed = errors.New("the blocks took too long for the reservation")
 
 // Remove implements Versions.
-func (g *Gateway) Remove(ctx context.Context, bucketName, key string) (Summary, error) {
+func (g *Gateway) Remove(ctx context.Context, bucketName, key string) (_ Summary, err error) {
 	b, err := g.open(ctx, bucketName)
 	if err != nil {
 		return Summary{}, err
 	}
+	b, conclude := b.begin()
+	defer conclude(&err)
 	b.HasUploads.Store(true) // the object's parts may have been left behind, and would keep its blocks
 	stored, err := b.commit(ctx, change{name: format.KindObject + key, content: format.Content{Deleted: true}})
-	if err != nil || !stored.IsMarker() {
+	if err != nil || !stored.Summary.IsMarker() {
 		return Summary{}, err
 	}
-	return public(stored, key), nil
+	return public(stored.Summary, key), nil
 }
 
 // makesVersion reports whether a write of the name does so, if the bucket's versioning is as given.
@@ -52,6 +49,11 @@ func (d *draft) add(ctx context.Context, c change) error {
 	}
 	if err := d.in.test(d.record); err != nil {
 		return err
+	}
+	if basis := d.in.g.basis; basis != nil {
+		if err := basis(ctx, d); err != nil {
+			return err
+		}
 	}
 	content, generation := c.under(d.slot)
 	d.generation = min(d.generation, generation)
@@ -109,63 +111,11 @@ func (d *draft) dropNull() error {
 	return nil
 }
 
-// storedEarlier finds the version that an earlier attempt at the same request has made.
-func (b *objects) storedEarlier(ctx context.Context, key string, w *attempt.Write, c change) (format.Summary, error) {
-	supposed := c.content.Summary
-	supposed.Modified = cmp.Or(c.began, b.g.Now()).UnixMilli()
-	stored, err := b.madeBy(ctx, key, w)
-	switch {
-	case err != nil:
-		return supposed, bucket.Unsettled(err)
-	case stored != nil:
-		return *stored, nil
-	case c.copies: // its source may have had other contents then, so the ETag is unknown
-		return supposed, errInDoubt
-	}
-	return supposed, nil
-}
-
-// madeBy returns nil if what a write has made is no longer there. A version's ID ends in that of its write.
-func (b *objects) madeBy(ctx context.Context, key string, w *attempt.Write) (*format.Summary, error) {
-	id, err := b.WriteID(ctx, w)
-	if err != nil {
-		return nil, err
-	}
-	record, err := b.Read(ctx, format.KindObject+key)
-	if err != nil {
-		return nil, err
-	}
-	if _, err := b.FloorAt(ctx, record); err != nil { // this fetches the policy, if versioning has begun unheard
-		return nil, err
-	}
-	if b.VersioningAtHand().Status == Unversioned {
-		if record.Lookup.Record.WriteID() != id {
-			return nil, nil
-		}
-		return &record.Summary, nil
-	}
-	if err := b.settle(ctx, headOf(record)); err != nil { // that attempt may have failed to file its lock
-		return nil, err
-	}
-	page := Query{Prefix: key, Max: recentVersions}
-	for at := (&position{key: key}); at != nil && at.key == key; page.Max = olderVersions {
-		var rows []versionRow
-		rows, at, err = b.versionRows(ctx, *at, page)
-		for _, row := range rows {
-			stored := row.Summary.Label.ID
-			if row.Key == key && stored == format.NewVersionID(stored.Serial(), uint64(id)) {
-				return &row.Summary, nil
-			}
-		}
-	}
-	return nil, err
-}
-
 // ahead is an edit of a head whose first round is taken while its blocks are still on their way.
 type ahead struct {
 	edit   chan func(*draft) error
 	done   chan struct{}
-	stored format.Content
+	result bucket.Result
 	err    error
 }
 
@@ -196,7 +146,7 @@ func (b *objects) beginAhead(ctx context.Context, c change) (_ *ahead, generatio
 	}
 	go func() {
 		defer close(a.done)
-		a.stored, a.err = b.editHead(ctx, strings.TrimPrefix(c.name, format.KindObject), w, await)
+		a.result, a.err = b.editHead(ctx, strings.TrimPrefix(c.name, format.KindObject), w, await)
 	}()
 	select {
 	case generation = <-reserved:
@@ -207,11 +157,11 @@ func (b *objects) beginAhead(ctx context.Context, c change) (_ *ahead, generatio
 }
 
 // finish carries the edit out. It fails with errLapsed if there is no reservation, or no longer.
-func (a *ahead) finish(edit func(*draft) error) (format.Content, error) {
+func (a *ahead) finish(edit func(*draft) error) (bucket.Result, error) {
 	if a == nil {
-		return format.Content{}, errLapsed
+		return bucket.Result{}, errLapsed
 	}
 	a.edit <- edit
 	<-a.done
-	return a.stored, a.err
+	return a.result, a.err
 }

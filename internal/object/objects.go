@@ -43,11 +43,13 @@ func (f *found) object(key string) Object {
 }
 
 // Put stores an object.
-func (g *Gateway) Put(ctx context.Context, bucketName, key string, attributes Attributes, body Body) (Summary, error) {
+func (g *Gateway) Put(ctx context.Context, bucketName, key string, attributes Attributes, body Body) (_ Summary, err error) {
 	b, err := g.open(ctx, bucketName)
 	if err != nil {
 		return Summary{}, err
 	}
+	b, conclude := b.begin()
+	defer conclude(&err)
 	c, err := b.write(ctx, write{name: format.KindObject + key, refusable: true, attributes: attributes, body: body})
 	return public(c.Summary, key), err
 }

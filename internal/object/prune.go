@@ -21,16 +21,16 @@ func (g *Gateway) Prune(ctx context.Context, bucketName, key string, on Grounds,
 	if on.Each != nil {
 		g = g.onlyIf(on.Each)
 	}
-	return g.deleteVersions(ctx, bucketName, key, ids, func(d *draft, batch []string) ([]Deleted, error) {
+	return g.deleteVersions(ctx, bucketName, key, ids, func(d *draft, batch []string) error {
 		if err := d.checkGrounds(ctx, on); err != nil {
-			return nil, err
+			return err
 		}
 		latest := d.Current.ID()
-		results, err := d.delete(ctx, batch, false)
+		err := d.delete(ctx, batch, false)
 		if uncovered := !d.Current.Deleted && !d.IsCurrent(latest); uncovered {
-			return nil, ErrChanged
+			return ErrChanged
 		}
-		return results, err
+		return err
 	})
 }
 

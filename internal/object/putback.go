@@ -35,9 +35,9 @@ func (p *Past) replace(ctx context.Context, v, over Version, c format.Content) (
 			return began, asChanged(err)
 		}
 	}
-	name := v.stored.Summary.Name
-	_, err = p.in.Update(ctx, name, func(s *bucket.Slot, current *bucket.Record) (format.Content, uint64, error) {
-		if !isStill(current, seen, over.Stands()) || makesVersion(name, s.Versioning()) {
+	w := bucket.Write{Name: v.stored.Summary.Name, Expect: bucket.Still(seen, over.Stands()), Exclusive: true}
+	w.Edit = func(s *bucket.Slot, _ *bucket.Record) (format.Content, uint64, error) {
+		if makesVersion(w.Name, s.Versioning()) {
 			return c, 0, ErrChanged
 		}
 		if began.IsZero() {
@@ -47,7 +47,8 @@ func (p *Past) replace(ctx context.Context, v, over Version, c format.Content) (
 			return s.Dated(c), s.Generation, nil
 		}
 		return s.Dated(c), v.Generation, nil // in which the seats still kept its blocks
-	})
+	}
+	_, err = p.in.Commit(ctx, w)
 	return began, asChanged(err)
 }
 
@@ -93,8 +94,9 @@ func (h *Holding) Cover(ctx context.Context, version format.Content, generation 
 
 // edit changes the head if no version has been made since h was read, and the current one is the same. It cannot go by
 // the stamp, as a head is also rewritten just to file its changes. h then follows the edit.
-func (h *Holding) edit(ctx context.Context, generation uint64, edit func(*draft) error) (began time.Time, _ error) {
-	stored, err := h.in.editHead(ctx, h.Key, nil, func(d *draft) error {
+func (h *Holding) edit(ctx context.Context, generation uint64, edit func(*draft) error) (began time.Time, err error) {
+	b, conclude := h.in.begin()
+	result, err := b.editHead(ctx, h.Key, nil, func(d *draft) error {
 		if d.Serial > max(h.Serial, 1) || !IsUnchanged(d.Current, h.Current) {
 			return ErrChanged
 		}
@@ -105,8 +107,9 @@ func (h *Holding) edit(ctx context.Context, generation uint64, edit func(*draft)
 		}
 		return err
 	})
-	if stored.Summary.Name != "" {
-		h.Head = format.HeadOf(stored)
+	if result.HasContent() {
+		h.Head = format.HeadOf(result.Content)
 	}
+	conclude(&err)
 	return began, asChanged(err)
 }

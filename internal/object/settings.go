@@ -59,16 +59,18 @@ func (b *objects) setting(ctx context.Context, name string) (s Configured, polic
 func mayConfigure(name string, guest bool) bool { return !guest || name != RulesSetting }
 
 // Configure implements Store.
-func (g *Gateway) Configure(ctx context.Context, bucketName, name, value string) error {
+func (g *Gateway) Configure(ctx context.Context, bucketName, name, value string) (err error) {
 	b, err := g.open(ctx, bucketName)
 	if err != nil {
 		return err
 	}
+	b, conclude := b.begin()
+	defer conclude(&err)
 	if !mayConfigure(name, !b.IsOwn()) {
 		return fmt.Errorf("%w: only the bucket's owner can change this", ErrDenied)
 	}
 	if value == "" {
-		err = b.Erase(ctx, format.KindSetting+name)
+		_, err = b.commit(ctx, change{name: format.KindSetting + name, content: format.Content{Deleted: true}})
 	} else {
 		empty := Body{Reader: strings.NewReader("")}
 		_, err = b.write(ctx, write{name: format.KindSetting + name, attributes: Attributes{name: value}, body: empty})

@@ -35,7 +35,7 @@ var (
 	ErrBucketExists = bucket.ErrBucketExists
 	ErrNotEmpty     = bucket.ErrNotEmpty
 	ErrNoKey        = errors.New("the key does not exist")
-	ErrChanged      = errors.New("the object has changed since it was read")
+	ErrChanged      = bucket.ErrChanged
 	ErrConflict     = bucket.ErrConflict
 	ErrNoUpload     = errors.New("the upload does not exist")
 	ErrInvalidPart  = errors.New("a part is missing or has another ETag")
@@ -52,6 +52,23 @@ var (
 func LacksRoom(err error) bool {
 	return errors.Is(err, ErrNoSpace) || errors.Is(err, index.ErrPartlyRefused)
 }
+
+// A write that fails has one of three kinds of error. An Unknown says that it may have taken effect. A Refusal says that
+// no attempt at it has, or will. Any other says so only of the present attempt.
+type (
+	Unknown = bucket.Unknown
+	Refusal = bucket.Refusal
+)
+
+// The outcomes of a write.
+const (
+	OutcomeUnknown = index.Unknown
+	OutcomeApplied = index.Applied
+	OutcomeRefused = index.Refused
+)
+
+// OutcomeOf returns the outcome that a write's error stands for.
+var OutcomeOf = bucket.OutcomeOf
 
 // What package s3 needs of package bucket, as it reaches storage only through this one.
 type (
@@ -181,8 +198,10 @@ type Store interface {
 	Open(ctx context.Context, bucket, key string, wanted func(Object) (offset, length int64)) (Object, error)
 	Put(ctx context.Context, bucket, key string, attributes Attributes, body Body) (Summary, error)
 	// Copy stores a version that Stat returned under another name, or the same one. Under the same one, it fails
-	// with ErrChanged unless that version is still current.
+	// with ErrChanged unless the id by which the source was found still names that version.
 	Copy(ctx context.Context, source Object, bucket, key string, attributes Attributes) (Summary, error)
+	// EarlierCopy returns what an earlier attempt at the caller's request has made by Copy, or nil. It needs no source.
+	EarlierCopy(ctx context.Context, bucket, key string) (*Object, error)
 	// Delete succeeds if the key is absent.
 	Delete(ctx context.Context, bucket, key string) error
 	List(ctx context.Context, bucket string, query Query) (Page, error)
@@ -213,6 +232,3 @@ type (
 
 // NewAttempts keeps its notes in a directory, unless that is empty.
 var NewAttempts = attempt.NewLog
-
-// CopyWrite describes the write of a Copy to its Attempt.
-const CopyWrite = "copy"

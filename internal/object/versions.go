@@ -123,10 +123,10 @@ func (record *found) version(ctx context.Context, key, id string) (Object, error
 	if version.Deleted {
 		return Object{}, cmp.Or(record.Newer, ErrNoVersion)
 	}
-	if record.Live && !record.IsVersioned() && record.HasContentsOf(version) {
-		return record.current(key) // so that a copy onto itself cannot bring it back once it has been replaced
+	if record.Live && !record.IsVersioned() && record.HasContentsOf(version) { // it has no version id to show
+		return (&found{Record: record.Record, in: b, asked: id}).current(key)
 	}
-	f := &found{Record: &bucket.Record{Content: version, Lookup: record.Lookup, Live: true}, in: b}
+	f := &found{Record: &bucket.Record{Content: version, Lookup: record.Lookup, Live: true}, in: b, asked: id}
 	f.Summary.Label.Null = head.Null
 	return f.current(key)
 }
@@ -164,7 +164,7 @@ func (b *objects) lookUp(ctx context.Context, head format.Head, id format.Versio
 	// The change may be a true one whose writer has stopped. Only the seats can tell, by taking it or refusing it.
 	head.Changes = []format.Change{*head.Change(id)}
 	_, err = b.fileChanges(ctx, head)
-	if errors.Is(err, ErrDenied) || LacksRoom(err) {
+	if errors.Is(bucket.Cause(err), ErrDenied) || LacksRoom(err) {
 		return version, nil
 	}
 	if err == nil {

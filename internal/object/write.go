@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -41,28 +42,59 @@ type write struct {
 }
 
 // write stores the blocks and then the record. Nothing is visible until the whole body has been checked.
-func (b *objects) write(ctx context.Context, w write) (_ format.Content, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer func() {
-		if LacksRoom(err) { // parts that were left behind may be taking the room
-			b.HasUploads.Store(true)
-			wake.Signal(b.g.crowded)
-		}
-		if errors.Is(err, block.ErrQuota) && b.VersioningAtHand().Status != Unversioned {
-			err = fmt.Errorf("%w. This bucket's old versions count too, until they are deleted by their ids", err)
-		}
-	}()
-	if err := b.checkAsked(ctx, w.attributes); err != nil {
-		return format.Content{}, err
-	}
-	began := b.g.Now().Add(-b.g.Caller.Place.Age())
+func (b *objects) write(ctx context.Context, w write) (format.Content, error) {
 	key := block.NewUploadKey(b.g.Device)
 	s := format.Segment{Upload: key.ID, Key: seal.NewKey(), Size: w.body.Size}
 	s.Stretched = s.Size > format.Stretch
 	signer := identity.Generate()
 	s.Signer, s.Mark = signer.Key(), b.g.mark(signer.Key())
-	u := &writing{in: b, write: w, segment: s, signer: signer, uploadKey: key, digests: newDigester(), abandon: cancel}
+	u := &writing{in: b, write: w, segment: s, signer: signer, uploadKey: key, digests: newDigester()}
+	u.began = b.g.Now().Add(-b.g.Caller.Place.Age())
+	stored, err := u.run(ctx)
+	if LacksRoom(err) { // parts that were left behind may be taking the room
+		b.HasUploads.Store(true)
+		wake.Signal(b.g.crowded)
+	}
+	if errors.Is(err, block.ErrQuota) && b.VersioningAtHand().Status != Unversioned {
+		err = fmt.Errorf("%w. This bucket's old versions count too, until they are deleted by their ids", err)
+	}
+	if u.mayBeRefusedForItself(err) {
+		return u.recall(ctx, err)
+	}
+	return stored, err
+}
+
+// mayBeRefusedForItself reports whether a PUT has been refused before anybody looked for an earlier attempt at it.
+func (u *writing) mayBeRefusedForItself(err error) bool {
+	refusals := []error{ErrNoSpace, ErrDenied, ErrNoBucket, ErrNoLocking, ErrLockTooLong}
+	refused := slices.ContainsFunc(refusals, func(r error) bool { return errors.Is(err, r) })
+	return refused && !errors.As(err, new(Refusal)) && u.refusable && u.in.g.Caller.Attempt.MayRepeat()
+}
+
+// recall returns what an earlier attempt has stored, or else the refusal. The write's ID depends on its whole body.
+func (u *writing) recall(ctx context.Context, refusal error) (format.Content, error) {
+	if !u.described {
+		if _, err := io.Copy(u.digests, u.body.Reader); err != nil {
+			return format.Content{}, refusal
+		}
+		if err := u.describe(); err != nil {
+			return format.Content{}, refusal
+		}
+	}
+	stored, err := u.in.recall(ctx, change{name: u.name, content: u.content, began: u.began}.withoutLock())
+	if errors.Is(err, errNotMade) {
+		return format.Content{}, refusal
+	}
+	return stored, err
+}
+
+func (u *writing) run(ctx context.Context) (_ format.Content, err error) {
+	ctx, u.abandon = context.WithCancel(ctx)
+	defer u.abandon()
+	b := u.in
+	if err := b.checkAsked(ctx, u.attributes); err != nil {
+		return format.Content{}, err
+	}
 	if err := u.begin(ctx); err != nil {
 		return format.Content{}, err
 	}
@@ -81,15 +113,13 @@ func (b *objects) write(ctx context.Context, w write) (_ format.Content, err err
 		}
 	}
 	u.content.Detail.Segments = u.digests.describe(u.segment)
-	if w.upload == "" {
-		u.content.Summary, err = b.commit(ctx, change{
-			name: w.name, content: u.content, generation: u.generation, began: began, slot: u.slot, ahead: u.ahead,
-			copies: w.copies,
-		})
-	} else {
-		u.content.Summary, err = u.slot.Commit(ctx, u.content, u.generation)
+	if u.upload != "" {
+		return b.commitPart(ctx, u.slot, u.name, u.content, u.generation)
 	}
-	return u.content, err
+	return b.commit(ctx, change{
+		name: u.name, content: u.content, generation: u.generation, began: u.began, slot: u.slot, ahead: u.ahead,
+		copies: u.copies,
+	})
 }
 
 // writing is a write under way. Its version is reserved once its body has ended, while its last blocks are
@@ -98,6 +128,7 @@ type writing struct {
 	write
 	in      *objects
 	abandon func()
+	began   time.Time
 
 	segment    format.Segment
 	signer     identity.Secret
@@ -108,6 +139,7 @@ type writing struct {
 	only       []byte       // the sealed body, if it is one block
 
 	content   format.Content // set once the body has ended
+	described bool           // it has been set
 	reserving errgroup.Group
 	// These are set once reserving has ended well.
 	slot    *bucket.Slot // see reserveAhead
@@ -253,7 +285,7 @@ func (u *writing) storeBlocks(ctx context.Context) error {
 	if n, err := io.ReadFull(body, make([]byte, 1)); n > 0 || !errors.Is(err, io.EOF) {
 		return fmt.Errorf("reading the body: %w", cmp.Or(err, errors.New("it is longer than declared")))
 	}
-	if err := u.endBody(ctx, u.digests.sum()); err != nil {
+	if err := u.endBody(ctx); err != nil {
 		return err
 	}
 	err := ahead.finish()
@@ -261,9 +293,10 @@ func (u *writing) storeBlocks(ctx context.Context) error {
 	return err
 }
 
-// endBody has the body checked, and starts to reserve the version.
-func (u *writing) endBody(ctx context.Context, md5 [16]byte) (err error) {
+// describe has the body checked once it has ended, and sets the content.
+func (u *writing) describe() (err error) {
 	var more Attributes
+	md5 := u.digests.sum()
 	if u.body.Finish != nil {
 		if more, err = u.body.Finish(md5); err != nil {
 			return err
@@ -272,6 +305,15 @@ func (u *writing) endBody(ctx context.Context, md5 [16]byte) (err error) {
 	u.content = format.Content{Summary: format.Summary{Size: u.segment.Size, MD5: md5}, Detail: format.Detail{Attributes: merged(u.attributes, more)}}
 	if b := u.in; !b.IsOwn() {
 		u.content.Summary.Guest = format.TagOf(b.g.member)
+	}
+	u.described = true
+	return nil
+}
+
+// endBody starts to reserve the version, if the body is sound.
+func (u *writing) endBody(ctx context.Context) error {
+	if err := u.describe(); err != nil {
+		return err
 	}
 	u.reserving.Go(func() error {
 		err := u.reserve(ctx)

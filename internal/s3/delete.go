@@ -63,9 +63,12 @@ func (d *deletion) check() error {
 	return checkVersion(*d.VersionID, true)
 }
 
-// isFinal reports whether a delete was refused for a reason of its own, which a retry would not change.
-func isFinal(err error) bool {
-	final := []error{refusal.Precondition, object.ErrNoKey, object.ErrLocked, object.ErrBadVersion, object.ErrConflict}
+// isFinal reports whether a delete has failed for a reason of its own, which a retry would not change.
+func (d *deletion) isFinal(err error) bool {
+	if object.OutcomeOf(err) == object.OutcomeUnknown {
+		return d.ETag != nil && errors.Is(err, object.ErrConflict)
+	}
+	final := []error{refusal.Precondition, object.ErrNoKey, object.ErrLocked, object.ErrBadVersion}
 	return slices.ContainsFunc(final, func(reason error) bool { return errors.Is(err, reason) })
 }
 
@@ -81,7 +84,7 @@ func (r *request) deleteStep(ctx context.Context, deletions ...*deletion) (err e
 	} else {
 		err = r.deleteVersions(ctx, store, deletions)
 	}
-	if len(deletions) == 1 && isFinal(err) {
+	if len(deletions) == 1 && first.isFinal(err) {
 		first.refused, err = err, nil
 	}
 	if err == nil { // the steps of one key take turns, and could fail one after another for hours
@@ -130,6 +133,7 @@ func (r *request) deleteObjects(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	r.sentInTime = r.x.Client.StillWaits() == nil
 	return r.ok(d)
 }
 
@@ -158,6 +162,9 @@ func (d *document) deletion(ctx context.Context, o *deletion) {
 	}
 	if o.refused != nil {
 		why := refusal.Of(ctx, o.refused)
+		if object.OutcomeOf(o.refused) == object.OutcomeUnknown {
+			why = refusal.Conflict.Because("%v", o.refused)
+		}
 		d.text("Code", why.Code)
 		d.text("Message", why.Message)
 	} else if o.result.Marker {
@@ -203,7 +210,7 @@ func (r *request) deleteAll(ctx context.Context, deletions []*deletion) error {
 		if err != nil && !object.LacksRoom(err) { // only an absent key's delete needs room, and the others free some
 			failed.Store(true)
 		}
-		if !errors.Is(err, object.ErrDenied) {
+		if object.OutcomeOf(err) != object.OutcomeRefused {
 			effect.Store(true)
 		}
 		return err
@@ -225,8 +232,8 @@ func (r *request) deleteAll(ctx context.Context, deletions []*deletion) error {
 		})
 	}
 	err := group.Wait()
-	if errors.Is(err, object.ErrDenied) && effect.Load() {
-		return refusal.Overdue.Because("access ended during the batch, and some of its keys may have been deleted")
+	if object.OutcomeOf(err) == object.OutcomeRefused && effect.Load() { // some of its keys may have been deleted
+		return object.Unknown{Cause: err}
 	}
 	return err
 }

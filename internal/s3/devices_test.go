@@ -74,18 +74,20 @@ func (d *desk) ReserveInBatch(ctx context.Context, b index.Bucket, name index.Na
 	return d.Reserve(ctx, b, name) // these seats make no difference
 }
 
-func (d *desk) Update(ctx context.Context, b index.Bucket, name index.Name, edit index.Edit) (index.Stamp, error) {
+func (d *desk) Update(ctx context.Context, b index.Bucket, name index.Name, edit index.Edit) (index.Result, error) {
 	next := edit.Next
 	edit.Next = func(reserved index.Reservation) (index.Record, uint64, error) {
 		d.afterReserve()
 		return next(reserved)
 	}
 	d.beforeReserve()
-	stamp, err := d.Index.Update(ctx, b, name, edit)
+	result, err := d.Index.Update(ctx, b, name, edit)
 	if err == nil && d.afterUpdate != nil {
-		err = d.afterUpdate()
+		if err := d.afterUpdate(); err != nil {
+			return index.Result{}, err
+		}
 	}
-	return stamp, err
+	return result, err
 }
 
 func (d *desk) Get(ctx context.Context, b index.Bucket, name index.Name) (index.Lookup, error) {

@@ -108,3 +108,5 @@ type noRules struct{ object.Store }
 func (noRules) Expiry(context.Context, string) func(object.Object) lifecycle.Due {
 	return object.NeverDue
 }
+
+func (noRules) EarlierCopy(context.Context, string, string) (*object.Object, error) { return nil, nil }

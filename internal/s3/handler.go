@@ -125,6 +125,8 @@ type request struct {
 
 	// answering is set once the status line is beyond recall.
 	answering bool
+	// sentInTime is set if the client still waited as a long answer began. It may read that and leave before the request ends.
+	sentInTime bool
 }
 
 func (h *handler) ServeHTTP(w http.ResponseWriter, hr *http.Request) {
@@ -139,10 +141,10 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, hr *http.Request) {
 	if err == nil && !r.w.Given() {
 		err = errUnanswered
 	}
-	code := "OK"
+	code, cause := "OK", err
 	var failure *refusal.Error
 	if err != nil {
-		failure = refusal.Of(ctx, err)
+		failure = r.failureOf(ctx, err)
 		code = failure.Code
 		h.logFailure(r, failure)
 		if failure.Status >= http.StatusServiceUnavailable && code != refusal.SlowDown.Code {
@@ -153,7 +155,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, hr *http.Request) {
 			err = nil
 		}
 	}
-	r.endAttempt(failure)
+	r.endAttempt(cause, failure)
 	h.requests.WithLabelValues(r.op, code).Inc()
 	h.seconds.WithLabelValues(r.op).Observe(time.Since(start).Seconds())
 	if err != nil && !errors.As(err, new(reportedError)) {
@@ -182,6 +184,7 @@ func (h *handler) serve(ctx context.Context, r *request) (err error) {
 		return err
 	}
 	r.op = op.name
+	r.attempt = h.beginAttempt(r, op)
 	if err = h.shutOut(); err != nil {
 		return refusal.AccessDenied.Because("%v", err)
 	}
@@ -191,7 +194,6 @@ func (h *handler) serve(ctx context.Context, r *request) (err error) {
 	r.keyHolds = func() error { return h.auth.StillHolds(r.signer.Key) }
 	r.x.Client.Confirm = r.confirm
 	r.awaitRoom = func(size int64) error { return h.rooms.await(ctx, r.signer.Key.ID, size) }
-	r.attempt = h.beginAttempt(r, op)
 	r.entry = r.x.Place.Claim(r.claim())
 	for again := true; again; {
 		again, err = h.try(ctx, r, op)

@@ -56,7 +56,7 @@ func (r *request) keepAlive() {
 
 func (r *request) endPatientAnswer(ctx context.Context, d *document, failure error) error {
 	if failure != nil {
-		d = r.errorDocument(refusal.Of(ctx, failure))
+		d = r.errorDocument(r.failureOf(ctx, failure))
 	}
 	// Amazon's SDKs read the Error, and some would take a broken answer for a success. Other clients read only the
 	// status, or only as far as the document's end. None can be trusted to look for it after a batch delete.

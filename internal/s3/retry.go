@@ -1,24 +1,15 @@
 package s3
 
 import (
-	"errors"
 	"fmt"
 	"maps"
 	"net/http"
-	"slices"
 	"strconv"
 	"strings"
 
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/s3/refusal"
 )
-
-// errSourceInDoubt takes the place of a refusal, which would say that no attempt at the copy has had an effect.
-var errSourceInDoubt = fmt.Errorf("%w: the source is not as the request demands, "+
-	"but an earlier attempt at it may have made the copy", object.ErrConflict)
-
-// outcomes are the refusals that tell a client what has become of its write.
-var outcomes = []int{http.StatusNotFound, http.StatusConflict, http.StatusPreconditionFailed}
 
 // beginAttempt returns nil for a request that may safely be taken for a new one.
 func (h *handler) beginAttempt(r *request, op *operation) *object.Attempt {
@@ -28,7 +19,7 @@ func (h *handler) beginAttempt(r *request, op *operation) *object.Attempt {
 	target := fmt.Sprintf("%q %s %q %q %q", r.signer.Key.ID, r.op, r.bucket, r.key, r.Header.Get("X-Amz-Copy-Source"))
 	invocation := r.Header.Get("Amz-Sdk-Invocation-Id")
 	if invocation != "" {
-		return h.attempts.Named(target+invocation, attemptNumber(r.Header.Get("Amz-Sdk-Request")))
+		return h.attempts.Named(target+invocation, attemptNumber(r.Header))
 	}
 	conditions := r.conditionHeaders()
 	if len(conditions) == 0 && r.op != "DeleteObjects" { // whose conditions are in its body
@@ -46,35 +37,42 @@ func (r *request) conditionHeaders() http.Header {
 	return conditions
 }
 
-// attemptNumber reads a header such as "attempt=2; max=3". It gives 0 if there is no number.
-func attemptNumber(header string) int {
-	_, rest, _ := strings.Cut(header, "attempt=")
+// attemptNumber counts from 1, and is 0 if the client gives no number. Most SDKs send "attempt=2; max=3". Older ones for
+// Java send "1/…", with the number of attempts before this one.
+func attemptNumber(header http.Header) int {
+	_, rest, _ := strings.Cut(header.Get("Amz-Sdk-Request"), "attempt=")
 	digits, _, _ := strings.Cut(rest, ";")
-	number, _ := strconv.Atoi(strings.TrimSpace(digits))
-	return number
+	if number, err := strconv.Atoi(strings.TrimSpace(digits)); err == nil {
+		return number
+	}
+	digits, _, _ = strings.Cut(header.Get("Amz-Sdk-Retry"), "/")
+	if earlier, err := strconv.Atoi(digits); err == nil {
+		return earlier + 1
+	}
+	return 0
 }
 
-// endAttempt takes the failure that the request has been answered with, if any.
-func (r *request) endAttempt(failure *refusal.Error) {
+// endAttempt takes the request's error, and the failure that it has been answered with. Both are nil if it has succeeded.
+func (r *request) endAttempt(err error, failure *refusal.Error) {
 	if r.attempt == nil {
 		return
 	}
-	answered := failure == nil || slices.Contains(outcomes, failure.Status)
-	if !answered && !r.attempt.IsNamed() && !r.attempt.MayRepeat() { // no attempt but this one is in question
-		answered = failure.Status < http.StatusInternalServerError
-	}
-	answered = answered && r.x.Client.StillWaits() == nil
+	// After any other answer, the client cannot know what has become of its request, and may send it again.
+	told := failure == nil || failure.Status < refusal.ClientGone.Status || failure.Status == http.StatusInsufficientStorage
+	answered := told && (r.sentInTime || r.x.Client.StillWaits() == nil)
 	if answered && !r.attempt.IsNamed() { // a crash must not find the note gone and the answer unsent
 		answered = http.NewResponseController(r.w).Flush() == nil
 	}
-	r.attempt.End(answered)
+	outcome := object.OutcomeOf(err)
+	if r.answering && err != nil { // it may have failed only to send its success
+		outcome = object.OutcomeUnknown
+	}
+	r.attempt.End(outcome, answered)
 }
 
-// unlessRepeated keeps a copy from being refused for its source, if an earlier attempt may have found that as it was.
-func (r *request) unlessRepeated(err error) error {
-	refused := errors.Is(err, refusal.Precondition) || errors.Is(err, object.ErrNoKey)
-	if refused && r.attempt.MayRepeat() && len(r.conditionHeaders()) > 0 {
-		return errSourceInDoubt
-	}
-	return err
+// repeatsWithLostKey reports whether a write's access key is unknown, although an SDK says that it has sent the write before.
+// The key may have been removed since. The request cannot be believed, so nothing is looked up or noted for it.
+func (r *request) repeatsWithLostKey(failure *refusal.Error) bool {
+	writes := r.Method != http.MethodGet && r.Method != http.MethodHead
+	return writes && failure.Code == refusal.UnknownKey.Code && attemptNumber(r.Header) > 1
 }

@@ -81,7 +81,8 @@ func TestARetriedCopyIsNotRefusedForItsChangedSource(t *testing.T) {
 	b.expect(200, "PUT", "/box/source", "second")
 	equal(t, "ETag", copyAs(200, "one", "2", "If-None-Match", "*"), made)
 	a.holds("/box/one", "first")
-	copyAs(409, "two", "2", "X-Amz-Copy-Source-If-Match", etag)
+	equal(t, "ETag", copyAs(200, "two", "2", "X-Amz-Copy-Source-If-Match", etag), made)
+	copyAs(409, "unseen", "2", "X-Amz-Copy-Source-If-Match", etag) // its first attempt may be under way elsewhere
 	copyAs(412, "three", "1", "X-Amz-Copy-Source-If-Match", etag)
 }
 

@@ -64,7 +64,8 @@ func (c *client) resume(ctx context.Context, r index.Record, generation uint64, 
 		r.Entry.Stamp = reserved.Stamp
 		return r, generation, nil
 	}
-	stamp, err := c.gateway.Update(ctx, c.c.Bucket, r.Entry.Name, index.Edit{Resumes: barred, Next: next})
+	result, err := c.gateway.Update(ctx, c.c.Bucket, r.Entry.Name, index.Edit{Resumes: barred, Next: next})
+	stamp := result.Stamp
 	r.Entry.Stamp = stamp
 	return r, err
 }

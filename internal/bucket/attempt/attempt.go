@@ -6,6 +6,7 @@
 package attempt
 
 import (
+	"slices"
 	"sync"
 
 	lru "github.com/hashicorp/golang-lru/v2"
@@ -36,6 +37,7 @@ func NewLog(dir string) *Log {
 type invocation struct {
 	seen   int  // the highest number of an attempt
 	missed bool // an attempt has gone elsewhere, or to an earlier run
+	open   int  // how many attempts have begun here, and have not ended as refused
 	writes map[string]*Write
 }
 
@@ -43,7 +45,8 @@ type invocation struct {
 type Attempt struct {
 	log        *Log
 	name       string
-	repeats    bool
+	repeats    bool          // it has taken over the note of a write that may have been sent
+	ended      chan struct{} // nil if its client has named it
 	invocation *invocation   // nil if its client has not named it
 	client     *admit.Client // only if it has not
 	notes      []*note
@@ -64,12 +67,13 @@ func (l *Log) Named(name string, number int) *Attempt {
 		known.missed = true
 	}
 	known.seen = max(known.seen, number)
-	return &Attempt{log: l, name: name, repeats: found || known.missed, invocation: known}
+	known.open++
+	return &Attempt{log: l, name: name, invocation: known}
 }
 
 // Unnamed begins a request that only its description tells from others. End must follow.
 func (l *Log) Unnamed(description string, client *admit.Client) *Attempt {
-	return &Attempt{log: l, name: digest(description), client: client}
+	return &Attempt{log: l, name: digest(description), client: client, ended: make(chan struct{})}
 }
 
 // Write returns the request's write that has a description. It is the same for each attempt.
@@ -96,33 +100,55 @@ func (a *Attempt) Write(description string) (*Write, error) {
 	return known.writes[name], nil
 }
 
-// MayRepeat reports whether an attempt may have come before this one. Without a name, only Write can find that out.
-func (a *Attempt) MayRepeat() bool {
+// MayHaveEffect reports whether another attempt at the request may have taken effect. For a request without a name, only
+// Write can find that out.
+func (a *Attempt) MayHaveEffect() bool {
 	if a == nil {
 		return false
 	}
 	a.log.mu.Lock()
 	defer a.log.mu.Unlock()
-	return a.repeats
+	if a.invocation == nil {
+		return a.repeats
+	}
+	return a.invocation.missed || a.invocation.open > 1
+}
+
+// MayRepeat is MayHaveEffect for a request whose write has not been described yet.
+func (a *Attempt) MayRepeat() bool {
+	if a == nil || a.invocation != nil {
+		return a.MayHaveEffect()
+	}
+	a.log.mu.Lock()
+	defer a.log.mu.Unlock()
+	return a.repeats || slices.ContainsFunc(a.log.unanswered.notes, (*note).isAbandoned)
 }
 
 // IsNamed reports whether the client has named the request. If not, what seems a retry may be a new request.
 func (a *Attempt) IsNamed() bool { return a != nil && a.invocation != nil }
 
-// End says whether the client has been told what became of the request's writes.
-func (a *Attempt) End(answered bool) {
+// End takes the attempt's own outcome, and whether the client has been told what became of the request.
+func (a *Attempt) End(outcome index.Outcome, answered bool) {
 	if a == nil {
 		return
 	}
 	a.log.mu.Lock()
 	defer a.log.mu.Unlock()
-	a.log.unanswered.release(a, answered)
-	if answered && a.invocation != nil { // a batch has a thousand writes, and is seldom sent again
-		a.invocation.writes, a.invocation.missed = nil, true
+	known := a.invocation
+	if known == nil {
+		a.log.unanswered.release(a, answered)
+		close(a.ended)
+		return
+	}
+	if outcome == index.Refused {
+		known.open--
+	}
+	if answered && known.open > 0 { // a batch has a thousand writes, and is seldom sent again
+		known.writes, known.missed = nil, true
 	}
 }
 
-// Write is one write, in whichever attempts it is sent.
+// Write is one write, in whichever attempts it is sent. The nil Write is one that nobody repeats.
 type Write struct {
 	// Name is that of no other write.
 	Name string
@@ -136,6 +162,9 @@ type Write struct {
 
 // MayFollow notes that the write may have been sent, to replace the record with this stamp or a later one.
 func (w *Write) MayFollow(stamp index.Stamp) {
+	if w == nil {
+		return
+	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if !w.sent || stamp.Compare(w.after) < 0 {
@@ -148,4 +177,13 @@ func (w *Write) Sent() (after index.Stamp, sent bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	return w.after, w.sent
+}
+
+// WasSent is Sent without the stamp.
+func (w *Write) WasSent() bool {
+	if w == nil {
+		return false
+	}
+	_, sent := w.Sent()
+	return sent
 }

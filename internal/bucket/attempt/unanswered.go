@@ -13,6 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"time"
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/safefile"
@@ -24,6 +25,12 @@ type note struct {
 	write    *Write
 	holder   *Attempt // nil once that has ended
 }
+
+// isAbandoned reports whether the note's client waits for no answer.
+func (n *note) isAbandoned() bool { return n.holder == nil || n.holder.client.StillWaits() != nil }
+
+// endPatience is how long a request waits for a like one to end, whose client has gone.
+const endPatience = time.Second
 
 // unanswered has the notes, oldest first. Each is also an empty file, as a crash is what most often loses an answer.
 type unanswered struct {
@@ -50,6 +57,7 @@ func loadUnanswered(dir string) unanswered {
 
 // noted returns a write once its note would outlast a power cut. Other requests do not wait for the disk meanwhile.
 func (a *Attempt) noted(likeness string) (*Write, error) {
+	a.awaitLeavers(likeness)
 	u := &a.log.unanswered
 	a.log.mu.Lock()
 	write, err := u.take(a, likeness)
@@ -63,6 +71,27 @@ func (a *Attempt) noted(likeness string) (*Write, error) {
 	return write, nil
 }
 
+// awaitLeavers waits for the like requests whose clients have gone. An answer is sent before its note is dropped, so a
+// client can have read it, closed its connection and sent a new request while the note is still there. Only the end of the
+// earlier request shows whether it was answered.
+func (a *Attempt) awaitLeavers(likeness string) {
+	var leavers []*Attempt
+	a.log.mu.Lock()
+	for _, n := range a.log.unanswered.notes {
+		if n.likeness == likeness && n.holder != nil && n.holder != a && n.isAbandoned() {
+			leavers = append(leavers, n.holder)
+		}
+	}
+	a.log.mu.Unlock()
+	for _, leaver := range leavers {
+		select {
+		case <-leaver.ended:
+		case <-time.After(endPatience):
+			return
+		}
+	}
+}
+
 // take gives a request the note of a like write whose client has had no answer and waits for none, or else a new one.
 // A like request whose client still waits is a rival.
 func (u *unanswered) take(a *Attempt, likeness string) (*Write, error) {
@@ -72,9 +101,9 @@ func (u *unanswered) take(a *Attempt, likeness string) (*Write, error) {
 		}
 	}
 	for _, n := range u.notes {
-		if n.likeness == likeness && (n.holder == nil || n.holder.client.StillWaits() != nil) {
+		if n.likeness == likeness && n.isAbandoned() {
 			n.holder = a
-			a.repeats = true
+			a.repeats = a.repeats || n.write.WasSent()
 			a.notes = append(a.notes, n)
 			return n.write, nil
 		}

@@ -148,6 +148,8 @@ type Detail struct {
 	Unfiled []unfiledDetail `cbor:"33,keyasint,omitempty"` // one for each in the summary's Label
 	// CompletedAs is the Label of Completed's result.
 	CompletedAs *Label `cbor:"34,keyasint,omitempty"`
+	// Receipt is of the write that made this very record. No later one carries it on.
+	Receipt Receipt `cbor:"35,keyasint,omitzero"`
 }
 
 // Content is a record in the clear.

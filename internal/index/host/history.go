@@ -3,6 +3,7 @@ package host
 import (
 	"bytes"
 	"context"
+	"slices"
 
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/store"
@@ -10,13 +11,21 @@ import (
 )
 
 // history lists a bucket's versions for its owner. A guest must not read what was deleted before they were let in.
+// It is shown only what it has written itself, from which it answers a repeated request.
 func (r *request) history(ctx context.Context, q wire.HistoryRequest) (reply wire.HistoryReply, err error) {
-	if !r.owns(q.Bucket) {
+	if !r.owns(q.Bucket) && !q.Own {
 		return reply, refusal(wire.Denied)
 	}
 	err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) {
 		reply = historyPage(tx, id, r.policyOf(tx, id).floor, q)
 	})
+	if q.Own {
+		caller, _ := r.Roster.Current().Device(r.from)
+		reply.Versions = slices.DeleteFunc(reply.Versions, func(v wire.Version) bool {
+			signed, err := record.Decode(v.Body)
+			return err != nil || signed.Writer != caller.Member
+		})
+	}
 	reply.Digest = reply.Hash()
 	if !r.lead {
 		reply.Versions = nil

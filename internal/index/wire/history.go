@@ -8,7 +8,7 @@ import (
 	"keyroute.example/keyroute/internal/rpc"
 )
 
-// History returns one page of a bucket's current and kept records. Only the bucket's owner may ask.
+// History returns one page of a bucket's current and kept records. A guest may ask only for its own.
 var History = quorum[HistoryRequest, HistoryReply](rpc.Method{
 	ID: 187, Name: "index.history", Access: rpc.Members, ReadOnly: true, MaxReply: 2*HistoryPage + 2*record.MaxSize,
 })
@@ -33,6 +33,8 @@ type HistoryRequest struct {
 	Last   *record.Name     `cbor:"3,keyasint,omitempty"` // nil for the end of the bucket
 	// ChangedAfter, in Unix milliseconds, leaves out the names that have been as they are since then. Zero leaves out none.
 	ChangedAfter int64 `cbor:"4,keyasint,omitzero"`
+	// Own leaves out the records that the caller's member has not signed.
+	Own bool `cbor:"5,keyasint,omitzero"`
 }
 
 // HistoryReply has Versions only from a lead.

@@ -27,7 +27,7 @@ type Hosts struct {
 	reserved map[record.Key]index.Stamp
 	bars     map[record.Key]index.Stamp // of the latest conditional record
 	verdicts map[index.Closing]bool
-	made     sync.Map // the stamps of the edits that had IDs
+	made     sync.Map // the records of the writes that had IDs
 	fences   uint64   // how many epochs have ended
 	indexErr error
 	blockErr error
@@ -194,13 +194,13 @@ func (s seats) GetHinted(
 	return lookup, err
 }
 
-func (s seats) Put(_ context.Context, bucket index.Bucket, r index.Record, _ uint64) (index.Stamp, error) {
+func (s seats) Put(_ context.Context, bucket index.Bucket, r index.Record, _ uint64) (index.Result, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	return s.put(bucket, r)
 }
 
-func (s seats) put(bucket index.Bucket, r index.Record) (index.Stamp, error) {
+func (s seats) put(bucket index.Bucket, r index.Record) (index.Result, error) {
 	name, stamp := r.Entry.Name, r.Entry.Stamp
 	policy, err := s.admit(bucket, true)
 	switch {
@@ -216,49 +216,56 @@ func (s seats) put(bucket index.Bucket, r index.Record) (index.Stamp, error) {
 		}
 		s.records[bucket][name] = r
 	}
-	return policy.Entry.Stamp, err
+	switch {
+	case errors.Is(err, index.ErrDeleted), errors.Is(err, index.ErrQuota):
+		return index.Result{Outcome: index.Refused}, err
+	case err != nil:
+		return index.Result{Outcome: index.Unknown}, err
+	case r.Write != 0:
+		s.made.Store(r.Write, r)
+	}
+	return index.Result{Outcome: index.Applied, Stamp: stamp}, nil
 }
 
-func (s seats) Update(ctx context.Context, bucket index.Bucket, name index.Name, edit index.Edit) (index.Stamp, error) {
+func (s seats) Update(ctx context.Context, bucket index.Bucket, name index.Name, edit index.Edit) (index.Result, error) {
 	for {
 		reserved, err := s.Reserve(ctx, bucket, name)
+		if err != nil && (edit.Retried || edit.Resumes != nil) {
+			return index.Result{Outcome: index.Unknown}, err
+		}
 		if err != nil {
-			return index.Stamp{}, err
+			return index.Result{Outcome: index.Refused}, err
 		}
 		parent := reserved.Current.Record
-		if stamp, done := parent.Includes(edit.ID); done {
-			return stamp, nil
-		}
-		if stamp, done := s.made.Load(edit.ID); done && edit.Retried && edit.Unconditional {
-			return stamp.(index.Stamp), nil
+		_, inTrail := parent.Includes(edit.ID)
+		if made, done := s.made.Load(edit.ID); done && (inTrail || edit.Retried && edit.Unconditional) {
+			earlier := &index.Lookup{Record: made.(index.Record), Policy: reserved.Policy}
+			return index.Result{Outcome: index.Applied, Stamp: earlier.Record.Entry.Stamp, Repeated: true, Earlier: earlier}, nil
 		}
 		r, _, err := edit.Next(reserved)
 		if err != nil {
-			return index.Stamp{}, err
+			return index.Result{Outcome: index.Refused}, err
 		}
 		r.Parent = parent.Entry.Stamp
 		r.Lineage = record.Lineage{Write: edit.ID, Exact: true, Trail: parent.NextTrail()}
-		if err := s.swap(bucket, r); !errors.Is(err, index.ErrOutranked) {
-			return reserved.Stamp, err
+		if result, err := s.swap(bucket, r); !errors.Is(err, index.ErrOutranked) {
+			return result, err
 		}
 	}
 }
 
 // swap stores a record if its parent is still current.
-func (s seats) swap(bucket index.Bucket, r index.Record) error {
+func (s seats) swap(bucket index.Bucket, r index.Record) (index.Result, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if s.current(bucket, r.Entry.Name).Entry.Stamp != r.Parent {
-		return index.ErrOutranked
+		return index.Result{}, index.ErrOutranked
 	}
-	_, err := s.put(bucket, r)
+	result, err := s.put(bucket, r)
 	if err == nil {
 		s.bars[record.Key{Bucket: bucket.ID(), Name: r.Entry.Name}] = r.Entry.Stamp
 	}
-	if err == nil && r.Write != 0 {
-		s.made.Store(r.Write, r.Entry.Stamp)
-	}
-	return err
+	return result, err
 }
 
 func (s seats) Changes(

@@ -134,16 +134,16 @@ type meddled struct {
 	device *device
 }
 
-func (m meddled) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64) (index.Stamp, error) {
+func (m meddled) Put(ctx context.Context, b index.Bucket, r index.Record, generation uint64) (index.Result, error) {
 	if before := m.device.beforePut.Load(); before != nil {
 		if err := (*before)(r); err != nil {
-			return index.Stamp{}, err
+			return index.Result{}, err
 		}
 	}
 	return m.Index.Put(ctx, b, r, generation)
 }
 
-func (m meddled) Update(ctx context.Context, b index.Bucket, name index.Name, edit index.Edit) (index.Stamp, error) {
+func (m meddled) Update(ctx context.Context, b index.Bucket, name index.Name, edit index.Edit) (index.Result, error) {
 	return m.Index.Update(ctx, b, name, indextest.BeforePut(edit, func(r *index.Record) error {
 		if before := m.device.beforePut.Load(); before != nil {
 			return (*before)(*r)

@@ -163,12 +163,12 @@ type altered struct {
 	edit func(*index.Record)
 }
 
-func (a altered) Put(ctx context.Context, bucket index.Bucket, r index.Record, generation uint64) (index.Stamp, error) {
+func (a altered) Put(ctx context.Context, bucket index.Bucket, r index.Record, generation uint64) (index.Result, error) {
 	a.edit(&r)
 	return a.Index.Put(ctx, bucket, r, generation)
 }
 
-func (a altered) Update(ctx context.Context, bucket index.Bucket, name index.Name, edit index.Edit) (index.Stamp, error) {
+func (a altered) Update(ctx context.Context, bucket index.Bucket, name index.Name, edit index.Edit) (index.Result, error) {
 	return a.Index.Update(ctx, bucket, name, indextest.BeforePut(edit, func(r *index.Record) error {
 		if !name.Guarded() {
 			a.edit(r)

@@ -10,7 +10,6 @@ import (
 	buckets "keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/seal"
 )
@@ -18,9 +17,9 @@ import (
 // unclosing fails to delete an upload's record, as a gateway does that dies just before that.
 type unclosing struct{ index.Index }
 
-func (u unclosing) Put(ctx context.Context, in index.Bucket, r index.Record, generation uint64) (index.Stamp, error) {
+func (u unclosing) Put(ctx context.Context, in index.Bucket, r index.Record, generation uint64) (index.Result, error) {
 	if r.Fleeting && r.Entry.Deleted {
-		return index.Stamp{}, index.ErrNoQuorum
+		return index.Result{}, index.ErrNoQuorum
 	}
 	return u.Index.Put(ctx, in, r, generation)
 }
@@ -31,7 +30,7 @@ type stalling struct {
 	meanwhile *func()
 }
 
-func (s stalling) Update(ctx context.Context, in index.Bucket, name index.Name, edit index.Edit) (index.Stamp, error) {
+func (s stalling) Update(ctx context.Context, in index.Bucket, name index.Name, edit index.Edit) (index.Result, error) {
 	if name.Guarded() {
 		defer (*s.meanwhile)()
 	}
@@ -180,9 +179,7 @@ func (s street) storeAsBefore(id string, part object.Part, resumed bool) format.
 	c.Detail.Segments = format.Trimmed(c.Detail.Segments)
 	c.Summary = format.Summary{Name: format.KindObject + "k", Size: part.Size, MD5: md5.Sum(c.Summary.MD5[:]), Parts: 1}
 	if resumed {
-		_, err = b.Update(ctx, c.Summary.Name, func(slot *buckets.Slot, _ *buckets.Record) (format.Content, uint64, error) {
-			return c, slot.Generation, nil
-		})
+		_, err = b.Commit(ctx, buckets.Write{Name: c.Summary.Name, Edit: buckets.AsItIs(c)})
 	} else {
 		err = old.write(c)
 	}
@@ -241,10 +238,6 @@ func TestARepeatedCompleteIsNotRefusedForAPartThatWasReplacedMeanwhile(t *testin
 					}
 
 					done, err := s.owner.CompleteUpload(ctx, bucket, "k", id, []object.Part{part}, nil)
-					if replaced && versioning == plain { // nothing is left that tells its ETag
-						s.want(err, object.ErrUnavailable)
-						return
-					}
 					s.must(err)
 					if done.ETag != first.ETag || done.VersionID != first.VersionID || done.Attributes["color"] != "red" {
 						s.t.Errorf("the repeat got %+v, and the object is %+v", done, first.Summary)
@@ -283,9 +276,6 @@ func TestEveryRepeatOfACompleteGetsItsVersionID(t *testing.T) {
 }
 
 func TestARepeatedCompleteGetsItsVersionIDThoughThatVersionIsDeleted(t *testing.T) {
-	if knownbug.Open(t, "repeat-loses-id-after-delete", `the repeat got the version "", want`) {
-		return
-	}
 	inStreet(t, 3, versioned, func(s street) {
 		ctx := s.t.Context()
 		id, err := s.owner.CreateUpload(ctx, bucket, "k", nil)
@@ -319,7 +309,7 @@ func TestARepeatedCompleteIsNotDeniedAfterAnAbortGaveItUp(t *testing.T) {
 				s.want(s.owner.AbortUpload(ctx, bucket, "k", open[0].ID), object.ErrUnavailable)
 				if replaced {
 					s.put("k", "later")
-					s.want(complete(s.owner), object.ErrUnavailable)
+					s.must(complete(s.owner))
 					s.reads("k", "later")
 					return
 				}
@@ -359,9 +349,6 @@ func TestASlowCompleteGetsTheVersionIDOfARepeatThatFollowedTheStartOfVersioning(
 }
 
 func TestARepeatAfterAnAbortFindsItsObjectThoughVersioningHasBegun(t *testing.T) {
-	if knownbug.Open(t, "repeat-gets-503-after-abort", `may have stored the object`) {
-		return
-	}
 	inStreet(t, 3, plain, func(s street) {
 		ctx := s.t.Context()
 		complete := s.upload(s.owner, bucket, "upload")

@@ -71,7 +71,7 @@ type stepping struct {
 	meanwhile func()
 }
 
-func (s stepping) Update(ctx context.Context, in index.Bucket, name index.Name, edit index.Edit) (index.Stamp, error) {
+func (s stepping) Update(ctx context.Context, in index.Bucket, name index.Name, edit index.Edit) (index.Result, error) {
 	if s.left.Add(-1) == 0 {
 		s.meanwhile()
 	}

@@ -23,7 +23,7 @@ type followed struct {
 	after func()
 }
 
-func (f followed) Update(ctx context.Context, in index.Bucket, name index.Name, edit index.Edit) (index.Stamp, error) {
+func (f followed) Update(ctx context.Context, in index.Bucket, name index.Name, edit index.Edit) (index.Result, error) {
 	if !name.IsLockable() {
 		defer f.after()
 	}
@@ -96,7 +96,7 @@ type drafting struct {
 	meanwhile func()
 }
 
-func (d drafting) Update(ctx context.Context, in index.Bucket, name index.Name, edit index.Edit) (index.Stamp, error) {
+func (d drafting) Update(ctx context.Context, in index.Bucket, name index.Name, edit index.Edit) (index.Result, error) {
 	next := edit.Next
 	edit.Next = func(reserved index.Reservation) (index.Record, uint64, error) {
 		defer d.meanwhile()

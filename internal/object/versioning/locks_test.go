@@ -162,7 +162,7 @@ type beforePut struct {
 	do func(index.Record)
 }
 
-func (b beforePut) Put(ctx context.Context, in index.Bucket, r index.Record, generation uint64) (index.Stamp, error) {
+func (b beforePut) Put(ctx context.Context, in index.Bucket, r index.Record, generation uint64) (index.Result, error) {
 	b.do(r)
 	return b.Index.Put(ctx, in, r, generation)
 }

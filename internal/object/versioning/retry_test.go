@@ -51,7 +51,7 @@ func TestAGuestsRetryMakesNoSecondVersion(t *testing.T) {
 			return err
 		}
 		here := object.NewAttempts("")
-		here.Named("refused", 1).End(false)
+		here.Named("refused", 1).End(object.OutcomeRefused, false)
 		s.must(put(here.Named("once", 1), "mine"))
 		for range 20 { // more than a record's trail holds
 			s.must(put(nil, "later"))

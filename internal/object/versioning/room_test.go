@@ -172,7 +172,7 @@ func TestADeleteOfAnAbsentVersionNeedsNoRoom(t *testing.T) {
 // noRoom refuses the record of every update.
 type noRoom struct{ index.Index }
 
-func (x noRoom) Update(ctx context.Context, in index.Bucket, name index.Name, edit index.Edit) (index.Stamp, error) {
+func (x noRoom) Update(ctx context.Context, in index.Bucket, name index.Name, edit index.Edit) (index.Result, error) {
 	next := edit.Next
 	edit.Next = func(reserved index.Reservation) (index.Record, uint64, error) {
 		_, _, err := next(reserved)

@@ -19,12 +19,12 @@ type slowWriter struct {
 	meanwhile func()
 }
 
-func (w slowWriter) Put(ctx context.Context, in index.Bucket, r index.Record, generation uint64) (index.Stamp, error) {
+func (w slowWriter) Put(ctx context.Context, in index.Bucket, r index.Record, generation uint64) (index.Result, error) {
 	w.meanwhile()
 	return w.Index.Put(ctx, in, r, generation)
 }
 
-func (w slowWriter) Update(ctx context.Context, in index.Bucket, name index.Name, edit index.Edit) (index.Stamp, error) {
+func (w slowWriter) Update(ctx context.Context, in index.Bucket, name index.Name, edit index.Edit) (index.Result, error) {
 	next := edit.Next
 	edit.Next = func(reserved index.Reservation) (index.Record, uint64, error) {
 		w.meanwhile()

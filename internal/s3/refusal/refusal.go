@@ -61,6 +61,7 @@ var (
 	BadDigest      = &Error{400, "BadDigest", ""}
 	PayloadHash    = &Error{400, "XAmzContentSHA256Mismatch", "the body does not match x-amz-content-sha256"}
 	InvalidPart    = &Error{400, "InvalidPart", ""}
+	Conflict       = &Error{409, "ConditionalRequestConflict", ""}
 	NoLength       = &Error{411, "MissingContentLength", "the body's length must be declared"}
 	Precondition   = &Error{412, "PreconditionFailed", "a precondition does not hold"}
 	Range          = &Error{416, "InvalidRange", "the range is outside the object"}
