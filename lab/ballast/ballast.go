@@ -1,7 +1,7 @@
 // Package ballast gives laptops their share of a full store's index before their first start.
 //
 // The records are real. They are sealed and signed by a member, so they verify, copy and list like any other, and they
-// are stored as a copy from another host would be. The blocks that they name do not exist.
+// are stored as a copy from another host would be. The blocks that they name are tiny, or do not exist.
 //
 // They have the formats of this tree, which every later release opens. A run against an earlier release needs that
 // release's formats, so the lab plants in a process of its own, which can be another build.
@@ -24,6 +24,8 @@ import (
 const (
 	fullLaptops = 800
 	fullBuckets = 5000
+	// BlocksEach is the blocks of an average object: 100 TB in 50 million, which is 450,000 copies on each laptop.
+	BlocksEach = 2.4
 	// skew makes the bucket of rank r as large as r^-skew. The largest of the full store then has a tenth of it.
 	skew = 0.977
 )
@@ -33,6 +35,8 @@ const (
 type Order struct {
 	Seed    [32]byte `json:"seed"`
 	Records int      `json:"records"` // in all, beside those of Used
+	// Blocks is how many tiny ones a record has on average.
+	Blocks  float64  `json:"blocks"`
 	Laptops []Laptop `json:"laptops"`
 	Owners  []Writer `json:"owners"` // of the buckets that are made up
 	Used    []Bucket `json:"used"`   // the workload's buckets
@@ -64,6 +68,8 @@ type Result struct {
 	Partitions int `json:"partitions"`
 	Largest    int `json:"largest"` // records in one bucket
 	Copies     int `json:"copies"`  // of records, on this machine's laptops
+	// Blocks counts the copies of blocks on those.
+	Blocks int64 `json:"blocks"`
 }
 
 func (b Bucket) secret() identity.Secret { return phrase.Phrase(b.Owner.Member).Member() }

@@ -12,8 +12,10 @@ import (
 	"sync"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sync/semaphore"
 
 	"keyroute.example/keyroute/internal/index/ranking"
+	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/snapshot"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/roster"
@@ -21,8 +23,12 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// commitRecords is large, as nothing else waits for the file.
-const commitRecords = 10_000
+const (
+	// commitRecords is large, because uploads come in random order, and so each commit rewrites most of their table.
+	commitRecords = 50_000
+	// recordsAtOnce bounds the memory. A record counts once, and again for each host that is storing it.
+	recordsAtOnce = 1_000_000
+)
 
 // host is one of this machine's laptops.
 type host struct {
@@ -65,10 +71,16 @@ func Plant(ctx context.Context, o Order) (result Result, err error) {
 		hosts[identity.FromSeed(laptop.Seed).Key()] = h
 	}
 
+	buckets := o.buckets()
+	if o.Blocks > 0 && len(hosts) > 0 {
+		if result.Blocks, err = plantBlocks(ctx, buckets, o.Blocks, view, hosts); err != nil {
+			return result, err
+		}
+	}
 	tasks, ctx := errgroup.WithContext(ctx)
 	tasks.SetLimit(runtime.GOMAXPROCS(0))
-	partitions := map[uint16]bool{}
-	for _, b := range o.buckets() {
+	partitions, room := map[uint16]bool{}, semaphore.NewWeighted(recordsAtOnce)
+	for _, b := range buckets {
 		partition := b.identity().Partition()
 		partitions[partition] = true
 		result.Buckets++
@@ -76,7 +88,7 @@ func Plant(ctx context.Context, o Order) (result Result, err error) {
 		result.Largest = max(result.Largest, b.Records)
 		seats, others := holders(view, partition, hosts)
 		result.Copies += b.Records * (len(seats) + len(others))
-		tasks.Go(func() error { return plantBucket(ctx, b, seats, others) })
+		tasks.Go(func() error { return plantBucket(ctx, b, seats, others, room) })
 	}
 	result.Partitions = len(partitions)
 	return result, tasks.Wait()
@@ -109,63 +121,81 @@ func holders(view roster.View, partition uint16, hosts map[identity.Key]host) (s
 	return seats, others
 }
 
-func plantBucket(ctx context.Context, b Bucket, seats, others []host) error {
-	if len(seats)+len(others) == 0 {
+func plantBucket(ctx context.Context, b Bucket, seats, others []host, room *semaphore.Weighted) error {
+	all := slices.Concat(seats, others)
+	if len(all) == 0 {
 		return nil
 	}
-	c, err := write(ctx, b)
+	c := contentsOf(b)
+	order, err := c.order(ctx)
 	if err != nil {
-		return fmt.Errorf("%s: %w", b.Name, err)
+		return err
 	}
+	var tally record.Tally
+	for places := range slices.Chunk(order, commitRecords) {
+		cost := int64(min(len(places)*(1+len(all)), recordsAtOnce))
+		if err := room.Acquire(ctx, cost); err != nil {
+			return err
+		}
+		items, err := c.sign(ctx, places, &tally)
+		if err == nil {
+			err = storeRecords(all, c.bucket, items)
+		}
+		room.Release(cost)
+		if err != nil {
+			return fmt.Errorf("%s: %w", b.Name, err)
+		}
+	}
+	if len(seats) == 0 || !c.hasSnapshot() {
+		return nil
+	}
+	return storeSnapshot(ctx, seats, c, tally.Sum())
+}
+
+func storeRecords(hosts []host, b record.Bucket, items []record.Item) error {
 	var tasks errgroup.Group
-	for _, h := range others {
-		tasks.Go(func() error { return h.storeRecords(ctx, c) })
-	}
-	for _, h := range seats {
+	tasks.SetLimit(runtime.GOMAXPROCS(0))
+	for _, h := range hosts {
 		tasks.Go(func() error {
-			if err := h.storeRecords(ctx, c); err != nil {
-				return err
-			}
-			return h.storeSnapshot(c)
+			return h.update(b.Partition(), func(tx *store.Tx) error {
+				for _, item := range items {
+					tx.Merge(item)
+				}
+				tx.Bulk()
+				return nil
+			})
 		})
 	}
 	return tasks.Wait()
 }
 
-func (h host) storeRecords(ctx context.Context, c *contents) error {
-	for items := range slices.Chunk(c.items, commitRecords) {
-		err := h.update(c.bucket.Partition(), func(tx *store.Tx) error {
-			for _, item := range items {
-				tx.Merge(item)
-			}
-			tx.Bulk()
-			return ctx.Err()
-		})
-		if err != nil {
-			return fmt.Errorf("%s: %w", h.dir, err)
-		}
-	}
-	return nil
-}
-
-func (h host) storeSnapshot(c *contents) error {
-	if c.snapshot.Signed == nil {
-		return nil
-	}
-	dir := filepath.Join(h.dir, "index", "listings", c.bucket.Owner.String(), hex.EncodeToString(c.bucket.Salt[:]))
-	if err := os.MkdirAll(dir, 0o700); err != nil {
-		return err
-	}
-	for _, pack := range c.packs {
+func storeSnapshot(ctx context.Context, seats []host, c *contents, sum record.Sum) error {
+	made, err := c.list(ctx, sum, func(_ context.Context, pack []byte) error {
 		hash := snapshot.HashOf(pack)
-		if err := os.WriteFile(filepath.Join(dir, hex.EncodeToString(hash[:])), pack, 0o600); err != nil {
-			return err
-		}
-	}
-	return h.update(c.bucket.Partition(), func(tx *store.Tx) error {
-		if !tx.SetSnapshot(c.bucket, c.snapshot, nil) {
-			return errors.New("the snapshot does not fit the records")
+		for _, h := range seats {
+			dir := filepath.Join(h.dir, "index", "listings", c.bucket.Owner.String(), hex.EncodeToString(c.bucket.Salt[:]))
+			if err := os.MkdirAll(dir, 0o700); err != nil {
+				return err
+			}
+			if err := os.WriteFile(filepath.Join(dir, hex.EncodeToString(hash[:])), pack, 0o600); err != nil {
+				return err
+			}
 		}
 		return nil
 	})
+	if err != nil {
+		return err
+	}
+	for _, h := range seats {
+		err := h.update(c.bucket.Partition(), func(tx *store.Tx) error {
+			if !tx.SetSnapshot(c.bucket, made, nil) {
+				return errors.New("the snapshot does not fit the records")
+			}
+			return nil
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
