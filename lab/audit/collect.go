@@ -11,6 +11,7 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
+	"slices"
 	"sync"
 	"time"
 
@@ -99,6 +100,17 @@ func Merge(parts ...Evidence) Evidence {
 	for _, e := range parts {
 		maps.Copy(all.Hosts, e.Hosts)
 		maps.Copy(all.Objects, e.Objects)
+	}
+	return all
+}
+
+// With adds the copies that hosts had at another time, such as those that stand-ins have since handed on.
+func (e Evidence) With(earlier Evidence) Evidence {
+	all := Merge(e)
+	for device, then := range earlier.Hosts {
+		host := all.Hosts[device]
+		host.Copies = slices.Concat(host.Copies, then.Copies)
+		all.Hosts[device] = host
 	}
 	return all
 }

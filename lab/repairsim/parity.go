@@ -3,6 +3,7 @@ package repairsim
 import (
 	"slices"
 
+	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/mesh/identity"
@@ -20,6 +21,11 @@ type Mix struct {
 	// In each of so many months, a share of the laptops is lost and a share of the data is deleted. Both are replaced.
 	Months          int
 	Losses, Deletes float64
+}
+
+// usualMix is the product's defaults, after six months.
+func usualMix(scale, steady float64) Mix {
+	return Mix{Scale: scale, Spare: config.Default().Spare, Parity: true, Steady: steady, Months: 6, Losses: 0.02, Deletes: 0.01}
 }
 
 // Protection is how a mix does: with 30% and with 50% asleep at random, and with two thirds asleep by habit.
@@ -42,18 +48,10 @@ func Protect(seed uint64, mix Mix, nights int) (p Protection) {
 
 	p.Exposed = t.exposed()
 
-	tireless := t.draw(1.0 / 3)
-	if mix.Steady > 0 {
-		for i, host := range t.hosts {
-			tireless[i] = host.Steady
-		}
-	}
+	tireless := t.tireless()
 	stripes, previewStripes := t.backupStripes(), t.stripesIn(0)
 	for range nights {
-		habits := t.draw(strays)
-		for i := range habits {
-			habits[i] = habits[i] == tireless[i]
-		}
+		habits := t.habitNight(tireless)
 		for i, asleep := range [][]bool{t.draw(0.3), t.draw(0.5), habits} {
 			previews, restores := t.night(asleep, stripes, previewStripes)
 			p.PreviewFails[i] += previews / float64(nights)
@@ -116,40 +114,8 @@ func (t *town) backupStripes() [][]keptStripe {
 
 // night is the share of previews that cannot be read, and of restores that finish.
 func (t *town) night(asleep []bool, stripes, previewStripes [][]keptStripe) (previewFails, restores float64) {
-	awake := func(key identity.Key) bool { return !asleep[t.index[key]] }
-	anyAwake := func(spares map[identity.Key]float64) bool {
-		for key := range spares {
-			if awake(key) {
-				return true
-			}
-		}
-		return false
-	}
-	var dark, previewsDark [layout.Volumes]bool
-	for v, plan := range t.plans {
-		if !all(plan[:placement.Copies], asleep) {
-			continue
-		}
-		dark[v] = !anyAwake(t.largeSpares[v])
-		previewsDark[v] = !anyAwake(t.previewSpares[v])
-	}
-	broken := func(s keptStripe) bool {
-		short, dark := 0, &dark
-		if s.Parts[0].Size == previewSize {
-			dark = &previewsDark
-		}
-		for _, part := range s.Parts {
-			if dark[part.Ref.Volume] {
-				short++
-			}
-		}
-		for _, key := range s.bearers {
-			if awake(key) {
-				short--
-			}
-		}
-		return short > 0
-	}
+	d := t.darkness(asleep)
+	dark, previewsDark, broken := &d.large, &d.previews, d.broken
 	for v := range layout.Volumes {
 		if !previewsDark[v] {
 			continue
@@ -168,4 +134,67 @@ func (t *town) night(asleep []bool, stripes, previewStripes [][]keptStripe) (pre
 		}
 	}
 	return previewFails, restores
+}
+
+// darkness says which volumes have no copy awake.
+type darkness struct {
+	awake           func(identity.Key) bool
+	large, previews [layout.Volumes]bool
+}
+
+func (t *town) darkness(asleep []bool) *darkness {
+	d := &darkness{awake: func(key identity.Key) bool { return !asleep[t.index[key]] }}
+	anyAwake := func(spares map[identity.Key]float64) bool {
+		for key := range spares {
+			if d.awake(key) {
+				return true
+			}
+		}
+		return false
+	}
+	for v, plan := range t.plans {
+		if all(plan[:placement.Copies], asleep) {
+			d.large[v], d.previews[v] = !anyAwake(t.largeSpares[v]), !anyAwake(t.previewSpares[v])
+		}
+	}
+	return d
+}
+
+// broken reports whether a stripe has more dark blocks than rows awake.
+func (d *darkness) broken(s keptStripe) bool {
+	short, dark := 0, &d.large
+	if s.Parts[0].Size == previewSize {
+		dark = &d.previews
+	}
+	for _, part := range s.Parts {
+		if dark[part.Ref.Volume] {
+			short++
+		}
+	}
+	for _, key := range s.bearers {
+		if d.awake(key) {
+			short--
+		}
+	}
+	return short > 0
+}
+
+// habitNight puts all to sleep but the tireless, and a few of either sort do the opposite.
+func (t *town) habitNight(tireless []bool) []bool {
+	asleep := t.draw(strays)
+	for i := range asleep {
+		asleep[i] = asleep[i] == tireless[i]
+	}
+	return asleep
+}
+
+// tireless are the steady laptops, or a third of all if no habit is known.
+func (t *town) tireless() []bool {
+	tireless := t.draw(1.0 / 3)
+	if t.Steady > 0 {
+		for i, host := range t.hosts {
+			tireless[i] = host.Steady
+		}
+	}
+	return tireless
 }

@@ -46,3 +46,25 @@ func TestParityFinishesMoreRestoresThanSpareCopies(t *testing.T) {
 		t.Errorf("%+v\n%+v", copies, parity)
 	}
 }
+
+func TestEachCauseOfUpkeepIsBookedApart(t *testing.T) {
+	calm := OneYear(1, Churn{Scale: 0.1, Steady: 1.0 / 3, Sample: 256})
+	busy := OneYear(1, Churn{Scale: 0.1, Steady: 1.0 / 3, Sample: 256, Habits: 1, Joiners: 30})
+	if mean(calm[Habit]) != 0 || mean(calm[Growth]) != 0 || mean(busy[Habit]) == 0 || mean(busy[Growth]) == 0 {
+		t.Errorf("habits cost %.0f and %.0f GB, and growth %.0f and %.0f", mean(calm[Habit]), mean(busy[Habit]), mean(calm[Growth]), mean(busy[Growth]))
+	}
+	// A quarter of the laptops are lost in a year, and a home's hold 1,000 GB. So repair needs about 20 GB a month.
+	if needed := mean(calm[Loss]); needed < 10 || needed > 40 {
+		t.Errorf("losses cost %.0f GB a month", needed)
+	}
+}
+
+func TestWithThreeCopiesAloneAPhotoFailsWhenAllThreeSleep(t *testing.T) {
+	finished := WholeJobs(1, Mix{Scale: 0.1}, 200)
+	photo, album := finished[0], finished[1]
+	for weather, asleep := range []float64{0.3, 0.5} {
+		if failed, want := 1-photo[weather], asleep*asleep*asleep; failed < 0.8*want || failed > 1.1*want || album[weather] > 0.01 {
+			t.Errorf("with %v asleep, %.4f of photos fail, want %.4f; %.4f of albums finish", asleep, failed, want, album[weather])
+		}
+	}
+}

@@ -18,7 +18,7 @@ const (
 // Report prints every model's table. rate is the bytes a second that a home gives to repair.
 func Report(out io.Writer, rate float64) error {
 	table := tabwriter.NewWriter(out, 0, 0, 2, ' ', 0)
-	row := func(format string, args ...any) { _, _ = fmt.Fprintf(table, format+"\n", args...) } // Flush reports any failure
+	row := rowsTo(table)
 	row("disk sigma\tfilled on three holders\tat the first missing copy\tat the first refusal")
 	for _, sigma := range []float64{0, 0.5, 1} {
 		f := overSeeds(func(seed uint64) Filling { return Fill(seed, sigma) })
@@ -43,6 +43,10 @@ func Report(out io.Writer, rate float64) error {
 	}
 	reportTown(row)
 	return table.Flush()
+}
+
+func rowsTo(table *tabwriter.Writer) func(format string, args ...any) {
+	return func(format string, args ...any) { _, _ = fmt.Fprintf(table, format+"\n", args...) } // Flush reports any failure
 }
 
 // reportTown prints the tables for the second target.

@@ -29,18 +29,19 @@ type Input struct {
 	Members int
 	Records []load.Record
 	// CutAt, if set, is when the measurement was cut short. Only the Records whose deadlines had passed are then scored.
-	CutAt      time.Duration
-	History    history.Result
-	Audit      *audit.Result       // nil if the system was not audited
-	Holders    audit.Holders       // of the preloaded data
-	Violations []history.Violation // found by other means
-	Invalid    []string            // ways in which the lab itself fell short
-	Usage      []Usage
-	Series     []Series
-	Lab        map[string]float64 // the lab's figures about itself
-	Counters   map[string]float64 // the growth of the nodes' metrics, summed
-	Conditions []string           // that options added to the workload
-	Settings   []string           // that were overridden on every node
+	CutAt        time.Duration
+	History      history.Result
+	Audit        *audit.Result       // nil if the system was not audited
+	Holders      audit.Holders       // of the preloaded data
+	FinalHolders audit.Holders       // of the objects as the run left them
+	Violations   []history.Violation // found by other means
+	Invalid      []string            // ways in which the lab itself fell short
+	Usage        []Usage
+	Series       []Series
+	Lab          map[string]float64 // the lab's figures about itself
+	Counters     map[string]float64 // the growth of the nodes' metrics, summed
+	Conditions   []string           // that options added to the workload
+	Settings     []string           // that were overridden on every node
 }
 
 // Series is a line to plot. Series that share a unit are drawn together.

@@ -250,6 +250,7 @@ func (l *Lab) judge(run played) (*report.Report, error) {
 		add(in.Lab, o.Figures)
 	}
 	in.Holders = audit.NewHolders(l.Plan, evidence.Before, run.away)
+	in.FinalHolders = audit.NewHolders(l.Plan, evidence.After.With(evidence.During), run.away)
 	sent := slices.DeleteFunc(slices.Clone(in.Records), func(r load.Record) bool { return r.Outcome == load.Skipped })
 	in.History = history.Check(l.Plan, sent, history.Options{Uncertainty: uncertainty(machines)})
 	if l.audited() && !l.opts.NoAudit {
