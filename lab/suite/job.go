@@ -54,7 +54,8 @@ func (s *suite) again(j job) string {
 
 func (s *suite) argv(j job) []string {
 	// A test's subtests take turns. Side by side, simulations would not repeat, and cooperatives would share their cores.
-	argv := []string{s.program(j.build, j.pkg), "-test.run=^" + j.test + "$", "-test.v", "-test.parallel=1", "-test.timeout=40m"}
+	parallel := fmt.Sprint("-test.parallel=", max(j.cores/coresOfCooperative, 1))
+	argv := []string{s.program(j.build, j.pkg), "-test.run=^" + j.test + "$", "-test.v", parallel, "-test.timeout=40m"}
 	if j.short {
 		argv = append(argv, "-test.short")
 	}

@@ -16,9 +16,12 @@ const (
 	// simulated tests run on a virtual clock, so they may be kept waiting. Their files are in memory, since to wait for a
 	// real disk would test nothing.
 	simulated
-	// processes tests start other programs or use the system's network, which no seed controls. Each gets two cores.
+	// processes tests start other programs or use the system's network, which no seed controls. Each gets the cores of one
+	// cooperative.
 	processes
 )
+
+const coresOfCooperative = 2
 
 var (
 	startProcesses = regexp.MustCompile(`^(e2e(/.*)?|check|cmd/.*|mesh|internal/(backup|launch|lid)|lab/(disk|netem|process|run|seeded|shard|steer))$`)
@@ -27,6 +30,8 @@ var (
 	needDisk = regexp.MustCompile(`/store(/|$)|^internal/index/seat$`)
 	// concurrent packages are those that also run under the race detector.
 	concurrent = regexp.MustCompile(`^(internal/(block|bucket|index|object|placement|repair|rpc|s3)|mesh)(/|$)`)
+	// large tests emulate a network too, have dozens of nodes, or start several cooperatives. They get twice the cores.
+	large = regexp.MustCompile(`^(lab/(run|steer) |e2e/releases |e2e Test(ASuccessorCollects|BucketsOutlast|LosingAnyHome|UpgradeOneNode))`)
 	// The quick set has these tests of real processes, to show that the program works.
 	quickProcesses = map[string]bool{"e2e TestS3FromOutside": true, "e2e TestGatewaysAgree": true}
 )
@@ -41,11 +46,15 @@ func kindOf(pkg string) kind {
 	return ordinary
 }
 
-func (k kind) cores() int {
-	if k == processes {
-		return 2
+// coresFor takes a package and a test, as one name.
+func coresFor(k kind, name string) int {
+	switch {
+	case k != processes:
+		return 1
+	case large.MatchString(name):
+		return 2 * coresOfCooperative
 	}
-	return 1
+	return coresOfCooperative
 }
 
 // memoryDir is a folder in memory, or "" for the usual temporary one.

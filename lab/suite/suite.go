@@ -98,8 +98,8 @@ func (s *suite) enqueue(ctx context.Context, b build) error {
 }
 
 func (s *suite) jobsOf(b build, pkg, test string) []job {
-	j := job{build: b, pkg: pkg, test: test, seed: s.seed, cores: kindOf(pkg).cores()}
 	name := pkg + " " + test
+	j := job{build: b, pkg: pkg, test: test, seed: s.seed, cores: coresFor(kindOf(pkg), name)}
 	j.short = b == raceBuild || !s.all && !quickProcesses[name]
 	j.expected = s.times.expected(j)
 	if tooSlow := j.expected > quickLimit; !s.all && j.short && tooSlow && !s.record {
