@@ -5,7 +5,6 @@ package page
 import (
 	"errors"
 	"net"
-	"os"
 	"regexp"
 	"strings"
 	"testing"
@@ -15,34 +14,7 @@ import (
 
 	"keyroute.example/keyroute/e2e/coop"
 	"keyroute.example/keyroute/internal/api"
-	"keyroute.example/keyroute/internal/knownbug"
 )
-
-func TestAFileThatIsSavedAgainWhileItIsSentIsNotStored(t *testing.T) {
-	c, p := demo(t)
-	node := c.Gateway(0)
-	b := node.CreateBucket("papers")
-	p.click("Devices", "Files", "papers")
-	p.sees("Nothing is here yet")
-	p.eval(`(() => {
-		const send = XMLHttpRequest.prototype.send
-		XMLHttpRequest.prototype.send = function (body) {
-			this.upload.addEventListener("progress", ({loaded}) => { window.begun ||= loaded > 0 })
-			window.goOn = () => send.call(this, body)
-		}
-	})()`)
-	const size = 32 << 20 // more than the browser and the sockets hold
-	thesis := fileOf(t, "thesis", strings.Repeat("1", size))
-	p.drop(thesis)
-	p.await("!!window.goOn")
-	node.Pause()
-	p.eval("goOn(), true")
-	p.await("!!window.begun")
-	coop.Must(t, os.WriteFile(thesis, []byte(strings.Repeat("2", size)), 0o600))
-	node.Resume()
-	p.sees("Not stored: thesis", "has changed")
-	holdsKeys(t, b)
-}
 
 func TestVersionsBringsBackTheChosenOneAndBackClosesAFile(t *testing.T) {
 	c, p := demo(t)
@@ -141,26 +113,4 @@ func TestAFormerGuestsSpaceCountsWhatTheyLeftBehind(t *testing.T) {
 	coop.Run(t, ann.command("bucket", "unshare", "wedding", "Bob"))
 	p.click("Space")
 	p.await(`/^\d{3}(\.\d)? kB/.test(document.querySelector(".figure")?.innerText)`)
-}
-
-func TestAnUploadWhoseAnswerWasLostIsNoClash(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "page-calls-own-upload-a-clash", `Already in the folder: letter`) {
-		return
-	}
-	c, p := demo(t)
-	c.Gateway(0).CreateBucket("papers")
-	p.click("Devices", "Files", "papers")
-	p.sees("Nothing is here yet")
-	p.eval(`(() => {
-		const send = XMLHttpRequest.prototype.send
-		XMLHttpRequest.prototype.send = function (body) {
-			XMLHttpRequest.prototype.send = send
-			Object.defineProperty(this, "status", {value: 503})
-			this.getResponseHeader = name => name === "Taken-By" ? null : "too few laptops answer"
-			send.call(this, body)
-		}
-	})()`)
-	p.drop(fileOf(t, "letter", "text"))
-	p.sees("1 file stored")
 }

@@ -1,13 +1,13 @@
 package page
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
-	"strings"
+	"syscall"
 	"testing"
 
 	"keyroute.example/keyroute/e2e/coop"
-	"keyroute.example/keyroute/internal/knownbug"
 )
 
 func photosNamed(t *testing.T, files ...string) string {
@@ -20,58 +20,80 @@ func photosNamed(t *testing.T, files ...string) string {
 	return top
 }
 
-func TestADroppedFolderNamesWhatItLacksAndStopsWhenTold(t *testing.T) {
-	c, p := demo(t)
-	c.Gateway(0).CreateBucket("album")
-	p.click("Devices", "Files", "album")
-
-	// The browser gives no name for what is named in Latin-1.
-	p.drop(photosNamed(t, "a.txt", "caf\xe9.txt", "\xe9t\xe9/in.txt", "Trip: Rome./Why?.url"))
-	p.sees("2 files stored", "2 of those could not be read", "in Photos/")
-	p.click("Close", "Dismiss")
-	p.open("Photos")
-	p.lists("a.txt", "Trip: Rome.")
-
-	// Each of the browser's choosers would leave some of those out, and give no sign of it.
-	p.eval(`window.showDirectoryPicker = () => new Promise(() => {})`)
-	p.click("Add a folder")
-	p.sees("drop it on this page")
-
-	// This drop is still being listed when its first file is stopped.
-	p.eval(`(() => {
-		const entryOf = DataTransferItem.prototype.webkitGetAsEntry
-		DataTransferItem.prototype.webkitGetAsEntry = function () {
-			const entry = entryOf.call(this)
-			if (entry.name === "2.txt") entry.file = (done) => { window.goOn = () => done(new Blob()) }
-			return entry
-		}
-		XMLHttpRequest.prototype.send = () => {}
-	})()`)
-	p.drop(fileOf(t, "1.txt", "one"), fileOf(t, "2.txt", "two"))
-	p.await("!!window.goOn")
-	p.click("Stop")
-	p.sees("0 files had been stored, and 1 or more had not")
-	p.eval("new Promise(done => { goOn(); setTimeout(done) })")
-	if hidden := p.eval(`document.querySelector(".uploads").hidden`); hidden != "true" {
-		t.Error("the uploads have begun again")
-	}
-}
-
-func TestALinkInADroppedFolderIsStoredOrNamed(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "add-folder-leaves-files-out", `the link is neither stored nor named`) {
-		return
-	}
+func TestAnAddedFolderNamesEachThingThatItLacks(t *testing.T) {
 	c, p := demo(t)
 	b := c.Gateway(0).CreateBucket("album")
 	p.click("Devices", "Files", "album")
-	photos := photosNamed(t, "a.txt")
+	photos := photosNamed(t, "a.txt", "caf\xe9.txt", "\xe9t\xe9/in.txt", "Trip: Rome./Why?.url")
+	writeAll(t, photos, map[string][]byte{"hills.jpg": landscape(1, false)})
 	coop.Must(t, os.Symlink(fileOf(t, "will", "All to Bob"), filepath.Join(photos, "will.odt")))
-	p.drop(photos)
-	p.sees(" stored")
-	listed, err := b.List()
-	coop.Must(t, err)
-	if len(listed) < 2 && !strings.Contains(p.eval("document.body.innerText"), "will.odt") {
-		t.Error("the link is neither stored nor named")
+	coop.Must(t, os.Symlink("..", filepath.Join(photos, "Trip: Rome.", "above")))
+	coop.Must(t, syscall.Mkfifo(filepath.Join(photos, "pipe"), 0o600))
+	coop.Must(t, os.Mkdir(filepath.Join(photos, "empty"), 0o700))
+
+	p.addFolder(photos)
+	p.sees("4 files stored", "and 4 others")
+	p.look("not-stored")
+	p.click("Show all")
+	p.sees("Photos/will.odt", "Photos/Trip: Rome./above", "symbolic link", `caf\xe9.txt`, `\xe9t\xe9`, "Photos/pipe")
+	p.look("not-stored-list")
+	holdsKeys(t, b, "Photos/Trip: Rome./Why?.url", "Photos/a.txt", "Photos/empty/", "Photos/hills.jpg")
+	coop.Eventually(t, patience, func() error {
+		thumbnails, err := c.Gateway(0).Bucket("keyroute-thumbnails").List()
+		if len(thumbnails) != 1 {
+			return errors.Join(err, errors.New("the photo has no thumbnail"))
+		}
+		return nil
+	})
+
+	t.Log("again, with one file edited")
+	p.click("Close", "Close")
+	writeAll(t, photos, map[string][]byte{"a.txt": []byte("other")})
+	p.addFolder(photos)
+	p.sees("3 files stored", "Already in the folder: a.txt.")
+	p.click("Replace")
+	p.sees("4 files stored")
+	b.Holds("Photos/a.txt", []byte("other"))
+}
+
+// No driver can drop a folder on Firefox.
+func TestALinkInADroppedFolderIsStoredOrNamed(t *testing.T) {
+	t.Parallel()
+	ann, _, _ := street(t)
+	p := chromiumTab(t).visit(ann.link())
+	p.makeBucket("album")
+	photos := writeAll(t, filepath.Join(ann.home(), "Desktop", "Photos"), map[string][]byte{"a.txt": []byte("a")})
+	coop.Must(t, os.Symlink(fileOf(t, "will", "All to Bob"), filepath.Join(photos, "will.odt")))
+	p.drop(photos, filepath.Join(photos, "will.odt"), photosNamed(t, "b.txt")+"/b.txt")
+	p.sees("Check that this is the Photos that you dropped")
+	p.look("dropped-folder")
+	p.click("Add this folder")
+	p.sees("Not stored: will.odt", "symbolic link")
+	p.lists("Photos", "will.odt", "b.txt")
+
+	p.drop(folderOf(t, "Elsewhere", map[string][]byte{"c.txt": nil}))
+	p.sees("Where is Elsewhere?")
+}
+
+func TestAFolderThatIsStillBeingListedStopsWhenTold(t *testing.T) {
+	c, p := demo(t)
+	b := c.Gateway(0).CreateBucket("album")
+	p.click("Devices", "Files", "album")
+	p.eval(`(() => {
+		const send = fetch
+		window.fetch = async (url, options) => {
+			if (url.endsWith("disk/store")) await new Promise(() => {})
+			if (url.endsWith("disk/list") && options.body.includes("inner")) await new Promise(go => { window.goOn = go })
+			return send(url, options)
+		}
+	})()`)
+	p.addFolder(photosNamed(t, "1.txt", "inner/2.txt"))
+	p.await("!!window.goOn")
+	p.click("Stop")
+	p.sees("0 files had been stored, and 1 or more had not")
+	p.eval("new Promise(done => { goOn(); setTimeout(done, 1000) })")
+	if hidden := p.eval(`document.querySelector(".uploads").hidden`); hidden != "true" {
+		t.Error("the uploads have begun again")
 	}
+	holdsKeys(t, b)
 }

@@ -11,7 +11,6 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 
 	"keyroute.example/keyroute/e2e/coop"
@@ -40,16 +39,17 @@ func TestFilesAreStoredFoundRenamedDeletedAndBroughtBack(t *testing.T) {
 
 	big := coop.Random("scan", 5<<20+17)
 	tax := map[string][]byte{"2026/Résumé & 100%+#?.pdf": big, "notes.txt": []byte("notes"), "empty": {}}
-	p.drop(folderOf(t, "tax", tax), fileOf(t, "letter.txt", "first"))
-	p.sees("4 files stored")
+	p.addFolder(folderOf(t, "tax", tax))
+	p.sees("3 files stored")
+	p.drop(fileOf(t, "letter.txt", "first"))
+	p.sees("1 file stored")
 	p.lists("tax", "letter.txt")
 	for key, content := range tax {
 		b.Holds("tax/"+key, content)
 	}
 
 	t.Log("a file is replaced only if the member says so")
-	p.do(chromedp.SetUploadFiles(chromedp.CSS("input[type=file]"),
-		[]string{fileOf(t, "letter.txt", "second")}))
+	p.choose(fileOf(t, "letter.txt", "second"))
 	p.sees("Already in the folder: letter.txt")
 	p.look("folder-with-clash")
 	b.Holds("letter.txt", []byte("first"))
@@ -146,7 +146,7 @@ func TestARemovedBucketComesBackWhole(t *testing.T) {
 	for _, key := range []string{"a", "b", "c/d"} {
 		coop.Must(t, b.Put(key, []byte(key)))
 	}
-	p.do(chromedp.Reload())
+	p.reload()
 
 	t.Log("all by keyboard")
 	p.sees("diary")

@@ -11,8 +11,6 @@ import (
 	"syscall"
 	"testing"
 
-	"github.com/chromedp/chromedp"
-
 	"keyroute.example/keyroute/e2e/coop"
 	"keyroute.example/keyroute/internal/api"
 	"keyroute.example/keyroute/internal/config"
@@ -290,7 +288,7 @@ func TestTheNamesakeIsPointedOutAndAnUnheardRevocationIsPending(t *testing.T) {
 	if shown := p.eval("document.body.innerText"); strings.Contains(shown, "has been shut out") {
 		t.Errorf("the page says:\n%s", shown)
 	}
-	p.do(chromedp.Reload())
+	p.reload()
 	p.sees("is pending")
 	for _, laptop := range ann.laptops {
 		laptop.node.Signal(syscall.SIGCONT)

@@ -31,7 +31,7 @@ func TestAPhoneUsesFilesAndNothingElseUntilItIsRevoked(t *testing.T) {
 	p.look("phone-code")
 	p.click("Close")
 
-	phone := newTab(t, chromedp.IgnoreCertErrors).visit(link)
+	phone := chromiumTab(t, chromedp.IgnoreCertErrors).visit(link)
 	phone.click("camera")
 	photo := landscape(1, false)
 	phone.drop(fileOf(t, "IMG_1.jpg", string(photo)))

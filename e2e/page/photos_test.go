@@ -18,7 +18,6 @@ import (
 	"strconv"
 	"testing"
 
-	"github.com/chromedp/chromedp"
 	"github.com/chromedp/chromedp/kb"
 	"golang.org/x/sync/errgroup"
 
@@ -117,7 +116,7 @@ func TestPhotosHaveThumbnailsAndFilmsPlay(t *testing.T) {
 	})
 
 	t.Log("a second look fetches only the images that have no thumbnail")
-	p.do(chromedp.Reload())
+	p.reload()
 	p.await(`document.querySelectorAll(".item img").length === 10`)
 	p.await(`performance.getEntriesByType("resource").filter(r => r.name.includes("/files/fetch")).length === 2`)
 	p.look("photos")

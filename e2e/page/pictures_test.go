@@ -41,17 +41,17 @@ func inCommonestColours(shot image.Image) image.Image {
 // picture saves the top of the screen for the manual, once no message lies over it.
 func (p *tab) picture(part, name string, height int64) {
 	p.t.Helper()
-	p.do(chromedp.EmulateViewport(900, height))
+	p.must(p.browser.resize(900, height))
 	p.await(`!document.querySelector(".loading, .notice")`)
 	p.eval(`scrollTo(0, 0), document.querySelector("main").scrollTo(0, 0)`)
-	shot, err := chromedp.Run(p.ctx, chromedp.CaptureScreenshot())
+	shot, err := p.browser.screenshot()
 	coop.Must(p.t, err)
 	pixels, err := png.Decode(bytes.NewReader(shot))
 	coop.Must(p.t, err)
 	var small bytes.Buffer
 	coop.Must(p.t, png.Encode(&small, inCommonestColours(pixels)))
 	coop.Must(p.t, os.WriteFile(filepath.Join("../../docs", part, "pictures", name+".png"), small.Bytes(), 0o644))
-	p.do(chromedp.EmulateViewport(900, 800))
+	p.must(p.browser.resize(900, 800))
 }
 
 // It takes the steps of docs/members/README.md and docs/keepers/README.md:
@@ -67,7 +67,7 @@ func TestPicturesOfTheManual(t *testing.T) {
 	coop.Must(t, os.Mkdir(home, 0o700))
 	t.Cleanup(func() { os.RemoveAll(home) })
 	noFringes := chromedp.Flag("disable-lcd-text", true)
-	kitchen, p, other := deviceIn(t, home), newTab(t, noFringes), newTab(t, noFringes)
+	kitchen, p, other := deviceIn(t, home), chromiumTab(t, noFringes), chromiumTab(t, noFringes)
 	othersAgree := func() {
 		for _, voter := range []*device{second, third} {
 			other.visit(voter.link()).click("Members", "Vote for this", "Give your vote")

@@ -128,9 +128,13 @@ func (d *device) awaitIndex() {
 
 // demo starts a demo, and opens the link that it has printed.
 func demo(t *testing.T) (*coop.Coop, *tab) {
+	c, link := demoLink(t)
+	return c, newTab(t).visit(link)
+}
+
+func demoLink(t *testing.T) (c *coop.Coop, link string) {
 	t.Parallel()
-	c := coop.Start(t, "--homes", "3", "--laptops-per-home", "1")
-	var link string
+	c = coop.Start(t, "--homes", "3", "--laptops-per-home", "1")
 	coop.Eventually(t, patience, func() error {
 		printed, err := os.ReadFile(filepath.Join(c.Dir, "logs", "demo.log"))
 		link = pageLink.FindString(string(printed))
@@ -139,7 +143,7 @@ func demo(t *testing.T) (*coop.Coop, *tab) {
 		}
 		return err
 	})
-	return c, newTab(t).visit(link)
+	return c, link
 }
 
 // folderOf writes files into a new folder.

@@ -3,20 +3,15 @@
 package page
 
 import (
-	"context"
 	"encoding/json"
 	"errors"
 	"flag"
 	"fmt"
 	"os"
 	"path/filepath"
-	"strings"
-	"sync"
 	"testing"
 	"time"
 
-	"github.com/chromedp/cdproto/browser"
-	"github.com/chromedp/cdproto/input"
 	"github.com/chromedp/chromedp"
 
 	"keyroute.example/keyroute/e2e/coop"
@@ -32,46 +27,37 @@ const front = `([...document.querySelectorAll("dialog[open]")].at(-1) ?? documen
 // tab uses the page as a member does, by what it says.
 type tab struct {
 	t         testing.TB
-	ctx       context.Context
+	browser   browser
 	downloads string
 }
 
-// newTab fails its test if a script throws, or the page breaks its own policy.
-func newTab(t testing.TB, options ...chromedp.ExecAllocatorOption) *tab {
-	var listening sync.WaitGroup
+func newTab(t testing.TB) *tab { return tabIn(t, *chosenBrowser) }
+
+func tabIn(t testing.TB, browser string) *tab {
 	p := &tab{t: t, downloads: t.TempDir()}
-	t.Cleanup(listening.Wait)
-	p.ctx = coop.Browser(t, options...)
-	p.do(chromedp.EmulateViewport(1200, 800))
-	messages := chromedp.Console(p.ctx)
-	listening.Go(func() {
-		for message := range messages {
-			breach := strings.Contains(message.Text, "Security Policy") && !strings.Contains(message.URL, "/files/fetch")
-			if message.Type == chromedp.ConsoleException || breach {
-				t.Errorf("the browser says: %s (%s:%d)", message.Text, message.URL, message.Line+1)
-			}
-		}
-	})
-	saving := browser.SetDownloadBehaviorParams{Behavior: "allow", DownloadPath: p.downloads}
-	_, err := chromedp.CallBrowser(p.ctx, browser.SetDownloadBehavior, saving)
-	coop.Must(t, err)
+	p.browser = browsers[browser](t, p.downloads)
 	return p
 }
 
-func (p *tab) do(steps ...chromedp.Action[chromedp.Void]) {
-	p.t.Helper()
-	coop.Must(p.t, chromedp.Do(p.ctx, steps...))
+func chromiumTab(t testing.TB, options ...chromedp.ExecAllocatorOption) *tab {
+	p := &tab{t: t, downloads: t.TempDir()}
+	p.browser = newChromium(t, p.downloads, options...)
+	return p
 }
+
+func (p *tab) must(err error) { p.t.Helper(); coop.Must(p.t, err) }
+func (p *tab) reload()        { p.t.Helper(); p.must(p.browser.reload()) }
 
 func (p *tab) visit(link string) *tab {
 	p.t.Helper()
-	p.do(chromedp.Navigate("about:blank"), chromedp.Navigate(link))
+	p.must(p.browser.navigate("about:blank"))
+	p.must(p.browser.navigate(link))
 	return p
 }
 
 func (p *tab) eval(script string) string {
 	p.t.Helper()
-	value, err := coop.Evaluate(p.ctx, script)
+	value, err := p.browser.evaluate(script)
 	coop.Must(p.t, err)
 	return value
 }
@@ -80,11 +66,11 @@ func (p *tab) eval(script string) string {
 func (p *tab) await(script string) (value string) {
 	p.t.Helper()
 	coop.Eventually(p.t, patience, func() (err error) {
-		value, err = coop.Evaluate(p.ctx, script)
+		value, err = p.browser.evaluate(script)
 		if err == nil && value != "false" && value != "undefined" && value != "null" {
 			return nil
 		}
-		shown, _ := coop.Evaluate(p.ctx, "document.body.innerText")
+		shown, _ := p.browser.evaluate("document.body.innerText")
 		return errors.Join(err, fmt.Errorf("%s gives %s, on a page that says:\n%.2000s", script, value, shown))
 	})
 	return value
@@ -119,7 +105,7 @@ func (p *tab) point(element string) {
 		return (settled || !!e.closest("dialog")) && !e.ariaBusy && e.contains(document.elementFromPoint(...at)) && at
 	})(`+element+`)`), "%f,%f", &x, &y)
 	coop.Must(p.t, err)
-	p.do(chromedp.MouseClickXY(x, y))
+	p.must(p.browser.clickAt(x, y))
 }
 
 func find(within, selector, test string) string {
@@ -178,18 +164,26 @@ func (p *tab) copy(label string) string {
 	return p.await(labelled(label) + `.querySelector("code").textContent`)
 }
 
-func (p *tab) press(keys string) { p.t.Helper(); p.do(chromedp.KeyEvent(keys)) }
+func (p *tab) press(keys string) { p.t.Helper(); p.must(p.browser.press(keys)) }
 
-// drop lets files and folders fall on the middle of the page. It does not hover first, which is the hardest case.
+// drop lets files and folders fall on the middle of the page.
 func (p *tab) drop(paths ...string) {
 	p.t.Helper()
 	p.await(`document.querySelector(".folder")`)
-	data := &input.DragData{Items: []*input.DragDataItem{}, Files: paths, DragOperationsMask: 1}
-	for _, step := range []input.DispatchDragEventType{"dragEnter", "drop"} {
-		event := input.DispatchDragEventParams{Type: step, X: 700, Y: 500, Data: data}
-		_, err := chromedp.Call(p.ctx, input.DispatchDragEvent, event)
-		coop.Must(p.t, err)
-	}
+	p.must(p.browser.drop(700, 500, paths))
+}
+
+func (p *tab) choose(paths ...string) {
+	p.t.Helper()
+	p.await(`document.querySelector("input[type=file]")`)
+	p.must(p.browser.choose(paths))
+}
+
+func (p *tab) addFolder(path string) {
+	p.t.Helper()
+	p.click("Add a folder")
+	p.fill("Folder", path)
+	p.click("Add this folder")
 }
 
 func (p *tab) downloaded(name string) (content []byte) {
@@ -208,7 +202,7 @@ func (p *tab) downloaded(name string) (content []byte) {
 func (p *tab) look(name string) {
 	p.t.Helper()
 	for _, width := range []int64{360, 1200} {
-		p.do(chromedp.EmulateViewport(width, 800))
+		p.must(p.browser.resize(width, 800))
 		p.eval(`new Promise(done => requestAnimationFrame(() => requestAnimationFrame(done)))`)
 		faults := p.eval(`[
 			...[...document.querySelectorAll("html, main, dialog")].filter(e => e.scrollWidth > e.clientWidth),
@@ -221,7 +215,7 @@ func (p *tab) look(name string) {
 		if flag.Lookup("test.artifacts").Value.String() != "true" {
 			continue
 		}
-		picture, err := chromedp.Run(p.ctx, chromedp.CaptureScreenshot())
+		picture, err := p.browser.screenshot()
 		coop.Must(p.t, err)
 		path := filepath.Join(p.t.ArtifactDir(), fmt.Sprintf("%s-%d.png", name, width))
 		coop.Must(p.t, os.WriteFile(path, picture, 0o600))

@@ -2,6 +2,7 @@ package control
 
 import (
 	"context"
+	"encoding/hex"
 	"encoding/json"
 	"errors"
 	"io"
@@ -97,9 +98,14 @@ func (w work) change(ctx context.Context, c files.Change) (files.Changed, error)
 
 func upload(s *files.Service, w http.ResponseWriter, r *http.Request) error {
 	query := r.URL.Query()
+	var digest []byte
+	if query.Has("digest") {
+		digest, _ = hex.AppendDecode([]byte{}, []byte(query.Get("digest"))) // one that is spoilt matches no file
+	}
 	stored, err := s.Store(r.Context(), files.Upload{
 		Path: files.Path{Bucket: query.Get("bucket"), Key: query.Get("key")},
-		Body: r.Body, Size: r.ContentLength, Replace: query.Get("replace") == "true", Over: query.Get("over"),
+		Body: r.Body, Size: r.ContentLength, Digest: digest,
+		Replace: query.Get("replace") == "true", Over: query.Get("over"),
 	})
 	if taken, ok := errors.AsType[files.Taken](err); ok {
 		w.Header().Set("Taken-By", taken.ETag)

@@ -3,11 +3,13 @@ package files
 import (
 	"cmp"
 	"context"
+	"crypto/md5"
 	"errors"
 	"fmt"
 	"io"
 	"mime"
 	"path"
+	"sync"
 	"time"
 
 	"keyroute.example/keyroute/internal/admit"
@@ -26,17 +28,24 @@ type Upload struct {
 	Path
 	Body    io.Reader
 	Size    int64
+	Digest  []byte // of the file as it was first read; nil only if Body cannot change
 	Replace bool   // whatever is there
 	Over    string // otherwise the ETag of the one file that it may replace
 }
 
 // Taken is ErrTaken for an upload. It names the version that the member may agree to replace.
-type Taken struct{ ETag string }
+type Taken struct {
+	ETag  string
+	there object.Summary
+}
 
 func (Taken) Error() string { return ErrTaken.Error() }
 func (Taken) Unwrap() error { return ErrTaken }
 
 // Store stores the whole file, or nothing of it.
+//
+// A file that is there with the very same contents is no clash. It may be this upload's own, from a try whose answer
+// was lost. If it is somebody else's, the member has all that they asked for.
 func (s *Service) Store(ctx context.Context, u Upload) (File, error) {
 	return s.store(ctx, u, partSize)
 }
@@ -50,6 +59,8 @@ func (s *Service) store(ctx context.Context, u Upload, partSize int64) (File, er
 	}
 	kind := cmp.Or(mediaOf(u.Key), mime.TypeByExtension(path.Ext(u.Key)), anyBytes)
 	attributes := object.Attributes{"content-type": kind}
+	etag := &chunked{newHash: md5.New, size: partSize}
+	u.Body = &exclusive{from: io.TeeReader(&checked{from: u.Body, left: u.Size, want: u.Digest, digest: newDigest()}, etag)}
 	stored, err := queued(ctx, s, u.Size, func(ctx context.Context, r request) (object.Summary, error) {
 		if !u.Replace {
 			if err := r.check(ctx, u.Path, u.mayReplace); err != nil {
@@ -62,12 +73,34 @@ func (s *Service) store(ctx context.Context, u Upload, partSize int64) (File, er
 		}
 		return r.Put(ctx, u.Bucket, u.Key, attributes, r.body(u.Body, u.Size))
 	})
-	return fileOf(stored), err
+	taken, clashes := errors.AsType[Taken](err)
+	if !clashes || taken.there.Size != u.Size {
+		return fileOf(stored), err
+	}
+	if _, err := io.Copy(io.Discard, u.Body); err != nil {
+		return File{}, err
+	}
+	if etag.asETag() == taken.ETag {
+		return fileOf(taken.there), nil
+	}
+	return File{}, err
+}
+
+// exclusive lets one read at a time. A write that has failed may not have stopped reading yet.
+type exclusive struct {
+	mu   sync.Mutex
+	from io.Reader
+}
+
+func (e *exclusive) Read(p []byte) (int, error) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	return e.from.Read(p)
 }
 
 func (u Upload) mayReplace(current *object.Object) error {
 	if current != nil && current.ETag != u.Over {
-		return Taken{current.ETag}
+		return Taken{ETag: current.ETag, there: current.Summary}
 	}
 	return nil
 }
@@ -99,21 +132,17 @@ func (r request) putInParts(
 }
 
 func (r request) body(from io.Reader, size int64) object.Body {
-	return object.Body{Reader: &sender{LimitedReader: io.LimitedReader{R: from, N: size}, place: r.place}, Size: size}
+	return object.Body{Reader: &sender{Reader: io.LimitReader(from, size), place: r.place}, Size: size}
 }
 
-// sender reads just so many bytes from the browser. The time that those take is not held against the laptops.
+// sender reads from the browser. The time that this takes is not held against the laptops.
 type sender struct {
-	io.LimitedReader
+	io.Reader
 	place *admit.Request
 }
 
 func (s *sender) Read(p []byte) (int, error) {
 	s.place.Pause()
 	defer s.place.Resume()
-	n, err := s.LimitedReader.Read(p)
-	if errors.Is(err, io.EOF) && s.N > 0 {
-		return n, io.ErrUnexpectedEOF
-	}
-	return n, err
+	return s.Reader.Read(p)
 }

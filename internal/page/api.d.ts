@@ -8,6 +8,8 @@ type Pasted = { text: string };
 
 type Bucket = { name: string; shared: boolean; owner?: string; rights?: "none" | "read" | "write" };
 type StoredFile = { key: string; size: number; modified: string; etag: string; media?: string };
+type DiskEntry = Named & { path: string; size: number; is_folder?: boolean; unfit?: string };
+type DiskFolder = Named & { entries: DiskEntry[] };
 type Tally = { files: number; bytes: number };
 type Changed = Tally & { unshown: number; returned: number };
 type Usage = Tally & { largest: (Tally & Named)[] };
@@ -174,6 +176,8 @@ interface Questions {
   phones: [None, { added: Phone[] | null; addresses: string[] | null }];
   "phones/add": [Named & { address: string }, { link: string; qr: string; fingerprint: string }];
   "phones/revoke": [string, None];
+  "disk/list": [string, DiskFolder];
+  "disk/find": [string, string];
   "files/buckets": [None, Bucket[]];
   "files/buckets/make": [{ bucket: string }, None];
   "files/buckets/remove": [{ bucket: string }, None];

@@ -1,6 +1,6 @@
 // Chooses the folders that this computer backs up, and shows how that goes.
 
-import { dialog } from "./dialogs.js";
+import { chooseFolder } from "./chooser.js";
 import {
   attempt,
   button,
@@ -19,7 +19,6 @@ import {
   section,
   sentence,
 } from "./dom.js";
-import { icon } from "./icons.js";
 import { ask } from "./node.js";
 import { follow, refresh } from "./places.js";
 import { backupList, restoreScreen } from "./restore.js";
@@ -78,9 +77,9 @@ function foldersOf({ folders, skipped, outside, every_hours }) {
     ...(folders ?? []).map((path) => row("folder", named(path), null, removal("Stop backing up", path))),
     ...(skipped ?? []).map(skippedRow),
   ];
-  const add = button("Add a folder", () => chooseFolder("Back up this folder", "add"), "primary");
+  const add = button("Add a folder", () => choose("Back up this folder", "add"), "primary");
   if (list.length === 0) return p(add);
-  const skip = button("Leave something out", () => chooseFolder("Leave this out", "skip"));
+  const skip = button("Leave something out", () => choose("Leave this out", "skip"));
   const periods = {
     [every_hours]: `Every ${count(every_hours, "hour")}`,
     1: "Every hour",
@@ -94,23 +93,6 @@ function foldersOf({ folders, skipped, outside, every_hours }) {
 }
 
 /** @type {(yes: string, list: "add" | "skip") => Promise<void>} */
-async function chooseFolder(yes, list) {
-  const path = h("input", { required: true, spellcheck: false });
-  const inside = h("div", "card chooser");
-  const browse = async (/** @type {string} */ to) => {
-    const folder = await ask("backup/browse", to);
-    const step = (/** @type {string} */ inner) =>
-      button([icon("folder"), named(inner.slice(folder.path.length).replace(/^[/\\]/, ""))], () => browse(inner));
-    const up = folder.parent !== folder.path && button([icon("back"), "The folder above"], () => browse(folder.parent));
-    path.value = folder.path;
-    fill(inside, up, folder.folders.map(step));
-    path.focus();
-  };
-  await browse("");
-  const home = path.value;
-  const body = [field("Folder", path, "Open it below, or type its path."), inside];
-  const done = await dialog({ title: "Choose a folder", body, yes }, () =>
-    ask("backup/change", { [list]: [path.value.replace(/^~(?=$|[/\\])/, () => home)] }),
-  );
-  if (done) refresh();
+async function choose(yes, list) {
+  if (await chooseFolder({ yes }, (path) => ask("backup/change", { [list]: [path] }))) refresh();
 }

@@ -6,7 +6,7 @@ import { attempt, button, fill, h, hint, iconButton, named, p, problem } from ".
 import { Grid } from "./grid.js";
 import { icon } from "./icons.js";
 import { ask, Refusal } from "./node.js";
-import { acceptDrops, folderAdvice, picker } from "./picking.js";
+import { acceptDrops, folderPicker, picker } from "./picking.js";
 import { go, pause, refresh } from "./places.js";
 import { share } from "./sharing.js";
 import { showThumbnail } from "./thumbnails.js";
@@ -74,7 +74,7 @@ class Folder {
       "header",
       "heading",
       trail(path),
-      h("div", "tools", sharing, h("div", "tools changes", folderAdvice(), picker(path))),
+      h("div", "tools", sharing, h("div", "tools changes", folderPicker(path), picker(path))),
     );
     this.element = h("div", "screen folder", top, this.#bar, this.#note, this.#grid.element, this.#count);
     acceptDrops(this.element, path);

@@ -1,5 +1,6 @@
 // Calls the node's routes, which are those that the commands use.
 
+import { digestOf } from "./digest.js";
 import { authorize, end, Silence } from "./session.js";
 
 const plainHeader = "Plain-Words";
@@ -98,13 +99,31 @@ async function* linesOf(response) {
   }
 }
 
+/** @typedef {{replace?: boolean, over?: string, progress?: (bytes: number) => void, signal?: AbortSignal}} Storing */
+
+/** Has the node store a file that is on its own disk.
+ * @type {(path: Path, from: string, how: Storing) => Promise<StoredFile>} */
+export async function storeFromDisk(path, from, { replace, over, progress, signal }) {
+  const response = await post("disk/store", { ...path, from, replace, over }, signal);
+  for await (const line of linesOf(response)) {
+    const { ended, failure, plain = null, result, steps = 0 } = JSON.parse(line);
+    progress?.(steps);
+    if (result?.taken_by) throw new Taken(result.taken_by, failure);
+    if (failure) throw new Refusal(result.status, plain, failure);
+    if (ended) return result.file;
+  }
+  throw new Silence();
+}
+
+/** @type {(path: string) => Promise<Blob>} */
+export const readFromDisk = async (path) => (await post("disk/read", path)).blob();
+
 /** Stores a file. fetch cannot tell how far an upload has come.
- * @param {Path} path @param {Blob} content
- * @param {{replace?: boolean, over?: string, progress?: (bytes: number) => void, signal?: AbortSignal}} how
- * @returns {Promise<StoredFile>} */
+ * @type {(path: Path, content: Blob, how?: Storing) => Promise<StoredFile>} */
 export async function store(path, content, { replace = false, over = "", progress, signal } = {}) {
+  const query = { ...path, replace: String(replace), over, digest: await digestOf(content, signal) };
   const request = new XMLHttpRequest();
-  request.open("PUT", `/v1/files/content?${new URLSearchParams({ ...path, replace: String(replace), over })}`);
+  request.open("PUT", `/v1/files/content?${new URLSearchParams(query)}`);
   request.setRequestHeader("Authorization", await authorize());
   request.upload.onprogress = (event) => progress?.(event.loaded);
   signal?.throwIfAborted();
@@ -112,9 +131,7 @@ export async function store(path, content, { replace = false, over = "", progres
   signal?.addEventListener("abort", abort);
   await new Promise((resolve) => {
     request.onloadend = resolve;
-    // A browser compares a file's date with the chosen one's each time it opens it. So it breaks off before the last
-    // byte, and nothing is stored, if the file has been saved again meanwhile.
-    request.send(new Blob([content.slice(0, -1), content.slice(-1)]));
+    request.send(content);
   });
   signal?.removeEventListener("abort", abort);
   if (request.status === 0)

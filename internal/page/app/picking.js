@@ -1,18 +1,44 @@
 // The ways to choose files for an upload.
 
-import { attempt, button, h, notify } from "./dom.js";
+import { chooseFolder } from "./chooser.js";
+import { attempt, button, h, messageOf, named, p } from "./dom.js";
 import { icon } from "./icons.js";
+import { ask } from "./node.js";
+import { isPhone } from "./session.js";
 import { upload } from "./uploads.js";
 
-/** A browser gives the page no sign of these. */
-const unseenLinks = "A browser passes over any symbolic links in a folder. Add what those lead to by itself.";
+/** @typedef {import("./uploads.js").Chosen} Chosen */
 
-/** A browser's choosers of a folder each leave files out unseen: one those named like "Why?.pdf", and the other those
- * that it cannot read or name. Only a drop shows the page them all.
- * @type {() => HTMLElement} */
-export function folderAdvice() {
-  const advice = "Drag the folder from your file manager, and drop it on this page.";
-  return button("Add a folder", () => notify(advice), "wide-only");
+/** @type {(into: Path) => Child} */
+export const folderPicker = (into) => !isPhone() && button("Add a folder", () => addFolder(into), "wide-only");
+
+/** A browser hides a folder's symbolic links and some of its names, so the node reads it. The upload goes on after this
+ * has returned.
+ * @type {(into: Path, dropped?: string) => Promise<void>} */
+async function addFolder({ bucket, key }, dropped) {
+  const start = dropped && (await ask("disk/find", dropped));
+  const request = start
+    ? ["Check that this is the ", named(dropped), " that you dropped."]
+    : dropped && ["Where is ", named(dropped), "?"];
+  const why = request && p(request, " A browser does not tell, and would leave some files out.");
+  const folder = await chooseFolder({ yes: "Add this folder", why, start }, (path) => ask("disk/list", path));
+  if (folder) upload(filesIn(folder, { bucket, key: `${key}${folder.name}/` }));
+}
+
+/** Everything in a folder is either stored, or named with the reason why it is not.
+ * @param {DiskFolder} folder @param {Path} into @returns {AsyncGenerator<Chosen>} */
+async function* filesIn({ entries }, into) {
+  if (entries.length === 0) yield { path: into, content: new Blob() };
+  for (const entry of entries) {
+    const path = { ...into, key: into.key + entry.name };
+    if (entry.unfit) yield { path, unfit: entry.unfit };
+    else if (!entry.is_folder) yield { path, content: entry };
+    else {
+      const inner = await ask("disk/list", entry.path).catch(messageOf);
+      if (typeof inner === "string") yield { path, unfit: inner };
+      else yield* filesIn(inner, { ...path, key: `${path.key}/` });
+    }
+  }
 }
 
 /** A button that opens the system's choice of files.
@@ -35,50 +61,25 @@ export function acceptDrops(area, into) {
   area.ondragleave = () => area.classList.remove("dropping");
   area.ondrop = (event) => {
     area.classList.remove("dropping");
-    const entries = Array.from(event.dataTransfer?.items ?? []).flatMap((item) => item.webkitGetAsEntry() ?? []);
-    if (entries.some((entry) => entry.isDirectory)) notify(unseenLinks);
-    attempt(() => upload(filesIn(entries, into)));
+    const items = Array.from(event.dataTransfer?.items ?? []).filter(({ kind }) => kind === "file");
+    const dropped = items.map((item) => ({ entry: item.webkitGetAsEntry(), file: item.getAsFile() }));
+    attempt(() => addDropped(dropped, into));
   };
 }
 
-/** One file that cannot be read does not keep the others from being stored.
- * @param {FileSystemEntry[]} entries @param {Path} into
- * @returns {AsyncGenerator<import("./uploads.js").Chosen>} */
-async function* filesIn(entries, { bucket, key }) {
-  const unread = [];
-  for (const entry of entries) {
-    // The browser gives such an entry the path of the folder around it, which would then be listed for ever.
-    if (!entry.name) {
-      unread.push(`one in ${entry.fullPath.slice(1) || "the drop"} whose name is not in UTF-8`);
-      continue;
-    }
-    const path = { bucket, key: key + entry.fullPath.slice(1) };
-    try {
-      if (entry.isFile) {
-        yield { path, content: await fileOf(/** @type {FileSystemFileEntry} */ (entry)) };
-        continue;
-      }
-      const inside = await entriesOf(/** @type {FileSystemDirectoryEntry} */ (entry));
-      if (inside.length === 0) yield { path: { bucket, key: `${path.key}/` }, content: new Blob() };
-      for (const next of inside) entries.push(next);
-    } catch {
-      unread.push(entry.fullPath.slice(1));
-    }
+/** @type {(dropped: {entry: FileSystemEntry | null, file: File | null}[], into: Path) => Promise<void>} */
+async function addDropped(dropped, { bucket, key }) {
+  /** @type {Chosen[]} */
+  const chosen = [];
+  const folders = [];
+  for (const { entry, file } of dropped) {
+    const name = file?.name ?? entry?.name ?? "";
+    const path = { bucket, key: key + (name || "(no name)") };
+    if (!name) chosen.push({ path, unfit: "its name is not in UTF-8. Rename it" });
+    else if (entry?.isDirectory && !isPhone()) folders.push(name);
+    else if (entry?.isDirectory) chosen.push({ path, unfit: "it is a folder. Open it, and add its files" });
+    else chosen.push(file ? { path, content: file } : { path, unfit: "the browser cannot read it" });
   }
-  if (unread.length) throw new Error(`${unread.length} of those could not be read or stored, such as ${unread[0]}`);
-}
-
-/** @type {(entry: FileSystemFileEntry) => Promise<File>} */
-const fileOf = (entry) => new Promise((resolve, reject) => entry.file(resolve, reject));
-
-/** @type {(folder: FileSystemDirectoryEntry) => Promise<FileSystemEntry[]>} */
-async function entriesOf(folder) {
-  const reader = folder.createReader();
-  const entries = [];
-  for (;;) {
-    /** @type {FileSystemEntry[]} */
-    const some = await new Promise((resolve, reject) => reader.readEntries(resolve, reject));
-    if (some.length === 0) return entries;
-    entries.push(...some);
-  }
+  if (chosen.length > 0) upload(chosen);
+  for (const name of folders) await addFolder({ bucket, key }, name);
 }

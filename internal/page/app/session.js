@@ -1,5 +1,7 @@
 // Gets the page its token, and makes sure that it is still the node which answers.
 
+import { hex } from "./words.js";
+
 /** @typedef {{token: string, proof_key: string}} Session */
 
 /** @type {Session | null} */
@@ -35,9 +37,6 @@ export function end() {
   over.abort(new Error("Keyroute has stopped"));
   return ended.reason;
 }
-
-/** @type {(bytes: Uint8Array) => string} */
-const hex = (bytes) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
 
 /** @type {(key: string, message: string) => Promise<string>} */
 async function sign(key, message) {

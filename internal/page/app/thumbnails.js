@@ -67,18 +67,22 @@ async function shrink(photo) {
 }
 
 /** A thumbnail that cannot be stored is made again another day.
- * @type {(address: string, photo: Blob) => Promise<void>} */
+ * @type {(address: string, photo: Blob | Promise<Blob>) => Promise<void>} */
 async function make(address, photo) {
-  const making = shrink(photo).catch(() => null);
+  const making = Promise.resolve(photo)
+    .then(shrink)
+    .catch(() => null);
   remember(address, making);
   const body = await making;
   if (body) await send(address, { method: "PUT", body }).catch(() => null);
 }
 
 /** Makes the thumbnail of a file that has just been uploaded, and so need not be fetched.
- * @type {(bucket: string, file: StoredFile, content: Blob) => Promise<void>} */
-export async function keepThumbnail(bucket, file, content) {
-  if (hasThumbnail(file)) await make(addressOf(bucket, file), content.slice(0, content.size, file.media));
+ * @type {(bucket: string, file: StoredFile, read: () => Promise<Blob>) => Promise<void>} */
+export async function keepThumbnail(bucket, file, read) {
+  if (!hasThumbnail(file)) return;
+  const photo = read().then((content) => content.slice(0, content.size, file.media));
+  await make(addressOf(bucket, file), photo);
 }
 
 /** @type {(bucket: string, file: StoredFile, signal: AbortSignal) => Promise<void>} */

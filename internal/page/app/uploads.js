@@ -1,7 +1,9 @@
 // The files that are on their way in, and the panel that shows them. They go on while the member looks elsewhere.
 
-import { button, fill, h, hint, messageOf, named, notify, p, sentence } from "./dom.js";
-import { Refusal, store, Taken } from "./node.js";
+import { dialog } from "./dialogs.js";
+import { button, fill, h, hint, messageOf, named, notify, p, row, sentence } from "./dom.js";
+import { longList } from "./lists.js";
+import { Refusal, readFromDisk, store, storeFromDisk, Taken } from "./node.js";
 import { pause } from "./places.js";
 import { ended, Silence } from "./session.js";
 import { keepThumbnail } from "./thumbnails.js";
@@ -12,8 +14,9 @@ const atOnce = 2;
 const retrySeconds = 15;
 
 /** An upload that is sent again after a clash replaces only the version that it met, which is over.
- * @typedef {{path: Path, content: Blob, replace: boolean, over?: string, sent: number, why?: string}} Upload */
-/** @typedef {{path: Path, content: Blob}} Chosen */
+ * @typedef {{path: Path, content: Blob | DiskEntry, replace: boolean, over?: string, sent: number, why?: string}} Upload */
+/** @typedef {{path: Path, unfit: string}} Unfit */
+/** @typedef {{path: Path, content: Blob | DiskEntry} | Unfit} Chosen */
 /** @typedef {Iterable<Chosen> | AsyncIterable<Chosen>} Source */
 
 export const uploadPanel = h("section", { className: "uploads stack", ariaLabel: "Uploads", hidden: true });
@@ -31,6 +34,8 @@ class Batch {
   #clashing = [];
   /** @type {Upload[]} */
   #failed = [];
+  /** @type {Unfit[]} */
+  #unfit = [];
   #stored = { files: 0, bytes: 0 };
   #bytes = 0;
   #workers = 0;
@@ -43,6 +48,8 @@ class Batch {
   #close = button("", () => this.#dismiss());
   #clashes = p();
   #failures = p();
+  #showAll = button("Show all", () => this.#listFailures());
+  #retry = button("Try again", () => this.#again(this.#failed.splice(0), (u) => u));
   #onClashes = h("div", "question", this.#clashes);
   #onFailures = h("div", "question problem", this.#failures);
 
@@ -51,14 +58,25 @@ class Batch {
     const replace = button("Replace", () => this.#again(this.#clashing.splice(0), (u) => u));
     const both = button("Keep both", () => this.#again(this.#clashing.splice(0), renumbered));
     this.#onClashes.append(h("div", "tools", skip, both, replace));
-    this.#onFailures.append(button("Try again", () => this.#again(this.#failed.splice(0), (u) => u)));
+    this.#onFailures.append(h("div", "tools", this.#showAll, this.#retry));
     const state = h("div", "question", h("div", "about", this.#title, this.#detail), this.#close);
     fill(uploadPanel, state, this.#bar, this.#onClashes, this.#onFailures);
   }
 
   /** @returns {number} */
   unsaved() {
-    return this.#left() + this.#clashing.length + this.#failed.length;
+    return this.#left() + this.#clashing.length + this.#failed.length + this.#unfit.length;
+  }
+
+  /** @returns {Unfit[]} */
+  #notStored() {
+    return [...this.#failed.map(({ path, why = "" }) => ({ path, unfit: why })), ...this.#unfit];
+  }
+
+  /** @returns {Promise<void>} */
+  async #listFailures() {
+    const draw = (/** @type {Unfit} */ { path, unfit }) => row("file", named(path.key), sentence(unfit));
+    await dialog({ title: "Not stored", body: longList(this.#notStored(), draw, "") });
   }
 
   /** A listing that goes on counts as one more file.
@@ -72,9 +90,10 @@ class Batch {
     this.#listings++;
     this.#draw();
     try {
-      for await (const { path, content } of source) {
+      for await (const chosen of source) {
         if (this.#stop.signal.aborted) return;
-        this.#add({ path, content, replace: path.key.endsWith("/"), sent: 0 });
+        if ("unfit" in chosen) this.#unfit.push(chosen);
+        else this.#add({ ...chosen, replace: chosen.path.key.endsWith("/"), sent: 0 });
       }
     } finally {
       this.#listings--;
@@ -121,7 +140,9 @@ class Batch {
       this.#sending.delete(upload);
       this.#draw();
       if (!file) continue;
-      const thumbnail = keepThumbnail(upload.path.bucket, file, upload.content);
+      const { content } = upload;
+      const read = async () => (content instanceof Blob ? content : readFromDisk(content.path));
+      const thumbnail = keepThumbnail(upload.path.bucket, file, read);
       for (const watcher of watchers) watcher(upload.path.bucket, file);
       await thumbnail;
     }
@@ -138,12 +159,11 @@ class Batch {
     };
     for (;;) {
       try {
-        const file = await store(upload.path, upload.content, {
-          replace: upload.replace,
-          over: upload.over,
-          progress,
-          signal,
-        });
+        const { path, content, replace, over } = upload;
+        const how = { replace, over, progress, signal };
+        const file = await (content instanceof Blob
+          ? store(path, content, how)
+          : storeFromDisk(path, content.path, how));
         this.#stored.files++;
         this.#stored.bytes += file.size;
         return file;
@@ -181,21 +201,22 @@ class Batch {
     if (this.#bar.hidden !== !left || !this.#close.textContent) fill(this.#close, left ? "Stop" : "Close");
     Object.assign(this.#bar, { hidden: !left, max: this.#bytes || 1, value: sent });
     this.#onClashes.hidden = this.#clashing.length === 0;
-    this.#onFailures.hidden = this.#failed.length === 0;
-    fill(this.#clashes, "Already in the folder: ", some(this.#clashing), ".");
-    fill(this.#failures, "Not stored: ", some(this.#failed), ". ", sentence(this.#failed[0]?.why ?? ""));
+    const failures = this.#failed.length + this.#unfit.length;
+    this.#onFailures.hidden = failures === 0;
+    this.#showAll.hidden = failures < 2;
+    this.#retry.hidden = this.#failed.length === 0;
+    const why = this.#failed[0]?.why ?? this.#unfit[0]?.unfit ?? "";
+    fill(this.#clashes, "Already in the folder: ", some(this.#clashing[0], this.#clashing.length), ".");
+    fill(this.#failures, "Not stored: ", some(this.#failed[0] ?? this.#unfit[0], failures), ". ", sentence(why));
   }
 }
 
 /** @type {Batch | undefined} */
 let batch;
 
-/** @type {(uploads: Upload[]) => Child} */
-function some(uploads) {
-  return [
-    named(nameOf(uploads[0]?.path.key ?? "")),
-    uploads.length > 1 && ` and ${count(uploads.length - 1, "other")}`,
-  ];
+/** @type {(first: {path: Path} | undefined, all: number) => Child} */
+function some(first, all) {
+  return [named(nameOf(first?.path.key ?? "")), all > 1 && ` and ${count(all - 1, "other")}`];
 }
 
 /** Turns "a.jpg" into "a (2).jpg", and that into "a (3).jpg".

@@ -14,6 +14,9 @@ export function size(bytes) {
   return `${number.toFixed(number < 10 ? 1 : 0)} ${units[power]}`;
 }
 
+/** @type {(bytes: Uint8Array) => string} */
+export const hex = (bytes) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
+
 /** @type {(time: string) => string} */
 export function when(time) {
   const date = new Date(time);

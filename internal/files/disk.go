@@ -1,0 +1,158 @@
+package files
+
+// A browser hides a folder's symbolic links from the page, and some of its names. So the node reads the folders that
+// are added, and names whatever it does not store.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+)
+
+const (
+	// findWait and findDepth bound the search for a dropped folder.
+	findWait  = time.Second
+	findDepth = 4
+)
+
+// DiskFolder is one folder on this device's disk, without what its subfolders hold.
+type DiskFolder struct {
+	Name    string      `json:"name"`
+	Entries []DiskEntry `json:"entries"`
+}
+
+// DiskEntry is a file, a folder, or something that cannot be stored.
+type DiskEntry struct {
+	Name     string `json:"name"`
+	Path     string `json:"path"`
+	Size     int64  `json:"size"`
+	IsFolder bool   `json:"is_folder,omitempty"`
+	Unfit    string `json:"unfit,omitempty"` // why it cannot be stored
+}
+
+// ListDisk follows a symbolic link only if the path itself is one.
+func ListDisk(path string) (DiskFolder, error) {
+	if !filepath.IsAbs(path) {
+		return DiskFolder{}, fmt.Errorf("%w: give the folder's whole path", ErrBadRequest)
+	}
+	path = filepath.Clean(path)
+	if filepath.Dir(path) == path {
+		return DiskFolder{}, fmt.Errorf("%w: choose a folder, and not a whole disk", ErrBadRequest)
+	}
+	entries, err := os.ReadDir(path)
+	if err != nil {
+		return DiskFolder{}, err
+	}
+	folder := DiskFolder{Name: filepath.Base(path), Entries: []DiskEntry{}}
+	for _, entry := range entries {
+		folder.Entries = append(folder.Entries, describeEntry(path, entry))
+	}
+	return folder, nil
+}
+
+func describeEntry(folder string, entry fs.DirEntry) DiskEntry {
+	e := DiskEntry{Name: entry.Name(), Path: filepath.Join(folder, entry.Name())}
+	info, err := entry.Info()
+	switch {
+	case !utf8.ValidString(e.Name):
+		e.Name, e.Unfit = strings.Trim(strconv.Quote(e.Name), `"`), "its name is not in UTF-8. Rename it"
+	case err != nil:
+		e.Unfit = err.Error()
+	case info.Mode()&fs.ModeSymlink != 0:
+		e.Unfit = "it is a symbolic link. Add what it leads to by itself"
+	case info.IsDir():
+		e.IsFolder = true
+	case info.Mode().IsRegular():
+		e.Size = info.Size()
+	default:
+		e.Unfit = errNoFile.Error()
+	}
+	return e
+}
+
+var errNoFile = errors.New("it is neither a file nor a folder")
+
+// FindFolder looks under a folder for the one that has a name, as a browser tells no more of a dropped folder. It
+// returns nothing unless it finds just one. The member must still agree, since the search is not complete.
+func FindFolder(ctx context.Context, under, name string) string {
+	ctx, cancel := context.WithTimeout(ctx, findWait)
+	defer cancel()
+	var found []string
+	level := []string{under}
+	for range findDepth {
+		var next []string
+		for i := 0; i < len(level) && ctx.Err() == nil; i++ {
+			entries, _ := os.ReadDir(level[i]) // what cannot be read cannot be added either
+			for _, entry := range entries {
+				path := filepath.Join(level[i], entry.Name())
+				if entry.IsDir() && entry.Name() == name {
+					found = append(found, path)
+				}
+				if entry.IsDir() && !strings.HasPrefix(entry.Name(), ".") {
+					next = append(next, path)
+				}
+			}
+		}
+		level = next
+	}
+	if len(found) != 1 {
+		return ""
+	}
+	return found[0]
+}
+
+// OpenOnDisk opens a regular file. To open a pipe would wait for ever.
+func OpenOnDisk(path string) (*os.File, error) {
+	info, err := os.Lstat(path)
+	if err != nil {
+		return nil, err
+	}
+	if !info.Mode().IsRegular() {
+		return nil, errNoFile
+	}
+	return os.Open(path)
+}
+
+// StoreFromDisk is Store for a file on this device. It fills in the upload's body, and tells progress how much is sent.
+func (s *Service) StoreFromDisk(ctx context.Context, u Upload, path string, progress func(bytes int64)) (File, error) {
+	file, err := OpenOnDisk(path)
+	if err != nil {
+		return File{}, err
+	}
+	defer file.Close()
+	stop := context.AfterFunc(ctx, func() { file.Close() }) // the first reading of a film takes minutes
+	defer stop()
+	digest := newDigest()
+	u.Size, err = io.Copy(digest, file)
+	if err != nil {
+		return File{}, err
+	}
+	u.Digest = digest.sum()
+	u.Body = &metered{Reader: io.NewSectionReader(file, 0, u.Size), progress: progress}
+	stored, err := s.Store(ctx, u)
+	if errors.Is(err, io.ErrUnexpectedEOF) { // it has shrunk
+		return File{}, ErrAltered
+	}
+	return stored, err
+}
+
+type metered struct {
+	io.Reader
+	read     int64
+	progress func(bytes int64)
+}
+
+func (m *metered) Read(p []byte) (int, error) {
+	n, err := m.Reader.Read(p)
+	m.read += int64(n)
+	m.progress(m.read)
+	return n, err
+}
