@@ -77,7 +77,7 @@ func (c *runCmd) open(
 	ctx context.Context, log *slog.Logger,
 ) (*node.Node, func(context.Context, *node.Node) error, error) {
 	open := func() (*node.Node, error) { return node.Open(c.Dir, log) }
-	if c.AwaitSetup && !api.IsSetUp(c.Dir) {
+	if c.AwaitSetup && api.MayBeSetUp(c.Dir) {
 		if err := config.Claim(c.Dir); err != nil {
 			return nil, nil, err
 		}

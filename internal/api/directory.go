@@ -42,6 +42,12 @@ type contents struct {
 	admission   *statement.Motion // by an approved invitation
 }
 
+// MayBeSetUp reports whether a directory holds no node, or one whose phrase may have been mistyped.
+func MayBeSetUp(dir string) bool {
+	s := directory{Dir: dir}
+	return !s.isSetUp() || s.isUnprovenRecovery()
+}
+
 // IsSetUp reports whether a directory holds a node.
 func IsSetUp(dir string) bool { return directory{Dir: dir}.isSetUp() }
 

@@ -25,10 +25,12 @@ type Departure struct {
 	Decisions int `json:"decisions"`
 	// KeptWeeks is how long the member's data is kept once this is final.
 	KeptWeeks int `json:"kept_weeks"`
+	// GuestWeeks is how long their guests can still read.
+	GuestWeeks int `json:"guest_weeks"`
 }
 
 func (d *desk) departure(member identity.Key) Departure {
-	goes := Departure{Member: d.person(member), KeptWeeks: ledger.ForfeitWeeks}
+	goes := Departure{Member: d.person(member), KeptWeeks: ledger.ForfeitWeeks, GuestWeeks: ledger.GuestWeeks}
 	devices := d.state.DevicesOf(member)
 	for _, m := range d.handOversInForce(member) { // they lapse without this member's vote
 		devices = slices.Concat(devices, d.laptopsOf(m.Transfer.Heir))

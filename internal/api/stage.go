@@ -7,10 +7,16 @@ import (
 	"strings"
 
 	"keyroute.example/keyroute/internal/control"
+	"keyroute.example/keyroute/internal/node"
 )
 
 // FindStage says how far a device has come. A page asks its node that first, and again every few seconds.
 var FindStage = question("/v1/stage", control.Everything, (*desk).findStage)
+
+// A recovery that has never met its cooperative may have had a wrong word. The page asks before it starts that node.
+var _ = question("/v1/setup/unproven", control.Everything, func(d *desk, _ context.Context, _ None) (bool, error) {
+	return d.site.Node == nil && d.directory().isUnprovenRecovery(), nil
+})
 
 // Stage is how far a device has come.
 type Stage string
@@ -37,6 +43,8 @@ type Progress struct {
 	Online bool   `json:"online,omitempty"`
 	Votes  int    `json:"votes,omitempty"`
 	Needed int    `json:"needed,omitempty"`
+	// Unproven says that it was set up from a phrase which the cooperative has not yet been found to know.
+	Unproven bool `json:"unproven,omitempty"`
 }
 
 func (d *desk) findStage(context.Context, None) (Progress, error) {
@@ -53,6 +61,7 @@ func (d *desk) findStage(context.Context, None) (Progress, error) {
 	if !state.Known() || !enrolled {
 		code, _ := os.ReadFile(filepath.Join(d.site.Dir, CodeFile)) // a recovered device has none
 		p.Stage = NotAdmitted
+		p.Unproven = node.IsUnprovenRecovery(d.site.Dir, state)
 		p.Code = strings.TrimSpace(string(code))
 		p.Votes, p.Needed = n.VotesForAdmission()
 		return p, nil

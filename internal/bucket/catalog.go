@@ -69,6 +69,10 @@ type Info struct {
 	// These are of a shared one, and zero if they cannot be found out.
 	Owner  identity.Key
 	Rights Rights
+	// OwnerGone says that its owner has left or been expelled. It then takes no writes, and none of this member's quota.
+	OwnerGone bool
+	// Frozen is why this member, who may write, must wait for the owner.
+	Frozen error
 }
 
 // Rights is what a guest may do in a bucket.
@@ -146,15 +150,18 @@ func (set *Set) isPresent(ctx context.Context, info *Info) (bool, error) {
 	case err == nil:
 		b.noteLife(ctx, p.floor)
 		info.Owner, info.Rights = b.ID.Owner, MayRead
-		if index.Allows(p.grants, set.member.Key(), true) {
-			info.Rights = MayWrite
+		info.OwnerGone = b.ownerHasGone()
+		if !info.OwnerGone && index.Allows(p.grants, set.member.Key(), true) {
+			info.Rights, info.Frozen = MayWrite, b.waitsForOwner(p)
 		}
 	case ungranted:
-		info.Owner, info.Rights = b.ID.Owner, NoRights
+		info.Owner, info.Rights, info.OwnerGone = b.ID.Owner, NoRights, b.ownerHasGone()
 		seen := b.share.Load().Floor
 		return !ended.Gone && (seen == nil || *seen >= ended.Floor), nil
 	case errors.Is(err, ErrNoBucket):
 		return false, nil
+	case errors.Is(err, ErrDenied) && b != nil:
+		info.Owner, info.Rights, info.OwnerGone = b.ID.Owner, NoRights, b.ownerHasGone()
 	case errors.Is(err, index.ErrNoQuorum), ctx.Err() != nil:
 		return false, err
 	}

@@ -20,5 +20,8 @@ func (b *Bucket) explainRefusal(ctx context.Context, err error) error {
 	if errors.Is(b.loadShare(ctx), ErrNoBucket) || b.share.Load().Dismissed {
 		return ErrNoBucket
 	}
+	if b.ownerHasGone() && !errors.As(err, new(index.Ungranted)) {
+		return ErrOwnerGone
+	}
 	return Explain(err)
 }

@@ -115,8 +115,9 @@ func (d *Desk) sayWhatGoes(what, whose string, goes api.Departure) {
 		laptops = append(laptops, fmt.Sprintf("%s (%s)", laptop.Name, Size(laptop.Capacity)))
 	}
 	say(d.out, "%s shuts out %s: %s.", what, plural(len(own), "own device"), cmp.Or(strings.Join(own, ", "), "none"))
-	say(d.out, "Nobody can use %s buckets then, guests included. The data is kept for %d weeks after this is final, "+
-		"and returns with a readmission. After that it is deleted.", whose, goes.KeptWeeks)
+	say(d.out, "Nothing can be written to %s buckets then, and guests can read them for only %d more weeks. "+
+		"The data is kept for %d weeks after this is final, "+
+		"and returns with a readmission. After that it is deleted.", whose, goes.GuestWeeks, goes.KeptWeeks)
 	if len(laptops) > 0 {
 		say(d.out, "It also removes %d of the cooperative's %d laptops: %s. They hold other members' data, "+
 			"which is copied "+

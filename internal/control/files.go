@@ -30,9 +30,9 @@ var (
 	_ = post("/v1/files/list", Files, withFiles((*files.Service).List))
 	_ = post("/v1/files/usage", Files, withFiles((*files.Service).Usage))
 	_ = job(changePath, Files, work.planChange, work.change)
-	_ = stream(http.MethodPut, uploadPath, Files, streamFiles(upload))
-	_ = stream(http.MethodGet, "/v1/files/thumbnail", Files, streamFiles(thumbnail))
-	_ = stream(http.MethodPut, "/v1/files/thumbnail", Files, streamFiles(keepThumbnail))
+	_ = streamAt(http.MethodPut, uploadPath, Files, streamFiles(upload))
+	_ = streamAt(http.MethodGet, "/v1/files/thumbnail", Files, streamFiles(thumbnail))
+	_ = streamAt(http.MethodPut, "/v1/files/thumbnail", Files, streamFiles(keepThumbnail))
 )
 
 func withFiles[Request, Reply any](
@@ -55,11 +55,12 @@ func withPart[Part, Request, Reply any](
 
 func streamFiles(
 	serve func(*files.Service, http.ResponseWriter, *http.Request) error,
-) func(*node.Node, http.ResponseWriter, *http.Request) {
-	return func(n *node.Node, w http.ResponseWriter, r *http.Request) {
+) func(Site, http.ResponseWriter, *http.Request) {
+	return func(site Site, w http.ResponseWriter, r *http.Request) {
+		n := site.Node
 		err := errNoGateway
 		if n.Gateway != nil {
-			err = serve(n.Gateway.Files, w, r)
+			err = serve(n.Gateway.Files.As(site.accessKey()), w, r)
 		}
 		if err != nil {
 			refuse(w, blame(n, err))
@@ -93,7 +94,7 @@ func (w work) planChange(ctx context.Context, c files.Change) (files.Planned, er
 }
 
 func (w work) change(ctx context.Context, c files.Change) (files.Changed, error) {
-	return w.Gateway.Files.MakeChange(ctx, c, w.steps, w.progress)
+	return w.Gateway.Files.As(w.accessKey).MakeChange(ctx, c, w.steps, w.progress)
 }
 
 func upload(s *files.Service, w http.ResponseWriter, r *http.Request) error {

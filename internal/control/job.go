@@ -46,8 +46,9 @@ type Progress[Result any] struct {
 // work is one pass over a job, to plan it or to carry it out.
 type work struct {
 	*node.Node
-	steps    *consent.Steps
-	progress func(steps int64) // takes one call at a time; nil while planning
+	accessKey string // see Site.accessKey
+	steps     *consent.Steps
+	progress  func(steps int64) // takes one call at a time; nil while planning
 }
 
 // job declares the routes path/plan and path/confirm. The work stops if its caller goes.
@@ -64,7 +65,8 @@ func job[Request, Plan, Result any](
 		}
 		return shown, err
 	}
-	confirm := func(n *node.Node, w http.ResponseWriter, r *http.Request) {
+	confirm := func(site Site, w http.ResponseWriter, r *http.Request) {
+		n := site.Node
 		agreed, err := readRequest[Agreed[Request]](r)
 		if err != nil {
 			refuse(w, err)
@@ -76,13 +78,14 @@ func job[Request, Plan, Result any](
 			return
 		}
 		report(w, func(progress func(int64)) (Result, error) {
-			result, err := carryOut(work{Node: n, steps: steps, progress: progress}, r.Context(), agreed.Request)
+			pass := work{Node: n, accessKey: site.accessKey(), steps: steps, progress: progress}
+			result, err := carryOut(pass, r.Context(), agreed.Request)
 			return result, blame(n, err)
 		})
 	}
 	return Job[Request, Plan, Result]{
 		Plan:    post(path+"/plan", scope, show),
-		confirm: stream(http.MethodPost, path+"/confirm", scope, confirm),
+		confirm: streamAt(http.MethodPost, path+"/confirm", scope, confirm),
 	}
 }
 

@@ -76,5 +76,5 @@ func followLink(site Site, w http.ResponseWriter, r *http.Request) {
 	}
 	lobby.LetIn(r.Context())
 	serve := func(s *files.Service, w http.ResponseWriter, r *http.Request) error { return s.Serve(w, r, l.Download) }
-	streamFiles(serve)(site.Node, w, r) // only a running node signs links
+	streamFiles(serve)(site, w, r) // only a running node signs links
 }

@@ -32,6 +32,10 @@ var (
 	Publish = post("/v1/roster/add", Everything, publish)
 	// HasSpread reports whether a laptop has this node's news, or gets it within a few seconds.
 	HasSpread = get("/v1/roster/spread", Everything, hasSpread)
+
+	_ = post("/v1/roster/heard", Everything, func(_ context.Context, n *node.Node, _ None) ([]identity.Key, error) {
+		return node.HeardRevocations(n.Dir), nil
+	})
 )
 
 func findReach(_ context.Context, n *node.Node, _ None) (Reach, error) {

@@ -162,7 +162,7 @@ func (all *phones) listenFor(ctx context.Context, site Site, p *phone) error {
 	s := newServer(site, p.Address)
 	p.server = s
 	s.entered = func() { all.noteUsed(site, p) }
-	s.most = Files
+	s.most, s.phone = Files, p.Name
 	s.http = &http.Server{
 		Handler:           nearbyOnly(host, s.routes()),
 		ReadHeaderTimeout: headerTimeout, IdleTimeout: phoneIdle, MaxHeaderBytes: phoneHeaderBytes,

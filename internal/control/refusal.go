@@ -58,6 +58,7 @@ var meanings = []meaning{
 	{object.ErrNoKey, 404, "that is no longer there"},
 	{object.ErrNoBucket, 404, "there is no such bucket"},
 	{object.ErrChanged, 410, "that file has been replaced. Open it again"},
+	{bucket.ErrOwnerGone, 403, "this bucket's owner is no longer a member, so it can only be read, for some weeks"},
 	{index.ErrDenied, 403, "you are not allowed to do that in this bucket"},
 	{object.ErrDenied, 403, ""},
 	{object.ErrNoSpace, 507, ""},

@@ -53,12 +53,17 @@ func declare(method, path string, scope Scope, serve func(Site, http.ResponseWri
 
 // stream declares a route of the running node that writes its own reply.
 func stream(method, path string, scope Scope, serve func(*node.Node, http.ResponseWriter, *http.Request)) Endpoint {
+	return streamAt(method, path, scope, func(site Site, w http.ResponseWriter, r *http.Request) { serve(site.Node, w, r) })
+}
+
+// streamAt is stream for a route that must know where its request came in.
+func streamAt(method, path string, scope Scope, serve func(Site, http.ResponseWriter, *http.Request)) Endpoint {
 	return declare(method, path, scope, func(site Site, w http.ResponseWriter, r *http.Request) {
 		if site.Node == nil {
 			refuse(w, ErrNotRunning)
 			return
 		}
-		serve(site.Node, w, r)
+		serve(site, w, r)
 	})
 }
 
@@ -92,15 +97,30 @@ func post[Request, Reply any](path string, scope Scope, answer nodeAnswer[Reques
 	return ofNode(http.MethodPost, path, scope, answer)
 }
 
+// postAt is post for a route that must know where its request came in.
+func postAt[Request, Reply any](
+	path string, scope Scope, answer func(context.Context, Site, Request) (Reply, error),
+) Route[Request, Reply] {
+	return ofSite(http.MethodPost, path, scope, answer)
+}
+
 func ofNode[Request, Reply any](
 	method, path string, scope Scope, answer nodeAnswer[Request, Reply],
+) Route[Request, Reply] {
+	return ofSite(method, path, scope, func(ctx context.Context, site Site, request Request) (Reply, error) {
+		return answer(ctx, site.Node, request)
+	})
+}
+
+func ofSite[Request, Reply any](
+	method, path string, scope Scope, answer func(context.Context, Site, Request) (Reply, error),
 ) Route[Request, Reply] {
 	r := Route[Request, Reply]{needsNode: true}
 	r.answer = func(ctx context.Context, site Site, request Request) (reply Reply, err error) {
 		if site.Node == nil {
 			return reply, ErrNotRunning
 		}
-		return answer(ctx, site.Node, request)
+		return answer(ctx, site, request)
 	}
 	r.Endpoint = declare(method, path, scope, r.serveJSON)
 	return r

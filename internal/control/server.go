@@ -63,7 +63,8 @@ type Server struct {
 	dir     string
 	address Address
 	node    atomic.Pointer[node.Node]
-	most    Scope // that any token has here
+	most    Scope  // that any token has here
+	phone   string // the name of the one that it serves, if it is a phone's
 	passes  passes
 	entered func() // is told when a pass is spent
 	phones  phones

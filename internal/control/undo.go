@@ -32,9 +32,9 @@ var (
 	// BucketsWithPast lists the member's buckets, deleted ones too.
 	BucketsWithPast = post("/v1/history/buckets", Files, withObjects(bucketsWithPast))
 	// History lists the changes to a bucket, a folder or an object.
-	History = post("/v1/history", Files, withObjects(history))
+	History = postAt("/v1/history", Files, history)
 	// Losses lists the objects there that were deleted or replaced.
-	Losses = post("/v1/history/losses", Files, withObjects(losses))
+	Losses = postAt("/v1/history/losses", Files, losses)
 	// Undo puts objects back as they were. It is only more writes, and can itself be undone.
 	Undo = job("/v1/undo", Files, work.planUndo, work.undo)
 
@@ -72,9 +72,13 @@ func (w work) undo(ctx context.Context, q undo.Request) (undo.Plan, error) {
 	return u.Apply(ctx, q, w.progress)
 }
 
-func history(ctx context.Context, n *node.Node, g *object.Gateway, scope undo.Scope) (undo.History, error) {
+func history(ctx context.Context, site Site, scope undo.Scope) (undo.History, error) {
+	g, err := objects(site.Node)
+	if err != nil {
+		return undo.History{}, err
+	}
 	h, err := undo.Read(ctx, g, scope)
-	who := n.Status.Authors()
+	who := site.authors()
 	for i, w := range h.Writes {
 		h.Writes[i].By = who(w.Author)
 	}
@@ -84,9 +88,13 @@ func history(ctx context.Context, n *node.Node, g *object.Gateway, scope undo.Sc
 	return h, err
 }
 
-func losses(ctx context.Context, n *node.Node, g *object.Gateway, scope undo.Scope) (undo.Losses, error) {
+func losses(ctx context.Context, site Site, scope undo.Scope) (undo.Losses, error) {
+	g, err := objects(site.Node)
+	if err != nil {
+		return undo.Losses{}, err
+	}
 	found, err := undo.FindLosses(ctx, g, scope)
-	who := n.Status.Authors()
+	who := site.authors()
 	for i, loss := range found.Latest {
 		found.Latest[i].By = who(loss.Author)
 	}

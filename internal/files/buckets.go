@@ -17,6 +17,7 @@ type Bucket struct {
 	Owner     identity.Key `json:"-"`
 	OwnerName string       `json:"owner,omitempty"`
 	Rights    string       `json:"rights,omitempty"`
+	OwnerGone bool         `json:"owner_gone,omitempty"`
 }
 
 // Buckets lists them.
@@ -26,7 +27,9 @@ func (s *Service) Buckets(ctx context.Context) ([]Bucket, error) {
 		listed, err := r.Buckets(ctx)
 		buckets := []Bucket{}
 		for _, b := range listed {
-			buckets = append(buckets, Bucket{Name: b.Name, Shared: b.Shared, Owner: b.Owner, Rights: string(b.Rights)})
+			buckets = append(buckets, Bucket{
+				Name: b.Name, Shared: b.Shared, Owner: b.Owner, Rights: string(b.Rights), OwnerGone: b.OwnerGone,
+			})
 		}
 		return buckets, err
 	})

@@ -37,7 +37,15 @@ type Service struct {
 		Retrace(key string, trace []byte) (object.Object, error)
 	}
 
-	used atomic.Bool // the page has been, since the last sweep
+	used      atomic.Bool // the page has been, since the last sweep
+	accessKey string
+}
+
+// As returns the same files for another author, whom the history of their writes names as it does an S3 key.
+func (s *Service) As(accessKey string) *Service {
+	return &Service{
+		Stores: s.Stores, Queue: s.Queue, Now: s.Now, Dir: s.Dir, History: s.History, accessKey: accessKey,
+	}
 }
 
 // Path names a file, or a folder if its key is empty or ends with a slash.
@@ -91,7 +99,7 @@ func queued[T any](
 	if err != nil {
 		return result, err
 	}
-	caller := object.Caller{Place: place, Client: client, Retry: retry}
+	caller := object.Caller{Place: place, Client: client, Retry: retry, AccessKey: s.accessKey}
 	result, err = work(ctx, request{Store: s.Stores.For(caller), caller: caller, place: place})
 	if err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("%w: %w", context.Cause(ctx), err)

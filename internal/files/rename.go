@@ -64,7 +64,7 @@ func (s *Service) rename(ctx context.Context, c Change, key string, shown *conse
 		took    time.Duration
 	)
 	err := s.do(ctx, func(ctx context.Context, r request) (err error) {
-		r.caller.AccessKey = undo.ByRenaming
+		r.caller.AccessKey = undo.ByRenaming + s.accessKey
 		r.Store = s.Stores.For(r.caller)
 		began := time.Now()
 		deleted, err = r.change(ctx, c, key, shown, copied)
@@ -109,7 +109,7 @@ func (m move) write(note string) error {
 // original that is still there is stored again under a later stamp, which moves no bytes.
 func (s *Service) settle(ctx context.Context, m move) error {
 	return s.do(ctx, func(ctx context.Context, r request) error {
-		r.caller.AccessKey = undo.ByRenaming
+		r.caller.AccessKey = undo.ByRenaming + s.accessKey
 		r.Store = s.Stores.For(r.caller)
 		o, err := r.Stat(ctx, m.Bucket, string(m.From))
 		if err == nil {

@@ -119,7 +119,7 @@ func (n *Node) IsDismissed() bool { return n.dismissed.Load() }
 func (n *Node) Run(ctx context.Context, services ...func(context.Context, *Node) error) error {
 	defer context.AfterFunc(ctx, n.stop)()
 	parts := []func(context.Context) error{
-		n.gossip.Run, n.runClerk, n.keepEras, n.renewShared, n.Presence.Run, n.runHost, n.mendFiles,
+		n.gossip.Run, n.runClerk, n.keepEras, n.renewShared, n.noteHeardRevocations, n.Presence.Run, n.runHost, n.mendFiles,
 	}
 	parts = append(parts, n.followRestores, n.tellMember, n.keepOutlook)
 	if n.Gateway != nil {

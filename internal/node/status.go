@@ -2,18 +2,12 @@ package node
 
 import (
 	"context"
-	"slices"
 
-	"keyroute.example/keyroute/internal/backup"
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/config"
-	"keyroute.example/keyroute/internal/files"
 	"keyroute.example/keyroute/internal/host"
-	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/kept"
-	"keyroute.example/keyroute/internal/object"
-	"keyroute.example/keyroute/internal/object/undo"
 	"keyroute.example/keyroute/internal/object/usage"
 	"keyroute.example/keyroute/internal/roster/habit"
 	"keyroute.example/keyroute/internal/status"
@@ -54,14 +48,6 @@ func (n *Node) openStatus() error {
 	n.Status = status.New(cfg)
 	n.Presence.Watch(n.Status.NoteSleep)
 	return nil
-}
-
-// massChanges leaves out this device's pruning of its own backups, and the thumbnails. Both would cry wolf.
-func (n *Node) massChanges(ctx context.Context) ([]undo.MassChange, error) {
-	changes, err := undo.Watch(ctx, n.Gateway.Objects)
-	pruner := object.Author{Member: n.member.Key(), Device: index.TagOf(n.Secret.Key()), AccessKey: backup.KeyID}
-	isRoutine := func(c undo.MassChange) bool { return c.Author == pruner || c.Bucket == files.ThumbnailBucket }
-	return slices.DeleteFunc(changes, isRoutine), err
 }
 
 // s3KeyName is empty if the device has no key with that ID.

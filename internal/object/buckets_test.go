@@ -261,6 +261,8 @@ func TestABucketSharedWithEveryone(t *testing.T) {
 		s.lists(other, shared, "a", "b")
 
 		s.Expel("owner")
+		s.lists(other, shared, "a", "b")
+		s.Roster.CloseToGuests(owner.Member.Key())
 		s.has(other, shared, "a", object.ErrDenied)
 	})
 }

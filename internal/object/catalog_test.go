@@ -69,6 +69,7 @@ func TestAGuestsDevicesAgreeOnASharedBucketAfterItsOwnerWasOut(t *testing.T) {
 		phone, _ := s.gateway("friend")
 		s.put(phone, shared, "first")
 		s.Expel("owner")
+		s.Roster.CloseToGuests(owner.Member.Key())
 		want(s.t, laptop.StatBucket(ctx, shared), object.ErrDenied)
 		_ = laptop.DeleteBucket(ctx, shared) // it may forget the name, or refuse to
 		s.gateway("owner")                   // which makes the owner a member again
@@ -99,6 +100,8 @@ func TestAGuestDropsTheBucketOfAFormerMember(t *testing.T) {
 			}
 		}
 		s.Expel("owner")
+		both(nil, shared)
+		s.Roster.CloseToGuests(owner.Member.Key())
 		both(object.ErrDenied, shared)
 		want(s.t, laptop.DeleteBucket(ctx, shared), nil)
 		both(object.ErrNoBucket)

@@ -6,7 +6,13 @@ type Scope = Path & { prefix: boolean };
 type Named = { name: string };
 type Pasted = { text: string };
 
-type Bucket = { name: string; shared: boolean; owner?: string; rights?: "none" | "read" | "write" };
+type Bucket = {
+  name: string;
+  shared: boolean;
+  owner?: string;
+  owner_gone?: boolean;
+  rights?: "none" | "read" | "write";
+};
 type StoredFile = { key: string; size: number; modified: string; etag: string; media?: string };
 type DiskEntry = Named & { path: string; size: number; is_folder?: boolean; unfit?: string };
 type DiskFolder = Named & { entries: DiskEntry[] };
@@ -22,7 +28,7 @@ type Use = {
   kept_bytes: number;
   estimated?: boolean;
 };
-type BucketUse = Use & Named & { shared?: boolean; deleted?: boolean; failure?: string };
+type BucketUse = Use & Named & { shared?: boolean; owner_gone?: boolean; deleted?: boolean; failure?: string };
 type Store = Answer & {
   known: boolean;
   room_bytes: number;
@@ -32,6 +38,16 @@ type Store = Answer & {
 };
 type Need = Answer & { kind: string; title: string };
 
+type LargeChange = {
+  bucket: string;
+  author: unknown;
+  by: string;
+  began: string;
+  ended: string;
+  percent: number;
+  deleted: number;
+  overwritten: number;
+};
 type Loss = { key: string; time: string; deleted: boolean; size: number; days_left: number; by: string };
 type Burst = { first: string; kind: string; by: string; objects: number };
 type Write = {
@@ -130,6 +146,7 @@ type Progress = {
   online?: boolean;
   votes?: number;
   needed?: number;
+  unproven?: boolean;
 };
 type SetupRequest = Pasted & {
   name?: string;
@@ -144,6 +161,10 @@ type Setup = [SetupRequest, { cooperative?: string }, { unreached?: string }];
 /** Each is a request and its reply. */
 interface Questions {
   stage: [None, Progress];
+  "setup/unproven": [None, boolean];
+  changes: [None, { found: LargeChange[] | null; complete: boolean }];
+  "changes/meant": [{ bucket: string; author: unknown; until: string }, None];
+  "roster/heard": [None, string[] | null];
   start: [None, None];
   autostart: [None, boolean];
   "autostart/enable": [None, string];
@@ -192,7 +213,7 @@ interface Actions {
   "setup/recover": Setup;
   "setup/donate": Setup;
   vouch: [Pasted, Ballots & { newcomers?: (Named & { already?: Person; namesakes?: Person[] })[] }, unknown];
-  expel: [Named, Ballots & { laptops: Device[] | null; kept_weeks: number }, unknown];
+  expel: [Named, Ballots & { laptops: Device[] | null; kept_weeks: number; guest_weeks: number }, unknown];
   object: [{ motions: string[] }, Ballots, unknown];
   withdraw: [{ motions: string[] }, Ballots, unknown];
   quota: [{ bytes?: number; automatic?: boolean }, Ballots, unknown];
@@ -234,7 +255,7 @@ type Upgrades = {
 };
 type StatusReport = {
   data?: Answer & { used_bytes: number };
-  needs: { list: Need[] };
+  needs: { list: Need[]; unknown?: string[] };
   homes: (Named & { laptops: (Named & { awake: boolean; gone: boolean })[] })[] | null;
   self: { disk?: { used_bytes: number; offered_bytes: number } };
   answers: (Answer & { id: string; question: string })[];

@@ -81,6 +81,8 @@ type View interface {
 	LastRescue(partition uint16) uint64
 	// Forfeited reports whether a member has been gone for so long that their records may be deleted.
 	Forfeited(member identity.Key) bool
+	// OpenToGuests reports whether a member's guests may read. They may for some weeks after the member has gone.
+	OpenToGuests(owner identity.Key) bool
 	// Gateways lists the admitted devices that are not hosts, in key order.
 	Gateways() []Device
 	// FoundingHosts lists the hosts in the charter, in key order. They fix epoch 0 of the index.

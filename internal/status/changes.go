@@ -24,27 +24,36 @@ type Changes struct {
 
 // checkChanges returns nil if there is nothing to say. If buckets cannot be read, the check of the data says so.
 func (s *Service) checkChanges(ctx context.Context) *Changes {
-	if s.cfg.MassChanges == nil {
+	found, _ := s.LargeChanges(ctx)
+	if len(found) == 0 {
 		return nil
+	}
+	return &Changes{Answer: describeChanges(found), Found: found}
+}
+
+// LargeChanges looks for them now. There may be more unless the look was complete.
+func (s *Service) LargeChanges(ctx context.Context) (found []undo.MassChange, complete bool) {
+	if s.cfg.MassChanges == nil {
+		return nil, false
 	}
 	ctx, cancel := context.WithTimeout(ctx, sampleWait)
 	defer cancel()
 	found, err := s.cfg.MassChanges(ctx)
-	if len(found) == 0 {
-		if err == nil {
-			s.note(LargeChange, "", Answer{Level: Good})
-		}
-		return nil
-	}
 	who := s.Authors()
 	var subjects []string // the member is told of each change, and not just of a bucket's first
 	for i, c := range found {
 		found[i].By = who(c.Author)
 		subjects = append(subjects, fmt.Sprintf("%s by %s on %s", c.Bucket, found[i].By, c.Began.Format(time.DateOnly)))
 	}
-	answer := describeChanges(found)
-	s.note(LargeChange, "Many of your files were deleted or overwritten", answer, subjects...)
-	return &Changes{Answer: answer, Found: found}
+	if len(found) > 0 {
+		s.note(LargeChange, "Many of your files were deleted or overwritten", describeChanges(found), subjects...)
+	} else if err == nil {
+		s.note(LargeChange, "", Answer{Level: Good})
+	}
+	if err != nil {
+		s.noteUnknown(LargeChange)
+	}
+	return found, err == nil
 }
 
 func describeChanges(found []undo.MassChange) Answer {
@@ -83,7 +92,14 @@ func (d *Data) noteChanges(changes *Changes) {
 
 // Authors returns a function that says in words who made a write. A thief chooses the name of their key, so that is
 // quoted.
-func (s *Service) Authors() func(object.Author) string {
+func (s *Service) Authors() func(object.Author) string { return s.authors("this device") }
+
+// AuthorsForPhone is Authors for a reader who does not sit at this device.
+func (s *Service) AuthorsForPhone() func(object.Author) string {
+	return s.authors("your device " + s.cfg.Name)
+}
+
+func (s *Service) authors(thisDevice string) func(object.Author) string {
 	state, self := s.cfg.Roster(), s.cfg.Endpoint.Self()
 	me, _ := state.Owner(self)
 	known := map[object.Author]string{}
@@ -95,7 +111,7 @@ func (s *Service) Authors() func(object.Author) string {
 		if a.Member != me {
 			text = "the member " + state.Name(a.Member)
 		} else if a.Device == index.TagOf(self) {
-			text = "this device"
+			text = thisDevice
 		} else {
 			for _, device := range state.DevicesOf(me) {
 				if a.Device == index.TagOf(device.Key) {
@@ -103,12 +119,16 @@ func (s *Service) Authors() func(object.Author) string {
 				}
 			}
 		}
-		if a.AccessKey == bucket.ByRestore {
+		key := strings.TrimPrefix(a.AccessKey, undo.ByRenaming)
+		if phone, isPhone := strings.CutPrefix(key, undo.ByPhone); isPhone {
+			text = fmt.Sprintf("the phone %.64q, through %s", phone, text)
+		} else if key == bucket.ByRestore {
 			text = "`keyroute rescue restore` on " + text
-		} else if a.AccessKey == undo.ByRenaming {
-			text += ", in a renaming"
-		} else if a.AccessKey != "" {
+		} else if key != "" {
 			text = fmt.Sprintf("the S3 key %.40q of %s", s.keyName(a), text)
+		}
+		if undo.IsRenaming(a) {
+			text += ", in a renaming"
 		}
 		known[a] = text
 		return text

@@ -139,7 +139,7 @@ func (c *census) count(b object.Bucket, objects []object.Summary, weight float64
 			c.someEmpty = true
 			continue
 		}
-		if !o.Others {
+		if !o.Others && !b.OwnerGone {
 			used += usage.Charge(o.Size)
 		}
 		names = append(names, objectName{bucket: b.Name, key: o.Key})

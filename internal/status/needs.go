@@ -24,6 +24,7 @@ const (
 	FullQuota      Kind = "quota"
 	FullStore      Kind = "space"
 	LargeChange    Kind = "large-change"
+	AbsentOwner    Kind = "absent-owner"
 	OldBackup      Kind = "backup"
 	CopiedNode     Kind = "copied"
 	WaitingVote    Kind = "vote"

@@ -5,6 +5,7 @@ package status
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"time"
 
@@ -19,7 +20,7 @@ const (
 	storeAsked = 12
 )
 
-var dataKinds = []Kind{FullQuota, LargeChange, FullStore}
+var dataKinds = []Kind{FullQuota, LargeChange, FullStore, AbsentOwner}
 
 // findings is safe for concurrent use.
 type findings struct {
@@ -28,30 +29,63 @@ type findings struct {
 	tried  time.Time // the last glance
 }
 
+// outcome is what the latest look for a kind of need came to.
+type outcome uint8
+
+const (
+	unknown outcome = iota // nobody has looked, or not everything could be seen
+	good
+	bad
+)
+
 type finding struct {
-	Needs
-	made time.Time
+	state outcome
+	needs []Need    // if the state is unknown, there may be more
+	made  time.Time // when those were found
 }
 
 // note records that a kind has been looked for. An answer that is good needs nobody.
 func (s *Service) note(kind Kind, title string, answer Answer, subjects ...string) {
-	f := finding{made: s.wallClock()}
+	var needs Needs
 	if answer.Level != Good {
-		f.add(kind, title, answer, subjects...)
+		needs.add(kind, title, answer, subjects...)
 	}
-	s.found.mu.Lock()
-	defer s.found.mu.Unlock()
-	if s.found.byKind == nil {
-		s.found.byKind = map[Kind]finding{}
+	s.noteAll(kind, needs)
+}
+
+// noteAll is note for a kind of which there may be several needs.
+func (s *Service) noteAll(kind Kind, needs Needs) {
+	f := finding{state: good, needs: needs.List, made: s.wallClock()}
+	if len(needs.Unknown) > 0 {
+		f.state = unknown
+	} else if len(needs.List) > 0 {
+		f.state = bad
 	}
-	s.found.byKind[kind] = f
+	s.found.change(kind, func(old *finding) { *old = f })
+}
+
+// noteUnknown records that a look has failed. What an earlier one found still needs the member, but its all-clear no
+// longer counts.
+func (s *Service) noteUnknown(kind Kind) {
+	s.found.change(kind, func(f *finding) { f.state = unknown })
+}
+
+func (all *findings) change(kind Kind, edit func(*finding)) {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	if all.byKind == nil {
+		all.byKind = map[Kind]finding{}
+	}
+	f := all.byKind[kind]
+	edit(&f)
+	all.byKind[kind] = f
 }
 
 // hasFound reports whether the last look for a kind found a need.
 func (s *Service) hasFound(kind Kind) bool {
 	s.found.mu.Lock()
 	defer s.found.mu.Unlock()
-	return len(s.found.byKind[kind].List) > 0
+	return len(s.found.byKind[kind].needs) > 0
 }
 
 // wallClock goes on through this device's own sleep.
@@ -64,9 +98,9 @@ func (s *Service) addDataNeeds(needs *Needs) {
 	s.found.mu.Lock()
 	defer s.found.mu.Unlock()
 	for _, kind := range dataKinds {
-		f, known := s.found.byKind[kind]
-		needs.List = append(needs.List, f.List...)
-		if !known {
+		f := s.found.byKind[kind]
+		needs.List = append(needs.List, f.needs...)
+		if f.state == unknown {
 			needs.Unknown = append(needs.Unknown, kind)
 		}
 	}
@@ -82,8 +116,8 @@ func (s *Service) dataIsDue() bool {
 	}
 	for _, kind := range dataKinds {
 		f := s.found.byKind[kind]
-		grave := len(f.List) > 0 && f.List[0].Level == Trouble // so that it soon goes once it has been dealt with
-		if grave || now.Sub(f.made).Abs() >= glanceEvery {
+		grave := slices.ContainsFunc(f.needs, func(n Need) bool { return n.Level == Trouble }) // so that it soon goes once dealt with
+		if grave || f.state == unknown || now.Sub(f.made).Abs() >= glanceEvery {
 			s.found.tried = now
 			return true
 		}
@@ -98,7 +132,7 @@ func (s *Service) glanceAtData(ctx context.Context, state *ledger.State) {
 }
 
 // glanceAtBuckets measures with care only if the quota may be an issue.
-func (s *Service) glanceAtBuckets(ctx context.Context, view roster.View) {
+func (s *Service) glanceAtBuckets(ctx context.Context, view *ledger.State) {
 	if s.cfg.Measure == nil {
 		return
 	}
@@ -107,14 +141,17 @@ func (s *Service) glanceAtBuckets(ctx context.Context, view roster.View) {
 	var checks sync.WaitGroup
 	defer checks.Wait()
 	checks.Go(func() { s.checkChanges(ctx) })
+	checks.Go(func() { s.checkOwners(ctx, view) })
 	m, err := s.cfg.Measure(ctx, usage.Glance)
 	inDoubt := m.Total.Charged+m.Total.Kept > view.Quota()/4 || s.hasFound(FullQuota)
 	if err == nil && inDoubt {
 		m, err = s.cfg.Measure(ctx, usage.Sample)
 	}
-	if err == nil {
-		s.judgeUse(m, view)
+	if err != nil {
+		s.noteUnknown(FullQuota)
+		return
 	}
+	s.judgeUse(m, view)
 }
 
 // judgeUse compares what has been measured with the quota.
@@ -123,6 +160,8 @@ func (s *Service) judgeUse(m usage.Member, view roster.View) Answer {
 	answer := d.room()
 	if m.Unread == 0 || answer.Level != Good {
 		s.noteQuota(answer)
+	} else {
+		s.noteUnknown(FullQuota)
 	}
 	return answer
 }

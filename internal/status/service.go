@@ -274,9 +274,14 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 			go func() { changes <- s.checkChanges(ctx) }()
 			rules := make(chan *Answer, 1)
 			go func() { rules <- s.checkRules(ctx) }()
+			var owners sync.WaitGroup
+			owners.Go(func() { s.checkOwners(ctx, state) })
 			r.Data = s.checkData(ctx, state, r, removed, depth)
+			owners.Wait()
 			if r.Data.counted {
 				s.noteQuota(r.Data.room())
+			} else {
+				s.noteUnknown(FullQuota)
 			}
 			r.Night.noteData(state, r.Data)
 			r.Rules = <-rules

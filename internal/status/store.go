@@ -47,6 +47,8 @@ func (s *Service) checkStore(state *ledger.State, heard map[identity.Key]reply) 
 	store.Answer = store.outlook()
 	if store.Known {
 		s.note(FullStore, "The cooperative is running out of space", store.Answer)
+	} else {
+		s.noteUnknown(FullStore)
 	}
 	return store
 }
@@ -198,6 +200,8 @@ func (u Usage) BucketRows() [][]string {
 		switch {
 		case b.Failure != "":
 			row = []string{b.Name, "?", "?", "?", "?", "?", b.Failure}
+		case b.OwnerGone:
+			row = append(row[:3], "?", "?", "?", "takes no quota, as its owner has gone")
 		case b.Shared:
 			row = append(row[:3], "?", "?", "?", "yours, in another's bucket")
 		case b.Deleted:

@@ -59,8 +59,10 @@ func (r *request) admit(tx *store.Tx, bucket record.Bucket, id record.BucketID, 
 		r.head.Ungranted = &wire.Ungranted{Floor: p.floor}
 		return refusal(wire.Denied)
 	}
+	// Guests get time to copy what they need from the bucket of an owner who has gone. Nobody is left to undo a write.
+	takesGuests := view.IsMember(bucket.Owner) || !write && view.OpenToGuests(bucket.Owner)
 	// A donated laptop has none of its keeper's rights, or the thief of a revoked device could use the member's key there.
-	if admitted && !device.IsHost() && (device.Member == bucket.Owner || view.IsMember(bucket.Owner) && record.Allows(p.grants, device.Member, write)) {
+	if admitted && !device.IsHost() && (device.Member == bucket.Owner || takesGuests && record.Allows(p.grants, device.Member, write)) {
 		return nil
 	}
 	if admitted && device.Member != bucket.Owner && !record.Allows(p.grants, device.Member, write) {

@@ -74,7 +74,7 @@ func (s *Server) handleGateways() {
 	serve(s, wire.Unused, (*request).unused)
 	serve(s, wire.History, (*request).history)
 	serve(s, wire.Cut, (*request).cut)
-	serve(s, wire.Named, naming((*store.Tx).Names))
+	serve(s, wire.Named, charged())
 	serve(s, wire.Kept, naming((*store.Tx).Kept))
 }
 

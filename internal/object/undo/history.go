@@ -154,7 +154,7 @@ func (s *story) name(before *object.Version) {
 		at := s.newer.Taken()
 		b := Burst{First: at, Last: at, Kind: kind, Author: authorOf(*s.newer), Objects: 1}
 		// Both halves of a renaming are one burst, so that an undo to its start leaves only the old names.
-		if s.newer.Author.AccessKey == ByRenaming && (kind == Added || kind == Deleted) {
+		if IsRenaming(s.newer.Author) && (kind == Added || kind == Deleted) {
 			b.Kind = Renamed
 			if kind == Added {
 				b.Objects, b.copies = 0, 1

@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
@@ -19,17 +20,21 @@ import (
 // a slash. But any device can write this, so it excuses nothing by itself.
 const ByRenaming = "/rename"
 
+// ByPhone and a phone's name stand for it in what that phone writes. They follow ByRenaming if it renames.
+const ByPhone = "/phone "
+
+// IsRenaming reports whether an author says that it renames.
+func IsRenaming(a object.Author) bool { return strings.HasPrefix(a.AccessKey, ByRenaming) }
+
 // authorOf makes no difference between a device's renamings and its other work.
 func authorOf(v object.Version) object.Author {
-	if v.Author.AccessKey == ByRenaming {
-		v.Author.AccessKey = ""
-	}
+	v.Author.AccessKey = strings.TrimPrefix(v.Author.AccessKey, ByRenaming)
 	return v.Author
 }
 
 // isSettled reports whether a write is an interrupted renaming's, which has stored an object again just as it was.
 func isSettled(v, earlier object.Version) bool {
-	return v.Author.AccessKey == ByRenaming && !v.Unreadable && !earlier.Unreadable && v.Repeats(earlier)
+	return IsRenaming(v.Author) && !v.Unreadable && !earlier.Unreadable && v.Repeats(earlier)
 }
 
 // Deletion is how an object came to be absent.
@@ -76,7 +81,7 @@ func (d Deletions) LastDeletion(ctx context.Context, bucket, key string) (Deleti
 		return Deletion{}, err
 	}
 	by := l.deletion.Author
-	isOwn := by.AccessKey == ByRenaming && by.Device == index.TagOf(d.Objects.Device)
+	isOwn := IsRenaming(by) && by.Device == index.TagOf(d.Objects.Device)
 	return Deletion{At: l.deletion.Taken(), ByRenaming: isOwn, AccessKey: by.AccessKey, Of: l.deleted.Object}, nil
 }
 

@@ -38,10 +38,27 @@ type MassChange struct {
 	Author  object.Author `json:"author"`
 	By      string        `json:"by"`    // as in a Write
 	Began   time.Time     `json:"began"` // about
+	Ended   time.Time     `json:"ended"` // its author's latest that was seen
 	Percent int           `json:"percent"`
 	// Of the objects that were looked at, how many it deleted, and how many it overwrote.
 	Deleted     int `json:"deleted"`
 	Overwritten int `json:"overwritten"`
+}
+
+// Meant is what one author did to a bucket until a time, which its owner has said they meant.
+type Meant struct {
+	Bucket string        `json:"bucket"`
+	Author object.Author `json:"author"`
+	Until  time.Time     `json:"until"`
+}
+
+// withoutMeant leaves out the lives that were ended on purpose. The rest are judged as if those had never been.
+func withoutMeant(sample []life, bucket string, meant []Meant) []life {
+	return slices.DeleteFunc(slices.Clone(sample), func(l life) bool {
+		return !l.until.IsZero() && slices.ContainsFunc(meant, func(m Meant) bool {
+			return m.Bucket == bucket && m.Author == l.endedBy && !l.until.After(m.Until)
+		})
+	})
 }
 
 // life is the time for which one version was an object's current one.
@@ -84,7 +101,7 @@ func (l *lives) meet(v object.Version, tookEffect bool) {
 		one := life{from: v.Taken(), filed: v.Filed, version: &v}
 		if l.newer != nil {
 			one.until, one.endedBy, one.deleted = l.newer.Taken(), authorOf(*l.newer), l.newer.Hides()
-			moves := l.newer.Author.AccessKey == ByRenaming || l.newer.Record.Undoes
+			moves := IsRenaming(l.newer.Author) || l.newer.Record.Undoes
 			one.mayHaveMoved = moves && one.deleted && !v.Unreadable && !v.Filed
 		} else if !v.Current || v.Leftover {
 			one.until, one.deleted = l.now, true
@@ -101,7 +118,7 @@ func (l *lives) meet(v object.Version, tookEffect bool) {
 
 // Watch returns the recent mass changes in the member's own buckets, deleted ones too, the latest first.
 // A bucket that cannot be read does not hide those in the others.
-func Watch(ctx context.Context, objects *object.Gateway) ([]MassChange, error) {
+func Watch(ctx context.Context, objects *object.Gateway, meant ...Meant) ([]MassChange, error) {
 	names, err := objects.BucketsWithPast(ctx)
 	if err != nil {
 		return nil, err
@@ -111,7 +128,7 @@ func Watch(ctx context.Context, objects *object.Gateway) ([]MassChange, error) {
 	watching.SetLimit(parallelBuckets)
 	for i, name := range names {
 		watching.Go(func() (err error) {
-			changes[i], err = watchBucket(ctx, objects, name)
+			changes[i], err = watchBucket(ctx, objects, name, meant)
 			return err
 		})
 	}
@@ -121,7 +138,7 @@ func Watch(ctx context.Context, objects *object.Gateway) ([]MassChange, error) {
 	return all, err
 }
 
-func watchBucket(ctx context.Context, objects *object.Gateway, name string) ([]MassChange, error) {
+func watchBucket(ctx context.Context, objects *object.Gateway, name string, meant []Meant) ([]MassChange, error) {
 	past, err := objects.Past(ctx, name)
 	if errors.Is(err, object.ErrNoBucket) { // it was listed, and never made
 		return nil, nil
@@ -130,14 +147,19 @@ func watchBucket(ctx context.Context, objects *object.Gateway, name string) ([]M
 	}
 	now := objects.Now().Add(index.Leeway) // the seats' clocks may be ahead
 	sample, err := sampleOf(ctx, past, now, index.TagOf(objects.Device))
-	changes := massChanges(sample, now)
+	changes := massChanges(withoutMeant(sample, name, meant), now)
 	if err == nil && len(changes) > 0 && slices.ContainsFunc(sample, func(l life) bool { return l.mayHaveMoved }) {
 		// With no self, this device's undo hides no life through which another goes on.
 		sample, err = followMoves(ctx, past, sample, func() *lives { return &lives{now: now} })
-		changes = massChanges(sample, now)
+		changes = massChanges(withoutMeant(sample, name, meant), now)
 	}
 	for i := range changes {
 		changes[i].Bucket, changes[i].BucketDeleted = name, !past.Exists
+		for _, l := range sample {
+			if l.endedBy == changes[i].Author && l.until.After(changes[i].Ended) {
+				changes[i].Ended = l.until
+			}
+		}
 	}
 	return changes, err
 }

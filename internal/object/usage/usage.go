@@ -85,7 +85,9 @@ type Bucket struct {
 	Name    string `json:"name"`
 	Shared  bool   `json:"shared,omitempty"` // another member owns it, so only its current objects can be seen
 	Deleted bool   `json:"deleted,omitempty"`
-	Failure string `json:"failure,omitempty"` // why it could not be measured
+	// OwnerGone says that a shared one has lost its owner. Nothing in it can be deleted, so it takes no quota.
+	OwnerGone bool   `json:"owner_gone,omitempty"`
+	Failure   string `json:"failure,omitempty"` // why it could not be measured
 	Use
 }
 
@@ -153,7 +155,7 @@ func listBuckets(ctx context.Context, objects *object.Gateway) ([]Bucket, error)
 	for _, b := range listed {
 		_, named := slices.BinarySearch(withPast, b.Name)
 		if !named {
-			buckets = append(buckets, Bucket{Name: b.Name, Shared: b.Shared})
+			buckets = append(buckets, Bucket{Name: b.Name, Shared: b.Shared, OwnerGone: b.OwnerGone})
 		}
 	}
 	return buckets, err
@@ -261,6 +263,9 @@ func (b *Bucket) measureShared(ctx context.Context, objects *object.Gateway, eff
 			if !o.Others {
 				own.addObject(o.Size)
 			}
+		}
+		if b.OwnerGone {
+			own.Charged = 0
 		}
 		b.add(own, times)
 	}

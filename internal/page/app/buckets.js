@@ -30,9 +30,15 @@ export function bucketsScreen(signal) {
 
 /** @type {(buckets: Bucket[]) => HTMLElement} */
 function shelf(buckets) {
-  const open = (/** @type {Bucket} */ { name, shared, owner, rights }) => {
+  const open = (/** @type {Bucket} */ { name, shared, owner, owner_gone, rights }) => {
     const may = rights === "none" ? "Your access has ended" : `You may ${rightsOf({ write: rights === "write" })}`;
-    const whose = shared && h("span", "hint", owner ? ["From ", named(owner), `. ${may}.`] : name);
+    const whose =
+      shared &&
+      h(
+        "span",
+        "hint",
+        owner ? ["From ", named(owner), owner_gone && ", who is no longer a member", `. ${may}.`] : name,
+      );
     const label = h("span", "", named(titleOf(name)), whose);
     return button([icon("bucket"), label], () => go({ screen: "files", bucket: name }), "bucket");
   };
@@ -73,7 +79,7 @@ async function makeBucket() {
 /** @type {(bucket: string) => Promise<void>} */
 export async function removeBucket(bucket) {
   const effect = isShared(bucket)
-    ? "It leaves your list. That works once its owner has stopped sharing it with you."
+    ? "It leaves your list. That works once you can no longer read it."
     : "It is no longer shared with anybody. For 30 days, Undo can still bring back what it held.";
   const question = { title: ["Remove ", named(titleOf(bucket)), "?"], body: p(effect), yes: "Remove", grave: true };
   if (!(await dialog(question, () => ask("files/buckets/remove", { bucket })))) return;

@@ -4,6 +4,7 @@ import { carryOut, dialog, runJob } from "./dialogs.js";
 import { field, h, named, notify, p } from "./dom.js";
 import { ask, plan, send, store } from "./node.js";
 import { go, refresh } from "./places.js";
+import { isPhone } from "./session.js";
 import { count, isShared, nameOf, parentOf, size } from "./words.js";
 
 /** Fails, with the node's words, if a link cannot be followed just now. A browser would only say that it has failed.
@@ -17,7 +18,9 @@ export async function tryLink(link) {
 export async function download(path) {
   const href = await ask("files/link", { ...path, save: true });
   await tryLink(href);
-  h("a", { href, download: "" }).click();
+  // A phone's browser has been told to trust the node's certificate only for the page. It cancels a download that does
+  // not begin as a visit.
+  h("a", isPhone() ? { href } : { href, download: "" }).click();
 }
 
 /** @type {(input: HTMLInputElement) => string} */

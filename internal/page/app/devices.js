@@ -22,7 +22,7 @@ import { keysSection } from "./keys.js";
 import { showInvitation } from "./members.js";
 import { ask, send } from "./node.js";
 import { phonesSection } from "./phones.js";
-import { pause, refresh } from "./places.js";
+import { follow, refresh } from "./places.js";
 import { startsByItself } from "./running.js";
 import { end } from "./session.js";
 import { guestOf, rightsOf } from "./sharing.js";
@@ -32,10 +32,18 @@ import { size, titleOf } from "./words.js";
 /** @type {(place: Place, signal: AbortSignal) => HTMLElement} */
 export function devicesScreen(_, signal) {
   const list = later(async () => {
+    const fetchHeard = async () => (await ask("roster/heard", {}, signal)) ?? [];
     const devices = (await ask("devices", {}, signal)) ?? [];
-    const heard = devices.some(({ standing }) => standing === "revoked") ? untilHeard(signal) : Promise.resolve();
-    const drawn = devices.map((device) => deviceRow(device, heard));
-    return rows(drawn, "");
+    const shown = h("div", "");
+    const draw = (/** @type {string[]} */ heard) => {
+      const drawn = devices.map((device) => deviceRow(device, heard.includes(device.key)));
+      fill(shown, rows(drawn, ""));
+    };
+    const heard = await fetchHeard();
+    draw(heard);
+    const isPending = devices.some(({ standing, key }) => standing === "revoked" && !heard.includes(key));
+    if (isPending) follow(heard, fetchHeard, draw, signal, 1);
+    return shown;
   });
   const tools = h("div", "tools", button("Add a computer", addComputer), button("Add a donated laptop", addLaptop));
   const own = h("div", "tools", button("Change my keys", rekey), button("Stop Keyroute", stop));
@@ -49,31 +57,18 @@ export function devicesScreen(_, signal) {
   return h("div", "screen", heading("Devices"), sections);
 }
 
-/** A revocation that only this computer knows of has no effect.
- * @type {(heard: Promise<void>) => HTMLElement} */
-function revocation(heard) {
-  const state = h("span", "", "Its revocation is pending, until a laptop confirms it");
-  heard.then(() => fill(state, "Revoked"));
-  return state;
-}
-
-/** Resolves once a laptop has all of this computer's news, or the screen has gone.
- * @type {(signal: AbortSignal) => Promise<void>} */
-async function untilHeard(signal) {
-  const isHeard = async () => (await send("/v1/roster/spread", { signal })).json();
-  while (!signal.aborted && !(await isHeard().catch(() => false))) await pause(2, signal);
-}
-
-/** @type {(device: ListedDevice, heard: Promise<void>) => HTMLElement} */
-function deviceRow(device, heard) {
+/** A revocation that no laptop has heard of has no effect.
+ * @type {(device: ListedDevice, isHeard: boolean) => HTMLElement} */
+function deviceRow(device, isHeard) {
   const role = device.laptop ? `Donated, with ${size(device.capacity ?? 0)}` : "Opens all your files";
   const revoked = device.standing === "revoked";
   const standing = device.standing !== "admitted" && ` · ${device.standing}`;
+  const revocation = isHeard ? "Revoked" : "Its revocation is pending, until a laptop confirms it";
   const tool = device.this ? hint("This computer") : !revoked && button("Revoke", () => revoke(device));
   return row(
     "laptop",
     named(device.name),
-    [revoked ? revocation(heard) : [role, standing], ` · ${device.key.slice(0, 8)}`],
+    [revoked ? revocation : [role, standing], ` · ${device.key.slice(0, 8)}`],
     tool,
   );
 }

@@ -11,11 +11,12 @@ import { followNeeds, needsBanner } from "./needs.js";
 import { ask } from "./node.js";
 import { go, here, pause } from "./places.js";
 import { end, ended, enter, isPhone } from "./session.js";
-import { brand, sheet, startScreen, welcomeScreen } from "./setup.js";
+import { brand, sheet, stoppedScreen, welcomeScreen } from "./setup.js";
 import { laptopScreen, spaceScreen } from "./space.js";
 import { undoScreen } from "./undo.js";
 import { unsaved, uploadPanel } from "./uploads.js";
 import { waitingScreen } from "./waiting.js";
+import { followChanges, warningsBanner } from "./warnings.js";
 import { count } from "./words.js";
 
 /** @typedef {(place: Place, signal: AbortSignal) => HTMLElement} Screen */
@@ -64,14 +65,15 @@ function navigation(current, who) {
 /** @type {(now: Progress, signal: AbortSignal) => HTMLElement} */
 function screenFor(now, signal) {
   if (now.stage === "new") return welcomeScreen(here());
-  if (now.stage === "stopped") return startScreen();
+  if (now.stage === "stopped") return stoppedScreen();
   if (now.stage === "waiting") return waitingScreen(now, signal);
   if (now.stage === "laptop") return laptopScreen(now, signal);
   const place = here();
   const draw = screens[place.screen]?.[2] ?? filesScreen;
   if (!isPhone()) followNeeds(signal);
+  followChanges(place.screen === "undo" || (place.screen === "files" && !place.bucket), signal);
   const banner = place.screen !== "space" && needsBanner; // which has the whole list
-  const main = h("main", { tabIndex: -1 }, trouble, banner, draw(place, signal));
+  const main = h("main", { tabIndex: -1 }, trouble, warningsBanner, banner, draw(place, signal));
   return h("div", "shell", navigation(place.screen, now), h("div", "content", main, uploadPanel));
 }
 

@@ -107,7 +107,8 @@ function voteFor({ kind, id, subject = "" }) {
   const describe = (/** @type {Actions["expel"][1]} */ plan) => {
     const laptops = plan.laptops?.length ?? 0;
     const effect = p(
-      `Nobody can open their files then. Those are deleted ${plan.kept_weeks} weeks after this is final.`,
+      `Once this is final, their guests can read for ${plan.guest_weeks} more weeks. `,
+      `Their files are deleted after ${plan.kept_weeks} weeks.`,
       laptops > 0 && ` It also removes their ${count(laptops, "laptop")}, with other members' files on them.`,
     );
     return { ...ballot(plan, "Vote to expel", effect), grave: true };

@@ -7,7 +7,7 @@ import { pause } from "./places.js";
 /** Seconds between questions, each of which has the node ask the member's laptops. */
 const every = 60;
 
-/** Trouble shows above every screen, as does a large change. Anything less is a mark on the screen that deals with it. */
+/** Trouble shows above every screen, as does what a guest must know of an owner. Anything less is a mark on the screen that deals with it. */
 export const needsBanner = h("div", "trouble stack");
 
 /** @type {(level: Answer["level"], title: string, text: string) => HTMLElement} */
@@ -37,7 +37,7 @@ export function showNeeds(needs) {
   );
   // The page has the device's membership from its stage, and sooner.
   const grave = needs.filter(
-    ({ kind, level }) => kind === "large-change" || (level === "trouble" && kind !== "membership"),
+    ({ kind, level }) => kind === "absent-owner" || (level === "trouble" && kind !== "membership"),
   );
   if (JSON.stringify(grave) === shown) return; // or one that has been opened would close
   shown = JSON.stringify(grave);

@@ -32,12 +32,29 @@ export function welcomeScreen({ screen }) {
   );
 }
 
-/** @type {() => HTMLElement} */
-export function startScreen() {
-  const start = async () => {
-    await ask("start", {});
-    return p("Keyroute has started.");
+/** A node that is set up starts at once, unless its phrase may have been mistyped.
+ * @type {() => HTMLElement} */
+export function stoppedScreen() {
+  const choose = async () => {
+    if (!(await ask("setup/unproven", {}))) return start();
+    const again = button("Type the phrase again", () => turnTo(recoverScreen()), "primary");
+    const anyway = button("Go on anyway", () => turnTo(startScreen()));
+    return [p(unprovenPhrase), h("div", "tools", again, anyway)];
   };
+  return sheet("Setting this computer up", later(choose));
+}
+
+export const unprovenPhrase =
+  "The cooperative has not recognised your phrase yet. It may be out of reach, or a word may be wrong.";
+
+/** @type {() => Promise<Child>} */
+async function start() {
+  await ask("start", {});
+  return p("Keyroute has started.");
+}
+
+/** @type {() => HTMLElement} */
+function startScreen() {
   return sheet("This computer is set up", later(start));
 }
 

@@ -68,7 +68,11 @@ function followReport(signal, draw) {
 }
 
 /** @type {(report: StatusReport) => Child} */
-const needsOf = ({ needs }) => needs.list.length > 0 && section("Needs you", needsList(needs.list));
+function needsOf({ needs }) {
+  const list = needs.list.filter(({ kind }) => kind !== "large-change"); // which shows above every screen
+  const unknown = needs.unknown && hint("Not everything could be checked, as some laptops are asleep or out of reach.");
+  return list.length > 0 ? section("Needs you", needsList(list), unknown) : unknown;
+}
 
 /** @type {(place: Place, signal: AbortSignal) => HTMLElement} */
 export function spaceScreen(_, signal) {
@@ -100,7 +104,7 @@ export function spaceScreen(_, signal) {
     reported = report.data?.used_bytes ?? 0;
     if (reported !== before) drawOwn();
     fill(needs, needsOf(report));
-    return findings(report, "votes", "share", "store");
+    return findings(report, "votes", "share", "store", "changes");
   });
   return h("div", "screen", heading("Space"), needs, space, section("How things are", health), lendingSection(signal));
 }
@@ -118,6 +122,7 @@ function usageCard(bucket, signal) {
   const tool = name === thumbnailBucket ? objects > 0 && button("Remove them", () => removeThumbnails(name)) : open;
   const amounts = [
     `${estimated ? "About " : ""}${size(bytes)} in ${count(objects, "file")}`,
+    bucket.owner_gone && "takes no quota, as its owner has gone",
     bucket.versions_bytes > 0 && `${size(bucket.versions_bytes)} in old versions`,
     bucket.unfinished_bytes > 0 && `${size(bucket.unfinished_bytes)} in unfinished uploads, which end within a week`,
     bucket.kept_bytes > 0 && `${size(bucket.kept_bytes)} kept for undo, for 30 days`,

@@ -1,9 +1,11 @@
 // The screen of a device that waits to be let in.
 
-import { copyable, fill, h, hint, p, problem } from "./dom.js";
-import { ask } from "./node.js";
+import { dialog } from "./dialogs.js";
+import { button, copyable, fill, h, hint, p, problem } from "./dom.js";
+import { ask, send } from "./node.js";
 import { follow } from "./places.js";
-import { sheet } from "./setup.js";
+import { end } from "./session.js";
+import { sheet, unprovenPhrase } from "./setup.js";
 
 /** @type {(now: Progress) => Child} */
 function standing(now) {
@@ -24,6 +26,14 @@ function headway({ online, donated, votes = 0, needed }) {
   ];
 }
 
+/** A running node cannot be given another phrase.
+ * @type {() => Promise<void>} */
+async function startAgain() {
+  const body = p("Keyroute must stop first. Then open it as you did before, and it offers to take the phrase again.");
+  const stop = () => send("/v1/stop", { method: "POST" });
+  if (await dialog({ title: "Type the phrase again?", body, yes: "Stop Keyroute" }, stop)) end();
+}
+
 /** @type {(first: Progress, signal: AbortSignal) => HTMLElement} */
 export function waitingScreen(first, signal) {
   const votes = h("div", { className: "card padded stack", role: "status" }, standing(first));
@@ -36,6 +46,7 @@ export function waitingScreen(first, signal) {
     first.donated ? "Thank you. One step is left" : "Waiting to be let in",
     first.code && [p(next), copyable(first.donated ? "This laptop's offer" : "Your request", first.code)],
     votes,
+    first.unproven && [p(unprovenPhrase), p(button("Type the phrase again", startAgain))],
     hint("This page moves on by itself. You can also close it, and run ", h("code", "", "keyroute open"), " later."),
   );
 }

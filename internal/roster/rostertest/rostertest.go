@@ -68,6 +68,11 @@ func (s *Source) Forfeit(member identity.Key) {
 	s.update(func(v *view) { v.forfeited = append(slices.Clip(v.forfeited), member) })
 }
 
+// CloseToGuests ends the weeks for which guests can read the buckets of a member who has gone.
+func (s *Source) CloseToGuests(owner identity.Key) {
+	s.update(func(v *view) { v.closed = append(slices.Clip(v.closed), owner) })
+}
+
 // BeginEra raises the number of a member's era. Its key stays the same.
 func (s *Source) BeginEra(member identity.Key) {
 	s.update(func(v *view) { v.eras = maps.Clone(v.eras); v.eras[member]++ })
@@ -130,6 +135,7 @@ type view struct {
 	hosts, founding []roster.Device
 	removed         []roster.Device
 	forfeited       []identity.Key
+	closed          []identity.Key // to guests
 	eras            map[identity.Key]int
 	succession
 	rescues    map[uint16]uint64
@@ -172,6 +178,10 @@ func (v *view) Removed() []roster.Device { return v.removed }
 func (v *view) LastRescue(partition uint16) uint64 { return v.rescues[partition] }
 
 func (v *view) Forfeited(member identity.Key) bool { return slices.Contains(v.forfeited, member) }
+
+func (v *view) OpenToGuests(owner identity.Key) bool {
+	return v.IsMember(owner) || v.WasMember(owner) && !slices.Contains(v.closed, owner)
+}
 
 func (v *view) Era(member identity.Key) (int, identity.Key) { return v.eras[member], member }
 

@@ -1,0 +1,47 @@
+package object_test
+
+import (
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/object/objecttest"
+)
+
+func TestAGuestReadsButNeitherWritesNorPaysOnceTheOwnerHasGone(t *testing.T) {
+	inStreet(t, func(s street, owner *object.Gateway) {
+		ctx := s.t.Context()
+		guest, _, shared := s.guest(owner)
+		guest.Blocks = objecttest.NewHosts().Blocks()
+		want(s.t, put(s.t, guest, shared, "scan", []byte("the guest's")), nil)
+		o, err := guest.Stat(ctx, shared, "scan")
+		want(s.t, err, nil)
+		b, err := owner.OpenBucket(ctx, bucket)
+		want(s.t, err, nil)
+		upload := [16]byte(o.Locations()[0].Block.Upload)
+		holder := s.Gateway("holder")
+		isCharged := func(wanted bool) {
+			s.t.Helper()
+			time.Sleep(time.Minute)
+			named, err := holder.Named(ctx, b.ID.Partition(), [][16]byte{upload})
+			if err != nil || named[upload] != wanted {
+				s.t.Fatalf("the upload takes quota: %v, %v", named[upload], err)
+			}
+		}
+		isCharged(true)
+
+		s.Expel("owner")
+		holds(s.t, guest, shared, "scan", []byte("the guest's"))
+		want(s.t, put(s.t, guest, shared, "more", nil), object.ErrDenied)
+		want(s.t, guest.Delete(ctx, shared, "scan"), object.ErrDenied)
+		listed, err := guest.Buckets(ctx)
+		if err != nil || len(listed) != 1 || !listed[0].OwnerGone || listed[0].Rights != "read" {
+			s.t.Fatalf("%+v, %v", listed, err)
+		}
+		isCharged(false)
+
+		s.gateway("owner") // which makes the owner a member again
+		isCharged(true)
+		want(s.t, guest.Delete(ctx, shared, "scan"), nil)
+	})
+}
