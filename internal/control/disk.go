@@ -14,9 +14,7 @@ import (
 
 // These read this device's disk, so only its owner may use them.
 var (
-	_ = Declare("/v1/disk/list", Everything, func(_ context.Context, _ Site, path string) (files.DiskFolder, error) {
-		return files.ListDisk(path)
-	})
+	_ = post("/v1/disk/list", Everything, withFiles((*files.Service).ListDisk))
 	_ = Declare("/v1/disk/find", Everything, func(ctx context.Context, _ Site, name string) (string, error) {
 		home, err := os.UserHomeDir()
 		if err != nil {

@@ -35,6 +35,7 @@ var meanings = []meaning{
 		bucket.ErrUnconfirmed, 409,
 		"this bucket takes no files until its owner has confirmed its guests, with Change my keys under Devices",
 	},
+	{files.ErrAltered, 409, files.ErrAltered.Error()},
 	{bucket.ErrLeaked, 503, ""},
 	{bucket.ErrChangedMeanwhile, 503, ""},
 	{bucket.ErrGuestMovedOn, 503, ""},

@@ -39,13 +39,19 @@ type DiskEntry struct {
 }
 
 // ListDisk follows a symbolic link only if the path itself is one.
-func ListDisk(path string) (DiskFolder, error) {
+func (s *Service) ListDisk(_ context.Context, path string) (DiskFolder, error) {
 	if !filepath.IsAbs(path) {
 		return DiskFolder{}, fmt.Errorf("%w: give the folder's whole path", ErrBadRequest)
 	}
 	path = filepath.Clean(path)
 	if filepath.Dir(path) == path {
 		return DiskFolder{}, fmt.Errorf("%w: choose a folder, and not a whole disk", ErrBadRequest)
+	}
+	if home, err := os.UserHomeDir(); err == nil && isSameFolder(path, home) { // where the chooser opens
+		return DiskFolder{}, fmt.Errorf("%w: choose a folder inside your home folder. Backup takes all of it", ErrBadRequest)
+	}
+	if isSameFolder(path, s.Dir) { // the bucket may be shared
+		return DiskFolder{}, errors.New("it is Keyroute's own folder, which holds your keys")
 	}
 	entries, err := os.ReadDir(path)
 	if err != nil {
@@ -56,6 +62,12 @@ func ListDisk(path string) (DiskFolder, error) {
 		folder.Entries = append(folder.Entries, describeEntry(path, entry))
 	}
 	return folder, nil
+}
+
+func isSameFolder(a, b string) bool {
+	first, errFirst := os.Stat(a)
+	second, errSecond := os.Stat(b)
+	return errFirst == nil && errSecond == nil && os.SameFile(first, second)
 }
 
 func describeEntry(folder string, entry fs.DirEntry) DiskEntry {

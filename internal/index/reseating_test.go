@@ -74,3 +74,33 @@ func TestSleepersKeepNoSeatReportedAsCatchingUp(t *testing.T) {
 		})
 	}
 }
+
+func TestNobodyIsSaidToCatchUpOnceASleepersEmptyPartitionHasNewSeats(t *testing.T) {
+	options := indextest.Options{Homes: 12, Hints: true}
+	for p := range uint16(128) {
+		options.Partitions = append(options.Partitions, p)
+	}
+	for _, how := range []string{"asleep", "cut off"} {
+		t.Run(how, func(t *testing.T) {
+			play(t, options, func(s scene) {
+				leave, comeBack := (*indextest.Host).Sleep, (*indextest.Host).Wake
+				if how == "cut off" {
+					leave = func(h *indextest.Host) { s.Net.Isolate(h.Key) }
+					comeBack = func(*indextest.Host) { s.Net.Heal() }
+				}
+				time.Sleep(20 * time.Second)
+				away, restarted := s.Hosts[5:8], s.Hosts[9]
+				each(away, leave)
+				time.Sleep(10 * time.Second)
+				restarted.Kill()
+				restarted.Start()
+				time.Sleep(40 * time.Second)
+				each(away, comeBack)
+				time.Sleep(80 * time.Second)
+				if n := s.reseating(s.Hosts); n > 0 {
+					s.t.Errorf("%d partitions are reported", n)
+				}
+			})
+		})
+	}
+}

@@ -12,14 +12,14 @@ func TestAGuestReadsButNeitherWritesNorPaysOnceTheOwnerHasGone(t *testing.T) {
 	inStreet(t, func(s street, owner *object.Gateway) {
 		ctx := s.t.Context()
 		guest, _, shared := s.guest(owner)
-		guest.Blocks = objecttest.NewHosts().Blocks()
+		guest.Blocks, guest.Roster = objecttest.NewHosts().Blocks(), s.Roster
 		want(s.t, put(s.t, guest, shared, "scan", []byte("the guest's")), nil)
 		o, err := guest.Stat(ctx, shared, "scan")
 		want(s.t, err, nil)
 		b, err := owner.OpenBucket(ctx, bucket)
 		want(s.t, err, nil)
 		upload := [16]byte(o.Locations()[0].Block.Upload)
-		holder := s.Gateway("holder")
+		holder := s.Collector()
 		isCharged := func(wanted bool) {
 			s.t.Helper()
 			time.Sleep(time.Minute)

@@ -15,11 +15,7 @@ func (s *Reporter) Reseating() (partitions int) {
 		if c.Epoch == 0 || c.Parked() || !c.Has(s.host.Self.Key) {
 			continue
 		}
-		reports := s.observer.Believed(c)
-		restarted := slices.ContainsFunc(c.Seats, func(held seat.Seat) bool {
-			report, awake := reports[held.Key]
-			return awake && report.Boot != held.Boot
-		})
+		restarted := s.observer.NamesEndedRun(c)
 		removed := slices.ContainsFunc(c.Seats, func(held seat.Seat) bool { return !s.host.Ranking.Admitted(held.Key) })
 		short := restarted || removed || st.Unsure
 		if !short && !st.Blank {

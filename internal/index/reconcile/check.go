@@ -125,7 +125,23 @@ func (s *Checker) restsEmpty(p uint16) bool {
 	return !s.announce[p] && s.host.Store.Status(p).Sum.Count == 0 && s.unchecked(p) < local.CheckEvery*outlook.EmptySlowdown
 }
 
+// mayHaveMissedChange reports whether this host waits for a seat that has restarted to be seated again. That may have
+// been done while this host was cut off, and it would report the seat as catching up until it heard.
+func (s *Checker) mayHaveMissedChange(p uint16) bool {
+	s.mu.Lock()
+	comparedLately := s.unchecked(p) < local.CheckEvery
+	s.mu.Unlock()
+	if comparedLately || !s.observer.NamesEndedRun(s.host.Store.Status(p).Config) {
+		return false
+	}
+	o := s.observer.Assess(p)
+	return o.Wanted && o.Possible
+}
+
 func (s *Checker) checkNotDue(p uint16) bool {
+	if s.mayHaveMissedChange(p) {
+		return false
+	}
 	if !s.host.Leaving() && s.restsEmpty(p) {
 		return true
 	}

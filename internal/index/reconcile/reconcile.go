@@ -4,6 +4,7 @@ package reconcile
 
 import (
 	"context"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -58,8 +59,17 @@ func (s *Checker) Run(ctx context.Context) {
 // Recheck has the other seats hear from this host soon.
 func (s *Checker) Recheck() { wake.Signal(s.recheck) }
 
-// Woke has a host that has slept find out what became of its seats.
-func (s *Checker) Woke() { s.refresh() }
+// Woke has a host that has slept find out what became of its seats. Empty partitions are checked seldom, and their
+// clocks have stood still, so those are all made due.
+func (s *Checker) Woke() {
+	s.refresh()
+	empty := slices.DeleteFunc(s.host.Held(), func(p uint16) bool { return s.host.Store.Status(p).Sum.Count > 0 })
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for _, p := range empty {
+		s.announce[p] = true
+	}
+}
 
 // Adopted follows a new epoch. If this host has a seat in it that does not serve, the other seats may not know that.
 func (s *Checker) Adopted(p uint16, idle bool) {

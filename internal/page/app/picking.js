@@ -20,7 +20,7 @@ async function addFolder({ bucket, key }, dropped) {
   const request = start
     ? ["Check that this is the ", named(dropped), " that you dropped."]
     : dropped && ["Where is ", named(dropped), "?"];
-  const why = request && p(request, " A browser does not tell, and would leave some files out.");
+  const why = request && p(request, " A browser hides where a folder is, and some of what it holds.");
   const folder = await chooseFolder({ yes: "Add this folder", why, start }, (path) => ask("disk/list", path));
   if (folder) upload(filesIn(folder, { bucket, key: `${key}${folder.name}/` }));
 }

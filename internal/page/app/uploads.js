@@ -205,9 +205,9 @@ class Batch {
     this.#onFailures.hidden = failures === 0;
     this.#showAll.hidden = failures < 2;
     this.#retry.hidden = this.#failed.length === 0;
-    const why = this.#failed[0]?.why ?? this.#unfit[0]?.unfit ?? "";
+    const why = this.#unfit.length > 0 && failures > 1 ? "" : (this.#failed[0]?.why ?? this.#unfit[0]?.unfit);
     fill(this.#clashes, "Already in the folder: ", some(this.#clashing[0], this.#clashing.length), ".");
-    fill(this.#failures, "Not stored: ", some(this.#failed[0] ?? this.#unfit[0], failures), ". ", sentence(why));
+    fill(this.#failures, "Not stored: ", some(this.#failed[0] ?? this.#unfit[0], failures), ". ", why && sentence(why));
   }
 }
 

@@ -1,0 +1,82 @@
+package files
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"keyroute.example/keyroute/internal/object"
+)
+
+func digestOf(content string) []byte {
+	digest := newDigest()
+	digest.Write([]byte(content))
+	return digest.sum()
+}
+
+func TestBytesThatDifferFromTheirDigestAreNotStored(t *testing.T) {
+	h := newHome(t)
+	for _, size := range []int{1, digestChunk, object.MinPartSize + 1, 2 * object.MinPartSize} {
+		content := strings.Repeat("a", size)
+		for _, sent := range []string{"b" + content[1:], content[1:] + "b"} {
+			upload := uploadOf("film", sent)
+			upload.Digest = digestOf(content)
+			_, err := h.store(t.Context(), upload, object.MinPartSize)
+			h.want(err, ErrAltered)
+			_, err = h.Stat(t.Context(), upload.Path)
+			h.want(err, object.ErrNoKey)
+		}
+	}
+}
+
+func TestATryAfterOneThatWasStoredIsNoClashAndNoWrite(t *testing.T) {
+	h := newHome(t)
+	for _, size := range []int{0, 1, object.MinPartSize, object.MinPartSize + 1, 2 * object.MinPartSize} {
+		key, content := strings.Repeat("k", 1+size%97), strings.Repeat("a", size)
+		try := func(content string) (File, error) {
+			upload := uploadOf(key, content)
+			upload.Replace, upload.Digest = false, digestOf(content)
+			return h.store(t.Context(), upload, object.MinPartSize)
+		}
+		first, err := try(content)
+		h.want(err, nil)
+		if again, err := try(content); err != nil || again != first {
+			t.Errorf("with %d bytes, %+v is followed by %+v, %v", size, first, again, err)
+		}
+		_, err = try(content[min(size, 1):] + "b")
+		h.want(err, ErrTaken)
+	}
+}
+
+func TestAFileOnDiskThatIsSavedAgainIsNotStored(t *testing.T) {
+	h := newHome(t)
+	const size = 8 << 20
+	path := filepath.Join(t.TempDir(), "thesis")
+	for _, newSize := range []int{size, size + 1, 100} {
+		h.want(os.WriteFile(path, bytes.Repeat([]byte("1"), size), 0o600), nil)
+		saved := false
+		_, err := h.StoreFromDisk(t.Context(), Upload{Path: Path{"mine", "thesis"}}, path, func(int64) {
+			if !saved {
+				saved = os.WriteFile(path, bytes.Repeat([]byte("2"), newSize), 0o600) == nil
+			}
+		})
+		h.want(err, ErrAltered)
+	}
+}
+
+func TestNeitherTheNodesKeysNorTheWholeHomeAreAdded(t *testing.T) {
+	h := newHome(t)
+	home, err := os.UserHomeDir()
+	h.want(err, nil)
+	for _, path := range []string{h.Dir, home, "relative", filepath.Join(h.Dir, "absent")} {
+		if _, err := h.ListDisk(t.Context(), path); err == nil {
+			t.Errorf("%s is listed", path)
+		}
+	}
+	if _, err := OpenOnDisk(home); !errors.Is(err, errNoFile) {
+		t.Errorf("a folder opens as a file: %v", err)
+	}
+}
