@@ -2,6 +2,9 @@ module keyroute.example/keyroute
 
 go 1.26.0
 
+// restic takes a junction of Windows for a link, and a backup is judged by what restic stores.
+godebug winsymlink=0
+
 require (
 	filippo.io/edwards25519 v1.2.0
 	github.com/alecthomas/kong v1.17.0

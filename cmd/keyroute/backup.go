@@ -20,6 +20,7 @@ type backupCmd struct {
 	Now      backupNowCmd      `cmd:"" help:"Back up at once, and wait for that."`
 	List     backupListCmd     `cmd:"" help:"List the backups of all your devices, or a folder in one."`
 	Restore  backupRestoreCmd  `cmd:"" help:"Restore a file, a folder or everything, into a new folder."`
+	Release  backupReleaseCmd  `cmd:"" help:"Give up an unfinished restore, so that its backup can age out."`
 	Password backupPasswordCmd `cmd:"" help:"Print the password with which restic itself opens the backups."`
 }
 
@@ -94,11 +95,20 @@ type backupRestoreCmd struct {
 	dirFlag
 	Backup string `arg:"" help:"A day such as 2027-03-01, an ID, or latest."`
 	Path   string `arg:"" optional:"" help:"The whole path that a file or a folder had. Left out, everything."`
-	Into   string `help:"The folder to make. The default is Restored, in your home folder." type:"path"`
+	Into   string `help:"The folder to make, or that of an unfinished restore. The default is Restored, in your home folder." type:"path"`
 }
 
 func (c *backupRestoreCmd) Run(ctx context.Context) error {
 	return c.atDesk(func(d *console.Desk) error { return d.RestoreBackup(ctx, c.Backup, c.Path, c.Into) })
+}
+
+type backupReleaseCmd struct {
+	dirFlag
+	Backup string `arg:"" help:"Its ID."`
+}
+
+func (c *backupReleaseCmd) Run(ctx context.Context) error {
+	return c.atDesk(func(d *console.Desk) error { return d.ReleaseBackup(ctx, c.Backup) })
 }
 
 type backupPasswordCmd struct{ dirFlag }

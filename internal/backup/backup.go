@@ -46,6 +46,8 @@ type Config struct {
 	Log    *slog.Logger
 	// LaptopsTime is the time by the clocks of the Bucket's seats. It measures how long an undo is possible.
 	LaptopsTime func(context.Context) (time.Time, error)
+	// IsRevoked reports whether a device is known to have been shut out.
+	IsRevoked func(identity.Key) bool
 	// History says who has deleted a file.
 	History interface {
 		LastDeletion(ctx context.Context, bucket, key string) (undo.Deletion, error)
@@ -57,22 +59,28 @@ type Service struct {
 	Config
 	Key config.S3Key
 
-	wake      chan struct{}
-	restoring atomic.Int32
-	filling   sync.Map // the folders of the restores that are under way
-	inventory *inventory
+	wake chan struct{}
+	// cacheFailed keeps restic from using its cache until the next backup begins.
+	cacheFailed atomic.Bool
+	// batchBytes is about how much of a restore is handed over at once.
+	batchBytes int64
+	filling    sync.Map // the folders of the restores that are under way
+	inventory  *inventory
+	// pinning keeps a spent pin from being deleted just as a new restore stores it again.
+	pinning sync.Mutex
 
 	// working is held by whoever changes the repository or compares it with the inventory. It guards the times.
 	working                  sync.Mutex
 	glanced, watched, sought time.Time
 
-	mu    sync.Mutex
-	state State
+	mu            sync.Mutex
+	state         State
+	savedAddendum []byte
 }
 
 // New reads the device's settings.
 func New(c Config) *Service {
-	s := &Service{Config: c, wake: make(chan struct{}, 1)}
+	s := &Service{Config: c, wake: make(chan struct{}, 1), batchBytes: 1 << 30}
 	s.Key = config.S3Key{ID: KeyID, Secret: rand.Text(), Bucket: Bucket}
 	s.inventory = loadInventory(filepath.Join(c.Dir, inventoryFile))
 	s.load()

@@ -5,6 +5,7 @@ package backup
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io/fs"
 	"log/slog"
 	"maps"
@@ -34,11 +35,12 @@ type contents = map[string]string
 // laptop has the real restic and gateway, and a clock that the test sets.
 type laptop struct {
 	*Service
-	t     *testing.T
-	home  string
-	hosts *objecttest.Hosts
-	time  time.Time
-	ahead time.Duration // of the laptops' clocks
+	t       *testing.T
+	home    string
+	hosts   *objecttest.Hosts
+	time    time.Time
+	ahead   time.Duration // of the laptops' clocks
+	revoked identity.Key
 	// others has the keys that another program has deleted.
 	others sync.Map
 }
@@ -70,7 +72,7 @@ func laptopOf(t *testing.T) *laptop {
 	l.Service = New(Config{
 		Dir: filepath.Join(l.home, ".node"), Name: "kitchen", Device: identity.Key{1}, Member: identity.Generate(),
 		Store: store, Now: func() time.Time { return l.time }, Log: slog.New(slog.DiscardHandler),
-		S3: handler, History: l,
+		S3: handler, History: l, IsRevoked: func(device identity.Key) bool { return device == l.revoked },
 		LaptopsTime: func(context.Context) (time.Time, error) { return l.time.Add(-l.ahead), nil },
 	})
 	return l
@@ -123,12 +125,21 @@ func (l *laptop) snapshots() []Snapshot {
 	return all.Snapshots
 }
 
+// restore fails if anything is missing.
+func (l *laptop) restore(from Spot, into string) error {
+	result, err := l.Restore(l.t.Context(), Wish{Spot: from, Into: into}, func(int64) {})
+	if err == nil && (len(result.Missing) > 0 || result.Unfinished || result.Into != into) {
+		return fmt.Errorf("%+v", result)
+	}
+	return err
+}
+
 func (l *laptop) restores(from Snapshot, path string, wanted contents) {
 	l.t.Helper()
 	wish := Wish{Spot: Spot{from.Ref, filepath.Join(from.Top, path)}, Into: filepath.Join(l.t.TempDir(), "new")}
 	plan, err := l.PlanRestore(l.t.Context(), wish)
 	l.must(err)
-	l.must(l.Restore(l.t.Context(), wish.Spot, plan.Into, func(int64) {}))
+	l.must(l.restore(wish.Spot, plan.Into))
 	got := contents{}
 	l.must(fs.WalkDir(os.DirFS(plan.Into), ".", func(name string, entry fs.DirEntry, err error) error {
 		if content, err := os.ReadFile(filepath.Join(plan.Into, name)); err == nil {

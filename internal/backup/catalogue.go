@@ -3,8 +3,10 @@ package backup
 import (
 	"cmp"
 	"context"
+	"crypto/sha256"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"path"
 	"regexp"
 	"slices"
@@ -38,8 +40,19 @@ type Snapshot struct {
 	// Unverified says that it is Complete only by the word of release 0.5, which could miss a whole folder.
 	Unverified bool   `json:"unverified,omitempty"`
 	Original   string `json:"original,omitempty"` // its ID before it was first tagged
+	Tree       string `json:"tree"`
+	Pinned     bool   `json:"pinned,omitempty"` // an unfinished restore keeps it from being removed
 	// Top is the path, within the backup, of the lowest folder that holds all of it.
 	Top string `json:"top"`
+
+	// supplement is the ID of the snapshot with its late files, and isAttached is set on that one.
+	supplement                  string
+	isAttached, lacksSupplement bool
+}
+
+// lastingID names a backup for good. restic's ID changes with each new tag.
+func (s Snapshot) lastingID() string {
+	return fmt.Sprintf("%.12x", sha256.Sum256(fmt.Append(nil, s.Tree, s.Time.UnixNano())))
 }
 
 // Catalogue is the backups of all the member's devices, the newest first.
@@ -55,12 +68,13 @@ func (s *Service) List(ctx context.Context) (Catalogue, error) {
 	if isAbsent(err) {
 		return all, nil
 	}
+	isPart := func(s Snapshot) bool { return s.isDraft() || s.isAttached }
 	for _, folder := range page.Prefixes {
 		found, err := s.snapshotsIn(ctx, strings.TrimSuffix(folder, "/"))
 		if err != nil {
 			all.Failure = "some backups cannot be listed: " + err.Error()
 		}
-		all.Snapshots = append(all.Snapshots, slices.DeleteFunc(found, Snapshot.isDraft)...)
+		all.Snapshots = append(all.Snapshots, slices.DeleteFunc(found, isPart)...)
 	}
 	slices.SortFunc(all.Snapshots, newestFirst)
 	return all, err
@@ -97,6 +111,10 @@ func (s *Service) snapshotsIn(ctx context.Context, repository string) (found []S
 	if err != nil {
 		return nil, err
 	}
+	notes, err := s.notesIn(ctx, repository)
+	if err != nil {
+		return nil, err
+	}
 	var unread error
 	err = s.look(ctx, repository, func(line []byte) { unread = json.Unmarshal(line, &found) }, "snapshots")
 	for i, snapshot := range found {
@@ -106,9 +124,32 @@ func (s *Service) snapshotsIn(ctx context.Context, repository string) (found []S
 		found[i].Damaged = snapshot.has(damagedTag)
 		found[i].Unverified = found[i].Complete && !snapshot.has(verifiedTag)
 		found[i].Top = topOf(snapshot.Folders)
+		found[i].Pinned = notes.has(pinNote, snapshot.lastingID())
 	}
+	attachSupplements(found, notes)
 	slices.SortFunc(found, newestFirst)
 	return found, errors.Join(err, unread)
+}
+
+var errGone = errors.New("that backup is no longer there: `keyroute backup list` has those that are")
+
+// find also knows a backup by the ID that it had before it was tagged.
+func (s *Service) find(ctx context.Context, ref Ref) (Snapshot, error) {
+	if !hexadecimal.MatchString(ref.Repository) || !hexadecimal.MatchString(ref.ID) {
+		return Snapshot{}, errNoBackup
+	}
+	all, err := s.snapshotsIn(ctx, ref.Repository)
+	if err != nil {
+		return Snapshot{}, err
+	}
+	i := slices.IndexFunc(all, func(s Snapshot) bool { return strings.HasPrefix(s.ID, ref.ID) })
+	if i < 0 {
+		i = slices.IndexFunc(all, func(s Snapshot) bool { return s.Original == ref.ID && !s.isDraft() })
+	}
+	if i < 0 {
+		return Snapshot{}, errGone
+	}
+	return all[i], nil
 }
 
 var driveLetter = regexp.MustCompile(`^([A-Za-z]):\\`)

@@ -4,15 +4,17 @@ package backup
 
 import (
 	"cmp"
+	"errors"
+	"fmt"
 	"maps"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
-
-	"keyroute.example/keyroute/internal/knownbug"
 )
 
 func TestSkippingALinkLeavesOutOnlyTheLink(t *testing.T) {
@@ -158,13 +160,17 @@ func TestAFileThatIsMovedAndChangedIsInTheBackup(t *testing.T) {
 	}
 }
 
-func TestFoldersThatNeverRestAreCompleteUnlessAFileKeepsEscaping(t *testing.T) {
-	for name, escapes := range map[string]bool{"a file escapes": true, "files come and go": false} {
+func TestAFileThatIsAwayInEveryPassIsInTheBackup(t *testing.T) {
+	for name, moved := range map[string]bool{"moved and changed": true, "written anew": false} {
 		t.Run(name, func(t *testing.T) {
-			l := restless(t, escapes)
-			if flaw := l.backUpNow(); escapes && !strings.Contains(flaw, "file+++") || !escapes && flaw != "" {
-				t.Errorf("the flaw is %q", flaw)
+			l := restless(t, moved)
+			l.backsUpAll()
+			all := l.snapshots()
+			if len(all) != 1 {
+				t.Fatalf("the backups are %+v", all)
 			}
+			l.restores(all[0], "", contents{"papers/letter": "1", "papers/file+++": "papers/file+++"})
+			l.restores(all[0], "file+++", contents{"file+++": "papers/file+++"})
 		})
 	}
 }
@@ -173,9 +179,6 @@ func TestFoldersThatNeverRestAreCompleteUnlessAFileKeepsEscaping(t *testing.T) {
 func restless(t *testing.T, moved bool) *laptop {
 	l, at := newQuickLaptop(t), "papers/file"
 	l.write(contents{"papers/letter": "1", at: "22"})
-	if birthOf(l.path(at)) == 0 {
-		t.Skip("needs a disk that has dates of birth")
-	}
 	l.change(Change{Add: l.paths("papers")})
 	var mu sync.Mutex
 	s3, isAway := l.S3, false
@@ -199,20 +202,78 @@ func restless(t *testing.T, moved bool) *laptop {
 	return l
 }
 
-// On the disk this looks just like files that come and go. Only a snapshot of the file system would hold it still.
-func TestAFileThatIsSavedUnderANewNameInEveryPassIsInTheBackup(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "backup-misses-swaps", `no version of the file is in`) {
-		return
-	}
+// The file rests for two passes. It is deleted before the third reads it, and then written anew over a stored one.
+func TestAFileThatDodgesOnlyTheLastPassIsInTheBackup(t *testing.T) {
 	l := restless(t, false)
-	if flaw := l.backUpNow(); flaw != "" {
-		return
+	l.write(contents{"papers/thesis": "draft", "papers/deep/final": "stale"})
+	var locks, passes atomic.Int32
+	s3 := l.S3
+	l.S3 = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		switch {
+		case r.Method != http.MethodPut:
+		case strings.Contains(r.URL.Path, "/locks/") && locks.Add(1) == maxPasses:
+			l.must(os.Remove(l.path("papers/thesis")))
+		case strings.Contains(r.URL.Path, "/snapshots/") && passes.Add(1) == maxPasses:
+			l.write(contents{"papers/deep/final": "the final text", "papers/new/folder/note": "2"})
+		}
+		s3.ServeHTTP(w, r)
+	})
+	l.backsUpAll()
+	newest := l.snapshots()[0]
+	l.restores(newest, "", contents{
+		"papers/letter": "1", "papers/file+++": "papers/file+++", "papers/deep/final": "the final text",
+		"papers/new/folder/note": "2",
+	})
+	l.restores(newest, "new/folder/note", contents{"note": "2"})
+}
+
+func TestASupplementStaysAndGoesWithItsBackup(t *testing.T) {
+	l := restless(t, false)
+	l.backsUpAll()
+	l.after(0, checking, pruning)
+	backup := l.snapshots()[0]
+	if !backup.Complete || backup.supplement == "" {
+		t.Fatalf("after a prune: %+v", backup)
 	}
-	stored, err := l.filesIn(t.Context(), l.snapshots()[0].ID)
+	file := l.stored("snapshots/" + backup.supplement)[0]
+	stored, err := l.Store.Stat(t.Context(), Bucket, file.Key)
 	l.must(err)
-	if len(stored) < 2 {
-		t.Error("no version of the file is in a backup that is called complete")
+	_, err = l.Store.Copy(t.Context(), stored, Bucket, "aside", nil)
+	l.must(err)
+	l.delete(file)
+	if l.snapshots()[0].Complete || l.restore(Spot{backup.Ref, backup.Top}, l.path("new")) == nil {
+		t.Error("it is complete without its supplement")
+	}
+	stored, err = l.Store.Stat(t.Context(), Bucket, "aside")
+	l.must(err)
+	_, err = l.Store.Copy(t.Context(), stored, Bucket, file.Key, nil)
+	l.must(errors.Join(err, l.Release(t.Context(), backup.Ref), l.forget(t.Context(), []string{backup.ID})))
+	if left := slices.Concat(l.stored("snapshots/"), l.stored(notesFolder)); len(left) > 0 {
+		t.Errorf("these are left: %+v", left)
+	}
+}
+
+func TestASurveySeesAFileThatMovesBehindItsBackOrSaysThatItMayNot(t *testing.T) {
+	for name, moves := range map[string]int{"once": 1, "for ever": 1000} {
+		t.Run(name, func(t *testing.T) {
+			home, _ := filepath.EvalSymlinks(t.TempDir())
+			l := &laptop{t: t, home: home}
+			l.write(contents{"a/first": "", "b/second": "", "c/thesis": ""})
+			at, left, seen := "c/thesis", moves, false
+			found, err := surveyOf(t.Context(), Settings{Folders: []string{home}}, func(path string, _ likeness) bool {
+				seen = seen || strings.Contains(path, "thesis")
+				if filepath.Base(path) == "second" && left > 0 {
+					left--
+					to := fmt.Sprint(map[bool]string{true: "a", false: "b"}[moves == 1], "/thesis", left)
+					l.must(os.Rename(l.path(at), l.path(to)))
+					at = to
+				}
+				return true
+			})
+			if err != nil || moves == 1 && !seen || (found.restless != "") != (moves > 1) {
+				t.Errorf("seen: %v, restless: %q, %v", seen, found.restless, err)
+			}
+		})
 	}
 }
 

@@ -126,21 +126,31 @@ func (v *inventory) suspecter() func(line []byte) {
 	}
 }
 
-// listStored gives the ETags of this device's files in the bucket, by key.
+// listStored gives the ETags of restic's files in the bucket, by key.
 func (s *Service) listStored(ctx context.Context, prefix string) (map[string]string, error) {
 	etags := map[string]string{}
+	err := s.eachStored(ctx, prefix, func(o object.Summary) {
+		if repositoryFile.MatchString(o.Key) {
+			etags[o.Key] = o.ETag
+		}
+	})
+	if err != nil {
+		return nil, err
+	}
+	return etags, nil
+}
+
+func (s *Service) eachStored(ctx context.Context, prefix string, visit func(object.Summary)) error {
 	for query := (object.Query{Prefix: prefix, Max: 1000}); ; {
 		page, err := s.Store.List(ctx, Bucket, query)
 		if err != nil && !isAbsent(err) {
-			return nil, err
+			return err
 		}
 		for _, o := range page.Objects {
-			if repositoryFile.MatchString(o.Key) {
-				etags[o.Key] = o.ETag
-			}
+			visit(o)
 		}
 		if !page.Truncated {
-			return etags, nil
+			return nil
 		}
 		query.After = page.Next
 	}

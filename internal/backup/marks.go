@@ -2,8 +2,10 @@ package backup
 
 import (
 	"cmp"
+	"context"
 	"os"
 	"slices"
+	"strings"
 	"time"
 	"unicode/utf8"
 )
@@ -22,6 +24,28 @@ var earliestBirth = time.Date(1990, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano()
 type Mark struct {
 	Born  int64     `json:"born,omitempty"` // of its top folder
 	Files []Witness `json:"files"`          // an even sample of those in it
+
+	volume volume // if it has no date of birth
+}
+
+// volume is what the system says of a disk. Each field is empty where it says nothing.
+type volume struct {
+	// Serial is made when the disk is formatted. For a network share it is the address.
+	Serial string `json:"serial,omitempty"`
+	// Mount is never the same again once the disk has been unplugged.
+	Mount string `json:"mount,omitempty"`
+}
+
+// markOf has no files yet.
+func markOf(ctx context.Context, folder string, isDisk bool) Mark {
+	mark := Mark{Born: birthOf(folder)}
+	if isDisk && mark.Born <= earliestBirth {
+		mark.volume = volumeAt(ctx, folder)
+		if strings.Trim(mark.volume.Serial, "0-") == "" { // as some cameras format every card
+			mark.volume.Serial = ""
+		}
+	}
+	return mark
 }
 
 // Witness is one of a disk's files. Its path alone says little: folders are renamed, and cameras name their files alike.
@@ -45,12 +69,20 @@ func (m *Mark) see(file Witness) {
 	}
 }
 
-// fits reports whether a folder is the one that was marked: it has the same date of birth, or half of the same files
-// are still there, under any name.
-func (m Mark) fits(folder string, now *survey) bool {
-	if m.Born > earliestBirth && m.Born == birthOf(folder) {
+// fits reports whether a folder, which has the mark current, is the one that was marked.
+func (m Mark) fits(folder string, current Mark, now *survey) bool {
+	was, is := m.volume, current.volume
+	switch {
+	case m.Born > earliestBirth && m.Born == current.Born, was.Mount != "" && was.Mount == is.Mount:
 		return true
+	case was.Serial != "" && is.Serial != "":
+		return was.Serial == is.Serial
 	}
+	return m.sharesFiles(folder, now)
+}
+
+// sharesFiles reports whether half of the same files are still there, under any name.
+func (m Mark) sharesFiles(folder string, now *survey) bool {
 	missed, edited := map[likeness]int{}, 0
 	for _, file := range m.Files {
 		like := zoneless(file.Size, file.Modified)
@@ -79,10 +111,10 @@ func (m Mark) fits(folder string, now *survey) bool {
 
 // missSwapped notes each disk that is not the one which an earlier backup found at its path. It returns the marks for
 // the next backup, in which those of the missing disks stay.
-func (v *survey) missSwapped(disks []string, earlier map[string]Mark) map[string]Mark {
+func (v *survey) missSwapped(ctx context.Context, disks []string, earlier map[string]Mark) map[string]Mark {
 	marks := map[string]Mark{}
 	for _, disk := range disks {
-		now := Mark{Born: birthOf(disk)}
+		now := markOf(ctx, disk, true)
 		for _, p := range v.places {
 			if nearest(p.path, disks) == disk {
 				for _, file := range p.mark.Files {
@@ -94,7 +126,7 @@ func (v *survey) missSwapped(disks []string, earlier map[string]Mark) map[string
 		switch {
 		case len(now.Files) == 0 || !isMounted(disk): // missDisks reports that, if anything on it is still chosen
 			now = old
-		case !old.fits(disk, v):
+		case !old.fits(disk, now, v):
 			now = old
 			v.lacks("the disk at %s is not the one that was there before: plug that in, or add its folder again to "+
 				"back this one up", disk)

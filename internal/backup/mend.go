@@ -63,7 +63,7 @@ func (s *Service) ensureWhole(ctx context.Context) error {
 		return err
 	}
 	err = s.examine(ctx, listed)
-	if failure, ok := errors.AsType[*resticError](err); ok && failure.unanswered { // so its verdict proves nothing
+	if failure, ok := errors.AsType[*resticError](err); ok && failure.unanswered && failure.ownDisk == nil { // so its verdict proves nothing
 		err = errAsleep
 	}
 	if blamesRepository(err) || err != nil && !errors.Is(err, errStillReading) && s.staysLost(ctx) {
@@ -186,7 +186,7 @@ func (s *State) noteSnapshots(all []Snapshot, isDamaged func(Snapshot) bool, now
 				s.DamagedSince, s.LossFound = now.later(), now.laptops
 				s.Reread = true
 			}
-		case snapshot.has(completeTag):
+		case snapshot.has(completeTag) && !lacksLateFiles(snapshot, all, isDamaged):
 			good = snapshot
 		}
 	}
@@ -280,10 +280,4 @@ func (s *Service) findDamaged(ctx context.Context) (func(Snapshot) bool, error) 
 	}
 	err := s.repair(ctx, read, "snapshots", "--dry-run")
 	return func(snapshot Snapshot) bool { return damaged[snapshot.ID[:8]] }, err
-}
-
-// blamesRepository reports whether restic has failed, other than by being stopped or by finding a lock.
-func blamesRepository(err error) bool {
-	failure, ok := errors.AsType[*resticError](err)
-	return ok && failure.code() > 0 && failure.code() != locked && failure.code() != interrupted
 }

@@ -6,7 +6,6 @@ import (
 	"context"
 	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -123,7 +122,7 @@ func TestAFailedCheckOrRestoreStandsUntilItIsMended(t *testing.T) {
 	for name, fail := range map[string]func(*laptop) error{
 		"check": func(l *laptop) error { return l.check(l.t.Context()) },
 		"restore": func(l *laptop) error {
-			return l.Restore(l.t.Context(), Spot{l.snapshots()[0].Ref, "/"}, l.path("new"), func(int64) {})
+			return l.restore(Spot{l.snapshots()[0].Ref, "/"}, l.path("new"))
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
@@ -428,14 +427,16 @@ func TestAnEarlierBackupWhoseBlocksAreLostIsNotListedAsComplete(t *testing.T) {
 	l.restoresThePhoto()
 }
 
-// So it is if a restic outlives the node that started it.
+// So it is if the member runs restic too.
 func TestALockIsExplainedWithoutResticsAdvice(t *testing.T) {
 	l := withPhoto(t)
 	s3 := l.S3
 	stays, leave := context.WithCancel(t.Context())
 	locked := make(chan struct{})
 	hasLocked := sync.OnceFunc(func() { close(locked) })
-	other := New(l.Config)
+	elsewhere := l.Config
+	elsewhere.Dir = t.TempDir()
+	other := New(elsewhere)
 	other.Key = l.Key
 	other.S3 = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.Method == http.MethodDelete && strings.Contains(r.URL.Path, "/locks/") {
@@ -452,15 +453,6 @@ func TestALockIsExplainedWithoutResticsAdvice(t *testing.T) {
 	running.Wait()
 	if err == nil || !strings.Contains(err.Error(), "another restic is using") || l.State().Doubt != "" {
 		t.Errorf("%v: %+v", err, l.State())
-	}
-}
-
-func TestALockIsNoDamageToARestic016(t *testing.T) {
-	failure := &resticError{cause: exec.Command("false").Run()} // it has no exit code for a lock
-	failure.add([]byte("unable to create lock in backend: repository is already locked by PID 7 on kitchen by ann"))
-	failure.add([]byte("the `unlock` command can be used to remove stale locks"))
-	if blamesRepository(failure) || !strings.Contains(failure.Error(), "another restic is using") {
-		t.Errorf("it is taken for damage: %v", failure)
 	}
 }
 

@@ -13,8 +13,10 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
-	"keyroute.example/keyroute/internal/knownbug"
+	"keyroute.example/keyroute/internal/need"
+	"keyroute.example/keyroute/internal/safefile/disktest"
 )
 
 var seeds = flag.Int("backup-seeds", 4, "how many homes TestACompleteBackupRestoresWhatWasChosen draws")
@@ -167,7 +169,7 @@ func (m model) drawChange(l *laptop, draw *rand.Rand) {
 // restored is all that the newest backup brings back, but for the tags of caches.
 func (l *laptop) restored() contents {
 	into := filepath.Join(l.t.TempDir(), "new")
-	l.must(l.Restore(l.t.Context(), Spot{l.snapshots()[0].Ref, "/"}, into, func(int64) {}))
+	l.must(l.restore(Spot{l.snapshots()[0].Ref, "/"}, into))
 	got := contents{}
 	l.must(filepath.WalkDir(into, func(path string, entry fs.DirEntry, err error) error {
 		name := strings.TrimPrefix(path, into+l.home+"/")
@@ -349,10 +351,6 @@ func TestACardIsKnownByItsFilesAndNotByTheirNames(t *testing.T) {
 }
 
 func TestAStickWhoseFilesAreAllEditedIsStillTheSame(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "edited-stick-never-complete", `is not the one that was there before`) {
-		return
-	}
 	l := newQuickLaptop(t)
 	l.mountFAT("stick")
 	save := func(content string) {
@@ -365,4 +363,41 @@ func TestAStickWhoseFilesAreAllEditedIsStillTheSame(t *testing.T) {
 	l.backsUpAll()
 	save("the final text")
 	l.backsUpAll()
+}
+
+func TestAStickIsKnownByItsSerialNumber(t *testing.T) {
+	l := newQuickLaptop(t)
+	need.Programs(t, "findmnt")
+	first, second := disktest.ExFAT(t, 16), disktest.ExFAT(t, 16)
+	save := func(stick disktest.Image, content string) (flaw string) {
+		defer stick.Mount(l.path("stick"))()
+		for _, name := range strings.Split("abcdefgh", "") {
+			l.write(contents{"stick/" + name: content})
+		}
+		if len(l.State().Folders) == 0 {
+			l.change(Change{Add: l.paths("stick")})
+		}
+		l.Service = New(l.Config)
+		return l.backUpNow()
+	}
+	for _, content := range []string{"draft", "the final text"} {
+		if flaw := save(first, content); flaw != "" {
+			t.Fatal(flaw)
+		}
+	}
+	if flaw := save(second, "another's"); !strings.Contains(flaw, "is not the one") {
+		t.Errorf("another stick with the same names gives %q", flaw)
+	}
+}
+
+func TestAnEditThatKeepsAFilesDateIsBackedUp(t *testing.T) {
+	l := newQuickLaptop(t)
+	disktest.ExFAT(t, 16).Mount(l.path("stick"))
+	for _, content := range []string{"old", "new"} {
+		l.write(contents{"stick/container": content})
+		l.must(os.Chtimes(l.path("stick/container"), time.Time{}, time.Unix(1.7e9, 0)))
+		l.change(Change{Add: l.paths("stick")})
+		l.backsUpAll()
+	}
+	l.restores(l.snapshots()[0], "", contents{"stick/container": "new"})
 }

@@ -19,9 +19,6 @@ func TestAnUploadThatWaitsForItsTurnIsNotAbandoned(t *testing.T) {
 		t.Skip("runs restic")
 	}
 	need.Programs(t, "restic")
-	if help, _ := exec.Command("restic", "--help").Output(); !strings.Contains(string(help), "--stuck-request-timeout") {
-		t.Skip("needs a restic that abandons requests")
-	}
 	l := laptopOf(t)
 	restic, err := exec.LookPath("restic")
 	l.must(err)

@@ -32,6 +32,7 @@ type port struct {
 	call
 	s3        http.Handler
 	inventory *inventory
+	locks     ownLocks
 	giveUp    func(error)
 
 	mu       sync.Mutex
@@ -44,12 +45,22 @@ func (p *port) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	if !strings.Contains(r.URL.Path, "/locks/") { // restic renews its lock even while it hangs
 		p.stir(1)
 		defer p.stir(-1)
+	} else if r.Method == http.MethodPut {
+		p.locks.note(r.URL.Path)
 	}
 	answer := &watched{ResponseWriter: w, port: p, status: http.StatusOK}
-	defer func() { p.count(r, answer.hasFailed(r)) }() // the handler may panic, to break an answer off
+	// The handler may panic, to break an answer off. If restic has hung up instead, that says nothing of the laptops.
+	defer func() {
+		if !answer.hungUp && r.Context().Err() == nil {
+			p.count(r, answer.hasFailed(r))
+		}
+	}()
 	p.s3.ServeHTTP(answer, r)
 	if answer.status < http.StatusMultipleChoices {
 		p.inventory.follow(r, w.Header())
+		if r.Method == http.MethodDelete && strings.Contains(r.URL.Path, "/locks/") {
+			p.locks.forget(r.URL.Path)
+		}
 	}
 }
 
@@ -101,6 +112,7 @@ type watched struct {
 	port    *port
 	status  int
 	written int64
+	hungUp  bool
 }
 
 func (w *watched) Unwrap() http.ResponseWriter { return w.ResponseWriter }
@@ -119,6 +131,7 @@ func (w *watched) WriteHeader(status int) {
 func (w *watched) Write(data []byte) (int, error) {
 	n, err := w.ResponseWriter.Write(data)
 	w.written += int64(n)
+	w.hungUp = w.hungUp || err != nil
 	return n, err
 }
 

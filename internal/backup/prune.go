@@ -2,6 +2,7 @@ package backup
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"slices"
@@ -21,23 +22,17 @@ var keep = []string{
 	fmt.Sprint("--keep-monthly=", keepMonths),
 }
 
-var (
-	errRestoring  = errors.New("a restore is under way")
-	errClockAhead = errors.New("this computer's clock is ahead of the laptops', by which an undo can still bring back " +
-		"what was deleted from " + Bucket)
-)
+var errClockAhead = errors.New("this computer's clock is ahead of the laptops', by which an undo can still bring " +
+	"back what was deleted from " + Bucket)
 
 func (s *Service) prune(ctx context.Context) error {
-	if s.restoring.Load() > 0 {
-		return errRestoring
-	}
 	if _, err := s.takeStock(ctx, ""); err != nil || s.State().Doubt != "" {
 		return err // a doubt makes the check due instead
 	}
 	if err := s.refuseEarlyPrune(ctx); err != nil {
 		return err
 	}
-	if err := s.unlock(ctx); err != nil {
+	if err := s.tidy(ctx); err != nil {
 		return err
 	}
 	if s.State().Damaged > 0 { // restic prunes nothing beside those
@@ -47,22 +42,42 @@ func (s *Service) prune(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if ids := outlived(all); len(ids) > 0 {
-		if err := s.own(ctx, nil, append([]string{"forget"}, ids...)...); err != nil {
-			return err
-		}
+	if err := s.forget(ctx, outlived(all)); err != nil {
+		return err
 	}
-	args := append([]string{"forget", "--prune"}, keep...)
+	thinned, err := s.thinnedOut(ctx, all)
+	if err != nil {
+		return err
+	}
+	if err := s.forget(ctx, thinned); err != nil {
+		return err
+	}
+	if err := s.own(ctx, nil, "prune"); err != nil {
+		return err
+	}
+	s.update(func(state *State) { state.Pruned = s.now() })
+	return nil
+}
+
+// thinnedOut has restic name the backups that are not among those to keep.
+func (s *Service) thinnedOut(ctx context.Context, all []Snapshot) (ids []string, _ error) {
+	args := append([]string{"forget", "--dry-run", "--json"}, keep...)
 	for _, snapshot := range all {
 		if filter := "--tag=" + spellTag(snapshot.spell()); snapshot.spell() > 0 && !slices.Contains(args, filter) {
 			args = append(args, filter)
 		}
 	}
-	if err := s.own(ctx, nil, args...); err != nil {
-		return err
-	}
-	s.update(func(state *State) { state.Pruned = s.now() })
-	return nil
+	var unread error
+	err := s.own(ctx, func(line []byte) {
+		var groups []struct{ Remove []Snapshot }
+		unread = errors.Join(unread, json.Unmarshal(line, &groups))
+		for _, group := range groups {
+			for _, snapshot := range group.Remove {
+				ids = append(ids, snapshot.ID)
+			}
+		}
+	}, args...)
+	return ids, errors.Join(err, unread)
 }
 
 // refuseEarlyPrune fails if an undo can still mend a backup, although this device's clock says that it is too late.

@@ -1,136 +1,58 @@
 package backup
 
+// A restore fills a folder that has "(unfinished)" in its name. restic writes only in a hidden folder within that, a
+// batch at a time. Each file that then reads back as the backup has it is moved out, by a rename that replaces nothing.
+// So the member may use, edit and move all that they can see. A later run tells what is left to do by contents alone.
+
 import (
 	"context"
 	"crypto/sha256"
-	"encoding/json"
 	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path"
 	"path/filepath"
-	"runtime"
-	"slices"
-	"strings"
-	"time"
-	"unicode/utf8"
 
+	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/safefile"
 	"keyroute.example/keyroute/internal/wake"
 )
 
-// Spot is a file or a folder in a backup.
-type Spot struct {
-	Ref
-	Path string `json:"path"`
-}
+var errRestoring = errors.New("that restore is under way already")
 
-// Entry describes one.
-type Entry struct {
-	Name     string    `json:"name"`
-	Path     string    `json:"path"`
-	Type     string    `json:"type"` // such as "dir" or "file"
-	Size     int64     `json:"size"`
-	Modified time.Time `json:"mtime"`
-}
-
-// entriesTo reads the lines of `restic ls`.
-func entriesTo(visit func(Entry)) func([]byte) {
-	return func(line []byte) {
-		var e Entry
-		if json.Unmarshal(line, &e) == nil && e.Path != "" {
-			visit(e)
-		}
-	}
-}
-
-// walk visits what is at a spot and directly in it, or at any depth with --recursive.
-func (s *Service) walk(ctx context.Context, at Spot, visit func(Entry), flags ...string) error {
-	if !hexadecimal.MatchString(at.Repository) || !hexadecimal.MatchString(at.ID) {
-		return errors.New("that names no backup")
-	}
-	within := strings.TrimSuffix(inside(at.Path), "/") + "/"
-	found := false
-	read := entriesTo(func(e Entry) {
-		if strings.HasPrefix(e.Path+"/", within) {
-			found = true
-			visit(e)
-		}
-	})
-	err := s.look(ctx, at.Repository, read, append([]string{"ls", at.ID, inside(at.Path)}, flags...)...)
-	switch {
-	case err != nil || found:
-		return err
-	case strings.ContainsRune(at.Path, utf8.RuneError): // which JSON puts for bytes that are not UTF-8
-		return fmt.Errorf("the name %s is in an old encoding, so restore the folder above it", at.Path)
-	case !path.IsAbs(at.Path) && !driveLetter.MatchString(at.Path):
-		return fmt.Errorf("give the whole path that %s had, as `keyroute backup list` shows it", at.Path)
-	}
-	return fmt.Errorf("that backup has no %s%s", at.Path, s.whereToLook(ctx, at.Ref))
-}
-
-// whereToLook is advice for a member who has named a path by a link. It is empty if the backup cannot be read.
-func (s *Service) whereToLook(ctx context.Context, ref Ref) string {
-	all, _ := s.snapshotsIn(ctx, ref.Repository)
-	i := slices.IndexFunc(all, func(snapshot Snapshot) bool { return strings.HasPrefix(snapshot.ID, ref.ID) })
-	if i < 0 {
-		return ""
-	}
-	return ". Files are stored under their real paths, with no link in them. This backup has the folders " +
-		strings.Join(all[i].Folders, ", ")
-}
-
-// Entries lists a folder of a backup, or else the one file.
-func (s *Service) Entries(ctx context.Context, at Spot) ([]Entry, error) {
-	entries := []Entry{}
-	err := s.walk(ctx, at, func(e Entry) {
-		if e.Path != inside(at.Path) || e.Type != "dir" {
-			entries = append(entries, e)
-		}
-	})
-	return entries, err
-}
-
-// Wish asks for a restore.
-type Wish struct {
-	Spot
-	Into string `json:"into,omitempty"` // a folder to make; empty for one in the home folder
-}
-
-// Restoration is what a restore brings back, and where it puts that.
+// Restoration is what a restore would bring back, and where it would put that.
 type Restoration struct {
 	Into  string `json:"into"`
 	Files int64  `json:"files"`
 	Bytes int64  `json:"bytes"`
+	// Damaged says that some of the backup's files may be lost. The counts may then leave some out.
+	Damaged bool `json:"damaged,omitempty"`
 }
 
-// Target is the folder that a restore would make now. It is always a new one, so that a restore replaces nothing.
-func (w Wish) Target() (string, error) {
-	exists := func(path string) bool {
-		_, err := os.Lstat(path)
-		return err == nil
-	}
-	if w.Into != "" && (exists(w.Into) || !filepath.IsAbs(w.Into)) {
-		return "", fmt.Errorf("a restore replaces nothing, so give the whole path of a new folder, and not %s", w.Into)
-	}
-	if w.Into != "" {
-		return filepath.Clean(w.Into), nil
-	}
-	home, err := os.UserHomeDir()
-	into := filepath.Join(home, "Restored")
-	for n := 2; exists(into); n++ {
-		into = filepath.Join(home, fmt.Sprint("Restored ", n))
-	}
-	return into, err
+// Restored is what a restore has brought back.
+type Restored struct {
+	Into string `json:"into"` // the folder that has the files
+	// Unfinished says that some contents are Missing. The same restore goes on, and fetches only those.
+	Unfinished bool `json:"unfinished,omitempty"`
+	// Missing, in a restore that has finished, are only links and the like, which the disk cannot hold.
+	Missing []Missing `json:"missing,omitempty"`
+	// MetDamage says that some are missing from the bucket, where an undo may bring them back.
+	MetDamage bool `json:"met_damage,omitempty"`
+	// Bare counts the files that the disk would not give their dates, owners or permissions.
+	Bare int `json:"bare,omitempty"`
+}
+
+// Missing is a file or a folder that a restore could not bring back.
+type Missing struct {
+	Path string `json:"path"` // in the backup
+	Why  string `json:"why"`
 }
 
 // PlanRestore changes nothing.
 func (s *Service) PlanRestore(ctx context.Context, w Wish) (plan Restoration, err error) {
-	plan.Into, err = w.Target()
+	r, err := s.restoreOf(ctx, w)
 	if err != nil {
 		return plan, err
 	}
+	plan = Restoration{Into: r.into, Damaged: r.backup.Damaged || r.backup.Doubted || r.backup.lacksSupplement}
 	isLink := false
 	count := func(e Entry) {
 		isLink = isLink || e.Type == "symlink" && e.Path == inside(w.Path)
@@ -139,135 +61,173 @@ func (s *Service) PlanRestore(ctx context.Context, w Wish) (plan Restoration, er
 			plan.Bytes += e.Size
 		}
 	}
-	err = s.walk(ctx, w.Spot, count, "--recursive")
-	if err == nil && isLink { // restored, it would show today's files as if they were the backup's
-		err = fmt.Errorf("in that backup, %s is only a link%s", w.Path, s.whereToLook(ctx, w.Ref))
+	err = s.walk(ctx, Spot{r.backup.Ref, w.Path}, count, "--recursive")
+	switch {
+	case blamesRepository(err): // a listing ends at the first folder that is lost, and a restore does not
+		plan.Damaged = true
+		return plan, nil
+	case err == nil && isLink: // restored, it would show today's files as if they were the backup's
+		return plan, fmt.Errorf("in that backup, %s is only a link%s", w.Path, s.whereToLook(ctx, w.Ref))
 	}
 	return plan, err
 }
 
-// Unfinished is the folder that a restore of the spot fills, until it is whole and takes the name into.
-func (from Spot) Unfinished(into string) string {
-	return fmt.Sprintf("%s (unfinished %.3x)", into, sha256.Sum256([]byte(from.ID+from.Path)))
+// restore is one run of a restore.
+type restore struct {
+	*Service
+	manifest
+	backup   Snapshot
+	into     string
+	isPinned bool
+	progress func(percent int64)
+	result   Restored
 }
 
-// Restore gives the new folder its name only once every file has been read back and compared with the backup. The same
-// restore goes on in what an earlier one has left.
-func (s *Service) Restore(ctx context.Context, from Spot, into string, progress func(percent int64)) error {
-	s.restoring.Add(1)
-	defer s.restoring.Add(-1)
-	unfinished := from.Unfinished(into)
-	if _, busy := s.filling.LoadOrStore(unfinished, nil); busy {
-		return errRestoring
-	}
-	defer s.filling.Delete(unfinished)
-	s.noteRestore(from, false)
-	// The folders above the restored one may have been all that kept other users from it.
-	if err := os.MkdirAll(unfinished, 0o700); err != nil {
-		return err
-	}
-	if err := s.refuseEdits(ctx, from, unfinished); err != nil {
-		return err
-	}
-	if err := prepareToResume(unfinished); err != nil {
-		return err
-	}
-	lease := leaseOf(unfinished)
-	lease.endIn(leaseAhead)
-	above, name := path.Split(inside(from.Path))
-	args := []string{"restore", "--json", "--no-lock", "--verify", from.ID + ":" + above, "--target=" + unfinished}
-	if name != "" {
-		args = append(args, "--include=/"+literal(name))
-	}
-	follow := func(line []byte) {
-		lease.endIn(leaseAhead)
-		m := messageOf(line)
-		if m.Type == "status" {
-			progress(int64(100 * m.Done))
-		}
-	}
-	suspect, closed := s.inventory.suspecter(), 0
-	complaint := func(line []byte) {
-		if isClosedToCheck(messageOf(line), unfinished) {
-			closed++
-		} else {
-			suspect(line)
-		}
-	}
-	err := s.restic(ctx, call{repository: from.Repository, args: args, line: follow, complaint: complaint})
-	lease.endIn(0)
-	failure, failed := errors.AsType[*resticError](err)
-	if failed && closed > 0 && strings.TrimSpace(failure.fatal) == fmt.Sprintf("There were %d errors", closed) {
-		err = nil
-	}
-	if blamesRepository(err) {
-		err = s.restoreHasFailed(from.Repository, err)
-	}
-	if err == nil {
-		_, err = os.Lstat(filepath.Join(unfinished, name)) // restic does not mind a pattern that matches nothing
-	}
-	if err == nil {
-		err = syncTree(unfinished)
-	}
+func (s *Service) restoreOf(ctx context.Context, w Wish) (*restore, error) {
+	into, err := w.Target()
 	if err != nil {
-		return fmt.Errorf("%w. The unfinished restore is in %s", err, unfinished)
+		return nil, err
 	}
-	if err := os.Rename(unfinished, into); err != nil {
+	backup, err := s.find(ctx, w.Ref)
+	if err != nil {
+		return nil, err
+	}
+	m, err := w.manifestFor(backup, into)
+	return &restore{Service: s, manifest: m, backup: backup, into: into}, err
+}
+
+// Restore brings back all that it can, and names the rest. The folder gets its name only once it lacks no contents.
+func (s *Service) Restore(ctx context.Context, w Wish, progress func(percent int64)) (Restored, error) {
+	r, err := s.restoreOf(ctx, w)
+	if err != nil {
+		return Restored{}, err
+	}
+	if _, busy := s.filling.LoadOrStore(r.folder, nil); busy {
+		return Restored{}, errRestoring
+	}
+	defer s.filling.Delete(r.folder)
+	r.progress, r.result.Into = progress, r.folder
+	if err := r.begin(ctx); err != nil {
+		return Restored{}, err
+	}
+	if err := r.fetchAll(ctx); err != nil {
+		return Restored{}, fmt.Errorf("%w. The unfinished restore is in %s", r.explain(err), r.folder)
+	}
+	if r.result.Unfinished {
+		return r.result, nil
+	}
+	return r.finish(ctx)
+}
+
+// begin pins the backup, unless an earlier run's pin still holds.
+func (r *restore) begin(ctx context.Context) error {
+	notes, err := r.notesIn(ctx, r.backup.Repository)
+	if err != nil {
 		return err
 	}
-	s.noteRestore(from, true)
-	return errors.Join(os.Remove(string(leaseOf(into))), safefile.SyncDir(filepath.Dir(into)))
+	for _, n := range notes {
+		r.isPinned = r.isPinned || n.key == r.Pin && n.kind == pinNote && n.backup == r.Backup
+	}
+	if r.isPinned {
+		return nil
+	}
+	r.Pin = ""
+	if err := r.ensurePinned(ctx); err != nil || r.isPinned {
+		return err
+	}
+	return r.write()
 }
 
-// isClosedToCheck reports whether restic says only that a restored file's own mode keeps it from reading that back.
-// Such a file is always written whole, in one run. Only the check names a file by its place on the disk.
-func isClosedToCheck(m message, top string) bool {
-	if !isWithin(m.Item, []string{top}) || m.Error.Message != "open "+m.Item+": permission denied" {
-		return false
+// ensurePinned lets a restore go on while the bucket takes no writes for lack of room. No backup can be removed then
+// either, as that begins with a write. So it is called again before each batch.
+func (r *restore) ensurePinned(ctx context.Context) error {
+	if r.isPinned {
+		return nil
 	}
-	info, err := os.Lstat(m.Item)
-	return errors.Is(err, fs.ErrPermission) || err == nil && info.Mode()&0o400 == 0
+	// The key is the same after a crash, which so leaves no second pin.
+	key := fmt.Sprintf("%s/%.6x", r.noteKey(pinNote, r.backup), sha256.Sum256([]byte(r.folder)))
+	switch err := r.pin(ctx, r.backup, key); {
+	case object.LacksRoom(err):
+		return nil
+	case err != nil:
+		return err
+	}
+	r.isPinned, r.Pin = true, key
+	err := r.write()
+	if err != nil { // without the manifest, no run would know of the pin
+		r.unpin(ctx, key)
+	}
+	return err
 }
 
-// restoreHasFailed has this device's repository examined if the restore was from that, and adds what the member can do.
-func (s *Service) restoreHasFailed(repository string, err error) error {
-	if repository == s.State().Repository {
-		s.doubt("a restore has failed")
-		wake.Signal(s.wake)
+func (r *restore) fetchAll(ctx context.Context) error {
+	if r.backup.lacksSupplement {
+		r.lack(r.Path, "the files that changed while this backup was made are lost from the bucket")
 	}
-	if failure, _ := errors.AsType[*resticError](err); failure.item != "" {
-		err = fmt.Errorf("%q could not be restored: %w", failure.item, err)
+	sources := []*source{{restore: r}}
+	if r.backup.supplement != "" {
+		sources = append(sources, &source{restore: r, isLate: true})
 	}
+	isThere := r.Path == "/"
+	for _, f := range sources {
+		if err := f.survey(ctx); err != nil {
+			return err
+		}
+		isThere = isThere || len(f.wanted.children) > 0 || f.wanted.isUnlisted
+	}
+	if !isThere {
+		return fmt.Errorf("that backup has no %s", r.Path)
+	}
+	if len(sources) > 1 {
+		sources[0].wanted.giveWayTo(sources[1].wanted)
+	}
+	for _, f := range sources {
+		if err := f.fetch(ctx); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// lack names something whose contents are not restored.
+func (r *restore) lack(path, why string) {
+	r.result.Unfinished = true
+	r.result.Missing = append(r.result.Missing, Missing{path, why})
+}
+
+func (r *restore) finish(ctx context.Context) (Restored, error) {
+	if r.folder != r.into {
+		if err := safefile.RenameNew(r.folder, r.into); err != nil {
+			return Restored{}, err
+		}
+	}
+	if r.isPinned {
+		r.unpin(ctx, r.Pin)
+	}
+	r.result.Into = r.into
+	err := removeTree(filepath.Join(r.into, workFolder))
+	return r.result, errors.Join(err, safefile.SyncDir(r.into), safefile.SyncDir(filepath.Dir(r.into)))
+}
+
+// explain adds what the member can do about a run that could not go on.
+func (r *restore) explain(err error) error {
+	failure, _ := errors.AsType[*resticError](err)
+	switch {
+	case !blamesRepository(err):
+		return err
+	case failure.unanswered:
+		return errAsleep
+	}
+	r.hasMetDamage()
 	return fmt.Errorf("%w. If `keyroute history %s` shows that files were deleted there, undo that for each of them",
 		err, Bucket)
 }
 
-// syncTree makes restored files survive a power cut, which restic does not. It passes over those that their own
-// permissions close to it.
-func syncTree(top string) error {
-	return filepath.WalkDir(top, func(path string, entry fs.DirEntry, err error) error {
-		switch {
-		case err != nil:
-		case entry.IsDir():
-			err = safefile.SyncDir(path)
-		case entry.Type().IsRegular():
-			err = syncFile(path)
-		}
-		if errors.Is(err, fs.ErrPermission) {
-			return nil
-		}
-		return err
-	})
-}
-
-func syncFile(path string) error {
-	mode := os.O_RDONLY
-	if runtime.GOOS == "windows" { // which flushes only what is open for writing
-		mode = os.O_WRONLY
+// hasMetDamage has this device's repository examined, if the restore is from that.
+func (r *restore) hasMetDamage() {
+	r.result.MetDamage = true
+	if r.backup.Repository == r.State().Repository {
+		r.doubt("a restore has failed")
+		wake.Signal(r.wake)
 	}
-	file, err := os.OpenFile(path, mode, 0)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }

@@ -4,26 +4,50 @@ package backup
 // with no error. So what restic makes is only a draft, which nobody is shown until those files are out of it.
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
-	"strings"
 )
 
 // cutFile matches what `restic repair snapshots` prints for a file that it has changed.
 var cutFile = regexp.MustCompile(`^\s*file (".*"): `)
 
-var errStillCut = errors.New("restic has not taken the damaged files out of a backup")
+var (
+	errStillCut        = errors.New("restic has not taken the damaged files out of a backup")
+	errDamagedIsPinned = errors.New("a damaged backup is kept for an unfinished restore. Finish that, or find the " +
+		"backup in `keyroute backup list` and run `keyroute backup release ID`")
+)
+
+// cutTo reads the lines of `restic repair snapshots`.
+func cutTo(paths *[]string) func([]byte) {
+	return func(line []byte) {
+		if found := cutFile.FindSubmatch(line); found != nil {
+			path, _ := strconv.Unquote(string(found[1])) // restic has quoted it as Go does
+			*paths = append(*paths, path)
+		}
+	}
+}
 
 func (s Snapshot) isDraft() bool { return s.has(salvagingTag) && s.has(repairedTag) }
 
 // salvage replaces each damaged backup by one with the files that are still whole, which is not complete.
 func (s *Service) salvage(ctx context.Context) error {
+	damaged, err := s.ownSnapshots(ctx)
+	if err != nil {
+		return err
+	}
+	damaged = slices.DeleteFunc(damaged, func(snapshot Snapshot) bool { return !snapshot.Damaged })
+	going, err := s.announceRemoval(ctx, damaged)
+	if err != nil {
+		return err
+	}
+	if len(going) < len(damaged) {
+		return errDamagedIsPinned
+	}
 	s.doubt("damaged backups are being replaced by what is left of them")
 	drafts, err := s.drafts(ctx)
 	if err == nil && len(drafts) > 0 { // of an interrupted salvage
@@ -50,19 +74,13 @@ func (s *Service) salvage(ctx context.Context) error {
 			return err
 		}
 	}
-	return nil
+	return s.dropNotes(ctx, s.State().Repository, goingNote, "")
 }
 
 // salvageOne forgets the damaged backup last, so that after an interruption it can begin again.
 func (s *Service) salvageOne(ctx context.Context, id string) error {
 	var cut []string
-	note := func(line []byte) {
-		if found := cutFile.FindSubmatch(line); found != nil {
-			path, _ := strconv.Unquote(string(found[1])) // restic has quoted it as Go does
-			cut = append(cut, path)
-		}
-	}
-	if err := s.repair(ctx, note, "snapshots", id); err != nil {
+	if err := s.repair(ctx, cutTo(&cut), "snapshots", id); err != nil {
 		return err
 	}
 	before, err := s.namesInDraft(ctx)
@@ -89,8 +107,11 @@ func (s *Service) salvageOne(ctx context.Context, id string) error {
 	if err := s.own(ctx, nil, "tag", "--set="+damagedTag, drafts[0]); err != nil {
 		return err
 	}
-	if drafts, err = s.drafts(ctx); err != nil || len(drafts) > 0 {
-		return cmp.Or(err, errNotTagged)
+	if drafts, err = s.drafts(ctx); err != nil {
+		return err
+	}
+	if len(drafts) > 0 {
+		return errNotTagged
 	}
 	return s.own(ctx, nil, "forget", id)
 }
@@ -125,15 +146,13 @@ func (s *Service) leaveOut(ctx context.Context, paths []string) error {
 	if len(paths) == 0 {
 		return nil
 	}
-	// In such a list restic expands variables, and trims each line. It ignores a slash at the end.
-	escape := strings.NewReplacer("$", "$$", "\n", "[^\x01-\t\v-\U0010FFFF]")
-	var patterns strings.Builder
+	var patterns []string
 	for _, path := range paths {
-		fmt.Fprintf(&patterns, "%s/\n", escape.Replace(literal(path)))
+		patterns = append(patterns, literal(path))
 	}
-	list := filepath.Join(s.Dir, cacheFolder, "cut-files")
+	list := filepath.Join(s.cache(), "cut-files")
 	defer os.Remove(list)
-	if err := os.WriteFile(list, []byte(patterns.String()), 0o600); err != nil {
+	if err := writePatterns(list, patterns); err != nil {
 		return err
 	}
 	return s.own(ctx, nil, "rewrite", "--forget", "--exclude-file="+list, "--tag="+salvagingTag+","+repairedTag)

@@ -47,7 +47,7 @@ func (s State) next(now time.Time) string {
 		return backingUp
 	case s.Doubt != "", s.Checked.Before(s.Stored) && due(s.Checked, checkEvery), s.Checked.After(now):
 		return checking
-	case s.awaitsUndo(now), s.awaitsRestore(now):
+	case s.awaitsUndo(now):
 		return ""
 	// Old backups may have the only copy of what the last one lacks. So they go only once that is known to be
 	// complete, and has been read back.
@@ -93,6 +93,7 @@ func (s *Service) Run(ctx context.Context) error {
 func (s *Service) step(ctx context.Context) (stepped bool, err error) {
 	s.working.Lock()
 	defer s.working.Unlock()
+	s.dropSpentPins(ctx)
 	s.watch(ctx)
 	state := s.State()
 	step := state.next(s.now())

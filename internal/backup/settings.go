@@ -39,6 +39,9 @@ func (s *Service) Change(ctx context.Context, c Change) (State, error) {
 			return State{}, err
 		}
 	}
+	for _, folder := range c.Add { // macOS may hold the first look up to ask the member, which must not stop the rest
+		_, _ = os.ReadDir(folder)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	next := s.state
@@ -81,12 +84,13 @@ func (s *State) apply(c Change) error {
 			return fmt.Errorf("%q is not a whole path", path)
 		}
 		if _, err := os.Lstat(path); err != nil && !slices.Contains(s.Disks, path) {
-			return fmt.Errorf("%s cannot be found: %w", path, errors.Unwrap(err))
+			return fmt.Errorf("%s cannot be found: %w%s", path, errors.Unwrap(err), accessAdvice(err, path, reads))
 		}
 	}
 	for _, folder := range c.Add {
 		if _, err := os.ReadDir(folder); err != nil {
-			return fmt.Errorf("%s is no folder that can be read: %w", folder, errors.Unwrap(err))
+			return fmt.Errorf("%s is no folder that can be read: %w%s", folder, errors.Unwrap(err),
+				accessAdvice(err, folder, reads))
 		}
 	}
 	for _, path := range c.Remove {
@@ -157,7 +161,7 @@ func Browse(path string) (f Folder, err error) {
 	for _, entry := range entries {
 		inner := filepath.Join(path, entry.Name())
 		info, err := os.Stat(inner)
-		if err == nil && info.IsDir() && !isHidden(entry.Name()) {
+		if err == nil && info.IsDir() && !isHidden(inner) {
 			f.Folders = append(f.Folders, inner)
 		}
 	}

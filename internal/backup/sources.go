@@ -45,7 +45,9 @@ func nearest(path string, folders []string) (found string) {
 
 func isWithin(path string, folders []string) bool { return nearest(path, folders) != "" }
 
-func isHidden(name string) bool { return strings.HasPrefix(name, ".") }
+func isDotted(name string) bool { return strings.HasPrefix(name, ".") }
+
+func isHidden(path string) bool { return isDotted(filepath.Base(path)) || hasHiddenFlag(path) }
 
 func isCache(folder string) bool {
 	path := filepath.Join(folder, cacheTag)
@@ -108,7 +110,7 @@ func (v *survey) linkOutwards() string {
 		for _, entry := range entries {
 			link := filepath.Join(folder, entry.Name())
 			target := targetOf(link)
-			if target == "" || isHidden(entry.Name()) || isWithin(link, v.skipped) || isWithin(target, v.skipped) {
+			if target == "" || isHidden(link) || isWithin(link, v.skipped) || isWithin(target, v.skipped) {
 				continue
 			}
 			if len(nearest(target, v.folders)) <= len(nearest(target, v.caches)) {

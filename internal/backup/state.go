@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -20,6 +21,8 @@ const (
 	// shownFile has the Settings and the Record, in the node's directory. Release 0.5 reads and writes only this one,
 	// refuses any other field in it, and runs again if an upgrade is taken back.
 	shownFile = "backup.json"
+	// addendumFile has the addendum. Release 0.6 would refuse that in the keptFile, and so forget its Findings.
+	addendumFile = "backup-addendum.json"
 )
 
 // State is what is backed up, and how that has gone.
@@ -28,6 +31,8 @@ type State struct {
 	Record
 	Findings
 	Activity
+	// spent are the keys of the pins of finished restores, until they have been deleted.
+	spent []string
 }
 
 // Record is how one device's backups have gone.
@@ -63,10 +68,35 @@ type Findings struct {
 	// LossFound is when the last of either was found, by the laptops' clocks. Any clock may be wrong, so the wait for an
 	// undo must have ended by those too.
 	LossFound time.Time `json:"loss_found,omitzero"`
-	// Restores are this device's restores of its own backups that have not finished, and when each was last begun.
+	// Restores is only read, in the state that release 0.6 has left.
 	Restores map[string]time.Time `json:"restores,omitempty"`
-	// Reread says that the next backup must read every file, to store again what has been lost.
+	// Reread says that something has been lost, which the next backup may store again.
 	Reread bool `json:"reread,omitempty"`
+}
+
+// addendum is the rest of what is stored. Fields may be added to it.
+type addendum struct {
+	Volumes map[string]volume `json:"volumes,omitempty"` // of the Marks
+	Spent   []string          `json:"spent,omitempty"`
+}
+
+func (s State) addendum() addendum {
+	a := addendum{Volumes: map[string]volume{}, Spent: s.spent}
+	for disk, mark := range s.Marks {
+		a.Volumes[disk] = mark.volume
+	}
+	return a
+}
+
+// takeAddendum takes the text of an addendum. Without one, disks are known by their files until the next backup.
+func (s *State) takeAddendum(text []byte) {
+	var a addendum
+	_ = json.Unmarshal(text, &a)
+	s.spent, s.Restores = a.Spent, nil
+	for disk, mark := range s.Marks {
+		mark.volume = a.Volumes[disk]
+		s.Marks[disk] = mark
+	}
 }
 
 // forgetBackups is for a device whose repository is not there. It makes a backup due.
@@ -103,6 +133,8 @@ func (s *Service) load() {
 	if state.EveryHours < 1 {
 		state.EveryHours = 24
 	}
+	s.savedAddendum, _ = kept.In(s.Dir).Read(addendumFile)
+	state.takeAddendum(s.savedAddendum)
 	s.state = state
 	if len(state.Folders)+len(shown.Folders) > 0 {
 		s.update(func(*State) {}) // so that both files agree
@@ -149,6 +181,12 @@ func (s *Service) save(state State) error {
 	whole, err := json.MarshalIndent(state, "", "  ")
 	if err != nil {
 		return err
+	}
+	if more, _ := json.Marshal(state.addendum()); !bytes.Equal(more, s.savedAddendum) { // strings always encode
+		if err := kept.In(s.Dir).Write(addendumFile, more); err != nil {
+			return err
+		}
+		s.savedAddendum = more
 	}
 	if err := kept.In(s.Dir).Write(keptFile, whole); err != nil {
 		return err

@@ -25,11 +25,11 @@ func (s *Service) own(ctx context.Context, line func([]byte), args ...string) er
 	return s.restic(ctx, c)
 }
 
-// prepare makes the repository, or else removes the locks that a crash has left in it.
+// prepare makes the repository, or else removes the locks and notices that a crash has left in it.
 func (s *Service) prepare(ctx context.Context) error {
 	_, err := s.Store.Stat(ctx, Bucket, s.State().Repository+"/config")
 	if err == nil {
-		return s.unlock(ctx)
+		return s.tidy(ctx)
 	}
 	if !isAbsent(err) {
 		return err
@@ -46,6 +46,13 @@ func (s *Service) prepare(ctx context.Context) error {
 	return s.own(ctx, nil, "init")
 }
 
+func (s *Service) tidy(ctx context.Context) error {
+	if err := s.unlock(ctx); err != nil {
+		return err
+	}
+	return s.dropNotes(ctx, s.State().Repository, goingNote, "")
+}
+
 var errGutted = errors.New("a part of this computer's backups has been deleted from the bucket " + Bucket +
 	". Undo that, or delete the rest to begin anew")
 
@@ -57,7 +64,9 @@ func (s *Service) dropUnusedKeys(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	isNoKey := func(o object.Summary) bool { return !strings.HasPrefix(o.Key, folder+"keys/") }
+	isNoKey := func(o object.Summary) bool {
+		return !strings.HasPrefix(o.Key, folder+"keys/") && !strings.HasPrefix(o.Key, folder+notesFolder)
+	}
 	if left.Truncated || slices.ContainsFunc(left.Objects, isNoKey) {
 		return errGutted
 	}
@@ -67,17 +76,9 @@ func (s *Service) dropUnusedKeys(ctx context.Context) error {
 	return err
 }
 
-// unlock looks first, as each run of restic spends half a second on its password.
-func (s *Service) unlock(ctx context.Context) error {
-	locks, err := s.Store.List(ctx, Bucket, object.Query{Prefix: s.State().Repository + "/locks/", Max: 1})
-	if err != nil || len(locks.Objects) == 0 {
-		return err
-	}
-	return s.own(ctx, nil, "unlock")
-}
-
 func (s *Service) backUp(ctx context.Context, state State) error {
 	began := s.now()
+	s.cacheFailed.Store(false)
 	s.update(func(now *State) {
 		now.Unfinished = true
 		now.Begun = cmp.Or(now.Begun, began)
@@ -89,7 +90,7 @@ func (s *Service) backUp(ctx context.Context, state State) error {
 		return err
 	}
 	disks := from.missDisks(state.Disks)
-	marks := from.missSwapped(disks, state.Marks)
+	marks := from.missSwapped(ctx, disks, state.Marks)
 	s.update(func(now *State) {
 		if now.Asked == state.Asked { // otherwise the member may just have given a disk up
 			now.Disks, now.Marks = disks, marks
@@ -124,8 +125,8 @@ func (s *Service) backUp(ctx context.Context, state State) error {
 	return nil
 }
 
-// maxPasses bounds a backup of folders in which files never stop coming and going, as a browser's do. After the last
-// pass, a file counts as deleted unless one with its date of birth is still there.
+// maxPasses bounds a backup of folders in which files never stop coming and going, as a browser's do. What the last
+// pass may have missed goes into a supplement.
 const maxPasses = 3
 
 // pass is one of a backup's snapshots.
@@ -149,6 +150,8 @@ func (p pass) covers(other pass) bool {
 func (s *Service) storeInPasses(
 	ctx context.Context, from *survey, chosen Settings, at time.Time,
 ) (passes []pass, _ *survey, _ error) {
+	late := s.newLateFiles()
+	defer late.drop()
 	for {
 		snapshot, err := s.store(ctx, from, at)
 		if err != nil {
@@ -159,18 +162,19 @@ func (s *Service) storeInPasses(
 			return nil, nil, err
 		}
 		passes = append(passes, pass{snapshot, stored})
-		next, err := from.compare(ctx, chosen, stored)
+		if len(passes) == maxPasses {
+			if _, err := from.compare(ctx, chosen, stored, late.catch); err != nil {
+				return nil, nil, err
+			}
+			return passes, from, s.storeSupplement(ctx, late, snapshot, from)
+		}
+		next, err := from.compare(ctx, chosen, stored, nil)
 		if next == nil {
 			return passes, from, err
 		}
 		hasGone := func(p *place) bool { return p.hasFiles && !next.has(p) }
-		wouldLackMore := next.flaw() != "" || slices.ContainsFunc(from.places, hasGone)
-		if len(passes) == maxPasses || wouldLackMore {
-			if next.moved != "" {
-				from.lacks(lacksMoved, next.moved)
-			} else if len(passes) < maxPasses {
-				from.lacks("a file may have been moved meanwhile, and a folder went away before that could be made sure of")
-			}
+		if wouldLackMore := next.flaw() != "" || slices.ContainsFunc(from.places, hasGone); wouldLackMore {
+			from.lacks("a file may have been moved meanwhile, and a folder went away before that could be made sure of")
 			return passes, from, nil
 		}
 		from = next
@@ -187,14 +191,24 @@ func (s *Service) filesIn(ctx context.Context, snapshot string) (map[pathHash]li
 	return stored, s.own(ctx, add, "ls", "--json", "--no-lock", snapshot)
 }
 
-// store makes a snapshot, and notes in the survey what restic could not read.
+// store makes a snapshot of the chosen folders.
 func (s *Service) store(ctx context.Context, from *survey, at time.Time) (snapshot string, err error) {
-	c := s.ownCall("backup", "--json", "--host="+s.Name, "--time="+at.In(resticZone()).Format(time.DateTime))
-	reread := s.State().Reread
-	if reread {
-		c.args = append(c.args, "--force")
+	isStoringAgain := s.State().Reread
+	snapshot, err = s.snapshot(ctx, from, at, "", from.arguments())
+	if err == nil && isStoringAgain {
+		s.doubt("lost files have been stored again, and the older backups have not been examined since")
+		s.update(func(state *State) { state.Reread = false })
 	}
-	c.args = append(c.args, from.arguments()...)
+	return snapshot, err
+}
+
+// snapshot runs `restic backup` in a folder, and notes in the survey what that could not read.
+//
+// Contents can change while a file's size and dates stay: through mmap, or if a program puts the date back on exFAT or
+// Windows. So restic reads every file each time (journal/bug-mapped-file-stays-stale.md).
+func (s *Service) snapshot(ctx context.Context, from *survey, at time.Time, dir string, args []string) (string, error) {
+	c := s.ownCall("backup", "--force", "--json", "--host="+s.Name, "--time="+at.In(resticZone()).Format(time.DateTime))
+	c.args, c.dir = append(c.args, args...), dir
 	var (
 		last message
 		done atomic.Int64
@@ -210,17 +224,13 @@ func (s *Service) store(ctx context.Context, from *survey, at time.Time) (snapsh
 			done.Store(m.Files + m.Bytes)
 		}
 	}
-	err = s.restic(ctx, c)
+	err := s.restic(ctx, c)
 	if failure, ok := errors.AsType[*resticError](err); ok && failure.code() == someUnread {
 		from.lacks("%s cannot be read", cmp.Or(failure.item, "a file"))
 		err = nil
 	}
 	if err == nil && last.Snapshot == "" {
 		err = errors.New("restic has not said what it stored")
-	}
-	if err == nil && reread {
-		s.doubt("lost files have been stored again, and the older backups have not been examined since")
-		s.update(func(state *State) { state.Reread = false })
 	}
 	return last.Snapshot, err
 }
@@ -247,13 +257,14 @@ func (s *Service) judge(ctx context.Context, passes []pass, from *survey) error 
 		}
 		return nil
 	}
+	var covered []string
 	for _, earlier := range passes[:len(passes)-1] {
-		if !last.covers(earlier) {
-			continue
+		if last.covers(earlier) {
+			covered = append(covered, earlier.snapshot)
 		}
-		if err := s.own(ctx, nil, "forget", earlier.snapshot); err != nil {
-			return err
-		}
+	}
+	if err := s.forget(ctx, covered); err != nil {
+		return err
 	}
 	if err := s.trustAll(ctx); err != nil {
 		return err

@@ -11,6 +11,8 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
+	"time"
 
 	"github.com/djherbis/times"
 
@@ -20,7 +22,15 @@ import (
 // maxFlaws is how many flaws of one backup are named.
 const maxFlaws = 5
 
-const lacksMoved = "it lacks %s, which may have been moved or unplugged meanwhile"
+const (
+	// maxRereadings is how often a survey goes back to the folders that have changed since it read them.
+	maxRereadings = 50
+	// dateStep is more than the step in which systems count a folder's date.
+	dateStep = 10 * time.Millisecond
+)
+
+// visitor is told of each file and link that a survey finds, perhaps several times. It returns false if that has gone.
+type visitor func(path string, like likeness) (isThere bool)
 
 // survey is what the disk holds of all that the member has chosen. restic exits with 0 whatever has vanished while it
 // ran, and whatever its patterns have dropped. So each backup is compared with a survey that was made before it.
@@ -31,8 +41,17 @@ type survey struct {
 	places []*place
 	files  map[pathHash]surveyed // and links
 	flaws  []string
-	// moved, in a survey for a further pass, is a file that the last pass has surely missed.
-	moved string
+	// read has the folders, while the survey is being made.
+	read map[string]reading
+	// restless is a folder that has changed again after each reading. A file may then have dodged the survey.
+	restless string
+}
+
+// reading is how a folder was when its names were read.
+type reading struct {
+	modified time.Time
+	isSteady bool // no name had gone by the time that it was looked at
+	in       *place
 }
 
 type place struct {
@@ -45,8 +64,7 @@ type place struct {
 
 type surveyed struct {
 	likeness
-	born int64 // which a file keeps even if it is changed; zero if the disk does not say
-	in   *place
+	in *place
 }
 
 // likeness is what a file keeps when it is moved, or when its disk is plugged in again.
@@ -57,12 +75,15 @@ type pathHash uint64
 
 var pathSeed = maphash.MakeSeed()
 
-// hashOf takes a path within a backup. It replaces each byte that is not UTF-8, as restic's listings do.
-func hashOf(path string) pathHash { return pathHash(maphash.String(pathSeed, string([]rune(path)))) }
+// hashOf takes a path within a backup.
+func hashOf(path string) pathHash { return pathHash(maphash.String(pathSeed, asListed(path))) }
 
-// surveyOf reads the chosen folders. It tells visit, which may be nil, of each file and link.
-func surveyOf(ctx context.Context, chosen Settings, visit func(string, likeness)) (*survey, error) {
-	v := &survey{skipped: located(chosen.Skipped...), files: map[pathHash]surveyed{}}
+// asListed replaces each byte that is not UTF-8, as restic's listings do.
+func asListed(path string) string { return string([]rune(path)) }
+
+// surveyOf reads the chosen folders. visit may be nil.
+func surveyOf(ctx context.Context, chosen Settings, visit visitor) (*survey, error) {
+	v := &survey{skipped: located(chosen.Skipped...), files: map[pathHash]surveyed{}, read: map[string]reading{}}
 	done := make(chan struct{})
 	go func() { // a network share that hangs must not keep the node from stopping
 		defer close(done)
@@ -71,6 +92,7 @@ func surveyOf(ctx context.Context, chosen Settings, visit func(string, likeness)
 		for _, folder := range slices.SortedFunc(slices.Values(chosen.Folders), outerFirst) {
 			v.add(ctx, folder, visit)
 		}
+		v.settle(ctx, visit)
 		if link := v.linkOutwards(); link != "" {
 			v.lacks("%s is only a link to %s: add the folder that has its contents, or leave the link out",
 				link, targetOf(link))
@@ -99,7 +121,7 @@ func (v *survey) flaw() string {
 }
 
 // add follows a folder that is a link, of which restic would store only the link.
-func (v *survey) add(ctx context.Context, folder string, visit func(string, likeness)) {
+func (v *survey) add(ctx context.Context, folder string, visit visitor) {
 	real, err := filepath.EvalSymlinks(folder)
 	switch {
 	case err != nil:
@@ -115,17 +137,28 @@ func (v *survey) add(ctx context.Context, folder string, visit func(string, like
 }
 
 // walk reads a folder, and returns the place of its files. It is given that of the folder above, or nil for a chosen one.
-func (v *survey) walk(ctx context.Context, folder string, in *place, visit func(string, likeness)) *place {
+func (v *survey) walk(ctx context.Context, folder string, in *place, visit visitor) *place {
 	if isDisk := isMounted(folder); isDisk || in == nil {
-		in = &place{path: folder, isDisk: isDisk, above: in, mark: Mark{Born: birthOf(folder)}}
+		in = &place{path: folder, isDisk: isDisk, above: in, mark: markOf(ctx, folder, isDisk)}
 		v.places = append(v.places, in)
 	}
 	if isCache(folder) {
 		v.caches = append(v.caches, folder)
 		return in
 	}
+	v.readFolder(ctx, folder, in, visit, false)
+	return in
+}
+
+// readFolder also reads the folders below. With isAgain, it leaves out those that have been read before.
+func (v *survey) readFolder(ctx context.Context, folder string, in *place, visit visitor, isAgain bool) {
+	modified := modifiedOf(folder)
+	if time.Since(modified).Abs() < dateStep { // so that any later change gives it another date
+		time.Sleep(dateStep)
+	}
 	entries, err := os.ReadDir(folder)
 	v.noteUnread(folder, err)
+	isSteady := true
 	for _, entry := range entries {
 		path := filepath.Join(folder, entry.Name())
 		if ctx.Err() != nil || isWithin(path, v.skipped) {
@@ -134,26 +167,71 @@ func (v *survey) walk(ctx context.Context, folder string, in *place, visit func(
 		switch info, err := entry.Info(); {
 		case err != nil:
 			v.noteUnread(path, err)
-		case info.IsDir() && isRepository(path):
+			isSteady = isSteady && !errors.Is(err, fs.ErrNotExist)
+		case info.IsDir() && (isRepository(path) || entry.Name() == workFolder):
 			v.skipped = append(v.skipped, path)
 		case info.IsDir():
-			v.walk(ctx, path, in, visit)
+			if _, isKnown := v.read[path]; !isAgain || !isKnown && !slices.Contains(v.caches, path) {
+				v.walk(ctx, path, in, visit)
+			}
 		case info.Mode().IsRegular() || info.Mode().Type() == fs.ModeSymlink:
-			like := likeness{info.Size(), info.ModTime().UnixNano()}
-			if !info.Mode().IsRegular() {
-				like.size = 0 // as restic lists a link
-			}
-			v.files[hashOf(inside(path))] = surveyed{like, birthOf(path), in}
-			in.mark.see(Witness{path, info.Size(), like.modified})
-			for p := in; p != nil && info.Mode().IsRegular(); p = p.above {
-				p.hasFiles = true
-			}
-			if visit != nil {
-				visit(path, like)
+			like := v.addFile(path, info, in)
+			if visit != nil && !visit(path, like) {
+				isSteady = false
 			}
 		}
 	}
-	return in
+	v.read[folder] = reading{modified, isSteady, in}
+}
+
+func (v *survey) addFile(path string, info fs.FileInfo, in *place) likeness {
+	like := likenessOf(info)
+	v.files[hashOf(inside(path))] = surveyed{like, in}
+	in.mark.see(Witness{path, info.Size(), like.modified})
+	for p := in; p != nil && info.Mode().IsRegular(); p = p.above {
+		p.hasFiles = true
+	}
+	return like
+}
+
+func likenessOf(info fs.FileInfo) likeness {
+	if !info.Mode().IsRegular() {
+		return likeness{0, info.ModTime().UnixNano()} // as restic lists a link
+	}
+	return likeness{info.Size(), info.ModTime().UnixNano()}
+}
+
+// settle reads folders again until none has changed since it was read. A file can go from a folder that has yet to be
+// read to one that has been, so only then has the survey seen all that was on the disk at one moment.
+func (v *survey) settle(ctx context.Context, visit visitor) {
+	defer clear(v.read)
+	for round := 0; ctx.Err() == nil; round++ {
+		var changed []string
+		for folder, was := range v.read {
+			if !was.isSteady || !modifiedOf(folder).Equal(was.modified) {
+				changed = append(changed, folder)
+			}
+		}
+		if len(changed) == 0 {
+			return
+		}
+		if round == maxRereadings {
+			v.restless = slices.Min(changed)
+			return
+		}
+		for _, folder := range changed {
+			v.readFolder(ctx, folder, v.read[folder].in, visit, true)
+		}
+	}
+}
+
+// modifiedOf is zero for what is not there.
+func modifiedOf(path string) time.Time {
+	info, err := os.Lstat(path)
+	if err != nil {
+		return time.Time{}
+	}
+	return info.ModTime()
 }
 
 func birthOf(path string) int64 {
@@ -169,15 +247,15 @@ func isMounted(folder string) bool {
 }
 
 func (v *survey) noteUnread(path string, err error) {
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		v.lacks("%s cannot be read", path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) && !errors.Is(err, syscall.ENOTDIR) {
+		v.lacks("%s cannot be read%s", path, accessAdvice(err, path, reads))
 	}
 }
 
 // has reports whether a place of another survey is still there, is not empty, and has not been swapped.
 func (v *survey) has(p *place) bool {
-	return p.mark.fits(p.path, v) && slices.ContainsFunc(v.places, func(now *place) bool {
-		return now.path == p.path && now.hasFiles && (now.isDisk || !p.isDisk)
+	return slices.ContainsFunc(v.places, func(now *place) bool {
+		return now.path == p.path && now.hasFiles && (now.isDisk || !p.isDisk) && p.mark.fits(p.path, now.mark, v)
 	})
 }
 
@@ -198,17 +276,17 @@ func (v *survey) missDisks(earlier []string) (disks []string) {
 		}
 	}
 	for _, folder := range v.folders {
-		for ; folder != filepath.Dir(folder); folder = filepath.Dir(folder) {
-			if isMounted(folder) {
-				disks = append(disks, folder)
-				break
-			}
+		for !isMounted(folder) && folder != filepath.Dir(folder) {
+			folder = filepath.Dir(folder)
+		}
+		if folder != "/" { // which cannot be unplugged, as a drive of Windows can
+			disks = append(disks, folder)
 		}
 	}
 	for _, p := range v.places {
 		below := strings.TrimPrefix(p.path, nearest(p.path, v.folders))
 		// Programs mount and unmount hidden folders as they please.
-		if p.isDisk && p.hasFiles && !slices.ContainsFunc(strings.Split(below, string(filepath.Separator)), isHidden) {
+		if p.isDisk && p.hasFiles && !slices.ContainsFunc(strings.Split(below, string(filepath.Separator)), isDotted) {
 			disks = append(disks, p.path)
 		}
 	}
@@ -220,16 +298,17 @@ func (v *survey) missDisks(earlier []string) (disks []string) {
 // not so if the file is still there, under any name, or if its whole folder or disk has gone.
 //
 // A file that was both moved and changed can look just like one that was deleted and one that was made. If that may
-// have happened, compare returns the survey for a further pass, which stores the file under its new name.
-func (v *survey) compare(ctx context.Context, chosen Settings, stored map[pathHash]likeness) (next *survey, _ error) {
+// have happened, compare returns the survey for a further pass, which stores the file under its new name. After the
+// last pass it gives each such file to catch instead, as soon as it sees it.
+func (v *survey) compare(
+	ctx context.Context, chosen Settings, stored map[pathHash]likeness, catch func(path string) error,
+) (next *survey, _ error) {
 	missed, displaced := map[likeness]bool{}, map[likeness]bool{}
-	missedBirths := map[int64]bool{}
 	lacking, reached := map[string]bool{}, map[string]bool{} // by the paths of places
 	for hash, file := range v.files {
 		tally := reached
 		if like, isStored := stored[hash]; !isStored {
 			missed[file.likeness] = true
-			missedBirths[file.born] = file.born != 0
 			tally = lacking
 		} else if like != file.likeness {
 			displaced[file.likeness] = true
@@ -238,20 +317,34 @@ func (v *survey) compare(ctx context.Context, chosen Settings, stored map[pathHa
 			tally[p.path] = true
 		}
 	}
-	if len(missed)+len(displaced) == 0 {
+	mayLackAny := len(missed) > 0 || v.restless != ""
+	if !mayLackAny && len(displaced) == 0 {
 		return nil, nil
 	}
-	passedOver, suspects := "", map[pathHash]string{}
-	now, err := surveyOf(ctx, chosen, func(path string, like likeness) {
+	var (
+		passedOver  string
+		hasSuspects bool
+		uncaught    error
+	)
+	now, err := surveyOf(ctx, chosen, func(path string, like likeness) bool {
 		hash := hashOf(inside(path))
 		storedLike, isStored := stored[hash]
 		switch {
 		case isStored && (like == storedLike || like == v.files[hash].likeness):
-		case missed[like]:
+		case missed[like] && catch == nil:
 			passedOver = cmp.Or(passedOver, path)
-		case len(missed) > 0 || displaced[like]:
-			suspects[hash] = path
+		case (mayLackAny || displaced[like]) && catch == nil:
+			hasSuspects = true
+		case mayLackAny || displaced[like]:
+			err := catch(path)
+			if errors.Is(err, fs.ErrNotExist) {
+				return false
+			}
+			if err != nil && uncaught == nil {
+				uncaught = fmt.Errorf("%s has changed meanwhile, and could not be set aside: %w", path, err)
+			}
 		}
+		return true
 	})
 	if err != nil {
 		return nil, err
@@ -262,19 +355,19 @@ func (v *survey) compare(ctx context.Context, chosen Settings, stored map[pathHa
 		}
 	}
 	if passedOver != "" {
-		v.lacks(lacksMoved, passedOver)
+		v.lacks("it lacks %s, which may have been moved or unplugged meanwhile", passedOver)
 	}
-	if len(v.flaws) == 0 && len(missed) > 0 { // what cannot be read now may hold the missing files
+	if uncaught != nil {
+		v.lacks("%v", uncaught)
+	}
+	if catch != nil && now.restless != "" {
+		v.lacks("files never stop coming and going in %s, so one may have been missed: leave that out", now.restless)
+	}
+	if len(v.flaws) == 0 && mayLackAny { // what cannot be read now may hold the missing files
 		v.flaws = now.flaws
 	}
-	if len(v.flaws) > 0 || len(suspects) == 0 {
+	if len(v.flaws) > 0 || !hasSuspects && now.restless == "" {
 		return nil, nil
-	}
-	for hash, path := range suspects {
-		file := now.files[hash]
-		if displaced[file.likeness] || missedBirths[file.born] && file.born != v.files[hash].born {
-			now.moved = path
-		}
 	}
 	return now, nil
 }

@@ -5,7 +5,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"os"
 	"slices"
 	"strings"
 	"text/tabwriter"
@@ -120,6 +119,9 @@ func (d *Desk) ListBackups(ctx context.Context) error {
 	say(table, "ID\tTIME\tDEVICE\tFOLDERS")
 	for _, s := range all.Snapshots {
 		folders := status.Printable(strings.Join(s.Folders, ", "))
+		if s.Pinned {
+			folders += "  (kept for an unfinished restore)"
+		}
 		say(table, "%.*s\t%s\t%s\t%s", shortID, s.ID, timeOf(s), status.Printable(s.Device), folders)
 	}
 	if err := table.Flush(); err != nil || all.Failure == "" {
@@ -145,22 +147,22 @@ func timeOf(s backup.Snapshot) string {
 
 // findBackup takes an ID, a day or "latest". Of several it picks the last that is complete, but it never guesses
 // between devices: a new laptop's first backup is later than all of the lost one's.
-func (d *Desk) findBackup(ctx context.Context, which string) (chosen backup.Snapshot, fits []backup.Snapshot, _ error) {
+func (d *Desk) findBackup(ctx context.Context, which string) (chosen backup.Snapshot, _ error) {
 	all, err := askNode(ctx, d, control.ListBackups, api.None{})
 	if err != nil {
-		return chosen, nil, err
+		return chosen, err
 	}
 	byID := func(s backup.Snapshot) bool { return len(which) >= shortID && strings.HasPrefix(s.ID, which) }
-	fits = slices.DeleteFunc(all.Snapshots, func(s backup.Snapshot) bool {
+	fits := slices.DeleteFunc(all.Snapshots, func(s backup.Snapshot) bool {
 		return which != "latest" && which != s.Time.Local().Format(time.DateOnly) && !byID(s)
 	})
 	switch {
 	case all.Failure != "" && !slices.ContainsFunc(fits, byID):
-		return chosen, nil, errors.New(all.Failure)
+		return chosen, errors.New(all.Failure)
 	case len(fits) == 0:
-		return chosen, nil, fmt.Errorf("no backup fits %q: `keyroute backup list` has their days and IDs", which)
+		return chosen, fmt.Errorf("no backup fits %q: `keyroute backup list` has their days and IDs", which)
 	case slices.ContainsFunc(fits, func(s backup.Snapshot) bool { return s.Repository != fits[0].Repository }):
-		return chosen, nil, fmt.Errorf("%q fits backups of several devices: give an ID from `keyroute backup list`",
+		return chosen, fmt.Errorf("%q fits backups of several devices: give an ID from `keyroute backup list`",
 			which)
 	}
 	chosen = fits[max(0, slices.IndexFunc(fits, func(s backup.Snapshot) bool { return s.Complete || s.Doubted && !s.Damaged }))]
@@ -168,7 +170,7 @@ func (d *Desk) findBackup(ctx context.Context, which string) (chosen backup.Snap
 	if chosen.ID != fits[0].ID {
 		say(d.out, "(There is a later one, %.*s from %s.)", shortID, fits[0].ID, timeOf(fits[0]))
 	}
-	return chosen, fits, nil
+	return chosen, nil
 }
 
 // spotIn is a path in a backup, or all of it if that is empty.
@@ -178,7 +180,7 @@ func spotIn(s backup.Snapshot, path string) backup.Spot {
 
 // ListBackedUp prints a folder of a backup.
 func (d *Desk) ListBackedUp(ctx context.Context, which, path string) error {
-	chosen, _, err := d.findBackup(ctx, which)
+	chosen, err := d.findBackup(ctx, which)
 	if err != nil {
 		return err
 	}
@@ -198,37 +200,60 @@ func (d *Desk) ListBackedUp(ctx context.Context, which, path string) error {
 
 // RestoreBackup restores a file or a folder, or all with an empty path, into a new folder.
 func (d *Desk) RestoreBackup(ctx context.Context, which, path, into string) error {
-	chosen, fits, err := d.findBackup(ctx, which)
+	chosen, err := d.findBackup(ctx, which)
 	if err != nil {
 		return err
 	}
 	wish := backup.Wish{Spot: spotIn(chosen, path), Into: into}
-	return runJob(ctx, d, control.RestoreBackup, wish, jobTalk[backup.Restoration, string]{
+	if !strings.HasPrefix(chosen.ID, which) {
+		wish.Called = which
+	}
+	return runJob(ctx, d, control.RestoreBackup, wish, jobTalk[backup.Restoration, backup.Restored]{
 		plan: func(plan backup.Restoration) (bool, error) {
-			if err := refuseAnotherBackup(chosen, fits, path, plan.Into); err != nil {
-				return false, err
+			what := fmt.Sprintf("%s (%s)", plural(int(plan.Files), "file"), Size(plan.Bytes))
+			if plan.Damaged {
+				what = "what is left of this damaged backup"
 			}
-			say(d.out, "Restoring %s (%s) into the new folder %s. At night, that may have to wait for laptops.",
-				plural(int(plan.Files), "file"), Size(plan.Bytes), plan.Into)
+			say(d.out, "Restoring %s into the new folder %s. At night, that may have to wait for laptops.",
+				what, status.Printable(plan.Into))
 			return true, nil
 		},
-		result: func(into string) error {
-			say(d.out, "Restored into %s.", into)
-			return nil
-		},
+		result: func(result backup.Restored) error { return d.sayRestored(chosen, result) },
 	})
 }
 
-// refuseAnotherBackup fails if the same command has begun to restore another backup than the one that it means now.
-// The member may want to go on with that, or may have given it up long ago.
-func refuseAnotherBackup(chosen backup.Snapshot, fits []backup.Snapshot, path, into string) error {
-	for _, other := range fits {
-		unfinished := spotIn(other, path).Unfinished(into)
-		if _, err := os.Lstat(unfinished); err == nil && other.ID != chosen.ID {
-			return fmt.Errorf("a restore of the backup from %s is unfinished in %s. So name the backup by its ID: "+
-				"%.*s to go on with that, or %.*s for the one from %s",
-				timeOf(other), unfinished, shortID, other.ID, shortID, chosen.ID, timeOf(chosen))
-		}
+func (d *Desk) sayRestored(from backup.Snapshot, result backup.Restored) error {
+	if len(result.Missing) > 0 {
+		say(d.out, "Not restored:")
 	}
+	for _, missing := range result.Missing {
+		say(d.out, "  %s: %s", status.Printable(missing.Path), status.Printable(missing.Why))
+	}
+	if result.Bare > 0 {
+		say(d.out, "This disk did not take all the dates, owners or permissions of %s.", plural(result.Bare, "file"))
+	}
+	if !result.Unfinished {
+		say(d.out, "Restored into %s.", status.Printable(result.Into))
+		return nil
+	}
+	advice := ""
+	if result.MetDamage {
+		advice = fmt.Sprintf(" If `keyroute history %s` shows that files were deleted there, first undo that for each.",
+			backup.Bucket)
+	}
+	return fmt.Errorf("all the rest is restored, in %s. Run this again to try for what is missing.%s To give that up, "+
+		"run `keyroute backup release %.*s`", status.Printable(result.Into), advice, shortID, from.ID)
+}
+
+// ReleaseBackup lets a backup age out although a restore of it has not finished.
+func (d *Desk) ReleaseBackup(ctx context.Context, which string) error {
+	chosen, err := d.findBackup(ctx, which)
+	if err != nil {
+		return err
+	}
+	if _, err := control.ReleaseBackup.At(ctx, d.site, chosen.Ref); err != nil {
+		return err
+	}
+	say(d.out, "It now ages out like any other. What has been restored stays where it is.")
 	return nil
 }

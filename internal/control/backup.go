@@ -22,6 +22,8 @@ var (
 	BackedUpFiles = post("/v1/backup/files", Everything, withBackup((*backup.Service).Entries))
 	// RestoreBackup restores a file or a folder into a new folder. Its steps are percent.
 	RestoreBackup = job("/v1/backup/restore", Everything, work.planRestoring, work.restoreFiles)
+	// ReleaseBackup gives up the unfinished restores of a backup, which have kept it from being removed.
+	ReleaseBackup = post("/v1/backup/release", Everything, withBackup(releaseBackup))
 
 	_ = Declare("/v1/backup/browse", Everything, func(_ context.Context, _ Site, path string) (backup.Folder, error) {
 		return backup.Browse(path)
@@ -57,16 +59,20 @@ func listBackups(s *backup.Service, ctx context.Context, _ None) (backup.Catalog
 	return s.List(ctx)
 }
 
+func releaseBackup(s *backup.Service, ctx context.Context, ref backup.Ref) (None, error) {
+	return None{}, s.Release(ctx, ref)
+}
+
 func (w work) planRestoring(ctx context.Context, wish backup.Wish) (backup.Restoration, error) {
 	plan, err := withBackup((*backup.Service).PlanRestore)(ctx, w.Node, wish)
 	w.steps.Show(consent.StepOf(plan.Into))
 	return plan, err
 }
 
-func (w work) restoreFiles(ctx context.Context, wish backup.Wish) (into string, _ error) {
+func (w work) restoreFiles(ctx context.Context, wish backup.Wish) (backup.Restored, error) {
 	into, err := wish.Target()
 	if err != nil || !w.steps.Allows(consent.StepOf(into)) {
-		return "", consent.ErrChanged
+		return backup.Restored{}, consent.ErrChanged
 	}
-	return into, w.Gateway.Backup.Restore(ctx, wish.Spot, into, w.progress)
+	return w.Gateway.Backup.Restore(ctx, wish, w.progress)
 }

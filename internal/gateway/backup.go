@@ -9,6 +9,7 @@ import (
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/undo"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 func (g *Gateway) openBackup(cfg Config, s3 http.Handler) {
@@ -17,6 +18,12 @@ func (g *Gateway) openBackup(cfg Config, s3 http.Handler) {
 		Store: g.Objects.For(object.Caller{AccessKey: backup.KeyID}),
 		S3:    s3, Now: cfg.Now, Log: cfg.Log, History: undo.Deletions{Objects: g.Objects},
 		LaptopsTime: g.timeOfBackups,
+		IsRevoked: func(device identity.Key) bool {
+			view := cfg.Roster.Current()
+			_, wasAdmitted := view.Owner(device)
+			_, isAdmitted := view.Device(device)
+			return wasAdmitted && !isAdmitted
+		},
 	})
 }
 

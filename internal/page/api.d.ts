@@ -114,6 +114,7 @@ type Snapshot = Ref & {
   unverified?: boolean;
   top: string;
 };
+type Restored = { into: string; unfinished?: boolean; missing?: { path: string; why: string }[] };
 type BackedUp = { name: string; path: string; type: string; size: number };
 type Lending = {
   offered_bytes: number;
@@ -235,7 +236,7 @@ interface Actions {
 /** So is each of these. */
 interface Jobs {
   undo: [Scope & { to: string }, UndoPlan, UndoPlan];
-  "backup/restore": [Ref & { path: string }, Tally & { into: string }, string];
+  "backup/restore": [Ref & { path: string }, Tally & { into: string; damaged?: boolean }, Restored];
   "files/change": [{ bucket: string; keys: string[]; to?: string }, Tally & { joins?: boolean }, Changed];
 }
 

@@ -67,8 +67,11 @@ function restore({ repository, id }, path) {
     ],
     yes: "Restore",
   });
-  return runJob("backup/restore", { repository, id, path }, describe, (into) => {
-    if (into) dialog({ title: "Restored", body: p("You will find it in ", h("strong", "", named(into)), ".") });
+  return runJob("backup/restore", { repository, id, path }, describe, (result) => {
+    if (!result) return;
+    const lacks = longList(result.missing ?? [], ({ path, why }) => row("file", named(path), why, null), "");
+    const body = [p("You will find it in ", h("strong", "", named(result.into)), "."), result.missing && lacks];
+    dialog({ title: result.missing ? "Restored, but for these" : "Restored", body });
   });
 }
 
