@@ -55,7 +55,7 @@ type batchKind struct {
 	bars   bool
 }
 
-// batch is the answers of a majority to one request for many stamps.
+// batch is the answers of a write quorum to one request for many stamps.
 type batch struct {
 	quorum.Result[wire.ReserveBatchReply]
 	batchKind
@@ -71,7 +71,7 @@ type batchPlace struct {
 	err   error // of the last round
 
 	body   []byte
-	stored *quorum.Result[[]bool] // nil unless a majority has the record
+	stored *quorum.Result[[]bool] // nil unless a write quorum has the record
 	lacked bool                   // every seat has said that it has not taken the record
 }
 
@@ -123,7 +123,7 @@ func (c *Client) reserveBatch(ctx context.Context, kind batchKind, places []*bat
 		q.Names = append(q.Names, record.NameStamp{Name: p.name, Stamp: Stamp{Tie: p.tie}})
 	}
 	result, err := quorum.Round[wire.ReserveBatchRequest, wire.ReserveBatchReply]{
-		Method: wire.ReserveBatch, Write: true, Partition: bucket.Partition(), Body: q,
+		Method: wire.ReserveBatch, Write: true, Overlaps: true, Partition: bucket.Partition(), Body: q,
 		Valid: func(seat identity.Key, epoch uint64, reply wire.ReserveBatchReply) bool {
 			signed := wire.Promises{Epoch: epoch, Device: c.device, Bucket: bucket.ID(), Time: reply.Time, Claims: reply.Claims}
 			signed.Successor = successor.Of(c.roster.Current()).ID
@@ -132,7 +132,7 @@ func (c *Client) reserveBatch(ctx context.Context, kind batchKind, places []*bat
 	}.Run(ctx, c.directory)
 	b := &batch{Result: result, batchKind: kind}
 	if err == nil {
-		b.Answers = b.Answers[:b.Config.Majority()]
+		b.Answers = b.Answers[:b.Quorum()]
 	}
 	for i, p := range places {
 		p.err, p.at = err, i
@@ -163,7 +163,7 @@ func (b *batch) agreesOn(at int) bool {
 // promised returns the place's share of the answers, as if it had been reserved alone. They have no signatures.
 func (p *batchPlace) promised() (Stamp, promised) {
 	b := p.batch
-	result := promised{Config: b.Config, Policy: b.Policy, Floor: b.Floor}
+	result := promised{Config: b.Config, Policy: b.Policy, Floor: b.Floor, Extra: b.Extra}
 	for _, a := range b.Answers {
 		claim := a.Body.Claims[p.at]
 		claim.Seen = claim.Seen.At(a.Body.Time)
@@ -210,7 +210,7 @@ func (c *Client) putBatch(ctx context.Context, places []*batchPlace) {
 	b := places[0].batch
 	q := wire.PutBatchRequest{Bucket: b.bucket, Epoch: b.Config.Epoch, Claims: b.Answers[0].Body.Claims, Secures: true}
 	q.Pledges, q.Bodies = map[uint8]wire.BatchPledge{}, make([][]byte, len(q.Claims))
-	for _, a := range b.Answers {
+	for _, a := range b.Answers[:b.Config.Majority()] { // a seat looks at no more
 		q.Pledges[placeOf(b.Config, a.Seat)] = a.Body.Pledge(q.Claims)
 	}
 	bytes := 0
@@ -237,7 +237,7 @@ func (c *Client) storeBatch(ctx context.Context, q wire.PutBatchRequest, bytes i
 	}
 	defer c.batcher.sending.Release(bytes)
 	return quorum.Round[wire.PutBatchRequest, []bool]{
-		Method: wire.PutBatch, Write: true, Partition: q.Bucket.Partition(), Everyone: true, Parcel: true, Body: q,
+		Method: wire.PutBatch, Write: true, Overlaps: true, Partition: q.Bucket.Partition(), Everyone: true, Parcel: true, Body: q,
 		Valid: func(_ identity.Key, _ uint64, stored []bool) bool { return len(stored) == len(q.Bodies) },
 		// Seats that take nothing may have no room. Only the other seats' answers then allow a plain refusal.
 		Enough: unlessStraggling(func(answers []quorum.Answer[[]bool], _ int) bool {

@@ -13,7 +13,6 @@ import (
 	"keyroute.example/keyroute/internal/index/ranking"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -85,7 +84,7 @@ func TestNoRescueIsTakenWhileMostSeatsSleep(t *testing.T) {
 		s.put("a", "1", upload.ID)
 		time.Sleep(time.Minute)
 		ranked := s.ranked()
-		s.only(ranked[:4]...)
+		s.only(ranked[:5]...)
 		s.put("late", "1")
 		for _, h := range ranked[:4] {
 			h.Sleep()
@@ -317,21 +316,21 @@ func TestSeatVotesTwice(t *testing.T) {
 	})
 }
 
-// A write reaches three seats and a fourth that forgets it. The three then sleep through a seat change.
+// A write reaches two seats of five, and a third that forgets it. The two then sleep through a seat change.
 func TestSeatForgetsAWrite(t *testing.T) {
-	play(t, indextest.Options{Homes: 10, Hints: true}, func(s scene) {
+	play(t, indextest.Options{Homes: 8, Hints: true}, func(s scene) {
 		seats := s.Seats()
-		s.only(seats[:4]...)
+		s.only(seats[:3]...)
 		s.put("a", "1", upload.ID)
-		each(seats[:3], (*indextest.Host).Sleep)
-		chain := s.chainOf(seats[3])
+		each(seats[:2], (*indextest.Host).Sleep)
+		chain := s.chainOf(seats[2])
 		s.drop(func(_ identity.Key, call rpc.Call) bool { return call.Method == wire.Probe.Method })
-		l := &liar{scene: s, self: seats[3], honest: seats[4:], news: wire.News{Partition: s.Bucket.Partition(), Epoch: chain.Epoch(), Chain: chain}}
+		l := &liar{scene: s, self: seats[2], honest: seats[3:], news: wire.News{Partition: s.Bucket.Partition(), Epoch: chain.Epoch(), Chain: chain}}
 		l.endpoint = s.Turn(l.self).Endpoints[0]
 		time.Sleep(5 * time.Second)
-		chain = l.force(l.recruit(s.ranked()[4:]))
+		chain = l.force(l.recruit(s.ranked()[3:]))
 		l.honest = nil
-		each(seats[:3], (*indextest.Host).Kill)
+		each(seats[:2], (*indextest.Host).Kill)
 		l.announce(chain)
 		s.Net.Remove(l.self.Key)
 		s.drop(nil)
@@ -369,26 +368,5 @@ func TestOldDiskRevivesNoForgottenWrite(t *testing.T) {
 			h.Start()
 		}
 		s.expect(s.gw, "a", "kept")
-	})
-}
-
-// The write is on three honest seats that the reader cannot reach, and on one that says it has never seen it.
-func TestOneSeatThatForgetsAWriteMakesNoReadStale(t *testing.T) {
-	if knownbug.Open(t, "one-seat-forgets", `a is "1", <nil>; want "2"`) {
-		return
-	}
-	play(t, indextest.Options{Homes: 10}, func(s scene) {
-		s.put("a", "1")
-		time.Sleep(time.Minute)
-		seats, reader := s.Seats(), s.Gateway("owner")
-		s.expect(reader, "a", "1")
-		old, _ := reader.Get(s.t.Context(), s.Bucket, name("a"))
-		s.only(seats[:4]...)
-		s.put("a", "2")
-		answerWith(seats[3], wire.Get, func(identity.Key, uint64, wire.GetRequest) wire.GetReply {
-			return wire.GetReply{Stamp: old.Record.Entry.Stamp}
-		})
-		s.confine(reader, seats[3:]...)
-		s.expect(reader, "a", "2")
 	})
 }

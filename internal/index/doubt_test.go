@@ -11,6 +11,7 @@ import (
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -155,13 +156,14 @@ func TestALongForgottenForgeryDeletesNothing(t *testing.T) {
 }
 
 // The write is on three seats of five, of which two then sleep. It looks just like a forgery.
+// That is so only below level 4, where seats keep no tickets.
 func TestTheLastWriteOfARevokedDeviceIsKept(t *testing.T) {
 	for title, end := range map[string]func(scene, []*indextest.Host){
 		"one wakes":       func(_ scene, sleepers []*indextest.Host) { sleepers[0].Wake() },
 		"neither returns": func(s scene, sleepers []*indextest.Host) { kill(sleepers...); s.Dismiss(sleepers...) },
 	} {
 		t.Run(title, func(t *testing.T) {
-			play(t, indextest.Options{Homes: 8, Hints: true}, func(s scene) {
+			play(t, indextest.Options{Homes: 8, Hints: true, Level: level.Checks}, func(s scene) {
 				s.put("a", "1")
 				time.Sleep(time.Minute)
 				holders := s.Seats()[:3]
@@ -200,7 +202,7 @@ func TestAWriteThatARevocationCutsOffStillSpreads(t *testing.T) {
 }
 
 func TestARemainingDevicesRecordsAreNotDoubted(t *testing.T) {
-	play(t, indextest.Options{Homes: 8}, func(s scene) {
+	play(t, indextest.Options{Homes: 8, Level: level.Checks}, func(s scene) {
 		s.replaceGateway()
 		s.abandon(s.Seats()[0], "a", "1")
 		s.drop(func(_ identity.Key, call rpc.Call) bool {
@@ -249,7 +251,7 @@ func TestALaterWriteOnOneSeatCoversNoForgery(t *testing.T) {
 func (s scene) hearLast(h *indextest.Host) {
 	var doubted atomic.Bool
 	s.drop(func(_ identity.Key, call rpc.Call) bool {
-		if call.Method == wire.Vouch.Method {
+		if call.Method == wire.Vouch.Method || call.Method == wire.Holds.Method {
 			doubted.Store(true)
 		}
 		shows := call.Method == wire.Get.Method || call.Method == wire.Reserve.Method

@@ -14,6 +14,7 @@ import (
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -38,7 +39,7 @@ func TestALyingSeatCannotPassOnRecordsWithoutLimit(t *testing.T) {
 		"catch-up": 3 * quota, "write-back": 3 * quota, "policy": 3 * quota, "invented owners": quota, "notes that never expire": 2048,
 	} {
 		t.Run(way, func(t *testing.T) {
-			play(t, indextest.Options{Homes: 5}, func(s scene) {
+			play(t, indextest.Options{Homes: 5, Level: level.Checks}, func(s scene) { // or it would take none without tickets
 				s.Roster.SetQuota(1)
 				l := s.corrupt()
 				keeper, victim := s.Gateway(fmt.Sprint("home ", l.self.Home)), l.honest[0]

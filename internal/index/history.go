@@ -135,7 +135,7 @@ func (c *Client) readPage(ctx context.Context, p *page) ([]Version, *record.Name
 		// A seat that has missed a name's latest write would leave the name out, and it may alone have an earlier version.
 		round.Body.ChangedAfter = 0
 		round.Everyone = true
-		if result, err = round.Run(ctx, c.directory); err != nil {
+		if result, err = c.askAllSeats(ctx, p, round); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -169,11 +169,7 @@ func (p *page) isSound(reply wire.HistoryReply) bool {
 func (c *Client) join(
 	ctx context.Context, p *page, result quorum.Result[wire.HistoryReply],
 ) (versions []Version, through *record.NameStamp, err error) {
-	for _, a := range result.Answers {
-		if end := a.Body.Through; end != nil && (through == nil || end.Compare(*through) < 0) {
-			through = end
-		}
-	}
+	through = reachOf(result.Answers)
 	joined := map[string]Version{}
 	holders := map[record.NameStamp]int{} // that have it as current
 	for _, a := range result.Answers {
@@ -192,6 +188,16 @@ func (c *Client) join(
 	}
 	versions = slices.SortedFunc(maps.Values(joined), func(a, b Version) int { return a.place().Compare(b.place()) })
 	return versions, through, c.markCurrent(ctx, p.request.Bucket, versions, holders, len(result.Answers))
+}
+
+// reachOf is how far all the answers reach, or nil if that is to the end.
+func reachOf(answers pageAnswers) (through *record.NameStamp) {
+	for _, a := range answers {
+		if end := a.Body.Through; end != nil && (through == nil || end.Compare(*through) < 0) {
+			through = end
+		}
+	}
+	return through
 }
 
 func (p *page) covers(v record.NameStamp, through *record.NameStamp) bool {

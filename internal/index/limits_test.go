@@ -103,20 +103,20 @@ func TestAMajorityOfSeatsHidesNoWriteFromADeviceThatHasSeenIt(t *testing.T) {
 	})
 }
 
-// The seats that answer first are the one that forgets, and three that the write has missed.
+// The seats that answer first are the one that forgets, and two that the write has missed. Of five, three take a write.
 func TestADeviceWaitsForASeatThatHasItsOwnWrite(t *testing.T) {
-	play(t, indextest.Options{Homes: 10}, func(s scene) {
+	play(t, indextest.Options{Homes: 8}, func(s scene) {
 		s.put("a", "1")
 		time.Sleep(time.Minute)
 		seats := s.Seats()
 		old, _ := s.gw.Get(s.t.Context(), s.Bucket, name("a"))
-		s.only(seats[:4]...)
+		s.only(seats[:3]...)
 		s.put("a", "2")
-		answerWith(seats[3], wire.Get, func(identity.Key, uint64, wire.GetRequest) wire.GetReply {
+		answerWith(seats[2], wire.Get, func(identity.Key, uint64, wire.GetRequest) wire.GetReply {
 			return wire.GetReply{Stamp: old.Record.Entry.Stamp}
 		})
 		s.drop(func(_ identity.Key, call rpc.Call) bool {
-			if call.Method == wire.Get.Method && among(seats[:3], call.To) {
+			if call.Method == wire.Get.Method && among(seats[:2], call.To) {
 				time.Sleep(4 * roundTrip)
 			}
 			return call.Method == wire.Survey.Method

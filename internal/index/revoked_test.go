@@ -12,7 +12,7 @@ import (
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/wire"
-	"keyroute.example/keyroute/internal/knownbug"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -134,9 +134,6 @@ func TestOneSeatPassesOnNoRecordOfARevokedDeviceWhileFewAnswer(t *testing.T) {
 }
 
 func TestOneSeatPassesOnNoRecordOfARevokedDeviceOnceOthersAreLost(t *testing.T) {
-	if knownbug.Open(t, "revoked-with-a-seat", `the forgery is read`) {
-		return
-	}
 	play(t, indextest.Options{Homes: 5}, func(s scene) {
 		s.forgeWhileTwoAreAway(func(h *indextest.Host) { h.Kill(); s.Revoke(h.Key) })
 		if got, err := s.get(s.gw, "a"); err == nil && got != "1" {
@@ -151,9 +148,6 @@ func TestASleeperTakesARevokedDevicesTrueWriteFromOneSeat(t *testing.T) {
 }
 
 func TestASeatThatWasCutOffTakesARevokedDevicesTrueWrite(t *testing.T) {
-	if knownbug.Open(t, "unshare-stops-listing", `a is "", too few of the homes`) {
-		return
-	}
 	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
 		key := s.Hosts[1].Key
 		s.missLastWrite(func() { s.Net.Isolate(key) }, func() { s.Net.Rejoin(key) })
@@ -174,7 +168,8 @@ func (s scene) missLastWrite(leave, comeBack func()) {
 	s.put("a", "3")
 }
 
-// Of three homes, one misses a device's last write while it is awake. Another goes before it has caught up.
+// Of three homes, one misses a device's last write while it is awake. Another goes before it has caught up. Below level 4,
+// no ticket shows that the write is true.
 func TestARevokedDevicesTrueWriteStopsNoBucketForGood(t *testing.T) {
 	for title, end := range map[string]func(scene, *indextest.Host){
 		"that one wakes":      func(_ scene, h *indextest.Host) { h.Wake() },
@@ -182,7 +177,7 @@ func TestARevokedDevicesTrueWriteStopsNoBucketForGood(t *testing.T) {
 		"that one is revoked": func(s scene, h *indextest.Host) { h.Kill(); s.Dismiss(h) },
 	} {
 		t.Run(title, func(t *testing.T) {
-			play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+			play(t, indextest.Options{Homes: 3, Hints: true, Level: level.Checks}, func(s scene) {
 				behind, away, stolen := s.Hosts[1], s.Hosts[2], s.gw.Key
 				s.put("a", "1")
 				s.drop(func(from identity.Key, call rpc.Call) bool {

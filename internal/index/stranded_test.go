@@ -53,7 +53,7 @@ func TestAPartitionLeavesRemovedLaptopsThatHoldEverySeat(t *testing.T) {
 		}},
 		"two of them dead": {11, func(_ scene, removed []*indextest.Host) {
 			removed[0].Kill()
-			removed[1].Kill()
+			removed[len(removed)-1].Kill()
 		}},
 		"asleep for an hour": {11, func(_ scene, removed []*indextest.Host) {
 			for _, h := range removed {
@@ -70,7 +70,7 @@ func TestAPartitionLeavesRemovedLaptopsThatHoldEverySeat(t *testing.T) {
 				s.put("a", "1")
 				time.Sleep(time.Minute)
 				removed := s.Seats()
-				s.only(removed[len(removed)/2:]...) // the others miss it, and cannot copy it once they are removed
+				s.only(removed[len(removed)-s.writeQuorum():]...) // the others miss it, and cannot copy it once they are removed
 				s.put("a", "2")
 				s.Dismiss(removed...)
 				s.drop(nil)

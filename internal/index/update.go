@@ -162,7 +162,7 @@ func (u *update) attempt(ctx context.Context) (_ Stamp, err error) {
 		}
 		return u.repeat(ctx, b, own)
 	}
-	if len(holders) >= b.held.Config.Majority() || newest.IsZero() {
+	if len(holders) >= b.held.Quorum() || newest.IsZero() {
 		u.settled = found.signed
 	}
 	if newest != u.settled.Record.Entry.Stamp {
@@ -186,7 +186,7 @@ func (u *update) reserveBallot(ctx context.Context) (*ballot, error) {
 	result := b.promised
 	u.epoch, u.policy = result.Config.Epoch, result.Policy
 	u.lanes.setClock(ticketOf(result, b.stamp).Earliest())
-	b.held = quorum.Result[wire.GetReply]{Config: result.Config, Policy: result.Policy, Floor: result.Floor}
+	b.held = quorum.Result[wire.GetReply]{Config: result.Config, Policy: result.Policy, Floor: result.Floor, Extra: result.Extra}
 	for _, a := range result.Answers {
 		b.reading.take(a.Body.Held)
 		b.held.Answers = append(b.held.Answers, quorum.Answer[wire.GetReply]{Seat: a.Seat, Body: a.Body.Held})

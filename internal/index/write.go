@@ -58,7 +58,7 @@ func (c *Client) reservationOf(name Name, stamp Stamp, result promised) Reservat
 	return reservation
 }
 
-// agree has a majority promise one stamp. Seats differ if one has missed a write, or writers race, and are then
+// agree has a write quorum promise one stamp. Seats differ if one has missed a write, or writers race, and are then
 // asked for the highest. If most find that out of reach, the seats that named it count as silent in another try.
 func (c *Client) agree(ctx context.Context, q wire.ReserveRequest, ignored ...identity.Key) (stamp Stamp, result promised, err error) {
 	for {
@@ -69,7 +69,7 @@ func (c *Client) agree(ctx context.Context, q wire.ReserveRequest, ignored ...id
 		for _, a := range result.Answers {
 			stamp.Counter = max(stamp.Counter, a.Body.Counter)
 		}
-		if len(ticketOf(result, stamp).Pledges) >= result.Config.Majority() {
+		if promisers(result, stamp) >= result.Quorum() {
 			return stamp, result, nil
 		}
 		first := result
@@ -81,18 +81,28 @@ func (c *Client) agree(ctx context.Context, q wire.ReserveRequest, ignored ...id
 				ignored = append(ignored, a.Seat)
 			}
 		}
-		if len(first.Config.Seats)-len(ignored) < first.Config.Majority() {
+		if len(first.Config.Seats)-len(ignored) < first.Quorum() {
 			return stamp, result, err
 		}
 	}
 }
 
-// promise has a majority promise a stamp, and waits for its turn if the seats have a queue.
+// promisers counts the seats that have promised the stamp.
+func promisers(result promised, stamp Stamp) (seats int) {
+	for _, a := range result.Answers {
+		if a.Body.Counter == stamp.Counter {
+			seats++
+		}
+	}
+	return seats
+}
+
+// promise has a write quorum promise a stamp, and waits for its turn if the seats have a queue.
 func (c *Client) promise(ctx context.Context, q wire.ReserveRequest, stamp Stamp, ignored ...identity.Key) (promised, error) {
 	for began := time.Now(); time.Since(began) < updatePatience; {
 		result, err := c.askPromise(ctx, q, stamp, ignored...)
 		result.Answers = withoutQueued(result.Answers)
-		if err != nil || len(result.Answers) >= result.Config.Majority() {
+		if err != nil || len(result.Answers) >= result.Quorum() {
 			return result, err
 		}
 	}
@@ -108,7 +118,7 @@ func (c *Client) askPromise(ctx context.Context, q wire.ReserveRequest, stamp St
 	q.Stamp, q.Countersigns = stamp, c.countersigner() != nil
 	behind, held := false, &reading{key: key}
 	result, err := quorum.Round[wire.ReserveRequest, wire.ReserveReply]{
-		Method: wire.Reserve, Write: true, Partition: key.Bucket.Partition(), Body: q,
+		Method: wire.Reserve, Write: true, Overlaps: true, Partition: key.Bucket.Partition(), Body: q,
 		Enough: unlessStraggling(func(answers []quorum.Answer[wire.ReserveReply], majority int) bool {
 			return q.Began == 0 || tracesAgree(withoutQueued(answers), majority)
 		}),
@@ -227,10 +237,10 @@ func (c *Client) sign(d *draft, ticket wire.Ticket) error {
 	return nil
 }
 
-// send stores a record on a majority, and returns the stamp of the policy.
+// send stores a record on a write quorum, and returns the stamp of the policy.
 func (c *Client) send(ctx context.Context, d *draft, ticket wire.Ticket) (Stamp, error) {
 	result, err := c.follow(ctx, d, ticket)
-	if err == nil && accepted(result.Answers) < result.Config.Majority() {
+	if err == nil && accepted(result.Answers) < result.Quorum() {
 		err = &Barred{sent: d}
 	}
 	if err != nil {
@@ -271,7 +281,7 @@ func (c *Client) follow(ctx context.Context, d *draft, ticket wire.Ticket) (resu
 			return result, err
 		}
 		d.epoch = ticket.Epoch
-		result, err = c.store(ctx, wire.PutRequest{
+		result, err = c.store(ctx, true, wire.PutRequest{
 			Bucket: d.bucket, Body: d.body, Ticket: ticket, Earlier: d.earlier, Secures: !d.Lock.IsZero(),
 		})
 		d.reached = d.reached || !result.Whole || len(result.Answers) > 0
@@ -283,9 +293,11 @@ func (c *Client) follow(ctx context.Context, d *draft, ticket wire.Ticket) (resu
 	return result, fmt.Errorf("%w: %s", ErrNoQuorum, err.Error())
 }
 
-func (c *Client) store(ctx context.Context, request wire.PutRequest) (quorum.Result[wire.PutReply], error) {
+// store runs the second round. A reader who writes a record back needs only a majority, which is without overlaps.
+func (c *Client) store(ctx context.Context, overlaps bool, request wire.PutRequest) (quorum.Result[wire.PutReply], error) {
 	return quorum.Round[wire.PutRequest, wire.PutReply]{
-		Method: wire.Put, Write: true, Partition: request.Bucket.Partition(), Everyone: true, Parcel: true, Body: request,
+		Method: wire.Put, Partition: request.Bucket.Partition(), Body: request,
+		Write: true, Overlaps: overlaps, Everyone: true, Parcel: true,
 		Enough: unlessStraggling(func(answers []quorum.Answer[wire.PutReply], majority int) bool {
 			return accepted(answers) >= majority || len(answers)-accepted(answers) >= majority
 		}),

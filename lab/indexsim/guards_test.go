@@ -254,7 +254,7 @@ var guards = []guard{
 	},
 	{
 		"a copy leaves out what most seats disown", "copies/pull.go",
-		"pl.weed(ctx, items)", "pl.weed(ctx, nil)",
+		"pl.weed(ctx, items, sent)", "pl.weed(ctx, nil, sent)",
 		"TestNoSeatSpreadsAFormerGuestsRecord",
 	},
 	{
@@ -349,7 +349,7 @@ var guards = []guard{
 	},
 	{
 		"a read writes back", "client.go",
-		"len(holders) < result.Config.Majority()", "len(holders) == 0",
+		"len(holders) < result.Quorum()", "len(holders) == 0",
 		"TestReadsAndListingsNeverGoBack/get",
 	},
 	{
@@ -490,7 +490,7 @@ var guards = []guard{
 	},
 	{
 		"a refusal rests on a majority", "update.go",
-		"len(holders) >= b.held.Config.Majority()", "len(holders) > 0",
+		"len(holders) >= b.held.Quorum()", "len(holders) > 0",
 		"TestARefusalRestsOnARecordThatAMajorityHas",
 	},
 	{

@@ -32,7 +32,16 @@ type sending struct {
 // attempts bounds each loop.
 const attempts = 5
 
-// ask returns once a majority of one epoch has replied.
+// need is how many seats the present round takes.
+func (q *request) need() int {
+	writes := q.call.verb == put || q.call.strict || q.call.verb == reserve
+	if writes {
+		return q.writeQuorum()
+	}
+	return q.majority()
+}
+
+// ask returns once enough seats of one epoch have replied.
 func (q *request) ask(c call) {
 	q.round++
 	q.call, q.replies = c, map[int]reply{}
@@ -48,7 +57,7 @@ func (q *request) mostSay(s status) bool {
 			count++
 		}
 	}
-	return count >= q.majority()
+	return count >= q.need()
 }
 
 func (q *request) newest() (newest record, settled bool) {
@@ -61,18 +70,22 @@ func (q *request) newest() (newest record, settled bool) {
 			holders++
 		}
 	}
-	return newest, holders >= q.majority()
+	if q.Fault == BareMajoritySettles {
+		return newest, holders >= q.majority()
+	}
+	return newest, holders >= q.need()
 }
 
 func (q *request) writeBack(r record) bool {
-	q.ask(call{verb: writeBack, record: r})
+	q.ask(call{verb: writeBack, record: r, strict: q.Verb == history.Put && q.Fault != BareMajoritySettles})
 	return q.mostSay(agreed)
 }
 
 // reserve takes a stamp above all that some majority has promised. Others may reserve a higher one before it is promised.
 func (q *request) reserve(bars bool) int {
 	highest := max(q.world.epoch*epochUnit, q.call.record.stamp, q.reserved[q.id])
-	for _, i := range q.Perm(len(q.seats))[:q.majority()] {
+	q.call.verb = reserve
+	for _, i := range q.Perm(len(q.seats))[:q.need()] {
 		highest = max(highest, q.seats[i].promise)
 	}
 	stamp := (highest/10+1)*10 + q.id
@@ -133,7 +146,7 @@ func (q *request) attempt(settled *record) (_ history.Answer, final bool) {
 	stamp := q.reserve(true)
 	epoch, spent, replies := q.epoch, false, maps.Clone(q.replies)
 	liftBar := func() {
-		if !spent || q.fault == SentBarIsLifted {
+		if !spent || q.Fault == SentBarIsLifted {
 			q.ask(call{verb: lift, record: record{ancestor: ancestor{stamp: stamp}}})
 		}
 		spent = true
@@ -150,12 +163,12 @@ func (q *request) attempt(settled *record) (_ history.Answer, final bool) {
 		if spent = true; newest.exact {
 			next.trail = newest.trail
 		}
-		if newest.exact && q.fault != RepeatIsItsOwnChild {
+		if newest.exact && q.Fault != RepeatIsItsOwnChild {
 			next.parent = newest.parent
 		}
 		return history.Done, q.send(next)
 	}
-	if !known && q.fault != MinorityDecides {
+	if !known && q.Fault != MinorityDecides {
 		if liftBar(); !q.writeBack(newest) {
 			return "", false
 		}
@@ -185,13 +198,13 @@ func (q *request) wentInBatch(own record) bool {
 // isOvertaken reports whether the record's trail says nothing of what the request has sent.
 func (q *request) isOvertaken(current record) bool {
 	return len(q.sent) > 0 && !current.includes(q.id) && current.oldest() > q.sent[0].stamp &&
-		q.fault != ShortTrailIsTrusted
+		q.Fault != ShortTrailIsTrusted
 }
 
 // traced follows the function of that name in package index. With neither result, the seats are asked again.
 func (q *request) traced(current record, epoch int, replies map[int]reply) (_ history.Answer, noEffect bool) {
 	if !q.traces {
-		if len(current.trail) < maxTrail && q.fault == UntracedIsReplaced {
+		if len(current.trail) < maxTrail && q.Fault == UntracedIsReplaced {
 			return q.replaced(), false
 		}
 		return history.Unknown, false
@@ -208,28 +221,28 @@ func (q *request) traced(current record, epoch int, replies map[int]reply) (_ hi
 	case fates[passedOver] >= majority && len(q.sent) == 1:
 		return "", true
 	case fates[neverStored]+fates[passedOver] >= majority:
-		return history.Unknown, q.If == nil || q.fault == StrayIsRefused
+		return history.Unknown, q.If == nil || q.Fault == StrayIsRefused
 	case fates[stored]+fates[neverStored] < majority:
-	case q.If == nil && q.sent[len(q.sent)-1].epoch >= epoch && q.fault != OpenEpochKeeps:
+	case q.If == nil && q.sent[len(q.sent)-1].epoch >= epoch && q.Fault != OpenEpochKeeps:
 		if q.world.epoch == epoch && !q.gone {
 			q.change()
 		}
 	case q.If != nil || fates[stored] >= majority:
-		return q.replaced(), q.fault == ReplacedIsMadeAgain
+		return q.replaced(), q.Fault == ReplacedIsMadeAgain
 	}
 	return "", false
 }
 
 // replaced answers a write whose record lies below a plain one that has taken effect.
 func (q *request) replaced() history.Answer {
-	if q.If == nil || q.fault == ReplacedConditionWins {
+	if q.If == nil || q.Fault == ReplacedConditionWins {
 		return history.Done
 	}
 	return history.Unknown
 }
 
 func (q *request) decide(current record, epoch int) (_ history.Answer, final bool) {
-	if current.includes(q.id) && q.fault != TrailIsIgnored {
+	if current.includes(q.id) && q.Fault != TrailIsIgnored {
 		return history.Done, true
 	}
 	q.sent = slices.DeleteFunc(q.sent, func(s sending) bool { return s.stamp < current.stamp || s.epoch < epoch })

@@ -32,6 +32,11 @@ type seat struct {
 	promise int
 	bars    []int
 	serves  bool
+	tickets []int // the stamps of the records that their writers have sent it in this epoch
+}
+
+func (s *seat) has(r record) bool {
+	return s.held.stamp == r.stamp || slices.ContainsFunc(s.kept, func(k record) bool { return k.stamp == r.stamp })
 }
 
 type verb int
@@ -48,6 +53,7 @@ type call struct {
 	verb   verb
 	record record // of a reservation or a lift, only the stamp
 	bars   bool
+	strict bool     // a write-back is for a conditional write, and takes a write quorum
 	ticket int      // the epoch in which a put's stamp was promised
 	sought ancestor // the first record of a write that a reservation asks about
 }
@@ -117,11 +123,14 @@ func (s *seat) barsInMemory(r record) bool {
 
 func (w *world) barred(s *seat, r record) bool {
 	above := func(other record) bool { return other.exact && other.stamp > r.stamp }
-	return s.barsInMemory(r) || above(s.held) && w.fault != HeldIsNoBar ||
-		slices.ContainsFunc(s.kept, above) && w.fault != KeptIsNoBar
+	return s.barsInMemory(r) || above(s.held) && w.Fault != HeldIsNoBar ||
+		slices.ContainsFunc(s.kept, above) && w.Fault != KeptIsNoBar
 }
 
 func (w *world) answer(s *seat, c call) status {
+	if answer, lied := w.lie(s, c); lied {
+		return answer
+	}
 	r := c.record
 	switch {
 	case c.verb == read:
@@ -145,10 +154,11 @@ func (w *world) takePut(s *seat, c call) status {
 	if c.ticket != w.epoch {
 		return stale
 	}
-	if w.barred(s, c.record) && w.fault != PutsPass {
+	if w.barred(s, c.record) && w.Fault != PutsPass {
 		return outranked
 	}
 	s.merge(c.record)
+	s.tickets = append(s.tickets, c.record.stamp)
 	if c.record.exact {
 		s.bars = slices.DeleteFunc(s.bars, func(bar int) bool { return bar <= c.record.stamp })
 	}
@@ -156,19 +166,23 @@ func (w *world) takePut(s *seat, c call) status {
 }
 
 func (w *world) takeWriteBack(s *seat, r record) status {
-	if w.barred(s, r) && w.fault != WriteBacksPass {
+	if w.barred(s, r) && w.Fault != WriteBacksPass {
 		return outranked
 	}
 	if s.held.stamp > r.stamp {
-		if r.exact && w.fault != SupersededCounts {
+		if r.exact && w.Fault != SupersededCounts {
 			return outranked
 		}
 		isKept := slices.ContainsFunc(s.kept, func(k record) bool { return k.stamp == r.stamp })
-		if r.exact || isKept || w.fault == ReadIsNotKept {
+		if r.exact || isKept || w.Fault == ReadIsNotKept {
 			return agreed
 		}
 	}
-	if !slices.ContainsFunc(w.seats, func(holder seat) bool { return holder.serves && holder.held.stamp == r.stamp }) {
+	holder := slices.IndexFunc(w.seats, func(holder seat) bool { return holder.serves && holder.held.stamp == r.stamp })
+	if r.write == forgedWrite {
+		holder = max(holder, 0)
+	}
+	if holder < 0 || !w.mayCopy(r, &w.seats[holder]) {
 		return outranked
 	}
 	s.merge(r)
@@ -179,36 +193,57 @@ func (w *world) catchUp(from, to *seat) {
 	if !from.serves || !to.serves {
 		return
 	}
-	if !to.barsInMemory(from.held) || w.fault == CatchUpPasses {
-		to.merge(from.held)
+	held := w.shown(from)
+	if (!to.barsInMemory(held) || w.Fault == CatchUpPasses) && w.mayCopy(held, from) {
+		to.merge(held)
 	}
 	for _, r := range from.kept {
-		to.keep(r)
+		if w.mayCopy(r, from) {
+			to.keep(r)
+		}
 	}
 }
 
-// mergeQuorum returns what a majority of the seats that serve have.
-func (w *world) mergeQuorum() (merged seat) {
-	wanted := w.majority()
+// mergeQuorum returns what a majority of the seats that serve have. It fails if they cannot judge one of the records.
+func (w *world) mergeQuorum() (merged seat, decided bool) {
+	var quorum []*seat
 	for _, i := range w.Perm(len(w.seats)) {
-		if s := w.seats[i]; s.serves && wanted > 0 {
-			wanted--
-			merged.merge(s.held)
-			for _, r := range s.kept {
+		if s := &w.seats[i]; s.serves && len(quorum) < w.majority() {
+			quorum = append(quorum, s)
+		}
+	}
+	for _, s := range quorum {
+		records := []record{w.shown(s)}
+		if !w.lies(s, Forgets) {
+			records = append(records, s.kept...)
+		}
+		for i, r := range records {
+			switch verdict := w.judge(r, s, quorum); {
+			case verdict == undecided:
+				return merged, false
+			case verdict == taken && i == 0:
+				merged.merge(r)
+			case verdict == taken:
 				merged.keep(r)
 			}
 		}
 	}
-	return merged
+	return merged, len(quorum) == w.majority()
 }
 
 // change begins the next epoch. One seat may have slept through it.
 func (w *world) change() {
-	merged, sleeper := w.mergeQuorum(), w.IntN(2*len(w.seats))
+	w.changes++
+	merged, decided := w.mergeQuorum()
+	if !decided {
+		w.held++
+		return
+	}
+	sleeper := w.IntN(2 * len(w.seats))
 	for i, s := range w.seats {
 		next := seat{held: merged.held, kept: slices.Clone(merged.kept), serves: true}
 		if i == sleeper && s.held.stamp != merged.held.stamp {
-			next.held, next.serves = s.held, w.fault == UnevenStart
+			next.held, next.serves = s.held, w.Fault == UnevenStart
 		}
 		w.seats[i] = next
 	}

@@ -1,8 +1,8 @@
 // Package swapmodel searches seeded histories of one key for a wrong answer, under the index's rules for conditional writes.
 //
-// Three or five seats serve reads, plain writes and conditional writes. Messages are lost, repeated, late and out of order.
+// A few seats serve reads, plain writes and conditional writes. Messages are lost, repeated, late and out of order.
 // Gateways stop at any step, seats copy from each other, and epochs end at any moment. An epoch's end is one step here:
-// internal/index/seat/model checks that. It tries far more orders than lab/indexsim, which runs the real code.
+// internal/index/seat/model checks that. One seat may lie. It tries far more orders than lab/indexsim, which runs the real code.
 package swapmodel
 
 import (
@@ -40,7 +40,14 @@ const (
 	StrayIsRefused        Fault = "a write is refused though a seat may keep its record, and nothing passes over that"
 )
 
-// Faults lists all but None.
+// The faults that only a lying seat shows.
+const (
+	BareMajoritySettles Fault = "a conditional write goes by a record that a bare majority has"
+	LoneRecordIsTaken   Fault = "a record that one seat shows is taken unless a majority lack it"
+	LoneRecordIsLeftOut Fault = "a record that one seat shows is left out"
+)
+
+// Faults lists those that honest seats show.
 var Faults = []Fault{
 	PutsPass, WriteBacksPass, CatchUpPasses, HeldIsNoBar, KeptIsNoBar, SentBarIsLifted, SupersededCounts, UnevenStart,
 	MinorityDecides, TrailIsIgnored, ShortTrailIsTrusted, RepeatIsItsOwnChild, ReadIsNotKept,
@@ -51,7 +58,7 @@ const requests, steps = 9, 1500
 
 type world struct {
 	*rand.Rand
-	fault    Fault
+	Rules
 	batches  bool // first attempts go in batches
 	traces   bool // seats search for a write, which those of release 0.5 do not
 	now      int64
@@ -60,6 +67,8 @@ type world struct {
 	network  []message
 	requests []*request
 	reserved [requests + 1]int // the last stamp of each request
+	held     int               // changes of seats that had to wait
+	changes  int
 }
 
 type message struct {
@@ -68,27 +77,38 @@ type message struct {
 	call        call
 }
 
-// Run plays one seed. It returns the requests, and an error unless one order explains their answers and the key's history.
-func Run(seed uint64, fault Fault) ([]history.BucketRequest, error) {
-	w := &world{Rand: rand.New(rand.NewPCG(seed, 1)), fault: fault, batches: seed%5 == 1, traces: seed%7 != 1, epoch: 1}
-	w.seats = slices.Repeat([]seat{{serves: true}}, []int{3, 3, 3, 5}[w.IntN(4)])
+// Result is what happened in one history.
+type Result struct {
+	Requests []history.BucketRequest
+	// Changes counts the attempts to change seats, and Held those that a record made wait for more seats.
+	Changes, Held int
+}
+
+// Run plays one seed. It returns an error unless one order explains the answers and the key's history.
+func Run(seed uint64, rules Rules) (Result, error) {
+	w := &world{Rand: rand.New(rand.NewPCG(seed, 1)), Rules: rules, batches: seed%5 == 1, traces: seed%7 != 1, epoch: 1}
+	if w.Seats == 0 {
+		w.Seats = []int{3, 3, 3, 5}[w.IntN(4)]
+	}
+	w.seats = slices.Repeat([]seat{{serves: true}}, w.Seats)
 	w.play()
 	all := []history.BucketRequest{{Verb: history.CreateBucket, Answer: history.Done}}
 	for _, q := range w.requests {
 		q.stop()
 		all = append(all, q.BucketRequest)
 	}
+	result := Result{Requests: all, Changes: w.changes, Held: w.held}
 	if _, err := history.CheckBucket(all, 0); err != nil {
-		return all, err
+		return result, err
 	}
-	return all, w.checkPast()
+	return result, w.checkPast()
 }
 
 func (w *world) play() {
 	// Each seed has its own weather.
 	loss, changes, copies, quits, busy := w.IntN(25), w.IntN(4), w.IntN(5), w.IntN(3), 2+w.IntN(4)
 	sluggard := w.IntN(requests)
-	for w.now = 1; w.now < steps; w.now++ {
+	for w.now = 1; w.now < steps*int64(w.Seats/6+1); w.now++ {
 		live := slices.DeleteFunc(slices.Clone(w.requests), func(q *request) bool { return q.Answer != "" })
 		switch draw := w.IntN(100); {
 		case len(live) == 0 && len(w.requests) == requests:
@@ -138,7 +158,7 @@ func (w *world) advance(q *request, quits bool) {
 		q.stop()
 		return
 	}
-	if len(q.replies) >= w.majority() {
+	if len(q.replies) >= q.need() {
 		q.resume()
 	}
 	underWay := slices.ContainsFunc(w.network, func(m message) bool { return m.from == q && m.round == q.round })
@@ -161,14 +181,17 @@ func (w *world) deliver(i int, lost bool) {
 		return
 	}
 	status := w.answer(s, m.call)
-	if m.round != q.round || q.epoch != w.epoch && len(q.replies) >= w.majority() {
+	if m.round != q.round || q.epoch != w.epoch && len(q.replies) >= q.need() {
 		return
 	}
 	if q.epoch != w.epoch {
 		q.epoch = w.epoch
 		clear(q.replies)
 	}
-	answer := reply{status: status, held: s.held}
+	answer := reply{status: status, held: w.shown(s)}
+	if m.call.verb == reserve && w.lies(s, Forgets) && w.IntN(2) == 0 {
+		answer.held = s.held
+	}
 	if m.call.sought.write != 0 {
 		answer.fate = s.search(m.call.sought)
 	}
@@ -178,7 +201,10 @@ func (w *world) deliver(i int, lost bool) {
 // checkPast fails if the key's history, read as record.Line does, shows a write that was refused or hides one that was
 // stored or read.
 func (w *world) checkPast() error {
-	merged := w.mergeQuorum()
+	merged, decided := w.mergeQuorum()
+	if !decided {
+		return nil
+	}
 	records := append(merged.kept, merged.held)
 	slices.SortFunc(records, newestFirst)
 	shown := map[int]bool{}

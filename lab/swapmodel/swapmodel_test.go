@@ -13,11 +13,11 @@ func TestNoHistoryIsWrong(t *testing.T) {
 	t.Parallel()
 	answers := map[history.Answer]int{}
 	for seed := range *seeds {
-		requests, err := Run(seed, None)
+		result, err := Run(seed, Rules{})
 		if err != nil {
 			t.Fatalf("seed %d: %v", seed, err)
 		}
-		for _, r := range requests {
+		for _, r := range result.Requests {
 			if r.If != nil {
 				answers[r.Answer]++
 			}
@@ -39,7 +39,7 @@ func TestEachRuleIsNeeded(t *testing.T) {
 			t.Parallel()
 			for seed := range *seeds {
 				seed += rare[fault]
-				if _, err := Run(seed, fault); err != nil {
+				if _, err := Run(seed, Rules{Fault: fault}); err != nil {
 					t.Log("wrong at seed", seed)
 					return
 				}

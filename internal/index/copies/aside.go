@@ -72,7 +72,7 @@ func (s *Copier) IsAhead(ctx context.Context, other identity.Key, epoch seat.Con
 	ctx, cancel := context.WithTimeout(ctx, local.StepTimeout)
 	defer cancel()
 	pl := s.puller(other, wire.Source{Partition: epoch.Partition, Epoch: epoch.Epoch}, Merge, pace.Index)
-	pl.blank, pl.remote = true, wire.Source{Partition: epoch.Partition}
+	pl.blank, pl.remote, pl.unvouched = true, wire.Source{Partition: epoch.Partition}, true
 	pl.take = func(tx *store.Tx, item record.Item) bool {
 		isWrite := len(item.Body) > 0 && !item.Key.IsKept()
 		ahead = ahead || isWrite && item.Stamp.Epoch() >= epoch.Epoch && item.Stamp.Compare(tx.Get(item.Key).Stamp) > 0

@@ -27,8 +27,10 @@ type Epochs interface {
 	Teach(ctx context.Context, to identity.Key, p uint16, chain seat.Chain)
 }
 
-// Bars are what a seat has promised to conditional writes.
-type Bars interface {
+// Rules are those by which a seat takes writes.
+type Rules interface {
+	// Proves reports whether a verified record was written in the proper way, in this epoch.
+	Proves(epoch seat.Config, item record.Item, proof wire.Proof) bool
 	// KeepsOut reports whether the seat must not make another seat's item its current record.
 	KeepsOut(tx *store.Tx, item record.Item) bool
 }
@@ -37,7 +39,7 @@ type Bars interface {
 type Copier struct {
 	host      *local.Host
 	epochs    Epochs
-	bars      Bars
+	rules     Rules
 	bulk      chan struct{}    // a slot for each background copy
 	mending   chan struct{}    // and for each seat that fetches writes that it missed
 	striping  chan struct{}    // and for each stripe
@@ -76,8 +78,8 @@ func New(h *local.Host) *Copier {
 }
 
 // Serve registers the handlers.
-func (s *Copier) Serve(epochs Epochs, bars Bars) {
-	s.epochs, s.bars = epochs, bars
+func (s *Copier) Serve(epochs Epochs, rules Rules) {
+	s.epochs, s.rules = epochs, rules
 	s.handleCopies()
 	s.handleAny()
 	wire.Leave.Handle(s.host.Endpoint, s.inherit)

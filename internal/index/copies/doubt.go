@@ -1,33 +1,37 @@
 package copies
 
-// A revoked device keeps its member's key, and a former guest their permit. Neither gets a ticket, but one lying seat could
-// show what they sign as if it had been written. So a host that is shown such a record first asks the seats about it.
+// A seat checks a write's ticket, and by that its writer, time, parent and locks. A signature shows none of those. So one
+// lying seat could pass on whatever a thief, a revoked device or a guest has signed, and a host takes no record on one
+// seat's word. It takes a record if:
 //
-// A write of this epoch was promised by a majority, each of which remembers that until it has stored as high a stamp. One
-// that an earlier epoch acknowledged is on a majority. So a record that a majority disown is forged, or at most a write
-// that failed in an earlier epoch.
+//   - two seats have that very body. One of them is honest, and has checked it or taken it by these rules; or
+//   - the seat that shows it also shows its ticket. Seats keep those of their latest writes in the present epoch. The records
+//     of earlier epochs need none, as the epoch began with them on all its seats.
 //
-// If too few answer, it may be a forgery, or the only awake copy of an acknowledged write. So the host neither takes it nor
-// leaves it out: the copy fails, and is tried again. It is taken only if the seats that can still answer could not disown it.
+// Otherwise it leaves the record out if a majority lack it, since any majority includes a holder of each acknowledged write.
+// If too few answer, it may be a forgery, or the only awake copy of such a write. So the host neither takes it nor leaves it
+// out: the copy fails, and is tried again. lab/swapmodel checks these rules.
 //
-// A seat that has a later record cannot disown an earlier one. So the host first takes that later record, and the doubted one
-// does not become current on such a seat's word.
+// Below level 4 seats keep no tickets. Only the records of revoked devices and former guests are then doubted, and a seat
+// also vouches for one that it has promised. A seat that has a later record cannot disown an earlier one there. So the host
+// first takes that later record, and the doubted one does not become current on such a seat's word.
 
 import (
 	"bytes"
 	"cmp"
 	"context"
 	"errors"
+	"maps"
 	"slices"
-	"time"
 
+	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/roster"
-	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
 )
@@ -37,10 +41,10 @@ const vouchers = 2
 
 var (
 	errDisowned  = errors.New("the seats disown every version of a record that they are shown")
-	errUnvouched = errors.New("too few seats answer to tell whether a record of a revoked device or a former guest is true")
+	errUnvouched = errors.New("too few seats answer to tell whether a record that one of them shows is true")
 )
 
-// doubter tells which records need the seats' word, within one transaction.
+// doubter tells which records may be by a revoked device or a former guest, within one transaction.
 type doubter struct {
 	tx     *store.Tx
 	view   roster.View
@@ -76,18 +80,43 @@ func (s *Copier) Doubts(tx *store.Tx, item record.Item) bool {
 	return (&doubter{tx: tx, view: s.host.Roster.Current()}).doubts(item)
 }
 
-// Disowned reports whether most seats disown a verified item that one of them has shown.
-func (s *Copier) Disowned(ctx context.Context, from identity.Key, source wire.Source, item record.Item) (bool, error) {
-	disowned, err := s.puller(from, source, Merge, pace.Index).disowned(ctx, []record.Item{item})
-	return len(disowned) > 0, err
+// Disowned reports whether most seats disown a verified item that one of them has shown. Otherwise the caller may store it,
+// and then calls keep in the same transaction.
+func (s *Copier) Disowned(
+	ctx context.Context, from identity.Key, source wire.Source, item record.Item,
+) (_ bool, keep func(*store.Tx), _ error) {
+	pl := s.puller(from, source, Gather, pace.Index)
+	disowned, err := pl.disowned(ctx, []record.Item{item}, nil)
+	if q := disowned[0]; q != nil && q.sure != nil && q.sure.stamp.Compare(q.Stamp) > 0 { // the reader may not reach that seat
+		q.ahead = []identity.Key{q.sure.holder}
+		pl.overtake(ctx, q)
+	}
+	return len(disowned) > 0, pl.keepProofs, err
+}
+
+// keepProofs stores the proofs that the pull has checked, as this seat may be left alone with their records.
+func (pl *puller) keepProofs(tx *store.Tx) {
+	if tx.State().Config.Has(pl.host.Self.Key) {
+		for _, proof := range pl.proofs {
+			tx.KeepProof(proof.Stamps, codec.Marshal(proof))
+		}
+	}
+	pl.proofs = nil
 }
 
 // weed replaces each disowned item by the highest that its disowners have. A seat that holds a failed write
-// acknowledges lower ones without storing them, so it must not merely be left out.
-func (pl *puller) weed(ctx context.Context, items []record.Item) error {
-	disowned, err := pl.disowned(ctx, items)
+// acknowledges lower ones without storing them, so it must not merely be left out. sent has the items as the source sent
+// them, before other seats' took the place of some.
+func (pl *puller) weed(ctx context.Context, items, sent []record.Item) error {
+	others := map[int]bool{}
+	for i, item := range items {
+		others[i] = !bytes.Equal(item.Body, sent[i].Body)
+	}
+	disowned, err := pl.disowned(ctx, items, others)
 	for i, q := range disowned {
-		if items[i], err = pl.substitute(ctx, q); err != nil {
+		if !q.replaces {
+			items[i] = record.Item{Key: items[i].Key}
+		} else if items[i], err = pl.substitute(ctx, q); err != nil {
 			break
 		}
 	}
@@ -109,8 +138,11 @@ func (pl *puller) substitute(ctx context.Context, q *question) (record.Item, err
 		if err != nil {
 			return item, err
 		}
-		again, err := pl.disowned(ctx, []record.Item{item})
+		next := pl.puller(highest.holder, pl.source, pl.mode, pl.how.Class)
+		next.take, next.passed = pl.take, pl.passed
+		again, err := next.disowned(ctx, []record.Item{item}, nil)
 		if q = again[0]; q == nil {
+			pl.proofs = append(pl.proofs, next.proofs...)
 			return item, err
 		}
 	}
@@ -120,8 +152,16 @@ func (pl *puller) substitute(ctx context.Context, q *question) (record.Item, err
 // question is a doubt, and what the seats have said to it.
 type question struct {
 	wire.Doubt
+	record   record.Item // as it is or was current
+	suspect  bool        // its signer may no longer write
+	replaces bool        // it would become the current record here
+	ofSource bool        // the pull's source has shown it, and has been counted
+	proofDue bool        // the source may yet show its ticket
+	proof    *wire.Proof // that has been checked
+
 	vouched, disowned int
 	absent            int // of the disowners: those that have not served throughout the epoch, and so lack true records too
+	rebooted          int // of the disowners: those whose disks may be old ones
 	// sure and unsure are the highest that a disowner of that kind has. Each is nil until one has answered.
 	sure, unsure *holding
 	ahead        []identity.Key // the sure seats that have a later record
@@ -132,42 +172,118 @@ type holding struct {
 	holder identity.Key
 }
 
-// disowned returns, by their numbers, the items that would change this copy and that most seats disown.
-func (pl *puller) disowned(ctx context.Context, items []record.Item) (map[int]*question, error) {
-	var (
-		all   []*question
-		state seat.State
-	)
-	numbered := map[int]*question{}
-	err := pl.host.Store.View(pl.source.Partition, func(tx *store.Tx) error {
-		all, state = nil, tx.State()
-		view := pl.host.Roster.Current()
-		doubter, expiry := &doubter{tx: tx, view: view}, &judge{tx: tx, view: view}
-		for i, item := range items {
-			if state.Config.Parked() || !doubter.doubts(item) { // a parked epoch's seats hold nothing
-				continue
-			}
-			held := tx.Get(item.Key)
-			if item.Stamp.Compare(held.Stamp) > 0 || pl.mode == Mirror && !bytes.Equal(item.Body, held.Body) {
-				numbered[i] = &question{Doubt: doubtOf(item, expiry.spent(item))}
-				all = append(all, numbered[i])
-			}
+func (q *question) isTrue() bool { return q.vouched >= vouchers || q.proof != nil }
+
+// isDisowned reports whether so many seats lack the record that it was never acknowledged. One of those that have rebooted may
+// have an old disk, so with them it takes one seat more.
+func (q *question) isDisowned(epoch seat.Config) bool {
+	return !q.isTrue() && (q.disowned-q.rebooted >= epoch.Majority() || q.disowned >= epoch.Overlapping())
+}
+
+func (q *question) hear(a answer, testimony wire.Testimony) {
+	if !testimony.Disowns {
+		q.vouched++
+		if !a.Unsure && testimony.Held.Compare(q.Stamp) > 0 {
+			q.ahead = append(q.ahead, a.from)
 		}
+		return
+	}
+	if a.Forgetful {
+		return
+	}
+	q.disowned++
+	if a.Unsure || a.Slept || a.Rebooted {
+		q.absent++
+	}
+	if a.Rebooted {
+		q.rebooted++
+	}
+	highest := &q.sure
+	if a.Unsure {
+		highest = &q.unsure
+	}
+	if *highest == nil || testimony.Held.Compare((*highest).stamp) > 0 {
+		*highest = &holding{stamp: testimony.Held, holder: a.from}
+	}
+}
+
+// asksHolders reports whether the pull doubts every record. An epoch that names no runs gives its seats no records, and one
+// of two seats has no third to ask.
+func (pl *puller) asksHolders(epoch seat.Config) bool {
+	serves := len(epoch.Seats) >= seat.Fewest && epoch.Seats[0].Boot != 0
+	return serves && !pl.unvouched && pl.host.Roster.Current().Level() >= level.Fourth
+}
+
+// questions returns, by their numbers, the doubted items that would change this copy.
+func (pl *puller) questions(tx *store.Tx, items []record.Item, others map[int]bool) map[int]*question {
+	epoch, view := tx.State().Config, pl.host.Roster.Current()
+	doubter, expiry := &doubter{tx: tx, view: view}, &judge{tx: tx, view: view, returned: pl.host.Returned}
+	numbered, all := map[int]*question{}, pl.asksHolders(epoch)
+	for i, item := range items {
+		if len(item.Body) == 0 || epoch.Parked() || pl.take != nil && all && !pl.take(tx, item) { // a parked epoch's seats hold nothing
+			continue
+		}
+		held, suspect := tx.Get(item.Key), doubter.doubts(item)
+		higher := item.Stamp.Compare(held.Stamp) > 0
+		q := &question{record: item, suspect: suspect, replaces: higher || pl.mode == Mirror && !bytes.Equal(item.Body, held.Body)}
+		if !all {
+			if suspect && q.replaces {
+				q.Doubt, numbered[i] = doubtOf(item, expiry.spent(item)), q
+			}
+			continue
+		}
+		// A spent record changes no answer where the name has none, and other seats may have dropped it already.
+		spent := expiry.spent(item)
+		if spent && held.Stamp.IsZero() || item.Stamp == held.Stamp {
+			continue
+		}
+		if item.Key.IsKept() {
+			signed, _ := record.Decode(item.Body) // it has been verified
+			q.record, q.replaces = record.Unkeep(item, signed), false
+		}
+		q.Doubt = doubtOf(q.record, spent)
+		if tx.Has(q.Key, q.Stamp, q.Print) {
+			continue
+		}
+		if q.ofSource = !others[i]; q.ofSource {
+			q.vouched, q.proofDue = 1, epoch.Has(pl.how.To)
+		}
+		numbered[i] = q
+	}
+	return numbered
+}
+
+// disowned returns, by their numbers, the items that would change this copy and that most seats disown. others marks those
+// that the source has not shown.
+func (pl *puller) disowned(ctx context.Context, items []record.Item, others map[int]bool) (map[int]*question, error) {
+	var (
+		numbered map[int]*question
+		state    seat.State
+	)
+	err := pl.host.Store.View(pl.source.Partition, func(tx *store.Tx) error {
+		numbered, state = pl.questions(tx, items, others), tx.State()
 		return nil
 	})
-	if err != nil || len(all) == 0 {
+	if err != nil || len(numbered) == 0 {
 		return nil, err
 	}
 	if state.Config.Epoch != pl.source.Epoch {
 		return nil, local.ErrSuperseded
 	}
-	for some := range slices.Chunk(all, wire.MaxDoubts) {
-		if err := pl.canvass(ctx, state, slices.Clone(some)); err != nil {
+	for some := range slices.Chunk(slices.Sorted(maps.Keys(numbered)), wire.MaxDoubts) {
+		c := &canvass{puller: pl, state: state, held: pl.asksHolders(state.Config)}
+		for _, i := range some {
+			c.open = append(c.open, numbered[i])
+		}
+		if err := c.run(ctx); err != nil {
 			return nil, err
 		}
 	}
 	for i, q := range numbered {
-		if q.vouched >= vouchers || q.disowned < state.Config.Majority() {
+		if q.proof != nil {
+			pl.proofs = append(pl.proofs, *q.proof)
+		}
+		if !q.isDisowned(state.Config) {
 			pl.overtake(ctx, q)
 			delete(numbered, i)
 		}
@@ -213,129 +329,6 @@ func (pl *puller) pullOne(ctx context.Context, key record.Key) error {
 		return err
 	}
 	return pl.apply(ctx, []record.Item{item}, latest)
-}
-
-// canvass asks the seats until each question is settled, or none is left to answer. Nearly always the first two vouch.
-func (pl *puller) canvass(ctx context.Context, state seat.State, open []*question) error {
-	asking, cancel := context.WithTimeout(ctx, local.StepTimeout)
-	defer cancel()
-	type answer struct {
-		from  identity.Key
-		asked []*question
-		heard bool
-		wire.VouchReply
-	}
-	unasked := pl.likeliestFirst(state.Config)
-	var silent []identity.Key
-	answers, awaited, ended := make(chan answer, len(unasked)), 0, false
-	ask := func(seats int) {
-		for ; seats > 0 && len(unasked) > 0; seats, unasked, awaited = seats-1, unasked[1:], awaited+1 {
-			a := answer{from: unasked[0], asked: slices.Clone(open)}
-			go func() {
-				a.VouchReply, a.heard = pl.askSeat(asking, state, a.from, a.asked)
-				answers <- a
-			}()
-		}
-	}
-	late := time.NewTimer(pl.host.Peers.Patience(true))
-	defer late.Stop()
-	for ask(vouchers); awaited > 0; {
-		select {
-		case <-late.C:
-			ask(len(unasked))
-		case a := <-answers:
-			ended = ended || a.Epoch > pl.source.Epoch
-			if !a.heard {
-				silent = append(silent, a.from)
-			}
-			for i, testimony := range a.Testimonies {
-				a.asked[i].hear(a.from, a.Unsure, testimony)
-				if testimony.Disowns && (a.Unsure || a.Slept) {
-					a.asked[i].absent++
-				}
-			}
-			open = slices.DeleteFunc(open, func(q *question) bool { return q.vouched >= vouchers || q.disowned >= state.Config.Majority() })
-			if awaited--; len(open) == 0 {
-				pl.host.AwaitWitnesses(state.Config, nil)
-				return nil
-			} else if awaited == 0 {
-				ask(len(unasked))
-			}
-		}
-	}
-	if ended {
-		return local.ErrSuperseded
-	}
-	if ctx.Err() != nil {
-		return ctx.Err()
-	}
-	return pl.awaitSilent(state.Config, open, silent)
-}
-
-// awaitSilent fails if the silent seats could yet have one of the records disowned. A seat that is lost is waited for
-// only where the partition is stuck without it anyway. Or a laptop that is stolen with a device would stop it for good.
-// A seat that has been away is no reason to wait either. Or any ended grant could stop three homes that sleep in turn.
-func (pl *puller) awaitSilent(epoch seat.Config, open []*question, silent []identity.Key) error {
-	if len(epoch.Seats)-len(silent) < epoch.Majority() {
-		return errUnvouched
-	}
-	awaited := slices.DeleteFunc(silent, pl.host.Lost)
-	undecided := func(q *question) bool { return q.disowned-q.absent+len(awaited) >= epoch.Majority() }
-	if !slices.ContainsFunc(open, undecided) {
-		return nil
-	}
-	pl.host.AwaitWitnesses(epoch, awaited)
-	return errUnvouched
-}
-
-func (q *question) hear(from identity.Key, unsure bool, testimony wire.Testimony) {
-	if !testimony.Disowns {
-		q.vouched++
-		if !unsure && testimony.Held.Compare(q.Stamp) > 0 {
-			q.ahead = append(q.ahead, from)
-		}
-		return
-	}
-	q.disowned++
-	highest := &q.sure
-	if unsure {
-		highest = &q.unsure
-	}
-	if *highest == nil || testimony.Held.Compare((*highest).stamp) > 0 {
-		*highest = &holding{stamp: testimony.Held, holder: from}
-	}
-}
-
-func (pl *puller) likeliestFirst(config seat.Config) []identity.Key {
-	rank := func(key identity.Key) int {
-		switch {
-		case key == pl.how.To:
-			return 0
-		case key == pl.host.Self.Key || pl.host.BeliefOf(key).Absent():
-			return 2
-		}
-		return 1
-	}
-	return slices.SortedStableFunc(slices.Values(config.Keys()), func(a, b identity.Key) int { return rank(a) - rank(b) })
-}
-
-// askSeat returns no testimonies if the seat has none to give. A liar must gain nothing by telling only some seats of a new epoch.
-func (pl *puller) askSeat(ctx context.Context, state seat.State, to identity.Key, questions []*question) (_ wire.VouchReply, heard bool) {
-	request := wire.VouchRequest{Source: wire.Source{Partition: pl.source.Partition, Epoch: pl.source.Epoch}}
-	for _, q := range questions {
-		request.Doubts = append(request.Doubts, q.Doubt)
-	}
-	how := rpc.Call{To: to, Class: pl.how.Class}
-	reply, err := local.Call(ctx, pl.host, wire.Vouch, how, request)
-	if err == nil && reply.Epoch < pl.source.Epoch {
-		pl.epochs.Teach(ctx, to, pl.source.Partition, state.Chain)
-		reply, err = local.Call(ctx, pl.host, wire.Vouch, how, request)
-	}
-	if err != nil || len(reply.Testimonies) != len(questions) {
-		reply.Testimonies = nil
-	}
-	_, unable := errors.AsType[*rpc.RemoteError](err) // its disk cannot be read
-	return reply, err == nil || unable
 }
 
 // policyOf is that of the item's bucket, or a zero one.

@@ -81,7 +81,7 @@ func (pl *puller) missedLately(ctx context.Context) (keys []record.Key, all bool
 	}
 	m := &missed{mode: pl.mode, seen: map[record.Key]bool{}}
 	for listed := uint64(0); listed <= 2*store.Remembered(pl.theirs); {
-		reply, err := counted(ctx, pl, wire.Latest, request)
+		reply, err := counted(ctx, pl, pl.how.To, wire.Latest, request)
 		if err != nil {
 			return nil, false, err
 		}

@@ -117,7 +117,7 @@ func (s *Server) barred(tx *store.Tx, item record.Item) bool {
 	return inMemory || tx.Bars(item.Key, item.Stamp)
 }
 
-// KeepsOut implements copies.Bars.
+// KeepsOut implements copies.Rules.
 //
 // A reader can neither return such an item nor pass it over, until the bar's record arrives. If its writer has stopped,
 // only the end of the epoch settles the matter. The next one begins with the item or without it, for good.

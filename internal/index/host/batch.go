@@ -2,6 +2,7 @@ package host
 
 import (
 	"context"
+	"slices"
 	"sync"
 
 	"keyroute.example/keyroute/internal/index/record"
@@ -14,6 +15,7 @@ import (
 // check a seat's signature.
 type batchPart struct {
 	claims map[uint8]wire.StampClaim // in a put: what each seat has signed for, by its place, with its time
+	proof  *sharedProof
 }
 
 // pledges returns those that are for the item.
@@ -135,8 +137,13 @@ func (r *request) putBatch(ctx context.Context, q wire.PutBatchRequest) ([]bool,
 // forkPledged returns a request for each claim, with the pledges that seats have signed, up to a majority.
 func (r *request) forkPledged(config seat.Config, q wire.PutBatchRequest) []*request {
 	forks := make([]*request, len(q.Claims))
-	for i := range forks {
+	proof := &sharedProof{Proof: wire.Proof{
+		Device: r.from, Ticket: wire.Ticket{Epoch: config.Epoch}, Claims: q.Claims, Pledges: map[uint8]wire.BatchPledge{},
+	}}
+	for i, claim := range q.Claims {
 		forks[i] = r.fork()
+		forks[i].part.proof = proof
+		proof.Stamps = append(proof.Stamps, claim.Stamp)
 	}
 	signers := 0
 	for place, s := range config.Seats {
@@ -149,10 +156,21 @@ func (r *request) forkPledged(config seat.Config, q wire.PutBatchRequest) []*req
 			continue
 		}
 		signers++
+		proof.Pledges[uint8(place)] = pledge
 		for i, claim := range claims {
 			claim.Seen = claim.Seen.At(pledge.Time)
 			forks[i].part.claims[uint8(place)] = claim
 		}
 	}
 	return forks
+}
+
+// partFor returns the request for one record of a batch, or nil if the batch has no claim for it.
+func (r *request) partFor(config seat.Config, item record.Item, q wire.PutBatchRequest) *request {
+	isFor := func(claim wire.StampClaim) bool { return claim.Stamp == item.Stamp && claim.Name == item.Key.Name }
+	at := slices.IndexFunc(q.Claims, isFor)
+	if at < 0 || len(q.Claims) > wire.MaxBatch {
+		return nil
+	}
+	return r.forkPledged(config, q)[at]
 }

@@ -10,22 +10,22 @@ import (
 	"keyroute.example/keyroute/internal/index/wire"
 )
 
-// keepsLocks reports whether a new record respects the locks on its name. Its ticket has been checked.
+// keepsLocks reports whether a new record respects the locks on its name. Its ticket has been checked. own is what
+// this seat holds.
 //
 // This seat may have missed the locked record, and the others would copy whatever it stores. So it also goes by what
 // the ticket's seats held: any majority includes a holder of each acknowledged write.
-func (r *request) keepsLocks(tx *store.Tx, w write) bool {
+func (r *request) keepsLocks(epoch seat.Config, own record.Item, w write) bool {
 	if !w.item.Key.Name.IsLockable() {
 		return true
 	}
-	own := tx.Get(w.item.Key)
 	seen := []wire.Seen{{Held: own.Stamp, Guard: guardOf(own)}}
 	newest := own.Stamp
 	for _, pledge := range w.Ticket.Pledges {
 		seen = append(seen, pledge.Seen)
 		newest = higher(newest, pledge.Seen.Held)
 	}
-	now := w.Ticket.Slowest(tx.State().Config, r.Generation())
+	now := w.Ticket.Slowest(epoch, r.Generation())
 	for _, s := range seen {
 		// The owner may have waived an older record's lock, unless that is in compliance mode.
 		counts := s.Held == newest || s.Guard.Lock.Mode == record.Compliance
@@ -80,9 +80,9 @@ func guardOf(item record.Item) record.Guard {
 }
 
 // locksTooLong reports whether a record is locked for longer than its bucket's owner allows.
-func (r *request) locksTooLong(tx *store.Tx, w write) bool {
+func (r *request) locksTooLong(epoch seat.Config, w write) bool {
 	stored := w.signed.Record
-	latest := tx.State().Config.Moment(time.UnixMilli(stored.Taken), math.MaxInt64, r.Generation())
+	latest := epoch.Moment(time.UnixMilli(stored.Taken), math.MaxInt64, r.Generation())
 	return !stored.Lock.IsWithin(r.Roster.Current().LockYears(w.Bucket.Owner), latest)
 }
 

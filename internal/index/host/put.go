@@ -59,7 +59,7 @@ func (r *request) take(ctx context.Context, w write) (reply wire.PutReply, err e
 		config, held, usage = tx.State().Config, own.Stamp, tx.Usage(account)
 		kept = tx.Usage(store.History(claimed.Writer))
 		missed = q.Holder != nil && claimed.Record.Lasts() && !r.mustBeStored(tx, w) && !isKept(tx, w.item)
-		twin = q.Holder != nil && held == entry.Stamp && differs(own, record.PrintOf(q.Body)) && r.copier.Doubts(tx, w.item)
+		twin = q.Holder != nil && r.isForgedTwin(tx, own, w)
 		return nil
 	})
 	if twin {
@@ -98,11 +98,11 @@ func (r *request) take(ctx context.Context, w write) (reply wire.PutReply, err e
 			return false, refusal(wire.Expired)
 		case entry.Name != record.PolicyName && config.Forgets(w.signed.Generation): // a later deletion may have been forgotten
 			return false, refusal(wire.Expired)
-		case w.signed.Generation > config.Generation || !record.Reaches(entry.Stamp.Counter, next), max(w.signed.Record.FloorEpoch(), w.signed.Record.Amended) > config.Epoch:
+		case isAhead(config, w.signed), !record.Reaches(entry.Stamp.Counter, next):
 			return false, refusal(wire.Rejected)
-		case !r.keepsLocks(tx, w):
+		case !r.keepsLocks(config, tx.Get(w.item.Key), w):
 			return false, refusal(wire.Locked)
-		case r.locksTooLong(tx, w):
+		case r.locksTooLong(config, w):
 			return false, refusal(wire.LockTooLong)
 		case r.fitsUndo(tx, w):
 		case !r.fitsPast(tx, w, kept):
@@ -110,9 +110,25 @@ func (r *request) take(ctx context.Context, w write) (reply wire.PutReply, err e
 		case !r.fits(tx, w.item, w.signed, elsewhere):
 			return false, refusal(wire.OverQuota)
 		}
+		r.keepProof(tx, w)
 		return true, nil
 	})
 	return reply, err
+}
+
+// isAhead reports whether a record names a generation or an epoch that has not begun.
+func isAhead(epoch seat.Config, signed record.Signed) bool {
+	return signed.Generation > epoch.Generation || max(signed.Record.FloorEpoch(), signed.Record.Amended) > epoch.Epoch
+}
+
+// isForgedTwin reports whether a record that is written back under the stamp of this seat's own may be a forgery. A writer
+// signs two bodies of one write if the seats move meanwhile, but never two writes.
+func (r *request) isForgedTwin(tx *store.Tx, own record.Item, w write) bool {
+	if own.Stamp != w.item.Stamp || !differs(own, record.PrintOf(w.Body)) {
+		return false
+	}
+	held, err := record.Decode(own.Body)
+	return err == nil && !held.IsSameWrite(w.signed) || r.copier.Doubts(tx, w.item)
 }
 
 func isKept(tx *store.Tx, item record.Item) bool {
@@ -147,16 +163,31 @@ func (r *request) writeBack(ctx context.Context, config seat.Config, w write) (r
 	if err != nil || !bytes.Equal(held.Body, w.item.Body) || r.copier.Limit(ctx, *w.Holder, source, w.item) != nil {
 		return reply, refusal(wire.Denied)
 	}
-	if reply.Disowned, err = r.copier.Disowned(ctx, *w.Holder, source, w.item); err != nil {
+	disowned, keepProof, err := r.copier.Disowned(ctx, *w.Holder, source, w.item)
+	if err != nil {
 		return reply, errUnready
-	} else if reply.Disowned {
-		return reply, nil
+	}
+	if disowned {
+		return r.refuseWriteBack(w)
 	}
 	err = r.store(config, w, func(tx *store.Tx) (bool, error) {
 		lost := tx.Get(w.item.Key).Stamp.Compare(w.item.Stamp) > 0 && r.mustBeStored(tx, w)
 		reply.Outranked = r.KeepsOut(tx, w.item) || r.barred(tx, w.item) || lost
+		if !reply.Outranked {
+			keepProof(tx)
+		}
 		return !reply.Outranked, nil
 	})
+	return reply, err
+}
+
+// refuseWriteBack answers for a record that the seats disown. If this seat has a later one by now, the reader need only look again.
+func (r *request) refuseWriteBack(w write) (reply wire.PutReply, _ error) {
+	err := r.Store.View(r.partition, func(tx *store.Tx) error {
+		reply.Outranked = tx.Get(w.item.Key).Stamp.Compare(w.item.Stamp) > 0
+		return nil
+	})
+	reply.Disowned = !reply.Outranked
 	return reply, err
 }
 

@@ -2,6 +2,7 @@ package host
 
 import (
 	"slices"
+	"time"
 
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
@@ -22,6 +23,12 @@ func (r *request) checkTicket(config seat.Config, w *write) error {
 	if w.Ticket.Epoch != config.Epoch {
 		return refusal(wire.Stale)
 	}
+	place := uint8(slices.Index(config.Keys(), r.Self.Key)) //nolint:gosec // seat.Wardens at most
+	return r.checkPledges(config, w, func(ticket wire.Ticket) time.Duration { return ticket.Age(place, r.Now()) })
+}
+
+// checkPledges is the part of checkTicket that does not depend on who may write now. age says how old the ticket is.
+func (r *request) checkPledges(config seat.Config, w *write, age func(wire.Ticket) time.Duration) error {
 	ticket := r.truePledges(config, *w)
 	w.Ticket = ticket
 	if len(ticket.Pledges) < config.Majority() {
@@ -33,12 +40,11 @@ func (r *request) checkTicket(config seat.Config, w *write) error {
 	if w.signed.Record.By != record.TagOf(r.from) {
 		return refusal(wire.Rejected)
 	}
-	place := uint8(slices.Index(config.Keys(), r.Self.Key)) //nolint:gosec // seat.Wardens at most
 	stepwise, sound := r.afterEarlier(config, *w)
 	if !sound {
 		return refusal(wire.Rejected)
 	}
-	if !ticket.Attests(stepwise, ticket.Age(place, r.Now())) {
+	if !ticket.Attests(stepwise, age(ticket)) {
 		return refusal(wire.Stale) // an honest writer was only slow, and gets a new ticket
 	}
 	return nil

@@ -10,6 +10,7 @@ import (
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/successor"
 	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -68,6 +69,16 @@ func (r *Ranking) Admitted(key identity.Key) bool {
 func (r *Ranking) Stranded(c seat.Config) bool {
 	removed := slices.DeleteFunc(c.Keys(), r.Admitted)
 	return len(removed) > 0 && len(c.Seats)-len(removed) < c.Majority()
+}
+
+// WriteQuorum is how many of an epoch's seats each round of a write takes. Below level 4, seats do not end an epoch for the
+// sake of a write that lacks one.
+func (r *Ranking) WriteQuorum(c seat.Config) int {
+	view := r.roster.Current()
+	if view.Level() < level.Fourth {
+		return c.Majority()
+	}
+	return seat.Scene{Homes: layout.Of(view).Homes()}.WriteQuorum(c)
 }
 
 // MayPropose reports whether a host may try to end an epoch: as a seat, or as the steward of a stranded one.

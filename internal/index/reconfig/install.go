@@ -183,6 +183,11 @@ func (pr *attempt) even(ctx context.Context, installed []seat.Seat) ([]seat.Seat
 	if len(differing) == 0 {
 		return installed, nil
 	}
+	if other, outvoted := pr.outvotedBy(differing); outvoted {
+		if err := pr.align(ctx, []seat.Seat{other}); err != nil {
+			return nil, err
+		}
+	}
 	void := old.Void(pr.reports)
 	sources := slices.DeleteFunc(differing, func(s seat.Seat) bool {
 		report := pr.reports[s.Key]
@@ -190,6 +195,23 @@ func (pr *attempt) even(ctx context.Context, installed []seat.Seat) ([]seat.Seat
 		return old.Parked() || !old.Has(s.Key) || report.Blank || !counts
 	})
 	return pr.install(ctx, sources, installed)
+}
+
+// outvotedBy returns one of a majority of frozen seats that have copied this host's records, and have all come to the same
+// other digest. They have left out a record that only this host has, and that it cannot prove. That was never acknowledged,
+// so this host gives it up too. Otherwise no other seat could serve in the epoch that it proposes.
+func (pr *attempt) outvotedBy(differing []seat.Seat) (_ seat.Seat, outvoted bool) {
+	old, alike := pr.Config, map[record.Sum]int{}
+	for _, s := range differing {
+		report := pr.reports[s.Key]
+		if !old.Has(s.Key) || old.Parked() || report.Blank || report.Unsure || report.Promised == (seat.Ballot{}) {
+			continue
+		}
+		if alike[report.Sum]++; alike[report.Sum] == old.Majority() {
+			return s, true
+		}
+	}
+	return seat.Seat{}, false
 }
 
 // refill replaces planned hosts that did not take the records, if so few did that the voters might refuse them.

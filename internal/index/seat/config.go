@@ -40,8 +40,12 @@ type Config struct {
 	Start *record.Sum
 }
 
-// Majority is how many seats a read or a write takes.
+// Majority is how many seats a read or a change takes.
 func (c Config) Majority() int { return len(c.Seats)/2 + 1 }
+
+// Overlapping is how many seats share two with every majority. One of those two is honest, so a lying seat cannot hide
+// what so many have. It is a majority if the number of seats is even, and otherwise one more.
+func (c Config) Overlapping() int { return min(len(c.Seats)-c.Majority()+2, len(c.Seats)) }
 
 // Has reports whether the host holds a seat, in this run or an earlier one.
 func (c Config) Has(key identity.Key) bool {

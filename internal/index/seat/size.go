@@ -103,6 +103,15 @@ func (s Scene) Night() bool { return !s.Small() && s.Awake < duskShare }
 // Allows reports whether an epoch that serves may have so few seats.
 func (s Scene) Allows(seats int) bool { return !s.Large() || seats >= leastSeats }
 
+// WriteQuorum is how many seats each round of a write takes. If only a bare majority is left, writes wait until it has
+// begun a narrower epoch. So they take more than a majority only where it is allowed to do that.
+func (s Scene) WriteQuorum(c Config) int {
+	if len(c.Seats) <= Founders || !s.Allows(c.Majority()) {
+		return c.Majority()
+	}
+	return c.Overlapping()
+}
+
 // MayRestOn reports whether a seat should vote for an epoch that leaves out laptops which will soon sleep, if so many of its
 // seats never do.
 func (s Scene) MayRestOn(owls int) bool { return s.Awake < duskAllowed && owls > emptySeats/2 }

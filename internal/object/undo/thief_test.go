@@ -10,7 +10,6 @@ import (
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/store"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/undo"
 	"keyroute.example/keyroute/internal/seal"
@@ -98,9 +97,6 @@ func TestADeviceWithoutTheNewestKeyUndoesNothing(t *testing.T) {
 
 // The thief dates a deletion before the object was saved, and a seat of theirs stores it with no ticket.
 func TestAThiefWithASeatMisleadsNoUndo(t *testing.T) {
-	if knownbug.Open(t, "forged-history", `the bucket holds map\[\], not`) {
-		return
-	}
 	inStreet(t, func(s street) {
 		saved, before := s.fill(1), s.moment()
 		b, err := s.owner.OpenBucket(s.t.Context(), bucket)

@@ -14,7 +14,6 @@ import (
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/seal"
@@ -141,9 +140,6 @@ func TestAThiefCannotHideALockedVersion(t *testing.T) {
 		"altered seat":                   withAnAlteredSeat,
 	} {
 		t.Run(how, func(t *testing.T) {
-			if how == "altered seat" && knownbug.Open(t, "hidden-lock", `the version does not exist`) {
-				return
-			}
 			inStreet(t, 3, locking, func(s street) {
 				ctx, th := s.t.Context(), s.thief()
 				id, lock := s.put("a", "backup"), lockFor(object.Compliance, day)

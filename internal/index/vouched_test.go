@@ -1,0 +1,182 @@
+package index_test
+
+import (
+	"context"
+	"fmt"
+	"slices"
+	"testing"
+	"time"
+
+	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/level"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// spreadOf counts the hosts that have a body, as a current record or a kept one.
+func (s scene) spreadOf(item record.Item) (hosts int) {
+	for _, h := range s.Hosts {
+		if h.Server == nil {
+			continue
+		}
+		s.want(h.Server.Store.View(s.Bucket.Partition(), func(tx *store.Tx) error {
+			if tx.Has(item.Key, item.Stamp, record.PrintOf(item.Body)) {
+				hosts++
+			}
+			return nil
+		}), nil)
+	}
+	return hosts
+}
+
+// summaries lists the summaries in the history of "a".
+func (s scene) summaries(gw *indextest.Gateway) (summaries []string, _ error) {
+	err := gw.History(s.t.Context(), s.Bucket, index.HistoryQuery{}, func(page []index.Version) error {
+		for _, v := range page {
+			summaries = append(summaries, string(v.Record.Entry.Summary))
+		}
+		return nil
+	})
+	return summaries, err
+}
+
+// The device is not revoked, so nothing but the lack of a ticket sets its record apart.
+func TestNoSeatSpreadsARecordThatHadNoTicket(t *testing.T) {
+	for _, homes := range []int{3, 8, 20} {
+		for _, place := range []int{0, 2} {
+			for above := range uint64(2) {
+				t.Run(fmt.Sprintf("%d homes, seat %d, %d above", homes, place, above), func(t *testing.T) {
+					play(t, indextest.Options{Homes: homes, Hints: true}, func(s scene) {
+						s.put("a", "1")
+						time.Sleep(time.Minute)
+						forged := s.forge(s.gw, name("a"), above, nil)
+						s.withstands(s.Seats()[place], forged)
+						if hosts := s.spreadOf(forged); hosts > 0 && above > 0 {
+							s.t.Errorf("%d hosts have the forgery", hosts)
+						}
+					})
+				})
+			}
+		}
+	}
+}
+
+func TestNoSeatAddsAForgeryToTheHistory(t *testing.T) {
+	for _, homes := range []int{3, 8} {
+		t.Run(fmt.Sprint(homes, " homes"), func(t *testing.T) {
+			play(t, indextest.Options{Homes: homes}, func(s scene) {
+				s.put("a", "1")
+				forged := s.forge(s.gw, name("a"), 0, nil)
+				s.put("a", "2")
+				time.Sleep(time.Minute)
+				liar := s.Seats()[1]
+				s.want(liar.Server.Store.Update(s.Bucket.Partition(), func(tx *store.Tx) error { tx.Keep(forged); return nil }), nil)
+				s.Net.SetDelayFunc(func(from, to identity.Key) time.Duration {
+					if from == liar.Key || to == liar.Key {
+						return delay / 2
+					}
+					return delay
+				})
+				time.Sleep(time.Minute)
+				if hosts := s.spreadOf(forged); hosts != 1 {
+					s.t.Errorf("%d hosts have the forgery", hosts)
+				}
+				for range 4 {
+					if got, err := s.summaries(s.Gateway("owner")); err != nil || !slices.Equal(got, []string{"2", "1"}) {
+						s.t.Fatalf("the history is %q, %v", got, err)
+					}
+				}
+			})
+		})
+	}
+}
+
+// The write is on three seats of five. Two of those are lost, its writer is revoked, and the third restarts.
+func TestATicketShowsThatALoneRecordIsTrue(t *testing.T) {
+	for how, write := range writers {
+		t.Run(how, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 5, Hints: true}, func(s scene) {
+				seats := s.widen(5)
+				s.writeToFewest(seats, write)
+				s.replaceGateway()
+				kill(seats[:2]...)
+				seats[2].Crash()
+				seats[2].Resume()
+				s.drop(nil)
+				time.Sleep(2 * time.Minute)
+				s.expect(s.gw, "a", "2")
+				s.put("a", "3")
+			})
+		})
+	}
+}
+
+// The ticket is true, and the record says of itself what that does not bear out.
+func TestATicketIsNoProofOfAnotherRecord(t *testing.T) {
+	for how, alter := range map[string]func(*index.Record){
+		"true":            func(*index.Record) {},
+		"an earlier time": func(r *index.Record) { r.Taken -= time.Hour.Milliseconds() },
+		"no parent":       func(r *index.Record) { r.Parent = index.Stamp{} },
+		"a later stamp":   func(r *index.Record) { r.Entry.Stamp.Counter++ },
+	} {
+		t.Run(how, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 5}, func(s scene) {
+				liar, sent := s.widen(5)[0], make(chan wire.PutRequest, 1)
+				r, generation := s.next(s.gw, "a", "2")
+				s.drop(func(_ identity.Key, call rpc.Call) bool {
+					var q wire.Request[wire.PutRequest]
+					if call.Method == wire.Put.Method && codec.Unmarshal(call.Body, &q) == nil {
+						select {
+						case sent <- q.Body:
+						default:
+						}
+					}
+					return call.Method == wire.Put.Method
+				})
+				ctx, cancel := context.WithTimeout(s.t.Context(), time.Second)
+				defer cancel()
+				_, _ = s.gw.Put(ctx, s.Bucket, r, generation) // no seat gets it
+				s.drop(nil)
+				q := <-sent
+				signed, _ := record.Decode(q.Body)
+				alter(&signed.Record)
+				item, err := record.Sign(s.gw.Member, s.Bucket, signed.Record, generation, nil)
+				s.want(err, nil)
+				proof := wire.Proof{Device: s.gw.Key, Ticket: q.Ticket, Stamps: []record.Stamp{item.Stamp}}
+				s.want(liar.Server.Store.Update(s.Bucket.Partition(), func(tx *store.Tx) error {
+					tx.Merge(item)
+					tx.KeepProof(proof.Stamps, codec.Marshal(proof))
+					return nil
+				}), nil)
+				time.Sleep(time.Minute)
+				if hosts := s.spreadOf(item); hosts > 1 != (how == "true") {
+					s.t.Errorf("%d hosts have the record", hosts)
+				}
+			})
+		})
+	}
+}
+
+// The write was made before seats kept tickets. Its one holder is the first seat, and so proposes.
+func TestASeatThatCannotProveItsRecordStopsNoChange(t *testing.T) {
+	for homes, width := range map[int]int{3: 3, 8: 5, 20: 9} {
+		t.Run(fmt.Sprint(width, " seats"), func(t *testing.T) {
+			play(t, indextest.Options{Homes: homes, Hints: true, Level: level.Checks}, func(s scene) {
+				s.abandon(s.widen(width)[0], "a", "2")
+				s.Roster.SetLevel(level.Fourth)
+				s.drop(nil)
+				s.within(5*time.Second, "the change", func() {
+					s.want(s.gw.Fence(s.t.Context(), s.Bucket, s.Latest().Epoch), nil)
+					s.put("b", "1")
+				})
+				s.Await(time.Minute, "agreement", s.Converged)
+				s.expect(s.gw, "a", "1")
+			})
+		})
+	}
+}
