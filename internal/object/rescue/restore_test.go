@@ -597,7 +597,8 @@ func TestARestoreTakesNoRecordOfARevokedDeviceOnOneHomesWord(t *testing.T) {
 	inTown(t, 3, func(w *town) {
 		stolen := w.device("owner")
 		stolen.put("photos", contents{"a": "true", "b": "true"})
-		time.Sleep(time.Minute)
+		w.Hosts[0].Start() // the epoch ends, and with it the tickets that would show the records to be true
+		time.Sleep(2 * time.Minute)
 		w.revoke(stolen)
 		w.lose(original, 2)
 		w.succeed()
