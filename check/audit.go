@@ -10,6 +10,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -30,28 +31,53 @@ func (c *Coop) finish(l *Load) {
 func (c *Coop) recover(l *Load) {
 	healed := c.now()
 	l.ended.Store(true)
+	c.demandService(healed, 45)
+	c.demandAgreement(healed)
+	l.end()
+}
+
+// recoverUnaided asks the seats first, and starts no request until they agree, as requests would do their work.
+func (c *Coop) recoverUnaided(l *Load) {
+	healed := c.now()
+	var drained atomic.Bool
+	go func() {
+		l.end()
+		drained.Store(true)
+	}()
+	within(45, drained.Load) // a request that drags on does not put off their deadline
+	c.demandAgreement(healed)
+	l.end()
+	c.demandService(healed, 120)
+}
+
+// demandService has each of the owner's gateways write to each bucket.
+func (c *Coop) demandService(healed, seconds float64) {
 	parallel(buckets, len(buckets), func(b string) {
 		for _, g := range c.owners {
 			var o *Op
-			if !g.lost.Load() && !within(healed+45-c.now(), func() bool {
+			if !g.lost.Load() && !within(healed+seconds-c.now(), func() bool {
 				o = g.put(b, hotKey(3), 100)
 				return o.ok() || o.Status == 507
 			}) {
-				c.fail("P35 service returns unaided within 45 s", "", o)
+				c.fail(fmt.Sprintf("P35 service returns unaided within %.0f s", seconds), "", o)
 			}
 		}
 	})
 	c.say("service is back after %.1f s", c.now()-healed)
+}
+
+func (c *Coop) demandAgreement(healed float64) {
 	var trouble string
 	if !within(healed+60-c.now(), func() bool {
 		trouble = c.discord()
 		return trouble == ""
 	}) {
 		c.fail("P35 seats agree within 60 s", trouble+c.longestDiscord(healed))
+	} else if c.strict && c.now() > healed+60 {
+		c.fail("P35 seats agree within 60 s", fmt.Sprintf("they were first seen to after %.1f s", c.now()-healed))
 	}
 	c.say("seats: waited %.1f s; %s", c.now()-healed, cmp.Or(trouble, "they agree"))
 	c.count("recoveries timed", 1)
-	l.end()
 }
 
 // refusals lists the requests that failed although they began and ended in a span of time.
@@ -80,6 +106,16 @@ func (c *Coop) demandNoRefusal(promise string, from float64) {
 	failed, total := c.refusals(from, c.now())
 	c.count("requests that "+promise[:3]+" forbids to fail", total)
 	for _, o := range failed {
+		if c.lab == "" || o.Code != "SlowDown" { // the load can fill the lab's lines
+			c.fail(promise, "", o)
+		}
+	}
+}
+
+// demandRefusal wants a 503 within so many seconds.
+func (c *Coop) demandRefusal(promise string, seconds float64, o *Op) {
+	c.count("requests that "+strings.Fields(promise)[0]+" wants refused", 1)
+	if o.Status != 503 || o.End-o.Start > seconds {
 		c.fail(promise, "", o)
 	}
 }
@@ -89,7 +125,7 @@ func (c *Coop) written() (names [][2]string) {
 	seen := map[[2]string]bool{}
 	for _, o := range c.all() {
 		name := [2]string{o.Bucket, o.Key}
-		if isWrite(o) && !mortal(o.Bucket) && !seen[name] {
+		if isWrite(o) && !mortal(o.Bucket) && !seen[name] && !c.ownerOf(o.Bucket).lost.Load() {
 			seen[name] = true
 			names = append(names, name)
 		}
@@ -99,8 +135,9 @@ func (c *Coop) written() (names [][2]string) {
 
 // readBack reads every key, lists every bucket, and counts each live block's homes on the disks.
 func (c *Coop) readBack(homes int) {
-	for _, g := range c.gateways() {
-		_, _ = g.api("POST", "/v1/cache/drop")
+	c.dropCaches()
+	for _, g := range c.keptBy.Range {
+		_, _ = g.(*Client).api("POST", "/v1/cache/drop")
 	}
 	c.readVersionsBack()
 	var live sync.Map
@@ -108,12 +145,12 @@ func (c *Coop) readBack(homes int) {
 	parallel(c.written(), 12, func(name [2]string) {
 		var o *Op
 		if !within(deadline-c.now(), func() bool {
-			o = c.owner().get(name[0], name[1])
+			o = c.ownerOf(name[0]).get(name[0], name[1])
 			return o.ok() && !o.Cut || o.Status == 404
 		}) {
 			c.fail("P2 P12 every saved object can be read at the end", "", o)
 		} else if o.ok() {
-			ids, _ := c.owner().blocks(name[0], name[1])
+			ids, _ := c.ownerOf(name[0]).blocks(name[0], name[1])
 			for _, id := range ids {
 				live.Store(id, o)
 			}

@@ -19,20 +19,28 @@ import (
 // holders looks on the disks themselves for the homes that have held a block since a given time. Spare copies do not
 // count.
 func holders(hosts []*Node, id string, since time.Time) (homes []string) {
-	volume, _ := strconv.ParseUint(id[:4], 16, 16)
 	for _, h := range hosts {
-		var stat syscall.Stat_t
-		if syscall.Stat(filepath.Join(h.dir, "blocks", fmt.Sprintf("%02x", volume/64), id), &stat) == nil &&
-			!time.Unix(stat.Ctim.Unix()).After(since) && !slices.Contains(homes, h.Home) {
+		if h.has("blocks", id, since) && !slices.Contains(homes, h.Home) {
 			homes = append(homes, h.Home)
 		}
 	}
 	return homes
 }
 
+// has looks for a block in the folder "blocks" or "spares". Another machine does not say since when a file is there.
+func (n *Node) has(folder, id string, since time.Time) bool {
+	volume, _ := strconv.ParseUint(id[:4], 16, 16)
+	file := filepath.Join(folder, fmt.Sprintf("%02x", volume/64), id)
+	if remote(n) {
+		return n.lab.holds(n, file)
+	}
+	var stat syscall.Stat_t
+	return syscall.Stat(filepath.Join(n.dir, file), &stat) == nil && !time.Unix(stat.Ctim.Unix()).After(since)
+}
+
 // checkHomes demands that two homes had each block on disk when the write was acknowledged.
 func (l *Load) checkHomes(g *Client, o *Op) {
-	if !o.ok() || l.ownDisks {
+	if !o.ok() || l.ownDisks || slices.ContainsFunc(l.hosts(), remote) {
 		return
 	}
 	disks := l.diskChanges.Load()

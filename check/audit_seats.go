@@ -9,6 +9,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"slices"
+	"strings"
 )
 
 type seat struct {
@@ -23,6 +24,9 @@ type seat struct {
 
 func (n *Node) seats() (seats []seat) {
 	data, _ := n.api("GET", "/v1/seats")
+	if remote(n) {
+		data = []byte(strings.Join(n.lab.act("seats", n).Found[n.Name], ""))
+	}
 	_ = json.Unmarshal(data, &seats)
 	return seats
 }
@@ -37,9 +41,9 @@ func (c *Coop) albumSeats(n int) []*Node {
 			}
 		}
 	}
-	hosts := c.hosts()
+	hosts := only(c.hosts(), (*Node).local) // scenes harm the disks of these
 	slices.SortStableFunc(hosts, func(a, b *Node) int { return cmp.Compare(most[b], most[a]) })
-	return hosts[:n]
+	return hosts[:min(n, len(hosts))]
 }
 
 // successorStep numbers a successor's partitions apart from those that they succeed.
@@ -57,6 +61,12 @@ func (c *Coop) discord() (trouble string) {
 			} else if s.Epoch == known[0].Epoch {
 				newest[s.Partition] = append(known, s)
 			}
+		}
+	}
+	trouble = "no host reports a record"
+	for _, seats := range newest {
+		if slices.ContainsFunc(seats, func(s seat) bool { return s.Records > 0 }) {
+			trouble = ""
 		}
 	}
 	for partition, seats := range newest {

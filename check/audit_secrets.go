@@ -38,9 +38,9 @@ func (c *Coop) searchDisk(n *Node) {
 }
 
 func (c *Coop) searchAll() {
-	for _, n := range c.where(func(*Node) bool { return true }) {
+	for _, n := range c.where((*Node).local) {
 		c.searchDisk(n)
-		log := filepath.Join(c.out, n.Name+".log")
+		log := n.log
 		if _, err := os.Stat(log); err == nil {
 			c.count("logs searched for names and keys", 1)
 			if found := search(log, "panic serving "); found != "" { // net/http recovers, so the node has not died

@@ -17,6 +17,7 @@ import (
 	"maps"
 	"net/http"
 	"net/url"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -36,8 +37,9 @@ type Client struct {
 	repeats  int            // how often it may repeat a write
 	between  func()         // if set, a write loses its first answer, and this runs before its repeat
 
-	original      *Client // whose changes of access this client shares, if not its own
-	keyID, secret string  // if it has an access key of its own
+	by            []string // all whose rights its requests need, if those are recorded
+	original      *Client  // whose changes of access this client shares, if not its own
+	keyID, secret string   // if it has an access key of its own
 }
 
 func (c *Client) unsure() bool { return c.doubts.Load()%2 == 1 }
@@ -193,12 +195,13 @@ func (c *Client) send(o *Op, q request) (response, []byte) {
 		defer time.AfterFunc(time.Duration(c.patience()*1e9), cancel).Stop()
 		r = r.WithContext(ctx)
 	}
-	freezes := c.freezes.Load()
+	freezes, outages := c.freezes.Load(), c.outages.Load()
 	access := cmp.Or(c.original, c)
 	doubts := access.doubts.Load()
-	o.Via, o.Punctual = c.Name, c.punctual
+	o.Via, o.Punctual, o.By = c.Name, c.punctual, c.by
+	o.Old = c.by != nil && cmp.Or(c.program, program) != os.Getenv("KEYROUTE")
 	o.Start = c.record.now()
-	reply, err := web.Do(r)
+	reply, err := cmp.Or(c.web, web).Do(r)
 	var data []byte
 	if err == nil && (!q.stream || reply.StatusCode/100 != 2) {
 		data, err = io.ReadAll(reply.Body)
@@ -207,8 +210,13 @@ func (c *Client) send(o *Op, q request) (response, []byte) {
 	o.End = c.record.now()
 	o.Slow = o.Slow || freezes%2 == 1 || freezes != c.freezes.Load()
 	o.Unsure = doubts%2 == 1 || doubts != access.doubts.Load()
+	o.Struck = outages%2 == 1 || outages != c.outages.Load() || outages > 0 && errors.Is(err, syscall.ECONNREFUSED)
 	if err != nil {
 		o.Code = "Broken"
+		// A slow request that fails after its head may leave the element unclosed, and break the connection.
+		if len(data) > 0 && errors.Is(err, io.ErrUnexpectedEOF) && o.readError(append(data, "</Error>"...), 200) {
+			return response{}, nil
+		}
 		if errors.Is(err, syscall.ECONNREFUSED) && o.End-o.Start < 0.05 {
 			o.Code = "NotRunning"
 		} else if errors.Is(err, context.Canceled) {
@@ -223,17 +231,24 @@ func (c *Client) send(o *Op, q request) (response, []byte) {
 	o.Status = reply.StatusCode
 	o.Code = reply.Header.Get("X-Amz-Error-Code")
 	o.Message = reply.Header.Get("X-Amz-Error-Message")
+	o.readError(data, reply.StatusCode)
+	return response{reply.Header, reply.ContentLength, reply.Body}, data
+}
+
+// readError takes the outcome from a body, if that is an Error. A slow request can have one inside its 200.
+func (o *Op) readError(body []byte, status int) bool {
 	var failure struct {
 		XMLName       xml.Name `xml:"Error"`
 		Code, Message string
 	}
-	if xml.Unmarshal(data, &failure) == nil {
-		o.Code, o.Message = failure.Code, failure.Message
-		if o.Status == 200 { // a slow request can fail after its head
-			o.Status = cmp.Or(statusOfCode[o.Code], 500)
-		}
+	if xml.Unmarshal(body, &failure) != nil {
+		return false
 	}
-	return response{reply.Header, reply.ContentLength, reply.Body}, data
+	o.Status, o.Code, o.Message = status, failure.Code, failure.Message
+	if status == 200 {
+		o.Status = cmp.Or(statusOfCode[o.Code], 500)
+	}
+	return true
 }
 
 func (c *Client) done(o *Op) *Op {

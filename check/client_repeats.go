@@ -25,6 +25,7 @@ func (c *Client) twin() *Client {
 		Node:     c.Node,
 		record:   c.record,
 		want:     c.want,
+		by:       c.by,
 		original: cmp.Or(c.original, c),
 		keyID:    c.keyID,
 		secret:   c.secret,

@@ -31,7 +31,7 @@ func (n *Node) api(method, path string) ([]byte, error) {
 	defer cancel()
 	r, _ := http.NewRequestWithContext(ctx, method, control.URL+path, nil)
 	r.Header.Set("Authorization", "Bearer "+control.Token)
-	reply, err := web.Do(r)
+	reply, err := cmp.Or(n.web, web).Do(r)
 	if err != nil {
 		return nil, err
 	}
@@ -61,6 +61,9 @@ func (c *Coop) try(n *Node, args ...string) (string, error) {
 	defer cancel()
 	began := c.now()
 	cmd := exec.CommandContext(ctx, cmp.Or(n.program, program), append(args, "--dir", n.dir)...)
+	if n.namespace != "" {
+		cmd = exec.CommandContext(ctx, "nsenter", append([]string{"--net=" + n.namespace}, cmd.Args...)...)
+	}
 	if slices.Contains(args, "resume") {
 		cmd.Stdin = strings.NewReader("no\n")
 	}

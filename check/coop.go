@@ -2,25 +2,25 @@
 
 package main
 
-// Founding a cooperative, and running its processes.
+// Founding a cooperative.
 
 import (
 	"cmp"
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"net/http"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 )
 
-const accessID, accessSecret = "checker", "checker-secret-key"
+// The S3 key of every gateway.
+var accessID, accessSecret = "checker", "checker-secret-key"
 
 type object = map[string]any
 
@@ -28,16 +28,23 @@ type object = map[string]any
 type Node struct {
 	Name, Member, Home string // only a host has a home
 
-	dir, ip, s3 string
-	disk        string // where its own file system is mounted, if it has one
+	dir, ip, s3 string // it has no directory if it is on another machine
+	log         string
+	web         *http.Client // if it has another than the usual
+	lab         *lab         // if it is in one
+	namespace   string       // its network, in the lab
+	disk        string       // where its own file system is mounted, if it has one
 	skew        time.Duration
 	punctual    bool         // its clock is right, and so are the laptops'
 	program     string       // if it runs another than the rest
 	freezes     atomic.Int64 // odd while it is frozen
+	outages     atomic.Int64 // odd from its being ended until it is started again
 	busy        atomic.Bool  // a fault has it, or it is lost
 	lost        atomic.Bool
 
 	mu      sync.Mutex
+	running bool
+	deaf    bool // its lid is closed
 	process *os.Process
 	exited  chan struct{}
 	ending  *atomic.Bool
@@ -57,6 +64,9 @@ type Shape struct {
 	awake        int    // the first so many homes have a laptop that never sleeps
 	rightClocks  bool   // on the hosts
 	versions     bool   // the load has versions and locks
+	bystanders   int    // further members, m0 and so on, each with a device
+	lab          string // the file in homes/ by which the lab makes the cooperative, in place of all the above
+	strict       bool   // even an answer that promises nothing must be plain: see judgePlainness
 	large        bool   // the load has objects that spread over volumes, and their copies
 }
 
@@ -65,6 +75,7 @@ type Coop struct {
 	*Record
 	*Verdict
 	Shape
+	ground   ground
 	dir, out string
 	random   *rand.Rand
 	phrases  map[string]string
@@ -74,6 +85,7 @@ type Coop struct {
 	nodes    []*Node
 	owners   []*Client
 	guests   []*Client
+	keptBy   sync.Map // a bucket that is not the owner's, to the client of the member whose it is
 	cutting  sync.Mutex
 	faulting sync.WaitGroup
 
@@ -102,6 +114,10 @@ func (c *Coop) newNode(name, member, home string) *Node {
 		Home:   home,
 		dir:    filepath.Join(c.dir, name, "node"),
 		ip:     fmt.Sprintf("127.%d.0.1", len(c.nodes)+1),
+		log:    filepath.Join(c.out, name+".log"),
+	}
+	if c.strict {
+		n.web = freshConnections("")
 	}
 	n.skew = []time.Duration{0, -50, 7, 900}[len(c.nodes)%4] * time.Hour
 	if home == "" {
@@ -154,6 +170,24 @@ func (c *Coop) owner() *Client {
 	}
 }
 
+// ownerOf gives a client of the member whose bucket it is.
+func (c *Coop) ownerOf(bucket string) *Client {
+	if g, ok := c.keptBy.Load(bucket); ok {
+		return g.(*Client)
+	}
+	return c.owner()
+}
+
+// rivals are three of the owner's gateways at most, so that the orders of their requests stay few.
+func (c *Coop) rivals() []*Client {
+	all := slices.Clone(c.owners)
+	for len(all) > 3 {
+		i := rand.IntN(len(all))
+		all = slices.Delete(all, i, i+1)
+	}
+	return all
+}
+
 // desk is the owner's gateway whose clock is right.
 func (c *Coop) desk() *Client {
 	return c.owners[slices.IndexFunc(c.owners, func(g *Client) bool { return g.punctual })]
@@ -173,15 +207,8 @@ func (c *Coop) config(n *Node) object {
 		"s3":            n.s3,
 		"clock_offset":  n.skew.String(),
 	}
-	day := fmt.Sprint(c.generation, "s")
 	if c.generation > 0 {
-		config["timers"] = object{
-			"generation":    day,
-			"collect_grace": day,
-			"repair_wait":   "60s",
-			"reconcile":     "30s",
-			"scrub":         "60s",
-		}
+		config["timers"] = c.timers()
 	}
 	for i := range c.awake {
 		if n.Name == fmt.Sprint("h", i) {
@@ -198,8 +225,18 @@ func (c *Coop) config(n *Node) object {
 	return config
 }
 
+// timers are short enough for collection and repair to run, if the scene has a generation.
+func (c *Coop) timers() object {
+	if c.generation == 0 {
+		return nil
+	}
+	day := fmt.Sprint(c.generation, "s")
+	return object{"generation": day, "collect_grace": day, "repair_wait": "60s", "reconcile": "30s", "scrub": "60s"}
+}
+
 // found provisions the cooperative, and starts its hosts and gateways.
 func (c *Coop) found() {
+	c.ground = loopback{c}
 	members := []object{{"name": "owner"}, {"name": "writer"}, {"name": "reader"}}
 	homes := []string{}
 	for i := range c.homes {
@@ -219,6 +256,11 @@ func (c *Coop) found() {
 	c.guests = []*Client{
 		{Node: c.newNode("writer", "writer", ""), record: c.Record},
 		{Node: c.newNode("reader", "reader", ""), record: c.Record, want: 403},
+	}
+	for i := range c.bystanders {
+		name := fmt.Sprint("m", i)
+		members = append(members, object{"name": name})
+		c.newNode(name, name, "")
 	}
 	var nodes []object
 	for _, n := range c.nodes {
@@ -287,92 +329,5 @@ func (c *Coop) phrase(member string) string {
 	return path
 }
 
-func (c *Coop) start(nodes ...*Node) {
-	for _, n := range nodes {
-		n.mu.Lock()
-		if n.process == nil {
-			if *reboots {
-				n.reboot()
-			}
-			log, err := os.OpenFile(filepath.Join(c.out, n.Name+".log"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)
-			must(err)
-			cmd := exec.Command(cmp.Or(n.program, program), "run", "--dir", n.dir)
-			delay := pick(200, 400)
-			if *slow && (n.Name == "h0" || n.Name == "h3") { // with -D the node keeps its own process id
-				cmd = exec.Command(
-					"strace",
-					append(
-						[]string{
-							"-D",
-							"-f",
-							"-qq",
-							"--seccomp-bpf",
-							"-o",
-							"/dev/null",
-							"-e",
-							"trace=fdatasync",
-							"-e",
-							fmt.Sprintf("inject=fdatasync:delay_enter=%dms", delay),
-						},
-						cmd.Args...)...)
-			}
-			cmd.Stderr = log
-			cmd.Env = append(os.Environ(), "GOMAXPROCS=2")
-			cmd.SysProcAttr = &syscall.SysProcAttr{Setsid: true} // or a shell that exits would hang up on frozen nodes
-			must(cmd.Start())
-			log.Close()
-			exited := make(chan struct{})
-			ending := new(atomic.Bool)
-			n.process, n.exited, n.ending = cmd.Process, exited, ending
-			go func() {
-				if err := cmd.Wait(); !ending.Load() {
-					c.say("%s ended by itself: %v", n.Name, err)
-					c.fail("P35 no process ends by itself", fmt.Sprintf("%s at %.1f s: %v", n.Name, c.now(), err))
-				}
-				close(exited)
-			}()
-		}
-		n.mu.Unlock()
-	}
-}
-
-func (c *Coop) up(nodes ...*Node) {
-	c.start(nodes...)
-	for _, n := range nodes {
-		c.need(n.Name+" finds the mesh", 90, func() bool {
-			_, err := n.api("GET", "/v1/ready")
-			return err == nil
-		})
-	}
-}
-
-// stop signals all the nodes at once, and waits for them to end.
-func (c *Coop) stop(signal syscall.Signal, nodes ...*Node) {
-	parallel(nodes, len(nodes), func(n *Node) {
-		n.mu.Lock()
-		defer n.mu.Unlock()
-		if n.process != nil {
-			n.ending.Store(true)
-			n.signal(signal)
-			if n.freezes.Load()%2 == 1 {
-				n.signal(syscall.SIGCONT)
-				n.freezes.Add(1)
-			}
-			<-n.exited
-			_, _ = syscall.Wait4(-n.process.Pid, nil, 0, nil) // an upgraded node has left a child
-			n.process = nil
-		}
-	})
-}
-
 // earlier says whether a release that has no conditional writes may still be running.
 func (c *Coop) earlier() bool { return program != os.Getenv("KEYROUTE") }
-
-// signal also reaches the child in which an upgraded node runs. A request to stop is for the node to pass on.
-func (n *Node) signal(signal syscall.Signal) {
-	if signal == syscall.SIGTERM {
-		_ = n.process.Signal(signal)
-		return
-	}
-	_ = syscall.Kill(-n.process.Pid, signal)
-}

@@ -12,30 +12,6 @@ import (
 	"time"
 )
 
-func (c *Coop) freeze(nodes ...*Node) {
-	for _, n := range nodes {
-		n.mu.Lock()
-		if n.process != nil && n.freezes.Load()%2 == 0 {
-			n.freezes.Add(1)
-			n.signal(syscall.SIGSTOP)
-			c.fault("freeze", n.Name)
-		}
-		n.mu.Unlock()
-	}
-}
-
-func (c *Coop) thaw(nodes ...*Node) {
-	for _, n := range nodes {
-		n.mu.Lock()
-		if n.process != nil && n.freezes.Load()%2 == 1 {
-			n.signal(syscall.SIGCONT)
-			n.freezes.Add(1)
-			c.add(&Op{Kind: "FAULT", Code: "thaw", Via: n.Name, Start: c.now(), End: c.now()})
-		}
-		n.mu.Unlock()
-	}
-}
-
 // stutter stops every node for up to 150 ms, over and over. On loopback all seats would otherwise hear of a write at
 // once.
 func (c *Coop) stutter() {
@@ -145,11 +121,6 @@ func (c *Coop) bed(h *Node) (wake func()) {
 			c.start(h)
 		}
 	}
-	c.freeze(h)
-	table := "lid" + h.Name // a closed laptop gets no packets
-	filter(table, "meta l4proto udp ip daddr "+h.ip+" drop; ")
-	return func() {
-		unfilter(table)
-		c.thaw(h)
-	}
+	c.closeLids(h)
+	return func() { c.thaw(h) }
 }

@@ -5,13 +5,16 @@ package main
 // Faults of disks and of the power.
 
 import (
+	"bytes"
 	"crypto/sha256"
 	"encoding/hex"
 	"fmt"
 	"io/fs"
 	"math/rand/v2"
 	"os"
+	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -66,6 +69,49 @@ func ioctl(f *os.File, request uintptr, flags uint32) error {
 	}
 	return nil
 }
+
+// harmDisk makes a host's own file system "hung", "dead", "read-only", "full" or "rotten".
+func (c *Coop) harmDisk(h *Node, harm string) {
+	c.fault(harm+" disk", h.Name)
+	switch harm {
+	case "hung":
+		must(h.ioctl(freezeDisk))
+	case "dead":
+		must(h.ioctl(shutDown))
+	case "read-only": // as after an error
+		shell("mount", "-o", "remount,errors=remount-ro", h.disk)
+		device, err := exec.Command("findmnt", "-n", "--output=SOURCE", "--types=ext4", "--mountpoint", h.disk).Output()
+		must(err)
+		name := filepath.Base(strings.TrimSpace(string(device)))
+		must(os.WriteFile(filepath.Join("/sys/fs/ext4", name, "trigger_fs_error"), []byte("check"), 0))
+	case "full":
+		h.fill()
+	case "rotten":
+		for _, part := range []string{"blocks", "spares", "index"} {
+			rot(filepath.Join(h.dir, part))
+		}
+	}
+}
+
+// healDisk ends the harm, with a restart where that takes one.
+func (c *Coop) healDisk(h *Node, harm string) {
+	switch harm {
+	case "hung":
+		must(h.ioctl(thawDisk))
+	case "full":
+		must(os.Remove(h.ballast()))
+	default:
+		c.stop(syscall.SIGKILL, h)
+		shell("umount", h.disk)
+		h.mount()
+		c.up(h)
+	}
+}
+
+func (n *Node) ballast() string { return filepath.Join(n.disk, "ballast") }
+
+// fill takes all the free space of a host's own file system. The command fails once it has.
+func (n *Node) fill() { _ = exec.Command("fallocate", "-l", "2G", n.ballast()).Run() }
 
 var rebooted atomic.Int64
 
@@ -173,16 +219,41 @@ func (c *Coop) mangle(h *Node) {
 // rot flips a bit in every 40 KiB or so of every file.
 func rot(dir string) {
 	_ = filepath.WalkDir(dir, func(path string, _ fs.DirEntry, _ error) error {
-		if f, err := os.OpenFile(path, os.O_RDWR, 0); err == nil {
-			info, _ := f.Stat()
+		if info, err := os.Stat(path); err == nil && !info.IsDir() {
 			for i := int64(0); i < info.Size(); i += 40 << 10 {
-				at := rand.Int64N(info.Size())
-				b := []byte{0}
-				_, _ = f.ReadAt(b, at)
-				_, _ = f.WriteAt([]byte{b[0] ^ 4}, at)
+				flip(path, rand.Int64N(info.Size()))
 			}
-			f.Close()
 		}
 		return nil
 	})
+}
+
+// flip spoils one byte, unless the host has removed the file.
+func flip(path string, at int64) {
+	if f, err := os.OpenFile(path, os.O_RDWR, 0); err == nil {
+		b := []byte{0}
+		_, _ = f.ReadAt(b, at)
+		_, _ = f.WriteAt([]byte{b[0] ^ 4}, at)
+		f.Close()
+	}
+}
+
+// garble flips five bits in a host's index, and one in its roster and in some lists of blocks. It skips stretches of
+// zeros, which nothing may be using.
+func (c *Coop) garble(h *Node) {
+	const stretch = 64
+	index := filepath.Join(h.dir, "index", "index.db")
+	rosters, _ := filepath.Glob(filepath.Join(h.dir, "roster*"))
+	lists, _ := filepath.Glob(filepath.Join(h.dir, "blocks", "?0", "catalogue*"))
+	for _, path := range slices.Concat(slices.Repeat([]string{index}, 5), rosters, lists) {
+		data, _ := os.ReadFile(path)
+		used := only(upTo(len(data)/stretch), func(i int) bool {
+			return !bytes.Equal(data[i*stretch:][:stretch], make([]byte, stretch))
+		})
+		if len(used) > 0 {
+			flip(path, int64(pick(used...)*stretch+rand.IntN(stretch)))
+			c.count("bits flipped in an index, a roster or a list of blocks", 1)
+		}
+	}
+	c.fault("garbled disk", h.Name)
 }

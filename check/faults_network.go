@@ -2,40 +2,14 @@
 
 package main
 
-// Faults of the network.
+// Faults of the network on loopback.
 
 import (
 	"fmt"
 	"math/rand/v2"
 	"slices"
-	"strings"
 	"sync/atomic"
 )
-
-// cut drops the mesh's packets from the side to all others, and back too unless it is one-way. mend ends that.
-func (c *Coop) cut(side []*Node, way string) (mend func()) {
-	c.cutting.Lock()
-	var ips, names []string
-	for _, n := range side {
-		ips = append(ips, n.ip)
-		names = append(names, n.Name)
-	}
-	set := "{" + strings.Join(ips, ",") + "}"
-	rules := ""
-	if way != "deaf" {
-		rules += "meta l4proto udp ip saddr " + set + " ip daddr != " + set + " drop; "
-	}
-	if way != "mute" {
-		rules += "meta l4proto udp ip daddr " + set + " ip saddr != " + set + " drop; "
-	}
-	filter("cut", rules)
-	c.fault("cut "+way, strings.Join(names, ","))
-	return func() {
-		unfilter("cut")
-		c.add(&Op{Kind: "FAULT", Code: "mend", Start: c.now(), End: c.now()})
-		c.cutting.Unlock()
-	}
-}
 
 // tangle keeps dropping all packets, or all large ones, on a changing set of one-way paths. So who reaches whom is not
 // transitive.

@@ -25,7 +25,8 @@ func judge(v *Verdict, ops []*Op) {
 			judgeReply(v, o)
 		}
 	}
-	ops = judgeRepeats(v, ops)
+	judgePlainness(v, ops)
+	ops = judgeRepeats(v, judgeRights(v, ops))
 	judgeUploads(v, ops)
 	judgeVersions(v, ops)
 	judgeConsent(v, ops)
@@ -67,6 +68,7 @@ func judgeReply(v *Verdict, o *Op) {
 	case o.Want != 0 && o.ok():
 		v.fail("P46 a forbidden request is refused", "", o)
 	case o.Status == 403 && (o.Kind == "V-DELETE" || o.Kind == "V-LOCK"): // judgeVersions has these
+	case o.By != nil && (o.Status == 403 || o.Kind == "FIND-BUCKET" && o.ok()): // judgeRights has these
 	case o.Status == 403 && o.Want != 403 && !o.Unsure:
 		v.fail("P46 an allowed request gets no 403", "", o)
 	case o.Code == "NoSuchBucket" && !race && !o.Unsure,
@@ -86,6 +88,71 @@ func judgeReply(v *Verdict, o *Op) {
 	// Each block that is stored counts as progress.
 	if !o.Slow && o.End-o.Start > answerLimit*float64(1+o.Size>>20) && !completes && !o.ok() {
 		v.fail("P26 a request without progress gets 503 after 45 s", fmt.Sprintf("%.1f s", o.End-o.Start), o)
+	}
+}
+
+// The events that tell the judge how much a record's scene allows.
+const strictRecord, disksFull, disksFree = "the scene is strict", "disks are full", "disks have room"
+
+// judgePlainness checks what only some scenes demand, as their gateways are disturbed in no unrecorded way and their
+// load is within capacity. Every request is then answered within a minute, and with a status that the manual gives.
+func judgePlainness(v *Verdict, ops []*Op) {
+	if !slices.ContainsFunc(ops, func(o *Op) bool { return o.Code == strictRecord }) {
+		return
+	}
+	for _, o := range ops {
+		moves := o.Size > 1<<20 || o.FromKey != ""
+		switch {
+		case o.Kind == "FAULT", o.Struck, o.Code == "HungUp", o.Kind == "DAMAGED-PUT":
+		case o.End-o.Start > 60 && !o.Slow && !moves && o.Kind != "V-LIST":
+			v.fail("P26 a gateway answers or refuses within a minute", "", o)
+		case o.Status == 0 && o.Size == 0 && !o.Slow: // the refusal of a body may close the connection first
+			v.fail("P28 a sound gateway does not hang up", "", o)
+		case o.Status != 0 && !mayGet(o):
+			v.fail("P28 a request gets only a status that the manual gives it", "", o)
+		}
+	}
+}
+
+// mayGet says whether a status can be right for some request of this kind. Other judges say whether it is.
+func mayGet(o *Op) bool {
+	ofVersions := strings.HasPrefix(o.Kind, "V-")
+	switch o.Status {
+	case 200, 204, 206, 400, 403, 503, 507:
+		return true
+	case 304:
+		return o.Kind == "LOOK"
+	case 404:
+		plainWrite := slices.Contains([]string{"PUT", "DELETE", "BATCH-DELETE", "LIST"}, o.Kind) && o.If == 0
+		return !plainWrite || o.Code == "NoSuchBucket"
+	case 405:
+		return ofVersions
+	case 409:
+		return o.If != 0 || o.Attempts > 1 || strings.HasSuffix(o.Kind, "-BUCKET") || o.Kind == "COMPLETE" && o.Upload != ""
+	case 412:
+		return o.If != 0
+	case 416:
+		return o.Kind == "RANGE"
+	}
+	return false
+}
+
+// judgeRoom is for cooperatives without a small quota. It allows a 507 only while disks are full.
+func judgeRoom(v *Verdict, ops []*Op) {
+	from := never
+	var spans [][2]float64
+	for _, o := range ops {
+		if o.Code == disksFull {
+			from = o.Start
+		} else if o.Code == disksFree {
+			spans, from = append(spans, [2]float64{from, o.End}), never
+		}
+	}
+	spans = append(spans, [2]float64{from, never})
+	for _, o := range ops {
+		if o.Status == 507 && !slices.ContainsFunc(spans, func(s [2]float64) bool { return s[0] < o.End && o.Start < s[1] }) {
+			v.fail("P42 only a full quota or full disks give 507", "", o)
+		}
 	}
 }
 

@@ -7,6 +7,7 @@ package main
 import (
 	"fmt"
 	"slices"
+	"time"
 
 	"github.com/anishathalye/porcupine"
 )
@@ -15,6 +16,9 @@ import (
 type bucketState struct {
 	exists  bool
 	content [2]int64
+	// The latest starts of acknowledged changes to the bucket and to each key. A change that had failed by then is void.
+	changed float64
+	written [2]float64
 }
 
 func raceKey(i int) string { return fmt.Sprint(marker, i) }
@@ -48,12 +52,36 @@ func (s bucketState) step(o *Op) []any {
 		o.Kind == "LIST" && o.Page != nil && s.content[slot] != o.Page.Objects[o.Key]:
 		return nil
 	}
-	if !o.ok() && o.Status/100 != 4 {
+	latest := s.changed
+	if isWrite(o) {
+		latest = s.written[slot]
+	}
+	switch {
+	case unanswered(o) && latest > o.End:
+		return []any{s}
+	case unanswered(o):
 		return []any{s, after}
-	} else if code != o.Code {
+	case code != o.Code:
 		return nil
+	case o.ok() && isWrite(o):
+		after.written[slot] = max(latest, o.Start)
+	case o.ok() && o.Kind == "MAKE-BUCKET":
+		after.changed = max(latest, o.Start)
+	case o.ok() && o.Kind == "DELETE-BUCKET":
+		after.changed = max(latest, o.Start)
+		after.written = [2]float64{max(s.written[0], o.Start), max(s.written[1], o.Start)}
 	}
 	return []any{after}
+}
+
+// perKey splits a listing, which is no snapshot, into a read of each key.
+func perKey(o *Op) []*Op {
+	if o.Kind != "LIST" || !o.ok() {
+		return []*Op{o}
+	}
+	first, second := *o, *o
+	first.Key, second.Key = raceKey(0), raceKey(1)
+	return []*Op{&first, &second}
 }
 
 // judgeRace demands one order for everything that was done to a bucket.
@@ -68,7 +96,9 @@ func judgeRace(v *Verdict, requests []*Op) {
 				continue
 			}
 		}
-		ops = append(ops, porcupine.Operation{Input: o, Call: nanos(o.Start), Return: nanos(end)})
+		for _, step := range perKey(o) {
+			ops = append(ops, porcupine.Operation{Input: step, Call: nanos(o.Start), Return: nanos(end)})
+		}
 	}
 	model := porcupine.NondeterministicModel{
 		Init: func() []any { return []any{bucketState{}} },
@@ -79,7 +109,7 @@ func judgeRace(v *Verdict, requests []*Op) {
 			slices.Clone(ops),
 			func(o porcupine.Operation) bool { return o.Call > nanos(until) },
 		)
-		return porcupine.CheckOperationsTimeout(model.ToModel(), early, searchTime)
+		return porcupine.CheckOperationsTimeout(model.ToModel(), early, time.Minute)
 	}
 	switch legal(never) {
 	case porcupine.Illegal:
@@ -94,7 +124,7 @@ func judgeRace(v *Verdict, requests []*Op) {
 			"no order explains these",
 			requests[max(0, n-14):min(len(requests), n+2)]...)
 	case porcupine.Unknown:
-		v.count("racing buckets on which the search timed out", 1)
+		v.fail("P9 P21 making and deleting a bucket is atomic", "no order was found in a minute", requests[0])
 	default:
 		v.count("racing buckets searched in full", 1)
 	}

@@ -97,6 +97,12 @@ func (l *Load) end() {
 // load starts every kind of request. think is the mean pause of each client.
 func (c *Coop) load(think float64) *Load {
 	l := &Load{Coop: c}
+	l.usual(think)
+	return l
+}
+
+func (l *Load) usual(think float64) {
+	c := l.Coop
 	for _, g := range c.owners {
 		l.repeat(5, think, func() { l.step(g, buckets[skewed(len(buckets))]) })
 	}
@@ -144,7 +150,6 @@ func (c *Coop) load(think float64) *Load {
 	if *wide {
 		l.more(think)
 	}
-	return l
 }
 
 func (l *Load) step(g *Client, bucket string) {
@@ -213,10 +218,10 @@ func (l *Load) step(g *Client, bucket string) {
 // race makes, deletes and uses one new bucket from all gateways at once.
 func (l *Load) race() {
 	bucket := fmt.Sprint(racePrefix, marker, next())
-	rivals := l.owners
+	rivals := l.rivals()
 	var guest sync.WaitGroup
-	writer := l.guests[0]
-	if rand.IntN(3) == 0 && !writer.unsure() && rivals[0].makeBucket(bucket).ok() {
+	if rand.IntN(3) == 0 && len(l.guests) > 0 && !l.guests[0].unsure() && rivals[0].makeBucket(bucket).ok() {
+		writer := l.guests[0]
 		code, _ := l.try(rivals[0].Node, "bucket", "share", bucket, writer.Member, "--write")
 		if accepted, err := l.try(writer.Node, "bucket", "accept", code); err == nil {
 			g := &Client{Node: writer.Node, record: l.Record}

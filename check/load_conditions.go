@@ -7,7 +7,6 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
-	"slices"
 )
 
 // An Op's If is a content, or one of these.
@@ -53,8 +52,8 @@ func (c *Client) swap(kind, bucket, key string, condition int64, repeats int) *O
 func (l *Load) contest() {
 	bucket := pick(album, pick(buckets...))
 	key := fmt.Sprint(swapPrefix, marker, next())
-	rivals := slices.Clone(l.owners)
-	if bucket == album {
+	rivals := l.rivals()
+	if bucket == album && len(l.guests) > 0 {
 		rivals = append(rivals, l.guests[0])
 	}
 	plain := pick(0, 2, 5)

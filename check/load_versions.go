@@ -54,7 +54,7 @@ func (l *Load) versionRace() { l.raceIn(pick(vaults...)) }
 // raceIn has all gateways work on one new key, for few enough requests that every order can be tried.
 func (l *Load) raceIn(bucket string) {
 	key := fmt.Sprint(marker, next(), ".txt")
-	rivals := slices.Clone(l.owners)
+	rivals := l.rivals()
 	if bucket == vaults[0] {
 		rivals = append(rivals, l.guests[0])
 	}

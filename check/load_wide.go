@@ -125,7 +125,7 @@ func (l *Load) more(think float64) {
 // uploadRace carries one upload through all gateways at once. Completes race each other, parts, lists and aborts.
 func (l *Load) uploadRace() {
 	bucket := buckets[skewed(len(buckets))]
-	through := l.owners
+	through := l.rivals()
 	if bucket == album {
 		through = append(slices.Clone(through), l.guests[0])
 	}

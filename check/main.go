@@ -13,7 +13,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
-	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 )
@@ -32,9 +32,14 @@ func main() {
 		fmt.Println(strings.Join(playable(), "\n"))
 		return
 	case *inside != "":
-		os.Exit(play(flag.Arg(0)))
+		os.Exit(play(*inside, flag.Args()))
 	case program == "":
 		must(fmt.Errorf("set KEYROUTE to the path of the program"))
+	case *attached != "" || *watched != "":
+		dir, err := os.MkdirTemp("", "promises-")
+		must(err)
+		fmt.Println("== the record will be in", dir)
+		os.Exit(play(dir, flag.Args()))
 	}
 	names := flag.Args()
 	status := 0
@@ -51,7 +56,7 @@ func main() {
 func playable() (names []string) {
 	for _, s := range scenes {
 		lacks := func(variable string) bool { return variable != "" && os.Getenv(variable) == "" }
-		if !lacks(s.shape.release) && !lacks(s.shape.needs) {
+		if !lacks(s.shape.release) && !lacks(s.shape.needs) && (s.shape.lab == "" || !lacks("KEYROUTE_LAB")) {
 			names = append(names, s.name)
 		}
 	}
@@ -60,8 +65,8 @@ func playable() (names []string) {
 
 // isolate plays a scene with a network, mounts and process ids of its own, so that nothing can leave it or outlast it.
 func isolate(name string) int {
-	if !slices.ContainsFunc(scenes, func(s scene) bool { return s.name == name }) {
-		must(fmt.Errorf("there is no scene %q", name))
+	if s := sceneNamed(name); !slices.Contains(playable(), name) {
+		must(fmt.Errorf("%s needs a program in %s", name, cmp.Or(s.shape.release, s.shape.needs, "KEYROUTE_LAB")))
 	}
 	dir, err := os.MkdirTemp("", "promises-"+name+"-")
 	must(err)
@@ -93,57 +98,62 @@ var abort = func(err error) {
 	os.Exit(2)
 }
 
-func play(name string) int {
-	shell("ip", "link", "set", "lo", "up")
-	s := scenes[slices.IndexFunc(scenes, func(s scene) bool { return s.name == name })]
+func sceneNamed(name string) scene {
+	i := slices.IndexFunc(scenes, func(s scene) bool { return s.name == name })
+	if i < 0 {
+		must(fmt.Errorf("there is no scene %q", name))
+	}
+	return scenes[i]
+}
+
+// chosen gives the scenes for one cooperative. Only in the lab can that be several, or have been started by another.
+func chosen(names []string) (list []scene) {
+	if *watched != "" {
+		return []scene{{"watch", Shape{}, watch}}
+	}
+	for _, name := range names {
+		s := sceneNamed(name)
+		if *attached != "" && s.shape.lab == "" {
+			must(fmt.Errorf("%s is no scene for the lab", name))
+		}
+		if s.shape.lab != "" && (*lag || *slow) {
+			must(fmt.Errorf("-lag and -slow work only on loopback, and %s is in the lab", name))
+		}
+		list = append(list, s)
+	}
+	if len(list) == 0 {
+		must(fmt.Errorf("name the scenes to play"))
+	}
+	return list
+}
+
+func play(out string, names []string) int {
+	list := chosen(names)
 	c := &Coop{
 		Record:  &Record{began: time.Now()},
 		Verdict: newVerdict(),
-		Shape:   s.shape,
-		out:     *inside,
-		dir:     filepath.Join(*inside, "nodes"),
+		Shape:   list[0].shape,
+		out:     out,
+		dir:     filepath.Join(out, "nodes"),
 		random:  rand.New(rand.NewPCG(*seed, 0)),
 	}
 	c.generation = max(0, cmp.Or(*generation, c.generation))
 	c.homes = cmp.Or(*founding, c.homes)
 	c.versions = c.versions || *versioned
 	c.large = c.large || *largeToo
+	c.strict = c.strict || c.lab != ""
 	starved := watchProcessors()
-	conclude := sync.OnceFunc(func() {
-		for _, n := range c.hosts() {
-			if n.disk != "" {
-				_ = n.ioctl(thawDisk)
-			}
-		}
-		fmt.Println(starved())
-		ops := c.all()
-		c.stop(syscall.SIGKILL, c.where(func(*Node) bool { return true })...)
-		c.searchAll()
-		must(saveRecord(filepath.Join(c.out, "record.jsonl.gz"), ops))
-		judge(c.Verdict, ops)
-		for _, o := range ops {
-			if o.Status == 507 && c.quotaGB == 0 {
-				c.fail("P42 only a full quota or full disks give 507", "", o)
-			}
-		}
-		c.count("notes erased by reboots", int(rebooted.Load()))
-		summarize(ops)
-		c.print()
-	})
+	var concluding atomic.Bool
 	abort = func(err error) {
 		fmt.Println("cannot go on:", err)
-		conclude()
+		if concluding.CompareAndSwap(false, true) {
+			c.conclude(starved())
+		} else {
+			sleep(60) // for a verdict that is under way
+		}
 		os.Exit(2)
 	}
-	must(os.Mkdir(c.dir, 0o700))
-	if !*onDisk {
-		shell("mount", "-t", "tmpfs", "-o", "size=8G", "nodes", c.dir)
-	}
-	shell("mount", "-t", "tmpfs", "memory", "/dev/shm")
-	if c.release != "" {
-		program = os.Getenv(c.release)
-	}
-	c.found()
+	c.assemble()
 	c.stock()
 	if c.release == "" {
 		c.learnHomes()
@@ -154,9 +164,65 @@ func play(name string) int {
 	if *slow {
 		go c.flicker()
 	}
-	s.play(c)
-	conclude()
+	for _, s := range list {
+		s.play(c)
+	}
+	concluding.Store(true)
+	c.conclude(starved())
 	return min(1, len(c.broken))
+}
+
+// assemble founds the cooperative, or joins the one that the flags name.
+func (c *Coop) assemble() {
+	if c.release != "" {
+		program = os.Getenv(c.release)
+	}
+	if *watched != "" {
+		c.adoptGateways(strings.Split(*watched, ","))
+		return
+	}
+	if *attached != "" {
+		c.attach(*attached)
+		return
+	}
+	shell("ip", "link", "set", "lo", "up")
+	must(os.Mkdir(c.dir, 0o700))
+	if !*onDisk {
+		shell("mount", "-t", "tmpfs", "-o", "size=8G", "nodes", c.dir)
+	}
+	shell("mount", "-t", "tmpfs", "memory", "/dev/shm")
+	if c.lab != "" {
+		c.attach(c.startLab())
+	} else {
+		c.found()
+	}
+}
+
+// conclude saves the record, searches the disks, and prints the verdict.
+func (c *Coop) conclude(processors string) {
+	for _, n := range c.where(func(n *Node) bool { return n.disk != "" }) {
+		_ = n.ioctl(thawDisk)
+	}
+	fmt.Println(processors)
+	if c.strict {
+		c.fault(strictRecord, "")
+	}
+	ops := c.all()
+	must(saveRecord(filepath.Join(c.out, "record.jsonl.gz"), ops))
+	if _, own := c.ground.(loopback); own {
+		c.stop(syscall.SIGKILL, c.where(func(*Node) bool { return true })...)
+	}
+	c.searchAll()
+	judge(c.Verdict, ops)
+	if c.quotaGB == 0 {
+		judgeRoom(c.Verdict, ops)
+	}
+	if l, ok := c.ground.(*lab); ok {
+		l.conclude()
+	}
+	c.count("notes erased by reboots", int(rebooted.Load()))
+	summarize(ops)
+	c.print()
 }
 
 func summarize(ops []*Op) {

@@ -51,9 +51,14 @@ type Op struct {
 	Bypass   bool     `json:"bypass,omitempty"`   // the owner asks to pass over governance, or to end a hold
 	Versions []Listed `json:"versions,omitempty"` // what a listing of one key's versions showed
 
+	By    []string `json:"by,omitempty"`    // all whose rights it needs, the grantee first
+	Old   bool     `json:"old,omitempty"`   // such a request went through an earlier release
+	Grant *Grant   `json:"grant,omitempty"` // the change of a right that this event is
+
 	Want   int    `json:"want,omitempty"`   // the status by which this request must be refused
 	Unsure bool   `json:"unsure,omitempty"` // access is changing, so 403 and success are both right
 	Slow   bool   `json:"slow,omitempty"`   // the client or the gateway was stalled, so no bound on time applies
+	Struck bool   `json:"struck,omitempty"` // the gateway was ended, or had not yet begun to listen again
 	Cut    bool   `json:"cut,omitempty"`    // the body broke off, and did not pretend to be whole
 	Wrong  string `json:"wrong,omitempty"`  // what was wrong with the reply in itself
 }

@@ -22,6 +22,8 @@ var (
 		"settle":        fmt.Sprint(7*day, "s"),
 	}
 	repairTimers = object{"repair_wait": "60s", "reconcile": "30s"}
+
+	small, large = Shape{lab: "small"}, Shape{lab: "town"}
 )
 
 var scenes = []scene{
@@ -96,4 +98,41 @@ var scenes = []scene{
 	{"undo", Shape{homes: 6, generation: 20, rightClocks: true}, undo},
 	{"successor", Shape{homes: 6, generation: 5}, successor},
 	{"keepers-word", Shape{homes: 3}, keepersWord},
+
+	{"access", Shape{homes: 7, strict: true}, access},
+	{"access-upgrade", Shape{homes: 7, strict: true, release: "KEYROUTE_OLD"}, access},
+	{"own-quota", Shape{homes: 6, diskGB: 3, quotaGB: 0.3, strict: true}, ownQuota},
+	{"brim", Shape{homes: 6, diskGB: 0.3, strict: true}, brim},
+	{"meeting", Shape{homes: 7, bystanders: 3, strict: true}, meeting},
+	{"farewell", Shape{homes: 6, strict: true}, farewell},
+	{"third-home-lost", Shape{homes: 3, strict: true}, thirdHomeLost},
+	{"spreading", Shape{homes: 3, strict: true, settings: object{"timers": object{"generation": "32m"}}}, spreading},
+
+	{"lab-upgrade", Shape{lab: "small", release: "KEYROUTE_OLD"}, inLab(labUpgrade)},
+	{"lab-bedtime", small, inLab(bedtime)},
+	{"lab-storm", small, inLab(labStorm)},
+	{"lab-buckets", small, inLab(labBuckets)},
+	{"lab-album", small, inLab(labStorm, withAlbum)},
+	{"lab-conditions", small, inLab(labStorm, withContests)},
+	{"lab-repeats", Shape{lab: "small", versions: true}, inLab(labStorm, withRepeats)},
+	{"lab-empty-disk", small, inLab(lostDisk("empty disk", 1))},
+	{"lab-old-disk", small, inLab(lostDisk("old disk", 1))},
+	{"lab-tangle", small, inLab(lostDisk("old disk", 2), withAlbum, withRaces)},
+	{"lab-full-disk", small, fullDisks},
+	{"lab-sick-disk", small, inLab(spoiltDisk)},
+	{"lab-sound-disk", small, failingDisk("")},
+	{"lab-hung-disk", small, failingDisk("hung")},
+	{"lab-dead-disk", small, failingDisk("dead")},
+	{"lab-read-only-disk", small, failingDisk("read-only")},
+	{"lab-garbled-disk", small, inLab(garbledDisk)},
+	{"lab-flaky-disk", small, flakyDisk},
+	{"lab-power-cut", small, inLab(blackouts)},
+	{"lab-attack", small, inLab(attack)},
+	{"lab-one-home", small, inLab(oneHome)},
+	{"lab-copies-asleep", small, inLab(copiesAsleep)},
+	{"lab-spares", small, inLab(spares)},
+	{"lab-dark-home", small, inLab(darkHome)},
+	{"lab-night", large, inLab(labNight{spans: 3, pace: steadily}.play)},
+	{"lab-bad-night", large, inLab(labNight{spans: 3, pace: steadily, bad: true}.play, withAlbum, withRaces)},
+	{"lab-long-night", large, inLab(labNight{6, slowingDown, true, true}.play, withAlbum, withRaces)},
 }

@@ -207,27 +207,11 @@ func roster(c *Coop) {
 	end()
 	c.recover(l)
 
-	fresh := &Client{Node: c.newNode("recovered", "owner", ""), record: c.Record}
 	for _, g := range c.owners {
 		g.lost.Store(true)
 		c.stop(syscall.SIGKILL, g.Node)
 	}
-	c.run(
-		fresh.Node,
-		"recover",
-		"--device",
-		fresh.Name,
-		"--listen",
-		fresh.ip+":7475",
-		"--s3",
-		fresh.s3,
-		"--phrase-file",
-		c.phrase("owner"),
-		c.run(c.node("h0"), "ticket"),
-	)
-	c.adopt(fresh.Node)
-	c.up(fresh.Node)
-	c.fault("recover from the phrase", fresh.Name)
+	fresh := &Client{Node: c.recoverDevice("recovered", "owner", c.node("h0")), record: c.Record}
 	c.owners = []*Client{fresh}
 	fresh.setUnsure(true)
 	c.need("the recovered device is admitted", 60, func() bool { return fresh.findBucket(album).ok() })
@@ -236,4 +220,15 @@ func roster(c *Coop) {
 		fresh.findBucket(b)
 	}
 	c.finish(l)
+}
+
+// recoverDevice makes and starts a member's new device from the phrase, and from another node's ticket.
+func (c *Coop) recoverDevice(name, member string, helper *Node) *Node {
+	n := c.newNode(name, member, "")
+	addresses := []string{"recover", "--device", name, "--listen", n.ip + ":7475", "--s3", n.s3}
+	c.run(n, append(addresses, "--phrase-file", c.phrase(member), c.run(helper, "ticket"))...)
+	c.adopt(n)
+	c.up(n)
+	c.fault("recover from the phrase", name)
+	return n
 }

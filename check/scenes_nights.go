@@ -42,10 +42,8 @@ func asleep(c *Coop) {
 	}
 	for i := range 9 {
 		o := c.owners[i%3].read(pick("GET", "RANGE"), album, key, 10, 100, nil)
-		c.count("reads of an object whose copies all sleep", 1)
-		if o.Status != 503 || o.End-o.Start > 15 {
-			c.fail("P25 sleeping copies give 503 within 15 s", "", o)
-		} else if i == 0 {
+		c.demandRefusal("P25 sleeping copies give 503 within 15 s", 15, o)
+		if i == 0 {
 			c.say("%v", o)
 		}
 	}

@@ -27,37 +27,14 @@ func sickDisk(harm string) func(*Coop) {
 		) // the device that will ask is busy
 		sleep(5)
 		began := c.now()
-		ballast := filepath.Join(victim.disk, "ballast")
-		c.fault(harm+" disk", victim.Name)
-		switch harm {
-		case "hung":
-			must(victim.ioctl(freezeDisk))
-		case "dead":
-			must(victim.ioctl(shutDown))
-		case "full":
-			_ = exec.Command("fallocate", "-l", "2G", ballast).Run() // fails once it has taken everything
-		case "rotten":
-			for _, part := range []string{"blocks", "spares", "index"} {
-				rot(filepath.Join(victim.dir, part))
-			}
-		}
+		c.harmDisk(victim, harm)
 		if harm == "hung" || harm == "dead" {
 			c.demandNamed(victim)
 		}
 		sleep(began + 45 - c.now())
 		l.end()
 		c.demandNoRefusal("P33 one sick disk fails no request", began)
-		switch harm {
-		case "hung":
-			must(victim.ioctl(thawDisk))
-		case "full":
-			must(os.Remove(ballast))
-		default:
-			c.stop(syscall.SIGKILL, victim)
-			shell("umount", victim.disk)
-			victim.mount()
-			c.up(victim)
-		}
+		c.healDisk(victim, harm)
 		c.finish(l)
 	}
 }
@@ -78,10 +55,11 @@ func (c *Coop) demandNamed(victim *Node) {
 		out, _ := c.try(c.owners[0].Node, "status", "--json")
 		_ = json.Unmarshal([]byte(out), &status)
 		for _, home := range status.Homes {
-			l := home.Laptops[0]
-			if l.Name == victim.Name && l != shown {
-				shown = l
-				c.say("status shows %+v", shown)
+			for _, l := range home.Laptops {
+				if l.Name == victim.Name && l != shown {
+					shown = l
+					c.say("status shows %+v", shown)
+				}
 			}
 		}
 		return shown.Fault != "" && c.now() > began+40 // and goes on saying so

@@ -10,11 +10,13 @@ import (
 	"strings"
 )
 
-// fill stores objects until ten in a row get 507.
-func (c *Coop) fill() (keys []string) {
+func (c *Coop) fill() (keys []string) { return c.fillBucket(buckets[1]) }
+
+// fillBucket stores objects until ten in a row get 507.
+func (c *Coop) fillBucket(bucket string) (keys []string) {
 	for refused, end := 0, c.now()+200; refused < 10; {
 		key := freshKey()
-		o := c.owner().put(buckets[1], key, 1_000_000)
+		o := c.ownerOf(bucket).put(bucket, key, pack)
 		if o.ok() {
 			keys = append(keys, key)
 			refused = 0

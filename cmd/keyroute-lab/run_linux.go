@@ -7,9 +7,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
 
@@ -165,6 +167,11 @@ type upCmd struct {
 	Nodes   string `default:"nodes.json" type:"path" help:"The file that describes the cooperative. It appears once all is ready."`
 	Preload bool   `help:"Store the workload's data sets first."`
 	Members bool   `help:"Give each gateway a member of its own, who is a guest in the others' shared buckets."`
+	Guests  uint8  `help:"Give only so many gateways a member of their own. The checker needs 2."`
+
+	Shards      []string `placeholder:"HOST:PORT" help:"Every machine of the cooperative, in the same order on each."`
+	Shard       int      `help:"This machine's place in --shards, from 0. Shard 0 has the file, and steers the others."`
+	AnyMachines bool     `help:"Go on even if a machine is much slower than the others, or too far from them."`
 }
 
 func (c *upCmd) Run(ctx context.Context) error {
@@ -172,17 +179,19 @@ func (c *upCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	opts.Members = c.Members
+	opts.Members, opts.Guests = c.Members, int(c.Guests)
+	opts.Shards, opts.Shard, opts.AnyMachines = c.Shards, c.Shard, c.AnyMachines
 	return steer.Hold(ctx, w, opts, c.Preload, c.Nodes)
 }
 
 type doCmd struct {
-	Action string   `arg:"" enum:"list,sleep,wake,stop,kill,wipe,start,restart,crash,await,shape,unshape,partition,heal,nat_reset,cross_traffic" help:"One of ${enum}."`
+	Action string   `arg:"" enum:"list,sleep,freeze,wake,stop,kill,wipe,start,restart,crash,await,shape,unshape,partition,heal,nat_reset,cross_traffic,attack,seats,blocks,search" help:"One of ${enum}."`
 	On     []string `arg:"" optional:"" help:"Names of nodes or homes, or all."`
 	Nodes  string   `default:"nodes.json" type:"existingfile" help:"The file that up wrote."`
 	Mbit   float64  `help:"The rate of cross_traffic. Zero ends it."`
 	OneWay bool     `help:"A partition loses only what the named homes send."`
 	Binary string   `type:"existingfile" help:"What start and restart run from now on."`
+	Text   string   `help:"What search looks for."`
 }
 
 func (c *doCmd) Run(ctx context.Context) error {
@@ -190,7 +199,12 @@ func (c *doCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	listing, err = listing.Do(ctx, steer.Action{Do: c.Action, On: c.On, Mbit: c.Mbit, OneWay: c.OneWay, Binary: c.Binary})
+	listing, err = listing.Do(ctx, steer.Action{Do: c.Action, On: c.On, Mbit: c.Mbit, OneWay: c.OneWay, Binary: c.Binary, Text: c.Text})
+	for _, name := range slices.Sorted(maps.Keys(listing.Found)) {
+		for _, line := range listing.Found[name] {
+			fmt.Println(name, line)
+		}
+	}
 	if c.Action == "list" {
 		for _, n := range listing.Nodes {
 			fmt.Printf("%-6s %-8s %-5s %-19s %-8s %s\n", n.Name, n.Role, n.Home, n.NAT, n.State, n.Namespace)

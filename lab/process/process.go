@@ -1,7 +1,7 @@
 //go:build unix
 
-// Package process runs one node as a child process. The lab, its drills, the witness and the end-to-end
-// tests all start, freeze and end nodes through it.
+// Package process runs one node as a child process. The lab, its drills and the end-to-end tests
+// all start, freeze and end nodes through it.
 package process
 
 import (

@@ -2,9 +2,11 @@ package run
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"net/netip"
 	"slices"
+	"sync"
 	"time"
 
 	"keyroute.example/keyroute/lab/history"
@@ -71,4 +73,25 @@ func (l *Lab) stage(e workload.Event) Stage {
 		s.Hosts = append(s.Hosts, Host{l.Net.Namespace(id), l.topology.LocalAddr(id)})
 	}
 	return s
+}
+
+// PlayAttacks plays all the workload's attacks at once, each for its length, and returns what they got away with.
+func (l *Lab) PlayAttacks(ctx context.Context) (violations []history.Violation, err error) {
+	if len(l.attacks) == 0 {
+		return nil, errors.New("the workload has no attack")
+	}
+	var mu sync.Mutex
+	err = Each(l.Plan.Events, len(l.Plan.Events), func(e workload.Event) error {
+		if _, isAttack := l.attacks[e.Index]; !isAttack || e.End {
+			return nil
+		}
+		ctx, cancel := context.WithTimeout(ctx, (e.Fault.Until - e.Fault.At).Duration())
+		defer cancel()
+		outcome, err := l.opts.Attacks[e.Fault.Do].Run(ctx, l.stage(e))
+		mu.Lock()
+		defer mu.Unlock()
+		violations = append(violations, outcome.Violations...)
+		return err
+	})
+	return violations, err
 }

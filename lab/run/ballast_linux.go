@@ -10,7 +10,6 @@ import (
 	"syscall"
 
 	"keyroute.example/keyroute/lab/ballast"
-	"keyroute.example/keyroute/lab/workload"
 )
 
 // plant gives this machine's laptops their share of a full store's index.
@@ -40,7 +39,7 @@ func (k keyroute) ballastOrder() ballast.Order {
 	p := k.Plan
 	order := ballast.Order{Seed: p.Secret("ballast"), Records: k.opts.Records * len(p.Laptops)}
 	writer := func(device int) ballast.Writer {
-		return ballast.Writer{Member: p.Secret("member", k.memberOf(device)), Device: k.DeviceSeed(device)}
+		return ballast.Writer{Member: p.Secret("member", k.MemberOf(device)), Device: k.DeviceSeed(device)}
 	}
 	for _, device := range p.Laptops {
 		laptop := ballast.Laptop{Seed: k.DeviceSeed(device)}
@@ -56,16 +55,4 @@ func (k keyroute) ballastOrder() ballast.Order {
 		order.Records = max(order.Records-b.Planted, 0)
 	}
 	return order
-}
-
-// memberOf names the member who owns a device.
-func (k keyroute) memberOf(device int) string {
-	d := k.Plan.Devices[device]
-	switch {
-	case d.Role == workload.Laptop:
-		return "m-" + k.Plan.Homes[d.Home].Name
-	case k.opts.Members:
-		return "m-" + d.Name
-	}
-	return soleUser
 }

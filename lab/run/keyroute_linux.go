@@ -10,6 +10,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"reflect"
+	"slices"
 	"strings"
 	"time"
 
@@ -84,7 +85,7 @@ func (k keyroute) founding() (object, error) {
 		}
 		seed := k.DeviceSeed(i)
 		node := object{"name": d.Name, "seed": hex.EncodeToString(seed[:]), "config": settings, "skip": k.byDevice[i] == nil}
-		node["member"] = k.memberOf(i)
+		node["member"] = k.MemberOf(i)
 		if d.Role == workload.Laptop {
 			node["home"], node["capacity_gb"] = p.Homes[d.Home].Name, d.DiskGB
 			if k.declaresRoom() {
@@ -92,8 +93,8 @@ func (k keyroute) founding() (object, error) {
 			}
 		} else {
 			node["s3_keys"] = []object{{"id": k.AccessKey, "secret": k.SecretKey}}
-			if k.opts.Members {
-				members = append(members, member(k.memberOf(i)))
+			if k.MemberOf(i) != soleUser {
+				members = append(members, member(k.MemberOf(i)))
 			}
 		}
 		nodes = append(nodes, node)
@@ -103,6 +104,29 @@ func (k keyroute) founding() (object, error) {
 		plan["quota_gb"] = realQuotaGB
 	}
 	return plan, nil
+}
+
+// MemberOf names the member who owns a device.
+func (l *Lab) MemberOf(device int) string {
+	d := l.Plan.Devices[device]
+	switch {
+	case d.Role == workload.Laptop:
+		return "m-" + l.Plan.Homes[d.Home].Name
+	case l.opts.Members || l.isGuest(device):
+		return "m-" + d.Name
+	}
+	return soleUser
+}
+
+// isGuest picks the last gateways of the first machine.
+func (l *Lab) isGuest(gateway int) bool {
+	if l.opts.Guests == 0 {
+		return false
+	}
+	near := slices.DeleteFunc(slices.Clone(l.Plan.Gateways), func(g int) bool {
+		return l.topology.Homes[l.Plan.Devices[g].Home].Machine != 0
+	})
+	return slices.Contains(near[max(0, len(near)-l.opts.Guests):], gateway)
 }
 
 // declaresRoom reports whether laptops offer only their scaled room. A host's index counts against its offer, and a
@@ -216,6 +240,11 @@ func writeJSON(path string, v any) error {
 		return err
 	}
 	return safefile.Write(path, append(data, '\n'), 0o600)
+}
+
+// Seats returns a host's own account of its seats, as JSON.
+func (n *Node) Seats(ctx context.Context) ([]byte, error) {
+	return n.control(ctx, controlTimeout, "/v1/seats", nil)
 }
 
 // Scrape reads a Keyroute node's metrics.

@@ -130,7 +130,7 @@ func (l *Lab) open(ctx context.Context) (context.Context, error) {
 	}
 	l.began = time.Now()
 	described, _ := json.Marshal([]any{
-		l.Plan.Workload, l.system.name(), o.Set, o.Env, o.NoAudit, o.Members, len(o.Shards), l.conditions(),
+		l.Plan.Workload, l.system.name(), o.Set, o.Env, o.NoAudit, o.Members, o.Guests, len(o.Shards), l.conditions(),
 	})
 	if l.group, ctx, err = shard.Join(ctx, shard.Config{Index: o.Shard, Addrs: o.Shards, Fingerprint: sha256.Sum256(described)}); err != nil {
 		return nil, err
@@ -215,10 +215,6 @@ func (l *Lab) start(ctx context.Context) (err error) {
 			l.Nodes, l.byDevice[d] = append(l.Nodes, n), n
 			if n.Role == workload.Gateway {
 				gateways[d] = n.DialS3
-			} else if l.opts.OwnDisk != nil && l.opts.OwnDisk(d) {
-				if err := n.mountDisk(); err != nil {
-					return err
-				}
 			}
 		}
 	}
@@ -312,6 +308,16 @@ func (l *Lab) Close(failure error) {
 
 // Scratch is a directory that is removed with the run.
 func (l *Lab) Scratch() string { return l.scratch.dir }
+
+// Machines joins the machines of the run.
+func (l *Lab) Machines() *shard.Group { return l.group }
+
+// Crashes describes this machine's processes that have ended by themselves.
+func (l *Lab) Crashes() []string {
+	l.mu.Lock()
+	defer l.mu.Unlock()
+	return slices.Clone(l.crashes)
+}
 
 // ID is a device's place in the emulated network.
 func (l *Lab) ID(device int) netem.ID { return l.ids[device] }

@@ -130,7 +130,17 @@ func (n *Node) watch(p *process.Process) {
 // Sleep closes the lid: the process freezes without notice, and its packets vanish.
 func (n *Node) Sleep() { n.setLid(Awake, Asleep, syscall.SIGSTOP) }
 
-// Wake opens the lid.
+// Freeze stops the process, but not its packets: they wait in its socket, and are stale when it wakes.
+func (n *Node) Freeze() {
+	n.mu.Lock()
+	defer n.mu.Unlock()
+	if n.state == Awake {
+		n.state = Asleep
+		n.process.Signal(syscall.SIGSTOP)
+	}
+}
+
+// Wake opens the lid, or ends a freeze.
 func (n *Node) Wake() { n.setLid(Asleep, Awake, syscall.SIGCONT) }
 
 func (n *Node) setLid(from, to State, signal syscall.Signal) {
@@ -200,10 +210,7 @@ func (n *Node) end(signal syscall.Signal) {
 }
 
 // Wipe kills the node and leaves it only what it was provisioned with, as if its disk were new.
-func (n *Node) Wipe() error { return n.restore(n.lab.pristine(n)) }
-
-// restore kills the node, and replaces its files by those of a directory.
-func (n *Node) restore(from string) error {
+func (n *Node) Wipe() error {
 	n.Kill()
 	entries, _ := os.ReadDir(n.Dir) // the directory itself may be a mount point, or gone
 	for _, entry := range entries {
@@ -211,7 +218,7 @@ func (n *Node) restore(from string) error {
 			return err
 		}
 	}
-	return copyDir(n.Dir, from)
+	return copyDir(n.Dir, n.lab.pristine(n))
 }
 
 // pristine is where a node's provisioned files are kept.

@@ -20,6 +20,8 @@ type Options struct {
 	Env []string
 	// Members makes each gateway a different member, where the program can share a bucket with them all.
 	Members bool
+	// Guests is how many of the first machine's gateways are members of their own, though Members is not set.
+	Guests int
 	// Attacks carry out the attack faults, by the fault's "do".
 	Attacks map[string]Attack
 
@@ -35,9 +37,6 @@ type Options struct {
 	Day    time.Duration
 	// KnownHabits gives each laptop the diary of three such nights, without playing them.
 	KnownHabits bool
-
-	// OwnDisk, if set, picks the laptops that get a file system of their own, which can be filled.
-	OwnDisk func(device int) bool
 
 	// Routers is the number of router threads; zero chooses by the number of devices.
 	Routers int

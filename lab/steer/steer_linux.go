@@ -31,6 +31,10 @@ type Listing struct {
 	Region    string       `json:"Region"`
 	Buckets   []string     `json:"buckets"` // that were preloaded
 	Nodes     []ListedNode `json:"nodes"`
+	// Crashes describes the processes that have ended by themselves.
+	Crashes []string `json:"crashes,omitempty"`
+	// Found is the answer to a query, by node, or the violations that an attack has brought about, by kind.
+	Found map[string][]string `json:"found,omitempty"`
 }
 
 // ListedNode is one device. Its endpoints are inside its namespace.
@@ -38,6 +42,7 @@ type ListedNode struct {
 	Name      string        `json:"name"`
 	Role      workload.Role `json:"role"`
 	Home      string        `json:"home"`
+	Member    string        `json:"member"`
 	NAT       string        `json:"nat"`
 	Key       identity.Key  `json:"key"`
 	State     run.State     `json:"state"`
@@ -60,6 +65,7 @@ type Action struct {
 	Mbit   float64  `json:"mbit,omitempty"`    // of cross_traffic; zero ends it
 	OneWay bool     `json:"one_way,omitempty"` // a partition loses only what the named homes send
 	Binary string   `json:"binary,omitempty"`  // what start and restart run from now on
+	Text   string   `json:"text,omitempty"`    // what search looks for
 }
 
 // held is a lab that other programs steer.
@@ -67,20 +73,32 @@ type held struct {
 	*run.Lab
 	path    string
 	listing Listing
+	life    context.Context
+	turn    sync.Mutex // held while the machines carry out one action
 
 	mu    sync.Mutex
 	heals []func()
 }
 
-// Hold starts a cooperative on this machine, shapes it, describes it in a file and keeps it open until ctx ends.
+// Hold starts a cooperative, shapes it, describes it in a file and keeps it open until ctx ends.
+// On several machines, only the first has that file. Of the workload's faults only the attacks stay, for the action.
 func Hold(ctx context.Context, w *workload.Workload, opts run.Options, preload bool, path string) error {
 	opts.Adjust.NoFaults = true
+	attacks := slices.DeleteFunc(slices.Clone(w.Faults), func(f workload.Fault) bool { return opts.Attacks[f.Do] == nil })
+	w, err := w.Adjust(opts.Adjust)
+	if err != nil {
+		return err
+	}
+	if opts.Garage == "" {
+		w.Faults = attacks
+	}
+	opts.Adjust = workload.Options{FullStore: opts.Adjust.FullStore}
 	l, ctx, err := run.Open(ctx, w, opts)
 	if err != nil {
 		return err
 	}
 	defer l.Close(nil)
-	h := &held{Lab: l, path: path, listing: Listing{
+	h := &held{Lab: l, life: ctx, path: path, listing: Listing{
 		Socket: filepath.Join(l.Scratch(), "lab.sock"), AccessKey: l.AccessKey, SecretKey: l.SecretKey, Region: run.Region,
 	}}
 	if preload {
@@ -92,13 +110,16 @@ func Hold(ctx context.Context, w *workload.Workload, opts run.Options, preload b
 		}
 	}
 	l.Net.Shape(true)
+	if opts.Shard > 0 {
+		return l.Urgently(h.follow)
+	}
 	listener, err := (&net.ListenConfig{}).Listen(ctx, "unix", h.listing.Socket)
 	if err != nil {
 		return err
 	}
 	server := &http.Server{Handler: h, ReadHeaderTimeout: 10 * time.Second}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
-	if _, err := h.list(); err != nil {
+	if _, err := h.do(Action{Do: "list"}); err != nil {
 		return err
 	}
 	defer func() { _ = os.Remove(path) }()
@@ -109,14 +130,26 @@ func Hold(ctx context.Context, w *workload.Workload, opts run.Options, preload b
 	return nil
 }
 
-// list brings the file up to date.
-func (h *held) list() (Listing, error) {
+// do carries out an action, and brings the file up to date.
+func (h *held) do(a Action) (Listing, error) {
+	listing, err := h.everywhere(a)
+	if err != nil || len(listing.Nodes) < len(h.Plan.Devices) {
+		return listing, err
+	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	listing, traffic := h.listing, h.Net.Stats().Devices
+	data, _ := json.MarshalIndent(listing, "", " ") // plain data always encodes
+	return listing, safefile.Write(h.path, append(data, '\n'), 0o600)
+}
+
+// describe lists this machine's nodes.
+func (h *held) describe() (nodes []ListedNode) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	traffic := h.Net.Stats().Devices
 	for _, n := range h.Nodes {
 		listed := ListedNode{
-			Name: n.Name, Role: n.Role, Home: h.Plan.Homes[n.Home].Name, NAT: string(h.NAT(n.Home)),
+			Name: n.Name, Role: n.Role, Home: h.Plan.Homes[n.Home].Name, Member: h.MemberOf(n.Index), NAT: string(h.NAT(n.Home)),
 			Key: identity.FromSeed(h.DeviceSeed(n.Index)).Key(), State: n.State(), PID: n.PID(), Dir: n.Dir, Log: n.Log, Argv: n.Argv,
 			Namespace: n.Namespace.Path(), Public: h.PublicAddr(n.Index).String(), Control: "http://" + run.ControlAddr,
 			SentBytes: traffic[h.ID(n.Index)].UpBytes,
@@ -124,37 +157,36 @@ func (h *held) list() (Listing, error) {
 		if n.Role == workload.Gateway {
 			listed.S3 = "http://" + run.S3Addr
 		}
-		listing.Nodes = append(listing.Nodes, listed)
+		nodes = append(nodes, listed)
 	}
-	data, _ := json.MarshalIndent(listing, "", " ") // plain data always encodes
-	return listing, safefile.Write(h.path, append(data, '\n'), 0o600)
+	return nodes
 }
 
 func (h *held) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	var a Action
+	var listing Listing
 	body, err := io.ReadAll(io.LimitReader(r.Body, 1<<20))
 	if err == nil {
 		err = config.DecodeJSON(body, &a)
 	}
 	if err == nil {
-		err = h.act(r.Context(), a)
+		listing, err = h.do(a)
 	}
-	listing, listErr := h.list()
-	if err = errors.Join(err, listErr); err != nil {
+	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
 		return
 	}
 	_ = json.NewEncoder(w).Encode(listing)
 }
 
+// resolve gives those of the named nodes that are on this machine, and the homes of them all.
 func (h *held) resolve(names []string) (nodes []*run.Node, homes []int, err error) {
+	named := map[int]bool{}
 	for _, name := range names {
 		found := false
-		for _, n := range h.Nodes {
-			if name == "all" || name == n.Name || name == h.Plan.Homes[n.Home].Name {
-				if found = true; !slices.Contains(nodes, n) {
-					nodes, homes = append(nodes, n), append(homes, n.Home)
-				}
+		for i, d := range h.Plan.Devices {
+			if name == "all" || name == d.Name || name == h.Plan.Homes[d.Home].Name {
+				found, named[i], homes = true, true, append(homes, d.Home)
 			}
 		}
 		if !found {
@@ -162,6 +194,7 @@ func (h *held) resolve(names []string) (nodes []*run.Node, homes []int, err erro
 		}
 	}
 	slices.Sort(homes)
+	nodes = slices.DeleteFunc(slices.Clone(h.Nodes), func(n *run.Node) bool { return !named[n.Index] })
 	return nodes, slices.Compact(homes), nil
 }
 
@@ -170,11 +203,20 @@ func (h *held) act(ctx context.Context, a Action) error {
 	if err != nil {
 		return err
 	}
-	if len(nodes) == 0 && !slices.Contains([]string{"list", "shape", "unshape", "heal"}, a.Do) {
+	if len(homes) == 0 && !slices.Contains([]string{"list", "shape", "unshape", "heal"}, a.Do) {
 		return fmt.Errorf("%q needs the names of nodes or homes, or \"all\"", a.Do)
 	}
 	if a.Do == "await" {
 		return h.AwaitReady(ctx, nodes)
+	}
+	simple := map[string]func(*run.Node){
+		"sleep": (*run.Node).Sleep, "freeze": (*run.Node).Freeze, "wake": (*run.Node).Wake, "stop": (*run.Node).Stop, "kill": (*run.Node).Kill,
+	}
+	if do := simple[a.Do]; do != nil { // without the lock, as a stop may take ten seconds
+		return run.Each(nodes, 64, func(n *run.Node) error {
+			do(n)
+			return nil
+		})
 	}
 	h.mu.Lock()
 	defer h.mu.Unlock()
@@ -183,14 +225,8 @@ func (h *held) act(ctx context.Context, a Action) error {
 			n.Argv = append([]string{a.Binary}, n.Argv[1:]...)
 		}
 	}
-	simple := map[string]func(*run.Node){"sleep": (*run.Node).Sleep, "wake": (*run.Node).Wake, "stop": (*run.Node).Stop, "kill": (*run.Node).Kill}
 	switch a.Do {
 	case "list":
-	case "sleep", "wake", "stop", "kill":
-		return run.Each(nodes, 64, func(n *run.Node) error {
-			simple[a.Do](n)
-			return nil
-		})
 	case "wipe":
 		return run.Each(nodes, 16, (*run.Node).Wipe)
 	case "start":
