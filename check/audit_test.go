@@ -52,7 +52,7 @@ func TestABlockInOneHomeIsNamed(t *testing.T) {
 }
 
 func TestPlantedFaultsOfSeatsAreNamed(t *testing.T) {
-	sound := seat{Records: 1, Seats: []string{"11111111", "22222222"}, Serving: true, Digest: "a"}
+	sound := seat{Epoch: 4, Records: 1, Seats: []string{"11111111", "22222222"}, Serving: true, Digest: "a"}
 	for _, p := range []struct {
 		what, promise string
 		discord       bool
@@ -61,6 +61,8 @@ func TestPlantedFaultsOfSeatsAreNamed(t *testing.T) {
 		{"nothing", "", false, func(*Coop, *seat) {}},
 		{"other records", "", true, func(_ *Coop, s *seat) { s.Digest = "b" }},
 		{"a seat that does not serve", "", true, func(_ *Coop, s *seat) { s.Serving = false }},
+		{"an old epoch", "", true, func(_ *Coop, s *seat) { s.Epoch-- }},
+		{"a silent seat", "", true, func(_ *Coop, s *seat) { *s = seat{Partition: 9} }},
 		{"one home", "P1 ", false, func(c *Coop, _ *seat) {
 			c.homeOf = map[string]string{"11111111": "a", "22222222": "a"}
 		}},

@@ -108,6 +108,8 @@ func (c *Client) fetch(o *Op, q request, from, length int, stall func()) *Op {
 		o.Wrong = "an ETag or metadata that nobody wrote"
 	case reply.Header.Get("Content-Disposition") != padding(o.Write):
 		o.Wrong = "another write's headers"
+	case (o.Status == 206) != (o.Kind == "RANGE") && what.size > 0:
+		o.Wrong = "a range for the whole, or the whole for a range"
 	case reply.ContentLength != int64(length):
 		o.Wrong = fmt.Sprintf("a length of %d, not %d", reply.ContentLength, length)
 	case o.Status == 206 && reply.Header.Get("Content-Range") != span:

@@ -31,6 +31,7 @@ func judge(v *Verdict, ops []*Op) {
 	judgeVersions(v, ops)
 	judgeConsent(v, ops)
 	judgeSelfCopies(v, ops)
+	judgeFailedCopies(v, ops)
 	for _, o := range derive(ops) {
 		if o.Kind != "FAULT" {
 			buckets[o.Bucket] = append(buckets[o.Bucket], o)

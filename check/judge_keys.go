@@ -334,6 +334,28 @@ func searchKey(v *Verdict, name string, h *history) {
 	}
 }
 
+// judgeFailedCopies demands that a copy which failed, and yet shows, has what some write gave its source.
+func judgeFailedCopies(v *Verdict, ops []*Op) {
+	type held struct {
+		bucket, key string
+		content     int64
+	}
+	given := map[held]bool{}
+	copies := map[int64]*Op{}
+	for _, o := range only(ops, isWrite) {
+		given[held{o.Bucket, o.Key, o.Content}] = true
+		if o.Kind == "COPY" && o.Content == anyContent {
+			copies[o.Write] = o
+		}
+	}
+	for _, read := range only(ops, func(o *Op) bool { return isRead(o) && o.ok() && copies[o.Write] != nil }) {
+		o := copies[read.Write]
+		if !given[held{o.FromBucket, o.FromKey, read.Content}] && !given[held{o.FromBucket, o.FromKey, anyContent}] {
+			v.fail("P23 a copy has what its source had", "", o, read)
+		}
+	}
+}
+
 // judgeSelfCopies names a change of metadata that brought back contents which an acknowledged PUT had replaced.
 func judgeSelfCopies(v *Verdict, ops []*Op) {
 	puts := map[[2]string][]*Op{}

@@ -47,6 +47,13 @@ func TestPlantedPlaintextIsFound(t *testing.T) {
 	if search(leak, marker) == "" {
 		t.Error("it was missed")
 	}
+	c := emptyCoop()
+	h := &Node{Home: "a", dir: filepath.Dir(leak)}
+	os.WriteFile(filepath.Join(h.dir, "sealed"), []byte("nothing to see"), 0o600)
+	os.WriteFile(filepath.Join(h.dir, marker), nil, 0o600)
+	if c.searchDisk(h); len(c.broken["P44 hosts hold only ciphertext"]) != 2 {
+		t.Errorf("in a content and in a name, it found %q", c.broken)
+	}
 }
 
 // keyPlants begin at time t, when only old has been written.

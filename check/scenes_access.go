@@ -189,7 +189,7 @@ func (p *parish) requests() *Load {
 			o = g.copy(anywhere(), hotKey(rand.IntN(4)), bucket, pick(key, freshKey()))
 		case x < 90:
 			g.read(pick("GET", "GET", "GET", "GET", "HEAD", "HEAD", "HEAD", "RANGE"), bucket, key, 10, 20_000, nil)
-		case x < 98:
+		case x < 98 || g.keyID != "": // ListBuckets needs no right to any one bucket, so a limited key's is not judged
 			g.list(bucket, pick("hot/", ""), "", "", 200, 1)
 		default:
 			g.findBucket(bucket)
