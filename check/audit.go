@@ -166,7 +166,11 @@ func (c *Coop) readBack(homes int) {
 	}
 	began := c.now()
 	short := map[string]*Op{}
-	within(150, func() bool {
+	patience := 150.0
+	if c.strict {
+		patience = 120
+	}
+	within(patience, func() bool {
 		clear(short)
 		for id, o := range live.Range {
 			in := holders(c.hosts(), id.(string), time.Now())

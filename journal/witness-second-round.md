@@ -50,7 +50,7 @@ Two runs on four cores starve each other. One such run of `access` refused about
 
 ## The check on b456417
 
-All 14 parts ran with seeds 100 and 101, and the scenes at full size in two runs. [The figures](../docs/figures/witness.md) have the full-size runs. No write was lost, and no answer was wrong.
+All 14 parts ran with seeds 100 and 101, and the scenes at full size in two runs. [The figures](witness-figures.md) have the full-size runs. No write was lost, and no answer was wrong.
 **The check did not pass:**
 
 - **`growth` failed three runs of five**, with 540, 1,114 and 6,536 refusals. Two runs on e703790 passed, one of them on eight cores, and so did one of 0.2.

@@ -217,7 +217,7 @@ Where a verdict names a broken product, that was tried in a scratch copy.
 ## The check on e88b1ad
 
 Two fixes followed that check: e92f88c to the quota on copies, and e88b1ad to repair's pushes. A model that wrote neither the product nor the witness repeated
-[every run](../docs/figures/witness.md) once, with the same seeds, scenes and limits. It added the drills `loss` and `second`, as the last fix is in repair. None failed.
+[every run](witness-figures.md) once, with the same seeds, scenes and limits. It added the drills `loss` and `second`, as the last fix is in repair. None failed.
 No run aims at a quota, so they show that the fixes broke nothing else, and Go tests hold the fixes themselves.
 
 At full size `power-cut` answered 84.9% where it had 86.8%, and `old-disk` 92.2% where it had 93.8%. One run of each cannot tell that from chance.

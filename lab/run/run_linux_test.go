@@ -23,7 +23,7 @@ var (
 	room     = make(chan struct{}, 2)
 	binaries string
 	build    = sync.OnceValues(func() ([]byte, error) {
-		return exec.Command("go", "build", "-o", binaries, "../../cmd/keyroute", "../../cmd/keyroute-lab").CombinedOutput()
+		return exec.Command("go", "build", "-o", binaries, "../../cmd/keyroute", "../../cmd/keyroute-lab", "../../check").CombinedOutput()
 	})
 )
 

@@ -1,8 +1,8 @@
 # The witness: figures
 
-[The witness](../../lab/witness/README.md) has the commands, and [the journal](../../journal/witness-third-round.md) every run, the failed ones too, and each scene's figures.
+The witness has since been [merged into the checker](one-checker.md). [Its third round](witness-third-round.md) has every run, the failed ones too, and each scene's figures.
 These figures are of one whole check, **recorded in `c3b0e3f6`, and so not of the present code**. It found no broken promise, but it missed bugs that were found later. A seed does not fix the timing.
-The journal has [later runs](../../journal/witness-fourth-round.md) of `check.sh`, and [Promises](../promises.md) says how the present code is checked.
+The journal has [later runs](witness-fourth-round.md) of `check.sh`, and [Promises](../docs/promises.md) says how the present code is checked.
 
 The parts of `check.sh` ran with seeds 100 and 101, up to eight at once on one AMD EPYC VM and its one disk. Each had four cores, or eight for parts 4 and 12.
 
@@ -21,6 +21,6 @@ The parts of `check.sh` ran with seeds 100 and 101, up to eight at once on one A
 Faults cost requests. At full size `storm` left 98% of them answered, `tangle` 83%, `night` 77%, `power-cut` 73% and `bad-night` 50%. The busiest machine's processors were 81-94% busy then.
 
 At full size, a stalled, dead or read-only disk failed no request, but for seven `SlowDown` answers. `status` named it, and its blocks had three other homes within 50 s.
-The slowest small request in those scenes took 1.0 to 3.0 s, so the witness does not show the aim of one second. [Volumes](volumes.md#a-sick-disk) compares such waits with a sound disk's.
+The slowest small request in those scenes took 1.0 to 3.0 s, so the witness does not show the aim of one second. [Volumes](../docs/figures/volumes.md#a-sick-disk) compares such waits with a sound disk's.
 
 Third copies can lag after other faults. From `empty-disk` to the end of one such run, 7 to 43 blocks in tens of thousands were in only two homes. The reason is not known.
