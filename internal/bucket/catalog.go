@@ -214,6 +214,9 @@ func (b *Bucket) create(ctx context.Context, versioning Versioning) error {
 		case p.exists:
 			return ErrBucketExists
 		}
+		if p.stamp.IsZero() { // an undo may bring back an earlier life's objects
+			p.hashed = b.set.Roster != nil && b.StoresHashes()
+		}
 		p.begin()
 		p.versioning = versioning
 		return nil

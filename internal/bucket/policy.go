@@ -35,6 +35,7 @@ type policy struct {
 	versioning Versioning // which stays when the bucket is deleted, for an undo
 	fenced     bool       // it changes the versioning of a bucket that is in use; see fence.go
 	rules      RulesMark
+	hashed     bool // see Bucket.DemandsHashes; it stays when the bucket is deleted
 	policyEras
 }
 
@@ -57,6 +58,7 @@ type policyDetail struct {
 	Versioning Versioning `cbor:"20,keyasint,omitzero"`
 	Fenced     bool       `cbor:"21,keyasint,omitzero"`
 	Rules      RulesMark  `cbor:"25,keyasint,omitzero"`
+	Hashed     bool       `cbor:"30,keyasint,omitzero"`
 }
 
 func (p *policy) keyID() seal.KeyID {
@@ -222,7 +224,7 @@ func (b *Bucket) decodePolicy(record index.Record) (*policy, error) {
 	p.exists, p.keyIDs, p.due = !record.Entry.Deleted, d.KeyIDs, d.Due
 	p.link = d.Link
 	p.versioning, p.fenced = d.Versioning, d.Fenced
-	p.rules = d.Rules
+	p.rules, p.hashed = d.Rules, d.Hashed
 	if b.successor != (roster.Hash{}) { // elsewhere only a thief can have set it, and no restore would clear it
 		p.restorer = d.Restorer
 	}
@@ -267,7 +269,7 @@ func (b *Bucket) encodePolicy(p *policy) (index.Record, error) {
 		return index.Record{}, err
 	}
 	d.Name, d.Restorer, d.Versioning = name, p.restorer, p.versioning
-	d.Rules, d.Fenced = p.rules, p.fenced
+	d.Rules, d.Fenced, d.Hashed = p.rules, p.fenced, p.hashed
 	if err := b.shareKeys(&d, p.wrapTo); err != nil {
 		return index.Record{}, err
 	}

@@ -88,10 +88,8 @@ func (b *objects) mayHoldKeysOf(ctx context.Context, source *found) (bool, error
 	if source.in.ID == b.ID {
 		return true, nil
 	}
-	for _, s := range source.Detail.Segments {
-		if s.IsUnsigned() || s.Mark != b.g.mark(s.Signer) {
-			return false, nil
-		}
+	if !b.g.drew(source.Detail.Segments) {
+		return false, nil
 	}
 	private, err := source.in.PrivateAt(ctx, source.Record)
 	if err != nil || !private || !b.IsOwn() {
@@ -114,6 +112,7 @@ func (b *objects) cloneObject(ctx context.Context, source *found, c *change) (er
 	c.generation = b.Generation()
 	c.content.Summary.Guest = 0
 	c.content.Detail.Segments, err = b.clone(ctx, source.in.ID.Partition(), extents, c.generation)
+	c.content.Detail.Segments = b.vouched(c.content.Detail.Segments)
 	return err
 }
 
@@ -133,6 +132,14 @@ func (g *Gateway) CopyPart(
 	extent, isExtent := source.Of.stored.ExtentAt(source.Offset, source.Length)
 	if !isExtent || source.Of.Unsigned { // only its own ETag vouches for an unsigned object's blocks
 		return Part{}, false, nil
+	}
+	if !extent.Whole && !source.Of.stored.trustsSigners() { // it may be carried, and only its signatures are checked then
+		return Part{}, false, nil
+	}
+	if !extent.IsHashed() && !b.IsOwn() { // only the owner can vouch for it
+		if demands, err := b.DemandsHashes(ctx); demands || err != nil {
+			return Part{}, false, err
+		}
 	}
 	keepsKeys, err := b.mayHoldKeysOf(ctx, source.Of.stored)
 	if err != nil || !keepsKeys {

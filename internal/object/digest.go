@@ -7,12 +7,13 @@ import (
 	"keyroute.example/keyroute/internal/bucket/format"
 )
 
-// digester works out the MD5 of a body, and of each of its stretches.
+// digester works out the MD5 of a body and of each of its stretches, and its hashes.
 type digester struct {
 	whole     hash.Hash
 	stretch   hash.Hash // the same, during the first stretch
 	filled    int       // bytes of that stretch
 	stretches [][16]byte
+	hashes    format.Hasher
 }
 
 func newDigester() *digester {
@@ -21,6 +22,7 @@ func newDigester() *digester {
 }
 
 func (d *digester) Write(p []byte) (int, error) {
+	d.hashes.Write(p)
 	for rest := p; len(rest) > 0; {
 		if d.filled == format.Stretch {
 			d.endStretch()
@@ -44,7 +46,14 @@ func (d *digester) endStretch() {
 func (d *digester) sum() [16]byte { return [16]byte(d.whole.Sum(nil)) }
 
 // describe returns the segments of a body that has ended.
-func (d *digester) describe(s format.Segment) []format.Segment {
+func (d *digester) describe(b *objects, s format.Segment) []format.Segment {
+	switch {
+	case !b.StoresHashes():
+	case b.IsOwn():
+		s.Hashes = d.hashes.Stretches()
+	default: // other readers check a guest's upload, and finer hashes let them read less for that
+		s.Hashes = d.hashes.Blocks()
+	}
 	switch {
 	case s.Size > format.Stretch:
 		d.endStretch()
@@ -52,5 +61,5 @@ func (d *digester) describe(s format.Segment) []format.Segment {
 	case s.Stretched: // it was shorter than its bound, and a listing can describe only a plain segment
 		s.Key, s.Stretched = s.Key.Stretch(0), false
 	}
-	return format.Trimmed([]format.Segment{s})
+	return b.vouched(format.Trimmed([]format.Segment{s}))
 }

@@ -61,6 +61,7 @@ type transfers struct {
 	UploadExpiry time.Duration
 
 	member  identity.Key
+	secret  identity.Secret // the member's
 	mark    func(signer identity.Key) [8]byte
 	spare   *semaphore.Weighted
 	clones  *semaphore.Weighted
@@ -92,6 +93,7 @@ func New(cfg Config) *Gateway {
 		Blocks:       cfg.Blocks,
 		UploadExpiry: cfg.UploadExpiry,
 		member:       cfg.Member.Key(),
+		secret:       cfg.Member,
 		mark:         seal.NewMember(cfg.Member).Mark,
 		spare:        semaphore.NewWeighted(spareBlocks),
 		clones:       semaphore.NewWeighted(cloneCalls),

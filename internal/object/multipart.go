@@ -153,7 +153,7 @@ func (g *Gateway) CompleteUpload(ctx context.Context, bucketName, key, id string
 	if err := b.WritableAt(ctx, upload.Record); err != nil {
 		return Completed{}, err
 	}
-	made, err := join(parts, records[1:])
+	made, err := b.join(ctx, parts, records[1:])
 	if upload.Live {
 		// An earlier attempt at this call may have finished and removed the parts since.
 		again, err := b.read(ctx, uploadName(id, key))
@@ -198,7 +198,7 @@ type joined struct {
 }
 
 // join checks the stored parts against the request, and makes one object of them.
-func join(wanted []Part, records []*found) (*joined, error) {
+func (b *objects) join(ctx context.Context, wanted []Part, records []*found) (*joined, error) {
 	if len(records) == 0 || len(records) > MaxParts {
 		return nil, ErrInvalidPart
 	}
@@ -220,7 +220,13 @@ func join(wanted []Part, records []*found) (*joined, error) {
 		j.age = min(j.age, record.Lookup.Age)
 		j.generation = min(j.generation, record.Lookup.Generation)
 	}
-	j.Detail.Segments = format.Trimmed(j.Detail.Segments)
+	j.Detail.Segments = b.vouched(format.Trimmed(j.Detail.Segments))
+	if err := b.checkBound(ctx, j.Detail.Segments); errors.Is(err, errUnbound) {
+		return nil, fmt.Errorf("%w: a part that was copied from an older bucket can be joined only by the bucket's owner, "+
+			"and only with the owner's other parts", ErrInvalidPart)
+	} else if err != nil {
+		return nil, err
+	}
 	j.Summary.Guest = records[0].Summary.Guest
 	j.Summary.MD5, j.Summary.Parts = [16]byte(sums.Sum(nil)), uint16(len(j.parts))
 	return j, nil

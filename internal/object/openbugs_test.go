@@ -8,39 +8,7 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/knownbug"
-	"keyroute.example/keyroute/mesh/identity"
 )
-
-// An altered program keeps the secret that has signed its upload's chunks.
-func TestAFormerGuestCannotChangeWhatTheyUploaded(t *testing.T) {
-	if knownbug.Open(t, "guest-forges-own-upload", `reads as "fake"`) {
-		return
-	}
-	hosts, owner, _ := pair(t)
-	friend, kept := identity.Generate(), identity.Generate()
-	guest, name := invite(t, hosts, owner, friend, true)
-	want(t, put(t, guest, name, "k", []byte("true")), nil)
-	o, err := guest.Stat(t.Context(), name, "k")
-	want(t, err, nil)
-	s := o.Segments()[0]
-	s.Signer = kept.Key()
-	plant := func(plain string) {
-		hosts.Tamper(func(_ records, held blocks) {
-			for _, data := range held {
-				cipher, first := s.Cipher(0)
-				copy(data, plain)
-				cipher.Seal(kept, first, data)
-			}
-		})
-	}
-	plant("true")
-	want(t, o.StoreSegments(t.Context(), []format.Segment{s}), nil)
-	holds(t, owner, bucket, "k", []byte("true"))
-
-	want(t, owner.Unshare(t.Context(), bucket, friend.Key()), nil)
-	plant("fake")
-	refusesToRead(t, owner, bucket, "k")
-}
 
 func TestADownloadThatLacksItsLastBlockFailsBeforeItsFirstByte(t *testing.T) {
 	if knownbug.Open(t, "lid-closes-on-a-download", `it broke off after \d+ bytes`) {

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"io"
 	"iter"
+	"slices"
 	"sync"
 
 	"keyroute.example/keyroute/internal/block"
@@ -123,15 +124,30 @@ func (p fetched) open() ([]byte, error) {
 	return plain[p.skip : p.skip+p.keep], nil
 }
 
-// writeRange writes bytes that this version's record vouches for, through the chunks' signatures or else its ETag.
-func (f *found) writeRange(ctx context.Context, w io.Writer, offset, length int64) error {
-	switch {
-	case length == 0 || !f.isUnsigned():
-		return f.writeBlocks(ctx, w, offset, length)
-	case offset <= 0 && length == f.Summary.Size:
-		return f.writeBlocks(ctx, f.checkingETag(w), offset, length)
+// writeRange writes bytes that this version's record vouches for: through its hashes, the chunks' signatures, or else
+// its ETag.
+func (f *found) writeRange(ctx context.Context, w io.Writer, offset, length int64) (err error) {
+	offset = max(offset, 0)
+	if length == 0 {
+		return nil
 	}
-	return f.writeProven(ctx, w, max(offset, 0), length)
+	if !f.loose && !f.in.g.drew(f.Detail.Segments) { // which spares most reads of an own bucket its policy
+		if err := f.in.checkBound(ctx, f.Detail.Segments); err != nil {
+			return err
+		}
+	}
+	switch {
+	case !f.isUnsigned() || !slices.ContainsFunc(f.Detail.Segments, isUnhashed):
+		err = f.writeHashed(ctx, w, offset, length)
+	case offset == 0 && length == f.Summary.Size:
+		err = f.writeBlocks(ctx, f.checkingETag(w), offset, length)
+	default:
+		err = f.writeProven(ctx, w, f.etagClaim(), offset, length)
+	}
+	if errors.Is(err, errForged) { // the forged chunks open, so the cache has taken them
+		f.in.g.Blocks.DropCache()
+	}
+	return err
 }
 
 // writeBlocks reads blocks that this version names and no others, so it cannot mix versions.

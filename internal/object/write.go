@@ -112,7 +112,7 @@ func (u *writing) run(ctx context.Context) (_ format.Content, err error) {
 			return format.Content{}, err
 		}
 	}
-	u.content.Detail.Segments = u.digests.describe(u.segment)
+	u.content.Detail.Segments = u.digests.describe(b, u.segment)
 	if u.upload != "" {
 		return b.commitPart(ctx, u.slot, u.name, u.content, u.generation)
 	}

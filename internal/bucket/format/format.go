@@ -354,6 +354,6 @@ func AsListed(segments []Segment) []Segment {
 	}
 	only := segments[0]
 	only.SignerUnknown = !only.IsUnsigned()
-	only.Signer, only.Mark = identity.Key{}, [8]byte{}
+	only.Signer, only.Mark, only.Hashes, only.Vouch = identity.Key{}, [8]byte{}, nil, identity.Signature{}
 	return []Segment{only}
 }

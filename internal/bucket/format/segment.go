@@ -39,6 +39,10 @@ type Digests struct {
 	Signer identity.Key `cbor:"4,keyasint,omitzero"`
 	// Mark lets a member tell that a device of theirs drew the signer, and so that no guest has kept its secret.
 	Mark [8]byte `cbor:"5,keyasint,omitzero"`
+	// Hashes bind the plaintext. Uploads below level.Fourth have none.
+	Hashes []Digest `cbor:"6,keyasint,omitempty"`
+	// Vouch may be set in an object's first segment. See Vouched.
+	Vouch identity.Signature `cbor:"7,keyasint,omitzero"`
 }
 
 // MarshalCBOR writes an array, which ends with the digests only if there are any.
@@ -124,7 +128,7 @@ func (s Segment) stretchAt(offset, length int64) (e Extent, found bool) {
 	}
 	number := uint32(offset / Stretch)
 	e.Segment = Segment{Upload: s.Upload, Key: s.Key.Stretch(number), Size: length, Volumes: s.Volumes}
-	e.Signer, e.Mark = s.Signer, s.Mark
+	e.Signer, e.Mark, e.Hashes = s.Signer, s.Mark, s.stretchHashes(int(number))
 	e.First = number * StretchBlocks
 	if int(number) < len(s.Stretches) {
 		e.MD5 = s.Stretches[number]
@@ -135,14 +139,16 @@ func (s Segment) stretchAt(offset, length int64) (e Extent, found bool) {
 // maxStretches bounds the digests in a record, which every read of the object fetches.
 const maxStretches = 1024
 
-// Trimmed returns an object's segments, with no more digests than a record should have.
+// Trimmed returns an object's segments, with no more digests than a record should have, and with no Vouch.
 func Trimmed(segments []Segment) []Segment {
 	segments = slices.Clone(segments)
 	if len(segments) == 1 && segments[0].Size <= PlainBlock { // so that a listing describes it in full
 		segments[0].MD5 = [16]byte{}
 	}
+	coarsen(segments)
 	count := 0
 	for i := range segments {
+		segments[i].Vouch = identity.Signature{}
 		count += len(segments[i].Stretches)
 		if count > maxStretches {
 			segments[i].Stretches = nil
