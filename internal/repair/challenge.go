@@ -12,6 +12,7 @@ import (
 	"github.com/zeebo/blake3"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/repair/queue"
 	"keyroute.example/keyroute/internal/rpc"
@@ -126,47 +127,110 @@ func (s *Service) serveProve(ctx context.Context, _ identity.Key, request proveR
 	return p, err
 }
 
-// challenge tests a host's claim to have the same blocks as this one. An honest host that finds its copy
-// bad stops claiming it, so a liar is one that fails, goes on claiming, and fails again.
-func (s *Service) challenge(ctx context.Context, o outlook, host identity.Key, mine []digest, theirs []uint64) {
-	var claimed []digest
-	for i, d := range mine {
-		if d.Sum == theirs[i] && d.Sum != 0 {
-			claimed = append(claimed, d)
+// audit tests what a host has answered to a routine comparison. Of the volumes that it claims to have whole, one is
+// tested, and any in which it has a debt. Of the others, each is.
+func (s *Service) audit(ctx context.Context, o outlook, host identity.Key, mine []digest, reply compareReply) {
+	sampled := false
+	for _, i := range mathrand.Perm(len(mine)) {
+		d, h := mine[i], holding{Host: host, Volume: mine[i].Volume}
+		agrees := d.Sum == reply.Sums[i]
+		if agrees && sampled && s.debtOf(h) == (debt{}) {
+			continue
+		}
+		sampled = sampled || agrees && d.Sum != 0
+		held, err := s.stock.list(d.Volume)
+		var now summary
+		for _, info := range held {
+			now = now.with(info)
+		}
+		if err != nil || agrees && now.sum != d.Sum {
+			continue
+		}
+		var found finding
+		if !agrees {
+			held, found = s.auditList(ctx, o, h, held, reply.Full)
+		}
+		if !s.challenge(ctx, o, h, held, d, agrees) {
+			found.unproven = true
+		}
+		if ctx.Err() == nil {
+			s.noteAudit(h, found)
 		}
 	}
-	if len(claimed) == 0 {
-		return
+}
+
+// auditList asks a host which of this one's blocks it has, and returns those that it claims. A host that is full owes
+// none of the rest.
+func (s *Service) auditList(ctx context.Context, o outlook, h holding, held []store.Info, full bool) (claimed []store.Info, _ finding) {
+	if len(held) == 0 {
+		return nil, finding{}
 	}
-	d := claimed[mathrand.N(len(claimed))]
-	held, err := s.stock.list(d.Volume)
-	var now summary
+	l, answered := s.askLists(ctx, []identity.Key{h.Host}, h.Volume, held, false)[h.Host]
+	if !answered {
+		return nil, finding{unproven: true}
+	}
+	var lacked []store.Info
 	for _, info := range held {
-		now = now.with(info)
+		if _, listed := l.entries[info.ID]; listed || !l.differ.Has(info.ID) {
+			claimed = append(claimed, info)
+		} else if !full && s.ageOf(info) != fresh {
+			lacked = append(lacked, info)
+		}
 	}
-	if err != nil || now.sum != d.Sum {
-		return
+	if len(lacked) == 0 {
+		return claimed, finding{}
 	}
-	trials, lies := 1, false
-	if s.liars.has(host) {
+	// Blocks follow a change of habit over weeks, and meanwhile stay where they were.
+	displaced := slices.DeleteFunc(o.displaced(h.Volume), func(host identity.Key) bool { return o.gone[host] || host == h.Host })
+	former := s.askLists(ctx, displaced, h.Volume, held, false)
+	garbage, _ := s.garbageAmong(ctx, lacked[:min(len(lacked), planBlocks)], s.cfg.Store.Header)
+	lacked = slices.DeleteFunc(lacked, func(info store.Info) bool {
+		return garbage.has(info.ID, info.Generation) || len(former) < len(displaced) || len(having(former, info)) > 0
+	})
+	return claimed, finding{lacks: len(lacked)}
+}
+
+// challenge has a host prove a random one of the blocks that it claims, or many if it is in doubt. It reports whether the
+// host has done so.
+//
+// An honest host that finds its copy bad stops claiming it. So one that agrees on a whole volume, fails, goes on agreeing
+// and fails again is a liar at once.
+func (s *Service) challenge(ctx context.Context, o outlook, h holding, claimed []store.Info, d digest, agrees bool) (passed bool) {
+	if len(claimed) == 0 {
+		return true
+	}
+	trials := 1
+	if s.liars.has(h.Host) || s.debtOf(h).Unproven != (span{}) {
 		trials = retrials
 	}
-	for i := 0; i < trials && !lies; i++ {
-		b, err := s.read(held[mathrand.N(len(held))].Ref)
-		if err != nil {
-			return
+	for range trials {
+		b, err := s.read(claimed[mathrand.N(len(claimed))].Ref)
+		if err != nil { // the fault is this host's
+			return true
 		}
-		switch s.prove(ctx, host, b) {
-		case undecided, forked:
-			return
+		switch s.prove(ctx, h.Host, b) {
+		case proved, forked:
+			continue
 		case failed:
-			again := s.askCompare(ctx, o, host, []digest{d})
-			if lies = len(again.Sums) == 1 && again.Sums[0] == d.Sum && s.prove(ctx, host, b) == failed; !lies {
-				return
+			if agrees && s.failsAgain(ctx, o, h.Host, d, b) {
+				s.setLiar(h.Host, true)
 			}
-		case proved:
+		case undecided:
 		}
+		return false
 	}
+	if agrees {
+		s.setLiar(h.Host, false)
+	}
+	return true
+}
+
+func (s *Service) failsAgain(ctx context.Context, o outlook, host identity.Key, d digest, b block.Block) bool {
+	again := s.askCompare(ctx, o, host, []digest{d}, passedOver{})
+	return len(again.Sums) == 1 && again.Sums[0] == d.Sum && s.prove(ctx, host, b) == failed
+}
+
+func (s *Service) setLiar(host identity.Key, lies bool) {
 	if !s.liars.set(host, lies) {
 		return
 	}

@@ -29,12 +29,18 @@ type walk struct {
 	summary
 	ahead      []identity.Key // the hosts that it has yet to come to
 	counted    []identity.Key // in distinct homes
-	passed     []identity.Key // sleepers that have yet to replace a lost holder
-	reached    bool           // it has come to this host, in a home where no other counted
+	passed     passedOver
+	reached    bool // it has come to this host, in a home where no other counted
 	answered   []identity.Key
 	complete   []identity.Key // this host, and those that have all of its blocks
 	split      bool           // a host is full, so no one host need have them all
 	unfinished bool
+}
+
+// passedOver is the hosts that do not count for some volumes, although they may for others.
+type passedOver struct {
+	heirs  []identity.Key // sleepers that have yet to replace a lost holder
+	behind []identity.Key // see arrears.go
 }
 
 // advance counts the next hosts, up to three homes, and returns them.
@@ -54,11 +60,11 @@ func (w *walk) discount(host identity.Key) {
 }
 
 // compare tells the hosts that should hold each volume what this host has of it. A host counts unless
-// it has said that it is full, has been caught lying, or shirks. Above all a silent one counts: that is why a
+// it has said that it is full, has been caught lying, shirks, or is long in arrears. Above all a silent one counts: that is why a
 // sleep of any length short of a verdict moves nothing. But a sleeper is passed over for a volume that it has only
 // inherited: see heirs.go.
 //
-// A routine comparison also calls hosts that seem asleep, and challenges those that claim to agree.
+// A routine comparison also calls hosts that seem asleep, and audits those that answer.
 func (s *Service) compare(ctx context.Context, volumes []block.Volume, routine bool) {
 	if len(volumes) == 0 {
 		return
@@ -74,14 +80,16 @@ func (s *Service) compare(ctx context.Context, volumes []block.Volume, routine b
 	}
 	var mu sync.Mutex
 	for ctx.Err() == nil {
-		asks, passed := map[identity.Key][]digest{}, map[identity.Key][]identity.Key{}
+		asks, passed := map[identity.Key][]digest{}, map[identity.Key]passedOver{}
 		for v, w := range walks {
 			for _, host := range w.advance(o) {
 				if host == s.self {
 					w.reached = true
 				} else {
 					asks[host] = append(asks[host], digest{Volume: v, Sum: w.sum})
-					passed[host] = append(passed[host], w.passed...)
+					passed[host] = passedOver{
+						heirs: append(passed[host].heirs, w.passed.heirs...), behind: append(passed[host].behind, w.passed.behind...),
+					}
 				}
 			}
 		}
@@ -91,10 +99,10 @@ func (s *Service) compare(ctx context.Context, volumes []block.Volume, routine b
 		each(slices.Collect(maps.Keys(asks)), compareCalls, func(host identity.Key) {
 			var reply compareReply
 			if routine || !s.cfg.Presence.Asleep(host) {
-				reply = s.askCompare(ctx, o, host, asks[host], passed[host]...)
+				reply = s.askCompare(ctx, o, host, asks[host], passed[host])
 			}
 			if routine && len(reply.Sums) > 0 {
-				s.challenge(ctx, o, host, asks[host], reply.Sums)
+				s.audit(ctx, o, host, asks[host], reply)
 			}
 			counts := !slices.Contains(s.uncounted(), host)
 			mu.Lock()
@@ -102,13 +110,17 @@ func (s *Service) compare(ctx context.Context, volumes []block.Volume, routine b
 			for i, d := range asks[host] {
 				w := walks[d.Volume]
 				passes := len(reply.Sums) == 0 && s.sleepingHeir(o, d.Volume, host)
-				if counts && !passes {
+				behind := s.isBehind(host, d.Volume)
+				if counts && !passes && !behind {
 					s.step(w, d.Volume, host, reply, i, routine)
 					continue
 				}
 				w.discount(host)
 				if passes {
-					w.passed = append(w.passed, host)
+					w.passed.heirs = append(w.passed.heirs, host)
+				}
+				if behind {
+					w.passed.behind = append(w.passed.behind, host)
 				}
 				if len(reply.Sums) == 0 {
 					s.schedule.await(host, d.Volume)
@@ -179,14 +191,11 @@ func (s *Service) step(w *walk, v block.Volume, host identity.Key, reply compare
 // askCompare returns a reply with no sums unless the host answered under the same roster. The host is told which
 // others have been passed over, or it would leave the blocks to them.
 func (s *Service) askCompare(
-	ctx context.Context, o outlook, host identity.Key, digests []digest, passed ...identity.Key,
+	ctx context.Context, o outlook, host identity.Key, digests []digest, passed passedOver,
 ) compareReply {
 	request := compareRequest{Placement: o.view.Placement(), Verdicts: s.court.Digest(), Liars: s.uncounted(), Digests: digests}
-	for _, other := range passed {
-		if len(request.Liars) < maxLiars && !slices.Contains(request.Liars, other) {
-			request.Liars = append(request.Liars, other)
-		}
-	}
+	request.Liars = withSome(request.Liars, slices.Concat(passed.behind, passed.heirs))
+	request.Behind = withSome(nil, slices.Concat(passed.behind, s.dodgers()))
 	reply, err := ask(ctx, s, compareMethod, rpc.Call{To: host, Class: pace.Copy}, request)
 	if err != nil {
 		s.court.Missed(host)
@@ -202,6 +211,16 @@ func (s *Service) askCompare(
 	return reply
 }
 
+// withSome adds other hosts to a list, up to maxLiars.
+func withSome(hosts, others []identity.Key) []identity.Key {
+	for _, other := range others {
+		if len(hosts) < maxLiars && !slices.Contains(hosts, other) {
+			hosts = append(hosts, other)
+		}
+	}
+	return hosts
+}
+
 // compareShared makes due the volumes here of which a host is a holder.
 func (s *Service) compareShared(host identity.Key) {
 	o := s.outlook()
@@ -213,7 +232,7 @@ func (s *Service) compareShared(host identity.Key) {
 }
 
 func (s *Service) serveCompare(ctx context.Context, from identity.Key, request compareRequest) (compareReply, error) {
-	if len(request.Digests) > layout.Volumes || len(request.Liars) > maxLiars {
+	if len(request.Digests) > layout.Volumes || len(request.Liars) > maxLiars || len(request.Behind) > maxLiars {
 		return compareReply{}, rpc.ErrTooLarge
 	}
 	volumes := make([]block.Volume, len(request.Digests))
@@ -230,6 +249,7 @@ func (s *Service) serveCompare(ctx context.Context, from identity.Key, request c
 	have := s.stock.summarise(volumes)
 	reply.Full = s.stock.refuses(volumes...) // only now is it known which can be listed
 	for _, d := range request.Digests {
+		s.noteAccused(d.Volume, request.Behind)
 		sum := have[d.Volume].sum
 		if d.Sum != sum && s.fetcher.wasSupplied(d) {
 			reply.Supplied = append(reply.Supplied, d.Volume)

@@ -125,7 +125,7 @@ func (s *Service) handOnVolume(ctx context.Context, v block.Volume, answered []i
 	if err != nil {
 		return
 	}
-	o, lists := s.outlook(), s.askLists(ctx, answered, v, held, false)
+	o, lists := s.outlook(), s.askLists(ctx, s.unaccused(v, answered), v, held, false)
 	var (
 		failures atomic.Int64
 		mu       sync.Mutex

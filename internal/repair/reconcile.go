@@ -83,7 +83,7 @@ func (s *Service) reconcile(ctx context.Context) {
 		}
 		if !time.Now().Before(routineAt) {
 			routineAt = time.Now().Add(minStep)
-			s.compare(ctx, r.routine(period), true)
+			s.compare(ctx, append(r.routine(period), s.dueForAudit()...), true)
 		}
 		due, next := s.schedule.take(routineAt)
 		s.compare(ctx, due, false)
@@ -117,6 +117,7 @@ func (r *reconciler) census() {
 	r.saveLosses()
 	o := r.outlook()
 	r.saveShirkers(o)
+	r.saveArrears(o)
 	sees := r.trustDisk() == nil
 	all, deleted := r.stock.census()
 	sees = sees && !r.Blind()

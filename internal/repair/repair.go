@@ -72,6 +72,7 @@ type Service struct {
 	handingOn    *handOnQueue
 	liars        liars
 	shirkers     shirkers
+	arrears      arrears
 	pastHolders  pastHolders
 	dispensable  sync.Map // when each unreadable block was last found to be so: see unreadable.go
 	losses       losses
@@ -110,6 +111,7 @@ func Open(cfg Config) *Service {
 	load(s.pastHoldersPath(), &s.pastHolders)
 	s.loadDamage()
 	s.loadShirkers()
+	s.loadArrears()
 	s.court = verdict.Open(verdict.Config{
 		Path: filepath.Join(cfg.Dir, "verdicts.v1"), TickPath: filepath.Join(cfg.Dir, "tick.v1"), Wait: time.Duration(cfg.Timers.RepairWait),
 		Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret, Log: cfg.Log, Changed: s.changed,
@@ -177,6 +179,7 @@ func (s *Service) Run(ctx context.Context) {
 	}
 	work.Wait()
 	s.saveShirkers(s.outlook())
+	s.saveArrears(s.outlook())
 }
 
 func (s *Service) changed() {

@@ -89,7 +89,7 @@ func (s *Service) suspected(host identity.Key) bool {
 
 // uncounted lists the hosts whose copies do not count, although they are not gone.
 func (s *Service) uncounted() []identity.Key {
-	hosts := s.liars.list()
+	hosts := withSome(s.liars.list(), s.dodgers())
 	s.shirkers.mu.Lock()
 	defer s.shirkers.mu.Unlock()
 	for host, n := range s.shirkers.hosts {

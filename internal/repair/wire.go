@@ -38,6 +38,7 @@ type compareRequest struct {
 	Verdicts  uint64         `cbor:"2,keyasint,omitempty"`
 	Liars     []identity.Key `cbor:"3,keyasint,omitempty"` // hosts whose copies the caller does not count
 	Digests   []digest       `cbor:"4,keyasint,omitempty"`
+	Behind    []identity.Key `cbor:"5,keyasint,omitempty"` // those of the Liars that may have some of the blocks
 }
 
 type compareReply struct {
