@@ -21,6 +21,9 @@ var (
 // A router may be hostile, as on shared Wi-Fi, and goupnp keeps all that it is sent. Its one hook is this variable.
 func init() { goupnp.HTTPClientDefault = &http.Client{Transport: rationed{}} }
 
+// toRouter takes no proxy from the environment, which could not reach the router. Calls are minutes apart.
+var toRouter = &http.Transport{DisableKeepAlives: true}
+
 type rationKey struct{}
 
 type ration struct {
@@ -41,8 +44,11 @@ func (rationed) RoundTrip(r *http.Request) (*http.Response, error) {
 	if redirected := r.Response != nil; ok && (redirected || r.URL.Hostname() != limits.router) {
 		return nil, errElsewhere
 	}
-	response, err := http.DefaultTransport.RoundTrip(r)
-	if ok && err == nil {
+	if !ok {
+		return http.DefaultTransport.RoundTrip(r)
+	}
+	response, err := toRouter.RoundTrip(r)
+	if err == nil {
 		response.Body = rationedBody{response.Body, &limits.used}
 	}
 	return response, err

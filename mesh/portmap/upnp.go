@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"net/netip"
+	"net/url"
 	"time"
 
 	"github.com/huin/goupnp"
@@ -57,22 +58,29 @@ func (u *upnp) open(ctx context.Context, want uint16) (netip.AddrPort, time.Dura
 	if err != nil {
 		return netip.AddrPort{}, 0, err
 	}
-	at, err := locate(search, router.String(), ssdpGroup)
+	outside, err := u.find(search, router.String(), ssdpGroup, want)
 	if err != nil {
-		return netip.AddrPort{}, 0, err
+		return outside, 0, err
 	}
-	root, err := goupnp.DeviceByURLCtx(withRation(search, router.String()), at)
-	lines := connections(goupnp.MaybeRootDevice{Root: root, Location: at, Err: err})
-	if err == nil {
-		err = errors.New("the router has no line")
-	}
-	for _, line := range lines {
-		var outside netip.AddrPort
-		if outside, err = u.add(search, line, router.String(), want); err == nil {
-			return outside, lease, nil
+	return outside, lease, nil
+}
+
+// find maps the port on the first of the router's lines that takes it.
+func (u *upnp) find(ctx context.Context, router string, group netip.AddrPort, want uint16) (outside netip.AddrPort, _ error) {
+	err := locate(ctx, router, group, func(at *url.URL) error {
+		root, err := goupnp.DeviceByURLCtx(withRation(ctx, router), at)
+		lines := connections(goupnp.MaybeRootDevice{Root: root, Location: at, Err: err})
+		if err == nil {
+			err = errors.New("the router has no line")
 		}
-	}
-	return netip.AddrPort{}, 0, err
+		for _, line := range lines {
+			if outside, err = u.add(ctx, line, router, want); err == nil {
+				break
+			}
+		}
+		return err
+	})
+	return outside, err
 }
 
 // connections lists a router's lines. It has few of the services, so the lack of one is no error.
