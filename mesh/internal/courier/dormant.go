@@ -26,6 +26,7 @@ type dormant struct {
 	introduced, told                uint64
 	trip                            peers.Trip
 	protocol                        wire.Protocol
+	proof                           peers.Proof
 }
 
 // mayRest reports an idle member's device with nothing under way, and nothing held against it.
@@ -44,7 +45,7 @@ func (co *Courier) rest(p *peers.Peer) {
 	d := &dormant{
 		locator: bytes.Clone(wire.Append(co.Inner[:0], p.Locator)), addr: p.Addr, key: p.Key, session: p.Current.Fold(),
 		used: p.Used, heard: p.Heard, heardDirect: p.HeardDirect, keyed: p.Keyed,
-		introduced: p.Introduced, told: p.Told, trip: p.Trip, protocol: p.Protocol,
+		introduced: p.Introduced, told: p.Told, trip: p.Trip, protocol: p.Protocol, proof: p.Proof,
 	}
 	co.Forget(p)
 	co.dormant[p.ID], co.dormantAt[d.session.Local] = d, p.ID
@@ -81,6 +82,7 @@ func (co *Courier) rouse(id wire.ID) *peers.Peer {
 	}
 	p.Current, p.Protocol, p.Keyed, p.Introduced, p.Told = d.session.Unfold(), d.protocol, d.keyed, d.introduced, d.told
 	p.Addr, p.Used, p.Heard, p.HeardDirect, p.Trip = d.addr, d.used, d.heard, d.heardDirect, d.trip
+	p.Proof = d.proof
 	co.byIndex[p.Current.Local], co.byRemote[p.Current.Remote] = p, p
 	return p
 }

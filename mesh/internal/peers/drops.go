@@ -19,6 +19,7 @@ const (
 	DropNoRoom
 	DropTooLarge
 	DropCongested // bulk data passed on for others, while the line is full
+	DropUnproved  // for an address that its peer has yet to prove
 	Drops
 )
 
@@ -26,6 +27,7 @@ func (d Drop) String() string {
 	return [Drops]string{
 		"malformed", "forged_source", "bad_handshake", "bad_packet", "bad_signature", "untrusted_path",
 		"duplicate", "no_session", "no_route", "unreachable", "over_budget", "no_room", "too_large", "congested",
+		"unproved_address",
 	}[d]
 }
 

@@ -25,6 +25,10 @@ type Line struct {
 
 // TransmitTo sends a packet straight to a peer, in parts if the way is too narrow.
 func (tb *Table) TransmitTo(p *Peer, to netip.AddrPort, class pace.Class, packet []byte) {
+	if !tb.trusts(p, to, len(packet)) {
+		tb.Drop(DropUnproved)
+		return
+	}
 	limit := tb.limit(p, to, len(packet))
 	if class > pace.Control {
 		tb.Line.Prober.Use()

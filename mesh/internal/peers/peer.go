@@ -117,7 +117,9 @@ type Peer struct {
 	Told              uint64         // the newest of this node's locators that it has been sent
 
 	path
-	Link *Link
+	Proof Proof
+	claim *claim
+	Link  *Link
 
 	LookupAfter   time.Duration
 	Lookups       int // since it was last heard

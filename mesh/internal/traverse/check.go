@@ -85,6 +85,7 @@ func (ps *Paths) OnPing(p *peers.Peer, a *peers.Arrival, ping *wire.Ping) {
 // OnPong takes the answer to a ping, a probe or a check.
 func (ps *Paths) OnPong(p *peers.Peer, a *peers.Arrival, pong *wire.Ping) {
 	switch {
+	case ps.Proves(p, pong):
 	case pong.Mode == wire.PingNow:
 		ps.Env.Notify(peers.Event{Kind: peers.Ponged, Key: p.Key, Nonce: pong.Nonce, Via: a.Kind, Hops: int(pong.Hops)})
 	case pong.Mode == wire.PingDirect && a.Kind >= link.Direct:
