@@ -28,6 +28,8 @@ const (
 	loanMemory = 48 * time.Hour
 	// A broker remembers so many lenders, and so many for one volume.
 	accountsKept, accountsPerVolume = 1024, 16
+	// readersKept is how many of a lender's readers a broker remembers. A complaint follows its referral within seconds.
+	readersKept = 32
 	// forgiveAfter is how long a lender must go without a complaint, for the next to count as its first.
 	forgiveAfter = 10 * time.Minute
 )
@@ -68,9 +70,11 @@ type account struct {
 	Loan      // with Served sorted
 	key       identity.Key
 	heard     time.Time
-	suspended time.Duration // by the latest complaint
-	until     time.Time     // of that suspension
-	doubted   bool          // there has been a complaint since it was heard
+	suspended time.Duration  // by the latest complaint
+	until     time.Time      // of that suspension
+	doubted   bool           // there has been a complaint since it was heard
+	referred  []identity.Key // the latest readers to whom it has been named
+	accusers  []identity.Key // those whose complaints have counted since it was last forgiven
 }
 
 func newLoans() *loans {
@@ -134,6 +138,7 @@ func (l *loans) refer(now time.Time, v block.Volume, reader identity.Key) (named
 		trusted := !a.doubted && now.After(a.until)
 		if serves && trusted && a.key != reader && now.Sub(a.heard) < LoanLease {
 			named = append(named, Lender{Key: a.key, Has: AllChunks, Cost: a.Cost, OnDisk: true})
+			a.referred = withLatest(a.referred, reader)
 		}
 	}
 	rand.Shuffle(len(named), func(a, b int) { named[a], named[b] = named[b], named[a] })
@@ -143,18 +148,29 @@ func (l *loans) refer(now time.Time, v block.Volume, reader identity.Key) (named
 
 // complain takes a reader's word that a lender was silent, slow or wrong. One that has gone to sleep is not heard
 // again, and so costs no second reader any time.
-func (l *loans) complain(now time.Time, lender identity.Key) {
+//
+// A reader may lie. So it must have been referred to the lender, and its word counts once until the lender is forgiven.
+func (l *loans) complain(now time.Time, reader, lender identity.Key) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	a, known := l.accounts.Peek(lender)
-	if !known || a.doubted || now.Before(a.until) { // several readers may have met one fault
+	if !known || !slices.Contains(a.referred, reader) || a.doubted || now.Before(a.until) { // several readers may have met one fault
 		return
 	}
 	if now.Sub(a.until) > forgiveAfter {
-		a.suspended = 0
+		a.suspended, a.accusers = 0, nil
 	}
-	a.suspended = suspension.Next(a.suspended)
+	if slices.Contains(a.accusers, reader) {
+		return
+	}
+	a.suspended, a.accusers = suspension.Next(a.suspended), withLatest(a.accusers, reader)
 	a.until, a.doubted = now.Add(a.suspended), true
+}
+
+// withLatest puts a reader at the end of a list of the latest few.
+func withLatest(readers []identity.Key, reader identity.Key) []identity.Key {
+	readers = slices.DeleteFunc(readers, func(other identity.Key) bool { return other == reader })
+	return append(slices.Delete(readers, 0, max(0, len(readers)+1-readersKept)), reader)
 }
 
 // Lenders counts the devices other than one that keep a volume, awake or not. It leaves out those that keep failing.

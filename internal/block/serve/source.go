@@ -53,7 +53,7 @@ func New(e rpc.Endpoint, shelf Shelf) *Source {
 	KeepMethod.Handle(e, func(_ context.Context, from identity.Key, n Notice) (struct{}, error) {
 		s.tracker.noticed(time.Now(), from, n)
 		if n.Faulty {
-			s.loans.complain(time.Now(), n.Lender.Key)
+			s.loans.complain(time.Now(), from, n.Lender.Key)
 		}
 		return struct{}{}, nil
 	})

@@ -2,19 +2,16 @@ package serve
 
 import (
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/rpc/rpctest"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
 func TestAFalseComplaintHasNoLenderPassedOver(t *testing.T) {
-	if knownbug.Open(t, "spoilt-lending-and-parity", "the lender is no longer named") {
-		return
-	}
 	net := rpctest.New()
 	defer net.Close()
 	broker, lender, liar, reader := identity.Key{1}, identity.Key{2}, identity.Key{3}, identity.Key{4}
@@ -30,4 +27,24 @@ func TestAFalseComplaintHasNoLenderPassedOver(t *testing.T) {
 	if len(s.loans.refer(time.Now(), 7, reader)) == 0 {
 		t.Error("the lender is no longer named")
 	}
+}
+
+func TestOneReaderHasALenderPassedOverOnlyOnceInAWhile(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		l, lender, liar, reader := newLoans(), identity.Key{2}, identity.Key{3}, identity.Key{4}
+		passedOver := 0
+		for second := range 3600 {
+			if second%10 == 0 {
+				l.serve(t.Context(), lender, Loan{Served: []block.Volume{7}})
+			}
+			l.refer(time.Now(), 7, liar)
+			l.complain(time.Now(), liar, lender)
+			if time.Sleep(time.Second); len(l.refer(time.Now(), 7, reader)) == 0 {
+				passedOver++
+			}
+		}
+		if passedOver == 0 || passedOver > 120 {
+			t.Errorf("the lender is passed over for %d s of an hour", passedOver)
+		}
+	})
 }
