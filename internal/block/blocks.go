@@ -31,6 +31,9 @@ var (
 	ErrNoVolume = errors.New("fewer than two homes that can store this object are reachable")
 	ErrAsleep   = errors.New("every laptop that holds part of this object is asleep or unreachable. " +
 		"Most are back by the morning, and `keyroute status` names them")
+	// ErrNotFoundYet is also an ErrAsleep. A read that has not asked every awake laptop cannot say that all copies sleep.
+	ErrNotFoundYet error = notFoundYet{}
+
 	ErrMissing = errors.New("no reachable laptop holds a good copy of part of this object")
 	ErrFull    = errors.New("the cooperative's disks are full")
 	ErrQuota   = errors.New("this member's quota is used up")
@@ -41,6 +44,15 @@ var (
 		"In a cooperative of few homes, most of that room comes back only after four days", ErrQuota)
 	ErrBusy = errors.New("the laptops that hold this object are overloaded")
 )
+
+type notFoundYet struct{}
+
+func (notFoundYet) Error() string {
+	return "the laptops that should hold part of this object are asleep or unreachable, and no other copy has been found yet. " +
+		"A retry looks further. Most laptops are back by the morning, and `keyroute status` names them"
+}
+
+func (notFoundYet) Unwrap() error { return ErrAsleep }
 
 // ID names a block.
 type ID struct {

@@ -46,6 +46,10 @@ var meanings = []meaning{
 	{record.ErrNewer, 503, ""},
 	{seal.ErrLaterFormat, 503, ""},
 	{
+		block.ErrNotFoundYet, 503,
+		"the laptops that should hold this are asleep, and no other copy has been found yet. Try again, or wait until they wake, usually in the morning",
+	},
+	{
 		block.ErrAsleep, 503,
 		"the laptops that hold this are asleep. It must wait until they wake, usually in the morning",
 	},

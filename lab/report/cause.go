@@ -29,6 +29,7 @@ var refusals = []struct {
 	cause string
 }{
 	{block.ErrAsleep, "copies_asleep"},
+	{block.ErrNotFoundYet, "copies_asleep"},
 	{index.ErrNoQuorum, "no_index_quorum"},
 	{errors.New("this bucket's index are reachable"), "no_index_quorum"}, // as the baselines' release puts it
 	{block.ErrNoVolume, "no_volume"},
