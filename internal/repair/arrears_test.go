@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -29,7 +28,6 @@ func agreeing(q compareRequest) (reply compareReply) {
 }
 
 func TestAHostThatNeverStoresItsBlocksStopsCounting(t *testing.T) {
-	knownbug.Slow(t)
 	for name, f := range map[string]fake{
 		"it will fetch them":       {compare: differing, list: listReply{Differ: 1<<64 - 1}},
 		"it differs in no block":   {compare: differing},
