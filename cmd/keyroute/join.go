@@ -29,7 +29,7 @@ type setupFlags struct {
 type ownFlags struct {
 	setupFlags
 	S3  string `name:"s3" help:"The address of the S3 endpoint. The default is 127.0.0.1:7476." placeholder:"ADDRESS"`
-	TLS *bool  `name:"s3-tls" negatable:"" help:"Serve S3 over TLS. That is the default if several people have accounts on this machine."`
+	TLS *bool  `name:"s3-tls" negatable:"" help:"Serve S3 only over TLS, or only without. The default is both, or only TLS if several people have accounts on this machine."`
 }
 
 func (f ownFlags) setup() console.Setup {

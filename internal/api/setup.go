@@ -41,7 +41,7 @@ type SetupRequest struct {
 	Device string `json:"device,omitempty"` // this device's name
 	Listen string `json:"listen,omitempty"`
 	S3     string `json:"s3,omitempty"`
-	TLS    *bool  `json:"tls,omitempty"` // for S3; the default is on if several people have accounts here
+	TLS    *bool  `json:"tls,omitempty"` // for S3; the default is TLS, and plain HTTP too unless several people have accounts here
 	Gift   Gift   `json:"gift,omitzero"`
 	Starts bool   `json:"starts,omitempty"` // the node is to start at once, so its addresses must be free
 }
@@ -124,7 +124,8 @@ func (d *desk) planNode(becomes Becomes, q SetupRequest, inv Invitation) (SetupP
 	} else {
 		c.Listen = ownListen
 		c.S3 = cmp.Or(q.S3, ownS3)
-		c.S3TLS = *cmp.Or(q.TLS, new(config.IsSharedMachine()))
+		c.S3TLS = q.TLS == nil || *q.TLS
+		c.S3Plain = q.TLS == nil && !config.IsSharedMachine()
 	}
 	c.Listen = cmp.Or(q.Listen, c.Listen)
 	if at, _ := netip.ParseAddrPort(c.Listen); at.Addr().IsLoopback() { // no router or neighbour could reach it

@@ -51,10 +51,14 @@ type Config struct {
 	ClockOffset Duration `json:"clock_offset"`
 	Control     string   `json:"control"` // loopback address of the status page and control API
 	S3          string   `json:"s3"`      // loopback address of the S3 endpoint; empty for none
-	// S3TLS serves S3 over HTTPS, so that nobody can listen in, or pose as the node while it is stopped
-	// (journal/security-review.md). Its cost was not measured. It is off because each client must be given the
-	// certificate. Set-up turns it on if others use this device; an address other than loopback needs it.
+	// S3TLS serves S3 over HTTPS, so that nobody can listen in, or pose as the node while it is stopped. Set-up turns it
+	// on, and an address other than loopback needs it. It is off in a file that does not name it, as the clients of such a
+	// node have no certificate (journal/bug-port-taken.md).
 	S3TLS bool `json:"s3_tls"`
+	// S3Plain also takes plain HTTP on that port, from this device alone, for clients that cannot be given the certificate.
+	// It is off because those clients cannot tell the node from another user's program. Set-up turns it on unless others
+	// use this device (journal/bug-port-taken.md).
+	S3Plain bool `json:"s3_plain,omitempty"`
 	// S3Names are what clients on other machines, or behind a proxy, have after "https://" in their endpoint.
 	S3Names []string `json:"s3_names,omitempty"`
 	// NoDesktopNotices keeps notices off the screen. It is off because nothing else tells a member with no terminal

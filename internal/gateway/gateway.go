@@ -127,7 +127,9 @@ func Open(cfg Config) (*Gateway, error) {
 		Queue: queue, ShutOut: cfg.ShutOut, Now: cfg.Now, Log: cfg.Log, Metrics: cfg.Metrics,
 		Attempts: object.NewAttempts(filepath.Join(cfg.Dir, "unanswered")),
 	})
-	g.serve = func(ctx context.Context, on net.Listener) error { return conn.Serve(ctx, on, handler, secure) }
+	g.serve = func(ctx context.Context, on net.Listener) error {
+		return conn.ServeEither(ctx, on, handler, secure, cfg.Settings.S3Plain)
+	}
 	g.openBackup(cfg, handler)
 	return g, nil
 }

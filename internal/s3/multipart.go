@@ -13,6 +13,7 @@ import (
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/s3/auth"
 	"keyroute.example/keyroute/internal/s3/checksum"
+	"keyroute.example/keyroute/internal/s3/conn"
 	"keyroute.example/keyroute/internal/s3/refusal"
 )
 
@@ -85,7 +86,7 @@ func (r *request) nameObject(d *document, encoded bool) {
 // location is the object's URL.
 func (r *request) location() string {
 	at := url.URL{Scheme: "http", Host: r.Host, Path: "/" + r.bucket + "/" + r.key}
-	if r.TLS != nil {
+	if conn.IsSecure(r.Request) {
 		at.Scheme = "https"
 	}
 	if _, virtual := r.virtualHost(); virtual {

@@ -21,10 +21,10 @@ func DiagnoseFiles(dir string) Finding {
 		return Finding{"Files", Answer{Notice, "An older config.json was put back, as by a restore, and the node has " +
 			"kept its own settings. Take what you want from " + restored + ", and delete that."}}
 	}
-	if settings, _ := config.Load(dir); settings.S3 != "" && !settings.S3TLS && config.IsSharedMachine() {
+	if settings, _ := config.Load(dir); settings.S3 != "" && (!settings.S3TLS || settings.S3Plain) && config.IsSharedMachine() {
 		return Finding{"Files", Answer{Notice,
 			"Other people have accounts on this machine. While the node is stopped, their programs could " +
-				`receive your uploads. Set "s3_tls" to true in config.json, start the node again, and apply ` +
+				`receive your uploads. Set "s3_tls" to true and "s3_plain" to false in config.json, start the node again, and apply ` +
 				"`keyroute settings`."}}
 	}
 	return Finding{

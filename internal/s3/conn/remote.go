@@ -34,7 +34,8 @@ var errNoProbe = refusal.Overdue.Because("the request has taken too long for the
 // secured is a listener with TLS.
 type secured struct {
 	net.Listener
-	config *tls.Config
+	config  *tls.Config
+	orPlain bool // for clients on this machine
 }
 
 func (l secured) Accept() (net.Conn, error) {
@@ -43,6 +44,10 @@ func (l secured) Accept() (net.Conn, error) {
 		return nil, err
 	}
 	s, isTCP := conn.LocalAddr().(*socket)
+	if isTCP && !isRemote(conn) && l.orPlain {
+		s.either = &either{Conn: conn, config: l.config}
+		return s.either, nil
+	}
 	if !isTCP || !isRemote(conn) {
 		return tls.Server(conn, l.config), nil
 	}

@@ -33,6 +33,11 @@ var errStopping = refusal.Overdue.Because("the gateway is stopping")
 
 // Serve serves a handler until ctx ends, and closes the listener. tlsConfig may be nil on loopback.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, tlsConfig *tls.Config) error {
+	return ServeEither(ctx, listener, handler, tlsConfig, false)
+}
+
+// ServeEither is Serve. If orPlain is set, clients on this machine may also do without TLS.
+func ServeEither(ctx context.Context, listener net.Listener, handler http.Handler, tlsConfig *tls.Config, orPlain bool) error {
 	stopping, refuseAll := context.WithCancel(context.WithoutCancel(ctx))
 	defer refuseAll()
 	server := &http.Server{
@@ -48,7 +53,7 @@ func Serve(ctx context.Context, listener net.Listener, handler http.Handler, tls
 	}
 	listener = withSockets(ctx, listener)
 	if tlsConfig != nil {
-		listener = secured{listener, tlsConfig}
+		listener = secured{listener, tlsConfig, orPlain}
 	}
 	clients := lobby.Limit(server, listener, maxConnections)
 	failed := make(chan error, 1)

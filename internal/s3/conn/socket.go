@@ -23,6 +23,7 @@ type socket struct {
 	net.Addr
 	tcp    *net.TCPConn
 	remote *remote                // nil if the client is on this machine
+	either *either                // nil unless the client may choose whether to use TLS
 	pulse  *clock.Watch           // see admit.Client
 	answer atomic.Pointer[Answer] // in progress, if its client takes interim answers
 }
