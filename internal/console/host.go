@@ -74,7 +74,7 @@ func (d *Desk) sayWhatIsLeft(r api.Retirement) {
 		say(d.out, "Blocks still to hand on: %d. A revoked device gave other laptops different bytes under "+
 			"their names, "+
 			"and this waits until three other homes can take this laptop's. "+
-			"Wake or add a home, or revoke this laptop and leave it running.", r.Blocks)
+			"Wake or add a home, revoke a laptop that has the false bytes, or revoke this laptop and leave it running.", r.Blocks)
 	default:
 		say(d.out, "Blocks still to hand on: %d (%s). This waits for any new holder that is asleep.",
 			r.Blocks, Size(r.Bytes))

@@ -90,12 +90,17 @@ func (s *Service) prove(ctx context.Context, host identity.Key, b block.Block) t
 		theirs, err = ask(ctx, s, headerMethod, how, b.Ref)
 	}
 	switch {
-	case ctx.Err() != nil || errors.Is(err, rpc.ErrUnreachable) || errors.Is(err, rpc.ErrBusy):
+	case isSilence(ctx, err):
 		return undecided
 	case err == nil && rivals(b.Header, theirs):
 		return forked
 	}
 	return failed
+}
+
+// isSilence reports whether a call has ended without the host's answer.
+func isSilence(ctx context.Context, err error) bool {
+	return ctx.Err() != nil || errors.Is(err, rpc.ErrUnreachable) || errors.Is(err, rpc.ErrBusy)
 }
 
 // rivals reports whether those who made a block have truly signed other bytes under its name.

@@ -151,6 +151,7 @@ func (s *Service) handOnVolume(ctx context.Context, v block.Volume, answered []i
 	})
 	// Nobody takes garbage, and its grace period should not hold up a retirement.
 	if s.retiring() {
+		s.noteContested(ctx, unplaced, lists)
 		unplaced = slices.DeleteFunc(unplaced, func(info store.Info) bool { return s.ageOf(info) != old })
 		if len(unplaced) <= planBlocks || len(unplaced) == len(held) {
 			garbage, certain := s.garbageAmong(ctx, unplaced, s.cfg.Store.Header)

@@ -18,7 +18,7 @@ func TestAForkedBlockOfAnEarlierReleaseHoldsUpNoRetirement(t *testing.T) {
 		return
 	}
 	withCooperative(t, 4, func(c *cooperative) {
-		c.forkEarlier()
+		c.forkEarlier(0, 1, 2)
 		leaver := c.ranking(0, 1)[0]
 		leaver.Retiring = true
 		c.publish()

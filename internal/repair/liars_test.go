@@ -41,11 +41,11 @@ func (c *cooperative) earlierRef() block.Ref {
 	return ref
 }
 
-// forkEarlier is fork for one such block.
-func (c *cooperative) forkEarlier() {
+// forkEarlier is fork for one such block. Each holder gets one byte.
+func (c *cooperative) forkEarlier(versions ...byte) {
 	ref := c.earlierRef()
 	for i, h := range c.ranking(ref.Volume, 3) {
-		h.put(block.Sign(c.writer, ref, 1, []byte{byte(i)}))
+		h.put(block.Sign(c.writer, ref, 1, versions[i:i+1]))
 	}
 }
 
@@ -112,12 +112,17 @@ func TestARevokedWritersForkedBlocksHoldUpNoRetirement(t *testing.T) {
 	})
 }
 
-// Each of three holders has its own version. Only with seven homes is there room for three more of the leaver's.
+// A version is taken only if most homes that have any show it. And only with seven homes is there room for three more.
 func TestARevokedWritersForkOfAnEarlierBlockIsLeftBehindOnlyInThreeOtherHomes(t *testing.T) {
-	for homes, waits := range map[int]int{4: 1, 7: 0} {
-		t.Run(fmt.Sprint(homes), func(t *testing.T) {
+	for _, test := range []struct {
+		homes    int
+		versions []byte // of the three holders, the leaver's first
+		waits    int
+	}{{4, []byte{0, 1, 2}, 1}, {7, []byte{0, 1, 2}, 1}, {4, []byte{0, 0, 1}, 1}, {7, []byte{0, 0, 1}, 0}} {
+		homes, waits := test.homes, test.waits
+		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			withCooperative(t, homes, func(c *cooperative) {
-				c.forkEarlier()
+				c.forkEarlier(test.versions...)
 				leaver := c.ranking(0, 1)[0]
 				held, err := leaver.store.List(0)
 				fixture.Must(c, err)

@@ -1,13 +1,16 @@
 package holder
 
 import (
+	"context"
 	"slices"
 	"sync"
 	"time"
 
+	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/quota"
 	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // limitsLife is how long a host's limits are used before they follow the verdicts again.
@@ -30,6 +33,8 @@ type Outlook interface {
 	Lost() []roster.Device
 	// Lacking is the bytes that this host has yet to fetch.
 	Lacking() int64
+	// Corroborate says why this host must not take a block that is not Final, if so. source is zero if it is not known.
+	Corroborate(ctx context.Context, source identity.Key, h block.Header) error
 }
 
 // SetOutlook sets whom to ask. Until then no host counts as lost.
@@ -37,6 +42,20 @@ func (s *Server) SetOutlook(o Outlook) {
 	s.cached.mu.Lock()
 	defer s.cached.mu.Unlock()
 	s.cached.outlook = o
+}
+
+// corroborate is Outlook.Corroborate, for a block that needs it.
+func (s *Server) corroborate(ctx context.Context, source identity.Key, h block.Header) error {
+	s.cached.mu.Lock()
+	o := s.cached.outlook
+	s.cached.mu.Unlock()
+	if h.Final() || o == nil {
+		return nil
+	}
+	if held, err := s.cfg.Store.Header(h.Ref); err == nil && held.SameBytes(h) {
+		return nil
+	}
+	return o.Corroborate(ctx, source, h)
 }
 
 // lostElsewhere reports whether another home than this one has lately lost a laptop.

@@ -124,6 +124,9 @@ func (s *Server) copy(
 	if err != nil && !s.cfg.Store.Has(b.Ref, 0) {
 		return block.StoreReply{}, err
 	}
+	if err := s.corroborate(ctx, from, b.Header); err != nil {
+		return block.StoreReply{}, err
+	}
 	taking := s.takesReserve(view, member, b.Header)
 	reply, err := s.keep(view, account, request, b)
 	if err == nil && taking {
