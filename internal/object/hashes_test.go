@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"keyroute.example/keyroute/internal/bucket/format"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/objecttest"
@@ -197,4 +198,15 @@ func TestAGuestsRangeOfTheOwnersFilmNeedsNoOtherBlock(t *testing.T) {
 	if got, err := readRange(t, c.reader, c.readersName, format.PlainBlock+9, 9); !bytes.Equal(got, data[format.PlainBlock+9:][:9]) {
 		t.Errorf("got %x: %v", got, err)
 	}
+}
+
+func TestAGuestCannotLeaveTheHashesOutInAnOlderBucket(t *testing.T) {
+	if knownbug.Open(t, "guest-forges-own-upload", `reads as "fake"`) {
+		return
+	}
+	c := newCheat(t, level.Checks)
+	c.roster.SetLevel(level.Fourth)
+	c.upload([]byte("true"), func(s *format.Segment) { s.Hashes = nil })
+	c.plant([]byte("fake"))
+	refusesToRead(t, c.owner, bucket, "k")
 }
