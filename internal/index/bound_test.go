@@ -11,6 +11,7 @@ import (
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -23,41 +24,47 @@ func TestAChangeEndsWhateverEarlierBallotsHaveLeft(t *testing.T) {
 		{"good", "sgsg.."}, {"good", "gsgsg."},
 	} {
 		last, seats := left[0], left[1]
-		t.Run(fmt.Sprint(seats, " with the ", last, " one last"), func(t *testing.T) {
-			play(t, indextest.Options{Homes: 19}, func(s scene) {
-				s.put("a", "1")
-				time.Sleep(time.Minute)
-				l, ranked := s.corrupt(), s.ranked()
-				honest, order := l.honest, "gs"
-				choices := map[rune][]*indextest.Host{
-					'g': slices.Concat(honest, ranked[7:8]),
-					's': slices.Concat(honest[:4], ranked[len(ranked)-3:]),
-				}
-				if last == "good" {
-					order = "sg"
-				}
-				for _, kind := range order {
-					proposal := l.recruit(choices[kind])
-					l.round++
-					for i, bound := range seats {
-						if l.honest = honest[i : i+1]; bound != kind {
-							continue
-						}
-						if _, voted := l.decide(proposal); !voted {
-							s.t.Fatal("seat", i, "should accept")
+		levels := []level.Level{level.Checks, level.Fourth}
+		if seats == "gsgsgg" { // the good one may have been decided, so no promises allow the other
+			levels = levels[:1]
+		}
+		for _, at := range levels {
+			t.Run(fmt.Sprint(seats, " with the ", last, " one last, at level ", at), func(t *testing.T) {
+				play(t, indextest.Options{Homes: 19, Level: at}, func(s scene) {
+					s.put("a", "1")
+					time.Sleep(time.Minute)
+					l, ranked := s.corrupt(), s.ranked()
+					honest, order := l.honest, "gs"
+					choices := map[rune][]*indextest.Host{
+						'g': slices.Concat(honest, ranked[7:8]),
+						's': slices.Concat(honest[:4], ranked[len(ranked)-3:]),
+					}
+					if last == "good" {
+						order = "sg"
+					}
+					for _, kind := range order {
+						proposal := l.recruit(choices[kind])
+						l.round++
+						for i, bound := range seats {
+							if l.honest = honest[i : i+1]; bound != kind {
+								continue
+							}
+							if _, voted := l.decide(proposal); !voted {
+								s.t.Fatal("seat", i, "should accept")
+							}
 						}
 					}
-				}
-				s.Net.Remove(l.self.Key)
-				s.drop(nil)
-				limit := 10 * time.Second
-				if strings.Count(seats, "s") > 2 { // no quorum is clear of the stale choice, so the seats must relent
-					limit = 30 * time.Second
-				}
-				s.replaced(limit, l.self)
-				s.expect(s.gw, "a", "1")
+					s.Net.Remove(l.self.Key)
+					s.drop(nil)
+					limit := 10 * time.Second
+					if strings.Count(seats, "s") > 2 { // no quorum is clear of the stale choice, so the seats must relent
+						limit = 30 * time.Second
+					}
+					s.replaced(limit, l.self)
+					s.expect(s.gw, "a", "1")
+				})
 			})
-		})
+		}
 	}
 }
 

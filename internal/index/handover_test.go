@@ -9,6 +9,7 @@ import (
 
 	indexhost "keyroute.example/keyroute/internal/index/host"
 	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
@@ -80,8 +81,7 @@ func TestAVoterWithoutRecordsRefusesSleepers(t *testing.T) {
 		l.honest[0].Sleep()
 		l.honest = l.honest[1:]
 		time.Sleep(2 * indextest.HintDelay)
-		proposal.Link.Ballot.Round = 9
-		for _, answer := range l.order(wire.Accept, l.honest, wire.Order{Proposal: &proposal}) {
+		for _, answer := range l.order(wire.Accept, l.honest, l.prove(proposal, seat.Ballot{Round: 9})) {
 			if answer.Vote != nil {
 				t.Error("a seat voted for a sleeper, which has signed nothing")
 			}

@@ -13,6 +13,7 @@ import (
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/knownbug"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -66,11 +67,34 @@ func (l *liar) recruit(hosts []*indextest.Host) seat.Proposal {
 	return seat.NewProposal(next, reports[hosts[0].Key].Sum, reports)
 }
 
+// prove returns the order to accept a proposal, with all the promises that the epoch's running seats would give.
+func (s scene) prove(old seat.Config, proposal seat.Proposal, ballot seat.Ballot, own ...seat.Promise) wire.Order {
+	promises := seat.Promises(own)
+	for _, key := range old.Keys() {
+		if h := s.Host(key); h.Server != nil {
+			st := h.Server.Store.Status(old.Partition)
+			st.Promised = ballot
+			promises = append(promises, st.Promise(s.Roster.Current().Cooperative(), h.Secret, st.Sum))
+		}
+	}
+	proposal.Link.Ballot = ballot
+	if s.Roster.Current().Level() >= level.Fourth {
+		proposal.Holders = promises.Holding(proposal.Sum, func(identity.Key) bool { return true })
+	}
+	return wire.Order{Proposal: &proposal, Promises: promises}
+}
+
+// prove adds the liar's own promise, which says that it has the proposed records.
+func (l *liar) prove(proposal seat.Proposal, ballot seat.Ballot) wire.Order {
+	own := seat.State{Config: l.news.Chain.Head(seat.Config{}), Promised: ballot}
+	return l.scene.prove(own.Config, proposal, ballot, own.Promise(l.Roster.Current().Cooperative(), l.self.Secret, proposal.Sum))
+}
+
 // decide returns the next epoch's chain, if the honest seats vote for it.
 func (l *liar) decide(proposal seat.Proposal) (seat.Chain, bool) {
-	proposal.Link.Ballot = seat.Ballot{Round: 9 + l.round, Boot: 1}
-	link := proposal.Link
-	for key, answer := range l.order(wire.Accept, l.honest, wire.Order{Proposal: &proposal}) {
+	order := l.prove(proposal, seat.Ballot{Round: 9 + l.round, Boot: 1})
+	link := order.Proposal.Link
+	for key, answer := range l.order(wire.Accept, l.honest, order) {
 		if answer.Vote != nil {
 			link.Votes = append(link.Votes, seat.Vote{Key: key, Signature: *answer.Vote})
 		}
@@ -92,8 +116,9 @@ func (l *liar) announce(chain seat.Chain) {
 	}
 }
 
+// Below level 4 a proposal has no proof of its start, so the voters must see to it that the next seats get their records.
 func TestLyingProposerNamesEmptyHosts(t *testing.T) {
-	play(t, indextest.Options{Homes: 14}, func(s scene) {
+	play(t, indextest.Options{Homes: 14, Level: level.Checks}, func(s scene) {
 		s.put("a", "1")
 		l := s.corrupt()
 		proposal := l.recruit(l.spares)
@@ -157,7 +182,7 @@ func TestLyingProposerNamesKeysOfItsOwn(t *testing.T) {
 
 // A value that one seat has accepted must be proposed again, though its hosts cannot all be shown the records.
 func TestAcceptedValueWhoseHostHasGone(t *testing.T) {
-	play(t, indextest.Options{Homes: 8}, func(s scene) {
+	play(t, indextest.Options{Homes: 8, Level: level.Checks}, func(s scene) {
 		s.put("a", "1")
 		l := s.corrupt()
 		proposal := l.recruit(l.spares)

@@ -12,6 +12,7 @@ import (
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/roster/rostertest"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
@@ -354,8 +355,9 @@ func TestAThiefWhoFillsThePastStopsNoRemedy(t *testing.T) {
 }
 
 // A thief has sent an overwrite to the liar alone. The hosts that the liar proposes have that, and not what it replaced.
+// From level 4, no seat would vote for that start.
 func TestALyingProposerCannotLeaveTheLoserOut(t *testing.T) {
-	play(t, indextest.Options{Homes: 14}, func(s scene) {
+	play(t, indextest.Options{Homes: 14, Level: level.Checks}, func(s scene) {
 		s.put("a", "1")
 		time.Sleep(time.Minute)
 		r, generation := s.next(s.gw, "a", "encrypted")

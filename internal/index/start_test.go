@@ -12,6 +12,7 @@ import (
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
@@ -231,7 +232,8 @@ func (s scene) spoil(seats []*indextest.Host) {
 	}
 }
 
-// An unsure seat's records are mostly dropped. So the liar first has every honest seat made unsure.
+// An unsure seat's records are mostly dropped. So the liar first has every honest seat made unsure. From level 4 it can
+// do that only among three seats.
 func TestLyingProposerCannotEmptyAPartitionByAFalseStart(t *testing.T) {
 	for name, attack := range map[string]func(l *liar){
 		"it names empty hosts": func(l *liar) {
@@ -249,7 +251,7 @@ func TestLyingProposerCannotEmptyAPartitionByAFalseStart(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			play(t, indextest.Options{Homes: 14}, func(s scene) {
+			play(t, indextest.Options{Homes: 14, Level: level.Checks}, func(s scene) {
 				s.put("a", "1")
 				l := s.corrupt()
 				l.voidEpoch()
@@ -267,7 +269,7 @@ func TestLyingProposerCannotEmptyAPartitionByAFalseStart(t *testing.T) {
 }
 
 func TestLyingProposerCannotMakeOneVoidEpochAfterAnotherAtOnce(t *testing.T) {
-	play(t, indextest.Options{Homes: 14}, func(s scene) {
+	play(t, indextest.Options{Homes: 14, Level: level.Checks}, func(s scene) {
 		s.put("a", "1")
 		l := s.corrupt()
 		l.voidEpoch()

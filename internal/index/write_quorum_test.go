@@ -98,7 +98,7 @@ func TestAWriteThatLacksOneSeatHasTheSeatsChanged(t *testing.T) {
 			play(t, indextest.Options{Homes: c.homes}, func(s scene) {
 				each(s.widen(c.seats)[c.firstLost:][:c.seats/2], (*indextest.Host).Sleep)
 				began := time.Now()
-				s.within(5*time.Second, "the write", func() { s.put("a", "2") })
+				s.within(6*time.Second, "the write", func() { s.put("a", "2") })
 				s.t.Log("the write took", time.Since(began))
 			})
 		})

@@ -303,6 +303,91 @@ var guards = []guard{
 		"TestOldDiskRevivesNoForgottenWrite",
 	},
 	{
+		"a write shares two seats with every majority", "seat/size.go",
+		"return c.Overlapping()", "return c.Majority()",
+		"TestOneSeatThatForgetsAWriteMakesNoReadStale",
+	},
+	{
+		"so does a batch", "batch.go",
+		"wire.PutBatch, Write: true, Overlaps: true,", "wire.PutBatch, Write: true,",
+		"TestOneSeatThatForgetsAWriteMakesNoReadStale",
+	},
+	{
+		"a write that lacks a seat has the epoch ended", "host/bare.go",
+		"if s.hasBareMajority(st.Config) {", "if false {",
+		"TestABareMajorityGoesOnWritingByItself",
+	},
+	{
+		"a seat goes by its own pings", "host/bare.go",
+		" && answering < s.Ranking.WriteQuorum(epoch)", "",
+		"TestAFalseReportOfABareMajorityEndsNoEpoch",
+	},
+	{
+		"every copied record is doubted", "copies/doubt.go",
+		"return serves && !pl.unvouched", "return false && serves && !pl.unvouched",
+		"TestNoSeatSpreadsARecordThatHadNoTicket",
+	},
+	{
+		"a lone record waits for the silent seats", "copies/canvass.go",
+		"if c.held && len(epoch.Seats) > seat.Fewest &&", "if false && len(epoch.Seats) > seat.Fewest &&",
+		"TestOneSeatPassesOnNoRecordOfARevokedDeviceOnceOthersAreLost",
+	},
+	{
+		"a seat keeps the tickets of its latest writes", "host/put.go",
+		"r.keepProof(tx, w)", "",
+		"TestATicketShowsThatALoneRecordIsTrue",
+	},
+	{
+		"a ticket must bear its record out", "host/proof.go",
+		"if r == nil || r.checkPledges(", "if r == nil || false && r.checkPledges(",
+		"TestATicketIsNoProofOfAnotherRecord",
+	},
+	{
+		"a version that one seat lists is left out", "history_lone.go",
+		"return lone[string(v.Body)]", "return false && lone[string(v.Body)]",
+		"TestNoSeatAddsAForgeryToTheHistory",
+	},
+	{
+		"a proposer gives up a record that it cannot prove", "reconfig/install.go",
+		"pr.outvotedBy(differing); outvoted {", "pr.outvotedBy(differing); false && outvoted {",
+		"TestASeatThatCannotProveItsRecordStopsNoChange",
+	},
+	{
+		"the promises must allow the value", "reconfig/proof.go",
+		"if !promises.Allow(old, next) &&", "if false && !promises.Allow(old, next) &&",
+		"TestALyingProposerHasNoSecondValueDecided/with_true",
+	},
+	{
+		"the promises are of the value's ballot", "reconfig/proof.go",
+		".To(proposal.Link.Ballot))", ")",
+		"TestALyingProposerHasNoSecondValueDecided/with_the_first",
+	},
+	{
+		"a ballot has one value", "seat/state.go",
+		"if s.Accepted != nil && s.Accepted.Link.Ballot ==", "if false && s.Accepted.Link.Ballot ==",
+		"TestALyingProposerHasNoSecondValueDecided/under",
+	},
+	{
+		"a later value takes the word of two seats", "seat/promise.go",
+		"ps.allow(old, next, 2)", "ps.allow(old, next, 1)",
+		"TestALyingProposerHasNoSecondValueDecided/by_its",
+	},
+	{
+		"a majority has signed for the start", "reconfig/proof.go",
+		"len(holders) < old.Majority() {", "len(holders) < 0 {",
+		"TestALyingProposerNamesNoStartThatLacksAWrite",
+	},
+	{
+		"a bare majority's link is shown to the other seats", "chains/second.go",
+		"if !s.isBare(known, chain) {", "if true {",
+		"TestALyingProposerForksNoEpochByVotingTwice",
+	},
+	{
+		"the next epoch takes a majority of the known one", "chains/believe.go",
+		"case follows(known, chain) &&", "case false &&",
+		"TestSeatsTakeNoEpochThatAMinorityOfThemHasSigned",
+	},
+	{
 		"a change takes a majority", "seat/config.go",
 		"len(live) >= c.Majority()", "len(live) >= 2",
 		"TestCutOffMinorityMovesNoSeat",

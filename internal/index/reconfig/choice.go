@@ -209,6 +209,7 @@ func (s *Voter) canvass(ctx context.Context, step wire.Step, hosts []identity.Ke
 	ctx, cancel := context.WithTimeout(ctx, canvassPatience*s.host.Peers.Patience(true))
 	defer cancel()
 	order := wire.Order{News: wire.News{Partition: st.Config.Partition, Epoch: st.Config.Epoch}}
+	order.Signed = step == wire.Freeze && s.proves(st.Config)
 	var mu sync.Mutex
 	var group sync.WaitGroup
 	reports := seat.Reports{}

@@ -30,6 +30,7 @@ func (pr *attempt) step(ctx context.Context, method wire.Step, to []identity.Key
 	old := pr.Config
 	order := *cmp.Or(terms, &wire.Order{})
 	order.News, order.Boot = wire.News{Partition: old.Partition, Epoch: old.Epoch}, pr.host.Self.Boot
+	order.Signed = (method == wire.Freeze || method == wire.Install) && pr.voter.proves(old)
 	timeout := local.StepTimeout
 	switch method {
 	case wire.Probe:

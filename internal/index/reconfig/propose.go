@@ -115,10 +115,13 @@ func (s *Proposer) Change(ctx context.Context, p uint16, unused bool, canWait fu
 		return err
 	}
 	if !change.Free() {
-		return pr.decide(ctx, change, change.Propose(pr.inherit(ctx, change.Inheritable())))
+		return pr.decide(ctx, change, change.Propose(pr.inherit(ctx, pr.provable(change))))
 	}
 	value, err := pr.choose(ctx, change.Sources(), planned, parking)
 	if err != nil {
+		return err
+	}
+	if value, err = pr.proveStart(ctx, change.Ballot(), value); err != nil {
 		return err
 	}
 	return pr.decide(ctx, change, change.Propose(value))
@@ -139,6 +142,9 @@ func (pr *attempt) freeze(ctx context.Context, change *seat.Change, seats []iden
 	terms := &wire.Order{Ballot: change.Ballot()}
 	err := pr.step(waiting, wire.Freeze, seats, terms, func(from identity.Key, a wire.Answer) bool {
 		awaited = slices.DeleteFunc(awaited, func(key identity.Key) bool { return key == from })
+		if !pr.isSigned(from, a.Report) {
+			return false
+		}
 		if change.Promise(from, a.Report); change.Frozen() {
 			time.AfterFunc(max(canvassPatience*pr.host.Peers.Patience(true), patience), stop)
 		}
@@ -214,13 +220,19 @@ func (pr *attempt) decide(ctx context.Context, change *seat.Change, value seat.P
 	voters := slices.DeleteFunc(old.Keys(), func(key identity.Key) bool {
 		return old.Parked() && pr.host.BeliefOf(key).Absent()
 	})
-	err := pr.step(voting, wire.Accept, voters, &wire.Order{Proposal: &value}, func(from identity.Key, a wire.Answer) bool {
+	terms := &wire.Order{Proposal: &value, Promises: pr.furtherPromises(change, value)}
+	beyondDoubt := min(pr.host.Ranking.WriteQuorum(old), len(pr.reports.Voters(old))) // or each host asks the other seats
+	err := pr.step(voting, wire.Accept, voters, terms, func(from identity.Key, a wire.Answer) bool {
 		if a.Vote != nil {
 			if vote := (seat.Vote{Key: from, Signature: *a.Vote}); link.Signed(trust.Cooperative, vote) {
 				change.Vote(vote, a.Report)
 			}
 		}
 		link, decided := change.Decided()
+		if decided && len(link.Votes) < beyondDoubt {
+			time.AfterFunc(max(linger, pr.host.Peers.Patience(true)), stop)
+			return false
+		}
 		if decided {
 			time.AfterFunc(linger, stop)
 		}

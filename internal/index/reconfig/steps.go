@@ -65,6 +65,9 @@ func (s *Voter) Serve() {
 		if order.Proposal.Link.Config.Hashed() && s.host.Roster.Current().Level() < level.Fourth { // 0.6 could not read it
 			return nil
 		}
+		if err := s.vetProof(ctx, st, *order.Proposal, order.Promises); err != nil {
+			return err
+		}
 		if err := s.vet(ctx, st, *order.Proposal); err != nil {
 			return err
 		}
@@ -117,6 +120,9 @@ func (s *Voter) handleStep(method wire.Step, take func(context.Context, identity
 		}
 		if method == wire.Freeze {
 			answer.Report.Accepted = st.Accepted
+		}
+		if order.Signed {
+			answer.Report.Promise = s.promise(st)
 		}
 		if method != wire.Accept {
 			answer.Report.Receipt = s.receipt(st)

@@ -3,6 +3,7 @@ package wire
 import (
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -42,6 +43,10 @@ var (
 	Needed = rpc.Typed[NeededRequest, [][16]byte]{Method: rpc.Method{ID: 59, Name: "index.needed", ReadOnly: true, MaxRequest: maxChain, MaxReply: uploadsReply}}
 	// Tell brings up to MaxTold new epochs.
 	Tell = rpc.Typed[[]News, struct{}]{Method: rpc.Method{ID: 70, Name: "index.tell", ReadOnly: true, MaxRequest: 128 << 10, MaxReply: briefReply}}
+	// Second shows a seat an epoch that a bare majority has signed without it.
+	Second = rpc.Typed[News, SecondReply]{Method: rpc.Method{
+		ID: 195, Name: "index.second", Level: level.Fourth, ReadOnly: true, MaxRequest: maxChain, MaxReply: briefReply,
+	}}
 	// Stranded lists what a removed laptop has to hand over: its seats in stranded epochs, and the parked records that it carries.
 	Stranded = rpc.Typed[struct{}, Claims]{Method: rpc.Method{ID: 69, Name: "index.stranded", ReadOnly: true}}
 	// Usage returns the bytes that an owner's records take on a host.
@@ -58,6 +63,9 @@ type Order struct {
 	Ballot   seat.Ballot    `cbor:"3,keyasint,omitempty"` // to Freeze
 	Proposal *seat.Proposal `cbor:"4,keyasint,omitempty"` // to Accept
 	Sum      *record.Sum    `cbor:"5,keyasint,omitempty"` // to Probe or CopyAhead: the proposer's
+	// Signed, to Freeze or Install, asks for a signed promise. Promises, to Accept, are those of its ballot that the proposal lacks.
+	Signed   bool          `cbor:"210,keyasint,omitempty"`
+	Promises seat.Promises `cbor:"211,keyasint,omitempty"`
 }
 
 // Answer is the reply to a step.
@@ -65,6 +73,12 @@ type Answer struct {
 	Report seat.Report         `cbor:"1,keyasint,omitempty"`
 	Chain  seat.Chain          `cbor:"2,keyasint,omitempty"` // if the epoch has ended, in which case the step was not taken
 	Vote   *identity.Signature `cbor:"3,keyasint,omitempty"`
+}
+
+// SecondReply says whether the seat now holds that epoch, or has voted for a rival or holds one.
+type SecondReply struct {
+	Taken    bool `cbor:"1,keyasint,omitempty"`
+	Rivalled bool `cbor:"2,keyasint,omitempty"`
 }
 
 // Claim is a host's state of one partition.

@@ -1,0 +1,172 @@
+package reconfig
+
+// How a proposer gathers the proof of its proposal, and how a voter checks it. seat/promise.go has the rules.
+
+import (
+	"context"
+	"errors"
+	"slices"
+
+	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/level"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+var (
+	errUnheldStart = errors.New("no majority of frozen seats has signed for the proposed records")
+	errUnpromised  = errors.New("the promises of phase 1 do not allow the proposed epoch")
+)
+
+// proves reports whether the proposals that end an epoch come with promises.
+func (s *Voter) proves(old seat.Config) bool {
+	return old.Proven() && s.host.Roster.Current().Level() >= level.Fourth
+}
+
+// needsHolders reports whether a proposal must show that a majority has its start. An epoch without a start has taken no
+// writes, and each voter compares a parked digest with its own.
+func needsHolders(old, next seat.Config) bool { return old.Start != nil && !next.Parked() }
+
+// promise is nil unless this host is a frozen seat.
+func (s *Voter) promise(st store.Status) *seat.Promise {
+	if !st.Frozen() || !st.Config.Has(s.host.Self.Key) {
+		return nil
+	}
+	return new(st.Promise(s.host.Roster.Current().Cooperative(), s.host.Secret, st.Sum))
+}
+
+func (s *Voter) signed(old seat.Config, promises seat.Promises) seat.Promises {
+	return promises.Signed(s.host.Roster.Current().Cooperative(), old)
+}
+
+// vetProof decides whether the seats' promises bear a proposal out.
+func (s *Voter) vetProof(ctx context.Context, st store.Status, proposal seat.Proposal, promises seat.Promises) error {
+	old, next := st.Config, proposal.Link.Config
+	if !s.proves(old) {
+		return nil
+	}
+	promises = s.signed(old, slices.Concat(proposal.Holders, promises).To(proposal.Link.Ballot))
+	if !promises.Allow(old, next) && !s.isDeadlocked(ctx, st, next) {
+		return errUnpromised
+	}
+	if !needsHolders(old, next) || st.Accepted != nil && st.Accepted.Link.Config.Same(next) {
+		return nil
+	}
+	holders := s.signed(old, proposal.Holders).Holding(proposal.Sum, s.host.Ranking.Admitted)
+	if next.Start == nil || len(holders) < old.Majority() {
+		return errUnheldStart
+	}
+	return nil
+}
+
+// isDeadlocked reports whether the change has stalled because the seats that answer allow no value at all, and plain Paxos
+// would allow this one. That takes rival values, each with a single seat or with half of them. This host asks the seats
+// itself, as the proposer could leave some out.
+func (s *Voter) isDeadlocked(ctx context.Context, st store.Status, next seat.Config) bool {
+	old := st.Config
+	if s.contests.frozenFor(old.Partition) < relentAfter {
+		return false
+	}
+	reports := s.canvass(ctx, wire.Freeze, old.Keys(), st) // with no ballot, so it only reports
+	promises := s.signed(old, reports.Promises(old))
+	for _, report := range reports {
+		if report.Accepted != nil && promises.Allow(old, report.Accepted.Link.Config) {
+			return false
+		}
+	}
+	return promises.AllowByOneWord(old, next)
+}
+
+// isSigned reports whether a seat has signed the promise that it reports. Voters would not count any other.
+func (pr *attempt) isSigned(from identity.Key, report seat.Report) bool {
+	if !pr.voter.proves(pr.Config) {
+		return true
+	}
+	p := report.Promise
+	if p == nil || p.Key != from || p.Ballot != report.Promised || !p.Names(report.Accepted) {
+		return false
+	}
+	return len(pr.voter.signed(pr.Config, seat.Promises{*p})) > 0
+}
+
+// holders returns the promises of a majority that vouch for a start, or nil.
+func (pr *attempt) holders(start record.Sum) seat.Promises {
+	old, admitted := pr.Config, pr.host.Ranking.Admitted
+	var holders seat.Promises
+	for _, p := range pr.reports.Promises(old).Holding(start, admitted) {
+		if holders = append(holders, pr.voter.signed(old, seat.Promises{p})...); len(holders) == old.Majority() {
+			return holders
+		}
+	}
+	return nil
+}
+
+// proveStart adds its holders to a new proposal. They are nearly always the seats that stay. If those are too few, the ones
+// that leave are given the records too.
+func (pr *attempt) proveStart(ctx context.Context, ballot seat.Ballot, value seat.Proposal) (seat.Proposal, error) {
+	old, self := pr.Config, pr.host.Self.Key
+	if !pr.voter.proves(old) || !needsHolders(old, value.Link.Config) {
+		return value, nil
+	}
+	own := pr.reports[self]
+	own.Promise = pr.voter.promise(pr.host.Store.Status(old.Partition))
+	pr.reports[self] = own
+	enough := func(identity.Key, wire.Answer) bool { return pr.holders(value.Sum) != nil }
+	for _, step := range []wire.Step{wire.Freeze, wire.Install} {
+		if value.Holders = pr.holders(value.Sum); value.Holders != nil {
+			return value, nil
+		}
+		lacking := slices.DeleteFunc(old.Keys(), func(key identity.Key) bool {
+			report, answers := pr.reports[key]
+			frozen := report.Promise != nil
+			if step.Method == wire.Freeze.Method {
+				return !answers || frozen
+			}
+			return !frozen || report.Blank || report.Sum == value.Sum || !pr.host.Ranking.Admitted(key)
+		})
+		if err := pr.step(ctx, step, lacking, &wire.Order{Ballot: ballot}, enough); errors.Is(err, local.ErrSuperseded) {
+			return value, err
+		}
+	}
+	if value.Holders = pr.holders(value.Sum); value.Holders == nil {
+		return value, errUnheldStart
+	}
+	return value, nil
+}
+
+// provable returns those of the inheritable values that voters will find proven, or else all of them. A value from below
+// level 4 gets its holders now, if it can.
+func (pr *attempt) provable(change *seat.Change) []seat.Proposal {
+	old, values := pr.Config, change.Inheritable()
+	if !pr.voter.proves(old) {
+		return values
+	}
+	var good []seat.Proposal
+	promises := pr.voter.signed(old, change.Promises())
+	for i := range values {
+		value := &values[i]
+		needs := needsHolders(old, value.Link.Config)
+		if needs && len(value.Holders) == 0 {
+			value.Holders = pr.holders(value.Sum)
+		}
+		if promises.Allow(old, value.Link.Config) && (!needs || len(value.Holders) > 0) {
+			good = append(good, *value)
+		}
+	}
+	if len(good) == 0 {
+		return values
+	}
+	return good
+}
+
+// furtherPromises returns those that a voter needs beside the value's holders.
+func (pr *attempt) furtherPromises(change *seat.Change, value seat.Proposal) seat.Promises {
+	sent := value.Holders.To(change.Ballot())
+	if sent.Allow(pr.Config, value.Link.Config) {
+		return nil
+	}
+	return slices.DeleteFunc(change.Promises(), func(p seat.Promise) bool { return sent.Has(p.Key) })
+}
