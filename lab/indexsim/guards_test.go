@@ -388,6 +388,16 @@ var guards = []guard{
 		"TestSeatsTakeNoEpochThatAMinorityOfThemHasSigned",
 	},
 	{
+		"a seat's claim to be busy expires", "reconfig/probe.go",
+		"if pr.hasWaitedEnough() {", "if false {",
+		"TestOneSeatThatClaimsToBeBusyStopsNoBucket",
+	},
+	{
+		"seats that never sleep do not park", "reconfig/choice.go",
+		"o.Planner.StaysUp(o.Planned) {", "false && o.Planner.StaysUp(o.Planned) {",
+		"TestOneSeatParksNoPartitionThatCanServeAllNight",
+	},
+	{
 		"a change takes a majority", "seat/config.go",
 		"len(live) >= c.Majority()", "len(live) >= 2",
 		"TestCutOffMinorityMovesNoSeat",

@@ -232,5 +232,8 @@ func (s *Voter) fairParking(st store.Status, next seat.Config) bool {
 	wardens := s.host.Ranking.Of(next.Partition).Wardens()
 	known := len(slices.DeleteFunc(slices.Clone(wardens), func(key identity.Key) bool { return !next.Has(key) }))
 	ranked := known+seat.PassOver >= max(len(wardens), len(next.Seats))
+	if o := s.observer.Assess(next.Partition); o.Planner.StaysUp(o.Planned) {
+		return false
+	}
 	return s.host.Scene().MayPark() && ranked && (st.Blank || st.Unsure || next.Carries(st.Sum))
 }

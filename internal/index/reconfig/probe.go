@@ -58,6 +58,9 @@ func (pr *attempt) muster(ctx context.Context) error {
 // preceded reports whether a seat with a better claim has said that it is changing the epoch. The best claim is that of
 // the seat that has frozen it. Writes wait for its change, and would wait for a whole new one if it were outbid.
 func (pr *attempt) preceded() bool {
+	if pr.hasWaitedEnough() {
+		return false
+	}
 	if bidder, ok := pr.reports.Bidder(pr.Config); ok && pr.reports[bidder].Busy {
 		return bidder != pr.host.Self.Key
 	}

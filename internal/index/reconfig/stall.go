@@ -51,6 +51,18 @@ func (pr *attempt) stalls() bool {
 	return c.stalled()
 }
 
+// hasWaitedEnough reports whether requests have waited for so long that another seat's claim to be at work counts no more. It
+// may be a lie. If it is true, the two changes only compete.
+func (pr *attempt) hasWaitedEnough() bool {
+	p := pr.Config.Partition
+	if pr.Serves() || pr.Config.Parked() || !pr.scheduler.Urgent(p) {
+		return false
+	}
+	st := &pr.contests.lock(p).stall
+	defer pr.contests.unlock()
+	return time.Since(st.last) < stallBreak && time.Since(st.since) >= relentAfter
+}
+
 // withholds reports whether a proposer must wait for a new promise.
 func (st *stall) withholds(from identity.Key) bool {
 	for key, at := range st.promised {

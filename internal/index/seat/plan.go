@@ -262,6 +262,13 @@ func (p Planner) Parks(planned []Seat, frozen bool) bool {
 	return frozen && !p.Enough(planned) || loses && late && p.Dwindles(len(planned)) && !p.lasts(planned)
 }
 
+// StaysUp reports whether the present seats alone, of those that are planned, can serve all night. No honest proposer parks then.
+func (p Planner) StaysUp(planned []Seat) bool {
+	sitting := slices.DeleteFunc(slices.Clone(planned), func(s Seat) bool { return !slices.Contains(p.Old.Seats, s) })
+	owls := slices.DeleteFunc(slices.Clone(sitting), func(s Seat) bool { return p.habit(s) != roster.UpEveryNight })
+	return p.Enough(sitting) && len(owls) >= p.lastingMajority()
+}
+
 // Dwindles reports whether so many awake homes are too few to carry a partition further into the night.
 func (p Planner) Dwindles(homes int) bool {
 	if p.Large() {
