@@ -180,3 +180,17 @@ func TestASeatThatCannotProveItsRecordStopsNoChange(t *testing.T) {
 		})
 	}
 }
+
+// The thief's write has a true ticket, and its seat keeps it to itself until long after the revocation.
+func TestNoSeatUsesARevokedDevicesTicketLate(t *testing.T) {
+	play(t, indextest.Options{Homes: 5}, func(s scene) {
+		s.abandon(s.widen(5)[0], "a", "2")
+		s.replaceGateway()
+		time.Sleep(2 * wire.Leeway)
+		s.drop(nil)
+		time.Sleep(time.Minute)
+		for range 4 {
+			s.expect(s.Gateway("owner"), "a", "1")
+		}
+	})
+}

@@ -10,6 +10,7 @@ import (
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
@@ -66,23 +67,26 @@ func (s scene) writeToFewest(seats []*indextest.Host, write func(context.Context
 	s.t.Fatal("the write is never acknowledged")
 }
 
-// The reader hears a bare majority: the seats that a majority's write would miss, and one that says it has never seen it.
+// readPastAForgetfulSeat has a reader hear a bare majority: the seats that a majority's write would miss, and one that says
+// it has never seen it.
+func (s scene) readPastAForgetfulSeat(width int, write func(context.Context, scene) error) {
+	seats, reader := s.widen(width), s.Gateway("owner")
+	old, err := reader.Get(s.t.Context(), s.Bucket, name("a"))
+	s.want(err, nil)
+	s.writeToFewest(seats, write)
+	answerWith(seats[width/2], wire.Get, func(identity.Key, uint64, wire.GetRequest) wire.GetReply {
+		return wire.GetReply{Stamp: old.Record.Entry.Stamp}
+	})
+	s.drop(func(_ identity.Key, call rpc.Call) bool { return call.Method == wire.Survey.Method })
+	s.confine(reader, seats[width/2:]...)
+	s.expect(reader, "a", "2")
+}
+
 func TestOneSeatThatForgetsAWriteMakesNoReadStale(t *testing.T) {
 	for homes, width := range map[int]int{10: 7, 40: 13} {
 		for how, write := range writers {
 			t.Run(fmt.Sprintf("%d seats, %s", width, how), func(t *testing.T) {
-				play(t, indextest.Options{Homes: homes}, func(s scene) {
-					seats, reader := s.widen(width), s.Gateway("owner")
-					old, err := reader.Get(s.t.Context(), s.Bucket, name("a"))
-					s.want(err, nil)
-					s.writeToFewest(seats, write)
-					answerWith(seats[width/2], wire.Get, func(identity.Key, uint64, wire.GetRequest) wire.GetReply {
-						return wire.GetReply{Stamp: old.Record.Entry.Stamp}
-					})
-					s.drop(func(_ identity.Key, call rpc.Call) bool { return call.Method == wire.Survey.Method })
-					s.confine(reader, seats[width/2:]...)
-					s.expect(reader, "a", "2")
-				})
+				play(t, indextest.Options{Homes: homes}, func(s scene) { s.readPastAForgetfulSeat(width, write) })
 			})
 		}
 	}
@@ -132,4 +136,11 @@ func TestBelowLevelFourAMajorityWrites(t *testing.T) {
 		s.only(s.widen(7)[:4]...)
 		s.put("a", "2")
 	})
+}
+
+func TestOneOfFiveSeatsThatForgetsAWriteMakesNoReadStale(t *testing.T) {
+	if knownbug.Open(t, "one-seat-forgets", `a is "1", <nil>; want "2"`) {
+		return
+	}
+	play(t, indextest.Options{Homes: 8}, func(s scene) { s.readPastAForgetfulSeat(5, writers["a plain write"]) })
 }

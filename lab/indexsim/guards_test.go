@@ -398,6 +398,11 @@ var guards = []guard{
 		"TestOneSeatParksNoPartitionThatCanServeAllNight",
 	},
 	{
+		"a revoked device's old ticket outweighs no majority", "copies/canvass.go",
+		"q.suspect && c.isOld(q.record)", "false",
+		"TestNoSeatUsesARevokedDevicesTicketLate",
+	},
+	{
 		"a change takes a majority", "seat/config.go",
 		"len(live) >= c.Majority()", "len(live) >= 2",
 		"TestCutOffMinorityMovesNoSeat",

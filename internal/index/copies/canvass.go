@@ -222,11 +222,18 @@ func (c *canvass) checkProofs(encoded [][]byte) {
 	}
 	for _, q := range c.open {
 		for _, proof := range byStamp[q.Stamp] {
-			if !q.isTrue() && c.rules.Proves(c.state.Config, q.record, proof) {
-				q.proof = &proof
+			if q.proof == nil && !q.isTrue() && c.rules.Proves(c.state.Config, q.record, proof) {
+				q.proof, q.overdue = &proof, q.suspect && c.isOld(q.record)
 			}
 		}
 	}
+}
+
+// isOld reports whether no seat would take a record from its writer any more. The clock only decides between taking a write
+// that was never acknowledged and leaving it out, and both are right.
+func (c *canvass) isOld(item record.Item) bool {
+	signed, _ := record.Decode(item.Body) // it has been verified
+	return c.host.Now().Sub(time.UnixMilli(signed.Record.Taken)) > wire.Leeway
 }
 
 // maxProof is the size of a batch's proof if its seats differ on every claim.
@@ -235,7 +242,7 @@ const maxProof = 128 << 10
 // decideTheRest fails if a record has to wait for more seats. The others are then taken, unless they are disowned.
 func (c *canvass) decideTheRest() error {
 	epoch := c.state.Config
-	open := slices.DeleteFunc(c.open, func(q *question) bool { return q.isDisowned(epoch) })
+	open := slices.DeleteFunc(c.open, func(q *question) bool { return q.isDisowned(epoch) || q.proof != nil })
 	awaited := slices.DeleteFunc(slices.Clone(c.silent), c.host.Lost)
 	if c.held && len(epoch.Seats) > seat.Fewest && len(open) > 0 {
 		c.host.AwaitWitnesses(epoch, c.silent)

@@ -158,6 +158,9 @@ type question struct {
 	ofSource bool        // the pull's source has shown it, and has been counted
 	proofDue bool        // the source may yet show its ticket
 	proof    *wire.Proof // that has been checked
+	// overdue says that the proof counts only if no majority disowns the record. A thief could otherwise gather tickets, and
+	// have a lying seat use them long after the revocation.
+	overdue bool
 
 	vouched, disowned int
 	absent            int // of the disowners: those that have not served throughout the epoch, and so lack true records too
@@ -172,7 +175,7 @@ type holding struct {
 	holder identity.Key
 }
 
-func (q *question) isTrue() bool { return q.vouched >= vouchers || q.proof != nil }
+func (q *question) isTrue() bool { return q.vouched >= vouchers || q.proof != nil && !q.overdue }
 
 // isDisowned reports whether so many seats lack the record that it was never acknowledged. One of those that have rebooted may
 // have an old disk, so with them it takes one seat more.
@@ -280,13 +283,14 @@ func (pl *puller) disowned(ctx context.Context, items []record.Item, others map[
 		}
 	}
 	for i, q := range numbered {
+		if q.isDisowned(state.Config) {
+			continue
+		}
 		if q.proof != nil {
 			pl.proofs = append(pl.proofs, *q.proof)
 		}
-		if !q.isDisowned(state.Config) {
-			pl.overtake(ctx, q)
-			delete(numbered, i)
-		}
+		pl.overtake(ctx, q)
+		delete(numbered, i)
 	}
 	return numbered, ctx.Err()
 }
