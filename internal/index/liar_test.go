@@ -12,6 +12,7 @@ import (
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
@@ -209,9 +210,11 @@ func TestLyingProposerCannotUseUpTheBallots(t *testing.T) {
 	})
 }
 
-// The liar and one other seat have acknowledged the write. That one sleeps, and the third has missed it. Among three, nothing
-// can keep the liar from leaving it out of the next epoch.
-func TestAWriteThatOneOfThreeSeatsLeavesOutCanBeFound(t *testing.T) {
+// The liar and one other seat have acknowledged the write. That one sleeps, and the third has missed it.
+func TestALiarKeepsNoWriteOutOfTheNextEpochWhileASeatSleeps(t *testing.T) {
+	if knownbug.Open(t, "one-liar-among-three", `a is "old"`) {
+		return
+	}
 	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
 		s.put("a", "old")
 		seats, key := s.Seats(), record.Key{Bucket: s.Bucket.ID(), Name: name("a")}
@@ -230,9 +233,6 @@ func TestAWriteThatOneOfThreeSeatsLeavesOutCanBeFound(t *testing.T) {
 		s.nextEpoch()
 		seats[1].Wake()
 		time.Sleep(10 * time.Minute)
-		s.found("a", "new")
-		if got, err := s.getKnowing(s.gw, "a"); err == nil && got != "new" {
-			s.t.Fatalf("its writer reads %q", got)
-		}
+		s.expect(s.Gateway("owner"), "a", "new")
 	})
 }

@@ -24,14 +24,14 @@ const (
 const coresOfCooperative = 2
 
 var (
-	startProcesses = regexp.MustCompile(`^(e2e(/.*)?|check|cmd/.*|mesh|internal/(backup|launch|lid)|lab/(disk|netem|process|run|seeded|shard|steer))$`)
+	startProcesses = regexp.MustCompile(`^(e2e(/.*)?|check|cmd/.*|mesh|internal/(backup|launch|lid)|lab/(disk|hostile/liar|netem|process|run|seeded|shard|steer))$`)
 	simulate       = regexp.MustCompile(`^(internal/(block|bucket|gateway|index|object|repair|roster)(/.*)?|lab/(.*sim|.*model|hostile)|mesh/router)$`)
 	// The stores' tests are about the disk. The seats' tests compile models, which a folder in memory may not let run.
 	needDisk = regexp.MustCompile(`/store(/|$)|^internal/index/seat$`)
 	// concurrent packages are those that also run under the race detector.
 	concurrent = regexp.MustCompile(`^(internal/(block|bucket|index|object|placement|repair|rpc|s3)|mesh)(/|$)`)
 	// large tests emulate a network too, have dozens of nodes, or start several cooperatives. They get twice the cores.
-	large = regexp.MustCompile(`^(lab/(run|steer) |e2e/releases |e2e Test(ASuccessorCollects|BucketsOutlast|LosingAnyHome|UpgradeOneNode))`)
+	large = regexp.MustCompile(`^(lab/(hostile/liar|run|steer) |e2e/releases |e2e Test(ASuccessorCollects|BucketsOutlast|LosingAnyHome|UpgradeOneNode))`)
 	// The quick set has these tests of real processes, to show that the program works.
 	quickProcesses = map[string]bool{"e2e TestS3FromOutside": true, "e2e TestGatewaysAgree": true}
 )

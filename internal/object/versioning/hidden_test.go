@@ -74,15 +74,20 @@ func withATicketKeptBack(meanwhile func(thief)) hider {
 	}
 }
 
-func withAnAlteredSeat(th thief, name string, lock func(device) error) {
-	th.must(lock(th.owner))
-	r, generation := th.tombstone(name)
-	item, err := record.Sign(th.seats.Member, th.Bucket, r, generation, nil)
-	th.must(err)
-	th.must(th.Seats()[0].Server.Store.Update(th.Bucket.Partition(), func(tx *store.Tx) error {
-		tx.Merge(item)
-		return nil
-	}))
+// withAlteredSeats has so many seats store a tombstone that the others would refuse.
+func withAlteredSeats(seats int) hider {
+	return func(th thief, name string, lock func(device) error) {
+		th.must(lock(th.owner))
+		r, generation := th.tombstone(name)
+		item, err := record.Sign(th.seats.Member, th.Bucket, r, generation, nil)
+		th.must(err)
+		for _, h := range th.Seats()[:seats] {
+			th.must(h.Server.Store.Update(th.Bucket.Partition(), func(tx *store.Tx) error {
+				tx.Merge(item)
+				return nil
+			}))
+		}
+	}
 }
 
 func TestAHiddenLockKeepsItsVersionUntilItEnds(t *testing.T) {
@@ -91,7 +96,7 @@ func TestAHiddenLockKeepsItsVersionUntilItEnds(t *testing.T) {
 		hide  hider
 		idle  int  // generations
 		again bool // the thief writes another tombstone, which fast clocks date after the lock
-	}{"early ticket": {atEveryAttempt, 1, false}, "altered seat": {withAnAlteredSeat, index.Retention + 3, true}} {
+	}{"early ticket": {atEveryAttempt, 1, false}, "two altered seats": {withAlteredSeats(2), index.Retention + 3, true}} {
 		t.Run(how, func(t *testing.T) {
 			inStreet(t, 3, locking, func(s street) {
 				ctx, th := s.t.Context(), s.thief()
@@ -137,7 +142,7 @@ func TestAThiefCannotHideALockedVersion(t *testing.T) {
 		"early ticket":                   withAnEarlyTicket,
 		"ticket kept back":               withATicketKeptBack(func(thief) {}),
 		"ticket kept back, head deleted": withATicketKeptBack(func(th thief) { th.must(th.delete(format.KindObject + "a")) }),
-		"altered seat":                   withAnAlteredSeat,
+		"altered seat":                   withAlteredSeats(1),
 	} {
 		t.Run(how, func(t *testing.T) {
 			inStreet(t, 3, locking, func(s street) {
