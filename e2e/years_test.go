@@ -21,14 +21,16 @@ import (
 	smithyhttp "github.com/aws/smithy-go/transport/http"
 
 	"keyroute.example/keyroute/e2e/coop"
+	buckets "keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/kept"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/provision"
+	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/logfile"
+	"keyroute.example/keyroute/internal/seal"
 	"keyroute.example/keyroute/internal/status"
 )
 
@@ -358,15 +360,9 @@ func TestARevocationChangesTheKeysAndThePhraseRecoversEveryEra(t *testing.T) {
 // Most of the seats sleep through a revocation. The thief's program ignores it, and writes as soon as they wake.
 func TestARevokedDeviceWritesNothingThroughLaptopsThatSlept(t *testing.T) { robSleepers(t, false) }
 
-func TestARevokedDeviceWritesNothingThroughLaptopsThatCannotHear(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "revocation-lag", "the thief's write was acknowledged") {
-		return
-	}
-	robSleepers(t, true)
-}
+// The revocation succeeds once enough sleepers have woken. All that have heard of it are then switched off.
+func TestARevokedDeviceWritesNothingThroughLaptopsThatCannotHear(t *testing.T) { robSleepers(t, true) }
 
-// robSleepers may first switch off all that have heard of the revocation.
 func robSleepers(t *testing.T, unheard bool) {
 	v := town(t, 5, 5, time.Hour)
 	stolen, sleepers, awake := v.people[4], v.laptops[:3], v.laptops[3:]
@@ -377,7 +373,8 @@ func robSleepers(t *testing.T, unheard bool) {
 	outdated, err := ledger.Open(stolen.dir)
 	coop.Must(t, err)
 	defer outdated.Close()
-	bucket := index.Bucket{Owner: member.Key()}
+	owner.store("photos", "a", nil)
+	bucket := buckets.BucketIn(seal.NewMember(member), "photos", roster.Hash{})
 	thief := index.NewClient(index.Config{Endpoint: v.probe(stolen.secret()), Roster: outdated, Member: &member})
 	write := func(ctx context.Context, name index.Name) error {
 		reserved, err := thief.Reserve(ctx, bucket, name)
@@ -393,7 +390,20 @@ func robSleepers(t *testing.T, unheard bool) {
 		laptop.node.Signal(syscall.SIGSTOP)
 	}
 	time.Sleep(ledger.MaxUnconfirmed)
-	owner.run("device", "revoke", "m4", "--phrase-file", owner.phrase)
+	owner.refuses("may still read and write in any", "device", "revoke", "m4", "--phrase-file", owner.phrase)
+	for unheard {
+		sleepers[0].node.Signal(syscall.SIGCONT)
+		sleepers, awake = sleepers[1:], append(slices.Clone(awake), sleepers[0])
+		time.Sleep(ledger.MaxUnconfirmed)
+		out, err := owner.command("device", "revoke", "m4").CombinedOutput()
+		if err == nil {
+			break
+		}
+		if len(sleepers) == 0 {
+			t.Fatalf("with all laptops awake: %s", out)
+		}
+	}
+	t.Logf("%d laptops have not heard", len(sleepers))
 	for _, laptop := range awake {
 		coop.Eventually(t, time.Minute, func() error {
 			s, err := ledger.Open(laptop.dir)
@@ -427,6 +437,14 @@ func robSleepers(t *testing.T, unheard bool) {
 		}
 	}
 
+	if unheard {
+		for _, laptop := range awake {
+			laptop.start()
+		}
+		for _, laptop := range v.laptops[1:] {
+			laptop.swapTickets(v.laptops[0])
+		}
+	}
 	owner.kill()
 	current, err := ledger.Open(owner.dir)
 	coop.Must(t, err)

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/era"
@@ -24,11 +25,18 @@ var (
 // RevokePlan is the device to shut out.
 type RevokePlan struct {
 	Device Device `json:"device"`
+	// Already says that it has been revoked, so that only the laptops remain to be told.
+	Already bool `json:"already,omitempty"`
 
 	me identity.Key
 }
 
-func (RevokePlan) needs() Needs { return OwnPhrase }
+func (p RevokePlan) needs() Needs {
+	if p.Already {
+		return Consent
+	}
+	return OwnPhrase
+}
 
 // NewKeys is what a change of keys did to this member's unsettled votes. The guests of their buckets have not been
 // given the new keys: see FindGuests.
@@ -38,6 +46,8 @@ type NewKeys struct {
 	// Unchecked are decisions for which a vote from before votes named their device still counts. A revoked device may
 	// have cast it.
 	Unchecked []Motion `json:"unchecked,omitempty"`
+	// Exposed, after a revocation, is a sentence that says where the device may still be served. It is empty if nowhere.
+	Exposed string `json:"exposed,omitempty"`
 }
 
 // EndedVote no longer counts.
@@ -52,10 +62,16 @@ func (d *desk) planRevocation(_ context.Context, which Named) (plan RevokePlan, 
 	if err != nil {
 		return plan, err
 	}
-	live := slices.DeleteFunc(d.state.DevicesOf(me), func(e ledger.Enrolled) bool { return e.Revoked })
-	device, err := pick(live, which.Name, "unrevoked device of yours", "keyroute device list",
-		func(e ledger.Enrolled) (string, string) { return e.Name, e.Key.String() })
+	pickAmong := func(omitted func(ledger.Enrolled) bool) (ledger.Enrolled, error) {
+		return pick(slices.DeleteFunc(d.state.DevicesOf(me), omitted), which.Name, "unrevoked device of yours",
+			"keyroute device list", func(e ledger.Enrolled) (string, string) { return e.Name, e.Key.String() })
+	}
+	device, err := pickAmong(func(e ledger.Enrolled) bool { return e.Revoked })
 	if err != nil {
+		// The whole list decides, so that a name which two live devices share stays ambiguous.
+		if earlier, none := pickAmong(func(ledger.Enrolled) bool { return false }); none == nil && !earlier.IsHost() {
+			return RevokePlan{Device: deviceOf(earlier), Already: true}, nil
+		}
 		return plan, err
 	}
 	if device.Key == d.self.Key() {
@@ -72,6 +88,9 @@ func (d *desk) revocation(me, device identity.Key) statement.Statement {
 
 func (d *desk) revoke(ctx context.Context, plan RevokePlan) (keys NewKeys, err error) {
 	device := plan.Device
+	if plan.Already {
+		return NewKeys{Exposed: d.spreadRevocation(ctx, device)}, nil
+	}
 	statements := []statement.Statement{d.revocation(plan.me, device.Key)}
 	var voted []ledger.Standing
 	endorsed := d.state.EndorsedFrom(plan.me, device.Key)
@@ -101,7 +120,26 @@ func (d *desk) revoke(ctx context.Context, plan RevokePlan) (keys NewKeys, err e
 	if err := d.outrunLeaks(ctx); err != nil {
 		return keys, err
 	}
-	return NewKeys{Ended: d.endedVotes(plan.me, voted), EndedReleases: endorsed}, nil
+	keys = NewKeys{Ended: d.endedVotes(plan.me, voted), EndedReleases: endorsed}
+	keys.Exposed = d.spreadRevocation(ctx, device)
+	return keys, nil
+}
+
+// spreadRevocation tells the laptops, and returns NewKeys.Exposed.
+func (d *desk) spreadRevocation(ctx context.Context, device Device) string {
+	exposure, err := control.SpreadRevocations.At(ctx, d.site, None{})
+	where := strings.Join(exposure.Buckets, ", ")
+	switch {
+	case err != nil, exposure.Unlisted && where == "":
+		where = "any of your buckets"
+	case exposure.Unlisted:
+		where += ", and in your list of buckets"
+	case where == "":
+		return ""
+	}
+	return fmt.Sprintf("Too few laptops have confirmed the revocation, so %s may still read and write in %s. "+
+		"Keep this node online, and run `keyroute device revoke %s` again when more laptops are awake",
+		device.Name, where, device.Key.Short())
 }
 
 // RekeyPlan is whose keys change.

@@ -1,6 +1,7 @@
 package bucket
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -24,7 +25,16 @@ var (
 //
 // Even an edit that changes nothing is written, as an earlier change that failed could otherwise still appear.
 func (b *Bucket) changePolicy(ctx context.Context, edit func(*policy) error) (*policy, error) {
-	return b.changePolicyFrom(ctx, func(current *policy) *policy { return current }, edit)
+	return b.changePolicyFrom(ctx, b.mendedUnasked, edit)
+}
+
+// mendedUnasked mends a spoilt policy if there is nothing to ask its owner: it has no grants to check, and it is of no
+// later era. No rekeying finds it, if the thief has chosen a name that is on no list.
+func (b *Bucket) mendedUnasked(p *policy) *policy {
+	if era, _ := b.trusts(p); p.era > era || len(p.grants) > 0 {
+		return p
+	}
+	return cmp.Or(b.mended(p), p)
 }
 
 // changePolicyFrom is changePolicy for an edit of what start makes of the current policy.

@@ -27,6 +27,9 @@ type office struct {
 	out strings.Builder
 }
 
+// nobodyHasHeard is how a revocation ends in an office, where no node runs.
+const nobodyHasHeard = "may still read and write in any of your buckets"
+
 func newOffice(t *testing.T, members, homes int, device string) *office {
 	o := &office{Signer: rostertest.NewSigner(members, homes), t: t, dir: t.TempDir()}
 	must(t, errors.Join(config.Save(o.dir, config.Default()), config.SaveDeviceSecret(o.dir, rostertest.Secret(device))))
@@ -100,7 +103,7 @@ func TestARevocationIsNotWrittenUnderANodeThatIsStarting(t *testing.T) {
 			t.Fatalf("the command wrote the file that the node will overwrite, and said: %v", err)
 		}
 		time.AfterFunc(time.Second, func() { release() }) // it fails to start
-		if must(t, o.desk().Revoke(t.Context(), "phone", phraseOf("m0"))); !o.revoked("phone") {
+		if wantError(t, o.desk().Revoke(t.Context(), "phone", phraseOf("m0")), nobodyHasHeard); !o.revoked("phone") {
 			t.Error("the revocation is lost")
 		}
 	})
@@ -145,10 +148,10 @@ func TestCommandsAtOnceAllTakeEffect(t *testing.T) {
 func TestRevocationsThatCrossLeaveNoRevokedDeviceWithTheKeys(t *testing.T) {
 	o := newOffice(t, 3, 3, "m0-pc")
 	o.hear(o.Claim("m0", "phone", ""), o.Claim("m0", "tablet", ""))
-	must(t, o.desk().Revoke(t.Context(), "phone", func() (phrase.Phrase, error) {
-		must(t, o.desk().Revoke(t.Context(), "tablet", phraseOf("m0"))) // while the phrase is typed
+	wantError(t, o.desk().Revoke(t.Context(), "phone", func() (phrase.Phrase, error) {
+		wantError(t, o.desk().Revoke(t.Context(), "tablet", phraseOf("m0")), nobodyHasHeard) // while the phrase is typed
 		return rostertest.Phrase("m0"), nil
-	}))
+	}), nobodyHasHeard)
 	if !o.revoked("phone") || !o.revoked("tablet") || o.desk().state.EraLeaked(rostertest.Key("m0")) {
 		t.Error(o.out.String())
 	}

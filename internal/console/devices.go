@@ -54,9 +54,15 @@ func (d *Desk) sayAdded(plan api.LaptopPlan, done api.Done[[]api.NewHandOver]) {
 	}
 }
 
-// Revoke shuts one of this member's devices out for ever.
+// Revoke shuts one of this member's devices out for ever. It fails while some bucket may still serve that device.
 func (d *Desk) Revoke(ctx context.Context, which string, ask AskPhrase) error {
+	var exposed string
 	result := func(plan api.RevokePlan, done api.Done[api.NewKeys]) {
+		exposed = done.Result.Exposed
+		if plan.Already {
+			say(d.out, "%s (%s) is revoked already.", plan.Device.Name, plan.Device.Key.Short())
+			return
+		}
 		say(d.out, "Revoked %s (%s).", plan.Device.Name, plan.Device.Key.Short())
 		d.warnIfUnheard(done.Unheard)
 		if done.Failure != "" {
@@ -75,7 +81,10 @@ func (d *Desk) Revoke(ctx context.Context, which string, ask AskPhrase) error {
 		d.sayWhichCodesItHas(ctx)
 	}
 	how := talk[api.RevokePlan, api.NewKeys]{phrase: ask, result: result}
-	return carryOut(ctx, d.terminal, api.Revoke, api.Named{Name: which}, how)
+	if err := carryOut(ctx, d.terminal, api.Revoke, api.Named{Name: which}, how); err != nil || exposed == "" {
+		return err
+	}
+	return errors.New(exposed)
 }
 
 func (d *Desk) sayWhichCodesItHas(ctx context.Context) {

@@ -19,9 +19,18 @@ var (
 	FindUnconfirmed = get("/v1/bucket/unconfirmed", Everything, withObjects(findUnconfirmed))
 	// ConfirmSharing gives new keys to the guests that the owner has seen, and to no others.
 	ConfirmSharing = post("/v1/bucket/confirm", Everything, withObjects(confirmSharing))
+	// SpreadRevocations tells the laptops of this member's revocations, and says where too few have heard.
+	SpreadRevocations = post("/v1/roster/spread-revocations", Everything, spreadRevocations)
 	// SharedWithAll lists the buckets that this member opens with a code for everyone.
 	SharedWithAll = get("/v1/bucket/shared-with-all", Files, withObjects(sharedWithAll))
 )
+
+// Exposure is where a revoked device may still be served.
+type Exposure = node.Exposure
+
+func spreadRevocations(ctx context.Context, n *node.Node, _ None) (Exposure, error) {
+	return n.SpreadRevocations(ctx), nil
+}
 
 func findUnconfirmed(ctx context.Context, _ *node.Node, g *object.Gateway, _ None) (Unconfirmed, error) {
 	shared, err := g.Unconfirmed(ctx)

@@ -120,7 +120,7 @@ func TestGivenUpSeatsServeNothingAfterTheirUpgrade(t *testing.T) {
 		}},
 		"the holders are revoked, and the roster has a note": {homes: 7, gone: 3, also: func(s scene, rest []*indextest.Host) {
 			s.Roster.NoteRescue(s.Bucket.Partition(), 1)
-			s.Dismiss(rest[1:]...)
+			s.Dismiss(rest...)
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {

@@ -4,12 +4,19 @@ import (
 	"maps"
 	"slices"
 	"testing"
+	"time"
 
 	"keyroute.example/keyroute/internal/block"
+	buckets "keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/rostertest"
+	"keyroute.example/keyroute/internal/seal"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // unlist drops the member's whole list of buckets.
@@ -38,25 +45,62 @@ func TestAGuestsRevokedDeviceReadsNothingLaterUnderAFullPolicy(t *testing.T) {
 	}
 }
 
-// The thief's policy claims an era that has not come. Only the buckets on the member's list are mended.
+// The thief's policy claims an era that has not come, under a name that no rekeying will find.
 func TestANameThatAThiefHasSpoiltCanBeUsedAfterTheRevocation(t *testing.T) {
-	if knownbug.Open(t, "spoilt-name", `the name stays unusable`) {
-		return
+	inAlbum(t, 3, func(a *album) {
+		const unused = "/ballots" // whose partition is founded
+		member := a.Member("owner")
+		inEra := func(era int) *object.Gateway {
+			ring := keyring{&ages{names: map[identity.Key]string{member.Key(): "owner"}}, "owner", map[string]int{"owner": era}, -1}
+			return object.New(object.Config{Member: member, Index: a.Gateway("owner"), Eras: ring})
+		}
+		id, thief := buckets.BucketIn(seal.NewMember(member), unused, roster.Hash{}), a.Gateway("owner")
+		reserved, err := thief.Reserve(a.t.Context(), id, index.PolicyName)
+		want(a.t, err, nil)
+		spoilt := index.Record{
+			Entry:  index.Entry{Name: index.PolicyName, Stamp: reserved.Stamp},
+			Detail: codec.Marshal(map[int]int{1: 1, 10: 1000}),
+		}
+		_, _ = thief.Put(a.t.Context(), id, spoilt, reserved.Generation)
+
+		a.Revoke(thief.Key)
+		time.AfterFunc(3*time.Second, func() { a.Roster.BeginEra(member.Key()) }) // the seats hear of it late
+		want(a.t, inEra(1).CreateBucket(a.t.Context(), unused), nil)
+	})
+}
+
+func TestANameWhosePolicyAThiefHasStuffedCanBeUsedAfterTheRevocation(t *testing.T) {
+	many := make([]seal.KeyID, index.MaxRecord/len(codec.Marshal(seal.NewKeyID(0))))
+	for i := range many {
+		many[i] = seal.NewKeyID(0)
 	}
-	a := newAges(t)
-	ann, invented := a.device("ann"), maps.Clone(a.eras)
-	invented["ann"] = 1000
-	want(t, a.gateway(keyring{a, "ann", invented, -1}).CreateBucket(t.Context(), bucket), nil)
-	a.unlist(ann)
-	a.revoke("ann")
-	a.confirm(ann)
-	made := ann.CreateBucket(t.Context(), bucket)
-	if err := put(t, ann, bucket, "a", []byte{1}); err != nil {
-		t.Fatalf("the name stays unusable: %v, and then %v", made, err)
+	for _, deleted := range []bool{false, true} {
+		a := newAges(t)
+		ann := a.device("ann")
+		want(t, ann.CreateBucket(t.Context(), bucket), nil)
+		id := buckets.BucketIn(seal.NewMember(rostertest.Secret("ann")), bucket, roster.Hash{})
+		a.Tamper(func(held records, _ blocks) {
+			spoilt := held[id][index.PolicyName]
+			spoilt.Detail, spoilt.Entry.Deleted = codec.Marshal(map[int]any{1: 1, 2: many}), deleted
+			spoilt.Entry.Stamp.Counter++
+			held[id][index.PolicyName] = spoilt
+		})
+		a.unlist(ann)
+		a.revoke("ann")
+		ann = a.device("ann")
+		a.confirm(ann)
+		made := ann.CreateBucket(t.Context(), bucket)
+		if err := put(t, ann, bucket, "a", []byte{1}); err != nil {
+			t.Fatalf("the name stays unusable: %v, and then %v", made, err)
+		}
+		a.Tamper(func(held records, _ blocks) {
+			_, err := record.Sign(rostertest.Secret("ann"), id, held[id][index.PolicyName], 1, nil)
+			want(t, err, nil) // real seats would take it
+		})
 	}
 }
 
-// The member's attempt to make the bucket puts its name on their list.
+// Seats of 0.6 took such a policy. The member's attempt to make the bucket puts its name on their list.
 func TestASpoiltNameCanBeUsedAfterAnotherRekey(t *testing.T) {
 	for _, deleted := range []bool{false, true} {
 		a := newAges(t)

@@ -224,7 +224,7 @@ interface Actions {
   unshare: [ShareRequest, Access & { still_all?: boolean }, None];
   accept: [Pasted, { owner: Person; bucket: string }, string];
   "device/add": [Pasted, { laptop: Device }, unknown];
-  "device/revoke": [Named, { device: Device }, { ended?: Motion[]; ended_releases?: unknown[] }];
+  "device/revoke": [Named, { device: Device }, { ended?: Motion[]; ended_releases?: unknown[]; exposed?: string }];
   "device/rekey": [None, unknown, { ended?: Motion[] }];
   "key/add": [KeyTerms, KeyTerms, { id: string }];
   "key/remove": [Named, KeyTerms, None];

@@ -79,6 +79,9 @@ func (r *request) take(ctx context.Context, w write) (reply wire.PutReply, err e
 	if q.Holder != nil {
 		return r.writeBack(ctx, config, w)
 	}
+	if r.claimsUnknownEra(w) {
+		return reply, errUnready
+	}
 	if err := r.checkTicket(config, &w); err != nil {
 		return reply, err
 	}

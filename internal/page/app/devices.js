@@ -115,7 +115,8 @@ async function revoke({ key }) {
   });
   if (!done) return;
   refresh();
-  if (!done.unheard) notify("It has been shut out.");
+  if (done.result.exposed) notify(`${done.result.exposed}.`, true);
+  else if (!done.unheard) notify("It has been shut out.");
   if (laptop) return;
   await afterNewKeys(done.result.ended ?? done.result.ended_releases);
   for (const bucket of (await ask("guests/exposed", {})) ?? [])

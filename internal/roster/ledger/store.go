@@ -33,6 +33,8 @@ type Store struct {
 	saving sync.Mutex // taken before mu
 	file   *logfile.File
 	saved  *State // nil if the file must be written anew
+
+	savedDigest atomic.Pointer[roster.Hash] // of saved, for those who must not wait for the disk
 }
 
 // Create starts a roster in dir, or opens the one there if it is of the same cooperative. The charter
@@ -125,6 +127,7 @@ func (s *Store) start(c contents) {
 	s.current.Store(state)
 	if s.file.IsLog() {
 		s.saved = state
+		s.savedDigest.Store(new(state.digest))
 	}
 }
 
@@ -233,6 +236,12 @@ func (s *Store) publish(change func(*State) *State) {
 	}
 }
 
+// HasSaved reports whether the file holds exactly the statements of a state.
+func (s *Store) HasSaved(state *State) bool {
+	saved := s.savedDigest.Load()
+	return saved != nil && *saved == state.digest
+}
+
 // Save writes what Merge has taken in.
 func (s *Store) Save() error {
 	s.saving.Lock()
@@ -254,6 +263,7 @@ func (s *Store) write(next *State, current bool) error {
 			return err
 		}
 		s.saved = next
+		s.savedDigest.Store(new(next.digest))
 	}
 	slack := len(next.records)/4 + slackFrames
 	if len(next.records) < slackFrames {
