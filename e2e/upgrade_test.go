@@ -262,6 +262,7 @@ func TestUpgradeAllAtOnceAfterARescue(t *testing.T) {
 		restartAll((*machine).upgrade)
 		// For all that the others know, the laptop that is off holds a later rescue.
 		ann.isRefused("photos", "refused", nil)
+		time.Sleep(30 * time.Second) // for which laptops wait before they say so
 		ann.sees("revoke any that are gone for good", "status")
 		cat := v.people[2]
 		cat.run("device", "revoke", "--yes", "cat-laptop", "--phrase-file", cat.phrase)
