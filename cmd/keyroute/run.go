@@ -38,7 +38,7 @@ func (c *runCmd) Run(ctx context.Context) error {
 	log := slog.New(slog.NewJSONHandler(lines, &slog.HandlerOptions{Level: c.LogLevel}))
 	here := func(ctx context.Context) error { return c.runHere(ctx, log) }
 	if c.Supervised {
-		return launch.Supervised(ctx, here)
+		return launch.Supervised(ctx, c.Dir, here)
 	}
 	flags := []string{"--log-level", c.LogLevel.String()}
 	return launch.Supervisor{Dir: c.Dir, Flags: flags, Log: log, Here: here}.Run(ctx)
@@ -59,7 +59,9 @@ func (c *runCmd) runHere(ctx context.Context, log *slog.Logger) error {
 			watch, serve, node.SaveMemory, node.WatchLid, node.KeepAwake, node.FollowReleases,
 		}
 		if c.OnTrial {
-			n.Upgrade.SetOnTrial(true)
+			if err := n.Upgrade.BeginTrial(); err != nil {
+				return errors.Join(err, n.Close())
+			}
 			services = append(services, launch.StandTrial)
 		}
 		return errors.Join(n.Run(ctx, services...), n.Close())

@@ -4,7 +4,8 @@ package launch
 // So an upgrade is the same under every service manager, and under none.
 //
 // An installed program may supervise releases that are years younger. What passes between them therefore never changes:
-// the flags of `keyroute run`, the words below on the child's standard output, and the end of its standard input.
+// the flags of `keyroute run`, the words below on the child's standard output, the end of its standard input, and
+// countsCrashes.
 
 import (
 	"bufio"
@@ -38,6 +39,9 @@ const (
 	wordRestart = "restart" // it ends to have the record's next program tried
 	// wordWithdrawn ends a trial whose release has lost its votes. A supervisor of 0.5 takes that for a failed trial.
 	wordWithdrawn = "withdrawn"
+
+	// countsCrashes is set in a child's environment. A supervisor of 0.5 or 0.6 neither sets it nor counts them.
+	countsCrashes = "KEYROUTE_SUPERVISOR_COUNTS_CRASHES"
 
 	// leastPatience is how long a program on trial may be silent. To open a laptop's store, or to be well again, it has
 	// the length of its trial if that is longer.
@@ -75,19 +79,56 @@ func (s Supervisor) Run(ctx context.Context) error {
 	} else {
 		err = s.runChild(ctx, program)
 	}
-	for errors.Is(err, upgrade.ErrRestart) {
-		go debug.FreeOSMemory()
-		var failure error
-		failure, err = s.try(ctx)
-		// A child can hear of a withdrawal just as its trial passes. The node must go on then too.
-		if failure != nil || errors.Is(err, upgrade.ErrWithdrawn) {
-			err = s.runChild(ctx, s.current(installed))
-		}
+	err = s.follow(ctx, installed, err)
+	for errors.Is(err, errCrashed) && s.takesBack(err) {
+		err = s.runEarlier(ctx, installed)
 	}
 	if err == nil && ctx.Err() != nil {
 		return autostart.Interrupted()
 	}
 	return err
+}
+
+// follow tries each program that the node asks for, given how its last run has ended. It returns how the final one has.
+func (s Supervisor) follow(ctx context.Context, installed string, end error) error {
+	for errors.Is(end, upgrade.ErrRestart) {
+		go debug.FreeOSMemory()
+		var failure error
+		failure, end = s.try(ctx)
+		// A child can hear of a withdrawal just as its trial passes. The node must go on then too.
+		if failure != nil || errors.Is(end, upgrade.ErrWithdrawn) {
+			end = s.runChild(ctx, s.current(installed))
+		}
+	}
+	return end
+}
+
+// takesBack counts a crash, and reports whether the earlier program is now current.
+func (s Supervisor) takesBack(crash error) bool {
+	if isOccupied(s.Dir) { // another `keyroute run` has the node
+		return false
+	}
+	takenBack, err := release.ShelfOf(s.Dir).NoteCrash(time.Now(), crash.Error())
+	if err != nil {
+		s.Log.Warn("could not count a crash", "error", err)
+	}
+	if takenBack {
+		s.Log.Error("the new release keeps crashing, so the old one runs again", "error", crash)
+	}
+	return takenBack
+}
+
+// runEarlier runs the program that has just been made current again. If that fails at once too, a setting or the disk
+// is to blame and not the release, which is then put back.
+func (s Supervisor) runEarlier(ctx context.Context, installed string) error {
+	shelf, began := release.ShelfOf(s.Dir), clock.Now()
+	blamed := shelf.Record().Next
+	end := s.runChild(ctx, s.current(installed))
+	if errors.Is(end, errCrashed) && began.Awake() < cmp.Or(s.patience, leastPatience) {
+		// It is no longer an errCrashed, which would be counted against the release.
+		return errors.Join(errors.New(end.Error()), shelf.SaveRecord(release.Record{Current: blamed}))
+	}
+	return s.follow(ctx, installed, end)
 }
 
 // current is the later of the installed program and the last that passed its trial. If that one is damaged, the
@@ -158,6 +199,7 @@ func (s Supervisor) try(ctx context.Context) (failure, end error) {
 }
 
 var (
+	errCrashed  = errors.New("the node ended by itself")
 	errStopped  = errors.New("the node was stopped")
 	errUnproved = errors.New("it could not reach its disk or any laptop")
 )
@@ -200,6 +242,7 @@ type child struct {
 
 func (s Supervisor) start(ctx context.Context, program string, flags ...string) (*child, error) {
 	command := exec.Command(program, slices.Concat([]string{"run", "--supervised", "--dir", s.Dir}, s.Flags, flags)...)
+	command.Env = append(os.Environ(), countsCrashes+"=1")
 	command.Stderr = os.Stderr
 	command.SysProcAttr = childAttributes()
 	output, words := io.Pipe()
@@ -237,7 +280,7 @@ func (s Supervisor) start(ctx context.Context, program string, flags ...string) 
 		case last == wordWithdrawn:
 			c.end = upgrade.ErrWithdrawn
 		case last != wordStopped && ctx.Err() == nil:
-			c.end = fmt.Errorf("the node ended by itself (%v)", command.ProcessState)
+			c.end = fmt.Errorf("%w (%v)", errCrashed, command.ProcessState)
 		}
 	}()
 	return c, nil

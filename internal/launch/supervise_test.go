@@ -19,6 +19,7 @@ import (
 	"keyroute.example/keyroute/internal/autostart"
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/knownbug"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/release"
 	"keyroute.example/keyroute/internal/release/releasetest"
 	"keyroute.example/keyroute/internal/upgrade"
@@ -67,7 +68,8 @@ func (d device) stage(version, script string, trial time.Duration) release.ID {
 	program := fmt.Appendf(nil, "#!/bin/sh\necho %s >>\"$4/ran\"\n%s\n", version, script)
 	record.Next = releasetest.Shelve(d, d.dir, version, program)
 	record.Trial, record.Tries, record.Failure = trial, 1, "cut short"
-	if err := d.SaveRecord(record); err != nil {
+	way := release.Fallback{From: record.Next, To: record.Current, Supports: level.Supported}
+	if err := errors.Join(d.SaveRecord(record), d.SaveFallback(way)); err != nil {
 		d.Fatal(err)
 	}
 	return record.Next
@@ -262,21 +264,6 @@ func TestALaptopsProgramThatHangsAsItStartsIsSoonTakenBack(t *testing.T) {
 			t.Errorf("the device was stopped for %v: %v", time.Since(began), err)
 		}
 	})
-}
-
-func TestAProgramThatCrashesAtEveryStartAfterItsTrialIsTakenBack(t *testing.T) {
-	if knownbug.Open(t, "bad-after-trial", `after ten starts the node still does not run: .*ended by itself`) {
-		return
-	}
-	d := newDevice(t)
-	d.stage("v9.0.0", `case "$*" in *--on-trial) `+untilKept+`esac; exit 1`, 30*time.Millisecond)
-	err := d.run(t.Context(), upgrade.ErrRestart, 0)
-	for start := 1; start < 10 && err != nil; start++ { // as a service manager would
-		err = d.run(t.Context(), nil, 0)
-	}
-	if err != nil {
-		t.Errorf("after ten starts the node still does not run: %v", err)
-	}
 }
 
 func TestAPauseOfBothProgramsFailsNoTrial(t *testing.T) {

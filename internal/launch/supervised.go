@@ -19,14 +19,19 @@ import (
 const wellEvery = 500 * time.Millisecond
 
 // Supervised runs a node as the child of a Supervisor. It stops if that ends, however it does.
-func Supervised(ctx context.Context, run func(context.Context) error) error {
+func Supervised(ctx context.Context, dir string, run func(context.Context) error) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	go func() {
 		_, _ = io.Copy(io.Discard, os.Stdin)
 		stop()
 	}()
-	err := run(ctx)
+	var err error
+	if os.Getenv(countsCrashes) == "" {
+		err = countingCrashes(ctx, dir, run)
+	} else {
+		err = run(ctx)
+	}
 	if errors.Is(err, upgrade.ErrRestart) {
 		fmt.Println(wordRestart)
 		return nil
@@ -76,7 +81,7 @@ func StandTrial(ctx context.Context, n *node.Node) error {
 			return nil
 		}
 	}
-	n.Upgrade.SetOnTrial(false)
+	n.Upgrade.EndTrial()
 	return nil
 }
 

@@ -3,8 +3,10 @@ package node
 import (
 	"errors"
 	"sync"
+	"sync/atomic"
 
 	"keyroute.example/keyroute/internal/level"
+	"keyroute.example/keyroute/internal/release"
 	"keyroute.example/keyroute/internal/roster"
 )
 
@@ -21,7 +23,15 @@ func (n *Node) followLevel() {
 		n.Log.Error(errLaptopTooOld.Error())
 		n.RPC.Silence()
 	})
+	var noted atomic.Uint32 // the coming level of which the shelf knows
 	follow := func(view roster.View) {
+		if coming := view.ComingLevel(); uint32(coming) > noted.Load() {
+			if err := release.ShelfOf(n.Dir).NoteLevel(coming); err != nil {
+				n.Log.Warn("could not note that the program before this one may no longer run", "error", err)
+			} else {
+				noted.Store(uint32(coming))
+			}
+		}
 		n.RPC.SetLevel(min(view.Level(), level.Supported))
 		if errors.Is(n.tooOld(view), errLaptopTooOld) {
 			bowOut()

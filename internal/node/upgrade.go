@@ -14,9 +14,10 @@ import (
 
 func (n *Node) openUpgrade() error {
 	n.Upgrade = upgrade.New(upgrade.Config{
-		Dir: n.Dir, Trial: time.Duration(n.Config.Timers.Trial), Metered: n.Config.Metered,
+		Dir: n.Dir, Trial: time.Duration(n.Config.Timers.Trial), Metered: n.Config.Metered, Secret: n.Secret,
 		Endpoint: n.RPC, Roster: n.Roster, Asleep: n.Presence.Asleep, Log: n.Log,
 		RefreshRoster: func(ctx context.Context) bool { return n.gossip.Refresh(ctx) },
+		SpreadRoster:  n.RosterHasSpread,
 		IsIdle:        func() bool { return n.Gateway == nil || n.Gateway.IsIdle() },
 		Laptop: func() upgrade.Laptop {
 			if n.Host() == nil || n.tooOld(n.Roster.Current()) != nil {
@@ -66,6 +67,10 @@ func (d duties) Answer() turn.Answer {
 		answer.Serves[index] = roster.PartitionsOf(partitions...)
 	}
 	return answer
+}
+
+func (d duties) ReadBack(ctx context.Context, other identity.Key, volumes []uint16) error {
+	return readBack(ctx, d.RPC, d.Host().Store, other, volumes)
 }
 
 func (d duties) gone() placement.Gone {

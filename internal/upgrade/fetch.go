@@ -178,7 +178,7 @@ func (s *Service) keepFetching(ctx context.Context) {
 		}
 		last = st
 		if !st.OnTrial {
-			s.shelf.Prune(st.Running)
+			s.shelf.Prune(s.earliestNeeded(st.Running))
 		}
 		if st.consented && !st.Running.After(st.Chosen.Version) {
 			rest = s.pieces.fetch(ctx, st.Chosen, st.Laptop && !s.Metered, s.sources, rest)
@@ -187,6 +187,14 @@ func (s *Service) keepFetching(ctx context.Context) {
 		}
 		s.rest(ctx, rest, st, changed)
 	}
+}
+
+// earliestNeeded is the version of the program that would run if this one were taken back, or else this one's.
+func (s *Service) earliestNeeded(running release.Version) release.Version {
+	if way := s.shelf.Fallback(); way.From.Version == running && way.To != (release.ID{}) {
+		return way.To.Version
+	}
+	return running
 }
 
 // sources lists, in random order, the laptops that seem awake and the devices that voted.

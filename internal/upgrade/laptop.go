@@ -1,6 +1,7 @@
 package upgrade
 
 import (
+	"cmp"
 	"context"
 	"sync"
 	"time"
@@ -35,6 +36,8 @@ type Laptop interface {
 	// Epochs and Volumes are those of a turn.Scene. The second reads the disk.
 	Epochs() []turn.Epoch
 	Volumes() map[uint16][]identity.Key
+	// ReadBack fails if another laptop gives wrong answers for the newest blocks that both hold, in some volumes.
+	ReadBack(ctx context.Context, other identity.Key, volumes []uint16) error
 	// Fault is nil while the disk works.
 	Fault() error
 	// Handover passes duties on, as before a sleep. Resume undoes it.
@@ -70,10 +73,13 @@ func (s *Service) takeTurn(ctx context.Context, laptop Laptop, st Standing) (tur
 		}
 		s.askAround(ctx, &scene, thorough)
 		scene.Epochs = laptop.Epochs()
-		return scene.Obstacle()
+		return cmp.Or(scene.Obstacle(), scene.AmongWaves(s.waves(st.Chosen.Version)))
 	}
 	s.busy.Store(true) // before any question: see package turn
 	obstacle := look(false)
+	if obstacle == turn.None && !st.anyway {
+		obstacle = s.examine(ctx, laptop, scene, st.Chosen.Version)
+	}
 	if obstacle == turn.None {
 		handing, cancel := context.WithTimeout(ctx, handoverWait)
 		defer cancel()

@@ -69,7 +69,7 @@ func StandingOf(dir string, self identity.Key, state *ledger.State) Standing {
 		st.tries -= consent.Tries
 		st.anyway = consent.Anyway && st.tries <= 0
 	}
-	st.Agreed = st.Due && st.consented && (st.tries <= 0 || st.Laptop && st.tries < laptopTries)
+	st.Agreed = st.Due && st.consented && (st.tries <= 0 || st.Laptop && st.tries < release.LaptopTries)
 	return st
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/clock"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/release"
 	"keyroute.example/keyroute/internal/wake"
 )
@@ -49,10 +50,34 @@ func (s *Service) inspect(ctx context.Context, id release.ID) error {
 	return nil
 }
 
-// SetOnTrial says whether this program may yet be taken back. Other laptops do not count on it meanwhile.
-func (s *Service) SetOnTrial(on bool) { s.onTrial.Store(on) }
+// errLevelTooLow ends a trial in a cooperative whose laptops may still run 0.5.
+var errLevelTooLow = errors.New("this release works only beside 0.6, so it waits until the cooperative has level 3. " +
+	"That comes a week or two after its laptops run 0.6. Then run `keyroute upgrade install`")
 
-// IsOnTrial is what SetOnTrial last said.
+// BeginTrial notes that this program may yet be taken back. Other laptops do not count on it meanwhile.
+// It fails if the program must not run.
+func (s *Service) BeginTrial() error {
+	state := s.Roster.State()
+	if state.Known() && state.Level() < level.Checks {
+		return errLevelTooLow
+	}
+	s.onTrial.Store(true)
+	// A program of 0.6 records no way back to itself.
+	record := s.shelf.Record()
+	if s.shelf.Fallback().From == record.Next || state.ComingLevel() > level.Checks {
+		return nil
+	}
+	way := release.Fallback{From: record.Next, Supports: level.Checks}
+	if _, err := s.shelf.Program(record.Current); err == nil {
+		way.To = record.Current
+	}
+	return s.shelf.SaveFallback(way)
+}
+
+// EndTrial notes that this program has been kept.
+func (s *Service) EndTrial() { s.onTrial.Store(false) }
+
+// IsOnTrial reports whether a trial has begun and not ended.
 func (s *Service) IsOnTrial() bool { return s.onTrial.Load() }
 
 // Well is what a program must go on passing during its trial. Above all it must be able to fetch the next release.

@@ -13,9 +13,11 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/clock"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/release"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/ledger"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/upgrade/turn"
 	"keyroute.example/keyroute/internal/wake"
@@ -25,7 +27,7 @@ import (
 const (
 	defaultTrial = 3 * time.Minute
 	// A trial can fail by bad luck, and nobody sits at a laptop. So it tries a release a few times, an hour apart.
-	laptopTries, trialsBetweenTries = 3, 20
+	trialsBetweenTries = 20
 	// consentPoll is how soon a command's consent is seen.
 	consentPoll = time.Second
 	idlePoll    = 10 * time.Millisecond
@@ -39,12 +41,15 @@ type Config struct {
 	Dir      string
 	Trial    time.Duration // zero is the default
 	Metered  bool
+	Secret   identity.Secret // the device's
 	Endpoint rpc.Endpoint
 	Roster   *ledger.Store
 	Asleep   func(identity.Key) bool
 	Log      *slog.Logger
 	// RefreshRoster fetches what other laptops know now, and reports whether it could.
 	RefreshRoster func(context.Context) bool
+	// SpreadRoster waits a few seconds at most until a laptop has what this node knows.
+	SpreadRoster func(context.Context) bool
 	// IsIdle reports whether none of the owner's requests is in progress.
 	IsIdle func() bool
 	// Laptop returns nil unless the node takes part as one.
@@ -62,6 +67,10 @@ type Service struct {
 	turns  turn.Memory
 	opened clock.Instant // from which turns counts
 
+	announcing sync.Mutex
+	trying     release.Version // for which the laptop is about to restart
+	announced  map[statement.Upgrade]int
+
 	busy, onTrial atomic.Bool // either makes it busy to other laptops
 	last          atomic.Pointer[Standing]
 	delay         atomic.Pointer[string]        // see Standing
@@ -73,6 +82,7 @@ func New(cfg Config) *Service {
 	cfg.Trial = cmp.Or(cfg.Trial, defaultTrial)
 	s := &Service{Config: cfg, shelf: release.ShelfOf(cfg.Dir), began: clock.Now()}
 	s.turns, s.opened = turn.NewMemory(cfg.Trial), clock.Now()
+	s.announced = map[statement.Upgrade]int{}
 	s.pieces = newSwarm(cfg.Endpoint, s.shelf)
 	s.delay.Store(new(""))
 	s.voteAsked.Store(&clock.Instant{})
@@ -89,6 +99,7 @@ func (s *Service) Run(ctx context.Context) error {
 	defer cancel()
 	fetching.Go(func() { s.keepFetching(ctx) })
 	fetching.Go(func() { s.followVoteWhileTooOld(ctx) })
+	fetching.Go(func() { s.keepAnnouncing(ctx) })
 	changed := s.watchRoster()
 	s.judgeUnproved(ctx)
 	for ctx.Err() == nil {
@@ -161,9 +172,12 @@ func (s *Service) prepare(ctx context.Context, st Standing) (ready bool, rest ti
 		if obstacle != turn.None {
 			return wait("This device waits until "+string(obstacle)+".", rand.N(scene.LongestRest(s.Trial)))
 		}
+		s.announceTry(st.Chosen.Version)
+		s.SpreadRoster(ctx) // if none hears, this laptop's silence holds the others back for a while
 	}
 	if err := s.commit(ctx, st.Chosen); err != nil {
 		if laptop != nil {
+			s.announceTry(release.Version{})
 			laptop.Resume()
 			s.busy.Store(false)
 		}
@@ -195,8 +209,23 @@ func (s *Service) commit(ctx context.Context, id release.ID) error {
 	if st := s.Standing(); !st.Agreed || st.Chosen != id || ctx.Err() != nil {
 		return errors.New("the upgrade was called off")
 	}
+	if err := s.recordFallback(id); err != nil {
+		return err
+	}
 	// Nobody can write down a power cut afterwards, so that is the outcome until there is another.
 	return s.countTry(id, "its trial was cut short, as by a power cut")
+}
+
+// recordFallback lets this program come back if the next keeps crashing, unless the level is about to pass it.
+func (s *Service) recordFallback(next release.ID) error {
+	if s.Roster.State().ComingLevel() > level.Supported {
+		return s.shelf.SaveFallback(release.Fallback{})
+	}
+	way := release.Fallback{From: next, Supports: level.Supported}
+	if current := s.shelf.Record().Current; current.Version == release.Running() {
+		way.To = current
+	}
+	return s.shelf.SaveFallback(way)
 }
 
 func (s *Service) countTry(id release.ID, failure string) error {

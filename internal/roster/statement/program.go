@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/level"
+	"keyroute.example/keyroute/internal/release"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -30,6 +31,13 @@ type Announcement struct {
 	Program  Program      `cbor:"2,keyasint"`
 	Habit    roster.Habit `cbor:"3,keyasint,omitempty"`
 	Turns    uint16       `cbor:"4,keyasint,omitempty"` // how often it has become steady, or stopped being so
+	Upgrade  Upgrade      `cbor:"5,keyasint,omitzero"`
+}
+
+// Upgrade is how far a laptop is with a release that the members have chosen.
+type Upgrade struct {
+	To     release.Version `cbor:"1,keyasint"`           // which it runs, or has restarted for
+	Proved bool            `cbor:"2,keyasint,omitempty"` // that has worked there for a day
 }
 
 // Steady is the value of roster.Device.Steady.

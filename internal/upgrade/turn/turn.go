@@ -114,12 +114,14 @@ func (s Scene) isFailing() bool {
 }
 
 // HomesAtOnce is how many homes may be busy together.
-func (s Scene) HomesAtOnce() int {
+func (s Scene) HomesAtOnce() int { return min(1+s.countHomes()/40, 4) }
+
+func (s Scene) countHomes() int {
 	homes := map[roster.HomeID]bool{}
 	for _, home := range s.Homes {
 		homes[home] = true
 	}
-	return min(1+len(homes)/40, 4)
+	return len(homes)
 }
 
 // spares reports whether an epoch can do without the laptop. A lid may close at any time, so no more than a quarter of
