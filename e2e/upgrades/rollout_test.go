@@ -9,6 +9,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -154,7 +155,7 @@ func TestALaptopThatTheLevelHasPassedStillUpgrades(t *testing.T) {
 	s.says(s.voters[0], "count as asleep: "+sleeper.Name, "status")
 	sleeper.Resume()
 	s.keeps(sleeper, "v9.0.0")
-	if !bytes.Contains(read(t, filepath.Join(s.Dir, "logs", sleeper.Name+".log")), []byte("too old")) {
+	if !strings.Contains(s.logOf(sleeper), "too old") {
 		t.Error("the laptop never found itself too old")
 	}
 	s.says(s.voters[0], "5 laptops run v9.0.0", "version", "--laptops")

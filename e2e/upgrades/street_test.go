@@ -5,6 +5,8 @@ package upgrades
 import (
 	"bytes"
 	"context"
+	"encoding/json"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"os"
@@ -38,20 +40,34 @@ type street struct {
 }
 
 func newStreet(t *testing.T, program string, homes, laptopsEach int) *street {
+	return newStreetWith(t, program, homes, laptopsEach, func(*config.Timers) {})
+}
+
+// newStreetWith has the program found the cooperative, so that it begins at that program's level.
+func newStreetWith(t *testing.T, program string, homes, laptopsEach int, set func(*config.Timers)) *street {
 	shape := demo.Shape{Homes: homes, Laptops: laptopsEach, Gateways: max(3, homes/2+1)}
 	dir := t.TempDir()
 	coop.Must(t, os.WriteFile(filepath.Join(dir, "demo.lock"), nil, 0o600)) // which marks it as a demo's
+	planFile := filepath.Join(t.TempDir(), "plan.json")
 	coop.Must(t, demo.Found(dir, shape, func(plan *provision.Plan) {
 		for i := range shape.Gateways {
 			plan.Nodes[homes*laptopsEach+i].Member = plan.Members[i].Name
 		}
+		timers := config.Default().Timers
+		timers.Trial = config.Duration(trial)
+		set(&timers)
+		for i, node := range plan.Nodes {
+			var settings map[string]any
+			coop.Must(t, json.Unmarshal(node.Config, &settings))
+			settings["timers"] = timers
+			plan.Nodes[i].Config, _ = json.Marshal(settings)
+		}
+		text, err := json.Marshal(plan)
+		coop.Must(t, errors.Join(err, os.WriteFile(planFile, text, 0o600)))
 	}))
-	nodes, err := filepath.Glob(filepath.Join(dir, "nodes", "*[0-9]"))
-	coop.Must(t, err)
-	for _, node := range nodes {
-		_, err := config.Change(node, func(c *config.Config) { c.Timers.Trial = config.Duration(trial) })
-		coop.Must(t, err)
-	}
+	nodes := filepath.Join(dir, "nodes")
+	coop.Must(t, os.RemoveAll(nodes))
+	coop.Run(t, exec.Command(program, "provision", planFile, nodes))
 	s := &street{Coop: coop.StartIn(t, dir, program, "demo"), t: t}
 	for i := range shape.Gateways {
 		s.voters = append(s.voters, s.Gateway(i))
@@ -128,7 +144,9 @@ func (s *street) keeps(n *coop.Node, version string) {
 
 // load has each voter write and read until the returned function is called. That reads everything back.
 // A request is tried three times, a second and then two seconds apart.
-func (s *street) load() (end func()) {
+func (s *street) load() (end func()) { return s.loadThrough(s.voters...) }
+
+func (s *street) loadThrough(devices ...*coop.Node) (end func()) {
 	ctx, stop := context.WithCancel(s.t.Context())
 	var clients sync.WaitGroup
 	var tries [3]atomic.Int64
@@ -145,8 +163,8 @@ func (s *street) load() (end func()) {
 		}
 		s.t.Errorf("%s: %s failed three times: %v", time.Now().Format(time.TimeOnly), what, errs)
 	}
-	for i := range 2 * len(s.voters) {
-		b := s.voters[i/2].CreateBucket(fmt.Sprint("load-", i))
+	for i := range 2 * len(devices) {
+		b := devices[i/2].CreateBucket(fmt.Sprint("load-", i%2))
 		content := func(n int) []byte { return coop.Random(fmt.Sprint(b.Name, n), 1000<<(n%9)) }
 		check := func(n int) {
 			insist("a GET", func() error {
@@ -158,12 +176,32 @@ func (s *street) load() (end func()) {
 				return err
 			})
 		}
+		overwriteAndList := func(n int) {
+			insist("an overwrite", func() error { return b.Put("latest", fmt.Append(nil, n)) })
+			insist("a GET", func() error {
+				got, err := b.Get("latest")
+				if err == nil && string(got) != fmt.Sprint(n) {
+					s.t.Errorf("%s/latest is %s after %d was stored", b.Name, got, n)
+				}
+				return err
+			})
+			insist("a listing", func() error {
+				listed, err := b.List()
+				if err == nil && len(listed) != n+2 {
+					s.t.Errorf("%s lists %d objects of %d", b.Name, len(listed), n+2)
+				}
+				return err
+			})
+		}
 		clients.Go(func() {
 			stored := 0
 			for ; wake.After(ctx, *pause); stored++ {
 				insist("a PUT", func() error { return b.Put(fmt.Sprint(stored), content(stored)) })
 				check(stored)
 				check(rand.N(stored + 1))
+				if stored%4 == 0 {
+					overwriteAndList(stored)
+				}
 			}
 			for n := range stored {
 				check(n)
@@ -172,7 +210,7 @@ func (s *street) load() (end func()) {
 	}
 	clients.Go(func() { // so that reads need the laptops
 		for wake.After(ctx, time.Second) {
-			for _, voter := range s.voters {
+			for _, voter := range devices {
 				if node, err := control.Dial(voter.Dir); err == nil {
 					node.Post(ctx, "/v1/cache/drop", nil, nil)
 				}
