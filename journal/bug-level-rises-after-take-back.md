@@ -1,6 +1,6 @@
 # The level rose after all laptops had been taken back to 0.5
 
-**Fixed in part.** **Found by** a model tester of the operators' tools, on real processes.
+**Fixed.** **Found by** a model tester of the operators' tools, on real processes.
 
 **How it showed.** The manual allowed going back until the level rose. Four laptops did so. A week later the level rose all the same, and they counted as asleep. Nothing was lost.
 
@@ -16,5 +16,5 @@ Once, four real laptops went back from a build of level 4 after it had been name
 
 **Cost.** While the level so waits, no week is settled, and open motions do not become final. A home that is to be left behind stops signing a week sooner.
 
-**Left.** Laptops that go back to 0.5 make the second settlement by their own rule, as in the tester's script. A settlement in person also makes the level count, and fewer than half of the homes are left behind as before.
-To name the level a week later would only move the moment. `TestTheLevelDoesNotRisePastLaptopsThatHaveAllGoneBackToTheLastRelease` is the expected failure, with the real 0.5.
+**Later.** A settlement in person also made the level count. Members' devices now refuse one that would leave half of the homes behind (`TestNoSettlementInPersonRaisesTheLevelPastHalfOfTheHomes`).
+Laptops of 0.5 made the second settlement by their own rule, but no release works beside those any more. Fewer than half of the homes that go back against the warning are left behind, like any that never upgraded.

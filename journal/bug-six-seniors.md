@@ -31,3 +31,15 @@ So three seniors who flood the roster in the first week after an upgrade from 0.
 **What they can still do.** Within their allowances the six keep a few more expulsions and homes in force. Invented members can store data, and can use up the pool of rations, after which a late member who needs more devices must be made a senior.
 By arithmetic, invented members among 220 homes can still add some 470,000 devices, where they could add 3.5 million. A revoked device with a long name took 345 bytes of heap, so that is about 160 MB in place of 1.2 GB.
 Among under 24 homes the margin can be one home, so the six gain a majority if honest homes go after they have used the limit up.
+
+## The shortcut is removed
+
+The limits still let six seniors expel a fifth of the homes, and add half as many again. Laptops now propose the admission, readmission or expulsion of a home only with the keepers of most homes. The count of expulsions is gone.
+Six can still expel a home whose laptops have all gone, which is in no electorate, and hand homes over within the limit on new seniors. To ask 111 keepers for each hand-over seemed too much for a step that needs both parties' consent.
+
+That left a second way. A motion was in force if any one voter was within their allowance, so two seniors could lend their votes to each of the others: four homes of 20 stayed out.
+From level 4 an overdrawn senior has no vote on homes, so six keep two out at most. The commands never overdraw.
+
+**Tests.** `TestSixSeniorsAloneSettleNoChangeOfHomes`, `TestSeniorsCannotLendTheirVotesToKeepMoreHomesOut` and `TestSixSeniorsMakeOnlySoManySeniorsByHandingHomesOver`.
+
+**Cost.** Each three seniors can have two new homes in force, and then wait until most keepers have run `settle`. That is slow for a cooperative that grows by hundreds. `changesHomes` is where a mandate of most keepers would fit.

@@ -10,4 +10,4 @@
 
 **Cost.** That traffic, which was not measured. It fetches statements that it cannot read again each time.
 
-**Left.** A laptop that runs 0.5 takes no call and makes none for the roster, so no later release can reach it. `TestALaptopOfTheLastReleaseHearsOfVotesOnceTheLevelHasPassedIt` is the expected failure, with the real 0.5.
+A laptop that runs 0.5 makes no call for the roster, so no later release can reach it. It must be upgraded by hand.

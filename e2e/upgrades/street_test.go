@@ -67,7 +67,7 @@ func newStreetWith(t *testing.T, program string, homes, laptopsEach int, set fun
 	}))
 	nodes := filepath.Join(dir, "nodes")
 	coop.Must(t, os.RemoveAll(nodes))
-	coop.Run(t, exec.Command(program, "provision", planFile, nodes))
+	coop.Run(t, exec.Command(program, "provision", planFile, "--out", nodes))
 	s := &street{Coop: coop.StartIn(t, dir, program, "demo"), t: t}
 	for i := range shape.Gateways {
 		s.voters = append(s.voters, s.Gateway(i))

@@ -183,7 +183,7 @@ func (d *desk) planSettlement(_ context.Context, q SettleRequest) (plan SettlePl
 	if err != nil || len(proposals) == 0 {
 		return plan, err
 	}
-	for _, open := range d.state.Open() {
+	for _, open := range append(d.state.Open(), d.state.Deserted()...) {
 		kept := slices.ContainsFunc(proposals, func(m *statement.Motion) bool {
 			return slices.Contains(m.Keep, open.ID)
 		})
@@ -198,16 +198,20 @@ func (d *desk) planSettlement(_ context.Context, q SettleRequest) (plan SettlePl
 	return plan, err
 }
 
+// findMotionIDs is for a settlement, which can also close a motion that has lost all its votes.
 func (d *desk) findMotionIDs(typed []string) (ids []roster.Hash, _ error) {
-	motions, err := d.findMotions(typed)
+	motions, err := findAmong(append(d.state.Open(), d.state.Deserted()...), typed)
 	for _, m := range motions {
 		ids = append(ids, m.ID())
 	}
 	return ids, err
 }
 
-func (d *desk) findMotions(typed []string) (motions []*statement.Motion, err error) {
-	open := d.state.Open()
+func (d *desk) findMotions(typed []string) ([]*statement.Motion, error) {
+	return findAmong(d.state.Open(), typed)
+}
+
+func findAmong(open []ledger.Standing, typed []string) (motions []*statement.Motion, err error) {
 	for _, one := range typed {
 		o, err := pick(open, one, "open motion", "keyroute members",
 			func(s ledger.Standing) (string, string) { return "", s.ID.String() })

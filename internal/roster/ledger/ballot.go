@@ -68,6 +68,16 @@ func (s *State) Open() []Standing {
 	return open
 }
 
+// Deserted lists the open motions that Open leaves out, as nobody votes for them any more.
+func (s *State) Deserted() (deserted []Standing) {
+	for _, id := range s.open {
+		if !s.carried[id] && len(s.polls[id].voters) == 0 {
+			deserted = append(deserted, Standing{ID: id, Motion: s.motion(id)})
+		}
+	}
+	return deserted
+}
+
 // Name is how people know a member: anyone may choose any name, so the start of the key follows it.
 func (s *State) Name(member identity.Key) string {
 	if m, ok := s.Member(member); ok {
@@ -210,7 +220,7 @@ func (s *State) Cast(
 
 // rider is the vote to settle that comes with a member's votes for motions, if any does.
 func (s *State) rider(device identity.Secret, member identity.Key, ridden []roster.Hash) []statement.Statement {
-	if !s.votesSettle() || !s.settled.isSenior(member) || s.isSettling(member) {
+	if !s.votesSettle() || !s.settled.isSenior(member) || s.isSettling(member) || s.wouldStrand() {
 		return nil
 	}
 	slices.SortFunc(ridden, roster.Hash.Compare)
@@ -273,6 +283,10 @@ func (s *State) ballotFor(
 			return b, errors.New("a vote to settle cannot be withdrawn or objected to: " +
 				"it lapses with the next settlement")
 		}
+		if s.wouldStrand() {
+			return b, errors.New("a settlement would now raise the cooperative's level past half of its homes, " +
+				"whose laptops have gone back to an earlier release: upgrade those first")
+		}
 		return b, nil
 	}
 	var last *ballotRecord
@@ -292,6 +306,9 @@ func (s *State) ballotFor(
 	}
 	if words.silenced(s.papers, s.settled, member) {
 		b.Sequence = max(b.Sequence, sequenceAfterRevoked(words.revoked.sequence, maxSequence))
+	}
+	if err := s.roomToRetract(member, m, b, words.live); err != nil {
+		return b, err
 	}
 	if stance == statement.For && senior && (last == nil || last.stance != statement.For) {
 		spending[class] += m.Weight()

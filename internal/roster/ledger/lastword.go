@@ -8,8 +8,10 @@ package ledger
 // many of its member's devices its signer knew to be shut out. No revoked device outranks one that knew of them all.
 
 import (
+	"fmt"
 	"slices"
 
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -74,4 +76,33 @@ func (p *papers) countShutOut() map[agent]int {
 // sequenceAfterRevoked is the sequence number with which a member goes on from a revoked device's.
 func sequenceAfterRevoked(revoked uint16, limit int) uint16 {
 	return uint16(min(int(revoked), limit-spareSequences)) + 1
+}
+
+// needsRetraction reports whether a ballot is a vote, which its member may take back, or has replaced an earlier word.
+func (b *ballotRecord) needsRetraction() bool { return b.stance == statement.For || b.sequence > 0 }
+
+// roomToRetract refuses a ballot if the roster could not also keep its withdrawal. The roster bounds what a member says
+// on motions that are not in force, and to drop a withdrawal would bring the vote back.
+func (s *State) roomToRetract(member identity.Key, m *statement.Motion, b statement.Ballot, last *ballotRecord) error {
+	next := &ballotRecord{stance: b.Stance, sequence: b.Sequence}
+	if !next.needsRetraction() || last != nil && last.needsRetraction() {
+		return nil
+	}
+	class, used := s.classOf(m), 0
+	var withdrawn []string
+	for _, id := range s.open {
+		word := s.polls[id].words[member].live
+		if word == nil || !word.needsRetraction() || s.classOf(s.motion(id)) != class {
+			continue
+		}
+		used += s.motion(id).Weight()
+		if word.stance != statement.For {
+			withdrawn = append(withdrawn, id.Short())
+		}
+	}
+	if len(withdrawn) == 0 || used+m.Weight() <= idleLimit(class) {
+		return nil
+	}
+	return fmt.Errorf("you have taken back as many votes of this kind as the roster can remember. "+
+		"Have those motions closed first, as with `keyroute settle --drop %s`", withdrawn[0])
 }

@@ -171,3 +171,29 @@ func TestAWithdrawalThatTheRevokingDeviceHasMissedStaysInForce(t *testing.T) {
 		t.Error("a withdrawn vote has expelled m4")
 	}
 }
+
+func TestNoNumberOfWithdrawalsOrObjectionsBringsAVoteBack(t *testing.T) {
+	w := newWorld(t, 80, 9)
+	expel := func(i int) *statement.Motion {
+		return w.Propose(statement.Motion{Kind: statement.Expel, Subject: key(fmt.Sprint("m", i))})
+	}
+	var sleepers []record
+	for i := 10; i < 40; i++ {
+		votes, err := w.Cast(secret("m0-pc"), statement.For, expel(i))
+		if err != nil {
+			break
+		}
+		w.add(votes...)
+		sleepers = append(sleepers, w.records...)
+		w.cast(statement.Withdrawn, "m0", expel(i))
+	}
+	for i := 40; i < 80; i++ {
+		w.cast(statement.Against, "m0", expel(i))
+	}
+	w.State = w.with(sleepers)
+	if open := w.Open(); len(open) > 0 {
+		t.Fatalf("%d withdrawn votes have come back", len(open))
+	}
+	w.settleAll(majority, nil, []roster.Hash{expel(10).ID()})
+	w.cast(statement.For, "m0", expel(39))
+}

@@ -62,6 +62,13 @@ func (s *State) wouldPass(laptop identity.Key) bool {
 	return s.ComingLevel() > max(s.Level(), s.Announcement(laptop).Program.Supports)
 }
 
+// wouldStrand reports whether the next settlement would raise the level past half of the homes, which have gone back to
+// an earlier release. Members then make none in person either.
+func (s *State) wouldStrand() bool {
+	supported := s.levelsOfHomes()
+	return s.ComingLevel() > s.Level() && len(supported) > 0 && supported[(len(supported)-1)/2] < s.ComingLevel()
+}
+
 // Generation implements View.
 func (s *State) Generation() time.Duration { return s.generation }
 
@@ -130,8 +137,8 @@ func (s *State) agreedGeneration() time.Duration {
 	return slices.Sorted(maps.Values(byHome))[len(byHome)/2]
 }
 
-// dueLevel is the level that a weekly settlement should raise the cooperative to, or zero.
-func (s *State) dueLevel() level.Level {
+// levelsOfHomes lists, from the lowest, the level that each home's oldest laptop supports.
+func (s *State) levelsOfHomes() []level.Level {
 	byHome := map[roster.HomeID]level.Level{}
 	for _, host := range s.hosts {
 		supports := s.Announcement(host.Key).Program.Supports
@@ -139,10 +146,16 @@ func (s *State) dueLevel() level.Level {
 			byHome[host.Home] = supports
 		}
 	}
-	if len(byHome) == 0 {
+	return slices.Sorted(maps.Values(byHome))
+}
+
+// dueLevel is the level that a weekly settlement should raise the cooperative to, or zero.
+func (s *State) dueLevel() level.Level {
+	supported := s.levelsOfHomes()
+	if len(supported) == 0 {
 		return 0
 	}
-	due := slices.Sorted(maps.Values(byHome))[dispensableHomes(len(byHome))]
+	due := supported[dispensableHomes(len(supported))]
 	if due <= s.ComingLevel() {
 		return 0
 	}

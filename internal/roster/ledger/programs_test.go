@@ -132,3 +132,17 @@ func TestTheRosterKeepsOneAnnouncementForEachLaptop(t *testing.T) {
 		t.Errorf("%d statements are kept, with %+v", len(w.records), w.Announcement(key("m0-host")))
 	}
 }
+
+func TestNoSettlementInPersonRaisesTheLevelPastHalfOfTheHomes(t *testing.T) {
+	w := newWorld(t, 9, 9)
+	w.announce(nine, nextLevel, roster.DefaultGeneration)
+	w.weeks(1, nine)
+	w.admit("ann", trio)
+	w.announce("m0 m1 m2 m3", level.Supported, roster.DefaultGeneration)
+	_, err := w.Cast(secret("m8-pc"), statement.For, w.settlement(nil, nil))
+	must(t, err)
+	w.announce("m4", level.Supported, roster.DefaultGeneration)
+	if _, err := w.Cast(secret("m8-pc"), statement.For, w.settlement(nil, nil)); err == nil {
+		t.Error("a member's device signs it")
+	}
+}
