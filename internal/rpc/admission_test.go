@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/budget"
 	"keyroute.example/keyroute/mesh/identity"
@@ -26,7 +27,7 @@ func TestStrangersCannotKeepANewDeviceOut(t *testing.T) {
 				host.admission.strangerCalls = budget.New(strangerRate, strangerRate, 1) // a salt under which no two share a cell
 				defer background(1, func(ctx context.Context, _ int) {
 					for i := 0; ctx.Err() == nil; i++ {
-						p := packet{kind: kindRequest, id: uint64(i), method: echoMethod.ID, total: c.total, data: []byte{0}}
+						p := packet{kind: kindRequest, flags: levelFlags(level.Supported), id: uint64(i), method: echoMethod.ID, total: c.total, data: []byte{0}}
 						host.Deliver(mesh.Datagram{From: identity.Key{0xff, byte(i)}, Source: uint64(1 + i%c.sources), Payload: p.append(nil), Via: mesh.Direct})
 						time.Sleep(c.gap + apart)
 					}

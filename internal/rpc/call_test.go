@@ -283,10 +283,11 @@ func TestEarlyDatagrams(t *testing.T) {
 			return nil, nil
 		})
 		for id, p := range []packet{
-			{kind: kindRequest, method: getMethod.ID, total: 4, data: []byte{0, 0, 3, 0}},
-			{kind: kindRequest, method: getMethod.ID, total: 4, data: []byte{0, 3, 0, 0}},
-			{kind: kindRequest, method: countedMethod.ID},
-			{kind: kindNotify, method: countedMethod.ID},
+			{kind: kindRequest, flags: a.stated, method: getMethod.ID, total: 4, data: []byte{0, 0, 3, 0}},
+			{kind: kindRequest, flags: a.stated, method: getMethod.ID, total: 4, data: []byte{0, 3, 0, 0}},
+			{kind: kindRequest, method: getMethod.ID, total: 4, data: []byte{0, 0, 3, 0}}, // of an old program
+			{kind: kindRequest, flags: a.stated, method: countedMethod.ID},
+			{kind: kindNotify, flags: a.stated, method: countedMethod.ID},
 			{kind: kindPoll},
 		} {
 			p.id = uint64(id)

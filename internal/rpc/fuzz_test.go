@@ -15,13 +15,13 @@ import (
 )
 
 var examples = []packet{
-	{kind: kindRequest, id: 1, method: getMethod.ID, total: 4, data: []byte{0, 1, 0, 0}},
-	{kind: kindRequest, id: 2, flags: flagAck, method: putMethod.ID, total: 4000, offset: 7, data: []byte("x")},
+	{kind: kindRequest, id: 1, flags: levelMask, method: getMethod.ID, total: 4, data: []byte{0, 1, 0, 0}},
+	{kind: kindRequest, id: 2, flags: flagAck | levelMask, method: putMethod.ID, total: 4000, offset: 7, data: []byte("x")},
 	{kind: kindReplyAck, id: 1, flags: flagTimed, train: 1, spans: spans{{0, 10}, {20, 30}}},
-	{kind: kindReply, id: 1, flags: flagAck, total: 9, data: []byte("abc")},
+	{kind: kindReply, id: 1, flags: flagAck | levelMask, total: 9, data: []byte("abc")},
 	{kind: kindRequestAck, id: 2, flags: flagTimed, train: 1, spans: spans{{5, 1000}}},
 	{kind: kindPoll, id: 1}, {kind: kindUnknown, id: 1}, {kind: kindCancel, id: 2},
-	{kind: kindNotify, method: echoMethod.ID, data: []byte("x")}, {kind: kindPing}, {kind: kindSending, id: 3}, {kind: kindPong, id: 1},
+	{kind: kindNotify, flags: levelMask, method: echoMethod.ID, data: []byte("x")}, {kind: kindPing}, {kind: kindSending, id: 3}, {kind: kindPong, id: 1},
 }
 
 func FuzzParse(f *testing.F) {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/rpc/simnet"
 	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/identity"
@@ -73,7 +74,7 @@ func TestATrickleKeepsNoCallAlive(t *testing.T) {
 			}
 		})
 		defer background(1, func(ctx context.Context, _ int) {
-			for p := (packet{kind: kindReply, flags: flagAck, id: <-ids, total: MaxMessage, data: []byte{1}}); ctx.Err() == nil && p.offset < 3000; p.offset++ {
+			for p := (packet{kind: kindReply, flags: flagAck | levelFlags(level.Supported), id: <-ids, total: MaxMessage, data: []byte{1}}); ctx.Err() == nil && p.offset < 3000; p.offset++ {
 				_ = b.network.Send(a.Key, urgent, p.append(nil))
 				time.Sleep(100 * ms)
 			}

@@ -98,7 +98,8 @@ func (n *Node) accept(now time.Time, d mesh.Datagram, p *packet) *job {
 		return nil
 	}
 	if refusal == statusOK && n.shutsOut(reg.method, p) {
-		if answer {
+		// A request that may be a replay earns only so many bytes.
+		if answer && (!d.Early || dataHeader+len(errCallerTooOld.Error()) <= earlyFactor*len(d.Payload)) {
 			n.refuseTooOld(key, reg.method)
 		}
 		return nil
