@@ -87,7 +87,7 @@ func (c *undoCmd) undo(ctx context.Context, node *control.Client, q undo.Request
 			index.Retention)
 	}
 	if plan.Unsure.Objects > 0 {
-		printTally(os.Stdout, "The laptops' clocks differ from this device's, so the time is uncertain for %s:", plan.Unsure)
+		printTally(os.Stdout, "A wrong clock or a stolen device may have misdated a write near that time, for %s:", plan.Unsure)
 	}
 	if plan.NeedsExactTime {
 		return fmt.Errorf("nothing was changed. Give a time that `keyroute history %s` prints", shell.QuoteVisibly(c.Path))

@@ -6,6 +6,7 @@ import (
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/seal"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // IsOwn reports whether the bucket is this member's.
@@ -35,6 +36,12 @@ func (b *Bucket) PrivateAt(ctx context.Context, read *Record) (bool, error) {
 	}
 	p, err := b.existing(ctx, read.Lookup.Policy)
 	return err == nil && len(p.grants) == 0, err
+}
+
+// LetsWrite reports whether a member may write, as far as earlier requests have seen.
+func (b *Bucket) LetsWrite(member identity.Key) bool {
+	p := b.policy.Load()
+	return member == b.ID.Owner || p != nil && index.Allows(p.grants, member, true)
 }
 
 // SeemsWritable reports whether earlier requests have seen that this member may write, and in which generation.

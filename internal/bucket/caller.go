@@ -21,9 +21,8 @@ type Caller struct {
 	// Retry is set if the request was refused for overload, and has since waited its turn. It is not refused for that
 	// again.
 	Retry bool
-	// ClockLag is how far the client's clock is behind the gateway's, and is never negative. An object is dated by the
-	// client's, as a sync would skip a file that seems older than its backup.
-	ClockLag time.Duration
+	// Origin is zero unless it is an S3 request.
+	Origin Origin
 	// AccessKey is the ID of the S3 key that signed the request. Its writes name that in their history.
 	AccessKey string
 	// Attempt ties it to its client's other attempts at the same request.

@@ -143,7 +143,8 @@ func (c *commit) run(ctx context.Context) (_ Result, err error) {
 		edit.ID = c.id
 		edit.After, edit.Retried = c.ID.Sent()
 	}
-	if c.Blind && !edit.Retried { // only a swap can search for an earlier attempt
+	// Only a swap can search for an earlier attempt, or see the record that it replaces.
+	if c.Blind && !edit.Retried && !c.guardsOrder() {
 		return c.putBlindly(ctx)
 	}
 	return c.swap(ctx, edit)
@@ -195,8 +196,7 @@ func (c *commit) swap(ctx context.Context, edit index.Edit) (Result, error) {
 	asked := clock.Wall(b.set.Now).Now()
 	edit.Next = func(reserved index.Reservation) (r index.Record, generation uint64, _ error) {
 		fetched()
-		b.noteGeneration(reserved.Generation)
-		r, generation, c.refusal = c.next(ctx, &Slot{Reservation: reserved, bucket: b, name: c.Name, asked: asked})
+		r, generation, c.refusal = c.next(ctx, b.newSlot(c.Name, asked, reserved))
 		asked = clock.Wall(b.set.Now).Now()
 		return r, generation, c.refusal
 	}
@@ -263,7 +263,11 @@ func (c *commit) plan(ctx context.Context, s *Slot) (draft, error) {
 			return draft{}, err
 		}
 	}
-	return c.edit(s, current)
+	d, err := c.edit(s, current)
+	if err == nil && !s.Repeats && c.guardsOrder() && s.mayBeSuperseded(current) {
+		return draft{}, ErrSuperseded
+	}
+	return d, err
 }
 
 func (c *commit) edit(s *Slot, current *Record) (d draft, err error) {
@@ -302,6 +306,10 @@ func (s *Slot) seal(_ context.Context, d draft) (index.Record, error) {
 	c.Detail.AccessKey = set.Caller.AccessKey
 	if set.Caller.Attempt == nil || !set.HasLevel(level.Fourth) {
 		c.Detail.Receipt = format.Receipt{}
+	}
+	c.Detail.Sender = format.Sender{}
+	if s.holdsObject() && set.HasLevel(level.Fourth) {
+		c.Detail.Sender = set.Caller.Origin.Sender
 	}
 	record, err := format.Seal(s.policy.keys, s.policy.keyID(), s.Stamp, c)
 	record.Undoes, record.Tidies = set.Caller.Undoes, set.Caller.tidies

@@ -1,45 +1,58 @@
 package bucket
 
+// Programs such as `aws s3 sync` compare the dates of objects that different devices have written, so all dates must come
+// from one clock. That is the seats'. A client's clock dates nothing, and this device's is corrected by each reservation.
+
 import (
 	"cmp"
-	"strings"
 	"time"
 
 	"keyroute.example/keyroute/internal/bucket/format"
 )
 
-// DatedBy is Dated for an object that has been on its way since began, unless that is zero.
+// skewOf is the least that must be added to this device's clock for it to agree with the seats. They read theirs at some
+// moment of a round, which ends now.
+func skewOf(seats, now time.Time, round time.Duration) time.Duration {
+	behind := seats.Sub(now)
+	if behind > 0 {
+		return behind
+	}
+	return min(behind+round+time.Millisecond, 0) // their time is cut to milliseconds
+}
+
+// Now is the present by the seats' clocks.
+func (s *Slot) Now() time.Time { return s.Corrected(s.bucket.set.Now()) }
+
+// Corrected turns a time of this device's clock into one of the seats'.
+func (s *Slot) Corrected(own time.Time) time.Time { return own.Add(s.skew) }
+
+// DatedBy is Dated for an object that has been on its way since began, by the seats' clocks.
 func (s *Slot) DatedBy(c format.Content, began time.Time) format.Content {
 	c = s.Dated(c)
-	if !began.IsZero() {
-		c.Summary.Modified = min(c.Summary.Modified, began.Add(-s.bucket.set.Caller.ClockLag).UnixMilli())
-	}
+	c.Summary.Modified = min(c.Summary.Modified, began.UnixMilli())
 	return c
 }
 
-// Dated dates an object by its client's clock, if that is slow. Uploads and parts expire by the gateway's.
+// Dated gives content the slot's name, and the present as its date.
 func (s *Slot) Dated(c format.Content) format.Content {
-	c.Summary.Name = s.name
-	c.Summary.Modified = s.bucket.set.Now().UnixMilli()
-	if strings.HasPrefix(s.name, format.KindObject) {
-		c.Summary.Modified -= s.bucket.set.Caller.ClockLag.Milliseconds()
-	}
+	c.Summary.Name, c.Summary.Modified = s.name, s.Now().UnixMilli()
 	return c
 }
 
 // noteEarlier records what a client can know of the versions that c replaces. A date has whole seconds, and is that of
-// an upload's start on its writer's clock. So a condition needs more than c's own date to tell it from them.
+// an upload's start. So a condition needs more than c's own date to tell it from them.
 func (s *Slot) noteEarlier(c *format.Content) {
-	if !strings.HasPrefix(s.name, format.KindObject) {
+	if !s.holdsObject() {
 		return
 	}
 	var fetched, dated, sole int64
+	now := max(s.Now().UnixMilli(), s.bucket.set.Now().UnixMilli()) // a client may have noted its fetch by either clock
 	for _, entry := range s.Held {
 		held, err := format.OpenSummary(s.policy.keys, entry)
 		if err == nil && !entry.Deleted && len(s.Held) == 1 {
 			sole = soleDate(held)
 			if held.IsMarker() && uncovers(c, held) && c.Summary.Modified == sole { // the marker has hidden this very version
-				fetched = s.bucket.set.Now().UnixMilli()
+				fetched = now
 				continue
 			}
 		}
@@ -48,7 +61,7 @@ func (s *Slot) noteEarlier(c *format.Content) {
 			continue
 		}
 		if !entry.Deleted {
-			fetched = max(fetched, s.bucket.set.Now().UnixMilli())
+			fetched = max(fetched, now)
 		}
 		if err != nil {
 			continue

@@ -19,6 +19,7 @@ type Slot struct {
 	policy *policy
 	// When it was asked for, by the clock that stops while a lid is closed and by the one that can be set.
 	asked clock.Instant
+	skew  time.Duration // what this device's clock needs added
 }
 
 // Reserve takes the first round of a blind write ahead of its Commit. It changes nothing.
@@ -54,18 +55,24 @@ func (b *Bucket) reserveOnce(ctx context.Context, name string, hash index.Name) 
 }
 
 // promise reserves a stamp. The slot lacks its policy.
-func (b *Bucket) promise(ctx context.Context, name string, hash index.Name) (_ *Slot, err error) {
-	s := &Slot{bucket: b, name: name, asked: clock.Wall(b.set.Now).Now()}
-	reserve := b.Index().Reserve
+func (b *Bucket) promise(ctx context.Context, name string, hash index.Name) (*Slot, error) {
+	asked, reserve := clock.Wall(b.set.Now).Now(), b.Index().Reserve
 	if b.set.Caller.Batches {
 		reserve = b.Index().ReserveInBatch
 	}
-	s.Reservation, err = reserve(ctx, b.ID, hash)
+	reserved, err := reserve(ctx, b.ID, hash)
 	if err != nil {
 		return nil, b.explainRefusal(ctx, err)
 	}
-	b.noteGeneration(s.Generation)
-	return s, nil
+	return b.newSlot(name, asked, reserved), nil
+}
+
+// newSlot takes a reservation that the seats have just made.
+func (b *Bucket) newSlot(name string, asked clock.Instant, reserved index.Reservation) *Slot {
+	b.noteGeneration(reserved.Generation)
+	s := &Slot{Reservation: reserved, bucket: b, name: name, asked: asked}
+	s.skew = skewOf(reserved.Taken, b.set.Now(), asked.Elapsed())
+	return s
 }
 
 // Floor is that of the bucket's present life. See index.Record.

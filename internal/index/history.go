@@ -20,6 +20,9 @@ const Retention = seat.Retention
 // Leeway is by how much an altered gateway can make a write seem earlier or later than it was.
 const Leeway = wire.Leeway
 
+// UsualSkew is less than matters to a time that somebody has typed.
+const UsualSkew = record.UsualSkew
+
 // historyPatience is how long the seat that sends a page of history may be silent before another is asked.
 const historyPatience = 2 * time.Second
 

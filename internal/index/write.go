@@ -12,6 +12,7 @@ import (
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/successor"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -226,7 +227,7 @@ func (c *Client) sign(d *draft, ticket wire.Ticket) error {
 	}
 	if !guarded {
 		d.Record = ticket.Attest(d.Record, c.family.config.Now())
-		d.By = record.TagOf(c.device)
+		d.By, d.Dissent = record.TagOf(c.device), c.dissent(d.Taken)
 	}
 	item, err := record.SignOn(c.countersigner(), *c.member, d.bucket, d.Record, d.generation, d.permit)
 	if err != nil {
@@ -235,6 +236,15 @@ func (c *Client) sign(d *draft, ticket wire.Ticket) error {
 	c.remember(item)
 	d.body = item.Body
 	return nil
+}
+
+// dissent is that of a record which is signed now. See record.Provenance.
+func (c *Client) dissent(taken int64) int64 {
+	dissent := c.family.config.Now().Sub(time.UnixMilli(taken))
+	if dissent.Abs() < record.UsualSkew || c.roster.Current().Level() < level.Fourth {
+		return 0
+	}
+	return dissent.Milliseconds()
 }
 
 // send stores a record on a write quorum, and returns the stamp of the policy.

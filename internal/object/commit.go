@@ -54,7 +54,8 @@ type change struct {
 	name       string
 	content    format.Content
 	generation uint64         // as for bucket.Edit; zero if it names no blocks
-	began      time.Time      // of its upload; zero if it had none
+	began      time.Time      // of its upload, by this device's clock; zero if it had none
+	started    time.Time      // in place of that, the date of its multipart upload
 	slot       *bucket.Slot   // from reserveAhead, or nil
 	write      *attempt.Write // the same in each request that makes this very change; nil leaves that to the caller
 	completes  index.Stamp    // of the record of the multipart upload that it completes, if any
@@ -130,7 +131,14 @@ func (c change) fitted() (change, error) {
 // under returns what to store in a slot. An upload is dated by its start, so a file that changed meanwhile is newer than
 // its backup, and a sync sends it again.
 func (c change) under(s *bucket.Slot) (_ format.Content, generation uint64) {
-	return s.DatedBy(c.content, c.began), cmp.Or(c.generation, s.Generation)
+	began := s.Now()
+	switch {
+	case !c.started.IsZero():
+		began = c.started
+	case !c.began.IsZero():
+		began = s.Corrected(c.began)
+	}
+	return s.DatedBy(c.content, began), cmp.Or(c.generation, s.Generation)
 }
 
 // unmet is the error of a Condition.

@@ -93,12 +93,22 @@ func (b *objects) deleteBatch(ctx context.Context, key string, ids []string, edi
 	if err != nil {
 		return format.Content{}, err
 	}
-	var fates []format.Fate
-	result, err := b.deleteInHead(ctx, key, id, func(d *draft) error {
-		err := edit(d, ids)
-		fates = d.receipt.Fates
-		return err
-	})
+	var (
+		fates  []format.Fate
+		result bucket.Result
+		ending = &lockEnding{in: b, key: key}
+	)
+	for again := true; again; again, err = ending.advance(ctx, err) {
+		result, err = b.deleteInHead(ctx, key, id, func(d *draft) error {
+			d.stillLocked = ending.refused
+			err := edit(d, ids)
+			fates = d.receipt.Fates
+			if err == nil && len(d.outlived) > 0 {
+				return outlivedLocks(d.outlived)
+			}
+			return err
+		})
+	}
 	stored := result.Content
 	switch {
 	case err != nil || len(stored.Detail.Receipt.Fates) == len(ids):
@@ -200,6 +210,9 @@ func (d *draft) deleteOne(version format.Content, bypass bool) error {
 	tested.Summary.Label.Null = d.Null // so that it has the id by which clients know it
 	if err := d.in.test(tested); err != nil || version.Deleted {
 		return err
+	}
+	if slices.Contains(d.stillLocked, version.ID()) && !version.Detail.Lock.IsZero() {
+		return ErrLocked
 	}
 	unlocked, err := d.relock(version, index.Lock{}, bypass && !version.Detail.Lock.Hold)
 	if err != nil {

@@ -54,7 +54,7 @@ func (upload *found) complete(ctx context.Context, asked [32]byte, made *joined,
 		}
 	}
 	made.Detail.Attributes = merged(about.Attributes, more)
-	c := change{name: format.KindObject + about.Key, content: made.Content, generation: made.generation, began: about.Started}
+	c := change{name: format.KindObject + about.Key, content: made.Content, generation: made.generation, started: about.Started}
 	c.completes = upload.Stamp()
 	c, err := c.fitted() // while the upload can still take another list of parts
 	if err != nil {

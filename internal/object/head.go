@@ -46,6 +46,8 @@ type draft struct {
 	idle       bool // it is a deletion that has found no version to delete
 	// outlived has the versions whose retention it ends or weakens, as that has run out. Other seats may not agree.
 	outlived []format.VersionID
+	// stillLocked has those for which other seats have just not agreed.
+	stillLocked []format.VersionID
 }
 
 // editHead replaces an object's head by what edit makes of it, and finishes the changes that the client waits for.

@@ -41,11 +41,24 @@ type Version struct {
 	Filed      bool // it is of an S3 version's own record, and not of its object's
 	Part       bool // of an upload; see Past.WithParts
 	Unreadable bool // it does not open, so its writer was hostile or had keys that this device lacks
-	Leftover   bool // it is current, but ended with a deletion of its bucket
+	// Dated is the time that the seats gave it. That is later than Taken if Precede has moved it.
+	Dated    time.Time
+	Leftover bool // it is current, but ended with a deletion of its bucket
 }
 
 // Taken is when the seats took the write. It is the start of 1970 for one from before release 0.5.
 func (v Version) Taken() time.Time { return time.UnixMilli(v.Record.Taken) }
+
+// Precede moves the write to just before the one that has replaced it, if the seats' clocks have dated it no earlier.
+// So the times of one name's writes are in the order of those writes, and each names one place in its history.
+func (v *Version) Precede(later time.Time) {
+	if v.Record.Taken != 0 && !v.Taken().Before(later) {
+		v.Record.Taken = later.UnixMilli() - 1
+	}
+}
+
+// Dissent is how much later than the seats its writer says that it made the write. It is zero if they nearly agree.
+func (v Version) Dissent() time.Duration { return time.Duration(v.Record.Dissent) * time.Millisecond }
 
 // Deleted reports whether the write was a deletion.
 func (v Version) Deleted() bool { return v.Record.Entry.Deleted }
@@ -154,6 +167,18 @@ func (p *Past) FloorBefore(ctx context.Context, t time.Time) (floor uint64, _ er
 	return floor, err
 }
 
+// Ousted returns a test for whether an author has lost the right to write: a device that has been revoked, or a former guest.
+func (p *Past) Ousted() func(Author) bool {
+	if p.in.g.Roster == nil {
+		return func(Author) bool { return false }
+	}
+	view, admitted := p.in.g.Roster.Current(), map[index.Tag]bool{}
+	for _, device := range slices.Concat(view.Gateways(), view.Hosts()) {
+		admitted[index.TagOf(device.Key)] = true
+	}
+	return func(a Author) bool { return !admitted[a.Device] || !p.in.LetsWrite(a.Member) }
+}
+
 // HasOldBucket reports whether the bucket has been restored, and its owner has not let go of the one that it replaced.
 func (p *Past) HasOldBucket() bool {
 	if p.life.Successor == (roster.Hash{}) {
@@ -206,6 +231,7 @@ func (p *Past) Walk(ctx context.Context, query index.HistoryQuery, visit func([]
 // open leaves out the records of multipart uploads.
 func (p *Past) open(sealed index.Version) (v Version, wanted bool) {
 	v = Version{Version: sealed, Author: Author{Member: sealed.Writer, Device: sealed.Record.By}}
+	v.Dated = v.Taken()
 	v.Leftover = sealed.Current && sealed.Record.Ended(p.life.Floor)
 	c, err := format.Open(p.in.OwnKeys(), sealed.Record)
 	if err != nil {

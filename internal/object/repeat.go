@@ -81,7 +81,7 @@ func (b *objects) storedBy(ctx context.Context, result bucket.Result, c change) 
 	if !contentKnown || makesVersion(c.name, b.VersioningAtHand()) {
 		return format.Content{}, errUnshown
 	}
-	c.content.Summary.Modified = cmp.Or(c.began, b.g.Now()).UnixMilli()
+	c.content.Summary.Modified = cmp.Or(c.started, c.began, b.g.Now()).UnixMilli()
 	return c.content, nil
 }
 

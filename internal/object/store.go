@@ -37,6 +37,7 @@ var (
 	ErrNoKey        = errors.New("the key does not exist")
 	ErrChanged      = bucket.ErrChanged
 	ErrConflict     = bucket.ErrConflict
+	ErrSuperseded   = bucket.ErrSuperseded
 	ErrNoUpload     = errors.New("the upload does not exist")
 	ErrInvalidPart  = errors.New("a part is missing or has another ETag")
 	ErrPartOrder    = errors.New("the parts are not in ascending order")
@@ -75,6 +76,7 @@ type (
 	Bucket          = bucket.Info
 	UncheckedBucket = bucket.Unchecked
 	Caller          = bucket.Caller
+	Origin          = bucket.Origin
 )
 
 // Stores gives each request its own view of one Store.

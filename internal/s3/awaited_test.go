@@ -11,7 +11,6 @@ import (
 
 	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/clock"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/s3/conn"
 	"keyroute.example/keyroute/internal/s3/s3test"
@@ -54,9 +53,6 @@ func TestARequestThatSpansASleepReplacesNoLaterWrite(t *testing.T) {
 
 // The client is cut off from a proxy or a tunnel, which so keeps its own connection to the gateway open.
 func TestARequestWhoseClientWasCutOffFromAProxyReplacesNoLaterWrite(t *testing.T) {
-	if knownbug.Open(t, "cut-off-client", `the object is "stale"`) {
-		return
-	}
 	behind, other := twoDesks(t)
 	behind.beforeReserve = sync.OnceFunc(func() { other.expect(200, "PUT", "/box/k", "later") })
 	listener, err := net.Listen("tcp", "127.0.0.1:0")

@@ -9,8 +9,6 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
-
-	"keyroute.example/keyroute/internal/knownbug"
 )
 
 func TestADateWithADayOfOneDigitIsHonoured(t *testing.T) {
@@ -161,14 +159,14 @@ func TestAClientThatFetchedAsAnUploadBeganSeesTheChange(t *testing.T) {
 	})
 }
 
-// The files of a client on the gateway's machine have the times of its uncorrected clock.
-func TestAnUploadIsDatedNoLaterThanByItsClientsClock(t *testing.T) {
+func TestAnObjectIsDatedByTheSeatsWhateverItsGatewaysClockSays(t *testing.T) {
 	for _, c := range []struct {
-		from         string
-		offset, want time.Duration
-	}{{"127.0.0.1:1", time.Hour, 0}, {"127.0.0.1:1", -time.Hour, -time.Hour}, {"192.0.2.1:1", time.Hour, time.Hour}} {
+		from   string
+		offset time.Duration
+	}{{"127.0.0.1:1", time.Hour}, {"127.0.0.1:1", -time.Hour}, {"192.0.2.1:1", time.Hour}} {
 		synctest.Test(t, func(t *testing.T) {
 			d, _ := twoDesks(t)
+			time.Sleep(time.Second / 2)
 			d.ahead.Store(int64(c.offset))
 			handler := d.handler
 			d.handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) { r.RemoteAddr = c.from; handler.ServeHTTP(w, r) })
@@ -181,7 +179,7 @@ func TestAnUploadIsDatedNoLaterThanByItsClientsClock(t *testing.T) {
 			d.expect(200, "PUT", "/box/amended", "new")
 			d.expect(200, "PUT", "/box/amended", "", "X-Amz-Copy-Source", "box/amended", "X-Amz-Metadata-Directive", "REPLACE")
 			for _, key := range []string{"/box/parts", "/box/whole", "/box/copy", "/box/amended"} {
-				equal(t, fmt.Sprint(c, key), d.expect(200, "GET", key, "").Header().Get("Last-Modified"), time.Now().Add(c.want).UTC().Format(http.TimeFormat))
+				equal(t, fmt.Sprint(c, key), d.expect(200, "GET", key, "").Header().Get("Last-Modified"), time.Now().UTC().Format(http.TimeFormat))
 			}
 			time.Sleep(time.Hour) // for the gateway's tidying
 		})
@@ -211,9 +209,6 @@ func TestAReaderWithARightClockSeesACopyThatIsDatedByASlowOne(t *testing.T) {
 
 // `aws s3 sync` copies an object of the same size only if it is newer than its copy.
 func TestAnOverwriteThroughASlowClockIsNewerThanAnEarlierCopy(t *testing.T) {
-	if knownbug.Open(t, "sync-slow-clock", `the overwrite is dated before the copy`) {
-		return
-	}
 	a, slow := twoDesks(t)
 	slow.ahead.Store(int64(-time.Hour))
 	a.expect(200, "PUT", "/box/k", "old")
@@ -223,21 +218,6 @@ func TestAnOverwriteThroughASlowClockIsNewerThanAnEarlierCopy(t *testing.T) {
 	if date("k") < date("mirror") {
 		t.Error("the overwrite is dated before the copy")
 	}
-}
-
-func TestAnUploadThatWaitedForAPausedGatewayIsDatedByItsSignature(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		d, _ := twoDesks(t)
-		r := signedPut(t, "old")
-		r.RemoteAddr = "127.0.0.1:1"
-		edited := time.Now().Add(9 * time.Second)
-		time.Sleep(12 * time.Second)
-		equal(t, "status", record(d.handler, r).Code, 200)
-		date, err := time.Parse(time.RFC3339, field(d.expect(200, "GET", "/box", ""), "LastModified"))
-		if err != nil || !date.Before(edited) {
-			t.Errorf("it is dated %v, and its file was edited at %v: %v", date, edited, err)
-		}
-	})
 }
 
 func TestAnObjectWhoseMarkerIsRemovedIsUnmodifiedSinceItsDate(t *testing.T) {
@@ -334,5 +314,16 @@ func TestAnUploadThatBeginsInTheSecondOfTheLastIsOlderThanAnEditDuringIt(t *test
 		if !listed.Before(edited) {
 			t.Errorf("it is dated %v, after the edit at %v, so a sync skips the file", listed, edited)
 		}
+	})
+}
+
+func TestAClientsClockDatesNoObject(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, _ := twoDesks(t)
+		r := signedPut(t, "new")
+		r.RemoteAddr = "127.0.0.1:1"
+		time.Sleep(10 * time.Minute) // so its clock seems that slow
+		equal(t, "status", record(d.handler, r).Code, 200)
+		equal(t, "date", d.expect(200, "GET", "/box/a", "").Header().Get("Last-Modified"), time.Now().UTC().Format(http.TimeFormat))
 	})
 }

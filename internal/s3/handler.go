@@ -56,6 +56,7 @@ type Config struct {
 }
 
 type handler struct {
+	run      uint32 // random, and never zero
 	stores   object.Stores
 	door     conn.Door
 	attempts *object.Attempts
@@ -86,6 +87,7 @@ func New(c Config) http.Handler {
 	}
 	metrics := promauto.With(c.Metrics)
 	return &handler{
+		run:      rand.Uint32() | 1,
 		stores:   c.Store,
 		attempts: c.Attempts,
 		door:     conn.Door{Queue: c.Queue, Spool: c.Spool, Wall: c.Now},
@@ -120,6 +122,7 @@ type request struct {
 	signer      auth.Signer
 	form        *form.Form // nil unless a browser has posted one
 	attempt     *object.Attempt
+	origin      object.Origin
 	keyHolds    func() error           // fails once the key that signed it has been removed
 	awaitRoom   func(size int64) error // for a large document, until the request ends
 
@@ -193,11 +196,16 @@ func (h *handler) serve(ctx context.Context, r *request) (err error) {
 	}
 	r.keyHolds = func() error { return h.auth.StillHolds(r.signer.Key) }
 	r.x.Client.Confirm = r.confirm
+	r.origin = h.originOf(r)
+	if op.writes() && r.mustNotHaveWaited() && r.x.AfterBreak() {
+		return admit.ErrSlept
+	}
 	r.awaitRoom = func(size int64) error { return h.rooms.await(ctx, r.signer.Key.ID, size) }
 	r.entry = r.x.Place.Claim(r.claim())
 	for again := true; again; {
 		again, err = h.try(ctx, r, op)
 	}
+	outwaitSignature(ctx, err)
 	return err
 }
 
@@ -257,21 +265,9 @@ func (h *handler) try(ctx context.Context, r *request, op *operation) (again boo
 }
 
 func (h *handler) storeFor(r *request, retry bool) object.Store {
-	c := object.Caller{Place: r.x.Place, Client: r.x.Client, Retry: retry, AccessKey: r.signer.Key.ID}
-	c.Attempt = r.attempt
-	if auth.IsLocal(r.RemoteAddr) { // its files are dated by the clock that Now corrects
-		c.ClockLag = max(time.Until(h.auth.Now()), h.unread(r), 0)
-	}
-	return h.stores.For(c)
-}
-
-// unread is at least how long a PUT lay in its socket, as it does while the node is paused. Its file may have been edited
-// meanwhile. A link tells nothing, as it is signed ahead.
-func (h *handler) unread(r *request) time.Duration {
-	if r.op != "PutObject" || r.Header.Get("Authorization") == "" || r.signer.SignedBy().IsZero() {
-		return 0
-	}
-	return h.auth.Now().Sub(r.signer.SignedBy()) - r.x.Place.Age()
+	return h.stores.For(object.Caller{
+		Place: r.x.Place, Client: r.x.Client, Retry: retry, AccessKey: r.signer.Key.ID, Attempt: r.attempt, Origin: r.origin,
+	})
 }
 
 // unsigned does work that any page in the member's browser can ask for.

@@ -56,7 +56,7 @@ type Summary struct {
 	Size     int64
 	MD5      [16]byte
 	Parts    uint16 // zero unless it was a multipart upload
-	Modified int64  // Unix milliseconds, by the writer's clock; of an upload, when it began
+	Modified int64  // Unix milliseconds, by the seats' clocks; of an upload, when it began
 
 	// Notes follow the array. They repeat what a listing needs of the detail: a part's attributes, or a small object's
 	// location.
@@ -150,6 +150,8 @@ type Detail struct {
 	CompletedAs *Label `cbor:"34,keyasint,omitempty"`
 	// Receipt is of the write that made this very record. No later one carries it on.
 	Receipt Receipt `cbor:"35,keyasint,omitzero"`
+	// Sender is of that write too, in an object's record.
+	Sender Sender `cbor:"36,keyasint,omitzero"`
 }
 
 // Content is a record in the clear.

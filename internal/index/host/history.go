@@ -75,8 +75,8 @@ func historyPage(tx *store.Tx, id record.BucketID, floor uint64, q wire.HistoryR
 	return page
 }
 
-// standsSince reports whether a name's current record was taken by the given time, and still counts.
+// standsSince reports whether a name's current record was taken by the given time, even by its writer's clock, and still counts.
 func standsSince(current record.Item, floor uint64, millis int64) bool {
 	signed, err := record.Decode(current.Body)
-	return err == nil && signed.Record.Taken <= millis && !signed.Record.Ended(floor)
+	return err == nil && signed.Record.Taken <= millis-max(signed.Record.Dissent, 0) && !signed.Record.Ended(floor)
 }

@@ -10,6 +10,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"math"
+	"time"
 
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -27,7 +28,13 @@ type Provenance struct {
 	Fleeting bool `cbor:"43,keyasint,omitempty"`
 	// Undoes says that it puts an earlier version back. Such a write has room of its own.
 	Undoes bool `cbor:"44,keyasint,omitempty"`
+	// Dissent is how many milliseconds after Taken its writer signed it, by the writer's own clock and on its word. It is
+	// zero if that is under UsualSkew either way, and below level.Fourth. An undo learns from it that a clock was wrong.
+	Dissent int64 `cbor:"48,keyasint,omitempty"`
 }
+
+// UsualSkew is less than matters to a time that somebody has typed.
+const UsualSkew = 2 * time.Second
 
 // Tag is the start of a device's key. It tells the devices of one member apart, as only the member's phrase adds one.
 type Tag [8]byte

@@ -96,6 +96,7 @@ func (s Signed) Understood() error {
 // during its write, as those fields must fit the new ticket.
 func (s Signed) IsSameWrite(other Signed) bool {
 	other.Record.Taken, other.Record.Parent, other.Signature = s.Record.Taken, s.Record.Parent, s.Signature
+	other.Record.Dissent = s.Record.Dissent
 	return reflect.DeepEqual(s, other)
 }
 

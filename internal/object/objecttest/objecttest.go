@@ -202,6 +202,7 @@ func (s seats) Put(_ context.Context, bucket index.Bucket, r index.Record, _ uin
 
 func (s seats) put(bucket index.Bucket, r index.Record) (index.Result, error) {
 	name, stamp := r.Entry.Name, r.Entry.Stamp
+	r.Taken = time.Now().UnixMilli()
 	policy, err := s.admit(bucket, true)
 	switch {
 	case err != nil:

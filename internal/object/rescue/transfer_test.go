@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
 	"testing"
 	"time"
@@ -166,9 +167,17 @@ func TestANewerVersionIsLackingThoughAnOlderHasBeenCopiedBack(t *testing.T) {
 func TestAWriteIsLackingThoughItsDateIsBeforeTheDeletionThatItFollowed(t *testing.T) {
 	inTown(t, 5, func(w *town) {
 		w.owner.put("photos", contents{"film": "old"})
-		want(w.t, w.owner.Delete(w.t.Context(), "photos", "film"), nil)
-		slow := &device{Store: w.owner.For(object.Caller{ClockLag: time.Hour}), t: w.t}
-		w.loseAndRegain(func() { slow.put("photos", contents{"film": "new"}) })
+		ctx := w.t.Context()
+		id, err := w.owner.CreateUpload(ctx, "photos", "film", object.Attributes{"label": "new"}) // which dates it
+		want(w.t, err, nil)
+		part, err := w.owner.PutPart(ctx, "photos", "film", id, 1, object.Body{Reader: strings.NewReader("new"), Size: 3})
+		want(w.t, err, nil)
+		time.Sleep(time.Minute)
+		want(w.t, w.owner.Delete(ctx, "photos", "film"), nil)
+		w.loseAndRegain(func() {
+			_, err := w.owner.CompleteUpload(ctx, "photos", "film", id, []object.Part{part}, nil)
+			want(w.t, err, nil)
+		})
 		w.owner.lacks("photos", rescue.CopyBack, "film")
 		w.owner.holds("photos", contents{"film": "new"})
 	})

@@ -69,6 +69,7 @@ func inStreet(t *testing.T, test func(s street)) {
 func (s street) device(member string, edit func(*object.Config)) *object.Gateway {
 	device := s.Gateway(member)
 	config := object.Config{Member: device.Member, Device: device.Key, Index: device, Blocks: s.blocks.Blocks(), Generation: generation}
+	config.Roster = s.Roster
 	if edit != nil {
 		edit(&config)
 	}

@@ -90,15 +90,23 @@ func follow[F follower](
 		open []F // all but the last are complete
 		name index.Name
 		l    line
+		next *object.Version // the earliest so far of those that took effect
 	)
 	err := past.Walk(ctx, query, func(versions []object.Version) error {
 		for _, v := range versions {
 			if len(open) == 0 || v.Record.Entry.Name != name {
 				open = append(open, begin())
 				name = v.Record.Entry.Name
-				l = line{}
+				l, next = line{}, nil
 			}
-			open[len(open)-1].meet(v, l.tookEffect(v))
+			tookEffect := l.tookEffect(v)
+			if tookEffect && next != nil && next.Record.Taken != 0 && next.Record.Entry.Stamp != v.Record.Entry.Stamp {
+				v.Precede(next.Taken())
+			}
+			if tookEffect {
+				next = &v
+			}
+			open[len(open)-1].meet(v, tookEffect)
 		}
 		if len(open) < 2 {
 			return nil

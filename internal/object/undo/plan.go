@@ -55,10 +55,9 @@ type Plan struct {
 	// Unshown counts the objects and settings that have changed since the plan was shown, and so were not as of that
 	// time when the undo ended.
 	Unshown Tally `json:"unshown"`
-	// Unsure counts the objects and settings that may not be as of that time, as the laptops' clocks differ from this
-	// device's.
+	// Unsure counts the objects and settings that have a write which may lie on either side of that time.
 	Unsure Tally `json:"unsure"`
-	// NeedsExactTime says that the undo should not be made, as a time from the history would leave less doubt.
+	// NeedsExactTime says that Apply will refuse the undo, as a time from the history would leave less doubt.
 	NeedsExactTime bool `json:"needs_exact_time,omitempty"`
 	// BucketChanged says that the bucket itself has been deleted or hidden again.
 	BucketChanged bool `json:"bucket_changed,omitempty"`

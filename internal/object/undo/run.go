@@ -68,6 +68,9 @@ func (r *run) walk(ctx context.Context) (_ Plan, err error) {
 			return r.plan, err
 		}
 	}
+	if r.progress != nil && r.plan.NeedsExactTime {
+		return r.plan, ErrUnsure
+	}
 	// The keys come last, so that no plain write follows the switching on of versioning.
 	if err := r.walkNames(ctx); err != nil {
 		return r.plan, err

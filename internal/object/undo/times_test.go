@@ -2,13 +2,14 @@ package undo_test
 
 import (
 	"context"
+	"errors"
 	"slices"
 	"testing"
 	"time"
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/wire"
-	"keyroute.example/keyroute/internal/knownbug"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/undo"
 	"keyroute.example/keyroute/internal/rpc"
@@ -118,39 +119,50 @@ func TestOneWrongClockLeavesAnUndoSure(t *testing.T) {
 	})
 }
 
-// The undo is not only to warn, but to bring the bucket back.
-func TestTwoWrongClocksMisleadNoUndo(t *testing.T) {
-	if knownbug.Open(t, "undo-wrong-clocks", `the bucket holds map\[\], not`) {
-		return
+// refusesAndThenUndoes fails unless an undo to the time changes nothing, and names "0". It then undoes that key's last write.
+func (s street) refusesAndThenUndoes(to time.Time) {
+	s.t.Helper()
+	q := undo.Request{Scope: undo.Scope{Bucket: bucket}, To: to}
+	u, plan := s.shown(q)
+	if !plan.NeedsExactTime || !slices.Equal(plan.Unsure.First, []string{"0"}) {
+		s.t.Fatalf("the plan is %+v", plan)
 	}
+	if _, err := u.Apply(s.t.Context(), q, func(int64) {}); !errors.Is(err, undo.ErrUnsure) {
+		s.t.Fatalf("the undo got %v", err)
+	}
+	s.holds(objects{"0": "junk"})
+	h, err := undo.Read(s.t.Context(), s.owner, undo.Scope{Bucket: bucket, Key: "0"})
+	s.must(err)
+	s.undo(undo.Scope{}, h.Writes[0].Time)
+}
+
+func TestTwoWrongClocksMisleadNoUndo(t *testing.T) {
 	inStreet(t, func(s street) {
 		s.misdate(time.Hour)
 		saved, before := s.fill(1), s.moment()
 		s.put(s.owner, "0", "junk")
-		s.undo(undo.Scope{}, before)
+		s.refusesAndThenUndoes(before)
 		s.holds(saved)
 	})
 }
 
 func TestTwoClocksThatWereWrongMisleadNoUndo(t *testing.T) {
-	if knownbug.Open(t, "undo-wrong-clocks", `the bucket holds map\[\], not`) {
-		return
+	for _, by := range []time.Duration{time.Hour, -time.Hour} {
+		t.Run(by.String(), func(t *testing.T) {
+			inStreet(t, func(s street) {
+				s.misdate(by)
+				saved, before := s.fill(1), s.moment()
+				s.put(s.owner, "0", "junk")
+				s.misdate(0)
+				s.refusesAndThenUndoes(before)
+				s.holds(saved)
+			})
+		})
 	}
-	inStreet(t, func(s street) {
-		s.misdate(time.Hour)
-		saved, before := s.fill(1), s.moment()
-		s.put(s.owner, "0", "junk")
-		s.misdate(0)
-		s.undo(undo.Scope{}, before)
-		s.holds(saved)
-	})
 }
 
 // No clock is a second off, but the later of two quick writes gets the earlier time.
 func TestAnUndoToATimeFromTheHistoryGivesTheWriteBeforeIt(t *testing.T) {
-	if knownbug.Open(t, "undo-wrong-clocks", `the bucket holds map\[0:draft\], not`) {
-		return
-	}
 	inStreet(t, func(s street) {
 		s.put(s.owner, "0", "draft")
 		s.moment()
@@ -165,19 +177,19 @@ func TestAnUndoToATimeFromTheHistoryGivesTheWriteBeforeIt(t *testing.T) {
 	})
 }
 
-// The thief takes a ticket, and uses it a minute later.
+// The thief takes a ticket, and uses it a minute later. It claims that its clock agrees with the ticket.
 func TestAWriteWithAnOldTicketIsUndone(t *testing.T) {
-	if knownbug.Open(t, "backdated-writes", `the bucket holds map\[0:junk\], not`) {
-		return
-	}
 	inStreet(t, func(s street) {
+		s.Roster.SetLevel(level.Checks) // at which no record has a dissent
 		saved, before := s.fill(1), time.Time{}
-		s.put(s.thief(func(*index.Record) {
+		thief := s.thief(func(*index.Record) {
 			time.Sleep(time.Minute)
 			before = s.moment()
 			s.holds(saved)
-		}), "0", "junk")
-		s.undo(undo.Scope{}, before)
+		})
+		s.put(thief, "0", "junk")
+		s.Roster.Remove(thief.Device)
+		s.refusesAndThenUndoes(before)
 		s.holds(saved)
 	})
 }

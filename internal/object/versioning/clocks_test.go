@@ -184,9 +184,6 @@ func TestADeletionSucceedsThoughTheSeatsEndItsLockASecondApart(t *testing.T) {
 }
 
 func TestADeletionIsAnsweredThoughTheSeatsEndItsLockFarApart(t *testing.T) {
-	if knownbug.Open(t, "delete-as-lock-ends", `may have taken effect`) {
-		return
-	}
 	inStreet(t, 3, locking, func(s street) {
 		if err := s.deleteAsTheLockEnds(30 * time.Second); errors.Is(err, object.ErrUnavailable) {
 			s.t.Fatal(err)
@@ -213,9 +210,6 @@ func TestAVersionWhoseDeletionTheSeatsRefuseIsCurrentAgain(t *testing.T) {
 
 // The deletion's gateway stops after it has written the head.
 func TestAVersionWhoseDeletionWasCutOffAndIsRefusedIsCurrentIfItIsListed(t *testing.T) {
-	if knownbug.Open(t, "delete-as-lock-ends", `the key does not exist`) {
-		return
-	}
 	inStreet(t, 3, locking, func(s street) {
 		lock := lockFor(object.Compliance, 10*time.Second)
 		id := s.putLocked("a", "backup", lock)

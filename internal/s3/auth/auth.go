@@ -53,13 +53,10 @@ type Signer struct {
 	previous   string // the last signature
 }
 
-// SignedBy is the end of the second in which the signature was made. It is zero for one of version 2.
-func (s *Signer) SignedBy() time.Time {
-	signed, err := time.Parse(stampLayout, s.stamp)
-	if err != nil {
-		return time.Time{}
-	}
-	return signed.Add(time.Second)
+// SignedAt is the second in which the signature was made. It is zero for one of version 2.
+func (s *Signer) SignedAt() time.Time {
+	signed, _ := time.Parse(stampLayout, s.stamp)
+	return signed
 }
 
 // check verifies the next signature in the chain, made over the given lines.

@@ -4,6 +4,7 @@
 package client
 
 import (
+	"cmp"
 	"net"
 	"net/http"
 	"regexp"
@@ -83,7 +84,7 @@ func Of(r *http.Request) Profile {
 	p.SDK = p.SDK || r.Header.Get(sdkHeader) != ""
 	p.ReadsLateErrors = p.SDK || strings.HasPrefix(agent, "aws-sdk-")
 	p.Moves = strings.HasPrefix(agent, "aws-cli/") && strings.Contains(agent, "s3.mv")
-	speaksInterim := r.ProtoMajor == 1 && r.ProtoMinor > 0 && !proxied(r)
+	speaksInterim := r.ProtoMajor == 1 && r.ProtoMinor > 0 && Relay(r.Header) == ""
 	p.TakesInterim = p.SDK && speaksInterim && !f.plainHTTP
 	if !p.TakesInterim {
 		p.Leave = Hasty
@@ -91,11 +92,10 @@ func Of(r *http.Request) Profile {
 	return p
 }
 
-// proxied reports whether a proxy says that it has passed the request on. None passes an unfinished interim answer
-// back, and nginx takes one for the final answer.
-func proxied(r *http.Request) bool {
-	has := func(name string) bool { return r.Header.Get(name) != "" }
-	return slices.ContainsFunc([]string{"X-Forwarded-For", "X-Real-Ip", "Forwarded", "Via"}, has)
+// Relay is what proxies say of a request that they have passed on, and is empty if none does. No proxy passes an unfinished
+// interim answer back, and nginx takes one for the final answer.
+func Relay(header http.Header) string {
+	return cmp.Or(header.Get("X-Forwarded-For"), header.Get("X-Real-Ip"), header.Get("Forwarded"), header.Get("Via"))
 }
 
 // CanBeHeld reports whether its body can be left until the line has room.

@@ -53,6 +53,7 @@ type Exchange struct {
 	stopping atomic.Bool // the request is to get errStopping
 	signed   bool        // its signature has been checked
 	probes   probes
+	breaks   *clock.Watch // nil if it is not TCP
 	watches  []func() bool
 }
 
@@ -69,6 +70,7 @@ func (d Door) Begin(w http.ResponseWriter, r *http.Request) (context.Context, *E
 	}
 	if over.socket != nil {
 		x.Client.Socket, x.Client.Pulse = over.socket.tcp, over.socket.pulse
+		x.breaks = over.socket.breaks
 	}
 
 	// A request ends with the client's side of the connection. But a simple client closes that side as soon as it has
@@ -128,6 +130,14 @@ func (x *Exchange) watchForHangUp() {
 		return first.Stop()
 	})
 }
+
+// AfterBreak reports whether the request has arrived just as this machine came out of a sleep or a pause.
+func (x *Exchange) AfterBreak() bool {
+	return errors.Is((&admit.Client{Asked: x.Client.Asked, Pulse: x.breaks}).StillWaits(), admit.ErrSlept)
+}
+
+// Header is the request's own, which a form's fields do not replace.
+func (x *Exchange) Header() http.Header { return x.request.Header }
 
 // LetIn says that the request has shown a key. Until then its connection may be closed to make room for another.
 func (x *Exchange) LetIn() {

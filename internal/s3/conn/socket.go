@@ -25,6 +25,7 @@ type socket struct {
 	remote *remote                // nil if the client is on this machine
 	either *either                // nil unless the client may choose whether to use TLS
 	pulse  *clock.Watch           // see admit.Client
+	breaks *clock.Watch           // the same, wherever the client is
 	answer atomic.Pointer[Answer] // in progress, if its client takes interim answers
 }
 
@@ -50,7 +51,7 @@ func (l sockets) Accept() (net.Conn, error) {
 	// Without these the connection still works.
 	_ = tcp.SetReadBuffer(receiveBuffer)
 	_ = tcp.SetWriteBuffer(sendBuffer)
-	s := &socket{Addr: tcp.LocalAddr(), tcp: tcp}
+	s := &socket{Addr: tcp.LocalAddr(), tcp: tcp, breaks: l.pulse}
 	if isRemote(tcp) {
 		s.pulse = l.pulse
 	}

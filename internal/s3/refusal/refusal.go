@@ -82,6 +82,7 @@ var storeErrors = []struct {
 	{admit.ErrHeld, 503, "SlowDown"},
 	{object.ErrUnavailable, 503, "ServiceUnavailable"},
 	{object.ErrChanged, 503, "ServiceUnavailable"},
+	{object.ErrSuperseded, 400, "RequestTimeout"}, // which clients send again by themselves
 	{object.ErrNoBucket, 404, "NoSuchBucket"},
 	{object.ErrNoKey, 404, "NoSuchKey"},
 	{object.ErrNoUpload, 404, "NoSuchUpload"},
