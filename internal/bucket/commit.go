@@ -310,6 +310,9 @@ func (s *Slot) seal(_ context.Context, d draft) (index.Record, error) {
 	c.Detail.Sender = format.Sender{}
 	if s.holdsObject() && set.HasLevel(level.Fourth) {
 		c.Detail.Sender = set.Caller.Origin.Sender
+		if onlyTidies := set.Caller.tidies && set.Caller.tally == nil; onlyTidies && d.replaces != nil {
+			c.Detail.Sender = d.replaces.Detail.Sender
+		}
 	}
 	record, err := format.Seal(s.policy.keys, s.policy.keyID(), s.Stamp, c)
 	record.Undoes, record.Tidies = set.Caller.Undoes, set.Caller.tidies

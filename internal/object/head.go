@@ -148,7 +148,7 @@ func (b *objects) swapHead(
 		return bucket.Result{}, bucket.Explain(err)
 	}
 	defer endTurn()
-	large := &largeEdit{in: b, key: key}
+	large := &largeEdit{in: b, key: key, id: id}
 	for range maxSwaps {
 		result, err := b.swapOnce(ctx, key, id, func(d *draft) error {
 			if len(d.Changes) > maxCarried {

@@ -22,6 +22,7 @@ import (
 	"errors"
 
 	"keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/bucket/attempt"
 	"keyroute.example/keyroute/internal/bucket/format"
 )
 
@@ -49,6 +50,7 @@ func (d *draft) overflow() error {
 type largeEdit struct {
 	in   *objects
 	key  string
+	id   *attempt.Write
 	held *bucket.Record // of the version that it changes, read before the latest draft was made
 }
 
@@ -94,7 +96,7 @@ func (e *largeEdit) fileCurrent(ctx context.Context) error {
 // fileDirectly takes the three steps for a draft's only change.
 func (e *largeEdit) fileDirectly(ctx context.Context, d *draft, change format.Change) error {
 	b := e.in
-	w := bucket.Write{Name: change.Summary.Name, Exclusive: true}
+	w := bucket.Write{Name: change.Summary.Name, ID: e.id, Exclusive: true}
 	w.Edit = func(*bucket.Slot, *bucket.Record) (format.Content, uint64, error) {
 		return change.Content, d.generation, nil
 	}
@@ -112,6 +114,7 @@ func (e *largeEdit) fileDirectly(ctx context.Context, d *draft, change format.Ch
 	if err := e.rewriteHead(ctx, d, change); err != nil {
 		return err
 	}
+	w.ID = nil
 	w.Expect = func(_ *bucket.Slot, held *bucket.Record) error {
 		switch {
 		case isFiled(change, held):
@@ -124,6 +127,31 @@ func (e *largeEdit) fileDirectly(ctx context.Context, d *draft, change format.Ch
 	_, err = b.tidying().Commit(ctx, w)
 	if errors.Is(err, errFollowed) {
 		return b.secureLock(ctx, e.key, change)
+	}
+	return err
+}
+
+// recallDirect fails if an earlier attempt at an edit has gone straight to a version's own record. The head knows nothing of
+// such an attempt, and nothing shows whether it took the other two steps.
+func (b *objects) recallDirect(ctx context.Context, key, given string, id *attempt.Write) error {
+	if given == "" || !id.WasSent() { // the current version is always changed in the head
+		return nil
+	}
+	record, err := b.Read(ctx, format.KindObject+key)
+	if err != nil {
+		return err
+	}
+	version, err := parseID(given, headOf(record))
+	if err != nil || !record.IsVersioned() {
+		return nil // the edit refuses it, or finds no such record
+	}
+	absent := func(*bucket.Slot, *bucket.Record) error { return errNotMade }
+	_, err = b.Commit(ctx, bucket.Write{Name: format.VersionName(key, version), ID: id, Expect: absent})
+	switch {
+	case errors.Is(err, errNotMade):
+		return nil
+	case err == nil:
+		return errUnshown
 	}
 	return err
 }

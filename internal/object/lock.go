@@ -223,6 +223,9 @@ func (g *Gateway) changeVersion(
 	if err != nil {
 		return Summary{}, err
 	}
+	if err := b.recallDirect(ctx, key, id, write); err != nil {
+		return Summary{}, err
+	}
 	var changed Summary
 	result, err := b.editHead(ctx, key, write, func(d *draft) error {
 		version, err := d.named(ctx, id)

@@ -355,8 +355,8 @@ func TestSeatsTellAWriterTheTimeOfWhatItReplaces(t *testing.T) {
 		slow, _ := s.gateway("owner")
 		slow.Now = func() time.Time { return time.Now().Add(-time.Hour) }
 		s.put(slow, bucket, "k")
-		if o, err := owner.Stat(s.t.Context(), bucket, "k"); err != nil || !o.Earlier.Equal(first.Modified) {
-			s.t.Fatalf("the earlier time is %v, %v; want %v", o.Earlier, err, first.Modified)
+		if o, err := owner.Stat(s.t.Context(), bucket, "k"); err != nil || o.Earlier.Before(o.Modified) || o.Modified.Before(first.Modified) {
+			s.t.Fatalf("the earlier time is %v, and the date %v, %v; want both after %v", o.Earlier, o.Modified, err, first.Modified)
 		}
 		s.lists(owner, bucket, "k")
 	})

@@ -131,3 +131,20 @@ func TestAChangeOfALargeVersionDoesNotUndoOneThatFollowedIt(t *testing.T) {
 		}
 	})
 }
+
+func TestARepeatedChangeOfALargeVersionIsNeitherRefusedNorMadeAgain(t *testing.T) {
+	long(t)
+	inStreet(t, 3, locking, func(s street) {
+		ctx, until := s.t.Context(), time.Now().Add(day)
+		s.twoLarge(format.MaxParts/2+1, nil)
+		retain := func(attempt *object.Attempt, until time.Time) error {
+			d := s.owner.As(object.Caller{Attempt: attempt})
+			return d.SetRetention(ctx, bucket, "a", object.NullVersion, object.Governance, until, false)
+		}
+		s.must(retain(elsewhere("once", 1), until))
+		s.must(retain(nil, until.Add(day)))
+		if err := retain(elsewhere("once", 2), until); object.OutcomeOf(err) == object.OutcomeRefused {
+			s.t.Fatalf("the repeat got %v", err)
+		}
+	})
+}

@@ -58,10 +58,9 @@ func inStreet(t *testing.T, test func(s *street)) {
 
 func (s *street) device(member string, clockError time.Duration) *object.Gateway {
 	device := s.Gateway(member)
-	return object.New(object.Config{
-		Member: device.Member, Device: device.Key, Index: device, Blocks: s.blocks.Blocks(),
-		Now: func() time.Time { return time.Now().Add(time.Duration(s.ahead.Load()) + clockError) },
-	})
+	now := func() time.Time { return time.Now().Add(time.Duration(s.ahead.Load()) + clockError) }
+	device.SetClock(now)
+	return object.New(object.Config{Member: device.Member, Device: device.Key, Index: device, Blocks: s.blocks.Blocks(), Now: now})
 }
 
 func (s *street) ruleThrough(device *object.Gateway) {
