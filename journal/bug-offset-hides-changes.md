@@ -1,5 +1,7 @@
 # With `clock_offset`, `aws s3 sync` never backed up a changed file
 
+**Replaced in 0.7** by [dates from the seats' clocks](bug-sync-slow-clock.md). A sync from a computer with a slow clock can again miss a change, as it can on Amazon S3.
+
 **Fixed.** It came with the fix of [clock-offset](bug-clock-offset.md), and was never released. **Found by** a model tester of the clients.
 
 **How it showed.** A device's clock was an hour slow, and corrected by the setting. A change that kept a file's size, within an hour of its upload, was skipped for good, and the sync exited with 0.

@@ -1,5 +1,7 @@
 # Gateways of 0.5 got 503 for racing locked writes
 
+**What remained ended in 0.7,** which does not run beside 0.5. Writers still say that they want to be told, as seats of 0.6 need that.
+
 **Fixed for PUTs. Open, as `old-gateway-holds-fail`, for holds and tags of one version.** [The fix for hidden locks](bug-hidden-lock.md) caused it. A model tester of that fix showed it on real processes.
 
 **Cause.** Upgraded seats told every writer that a locked record was outbid. A gateway of 0.5 does not write it again, and failed its client.

@@ -1,5 +1,7 @@
 # While laptops run 0.5, a PUT that races with a Complete can get 503
 
+**Ended in 0.7,** which does not run beside 0.5. The code that this entry describes has been deleted, with its tests.
+
 **Fixed in part. Found** by a model tester of the fixes, on real processes. Six clients put one key while two completed uploads of it. It came with the fix of [overtaken-write-not-kept](bug-overtaken-write-not-kept.md).
 
 **Cause.** A Complete bars the PUT, and seats of 0.5 cannot say whether the history keeps it. So the gateway refused.

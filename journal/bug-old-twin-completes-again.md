@@ -1,5 +1,7 @@
 # A stalled Complete undid a PUT, after a device of 0.5 had completed the same upload
 
+**Ended in 0.7,** which does not run beside 0.5. The code that this entry describes has been deleted, with its tests.
+
 **Fixed in part. Found** by a model tester of the index's fixes, whose checker met it under load. A Complete stalled on an upgraded device. Its repeat got 200 from a device of 0.5, and so did a PUT of the key. The first then put the upload back over the PUT, in 65 of 255 rounds.
 
 **Cause.** All Completes of an upload make one named write, which takes effect once. But 0.5 stores the object with a plain write. The upgraded device looked for one only if 0.5 had chosen the ending, and only before it stalled.

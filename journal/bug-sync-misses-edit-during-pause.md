@@ -9,3 +9,12 @@
 **Cost.** None.
 
 **Test.** `TestAnUploadThatWaitedForAPausedGatewayIsDatedByItsSignature`.
+
+## In 0.7
+
+That fix let a client's clock date an object: a client ten minutes slow made an overwrite older than what it replaced. A PUT now gets 503 if it arrives within 2 s of the end of a pause or a sleep, and its signature is not plainly new.
+Its client reads the file again for the retry. Dating it by the start of the pause was rejected, as a mirror made during the pause would then look newer.
+
+**Cost.** One retry for each such PUT. A pause under 8 s is not noticed, and counts as a delay in the network.
+
+**Test.** `TestAnUploadThatWaitedForAPausedGatewayIsNotDatedByItsWaking` pauses a real process.

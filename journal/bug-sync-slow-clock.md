@@ -1,6 +1,6 @@
 # An overwrite through a slow clock is never copied by `aws s3 sync` between buckets
 
-**Impossible without a worse fault:** an object has one date, and two kinds of sync need it on different clocks.
+**Fixed in 0.7** for wrong clocks on gateways and clients. What is left is [a limit](../docs/limits.md#one-date).
 
 **Found by** a model tester of the clients.
 
@@ -8,7 +8,27 @@
 
 **Cause.** An object is dated by its writer's clock, and the sync compares that with the date of its earlier copy.
 
-**Why it is not fixed.** The mirror needs a date after that copy's, so by the owner's clock. The guest's own backup needs a date before the file's next change, by the guest's clock, or [that change is never sent](bug-sync-misses-edit.md).
+**Why 0.6 left it.** The mirror needs a date after that copy's, so by the owner's clock. The guest's own backup needs a date before the file's next change, by the guest's clock, or [that change is never sent](bug-sync-misses-edit.md).
 An hour apart, no date is both. The writer's clock keeps right the commoner of the two, and the one whose source has no other copy. A date just after the replaced version's would still lie before the mirror's copy.
 
-**Test.** `TestAnOverwriteThroughASlowClockIsNewerThanAnEarlierCopy`, which is expected to fail.
+**Test.** `TestAnOverwriteThroughASlowClockIsNewerThanAnEarlierCopy`.
+
+## In 0.7
+
+Each reservation carries the seats' time. The gateway shifts its own clock by the least that makes the two agree, given how long the round took, and dates objects by that. A client's clock dates nothing.
+That also ends a wider fault of 0.6, in which a client ten minutes slow backdated an overwrite although every node's clock was right.
+
+| Considered | Why not |
+|---|---|
+| A copy that `aws s3 sync` makes keeps its source's date | It would go by `User-Agent`. For every copy, it would depart from S3. |
+| A key's date never falls | An overtaken upload would be dated after an edit of its file. |
+| Refuse an upload that another has overtaken | Racing plain writes would get 503. |
+| Refuse a gateway whose clock is wrong | If it is the laptops that are wrong, nobody could write. |
+| Take the seats' time as it is | It is up to a round old, so right clocks would be set back at random. |
+
+**Cost.** No round. The fault that [0.6 chose to avoid](bug-offset-hides-changes.md) is back: a folder sync from a computer with a slow clock misses an edit that keeps the size, if it is made within that error of the upload. So it does on Amazon S3.
+If most of a bucket's seats are wrong, all its dates are.
+
+**What is not shown.** Amazon's manual says that a multipart upload is dated by its start. It does not say that of a single PUT. Keyroute dates both so, which it has promised since 0.5.
+
+**Tests.** `TestAnObjectIsDatedByTheSeatsWhateverItsGatewaysClockSays`, `TestAClientsClockDatesNoObject`.

@@ -1,5 +1,7 @@
 # On seats of 0.5, the 65th change of versioning in a day stopped the bucket
 
+**Ended in 0.7,** which does not run beside 0.5. The code that this entry describes has been deleted, with its tests.
+
 **Found** by a model tester of the fixes. It came with the fix of [version-lost-as-versioning-begins](bug-version-lost-as-versioning-begins.md), and was in no release. PUT, LIST and HeadBucket got 503.
 
 **Cause.** The fenced policy was written, and the seats then refused to end the epoch, as the device had used up its allowance. Every request that needed the policy waited for that.

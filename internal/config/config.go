@@ -45,7 +45,7 @@ type Config struct {
 	// cold reads that 600 laptops can serve (journal/lending.md). It is zero because the disk and the line are the
 	// member's. Set it on a computer that is mostly on, on mains, and on a line with no data cap.
 	LendGB float64 `json:"lend_gb,omitempty"`
-	// ClockOffset is added to the wall clock, which puts right the dates of links and of other machines' uploads. It is
+	// ClockOffset is added to the wall clock, which puts right the dates of links and the times that are typed. It is
 	// zero because most clocks are right, and no order of writes rests on one (journal/versions-reservations.md). Set
 	// it if the system's cannot be corrected.
 	ClockOffset Duration `json:"clock_offset"`
