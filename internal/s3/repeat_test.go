@@ -202,7 +202,8 @@ func (o *office) state() string {
 // told is what an answer says of the write.
 func told(w *httptest.ResponseRecorder) string {
 	h := w.Header()
-	return fmt.Sprint(w.Code, h.Get("X-Amz-Version-Id"), h.Get("X-Amz-Delete-Marker"), h["ETag"], h["Etag"], w.Body)
+	etag := h["ETag"] //nolint:staticcheck // it is sent in this case
+	return fmt.Sprint(w.Code, h.Get("X-Amz-Version-Id"), h.Get("X-Amz-Delete-Marker"), etag, w.Body)
 }
 
 func TestARepeatIsNeitherRefusedNorMadeAgain(t *testing.T) {
