@@ -185,6 +185,9 @@ func (t *Tx) hashTotals() error {
 		if !sum.Hashed() {
 			sum = t.addSlices(bucket)
 			t.setHash(t.key(bucket), sum)
+			if sum.Hashed() && t.Full() { // the next pass goes on
+				return nil
+			}
 		}
 		partition.Merge(sum.Tally())
 	}

@@ -6,6 +6,7 @@ package peers
 
 import (
 	"net/netip"
+	"slices"
 	"time"
 
 	"keyroute.example/keyroute/mesh/pace"
@@ -27,8 +28,8 @@ const (
 
 // Proof is what a peer has shown of its addresses. It outlasts a rest.
 type Proof struct {
-	proved  netip.AddrPort
-	spent   int // of the advance
+	proved  [2]netip.AddrPort // the latest first; a peer may go back and forth between two ways
+	spent   int               // of the advance
 	spentAt time.Duration
 }
 
@@ -45,7 +46,7 @@ type claim struct {
 
 // NoteSource takes the source of an authentic, direct packet, before that becomes the peer's address.
 func (tb *Table) NoteSource(p *Peer, a *Arrival) {
-	if a.Addr == p.Proof.proved {
+	if slices.Contains(p.Proof.proved[:], a.Addr) {
 		return
 	}
 	leaves := a.Addr != p.Addr && p.PresumedAt == 0 && p.HeardLately(tb.Now) && p.Keyed < tb.Now
@@ -60,7 +61,7 @@ func (tb *Table) NoteSource(p *Peer, a *Arrival) {
 // trusts reports whether so many bytes may go to an address of a peer, and asks for the proof if that is due.
 func (tb *Table) trusts(p *Peer, to netip.AddrPort, size int) bool {
 	proof := &p.Proof
-	if to == proof.proved {
+	if slices.Contains(proof.proved[:], to) {
 		return true
 	}
 	proof.spent = max(0, proof.spent-int((tb.Now-proof.spentAt)/time.Second)*advanceRate)
@@ -116,6 +117,7 @@ func (tb *Table) Proves(p *Peer, pong *wire.Ping) bool {
 	if c == nil || c.askedAt == 0 || pong.Mode != wire.PingDirect || pong.Nonce != c.nonce {
 		return false
 	}
-	p.Proof.proved, p.Proof.spent, p.claim = c.addr, max(0, p.Proof.spent-c.had), nil
+	p.Proof.proved = [2]netip.AddrPort{c.addr, p.Proof.proved[0]}
+	p.Proof.spent, p.claim = max(0, p.Proof.spent-c.had), nil
 	return true
 }
