@@ -16,4 +16,6 @@ fewer than three homes as old as itself outrank. If the holders seem awake, and 
 
 **What failed.** Asking everybody on a first try. A plain refusal at night then called 30 hosts, where `TestAllAsleepIsPromptAndAsksFew` allows 9.
 
-**What is left.** A first try can still miss such a home. So can a retry once the gateway has spent its ration of calls. The roster has no past weights, which would tell whom to ask.
+**A third fix.** A first try can still miss such a home, and so can a retry once the gateway has spent its ration of calls. The roster has no past weights, which would tell whom to ask.
+So a read says that every copy sleeps only if it has asked every laptop that is awake. Otherwise it says that no other copy has been found yet, and that a retry looks further.
+It says that none has the block only after it has asked them all (`TestAFirstTryDoesNotSayThatAllCopiesSleepWhileOneIsAwake`). That costs no call, except where all of a volume's holders are new by habit and lack the block.

@@ -1,10 +1,20 @@
-# A peer can turn its traffic on an address that it does not own
+# A peer could turn its traffic on an address that it did not own
 
-**Open.** **Found by** a model reviewer of the manual, which admitted it.
+**Fixed.** **Found by** a model reviewer of the manual, which admitted it.
 
-**Cause.** An authentic packet moves its peer's path to wherever it came from. A peer can forge that source, or state any address in its locator or in a punch.
+**Cause.** An authentic packet moves its peer's path to wherever it came from. A peer can forge that source, or state any address in its locator or in a punch. The probe proved nothing, as its nonce is the time.
 
-**Not built.** The probe that exists proves nothing, as its nonce is the time. A challenge of each new address would need a budget of bytes for each path, and would hold every new hole up for a round trip.
-It would also end only the first of the three ways. Contents stay encrypted, so the harm is unwanted traffic, and takes an altered program.
+**Fix.** All three end in the one function that sends to a peer's address. That now counts the bytes for addresses that are not proved, and sends a ping with a random nonce, which every release repeats.
 
-**Test.** `TestAPeerCannotTurnItsTrafficOnAnAddressThatItDoesNotOwn` is the expected failure.
+| Design | Verdict |
+|---|---|
+| Three times what came from there, as in QUIC | A new hole has sent nothing, so each first transfer would wait a round trip. Used only for a peer that leaves a working address. |
+| An allowance that a proof fills up again | A liar proves its own address between two floods. |
+| An allowance for each address | A liar names other ports. |
+| **An advance of 1 MiB for each peer. A proof gives back only what that address had.** | Chosen. The rest comes back at 2 KiB a second. |
+
+**Cost.** A ping and its answer for each address that gets over 4 KiB, and 80 bytes for each peer. A peer that truly moves loses what is sent to it for one round trip.
+
+**What is left.** One device can have each node send 1 MiB to a victim, and then 16 kbit/s. Among 800 laptops that is 13 Mbit/s, about what its own line can send.
+
+**Tests.** `TestAPeerCannotTurnItsTrafficOnAnAddressThatItDoesNotOwn`, `TestAnAddressThatIsTakenOnAPeersWordGetsOnlyTheAdvance` and `TestAPeerThatHasTrulyMovedIsServedAfterOneRoundTrip`.

@@ -1,6 +1,6 @@
 # Another user of the device can take the S3 port while the node is stopped
 
-**Fixed for a service under systemd, from when that starts. Impossible over plain HTTP while nothing of its user's runs,** as before that at boot, or for a node that is started by hand. Not built for macOS or Windows.
+**Fixed for clients that take `keyroute settings` from a node that 0.7 has set up, and for a service under systemd, from when that starts. Impossible over plain HTTP while nothing of its user's runs,** as before that at boot, or for a node that is started by hand. Not built for macOS or Windows.
 
 **Found by** a model reviewer of the history. The manual admitted it.
 
@@ -19,4 +19,9 @@ The node shares the port only if nothing answers on it, so a second node with th
 **Rejected.** A socket unit. It listens, so a node that cannot start would leave clients to time out, which [the aws cli does not report](bug-silent-timeout.md). Any request would also start a node that was stopped on purpose.
 
 **Why the rest cannot be fixed.** With no process, nothing can hold the port, so only the client can refuse, and TLS is the one way in which every S3 client does. `s3_tls` gives that.
-As the default it would stop every program that has the documented `http://` endpoint.
+As the only way in, it would stop every program that has the documented `http://` endpoint.
+
+**So a new node serves both on one port,** by a connection's first byte. `keyroute settings` names the `https://` endpoint, so its clients refuse an impostor (`TestWhoeverTakesANewNodesS3PortReadsNoUpload`).
+The aws cli, rclone, restic, duplicity and boto3 were run against such a node. A second port would have been one more address to hold and to explain.
+
+Older nodes are left as they are, as their owners' scripts may pass the endpoint to programs that have no certificate. The cost of TLS on loopback was not measured. A link that the aws cli presigns now has that certificate, which a browser does not know.

@@ -27,6 +27,8 @@ type Gateway struct {
 	Endpoint    string       `json:"endpoint"`
 	Key         config.S3Key `json:"key"`
 	Certificate [][]byte     `json:"certificate,omitempty"` // the chain to trust, in DER, if it uses TLS
+	// Plain is the same endpoint without TLS, if the gateway takes both.
+	Plain string `json:"plain,omitempty"`
 }
 
 func (d *desk) findGateway(ctx context.Context, key Named) (g Gateway, err error) {
@@ -48,6 +50,9 @@ func (d *desk) findGateway(ctx context.Context, key Named) (g Gateway, err error
 	g.Endpoint, err = s3Endpoint(ctx, d.site.Dir)
 	if err != nil || !strings.HasPrefix(g.Endpoint, "https:") {
 		return g, err
+	}
+	if settings, err := config.Load(d.site.Dir); err == nil && settings.S3Plain {
+		g.Plain = strings.Replace(g.Endpoint, "https:", "http:", 1)
 	}
 	certificate, err := s3.LoadCertificate(d.site.Dir)
 	g.Certificate = certificate.Certificate

@@ -177,7 +177,7 @@ interface Questions {
   upgrade: [None, Upgrades];
   devices: [None, ListedDevice[] | null];
   keys: [None, (KeyTerms & { id: string })[] | null];
-  gateway: [Named, { endpoint: string; key: { id: string; secret: string }; certificate?: string[] }];
+  gateway: [Named, { endpoint: string; key: { id: string; secret: string }; certificate?: string[]; plain?: string }];
   access: [{ bucket: string }, Access[] | null];
   offers: [None, Offer[] | null];
   "offers/decline": [Pasted, None];

@@ -26,13 +26,14 @@ function keyRow({ id, label, bucket, read_only }) {
 
 /** @type {(id: string, label: string) => Promise<void>} */
 async function showKey(id, label) {
-  const { endpoint, key, certificate } = await ask("gateway", { name: id });
+  const { endpoint, key, certificate, plain } = await ask("gateway", { name: id });
   const body = [
     copyable("Endpoint", endpoint),
     copyable("Access key ID", key.id),
     copyable("Secret key", key.secret),
     hint("The region is keyroute."),
     certificate && hint("It must also trust the certificate that ", h("code", "", "keyroute settings"), " names."),
+    plain && copyable("Endpoint for an application that cannot", plain),
   ];
   await dialog({ title: ["The key ", named(label)], body });
 }

@@ -1,0 +1,35 @@
+# A guest could change what they had uploaded
+
+**Fixed in buckets that are first made at level 4. Open in the others,** if the guest's program leaves the hashes out.
+
+**Cause.** [Chunks are signed](signed-chunks.md) with a secret that their writer should forget. An altered program keeps it, and lends other bytes later. No new version comes of that, so neither the history nor a lock sees it.
+
+| Design | Verdict |
+|---|---|
+| A Merkle path in place of the signatures | The trailers of four chunks hold just the seven hashes up to a stretch's root. But a writer must then hold 8 MiB before it sends any, and a record cannot hold the roots of 5 TB. It would save the 4 ms for each MiB that signatures cost. |
+| A block of chunk hashes beside each upload | One more file for each PUT, and one more round trip for each GET. |
+| A hash for each MiB in every record | A film's record would triple, and every range fetches that. |
+| **Hashes of the plaintext in the record, as coarse as its size needs** | Chosen, and the only one built. They know nothing of blocks or volumes, so they also fit a reader that takes slices or rows of a stretch. |
+
+Signatures stay, as they say which source sent a bad chunk.
+
+**Ranges** would have to read all that a hash covers: 8 MiB before a player's first byte. A reader skips that if it knows the signer to be forgotten: by the mark, for its own member's uploads, and by the owner's signature otherwise.
+A flag in place of that signature fails, as guests rewrite the owner's records and the owner rewrites theirs.
+
+**The harder half is to make an altered program write hashes at all.** Seats cannot see into a record, and a reader cannot tell a new upload without hashes from one of 0.6.
+
+| Rule | Why not |
+|---|---|
+| Refuse them in a guest's record of level 4 | An honest guest rewrites old segments when it tags an object or files a version. It would first have to read them. |
+| Mark new uploads' IDs, and have seats refuse unmarked ones that are new to them | The guest names an old upload with a key and a signer of its own. |
+| Check the ETag | The uploader can prepare a collision of MD5. |
+| **The policy says that the bucket never had any** | Chosen. A deleted bucket keeps that, as an undo can bring its objects back. A restored one does not. |
+
+An owner's device could end the rest by reading every guest's upload in an old bucket and its history, and adding hashes. That was not built.
+
+**Costs.** 36 bytes in a record for each stretch, or 34 for each MiB of a guest's object up to 64 MiB. The owner's signature takes 67 more in an object of over 1 MiB. Hashing takes 0.3 ms for each MiB, on writing and on reading.
+A range of another guest's upload first reads the MiB or stretch at each of its ends, and so does a guest's range of an object under 1 MiB. Above 8 GiB, that is the whole part.
+
+**Also left.** Under a hash of a stretch or more, forged bytes can go out before the read breaks off. Ranges trust the owner's devices, even a stolen one. A lender of forged chunks can make reads fail.
+
+**Tests.** `TestAFormerGuestCannotChangeWhatTheyUploaded` and `TestAGuestCannotLeaveTheHashesOutInABucketOfTheFourthLevel`. `TestAGuestCannotLeaveTheHashesOutInAnOlderBucket` is the expected failure.
