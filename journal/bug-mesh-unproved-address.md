@@ -8,13 +8,14 @@
 
 | Design | Verdict |
 |---|---|
-| Three times what came from there, as in QUIC | A new hole has sent nothing, so each first transfer would wait a round trip. Used only for a peer that leaves a working address. |
+| Three times what came from there, as in QUIC | A new hole has sent nothing, so each first transfer would wait a round trip. I first used it for a peer that leaves a working address. But NATs do that to honest peers: among hard NATs that were renumbered, 266 of 30,000 calls were late, against 105 without it. And a liar simply takes another way. |
 | An allowance that a proof fills up again | A liar proves its own address between two floods. |
 | An allowance for each address | A liar names other ports. |
 | **An advance of 1 MiB for each peer. A proof gives back only what that address had.** | Chosen. The rest comes back at 2 KiB a second. |
 
-**Cost.** A ping and its answer for each address that gets over 4 KiB, and 80 bytes for each peer. A peer that truly moves loses what is sent to it for one round trip.
+**Cost.** A ping and its answer for each address that gets over 128 KiB, and about 90 bytes for each peer. No packet waits, unless 896 KiB go out before the answer comes.
+Asking from 4 KiB on took the share of direct pulls from 32% to 29% in a crowded symmetric home, for a reason that I did not trace. At 128 KiB it is 32%.
 
 **What is left.** One device can have each node send 1 MiB to a victim, and then 16 kbit/s. Among 800 laptops that is 13 Mbit/s, about what its own line can send.
 
-**Tests.** `TestAPeerCannotTurnItsTrafficOnAnAddressThatItDoesNotOwn`, `TestAnAddressThatIsTakenOnAPeersWordGetsOnlyTheAdvance` and `TestAPeerThatHasTrulyMovedIsServedAfterOneRoundTrip`.
+**Tests.** `TestAPeerCannotTurnItsTrafficOnAnAddressThatItDoesNotOwn` and `TestAPeerThatHasTrulyMovedLosesNothing`.

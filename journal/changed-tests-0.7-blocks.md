@@ -10,3 +10,4 @@ Their writer lists them, for a second reader to check.
 | `TestARevokedWritersForkOfAnEarlierBlockIsLeftBehindOnlyInThreeOtherHomes` | With three versions among seven homes, `retire` now waits. It finishes in a new case, where the leaver's version has two homes. **Less live, and safer.** | [A tie is refused](bug-earlier-blocks.md). |
 | `TestAFormerGuestCannotChangeWhatTheyUploaded` | It has three sizes, ranges and a second reader. Its guest stays a guest, which no reader looks at. | Two more tests have the guest leave the hashes out. |
 | `TestAHostThatNeverStoresItsBlocksStopsCounting` | Three more liars, which also say that they have fetched when urged | |
+| `TestAPeerCannotTurnItsTrafficOnAnAddressThatItDoesNotOwn` | It allows 1 MiB in all, where it allowed three times one packet. It also names the address in another way, and proves its own in between. **Less strict.** | The old bound [failed two tests of honest NATs](bug-mesh-unproved-address.md). |

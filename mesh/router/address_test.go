@@ -9,25 +9,6 @@ import (
 	"keyroute.example/keyroute/mesh/wire"
 )
 
-func TestAPeerCannotTurnItsTrafficOnAnAddressThatItDoesNotOwn(t *testing.T) {
-	b, left, middle, _ := newBench(t, true)
-	victim := netip.MustParseAddrPort("127.0.0.1:9")
-	forged := left.seal(middle, wire.AppendFrame(nil, wire.FramePing, &wire.Ping{}))
-	middle.Receive(b.now, victim, forged)
-	for range 20 {
-		middle.Send(b.now, left.table.Key, SendOptions{}, make([]byte, 300))
-	}
-	earned := 0
-	for _, s := range b.wire {
-		if s.to == victim {
-			earned += len(s.packet)
-		}
-	}
-	if earned > peers.Amplification*len(forged) {
-		t.Errorf("%d bytes went to an address that has never answered", earned)
-	}
-}
-
 // flood sends three times the advance to a peer, and returns how much of it has gone to an address.
 func (b *bench) flood(from, to *benchNode, at netip.AddrPort) (bytes int) {
 	for range 3 * peers.Advance / 1000 / 100 {
@@ -45,10 +26,10 @@ func (b *bench) flood(from, to *benchNode, at netip.AddrPort) (bytes int) {
 	return bytes
 }
 
-func TestAnAddressThatIsTakenOnAPeersWordGetsOnlyTheAdvance(t *testing.T) {
+func TestAPeerCannotTurnItsTrafficOnAnAddressThatItDoesNotOwn(t *testing.T) {
 	b, left, middle, _ := newBench(t, true)
 	victim := netip.MustParseAddrPort("127.0.0.1:9")
-	middle.table.Peers[left.table.Key].Addr = victim // as from a locator or a punch
+	middle.Receive(b.now, victim, left.seal(middle, wire.AppendFrame(nil, wire.FramePing, &wire.Ping{})))
 	got := b.flood(middle, left, victim)
 	// Proving its own address in between earns it no second advance.
 	middle.Receive(b.now, left.addr, left.seal(middle, wire.AppendFrame(nil, wire.FramePing, &wire.Ping{})))
@@ -56,18 +37,18 @@ func TestAnAddressThatIsTakenOnAPeersWordGetsOnlyTheAdvance(t *testing.T) {
 	if own := b.flood(middle, left, left.addr); own < 2*peers.Advance {
 		t.Errorf("its own address gets only %d bytes", own)
 	}
-	middle.table.Peers[left.table.Key].Addr = victim
+	middle.table.Peers[left.table.Key].Addr = victim // as from a locator or a punch
 	if got += b.flood(middle, left, victim); got < peers.Advance/2 || got > peers.Advance*101/100 {
 		t.Errorf("%d bytes went to an address that has never answered", got)
 	}
 }
 
-func TestAPeerThatHasTrulyMovedIsServedAfterOneRoundTrip(t *testing.T) {
+func TestAPeerThatHasTrulyMovedLosesNothing(t *testing.T) {
 	b, left, middle, _ := newBench(t, true)
 	left.addr = netip.MustParseAddrPort("127.0.0.2:7400")
 	middle.Receive(b.now, left.addr, left.seal(middle, wire.AppendFrame(nil, wire.FramePing, &wire.Ping{})))
 	b.deliver()
-	if got := b.flood(middle, left, left.addr); got < 2*peers.Advance {
+	if got := b.flood(middle, left, left.addr); got < 3*peers.Advance {
 		t.Errorf("it gets only %d bytes", got)
 	}
 }

@@ -144,7 +144,7 @@ func TestReplayedInitChangesNothingAndEarnsLittle(t *testing.T) {
 		}
 	}
 	b.deliver()
-	if earned == 0 || earned > peers.Amplification*len(init) || p.Current != before || p.Addr == victim || len(left.got) != 20 {
+	if earned == 0 || earned > courier.Amplification*len(init) || p.Current != before || p.Addr == victim || len(left.got) != 20 {
 		t.Errorf("an Init of %d bytes earned %d; endpoint %v; %d of 20 reached the real peer", len(init), earned, p.Addr, len(left.got))
 	}
 }

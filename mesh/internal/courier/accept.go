@@ -49,7 +49,7 @@ func (co *Courier) onInit(a *peers.Arrival, packet []byte) {
 		co.Drop(peers.DropNoRoom)
 		return
 	}
-	co.accept(p, a, read, &peers.Offer{ID: id, Credit: peers.Amplification * len(packet), At: co.Now})
+	co.accept(p, a, read, &peers.Offer{ID: id, Credit: Amplification * len(packet), At: co.Now})
 }
 
 // onInitAgain answers a copy of an Init without any cryptography.
@@ -65,7 +65,7 @@ func (co *Courier) onInitAgain(p *peers.Peer, a *peers.Arrival, id session.InitI
 	}
 	// The Response was lost or is late. This copy's own way back is the one known to work.
 	o := p.Offers[i]
-	o.Credit += peers.Amplification * size
+	o.Credit += Amplification * size
 	if a.Kind > link.Routed || o.Back.Kind > link.Routed && co.Now-o.At > openRetry/2 {
 		o.Back = co.paths.WayBack(p, a)
 		if o.Session == nil && a.Kind < link.Direct && p.PresumedAt == o.At {

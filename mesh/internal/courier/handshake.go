@@ -42,8 +42,10 @@ const (
 	OfferFresh = 2 * time.Second
 	// maxOffers leaves room for a real handshake among replayed ones.
 	maxOffers = 3
-	maxAhead  = 16
-	maxHeld   = 32
+	// Amplification bounds what an Init earns, since its source is unproved.
+	Amplification = 3
+	maxAhead      = 16
+	maxHeld       = 32
 )
 
 // Open starts a handshake, unless one is under way.

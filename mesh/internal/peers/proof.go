@@ -15,14 +15,12 @@ import (
 )
 
 const (
-	// Amplification is how many times its own size a packet earns, while its source is unproved.
-	Amplification = 3
 	// Advance is the bytes that go on a peer's word alone. It covers the first round trip at any home's rate, so that a
 	// new hole waits for nothing. What an address has had comes back once it is proved, and the rest by advanceRate a second.
 	Advance     = 1 << 20
 	advanceRate = 2 << 10
-	// askAbove spares the peers that are sent only a few small packets the question.
-	askAbove = 4 << 10
+	// askAbove spares the question those peers that are sent only small calls. It leaves time for the answer.
+	askAbove = Advance / 8
 	askGap   = 300 * time.Millisecond
 )
 
@@ -39,23 +37,6 @@ type claim struct {
 	nonce   uint32
 	askedAt time.Duration
 	had     int // of the advance
-	// A peer that leaves a working address gets no advance for the new one, but only what its packets from there earn.
-	moved  bool
-	credit int
-}
-
-// NoteSource takes the source of an authentic, direct packet, before that becomes the peer's address.
-func (tb *Table) NoteSource(p *Peer, a *Arrival) {
-	if slices.Contains(p.Proof.proved[:], a.Addr) {
-		return
-	}
-	leaves := a.Addr != p.Addr && p.PresumedAt == 0 && p.HeardLately(tb.Now) && p.Keyed < tb.Now
-	if leaves && (p.claim == nil || p.claim.addr != a.Addr) {
-		p.claim = &claim{addr: a.Addr, nonce: tb.Random.Uint32(), moved: true}
-	}
-	if c := p.claim; c != nil && c.addr == a.Addr {
-		c.credit += Amplification * a.Length
-	}
 }
 
 // trusts reports whether so many bytes may go to an address of a peer, and asks for the proof if that is due.
@@ -74,13 +55,6 @@ func (tb *Table) trusts(p *Peer, to netip.AddrPort, size int) bool {
 		c = &claim{}
 	} else {
 		tb.ask(p, c)
-	}
-	if c.moved {
-		if size > c.credit {
-			return false
-		}
-		c.credit -= size
-		return true
 	}
 	if proof.spent+size > Advance {
 		return false
@@ -106,7 +80,6 @@ func (tb *Table) ask(p *Peer, c *claim) {
 	const room = 64
 	ping := &wire.Ping{Nonce: c.nonce, Mode: wire.PingDirect}
 	if packet := p.Current.Seal(wire.AppendFrame(session.Begin(make([]byte, room)), wire.FramePing, ping)); packet != nil {
-		c.credit -= len(packet)
 		tb.Transmit(c.addr, pace.Control, packet)
 	}
 }

@@ -54,7 +54,6 @@ func (ps *Paths) HeardFrom(p *peers.Peer, a *peers.Arrival) {
 			ps.NAT.Kind() == nat.Open && p.Renumbered(a.Addr)) {
 			ps.Queue(p, wire.FrameMoved, &wire.Moved{Seen: a.Addr})
 		}
-		ps.NoteSource(p, a)
 		if pause := ps.Now - p.HeardDirect; a.Addr != p.Addr {
 			p.Pause = 0
 		} else if pause > time.Second {
