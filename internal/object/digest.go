@@ -22,7 +22,7 @@ func newDigester() *digester {
 }
 
 func (d *digester) Write(p []byte) (int, error) {
-	d.hashes.Write(p)
+	d.hashes.Add(p)
 	for rest := p; len(rest) > 0; {
 		if d.filled == format.Stretch {
 			d.endStretch()

@@ -113,7 +113,7 @@ func (c *hashCheck) Write(p []byte) (int, error) {
 		return c.to.Write(p)
 	}
 	h := c.left[0]
-	c.hasher.Write(p)
+	c.hasher.Add(p)
 	if c.at < h.End && c.doubts && h.End-h.Offset <= format.PlainBlock {
 		c.held = append(c.held, p...)
 		return len(p), nil

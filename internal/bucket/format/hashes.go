@@ -30,7 +30,8 @@ type Hasher struct {
 	filled int // bytes of that block
 }
 
-func (h *Hasher) Write(p []byte) (int, error) {
+// Add takes the next bytes.
+func (h *Hasher) Add(p []byte) {
 	for rest := p; len(rest) > 0; {
 		if h.filled == 0 {
 			h.block = blake3.New()
@@ -41,7 +42,6 @@ func (h *Hasher) Write(p []byte) (int, error) {
 			h.blocks, h.filled = append(h.blocks, Digest(h.block.Sum(nil))), 0
 		}
 	}
-	return len(p), nil
 }
 
 // Blocks has a hash for each MiB so far.

@@ -10,7 +10,7 @@ func TestTrimmedHashesStillFitTheirBytes(t *testing.T) {
 		data[i] = byte(i / 1000 % 251)
 	}
 	var whole Hasher
-	whole.Write(data)
+	whole.Add(data)
 	part := Segment{Size: int64(len(data)), Digests: Digests{Hashes: whole.Blocks()}}
 	for parts, wanted := range map[int]int{2: 18, 4: 3, 400: 1} {
 		var d Detail
@@ -21,7 +21,7 @@ func TestTrimmedHashesStillFitTheirBytes(t *testing.T) {
 		at, hashes := part.Size, 0
 		for h := range d.HashedIn(part.Size, 2*part.Size) {
 			var again Hasher
-			again.Write(data[h.Offset-part.Size : h.End-part.Size])
+			again.Add(data[h.Offset-part.Size : h.End-part.Size])
 			if h.Offset != at || again.Sum() != h.Hash {
 				t.Errorf("among %d parts, the hash of %d to %d does not fit", parts, h.Offset, h.End)
 			}
@@ -39,7 +39,7 @@ func BenchmarkHasher(b *testing.B) {
 	for b.Loop() {
 		var h Hasher
 		for i := 0; i < len(data); i += 16 << 10 {
-			h.Write(data[i : i+16<<10])
+			h.Add(data[i : i+16<<10])
 		}
 		h.Sum()
 	}
