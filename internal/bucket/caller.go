@@ -6,6 +6,7 @@ import (
 
 	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/bucket/attempt"
+	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/wake"
 )
 
@@ -28,6 +29,8 @@ type Caller struct {
 	// Attempt ties it to its client's other attempts at the same request.
 	Attempt *attempt.Attempt
 
+	// Renames is the object of which its writes are copies, and which it will then delete. See renaming.go.
+	Renames format.Original
 	// Batches is set if it makes many plain writes at once, which then share their rounds.
 	Batches bool
 	// Undoes is set if its writes put earlier versions back. See index.Record.

@@ -300,8 +300,11 @@ func (c *commit) resultOf(ctx context.Context, from index.Result, err error) (Re
 
 // seal makes the record that stores a draft under the slot's stamp. Every record with a sealed name passes here, after its
 // reservation and before it is sent. An error keeps it from being sent.
-func (s *Slot) seal(_ context.Context, d draft) (index.Record, error) {
+func (s *Slot) seal(ctx context.Context, d draft) (index.Record, error) {
 	set, c := s.bucket.set, d.content
+	if err := s.markRenaming(ctx, &c); err != nil {
+		return index.Record{}, err
+	}
 	s.noteEarlier(&c)
 	c.Detail.AccessKey = set.Caller.AccessKey
 	if set.Caller.Attempt == nil || !set.HasLevel(level.Fourth) {

@@ -36,6 +36,7 @@ var meanings = []meaning{
 		"this bucket takes no files until its owner has confirmed its guests, with Change my keys under Devices",
 	},
 	{files.ErrAltered, 409, files.ErrAltered.Error()},
+	{bucket.ErrRenamesLater, 409, bucket.ErrRenamesLater.Error()},
 	{bucket.ErrLeaked, 503, ""},
 	{bucket.ErrChangedMeanwhile, 503, ""},
 	{bucket.ErrGuestMovedOn, 503, ""},

@@ -28,10 +28,8 @@ type Change struct {
 // Changed is what a Change has done.
 type Changed struct {
 	Tally
-	// Unshown counts the files that were left alone, as they had changed since the plan was shown.
+	// Unshown counts the files that were left alone, as they or their copies had changed since the plan was shown.
 	Unshown int64 `json:"unshown"`
-	// Returned counts those that have their old name again, as their copies were deleted meanwhile.
-	Returned int64 `json:"returned"`
 }
 
 // Planned is what a Change would do.
@@ -118,8 +116,6 @@ func (s *Service) MakeChange(
 			case err == nil:
 				done.add(o)
 			case errors.Is(err, object.ErrNoKey): // somebody else has deleted it
-			case errors.Is(err, errReturned):
-				done.Returned++
 			case errors.Is(err, consent.ErrChanged):
 				done.Unshown++
 			default:
@@ -136,68 +132,32 @@ func (s *Service) MakeChange(
 
 // change takes one step. It fails with consent.ErrChanged if the file is no longer as the plan showed it.
 func (s *Service) change(ctx context.Context, c Change, key string, shown *consent.Steps) error {
-	if c.To != "" {
-		return s.rename(ctx, c, key, shown)
-	}
+	isAsShown := func(o object.Object) bool { return shown.Allows(stepOf(o.Summary)) }
 	return s.do(ctx, func(ctx context.Context, r request) error {
-		_, err := r.change(ctx, c, key, shown, nil)
-		return err
+		o, err := r.Stat(ctx, c.Bucket, key)
+		switch {
+		case err != nil:
+			return err
+		case !isAsShown(o):
+			return consent.ErrChanged
+		case c.To != "":
+			return s.rename(ctx, r, o, c.target(key))
+		}
+		return deleteIf(ctx, r, Path{c.Bucket, key}, isAsShown)
 	})
 }
 
-// change deletes a renamed file only once it is stored under its new name. So an interruption loses nothing. It returns
-// the file if it may have deleted it, even with an error. A renaming calls copied between its two writes.
-func (r request) change(
-	ctx context.Context, c Change, key string, shown *consent.Steps, copied func(original object.Object) error,
-) (deleted *object.Object, _ error) {
-	o, err := r.Stat(ctx, c.Bucket, key)
-	if err != nil {
-		return nil, err
-	}
-	if !shown.Allows(stepOf(o.Summary)) {
-		return nil, consent.ErrChanged
-	}
-	if c.To != "" {
-		if _, err := r.If(freeOr(o)).Copy(ctx, o, c.Bucket, c.target(key).Key, o.Attributes); err != nil {
-			return nil, err
-		}
-		if err := copied(o); err != nil {
-			return nil, err
-		}
-	}
-	var sent atomic.Pointer[object.Object]
-	err = r.If(func(current *object.Object) error {
+// deleteIf fails with consent.ErrChanged unless the file passes a test, and with object.ErrNoKey if there is none.
+func deleteIf(ctx context.Context, store object.Store, p Path, passes func(object.Object) bool) error {
+	var sent atomic.Bool // a delete may then find that it has taken effect itself
+	return store.If(func(current *object.Object) error {
 		switch {
-		case current == nil && sent.Load() == nil:
+		case current == nil && !sent.Load():
 			return object.ErrNoKey
-		case current != nil && !shown.Allows(stepOf(current.Summary)):
+		case current != nil && !passes(*current):
 			return consent.ErrChanged
-		case c.To != "":
-			if err := r.checkCopied(ctx, o, c.target(key)); err != nil {
-				return err
-			}
 		}
-		sent.Store(&o)
+		sent.Store(true)
 		return nil
-	}).Delete(ctx, c.Bucket, key)
-	return sent.Load(), err
-}
-
-// checkCopied fails with consent.ErrChanged unless the path has the file's contents.
-func (r request) checkCopied(ctx context.Context, o object.Object, to Path) error {
-	copied, err := r.Stat(ctx, to.Bucket, to.Key)
-	if errors.Is(err, object.ErrNoKey) || err == nil && copied.ETag != o.ETag {
-		return consent.ErrChanged
-	}
-	return err
-}
-
-// freeOr lets a write replace only a file with the same contents, such as an interrupted renaming leaves.
-func freeOr(same object.Object) object.Condition {
-	return func(there *object.Object) error {
-		if there != nil && there.ETag != same.ETag {
-			return fmt.Errorf("%w: %s", ErrTaken, there.Key)
-		}
-		return nil
-	}
+	}).Delete(ctx, p.Bucket, p.Key)
 }

@@ -3,73 +3,81 @@ package files
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"testing"
 
 	"keyroute.example/keyroute/internal/consent"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
-	"keyroute.example/keyroute/internal/object/undo"
 )
 
-// slowToDelete lets another device go before each delete, or if it is late, just as that takes effect.
-type slowToDelete struct {
+// interrupted lets another device act at one point of a renaming's delete.
+type interrupted struct {
 	object.Store
+	point string // "before" or "after"
 	other func()
-	late  bool
-	err   error // that it reports even so
 }
 
-func (s slowToDelete) For(object.Caller) object.Store { return s }
-
-func (s slowToDelete) If(condition object.Condition) object.Store {
-	s.Store = s.Store.If(condition)
-	return s
+func (i interrupted) For(caller object.Caller) object.Store {
+	i.Store = i.Store.(object.Stores).For(caller)
+	return i
 }
 
-func (s slowToDelete) Delete(ctx context.Context, bucket, key string) error {
-	if s.late {
-		defer s.other()
-	} else {
-		s.other()
+func (i interrupted) If(condition object.Condition) object.Store {
+	i.Store = i.Store.If(condition)
+	return i
+}
+
+func (i interrupted) Delete(ctx context.Context, bucket, key string) error {
+	at := func(point string) {
+		if point == i.point {
+			i.other()
+		}
 	}
-	if err := s.Store.Delete(ctx, bucket, key); err != nil {
+	at("before")
+	defer at("after")
+	return i.Store.Delete(ctx, bucket, key)
+}
+
+// renameWhile renames "old" to "new", and returns what each file then holds.
+func (h home) renameWhile(point string, other func()) (Changed, map[string]string) {
+	h.t.Helper()
+	ctx, change, steps := h.t.Context(), Change{Bucket: "mine", Keys: []string{"old"}, To: "new"}, new(consent.Steps)
+	slow := &Service{Queue: h.Queue, Now: h.Now, Stores: interrupted{h.Stores.For(object.Caller{}), point, other}}
+	_, err := h.PlanChange(ctx, change, steps)
+	h.want(err, nil)
+	steps.Close()
+	done, err := slow.MakeChange(ctx, change, steps, func(int64) {})
+	h.want(err, nil)
+	left := map[string]string{}
+	h.want(h.walk(ctx, Path{Bucket: "mine"}, func(o object.Summary) error {
+		w, err := h.get(Download{Path: Path{"mine", o.Key}, ETag: o.ETag}, "")
+		left[o.Key] = w.Body.String()
 		return err
+	}), nil)
+	return done, left
+}
+
+func (h home) remove(keys ...string) {
+	for _, key := range keys {
+		h.want(h.Stores.For(object.Caller{}).Delete(h.t.Context(), "mine", key), nil)
 	}
-	return s.err
 }
 
 func TestARenamedFileStaysIfItsDuplicateIsDeletedMeanwhile(t *testing.T) {
 	for name, c := range map[string]struct {
-		deleted []string
-		late    bool
-		err     error
-		left    int64
+		other func(home)
+		left  map[string]string
 	}{
-		"before the delete":             {[]string{"new"}, false, nil, 1},
-		"during the delete":             {[]string{"new"}, true, nil, 1},
-		"during one that seems to fail": {[]string{"new"}, true, object.ErrUnavailable, 1},
-		"with its original, on purpose": {[]string{"new", "old"}, false, nil, 0},
+		"deleted":                       {func(h home) { h.remove("new") }, map[string]string{"old": "photo"}},
+		"replaced":                      {func(h home) { h.put("new", "other") }, map[string]string{"old": "photo", "new": "other"}},
+		"with its original, on purpose": {func(h home) { h.remove("new", "old") }, map[string]string{}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			h := newHome(t)
-			old, store := h.put("old", "photo"), h.Stores.For(object.Caller{})
-			slow := &Service{Queue: h.Queue, Now: h.Now, Dir: h.Dir, History: h.History, Stores: slowToDelete{store, func() {
-				for _, key := range c.deleted {
-					h.want(store.Delete(t.Context(), "mine", key), nil)
-				}
-			}, c.late, c.err}}
-			change, steps := Change{Bucket: "mine", Keys: []string{"old"}, To: "new"}, new(consent.Steps)
-			_, err := slow.PlanChange(t.Context(), change, steps)
-			h.want(err, nil)
-			steps.Close()
-			done, err := slow.MakeChange(t.Context(), change, steps, func(int64) {})
-			h.want(err, c.err)
-			if left, err := h.Usage(t.Context(), Path{Bucket: "mine"}); err != nil || left.Files != c.left || done.Files > 0 {
-				t.Fatalf("%+v leaves %+v, %v", done, left, err)
-			}
-			if w, err := h.get(old, ""); c.left > 0 && w.Body.String() != "photo" {
-				t.Errorf("the file holds %q, %v", w.Body, err)
+			h.put("old", "photo")
+			if done, left := h.renameWhile("before", func() { c.other(h) }); !maps.Equal(left, c.left) || done.Files > 0 {
+				t.Errorf("%+v leaves %v", done, left)
 			}
 		})
 	}
@@ -77,39 +85,30 @@ func TestARenamedFileStaysIfItsDuplicateIsDeletedMeanwhile(t *testing.T) {
 
 func TestARenamedFileThatIsEditedDoesNotReturn(t *testing.T) {
 	h := newHome(t)
-	h.checkOldNameStaysFree(func() { h.put("new", "edited") })
+	h.put("old", "photo")
+	if _, left := h.renameWhile("after", func() { h.put("new", "edited") }); !maps.Equal(left, map[string]string{"new": "edited"}) {
+		t.Errorf("it leaves %v", left)
+	}
 }
 
-// Nothing shows that the original went first. So it is for a guest, and if the lid closes while a delete is on its way.
 func TestARenamedFileThatIsDeletedDoesNotReturn(t *testing.T) {
-	if knownbug.Open(t, "rename-revives-deleted-files", `is back under its old name`) {
-		return
-	}
 	h := newHome(t)
-	h.checkOldNameStaysFree(func() { h.want(h.Stores.For(object.Caller{}).Delete(t.Context(), "mine", "new"), nil) })
-}
-
-// checkOldNameStaysFree renames a file, and lets another device act as soon as the original has gone.
-func (h home) checkOldNameStaysFree(other func()) {
-	h.t.Helper()
-	old := h.put("old", "photo")
-	slow := &Service{Queue: h.Queue, Now: h.Now, Dir: h.Dir, History: h.History, Stores: slowToDelete{h.Stores.For(object.Caller{}), other, true, nil}}
-	ctx, change, steps := h.t.Context(), Change{Bucket: "mine", Keys: []string{"old"}, To: "new"}, new(consent.Steps)
-	_, err := h.PlanChange(ctx, change, steps)
-	h.want(err, nil)
-	steps.Close()
-	_, err = slow.MakeChange(ctx, change, steps, func(int64) {})
-	h.want(err, nil)
-	if _, err := h.Stat(ctx, old.Path); err == nil {
-		h.t.Error("the file is back under its old name")
+	h.put("old", "photo")
+	if _, left := h.renameWhile("after", func() { h.remove("new") }); len(left) > 0 {
+		t.Errorf("the file is back under its old name: %v", left)
 	}
 }
 
-// guest can see no history.
-type guest struct{ undo.Deletions }
-
-func (guest) LastDeletion(context.Context, string, string) (undo.Deletion, error) {
-	return undo.Deletion{}, nil
+func TestARenamingThatWasStoppedAfterItsCopyIsFinishedByTheNext(t *testing.T) {
+	h := newHome(t)
+	h.put("old", "photo")
+	o, err := h.Stores.For(object.Caller{}).Stat(t.Context(), "mine", "old")
+	h.want(err, nil)
+	_, err = h.Stores.For(object.Caller{Renames: o.AsOriginal()}).Copy(t.Context(), o, "mine", "new", o.Attributes)
+	h.want(err, nil)
+	if done, left := h.renameWhile("", nil); done.Files != 1 || !maps.Equal(left, map[string]string{"new": "photo"}) {
+		t.Errorf("%+v leaves %v", done, left)
+	}
 }
 
 func TestARenamingOntoAnotherFolderIsRefusedOrShownBeforeAnythingMoves(t *testing.T) {

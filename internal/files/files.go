@@ -15,7 +15,6 @@ import (
 	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/object"
-	"keyroute.example/keyroute/internal/object/undo"
 	"keyroute.example/keyroute/internal/wake"
 )
 
@@ -28,14 +27,10 @@ var (
 
 // Service is the files of one member.
 type Service struct {
-	Stores  object.Stores
-	Queue   *admit.Queue
-	Now     clock.Wall
-	Dir     string // the node's
-	History interface {
-		LastDeletion(ctx context.Context, bucket, key string) (undo.Deletion, error)
-		Retrace(key string, trace []byte) (object.Object, error)
-	}
+	Stores object.Stores
+	Queue  *admit.Queue
+	Now    clock.Wall
+	Dir    string // the node's
 
 	used      atomic.Bool // the page has been, since the last sweep
 	accessKey string
@@ -44,7 +39,7 @@ type Service struct {
 // As returns the same files for another author, whom the history of their writes names as it does an S3 key.
 func (s *Service) As(accessKey string) *Service {
 	return &Service{
-		Stores: s.Stores, Queue: s.Queue, Now: s.Now, Dir: s.Dir, History: s.History, accessKey: accessKey,
+		Stores: s.Stores, Queue: s.Queue, Now: s.Now, Dir: s.Dir, accessKey: accessKey,
 	}
 }
 

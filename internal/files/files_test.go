@@ -31,7 +31,7 @@ func newHome(t *testing.T) home {
 	t.Parallel()
 	g, hosts := objecttest.New(t), objecttest.NewHosts()
 	g.Blocks = hosts.Blocks()
-	h := home{&Service{Stores: g, Queue: admit.NewQueue(), Now: time.Now, Dir: t.TempDir(), History: guest{}}, t, hosts}
+	h := home{&Service{Stores: g, Queue: admit.NewQueue(), Now: time.Now, Dir: t.TempDir()}, t, hosts}
 	h.want(h.MakeBucket(t.Context(), "mine"), nil)
 	return h
 }

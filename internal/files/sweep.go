@@ -20,12 +20,6 @@ const (
 	sweepEvery = 24 * time.Hour
 )
 
-// Run does the Service's own work until ctx ends.
-func (s *Service) Run(ctx context.Context) error {
-	s.finishRenamings(ctx)
-	return s.Sweep(ctx)
-}
-
 // Sweep removes the thumbnails of photos that are gone, until ctx ends. That lists whole buckets, so it is done only
 // on a day on which the page is used.
 func (s *Service) Sweep(ctx context.Context) error {

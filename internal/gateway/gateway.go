@@ -24,7 +24,6 @@ import (
 	"keyroute.example/keyroute/internal/object/lifecycle/sweep"
 	"keyroute.example/keyroute/internal/object/offers"
 	"keyroute.example/keyroute/internal/object/rescue"
-	"keyroute.example/keyroute/internal/object/undo"
 	"keyroute.example/keyroute/internal/presence"
 	"keyroute.example/keyroute/internal/repair/spare"
 	"keyroute.example/keyroute/internal/roster"
@@ -118,9 +117,7 @@ func Open(cfg Config) (*Gateway, error) {
 	keys = g.withBackupKey(keys)
 	queue := admit.NewQueue()
 	g.IsIdle = queue.IsIdle
-	g.Files = &files.Service{
-		Stores: g.Rescue, Queue: queue, Now: cfg.Now, Dir: cfg.Dir, History: undo.Deletions{Objects: g.Objects},
-	}
+	g.Files = &files.Service{Stores: g.Rescue, Queue: queue, Now: cfg.Now, Dir: cfg.Dir}
 	handler := s3.New(s3.Config{
 		Names: cfg.Settings.S3Names,
 		Store: g.Rescue, Keys: keys, RefusedLinks: config.RefusedLinksIn(cfg.Dir), Spool: spool.In(temporary),
@@ -159,6 +156,6 @@ func (g *Gateway) Run(ctx context.Context) error {
 	group.Go(func() error { return g.Sweeper.Run(ctx) })
 	group.Go(func() error { return g.Lender.Run(ctx) })
 	group.Go(func() error { return g.Backup.Run(ctx) })
-	group.Go(func() error { return g.Files.Run(ctx) })
+	group.Go(func() error { return g.Files.Sweep(ctx) })
 	return group.Wait()
 }

@@ -95,6 +95,11 @@ func (o Object) Version() (counter, tie uint64) {
 	return v.Counter, v.Tie
 }
 
+// AsOriginal is for the Caller that renames an object which Stat has returned.
+func (o Object) AsOriginal() format.Original {
+	return format.Original{Name: o.stored.Lookup.Record.Entry.Name, Stamp: o.stored.Stamp()}
+}
+
 func public(s format.Summary, key string) Summary {
 	etag := hex.EncodeToString(s.MD5[:])
 	if s.Parts > 0 {

@@ -17,7 +17,7 @@ type StoredFile = { key: string; size: number; modified: string; etag: string; m
 type DiskEntry = Named & { path: string; size: number; is_folder?: boolean; unfit?: string };
 type DiskFolder = Named & { entries: DiskEntry[] };
 type Tally = { files: number; bytes: number };
-type Changed = Tally & { unshown: number; returned: number };
+type Changed = Tally & { unshown: number };
 type Usage = Tally & { largest: (Tally & Named)[] };
 type Use = {
   objects: number;

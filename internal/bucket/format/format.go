@@ -70,9 +70,21 @@ type Summary struct {
 	// EarlierDate is next. It is the latest Modified of any version that this one has replaced, and is zero as Earlier
 	// is. A marker may have an earlier one: that of the version which it hides, if no other version had it.
 	EarlierDate int64 `cbor:"-"`
-	// Label comes last.
+	// Label follows it.
 	Label Label `cbor:"-"`
+	// Original comes last. It is set in the copy that a renaming has made, from level.Fourth.
+	Original Original `cbor:"-"`
 }
+
+// Original is the record that a renaming has copied, and deletes unless it has changed.
+type Original struct {
+	_     struct{} `cbor:",toarray"`
+	Name  index.Name
+	Stamp index.Stamp
+}
+
+// IsZero reports whether there is none.
+func (o Original) IsZero() bool { return o == Original{} }
 
 // TagOf is short for a member's key.
 func TagOf(member identity.Key) uint64 { return binary.BigEndian.Uint64(member[:]) }
@@ -85,6 +97,8 @@ func (s Summary) Encode() []byte {
 	plain := append(codec.Marshal(s), s.Notes...)
 	var more []any // up to the last that is set
 	switch {
+	case !s.Original.IsZero():
+		more = []any{s.Earlier, s.Guest, s.EarlierDate, s.Label, s.Original}
 	case !s.Label.isZero():
 		more = []any{s.Earlier, s.Guest, s.EarlierDate, s.Label}
 	case s.EarlierDate != 0:
@@ -120,8 +134,10 @@ func DecodeSummary(plain []byte) (s Summary, err error) {
 			rest, err = codec.UnmarshalFirst(rest, field) // padding reads as zero
 		}
 	}
-	if err == nil && len(rest) > 0 && rest[0] != 0 {
-		_, err = codec.UnmarshalFirst(rest, &s.Label)
+	for _, field := range [...]any{&s.Label, &s.Original} {
+		if err == nil && len(rest) > 0 && rest[0] != 0 {
+			rest, err = codec.UnmarshalFirst(rest, field)
+		}
 	}
 	return s, err
 }

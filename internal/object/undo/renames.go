@@ -11,14 +11,14 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/object"
 )
 
-// ByRenaming stands for the S3 key in the history of what the page writes as it renames. No request can name a key with
-// a slash. But any device can write this, so it excuses nothing by itself.
-const ByRenaming = "/rename"
+// ByRenaming stands for the S3 key in the history of what a renaming writes.
+const ByRenaming = bucket.ByRenaming
 
 // ByPhone and a phone's name stand for it in what that phone writes. They follow ByRenaming if it renames.
 const ByPhone = "/phone "
@@ -32,26 +32,19 @@ func authorOf(v object.Version) object.Author {
 	return v.Author
 }
 
-// isSettled reports whether a write is an interrupted renaming's, which has stored an object again just as it was.
+// isSettled reports whether a write has kept an object from a renaming, by storing it again just as it was.
 func isSettled(v, earlier object.Version) bool {
 	return IsRenaming(v.Author) && !v.Unreadable && !earlier.Unreadable && v.Repeats(earlier)
 }
 
 // Deletion is how an object came to be absent.
 type Deletion struct {
-	At         time.Time // by the seats' clocks
-	ByRenaming bool      // on this device
-	AccessKey  string
-	Of         object.Object
+	At        time.Time // by the seats' clocks
+	AccessKey string
 }
 
 // Deletions finds them.
 type Deletions struct{ Objects *object.Gateway }
-
-// Retrace finds a deleted object for one who can see no history.
-func (d Deletions) Retrace(key string, trace []byte) (object.Object, error) {
-	return d.Objects.Retrace(key, trace)
-}
 
 // latestWrites gathers the deletions that end a name's history, and then what they deleted.
 type latestWrites struct{ deletion, deleted *object.Version }
@@ -80,9 +73,7 @@ func (d Deletions) LastDeletion(ctx context.Context, bucket, key string) (Deleti
 	if err != nil || l.deletion == nil || l.deleted == nil || l.deleted.Unreadable {
 		return Deletion{}, err
 	}
-	by := l.deletion.Author
-	isOwn := IsRenaming(by) && by.Device == index.TagOf(d.Objects.Device)
-	return Deletion{At: l.deletion.Taken(), ByRenaming: isOwn, AccessKey: by.AccessKey, Of: l.deleted.Object}, nil
+	return Deletion{At: l.deletion.Taken(), AccessKey: l.deletion.Author.AccessKey}, nil
 }
 
 // followMoves lets each life that ended with a renaming, or with the undo of one, go on as that of the object which has

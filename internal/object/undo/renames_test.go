@@ -2,8 +2,8 @@ package undo_test
 
 import (
 	"context"
+	"errors"
 	"fmt"
-	"os"
 	"strings"
 	"sync"
 	"testing"
@@ -12,19 +12,19 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/admit"
+	buckets "keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/consent"
 	"keyroute.example/keyroute/internal/files"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/undo"
 	"keyroute.example/keyroute/internal/rpc"
 )
 
 func (s street) page(g *object.Gateway) *files.Service {
-	return &files.Service{
-		Stores: g, Queue: admit.NewQueue(), Now: time.Now, Dir: s.t.TempDir(), History: undo.Deletions{Objects: g},
-	}
+	return &files.Service{Stores: g, Queue: admit.NewQueue(), Now: time.Now}
 }
 
 func (s street) rename(page *files.Service, from, to string) {
@@ -92,12 +92,10 @@ func TestARenamingHidesNoMassChange(t *testing.T) {
 	}
 }
 
-// interrupted lets something happen once a delete has passed its condition, once it has been answered, and before the
-// look that follows it.
+// interrupted lets something happen once a delete has passed its condition, and once it has been answered.
 type interrupted struct {
 	object.Store
-	checked, answered, looking func()
-	deleted                    *bool
+	checked, answered func()
 }
 
 func (i interrupted) For(caller object.Caller) object.Store {
@@ -111,119 +109,102 @@ func (i interrupted) If(condition object.Condition) object.Store {
 }
 
 func (i interrupted) Delete(ctx context.Context, bucket, key string) error {
-	err := i.Store.If(func(*object.Object) error {
+	defer i.answered()
+	return i.Store.If(func(*object.Object) error {
 		i.checked()
 		return nil
 	}).Delete(ctx, bucket, key)
-	*i.deleted = true
-	i.answered()
-	return err
-}
-
-func (i interrupted) Stat(ctx context.Context, bucket, key string) (object.Object, error) {
-	if *i.deleted {
-		i.looking()
-	}
-	return i.Store.Stat(ctx, bucket, key)
 }
 
 func nothing() {}
 
-func TestACopyThatIsDeletedAfterItsOriginalStaysDeleted(t *testing.T) {
-	inStreet(t, func(s street) {
-		deletes := func(key string) func() {
-			return sync.OnceFunc(func() {
-				s.moment()
-				s.put(s.owner, key, "")
+// withEachRenamer plays a test with the owner's page and with a guest's, with versioning and without.
+// The other of the two members deletes.
+func withEachRenamer(t *testing.T, test func(s street, renamer *object.Gateway, in string, remove func(key string))) {
+	for _, who := range []string{"owner", "guest"} {
+		for _, versioning := range []object.VersioningStatus{object.Unversioned, object.Enabled} {
+			t.Run(fmt.Sprint(who, " ", versioning), func(t *testing.T) {
+				inStreet(t, func(s street) {
+					ctx, friend := s.t.Context(), s.device("friend", nil)
+					if versioning != object.Unversioned {
+						s.must(s.owner.SetVersioning(ctx, bucket, versioning))
+					}
+					offer, err := s.owner.Share(ctx, bucket, s.Member("friend").Key(), true)
+					s.must(err)
+					shared, err := friend.Accept(ctx, offer)
+					s.must(err)
+					if who == "guest" {
+						test(s, friend, shared, func(key string) { s.must(s.owner.Delete(ctx, bucket, key)) })
+					} else {
+						test(s, s.owner, bucket, func(key string) { s.must(friend.Delete(ctx, shared, key)) })
+					}
+				})
 			})
 		}
+	}
+}
+
+// The renamer takes no step after its delete, so a crash or a sleep at that point is no other case.
+func TestACopyThatIsDeletedAfterItsOriginalStaysDeleted(t *testing.T) {
+	withEachRenamer(t, func(s street, renamer *object.Gateway, in string, remove func(string)) {
+		deletes := func(key string) func() { return sync.OnceFunc(func() { remove(key) }) }
 		s.put(s.owner, "early", "1")
 		s.put(s.owner, "late", "2")
-		page := s.page(s.owner)
-		page.Stores = interrupted{s.owner, deletes("early.new"), nothing, nothing, new(bool)}
-		s.rename(page, "early", "early.new")
-		page.Stores = interrupted{s.owner, nothing, nothing, deletes("late.new"), new(bool)}
-		s.rename(page, "late", "late.new")
+		page := s.page(renamer)
+		page.Stores = interrupted{renamer, deletes("early.new"), nothing}
+		s.renameIn(in, page, "early", "early.new")
+		page.Stores = interrupted{renamer, nothing, deletes("late.new")}
+		s.renameIn(in, page, "late", "late.new")
 		s.holds(map[string]string{"early": "1"})
 	})
 }
 
-func TestAFileThatACrashLeftUnderNeitherNameReturnsAtTheNextStart(t *testing.T) {
-	inStreet(t, func(s street) {
+// The renaming device is often a seat too, and then sleeps with the only record of its last delete. The member sees the
+// file under both names, and tidies one away.
+func TestAFileStaysThoughTheDeleteOfItsOriginalTakesEffectLate(t *testing.T) {
+	withEachRenamer(t, func(s street, renamer *object.Gateway, in string, remove func(string)) {
 		s.put(s.owner, "old", "photo")
-		page, restarted := s.page(s.owner), s.page(s.owner)
-		crash := func() {
-			s.must(os.CopyFS(restarted.Dir, os.DirFS(page.Dir)))
-			s.holds(nil)
-			running, stop := context.WithTimeout(s.t.Context(), 2*time.Second)
-			defer stop()
-			s.must(restarted.Run(running))
-			s.holds(map[string]string{"old": "photo"})
+		lone, page := s.Hosts[0], s.page(renamer)
+		ctx, stop := context.WithCancel(s.t.Context())
+		cutOff := sync.OnceFunc(func() {
+			s.lost.Store(new(func(call rpc.Call) bool { return call.Method == wire.Put.Method && call.To != lone.Key }))
+			time.AfterFunc(time.Second, stop)
+		})
+		page.Stores = interrupted{renamer, cutOff, nothing}
+		change, steps := files.Change{Bucket: in, Keys: []string{"old"}, To: "new"}, new(consent.Steps)
+		_, err := page.PlanChange(ctx, change, steps)
+		s.must(err)
+		steps.Close()
+		if _, err = page.MakeChange(ctx, change, steps, func(int64) {}); err == nil {
+			s.t.Fatal("one seat acknowledged a delete")
 		}
-		page.Stores = interrupted{s.owner, sync.OnceFunc(func() { s.put(s.owner, "new", "") }), crash, nothing, new(bool)}
-		s.rename(page, "old", "new")
+		lone.Sleep()
+		time.Sleep(5 * time.Second)
+		s.lost.Store(nil)
+		time.Sleep(index.Leeway + time.Minute)
+		s.holds(map[string]string{"old": "photo", "new": "photo"})
+		remove("new")
+		lone.Wake()
+		time.Sleep(6 * time.Minute)
+		s.holds(map[string]string{"old": "photo"})
 	})
 }
 
-// The renaming device is often a seat too, and then sleeps with the only record of its last delete. The member sees
-// both names, and deletes the copy.
-func TestAFileStaysThoughTheDeleteOfItsOriginalTakesEffectLate(t *testing.T) {
-	for _, night := range []string{"tidy wake start", "tidy start wake", "start tidy wake", "look tidy wake"} {
-		t.Run(night, func(t *testing.T) {
-			inStreet(t, func(s street) {
-				s.put(s.owner, "old", "photo")
-				lone, page, restarted := s.Hosts[0], s.page(s.owner), s.page(s.owner)
-				events := map[string]func(){
-					"look": nothing,
-					"tidy": func() {
-						time.Sleep(index.Leeway + time.Minute)
-						s.holds(map[string]string{"old": "photo", "new": "photo"})
-						s.put(s.owner, "new", "")
-					},
-					"wake": func() {
-						lone.Wake()
-						time.Sleep(6 * time.Minute)
-					},
-					"start": func() {
-						running, stop := context.WithTimeout(s.t.Context(), time.Minute)
-						defer stop()
-						s.must(restarted.Run(running))
-					},
-				}
-				passNight := func() {
-					for event := range strings.FieldsSeq(night) {
-						events[event]()
-					}
-					s.holds(map[string]string{"old": "photo"})
-				}
-				ctx, stop := context.WithCancel(s.t.Context())
-				cutOff := sync.OnceFunc(func() {
-					s.must(os.CopyFS(restarted.Dir, os.DirFS(page.Dir)))
-					s.lost.Store(new(func(call rpc.Call) bool { return call.Method == wire.Put.Method && call.To != lone.Key }))
-					time.AfterFunc(time.Second, stop)
-				})
-				failed := func() {
-					lone.Sleep()
-					time.Sleep(5 * time.Second)
-					s.lost.Store(nil)
-					if strings.Contains(night, "start") { // the node has crashed, and so takes no look now
-						passNight()
-					}
-				}
-				page.Stores = interrupted{s.owner, cutOff, failed, nothing, new(bool)}
-				change, steps := files.Change{Bucket: bucket, Keys: []string{"old"}, To: "new"}, new(consent.Steps)
-				_, err := page.PlanChange(ctx, change, steps)
-				s.must(err)
-				steps.Close()
-				if _, err = page.MakeChange(ctx, change, steps, func(int64) {}); err == nil {
-					s.t.Fatal("one seat acknowledged a delete")
-				}
-				if strings.Contains(night, "look") {
-					passNight()
-				}
-			})
-		})
-	}
+func TestNothingIsRenamedWhileDevicesMayNotKeepItsRules(t *testing.T) {
+	inStreet(t, func(s street) {
+		s.put(s.owner, "old", "photo")
+		s.Roster.SetLevel(level.Fourth - 1)
+		s.owner.Roster = s.Roster
+		change, steps := files.Change{Bucket: bucket, Keys: []string{"old"}, To: "new"}, new(consent.Steps)
+		page := s.page(s.owner)
+		_, err := page.PlanChange(s.t.Context(), change, steps)
+		s.must(err)
+		steps.Close()
+		if _, err := page.MakeChange(s.t.Context(), change, steps, func(int64) {}); !errors.Is(err, buckets.ErrRenamesLater) {
+			s.t.Errorf("it ends with %v", err)
+		}
+		s.holds(map[string]string{"old": "photo"})
+	})
 }
 
 func TestWhatARenamingStoresAgainRaisesNoAlarm(t *testing.T) {
@@ -237,28 +218,6 @@ func TestWhatARenamingStoresAgainRaisesNoAlarm(t *testing.T) {
 		if found := s.watch(); len(found) > 0 {
 			s.t.Errorf("it is reported as %+v", found)
 		}
-	})
-}
-
-func TestAGuestsFileThatACrashLeftUnderNeitherNameReturns(t *testing.T) {
-	inStreet(t, func(s street) {
-		ctx, friend := s.t.Context(), s.device("friend", nil)
-		s.put(s.owner, "old", "photo")
-		offer, err := s.owner.Share(ctx, bucket, s.Member("friend").Key(), true)
-		s.must(err)
-		shared, err := friend.Accept(ctx, offer)
-		s.must(err)
-		page, restarted := s.page(friend), s.page(s.device("friend", nil))
-		crash := func() {
-			s.must(os.CopyFS(restarted.Dir, os.DirFS(page.Dir)))
-			s.holds(nil)
-			running, stop := context.WithTimeout(ctx, 2*time.Second)
-			defer stop()
-			s.must(restarted.Run(running))
-			s.holds(map[string]string{"old": "photo"})
-		}
-		page.Stores = interrupted{friend, sync.OnceFunc(func() { s.put(s.owner, "new", "") }), crash, nothing, new(bool)}
-		s.renameIn(shared, page, "old", "new")
 	})
 }
 

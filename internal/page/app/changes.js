@@ -42,10 +42,8 @@ export async function makeFolder({ bucket, key }) {
  * @type {(done: Changed | undefined, text: string) => void} */
 function report(done, text) {
   refresh();
-  if (done?.returned)
-    notify(`The old name stays for ${count(done.returned, "file")}, as somebody deleted the new one meanwhile.`, true);
   if (done?.unshown) notify(`This has left alone ${count(done.unshown, "file")} that changed meanwhile.`, true);
-  else if (done && !done.returned) notify(text);
+  else if (done) notify(text);
 }
 
 /** @type {(folder: string) => Promise<boolean | undefined>} */
