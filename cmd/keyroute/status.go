@@ -99,6 +99,8 @@ func (c *statusCmd) Run(ctx context.Context) error {
 type doctorCmd struct{ reportFlags }
 
 func (c *doctorCmd) Run(ctx context.Context) error {
+	clients := make(chan []status.Finding, 1)
+	go func() { clients <- status.DiagnoseAWSCLI(ctx) }()
 	report, err := askNode(ctx, c.dirFlag, control.Report, control.ReportQuery{Data: status.NoData})
 	findings := status.Diagnose(c.Dir, report)
 	if err != nil {
@@ -107,6 +109,7 @@ func (c *doctorCmd) Run(ctx context.Context) error {
 			findings = append(findings, status.DiagnoseFiles(c.Dir), status.DiagnoseDisk(c.Dir, nil))
 		}
 	}
+	findings = append(findings, <-clients...)
 	var rows [][]string
 	for _, f := range findings {
 		rows = append(rows, []string{f.Check, string(f.Level), f.Text})

@@ -72,3 +72,42 @@ func TestThePhraseAloneRestoresABackupOnANewComputer(t *testing.T) {
 	next.prints("The backup is complete", "backup", "now")
 	next.prints("several devices", "backup", "restore", "latest")
 }
+
+func TestADamagedBackupGivesItsIntactFilesAndNamesTheRest(t *testing.T) {
+	coop.Need(t, "restic")
+	t.Parallel()
+	ann, _, _ := street(t)
+	papers := map[string][]byte{"Papers/scan.tif": coop.Random("scan", 3<<20)}
+	writeAll(t, ann.home(), papers)
+	ann.prints("A backup begins now", "backup", "add", filepath.Join(ann.home(), "Papers"))
+	ann.prints("The backup is complete", "backup", "now")
+	p := newTab(t).visit(ann.link())
+	p.sees("Your backed-up folders")
+	pack := p.eval(`(await (await import("./node.js")).ask("files/list", {bucket: "keyroute-backups", key: "", search: "data"}))
+		.files.find(file => file.size > 1e6).key`)
+	writeAll(t, ann.home(), map[string][]byte{"Papers/will.txt": []byte("All to Bob")})
+	ann.prints("The backup is complete", "backup", "now")
+	p.eval(`import("./node.js").then(async ({plan, confirmJob}) => {
+		const request = {bucket: "keyroute-backups", keys: [` + quote(pack) + `]}
+		return confirmJob("files/change", request, (await plan("files/change", request)).digest, () => {})
+	})`)
+
+	p.click("Backup")
+	p.sees("damaged")
+	p.click("Restore all")
+	p.sees("Restore what is intact?")
+	p.look("restore-damaged")
+	p.click("Restore")
+	p.sees("1 item could not be restored", "scan.tif", "Undo can bring them back")
+	p.lacks(".go:")
+	p.look("restored-in-part")
+	intact, err := filepath.Glob(filepath.Join(ann.home(), "Restored*", "will.txt"))
+	if err != nil || len(intact) != 1 {
+		t.Errorf("the intact file is at %q, %v", intact, err)
+	}
+	p.click("Close")
+	p.sees("Kept for a restore")
+	p.look("pinned")
+	p.click("Give up its restore", "Give it up")
+	p.lacks("Kept for a restore")
+}

@@ -112,9 +112,16 @@ type Snapshot = Ref & {
   damaged?: boolean;
   doubted?: boolean;
   unverified?: boolean;
+  pinned?: boolean;
   top: string;
 };
-type Restored = { into: string; unfinished?: boolean; missing?: { path: string; why: string }[] };
+type Restored = {
+  into: string;
+  unfinished?: boolean;
+  missing?: { path: string; why: string }[];
+  met_damage?: boolean;
+  bare?: number;
+};
 type BackedUp = { name: string; path: string; type: string; size: number };
 type Lending = {
   offered_bytes: number;
@@ -190,6 +197,7 @@ interface Questions {
   lending: [None, Lending];
   "lending/change": [number, Lending];
   backup: [None, BackupState];
+  "backup/release": [Ref, unknown];
   "backup/restic": [None, None];
   "backup/browse": [string, { path: string; parent: string; folders: string[] }];
   "backup/change": [{ add?: string[]; skip?: string[]; remove?: string[]; every_hours?: number; now?: true }, unknown];

@@ -1,7 +1,7 @@
 // Picks a day and a file from the backups of any of the member's computers, and restores that.
 
 import { dialog, runJob } from "./dialogs.js";
-import { button, h, heading, hint, later, named, p, problem, row, section } from "./dom.js";
+import { button, h, heading, hint, later, named, p, problem, row, section, sentence } from "./dom.js";
 import { longList, searchable } from "./lists.js";
 import { ask } from "./node.js";
 import { go, refresh } from "./places.js";
@@ -30,9 +30,12 @@ function snapshotRow(snapshot) {
   const tools = [
     button("Choose files", () => go({ screen: "backup", snapshot })),
     button("Restore all", () => restore(snapshot, snapshot.top)),
+    snapshot.pinned && button("Give up its restore", () => giveUp(snapshot)),
   ];
   const lack = snapshot.damaged ? "Not complete: damaged" : snapshot.doubted ? "May be damaged" : "Not complete";
-  return row("backup", when(snapshot.time), snapshot.complete ? snapshot.unverified && "Not verified" : lack, tools);
+  const standing = snapshot.complete ? snapshot.unverified && "Not verified" : lack;
+  const notes = [standing, snapshot.pinned && "Kept for a restore that is not finished"].filter(Boolean);
+  return row("backup", when(snapshot.time), notes.join(" · "), tools);
 }
 
 /** @type {(snapshot: Snapshot, path: string, signal: AbortSignal) => HTMLElement} */
@@ -55,24 +58,52 @@ export function restoreScreen(snapshot, path, signal) {
 
 /** @type {(snapshot: Snapshot, path: string) => Promise<void>} */
 function restore({ repository, id }, path) {
-  const describe = (/** @type {Jobs["backup/restore"][1]} */ { files, bytes, into }) => ({
-    title: `Restore ${count(files, "file")}?`,
+  const describe = (/** @type {Jobs["backup/restore"][1]} */ { files, bytes, into, damaged }) => ({
+    title: damaged ? "Restore what is intact?" : `Restore ${count(files, "file")}?`,
     body: [
+      damaged && problem("this backup may be damaged. You get every file that is intact, and the names of the others"),
       p(
-        `That is ${size(bytes)}. It goes into the new folder `,
+        damaged ? "They go" : `That is ${size(bytes)}. It goes`,
+        " into the new folder ",
         h("strong", "", named(into)),
-        ", and replaces nothing.",
+        ". Nothing is replaced.",
       ),
       hint("Keep this page open meanwhile. At night, it may have to wait for laptops to wake."),
     ],
     yes: "Restore",
   });
-  return runJob("backup/restore", { repository, id, path }, describe, (result) => {
+  return runJob("backup/restore", { repository, id, path }, describe, async (result) => {
     if (!result) return;
-    const lacks = longList(result.missing ?? [], ({ path, why }) => row("file", named(path), why, null), "");
-    const body = [p("You will find it in ", h("strong", "", named(result.into)), "."), result.missing && lacks];
-    dialog({ title: result.missing ? "Restored, but for these" : "Restored", body });
+    await showRestored(result);
+    if (result.unfinished) refresh(); // its backup is now kept for it
   });
+}
+
+/** @type {(result: Restored) => Promise<unknown>} */
+function showRestored({ into, missing, unfinished, met_damage, bare }) {
+  const folder = h("strong", "", named(into));
+  const withoutDates =
+    Boolean(bare) && hint(`This disk could not keep the dates or rights of ${count(bare ?? 0, "file")}.`);
+  if (!missing) return dialog({ title: "Restored", body: [p("You will find it in ", folder, "."), withoutDates] });
+  const mend = met_damage && [
+    "If parts of the backup were deleted, Undo can bring them back in ",
+    named(backupBucket),
+    ". ",
+  ];
+  const body = [
+    p("All the rest is in ", folder, "."),
+    longList(missing, ({ path, why }) => row("file", named(path), sentence(why)), ""),
+    unfinished && hint(mend, "The same restore then fetches only what is missing."),
+    withoutDates,
+  ];
+  return dialog({ title: `${count(missing.length, "item")} could not be restored`, body });
+}
+
+/** @type {(snapshot: Snapshot) => Promise<void>} */
+async function giveUp({ repository, id }) {
+  const body = p("This backup can then be removed when it is old. The files that have been restored stay.");
+  const question = { title: "Give up its unfinished restore?", body, yes: "Give it up" };
+  if (await dialog(question, () => ask("backup/release", { repository, id }))) refresh();
 }
 
 /** @type {(repository: string, name: string) => Promise<void>} */
