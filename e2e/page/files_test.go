@@ -73,7 +73,7 @@ func TestFilesAreStoredFoundRenamedDeletedAndBroughtBack(t *testing.T) {
 	p.look("search")
 	p.open("tax/2026/Résumé & 100%+#?.pdf")
 	p.click("Download")
-	if !bytes.Equal(p.downloaded("Résumé & 100%+#_.pdf"), big) {
+	if !bytes.Equal(p.downloaded("Résumé & 100%+#?.pdf"), big) {
 		t.Error("the download differs")
 	}
 	p.click("Close", "Show all")
@@ -146,6 +146,7 @@ func TestARemovedBucketComesBackWhole(t *testing.T) {
 	for _, key := range []string{"a", "b", "c/d"} {
 		coop.Must(t, b.Put(key, []byte(key)))
 	}
+	p.sees("New bucket") // the link has been spent, and its session kept
 	p.reload()
 
 	t.Log("all by keyboard")

@@ -89,6 +89,11 @@ func newFirefox(t testing.TB, downloads string) browser {
 	return f
 }
 
+// isGuarding reports whether an error only says that the browser has kept a stored file or another site in bounds.
+func isGuarding(text string) bool {
+	return strings.Contains(text, "Cross-Origin") || strings.Contains(text, "/favicon.ico")
+}
+
 // call also takes the events that have come since the last.
 func (f *firefox) call(method string, params object, result any) error {
 	f.calls++
@@ -109,7 +114,7 @@ func (f *firefox) call(method string, params object, result any) error {
 			return err
 		}
 		switch {
-		case message.Params.Type == "javascript" && message.Params.Level == "error":
+		case message.Params.Type == "javascript" && message.Params.Level == "error" && !isGuarding(message.Params.Text):
 			f.t.Errorf("the browser says: %s", message.Params.Text)
 		case message.ID != f.calls:
 		case message.Error != "":

@@ -155,7 +155,9 @@ func TestFromAnInvitationToARestoredFile(t *testing.T) {
 	}
 
 	coop.Must(t, filepath.WalkDir(filepath.Dir(t.TempDir()), func(path string, _ fs.DirEntry, _ error) error {
-		if text, _ := os.ReadFile(path); phrase.In(string(text)) {
+		text, _ := os.ReadFile(path)
+		isFirefoxsCode := filepath.Base(path) == "scriptCache.bin" // whose names pass for some phrase
+		if strings.Contains(string(text), strings.Join(words[:4], " ")) || !isFirefoxsCode && phrase.In(string(text)) {
 			t.Errorf("%s holds a phrase", path)
 		}
 		return nil

@@ -7,6 +7,7 @@ import (
 	"errors"
 	"flag"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"testing"
@@ -186,10 +187,16 @@ func (p *tab) addFolder(path string) {
 	p.click("Add this folder")
 }
 
+// downloaded takes a pattern, as each browser puts its own character in place of a question mark.
 func (p *tab) downloaded(name string) (content []byte) {
 	p.t.Helper()
 	coop.Eventually(p.t, patience, func() (err error) {
-		content, err = os.ReadFile(filepath.Join(p.downloads, name))
+		saved, _ := fs.Glob(os.DirFS(p.downloads), name)
+		if len(saved) != 1 {
+			all, _ := fs.Glob(os.DirFS(p.downloads), "*")
+			return fmt.Errorf("%s is not among the downloads %q", name, all)
+		}
+		content, err = os.ReadFile(filepath.Join(p.downloads, saved[0]))
 		if err == nil && len(content) == 0 { // the browser takes the name first
 			return errors.New("the download is empty")
 		}

@@ -17,7 +17,7 @@ import (
 )
 
 // cliWait allows for a slow start of Python.
-const cliWait = 20 * time.Second
+const cliWait = time.Minute
 
 // DiagnoseAWSCLI finds nothing if the aws cli is not installed.
 func DiagnoseAWSCLI(ctx context.Context) []Finding {
