@@ -24,3 +24,5 @@
 | yes | 8 | 0 | 62 s | 1,062 |
 
 A program that floods several buckets looks like several modest ones. It then gets no quick refusal, and would fill the gateway's 1,024 connections, which shuts every program out. Connections and processes can be multiplied in the same way.
+
+**Now [a limit](../docs/limits.md#crowded-gateway).** `e2e/testdata/against_minio.py` ran it against MinIO 2025-01-20 on loopback, which was allowed two requests at once, beside six slow readers with the same key. The aws cli stored none of 20 files, and said so.

@@ -2,10 +2,17 @@
 
 **Found by** a model tester of the clients. A large file was saved again in place while it was being sent. The bucket got the old beginning and the new end, and the page said "1 file stored".
 
-**Cause.** Chromium compares a file's date with the chosen one's only as it opens the file.
+**Cause.** Chromium compares a file's date with the chosen one's only as it opens the file. Firefox 153 never does.
 
-**Fix.** The page sends the last byte as a slice of its own, so the browser opens the file again. If that has changed, the request breaks off, nothing is stored, and the page names the file. Other browsers are untested.
+**What failed.** The page first sent the last byte as a slice of its own, so that the browser would open the file again. That worked in Chromium. Firefox stored 3.9 MB of old bytes and 46 MB of new.
+No script can see the change there either: a `File` keeps the size and the date that it had when it was chosen.
+That has a second effect. If a file of 100,000 bytes is replaced by one of 200,000, its slices end at 100,000, and only its stream gives all. So a file that grew while it waited for its turn would be cut short.
 
-**Test.** `TestAFileThatIsSavedAgainWhileItIsSentIsNotStored`.
+**Fix.** Each file is read twice, which needs no help from the browser. The first reading is a stream, whose length must be the chosen size, and gives a digest. The second is the upload.
+The node holds the last bytes back unless the digest matches. If both readings are equal, the file had those contents at a moment between them. The node reads a file of an added folder in the same way.
 
-**Cost.** None.
+**Not tried.** A digest that follows the upload would need a second request to commit, and a place for blocks that wait for it.
+
+**Tests.** `TestAFileThatIsSavedAgainWhileItIsSentIsNotStored` and `TestAFileThatGrowsWhileItWaitsIsNotCutShort`, in both browsers. `TestBytesThatDifferFromTheirDigestAreNotStored`, `TestAFileOnDiskThatIsSavedAgainIsNotStored`.
+
+**Cost.** One more reading of each file, at each try, before its first byte is sent. The node hashes it with SHA-256, and once more with MD5. None of that was timed.

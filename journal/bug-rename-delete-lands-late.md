@@ -1,5 +1,7 @@
 # A renaming's unanswered delete took effect after its copy had been deleted
 
+**This fix has been replaced:** [the original's record now decides](bug-rename-revives-deleted-files.md).
+
 **Found by** a model developer, by reading, and then shown on the simulated index. It was not run on real processes.
 
 **How it showed.** The delete of an original reached one seat, which then slept, as the renaming laptop's own does. The member saw both names, and deleted the copy. The seat woke, and the file was left only in the history.

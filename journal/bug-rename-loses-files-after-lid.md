@@ -1,5 +1,7 @@
 # A renaming deleted files whose copies had gone
 
+**This fix has been replaced:** [the original's record now decides](bug-rename-revives-deleted-files.md).
+
 **Found** by a model tester of the clients and the page. A lid closed while a folder was being renamed, which left some files under both names. On another device the member deleted the duplicates. The first device woke, and deleted the originals.
 
 **Cause.** Each original was deleted on the strength of a copy that had been made earlier, and nothing looked at the copy again.

@@ -31,3 +31,7 @@ It also sent the interim answer to every client, and s3cmd took that for an erro
 **Not fixable here.** A gateway that is paused, or crashes, during the last of the three tries can send no sign. The manual says to sync again then.
 Against a plain socket in place of Keyroute, `aws s3 cp` 2.36.47 made three tries and exited with 0, printing nothing, both when each connection was closed and when it stayed silent. On three answers of 503 it exited with 1.
 `TestTheAWSCLIReportsAnUploadToAPausedNode` shows it with the real cli and a paused node. It is marked as failing only sometimes, since another version of the cli may pass.
+
+**Now [a limit](../docs/limits.md#silent-timeout).** `e2e/testdata/against_minio.py` ran it against MinIO 2025-01-20 on loopback, with the server paused: the cli exited with 0, printed nothing, and stored nothing.
+Its `_is_precondition_failed`, in `customizations/s3/results.py`, calls `get` on a response that is `None` after a broken connection. That has not been reported to its makers.
+`keyroute doctor` tries the installed cli against a socket that closes each connection, and names it if it exits with 0. A list of versions would have held only the one that we have. The trial adds about 2 s of processor time.

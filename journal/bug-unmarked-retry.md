@@ -9,3 +9,7 @@
 **Cost.** Each unmarked conditional write syncs two directories. That was not timed.
 
 **Test.** The sync has none. `TestARetryWithoutANameIsNotRefusedByAnotherGateway` is the expected failure.
+
+**Now [a limit](../docs/limits.md#unmarked-retry).** `e2e/testdata/against_minio.py` ran it against MinIO 2025-01-20 on loopback, behind a relay that dropped the first answer. The retry got 412, and the object had the writer's own bytes.
+Take two runs. In one, a client's first request is stored, its answer is lost, and it sends the request again. In the other the answer arrives, and a rival sends the same bytes. The servers see the same in both.
+Success would tell two rivals that both hold a lock. 409 would take the 412 from every lock file whose contents are fixed, such as an empty one, and its clients would never learn that they have lost.

@@ -91,17 +91,18 @@ func TestADamagedBackupGivesItsIntactFilesAndNamesTheRest(t *testing.T) {
 		const request = {bucket: "keyroute-backups", keys: [` + quote(pack) + `]}
 		return confirmJob("files/change", request, (await plan("files/change", request)).digest, () => {})
 	})`)
+	coop.Must(t, os.Remove(filepath.Join(ann.home(), "Papers/scan.tif"))) // or the next backup would mend the loss
+	ann.prints("", "backup", "now")
 
 	p.click("Backup")
-	p.sees("damaged")
-	p.click("Restore all")
+	p.clickBeside("damaged", "Restore all")
 	p.sees("Restore what is intact?")
 	p.look("restore-damaged")
 	p.click("Restore")
 	p.sees("1 item could not be restored", "scan.tif", "Undo can bring them back")
 	p.lacks(".go:")
 	p.look("restored-in-part")
-	intact, err := filepath.Glob(filepath.Join(ann.home(), "Restored*", "will.txt"))
+	intact, err := filepath.Glob(filepath.Join(ann.home(), "Restored*", "Papers", "will.txt"))
 	if err != nil || len(intact) != 1 {
 		t.Errorf("the intact file is at %q, %v", intact, err)
 	}

@@ -86,7 +86,7 @@ function showRestored({ into, missing, unfinished, met_damage, bare }) {
     Boolean(bare) && hint(`This disk could not keep the dates or rights of ${count(bare ?? 0, "file")}.`);
   if (!missing) return dialog({ title: "Restored", body: [p("You will find it in ", folder, "."), withoutDates] });
   const mend = met_damage && [
-    "If parts of the backup were deleted, Undo can bring them back in ",
+    "If parts of the backup were deleted, Undo can bring them back, one by one, in ",
     named(backupBucket),
     ". ",
   ];
