@@ -15,6 +15,8 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Levels: neighbouring releases work together](levels.md)
 - [Upgrades by vote](upgrades-by-vote.md)
 - [Trying to break upgrades by vote](upgrades-tested.md)
+- [Refusing programs that the level has passed](refusing-old-programs.md)
+- [Tests that were changed with the rules on releases and the roster](changed-tests-0.7-releases.md)
 - [Upgrades from every release, and their unsigned objects](upgrades-from-every-release.md)
 - [A quick set of tests](quick-tests.md)
 - [One clock](one-clock.md)
@@ -252,7 +254,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`backdated-conditions`](bug-backdated-conditions.md): Dating an upload by its start made two conditions answer wrongly
 - [`backup-misses-swaps`](bug-backup-misses-swaps.md): A backup can be called complete after a disk or a file was swapped
 - [`backup-swallows-itself`](bug-backup-swallows-itself.md): Each backup stored all the earlier ones again
-- [`bad-after-trial`](bug-bad-after-trial.md): A release that fails after its trial is kept
+- [`bad-after-trial`](bug-bad-after-trial.md): A release that failed after its trial was kept, and went on spreading
 - [`batch-delete`](bug-batch-delete.md): A batch delete got 503 while it made progress, on every try
 - [`batch-fails-late`](bug-batch-fails-late.md): Over HTTP/1.0, a remote batch that failed ended like one that had succeeded
 - [`batch-of-one-key-hangs`](bug-batch-of-one-key-hangs.md): A batch that deleted many versions of one key hung while laptops slept
@@ -540,6 +542,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`old-program-new-cooperative`](bug-old-program-new-cooperative.md): A program of 0.5 joined a cooperative that 0.6 had founded, and could never use it
 - [`old-ranges-fail-one-by-one`](bug-old-ranges-fail-one-by-one.md): Ranges of an object of 0.4 failed one after another
 - [`old-rescue-never-collects`](bug-old-rescue-never-collects.md): A partition that was rescued under 0.1 never gave space back
+- [`old-rescue-serves`](bug-old-rescue-serves.md): Laptops that a rescue of 0.4 had given up served old data
 - [`old-rescue-undoes-writes`](bug-old-rescue-undoes-writes.md): After a rescue under 0.1, returning laptops replaced later writes
 - [`old-restic-restore-never-ends`](bug-old-restic-restore-never-ends.md): With restic 0.16, an interrupted restore could fail at every rerun
 - [`old-seats-fail-plain-puts`](bug-old-seats-fail-plain-puts.md): While laptops run 0.5, a PUT that races with a Complete can get 503
@@ -690,6 +693,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`retire-waits-for-absent-laptop`](bug-retire-waits-for-absent-laptop.md): `retire` did not end while another laptop was off
 - [`retiring-then-revoked`](bug-retiring-then-revoked.md): `status` said "Nothing to repair" after a laptop was revoked in mid-retirement
 - [`retry-quota`](bug-retry-quota.md): Held retries used up the aws cli's allowance, and a restore missed files
+- [`revocation-lag`](bug-revocation-lag.md): `device revoke` succeeded while most seats had not heard
 - [`revoke-unasked`](bug-revoke-unasked.md): With no terminal, `device revoke` gave a thief's guest the new keys unasked
 - [`revoke-while-out`](bug-revoke-while-out.md): A lapsed member's revocation reported success, and reached nobody
 - [`revoke-while-starting`](bug-revoke-while-starting.md): A revocation made while the node started was erased
@@ -699,7 +703,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`rewrite-stops-repair`](bug-rewrite-stops-repair.md): After a member replaced a backup, repair of a lost home stopped short
 - [`rewritten-backup`](bug-rewritten-backup.md): A backup that had to be rewritten was not seen to be one
 - [`room-test-forgets-a-write-in-doubt`](bug-room-test-forgets-a-write-in-doubt.md): A test took a write in doubt for one that had failed
-- [`roster-races`](bug-roster-races.md): Two changes of the roster that cross can undo one of them
+- [`roster-races`](bug-roster-races.md): Two changes of the roster that cross could undo one of them
 - [`rot-forgotten`](bug-rot-forgotten.md): A restart forgot the rot that had been found
 - [`rot-seen-not-mended`](bug-rot-seen-not-mended.md): `status` found rotten copies, and nothing mended them
 - [`rotten-folder-never-mended`](bug-rotten-folder-never-mended.md): Rot in one folder of `blocks/` left its blocks in two homes for good

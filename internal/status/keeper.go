@@ -86,6 +86,12 @@ func (s *Service) addLaptopNeeds(needs *Needs, state *ledger.State, homes []Home
 	if k.inDoubt {
 		needs.Unknown = append(needs.Unknown, laptopKinds...)
 	}
+	member, _ := state.Owner(k.self)
+	for _, laptop := range state.Adoptable(member) {
+		text := laptop.Name + " was added to your home during its hand-over. To take it in, run `keyroute device add " +
+			laptop.Key.Short() + "`."
+		needs.add(WaitingLaptop, "A laptop waits to join your home", Answer{Notice, text}, laptop.Key.Short())
+	}
 }
 
 // keeper judges a member's own laptops.

@@ -37,7 +37,7 @@ const awaitingKeeper = "Waiting to be added. Its keeper does that on their page 
 // awaiting tells a newcomer how their admission stands. It is empty until a neighbour has said.
 func awaiting(votes, needed int) string {
 	const how = " Members vote on their page, or with `keyroute vouch` and your request, which is in code.txt. " +
-		"Leave the node running."
+		"An approved invitation needs no votes, but waits while most laptops sleep. Leave the node running."
 	switch {
 	case needed == 0:
 		return ""
@@ -108,7 +108,7 @@ func waitingVotes(state *ledger.State) string {
 		}
 	}
 	tell("Waiting for votes: ", voting)
-	tell("In force, but not final until more senior members agree: ", seconding)
+	tell("In force, but not final until more keepers or senior members agree: ", seconding)
 	tell("To become final unless somebody objects: ", settling)
 	if len(sentences) == 0 {
 		return ""

@@ -32,6 +32,8 @@ var (
 		"in a new directory: with `keyroute recover` as a device of your own, or with `keyroute donate` as a laptop")
 	ErrRemoved = errors.New("this device's member has left or been expelled, or its home is no longer admitted. " +
 		"The data is kept for a year, and returns if other members readmit them with `keyroute vouch NAME`")
+	ErrUnadopted = errors.New("this laptop was added while its home was being handed over. It takes part once the " +
+		"new keeper has taken it in: their `keyroute device list` says how. Leave it running")
 	ErrCopied = errors.New("a copy of this node's directory is running elsewhere, and the two slow each other down. " +
 		"Stop the copy and delete it, and give that machine its own identity with `keyroute recover` or " +
 		"`keyroute donate`. If the copy is not yours, run `keyroute device revoke`")
@@ -52,9 +54,12 @@ type self struct {
 // ShutOut says why the others refuse this device, or is nil if they do not. It is cheap.
 func (g *Service) ShutOut() error {
 	s := g.Store.State()
-	switch d, _ := s.Enrolled(g.Endpoint.Self()); {
+	d, _ := s.Enrolled(g.Endpoint.Self())
+	switch _, unadopted := s.Adopter(d.Key); {
 	case d.Revoked:
 		return ErrRevoked
+	case unadopted:
+		return ErrUnadopted
 	case shutOut(s, d.Key), g.self.removed.Load():
 		return ErrRemoved
 	}

@@ -65,11 +65,13 @@ func (s *State) Adopter(laptop identity.Key) (keeper identity.Key, waits bool) {
 }
 
 // Adoptable lists the laptops that wait for a keeper's adoption.
-func (s *State) Adoptable(keeper identity.Key) []Enrolled {
-	return slices.DeleteFunc(s.Devices(), func(d Enrolled) bool {
-		adopter, waits := s.Adopter(d.Key)
-		return !waits || adopter != keeper
-	})
+func (s *State) Adoptable(keeper identity.Key) (laptops []Enrolled) {
+	for _, removed := range s.removed {
+		if adopter, waits := s.Adopter(removed.Key); waits && adopter == keeper {
+			laptops = append(laptops, *s.laptops[removed.Key])
+		}
+	}
+	return laptops
 }
 
 // adoptedRevocation finds the revocation of an adopted laptop by an earlier keeper. That may have been signed just

@@ -1,5 +1,8 @@
 package status
 
+// Releases up to 0.4 exchange no calls with this one. An upgrade from them waits for every laptop, so its members must
+// be told which are still old, and must not take those for lost.
+
 import (
 	"context"
 	"slices"
