@@ -277,7 +277,9 @@ func (u *writing) storeBlocks(ctx context.Context) error {
 		if s.Size <= format.PlainBlock {
 			u.only = data
 		}
+		sent := u.in.g.Caller.Place.Announce()
 		ahead.start(func(ctx context.Context) (block.Volume, error) {
+			defer sent()
 			volume, err := u.blocks.Put(ctx, seq, u.generation, data)
 			return volume, bucket.Explain(err)
 		})
