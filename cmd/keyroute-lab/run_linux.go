@@ -46,6 +46,7 @@ type cooperativeFlags struct {
 
 	FullStore bool   `help:"Plant each laptop's share of a full store's index before its first start. That takes 0.6 GB each."`
 	Records   int    `default:"62500" help:"How many objects the full store has for each laptop."`
+	Blocks    bool   `help:"With --full-store, also plant the true number of blocks, as tiny ones. That takes 2 GB for each laptop."`
 	Planter   string `placeholder:"BINARY" help:"The keyroute-lab that plants them, for a binary that cannot read this one's formats."`
 }
 
@@ -55,6 +56,9 @@ func (f cooperativeFlags) load() (*workload.Workload, run.Options, error) {
 		Routers: f.Routers, Settle: f.Settle, Dir: f.Dir, Keep: f.Keep, Logs: f.Logs, Progress: os.Stderr,
 	}
 	opts.Adjust.FullStore, opts.Records = f.FullStore, f.Records
+	if opts.Blocks = f.Blocks; f.Blocks && !f.FullStore {
+		return nil, opts, errors.New("--blocks needs --full-store")
+	}
 	if f.Records < 0 || f.Records > maxRecords {
 		return nil, opts, fmt.Errorf("--records is %d, but must be from 0 to %d", f.Records, maxRecords)
 	}
@@ -100,6 +104,7 @@ type runCmd struct {
 	NoFaults    bool          `help:"Leave the faults out."`
 	NoLending   bool          `help:"Have no member lend disk."`
 	Disks       bool          `help:"Put each laptop on an emulated spinning disk, with only the real share of its blocks cached."`
+	Memory      uint16        `placeholder:"MB" help:"With --disks, cap each laptop's memory, its page cache included. An old laptop gives 1000."`
 	Room        bool          `help:"Scale each laptop's room down as the data is."`
 	Nights      uint16        `help:"Play this many nights of the workload's habits before the data is loaded." xor:"habits"`
 	KnownHabits bool          `help:"Give each laptop the diary of three such nights, without playing them." xor:"habits"`
@@ -123,6 +128,12 @@ func (c *runCmd) Run(ctx context.Context) error {
 	opts.Adjust.NoLending = c.NoLending
 	opts.NoAudit, opts.Profile, opts.History = c.NoAudit, c.Profile, c.History
 	opts.Members, opts.Disks, opts.Room = !c.OneMember, c.Disks, c.Room
+	if opts.Memory = int64(c.Memory) * 1e6; c.Memory > 0 && !c.Disks {
+		return errors.New("--memory needs --disks, whose cache it caps")
+	}
+	if opts.Blocks && !c.NoAudit {
+		return errors.New("--blocks needs --no-audit, as the audit would judge the planted blocks too")
+	}
 	opts.Nights, opts.Day, opts.KnownHabits = int(c.Nights), c.Day, c.KnownHabits
 	opts.Shards, opts.Shard, opts.Start, opts.AnyMachines = c.Shards, c.Shard, c.Start, c.AnyMachines
 	// A mistyped path should not cost a whole run.

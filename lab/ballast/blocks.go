@@ -61,7 +61,7 @@ func plantBlocks(ctx context.Context, buckets []Bucket, each float64, view roste
 				ref := block.Ref{Volume: p.volume(), ID: block.ID{Partition: partition, Upload: key.ID, Seq: seq}}
 				signed := key.Sign(c.device, ref, 1, tinyBlock)
 				for _, s := range local {
-					if err := s.PutVerified(signed, c.bucket.Owner); err != nil {
+					if err := s.PutAwaited(signed, c.bucket.Owner); err != nil { // which syncs no folder
 						return err
 					}
 					planted.Add(1)

@@ -30,14 +30,17 @@ func (k keyroute) plant(ctx context.Context) error {
 		return fmt.Errorf("%s plant: %w\n%.2000s", k.opts.Planter, err, complaint.String())
 	}
 	p := k.planted
-	k.Logf("planted %d records in %d buckets and %d partitions, the largest bucket with %d; %d copies are here",
-		p.Records, p.Buckets, p.Partitions, p.Largest, p.Copies)
+	k.Logf("planted %d records in %d buckets and %d partitions, the largest bucket with %d; %d copies are here, and %d of blocks",
+		p.Records, p.Buckets, p.Partitions, p.Largest, p.Copies, p.Blocks)
 	return nil
 }
 
 func (k keyroute) ballastOrder() ballast.Order {
 	p := k.Plan
 	order := ballast.Order{Seed: p.Secret("ballast"), Records: k.opts.Records * len(p.Laptops)}
+	if k.opts.Blocks {
+		order.Blocks = ballast.BlocksEach
+	}
 	writer := func(device int) ballast.Writer {
 		return ballast.Writer{Member: p.Secret("member", k.MemberOf(device)), Device: k.DeviceSeed(device)}
 	}

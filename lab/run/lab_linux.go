@@ -68,6 +68,7 @@ type Lab struct {
 	system   system
 	load     *load.Generator
 	planted  ballast.Result
+	fail     context.CancelCauseFunc // ends the run
 	// namespace says where a device runs, or is nil if that is on another machine.
 	namespace func(netem.ID) *netem.Namespace
 
@@ -132,11 +133,16 @@ func (l *Lab) open(ctx context.Context) (context.Context, error) {
 	described, _ := json.Marshal([]any{
 		l.Plan.Workload, l.system.name(), o.Set, o.Env, o.NoAudit, o.Members, o.Guests, len(o.Shards), l.conditions(),
 	})
-	if l.group, ctx, err = shard.Join(ctx, shard.Config{Index: o.Shard, Addrs: o.Shards, Fingerprint: sha256.Sum256(described)}); err != nil {
+	machine := shard.Config{Index: o.Shard, Addrs: o.Shards, Fingerprint: sha256.Sum256(described), Speed: 1}
+	if len(o.Shards) > 1 {
+		machine.Speed = measureSpeed()
+	}
+	if l.group, ctx, err = shard.Join(ctx, machine); err != nil {
 		return nil, err
 	}
-	ctx, fail := context.WithCancelCause(ctx) // Close ends its parent
-	go guardMemory(ctx, fail)
+	dealHomes(l.topology.Homes[:len(l.Plan.Homes)], l.group.Speeds()) // attackers stay on the first
+	ctx, l.fail = context.WithCancelCause(ctx)                        // Close ends its parent
+	go guardMemory(ctx, l.fail)
 	if err := l.start(ctx); err != nil {
 		err = cmp.Or(context.Cause(ctx), err)
 		l.Close(err)
@@ -154,6 +160,12 @@ func (l *Lab) conditions() (list []string) {
 	if o.Disks {
 		list = append(list, "spinning disks")
 	}
+	if o.Blocks {
+		list = append(list, "tiny blocks in their true number")
+	}
+	if o.Memory > 0 {
+		list = append(list, fmt.Sprintf("%d MB of memory for each laptop", o.Memory/1e6))
+	}
 	if o.Room {
 		list = append(list, "scaled room")
 	}
@@ -168,12 +180,10 @@ func (l *Lab) conditions() (list []string) {
 	return list
 }
 
-// planTopology deals each home to the machine with the fewest devices. Host homes come first, so both roles spread evenly.
 func (l *Lab) planTopology() error {
 	p := l.Plan
 	l.topology = netem.Config{Seed: uint64(p.Workload.Seed), Machine: l.opts.Shard, Routers: l.opts.Routers}
 	l.ids = make([]netem.ID, len(p.Devices))
-	dealt := make([]int, max(1, len(l.opts.Shards)))
 	for i, h := range p.Homes {
 		home := netem.Home{
 			NAT: netem.NAT(h.NAT), NATTimeout: h.NATTimeout, UpMbit: h.UpMbit, DownMbit: h.DownMbit,
@@ -186,8 +196,6 @@ func (l *Lab) planTopology() error {
 			l.ids[d] = netem.ID{Home: i, Device: place}
 			home.Ports = append(home.Ports, uint16(FirstPort+place))
 		}
-		home.Machine = slices.Index(dealt, slices.Min(dealt))
-		dealt[home.Machine] += len(h.Devices)
 		l.topology.Homes = append(l.topology.Homes, home)
 	}
 	return l.planAttackers()
@@ -237,6 +245,11 @@ func (l *Lab) start(ctx context.Context) (err error) {
 	if l.opts.Disks { // or an early power cut would take the files that the lab has put there
 		if err := Each(l.laptops(), 8, func(n *Node) error { return n.disk.Sync() }); err != nil {
 			return err
+		}
+	}
+	if l.opts.Memory > 0 {
+		if err := l.capMemory(); err != nil {
+			return fmt.Errorf("capping the laptops' memory: %w", err)
 		}
 	}
 	// The laptops that anyone can reach start first, as the rest know no other way in.

@@ -12,14 +12,15 @@ import (
 	"sync/atomic"
 	"time"
 
+	"keyroute.example/keyroute/lab/netem"
 	"keyroute.example/keyroute/lab/shard"
 )
 
 const (
 	trialLength = time.Second
-	// leastSpeed is the share of the median machine's speed that each must have. All get as many devices, so a slower
-	// one would be full while the others still had a third of their cores to spare.
-	leastSpeed = 2.0 / 3
+	// leastSpeed is the share of the median machine's speed that each must have. A slower machine gets fewer devices.
+	// But one that loses so much of its time to others also pauses for longer than packets may be late.
+	leastSpeed = 1.0 / 2
 )
 
 // trial is how one machine fared before the run.
@@ -36,8 +37,10 @@ func (l *Lab) tryMachines(ctx context.Context) error {
 	if err := l.group.Barrier(ctx); err != nil {
 		return err
 	}
-	speed := measureSpeed()
-	trials, err := shard.Gather(ctx, l.group, trial{speed, l.group.Nearest()})
+	if err := sleep(ctx, trialLength); err != nil { // the machines time their distances meanwhile
+		return err
+	}
+	trials, err := shard.Gather(ctx, l.group, trial{l.group.Speeds()[l.group.Index()], l.group.Nearest()})
 	if err != nil {
 		return err
 	}
@@ -74,8 +77,7 @@ func unfit(addrs []string, trials []trial) (faults []string) {
 	for _, t := range trials {
 		speeds = append(speeds, t.Speed)
 	}
-	slices.Sort(speeds)
-	median := speeds[len(speeds)/2]
+	median := medianOf(speeds)
 	for i, t := range trials {
 		if t.Speed < leastSpeed*median {
 			faults = append(faults, fmt.Sprintf("shard %d (%s) has %.0f%% of the median machine's speed", i, addrs[i], 100*t.Speed/median))
@@ -85,4 +87,24 @@ func unfit(addrs []string, trials []trial) (faults []string) {
 		}
 	}
 	return faults
+}
+
+func medianOf(values []float64) float64 { return slices.Sorted(slices.Values(values))[len(values)/2] }
+
+// dealHomes gives each home to the machine with the fewest devices for its speed. Host homes come first, so both roles
+// spread evenly.
+func dealHomes(homes []netem.Home, speeds []float64) {
+	least, load := leastSpeed*medianOf(speeds), make([]float64, len(speeds))
+	for i := range homes {
+		machine := slices.Index(load, slices.Min(load))
+		homes[i].Machine = machine
+		load[machine] += float64(len(homes[i].Ports)) / max(speeds[machine], least)
+	}
+}
+
+// giveUpIfInvalid ends a run on several machines once no outcome could make it valid, as they are costly to keep.
+func (l *Lab) giveUpIfInvalid(reasons []string) {
+	if len(reasons) > 0 && l.group.Size() > 1 && !l.opts.AnyMachines {
+		l.fail(fmt.Errorf("the run is sure to be invalid, and only --any-machines would finish it: %s", strings.Join(reasons, "; ")))
+	}
 }

@@ -7,19 +7,33 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/lab/netem"
 	"keyroute.example/keyroute/lab/report"
 )
 
 func TestSlowAndDistantMachinesAreNamed(t *testing.T) {
 	near := time.Millisecond
-	got := unfit([]string{"a", "b", "c", "d"}, []trial{{100, near}, {60, near}, {90, near}, {300, 12 * near}})
-	if len(got) != 2 || !strings.HasPrefix(got[0], "shard 1 (b) has 60%") || !strings.HasPrefix(got[1], "shard 3 (d) is 12ms") {
+	got := unfit([]string{"a", "b", "c", "d"}, []trial{{100, near}, {40, near}, {90, near}, {300, 12 * near}})
+	if len(got) != 2 || !strings.HasPrefix(got[0], "shard 1 (b) has 40%") || !strings.HasPrefix(got[1], "shard 3 (d) is 12ms") {
 		t.Errorf("%q", got)
+	}
+}
+
+func TestASlowMachineGetsFewerDevices(t *testing.T) {
+	homes := slices.Repeat([]netem.Home{{Ports: []uint16{FirstPort}}}, 320)
+	dealHomes(homes, []float64{100, 70, 100, 1})
+	dealt := make([]int, 4)
+	for _, home := range homes {
+		dealt[home.Machine]++
+	}
+	if want := []int{100, 70, 100, 50}; !slices.Equal(dealt, want) {
+		t.Errorf("dealt %v, want %v", dealt, want)
 	}
 }
 

@@ -45,9 +45,10 @@ type Node struct {
 	// Argv and Env are read at each Start.
 	Argv, Env []string
 
-	lab  *Lab
-	disk *disk.Disk   // nil unless its disk is emulated
-	http *http.Client // dials inside the namespace
+	lab   *Lab
+	disk  *disk.Disk   // nil unless its disk is emulated
+	group string       // its control group, if its memory is capped
+	http  *http.Client // dials inside the namespace
 
 	mu      sync.Mutex
 	state   State
@@ -97,7 +98,8 @@ func (n *Node) Start() error {
 	if n.process == nil {
 		_ = os.Remove(n.Log) // of an earlier run
 	}
-	cmd := exec.Command(n.Argv[0], n.Argv[1:]...) //nolint:noctx,gosec // the binary under test, ended by Kill
+	argv := n.command()
+	cmd := exec.Command(argv[0], argv[1:]...) //nolint:noctx,gosec // the binary under test, ended by Kill
 	cmd.Env = slices.Concat([]string{"HOME=" + n.Dir}, n.Env, n.lab.opts.Env)
 	p, err := process.Start(cmd, n.Log, func(cmd *exec.Cmd) error { return n.lab.spawner.start(cmd, n.Namespace) })
 	if err != nil {

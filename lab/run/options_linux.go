@@ -28,8 +28,12 @@ type Options struct {
 	// Records is how many objects a full store has for each laptop. Planter is the lab that plants them.
 	Records int
 	Planter string
+	// Blocks also plants the true number of blocks, as tiny ones.
+	Blocks bool
 	// Disks puts each laptop on an emulated spinning disk, with the real share of its blocks cached.
 	Disks bool
+	// Memory, if set, is the bytes that each laptop may use, its page cache included. It needs Disks.
+	Memory int64
 	// Room scales the laptops' room down as the data is.
 	Room bool
 	// Nights is how many to play before the data is loaded. Day, if set, is the length of each in place of the workload's.

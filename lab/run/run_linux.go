@@ -83,6 +83,7 @@ func (l *Lab) play(ctx context.Context, run *played) error {
 	if own.Records, own.Before, err = l.Preload(ctx); err != nil {
 		return err
 	}
+	l.giveUpIfInvalid(l.gaps)
 	times := l.Plan.Workload.Time
 	overflowsBefore, err := l.Net.Overflows()
 	if err != nil {

@@ -17,7 +17,7 @@ type scratch struct {
 }
 
 // If the lab was killed, its nodes die a moment later, and may write until then.
-const janitorScript = `read -r _ || sleep 2; umount -lq "$1"/nodes/* 2>/dev/null; rm -rf -- "$1"`
+const janitorScript = `read -r _ || sleep 2; umount -lq "$1"/nodes/* 2>/dev/null; rmdir "$1"/caps/*/ "$(readlink "$1"/caps)" 2>/dev/null; rm -rf -- "$1"`
 
 func newScratch(parent string, keep bool) (*scratch, error) {
 	dir, err := os.MkdirTemp(parent, "keyroute-lab-")

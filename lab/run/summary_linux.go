@@ -30,7 +30,7 @@ type rates struct {
 	upBytes, upPackets, lanBytes, calls        float64 // a second
 	laptopCores, gatewayCores, labCores, cores float64
 	routerCores                                float64 // part of the lab's
-	busy                                       float64
+	busy, stolen                               float64 // shares of the cores; the second is part of the first
 	late, queued                               netem.Histogram
 	drops                                      map[string]float64 // in all
 }
@@ -48,6 +48,7 @@ func between(a, b sample) rates {
 		routerCores:  (b.Net.CPU - a.Net.CPU).Seconds() / span,
 		cores:        (b.All - a.All) / span,
 		busy:         (b.Busy - a.Busy) / max(b.All-a.All, 1e-9),
+		stolen:       (b.Stolen - a.Stolen) / max(b.All-a.All, 1e-9),
 		late:         b.Net.Late, queued: b.Net.Queued, drops: map[string]float64{},
 	}
 	r.late.Add(&a.Net.Late, -1)
@@ -58,7 +59,7 @@ func between(a, b sample) rates {
 	return r
 }
 
-// across sums the machines' rates between their samples from and to; busy is the highest.
+// across sums the machines' rates between their samples from and to; busy and stolen are the highest.
 func across(parts []measured, from, to int) rates {
 	sum := rates{drops: map[string]float64{}}
 	for _, part := range parts {
@@ -72,7 +73,7 @@ func across(parts []measured, from, to int) rates {
 		sum.labCores += r.labCores
 		sum.routerCores += r.routerCores
 		sum.cores += r.cores
-		sum.busy = max(sum.busy, r.busy)
+		sum.busy, sum.stolen = max(sum.busy, r.busy), max(sum.stolen, r.stolen)
 		sum.late.Add(&r.late, 1)
 		sum.queued.Add(&r.queued, 1)
 		add(sum.drops, r.drops)
@@ -130,6 +131,7 @@ func summarise(in *report.Input, parts []measured) {
 	whole := across(parts, 0, last)
 	in.Lab = map[string]float64{
 		"machines": float64(len(parts)), "machine_cores": whole.cores, "machine_busy": whole.busy, "lab_cores": whole.labCores,
+		"machine_stolen":     whole.stolen,
 		"router_late_p50_ms": milliseconds(whole.late.Quantile(0.5)), "router_late_p99_ms": milliseconds(whole.late.Quantile(0.99)),
 		"router_late_p999_ms": milliseconds(whole.late.Quantile(0.999)),
 		"uplink_queue_p50_ms": milliseconds(whole.queued.Quantile(0.5)), "uplink_queue_p99_ms": milliseconds(whole.queued.Quantile(0.99)),
@@ -141,8 +143,8 @@ func summarise(in *report.Input, parts []measured) {
 		in.Lab["dropped_"+why] = n
 	}
 	for i, part := range parts {
-		busy, _ := part.busiest()
-		in.Lab["machine_busy_worst_30s"] = max(in.Lab["machine_busy_worst_30s"], busy)
+		worst, _ := part.busiest()
+		in.Lab["machine_busy_worst_30s"] = max(in.Lab["machine_busy_worst_30s"], worst.busy)
 		in.Lab["most_ports"] = max(in.Lab["most_ports"], float64(part.Samples[len(part.Samples)-1].Net.MostPorts))
 		in.Lab["dropped_stray"] += float64(part.Overflows)
 		add(in.Counters, part.Counters)
@@ -165,9 +167,9 @@ func (m measured) shortcomings() (reasons []string) {
 		reasons = append(reasons, fmt.Sprintf("1%% of packets were over %v late (at most %v)", late, maxLate))
 	}
 	if r.busy > maxBusy {
-		reasons = append(reasons, fmt.Sprintf("its CPU was %.0f%% busy (at most %.0f%%)", 100*r.busy, 100*maxBusy))
-	} else if busy, from := m.busiest(); busy > maxBusy {
-		reasons = append(reasons, fmt.Sprintf("its CPU was %.1f%% busy for %v from %.0f s (at most %.0f%%)", 100*busy, busySpan, from.Seconds(), 100*maxBusy))
+		reasons = append(reasons, fmt.Sprintf("its CPU was %.0f%% busy (at most %.0f%%)%s", 100*r.busy, 100*maxBusy, r.theft()))
+	} else {
+		reasons = append(reasons, overloaded(m.Samples)...)
 	}
 	if lost := r.drops["stray"] + float64(m.Overflows); lost > maxStray*r.upPackets*last.At.Seconds() {
 		reasons = append(reasons, fmt.Sprintf("the emulator lost %.0f packets", lost))
@@ -175,22 +177,43 @@ func (m measured) shortcomings() (reasons []string) {
 	return reasons
 }
 
+func (r rates) theft() string {
+	if r.stolen < 0.005 {
+		return ""
+	}
+	return fmt.Sprintf(", of which its host took %.0f points for others", 100*r.stolen)
+}
+
+// overloaded names a measured stretch of busySpan in which the machine had no time to spare. No later sample can undo that.
+func overloaded(samples []sample) []string {
+	first := slices.IndexFunc(samples, func(s sample) bool { return s.At >= 0 })
+	if first < 0 || (samples[len(samples)-1].At-samples[first].At).Round(time.Second) < busySpan {
+		return nil
+	}
+	worst, from := measured{Samples: samples[first:]}.busiest()
+	if worst.busy <= maxBusy {
+		return nil
+	}
+	return []string{fmt.Sprintf("its CPU was %.1f%% busy for %v from %.0f s (at most %.0f%%)%s",
+		100*worst.busy, busySpan, from.Seconds(), 100*maxBusy, worst.theft())}
+}
+
 // busiest finds the stretch of busySpan in which the machine used most of its CPU, or takes the whole of a
 // shorter measurement. Samples come a little late, so spans are rounded to the second.
-func (m measured) busiest() (busy float64, from time.Duration) {
+func (m measured) busiest() (worst rates, from time.Duration) {
 	first := m.Samples[0]
-	busy, from = between(first, m.Samples[len(m.Samples)-1]).busy, first.At
+	worst, from = between(first, m.Samples[len(m.Samples)-1]), first.At
 	for i, a := range m.Samples {
 		rest := m.Samples[i:]
 		end := slices.IndexFunc(rest, func(b sample) bool { return (b.At - a.At).Round(time.Second) >= busySpan })
 		if end < 0 {
 			break
 		}
-		if r := between(a, rest[end]); r.busy > busy {
-			busy, from = r.busy, a.At
+		if r := between(a, rest[end]); r.busy > worst.busy {
+			worst, from = r, a.At
 		}
 	}
-	return busy, from
+	return worst, from
 }
 
 // uncertainty bounds how far two machines' times of one instant differ.
@@ -219,6 +242,7 @@ func series(parts []measured) []report.Series {
 			{"CPU of gateways", "cores"}:           r.gatewayCores,
 			{"CPU of the lab", "cores"}:            r.labCores,
 			{"Busiest machine", "%"}:               100 * r.busy,
+			{"Most stolen from a machine", "%"}:    100 * r.stolen,
 			{"Lateness of the routers, p99", "ms"}: milliseconds(r.late.Quantile(0.99)),
 		}
 		for label, v := range sum {

@@ -32,3 +32,14 @@ func TestABusyStretchMakesARunInvalid(t *testing.T) {
 		}
 	}
 }
+
+func TestStolenTimeIsNamedApartAndTheWarmUpIsNotJudged(t *testing.T) {
+	full := []sample{{}, {At: busySpan, All: 100, Busy: 100, Stolen: 30}}
+	if got := strings.Join(overloaded(full), ""); !strings.Contains(got, "took 30 points") {
+		t.Errorf("a full machine is described as %q", got)
+	}
+	full[0].At, full[1].At = -busySpan, 0
+	if got := overloaded(full); got != nil {
+		t.Errorf("the warm-up is described as %q", got)
+	}
+}

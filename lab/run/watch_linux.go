@@ -39,6 +39,7 @@ type sample struct {
 	CPU       map[workload.Role]float64 // seconds
 	LabCPU    float64
 	Busy, All float64 // seconds of all the machine's cores
+	Stolen    float64 // the part of Busy in which a virtual machine's host ran others
 	Asleep    int
 	Footprint footprint
 	Disks     map[int]disk.Work // by device
@@ -178,17 +179,20 @@ func (w *watch) sample(at time.Duration) {
 			if span := time.Since(w.began).Seconds(); allowed.IsSet(int(core)) {
 				// The kernel times idleness exactly, but only samples the rest, and misses short bursts.
 				s.All, s.Busy = s.All+span, s.Busy+span-times.Idle-times.Iowait
+				s.Stolen += times.Steal
 			}
 		}
 	}
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	w.samples = append(w.samples, s)
+	latest := w.samples[max(len(w.samples)-1-int(busySpan/samplePeriod), 0):]
+	w.giveUpIfInvalid(overloaded(latest))
 	if back := 2; at%(2*samplePeriod) == 0 && len(w.samples) > back {
 		r := between(w.samples[len(w.samples)-1-back], s)
 		p := w.load.Progress()
-		w.Logf("t=%3.0f  %d answered, %d failed, %d waiting | %d asleep, up %.0f MB/s | cores: nodes %.1f, lab %.1f, machine %.0f%% | late p99 %v",
-			at.Seconds(), p.Answered, p.Failed, p.Sent-p.Answered-p.Failed, s.Asleep, r.upBytes/1e6, r.laptopCores+r.gatewayCores, r.labCores, 100*r.busy, r.late.Quantile(0.99))
+		w.Logf("t=%3.0f  %d answered, %d failed, %d waiting | %d asleep, up %.0f MB/s | cores: nodes %.1f, lab %.1f, machine %.0f%%, stolen %.0f%% | late p99 %v",
+			at.Seconds(), p.Answered, p.Failed, p.Sent-p.Answered-p.Failed, s.Asleep, r.upBytes/1e6, r.laptopCores+r.gatewayCores, r.labCores, 100*(r.busy-r.stolen), 100*r.stolen, r.late.Quantile(0.99))
 	}
 }
 

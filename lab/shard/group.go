@@ -23,6 +23,8 @@ type Config struct {
 	Addrs []string
 	// Fingerprint identifies the run. Machines that disagree on it refuse each other.
 	Fingerprint [32]byte
+	// Speed is this machine's, in any unit that all share.
+	Speed float64
 }
 
 // Handlers receive what other machines send without being asked. They are
@@ -37,11 +39,12 @@ type Handlers struct {
 
 // Group is this machine's links to all the others.
 type Group struct {
-	index int
-	peers []*peer // nil at index
-	epoch time.Time
-	fail  context.CancelCauseFunc
-	loops sync.WaitGroup
+	index  int
+	peers  []*peer // nil at index
+	speeds []float64
+	epoch  time.Time
+	fail   context.CancelCauseFunc
+	loops  sync.WaitGroup
 }
 
 // peer has two links, so that a large gathered value never delays a packet.
@@ -61,7 +64,8 @@ func Join(ctx context.Context, cfg Config) (*Group, context.Context, error) {
 		return nil, nil, fmt.Errorf("shard %d is not among the %d listed", cfg.Index, size)
 	}
 	ctx, fail := context.WithCancelCause(ctx)
-	g := &Group{index: cfg.Index, peers: make([]*peer, size), fail: fail}
+	g := &Group{index: cfg.Index, peers: make([]*peer, size), speeds: make([]float64, size), fail: fail}
+	g.speeds[cfg.Index] = cfg.Speed
 	for i := range g.peers {
 		if i != cfg.Index {
 			// No machine can be more than one barrier ahead of another.
@@ -94,7 +98,7 @@ func (g *Group) connect(ctx context.Context, cfg Config) error {
 			if err != nil {
 				return fmt.Errorf("waiting for later shards: %w", errors.Join(ctx.Err(), err))
 			}
-			if err := g.greet(conn, hello{Index: cfg.Index, Fingerprint: cfg.Fingerprint}); err != nil {
+			if err := g.greet(conn, hello{Index: cfg.Index, Fingerprint: cfg.Fingerprint, Speed: cfg.Speed}); err != nil {
 				return err
 			}
 		}
@@ -107,7 +111,7 @@ func (g *Group) connect(ctx context.Context, cfg Config) error {
 				if err != nil {
 					return fmt.Errorf("shard %d: %w", i, err)
 				}
-				return g.greet(conn, hello{Index: cfg.Index, Fingerprint: cfg.Fingerprint, Packets: packets})
+				return g.greet(conn, hello{Index: cfg.Index, Fingerprint: cfg.Fingerprint, Speed: cfg.Speed, Packets: packets})
 			})
 		}
 	}
@@ -140,13 +144,16 @@ func (g *Group) greet(conn net.Conn, own hello) error {
 	if p := g.peers[theirs.Index]; own.Packets || theirs.Packets {
 		p.packets = newLink(conn)
 	} else {
-		p.control = newLink(conn)
+		p.control, g.speeds[theirs.Index] = newLink(conn), theirs.Speed
 	}
 	return nil
 }
 
 // Index is this machine's number.
 func (g *Group) Index() int { return g.index }
+
+// Speeds has every machine's Config.Speed, by index.
+func (g *Group) Speeds() []float64 { return g.speeds }
 
 // Size is the number of machines.
 func (g *Group) Size() int { return len(g.peers) }

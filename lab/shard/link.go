@@ -51,6 +51,7 @@ type hello struct {
 	Index       int
 	Packets     bool
 	Fingerprint [32]byte
+	Speed       float64
 }
 
 func exchange(conn net.Conn, own hello) (hello, error) {
@@ -59,16 +60,17 @@ func exchange(conn net.Conn, own hello) (hello, error) {
 		Index       uint16
 		Packets     bool
 		Fingerprint [32]byte
+		Speed       float64
 	}
 	_ = conn.SetDeadline(time.Now().Add(firstWord))
-	ours, theirs := wire{[len(magic)]byte([]byte(magic)), uint16(own.Index), own.Packets, own.Fingerprint}, wire{}
+	ours, theirs := wire{[len(magic)]byte([]byte(magic)), uint16(own.Index), own.Packets, own.Fingerprint, own.Speed}, wire{}
 	if err := errors.Join(binary.Write(conn, be, ours), binary.Read(conn, be, &theirs), conn.SetDeadline(time.Time{})); err != nil {
 		return hello{}, err
 	}
 	if theirs.Magic != ours.Magic || theirs.Fingerprint != ours.Fingerprint {
 		return hello{}, errors.New("it runs another workload, or with other options")
 	}
-	return hello{Index: int(theirs.Index), Packets: theirs.Packets}, nil
+	return hello{Index: int(theirs.Index), Packets: theirs.Packets, Speed: theirs.Speed}, nil
 }
 
 // link is one TCP connection, whose writer sends all that has queued in one call.
