@@ -45,6 +45,16 @@ func (c *runCmd) Run(ctx context.Context) error {
 }
 
 func (c *runCmd) runHere(ctx context.Context, log *slog.Logger) error {
+	for {
+		err := c.runOnce(ctx, log)
+		if !errors.Is(err, node.ErrReopen) {
+			return err
+		}
+		log.Warn("the node starts again", "reason", err)
+	}
+}
+
+func (c *runCmd) runOnce(ctx context.Context, log *slog.Logger) error {
 	var running atomic.Pointer[node.Node]
 	err := limitStop(ctx, func(stopping func()) error {
 		n, serve, err := c.open(ctx, log)

@@ -128,8 +128,22 @@ func (d *desk) planKeyRemoval(_ context.Context, which Named) (Key, error) {
 	return keyOf(keys[i]), nil
 }
 
-func (d *desk) removeKey(_ context.Context, key Key) (None, error) {
-	return None{}, d.editKeys(func(keys []config.S3Key) ([]config.S3Key, error) {
+// KeyRemoved is the result of RemoveKey. The key has ended either way.
+type KeyRemoved struct {
+	// Unconfirmed says that the laptops do not know yet. Until they do, a restore that deletes can bring it back.
+	Unconfirmed bool `json:"unconfirmed,omitempty"`
+}
+
+func (d *desk) removeKey(ctx context.Context, key Key) (KeyRemoved, error) {
+	err := d.editKeys(func(keys []config.S3Key) ([]config.S3Key, error) {
 		return slices.DeleteFunc(keys, func(other config.S3Key) bool { return keyOf(other) == key }), nil
 	})
+	if err != nil {
+		return KeyRemoved{}, err
+	}
+	if stored, err := config.EditionIn(d.site.Dir); err == nil && stored.Number == 0 {
+		return KeyRemoved{}, nil // a copy of this node would wait for its owner's word
+	}
+	_, unheard := control.StoreChoices.At(ctx, d.site, None{})
+	return KeyRemoved{Unconfirmed: unheard != nil}, nil
 }

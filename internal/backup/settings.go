@@ -71,6 +71,15 @@ func (s *Service) Change(ctx context.Context, c Change) (State, error) {
 	return next, nil
 }
 
+// PutBack takes the later settings of a device that has gone back in time, and backs up by them.
+func (s *Service) PutBack(later Settings) error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.state.Settings = later
+	s.state.Asked++
+	return s.save(s.state)
+}
+
 // apply makes new lists, as a backup may be using the old ones.
 func (s *State) apply(c Change) error {
 	if c.EveryHours != nil {

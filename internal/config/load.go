@@ -99,11 +99,7 @@ func Save(dir string, c Config) error {
 	if err := c.Validate(); err != nil {
 		return err
 	}
-	if err := writeJSON(dir, File, c); err != nil {
-		return err
-	}
-	_ = AcceptSettings(dir) // they count all the same, as an edit does, and the next start accepts them
-	return nil
+	return saveSettings(dir, encodeJSON(c))
 }
 
 // Validate names every setting that a node cannot run with.

@@ -5,23 +5,20 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"reflect"
 	"slices"
 	"testing"
 	"time"
 
 	"keyroute.example/keyroute/internal/kept"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/safefile"
 )
 
-// backUp returns a function that puts a file back as it is now, with last week's date.
+// backUp returns a function that puts a file back as it is now, with the date of that moment.
 func backUp(t *testing.T, path string) (restore func()) {
 	text, err := os.ReadFile(path)
 	must(t, err)
-	return func() {
-		must(t, os.WriteFile(path, text, 0o600))
-		must(t, os.Chtimes(path, time.Time{}, time.Now().AddDate(0, 0, -7)))
-	}
+	return func() { must(t, os.WriteFile(path, text, 0o600)) }
 }
 
 func editByHand(t *testing.T, path, from, to string) {
@@ -29,38 +26,120 @@ func editByHand(t *testing.T, path, from, to string) {
 	must(t, errors.Join(err, os.WriteFile(path, bytes.Replace(text, []byte(from), []byte(to), 1), 0o600)))
 }
 
-func TestAnEditOfTheSettingsCountsAndARestoreDoesNot(t *testing.T) {
+// started has a node that has run with some settings.
+func started(t *testing.T, edit func(*Config)) (dir, path string) {
 	dir, settings := t.TempDir(), Default()
-	path := filepath.Join(dir, File)
-	isNamed := func(name string) {
-		t.Helper()
-		if c, err := Load(dir); c.Name != name {
-			t.Fatalf("the name is %q, %v; want %q", c.Name, err, name)
+	edit(&settings)
+	must(t, errors.Join(Save(dir, settings), kept.Begin(dir), AcceptSettings(dir)))
+	return dir, filepath.Join(dir, File)
+}
+
+func loaded(t *testing.T, dir string) Config {
+	t.Helper()
+	c, err := Load(dir)
+	must(t, err)
+	return c
+}
+
+func TestEarlierSettingsThatOpenMoreWaitForTheirOwnersWord(t *testing.T) {
+	for field, c := range map[string]struct{ wide, narrow func(*Config) }{
+		"s3":             {func(c *Config) { c.S3, c.S3TLS = ":7476", true }, func(c *Config) { c.S3 = "127.0.0.1:7476" }},
+		"s3_tls":         {func(*Config) {}, func(c *Config) { c.S3TLS = true }},
+		"metered":        {func(*Config) {}, func(c *Config) { c.Metered = true }},
+		"uplink_mbit":    {func(*Config) {}, func(c *Config) { c.UplinkMbit = 2 }},
+		"port_mapping":   {func(*Config) {}, func(c *Config) { c.PortMapping = false }},
+		"lend_gb":        {func(c *Config) { c.LendGB = 50 }, func(c *Config) { c.LendGB = 0 }},
+		"sleep":          {func(c *Config) { c.Sleep = SleepNever }, func(c *Config) { c.Sleep = "" }},
+		"notice_command": {func(c *Config) { c.NoticeCommand = []string{"mail"} }, func(c *Config) { c.NoticeCommand = nil }},
+	} {
+		for how, change := range map[string]func(dir string, c Config) error{
+			"by command": Save,
+			"by hand":    func(dir string, c Config) error { return errors.Join(writeJSON(dir, File, c), KeepSettings(dir)) },
+		} {
+			t.Run(field+" "+how, func(t *testing.T) {
+				dir, path := started(t, c.wide)
+				wide, narrow, restore := loaded(t, dir), loaded(t, dir), backUp(t, path)
+				c.narrow(&narrow)
+				must(t, change(dir, narrow))
+				restore()
+				for range 2 {
+					if got := loaded(t, dir); !reflect.DeepEqual(got, narrow) {
+						t.Fatalf("after the restore: %+v", got)
+					}
+					must(t, errors.Join(AcceptSettings(dir), KeepSettings(dir)))
+				}
+				if waiting := WaitingFiles(dir); len(waiting) != 1 || !slices.Equal(waiting[0].Widens, []string{field}) {
+					t.Errorf("these wait: %+v", waiting)
+				}
+				must(t, errors.Join(Accept(dir, File), KeepSettings(dir)))
+				if got := loaded(t, dir); !reflect.DeepEqual(got, wide) || len(WaitingFiles(dir)) > 0 {
+					t.Errorf("after its owner's word: %+v", got)
+				}
+			})
 		}
 	}
-	settings.Name = "first"
-	must(t, errors.Join(Save(dir, settings), kept.Begin(dir)))
-	restore := backUp(t, path)
-	_, err := Change(dir, func(c *Config) { c.Name = "second" })
-	must(t, err)
-	restore()
-	isNamed("second")
+}
 
-	must(t, errors.Join(AcceptSettings(dir), KeepSettings(dir)))
-	if aside, err := os.ReadFile(filepath.Join(dir, RestoredFile)); !bytes.Contains(aside, []byte("first")) {
-		t.Errorf("the restored settings are %q, %v", aside, err)
+func TestAnEditOfTheSettingsCountsWhateverItsDate(t *testing.T) {
+	dir, path := started(t, func(c *Config) { c.Name, c.S3TLS = "first", true })
+	for _, edit := range [][2]string{{"first", "second"}, {"second", "first"}, {`"s3_tls": true`, `"s3_tls": false`}} {
+		editByHand(t, path, edit[0], edit[1])
+		must(t, errors.Join(os.Chtimes(path, time.Time{}, time.Unix(1e9, 0)), KeepSettings(dir), AcceptSettings(dir)))
+		if !bytes.Contains(encodeJSON(loaded(t, dir)), []byte(edit[1])) || len(WaitingFiles(dir)) > 0 {
+			t.Errorf("%q does not count", edit)
+		}
 	}
-	editByHand(t, path, "second", "third")
-	must(t, KeepSettings(dir))
-	isNamed("third")
+}
 
-	t.Log("the clock was an hour ahead at the last start")
-	must(t, errors.Join(os.Chtimes(path, time.Time{}, time.Now().Add(time.Hour)), AcceptSettings(dir)))
-	editByHand(t, path, "third", "fourth")
+// A restore writes config.json before it comes to kept/, and the node may look in between.
+func TestAnotherDevicesSettingsDoNotCount(t *testing.T) {
+	dir, path := started(t, func(c *Config) { c.Name = "new" })
+	other, othersPath := started(t, func(c *Config) { c.Name = "old" })
+	editByHand(t, path, "new", "mine")
 	must(t, KeepSettings(dir))
-	isNamed("fourth")
-	restore()
-	isNamed("fourth")
+	must(t, errors.Join(os.Rename(othersPath, path), KeepSettings(dir)))
+	must(t, os.CopyFS(filepath.Join(dir, kept.Name), os.DirFS(filepath.Join(other, kept.Name))))
+	if safefile.Birth(dir) == "" {
+		t.Skip("this file system does not tell a folder from its copy")
+	}
+	for range 2 {
+		if name := loaded(t, dir).Name; name != "mine" {
+			t.Fatalf("the name is %q", name)
+		}
+		must(t, KeepSettings(dir))
+	}
+}
+
+func TestSettingsFromABackupOfRelease06AreKnownByTheNoteThatComesWithThem(t *testing.T) {
+	dir, path := started(t, func(c *Config) { c.Metered = true })
+	old := encodeJSON(Default())
+	note := kept.In(dir).Path(File + textsSuffix)
+	must(t, os.Rename(note, note+"9"))
+	must(t, os.WriteFile(note, encodeJSON(map[string]any{"text": old, "modified": time.Now()}), 0o600))
+	if must(t, os.WriteFile(path, old, 0o600)); !loaded(t, dir).Metered {
+		t.Error("they count")
+	}
+}
+
+func TestAKeyThatWasNarrowedByHandIsNotWidenedByARestore(t *testing.T) {
+	dir, wide := t.TempDir(), NewS3Key("frame")
+	must(t, errors.Join(kept.Begin(dir), SaveS3Keys(dir, []S3Key{wide})))
+	readOnly, narrow := wide, wide
+	readOnly.ReadOnly, narrow.ReadOnly, narrow.Bucket = true, true, "photos"
+	save := openKeys(t, dir)
+	for _, key := range []S3Key{readOnly, narrow} {
+		save(key)
+		accepts(t, dir, key)
+	}
+	for _, earlier := range []S3Key{readOnly, wide} {
+		save(earlier)
+		accepts(t, dir, narrow)
+	}
+	if waiting := WaitingFiles(dir); len(waiting) != 1 || !slices.Equal(waiting[0].Widens, []string{wide.ID}) {
+		t.Errorf("these wait: %+v", waiting)
+	}
+	must(t, Accept(dir, S3KeysFile))
+	accepts(t, dir, wide)
 }
 
 func TestAKeyThatWasRemovedByHandIsNotRestored(t *testing.T) {
@@ -162,32 +241,45 @@ func TestARemovalCountsThoughACommandHasSavedTheFileMeanwhile(t *testing.T) {
 	accepts(t, dir, c)
 }
 
-func TestSettingsThatAreRestoredWithTodaysDateDoNotCount(t *testing.T) {
-	if knownbug.Open(t, "restored-config", `the name is "first" again`) {
-		return
+func TestLaterChoicesKeepWhatWasDoneInTheCopy(t *testing.T) {
+	dir, path := started(t, func(*Config) {})
+	leaked, dropped, later, fresh := NewS3Key("leaked"), NewS3Key("dropped"), NewS3Key("later"), NewS3Key("fresh")
+	copied := t.TempDir()
+	must(t, errors.Join(SaveS3Keys(dir, []S3Key{leaked, dropped}), os.CopyFS(copied, os.DirFS(dir))))
+	editByHand(t, path, `"s3_tls": false`, `"s3_tls": true`)
+	must(t, errors.Join(KeepSettings(dir), SaveS3Keys(dir, []S3Key{dropped, later})))
+	choices, err := ChoicesIn(dir)
+	must(t, errors.Join(err, kept.Begin(copied), SaveS3Keys(copied, []S3Key{leaked, fresh}), choices.PutBack(copied)))
+	accepts(t, copied, later, fresh)
+	openKeys(t, copied)(later, fresh, leaked)
+	accepts(t, copied, later, fresh)
+	if !loaded(t, copied).S3TLS {
+		t.Error("the later settings are not back")
 	}
-	dir, settings := t.TempDir(), Default()
-	path := filepath.Join(dir, File)
-	settings.Name = "first"
-	must(t, errors.Join(Save(dir, settings), kept.Begin(dir)))
-	restore := backUp(t, path)
-	_, err := Change(dir, func(c *Config) { c.Name = "second" })
-	restore()
-	must(t, errors.Join(err, os.Chtimes(path, time.Time{}, time.Now())))
-	if c, _ := Load(dir); c.Name != "second" {
-		t.Errorf("the name is %q again", c.Name)
+	editByHand(t, filepath.Join(copied, File), ":7475", ":7000")
+	if must(t, choices.PutBack(copied)); loaded(t, copied).Listen != ":7000" {
+		t.Error("a new edit is undone")
 	}
 }
 
-func TestARestoreThatDeletesLeavesAStoppedNodeItsKeys(t *testing.T) {
-	if knownbug.Open(t, "restore-that-deletes", `the later key is gone`) {
-		return
+func TestALaptopThatStartsFromACopyFollowsNoRelease(t *testing.T) {
+	dir, _ := started(t, func(*Config) {})
+	if safefile.Birth(dir) == "" {
+		t.Skip("this file system does not tell a folder from its copy")
 	}
-	dir, backup, later := t.TempDir(), t.TempDir(), NewS3Key("later")
-	must(t, errors.Join(kept.Begin(dir), os.CopyFS(backup, os.DirFS(dir)), SaveS3Keys(dir, []S3Key{later})))
-	must(t, errors.Join(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(backup)), kept.Begin(dir)))
-	if keys, _ := S3Keys(dir); !slices.Contains(keys, later) {
-		t.Error("the later key is gone")
+	follows := func(dir string) bool {
+		must(t, kept.Begin(dir))
+		consent, _ := kept.In(dir).Read(kept.FollowingFile)
+		return string(consent) == "true"
+	}
+	must(t, kept.In(dir).Write(kept.FollowingFile, []byte("true")))
+	time.Sleep(20 * time.Millisecond) // the times of files are coarse
+	copied := t.TempDir()
+	if must(t, os.CopyFS(copied, os.DirFS(dir))); follows(copied) || !follows(dir) {
+		t.Fatal("the copy follows, or the original does not")
+	}
+	if must(t, kept.In(copied).Write(kept.FollowingFile, []byte("true"))); !follows(copied) {
+		t.Error("its keeper cannot agree again")
 	}
 }
 

@@ -41,10 +41,11 @@ func S3Keys(dir string) ([]S3Key, error) {
 // s3KeyFiles are the list that people may edit, and the node's own copy. One that is missing is empty.
 type s3KeyFiles struct {
 	shown, kept s3KeyList
-	// file is what shown was read from, and accepted the last edit that was taken over. An edit keeps the edition, so
-	// only their dates tell a backup that was made before it.
-	file, accepted version
-	past           pastKeys
+	// text is what shown was read from. An edit keeps the edition, so only texts tell a backup that was made before it.
+	text      []byte
+	isMissing bool
+	texts     texts
+	past      pastKeys
 }
 
 // valid lists the keys that count. A removal always does, even in an old copy of the file, and is never taken back.
@@ -53,24 +54,38 @@ func (f s3KeyFiles) valid() []S3Key {
 	if f.restored() {
 		keys, had, has = f.kept.Keys, f.past.Editions[f.shown.Edition], f.shown.Keys
 	}
-	return slices.DeleteFunc(slices.Clone(keys), func(key S3Key) bool {
-		isSame := func(other S3Key) bool { return other.ID == key.ID && other.Secret == key.Secret }
-		return slices.Contains(had, fingerprint(key)) && !slices.ContainsFunc(has, isSame)
+	keys = slices.DeleteFunc(slices.Clone(keys), func(key S3Key) bool {
+		return slices.Contains(had, fingerprint(key)) && !slices.ContainsFunc(has, key.isSame)
 	})
+	for i, key := range keys {
+		if present, isHeld := f.holdsBack(key); isHeld {
+			keys[i] = present
+		}
+	}
+	return keys
 }
 
-func (f s3KeyFiles) restored() bool {
-	return f.kept.Edition != "" && (f.shown.Edition != f.kept.Edition || f.file.isRestored(f.accepted))
+// holdsBack reports whether an earlier text would give a key wider terms than it has. It returns the key as it is.
+func (f s3KeyFiles) holdsBack(key S3Key) (present S3Key, isHeld bool) {
+	i := slices.IndexFunc(f.kept.Keys, key.isSame)
+	if i < 0 {
+		return present, false
+	}
+	return f.kept.Keys[i], key.opensMoreThan(f.kept.Keys[i]) && f.texts.hasSeen(f.text)
 }
+
+// restored reports whether the file is of another edition than the node's own copy.
+func (f s3KeyFiles) restored() bool { return f.kept.Edition != "" && f.shown.Edition != f.kept.Edition }
 
 func readS3KeyFiles(dir string) (files s3KeyFiles, err error) {
-	files.file, err = readVersion(dir, S3KeysFile)
-	if files.shown, err = decodeS3KeyList(filepath.Join(dir, S3KeysFile), files.file.Text, err); err != nil {
+	files.text, err = os.ReadFile(filepath.Join(dir, S3KeysFile))
+	files.isMissing = errors.Is(err, fs.ErrNotExist)
+	if files.shown, err = decodeS3KeyList(filepath.Join(dir, S3KeysFile), files.text, err); err != nil {
 		return s3KeyFiles{}, err
 	}
 	// This comes second, as it is written first: a copy that is older than the list would pass for the truth.
 	if own := kept.In(dir); own.Begun() {
-		if files.accepted, err = acceptedVersion(dir, S3KeysFile); err != nil {
+		if files.texts, err = readTexts(dir, S3KeysFile); err != nil {
 			return s3KeyFiles{}, err
 		}
 		if files.past, err = readPastKeys(own); err != nil {
@@ -134,31 +149,50 @@ func KeepS3Keys(dir string) error {
 		switch {
 		case err != nil:
 			return err
-		case files.restored() && files.file.Modified.IsZero():
+		case files.restored() && files.isMissing:
 			err := safefile.Create(filepath.Join(dir, S3KeysFile), encodeJSON(files.kept), 0o600)
 			if errors.Is(err, fs.ErrExist) {
 				return nil
 			}
 			return err
-		case isBlank(files.file.Text):
+		case isBlank(files.text):
 			return nil
 		case files.restored() && len(files.valid()) == len(files.kept.Keys):
 			return writeJSON(dir, S3KeysFile, files.kept)
 		case files.restored(), files.kept.Edition == "":
 			return SaveS3Keys(dir, files.valid())
 		}
-		edited := files.shown
-		edited.Keys = files.valid()
-		if err := keepList(own, edited); err != nil {
+		return files.takeEdit(dir)
+	})
+}
+
+// takeEdit notes the texts first, so that no crash leaves narrow terms which an earlier text could widen.
+func (f s3KeyFiles) takeEdit(dir string) error {
+	edited := f.shown
+	edited.Keys = f.valid()
+	isHeld := func(key S3Key) bool {
+		_, isHeld := f.holdsBack(key)
+		return isHeld
+	}
+	if slices.ContainsFunc(f.shown.Keys, isHeld) {
+		if err := setAside(dir, S3KeysFile, f.text); err != nil {
 			return err
 		}
-		if len(edited.Keys) < len(files.shown.Keys) {
-			if err := writeJSON(dir, S3KeysFile, edited); err != nil {
-				return err
-			}
+	}
+	if before := encodeJSON(f.kept); !bytes.Equal(before, f.text) {
+		f.texts.see(before) // as a command or the node has saved it
+	}
+	unnoted := f.texts.write(dir, S3KeysFile) // which must not hold up a removal
+	if err := keepList(kept.In(dir), edited); err != nil {
+		return err
+	}
+	if !slices.Equal(edited.Keys, f.shown.Keys) {
+		if err := writeJSON(dir, S3KeysFile, edited); err != nil {
+			return err
 		}
-		return files.file.accept(dir, S3KeysFile)
-	})
+	}
+	f.texts.see(f.text)
+	return errors.Join(unnoted, f.texts.write(dir, S3KeysFile))
 }
 
 func (l s3KeyList) validate() error {

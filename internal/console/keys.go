@@ -36,9 +36,14 @@ func (k Keys) Add(label, bucket string, readOnly bool) error {
 
 // Remove ends a key.
 func (k Keys) Remove(name string) error {
-	return carryOut(context.Background(), k.terminal(), api.RemoveKey, api.Named{Name: name}, talk[api.Key, api.None]{
-		result: func(api.Key, api.Done[api.None]) { say(k.Out, "Removed %s.", name) },
-	})
+	how := talk[api.Key, api.KeyRemoved]{result: func(_ api.Key, done api.Done[api.KeyRemoved]) {
+		say(k.Out, "Removed %s.", name)
+		if done.Result.Unconfirmed {
+			say(k.Out, "The laptops hear of that once the node runs and reaches them. Until then, restore nothing over "+
+				"its directory, as that could bring the key back.")
+		}
+	}}
+	return carryOut(context.Background(), k.terminal(), api.RemoveKey, api.Named{Name: name}, how)
 }
 
 // List prints the keys, without their secrets.

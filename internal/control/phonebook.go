@@ -13,15 +13,13 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/kept"
 	"keyroute.example/keyroute/internal/wake"
 )
 
-const (
-	phonesFile = "phones.cbor"
-	// listenEvery is how soon a phone is served once this device is on its network. At boot it often is not yet.
-	listenEvery = 15 * time.Second
-)
+// listenEvery is how soon a phone is served once this device is on its network. At boot it often is not yet.
+const listenEvery = 15 * time.Second
 
 // pairing is all that a phone knows this device by.
 type pairing struct {
@@ -57,11 +55,11 @@ func (all *phones) save(dir string) error {
 			pairings = append(pairings, p.pairing)
 		}
 	}
-	return kept.In(dir).Write(phonesFile, codec.Marshal(pairings))
+	return kept.In(dir).Write(config.PhonesFile, codec.Marshal(pairings))
 }
 
 func (all *phones) load(dir string) error {
-	data, err := kept.In(dir).Read(phonesFile)
+	data, err := kept.In(dir).Read(config.PhonesFile)
 	if err != nil {
 		return err
 	}

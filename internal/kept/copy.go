@@ -11,8 +11,14 @@ import (
 	"keyroute.example/keyroute/internal/safefile"
 )
 
-// CopyFile is in the directory of a node that has started from a copy, until its owner deletes it.
-const CopyFile = "copied.txt"
+const (
+	// CopyFile is in the directory of a node that has started from a copy, until it is known to lack no decision, or
+	// its owner deletes it.
+	CopyFile = "copied.txt"
+	// FollowingFile has a keeper's consent to every release. That may have been ended since a copy was made, so a start
+	// from one ends it.
+	FollowingFile = "following"
+)
 
 // ErrCopy means that a node may have lost decisions. Nothing in it tells a directory that was moved from one that a
 // restore has put in the place of a later one.
@@ -20,6 +26,8 @@ var ErrCopy = errors.New("this node has started from a copy of its directory, wh
 
 const copyAdvice = "It refuses S3 keys and phones, as some may have been removed since. Check `keyroute key list`, " +
 	"`keyroute device list`, `keyroute backup` and the phones on your page, and then delete"
+
+const followAdvice = "A laptop follows no release until you run `keyroute upgrade follow` again."
 
 // CheckOriginal returns ErrCopy, with advice, until the owner has accepted the copy that the node has started from.
 func CheckOriginal(dir string) error {
@@ -37,6 +45,9 @@ func CheckOriginal(dir string) error {
 	}
 	return fmt.Errorf("%w. %s %s", ErrCopy, copyAdvice, path)
 }
+
+// AcceptCopy is for a node that has found out all that its copy lacked.
+func AcceptCopy(dir string) error { return safefile.Remove(filepath.Join(dir, CopyFile)) }
 
 func (f Folder) copyMark() string { return "(copy " + safefile.Birth(f.path) + ")" }
 
@@ -61,8 +72,14 @@ func (f Folder) adopt(dir string) error {
 	if original, err := f.isAsLeft(); original || err != nil {
 		return err
 	}
-	text := fmt.Sprintf("Note that %v. %s this file.\n%s\n", ErrCopy, copyAdvice, f.copyMark())
+	text := fmt.Sprintf("Note that %v. %s this file.\n%s\n%s\n", ErrCopy, copyAdvice, followAdvice, f.copyMark())
 	if err := safefile.Write(filepath.Join(dir, CopyFile), []byte(text), 0o600); err != nil {
+		return err
+	}
+	// This is no Write, whose new seal would make the folder pass for the original while the consent still stood.
+	if path, err := f.Find(FollowingFile); err != nil {
+		return err
+	} else if err := safefile.Write(f.After(path), []byte("false"), 0o600); err != nil {
 		return err
 	}
 	return errors.Join(f.noteBirth(), f.reseal())

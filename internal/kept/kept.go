@@ -223,6 +223,31 @@ func (f Folder) readOnce(name string) ([]byte, error) {
 	return os.ReadFile(path)
 }
 
+// Strays returns the contents of a file that restores have brought: this node's earlier ones, and those of other nodes.
+func (f Folder) Strays(name string) (earlier, others [][]byte) {
+	if !f.sealed {
+		return nil, nil
+	}
+	present, parent := f.Path(name), filepath.Dir(f.path)
+	folders, _ := os.ReadDir(parent) // what cannot be read can show nothing
+	for _, folder := range folders {
+		folder := filepath.Join(parent, folder.Name())
+		entries, _ := os.ReadDir(folder)
+		for _, entry := range entries {
+			path := filepath.Join(folder, entry.Name())
+			if other, _ := split(entry.Name()); other != name || path == present {
+				continue
+			}
+			if data, err := os.ReadFile(path); err == nil && folder == f.path {
+				earlier = append(earlier, data)
+			} else if err == nil {
+				others = append(others, data)
+			}
+		}
+	}
+	return earlier, others
+}
+
 // Write replaces a file's contents durably. Only its owner can read them. One process at a time may write each file.
 func (f Folder) Write(name string, data []byte) error {
 	path, err := f.Find(name)

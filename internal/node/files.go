@@ -8,7 +8,6 @@ import (
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/era"
 	"keyroute.example/keyroute/internal/kept"
-	"keyroute.example/keyroute/internal/release"
 	"keyroute.example/keyroute/internal/roster/logfile"
 	"keyroute.example/keyroute/internal/wake"
 )
@@ -20,7 +19,7 @@ const FileCheckEvery = 2 * time.Second
 // caller holds the directory's lock.
 func KeepFiles(dir string) error {
 	err := kept.Begin(dir, config.DeviceFile, config.MemberFile, era.FileName, logfile.Name, logfile.CooperativeFile,
-		release.FollowingFile)
+		kept.FollowingFile)
 	if err != nil {
 		return err
 	}
@@ -38,7 +37,7 @@ func (n *Node) keepFiles() {
 
 // mendFiles undoes what a restore does to the node's directory, until ctx ends.
 func (n *Node) mendFiles(ctx context.Context) error {
-	failing := false
+	failing, told := false, 0
 	mend := func() {
 		// Without settings nothing has been restored: somebody is deleting the node, and its keys must not come back.
 		if !config.IsThere(n.Dir) {
@@ -50,6 +49,12 @@ func (n *Node) mendFiles(ctx context.Context) error {
 			n.Log.Warn("could not check this node's keys and roster on its disk", "error", err)
 		}
 		failing = err != nil
+		waiting := config.WaitingFiles(n.Dir)
+		for _, file := range waiting[min(told, len(waiting)):] {
+			n.Log.Warn("a file has been set aside, as a restore may have put it back; `keyroute doctor` says more",
+				"file", file.Name)
+		}
+		told = len(waiting)
 	}
 	for going := true; going; going = wake.After(ctx, FileCheckEvery) {
 		mend()

@@ -63,12 +63,14 @@ type Node struct {
 	gossip  *gossip.Service
 	closers []func() error
 
+	choices   choiceKeeper
 	dismissed atomic.Bool
 }
 
 // Open reads a node's directory and opens its sockets. The caller must Close it.
 func Open(dir string, log *slog.Logger) (*Node, error) {
 	n := &Node{Dir: dir, Log: log, Metrics: prometheus.NewRegistry()}
+	n.choices.compared = make(chan struct{})
 	n.stopped, n.stop = context.WithCancel(context.Background())
 	for _, step := range []func() error{n.load, n.connect, n.openGateway, n.openHost, n.openUpgrade, n.openStatus} {
 		if err := step(); err != nil {
@@ -123,7 +125,7 @@ func (n *Node) Run(ctx context.Context, services ...func(context.Context, *Node)
 	}
 	parts = append(parts, n.followRestores, n.tellMember, n.keepOutlook)
 	if n.Gateway != nil {
-		parts = append(parts, n.settleIn, n.Gateway.Run, n.keepMarks, n.repeatRiders)
+		parts = append(parts, n.settleIn, n.keepChoices, n.runGateway, n.keepMarks, n.repeatRiders)
 	}
 	for _, serve := range services {
 		parts = append(parts, func(ctx context.Context) error { return serve(ctx, n) })

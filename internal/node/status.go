@@ -25,6 +25,7 @@ func (n *Node) openStatus() error {
 			return nil
 		},
 	}
+	cfg.WaitingFiles = func() []config.Waiting { return config.WaitingFiles(n.Dir) }
 	if n.Gateway != nil {
 		cfg.Objects, cfg.S3Endpoint, cfg.Unconfirmed = n.Gateway.Objects, n.Gateway.URL, n.Gateway.Objects.Unconfirmed
 		cfg.SharedWithAll = n.Gateway.Objects.SharedWithAll

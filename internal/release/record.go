@@ -13,9 +13,6 @@ import (
 )
 
 const (
-	// FollowingFile is among the node's kept files.
-	FollowingFile = "following"
-
 	recordFile  = "record.json"
 	consentFile = "consent.json"
 	// trialFile is locked while the record's next program serves on trial. A power cut leaves no lock behind.
@@ -74,11 +71,11 @@ func (s Shelf) SaveConsent(c Consent) error { return s.save(consentFile, c) }
 // IsFollowing reports a keeper's consent to every release that the members vote for. The laptop then upgrades with
 // nobody at it (journal/upgrades-by-vote.md). It is off at first, because most keepers could then run any code on the
 // laptop. Turn it on for a laptop that does nothing else. It is no setting, as a restore brings old settings back.
-func (s Shelf) IsFollowing() bool { return load[bool](kept.In(s.nodeDir()), FollowingFile) }
+func (s Shelf) IsFollowing() bool { return load[bool](kept.In(s.nodeDir()), kept.FollowingFile) }
 
 // SaveFollowing gives or ends that consent.
 func (s Shelf) SaveFollowing(on bool) error {
-	return kept.In(s.nodeDir()).Write(FollowingFile, strconv.AppendBool(nil, on))
+	return kept.In(s.nodeDir()).Write(kept.FollowingFile, strconv.AppendBool(nil, on))
 }
 
 func load[T any](folder kept.Folder, name string) T {

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
 
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/roster/ledger"
@@ -17,10 +16,6 @@ func DiagnoseFiles(dir string) Finding {
 	if err := checkFiles(dir); err != nil {
 		return Finding{"Files", Answer{Trouble, err.Error()}}
 	}
-	if restored := filepath.Join(dir, config.RestoredFile); exists(restored) {
-		return Finding{"Files", Answer{Notice, "An older config.json was put back, as by a restore, and the node has " +
-			"kept its own settings. Take what you want from " + restored + ", and delete that."}}
-	}
 	if settings, _ := config.Load(dir); settings.S3 != "" && (!settings.S3TLS || settings.S3Plain) && config.IsSharedMachine() {
 		return Finding{"Files", Answer{Notice,
 			"Other people have accounts on this machine. While the node is stopped, their programs could " +
@@ -30,11 +25,6 @@ func DiagnoseFiles(dir string) Finding {
 	return Finding{
 		"Files", Answer{Good, "The settings, keys and list of members can be read, and the directory can be written."},
 	}
-}
-
-func exists(path string) bool {
-	_, err := os.Stat(path)
-	return err == nil
 }
 
 func checkFiles(dir string) error {

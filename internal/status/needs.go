@@ -102,6 +102,11 @@ func (s *Service) gatherNeeds(self Self, state *ledger.State, homes []Home, hear
 			needs.add(CopiedNode, "This device refuses its S3 keys", Answer{Trouble, "Note that " + err.Error() + "."})
 		}
 	}
+	if s.cfg.WaitingFiles != nil {
+		for _, file := range s.cfg.WaitingFiles() {
+			needs.add(CopiedNode, "An earlier "+file.Name+" waits for your word", Answer{Notice, file.Advice()}, file.Name)
+		}
+	}
 	if s.cfg.Backups != nil {
 		backups := JudgeBackups(s.cfg.Backups(), s.cfg.Now())
 		if backups != nil && backups.Level == Trouble {

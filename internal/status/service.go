@@ -10,6 +10,7 @@ import (
 	"keyroute.example/keyroute/internal/backup"
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/index/stuck"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/lifecycle/sweep"
@@ -159,6 +160,8 @@ type Config struct {
 	GlanceAtBackups func(context.Context)
 	// CheckOriginal fails while a member's device waits for word on the copy that it has started from. It may be nil.
 	CheckOriginal func() error
+	// WaitingFiles lists those that a restore may have put back. It may be nil.
+	WaitingFiles func() []config.Waiting
 	// Upgrade says how the device stands with the chosen release. It may be nil.
 	Upgrade func() upgrade.Standing
 	// Admission says how a newcomer's stands. needed is zero until a neighbour has said. It is nil on a laptop.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 
 	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/bucket/format"
@@ -177,6 +178,9 @@ func (s *Service) readCatalogs(ctx context.Context, inv *inventory) (names []str
 		}
 		_, err = j.histories(ctx, func(batch []history) error {
 			for _, h := range batch {
+				if !strings.HasPrefix(h[0].Summary.Name, format.KindBucket) { // a device stores its own record again
+					continue
+				}
 				life := bucket.LifeOf(h[0].Summary.Name)
 				if !bucket.IsShared(life.Bucket) {
 					names = append(names, life.Bucket)
