@@ -1,7 +1,13 @@
-# A stick whose files were edited is taken for another disk
+# A stick whose files were edited was taken for another disk
 
-**Open. Found** by a model tester of the fixes. Each later backup is called not complete, until the folder is added again.
+**Fixed. Found** by a model tester of the fixes. Each later backup was called not complete, until the folder was added again.
 
-**Cause.** [The check for swapped disks](bug-backup-misses-swaps.md) knows a disk with no date of birth by its files' sizes and dates. Edited files look just like a camera's second card, which has other files under the same names. The check stays, as a false "complete" is worse. The volume's serial number would tell the two apart, but each system gives that in its own way.
+**Cause.** [The check for swapped disks](bug-backup-misses-swaps.md) knew a disk with no date of birth by its files' sizes and dates. Edited files look just like a camera's second card, which has other files under the same names.
 
-**Test.** `TestAStickWhoseFilesAreAllEditedIsStillTheSame` is the expected failure.
+**Fix.** Such a disk is known by its serial number, and a network share by its address. On Linux, a mount that has never been undone is the same disk too. Files decide only where the system says neither. A serial number of zeros counts as none.
+
+**Not taken.** The ID from `statfs`, which for FAT is the number of the device, and so the same for the next stick. The ioctl for FAT, which FUSE lacks. `findmnt` asks udev, or the disk itself.
+
+**Cost.** One run of `findmnt` or `diskutil` for each such disk and survey. Two disks that were written from one image pass for one. A card that is formatted counts as another. The code for macOS and Windows has never run.
+
+**Tests.** `TestAStickIsKnownByItsSerialNumber`, on exFAT, and `TestAStickWhoseFilesAreAllEditedIsStillTheSame`.

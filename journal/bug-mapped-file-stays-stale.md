@@ -1,8 +1,15 @@
-# Complete backups keep a file's old contents after a write through mmap
+# Complete backups kept a file's old contents while its dates stood still
 
-**Open. Found** by a model tester of the clients. A program wrote one mapped page before a backup and again after it. Later backups were complete, and had the old bytes.
+**Fixed. Found** by a model tester of the clients. A program wrote one mapped page before a backup and again after it. Later backups were complete, and had the old bytes. So they had for an encrypted container on exFAT, whose program puts its date back. On Windows restic compares no more than that.
 
-**Cause.** Linux dates a file only when a clean mapped page is first written, and restic reads only files whose size or dates have changed.
-To flush such a file first would only narrow that. restic cannot be told to read just some files again, and to read all of them takes hours. No fix has been tried.
+**Cause.** restic reads only files whose size or dates have changed. Linux dates a file only when a clean mapped page is first written.
 
-**Test.** `TestAFileThatIsWrittenThroughMemoryIsBackedUpAgain` is the expected failure.
+| Option | |
+|---|---|
+| Flush such files first | Narrows the window, and does nothing for a date that is put back. |
+| Read everything once a week | Six backups in seven would be called complete on a guess. |
+| **`--force`, always** | Chosen. Nobody records that a file has changed, so only its contents can say. |
+
+**Cost.** Every backup, and each of its passes, reads all files. Nothing more is sent. A terabyte takes hours, so the manual advises a weekly schedule for that.
+
+**Tests.** `TestAFileThatIsWrittenThroughMemoryIsBackedUpAgain`, `TestAnEditThatKeepsAFilesDateIsBackedUp`.

@@ -6,6 +6,4 @@
 
 **Cause.** restic 0.16 does not replace a pipe that it has made before.
 
-**Fix.** Pipes and devices are removed from the unfinished folder before restic goes on, like the other files that it cannot mend.
-
-**Test.** `TestAResumedRestoreFindsNoPipeInItsWay` fails without the fix. It does not run restic 0.16, as the tester's script does. **Cost.** None.
+**Fix.** Pipes and devices were removed before restic went on. That went when [0.16 was refused](bug-backups-on-other-systems.md).

@@ -1,13 +1,18 @@
 # A prune erased the backup that an unfinished restore needed
 
-**Fixed for a device's own backups. Found** by a model tester of the clients. With hourly backups, a restore was cut short, and the weekly prune removed its backup before it was run again. No other had the folder.
+**Fixed. Found** by a model tester of the clients. With hourly backups, a restore was cut short, and the weekly prune removed its backup before it was run again. No other had the folder.
 
 **Cause.** A prune waited only for the restores that were running.
 
-**Fix.** The node notes each restore of its own backups as it begins, and prunes nothing until that has finished, or for 30 days.
+| Option | |
+|---|---|
+| The device notes its own restores, and prunes nothing for 30 days | The first fix. It knew nothing of other devices, and a clock that leapt ahead ended the wait. |
+| restic's own lock | It lapses after 30 minutes, and stops every check meanwhile. |
+| Put a removed snapshot back if a pin turns up | No restore is refused, but a crash in between leaves the backup missing. |
+| **Pins and notices** | Chosen. |
 
-**Test.** `TestNoBackupIsRemovedWhileARestoreMayGoOn` fails without the fix.
+**Fix.** A restore stores a pin in the repository's folder, and then looks for a notice. A removal stores a notice, and then looks for pins. One sees the other. A pin ends when its restore finishes or is released, or its device is revoked. Thinning, salvage and the dropping of passes all go that way. A prune may still move packs under a restore, which then tries those files again.
 
-**Cost.** A restore that is given up keeps old backups, and their quota, for 30 days. The state has one more field.
+**Cost.** A restore that is given up keeps that one backup until it is released, and a damaged one stops all pruning, which `keyroute backup` says. A restore is refused for a backup that is being removed. With a full quota it goes on with no pin, as nothing can be removed then, and pins before each batch. A device of 0.6 ignores pins.
 
-**What is left.** The 30 days go by the device's clock alone. One that goes back makes them longer: at first it ended them, as a model tester of the fixes showed. One that leaps ahead still does. A device does not know of another's restore, as no device writes in another's repository. `TestNoBackupIsRemovedWhileAnotherDevicesRestoreMayGoOn` is the expected failure.
+**Tests.** All of `pins_linux_test.go` in `internal/backup`.

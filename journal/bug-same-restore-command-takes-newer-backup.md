@@ -4,10 +4,10 @@
 
 **Cause.** `latest` and a day are looked up anew each time.
 
-**Fix.** The command refuses while a restore of the same path to the same place is unfinished, from another backup that the word fits. It names both IDs. To go on unasked would be wrong for a restore that was given up long ago.
+**Fix.** The command refuses while a restore of the same path to the same place is unfinished, from another backup that the word fits. To go on unasked would be wrong for a restore that was given up long ago.
 
-**Test.** `TestARestoreThatIsRunAgainTakesNoOtherBackup` has the rule. The tester's case was run again on real processes, with the ID that the refusal gave.
+At first the command looked only beside the folder that it would make now, and knew the earlier backup only by its ID, which changes with each new tag. A model tester of the fixes got past both. Each unfinished restore now has a manifest, with its backup's tree and time, and the word that named it. The node reads those of all folders that the same command may have made.
 
-**Cost.** None.
+**Tests.** `TestARestoreThatIsRunAgainTakesNoOtherBackup`, `TestAnUnfinishedRestoreIsFoundThoughAnotherHasTakenItsName`.
 
-**What is left** is `repeated-restore-takes-newer-backup`, which a model tester of the fixes showed. The command looks only beside the folder that it would make now, and knows the earlier backup only by its ID, which changes with each new tag. `TestARestoreThatIsRunAgainKnowsABackupWithANewID` is the expected failure.
+**Cost.** A listing of the folder above.
