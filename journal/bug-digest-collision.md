@@ -43,6 +43,8 @@ That happens once, in the background, as soon as the program first runs. The dai
 
 **A wrong guess.** I took only starts and parked digests to be compared across the level. Wardens also check the next seats' receipts against the parked digest, so a partition that was parked below the level never started above it. Its test found that.
 
+A laptop that upgrades after the level has risen lacks its hashes for some minutes, and does not propose meanwhile. In a simulation with one such seat among 3, 5 or 12 homes, nothing was refused. Two writes and a change of seats took 4.3 s if it was the first seat, and 2.5 s otherwise.
+
 ## What is left
 
 - A digest covers stamps, and not bodies. A writer can give two seats different records under one stamp.
