@@ -15,9 +15,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
-	"slices"
 	"strconv"
-	"strings"
 	"time"
 )
 
@@ -63,9 +61,6 @@ func (c *Coop) try(n *Node, args ...string) (string, error) {
 	cmd := exec.CommandContext(ctx, cmp.Or(n.program, program), append(args, "--dir", n.dir)...)
 	if n.namespace != "" {
 		cmd = exec.CommandContext(ctx, "nsenter", append([]string{"--net=" + n.namespace}, cmd.Args...)...)
-	}
-	if slices.Contains(args, "resume") {
-		cmd.Stdin = strings.NewReader("no\n")
 	}
 	out, err := cmd.CombinedOutput()
 	log, failed := os.OpenFile(filepath.Join(c.out, "commands.txt"), os.O_CREATE|os.O_APPEND|os.O_WRONLY, 0o600)

@@ -97,7 +97,8 @@ var scenes = []scene{
 	{"images", Shape{homes: 5, ownDisks: true, generation: 4}, images},
 	{"undo", Shape{homes: 6, generation: 20, rightClocks: true}, undo},
 	{"successor", Shape{homes: 6, generation: 5}, successor},
-	{"keepers-word", Shape{homes: 3}, keepersWord},
+	{"two-of-three", Shape{homes: 3}, twoOfThree},
+	{"two-images", Shape{homes: 5, ownDisks: true}, twoImages},
 
 	{"access", Shape{homes: 7, strict: true}, access},
 	{"access-upgrade", Shape{homes: 7, strict: true, release: "KEYROUTE_OLD"}, access},

@@ -108,6 +108,43 @@ func amnesia(c *Coop) {
 	c.finish(l)
 }
 
+func (n *Node) takeImage() {
+	must(n.ioctl(freezeDisk))
+	shell("cp", "--sparse=always", n.disk+".img", n.disk+".old")
+	must(n.ioctl(thawDisk))
+}
+
+// putImageBack needs the node's power to be off.
+func (n *Node) putImageBack() { must(os.Rename(n.disk+".old", n.disk+".img")) }
+
+// twoImages has three seats of five take writes. Two of those are put back from images, and start with the two that missed
+// the writes. The third stays off for a while, and is the only laptop that has them.
+func twoImages(c *Coop) {
+	l := c.load(0.1)
+	for range 2 {
+		sleep(15)
+		seats := c.albumSeats(5)
+		imaged, stale, knowing := seats[:2], seats[2:4], seats[4]
+		for _, h := range imaged {
+			h.takeImage()
+		}
+		c.cutPower(stale, func() {})
+		sleep(pick(3., 20))
+		c.changeDisk()
+		c.cutPower([]*Node{imaged[0], imaged[1], knowing}, func() {
+			for _, h := range imaged {
+				h.putImageBack()
+				c.fault("disk image", h.Name)
+			}
+		})
+		c.up(slices.Concat(imaged, stale)...)
+		sleep(40)
+		c.up(knowing)
+		sleep(30)
+	}
+	c.finish(l)
+}
+
 // images is amnesia with whole disk images and reboots, so that the host cannot see that it has gone back in time.
 func images(c *Coop) {
 	l := c.load(0.15)
@@ -115,16 +152,14 @@ func images(c *Coop) {
 	c.claim(victim)
 	end := c.storm(1, 2)
 	for until := c.now() + *length; c.now() < until; sleep(1 + 5*rand.Float64()) {
-		must(victim.ioctl(freezeDisk))
-		shell("cp", "--sparse=always", victim.disk+".img", victim.disk+".old")
-		must(victim.ioctl(thawDisk))
+		victim.takeImage()
 		sleep(1 + 6*rand.Float64())
 		others := slices.DeleteFunc(
 			c.hosts(),
 			func(h *Node) bool { return rand.IntN(2) == 0 || !h.busy.CompareAndSwap(false, true) },
 		)
 		c.changeDisk()
-		c.cutPower(append(others, victim), func() { must(os.Rename(victim.disk+".old", victim.disk+".img")) })
+		c.cutPower(append(others, victim), victim.putImageBack)
 		c.fault("disk image", victim.Name)
 		c.start(append(others, victim)...)
 		for _, h := range others {

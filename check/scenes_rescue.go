@@ -12,8 +12,8 @@ import (
 	"time"
 )
 
-// keepersWord has one of three laptops away while the other two lose power. Their keepers' word must bring all back.
-func keepersWord(c *Coop) {
+// twoOfThree has one of three laptops away while the other two lose power. All must come back once the devices have confirmed.
+func twoOfThree(c *Coop) {
 	l := c.load(0.1)
 	for round := range 3 {
 		sleep(8)
@@ -24,9 +24,6 @@ func keepersWord(c *Coop) {
 		c.cutPower(others[:pick(1, 2)], func() {})
 		c.up(others...)
 		sleep(10)
-		for _, h := range others {
-			c.run(h, "rescue", "resume")
-		}
 		began := c.now()
 		for _, b := range buckets {
 			var o *Op
@@ -34,10 +31,10 @@ func keepersWord(c *Coop) {
 				o = c.owner().put(b, hotKey(3), 100)
 				return o.ok()
 			}) {
-				c.fail("P18 buckets go on within a minute of the keepers' word", "", o)
+				c.fail("P18 buckets go on within a minute, with every device on", "", o)
 			}
 		}
-		c.say("writes flow %.1f s after the word", c.now()-began)
+		c.say("writes flow %.1f s after the laptops have been up for 10 s", c.now()-began)
 		sleep(8)
 		c.up(away)
 	}

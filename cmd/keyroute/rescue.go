@@ -12,7 +12,6 @@ func init() {
 
 type rescueCmd struct {
 	Check     rescueCheckCmd     `cmd:"" default:"withargs" help:"Say what is stuck, and which step helps. This is the default."`
-	Resume    resumeCmd          `cmd:"" help:"On a laptop that has restarted: confirm that its disk is no old copy."`
 	Read      rescueReadCmd      `cmd:"" help:"Show what any laptop still has of your buckets, as read-only buckets."`
 	Successor rescueSuccessorCmd `cmd:"" help:"Vote to start afresh beside the buckets whose laptops are gone for good."`
 	Restore   rescueRestoreCmd   `cmd:"" help:"Bring your buckets back in that successor, under the same names."`

@@ -34,10 +34,7 @@ type Config struct {
 	// (journal/transport-pacer.md). Set it if the household notices the node all the same.
 	UplinkMbit float64 `json:"uplink_mbit"`
 	Sleep      string  `json:"sleep,omitempty"` // when a host on mains may sleep; empty is SleepLid
-	// NeverRestored is the keeper's promise to empty index/ whenever the disk has been put back from a backup or an
-	// image. Three homes then go on after a reboot while one is away, with no `keyroute rescue resume`
-	// (journal/index-keepers-word.md). It is off because one forgotten restore can then undo a write. Turn it on for a
-	// laptop that is never restored.
+	// NeverRestored does nothing. It is read so that a file of release 0.6 still loads, and the node then says so.
 	NeverRestored bool    `json:"never_restored,omitempty"`
 	CacheMB       int     `json:"cache_mb"`
 	Spare         float64 `json:"spare"` // bytes of spare copies for each byte of data; zero for none
@@ -116,3 +113,7 @@ type S3Key struct {
 	Bucket   string `json:"bucket,omitempty"` // if set, the only bucket that it opens
 	ReadOnly bool   `json:"read_only,omitempty"`
 }
+
+// NeverRestoredIsGone is what a keeper is told whose file still has that setting.
+const NeverRestoredIsGone = `The setting "never_restored" no longer does anything, so delete it from config.json. After a reboot, ` +
+	"two laptops of three now go on by themselves, once the members' devices have confirmed that nothing is missing."

@@ -142,7 +142,7 @@ type SuccessorPlan struct {
 	Successor  roster.Successor `json:"successor"`  // the body of the POST that casts it
 	Partitions int              `json:"partitions"` // zero if no successor is needed
 	Missing    []identity.Key   `json:"missing"`    // the laptops that those wait for
-	Rebooted   []identity.Key   `json:"rebooted"`   // whose keepers' word would do instead, for some
+	Rebooted   []identity.Key   `json:"rebooted"`   // which go on for some, once the devices that write there are on
 	Outdated   bool             `json:"outdated"`   // members have voted for another, and must vote again
 	Votes      Votes            `json:"votes"`
 }

@@ -79,7 +79,7 @@ func Open(cfg Config) (*Host, error) {
 	h := &Host{Store: held, Spares: spares, gauge: gauge}
 	h.Index, err = indexhost.Open(indexhost.Config{
 		Dir: filepath.Join(cfg.Dir, "index"), Memory: lineage.Memory(), Endpoint: cfg.Endpoint, Roster: cfg.Roster,
-		Presence: cfg.Presence, Secret: cfg.Secret, NeverRestored: cfg.Settings.NeverRestored, Log: cfg.Log,
+		Presence: cfg.Presence, Secret: cfg.Secret, Log: cfg.Log,
 		Metrics: cfg.Metrics, Reserve: indexReserve(self), Now: cfg.Now,
 	})
 	if err != nil {

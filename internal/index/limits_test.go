@@ -71,7 +71,7 @@ func TestABucketAnswersThoughMostOfItsSeatsSleepAtOnce(t *testing.T) {
 	})
 }
 
-func TestThreeSeatsGoOnByAWordAfterAPowerCutThoughOneDiskIsFull(t *testing.T) {
+func TestThreeSeatsGoOnAfterAPowerCutThoughOneDiskIsFull(t *testing.T) {
 	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
 		s.put("a", "1")
 		time.Sleep(time.Minute)
@@ -79,8 +79,6 @@ func TestThreeSeatsGoOnByAWordAfterAPowerCutThoughOneDiskIsFull(t *testing.T) {
 		s.Hosts[0].Start()
 		s.Hosts[0].SetFull(true)
 		each(s.Hosts[1:], (*indextest.Host).Start)
-		time.Sleep(time.Minute)
-		s.resume(s.Hosts[1:]...)
 		time.Sleep(time.Minute)
 		s.expect(s.gw, "a", "1")
 	})

@@ -112,7 +112,7 @@ func TestASeatThatIsGivenUpLetsNoOldDiskUndoAWrite(t *testing.T) {
 	}
 }
 
-func TestAPowerCutThatOneSeatOfThreeDoesNotSurviveEndsOnTheKeepersWord(t *testing.T) {
+func TestAPowerCutThatOneSeatOfThreeDoesNotSurviveEndsUnaided(t *testing.T) {
 	play(t, indextest.Options{Homes: 4, Hints: true}, func(s scene) {
 		seats := s.downToThree()
 		lost := seats[0]
@@ -121,8 +121,6 @@ func TestAPowerCutThatOneSeatOfThreeDoesNotSurviveEndsOnTheKeepersWord(t *testin
 			h.Start()
 		}
 		s.drop(nil)
-		time.Sleep(time.Minute)
-		s.resume(seats[1:]...)
 		s.replaced(time.Minute, lost)
 		s.expect(s.gw, "a", "new")
 	})

@@ -10,6 +10,7 @@ import (
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -19,39 +20,37 @@ func (s scene) waitsFor(sleeper *indextest.Host) {
 	s.t.Helper()
 	time.Sleep(3 * time.Minute)
 	s.refuses(s.Gateway("owner"), "a")
-	names := func(h *indextest.Host) bool { return slices.Contains(h.Server.Halts().Awaited, sleeper.Key) }
+	names := func(h *indextest.Host) bool {
+		return h.Server != nil && slices.Contains(h.Server.Halts().Awaited, sleeper.Key)
+	}
 	if !slices.ContainsFunc(s.Hosts, names) {
 		s.t.Error("no report names the laptop that is waited for")
+	}
+	if sleeper.Server == nil {
+		sleeper.Start()
 	}
 	sleeper.Wake()
 	time.Sleep(2 * time.Minute)
 	s.expect(s.Gateway("owner"), "a", "new")
 }
 
-func TestAMistakenWordUndoesNoWriteThatADeviceKnowsOf(t *testing.T) {
-	for title, inAdvance := range map[string]bool{"given later": false, "given before any device is heard": true} {
-		t.Run(title, func(t *testing.T) {
-			play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
-				seats, image := s.forgetful()
-				s.put("a", "new")
-				seats[1].Sleep()
-				seats[0].Restore(image)
-				seats[0].NeverRestored = inAdvance
-				seats[2].Crash()
-				s.drop(func(_ identity.Key, call rpc.Call) bool { return call.To == s.gw.Key })
-				seats[2].Resume()
-				seats[0].Start()
-				time.Sleep(10 * time.Second)
-				s.drop(nil)
-				_, _ = seats[0].Server.Resume() // the reads decide
-				s.waitsFor(seats[1])
-			})
-		})
-	}
+func TestAnOldDiskUndoesNoWriteThatADeviceKnowsOf(t *testing.T) {
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		seats, image := s.forgetful()
+		seats[1].Sleep()
+		seats[0].Restore(image)
+		seats[2].Crash()
+		s.drop(func(_ identity.Key, call rpc.Call) bool { return call.To == s.gw.Key })
+		seats[2].Resume()
+		seats[0].Start()
+		time.Sleep(10 * time.Second)
+		s.drop(nil)
+		s.waitsFor(seats[1])
+	})
 }
 
 // Neither seat that answers has a record that names the bucket's owner.
-func TestAMistakenWordUndoesNoBucketThatIsNewerThanTheImage(t *testing.T) {
+func TestAnOldDiskUndoesNoBucketThatIsNewerThanTheImage(t *testing.T) {
 	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
 		synctest.Wait()
 		seats := s.Seats()
@@ -60,46 +59,62 @@ func TestAMistakenWordUndoesNoBucketThatIsNewerThanTheImage(t *testing.T) {
 		s.put("a", "new")
 		seats[1].Sleep()
 		seats[0].Restore(image)
-		seats[0].NeverRestored = true
 		seats[0].Start()
 		s.drop(nil)
 		s.waitsFor(seats[1])
 	})
 }
 
-// Three seats of five have a write. Two of them go back to images, and the third sleeps.
-func TestTwoOldDisksUndoNoWriteThatAnotherNodeKnowsOf(t *testing.T) {
-	for witness, homes := range map[string]int{"a device": 5, "a standby": 6} {
-		t.Run(witness, func(t *testing.T) {
-			play(t, indextest.Options{Homes: homes, Hints: true}, func(s scene) {
-				s.put("a", "old")
-				time.Sleep(time.Minute)
-				synctest.Wait()
-				seats := s.Seats()
-				images := [][]byte{seats[1].Disk(), seats[2].Disk()}
-				s.drop(func(from identity.Key, call rpc.Call) bool {
-					copies := call.Method == wire.Survey.Method && among(seats[3:], from)
-					return copies || call.Method == wire.Put.Method && among(seats[3:], call.To)
-				})
-				s.put("a", "new")
-				time.Sleep(time.Minute)
-				if witness == "a standby" {
-					s.Net.Remove(s.gw.Key)
-				}
-				for i, image := range images {
-					seats[i+1].Restore(image)
-				}
-				seats[0].Sleep()
-				start(seats[1:3]...)
-				s.drop(nil)
-				s.waitsFor(seats[0])
+// twoImages has three seats of five acknowledge "new". Two of them go back to images, and the third sleeps and is returned.
+func (s scene) twoImages(write func()) *indextest.Host {
+	s.put("a", "old")
+	time.Sleep(time.Minute)
+	synctest.Wait()
+	seats := s.Seats()
+	images := [][]byte{seats[1].Disk(), seats[2].Disk()}
+	s.drop(func(from identity.Key, call rpc.Call) bool {
+		copies := call.Method == wire.Survey.Method && among(seats[3:], from)
+		return copies || call.Method == wire.Put.Method && among(seats[3:], call.To)
+	})
+	write()
+	for i, image := range images {
+		seats[i+1].Restore(image)
+	}
+	seats[0].Sleep()
+	start(seats[1:3]...)
+	s.drop(nil)
+	return seats[0]
+}
+
+func TestTwoOldDisksUndoNoWriteWhileASeatIsAway(t *testing.T) {
+	for _, c := range []struct {
+		name     string
+		homes    int
+		level    level.Level
+		writerOn bool
+	}{
+		{"its writer is on", 5, level.Fourth, true},
+		{"its writer is off", 5, level.Fourth, false},
+		{"a standby has it", 6, level.Fourth, false},
+		{"its writer is on, at level 3", 5, level.Checks, true},
+		{"a standby has it, at level 3", 6, level.Checks, false},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			play(t, indextest.Options{Homes: c.homes, Hints: true, Level: c.level}, func(s scene) {
+				s.waitsFor(s.twoImages(func() {
+					s.put("a", "new")
+					time.Sleep(time.Minute)
+					if !c.writerOn {
+						s.Net.Remove(s.gw.Key)
+					}
+				}))
 			})
 		})
 	}
 }
 
-func TestAFalseMarkStopsNoPartitionByItself(t *testing.T) {
-	play(t, indextest.Options{Homes: 5, Hints: true}, func(s scene) {
+func TestAFalseMarkStopsNoPartitionByItselfAtLevel3(t *testing.T) {
+	play(t, indextest.Options{Homes: 5, Hints: true, Level: level.Checks}, func(s scene) {
 		s.put("a", "1")
 		lie := []wire.Mark{{Key: record.Key{Bucket: s.Bucket.ID(), Name: name("a")}, Stamp: record.Top}}
 		wire.Marks.Handle(s.gw.Endpoint, func(context.Context, identity.Key, wire.MarksRequest) ([]wire.Mark, error) {

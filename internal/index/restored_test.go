@@ -9,8 +9,21 @@ import (
 
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/safefile"
 )
+
+// remakeTidemark replaces that file by a copy.
+func remakeTidemark(h *indextest.Host) {
+	paths, _ := filepath.Glob(filepath.Join(h.Dir, "reached-*"))
+	for _, path := range paths {
+		for was := safefile.Birth(path); was != "" && safefile.Birth(path) == was; { // until the system's coarse clock has moved
+			if err := safefile.Write(path, nil, 0o600); err != nil {
+				panic(err)
+			}
+		}
+	}
+}
 
 // A write is on three seats of five. Two of those are restored from backups while the third is off.
 func TestTwoRestoredFilesLoseNoWrite(t *testing.T) {
@@ -19,9 +32,13 @@ func TestTwoRestoredFilesLoseNoWrite(t *testing.T) {
 			h.Restore(disk)
 			h.Resume()
 		},
-		"over the whole directory, with a reboot": func(h *indextest.Host, disk []byte) {
+		"over the file, with a reboot": func(h *indextest.Host, disk []byte) {
+			h.WriteOver(disk)
+			h.Start()
+		},
+		"over the whole directory, deleting what is newer, with a reboot": func(h *indextest.Host, disk []byte) {
 			h.Restore(disk)
-			h.TouchFiles()
+			remakeTidemark(h)
 			h.Start()
 		},
 		"as a new file, with a reboot": func(h *indextest.Host, disk []byte) {
@@ -48,6 +65,11 @@ func TestTwoRestoredFilesLoseNoWrite(t *testing.T) {
 				}
 				s.drop(nil)
 				s.refuses(s.gw, "a")
+				for _, h := range seats[:2] {
+					if !h.Server.Store.Status(s.Bucket.Partition()).Blank {
+						s.t.Error("a laptop has not noticed")
+					}
+				}
 				seats[0].Start() // it does not forget
 				s.refuses(s.gw, "a")
 				seats[2].Resume()
@@ -171,8 +193,8 @@ func TestADeviceFindsOutThatTheSeatsLackAWrite(t *testing.T) {
 }
 
 // Three seats of four are put back from images and go on alone, so the fourth holds another epoch with the same number as theirs.
-func TestASeatThatWasLeftOnAnotherBranchJoinsAndKeepsItsRecords(t *testing.T) {
-	play(t, indextest.Options{Homes: 4, Hints: true}, func(s scene) {
+func TestASeatThatWasLeftOnAnotherBranchJoinsAndKeepsItsRecordsAtLevel3(t *testing.T) {
+	play(t, indextest.Options{Homes: 4, Hints: true, Level: level.Checks}, func(s scene) {
 		s.put("a", "1")
 		time.Sleep(time.Minute)
 		synctest.Wait()
@@ -198,8 +220,8 @@ func TestASeatThatWasLeftOnAnotherBranchJoinsAndKeepsItsRecords(t *testing.T) {
 }
 
 // The three go on alone from their images. The fourth then shows them that they have forgotten epochs and a write.
-func TestALaterEpochStopsSeatsThatWentOnFromImages(t *testing.T) {
-	play(t, indextest.Options{Homes: 4, Hints: true}, func(s scene) {
+func TestALaterEpochStopsSeatsThatWentOnFromImagesAtLevel3(t *testing.T) {
+	play(t, indextest.Options{Homes: 4, Hints: true, Level: level.Checks}, func(s scene) {
 		s.put("a", "1")
 		time.Sleep(time.Minute)
 		synctest.Wait()
@@ -232,4 +254,32 @@ func TestALaterEpochStopsSeatsThatWentOnFromImages(t *testing.T) {
 			s.found(key, "1")
 		}
 	})
+}
+
+// From level 4 the three leap, so the fourth brings the write back whatever its epoch's number is.
+func TestThreeImagesOfFourUndoNoWrite(t *testing.T) {
+	for _, epochs := range []int{0, 1, 6} {
+		t.Run(fmt.Sprint(epochs, " epochs are forgotten"), func(t *testing.T) {
+			play(t, indextest.Options{Homes: 4, Hints: true}, func(s scene) {
+				s.put("a", "old")
+				time.Sleep(time.Minute)
+				synctest.Wait()
+				three, fourth := s.Hosts[:3], s.Hosts[3]
+				disks := [][]byte{three[0].Disk(), three[1].Disk(), three[2].Disk()}
+				for range epochs {
+					start(s.Hosts...)
+					time.Sleep(time.Minute)
+				}
+				s.put("a", "new")
+				time.Sleep(time.Minute)
+				fourth.Sleep()
+				for i, h := range three {
+					h.Restore(disks[i])
+				}
+				start(three...)
+				s.waitsFor(fourth)
+				s.Await(time.Hour, "its return to a seat", func() bool { return len(s.Seats()) == 4 && s.Converged() })
+			})
+		})
+	}
 }

@@ -62,10 +62,10 @@ func TestAWriteThatAnEpochBeganWithoutNeverTakesEffect(t *testing.T) {
 		},
 		"the others' files are moved": func(_ scene, pair []*indextest.Host, sleeper *indextest.Host) {
 			pair[0].Kill()
-			pair[0].TouchFiles()
+			remakeTidemark(pair[0])
 			pair[0].Start()
 			pair[1].Kill()
-			pair[1].TouchFiles()
+			remakeTidemark(pair[1])
 			pair[1].Start()
 			sleeper.Wake()
 		},

@@ -92,6 +92,10 @@ func (a *Advice) sayStuck() {
 	}
 }
 
+// confirmAdvice says how buckets go on without a laptop that is away.
+const confirmAdvice = "A bucket then goes on without that one once every device of its owner, and of guests who may write " +
+	"to it, is on and finds nothing missing."
+
 // sayWaits gives the steps that lose nothing.
 func (a *Advice) sayWaits(state *ledger.State, cases []stuck.Case, answering []identity.Key) {
 	var rebooted, silent []identity.Key
@@ -101,7 +105,7 @@ func (a *Advice) sayWaits(state *ledger.State, cases []stuck.Case, answering []i
 	}
 	silent = slices.DeleteFunc(silent, func(key identity.Key) bool { return slices.Contains(answering, key) })
 	if len(rebooted) > 0 {
-		a.say(Trouble, "To go on with no loss, have `keyroute rescue resume` run on: %s.", DeviceNames(state, rebooted))
+		a.say(Trouble, "These laptops have restarted while another was away: %s. %s", DeviceNames(state, rebooted), confirmAdvice)
 	}
 	if len(silent) > 0 {
 		a.say(Trouble, "Nothing is lost if enough of these laptops are switched on, with room on their disks: %s.",

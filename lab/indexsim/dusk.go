@@ -16,16 +16,9 @@ var dusk = slices.Concat(churn[:2], []fault{
 		w.disks = append(w.disks, w.victim.Disk())
 		return restart(w.victim)
 	}},
-	{"reboot and the keeper's word", func(w *weather, h *indextest.Host) func() {
+	{"reboot", func(_ *weather, h *indextest.Host) func() {
 		h.Kill()
-		return func() {
-			restart(h)()
-			for _, other := range w.Hosts {
-				if other.Server != nil && other.AskKeeper() {
-					w.counts["word taken"]++
-				}
-			}
-		}
+		return restart(h)
 	}},
 	{"seat lost", func(w *weather, h *indextest.Host) func() {
 		h.Sleep()

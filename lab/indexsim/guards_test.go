@@ -23,19 +23,54 @@ var guards = []guard{
 		"TestPowerCutWithTwoEmptyDisks",
 	},
 	{
-		"a rebooted disk counts only on its keeper's word", "host/seats.go",
-		"if s.host.NeverRestored {", "if true {",
-		"TestAWordIsInNoImageOfTheDisk",
+		"a leap refuses the owners who have not confirmed it", "seat/leap.go",
+		"return !l.AnyOpen() || l.Through(owner)", "return true || l.Through(owner)",
+		"TestTwoOldDisksUndoNoWriteWhileASeatIsAway/its_writer_is_off",
 	},
 	{
-		"the keeper is asked about every run since the seat's", "local/word.go",
-		"runs[oldest].Began", "runs[max(oldest, len(runs)-2)].Began",
-		"TestTheKeeperIsAskedAboutEveryRunSinceTheSeats",
+		"a device confirms no disk that is short of its commit", "acks/entry.go",
+		"commit > leap.Reached[place]", "commit == 1<<63",
+		"TestAnOldDiskUndoesNoWriteThatADeviceKnowsOf",
 	},
 	{
-		"a word that is seen to be mistaken ends", "host/seats.go",
-		"s.host.ReviewWord(p)", "",
-		"TestAMistakenWordEndsOnceAnotherLaptopNamesAForgottenRun",
+		"a device confirms no leap from before its last epoch", "acks/entry.go",
+		"e.Blind >= leap.From, e.Epoch > leap.From:\n\t\treturn false", "e.Blind >= leap.From:\n\t\treturn false\n\tcase e.Epoch > leap.From:\n\t\treturn true",
+		"TestForkedEpochsLoseNoWriteOfEitherBranch",
+	},
+	{
+		"a device that has lost its book confirms nothing", "acks/book.go",
+		"!noted && b.partial", "!noted && false",
+		"TestNobodyConfirmsForAWriterWhoCannotBeAsked/a_device_that",
+	},
+	{
+		"nobody confirms for a former guest", "confirm.go",
+		"g.Write && !Allows", "false && !Allows",
+		"TestNobodyConfirmsForAWriterWhoCannotBeAsked/a_former",
+	},
+	{
+		"nobody confirms for a revoked device", "reconfig/review.go",
+		"!view.Exposed(member)", "true",
+		"TestNobodyConfirmsForAWriterWhoCannotBeAsked/a_revoked",
+	},
+	{
+		"a device keeps to the leap that it has confirmed", "acks/entry.go",
+		"leaps.Last >= e.Promised", "true",
+		"TestADeviceThatHasConfirmedALeapUsesNoOtherBranch",
+	},
+	{
+		"an absent seat's records are merged", "copies/testimony.go",
+		"epoch.Leaps.Through(signed.Owner()) < leap.To", "signed.Owner().IsZero()",
+		"TestForkedEpochsLoseNoWriteOfEitherBranch",
+	},
+	{
+		"but not those of a confirmed owner", "copies/testimony.go",
+		"epoch.Leaps.Through(signed.Owner()) < leap.To", "!signed.Owner().IsZero()",
+		"TestAFailedWriteOnTheAbsentSeatStaysOut",
+	},
+	{
+		"the hosts of a forgotten branch are awaited", "seat/leap.go",
+		"distinct(leap.Awaited, names)", "distinct(leap.Awaited)",
+		"TestTheHostsOfAForgottenBranchAreAwaitedToo",
 	},
 	{
 		"an unsure seat serves nothing", "seat/state.go",

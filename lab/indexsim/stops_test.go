@@ -14,6 +14,7 @@ import (
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -28,12 +29,12 @@ const (
 	shortDay = 10 * time.Minute
 )
 
-// TestStopsOfThreeHomes counts how often buckets stop although two laptops of three are up. The keepers' word must
-// end each stop, with nothing lost.
+// TestStopsOfThreeHomes counts how often two laptops of three go on by a leap. With the member's device on, buckets must
+// answer whenever two laptops that can have been in one epoch are up, with nothing lost.
 func TestStopsOfThreeHomes(t *testing.T) {
-	var stops, lone atomic.Int64
+	var leaps, lone atomic.Int64
 	t.Cleanup(func() {
-		fmt.Printf("%d years: %d stops that a word ended, and %d that had to wait for a traveller\n", *years, stops.Load(), lone.Load())
+		fmt.Printf("%d years: %d leaps, and %d stops that had to wait for a traveller\n", *years, leaps.Load(), lone.Load())
 	})
 	for seed := range uint64(*years) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -41,7 +42,7 @@ func TestStopsOfThreeHomes(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				y := newYear(t, seed)
 				y.live()
-				stops.Add(y.stops)
+				leaps.Add(y.leaps)
 				lone.Add(y.lone)
 			})
 		})
@@ -62,7 +63,8 @@ type year struct {
 	gone        atomic.Pointer[map[identity.Key]bool]
 	written     index.Stamp
 	stuck       bool
-	stops, lone int64
+	leapt       uint64 // the epoch that the last leap began
+	leaps, lone int64
 }
 
 func newYear(t *testing.T, seed uint64) *year {
@@ -125,25 +127,20 @@ func (y *year) live() {
 }
 
 func (y *year) check() {
-	if y.serves() {
-		y.stuck = false
-		return
-	}
-	asked := false
-	for _, h := range y.Hosts {
-		if !y.away[h] && h.Server.Halts().NeedsWord {
-			asked = h.AskKeeper()
-		}
-	}
 	switch {
-	case asked && y.serves():
-		y.stops++
+	case y.serves():
 		y.stuck = false
-	case asked || len(y.away) == 0:
+	case len(y.away) == 0 || len(y.away) == 1 && len(y.Latest().Seats) == seat.Fewest:
 		y.t.Fatalf("buckets stay stopped in %+v", y.Latest())
 	case !y.stuck:
 		y.lone++
 		y.stuck = true
+	}
+	for _, h := range y.Hosts {
+		if last := h.Server.Store.Status(y.Bucket.Partition()).Config.Leaps.Last; last > y.leapt {
+			y.leapt = last
+			y.leaps++
+		}
 	}
 }
 

@@ -79,7 +79,7 @@ func (s *Verifier) Serve() {
 			st := s.host.Store.Status(p)
 			news := wire.News{Partition: p, Epoch: st.Config.Epoch, Chain: st.Chain}
 			holding := wire.Holding{
-				News: news, Boot: s.host.Self.Boot, Earlier: s.host.Lineage(), Blank: st.Blank, Sum: st.Sum,
+				News: news, Boot: s.host.Self.Boot, Earlier: s.host.Store.Lineage(), Blank: st.Blank, Sum: st.Sum,
 				Uncompared: !s.MayEnd(st.State),
 			}
 			if st.Accepted != nil {

@@ -229,7 +229,7 @@ func (pl *puller) questions(tx *store.Tx, items []record.Item, others map[int]bo
 		held, suspect := tx.Get(item.Key), doubter.doubts(item)
 		higher := item.Stamp.Compare(held.Stamp) > 0
 		q := &question{record: item, suspect: suspect, replaces: higher || pl.mode == Mirror && !bytes.Equal(item.Body, held.Body)}
-		if !all {
+		if !all || mayBeHeard(epoch, item) {
 			if suspect && q.replaces {
 				q.Doubt, numbered[i] = doubtOf(item, expiry.spent(item)), q
 			}

@@ -53,6 +53,12 @@ func (r *request) admit(tx *store.Tx, bucket record.Bucket, id record.BucketID, 
 	p, view := r.policyOf(tx, id), r.Roster.Current()
 	r.head.Policy, r.head.Floor, r.head.Ungranted = p.stamp, max(p.floor, p.closing.Floor), nil
 	device, admitted := view.Device(r.from)
+	// Even the policy may be older than one that has been acknowledged.
+	if r.head.Unconfirmed = !tx.State().Config.Leaps.Serves(bucket.Owner); r.head.Unconfirmed {
+		r.unconfirmed = bucket.Owner
+		return errUnready
+	}
+	r.readsOnly = device.Member != bucket.Owner && !record.Allows(p.grants, device.Member, true)
 	// Each seat drops the records of an owner who has let go, in its own time. A write would be acknowledged and then
 	// dropped, and a read would depend on which seats answer.
 	if roster.GivenUp(view, bucket.Owner, r.Index(), r.partition) {

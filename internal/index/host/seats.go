@@ -1,8 +1,6 @@
 package host
 
 import (
-	"context"
-
 	"keyroute.example/keyroute/internal/index/chains"
 	"keyroute.example/keyroute/internal/index/copies"
 	"keyroute.example/keyroute/internal/index/halts"
@@ -44,9 +42,6 @@ func serveSeats(host *local.Host, copier *copies.Copier, verifier *chains.Verifi
 // start runs the jobs until the host stops.
 func (s *seats) start() {
 	s.visitor.Start()
-	if s.host.NeverRestored {
-		s.host.Tasks.Go(s.resumeOnceOpened)
-	}
 	s.host.Tasks.Go(s.observer.Run)
 	s.host.Tasks.Go(s.checker.Run)
 	s.host.Tasks.Go(s.reporter.Run)
@@ -55,9 +50,6 @@ func (s *seats) start() {
 
 // Adopted implements chains.Seats.
 func (s *seats) Adopted(p uint16, idle bool) {
-	if idle {
-		s.host.ReviewWord(p)
-	}
 	s.scheduler.LookAt(p)
 	s.checker.Adopted(p, idle)
 }
@@ -80,27 +72,4 @@ func (s *seats) woke() {
 	s.visitor.Woke()
 	s.checker.Woke()
 	s.reconsider()
-}
-
-// resume takes the keeper's word, and tells the other seats.
-func (s *seats) resume() (local.Word, error) {
-	word, err := s.host.TakeWord()
-	if word.Seats > 0 {
-		s.host.Log.Info("the index counts as current, on its keeper's word", "seats", word.Seats)
-		s.host.Tasks.Go(func(ctx context.Context) { s.checker.CheckAll(ctx, s.host.Held()) })
-		s.scheduler.LookAtAll()
-	}
-	return word, err
-}
-
-// resumeOnceOpened takes a word that was given in advance.
-func (s *seats) resumeOnceOpened(ctx context.Context) {
-	select {
-	case <-s.host.Store.Opened():
-	case <-ctx.Done():
-		return
-	}
-	if _, err := s.resume(); err != nil {
-		s.host.Log.Warn(`the setting "never_restored" has no effect in this run`, "error", err)
-	}
 }

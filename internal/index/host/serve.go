@@ -58,7 +58,9 @@ type request struct {
 	left        <-chan struct{} // closed once the sender no longer waits
 	only        []record.Name   // set if it reads nothing but these, and the policy
 	head        wire.Head
-	part        *batchPart // nil unless it is one write of a batch
+	readsOnly   bool         // the sender may not write to the bucket
+	unconfirmed identity.Key // the bucket's owner, if head says so
+	part        *batchPart   // nil unless it is one write of a batch
 }
 
 func (s *Server) handleGateways() {
@@ -99,6 +101,9 @@ func serve[Q, A any](s *Server, method rpc.Typed[wire.Request[Q], wire.Reply[A]]
 			body, err := answer(r, ctx, q.Body)
 			if err == nil {
 				r.head.Status = wire.OK
+				if !r.readsOnly { // or the sender would sync a note that nobody asks for
+					r.head.Commit = s.Store.Position(q.Partition)
+				}
 				return wire.Reply[A]{Head: r.head, Body: body}, nil
 			}
 			var refused refusal
@@ -107,6 +112,9 @@ func serve[Q, A any](s *Server, method rpc.Typed[wire.Request[Q], wire.Reply[A]]
 				return wire.Reply[A]{}, err
 			}
 			r.head.Status = wire.Status(refused)
+			if r.head.Unconfirmed {
+				s.seats.observer.NoteRefused(q.Partition, r.unconfirmed)
+			}
 			var hold time.Duration
 			switch {
 			case r.head.Status == wire.Unready && r.head.Epoch > q.Epoch && st.Config.Has(s.Self.Key):

@@ -22,6 +22,9 @@ type Outlook struct {
 	Able     bool // this host may propose
 	Wanted   bool // a change is called for
 	Possible bool // enough seats seem awake for one
+	Bare     bool // or else, two of three do, which may leap if devices confirm
+	Review   bool // a change may get an open leap further
+	Furthers bool // its proposer has found that it does
 	Turn     int  // how many hosts should try before this one
 
 	self seat.Seat
@@ -53,8 +56,10 @@ func (s *Observer) Assess(p uint16) Outlook {
 	o.Planned = o.Planner.Plan(o.Present)
 	o.Able = (config.Has(s.host.Self.Key) || facts.Steward) && s.host.Leads(o.State, o.Sum)
 	o.Able = o.Able && !s.host.Removed() && !s.host.Ailing() && s.verifier.MayEnd(o.State)
-	o.Wanted = o.CalledFor(o.Planned, o.Present)
-	o.Possible = config.Prospect(o.Present, nil).Attended()
+	o.Review = s.reviewDue(o.Status)
+	o.Wanted = o.CalledFor(o.Planned, o.Present) || o.Review && o.Planner.Enough(o.Planned)
+	prospect := config.Prospect(o.Present, nil)
+	o.Possible, o.Bare = prospect.Attended(), len(prospect.Rebooted) > 0 && s.MayGoBare(config)
 	return o
 }
 
@@ -148,7 +153,7 @@ func (o Outlook) CalledFor(planned []seat.Seat, reports seat.Reports) bool {
 	if len(planned) < min(o.Planner.Keep(planned), len(o.Config.Seats)) {
 		generation *= OverdueGenerations
 	}
-	ends := o.Frozen() || o.Config.Due(o.Awake, generation) || o.thirdIsLost(planned, reports)
+	ends := o.Frozen() || o.Furthers || o.Config.Due(o.Awake, generation) || o.thirdIsLost(planned, reports)
 	return o.Planner.Enough(planned) && (ends || o.Planner.Improves(planned) || o.hasUnsure(planned, reports))
 }
 

@@ -15,5 +15,5 @@ func (s *Observer) Replaced(p uint16) bool {
 		return false
 	}
 	prospect := st.Config.Prospect(s.Standing(st), s.host.Lost)
-	return !prospect.Able && len(prospect.Silent)+len(prospect.Ailing)+len(prospect.Rebooted) == 0
+	return !prospect.Able && len(prospect.Silent)+len(prospect.Ailing) == 0
 }

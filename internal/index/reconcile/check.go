@@ -64,7 +64,7 @@ func (s *Checker) Serve() {
 
 func (s *Checker) claims(partitions []uint16) wire.Claims {
 	claims := wire.Claims{
-		Boot: s.host.Self.Boot, Earlier: s.host.Lineage(), Leaving: s.host.Leaving(), Ailing: s.host.Ailing(),
+		Boot: s.host.Self.Boot, Earlier: s.host.Store.Lineage(), Leaving: s.host.Leaving(), Ailing: s.host.Ailing(),
 		Soon: s.host.LeavingSoon(),
 	}
 	if claims.Ailing {

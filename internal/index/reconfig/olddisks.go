@@ -1,229 +1,170 @@
 package reconfig
 
-// A quorum allows for one disk that has gone back in time, and for none whose keeper has given their word. If more have,
-// an acknowledged write may be left only on a seat that is away. No seat of the quorum can tell. But a device that saw the
-// write can, and so can a standby that copied it. So a proposer asks those before it does without a seat.
-//
-// What they say is no proof, so it only has the change wait for the seats that are away. It stops no seats that have
-// run throughout, nor any once all have answered or are lost.
+// A change that cannot prove that it has every write is a leap. seat/leap.go has the rules. This file makes one, and
+// review.go has the later changes that confirm and close it.
 
 import (
 	"context"
 	"errors"
-	"maps"
+	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
+	"golang.org/x/time/rate"
 
-	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/seat"
-	"keyroute.example/keyroute/internal/index/store"
-	"keyroute.example/keyroute/internal/index/successor"
 	"keyroute.example/keyroute/internal/index/wire"
-	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/mesh/identity"
-	"keyroute.example/keyroute/mesh/pace"
 )
 
 const (
-	// A device has markPatience to answer, and so many are asked at once.
-	markPatience, devicesAtOnce = 2 * time.Second, 256
-	// hearingTime is how long a laptop that has started may take to reach the devices that are on.
+	// hearingTime is how long a laptop that has started may take to reach the others that are on.
 	hearingTime = 15 * time.Second
-	// markEpochs is how many epochs back a write's stamp may be from. No tombstone expires in so few.
-	markEpochs = 8
+	// One run of a seat votes for leapBurst leaps, and then for one in each leapGap. A liar could otherwise use the epochs'
+	// numbers up.
+	leapBurst, leapGap = 32, time.Hour
 )
 
 var (
-	errOldDisks = errors.New("the seats that answer lack a write, which one that is away may have")
-	errUnheard  = errors.New("the members' devices have not yet had time to answer")
+	errUnconfirmed  = errors.New("two seats of three cannot go on until the devices that write there have confirmed")
+	errOthersAway   = errors.New("two seats of three cannot go on while other laptops, which may have taken over, are away")
+	errBound        = errors.New("two seats of three cannot go on, as they have voted for an epoch that the third may have begun")
+	errTooManyLeaps = errors.New("the partition has gone on without a seat too often")
 )
 
-// trusted returns the seats that are away, if to do without them is to trust that disks have not gone back.
-func (pr *attempt) trusted() (away []identity.Key) {
+// isQuorum reports whether the voters could end the epoch, if need be by a bare leap.
+func (pr *attempt) isQuorum(voters []seat.Voter) bool {
 	old := pr.Config
-	if old.Parked() || old.Start == nil { // it has acknowledged nothing in this release
+	return old.Quorum(voters) != nil || old.BareQuorum(voters) != nil && !pr.unused && pr.observer.MayGoBare(old)
+}
+
+// passOverAiling has a third seat whose disk can store no vote count as one that is away, if the other two need a leap.
+func (pr *attempt) passOverAiling() {
+	old := pr.Config
+	prospect := old.Prospect(pr.reports, nil)
+	if len(prospect.Rebooted) == 0 || !pr.observer.MayGoBare(old) {
+		return
+	}
+	for _, key := range prospect.Ailing {
+		delete(pr.reports, key)
+		pr.shunned = append(pr.shunned, key)
+	}
+}
+
+// absent lists the seats that may hold a write which the voters lack, and are not lost.
+func (pr *attempt) absent(voters []seat.Voter) []identity.Key {
+	if pr.Config.HasEveryWrite(voters) {
 		return nil
 	}
-	current, rebooted := 0, 0
+	return slices.DeleteFunc(pr.Config.Keys(), func(key identity.Key) bool {
+		answers := slices.ContainsFunc(voters, func(v seat.Voter) bool { return v.Seat.Key == key })
+		return answers || !pr.bare && pr.host.Lost(key)
+	})
+}
+
+func (pr *attempt) knowsLeaps() bool { return pr.host.Roster.Current().Level() >= level.Fourth }
+
+// mayDoWithout fails, before anything is frozen, if the change must wait for the seats that have not reported.
+func (pr *attempt) mayDoWithout(ctx context.Context) error {
+	if !pr.knowsLeaps() {
+		return pr.askDevices(ctx)
+	}
+	old, voters := pr.Config, pr.reports.Voters(pr.Config)
+	pr.bare = old.Quorum(voters) == nil
+	if absent := pr.absent(voters); len(absent) > 0 && old.Leaps.Full() {
+		pr.host.AwaitWitnesses(old, absent)
+		return errTooManyLeaps
+	}
+	if !pr.bare {
+		return nil
+	}
+	return pr.mayGoBare(ctx)
+}
+
+// mayGoBare is stricter than a leap's own rules. One old disk is enough to have forgotten a branch, and that must cost nothing
+// but time. So no other laptops may be away that could be serving such a branch, and each known owner must be able to confirm.
+// Otherwise the partition stays stuck, which members can end with a successor.
+func (pr *attempt) mayGoBare(ctx context.Context) error {
+	old := pr.Config
+	if time.Since(pr.host.Started) < hearingTime { // the third seat may be starting too
+		return errDeferred
+	}
+	others := slices.DeleteFunc(slices.Clone(pr.host.Ranking.Of(old.Partition).Hosts), func(key identity.Key) bool {
+		_, reported := pr.reports[key]
+		return reported || old.Has(key) || pr.host.Lost(key)
+	})
+	if slices.ContainsFunc(others, func(key identity.Key) bool { return pr.host.BeliefOf(key).Absent() }) {
+		return errOthersAway
+	}
+	if err := pr.step(ctx, wire.Probe, others, nil, nil); err != nil {
+		return err
+	}
+	if slices.ContainsFunc(others, func(key identity.Key) bool { _, reported := pr.reports[key]; return !reported }) {
+		return errOthersAway
+	}
+	var disks []seat.Seat
+	for _, v := range old.BareQuorum(pr.reports.Voters(old)) {
+		disks = append(disks, v.Seat)
+	}
+	leap := old.Leap(old.Sound(disks, pr.reports), pr.reports, nil, 0)
+	if len(leap.Reached) == 0 {
+		return local.ErrNoQuorum
+	}
+	return pr.wouldConfirm(ctx, leap)
+}
+
+// sources lists the seats whose records the next epoch starts from. Without proof, any seat that answers may be the only one
+// that has a write. That goes for one that is late with its promise too, as too few are live for it to acknowledge more.
+func (pr *attempt) sources(change *seat.Change) (sources []seat.Seat) {
+	old := pr.Config
+	if old.HasEveryWrite(change.Promisers()) || !pr.knowsLeaps() {
+		return change.Sources()
+	}
 	for _, v := range pr.reports.Voters(old) {
-		switch {
-		case v.Blank:
-		case old.Live(v), v.Heir && !pr.reports[v.Seat.Key].OnWord:
-			current++
-		default:
-			rebooted++
+		if !v.Blank {
+			sources = append(sources, v.Seat)
 		}
 	}
-	if current >= old.Majority() || rebooted < 2 && !pr.restsOnWord() {
-		return nil
+	return sources
+}
+
+// leap returns the leap that a change which merges these sources must be, or nil if it need be none.
+func (pr *attempt) leap(ctx context.Context, change *seat.Change, sources []seat.Seat) (*seat.Leap, error) {
+	if !pr.knowsLeaps() {
+		return nil, pr.vetDisks(ctx, sources)
 	}
-	return slices.DeleteFunc(old.Keys(), func(key identity.Key) bool {
-		_, answers := pr.reports[key]
-		return answers || pr.host.Lost(key)
-	})
+	old, absent := pr.Config, pr.absent(pr.reports.Voters(pr.Config))
+	switch {
+	case len(absent) == 0 && old.Quorum(change.Promisers()) == nil:
+		return nil, local.ErrNoQuorum
+	case len(absent) == 0:
+		return nil, nil //nolint:nilnil // no leap is needed
+	case old.Leaps.Full():
+		return nil, errTooManyLeaps
+	}
+	leap := old.Leap(sources, pr.reports, absent, rand.Uint64())
+	leap.Bare = pr.bare
+	return &leap, nil
 }
 
-func (pr *attempt) restsOnWord() bool {
-	return slices.ContainsFunc(pr.reports.Voters(pr.Config), func(v seat.Voter) bool {
-		return v.Heir && pr.reports[v.Seat.Key].OnWord
-	})
-}
-
-// askDevices adds to the marks that the contest remembers. One that has been heard counts even if its device then sleeps.
-func (pr *attempt) askDevices(ctx context.Context) error {
-	if len(pr.trusted()) == 0 {
-		return nil
+// after completes the next epoch with what has become of the earlier leaps, and with the change's own if that is not nil.
+func (pr *attempt) after(next seat.Config, leaps seat.Leaps, leap *seat.Leap) seat.Config {
+	next.Leaps = leaps
+	if leap == nil {
+		return next
 	}
 	old := pr.Config
-	devices, err := pr.users()
-	if err != nil {
-		return err
-	}
-	devices = append(devices, pr.otherDevices(devices)...)
-	request := wire.MarksRequest{
-		Successor: successor.Of(pr.host.Roster.Current()).ID, Partition: old.Partition, Epoch: old.Epoch - min(old.Epoch, markEpochs),
-	}
-	var (
-		calls errgroup.Group
-		mu    sync.Mutex
-		heard = map[identity.Key][]wire.Mark{}
-	)
-	ctx, cancel := context.WithTimeout(ctx, markPatience)
-	defer cancel()
-	calls.SetLimit(devicesAtOnce)
-	for _, device := range devices {
-		calls.Go(func() error {
-			marks, err := wire.Marks.Call(ctx, successor.Real(pr.host.Endpoint), rpc.Call{To: device, Class: pace.Index}, request)
-			if errors.Is(err, rpc.ErrNotYet) || errors.Is(err, rpc.ErrNoMethod) { // it cannot say, however long the wait
-				return nil
-			}
-			if err != nil && time.Since(pr.host.Started) >= hearingTime {
-				pr.missed.Add(device, time.Now())
-			}
-			mu.Lock()
-			defer mu.Unlock()
-			if len(marks) > 0 {
-				heard[device] = marks
-			}
-			return err
-		})
-	}
-	silence := calls.Wait()
-	c := pr.contests.lock(old.Partition)
-	defer pr.contests.unlock()
-	if c.marks == nil {
-		c.marks = map[identity.Key][]wire.Mark{}
-	}
-	maps.Copy(c.marks, heard)
-	if silence != nil && pr.restsOnWord() && time.Since(pr.host.Started) < hearingTime {
-		return errUnheard
-	}
-	return nil
+	next.Age = max(next.Age, old.Age+uint32(pr.Awake/time.Second)) //nolint:gosec // as in Config.Next
+	return next.Leaping(old, *leap)
 }
 
-// users lists the devices of the members who own a bucket of the partition, or are its guests by name.
-func (pr *attempt) users() (devices []identity.Key, _ error) {
-	members := map[identity.Key]bool{}
-	err := pr.host.Store.View(pr.Config.Partition, func(tx *store.Tx) error {
-		for bucket := range tx.Buckets(record.BucketID{}) {
-			for first := range tx.Items(bucket.Range) { // the policy, if there is one
-				signed, _ := record.Decode(first.Body) // a release note has no body, and names nobody
-				members[signed.Owner()] = true
-				for _, grant := range signed.Record.Grants {
-					members[grant.Member] = true
-				}
-				break
-			}
-		}
-		return nil
-	})
-	for _, device := range pr.host.Roster.Current().Gateways() {
-		if members[device.Member] {
-			devices = append(devices, device.Key)
-		}
-	}
-	return devices, err
+// leapsTooOften reports whether the next epoch would be one leap too many.
+func (s *Voter) leapsTooOften(next seat.Config) bool {
+	allowance := s.contests.lock(next.Partition).review.allowance
+	s.contests.unlock()
+	return next.Leaps.Last == next.Epoch && allowance != nil && allowance.Tokens() < 1
 }
 
-// otherDevices lists the rest, if all can be asked at once. An old disk lacks the buckets and the guests that are newer
-// than it. One that has just failed to answer is left out, or hundreds of empty partitions would each wait for it.
-func (pr *attempt) otherDevices(users []identity.Key) (others []identity.Key) {
-	all := pr.host.Roster.Current().Gateways()
-	if len(all) > devicesAtOnce {
-		return nil
-	}
-	for _, device := range all {
-		if missed, _ := pr.missed.Peek(device.Key); time.Since(missed) >= hearingTime && !slices.Contains(users, device.Key) {
-			others = append(others, device.Key)
-		}
-	}
-	return others
-}
-
-// vetDisks merges the frozen records, and fails if a device or a standby knows of a write that they lack.
-func (pr *attempt) vetDisks(ctx context.Context, sources []seat.Seat) error {
-	old, away := pr.Config, pr.trusted()
-	if len(away) == 0 {
-		return nil
-	}
-	if err := pr.gather(ctx, sources); err != nil {
-		return err
-	}
-	witness, err := pr.deviceAhead()
-	if err != nil {
-		return err
-	}
-	if witness.IsZero() {
-		witness = pr.standbyAhead(ctx)
-	}
-	if witness.IsZero() {
-		return ctx.Err()
-	}
-	if len(pr.host.AwaitedWitnesses(old)) == 0 {
-		pr.host.Log.Warn("a laptop's index seems to be an old copy, so some buckets wait for the laptops that are away",
-			"partition", old.Partition, "says", witness.Short())
-	}
-	pr.host.AwaitWitnesses(old, away)
-	return errOldDisks
-}
-
-// deviceAhead returns one that has a mark above this host's record, or zero.
-func (pr *attempt) deviceAhead() (witness identity.Key, _ error) {
-	heard := maps.Clone(pr.contests.lock(pr.Config.Partition).marks)
-	pr.contests.unlock()
-	err := pr.host.Store.View(pr.Config.Partition, func(tx *store.Tx) error {
-		lacks := func(m wire.Mark) bool {
-			if tx.Get(m.Key).Stamp.Compare(m.Stamp) >= 0 {
-				return false
-			}
-			policy, _ := record.Decode(tx.Get(record.Key{Bucket: m.Key.Bucket}).Body) // there may be none
-			return m.Stamp.Counter >= policy.Record.Floor                             // or it has gone with its bucket
-		}
-		for device, marks := range heard {
-			if slices.ContainsFunc(marks, lacks) {
-				witness = device
-			}
-		}
-		return nil
-	})
-	return witness, err
-}
-
-// standbyAhead returns a host without a seat that has a write of this epoch above this host's record, or zero.
-func (pr *attempt) standbyAhead(ctx context.Context) identity.Key {
-	old := pr.Config
-	compared := []record.Sum{{}, pr.host.Store.Status(old.Partition).Sum}
-	for key, report := range pr.reports {
-		if old.Has(key) || slices.Contains(compared, report.Sum) {
-			continue
-		}
-		if pr.copier.IsAhead(ctx, key, old) {
-			return key
-		}
-		compared = append(compared, report.Sum)
-	}
-	return identity.Key{}
-}
+func newAllowance() *rate.Limiter { return rate.NewLimiter(rate.Every(leapGap), leapBurst) }

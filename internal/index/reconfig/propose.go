@@ -34,17 +34,19 @@ var (
 type attempt struct {
 	*Proposer
 	outlook.Outlook
-	reports seat.Reports
-	ownAt   map[identity.Key]record.Sum // this host's digest when each report came
-	asked   map[identity.Key]bool
-	quick   map[identity.Key]bool // its last copy took less time than writes would wait for it
-	skipped []identity.Key        // not probed, as they seem asleep
-	shunned []identity.Key
-	excused []identity.Key // not asked, but told the result
-	behind  identity.Key   // the third of three seats, if it is left to catch up
-	unused  bool           // the partition is one of hundreds here that are empty, and no request waits for it
-	stalled bool
-	hurried bool // the probe did not wait for every host
+	reports   seat.Reports
+	ownAt     map[identity.Key]record.Sum // this host's digest when each report came
+	asked     map[identity.Key]bool
+	quick     map[identity.Key]bool // its last copy took less time than writes would wait for it
+	skipped   []identity.Key        // not probed, as they seem asleep
+	shunned   []identity.Key
+	excused   []identity.Key // not asked, but told the result
+	behind    identity.Key   // the third of three seats, if it is left to catch up
+	unused    bool           // the partition is one of hundreds here that are empty, and no request waits for it
+	stalled   bool
+	hurried   bool           // the probe did not wait for every host
+	bare      bool           // two of three seats must do, by a leap
+	confirmed []identity.Key // owners whose writers have confirmed the open leaps
 }
 
 // Change ends a partition's epoch, if what the hosts report still calls for that. unused says that the partition is one of
@@ -65,6 +67,7 @@ func (s *Proposer) Change(ctx context.Context, p uint16, unused bool, canWait fu
 	if err := pr.probe(ctx); err != nil {
 		return err
 	}
+	pr.passOverAiling()
 	if old.Quorum(pr.reports.Voters(old)) != nil && pr.CalledFor(pr.Planner.Plan(pr.reports), pr.reports) {
 		if err := pr.shun(ctx); err != nil {
 			return err
@@ -77,9 +80,9 @@ func (s *Proposer) Change(ctx context.Context, p uint16, unused bool, canWait fu
 		return errDeferred
 	case !pr.stalled && pr.leavesVoid():
 		return errDeferred
-	case old.Quorum(pr.reports.Voters(old)) == nil:
+	case !pr.isQuorum(pr.reports.Voters(old)):
 		return local.ErrNoQuorum
-	case !pr.CalledFor(planned, pr.reports):
+	case !pr.CalledFor(planned, pr.reports) && !pr.calledForByLeaps(ctx, planned):
 		return nil
 	case pr.engaged():
 		return errDeferred
@@ -89,7 +92,7 @@ func (s *Proposer) Change(ctx context.Context, p uint16, unused bool, canWait fu
 		return errPassedOver
 	}
 
-	if err := pr.askDevices(ctx); err != nil {
+	if err := pr.mayDoWithout(ctx); err != nil {
 		return err
 	}
 	if err := pr.vetOwnCopy(ctx); err != nil {
@@ -111,13 +114,20 @@ func (s *Proposer) Change(ctx context.Context, p uint16, unused bool, canWait fu
 	}
 
 	change := seat.NewChange(old, s.host.Self, pr.reports)
+	if pr.bare {
+		change.AllowBare()
+	}
 	if err := pr.freeze(ctx, change, freezing); err != nil {
 		return err
 	}
 	if !change.Free() {
-		return pr.decide(ctx, change, change.Propose(pr.inherit(ctx, pr.provable(change))))
+		value := pr.inherit(ctx, pr.provable(change))
+		if pr.bare && value.Link.Config.Leaps.Last <= old.Epoch {
+			return errBound
+		}
+		return pr.decide(ctx, change, change.Propose(value))
 	}
-	value, err := pr.choose(ctx, change.Sources(), planned, parking)
+	value, err := pr.choose(ctx, change, planned, parking)
 	if err != nil {
 		return err
 	}
@@ -161,9 +171,9 @@ func (pr *attempt) freeze(ctx context.Context, change *seat.Change, seats []iden
 
 // choose brings the frozen records to the planned hosts, and returns the value to propose.
 func (pr *attempt) choose(
-	ctx context.Context, sources, planned []seat.Seat, parking bool,
+	ctx context.Context, change *seat.Change, planned []seat.Seat, parking bool,
 ) (none seat.Proposal, err error) {
-	old := pr.Config
+	old, sources := pr.Config, pr.sources(change)
 	if old.Parked() {
 		sources = nil // this host has the records, and the other wardens' are of no epoch
 	}
@@ -173,9 +183,11 @@ func (pr *attempt) choose(
 	if now := pr.observer.Assess(old.Partition); now.Config.Epoch == old.Epoch { // the copies may have taken minutes
 		pr.Awake = now.Awake
 	}
-	if err := pr.vetDisks(ctx, sources); err != nil {
+	leap, err := pr.leap(ctx, change, sources)
+	if err != nil {
 		return none, err
 	}
+	leaps := pr.hearWitnesses(ctx)
 	next := old.Next(pr.Awake, pr.Length)
 	if next.Seats, err = pr.install(ctx, sources, planned); err != nil {
 		return none, err
@@ -183,7 +195,7 @@ func (pr *attempt) choose(
 	if parking {
 		sum := pr.host.Store.Status(old.Partition).Sum
 		parked := old.Park(pr.host.Ranking.Of(old.Partition).Wardens(), sum, pr.Awake)
-		return seat.Proposal{Link: seat.Link{Config: parked}, Sum: sum}, nil
+		return seat.Proposal{Link: seat.Link{Config: pr.after(parked, leaps, leap)}, Sum: sum}, nil
 	}
 	if next.Seats, err = pr.refill(ctx, planned, next.Seats); err != nil {
 		return none, err
@@ -199,7 +211,10 @@ func (pr *attempt) choose(
 		return none, local.ErrNotSeat
 	}
 	pr.reports[pr.host.Self.Key] = seat.Report{Boot: pr.host.Self.Boot, Sum: st.Sum, Receipt: pr.voter.receipt(st)}
-	return seat.NewProposal(pr.keepThird(next), st.Sum, pr.reports), nil
+	if leap == nil {
+		next = pr.keepThird(next)
+	}
+	return seat.NewProposal(pr.after(next, leaps, leap), st.Sum, pr.reports), nil
 }
 
 // retrying reports whether an earlier attempt to end this epoch has failed.
@@ -281,6 +296,8 @@ func (pr *attempt) reason(next seat.Config) string {
 	switch {
 	case old.Epoch == 0:
 		return "founding"
+	case next.Leaps.Last == next.Epoch:
+		return "leap"
 	case next.Parked():
 		return "parking"
 	case old.Parked():

@@ -78,7 +78,7 @@ func (st *stall) withholds(from identity.Key) bool {
 func (pr *attempt) engaged() bool {
 	old := pr.Config
 	engaged := func(v seat.Voter) bool { return pr.reports[v.Seat.Key].Engaged }
-	return old.Quorum(slices.DeleteFunc(pr.reports.Voters(old), engaged)) == nil
+	return !pr.isQuorum(slices.DeleteFunc(pr.reports.Voters(old), engaged))
 }
 
 // mayPromise reports whether a proposer gets a new promise now, and if so counts it.

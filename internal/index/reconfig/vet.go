@@ -51,6 +51,9 @@ func (s *Voter) vet(ctx context.Context, st store.Status, proposal seat.Proposal
 	if s.hurried(st.Config, next) {
 		return errHurried
 	}
+	if s.leapsTooOften(next) {
+		return errTooManyLeaps
+	}
 	if st.Blank {
 		return nil
 	}

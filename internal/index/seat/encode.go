@@ -6,57 +6,75 @@ import (
 	"keyroute.example/keyroute/internal/codec"
 )
 
-// An epoch is signed as a CBOR array. One without a Start has six elements, as all had up to release 0.4, so that
-// stored chains still verify.
+// Epochs and states are CBOR arrays, which have grown. Each is encoded without the last elements that it does not use. So
+// stored chains still verify, and an earlier release reads all that is written before the level rises.
 
-// sixElements is the first byte of such an array.
-const sixElements = 0x86
+// The first byte of a short array, and the elements that are left out.
+const arrayOfNone = 0x80
 
-type shortConfig struct {
-	_          struct{} `cbor:",toarray"`
-	Partition  uint16
-	Epoch      uint64
-	Seats      []Seat
-	Generation uint64
-	Age        uint32
-	Given      []uint32
-}
-
-// longConfig is Config without its methods.
-type longConfig Config
-
-// MarshalCBOR encodes the epoch.
-func (c Config) MarshalCBOR() ([]byte, error) {
-	if c.Start != nil {
-		return codec.Marshal(longConfig(c)), nil
-	}
-	return codec.Marshal(shortConfig{
-		Partition: c.Partition, Epoch: c.Epoch, Seats: c.Seats, Generation: c.Generation, Age: c.Age, Given: c.Given,
-	}), nil
-}
-
-// UnmarshalCBOR decodes either form.
-func (c *Config) UnmarshalCBOR(data []byte) error {
-	if len(data) == 0 || data[0] != sixElements {
-		return codec.UnmarshalShort(data, (*longConfig)(c))
-	}
-	var s shortConfig
-	err := codec.UnmarshalShort(data, &s)
-	*c = Config{Partition: s.Partition, Epoch: s.Epoch, Seats: s.Seats, Generation: s.Generation, Age: s.Age, Given: s.Given}
-	return err
-}
-
-// A State is stored as a CBOR array too. Up to release 0.4 it lacked the last two elements.
-const (
-	eightElements, tenElements = 0x88, 0x8a
-	cborFalse                  = 0xf4
+var (
+	cborFalse = []byte{0xf4}
+	cborNull  = []byte{0xf6}
+	noLeaps   = codec.Marshal(Leaps{})
+	noList    = codec.Marshal([]Testimony(nil))
 )
 
-// UnmarshalCBOR decodes either form.
+// The fewest elements that each has had.
+const shortestConfig, shortestState = 6, 8
+
+// MarshalCBOR encodes the epoch. Up to release 0.4 it had no Start, and up to 0.6 no Leaps.
+func (c Config) MarshalCBOR() ([]byte, error) {
+	type withoutMethods Config
+	if c.Leaps.Last > 0 {
+		return codec.Marshal(withoutMethods(c)), nil
+	}
+	c.Leaps = Leaps{}
+	data := dropLast(codec.Marshal(withoutMethods(c)), noLeaps)
+	if c.Start == nil {
+		data = dropLast(data, cborNull)
+	}
+	return data, nil
+}
+
+// UnmarshalCBOR decodes any of its forms.
+func (c *Config) UnmarshalCBOR(data []byte) error {
+	type withoutMethods Config
+	*c = Config{}
+	return codec.UnmarshalShort(lengthen(data, shortestConfig, cborNull, noLeaps), (*withoutMethods)(c))
+}
+
+// MarshalCBOR encodes the state. Up to release 0.4 it ended with Merged, and up to 0.6 with Foreign.
+func (s State) MarshalCBOR() ([]byte, error) {
+	type withoutMethods State
+	if len(s.Testimonies) > 0 {
+		return codec.Marshal(withoutMethods(s)), nil
+	}
+	s.Testimonies = nil
+	return dropLast(codec.Marshal(withoutMethods(s)), noList), nil
+}
+
+// UnmarshalCBOR decodes any of its forms.
 func (s *State) UnmarshalCBOR(data []byte) error {
 	type withoutMethods State
-	if len(data) > 0 && data[0] == eightElements {
-		data = slices.Concat([]byte{tenElements}, data[1:], []byte{cborFalse, cborFalse})
+	return codec.Unmarshal(lengthen(data, shortestState, cborFalse, cborFalse, noList), (*withoutMethods)(s))
+}
+
+// dropLast takes the last element off a short array, in place.
+func dropLast(array, last []byte) []byte {
+	array[0]--
+	return array[:len(array)-len(last)]
+}
+
+// lengthen adds those elements that an array lacks, of the ones that follow its shortest form.
+func lengthen(array []byte, shortest int, later ...[]byte) []byte {
+	if len(array) == 0 {
+		return array
 	}
-	return codec.Unmarshal(data, (*withoutMethods)(s))
+	has := int(array[0]) - arrayOfNone - shortest
+	if has < 0 || has >= len(later) {
+		return array
+	}
+	long := slices.Concat(append([][]byte{array}, later[has:]...)...)
+	long[0] += byte(len(later) - has) //nolint:gosec // a few
+	return long
 }

@@ -17,7 +17,7 @@ const (
 var errLongLineage = errors.New("the lineage has too many runs")
 
 // Lineage lists earlier runs of a host, the latest first, of which its disk has lost nothing. A note in memory shows
-// that, or its keeper has given their word. It is never changed in place.
+// that. It is never changed in place.
 type Lineage []Boot
 
 // After is the lineage of the run that follows boot, whose own is l.

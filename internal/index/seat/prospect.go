@@ -7,7 +7,7 @@ type Prospect struct {
 	Able bool
 	// Otherwise it waits for some of these hosts to wake, or for their disks to take writes.
 	Silent, Ailing []identity.Key
-	// Rebooted are hosts that answer, and would be a quorum on their keepers' word that their disks are no old ones.
+	// Rebooted are those of a BareQuorum that are not live. It can go on if the devices that write to the partition confirm.
 	Rebooted []identity.Key
 }
 
@@ -41,19 +41,12 @@ func (c Config) Prospect(reports Reports, lost func(identity.Key) bool) (p Prosp
 	return p
 }
 
-// rebooted lists the voters that do not count as live, if there would be a quorum once they did.
+// rebooted lists the voters of a BareQuorum that do not count as live.
 func (c Config) rebooted(voters []Voter) (keys []identity.Key) {
-	var heirs []Voter
-	for _, v := range voters {
-		if !v.Blank && !v.Heir && !c.Live(v) {
+	for _, v := range c.BareQuorum(voters) {
+		if !v.Heir && !c.Live(v) {
 			keys = append(keys, v.Seat.Key)
 		}
-		v.Heir = true
-		heirs = append(heirs, v)
-	}
-	// A founding or parked epoch names no run, so nobody can be an heir.
-	if c.Quorum(heirs) == nil || c.Seats[0].Boot == 0 {
-		return nil
 	}
 	return keys
 }
@@ -63,7 +56,7 @@ func (c Config) Lacks(key identity.Key, r Report) bool {
 	if c.Parked() {
 		return r.Blank && r.Epoch == c.Epoch
 	}
-	return r.Blank || r.Epoch+uint64(max(c.missed(key), 1)) < c.Epoch
+	return r.Blank || r.Epoch+uint64(max(c.missed(key), 1)) <= c.Previous()
 }
 
 // Attended reports whether enough hosts answer, though some may fail to store their votes.

@@ -225,11 +225,12 @@ func (s *Store) attach() error {
 	if err != nil {
 		return errors.Join(err, db.Close())
 	}
-	s.note.Commit(db.Written().Number())
+	s.noteCommit(db.Written().Number())
 	s.markUsed()
 	t.tx.Show()
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	s.renumbered = s.renumbered || len(s.partitions) > 0 && s.rewritten
 	s.db, s.boots, s.notes, s.failure, s.broken, s.replaced = db, boots, notes, nil, nil, nil
 	for number := range s.partitions {
 		if loaded[number] == nil {
@@ -253,7 +254,7 @@ func (s *Store) load(t *Tx, loaded map[uint16]*Tx, commit uint64) (boots []seat.
 		boots = nil // it can no longer show that it was given an epoch which names one of them
 	}
 	if !slices.Contains(boots, s.config.Boot) {
-		t.addRun(boots, s.config.Boot)
+		s.noteEnd(t, boots, commit)
 		boots = append(boots[max(0, len(boots)-maxBoots):], s.config.Boot)
 	}
 	t.set(hostTable, bootsKey, codec.Marshal(boots))

@@ -39,7 +39,7 @@ func writeOlder(t *testing.T, s *Store, older byte) {
 		return s.walk(pages.Header{}, func(table, key, stored []byte) error {
 			if bytes.Equal(key, formatKey) {
 				stored = wrap(table, key, []byte{older})
-			} else if bytes.Equal(table, hostTable) && (bytes.HasSuffix(key, []byte(originNote)) || bytes.HasSuffix(key, []byte(touchedNote))) {
+			} else if bytes.Equal(table, hostTable) && (bytes.HasSuffix(key, []byte(originNote)) || bytes.HasSuffix(key, []byte(tidemarkNote))) {
 				return nil
 			}
 			for name, now := range firstTables {

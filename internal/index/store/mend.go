@@ -93,8 +93,6 @@ func (m *mender) fill() (lost int, err error) {
 		for name, value := range m.known.notes {
 			m.partition(0).SetNote(name, value)
 		}
-	} else if m.damaged { // nothing says whether a partition's state was in what is lost
-		m.partition(0).setRuns(nil)
 	}
 	m.partition(0).set(hostTable, formatKey, []byte{format})
 	// A partition that has lost its digest along with its records would pass for an empty one.

@@ -6,6 +6,7 @@ package store
 import (
 	"os"
 	"path/filepath"
+	"slices"
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index/lineage"
@@ -14,7 +15,10 @@ import (
 	"keyroute.example/keyroute/internal/safefile"
 )
 
-const originNote, touchedNote, suspectedNote = "origin", "touched", "suspected"
+const originNote, tidemarkNote, suspectedNote = "origin", "tidemark", "suspected"
+
+// obsoleteTouchedNote is where release 0.6 noted when the lock had last changed. After going back, it must find none.
+const obsoleteTouchedNote = "touched"
 
 // usedName is an empty file, which is there once an index file in the directory has noted its origin. Those of earlier formats never did.
 const usedName = "used"
@@ -62,9 +66,11 @@ func (s *Store) restored(t *Tx, boots []seat.Boot, commit uint64) (seems, certai
 	now := origin{Birth: safefile.Birth(s.path())}
 	now.Path, _ = filepath.Abs(s.path()) // without it, the file only seems to have moved
 	t.SetNote(originNote, codec.Marshal(now))
-	// Nothing writes to the lock, but for a backup of the directory that is copied over it.
-	touchedWas, touched := string(t.Note(touchedNote)), lineage.Touched(s.lock.Path())
-	t.SetNote(touchedNote, []byte(touched))
+	markWas, marked := string(t.Note(tidemarkNote)), []lineage.Position(nil)
+	s.tidemark, marked = lineage.FindTidemark(s.config.Dir, markWas)
+	mark := s.tidemark.Birth()
+	t.SetNote(tidemarkNote, []byte(mark))
+	t.SetNote(obsoleteTouchedNote, nil)
 	if len(boots) == 0 || boots[len(boots)-1] == s.config.Boot {
 		return false, false
 	}
@@ -78,8 +84,17 @@ func (s *Store) restored(t *Tx, boots []seat.Boot, commit uint64) (seems, certai
 	case noted:
 		return behind, behind
 	}
+	if slices.ContainsFunc(marked, func(p lineage.Position) bool { return p.Beyond(boots, commit) }) {
+		return true, false
+	}
 	// A directory that has been copied to another place is taken to have moved.
-	return was.Path == now.Path && (differ(was.Birth, now.Birth) || differ(touchedWas, touched)), false
+	return was.Path == now.Path && (differ(was.Birth, now.Birth) || differ(markWas, mark)), false
+}
+
+// noteCommit must be called before anyone hears of a commit.
+func (s *Store) noteCommit(number uint64) {
+	s.note.Commit(number)
+	s.tidemark.Move(lineage.Position{Boot: s.config.Boot, Commit: number})
 }
 
 // differ takes "" for unknown.

@@ -1,43 +1,49 @@
 package store
 
+// A seat tells devices how far its disk has got, by the number of a commit. After a reboot, the disk shows how far it has
+// got by the last commit of that run. If that is lower, the disk has gone back in time. See package acks.
+
 import (
-	"time"
+	"maps"
+	"slices"
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index/seat"
 )
 
-const runsNote = "runs"
+// endsNote has the last commit of each earlier run. obsoleteRunsNote is where release 0.6 dated them.
+const endsNote, obsoleteRunsNote = "ends", "runs"
 
-// Run is one run of the host.
-type Run struct {
-	_     struct{} `cbor:",toarray"`
-	Boot  seat.Boot
-	Began int64 // Unix time; zero for a run of a release that did not note it
-}
-
-// Runs lists the runs since the file was last found restored or damaged, the current one last. So as far as the host
-// can tell, the file holds all that they committed.
-func (s *Store) Runs() (runs []Run) {
-	if !s.Recall(runsNote, &runs) {
-		return nil
+// Position is a number that does not fall in this run, and is never zero. A disk that has Reached it has all of the
+// partition's records that can be read now.
+func (s *Store) Position(number uint16) uint64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.renumbered {
+		return seat.Whole
 	}
-	return runs
+	return max(s.partition(number).commit, 1)
 }
 
-// addRun notes a run's first use of the file, after the earlier runs that the file remembers.
-func (t *Tx) addRun(earlier []seat.Boot, boot seat.Boot) {
-	var runs []Run
-	stored := t.Note(runsNote)
-	if stored == nil {
-		for _, boot := range earlier {
-			runs = append(runs, Run{Boot: boot})
-		}
-	} else if len(earlier) == 0 || codec.Unmarshal(stored, &runs) != nil {
-		runs = nil
+// Reached is the last commit that the file has of a run, or zero if that is not known.
+func (s *Store) Reached(run seat.Boot) uint64 {
+	if run == s.config.Boot || s.Lineage().Has(run) {
+		return seat.Whole
 	}
-	runs = runs[max(0, len(runs)-maxBoots):]
-	t.setRuns(append(runs, Run{Boot: boot, Began: time.Now().Unix()}))
+	var ends map[seat.Boot]uint64
+	s.Recall(endsNote, &ends) // there is none at first
+	return ends[run]
 }
 
-func (t *Tx) setRuns(runs []Run) { t.SetNote(runsNote, codec.Marshal(runs)) }
+// noteEnd keeps the commit with which the last of the earlier runs has left the file. A file that has been mended has new
+// numbers, and may have lost its last commits.
+func (s *Store) noteEnd(t *Tx, earlier []seat.Boot, commit uint64) {
+	ends := map[seat.Boot]uint64{}
+	if len(earlier) > 0 && !s.rewritten {
+		_ = codec.Unmarshal(t.Note(endsNote), &ends) // there is none at first
+		ends[earlier[len(earlier)-1]] = commit
+	}
+	maps.DeleteFunc(ends, func(run seat.Boot, _ uint64) bool { return !slices.Contains(earlier, run) })
+	t.SetNote(endsNote, codec.Marshal(ends))
+	t.SetNote(obsoleteRunsNote, nil)
+}

@@ -4,33 +4,55 @@ import (
 	"bytes"
 	"os"
 	"testing"
+
+	"keyroute.example/keyroute/internal/index/lineage"
+	"keyroute.example/keyroute/internal/index/record"
 )
 
-// A file that is mended at a start may have lost a commit unnoticed, which its keeper cannot know.
-func TestRunsFromBeforeDamageAreLeftOut(t *testing.T) {
-	config := Config{Dir: t.TempDir()}
-	start := func(want int) *Store {
-		t.Helper()
-		config.Boot++
-		s := open(t, config)
-		if runs := s.Runs(); len(runs) != want || runs[want-1].Boot != config.Boot || runs[0].Began == 0 {
-			t.Fatalf("run %d has %+v", config.Boot, runs)
-		}
-		return s
+// A file that is mended at a start may have lost a commit unnoticed.
+func TestAFileShowsHowFarARunGotUnlessItWasPutBackOrMended(t *testing.T) {
+	for befalls, reaches := range map[string]bool{"nothing": true, "an image": false, "rot": false} {
+		t.Run(befalls, func(t *testing.T) {
+			config := Config{Dir: t.TempDir(), Boot: 1}
+			s := open(t, config)
+			must := func(err error) {
+				t.Helper()
+				if err != nil {
+					t.Fatal(err)
+				}
+			}
+			must(s.Remember("a note", "which will rot"))
+			image, err := os.ReadFile(s.path())
+			must(err)
+			before := s.Position(7)
+			must(s.Update(7, func(tx *Tx) error {
+				tx.Replace(record.Item{Key: record.Key{Bucket: record.Releases}, Stamp: record.Stamp{Counter: 1}})
+				return nil
+			}))
+			told := s.Position(7)
+			must(s.Remember("another note", "which changes no record"))
+			if told <= before || s.Position(7) != told {
+				t.Fatalf("the positions are %d, %d and %d", before, told, s.Position(7))
+			}
+			must(s.Close())
+			file, err := os.ReadFile(s.path())
+			must(err)
+			switch befalls {
+			case "an image":
+				file = image
+				must(lineage.Rewind(config.Dir))
+			case "rot":
+				file = bytes.ReplaceAll(file, []byte("will rot"), []byte("is rotte"))
+			}
+			must(os.WriteFile(s.path(), file, 0o600))
+			for range 4 {
+				config.Boot++
+				s = open(t, config)
+				if reached := s.Reached(1); reached >= told != reaches {
+					t.Errorf("run %d has reached %d of %d", config.Boot, reached, told)
+				}
+				must(s.Close())
+			}
+		})
 	}
-	start(1).Close()
-	s := start(2)
-	if err := s.Remember("a note", "which will rot"); err != nil {
-		t.Fatal(err)
-	}
-	s.Close()
-	file, err := os.ReadFile(s.path())
-	if err == nil {
-		err = os.WriteFile(s.path(), bytes.ReplaceAll(file, []byte("will rot"), []byte("is rotte")), 0o600)
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	start(1).Close()
-	start(2).Close()
 }

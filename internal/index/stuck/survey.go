@@ -27,7 +27,7 @@ const parallelCalls = 64
 type Case struct {
 	Partition uint16
 	Missing   []identity.Key // the seats that do not answer, cannot write, or have lost their disks
-	Rebooted  []identity.Key // those that would be a quorum on their keepers' word
+	Rebooted  []identity.Key // those that go on without the missing one, once the devices that write there are on
 	Current   bool           // a copy of the last known epoch is left. Silent laptops may have a later one.
 }
 

@@ -26,7 +26,7 @@ func (s *Scheduler) need(o outlook.Outlook, u urgency) need {
 	})
 	short := seats < len(o.Planned) && seats < seat.Founders
 	nightly := seats != len(o.Planned) && o.Planner.Night() && !o.Ample()
-	if short || nightly || leaves || o.Frozen() || o.Config.Parked() {
+	if short || nightly || leaves || o.Frozen() || o.Config.Parked() || o.Review && u < exposed {
 		return pressing
 	}
 	n := optional

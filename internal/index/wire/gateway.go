@@ -104,6 +104,10 @@ type Head struct {
 	Hot    bool         `cbor:"17,keyasint,omitzero"` // a crowd uses the partition, so gateways should spare its seats
 	// Waited says that the request was queued behind another, so its time is no round trip.
 	Waited bool `cbor:"16,keyasint,omitzero"`
+	// Commit is how far the seat's disk had got with the partition. Only a device that may write is told. See package acks.
+	Commit uint64 `cbor:"200,keyasint,omitzero"`
+	// Unconfirmed says that the seat is unready because the bucket's writers have yet to confirm a leap.
+	Unconfirmed bool `cbor:"201,keyasint,omitzero"`
 	// Ungranted is set if that policy denies the request. Without it, the roster may be why the request is denied.
 	Ungranted *Ungranted `cbor:"9,keyasint,omitempty"`
 }

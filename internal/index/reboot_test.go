@@ -10,28 +10,8 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index/indextest"
-	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/knownbug"
 )
-
-// resume has the keeper of each laptop that asks for it give their word. It fails unless those are the ones wanted.
-func (s scene) resume(want ...*indextest.Host) {
-	s.t.Helper()
-	var asking []*indextest.Host
-	for _, h := range s.Hosts {
-		if h.Server != nil && h.Server.Halts().NeedsWord {
-			asking = append(asking, h)
-		}
-		if slices.Contains(asking, h) != slices.Contains(want, h) {
-			s.t.Fatalf("laptop %s: it asks for its keeper's word: %v", h.Key.Short(), slices.Contains(asking, h))
-		}
-	}
-	for _, h := range asking {
-		if !h.AskKeeper() {
-			s.t.Fatalf("laptop %s has not been given the word, or has refused it", h.Key.Short())
-		}
-	}
-}
 
 // reboots are the ways in which one or both of two laptops reboot. Each returns those that did.
 var reboots = map[string]func(pair []*indextest.Host) []*indextest.Host{
@@ -53,7 +33,7 @@ var reboots = map[string]func(pair []*indextest.Host) []*indextest.Host{
 	},
 }
 
-func TestTwoSeatsOfThreeGoOnAfterRebootsOnTheirKeepersWord(t *testing.T) {
+func TestTwoSeatsOfThreeGoOnAfterRebootsOnceTheDevicesConfirm(t *testing.T) {
 	for name, reboot := range reboots {
 		for _, homes := range []int{3, 7} {
 			t.Run(fmt.Sprint(name, ", ", homes, " homes"), func(t *testing.T) {
@@ -61,11 +41,13 @@ func TestTwoSeatsOfThreeGoOnAfterRebootsOnTheirKeepersWord(t *testing.T) {
 					seats := s.downToThree()
 					seats[0].Kill()
 					s.drop(nil)
+					s.Net.Pause(s.gw.Key)
 					rebooted := reboot(seats[1:])
 					start(slices.Concat(rebooted, s.except(seats...))...)
 					time.Sleep(time.Minute)
-					s.refuses(s.gw, "a")
-					s.resume(rebooted...)
+					s.refuses(s.Gateway("owner"), "a")
+					s.Net.Resume(s.gw.Key)
+					time.Sleep(10 * time.Second)
 					s.within(10*time.Second, "the first read", func() { s.expect(s.gw, "a", "new") })
 					s.put("b", "1")
 				})
@@ -74,14 +56,13 @@ func TestTwoSeatsOfThreeGoOnAfterRebootsOnTheirKeepersWord(t *testing.T) {
 	}
 }
 
-func TestLaptopsThatAreNeverRestoredNeedNoWord(t *testing.T) {
+func TestTwoLaptopsOfThreeMayBeShutDownEveryNight(t *testing.T) {
 	for name, reboot := range reboots {
 		t.Run(name, func(t *testing.T) {
 			play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
 				seats := s.downToThree()
 				seats[0].Kill()
 				s.drop(nil)
-				each(seats, func(h *indextest.Host) { h.NeverRestored = true })
 				for night := range 2 {
 					start(reboot(seats[1:])...)
 					time.Sleep(time.Minute)
@@ -94,9 +75,6 @@ func TestLaptopsThatAreNeverRestoredNeedNoWord(t *testing.T) {
 }
 
 func TestARebootWhileOneOfThreeIsAwayEndsUnaided(t *testing.T) {
-	if knownbug.Open(t, "one-home-stops-all", `a is "", too few of the homes`) {
-		return
-	}
 	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
 		s.put("a", "1")
 		s.Hosts[0].Sleep()
@@ -107,22 +85,33 @@ func TestARebootWhileOneOfThreeIsAwayEndsUnaided(t *testing.T) {
 	})
 }
 
-// The word was true. The image is taken after it, and put back once the laptop has acknowledged a write.
-func TestAWordIsInNoImageOfTheDisk(t *testing.T) {
+func TestARebootWhileOneOfThreeIsAwayNeedsNoDeviceThatIsOff(t *testing.T) {
+	if knownbug.Open(t, "one-home-stops-all", `a is "", too few of the homes`) {
+		return
+	}
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		s.Net.Remove(s.Gateway("owner").Key)
+		s.Hosts[0].Sleep()
+		s.Hosts[1].ShutDown()
+		s.Hosts[1].Start()
+		time.Sleep(time.Minute)
+		s.expect(s.gw, "a", "1")
+	})
+}
+
+// The image is taken after a leap, and put back once the laptop has acknowledged a write.
+func TestAnImageFromAfterALeapUndoesNoWrite(t *testing.T) {
 	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
 		s.put("a", "old")
 		h, fellow, third := s.Hosts[0], s.Hosts[1], s.Hosts[2]
 		each(s.Hosts[1:], (*indextest.Host).Sleep)
 		h.Start()
-		if !h.AskKeeper() {
-			s.t.Fatal("the word is refused")
-		}
 		time.Sleep(time.Minute)
 		image := h.Disk()
 		fellow.Wake()
 		time.Sleep(time.Minute)
 		s.put("a", "new")
-		s.gw.Forget() // or it would warn the seats
 		fellow.Sleep()
 		h.Restore(image)
 		h.Start()
@@ -135,76 +124,47 @@ func TestAWordIsInNoImageOfTheDisk(t *testing.T) {
 	})
 }
 
-// It has not been restored since it last ran, and yet it lacks a write.
-func TestTheKeeperIsAskedAboutEveryRunSinceTheSeats(t *testing.T) {
+// Its later runs make more commits than the one that it has forgotten.
+func TestADiskThatWasPutBackStaysShortAfterFurtherRuns(t *testing.T) {
 	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
 		seats, image := s.forgetful()
 		seats[1].Sleep()
 		seats[0].Restore(image)
-		for range 2 {
+		for range 8 {
 			time.Sleep(time.Minute)
 			seats[0].Start()
 		}
 		s.drop(nil)
-		seats[0].AskKeeper()
 		time.Sleep(time.Minute)
 		s.refuses(s.gw, "a")
 	})
 }
 
-func TestAMistakenWordIsRefusedIfTheLaptopCanTell(t *testing.T) {
+func TestALaptopThatCanTellThatItWasPutBackDoesNotGoOnWithOneOther(t *testing.T) {
 	for name, sign := range map[string]func(*indextest.Host){
 		"there was no reboot":          func(h *indextest.Host) { h.Resume() },
-		"the folder was written over":  func(h *indextest.Host) { h.TouchFiles(); h.Start() },
+		"the folder was written over":  func(h *indextest.Host) { remakeTidemark(h); h.Start() },
 		"it saw that a reboot earlier": func(h *indextest.Host) { h.Resume(); h.Start() },
 	} {
-		for _, promised := range []bool{false, true} {
-			t.Run(fmt.Sprint(name, ", in advance: ", promised), func(t *testing.T) {
-				if runtime.GOOS != "linux" {
-					t.Skip("only Linux shows all of these signs")
-				}
-				play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
-					seats, image := s.forgetful()
-					seats[1].Sleep()
-					seats[0].NeverRestored = promised
-					seats[0].Restore(image)
-					sign(seats[0])
-					s.drop(nil)
-					if _, err := seats[0].Server.Resume(); !errors.Is(err, local.ErrWentBack) {
-						s.t.Errorf("the word gets %v", err)
-					}
-					time.Sleep(time.Minute)
-					s.resume()
-					s.refuses(s.gw, "a")
-				})
+		t.Run(name, func(t *testing.T) {
+			if runtime.GOOS != "linux" {
+				t.Skip("only Linux shows all of these signs")
+			}
+			play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+				seats, image := s.forgetful()
+				seats[1].Sleep()
+				seats[0].Restore(image)
+				sign(seats[0])
+				s.drop(nil)
+				s.confirmAnything(s.gw)
+				time.Sleep(time.Minute)
+				s.refuses(s.gw, "a")
 			})
-		}
+		})
 	}
 }
 
-func TestAMistakenWordEndsOnceAnotherLaptopNamesAForgottenRun(t *testing.T) {
-	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
-		s.put("a", "1")
-		h := s.Hosts[0]
-		h.Kill()
-		image := h.Disk()
-		h.Start()
-		time.Sleep(time.Minute)
-		each(s.Hosts[1:], (*indextest.Host).Sleep)
-		h.Restore(image)
-		h.Start()
-		if word, err := h.Server.Resume(); err != nil || word.Seats != 1 {
-			s.t.Fatal("it can have seen no sign yet:", word, err)
-		}
-		s.Hosts[1].Wake()
-		time.Sleep(time.Minute)
-		if _, err := h.Server.Resume(); !errors.Is(err, local.ErrWentBack) || len(h.Server.Lineage()) > 0 {
-			s.t.Fatalf("it is the heir of %v, and another word gets %v", h.Server.Lineage(), err)
-		}
-	})
-}
-
-func TestAWordServesBesideAFellowWhoseDiskHasRecovered(t *testing.T) {
+func TestARebootedSeatGoesOnBesideAFellowWhoseDiskHasRecovered(t *testing.T) {
 	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
 		h, gone, sick := s.Hosts[0], s.Hosts[1], s.Hosts[2]
 		s.put("a", "1")
@@ -219,7 +179,6 @@ func TestAWordServesBesideAFellowWhoseDiskHasRecovered(t *testing.T) {
 		sick.Server.SetSick(false)
 		h.Start()
 		time.Sleep(time.Minute)
-		s.resume(h)
 		s.expect(s.gw, "a", "2")
 	})
 }
@@ -271,7 +230,7 @@ func TestARestartOutlastsTheLossOfTheFellowThatWasAwake(t *testing.T) {
 func TestEmptyPartitionsOutlastManyQuickRestarts(t *testing.T) {
 	for name, stop := range map[string]func(*indextest.Host){
 		"crashes": (*indextest.Host).Crash, "stops": (*indextest.Host).Stop,
-		"shutdowns": func(h *indextest.Host) { h.ShutDown(); h.NeverRestored = true },
+		"shutdowns": (*indextest.Host).ShutDown,
 	} {
 		for _, then := range []string{"", ", then crashes"} {
 			t.Run(name+then, func(t *testing.T) {
@@ -287,6 +246,9 @@ func TestEmptyPartitionsOutlastManyQuickRestarts(t *testing.T) {
 						each(s.Hosts[:2], (*indextest.Host).Resume)
 						time.Sleep(6 * time.Second)
 					}
+					if name == "shutdowns" { // a laptop gives the third some seconds to start
+						time.Sleep(10 * time.Second)
+					}
 					s.put("a", "1")
 				})
 			})
@@ -296,8 +258,8 @@ func TestEmptyPartitionsOutlastManyQuickRestarts(t *testing.T) {
 
 func TestTwoSeatsOfThreeGoOnAfterOneOpensItsFileLate(t *testing.T) {
 	for name, stop := range map[string]func(*indextest.Host){
-		"by the note":          (*indextest.Host).Crash,
-		"by a word in advance": func(h *indextest.Host) { h.ShutDown(); h.NeverRestored = true },
+		"by the note": (*indextest.Host).Crash,
+		"by a leap":   (*indextest.Host).ShutDown,
 	} {
 		t.Run(name, func(t *testing.T) {
 			play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
@@ -323,10 +285,7 @@ func TestTwoSeatsOfThreeGoOnAfterOneOpensItsFileLate(t *testing.T) {
 	}
 }
 
-func TestAMistakenWordThatNoNodeCanTellUndoesNoWrite(t *testing.T) {
-	if knownbug.Open(t, "wrong-word", `a is "old"`) {
-		return
-	}
+func TestAnOldDiskThatNoNodeCanTellUndoesNoWrite(t *testing.T) {
 	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
 		seats, image := s.forgetful()
 		seats[1].Sleep()
@@ -334,9 +293,6 @@ func TestAMistakenWordThatNoNodeCanTellUndoesNoWrite(t *testing.T) {
 		s.Net.Remove(s.gw.Key)
 		seats[0].Start()
 		s.drop(nil)
-		time.Sleep(time.Minute)
-		_, _ = seats[0].Server.Resume() // a fix may refuse the word
-		time.Sleep(time.Minute)
-		s.refuses(s.Gateway("owner"), "a")
+		s.waitsFor(seats[1])
 	})
 }
