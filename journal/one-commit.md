@@ -35,6 +35,9 @@ Moving the rescue's writes onto the path showed one more fault, by reading. Such
 
 Blind writes carry their ID too. So an SDK's repeat of a plain PUT no longer replaces what has been written since, which Amazon S3 does not promise.
 
+A model tester then broke the first version in two ways. An attempt that a relay had held up took effect after its repeat had got 412, so a gateway now drops an attempt once it has seen a later one.
+And repeats of a bucket's creation, deletion and versioning were made again, over later changes. Those now have IDs in the policy's trail, and a new upload's id follows from its request's name.
+
 **The 409 with no rival.** An unmarked conditional write keeps a note until its answer has been sent. A client could read that answer, close its connection and send the same request before the note was dropped, and so take it over.
 A like request now waits up to a second for the first to end. Dropping the note first would let a crash lose both the note and the answer. The cause was found by reading, and `TestALikeRequestIsARepeatOnlyIfTheFirstEndsUnanswered` plays that order.
 

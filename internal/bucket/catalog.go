@@ -16,6 +16,7 @@ import (
 	"strings"
 	"time"
 
+	"keyroute.example/keyroute/internal/bucket/attempt"
 	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/roster"
@@ -185,13 +186,20 @@ func (set *Set) CreateBucketWith(ctx context.Context, name string, versioning Ve
 	if err != nil {
 		return err
 	}
+	id, err := b.policyWrite(fmt.Sprint(versioning))
+	if err != nil {
+		return err
+	}
+	if made, err := b.recallPolicy(ctx, id); made || err != nil {
+		return err
+	}
 	for err = errNewLife; errors.Is(err, errNewLife); {
-		err = b.create(ctx, versioning)
+		err = b.create(ctx, id, versioning)
 	}
 	return err
 }
 
-func (b *Bucket) create(ctx context.Context, versioning Versioning) error {
+func (b *Bucket) create(ctx context.Context, id *attempt.Write, versioning Versioning) error {
 	seen, _, err := b.fetchPolicy(ctx)
 	if err != nil {
 		return err
@@ -207,7 +215,7 @@ func (b *Bucket) create(ctx context.Context, versioning Versioning) error {
 	if err := b.set.Catalog().Store(ctx, entry, format.Content{}); err != nil {
 		return err
 	}
-	_, err = b.changePolicy(ctx, func(p *policy) error {
+	_, err = b.changePolicyOnce(ctx, id, func(p *policy) error {
 		switch {
 		case p.floor != seen.floor:
 			return errNewLife

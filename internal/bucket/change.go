@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"slices"
 
+	"keyroute.example/keyroute/internal/bucket/attempt"
 	"keyroute.example/keyroute/internal/index"
 )
 
@@ -25,7 +26,35 @@ var (
 //
 // Even an edit that changes nothing is written, as an earlier change that failed could otherwise still appear.
 func (b *Bucket) changePolicy(ctx context.Context, edit func(*policy) error) (*policy, error) {
-	return b.changePolicyFrom(ctx, b.mendedUnasked, edit)
+	return b.changePolicyOnce(ctx, nil, edit)
+}
+
+// changePolicyOnce is changePolicy for an edit that a client may repeat. If an earlier attempt has made it, the present
+// policy is returned.
+func (b *Bucket) changePolicyOnce(ctx context.Context, id *attempt.Write, edit func(*policy) error) (*policy, error) {
+	return b.changePolicyFrom(ctx, id, b.mendedUnasked, edit)
+}
+
+// policyWrite is the ID of the caller's change of a policy. It is nil unless the client has named its request.
+func (b *Bucket) policyWrite(description string) (*attempt.Write, error) {
+	request := b.set.Caller.Attempt
+	if !request.IsNamed() {
+		return nil, nil
+	}
+	id, err := request.Write(description)
+	return id, Explain(err)
+}
+
+// recallPolicy reports whether an earlier attempt has made a change of the policy.
+func (b *Bucket) recallPolicy(ctx context.Context, id *attempt.Write) (made bool, _ error) {
+	if !id.WasSent() {
+		return false, nil
+	}
+	_, err := b.updatePolicy(ctx, id, func(*policy) (*policy, error) { return nil, errUnchanged })
+	if errors.Is(err, errUnchanged) {
+		return false, nil
+	}
+	return err == nil, err
 }
 
 // mendedUnasked mends a spoilt policy if there is nothing to ask its owner: it has no grants to check, and it is of no
@@ -39,18 +68,18 @@ func (b *Bucket) mendedUnasked(p *policy) *policy {
 
 // changePolicyFrom is changePolicy for an edit of what start makes of the current policy.
 func (b *Bucket) changePolicyFrom(
-	ctx context.Context, start func(*policy) *policy, edit func(*policy) error,
+	ctx context.Context, id *attempt.Write, start func(*policy) *policy, edit func(*policy) error,
 ) (p *policy, err error) {
 	if b.ownKeys == nil {
 		return nil, errNotOwner
 	}
 	b, conclude := b.Begin()
 	defer conclude(&err)
-	p, err = b.editPolicy(ctx, start, edit)
+	p, err = b.editPolicy(ctx, id, start, edit)
 	// A key that a final policy lists as due can seal new records.
 	for err == nil && p.exists && p.closing == nil && p.due != nil {
 		listed := p
-		p, err = b.editPolicy(ctx, start, func(next *policy) error {
+		p, err = b.editPolicy(ctx, nil, start, func(next *policy) error {
 			if !next.exists {
 				listed = next
 				return errUnchanged
@@ -68,9 +97,9 @@ func (b *Bucket) changePolicyFrom(
 }
 
 func (b *Bucket) editPolicy(
-	ctx context.Context, start func(*policy) *policy, edit func(*policy) error,
+	ctx context.Context, id *attempt.Write, start func(*policy) *policy, edit func(*policy) error,
 ) (*policy, error) {
-	return b.updatePolicy(ctx, func(current *policy) (*policy, error) {
+	return b.updatePolicy(ctx, id, func(current *policy) (*policy, error) {
 		if err := b.set.stillAwaited(ctx); err != nil {
 			return nil, err
 		}
@@ -83,7 +112,9 @@ func (b *Bucket) editPolicy(
 }
 
 // updatePolicy replaces the policy by the one that successor makes of it, and returns that.
-func (b *Bucket) updatePolicy(ctx context.Context, successor func(current *policy) (*policy, error)) (*policy, error) {
+func (b *Bucket) updatePolicy(
+	ctx context.Context, id *attempt.Write, successor func(current *policy) (*policy, error),
+) (*policy, error) {
 	made := map[index.Stamp]*policy{}
 	plan := func(reserved index.Reservation) (*policy, error) {
 		if reserved.Repeats {
@@ -119,9 +150,13 @@ func (b *Bucket) updatePolicy(ctx context.Context, successor func(current *polic
 		record, err := b.encodePolicy(p)
 		return record, reserved.Generation, Explain(err)
 	}
-	result, err := b.Commit(ctx, Write{Hash: index.PolicyName, policy: next})
+	result, err := b.Commit(ctx, Write{Hash: index.PolicyName, ID: id, policy: next})
 	if err != nil {
 		return nil, err
+	}
+	if result.Repeated { // the fetch passes the fence, which the earlier attempt may not have
+		p, _, err := b.fetchPolicy(ctx)
+		return p, err
 	}
 	p := made[result.Stamp]
 	if err := b.passFence(ctx, p, result.Stamp.Epoch()); err != nil {

@@ -31,6 +31,7 @@ type Write struct {
 	Exclusive bool
 
 	// Blind says that the write replaces whatever is there. Edit must not look at the current record, which may be nil.
+	// Expect is then asked only in a repeat.
 	Blind bool
 	// Slot is the first round of a blind write, if that was taken ahead.
 	Slot *Slot
@@ -179,6 +180,7 @@ func (c *commit) putBlindly(ctx context.Context) (_ Result, err error) {
 	}
 	// Readers may have seen the first record, so the second has the same content. The edit can still refuse the new policy.
 	edit := c.Edit
+	c.Expect = nil
 	c.Edit = func(later *Slot, current *Record) (format.Content, uint64, error) {
 		_, _, err := edit(later, current)
 		return d.content, d.generation, err
@@ -214,7 +216,11 @@ func (c *commit) swap(ctx context.Context, edit index.Edit) (Result, error) {
 // next makes a swap's record for a slot that lacks its policy.
 func (c *commit) next(ctx context.Context, s *Slot) (_ index.Record, generation uint64, err error) {
 	if c.policy != nil {
-		return c.policy(s.Reservation)
+		record, generation, err := c.policy(s.Reservation)
+		if err == nil {
+			c.ID.MayFollow(s.Current.Record.Entry.Stamp)
+		}
+		return record, generation, err
 	}
 	if s.policy, err = c.in.sealingPolicy(ctx, s.Policy); err != nil {
 		return index.Record{}, 0, err

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 
+	"keyroute.example/keyroute/internal/bucket/attempt"
 	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/seal"
@@ -43,8 +44,15 @@ func (set *Set) DeleteBucket(ctx context.Context, name string) error {
 	if b.ownKeys == nil {
 		return set.forget(ctx, name)
 	}
+	id, err := b.policyWrite("delete")
+	if err != nil {
+		return err
+	}
+	if made, err := b.recallPolicy(ctx, id); made || err != nil {
+		return err
+	}
 	for range deleteAttempts {
-		ended, err := b.destroy(ctx)
+		ended, err := b.destroy(ctx, id)
 		switch seen, full := errors.AsType[objectSeen](err); {
 		case full:
 			if f, err := b.Read(ctx, string(seen)); err != nil || f.Live {
@@ -64,7 +72,7 @@ func (set *Set) DeleteBucket(ctx context.Context, name string) error {
 }
 
 // destroy makes one attempt, and returns the floor of the life that it has ended. Package index describes the steps.
-func (b *Bucket) destroy(ctx context.Context) (ended uint64, err error) {
+func (b *Bucket) destroy(ctx context.Context, id *attempt.Write) (ended uint64, err error) {
 	deleting, conclude := b.Begin()
 	defer conclude(&err)
 	b = b.Aside() // only the decision deletes the bucket
@@ -73,7 +81,7 @@ func (b *Bucket) destroy(ctx context.Context) (ended uint64, err error) {
 		return 0, err
 	}
 	if !p.exists {
-		return 0, cmp.Or(b.bury(ctx, p), ErrNoBucket)
+		return 0, cmp.Or(b.bury(ctx, nil, p), ErrNoBucket)
 	}
 	search := &search{in: b, seen: index.Cursor{Dir: b.set.Scratch}, unfinished: map[string]index.Stamp{}}
 	if err := search.prepare(ctx, p); err != nil {
@@ -109,7 +117,7 @@ func (b *Bucket) destroy(ctx context.Context) (ended uint64, err error) {
 	}
 	gone := *p
 	gone.end()
-	return p.floor, b.bury(ctx, &gone)
+	return p.floor, b.bury(ctx, id, &gone)
 }
 
 // end works into a closing policy the outcome that its bucket is deleted. Every device must arrive at the
@@ -134,11 +142,12 @@ func (p *policy) begin() {
 }
 
 // bury writes down the deletion of a bucket whose policy is still closing, so that seats refuse its guests.
-func (b *Bucket) bury(ctx context.Context, p *policy) error {
+// A repeat of the deletion finds it by the ID.
+func (b *Bucket) bury(ctx context.Context, id *attempt.Write, p *policy) error {
 	if p.closing == nil {
 		return nil
 	}
-	_, err := b.updatePolicy(ctx, func(current *policy) (*policy, error) {
+	_, err := b.updatePolicy(ctx, id, func(current *policy) (*policy, error) {
 		if current.closing == nil || current.closing.ID != p.closing.ID {
 			return nil, errUnchanged // another device has buried it, or made it again
 		}

@@ -328,7 +328,7 @@ func (set *Set) Confirm(ctx context.Context, seen Sharing) error {
 		}
 		return current
 	}
-	_, err = b.changePolicyFrom(ctx, start, func(p *policy) error {
+	_, err = b.changePolicyFrom(ctx, nil, start, func(p *policy) error {
 		p.confirmed = true
 		if !slices.Equal(p.grants, seen.Grants) {
 			return ErrChangedMeanwhile

@@ -70,7 +70,13 @@ const versioningPatience = 45 * time.Second
 func (b *Bucket) ChangeVersioning(ctx context.Context, edit func(*Versioning)) error {
 	lasting, cancel := context.WithTimeout(context.WithoutCancel(ctx), versioningPatience)
 	defer cancel()
-	_, err := b.changePolicy(lasting, func(p *policy) error {
+	var asked Versioning
+	edit(&asked)
+	id, err := b.policyWrite(fmt.Sprint(asked))
+	if err != nil {
+		return err
+	}
+	_, err = b.changePolicyOnce(lasting, id, func(p *policy) error {
 		if err := ctx.Err(); err != nil {
 			return Explain(err)
 		}

@@ -174,8 +174,11 @@ func (upload *found) testEarly(ctx context.Context, name string) (*bucket.Record
 // abort fails with ErrNoUpload if the upload has ended, or ends in another way.
 func (b *objects) abort(ctx context.Context, name string) error {
 	upload, err := b.read(ctx, name)
-	if err != nil || !upload.Live {
-		return cmp.Or(err, ErrNoUpload)
+	if err != nil {
+		return err
+	}
+	if !upload.Live {
+		return upload.abortedEarlier(ctx)
 	}
 	chosen, err := upload.agree(ctx, format.Ending{})
 	if err != nil {
@@ -194,6 +197,18 @@ func (b *objects) abort(ctx context.Context, name string) error {
 		return ErrNoUpload
 	}
 	return err
+}
+
+// abortedEarlier is abort for an upload that is not live. A repeat succeeds if an Abort is what has ended it.
+func (upload *found) abortedEarlier(ctx context.Context) error {
+	if !upload.in.g.Caller.Attempt.MayHaveEffect() || upload.Stamp().IsZero() {
+		return ErrNoUpload
+	}
+	chosen, err := upload.in.readEnding(ctx, upload.Lookup.Record.Entry.Name.Ending())
+	if err != nil || chosen != nil && *chosen == (format.Ending{}) {
+		return err
+	}
+	return ErrNoUpload
 }
 
 // stillOpen returns the record of an upload that may take a part, which it may not once it has an ending.

@@ -15,6 +15,7 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/bucket/format"
+	"keyroute.example/keyroute/internal/index"
 )
 
 // A multipart upload and its parts are records in the bucket, so any gateway can carry it on and its
@@ -68,10 +69,29 @@ func (g *Gateway) CreateUpload(ctx context.Context, bucketName, key string, attr
 	if err := b.checkAsked(ctx, attributes); err != nil {
 		return "", err
 	}
+	write, err := b.writeID(fmt.Sprintf("upload %q %q", key, attributes))
+	if err != nil {
+		return "", err
+	}
 	raw := block.NewAffinity()
+	if write != nil { // so that each attempt begins the same upload
+		hash, err := b.Hash(ctx, "upload "+write.Name)
+		if err != nil {
+			return "", err
+		}
+		raw = block.UploadID(hash)
+	}
 	id := hex.EncodeToString(raw[:])
 	b.HasUploads.Store(true)
-	return id, b.Store(ctx, uploadName(id, key), format.Content{Detail: format.Detail{Attributes: attributes}})
+	begin := func(s *bucket.Slot, _ *bucket.Record) (format.Content, uint64, error) {
+		return s.Dated(format.Content{Detail: format.Detail{Attributes: attributes}}), s.Generation, nil
+	}
+	// Seats keep no history of an upload's record. But only an earlier attempt can have used the name.
+	w := bucket.Write{Name: uploadName(id, key), ID: write, Blind: true, Expect: bucket.Still(index.Stamp{}, false), Edit: begin}
+	if _, err = b.Commit(ctx, w); err != nil && !errors.Is(err, ErrChanged) {
+		return "", err
+	}
+	return id, nil
 }
 
 // PutPart stores or replaces one part.

@@ -10,6 +10,8 @@ import (
 var errHalfClosed = refusal.Overdue.Because("the client closed its side of the connection, and may have given up: " +
 	"keep it open until the answer")
 
+var errOutdated = refusal.Overdue.Because("a later attempt at this request has come, so this one is dropped")
+
 // reportedError is a failure that the body of a 200 answer has already told the client about.
 type reportedError struct{ error }
 

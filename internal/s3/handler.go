@@ -215,6 +215,9 @@ func (r *request) confirm(ctx context.Context) error {
 	if err := r.x.Confirm(ctx); err != nil {
 		return err
 	}
+	if r.attempt.IsOutdated() { // the later one may have been refused, with the word that no attempt will take effect
+		return errOutdated
+	}
 	return r.keyHolds()
 }
 

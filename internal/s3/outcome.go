@@ -37,7 +37,7 @@ func (r *request) failureOf(ctx context.Context, err error) *refusal.Error {
 
 // mayBeRefusedForItself reports whether an earlier attempt may have taken effect, although this one has failed.
 func (r *request) mayBeRefusedForItself(err error) bool {
-	// These say that things are as the request wants them, which is true whoever has made them so.
+	// The store has looked for an earlier attempt. If others have finished its work, these say that things are as it wants them.
 	alreadySo := r.op == "CreateBucket" && errors.Is(err, object.ErrBucketExists) ||
 		r.op == "DeleteBucket" && errors.Is(err, object.ErrNoBucket) ||
 		r.op == "AbortMultipartUpload" && errors.Is(err, object.ErrNoUpload)

@@ -319,3 +319,71 @@ func TestAnObjectCanBeCopiedOntoItselfForARedirectOrForEncryption(t *testing.T) 
 	got := fmt.Sprint(a.expect(200, "HEAD", "/box/k", "").Header())
 	equal(t, got, strings.Contains(got, "[/new]") && strings.Contains(got, "[yes]"), true)
 }
+
+func TestAnAttemptThatArrivesAfterALaterOneWasRefusedHasNoEffect(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		o := newOffice(t, "owner", "plain")
+		o.key = "lock"
+		take := call{"PUT", "/IN/KEY", "mine", []string{"If-None-Match", "*"}}
+		o.owner.expect(200, "PUT", "/box/lock", "held")
+		equal(t, "the second attempt", o.send(o.desk, take, 2).Code, 412)
+		o.owner.expect(204, "DELETE", "/box/lock", "")
+		equal(t, "the first", o.send(o.desk, take, 1).Code, 503)
+		o.owner.expect(404, "GET", "/box/lock", "")
+	})
+}
+
+func TestARepeatUndoesNoLaterChangeOfABucketOrAnUpload(t *testing.T) {
+	versioning := func(status string) string {
+		return "<VersioningConfiguration><Status>" + status + "</Status></VersioningConfiguration>"
+	}
+	for kind, play := range map[string]func(o *office, twice func(call, func()) *httptest.ResponseRecorder){
+		"versioning": func(o *office, twice func(call, func()) *httptest.ResponseRecorder) {
+			twice(call{method: "PUT", target: "/box?versioning", body: versioning("Suspended")}, func() {
+				o.owner.expect(200, "PUT", "/box?versioning", versioning("Enabled"))
+			})
+			equal(o.t, "status", field(o.owner.expect(200, "GET", "/box?versioning", ""), "Status"), "Enabled")
+		},
+		"a setting": func(o *office, twice func(call, func()) *httptest.ResponseRecorder) {
+			twice(call{method: "PUT", target: "/box?tagging", body: tagging("first")}, func() {
+				o.owner.do("PUT", "/box?tagging", tagging("later"))
+			})
+			equal(o.t, "tag", field(o.owner.expect(200, "GET", "/box?tagging", ""), "Value"), "later")
+		},
+		"deletion": func(o *office, twice func(call, func()) *httptest.ResponseRecorder) {
+			twice(call{method: "DELETE", target: "/box"}, func() { o.owner.expect(200, "PUT", "/box", "") })
+			o.owner.expect(200, "HEAD", "/box", "")
+		},
+		"creation": func(o *office, twice func(call, func()) *httptest.ResponseRecorder) {
+			o.owner.expect(204, "DELETE", "/box", "")
+			twice(call{method: "PUT", target: "/box"}, func() { o.owner.expect(204, "DELETE", "/box", "") })
+			o.owner.expect(404, "HEAD", "/box", "")
+		},
+		"a new upload": func(o *office, twice func(call, func()) *httptest.ResponseRecorder) {
+			id := field(twice(call{method: "POST", target: "/box/k?uploads"}, func() {}), "UploadId")
+			o.owner.expect(204, "DELETE", "/box/k?uploadId="+id, "")
+			equal(o.t, "a repeat after its end", o.send(o.desk, call{method: "POST", target: "/box/k?uploads"}, 4).Code, 200)
+			equal(o.t, "uploads left", field(o.owner.expect(200, "GET", "/box?uploads", ""), "UploadId"), "")
+		},
+		"an abort": func(o *office, twice func(call, func()) *httptest.ResponseRecorder) {
+			url, _ := o.desk.startUpload("/box/k", "part")
+			twice(call{method: "DELETE", target: url}, func() {})
+		},
+	} {
+		t.Run(kind, func(t *testing.T) {
+			synctest.Test(t, func(t *testing.T) {
+				o := newOffice(t, "owner", "plain")
+				o.key = "k"
+				play(o, func(request call, meanwhile func()) *httptest.ResponseRecorder {
+					first := o.send(o.desk, request, 1)
+					equal(t, told(first), first.Code < http.StatusMultipleChoices, true)
+					meanwhile()
+					for i, to := range []*desk{o.desk, o.spare} {
+						equal(t, "the repeat", told(o.send(to, request, 2+i)), told(first))
+					}
+					return first
+				})
+			})
+		})
+	}
+}

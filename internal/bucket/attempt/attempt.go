@@ -45,6 +45,7 @@ type invocation struct {
 type Attempt struct {
 	log        *Log
 	name       string
+	number     int           // zero if its client gives none
 	repeats    bool          // it has taken over the note of a write that may have been sent
 	ended      chan struct{} // nil if its client has named it
 	invocation *invocation   // nil if its client has not named it
@@ -68,7 +69,7 @@ func (l *Log) Named(name string, number int) *Attempt {
 	}
 	known.seen = max(known.seen, number)
 	known.open++
-	return &Attempt{log: l, name: name, invocation: known}
+	return &Attempt{log: l, name: name, number: number, invocation: known}
 }
 
 // Unnamed begins a request that only its description tells from others. End must follow.
@@ -122,6 +123,17 @@ func (a *Attempt) MayRepeat() bool {
 	a.log.mu.Lock()
 	defer a.log.mu.Unlock()
 	return a.repeats || slices.ContainsFunc(a.log.unanswered.notes, (*note).isAbandoned)
+}
+
+// IsOutdated reports whether a later attempt has come. Its client has then given this one up, whatever a relay has done
+// with its connection.
+func (a *Attempt) IsOutdated() bool {
+	if !a.IsNamed() {
+		return false
+	}
+	a.log.mu.Lock()
+	defer a.log.mu.Unlock()
+	return 0 < a.number && a.number < a.invocation.seen
 }
 
 // IsNamed reports whether the client has named the request. If not, what seems a retry may be a new request.
