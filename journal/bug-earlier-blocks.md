@@ -16,6 +16,6 @@
 **Cost.** A copy of such a block takes two or three small calls, and more if only one home shows it. A last copy waits while another holder sleeps.
 Where honest hosts already have three different versions, `retire` now waits however many homes there are.
 
-**What is left.** Besides the tie: while all true copies sleep on laptops that no longer hold the volume, a false one is taken.
+**What is left.** Besides the tie: while all true copies sleep on laptops that no longer hold the volume, a false one is taken. Spare copies are not checked so, until they become required ones. A false one fails a read, by its ETag.
 
 **Tests.** `TestAnAlteredLaptopPlantsNoFalseBytesUnderAnEarlierBlocksName`. `TestAForkedBlockOfAnEarlierReleaseHoldsUpNoRetirement` is the expected failure.

@@ -14,10 +14,10 @@ After `repair_wait`, the time that a dead laptop gets, it stops counting.
 | A new laptop takes days to fill | The wait begins again whenever the number has halved. |
 | Blocks follow a habit over weeks | They are not owed while the displaced holder has them, or is silent. |
 | It has collected garbage first | The index is asked. Nothing is sent to the host, which was the fault of [an earlier attempt](repair-attempt.md). |
-| It has some of the volume | The stand-in would hand those on, and be told to fetch them again. So a comparison names such hosts, and nothing is handed on to them meanwhile. |
+| It has some of the volume | The stand-in would hand those on, and be told to fetch them again. So a comparison names such hosts, and nothing is handed on to them meanwhile. Without that, three blocks were sent some 8,000 times in a simulated day. |
 
 **Cost.** No request waits. A volume that differs costs a list, one block read at each end and at most a poll of the index, once in each `reconcile`, or four times in a wait while it has a debt. A wrong suspicion costs one needless copy of a volume.
 
 **What is left.** Copies are identical, so a host that fetches a block in order to answer passes. One that lacks a share of what it claims fails a challenge with just that chance.
 
-**Tests.** `TestAHostThatNeverStoresItsBlocksStopsCounting` has four kinds of liar. `TestAHostThatKeepsHalvingWhatItLacksGoesOnCounting`.
+**Tests.** `TestAHostThatNeverStoresItsBlocksStopsCounting` has four kinds of liar. `TestAHostThatKeepsHalvingWhatItLacksGoesOnCounting` and `TestAStandInFetchesNothingTwiceForAHostThatKeepsOnlySome`.

@@ -95,3 +95,24 @@ func TestAHostThatKeepsHalvingWhatItLacksGoesOnCounting(t *testing.T) {
 		}
 	})
 }
+
+func TestAStandInFetchesNothingTwiceForAHostThatKeepsOnlySome(t *testing.T) {
+	withCooperative(t, 4, func(c *cooperative) {
+		r := c.ranking(0, 3)
+		c.store(0, 3, r...)
+		blocks := c.store(0, 3, r[:2]...)
+		r[2].store.SetCapacity(1)
+		compareMethod.Handle(r[2].endpoint, func(_ context.Context, _ identity.Key, q compareRequest) (compareReply, error) {
+			return differing(q), nil
+		})
+		urgeMethod.Handle(r[2].endpoint, func(context.Context, identity.Key, urgeRequest) (urgeReply, error) {
+			return urgeReply{Done: true}, nil
+		})
+		c.await(24*time.Hour, "three homes", func() bool { return c.allIn(3, blocks) })
+		time.Sleep(time.Hour)
+		before := len(c.sent())
+		if time.Sleep(24 * time.Hour); len(c.sent()) > before || !c.allIn(3, blocks) {
+			c.Errorf("%d more copies have been sent", len(c.sent())-before)
+		}
+	})
+}
