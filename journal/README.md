@@ -227,6 +227,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [What a review of 0.5 suspected, and two nodes that may have died](leads-of-the-design-review.md)
 - [Tests that changed with the fixes, and a second reader's verdict](changed-tests.md)
 - [Tests that changed with 0.5, and a second reader's verdict](changed-tests-0.5.md)
+- [Tests that changed with the fixes of blocks in 0.7](changed-tests-0.7-blocks.md)
 - [A lab that does not flatter the store](lab-honest-store.md)
 - [A soak that can tell live data from garbage](soak-level-live-set.md)
 - [Packets between machines wait until they are due](lab-batches.md)
@@ -307,6 +308,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`deletes-fill-disks`](bug-deletes-fill-disks.md): Deletes of absent keys filled small disks
 - [`demos-share-a-port`](bug-demos-share-a-port.md): Two demos could choose one port
 - [`device-limit`](bug-device-limit.md): After 32 devices, revoked ones too, the phrase set up no more
+- [`digest-collision`](bug-digest-collision.md): A writer could make two sets of records share a digest
 - [`disk-above-chosen-folder`](bug-disk-above-chosen-folder.md): A folder that was made again without its disk passed for the chosen one
 - [`disk-ejected-during-backup`](bug-disk-ejected-during-backup.md): A backup with nothing of a chosen disk was called complete
 - [`doctor-hangs`](bug-doctor-hangs.md): `doctor` never ended if the node was frozen
@@ -316,6 +318,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`doctor-trusts-dead-lasting-address`](bug-doctor-trusts-dead-lasting-address.md): `doctor` called a lasting address good that led nowhere
 - [`doctor-wrong-disk`](bug-doctor-wrong-disk.md): `doctor` measured the wrong disk when `blocks/` was on another
 - [`dropped-folder-never-ends`](bug-dropped-folder-never-ends.md): A dropped folder was stored again and again
+- [`earlier-blocks`](bug-earlier-blocks.md): A thief could give hosts false bytes under the names of blocks of 0.4
 - [`earlier-look-hides-left-out`](bug-earlier-look-hides-left-out.md): An earlier `rescue lacking` hid what a restore left out
 - [`early-verdict`](bug-early-verdict.md): A laptop could be judged gone after 46 hours, not 48
 - [`edit-of-keys-undone`](bug-edit-of-keys-undone.md): A key that was removed by hand could go on working
@@ -389,6 +392,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`growth-refuses-a-write`](bug-growth-refuses-a-write.md): A write was refused while a cooperative with slow disks grew
 - [`guest-bucket`](bug-guest-bucket.md): A guest could not upload one file with rclone, and `rmdir` dropped a full shared bucket
 - [`guest-crash`](bug-guest-crash.md): A guest's upload record crashed the owner's node
+- [`guest-forges-own-upload`](bug-guest-forges-own-upload.md): A guest could change what they had uploaded
 - [`guest-lets-go`](bug-guest-lets-go.md): A guest's `let-go` freed blocks of another member's bucket
 - [`guest-lockout`](bug-guest-lockout.md): A guest's invisible records stopped all the owner's writes
 - [`guest-quota`](bug-guest-quota.md): `status` charged a guest's uploads to the owner, and hosts charged the guest
@@ -407,6 +411,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`hints-out-of-order`](bug-hints-out-of-order.md): A laptop that had woken could be taken to sleep on
 - [`hold-starves`](bug-hold-starves.md): Racing holds and tags of one locked version got 503
 - [`honest-burst-is-reset`](bug-honest-burst-is-reset.md): Signed uploads were reset in a burst
+- [`host-fakes-copy`](bug-host-fakes-copy.md): A laptop that never stored its blocks counted as a copy
 - [`host-retire-unchecked`](bug-host-retire-unchecked.md): `host --retire` retired the last laptop of a third home
 - [`hung-release`](bug-hung-release.md): A release that hung stopped the device for three minutes
 - [`idle-copy-dropped-uncompared`](bug-idle-copy-dropped-uncompared.md): An idle copy of the index was dropped after seven days, whatever it held
@@ -490,7 +495,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`mend-rename`](bug-mend-rename.md): A power cut between two renames discarded a mended index
 - [`mended-seat-stops-bucket`](bug-mended-seat-stops-bucket.md): One laptop's mended index stopped a bucket of three seats
 - [`mended-without-note`](bug-mended-without-note.md): A node that had mended its index file kept no restart note
-- [`mesh-unproved-address`](bug-mesh-unproved-address.md): A peer can turn its traffic on an address that it does not own
+- [`mesh-unproved-address`](bug-mesh-unproved-address.md): A peer could turn its traffic on an address that it did not own
 - [`metered-forwards`](bug-metered-forwards.md): A metered host carried other members' data over the trees
 - [`misled-gateway`](bug-misled-gateway.md): A gateway that had believed lying founders never found the true seats
 - [`mixed-generations`](bug-mixed-generations.md): Hosts with different `generation` settings kept partitions frozen
@@ -787,6 +792,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`sparse-night`](bug-sparse-night.md): A fast bedtime stops buckets for the night
 - [`split-paste`](bug-split-paste.md): A paste that pauses at an empty line loses its later codes
 - [`split-write`](bug-split-write.md): A change of seats held writes up for too long
+- [`spoilt-lending-and-parity`](bug-spoilt-lending-and-parity.md): One member could have lenders passed over, and one laptop can spoil parity
 - [`spoilt-name`](bug-spoilt-name.md): A thief spoilt an unused bucket name for good
 - [`spoilt-policy`](bug-spoilt-policy.md): One spoilt policy ended its bucket, and failed ListBuckets and `rekey`
 - [`spoilt-snapshot-vanishes-untold`](bug-spoilt-snapshot-vanishes-untold.md): A backup whose own file was overwritten vanished, and nobody was told
@@ -884,6 +890,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`upgrade-nothing-to-repair`](bug-upgrade-nothing-to-repair.md): `status` said "Nothing to repair" while everything was on removed laptops that were off
 - [`upgraded-unplugged`](bug-upgraded-unplugged.md): `retire` said "safe to unplug" if the disk was absent at the first start after an upgrade
 - [`uplink-setting`](bug-uplink-setting.md): `host --uplink 0.1` was accepted, and the node never started again
+- [`upnp-first-answer`](bug-upnp-first-answer.md): UPnP tried only a router's first answer, and went by the proxy
 - [`uptime-drifts`](bug-uptime-drifts.md): Each change of seats made locks end later
 - [`usage-omits-old-guest-objects`](bug-usage-omits-old-guest-objects.md): `usage` showed nobody what a guest had stored under 0.3
 - [`v2-link-reads-another-object`](bug-v2-link-reads-another-object.md): A version 2 link to one object opened any other
