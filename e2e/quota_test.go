@@ -76,9 +76,10 @@ func alteredLaptop(t *testing.T, plan provision.Plan, homes int) (push func(memb
 	}
 	return func(member int, upTo float64) float64 {
 		writer, before := v.people[member].secret(), stored
+		upload := block.NewUploadKey(writer.Key())
 		for ; float64(stored) < upTo*plannedCapacity; stored += len(data) {
-			ref := block.Ref{ID: block.ID{Upload: block.UploadID{}.For(writer.Key()), Seq: uint32(stored)}, Volume: volume}
-			if _, err := server.Push(t.Context(), victim, block.Sign(writer, ref, 1, data), pace.Live); errors.Is(err, block.ErrFull) {
+			ref := block.Ref{ID: block.ID{Upload: upload.ID, Seq: uint32(stored)}, Volume: volume}
+			if _, err := server.Push(t.Context(), victim, upload.Sign(writer, ref, 1, data), pace.Live); errors.Is(err, block.ErrFull) {
 				break
 			} else if err != nil {
 				t.Fatal(err)

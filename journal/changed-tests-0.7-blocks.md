@@ -11,3 +11,4 @@ Their writer lists them, for a second reader to check.
 | `TestAFormerGuestCannotChangeWhatTheyUploaded` | It has three sizes, ranges and a second reader. Its guest stays a guest, which no reader looks at. | Two more tests have the guest leave the hashes out. |
 | `TestAHostThatNeverStoresItsBlocksStopsCounting` | Three more liars, which also say that they have fetched when urged | |
 | `TestAPeerCannotTurnItsTrafficOnAnAddressThatItDoesNotOwn` | It allows 1 MiB in all, where it allowed three times one packet. It also names the address in another way, and proves its own in between. **Less strict.** | The old bound [failed two tests of honest NATs](bug-mesh-unproved-address.md). |
+| `TestAMembersLaptopCannotFillAnotherWithCopies`, `TestAMembersLaptopCannotTakeTheRoomForRepair` | They push blocks of today's format, and not of 0.4. | Only one laptop runs, so it now refuses those of 0.4 before any quota is reached. |
