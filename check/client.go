@@ -37,6 +37,9 @@ type Client struct {
 	repeats  int            // how often it may repeat a write
 	between  func()         // if set, a write loses its first answer, and this runs before its repeat
 
+	next   *Client // if set, its repeats go through this other gateway
+	heldUp bool    // its first attempt arrives after its second
+
 	by            []string // all whose rights its requests need, if those are recorded
 	original      *Client  // whose changes of access this client shares, if not its own
 	keyID, secret string   // if it has an access key of its own

@@ -42,9 +42,15 @@ func (c *Client) write(asked *Op, q request, parse func(o *Op, reply response, b
 	if c.repeats > 0 {
 		asked.Invocation = next()
 	}
+	if c.heldUp {
+		return c.writeOvertaken(asked, q, parse)
+	}
 	for o := *asked; ; {
 		first := o.Attempts == 1
 		sender := c
+		if !first {
+			sender = cmp.Or(c.next, c)
+		}
 		if c.repeats > 0 {
 			q.header = marked(q.header, &o)
 			if first && rand.IntN(c.oddsOfHangingUp()) == 0 {
@@ -72,6 +78,24 @@ func (c *Client) write(asked *Op, q request, parse func(o *Op, reply response, b
 		o = *asked
 		o.Attempts = attempt.Attempts + 1
 	}
+}
+
+// writeOvertaken has a relay hold the first attempt up. It arrives only after the second has had its answer, and after
+// whatever comes between.
+func (c *Client) writeOvertaken(asked *Op, q request, parse func(o *Op, reply response, body []byte)) *Op {
+	attempt := func(number int) *Op {
+		o := *asked
+		o.Attempts, o.Repeated = number, number == 1
+		q.header = marked(q.header, &o)
+		if reply, body := c.send(&o, q); o.ok() {
+			parse(&o, reply, body)
+		}
+		return c.done(&o)
+	}
+	answer := attempt(2)
+	c.between()
+	attempt(1)
+	return answer
 }
 
 // oddsOfHangingUp are longer if something is to happen between the attempts, as the first should then mostly be made.

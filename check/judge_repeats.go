@@ -32,7 +32,18 @@ func judgeRepeats(v *Verdict, ops []*Op) (steps []*Op) {
 func joinAttempts(v *Verdict, attempts []*Op) (steps []*Op) {
 	var open *Op // the attempts so far that may have taken effect, as one
 	var made *Op // the first that was acknowledged
-	for _, o := range attempts {
+	for i, o := range attempts {
+		overtaken := i > 0 && o.Attempts < attempts[i-1].Attempts
+		if overtaken && saysNoEffect(attempts[i-1]) { // that was the client's last answer, and it stands
+			v.count("first attempts that arrived after their repeat was refused", 1)
+			if o.ok() {
+				v.fail("P67 P82 no attempt at a refused write takes effect later", "", attempts[i-1], o)
+			}
+			continue
+		}
+		if overtaken && saysNoEffect(o) { // nobody hears of it
+			continue
+		}
 		if made != nil {
 			judgeRepeatOf(v, made, o)
 			if !onlyOnce(made) && !saysNoEffect(o) {

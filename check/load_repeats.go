@@ -175,7 +175,7 @@ func (s *subject) repeatAfter(g *Client, event func()) {
 		s.change(s.owner())
 	}
 	s.upsets = nil
-	s.change(g.sdk(func() {
+	sdk := g.sdk(func() {
 		for _, upset := range slices.Clone(s.upsets) {
 			if rand.IntN(3) > 0 {
 				upset()
@@ -188,7 +188,13 @@ func (s *subject) repeatAfter(g *Client, event func()) {
 		if rand.IntN(2) == 0 {
 			s.look()
 		}
-	}))
+	})
+	if x := rand.IntN(8); x == 0 {
+		sdk.heldUp = true
+	} else if x < 3 && g.Member == "owner" {
+		sdk.next = s.owner()
+	}
+	s.change(sdk)
 	s.look()
 }
 

@@ -93,6 +93,7 @@ func TestARepeatThatWritesAgainIsNamed(t *testing.T) {
 	lock, next := nullPut(2, 2), nullPut(3, 2)
 	release := provided(2, deleteNull)
 	again := attempt(2, release)
+	unmet := answered(412, "PreconditionFailed", again)
 	version := func(id string) Op { return Op{Kind: "V-PUT", Version: id, Write: 2, Content: 2} }
 	twice := Op{Kind: "V-LIST", Versions: []Listed{{"b", 2}, {"a", 2}}}
 	create := Op{Kind: "PUT", If: ifAbsent, Write: 2, Content: 2}
@@ -110,6 +111,14 @@ func TestARepeatThatWritesAgainIsNamed(t *testing.T) {
 			"",
 			inTurn(nullPut(4, 4), attempt(1, answered(412, "PreconditionFailed", release)), next, again, noneCurrent),
 		},
+		{
+			"a first attempt that comes last, and is refused",
+			"",
+			inTurn(nullPut(4, 4), unmet, next, attempt(1, answered(409, "", release)), current(3, 2)),
+		},
+		{"one that is made", "P67 P82", inTurn(nullPut(4, 4), unmet, next, attempt(1, release))},
+		{"one that fails and is made", "P6", inTurn(nullPut(4, 4), unmet, next, attempt(1, answered(503, "", release)), noneCurrent)},
+		{"one that is made a second time", "P69", inTurn(lock, again, next, attempt(1, release), noneCurrent)},
 		{"a plain write that is made again", "", inTurn(attempt(1, lock), nullPut(4, 4), attempt(2, lock), current(2, 2))},
 		{"a plain write that is not", "", inTurn(attempt(1, lock), nullPut(4, 4), attempt(2, lock), current(4, 4))},
 		{"another id", "P82 a repeat gets", inTurn(attempt(1, version("a")), attempt(2, version("b")))},
