@@ -20,6 +20,8 @@ type seat struct {
 	Seats           []string
 	Serving, Parked bool
 	Digest          string
+
+	host string
 }
 
 func (n *Node) seats() (seats []seat) {
@@ -54,6 +56,7 @@ func (c *Coop) discord() (trouble string) {
 	newest := map[int][]seat{}
 	for _, h := range c.hosts() {
 		for _, s := range h.seats() {
+			s.host = h.Name
 			s.Partition += s.Successor * successorStep
 			known := newest[s.Partition]
 			if len(known) == 0 || s.Epoch > known[0].Epoch {
@@ -82,17 +85,25 @@ func (c *Coop) discord() (trouble string) {
 				agreed[partition] = []float64{0}
 			}
 			trouble = fmt.Sprintf(
-				"partition %d, epoch %d: %d of %d seats serve, or their digests differ",
+				"partition %d, epoch %d: %d of %d seats serve, or their digests differ: %s",
 				partition,
 				seats[0].Epoch,
 				len(serving),
 				len(seats[0].Seats),
+				describeSeats(seats),
 			)
 		} else {
 			agreed[partition] = append(agreed[partition], c.now())
 		}
 	}
 	return trouble
+}
+
+func describeSeats(seats []seat) (text string) {
+	for _, s := range seats {
+		text += fmt.Sprintf("%s (serving %v, %d records, %.8s) ", s.host, s.Serving, s.Records, s.Digest)
+	}
+	return text
 }
 
 var agreed = map[int][]float64{} // when each partition's seats were seen to agree

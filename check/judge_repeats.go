@@ -46,17 +46,9 @@ func joinAttempts(v *Verdict, attempts []*Op) (steps []*Op) {
 		}
 		if made != nil {
 			judgeRepeatOf(v, made, o)
-			if !onlyOnce(made) && !saysNoEffect(o) {
-				again := *o
-				again.Optional = true
-				steps = append(steps, &again)
-			}
 			continue
 		}
 		whole := joined(open, o)
-		if open != nil && !onlyOnce(o) && !saysNoEffect(o) {
-			steps = append(steps, open)
-		}
 		open = nil
 		switch {
 		case o.ok():
@@ -88,15 +80,6 @@ func joined(earlier, o *Op) *Op {
 	return &whole
 }
 
-// onlyOnce says whether a repeat of this write must not write again. Any other may, as on Amazon S3.
-func onlyOnce(o *Op) bool {
-	if !addsVersion(o) {
-		return o.If != 0
-	}
-	versioned := !switched(o.Bucket) || o.ok() && o.Attempts == 1 && o.Version != nullVersion
-	return o.If != 0 || o.How == byComplete || versioned
-}
-
 // judgeRepeatOf checks the answer to a repeat of an attempt that was acknowledged.
 func judgeRepeatOf(v *Verdict, made, repeat *Op) {
 	v.count("repeats of acknowledged writes: "+strings.TrimSpace(made.Kind+" "+made.How), 1)
@@ -106,7 +89,7 @@ func judgeRepeatOf(v *Verdict, made, repeat *Op) {
 		v.fail("P82 a repeat is not refused once its write is made: "+repeat.Code, "", made, repeat)
 	case !repeat.ok():
 		v.count("repeats of acknowledged writes that could not tell", 1)
-	case onlyOnce(made) && (named && repeat.Version != made.Version || repeat.Content != made.Content):
+	case named && repeat.Version != made.Version || repeat.Content != made.Content:
 		v.fail("P82 a repeat gets the answer of the attempt that was made", "", made, repeat)
 	}
 }

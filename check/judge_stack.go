@@ -170,7 +170,7 @@ func (s stack) step(o *Op, locks bool) (next []any) {
 			next = []any{after}
 		}
 	}
-	if inDoubt(o) || o.Optional {
+	if inDoubt(o) {
 		next = append(next, s)
 	}
 	return next

@@ -81,7 +81,7 @@ func versionSteps(requests []*Op) (steps []porcupine.Operation) {
 		if inDoubt(o) && !o.conflicted() { // it may take effect late, but not after a later write
 			end = never
 			for _, later := range requests {
-				if (addsVersion(later) || later.Kind == "V-DELETE") && later.ok() && !later.Optional && later.Start > o.End {
+				if (addsVersion(later) || later.Kind == "V-DELETE") && later.ok() && later.Start > o.End {
 					end = min(end, later.End)
 				}
 			}

@@ -119,7 +119,7 @@ func TestARepeatThatWritesAgainIsNamed(t *testing.T) {
 		{"one that is made", "P67 P82", inTurn(nullPut(4, 4), unmet, next, attempt(1, release))},
 		{"one that fails and is made", "P6", inTurn(nullPut(4, 4), unmet, next, attempt(1, answered(503, "", release)), noneCurrent)},
 		{"one that is made a second time", "P69", inTurn(lock, again, next, attempt(1, release), noneCurrent)},
-		{"a plain write that is made again", "", inTurn(attempt(1, lock), nullPut(4, 4), attempt(2, lock), current(2, 2))},
+		{"a plain write that is made again", "P69", inTurn(attempt(1, lock), nullPut(4, 4), attempt(2, lock), current(2, 2))},
 		{"a plain write that is not", "", inTurn(attempt(1, lock), nullPut(4, 4), attempt(2, lock), current(4, 4))},
 		{"another id", "P82 a repeat gets", inTurn(attempt(1, version("a")), attempt(2, version("b")))},
 		{"a second version", "P69", inTurn(attempt(1, answered(503, "", version(""))), attempt(2, version("b")), twice)},

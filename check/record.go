@@ -33,7 +33,6 @@ type Op struct {
 	Invocation int64 `json:"invocation,omitempty"` // the mark that all attempts at one write share
 	Attempts   int   `json:"attempts,omitempty"`   // how many have been made, with this one
 	Repeated   bool  `json:"repeated,omitempty"`   // another follows, so the client never got this answer
-	Optional   bool  `json:"-"`                    // the judge's note that it may only report an earlier attempt
 
 	Size int `json:"size,omitempty"` // of the request's body
 

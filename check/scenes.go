@@ -94,6 +94,7 @@ var scenes = []scene{
 	{"crowds", Shape{homes: 5}, crowds},
 	{"habits", Shape{homes: 11, pairs: 1, generation: 4, settings: object{"timers": habitTimers}}, habits},
 	{"parity", Shape{homes: 21, settings: object{"timers": repairTimers, "cache_mb": 0}}, parity},
+	{"bare-majority", Shape{homes: 11, ownDisks: true, versions: true}, bareMajority},
 	{"images", Shape{homes: 5, ownDisks: true, generation: 4}, images},
 	{"undo", Shape{homes: 6, generation: 20, rightClocks: true}, undo},
 	{"successor", Shape{homes: 6, generation: 5}, successor},

@@ -7,7 +7,6 @@ package main
 import (
 	"fmt"
 	"math/rand/v2"
-	"os"
 )
 
 // bareMajority leaves the album with just a majority of its seats, which can read and cannot write. It then swaps the
@@ -29,12 +28,12 @@ func bareMajority(c *Coop) {
 		rand.Shuffle(len(others), func(i, j int) { others[i], others[j] = others[j], others[i] })
 		half := len(others) / 2
 		c.count(fmt.Sprintf("swaps among %d seats", len(others)+1), 1)
-		c.takeImage(forgetful)
+		forgetful.takeImage()
 		c.closeLids(others[:half]...)
 		sleep(pick(0.2, 1, 3, 8))
 		c.closeLids(others[half:][:half]...)
 		c.changeDisk()
-		c.cutPower([]*Node{forgetful}, func() { must(os.Rename(forgetful.disk+".old", forgetful.disk+".img")) })
+		c.cutPower([]*Node{forgetful}, forgetful.putImageBack)
 		c.fault("disk image", forgetful.Name)
 		c.start(forgetful)
 		c.thaw(others[:half]...)
