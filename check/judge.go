@@ -76,7 +76,7 @@ func judgeReply(v *Verdict, o *Op) {
 		o.Kind == "FIND-BUCKET" && !race && o.ok() && o.Content == 0:
 		v.fail("P24 an outage is never a 404", "the bucket exists", o)
 	case o.Upload != "" && (o.Code == "NoSuchUpload" || o.Code == "InvalidPart"): // judgeUploads has these
-	case o.How == byComplete && o.Attempts > 1 && o.Code == "NoSuchUpload": // it may have been aborted meanwhile
+	case o.How == byComplete && o.Invocation != 0 && o.Code == "NoSuchUpload": // it may have been aborted meanwhile
 	case o.Code == "NoSuchUpload" || o.Code == "InvalidPart" || o.Kind == "PART" && o.Code == "NoSuchKey":
 		v.fail("P14 a multipart upload can be carried on", "", o)
 	case o.Code == "RequestTimeout" && o.Slow: // the client did stall
