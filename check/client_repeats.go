@@ -92,9 +92,12 @@ func (c *Client) writeOvertaken(asked *Op, q request, parse func(o *Op, reply re
 		}
 		return c.done(&o)
 	}
+	run := c.outages.Load()
 	answer := attempt(2)
 	c.between()
-	attempt(1)
+	if run == c.outages.Load() { // its connection ends with the gateway's run
+		attempt(1)
+	}
 	return answer
 }
 
