@@ -95,6 +95,8 @@ var scenes = []scene{
 	{"habits", Shape{homes: 11, pairs: 1, generation: 4, settings: object{"timers": habitTimers}}, habits},
 	{"parity", Shape{homes: 21, settings: object{"timers": repairTimers, "cache_mb": 0}}, parity},
 	{"bare-majority", Shape{homes: 11, ownDisks: true, versions: true}, bareMajority},
+	{"forks", Shape{homes: 5, ownDisks: true}, forks(2)},
+	{"forks-three", Shape{homes: 3, ownDisks: true}, forks(1)},
 	{"images", Shape{homes: 5, ownDisks: true, generation: 4}, images},
 	{"undo", Shape{homes: 6, generation: 20, rightClocks: true}, undo},
 	{"successor", Shape{homes: 6, generation: 5}, successor},

@@ -2,11 +2,13 @@
 
 package main
 
-// A scene on the edge of a wide epoch's quorums.
+// Scenes on the edge of the quorums.
 
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
+	"syscall"
 )
 
 // bareMajority leaves the album with just a majority of its seats, which can read and cannot write. It then swaps the
@@ -54,4 +56,70 @@ func (c *Coop) servingAlbum() []*Node {
 	return only(c.hosts(), func(h *Node) bool {
 		return len(only(h.seats(), func(s seat) bool { return s.Serving && s.Partition == fullest.Partition })) > 0
 	})
+}
+
+// forks has a changing majority of the hosts serve, while the rest are off. Between such spells the same few hosts may go
+// back to images from several spells ago, and devices may crash or stay off. So the partitions get branches that most
+// of those who are on have forgotten.
+func forks(forgetful int) func(*Coop) {
+	return func(c *Coop) {
+		victims := c.hosts()[:forgetful]
+		for _, h := range victims {
+			h.takeImage()
+		}
+		for until := c.now() + *length; c.now() < until; {
+			l := c.emptyWrites()
+			sleep(pick(3., 8, 25, 25))
+			if forgetful > 1 { // a write that only they had would be lost with them, so it gets time to spread
+				l.end()
+				sleep(2)
+			}
+			hosts := c.hosts()
+			rand.Shuffle(len(hosts), func(i, j int) { hosts[i], hosts[j] = hosts[j], hosts[i] })
+			on := hosts[:min(len(hosts), len(hosts)/2+pick(1, 1, 1, 2))]
+			back := rand.IntN(3) > 0
+			c.cutPower(only(hosts, func(h *Node) bool {
+				return !slices.Contains(on, h) || back && slices.Contains(victims, h) || rand.IntN(2) == 0
+			}), func() {
+				for _, h := range only(victims, func(*Node) bool { return back }) {
+					c.changeDisk()
+					shell("cp", "--sparse=always", h.disk+".old", h.disk+".img")
+					c.fault("disk image", h.Name)
+				}
+			})
+			for _, h := range only(victims, func(*Node) bool { return rand.IntN(3) == 0 }) {
+				h.takeImage()
+			}
+			c.stop(syscall.SIGKILL, only(c.gateways(), func(*Node) bool { return rand.IntN(3) == 0 })...)
+			c.start(only(c.gateways(), func(*Node) bool { return rand.IntN(12) > 0 })...)
+			c.start(on...)
+			c.say("on: %v; images put back: %v", namesOf(on), back)
+			l.ended.Store(true)
+		}
+		c.up(slices.Concat(c.hosts(), c.gateways())...)
+		sleep(15)
+		c.finish(&Load{Coop: c})
+	}
+}
+
+// emptyWrites changes keys with objects that have no blocks, so that only the index can lose them.
+func (c *Coop) emptyWrites() *Load {
+	l := &Load{Coop: c}
+	l.repeat(12, 0.1, func() {
+		g, bucket, key := c.owner(), pick(buckets...), hotKey(rand.IntN(40))
+		if bucket == album && rand.IntN(2) == 0 {
+			g = c.guests[0]
+		}
+		switch x := rand.IntN(10); {
+		case x < 2:
+			g.put(bucket, key, 0)
+		case x < 3:
+			g.delete(bucket, key)
+		case x < 4:
+			g.list(bucket, "hot/", "", "", 1000, 1)
+		default:
+			g.read("HEAD", bucket, key, 0, 0, nil)
+		}
+	})
+	return l
 }
