@@ -208,6 +208,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [A stolen device keeps the member's key](member-key-theft.md)
 - [Why adding a device takes the phrase](roster-phrase.md)
 - [Status: ask the holders, and only when someone looks](status-ask-on-demand.md)
+- [Guests of an owner who goes](owners-who-go.md)
 - [Building the eras](key-eras.md)
 - [Why records still carry the member's signature](dating-records.md)
 - [Checking a copied record as a write is checked](checking-copies.md)
@@ -228,6 +229,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Tests that changed with the fixes, and a second reader's verdict](changed-tests.md)
 - [Tests that changed with 0.5, and a second reader's verdict](changed-tests-0.5.md)
 - [Tests that changed with the fixes of blocks in 0.7](changed-tests-0.7-blocks.md)
+- [Tests that changed with the page and with guests, in 0.7](changed-tests-0.7-page.md)
 - [A lab that does not flatter the store](lab-honest-store.md)
 - [A soak that can tell live data from garbage](soak-level-live-set.md)
 - [Packets between machines wait until they are due](lab-batches.md)
@@ -242,7 +244,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`abandoned-uploads-hold-the-line`](bug-abandoned-uploads-hold-the-line.md): Uploads whose clients have gone hold the line
 - [`abort-and-complete`](bug-abort-and-complete.md): An Abort and a Complete both succeeded
 - [`add-folder-drops-ordinary-names`](bug-add-folder-drops-ordinary-names.md): "Add a folder" left out files with such names as "Why?.pdf"
-- [`add-folder-leaves-files-out`](bug-add-folder-leaves-files-out.md): "Add a folder" leaves out files whose names are not in UTF-8
+- [`add-folder-leaves-files-out`](bug-add-folder-leaves-files-out.md): "Add a folder" left out links, and files whose names are not in UTF-8
 - [`advised-undo-removes-later-backups`](bug-advised-undo-removes-later-backups.md): The advised undo removed all later backups
 - [`after-rescue`](bug-after-rescue.md): Seats that a rescue gave up served old answers, and acknowledged writes that were then lost
 - [`aio-silent-put`](bug-aio-silent-put.md): aiobotocore reported uploads as saved that were never sent
@@ -572,8 +574,9 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`owls-outvoted`](bug-owls-outvoted.md): Buckets parked for the night, though enough homes never slept
 - [`own-laptop-vouches-for-withdrawn-release`](bug-own-laptop-vouches-for-withdrawn-release.md): A device took a withdrawn release on the word of a laptop that had slept too
 - [`own-share-alias`](bug-own-share-alias.md): An owner who accepted their own code got a second name for the bucket
-- [`page-calls-own-upload-a-clash`](bug-page-calls-own-upload-a-clash.md): After an outage, the page takes its own upload for another file
+- [`page-calls-own-upload-a-clash`](bug-page-calls-own-upload-a-clash.md): After an outage, the page took its own upload for another file
 - [`page-small-faults`](bug-page-small-faults.md): Small faults of the page
+- [`page-untrue-reports`](bug-page-untrue-reports.md): The page gave untrue reports, and had dead ends
 - [`parallel-transfers-swell-gateway`](bug-parallel-transfers-swell-gateway.md): A client's parallel transfers could take a gateway to the bound on its memory
 - [`parts-keep-quota`](bug-parts-keep-quota.md): The parts in a deleted bucket keep their quota if the node stops
 - [`pasted-at-prompt`](bug-pasted-at-prompt.md): A whole code that was pasted at a terminal was refused as damaged
@@ -624,7 +627,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`rename-delete-lands-late`](bug-rename-delete-lands-late.md): A renaming's unanswered delete took effect after its copy had been deleted
 - [`rename-hides-alarm`](bug-rename-hides-alarm.md): A renaming was reported as a large deletion
 - [`rename-loses-files-after-lid`](bug-rename-loses-files-after-lid.md): A renaming deleted files whose copies had gone
-- [`rename-revives-deleted-files`](bug-rename-revives-deleted-files.md): A renaming brings back files that were deleted under their new name
+- [`rename-revives-deleted-files`](bug-rename-revives-deleted-files.md): A renaming brought back files that were deleted under their new name
 - [`rename-splits-folder`](bug-rename-splits-folder.md): A renaming merged folders unasked, or stopped halfway
 - [`renewed-block-collected`](bug-renewed-block-collected.md): Collection deleted a renewed block whose header was damaged
 - [`repair-blocked`](bug-repair-blocked.md): Repair waited for a sleeper, or was refused for a quota

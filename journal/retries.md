@@ -23,4 +23,4 @@ A search is now needed only if a record was sent or an attempt went unseen, so i
 A nameless conditional write has a note until its answer has been flushed. The note is an empty file, since a crash is what most often loses an answer on loopback.
 A Complete needs no memory: an earlier one can have stored the object only if the upload already had an ending.
 
-What is left is [a limit](../docs/known-issues.md#unmarked-retry). One test's case changed: an owner's write behind 90 old ones was "cannot tell", and is now found.
+What is left is [a limit](../docs/limits.md#unmarked-retry). One test's case changed: an owner's write behind 90 old ones was "cannot tell", and is now found.
