@@ -74,6 +74,8 @@ type Info struct {
 	OwnerGone bool
 	// Frozen is why this member, who may write, must wait for the owner.
 	Frozen error
+	// Unseen says that its policy could not be read, so the other fields tell nothing.
+	Unseen bool
 }
 
 // Rights is what a guest may do in a bucket.
@@ -165,6 +167,8 @@ func (set *Set) isPresent(ctx context.Context, info *Info) (bool, error) {
 		info.Owner, info.Rights, info.OwnerGone = b.ID.Owner, NoRights, b.ownerHasGone()
 	case errors.Is(err, index.ErrNoQuorum), ctx.Err() != nil:
 		return false, err
+	default:
+		info.Unseen = true
 	}
 	return true, nil
 }

@@ -45,3 +45,19 @@ func TestAGuestReadsButNeitherWritesNorPaysOnceTheOwnerHasGone(t *testing.T) {
 		want(s.t, guest.Delete(ctx, shared, "scan"), nil)
 	})
 }
+
+// The seat that lacks a record must get it, although nobody may write there any more.
+func TestAGuestReadsWhatOnlySomeSeatsHadWhenTheOwnerWent(t *testing.T) {
+	inStreet(t, func(s street, owner *object.Gateway) {
+		guest, _, shared := s.guest(owner)
+		seats := s.Seats()
+		seats[0].Sleep()
+		s.put(owner, bucket, "last")
+		s.put(guest, shared, "mine")
+		s.Expel("owner")
+		seats[1].Sleep()
+		seats[0].Wake()
+		s.has(guest, shared, "last", nil)
+		s.has(guest, shared, "mine", nil)
+	})
+}

@@ -39,7 +39,7 @@ func judgeOwners(buckets []object.Bucket, state owners) (needs Needs) {
 		owner := state.Name(b.Owner)
 		switch {
 		case !b.Shared:
-		case b.Owner.IsZero():
+		case b.Unseen:
 			needs.Unknown = []Kind{AbsentOwner}
 		case b.OwnerGone && b.Rights == bucket.MayRead:
 			weeks := state.GuestWeeksLeft(b.Owner)
