@@ -212,6 +212,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Building the eras](key-eras.md)
 - [Why records still carry the member's signature](dating-records.md)
 - [Checking a copied record as a write is checked](checking-copies.md)
+- [One altered seat changes no answer](one-liar.md)
 - [What a second pass over the roster found](roster-second-pass.md)
 - [Five years of roster in a laptop's memory](roster-five-years.md)
 - [Laptops settle, and colluders gain nothing by waiting](roster-weekly-settlements.md)
@@ -230,6 +231,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Tests that changed with 0.5, and a second reader's verdict](changed-tests-0.5.md)
 - [Tests that changed with the fixes of blocks in 0.7](changed-tests-0.7-blocks.md)
 - [Tests that changed with the page and with guests, in 0.7](changed-tests-0.7-page.md)
+- [Tests that changed with the rules against one lying seat](changed-tests-0.7-quorum.md)
 - [A lab that does not flatter the store](lab-honest-store.md)
 - [A soak that can tell live data from garbage](soak-level-live-set.md)
 - [Packets between machines wait until they are due](lab-batches.md)

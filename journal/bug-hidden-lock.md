@@ -1,6 +1,6 @@
 # A stolen device hides a locked version
 
-**Fixed for a write that races with the lock. Open with an altered seat.** The manual admitted both. A model reviewer of the design saw that the race needs a rule of its own, as the thief's ticket is valid.
+**Fixed for a write that races with the lock, and from level 4 [for an altered seat](one-liar.md#a-copied-record-is-vouched-for)** where the seats are enough. The manual admitted both. A model reviewer of the design saw that the race needs a rule of its own, as the thief's ticket is valid.
 
 **Cause.** A thief reserves a stamp above the locked record's, before any seat holds that. No promise in the ticket shows the lock.
 The tombstone then either arrives first, and the lock is acknowledged although it has lost, or goes later to a seat that has missed the lock, from which the others copy it.
@@ -11,11 +11,11 @@ It is not enough that it finds the record filed, or that the head no longer list
 
 To refuse after *any* higher promise was not built. Gateways that file the same version would outbid each other with no end, as none of their records would be stored.
 
-**Tests.** `TestAThiefCannotHideALockedVersion` has three orders of the race, and each fails without the fix. Its case with an altered seat is the expected failure.
+**Tests.** `TestAThiefCannotHideALockedVersion` has three orders of the race, and each fails without the fix. A fourth has an altered seat.
 Two older tests had a thief overtake every attempt, and expected the lock's client to get success. It now gets 503, and the rest of those tests stands.
 
 **Cost.** No further round without a rival, and one more signature check on a seat for each version's record.
 In `TestRacingPutsWithLocksAllSucceed`, six gateways make 48 locked PUTs of one key. That took 1.5 s of virtual time before (one run), and 2.1 to 3.5 s now (three runs).
 
-**What remains.** Seats do not [check what they copy](checking-copies.md). Seats or a gateway of 0.5 do not apply the rule.
+**What remains.** Below level 4, seats do not [check what they copy](checking-copies.md). Seats or a gateway of 0.5 do not apply the rule.
 By reading, a thief who learns the locked record's stamp from the first seat that has it can still get a ticket for that very stamp from the others, before they store it.

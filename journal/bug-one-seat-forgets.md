@@ -1,9 +1,9 @@
 # One altered seat can make a read stale
 
-**Fixed** for a device that has seen the write. For others it is **impossible** with three seats, and two fixes for more were **tried** and taken back. Found by model reviewers of the roster and the index, by reading. The manual admitted it.
+**Fixed** in wide epochs, by [one seat more for each write](one-liar.md#a-write-takes-one-seat-more), and anywhere for a device that has seen the write. It is **impossible** with three seats, and **open** in the other narrow epochs. What follows came before that fix. Found by model reviewers of the roster and the index, by reading. The manual admitted it.
 
 **How it shows.** A write is acknowledged by two honest seats and an altered one. A reader hears the altered one, which names the old version, and the two seats that the write missed.
-`TestOneSeatThatForgetsAWriteMakesNoReadStale` is marked as open. It lasts until the honest seats have compared notes. A change of seats can leave the write out in the same way, and its holders then have two generations to hand it in.
+`TestOneOfFiveSeatsThatForgetsAWriteMakesNoReadStale` is marked as open. It lasts until the honest seats have compared notes. A change of seats can leave the write out in the same way, and its holders then have two generations to hand it in.
 
 **Cause.** Two majorities may share only one seat.
 

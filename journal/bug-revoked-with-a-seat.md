@@ -1,6 +1,6 @@
 # A revoked device overwrites or deletes, with one altered seat
 
-**Fixed for one seat while most seats are honest and up. The rest is open:** two homes together, one seat while too many others are lost or have restarted, and the 30 days after a rescue.
+**Fixed from level 4** by [vouching for every copied record](one-liar.md#a-copied-record-is-vouched-for), but for a parked partition, and three seats with one away. What follows is the rule below that level.
 The manual admitted it, and a model reviewer of the roster showed it in simulation: one seat of five made a forged deletion last.
 
 **Cause.** A revoked device keeps the key that signs records. It gets no ticket, but write-backs, catching up and seat changes took a seat's word for any record whose signature holds.
@@ -23,7 +23,7 @@ A revoked device's or former guest's write that only one honest seat has can be 
 
 **What remains, and why.** A write whose other holders are lost looks just like a forgery, to every host that is left. To refuse it would stop the bucket of a member whose device and laptop were stolen together, so it is taken.
 Likewise a write that lying seats have hidden, or that a rescue left out, is known only by the two homes that hand it in. [A ticket in each record](dating-records.md) would tell them apart, but the records of earlier releases have none, and a thief would forge those.
-`TestOneSeatPassesOnNoRecordOfARevokedDeviceOnceOthersAreLost` is the expected failure.
+`TestOneSeatPassesOnNoRecordOfARevokedDeviceOnceOthersAreLost` passes from level 4.
 
 ## While few answer
 

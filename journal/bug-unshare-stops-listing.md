@@ -1,6 +1,6 @@
 # After a grant had ended, three homes that slept in turn stopped
 
-**Fixed for a laptop that slept. Open for one that was cut off.** [The wait for silent seats](bug-revoked-with-a-seat.md#while-few-answer) caused it. A model tester of that fix showed it on real processes.
+**Fixed for a laptop that slept, and from level 4 for one that was cut off,** which is [shown the ticket](one-liar.md#a-copied-record-is-vouched-for). [The wait for silent seats](bug-revoked-with-a-seat.md#while-few-answer) caused it. A model tester of that fix showed it on real processes.
 
 **How it showed.** One laptop of three slept while a guest wrote and the sharing ended. It woke after another had gone to sleep, and listings and reads of that file got 503 until that one was back.
 
@@ -11,4 +11,4 @@ A laptop that was cut off from the network, and did not sleep, still waits. It s
 
 The refusal used to blame a handover. It now says that laptops may be waiting for those that do not answer, and that `status` names them. `TestARevokedDevicesTrueWriteStopsNoBucketForGood` checks both.
 
-**Test.** `TestASleeperTakesARevokedDevicesTrueWriteFromOneSeat`. `TestASeatThatWasCutOffTakesARevokedDevicesTrueWrite` is the expected failure.
+**Test.** `TestASleeperTakesARevokedDevicesTrueWriteFromOneSeat`. `TestASeatThatWasCutOffTakesARevokedDevicesTrueWrite` has the other case.

@@ -1,6 +1,7 @@
 # Checking a copied record as a write is checked
 
-**Built once, and taken back.** Its code and its testers' scripts were not kept, so what follows is from the builders' account, and has not been repeated.
+**Built once, and taken back.** [A later design](one-liar.md#a-copied-record-is-vouched-for) does without a proof for old records.
+ Its code and its testers' scripts were not kept, so what follows is from the builders' account, and has not been repeated.
 
 **Problem.** A seat checks a write's ticket, time, parent and lock. It checks none of them when it copies the record from another seat.
 That gap is behind [`revoked-with-a-seat`](bug-revoked-with-a-seat.md), `forged-history` and [`hidden-lock`](bug-hidden-lock.md).
