@@ -116,6 +116,35 @@ func TestATicketShowsThatALoneRecordIsTrue(t *testing.T) {
 	}
 }
 
+// intercept returns the request with which a record would be put. No seat gets it.
+func (s scene) intercept(r index.Record, generation uint64) wire.PutRequest {
+	sent := make(chan wire.PutRequest, 1)
+	s.drop(func(_ identity.Key, call rpc.Call) bool {
+		var q wire.Request[wire.PutRequest]
+		if call.Method == wire.Put.Method && codec.Unmarshal(call.Body, &q) == nil {
+			select {
+			case sent <- q.Body:
+			default:
+			}
+		}
+		return call.Method == wire.Put.Method
+	})
+	defer s.drop(nil)
+	ctx, cancel := context.WithTimeout(s.t.Context(), time.Second)
+	defer cancel()
+	_, _ = s.gw.Put(ctx, s.Bucket, r, generation)
+	return <-sent
+}
+
+func (s scene) plantWithTicket(h *indextest.Host, item record.Item, ticket wire.Ticket) {
+	proof := wire.Proof{Device: s.gw.Key, Ticket: ticket, Stamps: []record.Stamp{item.Stamp}}
+	s.want(h.Server.Store.Update(s.Bucket.Partition(), func(tx *store.Tx) error {
+		tx.Merge(item)
+		tx.KeepProof(proof.Stamps, codec.Marshal(proof))
+		return nil
+	}), nil)
+}
+
 // The ticket is true, and the record says of itself what that does not bear out.
 func TestATicketIsNoProofOfAnotherRecord(t *testing.T) {
 	for how, alter := range map[string]func(*index.Record){
@@ -126,33 +155,14 @@ func TestATicketIsNoProofOfAnotherRecord(t *testing.T) {
 	} {
 		t.Run(how, func(t *testing.T) {
 			play(t, indextest.Options{Homes: 5}, func(s scene) {
-				liar, sent := s.widen(5)[0], make(chan wire.PutRequest, 1)
+				liar := s.widen(5)[0]
 				r, generation := s.next(s.gw, "a", "2")
-				s.drop(func(_ identity.Key, call rpc.Call) bool {
-					var q wire.Request[wire.PutRequest]
-					if call.Method == wire.Put.Method && codec.Unmarshal(call.Body, &q) == nil {
-						select {
-						case sent <- q.Body:
-						default:
-						}
-					}
-					return call.Method == wire.Put.Method
-				})
-				ctx, cancel := context.WithTimeout(s.t.Context(), time.Second)
-				defer cancel()
-				_, _ = s.gw.Put(ctx, s.Bucket, r, generation) // no seat gets it
-				s.drop(nil)
-				q := <-sent
+				q := s.intercept(r, generation)
 				signed, _ := record.Decode(q.Body)
 				alter(&signed.Record)
 				item, err := record.Sign(s.gw.Member, s.Bucket, signed.Record, generation, nil)
 				s.want(err, nil)
-				proof := wire.Proof{Device: s.gw.Key, Ticket: q.Ticket, Stamps: []record.Stamp{item.Stamp}}
-				s.want(liar.Server.Store.Update(s.Bucket.Partition(), func(tx *store.Tx) error {
-					tx.Merge(item)
-					tx.KeepProof(proof.Stamps, codec.Marshal(proof))
-					return nil
-				}), nil)
+				s.plantWithTicket(liar, item, q.Ticket)
 				time.Sleep(time.Minute)
 				if hosts := s.spreadOf(item); hosts > 1 != (how == "true") {
 					s.t.Errorf("%d hosts have the record", hosts)
@@ -191,6 +201,50 @@ func TestNoSeatUsesARevokedDevicesTicketLate(t *testing.T) {
 		time.Sleep(time.Minute)
 		for range 4 {
 			s.expect(s.Gateway("owner"), "a", "1")
+		}
+	})
+}
+
+// The reader hears the liar first, one seat with the true record, and one that has missed the write.
+func TestNoReaderTakesAnotherWriteUnderATrueStamp(t *testing.T) {
+	play(t, indextest.Options{Homes: 5}, func(s scene) {
+		seats := s.widen(5)
+		s.only(seats[:4]...)
+		s.put("a", "2")
+		twin, reader := s.forge(s.gw, name("a"), 0, nil), s.Gateway("owner")
+		answerWith(seats[0], wire.Get, func(identity.Key, uint64, wire.GetRequest) wire.GetReply {
+			return wire.GetReply{Stamp: twin.Stamp, Body: twin.Body}
+		})
+		s.drop(func(_ identity.Key, call rpc.Call) bool {
+			if call.Method == wire.Get.Method && among(seats[1:4], call.To) {
+				time.Sleep(roundTrip * time.Duration(slices.Index(seats, s.Host(call.To))))
+			}
+			return call.Method == wire.Survey.Method
+		})
+		s.expect(reader, "a", "2")
+	})
+}
+
+// Three seats of five answer, and one of those alone has a version.
+func TestTheHistoryWaitsWhileABareMajorityCannotJudgeAVersion(t *testing.T) {
+	play(t, indextest.Options{Homes: 5}, func(s scene) {
+		seats := s.widen(5)
+		forged := s.forge(s.gw, name("a"), 0, nil)
+		s.want(seats[0].Server.Store.Update(s.Bucket.Partition(), func(tx *store.Tx) error { tx.Keep(forged); return nil }), nil)
+		_, err := s.summaries(s.seeing("owner", seats[:3]...))
+		s.want(err, index.ErrNoQuorum)
+	})
+}
+
+// The true write has missed the two seats that answer beside its holder.
+func TestTheHistoryHasAWriteThatOneOfABareMajorityHolds(t *testing.T) {
+	play(t, indextest.Options{Homes: 5}, func(s scene) {
+		seats := s.widen(5)
+		s.only(seats[:3]...)
+		s.put("a", "2")
+		s.drop(func(_ identity.Key, call rpc.Call) bool { return call.Method == wire.Survey.Method })
+		if got, err := s.summaries(s.seeing("owner", seats[2:]...)); err != nil || !slices.Equal(got, []string{"2", "1"}) {
+			s.t.Fatalf("the history is %q, %v", got, err)
 		}
 	})
 }

@@ -438,6 +438,16 @@ var guards = []guard{
 		"TestNoSeatUsesARevokedDevicesTicketLate",
 	},
 	{
+		"a seat refuses another write under its stamp", "host/put.go",
+		"return err == nil && !held.IsSameWrite(w.signed) ||", "return false && err == nil && !held.IsSameWrite(w.signed) ||",
+		"TestNoReaderTakesAnotherWriteUnderATrueStamp",
+	},
+	{
+		"the history waits for a second seat", "history_lone.go",
+		"if len(lone) == 0 ||", "if true ||",
+		"TestTheHistoryWaitsWhileABareMajorityCannotJudgeAVersion",
+	},
+	{
 		"a change takes a majority", "seat/config.go",
 		"len(live) >= c.Majority()", "len(live) >= 2",
 		"TestCutOffMinorityMovesNoSeat",

@@ -211,7 +211,7 @@ func (c *canvass) checkProofs(encoded [][]byte) {
 	byStamp := map[record.Stamp][]wire.Proof{}
 	for _, data := range encoded {
 		var proof wire.Proof
-		if len(data) > maxProof || codec.UnmarshalReceived(data, &proof) != nil || len(proof.Stamps) > wire.MaxBatch {
+		if len(data) > wire.MaxProof || codec.UnmarshalReceived(data, &proof) != nil || len(proof.Stamps) > wire.MaxBatch {
 			continue
 		}
 		for _, stamp := range proof.Stamps {
@@ -235,9 +235,6 @@ func (c *canvass) isOld(item record.Item) bool {
 	signed, _ := record.Decode(item.Body) // it has been verified
 	return c.host.Now().Sub(time.UnixMilli(signed.Record.Taken)) > wire.Leeway
 }
-
-// maxProof is the size of a batch's proof if its seats differ on every claim.
-const maxProof = 128 << 10
 
 // decideTheRest fails if a record has to wait for more seats. The others are then taken, unless they are disowned.
 func (c *canvass) decideTheRest() error {

@@ -38,7 +38,9 @@ func (r *request) keepProof(tx *store.Tx, w write) {
 		}
 		proof = r.part.proof.Proof
 	}
-	tx.KeepProof(proof.Stamps, codec.Marshal(proof))
+	if encoded := codec.Marshal(proof); len(encoded) <= wire.MaxProof {
+		tx.KeepProof(proof.Stamps, encoded)
+	}
 }
 
 // Proves implements copies.Rules. It makes those checks of a write that come out alike on every host and at any time.

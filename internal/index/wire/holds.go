@@ -7,6 +7,9 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
+// MaxProof bounds a proof that is kept or checked, as a writer can pad its ticket. That of a whole batch has about 10 KB.
+const MaxProof = 32 << 10
+
 // ProofBudget is the size at which a HoldsReply takes no more proofs.
 const ProofBudget = 2 << 20
 

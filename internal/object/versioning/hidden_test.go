@@ -6,10 +6,12 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"keyroute.example/keyroute/internal/bucket/format"
+	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/store"
@@ -90,6 +92,30 @@ func withAlteredSeats(seats int) hider {
 	}
 }
 
+// withATrueTicket has an altered seat store the tombstone, and show the ticket that the seats gave for it.
+func withATrueTicket(th thief, name string, lock func(device) error) {
+	th.must(lock(th.owner))
+	r, generation := th.tombstone(name)
+	var sent atomic.Pointer[wire.PutRequest]
+	th.intercept.Store(new(func(_ identity.Key, call rpc.Call) error {
+		var q wire.Request[wire.PutRequest]
+		if call.Method == wire.Put.Method && codec.Unmarshal(call.Body, &q) == nil {
+			sent.Store(&q.Body)
+		}
+		return nil
+	}))
+	_, err := th.seats.Put(th.t.Context(), th.Bucket, r, generation)
+	th.want(err, index.ErrLocked)
+	th.intercept.Store(nil)
+	item := record.Item{Key: record.Key{Bucket: th.Bucket.ID(), Name: r.Entry.Name}, Stamp: r.Entry.Stamp, Body: sent.Load().Body}
+	proof := wire.Proof{Device: th.Device, Ticket: sent.Load().Ticket, Stamps: []record.Stamp{item.Stamp}}
+	th.must(th.Seats()[0].Server.Store.Update(th.Bucket.Partition(), func(tx *store.Tx) error {
+		tx.Merge(item)
+		tx.KeepProof(proof.Stamps, codec.Marshal(proof))
+		return nil
+	}))
+}
+
 func TestAHiddenLockKeepsItsVersionUntilItEnds(t *testing.T) {
 	long(t)
 	for how, c := range map[string]struct {
@@ -143,6 +169,7 @@ func TestAThiefCannotHideALockedVersion(t *testing.T) {
 		"ticket kept back":               withATicketKeptBack(func(thief) {}),
 		"ticket kept back, head deleted": withATicketKeptBack(func(th thief) { th.must(th.delete(format.KindObject + "a")) }),
 		"altered seat":                   withAlteredSeats(1),
+		"altered seat with a ticket":     withATrueTicket,
 	} {
 		t.Run(how, func(t *testing.T) {
 			inStreet(t, 3, locking, func(s street) {
