@@ -228,7 +228,7 @@ func TestALaterWriteOnOneSeatCoversNoForgery(t *testing.T) {
 	}
 	for title, lost := range unheard {
 		t.Run(title, func(t *testing.T) {
-			play(t, indextest.Options{Homes: 3}, func(s scene) {
+			playAtBothLevels(t, indextest.Options{Homes: 3}, func(s scene) {
 				s.put("a", "1")
 				time.Sleep(time.Minute)
 				forged := s.forge(s.gw, name("a"), 1, nil)

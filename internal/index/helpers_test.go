@@ -18,6 +18,7 @@ import (
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -123,6 +124,16 @@ func play(t *testing.T, options indextest.Options, script func(s scene)) {
 		s.Await(5*time.Second, "founding", s.Converged)
 		script(s)
 	})
+}
+
+// playAtBothLevels is for a rule that another one of level 4 backs up. Only the level below shows that it holds by itself.
+func playAtBothLevels(t *testing.T, options indextest.Options, script func(s scene)) {
+	t.Helper()
+	for _, at := range []level.Level{level.Checks, level.Fourth} {
+		options := options
+		options.Level = at
+		t.Run(fmt.Sprint("level ", at), func(t *testing.T) { play(t, options, script) })
+	}
 }
 
 func name(key string) index.Name {

@@ -164,8 +164,7 @@ func TestALyingProposerNamesNoStartThatLacksAWrite(t *testing.T) {
 		s.put("a", "2")
 		l := s.corrupt()
 		s.drop(func(from identity.Key, call rpc.Call) bool {
-			isCopy := call.Method == wire.Survey.Method || call.Method == wire.CopyAhead.Method
-			return call.Method == wire.Probe.Method || isCopy && (among(seats[:2], from) || among(seats[:2], call.To))
+			return call.Method == wire.Probe.Method || call.Method == wire.Survey.Method && among(seats[:2], from)
 		})
 		seats[2].Sleep()
 		l.honest = slices.Delete(slices.Clone(l.honest), 2, 3)
@@ -198,5 +197,26 @@ func TestASeatThatLeavesIsGivenTheRecordsIfTheProofNeedsIt(t *testing.T) {
 		s.drop(nil)
 		s.replaced(15*time.Second, seats[2:]...)
 		s.expect(s.Gateway("owner"), "a", "2")
+	})
+}
+
+func TestALyingProposerOpensNoNeedlessLeap(t *testing.T) {
+	play(t, indextest.Options{Homes: 14}, func(s scene) {
+		s.widen(7)
+		l := s.corrupt()
+		old := l.news.Chain.Head(seat.Config{})
+		proposal := l.recruit(l.honest)
+		reports := seat.Reports{}
+		for key, answer := range l.order(wire.Probe, l.honest, wire.Order{}) {
+			reports[key] = answer.Report
+		}
+		leap := old.Leap(proposal.Link.Config.Seats, reports, []identity.Key{l.self.Key}, 0)
+		proposal.Link.Config = proposal.Link.Config.Leaping(old, leap)
+		for range 2 {
+			if _, voted := l.decide(proposal); voted {
+				s.t.Fatal("a seat has voted for it")
+			}
+			time.Sleep(time.Minute) // nor once the seats relent
+		}
 	})
 }

@@ -71,7 +71,7 @@ func TestAWriteThatAnEpochBeganWithoutNeverTakesEffect(t *testing.T) {
 		},
 	} {
 		t.Run(name, func(t *testing.T) {
-			play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+			playAtBothLevels(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
 				pair, sleeper := s.sleepsOnAFailedWrite(func() {})
 				then(s, pair, sleeper)
 				time.Sleep(time.Minute)
@@ -144,7 +144,7 @@ func TestAHostIsMarkedBeforeAnEpochNamesIt(t *testing.T) {
 // A proposer copies ahead from the seat that seems furthest on.
 func TestASleeperWithManyFailedWritesIsNotCopiedFrom(t *testing.T) {
 	long(t)
-	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+	playAtBothLevels(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
 		pair, sleeper := s.sleepsOnAFailedWrite(func() {
 			for i := range 520 {
 				s.abandon(s.Seats()[2], string(rune('b'+i)), "failed")

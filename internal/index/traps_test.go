@@ -60,7 +60,7 @@ func TestPowerCutWithAnOldDisk(t *testing.T) {
 }
 
 func TestPowerCutWithTwoEmptyDisks(t *testing.T) {
-	play(t, indextest.Options{Homes: 5}, func(s scene) {
+	playAtBothLevels(t, indextest.Options{Homes: 5}, func(s scene) {
 		seats, _ := s.forgetful()
 		for _, h := range seats {
 			h.Kill()
@@ -176,7 +176,7 @@ func TestProposerThatMissedAWriteMergesIt(t *testing.T) {
 }
 
 func TestCutOffMinorityMovesNoSeat(t *testing.T) {
-	play(t, indextest.Options{Homes: 15}, func(s scene) {
+	playAtBothLevels(t, indextest.Options{Homes: 15}, func(s scene) {
 		s.put("a", "old")
 		seats := s.Seats()
 		minority := slices.Clone(seats[:3])

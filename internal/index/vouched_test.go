@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"keyroute.example/keyroute/internal/codec"
@@ -212,6 +213,7 @@ func TestNoReaderTakesAnotherWriteUnderATrueStamp(t *testing.T) {
 		s.only(seats[:4]...)
 		s.put("a", "2")
 		twin, reader := s.forge(s.gw, name("a"), 0, nil), s.Gateway("owner")
+		s.expect(reader, "b", "") // so that it knows the epoch
 		answerWith(seats[0], wire.Get, func(identity.Key, uint64, wire.GetRequest) wire.GetReply {
 			return wire.GetReply{Stamp: twin.Stamp, Body: twin.Body}
 		})
@@ -246,5 +248,32 @@ func TestTheHistoryHasAWriteThatOneOfABareMajorityHolds(t *testing.T) {
 		if got, err := s.summaries(s.seeing("owner", seats[2:]...)); err != nil || !slices.Equal(got, []string{"2", "1"}) {
 			s.t.Fatalf("the history is %q, %v", got, err)
 		}
+	})
+}
+
+// Four disks of five go back, and so many writes have followed that the fifth has the ticket no more.
+func TestOldDisksDisownNoWrite(t *testing.T) {
+	play(t, indextest.Options{Homes: 5}, func(s scene) {
+		seats := s.widen(5)
+		synctest.Wait()
+		var disks [][]byte
+		for _, h := range seats[1:] {
+			disks = append(disks, h.Disk())
+		}
+		s.put("a", "2")
+		time.Sleep(time.Second)
+		s.want(seats[0].Server.Store.Update(s.Bucket.Partition(), func(tx *store.Tx) error {
+			for range 2000 {
+				tx.KeepProof(nil, nil)
+			}
+			return nil
+		}), nil)
+		kill(seats...)
+		for i, h := range seats[1:] {
+			h.Restore(disks[i])
+		}
+		each(seats, (*indextest.Host).Start)
+		time.Sleep(time.Minute)
+		s.expect(s.Gateway("owner"), "a", "2")
 	})
 }

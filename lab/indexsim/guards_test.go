@@ -448,6 +448,16 @@ var guards = []guard{
 		"TestTheHistoryWaitsWhileABareMajorityCannotJudgeAVersion",
 	},
 	{
+		"rebooted seats disown no member's write", "copies/doubt.go",
+		"q.suspect && q.disowned >=", "q.disowned >=",
+		"TestOldDisksDisownNoWrite",
+	},
+	{
+		"a live seat votes for no needless leap", "reconfig/vet.go",
+		"if s.leapsNeedlessly(", "if false && s.leapsNeedlessly(",
+		"TestALyingProposerOpensNoNeedlessLeap",
+	},
+	{
 		"a change takes a majority", "seat/config.go",
 		"len(live) >= c.Majority()", "len(live) >= 2",
 		"TestCutOffMinorityMovesNoSeat",

@@ -239,7 +239,11 @@ func (c *canvass) isOld(item record.Item) bool {
 // decideTheRest fails if a record has to wait for more seats. The others are then taken, unless they are disowned.
 func (c *canvass) decideTheRest() error {
 	epoch := c.state.Config
-	open := slices.DeleteFunc(c.open, func(q *question) bool { return q.isDisowned(epoch) || q.proof != nil })
+	open := slices.DeleteFunc(c.open, func(q *question) bool {
+		// If most of those that lack it have rebooted, its holder may be the one disk that has not gone back. No wait would tell.
+		outlived := q.disowned >= epoch.Overlapping()
+		return q.isDisowned(epoch) || q.proof != nil || outlived
+	})
 	awaited := slices.DeleteFunc(slices.Clone(c.silent), c.host.Lost)
 	if c.held && len(epoch.Seats) > seat.Fewest && len(open) > 0 {
 		c.host.AwaitWitnesses(epoch, c.silent)

@@ -177,10 +177,10 @@ type holding struct {
 
 func (q *question) isTrue() bool { return q.vouched >= vouchers || q.proof != nil && !q.overdue }
 
-// isDisowned reports whether so many seats lack the record that it was never acknowledged. One of those that have rebooted may
-// have an old disk, so with them it takes one seat more.
+// isDisowned reports whether so many seats lack the record that it was never acknowledged. Any number of those that have
+// rebooted may have old disks. So they count only against one who may no longer write, and it then takes one seat more.
 func (q *question) isDisowned(epoch seat.Config) bool {
-	return !q.isTrue() && (q.disowned-q.rebooted >= epoch.Majority() || q.disowned >= epoch.Overlapping())
+	return !q.isTrue() && (q.disowned-q.rebooted >= epoch.Majority() || q.suspect && q.disowned >= epoch.Overlapping())
 }
 
 func (q *question) hear(a answer, testimony wire.Testimony) {

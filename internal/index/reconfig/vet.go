@@ -54,6 +54,9 @@ func (s *Voter) vet(ctx context.Context, st store.Status, proposal seat.Proposal
 	if s.leapsTooOften(next) {
 		return errTooManyLeaps
 	}
+	if s.leapsNeedlessly(ctx, st, next, relent) {
+		return errNeedlessLeap
+	}
 	if st.Blank {
 		return nil
 	}
