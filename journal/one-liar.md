@@ -79,6 +79,7 @@ The design that was built needs no proof for old records, as an epoch begins wit
 - Asking a second seat added a round trip to each copy in a change, and `TestSleepingSeatIsReplaced` missed its 3 s. The source now sends up to 8 KB of tickets with its latest writes.
 - A proposer with a failed write from before level 4 could get nobody to take it, and its change took 12 s. It now gives such a record up once a frozen majority has refused it.
 - The history joined whatever any seat listed, so a liar needed no copy at all to mislead an undo.
+- Rebooted seats first counted against a record, with one seat to spare. But four old disks of five then outvoted the one good one, once its ticket had left the ring. An honest fault must lose nothing, so such a record is taken.
 - A mirror takes some records from other seats than its source. Counting the source as their first holder would have let one liar be both.
 
 **Cost.** A seat writes a ticket of about 110 bytes for each seat of a majority with each write or batch, into a ring of 1,024. That is up to about a megabyte for a partition, and more for large batches.
@@ -87,3 +88,4 @@ From four seats up, a partition now waits if a record has one holder and no tick
 Among five seats it lasts for good if two homes are lost.
 
 **Left open.** A parked partition is copied by its digest, which covers no bodies. Only a digest of the bodies would end that, and the two bodies of a write that was signed again stand in its way.
+After most seats have rebooted, only a ticket for every record would tell a forgery from the last true copy.

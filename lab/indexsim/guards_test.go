@@ -29,7 +29,7 @@ var guards = []guard{
 	},
 	{
 		"a device confirms no disk that is short of its commit", "acks/entry.go",
-		"commit > leap.Reached[place]", "commit == 1<<63",
+		"commit > leap.Reached[place]", "commit == leap.Reached[place]+1<<63",
 		"TestAnOldDiskUndoesNoWriteThatADeviceKnowsOf",
 	},
 	{
