@@ -14,7 +14,7 @@ The rules are in [their entry](one-liar.md). No second reader has checked this l
 | `TestARestoreTakesNoRecordOfARevokedDeviceOnOneHomesWord` | The epoch ends after the writes. | Their tickets let other homes copy them, so they were not on one home's word. |
 | `TestLyingProposerNamesEmptyHosts`, `TestAcceptedValueWhoseHostHasGone`, `TestALyingProposerCannotLeaveTheLoserOut`, `TestLyingProposerCannotEmptyAPartitionByAFalseStart`, `TestLyingProposerCannotMakeOneVoidEpochAfterAnotherAtOnce` | They run at level 3. | They need votes for a false start, which level 4 refuses: `TestALyingProposerNamesNoStartThatLacksAWrite`. |
 | `TestAChangeEndsWhateverEarlierBallotsHaveLeft` | It runs at both levels, but for one case. | No promises allow a second value after one that four of seven have accepted. |
-| `TestALaterWriteOnOneSeatCoversNoForgery`, `TestCutOffMinorityMovesNoSeat`, `TestPowerCutWithTwoEmptyDisks`, `TestAWriteThatAnEpochBeganWithoutNeverTakesEffect`, `TestASleeperWithManyFailedWritesIsNotCopiedFrom` | They run at both levels. | At level 4 the new rules back their guards up, so they passed without those. |
+| `TestALaterWriteOnOneSeatCoversNoForgery`, `TestCutOffMinorityMovesNoSeat`, `TestPowerCutWithTwoEmptyDisks`, `TestAWriteThatAnEpochBeganWithoutNeverTakesEffect`, `TestASleeperWithManyFailedWritesIsNotCopiedFrom` | They run at both levels. | At level 4 the new rules back their guards up, so they passed without those. The second also checks that the minority begins no epoch. |
 | The other tests of lying proposers | Their proposals carry the promises that the seats would give. | Otherwise they would be refused before the rule under test. |
 | `TestAHiddenLockKeepsItsVersionUntilItEnds` | Two altered seats hide the lock, in place of one. | One no longer can. |
 | `hearLast` | It also waits for `index.holds`. | That call replaces `index.vouch` at level 4. |

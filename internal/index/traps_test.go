@@ -185,7 +185,7 @@ func TestCutOffMinorityMovesNoSeat(t *testing.T) {
 				minority = append(minority, h)
 			}
 		}
-		cutOff := s.seeing("owner", minority...)
+		cutOff, epoch := s.seeing("owner", minority...), s.Latest().Epoch
 		for _, h := range s.Hosts {
 			for _, m := range minority {
 				if !slices.Contains(minority, h) {
@@ -194,6 +194,9 @@ func TestCutOffMinorityMovesNoSeat(t *testing.T) {
 			}
 		}
 		time.Sleep(10 * time.Minute)
+		if st, _ := minority[0].Seat(); st.Epoch != epoch {
+			s.t.Error("the minority has begun an epoch")
+		}
 		s.put("a", "new")
 		s.refuses(cutOff, "a")
 		s.Net.Heal()
