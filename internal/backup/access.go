@@ -41,5 +41,6 @@ func adviceOn(system, account string, err error, folder, rights string) string {
 
 // forPowerShell quotes a word. PowerShell takes curly quotes for straight ones.
 func forPowerShell(word string) string {
-	return "'" + strings.NewReplacer("'", "''", "‘", "‘‘", "’", "’’", "‚", "‚‚", "‛", "‛‛").Replace(word) + "'"
+	doubled := strings.NewReplacer("'", "''", "‘", "‘‘", "’", "’’", "‚", "‚‚", "‛", "‛‛")
+	return "'" + doubled.Replace(word) + "'"
 }

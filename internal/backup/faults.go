@@ -18,6 +18,7 @@ import (
 // restic's exit codes.
 const (
 	failed       = 1
+	crashed      = 2
 	someUnread   = 3 // the snapshot lacks files that could not be read
 	noRepository = 10
 	locked       = 11
@@ -57,6 +58,8 @@ func (c *complaints) add(line []byte) {
 	c.last = cmp.Or(textOf(line), c.last)
 	if fatal, isFatal := strings.CutPrefix(c.last, "Fatal: "); isFatal {
 		c.fatal = fatal
+	} else if strings.HasPrefix(c.last, "panic: ") {
+		c.fatal = c.last
 	}
 }
 
@@ -114,6 +117,12 @@ func (e *resticError) Error() string {
 		return fmt.Sprintf("restic did not finish, perhaps for lack of memory: %v", e.cause)
 	}
 	return fmt.Sprintf("restic says: %.300s", cmp.Or(e.fatal, e.last, e.cause.Error()))
+}
+
+// hasCrashed reports whether restic has ended by a fault of its own.
+func hasCrashed(err error) bool {
+	failure, ok := errors.AsType[*resticError](err)
+	return ok && failure.ownDisk == nil && failure.code() == crashed
 }
 
 // blamesRepository reports whether restic has failed for a reason that does not lie with this device.

@@ -104,7 +104,8 @@ func (f *source) findTies(ctx context.Context) {
 		if e.Type != "file" || e.Inode == 0 {
 			return
 		}
-		key, it := file{likeness{e.Size, e.Modified.UnixNano()}, e.Inode}, f.wanted.at(strings.TrimPrefix(e.Path, f.above()))
+		key := file{likeness{e.Size, e.Modified.UnixNano()}, e.Inode}
+		it := f.wanted.at(strings.TrimPrefix(e.Path, f.above()))
 		if first[key] == nil {
 			first[key] = it
 		} else {
@@ -263,7 +264,9 @@ func (f *source) mayRestart(ctx context.Context, try int, failure error) (bool, 
 
 // compare has restic read a folder's files, and compare them with the backup. restic's own --verify checks nothing once
 // any file has failed. With isStaging, whatever is not right is deleted, and the rest is made to outlast a power cut.
-func (f *source) compare(ctx context.Context, folder string, patterns []string, isStaging bool) (root *item, err error) {
+func (f *source) compare(
+	ctx context.Context, folder string, patterns []string, isStaging bool,
+) (root *item, err error) {
 	closeAgain, err := openUp(folder)
 	defer closeAgain()
 	if err != nil {
@@ -300,7 +303,9 @@ func (f *source) compare(ctx context.Context, folder string, patterns []string, 
 }
 
 // run runs `restic restore`. It fails only if restic has not come to the end.
-func (f *source) run(ctx context.Context, target string, patterns []string, take func(message), flags ...string) (outcome, error) {
+func (f *source) run(
+	ctx context.Context, target string, patterns []string, take func(message), flags ...string,
+) (outcome, error) {
 	list := filepath.Join(f.folder, workFolder, "patterns")
 	defer os.Remove(list)
 	if err := writePatterns(list, patterns); err != nil {

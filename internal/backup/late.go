@@ -94,7 +94,7 @@ func copyFile(from, to string, info fs.FileInfo) error {
 		return err
 	}
 	_, err = io.Copy(target, source)
-	return errors.Join(err, target.Close(), os.Chtimes(to, time.Time{}, info.ModTime()))
+	return errors.Join(err, target.Close(), os.Chtimes(to, time.Now(), info.ModTime()))
 }
 
 // storeSupplement notes in the survey what it lacks.

@@ -395,7 +395,7 @@ func TestAnEditThatKeepsAFilesDateIsBackedUp(t *testing.T) {
 	disktest.ExFAT(t, 16).Mount(l.path("stick"))
 	for _, content := range []string{"old", "new"} {
 		l.write(contents{"stick/container": content})
-		l.must(os.Chtimes(l.path("stick/container"), time.Time{}, time.Unix(1.7e9, 0)))
+		l.must(os.Chtimes(l.path("stick/container"), time.Unix(1.7e9, 0), time.Unix(1.7e9, 0)))
 		l.change(Change{Add: l.paths("stick")})
 		l.backsUpAll()
 	}

@@ -63,7 +63,8 @@ func (s *Service) PlanRestore(ctx context.Context, w Wish) (plan Restoration, er
 	}
 	err = s.walk(ctx, Spot{r.backup.Ref, w.Path}, count, "--recursive")
 	switch {
-	case blamesRepository(err): // a listing ends at the first folder that is lost, and a restore does not
+	// A listing ends at the first folder that is lost, in restic 0.18.0 by a crash. A restore goes on.
+	case blamesRepository(err), hasCrashed(err):
 		plan.Damaged = true
 		return plan, nil
 	case err == nil && isLink: // restored, it would show today's files as if they were the backup's

@@ -192,7 +192,7 @@ func handOverOne(from, to string, info fs.FileInfo, it *item) error {
 			defer os.Chmod(to, there.Mode()) //nolint:errcheck // it has just been changed the other way
 		}
 		err := handOver(from, to, it)
-		_ = os.Chtimes(to, time.Time{}, info.ModTime()) // which may be the member's own folder
+		_ = os.Chtimes(to, time.Now(), info.ModTime()) // which may be the member's own folder
 		return err
 	case info.Mode().Type() != there.Mode().Type() || info.Mode().IsRegular() && !haveSameContents(from, to):
 		it.why = whyInTheWay

@@ -12,6 +12,7 @@ import (
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/console/clientenv"
 	"keyroute.example/keyroute/internal/shell"
+	"keyroute.example/keyroute/internal/status"
 )
 
 // Keys runs the commands for the S3 keys of one device's gateway.
@@ -55,7 +56,8 @@ func (k Keys) List() error {
 	table := tabwriter.NewWriter(k.Out, 0, 0, 2, ' ', 0)
 	say(table, "NAME\tACCESS KEY\tWHAT IT DOES")
 	for _, key := range keys {
-		say(table, "%s\t%s\t%s", cmp.Or(key.Label, "-"), key.ID, reach(key.KeyTerms))
+		say(table, "%s\t%s\t%s", status.Printable(cmp.Or(key.Label, "-")), status.Printable(key.ID),
+			status.Printable(reach(key.KeyTerms)))
 	}
 	return table.Flush()
 }
