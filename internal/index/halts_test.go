@@ -45,7 +45,11 @@ func TestHostsSayWhatAPartitionWaitsForWheneverASurveyFindsItStuck(t *testing.T)
 			func(h halts.Report, _ []*indextest.Host) bool { return h.Hopeless > 0 },
 		},
 		"one disk of three is full, and the others reboot": {
-			3, func(_ scene, seats []*indextest.Host) { seats[0].SetFull(true); start(seats[1:]...) },
+			3, func(s scene, seats []*indextest.Host) {
+				s.Net.Remove(s.Gateway("owner").Key) // or they would go on
+				seats[0].SetFull(true)
+				start(seats[1:]...)
+			},
 			func(h halts.Report, seats []*indextest.Host) bool { return slices.Contains(h.Ailing, seats[0].Key) },
 		},
 		"two disks of three are emptied": {

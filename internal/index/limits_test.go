@@ -34,9 +34,6 @@ func TestAMajorityOfSeatsHidesNoWrite(t *testing.T) {
 }
 
 func TestTwoOldDisksGiveNoOldAnswer(t *testing.T) {
-	if knownbug.Open(t, "several-old-disks", "an acknowledged write reads as") {
-		return
-	}
 	play(t, indextest.Options{Homes: 3}, func(s scene) {
 		s.put("a", "old")
 		seats := s.Seats()

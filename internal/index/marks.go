@@ -69,7 +69,7 @@ func (c *Client) noteLastWrite(key record.Key) {
 	}
 }
 
-// tellMarks answers a host that fears old disks, below level 4. The latest writes are the first that those lose.
+// tellMarks answers a host that fears old disks. The latest writes are the first that those lose.
 func (f *family) tellMarks(_ context.Context, _ identity.Key, q wire.MarksRequest) (told []wire.Mark, _ error) {
 	f.mu.Lock()
 	c := f.clients[q.Successor]
@@ -129,7 +129,7 @@ func (c *Client) Lacks(ctx context.Context) bool {
 				return nil
 			}
 			_, _, err := c.read(ctx, name.bucket, name.name, nil)
-			if errors.Is(err, ErrWentBack) {
+			if errors.Is(err, ErrWentBack) || errors.Is(err, quorum.ErrObjected) {
 				return err
 			} else if err == nil {
 				c.refused.Remove(name)

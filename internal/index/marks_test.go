@@ -11,6 +11,9 @@ import (
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // Every seat is put back from an image, so only the device can know that an answer is old.
@@ -40,6 +43,7 @@ func TestADeviceTakesNoOldAnswerAfterARestart(t *testing.T) {
 				for i, h := range s.Hosts {
 					h.Restore(disks[i])
 				}
+				s.drop(func(_ identity.Key, call rpc.Call) bool { return call.Method == wire.Marks.Method }) // or they would refuse too
 				start(s.Hosts...)
 				time.Sleep(time.Minute)
 				if got, err := s.getKnowing(s.gw, "a"); !errors.Is(err, index.ErrWentBack) {

@@ -131,3 +131,31 @@ func TestAFalseMarkStopsNoPartitionByItselfAtLevel3(t *testing.T) {
 		}
 	})
 }
+
+func TestAFalseMarkStopsOnlyBucketsThatItsSenderMayWrite(t *testing.T) {
+	play(t, indextest.Options{Homes: 5, Hints: true}, func(s scene) {
+		liar := s.neighbour()
+		s.put("a", "1")
+		liar.put("a", "1")
+		lie := []wire.Mark{{Key: record.Key{Bucket: s.Bucket.ID(), Name: name("a")}, Stamp: record.Top}}
+		wire.Marks.Handle(liar.gw.Endpoint, func(context.Context, identity.Key, wire.MarksRequest) ([]wire.Mark, error) {
+			return lie, nil
+		})
+		start(s.Hosts...)
+		time.Sleep(time.Minute)
+		s.put("a", "2")
+		liar.refuses(liar.gw, "a")
+	})
+}
+
+// The only laptop that still has the write is given up, so the leap closes without it.
+func TestALostSeatAndTwoOldDisksUndoNoWriteThatADeviceKnowsOf(t *testing.T) {
+	play(t, indextest.Options{Homes: 5, Hints: true}, func(s scene) {
+		lost := s.twoImages(func() { s.put("a", "new") })
+		time.Sleep(time.Minute)
+		s.Dismiss(lost)
+		lost.Kill()
+		s.closed()
+		s.refuses(s.Gateway("owner"), "a")
+	})
+}

@@ -1,6 +1,7 @@
 package index_test
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"testing"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/quorum"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/safefile"
@@ -187,8 +189,15 @@ func TestADeviceFindsOutThatTheSeatsLackAWrite(t *testing.T) {
 			s.t.Fatalf("b is %q", got)
 		}
 		expect("after the restore", true)
+		if _, err := s.get(s.Gateway("owner"), "b"); !errors.Is(err, quorum.ErrObjected) {
+			s.t.Fatal("a device that has seen nothing gets", err)
+		}
+		s.gw.Forget()
+		s.refuses(s.gw, "b")
+		reader.Forget()
+		time.Sleep(10 * time.Second)
 		s.put("b", "2")
-		expect("once it is written again", false)
+		expect("once both have accepted the older contents", false)
 	})
 }
 

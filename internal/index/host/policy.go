@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/roster"
@@ -54,7 +55,9 @@ func (r *request) admit(tx *store.Tx, bucket record.Bucket, id record.BucketID, 
 	r.head.Policy, r.head.Floor, r.head.Ungranted = p.stamp, max(p.floor, p.closing.Floor), nil
 	device, admitted := view.Device(r.from)
 	// Even the policy may be older than one that has been acknowledged.
-	if r.head.Unconfirmed = !tx.State().Config.Leaps.Serves(bucket.Owner); r.head.Unconfirmed {
+	leaps := tx.State().Config.Leaps
+	r.head.Objector = objector(view, leaps, bucket.Owner, p.grants)
+	if r.head.Unconfirmed = !leaps.Serves(bucket.Owner) || r.head.Objector != nil; r.head.Unconfirmed {
 		r.unconfirmed = bucket.Owner
 		return errUnready
 	}
@@ -75,6 +78,18 @@ func (r *request) admit(tx *store.Tx, bucket record.Bucket, id record.BucketID, 
 		r.head.Ungranted = &wire.Ungranted{Gone: p.deleted, Floor: p.floor}
 	}
 	return refusal(wire.Denied)
+}
+
+// objector returns a device that may write to a bucket, and has seen a version which the partition lacks. Marks are not
+// signed, so an objection counts nowhere else.
+func objector(view roster.View, leaps seat.Leaps, owner identity.Key, grants []record.Grant) *identity.Key {
+	for _, objection := range leaps.Objections {
+		device, admitted := view.Device(objection.Device)
+		if admitted && (device.Member == owner || record.Allows(grants, device.Member, true)) {
+			return &device.Key
+		}
+	}
+	return nil
 }
 
 // read runs do if the caller may read the bucket.

@@ -43,14 +43,16 @@ func (s *Observer) Refused(epoch seat.Config) []identity.Key { return s.refusedW
 
 // Unconfirmed reports whether an open leap has lately kept a request from its answer.
 func (s *Observer) Unconfirmed(epoch seat.Config) bool {
-	return len(s.refusedWithin(epoch, reportFor)) > 0
+	return slices.ContainsFunc(s.refusedWithin(epoch, reportFor), func(owner identity.Key) bool { return !epoch.Leaps.Serves(owner) })
 }
 
 func (s *Observer) refusedWithin(epoch seat.Config, span time.Duration) (owners []identity.Key) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	refused := s.refused[epoch.Partition]
-	maps.DeleteFunc(refused, func(owner identity.Key, _ time.Time) bool { return epoch.Leaps.Serves(owner) })
+	maps.DeleteFunc(refused, func(owner identity.Key, _ time.Time) bool {
+		return epoch.Leaps.Serves(owner) && len(epoch.Leaps.Objections) == 0
+	})
 	for owner, at := range refused {
 		if time.Since(at) < span {
 			owners = append(owners, owner)
@@ -66,10 +68,10 @@ func (s *Observer) JustLeapt(st store.Status) bool {
 	return isFirst && st.Sum.Count > 0 && !s.Facts(st.Config.Partition).Asked
 }
 
-// reviewDue reports whether a change might confirm an owner, or hear a host.
+// reviewDue reports whether a change might confirm an owner, hear a host, or end an objection.
 func (s *Observer) reviewDue(st store.Status) bool {
 	epoch := st.Config
-	if !epoch.Leaps.AnyOpen() || epoch.Parked() {
+	if !epoch.Leaps.Pending() || epoch.Parked() {
 		return false
 	}
 	for _, leap := range epoch.Leaps.Open {

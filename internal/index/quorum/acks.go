@@ -9,12 +9,16 @@ import (
 
 	"keyroute.example/keyroute/internal/index/acks"
 	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-const unconfirmedCause = "its laptops restarted while another was away, and may lack its last changes. Switch on all devices " +
-	"of its owner and of guests who may write to it, or the laptops that `keyroute status` names"
+// ErrObjected is the ErrNoQuorum of a bucket whose seats have lost a version that a device has seen.
+var ErrObjected = fmt.Errorf("%w (its laptops have lost changes, as when disks are put back from images)", ErrNoQuorum)
+
+var errUnconfirmed = fmt.Errorf("%w (its laptops restarted while another was away, and may lack its last changes. Switch on all "+
+	"devices of its owner and of guests who may write to it, or the laptops that `keyroute status` names)", ErrNoQuorum)
 
 // bookkeeping is where a Directory notes answers.
 type bookkeeping struct {
@@ -69,7 +73,23 @@ func (d *Directory) Believe(ctx context.Context, p uint16, from identity.Key, ch
 	return e.Config, d.confirm(ctx, e)
 }
 
-// unconfirmed reports whether a seat has said that the bucket waits for its writers to confirm a leap.
-func (r *run[Q, A]) unconfirmed() bool {
-	return slices.ContainsFunc(r.current.Keys(), func(key identity.Key) bool { return r.contact(key).unconfirmed })
+func (c *contact[A]) noteWait(head wire.Head) {
+	c.waits = wire.Head{}
+	if c.unready {
+		c.waits.Unconfirmed, c.waits.Objector = head.Unconfirmed, head.Objector
+	}
+}
+
+// unconfirmed returns why the bucket waits for its writers, if a seat has said that it does.
+func (r *run[Q, A]) unconfirmed() error {
+	for _, key := range r.current.Keys() {
+		switch waits := r.contact(key).waits; {
+		case waits.Objector != nil:
+			return fmt.Errorf("%w. Device %s has seen them. To accept the older contents, stop that device, delete marks.cbor in its "+
+				"directory, and start it", ErrObjected, waits.Objector.Short())
+		case waits.Unconfirmed:
+			return errUnconfirmed
+		}
+	}
+	return nil
 }

@@ -49,14 +49,15 @@ func (r *run[Q, A]) refusal() error {
 			busy++
 		}
 	}
+	if err := r.unconfirmed(); err != nil {
+		return err
+	}
 	var cause string
 	switch asleep := r.sleepers(); {
 	case r.current.Parked():
 		cause = "it was parked for the night: try again in the morning, when about three laptops in five are awake"
 	case r.ranking.Stranded(r.current.Config) && answers+unready > 0, answers >= r.need() && r.restsOnRemoved(r.answers().Answers):
 		cause = "it is still on removed laptops: enough admitted homes must be awake while those run"
-	case r.unconfirmed():
-		cause = unconfirmedCause
 	case answers >= r.need():
 		cause = "enough laptops answer, but none has sent the contents in time"
 	case seats-asleep < r.need():

@@ -69,6 +69,9 @@ func (pr *attempt) knowsLeaps() bool { return pr.host.Roster.Current().Level() >
 // mayDoWithout fails, before anything is frozen, if the change must wait for the seats that have not reported.
 func (pr *attempt) mayDoWithout(ctx context.Context) error {
 	if !pr.knowsLeaps() {
+		if len(pr.trusted()) == 0 {
+			return nil
+		}
 		return pr.askDevices(ctx)
 	}
 	old, voters := pr.Config, pr.reports.Voters(pr.Config)
@@ -77,10 +80,13 @@ func (pr *attempt) mayDoWithout(ctx context.Context) error {
 		pr.host.AwaitWitnesses(old, absent)
 		return errTooManyLeaps
 	}
-	if !pr.bare {
-		return nil
+	switch {
+	case pr.bare:
+		return pr.mayGoBare(ctx)
+	case pr.lastChance():
+		return pr.askDevices(ctx)
 	}
-	return pr.mayGoBare(ctx)
+	return nil
 }
 
 // mayGoBare is stricter than a leap's own rules. One old disk is enough to have forgotten a branch, and that must cost nothing

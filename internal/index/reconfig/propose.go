@@ -47,6 +47,7 @@ type attempt struct {
 	hurried   bool           // the probe did not wait for every host
 	bare      bool           // two of three seats must do, by a leap
 	confirmed []identity.Key // owners whose writers have confirmed the open leaps
+	withdrawn []identity.Key // devices that no longer object
 }
 
 // Change ends a partition's epoch, if what the hosts report still calls for that. unused says that the partition is one of
@@ -188,6 +189,11 @@ func (pr *attempt) choose(
 		return none, err
 	}
 	leaps := pr.hearWitnesses(ctx)
+	if leap == nil {
+		if leaps, err = pr.withObjections(ctx, leaps, sources); err != nil {
+			return none, err
+		}
+	}
 	next := old.Next(pr.Awake, pr.Length)
 	if next.Seats, err = pr.install(ctx, sources, planned); err != nil {
 		return none, err

@@ -6,10 +6,8 @@ import (
 	"context"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
-	"golang.org/x/sync/errgroup"
 	"golang.org/x/time/rate"
 
 	"keyroute.example/keyroute/internal/index/acks"
@@ -18,14 +16,10 @@ import (
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/successor"
 	"keyroute.example/keyroute/internal/index/wire"
-	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
-	"keyroute.example/keyroute/mesh/pace"
 )
 
 const (
-	// A device has devicePatience to answer, and so many are asked at once.
-	devicePatience, devicesAtOnce = 2 * time.Second, 256
 	// hearAgainAfter is how long a host is left alone whose records could not be copied. Writes wait during each try.
 	hearAgainAfter = time.Minute
 	// farGenerations is how far a forgotten branch may have got. One that is further on has begun to drop its tombstones, so
@@ -66,7 +60,7 @@ func unwillingIfTestifying(report seat.Report) seat.Report {
 
 // calledForByLeaps is CalledFor, for a change that nothing else calls for. It may wait for devices, which no other should.
 func (pr *attempt) calledForByLeaps(ctx context.Context, planned []seat.Seat) bool {
-	pr.Furthers = pr.Planner.Enough(planned) && pr.reviewLeaps(ctx)
+	pr.Furthers = pr.Review && pr.Planner.Enough(planned) && (pr.reviewLeaps(ctx) || pr.reviewObjections(ctx))
 	return pr.Furthers
 }
 
@@ -140,28 +134,7 @@ func (pr *attempt) wouldConfirm(ctx context.Context, leap seat.Leap) error {
 // askToConfirm returns the replies of the devices that answer.
 func (pr *attempt) askToConfirm(ctx context.Context, devices []identity.Key, chain seat.Chain) replies {
 	key := acks.Key{Successor: successor.Of(pr.host.Roster.Current()).ID, Partition: pr.Config.Partition}
-	var (
-		calls errgroup.Group
-		mu    sync.Mutex
-		heard = replies{}
-	)
-	ctx, cancel := context.WithTimeout(ctx, devicePatience)
-	defer cancel()
-	calls.SetLimit(devicesAtOnce)
-	for _, device := range devices {
-		calls.Go(func() error {
-			how := rpc.Call{To: device, Class: pace.Index}
-			reply, err := wire.Confirm.Call(ctx, successor.Real(pr.host.Endpoint), how, wire.ConfirmRequest{Key: key, Chain: chain})
-			if err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				heard[device] = reply
-			}
-			return nil
-		})
-	}
-	_ = calls.Wait() // none fails
-	return heard
+	return askEach(ctx, pr.host, wire.Confirm, devices, wire.ConfirmRequest{Key: key, Chain: chain})
 }
 
 // guests returns the owners of the partition's buckets, each with the grants of all of those.

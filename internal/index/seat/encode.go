@@ -25,7 +25,7 @@ const shortestConfig, shortestState = 6, 8
 // MarshalCBOR encodes the epoch. Up to release 0.4 it had no Start, and up to 0.6 no Leaps.
 func (c Config) MarshalCBOR() ([]byte, error) {
 	type withoutMethods Config
-	if c.Leaps.Last > 0 {
+	if c.Leaps.Last > 0 || c.Leaps.Pending() {
 		return codec.Marshal(withoutMethods(c)), nil
 	}
 	c.Leaps = Leaps{}

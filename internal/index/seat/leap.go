@@ -35,10 +35,19 @@ const (
 
 // Leaps is what an epoch says of the leaps before it. It is never changed in place.
 type Leaps struct {
-	_         struct{}       `cbor:",toarray"`
-	Last      uint64         // the epoch that the latest began, even if that is closed; zero if there was none
-	Open      []Leap         // the earliest first
-	Confirmed []Confirmation // while any is open
+	_          struct{}       `cbor:",toarray"`
+	Last       uint64         // the epoch that the latest began, even if that is closed; zero if there was none
+	Open       []Leap         // the earliest first
+	Confirmed  []Confirmation // while any is open
+	Objections []Objection
+}
+
+// Objection says that a device has seen a version which the partition lacks, with no host left to wait for. Every disk that
+// had it has been put back, or is lost. Seats refuse the buckets to which the device may write, until it takes that back.
+type Objection struct {
+	_      struct{} `cbor:",toarray"`
+	Device identity.Key
+	From   uint64 // the earliest epoch that the version can be of
 }
 
 // Leap is one change that did without a seat, and without a live majority.
@@ -159,6 +168,26 @@ func (c Config) followsOn(next Config) bool {
 // AnyOpen reports whether some hosts have yet to be heard.
 func (l Leaps) AnyOpen() bool { return len(l.Open) > 0 }
 
+// Pending reports whether any bucket may have to wait.
+func (l Leaps) Pending() bool { return l.AnyOpen() || len(l.Objections) > 0 }
+
+// Object adds an objection, unless its device has one or there is no room.
+func (l Leaps) Object(objection Objection) Leaps {
+	if len(l.Objections) < maxConfirmed && !slices.ContainsFunc(l.Objections, func(o Objection) bool { return o.Device == objection.Device }) {
+		l.Objections = append(slices.Clone(l.Objections), objection)
+	}
+	return l
+}
+
+// Withdraw removes the objections of some devices.
+func (l Leaps) Withdraw(devices []identity.Key) Leaps {
+	l.Objections = slices.DeleteFunc(slices.Clone(l.Objections), func(o Objection) bool { return slices.Contains(devices, o.Device) })
+	if len(l.Objections) == 0 {
+		l.Objections = nil
+	}
+	return l
+}
+
 // Full reports whether a further leap must wait until one is closed.
 func (l Leaps) Full() bool { return len(l.Open) >= maxOpenLeaps }
 
@@ -216,7 +245,7 @@ func (l Leaps) Hear(to uint64, hosts, names []identity.Key) Leaps {
 		l.Open = slices.Delete(l.Open, i, i+1)
 	}
 	if !l.AnyOpen() {
-		return Leaps{Last: l.Last}
+		l.Open, l.Confirmed = nil, nil
 	}
 	return l
 }
@@ -231,7 +260,7 @@ func (l Leaps) Awaited() (hosts []identity.Key) {
 
 // Equal reports whether the two say the same.
 func (l Leaps) Equal(other Leaps) bool {
-	if !l.AnyOpen() && !other.AnyOpen() {
+	if !l.Pending() && !other.Pending() {
 		return l.Last == other.Last
 	}
 	return bytes.Equal(codec.Marshal(l), codec.Marshal(other))
@@ -246,7 +275,8 @@ func (l Leaps) wellFormed(epoch uint64) bool {
 		}
 		before = leap.To
 	}
-	return l.Last <= epoch && len(l.Open) <= maxOpenLeaps && len(l.Confirmed) <= maxConfirmed && (l.AnyOpen() || len(l.Confirmed) == 0)
+	isSmall := len(l.Open) <= maxOpenLeaps && max(len(l.Confirmed), len(l.Objections)) <= maxConfirmed
+	return l.Last <= epoch && isSmall && (l.AnyOpen() || len(l.Confirmed) == 0)
 }
 
 // testify returns what a host must keep ready once it has moved on to the head. sum is the digest of its records.

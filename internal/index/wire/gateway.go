@@ -108,6 +108,8 @@ type Head struct {
 	Commit uint64 `cbor:"200,keyasint,omitzero"`
 	// Unconfirmed says that the seat is unready because the bucket's writers have yet to confirm a leap.
 	Unconfirmed bool `cbor:"201,keyasint,omitzero"`
+	// Objector is set too if that is because a device has seen a version which no seat has.
+	Objector *identity.Key `cbor:"202,keyasint,omitempty"`
 	// Ungranted is set if that policy denies the request. Without it, the roster may be why the request is denied.
 	Ungranted *Ungranted `cbor:"9,keyasint,omitempty"`
 }
