@@ -94,7 +94,7 @@ func (h *Holding) CopyVersion(ctx context.Context, from index.Bucket, r Reinstat
 		copied.Summary.Label = r.Version.Summary.Label
 		copied.Detail.Lock = d.slot.Timed(lock, d.slot.Earliest()) // its uptime was another partition's
 		current, stamp := d.Current, d.record.Stamp()
-		err := d.reinstate(ctx, Reinstatement{Version: copied, Over: r.Over, Null: r.Null})
+		err := d.reinstate(ctx, Reinstatement{Version: copied, Over: r.Over, Null: r.Null, Substitute: r.Substitute})
 		if err != nil || !ShowsPlainWrite(d.record) || stamp.IsZero() || stamp == mayCover {
 			return err
 		}

@@ -13,6 +13,8 @@ type Reinstatement struct {
 	Version format.Content   // as it is to be
 	Over    format.Content   // what was seen under its ID
 	Null    format.VersionID // the version that was "null" where it comes from
+	// Substitute, if set, is the version that is "null" only because a rescue has put it in the place of this one.
+	Substitute *format.VersionID
 }
 
 // reinstate fails with ErrChanged if the version is neither as it was seen, nor as it is to be.
@@ -34,7 +36,7 @@ func (d *draft) reinstate(ctx context.Context, r Reinstatement) error {
 	}
 	if present.Deleted {
 		version.Detail.Taken = d.slot.Promised.UnixMilli() // lifecycle rules count its days afresh
-		if err := d.restoreNull(ctx, id, r.Null); err != nil {
+		if err := d.restoreNull(ctx, id, r); err != nil {
 			return err
 		}
 	}
@@ -48,14 +50,16 @@ func (d *draft) reinstate(ctx context.Context, r Reinstatement) error {
 	return nil
 }
 
-// restoreNull has a returning version be "null" only if it was. It takes that name from no version that exists.
-func (d *draft) restoreNull(ctx context.Context, id, null format.VersionID) error {
-	if (id == null) == (id == d.NullID()) {
+// restoreNull has a returning version be "null" only if it was. It takes that name from no version that exists, but for
+// its own substitute, which is then known by its ID.
+func (d *draft) restoreNull(ctx context.Context, id format.VersionID, r Reinstatement) error {
+	if (id == r.Null) == (id == d.NullID()) {
 		return nil
 	}
 	holder, err := d.find(ctx, d.NullID())
-	if err == nil && holder.Deleted {
-		d.Null = &null
+	yields := r.Substitute != nil && *r.Substitute == d.NullID()
+	if err == nil && (holder.Deleted || yields) {
+		d.Null = &r.Null
 	}
 	return err
 }

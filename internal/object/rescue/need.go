@@ -86,8 +86,8 @@ func (t *transfer) compare(ctx context.Context, h history) (n need, err error) {
 			return n, err
 		}
 	}
-	// In a copy of a bucket with versioning, what was stored before that is a version too.
-	if n.IsVersioned() || isObject && t.relation == renamed && t.from.versioning().Status != object.Unversioned {
+	// In a bucket with versioning, what was stored before that is a version too.
+	if n.IsVersioned() || isObject && t.from.versioning().Status != object.Unversioned {
 		return n, t.needVersions(ctx, &n)
 	}
 	now := n.held.Record
@@ -258,8 +258,30 @@ func (t *transfer) needVersion(ctx context.Context, n *need, found foundKey, ver
 		return nil
 	}
 	r.Version.Summary.Label.ID = present.ID()
+	if version.ID() == r.Null {
+		r.Null = present.ID()
+		r.Substitute, err = substituteOfNull(ctx, n, found)
+	}
 	n.versions = append(n.versions, r)
-	return nil
+	return err
+}
+
+// substituteOfNull returns the ID of the bucket's version "null", if that is a rescue's copy of one that was "null" earlier.
+// A copy keeps its source's date, so a client's write of the same bytes does not pass for one.
+func substituteOfNull(ctx context.Context, n *need, found foundKey) (*format.VersionID, error) {
+	holder, err := n.held.Version(ctx, n.held.NullID())
+	if err != nil || holder.Deleted {
+		return nil, err
+	}
+	isSource := func(c format.Content) bool {
+		return c.Summary.Modified == holder.Summary.Modified && isCopyOf(holder, c)
+	}
+	for _, earlier := range slices.Concat(found.heads, n.history) {
+		if slices.ContainsFunc(append(earlier.Versions(), earlier.Content), isSource) {
+			return new(n.held.NullID()), nil
+		}
+	}
+	return nil, nil //nolint:nilnil // there is none
 }
 
 // isLaterWord reports whether the member has deleted a version after a found record had it. A restore only repeats

@@ -12,7 +12,6 @@ import (
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/wire"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/rescue"
 	"keyroute.example/keyroute/internal/rpc"
@@ -141,27 +140,48 @@ func TestAFurtherRunNamesCopiesWhoseDeletionItHasFoundSince(t *testing.T) {
 
 // The restore has put an earlier version in the place of one whose contents were away.
 func TestANullVersionIsCopiedBackAsNull(t *testing.T) {
-	if knownbug.Open(t, "rescued-null-gets-an-id", "the null version is not the newest") {
-		return
+	for _, c := range []struct {
+		name              string
+		during, after     object.VersioningStatus
+		rewritten, orphan bool
+	}{
+		{name: "written without versioning", after: object.Enabled},
+		{name: "written under suspension", during: object.Suspended, after: object.Enabled},
+		{name: "with no earlier contents", after: object.Enabled, orphan: true},
+		{name: "suspended, with no earlier contents", during: object.Suspended, after: object.Enabled, orphan: true},
+		{name: "but not over the member's own", during: object.Suspended, after: object.Suspended, rewritten: true},
+	} {
+		t.Run(c.name, func(t *testing.T) {
+			inTown(t, 5, func(w *town) {
+				ctx := w.t.Context()
+				if c.during != object.Unversioned {
+					want(w.t, w.owner.SetVersioning(ctx, "photos", c.during), nil)
+				}
+				if !c.orphan {
+					w.owner.put("photos", contents{"a": "old"})
+				}
+				w.owner.put("photos", contents{"a": "newest"})
+				want(w.t, w.owner.SetVersioning(ctx, "photos", c.after), nil)
+				time.Sleep(time.Minute)
+				null, err := w.owner.StatVersion(ctx, "photos", "a", object.NullVersion)
+				want(w.t, err, nil)
+				w.leaveOnly(null)
+				w.lose(original, 3)
+				w.succeed()
+				w.owner.restore()
+				size := null.Size
+				if c.rewritten {
+					w.owner.put("photos", contents{"a": "old"})
+					size = int64(len("old"))
+				}
+				w.leaveOnly(null, w.running()...)
+				w.owner.copyBack()
+				if now, err := w.owner.StatVersion(ctx, "photos", "a", object.NullVersion); err != nil || now.Size != size {
+					w.t.Fatalf("the null version is not the newest: %v, %s", err, w.owner.versions("photos"))
+				}
+			})
+		})
 	}
-	inTown(t, 5, func(w *town) {
-		ctx := w.t.Context()
-		w.owner.put("photos", contents{"a": "old"})
-		w.owner.put("photos", contents{"a": "newest"})
-		want(w.t, w.owner.SetVersioning(ctx, "photos", object.Enabled), nil)
-		time.Sleep(time.Minute)
-		null, err := w.owner.StatVersion(ctx, "photos", "a", object.NullVersion)
-		want(w.t, err, nil)
-		w.leaveOnly(null)
-		w.lose(original, 3)
-		w.succeed()
-		w.owner.restore()
-		w.leaveOnly(null, w.running()...)
-		w.owner.copyBack()
-		if now, err := w.owner.StatVersion(ctx, "photos", "a", object.NullVersion); err != nil || now.Size != null.Size {
-			w.t.Fatalf("the null version is not the newest: %v, %s", err, w.owner.versions("photos"))
-		}
-	})
 }
 
 func TestALockedVersionCannotBeIgnoredAndLetGo(t *testing.T) {
