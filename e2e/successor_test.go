@@ -105,12 +105,11 @@ func TestASuccessorCollectsOnlyWhatNobodyCanStillRestore(t *testing.T) {
 		laptop.set(map[string]any{"timers": map[string]string{"generation": "5s", "collect_grace": "1s", "reconcile": "2s"}})
 		laptop.restart()
 	}
-	coop.Eventually(t, time.Minute, func() error {
-		return ann.command("history", "forget", "photos", "--yes", "--phrase-file", ann.phrase).Run()
-	})
-	holdMegabytes(t, left, 1+2+4, 5*time.Minute)
+	forget := []string{"history", "forget", "photos", "--yes", "--phrase-file", ann.phrase}
+	ann.refuses("Nothing was forgotten", forget...)
+	holdMegabytes(t, left, 1+2+4, 5*time.Minute) // once the new bucket's past has aged
 	ann.run("rescue", "lacking", "--ignore", "--yes")
-	ann.prints("You have let go", "rescue", "let-go", "--yes", "--phrase-file", ann.phrase)
+	ann.prints("You have let go", append(forget, "--let-go")...)
 	holdMegabytes(t, left, 1+2, 5*time.Minute)
 
 	bob.restoreAll()

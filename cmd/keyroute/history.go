@@ -6,12 +6,16 @@ import (
 	"errors"
 	"fmt"
 	"os"
+	"sync"
 	"time"
 
 	"github.com/dustin/go-humanize"
+	"golang.org/x/term"
 
+	"keyroute.example/keyroute/internal/console"
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/undo"
 	"keyroute.example/keyroute/internal/status"
 )
@@ -122,6 +126,7 @@ type historyForgetCmd struct {
 	phraseFlag
 	Bucket string `arg:"" help:"One of your buckets, which may be deleted."`
 	Keep   uint16 `placeholder:"DAYS" help:"Spare what was deleted or overwritten in the last so many days."`
+	LetGo  bool   `help:"If the bucket has been restored, first do what 'keyroute rescue let-go' does. A terminal asks instead."`
 }
 
 func (*historyForgetCmd) Help() string {
@@ -147,9 +152,17 @@ func (c *historyForgetCmd) forget(ctx context.Context, node *control.Client, buc
 	if err != nil {
 		return err
 	}
+	askPhrase := sync.OnceValues(c.asker(ctx))
 	if plan.OldBucket {
-		fmt.Println("This bucket has been restored. Nothing that it held before that is erased, " +
-			"until you also run: keyroute rescue let-go")
+		if err := c.letGo(ctx, askPhrase); err != nil {
+			return err
+		}
+		if plan, err = control.PlanForgetting.Call(ctx, node, query); err != nil {
+			return err
+		}
+	}
+	if plan.OldBucket {
+		return object.ErrOldBucket
 	}
 	if plan.Records == 0 {
 		fmt.Println("Nothing to forget.")
@@ -160,7 +173,7 @@ func (c *historyForgetCmd) forget(ctx context.Context, node *control.Client, buc
 	if err := c.agree(ctx); err != nil {
 		return err
 	}
-	p, err := c.asker(ctx)()
+	p, err := askPhrase()
 	if err != nil {
 		return err
 	}
@@ -171,12 +184,18 @@ func (c *historyForgetCmd) forget(ctx context.Context, node *control.Client, buc
 	if _, err := control.ForgetPast.Call(ctx, node, control.Forget{Bucket: bucket, Leave: leave}); err != nil {
 		return err
 	}
-	erased := "it"
-	if plan.OldBucket {
-		erased = "what was stored since the restore"
-	}
 	fmt.Println("Forgotten. It stops counting against you within a minute or two. " +
-		"The laptops erase " + erased + " within four days unless one stays away,")
+		"The laptops erase it within four days unless one stays away,")
 	fmt.Println("and uploads must wait for that if it fills much of their disks.")
 	return nil
+}
+
+// letGo gives up the buckets from before a restore. That is more than the user has asked for, so --yes alone does not cover it.
+func (c *historyForgetCmd) letGo(ctx context.Context, askPhrase console.AskPhrase) error {
+	canAsk := !c.Yes && term.IsTerminal(int(os.Stdin.Fd()))
+	if !c.LetGo && !canAsk {
+		return object.ErrOldBucket
+	}
+	fmt.Println("This bucket has been restored, and the old one keeps all that it held. To erase any of that, you must let go.")
+	return c.atDesk(ctx, func(d *console.Desk) error { return d.LetGo(ctx, askPhrase) })
 }

@@ -280,8 +280,15 @@ func (p *Past) Cut(ctx context.Context) (index.Since, error) {
 	return since, bucket.Explain(err)
 }
 
-// Drop is index.Past.DropPast.
+// ErrOldBucket refuses to forget what would stay readable.
+var ErrOldBucket = errors.New("this bucket has been restored, and the old one keeps all that it held until you let go of it. " +
+	"Nothing was forgotten. Add --let-go, or first run `keyroute rescue let-go`")
+
+// Drop is index.Past.DropPast. The bucket that a restore has replaced has no quorum that could drop anything.
 func (p *Past) Drop(ctx context.Context, leave index.Forget) error {
+	if p.HasOldBucket() {
+		return ErrOldBucket
+	}
 	return bucket.Explain(p.in.Index().DropPast(ctx, p.in.ID, leave))
 }
 

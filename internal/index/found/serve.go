@@ -8,6 +8,7 @@ import (
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/index/successor"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
@@ -36,13 +37,20 @@ func (s *server) memberOf(key identity.Key) (identity.Key, error) {
 	return device.Member, nil
 }
 
+// hasLetGo reports whether a member has given up what lies under one of the store's numbers. A stuck partition keeps those
+// records, as they tell collectors whose the blocks are. But they can hold small objects whole, so nobody is shown them.
+func (s *server) hasLetGo(member identity.Key, number uint16) bool {
+	view := s.roster.Current()
+	return roster.GivenUp(view, member, successor.Of(view), number%record.Partitions)
+}
+
 func (s *server) shelves(_ context.Context, from identity.Key, start place) (reply shelvesReply, err error) {
 	member, err := s.memberOf(from)
 	if err != nil {
 		return reply, err
 	}
 	for _, number := range s.store.Stocked() {
-		if number < start.Number {
+		if number < start.Number || s.hasLetGo(member, number) {
 			continue
 		}
 		if number > start.Number {
@@ -101,7 +109,7 @@ func bucketOf(items iter.Seq[record.Item]) record.Bucket {
 // their grant still holds.
 func (s *server) view(from identity.Key, shelf Shelf, read func(*store.Tx, record.BucketID)) error {
 	member, err := s.memberOf(from)
-	if err != nil || member != shelf.Bucket.Owner {
+	if err != nil || member != shelf.Bucket.Owner || s.hasLetGo(member, shelf.Number) {
 		return rpc.ErrDenied
 	}
 	return s.store.View(shelf.Number, func(tx *store.Tx) error {

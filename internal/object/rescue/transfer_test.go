@@ -11,7 +11,6 @@ import (
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/rescue"
 	"keyroute.example/keyroute/internal/object/undo"
@@ -335,14 +334,11 @@ func TestForgettingSaysThatARestoredBucketsOldOneStays(t *testing.T) {
 }
 
 func TestForgettingErasesWhatWasDeletedSinceARestore(t *testing.T) {
-	if knownbug.Open(t, "forget-after-restore-erases-nothing", "the forgotten object is still served") {
-		return
-	}
 	inTown(t, 5, func(w *town) {
 		ctx := w.t.Context()
 		w.owner.put("photos", contents{"secret": "1", "other": "2"})
 		w.lose(original, 3)
-		w.succeed()
+		s := w.succeed()
 		w.owner.restore()
 		want(w.t, w.owner.Delete(ctx, "photos", "secret"), nil)
 		plan, err := undo.PlanForgetting(ctx, w.owner.Objects, "photos", 0)
@@ -350,7 +346,10 @@ func TestForgettingErasesWhatWasDeletedSinceARestore(t *testing.T) {
 		past, err := w.owner.Objects.Past(ctx, "photos")
 		want(w.t, err, nil)
 		recovery := rostertest.RecoveryOf(w.owner.client.Member.Key())
-		want(w.t, past.Drop(ctx, index.SignForget(recovery, plan.ID, plan.Through)), nil)
+		leave := index.SignForget(recovery, plan.ID, plan.Through)
+		want(w.t, past.Drop(ctx, leave), object.ErrOldBucket)
+		w.Roster.LetGo(w.owner.client.Member.Key(), s.ID)
+		want(w.t, past.Drop(ctx, leave), nil)
 		time.Sleep(time.Minute)
 		reader := w.device("owner")
 		found, err := reader.Read(ctx, rescue.ReadRequest{})

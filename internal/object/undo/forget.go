@@ -17,6 +17,7 @@ type Forgetting struct {
 	Versions int64 `json:"versions"`
 	Bytes    int64 `json:"bytes"`
 	// OldBucket says that the bucket which a restore has replaced keeps its own records, and their blocks.
+	// Nothing can be forgotten until the owner has let go of it.
 	OldBucket bool `json:"old_bucket,omitempty"`
 }
 
