@@ -6,11 +6,13 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
 
 	"keyroute.example/keyroute/e2e/coop"
+	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/index/lineage"
 )
 
@@ -45,10 +47,14 @@ func TestTwoHomesOfThreeGoOnAfterAPowerCutOnceTheDeviceConfirms(t *testing.T) {
 }
 
 func TestALaptopThatStillHasNeverRestoredStartsAndSaysSo(t *testing.T) {
-	ann, _ := loseOneHomeInAPowerCut(t, func(_ *machine, left []*machine) {
+	ann, left := loseOneHomeInAPowerCut(t, func(_ *machine, left []*machine) {
 		left[0].set(map[string]any{"never_restored": true})
 	})
 	ann.goesOn()
+	out, _ := left[0].command("doctor").CombinedOutput() // it also finds that a laptop is away
+	if !strings.Contains(string(out), config.NeverRestoredIsGone) {
+		t.Fatalf("doctor printed %s", out)
+	}
 }
 
 // putBackAsCopy replaces a stopped laptop's index by a copy, which the laptop notices.

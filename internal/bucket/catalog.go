@@ -210,11 +210,10 @@ func (b *Bucket) create(ctx context.Context, id *attempt.Write, versioning Versi
 	}
 	entry := b.Life(seen.floor).Entry()
 	if seen.exists { // the first releases listed a bucket last, and may have been cut off before that
-		listed, err := b.set.Catalog().Read(ctx, entry)
-		if err == nil && !listed.Live {
-			err = b.set.Catalog().Store(ctx, entry, format.Content{})
+		if err := b.set.listAgain(ctx, entry); err != nil {
+			return err
 		}
-		return cmp.Or(err, ErrBucketExists)
+		return ErrBucketExists
 	}
 	if err := b.set.Catalog().Store(ctx, entry, format.Content{}); err != nil {
 		return err
@@ -234,6 +233,24 @@ func (b *Bucket) create(ctx context.Context, id *attempt.Write, versioning Versi
 		return nil
 	})
 	return err
+}
+
+// ListAgain enters one of the member's own buckets in the catalog, if it exists and is not there.
+func (set *Set) ListAgain(ctx context.Context, name string) error {
+	b := set.ownBucket(name)
+	seen, _, err := b.fetchPolicy(ctx)
+	if err != nil || !seen.exists {
+		return err
+	}
+	return set.listAgain(ctx, b.Life(seen.floor).Entry())
+}
+
+func (set *Set) listAgain(ctx context.Context, entry string) error {
+	listed, err := set.Catalog().Read(ctx, entry)
+	if err != nil || listed.Live {
+		return err
+	}
+	return set.Catalog().Store(ctx, entry, format.Content{})
 }
 
 // StatBucket reports whether the bucket exists and may be read.

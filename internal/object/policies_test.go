@@ -11,7 +11,6 @@ import (
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/record"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/rostertest"
@@ -123,23 +122,5 @@ func TestASpoiltNameCanBeUsedAfterAnotherRekey(t *testing.T) {
 			want(t, ann.CreateBucket(t.Context(), bucket), nil)
 		}
 		want(t, put(t, ann, bucket, "a", []byte{1}), nil)
-	}
-}
-
-// It begins with what a rescue by release 0.4 could leave: a bucket in use, whose entry was removed and has expired.
-func TestABucketThatOnlyAGuestHasWrittenToIsListed(t *testing.T) {
-	if knownbug.Open(t, "guest-write-unlisted", `the buckets are \[\]`) {
-		return
-	}
-	a := newAges(t)
-	ann, bob := a.device("ann"), a.device("bob")
-	want(t, ann.CreateBucket(t.Context(), bucket), nil)
-	shared, _ := a.share(ann, bob, rostertest.Key("bob"))
-	a.unlist(ann)
-	want(t, put(t, bob, shared, "a", []byte{1}), nil)
-	ann = a.device("ann")
-	holds(t, ann, bucket, "a", []byte{1})
-	if listed, err := ann.Buckets(t.Context()); err != nil || len(listed) != 1 {
-		t.Fatalf("the buckets are %v, %v", listed, err)
 	}
 }

@@ -16,7 +16,11 @@ func DiagnoseFiles(dir string) Finding {
 	if err := checkFiles(dir); err != nil {
 		return Finding{"Files", Answer{Trouble, err.Error()}}
 	}
-	if settings, _ := config.Load(dir); settings.S3 != "" && (!settings.S3TLS || settings.S3Plain) && config.IsSharedMachine() {
+	settings, _ := config.Load(dir) // it has been checked
+	if settings.NeverRestored {
+		return Finding{"Files", Answer{Notice, config.NeverRestoredIsGone}}
+	}
+	if settings.S3 != "" && (!settings.S3TLS || settings.S3Plain) && config.IsSharedMachine() {
 		return Finding{"Files", Answer{Notice,
 			"Other people have accounts on this machine. While the node is stopped, their programs could " +
 				`receive your uploads. Set "s3_tls" to true and "s3_plain" to false in config.json, start the node again, and apply ` +

@@ -7,19 +7,19 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
+// confirmAdvice says how buckets go on without a laptop that is away.
+const confirmAdvice = "A bucket then goes on without that one once every device of its owner, and of guests who may write " +
+	"to it, is on and finds nothing missing."
+
 // noteHalts says what to do about buckets that cannot go on.
 func (r *Repair) noteHalts(homes []Home, heard map[identity.Key]reply) {
 	var all Work
 	for _, host := range heard {
 		all.Awaited, all.Ailing = append(all.Awaited, host.Work.Awaited...), append(all.Ailing, host.Work.Ailing...)
+		all.Unconfirmed = all.Unconfirmed || host.Work.Unconfirmed
 		all.Hopeless, all.Uncarried = max(all.Hopeless, host.Work.Hopeless), max(all.Uncarried, host.Work.Uncarried)
 	}
 	var steps []string
-	if laptops := names(homes, func(l Laptop) bool { return heard[l.Key].Work.NeedsWord }); laptops != "" {
-		steps = append(steps, "Some buckets have stopped because laptops restarted while another was away. "+
-			"To go on with no loss, run `keyroute rescue resume` on: "+laptops+".")
-		all.Hopeless = 0 // the word comes first, and mostly leaves nothing else to do
-	}
 	if laptops := names(homes, func(l Laptop) bool { return slices.Contains(all.Ailing, tag(l.Key)) }); laptops != "" {
 		steps = append(steps, "Some buckets wait for a disk that is full or failing, in: "+laptops+
 			". Free some space there. If the disk cannot be mended, run `keyroute rescue`.")
@@ -28,6 +28,9 @@ func (r *Repair) noteHalts(homes []Home, heard map[identity.Key]reply) {
 		func(l Laptop) bool { return !l.Awake && slices.Contains(all.Awaited, tag(l.Key)) }); laptops != "" {
 		steps = append(steps,
 			"Some buckets wait for: "+laptops+". Switch them on. If they are gone for good, run `keyroute rescue`.")
+	}
+	if all.Unconfirmed {
+		steps = append(steps, "Laptops have restarted while another was away. "+confirmAdvice)
 	}
 	if laptops := names(homes, func(l Laptop) bool { return heard[l.Key].Work.Uncompared }); laptops != "" {
 		steps = append(steps, "These laptops were upgraded, and must first hear once from all the others: "+laptops+

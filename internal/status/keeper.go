@@ -151,10 +151,6 @@ func (k *keeper) judgeAwake(l Laptop, work Work) {
 		k.tell(FailingDisk, Trouble, l, failing,
 			"Other laptops have found that it cannot read data which it should hold. Check the disk, or replace it.")
 	}
-	if work.NeedsWord {
-		k.tell(WaitingLaptop, Trouble, l, "Buckets wait for your laptop %s",
-			"It restarted while another was away. To go on with no loss, run `keyroute rescue resume` on it.")
-	}
 	if work.NeedsConsent {
 		k.tell(WaitingUpgrade, Notice, l, "Your laptop %s has not been upgraded",
 			"The members have chosen a new release, and it waits for you. Run `keyroute upgrade` on it.")

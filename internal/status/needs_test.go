@@ -28,7 +28,6 @@ func TestAKeeperIsToldOfALaptopButNotOfItsSleep(t *testing.T) {
 		"sick":                  {laptop: Laptop{Awake: true, Disk: Disk{Fault: "x"}}, want: FailingDisk},
 		"unplugged disk":        {laptop: Laptop{Awake: true, Disk: Disk{Unseen: "x"}}, want: FailingDisk},
 		"overslept":             {laptop: Laptop{Awake: true}, work: Work{Overslept: true}, want: SleptLaptop},
-		"rebooted":              {laptop: Laptop{Awake: true}, work: Work{NeedsWord: true}, want: WaitingLaptop},
 		"old":                   {laptop: Laptop{Protocol: 1, Gone: true}, want: WaitingLaptop},
 	} {
 		k := keeper{needs: new(Needs), now: now, missingAfter: day, cutOff: c.cutOff}

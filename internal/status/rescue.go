@@ -92,10 +92,6 @@ func (a *Advice) sayStuck() {
 	}
 }
 
-// confirmAdvice says how buckets go on without a laptop that is away.
-const confirmAdvice = "A bucket then goes on without that one once every device of its owner, and of guests who may write " +
-	"to it, is on and finds nothing missing."
-
 // sayWaits gives the steps that lose nothing.
 func (a *Advice) sayWaits(state *ledger.State, cases []stuck.Case, answering []identity.Key) {
 	var rebooted, silent []identity.Key
@@ -139,6 +135,10 @@ func (a *Advice) sayRestore() {
 	case now.Restorable:
 		a.say(Trouble, "Members have started a successor. `keyroute rescue restore` brings your buckets back there, "+
 			"under the same names.")
+	}
+	if now.Nameless > 0 {
+		a.say(Notice, "An old rescue has left %d of your buckets off your list, and their names are not recorded. "+
+			"`keyroute rescue read` shows what they hold. To list one again, make a bucket of its name.", now.Nameless)
 	}
 	if len(now.Lost) > 0 {
 		a.say(Trouble, "Nothing has been found of: %s. Run `keyroute rescue restore` if their laptops return, "+

@@ -32,6 +32,8 @@ type Situation struct {
 	Holding bool `json:"holding,omitempty"`
 	// Visits are what the member must name when they let go.
 	Visits []roster.Visit `json:"visits,omitempty"`
+	// Nameless counts the buckets that an old rescue has left off the list, and whose names no record has.
+	Nameless int `json:"nameless,omitempty"`
 	// Partial says that the buckets were not all looked at, so the lists of names may be short.
 	Partial bool `json:"partial,omitempty"`
 }
@@ -61,6 +63,9 @@ func (s *Service) Situation(ctx context.Context, overview stuck.Overview) (now S
 		return now, nil
 	}
 	defer s.endAction()
+	if now.Nameless, err = s.nameless(ctx); err != nil {
+		now.Partial = true
+	}
 	search, err := s.laptops.Search(ctx, overview.Silent...)
 	quiet := !someStuck && len(view.Left(member)) == 0 && !slices.ContainsFunc(search.Copies, found.Copy.SetAside)
 	if err != nil || quiet {
