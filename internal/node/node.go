@@ -167,6 +167,9 @@ func (n *Node) load() (err error) {
 		return err
 	}
 	n.keepFiles()
+	if n.Config.NeverRestored {
+		n.Log.Warn(config.NeverRestoredIsGone)
+	}
 	if n.Config.S3 != "" {
 		member, err := config.MemberSecret(n.Dir)
 		if err != nil {
@@ -227,6 +230,7 @@ func (n *Node) openGateway() (err error) {
 	n.Gateway, err = gateway.Open(gateway.Config{
 		Dir: n.Dir, Settings: n.Config, Secret: n.Secret, Member: *n.member, Eras: n.eras, Endpoint: n.RPC,
 		Roster: n.Roster, Presence: n.Presence, Successor: func(id roster.Hash) index.Index { return n.Index.For(id) },
+		Inform: n.gossip.Inform, RecoveredFile: filepath.Join(n.Dir, RecoveredFile),
 		Signer: signer{n}, Contested: func() bool { return n.Mesh.Pacer().Contested(time.Now()) },
 		Index: n.Index, ShutOut: n.whyRefused, Now: n.Now, Log: n.Log, Metrics: n.Metrics,
 	})

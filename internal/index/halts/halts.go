@@ -52,7 +52,6 @@ func (s *Reporter) Run(ctx context.Context) {
 type Report struct {
 	// Awaited are silent laptops, and Ailing those whose disks take no writes, of which a quorum needs some.
 	Awaited, Ailing []identity.Key
-	NeedsWord       bool // never set
 	// Unconfirmed says that some buckets would do without the awaited laptops, if the devices that write to them were on.
 	Unconfirmed bool
 	// Hopeless counts the partitions that would have no quorum even if every seat that is not lost were awake.
