@@ -13,7 +13,7 @@ import (
 const marksFile = "marks.cbor"
 
 // acksFile notes how far each laptop's disk had got when it last answered this device. See package acks.
-const acksFile = "acks"
+const acksFile = "acks/book"
 
 func (n *Node) recallMarks() {
 	marks, book := filepath.Join(n.Dir, marksFile), filepath.Join(n.Dir, acksFile)

@@ -7,7 +7,6 @@ import (
 	"testing"
 
 	"keyroute.example/keyroute/internal/index/seat"
-	"keyroute.example/keyroute/internal/safefile"
 )
 
 func epoch(number uint64) seat.Config {
@@ -77,21 +76,16 @@ func TestABookThatMayHaveLostAnEntryConfirmsNothingUntilALaterEpoch(t *testing.T
 		"rot":          edit(func(data []byte) []byte { data[slotBytes+9]++; return data }),
 		"a wiped slot": edit(func(data []byte) []byte { clear(data[slotBytes:][:slotBytes]); return data }),
 		"a cut":        edit(func(data []byte) []byte { return data[:slotBytes] }),
-		"a copy": func(path string) error {
-			data, err := os.ReadFile(path)
-			for was := safefile.Birth(path); err == nil && was != "" && safefile.Birth(path) == was; {
-				err = safefile.Write(path, data, 0o600)
-			}
-			return err
-		},
+		"deletion":     os.Remove,
+		"a restore":    func(path string) error { return os.Rename(path+".backup", path) },
 	} {
 		t.Run(befalls, func(t *testing.T) {
 			path := filepath.Join(t.TempDir(), "acks")
 			var b Book
 			must(t, b.Open(path, nil))
-			if befalls == "a copy" && safefile.Birth(path) == "" {
-				t.Skip("this system does not say when a file was made")
-			}
+			must(t, b.Note(used, epoch(5), []uint64{1, 2, 0}, 0))
+			backup, err := os.ReadFile(path)
+			must(t, errors.Join(err, os.WriteFile(path+".backup", backup, 0o600)))
 			must(t, b.Note(used, epoch(5), []uint64{10, 20, 0}, 0))
 			must(t, b.Note(Key{Partition: 3}, epoch(5), []uint64{10, 20, 0}, 0))
 			must(t, errors.Join(b.Close(), do(path)))

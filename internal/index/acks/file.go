@@ -1,7 +1,8 @@
 package acks
 
 // The file is a row of slots: a header, and then one entry for each partition that the device has used. Each is written
-// in place, and has a checksum of its own.
+// in place, and has a checksum of its own. Each also counts its changes, and a lineage.Tidemark beside the file names their
+// total. So a restore of the member's home folder, which may write an old book over this one, does not go unnoticed.
 
 import (
 	"encoding/binary"
@@ -15,6 +16,7 @@ import (
 	"sync"
 
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/index/lineage"
 	"keyroute.example/keyroute/internal/safefile"
 )
 
@@ -26,37 +28,41 @@ const (
 )
 
 type header struct {
-	Birth   string `cbor:"1,keyasint,omitzero"` // tells the file from a copy that has been put in its place
+	Birth   string `cbor:"1,keyasint,omitzero"` // the tidemark's
 	Partial bool   `cbor:"2,keyasint,omitzero"`
 }
 
 type slot struct {
-	_     struct{} `cbor:",toarray"`
-	Key   Key
-	Entry Entry
+	_       struct{} `cbor:",toarray"`
+	Key     Key
+	Entry   Entry
+	Changes uint64
 }
 
 // file is safe for concurrent use. A nil one keeps nothing.
 type file struct {
 	*os.File
-	syncing sync.Mutex // lets the calls that wait share one sync
+	syncing  sync.Mutex        // lets the calls that wait share one sync
+	tidemark *lineage.Tidemark // needs syncing
 
 	mu             sync.Mutex
 	places         map[Key]int64  // the number of each slot
 	written        map[Key]uint64 // which write last changed it
-	writes, synced uint64
-	failure        error // of a write or a sync
+	changes        map[Key]uint64 // how many have
+	writes, synced uint64         // counted since the file was made
+	failure        error          // of a write or a sync
 }
 
-// Open keeps the book in a file from now on, and must come before its first use. If there is no file, the book starts with
-// the given epochs, in which the device last wrote before it kept one. A file that is damaged, or is a copy, leaves the device
-// unable to confirm a leap until it has used a later epoch.
+// Open keeps the book in a file from now on, which needs a folder of its own. It must come before the book's first use.
+// If there is no file, the book starts with the given epochs, in which the device last wrote before it kept one. A file that is
+// damaged or old leaves the device unable to confirm a leap until it has used a later epoch.
 //
 // If Open fails, the book refuses to note anything unless the file has been emptied.
 func (b *Book) Open(path string, earlier map[Key]uint64) error {
 	_, missing := os.Stat(path)
+	_ = os.MkdirAll(filepath.Dir(path), 0o700)                     // or the file cannot be opened
 	handle, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE, 0o600) //nolint:gosec // the node's own directory
-	f := &file{File: handle, places: map[Key]int64{}, written: map[Key]uint64{}, failure: err}
+	f := &file{File: handle, places: map[Key]int64{}, written: map[Key]uint64{}, changes: map[Key]uint64{}, failure: err}
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	b.file, b.entries = f, map[Key]Entry{}
@@ -64,26 +70,30 @@ func (b *Book) Open(path string, earlier map[Key]uint64) error {
 		b.partial = true
 		return err
 	}
-	if errors.Is(missing, os.ErrNotExist) {
+	data, _ := io.ReadAll(handle) // a part of it counts as damaged
+	var h header
+	hasHeader := decode(data[:min(len(data), slotBytes)], &h)
+	var marked []lineage.Position
+	f.tidemark, marked = lineage.FindTidemark(filepath.Dir(path), h.Birth)
+	switch {
+	case errors.Is(missing, os.ErrNotExist) && len(marked) == 0:
 		for key, epoch := range earlier {
 			b.entries[key] = Entry{Epoch: epoch, Blind: epoch}
 		}
-	} else if b.read() {
+	case hasHeader && h.Birth == f.tidemark.Birth() && b.read(data, marked):
+		b.partial = h.Partial
 		return nil
+	default:
+		b.partial = true
 	}
 	f.failure = b.rewrite()
 	return f.failure
 }
 
 // read reports whether the file is whole. If not, it leaves the book with only what can be believed.
-func (b *Book) read() (whole bool) {
-	data, err := io.ReadAll(b.file)
-	var h header
-	if err != nil || len(data) < slotBytes || !decode(data[:slotBytes], &h) || h.Birth != safefile.Birth(b.file.Name()) {
-		b.partial = true
-		return false
-	}
-	whole, b.partial = len(data) >= firstSlots*slotBytes, h.Partial
+func (b *Book) read(data []byte, marked []lineage.Position) (whole bool) {
+	f := b.file
+	whole = len(data) >= firstSlots*slotBytes
 	unused := 0
 	for stored := range slices.Chunk(data[slotBytes:], slotBytes) {
 		var s slot
@@ -91,13 +101,17 @@ func (b *Book) read() (whole bool) {
 		case slices.Max(stored) == 0:
 			unused++
 		case decode(stored, &s):
-			b.entries[s.Key], b.file.places[s.Key] = s.Entry, int64(len(b.file.places)+1)
+			b.entries[s.Key], f.places[s.Key] = s.Entry, int64(len(f.places)+1)
+			f.changes[s.Key], f.writes = s.Changes, f.writes+s.Changes
 			whole = whole && unused == 0 // or an earlier slot has been wiped
 		default:
 			whole = false
 		}
 	}
-	b.partial = b.partial || !whole
+	if slices.ContainsFunc(marked, func(mark lineage.Position) bool { return mark.Commit > f.writes }) {
+		clear(b.entries) // any of them may be old
+		return false
+	}
 	return whole
 }
 
@@ -105,6 +119,8 @@ func (b *Book) read() (whole bool) {
 func (b *Book) rewrite() error {
 	f := b.file
 	clear(f.places)
+	clear(f.changes)
+	f.writes = 0
 	data := make([]byte, max(firstSlots, len(b.entries)+1)*slotBytes)
 	for key, entry := range b.entries {
 		f.places[key] = int64(len(f.places) + 1)
@@ -113,7 +129,8 @@ func (b *Book) rewrite() error {
 	if err := f.empty(); err != nil {
 		return err
 	}
-	for _, part := range [][]byte{data, encode(header{Birth: safefile.Birth(f.Name()), Partial: b.partial})} {
+	f.tidemark.Move(lineage.Position{})
+	for _, part := range [][]byte{data, encode(header{Birth: f.tidemark.Birth(), Partial: b.partial})} {
 		if _, err := f.WriteAt(part, 0); err != nil {
 			return err
 		}
@@ -121,7 +138,8 @@ func (b *Book) rewrite() error {
 			return err
 		}
 	}
-	return safefile.SyncDir(filepath.Dir(f.Name()))
+	dir := filepath.Dir(f.Name())
+	return errors.Join(safefile.SyncDir(dir), safefile.SyncDir(filepath.Dir(dir)))
 }
 
 // Close ends the book's use.
@@ -152,9 +170,10 @@ func (f *file) write(key Key, entry Entry) {
 		f.places[key] = int64(len(f.places) + 1)
 	}
 	f.writes++
+	f.changes[key]++
 	f.written[key] = f.writes
 	if f.failure == nil {
-		_, f.failure = f.WriteAt(encode(slot{Key: key, Entry: entry}), f.places[key]*slotBytes)
+		_, f.failure = f.WriteAt(encode(slot{Key: key, Entry: entry, Changes: f.changes[key]}), f.places[key]*slotBytes)
 	}
 }
 
@@ -180,6 +199,9 @@ func (f *file) sync(key Key) error {
 	}
 	if failure == nil {
 		failure = f.Sync()
+	}
+	if failure == nil {
+		f.tidemark.Move(lineage.Position{Commit: writes})
 	}
 	f.mu.Lock()
 	defer f.mu.Unlock()
