@@ -146,16 +146,20 @@ func TestAnOwnersDevicesNeedNotBeOnTogether(t *testing.T) {
 
 // The bucket has answered without it, so it must not come to light.
 func TestAFailedWriteOnTheAbsentSeatStaysOutOnceItsOwnerHasConfirmed(t *testing.T) {
-	play(t, indextest.Options{Homes: 5, Hints: true}, func(s scene) {
-		s.put("a", "1")
-		s.abandon(s.Seats()[0], "a", "failed")
-		away := s.powerCut()
-		s.expect(s.gw, "a", "1")
-		away.Start()
-		s.closed()
-		s.Await(time.Hour, "its return to a seat", func() bool { return among(s.Seats(), away.Key) && s.Converged() })
-		s.expect(s.seeing("owner", append(s.except(away)[:2], away)...), "a", "1")
-	})
+	for _, homes := range []int{3, 5} {
+		t.Run(fmt.Sprint(homes, " homes"), func(t *testing.T) {
+			play(t, indextest.Options{Homes: homes, Hints: true}, func(s scene) {
+				s.put("a", "1")
+				s.abandon(s.Seats()[0], "a", "failed")
+				away := s.powerCut()
+				s.expect(s.gw, "a", "1")
+				away.Start()
+				s.closed()
+				s.Await(time.Hour, "its return to a seat", func() bool { return among(s.Seats(), away.Key) && s.Converged() })
+				s.expect(s.seeing("owner", append(s.except(away)[:homes/2], away)...), "a", "1")
+			})
+		})
+	}
 }
 
 // Two laptops of three go through epochs and writes that the third never hears of, and one of them forgets them all. The
@@ -265,7 +269,7 @@ func TestNobodyConfirmsForAWriterWhoCannotBeAsked(t *testing.T) {
 		"a revoked device": func(s scene) {
 			s.gw = s.Gateway("owner")
 			s.put("a", "new")
-			s.Revoke(s.gw.Key)
+			s.Dismiss(&indextest.Host{Key: s.gw.Key}) // Revoke would put a device in its place that never answers
 		},
 		"a device that has lost its book": func(s scene) {
 			s.put("a", "new")
