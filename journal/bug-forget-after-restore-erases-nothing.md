@@ -12,4 +12,7 @@
 
 **Test.** `TestForgettingSaysThatARestoredBucketsOldOneStays`.
 
-**Still open:** the old bucket's copy stays. `TestForgettingErasesWhatWasDeletedSinceARestore` is the expected failure.
+**In 0.7** the command fails instead, and offers to let go in the same step. That alone was not enough: a stuck partition keeps the records after its owner has let go, as they tell collectors whose the blocks are, and `rescue read` still served them.
+Laptops now show such records to nobody. Their ciphertext stays on the disks, with any object that is small enough to lie in its record. `TestForgettingErasesWhatWasDeletedSinceARestore` fails without either part.
+
+The cost is that a member must let go before they can forget anything in a successor's partition, even in a bucket that is newer than the restore.

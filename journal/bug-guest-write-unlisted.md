@@ -1,6 +1,6 @@
 # After a rescue, ListBuckets left out a bucket that only a guest had written to
 
-**Fixed**, unless all of the owner's devices stay off until the deletion is 30 generations old. Found by a model tester of the index's fixes, on real processes.
+**Fixed.** Found by a model tester of the index's fixes, on real processes.
 
 **How it showed.** A rescue undid the deletion of a shared bucket, and a guest stored an object there. When the lost laptops returned, the owner's ListBuckets gave nothing, though LIST and GET showed the object.
 
@@ -14,5 +14,7 @@ A gateway's hourly sweep does the same. A first fix looked only while the catalo
 **Cost.** Once a cooperative has had a rescue, each ListBuckets and each sweep reads the whole catalog. For 30 generations after a bucket is deleted in a partition that was ever rescued, ListBuckets asks that partition too, which takes up to 10 s if it is down.
 The bucket is then left out until a check succeeds. At first that gave 503, as a model tester saw by reading: `TestListBucketsNeedsNoDeletedBucketOfARescuedPartition`.
 
-**Still open.** The removal's tombstone expires after 30 generations, and nothing then has the bucket's name. `TestABucketThatOnlyAGuestHasWrittenToIsListedAfterItsOwnersAbsence` is the expected failure.
-To keep such names for ever would let deleted buckets fill a member's quota of records. To check the removed entries of all partitions would make ListBuckets wait at night for buckets that no longer exist.
+**In 0.7.** The removal's tombstone expired after 30 generations, and the list then lacked the bucket's name. Only 0.4 could leave such a bucket. So before a device first lists the buckets, it asks the laptops which of the member's the rescued partitions have, and lists those again.
+`status` counts any whose policy has no name. `TestABucketThatOnlyAGuestHasWrittenToIsListed` covers the first part only.
+
+That costs one search of all laptops for each device, in a cooperative whose roster notes a rescue. Until it succeeds, ListBuckets answers 503. A rescue that the roster does not note is not looked at.

@@ -42,3 +42,5 @@ The testers' `storm_at_night` is that case: every laptop loses power, and one of
 Reports and checks have one more field. There are two more calls, and a stop can take a second longer. A Linux node that leaves a will depends on its executor even if it does not reboot.
 
 **Among more homes.** A model tester of the core saw it once with six homes of seven awake. The seats had shrunk to the last three of the night, of which one was then away and one had rebooted. 906 partitions were stuck for the two minutes that were watched.
+
+**In 0.7,** the member's devices tell the two cases apart, by [a leap](index-leaps.md). The wait remains while one of them is off. `TestARebootWhileOneOfThreeIsAwayNeedsNoDeviceThatIsOff` is the expected failure.

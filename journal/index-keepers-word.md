@@ -45,3 +45,7 @@ One row simply ended. `executor-away` came from a will that replaced the note in
 
 In a whole run of the slow searches, `-DNO_MEMORY_ONLY` found no lost write. The model has one epoch, and only the run that it names takes a write. So an image that carried a word had the write too.
 The loss needs a word from before the epoch, and the model now begins with one on the disk. Spin then finds the loss, and the search of the real rule is unchanged.
+
+## Since
+
+Release 0.7 has [leaps](index-leaps.md) in place of the word, and `leap.pml` in place of its model.

@@ -1,0 +1,22 @@
+# Tests that changed with leaps and restores
+
+No second reader has checked these yet.
+
+| Test | Change | Why |
+|---|---|---|
+| Those of the keeper's word, in `internal/index` and `e2e` | They give no word, and expect the same answers once the devices are on. Those of a wrong word expect a refusal. | The word is gone. |
+| `TestTheKeeperIsAskedAboutEveryRunSinceTheSeats`, `TestAWordIsInNoImageOfTheDisk` | They are `TestADiskThatWasPutBackStaysShortAfterFurtherRuns` and `TestAnImageFromAfterALeapUndoesNoWrite`. | Likewise. |
+| `TestAMistakenWordEndsOnceAnotherLaptopNamesAForgottenRun`, `TestTwoHomesOfThreeGoOnAfterTheUpgradeOnTheirKeepersWord` | Deleted. | Nothing is left that they tested. Below level 4, two rebooted homes of three wait. |
+| `TestEmptyPartitionsOutlastManyQuickRestarts` | After reboots it waits 10 s more. | A laptop gives the third 15 s to start. A word was given at once. |
+| `TestRunsFromBeforeDamageAreLeftOut` | It is `TestAFileShowsHowFarARunGotUnlessItWasPutBackOrMended`. | Runs are no longer dated. |
+| `TestStopsOfThreeHomes` | It fails at any stop with three seats and one laptop away, and counts leaps. | Nobody is asked. |
+| The simulator's fault "reboot and the keeper's word", and the scene `keepers-word` | They give no word. The scene is `two-of-three`, with the same minute. | Likewise. |
+| `TestASeatThatWasLeftOnAnotherBranchJoinsAndKeepsItsRecords`, `TestALaterEpochStopsSeatsThatWentOnFromImages`, `TestAFalseMarkStopsNoPartitionByItself` | They run at level 3. `TestThreeImagesOfFourUndoNoWrite` and `TestAFalseMarkStopsOnlyBucketsThatItsSenderMayWrite` are for level 4. | The first two expect a lost write. A liar now stops their own buckets. |
+| `TestADeviceTakesNoOldAnswerAfterARestart` | The seats cannot ask for marks. | They would refuse before the device could. |
+| `TestADeviceFindsOutThatTheSeatsLackAWrite` | The name is written again only once both devices have forgotten their marks. | Until then the bucket refuses. |
+| `TestHostsSayWhatAPartitionWaitsForWheneverASurveyFindsItStuck`, with a full disk | One device is off. | It would not be stuck otherwise. |
+| `cutPower` in `e2e` | One of the two laptops comes back with a copy of its index. | Likewise. |
+| `TestTwoRestoredFilesLoseNoWrite` | It also writes over the file alone, and checks that each laptop notices. | A leap would otherwise hide a laptop that does not. |
+| `TestForgettingErasesWhatWasDeletedSinceARestore`, `TestASuccessorCollectsOnlyWhatNobodyCanStillRestore` | Forgetting fails until the owner lets go. The second waits for the past to age instead. | That is the fix. |
+| `TestABucketThatOnlyAGuestHasWrittenToIsListed` | It runs on real seats, with a rescue in the roster. | The fix asks the laptops. |
+| `TestADeviceThatNoRestoreHasHeardOfSeesNoOldBucket` | Its device is marked as recovered, and must be refused. | `recover` marks it so. |
