@@ -135,6 +135,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Signed chunks, and copies under faults](signed-chunks.md)
 - [Index writes in batches](index-batches.md)
 - [The keeper's word, in place of wills](index-keepers-word.md)
+- [Leaps, in place of the keeper's word](index-leaps.md), and [the tests that changed with them](changed-tests-0.7-disks.md)
 - [A partition that never ended its epoch](index-bound-seats.md)
 
 ## Volumes and repair
@@ -878,6 +879,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`undo-takes-sleepers-for-lost`](bug-undo-takes-sleepers-for-lost.md): An undo and a restore took contents on sleeping laptops for lost
 - [`undo-wrong-clocks`](bug-undo-wrong-clocks.md): With two wrong clocks, an undo picked the wrong version
 - [`unfounded-partitions`](bug-unfounded-partitions.md): A founder that is lost at once leaves partitions stuck
+- [`unheard-device`](bug-unheard-device.md): A device that was recovered among lost laptops used the old bucket
 - [`unheard-revocation-called-done`](bug-unheard-revocation-called-done.md): The page called a device shut out before any laptop knew
 - [`unknown-pack-is-trusted`](bug-unknown-pack-is-trusted.md): An examination trusted every file that the inventory lacked
 - [`unknown-rescue`](bug-unknown-rescue.md): A rescue that knew nothing of an earlier one let old versions replace later writes
