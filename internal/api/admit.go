@@ -216,8 +216,10 @@ func (d *desk) invite(ctx context.Context, plan InvitePlan) (Invitations, error)
 	if err != nil {
 		return Invitations{}, err
 	}
-	if err := d.publish(ctx, panel...); err != nil {
-		return Invitations{}, err
+	if len(panel) > 0 {
+		if err := d.publish(ctx, panel...); err != nil {
+			return Invitations{}, err
+		}
 	}
 	return Invitations{Codes: codes, Votes: votes}, nil
 }

@@ -183,8 +183,9 @@ func TestNoNumberOfWithdrawalsOrObjectionsBringsAVoteBack(t *testing.T) {
 		if err != nil {
 			break
 		}
+		held, _ := w.unseen(votes)
+		sleepers = append(sleepers, held...)
 		w.add(votes...)
-		sleepers = append(sleepers, w.records...)
 		w.cast(statement.Withdrawn, "m0", expel(i))
 	}
 	for i := 40; i < 80; i++ {
