@@ -14,12 +14,9 @@ import (
 
 func TestMain(m *testing.M) { coop.Main(m) }
 
-// variables tell a script where the programs of earlier releases are.
-var variables = map[string]string{"0.3": "KEYROUTE_03", "0.4": "KEYROUTE_OLD", "0.5": "KEYROUTE_05"}
-
 // play runs a script of testdata, which makes namespaces of its own. It exits with 0 only if the promise holds.
 // Run by hand, a script takes the argument "control", which leaves the bug's trigger out.
-func play(t *testing.T, script string, releases ...string) {
+func play(t *testing.T, script string) {
 	t.Helper()
 	if os.Geteuid() != 0 {
 		t.Skip("namespaces need root")
@@ -31,9 +28,6 @@ func play(t *testing.T, script string, releases ...string) {
 	command := exec.CommandContext(t.Context(), "python3", filepath.Join(scripts, script))
 	command.Dir = "../.."
 	command.Env = append(os.Environ(), "PYTHONPATH="+scripts, "PYTHONDONTWRITEBYTECODE=1", "KEYROUTE="+coop.Program(t))
-	for _, release := range releases {
-		command.Env = append(command.Env, variables[release]+"="+coop.Released(t, coop.Releases[release]))
-	}
 	if output, err := command.CombinedOutput(); err != nil {
 		t.Errorf("%s: %v\n%s", script, err, output)
 	}
