@@ -25,6 +25,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [One API for a member's actions](one-api.md)
 - [A page for members](members-page.md)
 - [A backup that runs itself](scheduled-backup.md)
+- [A restore goes by contents, and hands files over in batches](restore-in-batches.md), and [the tests that changed with it](changed-tests-0.7-backups.md)
 - [From an invitation to a restored file](page-walk.md)
 - [A restored home folder must not replace the node](restored-home-folder.md)
 - [Settings that run in somebody else's shell](printed-settings.md)
@@ -260,6 +261,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`backdated-conditions`](bug-backdated-conditions.md): Dating an upload by its start made two conditions answer wrongly
 - [`backup-misses-swaps`](bug-backup-misses-swaps.md): A backup can be called complete after a disk or a file was swapped
 - [`backup-swallows-itself`](bug-backup-swallows-itself.md): Each backup stored all the earlier ones again
+- [`backups-on-other-systems`](bug-backups-on-other-systems.md): What backups and the service assumed wrongly of other systems
 - [`bad-after-trial`](bug-bad-after-trial.md): A release that failed after its trial was kept, and went on spreading
 - [`batch-delete`](bug-batch-delete.md): A batch delete got 503 while it made progress, on every try
 - [`batch-fails-late`](bug-batch-fails-late.md): Over HTTP/1.0, a remote batch that failed ended like one that had succeeded
@@ -327,7 +329,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`earlier-look-hides-left-out`](bug-earlier-look-hides-left-out.md): An earlier `rescue lacking` hid what a restore left out
 - [`early-verdict`](bug-early-verdict.md): A laptop could be judged gone after 46 hours, not 48
 - [`edit-of-keys-undone`](bug-edit-of-keys-undone.md): A key that was removed by hand could go on working
-- [`edited-stick-never-complete`](bug-edited-stick-never-complete.md): A stick whose files were edited is taken for another disk
+- [`edited-stick-never-complete`](bug-edited-stick-never-complete.md): A stick whose files were edited was taken for another disk
 - [`emptied-seat-follows-sleeper`](bug-emptied-seat-follows-sleeper.md): A seat with an emptied disk followed a sleeper's old epoch, and its partition stopped
 - [`emptied-stays-out`](bug-emptied-stays-out.md): An emptied seat did not catch up while half of the homes slept
 - [`empty-disk-restarted`](bug-empty-disk-restarted.md): An emptied disk let given-up seats serve, if its node was restarted
@@ -494,7 +496,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`lost-folder`](bug-lost-folder.md): A laptop that lost a folder of blocks refused their repair
 - [`lost-key-404`](bug-lost-key-404.md): A month after a rescue, guests take a guest's write for a deletion
 - [`lost-objection-erases-blocks`](bug-lost-objection-erases-blocks.md): Collection took a lost or late objection for consent
-- [`mapped-file-stays-stale`](bug-mapped-file-stays-stale.md): Complete backups keep a file's old contents after a write through mmap
+- [`mapped-file-stays-stale`](bug-mapped-file-stays-stale.md): Complete backups kept a file's old contents while its dates stood still
 - [`mc-mirror`](bug-mc-mirror.md): `mc mirror -a` copied nothing, and exited with 0
 - [`mc-mv-loses-file`](bug-mc-mv-loses-file.md): `mc mv` between buckets exited with 0, and the file was in neither
 - [`mend-rename`](bug-mend-rename.md): A power cut between two renames discarded a mended index
@@ -512,7 +514,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`moved-block-stays`](bug-moved-block-stays.md): A write that changes volume leaves a block behind
 - [`moved-file-name-reused`](bug-moved-file-name-reused.md): A backup lacked a moved file whose name was used again
 - [`moved-over-file-in-no-backup`](bug-moved-over-file-in-no-backup.md): A file that was moved over another during a backup was missed
-- [`moved-restore-refuses`](bug-moved-restore-refuses.md): A restore that was moved to another disk takes its own files for edited ones
+- [`moved-restore-refuses`](bug-moved-restore-refuses.md): A restore that was moved to another disk took its own files for edited ones
 - [`mutual-sleepers`](bug-mutual-sleepers.md): Two nodes that took each other for asleep could not meet over the trees
 - [`names-in-log`](bug-names-in-log.md): A failed ListBuckets logged a bucket's name
 - [`namesake-warns-one-voter`](bug-namesake-warns-one-voter.md): Only one voter was warned of a newcomer's name
@@ -575,6 +577,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`overtaken-write`](bug-overtaken-write.md): Writes that raced on one key got 503, with no fault
 - [`overtaken-write-not-kept`](bug-overtaken-write-not-kept.md): A write that a plain one overtook could be acknowledged, and missing from the history
 - [`owls-outvoted`](bug-owls-outvoted.md): Buckets parked for the night, though enough homes never slept
+- [`own-disk-blamed-on-bucket`](bug-own-disk-blamed-on-bucket.md): A full disk at home had sound backups called damaged
 - [`own-laptop-vouches-for-withdrawn-release`](bug-own-laptop-vouches-for-withdrawn-release.md): A device took a withdrawn release on the word of a laptop that had slept too
 - [`own-share-alias`](bug-own-share-alias.md): An owner who accepted their own code got a second name for the bucket
 - [`page-calls-own-upload-a-clash`](bug-page-calls-own-upload-a-clash.md): After an outage, the page took its own upload for another file
@@ -883,6 +886,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`unheard-revocation-called-done`](bug-unheard-revocation-called-done.md): The page called a device shut out before any laptop knew
 - [`unknown-pack-is-trusted`](bug-unknown-pack-is-trusted.md): An examination trusted every file that the inventory lacked
 - [`unknown-rescue`](bug-unknown-rescue.md): A rescue that knew nothing of an earlier one let old versions replace later writes
+- [`unlock-kills-another-program`](bug-unlock-kills-another-program.md): After a crash, the node's `restic unlock` could end another program
 - [`unmarked-retry`](bug-unmarked-retry.md): An unmarked retry of a conditional write is not always recognised
 - [`unnamed-setting`](bug-unnamed-setting.md): Three mistakes in `config.json` got unclear messages
 - [`unreadable-catalogue`](bug-unreadable-catalogue.md): One unreadable catalogue hid 64 volumes from repair

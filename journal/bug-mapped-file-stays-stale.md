@@ -10,6 +10,6 @@
 | Read everything once a week | Six backups in seven would be called complete on a guess. |
 | **`--force`, always** | Chosen. Nobody records that a file has changed, so only its contents can say. |
 
-**Cost.** Every backup, and each of its passes, reads all files. Nothing more is sent. A terabyte takes hours, so the manual advises a weekly schedule for that.
+**Cost.** Every backup, and each of its passes, reads all files. Nothing more is sent. With 3,000 files of 100 kB in the page cache, three real laptops and three busy cores, `backup now` took 3.8 s in each of three runs, and 3.6 to 4.1 s in 0.6. A cold disk was not measured. A terabyte takes hours, so the manual advises a weekly schedule for that.
 
 **Tests.** `TestAFileThatIsWrittenThroughMemoryIsBackedUpAgain`, `TestAnEditThatKeepsAFilesDateIsBackedUp`.
