@@ -65,7 +65,8 @@ func upgrade(c *Coop) {
 }
 
 // rise upgrades the last release one laptop at a time, and keeps the load up until the level has risen.
-// One of the owner's gateways and both guests are never upgraded.
+// One of the owner's gateways and both guests are upgraded only at the end. They are refused until then, and must get
+// no wrong answer.
 func rise(c *Coop) {
 	desk := c.owners[0].Node
 	l := c.load(0.2)
@@ -83,6 +84,12 @@ func rise(c *Coop) {
 	end := c.storm(2, 2)
 	sleep(*length / 3)
 	end()
+	for _, n := range c.gateways() {
+		if n.program != os.Getenv("KEYROUTE") {
+			c.replaceProgram(n)
+		}
+	}
+	program = os.Getenv("KEYROUTE")
 	c.finish(l)
 }
 
