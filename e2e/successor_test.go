@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -78,6 +79,19 @@ func holdMegabytes(t *testing.T, laptops []*machine, want int64, within time.Dur
 	})
 }
 
+// beginUpload stores one part, and returns the request that would abort the upload.
+func (m *machine) beginUpload(bucket, key string, part []byte) *s3.AbortMultipartUploadInput {
+	m.t.Helper()
+	ctx := m.t.Context()
+	upload, err := m.s3().CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &bucket, Key: &key})
+	coop.Must(m.t, err)
+	_, err = m.s3().UploadPart(ctx, &s3.UploadPartInput{
+		Bucket: &bucket, Key: &key, UploadId: upload.UploadId, PartNumber: aws.Int32(1), Body: bytes.NewReader(part),
+	})
+	coop.Must(m.t, err)
+	return &s3.AbortMultipartUploadInput{Bucket: &bucket, Key: &key, UploadId: upload.UploadId}
+}
+
 // Each object's size is another power of two, so the laptops' use says which ones they have.
 func TestASuccessorCollectsOnlyWhatNobodyCanStillRestore(t *testing.T) {
 	if testing.Short() {
@@ -88,18 +102,16 @@ func TestASuccessorCollectsOnlyWhatNobodyCanStillRestore(t *testing.T) {
 	anns := map[string][]byte{"kept": coop.Random("kept", 1e6)}
 	bobs := map[string][]byte{"away": coop.Random("away", 2e6)}
 	ann.store("photos", "kept", anns["kept"])
-	coop.Must(t, ann.put("photos", "old", coop.Random("old", 4e6)))
+	ann.beginUpload("photos", "old", coop.Random("old", 4e6)) // which no restore carries over
 	bob.store("films", "away", bobs["away"])
 	left, lost := v.cutPower()
 	v.voteForSuccessor()
 	left[0].restart() // while the successor is founding its partitions
 	ann.restoreAll()
 
-	coop.Must(t, ann.put("photos", "new", coop.Random("new", 8e6)))
-	for _, key := range []string{"old", "new"} {
-		_, err := ann.s3().DeleteObject(t.Context(), &s3.DeleteObjectInput{Bucket: aws.String("photos"), Key: &key})
-		coop.Must(t, err)
-	}
+	upload := ann.beginUpload("photos", "new", coop.Random("new", 8e6))
+	_, err := ann.s3().AbortMultipartUpload(t.Context(), upload)
+	coop.Must(t, err)
 	holdMegabytes(t, left, 1+2+4+8, time.Minute)
 	for _, laptop := range left {
 		laptop.set(map[string]any{"timers": map[string]string{"generation": "5s", "collect_grace": "1s", "reconcile": "2s"}})
@@ -107,7 +119,7 @@ func TestASuccessorCollectsOnlyWhatNobodyCanStillRestore(t *testing.T) {
 	}
 	forget := []string{"history", "forget", "photos", "--yes", "--phrase-file", ann.phrase}
 	ann.refuses("Nothing was forgotten", forget...)
-	holdMegabytes(t, left, 1+2+4, 5*time.Minute) // once the new bucket's past has aged
+	holdMegabytes(t, left, 1+2+4, 5*time.Minute)
 	ann.run("rescue", "lacking", "--ignore", "--yes")
 	ann.prints("You have let go", append(forget, "--let-go")...)
 	holdMegabytes(t, left, 1+2, 5*time.Minute)

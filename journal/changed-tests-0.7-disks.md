@@ -17,6 +17,6 @@ No second reader has checked these yet.
 | `TestHostsSayWhatAPartitionWaitsForWheneverASurveyFindsItStuck`, with a full disk | One device is off. | It would not be stuck otherwise. |
 | `cutPower` in `e2e` | One of the two laptops comes back with a copy of its index. | Likewise. |
 | `TestTwoRestoredFilesLoseNoWrite` | It also writes over the file alone, and checks that each laptop notices. | A leap would otherwise hide a laptop that does not. |
-| `TestForgettingErasesWhatWasDeletedSinceARestore`, `TestASuccessorCollectsOnlyWhatNobodyCanStillRestore` | Forgetting fails until the owner lets go. The second waits for the past to age instead. | That is the fix. |
+| `TestForgettingErasesWhatWasDeletedSinceARestore`, `TestASuccessorCollectsOnlyWhatNobodyCanStillRestore` | Forgetting fails until the owner lets go. So the second makes its garbage from uploads, which have no past: an unfinished one in the old bucket, and an aborted one in the new. | That is the fix. |
 | `TestABucketThatOnlyAGuestHasWrittenToIsListed` | It runs on real seats, with a rescue in the roster. | The fix asks the laptops. |
 | `TestADeviceThatNoRestoreHasHeardOfSeesNoOldBucket` | Its device is marked as recovered, and must be refused. | `recover` marks it so. |
