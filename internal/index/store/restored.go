@@ -66,7 +66,8 @@ func (s *Store) restored(t *Tx, boots []seat.Boot, commit uint64) (seems, certai
 	now := origin{Birth: safefile.Birth(s.path())}
 	now.Path, _ = filepath.Abs(s.path()) // without it, the file only seems to have moved
 	t.SetNote(originNote, codec.Marshal(now))
-	markWas, marked := string(t.Note(tidemarkNote)), []lineage.Position(nil)
+	var marked []lineage.Position
+	markWas := string(t.Note(tidemarkNote))
 	s.tidemark, marked = lineage.FindTidemark(s.config.Dir, markWas)
 	mark := s.tidemark.Birth()
 	t.SetNote(tidemarkNote, []byte(mark))
