@@ -3,7 +3,6 @@
 package e2e
 
 import (
-	"bytes"
 	"fmt"
 	"slices"
 	"strings"
@@ -79,19 +78,6 @@ func holdMegabytes(t *testing.T, laptops []*machine, want int64, within time.Dur
 	})
 }
 
-// beginUpload stores one part, and returns the request that would abort the upload.
-func (m *machine) beginUpload(bucket, key string, part []byte) *s3.AbortMultipartUploadInput {
-	m.t.Helper()
-	ctx := m.t.Context()
-	upload, err := m.s3().CreateMultipartUpload(ctx, &s3.CreateMultipartUploadInput{Bucket: &bucket, Key: &key})
-	coop.Must(m.t, err)
-	_, err = m.s3().UploadPart(ctx, &s3.UploadPartInput{
-		Bucket: &bucket, Key: &key, UploadId: upload.UploadId, PartNumber: aws.Int32(1), Body: bytes.NewReader(part),
-	})
-	coop.Must(m.t, err)
-	return &s3.AbortMultipartUploadInput{Bucket: &bucket, Key: &key, UploadId: upload.UploadId}
-}
-
 // Each object's size is another power of two, so the laptops' use says which ones they have.
 func TestASuccessorCollectsOnlyWhatNobodyCanStillRestore(t *testing.T) {
 	if testing.Short() {
@@ -110,7 +96,8 @@ func TestASuccessorCollectsOnlyWhatNobodyCanStillRestore(t *testing.T) {
 	ann.restoreAll()
 
 	upload := ann.beginUpload("photos", "new", coop.Random("new", 8e6))
-	_, err := ann.s3().AbortMultipartUpload(t.Context(), upload)
+	_, err := ann.s3().AbortMultipartUpload(t.Context(),
+		&s3.AbortMultipartUploadInput{Bucket: aws.String("photos"), Key: upload.Key, UploadId: upload.UploadId})
 	coop.Must(t, err)
 	holdMegabytes(t, left, 1+2+4+8, time.Minute)
 	for _, laptop := range left {
