@@ -46,4 +46,13 @@ The model has one owner, one device and one open leap, and no readers but that d
 - Each commit of a host renames one empty file.
 - After a power cut with a seat away, an owner with a device that is off waits for that seat, for two days at most. No generation begins meanwhile, so space is freed later and locks end later.
 - A general power cut delays each partition by 2 s if a device is off, as the proposer asks for objections.
-- Two seats of three go on without a sleeper, so they then need each other until the third is back.
+- Two seats of three go on without a sleeper, so they then need each other until the third has been heard and seated, which takes two changes.
+
+## What is left
+
+The scene `two-of-three` failed its third round in both runs, on three shared cores. The third laptop had been back for 8 s when another went, and the gateways still knew an epoch of two seats. The first two rounds went on in 2 to 9 s after their wait.
+The word kept the third as a sleeper. A leap could too, if a sleeper's count of missed epochs allowed for the jump, and a host could be given the records in the change that hears it. Neither is built or modelled.
+
+`two-images` was played once, overloaded and with generations of 4 s, and was stopped before its record was judged. Service came back after 74 s, and one partition's seats still differed then.
+
+The model's search with four hosts and two images did not finish, and neither did those without the jump, the promise or the named hosts. Tests with guards cover the last two.

@@ -7,7 +7,7 @@
  *
  * The property is that a read has every acknowledged write. With three hosts, one disk is imaged at any time and put
  * back at any reboots. With four, two are, and a search ends at the limit: a change in which every seat answers, and two
- * have been put back. Each -DNO_... switch removes one rule, and must break the property.
+ * have been put back. Each -DNO_... switch removes one rule. model_test.go has those that are seen to break the property.
  * -DSTUCK asserts that no write follows a leap. Spin must refute that, or leaps would be of no use.
  */
 #ifndef N
