@@ -67,9 +67,6 @@ func (s *suite) compile(ctx context.Context, b build, packages []string) error {
 	for _, pkg := range packages {
 		argv = append(argv, "./"+pkg)
 	}
-	if b != processBuild {
-		argv = whenIdle(argv)
-	}
 	command := exec.CommandContext(ctx, argv[0], argv[1:]...)
 	command.Env = append(os.Environ(), "PROGRAMS="+filepath.Join(s.dir, string(b)))
 	if out, err := command.CombinedOutput(); err != nil {

@@ -30,6 +30,3 @@ func pinned(cores []int, argv []string) []string {
 	}
 	return append([]string{"taskset", "--cpu-list", strings.Join(list, ",")}, argv...)
 }
-
-// whenIdle returns a command line that runs argv only while a core has nothing else to do.
-func whenIdle(argv []string) []string { return append([]string{"chrt", "--idle", "0"}, argv...) }

@@ -8,5 +8,3 @@ import "runtime"
 func ownCores() ([]int, error) { return make([]int, runtime.NumCPU()), nil }
 
 func pinned(_ []int, argv []string) []string { return argv }
-
-func whenIdle(argv []string) []string { return append([]string{"nice", "-n", "19"}, argv...) }

@@ -2,7 +2,7 @@
 
 // Suite runs the tests, each in a process of its own, the longest first. scripts/test is the way to call it.
 //
-// Tests that run on the real clock get cores that no other of them uses. Simulations take the processor time that those leave.
+// Builds and simulations come first. Then each test that runs on the real clock gets cores that nothing else uses.
 // docs/contributors/tests.md explains the rest.
 package main
 
@@ -60,18 +60,22 @@ func run(ctx context.Context, o options) error {
 	}
 	defer s.close()
 
-	// Tests on the real clock wait the most, so they are built first. The later builds must not disturb them.
-	var builds errgroup.Group
-	if err := s.enqueue(ctx, processBuild); err != nil {
-		return err
-	}
-	builds.Go(func() error { return s.enqueue(ctx, plainBuild) })
+	builds := []build{processBuild, plainBuild}
 	if o.races {
-		builds.Go(func() error { return s.enqueue(ctx, raceBuild) })
+		builds = append(builds, raceBuild)
 	}
-	err = builds.Wait()
-	s.reserved.wait()
-	s.spare.wait()
+	var building errgroup.Group
+	for _, b := range builds {
+		building.Go(func() error { return s.enqueue(ctx, b) })
+	}
+	err = building.Wait()
+	s.simulations.wait()
+	// A low priority would not keep simulations out of the others' way. A virtual machine's host slows all its cores alike.
+	if err == nil {
+		fmt.Println("the tests on the real clock begin after", s.results.elapsed())
+		s.timed.add(s.heldBack)
+		s.timed.wait()
+	}
 	s.results.summarise(os.Stdout)
 	if o.record {
 		err = errors.Join(err, s.times.save(s.results.measured()))

@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"sync"
 	"time"
 
 	"keyroute.example/keyroute/lab/seeded"
@@ -22,8 +23,10 @@ type suite struct {
 	times              times
 	found              map[string][]string // the seeds of seedsFile, by package and test
 
-	reserved, spare *queue
-	results         *results
+	simulations, timed *queue
+	mu                 sync.Mutex
+	heldBack           []job // for timed
+	results            *results
 }
 
 func newSuite(ctx context.Context, o options) (*suite, error) {
@@ -32,8 +35,8 @@ func newSuite(ctx context.Context, o options) (*suite, error) {
 	if err != nil {
 		return nil, err
 	}
-	s.reserved = newQueue(cores, func(j job, cores []int) { s.play(ctx, j, pinned(cores, s.argv(j))) })
-	s.spare = newQueue(cores, func(j job, _ []int) { s.play(ctx, j, whenIdle(s.argv(j))) })
+	s.timed = newQueue(cores, func(j job, cores []int) { s.play(ctx, j, pinned(cores, s.argv(j))) })
+	s.simulations = newQueue(cores, func(j job, _ []int) { s.play(ctx, j, s.argv(j)) })
 	if s.root, err = os.Getwd(); err != nil {
 		return nil, err
 	}
@@ -75,24 +78,25 @@ func (s *suite) enqueue(ctx context.Context, b build) error {
 	if err := s.compile(ctx, b, packages); err != nil {
 		return err
 	}
-	byQueue := map[*queue][]job{}
+	var simulations, timed []job
 	for _, pkg := range packages {
 		tests, err := s.testsOf(ctx, b, pkg)
 		if err != nil {
 			return err
 		}
-		q := s.reserved
-		if kindOf(pkg) == simulated {
-			q = s.spare
-		}
 		for _, test := range tests {
-			byQueue[q] = append(byQueue[q], s.jobsOf(b, pkg, test)...)
+			if jobs := s.jobsOf(b, pkg, test); kindOf(pkg) == simulated {
+				simulations = append(simulations, jobs...)
+			} else {
+				timed = append(timed, jobs...)
+			}
 		}
 	}
-	for q, jobs := range byQueue {
-		s.results.expect(len(jobs))
-		q.add(jobs)
-	}
+	s.results.expect(len(simulations) + len(timed))
+	s.simulations.add(simulations)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.heldBack = append(s.heldBack, timed...)
 	fmt.Printf("built %d packages (%s) after %v\n", len(packages), b, s.results.elapsed())
 	return nil
 }
