@@ -19,6 +19,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Tests that were changed with the rules on releases and the roster](changed-tests-0.7-releases.md)
 - [Upgrades from every release, and their unsigned objects](upgrades-from-every-release.md)
 - [A quick set of tests](quick-tests.md)
+- [A seed gives one history](seeded-runtime.md)
 - [One clock](one-clock.md)
 - [One way in for a request](one-way-in.md)
 - [One commit, and one outcome for each write](one-commit.md), and [the tests that changed with it](changed-tests-0.7-writes.md)
@@ -235,6 +236,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Tests that changed with the page and with guests, in 0.7](changed-tests-0.7-page.md)
 - [Tests that changed with the rules against one lying seat](changed-tests-0.7-quorum.md)
 - [A lab that does not flatter the store](lab-honest-store.md)
+- [The lab at the true size](lab-true-size.md)
 - [A soak that can tell live data from garbage](soak-level-live-set.md)
 - [Packets between machines wait until they are due](lab-batches.md)
 - [How the lab plays the whole night](lab-whole-night.md)
