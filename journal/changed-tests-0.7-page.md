@@ -10,4 +10,4 @@ No second reader has checked these yet.
 | `TestARenamedFileStaysIfItsDuplicateIsDeletedMeanwhile` | Its two cases "during" are gone. | They deleted the copy after the original had gone, and wanted the file back. `TestARenamedFileThatIsDeletedDoesNotReturn` has that very order, and wants the opposite. |
 | `TestADroppedFolderNamesWhatItLacksAndStopsWhenTold` | Split into `TestAnAddedFolderNamesEachThingThatItLacks` and `TestAFolderThatIsStillBeingListedStopsWhenTold` | The node reads folders. |
 | `TestFromAnInvitationToARestoredFile` | Firefox's cache of its own scripts is searched for the member's phrase, and not for any phrase. | Its names pass for one. |
-| `TestFilesAreStoredFoundRenamedDeletedAndBroughtBack` | It adds its folder by the chooser, and takes any character for the `?` in a download's name. | Browsers differ in that. |
+| `TestFilesAreStoredFoundRenamedDeletedAndBroughtBack` | It adds its folder by the chooser, and takes any character for the `%` and the `?` in a download's name. | Browsers differ in that. |

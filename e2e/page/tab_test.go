@@ -187,7 +187,7 @@ func (p *tab) addFolder(path string) {
 	p.click("Add this folder")
 }
 
-// downloaded takes a pattern, as each browser puts its own character in place of a question mark.
+// downloaded takes a pattern, as each browser replaces other characters in a name.
 func (p *tab) downloaded(name string) (content []byte) {
 	p.t.Helper()
 	coop.Eventually(p.t, patience, func() (err error) {

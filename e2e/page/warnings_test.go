@@ -81,7 +81,7 @@ func pastWarning(t *testing.T, link string) *tab {
 func TestAPhoneDownloadsIsWarnedAndIsNamed(t *testing.T) {
 	c, p := demo(t)
 	b, other := c.Gateway(0).CreateBucket("camera"), c.Gateway(0).CreateBucket("album")
-	film := coop.Random("film", 3<<20)
+	film := coop.Random("film", 32<<20) // more than the sockets hold
 	coop.Must(t, b.Put("film.bin", film))
 	fillAlbum(t, b, "trip/")
 	deleteAll(t, other, fillAlbum(t, other, ""))
@@ -92,6 +92,9 @@ func TestAPhoneDownloadsIsWarnedAndIsNamed(t *testing.T) {
 
 	phone.click("camera")
 	phone.tick("film.bin")
+	// The certificate is looked at only on a new connection. So each idle one is used up, by a download that is cut off.
+	link := phone.linkTo("camera", "film.bin")
+	phone.eval(`Promise.all(Array.from({length: 6}, async () => (await fetch(` + quote(link) + `)).body.cancel()))`)
 	phone.click("Download")
 	if got := phone.downloaded("film.bin"); string(got) != string(film) {
 		t.Error("the download differs")
