@@ -69,12 +69,12 @@ func upgrade(c *Coop) {
 // no wrong answer.
 func rise(c *Coop) {
 	desk := c.owners[0].Node
+	before := c.level(desk) // now, as the level does not wait for the last laptop
 	l := c.load(0.2)
 	for _, n := range append(c.hosts()[1:], desk, c.owners[1].Node) {
 		c.replaceProgram(n)
 		sleep(4)
 	}
-	before := c.level(desk)
 	c.replaceProgram(c.hosts()[0])
 	if !within(180, func() bool { return c.level(desk) > before }) {
 		c.fail("P72 the level rises once the laptops support it", fmt.Sprint("it is still ", before))

@@ -19,4 +19,4 @@
 | `TestAStolenDeviceHidesNoNameFromListings` | Deleted | Until the revocation the thief is the owner. `TestARevokedDevicesFalseSnapshotEndsWithItsEra` covers the time after. |
 | `TestAProgramThatCrashesAtEveryStartAfterItsTrialIsTakenBack` | Its stand-in for the old program records the way back. | So does the real one. |
 | `rostertest.NewSigner` | It founds at the present level, and not the first. | Its users test today's rules. |
-| The checker's scene `rise` | The three old gateways are upgraded after the storm, before service is demanded of them. | Laptops refuse them from level 4. Their answers until then are judged as before. |
+| The checker's scene `rise` | The three old gateways are upgraded after the storm, before service is demanded of them. The first level is read before any upgrade. | Laptops refuse them from level 4. Their answers until then are judged as before. On a slow machine the level had risen with five homes of six, and the scene waited for another rise. |
