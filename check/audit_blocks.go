@@ -40,7 +40,7 @@ func (n *Node) has(folder, id string, since time.Time) bool {
 
 // checkHomes demands that two homes had each block on disk when the write was acknowledged.
 func (l *Load) checkHomes(g *Client, o *Op) {
-	if !o.ok() || l.ownDisks || slices.ContainsFunc(l.hosts(), remote) {
+	if hosts := l.hosts(); !o.ok() || l.ownDisks || len(hosts) == 0 || slices.ContainsFunc(hosts, remote) {
 		return
 	}
 	disks := l.diskChanges.Load()
