@@ -336,8 +336,9 @@ func (p *parish) expelMember() {
 	p.shut(cat, "member "+member, func() error {
 		event := Op{Bucket: sharedBucket(cat), Start: p.now()}
 		vote("k5")
-		for _, guest := range guestsOf(cat) { // grants end with their owner's membership
-			p.change(event, Grant{Who: "member " + p.aliases[guest].Member, Within: rosterWithin}, func() error { return nil })
+		for _, guest := range guestsOf(cat) { // a former member's guests may only read
+			left := Grant{Who: "member " + p.aliases[guest].Member, Right: reading, Within: rosterWithin}
+			p.change(event, left, func() error { return nil })
 		}
 		return nil
 	})
