@@ -134,7 +134,12 @@ func (c *Coop) written() (names [][2]string) {
 }
 
 // readBack reads every key, lists every bucket, and counts each live block's homes on the disks.
-func (c *Coop) readBack(homes int) {
+func (c *Coop) readBack(homes int) { c.readBackBy(homes, never) }
+
+// demandThirdCopies is readBack for a repair that has two minutes from now, however long the reading takes.
+func (c *Coop) demandThirdCopies() { c.readBackBy(3, c.now()+120) }
+
+func (c *Coop) readBackBy(homes int, copiesDue float64) {
 	c.dropCaches()
 	for _, g := range c.keptBy.Range {
 		_, _ = g.(*Client).api("POST", "/v1/cache/drop")
@@ -170,7 +175,7 @@ func (c *Coop) readBack(homes int) {
 	if c.strict {
 		patience = 120
 	}
-	within(patience, func() bool {
+	within(min(patience, copiesDue-began), func() bool {
 		clear(short)
 		for id, o := range live.Range {
 			in := holders(c.hosts(), id.(string), time.Now())

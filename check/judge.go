@@ -49,6 +49,7 @@ func judge(v *Verdict, ops []*Op) {
 			v.count("looks at a key judged", len(h.reads))
 			judgeConflicts(v, bucket+"/"+key, h)
 			if judgeKey(v, bucket+"/"+key, h) {
+				judgeSuccessors(v, bucket+"/"+key, h)
 				searchKey(v, bucket+"/"+key, h)
 				judgeConditions(v, bucket+"/"+key, h)
 			}

@@ -69,6 +69,26 @@ func searchConditions(h *history) porcupine.CheckResult {
 	return porcupine.CheckOperationsTimeout(model.ToModel(), ops, searchTime)
 }
 
+// judgeSuccessors needs no search, so it judges the busiest key too. Contents that one write stored are current only
+// once, so only one write that names them can take effect. It must follow judgeKey, which notes the writes that were seen.
+func judgeSuccessors(v *Verdict, name string, h *history) {
+	stored := map[int64]int{}
+	for _, w := range h.writes {
+		stored[w.content]++
+	}
+	successors := map[int64]*write{}
+	for _, w := range h.writes[1:] {
+		named := w.op.If
+		if named <= 0 || !w.acked && !w.seen || stored[named] > 1 || stored[anyContent] > 0 {
+			continue
+		}
+		if other := successors[named]; other != nil {
+			v.fail("P67 two writes do not replace one version", name, other.op, w.op)
+		}
+		successors[named] = w
+	}
+}
+
 // judgeConditions also plants a violation in each contest: a second winner for a condition that can hold only once.
 func judgeConditions(v *Verdict, name string, h *history) {
 	all := slices.Clone(h.unmet)
@@ -79,7 +99,7 @@ func judgeConditions(v *Verdict, name string, h *history) {
 			won = append(won, w)
 		}
 	}
-	if len(won)+len(h.unmet) == 0 {
+	if !slices.ContainsFunc(all, func(o *Op) bool { return o.If != 0 }) {
 		return
 	}
 	for _, r := range h.reads {

@@ -206,7 +206,7 @@ func (l *Load) step(g *Client, bucket string) {
 	default:
 		g.findBucket(bucket)
 	}
-	if wrote != nil && wrote.ok() && other.freezes.Load()%2 == 0 && rand.IntN(2) == 0 { // look at once, from elsewhere
+	if wrote != nil && wrote.ok() && other.freezes.Load()%2 == 0 && (l.strict || rand.IntN(2) == 0) { // look at once, from elsewhere
 		if rand.IntN(3) == 0 {
 			other.list(bucket, key, "", "", 5, 1)
 		} else {

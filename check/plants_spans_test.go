@@ -204,11 +204,12 @@ func TestPlantedContestsAreNamed(t *testing.T) {
 	first := swap(0, 1, ifAbsent, a, 200)
 	judgeAll(t, []planted{
 		{"one of two wins", "", ops{first, swap(2, 5, a, b, 200), swap(3, 4, a, c, 412)}},
-		{"both win", "P", ops{first, swap(2, 5, a, b, 200), swap(3, 4, a, c, 200)}},
+		{"both win", "P67 two", ops{first, swap(2, 5, a, b, 200), swap(3, 4, a, c, 200)}},
 		{"both lose", "P", ops{first, swap(2, 5, a, b, 412), swap(3, 4, a, c, 412)}},
 		{"one loses to one that fails", "", ops{first, swap(2, 5, a, b, 503), swap(3, 4, a, c, 412)}},
-		{"one that failed wins too", "P", ops{first, swap(2, 5, a, b, 200), swap(3, 4, a, c, 503), get(c, 6, 7)}},
+		{"one that failed wins too", "P67 two", ops{first, swap(2, 5, a, b, 200), swap(3, 4, a, c, 503), get(c, 6, 7)}},
 		{"a refused one is seen", "P", ops{first, swap(2, 3, x, b, 412), get(b, 4, 5)}},
+		{"a failed one is seen, though its condition never held", "P67", ops{put(a, 0, 1), swap(2, 3, x, b, 503), get(b, 4, 5)}},
 		{"two create", "P", ops{first, swap(0, 1, ifAbsent, b, 200)}},
 		{"a second creator is refused", "", ops{first, swap(0, 1, ifAbsent, b, 412)}},
 		{"the only creator is refused", "P", ops{swap(0, 1, ifAbsent, b, 412)}},

@@ -118,7 +118,7 @@ func failingDisk(harm string) func(*Coop) {
 				return
 			}
 			victim.lost.Store(true)
-			c.readBack(3)
+			c.demandThirdCopies()
 			victim.lost.Store(false)
 			c.demandNamed(victim)
 			c.healDisk(victim, harm)

@@ -124,14 +124,14 @@ func brim(c *Coop) {
 	fillAll := func() { parallel(kept, 4, func(b string) { c.fillBucket(b) }) }
 	c.during(c.tempest, fillAll).end()
 	fillAll()
-	c.readBack(3)
+	c.demandThirdCopies()
 	victim := c.claimSeat()
 	c.recoverUnaided(c.during(c.pauses, func() {
 		sleep(0.1 * span())
 		c.destroy(victim)
 		c.revoke(victim)
 	}))
-	c.readBack(3)
+	c.demandThirdCopies()
 }
 
 // meeting has three keepers of seven expelled at once, in a storm. They are seats of the fullest partition, and their
@@ -154,7 +154,7 @@ func meeting(c *Coop) {
 	for _, h := range expelled {
 		h.lost.Store(true) // it runs on, and counts for nothing
 	}
-	c.readBack(3)
+	c.demandThirdCopies()
 	var status struct {
 		Repair struct {
 			Left int `json:"blocks_left"`
@@ -207,7 +207,7 @@ func farewell(c *Coop) {
 			c.fail("P15 a retired laptop has handed on all it held", id+" was in fewer than three other homes")
 		}
 	}
-	c.readBack(3)
+	c.demandThirdCopies()
 	c.demandUnstuck()
 }
 

@@ -4,6 +4,7 @@
 The witness had had two commits since 0.5, so it knew nothing of versions, locks or repeats. But only it played behind NAT, against attackers and across machines.
 
 **Decision.** `check/` attaches to `keyroute-lab up`, and the witness is deleted. Its last commit is `332580fa`. The tables below say where each part went, so that a second party can compare the two.
+One has, and found five more differences. Two are mended, and the last section has what is left of the others. [The outside check of 0.7](outside-check-of-0.7.md) says which scenes have been played.
 
 | Option | Why not |
 |---|---|
@@ -35,7 +36,7 @@ with `pauses` on top for closed lids, freezes, and gateways that are struck in m
 | `power-cut`, `attack`, `one-home` | `lab-power-cut`, `lab-attack`, `lab-one-home` | The attacks are now in `check/homes`, with the same numbers. |
 | `copies-asleep`, `spares`, `dark-home` | `lab-copies-asleep`, `lab-spares`, `lab-dark-home` | |
 | `night`, `bad-night`, `long-night` | `lab-night`, `lab-bad-night`, `lab-long-night` | They last 150, 150 and 300 s, against 160, 160 and 320 s, or in `check.sh` 120, 120 and 240 s. |
-| `access`, with `--from` | `access`, `access-upgrade` | Keepers' devices cast the votes. |
+| `access`, with `--from` | `access`, `access-upgrade` | Keepers' devices cast the votes. An expelled owner's guests may still read, as the promise has changed. |
 | `growth` | `spreading` | |
 | Stories `quota`, `brim`, `expel`, `retire` | `own-quota`, `brim`, `meeting`, `farewell` | Their storms cut the network too. |
 | Story `resume` | `third-home-lost` | Nobody gives a word, as that command is gone. |
@@ -43,7 +44,7 @@ with `pauses` on top for closed lids, freezes, and gateways that are struck in m
 | `judge` | `-judge` | Records of the witness cannot be read. |
 | `--scenes A,B` in one cooperative, another workload, `--shards` | `-attach`, with `keyroute-lab up --guests 2` | See the last section. |
 | `check.sh`: short timers, `--scale 0.4`, part 20 | `-generation 30`, `-lab "--scale 0.4"` | With short timers a scene outlasts the history of what it deletes, as only part 20 did. |
-| `TestWitness`, in the gate | `TestTheCheckerPlaysAnOldDiskBehindNAT` | The same scene, seed and 20 s. `TestTheCheckerAttachesToTwoMachines` is new. |
+| `TestWitness`, in the gate | `TestTheCheckerPlaysAnOldDiskBehindNAT` | The same scene and 20 s, but the seed draws other faults. `TestTheCheckerAttachesToTwoMachines` is new. |
 
 ## Judgements
 
@@ -87,5 +88,8 @@ with `pauses` on top for closed lids, freezes, and gateways that are struck in m
 
 - **The load** is the checker's own, from clients that wait for each answer. The witness had the peak's mix at a fixed rate, so requests piled up during a fault. `keyroute-lab run` still plays that, under its own judge.
 - **On several machines** only the first one's gateways carry load, and only its disks are harmed. Homes are not counted as a write is acknowledged, and no program can be upgraded. That was tried with two labs on one machine, and never on real ones.
+- **A search that takes over 3 s** is counted, and fails nothing. Such a key is still judged read by read, and for two writes that replace one version. But it is not judged for a wrong 412, for a write between a condition and its version, or for one failed deletion that explains two absences. The witness judged those with no search. That befell one key in the runs so far.
+- **A seed** fixes the keys, the homes and the storm's draws. It does not fix the pauses, the victims or the load, as the witness's did.
+- **A write is read at once** elsewhere if it is a PUT, a DELETE or a copy of the usual load, but not if it is a batch or a Complete.
 - **Cuts** come one at a time. The witness's could overlap.
 - **The report** says how busy the processors were, but not the disk. Neither excused a finding.
