@@ -51,6 +51,8 @@ the plan from which the work began, which is not in the repository. Start with [
 - [The witness on the fixes of 0.4](witness-fourth-round.md)
 - [The witness: figures](witness-figures.md)
 - [One outside checker: where the witness went](one-checker.md)
+- [The outside check of 0.7](outside-check-of-0.7.md)
+- [Tests that changed with the one checker](changed-tests-0.7-checker.md)
 - [Wider random searches, on the fixes](wider-searches.md)
 - [The last check of the promises](promises-checked-last.md)
 - [The outside check, on the index without rescue](outside-check-of-0.5.md)
