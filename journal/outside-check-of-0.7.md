@@ -34,7 +34,7 @@ They also found repeats that got 403 after a grant had ended, 400 for a source t
 | Commit | Run | Requests | Result |
 |---|---|---|---|
 | `282d690a` | `repeats`, `late-repeats`, `stormy-repeats` | 18,438 | Held |
-| `282d690a` | A script: 58 pairs of a write and an event before its repeat | | **Failed**: see below |
+| `282d690a` | A script: 54 pairs of a write and an event before its repeat | | **Failed**: see below |
 | `78676d45` | A script: 368 writes that a proxy delivers after their client's next, half of them after a restart | | Held |
 | `78676d45` | `repeats`, seed 2, with first attempts held up | 13,665 | **Failed**: the first find below, twice. One further report was the judge's error, about an aborted upload. |
 | `78676d45` | `late-repeats`, seed 2 | 6,103 | **Failed** in the load: see below |
