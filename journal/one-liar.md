@@ -28,6 +28,16 @@ For five seats it was tried: 18 more tests of the index failed, most because the
 **Cost.** If a quarter of the laptops go at once, 2% of partitions of 19 seats are left with exactly ten. With no presence hints, a write there took 2.7 to 4.5 s in `TestAWriteThatLacksOneSeatHasTheSeatsChanged`, of which pings take one.
 Reads go on meanwhile.
 
+`TestScaleRequestCost`, before and with all three rules. The ticket in a put is no larger.
+
+| Seats | A lone write's calls | Bytes sent | Median wait | All processors' time, on busy cores |
+|---|---|---|---|---|
+| 7 | 14 to 14 | 8,011 to 8,011 | 109 to 124 ms | 8.6 to 9.9 ms |
+| 13 | 23 to 24 | 17,608 to 17,804 | 119 to 121 ms | 19 to 23 ms |
+| 19 | 32 to 33 | 30,216 to 30,412 | 126 to 128 ms | 34 to 39 ms |
+
+A read's calls and median wait did not change. Other changes of 0.7 lie between the two runs too.
+
 ## A change carries its proof
 
 `TestALyingProposerHasOneValueDecidedAtMost` tries every way in which one seat can propose two values under four ballots, with the product's own rule.
@@ -54,6 +64,7 @@ The start is proven by the same promises: a majority had just those records whil
 
 **Cost.** Each promise is about 200 bytes, so a proposal to 19 seats grows by 2 KB for each voter, and so does the commit of its vote. Each seat signs once or twice more, and checks ten more signatures. There is no further round trip,
 unless the seats that stay are no majority. A change waits for a leaving seat to take the records if every majority needs that seat. Rival values with one seat each can cost a bare majority 20 s.
+In `TestScaleFirstRead`, the median of 66 moves was 9.55 s before and 9.54 s after, most of which is the wait for further lids.
 
 ## A copied record is vouched for
 
@@ -80,12 +91,34 @@ The design that was built needs no proof for old records, as an epoch begins wit
 - A proposer with a failed write from before level 4 could get nobody to take it, and its change took 12 s. It now gives such a record up once a frozen majority has refused it.
 - The history joined whatever any seat listed, so a liar needed no copy at all to mislead an undo.
 - Rebooted seats first counted against a record, with one seat to spare. But four old disks of five then outvoted the one good one, once its ticket had left the ring. An honest fault must lose nothing, so such a record is taken.
+- In a busy bucket, a failed write outlived its ticket before the seats compared digests, and the checker found one seat apart a minute later. A record that the seats disown now ends the epoch, once that has lasted 15 s.
 - A mirror takes some records from other seats than its source. Counting the source as their first holder would have let one liar be both.
 
 **Cost.** A seat writes a ticket of about 110 bytes for each seat of a majority with each write or batch, into a ring of 1,024. That is up to about a megabyte for a partition, and more for large batches.
-A whole copy asks a second seat about each record, in about 90 bytes.
+A whole copy asks a second seat about each record, in about 70 bytes. In `TestScaleSeatMove`, a copy of 49,000 records went from 34.3 s and 22.5 MB to 37.3 s and 26.0 MB, and one of a day's writes from 4.0 to 5.0 s.
+A move to a standby stayed at 1.9 s. The second seat's disk also looks each record up, which was not measured on a cold one.
 From four seats up, a partition now waits if a record has one holder and no ticket, and too few seats answer to disown it. That takes a bare majority, and a write that is over 1,024 writes old or lost its ticket to mending.
 Among five seats it lasts for good if two homes are lost.
 
 **Left open.** A parked partition is copied by its digest, which covers no bodies. Only a digest of the bodies would end that, and the two bodies of a write that was signed again stand in its way.
 After most seats have rebooted, only a ticket for every record would tell a forgery from the last true copy.
+
+## One seat that stalls
+
+A seat's claim to be changing the seats was believed for two minutes, even if the partition served nothing. It now counts for 20 s there. A voter also refuses to park while the seats that never sleep can serve by themselves.
+To refuse whenever enough *candidates* never sleep was not built: a voter does not know which of those lack the records, and would hold an honest parking up. A liar can still cost each change 20 s.
+
+## On real processes
+
+`sudo go test ./lab/hostile/liar -v -timeout 1h -lies all` has the checker play `swaps` among ten homes, with kills, freezes and cuts. One laptop lies for 45 s, and freezes each of its epochs every 8 s. Each was run once, on four crowded cores.
+
+| The laptop | Its lies | Requests | Got 503 | Wrong answers |
+|---|---|---|---|---|
+| forgets | 6,442 answers | 4,446 | 6 | none |
+| forges | 8,843 answers, at most | 5,780 | 47 | none |
+| forks | 96 proposals, of which 55 got a majority | 5,512 | 128 | none |
+| leaves writes out | 112 proposals | 6,716 | 15 | none |
+| stalls | 1,678 answers | 6,449 | 42 | none |
+
+With the rules taken out, the forger's records became current, and over 2,400 GETs failed before the run was stopped. But **the laptop that forgets caused no wrong answer even then**, in `swaps` or in `half-written`.
+On loopback, a write seldom misses three seats of seven for long enough. So that run shows only that the rule does no harm, and the simulated test shows that it works. The other three were not run without their rules.

@@ -76,6 +76,7 @@ func TestNoSeatAddsAForgeryToTheHistory(t *testing.T) {
 				s.put("a", "2")
 				time.Sleep(time.Minute)
 				liar := s.Seats()[1]
+				s.only(s.Hosts...) // or the seats would end the epoch, and the forgery with it
 				s.want(liar.Server.Store.Update(s.Bucket.Partition(), func(tx *store.Tx) error { tx.Keep(forged); return nil }), nil)
 				s.Net.SetDelayFunc(func(from, to identity.Key) time.Duration {
 					if from == liar.Key || to == liar.Key {
@@ -83,14 +84,15 @@ func TestNoSeatAddsAForgeryToTheHistory(t *testing.T) {
 					}
 					return delay
 				})
-				time.Sleep(time.Minute)
-				if hosts := s.spreadOf(forged); hosts != 1 {
-					s.t.Errorf("%d hosts have the forgery", hosts)
-				}
 				for range 4 {
 					if got, err := s.summaries(s.Gateway("owner")); err != nil || !slices.Equal(got, []string{"2", "1"}) {
 						s.t.Fatalf("the history is %q, %v", got, err)
 					}
+				}
+				s.drop(nil)
+				time.Sleep(time.Minute)
+				if hosts := s.spreadOf(forged); hosts > 1 {
+					s.t.Errorf("%d hosts have the forgery", hosts)
 				}
 			})
 		})
@@ -232,6 +234,7 @@ func TestTheHistoryWaitsWhileABareMajorityCannotJudgeAVersion(t *testing.T) {
 	play(t, indextest.Options{Homes: 5}, func(s scene) {
 		seats := s.widen(5)
 		forged := s.forge(s.gw, name("a"), 0, nil)
+		s.only(seats...) // or the seats would end the epoch, and the forgery with it
 		s.want(seats[0].Server.Store.Update(s.Bucket.Partition(), func(tx *store.Tx) error { tx.Keep(forged); return nil }), nil)
 		_, err := s.summaries(s.seeing("owner", seats[:3]...))
 		s.want(err, index.ErrNoQuorum)
@@ -262,12 +265,7 @@ func TestOldDisksDisownNoWrite(t *testing.T) {
 		}
 		s.put("a", "2")
 		time.Sleep(time.Second)
-		s.want(seats[0].Server.Store.Update(s.Bucket.Partition(), func(tx *store.Tx) error {
-			for range 2000 {
-				tx.KeepProof(nil, nil)
-			}
-			return nil
-		}), nil)
+		s.outlastTickets(seats[0])
 		kill(seats...)
 		for i, h := range seats[1:] {
 			h.Restore(disks[i])
@@ -276,4 +274,29 @@ func TestOldDisksDisownNoWrite(t *testing.T) {
 		time.Sleep(time.Minute)
 		s.expect(s.Gateway("owner"), "a", "2")
 	})
+}
+
+// outlastTickets does to a seat's tickets what thousands of later writes would.
+func (s scene) outlastTickets(h *indextest.Host) {
+	s.want(h.Server.Store.Update(s.Bucket.Partition(), func(tx *store.Tx) error {
+		for range 2000 {
+			tx.KeepProof(nil, nil)
+		}
+		return nil
+	}), nil)
+}
+
+func TestSeatsAgreeThoughAFailedWriteHasLostItsTicket(t *testing.T) {
+	for _, place := range []int{0, 3} {
+		t.Run(fmt.Sprint("seat ", place), func(t *testing.T) {
+			play(t, indextest.Options{Homes: 8}, func(s scene) {
+				holder := s.widen(5)[place]
+				s.abandon(holder, "a", "2")
+				s.outlastTickets(holder)
+				s.drop(nil)
+				s.t.Log(s.Await(45*time.Second, "agreement", s.Converged))
+				s.expect(s.gw, "a", "1")
+			})
+		})
+	}
 }

@@ -458,6 +458,11 @@ var guards = []guard{
 		"TestALyingProposerOpensNoNeedlessLeap",
 	},
 	{
+		"a record that the seats disown ends the epoch", "copies/doubt.go",
+		"pl.rules.Diverges(pl.source)", "",
+		"TestSeatsAgreeThoughAFailedWriteHasLostItsTicket",
+	},
+	{
 		"a change takes a majority", "seat/config.go",
 		"len(live) >= c.Majority()", "len(live) >= 2",
 		"TestCutOffMinorityMovesNoSeat",

@@ -29,6 +29,8 @@ type Epochs interface {
 
 // Rules are those by which a seat takes writes.
 type Rules interface {
+	// Diverges says that another seat has a record which the others disown, and so will never have their digest in this epoch.
+	Diverges(epoch wire.Source)
 	// Proves reports whether a verified record was written in the proper way, in this epoch.
 	Proves(epoch seat.Config, item record.Item, proof wire.Proof) bool
 	// KeepsOut reports whether the seat must not make another seat's item its current record.

@@ -114,6 +114,10 @@ func (pl *puller) weed(ctx context.Context, items, sent []record.Item) error {
 	}
 	disowned, err := pl.disowned(ctx, items, others)
 	for i, q := range disowned {
+		overtaken := !items[i].Key.IsKept() && q.sure != nil && q.sure.stamp.Compare(q.Stamp) > 0
+		if q.ofSource && q.mayBeFailed && !overtaken && pl.mode == Merge {
+			pl.rules.Diverges(pl.source)
+		}
 		if !q.replaces {
 			items[i] = record.Item{Key: items[i].Key}
 		} else if items[i], err = pl.substitute(ctx, q); err != nil {
@@ -161,6 +165,8 @@ type question struct {
 	// overdue says that the proof counts only if no majority disowns the record. A thief could otherwise gather tickets, and
 	// have a lying seat use them long after the revocation.
 	overdue bool
+	// mayBeFailed says that its signer may still write. If it is disowned, it is then most likely a failed write on an honest seat.
+	mayBeFailed bool
 
 	vouched, disowned int
 	absent            int // of the disowners: those that have not served throughout the epoch, and so lack true records too
@@ -244,7 +250,7 @@ func (pl *puller) questions(tx *store.Tx, items []record.Item, others map[int]bo
 			signed, _ := record.Decode(item.Body) // it has been verified
 			q.record, q.replaces = record.Unkeep(item, signed), false
 		}
-		q.Doubt = doubtOf(q.record, spent)
+		q.Doubt, q.mayBeFailed = doubtOf(q.record, spent), !doubter.doubts(q.record)
 		if tx.Has(q.Key, q.Stamp, q.Print) {
 			continue
 		}

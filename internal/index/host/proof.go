@@ -109,3 +109,13 @@ func testify(tx *store.Tx, shown wire.Shown, sleeper bool) wire.Testimony {
 	}
 	return wire.Testimony{Disowns: true, Held: held}
 }
+
+// Diverges implements copies.Rules. An honest seat is left so by a failed write whose ticket it no longer has. It may have
+// acknowledged that, so it can give the record up only once the epoch has ended. A liar can cause this at will, so an epoch
+// first lasts for a while.
+func (s *Server) Diverges(epoch wire.Source) {
+	serves := s.Store.Status(epoch.Partition).Writable(s.Self)
+	if serves && s.seats.observer.Facts(epoch.Partition).Began.Awake() >= local.CheckEvery {
+		go func() { _ = s.endEpoch(epoch.Partition, epoch.Epoch) }() // if this fails, the next comparison tries again
+	}
+}
