@@ -97,8 +97,12 @@ The design that was built needs no proof for old records, as an epoch begins wit
 **Cost.** A seat writes a ticket of about 110 bytes for each seat of a majority with each write or batch, into a ring of 1,024. That is up to about a megabyte for a partition, and more for large batches.
 A whole copy asks a second seat about each record, in about 70 bytes. In `TestScaleSeatMove`, a copy of 49,000 records went from 34.3 s and 22.5 MB to 37.3 s and 26.0 MB, and one of a day's writes from 4.0 to 5.0 s.
 A move to a standby stayed at 1.9 s. The second seat's disk also looks each record up, which was not measured on a cold one.
-From four seats up, a partition now waits if a record has one holder and no ticket, and too few seats answer to disown it. That takes a bare majority, and a write that is over 1,024 writes old or lost its ticket to mending.
-Among five seats it lasts for good if two homes are lost.
+From four seats up, a change now waits 20 s if a record has one holder and no ticket, and too few seats answer to disown it. That takes a bare majority, and a write that is over 1,024 writes old or lost its ticket to mending.
+If its writer has been revoked, it waits for the silent seats. Among five, that lasts for good if two homes are lost.
+
+**A partition that stopped for good.** At first such a change waited without end, and a start always needed a majority with one digest. The checker's `rise` then left four seats, all up, with three digests and no next epoch.
+Two had records that the others refused, most likely failed writes from before there were tickets. I had thought such records too rare to meet twice. Now a frozen seat sheds what a majority lack, a change takes what nobody can judge,
+and after a minute with no majority on one digest the voters go by the older rule. Each of the last two gives a patient liar a way in. `TestRecordsThatNobodyCanProveStopNoChange` has six such cases, which take 6 to 25 s.
 
 **Left open.** A parked partition is copied by its digest, which covers no bodies. Only a digest of the bodies would end that, and the two bodies of a write that was signed again stand in its way.
 After most seats have rebooted, only a ticket for every record would tell a forgery from the last true copy.

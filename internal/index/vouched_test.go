@@ -300,3 +300,41 @@ func TestSeatsAgreeThoughAFailedWriteHasLostItsTicket(t *testing.T) {
 		})
 	}
 }
+
+// Each of several seats has a failed write of its own, whose ticket is gone. So no majority has the same records.
+func TestRecordsThatNobodyCanProveStopNoChange(t *testing.T) {
+	for title, c := range map[string]struct {
+		homes   int
+		holders []int
+		fault   func(s scene, seats []*indextest.Host)
+		limit   time.Duration
+	}{
+		"two of four":          {4, []int{2, 3}, func(scene, []*indextest.Host) {}, 10 * time.Second},
+		"all of four":          {4, []int{0, 1, 2, 3}, func(scene, []*indextest.Host) {}, 2 * time.Minute},
+		"three of five":        {5, []int{0, 2, 4}, func(scene, []*indextest.Host) {}, 2 * time.Minute},
+		"one of four is lost":  {4, []int{2}, func(_ scene, seats []*indextest.Host) { seats[3].Kill() }, time.Minute},
+		"two of five are lost": {5, []int{0, 2}, func(_ scene, seats []*indextest.Host) { kill(seats[3:]...) }, time.Minute},
+		"one of four is emptied": {4, []int{2}, func(_ scene, seats []*indextest.Host) {
+			seats[3].Restore(nil)
+			seats[3].Start()
+		}, time.Minute},
+	} {
+		t.Run(title, func(t *testing.T) {
+			play(t, indextest.Options{Homes: c.homes, Hints: true}, func(s scene) {
+				seats, epoch := s.widen(c.homes), s.Latest().Epoch
+				for _, place := range c.holders {
+					s.abandon(seats[place], fmt.Sprint("failed ", place), "1")
+					time.Sleep(5 * time.Second) // for the calls that outlive the write
+					s.outlastTickets(seats[place])
+				}
+				c.fault(s, seats)
+				seats[1].Crash()
+				seats[1].Resume()
+				s.drop(nil)
+				s.t.Log(s.Await(c.limit, "a new epoch", func() bool { return s.Latest().Epoch > epoch && s.Converged() }))
+				s.expect(s.gw, "a", "1")
+				s.put("a", "2")
+			})
+		})
+	}
+}

@@ -409,7 +409,7 @@ var guards = []guard{
 	},
 	{
 		"a majority has signed for the start", "reconfig/proof.go",
-		"len(holders) < old.Majority() {", "len(holders) < 0 {",
+		"len(holders) < old.Majority() &&", "len(holders) < 0 &&",
 		"TestALyingProposerNamesNoStartThatLacksAWrite",
 	},
 	{

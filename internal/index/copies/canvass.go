@@ -24,6 +24,8 @@ const (
 	fewDoubts = 16
 	// bulkPatience replaces local.StepTimeout for more than that, which a cold disk takes seconds to look up.
 	bulkPatience = 30 * time.Second
+	// undecidedPatience is how long a change of seats waits for more seats to judge a record.
+	undecidedPatience = 20 * time.Second
 )
 
 // canvass is the asking about one set of records.
@@ -245,7 +247,7 @@ func (c *canvass) decideTheRest() error {
 		return q.isDisowned(epoch) || q.proof != nil || outlived
 	})
 	awaited := slices.DeleteFunc(slices.Clone(c.silent), c.host.Lost)
-	if c.held && len(epoch.Seats) > seat.Fewest && len(open) > 0 {
+	if c.held && len(epoch.Seats) > seat.Fewest && len(open) > 0 && !c.givesIn(open) {
 		c.host.AwaitWitnesses(epoch, c.silent)
 		return errUnvouched
 	}
@@ -267,4 +269,21 @@ func (c *canvass) decideTheRest() error {
 	}
 	c.host.AwaitWitnesses(epoch, awaited)
 	return errUnvouched
+}
+
+// givesIn reports whether a change of seats has waited for these records for long enough. The seats that could tell may never
+// answer, and the partition would then stop for good. To take them loses no write. Only a record whose signer may no longer write
+// goes on waiting for the silent seats.
+func (c *canvass) givesIn(open []*question) bool {
+	isSuspect := func(q *question) bool { return q.suspect }
+	if !c.state.Frozen() || len(c.silent) > 0 && slices.ContainsFunc(open, isSuspect) {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	l := c.lane(c.source.Partition)
+	if l.undecidedIn != c.source.Epoch {
+		l.undecidedIn, l.undecidedSince = c.source.Epoch, time.Now()
+	}
+	return time.Since(l.undecidedSince) >= undecidedPatience
 }

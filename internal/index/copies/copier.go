@@ -67,6 +67,10 @@ type lane struct {
 	copying  chan struct{}         // held by the one pull that may run
 	giveWay  context.CancelFunc    // ends that pull, if it is a catch-up
 	sources  map[identity.Key]bool // of the catch-ups that are running or waiting
+
+	// The epoch whose end first waited for a record to be judged, and since when.
+	undecidedIn    uint64
+	undecidedSince time.Time
 }
 
 // New makes a Copier, which does nothing before Serve.

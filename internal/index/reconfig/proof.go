@@ -16,6 +16,9 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
+// holdersPatience is how long a change insists on the proof of its start. It covers several attempts to even the seats out.
+const holdersPatience = 3 * relentAfter
+
 var (
 	errUnheldStart  = errors.New("no majority of frozen seats has signed for the proposed records")
 	errNeedlessLeap = errors.New("the seats that answer have every write, so the change need not leap")
@@ -57,10 +60,35 @@ func (s *Voter) vetProof(ctx context.Context, st store.Status, proposal seat.Pro
 		return nil
 	}
 	holders := s.signed(old, proposal.Holders).Holding(proposal.Sum, s.host.Ranking.Admitted)
-	if next.Start == nil || len(holders) < old.Majority() {
+	if next.Start == nil || len(holders) < old.Majority() && !s.findsNoHolders(ctx, st) {
 		return errUnheldStart
 	}
 	return nil
+}
+
+// mayShed reports whether a seat may give up the records that the proposer and most other seats lack. That takes the promises of
+// a majority, as the epoch could otherwise still acknowledge one of those.
+func (s *Voter) mayShed(st store.Status, promises seat.Promises) bool {
+	return st.Frozen() && len(s.signed(st.Config, promises)) >= st.Config.Majority()
+}
+
+// findsNoHolders reports whether the change has stalled because no majority of the seats can be brought to one digest. A
+// partition must not stop for that. The voter then sees to its own records, as it does among three seats.
+func (s *Voter) findsNoHolders(ctx context.Context, st store.Status) bool {
+	old := st.Config
+	if s.contests.frozenFor(old.Partition) < holdersPatience {
+		return false
+	}
+	alike := map[record.Sum]int{}
+	for _, p := range s.signed(old, s.canvass(ctx, wire.Freeze, old.Keys(), st).Promises(old)) {
+		if p.Blank {
+			continue
+		}
+		if alike[p.Sum]++; alike[p.Sum] == old.Majority() {
+			return false
+		}
+	}
+	return true
 }
 
 // isDeadlocked reports whether the change has stalled because the seats that answer allow no value at all, and plain Paxos
@@ -123,7 +151,7 @@ func (pr *attempt) holders(start record.Sum) seat.Promises {
 }
 
 // proveStart adds its holders to a new proposal. They are nearly always the seats that stay. If those are too few, the ones
-// that leave are given the records too.
+// that leave are given the records too. If that is still not enough, those with records that the others have refused shed them.
 func (pr *attempt) proveStart(ctx context.Context, ballot seat.Ballot, value seat.Proposal) (seat.Proposal, error) {
 	old, self := pr.Config, pr.host.Self.Key
 	if !pr.voter.proves(old) || !needsHolders(old, value.Link.Config) {
@@ -133,7 +161,8 @@ func (pr *attempt) proveStart(ctx context.Context, ballot seat.Ballot, value sea
 	own.Promise = pr.voter.promise(pr.host.Store.Status(old.Partition))
 	pr.reports[self] = own
 	enough := func(identity.Key, wire.Answer) bool { return pr.holders(value.Sum) != nil }
-	for _, step := range []wire.Step{wire.Freeze, wire.Install} {
+	const shedding = 2
+	for i, step := range []wire.Step{wire.Freeze, wire.Install, shedding: wire.Install} {
 		if value.Holders = pr.holders(value.Sum); value.Holders != nil {
 			return value, nil
 		}
@@ -145,11 +174,16 @@ func (pr *attempt) proveStart(ctx context.Context, ballot seat.Ballot, value sea
 			}
 			return !frozen || report.Blank || report.Sum == value.Sum || !pr.host.Ranking.Admitted(key)
 		})
-		if err := pr.step(ctx, step, lacking, &wire.Order{Ballot: ballot}, enough); errors.Is(err, local.ErrSuperseded) {
+		terms := &wire.Order{Ballot: ballot}
+		if i == shedding {
+			terms.Promises = pr.reports.Promises(old)
+		}
+		if err := pr.step(ctx, step, lacking, terms, enough); errors.Is(err, local.ErrSuperseded) {
 			return value, err
 		}
 	}
-	if value.Holders = pr.holders(value.Sum); value.Holders == nil {
+	value.Holders = pr.holders(value.Sum)
+	if value.Holders == nil && !pr.voter.findsNoHolders(ctx, pr.host.Store.Status(old.Partition)) {
 		return value, errUnheldStart
 	}
 	return value, nil

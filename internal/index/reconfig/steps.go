@@ -34,7 +34,7 @@ func (s *Voter) Serve() {
 
 	s.handleStep(wire.Install, func(ctx context.Context, from identity.Key, order wire.Order, _ *wire.Answer) error {
 		mode := copies.Mirror
-		if st := s.host.Store.Status(order.News.Partition); st.Holds(s.host.Self) && !st.Unsure {
+		if st := s.host.Store.Status(order.News.Partition); st.Holds(s.host.Self) && !st.Unsure && !s.mayShed(st, order.Promises) {
 			mode = copies.Complete
 		}
 		if err := s.copier.Pull(ctx, from, source(order), mode, pace.Index); err != nil {

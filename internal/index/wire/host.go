@@ -64,6 +64,7 @@ type Order struct {
 	Proposal *seat.Proposal `cbor:"4,keyasint,omitempty"` // to Accept
 	Sum      *record.Sum    `cbor:"5,keyasint,omitempty"` // to Probe or CopyAhead: the proposer's
 	// Signed, to Freeze or Install, asks for a signed promise. Promises, to Accept, are those of its ballot that the proposal lacks.
+	// To Install, they show that a majority is frozen, so that a seat may shed what the others lack.
 	Signed   bool          `cbor:"210,keyasint,omitempty"`
 	Promises seat.Promises `cbor:"211,keyasint,omitempty"`
 }
