@@ -60,19 +60,20 @@ type transfers struct {
 	Blocks       block.Blocks
 	UploadExpiry time.Duration
 
-	member  identity.Key
-	secret  identity.Secret // the member's
-	mark    func(signer identity.Key) [8]byte
-	spare   *semaphore.Weighted
-	clones  *semaphore.Weighted
-	up      *surplus
-	down    *surplus
-	players *players
-	filings *filings
-	turns   turns
-	proofs  *lru.Cache[[32]byte, *proof]
-	guesses *budget.Retry
-	crowded chan struct{} // wakes Run
+	member    identity.Key
+	secret    identity.Secret // the member's
+	mark      func(signer identity.Key) [8]byte
+	spare     *semaphore.Weighted
+	clones    *semaphore.Weighted
+	stretches *semaphore.Weighted // see heldStretches
+	up        *surplus
+	down      *surplus
+	players   *players
+	filings   *filings
+	turns     turns
+	proofs    *lru.Cache[[32]byte, *proof]
+	guesses   *budget.Retry
+	crowded   chan struct{} // wakes Run
 
 	knownRules *lru.Cache[rulesID, lifecycle.Config]
 	ruled      chan struct{} // see RulesChanged
@@ -97,6 +98,7 @@ func New(cfg Config) *Gateway {
 		mark:         seal.NewMember(cfg.Member).Mark,
 		spare:        semaphore.NewWeighted(spareBlocks),
 		clones:       semaphore.NewWeighted(cloneCalls),
+		stretches:    semaphore.NewWeighted(heldStretches),
 		up:           &surplus{},
 		down:         &surplus{},
 		filings:      newFilings(),

@@ -18,6 +18,10 @@ import (
 	"keyroute.example/keyroute/internal/codec"
 )
 
+// heldStretches bounds the reads that each keep a stretch in memory until it has matched its hash. The aws cli has ten
+// ranges under way.
+const heldStretches = 12
+
 var errUnbound = bucket.Explain(errors.New("an altered program has stored this object so that its bytes can be changed later"))
 
 func isUnhashed(s format.Segment) bool { return !s.IsHashed() }
@@ -63,28 +67,39 @@ func (f *found) writeHashed(ctx context.Context, w io.Writer, offset, length int
 		whole := slices.DeleteFunc(touched, func(h format.Hashed) bool { return h.Offset < offset || h.End > end })
 		return f.writeBlocks(ctx, &hashCheck{to: w, at: offset, left: whole}, offset, length)
 	}
-	if first := touched[0]; first.Offset < offset {
-		until := min(first.End, end)
-		if err := f.writeProven(ctx, w, hashClaim(first), offset, until-offset); err != nil {
+	return f.writeDoubted(ctx, w, touched, offset, end)
+}
+
+// writeDoubted writes no byte under a hash before all of them have matched it. It keeps them in memory meanwhile. If they
+// are too many, or not all in the range, it reads them twice.
+func (f *found) writeDoubted(ctx context.Context, w io.Writer, touched []format.Hashed, offset, end int64) error {
+	g, mostHeld := f.in.g, int64(format.PlainBlock)
+	isCoarse := func(h format.Hashed) bool { return h.End-h.Offset > format.PlainBlock }
+	if slices.ContainsFunc(touched, isCoarse) && g.stretches.TryAcquire(1) {
+		defer g.stretches.Release(1)
+		mostHeld = format.Stretch
+	}
+	needsProof := func(h format.Hashed) bool { return h.Offset < offset || h.End > end || h.End-h.Offset > mostHeld }
+	for offset < end {
+		if len(touched) > 0 && touched[0].Offset <= offset && needsProof(touched[0]) {
+			until := min(touched[0].End, end)
+			if err := f.writeProven(ctx, w, hashClaim(touched[0]), offset, until-offset); err != nil {
+				return err
+			}
+			offset, touched = until, touched[1:]
+			continue
+		}
+		held, until := touched, end
+		if i := slices.IndexFunc(touched, needsProof); i >= 0 {
+			held, until = touched[:i], touched[i].Offset
+		}
+		check := &hashCheck{to: w, at: offset, left: held, doubts: true}
+		if err := f.writeBlocks(ctx, moving{check, g.Caller.Place}, offset, until-offset); err != nil {
 			return err
 		}
-		offset, touched = until, touched[1:]
+		offset, touched = until, touched[len(held):]
 	}
-	var tail *format.Hashed
-	until := end
-	if n := len(touched); n > 0 && touched[n-1].End > end {
-		tail, touched = &touched[n-1], touched[:n-1]
-		until = tail.Offset
-	}
-	if until > offset {
-		if err := f.writeBlocks(ctx, &hashCheck{to: w, at: offset, left: touched, doubts: true}, offset, until-offset); err != nil {
-			return err
-		}
-	}
-	if tail == nil {
-		return nil
-	}
-	return f.writeProven(ctx, w, hashClaim(*tail), until, end-until)
+	return nil
 }
 
 func hashClaim(h format.Hashed) claim {
@@ -101,9 +116,8 @@ type hashCheck struct {
 	at     int64           // in the object
 	left   []format.Hashed // that lie wholly in the rest of the range
 	hasher format.Hasher   // of the first of those
-	// doubts keeps back all of a block that has a hash of its own, even if it comes in several writes.
-	doubts bool
-	held   []byte
+	doubts bool            // which keeps back the earlier writes too
+	held   [][]byte
 }
 
 func (c *hashCheck) Write(p []byte) (int, error) {
@@ -114,8 +128,8 @@ func (c *hashCheck) Write(p []byte) (int, error) {
 	}
 	h := c.left[0]
 	c.hasher.Add(p)
-	if c.at < h.End && c.doubts && h.End-h.Offset <= format.PlainBlock {
-		c.held = append(c.held, p...)
+	if c.at < h.End && c.doubts {
+		c.held = append(c.held, slices.Clone(p))
 		return len(p), nil
 	}
 	if c.at == h.End {
@@ -124,11 +138,11 @@ func (c *hashCheck) Write(p []byte) (int, error) {
 		}
 		c.left, c.hasher = c.left[1:], format.Hasher{}
 	}
-	if held := c.held; held != nil {
-		c.held = nil
+	for _, held := range c.held {
 		if _, err := c.to.Write(held); err != nil {
 			return 0, err
 		}
 	}
+	c.held = nil
 	return c.to.Write(p)
 }

@@ -116,9 +116,34 @@ func TestAFormerGuestCannotChangeWhatTheyUploaded(t *testing.T) {
 						if err == nil || len(got) == r[1] {
 							t.Errorf("the range %v is read, although byte %d has changed: %v", r, changed, err)
 						}
-						if size < 64*mib && !bytes.HasPrefix(data[r[0]:], got) {
+						if !bytes.HasPrefix(data[r[0]:], got) {
 							t.Errorf("the range %v begins with forged bytes", r)
 						}
+					}
+				}
+			}
+		})
+	}
+}
+
+func TestNoForgedByteGoesOutUnderACoarseHash(t *testing.T) {
+	t.Parallel()
+	const size = format.Stretch + 2*format.PlainBlock + 5
+	data := random(1, size)
+	var hasher format.Hasher
+	hasher.Add(data)
+	for name, hashes := range map[string][]format.Digest{"of each stretch": hasher.Stretches(), "of the upload": {hasher.Sum()}} {
+		t.Run(name, func(t *testing.T) {
+			c := newCheat(t, level.Fourth)
+			c.upload(data, func(s *format.Segment) { s.Hashes = hashes })
+			holds(t, c.owner, bucket, "k", data)
+			for _, changed := range []int{1, format.Stretch + 1} {
+				forged := slices.Clone(data)
+				forged[changed]++
+				c.plant(forged)
+				for g, name := range map[*object.Gateway]string{c.owner: bucket, c.reader: c.readersName} {
+					if got, err := readRange(t, g, name, 0, size); err == nil || !bytes.HasPrefix(data, got) {
+						t.Errorf("%d bytes went out, although byte %d has changed: %v", len(got), changed, err)
 					}
 				}
 			}
