@@ -2,7 +2,8 @@ package repair
 
 // A host that answers comparisons counts as a holder, as it will fetch what it lacks. An altered one may never do so, or
 // may dodge the challenges. It cannot be told from a slow one at a glance, so holders note since when it has been in
-// arrears. After the wait that a dead laptop gets, it stops counting. As with a verdict, a mistake costs a needless copy.
+// arrears. A new laptop takes days to fill, one volume after another, so the wait is the long one that a host gets which
+// cannot be reached. Then it stops counting. As with a verdict, a mistake costs a needless copy.
 
 import (
 	"maps"
@@ -64,10 +65,12 @@ func (s *Service) noteAudit(h holding, found finding) {
 	if d.Unproven.extend(gap); !found.unproven {
 		d.Unproven = span{}
 	}
-	if d.Behind.Last == 0 || found.lacks <= d.Lacked/2 { // a host that is filling its disk gets all the time that it needs
+	// A host could lack its blocks and claim them by turns, so only a claim that it has proved shows progress.
+	hasHalved := !found.unproven && found.lacks <= d.Lacked/2
+	if d.Lacked == 0 || hasHalved {
 		d.Behind, d.Lacked = span{}, found.lacks
 	}
-	if found.lacks > 0 {
+	if d.Lacked > 0 {
 		d.Behind.extend(gap)
 	}
 	if a.debts[h], a.tried[h] = d, time.Now(); found == (finding{}) {
@@ -86,7 +89,7 @@ func (s *Service) noteAudit(h holding, found finding) {
 	}
 }
 
-func (s *Service) overdue(since span) bool { return since.Length >= s.repairWait() }
+func (s *Service) overdue(since span) bool { return since.Length >= unreachedWaits*s.repairWait() }
 
 func (s *Service) debtOf(h holding) debt {
 	s.arrears.mu.Lock()

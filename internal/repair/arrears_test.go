@@ -27,11 +27,22 @@ func agreeing(q compareRequest) (reply compareReply) {
 	return reply
 }
 
+// byTurns agrees and differs in turn, each for as long as lies between two audits of a debt.
+func byTurns() func(compareRequest) compareReply {
+	return func(q compareRequest) compareReply {
+		if time.Now().Unix()/int64((testWait/gapShare).Seconds())%2 == 0 {
+			return agreeing(q)
+		}
+		return differing(q)
+	}
+}
+
 func TestAHostThatNeverStoresItsBlocksStopsCounting(t *testing.T) {
 	for name, f := range map[string]fake{
-		"it will fetch them":       {compare: differing, list: listReply{Differ: 1<<64 - 1}},
-		"it differs in no block":   {compare: differing},
-		"it is too busy to answer": {compare: agreeing, prove: rpc.ErrBusy},
+		"it will fetch them":                 {compare: differing, list: listReply{Differ: 1<<64 - 1}},
+		"it differs in no block":             {compare: differing},
+		"it is too busy to answer":           {compare: agreeing, prove: rpc.ErrBusy},
+		"it lacks them and is busy by turns": {compare: byTurns(), list: listReply{Differ: 1<<64 - 1}, prove: rpc.ErrBusy},
 		"it has all but garbage": {list: listReply{Differ: 1<<64 - 1}, compare: func(q compareRequest) compareReply {
 			reply := differing(q)
 			for _, d := range q.Digests {
@@ -79,7 +90,7 @@ func TestAHostThatKeepsHalvingWhatItLacksGoesOnCounting(t *testing.T) {
 			}
 		}
 		for lacks := 1000; lacks > 100; lacks /= 2 {
-			if audit(lacks, gapShare); s.isBehind(h.Host, h.Volume) {
+			if audit(lacks, unreachedWaits*gapShare); s.isBehind(h.Host, h.Volume) {
 				c.Fatalf("it does not count with %d blocks to go", lacks)
 			}
 		}

@@ -8,6 +8,7 @@ import (
 	mathrand "math/rand/v2"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/zeebo/blake3"
 
@@ -16,6 +17,7 @@ import (
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/repair/queue"
 	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
 )
@@ -23,6 +25,8 @@ import (
 const (
 	// retrials is how many challenges a host that has failed must pass in a row to be believed again.
 	retrials = 16
+	// An honest host is busy now and then, so one challenge is put up to challengeTries times, challengePause apart.
+	challengeTries, challengePause = 4, time.Second
 	// maxLiars bounds the list in a comparison.
 	maxLiars = 64
 )
@@ -96,6 +100,16 @@ func (s *Service) prove(ctx context.Context, host identity.Key, b block.Block) t
 		return forked
 	}
 	return failed
+}
+
+// provePatiently asks for the same block again while the host is silent, which is no help to one that lacks it.
+func (s *Service) provePatiently(ctx context.Context, host identity.Key, b block.Block) trial {
+	for try := 1; ; try++ {
+		outcome := s.prove(ctx, host, b)
+		if outcome != undecided || try == challengeTries || s.cfg.Presence.Asleep(host) || !wake.After(ctx, challengePause) {
+			return outcome
+		}
+	}
 }
 
 // isSilence reports whether a call has ended without the host's answer.
@@ -178,7 +192,7 @@ func (s *Service) auditList(ctx context.Context, o outlook, h holding, held []st
 	for _, info := range held {
 		if _, listed := l.entries[info.ID]; listed || !l.differ.Has(info.ID) {
 			claimed = append(claimed, info)
-		} else if !full && s.ageOf(info) != fresh {
+		} else if !full && s.isOwed(info) {
 			lacked = append(lacked, info)
 		}
 	}
@@ -193,6 +207,13 @@ func (s *Service) auditList(ctx context.Context, o outlook, h holding, held []st
 		return garbage.has(info.ID, info.Generation) || len(former) < len(displaced) || len(having(former, info)) > 0
 	})
 	return claimed, finding{lacks: len(lacked)}
+}
+
+// isOwed reports whether a block is older than any sleep short of a verdict. A host that sleeps each night lacks newer
+// ones whenever it wakes, and that is when it is audited. A block from the future counts as old.
+func (s *Service) isOwed(info store.Info) bool {
+	age := time.Since(info.Stored)
+	return age < 0 || age >= s.repairWait()
 }
 
 // challenge has a host prove a random one of the blocks that it claims, or many if it is in doubt. It reports whether the
@@ -213,7 +234,7 @@ func (s *Service) challenge(ctx context.Context, o outlook, h holding, claimed [
 		if err != nil { // the fault is this host's
 			return true
 		}
-		switch s.prove(ctx, h.Host, b) {
+		switch s.provePatiently(ctx, h.Host, b) {
 		case proved, forked:
 			continue
 		case failed:
