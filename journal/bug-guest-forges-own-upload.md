@@ -30,6 +30,8 @@ An owner's device could end the rest by reading every guest's upload in an old b
 **Costs.** 36 bytes in a record for each stretch, or 34 for each MiB of a guest's object up to 64 MiB. The owner's signature takes 67 more in an object of over 1 MiB. Hashing takes 0.3 ms for each MiB, on writing and on reading.
 A range of another guest's upload first reads the MiB or stretch at each of its ends, and so does a guest's range of an object under 1 MiB. Above 8 GiB, that is the whole part.
 
-**Also left.** Under a hash of a stretch or more, forged bytes can go out before the read breaks off. Ranges trust the owner's devices, even a stolen one. A lender of forged chunks can make reads fail.
+Other members get [no byte before its hash has matched](second-look-at-blocks.md#forged-bytes).
+
+**Also left.** Ranges trust the owner's devices, even a stolen one. A lender of forged chunks can make reads fail.
 
 **Tests.** `TestAFormerGuestCannotChangeWhatTheyUploaded` and `TestAGuestCannotLeaveTheHashesOutInABucketOfTheFourthLevel`. `TestAGuestCannotLeaveTheHashesOutInAnOlderBucket` is the expected failure.
