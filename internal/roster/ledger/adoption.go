@@ -6,6 +6,7 @@ package ledger
 import (
 	"slices"
 
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -42,16 +43,23 @@ func (s *State) keeperOf(c *claimRecord) identity.Key {
 	return c.member()
 }
 
-// isAdoptable reports whether a member may ever have taken over the home of a laptop from whoever claimed it. That
-// stays true if the hand-over lapses, since the laptop may have signed settlements for them.
-func (s *State) isAdoptable(member, laptop identity.Key) bool {
-	c, tenures := s.leadingClaim(s.claimsOf(laptop)), s.tenures()
-	if c == nil || c.host == nil || c.member() == member {
+// keepsAdoption keeps one adoption of a laptop by each member who may ever have taken over its home from one who claimed
+// it. The laptop may have signed settlements for them, so neither a later claim nor a hand-over's lapse may end that.
+// Laptops of 0.6 know no adoptions, and all nodes must count alike. So none is kept below level 4.
+func (s *State) keepsAdoption(r *adoptionRecord) bool {
+	if s.Level() < level.Fourth || s.adoption(s.now, agent{r.by.member, r.laptop}) != r {
 		return false
 	}
-	claimerKeptIt := tenures[tenure{c.member(), c.host.home}] ||
-		slices.Contains(s.now.homes[c.host.home].former, c.member())
-	return claimerKeptIt && tenures[tenure{member, c.host.home}]
+	tenures := s.tenures()
+	return slices.ContainsFunc(s.claimsOf(r.laptop), func(c *claimRecord) bool {
+		if c.host == nil || c.member() == r.by.member {
+			return false
+		}
+		home := s.now.homes[c.host.home]
+		claimerKeptIt := home.Keeper == c.member() || slices.Contains(home.former, c.member()) ||
+			tenures[tenure{c.member(), c.host.home}]
+		return claimerKeptIt && tenures[tenure{r.by.member, c.host.home}]
+	})
 }
 
 // Adopter is the keeper for whose adoption a laptop waits, if it does.

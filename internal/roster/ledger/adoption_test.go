@@ -1,8 +1,10 @@
 package ledger
 
 import (
+	"strings"
 	"testing"
 
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/roster/statement"
 )
 
@@ -66,4 +68,28 @@ func TestOnlyAHomesNewKeeperAdopts(t *testing.T) {
 	if w.want("!m10-host !intruder"); w.Digest() != before {
 		t.Error("the roster keeps an adoption that has no effect")
 	}
+}
+
+// An adopted laptop signs settlements, and nothing that is signed later may take their proofs away.
+func TestASettlementThatAnAdoptedLaptopHasSignedStays(t *testing.T) {
+	w := crossed(t)
+	w.weeks(3, nine)
+	w.adopt("m10", "m10-host")
+	w.weeks(3, "m10 m1 m2 m3 m4")
+	for _, member := range strings.Fields("m5 m6 m7 m8 m9 m11") {
+		w.add(w.claim(member, "m10-host", ""))
+		if w.Week() != 6 || w.newNode().Week() != 6 {
+			t.Fatalf("of six weeks, %d are left, and %d for a new node", w.Week(), w.newNode().Week())
+		}
+	}
+	w.want("!m10-host")
+}
+
+// Laptops of 0.6 know no adoptions, and all nodes must count alike.
+func TestNoAdoptionCountsBelowLevelFour(t *testing.T) {
+	w := newWorldAt(t, level.Checks, 12, 9)
+	w.cast(statement.For, "m0 m10 m1 m2 m3 m4 m5", handOver("m0", "m10", "m0-host"))
+	w.add(w.claim("m0", "m10-host", "m0"))
+	w.adopt("m10", "m10-host")
+	w.want("!m10-host")
 }

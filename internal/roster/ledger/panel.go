@@ -163,7 +163,11 @@ func (v *sieve) keepsCountersignature(c *countersignatureRecord) bool {
 	justClosed := last != nil && (slices.Contains(last.Keep, c.Admission) || slices.Contains(last.Drop, c.Admission))
 	_, closed := v.settled.closed[c.Admission]
 	isOpen := v.keptMotions[c.Admission] && !closed
+	// Each admission that the roster holds has room of its own, or a laptop could crowd its word out with made-up ones.
+	m := v.motion(c.Admission)
+	if (justClosed || isOpen) && m != nil && m.Pass != nil && m.Pass.Key == c.Pass {
+		return v.charge(tab{what: "countersigned", who: c.laptop, motion: c.Admission}, 1, 1)
+	}
 	binds := !closed && !v.settled.isPassOver(c.Pass)
-	return (justClosed || isOpen || binds) &&
-		v.charge(tab{what: "countersigned", who: c.laptop, motion: roster.Hash(c.Pass)}, 1, 2)
+	return binds && v.charge(tab{what: "bound", who: c.laptop, motion: roster.Hash(c.Pass)}, 1, 1)
 }

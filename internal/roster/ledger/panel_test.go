@@ -12,6 +12,7 @@ import (
 	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/statement"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // invite has three seniors approve m0's invitations, as the commands do.
@@ -143,5 +144,33 @@ func TestAnInvitationWithNoPanelKeepsItsUserAndTakesNoMoreFromLevelFour(t *testi
 	}
 	if err := w.knock("bob", "late"); w.Level() != level.Fourth || !errors.Is(err, ErrInviteUsed) {
 		t.Errorf("at level %d a newcomer is told %v", w.Level(), err)
+	}
+}
+
+// panelWorks has some laptops of a panel sign what they should.
+func (w *world) panelWorks(laptops ...identity.Key) {
+	for _, laptop := range laptops {
+		w.add(w.Duties(w.secretOf(laptop), false)...)
+	}
+}
+
+func (w *world) secretOf(laptop identity.Key) identity.Secret {
+	owner, _ := w.Owner(laptop)
+	return secret(w.settled.member(owner).Name + "-host")
+}
+
+func TestALaptopCannotCrowdOutItsOwnCountersignature(t *testing.T) {
+	w := newWorld(t, 12, 9)
+	panel := w.panelOf(w.invite("code")).laptops
+	must(t, w.knock("ann", "code"))
+	w.panelWorks(panel[:3]...)
+	must(t, w.knock("ann", "code"))
+	for i := range 200 {
+		c := statement.Countersignature{Pass: key("code"), Admission: roster.Hash{byte(i)}}
+		w.add(statement.NewCountersignature(w.cooperative, w.secretOf(panel[0]), c))
+		w.want("ann ann-pc")
+	}
+	if len(w.countersignatures) > 5 {
+		t.Errorf("the roster keeps %d countersignatures", len(w.countersignatures))
 	}
 }
