@@ -316,13 +316,7 @@ func (s *Slot) seal(ctx context.Context, d draft) (index.Record, error) {
 	if set.Caller.Attempt == nil || !set.HasLevel(level.Fourth) {
 		c.Detail.Receipt = format.Receipt{}
 	}
-	c.Detail.Sender = format.Sender{}
-	if s.holdsObject() && set.HasLevel(level.Fourth) {
-		c.Detail.Sender = set.Caller.Origin.Sender
-		if onlyTidies := set.Caller.tidies && set.Caller.tally == nil; onlyTidies && d.replaces != nil {
-			c.Detail.Sender = d.replaces.Detail.Sender
-		}
-	}
+	c.Detail.Sender = s.noteSender(d.replaces)
 	record, err := format.Seal(s.policy.keys, s.policy.keyID(), s.Stamp, c)
 	record.Undoes, record.Tidies = set.Caller.Undoes, set.Caller.tidies
 	// The seats let a locked record be followed only by the same sealed contents, which a later key would not give.

@@ -11,6 +11,7 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
+	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/bucket/listing"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/level"
@@ -55,6 +56,7 @@ type shared struct {
 	member  seal.Member
 	buckets *lru.Cache[string, *state]
 	lists   *listing.Shared
+	senders *lru.Cache[stamped, format.Sender] // see Slot.noteSender
 
 	lastCatalog atomic.Pointer[state]
 }
@@ -78,6 +80,7 @@ func New(cfg Config) *Set {
 	}}
 	set.itself = set
 	set.buckets, _ = lru.New[string, *state](openBuckets) // fails only for a size below one
+	set.senders, _ = lru.New[stamped, format.Sender](recentSenders)
 	return set
 }
 

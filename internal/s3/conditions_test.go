@@ -9,6 +9,8 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"keyroute.example/keyroute/internal/knownbug"
 )
 
 func TestADateWithADayOfOneDigitIsHonoured(t *testing.T) {
@@ -325,5 +327,36 @@ func TestAClientsClockDatesNoObject(t *testing.T) {
 		time.Sleep(10 * time.Minute) // so its clock seems that slow
 		equal(t, "status", record(d.handler, r).Code, 200)
 		equal(t, "date", d.expect(200, "GET", "/box/a", "").Header().Get("Last-Modified"), time.Now().UTC().Format(http.TimeFormat))
+	})
+}
+
+// `aws s3 sync` copies an object of the same size only if it is newer than its copy.
+func TestAnUploadThatEndsAfterASyncIsNewerThanTheMirror(t *testing.T) {
+	if knownbug.Open(t, "sync-goes-by-dates", `the source is newer: got false`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Hour) // for the gateway's tidying
+		d, _ := twoDesks(t)
+		d.expect(200, "PUT", "/mirror", "")
+		d.expect(200, "PUT", "/box/a", "old")
+		time.Sleep(time.Minute)
+		body, sender := io.Pipe()
+		upload, answer := signedPut(t, "new"), make(chan int)
+		upload.Body = body
+		go func() { answer <- record(d.handler, upload).Code }()
+		time.Sleep(2 * time.Second)
+		d.expect(200, "PUT", "/mirror/a", "", "X-Amz-Copy-Source", "box/a")
+		io.WriteString(sender, "new")
+		sender.Close()
+		if <-answer != 200 { // a refusal would do too
+			d.expect(200, "PUT", "/box/a", "new")
+		}
+		dateOf := func(path string) time.Time {
+			date, err := http.ParseTime(d.expect(200, "HEAD", path, "").Header().Get("Last-Modified"))
+			must(t, err)
+			return date
+		}
+		equal(t, "the source is newer", dateOf("/box/a").After(dateOf("/mirror/a")), true)
 	})
 }

@@ -12,6 +12,10 @@ import (
 
 	"github.com/aws/aws-sdk-go-v2/aws"
 	v4 "github.com/aws/aws-sdk-go-v2/aws/signer/v4"
+
+	"keyroute.example/keyroute/internal/knownbug"
+	levels "keyroute.example/keyroute/internal/level"
+	"keyroute.example/keyroute/internal/roster/rostertest"
 )
 
 // relayed signs a request now. It is to come through a proxy, from the given address, or through a tunnel if that is empty.
@@ -93,5 +97,61 @@ func TestARelayedClientWithASlowClockReplacesWhatAnotherHasWrittenThere(t *testi
 		d.expect(200, "PUT", "/box/k", "old")
 		time.Sleep(time.Second)
 		equal(t, "status", record(d.handler, slow).Code, 200)
+	})
+}
+
+func TestARelayedSettingThatArrivesLateReplacesNoLaterOne(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Hour) // for the gateway's tidying
+		d, _ := twoDesks(t)
+		send := func(method, body string) int {
+			return record(d.handler, relayed(t, "192.0.2.1", method, "/box?lifecycle", body)).Code
+		}
+		late := relayed(t, "192.0.2.1", "PUT", "/box?lifecycle", logRules)
+		time.Sleep(time.Second)
+		equal(t, "the rules' deletion", send("DELETE", ""), 204)
+		equal(t, "the late request", field(record(d.handler, late), "Code"), "RequestTimeout")
+		d.expect(404, "GET", "/box?lifecycle", "")
+		equal(t, "a retry", send("PUT", logRules), 200)
+		equal(t, "a deletion in the same second", send("DELETE", ""), 204)
+	})
+}
+
+func TestARelayedClientIsNotRefusedForItsOwnWritesBelowLevelFour(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Hour) // for the gateway's tidying
+		d, _ := twoDesks(t)
+		members := rostertest.New()
+		members.SetLevel(levels.Fourth - 1)
+		d.gateway.Roster = members
+		sign := func(method, body string) *http.Request { return relayed(t, "192.0.2.1", method, "/box/k", body) }
+		late := sign("PUT", "stale")
+		time.Sleep(time.Second)
+		slow := []*http.Request{sign("PUT", "first"), sign("DELETE", ""), sign("PUT", "last")}
+		time.Sleep(time.Minute) // so their clock seems that slow
+		for i, r := range slow {
+			if w := record(d.handler, r); w.Code >= 300 {
+				t.Errorf("write %d got %s", i, w.Body)
+			}
+		}
+		equal(t, "the late request", field(record(d.handler, late), "Code"), "RequestTimeout")
+		d.holds("/box/k", "last")
+	})
+}
+
+func TestARelayedWriteThatArrivesAfterAThirdReplacesNoLaterOne(t *testing.T) {
+	if knownbug.Open(t, "cut-off-client", `contents: got stale`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Hour) // for the gateway's tidying
+		d, _ := twoDesks(t)
+		late := relayed(t, "192.0.2.1", "PUT", "/box/k", "stale")
+		time.Sleep(time.Second)
+		equal(t, "the later write", record(d.handler, relayed(t, "192.0.2.1", "PUT", "/box/k", "later")).Code, 200)
+		d.expect(200, "PUT", "/box/k?tagging", tagging("another client's"))
+		time.Sleep(time.Second)
+		record(d.handler, late)
+		equal(t, "contents", d.expect(200, "GET", "/box/k", "").Body.String(), "later")
 	})
 }

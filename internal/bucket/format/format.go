@@ -166,7 +166,7 @@ type Detail struct {
 	CompletedAs *Label `cbor:"34,keyasint,omitempty"`
 	// Receipt is of the write that made this very record. No later one carries it on.
 	Receipt Receipt `cbor:"35,keyasint,omitzero"`
-	// Sender is of that write too, in an object's record.
+	// Sender is of that write too, in the record of an object or a setting.
 	Sender Sender `cbor:"36,keyasint,omitzero"`
 }
 
