@@ -22,7 +22,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [A seed gives one history](seeded-runtime.md)
 - [One clock](one-clock.md)
 - [One way in for a request](one-way-in.md)
-- [One commit, and one outcome for each write](one-commit.md), and [the tests that changed with it](changed-tests-0.7-writes.md)
+- [One commit, and one outcome for each write](one-commit.md), [the tests that changed with it](changed-tests-0.7-writes.md), and [a second party's check](one-commit-checked.md)
 - [One API for a member's actions](one-api.md)
 - [A page for members](members-page.md)
 - [A backup that runs itself](scheduled-backup.md)

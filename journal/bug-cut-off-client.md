@@ -1,6 +1,6 @@
 # A write whose client was cut off replaced that client's next one
 
-**Fixed in 0.6 for a client that reaches the gateway directly, and in 0.7 behind a proxy or a tunnel.** What is left is [a limit](../docs/limits.md#late-request).
+**Fixed in 0.6 for a client that reaches the gateway directly, and in part in 0.7 behind a proxy or a tunnel.** [The rest is open](../docs/known-issues.md#cut-off-client), as [the proof of a limit failed](one-commit-checked.md).
 
 **Found** by a model reviewer of the manual, after the fix of [abandoned-request](bug-abandoned-request.md). It was then shown on real processes, with the client in a network namespace of its own, in two ways.
 

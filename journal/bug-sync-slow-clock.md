@@ -1,6 +1,6 @@
 # An overwrite through a slow clock is never copied by `aws s3 sync` between buckets
 
-**Fixed in 0.7** for wrong clocks on gateways and clients. What is left is [a limit](../docs/limits.md#one-date).
+**Fixed in 0.7** for wrong clocks on gateways and clients. [The rest is open](../docs/known-issues.md#sync-goes-by-dates), as [the proof of a limit failed](one-commit-checked.md).
 
 **Found by** a model tester of the clients.
 
