@@ -1,6 +1,8 @@
 # Tests that changed with the one commit
 
-A second reader has yet to check these. [The decision](one-commit.md) has the reasons.
+[The decision](one-commit.md) has the reasons. A second reader, a model, compared the ten tests that kept their names, and the list of those that went. It did not read the two replacements or the harness.
+Two ask less than they did. `TestAWriteWithAnOldTicketIsUndone` no longer covers a thief who has not been revoked, and `TestSeatsTellAWriterTheTimeOfWhatItReplaces` wants a bound where it wanted one value. Both follow from changed behaviour, and were left.
+The deleted tests include `TestVersioningAndLockingAreNeverTakenBack` and those of a refused change of versioning, whose mechanism is gone.
 
 | Test | Change | Why |
 |---|---|---|
