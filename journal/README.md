@@ -16,6 +16,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Upgrades by vote](upgrades-by-vote.md)
 - [Trying to break upgrades by vote](upgrades-tested.md)
 - [Refusing programs that the level has passed](refusing-old-programs.md)
+- [Trying to break panels, adoptions and the replay of 0.6](roster-third-pass.md)
 - [Tests that were changed with the rules on releases and the roster](changed-tests-0.7-releases.md)
 - [Upgrades from every release, and their unsigned objects](upgrades-from-every-release.md)
 - [A quick set of tests](quick-tests.md)

@@ -1,6 +1,6 @@
 # Tests that changed with leaps and restores
 
-No second reader has checked these yet.
+A second reader has [read the list](roster-third-pass.md#the-changed-tests).
 
 | Test | Change | Why |
 |---|---|---|

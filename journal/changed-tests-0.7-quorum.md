@@ -1,6 +1,6 @@
 # Tests that changed with the rules against one lying seat
 
-The rules are in [their entry](one-liar.md). No second reader has checked this list yet. No limit of time was changed.
+The rules are in [their entry](one-liar.md). A second reader has [read the list](roster-third-pass.md#the-changed-tests). No limit of time was changed.
 
 | Test | Change | Why |
 |---|---|---|

@@ -9,6 +9,7 @@ import (
 
 	"pgregory.net/rapid"
 
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/statement"
@@ -173,4 +174,25 @@ func TestALaptopCannotCrowdOutItsOwnCountersignature(t *testing.T) {
 	if len(w.countersignatures) > 5 {
 		t.Errorf("the roster keeps %d countersignatures", len(w.countersignatures))
 	}
+}
+
+func TestALaptopThatCountersignsTwoUsersPutsNeitherOut(t *testing.T) {
+	if knownbug.Open(t, "panel-signs-twice", `want (ann|bob)`) {
+		return
+	}
+	here := newWorld(t, 12, 9)
+	panel := here.panelOf(here.invite("code")).laptops
+	there := here.branch(t)
+	must(t, here.knock("ann", "code"))
+	must(t, there.knock("bob", "code"))
+	here.panelWorks(panel[:3]...)
+	there.panelWorks(panel[2:]...)
+	var admitted []string
+	for user, side := range map[string]*world{"ann": here, "bob": there} {
+		if side.IsMember(key(user)) {
+			admitted = append(admitted, user)
+		}
+	}
+	here.State = here.with(there.records)
+	here.want(strings.Join(admitted, " "))
 }
