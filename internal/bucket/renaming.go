@@ -70,7 +70,8 @@ func (b *Bucket) spare(ctx context.Context, original format.Original) error {
 	if found.Newer != nil {
 		return found.Newer
 	}
-	if !found.Live || !strings.HasPrefix(found.Summary.Name, format.KindObject) { // only a forged mark names any other
+	isObject := found.Live && !found.Summary.IsMarker() && strings.HasPrefix(found.Summary.Name, format.KindObject)
+	if !isObject { // only a forged mark names any other
 		return nil
 	}
 	// The original may be an earlier renaming's copy. It keeps that mark, so this write needs no third.

@@ -27,13 +27,16 @@ var (
 )
 
 // readFromDisk lets the page make a photo's thumbnail without fetching the photo back from the laptops.
-func readFromDisk(_ *node.Node, w http.ResponseWriter, r *http.Request) {
+func readFromDisk(n *node.Node, w http.ResponseWriter, r *http.Request) {
 	path, err := readRequest[string](r)
+	if err == nil && n.Gateway == nil {
+		err = errNoGateway
+	}
 	if err != nil {
 		refuse(w, err)
 		return
 	}
-	file, err := files.OpenOnDisk(path)
+	file, err := n.Gateway.Files.OpenOnDisk(path)
 	if err != nil {
 		refuse(w, err)
 		return

@@ -15,12 +15,16 @@ import (
 	"strings"
 	"time"
 	"unicode/utf8"
+
+	"keyroute.example/keyroute/internal/config"
 )
 
 const (
 	// findWait and findDepth bound the search for a dropped folder.
 	findWait  = time.Second
 	findDepth = 4
+	// maxSettings is far beyond the size of any node's settings.
+	maxSettings = 1 << 20
 )
 
 // DiskFolder is one folder on this device's disk, without what its subfolders hold.
@@ -40,18 +44,15 @@ type DiskEntry struct {
 
 // ListDisk follows a symbolic link only if the path itself is one.
 func (s *Service) ListDisk(_ context.Context, path string) (DiskFolder, error) {
-	if !filepath.IsAbs(path) {
-		return DiskFolder{}, fmt.Errorf("%w: give the folder's whole path", ErrBadRequest)
-	}
 	path = filepath.Clean(path)
+	if err := s.checkNoSecret(path); err != nil {
+		return DiskFolder{}, err
+	}
 	if filepath.Dir(path) == path {
 		return DiskFolder{}, fmt.Errorf("%w: choose a folder, and not a whole disk", ErrBadRequest)
 	}
 	if home, err := os.UserHomeDir(); err == nil && isSameFolder(path, home) { // where the chooser opens
 		return DiskFolder{}, fmt.Errorf("%w: choose a folder inside your home folder. Backup takes all of it", ErrBadRequest)
-	}
-	if isSameFolder(path, s.Dir) { // the bucket may be shared
-		return DiskFolder{}, errors.New("it is Keyroute's own folder, which holds your keys")
 	}
 	entries, err := os.ReadDir(path)
 	if err != nil {
@@ -62,6 +63,32 @@ func (s *Service) ListDisk(_ context.Context, path string) (DiskFolder, error) {
 		folder.Entries = append(folder.Entries, describeEntry(path, entry))
 	}
 	return folder, nil
+}
+
+var errSecret = errors.New("it is part of Keyroute's own folder, which holds your keys")
+
+// checkNoSecret refuses whatever lies in a node's directory, by any way there, as the bucket may be shared. The directory
+// may also be another node's, or a copy.
+func (s *Service) checkNoSecret(path string) error {
+	if !filepath.IsAbs(path) {
+		return fmt.Errorf("%w: give the whole path", ErrBadRequest)
+	}
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	for ; path != filepath.Dir(path); path = filepath.Dir(path) {
+		if isSameFolder(path, s.Dir) || isNodes(path) {
+			return errSecret
+		}
+	}
+	return nil
+}
+
+// isNodes reads only a regular file, as a pipe of that name would hold it up for ever.
+func isNodes(folder string) bool {
+	settings, err := os.Stat(filepath.Join(folder, config.File))
+	return err == nil && settings.Mode().IsRegular() && settings.Size() < maxSettings && config.IsOurs(folder)
 }
 
 func isSameFolder(a, b string) bool {
@@ -122,7 +149,7 @@ func FindFolder(ctx context.Context, under, name string) string {
 }
 
 // OpenOnDisk opens a regular file. To open a pipe would wait for ever.
-func OpenOnDisk(path string) (*os.File, error) {
+func (s *Service) OpenOnDisk(path string) (*os.File, error) {
 	info, err := os.Lstat(path)
 	if err != nil {
 		return nil, err
@@ -130,12 +157,15 @@ func OpenOnDisk(path string) (*os.File, error) {
 	if !info.Mode().IsRegular() {
 		return nil, errNoFile
 	}
+	if err := s.checkNoSecret(path); err != nil {
+		return nil, err
+	}
 	return os.Open(path)
 }
 
 // StoreFromDisk is Store for a file on this device. It fills in the upload's body, and tells progress how much is sent.
 func (s *Service) StoreFromDisk(ctx context.Context, u Upload, path string, progress func(bytes int64)) (File, error) {
-	file, err := OpenOnDisk(path)
+	file, err := s.OpenOnDisk(path)
 	if err != nil {
 		return File{}, err
 	}

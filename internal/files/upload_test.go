@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/object"
 )
 
@@ -76,7 +77,33 @@ func TestNeitherTheNodesKeysNorTheWholeHomeAreAdded(t *testing.T) {
 			t.Errorf("%s is listed", path)
 		}
 	}
-	if _, err := OpenOnDisk(home); !errors.Is(err, errNoFile) {
+	if _, err := h.OpenOnDisk(home); !errors.Is(err, errNoFile) {
 		t.Errorf("a folder opens as a file: %v", err)
+	}
+}
+
+func TestNothingInANodesDirectoryIsListedReadOrStored(t *testing.T) {
+	h, other := newHome(t), t.TempDir()
+	h.want(config.Save(other, config.Default()), nil)
+	for _, dir := range []string{h.Dir, other} {
+		inner, link := filepath.Join(dir, "kept", "1"), filepath.Join(t.TempDir(), "photos")
+		h.want(os.MkdirAll(inner, 0o700), nil)
+		h.want(os.WriteFile(filepath.Join(inner, "member.key"), []byte("secret"), 0o600), nil)
+		ways := []string{inner}
+		if os.Symlink(inner, link) == nil { // Windows may not allow it
+			ways = append(ways, link)
+		}
+		for _, folder := range ways {
+			key := filepath.Join(folder, "member.key")
+			_, listing := h.ListDisk(t.Context(), folder)
+			file, reading := h.OpenOnDisk(key)
+			if reading == nil {
+				file.Close()
+			}
+			_, storing := h.StoreFromDisk(t.Context(), Upload{Path: Path{"mine", "key"}}, key, func(int64) {})
+			if listing == nil || reading == nil || storing == nil {
+				t.Errorf("%s: listing %v, reading %v, storing %v", folder, listing, reading, storing)
+			}
+		}
 	}
 }

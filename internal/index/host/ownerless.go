@@ -4,10 +4,13 @@ package host
 // quotas for the year that it is kept. A seat therefore leaves those out when a holder asks which uploads are named.
 // The holder counts them with the member's garbage, which takes no quota. Collection asks another question, so nothing
 // is erased early.
+//
+// A record can name any upload, and one that is left out loses its spare copies and parity. So an upload is left out
+// only if no other bucket names it.
 
 import (
+	"bytes"
 	"context"
-	"encoding/binary"
 	"slices"
 	"sync"
 	"time"
@@ -35,10 +38,10 @@ type ownerless struct {
 // namedIn is the uploads that a bucket names, for as long as it has the digest.
 type namedIn struct {
 	sum     record.Sum
-	uploads []uint64 // the start of each, sorted
+	uploads [][16]byte // sorted, each as often as it is named
 }
 
-func startOf(upload [16]byte) uint64 { return binary.BigEndian.Uint64(upload[:]) }
+func byID(a, b [16]byte) int { return bytes.Compare(a[:], b[:]) }
 
 // charged makes the answer to wire.Named.
 func charged() func(*request, context.Context, [][16]byte) ([][16]byte, error) {
@@ -58,17 +61,25 @@ func charged() func(*request, context.Context, [][16]byte) ([][16]byte, error) {
 		if err := o.refresh(r); err != nil {
 			return nil, err
 		}
-		return slices.DeleteFunc(named, o.names), nil
+		if len(o.buckets) == 0 {
+			return named, nil
+		}
+		err = r.Store.View(r.partition, func(tx *store.Tx) error {
+			named = slices.DeleteFunc(named, func(upload [16]byte) bool { return o.timesNamed(upload) >= tx.TimesNamed(upload) })
+			return nil
+		})
+		return named, err
 	}
 }
 
-func (o *ownerless) names(upload [16]byte) bool {
+func (o *ownerless) timesNamed(upload [16]byte) (times int64) {
 	for _, bucket := range o.buckets {
-		if _, found := slices.BinarySearch(bucket.uploads, startOf(upload)); found {
-			return true
+		i, _ := slices.BinarySearchFunc(bucket.uploads, upload, byID)
+		for ; i < len(bucket.uploads) && bucket.uploads[i] == upload; i++ {
+			times++
 		}
 	}
-	return false
+	return times
 }
 
 // refresh reads a bucket's records only once, as nobody can write to it.
@@ -119,7 +130,7 @@ func hasGuestsButNoOwner(tx *store.Tx, view roster.View, id record.BucketID) boo
 	return hasGone && (len(policy.Record.Grants) > 0 || tx.Usage(store.Guests(owner)) > 0)
 }
 
-func (r *request) uploadsIn(id record.BucketID) (uploads []uint64, _ error) {
+func (r *request) uploadsIn(id record.BucketID) (uploads [][16]byte, _ error) {
 	rest := record.Range{Bucket: id}
 	for more := true; more; {
 		more = false
@@ -132,9 +143,7 @@ func (r *request) uploadsIn(id record.BucketID) (uploads []uint64, _ error) {
 				}
 				read++
 				signed, _ := record.Decode(item.Body) // one that has rotted stays charged
-				for _, upload := range signed.Record.Uploads {
-					uploads = append(uploads, startOf(upload))
-				}
+				uploads = append(uploads, signed.Record.Uploads...)
 			}
 			return nil
 		})
@@ -142,6 +151,6 @@ func (r *request) uploadsIn(id record.BucketID) (uploads []uint64, _ error) {
 			return nil, err
 		}
 	}
-	slices.Sort(uploads)
-	return slices.Clip(slices.Compact(uploads)), nil
+	slices.SortFunc(uploads, byID)
+	return slices.Clip(uploads), nil
 }

@@ -139,6 +139,12 @@ func (t *Tx) Keeps(upload [16]byte) bool {
 // Names reports whether a current record names the upload.
 func (t *Tx) Names(upload [16]byte) bool { return t.get(namedTable, t.key(upload[:])) != nil }
 
+// TimesNamed is how often current records name the upload.
+func (t *Tx) TimesNamed(upload [16]byte) int64 {
+	n, _ := binary.Varint(t.get(namedTable, t.key(upload[:])))
+	return n
+}
+
 func (t *Tx) key(parts ...[]byte) []byte {
 	key := binary.BigEndian.AppendUint16(make([]byte, 0, prefixSize+32), t.number)
 	for _, part := range parts {
