@@ -11,10 +11,10 @@ import (
 	"keyroute.example/keyroute/internal/object"
 )
 
-// interrupted lets another device act at one point of a renaming's delete.
+// interrupted lets another device act before a renaming's copy, or at one point of its delete.
 type interrupted struct {
 	object.Store
-	point string // "before" or "after"
+	point string // "copy", "before" or "after"
 	other func()
 }
 
@@ -26,6 +26,15 @@ func (i interrupted) For(caller object.Caller) object.Store {
 func (i interrupted) If(condition object.Condition) object.Store {
 	i.Store = i.Store.If(condition)
 	return i
+}
+
+func (i interrupted) Copy(
+	ctx context.Context, source object.Object, bucket, key string, attributes object.Attributes,
+) (object.Summary, error) {
+	if i.point == "copy" {
+		i.other()
+	}
+	return i.Store.Copy(ctx, source, bucket, key, attributes)
 }
 
 func (i interrupted) Delete(ctx context.Context, bucket, key string) error {
@@ -96,6 +105,20 @@ func TestARenamedFileThatIsDeletedDoesNotReturn(t *testing.T) {
 	h.put("old", "photo")
 	if _, left := h.renameWhile("after", func() { h.remove("new") }); len(left) > 0 {
 		t.Errorf("the file is back under its old name: %v", left)
+	}
+}
+
+// The renamer's lid may close after it has read the file.
+func TestAFileThatIsDeletedOrEditedBeforeItIsCopiedDoesNotReturnUnderTheNewName(t *testing.T) {
+	h := newHome(t)
+	h.put("old", "photo")
+	if _, left := h.renameWhile("copy", func() { h.remove("old") }); len(left) > 0 {
+		t.Fatalf("the deleted file is back: %v", left)
+	}
+	h.put("old", "photo")
+	done, left := h.renameWhile("copy", func() { h.put("old", "edited") })
+	if !maps.Equal(left, map[string]string{"old": "edited"}) || done.Unshown != 1 {
+		t.Errorf("%+v leaves %v", done, left)
 	}
 }
 

@@ -65,7 +65,7 @@ func (s *Service) ListDisk(_ context.Context, path string) (DiskFolder, error) {
 	return folder, nil
 }
 
-var errSecret = errors.New("it is part of Keyroute's own folder, which holds your keys")
+var errSecret = fmt.Errorf("%w: it is part of Keyroute's own folder, which holds your keys", ErrBadRequest)
 
 // checkNoSecret refuses whatever lies in a node's directory, by any way there, as the bucket may be shared. The directory
 // may also be another node's, or a copy.

@@ -5,6 +5,7 @@ import (
 	"fmt"
 
 	"keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/consent"
 	"keyroute.example/keyroute/internal/object"
 )
 
@@ -15,10 +16,22 @@ func (s *Service) rename(ctx context.Context, r request, o object.Object, to Pat
 	renamer.AccessKey = bucket.ByRenaming + s.accessKey
 	copier := renamer
 	copier.Renames = o.AsOriginal()
-	if _, err := s.Stores.For(copier).If(freeOr(o)).Copy(ctx, o, to.Bucket, to.Key, o.Attributes); err != nil {
+	isUntouched := func(current object.Object) bool { return current.AsOriginal() == o.AsOriginal() }
+	// The lid may have been closed since the file was read, and the copy must not bring back what was deleted meanwhile.
+	// A condition is asked after the write's reservation, which the seats honour only for two minutes.
+	mayCopy := func(there *object.Object) error {
+		current, err := r.Stat(ctx, to.Bucket, o.Key)
+		if err != nil {
+			return err
+		}
+		if !isUntouched(current) {
+			return consent.ErrChanged
+		}
+		return freeOr(o)(there)
+	}
+	if _, err := s.Stores.For(copier).If(mayCopy).Copy(ctx, o, to.Bucket, to.Key, o.Attributes); err != nil {
 		return err
 	}
-	isUntouched := func(current object.Object) bool { return current.AsOriginal() == o.AsOriginal() }
 	return deleteIf(ctx, s.Stores.For(renamer), Path{to.Bucket, o.Key}, isUntouched)
 }
 
