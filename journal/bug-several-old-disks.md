@@ -1,6 +1,6 @@
 # Two disks restored from backups agreed on an old version
 
-**Fixed where the restore leaves a sign, a seat is away or a device that knows is on. The rest is [a limit](../docs/limits.md#several-old-disks).** Found by a model reviewer of the manual, which admitted it.
+**Fixed where the restore leaves a sign, a seat is away or a device that knows is on. The rest is [open](../docs/known-issues.md#old-disks-unopposed), but for [a limit](../docs/limits.md#several-old-disks): see [the review](index-leaps-review.md).** Found by a model reviewer of the manual, which admitted it.
 
 **How it showed.** In simulation. A write was on three seats of five. Two of those were restored while the third was off. With the other two they made a quorum, and the write was gone.
 

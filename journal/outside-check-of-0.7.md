@@ -57,7 +57,7 @@ In `late-repeats` a held-up first attempt reached a gateway that had restarted, 
 | `78676d45` | `bare-majority`: three of seven seats swapped for three others, as the seventh goes back to an image | 10,348 | Held. It had only five swaps. |
 | `067f5e6e` | `forks-three`: 12 spells, 9 with an image put back | 11,992 | Held |
 | `067f5e6e` | `forks`: 8 spells, 7 with two images of five put back | 3,557 | Held |
-| `067f5e6e` | `third-home-lost` | 3,432 | **Failed.** Every bucket went on and lost nothing. But `keyroute rescue` said that 1,013 of 1,024 parts cannot answer, and named a successor as the way out. An empty partition leaps only once it is needed. Open. |
+| `067f5e6e` | `third-home-lost` | 3,432 | **Failed.** Every bucket went on and lost nothing. But `keyroute rescue` said that 1,013 of 1,024 parts cannot answer, and named a successor as the way out. An empty partition leaps only once it is needed. [Fixed](index-leaps-review.md) in simulation. |
 
 No lying seat was played.
 

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -13,6 +14,8 @@ import (
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/lineage"
 	"keyroute.example/keyroute/internal/knownbug"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // neverOld fails if a device that has seen nothing gets an old version of "a".
@@ -75,6 +78,43 @@ func TestTwoOldDisksUndoNoWriteOfADeviceThatIsOff(t *testing.T) {
 		start(seats[:2]...)
 		s.drop(nil)
 		time.Sleep(time.Minute)
+		s.neverOld()
+	})
+}
+
+// The forgotten branch still serves behind a cut. The owner's devices have promised not to use it, but a new one has not.
+func TestANewDeviceLosesNoWriteOnAForgottenBranch(t *testing.T) {
+	if knownbug.Open(t, "old-disks-unopposed", `an acknowledged write reads as "old"`) {
+		return
+	}
+	play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
+		s.put("a", "old")
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		seats := s.Seats()
+		imaged, stale := seats[:2], seats[2:4]
+		images := [][]byte{imaged[0].Disk(), imaged[1].Disk()}
+		kill(stale...)
+		s.replaced(time.Minute, stale...)
+		time.Sleep(time.Minute)
+		for i, h := range imaged {
+			h.Restore(images[i])
+		}
+		var behind sync.Map
+		for _, h := range s.except(seats[:4]...) {
+			behind.Store(h.Key, true)
+		}
+		isBehind := func(key identity.Key) bool { _, is := behind.Load(key); return is }
+		s.drop(func(from identity.Key, call rpc.Call) bool { return isBehind(from) != isBehind(call.To) })
+		start(seats[:4]...)
+		time.Sleep(2 * time.Minute)
+		s.expect(s.gw, "a", "old")
+		s.gw = s.Gateway("owner")
+		behind.Store(s.gw.Key, true)
+		s.put("a", "new")
+		s.Net.Remove(s.gw.Key) // or it would object
+		s.drop(nil)
+		time.Sleep(5 * time.Minute)
 		s.neverOld()
 	})
 }
