@@ -45,4 +45,6 @@ That is `TestANewDeviceLosesNoWriteOnAForgottenBranch`. A witness whose epoch is
 `third-home-lost` failed as `keyroute rescue` counted empty partitions that leap only on request. A survey now finds nothing stuck if all its cases are such, and no further laptop is away.
 Beside one that is really stuck they still count, so a successor covers what it did before. `TestUnusedPartitionsAloneAreNotFoundStuck` found 1,023 stuck without the fix, and none with it. It costs no message. The scene was not played again.
 
+That changes one test, which nobody else has checked. `TestRescueNamesAHomeThatIsLostInAPowerCut` would now race with the leap, after which nothing is stuck. So the owner's device is off in it, and another member asks for the same words.
+
 `two-of-three` needs the third seat kept as a sleeper across a leap, which changes the rules that the model checks. It stays open, as `two-seats-after-a-leap`.
