@@ -22,7 +22,7 @@ The original may itself be a copy. It keeps its own mark when it is stored again
 
 A delete of the new name that was reserved before the copy was stored sees no mark, and can still outrank the copy. That delete overlaps the renaming, and counts as coming after it.
 
-**Cost.** 50 bytes or so in the copy's summary, and one read when it is first replaced or deleted, however much later. The renamer saves two reads and a synced note for each file.
+**Cost.** 50 bytes or so in the copy's summary, and one read when it is first replaced or deleted, however much later. The renamer saves a read and a synced note for each file. It [reads the original again](page-second-party.md) before the copy.
 A device of 0.6 would not obey, so the page refuses to rename until the cooperative has level 4. To keep the old way for those weeks would have kept the bug.
 
 **Tests.** `TestARenamedFileThatIsDeletedDoesNotReturn` failed before the fix. With the original not stored again, these fail: `TestARenamedFileStaysIfItsDuplicateIsDeletedMeanwhile`, `TestACopyThatIsDeletedAfterItsOriginalStaysDeleted` and `TestAFileStaysThoughTheDeleteOfItsOriginalTakesEffectLate`.

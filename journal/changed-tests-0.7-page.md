@@ -1,6 +1,7 @@
 # Tests that changed with the page and with guests, in 0.7
 
-No second reader has checked these yet.
+A second reader has compared each with the old one, and found two that ask less. The file no longer returns in the two cases "during", which is the fix itself. A download's name may have any character in two places.
+The rest are as strict. None played a delete before the copy, which [broke](page-second-party.md).
 
 | Test | Change | Why |
 |---|---|---|

@@ -5,14 +5,14 @@ With the owner merely off for good, one guest's new keys stopped every guest's w
 
 **Reading.** Seats let guests read for 13 weeks from the settlement of the removal. They take no writes, as nobody is left to undo one.
 
-**Paying.** A holder asks the seats which of a member's uploads are named, and charges those. The seats now leave out the uploads in a shared bucket whose owner has gone, so the holder counts them with garbage. These ways were weighed, and only the last was built.
+**Paying.** A holder asks the seats which of a member's uploads are named, and charges those. The seats now leave out the uploads in a shared bucket whose owner has gone, unless [another bucket names them too](page-second-party.md). The holder counts them with garbage. These ways were weighed, and only the last was built.
 
 | Way | Against it |
 |---|---|
 | Let guests delete their own uploads | They would have to destroy files to be rid of the charge, and a readmitted owner would find them gone. |
 | Count them as kept objects | A full quota of them would take the guest's room for undo, for a year. |
 | A table from each upload to its bucket | A migration of every index, for a rare case |
-| The seat reads such a bucket once, and remembers its uploads | Eight bytes of memory for each, and one walk after each start |
+| The seat reads such a bucket once, and remembers its uploads | 16 bytes of memory for each, and one walk after each start |
 
 Garbage is free only up to three fifths of the room that others leave. So members who leave and invent each other cannot fill the disks in this way.
 
