@@ -5,6 +5,7 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"strings"
 	"testing"
 	"time"
 
@@ -15,6 +16,7 @@ import (
 	"keyroute.example/keyroute/e2e/coop"
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/need"
 )
 
@@ -74,6 +76,28 @@ func TestADeviceThatGoesBackInTimeGetsItsKeysAndSettingsBack(t *testing.T) {
 	device := v.people[0]
 	device.kill()
 	device.prints("could bring the key back", "key", "remove", "later")
+}
+
+func TestARestoreThatDeletesBringsNoKeyBackThatWasRemovedOnAStoppedNode(t *testing.T) {
+	knownbug.Slow(t)
+	if knownbug.Open(t, "removed-key-returns", `the removed key is back`) {
+		return
+	}
+	device := town(t, 3, 3, time.Hour).people[0]
+	device.store("photos", "beach", []byte("sand"))
+	device.run("key", "add", "leaked", "--all-buckets")
+	device.run("key", "add", "spare", "--all-buckets")
+	device.run("key", "remove", "spare")
+	device.kill()
+	old := device.copyFiles()
+	device.run("key", "remove", "leaked")
+	coop.Must(t, os.RemoveAll(device.dir))
+	device.restoreFiles(old, restorers["as new files"])
+	device.start()
+	time.Sleep(15 * time.Second) // longer than the node waits for its stored choices
+	if kept.CheckOriginal(device.dir) == nil && strings.Contains(device.run("key", "list"), "leaked") {
+		t.Error("the removed key is back")
+	}
 }
 
 func TestSettingsThatReturnWaitForTheirOwnersWord(t *testing.T) {

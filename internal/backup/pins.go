@@ -8,6 +8,9 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
+
+	"keyroute.example/keyroute/internal/object"
 )
 
 var errGoing = errors.New("that backup is no longer among those that are kept, and its device is removing it. " +
@@ -19,6 +22,9 @@ func (s *Service) pin(ctx context.Context, backup Snapshot, key string) error {
 	s.unspend(key)
 	s.pinning.Unlock()
 	if err := s.putNote(ctx, key); err != nil {
+		if object.LacksRoom(err) && !slices.Contains(s.State().owed, key) {
+			s.update(func(state *State) { state.owed = changed(state.owed, []string{key}, nil) })
+		}
 		return err
 	}
 	notes, err := s.notesIn(ctx, backup.Repository)
@@ -57,6 +63,7 @@ func (s *Service) current(ctx context.Context, backup Snapshot) (Snapshot, error
 
 // unpin leaves it to a later step if the laptops do not answer.
 func (s *Service) unpin(ctx context.Context, key string) {
+	s.cancelOwedPins(key)
 	if s.Store.Delete(ctx, Bucket, key) != nil {
 		s.update(func(state *State) { state.spent = append(slices.Clone(state.spent), key) })
 	}
@@ -79,12 +86,36 @@ func (s *Service) unspend(key string) {
 	}
 }
 
+// storeOwedPins stores those that were refused for lack of room. Their restores may have stopped since.
+func (s *Service) storeOwedPins(ctx context.Context) error {
+	s.pinning.Lock()
+	defer s.pinning.Unlock()
+	for _, key := range s.State().owed {
+		if err := s.putNote(ctx, key); err != nil {
+			return err
+		}
+		s.update(func(state *State) { state.owed = changed(state.owed, nil, []string{key}) })
+	}
+	return nil
+}
+
+// cancelOwedPins takes the beginning of their keys. Once it returns, none of them is being stored.
+func (s *Service) cancelOwedPins(prefix string) {
+	s.pinning.Lock()
+	defer s.pinning.Unlock()
+	isMeant := func(key string) bool { return strings.HasPrefix(key, prefix) }
+	if slices.ContainsFunc(s.State().owed, isMeant) {
+		s.update(func(state *State) { state.owed = slices.DeleteFunc(slices.Clone(state.owed), isMeant) })
+	}
+}
+
 // Release gives up all unfinished restores of a backup, so that it ages out like any other. Their folders stay.
 func (s *Service) Release(ctx context.Context, ref Ref) error {
 	backup, err := s.find(ctx, ref)
 	if err != nil {
 		return err
 	}
+	s.cancelOwedPins(s.noteKey(pinNote, backup))
 	return s.dropNotes(ctx, ref.Repository, pinNote, backup.lastingID())
 }
 
@@ -96,6 +127,9 @@ func (s *Service) announceRemoval(ctx context.Context, backups []Snapshot) ([]Sn
 		if err := s.putNote(ctx, s.noteKey(goingNote, backup)); err != nil {
 			return nil, err
 		}
+	}
+	if err := s.storeOwedPins(ctx); err != nil {
+		return nil, err
 	}
 	notes, err := s.notesIn(ctx, s.State().Repository)
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -120,6 +121,48 @@ func TestAFullQuotaStopsNoRestore(t *testing.T) {
 	l := withPhoto(t)
 	l.Store = writing{l.Store, pinNote, func() error { return object.ErrNoSpace }}
 	l.restoresThePhoto()
+}
+
+func TestARestoreThatBeganWithAFullQuotaKeepsItsBackup(t *testing.T) {
+	l, surplus, _ := withSurplus(t)
+	store := l.Store
+	l.Store, l.batchBytes = writing{store, pinNote, func() error { return object.ErrNoSpace }}, 1
+	l.interrupt(surplus)
+	l.Store = store
+	l.state = New(l.Config).State() // as after a restart
+	if !l.keepsAfterPrune(surplus) {
+		t.Fatal("it has been removed")
+	}
+	if l.must(l.restore(surplus, l.path("disk/new"))); l.keepsAfterPrune(surplus) {
+		t.Error("it stays for good")
+	}
+}
+
+func TestAnotherDevicesRestoreThatBeganWithAFullQuotaKeepsItsBackup(t *testing.T) {
+	if knownbug.Open(t, "restore-without-a-pin", `it has been removed`) {
+		return
+	}
+	l, surplus, other := withSurplus(t)
+	other.Store = writing{other.Store, pinNote, func() error { return object.ErrNoSpace }}
+	if other.interrupt(surplus); !l.keepsAfterPrune(surplus) {
+		t.Error("it has been removed")
+	}
+}
+
+func TestAnUpgradeKeepsTheBackupOfAnUnfinishedRestore(t *testing.T) {
+	l := withPhoto(t)
+	l.settle(0)
+	l.update(func(state *State) {
+		state.Pruned, state.Restores = time.Time{}, map[string]time.Time{"of 0.6": l.time}
+	})
+	state := New(l.Config).State()
+	if step := state.next(l.time); step != "" {
+		t.Errorf("the next step is %q", step)
+	}
+	state.Restores["of 0.6"] = l.time.AddDate(0, 0, -30)
+	if step := state.next(l.time); step != pruning {
+		t.Errorf("after 30 days, the next step is %q", step)
+	}
 }
 
 type undeletable struct{ object.Store }

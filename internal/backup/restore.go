@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"strings"
 
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/safefile"
@@ -132,31 +133,29 @@ func (r *restore) begin(ctx context.Context) error {
 	if r.isPinned {
 		return nil
 	}
-	r.Pin = ""
-	if err := r.ensurePinned(ctx); err != nil || r.isPinned {
+	// The key is the same after a crash or a move, which so leave no second pin.
+	if own := r.noteKey(pinNote, r.backup) + "/"; !strings.HasPrefix(r.Pin, own) {
+		r.Pin = fmt.Sprintf("%s%.6x", own, sha256.Sum256([]byte(r.folder)))
+	}
+	if err := r.ensurePinned(ctx); err != nil {
 		return err
 	}
-	return r.write()
+	if err = r.write(); err != nil { // without the manifest, no run would know of the pin
+		r.unpin(ctx, r.Pin)
+	}
+	return err
 }
 
 // ensurePinned lets a restore go on while the bucket takes no writes for lack of room. No backup can be removed then
-// either, as that begins with a write. So it is called again before each batch.
+// either, as that begins with a write. So it is called again before each batch, and the pin is owed meanwhile.
 func (r *restore) ensurePinned(ctx context.Context) error {
 	if r.isPinned {
 		return nil
 	}
-	// The key is the same after a crash, which so leaves no second pin.
-	key := fmt.Sprintf("%s/%.6x", r.noteKey(pinNote, r.backup), sha256.Sum256([]byte(r.folder)))
-	switch err := r.pin(ctx, r.backup, key); {
-	case object.LacksRoom(err):
+	err := r.pin(ctx, r.backup, r.Pin)
+	r.isPinned = err == nil
+	if object.LacksRoom(err) {
 		return nil
-	case err != nil:
-		return err
-	}
-	r.isPinned, r.Pin = true, key
-	err := r.write()
-	if err != nil { // without the manifest, no run would know of the pin
-		r.unpin(ctx, key)
 	}
 	return err
 }
@@ -202,9 +201,7 @@ func (r *restore) finish(ctx context.Context) (Restored, error) {
 			return Restored{}, err
 		}
 	}
-	if r.isPinned {
-		r.unpin(ctx, r.Pin)
-	}
+	r.unpin(ctx, r.Pin)
 	r.result.Into = r.into
 	err := removeTree(filepath.Join(r.into, workFolder))
 	return r.result, errors.Join(err, safefile.SyncDir(r.into), safefile.SyncDir(filepath.Dir(r.into)))

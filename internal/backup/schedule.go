@@ -47,7 +47,7 @@ func (s State) next(now time.Time) string {
 		return backingUp
 	case s.Doubt != "", s.Checked.Before(s.Stored) && due(s.Checked, checkEvery), s.Checked.After(now):
 		return checking
-	case s.awaitsUndo(now):
+	case s.awaitsUndo(now), s.awaitsRestore(now):
 		return ""
 	// Old backups may have the only copy of what the last one lacks. So they go only once that is known to be
 	// complete, and has been read back.
@@ -55,6 +55,17 @@ func (s State) next(now time.Time) string {
 		return pruning
 	}
 	return ""
+}
+
+// awaitsRestore reports whether a restore that release 0.6 began may yet be run again. Its backup has no pin.
+func (s State) awaitsRestore(now time.Time) bool {
+	const resumeWithin = 30 * 24 * time.Hour // as that release promised
+	for _, begun := range s.Restores {
+		if now.Sub(begun) < resumeWithin {
+			return true
+		}
+	}
+	return false
 }
 
 // awaitsUndo reports whether an undo can still mend a backup, whose other files must then stay.
@@ -94,6 +105,7 @@ func (s *Service) step(ctx context.Context) (stepped bool, err error) {
 	s.working.Lock()
 	defer s.working.Unlock()
 	s.dropSpentPins(ctx)
+	_ = s.storeOwedPins(ctx) // a removal insists on it
 	s.watch(ctx)
 	state := s.State()
 	step := state.next(s.now())

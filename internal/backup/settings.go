@@ -71,10 +71,19 @@ func (s *Service) Change(ctx context.Context, c Change) (State, error) {
 	return next, nil
 }
 
-// PutBack takes the later settings of a device that has gone back in time, and backs up by them.
-func (s *Service) PutBack(later Settings) error {
+// PutBack takes the later settings of a device that has gone back in time, and backs up by them. It went back to those
+// of before, and what the member has changed since then stays.
+func (s *Service) PutBack(later, before Settings) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
+	merged := func(later, before, here []string) []string {
+		return changed(later, changed(here, nil, before), changed(before, nil, here))
+	}
+	later.Folders = merged(later.Folders, before.Folders, s.state.Folders)
+	later.Skipped = merged(later.Skipped, before.Skipped, s.state.Skipped)
+	if s.state.EveryHours != before.EveryHours {
+		later.EveryHours = s.state.EveryHours
+	}
 	s.state.Settings = later
 	s.state.Asked++
 	return s.save(s.state)

@@ -33,6 +33,8 @@ type State struct {
 	Activity
 	// spent are the keys of the pins of finished restores, until they have been deleted.
 	spent []string
+	// owed are those of unfinished restores, while the bucket has no room for them.
+	owed []string
 }
 
 // Record is how one device's backups have gone.
@@ -68,7 +70,7 @@ type Findings struct {
 	// LossFound is when the last of either was found, by the laptops' clocks. Any clock may be wrong, so the wait for an
 	// undo must have ended by those too.
 	LossFound time.Time `json:"loss_found,omitzero"`
-	// Restores is only read, in the state that release 0.6 has left.
+	// Restores are those that release 0.6 has left unfinished, which have no pins, and when each was last begun.
 	Restores map[string]time.Time `json:"restores,omitempty"`
 	// Reread says that something has been lost, which the next backup may store again.
 	Reread bool `json:"reread,omitempty"`
@@ -78,10 +80,11 @@ type Findings struct {
 type addendum struct {
 	Volumes map[string]volume `json:"volumes,omitempty"` // of the Marks
 	Spent   []string          `json:"spent,omitempty"`
+	Owed    []string          `json:"owed,omitempty"`
 }
 
 func (s State) addendum() addendum {
-	a := addendum{Volumes: map[string]volume{}, Spent: s.spent}
+	a := addendum{Volumes: map[string]volume{}, Spent: s.spent, Owed: s.owed}
 	for disk, mark := range s.Marks {
 		a.Volumes[disk] = mark.volume
 	}
@@ -92,7 +95,7 @@ func (s State) addendum() addendum {
 func (s *State) takeAddendum(text []byte) {
 	var a addendum
 	_ = json.Unmarshal(text, &a)
-	s.spent, s.Restores = a.Spent, nil
+	s.spent, s.owed = a.Spent, a.Owed
 	for disk, mark := range s.Marks {
 		mark.volume = a.Volumes[disk]
 		s.Marks[disk] = mark

@@ -34,7 +34,7 @@ type manifest struct {
 	Path   string    `json:"path"`
 	IsAll  bool      `json:"all,omitempty"`
 	Called string    `json:"called,omitempty"` // as in the Wish
-	Pin    string    `json:"pin,omitempty"`    // its key, once the pin is known to hold
+	Pin    string    `json:"pin,omitempty"`    // its key
 
 	folder string
 }

@@ -10,7 +10,9 @@ import (
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/safefile"
 )
 
@@ -44,6 +46,8 @@ func loaded(t *testing.T, dir string) Config {
 func TestEarlierSettingsThatOpenMoreWaitForTheirOwnersWord(t *testing.T) {
 	for field, c := range map[string]struct{ wide, narrow func(*Config) }{
 		"s3":             {func(c *Config) { c.S3, c.S3TLS = ":7476", true }, func(c *Config) { c.S3 = "127.0.0.1:7476" }},
+		"listen":         {func(*Config) {}, func(c *Config) { c.Listen = "192.0.2.7:7475" }},
+		"spare":          {func(*Config) {}, func(c *Config) { c.Spare = 0 }},
 		"s3_tls":         {func(*Config) {}, func(c *Config) { c.S3TLS = true }},
 		"metered":        {func(*Config) {}, func(c *Config) { c.Metered = true }},
 		"uplink_mbit":    {func(*Config) {}, func(c *Config) { c.UplinkMbit = 2 }},
@@ -249,7 +253,7 @@ func TestLaterChoicesKeepWhatWasDoneInTheCopy(t *testing.T) {
 	editByHand(t, path, `"s3_tls": false`, `"s3_tls": true`)
 	must(t, errors.Join(KeepSettings(dir), SaveS3Keys(dir, []S3Key{dropped, later})))
 	choices, err := ChoicesIn(dir)
-	must(t, errors.Join(err, kept.Begin(copied), SaveS3Keys(copied, []S3Key{leaked, fresh}), choices.PutBack(copied)))
+	must(t, errors.Join(err, kept.Begin(copied), SaveS3Keys(copied, []S3Key{leaked, fresh}), choices.PutBack(copied, Choices{})))
 	accepts(t, copied, later, fresh)
 	openKeys(t, copied)(later, fresh, leaked)
 	accepts(t, copied, later, fresh)
@@ -257,8 +261,39 @@ func TestLaterChoicesKeepWhatWasDoneInTheCopy(t *testing.T) {
 		t.Error("the later settings are not back")
 	}
 	editByHand(t, filepath.Join(copied, File), ":7475", ":7000")
-	if must(t, choices.PutBack(copied)); loaded(t, copied).Listen != ":7000" {
+	if must(t, choices.PutBack(copied, Choices{})); loaded(t, copied).Listen != ":7000" {
 		t.Error("a new edit is undone")
+	}
+}
+
+func TestLaterChoicesOpenNothingThatWasClosedInTheCopy(t *testing.T) {
+	dir, _ := started(t, func(*Config) {})
+	type phone struct {
+		Name string
+		Key  []byte
+	}
+	lost, bought := phone{"lost", []byte{1}}, phone{"bought", []byte{2}}
+	wide := NewS3Key("frame")
+	narrow := wide
+	narrow.Bucket, narrow.ReadOnly = "photos", true
+	before := Choices{Keys: []S3Key{wide}, Phones: codec.Marshal([]phone{lost})}
+	later := Choices{Keys: []S3Key{wide}, Phones: codec.Marshal([]phone{lost, bought})}
+	must(t, errors.Join(SaveS3Keys(dir, []S3Key{narrow}), kept.In(dir).Write(PhonesFile, codec.Marshal([]phone(nil)))))
+	must(t, later.PutBack(dir, before))
+	if got, err := kept.In(dir).Read(PhonesFile); err != nil || !bytes.Equal(got, codec.Marshal([]phone{bought})) {
+		t.Errorf("the phones are %q, %v", got, err)
+	}
+	accepts(t, dir, narrow)
+}
+
+func TestSettingsFromBeforeTheUpgradeWaitForTheirOwnersWord(t *testing.T) {
+	if knownbug.Open(t, "restored-text", `they count`) {
+		return
+	}
+	dir, path := started(t, func(c *Config) { c.Metered = true })
+	must(t, errors.Join(os.WriteFile(path, encodeJSON(Default()), 0o600), os.Chtimes(path, time.Time{}, time.Unix(1e9, 0))))
+	if !loaded(t, dir).Metered {
+		t.Error("they count")
 	}
 }
 
