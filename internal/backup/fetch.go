@@ -143,7 +143,7 @@ func (f *source) fetchBatch(ctx context.Context, b batch) error {
 
 // account notes what a batch has done with an item. got is its twin among what was handed over, and may be nil.
 func (f *source) account(it, got *item, said complaint) {
-	if !it.isLeaf() || it.isUnlisted {
+	if !it.counts() || it.isUnlisted {
 		return
 	}
 	if got != nil {
@@ -167,7 +167,7 @@ func (f *source) account(it, got *item, said complaint) {
 // report names all that is not restored.
 func (f *source) report() {
 	f.wanted.each(func(it *item) {
-		if !it.isUnlisted && (!it.isLeaf() || it.isDone()) {
+		if !it.isUnlisted && (!it.counts() || it.isDone()) {
 			return
 		}
 		where, why := path.Join(f.above(), it.path()), cmp.Or(it.why, whyUnequal)

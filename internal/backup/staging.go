@@ -126,7 +126,8 @@ func (f *rightFinder) search(folder string, in *item) error {
 		switch {
 		case err != nil:
 			err = ignoreClosedAndGone(err)
-		case it == nil, it.unequal > 0, it.isLeaf() && it.isUnlisted, !it.isLeaf() && !info.IsDir():
+		case it == nil, it.isLeaf() && it.isUnlisted, !it.counts() && !info.IsDir(),
+			it.unequal > 0 && !(it.isShared() && info.IsDir()):
 			err = f.wrong(path)
 		case !info.Mode().IsRegular():
 			it.found++

@@ -5,6 +5,7 @@ import (
 	"path"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"golang.org/x/text/unicode/norm"
 )
@@ -73,6 +74,12 @@ func (it *item) path() string {
 func (it *item) isLeaf() bool { return len(it.children) == 0 && it.parent != nil }
 func (it *item) isDone() bool { return it.found >= it.names && !it.isUnlisted }
 
+// isShared is true of a folder that looks like another entry. That may be a file, for which nothing below it stands.
+func (it *item) isShared() bool { return len(it.children) > 0 && it.names > 1 }
+
+// counts reports whether the item is restored, or found missing, in its own right.
+func (it *item) counts() bool { return it.isLeaf() || it.isShared() }
+
 // each visits the item and all below it, in the order of their names.
 func (it *item) each(visit func(*item)) {
 	visit(it)
@@ -89,10 +96,12 @@ func (it *item) reason() string {
 	return it.parent.reason()
 }
 
-// giveWayTo takes the files for done that another tree has a later version of.
+// giveWayTo takes the files for done that another tree has a later version of. A name that is not UTF-8 may only look
+// like that of the later file, and so stays.
 func (it *item) giveWayTo(later *item) {
 	later.each(func(late *item) {
-		if earlier := late.twin(it); earlier != nil && late.isLeaf() && earlier.isLeaf() {
+		earlier, isExact := late.twin(it), !strings.ContainsRune(late.path(), utf8.RuneError)
+		if earlier != nil && late.isLeaf() && earlier.isLeaf() && isExact {
 			earlier.found = earlier.names
 		}
 	})
@@ -142,6 +151,10 @@ func (it *item) count(taken map[pathHash]bool) {
 		it.wanted += child.wanted
 		it.wantedBytes += child.wantedBytes
 	}
+	if it.isShared() && !it.isDone() && !it.isSettled && !it.isUnlisted { // one pattern fits them all
+		it.wanted = it.leaves
+		it.wantedBytes += it.size
+	}
 }
 
 // batch is files and whole folders, which one run of restic restores.
@@ -154,7 +167,7 @@ type batch struct {
 func (it *item) batches(size int64) (all []batch) {
 	var divide func(*item)
 	divide = func(it *item) {
-		staysWhole := it.isLeaf() || it.wantedBytes <= size || it.isTied || len(it.children) > maxSplit
+		staysWhole := it.counts() || it.wantedBytes <= size || it.isTied || len(it.children) > maxSplit
 		switch {
 		case it.wanted == 0:
 		case it.parent != nil && it.wanted == it.leaves && staysWhole:
