@@ -235,7 +235,7 @@ interface Actions {
   "device/revoke": [Named, { device: Device }, { ended?: Motion[]; ended_releases?: unknown[]; exposed?: string }];
   "device/rekey": [None, unknown, { ended?: Motion[] }];
   "key/add": [KeyTerms, KeyTerms, { id: string }];
-  "key/remove": [Named, KeyTerms, None];
+  "key/remove": [Named, KeyTerms, { unconfirmed?: boolean }];
   "upgrade/vote": [{ hash: string; withdraw?: boolean }, { release: Release }, unknown];
   "upgrade/install": [None, { to: Release; laptop: boolean }, None];
   "upgrade/follow": [{ follow: boolean }, unknown, None];

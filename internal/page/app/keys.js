@@ -1,7 +1,7 @@
 // Keys with which applications on this computer reach the member's buckets.
 
 import { act, actAtOnce, dialog } from "./dialogs.js";
-import { button, choice, copyable, field, h, hint, later, named, p, row, rows, section } from "./dom.js";
+import { button, choice, copyable, field, h, hint, later, named, notify, p, row, rows, section } from "./dom.js";
 import { ask } from "./node.js";
 import { refresh } from "./places.js";
 import { isKeyroutes } from "./words.js";
@@ -18,7 +18,11 @@ function keyRow({ id, label, bucket, read_only }) {
   const remove = async () => {
     const body = p("An application that uses it stops working at once. Its files stay.");
     const question = { title: ["Remove the key ", named(label), "?"], body, yes: "Remove it", grave: true };
-    if (await act("key/remove", { name: id }, () => question)) refresh();
+    const done = await act("key/remove", { name: id }, () => question);
+    if (done?.result.unconfirmed) {
+      notify("The laptops have not heard of that yet. Until they do, a restore of this computer could undo it.", true);
+    }
+    if (done) refresh();
   };
   const opens = `${read_only ? "Reads" : "Reads and changes"} ${bucket ?? "all your buckets"}`;
   return row("key", named(label), opens, [button("Show", () => showKey(id, label)), button("Remove", remove)]);
