@@ -7,6 +7,7 @@ A model tester who wrote none of it read [the restore](restore-in-batches.md), [
 | Fault | Shown by | Fix | Test |
 |---|---|---|---|
 | A restore left a file out and reported success, if its name was not UTF-8 and looked like a folder's. In GBK, all names of one length do. | The real restic | Such a folder counts in its own right, and stays in one batch while anything of its name is lacking. | `TestAFileWhoseNameLooksLikeAFoldersIsRestored` |
+| If its folder was moved during a run, as when a disk is unplugged, a restore made another, and reported success with only the later batches. | The real restic | It looks for its manifest before each batch, and at the end. | `TestARestoreWhoseFolderGoesAwayIsNotCalledDone` |
 | A late file took the place of another whose name only looked like it. | Reading, and a test of the plan | Only exact names give way. If the two are one file, the earlier version stays and the restore names it. | `TestALateFileTakesThePlaceOfNoneThatOnlyLooksLikeIt` |
 | A folder that was added in a copy of the node, before the laptops answered, was no longer backed up once they did. Nothing said so. | Real processes | The node notes the choices of each edition. What differs from that note was done in the copy, and stays. | `TestLaterSettingsKeepWhatWasChosenInTheCopy` |
 | Likewise, a phone that was revoked there came back, and a key that was narrowed there opened again. | Reading | The same note | `TestLaterChoicesOpenNothingThatWasClosedInTheCopy` |

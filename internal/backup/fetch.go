@@ -115,6 +115,9 @@ func (f *source) findTies(ctx context.Context) {
 }
 
 func (f *source) fetchBatch(ctx context.Context, b batch) error {
+	if err := f.checkFolder(); err != nil {
+		return err
+	}
 	if err := f.ensurePinned(ctx); err != nil {
 		return err
 	}

@@ -17,7 +17,11 @@ import (
 	"keyroute.example/keyroute/internal/wake"
 )
 
-var errRestoring = errors.New("that restore is under way already")
+var (
+	errRestoring  = errors.New("that restore is under way already")
+	errFolderGone = errors.New("the folder of this restore has been moved or deleted, or its disk unplugged. " +
+		"To go on, give that folder to --into")
+)
 
 // Restoration is what a restore would bring back, and where it would put that.
 type Restoration struct {
@@ -112,7 +116,11 @@ func (s *Service) Restore(ctx context.Context, w Wish, progress func(percent int
 	if err := r.begin(ctx); err != nil {
 		return Restored{}, err
 	}
-	if err := r.fetchAll(ctx); err != nil {
+	err = r.fetchAll(ctx)
+	if gone := r.checkFolder(); gone != nil {
+		return Restored{}, gone
+	}
+	if err != nil {
 		return Restored{}, fmt.Errorf("%w. The unfinished restore is in %s", r.explain(err), r.folder)
 	}
 	if r.result.Unfinished {
@@ -193,6 +201,14 @@ func (r *restore) fetchAll(ctx context.Context) error {
 func (r *restore) lack(path, why string) {
 	r.result.Unfinished = true
 	r.result.Missing = append(r.result.Missing, Missing{path, why})
+}
+
+// checkFolder fails if the restore's folder has gone. restic would make another, which lacked the earlier batches.
+func (r *restore) checkFolder() error {
+	if _, isThere := readManifest(r.folder); !isThere {
+		return errFolderGone
+	}
+	return nil
 }
 
 func (r *restore) finish(ctx context.Context) (Restored, error) {

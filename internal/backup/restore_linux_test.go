@@ -187,6 +187,20 @@ func TestARestoreGoesOnAfterItsFolderWasMovedToAnotherDisk(t *testing.T) {
 	}
 }
 
+// So it is too if its disk is unplugged, and leaves an empty folder to write in.
+func TestARestoreWhoseFolderGoesAwayIsNotCalledDone(t *testing.T) {
+	l, from := withPapers(t, nil)
+	result, err := l.restoreWith(t.Context(), Wish{Spot: from, Into: l.path("disk/new")}, func(folder string) {
+		l.must(os.Rename(folder, l.path("moved")))
+	})
+	if err == nil {
+		t.Fatalf("it gives %+v", result)
+	}
+	result, err = l.Restore(t.Context(), Wish{Spot: from, Into: l.path("moved")}, func(int64) {})
+	l.must(err)
+	l.has(result.Into, papers)
+}
+
 func TestARestoreThatIsRunAgainTakesNoOtherBackup(t *testing.T) {
 	l, begun := withPapers(t, nil)
 	folder := l.interrupt(begun)
