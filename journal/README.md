@@ -28,6 +28,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [A page for members](members-page.md)
 - [A backup that runs itself](scheduled-backup.md)
 - [A restore goes by contents, and hands files over in batches](restore-in-batches.md), and [the tests that changed with it](changed-tests-0.7-backups.md)
+- [Trying to break restores in batches, pins and stored choices](backups-tested.md)
 - [From an invitation to a restored file](page-walk.md)
 - [A restored home folder must not replace the node](restored-home-folder.md)
 - [Settings that run in somebody else's shell](printed-settings.md)
