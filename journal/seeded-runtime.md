@@ -44,3 +44,16 @@ Go usually starts such a goroutine in time, and a busy laptop need not. The bloc
 
 Each of 109 mutants was a build of its own, about 4,000 processor seconds in all, by extrapolation from four. A switch in the product's source would have put 109 ways to turn safety off next to the rules.
 The test now copies each guarded function, with its edit, to the top of that function in an overlay. One build and all the runs took 230 processor seconds, a cold cache included.
+
+## Cores for real processes
+
+Each test is a process of its own, taken longest first from measured times. The plan was to let simulations use, at idle priority, the time that real processes leave on their cores.
+
+| Set-up, on 32 virtual cores | Result |
+|---|---|
+| Real processes on two cores each, beside other work at a load of 160 | 5 of them failed, by deadlines and refusals. The 4 that were run again on cores of their own passed. |
+| Simulations at idle priority beside other work | They starved: 500 tests took 11 minutes. The host also took up to 57% of the machine's time, from every core alike, which no priority in the guest can steer. |
+| Builds and simulations first, and then the real clock alone (kept) | It is slower, as real processes leave their cores idle while they wait. But a refused change costs more than five minutes do. |
+
+The simulations take about 3,000 processor seconds, and their short set under the race detector about 7,000. That is where to look for time.
+A test with no recorded time starts last. `TestGuards` did, and kept 31 cores idle for over two minutes.
