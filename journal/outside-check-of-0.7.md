@@ -48,7 +48,7 @@ They also found repeats that got 403 after a grant had ended, 400 for a source t
 | A repeated UploadPart replaces a later part. | It stays, and the manual says so. |
 | A batch named one key twice, and its repeat deleted a later write. | **A wrong guess.** One entry had been refused unheard, and took effect once, with its condition true. |
 
-In `late-repeats` a held-up first attempt reached a gateway that had restarted, and wrote again. No connection outlasts a restart, so the load now drops such an attempt. A relay that connects anew and does not announce itself can still do it: that is the limit `late-request`.
+In `late-repeats` a held-up first attempt reached a gateway that had restarted, and wrote again. No connection outlasts a restart, so the load now drops such an attempt. A relay that connects anew and does not announce itself can still do it: that is the open bug `cut-off-client`.
 
 ## Quorums and old disks (P19, P20, P22, P31, P32, P35)
 
