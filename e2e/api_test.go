@@ -30,7 +30,7 @@ var openTo = map[control.Scope][]string{
 		"/v1/members", "/v1/devices/names", "/v1/access", "/v1/usage",
 		"/v1/share/plan", "/v1/share/confirm", "/v1/unshare/plan", "/v1/unshare/confirm", "/v1/accept/plan", "/v1/accept/confirm",
 		"/v1/bucket/share", "/v1/bucket/unshare", "/v1/bucket/accept", "/v1/bucket/grants", "/v1/bucket/shared-with-all",
-		"/v1/history", "/v1/history/buckets", "/v1/undo/plan", "/v1/undo/confirm", "/v1/history/losses",
+		"/v1/history", "/v1/history/buckets", "/v1/undo/plan", "/v1/undo/confirm", "/v1/history/losses", "/v1/changes",
 		"/v1/files/buckets", "/v1/files/buckets/make", "/v1/files/buckets/remove", "/v1/files/list", "/v1/files/usage",
 		"/v1/files/change/plan", "/v1/files/change/confirm", "/v1/files/content", "/v1/files/thumbnail", "/v1/files/link",
 		"/v1/offers", "/v1/offers/decline", "/v1/bucket/offers", "/v1/bucket/decline",

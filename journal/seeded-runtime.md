@@ -57,3 +57,8 @@ Each test is a process of its own, taken longest first from measured times. The 
 
 The simulations take about 3,000 processor seconds, and their short set under the race detector about 7,000. That is where to look for time.
 A test with no recorded time starts last. `TestGuards` did, and kept 31 cores idle for over two minutes.
+
+Pinning showed two more things, in a run with simulations at idle priority beside it and up to a quarter of the time stolen:
+
+- `TestFaultsUnderLoad` filled its two cores. Its requests come at a fixed rate, so a gateway reached 256 of them, and a key stayed unreadable for a minute. It had passed on two free cores, and now gets four. That looks like `overload-no-recovery`, and was not traced.
+- A test that pauses a gateway and then sends it a request failed 2 times of 5, once with a 503 and once with success. By reading, the request was taken in before the signal had stopped the process. `Pause` now waits for that.

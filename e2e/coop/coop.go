@@ -11,6 +11,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -242,8 +243,19 @@ func (n *Node) Destroy() {
 	Must(n.coop.t, os.RemoveAll(n.Dir))
 }
 
-// Pause freezes the node, as a closed lid does.
-func (n *Node) Pause() { Must(n.coop.t, syscall.Kill(n.PID, syscall.SIGSTOP)) }
+// Pause freezes the node, as a closed lid does. On busy cores a node runs on for a moment after the signal, and could
+// take in the test's next request. So this waits until the node has stopped, where the system tells.
+func (n *Node) Pause() {
+	n.coop.t.Helper()
+	Must(n.coop.t, syscall.Kill(n.PID, syscall.SIGSTOP))
+	Eventually(n.coop.t, time.Minute, func() error {
+		status, _ := os.ReadFile(fmt.Sprintf("/proc/%d/status", n.PID))
+		if running := regexp.MustCompile(`State:\s+[RSD]`); running.Match(status) {
+			return fmt.Errorf("%s has not stopped", n.Name)
+		}
+		return nil
+	})
+}
 
 // Resume undoes Pause.
 func (n *Node) Resume() { Must(n.coop.t, syscall.Kill(n.PID, syscall.SIGCONT)) }

@@ -30,8 +30,9 @@ var (
 	needDisk = regexp.MustCompile(`/store(/|$)|^internal/index/seat$`)
 	// concurrent packages are those that also run under the race detector.
 	concurrent = regexp.MustCompile(`^(internal/(block|bucket|index|object|placement|repair|rpc|s3)|mesh)(/|$)`)
-	// large tests emulate a network too, have dozens of nodes, or start several cooperatives. They get twice the cores.
-	large = regexp.MustCompile(`^(lab/(hostile/liar|run|steer) |e2e/releases |e2e Test(ASuccessorCollects|BucketsOutlast|LosingAnyHome|UpgradeOneNode))`)
+	// large tests emulate a network too, have dozens of nodes, start several cooperatives, or send requests at a fixed
+	// rate. They get twice the cores.
+	large = regexp.MustCompile(`^(lab/(hostile/liar|run|steer) |e2e/releases |e2e Test(ASuccessorCollects|BucketsOutlast|LosingAnyHome|UpgradeOneNode|FaultsUnderLoad))`)
 	// The quick set has these tests of real processes, to show that the program works.
 	quickProcesses = map[string]bool{"e2e TestS3FromOutside": true, "e2e TestGatewaysAgree": true}
 )
