@@ -13,7 +13,12 @@ import (
 func checker(t *testing.T, args ...string) string {
 	t.Helper()
 	cmd := exec.CommandContext(t.Context(), filepath.Join(binaries, "check"), args...)
-	cmd.Env = append(os.Environ(), "TMPDIR="+t.TempDir(),
+	dir, err := os.MkdirTemp("", "") // the lab's socket goes here, and t.TempDir's name would make its path too long
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer os.RemoveAll(dir)
+	cmd.Env = append(os.Environ(), "TMPDIR="+dir,
 		"KEYROUTE="+filepath.Join(binaries, "keyroute"), "KEYROUTE_LAB="+filepath.Join(binaries, "keyroute-lab"))
 	out, err := cmd.CombinedOutput()
 	if err != nil {
