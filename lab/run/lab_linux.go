@@ -134,7 +134,7 @@ func (l *Lab) open(ctx context.Context) (context.Context, error) {
 		l.Plan.Workload, l.system.name(), o.Set, o.Env, o.NoAudit, o.Members, o.Guests, len(o.Shards), l.conditions(),
 	})
 	machine := shard.Config{Index: o.Shard, Addrs: o.Shards, Fingerprint: sha256.Sum256(described), Speed: 1}
-	if len(o.Shards) > 1 {
+	if len(o.Shards) > 1 && o.Guests == 0 { // the checker counts on an even share of the gateways
 		machine.Speed = measureSpeed()
 	}
 	if l.group, ctx, err = shard.Join(ctx, machine); err != nil {
