@@ -29,11 +29,8 @@ type job struct {
 // key names the job in timesFile.
 func (j job) key() string {
 	mode := "all"
-	switch {
-	case j.build == raceBuild:
+	if j.build == raceBuild {
 		mode = "race"
-	case j.short:
-		mode = "short"
 	}
 	return strings.Join([]string{j.pkg, j.test, mode}, " ")
 }

@@ -15,7 +15,7 @@ const (
 	timesFile = "lab/suite/times.txt"
 	seedsFile = "lab/suite/seeds.txt"
 
-	timesHeading = "# How long each test takes, if over a second. `scripts/test --record` writes this.\n"
+	timesHeading = "# How long each test takes, if over a second. `scripts/test --all --record` writes this.\n"
 	// unmeasured is what is expected of a test of real processes that has no time yet.
 	unmeasured = time.Minute
 )

@@ -34,7 +34,7 @@ func main() {
 	flag.BoolVar(&o.races, "races", false, "also run the short tests of concurrent packages under the race detector")
 	flag.BoolVar(&o.stock, "stock", false, "build with Go's own runtime, whose luck is new in each run and which preempts goroutines")
 	flag.BoolVar(&o.simulated, "simulated", false, "leave out the packages that run on the real clock")
-	flag.BoolVar(&o.record, "record", false, "write how long each test took to "+timesFile)
+	flag.BoolVar(&o.record, "record", false, "with --all, write how long each test took to "+timesFile)
 	flag.StringVar(&o.seed, "seed", os.Getenv(seeded.Variable), "the seed of every test's luck")
 	flag.Func("run", "run only the tests whose names match this `regexp`", func(pattern string) (err error) {
 		o.run, err = regexp.Compile(pattern)
@@ -54,6 +54,9 @@ func main() {
 }
 
 func run(ctx context.Context, o options) error {
+	if o.record && !o.all {
+		return errors.New("--record needs --all, as the quick set shortens its tests")
+	}
 	s, err := newSuite(ctx, o)
 	if err != nil {
 		return err

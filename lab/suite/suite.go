@@ -106,7 +106,7 @@ func (s *suite) jobsOf(b build, pkg, test string) []job {
 	j := job{build: b, pkg: pkg, test: test, seed: s.seed, cores: coresFor(kindOf(pkg), name)}
 	j.short = b == raceBuild || !s.all && !quickProcesses[name]
 	j.expected = s.times.expected(j)
-	if tooSlow := j.expected > quickLimit; !s.all && j.short && tooSlow && !s.record {
+	if tooSlow := j.expected > quickLimit; !s.all && j.short && tooSlow {
 		return nil
 	}
 	jobs := []job{j}
