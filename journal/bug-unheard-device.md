@@ -1,5 +1,8 @@
 # A device that was recovered among lost laptops used the old bucket
 
+**Open. The fix below, `415e5a6c`, was reverted.** With it, `TestBucketsOutlastTwoLossesOfHalfTheHomes` failed in one run of two. Its second device was switched off before it had compared rosters, and refused once two homes of four were lost.
+By reading, a first comparison can come before the laptops know the device, and the next then waits. Compare again as soon as the roster changes, and have the test wait until the device serves.
+
 **Fixed if enough of the old homes hear of the restore, and open otherwise.** The design of [restores](restore.md) admitted it.
 
 **Cause.** A restore waits for the member's devices. One that is recovered from the phrase later, among lost laptops that have returned apart from the rest, is unknown to it.

@@ -49,14 +49,11 @@ type Config struct {
 	Index     index.Index
 	Successor func(roster.Hash) index.Index
 	Signer    rescue.Signer
-	// Inform and RecoveredFile are as in rescue.Config.
-	Inform        func(context.Context, []identity.Key) map[identity.Key]bool
-	RecoveredFile string
-	ShutOut       func() error // why the cooperative refuses this device, if it does
-	Contested     func() bool  // whether the household is using the uplink
-	Now           func() time.Time
-	Log           *slog.Logger
-	Metrics       prometheus.Registerer
+	ShutOut   func() error // why the cooperative refuses this device, if it does
+	Contested func() bool  // whether the household is using the uplink
+	Now       func() time.Time
+	Log       *slog.Logger
+	Metrics   prometheus.Registerer
 }
 
 // Gateway is an S3 endpoint and the member's view of the cooperative behind it.
@@ -107,7 +104,7 @@ func Open(cfg Config) (*Gateway, error) {
 	})
 	g.Rescue = rescue.New(rescue.Config{
 		Dir: filepath.Join(cfg.Dir, "found"), Objects: g.Objects, Endpoint: cfg.Endpoint, Roster: cfg.Roster,
-		Signer: cfg.Signer, Inform: cfg.Inform, RecoveredFile: cfg.RecoveredFile,
+		Signer: cfg.Signer,
 		Lacks: func(ctx context.Context, laptop identity.Key, refs []block.Ref) ([]block.Ref, error) {
 			return status.Lacking(ctx, cfg.Endpoint, laptop, refs)
 		},
@@ -155,7 +152,6 @@ func (g *Gateway) Run(ctx context.Context) error {
 		group.Go(func() error { return g.serve(ctx, listener) })
 	}
 	group.Go(func() error { return g.Objects.Run(ctx) })
-	group.Go(func() error { g.Rescue.CompareRosters(ctx); return nil })
 	group.Go(func() error { return g.Offers.Run(ctx) })
 	group.Go(func() error { return g.Sweeper.Run(ctx) })
 	group.Go(func() error { return g.Lender.Run(ctx) })

@@ -24,17 +24,16 @@ type view struct {
 	kind    string
 }
 
-// viewNamed returns nil if the name is that of an ordinary bucket. Each use of one begins here, so it fails if the device
-// may not use those yet.
+// viewNamed returns nil if the name is that of an ordinary bucket.
 func (s *Service) viewNamed(name string) (*view, error) {
 	parts := viewForm.FindStringSubmatch(name)
 	if parts == nil {
-		return nil, s.awaitCompared()
+		return nil, nil
 	}
 	kind, tag := parts[1], parts[2]
 	f, err := s.open(tag, nil)
 	if errors.Is(err, os.ErrNotExist) {
-		return nil, s.awaitCompared()
+		return nil, nil
 	}
 	var a about
 	if err == nil {
