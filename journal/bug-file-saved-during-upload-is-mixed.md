@@ -16,3 +16,22 @@ The node holds the last bytes back unless the digest matches. If both readings a
 **Tests.** `TestAFileThatIsSavedAgainWhileItIsSentIsNotStored` and `TestAFileThatGrowsWhileItWaitsIsNotCutShort`, in both browsers. `TestBytesThatDifferFromTheirDigestAreNotStored`, `TestAFileOnDiskThatIsSavedAgainIsNotStored`.
 
 **Cost.** One more reading of each file, at each try, before its first byte is sent. The node hashes it with SHA-256, and once more with MD5. None of that was timed.
+
+## Folders that change while they are added
+
+Reading the fix found three more ways to store what the member had not chosen.
+
+| Fault | Fix | Test |
+|---|---|---|
+| A subfolder is swapped for a link after its listing. | Only the member's own choice may lead through a link. After that, each step from the top of the disk is opened from the one before, and must be the folder that was checked. | `TestAFolderThatIsSwappedForALinkIsNotFollowed` |
+| A hard link leads to a key. | A file with a second name is named and left out, as a symbolic link is. | `TestAHardLinkIsNotStored` |
+| A file is saved and saved back during both readings. | A file that the node reads must keep its change time. | `TestAFileThatIsSavedAndSavedBackIsNotStored` |
+
+| Considered | Why not |
+|---|---|
+| Remember each folder's inode | FAT disks, such as a camera's card, number their inodes anew under memory pressure. |
+| One `os.Root` at the chosen folder | That folder can be swapped too, if it lies in one that others can write. |
+| Refuse only hard links to the node's files | Any other secret would still be stored. |
+
+**Cost.** About five system calls for each folder above a file, and one for each read. Every folder above must be readable. A file that has just been saved waits 20 ms, or 2 s on FAT.
+A browser shows no change time, so [a limit](../docs/limits.md#saved-and-saved-back) stays there.

@@ -83,7 +83,7 @@ func TestAFolderThatIsStillBeingListedStopsWhenTold(t *testing.T) {
 		const send = fetch
 		window.fetch = async (url, options) => {
 			if (url.endsWith("disk/store")) await new Promise(() => {})
-			if (url.endsWith("disk/list") && options.body.includes("inner")) await new Promise(go => { window.goOn = go })
+			if (url.endsWith("disk/subfolder") && options.body.includes("inner")) await new Promise(go => { window.goOn = go })
 			return send(url, options)
 		}
 	})()`)

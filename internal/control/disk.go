@@ -15,6 +15,7 @@ import (
 // These read this device's disk, so only its owner may use them.
 var (
 	_ = post("/v1/disk/list", Everything, withFiles((*files.Service).ListDisk))
+	_ = post("/v1/disk/subfolder", Everything, withFiles((*files.Service).ListSubfolder))
 	_ = Declare("/v1/disk/find", Everything, func(ctx context.Context, _ Site, name string) (string, error) {
 		home, err := os.UserHomeDir()
 		if err != nil {

@@ -42,19 +42,35 @@ type DiskEntry struct {
 	Unfit    string `json:"unfit,omitempty"` // why it cannot be stored
 }
 
-// ListDisk follows a symbolic link only if the path itself is one.
-func (s *Service) ListDisk(_ context.Context, path string) (DiskFolder, error) {
-	path = filepath.Clean(path)
-	if err := s.checkNoSecret(path); err != nil {
+// ListDisk lists a folder that the member has chosen. The way to it may have symbolic links, but its entries' paths have none.
+func (s *Service) ListDisk(ctx context.Context, path string) (DiskFolder, error) {
+	if !filepath.IsAbs(path) {
+		return DiskFolder{}, errRelative
+	}
+	resolved, err := filepath.EvalSymlinks(path)
+	if err != nil {
 		return DiskFolder{}, err
 	}
+	folder, err := s.ListSubfolder(ctx, resolved)
+	folder.Name = filepath.Base(filepath.Clean(path))
+	return folder, err
+}
+
+// ListSubfolder takes the path of a DiskEntry. It follows no link.
+func (s *Service) ListSubfolder(_ context.Context, path string) (DiskFolder, error) {
+	path = filepath.Clean(path)
+	root, err := s.openFolder(path)
+	if err != nil {
+		return DiskFolder{}, err
+	}
+	defer root.Close()
 	if filepath.Dir(path) == path {
 		return DiskFolder{}, fmt.Errorf("%w: choose a folder, and not a whole disk", ErrBadRequest)
 	}
 	if home, err := os.UserHomeDir(); err == nil && isSameFolder(path, home) { // where the chooser opens
 		return DiskFolder{}, fmt.Errorf("%w: choose a folder inside your home folder. Backup takes all of it", ErrBadRequest)
 	}
-	entries, err := os.ReadDir(path)
+	entries, err := fs.ReadDir(root.FS(), ".")
 	if err != nil {
 		return DiskFolder{}, err
 	}
@@ -63,26 +79,6 @@ func (s *Service) ListDisk(_ context.Context, path string) (DiskFolder, error) {
 		folder.Entries = append(folder.Entries, describeEntry(path, entry))
 	}
 	return folder, nil
-}
-
-var errSecret = fmt.Errorf("%w: it is part of Keyroute's own folder, which holds your keys", ErrBadRequest)
-
-// checkNoSecret refuses whatever lies in a node's directory, by any way there, as the bucket may be shared. The directory
-// may also be another node's, or a copy.
-func (s *Service) checkNoSecret(path string) error {
-	if !filepath.IsAbs(path) {
-		return fmt.Errorf("%w: give the whole path", ErrBadRequest)
-	}
-	path, err := filepath.EvalSymlinks(path)
-	if err != nil {
-		return err
-	}
-	for ; path != filepath.Dir(path); path = filepath.Dir(path) {
-		if isSameFolder(path, s.Dir) || isNodes(path) {
-			return errSecret
-		}
-	}
-	return nil
 }
 
 // isNodes reads only a regular file, as a pipe of that name would hold it up for ever.
@@ -106,7 +102,7 @@ func describeEntry(folder string, entry fs.DirEntry) DiskEntry {
 	case err != nil:
 		e.Unfit = err.Error()
 	case info.Mode()&fs.ModeSymlink != 0:
-		e.Unfit = "it is a symbolic link. Add what it leads to by itself"
+		e.Unfit = errSymlink.Error()
 	case info.IsDir():
 		e.IsFolder = true
 	case info.Mode().IsRegular():
@@ -116,8 +112,6 @@ func describeEntry(folder string, entry fs.DirEntry) DiskEntry {
 	}
 	return e
 }
-
-var errNoFile = errors.New("it is neither a file nor a folder")
 
 // FindFolder looks under a folder for the one that has a name, as a browser tells no more of a dropped folder. It
 // returns nothing unless it finds just one. The member must still agree, since the search is not complete.
@@ -148,21 +142,6 @@ func FindFolder(ctx context.Context, under, name string) string {
 	return found[0]
 }
 
-// OpenOnDisk opens a regular file. To open a pipe would wait for ever.
-func (s *Service) OpenOnDisk(path string) (*os.File, error) {
-	info, err := os.Lstat(path)
-	if err != nil {
-		return nil, err
-	}
-	if !info.Mode().IsRegular() {
-		return nil, errNoFile
-	}
-	if err := s.checkNoSecret(path); err != nil {
-		return nil, err
-	}
-	return os.Open(path)
-}
-
 // StoreFromDisk is Store for a file on this device. It fills in the upload's body, and tells progress how much is sent.
 func (s *Service) StoreFromDisk(ctx context.Context, u Upload, path string, progress func(bytes int64)) (File, error) {
 	file, err := s.OpenOnDisk(path)
@@ -172,13 +151,17 @@ func (s *Service) StoreFromDisk(ctx context.Context, u Upload, path string, prog
 	defer file.Close()
 	stop := context.AfterFunc(ctx, func() { file.Close() }) // the first reading of a film takes minutes
 	defer stop()
+	watched, err := watch(ctx, file)
+	if err != nil {
+		return File{}, err
+	}
 	digest := newDigest()
 	u.Size, err = io.Copy(digest, file)
 	if err != nil {
 		return File{}, err
 	}
 	u.Digest = digest.sum()
-	u.Body = &metered{Reader: io.NewSectionReader(file, 0, u.Size), progress: progress}
+	u.Body = &metered{Reader: io.NewSectionReader(watched, 0, u.Size), progress: progress}
 	stored, err := s.Store(ctx, u)
 	if errors.Is(err, io.ErrUnexpectedEOF) { // it has shrunk
 		return File{}, ErrAltered

@@ -55,7 +55,7 @@ func TestATryAfterOneThatWasStoredIsNoClashAndNoWrite(t *testing.T) {
 func TestAFileOnDiskThatIsSavedAgainIsNotStored(t *testing.T) {
 	h := newHome(t)
 	const size = 8 << 20
-	path := filepath.Join(t.TempDir(), "thesis")
+	path := filepath.Join(realTempDir(t), "thesis")
 	for _, newSize := range []int{size, size + 1, 100} {
 		h.want(os.WriteFile(path, bytes.Repeat([]byte("1"), size), 0o600), nil)
 		saved := false
@@ -77,7 +77,7 @@ func TestNeitherTheNodesKeysNorTheWholeHomeAreAdded(t *testing.T) {
 			t.Errorf("%s is listed", path)
 		}
 	}
-	if _, err := h.OpenOnDisk(home); !errors.Is(err, errNoFile) {
+	if _, err := h.OpenOnDisk(realTempDir(t)); !errors.Is(err, errNoFile) {
 		t.Errorf("a folder opens as a file: %v", err)
 	}
 }
@@ -106,4 +106,13 @@ func TestNothingInANodesDirectoryIsListedReadOrStored(t *testing.T) {
 			}
 		}
 	}
+}
+
+// realTempDir has no link in its path, like that of a DiskEntry.
+func realTempDir(t *testing.T) string {
+	dir, err := filepath.EvalSymlinks(t.TempDir())
+	if err != nil {
+		t.Fatal(err)
+	}
+	return dir
 }

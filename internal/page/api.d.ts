@@ -207,6 +207,7 @@ interface Questions {
   "phones/add": [Named & { address: string }, { link: string; qr: string; fingerprint: string }];
   "phones/revoke": [string, None];
   "disk/list": [string, DiskFolder];
+  "disk/subfolder": [string, DiskFolder];
   "disk/find": [string, string];
   "files/buckets": [None, Bucket[]];
   "files/buckets/make": [{ bucket: string }, None];

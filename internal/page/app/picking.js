@@ -34,7 +34,7 @@ async function* filesIn({ entries }, into) {
     if (entry.unfit) yield { path, unfit: entry.unfit };
     else if (!entry.is_folder) yield { path, content: entry };
     else {
-      const inner = await ask("disk/list", entry.path).catch(messageOf);
+      const inner = await ask("disk/subfolder", entry.path).catch(messageOf);
       if (typeof inner === "string") yield { path, unfit: inner };
       else yield* filesIn(inner, { ...path, key: `${path.key}/` });
     }
