@@ -8,8 +8,9 @@ import (
 )
 
 func TestAFolderThatIsSwappedForALinkIsNotFollowed(t *testing.T) {
+	h := newHome(t)
 	for _, swapped := range []string{"album", "album/day"} {
-		h, top, private := newHome(t), realTempDir(t), realTempDir(t)
+		top, private := realTempDir(t), realTempDir(t)
 		for _, in := range []string{top, private} {
 			h.want(os.MkdirAll(filepath.Join(in, "album/day"), 0o700), nil)
 			h.want(os.WriteFile(filepath.Join(in, "album/day/photo"), []byte(in), 0o600), nil)
