@@ -29,7 +29,7 @@ func TestAFolderThatIsSwappedForALinkIsNotFollowed(t *testing.T) {
 
 		chosen, err := h.ListDisk(t.Context(), album.Entries[0].Path) // the member may choose a link
 		h.want(err, nil)
-		_, err = h.StoreFromDisk(t.Context(), Upload{Path: Path{"mine", "photo"}}, chosen.Entries[0].Path, func(int64) {})
+		_, err = h.StoreFromDisk(t.Context(), Upload{Path: Path{"mine", swapped}}, chosen.Entries[0].Path, func(int64) {})
 		h.want(err, nil)
 	}
 }
