@@ -285,6 +285,7 @@ func (n *Node) onReply(now time.Time, c *call, d mesh.Datagram, p *packet) {
 
 func (n *Node) deliver(c *call, via mesh.PathKind, code status, body []byte) {
 	n.retries.earn()
+	n.answered.WithLabelValues(c.Method.Name).Observe(time.Since(c.began).Seconds())
 	if code != statusOK {
 		n.finishCall(c, via, nil, code.err(body))
 		return

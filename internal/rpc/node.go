@@ -46,6 +46,8 @@ type Node struct {
 	callsByPath [mesh.LAN + 1]prometheus.Counter
 	timeouts    prometheus.Counter
 	refusals    *prometheus.CounterVec
+	answered    *prometheus.SummaryVec
+	handled     *prometheus.SummaryVec
 
 	mu        sync.Mutex
 	closed    bool
@@ -118,6 +120,12 @@ func (n *Node) register(metrics promauto.Factory) {
 	n.refusals = metrics.NewCounterVec(prometheus.CounterOpts{
 		Name: "keyroute_rpc_refused_total", Help: "Requests that this node refused without running them.",
 	}, []string{"reason"})
+	n.answered = metrics.NewSummaryVec(prometheus.SummaryOpts{
+		Name: "keyroute_rpc_answered_seconds", Help: "Time from the start of a call to the end of its reply.",
+	}, []string{"method"})
+	n.handled = metrics.NewSummaryVec(prometheus.SummaryOpts{
+		Name: "keyroute_rpc_handled_seconds", Help: "Time that this node's handlers took over other nodes' calls.",
+	}, []string{"method"})
 	metrics.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "keyroute_uplink_rate_bytes", Help: "The estimated rate of the uplink, in bytes a second.",
 	}, n.pacer.Rate)

@@ -144,7 +144,9 @@ func (n *Node) runHandler(j *job, body []byte) {
 		code, reply := statusDenied, []byte(nil)
 		// A long request may outlast its sender's admission.
 		if j.size <= onePacket || n.gate.Allows(j.peer.key, j.reg.method) {
+			began := time.Now()
 			code, reply = outcome(j.reg.handle(ctx, j.peer.key, body))
+			n.handled.WithLabelValues(j.reg.method.Name).Observe(time.Since(began).Seconds())
 		}
 		cancel()
 		n.mu.Lock()

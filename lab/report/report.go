@@ -95,6 +95,7 @@ type Report struct {
 
 	Uplink      Uplink                 `json:"uplink"`
 	Lines       []Line                 `json:"lines"`
+	Time        Time                   `json:"time"`
 	Calls       map[string]float64     `json:"calls_by_path"`
 	RoutedShare float64                `json:"routed_share"`
 	Roles       map[workload.Role]Role `json:"roles"`
@@ -133,6 +134,7 @@ func Build(in Input) *Report {
 	}
 	r.addUsage(in, requests)
 	r.Lines = lines(in, from(requests, 0))
+	r.Time = timeSpent(in, r.Lines, r.Duration)
 	r.Series = append(timeline(p, requests), in.Series...)
 	r.Days = daily(w, in.Series)
 

@@ -74,6 +74,12 @@ func (r *Report) facts() (lines [][2]string) {
 		add(string(name)+"s", "%.2f cores; each %s of a core (most %s), %.0f MB (most %.0f); sent %.1f MB",
 			role.Cores, percent(role.MeanCPU), percent(role.MaxCPU), role.MedianRSSMB, role.MaxRSSMB, float64(role.UplinkBytes)/1e6)
 	}
+	for _, name := range slices.Sorted(maps.Keys(r.Time.Busy)) {
+		add("busy", "%s: %s", name, r.Time.Busy[name])
+	}
+	for _, w := range r.Time.Waits[:min(len(r.Time.Waits), shown)] {
+		add("waits", "%s", w)
+	}
 	for _, d := range r.Days {
 		add("each day", "%s", d)
 	}

@@ -14,6 +14,7 @@ const routedPath = "routed"
 type Usage struct {
 	Device        int
 	CPUSeconds    float64
+	DiskSeconds   float64 // for which its emulated disk was busy
 	PeakRSS       int64
 	WireBytes     int64              // sent up its home's line, headers included, as the emulator counts
 	RelayedBytes  float64            // passed on for others

@@ -111,6 +111,7 @@ func (w *watch) measured() measured {
 		m.PeakCache[n.Index] = a.peakCache
 		m.Usage = append(m.Usage, report.Usage{
 			Device: n.Index, CPUSeconds: a.cpuAtEnd - a.cpuAtStart, PeakRSS: a.peakRSS,
+			DiskSeconds:   m.Samples[len(m.Samples)-1].Disks[n.Index].Since(m.Samples[0].Disks[n.Index]).Busy.Seconds(),
 			WireBytes:     last.Devices[id].UpBytes - first.Devices[id].UpBytes,
 			RelayedBytes:  grown["keyroute_mesh_relayed_bytes_total"],
 			UplinkByClass: grown.By("keyroute_uplink_bytes_total", "class"),
