@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"errors"
 	"os"
 
 	"keyroute.example/keyroute/internal/api"
@@ -86,17 +87,25 @@ func (c *joinCmd) Run(ctx context.Context) error {
 type donateCmd struct {
 	setupFlags
 	codeArg
-	Disk    console.Size `required:"" help:"The disk space to give, such as 300GB." placeholder:"SIZE"`
-	Uplink  float64      `help:"The most of the uplink to use, in Mbit/s. The default is whatever the household leaves free." placeholder:"MBIT"`
-	Address string       `help:"When founding: the host and port at which other homes can reach this laptop, if there is one." placeholder:"HOST:PORT"`
+	Disk      console.Size `required:"" help:"The disk space to give, such as 300GB." placeholder:"SIZE"`
+	Uplink    float64      `help:"The most of the uplink to use, in Mbit/s. The default is whatever the household leaves free." placeholder:"MBIT"`
+	Address   string       `help:"When founding: the host and port at which other homes can reach this laptop, if there is one." placeholder:"HOST:PORT"`
+	Unclaimed bool         `help:"Take no invitation. Show a short code, and wait until a keeper on this network claims the laptop with it."`
 }
 
 func (c *donateCmd) Run(ctx context.Context) error {
+	gift := api.Gift{Capacity: int64(c.Disk), UplinkMbit: c.Uplink, Address: c.Address}
+	if c.Unclaimed && (len(c.Code) > 0 || c.Address != "") {
+		return errors.New("--unclaimed takes neither an invitation nor --address")
+	}
+	if c.Unclaimed {
+		return c.setup().AwaitClaim(ctx, gift)
+	}
 	text, err := c.text(ctx, "the invitation from this home's keeper")
 	if err != nil {
 		return err
 	}
-	return c.setup().Donate(text, api.Gift{Capacity: int64(c.Disk), UplinkMbit: c.Uplink, Address: c.Address})
+	return c.setup().Donate(text, gift)
 }
 
 type recoverCmd struct {

@@ -147,7 +147,7 @@ func (c *settleCmd) Run(ctx context.Context) error {
 
 type deviceCmd struct {
 	List   deviceListCmd   `cmd:"" default:"withargs" help:"List your devices."`
-	Add    deviceAddCmd    `cmd:"" help:"Take a donated laptop into your home. For another device of your own, run 'keyroute recover' on it."`
+	Add    deviceAddCmd    `cmd:"" help:"Take donated laptops into your home, by their codes or offers. For another device of your own, run 'keyroute recover' on it."`
 	Revoke deviceRevokeCmd `cmd:"" help:"Shut a lost or retired device out for ever."`
 	Rekey  deviceRekeyCmd  `cmd:"" help:"Change your keys, and give the new ones to all your devices that are not revoked."`
 }
@@ -163,11 +163,11 @@ type deviceAddCmd struct {
 }
 
 func (c *deviceAddCmd) Run(ctx context.Context) error {
-	text, err := c.text(ctx, "the offer that `keyroute donate` printed")
+	text, err := c.text(ctx, "each laptop's code or offer")
 	if err != nil {
 		return err
 	}
-	return c.atDesk(func(d *console.Desk) error { return d.AddLaptop(ctx, text, c.asker(ctx)) })
+	return c.atDesk(func(d *console.Desk) error { return d.AddLaptops(ctx, text, c.asker(ctx)) })
 }
 
 type deviceRekeyCmd homeCloseCmd

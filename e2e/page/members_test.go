@@ -239,14 +239,14 @@ func TestALaptopIsDonatedAndAKeyIsMade(t *testing.T) {
 	offer := p.copy("This laptop's offer")
 	p.look("offered")
 
-	p.visit(ann.link()).click("Devices", "Add a donated laptop")
+	p.visit(ann.link()).click("Devices", "Add donated laptops", "A laptop shows no code")
 	p.copy("The invitation")
-	p.fill("The laptop's offer", offer)
+	p.fill("The laptops' codes", offer)
 	p.look("add-laptop")
 	p.click("Continue")
 	p.sees("It gives 3.0 GB")
 	p.fill("Your recovery phrase", ann.phrase)
-	p.click("Add it")
+	p.click("Add")
 	p.sees("Donated, with 3.0 GB")
 
 	p.click("Make a key")

@@ -216,6 +216,10 @@ func (d *desk) planDonation(_ context.Context, q SetupRequest) (plan SetupPlan, 
 	if code.Kind == paste.Founder {
 		return d.planPledge(code, q)
 	}
+	return d.planOffer(q)
+}
+
+func (d *desk) planOffer(q SetupRequest) (plan SetupPlan, err error) {
 	inv, err := parseInvitation(q.Text)
 	if err != nil {
 		return plan, err
@@ -234,7 +238,7 @@ func (d *desk) setUp(ctx context.Context, plan SetupPlan) (made NewNode, err err
 	case GivenMorePeers:
 		return made, d.directory().attach(plan.invitation.Cooperative, nil, plan.Peers)
 	}
-	l := d.contentsOf(plan)
+	l := d.contentsOf(plan, identity.Generate())
 	made = NewNode{Device: l.device.Key(), Code: l.code}
 	if l.phrase != nil {
 		made.Member = l.phrase.Member().Key()
@@ -249,10 +253,10 @@ func (d *desk) setUp(ctx context.Context, plan SetupPlan) (made NewNode, err err
 	return made, nil
 }
 
-// contentsOf makes a new node's key, and signs what it must send to others.
-func (d *desk) contentsOf(plan SetupPlan) contents {
+// contentsOf signs what a new node must send to others.
+func (d *desk) contentsOf(plan SetupPlan, device identity.Secret) contents {
 	cooperative := plan.invitation.Cooperative // zero for a founder's, as there is no charter yet
-	l := contents{config: plan.Settings, device: identity.Generate(), cooperative: cooperative}
+	l := contents{config: plan.Settings, device: device, cooperative: cooperative}
 	offerTo := func(member identity.Key) statement.Offer {
 		return statement.NewOffer(cooperative, l.device, member, l.config.Name, plan.Gift.Capacity)
 	}

@@ -30,12 +30,12 @@ func (d *Desk) Devices() error {
 	return table.Flush()
 }
 
-// AddLaptop takes the laptop whose offer is in text into this member's home.
-func (d *Desk) AddLaptop(ctx context.Context, text string, ask AskPhrase) error {
-	return carryOut(ctx, d.terminal, api.AddLaptop, api.Pasted{Text: text}, talk[api.LaptopPlan, []api.NewHandOver]{
-		plan: func(plan api.LaptopPlan) {
-			if plan.Already {
-				say(d.out, "%s is in your home already.", plan.Laptop.Name)
+// AddLaptops takes the laptops whose offers or codes are in text into this member's home.
+func (d *Desk) AddLaptops(ctx context.Context, text string, ask AskPhrase) error {
+	return carryOut(ctx, d.terminal, api.AddLaptops, api.Pasted{Text: text}, talk[api.LaptopsPlan, []api.NewHandOver]{
+		plan: func(plan api.LaptopsPlan) {
+			for _, laptop := range plan.Already {
+				say(d.out, "%s is in your home already.", laptop.Name)
 			}
 		},
 		phrase: ask,
@@ -43,9 +43,10 @@ func (d *Desk) AddLaptop(ctx context.Context, text string, ask AskPhrase) error 
 	})
 }
 
-func (d *Desk) sayAdded(plan api.LaptopPlan, done api.Done[[]api.NewHandOver]) {
-	laptop := plan.Laptop
-	say(d.out, "Added %s (%s), which gives %s, to your home.", laptop.Name, laptop.Key.Short(), Size(laptop.Capacity))
+func (d *Desk) sayAdded(plan api.LaptopsPlan, done api.Done[[]api.NewHandOver]) {
+	for _, laptop := range plan.Laptops {
+		say(d.out, "Added %s (%s), which gives %s, to your home.", laptop.Name, laptop.Key.Short(), Size(laptop.Capacity))
+	}
 	for _, handOver := range done.Result {
 		say(d.out, "\nThe hand-over that you proposed does not name it. This one takes its place, "+
 			"and any who had voted must vote again.")

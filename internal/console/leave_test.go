@@ -32,7 +32,7 @@ func TestALaptopAddedDuringAHandOverGoesWithTheHome(t *testing.T) {
 	first := o.proposedHandOver()
 	o.hear(o.Votes(first.Motion, "m1")...)
 	offer := statement.NewOffer(o.Cooperative, rostertest.Secret("new"), rostertest.Key("m0"), "new", 1e9)
-	must(t, o.desk().AddLaptop(ctx, paste.Encode(paste.Offer, offer), phraseOf("m0")))
+	must(t, o.desk().AddLaptops(ctx, paste.Encode(paste.Offer, offer), phraseOf("m0")))
 	wantError(t, o.desk().Vouch(ctx, first.ID.Short()), "leaves out new")
 	o.hear(o.Votes(first.Motion, "m2 m7")...)
 	if _, admitted := o.desk().state.Device(rostertest.Key("new")); !admitted {
@@ -55,7 +55,7 @@ func TestANewKeeperTakesInALaptopThatTheHandOverLacks(t *testing.T) {
 	if want := "keyroute device add " + rostertest.Key("late").Short(); !strings.Contains(o.out.String(), want) {
 		t.Errorf("the new keeper is not told to run %s:\n%s", want, o.out.String())
 	}
-	must(t, o.desk().AddLaptop(ctx, rostertest.Key("late").Short(), phraseOf("m7")))
+	must(t, o.desk().AddLaptops(ctx, rostertest.Key("late").Short(), phraseOf("m7")))
 	if d, _ := o.desk().state.Device(rostertest.Key("late")); d.Member != rostertest.Key("m7") {
 		t.Errorf("the new keeper does not keep it: %+v", d)
 	}
@@ -70,7 +70,7 @@ func TestALaptopThatHasNoRoomIsRefusedWithTheRostersReason(t *testing.T) {
 	}
 	o.hear(claims...)
 	offer := statement.NewOffer(o.Cooperative, rostertest.Secret("new"), rostertest.Key("m0"), "new", 1e9)
-	if err := o.desk().AddLaptop(t.Context(), paste.Encode(paste.Offer, offer), phraseOf("m0")); !errors.Is(err, ledger.ErrManyDevices) {
+	if err := o.desk().AddLaptops(t.Context(), paste.Encode(paste.Offer, offer), phraseOf("m0")); !errors.Is(err, ledger.ErrManyDevices) {
 		t.Error(err)
 	}
 }

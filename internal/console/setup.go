@@ -7,6 +7,7 @@ import (
 	"strings"
 
 	"keyroute.example/keyroute/internal/api"
+	"keyroute.example/keyroute/internal/claim"
 	"keyroute.example/keyroute/internal/control"
 )
 
@@ -40,6 +41,20 @@ func (s Setup) Recover(ctx context.Context, ticket string, ask AskPhrase) error 
 // Donate makes this directory a host in the home of the member whose invitation or founder code is in text.
 func (s Setup) Donate(text string, gift api.Gift) error {
 	return s.run(context.Background(), api.Donate, api.SetupRequest{Text: text, Gift: gift}, nil)
+}
+
+// AwaitClaim makes this directory a host in the home of whoever claims it with the code that this prints.
+func (s Setup) AwaitClaim(ctx context.Context, gift api.Gift) error {
+	request := api.SetupRequest{Device: s.Device, Listen: s.Listen, Gift: gift}
+	err := api.AwaitClaim(ctx, s.Dir, request, func(name string, code claim.Code) {
+		say(s.Out, "%s waits to be claimed. Its code is\n\n    %s\n\n"+
+			"On your own computer, on the same network, open your page. Choose Devices, then\n"+
+			"“Add donated laptops”, and type the code. Or run `keyroute device add` with it.", name, code)
+	})
+	if err == nil {
+		say(s.Out, "\nIt has been claimed. Start `keyroute run` here.")
+	}
+	return err
 }
 
 func (s Setup) run(

@@ -217,6 +217,8 @@ interface Questions {
   "files/link": [Path & { etag?: string; save: boolean }, string];
 }
 
+type LaptopsPlan = { laptops: Device[] | null; already: Device[] | null };
+
 /** Each is a request, its plan and its result. */
 interface Actions {
   "setup/join": Setup;
@@ -232,7 +234,7 @@ interface Actions {
   share: [ShareRequest, Access, string];
   unshare: [ShareRequest, Access & { still_all?: boolean }, None];
   accept: [Pasted, { owner: Person; bucket: string }, string];
-  "device/add": [Pasted, { laptop: Device }, unknown];
+  "device/add": [Pasted, LaptopsPlan, unknown];
   "device/revoke": [Named, { device: Device }, { ended?: Motion[]; ended_releases?: unknown[]; exposed?: string }];
   "device/rekey": [None, unknown, { ended?: Motion[] }];
   "key/add": [KeyTerms, KeyTerms, { id: string }];

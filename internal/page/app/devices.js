@@ -45,7 +45,7 @@ export function devicesScreen(_, signal) {
     if (isPending) follow(heard, fetchHeard, draw, signal, 1);
     return shown;
   });
-  const tools = h("div", "tools", button("Add a computer", addComputer), button("Add a donated laptop", addLaptop));
+  const tools = h("div", "tools", button("Add a computer", addComputer), button("Add donated laptops", addLaptops));
   const own = h("div", "tools", button("Change my keys", rekey), button("Stop Keyroute", stop));
   const sections = [
     section("Your computers", list, tools),
@@ -80,26 +80,40 @@ function addComputer() {
 }
 
 /** @type {() => Promise<void>} */
-async function addLaptop() {
-  const offer = secretBox();
+async function addLaptops() {
+  const codes = secretBox();
   const [{ code }, { members, threshold }] = await Promise.all([ask("ticket", {}), ask("members", {})]);
   const isFirst = members.some(({ you, keeps_home }) => you && !keeps_home);
+  const byInvitation = [
+    p(
+      "On the laptop, run ",
+      h("code", "", "keyroute open"),
+      " and choose “Donate this laptop”. Paste its offer above.",
+    ),
+    copyable("The invitation", code),
+  ];
   const body = [
     isFirst && p(`First ask ${threshold} members to choose “Let them keep laptops” beside your name, under Members.`),
-    p("On the laptop, run ", h("code", "", "keyroute open"), " and choose “Donate this laptop”."),
-    copyable("The invitation", code),
-    field("The laptop's offer", offer, "It shows that once it has the invitation."),
+    p("Switch each laptop on, and put it on the same network as this computer. It then shows a code."),
+    field("The laptops' codes", codes, "One on each line, like 7K2M-X9QD-4TWB."),
+    h("details", "", h("summary", "", "A laptop shows no code"), h("div", "stack", byInvitation)),
   ];
-  const add = () =>
-    act("device/add", { text: offer.value }, ({ laptop }) => ({
-      title: ["Add ", named(laptop.name), " to your home?"],
-      body: p(`It gives ${size(laptop.capacity ?? 0)}. Keep it plugged in, and on your home's network.`),
-      yes: "Add it",
-    }));
-  const question = { title: "Add a donated laptop", body, yes: "Continue" };
+  const add = () => act("device/add", { text: codes.value }, describeLaptops);
+  const question = { title: "Add donated laptops", body, yes: "Continue" };
   if (!(await dialog(question, add))) return;
   refresh();
-  notify("The laptop has been added.");
+  notify("That has been added to your home.");
+}
+
+/** @type {(plan: LaptopsPlan) => import("./dialogs.js").Question} */
+function describeLaptops({ laptops, already }) {
+  const found = [...(laptops ?? []), ...(already ?? [])];
+  const listed = found.map(({ name, capacity }) => row("laptop", named(name), `It gives ${size(capacity ?? 0)}`));
+  return {
+    title: found.length === 1 ? "Add this laptop to your home?" : `Add these ${found.length} laptops to your home?`,
+    body: [rows(listed, ""), p("Keep each plugged in, and on your home's network.")],
+    yes: "Add",
+  };
 }
 
 /** @type {(device: Device) => Promise<void>} */
