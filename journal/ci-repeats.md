@@ -36,3 +36,15 @@ The fuzzers took 340 s in turn. Side by side they took 180 s, at that load.
 | `TestUpgradeOneNodeAtATime/0.3` | Before any upgrade, a device of release 0.3 had found only one of three laptops when its first request gave up. | The set-up waits until each device reaches a quorum. |
 | `TestABlockWhoseCopiesAllSleepIsRebuiltAndAuthenticated` | A short read now pulls every row and uses the first to come, so it often never saw the spoilt one. It failed 4 of 18. | The other rows come later, so that the spoilt one is used. It passed 48 of 48. |
 | `TestAHostWithASickDiskIsGoneUntilItRecovers` | By reading: five hosts each tell four of five others that the host is back, so one run in 3,125 misses a given host. That one learns at its next beat, and the test waits only a minute. It passed the next 100 runs. | Nothing. The cost in life is a needless copy at worst. |
+
+## The lid's test on two cores
+
+`TestClosingLidHandsOverFirst` failed the gate on `b2e53342`, and 3 of 14 runs on two cores afterwards. Each time a seat with records was still there after 4 s.
+
+The first guess was a missed turn, as seats wait 3 s for each other. A trace showed otherwise: the right seat began within 0.5 s, and its change took 5 s.
+Fifteen nodes were moving 370 empty partitions at the same time, on the two cores that the runner had given them all. Before that runner, the test had the whole machine.
+
+The limit stays, and the test gets eight cores. On six it passed 6 of 6, and a whole hand-over mostly took 2 to 3 s against 5 to 9.
+A laptop that is several times slower would see the same delay, since a voter does not put partitions with records first.
+
+The gate's log had been cut to its end, which held only the nodes' logs. The summary now repeats each failed test's own last lines.

@@ -33,6 +33,9 @@ var (
 	// large tests emulate a network too, have dozens of nodes, start several cooperatives, or send requests at a fixed
 	// rate. They get twice the cores.
 	large = regexp.MustCompile(`^(lab/(hostile/liar|run|steer) |e2e/releases |e2e Test(ASuccessorCollects|BucketsOutlast|LosingAnyHome|UpgradeOneNode|FaultsUnderLoad))`)
+	// raced tests hold a deadline of the system's, such as logind's, while all their laptops compute at once. In life each
+	// has a processor of its own. They get four times the cores.
+	raced = regexp.MustCompile(`^e2e TestClosingLidHandsOverFirst$`)
 	// The quick set has these tests of real processes, to show that the program works.
 	quickProcesses = map[string]bool{"e2e TestS3FromOutside": true, "e2e TestGatewaysAgree": true}
 )
@@ -52,6 +55,8 @@ func coresFor(k kind, name string) int {
 	switch {
 	case k != processes:
 		return 1
+	case raced.MatchString(name):
+		return 4 * coresOfCooperative
 	case large.MatchString(name):
 		return 2 * coresOfCooperative
 	}

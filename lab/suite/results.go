@@ -17,6 +17,7 @@ import (
 const (
 	shownOutput  = 40 << 10 // of each end of a failed test's output
 	shownSlowest = 10
+	gistLines    = 6
 )
 
 type result struct {
@@ -24,6 +25,7 @@ type result struct {
 	again  string
 	took   time.Duration
 	output []byte
+	gist   [][]byte // of a failure
 	err    error
 	passed bool // false with no error if the test has skipped itself
 }
@@ -50,11 +52,21 @@ func (rs *results) expect(jobs int) {
 
 var chatter = regexp.MustCompile(`(?m)^(=== (RUN|PAUSE|CONT) .*|\s*--- (PASS|SKIP): .*)\n`)
 
+// ownLine matches the start of what a test itself has said, as against the logs that its helpers print after it.
+var ownLine = regexp.MustCompile(`(?m)^(\s+\w+_test\.go:\d+: |panic: ).{0,300}`)
+
+// gistOf is for the summary, since a long log is often shown only by its end.
+func gistOf(output []byte) [][]byte {
+	lines := ownLine.FindAll(output, -1)
+	return lines[max(len(lines)-gistLines, 0):]
+}
+
 func (rs *results) add(r result) {
 	rs.mu.Lock()
 	defer rs.mu.Unlock()
 	r.passed = r.err == nil && bytes.Contains(r.output, []byte("--- PASS: "+r.test+" "))
 	if r.err != nil {
+		r.gist = gistOf(r.output)
 		text := chatter.ReplaceAll(r.output, nil)
 		if len(text) > 2*shownOutput {
 			text = slices.Concat(text[:shownOutput], []byte("\n[...]\n"), text[len(text)-shownOutput:])
@@ -91,6 +103,9 @@ func (rs *results) summarise(out io.Writer) {
 	for _, r := range rs.all {
 		if r.err != nil {
 			fmt.Fprintln(out, "FAIL", r.again)
+			for _, line := range r.gist {
+				fmt.Fprintf(out, "%s\n", line)
+			}
 		}
 	}
 	passed, failed, skipped := rs.counts()
