@@ -42,7 +42,7 @@ func (s *suite) packagesOf(b build) []string {
 			return true
 		}
 		if b == raceBuild {
-			return !concurrent.MatchString(pkg)
+			return !concurrent.MatchString(pkg) || sequential.MatchString(pkg)
 		}
 		return (kindOf(pkg) == processes) != (b == processBuild)
 	})

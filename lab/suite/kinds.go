@@ -30,6 +30,8 @@ var (
 	needDisk = regexp.MustCompile(`/store(/|$)|^internal/index/seat$`)
 	// concurrent packages are those that also run under the race detector.
 	concurrent = regexp.MustCompile(`^(internal/(block|bucket|index|object|placement|repair|rpc|s3)|mesh)(/|$)`)
+	// The router and its simulated network start no goroutine, so the detector could find nothing in them.
+	sequential = regexp.MustCompile(`^mesh/router$`)
 	// large tests emulate a network too, have dozens of nodes, start several cooperatives, or send requests at a fixed
 	// rate. They get twice the cores.
 	large = regexp.MustCompile(`^(lab/(hostile/liar|run|steer) |e2e/releases |e2e Test(ASuccessorCollects|BucketsOutlast|LosingAnyHome|UpgradeOneNode|FaultsUnderLoad))`)

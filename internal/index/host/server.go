@@ -182,12 +182,21 @@ func (s *Server) SetSick(sick bool) {
 func (s *Server) Seats() []SeatStatus {
 	var seats []SeatStatus
 	for _, p := range s.Held() {
-		if st := s.Store.Status(p); st.Config.Has(s.Self.Key) {
-			seats = append(seats, SeatStatus{
-				Partition: p, Epoch: st.Config.Epoch, Seats: st.Config.Keys(), Serving: st.Writable(s.Self), Parked: st.Config.Parked(),
-				Generation: st.Config.Generation, Records: st.Sum.Count, Digest: st.Sum.String(), Successor: s.Index().Number,
-			})
+		if status, held := s.SeatIn(p); held {
+			seats = append(seats, status)
 		}
 	}
 	return seats
+}
+
+// SeatIn describes this host's seat in one partition, if it has one.
+func (s *Server) SeatIn(p uint16) (status SeatStatus, held bool) {
+	st := s.Store.Status(p)
+	if !st.Config.Has(s.Self.Key) {
+		return SeatStatus{}, false
+	}
+	return SeatStatus{
+		Partition: p, Epoch: st.Config.Epoch, Seats: st.Config.Keys(), Serving: st.Writable(s.Self), Parked: st.Config.Parked(),
+		Generation: st.Config.Generation, Records: st.Sum.Count, Digest: st.Sum.String(), Successor: s.Index().Number,
+	}, true
 }
