@@ -17,7 +17,7 @@ var pageNames = []string{"node.log", "open.html", "control.json"}
 // them, as it may be a disk with other files: the store knows its own there by their names.
 var nodeNames = []string{
 	File, DeviceFile, MemberFile, S3KeysFile,
-	"acks", "backup-cache", "backup-late", "backup.json", "code.txt", "cooperative", "disks", "era.key", "fillings.json",
+	"backup-cache", "backup-late", "backup.json", "code.txt", "cooperative", "disks", "era.key", "fillings.json",
 	"found", "habit.json", "index", "kept", "lent", "marks.cbor", "marks.cbor.last", "metrics.token", "newcomer", "notices.json",
 	"offers.cbor", "peers.json", "peers.json.new", "phones.cbor", "programs", "refused-links", "renamings", "repair",
 	"rescues.cbor", "roster.cbor", "roster.cbor.new", "s3-cert.pem", "s3-key.pem", "spares", "terms.json", "trust", "unanswered",

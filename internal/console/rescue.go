@@ -71,10 +71,6 @@ func (d *Desk) BackSuccessor(ctx context.Context) error {
 			"so ask their keepers.",
 			d.deviceNames(plan.Missing))
 	}
-	if len(plan.Rebooted) > 0 {
-		say(d.out, "Some only wait because %s restarted. First switch on every device that may write to them, "+
-			"which loses nothing.", d.deviceNames(plan.Rebooted))
-	}
 	if plan.Outdated {
 		say(d.out, "An earlier proposal no longer fits what is stuck, so those who voted for it must run this again.")
 	}

@@ -142,7 +142,6 @@ type SuccessorPlan struct {
 	Successor  roster.Successor `json:"successor"`  // the body of the POST that casts it
 	Partitions int              `json:"partitions"` // zero if no successor is needed
 	Missing    []identity.Key   `json:"missing"`    // the laptops that those wait for
-	Rebooted   []identity.Key   `json:"rebooted"`   // which go on for some, once the devices that write there are on
 	Outdated   bool             `json:"outdated"`   // members have voted for another, and must vote again
 	Votes      Votes            `json:"votes"`
 }
@@ -168,7 +167,7 @@ func planSuccessor(ctx context.Context, n *node.Node, _ None) (plan SuccessorPla
 	for _, c := range overview.DeadEnds() {
 		if plan.Successor.Covers(c.Partition) {
 			plan.Partitions++
-			plan.Missing, plan.Rebooted = union(plan.Missing, c.Missing), union(plan.Rebooted, c.Rebooted)
+			plan.Missing = union(plan.Missing, c.Missing)
 		}
 	}
 	plan.Votes = votesFor(state, plan.Successor.ID)

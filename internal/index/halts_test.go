@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/halts"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/stuck"
@@ -129,33 +128,6 @@ func TestAPartitionThatIsBoundToBecomeStuckIsFoundAtOnce(t *testing.T) {
 		s.refuses(s.gw, "a")
 		s.Hosts[2].Start()
 		s.expect(s.gw, "a", "1")
-	})
-}
-
-// Empty partitions leap only once a request needs them.
-func TestUnusedPartitionsAloneAreNotFoundStuck(t *testing.T) {
-	play(t, indextest.Options{Homes: 3, Hints: true, AllPartitions: true}, func(s scene) {
-		deadEnds := func() int {
-			overview, err := stuck.Look(s.t.Context(), s.gw.Endpoint, s.Roster)
-			if err != nil {
-				s.t.Fatal(err)
-			}
-			return len(overview.DeadEnds())
-		}
-		s.put("a", "1")
-		time.Sleep(2 * time.Minute)
-		tablet := s.Gateway("owner")
-		s.Net.Pause(tablet.Key)
-		s.powerCut()
-		if n := deadEnds(); n != index.Partitions {
-			s.t.Errorf("%d partitions are found stuck while a bucket is", n)
-		}
-		s.Net.Resume(tablet.Key)
-		time.Sleep(10 * time.Second)
-		s.expect(s.gw, "a", "1")
-		if n := deadEnds(); n != 0 {
-			s.t.Errorf("%d partitions are found stuck, though every bucket answers", n)
-		}
 	})
 }
 

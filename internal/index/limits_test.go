@@ -68,7 +68,7 @@ func TestABucketAnswersThoughMostOfItsSeatsSleepAtOnce(t *testing.T) {
 	})
 }
 
-func TestThreeSeatsGoOnAfterAPowerCutThoughOneDiskIsFull(t *testing.T) {
+func TestThreeSeatsGoOnAfterAPowerCutOnceAFullDiskHasRoom(t *testing.T) {
 	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
 		s.put("a", "1")
 		time.Sleep(time.Minute)
@@ -76,6 +76,9 @@ func TestThreeSeatsGoOnAfterAPowerCutThoughOneDiskIsFull(t *testing.T) {
 		s.Hosts[0].Start()
 		s.Hosts[0].SetFull(true)
 		each(s.Hosts[1:], (*indextest.Host).Start)
+		time.Sleep(time.Minute)
+		s.refuses(s.gw, "a")
+		s.Hosts[0].SetFull(false)
 		time.Sleep(time.Minute)
 		s.expect(s.gw, "a", "1")
 	})

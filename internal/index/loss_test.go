@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -113,6 +114,9 @@ func TestASeatThatIsGivenUpLetsNoOldDiskUndoAWrite(t *testing.T) {
 }
 
 func TestAPowerCutThatOneSeatOfThreeDoesNotSurviveEndsUnaided(t *testing.T) {
+	if knownbug.Open(t, "one-home-stops-all", "not within") {
+		return
+	}
 	play(t, indextest.Options{Homes: 4, Hints: true}, func(s scene) {
 		seats := s.downToThree()
 		lost := seats[0]

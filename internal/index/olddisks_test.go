@@ -148,14 +148,14 @@ func TestAFalseMarkStopsOnlyBucketsThatItsSenderMayWrite(t *testing.T) {
 	})
 }
 
-// The only laptop that still has the write is given up, so the leap closes without it.
+// The only laptop that still has the write is given up, so the others go on without it.
 func TestALostSeatAndTwoOldDisksUndoNoWriteThatADeviceKnowsOf(t *testing.T) {
 	play(t, indextest.Options{Homes: 5, Hints: true}, func(s scene) {
 		lost := s.twoImages(func() { s.put("a", "new") })
 		time.Sleep(time.Minute)
 		s.Dismiss(lost)
 		lost.Kill()
-		s.closed()
+		s.Await(3*time.Minute, "the next epoch", s.Converged)
 		s.refuses(s.Gateway("owner"), "a")
 	})
 }

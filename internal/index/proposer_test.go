@@ -199,24 +199,3 @@ func TestASeatThatLeavesIsGivenTheRecordsIfTheProofNeedsIt(t *testing.T) {
 		s.expect(s.Gateway("owner"), "a", "2")
 	})
 }
-
-func TestALyingProposerOpensNoNeedlessLeap(t *testing.T) {
-	play(t, indextest.Options{Homes: 14}, func(s scene) {
-		s.widen(7)
-		l := s.corrupt()
-		old := l.news.Chain.Head(seat.Config{})
-		proposal := l.recruit(l.honest)
-		reports := seat.Reports{}
-		for key, answer := range l.order(wire.Probe, l.honest, wire.Order{}) {
-			reports[key] = answer.Report
-		}
-		leap := old.Leap(proposal.Link.Config.Seats, reports, []identity.Key{l.self.Key}, 0)
-		proposal.Link.Config = proposal.Link.Config.Leaping(old, leap)
-		for range 2 {
-			if _, voted := l.decide(proposal); voted {
-				s.t.Fatal("a seat has voted for it")
-			}
-			time.Sleep(time.Minute) // nor once the seats relent
-		}
-	})
-}

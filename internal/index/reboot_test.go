@@ -7,6 +7,7 @@ import (
 	"runtime"
 	"slices"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"keyroute.example/keyroute/internal/index/indextest"
@@ -33,7 +34,7 @@ var reboots = map[string]func(pair []*indextest.Host) []*indextest.Host{
 	},
 }
 
-func TestTwoSeatsOfThreeGoOnAfterRebootsOnceTheDevicesConfirm(t *testing.T) {
+func TestTwoSeatsOfThreeWaitForTheThirdAfterReboots(t *testing.T) {
 	for name, reboot := range reboots {
 		for _, homes := range []int{3, 7} {
 			t.Run(fmt.Sprint(name, ", ", homes, " homes"), func(t *testing.T) {
@@ -41,14 +42,10 @@ func TestTwoSeatsOfThreeGoOnAfterRebootsOnceTheDevicesConfirm(t *testing.T) {
 					seats := s.downToThree()
 					seats[0].Kill()
 					s.drop(nil)
-					s.Net.Pause(s.gw.Key)
 					rebooted := reboot(seats[1:])
 					start(slices.Concat(rebooted, s.except(seats...))...)
 					time.Sleep(time.Minute)
-					s.refuses(s.Gateway("owner"), "a")
-					s.Net.Resume(s.gw.Key)
-					time.Sleep(10 * time.Second)
-					s.within(10*time.Second, "the first read", func() { s.expect(s.gw, "a", "new") })
+					s.waitsFor(seats[0])
 					s.put("b", "1")
 				})
 			})
@@ -56,42 +53,12 @@ func TestTwoSeatsOfThreeGoOnAfterRebootsOnceTheDevicesConfirm(t *testing.T) {
 	}
 }
 
-func TestTwoLaptopsOfThreeMayBeShutDownEveryNight(t *testing.T) {
-	for name, reboot := range reboots {
-		t.Run(name, func(t *testing.T) {
-			play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
-				seats := s.downToThree()
-				seats[0].Kill()
-				s.drop(nil)
-				for night := range 2 {
-					start(reboot(seats[1:])...)
-					time.Sleep(time.Minute)
-					s.expect(s.gw, "a", "new")
-					s.put("b", fmt.Sprint(night))
-				}
-			})
-		})
-	}
-}
-
 func TestARebootWhileOneOfThreeIsAwayEndsUnaided(t *testing.T) {
-	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
-		s.put("a", "1")
-		s.Hosts[0].Sleep()
-		s.Hosts[1].ShutDown()
-		s.Hosts[1].Start()
-		time.Sleep(time.Minute)
-		s.expect(s.gw, "a", "1")
-	})
-}
-
-func TestARebootWhileOneOfThreeIsAwayNeedsNoDeviceThatIsOff(t *testing.T) {
 	if knownbug.Open(t, "one-home-stops-all", `a is "", too few of the homes`) {
 		return
 	}
 	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
 		s.put("a", "1")
-		s.Net.Remove(s.Gateway("owner").Key)
 		s.Hosts[0].Sleep()
 		s.Hosts[1].ShutDown()
 		s.Hosts[1].Start()
@@ -100,16 +67,16 @@ func TestARebootWhileOneOfThreeIsAwayNeedsNoDeviceThatIsOff(t *testing.T) {
 	})
 }
 
-// The image is taken after a leap, and put back once the laptop has acknowledged a write.
-func TestAnImageFromAfterALeapUndoesNoWrite(t *testing.T) {
+// The image is taken after a reboot, and put back once the laptop has acknowledged a write.
+func TestAnImageFromAfterARebootUndoesNoWrite(t *testing.T) {
 	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
 		s.put("a", "old")
 		h, fellow, third := s.Hosts[0], s.Hosts[1], s.Hosts[2]
-		each(s.Hosts[1:], (*indextest.Host).Sleep)
 		h.Start()
 		time.Sleep(time.Minute)
+		synctest.Wait()
 		image := h.Disk()
-		fellow.Wake()
+		third.Sleep()
 		time.Sleep(time.Minute)
 		s.put("a", "new")
 		fellow.Sleep()
@@ -156,7 +123,6 @@ func TestALaptopThatCanTellThatItWasPutBackDoesNotGoOnWithOneOther(t *testing.T)
 				seats[0].Restore(image)
 				sign(seats[0])
 				s.drop(nil)
-				s.confirmAnything(s.gw)
 				time.Sleep(time.Minute)
 				s.refuses(s.gw, "a")
 			})
@@ -164,7 +130,7 @@ func TestALaptopThatCanTellThatItWasPutBackDoesNotGoOnWithOneOther(t *testing.T)
 	}
 }
 
-func TestARebootedSeatGoesOnBesideAFellowWhoseDiskHasRecovered(t *testing.T) {
+func TestARestartedSeatGoesOnBesideAFellowWhoseDiskHasRecovered(t *testing.T) {
 	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
 		h, gone, sick := s.Hosts[0], s.Hosts[1], s.Hosts[2]
 		s.put("a", "1")
@@ -174,10 +140,10 @@ func TestARebootedSeatGoesOnBesideAFellowWhoseDiskHasRecovered(t *testing.T) {
 		sick.SetFull(true)
 		sick.Server.SetSick(true)
 		time.Sleep(time.Minute)
-		h.ShutDown()
+		h.Stop()
 		sick.SetFull(false)
 		sick.Server.SetSick(false)
-		h.Start()
+		h.Resume()
 		time.Sleep(time.Minute)
 		s.expect(s.gw, "a", "2")
 	})
@@ -246,7 +212,9 @@ func TestEmptyPartitionsOutlastManyQuickRestarts(t *testing.T) {
 						each(s.Hosts[:2], (*indextest.Host).Resume)
 						time.Sleep(6 * time.Second)
 					}
-					if name == "shutdowns" { // a laptop gives the third some seconds to start
+					if name == "shutdowns" {
+						s.refuses(s.gw, "a")
+						s.Hosts[2].Wake()
 						time.Sleep(10 * time.Second)
 					}
 					s.put("a", "1")
@@ -257,32 +225,25 @@ func TestEmptyPartitionsOutlastManyQuickRestarts(t *testing.T) {
 }
 
 func TestTwoSeatsOfThreeGoOnAfterOneOpensItsFileLate(t *testing.T) {
-	for name, stop := range map[string]func(*indextest.Host){
-		"by the note": (*indextest.Host).Crash,
-		"by a leap":   (*indextest.Host).ShutDown,
-	} {
-		t.Run(name, func(t *testing.T) {
-			play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
-				h := s.Hosts[0]
-				s.put("a", "1")
-				s.Hosts[2].Kill()
-				time.Sleep(time.Minute)
-				s.put("a", "2")
-				stop(h)
-				if err := errors.Join(os.Rename(h.Dir, h.Dir+"+"), os.WriteFile(h.Dir, nil, 0o600)); err != nil {
-					t.Fatal(err)
-				}
-				h.Resume()
-				time.Sleep(12 * time.Second)
-				if err := errors.Join(os.Remove(h.Dir), os.Rename(h.Dir+"+", h.Dir)); err != nil || !h.Server.Ailing() {
-					t.Fatal("it has opened;", err)
-				}
-				time.Sleep(time.Minute)
-				s.expect(s.gw, "a", "2")
-				s.put("a", "3")
-			})
-		})
-	}
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		h := s.Hosts[0]
+		s.put("a", "1")
+		s.Hosts[2].Kill()
+		time.Sleep(time.Minute)
+		s.put("a", "2")
+		h.Crash()
+		if err := errors.Join(os.Rename(h.Dir, h.Dir+"+"), os.WriteFile(h.Dir, nil, 0o600)); err != nil {
+			t.Fatal(err)
+		}
+		h.Resume()
+		time.Sleep(12 * time.Second)
+		if err := errors.Join(os.Remove(h.Dir), os.Rename(h.Dir+"+", h.Dir)); err != nil || !h.Server.Ailing() {
+			t.Fatal("it has opened;", err)
+		}
+		time.Sleep(time.Minute)
+		s.expect(s.gw, "a", "2")
+		s.put("a", "3")
+	})
 }
 
 func TestAnOldDiskThatNoNodeCanTellUndoesNoWrite(t *testing.T) {

@@ -265,7 +265,7 @@ func TestALaterEpochStopsSeatsThatWentOnFromImagesAtLevel3(t *testing.T) {
 	})
 }
 
-// From level 4 the three leap, so the fourth brings the write back whatever its epoch's number is.
+// The three wait for the fourth, which brings the write back whatever its epoch's number is.
 func TestThreeImagesOfFourUndoNoWrite(t *testing.T) {
 	for _, epochs := range []int{0, 1, 6} {
 		t.Run(fmt.Sprint(epochs, " epochs are forgotten"), func(t *testing.T) {

@@ -9,7 +9,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keyroute.example/keyroute/internal/index/acks"
 	"keyroute.example/keyroute/internal/index/successor"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/roster"
@@ -20,7 +19,6 @@ type family struct {
 	config  Config
 	mu      sync.Mutex
 	clients map[roster.Hash]*Client
-	book    acks.Book
 	marked  atomic.Bool             // since the marks were last stored
 	slots   atomic.Pointer[os.File] // see storeLastWrite; nil unless KeepMarks runs
 }
@@ -33,10 +31,6 @@ func NewClient(config Config) *Client {
 	original := newClient(config)
 	original.family = &family{config: config, clients: map[roster.Hash]*Client{{}: original}}
 	wire.Marks.Handle(config.Endpoint, original.family.tellMarks)
-	original.family.keepAcks(original, roster.Hash{})
-	if config.Member != nil {
-		wire.Confirm.Handle(config.Endpoint, original.confirmLeaps)
-	}
 	return original
 }
 
@@ -53,7 +47,6 @@ func (c *Client) For(id roster.Hash) *Client {
 		config.Metrics = nil // their names are taken
 		f.clients[id] = newClient(config)
 		f.clients[id].family = f
-		f.keepAcks(f.clients[id], id)
 	}
 	return f.clients[id]
 }

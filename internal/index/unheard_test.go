@@ -3,16 +3,13 @@ package index_test
 // Old disks that go unnoticed, although a node that is away knows better.
 
 import (
-	"errors"
-	"os"
-	"path/filepath"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"keyroute.example/keyroute/internal/index/indextest"
-	"keyroute.example/keyroute/internal/index/lineage"
 	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
@@ -26,36 +23,22 @@ func (s scene) neverOld() {
 	}
 }
 
-// One computer is both a seat and the device that writes, so one image has the index and the book.
+// One computer is both a seat and the device that writes, so one image has the index and all that the device has seen.
 func TestADeviceThatIsPutBackWithItsLaptopUndoesNoWrite(t *testing.T) {
-	if knownbug.Open(t, "image-with-its-device", `an acknowledged write reads as "old"`) {
-		return
-	}
 	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
-		book := filepath.Join(s.t.TempDir(), "book")
-		if err := s.gw.OpenAcks(book); err != nil {
-			s.t.Fatal(err)
-		}
-		defer s.gw.CloseAcks()
 		s.put("a", "old")
 		time.Sleep(time.Minute)
 		synctest.Wait()
 		seats := s.Seats()
 		disk := seats[0].Disk()
-		notes, err := os.ReadFile(book)
 		s.only(seats[:2]...)
 		s.put("a", "new")
 		seats[1].Sleep()
 		seats[0].Restore(disk)
 		s.gw.Forget()
-		err = errors.Join(err, s.gw.CloseAcks(), os.WriteFile(book, notes, 0o600), lineage.Rewind(filepath.Dir(book)), s.gw.OpenAcks(book))
-		if err != nil {
-			s.t.Fatal(err)
-		}
 		seats[0].Start()
 		s.drop(nil)
-		time.Sleep(time.Minute)
-		s.neverOld()
+		s.waitsFor(seats[1])
 	})
 }
 
@@ -82,11 +65,8 @@ func TestTwoOldDisksUndoNoWriteOfADeviceThatIsOff(t *testing.T) {
 	})
 }
 
-// The forgotten branch still serves behind a cut. The owner's devices have promised not to use it, but a new one has not.
+// The forgotten branch still serves behind a cut. The other side must not, or the two would each lack the other's writes.
 func TestANewDeviceLosesNoWriteOnAForgottenBranch(t *testing.T) {
-	if knownbug.Open(t, "old-disks-unopposed", `an acknowledged write reads as "old"`) {
-		return
-	}
 	play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
 		s.put("a", "old")
 		time.Sleep(time.Minute)
@@ -108,13 +88,37 @@ func TestANewDeviceLosesNoWriteOnAForgottenBranch(t *testing.T) {
 		s.drop(func(from identity.Key, call rpc.Call) bool { return isBehind(from) != isBehind(call.To) })
 		start(seats[:4]...)
 		time.Sleep(2 * time.Minute)
-		s.expect(s.gw, "a", "old")
+		s.refuses(s.gw, "a")
 		s.gw = s.Gateway("owner")
 		behind.Store(s.gw.Key, true)
 		s.put("a", "new")
 		s.Net.Remove(s.gw.Key) // or it would object
 		s.drop(nil)
 		time.Sleep(5 * time.Minute)
-		s.neverOld()
+		s.expect(s.Gateway("owner"), "a", "new")
+	})
+}
+
+// Every seat answers, and has been put back. The writer is off, so only a laptop without a seat still has the write.
+func TestOldDisksUndoNoWriteThatAStandbyHas(t *testing.T) {
+	play(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {
+		s.put("a", "old")
+		time.Sleep(10 * time.Minute)
+		synctest.Wait()
+		seats, images := s.Seats(), map[*indextest.Host][]byte{}
+		for _, h := range seats {
+			images[h] = h.Disk()
+		}
+		s.put("a", "new")
+		s.Net.Remove(s.gw.Key)
+		digest := seats[0].Server.Store.Status(s.Bucket.Partition()).Sum
+		hasCopied := func(h *indextest.Host) bool { return h.Server.Store.Status(s.Bucket.Partition()).Sum == digest }
+		s.Await(time.Hour, "a standby's copy", func() bool { return slices.ContainsFunc(s.except(seats...), hasCopied) })
+		for _, h := range seats {
+			h.Restore(images[h])
+		}
+		start(seats...)
+		time.Sleep(time.Minute)
+		s.expect(s.Gateway("owner"), "a", "new")
 	})
 }

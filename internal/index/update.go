@@ -429,9 +429,6 @@ func (u *update) put(
 		r.Write = u.ID
 	}
 	d, err := u.draft(ctx, u.bucket, r, generation)
-	if err == nil {
-		err = u.disclaimGuests(u.bucket, u.settled.Record.Grants, r.Grants, b.held.Config.Epoch)
-	}
 	if err != nil {
 		return Stamp{}, err
 	}

@@ -80,7 +80,7 @@ func (h hostStatus) Work() status.Work {
 		unseen = err.Error()
 	}
 	return status.Work{
-		Unseen: unseen, Unconfirmed: halts.Unconfirmed, Reseating: int64(h.Index.Reseating()),
+		Unseen: unseen, Reseating: int64(h.Index.Reseating()),
 		AskedInPart: status.Tags(p.Short.AskedInPart), Overslept: h.habits.Overslept(), Growth: h.growth,
 		RealDisk: h.Store.Disk(), NeedsConsent: h.needsConsent, ReserveTaker: h.Blocks.ReserveTaker(),
 		Used: h.Store.Usage().Bytes, Spare: h.Spares.Usage().Bytes, Full: h.Blocks.Full(),

@@ -7,16 +7,11 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// confirmAdvice says how buckets go on without a laptop that is away.
-const confirmAdvice = "A bucket then goes on without that one once every device of its owner, and of guests who may write " +
-	"to it, is on and finds nothing missing."
-
 // noteHalts says what to do about buckets that cannot go on.
 func (r *Repair) noteHalts(homes []Home, heard map[identity.Key]reply) {
 	var all Work
 	for _, host := range heard {
 		all.Awaited, all.Ailing = append(all.Awaited, host.Work.Awaited...), append(all.Ailing, host.Work.Ailing...)
-		all.Unconfirmed = all.Unconfirmed || host.Work.Unconfirmed
 		all.Hopeless, all.Uncarried = max(all.Hopeless, host.Work.Hopeless), max(all.Uncarried, host.Work.Uncarried)
 	}
 	var steps []string
@@ -28,9 +23,6 @@ func (r *Repair) noteHalts(homes []Home, heard map[identity.Key]reply) {
 		func(l Laptop) bool { return !l.Awake && slices.Contains(all.Awaited, tag(l.Key)) }); laptops != "" {
 		steps = append(steps,
 			"Some buckets wait for: "+laptops+". Switch them on. If they are gone for good, run `keyroute rescue`.")
-	}
-	if all.Unconfirmed {
-		steps = append(steps, "Laptops have restarted while another was away. "+confirmAdvice)
 	}
 	if laptops := names(homes, func(l Laptop) bool { return heard[l.Key].Work.Uncompared }); laptops != "" {
 		steps = append(steps, "These laptops were upgraded, and must first hear once from all the others: "+laptops+

@@ -94,15 +94,11 @@ func (a *Advice) sayStuck() {
 
 // sayWaits gives the steps that lose nothing.
 func (a *Advice) sayWaits(state *ledger.State, cases []stuck.Case, answering []identity.Key) {
-	var rebooted, silent []identity.Key
+	var silent []identity.Key
 	for _, c := range cases {
-		rebooted = append(rebooted, c.Rebooted...)
 		silent = append(silent, c.Missing...)
 	}
 	silent = slices.DeleteFunc(silent, func(key identity.Key) bool { return slices.Contains(answering, key) })
-	if len(rebooted) > 0 {
-		a.say(Trouble, "These laptops have restarted while another was away: %s. %s", DeviceNames(state, rebooted), confirmAdvice)
-	}
 	if len(silent) > 0 {
 		a.say(Trouble, "Nothing is lost if enough of these laptops are switched on, with room on their disks: %s.",
 			DeviceNames(state, silent))

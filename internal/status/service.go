@@ -52,20 +52,19 @@ type Work struct {
 	ThirdCopies  int64    `cbor:"2,keyasint,omitempty"`
 	RepairBlocks int64    `cbor:"3,keyasint,omitempty"`
 	RepairBytes  int64    `cbor:"4,keyasint,omitempty"`
-	RepairRate   int64    `cbor:"5,keyasint,omitempty"`   // bytes a second, lately
-	MovingBytes  int64    `cbor:"6,keyasint,omitempty"`   // held until their new holders have them
-	Damaged      int64    `cbor:"7,keyasint,omitempty"`   // blocks
-	Gone         []uint32 `cbor:"8,keyasint,omitempty"`   // tags of the hosts that it judges lost
-	Liars        []uint32 `cbor:"9,keyasint,omitempty"`   // and of those that failed its challenges
-	Stranded     int64    `cbor:"50,keyasint,omitempty"`  // partitions of the index that rest on removed laptops
-	Hopeless     int64    `cbor:"51,keyasint,omitempty"`  // and that have no quorum without laptops that are lost
-	Awaited      []uint32 `cbor:"52,keyasint,omitempty"`  // tags of the silent hosts without which partitions cannot go on
-	Ailing       []uint32 `cbor:"53,keyasint,omitempty"`  // and of those whose disks must first take writes
-	Uncarried    int64    `cbor:"54,keyasint,omitempty"`  // parked partitions whose records nobody has brought
-	Unconfirmed  bool     `cbor:"200,keyasint,omitempty"` // some buckets would do without the awaited, if their writers were on
-	Uncompared   bool     `cbor:"61,keyasint,omitempty"`  // since its upgrade it has not ruled out that a rescue gave it up
-	Reseating    int64    `cbor:"59,keyasint,omitempty"`  // partitions in which an awake laptop has yet to serve again
-	Spare        int64    `cbor:"30,keyasint,omitempty"`  // bytes of spare copies, beside Used
+	RepairRate   int64    `cbor:"5,keyasint,omitempty"`  // bytes a second, lately
+	MovingBytes  int64    `cbor:"6,keyasint,omitempty"`  // held until their new holders have them
+	Damaged      int64    `cbor:"7,keyasint,omitempty"`  // blocks
+	Gone         []uint32 `cbor:"8,keyasint,omitempty"`  // tags of the hosts that it judges lost
+	Liars        []uint32 `cbor:"9,keyasint,omitempty"`  // and of those that failed its challenges
+	Stranded     int64    `cbor:"50,keyasint,omitempty"` // partitions of the index that rest on removed laptops
+	Hopeless     int64    `cbor:"51,keyasint,omitempty"` // and that have no quorum without laptops that are lost
+	Awaited      []uint32 `cbor:"52,keyasint,omitempty"` // tags of the silent hosts without which partitions cannot go on
+	Ailing       []uint32 `cbor:"53,keyasint,omitempty"` // and of those whose disks must first take writes
+	Uncarried    int64    `cbor:"54,keyasint,omitempty"` // parked partitions whose records nobody has brought
+	Uncompared   bool     `cbor:"61,keyasint,omitempty"` // since its upgrade it has not ruled out that a rescue gave it up
+	Reseating    int64    `cbor:"59,keyasint,omitempty"` // partitions in which an awake laptop has yet to serve again
+	Spare        int64    `cbor:"30,keyasint,omitempty"` // bytes of spare copies, beside Used
 	// 40 is retired.
 	RanADay     bool     `cbor:"41,keyasint,omitempty"` // so it would know
 	Full        bool     `cbor:"16,keyasint,omitempty"` // it takes no new blocks, to keep room for repair or third copies

@@ -30,7 +30,7 @@ var errRivalled = errors.New("the seats that have not signed that epoch have vot
 
 // follows reports whether the chain's head is the very next epoch after a host's own.
 func follows(known seat.State, chain seat.Chain) bool {
-	return known.Config.Epoch > 0 && chain.Head(known.Config).Previous() == known.Config.Epoch
+	return known.Config.Epoch > 0 && chain.Head(known.Config).Epoch == known.Config.Epoch+1
 }
 
 // isBare reports whether a verified chain ends the host's epoch with too few votes to rule a rival out.

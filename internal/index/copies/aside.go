@@ -67,21 +67,6 @@ func (s *Copier) Absorb(ctx context.Context, from identity.Key, epoch seat.Confi
 	return pl.run(ctx)
 }
 
-// IsAhead reports whether a host shows a write of the epoch that lies above this host's record. It stores nothing.
-func (s *Copier) IsAhead(ctx context.Context, other identity.Key, epoch seat.Config) (ahead bool) {
-	ctx, cancel := context.WithTimeout(ctx, local.StepTimeout)
-	defer cancel()
-	pl := s.puller(other, wire.Source{Partition: epoch.Partition, Epoch: epoch.Epoch}, Merge, pace.Index)
-	pl.blank, pl.remote, pl.unvouched = true, wire.Source{Partition: epoch.Partition}, true
-	pl.take = func(tx *store.Tx, item record.Item) bool {
-		isWrite := len(item.Body) > 0 && !item.Key.IsKept()
-		ahead = ahead || isWrite && item.Stamp.Epoch() >= epoch.Epoch && item.Stamp.Compare(tx.Get(item.Key).Stamp) > 0
-		return false
-	}
-	err := pl.run(ctx)
-	return ahead || errors.Is(err, errUnvouched)
-}
-
 // setAside keeps the records that the items are about to undo.
 func (s *Copier) setAside(p uint16, items []record.Item) error {
 	var undone batch

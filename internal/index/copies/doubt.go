@@ -220,7 +220,7 @@ func (q *question) hear(a answer, testimony wire.Testimony) {
 // of two seats has no third to ask.
 func (pl *puller) asksHolders(epoch seat.Config) bool {
 	serves := len(epoch.Seats) >= seat.Fewest && epoch.Seats[0].Boot != 0
-	return serves && !pl.unvouched && pl.host.Roster.Current().Level() >= level.Fourth
+	return serves && pl.host.Roster.Current().Level() >= level.Fourth
 }
 
 // questions returns, by their numbers, the doubted items that would change this copy.
@@ -235,7 +235,7 @@ func (pl *puller) questions(tx *store.Tx, items []record.Item, others map[int]bo
 		held, suspect := tx.Get(item.Key), doubter.doubts(item)
 		higher := item.Stamp.Compare(held.Stamp) > 0
 		q := &question{record: item, suspect: suspect, replaces: higher || pl.mode == Mirror && !bytes.Equal(item.Body, held.Body)}
-		if !all || mayBeHeard(epoch, item) {
+		if !all {
 			if suspect && q.replaces {
 				q.Doubt, numbered[i] = doubtOf(item, expiry.spent(item)), q
 			}

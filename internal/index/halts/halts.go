@@ -52,8 +52,6 @@ func (s *Reporter) Run(ctx context.Context) {
 type Report struct {
 	// Awaited are silent laptops, and Ailing those whose disks take no writes, of which a quorum needs some.
 	Awaited, Ailing []identity.Key
-	// Unconfirmed says that some buckets would do without the awaited laptops, if the devices that write to them were on.
-	Unconfirmed bool
 	// Hopeless counts the partitions that would have no quorum even if every seat that is not lost were awake.
 	Hopeless int
 	// Uncarried counts the parked ones whose wardens are awake, and have not been brought the records.
@@ -85,11 +83,6 @@ func (s *Reporter) Report() (h Report) {
 		}
 		reports := s.observer.Standing(st)
 		prospect := st.Config.Prospect(reports, s.host.Lost)
-		mayGoBare := len(prospect.Rebooted) > 0 && s.observer.MayGoBare(st.Config)
-		h.Unconfirmed = h.Unconfirmed || mayGoBare && st.Sum.Count > 0
-		if s.observer.Unconfirmed(st.Config) {
-			h.Awaited, h.Unconfirmed = append(h.Awaited, st.Config.Leaps.Awaited()...), true
-		}
 		switch {
 		case prospect.Able:
 			h.Awaited = append(h.Awaited, s.host.AwaitedWitnesses(st.Config)...)
@@ -98,7 +91,6 @@ func (s *Reporter) Report() (h Report) {
 			}
 		case s.observer.Succeeded(p): // members have stopped waiting, and each is told whether they have yet to restore
 		case st.Sum.Count == 0 && len(reports.Voters(st.Config)) < st.Config.Majority(): // this host may just not have heard
-		case st.Sum.Count == 0 && mayGoBare: // it goes on once a request needs it
 		case len(prospect.Silent)+len(prospect.Ailing) == 0:
 			if awaited, hope := s.mayAcquit(st, reports); hope {
 				h.Awaited = append(h.Awaited, awaited...)

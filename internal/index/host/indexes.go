@@ -220,7 +220,6 @@ func (x *Indexes) Halts() (all halts.Report) {
 		all.Awaited, all.Ailing = union(all.Awaited, h.Awaited), union(all.Ailing, h.Ailing)
 		all.Hopeless += h.Hopeless
 		all.Uncarried += h.Uncarried
-		all.Unconfirmed = all.Unconfirmed || h.Unconfirmed
 		all.Uncompared = all.Uncompared || h.Uncompared
 		all.Checking = all.Checking || h.Checking
 	}

@@ -55,13 +55,9 @@ func (r *request) admit(tx *store.Tx, bucket record.Bucket, id record.BucketID, 
 	r.head.Policy, r.head.Floor, r.head.Ungranted = p.stamp, max(p.floor, p.closing.Floor), nil
 	device, admitted := view.Device(r.from)
 	// Even the policy may be older than one that has been acknowledged.
-	leaps := tx.State().Config.Leaps
-	r.head.Objector = objector(view, leaps, bucket.Owner, p.grants)
-	if r.head.Unconfirmed = !leaps.Serves(bucket.Owner) || r.head.Objector != nil; r.head.Unconfirmed {
-		r.unconfirmed = bucket.Owner
+	if r.head.Objector = objector(view, tx.State().Config.Objections, bucket.Owner, p.grants); r.head.Objector != nil {
 		return errUnready
 	}
-	r.readsOnly = device.Member != bucket.Owner && !record.Allows(p.grants, device.Member, true)
 	// Each seat drops the records of an owner who has let go, in its own time. A write would be acknowledged and then
 	// dropped, and a read would depend on which seats answer.
 	if roster.GivenUp(view, bucket.Owner, r.Index(), r.partition) {
@@ -82,8 +78,8 @@ func (r *request) admit(tx *store.Tx, bucket record.Bucket, id record.BucketID, 
 
 // objector returns a device that may write to a bucket, and has seen a version which the partition lacks. Marks are not
 // signed, so an objection counts nowhere else.
-func objector(view roster.View, leaps seat.Leaps, owner identity.Key, grants []record.Grant) *identity.Key {
-	for _, objection := range leaps.Objections {
+func objector(view roster.View, objections seat.Objections, owner identity.Key, grants []record.Grant) *identity.Key {
+	for _, objection := range objections {
 		device, admitted := view.Device(objection.Device)
 		if admitted && (device.Member == owner || record.Allows(grants, device.Member, true)) {
 			return &device.Key

@@ -58,9 +58,7 @@ type request struct {
 	left        <-chan struct{} // closed once the sender no longer waits
 	only        []record.Name   // set if it reads nothing but these, and the policy
 	head        wire.Head
-	readsOnly   bool         // the sender may not write to the bucket
-	unconfirmed identity.Key // the bucket's owner, if head says so
-	part        *batchPart   // nil unless it is one write of a batch
+	part        *batchPart // nil unless it is one write of a batch
 }
 
 func (s *Server) handleGateways() {
@@ -101,9 +99,6 @@ func serve[Q, A any](s *Server, method rpc.Typed[wire.Request[Q], wire.Reply[A]]
 			body, err := answer(r, ctx, q.Body)
 			if err == nil {
 				r.head.Status = wire.OK
-				if !r.readsOnly { // or the sender would sync a note that nobody asks for
-					r.head.Commit = s.Store.Position(q.Partition)
-				}
 				return wire.Reply[A]{Head: r.head, Body: body}, nil
 			}
 			var refused refusal
@@ -112,8 +107,8 @@ func serve[Q, A any](s *Server, method rpc.Typed[wire.Request[Q], wire.Reply[A]]
 				return wire.Reply[A]{}, err
 			}
 			r.head.Status = wire.Status(refused)
-			if r.head.Unconfirmed {
-				s.seats.observer.NoteRefused(q.Partition, r.unconfirmed)
+			if r.head.Objector != nil {
+				s.seats.observer.NoteRefused(st.Config)
 			}
 			var hold time.Duration
 			switch {

@@ -1,22 +1,12 @@
 package local
 
 import (
-	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
 // FollowVerdicts says how to find the laptops that are judged gone.
 func (h *Host) FollowVerdicts(gone func() map[identity.Key]bool) { h.gone.Store(&gone) }
-
-// GivenUp reports whether a leap no longer waits for a host. A bare leap can lose a write by one old disk, and a laptop
-// that is judged gone often returns. So that waits until the laptop has been removed.
-func (h *Host) GivenUp(leap seat.Leap, key identity.Key) bool {
-	if _, known := h.Roster.Current().Owner(key); !known { // a liar has named it, unless this host's roster is behind
-		return h.Roster.CaughtUp()
-	}
-	return h.Lost(key) && !(leap.Bare && h.Ranking.Admitted(key))
-}
 
 // Lost reports whether a laptop is away, and has been removed or judged gone. It may yet return, so no quorum rests on this.
 func (h *Host) Lost(key identity.Key) bool {

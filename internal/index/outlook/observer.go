@@ -42,7 +42,7 @@ type Facts struct {
 	Blank, Unsure []identity.Key // the seats that have said so
 	Steward       bool           // a removed laptop has said that the epoch is stranded
 	Stocked       bool           // and that it has records
-	Asked         bool           // see NoteAsked
+	Refused       time.Time      // see NoteRefused
 	// Lacks says of each host that has shown its digest whether it is over seat.QuickCopy behind. It is never changed in place.
 	Lacks map[identity.Key]bool
 
@@ -57,14 +57,13 @@ type Observer struct {
 	spells   map[uint16]spell              // of earlier runs; never changed
 	stored   atomic.Pointer[clock.Instant] // when this run's spells last were
 
-	mu      sync.Mutex
-	facts   map[uint16]*Facts
-	refused map[uint16]map[identity.Key]time.Time // see NoteRefused
+	mu    sync.Mutex
+	facts map[uint16]*Facts
 }
 
 // New makes an Observer.
 func New(host *local.Host, verifier *chains.Verifier) *Observer {
-	s := &Observer{host: host, verifier: verifier, facts: map[uint16]*Facts{}, refused: map[uint16]map[identity.Key]time.Time{}}
+	s := &Observer{host: host, verifier: verifier, facts: map[uint16]*Facts{}}
 	s.stored.Store(new(clock.Now()))
 	if !host.Store.Recall(awakeNote, &s.spells) {
 		s.spells = nil

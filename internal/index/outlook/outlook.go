@@ -22,8 +22,7 @@ type Outlook struct {
 	Able     bool // this host may propose
 	Wanted   bool // a change is called for
 	Possible bool // enough seats seem awake for one
-	Bare     bool // or else, two of three do, which may leap if devices confirm
-	Review   bool // a change may get an open leap further
+	Review   bool // a change may end an objection
 	Furthers bool // its proposer has found that it does
 	Turn     int  // how many hosts should try before this one
 
@@ -56,10 +55,9 @@ func (s *Observer) Assess(p uint16) Outlook {
 	o.Planned = o.Planner.Plan(o.Present)
 	o.Able = (config.Has(s.host.Self.Key) || facts.Steward) && s.host.Leads(o.State, o.Sum)
 	o.Able = o.Able && !s.host.Removed() && !s.host.Ailing() && s.verifier.MayEnd(o.State)
-	o.Review = s.reviewDue(o.Status)
+	o.Review = reviewDue(config, facts)
 	o.Wanted = o.CalledFor(o.Planned, o.Present) || o.Review && o.Planner.Enough(o.Planned)
-	prospect := config.Prospect(o.Present, nil)
-	o.Possible, o.Bare = prospect.Attended(), len(prospect.Rebooted) > 0 && s.MayGoBare(config)
+	o.Possible = config.Prospect(o.Present, s.host.Lost).Attended()
 	return o
 }
 

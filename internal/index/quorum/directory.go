@@ -60,7 +60,6 @@ type Directory struct {
 	rounds, events *prometheus.CounterVec
 	repeats        *budget.Retry
 	rescues        map[uint16]*pastRescue // fixed before the first request
-	acks           bookkeeping            // likewise
 
 	mu                sync.Mutex
 	partitions        map[uint16]*epoch

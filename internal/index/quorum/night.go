@@ -49,7 +49,7 @@ func (r *run[Q, A]) refusal() error {
 			busy++
 		}
 	}
-	if err := r.unconfirmed(); err != nil {
+	if err := r.objection(); err != nil {
 		return err
 	}
 	var cause string

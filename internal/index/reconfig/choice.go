@@ -218,7 +218,7 @@ func (s *Voter) canvass(ctx context.Context, step wire.Step, hosts []identity.Ke
 			if answer, err := local.Call(ctx, s.host, step, rpc.Call{To: key, Class: pace.Index}, order); err == nil {
 				mu.Lock()
 				defer mu.Unlock()
-				reports[key] = unwillingIfTestifying(answer.Report)
+				reports[key] = answer.Report
 			}
 		})
 	}

@@ -18,7 +18,6 @@ type contest struct {
 
 	// These outlast the epoch.
 	opened   opening
-	review   review
 	pardoned time.Time // since when plans have waited for silent candidates
 }
 
@@ -38,8 +37,7 @@ func (cs *contests) lock(p uint16) *contest {
 	}
 	c := cs.of[p]
 	if epoch := cs.store.Status(p).Config.Epoch; epoch != c.epoch {
-		*c = contest{epoch: epoch, opened: c.opened, pardoned: c.pardoned, review: c.review}
-		c.review.follow(cs.store.Status(p).Config.Leaps)
+		*c = contest{epoch: epoch, opened: c.opened, pardoned: c.pardoned}
 	}
 	return c
 }

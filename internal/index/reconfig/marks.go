@@ -3,13 +3,9 @@ package reconfig
 // If every disk that had a write has been put back, no seat is left to wait for. Only a device that saw the write can tell, and
 // to wait for all of those would let one tablet in a drawer stop its owner's buckets after each power cut. So a change without
 // proof asks the devices that are on for their marks, and notes an objection of each that has seen more.
-//
-// Below level 4 an epoch can say none of that. The change then only waits for the seats that are away, if a device or a standby
-// knows of a write that it lacks.
 
 import (
 	"context"
-	"errors"
 	"maps"
 	"slices"
 	"sync"
@@ -23,6 +19,7 @@ import (
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/successor"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
@@ -33,22 +30,15 @@ const (
 	devicePatience, devicesAtOnce = 2 * time.Second, 256
 	// markEpochs is how many epochs back a write's stamp may be from. No tombstone expires in so few.
 	markEpochs = 8
+	// hearingTime is how long a laptop that has started may take to reach the others that are on.
+	hearingTime = 15 * time.Second
 )
-
-var errOldDisks = errors.New("the seats that answer may lack a write, which one that is away has")
-
-// trusted returns the seats that are away, if to do without them is to trust that several disks have not gone back.
-func (pr *attempt) trusted() (away []identity.Key) {
-	old, voters := pr.Config, pr.reports.Voters(pr.Config)
-	rebooted := slices.DeleteFunc(slices.Clone(voters), func(v seat.Voter) bool { return v.Blank || v.Heir || old.Live(v) })
-	if len(rebooted) < 2 {
-		return nil
-	}
-	return pr.absent(voters)
-}
 
 // askDevices adds to the marks that the contest remembers. One that has been heard counts even if its device then sleeps.
 func (pr *attempt) askDevices(ctx context.Context) error {
+	if pr.host.Roster.Current().Level() < level.Fourth { // no epoch can list an objection
+		return nil
+	}
 	devices, err := pr.users()
 	if err != nil {
 		return err
@@ -64,13 +54,7 @@ func (pr *attempt) askDevices(ctx context.Context) error {
 }
 
 // earliestMark is the first epoch whose writes the change may have lost.
-func (pr *attempt) earliestMark() uint64 {
-	epoch := pr.Config.Epoch
-	if open := pr.Config.Leaps.Open; len(open) > 0 {
-		epoch = open[0].From
-	}
-	return epoch - min(epoch, markEpochs)
-}
+func (pr *attempt) earliestMark() uint64 { return pr.Config.Epoch - min(pr.Config.Epoch, markEpochs) }
 
 // askMarks returns those of the devices that answer, from an epoch on.
 func (pr *attempt) askMarks(ctx context.Context, devices []identity.Key, from uint64) map[identity.Key][]wire.Mark {
@@ -108,39 +92,31 @@ func askEach[Q, A any](ctx context.Context, host *local.Host, method rpc.Typed[Q
 	return heard
 }
 
-// lastChance reports whether the change may go on for good without a write: it has no proof and no seat to wait for, or
-// it may close a leap.
-func (pr *attempt) lastChance() bool {
-	old, voters := pr.Config, pr.reports.Voters(pr.Config)
-	closes := slices.ContainsFunc(old.Leaps.Open, func(leap seat.Leap) bool { return len(pr.witnesses(leap)) >= len(leap.Awaited) })
-	return closes && !old.Parked() || !old.HasEveryWrite(voters) && len(pr.absent(voters)) == 0
-}
-
-// withObjections adds those of the devices whose marks the merged records lack. An open leap may yet bring the writes back.
-func (pr *attempt) withObjections(ctx context.Context, leaps seat.Leaps, sources []seat.Seat) (seat.Leaps, error) {
-	leaps = leaps.Withdraw(pr.withdrawn)
-	if leaps.AnyOpen() || !pr.knowsLeaps() {
-		return leaps, nil
-	}
-	heard := pr.heardMarks()
+// objections returns those of the next epoch. It adds one for each device whose marks the merged records lack.
+func (pr *attempt) objections(ctx context.Context, sources []seat.Seat) (seat.Objections, error) {
+	objections, heard := pr.Config.Objections.Without(pr.withdrawn), pr.heardMarks()
 	if len(heard) == 0 {
-		return leaps, nil
+		return objections, nil
 	}
 	if err := pr.gather(ctx, sources); err != nil {
-		return leaps, err
+		return nil, err
 	}
 	ahead, err := pr.devicesAhead(heard)
 	for _, device := range ahead {
 		pr.host.Log.Warn("a device has seen a version that no laptop has, so its buckets refuse requests",
 			"partition", pr.Config.Partition, "device", device.Short())
-		leaps = leaps.Object(seat.Objection{Device: device, From: pr.earliestMark()})
+		objections = objections.With(seat.Objection{Device: device, From: pr.earliestMark()})
 	}
-	return leaps, err
+	return objections, err
 }
 
-// reviewObjections reports whether a device no longer objects, as when its owner has had it forget its marks.
-func (pr *attempt) reviewObjections(ctx context.Context) bool {
-	for _, objection := range pr.Config.Leaps.Objections {
+// endsObjection reports whether a device no longer objects, as when its owner has had it forget its marks. It may wait for
+// devices, so it is only for a change that nothing else calls for.
+func (pr *attempt) endsObjection(ctx context.Context, planned []seat.Seat) bool {
+	if !pr.Review || !pr.Planner.Enough(planned) {
+		return false
+	}
+	for _, objection := range pr.Config.Objections {
 		if _, admitted := pr.host.Roster.Current().Device(objection.Device); admitted {
 			heard := pr.askMarks(ctx, []identity.Key{objection.Device}, objection.From)
 			if ahead, err := pr.devicesAhead(heard); len(heard) == 0 || len(ahead) > 0 || err != nil {
@@ -149,19 +125,33 @@ func (pr *attempt) reviewObjections(ctx context.Context) bool {
 		}
 		pr.withdrawn = append(pr.withdrawn, objection.Device)
 	}
-	return len(pr.withdrawn) > 0
+	pr.Furthers = len(pr.withdrawn) > 0
+	return pr.Furthers
 }
 
 // users lists the devices of the members who own a bucket of the partition, or are its guests by name.
 func (pr *attempt) users() (devices []identity.Key, _ error) {
-	guests, err := pr.guests()
-	for owner, grants := range guests {
-		for _, grant := range append(grants, record.Grant{Member: owner}) {
-			devices = append(devices, pr.devicesOf(grant.Member)...)
+	members := map[identity.Key]bool{}
+	err := pr.host.Store.View(pr.Config.Partition, func(tx *store.Tx) error {
+		for bucket := range tx.Buckets(record.BucketID{}) {
+			for first := range tx.Items(bucket.Range) { // the policy, if there is one
+				if signed, err := record.Decode(first.Body); err == nil { // a release note has no body, and names nobody
+					members[signed.Owner()] = true
+					for _, grant := range signed.Record.Grants {
+						members[grant.Member] = true
+					}
+				}
+				break
+			}
+		}
+		return nil
+	})
+	for _, device := range pr.host.Roster.Current().Gateways() {
+		if members[device.Member] {
+			devices = append(devices, device.Key)
 		}
 	}
-	slices.SortFunc(devices, identity.Key.Compare)
-	return slices.Compact(devices), err
+	return devices, err
 }
 
 // otherDevices lists the rest, if all can be asked at once. An old disk lacks the buckets and the guests that are newer
@@ -177,36 +167,6 @@ func (pr *attempt) otherDevices(users []identity.Key) (others []identity.Key) {
 		}
 	}
 	return others
-}
-
-// vetDisks is for below level 4. It merges the frozen records, and fails if a device or a standby knows of a write that they lack.
-func (pr *attempt) vetDisks(ctx context.Context, sources []seat.Seat) error {
-	old, away := pr.Config, pr.trusted()
-	if len(away) == 0 {
-		return nil
-	}
-	if err := pr.gather(ctx, sources); err != nil {
-		return err
-	}
-	ahead, err := pr.devicesAhead(pr.heardMarks())
-	if err != nil {
-		return err
-	}
-	var witness identity.Key
-	if len(ahead) > 0 {
-		witness = ahead[0]
-	} else {
-		witness = pr.standbyAhead(ctx)
-	}
-	if witness.IsZero() {
-		return ctx.Err()
-	}
-	if len(pr.host.AwaitedWitnesses(old)) == 0 {
-		pr.host.Log.Warn("a laptop's index seems to be an old copy, so some buckets wait for the laptops that are away",
-			"partition", old.Partition, "says", witness.Short())
-	}
-	pr.host.AwaitWitnesses(old, away)
-	return errOldDisks
 }
 
 func (pr *attempt) heardMarks() map[identity.Key][]wire.Mark {
@@ -232,20 +192,4 @@ func (pr *attempt) devicesAhead(heard map[identity.Key][]wire.Mark) (ahead []ide
 		return nil
 	})
 	return ahead, err
-}
-
-// standbyAhead returns a host without a seat that has a write of this epoch above this host's record, or zero.
-func (pr *attempt) standbyAhead(ctx context.Context) identity.Key {
-	old := pr.Config
-	compared := []record.Sum{{}, pr.host.Store.Status(old.Partition).Sum}
-	for key, report := range pr.reports {
-		if old.Has(key) || slices.Contains(compared, report.Sum) {
-			continue
-		}
-		if pr.copier.IsAhead(ctx, key, old) {
-			return key
-		}
-		compared = append(compared, report.Sum)
-	}
-	return identity.Key{}
 }

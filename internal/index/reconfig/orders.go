@@ -79,7 +79,6 @@ func (pr *attempt) step(ctx context.Context, method wire.Step, to []identity.Key
 		if r.answer.Report.Epoch != old.Epoch {
 			continue
 		}
-		r.answer.Report = unwillingIfTestifying(r.answer.Report)
 		pr.reports[r.from], pr.ownAt[r.from] = r.answer.Report, s.host.Store.Status(old.Partition).Sum
 		if method == wire.Probe {
 			s.observer.NoteCopy(s.host.Store.Status(old.Partition), r.from, r.answer.Report.Sum)

@@ -49,7 +49,7 @@ func (pr *attempt) muster(ctx context.Context) error {
 	if err := pr.ask(ctx, pr.unasked(old.Keys())); err != nil {
 		return err
 	}
-	if !pr.isQuorum(pr.reports.Voters(old)) {
+	if old.Quorum(pr.reports.Voters(old)) == nil {
 		return local.ErrNoQuorum
 	}
 	return nil
@@ -110,7 +110,6 @@ func (pr *attempt) probe(ctx context.Context) error {
 		}
 		pr.Planned = pr.Planner.Plan(pr.Present)
 		keys := slices.Concat(old.Keys(), seat.Config{Seats: pr.Planned}.Keys())
-		keys = append(keys, old.Leaps.Awaited()...)
 		if old.Epoch == 0 {
 			keys = append(keys, pr.Spares(extraAsked)...)
 		}

@@ -20,9 +20,8 @@ import (
 const holdersPatience = 3 * relentAfter
 
 var (
-	errUnheldStart  = errors.New("no majority of frozen seats has signed for the proposed records")
-	errNeedlessLeap = errors.New("the seats that answer have every write, so the change need not leap")
-	errUnpromised   = errors.New("the promises of phase 1 do not allow the proposed epoch")
+	errUnheldStart = errors.New("no majority of frozen seats has signed for the proposed records")
+	errUnpromised  = errors.New("the promises of phase 1 do not allow the proposed epoch")
 )
 
 // proves reports whether the proposals that end an epoch come with promises.
@@ -107,23 +106,6 @@ func (s *Voter) isDeadlocked(ctx context.Context, st store.Status, next seat.Con
 		}
 	}
 	return promises.AllowByOneWord(old, next)
-}
-
-// leapsNeedlessly reports whether the proposal is a leap, although the seats that answer have every write. While a leap is open,
-// seats take records on one host's word, so a liar must not open one at will. Only a live seat asks, as a power cut is followed
-// by hundreds of true leaps. One that may have been decided must be finished all the same.
-func (s *Voter) leapsNeedlessly(ctx context.Context, st store.Status, next seat.Config, relent bool) bool {
-	old := st.Config
-	if next.Leaps.Last != next.Epoch || !slices.Contains(old.Seats, s.host.Self) {
-		return false
-	}
-	reports := s.canvass(ctx, wire.Freeze, old.Keys(), st) // with no ballot, so it only reports
-	voters := reports.Voters(old)
-	if !old.HasEveryWrite(voters) {
-		return false
-	}
-	free := slices.DeleteFunc(voters, func(v seat.Voter) bool { return reports[v.Seat.Key].Accepted != nil })
-	return !relent || old.Quorum(free) != nil
 }
 
 // isSigned reports whether a seat has signed the promise that it reports. Voters would not count any other.

@@ -45,8 +45,6 @@ type attempt struct {
 	unused    bool           // the partition is one of hundreds here that are empty, and no request waits for it
 	stalled   bool
 	hurried   bool           // the probe did not wait for every host
-	bare      bool           // two of three seats must do, by a leap
-	confirmed []identity.Key // owners whose writers have confirmed the open leaps
 	withdrawn []identity.Key // devices that no longer object
 }
 
@@ -68,7 +66,6 @@ func (s *Proposer) Change(ctx context.Context, p uint16, unused bool, canWait fu
 	if err := pr.probe(ctx); err != nil {
 		return err
 	}
-	pr.passOverAiling()
 	if old.Quorum(pr.reports.Voters(old)) != nil && pr.CalledFor(pr.Planner.Plan(pr.reports), pr.reports) {
 		if err := pr.shun(ctx); err != nil {
 			return err
@@ -81,9 +78,9 @@ func (s *Proposer) Change(ctx context.Context, p uint16, unused bool, canWait fu
 		return errDeferred
 	case !pr.stalled && pr.leavesVoid():
 		return errDeferred
-	case !pr.isQuorum(pr.reports.Voters(old)):
+	case old.Quorum(pr.reports.Voters(old)) == nil:
 		return local.ErrNoQuorum
-	case !pr.CalledFor(planned, pr.reports) && !pr.calledForByLeaps(ctx, planned):
+	case !pr.CalledFor(planned, pr.reports) && !pr.endsObjection(ctx, planned):
 		return nil
 	case pr.engaged():
 		return errDeferred
@@ -93,7 +90,7 @@ func (s *Proposer) Change(ctx context.Context, p uint16, unused bool, canWait fu
 		return errPassedOver
 	}
 
-	if err := pr.mayDoWithout(ctx); err != nil {
+	if err := pr.askAround(ctx); err != nil {
 		return err
 	}
 	if err := pr.vetOwnCopy(ctx); err != nil {
@@ -115,17 +112,11 @@ func (s *Proposer) Change(ctx context.Context, p uint16, unused bool, canWait fu
 	}
 
 	change := seat.NewChange(old, s.host.Self, pr.reports)
-	if pr.bare {
-		change.AllowBare()
-	}
 	if err := pr.freeze(ctx, change, freezing); err != nil {
 		return err
 	}
 	if !change.Free() {
 		value := pr.inherit(ctx, pr.provable(change))
-		if pr.bare && value.Link.Config.Leaps.Last <= old.Epoch {
-			return errBound
-		}
 		return pr.decide(ctx, change, change.Propose(value))
 	}
 	value, err := pr.choose(ctx, change, planned, parking)
@@ -184,24 +175,24 @@ func (pr *attempt) choose(
 	if now := pr.observer.Assess(old.Partition); now.Config.Epoch == old.Epoch { // the copies may have taken minutes
 		pr.Awake = now.Awake
 	}
-	leap, err := pr.leap(ctx, change, sources)
-	if err != nil {
+	if err := pr.mayDoWithout(); err != nil { // a seat may have rebooted since it was asked
 		return none, err
 	}
-	leaps := pr.hearWitnesses(ctx)
-	if leap == nil {
-		if leaps, err = pr.withObjections(ctx, leaps, sources); err != nil {
-			return none, err
-		}
+	if err := pr.hearStandbys(ctx, sources); err != nil {
+		return none, err
 	}
 	next := old.Next(pr.Awake, pr.Length)
+	if next.Objections, err = pr.objections(ctx, sources); err != nil {
+		return none, err
+	}
 	if next.Seats, err = pr.install(ctx, sources, planned); err != nil {
 		return none, err
 	}
 	if parking {
 		sum := pr.host.Store.Status(old.Partition).Sum
 		parked := old.Park(pr.host.Ranking.Of(old.Partition).Wardens(), sum, pr.Awake)
-		return seat.Proposal{Link: seat.Link{Config: pr.after(parked, leaps, leap)}, Sum: sum}, nil
+		parked.Objections = next.Objections
+		return seat.Proposal{Link: seat.Link{Config: parked}, Sum: sum}, nil
 	}
 	if next.Seats, err = pr.refill(ctx, planned, next.Seats); err != nil {
 		return none, err
@@ -217,10 +208,7 @@ func (pr *attempt) choose(
 		return none, local.ErrNotSeat
 	}
 	pr.reports[pr.host.Self.Key] = seat.Report{Boot: pr.host.Self.Boot, Sum: st.Sum, Receipt: pr.voter.receipt(st)}
-	if leap == nil {
-		next = pr.keepThird(next)
-	}
-	return seat.NewProposal(pr.after(next, leaps, leap), st.Sum, pr.reports), nil
+	return seat.NewProposal(pr.keepThird(next), st.Sum, pr.reports), nil
 }
 
 // retrying reports whether an earlier attempt to end this epoch has failed.
@@ -302,8 +290,6 @@ func (pr *attempt) reason(next seat.Config) string {
 	switch {
 	case old.Epoch == 0:
 		return "founding"
-	case next.Leaps.Last == next.Epoch:
-		return "leap"
 	case next.Parked():
 		return "parking"
 	case old.Parked():
@@ -339,6 +325,6 @@ func (pr *attempt) keepThird(next seat.Config) seat.Config {
 		return next
 	}
 	same := old.Next(pr.Awake, longest)
-	same.Seats = next.Seats
+	same.Seats, same.Objections = next.Seats, next.Objections
 	return same.Keeping(old)
 }

@@ -6,6 +6,7 @@ package reconfig
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -78,7 +79,7 @@ func (st *stall) withholds(from identity.Key) bool {
 func (pr *attempt) engaged() bool {
 	old := pr.Config
 	engaged := func(v seat.Voter) bool { return pr.reports[v.Seat.Key].Engaged }
-	return !pr.isQuorum(slices.DeleteFunc(pr.reports.Voters(old), engaged))
+	return old.Quorum(slices.DeleteFunc(pr.reports.Voters(old), engaged)) == nil
 }
 
 // mayPromise reports whether a proposer gets a new promise now, and if so counts it.
@@ -127,10 +128,12 @@ func (pr *attempt) shun(ctx context.Context) error {
 	return pr.probeAgain(ctx)
 }
 
-// doWithout leaves a host out of this attempt, and reports whether it could: the other seats must be a quorum.
+// doWithout leaves a host out of this attempt, and reports whether it could: the other seats must be a quorum
+// that need not wait for it.
 func (pr *attempt) doWithout(key identity.Key) bool {
-	rest := slices.DeleteFunc(pr.reports.Voters(pr.Config), func(v seat.Voter) bool { return v.Seat.Key == key })
-	if key == pr.host.Self.Key || pr.Config.Quorum(rest) == nil {
+	rest := maps.Clone(pr.reports)
+	delete(rest, key)
+	if key == pr.host.Self.Key || pr.Config.Quorum(rest.Voters(pr.Config)) == nil || len(pr.awaited(rest)) > 0 {
 		return false
 	}
 	delete(pr.reports, key)

@@ -117,7 +117,6 @@ func (s *Voter) handleStep(method wire.Step, take func(context.Context, identity
 			Boot: s.host.Self.Boot, Epoch: st.Config.Epoch, Blank: st.Blank, Late: st.Late, Unsure: st.Unsure,
 			Leaving: s.host.Leaving(), Busy: busy, Engaged: engaged, Foreign: st.Foreign, Marked: st.Installed(s.host.Self),
 			Promised: st.Promised, Sum: st.Sum, Ailing: s.host.Ailing(), Earlier: s.host.Store.Lineage(),
-			Reached: s.host.Store.Reached(st.Config.RunOf(s.host.Self.Key)), Testimonies: st.Testimonies,
 		}
 		if method == wire.Freeze {
 			answer.Report.Accepted = st.Accepted

@@ -51,12 +51,6 @@ func (s *Voter) vet(ctx context.Context, st store.Status, proposal seat.Proposal
 	if s.hurried(st.Config, next) {
 		return errHurried
 	}
-	if s.leapsTooOften(next) {
-		return errTooManyLeaps
-	}
-	if s.leapsNeedlessly(ctx, st, next, relent) {
-		return errNeedlessLeap
-	}
 	if st.Blank {
 		return nil
 	}

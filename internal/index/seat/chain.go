@@ -176,5 +176,5 @@ func (c Config) wellFormed() bool {
 	keys := c.Keys()
 	slices.SortFunc(keys, identity.Key.Compare)
 	return len(keys) > 0 && len(keys) <= Wardens && len(c.Given) <= Wardens && len(slices.Compact(keys)) == len(c.Seats) && c.Generation > 0 &&
-		c.Leaps.wellFormed(c.Epoch)
+		len(c.Objections) <= maxObjections
 }

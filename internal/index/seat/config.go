@@ -37,8 +37,8 @@ type Config struct {
 	Given      []uint32 // see Park and Keeping; up to release 0.4 also see marked
 	// Start is the digest of the records that the epoch begins with. It is nil in one that never serves: a founding
 	// or parked epoch, or one of release 0.4 or earlier.
-	Start *record.Sum
-	Leaps Leaps
+	Start      *record.Sum
+	Objections Objections
 }
 
 // Majority is how many seats a read or a change takes.
@@ -66,7 +66,7 @@ func (c Config) RunOf(key identity.Key) Boot {
 // Same reports whether the two are one epoch. A number alone does not say, where a seat has voted twice.
 func (c Config) Same(other Config) bool {
 	return c.Epoch == other.Epoch && c.Generation == other.Generation && slices.Equal(c.Seats, other.Seats) &&
-		c.Leaps.Equal(other.Leaps) &&
+		slices.Equal(c.Objections, other.Objections) &&
 		(c.Start == nil) == (other.Start == nil) && (c.Start == nil || *c.Start == *other.Start) &&
 		(!c.Parked() || slices.Equal(c.Given, other.Given)) &&
 		c.keeps() == other.keeps() && (!c.keeps() || slices.Equal(c.Given[Fewest:], other.Given[Fewest:]))
@@ -85,11 +85,8 @@ func (c Config) Keys() []identity.Key {
 // so a write always has at least one whole generation to finish in.
 func (c Config) Expired(generation uint64) bool { return generation < c.Generation-1 }
 
-// Left is how much of the generation's length remains, awake into the epoch. None ends while a leap is open.
+// Left is how much of the generation's length remains, awake into the epoch.
 func (c Config) Left(awake, length time.Duration) time.Duration {
-	if c.Leaps.AnyOpen() {
-		return length
-	}
 	return length - time.Duration(c.Age)*time.Second - awake
 }
 
@@ -98,7 +95,7 @@ func (c Config) Due(awake, length time.Duration) bool { return c.Left(awake, len
 
 // Next is the following epoch, still without seats.
 func (c Config) Next(awake, length time.Duration) Config {
-	next := Config{Partition: c.Partition, Epoch: c.Epoch + 1, Generation: c.Generation, Leaps: c.Leaps}
+	next := Config{Partition: c.Partition, Epoch: c.Epoch + 1, Generation: c.Generation, Objections: c.Objections}
 	if c.Due(awake, length) {
 		next.Generation++
 	} else {

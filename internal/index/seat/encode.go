@@ -6,30 +6,29 @@ import (
 	"keyroute.example/keyroute/internal/codec"
 )
 
-// Epochs and states are CBOR arrays, which have grown. Each is encoded without the last elements that it does not use. So
+// Epochs and states are CBOR arrays, which have grown. An epoch is encoded without the last elements that it does not use. So
 // stored chains still verify, and an earlier release reads all that is written before the level rises.
 
 // The first byte of a short array, and the elements that are left out.
 const arrayOfNone = 0x80
 
 var (
-	cborFalse = []byte{0xf4}
-	cborNull  = []byte{0xf6}
-	noLeaps   = codec.Marshal(Leaps{})
-	noList    = codec.Marshal([]Testimony(nil))
+	cborFalse    = []byte{0xf4}
+	cborNull     = []byte{0xf6}
+	noObjections = codec.Marshal(Objections(nil))
 )
 
 // The fewest elements that each has had.
 const shortestConfig, shortestState = 6, 8
 
-// MarshalCBOR encodes the epoch. Up to release 0.4 it had no Start, and up to 0.6 no Leaps.
+// MarshalCBOR encodes the epoch. Up to release 0.4 it had no Start, and up to 0.6 no Objections.
 func (c Config) MarshalCBOR() ([]byte, error) {
 	type withoutMethods Config
-	if c.Leaps.Last > 0 || c.Leaps.Pending() {
+	if len(c.Objections) > 0 {
 		return codec.Marshal(withoutMethods(c)), nil
 	}
-	c.Leaps = Leaps{}
-	data := dropLast(codec.Marshal(withoutMethods(c)), noLeaps)
+	c.Objections = nil
+	data := dropLast(codec.Marshal(withoutMethods(c)), noObjections)
 	if c.Start == nil {
 		data = dropLast(data, cborNull)
 	}
@@ -40,23 +39,13 @@ func (c Config) MarshalCBOR() ([]byte, error) {
 func (c *Config) UnmarshalCBOR(data []byte) error {
 	type withoutMethods Config
 	*c = Config{}
-	return codec.UnmarshalShort(lengthen(data, shortestConfig, cborNull, noLeaps), (*withoutMethods)(c))
+	return codec.UnmarshalShort(lengthen(data, shortestConfig, cborNull, noObjections), (*withoutMethods)(c))
 }
 
-// MarshalCBOR encodes the state. Up to release 0.4 it ended with Merged, and up to 0.6 with Foreign.
-func (s State) MarshalCBOR() ([]byte, error) {
-	type withoutMethods State
-	if len(s.Testimonies) > 0 {
-		return codec.Marshal(withoutMethods(s)), nil
-	}
-	s.Testimonies = nil
-	return dropLast(codec.Marshal(withoutMethods(s)), noList), nil
-}
-
-// UnmarshalCBOR decodes any of its forms.
+// UnmarshalCBOR decodes the state, which ended with Merged up to release 0.4.
 func (s *State) UnmarshalCBOR(data []byte) error {
 	type withoutMethods State
-	return codec.Unmarshal(lengthen(data, shortestState, cborFalse, cborFalse, noList), (*withoutMethods)(s))
+	return codec.Unmarshal(lengthen(data, shortestState, cborFalse, cborFalse), (*withoutMethods)(s))
 }
 
 // dropLast takes the last element off a short array, in place.

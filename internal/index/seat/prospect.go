@@ -7,8 +7,6 @@ type Prospect struct {
 	Able bool
 	// Otherwise it waits for some of these hosts to wake, or for their disks to take writes.
 	Silent, Ailing []identity.Key
-	// Rebooted are those of a BareQuorum that are not live. It can go on if the devices that write to the partition confirm.
-	Rebooted []identity.Key
 }
 
 // Prospect judges by the reports of the hosts that answer, which need not have heard of the epoch yet. lost, which may be nil,
@@ -23,11 +21,12 @@ func (c Config) Prospect(reports Reports, lost func(identity.Key) bool) (p Prosp
 			sound = append(sound, v)
 		}
 	}
+	awaited := c.Awaited(reports, lost)
 	if c.Quorum(sound) != nil {
-		return Prospect{Able: true}
+		return Prospect{Able: len(awaited) == 0, Silent: awaited}
 	}
-	p.Rebooted = c.rebooted(sound)
 	if sound = append(sound, ailing...); c.Quorum(sound) != nil {
+		p.Silent = awaited
 		return p
 	}
 	for _, s := range c.Seats {
@@ -36,19 +35,9 @@ func (c Config) Prospect(reports Reports, lost func(identity.Key) bool) (p Prosp
 		}
 	}
 	if c.Quorum(append(sound, silent...)) == nil {
-		return Prospect{Rebooted: p.Rebooted}
+		return Prospect{}
 	}
 	return p
-}
-
-// rebooted lists the voters of a BareQuorum that do not count as live.
-func (c Config) rebooted(voters []Voter) (keys []identity.Key) {
-	for _, v := range c.BareQuorum(voters) {
-		if !v.Heir && !c.Live(v) {
-			keys = append(keys, v.Seat.Key)
-		}
-	}
-	return keys
 }
 
 // Lacks reports whether the host will be blank once it has heard of the epoch.
@@ -56,7 +45,7 @@ func (c Config) Lacks(key identity.Key, r Report) bool {
 	if c.Parked() {
 		return r.Blank && r.Epoch == c.Epoch
 	}
-	return r.Blank || r.Epoch+uint64(max(c.missed(key), 1)) <= c.Previous()
+	return r.Blank || r.Epoch+uint64(max(c.missed(key), 1)) < c.Epoch
 }
 
 // Attended reports whether enough hosts answer, though some may fail to store their votes.

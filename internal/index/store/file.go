@@ -230,7 +230,6 @@ func (s *Store) attach() error {
 	t.tx.Show()
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.renumbered = s.renumbered || len(s.partitions) > 0 && s.rewritten
 	s.db, s.boots, s.notes, s.failure, s.broken, s.replaced = db, boots, notes, nil, nil, nil
 	for number := range s.partitions {
 		if loaded[number] == nil {
@@ -254,7 +253,6 @@ func (s *Store) load(t *Tx, loaded map[uint16]*Tx, commit uint64) (boots []seat.
 		boots = nil // it can no longer show that it was given an epoch which names one of them
 	}
 	if !slices.Contains(boots, s.config.Boot) {
-		s.noteEnd(t, boots, commit)
 		boots = append(boots[max(0, len(boots)-maxBoots):], s.config.Boot)
 	}
 	t.set(hostTable, bootsKey, codec.Marshal(boots))

@@ -14,7 +14,6 @@ import (
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/successor"
 	"keyroute.example/keyroute/internal/index/wire"
-	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
@@ -28,9 +27,7 @@ const parallelCalls = 64
 type Case struct {
 	Partition uint16
 	Missing   []identity.Key // the seats that do not answer, cannot write, or have lost their disks
-	Rebooted  []identity.Key // those that go on without the missing one, once the devices that write there are on
 	Current   bool           // a copy of the last known epoch is left. Silent laptops may have a later one.
-	unused    bool           // it is empty, and two seats of three would end its epoch by a leap if a request came
 }
 
 // holder is a host's answer about one partition.
@@ -81,21 +78,7 @@ func survey(ctx context.Context, endpoint rpc.Endpoint, source roster.Source,
 			cases = append(cases, c)
 		}
 	}
-	// Unused partitions alone call for no successor. Beside one that is stuck they count, as a successor should take them too.
-	if !slices.ContainsFunc(cases, func(c Case) bool { return !awaitsRequest(c, view, answering) }) {
-		cases = nil
-	}
 	return cases, answering, nil
-}
-
-// awaitsRequest reports whether nothing else keeps an unused partition from its leap, as a further laptop that is away would.
-func awaitsRequest(c Case, view roster.View, answering map[identity.Key]bool) bool {
-	isFurtherAway := func(host roster.Device) bool {
-		_, answers := answering[host.Key]
-		return !answers && !slices.Contains(c.Missing, host.Key)
-	}
-	mayLeap := view.Level() >= level.Fourth && !successor.Succeeded(view, c.Partition)
-	return c.unused && mayLeap && !slices.ContainsFunc(view.Hosts(), isFurtherAway)
 }
 
 // ask returns what a host holds, and whether it answers and can write. One that can store nothing still has its copy,
@@ -135,7 +118,7 @@ func examineVotes(last seat.Config, holders []holder, answering map[identity.Key
 		}
 		after, doomed := examineEpoch(*next, holders, answering)
 		if doomed {
-			c = Case{Partition: last.Partition, Missing: after.Missing, Rebooted: after.Rebooted, Current: true}
+			c = Case{Partition: last.Partition, Missing: after.Missing, Current: true}
 			delete(free, held.key)
 		}
 	}
@@ -157,13 +140,9 @@ func examineEpoch(last seat.Config, holders []holder, answering map[identity.Key
 	}
 	carried := slices.ContainsFunc(holders, func(held holder) bool { return last.Carries(held.Sum) })
 	prospect := last.Prospect(reports, nil)
-	c.Rebooted = prospect.Rebooted
 	if prospect.Able && (carried || !last.Parked()) && !uncompared(last, holders) {
 		return c, false
 	}
-	hasRecords := slices.ContainsFunc(holders, func(held holder) bool { return held.Sum.Count > 0 })
-	hasVoted := slices.ContainsFunc(holders, func(held holder) bool { return held.Accepted != nil })
-	c.unused = len(c.Rebooted) > 0 && !hasRecords && !hasVoted && !last.Leaps.Full() && !uncompared(last, holders)
 	c.Current = len(c.Missing) < len(last.Seats)
 	for _, held := range holders {
 		if held.Sum.Count > 0 && held.News.Epoch == last.Epoch && !held.Blank {

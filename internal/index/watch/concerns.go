@@ -45,7 +45,6 @@ func (cs *concerns) settle(p uint16, o outlook.Outlook) {
 	defer cs.mu.Unlock()
 	c := cs.of[p]
 	c.seats, c.others = o.Config.Keys(), seat.Config{Seats: o.Planned}.Keys()
-	c.others = append(c.others, o.Config.Leaps.Awaited()...)
 	c.anyone = len(o.Planned) < o.Planner.Reserve(o.Planned)
 	size := o.Planner.Size()
 	for i, candidate := range o.Planner.Candidates {

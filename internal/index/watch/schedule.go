@@ -205,7 +205,6 @@ func (s *Scheduler) schedule(p uint16, u urgency) (look time.Time, start bool) {
 			s.host.Peers.Ping(key)
 		}
 	}
-	o.Possible = o.Possible || o.Bare && u < exposed // hundreds of empty partitions wait until a request needs one
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	d, now := s.duty(p), time.Now()

@@ -104,11 +104,7 @@ type Head struct {
 	Hot    bool         `cbor:"17,keyasint,omitzero"` // a crowd uses the partition, so gateways should spare its seats
 	// Waited says that the request was queued behind another, so its time is no round trip.
 	Waited bool `cbor:"16,keyasint,omitzero"`
-	// Commit is how far the seat's disk had got with the partition. Only a device that may write is told. See package acks.
-	Commit uint64 `cbor:"200,keyasint,omitzero"`
-	// Unconfirmed says that the seat is unready because the bucket's writers have yet to confirm a leap.
-	Unconfirmed bool `cbor:"201,keyasint,omitzero"`
-	// Objector is set too if that is because a device has seen a version which no seat has.
+	// Objector is set if the seat is unready because a device has seen a version which no seat has.
 	Objector *identity.Key `cbor:"202,keyasint,omitempty"`
 	// Ungranted is set if that policy denies the request. Without it, the roster may be why the request is denied.
 	Ungranted *Ungranted `cbor:"9,keyasint,omitempty"`

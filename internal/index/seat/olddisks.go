@@ -1,0 +1,76 @@
+package seat
+
+// Any disk that has been through a reboot may have been put back from an image. If most of an epoch's seats are such, one
+// that is away may hold the only copy of a write. It may even have begun later epochs, which the others have forgotten.
+//
+// Nothing on the disks that answer can tell this from a power cut. Nor can the members' devices: one may have been put back
+// too, and another may be known only to the laptops that have forgotten. So such an epoch ends only once every seat answers,
+// or is lost. model/images.pml checks that rule, and shows both failures of the devices' word.
+
+import (
+	"slices"
+
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// maxObjections bounds the size of an epoch.
+const maxObjections = 256
+
+// HasEveryWrite reports whether the voters have every write of the epoch, however many disks have gone back. Each write is on
+// most of the seats, and so on one of any half.
+func (c Config) HasEveryWrite(voters []Voter) bool {
+	if c.Parked() || c.Start == nil { // it has acknowledged nothing
+		return true
+	}
+	whole := 0
+	for _, v := range voters {
+		if c.Live(v) || v.Heir && !v.Blank {
+			whole++
+		}
+	}
+	return 2*whole >= len(c.Seats)
+}
+
+// Awaited lists the hosts that have not reported, and may know what all the others have forgotten. Besides the seats, those
+// are the hosts of any next epoch that a seat has voted for, as it may have begun. lost, which may be nil, says which hosts
+// are not expected back.
+func (c Config) Awaited(reports Reports, lost func(identity.Key) bool) []identity.Key {
+	if c.HasEveryWrite(reports.Voters(c)) {
+		return nil
+	}
+	hosts := c.Keys()
+	for _, key := range c.Keys() {
+		if vote := reports[key].Accepted; vote != nil {
+			hosts = append(hosts, vote.Link.Config.Keys()...)
+		}
+	}
+	slices.SortFunc(hosts, identity.Key.Compare)
+	return slices.DeleteFunc(slices.Compact(hosts), func(key identity.Key) bool {
+		_, reported := reports[key]
+		return reported || lost != nil && lost(key)
+	})
+}
+
+// Objection says that a device has seen a version which the partition lacks, with no host left to wait for. Every disk that
+// had it has been put back, or is lost. Seats refuse the buckets to which the device may write, until it takes that back.
+type Objection struct {
+	_      struct{} `cbor:",toarray"`
+	Device identity.Key
+	From   uint64 // the earliest epoch that the version can be of
+}
+
+// Objections is never changed in place.
+type Objections []Objection
+
+// With adds an objection, unless its device has one or there is no room.
+func (all Objections) With(objection Objection) Objections {
+	if len(all) >= maxObjections || slices.ContainsFunc(all, func(o Objection) bool { return o.Device == objection.Device }) {
+		return all
+	}
+	return append(slices.Clone(all), objection)
+}
+
+// Without removes the objections of some devices.
+func (all Objections) Without(devices []identity.Key) Objections {
+	return slices.DeleteFunc(slices.Clone(all), func(o Objection) bool { return slices.Contains(devices, o.Device) })
+}
