@@ -12,7 +12,7 @@ import (
 	"time"
 )
 
-// twoOfThree has one of three laptops away while the other two lose power. All must come back once the devices have confirmed.
+// twoOfThree has one of three laptops away while the other two lose power. All must come back once it returns.
 func twoOfThree(c *Coop) {
 	l := c.load(0.1)
 	for round := range 3 {
@@ -24,6 +24,7 @@ func twoOfThree(c *Coop) {
 		c.cutPower(others[:pick(1, 2)], func() {})
 		c.up(others...)
 		sleep(10)
+		c.up(away)
 		began := c.now()
 		for _, b := range buckets {
 			var o *Op
@@ -31,12 +32,11 @@ func twoOfThree(c *Coop) {
 				o = c.owner().put(b, hotKey(3), 100)
 				return o.ok()
 			}) {
-				c.fail("P18 buckets go on within a minute, with every device on", "", o)
+				c.fail("P18 buckets go on within a minute of the third laptop's return", "", o)
 			}
 		}
-		c.say("writes flow %.1f s after the laptops have been up for 10 s", c.now()-began)
+		c.say("writes flow %.1f s after its return", c.now()-began)
 		sleep(8)
-		c.up(away)
 	}
 	c.finish(l)
 }

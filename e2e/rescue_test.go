@@ -49,14 +49,12 @@ func TestTwoHomesOfThreeGoOnAfterCrashes(t *testing.T) {
 	ann.holdsExactly("photos", map[string][]byte{"a": []byte("kept"), "b": nil})
 }
 
-// Of three homes, one is gone for good and the others reboot. Neither can show that its disk is current, and the device
-// that could is off.
+// Of three homes, one is gone for good and the others reboot. Neither can show that its disk is current.
 func TestRescueNamesAHomeThatIsLostInAPowerCut(t *testing.T) {
 	v := found(t)
 	ann := v.people[0]
 	ann.store("photos", "a", []byte("kept"))
 	ann.prints("nothing to rescue", "rescue")
-	ann.kill()
 	for _, laptop := range v.laptops {
 		laptop.kill()
 	}
@@ -64,10 +62,8 @@ func TestRescueNamesAHomeThatIsLostInAPowerCut(t *testing.T) {
 		laptop.start()
 	}
 	v.laptops[0].swapTickets(v.laptops[1])
-	for _, person := range v.people[1:] {
-		person.swapTickets(v.laptops[0])
-	}
-	v.people[1].sees("cat-laptop", "rescue")
+	ann.swapTickets(v.laptops[0])
+	ann.sees("cat-laptop", "rescue")
 }
 
 // All three members sign a rescue of a partition that serves, and give it straight to the hosts.

@@ -17,15 +17,13 @@ import (
 	"keyroute.example/keyroute/internal/status"
 )
 
-// cutPower takes all three homes at once. Of the two laptops that come back, one has a copy of its index, so every
-// partition is stuck.
+// cutPower takes all three homes at once. The two laptops that come back have rebooted, so every partition is stuck.
 func (v *village) cutPower() (left []*machine, lost *machine) {
 	v.people[0].awaitThirdCopies()
 	v.keepPorts()
 	for _, laptop := range v.laptops {
 		laptop.kill()
 	}
-	v.laptops[1].putBackAsCopy()
 	startUpgraded(v.laptops[:2]...)
 	return v.laptops[:2], v.laptops[2]
 }

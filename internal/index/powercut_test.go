@@ -41,8 +41,8 @@ func (s scene) judgeGone(gone *indextest.Host) {
 	}
 }
 
-func TestAfterAPowerCutBucketsWaitUntilTheLastSeatIsBackOrLost(t *testing.T) {
-	for _, homes := range []int{4, 6, 12} {
+func TestAfterAPowerCutAFewHomesWaitUntilTheLastSeatIsBackOrLost(t *testing.T) {
+	for _, homes := range []int{4, 6, 9} {
 		for name, end := range map[string]func(s scene, away *indextest.Host){
 			"it is back":    func(_ scene, away *indextest.Host) { away.Start() },
 			"it is revoked": func(s scene, away *indextest.Host) { s.Dismiss(away) },
@@ -65,6 +65,35 @@ func TestAfterAPowerCutBucketsWaitUntilTheLastSeatIsBackOrLost(t *testing.T) {
 			})
 		}
 	}
+}
+
+func TestAfterAPowerCutManyHomesGoOnWithoutOneSeatOrAnyDevice(t *testing.T) {
+	play(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		s.Net.Remove(s.gw.Key)
+		s.powerCut()
+		s.expect(s.Gateway("owner"), "a", "1")
+	})
+}
+
+// Every seat that answers has been put back, so only the writer can tell.
+func TestManyHomesWaitForASeatIfADeviceHasSeenMore(t *testing.T) {
+	play(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {
+		s.put("a", "old")
+		time.Sleep(10 * time.Minute)
+		synctest.Wait()
+		knowing, images := s.Seats()[0], map[*indextest.Host][]byte{}
+		for _, h := range s.except(knowing) {
+			images[h] = h.Disk()
+		}
+		s.put("a", "new")
+		knowing.Sleep()
+		for _, h := range s.except(knowing) {
+			h.Restore(images[h])
+		}
+		start(s.except(knowing)...)
+		s.waitsFor(knowing)
+	})
 }
 
 func TestAGeneralPowerCutNeedsNoDevice(t *testing.T) {

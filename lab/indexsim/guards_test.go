@@ -23,54 +23,19 @@ var guards = []guard{
 		"TestPowerCutWithTwoEmptyDisks",
 	},
 	{
-		"a leap refuses the owners who have not confirmed it", "seat/leap.go",
-		"return !l.AnyOpen() || l.Through(owner)", "return true || l.Through(owner)",
+		"a few homes wait for a seat that may know more", "seat/olddisks.go",
+		"return 2*whole >= len(c.Seats)", "return true",
 		"TestTwoOldDisksUndoNoWriteWhileASeatIsAway/its_writer_is_off",
 	},
 	{
-		"a device confirms no disk that is short of its commit", "acks/entry.go",
-		"commit > leap.Reached[place]", "commit == leap.Reached[place]+1<<63",
-		"TestAnOldDiskUndoesNoWriteThatADeviceKnowsOf",
+		"many homes wait for it if a device has seen more", "reconfig/marks.go",
+		"pr.waitFor(pr.unheard(pr.reports))", "pr.waitFor(nil)",
+		"TestManyHomesWaitForASeatIfADeviceHasSeenMore",
 	},
 	{
-		"a device confirms no leap from before its last epoch", "acks/entry.go",
-		"e.Blind >= leap.From, e.Epoch > leap.From:\n\t\treturn false", "e.Blind >= leap.From:\n\t\treturn false\n\tcase e.Epoch > leap.From:\n\t\treturn true",
-		"TestForkedEpochsLoseNoWriteOfEitherBranch",
-	},
-	{
-		"a device that has lost its book confirms nothing", "acks/book.go",
-		"!noted && b.partial", "!noted && false",
-		"TestNobodyConfirmsForAWriterWhoCannotBeAsked/a_device_that",
-	},
-	{
-		"nobody confirms for a former guest", "confirm.go",
-		"g.Write && !Allows", "false && !Allows",
-		"TestNobodyConfirmsForAWriterWhoCannotBeAsked/a_former",
-	},
-	{
-		"nobody confirms for a revoked device", "reconfig/review.go",
-		"!view.Exposed(member)", "true",
-		"TestNobodyConfirmsForAWriterWhoCannotBeAsked/a_revoked",
-	},
-	{
-		"a device keeps to the leap that it has confirmed", "acks/entry.go",
-		"leaps.Last >= e.Promised", "true",
-		"TestADeviceThatHasConfirmedALeapUsesNoOtherBranch",
-	},
-	{
-		"an absent seat's records are merged", "copies/testimony.go",
-		"epoch.Leaps.Through(signed.Owner()) < leap.To", "signed.Owner().IsZero()",
-		"TestForkedEpochsLoseNoWriteOfEitherBranch",
-	},
-	{
-		"but not those of a confirmed owner", "copies/testimony.go",
-		"epoch.Leaps.Through(signed.Owner()) < leap.To", "!signed.Owner().IsZero()",
-		"TestAFailedWriteOnTheAbsentSeatStaysOut",
-	},
-	{
-		"the hosts of a forgotten branch are awaited", "seat/leap.go",
-		"distinct(leap.Awaited, names)", "distinct(leap.Awaited)",
-		"TestTheHostsOfAForgottenBranchAreAwaitedToo",
+		"a standby's writes are merged after reboots", "copies/standby.go",
+		"return len(item.Body) > 0 &&", "return false &&",
+		"TestOldDisksUndoNoWriteThatAStandbyHas",
 	},
 	{
 		"an unsure seat serves nothing", "seat/state.go",
@@ -451,11 +416,6 @@ var guards = []guard{
 		"rebooted seats disown no member's write", "copies/doubt.go",
 		"q.suspect && q.disowned >=", "q.disowned >=",
 		"TestOldDisksDisownNoWrite",
-	},
-	{
-		"a live seat votes for no needless leap", "reconfig/vet.go",
-		"if s.leapsNeedlessly(", "if false && s.leapsNeedlessly(",
-		"TestALyingProposerOpensNoNeedlessLeap",
 	},
 	{
 		"a record that the seats disown ends the epoch", "copies/doubt.go",

@@ -29,12 +29,12 @@ const (
 	shortDay = 10 * time.Minute
 )
 
-// TestStopsOfThreeHomes counts how often two laptops of three go on by a leap. With the member's device on, buckets must
-// answer whenever two laptops that can have been in one epoch are up, with nothing lost.
+// TestStopsOfThreeHomes counts how often buckets wait for a traveller. They must answer whenever two laptops of three seats
+// are up, unless one has rebooted since they last answered, and nothing may be lost.
 func TestStopsOfThreeHomes(t *testing.T) {
-	var leaps, lone atomic.Int64
+	var lone atomic.Int64
 	t.Cleanup(func() {
-		fmt.Printf("%d years: %d leaps, and %d stops that had to wait for a traveller\n", *years, leaps.Load(), lone.Load())
+		fmt.Printf("%d years: %d stops that had to wait for a traveller\n", *years, lone.Load())
 	})
 	for seed := range uint64(*years) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -42,7 +42,6 @@ func TestStopsOfThreeHomes(t *testing.T) {
 			synctest.Test(t, func(t *testing.T) {
 				y := newYear(t, seed)
 				y.live()
-				leaps.Add(y.leaps)
 				lone.Add(y.lone)
 			})
 		})
@@ -56,15 +55,15 @@ type event struct {
 
 type year struct {
 	*indextest.Cooperative
-	t           *testing.T
-	gateway     *indextest.Gateway
-	events      []event
-	away        map[*indextest.Host]bool
-	gone        atomic.Pointer[map[identity.Key]bool]
-	written     index.Stamp
-	stuck       bool
-	leapt       uint64 // the epoch that the last leap began
-	leaps, lone int64
+	t        *testing.T
+	gateway  *indextest.Gateway
+	events   []event
+	away     map[*indextest.Host]bool
+	gone     atomic.Pointer[map[identity.Key]bool]
+	written  index.Stamp
+	stuck    bool
+	rebooted bool // some laptop has, since the buckets last answered
+	lone     int64
 }
 
 func newYear(t *testing.T, seed uint64) *year {
@@ -109,6 +108,7 @@ func (y *year) reboot(h *indextest.Host, announced bool) {
 		h.ShutDown()
 	}
 	h.Start()
+	y.rebooted = true
 	y.followVerdicts(h)
 }
 
@@ -129,18 +129,12 @@ func (y *year) live() {
 func (y *year) check() {
 	switch {
 	case y.serves():
-		y.stuck = false
-	case len(y.away) == 0 || len(y.away) == 1 && len(y.Latest().Seats) == seat.Fewest:
+		y.stuck, y.rebooted = false, false
+	case len(y.away) == 0 || len(y.away) == 1 && len(y.Latest().Seats) == seat.Fewest && !y.rebooted:
 		y.t.Fatalf("buckets stay stopped in %+v", y.Latest())
 	case !y.stuck:
 		y.lone++
 		y.stuck = true
-	}
-	for _, h := range y.Hosts {
-		if last := h.Server.Store.Status(y.Bucket.Partition()).Config.Leaps.Last; last > y.leapt {
-			y.leapt = last
-			y.leaps++
-		}
 	}
 }
 

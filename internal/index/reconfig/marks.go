@@ -2,7 +2,7 @@ package reconfig
 
 // If every disk that had a write has been put back, no seat is left to wait for. Only a device that saw the write can tell, and
 // to wait for all of those would let one tablet in a drawer stop its owner's buckets after each power cut. So a change without
-// proof asks the devices that are on for their marks, and notes an objection of each that has seen more.
+// proof asks the devices that are on for their marks, and goes by each that has seen more.
 
 import (
 	"context"
@@ -36,9 +36,6 @@ const (
 
 // askDevices adds to the marks that the contest remembers. One that has been heard counts even if its device then sleeps.
 func (pr *attempt) askDevices(ctx context.Context) error {
-	if pr.host.Roster.Current().Level() < level.Fourth { // no epoch can list an objection
-		return nil
-	}
 	devices, err := pr.users()
 	if err != nil {
 		return err
@@ -93,6 +90,7 @@ func askEach[Q, A any](ctx context.Context, host *local.Host, method rpc.Typed[Q
 }
 
 // objections returns those of the next epoch. It adds one for each device whose marks the merged records lack.
+// It fails instead while a host is away that may bring those writes back.
 func (pr *attempt) objections(ctx context.Context, sources []seat.Seat) (seat.Objections, error) {
 	objections, heard := pr.Config.Objections.Without(pr.withdrawn), pr.heardMarks()
 	if len(heard) == 0 {
@@ -102,12 +100,21 @@ func (pr *attempt) objections(ctx context.Context, sources []seat.Seat) (seat.Ob
 		return nil, err
 	}
 	ahead, err := pr.devicesAhead(heard)
+	if err != nil || len(ahead) == 0 {
+		return objections, err
+	}
+	if err := pr.waitFor(pr.unheard(pr.reports)); err != nil {
+		return nil, err
+	}
+	if pr.host.Roster.Current().Level() < level.Fourth { // no epoch can list an objection
+		return objections, nil
+	}
 	for _, device := range ahead {
 		pr.host.Log.Warn("a device has seen a version that no laptop has, so its buckets refuse requests",
 			"partition", pr.Config.Partition, "device", device.Short())
 		objections = objections.With(seat.Objection{Device: device, From: pr.earliestMark()})
 	}
-	return objections, err
+	return objections, nil
 }
 
 // endsObjection reports whether a device no longer objects, as when its owner has had it forget its marks. It may wait for

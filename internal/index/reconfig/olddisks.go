@@ -1,7 +1,7 @@
 package reconfig
 
-// A change that cannot prove that it has every write waits for each host that may know more, and merges what all of them
-// have. seat/olddisks.go has the reasons.
+// A change that cannot prove that it has every write hears each host that may know more, and merges what all of them have.
+// seat/olddisks.go has the reasons.
 
 import (
 	"context"
@@ -18,21 +18,28 @@ var errOldDisks = errors.New("most seats have rebooted, and may lack a write tha
 // isProven reports whether the seats that have reported have every write, however many disks have gone back.
 func (pr *attempt) isProven() bool { return pr.Config.HasEveryWrite(pr.reports.Voters(pr.Config)) }
 
-// awaited lists the hosts without whose reports the epoch must not end. A vote that names a stranger is a lie.
-func (pr *attempt) awaited(reports seat.Reports) []identity.Key {
-	return pr.Config.Awaited(reports, func(key identity.Key) bool {
+// unheard lists the hosts that may know more, and are not lost. A vote that names a stranger is a lie.
+func (pr *attempt) unheard(reports seat.Reports) []identity.Key {
+	return pr.Config.Unheard(reports, func(key identity.Key) bool {
 		_, known := pr.host.Roster.Current().Owner(key)
 		return pr.host.Lost(key) || !known && !pr.Config.Has(key)
 	})
 }
 
-// mayDoWithout fails if the change must wait for hosts that have not reported.
-func (pr *attempt) mayDoWithout() error {
-	awaited := pr.awaited(pr.reports)
-	if len(awaited) == 0 {
+// awaited lists those of them that the change must wait for. A cooperative that is not small does without the ones that are
+// away, and without any that have stalled the change.
+func (pr *attempt) awaited(reports seat.Reports) []identity.Key {
+	return slices.DeleteFunc(pr.unheard(reports), func(key identity.Key) bool {
+		return !pr.Planner.Small() && (pr.stalled || pr.host.BeliefOf(key).Absent())
+	})
+}
+
+// waitFor fails unless there are no such hosts, and has reports name them.
+func (pr *attempt) waitFor(hosts []identity.Key) error {
+	if len(hosts) == 0 {
 		return nil
 	}
-	pr.host.AwaitWitnesses(pr.Config, awaited)
+	pr.host.AwaitWitnesses(pr.Config, hosts)
 	return errOldDisks
 }
 
@@ -41,10 +48,10 @@ func (pr *attempt) askAround(ctx context.Context) error {
 	if pr.isProven() {
 		return nil
 	}
-	if err := pr.ask(ctx, pr.unasked(slices.Concat(pr.awaited(pr.reports), pr.StandbyHosts()))); err != nil {
+	if err := pr.ask(ctx, pr.unasked(slices.Concat(pr.unheard(pr.reports), pr.StandbyHosts()))); err != nil {
 		return err
 	}
-	if err := pr.mayDoWithout(); err != nil {
+	if err := pr.waitFor(pr.awaited(pr.reports)); err != nil {
 		return err
 	}
 	return pr.askDevices(ctx)

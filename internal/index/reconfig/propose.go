@@ -175,7 +175,7 @@ func (pr *attempt) choose(
 	if now := pr.observer.Assess(old.Partition); now.Config.Epoch == old.Epoch { // the copies may have taken minutes
 		pr.Awake = now.Awake
 	}
-	if err := pr.mayDoWithout(); err != nil { // a seat may have rebooted since it was asked
+	if err := pr.waitFor(pr.awaited(pr.reports)); err != nil { // a seat may have rebooted since it was asked
 		return none, err
 	}
 	if err := pr.hearStandbys(ctx, sources); err != nil {
