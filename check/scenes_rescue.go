@@ -57,10 +57,7 @@ func (c *Coop) quiet() (signers []*Node) {
 func successor(c *Coop) {
 	signers := c.quiet()
 	lost := c.albumSeats(2)
-	for _, g := range c.guests { // their old name means the old bucket for good
-		g.setUnsure(true)
-		g.lost.Store(true)
-	}
+	c.holdGuests()
 	c.stop(syscall.SIGKILL, c.hosts()...)
 	for _, h := range c.hosts() {
 		h.reboot()
@@ -81,18 +78,7 @@ func successor(c *Coop) {
 	_, _ = c.try(c.owners[0].Node, "rescue", "restore", "--yes")
 	calmer.Stop()
 	end()
-	for _, g := range []*Client{c.owners[0], c.guests[0], c.guests[1]} {
-		c.restoreBuckets(g.Node)
-		c.say("%s has restored", g.Member)
-	}
-	if c.versions {
-		c.share(c.guests[0], c.owners[0].Node, vaults[0])
-	}
-	for _, g := range c.guests {
-		c.share(g, c.owners[0].Node, album)
-		g.setUnsure(false)
-		g.lost.Store(false)
-	}
+	c.restoreAndShare()
 	end = c.storm(1, 3)
 	sleep(20)
 	if *seed%2 == 0 {
@@ -105,6 +91,30 @@ func successor(c *Coop) {
 	sleep(40)
 	end()
 	c.finish(l)
+}
+
+// holdGuests comes before a restore, as their old name means the old bucket for good.
+func (c *Coop) holdGuests() {
+	for _, g := range c.guests {
+		g.setUnsure(true)
+		g.lost.Store(true)
+	}
+}
+
+// restoreAndShare has every member restore, and gives the guests the new buckets.
+func (c *Coop) restoreAndShare() {
+	for _, g := range []*Client{c.owners[0], c.guests[0], c.guests[1]} {
+		c.restoreBuckets(g.Node)
+		c.say("%s has restored", g.Member)
+	}
+	if c.versions {
+		c.share(c.guests[0], c.owners[0].Node, vaults[0])
+	}
+	for _, g := range c.guests {
+		c.share(g, c.owners[0].Node, album)
+		g.setUnsure(false)
+		g.lost.Store(false)
+	}
 }
 
 func (c *Coop) startSuccessor(signers []*Node) {

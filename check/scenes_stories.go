@@ -211,8 +211,8 @@ func farewell(c *Coop) {
 	c.demandUnstuck()
 }
 
-// thirdHomeLost destroys one home of three in a power cut. Every acknowledged write was in two, so the others must go on
-// and lose nothing.
+// thirdHomeLost destroys one home of three in a power cut. Every acknowledged write was in two, so a restore from the
+// others must lose nothing.
 func thirdHomeLost(c *Coop) {
 	c.mend(c.during(c.tempest, func() {}))
 	c.need("every partition is founded", 120, func() bool { // until then it needs all three founders
@@ -220,11 +220,13 @@ func thirdHomeLost(c *Coop) {
 	})
 	l := c.light()
 	sleep(0.2 * span())
+	c.holdGuests()
 	c.cutPower(c.hosts(), func() {})
 	c.destroy(pick(c.hosts()...))
 	c.up(c.hosts()...)
-	sleep(60)
 	c.stuckForGood = true
+	c.startSuccessor([]*Node{c.keeper("k0"), c.keeper("k1"), c.keeper("k2")})
+	c.restoreAndShare()
 	c.mend(l)
 	c.demandUnstuck()
 }

@@ -43,4 +43,4 @@ Reports and checks have one more field. There are two more calls, and a stop can
 
 **Among more homes.** A model tester of the core saw it once with six homes of seven awake. The seats had shrunk to the last three of the night, of which one was then away and one had rebooted. 906 partitions were stuck for the two minutes that were watched.
 
-**In 0.7,** the member's devices tell the two cases apart, by [a leap](index-leaps.md). The wait remains while one of them is off. `TestARebootWhileOneOfThreeIsAwayNeedsNoDeviceThatIsOff` is the expected failure.
+**In 0.7,** the keeper's word is gone. The members' devices were [to tell the two cases apart](index-leaps.md), but [cannot](index-no-leaps.md). `TestARebootWhileOneOfThreeIsAwayEndsUnaided` is a second expected failure.

@@ -1,6 +1,6 @@
 # A keeper's word for a restored disk undid acknowledged writes
 
-**Fixed in 0.7, which has [leaps](index-leaps.md) in place of the word.** `TestAnOldDiskThatNoNodeCanTellUndoesNoWrite` was the expected failure. What follows is the partial fix of 0.6. The manual admitted it. The same rule narrows [`several-old-disks`](bug-several-old-disks.md).
+**Fixed in 0.7, which [waits](index-no-leaps.md) in place of the word.** `TestAnOldDiskThatNoNodeCanTellUndoesNoWrite` was the expected failure. What follows is the partial fix of 0.6. The manual admitted it. The same rule narrows [`several-old-disks`](bug-several-old-disks.md).
 
 **Cause.** Two seats of three acknowledge a write. One is put back from an image, and the other sleeps. On the keeper's word, the first and the third then begin an epoch without the write.
 Neither can tell, but the device that made the write can, and nobody asked it.

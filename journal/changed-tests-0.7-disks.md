@@ -20,3 +20,22 @@ A second reader has [read the list](roster-third-pass.md#the-changed-tests).
 | `TestForgettingErasesWhatWasDeletedSinceARestore`, `TestASuccessorCollectsOnlyWhatNobodyCanStillRestore` | Forgetting fails until the owner lets go. So the second makes its garbage from uploads, which have no past: an unfinished one in the old bucket, and an aborted one in the new. | That is the fix. |
 | `TestABucketThatOnlyAGuestHasWrittenToIsListed` | It runs on real seats, with a rescue in the roster. | The fix asks the laptops. |
 | `TestADeviceThatNoRestoreHasHeardOfSeesNoOldBucket` | Its device is marked as recovered, and must be refused. | `recover` marks it so. |
+
+## When leaps were deleted
+
+Nobody else has checked these.
+
+| Test | Change | Why |
+|---|---|---|
+| `TestTwoSeatsOfThreeGoOnAfterRebootsOnceTheDevicesConfirm`, `TestTwoLaptopsOfThreeMayBeShutDownEveryNight` | They are `TestTwoSeatsOfThreeWaitForTheThirdAfterReboots`: a refusal, a report that names the third, and the write once it is back. | P18 has changed. |
+| `TestTwoHomesOfThreeGoOnAfterAPowerCutOnceTheDeviceConfirms`, `TestALaptopThatStillHasNeverRestoredStartsAndSaysSo` | They are `TestTwoHomesOfThreeWaitForTheThirdAfterAPowerCut`. | Likewise. |
+| `TestThreeSeatsGoOnAfterAPowerCutThoughOneDiskIsFull`, and the shutdowns of `TestEmptyPartitionsOutlastManyQuickRestarts` | They expect a refusal, and then service once the third seat can vote. | Likewise. |
+| `TestARebootWhileOneOfThreeIsAwayEndsUnaided`, `TestAPowerCutThatOneSeatOfThreeDoesNotSurviveEndsUnaided` | They are expected failures of `one-home-stops-all`. The one that needed no device is deleted. | Likewise. |
+| `TestARebootedSeatGoesOnBesideAFellowWhoseDiskHasRecovered`, `TestTwoSeatsOfThreeGoOnAfterOneOpensItsFileLate` | The node restarts with no reboot. | Likewise. |
+| `TestStopsOfThreeHomes` | A stop is allowed while one laptop is away and another has rebooted. | Likewise. |
+| The scenes `two-of-three` and `third-home-lost` | The first brings the third laptop back before its minute. In the second, members restore. | Likewise. |
+| `TestAfterAPowerCutOnlyOwnersWithADeviceOffWaitForTheLastLaptop` | It is `TestAfterAPowerCutAFewHomesWaitUntilTheLastSeatIsBackOrLost` and `TestAfterAPowerCutManyHomesGoOnWithoutOneSeatOrAnyDevice`. | No device confirms. |
+| `TestForkedEpochsLoseNoWriteOfEitherBranch`, `TestANewDeviceLosesNoWriteOnAForgottenBranch` | The side with the images must refuse, and every write must be read afterwards. The first is `TestAnImageThatForgetsEpochsBeginsNoSecondBranch`. | No second branch begins. |
+| The other tests of leaps, books, commits' numbers and unused partitions, and their guards | Deleted. | So is what they tested. |
+| `TestTwoOldDisksUndoNoWriteOfADeviceThatIsOff` | Deleted. It was an expected failure. | Its case is [a limit](../docs/limits.md#several-old-disks). |
+| `cutPower` and `TestRescueNamesAHomeThatIsLostInAPowerCut` in `e2e` | They are as in 0.6 again. | A reboot is enough to be stuck. |

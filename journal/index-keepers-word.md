@@ -48,4 +48,4 @@ The loss needs a word from before the epoch, and the model now begins with one o
 
 ## Since
 
-Release 0.7 has [leaps](index-leaps.md) in place of the word, and `leap.pml` in place of its model.
+Release 0.7 [waits](index-no-leaps.md) in place of the word, and has `images.pml` in place of its model.

@@ -1,6 +1,6 @@
 # A second look at leaps
 
-A model that wrote none of [the leaps](index-leaps.md) read them, and tried the orders below in simulation. It played no real processes.
+A model that wrote none of [the leaps](index-leaps.md) read them, and tried the orders below in simulation. It played no real processes. Leaps have since been [deleted](index-no-leaps.md).
 
 ## The limit was mostly none
 

@@ -3,7 +3,7 @@
 ## The problem
 
 A rebooted disk may be an old image. Release 0.6 let a keeper vouch for one, and [a wrong word](bug-wrong-word.md) undid acknowledged writes. So did [two images](bug-several-old-disks.md) while a third seat was away.
-Both were caught only if a device that knew happened to be on. [The manual](../docs/contributors/leaps.md) has the rules that replace this.
+Both were caught only if a device that knew happened to be on. Leaps replaced this, and were [deleted](index-no-leaps.md) before any release had them.
 
 ## The options
 

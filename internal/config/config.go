@@ -116,4 +116,4 @@ type S3Key struct {
 
 // NeverRestoredIsGone is what a keeper is told whose file still has that setting.
 const NeverRestoredIsGone = `The setting "never_restored" no longer does anything, so delete it from config.json. After a reboot, ` +
-	"two laptops of three now go on by themselves, once the members' devices have confirmed that nothing is missing."
+	"two laptops of three now always wait for the third."

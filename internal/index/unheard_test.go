@@ -1,6 +1,6 @@
 package index_test
 
-// Old disks that go unnoticed, although a node that is away knows better.
+// Old disks that only a node without a seat, or one that is away, can show up.
 
 import (
 	"slices"
@@ -10,18 +10,9 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index/indextest"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
-
-// neverOld fails if a device that has seen nothing gets an old version of "a".
-func (s scene) neverOld() {
-	s.t.Helper()
-	if got, err := s.get(s.Gateway("owner"), "a"); err == nil && got != "new" {
-		s.t.Fatalf("an acknowledged write reads as %q", got)
-	}
-}
 
 // One computer is both a seat and the device that writes, so one image has the index and all that the device has seen.
 func TestADeviceThatIsPutBackWithItsLaptopUndoesNoWrite(t *testing.T) {
@@ -39,29 +30,6 @@ func TestADeviceThatIsPutBackWithItsLaptopUndoesNoWrite(t *testing.T) {
 		seats[0].Start()
 		s.drop(nil)
 		s.waitsFor(seats[1])
-	})
-}
-
-func TestTwoOldDisksUndoNoWriteOfADeviceThatIsOff(t *testing.T) {
-	if knownbug.Open(t, "old-disks-unopposed", `an acknowledged write reads as "old"`) {
-		return
-	}
-	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
-		s.put("a", "old")
-		time.Sleep(time.Minute)
-		synctest.Wait()
-		seats := s.Seats()
-		disks := [][]byte{seats[0].Disk(), seats[1].Disk()}
-		s.only(seats[:2]...)
-		s.put("a", "new")
-		s.Net.Remove(s.gw.Key)
-		for i, disk := range disks {
-			seats[i].Restore(disk)
-		}
-		start(seats[:2]...)
-		s.drop(nil)
-		time.Sleep(time.Minute)
-		s.neverOld()
 	})
 }
 
@@ -120,5 +88,25 @@ func TestOldDisksUndoNoWriteThatAStandbyHas(t *testing.T) {
 		start(seats...)
 		time.Sleep(time.Minute)
 		s.expect(s.Gateway("owner"), "a", "new")
+	})
+}
+
+func TestOldDisksFromAParkedNightUndoNoWriteOfADeviceThatIsOn(t *testing.T) {
+	play(t, large, func(s scene) {
+		s.park()
+		synctest.Wait()
+		var images [][]byte
+		for _, h := range s.Hosts {
+			images = append(images, h.Disk())
+		}
+		s.wakeAllBut()
+		s.Await(5*time.Minute, "the morning", s.Converged)
+		s.put("a", "new")
+		for i, h := range s.Hosts {
+			h.Restore(images[i])
+		}
+		start(s.Hosts...)
+		s.Await(5*time.Minute, "the second morning", s.Converged)
+		s.refuses(s.Gateway("owner"), "a")
 	})
 }

@@ -40,7 +40,10 @@ func (pr *attempt) askDevices(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	heard := pr.askMarks(ctx, append(devices, pr.otherDevices(devices)...), pr.earliestMark())
+	if !pr.Config.Parked() { // every partition has a morning each day
+		devices = append(devices, pr.otherDevices(devices)...)
+	}
+	heard := pr.askMarks(ctx, devices, pr.earliestMark())
 	c := pr.contests.lock(pr.Config.Partition)
 	defer pr.contests.unlock()
 	if c.marks == nil {

@@ -45,6 +45,9 @@ func (pr *attempt) waitFor(hosts []identity.Key) error {
 
 // askAround hears everybody who may know of a forgotten write, before anything is frozen.
 func (pr *attempt) askAround(ctx context.Context) error {
+	if pr.Config.Parked() { // the wardens may have forgotten a day
+		return pr.askDevices(ctx)
+	}
 	if pr.isProven() {
 		return nil
 	}

@@ -1,0 +1,45 @@
+# Why leaps were deleted
+
+## The problem
+
+[Leaps](index-leaps.md) let rebooted seats go on without one that was away, once the members' devices had found nothing missing. [A review](index-leaps-review.md) found two losses.
+A computer that is both a seat and a device forgets twice by one image, which 0.6 had survived. And a new device could write on a branch that the leap had forgotten.
+
+## The options
+
+| Option | Result |
+|---|---|
+| A device cannot confirm if it shares a computer with a rebooted seat | Unsound. Two virtual machines or containers on one pool of storage come back together, and neither sees the other. |
+| A device confirms only what it has heard since it booted | It ends the first loss. But a power cut also reboots devices, so few could confirm. And it leaves the next one. |
+| Any rule by which devices confirm | A device that only the imaged seat and the absent one knew of is asked by nobody. Spin loses its write by one image (`-DDEVICES -DNEW_DEVICE`). To end that, a new device would have to wait for every home before it writes. |
+| Confirm only while at most one laptop is silent | It ends the forgotten branch, and makes leaps useless from about ten homes up. |
+| Always wait for every seat | Built first. With 20 seats and 3% of laptops on holiday, it stops 46% of partitions after a general power cut (calculated). |
+| **Wait for every seat among fewer than ten homes. Among more, hear all that answer, and wait only if a device has seen more.** | Built. |
+
+The wrong guess was that a device's book is a second witness. It is only one more disk that may be old.
+
+## What the model shows
+
+`seat/model/images.pml` has whole changes as steps. It does not model sleepers, standbys, marks or parking.
+
+| Rule | Hosts | Images | Result |
+|---|---|---|---|
+| Wait | 3 | 1 | Nothing is lost. |
+| Wait | 3, or 4 | 2, or 3 | Nothing is lost that a seat still knows. |
+| A quorum with a disk to spare | 4 | 1 | Nothing is lost. |
+| The same | 4 | 3 | A write is lost that the absent seat has. That is the limit from ten homes up. |
+| Devices confirm | 3 | 1 | It holds, until the device is put back too or a new one writes. |
+
+## What else changed
+
+- A seat that has voted for a next epoch may be the only trace of it. So that epoch's hosts are asked too.
+- A standby's writes of the epoch are merged. At level 4 nobody had asked it. `TestOldDisksUndoNoWriteThatAStandbyHas` reads the old version without that.
+- A morning asks the devices of the partition's owners and guests. It never waits for a warden on their word, or one false mark could stop a partition every day.
+- `two-seats-after-a-leap` went with the leaps.
+
+## Cost
+
+- Two homes of three wait for the third after a reboot, and need a successor if it is lost. Release 0.6 let a keeper end that, at the risk of [a loss](bug-wrong-word.md).
+- Four to nine homes wait for up to two days after a general power cut that one laptop does not survive, unless somebody revokes it. Release 0.6 went on.
+- From ten homes up, the quorum is that of 0.6. A change without proof, and each morning, takes up to 2 s longer if a device that is asked is off.
+- No request syncs a book any more, which took 0.45 ms.
