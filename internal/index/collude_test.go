@@ -364,9 +364,7 @@ func TestOldDiskRevivesNoForgottenWrite(t *testing.T) {
 			h.Kill()
 		}
 		sleeper.Restore(oldDisk)
-		for _, h := range slices.DeleteFunc(slices.Clone(s.Hosts), func(h *indextest.Host) bool { return h == s.ranked()[0] }) {
-			h.Start()
-		}
+		start(s.Hosts...)
 		s.expect(s.gw, "a", "kept")
 	})
 }

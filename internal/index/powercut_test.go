@@ -34,10 +34,14 @@ func (s scene) powerCut() *indextest.Host {
 	return away
 }
 
-// judgeGone gives each running laptop the verdict that one is lost.
-func (s scene) judgeGone(gone *indextest.Host) {
-	for _, h := range s.except(gone) {
-		h.Server.FollowVerdicts(func() map[identity.Key]bool { return map[identity.Key]bool{gone.Key: true} })
+// judgeGone gives each running laptop the verdict that some are lost.
+func (s scene) judgeGone(gone ...*indextest.Host) {
+	verdicts := map[identity.Key]bool{}
+	for _, h := range gone {
+		verdicts[h.Key] = true
+	}
+	for _, h := range s.except(gone...) {
+		h.Server.FollowVerdicts(func() map[identity.Key]bool { return verdicts })
 	}
 }
 
@@ -46,7 +50,7 @@ func TestAfterAPowerCutAFewHomesWaitUntilTheLastSeatIsBackOrLost(t *testing.T) {
 		for name, end := range map[string]func(s scene, away *indextest.Host){
 			"it is back":    func(_ scene, away *indextest.Host) { away.Start() },
 			"it is revoked": func(s scene, away *indextest.Host) { s.Dismiss(away) },
-			"a verdict":     scene.judgeGone,
+			"a verdict":     func(s scene, away *indextest.Host) { s.judgeGone(away) },
 		} {
 			t.Run(fmt.Sprint(name, ", ", homes, " homes"), func(t *testing.T) {
 				play(t, indextest.Options{Homes: homes, Hints: true}, func(s scene) {

@@ -11,7 +11,6 @@ import (
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/quorum"
 	"keyroute.example/keyroute/internal/index/store"
-	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/safefile"
 )
 
@@ -201,9 +200,9 @@ func TestADeviceFindsOutThatTheSeatsLackAWrite(t *testing.T) {
 	})
 }
 
-// Three seats of four are put back from images and go on alone, so the fourth holds another epoch with the same number as theirs.
-func TestASeatThatWasLeftOnAnotherBranchJoinsAndKeepsItsRecordsAtLevel3(t *testing.T) {
-	play(t, indextest.Options{Homes: 4, Hints: true, Level: level.Checks}, func(s scene) {
+// Three seats of four are put back from images and give the fourth up, so that holds another epoch with the same number as theirs.
+func TestASeatThatWasLeftOnAnotherBranchJoinsAndKeepsItsRecords(t *testing.T) {
+	play(t, indextest.Options{Homes: 4, Hints: true}, func(s scene) {
 		s.put("a", "1")
 		time.Sleep(time.Minute)
 		synctest.Wait()
@@ -219,6 +218,7 @@ func TestASeatThatWasLeftOnAnotherBranchJoinsAndKeepsItsRecordsAtLevel3(t *testi
 			h.Restore(disks[i])
 		}
 		start(three...)
+		s.judgeGone(fourth)
 		time.Sleep(time.Minute)
 		s.expect(s.Gateway("owner"), "b", "")
 		fourth.Wake()
@@ -228,9 +228,9 @@ func TestASeatThatWasLeftOnAnotherBranchJoinsAndKeepsItsRecordsAtLevel3(t *testi
 	})
 }
 
-// The three go on alone from their images. The fourth then shows them that they have forgotten epochs and a write.
-func TestALaterEpochStopsSeatsThatWentOnFromImagesAtLevel3(t *testing.T) {
-	play(t, indextest.Options{Homes: 4, Hints: true, Level: level.Checks}, func(s scene) {
+// The three give the fourth up, and go on from their images. It then shows them that they have forgotten epochs and a write.
+func TestALaterEpochStopsSeatsThatWentOnFromImages(t *testing.T) {
+	play(t, indextest.Options{Homes: 4, Hints: true}, func(s scene) {
 		s.put("a", "1")
 		time.Sleep(time.Minute)
 		synctest.Wait()
@@ -248,6 +248,7 @@ func TestALaterEpochStopsSeatsThatWentOnFromImagesAtLevel3(t *testing.T) {
 			h.Restore(disks[i])
 		}
 		start(three...)
+		s.judgeGone(fourth)
 		time.Sleep(2 * time.Minute)
 		s.gw = s.Gateway("owner")
 		s.put("c", "1")
@@ -265,7 +266,7 @@ func TestALaterEpochStopsSeatsThatWentOnFromImagesAtLevel3(t *testing.T) {
 	})
 }
 
-// The three wait for the fourth, which brings the write back whatever its epoch's number is.
+// The three wait for the fourth. If it shows them that they have forgotten epochs, they count as empty, and the write needs a restore.
 func TestThreeImagesOfFourUndoNoWrite(t *testing.T) {
 	for _, epochs := range []int{0, 1, 6} {
 		t.Run(fmt.Sprint(epochs, " epochs are forgotten"), func(t *testing.T) {
@@ -286,6 +287,15 @@ func TestThreeImagesOfFourUndoNoWrite(t *testing.T) {
 					h.Restore(disks[i])
 				}
 				start(three...)
+				if epochs > 0 {
+					time.Sleep(3 * time.Minute)
+					s.refuses(s.Gateway("owner"), "a")
+					fourth.Wake()
+					time.Sleep(3 * time.Minute)
+					s.refuses(s.Gateway("owner"), "a")
+					s.found("a", "new")
+					return
+				}
 				s.waitsFor(fourth)
 				s.Await(time.Hour, "its return to a seat", func() bool { return len(s.Seats()) == 4 && s.Converged() })
 			})

@@ -214,6 +214,7 @@ func TestRottenRecordStopsNeitherReadsNorMoves(t *testing.T) {
 				h.Start()
 			}
 		}
+		s.judgeGone(seats[4])
 		s.Await(time.Minute, "five seats", func() bool { return s.Converged() && len(s.Seats()) == 5 })
 		s.expect(s.seeing("owner", seats[:3]...), "a", "a value that rots")
 	})

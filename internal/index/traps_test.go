@@ -53,8 +53,10 @@ func TestPowerCutWithAnOldDisk(t *testing.T) {
 		for _, i := range []int{0, 3, 4} {
 			seats[i].Start()
 		}
+		s.judgeGone(seats[1:3]...)
 		s.refuses(s.gw, "a")
 		seats[1].Start()
+		s.judgeGone(seats[2])
 		s.expect(s.gw, "a", "new")
 	})
 }

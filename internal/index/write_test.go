@@ -45,6 +45,7 @@ func TestAFailedWriteNeverReplacesALaterOne(t *testing.T) {
 			for _, h := range others {
 				h.Start()
 			}
+			s.judgeGone(holder)
 			s.replaced(time.Minute, holder)
 		},
 	} {
