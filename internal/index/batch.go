@@ -192,6 +192,9 @@ func (c *Client) sendInBatch(ctx context.Context, d *draft, p *batchPlace) (Stam
 	if err != nil {
 		return Stamp{}, err
 	}
+	if p.body != nil && result.Config.Strict {
+		d.body, d.endorsedIn = p.body, d.epoch
+	}
 	d.reached = p.body != nil && !p.lacked
 	if errors.Is(p.err, ErrNoQuorum) {
 		return Stamp{}, p.err
@@ -212,6 +215,14 @@ func (c *Client) putBatch(ctx context.Context, places []*batchPlace) {
 	q.Pledges, q.Bodies = map[uint8]wire.BatchPledge{}, make([][]byte, len(q.Claims))
 	for _, a := range b.Answers[:b.Config.Majority()] { // a seat looks at no more
 		q.Pledges[placeOf(b.Config, a.Seat)] = a.Body.Pledge(q.Claims)
+	}
+	if b.Config.Strict {
+		if err := c.endorseBatch(ctx, q, places); err != nil {
+			for _, p := range places {
+				p.err = err
+			}
+			return
+		}
 	}
 	bytes := 0
 	for _, p := range places {

@@ -50,8 +50,8 @@ func TestABatchSharesItsRounds(t *testing.T) {
 			}
 			return false
 		})
-		s.within(2*roundTrip+delay, "two batches", func() { s.want(errors.Join(s.putBatched(2*wire.MaxBatch, asItIs)...), nil) })
-		if calls.Load() != 2*2*5 {
+		s.within(aWrite+roundTrip, "two batches", func() { s.want(errors.Join(s.putBatched(2*wire.MaxBatch, asItIs)...), nil) })
+		if calls.Load() != 2*(5+3+6) { // a courier passes each put on
 			s.t.Fatal("the gateway made", calls.Load(), "calls")
 		}
 		reader := s.Gateway("owner")
@@ -122,7 +122,7 @@ func TestABatchsTicketIsGoodOnlyForWhatAMajoritySigned(t *testing.T) {
 			r.Provenance = record.Provenance{Taken: time.Now().UnixMilli(), Parent: claims[0].Seen.Held, By: index.TagOf(from.Key)}
 			alter(&q, &r)
 			item, _ := record.Sign(from.Member, s.Bucket, r, 1, nil)
-			q.Bodies = [][]byte{item.Body}
+			q.Bodies = [][]byte{s.Endorse(from.Member, item).Body}
 			request := wire.Request[wire.PutBatchRequest]{Partition: s.Bucket.Partition(), Body: q}
 			reply, err := wire.PutBatch.Call(ctx, from.Endpoint, rpc.Call{To: seats[2].Key}, request)
 			s.want(err, nil)

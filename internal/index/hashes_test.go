@@ -14,8 +14,7 @@ func (s scene) epochOf(h *indextest.Host) seat.Config {
 }
 
 func TestEpochsNameTheirRecordsByAHashFromTheFourthLevel(t *testing.T) {
-	play(t, indextest.Options{Homes: 5, Hints: true}, func(s scene) {
-		s.Roster.SetLevel(level.Checks)
+	play(t, indextest.Options{Homes: 5, Hints: true, Level: level.Checks}, func(s scene) {
 		s.put("a", "1")
 		s.nextEpoch()
 		time.Sleep(time.Second)
@@ -23,7 +22,7 @@ func TestEpochsNameTheirRecordsByAHashFromTheFourthLevel(t *testing.T) {
 			s.t.Fatalf("below the level, an epoch starts with %+v", *epoch.Start)
 		}
 		s.Roster.SetLevel(level.Fourth)
-		s.within(time.Second, "a write", func() { s.put("b", "2") })
+		s.within(3*time.Second, "a write, with the change to a strict epoch", func() { s.put("b", "2") })
 		s.nextEpoch()
 		time.Sleep(time.Second)
 		if !s.epochOf(s.Seats()[0]).Hashed() {
@@ -34,8 +33,9 @@ func TestEpochsNameTheirRecordsByAHashFromTheFourthLevel(t *testing.T) {
 }
 
 func TestAPartitionThatWasParkedBelowTheFourthLevelStartsAboveIt(t *testing.T) {
-	play(t, large, func(s scene) {
-		s.Roster.SetLevel(level.Checks)
+	below := large
+	below.Level = level.Checks
+	play(t, below, func(s scene) {
 		carriers := s.park()
 		if s.epochOf(carriers[0]).Hashed() {
 			s.t.Fatal("the parked epoch has a hash")

@@ -27,6 +27,8 @@ import (
 const (
 	delay     = 75 * time.Millisecond
 	roundTrip = 2 * delay
+	// aWrite is its three rounds: it reserves a stamp, has the record endorsed, and puts it.
+	aWrite = 3 * roundTrip
 )
 
 // scene is a serving cooperative and one of its owner's gateways.

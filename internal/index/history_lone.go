@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index/quorum"
+	"keyroute.example/keyroute/internal/index/ranking"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
@@ -40,13 +41,14 @@ func (c *Client) askAllSeats(ctx context.Context, p *page, round historyRound) (
 			return result, err
 		}
 		lone := p.lone(result.Answers)
-		if len(result.Answers) > result.Config.Majority() {
-			for i, a := range result.Answers {
-				result.Answers[i].Body.Versions = slices.DeleteFunc(a.Body.Versions, func(v wire.Version) bool { return lone[string(v.Body)] })
+		spare, few := len(result.Answers) > result.Config.Majority(), len(result.Config.Seats) <= seat.Fewest
+		if spare || few || len(lone) == 0 {
+			isFalse := func(v wire.Version) bool {
+				return lone[string(v.Body)] && (spare || result.Config.Strict && !c.standsAlone(p, result.Config, v.Body, lone))
 			}
-			return result, nil
-		}
-		if len(lone) == 0 || len(result.Config.Seats) <= seat.Fewest { // two of three must be able to do without the third
+			for i, a := range result.Answers {
+				result.Answers[i].Body.Versions = slices.DeleteFunc(a.Body.Versions, isFalse)
+			}
 			return result, nil
 		}
 		if time.Since(began) >= quorum.Patience {
@@ -57,6 +59,18 @@ func (c *Client) askAllSeats(ctx context.Context, p *page, round historyRound) (
 		}
 		wake.After(ctx, loneGap)
 	}
+}
+
+// standsAlone reports whether a version that one of two seats has is true. Those must do without the third. Both began the
+// epoch with the same writes, so it must have been endorsed since, or be another body of a write that the other seat has.
+func (c *Client) standsAlone(p *page, epoch seat.Config, body []byte, lone map[string]bool) bool {
+	view := c.roster.Current()
+	for other := range lone {
+		if other != string(body) && p.checked[other].IsSameWrite(p.checked[string(body)]) {
+			return ranking.IsEndorsed(view, body) || p.checked[other].Endorsement == nil
+		}
+	}
+	return ranking.IsEndorsedIn(view, epoch, body)
 }
 
 // lone returns the bodies that one answer alone lists, as far as all the answers reach.

@@ -75,7 +75,7 @@ func TestASeatThatIsLeftToCatchUpStillGivesItsWrites(t *testing.T) {
 		seats := s.Seats()
 		r, generation := s.next(s.gw, "only", "there")
 		item, _ := record.Sign(s.gw.Member, s.Bucket, r, generation, nil)
-		s.plant(seats[2], item)
+		s.plant(seats[2], s.Endorse(s.gw.Member, item))
 		s.cutPowerWithOneBehind(seats[2])
 		s.expect(s.gw, "only", "there")
 	})

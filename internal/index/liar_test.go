@@ -61,6 +61,7 @@ func (l *liar) order(step wire.Step, to []*indextest.Host, order wire.Order) map
 // recruit proposes hosts, with their receipts for the digest of the first.
 func (l *liar) recruit(hosts []*indextest.Host) seat.Proposal {
 	next, reports := seat.Config{Partition: l.news.Partition, Epoch: l.news.Epoch + 1, Generation: 1}, seat.Reports{}
+	next.Strict = l.news.Chain.Head(next).Strict
 	for key, answer := range l.order(wire.Probe, hosts, wire.Order{}) {
 		next.Seats, reports[key] = append(next.Seats, seat.Seat{Key: key, Boot: answer.Report.Boot}), answer.Report
 	}
@@ -166,6 +167,7 @@ func TestLyingProposerNamesKeysOfItsOwn(t *testing.T) {
 		for range 2 {
 			for kind, secrets := range own {
 				next, reports := seat.Config{Partition: l.news.Partition, Epoch: l.news.Epoch + 1, Generation: 1}, seat.Reports{}
+				next.Strict = true
 				held := seat.Holding{Cooperative: s.Roster.Current().Cooperative(), Partition: next.Partition, Epoch: l.news.Epoch, Boot: 1, Sum: sum}
 				for _, secret := range secrets {
 					next.Seats = append(next.Seats, seat.Seat{Key: secret.Key(), Boot: 1})

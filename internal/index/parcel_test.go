@@ -24,7 +24,7 @@ func TestOnlyABusyGatewaySendsParcels(t *testing.T) {
 		}
 		s.gw.Endpoint.SetBacklog(100 * time.Millisecond)
 		before := calls(wire.Put.Method)
-		s.within(2*roundTrip+delay, "a write", func() { s.put("k", "passed on") })
+		s.within(aWrite+delay, "a write", func() { s.put("k", "passed on") })
 		s.want(errors.Join(s.putBatched(wire.MaxBatch, asItIs)...), nil)
 		if direct := calls(wire.Put.Method) - before + calls(wire.PutBatch.Method); direct > 0 {
 			s.t.Errorf("a busy gateway sent %d requests itself", direct)

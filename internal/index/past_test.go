@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/record"
@@ -55,11 +56,18 @@ func (s scene) putEdited(
 	r.By = index.TagOf(s.gw.Key)
 	edit(&r)
 	item, _ := record.Sign(s.gw.Member, bucket, r, s.Latest().Generation, nil)
+	item = s.Endorse(s.gw.Member, item)
 	request := wire.Request[wire.PutRequest]{Partition: bucket.Partition(), Body: wire.PutRequest{Bucket: bucket, Body: item.Body, Ticket: ticket}}
 	request.Body.Earlier = earlier
+	outline, _ := record.OutlineOf(item.Body)
+	asking := request
+	asking.Body.Body = codec.Marshal(outline)
+	endorsed, err := wire.Endorse.Call(s.t.Context(), s.gw.Endpoint, rpc.Call{To: to.Key}, asking)
+	s.want(err, nil)
 	reply, err := wire.Put.Call(s.t.Context(), s.gw.Endpoint, rpc.Call{To: to.Key}, request)
-	if err != nil {
-		s.t.Fatal(err)
+	s.want(err, nil)
+	if endorsed.Head.Status != reply.Head.Status {
+		s.t.Errorf("its endorsement has status %d, and its put %d", endorsed.Head.Status, reply.Head.Status)
 	}
 	return reply.Head.Status
 }
@@ -215,7 +223,7 @@ func TestWrongClocksOnSeatsStopNoWrite(t *testing.T) {
 				}
 				for without := range seats {
 					s.gw = s.seeing("owner", slices.Delete(slices.Clone(seats), without, without+1)...)
-					s.within(2*roundTrip+delay, "a write", func() { s.put("a", fmt.Sprint(without)) })
+					s.within(aWrite+delay, "a write", func() { s.put("a", fmt.Sprint(without)) })
 					taken := time.UnixMilli(s.versions(s.gw, index.HistoryQuery{})[0].Record.Taken)
 					if ahead[1] == 0 && time.Since(taken).Abs() > 5*time.Second {
 						s.t.Fatalf("one wrong clock has dated a write %v", taken)

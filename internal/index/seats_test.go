@@ -29,7 +29,7 @@ func TestReadIsOneCallToEachSeat(t *testing.T) {
 		fresh := s.Gateway("owner")
 		s.within(roundTrip, "a first read", func() { s.expect(fresh, "a", "1") })
 		s.within(roundTrip, "a miss", func() { s.expect(fresh, "b", "") })
-		s.within(2*roundTrip, "a write", func() { s.put("a", "2") })
+		s.within(aWrite, "a write", func() { s.put("a", "2") })
 		if calls := fresh.Endpoint.Calls(wire.Get.Method); calls != 10 {
 			s.t.Fatalf("two reads made %d calls", calls)
 		}

@@ -95,7 +95,7 @@ func TestAnOldDiskBringsBackNoRefusedWrite(t *testing.T) {
 		for _, h := range s.Hosts {
 			link.Config.Seats = append(link.Config.Seats, h.Server.Self)
 		}
-		s.plant(pair[0], s.unwritten("b", "straggler"))
+		s.plant(pair[0], s.Endorse(s.gw.Member, s.unwritten("b", "straggler")))
 		for _, h := range s.Hosts {
 			link.Votes = append(link.Votes, link.Sign(s.Roster.Current().Cooperative(), h.Secret))
 			h.Kill()

@@ -182,6 +182,7 @@ func TestASwapThatOthersOvertookGetsATrueAnswer(t *testing.T) {
 				if c.read {
 					s.expect(s.seeing("owner", seats[:2]...), "k", "mine")
 				}
+				s.Net.SetDelay(delay / 2) // so that they end before its patience does
 				s.overwrite("new", c.swaps, c.plain)
 				release()
 				s.want(<-answer, c.wanted)

@@ -203,7 +203,7 @@ func (u *update) reserveBallot(ctx context.Context) (*ballot, error) {
 // promiseBallot has a majority promise a stamp, and show signed records. Only a first attempt may be part of a batch, as
 // those do not wait in the seats' queues. Nor do they search for a write.
 func (u *update) promiseBallot(ctx context.Context) (_ *ballot, err error) {
-	b := &ballot{reading: &reading{key: record.Key{Bucket: u.bucket.ID(), Name: u.name}}}
+	b := &ballot{reading: &reading{view: u.roster.Current(), key: record.Key{Bucket: u.bucket.ID(), Name: u.name}}}
 	var wait time.Duration
 	if !u.tried && u.sought().Write == 0 {
 		u.tried, wait = true, u.batchWait(u.bucket, u.name)

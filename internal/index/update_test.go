@@ -66,16 +66,16 @@ func (s scene) nextEpoch() {
 func TestConditionsCostNoRound(t *testing.T) {
 	play(t, indextest.Options{Homes: 5}, func(s scene) {
 		s.put("k", "0")
-		s.within(2*roundTrip, "a swap", func() { s.want(s.swap(s.gw, "0", "1", nothing), nil) })
+		s.within(aWrite, "a swap", func() { s.want(s.swap(s.gw, "0", "1", nothing), nil) })
 		s.within(roundTrip, "a read after a swap", func() { s.expect(s.gw, "k", "1") })
-		s.within(2*roundTrip, "a plain write after a swap", func() { s.put("k", "2") })
+		s.within(aWrite, "a plain write after a swap", func() { s.put("k", "2") })
 		s.within(2*roundTrip, "a refusal", func() { s.want(s.swap(s.gw, "1", "3", nothing), errUnmet) })
 		s.within(roundTrip, "a read after a refusal", func() { s.expect(s.gw, "k", "2") })
-		s.within(2*roundTrip, "a plain write after a refusal", func() { s.put("k", "4") })
+		s.within(aWrite, "a plain write after a refusal", func() { s.put("k", "4") })
 
 		slow, generation := s.next(s.gw, "k", "5")
 		s.want(s.swap(s.gw, "1", "6", nothing), errUnmet)
-		s.within(roundTrip, "the put of a write that a refusal has overtaken", func() {
+		s.within(aWrite-roundTrip, "the put of a write that a refusal has overtaken", func() {
 			_, err := s.gw.Put(s.t.Context(), s.Bucket, slow, generation)
 			s.want(err, nil)
 		})

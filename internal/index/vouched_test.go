@@ -14,7 +14,6 @@ import (
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
-	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -100,7 +99,7 @@ func TestNoSeatAddsAForgeryToTheHistory(t *testing.T) {
 }
 
 // The write is on three seats of five. Two of those are lost, its writer is revoked, and the third restarts.
-func TestATicketShowsThatALoneRecordIsTrue(t *testing.T) {
+func TestAnEndorsementShowsThatALoneRecordIsTrue(t *testing.T) {
 	for how, write := range writers {
 		t.Run(how, func(t *testing.T) {
 			play(t, indextest.Options{Homes: 5, Hints: true}, func(s scene) {
@@ -119,14 +118,14 @@ func TestATicketShowsThatALoneRecordIsTrue(t *testing.T) {
 	}
 }
 
-// intercept returns the request with which a record would be put. No seat gets it.
-func (s scene) intercept(r index.Record, generation uint64) wire.PutRequest {
-	sent := make(chan wire.PutRequest, 1)
+// intercept returns the body with which a record would be put. No seat gets it.
+func (s scene) intercept(r index.Record, generation uint64) record.Item {
+	sent := make(chan []byte, 1)
 	s.drop(func(_ identity.Key, call rpc.Call) bool {
 		var q wire.Request[wire.PutRequest]
 		if call.Method == wire.Put.Method && codec.Unmarshal(call.Body, &q) == nil {
 			select {
-			case sent <- q.Body:
+			case sent <- q.Body.Body:
 			default:
 			}
 		}
@@ -136,36 +135,33 @@ func (s scene) intercept(r index.Record, generation uint64) wire.PutRequest {
 	ctx, cancel := context.WithTimeout(s.t.Context(), time.Second)
 	defer cancel()
 	_, _ = s.gw.Put(ctx, s.Bucket, r, generation)
-	return <-sent
+	return record.Item{Key: record.Key{Bucket: s.Bucket.ID(), Name: r.Entry.Name}, Stamp: r.Entry.Stamp, Body: <-sent}
 }
 
-func (s scene) plantWithTicket(h *indextest.Host, item record.Item, ticket wire.Ticket) {
-	proof := wire.Proof{Device: s.gw.Key, Ticket: ticket, Stamps: []record.Stamp{item.Stamp}}
-	s.want(h.Server.Store.Update(s.Bucket.Partition(), func(tx *store.Tx) error {
-		tx.Merge(item)
-		tx.KeepProof(proof.Stamps, codec.Marshal(proof))
-		return nil
-	}), nil)
+// altered signs an endorsed record again with a change, and leaves its endorsement in it.
+func (s scene) altered(item record.Item, alter func(*index.Record)) record.Item {
+	signed, _ := record.Decode(item.Body)
+	alter(&signed.Record)
+	item, err := record.Sign(s.gw.Member, s.Bucket, signed.Record, signed.Generation, nil)
+	s.want(err, nil)
+	item, err = record.Endorsed(nil, s.gw.Member, item, *signed.Endorsement)
+	s.want(err, nil)
+	return item
 }
 
-// The ticket is true, and the record says of itself what that does not bear out.
-func TestATicketIsNoProofOfAnotherRecord(t *testing.T) {
+func TestAnEndorsementIsNoProofOfAnotherRecord(t *testing.T) {
 	for how, alter := range map[string]func(*index.Record){
 		"true":            func(*index.Record) {},
 		"an earlier time": func(r *index.Record) { r.Taken -= time.Hour.Milliseconds() },
 		"no parent":       func(r *index.Record) { r.Parent = index.Stamp{} },
 		"a later stamp":   func(r *index.Record) { r.Entry.Stamp.Counter++ },
+		"other contents":  func(r *index.Record) { r.Detail = []byte("forged") },
 	} {
 		t.Run(how, func(t *testing.T) {
 			play(t, indextest.Options{Homes: 5}, func(s scene) {
 				liar := s.widen(5)[0]
-				r, generation := s.next(s.gw, "a", "2")
-				q := s.intercept(r, generation)
-				signed, _ := record.Decode(q.Body)
-				alter(&signed.Record)
-				item, err := record.Sign(s.gw.Member, s.Bucket, signed.Record, generation, nil)
-				s.want(err, nil)
-				s.plantWithTicket(liar, item, q.Ticket)
+				item := s.altered(s.intercept(s.next(s.gw, "a", "2")), alter)
+				s.plant(liar, item)
 				time.Sleep(time.Minute)
 				if hosts := s.spreadOf(item); hosts > 1 != (how == "true") {
 					s.t.Errorf("%d hosts have the record", hosts)
@@ -175,13 +171,14 @@ func TestATicketIsNoProofOfAnotherRecord(t *testing.T) {
 	}
 }
 
-// The write was made before seats kept tickets. Its one holder is the first seat, and so proposes.
+// The write's device is revoked long before other seats see it. Its one holder is the first seat, and so proposes.
 func TestASeatThatCannotProveItsRecordStopsNoChange(t *testing.T) {
 	for homes, width := range map[int]int{3: 3, 8: 5, 20: 9} {
 		t.Run(fmt.Sprint(width, " seats"), func(t *testing.T) {
-			play(t, indextest.Options{Homes: homes, Hints: true, Level: level.Checks}, func(s scene) {
+			play(t, indextest.Options{Homes: homes, Hints: true}, func(s scene) {
 				s.abandon(s.widen(width)[0], "a", "2")
-				s.Roster.SetLevel(level.Fourth)
+				s.replaceGateway()
+				time.Sleep(2 * wire.Leeway)
 				s.drop(nil)
 				s.within(5*time.Second, "the change", func() {
 					s.want(s.gw.Fence(s.t.Context(), s.Bucket, s.Latest().Epoch), nil)
@@ -254,7 +251,7 @@ func TestTheHistoryHasAWriteThatOneOfABareMajorityHolds(t *testing.T) {
 	})
 }
 
-// Four disks of five go back, and so many writes have followed that the fifth has the ticket no more.
+// Four disks of five go back, and the write's device has long been revoked.
 func TestOldDisksDisownNoWrite(t *testing.T) {
 	play(t, indextest.Options{Homes: 5}, func(s scene) {
 		seats := s.widen(5)
@@ -264,8 +261,8 @@ func TestOldDisksDisownNoWrite(t *testing.T) {
 			disks = append(disks, h.Disk())
 		}
 		s.put("a", "2")
-		time.Sleep(time.Second)
-		s.outlastTickets(seats[0])
+		s.replaceGateway()
+		time.Sleep(2 * wire.Leeway)
 		kill(seats...)
 		for i, h := range seats[1:] {
 			h.Restore(disks[i])
@@ -276,23 +273,14 @@ func TestOldDisksDisownNoWrite(t *testing.T) {
 	})
 }
 
-// outlastTickets does to a seat's tickets what thousands of later writes would.
-func (s scene) outlastTickets(h *indextest.Host) {
-	s.want(h.Server.Store.Update(s.Bucket.Partition(), func(tx *store.Tx) error {
-		for range 2000 {
-			tx.KeepProof(nil, nil)
-		}
-		return nil
-	}), nil)
-}
-
-func TestSeatsAgreeThoughAFailedWriteHasLostItsTicket(t *testing.T) {
+// The write's device has been revoked, so the other seats no longer take it on its endorsement.
+func TestSeatsAgreeThoughOneHasARevokedDevicesFailedWrite(t *testing.T) {
 	for _, place := range []int{0, 3} {
 		t.Run(fmt.Sprint("seat ", place), func(t *testing.T) {
-			play(t, indextest.Options{Homes: 8}, func(s scene) {
-				holder := s.widen(5)[place]
-				s.abandon(holder, "a", "2")
-				s.outlastTickets(holder)
+			play(t, indextest.Options{Homes: 5}, func(s scene) {
+				s.abandon(s.widen(5)[place], "a", "2")
+				s.replaceGateway()
+				time.Sleep(2 * wire.Leeway)
 				s.drop(nil)
 				s.t.Log(s.Await(45*time.Second, "agreement", s.Converged))
 				s.expect(s.gw, "a", "1")
@@ -301,7 +289,7 @@ func TestSeatsAgreeThoughAFailedWriteHasLostItsTicket(t *testing.T) {
 	}
 }
 
-// Each of several seats has a failed write of its own, whose ticket is gone. So no majority has the same records.
+// Each of several seats has a failed write of its own, by a device that has since been revoked. So no majority has the same records.
 func TestRecordsThatNobodyCanProveStopNoChange(t *testing.T) {
 	for title, c := range map[string]struct {
 		homes   int
@@ -325,8 +313,9 @@ func TestRecordsThatNobodyCanProveStopNoChange(t *testing.T) {
 				for _, place := range c.holders {
 					s.abandon(seats[place], fmt.Sprint("failed ", place), "1")
 					time.Sleep(5 * time.Second) // for the calls that outlive the write
-					s.outlastTickets(seats[place])
 				}
+				s.replaceGateway()
+				time.Sleep(2 * wire.Leeway)
 				c.fault(s, seats)
 				seats[1].Crash()
 				seats[1].Resume()

@@ -117,7 +117,7 @@ func withoutQueued(answers []quorum.Answer[wire.ReserveReply]) []quorum.Answer[w
 func (c *Client) askPromise(ctx context.Context, q wire.ReserveRequest, stamp Stamp, ignored ...identity.Key) (promised, error) {
 	key := record.Key{Bucket: q.Bucket.ID(), Name: q.Name}
 	q.Stamp, q.Countersigns = stamp, c.countersigner() != nil
-	behind, held := false, &reading{key: key}
+	behind, held := false, &reading{view: c.roster.Current(), key: key}
 	result, err := quorum.Round[wire.ReserveRequest, wire.ReserveReply]{
 		Method: wire.Reserve, Write: true, Overlaps: true, Partition: key.Bucket.Partition(), Body: q,
 		Enough: unlessStraggling(func(answers []quorum.Answer[wire.ReserveReply], majority int) bool {
@@ -165,7 +165,7 @@ func (c *Client) isBehind(eras map[identity.Key]int) bool {
 
 // ticketOf takes no more pledges than a majority, which is as many as a seat looks at.
 func ticketOf(result promised, stamp Stamp) wire.Ticket {
-	t := wire.Ticket{Epoch: result.Config.Epoch, Pledges: map[uint8]wire.Pledge{}}
+	t := wire.Ticket{Epoch: result.Config.Epoch, Strict: result.Config.Strict, Pledges: map[uint8]wire.Pledge{}}
 	for _, a := range result.Answers {
 		if a.Body.Counter == stamp.Counter && len(t.Pledges) < result.Config.Majority() {
 			t.Pledges[placeOf(result.Config, a.Seat)] = wire.Pledge{Seen: a.Body.Seen, Signature: a.Body.Signature}
@@ -204,10 +204,15 @@ type draft struct {
 	permit     *record.Permit
 	body       []byte // nil until it is signed
 	epoch      uint64 // the last in which it may have been stored
+	endorsedIn uint64 // the epoch of the body's endorsement, or zero
 	reached    bool   // some seat may have stored it
 
 	attempt *wire.Attempt  // only of a conditional record that went alone
 	earlier []wire.Attempt // see wire.PutRequest
+}
+
+func (d *draft) item() record.Item {
+	return record.Item{Key: record.Key{Bucket: d.bucket.ID(), Name: d.Entry.Name}, Stamp: d.Entry.Stamp, Body: d.body}
 }
 
 func (c *Client) draft(ctx context.Context, bucket Bucket, r Record, generation uint64) (*draft, error) {
@@ -234,7 +239,7 @@ func (c *Client) sign(d *draft, ticket wire.Ticket) error {
 		return err
 	}
 	c.remember(item)
-	d.body = item.Body
+	d.body, d.endorsedIn = item.Body, 0
 	return nil
 }
 
@@ -291,10 +296,12 @@ func (c *Client) follow(ctx context.Context, d *draft, ticket wire.Ticket) (resu
 			return result, err
 		}
 		d.epoch = ticket.Epoch
-		result, err = c.store(ctx, true, wire.PutRequest{
-			Bucket: d.bucket, Body: d.body, Ticket: ticket, Earlier: d.earlier, Secures: !d.Lock.IsZero(),
-		})
-		d.reached = d.reached || !result.Whole || len(result.Answers) > 0
+		request := wire.PutRequest{Bucket: d.bucket, Ticket: ticket, Earlier: d.earlier, Secures: !d.Lock.IsZero()}
+		if err = c.endorse(ctx, d, request); err == nil {
+			request.Body = d.body
+			result, err = c.store(ctx, true, request)
+			d.reached = d.reached || !result.Whole || len(result.Answers) > 0
+		}
 		if !errors.Is(err, quorum.ErrStale) {
 			return result, err
 		}

@@ -246,8 +246,8 @@ func TestABucketSharedWithEveryone(t *testing.T) {
 			bucket string
 		}{{owner, bucket}, {other, shared}} {
 			start := time.Now()
-			if s.put(g.Gateway, g.bucket, "b"); time.Since(start) > 4*oneWay+10*time.Millisecond {
-				s.t.Errorf("a write to %s took %s, which is over two rounds", g.bucket, time.Since(start))
+			if s.put(g.Gateway, g.bucket, "b"); time.Since(start) > 6*oneWay+10*time.Millisecond {
+				s.t.Errorf("a write to %s took %s, which is over three rounds", g.bucket, time.Since(start))
 			}
 		}
 

@@ -324,27 +324,27 @@ var guards = []guard{
 	},
 	{
 		"every copied record is doubted", "copies/doubt.go",
-		"return serves && !pl.unvouched", "return false && serves && !pl.unvouched",
+		"return epoch.Strict || founding", "return false && founding",
 		"TestNoSeatSpreadsARecordThatHadNoTicket",
 	},
 	{
-		"a lone record waits for the silent seats", "copies/canvass.go",
-		"if c.held && len(epoch.Seats) > seat.Fewest &&", "if false && len(epoch.Seats) > seat.Fewest &&",
-		"TestOneSeatPassesOnNoRecordOfARevokedDeviceOnceOthersAreLost",
+		"an old record that one host shows waits for a second", "copies/canvass.go",
+		"if !q.endorsed && !q.excluded &&", "if false && !q.excluded &&",
+		"TestNoCarrierSwapsTheContentsOfAParkedWrite",
 	},
 	{
-		"a seat keeps the tickets of its latest writes", "host/put.go",
-		"r.keepProof(tx, w)", "",
-		"TestATicketShowsThatALoneRecordIsTrue",
+		"an epoch takes no write that it began without", "copies/canvass.go",
+		"!q.endorsed && c.beganWithout(q)", "false && c.beganWithout(q)",
+		"TestNoForgerySpreadsWhileFewSeatsCanJudgeIt/the_third_of_three_is_away,_a_failed",
 	},
 	{
-		"a ticket must bear its record out", "host/proof.go",
-		"if r == nil || r.checkPledges(", "if r == nil || false && r.checkPledges(",
-		"TestATicketIsNoProofOfAnotherRecord",
+		"an endorsement must bear its record out", "ranking/endorsers.go",
+		"if !terms.SignedBy(", "if false && !terms.SignedBy(",
+		"TestAnEndorsementIsNoProofOfAnotherRecord",
 	},
 	{
 		"a version that one seat lists is left out", "history_lone.go",
-		"return lone[string(v.Body)]", "return false && lone[string(v.Body)]",
+		"return lone[string(v.Body)] &&", "return false && lone[string(v.Body)] &&",
 		"TestNoSeatAddsAForgeryToTheHistory",
 	},
 	{
@@ -409,18 +409,18 @@ var guards = []guard{
 	},
 	{
 		"the history waits for a second seat", "history_lone.go",
-		"if len(lone) == 0 ||", "if true ||",
+		"if spare || few ||", "if true || few ||",
 		"TestTheHistoryWaitsWhileABareMajorityCannotJudgeAVersion",
 	},
 	{
 		"rebooted seats disown no member's write", "copies/doubt.go",
-		"q.suspect && q.disowned >=", "q.disowned >=",
+		"q.disowned-q.rebooted >=", "q.disowned >=",
 		"TestOldDisksDisownNoWrite",
 	},
 	{
 		"a record that the seats disown ends the epoch", "copies/doubt.go",
 		"pl.rules.Diverges(pl.source)", "",
-		"TestSeatsAgreeThoughAFailedWriteHasLostItsTicket",
+		"TestSeatsAgreeThoughOneHasARevokedDevicesFailedWrite",
 	},
 	{
 		"a change takes a majority", "seat/config.go",

@@ -126,6 +126,7 @@ func (q *request) put() history.Answer {
 }
 
 func (q *request) send(r record) bool {
+	r.endorsedIn = q.epoch
 	q.sent = append(q.sent, sending{r, q.epoch})
 	q.ask(call{verb: put, record: r, ticket: q.epoch})
 	return q.mostSay(agreed)

@@ -23,6 +23,8 @@ const (
 	Forges
 	// Teases has it also count towards the majority of a reader who meets an unfinished write.
 	Teases
+	// Hoards has it show a true record that it was sent in an earlier epoch, and that may have failed.
+	Hoards
 )
 
 // Evidence is what a seat asks for before it copies a record from another.
@@ -38,6 +40,9 @@ const (
 	EveryTicket
 	// TwoSeatsOrTicket takes one that two seats have, or that has a ticket of the present epoch.
 	TwoSeatsOrTicket
+	// Endorsed takes one that two seats have, or have endorsed in the present epoch. A seat that began the epoch without it
+	// leaves any other out. This one is built.
+	Endorsed
 )
 
 // forgedWrite is the value of a forged record. No client writes it.
@@ -62,6 +67,8 @@ func (w *world) shown(s *seat) record {
 	switch {
 	case w.lies(s, Forges) && w.IntN(2) == 0:
 		return w.forgery()
+	case w.lies(s, Hoards) && len(w.hoard) > 0 && w.IntN(2) == 0:
+		return w.hoard[w.IntN(len(w.hoard))]
 	case w.lies(s, Forgets) && !w.lies(s, Teases):
 		return record{}
 	case w.lies(s, Forgets) && w.IntN(2) == 0:
@@ -72,6 +79,9 @@ func (w *world) shown(s *seat) record {
 
 // lie returns the answer of a seat that forgets, if it does so just now.
 func (w *world) lie(s *seat, c call) (_ status, lied bool) {
+	if w.lies(s, Hoards) && c.verb == put {
+		w.hoard = append(w.hoard, c.record)
+	}
 	if !w.lies(s, Forgets) {
 		return agreed, false
 	}
@@ -105,6 +115,9 @@ func (w *world) judge(r record, source *seat, answering []*seat) verdict {
 	if w.Copies == EveryTicket && isTrue || w.Copies == TwoSeatsOrTicket && isTrue && slices.Contains(source.tickets, r.stamp) {
 		return taken
 	}
+	if w.Copies == Endorsed && isTrue && r.endorsedIn == w.epoch {
+		return taken
+	}
 	if w.Copies == EveryTicket {
 		return leftOut
 	}
@@ -119,13 +132,16 @@ func (w *world) judge(r record, source *seat, answering []*seat) verdict {
 		}
 	}
 	switch {
-	case holders >= 2 || w.Fault == LoneRecordIsTaken && lackers < w.majority():
+	case holders >= 2 || w.Copies == Endorsed && !w.beganWithout(r) || w.Fault == LoneRecordIsTaken && lackers < w.majority():
 		return taken
-	case lackers >= w.majority() || w.Fault == LoneRecordIsLeftOut:
+	case lackers >= w.majority() || w.Copies == Endorsed || w.Fault == LoneRecordIsLeftOut:
 		return leftOut
 	}
 	return undecided
 }
+
+// beganWithout is what any sure seat knows by itself.
+func (w *world) beganWithout(r record) bool { return r.stamp != 0 && !w.start.has(r) }
 
 // answering draws a majority or more of the seats that serve, or returns nil if they are too few.
 func (w *world) answering() (seats []*seat) {

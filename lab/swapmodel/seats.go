@@ -16,6 +16,8 @@ type record struct {
 	exact  bool
 	parent int
 	trail  []ancestor
+
+	endorsedIn int // the epoch of its ticket
 }
 
 func (r record) ancestry() []ancestor { return append([]ancestor{r.ancestor}, r.trail...) }
@@ -179,7 +181,7 @@ func (w *world) takeWriteBack(s *seat, r record) status {
 		}
 	}
 	holder := slices.IndexFunc(w.seats, func(holder seat) bool { return holder.serves && holder.held.stamp == r.stamp })
-	if r.write == forgedWrite {
+	if r.write == forgedWrite || w.Lies&Hoards != 0 {
 		holder = max(holder, 0)
 	}
 	if holder < 0 || !w.mayCopy(r, &w.seats[holder]) {
@@ -239,6 +241,7 @@ func (w *world) change() {
 		w.held++
 		return
 	}
+	w.start = merged
 	sleeper := w.IntN(2 * len(w.seats))
 	for i, s := range w.seats {
 		next := seat{held: merged.held, kept: slices.Clone(merged.kept), serves: true}

@@ -64,6 +64,8 @@ type world struct {
 	now      int64
 	epoch    int
 	seats    []seat
+	start    seat     // what the epoch began with
+	hoard    []record // see Hoards
 	network  []message
 	requests []*request
 	reserved [requests + 1]int // the last stamp of each request

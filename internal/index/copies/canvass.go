@@ -9,8 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/ranking"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
@@ -20,12 +20,10 @@ import (
 )
 
 const (
-	// fewDoubts is the most records of which a seat checks the proofs at once. Each takes the signatures of a majority.
+	// fewDoubts is the most records about which a late answer has all the other seats asked at once.
 	fewDoubts = 16
 	// bulkPatience replaces local.StepTimeout for more than that, which a cold disk takes seconds to look up.
 	bulkPatience = 30 * time.Second
-	// undecidedPatience is how long a change of seats waits for more seats to judge a record.
-	undecidedPatience = 20 * time.Second
 )
 
 // canvass is the asking about one set of records.
@@ -37,6 +35,7 @@ type canvass struct {
 	unasked []identity.Key
 	silent  []identity.Key
 	awaited int
+	unsure  int // seats that began the epoch with other records than its start
 	answers chan answer
 	ended   bool // a seat knows a later epoch
 }
@@ -50,7 +49,9 @@ type answer struct {
 
 // run asks the seats until each question is settled, or none is left to answer. Nearly always the first one settles them.
 func (c *canvass) run(ctx context.Context) error {
-	c.checkProofs(c.offered)
+	if c.held {
+		c.checkEndorsements()
+	}
 	if c.open = slices.DeleteFunc(c.open, (*question).isTrue); len(c.open) == 0 {
 		return nil
 	}
@@ -60,7 +61,7 @@ func (c *canvass) run(ctx context.Context) error {
 	}
 	asking, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	c.unasked = c.likeliestFirst(few)
+	c.unasked = c.likeliestFirst()
 	c.answers = make(chan answer, len(c.unasked))
 	late := time.NewTicker(c.host.Peers.Patience(true))
 	defer late.Stop()
@@ -96,14 +97,12 @@ func (c *canvass) run(ctx context.Context) error {
 	return c.decideTheRest()
 }
 
-// likeliestFirst lists the seats. The source comes first if it probably has the proofs, and they are worth having.
-func (c *canvass) likeliestFirst(few bool) []identity.Key {
+// likeliestFirst lists the hosts to ask. Wardens need hold no records, so the seats that parked an epoch are asked too.
+func (c *canvass) likeliestFirst() []identity.Key {
 	epoch := c.state.Config
-	older := func(q *question) bool { return q.Stamp.Epoch() != epoch.Epoch }
-	sourceFirst := !c.held || few && epoch.Has(c.host.Self.Key) && !slices.ContainsFunc(c.open, older)
 	rank := func(key identity.Key) int {
 		switch {
-		case key == c.how.To && sourceFirst:
+		case key == c.how.To && !c.held:
 			return 0
 		case key == c.how.To || key == c.host.Self.Key || c.host.BeliefOf(key).Absent():
 			return 2
@@ -111,6 +110,14 @@ func (c *canvass) likeliestFirst(few bool) []identity.Key {
 		return 1
 	}
 	seats := epoch.Keys()
+	if epoch.Parked() {
+		for _, vote := range c.state.Chain[len(c.state.Chain)-1].Votes {
+			if !slices.Contains(seats, vote.Key) {
+				seats = append(seats, vote.Key)
+			}
+		}
+		seats = slices.DeleteFunc(seats, func(key identity.Key) bool { return c.host.BeliefOf(key).Absent() })
+	}
 	rand.Shuffle(len(seats), func(i, j int) { seats[i], seats[j] = seats[j], seats[i] })
 	return slices.SortedStableFunc(slices.Values(seats), func(a, b identity.Key) int { return rank(a) - rank(b) })
 }
@@ -146,7 +153,7 @@ func (c *canvass) askSeat(ctx context.Context, to identity.Key, questions []*que
 }
 
 func (c *canvass) askHolds(ctx context.Context, to identity.Key, questions []*question) (all wire.HoldsReply, _ error) {
-	request := wire.HoldsRequest{Source: wire.Source{Partition: c.source.Partition, Epoch: c.source.Epoch}, Proofs: to == c.how.To}
+	request := wire.HoldsRequest{Source: wire.Source{Partition: c.source.Partition, Epoch: c.source.Epoch}}
 	for _, q := range questions {
 		request.Records = append(request.Records, wire.Shown{Key: q.Key, Stamp: q.Stamp, Print: q.Print, Spent: q.Spent})
 	}
@@ -158,9 +165,7 @@ func (c *canvass) askHolds(ctx context.Context, to identity.Key, questions []*qu
 		}
 		request.Records = request.Records[answered:]
 		reply.Testimonies = append(all.Testimonies, reply.Testimonies...)
-		reply.Proofs = append(all.Proofs, reply.Proofs...)
 		all = reply
-		request.Proofs = request.Proofs && len(all.Proofs) < len(questions)
 	}
 	return all, nil
 }
@@ -188,15 +193,10 @@ func (c *canvass) take(a answer) {
 			q.hear(a, testimony)
 		}
 	}
-	if a.from == c.how.To {
-		c.checkProofs(a.Proofs)
-		for _, q := range a.asked {
-			q.proofDue = false
-		}
+	if a.Unsure {
+		c.unsure++
 	}
-	c.open = slices.DeleteFunc(c.open, func(q *question) bool {
-		return q.isTrue() || q.isDisowned(c.state.Config) && !q.proofDue
-	})
+	c.open = slices.DeleteFunc(c.open, func(q *question) bool { return q.isTrue() || q.isDisowned(c.state.Config) })
 }
 
 func (c *canvass) sharesHome(one, other identity.Key) bool {
@@ -206,28 +206,17 @@ func (c *canvass) sharesHome(one, other identity.Key) bool {
 	return one == other || known && a.Home == b.Home
 }
 
-// checkProofs tries each record against so many proofs at most, as a liar could send thousands. Honest ones come once for each
-// ticket that a write has had.
-func (c *canvass) checkProofs(encoded [][]byte) {
-	const tries = 3
-	byStamp := map[record.Stamp][]wire.Proof{}
-	for _, data := range encoded {
-		var proof wire.Proof
-		if len(data) > wire.MaxProof || codec.UnmarshalReceived(data, &proof) != nil || len(proof.Stamps) > wire.MaxBatch {
+// checkEndorsements settles what needs no seat's answer. A parked epoch's digest says which writes it has, so any endorsement will
+// do to show that a body is true.
+func (c *canvass) checkEndorsements() {
+	epoch, view := c.state.Config, c.host.Roster.Current()
+	for _, q := range c.open {
+		if epoch.Parked() {
+			q.endorsed = ranking.IsEndorsed(view, q.record.Body)
 			continue
 		}
-		for _, stamp := range proof.Stamps {
-			if len(byStamp[stamp]) < tries {
-				byStamp[stamp] = append(byStamp[stamp], proof)
-			}
-		}
-	}
-	for _, q := range c.open {
-		for _, proof := range byStamp[q.Stamp] {
-			if q.proof == nil && !q.isTrue() && c.rules.Proves(c.state.Config, q.record, proof) {
-				q.proof, q.overdue = &proof, q.suspect && c.isOld(q.record)
-			}
-		}
+		q.endorsed = ranking.IsEndorsedIn(view, epoch, q.record.Body)
+		q.overdue = q.endorsed && q.suspect && c.isOld(q.record)
 	}
 }
 
@@ -240,23 +229,32 @@ func (c *canvass) isOld(item record.Item) bool {
 
 // decideTheRest fails if a record has to wait for more seats. The others are then taken, unless they are disowned.
 func (c *canvass) decideTheRest() error {
+	if !c.held {
+		return c.decideSuspects()
+	}
+	for _, q := range c.open {
+		q.excluded = !q.endorsed && c.beganWithout(q)
+		if !q.endorsed && !q.excluded && !ranking.IsEndorsed(c.host.Roster.Current(), q.record.Body) {
+			c.host.AwaitWitnesses(c.state.Config, c.silent)
+			return errUnvouched
+		}
+	}
+	return nil
+}
+
+// beganWithout reports whether a record is no part of the epoch's start. Each sure seat had all of that, even if its disk has
+// gone back since. So it takes the word of one honest one: this host's own, or two others'. A void epoch's start counts for nothing.
+func (c *canvass) beganWithout(q *question) bool {
 	epoch := c.state.Config
-	open := slices.DeleteFunc(c.open, func(q *question) bool {
-		// If most of those that lack it have rebooted, its holder may be the one disk that has not gone back. No wait would tell.
-		outlived := q.disowned >= epoch.Overlapping()
-		return q.isDisowned(epoch) || q.proof != nil || outlived
-	})
-	awaited := slices.DeleteFunc(slices.Clone(c.silent), c.host.Lost)
-	if c.held && len(epoch.Seats) > seat.Fewest && len(open) > 0 && !c.givesIn(open) {
-		c.host.AwaitWitnesses(epoch, c.silent)
-		return errUnvouched
+	if epoch.Parked() || len(epoch.Seats)-c.unsure < epoch.Majority() {
+		return false
 	}
-	// Among three seats, the loss of one home may leave a true record on one seat alone, and that must stop nothing. So only
-	// the records of those who may no longer write are waited for.
-	open = slices.DeleteFunc(open, func(q *question) bool { return !q.suspect })
-	if len(open) == 0 {
-		return nil
-	}
+	return len(q.starters) >= vouchers || slices.Contains(q.starters, c.host.Self.Key)
+}
+
+// decideSuspects is decideTheRest for an epoch that is not strict.
+func (c *canvass) decideSuspects() error {
+	epoch, awaited := c.state.Config, slices.DeleteFunc(slices.Clone(c.silent), c.host.Lost)
 	if len(epoch.Seats)-len(c.silent) < epoch.Majority() {
 		return errUnvouched
 	}
@@ -264,26 +262,9 @@ func (c *canvass) decideTheRest() error {
 	// device would stop it for good. A seat that has been away is no reason to wait either. Or any ended grant could stop three
 	// homes that sleep in turn.
 	undecided := func(q *question) bool { return q.disowned-q.absent+len(awaited) >= epoch.Majority() }
-	if !slices.ContainsFunc(open, undecided) {
+	if !slices.ContainsFunc(c.open, undecided) {
 		return nil
 	}
 	c.host.AwaitWitnesses(epoch, awaited)
 	return errUnvouched
-}
-
-// givesIn reports whether a change of seats has waited for these records for long enough. The seats that could tell may never
-// answer, and the partition would then stop for good. To take them loses no write. Only a record whose signer may no longer write
-// goes on waiting for the silent seats.
-func (c *canvass) givesIn(open []*question) bool {
-	isSuspect := func(q *question) bool { return q.suspect }
-	if !c.state.Frozen() || len(c.silent) > 0 && slices.ContainsFunc(open, isSuspect) {
-		return false
-	}
-	c.mu.Lock()
-	defer c.mu.Unlock()
-	l := c.lane(c.source.Partition)
-	if l.undecidedIn != c.source.Epoch {
-		l.undecidedIn, l.undecidedSince = c.source.Epoch, time.Now()
-	}
-	return time.Since(l.undecidedSince) >= undecidedPatience
 }

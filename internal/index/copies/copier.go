@@ -31,8 +31,6 @@ type Epochs interface {
 type Rules interface {
 	// Diverges says that another seat has a record which the others disown, and so will never have their digest in this epoch.
 	Diverges(epoch wire.Source)
-	// Proves reports whether a verified record was written in the proper way, in this epoch.
-	Proves(epoch seat.Config, item record.Item, proof wire.Proof) bool
 	// KeepsOut reports whether the seat must not make another seat's item its current record.
 	KeepsOut(tx *store.Tx, item record.Item) bool
 }
@@ -67,10 +65,6 @@ type lane struct {
 	copying  chan struct{}         // held by the one pull that may run
 	giveWay  context.CancelFunc    // ends that pull, if it is a catch-up
 	sources  map[identity.Key]bool // of the catch-ups that are running or waiting
-
-	// The epoch whose end first waited for a record to be judged, and since when.
-	undecidedIn    uint64
-	undecidedSince time.Time
 }
 
 // New makes a Copier, which does nothing before Serve.

@@ -1,18 +1,17 @@
 package copies
 
 // A seat checks a write's ticket, and by that its writer, time, parent and locks. A signature shows none of those. So one
-// lying seat could pass on whatever a thief, a revoked device or a guest has signed, and a host takes no record on one
-// seat's word. It takes a record if:
+// lying seat could pass on whatever a thief, a revoked device or a guest has signed. In a strict epoch, a host takes a record
+// only on the word of two seats, as one of them is honest. They may have endorsed it, or say that they have that very body.
 //
-//   - two seats have that very body. One of them is honest, and has checked it or taken it by these rules; or
-//   - the seat that shows it also shows its ticket. Seats keep those of their latest writes in the present epoch. The records
-//     of earlier epochs need none, as the epoch began with them on all its seats.
+// An endorsement of an earlier epoch may be that of a failed write, which must not come to light now. So the seats are asked
+// about such a record, and it is left out if a majority lack it, or if the epoch is known to have begun without it.
 //
-// Otherwise it leaves the record out if a majority lack it, since any majority includes a holder of each acknowledged write.
-// If too few answer, it may be a forgery, or the only awake copy of such a write. So the host neither takes it nor leaves it
-// out: the copy fails, and is tried again. lab/swapmodel checks these rules.
+// If too few answer, the endorsement decides. A record from before the first strict epoch has none, and may be a forgery or the
+// only awake copy of a true write. So the host neither takes it nor leaves it out: the copy fails, and is tried again.
+// lab/swapmodel checks these rules.
 //
-// Below level 4 seats keep no tickets. Only the records of revoked devices and former guests are then doubted, and a seat
+// In other epochs only the records of revoked devices and former guests are doubted, and a seat
 // also vouches for one that it has promised. A seat that has a later record cannot disown an earlier one there. So the host
 // first takes that later record, and the doubted one does not become current on such a seat's word.
 
@@ -24,7 +23,6 @@ import (
 	"maps"
 	"slices"
 
-	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
@@ -80,28 +78,15 @@ func (s *Copier) Doubts(tx *store.Tx, item record.Item) bool {
 	return (&doubter{tx: tx, view: s.host.Roster.Current()}).doubts(item)
 }
 
-// Disowned reports whether most seats disown a verified item that one of them has shown. Otherwise the caller may store it,
-// and then calls keep in the same transaction.
-func (s *Copier) Disowned(
-	ctx context.Context, from identity.Key, source wire.Source, item record.Item,
-) (_ bool, keep func(*store.Tx), _ error) {
+// Disowned reports whether the seats disown a verified item that one of them has shown. Otherwise the caller may store it.
+func (s *Copier) Disowned(ctx context.Context, from identity.Key, source wire.Source, item record.Item) (bool, error) {
 	pl := s.puller(from, source, Gather, pace.Index)
 	disowned, err := pl.disowned(ctx, []record.Item{item}, nil)
 	if q := disowned[0]; q != nil && q.sure != nil && q.sure.stamp.Compare(q.Stamp) > 0 { // the reader may not reach that seat
 		q.ahead = []identity.Key{q.sure.holder}
 		pl.overtake(ctx, q)
 	}
-	return len(disowned) > 0, pl.keepProofs, err
-}
-
-// keepProofs stores the proofs that the pull has checked, as this seat may be left alone with their records.
-func (pl *puller) keepProofs(tx *store.Tx) {
-	if tx.State().Config.Has(pl.host.Self.Key) {
-		for _, proof := range pl.proofs {
-			tx.KeepProof(proof.Stamps, codec.Marshal(proof))
-		}
-	}
-	pl.proofs = nil
+	return len(disowned) > 0, err
 }
 
 // weed replaces each disowned item by the highest that its disowners have. A seat that holds a failed write
@@ -115,7 +100,7 @@ func (pl *puller) weed(ctx context.Context, items, sent []record.Item) error {
 	disowned, err := pl.disowned(ctx, items, others)
 	for i, q := range disowned {
 		overtaken := !items[i].Key.IsKept() && q.sure != nil && q.sure.stamp.Compare(q.Stamp) > 0
-		if q.ofSource && q.mayBeFailed && !overtaken && pl.mode == Merge {
+		if q.ofSource && q.overdue && !overtaken && pl.mode == Merge {
 			pl.rules.Diverges(pl.source)
 		}
 		if !q.replaces {
@@ -146,7 +131,6 @@ func (pl *puller) substitute(ctx context.Context, q *question) (record.Item, err
 		next.take, next.passed = pl.take, pl.passed
 		again, err := next.disowned(ctx, []record.Item{item}, nil)
 		if q = again[0]; q == nil {
-			pl.proofs = append(pl.proofs, next.proofs...)
 			return item, err
 		}
 	}
@@ -160,17 +144,17 @@ type question struct {
 	suspect  bool        // its signer may no longer write
 	replaces bool        // it would become the current record here
 	ofSource bool        // the pull's source has shown it, and has been counted
-	proofDue bool        // the source may yet show its ticket
-	proof    *wire.Proof // that has been checked
-	// overdue says that the proof counts only if no majority disowns the record. A thief could otherwise gather tickets, and
+	endorsed bool        // in the present epoch, or in any if that is parked
+	// overdue says that the endorsement counts only if no majority disowns the record. A thief could otherwise gather them, and
 	// have a lying seat use them long after the revocation.
 	overdue bool
-	// mayBeFailed says that its signer may still write. If it is disowned, it is then most likely a failed write on an honest seat.
-	mayBeFailed bool
+	// excluded says that the epoch is known to have begun without it, and has not written it.
+	excluded bool
 
 	vouched, disowned int
-	absent            int // of the disowners: those that have not served throughout the epoch, and so lack true records too
-	rebooted          int // of the disowners: those whose disks may be old ones
+	absent            int            // of the disowners: those that have not served throughout the epoch, and so lack true records too
+	rebooted          int            // of the disowners: those whose disks may be old ones
+	starters          []identity.Key // the disowners that would have it, had the epoch begun with it
 	// sure and unsure are the highest that a disowner of that kind has. Each is nil until one has answered.
 	sure, unsure *holding
 	ahead        []identity.Key // the sure seats that have a later record
@@ -181,12 +165,12 @@ type holding struct {
 	holder identity.Key
 }
 
-func (q *question) isTrue() bool { return q.vouched >= vouchers || q.proof != nil && !q.overdue }
+func (q *question) isTrue() bool { return q.vouched >= vouchers || q.endorsed && !q.overdue }
 
 // isDisowned reports whether so many seats lack the record that it was never acknowledged. Any number of those that have
-// rebooted may have old disks. So they count only against one who may no longer write, and it then takes one seat more.
+// rebooted may have old disks, so they do not count.
 func (q *question) isDisowned(epoch seat.Config) bool {
-	return !q.isTrue() && (q.disowned-q.rebooted >= epoch.Majority() || q.suspect && q.disowned >= epoch.Overlapping())
+	return !q.isTrue() && (q.excluded || q.disowned-q.rebooted >= epoch.Majority() && !epoch.Parked())
 }
 
 func (q *question) hear(a answer, testimony wire.Testimony) {
@@ -207,6 +191,10 @@ func (q *question) hear(a answer, testimony wire.Testimony) {
 	if a.Rebooted {
 		q.rebooted++
 	}
+	// A later record may have taken the place of one that is not kept.
+	if !a.Unsure && (!q.replaces || testimony.Held.Compare(q.Stamp) < 0) {
+		q.starters = append(q.starters, a.from)
+	}
 	highest := &q.sure
 	if a.Unsure {
 		highest = &q.unsure
@@ -216,11 +204,10 @@ func (q *question) hear(a answer, testimony wire.Testimony) {
 	}
 }
 
-// asksHolders reports whether the pull doubts every record. An epoch that names no runs gives its seats no records, and one
-// of two seats has no third to ask.
+// asksHolders reports whether the pull doubts every record. A founding epoch has taken no writes, so it need not be strict.
 func (pl *puller) asksHolders(epoch seat.Config) bool {
-	serves := len(epoch.Seats) >= seat.Fewest && epoch.Seats[0].Boot != 0
-	return serves && pl.host.Roster.Current().Level() >= level.Fourth
+	founding := epoch.Epoch == 0 && pl.host.Roster.Current().Level() >= level.Fourth
+	return epoch.Strict || founding
 }
 
 // questions returns, by their numbers, the doubted items that would change this copy.
@@ -229,7 +216,7 @@ func (pl *puller) questions(tx *store.Tx, items []record.Item, others map[int]bo
 	doubter, expiry := &doubter{tx: tx, view: view}, &judge{tx: tx, view: view, returned: pl.host.Returned}
 	numbered, all := map[int]*question{}, pl.asksHolders(epoch)
 	for i, item := range items {
-		if len(item.Body) == 0 || epoch.Parked() || pl.take != nil && all && !pl.take(tx, item) { // a parked epoch's seats hold nothing
+		if len(item.Body) == 0 || epoch.Parked() && !all || pl.take != nil && all && !pl.take(tx, item) { // wardens promise nothing
 			continue
 		}
 		held, suspect := tx.Get(item.Key), doubter.doubts(item)
@@ -248,14 +235,17 @@ func (pl *puller) questions(tx *store.Tx, items []record.Item, others map[int]bo
 		}
 		if item.Key.IsKept() {
 			signed, _ := record.Decode(item.Body) // it has been verified
+			if isFiled(view, signed) {            // any host may file one, and it is never current
+				continue
+			}
 			q.record, q.replaces = record.Unkeep(item, signed), false
 		}
-		q.Doubt, q.mayBeFailed = doubtOf(q.record, spent), !doubter.doubts(q.record)
+		q.Doubt = doubtOf(q.record, spent)
 		if tx.Has(q.Key, q.Stamp, q.Print) {
 			continue
 		}
 		if q.ofSource = !others[i]; q.ofSource {
-			q.vouched, q.proofDue = 1, epoch.Has(pl.how.To)
+			q.vouched = 1
 		}
 		numbered[i] = q
 	}
@@ -291,9 +281,6 @@ func (pl *puller) disowned(ctx context.Context, items []record.Item, others map[
 	for i, q := range numbered {
 		if q.isDisowned(state.Config) {
 			continue
-		}
-		if q.proof != nil {
-			pl.proofs = append(pl.proofs, *q.proof)
 		}
 		pl.overtake(ctx, q)
 		delete(numbered, i)

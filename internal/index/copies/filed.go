@@ -16,11 +16,17 @@ func (j *judge) givenUp(item record.Item, signed record.Signed) bool {
 	return roster.GivenUp(j.view, signed.Owner(), successor.Of(j.view), p)
 }
 
+// isFiled reports whether a kept record was written in an earlier index.
+func isFiled(view roster.View, signed record.Signed) bool {
+	own := successor.Of(view)
+	return own.Number > 0 && !own.Counts(signed.Generation)
+}
+
 // awaitsOwner reports whether an item has been filed from an earlier index that has not returned. It may be the last copy
 // of an acknowledged write, so it stays whatever its age.
 func (j *judge) awaitsOwner(item record.Item, signed record.Signed) bool {
-	own, p := successor.Of(j.view), item.Key.Bucket.Partition()
-	if !item.Key.IsKept() || own.Number == 0 || own.Counts(signed.Generation) {
+	p := item.Key.Bucket.Partition()
+	if !item.Key.IsKept() || !isFiled(j.view, signed) {
 		return false
 	}
 	origin, known := successor.Origin(j.view, p, signed.Generation)

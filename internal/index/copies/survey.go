@@ -27,9 +27,6 @@ const (
 	// Busy seats store writes in slightly different orders, so those that one lacks are not quite another's latest. While
 	// writes wait for a change, reordered more are sent. That saves three round trips and a commit.
 	reordered = 32
-	// offeredProofs is the bytes of proofs that go unasked with the latest writes. They take a few milliseconds of an uplink,
-	// and save a round trip.
-	offeredProofs = 8 << 10
 )
 
 // handleCopies answers another host's pull.
@@ -38,10 +35,7 @@ func (s *Copier) handleCopies() {
 		if warm := s.host.Store.Warming(); warm != nil && len(q.Ranges) > 1 && q.Ranges[0].Sum.Count == 0 {
 			wake.AfterOr(ctx, warmPatience, warm)
 		}
-		err = s.asSource(q.Source, func(tx *store.Tx) {
-			reply = survey(tx, q)
-			reply.Proofs = proofsOf(tx, reply.Recent)
-		})
+		err = s.asSource(q.Source, func(tx *store.Tx) { reply = survey(tx, q) })
 		return reply, err
 	})
 
@@ -128,17 +122,6 @@ func survey(tx *store.Tx, q wire.SurveyRequest) wire.SurveyReply {
 		reply.Findings = append(reply.Findings, finding)
 	}
 	return reply
-}
-
-// proofsOf returns some of the proofs that this seat has of the items.
-func proofsOf(tx *store.Tx, items []record.Item) [][]byte {
-	var stamps []record.Stamp
-	for _, item := range items {
-		if !item.Key.IsKept() && item.Stamp.Epoch() == tx.State().Config.Epoch {
-			stamps = append(stamps, item.Stamp)
-		}
-	}
-	return tx.Proofs(stamps, offeredProofs)
 }
 
 // outline describes a range to one whose digest of it differs.

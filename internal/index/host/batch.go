@@ -2,7 +2,6 @@ package host
 
 import (
 	"context"
-	"slices"
 	"sync"
 
 	"keyroute.example/keyroute/internal/index/record"
@@ -15,7 +14,6 @@ import (
 // check a seat's signature.
 type batchPart struct {
 	claims map[uint8]wire.StampClaim // in a put: what each seat has signed for, by its place, with its time
-	proof  *sharedProof
 }
 
 // pledges returns those that are for the item.
@@ -106,44 +104,47 @@ func (r *request) promisesOf(
 
 // putBatch gives no reason for a record that it has not stored. Its writer then sends that one by itself.
 func (r *request) putBatch(ctx context.Context, q wire.PutBatchRequest) ([]bool, error) {
+	stored := make([]bool, len(q.Claims))
+	err := r.eachPart(ctx, q, func(forked *request, i int, one wire.PutRequest) {
+		reply, err := forked.put(ctx, one)
+		stored[i] = err == nil && reply == wire.PutReply{}
+	})
+	return stored, err
+}
+
+// eachPart runs do for each record of a batch. They run at once, so that they share commits.
+func (r *request) eachPart(ctx context.Context, q wire.PutBatchRequest, do func(forked *request, i int, one wire.PutRequest)) error {
 	config, err := r.admitBatch(ctx, q.Bucket, len(q.Claims))
 	if err != nil {
-		return nil, err
+		return err
 	}
 	if len(q.Bodies) != len(q.Claims) {
-		return nil, refusal(wire.Rejected)
+		return refusal(wire.Rejected)
 	}
 	if q.Epoch != config.Epoch {
-		return nil, refusal(wire.Stale)
+		return refusal(wire.Stale)
 	}
-	forks, stored := r.forkPledged(config, q), make([]bool, len(q.Claims))
-	var puts sync.WaitGroup // at once, so that they share commits
+	forks := r.forkPledged(config, q)
+	var parts sync.WaitGroup
 	for i, body := range q.Bodies {
-		puts.Go(func() {
-			one := wire.PutRequest{Bucket: q.Bucket, Body: body, Ticket: wire.Ticket{Epoch: q.Epoch}, Secures: q.Secures}
-			reply, err := forks[i].put(ctx, one)
-			stored[i] = err == nil && reply == wire.PutReply{}
+		parts.Go(func() {
+			do(forks[i], i, wire.PutRequest{Bucket: q.Bucket, Body: body, Ticket: wire.Ticket{Epoch: q.Epoch}, Secures: q.Secures})
 		})
 	}
-	puts.Wait()
+	parts.Wait()
 	for _, forked := range forks {
 		if err := r.join(forked); err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return stored, nil
+	return nil
 }
 
 // forkPledged returns a request for each claim, with the pledges that seats have signed, up to a majority.
 func (r *request) forkPledged(config seat.Config, q wire.PutBatchRequest) []*request {
 	forks := make([]*request, len(q.Claims))
-	proof := &sharedProof{Proof: wire.Proof{
-		Device: r.from, Ticket: wire.Ticket{Epoch: config.Epoch}, Claims: q.Claims, Pledges: map[uint8]wire.BatchPledge{},
-	}}
-	for i, claim := range q.Claims {
+	for i := range forks {
 		forks[i] = r.fork()
-		forks[i].part.proof = proof
-		proof.Stamps = append(proof.Stamps, claim.Stamp)
 	}
 	signers := 0
 	for place, s := range config.Seats {
@@ -156,21 +157,10 @@ func (r *request) forkPledged(config seat.Config, q wire.PutBatchRequest) []*req
 			continue
 		}
 		signers++
-		proof.Pledges[uint8(place)] = pledge
 		for i, claim := range claims {
 			claim.Seen = claim.Seen.At(pledge.Time)
 			forks[i].part.claims[uint8(place)] = claim
 		}
 	}
 	return forks
-}
-
-// partFor returns the request for one record of a batch, or nil if the batch has no claim for it.
-func (r *request) partFor(config seat.Config, item record.Item, q wire.PutBatchRequest) *request {
-	isFor := func(claim wire.StampClaim) bool { return claim.Stamp == item.Stamp && claim.Name == item.Key.Name }
-	at := slices.IndexFunc(q.Claims, isFor)
-	if at < 0 || len(q.Claims) > wire.MaxBatch {
-		return nil
-	}
-	return r.forkPledged(config, q)[at]
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 
+	"keyroute.example/keyroute/internal/index/ranking"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
@@ -79,11 +80,11 @@ func (r *request) take(ctx context.Context, w write) (reply wire.PutReply, err e
 	if q.Holder != nil {
 		return r.writeBack(ctx, config, w)
 	}
-	if r.claimsUnknownEra(w) {
-		return reply, errUnready
-	}
-	if err := r.checkTicket(config, &w); err != nil {
+	if err := r.checkWriter(config, &w); err != nil {
 		return reply, err
+	}
+	if config.Strict && !ranking.IsEndorsedIn(r.Roster.Current(), config, w.Body) { // other seats might refuse to copy it
+		return reply, refusal(wire.Rejected)
 	}
 	if w.signed.Record.Lock.Mode != record.NoRetention {
 		r.seats.observer.StoreStaleSpells()
@@ -91,32 +92,49 @@ func (r *request) take(ctx context.Context, w write) (reply wire.PutReply, err e
 	elsewhere := r.usageElsewhere(ctx, account, usage)
 	kept = max(kept, r.usageElsewhere(ctx, store.History(w.signed.Writer), kept))
 	err = r.store(config, w, func(tx *store.Tx) (bool, error) {
-		highest := r.highest(tx, w.item.Key)
-		next, _ := record.NextCounter(highest.Counter, config.Epoch, r.policyOf(tx, w.item.Key.Bucket).floor)
-		switch {
-		case r.barred(tx, w.item):
-			reply.Outranked = true
+		if reply.Outranked = r.barred(tx, w.item); reply.Outranked {
 			return false, nil
-		case (len(w.signed.Record.Uploads) > 0 || entry.Deleted) && config.Expired(w.signed.Generation):
-			return false, refusal(wire.Expired)
-		case entry.Name != record.PolicyName && config.Forgets(w.signed.Generation): // a later deletion may have been forgotten
-			return false, refusal(wire.Expired)
-		case isAhead(config, w.signed), !record.Reaches(entry.Stamp.Counter, next):
-			return false, refusal(wire.Rejected)
-		case !r.keepsLocks(config, tx.Get(w.item.Key), w):
-			return false, refusal(wire.Locked)
-		case r.locksTooLong(config, w):
-			return false, refusal(wire.LockTooLong)
+		}
+		if err := r.checkRecord(tx, config, w); err != nil {
+			return false, err
+		}
+		switch {
 		case r.fitsUndo(tx, w):
 		case !r.fitsPast(tx, w, kept):
 			return false, refusal(wire.PastFull)
 		case !r.fits(tx, w.item, w.signed, elsewhere):
 			return false, refusal(wire.OverQuota)
 		}
-		r.keepProof(tx, w)
 		return true, nil
 	})
 	return reply, err
+}
+
+// checkWriter refuses a new record unless its sender may write it just now.
+func (r *request) checkWriter(config seat.Config, w *write) error {
+	if r.claimsUnknownEra(*w) {
+		return errUnready
+	}
+	return r.checkTicket(config, w)
+}
+
+// checkRecord refuses a new record that does not fit the epoch, or what the name holds. Its ticket has been checked.
+func (r *request) checkRecord(tx *store.Tx, config seat.Config, w write) error {
+	entry, highest := w.signed.Record.Entry, r.highest(tx, w.item.Key)
+	next, _ := record.NextCounter(highest.Counter, config.Epoch, r.policyOf(tx, w.item.Key.Bucket).floor)
+	switch {
+	case (len(w.signed.Record.Uploads) > 0 || entry.Deleted) && config.Expired(w.signed.Generation):
+		return refusal(wire.Expired)
+	case entry.Name != record.PolicyName && config.Forgets(w.signed.Generation): // a later deletion may have been forgotten
+		return refusal(wire.Expired)
+	case isAhead(config, w.signed), !record.Reaches(entry.Stamp.Counter, next):
+		return refusal(wire.Rejected)
+	case !r.keepsLocks(config, tx.Get(w.item.Key), w):
+		return refusal(wire.Locked)
+	case r.locksTooLong(config, w):
+		return refusal(wire.LockTooLong)
+	}
+	return nil
 }
 
 // isAhead reports whether a record names a generation or an epoch that has not begun.
@@ -166,7 +184,7 @@ func (r *request) writeBack(ctx context.Context, config seat.Config, w write) (r
 	if err != nil || !bytes.Equal(held.Body, w.item.Body) || r.copier.Limit(ctx, *w.Holder, source, w.item) != nil {
 		return reply, refusal(wire.Denied)
 	}
-	disowned, keepProof, err := r.copier.Disowned(ctx, *w.Holder, source, w.item)
+	disowned, err := r.copier.Disowned(ctx, *w.Holder, source, w.item)
 	if err != nil {
 		return reply, errUnready
 	}
@@ -176,9 +194,6 @@ func (r *request) writeBack(ctx context.Context, config seat.Config, w write) (r
 	err = r.store(config, w, func(tx *store.Tx) (bool, error) {
 		lost := tx.Get(w.item.Key).Stamp.Compare(w.item.Stamp) > 0 && r.mustBeStored(tx, w)
 		reply.Outranked = r.KeepsOut(tx, w.item) || r.barred(tx, w.item) || lost
-		if !reply.Outranked {
-			keepProof(tx)
-		}
 		return !reply.Outranked, nil
 	})
 	return reply, err

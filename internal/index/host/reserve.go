@@ -177,7 +177,7 @@ func (r *request) eras(grants []record.Grant, members ...identity.Key) map[ident
 	return eras
 }
 
-// highest is the highest stamp of a name that is stored or reserved. tx must be an update's.
+// highest is the highest stamp of a name that is stored or reserved. Outside an update it may miss the latest.
 func (r *request) highest(tx *store.Tx, key record.Key) record.Stamp {
 	return higher(r.promises.reservation(r.partition, tx.State().Config.Epoch, key).stamp, tx.Get(key).Stamp)
 }

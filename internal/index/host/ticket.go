@@ -2,7 +2,6 @@ package host
 
 import (
 	"slices"
-	"time"
 
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
@@ -24,11 +23,6 @@ func (r *request) checkTicket(config seat.Config, w *write) error {
 		return refusal(wire.Stale)
 	}
 	place := uint8(slices.Index(config.Keys(), r.Self.Key)) //nolint:gosec // seat.Wardens at most
-	return r.checkPledges(config, w, func(ticket wire.Ticket) time.Duration { return ticket.Age(place, r.Now()) })
-}
-
-// checkPledges is the part of checkTicket that does not depend on who may write now. age says how old the ticket is.
-func (r *request) checkPledges(config seat.Config, w *write, age func(wire.Ticket) time.Duration) error {
 	ticket := r.truePledges(config, *w)
 	w.Ticket = ticket
 	if len(ticket.Pledges) < config.Majority() {
@@ -44,7 +38,7 @@ func (r *request) checkPledges(config seat.Config, w *write, age func(wire.Ticke
 	if !sound {
 		return refusal(wire.Rejected)
 	}
-	if !ticket.Attests(stepwise, age(ticket)) {
+	if !ticket.Attests(stepwise, ticket.Age(place, r.Now())) {
 		return refusal(wire.Stale) // an honest writer was only slow, and gets a new ticket
 	}
 	return nil

@@ -6,6 +6,7 @@ import (
 
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -20,10 +21,11 @@ type census struct {
 	placement  roster.Hash
 	habits     roster.Hash
 	generation time.Duration
+	strict     bool
 }
 
-// WatchScene keeps Scene up to date. It calls changed when the night enters another phase or a generation gets another length, and enrolled when the
-// roster's hosts or their habits change.
+// WatchScene keeps Scene up to date. It calls changed when the night enters another phase, a generation gets another length or
+// epochs may turn strict, and enrolled when the roster's hosts or their habits change.
 func (h *Host) WatchScene(changed, enrolled func()) {
 	c := &h.census
 	recount := func(roster.View) {
@@ -37,8 +39,11 @@ func (h *Host) WatchScene(changed, enrolled func()) {
 		}
 		length, moved := c.generation, c.placement != view.Placement() || c.habits != view.Habits()
 		c.placement, c.habits, c.generation = view.Placement(), view.Habits(), view.Generation()
+		wasStrict := c.strict
+		c.strict = view.Level() >= level.Fourth
+		rose := c.strict && !wasStrict
 		c.mu.Unlock()
-		if length != view.Generation() {
+		if length != view.Generation() || rose {
 			changed()
 		}
 		if moved {
@@ -69,7 +74,7 @@ func (h *Host) WatchScene(changed, enrolled func()) {
 
 // scene needs c.mu.
 func (c *census) scene() seat.Scene {
-	return seat.Scene{Homes: c.homes, Laptops: c.hosts, Awake: 1 - float64(len(c.asleep))/float64(max(c.hosts, 1))}
+	return seat.Scene{Homes: c.homes, Laptops: c.hosts, Strict: c.strict, Awake: 1 - float64(len(c.asleep))/float64(max(c.hosts, 1))}
 }
 
 // Scene is the cooperative as this host sees it.

@@ -208,7 +208,9 @@ func (pr *attempt) choose(
 		return none, local.ErrNotSeat
 	}
 	pr.reports[pr.host.Self.Key] = seat.Report{Boot: pr.host.Self.Boot, Sum: st.Sum, Receipt: pr.voter.receipt(st)}
-	return seat.NewProposal(pr.keepThird(next), st.Sum, pr.reports), nil
+	next = pr.keepThird(next)
+	next.Strict = old.Strict || pr.voter.turnsStrict(next)
+	return seat.NewProposal(next, st.Sum, pr.reports), nil
 }
 
 // retrying reports whether an earlier attempt to end this epoch has failed.

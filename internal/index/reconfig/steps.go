@@ -62,7 +62,8 @@ func (s *Voter) Serve() {
 		if _, fits := st.Accept(*order.Proposal); !fits {
 			return nil
 		}
-		if order.Proposal.Link.Config.Hashed() && s.host.Roster.Current().Level() < level.Fourth { // 0.6 could not read it
+		next := order.Proposal.Link.Config
+		if (next.Hashed() || next.Strict && !st.Config.Strict) && s.host.Roster.Current().Level() < level.Fourth { // 0.6 could not read it
 			return nil
 		}
 		if err := s.vetProof(ctx, st, *order.Proposal, order.Promises); err != nil {

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"keyroute.example/keyroute/internal/index/local"
@@ -13,6 +14,7 @@ import (
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/pace"
 )
@@ -28,6 +30,7 @@ const (
 
 var (
 	errBadSeats  = errors.New("the proposed seats are not candidates in distinct homes")
+	errNotStrict = errors.New("the next epoch could be strict, and is not")
 	errHurried   = errors.New("the generation has only just begun")
 	errVoidAgain = errors.New("the next epoch would be void too")
 	errUnproven  = errors.New("the proposed seats do not hold this seat's records")
@@ -47,6 +50,9 @@ func (s *Voter) vet(ctx context.Context, st store.Status, proposal seat.Proposal
 	forced, err := s.vetChoice(ctx, st, next, relent)
 	if err != nil {
 		return err
+	}
+	if !next.Strict && s.turnsStrict(next) && !(relent && s.isBound(ctx, st)) {
+		return errNotStrict
 	}
 	if s.hurried(st.Config, next) {
 		return errHurried
@@ -121,6 +127,18 @@ func (s *Voter) vet(ctx context.Context, st store.Status, proposal seat.Proposal
 		}
 	}
 	return fmt.Errorf("%w: %v", errUnproven, failure)
+}
+
+// turnsStrict reports whether the next epoch should be strict, whatever this one is.
+func (s *Voter) turnsStrict(next seat.Config) bool {
+	return s.host.Roster.Current().Level() >= level.Fourth && next.MayTurnStrict()
+}
+
+// isBound reports whether every quorum has a seat that has accepted a value. Paxos may then have to propose that again.
+func (s *Voter) isBound(ctx context.Context, st store.Status) bool {
+	reports := s.canvass(ctx, wire.Freeze, st.Config.Keys(), st) // with no ballot, so it only reports
+	free := slices.DeleteFunc(reports.Voters(st.Config), func(v seat.Voter) bool { return reports[v.Seat.Key].Accepted != nil })
+	return st.Config.Quorum(free) == nil
 }
 
 // speaksForRecords reports whether the next epoch must have all that this seat holds. An unsure seat's records count

@@ -129,8 +129,14 @@ func (r Record) Guard() Guard {
 	if r.Lock.IsZero() {
 		return Guard{}
 	}
-	contents := codec.Marshal([]any{r.Entry.Summary, r.Detail, r.Uploads})
-	return Guard{Lock: r.Lock, Contents: sha256.Sum256(contents)}
+	if r.contents != nil {
+		return Guard{Lock: r.Lock, Contents: *r.contents}
+	}
+	return Guard{Lock: r.Lock, Contents: hashContents(r.Entry.Summary, r.Detail, r.Uploads)}
+}
+
+func hashContents(summary, detail []byte, uploads [][16]byte) [sha256.Size]byte {
+	return sha256.Sum256(codec.Marshal([]any{summary, detail, uploads}))
 }
 
 // Allows reports whether a record of the bucket may follow the guarded one.

@@ -96,6 +96,8 @@ type Record struct {
 	// Under is not stored. A plain record that suits only one policy of its bucket has that policy's stamp here, and
 	// gets no new ticket under a later one.
 	Under Stamp `cbor:"-"`
+
+	contents *[sha256.Size]byte // their hash, in the stand-in that an Outline gives
 }
 
 // Ended reports whether the record ended with the deletion that set the floor. One that was written after a rescue did not end

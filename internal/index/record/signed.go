@@ -26,27 +26,28 @@ const (
 
 // fields is the map in a body.
 type fields struct {
-	Name       Name         `cbor:"1,keyasint,omitzero"`
-	Stamp      Stamp        `cbor:"2,keyasint"`
-	Deleted    bool         `cbor:"3,keyasint,omitempty"`
-	Summary    []byte       `cbor:"4,keyasint,omitempty"`
-	Detail     []byte       `cbor:"5,keyasint,omitempty"`
-	Uploads    [][16]byte   `cbor:"6,keyasint,omitempty"`
-	Grants     []Grant      `cbor:"7,keyasint,omitempty"`
-	Floor      uint64       `cbor:"8,keyasint,omitempty"`
-	Generation uint64       `cbor:"9,keyasint,omitempty"`
-	Salt       [16]byte     `cbor:"10,keyasint"`
-	Writer     identity.Key `cbor:"11,keyasint"`
-	Permit     *Permit      `cbor:"12,keyasint,omitempty"`
-	Issued     []Permit     `cbor:"13,keyasint,omitempty"`
-	Closing    *Closing     `cbor:"20,keyasint,omitempty"`
-	Readers    []Permit     `cbor:"21,keyasint,omitempty"`
-	Device     *countersign `cbor:"22,keyasint,omitempty"`
-	Amended    uint64       `cbor:"30,keyasint,omitempty"`
-	Retired    []byte       `cbor:"31,keyasint,omitempty"` // 0.4 wrote it, and it means nothing now
-	Provenance              // has the keys from 40 on
-	Lineage                 // and this from 45 on
-	Protection              // from 50 on
+	Name        Name         `cbor:"1,keyasint,omitzero"`
+	Stamp       Stamp        `cbor:"2,keyasint"`
+	Deleted     bool         `cbor:"3,keyasint,omitempty"`
+	Summary     []byte       `cbor:"4,keyasint,omitempty"`
+	Detail      []byte       `cbor:"5,keyasint,omitempty"`
+	Uploads     [][16]byte   `cbor:"6,keyasint,omitempty"`
+	Grants      []Grant      `cbor:"7,keyasint,omitempty"`
+	Floor       uint64       `cbor:"8,keyasint,omitempty"`
+	Generation  uint64       `cbor:"9,keyasint,omitempty"`
+	Salt        [16]byte     `cbor:"10,keyasint"`
+	Writer      identity.Key `cbor:"11,keyasint"`
+	Permit      *Permit      `cbor:"12,keyasint,omitempty"`
+	Issued      []Permit     `cbor:"13,keyasint,omitempty"`
+	Closing     *Closing     `cbor:"20,keyasint,omitempty"`
+	Readers     []Permit     `cbor:"21,keyasint,omitempty"`
+	Device      *countersign `cbor:"22,keyasint,omitempty"`
+	Amended     uint64       `cbor:"30,keyasint,omitempty"`
+	Retired     []byte       `cbor:"31,keyasint,omitempty"` // 0.4 wrote it, and it means nothing now
+	Endorsement *Endorsement `cbor:"49,keyasint,omitempty"`
+	Provenance               // has the keys from 40 on
+	Lineage                  // and this from 45 on
+	Protection               // from 50 on
 }
 
 // ErrTooLarge is returned for a record over MaxSize, MaxSummary or MaxUploads.
@@ -77,7 +78,9 @@ type Signed struct {
 	// Readers, in a closing policy, has a permit for each member who may only read. It is good only for the
 	// closing's outcome.
 	Readers []Permit `cbor:"-"`
-	strange bool     // it has a field that this program does not know
+	// Endorsement is nil unless the record was written in a strict epoch. Verify does not check it.
+	Endorsement *Endorsement `cbor:"-"`
+	strange     bool         // it has a field that this program does not know
 }
 
 // ErrNewer is for a record with a field that this program does not know.
@@ -92,11 +95,11 @@ func (s Signed) Understood() error {
 	return nil
 }
 
-// IsSameWrite reports whether two records differ at most in their time and parent. A writer signs both if the seats move
+// IsSameWrite reports whether two records differ at most in their time, parent and endorsement. A writer signs both if the seats move
 // during its write, as those fields must fit the new ticket.
 func (s Signed) IsSameWrite(other Signed) bool {
 	other.Record.Taken, other.Record.Parent, other.Signature = s.Record.Taken, s.Record.Parent, s.Signature
-	other.Record.Dissent = s.Record.Dissent
+	other.Record.Dissent, other.Endorsement = s.Record.Dissent, s.Endorsement
 	return reflect.DeepEqual(s, other)
 }
 
@@ -133,13 +136,18 @@ func SignOn(device *identity.Secret, secret identity.Secret, bucket Bucket, r Re
 		Generation: generation, Salt: s.Salt, Writer: s.Writer, Permit: permit, Issued: s.Issued, Readers: s.Readers,
 		Protection: r.Protection, Provenance: r.Provenance, Lineage: r.Lineage,
 	}
-	if device != nil {
+	item := Item{Key: Key{Bucket: id, Name: r.Entry.Name}, Stamp: r.Entry.Stamp, Body: f.sign(device, secret, id)}
+	return item, s.wellFormed(item)
+}
+
+// sign makes the body.
+func (f fields) sign(device *identity.Secret, secret identity.Secret, id BucketID) []byte {
+	if f.Device = nil; device != nil {
 		f.Device = &countersign{Key: device.Key(), Signature: device.Sign(devicePurpose, f.countersigned(id))}
 	}
 	body := append([]byte{format}, codec.Marshal(f)...)
 	signature := secret.Sign(recordPurpose, slices.Concat(id[:], body))
-	item := Item{Key: Key{Bucket: id, Name: r.Entry.Name}, Stamp: r.Entry.Stamp, Body: append(body, signature[:]...)}
-	return item, s.wellFormed(item)
+	return append(body, signature[:]...)
 }
 
 // IsFirstFormat reports whether one of the first releases wrote the body.
@@ -161,7 +169,7 @@ func Decode(body []byte) (s Signed, err error) {
 		s = Signed{
 			Record:     Record{Entry: entry, Detail: f.Detail, Uploads: f.Uploads, Grants: f.Grants, Floor: f.Floor, Closing: f.Closing, Amended: f.Amended},
 			Generation: f.Generation, Salt: f.Salt, Writer: f.Writer, Permit: f.Permit, Issued: f.Issued, Readers: f.Readers,
-			Signature: identity.Signature(body[end:]),
+			Signature: identity.Signature(body[end:]), Endorsement: f.Endorsement,
 		}
 		s.Record.Provenance = f.Provenance
 		s.Record.Lineage = f.Lineage

@@ -39,6 +39,8 @@ type Config struct {
 	// or parked epoch, or one of release 0.4 or earlier.
 	Start      *record.Sum
 	Objections Objections
+	// Strict says that the epoch keeps the rules of level.Fourth against a lying seat. All later ones do too.
+	Strict bool
 }
 
 // Majority is how many seats a read or a change takes.
@@ -66,7 +68,7 @@ func (c Config) RunOf(key identity.Key) Boot {
 // Same reports whether the two are one epoch. A number alone does not say, where a seat has voted twice.
 func (c Config) Same(other Config) bool {
 	return c.Epoch == other.Epoch && c.Generation == other.Generation && slices.Equal(c.Seats, other.Seats) &&
-		slices.Equal(c.Objections, other.Objections) &&
+		slices.Equal(c.Objections, other.Objections) && c.Strict == other.Strict &&
 		(c.Start == nil) == (other.Start == nil) && (c.Start == nil || *c.Start == *other.Start) &&
 		(!c.Parked() || slices.Equal(c.Given, other.Given)) &&
 		c.keeps() == other.keeps() && (!c.keeps() || slices.Equal(c.Given[Fewest:], other.Given[Fewest:]))
@@ -95,7 +97,7 @@ func (c Config) Due(awake, length time.Duration) bool { return c.Left(awake, len
 
 // Next is the following epoch, still without seats.
 func (c Config) Next(awake, length time.Duration) Config {
-	next := Config{Partition: c.Partition, Epoch: c.Epoch + 1, Generation: c.Generation, Objections: c.Objections}
+	next := Config{Partition: c.Partition, Epoch: c.Epoch + 1, Generation: c.Generation, Objections: c.Objections, Strict: c.Strict}
 	if c.Due(awake, length) {
 		next.Generation++
 	} else {
@@ -103,6 +105,10 @@ func (c Config) Next(awake, length time.Duration) Config {
 	}
 	return next
 }
+
+// MayTurnStrict reports whether the epoch could be the first strict one. The records from before that have no endorsement, and
+// only a second holder can vouch for those. So it must give them to all its seats.
+func (c Config) MayTurnStrict() bool { return !c.Parked() && !c.keeps() }
 
 // Behind estimates how many of another copy's writes one copy lacks. A write that replaces an object leaves a release
 // note, which weighs as much as its generation's number, and adds one to the count.

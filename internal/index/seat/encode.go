@@ -21,14 +21,17 @@ var (
 // The fewest elements that each has had.
 const shortestConfig, shortestState = 6, 8
 
-// MarshalCBOR encodes the epoch. Up to release 0.4 it had no Start, and up to 0.6 no Objections.
+// MarshalCBOR encodes the epoch. Up to release 0.4 it had no Start, and up to 0.6 nothing after that.
 func (c Config) MarshalCBOR() ([]byte, error) {
 	type withoutMethods Config
-	if len(c.Objections) > 0 {
+	if c.Strict {
 		return codec.Marshal(withoutMethods(c)), nil
 	}
+	if len(c.Objections) > 0 {
+		return dropLast(codec.Marshal(withoutMethods(c)), cborFalse), nil
+	}
 	c.Objections = nil
-	data := dropLast(codec.Marshal(withoutMethods(c)), noObjections)
+	data := dropLast(dropLast(codec.Marshal(withoutMethods(c)), cborFalse), noObjections)
 	if c.Start == nil {
 		data = dropLast(data, cborNull)
 	}
@@ -39,7 +42,7 @@ func (c Config) MarshalCBOR() ([]byte, error) {
 func (c *Config) UnmarshalCBOR(data []byte) error {
 	type withoutMethods Config
 	*c = Config{}
-	return codec.UnmarshalShort(lengthen(data, shortestConfig, cborNull, noObjections), (*withoutMethods)(c))
+	return codec.UnmarshalShort(lengthen(data, shortestConfig, cborNull, noObjections, cborFalse), (*withoutMethods)(c))
 }
 
 // UnmarshalCBOR decodes the state, which ended with Merged up to release 0.4.

@@ -232,7 +232,7 @@ func (p Planner) Enough(seats []Seat) bool { return p.Old.Enough(len(seats)) && 
 
 // Improves reports whether the planned seats are worth an epoch.
 func (p Planner) Improves(planned []Seat) bool {
-	if p.Stranded || p.adds(planned) {
+	if p.Stranded || p.adds(planned) || p.turnsStrict(planned) {
 		return true
 	}
 	floor := p.Keep(planned)
@@ -242,6 +242,11 @@ func (p Planner) Improves(planned []Seat) bool {
 		floor = leastSeats
 	}
 	return len(planned) < len(p.Old.Seats) && len(planned) >= floor
+}
+
+// turnsStrict reports whether the planned seats would begin the first strict epoch. Two of three would keep their sleeper.
+func (p Planner) turnsStrict(planned []Seat) bool {
+	return p.Strict && !p.Old.Strict && len(planned) >= min(Fewest, len(p.Old.Seats))
 }
 
 func (p Planner) adds(planned []Seat) bool {

@@ -81,6 +81,7 @@ func TirelessHomes(homes int) int {
 type Scene struct {
 	Homes, Laptops int
 	Awake          float64 // the share of its laptops
+	Strict         bool    // its level allows strict epochs
 }
 
 // lastingMajority is a majority of the smallest epoch that seats which never sleep may be left with.

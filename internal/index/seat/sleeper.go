@@ -48,7 +48,7 @@ func (c Config) mayKeep(next Config) bool {
 	if !next.keeps() {
 		return true
 	}
-	two := Config{Epoch: next.Epoch, Generation: c.Generation, Seats: next.Seats[:Fewest-1], Start: next.Start, Objections: next.Objections}
+	two := Config{Epoch: next.Epoch, Generation: c.Generation, Seats: next.Seats[:Fewest-1], Start: next.Start, Objections: next.Objections, Strict: c.Strict}
 	_, left := c.Third(two.Seats)
 	return left && two.Keeping(c).Same(next)
 }

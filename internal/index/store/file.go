@@ -45,7 +45,7 @@ var (
 	totalsTable  = []byte("totals2")  // nothing, or bucket -> sum
 	slicesTable  = []byte("slices2")  // bucket, a name's first byte -> sum
 	usageTable   = []byte("usage2")   // no partition: owner -> the cost of its records
-	tables       = [][]byte{hostTable, usageTable, statesTable, recordsTable, namedTable, totalsTable, slicesTable, hashesTable, snapshotsTable, marksTable, keptTable, versionsTable, latestTable, proofsTable}
+	tables       = [][]byte{hostTable, usageTable, statesTable, recordsTable, namedTable, totalsTable, slicesTable, hashesTable, snapshotsTable, marksTable, keptTable, versionsTable, latestTable}
 
 	formatKey = []byte("format")
 	bootsKey  = []byte("boots") // the latest runs

@@ -175,7 +175,6 @@ func (t *Tx) DropSome() {
 		state.Blank = true
 		t.SetState(state)
 	}
-	t.dropProofs()
 	var keys []record.Key
 	for rest := range t.scan(recordsTable, t.key(), nil) {
 		bucket := record.BucketID(rest)

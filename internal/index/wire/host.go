@@ -123,7 +123,6 @@ type SurveyReply struct {
 	Buckets  []record.RangeSum `cbor:"3,keyasint,omitempty"`
 	Next     *record.BucketID  `cbor:"4,keyasint,omitempty"` // where that list goes on
 	Findings []Finding         `cbor:"5,keyasint,omitempty"` // for as many of the ranges, from the first, as fit
-	Proofs   [][]byte          `cbor:"6,keyasint,omitempty"` // of some of Recent; see HoldsReply
 }
 
 // Finding describes one range. If the sender had nothing there, it may get the items at once.

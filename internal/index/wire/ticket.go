@@ -66,6 +66,7 @@ type Pledge struct {
 type Ticket struct {
 	Epoch   uint64           `cbor:"1,keyasint,omitzero"`
 	Pledges map[uint8]Pledge `cbor:"3,keyasint,omitzero"` // by the seat's place in the epoch
+	Strict  bool             `cbor:"-"`                   // so the record must be endorsed
 }
 
 // median returns the middle of the seats' times, which is two of them if their number is even. There must be a pledge.

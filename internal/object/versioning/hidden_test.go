@@ -92,26 +92,37 @@ func withAlteredSeats(seats int) hider {
 	}
 }
 
-// withATrueTicket has an altered seat store the tombstone, and show the ticket that the seats gave for it.
+// withATrueTicket has an altered seat store a tombstone that has a true ticket, and endorse it twice.
 func withATrueTicket(th thief, name string, lock func(device) error) {
 	th.must(lock(th.owner))
 	r, generation := th.tombstone(name)
-	var sent atomic.Pointer[wire.PutRequest]
+	var sent atomic.Pointer[record.Outline]
 	th.intercept.Store(new(func(_ identity.Key, call rpc.Call) error {
 		var q wire.Request[wire.PutRequest]
-		if call.Method == wire.Put.Method && codec.Unmarshal(call.Body, &q) == nil {
-			sent.Store(&q.Body)
+		var outline record.Outline
+		if call.Method == wire.Endorse.Method && codec.Unmarshal(call.Body, &q) == nil && codec.Unmarshal(q.Body.Body, &outline) == nil {
+			sent.Store(&outline)
 		}
 		return nil
 	}))
 	_, err := th.seats.Put(th.t.Context(), th.Bucket, r, generation)
 	th.want(err, index.ErrLocked)
 	th.intercept.Store(nil)
-	item := record.Item{Key: record.Key{Bucket: th.Bucket.ID(), Name: r.Entry.Name}, Stamp: r.Entry.Stamp, Body: sent.Load().Body}
-	proof := wire.Proof{Device: th.Device, Ticket: sent.Load().Ticket, Stamps: []record.Stamp{item.Stamp}}
-	th.must(th.Seats()[0].Server.Store.Update(th.Bucket.Partition(), func(tx *store.Tx) error {
+	attested, err := sent.Load().Decode()
+	th.must(err)
+	r.Provenance = attested.Record.Provenance
+	item, err := record.Sign(th.seats.Member, th.Bucket, r, generation, nil)
+	th.must(err)
+	liar := th.Seats()[0]
+	terms := record.Terms{Epoch: th.Latest().Epoch, Bucket: th.Bucket.ID(), Outline: *sent.Load()}
+	own := record.Endorsement{Epoch: terms.Epoch}
+	for i := range own.By {
+		own.By[i], own.Signatures[i] = record.TagOf(liar.Key), terms.Sign(liar.Secret)
+	}
+	item, err = record.Endorsed(nil, th.seats.Member, item, own)
+	th.must(err)
+	th.must(liar.Server.Store.Update(th.Bucket.Partition(), func(tx *store.Tx) error {
 		tx.Merge(item)
-		tx.KeepProof(proof.Stamps, codec.Marshal(proof))
 		return nil
 	}))
 }

@@ -84,13 +84,14 @@ func TestASeatThatHasMissedALockRefusesToo(t *testing.T) {
 		ignorant, th := s.Hosts[0].Key, s.thief()
 		s.intercept.Store(new(func(from identity.Key, call rpc.Call) error {
 			astray := (call.To == ignorant) != (from == th.Device)
-			if call.Method == wire.Survey.Method || call.Method == wire.Put.Method && astray {
+			needsIgnorant := call.Method == wire.Endorse.Method && call.To == s.Hosts[2].Key // for a majority to refuse
+			if call.Method == wire.Survey.Method || call.Method == wire.Put.Method && astray || needsIgnorant {
 				return rpc.ErrBusy
 			}
 			return nil
 		}))
 		for key, lock := range map[string]object.Lock{"a": lockFor(object.Compliance, day), "b": {Hold: true}} {
-			s.want(th.delete(versionName(key, s.putLocked(key, "backup", lock))), index.ErrNoQuorum)
+			s.want(th.delete(versionName(key, s.putLocked(key, "backup", lock))), index.ErrLocked)
 			s.hide(key)
 		}
 		s.intercept.Store(nil)

@@ -66,7 +66,7 @@ func TestAKeyWithManyVersionsIsAsQuickAsAnother(t *testing.T) {
 		takes("deleting the newest", 8, func() (any, error) {
 			return nil, reader.erase(ctx, bucket, "busy", false, newest)
 		})
-		takes("a write", 2, func() (any, error) { return reader.Put(ctx, bucket, "busy", nil, body("newer")) })
+		takes("a write", 3, func() (any, error) { return reader.Put(ctx, bucket, "busy", nil, body("newer")) })
 	})
 }
 

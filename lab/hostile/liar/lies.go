@@ -47,7 +47,7 @@ func forgetting() map[uint8]lie {
 			return wire.SurveyReply{Sum: q.Sum, Findings: make([]wire.Finding, len(q.Ranges))}
 		}),
 		wire.Holds.ID: altering(wire.Holds, func(q wire.HoldsRequest, a *wire.HoldsReply) {
-			a.Testimonies, a.Proofs = slices.Repeat([]wire.Testimony{{Disowns: true}}, len(q.Records)), nil
+			a.Testimonies = slices.Repeat([]wire.Testimony{{Disowns: true}}, len(q.Records))
 		}),
 	}
 }
