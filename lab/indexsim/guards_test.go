@@ -560,7 +560,7 @@ var guards = []guard{
 	},
 	{
 		"a put does not pass a bar", "host/put.go",
-		"case r.barred(tx, w.item):", "case false:",
+		"reply.Outranked = r.barred(tx, w.item);", "reply.Outranked = false;",
 		"TestNoPlainWriteComesBetweenASwapAndItsParent/before",
 	},
 	{
