@@ -119,6 +119,14 @@ func (h *mappingHome) try(t *testing.T) {
 	h.laptop.start()
 	h.visit(t)
 
+	forTCP := "TCP:" + outsidePort(h.lease()) + ":192.168.1.10:7475:"
+	coop.Eventually(t, renewalWait, func() error {
+		if leases, _ := os.ReadFile(h.leases); !strings.Contains(string(leases), forTCP) {
+			return fmt.Errorf("no %s among %s", forTCP, leases)
+		}
+		return nil
+	})
+
 	first := h.lease()
 	if renewed := h.awaitLeaseOtherThan(t, first); outsidePort(first) == "7475" || outsidePort(renewed) != outsidePort(first) {
 		t.Errorf("the lease %s, beside a sibling's of 7475, was renewed as %s", first, renewed)

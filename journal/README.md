@@ -70,6 +70,7 @@ the plan from which the work began, which is not in the repository. Start with [
 ## Mesh
 
 - [Small calls go through holes and doors, not over the trees](mesh-doors.md)
+- [Networks that block UDP](mesh-over-tcp.md)
 - [Hard NATs: sprayed holes, hatches, and news of a new address](mesh-hard-nats.md)
 - [Many idle gateways: late first bytes, and a host's peak memory](mesh-many-gateways.md)
 - [A host that acknowledges packets and drops them](mesh-hostile-member.md)

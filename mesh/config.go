@@ -29,6 +29,8 @@ type Config struct {
 	Metered      bool     // spare the line: pass on no bulk data for others, and keep no unused hole open
 	PortMapping  bool     // ask the home's router for an open port
 	LANDiscovery bool     // look for peers by multicast on the local network
+	DialTCP      bool     // reach open ports by TCP while the network blocks UDP
+	ServeTCP     bool     // let other nodes do that, on the port of Listen
 	UplinkLimit  int64    // bits a second; zero follows the line
 	StateDir     string   // where the peer cache is kept; empty keeps none
 	// Lasting is a "host:port" that always leads to this host: a fixed address, or a name that follows its address.
@@ -95,9 +97,10 @@ func splitPeer(peer string) (host string, port uint16, _ error) {
 type Stats struct {
 	Key     identity.Key   `json:"key"`
 	Address netip.Addr     `json:"address"`
-	Routed  bool           `json:"routed"`          // it has a neighbour and a place in a tree
-	NAT     string         `json:"nat"`             // unknown, open, address-restricted, port-restricted or symmetric
-	Public  netip.AddrPort `json:"public_endpoint"` // as peers see it
+	Routed  bool           `json:"routed"`           // it has a neighbour and a place in a tree
+	NAT     string         `json:"nat"`              // unknown, open, address-restricted, port-restricted or symmetric
+	ByTCP   bool           `json:"by_tcp,omitempty"` // its network blocks UDP
+	Public  netip.AddrPort `json:"public_endpoint"`  // as peers see it
 	Local   netip.AddrPort `json:"local_endpoint"`
 	// Mapping is nil if the router has not been asked, and zero if it opens no port.
 	Mapping           *portmap.Mapping `json:"port_mapping,omitempty"`

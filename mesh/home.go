@@ -4,6 +4,7 @@ import (
 	"context"
 	"net"
 	"net/netip"
+	"sync"
 	"time"
 
 	"keyroute.example/keyroute/mesh/nat"
@@ -33,18 +34,46 @@ func pause(ctx context.Context, d time.Duration) bool {
 
 // mapPort keeps a port open on the home's router, where it allows that.
 func (n *Node) mapPort(ctx context.Context, earlier uint16) {
-	nonce := n.cfg.Secret.Sign(purposeMapping, nil) // the same in every run, and no other device can make it
-	err := portmap.Keep(ctx, portmap.Config{Port: n.conn.LocalAddr().Port(), Outside: earlier, Changed: n.moved,
-		Nonce: [12]byte(nonce[:]), Report: func(m portmap.Mapping, err error) {
+	// Others dial TCP at the port that they know for UDP, so that mapping follows this one.
+	var forTCP uint16
+	endTCP := func() {}
+	n.keepMapping(ctx, portmap.Config{Outside: earlier, Changed: n.moved, Report: func(m portmap.Mapping, err error) {
+		if err != nil {
+			n.cfg.Log.Debug("the router opens no port", "error", err)
+		}
+		n.do(func(time.Duration) {
+			n.mapping = &m
+			n.router.SetMapped(m.Outside)
+		})
+		if port := m.Outside.Port(); n.servesTCP() && port != 0 && port != forTCP {
+			endTCP()
+			forTCP, endTCP = port, n.mapTCP(ctx, port)
+		}
+	}})
+	endTCP()
+}
+
+// mapTCP keeps a mapping until end is called, which waits until it has been removed.
+func (n *Node) mapTCP(ctx context.Context, outside uint16) (end func()) {
+	ctx, cancel := context.WithCancel(ctx)
+	var keeping sync.WaitGroup
+	keeping.Go(func() {
+		n.keepMapping(ctx, portmap.Config{TCP: true, Outside: outside, Report: func(_ portmap.Mapping, err error) {
 			if err != nil {
-				n.cfg.Log.Debug("the router opens no port", "error", err)
+				n.cfg.Log.Debug("the router opens no port for TCP", "error", err)
 			}
-			n.do(func(time.Duration) {
-				n.mapping = &m
-				n.router.SetMapped(m.Outside)
-			})
 		}})
-	if err != nil {
+	})
+	return func() {
+		cancel()
+		keeping.Wait()
+	}
+}
+
+func (n *Node) keepMapping(ctx context.Context, cfg portmap.Config) {
+	nonce := n.cfg.Secret.Sign(purposeMapping, nil) // the same in every run, and no other device can make it
+	cfg.Port, cfg.Nonce = n.conn.LocalAddr().Port(), [12]byte(nonce[:])
+	if err := portmap.Keep(ctx, cfg); err != nil {
 		n.cfg.Log.Info("the router's port stays open until its lease ends", "error", err)
 	}
 }

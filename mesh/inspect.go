@@ -23,14 +23,14 @@ func (n *Node) Stats() Stats {
 	n.mu.Lock()
 	s, links, mapping := n.router.Status(), len(n.router.Neighbours()), n.mapping
 	s.Dropped[router.DropCongested] += n.out.transit.dropped
-	leadsTo := n.lastingLeadsTo
+	leadsTo, byTCP := n.lastingLeadsTo, n.out.streamed
 	n.mu.Unlock()
 	stats := Stats{
 		Key: n.key, Address: n.key.Address(), Routed: s.Routed, NAT: s.Locator.NAT.String(),
 		Public: s.Locator.Public, Local: n.conn.LocalAddr(), Mapping: mapping, Links: links, Sessions: s.Sessions,
 		CoordinateChanges: s.CoordinateChanges, Forwarded: s.Forwarded, Expelled: s.Expelled,
 		RelayedBytes: s.RelayedBytes, SprayedHoles: s.Holes, SprayedPackets: s.Openers, StrangerBytes: s.StrangerBytes,
-		Dropped: map[string]uint64{}, Lasting: n.cfg.Lasting, LastingLeadsTo: leadsTo,
+		Dropped: map[string]uint64{}, Lasting: n.cfg.Lasting, LastingLeadsTo: leadsTo, ByTCP: byTCP,
 	}
 	for _, place := range s.Trees {
 		stats.Trees = append(stats.Trees, TreeStats(place))

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/mesh/pace"
+	"keyroute.example/keyroute/mesh/tcp"
 	"keyroute.example/keyroute/mesh/udp"
 )
 
@@ -16,7 +17,7 @@ func TestCallsThatArePassedOnKeepToTheLimit(t *testing.T) {
 	}
 	defer conn.Close()
 	for gap, want := range map[time.Duration]float64{time.Millisecond: limit, 8 * time.Millisecond: limit / 2} {
-		o := outbox{conn: conn, pacer: pace.New(limit), now: time.Now(), receiving: true}
+		o := outbox{conn: conn, streams: tcp.New(t.Context(), nil), pacer: pace.New(limit), now: time.Now(), receiving: true}
 		o.limiter = limiter{bits: limit, timer: time.NewTimer(time.Hour)}
 		for range seconds * time.Second / gap {
 			o.now = o.now.Add(gap)

@@ -21,6 +21,7 @@ import (
 	"keyroute.example/keyroute/mesh/portmap"
 	"keyroute.example/keyroute/mesh/router"
 	"keyroute.example/keyroute/mesh/stack"
+	"keyroute.example/keyroute/mesh/tcp"
 	"keyroute.example/keyroute/mesh/udp"
 	"keyroute.example/keyroute/mesh/wire"
 )
@@ -108,14 +109,21 @@ func Listen(cfg Config) (*Node, error) {
 
 	ctx, stop := context.WithCancel(context.Background())
 	n.stop = stop
+	n.out.streams = tcp.New(ctx, n.receiveByTCP)
 	n.mu.Lock()
 	n.timer = time.AfterFunc(0, n.tick)
 	n.out.transit = transit{waiting: map[netip.AddrPort]int{}, timer: time.AfterFunc(time.Hour, n.passTrain)}
 	n.out.limiter = limiter{bits: cfg.UplinkLimit, timer: time.AfterFunc(time.Hour, n.passCalls)}
 	n.mu.Unlock()
-	go conn.Read(n.receive, n.reopened)
+	go conn.Read(n.receiveByUDP, n.reopened)
 	n.running.Go(func() { n.keepInTouch(ctx) })
 	n.running.Go(func() { n.followLasting(ctx) })
+	if cfg.DialTCP {
+		n.running.Go(func() { n.watchBlockage(ctx) })
+	}
+	if n.servesTCP() {
+		n.running.Go(func() { n.serveTCP(ctx) })
+	}
 	if cfg.PortMapping {
 		n.running.Go(func() { n.mapPort(ctx, cache.Mapped) })
 	}

@@ -7,7 +7,9 @@ import (
 	"keyroute.example/keyroute/mesh/nat"
 	"keyroute.example/keyroute/mesh/pace"
 	"keyroute.example/keyroute/mesh/router"
+	"keyroute.example/keyroute/mesh/tcp"
 	"keyroute.example/keyroute/mesh/udp"
+	"keyroute.example/keyroute/mesh/wire"
 )
 
 // maxTrain is about as many bytes as one system call takes.
@@ -17,9 +19,12 @@ const maxTrain = 60000
 type outbox struct {
 	conn    *udp.Port
 	holes   map[netip.AddrPort]*udp.Conn // endpoints that only another socket reaches
+	streams *tcp.Streams
 	pacer   *pace.Pacer
 	now     time.Time
 	arrived time.Time // the packet that is being received
+
+	blockage
 
 	to      netip.AddrPort
 	class   pace.Class
@@ -45,11 +50,7 @@ func (o *outbox) Transmit(to netip.AddrPort, class pace.Class, packet []byte) {
 
 func (o *outbox) TransmitWhole(to netip.AddrPort, packet []byte) {
 	o.flush()
-	write := o.conn.WriteWhole
-	if hole := o.holes[to]; hole != nil {
-		write = hole.WriteWhole
-	}
-	if write(to, packet) == nil && !nat.Private(to) {
+	if o.writeWhole(to, packet) == nil && !nat.Private(to) {
 		o.charge(pace.Control, len(packet)+headerSize(to))
 	}
 }
@@ -67,15 +68,35 @@ func (o *outbox) flush() {
 	if len(o.packets) == 0 {
 		return
 	}
-	write := o.conn.Write
-	if hole := o.holes[o.to]; hole != nil {
-		write = hole.Write
-	}
 	// A write fails when there is no route, which to a datagram is the same as being lost.
-	if write(o.to, o.packets...) == nil && !nat.Private(o.to) {
+	if o.write(o.to, o.packets...) == nil && !nat.Private(o.to) {
 		o.charge(o.class, len(o.buffer)+headerSize(o.to)*len(o.packets))
 	}
 	o.buffer, o.packets = o.buffer[:0], o.packets[:0]
+}
+
+// write sends packets by their endpoint's stream, by its hole or by the node's port.
+func (o *outbox) write(to netip.AddrPort, packets ...[]byte) error {
+	if o.blocked && isRemote(to) && wire.PacketType(packets[0][0]) != wire.PacketOpener {
+		o.streams.Dial(to)
+	}
+	if o.streams.Write(to, packets...) {
+		return nil
+	}
+	if hole := o.holes[to]; hole != nil {
+		return hole.Write(to, packets...)
+	}
+	return o.conn.Write(to, packets...)
+}
+
+func (o *outbox) writeWhole(to netip.AddrPort, packet []byte) error {
+	if o.streams.Write(to, packet) {
+		return nil
+	}
+	if hole := o.holes[to]; hole != nil {
+		return hole.WriteWhole(to, packet)
+	}
+	return o.conn.WriteWhole(to, packet)
 }
 
 func (o *outbox) charge(class pace.Class, size int) {

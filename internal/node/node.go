@@ -193,6 +193,8 @@ func (n *Node) connect() (err error) {
 		Metered:      n.Config.Metered,
 		PortMapping:  n.Config.PortMapping,
 		LANDiscovery: n.Config.LANDiscovery,
+		DialTCP:      true,
+		ServeTCP:     n.member == nil,
 		UplinkLimit:  int64(n.Config.UplinkMbit * 1e6),
 		Protocol:     rpc.Protocol,
 		StateDir:     n.Dir,

@@ -99,6 +99,10 @@ func reachability(r Report) Answer {
 
 func nat(self Self) Answer {
 	seen, port := self.Mesh.Public, self.Mesh.Local.Port()
+	if self.Mesh.ByTCP {
+		return Answer{Notice, "This network blocks UDP, so all goes by TCP through laptops with open ports, which is " +
+			"slower. The device returns to UDP as soon as that works."}
+	}
 	switch self.Mesh.NAT {
 	case "open":
 		return Answer{Good, fmt.Sprintf("Anyone can reach this device at %s, so it also helps others to meet.", seen)}

@@ -35,6 +35,8 @@ const (
 	Remapping NAT = "remapping"
 	// Symmetric draws a mapping per destination and admits only that destination.
 	Symmetric NAT = "symmetric"
+	// NoUDP is an office's firewall. It drops all UDP, and is PortRestricted for TCP.
+	NoUDP NAT = "no_udp"
 )
 
 // Home is one line, its NAT and the devices behind it.
@@ -174,7 +176,7 @@ func (h Home) validate() error {
 		if h.IPv6 || h.PortMapping {
 			return errors.New("IPv6 and port mapping need a home with a router")
 		}
-	case Forwarded, AddressRestricted, PortRestricted, Remapping, Symmetric:
+	case Forwarded, AddressRestricted, PortRestricted, Remapping, Symmetric, NoUDP:
 		if h.NATTimeout <= 0 {
 			return errors.New("a NAT needs a timeout")
 		}

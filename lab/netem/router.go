@@ -97,6 +97,8 @@ func (r *router) send(now time.Duration, from ID, frame []byte) {
 		r.switchLAN(h, from.Device, p)
 	case to == h.index:
 		r.drop(dropHairpin, p)
+	case h.NAT == NoUDP && p.proto() == protoUDP:
+		r.drop(dropNAT, p)
 	default:
 		if p.is6() {
 			h.firewall.outbound(now, p)

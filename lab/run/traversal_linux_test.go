@@ -82,6 +82,13 @@ func TestEveryPairOfNATKindsStoresAndFetches(t *testing.T) {
 	}
 }
 
+// The first gateway's only way out is by TCP to the forwarded laptop, which holds none of the blocks.
+func TestAMemberWithNoUDPStoresAndFetches(t *testing.T) {
+	l, door := planBehind(t, netem.AddressRestricted)
+	l.topology.Homes[l.Plan.Devices[l.Plan.Gateways[0]].Home].NAT = netem.NoUDP
+	storeAndFetch(t, l, door)
+}
+
 // Every NAT but one is symmetric. Less than one object's bytes may be relayed.
 func TestIPv6AndMappedPortsNeedNoRelay(t *testing.T) {
 	t.Parallel()

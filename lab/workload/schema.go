@@ -97,9 +97,10 @@ const (
 	PortRestricted    NAT = "port_restricted"
 	Symmetric         NAT = "symmetric"
 	Remapping         NAT = "remapping"
+	NoUDP             NAT = "no_udp"
 )
 
-var natKinds = []NAT{Forwarded, AddressRestricted, PortRestricted, Symmetric, Remapping}
+var natKinds = []NAT{Forwarded, AddressRestricted, PortRestricted, Symmetric, Remapping, NoUDP}
 
 // Network describes the homes' lines.
 type Network struct {

@@ -39,6 +39,7 @@ type Detector struct {
 	earlier   Result
 	deafUntil time.Duration
 	remaps    bool
+	streamed  bool
 	testers   []netip.Addr // of whether it does
 	testedAt  time.Duration
 	otherPort netip.Addr // a peer that has seen another port than the public one
@@ -67,8 +68,15 @@ func (d *Detector) SetMapped(outside netip.AddrPort) {
 	}
 }
 
+// SetStreamed says whether the node's packets leave by TCP. Nobody can then reach it unasked, whatever its NAT is.
+func (d *Detector) SetStreamed(streamed bool) {
+	d.streamed = streamed
+	d.public, d.varies, d.agreed = netip.AddrPort{}, false, false // peers saw the other protocol's ports
+	d.filter, d.knocker = Unknown, netip.Addr{}
+}
+
 func (d *Detector) forwarded() bool {
-	return d.mapped.IsValid() && d.mapped.Addr() == d.public.Addr() && d.credit > -maxCredit
+	return !d.streamed && d.mapped.IsValid() && d.mapped.Addr() == d.public.Addr() && d.credit > -maxCredit
 }
 
 // Public is the forwarded endpoint, or else the one that most neighbours see.
@@ -82,6 +90,8 @@ func (d *Detector) Public() netip.AddrPort {
 // Kind is the result so far.
 func (d *Detector) Kind() Kind {
 	switch {
+	case d.streamed:
+		return Symmetric
 	case d.public.Addr().IsLoopback() || d.forwarded():
 		return Open
 	case d.varies:

@@ -18,6 +18,7 @@ const (
 	pcpVersion = 2
 	pcpMap     = 1
 	pcpReply   = 0x80
+	pcpTCP     = 6
 	pcpUDP     = 17
 	pcpLongest = 1100
 )
@@ -37,10 +38,18 @@ type pcpMessage struct {
 // pcp speaks the Port Control Protocol to the default gateway.
 type pcp struct {
 	port  uint16
+	tcp   bool
 	nonce [12]byte
 }
 
 func (*pcp) String() string { return "PCP" }
+
+func (p *pcp) protocol() uint8 {
+	if p.tcp {
+		return pcpTCP
+	}
+	return pcpUDP
+}
 
 func (p *pcp) open(_ context.Context, want uint16) (netip.AddrPort, time.Duration, error) {
 	m, err := p.ask(want, lease)
@@ -66,7 +75,7 @@ func (p *pcp) ask(want uint16, life time.Duration) (reply pcpMessage, _ error) {
 	request, err := binary.Append(nil, binary.BigEndian, pcpMessage{
 		Version: pcpVersion, Opcode: pcpMap, Lifetime: uint32(life.Seconds()),
 		Client: conn.LocalAddr().(*net.UDPAddr).AddrPort().Addr().As16(),
-		Nonce:  p.nonce, Protocol: pcpUDP, Inside: p.port, OutsidePort: want,
+		Nonce:  p.nonce, Protocol: p.protocol(), Inside: p.port, OutsidePort: want,
 		OutsideAddr: netip.IPv4Unspecified().As16(),
 	})
 	if err != nil {
@@ -96,7 +105,7 @@ func (p *pcp) parse(packet []byte) (m pcpMessage, _ error) {
 		return pcpMessage{}, errors.New("the router speaks something else")
 	case m.Result != 0:
 		return pcpMessage{}, fmt.Errorf("refused with result %d", m.Result)
-	case m.Nonce != p.nonce || m.Protocol != pcpUDP || m.Inside != p.port:
+	case m.Nonce != p.nonce || m.Protocol != p.protocol() || m.Inside != p.port:
 		return pcpMessage{}, errors.New("the answer is to another request")
 	}
 	return m, nil

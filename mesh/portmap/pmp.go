@@ -10,7 +10,10 @@ import (
 )
 
 // pmp speaks NAT-PMP (RFC 6886) to the default gateway.
-type pmp struct{ port uint16 }
+type pmp struct {
+	port uint16
+	tcp  bool
+}
 
 func (pmp) String() string { return "NAT-PMP" }
 
@@ -24,7 +27,7 @@ func (p pmp) open(_ context.Context, want uint16) (outside netip.AddrPort, life 
 	if err != nil {
 		return outside, 0, err
 	}
-	mapping, err := client.AddPortMappingWithDuration("udp", int(p.port), int(want), lease)
+	mapping, err := client.AddPortMappingWithDuration(transport(p.tcp), int(p.port), int(want), lease)
 	if err != nil {
 		return outside, 0, err
 	}
@@ -35,7 +38,7 @@ func (p pmp) open(_ context.Context, want uint16) (outside netip.AddrPort, life 
 func (p pmp) remove(context.Context) error {
 	router, err := gateway.DiscoverGateway()
 	if err == nil {
-		_, err = natpmp.NewClientWithTimeout(router, answerWait).AddPortMapping("udp", int(p.port), 0, 0)
+		_, err = natpmp.NewClientWithTimeout(router, answerWait).AddPortMapping(transport(p.tcp), int(p.port), 0, 0)
 	}
 	return err
 }

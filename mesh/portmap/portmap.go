@@ -1,4 +1,4 @@
-// Package portmap has a home's router forward a UDP port, by PCP, NAT-PMP or UPnP.
+// Package portmap has a home's router forward a port, by PCP, NAT-PMP or UPnP.
 package portmap
 
 import (
@@ -38,6 +38,7 @@ type Mapping struct {
 // Config describes the port to forward.
 type Config struct {
 	Port uint16
+	TCP  bool // and not UDP
 	// Outside is the port to ask for, if not Port. An earlier run's keeps the address that peers remember.
 	Outside uint16
 	// Nonce proves to a PCP router who owns the mapping. A node that comes back from a crash with another
@@ -59,7 +60,16 @@ type protocol interface {
 
 // Keep holds the port open until ctx ends, and then removes the mapping.
 func Keep(ctx context.Context, cfg Config) error {
-	return keep(ctx, cfg, &pcp{port: cfg.Port, nonce: cfg.Nonce}, pmp{port: cfg.Port}, &upnp{port: cfg.Port})
+	return keep(ctx, cfg, &pcp{port: cfg.Port, tcp: cfg.TCP, nonce: cfg.Nonce}, pmp{port: cfg.Port, tcp: cfg.TCP},
+		&upnp{port: cfg.Port, tcp: cfg.TCP})
+}
+
+// transport is as NAT-PMP's library spells it. UPnP has capitals.
+func transport(tcp bool) string {
+	if tcp {
+		return "tcp"
+	}
+	return "udp"
 }
 
 func keep(ctx context.Context, cfg Config, protocols ...protocol) error {

@@ -6,6 +6,7 @@ import (
 	"net"
 	"net/netip"
 	"net/url"
+	"strings"
 	"time"
 
 	"github.com/huin/goupnp"
@@ -38,6 +39,7 @@ type connection interface {
 // upnp speaks to a UPnP internet gateway device.
 type upnp struct {
 	port    uint16
+	tcp     bool
 	line    connection // of the last mapping
 	router  string     // its address
 	outside uint16
@@ -122,7 +124,7 @@ func (u *upnp) add(ctx context.Context, line connection, router string, want uin
 	}
 	seconds := uint32(lease.Seconds())
 	for range upnpPorts {
-		err = line.AddPortMappingCtx(ctx, "", want, "UDP", u.port, local, true, "Keyroute", seconds)
+		err = line.AddPortMappingCtx(ctx, "", want, strings.ToUpper(transport(u.tcp)), u.port, local, true, "Keyroute", seconds)
 		switch fault, refused := errors.AsType[*soap.SOAPFaultError](err); {
 		case err == nil:
 			u.line, u.router, u.outside = line, router, want
@@ -155,5 +157,5 @@ func addressTowards(router string) (string, error) {
 }
 
 func (u *upnp) remove(ctx context.Context) error {
-	return u.line.DeletePortMappingCtx(withRation(ctx, u.router), "", u.outside, "UDP")
+	return u.line.DeletePortMappingCtx(withRation(ctx, u.router), "", u.outside, strings.ToUpper(transport(u.tcp)))
 }

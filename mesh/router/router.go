@@ -6,6 +6,7 @@ package router
 import (
 	"cmp"
 	"math/rand/v2"
+	"net/netip"
 	"time"
 
 	"keyroute.example/keyroute/mesh/identity"
@@ -104,6 +105,21 @@ func (r *Router) begin(now time.Duration) {
 // Unsettle has the router test its links and greet its contacts at once, as after a change of network.
 func (r *Router) Unsettle(now time.Duration) {
 	r.begin(now)
+	r.overlay.Unsettle()
+}
+
+// GreetContacts has a router that lacks links try all its contacts at once.
+func (r *Router) GreetContacts(now time.Duration) {
+	r.begin(now)
+	r.overlay.HurryContacts()
+}
+
+// SetStreamed says that packets leave only by streams, which reach no more than some open ports. Nil ends that.
+// The node then passes for one behind a symmetric NAT, as each peer sees another port, and it makes no holes.
+func (r *Router) SetStreamed(now time.Duration, mayReach func(netip.AddrPort) bool) {
+	r.begin(now)
+	r.table.StreamsReach = mayReach
+	r.table.NAT.SetStreamed(mayReach != nil)
 	r.overlay.Unsettle()
 }
 

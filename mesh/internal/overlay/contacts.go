@@ -88,6 +88,9 @@ func (c *contacts) lost(addr netip.AddrPort) {
 
 func (c *contacts) hurry() { c.next, c.gap = 0, 0 }
 
+// HurryContacts has the contacts that lack a link greeted at the next tick.
+func (ov *Overlay) HurryContacts() { ov.contacts.hurry() }
+
 // AddContacts gives the router endpoints to join through. Pinned ones are never forgotten.
 func (ov *Overlay) AddContacts(pinned bool, endpoints ...netip.AddrPort) {
 	for _, addr := range endpoints {

@@ -248,7 +248,7 @@ func (ov *Overlay) OnAnnounce(p *peers.Peer, a *wire.Announce) {
 
 // linkable reports whether a direct path to a node may be had.
 func (ov *Overlay) linkable(l *wire.Locator) bool {
-	return l.NAT == nat.Open || ov.SameLine(l) || ov.Config.Punch && nat.Punchable(ov.NAT.Kind(), l.NAT)
+	return ov.SameLine(l) || ov.MayMeet(l) && (l.NAT == nat.Open || ov.Config.Punch)
 }
 
 // TendShedding measures the queue on the line while the node passes bulk data on.

@@ -27,10 +27,12 @@ type Table struct {
 	Away     bool // about to sleep
 	Self     SelfLocator
 	NAT      nat.Detector
-	Life     nat.Life
-	Line     Line
-	Limits   Limits
-	Counters Counters
+	// StreamsReach is nil unless packets leave only by TCP. It then says which endpoints may take that.
+	StreamsReach func(netip.AddrPort) bool
+	Life         nat.Life
+	Line         Line
+	Limits       Limits
+	Counters     Counters
 
 	Peers     map[identity.Key]*Peer
 	ByID      map[wire.ID]*Peer

@@ -72,8 +72,22 @@ func (tb *Table) localEndpoint(l *wire.Locator, sort func(netip.AddrPort) bool) 
 // Dialable reports whether to send to a public or LAN endpoint that another node has named. A node
 // out on the internet cannot aim this one at its own loopback.
 func (tb *Table) Dialable(e netip.AddrPort) bool {
+	if tb.Streamed() && !tb.StreamsReach(e) {
+		return false
+	}
 	public := tb.NAT.Public().Addr()
 	return nat.Dialable(e) && (!e.Addr().IsLoopback() || !public.IsValid() || public.IsLoopback())
+}
+
+// Streamed reports that this node's packets leave only by TCP.
+func (tb *Table) Streamed() bool { return tb.StreamsReach != nil }
+
+// MayMeet reports whether the NATs allow a direct path to a node.
+func (tb *Table) MayMeet(l *wire.Locator) bool {
+	if tb.Streamed() {
+		return l.NAT == nat.Open && tb.Dialable(l.Public)
+	}
+	return nat.Punchable(tb.NAT.Kind(), l.NAT)
 }
 
 // Arrival is how a packet came.

@@ -179,7 +179,7 @@ func (ps *Paths) bestFor(l *wire.Locator) link.Kind {
 		return link.None
 	case ps.SameLine(l):
 		return link.LAN
-	case nat.Punchable(ps.NAT.Kind(), l.NAT):
+	case ps.MayMeet(l):
 		return link.Direct
 	}
 	return link.Relayed

@@ -87,7 +87,7 @@ func (ps *Paths) MayPunch(p *peers.Peer) bool {
 func (ps *Paths) Punchable(p *peers.Peer) bool {
 	l := p.Locator
 	return ps.MayPunch(p) && !ps.SparesPort(p, false) && l != nil && ps.Dialable(l.Public) && !ps.SameLine(l) &&
-		nat.Punchable(ps.NAT.Kind(), l.NAT)
+		ps.MayMeet(l)
 }
 
 // AppendPunch opens this node's NAT towards a peer and says so, in a packet that goes the long way.
@@ -170,7 +170,7 @@ func (ps *Paths) Disappoint(p *peers.Peer) {
 
 // OnPunch uses or tests the hole that a peer has opened.
 func (ps *Paths) OnPunch(p *peers.Peer, m *wire.Punch) {
-	if !ps.Config.Punch || !ps.Dialable(m.From) || nat.Private(m.From) {
+	if !ps.Config.Punch || !ps.Dialable(m.From) || nat.Private(m.From) || ps.Streamed() && m.NAT != nat.Open {
 		return
 	}
 	if m.Flags&wire.PunchMissed != 0 && m.Aimed == ps.NAT.Public() && p.Standing.Admitted &&

@@ -59,7 +59,7 @@ func (ps *Paths) recruitHatch() {
 
 func (ps *Paths) lacksHatch() bool {
 	h := &ps.holes
-	if ps.NAT.Kind() != nat.Symmetric || ps.Config.Sockets == nil || ps.Config.Metered {
+	if ps.NAT.Kind() != nat.Symmetric || ps.Config.Sockets == nil || ps.Config.Metered || ps.Streamed() {
 		return false
 	}
 	crowded := h.doorLoad >= crowdedDoors && ps.Now-h.doorLoadAt < busyMemory

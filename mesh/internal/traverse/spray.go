@@ -48,7 +48,7 @@ func (ps *Paths) sprayable(p *peers.Peer) bool {
 
 func (ps *Paths) maySpray(p *peers.Peer, at netip.AddrPort) bool {
 	return ps.Config.Punch && ps.Config.Sockets != nil && ps.Standing.Admitted && p.Standing.Admitted &&
-		!ps.View.Flat() && p.Ready() && !ps.Starved() && !ps.Away &&
+		!ps.View.Flat() && p.Ready() && !ps.Starved() && !ps.Away && !ps.Streamed() &&
 		ps.Dialable(at) && !nat.Private(at) && at.Addr() != ps.NAT.Public().Addr()
 }
 
