@@ -8,6 +8,7 @@ import (
 
 	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -82,10 +83,46 @@ func (s *State) Adoptable(keeper identity.Key) (laptops []Enrolled) {
 	return laptops
 }
 
+// notice stands for an adoption among the things of which a weekly settlement gives notice. That dates it. It has no
+// list of its own, as earlier releases must find the same ID for each settlement.
+func (r *adoptionRecord) notice() roster.Hash {
+	return statement.HashOf("adoption", []any{r.by.member, r.laptop})
+}
+
+// noticedIn returns the week of the settlement that gave notice of an adoption, if one has.
+func (s *State) noticedIn(r *adoptionRecord) (week int32, noticed bool) {
+	notice := r.notice()
+	for id, at := range s.settled.chain {
+		m := s.motion(id)
+		if m != nil && m.Week != nil && slices.Contains(m.Week.Next, notice) && (!noticed || at.week < week) {
+			week, noticed = at.week, true
+		}
+	}
+	return week, noticed
+}
+
+// dueAdoptions is the notices that the next weekly settlement gives.
+func (s *State) dueAdoptions() (notices []roster.Hash) {
+	for _, d := range s.laptops {
+		if r := s.adoption(s.now, agent{d.Member, d.Key}); r != nil {
+			if _, noticed := s.noticedIn(r); !noticed {
+				notices = append(notices, r.notice())
+			}
+		}
+	}
+	slices.SortFunc(notices, roster.Hash.Compare)
+	return notices
+}
+
 // adoptedRevocation finds the revocation of an adopted laptop by an earlier keeper. That may have been signed just
-// before the adoption, and the laptop be stolen. Nothing dates it, so it counts for ever.
+// before the adoption, and the laptop be stolen. So it counts as after a hand-over: until the weekly settlement after
+// the one that dates the adoption. That settlement records what has been revoked, and the record is for ever.
 func (s *State) adoptedRevocation(d roster.Device) *revokeRecord {
-	if s.adoption(s.now, agent{d.Member, d.Key}) == nil {
+	adoption := s.adoption(s.now, agent{d.Member, d.Key})
+	if adoption == nil {
+		return nil
+	}
+	if week, noticed := s.noticedIn(adoption); noticed && week < s.settled.week {
 		return nil
 	}
 	for _, keeper := range s.now.homes[d.Home].former {

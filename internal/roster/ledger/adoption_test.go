@@ -45,16 +45,34 @@ func TestALaptopThatAHandOverLacksJoinsTheHomeOnceItsNewKeeperAdoptsIt(t *testin
 
 func TestAnAdoptionUndoesNoRevocation(t *testing.T) {
 	for _, revoker := range []string{"m0", "m10"} {
-		w := crossed(t)
-		w.weeks(4, nine)
-		w.adopt("m10", "m10-host")
-		w.add(w.revoke(revoker, "m10-host"))
-		for range 3 {
-			w.want("m0-host !m10-host")
-			w.wantSameForSleepers()
-			w.weeks(1, nine)
+		for weeks := range 2 {
+			w := crossed(t)
+			w.weeks(4, nine)
+			w.adopt("m10", "m10-host")
+			w.weeks(weeks, nine)
+			w.add(w.revoke(revoker, "m10-host"))
+			for range 4 {
+				w.want("m0-host !m10-host")
+				w.wantSameForSleepers()
+				w.weeks(1, nine)
+			}
 		}
 	}
+}
+
+func TestAnEarlierKeeperCannotRevokeALaptopWhoseAdoptionIsSettled(t *testing.T) {
+	w := crossed(t)
+	w.weeks(4, nine)
+	w.adopt("m10", "m10-host")
+	w.weeks(2, nine+" m10")
+	w.add(w.revoke("m0", "m10-host"))
+	for range 3 {
+		w.want("m0-host m10-host")
+		w.wantSameForSleepers()
+		w.weeks(1, nine+" m10")
+	}
+	w.add(w.revoke("m10", "m10-host"))
+	w.want("!m10-host")
 }
 
 func TestOnlyAHomesNewKeeperAdopts(t *testing.T) {

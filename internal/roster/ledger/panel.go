@@ -4,7 +4,8 @@ package ledger
 // admissions, so any rule that chose between them would put out somebody who had been let in.
 //
 // So nobody is let in until the choice is made. Each invitation names a panel of laptops, and each of those
-// countersigns one admission only. It takes most of the panel, which two admissions cannot both have.
+// countersigns one admission only. It takes so many that two admissions would need two laptops in common. So one
+// altered laptop, which countersigns both, lets only one of them in.
 
 import (
 	"cmp"
@@ -64,11 +65,14 @@ func (s *State) choosePanel(lot identity.Key) statement.Panel {
 			homes[host.Home] = true
 		}
 	}
-	if len(panel) == 4 { // which can spare no more laptops than three can, and needs one more
-		return panel[:3]
+	if len(panel) == 5 { // which can spare no more laptops than four can, and needs one more
+		return panel[:4]
 	}
 	return panel
 }
+
+// quorumOf is how many of a panel must countersign. Any two sets of that size share two laptops.
+func quorumOf(panel statement.Panel) int { return (len(panel) + 3) / 2 }
 
 // findApprovals lists, for each invitation, the motions that may ever have approved it.
 func (t *tally) findApprovals() map[identity.Key][]*statement.Motion {
@@ -110,7 +114,7 @@ func (t *tally) isOnPanel(laptop, pass identity.Key) bool {
 }
 
 // countersigners counts those of an invitation's panel who have countersigned an admission, and says whether they are
-// most of it. A laptop counts even after its revocation, which must put no member out.
+// enough. A laptop counts even after its revocation, which must put no member out.
 func (t *tally) countersigners(admission roster.Hash) (count int, enough bool) {
 	pass := t.motion(admission).Pass.Key
 	signatures := withKey(t.countersignatures, countersignedPass, pass)
@@ -123,7 +127,7 @@ func (t *tally) countersigners(admission roster.Hash) (count int, enough bool) {
 		if panel := t.panelOf(invite); panel != nil {
 			signed := countOf(panel.laptops, hasSigned)
 			count = max(count, signed)
-			enough = enough || 2*signed > len(panel.laptops)
+			enough = enough || signed >= quorumOf(panel.laptops)
 		}
 	}
 	return count, enough

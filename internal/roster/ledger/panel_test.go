@@ -9,7 +9,6 @@ import (
 
 	"pgregory.net/rapid"
 
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/statement"
@@ -82,8 +81,8 @@ func TestNobodyWhomAnInvitationHasAdmittedIsPutOutAgain(t *testing.T) {
 				step(i%homes, hear(i/homes))
 			}
 		}
-		// Three users can split the panel.
-		if len(everIn) > 1 || len(everIn) == 0 && len(users) == 2 {
+		// Users can split the panel, but one who is alone cannot.
+		if len(everIn) > 1 || len(everIn) == 0 && len(laptops[0].holders) < 2 {
 			t.Fatalf("the code has admitted %v", everIn)
 		}
 	})
@@ -102,7 +101,7 @@ func TestAnInvitedMemberIsSettledAndOutlastsThePanel(t *testing.T) {
 	must(t, w.knock("ann", "code"))
 	w.want("ann ann-pc")
 	for _, keeper := range strings.Fields(nine) {
-		if slices.Contains(panel[:3], key(keeper+"-host")) {
+		if slices.Contains(panel[:4], key(keeper+"-host")) {
 			w.add(w.revoke(keeper, keeper+"-host"))
 		}
 	}
@@ -122,11 +121,11 @@ func TestOnlyThePanelCountersigns(t *testing.T) {
 	must(t, w.knock("ann", "code"))
 	c := statement.Countersignature{Pass: key("code"), Admission: w.holders[0]}
 	for _, keeper := range strings.Fields(nine) {
-		if !slices.Contains(panel[2:], key(keeper+"-host")) {
+		if !slices.Contains(panel[3:], key(keeper+"-host")) {
 			w.add(statement.NewCountersignature(w.cooperative, secret(keeper+"-host"), c))
 		}
 	}
-	if w.want("!ann"); len(w.countersignatures) != 2 {
+	if w.want("!ann"); len(w.countersignatures) != 3 {
 		t.Errorf("the roster keeps %d countersignatures", len(w.countersignatures))
 	}
 }
@@ -164,35 +163,55 @@ func TestALaptopCannotCrowdOutItsOwnCountersignature(t *testing.T) {
 	w := newWorld(t, 12, 9)
 	panel := w.panelOf(w.invite("code")).laptops
 	must(t, w.knock("ann", "code"))
-	w.panelWorks(panel[:3]...)
+	w.panelWorks(panel[:4]...)
 	must(t, w.knock("ann", "code"))
 	for i := range 200 {
 		c := statement.Countersignature{Pass: key("code"), Admission: roster.Hash{byte(i)}}
 		w.add(statement.NewCountersignature(w.cooperative, w.secretOf(panel[0]), c))
 		w.want("ann ann-pc")
 	}
-	if len(w.countersignatures) > 5 {
+	if len(w.countersignatures) > 6 {
 		t.Errorf("the roster keeps %d countersignatures", len(w.countersignatures))
 	}
 }
 
+// One laptop countersigns both users, and the others are divided between them in every way.
 func TestALaptopThatCountersignsTwoUsersPutsNeitherOut(t *testing.T) {
-	if knownbug.Open(t, "panel-signs-twice", `want (ann|bob)`) {
-		return
-	}
-	here := newWorld(t, 12, 9)
-	panel := here.panelOf(here.invite("code")).laptops
-	there := here.branch(t)
-	must(t, here.knock("ann", "code"))
-	must(t, there.knock("bob", "code"))
-	here.panelWorks(panel[:3]...)
-	there.panelWorks(panel[2:]...)
-	var admitted []string
-	for user, side := range map[string]*world{"ann": here, "bob": there} {
-		if side.IsMember(key(user)) {
-			admitted = append(admitted, user)
+	for _, homes := range []int{3, 4, 5, 9} {
+		start := newWorld(t, 12, homes)
+		panel := start.panelOf(start.invite("code")).laptops
+		for altered := range panel {
+			here, there := start.branch(t), start.branch(t)
+			must(t, here.knock("ann", "code"))
+			must(t, there.knock("bob", "code"))
+			here.panelWorks(panel[:altered+1]...)
+			there.panelWorks(panel[altered:]...)
+			var admitted []string
+			for user, side := range map[string]*world{"ann": here, "bob": there} {
+				if side.IsMember(key(user)) {
+					admitted = append(admitted, user)
+				}
+			}
+			here.State = here.with(there.records)
+			here.want(strings.Join(admitted, " "))
 		}
 	}
-	here.State = here.with(there.records)
-	here.want(strings.Join(admitted, " "))
+}
+
+// An altered program can name any panel for its member's invitations.
+func TestNoPanelLetsOneLaptopAdmitAlone(t *testing.T) {
+	own := key("m0-host")
+	for _, panel := range []statement.Panel{{own}, {own, own}, {own, own, own, key("m1-host")}} {
+		w := newWorld(t, 12, 9)
+		m := &statement.Motion{
+			Kind: statement.Invite, Subject: key("m0"), Keep: []roster.Hash{roster.Hash(key("code"))}, Parent: panel.ID(),
+		}
+		w.cast(statement.For, trio, m)
+		if named := statement.NewPanel(w.cooperative, secret("m0-pc"), key("m0"), panel); named.Valid(w.cooperative) {
+			w.add(named)
+		}
+		_ = w.knock("ann", "code") // a refusal is as good
+		w.panelWorks(own)
+		w.want("!ann")
+	}
 }

@@ -168,6 +168,7 @@ func (s *State) Weekly(keeper identity.Key) *statement.Motion {
 		}
 	}
 	s.recordDevices(m.Week)
+	m.Week.Next = append(m.Week.Next, s.dueAdoptions()...)
 	m.Keep, m.Drop, m.Week.Next = capped(m.Keep), capped(m.Drop), capped(m.Week.Next)
 	m.Week.Confirmed = slices.ContainsFunc(m.Keep, func(id roster.Hash) bool {
 		short, voted := homes[id] // nobody votes on a member's leaving
@@ -190,7 +191,7 @@ func (s *State) lean(full *statement.Motion) *statement.Motion {
 			week.Next = append(week.Next, id)
 		}
 	}
-	week.Next = capped(week.Next)
+	week.Next = capped(append(week.Next, s.dueAdoptions()...))
 	return &m
 }
 

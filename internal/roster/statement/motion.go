@@ -54,7 +54,7 @@ type Motion struct {
 // Week is what the laptops' weekly settlement records besides. The lists are part of the chain, so every
 // node judges the next settlement by the same electorate, whatever else it has heard.
 type Week struct {
-	Next    []roster.Hash   `cbor:"1,keyasint,omitempty"` // motions to close a week later, unless somebody objects
+	Next    []roster.Hash   `cbor:"1,keyasint,omitempty"` // motions to close a week later, unless somebody objects; and adoptions
 	Absent  []roster.HomeID `cbor:"2,keyasint,omitempty"` // every home that has no laptop taking part
 	Idle    []identity.Key  `cbor:"3,keyasint,omitempty"` // laptops that now count as abandoned
 	Revoked []identity.Key  `cbor:"4,keyasint,omitempty"` // devices that sign no further settlement

@@ -1,13 +1,15 @@
 package statement
 
 import (
+	"slices"
+
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
 const (
 	// MaxPanel is how many laptops an invitation's panel may have.
-	MaxPanel = 5
+	MaxPanel = 6
 	// maxPanelBody leaves room for fields that later versions add.
 	maxPanelBody = 2 * maxBallotBody
 )
@@ -18,6 +20,12 @@ type Panel []identity.Key
 
 // ID names the panel.
 func (p Panel) ID() roster.Hash { return HashOf("panel", p) }
+
+// valid refuses a panel that names a laptop twice, whose one word would count as two.
+func (p Panel) valid() bool {
+	distinct := slices.Compact(slices.SortedFunc(slices.Values(p), identity.Key.Compare))
+	return len(p) <= MaxPanel && len(distinct) == len(p)
+}
 
 // Countersignature is a laptop's word that an admission is the first that it has seen by an invitation.
 type Countersignature struct {

@@ -135,7 +135,7 @@ func (s *Signed) valid(cooperative roster.Hash) bool {
 		return false
 	case a.Endorsement != nil && (len(a.Endorsement.Releases) > maxEndorsed || len(s.Body) > maxBallotBody):
 		return false
-	case len(a.Panel) > MaxPanel, len(a.Panel) > 0 && len(s.Body) > maxPanelBody:
+	case len(a.Panel) > 0 && (len(s.Body) > maxPanelBody || !a.Panel.valid()):
 		return false
 	case (a.Countersigns != nil || !a.Adopts.IsZero()) && len(s.Body) > maxBallotBody:
 		return false
