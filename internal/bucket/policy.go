@@ -36,6 +36,7 @@ type policy struct {
 	fenced     bool       // it changes the versioning of a bucket that is in use; see fence.go
 	rules      RulesMark
 	hashed     bool // see Bucket.DemandsHashes; it stays when the bucket is deleted
+	bound      bool // see Bucket.NoteBound
 	policyEras
 }
 
@@ -59,6 +60,7 @@ type policyDetail struct {
 	Fenced     bool       `cbor:"21,keyasint,omitzero"`
 	Rules      RulesMark  `cbor:"25,keyasint,omitzero"`
 	Hashed     bool       `cbor:"30,keyasint,omitzero"`
+	Bound      bool       `cbor:"31,keyasint,omitzero"`
 }
 
 func (p *policy) keyID() seal.KeyID {
@@ -224,7 +226,7 @@ func (b *Bucket) decodePolicy(record index.Record) (*policy, error) {
 	p.exists, p.keyIDs, p.due = !record.Entry.Deleted, d.KeyIDs, d.Due
 	p.link = d.Link
 	p.versioning, p.fenced = d.Versioning, d.Fenced
-	p.rules, p.hashed = d.Rules, d.Hashed
+	p.rules, p.hashed, p.bound = d.Rules, d.Hashed, d.Bound
 	if b.successor != (roster.Hash{}) { // elsewhere only a thief can have set it, and no restore would clear it
 		p.restorer = d.Restorer
 	}
@@ -269,7 +271,7 @@ func (b *Bucket) encodePolicy(p *policy) (index.Record, error) {
 		return index.Record{}, err
 	}
 	d.Name, d.Restorer, d.Versioning = name, p.restorer, p.versioning
-	d.Rules, d.Fenced, d.Hashed = p.rules, p.fenced, p.hashed
+	d.Rules, d.Fenced, d.Hashed, d.Bound = p.rules, p.fenced, p.hashed, p.bound
 	if err := b.shareKeys(&d, p.wrapTo); err != nil {
 		return index.Record{}, err
 	}

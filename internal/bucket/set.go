@@ -59,6 +59,7 @@ type shared struct {
 	senders *lru.Cache[stamped, format.Sender] // see Slot.noteSender
 
 	lastCatalog atomic.Pointer[state]
+	bindings    bindings
 }
 
 // New makes a Set. It keeps nothing on disk.
@@ -79,6 +80,7 @@ func New(cfg Config) *Set {
 		lists:  listing.NewShared(cfg.Index, cfg.Scratch, cfg.Log),
 	}}
 	set.itself = set
+	set.bindings.due = make(chan struct{}, 1)
 	set.buckets, _ = lru.New[string, *state](openBuckets) // fails only for a size below one
 	set.senders, _ = lru.New[stamped, format.Sender](recentSenders)
 	return set

@@ -10,6 +10,7 @@ import (
 
 	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
@@ -20,21 +21,34 @@ var snapshotDue = rpc.Typed[index.Bucket, struct{}]{Method: rpc.Method{
 	ID: 160, Name: "object.snapshotdue", Access: rpc.Members, ReadOnly: true, MaxRequest: 256,
 }}
 
+// bindingDue says that a guest waits for an object in that bucket to be bound.
+var bindingDue = rpc.Typed[index.Bucket, struct{}]{Method: rpc.Method{
+	ID: 163, Name: "object.bindingdue", Access: rpc.Members, ReadOnly: true, MaxRequest: 256, Level: level.Fourth,
+}}
+
 const (
 	// Any member can send that hint, so it makes a gateway read its catalog only once in searchEvery, after a burst.
 	searchEvery, searchBurst = 10 * time.Second, 4
 	searchLimit              = time.Minute
 )
 
-// HelpGuests has the gateway ask owners for snapshots, and make those that guests ask it for. It must come before any
-// request. Without it, listings only take longer.
+// HelpGuests has the gateway ask owners for snapshots and bindings, and make those that guests ask it for. It must come
+// before any request. Without it, guests only wait longer.
 func (set *Set) HelpGuests(endpoint rpc.Endpoint, members roster.Source) {
-	set.lists.AskOwnersBy(func(id index.Bucket) {
+	tellOwner := func(hint rpc.Typed[index.Bucket, struct{}], id index.Bucket) {
 		for _, device := range members.Current().Gateways() {
 			if device.Member == id.Owner {
-				snapshotDue.Notify(endpoint, device.Key, id)
+				hint.Notify(endpoint, device.Key, id)
 			}
 		}
+	}
+	set.lists.AskOwnersBy(func(id index.Bucket) { tellOwner(snapshotDue, id) })
+	set.bindings.tellOwner = func(id index.Bucket) { tellOwner(bindingDue, id) }
+	bindingDue.Handle(endpoint, func(_ context.Context, from identity.Key, id index.Bucket) (none struct{}, _ error) {
+		if guest, isMember := members.Current().Device(from); isMember && id.Owner == set.member.Key() {
+			set.bindings.ask(guest.Member, id)
+		}
+		return none, nil
 	})
 	searches := rate.NewLimiter(rate.Every(searchEvery), searchBurst)
 	snapshotDue.Handle(endpoint, func(_ context.Context, _ identity.Key, id index.Bucket) (none struct{}, _ error) {

@@ -136,10 +136,8 @@ func (g *Gateway) CopyPart(
 	if !extent.Whole && !source.Of.stored.trustsSigners() { // it may be carried, and only its signatures are checked then
 		return Part{}, false, nil
 	}
-	if !extent.IsHashed() && !b.IsOwn() { // only the owner can vouch for it
-		if demands, err := b.DemandsHashes(ctx); demands || err != nil {
-			return Part{}, false, err
-		}
+	if !extent.IsHashed() && !b.IsOwn() && b.StoresHashes() { // only the owner can vouch for it
+		return Part{}, false, nil
 	}
 	keepsKeys, err := b.mayHoldKeysOf(ctx, source.Of.stored)
 	if err != nil || !keepsKeys {

@@ -6,6 +6,7 @@ import (
 	"errors"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
 	"keyroute.example/keyroute/internal/bucket"
@@ -27,8 +28,13 @@ const (
 
 // Run aborts abandoned multipart uploads until ctx ends. It looks only in buckets where this gateway has
 // started or listed one, or deleted an object, and in the member's own that it has listed.
-// A write that finds no room calls it early.
+// A write that finds no room calls it early. It also binds the objects for which guests would wait.
 func (g *Gateway) Run(ctx context.Context) error {
+	var binding sync.WaitGroup
+	defer binding.Wait()
+	if g.Roster != nil {
+		binding.Go(func() { g.keepBinding(ctx) })
+	}
 	period := max(g.UploadExpiry/sweepsPerExpiry, time.Second)
 	var idle map[index.Bucket]idleUploads
 	// The waits are random, so that devices which started together, as after a power cut, do not sweep together.

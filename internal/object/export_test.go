@@ -24,3 +24,18 @@ func (o Object) StoreSegments(ctx context.Context, segments []format.Segment) er
 	c := format.Content{Summary: o.stored.Summary, Detail: format.Detail{Segments: segments}}
 	return o.stored.in.Store(ctx, format.KindObject+o.Key, c)
 }
+
+// Loosened is the object as the history or a rescue would give it.
+func (o Object) Loosened() Object {
+	return o.stored.in.g.Loose(o.stored.in.ID, o.Key, o.stored.Content)
+}
+
+// Unbind takes the binding off a current version, as an altered program could.
+func (g *Gateway) Unbind(ctx context.Context, bucketName, key string) error {
+	_, err := g.changeVersion(ctx, bucketName, key, "", "unbind", func(_ *draft, version format.Content) (format.Content, error) {
+		version.Detail.Segments = format.WithBinding(version.Detail.Segments, nil)
+		version.Detail.Attributes = version.Detail.Attributes.WithTags("unbound=yes")
+		return version, nil
+	})
+	return err
+}

@@ -9,6 +9,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"reflect"
 	"strconv"
 	"sync"
 	"time"
@@ -229,6 +230,9 @@ func (f *filing) rewrite(ctx context.Context) error {
 func isFiled(change format.Change, record *bucket.Record) bool {
 	if change.Deleted {
 		return record.Lookup.Record.Entry.Deleted
+	}
+	if b := format.BindingOf(change.Detail.Segments); b != nil && !reflect.DeepEqual(b, format.BindingOf(record.Detail.Segments)) {
+		return false
 	}
 	return record.Live && record.Repeats(change.Content) && record.Detail.Lock == change.Detail.Lock
 }

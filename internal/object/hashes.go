@@ -26,10 +26,16 @@ var errUnbound = bucket.Explain(errors.New("an altered program has stored this o
 
 func isUnhashed(s format.Segment) bool { return !s.IsHashed() }
 
+// isBound reports whether no guest can change an object's bytes while its record stays as it is.
+func (b *objects) isBound(segments []format.Segment) bool {
+	segments = format.AsBound(b.ID.Owner, segments)
+	return !slices.ContainsFunc(segments, isUnhashed) || format.IsVouchedBy(b.ID.Owner, segments)
+}
+
 // checkBound returns errUnbound if the bucket allows no object of these segments. One that demands hashes has had no
 // honest upload without, so an object that lacks them must be the owner's, from another bucket.
 func (b *objects) checkBound(ctx context.Context, segments []format.Segment) error {
-	if !slices.ContainsFunc(segments, isUnhashed) || format.IsVouchedBy(b.ID.Owner, segments) {
+	if b.isBound(segments) {
 		return nil
 	}
 	demands, err := b.DemandsHashes(ctx)

@@ -186,10 +186,11 @@ func mayLag(head format.Head) bool {
 	return head.Filed && !head.Current.Deleted && id.Serial() < head.Serial && head.Change(id) == nil
 }
 
-// caughtUp gives a version the tags and the lock of its own record, which are all that can change.
+// caughtUp gives a version the tags, the lock and the binding of its own record, which are all that can change.
 func caughtUp(version format.Content, filed *bucket.Record) format.Content {
 	if filed.Live && filed.HasContentsOf(version) {
 		version.Detail.Attributes, version.Detail.Lock = filed.Detail.Attributes, filed.Detail.Lock
+		version.Detail.Segments = filed.Detail.Segments
 	}
 	return version
 }

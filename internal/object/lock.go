@@ -240,18 +240,23 @@ func (g *Gateway) changeVersion(
 		if err != nil {
 			return err
 		}
-		hasLock := !version.Detail.Lock.IsZero() || !edited.Detail.Lock.IsZero()
-		if d.IsCurrent(version.ID()) && !d.Filed && !hasLock {
-			d.Current = edited
-			return nil
-		}
-		d.insist(edited)
+		d.amend(version, edited)
 		return nil
 	})
 	if err != nil || !result.Repeated {
 		return changed, err
 	}
 	return changedEarlier(result, key, id)
+}
+
+// amend puts an edited version in the place of the one that find has returned.
+func (d *draft) amend(version, edited format.Content) {
+	hasLock := !version.Detail.Lock.IsZero() || !edited.Detail.Lock.IsZero()
+	if d.IsCurrent(version.ID()) && !d.Filed && !hasLock {
+		d.Current = edited
+		return
+	}
+	d.insist(edited)
 }
 
 // changedEarlier describes the version that an earlier attempt has edited.

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"io"
 	"iter"
-	"slices"
 	"sync"
 
 	"keyroute.example/keyroute/internal/block"
@@ -131,13 +130,12 @@ func (f *found) writeRange(ctx context.Context, w io.Writer, offset, length int6
 	if length == 0 {
 		return nil
 	}
-	if !f.loose && !f.in.g.drew(f.Detail.Segments) { // which spares most reads of an own bucket its policy
-		if err := f.in.checkBound(ctx, f.Detail.Segments); err != nil {
-			return err
-		}
+	f, needsETag, err := f.readable(ctx)
+	if err != nil {
+		return err
 	}
 	switch {
-	case !f.isUnsigned() || !slices.ContainsFunc(f.Detail.Segments, isUnhashed):
+	case !needsETag:
 		err = f.writeHashed(ctx, w, offset, length)
 	case offset == 0 && length == f.Summary.Size:
 		err = f.writeBlocks(ctx, f.checkingETag(w), offset, length)

@@ -3,7 +3,7 @@ package format
 // Seats let a locked record be followed only by one with the same summary and detail. So in a version's own record
 // those are not bound to the stamp. Each begins with a keyed hash of its plaintext, which takes the stamp's place in
 // the nonce. Two gateways that file one version so write the same bytes. The lock and the tags can change, and lie
-// outside.
+// outside. So does a Binding that has come after the lock.
 
 import (
 	"maps"
@@ -53,18 +53,34 @@ func protect(keys *seal.Bucket, id seal.KeyID, c *Content, record *index.Record)
 	}
 	tags := c.Detail.Attributes[TagsAttribute]
 	c.Detail.Attributes = c.Detail.Attributes.WithTags("")
-	if tags != "" {
-		record.Tags, err = keys.Seal(id, place(record.Entry, "tags"), codec.Marshal(tags))
+	plain, late := codec.Marshal(tags), BindingOf(c.Detail.Segments)
+	if late != nil && late.Locked == c.Summary.Name {
+		plain = append(plain, codec.Marshal(late)...)
+		c.Detail.Segments = WithBinding(c.Detail.Segments, nil)
+	} else if tags == "" {
+		return nil
 	}
+	record.Tags, err = keys.Seal(id, place(record.Entry, "tags"), plain)
 	return err
 }
 
 // unprotect reverses protect. Tags that do not open count as none, as a thief can replace them on a locked record.
 func unprotect(keys *seal.Bucket, record index.Record, c *Content) {
 	c.Detail.Lock = record.Lock
+	plain, err := keys.Open(place(record.Entry, "tags"), record.Tags)
+	if err != nil {
+		return
+	}
 	var tags string
-	if OpenField(keys, place(record.Entry, "tags"), record.Tags, &tags) == nil {
-		c.Detail.Attributes = c.Detail.Attributes.WithTags(tags)
+	rest, err := codec.UnmarshalFirst(plain, &tags)
+	if err != nil {
+		return
+	}
+	c.Detail.Attributes = c.Detail.Attributes.WithTags(tags)
+	var late Binding
+	_, err = codec.UnmarshalFirst(rest, &late)
+	if err == nil && late.Locked == c.Summary.Name && BindingOf(c.Detail.Segments) == nil {
+		c.Detail.Segments = WithBinding(c.Detail.Segments, &late)
 	}
 }
 

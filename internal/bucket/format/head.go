@@ -41,12 +41,12 @@ func (c Content) ID() VersionID { return c.Summary.Label.ID }
 func (c Content) IsVersioned() bool { return c.Summary.Label.Serial != 0 || IsVersion(c.Summary.Name) }
 
 // HasContentsOf reports whether two records have the same bytes in the same blocks. An equal MD5 would not do, as that
-// is only what their writers say.
+// is only what their writers say. A Binding changes no contents.
 func (c Content) HasContentsOf(other Content) bool {
 	a, b := c.Summary, other.Summary
 	return c.Deleted == other.Deleted && a.IsMarker() == b.IsMarker() &&
 		a.Size == b.Size && a.MD5 == b.MD5 && a.Parts == b.Parts &&
-		reflect.DeepEqual(c.Detail.Segments, other.Detail.Segments)
+		reflect.DeepEqual(WithBinding(c.Detail.Segments, nil), WithBinding(other.Detail.Segments, nil))
 }
 
 // Repeats reports whether they have the same attributes too.

@@ -43,12 +43,14 @@ type Digests struct {
 	Hashes []Digest `cbor:"6,keyasint,omitempty"`
 	// Vouch may be set in an object's first segment. See Vouched.
 	Vouch identity.Signature `cbor:"7,keyasint,omitzero"`
+	// Binding may be set in the first segment of an object that was stored without hashes.
+	Binding *Binding `cbor:"9,keyasint,omitempty"`
 }
 
 // MarshalCBOR writes an array, which ends with the digests only if there are any.
 func (s Segment) MarshalCBOR() ([]byte, error) {
 	fields := []any{s.Upload, s.Key, s.Size, s.Volumes}
-	if s.MD5 != [16]byte{} || s.Stretched || !s.Signer.IsZero() {
+	if s.MD5 != [16]byte{} || s.Stretched || !s.Signer.IsZero() || s.Binding != nil {
 		fields = append(fields, s.Digests)
 	}
 	return codec.Marshal(fields), nil
@@ -139,7 +141,8 @@ func (s Segment) stretchAt(offset, length int64) (e Extent, found bool) {
 // maxStretches bounds the digests in a record, which every read of the object fetches.
 const maxStretches = 1024
 
-// Trimmed returns an object's segments, with no more digests than a record should have, and with no Vouch.
+// Trimmed returns an object's segments, with no more digests than a record should have, and with no Vouch
+// or Binding.
 func Trimmed(segments []Segment) []Segment {
 	segments = slices.Clone(segments)
 	if len(segments) == 1 && segments[0].Size <= PlainBlock { // so that a listing describes it in full
@@ -148,7 +151,7 @@ func Trimmed(segments []Segment) []Segment {
 	coarsen(segments)
 	count := 0
 	for i := range segments {
-		segments[i].Vouch = identity.Signature{}
+		segments[i].Vouch, segments[i].Binding = identity.Signature{}, nil
 		count += len(segments[i].Stretches)
 		if count > maxStretches {
 			segments[i].Stretches = nil
