@@ -38,6 +38,15 @@ func FollowReleases(ctx context.Context, n *Node) error {
 	return err
 }
 
+// RefuseLowLevel is a service that ends the node if it runs beside laptops of 0.6 too early.
+func RefuseLowLevel(ctx context.Context, n *Node) error {
+	err := n.Upgrade.RefuseLowLevel(ctx)
+	if err != nil {
+		context.AfterFunc(ctx, n.Stop) // once Run has taken this error for its own
+	}
+	return err
+}
+
 // Well says whether a program that is on trial does its work.
 func (n *Node) Well(ctx context.Context) error {
 	if err := n.tooOld(n.Roster.Current()); err != nil {
@@ -73,7 +82,7 @@ func (d duties) ReadBack(ctx context.Context, other identity.Key, volumes []uint
 	return readBack(ctx, d.RPC, d.Host().Store, other, volumes)
 }
 
-func (d duties) gone() placement.Gone {
+func (d duties) Gone() map[identity.Key]bool {
 	gone := placement.Gone{}
 	for _, key := range d.Host().Repair.Progress().Gone {
 		gone[key] = true
@@ -83,7 +92,7 @@ func (d duties) gone() placement.Gone {
 
 // Epochs leaves out those that serve nothing with this laptop either: parked ones, and those whose majority is lost.
 func (d duties) Epochs() (epochs []turn.Epoch) {
-	view, gone := d.Roster.Current(), d.gone()
+	view, gone := d.Roster.Current(), d.Gone()
 	isLost := func(key identity.Key) bool {
 		_, admitted := view.Device(key)
 		return !admitted || gone[key]
@@ -98,7 +107,7 @@ func (d duties) Epochs() (epochs []turn.Epoch) {
 }
 
 func (d duties) Volumes() map[uint16][]identity.Key {
-	view, gone := d.Roster.Current(), d.gone()
+	view, gone := d.Roster.Current(), d.Gone()
 	holders := map[uint16][]identity.Key{}
 	for info, err := range d.Host().Store.All() {
 		volume := uint16(info.Volume)

@@ -36,6 +36,8 @@ type Laptop interface {
 	// Epochs and Volumes are those of a turn.Scene. The second reads the disk.
 	Epochs() []turn.Epoch
 	Volumes() map[uint16][]identity.Key
+	// Gone has the laptops on which there is a verdict.
+	Gone() map[identity.Key]bool
 	// ReadBack fails if another laptop gives wrong answers for the newest blocks that both hold, in some volumes.
 	ReadBack(ctx context.Context, other identity.Key, volumes []uint16) error
 	// Fault is nil while the disk works.
@@ -73,7 +75,7 @@ func (s *Service) takeTurn(ctx context.Context, laptop Laptop, st Standing) (tur
 		}
 		s.askAround(ctx, &scene, thorough)
 		scene.Epochs = laptop.Epochs()
-		return cmp.Or(scene.Obstacle(), scene.AmongWaves(s.waves(st.Chosen.Version)))
+		return cmp.Or(scene.Obstacle(), scene.AmongWaves(s.waves(laptop, st.Chosen.Version)))
 	}
 	s.busy.Store(true) // before any question: see package turn
 	obstacle := look(false)

@@ -9,7 +9,6 @@ import (
 
 	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/release"
-	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/internal/upgrade/turn"
 	"keyroute.example/keyroute/internal/wake"
@@ -37,24 +36,21 @@ func (s *Service) probation() time.Duration {
 	return defaultProbation
 }
 
-func (s *Service) waves(chosen release.Version) turn.Waves {
-	state := s.Roster.State()
-	w := turn.Waves{Entered: map[roster.HomeID]bool{}, Proved: map[roster.HomeID]bool{}}
+func (s *Service) waves(laptop Laptop, chosen release.Version) turn.Waves {
+	state, gone := s.Roster.State(), laptop.Gone()
+	var entrants []turn.Entrant
 	for _, host := range state.Hosts() {
 		progress := state.Announcement(host.Key).Upgrade
 		if progress.To == chosen && host.Key != s.Endpoint.Self() {
-			w.Entered[host.Home] = true
-			if progress.Proved {
-				w.Proved[host.Home] = true
-			}
+			entrants = append(entrants, turn.Entrant{Home: host.Home, Proved: progress.Proved, Gone: gone[host.Key]})
 		}
 	}
-	return w
+	return turn.WavesOf(entrants)
 }
 
 // examine has this program judge the new one, by reading back what members have stored on laptops that run it.
 func (s *Service) examine(ctx context.Context, laptop Laptop, scene turn.Scene, chosen release.Version) turn.Obstacle {
-	if len(s.waves(chosen).Proved) == 0 {
+	if len(s.waves(laptop, chosen).Proved) == 0 {
 		return turn.None
 	}
 	ctx, cancel := context.WithTimeout(ctx, examineWait)

@@ -37,3 +37,23 @@ func TestAReleaseSpreadsInThreeWaves(t *testing.T) {
 		}
 	}
 }
+
+func TestAHomeThatGoesForGoodGivesUpItsPlaceInTheWave(t *testing.T) {
+	home := func(i byte) roster.HomeID { return roster.HomeID{i} }
+	for name, c := range map[string]struct {
+		entrants []Entrant
+		want     Obstacle
+	}{
+		"it is only silent":     {[]Entrant{{Home: home(1)}}, Unproved},
+		"it is gone":            {[]Entrant{{Home: home(1), Gone: true}}, None},
+		"one laptop of it is":   {[]Entrant{{Home: home(1), Gone: true}, {Home: home(1)}}, Unproved},
+		"the next is on trial":  {[]Entrant{{Home: home(1), Gone: true}, {Home: home(2)}}, Unproved},
+		"its proof goes too":    {[]Entrant{{Home: home(1), Gone: true, Proved: true}, {Home: home(2)}}, Unproved},
+		"two have gone":         {[]Entrant{{Home: home(1), Gone: true}, {Home: home(2), Gone: true}}, None},
+		"three are no accident": {[]Entrant{{Home: home(1), Gone: true}, {Home: home(2), Gone: true}, {Home: home(3), Gone: true}}, Unproved},
+	} {
+		if got := street(make([]Answer, 219)...).AmongWaves(WavesOf(c.entrants)); got != c.want {
+			t.Errorf("%s: got %q", name, got)
+		}
+	}
+}
