@@ -2,7 +2,7 @@ package repair
 
 // Releases up to 0.4 signed a block with its device's key alone, so whoever gets that device can sign other bytes under
 // the same name. Only the hosts that have kept the block know which came first. So a host takes such a block only on
-// their word. One altered laptop can then put false bytes on no other, while an honest one that answers has the true ones.
+// their word. One altered laptop can then put false bytes on no other, while an honest one has the true ones.
 
 import (
 	"context"
@@ -21,8 +21,17 @@ import (
 
 var (
 	errDisputed = fmt.Errorf("%w: as many homes have other bytes under it", block.ErrConflict)
-	errUnheard  = errors.New("a block of an earlier release is shown by only one home, while another of its holders is away")
+	errUnheard  = errors.New("a block of an earlier release is shown by only one home, while a laptop that may have it is away")
 )
+
+// maxAwaited bounds the blocks for which a host remembers whom it has yet to hear. To forget one only makes it wait longer.
+const maxAwaited = 1 << 16
+
+// version is some bytes under a block's name.
+type version struct {
+	ref  block.Ref
+	hash [32]byte
+}
 
 // testimony is what other hosts have under a block's name.
 type testimony struct {
@@ -32,7 +41,7 @@ type testimony struct {
 }
 
 // Corroborate implements holder.Outlook. Two homes are enough unless as many dispute it. One is enough if none does, and
-// every holder has answered. A removed laptop may be the altered one, so its word outweighs nobody's.
+// every laptop that holds or has held its volume has answered. A removed laptop may be the altered one, so its word outweighs nobody's.
 func (s *Service) Corroborate(ctx context.Context, source identity.Key, h block.Header) error {
 	o := s.outlook()
 	t := &testimony{called: []identity.Key{s.self, source}}
@@ -48,15 +57,27 @@ func (s *Service) Corroborate(ctx context.Context, source identity.Key, h block.
 		}
 		s.hear(ctx, o, h, former, t)
 	}
-	same, rival := o.homes(t.same), o.homes(t.rival)
+	same, rival, offer := o.homes(t.same), o.homes(t.rival), version{h.Ref, h.Hash}
 	switch {
 	case rival > 0 && same <= rival:
 		s.cfg.Log.Warn("laptops have different bytes under one block's name", "block", h.Ref, "one", source.Short(), "another", t.rival[0].Short())
+		s.unheard.Remove(offer) // or the dispute would end as soon as the other laptop slept
 		return errDisputed
-	case same < block.Quorum && slices.ContainsFunc(holders, func(host identity.Key) bool { return slices.Contains(t.silent, host) }):
+	case same < block.Quorum && s.awaitsWord(offer, t):
 		return errUnheard
 	}
 	return nil
+}
+
+// awaitsWord reports whether a laptop that may have a block has yet to answer for it. All of them may never be awake at
+// once, so one that has answered an earlier call, and had no other bytes, is not waited for again.
+func (s *Service) awaitsWord(offer version, t *testimony) bool {
+	unheard := t.silent
+	if before, wasAsked := s.unheard.Get(offer); wasAsked {
+		unheard = slices.DeleteFunc(unheard, func(host identity.Key) bool { return !slices.Contains(before, host) })
+	}
+	s.unheard.Add(offer, unheard)
+	return len(unheard) > 0
 }
 
 // hear asks those of some hosts that have not been asked for the header that they have under a block's name.

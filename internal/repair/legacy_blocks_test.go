@@ -39,7 +39,7 @@ func TestAnAlteredLaptopPlantsNoFalseBytesUnderAnEarlierBlocksName(t *testing.T)
 		asleep  bool
 	}{
 		{[]int{0, 1}, 2, false}, {[]int{0, 1}, 5, false}, {[]int{0, 1}, 2, true}, {[]int{0}, 1, false}, {[]int{0}, 5, true},
-		{[]int{3, 4, 5}, 0, false},
+		{[]int{3, 4, 5}, 0, false}, {[]int{3, 4}, 0, true},
 	} {
 		t.Run(fmt.Sprint(test), func(t *testing.T) {
 			withCooperative(t, 7, func(c *cooperative) {
@@ -77,4 +77,50 @@ func TestTheLastCopyOfAnEarlierBlockIsRepaired(t *testing.T) {
 		r[1].wake()
 		c.await(time.Hour, "three copies", func() bool { return c.confirming(genuine) == 3 })
 	})
+}
+
+func TestTheLastCopyOfAnEarlierBlockIsRepairedThoughTheLaptopsAreNeverAllAwake(t *testing.T) {
+	withCooperative(t, 5, func(c *cooperative) {
+		genuine, _ := c.theft()
+		r := c.ranking(0, 5)
+		r[3].sleep()
+		r[0].put(genuine)
+		r[0].schedule.soon(0)
+		time.Sleep(testWait / 4)
+		r[4].sleep()
+		r[3].wake()
+		c.await(testWait/2, "three copies", func() bool { return c.confirming(genuine) == 3 })
+	})
+}
+
+func TestNoSpareCopyIsMadeOfAnEarlierBlocksFalseBytes(t *testing.T) {
+	withCooperative(t, 12, func(c *cooperative) {
+		var thefts []block.Block
+		for seq := range uint32(12) {
+			ref := c.earlierRef()
+			ref.Volume, ref.ID.Seq = block.Volume(seq), 0
+			genuine, forged := block.Sign(c.writer, ref, 1, []byte("true")), block.Sign(c.writer, ref, 1, []byte("fake"))
+			r := c.ranking(ref.Volume, 3)
+			r[seq%3].put(forged)
+			r[(seq+1)%3].put(genuine)
+			r[(seq+2)%3].put(genuine)
+			thefts = append(thefts, forged)
+		}
+		c.mixed()
+		time.Sleep(time.Hour)
+		spares := 0
+		for _, forged := range thefts {
+			for _, h := range c.hosts {
+				held, err := h.shelf.Spares.Header(forged.Ref)
+				if err == nil && held.SameBytes(forged.Header) {
+					c.Errorf("a laptop has taken false bytes of volume %d as a spare copy", forged.Volume)
+				} else if err == nil {
+					spares++
+				}
+			}
+		}
+		if spares == 0 {
+			c.Error("no block has a true spare copy")
+		}
+	}, withSpares)
 }

@@ -68,7 +68,8 @@ type Service struct {
 	looking      singleflight.Group
 	replicator   *transfer.Replicator
 	thirds       *thirds
-	mutes        *lru.Cache[mute, time.Time] // until when
+	mutes        *lru.Cache[mute, time.Time]         // until when
+	unheard      *lru.Cache[version, []identity.Key] // see awaitsWord
 	handingOn    *handOnQueue
 	liars        liars
 	shirkers     shirkers
@@ -100,6 +101,7 @@ func Open(cfg Config) *Service {
 		damageNews: make(chan struct{}, 1),
 	}
 	s.mutes, _ = lru.New[mute, time.Time](maxMutes) // fails only for a size below one
+	s.unheard, _ = lru.New[version, []identity.Key](maxAwaited)
 	s.fetcher, s.thirds = newFetcher(s), newThirds(s)
 	s.meters = newMeters(s)
 	s.replicator = transfer.New(transfer.Config{

@@ -177,8 +177,11 @@ func writerOf(view roster.View, b block.Block) (identity.Key, error) {
 	return member, nil
 }
 
-func (j *job) store(_ context.Context, _ identity.Key, b block.Block) error {
+func (j *job) store(ctx context.Context, source identity.Key, b block.Block) error {
 	member, err := writerOf(j.Roster.Current(), b)
+	if err == nil && !b.Final() {
+		err = j.Repair.Corroborate(ctx, source, b.Header)
+	}
 	if err != nil {
 		return err
 	}

@@ -60,6 +60,8 @@ type Repair interface {
 	Revive(context.Context, block.Block) error
 	// Lenders counts the members' devices, other than one, that keep a volume.
 	Lenders(v block.Volume, except identity.Key) int
+	// Corroborate says why a block that is not Final must not be taken from a source, if so.
+	Corroborate(ctx context.Context, source identity.Key, h block.Header) error
 	// Adopt stores a block as a required copy.
 	Adopt(context.Context, block.Block) error
 }
