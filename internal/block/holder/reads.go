@@ -24,6 +24,7 @@ type reads struct {
 func (s *Server) serveReads() {
 	e := s.cfg.Endpoint
 	s.source = serve.New(e, cmp.Or[serve.Shelf](s.cfg.Shelf, s.cfg.Store))
+	s.source.SetRoster(s.cfg.Roster)
 	serve.DoubtMethod.Handle(e, func(_ context.Context, _ identity.Key, ref block.Ref) (struct{}, error) {
 		s.doubt(ref)
 		return struct{}{}, nil

@@ -29,7 +29,7 @@ func TestAFalseComplaintHasNoLenderPassedOver(t *testing.T) {
 	}
 }
 
-func TestOneReaderHasALenderPassedOverOnlyOnceInAWhile(t *testing.T) {
+func TestOneMemberHasALenderPassedOverOnlyOnceInAWhile(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l, lender, liar, reader := newLoans(), identity.Key{2}, identity.Key{3}, identity.Key{4}
 		passedOver := 0
@@ -37,8 +37,9 @@ func TestOneReaderHasALenderPassedOverOnlyOnceInAWhile(t *testing.T) {
 			if second%10 == 0 {
 				l.serve(t.Context(), lender, Loan{Served: []block.Volume{7}})
 			}
-			l.refer(time.Now(), 7, liar)
-			l.complain(time.Now(), liar, lender)
+			device := identity.Key{5, byte(second % 256)}
+			l.refer(time.Now(), 7, device)
+			l.complain(time.Now(), liar, device, lender)
 			if time.Sleep(time.Second); len(l.refer(time.Now(), 7, reader)) == 0 {
 				passedOver++
 			}

@@ -74,7 +74,7 @@ type account struct {
 	until     time.Time      // of that suspension
 	doubted   bool           // there has been a complaint since it was heard
 	referred  []identity.Key // the latest readers to whom it has been named
-	accusers  []identity.Key // those whose complaints have counted since it was last forgiven
+	accusers  []identity.Key // the members whose complaints have counted since it was last forgiven
 }
 
 func newLoans() *loans {
@@ -149,8 +149,9 @@ func (l *loans) refer(now time.Time, v block.Volume, reader identity.Key) (named
 // complain takes a reader's word that a lender was silent, slow or wrong. One that has gone to sleep is not heard
 // again, and so costs no second reader any time.
 //
-// A reader may lie. So it must have been referred to the lender, and its word counts once until the lender is forgiven.
-func (l *loans) complain(now time.Time, reader, lender identity.Key) {
+// A reader may lie. So it must have been referred to the lender, and its member's word counts once until the lender is
+// forgiven, however many devices they have.
+func (l *loans) complain(now time.Time, member, reader, lender identity.Key) {
 	l.mu.Lock()
 	defer l.mu.Unlock()
 	a, known := l.accounts.Peek(lender)
@@ -160,10 +161,10 @@ func (l *loans) complain(now time.Time, reader, lender identity.Key) {
 	if now.Sub(a.until) > forgiveAfter {
 		a.suspended, a.accusers = 0, nil
 	}
-	if slices.Contains(a.accusers, reader) {
+	if slices.Contains(a.accusers, member) {
 		return
 	}
-	a.suspended, a.accusers = suspension.Next(a.suspended), withLatest(a.accusers, reader)
+	a.suspended, a.accusers = suspension.Next(a.suspended), withLatest(a.accusers, member)
 	a.until, a.doubted = now.Add(a.suspended), true
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/identity"
@@ -43,6 +44,7 @@ type Source struct {
 	loans    *loans
 	overload *overload
 	onRead   atomic.Pointer[func(block.Ref, bool)]
+	roster   atomic.Pointer[roster.Source]
 }
 
 // New starts answering on the endpoint.
@@ -53,11 +55,23 @@ func New(e rpc.Endpoint, shelf Shelf) *Source {
 	KeepMethod.Handle(e, func(_ context.Context, from identity.Key, n Notice) (struct{}, error) {
 		s.tracker.noticed(time.Now(), from, n)
 		if n.Faulty {
-			s.loans.complain(time.Now(), from, n.Lender.Key)
+			s.loans.complain(time.Now(), s.memberOf(from), from, n.Lender.Key)
 		}
 		return struct{}{}, nil
 	})
 	return s
+}
+
+// SetRoster tells a broker whose each reader is. Until then each counts as a member of its own.
+func (s *Source) SetRoster(members roster.Source) { s.roster.Store(&members) }
+
+func (s *Source) memberOf(reader identity.Key) identity.Key {
+	members := s.roster.Load()
+	if members == nil {
+		return reader
+	}
+	member, _ := (*members).Current().Owner(reader)
+	return member
 }
 
 // OnRead sets a function to call once for each read that asks here, whoever sends its bytes in the end.
