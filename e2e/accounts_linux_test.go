@@ -13,7 +13,10 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/e2e/coop"
+	"keyroute.example/keyroute/internal/config"
 )
+
+const twoAccounts = "ann:x:1000:1000::/home/ann:/bin/sh\nbob:x:1001:1001::/home/bob:/bin/sh\n"
 
 // With the default settings, a backup runs while the node is stopped and another person's program listens on its port.
 func TestWhoeverTakesTheS3PortReadsNoUpload(t *testing.T) {
@@ -37,7 +40,7 @@ func TestWhoeverTakesTheS3PortReadsNoUpload(t *testing.T) {
 	})
 
 	dir, accounts := t.TempDir(), filepath.Join(t.TempDir(), "passwd")
-	coop.Must(t, os.WriteFile(accounts, []byte("ann:x:1000:1000::/home/ann:/bin/sh\nbob:x:1001:1001::/home/bob:/bin/sh\n"), 0o600))
+	coop.Must(t, os.WriteFile(accounts, []byte(twoAccounts), 0o600))
 	const setUp = `mount --bind "$1" /etc/passwd && exec "$0" found start Ann --dir "$2" --s3 "$3"`
 	coop.Run(t, exec.Command("unshare", "--mount", "sh", "-c", setUp, coop.Program(t), accounts, dir, listener.Addr().String()))
 
@@ -49,4 +52,26 @@ func TestWhoeverTakesTheS3PortReadsNoUpload(t *testing.T) {
 	if len(heard) < 2 || bytes.Contains(all, []byte("diary")) || strings.Count(out, "refused") != 2 {
 		t.Errorf("the other program heard %q, and the clients printed %q", all, out)
 	}
+}
+
+// The node has the settings of 0.6. A client that still says http:// must not seem to work once there is another account.
+func TestNoPlainClientIsServedWhereOthersHaveAccounts(t *testing.T) {
+	t.Parallel()
+	coop.Need(t, "aws", "unshare")
+	if exec.Command("unshare", "--mount", "true").Run() != nil {
+		t.Skip("needs root, for a machine with two accounts")
+	}
+	gateway := coop.Start(t, "--homes", "3", "--laptops-per-home", "1").Gateway(0)
+	diary, accounts := gateway.CreateBucket("diary"), filepath.Join(t.TempDir(), "passwd")
+	coop.Must(t, os.WriteFile(accounts, []byte(twoAccounts), 0o600))
+	gateway.Argv = append([]string{"unshare", "--mount", "sh", "-c", `mount --bind "$0" /etc/passwd && exec "$@"`, accounts}, gateway.Argv...)
+
+	reconfigure(t, gateway, func(settings *config.Config) { settings.S3TrustsAccounts = false })
+	if diary.Put("plain", []byte("dear diary")) == nil {
+		t.Error("a client that another program could pose to is served")
+	}
+	coop.Run(t, withSettings(t, gateway.Dir, "", "aws s3 cp diary s3://diary/secure"))
+
+	reconfigure(t, gateway, func(settings *config.Config) { settings.S3TrustsAccounts = true })
+	coop.Must(t, diary.Put("plain", []byte("dear diary")))
 }

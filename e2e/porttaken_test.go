@@ -14,7 +14,6 @@ import (
 
 	"keyroute.example/keyroute/e2e/coop"
 	"keyroute.example/keyroute/internal/config"
-	"keyroute.example/keyroute/internal/knownbug"
 )
 
 // The node has the S3 settings that set-up has chosen, and no service that holds its port.
@@ -25,8 +24,8 @@ func TestWhoeverTakesANewNodesS3PortReadsNoUpload(t *testing.T) {
 	ann.run("found", "start", "Ann", "--device", "ann", "--listen", "127.0.0.1:0")
 	chosen, err := config.Load(ann.dir)
 	coop.Must(t, err)
-	if chosen.S3Plain == config.IsSharedMachine() {
-		t.Errorf("s3_plain is %v", chosen.S3Plain)
+	if served := chosen.AsServed(); served.S3Plain == config.IsSharedMachine() {
+		t.Errorf("plain HTTP is served: %v", served.S3Plain)
 	}
 	gateway := coop.Start(t, "--homes", "3", "--laptops-per-home", "1").Gateway(0)
 	diary := gateway.CreateBucket("diary")
@@ -60,29 +59,5 @@ func TestWhoeverTakesANewNodesS3PortReadsNoUpload(t *testing.T) {
 			}
 		}
 		thief.Close()
-	}
-}
-
-// This node has neither TLS nor a service that holds its port.
-func TestWhoeverTakesAPlainS3PortReadsNoUpload(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "port-taken", `another program read the upload`) {
-		return
-	}
-	gateway := coop.Start(t, "--homes", "3", "--laptops-per-home", "1").Gateway(0)
-	diary, content := gateway.CreateBucket("diary"), []byte("dear diary")
-	gateway.Kill()
-	listener, err := net.Listen("tcp", strings.TrimPrefix(gateway.S3Endpoint, "http://"))
-	if err != nil {
-		t.Skipf("the port is not free: %v", err)
-	}
-	defer listener.Close()
-	var read atomic.Bool
-	go http.Serve(listener, http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
-		body, _ := io.ReadAll(r.Body)
-		read.Store(bytes.Contains(body, content))
-	}))
-	if err := diary.Put("today", content); read.Load() {
-		t.Errorf("another program read the upload, and the client's error is %v", err)
 	}
 }

@@ -51,7 +51,7 @@ func (d *desk) findGateway(ctx context.Context, key Named) (g Gateway, err error
 	if err != nil || !strings.HasPrefix(g.Endpoint, "https:") {
 		return g, err
 	}
-	if settings, err := config.Load(d.site.Dir); err == nil && settings.S3Plain {
+	if settings, err := config.Load(d.site.Dir); err == nil && settings.AsServed().S3Plain {
 		g.Plain = strings.Replace(g.Endpoint, "https:", "http:", 1)
 	}
 	certificate, err := s3.LoadCertificate(d.site.Dir)
@@ -99,7 +99,7 @@ func s3Endpoint(ctx context.Context, dir string) (string, error) {
 	if address.Port == 0 {
 		return "", fmt.Errorf("S3 gets its port only when the node starts, and %w", control.ErrNotRunning)
 	}
-	return gateway.Endpoint(address, settings.S3TLS), nil
+	return gateway.Endpoint(address, settings.AsServed().S3TLS), nil
 }
 
 // runningNode is nil if the node's address was left by a crash, or came from a backup. A paused node still has its

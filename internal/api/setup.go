@@ -125,7 +125,8 @@ func (d *desk) planNode(becomes Becomes, q SetupRequest, inv Invitation) (SetupP
 		c.Listen = ownListen
 		c.S3 = cmp.Or(q.S3, ownS3)
 		c.S3TLS = q.TLS == nil || *q.TLS
-		c.S3Plain = q.TLS == nil && !config.IsSharedMachine()
+		c.S3Plain = q.TLS == nil
+		c.S3TrustsAccounts = !c.S3TLS && config.IsSharedMachine() // its owner has asked for plain HTTP here
 	}
 	c.Listen = cmp.Or(q.Listen, c.Listen)
 	if at, _ := netip.ParseAddrPort(c.Listen); at.Addr().IsLoopback() { // no router or neighbour could reach it

@@ -25,6 +25,16 @@ func IsSharedMachine() bool {
 	return len(people(os.DirFS(root))) > 1
 }
 
+// AsServed returns the settings by which S3 is served on this machine. A client that is set to plain HTTP sends its
+// uploads to whoever has the port while the node is stopped. Only the client can refuse that. So where others could take
+// the port, such a client never works, and its owner finds out at once.
+func (c Config) AsServed() Config {
+	if !c.S3TrustsAccounts && IsSharedMachine() {
+		c.S3TLS, c.S3Plain = true, false
+	}
+	return c
+}
+
 // people lists the accounts that can log in, and the homes, since accounts may also come from a directory service.
 // The administrator's account is one of those people's.
 func people(system fs.FS) []string {

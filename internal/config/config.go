@@ -56,6 +56,10 @@ type Config struct {
 	// It is off because those clients cannot tell the node from another user's program. Set-up turns it on unless others
 	// use this device (journal/bug-port-taken.md).
 	S3Plain bool `json:"s3_plain,omitempty"`
+	// S3TrustsAccounts lets plain HTTP go on where several people have accounts, for clients that cannot do without. It is
+	// off because any of those people could read what such a client sends while the node is stopped. Turn it on only if
+	// you trust them all (journal/bug-port-taken.md).
+	S3TrustsAccounts bool `json:"s3_trusts_accounts,omitempty"`
 	// S3Names are what clients on other machines, or behind a proxy, have after "https://" in their endpoint.
 	S3Names []string `json:"s3_names,omitempty"`
 	// NoDesktopNotices keeps notices off the screen. It is off because nothing else tells a member with no terminal

@@ -45,16 +45,17 @@ func loaded(t *testing.T, dir string) Config {
 
 func TestEarlierSettingsThatOpenMoreWaitForTheirOwnersWord(t *testing.T) {
 	for field, c := range map[string]struct{ wide, narrow func(*Config) }{
-		"s3":             {func(c *Config) { c.S3, c.S3TLS = ":7476", true }, func(c *Config) { c.S3 = "127.0.0.1:7476" }},
-		"listen":         {func(*Config) {}, func(c *Config) { c.Listen = "192.0.2.7:7475" }},
-		"spare":          {func(*Config) {}, func(c *Config) { c.Spare = 0 }},
-		"s3_tls":         {func(*Config) {}, func(c *Config) { c.S3TLS = true }},
-		"metered":        {func(*Config) {}, func(c *Config) { c.Metered = true }},
-		"uplink_mbit":    {func(*Config) {}, func(c *Config) { c.UplinkMbit = 2 }},
-		"port_mapping":   {func(*Config) {}, func(c *Config) { c.PortMapping = false }},
-		"lend_gb":        {func(c *Config) { c.LendGB = 50 }, func(c *Config) { c.LendGB = 0 }},
-		"sleep":          {func(c *Config) { c.Sleep = SleepNever }, func(c *Config) { c.Sleep = "" }},
-		"notice_command": {func(c *Config) { c.NoticeCommand = []string{"mail"} }, func(c *Config) { c.NoticeCommand = nil }},
+		"s3":                 {func(c *Config) { c.S3, c.S3TLS = ":7476", true }, func(c *Config) { c.S3 = "127.0.0.1:7476" }},
+		"listen":             {func(*Config) {}, func(c *Config) { c.Listen = "192.0.2.7:7475" }},
+		"spare":              {func(*Config) {}, func(c *Config) { c.Spare = 0 }},
+		"s3_tls":             {func(*Config) {}, func(c *Config) { c.S3TLS = true }},
+		"s3_trusts_accounts": {func(c *Config) { c.S3TrustsAccounts = true }, func(c *Config) { c.S3TrustsAccounts = false }},
+		"metered":            {func(*Config) {}, func(c *Config) { c.Metered = true }},
+		"uplink_mbit":        {func(*Config) {}, func(c *Config) { c.UplinkMbit = 2 }},
+		"port_mapping":       {func(*Config) {}, func(c *Config) { c.PortMapping = false }},
+		"lend_gb":            {func(c *Config) { c.LendGB = 50 }, func(c *Config) { c.LendGB = 0 }},
+		"sleep":              {func(c *Config) { c.Sleep = SleepNever }, func(c *Config) { c.Sleep = "" }},
+		"notice_command":     {func(c *Config) { c.NoticeCommand = []string{"mail"} }, func(c *Config) { c.NoticeCommand = nil }},
 	} {
 		for how, change := range map[string]func(dir string, c Config) error{
 			"by command": Save,

@@ -212,6 +212,7 @@ func (p Plan) directory(n Node, member *founder) (directory, error) {
 	// A planned cooperative leaves the real router, network and desktop alone unless the plan says otherwise.
 	d.config.Name, d.config.PortMapping, d.config.LANDiscovery = n.Name, false, false
 	d.config.NoDesktopNotices = true
+	d.config.S3TrustsAccounts = config.IsSharedMachine() // its clients are given plain endpoints
 	if len(n.Config) > 0 {
 		if d.config, err = config.Parse(d.config, n.Config); err != nil {
 			return directory{}, fmt.Errorf("config: %w", err)

@@ -20,11 +20,16 @@ func DiagnoseFiles(dir string) Finding {
 	if settings.NeverRestored {
 		return Finding{"Files", Answer{Notice, config.NeverRestoredIsGone}}
 	}
-	if settings.S3 != "" && (!settings.S3TLS || settings.S3Plain) && config.IsSharedMachine() {
+	if settings.S3 != "" && settings.S3TrustsAccounts && config.IsSharedMachine() {
 		return Finding{"Files", Answer{Notice,
 			"Other people have accounts on this machine. While the node is stopped, their programs could " +
-				`receive your uploads. Set "s3_tls" to true and "s3_plain" to false in config.json, start the node again, and apply ` +
+				`receive your uploads. Take "s3_trusts_accounts" out of config.json, start the node again, and apply ` +
 				"`keyroute settings`."}}
+	}
+	if settings.S3 != "" && settings.AsServed().S3TLS != settings.S3TLS {
+		return Finding{"Files", Answer{Notice,
+			"Other people have accounts on this machine, so S3 is served only over TLS. Apply `keyroute settings` " +
+				`to your programs, and set "s3_tls" to true in config.json.`}}
 	}
 	return Finding{
 		"Files", Answer{Good, "The settings, keys and list of members can be read, and the directory can be written."},

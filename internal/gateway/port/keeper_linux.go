@@ -140,6 +140,7 @@ func (k *keeper) standIn(ctx context.Context) {
 		return
 	}
 	settings, err := config.Load(k.dir)
+	settings = settings.AsServed()
 	var secure *tls.Config
 	if err == nil && settings.S3TLS {
 		secure = &tls.Config{Certificates: make([]tls.Certificate, 1), MinVersion: tls.VersionTLS12}
