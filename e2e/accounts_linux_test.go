@@ -12,6 +12,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/aws/aws-sdk-go-v2/service/s3"
+
 	"keyroute.example/keyroute/e2e/coop"
 	"keyroute.example/keyroute/internal/config"
 )
@@ -67,10 +69,11 @@ func TestNoPlainClientIsServedWhereOthersHaveAccounts(t *testing.T) {
 	gateway.Argv = append([]string{"unshare", "--mount", "sh", "-c", `mount --bind "$0" /etc/passwd && exec "$@"`, accounts}, gateway.Argv...)
 
 	reconfigure(t, gateway, func(settings *config.Config) { settings.S3TrustsAccounts = false })
-	if diary.Put("plain", []byte("dear diary")) == nil {
-		t.Error("a client that another program could pose to is served")
-	}
 	coop.Run(t, withSettings(t, gateway.Dir, "", "aws s3 cp diary s3://diary/secure"))
+	once := func(o *s3.Options) { o.RetryMaxAttempts = 1 }
+	if _, err := diary.Client.ListBuckets(t.Context(), nil, once); err == nil {
+		t.Error("a client that says http:// is served")
+	}
 
 	reconfigure(t, gateway, func(settings *config.Config) { settings.S3TrustsAccounts = true })
 	coop.Must(t, diary.Put("plain", []byte("dear diary")))

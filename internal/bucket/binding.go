@@ -126,7 +126,17 @@ func (b *Bucket) Pledge(ctx context.Context, version string, upload block.Upload
 	return err
 }
 
-func (p *policy) lacksBinding() bool { return !p.hashed && !p.bound }
+// keepsGuestsWaiting reports whether a guest can be told to wait for a binding under p.
+func (b *Bucket) keepsGuestsWaiting(p *policy) bool {
+	return p.usable() == nil && !p.hashed && len(p.grants) > 0 && b.mayHaveHadWriters(p)
+}
+
+// bindSoon follows a change of the policy, as a new grant or a new key can make guests wait.
+func (b *Bucket) bindSoon(p *policy) {
+	if b.keepsGuestsWaiting(p) && !p.bound {
+		wake.Signal(b.set.bindings.due)
+	}
+}
 
 // Unbound lists the member's own buckets in which guests may meet objects that are not bound: those that have not been
 // gone through yet, and those that a guest has named since the last call. The list counts with an error too.
@@ -148,14 +158,14 @@ func (set *Set) Unbound(ctx context.Context) (names []string, _ error) {
 		b := set.ownBucket(name)
 		p, _, err := b.fetchPolicy(ctx)
 		failures = append(failures, err)
-		if err != nil || p.usable() != nil || p.hashed || len(p.grants) == 0 || !b.mayHaveHadWriters(p) {
+		if err != nil || !b.keepsGuestsWaiting(p) {
 			continue
 		}
 		isAwaited := false
 		for guest, id := range asked {
 			isAwaited = isAwaited || id == b.ID && index.Allows(p.grants, guest, false)
 		}
-		if p.lacksBinding() || isAwaited {
+		if !p.bound || isAwaited {
 			names = append(names, name)
 		}
 	}

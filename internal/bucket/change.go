@@ -76,6 +76,9 @@ func (b *Bucket) changePolicyFrom(
 	b, conclude := b.Begin()
 	defer conclude(&err)
 	p, err = b.editPolicy(ctx, id, start, edit)
+	if err == nil {
+		defer b.bindSoon(p)
+	}
 	// A key that a final policy lists as due can seal new records.
 	for err == nil && p.exists && p.closing == nil && p.due != nil {
 		listed := p

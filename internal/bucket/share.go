@@ -14,7 +14,6 @@ import (
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/seal"
-	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -69,9 +68,6 @@ func (set *Set) Share(ctx context.Context, name string, with identity.Key, write
 	p, err := b.changePolicy(ctx, func(p *policy) error { return p.grant(index.Grant{Member: with, Write: write}) })
 	if err != nil {
 		return Offer{}, err
-	}
-	if p.lacksBinding() {
-		wake.Signal(set.bindings.due)
 	}
 	offer := Offer{Bucket: b.ID, Name: name, Successor: b.successor}
 	if with == index.Everyone && p.link != nil {

@@ -18,6 +18,7 @@ import (
 	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh/budget"
 )
 
 const (
@@ -25,9 +26,12 @@ const (
 	bindWidth = 8
 	// All devices hear of the level together, so each begins within bindSpread, unless a guest is waiting.
 	bindSpread = 10 * time.Minute
-	// bindRetry follows a walk that has failed. Any guest can ask for a walk, so bindGap follows each.
-	bindRetry, bindGap = time.Hour, time.Minute
+	// Any guest can ask for a walk. So the device rests after each for as long as that took, and at least for bindGap.
+	bindGap = time.Minute
 )
+
+// bindRetry follows a walk that has failed. An object's blocks may only be asleep, or be lost for good.
+var bindRetry = budget.Backoff{First: 10 * time.Minute, Max: 17 * time.Hour}
 
 // readable returns the version as it may be read, and whether only its ETag vouches for its bytes.
 func (f *found) readable(ctx context.Context) (_ *found, needsETag bool, _ error) {
@@ -155,10 +159,11 @@ func (g *Gateway) keepBinding(ctx context.Context) {
 	changed := make(chan struct{}, 1)
 	g.Roster.Watch(func(roster.View) { wake.Signal(changed) })
 	for !g.BindsUploads() {
-		if !wake.AfterOr(ctx, bindRetry, changed) {
+		if !wake.AfterOr(ctx, time.Hour, changed) {
 			return
 		}
 	}
+	var pause time.Duration
 	for next := time.After(rand.N(bindSpread)); ; {
 		select {
 		case <-ctx.Done():
@@ -166,12 +171,15 @@ func (g *Gateway) keepBinding(ctx context.Context) {
 		case <-next:
 		case <-g.BindingDue():
 		}
-		next = nil
+		began := time.Now()
 		if err := g.BindShared(ctx); err != nil {
 			g.Log.Debug("could not bind every object of the shared buckets", "error", err)
-			next = time.After(bindRetry/2 + rand.N(bindRetry))
+			pause = bindRetry.Next(pause)
+			next = time.After(pause)
+		} else {
+			pause, next = 0, nil
 		}
-		wake.After(ctx, bindGap)
+		wake.After(ctx, max(bindGap, time.Since(began)))
 	}
 }
 

@@ -13,6 +13,8 @@ import (
 	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/rpc/rpctest"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -145,6 +147,30 @@ func TestAnOwnersDeviceBindsEveryVersionByItselfAndChangesNoneOfThem(t *testing.
 		if left, err := c.owner.Unbound(ctx); len(left) > 0 || err != nil {
 			t.Errorf("it would go through %v again: %v", left, err)
 		}
+	})
+}
+
+func TestAGuestWhoWaitsHasTheOwnersDeviceGoThroughTheBucketAgain(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, network := newCheat(t, level.Checks), rpctest.New()
+		defer network.Close()
+		var devices []roster.Device
+		for i, g := range []*object.Gateway{c.owner, c.reader} {
+			device := roster.Device{Key: identity.Key{byte(i + 1)}, Member: g.Member.Key()}
+			devices = append(devices, device)
+			g.HelpGuests(network.Add(device.Key, nil), c.roster)
+		}
+		c.roster.Set(devices...)
+		c.roster.SetLevel(level.Fourth)
+		go c.owner.Run(t.Context())
+		time.Sleep(time.Hour)
+
+		c.upload([]byte("true"), leaveHashesOut)
+		time.Sleep(time.Hour)
+		_, err := readRange(t, c.reader, c.readersName, 0, 4)
+		want(t, err, object.ErrUnavailable)
+		time.Sleep(time.Second)
+		holds(t, c.reader, c.readersName, "k", []byte("true"))
 	})
 }
 
