@@ -107,12 +107,13 @@ func (f *found) bind(ctx context.Context) (*format.Binding, error) {
 		case locked == "" && !version.Detail.Lock.IsZero():
 			return errBusyKey
 		}
-		edited, fits := version, false
+		edited := version
 		edited.Detail.Segments = format.WithBinding(segments, binding)
-		if edited.Detail, fits = edited.Detail.Fitted(); !fits {
+		detail, fits := edited.Detail.Fitted()
+		if !fits {
 			return ErrTooManyParts
 		}
-		d.receipt.AddsNoLock = true
+		edited.Detail, d.receipt.AddsNoLock = detail, true
 		d.amend(version, edited)
 		return nil
 	})
