@@ -1,6 +1,6 @@
 # A thief could give hosts false bytes under the names of blocks of 0.4
 
-**Narrowed, and open.** One altered laptop can no longer plant false bytes while an honest one that answers has the true ones. It can still keep a last honest copy from being repaired.
+**Fixed, but for [a limit](../docs/limits.md#earlier-blocks).** One altered laptop can no longer plant false bytes while an honest one has the true ones. A tie is refused.
 
 **Cause.** Such a block is signed only by its device. Hosts took whichever version came first, and then refused the other. So false copies could replace true ones as laptops were lost.
 
@@ -9,13 +9,13 @@
 | Hosts keep both, and the reader picks | A thief can sign any number. It has the content key too, so only the ETag of the whole object tells them apart, and a reader would have to try every mix. |
 | A rival is stored under a name made from its hash | Only 31 bits of a name are free, and the thief can match those. |
 | Two homes countersign each block | Every header would be rewritten, and a last copy has no second home. |
-| **A host takes the version that most homes show** | Built. If only one does, every holder must have answered. A removed laptop's word outweighs nobody's. |
+| **A host takes the version that most homes show** | Built. If only one does, every laptop that holds or has held the volume must have answered. A removed laptop's word outweighs nobody's. |
 
 **A tie is refused.** If either version were taken, the false one would have two homes half of the time, and the true one would then be refused everywhere. Revoking the altered laptop ends the tie.
 
-**Cost.** A copy of such a block takes two or three small calls, and more if only one home shows it. A last copy waits while another holder sleeps.
+**Cost.** A copy of such a block takes two or three small calls, and more if only one home shows it. A last copy waits until each of those laptops has been heard once, which can take a night.
 Where honest hosts already have three different versions, `retire` now waits however many homes there are.
 
-**What is left.** Besides the tie: while all true copies sleep on laptops that no longer hold the volume, a false one is taken. Spare copies are not checked so, until they become required ones. A false one fails a read, by its ETag.
+**A second pass.** False bytes were still taken while all true copies slept on former holders, and as spare copies. To wait for all former holders at once would never end, as some always sleep. So a host remembers who has answered, for each version of a block. Spare copies get the same check.
 
-**Tests.** `TestAnAlteredLaptopPlantsNoFalseBytesUnderAnEarlierBlocksName`. `TestAForkedBlockOfAnEarlierReleaseHoldsUpNoRetirement` is the expected failure.
+**Tests.** `TestAnAlteredLaptopPlantsNoFalseBytesUnderAnEarlierBlocksName`. Also `TestNoSpareCopyIsMadeOfAnEarlierBlocksFalseBytes` and `TestTheLastCopyOfAnEarlierBlockIsRepairedThoughTheLaptopsAreNeverAllAwake`.

@@ -1,6 +1,6 @@
 # A guest could change what they had uploaded
 
-**Fixed in buckets that are first made at level 4. Open in the others,** if the guest's program leaves the hashes out.
+**Fixed.** A bucket that is first made at level 4 demands hashes, and in any other the owner [binds](#binding) what lacks them.
 
 **Cause.** [Chunks are signed](signed-chunks.md) with a secret that their writer should forget. An altered program keeps it, and lends other bytes later. No new version comes of that, so neither the history nor a lock sees it.
 
@@ -25,8 +25,6 @@ A flag in place of that signature fails, as guests rewrite the owner's records a
 | Check the ETag | The uploader can prepare a collision of MD5. |
 | **The policy says that the bucket never had any** | Chosen. A deleted bucket keeps that, as an undo can bring its objects back. A restored one does not. |
 
-An owner's device could end the rest by reading every guest's upload in an old bucket and its history, and adding hashes. That was not built.
-
 **Costs.** 36 bytes in a record for each stretch, or 34 for each MiB of a guest's object up to 64 MiB. The owner's signature takes 67 more in an object of over 1 MiB. Hashing takes 0.3 ms for each MiB, on writing and on reading.
 A range of another guest's upload first reads the MiB or stretch at each of its ends, and so does a guest's range of an object under 1 MiB. Above 8 GiB, that is the whole part.
 
@@ -34,4 +32,22 @@ Other members get [no byte before its hash has matched](second-look-at-blocks.md
 
 **Also left.** Ranges trust the owner's devices, even a stolen one. A lender of forged chunks can make reads fail.
 
-**Tests.** `TestAFormerGuestCannotChangeWhatTheyUploaded` and `TestAGuestCannotLeaveTheHashesOutInABucketOfTheFourthLevel`. `TestAGuestCannotLeaveTheHashesOutInAnOlderBucket` is the expected failure.
+**Tests.** `TestAFormerGuestCannotChangeWhatTheyUploaded` and `TestAGuestCannotLeaveTheHashesOutInABucketOfTheFourthLevel`. Those of binding are in `internal/object/bind_test.go`, and two use a real collision of MD5.
+
+## Binding
+
+| Design for older buckets | Verdict |
+|---|---|
+| Check only the ETag | It stops all but a prepared collision, which takes seconds to make. Kept for where nobody can write. |
+| Detect colliding blocks, as git does for SHA-1 | It knows only today's attacks, and no library has it for MD5. |
+| The owner's device walks the bucket, then has the policy demand hashes, and `unshare` waits for that | Readers are exposed until it has run. An honest rename behind the walk, or a later undo, makes an object that nobody can read. |
+| A record of hashes beside each upload | Guests can delete it, and no copy or restore carries it. |
+| **Nobody reads an unbound object, and the owner binds it by a walk or at the first read** | Built. No flag decides what is safe, so the walk may race with anything, and `unshare` need not wait. |
+
+**A wrong guess.** The first build put the hashes in the segments. It passed until a test locked a version: seats let nobody change such a record's detail, and the filing took the change for done.
+So a binding is a field of its own, which moves beside the tags of a locked record. Any writer can replace those. Hence it is signed for that one version, and the owner's catalog notes it, or a guest could strip it and have the other file of a collision bound.
+
+**Costs.** Guests get 503 for an older bucket's objects until a device of the owner's has run at level 4, unless no guest can ever have written there. That device downloads each guest's upload once, and writes each version's record once more, which leaves an item in the history for 30 days.
+A binding takes about 70 bytes and its hashes, and a signature check at each read. Each start of a device costs a listing of its catalog and a read of each policy. An object of 0.4 in a private bucket whose keys have changed is bound at its first read. None of this was timed.
+
+**What no design ends** is [`same-md5`](../docs/limits.md#same-md5).

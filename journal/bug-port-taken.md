@@ -12,7 +12,6 @@
 The node shares the port only if nothing answers on it, so a second node with the same setting still fails.
 
 **Tests.** `TestAServicesS3PortCannotBeTaken` kills the node beside that process, and tries the port as the same user and as another. `TestUserServiceUnderSystemd` has `systemd-analyze` check the unit, which has not run under a real systemd.
-`TestWhoeverTakesAPlainS3PortReadsNoUpload` has a node with no service and no TLS, and is expected to fail.
 
 **Cost.** One more idle process, which reads `config.json` every 10 s. It keeps the program's file busy, so `cp` cannot replace that. A service from an earlier release must be installed again.
 
@@ -24,4 +23,7 @@ As the only way in, it would stop every program that has the documented `http://
 **So a new node serves both on one port,** by a connection's first byte. `keyroute settings` names the `https://` endpoint, so its clients refuse an impostor (`TestWhoeverTakesANewNodesS3PortReadsNoUpload`).
 The aws cli, rclone, restic, duplicity and boto3 were run against such a node. A second port would have been one more address to hold and to explain.
 
-Older nodes are left as they are, as their owners' scripts may pass the endpoint to programs that have no certificate. The cost of TLS on loopback was not measured. A link that the aws cli presigns now has that certificate, which a browser does not know.
+**A node counts the accounts at each start.** Set-up alone did that at first, which left every node of 0.6 exposed, and any that got a second account later. Where there are several, it now serves only TLS, unless `s3_trusts_accounts` says otherwise (`TestNoPlainClientIsServedWhereOthersHaveAccounts`).
+That protects no single request, but a client that is set to `http://` fails at once, and so does not stay that way. It breaks such clients on those machines, whose users gain from it. The rest is [a limit](../docs/limits.md#port-taken).
+
+With one account, older nodes are left as they are, as their owners' scripts may pass the endpoint to programs that have no certificate. The cost of TLS on loopback was not measured. A link that the aws cli presigns now has that certificate, which a browser does not know.

@@ -1,6 +1,6 @@
 # Altered programs can take the room that is kept for repair
 
-**Tried three times: narrowed, and open.** **Found by** the project's own review of quotas.
+**Tried three times: narrowed, and the rest is [a limit](../docs/limits.md#repair-room).** **Found by** the project's own review of quotas.
 
 **Cause.** No block shows whether it is new or being repaired, so a member's laptop could offer new blocks as repair.
 
@@ -22,6 +22,8 @@ It failed in two ways, and was dropped:
 **Why a host cannot tell.** A write is acknowledged by two homes. So a block that only two members' laptops hold, signed by one of them, is exactly what an honest write leaves while the rest sleep.
 A host that refuses it denies honest blocks their third copy, and one that takes it takes the others too. What remains is the bound on each member's copies, and expulsion.
 
-**Tests.** `TestNewBlocksPassedOffAsRepairLeaveRoomForIt` for the guard. `TestTwoMembersTogetherLeaveRoomForRepair` is the expected failure.
+The index cannot tell it either. Seats know when a record was written, but the two can store records beforehand and the blocks later. A share of that room for each member would refuse honest repair, since one backup can be most of a volume.
+
+**Tests.** `TestNewBlocksPassedOffAsRepairLeaveRoomForIt` for the guard. `TestAMemberWhoTakesTheRoomForRepairIsNamed` plays the two members.
 
 **Now a limit.** The bound stays, and `status` names a member whose copies have taken over 2% of a disk from that room, and more than all others'. Third copies for which two holders had room are not counted.

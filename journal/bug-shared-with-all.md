@@ -2,7 +2,7 @@
 
 **Impossible to fix**, while `--all` means that any member who has the code may read. A model reviewer of the roster found it, and the manual admitted it.
 
-**How it shows.** In `TestARevokedDeviceReadsNothingLaterInABucketSharedWithAll`, which is expected to fail, a guest's revoked device opens a later write that it has been handed.
+**How it shows.** A guest's revoked device opens a later write that it has been handed.
 
 **Why no fix exists.** Seats and holders refuse a revoked device and a former member, so the attack needs an accomplice: a present member, or a host, whose keeper is one.
 
@@ -15,3 +15,6 @@ To let in only those who have already accepted is sharing by name, which has no 
 
 **A narrower case** is a host that helps without its keeper, as a stolen laptop might. A newcomer opens the bucket with the code, a key that no guest has ever seen, and what hosts store. The thief has all three, since hosts hold nobody's key.
 So shutting the thief out shuts out each newcomer, until a device that has the keys runs and wraps them anew. That outage would fall on plain users, and the thief would only need a member in place of a laptop.
+
+Such a second key could be wrapped to every member, at 80 bytes each in the policy. But nothing shows which revoked device had the code, so every revocation in the cooperative would stop guests' writes until the owner's device ran.
+Any member could repeat that at will. It is now [a limit](../docs/limits.md#shared-with-all), and `TestARevokedDeviceReadsNothingLaterOnceABucketSharedWithAllHasANewCode` checks the remedy.
