@@ -17,7 +17,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Trying to break upgrades by vote](upgrades-tested.md)
 - [Refusing programs that the level has passed](refusing-old-programs.md)
 - [Trying to break panels, adoptions and the replay of 0.6](roster-third-pass.md)
-- [Tests that were changed with the rules on releases and the roster](changed-tests-0.7-releases.md)
+- [Tests that were changed with the rules on releases and the roster](changed-tests-0.7-releases.md), and [with panels, bindings and plain ports](changed-tests-0.7-trust.md)
 - [Upgrades from every release, and their unsigned objects](upgrades-from-every-release.md)
 - [A quick set of tests](quick-tests.md)
 - [A seed gives one history](seeded-runtime.md)
@@ -561,6 +561,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`old-gateway-locked-puts-fail`](bug-old-gateway-locked-puts-fail.md): Gateways of 0.5 got 503 for racing locked writes
 - [`old-half-complete-overwrites`](bug-old-half-complete-overwrites.md): A Complete that 0.5 had left half done still overwrote later writes
 - [`old-index-rot`](bug-old-index-rot.md): Rot in an index of 0.1 or 0.2 stopped a bucket after the upgrade, or crashed the node
+- [`old-keeper-revokes`](bug-old-keeper-revokes.md): An earlier keeper could revoke an adopted laptop for ever
 - [`old-link`](bug-old-link.md): A version 2 link for 30 days is refused at first, and works from day 23
 - [`old-partition`](bug-old-partition.md): Seats of an old partition were not replaced
 - [`old-program-new-cooperative`](bug-old-program-new-cooperative.md): A program of 0.5 joined a cooperative that 0.6 had founded, and could never use it
@@ -595,6 +596,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`page-calls-own-upload-a-clash`](bug-page-calls-own-upload-a-clash.md): After an outage, the page took its own upload for another file
 - [`page-small-faults`](bug-page-small-faults.md): Small faults of the page
 - [`page-untrue-reports`](bug-page-untrue-reports.md): The page gave untrue reports, and had dead ends
+- [`panel-signs-twice`](bug-panel-signs-twice.md): One laptop of a panel could admit two users of an invitation
 - [`parallel-transfers-swell-gateway`](bug-parallel-transfers-swell-gateway.md): A client's parallel transfers could take a gateway to the bound on its memory
 - [`parts-keep-quota`](bug-parts-keep-quota.md): The parts in a deleted bucket keep their quota if the node stops
 - [`pasted-at-prompt`](bug-pasted-at-prompt.md): A whole code that was pasted at a terminal was refused as damaged
@@ -728,6 +730,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`revoked-with-a-seat`](bug-revoked-with-a-seat.md): A revoked device overwrites or deletes, with one altered seat
 - [`rewrite-stops-repair`](bug-rewrite-stops-repair.md): After a member replaced a backup, repair of a lost home stopped short
 - [`rewritten-backup`](bug-rewritten-backup.md): A backup that had to be rewritten was not seen to be one
+- [`rollouts-left-over`](bug-rollouts-left-over.md): Three ways in which a rollout could go wrong unattended
 - [`room-test-forgets-a-write-in-doubt`](bug-room-test-forgets-a-write-in-doubt.md): A test took a write in doubt for one that had failed
 - [`roster-races`](bug-roster-races.md): Two changes of the roster that cross could undo one of them
 - [`rot-forgotten`](bug-rot-forgotten.md): A restart forgot the rot that had been found
