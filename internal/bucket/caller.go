@@ -22,8 +22,8 @@ type Caller struct {
 	// Retry is set if the request was refused for overload, and has since waited its turn. It is not refused for that
 	// again.
 	Retry bool
-	// Origin is zero unless it is an S3 request.
-	Origin Origin
+	// Origin is nil unless it is an S3 request.
+	Origin *Origin
 	// AccessKey is the ID of the S3 key that signed the request. Its writes name that in their history.
 	AccessKey string
 	// Attempt ties it to its client's other attempts at the same request.

@@ -230,7 +230,7 @@ func (b *Bucket) create(ctx context.Context, id *attempt.Write, versioning Versi
 		}
 		p.begin()
 		p.versioning = versioning
-		return nil
+		return b.configure(p)
 	})
 	return err
 }

@@ -133,6 +133,7 @@ func (b *Bucket) updatePolicy(
 		if predates(reserved.Stamp, current) {
 			return nil, index.ErrOutranked
 		}
+		current.reserved = reserved.Taken
 		b.remember(current)
 		p, err := successor(current)
 		if err != nil {

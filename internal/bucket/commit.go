@@ -145,10 +145,28 @@ func (c *commit) run(ctx context.Context) (_ Result, err error) {
 		edit.After, edit.Retried = c.ID.Sent()
 	}
 	// Only a swap can search for an earlier attempt, or see the record that it replaces.
-	if c.Blind && !edit.Retried && !c.guardsOrder() {
+	switch {
+	case c.Blind && c.guardsOrder():
+		return c.putRelayed(ctx, edit)
+	case c.Blind && !edit.Retried:
 		return c.putBlindly(ctx)
 	}
 	return c.swap(ctx, edit)
+}
+
+// putRelayed is blind only under the stamp that was reserved as its request came. If that is old, the write first tries to
+// be the newest, as a direct one would be.
+func (c *commit) putRelayed(ctx context.Context, edit index.Edit) (Result, error) {
+	arrival := c.takeArrival()
+	if arrival == nil || edit.Retried || arrival.Age() > promptly {
+		result, err := c.swap(ctx, edit)
+		overtaken := result.Outcome == index.Refused && errors.Is(err, ErrSuperseded)
+		if arrival == nil || !overtaken {
+			return result, err
+		}
+	}
+	c.Slot = arrival
+	return c.putBlindly(ctx)
 }
 
 // putBlindly goes on as a swap if a conditional write or a new policy has come between.
@@ -270,7 +288,7 @@ func (c *commit) plan(ctx context.Context, s *Slot) (draft, error) {
 		}
 	}
 	d, err := c.edit(s, current)
-	if err == nil && !s.Repeats && c.guardsOrder() && s.mayBeSuperseded(current) {
+	if err == nil && !s.Repeats && !s.isInOrder(current) && c.guardsOrder() {
 		return draft{}, ErrSuperseded
 	}
 	return d, err
@@ -312,11 +330,12 @@ func (s *Slot) seal(ctx context.Context, d draft) (index.Record, error) {
 		return index.Record{}, err
 	}
 	s.noteEarlier(&c)
+	s.noteAhead(&c)
+	s.noteDirect()
 	c.Detail.AccessKey = set.Caller.AccessKey
 	if set.Caller.Attempt == nil || !set.HasLevel(level.Fourth) {
 		c.Detail.Receipt = format.Receipt{}
 	}
-	c.Detail.Sender = s.noteSender(d.replaces)
 	record, err := format.Seal(s.policy.keys, s.policy.keyID(), s.Stamp, c)
 	record.Undoes, record.Tidies = set.Caller.Undoes, set.Caller.tidies
 	// The seats let a locked record be followed only by the same sealed contents, which a later key would not give.

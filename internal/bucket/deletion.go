@@ -92,6 +92,9 @@ func (b *Bucket) destroy(ctx context.Context, id *attempt.Write) (ended uint64, 
 		if p.exists && p.floor != floor { // the search was of an earlier life
 			return errKept
 		}
+		if err := b.configure(p); err != nil {
+			return err
+		}
 		p.closing = &index.Closing{ID: rand.Uint64() | 1}
 		if p.exists && p.restorer != 0 { // the owner gives up a bucket of which nothing was found
 			return nil

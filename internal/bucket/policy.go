@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
@@ -35,8 +36,10 @@ type policy struct {
 	versioning Versioning // which stays when the bucket is deleted, for an undo
 	fenced     bool       // it changes the versioning of a bucket that is in use; see fence.go
 	rules      RulesMark
-	hashed     bool // see Bucket.DemandsHashes; it stays when the bucket is deleted
-	bound      bool // see Bucket.NoteBound
+	hashed     bool      // see Bucket.DemandsHashes; it stays when the bucket is deleted
+	bound      bool      // see Bucket.NoteBound
+	configured written   // see Bucket.configure
+	reserved   time.Time // in an edit: when its stamp was, by the seats' clocks
 	policyEras
 }
 
@@ -61,6 +64,8 @@ type policyDetail struct {
 	Rules      RulesMark  `cbor:"25,keyasint,omitzero"`
 	Hashed     bool       `cbor:"30,keyasint,omitzero"`
 	Bound      bool       `cbor:"31,keyasint,omitzero"`
+	Configured int64      `cbor:"41,keyasint,omitzero"` // in Unix milliseconds
+	Ahead      int64      `cbor:"42,keyasint,omitzero"`
 }
 
 func (p *policy) keyID() seal.KeyID {
@@ -227,6 +232,9 @@ func (b *Bucket) decodePolicy(record index.Record) (*policy, error) {
 	p.link = d.Link
 	p.versioning, p.fenced = d.Versioning, d.Fenced
 	p.rules, p.hashed, p.bound = d.Rules, d.Hashed, d.Bound
+	if d.Configured != 0 {
+		p.configured = written{time.UnixMilli(d.Configured), d.Ahead}
+	}
 	if b.successor != (roster.Hash{}) { // elsewhere only a thief can have set it, and no restore would clear it
 		p.restorer = d.Restorer
 	}
@@ -272,6 +280,9 @@ func (b *Bucket) encodePolicy(p *policy) (index.Record, error) {
 	}
 	d.Name, d.Restorer, d.Versioning = name, p.restorer, p.versioning
 	d.Rules, d.Fenced, d.Hashed, d.Bound = p.rules, p.fenced, p.hashed, p.bound
+	if !p.configured.taken.IsZero() {
+		d.Configured, d.Ahead = p.configured.taken.UnixMilli(), p.configured.ahead
+	}
 	if err := b.shareKeys(&d, p.wrapTo); err != nil {
 		return index.Record{}, err
 	}

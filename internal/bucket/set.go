@@ -11,7 +11,6 @@ import (
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
-	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/bucket/listing"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/level"
@@ -56,7 +55,7 @@ type shared struct {
 	member  seal.Member
 	buckets *lru.Cache[string, *state]
 	lists   *listing.Shared
-	senders *lru.Cache[stamped, format.Sender] // see Slot.noteSender
+	direct  *lru.Cache[index.Stamp, struct{}] // see Slot.noteDirect
 
 	lastCatalog atomic.Pointer[state]
 	bindings    bindings
@@ -82,7 +81,7 @@ func New(cfg Config) *Set {
 	set.itself = set
 	set.bindings.due = make(chan struct{}, 1)
 	set.buckets, _ = lru.New[string, *state](openBuckets) // fails only for a size below one
-	set.senders, _ = lru.New[stamped, format.Sender](recentSenders)
+	set.direct, _ = lru.New[index.Stamp, struct{}](recentDirect)
 	return set
 }
 

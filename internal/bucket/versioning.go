@@ -87,7 +87,7 @@ func (b *Bucket) ChangeVersioning(ctx context.Context, edit func(*Versioning)) e
 		if p.versioning.Status == Unversioned || p.versioning.Locking && p.versioning.Status != Enabled {
 			return ErrBucketState
 		}
-		return nil
+		return b.configure(p)
 	})
 	return err
 }

@@ -73,6 +73,14 @@ func (b *objects) reserveAhead(ctx context.Context, name string) (*bucket.Slot, 
 	return b.Reserve(ctx, name)
 }
 
+// Arrive implements Store. If it fails, the write finds that out for itself.
+func (g *Gateway) Arrive(ctx context.Context, bucketName, key string) {
+	name := format.KindObject + key
+	if b, err := g.open(ctx, bucketName); err == nil && !makesVersion(name, b.VersioningAtHand()) {
+		b.Arrive(ctx, name)
+	}
+}
+
 // errNowVersioned means that a blind write has had no effect, and must be made as a version.
 var errNowVersioned = fmt.Errorf("%w: versioning was switched on during the write", ErrUnavailable)
 

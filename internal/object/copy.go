@@ -154,8 +154,11 @@ func (g *Gateway) CopyPart(
 	if err != nil {
 		return Part{}, false, err
 	}
-	c, err = b.commitPart(ctx, slot, partName(id, number), c, generation)
-	return partOf(c), err == nil, err
+	c, err = b.commitPart(ctx, change{name: partName(id, number), content: c, generation: generation, slot: slot, copies: true})
+	if err != nil {
+		return Part{}, false, err
+	}
+	return partOf(c), true, nil
 }
 
 // reservePart also checks that the part's upload is still open.

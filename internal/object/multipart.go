@@ -105,22 +105,47 @@ func (g *Gateway) PutPart(ctx context.Context, bucketName, key, id string, numbe
 	}
 	b, conclude := b.begin()
 	defer conclude(&err)
-	c, err := b.write(ctx, write{name: partName(id, number), upload: uploadName(id, key), affinity: affinity, body: body})
+	c, err := b.write(ctx, write{name: partName(id, number), upload: uploadName(id, key), affinity: affinity, body: body, copies: body.Copied})
 	if err != nil {
 		return Part{}, err
 	}
 	return partOf(c), nil
 }
 
-// commitPart stores a part under its slot. A repeat simply stores it again.
-func (b *objects) commitPart(
-	ctx context.Context, slot *bucket.Slot, name string, c format.Content, generation uint64,
-) (format.Content, error) {
-	dated := func(s *bucket.Slot, _ *bucket.Record) (format.Content, uint64, error) {
-		return s.Dated(c), generation, nil
+// commitPart stores a part under its slot.
+func (b *objects) commitPart(ctx context.Context, c change) (format.Content, error) {
+	id, err := b.writeOf(c)
+	if err != nil {
+		return format.Content{}, err
 	}
-	result, err := b.Commit(ctx, bucket.Write{Name: name, Blind: true, Slot: slot, Edit: dated})
-	return result.Content, err
+	dated := func(s *bucket.Slot, _ *bucket.Record) (format.Content, uint64, error) {
+		return s.Dated(c.content), c.generation, nil
+	}
+	w := bucket.Write{Name: c.name, ID: id, Blind: true, Slot: c.slot, Edit: dated}
+	if id.WasSent() {
+		after, _ := id.Sent()
+		w.Expect = c.followsNoPart(after)
+	}
+	result, err := b.Commit(ctx, w)
+	if errors.Is(err, errUnshown) {
+		err = bucket.Unknown{Cause: err}
+	}
+	if err != nil {
+		return format.Content{}, err
+	}
+	return b.storedBy(ctx, result, c)
+}
+
+// followsNoPart is for a repeat, whose earlier attempts lie above a stamp. Seats keep no part that has been replaced. So
+// other bytes above that stamp may have replaced an earlier attempt, and must stay.
+func (c change) followsNoPart(after index.Stamp) bucket.Expectation {
+	return func(_ *bucket.Slot, current *bucket.Record) error {
+		hasOtherBytes := current.Live && current.Summary.MD5 != c.content.Summary.MD5
+		if hasOtherBytes && current.Stamp().Counter > after.Counter {
+			return errUnshown
+		}
+		return nil
+	}
 }
 
 // Uploads lists the unfinished uploads.

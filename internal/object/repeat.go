@@ -9,6 +9,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"strings"
 
 	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/bucket/attempt"
@@ -17,7 +18,7 @@ import (
 
 var (
 	errNotMade = errors.New("no earlier attempt at the write has taken effect")
-	errUnshown = fmt.Errorf("%w: an earlier attempt at this request has taken effect, but the laptops do not show what it made",
+	errUnshown = fmt.Errorf("%w: an earlier attempt at this request may have taken effect, but the laptops do not show what it made",
 		ErrConflict)
 )
 
@@ -57,8 +58,16 @@ func (b *objects) recall(ctx context.Context, c change) (format.Content, error) 
 	if !id.WasSent() {
 		return format.Content{}, errNotMade
 	}
-	key, _ := format.KeyOf(c.name)
-	result, err := b.editHead(ctx, key, id, func(*draft) error { return errNotMade })
+	var result bucket.Result
+	if strings.HasPrefix(c.name, format.KindPart) {
+		refuse := func(*bucket.Slot, *bucket.Record) (format.Content, uint64, error) {
+			return format.Content{}, 0, errNotMade
+		}
+		result, err = b.Commit(ctx, bucket.Write{Name: c.name, ID: id, Edit: refuse})
+	} else {
+		key, _ := format.KeyOf(c.name)
+		result, err = b.editHead(ctx, key, id, func(*draft) error { return errNotMade })
+	}
 	if err != nil {
 		return format.Content{}, err
 	}
@@ -86,7 +95,25 @@ func (b *objects) storedBy(ctx context.Context, result bucket.Result, c change) 
 }
 
 // EarlierCopy implements Store.
-func (g *Gateway) EarlierCopy(ctx context.Context, bucketName, key string) (_ *Object, err error) {
+func (g *Gateway) EarlierCopy(ctx context.Context, bucketName, key string) (*Object, error) {
+	stored, err := g.recallCopy(ctx, bucketName, format.KindObject+key)
+	if stored == nil {
+		return nil, err
+	}
+	return &Object{Summary: public(stored.Summary, key), Attributes: stored.Detail.Attributes}, nil
+}
+
+// EarlierPart implements Store.
+func (g *Gateway) EarlierPart(ctx context.Context, bucketName, id string, number int) (*Part, error) {
+	stored, err := g.recallCopy(ctx, bucketName, partName(id, number))
+	if stored == nil {
+		return nil, err
+	}
+	return new(partOf(*stored)), nil
+}
+
+// recallCopy returns nil unless an earlier attempt at the caller's request has copied something to the name.
+func (g *Gateway) recallCopy(ctx context.Context, bucketName, name string) (_ *format.Content, err error) {
 	if !g.Caller.Attempt.MayRepeat() {
 		return nil, nil
 	}
@@ -96,12 +123,12 @@ func (g *Gateway) EarlierCopy(ctx context.Context, bucketName, key string) (_ *O
 	}
 	b, conclude := b.begin()
 	defer conclude(&err)
-	stored, err := b.recall(ctx, change{name: format.KindObject + key, copies: true})
+	stored, err := b.recall(ctx, change{name: name, copies: true})
 	if errors.Is(err, errNotMade) {
 		return nil, nil
 	}
 	if err != nil {
 		return nil, err
 	}
-	return &Object{Summary: public(stored.Summary, key), Attributes: stored.Detail.Attributes}, nil
+	return &stored, nil
 }

@@ -128,6 +128,8 @@ type Body struct {
 	Size   int64
 	// AtMost says that Size is only a bound, and the content ends where Reader does.
 	AtMost bool
+	// Copied says that Reader is of another object, which may change between the attempts at a part.
+	Copied bool
 	// Join, if set, is given the attributes of a part's upload before the first read.
 	Join func(upload Attributes)
 	// Finish, if set, runs after io.EOF with the MD5 of the content. An error abandons the write. The
@@ -193,6 +195,9 @@ type Store interface {
 	// InBatches returns a Store for a caller that runs up to BatchWidth writes at once. Even the first share their rounds.
 	InBatches() Store
 
+	// Arrive comes before a relayed plain write waits for anything. It can then be overtaken without being refused.
+	Arrive(ctx context.Context, bucket, key string)
+
 	// Stat finds the current version.
 	Stat(ctx context.Context, bucket, key string) (Object, error)
 	// Open is Stat for a caller that will go on to WriteRange. wanted says which range it would ask of a version,
@@ -215,6 +220,8 @@ type Store interface {
 	// CopyPart is PutPart for a range whose bytes need not be sent again. If they must be, it does nothing, and
 	// returns false.
 	CopyPart(ctx context.Context, bucket, key, id string, number int, source Range) (_ Part, copied bool, _ error)
+	// EarlierPart is EarlierCopy for a part.
+	EarlierPart(ctx context.Context, bucket, id string, number int) (*Part, error)
 	// Parts returns an upload and the first of its parts whose numbers are above after, in order.
 	Parts(ctx context.Context, bucket, key, id string, after, most int) (Upload, []Part, error)
 	// Uploads returns all unfinished uploads under a prefix, by key and then by start.

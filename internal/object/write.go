@@ -64,11 +64,12 @@ func (b *objects) write(ctx context.Context, w write) (format.Content, error) {
 	return stored, err
 }
 
-// mayBeRefusedForItself reports whether a PUT has been refused before anybody looked for an earlier attempt at it.
+// mayBeRefusedForItself reports whether a PUT or a part has been refused before anybody looked for an earlier attempt at it.
 func (u *writing) mayBeRefusedForItself(err error) bool {
-	refusals := []error{ErrNoSpace, ErrDenied, ErrNoBucket, ErrNoLocking, ErrLockTooLong}
+	refusals := []error{ErrNoSpace, ErrDenied, ErrNoBucket, ErrNoLocking, ErrLockTooLong, ErrNoUpload}
 	refused := slices.ContainsFunc(refusals, func(r error) bool { return errors.Is(err, r) })
-	return refused && !errors.As(err, new(Refusal)) && u.refusable && u.in.g.Caller.Attempt.MayRepeat()
+	isSent := u.refusable || u.upload != "" && !u.copies // a copy has looked already
+	return refused && !errors.As(err, new(Refusal)) && isSent && u.in.g.Caller.Attempt.MayRepeat()
 }
 
 // recall returns what an earlier attempt has stored, or else the refusal. The write's ID depends on its whole body.
@@ -113,13 +114,14 @@ func (u *writing) run(ctx context.Context) (_ format.Content, err error) {
 		}
 	}
 	u.content.Detail.Segments = u.digests.describe(b, u.segment)
-	if u.upload != "" {
-		return b.commitPart(ctx, u.slot, u.name, u.content, u.generation)
-	}
-	return b.commit(ctx, change{
+	c := change{
 		name: u.name, content: u.content, generation: u.generation, began: u.began, slot: u.slot, ahead: u.ahead,
 		copies: u.copies,
-	})
+	}
+	if u.upload != "" {
+		return b.commitPart(ctx, c)
+	}
+	return b.commit(ctx, c)
 }
 
 // writing is a write under way. Its version is reserved once its body has ended, while its last blocks are

@@ -54,7 +54,10 @@ func TestARequestThatSpansASleepReplacesNoLaterWrite(t *testing.T) {
 // The client is cut off from a proxy or a tunnel, which so keeps its own connection to the gateway open.
 func TestARequestWhoseClientWasCutOffFromAProxyReplacesNoLaterWrite(t *testing.T) {
 	behind, other := twoDesks(t)
-	behind.beforeReserve = sync.OnceFunc(func() { other.expect(200, "PUT", "/box/k", "later") })
+	behind.beforeReserve = sync.OnceFunc(func() {
+		other.expect(200, "PUT", "/box/k", "later")
+		time.Sleep(lateBy)
+	})
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	must(t, err)
 	go conn.Serve(t.Context(), listener, behind.handler, nil)

@@ -56,7 +56,6 @@ type Config struct {
 }
 
 type handler struct {
-	run      uint32 // random, and never zero
 	stores   object.Stores
 	door     conn.Door
 	attempts *object.Attempts
@@ -87,7 +86,6 @@ func New(c Config) http.Handler {
 	}
 	metrics := promauto.With(c.Metrics)
 	return &handler{
-		run:      rand.Uint32() | 1,
 		stores:   c.Store,
 		attempts: c.Attempts,
 		door:     conn.Door{Queue: c.Queue, Spool: c.Spool, Wall: c.Now},
@@ -122,7 +120,7 @@ type request struct {
 	signer      auth.Signer
 	form        *form.Form // nil unless a browser has posted one
 	attempt     *object.Attempt
-	origin      object.Origin
+	origin      *object.Origin
 	keyHolds    func() error           // fails once the key that signed it has been removed
 	awaitRoom   func(size int64) error // for a large document, until the request ends
 
@@ -196,9 +194,12 @@ func (h *handler) serve(ctx context.Context, r *request) (err error) {
 	}
 	r.keyHolds = func() error { return h.auth.StillHolds(r.signer.Key) }
 	r.x.Client.Confirm = r.confirm
-	r.origin = h.originOf(r)
+	r.origin = originOf(r)
 	if op.writes() && r.mustNotHaveWaited() && r.x.AfterBreak() {
 		return admit.ErrSlept
+	}
+	if r.mayBeOvertaken() {
+		h.storeFor(r, false).Arrive(ctx, r.bucket, r.key)
 	}
 	r.awaitRoom = func(size int64) error { return h.rooms.await(ctx, r.signer.Key.ID, size) }
 	r.entry = r.x.Place.Claim(r.claim())

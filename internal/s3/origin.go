@@ -3,7 +3,6 @@ package s3
 import (
 	"context"
 	"errors"
-	"hash/crc32"
 	"time"
 
 	"keyroute.example/keyroute/internal/object"
@@ -16,34 +15,30 @@ import (
 const tunnelRegion = "tunnel"
 
 // originOf takes a request whose signature has been checked.
-func (h *handler) originOf(r *request) (o object.Origin) {
-	relay := client.Relay(r.x.Header())
-	o.Gateway, o.Relayed = h.run, relay != "" || r.signer.Region == tunnelRegion
-	if o.Relayed {
-		o.Address = crc32.ChecksumIEEE([]byte(relay)) | 1
-	}
-	signedAhead := r.Header.Get("Authorization") == ""
-	if signed := r.signer.SignedAt(); !signed.IsZero() {
-		o.NotBefore = signed.Unix()
-	} else if !signedAhead { // version 2 signs one of these headers
+func originOf(r *request) *object.Origin {
+	o := &object.Origin{Signed: r.signer.SignedAt()}
+	o.Relayed = client.Relay(r.x.Header()) != "" || r.signer.Region == tunnelRegion
+	if o.Signed.IsZero() && r.Header.Get("Authorization") != "" { // version 2 signs one of these headers
 		for _, name := range []string{"Date", "X-Amz-Date"} {
 			if date, given := dateIn(r.Header, name); given {
-				o.NotBefore = date
+				o.Signed = time.Unix(date, 0)
 			}
 		}
 	}
-	o.Signed = o.NotBefore
-	if signedAhead {
-		o.Signed = max(o.Signed, h.auth.Now().Unix())
-	}
 	return o
+}
+
+// mayBeOvertaken reports whether the request is a relayed plain write of a whole object. See object.Store.Arrive.
+func (r *request) mayBeOvertaken() bool {
+	replaces := r.op == "PutObject" || r.op == "CopyObject" || r.op == "DeleteObject" || r.op == "PostObject"
+	return r.origin.Relayed && replaces && r.query["versionId"] == "" && len(r.conditionHeaders()) == 0
 }
 
 // mustNotHaveWaited reports whether a write is refused if it may have lain in its socket while the node was paused or asleep.
 // A relayed one may have been given up meanwhile. A PUT would be dated after an edit of its file, which a sync then never
 // sends. The signature's date only spares the requests that are plainly new.
 func (r *request) mustNotHaveWaited() bool {
-	signedLongAgo := r.origin.NotBefore < time.Now().Add(-time.Second).Unix()
+	signedLongAgo := r.origin.Signed.Unix() < time.Now().Add(-time.Second).Unix()
 	return r.origin.Relayed || r.op == "PutObject" && signedLongAgo
 }
 

@@ -31,6 +31,7 @@ type office struct {
 	in          string // the bucket's name for those two
 	mode        string // of its versioning
 
+	upload        string // the target of the one that it adds a part to
 	key, id, etag string // of the object that the request finds
 }
 
@@ -116,10 +117,19 @@ var kindsOfWrite = map[string]func(*office) call{
 		}
 		return call{method: "PUT", target: "/IN/KEY?retention&versionId=ID", body: retention(1)}
 	},
+	"part":        partCall("part"),
+	"part copied": partCall("", "X-Amz-Copy-Source", "IN/source-KEY"),
 	"complete": func(o *office) call {
 		url, completion := o.desk.startUpload("/"+o.in+"/"+o.key, "mine")
 		return call{method: "POST", target: url, body: completion}
 	},
+}
+
+func partCall(body string, headers ...string) func(*office) call {
+	return func(o *office) call {
+		o.upload, _ = o.desk.startUpload("/"+o.in+"/"+o.key, "earlier")
+		return call{"PUT", o.upload + "&partNumber=1", body, headers}
+	}
 }
 
 func fixedCall(method, target, body string, headers ...string) func(*office) call {
@@ -385,5 +395,40 @@ func TestARepeatUndoesNoLaterChangeOfABucketOrAnUpload(t *testing.T) {
 				})
 			})
 		})
+	}
+}
+
+func TestARepeatedPartIsNotStoredAgainOrCalledRefused(t *testing.T) {
+	for _, kind := range []string{"part", "part copied"} {
+		for event, play := range map[string]func(o *office){
+			"replaced": func(o *office) { o.desk.expect(200, "PUT", o.upload+"&partNumber=1", "later") },
+			"aborted":  func(o *office) { o.desk.expect(204, "DELETE", o.upload, "") },
+			"completed": func(o *office) {
+				etag := field(o.desk.expect(200, "GET", o.upload, ""), "ETag")
+				o.desk.expect(200, "POST", o.upload,
+					"<CompleteMultipartUpload><Part><PartNumber>1</PartNumber><ETag>"+etag+"</ETag></Part></CompleteMultipartUpload>")
+			},
+		} {
+			t.Run(kind+", "+event, func(t *testing.T) {
+				synctest.Test(t, func(t *testing.T) {
+					o := newOffice(t, "owner", "plain")
+					o.key = "k"
+					o.owner.expect(200, "PUT", "/box/source-k", "source")
+					request := kindsOfWrite[kind](o)
+					first := o.send(o.desk, request, 1)
+					equal(t, "the first attempt", first.Code, 200)
+					play(o)
+					parts := func() string { return field(o.desk.do("GET", o.upload, ""), "ETag") }
+					before := parts()
+					for i, to := range []*desk{o.desk, o.spare} {
+						again := o.send(to, request, 2+i)
+						if again.Code != 200 && again.Code != 503 { // the seats keep no part that has gone
+							t.Errorf("repeat %d got %s", i+1, told(again))
+						}
+						equal(t, "the part", parts(), before)
+					}
+				})
+			})
+		}
 	}
 }

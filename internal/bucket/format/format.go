@@ -72,8 +72,11 @@ type Summary struct {
 	EarlierDate int64 `cbor:"-"`
 	// Label follows it.
 	Label Label `cbor:"-"`
-	// Original comes last. It is set in the copy that a renaming has made, from level.Fourth.
+	// Original is next. It is set in the copy that a renaming has made, from level.Fourth.
 	Original Original `cbor:"-"`
+	// Ahead comes last, from level.Fourth. It is the latest Unix second that a client has signed in a write of this name,
+	// if that was still to come when the record was made.
+	Ahead int64 `cbor:"-"`
 }
 
 // Original is the record that a renaming has copied, and deletes unless it has changed.
@@ -97,6 +100,8 @@ func (s Summary) Encode() []byte {
 	plain := append(codec.Marshal(s), s.Notes...)
 	var more []any // up to the last that is set
 	switch {
+	case s.Ahead != 0:
+		more = []any{s.Earlier, s.Guest, s.EarlierDate, s.Label, s.Original, s.Ahead}
 	case !s.Original.IsZero():
 		more = []any{s.Earlier, s.Guest, s.EarlierDate, s.Label, s.Original}
 	case !s.Label.isZero():
@@ -134,7 +139,7 @@ func DecodeSummary(plain []byte) (s Summary, err error) {
 			rest, err = codec.UnmarshalFirst(rest, field) // padding reads as zero
 		}
 	}
-	for _, field := range [...]any{&s.Label, &s.Original} {
+	for _, field := range [...]any{&s.Label, &s.Original, &s.Ahead} {
 		if err == nil && len(rest) > 0 && rest[0] != 0 {
 			rest, err = codec.UnmarshalFirst(rest, field)
 		}
@@ -166,8 +171,6 @@ type Detail struct {
 	CompletedAs *Label `cbor:"34,keyasint,omitempty"`
 	// Receipt is of the write that made this very record. No later one carries it on.
 	Receipt Receipt `cbor:"35,keyasint,omitzero"`
-	// Sender is of that write too, in the record of an object or a setting.
-	Sender Sender `cbor:"36,keyasint,omitzero"`
 }
 
 // Content is a record in the clear.
