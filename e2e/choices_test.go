@@ -15,10 +15,26 @@ import (
 
 	"keyroute.example/keyroute/e2e/coop"
 	"keyroute.example/keyroute/internal/config"
-	"keyroute.example/keyroute/internal/kept"
-	"keyroute.example/keyroute/internal/knownbug"
+	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/need"
 )
+
+func (m *machine) newestKey() config.S3Key {
+	keys, err := config.S3Keys(m.dir)
+	coop.Must(m.t, err)
+	return keys[len(keys)-1]
+}
+
+// serves reports whether a key is taken. It asks for something that the gateway refuses by itself, with no laptop.
+func (m *machine) serves(key config.S3Key) bool {
+	client := s3.New(m.s3().Options(), func(o *s3.Options) {
+		o.Credentials, o.Retryer = credentials.NewStaticCredentialsProvider(key.ID, key.Secret, ""), aws.NopRetryer{}
+	})
+	_, err := client.UploadPart(m.t.Context(), &s3.UploadPartInput{
+		Bucket: aws.String("photos"), Key: aws.String("beach"), UploadId: aws.String("none"), PartNumber: aws.Int32(-1),
+	})
+	return err != nil && strings.Contains(err.Error(), "partNumber must be")
+}
 
 func TestADeviceThatGoesBackInTimeGetsItsKeysAndSettingsBack(t *testing.T) {
 	need.Programs(t, "restic")
@@ -29,9 +45,7 @@ func TestADeviceThatGoesBackInTimeGetsItsKeysAndSettingsBack(t *testing.T) {
 		device.run("key", "add", "leaked", "--all-buckets")
 		device.run("key", "add", "spare", "--all-buckets")
 		device.run("key", "remove", "spare")
-		keys, err := config.S3Keys(device.dir)
-		coop.Must(t, err)
-		leaked := keys[len(keys)-1]
+		leaked := device.newestKey()
 
 		// The node's own files are set aside, so that they can come back as from an image. It goes on in a copy.
 		device.kill()
@@ -39,7 +53,7 @@ func TestADeviceThatGoesBackInTimeGetsItsKeysAndSettingsBack(t *testing.T) {
 		coop.Must(t, os.Rename(device.dir, image))
 		device.restoreFiles(old, restorers["in place"])
 		device.start()
-		coop.Eventually(t, time.Minute, func() error { return kept.CheckOriginal(device.dir) })
+		device.run("accept", "keys")
 		device.run("key", "add", "later", "--bucket", "photos")
 		device.run("backup", "add", papers)
 		device.run("notices", "desktop", "off")
@@ -58,14 +72,16 @@ func TestADeviceThatGoesBackInTimeGetsItsKeysAndSettingsBack(t *testing.T) {
 			device.restoreFiles(old, restorers["as new files"])
 		}
 		device.start()
-		thief := s3.New(device.s3().Options(), func(o *s3.Options) {
-			o.Credentials = credentials.NewStaticCredentialsProvider(leaked.ID, leaked.Secret, "")
-		})
-		if _, err := thief.HeadObject(t.Context(), &s3.HeadObjectInput{Bucket: aws.String("photos"), Key: aws.String("beach")}); err == nil {
+		if device.serves(leaked) {
 			t.Errorf("after %s, the removed key works", how)
 		}
 		device.sees(want, "key", "list")
 		device.sees(papers, "backup")
+		device.refuses("accept keys", "settings")
+		device.sees("count", "accept", "keys")
+		if device.serves(leaked) {
+			t.Errorf("after %s and its owner's word, the removed key works", how)
+		}
 		device.sees("AWS_ENDPOINT_URL", "settings")
 		device.holds("photos", "beach", []byte("sand"))
 		if settings, err := config.Load(device.dir); err != nil || !settings.Metered || !settings.NoDesktopNotices {
@@ -75,28 +91,58 @@ func TestADeviceThatGoesBackInTimeGetsItsKeysAndSettingsBack(t *testing.T) {
 
 	device := v.people[0]
 	device.kill()
-	device.prints("could bring the key back", "key", "remove", "later")
+	device.refuses("could bring the key back", "key", "remove", "later")
 }
 
-func TestARestoreThatDeletesBringsNoKeyBackThatWasRemovedOnAStoppedNode(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "removed-key-returns", `the removed key is back`) {
-		return
+func TestARestoreThatDeletesServesNoKeyWithoutItsOwnersWord(t *testing.T) {
+	v := town(t, 3, 3, time.Hour)
+	device, other := v.people[0], v.people[1]
+	var keys []config.S3Key
+	var backups []backup
+	for _, m := range []*machine{device, other} {
+		m.store("photos", "beach", []byte("sand"))
+		m.run("key", "add", "leaked", "--all-buckets")
+		m.run("key", "add", "spare", "--all-buckets")
+		m.run("key", "remove", "spare") // so the laptops have just what the backup has
+		m.kill()
+		keys, backups = append(keys, m.newestKey()), append(backups, m.copyFiles())
 	}
-	device := town(t, 3, 3, time.Hour).people[0]
+	device.refuses("have not recorded", "key", "remove", "leaked")
+	for i, whose := range []string{"its own", "another device's"} {
+		coop.Must(t, os.RemoveAll(device.dir))
+		device.restoreFiles(backups[i], restorers["as new files"])
+		device.start()
+		device.run("key", "add", "spare", "--all-buckets")
+		device.sees("accept keys", "notices")
+		coop.Eventually(t, time.Minute, func() error {
+			_, err := control.StoreChoices.At(t.Context(), control.Site{Dir: device.dir}, control.None{})
+			return err
+		})
+		if device.serves(keys[i]) {
+			t.Errorf("with %s backup, the key works", whose)
+		}
+		if device.run("accept", "keys"); !device.serves(keys[i]) {
+			t.Errorf("with %s backup, its owner's word does nothing", whose)
+		}
+		device.kill()
+	}
+}
+
+// Any start may be from a disk image.
+func TestNoKeyCountsUntilTheLaptopsOrItsOwnerVouchForIt(t *testing.T) {
+	v := town(t, 3, 3, time.Hour)
+	device := v.people[0]
 	device.store("photos", "beach", []byte("sand"))
-	device.run("key", "add", "leaked", "--all-buckets")
 	device.run("key", "add", "spare", "--all-buckets")
 	device.run("key", "remove", "spare")
-	device.kill()
-	old := device.copyFiles()
-	device.run("key", "remove", "leaked")
-	coop.Must(t, os.RemoveAll(device.dir))
-	device.restoreFiles(old, restorers["as new files"])
-	device.start()
-	time.Sleep(15 * time.Second) // longer than the node waits for its stored choices
-	if kept.CheckOriginal(device.dir) == nil && strings.Contains(device.run("key", "list"), "leaked") {
-		t.Error("the removed key is back")
+	for _, laptop := range v.laptops {
+		laptop.kill()
+	}
+	if device.restart(); device.serves(device.newestKey()) {
+		t.Error("the key works unchecked")
+	}
+	if device.run("accept", "keys"); !device.serves(device.newestKey()) {
+		t.Error("its owner's word does nothing")
 	}
 }
 

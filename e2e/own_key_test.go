@@ -16,7 +16,7 @@ func TestPlainSettingsOpenEveryBucketOrFail(t *testing.T) {
 	ann.setUp("found", "start", "Ann", "--s3", "127.0.0.1:7476")
 	ann.run("key", "add", "frame", "--bucket", "photos")
 	ann.run("key", "add", "reader", "--all-buckets", "--read-only")
-	ann.run("key", "remove", "default")
+	ann.refuses("have not recorded", "key", "remove", "default")
 	ann.refuses("every bucket", "settings")
 	for _, name := range []string{"editor", "default"} {
 		id := matches(`Access key: (\w+)`, ann.run("key", "add", name, "--all-buckets"))[0]

@@ -130,7 +130,7 @@ func (d *desk) planKeyRemoval(_ context.Context, which Named) (Key, error) {
 
 // KeyRemoved is the result of RemoveKey. The key has ended either way.
 type KeyRemoved struct {
-	// Unconfirmed says that the laptops do not know yet. Until they do, a restore that deletes can bring it back.
+	// Unconfirmed says that the laptops do not know yet. Until they do, a disk image can bring it back.
 	Unconfirmed bool `json:"unconfirmed,omitempty"`
 }
 
@@ -140,9 +140,6 @@ func (d *desk) removeKey(ctx context.Context, key Key) (KeyRemoved, error) {
 	})
 	if err != nil {
 		return KeyRemoved{}, err
-	}
-	if stored, err := config.EditionIn(d.site.Dir); err == nil && stored.Number == 0 {
-		return KeyRemoved{}, nil // a copy of this node would wait for its owner's word
 	}
 	_, unheard := control.StoreChoices.At(ctx, d.site, None{})
 	return KeyRemoved{Unconfirmed: unheard != nil}, nil

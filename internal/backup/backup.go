@@ -48,6 +48,8 @@ type Config struct {
 	LaptopsTime func(context.Context) (time.Time, error)
 	// IsRevoked reports whether a device is known to have been shut out.
 	IsRevoked func(identity.Key) bool
+	// IsRetired reports that no admitted device has a key that begins with a repository's name.
+	IsRetired func(repository string) bool
 	// History says who has deleted a file.
 	History interface {
 		LastDeletion(ctx context.Context, bucket, key string) (undo.Deletion, error)

@@ -73,6 +73,7 @@ func laptopOf(t *testing.T) *laptop {
 		Dir: filepath.Join(l.home, ".node"), Name: "kitchen", Device: identity.Key{1}, Member: identity.Generate(),
 		Store: store, Now: func() time.Time { return l.time }, Log: slog.New(slog.DiscardHandler),
 		S3: handler, History: l, IsRevoked: func(device identity.Key) bool { return device == l.revoked },
+		IsRetired:   func(string) bool { return false },
 		LaptopsTime: func(context.Context) (time.Time, error) { return l.time.Add(-l.ahead), nil },
 	})
 	return l

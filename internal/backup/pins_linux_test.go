@@ -10,7 +10,6 @@ import (
 	"testing"
 	"time"
 
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -138,15 +137,14 @@ func TestARestoreThatBeganWithAFullQuotaKeepsItsBackup(t *testing.T) {
 	}
 }
 
-func TestAnotherDevicesRestoreThatBeganWithAFullQuotaKeepsItsBackup(t *testing.T) {
-	if knownbug.Open(t, "restore-without-a-pin", `it has been removed`) {
-		return
-	}
+func TestAnotherDevicesBackupIsNotRestoredWithoutAPin(t *testing.T) {
 	l, surplus, other := withSurplus(t)
 	other.Store = writing{other.Store, pinNote, func() error { return object.ErrNoSpace }}
-	if other.interrupt(surplus); !l.keepsAfterPrune(surplus) {
-		t.Error("it has been removed")
+	if err := other.restore(surplus, l.path("disk/new")); !errors.Is(err, object.ErrNoSpace) {
+		t.Errorf("the restore gives %v", err)
 	}
+	other.IsRetired = func(string) bool { return true }
+	l.must(other.restore(surplus, l.path("disk/new")))
 }
 
 func TestAnUpgradeKeepsTheBackupOfAnUnfinishedRestore(t *testing.T) {

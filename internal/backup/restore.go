@@ -154,18 +154,23 @@ func (r *restore) begin(ctx context.Context) error {
 	return err
 }
 
-// ensurePinned lets a restore go on while the bucket takes no writes for lack of room. No backup can be removed then
-// either, as that begins with a write. So it is called again before each batch, and the pin is owed meanwhile.
+// ensurePinned lets a restore of this device's own backup go on while the bucket takes no writes for lack of room. The pin
+// is owed meanwhile, and is stored before this device removes anything. Another device would know nothing of that debt.
 func (r *restore) ensurePinned(ctx context.Context) error {
 	if r.isPinned {
 		return nil
 	}
 	err := r.pin(ctx, r.backup, r.Pin)
 	r.isPinned = err == nil
-	if object.LacksRoom(err) {
+	if !object.LacksRoom(err) {
+		return err
+	}
+	if r.backup.Repository == r.State().Repository || r.IsRetired(r.backup.Repository) {
 		return nil
 	}
-	return err
+	r.cancelOwedPins(r.Pin)
+	return fmt.Errorf("the device that made this backup could remove it meanwhile, and there is no room for a note to stop "+
+		"that. Delete any file in your buckets, or revoke that device if it is lost: %w", err)
 }
 
 func (r *restore) fetchAll(ctx context.Context) error {

@@ -118,6 +118,9 @@ func (set *Set) Catalog() *Bucket {
 	return b
 }
 
+// IsRestored reports whether the bucket lies in a successor.
+func (b *Bucket) IsRestored() bool { return b.successor != roster.Hash{} }
+
 // checkOpen fails unless a restore has opened the bucket. Without that, a client would take what has been copied so
 // far for all that there is, and a sync would delete the rest from the member's own disk.
 func (b *Bucket) checkOpen(ctx context.Context) error {

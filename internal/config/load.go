@@ -99,7 +99,11 @@ func Save(dir string, c Config) error {
 	if err := c.Validate(); err != nil {
 		return err
 	}
-	return saveSettings(dir, encodeJSON(c))
+	isNew := !IsThere(dir)
+	if err := saveSettings(dir, encodeJSON(c)); err != nil || !isNew {
+		return err
+	}
+	return os.WriteFile(filepath.Join(dir, SetUpFile), nil, 0o600)
 }
 
 // Validate names every setting that a node cannot run with.

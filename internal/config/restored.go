@@ -3,6 +3,7 @@ package config
 // People edit config.json and s3-keys.json, and a restored backup replaces them. Dates cannot tell the two apart, as
 // many restores give files today's. But a restore brings back, byte for byte, a text that a node has had before. So the
 // node notes each text that it sees. One that returns, and would open more than is open now, waits for its owner's word.
+// Releases up to 0.6 noted no texts. So on a node that they have run, every text that opens more waits.
 
 import (
 	"bytes"
@@ -24,6 +25,8 @@ const (
 	restoredSuffix = ".restored"
 	// textsSuffix ends the name of the kept note on a file's texts.
 	textsSuffix = "-accepted"
+	// SetUpFile is left by a node's set-up. A member's device deletes it once it has heard from the laptops.
+	SetUpFile = "just-set-up"
 	// maxEdits and maxSums bound that note.
 	maxEdits, maxSums = 8, 10_000
 )
@@ -36,7 +39,10 @@ type texts struct {
 	Edits [][]byte `json:"edits,omitempty"`
 	// Sums are of all that it has seen.
 	Sums []string `json:"sums,omitempty"`
+	// Whole says that the Sums go back to the node's set-up. Otherwise any text may be one that it had before its upgrade.
+	Whole bool `json:"whole,omitempty"`
 
+	isFirst bool     // no note with sums has been stored
 	foreign []string // the sums of the texts of other nodes, whose folders a restore has brought here
 }
 
@@ -45,8 +51,9 @@ func sumOf(text []byte) string { return fmt.Sprintf("%.12x", sha256.Sum256(text)
 // decodeTexts gives nothing for a note that is damaged. The file itself then counts.
 func decodeTexts(note []byte) (t texts) {
 	if json.Unmarshal(note, &t) != nil {
-		return texts{}
+		return texts{isFirst: true}
 	}
+	t.isFirst = len(t.Sums) == 0
 	t.see(t.Text) // release 0.6 noted no sums
 	return t
 }
@@ -126,7 +133,7 @@ func (t texts) holdsBack(shown []byte) bool {
 	case t.isForeign(shown):
 		return true
 	}
-	return t.hasSeen(shown) && len(widenedBy(present, shown)) > 0
+	return (t.hasSeen(shown) || !t.Whole) && len(widenedBy(present, shown)) > 0
 }
 
 func readSettings(dir string) (shown []byte, t texts, err error) {
@@ -148,10 +155,29 @@ func settingsText(dir string) ([]byte, error) {
 // AcceptSettings notes the settings with which a node starts. The caller holds one of the directory's locks.
 func AcceptSettings(dir string) error {
 	shown, t, err := readSettings(dir)
-	if err != nil || t.holdsBack(shown) {
+	if err != nil {
 		return err
 	}
+	if t.isFirst {
+		if err := t.begin(dir); err != nil {
+			return err
+		}
+	}
+	if t.holdsBack(shown) {
+		return nil
+	}
 	return t.settle(dir, File, shown)
+}
+
+// begin makes the first note with sums. An upgraded node's keys get a new edition, which no earlier text of theirs has.
+func (t *texts) begin(dir string) error {
+	t.Whole = t.Text == nil && exists(dir, SetUpFile)
+	if keys, err := S3Keys(dir); !t.Whole && err == nil && len(keys) > 0 {
+		if err := SaveS3Keys(dir, keys); err != nil {
+			return err
+		}
+	}
+	return t.write(dir, File)
 }
 
 // saveSettings notes the text first, so that it never looks like one that has returned.

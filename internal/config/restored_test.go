@@ -12,7 +12,6 @@ import (
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/kept"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/safefile"
 )
 
@@ -287,14 +286,30 @@ func TestLaterChoicesOpenNothingThatWasClosedInTheCopy(t *testing.T) {
 	accepts(t, dir, narrow)
 }
 
-func TestSettingsFromBeforeTheUpgradeWaitForTheirOwnersWord(t *testing.T) {
-	if knownbug.Open(t, "restored-text", `they count`) {
-		return
+func TestTextsFromBeforeTheUpgradeWaitForTheirOwnersWord(t *testing.T) {
+	dir, narrow := t.TempDir(), Default()
+	narrow.Metered = true
+	key, removed := NewS3Key("app"), NewS3Key("removed")
+	readOnly := key
+	readOnly.ReadOnly = true
+	put := func(name string, v any) { must(t, os.WriteFile(filepath.Join(dir, name), encodeJSON(v), 0o600)) }
+	// Release 0.6 has taken over two edits, and has noted only the last.
+	list := s3KeyList{Format: format, Edition: "of 0.6", Keys: []S3Key{readOnly}}
+	put(File, narrow)
+	put(S3KeysFile, list)
+	must(t, kept.Begin(dir, S3KeysFile))
+	must(t, kept.In(dir).Write(File+textsSuffix, encodeJSON(texts{Text: encodeJSON(narrow)})))
+	must(t, AcceptSettings(dir))
+
+	list.Keys = []S3Key{key, removed}
+	put(File, Default())
+	put(S3KeysFile, list)
+	accepts(t, dir, readOnly)
+	if must(t, KeepSettings(dir)); !loaded(t, dir).Metered {
+		t.Error("the settings count")
 	}
-	dir, path := started(t, func(c *Config) { c.Metered = true })
-	must(t, errors.Join(os.WriteFile(path, encodeJSON(Default()), 0o600), os.Chtimes(path, time.Time{}, time.Unix(1e9, 0))))
-	if !loaded(t, dir).Metered {
-		t.Error("they count")
+	if must(t, Accept(dir, File)); loaded(t, dir).Metered {
+		t.Error("their owner's word does not")
 	}
 }
 

@@ -121,7 +121,12 @@ func TestCommandsAtOnceAllTakeEffect(t *testing.T) {
 	for i := range n {
 		desk := NewDesk(o.dir, io.Discard)
 		for _, command := range []func() error{
-			func() error { return keys.Remove(fmt.Sprint("old", i)) },
+			func() error {
+				if err := keys.Remove(fmt.Sprint("old", i)); !errors.Is(err, errUnrecorded) { // no node runs
+					return fmt.Errorf("the removal gives %w", err)
+				}
+				return nil
+			},
 			func() error { return keys.Add(fmt.Sprint("new", i), "", false) },
 			func() error { return desk.Revoke(t.Context(), fmt.Sprint("laptop", i), phraseOf("m0")) },
 		} {

@@ -3,6 +3,7 @@ package console
 import (
 	"cmp"
 	"context"
+	"errors"
 	"io"
 	"os"
 	"path/filepath"
@@ -35,16 +36,24 @@ func (k Keys) Add(label, bucket string, readOnly bool) error {
 	})
 }
 
+// errUnrecorded ends a removal that only this device knows of.
+var errUnrecorded = errors.New("the key is refused here, but the laptops have not recorded its removal. They do once the " +
+	"node runs and reaches them, from level 4. Until then, a disk image of this computer could bring the key back")
+
 // Remove ends a key.
 func (k Keys) Remove(name string) error {
+	var unrecorded error
 	how := talk[api.Key, api.KeyRemoved]{result: func(_ api.Key, done api.Done[api.KeyRemoved]) {
-		say(k.Out, "Removed %s.", name)
 		if done.Result.Unconfirmed {
-			say(k.Out, "The laptops hear of that once the node runs and reaches them. Until then, restore nothing over "+
-				"its directory, as that could bring the key back.")
+			unrecorded = errUnrecorded
+			return
 		}
+		say(k.Out, "Removed %s.", name)
 	}}
-	return carryOut(context.Background(), k.terminal(), api.RemoveKey, api.Named{Name: name}, how)
+	if err := carryOut(context.Background(), k.terminal(), api.RemoveKey, api.Named{Name: name}, how); err != nil {
+		return err
+	}
+	return unrecorded
 }
 
 // List prints the keys, without their secrets.

@@ -6,6 +6,12 @@ import (
 	"keyroute.example/keyroute/internal/node"
 )
 
+// AcceptKeys is the owner's word that this device's S3 keys and phones are to count, although the laptops have not said so.
+var AcceptKeys = post("/v1/choices/accept", Everything, func(_ context.Context, n *node.Node, _ None) (None, error) {
+	n.AcceptKeys()
+	return None{}, nil
+})
+
 // StoreChoices returns once the laptops have this device's present keys and settings.
 var StoreChoices = post("/v1/choices/store", Everything, func(ctx context.Context, n *node.Node, _ None) (None, error) {
 	if n.Gateway == nil {

@@ -81,15 +81,23 @@ func (all *phones) serve(ctx context.Context, site Site) {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		site.Node.Log.Warn("the phones must be added again", "error", err)
 	}
-	all.listen(ctx, site)
-	for wake.After(ctx, listenEvery) {
-		all.listen(ctx, site)
+	for ctx.Err() == nil {
+		if all.isEmpty() || site.Node.AwaitKeys(ctx) == nil {
+			all.listen(ctx, site)
+			wake.After(ctx, listenEvery)
+		}
 	}
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	for _, p := range all.added {
 		p.close()
 	}
+}
+
+func (all *phones) isEmpty() bool {
+	all.mu.Lock()
+	defer all.mu.Unlock()
+	return len(all.added) == 0
 }
 
 func (all *phones) listen(ctx context.Context, site Site) {

@@ -37,10 +37,24 @@ const (
 var (
 	_ = Declare("/v1/phones", Everything, listPhones)
 	_ = Declare("/v1/phones/add", Everything, addPhone)
-	_ = Declare("/v1/phones/revoke", Everything, func(_ context.Context, site Site, url string) (None, error) {
-		return None{}, site.server.phones.revoke(site.Dir, func(p *phone) bool { return p.Address.URL == url })
-	})
+	_ = Declare("/v1/phones/revoke", Everything, revokePhone)
 )
+
+func revokePhone(ctx context.Context, site Site, url string) (None, error) {
+	wasStored := false
+	isMeant := func(p *phone) bool {
+		wasStored = p.Address.URL == url && p.used
+		return p.Address.URL == url
+	}
+	if err := site.server.phones.revoke(site.Dir, isMeant); err != nil || !wasStored {
+		return None{}, err
+	}
+	if err := site.Node.SyncChoices(ctx); err != nil {
+		return None{}, fmt.Errorf("the phone is shut out here, but the laptops have not recorded that (%s). This node "+
+			"tells them when it can. Until then, a disk image of this computer could let the phone back in", err.Error())
+	}
+	return None{}, nil
+}
 
 // Phone is one that may use the member's files until it is revoked.
 type Phone struct {

@@ -3,12 +3,15 @@ package gateway
 import (
 	"context"
 	"net/http"
+	"slices"
+	"strings"
 	"time"
 
 	"keyroute.example/keyroute/internal/backup"
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/undo"
+	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -18,6 +21,12 @@ func (g *Gateway) openBackup(cfg Config, s3 http.Handler) {
 		Store: g.Objects.For(object.Caller{AccessKey: backup.KeyID}),
 		S3:    s3, Now: cfg.Now, Log: cfg.Log, History: undo.Deletions{Objects: g.Objects},
 		LaptopsTime: g.timeOfBackups,
+		IsRetired: func(repository string) bool {
+			view := cfg.Roster.Current()
+			return !slices.ContainsFunc(slices.Concat(view.Gateways(), view.Hosts()), func(d roster.Device) bool {
+				return strings.HasPrefix(d.Key.String(), repository)
+			})
+		},
 		IsRevoked: func(device identity.Key) bool {
 			view := cfg.Roster.Current()
 			_, wasAdmitted := view.Owner(device)

@@ -50,6 +50,7 @@ type Config struct {
 	Successor func(roster.Hash) index.Index
 	Signer    rescue.Signer
 	ShutOut   func() error // why the cooperative refuses this device, if it does
+	AwaitKeys func() error // fails while no S3 key counts
 	Contested func() bool  // whether the household is using the uplink
 	Now       func() time.Time
 	Log       *slog.Logger
@@ -109,7 +110,13 @@ func Open(cfg Config) (*Gateway, error) {
 			return status.Lacking(ctx, cfg.Endpoint, laptop, refs)
 		},
 	})
-	keys := config.S3KeyLookup(cfg.Dir, func(err error) { cfg.Log.Error("cannot read the S3 keys", "error", err) })
+	listed := config.S3KeyLookup(cfg.Dir, func(err error) { cfg.Log.Error("cannot read the S3 keys", "error", err) })
+	keys := func(id string) (config.S3Key, error) {
+		if err := cfg.AwaitKeys(); err != nil {
+			return config.S3Key{}, err
+		}
+		return listed(id)
+	}
 	g.Sweeper = sweep.New(g.Objects, func(id, bucket string) bool {
 		key, err := keys(id)
 		return err == nil && !key.ReadOnly && (key.Bucket == "" || key.Bucket == bucket)

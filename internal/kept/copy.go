@@ -12,8 +12,7 @@ import (
 )
 
 const (
-	// CopyFile is in the directory of a node that has started from a copy, until it is known to lack no decision, or
-	// its owner deletes it.
+	// CopyFile is in the directory of a node that may have lost decisions, until its owner deletes it.
 	CopyFile = "copied.txt"
 	// FollowingFile has a keeper's consent to every release. That may have been ended since a copy was made, so a start
 	// from one ends it.
@@ -22,10 +21,10 @@ const (
 
 // ErrCopy means that a node may have lost decisions. Nothing in it tells a directory that was moved from one that a
 // restore has put in the place of a later one.
-var ErrCopy = errors.New("this node has started from a copy of its directory, which may be an old one")
+var ErrCopy = errors.New("this node may have started from an old copy of its directory, or from another device's")
 
 const copyAdvice = "It refuses S3 keys and phones, as some may have been removed since. Check `keyroute key list`, " +
-	"`keyroute device list`, `keyroute backup` and the phones on your page, and then delete"
+	"`keyroute device list`, `keyroute backup` and the phones on your page, and then run `keyroute accept keys`, or delete"
 
 const followAdvice = "A laptop follows no release until you run `keyroute upgrade follow` again."
 
@@ -46,8 +45,16 @@ func CheckOriginal(dir string) error {
 	return fmt.Errorf("%w. %s %s", ErrCopy, copyAdvice, path)
 }
 
-// AcceptCopy is for a node that has found out all that its copy lacked.
+// AcceptCopy is the owner's word.
 func AcceptCopy(dir string) error { return safefile.Remove(filepath.Join(dir, CopyFile)) }
+
+// Doubt leaves the CopyFile.
+func Doubt(dir string) error { return In(dir).doubt(dir) }
+
+func (f Folder) doubt(dir string) error {
+	text := fmt.Sprintf("Note that %v. %s this file.\n%s\n%s\n", ErrCopy, copyAdvice, followAdvice, f.copyMark())
+	return safefile.Write(filepath.Join(dir, CopyFile), []byte(text), 0o600)
+}
 
 func (f Folder) copyMark() string { return "(copy " + safefile.Birth(f.path) + ")" }
 
@@ -72,8 +79,7 @@ func (f Folder) adopt(dir string) error {
 	if original, err := f.isAsLeft(); original || err != nil {
 		return err
 	}
-	text := fmt.Sprintf("Note that %v. %s this file.\n%s\n%s\n", ErrCopy, copyAdvice, followAdvice, f.copyMark())
-	if err := safefile.Write(filepath.Join(dir, CopyFile), []byte(text), 0o600); err != nil {
+	if err := f.doubt(dir); err != nil {
 		return err
 	}
 	// This is no Write, whose new seal would make the folder pass for the original while the consent still stood.

@@ -70,7 +70,7 @@ type Node struct {
 // Open reads a node's directory and opens its sockets. The caller must Close it.
 func Open(dir string, log *slog.Logger) (*Node, error) {
 	n := &Node{Dir: dir, Log: log, Metrics: prometheus.NewRegistry()}
-	n.choices.compared = make(chan struct{})
+	n.choices.init()
 	n.stopped, n.stop = context.WithCancel(context.Background())
 	for _, step := range []func() error{n.load, n.connect, n.openGateway, n.openHost, n.openUpgrade, n.openStatus} {
 		if err := step(); err != nil {
@@ -233,7 +233,7 @@ func (n *Node) openGateway() (err error) {
 		Dir: n.Dir, Settings: n.Config.AsServed(), Secret: n.Secret, Member: *n.member, Eras: n.eras, Endpoint: n.RPC,
 		Roster: n.Roster, Presence: n.Presence, Successor: func(id roster.Hash) index.Index { return n.Index.For(id) },
 		Signer: signer{n}, Contested: func() bool { return n.Mesh.Pacer().Contested(time.Now()) },
-		Index: n.Index, ShutOut: n.whyRefused, Now: n.Now, Log: n.Log, Metrics: n.Metrics,
+		Index: n.Index, ShutOut: n.whyRefused, AwaitKeys: n.awaitS3Keys, Now: n.Now, Log: n.Log, Metrics: n.Metrics,
 	})
 	return err
 }

@@ -120,6 +120,8 @@ func (a *Verifier) signingKey(credential, secret, scope string) []byte {
 func (a *Verifier) key(id string) (config.S3Key, error) {
 	key, err := a.Keys(id)
 	switch {
+	case errors.Is(err, config.ErrUnvouched):
+		return key, refusal.New(http.StatusServiceUnavailable, "ServiceUnavailable", err.Error())
 	case err != nil && !errors.Is(err, config.ErrNoKey):
 		return key, refusal.New(http.StatusServiceUnavailable,
 			"ServiceUnavailable", "this gateway cannot read its access keys just now")
