@@ -20,11 +20,16 @@ func skewOf(seats, now time.Time, round time.Duration) time.Duration {
 	return min(behind+round+time.Millisecond, 0) // their time is cut to milliseconds
 }
 
-// Now is the present by the seats' clocks.
-func (s *Slot) Now() time.Time { return s.Corrected(s.bucket.set.Now()) }
+// Now is the present by the seats' clocks. It is counted from the reservation, so no step of this device's clock moves it.
+func (s *Slot) Now() time.Time {
+	if s.reserved.IsZero() { // the seats were not asked for this stamp
+		return s.bucket.set.Now()
+	}
+	return s.seatsTime.Add(time.Since(s.reserved))
+}
 
-// Corrected turns a time of this device's clock into one of the seats'.
-func (s *Slot) Corrected(own time.Time) time.Time { return own.Add(s.skew) }
+// Corrected turns a result of time.Now into a time of the seats'. It goes by the clock that cannot be set.
+func (s *Slot) Corrected(own time.Time) time.Time { return s.Now().Add(-time.Since(own)) }
 
 // DatedBy is Dated for an object that has been on its way since began, by the seats' clocks.
 func (s *Slot) DatedBy(c format.Content, began time.Time) format.Content {

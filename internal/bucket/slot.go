@@ -19,7 +19,8 @@ type Slot struct {
 	policy *policy
 	// When it was asked for, by the clock that stops while a lid is closed and by the one that can be set.
 	asked clock.Instant
-	skew  time.Duration // what this device's clock needs added
+	// When it was given, by time.Now and by the seats' clocks.
+	reserved, seatsTime time.Time
 }
 
 // Reserve takes the first round of a blind write ahead of its Commit. It changes nothing.
@@ -71,7 +72,8 @@ func (b *Bucket) promise(ctx context.Context, name string, hash index.Name) (*Sl
 func (b *Bucket) newSlot(name string, asked clock.Instant, reserved index.Reservation) *Slot {
 	b.noteGeneration(reserved.Generation)
 	s := &Slot{Reservation: reserved, bucket: b, name: name, asked: asked}
-	s.skew = skewOf(reserved.Taken, b.set.Now(), asked.Elapsed())
+	now := b.set.Now().Round(0)
+	s.reserved, s.seatsTime = time.Now(), now.Add(skewOf(reserved.Taken, now, asked.Awake()))
 	return s
 }
 

@@ -54,7 +54,7 @@ type change struct {
 	name       string
 	content    format.Content
 	generation uint64         // as for bucket.Edit; zero if it names no blocks
-	began      time.Time      // of its upload, by this device's clock; zero if it had none
+	began      time.Time      // of its upload, from time.Now; zero if it had none
 	started    time.Time      // in place of that, the date of its multipart upload
 	slot       *bucket.Slot   // from reserveAhead, or nil
 	write      *attempt.Write // the same in each request that makes this very change; nil leaves that to the caller

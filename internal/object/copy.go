@@ -13,6 +13,7 @@ import (
 	"context"
 	"crypto/md5"
 	"errors"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -108,7 +109,7 @@ func (b *objects) cloneObject(ctx context.Context, source *found, c *change) (er
 	for _, s := range source.Detail.Segments {
 		extents = append(extents, s.Extent())
 	}
-	c.began = b.g.Now().Add(-b.g.Caller.Place.Age())
+	c.began = time.Now().Add(-b.g.Caller.Place.Age())
 	c.generation = b.Generation()
 	c.content.Summary.Guest = 0
 	c.content.Detail.Segments, err = b.clone(ctx, source.in.ID.Partition(), extents, c.generation)

@@ -49,7 +49,7 @@ func (b *objects) write(ctx context.Context, w write) (format.Content, error) {
 	signer := identity.Generate()
 	s.Signer, s.Mark = signer.Key(), b.g.mark(signer.Key())
 	u := &writing{in: b, write: w, segment: s, signer: signer, uploadKey: key, digests: newDigester()}
-	u.began = b.g.Now().Add(-b.g.Caller.Place.Age())
+	u.began = time.Now().Add(-b.g.Caller.Place.Age())
 	stored, err := u.run(ctx)
 	if LacksRoom(err) { // parts that were left behind may be taking the room
 		b.HasUploads.Store(true)

@@ -5,12 +5,14 @@ import (
 	"io"
 	"net/http"
 	"net/http/httptest"
+	"strings"
 	"sync"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"keyroute.example/keyroute/internal/knownbug"
+	"keyroute.example/keyroute/internal/object"
 )
 
 func TestADateWithADayOfOneDigitIsHonoured(t *testing.T) {
@@ -205,6 +207,23 @@ func TestAReaderWithARightClockSeesACopyThatIsDatedByASlowOne(t *testing.T) {
 			d.expect(412, "GET", "/box/k", "", "If-Unmodified-Since", fetched)
 			time.Sleep(time.Second)
 			d.expect(304, "GET", "/box/k", "", "If-Modified-Since", d.gateway.Now().UTC().Format(http.TimeFormat))
+		})
+	}
+}
+
+func TestAStepOfTheGatewaysClockMisdatesNoUpload(t *testing.T) {
+	for _, step := range []time.Duration{-time.Minute, 5 * time.Second} {
+		synctest.Test(t, func(t *testing.T) {
+			d, _ := twoDesks(t)
+			body := object.Body{Reader: strings.NewReader("new"), Size: 3, Finish: func([16]byte) (object.Attributes, error) {
+				time.Sleep(10 * time.Second)
+				d.ahead.Store(int64(step))
+				return nil, nil
+			}}
+			began := time.Now()
+			stored, err := d.gateway.Put(t.Context(), "box", "a", nil, body)
+			must(t, err)
+			equal(t, "its date", stored.Modified.Unix(), began.Unix())
 		})
 	}
 }
