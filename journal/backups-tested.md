@@ -25,7 +25,7 @@ A model tester who wrote none of it read [the restore](restore-in-batches.md), [
 
 ## What stays open
 
-These are in [known issues](../docs/known-issues.md): `removed-key-returns`, `restored-text`, `restore-without-a-pin` and `restore-replaces-the-device`. None has a proof that no design ends it.
+Four kinds of fault stayed open then. Their fixes are in [the stored choices](bug-restore-that-deletes.md), [restored texts](bug-restored-config.md) and [the pins](bug-prune-during-a-restore.md).
 By reading, folders above a late file get the date of the backup, and one that only the second snapshot has is closed to other users.
 
 ## The changed tests

@@ -13,6 +13,6 @@
 
 **Fix.** A restore stores a pin in the repository's folder, and then looks for a notice. A removal stores a notice, and then looks for pins. One sees the other. A pin ends when its restore finishes or is released, or its device is revoked. Thinning, salvage and the dropping of passes all go that way. A prune may still move packs under a restore, which then tries those files again.
 
-**Cost.** A restore that is given up keeps that one backup until it is released, and a damaged one stops all pruning, which `keyroute backup` says. A restore is refused for a backup that is being removed. With a full quota it goes on with no pin, as nothing can be removed then, and pins before each batch. Its device [owes the pin](backups-tested.md) meanwhile. A device of 0.6 ignores pins.
+**Cost.** A restore that is given up keeps that one backup until it is released, and a damaged one stops all pruning, which `keyroute backup` says. A restore is refused for a backup that is being removed. With a full quota, a device restores its own backup with no pin, and [owes that](backups-tested.md) meanwhile. Another device would know nothing of the debt, so its backup is refused, unless it is revoked. The room that undos have was not borrowed, as the history would then call each pin an undo. A device of 0.6 ignores pins, until level 4 shuts it out.
 
 **Tests.** All of `pins_linux_test.go` in `internal/backup`.

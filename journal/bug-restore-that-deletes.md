@@ -10,12 +10,22 @@
 
 A model tester of the fixes ran `rclone sync` from the same device's earlier directory. That keeps the node's folder and replaces only the files in it, so the first fix noticed nothing. Each write now also makes a small folder anew, whose copy gives such a restore away.
 
-**Getting the choices back.** From level 4, a member's device stores its keys, settings, phones and choice of backups in the member's catalog, with a number that it notes first. A stored number above its own proves that the directory has gone back, even after a disk image. The node then takes them, keeps what was done in the copy meanwhile, and opens itself again. On the same machine, `copied.txt` goes by itself. The record is sealed with the device's own key, as the settings can name a program to run.
+**Getting the choices back.** From level 4, a member's device stores its keys, settings, phones and choice of backups in the member's catalog, with a number that it notes first. A stored number above its own proves that the directory has gone back, even after a disk image. The node then takes them, keeps what was done in the copy meanwhile, and opens itself again. The record is sealed with the device's own key, as the settings can name a program to run.
 
-S3 waits up to 10 s for that look. To wait for good would shut a member out of their own rescue when the catalog is lost. So after a disk image, which leaves no trace at home, a removed key works until the catalog answers. A copy that does show refuses until then.
+**Nothing counts until somebody vouches for it.** At first S3 waited only 10 s for that look, and a copy on the same machine accepted itself once it had taken the stored choices. Both let removed keys return:
+a disk image leaves no trace at home, and the lost directory may have had a removal that the laptops never heard. The second also let another device's directory take over unannounced.
+
+| At a start | Keys and phones |
+|---|---|
+| The catalog has not answered, at any level | Wait. `keyroute accept keys` is the way on when it is lost. Set-up counts as that word for ten minutes, as a rescue often begins on a new device. |
+| It has what the directory has | Count |
+| It has later choices, or the directory is a copy, or a restore has made the catalog anew meanwhile | Wait for the owner's word, in `copied.txt` |
+
+A removal that the laptops have not recorded now ends with an error.
 
 **Not taken.** Refusing to start. A stopped node makes no backups and tells nobody, and a donated laptop must come back from an old disk by itself.
 
-**Tests.** `TestADeviceThatGoesBackInTimeGetsItsKeysAndSettingsBack`, `TestLaterChoicesKeepWhatWasDoneInTheCopy`, `TestANodeThatStartsFromACopyRefusesItsKeysUntilItsOwnerAgrees` and `TestARestoreThatDeletesIsNoticedThoughItKeepsTheFolder`.
+**Tests.** `TestADeviceThatGoesBackInTimeGetsItsKeysAndSettingsBack`, `TestARestoreThatDeletesServesNoKeyWithoutItsOwnersWord`, `TestNoKeyCountsUntilTheLaptopsOrItsOwnerVouchForIt`, `TestLaterChoicesKeepWhatWasDoneInTheCopy`, `TestANodeThatStartsFromACopyRefusesItsKeysUntilItsOwnerAgrees` and `TestARestoreThatDeletesIsNoticedThoughItKeepsTheFolder`.
 
-**Cost.** Three more fsyncs for each write to `kept/`. One read of the index at each start, and one write for each change. A change that never reached the laptops is lost with the directory, and `key remove` says when that could be. A restore that deletes the node and brings another device's leaves that device: the first one's key is gone, and with it the way to open its record.
+**Cost.** Three more fsyncs for each write to `kept/`. One read of the index at each start, and one write for each change. After a start, all of a device's buckets answer 503 until its catalog has answered once.
+A change that never reached the laptops is lost with the directory. After a disk image nothing shows that, which is [a limit](../docs/limits.md#unrecorded-removal).

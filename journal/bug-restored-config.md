@@ -14,6 +14,9 @@ Now `kept/` has a hash of every text that the node has seen. One that returns, a
 
 A removed S3 key no longer depends on dates. `kept/` has a fingerprint of every key that has counted, and one that has gone is dropped from any later list. The rest of that edit counts. A removal counts even in a file of an older edition, as an editor may save. That is not so for an edition of 0.5, whose first keys are unknown: a model tester of the fixes showed that guessing them lets a restore remove a key.
 
+Releases up to 0.6 noted no texts, so a text from before the upgrade passed for an edit. On such a node every text that opens more now waits, and the upgrade gives the keys a new edition. `TestTextsFromBeforeTheUpgradeWaitForTheirOwnersWord` shows both.
+That costs its owner one command for each such edit. To ask that of every node would end the files' use as files that people and their tools edit.
+
 **Not taken.** An edition in `config.json`, as `s3-keys.json` has. Release 0.5 refuses an unknown setting, and must still start if an upgrade is taken back. Nor were the files replaced by commands: people and their tools edit them.
 
 **Tests.** `TestARestoredHomeFolderChangesNothingThatIsBackedUp`, `TestSettingsThatReturnWaitForTheirOwnersWord`, and `restored_test.go` in `internal/config`.

@@ -30,7 +30,7 @@ A limit needs a proof that no design ends it, refusing included. Both of these s
 | No date suits both a folder's sync and a mirror that is made during an upload | Let a copy to another bucket keep its source's date, and refuse an overtaken upload. Or refuse an upload whose key was copied meanwhile. |
 | No date lies on two clocks | Refuse a PUT that is signed before the date which it would get. |
 
-None was built. So [`cut-off-client`](../docs/known-issues.md#cut-off-client) and [`sync-goes-by-dates`](../docs/known-issues.md#sync-goes-by-dates) are open bugs, each with a test of one case. Only a clock that steps back behind an undeclared tunnel stays a limit.
+None was built. So [`cut-off-client`](bug-cut-off-client.md) and [`sync-goes-by-dates`](bug-sync-slow-clock.md) stayed open, and their entries say what followed.
 
 Amazon's page on object metadata says that only S3 sets an object's date. Three other texts quote it as dating a multipart upload by its start. A search found nothing on a single PUT.
 

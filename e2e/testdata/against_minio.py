@@ -3,14 +3,18 @@
 It needs minio, aws, s3cmd, s5cmd, s3fs and boto3. Run it as root, in a network of its own:
 
     unshare -n sh -c 'ip link set lo up; python3 e2e/testdata/against_minio.py'
+
+With the argument `sync`, it shows only the faults of `aws s3 sync`, which need neither s3cmd, s5cmd nor s3fs.
 """
 
 import contextlib
+import http.client
 import os
 import pathlib
 import signal
 import socket
 import subprocess
+import sys
 import tempfile
 import threading
 import time
@@ -155,10 +159,50 @@ def crowd():
     print("clients-own-faults: s5cmd exits with", code, "and leaves", len(os.listdir(work / "copy")), "of", before)
 
 
+def sync_by_dates():
+    def sync(source, target):
+        return run("aws", "--endpoint-url", URL, "s3", "sync", source, target)[0]
+
+    def save(text, slow_by):
+        (work / "papers/total").write_text(text)
+        os.utime(work / "papers/total", (time.time() - slow_by,) * 2)
+
+    (work / "papers").mkdir()
+    for text in "old", "new":
+        save(text, slow_by=600)
+        code = sync(work / "papers", "s3://box/papers")
+    print("sync-goes-by-dates: from a slow clock, sync exits with", code, "and the object is", read("papers/total"))
+
+    def while_sending(key, meanwhile):
+        url = client().generate_presigned_url("put_object", {"Bucket": "box", "Key": key})
+        with contextlib.closing(http.client.HTTPConnection(HOST)) as upload:
+            upload.request("PUT", url.removeprefix(URL), b"ne", {"Content-Length": "3"})
+            time.sleep(2)
+            meanwhile()
+            time.sleep(2)
+            upload.send(b"w")
+            assert upload.getresponse().status == 200
+
+    while_sending("papers/total", lambda: save("end", slow_by=0))
+    code = sync(work / "papers", "s3://box/papers")
+    print("sync-goes-by-dates: edited to 'end' during a PUT, sync exits with", code, "and stores", read("papers/total"))
+
+    store("live/total", b"old")
+    while_sending("live/total", lambda: sync("s3://box/live", "s3://box/mirror"))
+    code = sync("s3://box/live", "s3://box/mirror")
+    print("sync-goes-by-dates: mirrored during a PUT of 'new', sync exits with", code, "and has", read("mirror/total"))
+
+
+if sys.argv[1:] == ["sync"]:
+    with minio():
+        client().create_bucket(Bucket="box")
+        sync_by_dates()
+    sys.exit()
 silent_timeout()
 with minio():
     move_onto_itself()
     shorten()
     unmarked_retry()
+    sync_by_dates()
 with minio(MINIO_API_REQUESTS_MAX="2", MINIO_API_REQUESTS_DEADLINE="100ms"):
     crowd()
