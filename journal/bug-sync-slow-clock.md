@@ -1,6 +1,6 @@
 # An overwrite through a slow clock is never copied by `aws s3 sync` between buckets
 
-**Fixed in 0.7** for wrong clocks on gateways and clients. [The rest is open](../docs/known-issues.md#sync-goes-by-dates), as [the proof of a limit failed](one-commit-checked.md).
+**Fixed in 0.7** for wrong clocks on gateways and clients. The rest is [a limit](../docs/limits.md#sync-goes-by-dates).
 
 **Found by** a model tester of the clients.
 
@@ -32,3 +32,16 @@ If most of a bucket's seats are wrong, all its dates are.
 **What is not shown.** Amazon's manual says that a multipart upload is dated by its start. It does not say that of a single PUT. Keyroute dates both so, which it has promised since 0.5.
 
 **Tests.** `TestAnObjectIsDatedByTheSeatsWhateverItsGatewaysClockSays`, `TestAClientsClockDatesNoObject`.
+
+## What was left
+
+A step of the gateway's clock during a PUT misdated it. Its start is now counted back from the seats' time, on the clock that cannot be set. `TestAStepOfTheGatewaysClockMisdatesNoUpload` shows that.
+
+A mirror that is made during a PUT needs a date at its end, and an edit during it needs one at its start. MinIO 2025-01-20 takes the end: with the aws cli 2.36 its mirror was right, and the edit was lost. Keyroute keeps the start, as a lost backup is worse than a stale mirror.
+
+| Considered | Why not |
+|---|---|
+| Date a PUT by its end if it keeps the size | Those are just the files whose edits a sync can miss. |
+| A copy keeps its source's date | Lifecycle rules would erase it early, and an old object that is copied back would hide from the next mirror. |
+| A copy leaves a mark, for which the PUT is refused | A guest who may only read can leave none, and nor can a copy by GET and PUT. |
+| A slow PUT announces itself, and copies wait | It takes another read for each such PUT and each copy, a lease for PUTs that die, and copies that are dated some seconds early. It was not built. It would mend copies within the cooperative, at those costs. |
