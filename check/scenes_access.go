@@ -318,7 +318,13 @@ func (p *parish) lendKey(caller, member int) {
 	p.connect(caller, member, g.Node, name)
 	sleep(between(2, 6))
 	key.Right = nothing
-	p.change(event, key, p.command(g.Node, "key", "remove", name))
+	p.change(event, key, func() error {
+		p.need("the removal of "+key.Who, 120, func() bool {
+			out, err := p.try(g.Node, "key", "remove", name)
+			return err == nil || strings.Contains(out, "is refused here") // whether or not the laptops have heard
+		})
+		return nil
+	})
 }
 
 func (p *parish) revokeDevice() {

@@ -154,6 +154,7 @@ func TestBucketsOutlastTwoLossesOfHalfTheHomes(t *testing.T) {
 	ann.isRefused("photos", "refused", nil)
 	tablet.start()
 	ann.restores()
+	tablet.run("accept", "keys") // the laptops that had its choices are lost
 	tablet.holdsExactly("photos", want)
 	tablet.givesBack("backup", folder)
 	folder = ann.backUp("backup", "second")

@@ -27,18 +27,22 @@ const (
 
 // AwaitKeys returns nil once the device's S3 keys and phones count. It waits a little for that.
 func (n *Node) AwaitKeys(ctx context.Context) error {
-	select {
-	case <-n.choices.vouched:
-		return nil
-	default:
+	if !n.choices.isVouched() {
+		wake.Signal(n.choices.wanted)
+		wake.AfterOr(ctx, choicesWait, n.choices.vouched)
 	}
-	wake.Signal(n.choices.wanted)
-	wake.AfterOr(ctx, choicesWait, n.choices.vouched)
-	select {
-	case <-n.choices.vouched:
-		return nil
-	default:
+	if !n.choices.isVouched() {
 		return config.ErrUnvouched
+	}
+	return nil
+}
+
+func (k *choiceKeeper) isVouched() bool {
+	select {
+	case <-k.vouched:
+		return true
+	default:
+		return false
 	}
 }
 
@@ -63,7 +67,7 @@ func (n *Node) isJustSetUp() bool {
 // nobody then knows whether the directory is as it was left.
 func (n *Node) mayHaveLostChoices() bool {
 	catalog := n.Gateway.Objects.Catalog()
-	if !catalog.IsRestored() || n.Roster.Current().Level() < level.Fourth {
+	if n.choices.isVouched() || !catalog.IsRestored() || n.Roster.Current().Level() < level.Fourth {
 		return false
 	}
 	if _, err := os.Stat(filepath.Join(n.Dir, config.SetUpFile)); err == nil {
