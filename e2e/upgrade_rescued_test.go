@@ -184,6 +184,7 @@ func TestUpgradeOfAPartitionThatIsStuck(t *testing.T) {
 
 	startUpgraded(slices.Concat(v.laptops[:2], v.people)...)
 	ann.sees(away.name, "rescue")
+	ann.run("accept", "keys") // her list of buckets is out of reach too
 	ann.isRefused("photos", "refused", nil)
 	ann.holdsExactly(ann.shownAs("photos"), want)
 

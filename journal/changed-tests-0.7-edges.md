@@ -14,5 +14,5 @@ No second party has checked these.
 | `TestAnotherDevicesRestoreThatBeganWithAFullQuotaKeepsItsBackup` | Replaced by `TestAnotherDevicesBackupIsNotRestoredWithoutAPin` | Such a restore is refused. |
 | `TestAFolderThatIsStillBeingListedStopsWhenTold` | It holds up the new route for subfolders. | |
 | `TestAnUploadThatEndsAfterASyncIsNewerThanTheMirror` | Deleted. **It was expected to fail, and still would.** | Its case is [a limit](../docs/limits.md#sync-goes-by-dates). |
-| `TestBucketsOutlastTwoLossesOfHalfTheHomes` | The tablet, which starts after its catalog was lost, gets its owner's word. | Nobody else can vouch for its keys. |
+| `TestBucketsOutlastTwoLossesOfHalfTheHomes`, `TestUpgradeOfAPartitionThatIsStuck` | A device that starts while its catalog is lost gets its owner's word. | Nobody else can vouch for its keys. |
 | The scene that lends keys, in `check` | It takes an unrecorded removal as made, and still wants the key refused from then on. | That now exits with 1. |
