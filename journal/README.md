@@ -240,6 +240,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [What a review of 0.5 suspected, and two nodes that may have died](leads-of-the-design-review.md)
 - [Tests that changed with the fixes, and a second reader's verdict](changed-tests.md)
 - [Tests that changed with 0.5, and a second reader's verdict](changed-tests-0.5.md)
+- [Tests that changed with late requests and restored keys](changed-tests-0.7-edges.md)
 - [Tests that changed with the fixes of blocks in 0.7](changed-tests-0.7-blocks.md)
 - [A second look at hashes, audits and the one checker](second-look-at-blocks.md)
 - [Tests that changed with the page and with guests, in 0.7](changed-tests-0.7-page.md)
