@@ -248,6 +248,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Tests that changed with the rules against one lying seat](changed-tests-0.7-quorum.md)
 - [A lab that does not flatter the store](lab-honest-store.md)
 - [The lab at the true size](lab-true-size.md)
+- [Where the time goes at full size](where-the-time-goes.md)
 - [A soak that can tell live data from garbage](soak-level-live-set.md)
 - [Packets between machines wait until they are due](lab-batches.md)
 - [How the lab plays the whole night](lab-whole-night.md)
