@@ -32,7 +32,7 @@ Other members get [no byte before its hash has matched](second-look-at-blocks.md
 
 **Also left.** Ranges trust the owner's devices, even a stolen one. A lender of forged chunks can make reads fail.
 
-**Tests.** `TestAFormerGuestCannotChangeWhatTheyUploaded` and `TestAGuestCannotLeaveTheHashesOutInABucketOfTheFourthLevel`. Those of binding are in `internal/object/bind_test.go`, and two use a real collision of MD5.
+**Tests.** `TestAFormerGuestCannotChangeWhatTheyUploaded` and `TestAGuestCannotLeaveTheHashesOutInABucketOfTheFourthLevel`. Those of binding are in `internal/object/bind_test.go`, and three use a real collision of MD5.
 
 ## Binding
 
@@ -47,7 +47,9 @@ Other members get [no byte before its hash has matched](second-look-at-blocks.md
 **A wrong guess.** The first build put the hashes in the segments. It passed until a test locked a version: seats let nobody change such a record's detail, and the filing took the change for done.
 So a binding is a field of its own, which moves beside the tags of a locked record. Any writer can replace those. Hence it is signed for that one version, and the owner's catalog notes it, or a guest could strip it and have the other file of a collision bound.
 
-**Costs.** Guests get 503 for an older bucket's objects until a device of the owner's has run at level 4, unless no guest can ever have written there. That device downloads each guest's upload once, and writes each version's record once more, which leaves an item in the history for 30 days.
-A binding takes about 70 bytes and its hashes, and a signature check at each read. Each start of a device costs a listing of its catalog and a read of each policy. An object of 0.4 in a private bucket whose keys have changed is bound at its first read. None of this was timed.
+The history still has each record from before its binding, and an undo brings that back. So a binding first looks for an earlier one there. To note every object in the catalog would have been simpler, but each ListBuckets of a new device reads all of that.
+
+**Costs.** Guests get 503 for an older bucket's objects until a device of the owner's has run at level 4, unless no guest can ever have written there. That device downloads each guest's upload once, with three small calls, and writes each version's record once more, which leaves an item in the history for 30 days.
+A binding takes about 70 bytes and its hashes, and a signature check at each read. Each start of a device costs a listing of its catalog and a read of each policy. An object of 0.4 in a private bucket whose keys have changed is bound at its first read. On four laptops over loopback, with data of the real 0.6, a guest had 9 MB half a second after its first 503. Nothing larger was timed.
 
 **What no design ends** is [`same-md5`](../docs/limits.md#same-md5).

@@ -13,7 +13,6 @@ import (
 	"slices"
 	"sync"
 
-	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
@@ -26,7 +25,7 @@ import (
 var errAwaitsBinding = fmt.Errorf("%w: this object is from an earlier release, and its bucket's owner has yet to check "+
 	"it. A device of theirs does that when it next runs", ErrUnavailable)
 
-var errPledged = Explain(errors.New("a laptop or a device has sent other bytes than this locked version had at first"))
+var errPledged = Explain(errors.New("a laptop or a device has sent other bytes than this object had at first"))
 
 // kindPledge begins the names of the catalog's records that Pledge makes.
 const kindPledge = format.KindSetting + "pledge "
@@ -106,11 +105,12 @@ func (b *Bucket) AwaitBinding() error {
 // prompted it, and must not fail for a full quota.
 func (b *Bucket) ForBinding() *Bucket { return b.set.itself.use(b.state).Tidying() }
 
-// Pledge has the member's devices agree on the hashes of a locked version for good. A guest can take the binding off
-// such a version, and offer other bytes with the same MD5 for the next. So the first hashes are noted in the catalog,
-// where no guest can write, and Pledge fails for any others.
-func (b *Bucket) Pledge(ctx context.Context, version string, upload block.UploadID, hashes [][]format.Digest) error {
-	name := fmt.Sprintf("%s%x", kindPledge, sha256.Sum256(codec.Marshal([]any{b.ID, version, upload})))
+// Pledge fails if the member's catalog has other hashes for an object's bytes. With keep, it notes these for good.
+// That is for a binding that no record keeps safe: a guest can take it off a locked version, and the history takes none.
+// Other bytes with the same MD5 could then be offered for the next.
+func (b *Bucket) Pledge(ctx context.Context, of format.Content, hashes [][]format.Digest, keep bool) error {
+	upload := codec.Marshal([]any{b.ID, of.Summary.MD5, format.WithBinding(of.Detail.Segments, nil)})
+	name := fmt.Sprintf("%s%x", kindPledge, sha256.Sum256(upload))
 	pledge := format.Attributes{kindPledge: fmt.Sprintf("%x", sha256.Sum256(codec.Marshal(hashes)))}
 	earlier, err := b.set.Catalog().Read(ctx, name)
 	switch {
@@ -118,7 +118,7 @@ func (b *Bucket) Pledge(ctx context.Context, version string, upload block.Upload
 		return err
 	case earlier.Live && !maps.Equal(earlier.Detail.Attributes, pledge):
 		return errPledged
-	case earlier.Live:
+	case earlier.Live, !keep:
 		return nil
 	}
 	first := AsItIs(format.Content{Detail: format.Detail{Attributes: pledge}})

@@ -16,6 +16,7 @@ import (
 
 	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/bucket/format"
+	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/budget"
@@ -89,10 +90,12 @@ func (f *found) bind(ctx context.Context) (*format.Binding, error) {
 	}
 	binding := format.NewBinding(f.in.g.secret, segments, hashes, locked)
 	b, conclude := (&objects{Bucket: f.in.ForBinding(), g: f.in.g.As(Caller{})}).begin()
-	if locked != "" && hashes != nil {
-		if err := b.Pledge(ctx, locked, segments[0].Upload, hashes); err != nil {
-			return nil, err
-		}
+	isPast := !f.Live
+	if hashes != nil {
+		err = b.Pledge(ctx, f.Content, hashes, locked != "" || isPast)
+	}
+	if err != nil || isPast {
+		return binding, err
 	}
 	_, err = b.editHead(ctx, key, nil, func(d *draft) error {
 		version, err := d.find(ctx, f.ID())
@@ -121,11 +124,14 @@ func (f *found) bind(ctx context.Context) (*format.Binding, error) {
 	return binding, err
 }
 
-// readHashes reads the whole object, and holds it against its ETag. It returns nil for the member's own upload.
+// readHashes reads the whole object and holds it against its ETag, unless it has been bound before. It returns nil for the member's own upload.
 func (f *found) readHashes(ctx context.Context) ([][]format.Digest, error) {
 	g, segments := f.in.g, f.Detail.Segments
 	if g.drew(segments) {
 		return nil, nil
+	}
+	if hashes, err := f.earlierHashes(ctx); hashes != nil || err != nil {
+		return hashes, err
 	}
 	hashers := &segmentHashers{segments: segments, read: make([]format.Hasher, len(segments))}
 	err := f.writeBlocks(ctx, moving{f.checkingETag(hashers), g.Caller.Place}, 0, f.Summary.Size)
@@ -136,6 +142,36 @@ func (f *found) readHashes(ctx context.Context) ([][]format.Digest, error) {
 		return nil, err
 	}
 	return format.HashesOf(segments, hashers.read), nil
+}
+
+// earlierHashes finds the first binding that the version has had, if any. The history keeps a record from before that
+// binding, and an undo brings it back, but both only for as long as the history has the later record too.
+func (f *found) earlierHashes(ctx context.Context) (hashes [][]format.Digest, _ error) {
+	b := f.in
+	key, _ := format.KeyOf(f.Summary.Name)
+	var first int64
+	note := func(page []index.Version) error {
+		for _, v := range page {
+			record, err := format.Open(b.OwnKeys(), v.Record)
+			if err != nil || hashes != nil && v.Record.Taken > first {
+				continue
+			}
+			for _, version := range record.Versions() {
+				binding := format.BindingOf(version.Detail.Segments)
+				if binding != nil && version.HasContentsOf(f.Content) && b.isBound(version.Detail.Segments) {
+					hashes, first = binding.Hashes, v.Record.Taken
+				}
+			}
+		}
+		return nil
+	}
+	for _, name := range []string{format.KindObject + key, format.VersionName(key, f.ID())} {
+		hashed := format.Hash(b.OwnKeys().NameKey(), name)
+		if err := b.Index().History(ctx, b.ID, index.HistoryQuery{First: hashed, Last: &hashed}, note); err != nil {
+			return nil, bucket.Explain(err)
+		}
+	}
+	return hashes, nil
 }
 
 // segmentHashers hashes each segment of a whole object. No write may span two.

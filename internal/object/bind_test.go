@@ -2,6 +2,7 @@ package object_test
 
 import (
 	"bytes"
+	"context"
 	"crypto/md5"
 	"encoding/hex"
 	"io"
@@ -11,6 +12,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/bucket/format"
+	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/roster"
@@ -93,7 +95,57 @@ func TestAGuestWhoTakesTheBindingOffALockedVersionGetsNoOtherBytesBound(t *testi
 	holds(t, c.owner, bucket, "k", one)
 }
 
-func TestAVersionFromTheHistoryIsHeldAgainstItsETag(t *testing.T) {
+// remembering has a history, which is the records that it has been given.
+type remembering struct {
+	index.Index
+	kept *[]index.Version
+}
+
+func (r remembering) History(_ context.Context, _ index.Bucket, _ index.HistoryQuery, visit func([]index.Version) error) error {
+	return visit(*r.kept)
+}
+
+func TestNeitherTheHistoryNorAnUndoGivesOtherBytesWithTheSameMD5(t *testing.T) {
+	t.Parallel()
+	one, other := collision(t)
+	for _, wasBound := range []bool{true, false} {
+		c, ctx := newCheat(t, level.Checks), t.Context()
+		owner := c.owner
+		past, err := owner.Past(ctx, bucket)
+		want(t, err, nil)
+		keep := func() {
+			o, err := owner.Stat(ctx, bucket, "k")
+			want(t, err, nil)
+			c.history = append(c.history, index.Version{Record: o.Sealed()})
+		}
+		readOldest := func() (got bytes.Buffer, err error) {
+			err = past.Walk(ctx, index.HistoryQuery{}, func(versions []object.Version) error {
+				return versions[0].WriteRange(ctx, &got, 0, versions[0].Size)
+			})
+			return got, err
+		}
+		c.upload(one, leaveHashesOut)
+		keep()
+		c.roster.SetLevel(level.Fourth)
+		if wasBound {
+			holds(t, owner, bucket, "k", one)
+			keep()
+			want(t, c.guest.Unbind(ctx, c.name, "k"), nil) // as an undo would
+		} else if got, err := readOldest(); !bytes.Equal(got.Bytes(), one) {
+			t.Fatalf("the history has %x: %v", got.Bytes(), err)
+		}
+
+		c.plant(other)
+		refusesToRead(t, owner, bucket, "k")
+		if got, err := readOldest(); err == nil || got.Len() > 0 {
+			t.Errorf("it was bound: %v. The history has %x: %v", wasBound, got.Bytes(), err)
+		}
+		c.plant(one)
+		holds(t, owner, bucket, "k", one)
+	}
+}
+
+func TestAVersionThatARescueFindsIsHeldAgainstItsETag(t *testing.T) {
 	t.Parallel()
 	c := newCheat(t, level.Checks)
 	c.upload([]byte("true"), leaveHashesOut)

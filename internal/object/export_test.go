@@ -6,6 +6,7 @@ import (
 
 	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/bucket/format"
+	"keyroute.example/keyroute/internal/index"
 )
 
 // StoreSecondName writes the catalog entry that release 0.3 wrote when a member accepted their own offer.
@@ -25,7 +26,7 @@ func (o Object) StoreSegments(ctx context.Context, segments []format.Segment) er
 	return o.stored.in.Store(ctx, format.KindObject+o.Key, c)
 }
 
-// Loosened is the object as the history or a rescue would give it.
+// Loosened is the object as a rescue would give it.
 func (o Object) Loosened() Object {
 	return o.stored.in.g.Loose(o.stored.in.ID, o.Key, o.stored.Content)
 }
@@ -39,3 +40,5 @@ func (g *Gateway) Unbind(ctx context.Context, bucketName, key string) error {
 	})
 	return err
 }
+
+func (o Object) Sealed() index.Record { return o.stored.Lookup.Record }

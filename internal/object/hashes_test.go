@@ -6,6 +6,7 @@ import (
 	"testing"
 
 	"keyroute.example/keyroute/internal/bucket/format"
+	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/objecttest"
@@ -24,13 +25,14 @@ type cheat struct {
 	guestsKey            identity.Key
 	kept                 identity.Secret
 	segment              format.Segment
+	history              []index.Version
 }
 
 func newCheat(t *testing.T, madeAt level.Level) *cheat {
 	c := &cheat{t: t, hosts: objecttest.NewHosts(), roster: rostertest.New(), kept: identity.Generate()}
 	gateway := func(member identity.Secret) *object.Gateway {
 		config := c.hosts.Config(member)
-		config.Roster = c.roster
+		config.Roster, config.Index = c.roster, remembering{config.Index, &c.history}
 		return object.New(config)
 	}
 	invite := func(write bool) (*object.Gateway, string) {
