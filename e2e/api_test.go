@@ -32,7 +32,8 @@ var openTo = map[control.Scope][]string{
 		"/v1/bucket/share", "/v1/bucket/unshare", "/v1/bucket/accept", "/v1/bucket/grants", "/v1/bucket/shared-with-all",
 		"/v1/history", "/v1/history/buckets", "/v1/undo/plan", "/v1/undo/confirm", "/v1/history/losses", "/v1/changes",
 		"/v1/files/buckets", "/v1/files/buckets/make", "/v1/files/buckets/remove", "/v1/files/list", "/v1/files/usage",
-		"/v1/files/change/plan", "/v1/files/change/confirm", "/v1/files/content", "/v1/files/thumbnail", "/v1/files/link",
+		"/v1/files/change/plan", "/v1/files/change/confirm", "/v1/files/content", "/v1/files/link",
+		"/v1/files/timeline", "/v1/files/mark", "/v1/files/tile", "/v1/files/tiles/keep", "/v1/files/tiles/remove",
 		"/v1/offers", "/v1/offers/decline", "/v1/bucket/offers", "/v1/bucket/decline",
 	},
 }

@@ -1,7 +1,6 @@
 package page
 
 import (
-	"errors"
 	"os"
 	"path/filepath"
 	"syscall"
@@ -38,13 +37,7 @@ func TestAnAddedFolderNamesEachThingThatItLacks(t *testing.T) {
 	p.sees("Photos/will.odt", "Photos/Trip: Rome./above", "symbolic link", `caf\xe9.txt`, `\xe9t\xe9`, "Photos/pipe")
 	p.look("not-stored-list")
 	holdsKeys(t, b, "Photos/Trip: Rome./Why?.url", "Photos/a.txt", "Photos/empty/", "Photos/hills.jpg")
-	coop.Eventually(t, patience, func() error {
-		thumbnails, err := c.Gateway(0).Bucket("keyroute-thumbnails").List()
-		if len(thumbnails) != 1 {
-			return errors.Join(err, errors.New("the photo has no thumbnail"))
-		}
-		return nil
-	})
+	p.hasThumbnails("album", 1)
 
 	t.Log("again, with one file edited")
 	p.click("Close", "Close")

@@ -13,7 +13,6 @@ import (
 	"image/color"
 	"image/jpeg"
 	"math"
-	"os"
 	"slices"
 	"strconv"
 	"testing"
@@ -72,8 +71,7 @@ func bomb() []byte {
 
 // film is red for 30 s, and then blue. Its table of contents comes last, after many blocks of padding.
 func film(t *testing.T) []byte {
-	small, err := os.ReadFile("testdata/film.mp4")
-	coop.Must(t, err)
+	small := testdata(t, "film.mp4")
 	padding := make([]byte, 12<<20)
 	binary.BigEndian.PutUint32(padding, uint32(len(padding)))
 	copy(padding[4:], "free")
@@ -95,6 +93,7 @@ func TestPhotosHaveThumbnailsAndFilmsPlay(t *testing.T) {
 	b := c.Gateway(0).CreateBucket("holiday")
 	stored := map[string][]byte{
 		"IMG_0001.JPG": landscape(0, true), "bomb.png": bomb(), "broken.jpg": []byte("no photo"), "walk.mp4": film(t),
+		"cut.heic": testdata(t, "photo.heic")[:400],
 	}
 	for i := 2; i <= 9; i++ {
 		stored[fmt.Sprintf("IMG_%04d.JPG", i)] = landscape(i, false)
@@ -103,26 +102,26 @@ func TestPhotosHaveThumbnailsAndFilmsPlay(t *testing.T) {
 		coop.Must(t, b.Put(key, content))
 	}
 	p.click("Files", "holiday")
+	p.sees("1 film")
+	p.click("Pictures")
 	p.drop(fileOf(t, "dropped.jpg", string(landscape(10, true))))
 	for _, name := range []string{"IMG_0001.JPG", "IMG_0002.JPG", "dropped.jpg"} {
 		p.await(corners(item(name)+`.querySelector("img")`) + ` === "blue over green"`)
 	}
-	coop.Eventually(t, patience, func() error {
-		made, err := c.Gateway(0).Bucket("keyroute-thumbnails").List()
-		if len(made) != 10 {
-			return fmt.Errorf("%d thumbnails are stored: %v", len(made), err)
-		}
-		return nil
-	})
+	p.hasThumbnails("holiday", 11)
+	p.await(`import("./node.js").then(async ({ask}) =>
+		(await ask("files/timeline", {bucket: "holiday", key: ""})).moments.filter(m => m.plain).length === 3)`)
 
-	t.Log("a second look fetches only the images that have no thumbnail")
+	t.Log("a second look fetches no file, not even those that are damaged")
 	p.reload()
-	p.await(`document.querySelectorAll(".item img").length === 10`)
-	p.await(`performance.getEntriesByType("resource").filter(r => r.name.includes("/files/fetch")).length === 2`)
+	p.await(`document.querySelectorAll(".item img").length === 11`)
+	if requests, _ := p.fetched("/files/fetch"); requests > 0 {
+		t.Errorf("%d files were fetched", requests)
+	}
 	p.look("photos")
 
 	p.open("IMG_0001.JPG")
-	p.await(corners(`document.querySelector(".stage img")`) + ` === "blue over green"`)
+	p.await(corners(`document.querySelector(".stage .photo")`) + ` === "blue over green"`)
 	p.look("photo")
 	p.press(kb.ArrowRight)
 	p.sees("IMG_0002.JPG")
@@ -131,6 +130,8 @@ func TestPhotosHaveThumbnailsAndFilmsPlay(t *testing.T) {
 	p.sees("too large to show")
 	p.press(kb.ArrowRight)
 	p.sees("cannot show this picture")
+	p.press(kb.ArrowRight)
+	p.sees("cut.heic", "cannot show this picture")
 	p.press(kb.Escape)
 
 	p.open("walk.mp4")
@@ -140,10 +141,10 @@ func TestPhotosHaveThumbnailsAndFilmsPlay(t *testing.T) {
 	p.await(corners(player) + ` === "blue over blue"`)
 	p.look("film")
 	p.click("Close", "Space")
-	p.sees("walk.mp4", "13 MB in 13 files", "Thumbnails of your photos", "Are my files safe?")
+	p.sees("walk.mp4", "13 MB in 14 files", "Thumbnails and previews take", "Are my files safe?")
 	p.look("space")
 	p.click("Remove them", "Remove")
-	p.sees("0 bytes in 0 files")
+	p.hasThumbnails("holiday", 0)
 }
 
 // It logs its times. docs/contributors/page.md has those for -photos 100000.
@@ -164,7 +165,7 @@ func TestALargeFolder(t *testing.T) {
 		const until = async done => { while (!done()) await frame(); return Math.round(performance.now() - began) }
 		document.querySelector(".bucket").click()
 		const first = await until(() => document.querySelector(".item"))
-		const whole = await until(() => document.querySelector(".count").textContent.endsWith("items"))
+		const whole = await until(() => document.querySelector(".count").textContent.endsWith("photos"))
 		const gaps = []
 		for (let last = await frame(); gaps.length < 100; last += gaps.at(-1)) {
 			document.querySelector(".grid").scrollTop += 300

@@ -3,6 +3,9 @@
 package page
 
 import (
+	"bytes"
+	"net/http"
+	"net/url"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -161,4 +164,20 @@ func writeAll(t testing.TB, folder string, files map[string][]byte) string {
 
 func fileOf(t testing.TB, name, content string) string {
 	return filepath.Join(folderOf(t, "folder", map[string][]byte{name: []byte(content)}), name)
+}
+
+// put stores a file as the page does, but makes no tiles.
+func (d *device) put(bucket, key string, content []byte) {
+	client, err := control.Dial(d.Dir)
+	coop.Must(d.t, err)
+	target := client.URL + "/v1/files/content?" + url.Values{"bucket": {bucket}, "key": {key}}.Encode()
+	request, err := http.NewRequestWithContext(d.t.Context(), http.MethodPut, target, bytes.NewReader(content))
+	coop.Must(d.t, err)
+	request.Header.Set("Authorization", "Bearer "+client.Token)
+	reply, err := http.DefaultClient.Do(request)
+	coop.Must(d.t, err)
+	defer reply.Body.Close()
+	if reply.StatusCode != http.StatusOK {
+		d.t.Fatalf("storing %s: %s", key, reply.Status)
+	}
 }

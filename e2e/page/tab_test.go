@@ -208,7 +208,7 @@ func (p *tab) downloaded(name string) (content []byte) {
 // look checks that nothing sticks out of a phone's screen or a wide one, and that every control has a name.
 func (p *tab) look(name string) {
 	p.t.Helper()
-	for _, width := range []int64{360, 1200} {
+	for _, width := range []int64{360, 390, 1200} {
 		p.must(p.browser.resize(width, 800))
 		p.eval(`new Promise(done => requestAnimationFrame(() => requestAnimationFrame(done)))`)
 		faults := p.eval(`[

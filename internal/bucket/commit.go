@@ -332,6 +332,7 @@ func (s *Slot) seal(ctx context.Context, d draft) (index.Record, error) {
 	s.noteEarlier(&c)
 	s.noteAhead(&c)
 	s.noteDirect()
+	s.noteOwnDate(&c)
 	c.Detail.AccessKey = set.Caller.AccessKey
 	if set.Caller.Attempt == nil || !set.HasLevel(level.Fourth) {
 		c.Detail.Receipt = format.Receipt{}

@@ -28,6 +28,15 @@ func (b *Bucket) Sample(ctx context.Context) ([]format.Summary, float64, error) 
 	return objects, weight, nil
 }
 
+// ChangeMark is listing.Bucket.ChangeMark.
+func (b *Bucket) ChangeMark(ctx context.Context) (string, error) {
+	mark, err := b.listing.ChangeMark(ctx)
+	if err != nil {
+		return "", b.explainListing(ctx, err)
+	}
+	return mark, nil
+}
+
 // Listed is listing.Bucket.Listed.
 func (b *Bucket) Listed(name string) format.Content { return b.listing.Listed(name) }
 

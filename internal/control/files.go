@@ -6,7 +6,11 @@ import (
 	"encoding/json"
 	"errors"
 	"io"
+	"math"
 	"net/http"
+	"strconv"
+	"strings"
+	"time"
 
 	"keyroute.example/keyroute/internal/files"
 	"keyroute.example/keyroute/internal/gateway"
@@ -18,10 +22,25 @@ import (
 const uploadPath = "/v1/files/content"
 
 const (
-	changePath = "/v1/files/change"
-	// maxChange holds the longest keys of all the 200,000 items that the page shows of a folder.
-	maxChange = 256 << 20
+	changePath    = "/v1/files/change"
+	makeLinkPath  = "/v1/files/link"
+	keepTilesPath = "/v1/files/tiles/keep"
+	// maxChoice holds the longest keys of all the 200,000 items that the page shows of a folder.
+	maxChoice = 256 << 20
 )
+
+// bodyLimit is the most that a route reads of a request.
+func bodyLimit(path string) int64 {
+	switch {
+	case path == uploadPath:
+		return math.MaxInt64
+	case strings.HasPrefix(path, changePath), path == makeLinkPath:
+		return maxChoice
+	case path == keepTilesPath:
+		return 2 * object.MaxTile // in base 64
+	}
+	return maxRequest
+}
 
 var (
 	_ = post("/v1/files/buckets", Files, withObjects(listBuckets))
@@ -31,8 +50,11 @@ var (
 	_ = post("/v1/files/usage", Files, withFiles((*files.Service).Usage))
 	_ = job(changePath, Files, work.planChange, work.change)
 	_ = streamAt(http.MethodPut, uploadPath, Files, streamFiles(upload))
-	_ = streamAt(http.MethodGet, "/v1/files/thumbnail", Files, streamFiles(thumbnail))
-	_ = streamAt(http.MethodPut, "/v1/files/thumbnail", Files, streamFiles(keepThumbnail))
+	_ = post("/v1/files/timeline", Files, withFiles((*files.Service).Timeline))
+	_ = post("/v1/files/mark", Files, withFiles((*files.Service).ChangeMark))
+	_ = streamAt(http.MethodGet, "/v1/files/tile", Files, streamFiles(tile))
+	_ = post(keepTilesPath, Files, withFiles(withoutReply((*files.Service).KeepTiles)))
+	_ = post("/v1/files/tiles/remove", Files, withFiles(onBucket((*files.Service).RemoveTiles)))
 )
 
 func withFiles[Request, Reply any](
@@ -78,6 +100,14 @@ func listBuckets(ctx context.Context, n *node.Node, _ *object.Gateway, _ None) (
 	return buckets, err
 }
 
+func withoutReply[Request any](
+	act func(*files.Service, context.Context, Request) error,
+) func(*files.Service, context.Context, Request) (None, error) {
+	return func(s *files.Service, ctx context.Context, request Request) (None, error) {
+		return None{}, act(s, ctx, request)
+	}
+}
+
 func onBucket(
 	act func(*files.Service, context.Context, string) error,
 ) func(*files.Service, context.Context, BucketName) (None, error) {
@@ -103,9 +133,13 @@ func upload(s *files.Service, w http.ResponseWriter, r *http.Request) error {
 	if query.Has("digest") {
 		digest, _ = hex.AppendDecode([]byte{}, []byte(query.Get("digest"))) // one that is spoilt matches no file
 	}
+	var date time.Time
+	if milliseconds, err := strconv.ParseInt(query.Get("date"), 10, 64); err == nil {
+		date = time.UnixMilli(milliseconds)
+	}
 	stored, err := s.Store(r.Context(), files.Upload{
 		Path: files.Path{Bucket: query.Get("bucket"), Key: query.Get("key")},
-		Body: r.Body, Size: r.ContentLength, Digest: digest,
+		Body: r.Body, Size: r.ContentLength, Digest: digest, Date: date,
 		Replace: query.Get("replace") == "true", Over: query.Get("over"),
 	})
 	if taken, ok := errors.AsType[files.Taken](err); ok {
@@ -119,20 +153,22 @@ func upload(s *files.Service, w http.ResponseWriter, r *http.Request) error {
 	return nil
 }
 
-func photoOf(r *http.Request) files.Photo {
-	return files.Photo{Bucket: r.URL.Query().Get("bucket"), ETag: r.URL.Query().Get("etag")}
-}
-
-// thumbnail replies with no bytes if none has been made.
-func thumbnail(s *files.Service, w http.ResponseWriter, r *http.Request) error {
-	data, err := s.Thumbnail(r.Context(), photoOf(r))
-	if err == nil {
-		w.Header().Set("Content-Type", "image/jpeg")
-		_, _ = w.Write(data) // the caller has gone
+// tile replies with no bytes if none has been made.
+func tile(s *files.Service, w http.ResponseWriter, r *http.Request) error {
+	query, kind := r.URL.Query(), files.Thumbnail
+	if query.Has("preview") {
+		kind = files.Preview
 	}
-	return err
-}
-
-func keepThumbnail(s *files.Service, _ http.ResponseWriter, r *http.Request) error {
-	return s.KeepThumbnail(r.Context(), photoOf(r), r.Body)
+	found, err := s.Tile(r.Context(), files.Photo{Bucket: query.Get("bucket"), ETag: query.Get("etag")}, kind)
+	if err != nil {
+		return err
+	}
+	facts, err := json.Marshal(found.Facts)
+	if err != nil {
+		return err
+	}
+	w.Header().Set("Facts", string(facts))
+	w.Header().Set("Content-Type", "image/jpeg")
+	_, _ = w.Write(found.Picture) // the caller has gone
+	return nil
 }

@@ -6,6 +6,7 @@ package control
 import (
 	"context"
 	"crypto/hmac"
+	"crypto/rand"
 	"encoding/base64"
 	"net/http"
 	"time"
@@ -20,6 +21,8 @@ const (
 	// A film may be paused for hours. A folder's link names no version, and need only last until its download begins.
 	fileLinkLife   = 12 * time.Hour
 	folderLinkLife = time.Minute
+	// maxChoices is how many of the latest links to some chosen files work.
+	maxChoices = 8
 )
 
 var errDeadLink = &Error{
@@ -27,13 +30,14 @@ var errDeadLink = &Error{
 }
 
 var (
-	_ = Declare("/v1/files/link", Files, makeLink)
+	_ = Declare(makeLinkPath, Files, makeLink)
 	_ = declare(http.MethodGet, linkPath, Anyone, followLink)
 )
 
 type link struct {
 	Download files.Download
 	Until    int64
+	Choice   string // names the download's chosen files, which the server remembers
 }
 
 func (a Address) signLink(encoded string) string { return sign(a.Secret, "link to "+encoded) }
@@ -41,6 +45,14 @@ func (a Address) signLink(encoded string) string { return sign(a.Secret, "link t
 func makeLink(ctx context.Context, site Site, d files.Download) (string, error) {
 	if site.Node == nil {
 		return "", ErrNotRunning
+	}
+	if err := d.Check(); err != nil {
+		return "", err
+	}
+	choice := ""
+	if len(d.Chosen) > 0 {
+		choice = rand.Text()
+		site.server.choices.Add(choice, d.Chosen)
 	}
 	life := fileLinkLife
 	if d.IsFolder() {
@@ -52,7 +64,7 @@ func makeLink(ctx context.Context, site Site, d files.Download) (string, error) 
 		}
 		d.ETag = file.ETag
 	}
-	encoded := base64.RawURLEncoding.EncodeToString(codec.Marshal(link{d, time.Now().Add(life).Unix()}))
+	encoded := base64.RawURLEncoding.EncodeToString(codec.Marshal(link{d, time.Now().Add(life).Unix(), choice}))
 	return linkPath + "?link=" + encoded + "&signature=" + site.server.address.signLink(encoded), nil
 }
 
@@ -72,6 +84,11 @@ func followLink(site Site, w http.ResponseWriter, r *http.Request) {
 	l, err := site.server.address.readLink(r)
 	if err != nil {
 		refuse(w, err)
+		return
+	}
+	l.Download.Chosen, _ = site.server.choices.Get(l.Choice)
+	if l.Choice != "" && l.Download.Chosen == nil {
+		refuse(w, errDeadLink)
 		return
 	}
 	lobby.LetIn(r.Context())

@@ -14,10 +14,11 @@ import (
 	"net/netip"
 	"os"
 	"path/filepath"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	lru "github.com/hashicorp/golang-lru/v2"
 
 	"keyroute.example/keyroute/internal/admit/lobby"
 	"keyroute.example/keyroute/internal/config"
@@ -66,7 +67,8 @@ type Server struct {
 	most    Scope  // that any token has here
 	phone   string // the name of the one that it serves, if it is a phone's
 	passes  passes
-	entered func() // is told when a pass is spent
+	choices *lru.Cache[string, []string] // see link.Choice
+	entered func()                       // is told when a pass is spent
 	phones  phones
 	http    *http.Server
 	ended   chan error
@@ -81,6 +83,7 @@ func newServer(site Site, address Address) *Server {
 		dir: site.Dir, address: address, most: Everything, ended: make(chan error, 1), entered: func() {},
 		starts: make(chan chan<- error), started: make(chan struct{}), stops: make(chan struct{}, 1),
 	}
+	s.choices, _ = lru.New[string, []string](maxChoices) // fails only for a size below one
 	s.node.Store(site.Node)
 	s.http = &http.Server{Handler: loopbackOnly(s.routes()), ReadHeaderTimeout: headerTimeout, MaxHeaderBytes: maxHead}
 	return s
@@ -103,11 +106,7 @@ func (s *Server) routes() http.Handler {
 			} else {
 				lobby.LetIn(r.Context())
 			}
-			if strings.HasPrefix(e.Path, changePath) {
-				r.Body = http.MaxBytesReader(w, r.Body, maxChange)
-			} else if e.Path != uploadPath {
-				r.Body = http.MaxBytesReader(w, r.Body, maxRequest)
-			}
+			r.Body = http.MaxBytesReader(w, r.Body, bodyLimit(e.Path))
 			e.serve(Site{Dir: s.dir, Node: s.node.Load(), server: s}, w, r)
 		})
 	}

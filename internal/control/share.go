@@ -57,6 +57,9 @@ func grant(ctx context.Context, n *node.Node, g *object.Gateway, s Share) (bucke
 	if !s.All && !n.Roster.Current().IsMember(with) {
 		return bucket.Offer{}, errors.New("that key is not a member's; `keyroute members` lists them")
 	}
+	if err := n.Gateway.Files.SweepBucket(ctx, s.Bucket); err != nil {
+		return bucket.Offer{}, err
+	}
 	offer, err := g.Share(ctx, s.Bucket, with, s.Write)
 	if err == nil && !s.All {
 		n.Gateway.Offers.Send(with, offer)

@@ -22,7 +22,6 @@ type Bucket struct {
 
 // Buckets lists them.
 func (s *Service) Buckets(ctx context.Context) ([]Bucket, error) {
-	s.used.Store(true)
 	return queued(ctx, s, 0, func(ctx context.Context, r request) ([]Bucket, error) {
 		listed, err := r.Buckets(ctx)
 		buckets := []Bucket{}

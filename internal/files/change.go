@@ -1,11 +1,10 @@
 package files
 
 import (
-	"cmp"
 	"context"
 	"errors"
-	"fmt"
-	"strings"
+	"maps"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -16,13 +15,16 @@ import (
 )
 
 // parallelChanges fills a home's uplink with calls to the index, and leaves the gateway room for its other work.
-const parallelChanges = 64
+// A copy may send its bytes too, so parallelCopies do.
+const parallelChanges, parallelCopies = 64, 8
 
-// Change deletes some files and folders, or renames one.
+// Change deletes, moves or copies some files and folders, or renames one. With neither To nor Into, it deletes.
 type Change struct {
 	Bucket string   `json:"bucket"`
 	Keys   []string `json:"keys"`
-	To     string   `json:"to,omitempty"` // the new key, or empty to delete
+	To     string   `json:"to,omitempty"` // the new key
+	// Into is a folder. The files are moved there if it is in their own bucket, and otherwise copied.
+	Into *Path `json:"into,omitempty"`
 }
 
 // Changed is what a Change has done.
@@ -43,51 +45,33 @@ func stepOf(o object.Summary) consent.Step {
 	return consent.StepOf(o.Key, o.ETag, o.Size, o.Modified.UnixMilli())
 }
 
-// target is where a renamed file goes.
-func (c Change) target(key string) Path { return Path{c.Bucket, c.To + key[len(c.Keys[0]):]} }
-
-func (c Change) checkRenaming() error {
-	if len(c.Keys) != 1 {
-		return fmt.Errorf("%w: only one thing can be renamed at a time", ErrBadRequest)
+// sources returns the keys that the change does something to, and where it puts them.
+func (c Change) sources() ([]string, *route, error) {
+	r, err := c.route()
+	if r == nil || err != nil {
+		return c.Keys, nil, err
 	}
-	from, to := Path{Key: c.Keys[0]}, Path{Key: c.To}
-	switch {
-	case from == to:
-		return ErrTaken
-	case from.IsFolder() != to.IsFolder():
-		return fmt.Errorf("%w: only a folder's name ends with a slash", ErrBadRequest)
-	case from.IsFolder() && (strings.HasPrefix(to.Key, from.Key) || strings.HasPrefix(from.Key, to.Key)):
-		return fmt.Errorf("%w: the one folder is inside the other", ErrBadRequest)
-	}
-	return checkNewKey(c.To)
+	return slices.Collect(maps.Keys(r.keys)), r, nil
 }
 
 // PlanChange counts the files that a change would affect, and shows a step for each.
-func (s *Service) PlanChange(ctx context.Context, c Change, steps *consent.Steps) (t Planned, err error) {
-	there := map[string]string{} // the ETags of what has the new name
-	if c.To != "" {
-		if err := c.checkRenaming(); err != nil {
-			return t, err
-		}
-		err = s.walk(ctx, Path{c.Bucket, c.To}, func(o object.Summary) error {
-			there[o.Key] = o.ETag
-			return nil
-		})
+func (s *Service) PlanChange(ctx context.Context, c Change, steps *consent.Steps) (t Planned, _ error) {
+	keys, route, err := c.sources()
+	if err != nil {
+		return t, err
+	}
+	admit := func(object.Summary) error { return nil }
+	if route != nil {
+		arrivals, err := s.arrivalsOf(ctx, route)
 		if err != nil {
 			return t, err
 		}
-		t.Joins = len(there) > 0 && Path{Key: c.To}.IsFolder()
+		admit, t.Joins = arrivals.admit, arrivals.joinsFolders()
 	}
 	found := false
-	err = s.walkAll(ctx, c.Bucket, c.Keys, func(o object.Summary) error {
-		if c.To != "" {
-			to := c.target(o.Key).Key
-			if len(to) > object.MaxKey {
-				return checkNewKey(to)
-			}
-			if etag, taken := there[to]; taken && etag != o.ETag {
-				return fmt.Errorf("%w: %s", ErrTaken, to)
-			}
+	err = walkAll(ctx, s.list, c.Bucket, keys, func(o object.Summary) error {
+		if err := admit(o); err != nil {
+			return err
 		}
 		found = true
 		t.add(o)
@@ -104,12 +88,22 @@ func (s *Service) PlanChange(ctx context.Context, c Change, steps *consent.Steps
 func (s *Service) MakeChange(
 	ctx context.Context, c Change, shown *consent.Steps, progress func(files int64),
 ) (done Changed, _ error) {
+	keys, route, err := c.sources()
+	if err != nil {
+		return done, err
+	}
+	if route == nil {
+		defer s.noteUse(c.Bucket, 0) // a guest's altered program can see the tiles that are left
+	}
 	var mu sync.Mutex
 	changes, ctx := errgroup.WithContext(ctx)
 	changes.SetLimit(parallelChanges)
-	walked := s.walkAll(ctx, c.Bucket, c.Keys, func(o object.Summary) error {
+	if c.copies() {
+		changes.SetLimit(parallelCopies)
+	}
+	walked := walkAll(ctx, s.list, c.Bucket, keys, func(o object.Summary) error {
 		changes.Go(func() error {
-			err := s.change(ctx, c, o.Key, shown)
+			err := s.change(ctx, c, route, o.Key, shown)
 			mu.Lock()
 			defer mu.Unlock()
 			switch {
@@ -126,12 +120,14 @@ func (s *Service) MakeChange(
 		})
 		return ctx.Err()
 	})
-	err := changes.Wait()
-	return done, cmp.Or(err, walked)
+	if err := changes.Wait(); err != nil {
+		return done, err
+	}
+	return done, walked
 }
 
 // change takes one step. It fails with consent.ErrChanged if the file is no longer as the plan showed it.
-func (s *Service) change(ctx context.Context, c Change, key string, shown *consent.Steps) error {
+func (s *Service) change(ctx context.Context, c Change, to *route, key string, shown *consent.Steps) error {
 	isAsShown := func(o object.Object) bool { return shown.Allows(stepOf(o.Summary)) }
 	return s.do(ctx, func(ctx context.Context, r request) error {
 		o, err := r.Stat(ctx, c.Bucket, key)
@@ -140,8 +136,10 @@ func (s *Service) change(ctx context.Context, c Change, key string, shown *conse
 			return err
 		case !isAsShown(o):
 			return consent.ErrChanged
-		case c.To != "":
-			return s.rename(ctx, r, o, c.target(key))
+		case c.copies():
+			return r.copyTo(ctx, o, c.Bucket, to.target(key))
+		case to != nil:
+			return s.rename(ctx, r, o, to.target(key))
 		}
 		return deleteIf(ctx, r, Path{c.Bucket, key}, isAsShown)
 	})

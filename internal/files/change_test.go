@@ -140,11 +140,11 @@ func TestARenamingOntoAnotherFolderIsRefusedOrShownBeforeAnythingMoves(t *testin
 		h.put(key, content)
 	}
 	for to, joins := range map[string]bool{"half/": true, "free/": false} {
-		if plan, err := h.PlanChange(t.Context(), Change{"mine", []string{"a/"}, to}, nil); err != nil || plan.Joins != joins {
+		if plan, err := h.PlanChange(t.Context(), Change{Bucket: "mine", Keys: []string{"a/"}, To: to}, nil); err != nil || plan.Joins != joins {
 			t.Errorf("onto %s: %+v, %v", to, plan, err)
 		}
 	}
-	_, err := h.PlanChange(t.Context(), Change{"mine", []string{"a/"}, "clash/"}, nil)
+	_, err := h.PlanChange(t.Context(), Change{Bucket: "mine", Keys: []string{"a/"}, To: "clash/"}, nil)
 	h.want(err, ErrTaken)
 }
 
@@ -174,7 +174,7 @@ func TestASelectionIsListedByThePage(t *testing.T) {
 	}
 	h.Stores = countsLists{h.Stores.For(object.Caller{}), &lists}
 	var got []string
-	h.want(h.walkAll(t.Context(), "mine", keys, func(o object.Summary) error {
+	h.want(walkAll(t.Context(), h.list, "mine", keys, func(o object.Summary) error {
 		got = append(got, o.Key)
 		return nil
 	}), nil)

@@ -64,16 +64,15 @@ func (c *chunked) sum() []byte {
 	return whole.Sum(nil)
 }
 
-// asETag is the ETag of an object whose parts are the chunks, if the hash is MD5. One chunk is stored without parts.
-func (c *chunked) asETag() string {
-	sums := c.allSums()
-	switch parts := len(sums) / md5.Size; parts {
-	case 0:
+// asETag is the ETag of an object whose parts are the chunks, or that is one chunk with no parts. The hash must be MD5.
+func (c *chunked) asETag(inParts bool) string {
+	switch sums := c.allSums(); {
+	case inParts:
+		return fmt.Sprintf("%x-%d", c.sum(), len(sums)/md5.Size)
+	case len(sums) == 0:
 		return fmt.Sprintf("%x", c.sum())
-	case 1:
-		return fmt.Sprintf("%x", sums)
 	default:
-		return fmt.Sprintf("%x-%d", c.sum(), parts)
+		return fmt.Sprintf("%x", sums)
 	}
 }
 

@@ -155,6 +155,11 @@ func (s *Service) StoreFromDisk(ctx context.Context, u Upload, path string, prog
 	if err != nil {
 		return File{}, err
 	}
+	info, err := file.Stat()
+	if err != nil {
+		return File{}, err
+	}
+	u.Date = info.ModTime()
 	digest := newDigest()
 	u.Size, err = io.Copy(digest, file)
 	if err != nil {

@@ -3,11 +3,14 @@ package files
 import (
 	"context"
 	"errors"
+	"fmt"
 	"io"
 	"maps"
+	"math"
 	"mime"
 	"net/http"
 	"path"
+	"slices"
 	"strconv"
 	"strings"
 	"sync"
@@ -23,7 +26,7 @@ const anyBytes = "application/octet-stream"
 // for nothing, as a guest may have chosen it.
 var media = map[string]string{
 	".jpg": "image/jpeg", ".jpeg": "image/jpeg", ".png": "image/png", ".gif": "image/gif", ".webp": "image/webp",
-	".avif": "image/avif", ".heic": "image/heic", ".bmp": "image/bmp",
+	".avif": "image/avif", ".heic": "image/heic", ".heif": "image/heic", ".bmp": "image/bmp",
 	".mp4": "video/mp4", ".m4v": "video/mp4", ".mov": "video/mp4", ".webm": "video/webm", ".mkv": "video/webm",
 	".mp3": "audio/mpeg", ".m4a": "audio/mp4", ".ogg": "audio/ogg", ".opus": "audio/ogg", ".flac": "audio/flac",
 	".wav": "audio/wav",
@@ -36,6 +39,18 @@ type Download struct {
 	Path
 	ETag string `json:"etag,omitempty"`
 	Save bool   `json:"save"` // even if the browser could show it
+	// Chosen, unless it is empty, are the only files and folders that a folder's archive gets. They may be thousands, and
+	// so are no part of a link.
+	Chosen []string `json:"chosen,omitempty" cbor:"-"`
+}
+
+// Check refuses a choice that lies outside its folder.
+func (d Download) Check() error {
+	isOutside := func(key string) bool { return !d.IsFolder() || !strings.HasPrefix(key, d.Key) }
+	if slices.ContainsFunc(d.Chosen, isOutside) {
+		return fmt.Errorf("%w: what is chosen must lie in the folder", ErrBadRequest)
+	}
+	return nil
 }
 
 // Serve answers a request for a download, or returns why not. It breaks the connection if it fails halfway, so that no
@@ -44,7 +59,7 @@ func (s *Service) Serve(w http.ResponseWriter, r *http.Request, d Download) erro
 	out := &answer{to: w, header: headerOf(d), status: http.StatusOK}
 	var err error
 	if d.IsFolder() {
-		err = s.zip(r.Context(), out, d.Path)
+		err = s.zip(r.Context(), out, d.Path, d.Chosen)
 	} else {
 		err = s.serveFile(out, r, d)
 	}
@@ -84,11 +99,24 @@ func (s *Service) serveFile(out *answer, r *http.Request, d Download) error {
 			return object.ErrChanged
 		}
 		out.header.Set("ETag", strconv.Quote(o.ETag))
+		out.header.Set("Last-Modified", dateOf(o.Summary).UTC().Format(http.TimeFormat))
 		content := &reader{SectionReader: io.NewSectionReader(nil, 0, o.Size), ctx: ctx, object: o, place: q.place}
+		content.end = min(o.Size, endOfRange(r))
 		defer content.stop()
 		http.ServeContent(out, r, "", time.Time{}, content)
 		return content.err
 	})
+}
+
+// endOfRange is where a request's bytes end. Nothing past that is fetched ahead, as the page reads a little of many files.
+func endOfRange(r *http.Request) int64 {
+	var first, last int64
+	_, err := fmt.Sscanf(r.Header.Get("Range"), "bytes=%d-%d", &first, &last)
+	mayGetAll := r.Header.Get("If-Range") != ""
+	if err != nil || mayGetAll || first < 0 || last < first || last == math.MaxInt64 {
+		return math.MaxInt64
+	}
+	return last + 1
 }
 
 // answer holds its status back until the first byte is in hand, so that a file which cannot be had gets a refusal.
@@ -121,6 +149,7 @@ type reader struct {
 
 	ctx    context.Context
 	object object.Object
+	end    int64 // of what will be read
 	place  *admit.Request
 	stream *io.PipeReader
 	work   sync.WaitGroup
@@ -143,7 +172,7 @@ func (r *reader) start() {
 	var into *io.PipeWriter
 	r.stream, into = io.Pipe()
 	r.work.Go(func() {
-		into.CloseWithError(r.object.WriteRange(r.ctx, taker{into, r.place}, offset, r.object.Size-offset))
+		into.CloseWithError(r.object.WriteRange(r.ctx, taker{into, r.place}, offset, r.end-offset))
 	})
 }
 

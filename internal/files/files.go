@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"slices"
 	"strings"
-	"sync/atomic"
 	"time"
 	"unicode/utf8"
 
@@ -31,16 +30,27 @@ type Service struct {
 	Queue  *admit.Queue
 	Now    clock.Wall
 	Dir    string // the node's
+	// KeepsTiles reports whether the cooperative's level has tiles. Only Sweep needs it.
+	KeepsTiles func() bool
 
-	used      atomic.Bool // the page has been, since the last sweep
+	sweeps    sweeps
+	origin    *Service // of which As has made this one
 	accessKey string
 }
 
 // As returns the same files for another author, whom the history of their writes names as it does an S3 key.
 func (s *Service) As(accessKey string) *Service {
 	return &Service{
-		Stores: s.Stores, Queue: s.Queue, Now: s.Now, Dir: s.Dir, accessKey: accessKey,
+		Stores: s.Stores, Queue: s.Queue, Now: s.Now, Dir: s.Dir, accessKey: accessKey, origin: s.first(),
 	}
+}
+
+// first is the Service that has what all authors share.
+func (s *Service) first() *Service {
+	if s.origin != nil {
+		return s.origin
+	}
+	return s
 }
 
 // Path names a file, or a folder if its key is empty or ends with a slash.

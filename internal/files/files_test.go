@@ -4,8 +4,6 @@ import (
 	"archive/zip"
 	"bytes"
 	"errors"
-	"image"
-	"image/jpeg"
 	"io"
 	"net/http"
 	"net/http/httptest"
@@ -209,49 +207,6 @@ func TestDeletingAFileSparesThoseWhoseNamesBeginLikeIt(t *testing.T) {
 	if err != nil || done.Files != 1 || done.Unshown != 1 || left.Files != 3 {
 		t.Errorf("%+v leaves %+v, %v", done, left, err)
 	}
-}
-
-func TestOnlyASmallJPEGIsAThumbnail(t *testing.T) {
-	h, photo := newHome(t), Photo{"mine", "etag"}
-	picture := func(side int) *bytes.Buffer {
-		var file bytes.Buffer
-		jpeg.Encode(&file, image.NewGray(image.Rect(0, 0, side, 1)), nil)
-		return &file
-	}
-	h.want(h.KeepThumbnail(t.Context(), photo, strings.NewReader("<svg/>")), ErrBadRequest)
-	h.want(h.KeepThumbnail(t.Context(), photo, picture(maxSide+1)), ErrBadRequest)
-	h.want(h.KeepThumbnail(t.Context(), photo, picture(maxSide)), nil)
-	if got, err := h.Thumbnail(t.Context(), photo); err != nil || !bytes.Equal(got, picture(maxSide).Bytes()) {
-		t.Errorf("%d bytes, %v", len(got), err)
-	}
-	if got, err := h.Thumbnail(t.Context(), Photo{"another", "etag"}); err != nil || got != nil {
-		t.Errorf("another bucket's photo has %d bytes, %v", len(got), err)
-	}
-}
-
-func TestASweepRemovesOnlyTheThumbnailsOfPhotosThatAreGone(t *testing.T) {
-	h := newHome(t)
-	var picture bytes.Buffer
-	h.want(jpeg.Encode(&picture, image.NewGray(image.Rect(0, 0, 8, 8)), nil), nil)
-	replaced := Photo{"mine", h.put("a.jpg", "old").ETag}
-	present := Photo{"mine", h.put("a.jpg", "new").ETag}
-	stays := map[Photo]bool{replaced: false, present: true, {"deleted", present.ETag}: false}
-	for photo := range stays {
-		h.want(h.KeepThumbnail(t.Context(), photo, bytes.NewReader(picture.Bytes())), nil)
-	}
-	stray := uploadOf("mine/will.txt", "put there by mistake")
-	stray.Bucket = ThumbnailBucket
-	_, err := h.Store(t.Context(), stray)
-	h.want(err, nil)
-
-	h.want(h.sweep(t.Context()), nil)
-	for photo, wanted := range stays {
-		if data, err := h.Thumbnail(t.Context(), photo); err != nil || (data != nil) != wanted {
-			t.Errorf("%v has %d bytes, %v", photo, len(data), err)
-		}
-	}
-	_, err = h.Stat(t.Context(), stray.Path)
-	h.want(err, nil)
 }
 
 func TestANameThatIsNotUTF8IsRefused(t *testing.T) {

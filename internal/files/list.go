@@ -13,20 +13,29 @@ import (
 	"keyroute.example/keyroute/internal/object"
 )
 
-// pageSize is the most that a store lists at once.
-const pageSize = 1000
+// A page of pageSize comes quickly. Each costs rounds over home lines, so a long listing takes pages of longPage.
+const pageSize, longPage = 1000, 25_000
 
 // File is one line of a listing.
 type File struct {
 	Key      string    `json:"key"`
 	Size     int64     `json:"size"`
-	Modified time.Time `json:"modified"`
+	Modified time.Time `json:"modified"` // its own date, or else when it was stored
 	ETag     string    `json:"etag"`
 	Media    string    `json:"media,omitempty"` // its type, if the page may show or play it
+	// Already is set only in the reply to an upload, if the very same file was there.
+	Already bool `json:"already,omitempty"`
 }
 
 func fileOf(o object.Summary) File {
-	return File{Key: o.Key, Size: o.Size, Modified: o.Modified, ETag: o.ETag, Media: mediaOf(o.Key)}
+	return File{Key: o.Key, Size: o.Size, Modified: dateOf(o), ETag: o.ETag, Media: mediaOf(o.Key)}
+}
+
+func dateOf(o object.Summary) time.Time {
+	if o.OwnDate.IsZero() {
+		return o.Modified
+	}
+	return o.OwnDate
 }
 
 // Query asks for a page of a folder.
@@ -50,6 +59,7 @@ func (s *Service) List(ctx context.Context, q Query) (Page, error) {
 	if err != nil {
 		return Page{}, err
 	}
+	s.noteUse(q.Bucket, sweepEvery)
 	words := strings.Fields(folded(q.Search))
 	query := object.Query{Prefix: q.Key, After: after, Max: pageSize}
 	if len(words) == 0 {
@@ -78,16 +88,25 @@ func decodeKey(next string) (string, error) {
 	return string(key), nil
 }
 
-// folded ignores case, and whether an accent is stored with its letter or after it.
-func folded(text string) string { return strings.ToLower(norm.NFC.String(text)) }
+// plainLetters are those whose accent Unicode does not split off.
+var plainLetters = strings.NewReplacer("ø", "o", "ł", "l", "đ", "d", "ı", "i", "æ", "ae", "œ", "oe", "ß", "ss", "ς", "σ")
+
+// folded ignores case and accents, as its twin in the page's words.js does.
+func folded(text string) string {
+	unaccented := strings.Map(func(r rune) rune {
+		if r >= 0x300 && r <= 0x36f { // in other scripts a mark makes another letter
+			return -1
+		}
+		return r
+	}, norm.NFKD.String(text))
+	return plainLetters.Replace(strings.ToLower(unaccented))
+}
 
 func hasAll(path string, words []string) bool {
-	for _, word := range words {
-		if !strings.Contains(folded(path), word) {
-			return false
-		}
+	if len(words) > 0 {
+		path = folded(path)
 	}
-	return true
+	return !slices.ContainsFunc(words, func(word string) bool { return !strings.Contains(path, word) })
 }
 
 func (s *Service) list(ctx context.Context, bucket string, query object.Query) (object.Page, error) {
@@ -130,16 +149,16 @@ func walk(ctx context.Context, list lister, p Path, visit func(object.Summary) e
 
 // walkAll is walk for several files and folders, and visits each file once. One listing serves all that lie close
 // together, and those in between are skipped.
-func (s *Service) walkAll(ctx context.Context, bucket string, keys []string, visit func(object.Summary) error) error {
+func walkAll(ctx context.Context, list lister, bucket string, keys []string, visit func(object.Summary) error) error {
 	if len(keys) == 1 {
-		return s.walk(ctx, Path{bucket, keys[0]}, visit)
+		return walk(ctx, list, Path{bucket, keys[0]}, visit)
 	}
 	keys = slices.Sorted(slices.Values(keys))
 	holds := func(key, file string) bool {
 		return key == file || Path{Key: key}.IsFolder() && strings.HasPrefix(file, key)
 	}
 	for after := ""; len(keys) > 0; {
-		page, err := s.list(ctx, bucket, object.Query{After: max(after, justBefore(keys[0])), Max: pageSize})
+		page, err := list(ctx, bucket, object.Query{After: max(after, justBefore(keys[0])), Max: pageSize})
 		if err != nil {
 			return err
 		}

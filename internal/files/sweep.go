@@ -1,70 +1,106 @@
 package files
 
-// A photo may be deleted by any device, guest or program, and none of those knows of its thumbnail. So thumbnails are
-// compared with their buckets now and then. A mistake costs little, as a thumbnail is made again when it is wanted.
+// A photo may be deleted by any device, guest or program, and none of those knows of its tiles. So tiles are compared with
+// their buckets now and then. To remove one by mistake costs little, as it is made again when it is wanted.
 
 import (
 	"context"
-	"errors"
-	"strings"
+	"maps"
+	"slices"
+	"sync"
 	"time"
 
-	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/wake"
 )
 
 const (
-	// sweepDelay keeps a sweep out of the way of the member who has just opened their page.
+	// sweepDelay keeps a sweep out of the way of the member, and leaves them time to undo a deletion.
 	sweepDelay = 10 * time.Minute
 	sweepEvery = 24 * time.Hour
+	// tilesAtOnce are deleted in one request.
+	tilesAtOnce = 1000
 )
 
-// Sweep removes the thumbnails of photos that are gone, until ctx ends. That lists whole buckets, so it is done only
-// on a day on which the page is used.
+// sweeps says which buckets to sweep. That lists a whole bucket, so it is done only for those that the page has used.
+type sweeps struct {
+	mu   sync.Mutex
+	due  map[string]bool
+	last map[string]time.Time
+}
+
+// noteUse has a bucket swept soon, unless that was done within some time.
+func (s *Service) noteUse(bucket string, within time.Duration) {
+	w := &s.first().sweeps
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if w.due == nil {
+		w.due, w.last = map[string]bool{}, map[string]time.Time{}
+	}
+	if time.Since(w.last[bucket]) >= within {
+		w.due[bucket] = true
+	}
+}
+
+func (w *sweeps) takeDue() []string {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	due := slices.Sorted(maps.Keys(w.due))
+	clear(w.due)
+	for _, bucket := range due {
+		w.last[bucket] = time.Now().Round(0) // by the wall clock, which also counts sleep
+	}
+	return due
+}
+
+// Sweep removes the tiles of photos that are gone, until ctx ends.
 func (s *Service) Sweep(ctx context.Context) error {
-	var last time.Time
 	for wake.After(ctx, sweepDelay) {
-		now := time.Now().Round(0) // by the wall clock, which also counts sleep
-		if now.Sub(last) >= sweepEvery && s.used.Swap(false) {
-			last = now
-			_ = s.sweep(ctx) // the next does the rest
+		due := s.sweeps.takeDue()
+		for _, bucket := range due {
+			_ = s.SweepBucket(ctx, bucket) // the next does the rest, or a member who may write there
+		}
+		if len(due) > 0 && s.KeepsTiles() {
+			_ = s.removeThumbnailBucket(ctx) // likewise
 		}
 	}
 	return nil
 }
 
-func (s *Service) sweep(ctx context.Context) error {
-	folders, err := s.list(ctx, ThumbnailBucket, object.Query{Delimiter: "/", Max: pageSize})
-	for _, folder := range folders.Prefixes {
-		err = errors.Join(err, s.sweepBucket(ctx, strings.TrimSuffix(folder, "/")))
+// SweepBucket must succeed before a bucket gets a new guest, who could otherwise see what had been deleted.
+//
+// It lists the tiles first. Each is younger than its photo, so a photo that is added meanwhile keeps its own.
+func (s *Service) SweepBucket(ctx context.Context, bucket string) error {
+	tiles, err := s.listTiles(ctx, bucket, "")
+	if err != nil || len(tiles) == 0 {
+		return err
 	}
-	return err
-}
-
-// sweepBucket lists the thumbnails first. Each is younger than its photo, so a photo that is added meanwhile keeps its.
-func (s *Service) sweepBucket(ctx context.Context, bucket string) error {
-	orphans := map[string]bool{}
-	err := s.walk(ctx, Path{ThumbnailBucket, bucket + "/"}, func(o object.Summary) error {
-		orphans[o.Key] = true
+	wanted := make(map[string]bool, len(tiles))
+	for _, tile := range tiles {
+		wanted[tile.Name] = false
+	}
+	err = s.walk(ctx, Path{Bucket: bucket}, func(o object.Summary) error {
+		for kind := range tileLimits {
+			name := kind.nameFor(o.ETag)
+			if _, exists := wanted[name]; exists {
+				wanted[name] = true
+			}
+		}
 		return nil
 	})
 	if err != nil {
 		return err
 	}
-	err = s.walk(ctx, Path{Bucket: bucket}, func(o object.Summary) error {
-		delete(orphans, Photo{bucket, o.ETag}.key())
-		return nil
-	})
-	isGone := errors.Is(err, object.ErrNoBucket) || errors.Is(err, index.ErrDenied)
-	if errors.Is(err, object.ErrUnavailable) || err != nil && !isGone {
-		return err
-	}
-	for key := range orphans {
-		if !thumbnailKey.MatchString(key) { // the member has put something of their own there
-			continue
+	return s.deleteTiles(ctx, bucket, slices.DeleteFunc(tiles, func(t object.Tile) bool { return wanted[t.Name] }))
+}
+
+func (s *Service) deleteTiles(ctx context.Context, bucket string, tiles []object.Tile) error {
+	for some := range slices.Chunk(tiles, tilesAtOnce) {
+		var names []string
+		for _, tile := range some {
+			names = append(names, tile.Name)
 		}
-		err := s.do(ctx, func(ctx context.Context, r request) error { return r.Delete(ctx, ThumbnailBucket, key) })
+		err := s.do(ctx, func(ctx context.Context, r request) error { return r.DeleteTiles(ctx, bucket, names...) })
 		if err != nil {
 			return err
 		}

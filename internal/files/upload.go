@@ -28,19 +28,28 @@ type Upload struct {
 	Path
 	Body    io.Reader
 	Size    int64
-	Digest  []byte // of the file as it was first read; nil only if Body cannot change
-	Replace bool   // whatever is there
-	Over    string // otherwise the ETag of the one file that it may replace
+	Date    time.Time // the file's own, or zero
+	Digest  []byte    // of the file as it was first read; nil only if Body cannot change
+	Replace bool      // whatever is there
+	Over    string    // otherwise the ETag of the one file that it may replace
 }
 
 // Taken is ErrTaken for an upload. It names the version that the member may agree to replace.
 type Taken struct {
 	ETag  string
-	there object.Summary
+	there *object.Object
 }
 
 func (Taken) Error() string { return ErrTaken.Error() }
 func (Taken) Unwrap() error { return ErrTaken }
+
+// partSize is where the program that stored the file has cut it. Its ETag depends on that.
+func (t Taken) partSize() int64 {
+	if len(t.there.PartSizes) > 0 {
+		return max(t.there.PartSizes[0], object.MinPartSize) // only a last part is smaller
+	}
+	return max(t.there.Size, 1)
+}
 
 // Store stores the whole file, or nothing of it.
 //
@@ -59,11 +68,15 @@ func (s *Service) store(ctx context.Context, u Upload, partSize int64) (File, er
 	}
 	kind := cmp.Or(mediaOf(u.Key), mime.TypeByExtension(path.Ext(u.Key)), anyBytes)
 	attributes := object.Attributes{"content-type": kind}
+	attributes.SetOwnDate(u.Date)
 	etag := &chunked{newHash: md5.New, size: partSize}
 	u.Body = &exclusive{from: io.TeeReader(&checked{from: u.Body, left: u.Size, want: u.Digest, digest: newDigest()}, etag)}
 	stored, err := queued(ctx, s, u.Size, func(ctx context.Context, r request) (object.Summary, error) {
 		if !u.Replace {
 			if err := r.check(ctx, u.Path, u.mayReplace); err != nil {
+				if taken, clashes := errors.AsType[Taken](err); clashes { // nothing has been read yet
+					etag.size = taken.partSize()
+				}
 				return object.Summary{}, err
 			}
 			r.Store = r.If(u.mayReplace) // that check spares the line, but another writer may still come first
@@ -75,13 +88,18 @@ func (s *Service) store(ctx context.Context, u Upload, partSize int64) (File, er
 	})
 	taken, clashes := errors.AsType[Taken](err)
 	if !clashes || taken.there.Size != u.Size {
+		if date := attributes.OwnDate(); date != 0 && err == nil {
+			stored.OwnDate = time.Unix(date, 0).UTC()
+		}
 		return fileOf(stored), err
 	}
 	if _, err := io.Copy(io.Discard, u.Body); err != nil {
 		return File{}, err
 	}
-	if etag.asETag() == taken.ETag {
-		return fileOf(taken.there), nil
+	if etag.asETag(len(taken.there.PartSizes) > 0) == taken.ETag {
+		same := fileOf(taken.there.Summary)
+		same.Already = true
+		return same, nil
 	}
 	return File{}, err
 }
@@ -100,7 +118,7 @@ func (e *exclusive) Read(p []byte) (int, error) {
 
 func (u Upload) mayReplace(current *object.Object) error {
 	if current != nil && current.ETag != u.Over {
-		return Taken{ETag: current.ETag, there: current.Summary}
+		return Taken{ETag: current.ETag, there: current}
 	}
 	return nil
 }

@@ -44,6 +44,7 @@ func TestATryAfterOneThatWasStoredIsNoClashAndNoWrite(t *testing.T) {
 		}
 		first, err := try(content)
 		h.want(err, nil)
+		first.Already = true
 		if again, err := try(content); err != nil || again != first {
 			t.Errorf("with %d bytes, %+v is followed by %+v, %v", size, first, again, err)
 		}
@@ -115,4 +116,16 @@ func realTempDir(t *testing.T) string {
 		t.Fatal(err)
 	}
 	return dir
+}
+
+func TestAFileThatAnotherProgramHasStoredInPartsIsNotSentAgain(t *testing.T) {
+	h := newHome(t)
+	content := strings.Repeat("a", object.MinPartSize+1)
+	_, err := h.store(t.Context(), uploadOf("film", content), object.MinPartSize)
+	h.want(err, nil)
+	again := uploadOf("film", content)
+	again.Replace = false
+	if file, err := h.Store(t.Context(), again); err != nil || !file.Already {
+		t.Errorf("%+v, %v", file, err)
+	}
 }

@@ -134,7 +134,7 @@ func TestAZipHasFilesThatAreRenamedMeanwhileOrBreaksOff(t *testing.T) {
 				return o, nil
 			}}
 			if to == "g/" {
-				h.want(h.zip(t.Context(), &answer{to: httptest.NewRecorder(), begun: true}, Path{"mine", "f/"}), object.ErrChanged)
+				h.want(h.zip(t.Context(), &answer{to: httptest.NewRecorder(), begun: true}, Path{"mine", "f/"}, nil), object.ErrChanged)
 			} else if got := h.unpacked("f/"); got["f/02"] != "second" || got["f/03"] != "third" {
 				t.Errorf("it has %.20q", got)
 			}

@@ -20,6 +20,7 @@ import (
 	"keyroute.example/keyroute/internal/files"
 	"keyroute.example/keyroute/internal/gateway/port"
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/lifecycle/sweep"
 	"keyroute.example/keyroute/internal/object/offers"
@@ -125,6 +126,7 @@ func Open(cfg Config) (*Gateway, error) {
 	queue := admit.NewQueue()
 	g.IsIdle = queue.IsIdle
 	g.Files = &files.Service{Stores: g.Rescue, Queue: queue, Now: cfg.Now, Dir: cfg.Dir}
+	g.Files.KeepsTiles = func() bool { return g.Objects.HasLevel(level.Fourth) }
 	handler := s3.New(s3.Config{
 		Names: cfg.Settings.S3Names,
 		Store: g.Rescue, Keys: keys, RefusedLinks: config.RefusedLinksIn(cfg.Dir), Spool: spool.In(temporary),

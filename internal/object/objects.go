@@ -31,6 +31,7 @@ func (f *found) object(key string) Object {
 		o.Earlier = time.UnixMilli(f.Summary.Earlier).UTC()
 	}
 	o.Taken = time.UnixMilli(cmp.Or(f.Detail.Taken, f.Lookup.Record.Taken)).UTC()
+	o.OwnDate = dateOrZero(f.Detail.Attributes.OwnDate())
 	o.Lock = publicLock(f.Detail.Lock)
 	o.Unsigned = f.isUnsigned()
 	o.SharesDate = f.Summary.EarlierDate != 0
@@ -105,5 +106,16 @@ func public(s format.Summary, key string) Summary {
 	if s.Parts > 0 {
 		etag += "-" + strconv.Itoa(int(s.Parts))
 	}
-	return Summary{Key: key, Size: s.Size, ETag: etag, Modified: s.Time(), VersionID: publicID(s), Marker: s.IsMarker()}
+	return Summary{
+		Key: key, Size: s.Size, ETag: etag, Modified: s.Time(), VersionID: publicID(s), Marker: s.IsMarker(),
+		OwnDate: dateOrZero(s.OwnDate),
+	}
+}
+
+// dateOrZero takes a file's own date. A guest's summary may claim any, even one that JSON cannot spell.
+func dateOrZero(seconds int64) time.Time {
+	if !format.IsOwnDate(seconds) {
+		return time.Time{}
+	}
+	return time.Unix(seconds, 0).UTC()
 }

@@ -40,6 +40,7 @@ type Version struct {
 	Setting    bool
 	Filed      bool // it is of an S3 version's own record, and not of its object's
 	Part       bool // of an upload; see Past.WithParts
+	Tile       bool // likewise
 	Unreadable bool // it does not open, so its writer was hostile or had keys that this device lacks
 	// Dated is the time that the seats gave it. That is later than Taken if Precede has moved it.
 	Dated    time.Time
@@ -115,7 +116,7 @@ func (v Version) Head() format.Head { return format.HeadOf(v.stored.Content) }
 // Past is the history of one of the member's own buckets, which may have been deleted.
 type Past struct {
 	Exists    bool
-	WithParts bool // has Walk include the parts of multipart uploads
+	WithParts bool // has Walk include tiles, and the parts of multipart uploads
 	in        *objects
 	life      bucket.Life
 }
@@ -248,7 +249,8 @@ func (p *Past) open(sealed index.Version) (v Version, wanted bool) {
 	v.Object = f.object(key)
 	v.Author.AccessKey = c.Detail.AccessKey
 	v.Part = strings.HasPrefix(c.Summary.Name, format.KindPart)
-	return v, isObject || v.Setting || v.Part && p.WithParts
+	v.Tile = strings.HasPrefix(c.Summary.Name, format.KindTile)
+	return v, isObject || v.Setting || (v.Part || v.Tile) && p.WithParts
 }
 
 // Skew is index.Past.Skew.

@@ -95,6 +95,8 @@ type Summary struct {
 	Marker    bool      // it is a delete marker
 	Taken     time.Time // when the seats took the write that made the version; set only in an Object
 	Others    bool      // in a listing: it takes another member's quota
+	// OwnDate is the date of the file that it was made from, or zero. A listing has it only from level.Fourth.
+	OwnDate time.Time
 }
 
 // Attributes are headers kept with an object, by lower-case name: content-type, x-amz-meta-* and so on.
@@ -177,6 +179,7 @@ type Part struct {
 // gateway.
 type Store interface {
 	Versions
+	Tiles
 	Buckets(ctx context.Context) ([]Bucket, error)
 	CreateBucket(ctx context.Context, name string) error
 	StatBucket(ctx context.Context, name string) error

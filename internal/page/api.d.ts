@@ -13,7 +13,18 @@ type Bucket = {
   owner_gone?: boolean;
   rights?: "none" | "read" | "write";
 };
-type StoredFile = { key: string; size: number; modified: string; etag: string; media?: string };
+type Facts = { taken?: string; seconds?: number; plain?: boolean };
+/** Only a timeline's have facts, and say whether they have been seen and have had their tiles made. */
+type StoredFile = Facts & {
+  key: string;
+  size: number;
+  modified: string;
+  etag: string;
+  media?: string;
+  already?: boolean;
+  seen?: boolean;
+  made?: boolean;
+};
 type DiskEntry = Named & { path: string; size: number; is_folder?: boolean; unfit?: string };
 type DiskFolder = Named & { entries: DiskEntry[] };
 type Tally = { files: number; bytes: number };
@@ -24,6 +35,7 @@ type Use = {
   bytes: number;
   versions_bytes: number;
   unfinished_bytes: number;
+  tiles_bytes: number;
   used_bytes: number;
   kept_bytes: number;
   estimated?: boolean;
@@ -214,7 +226,11 @@ interface Questions {
   "files/buckets/remove": [{ bucket: string }, None];
   "files/list": [Path & { after?: string; search?: string }, { folders: string[]; files: StoredFile[]; next?: string }];
   "files/usage": [Path, Usage];
-  "files/link": [Path & { etag?: string; save: boolean }, string];
+  "files/link": [Path & { etag?: string; chosen?: string[]; save: boolean }, string];
+  "files/timeline": [Path, { moments: StoredFile[]; others: number; cut?: boolean }];
+  "files/mark": [Path, string];
+  "files/tiles/keep": [Facts & { bucket: string; etag: string; thumbnail?: string; preview?: string }, None];
+  "files/tiles/remove": [{ bucket: string }, None];
 }
 
 type LaptopsPlan = { laptops: Device[] | null; already: Device[] | null };
@@ -248,7 +264,7 @@ interface Actions {
 interface Jobs {
   undo: [Scope & { to: string }, UndoPlan, UndoPlan];
   "backup/restore": [Ref & { path: string }, Tally & { into: string; damaged?: boolean }, Restored];
-  "files/change": [{ bucket: string; keys: string[]; to?: string }, Tally & { joins?: boolean }, Changed];
+  "files/change": [{ bucket: string; keys: string[]; to?: string; into?: Path }, Tally & { joins?: boolean }, Changed];
 }
 
 type Needs = "nothing" | "consent" | "own phrase" | "any phrase" | "new phrase";
@@ -275,6 +291,17 @@ type StatusReport = {
 
 // The page's own.
 type Child = Node | string | false | null | undefined | Child[];
-type Place = { screen: string; bucket?: string; key?: string; search?: string; snapshot?: Snapshot };
-/** A folder, or a file. */
-type Item = { key: string; file?: StoredFile };
+type View = "rows" | "tiles" | "timeline";
+type Place = { screen: string; bucket?: string; key?: string; search?: string; view?: View; snapshot?: Snapshot };
+/** A folder, or a file. Its time is set while it is sorted by that. */
+type Item = { key: string; file?: StoredFile; time?: number };
+/** Some items that follow each other. The grid sets top. */
+type Group = { first: number; count: number; title?: string; label?: string; top?: number };
+/** What a browser has made of a photo or a film, or why it could make nothing. */
+type Made = { facts: Facts; thumbnail?: Blob; preview?: Blob; why?: Error };
+/** With maxPixels, the decoder makes a picture of a HEIC file. Without, it finds a photo's date. */
+type DecoderJob = { file: Blob; maxPixels?: number };
+
+interface Window {
+  trustedTypes?: { createPolicy<Rules>(name: string, rules: Rules): Rules };
+}

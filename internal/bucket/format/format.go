@@ -26,6 +26,7 @@ const (
 	KindUpload  = "u" // + upload id + key
 	KindVersion = "v" // see VersionName
 	KindSetting = "s" // + the name of one of the bucket's settings
+	KindTile    = "t" // + a name that the members' page chooses, from level.Fourth
 )
 
 // How an upload's bytes are cut into blocks.
@@ -58,8 +59,8 @@ type Summary struct {
 	Parts    uint16 // zero unless it was a multipart upload
 	Modified int64  // Unix milliseconds, by the seats' clocks; of an upload, when it began
 
-	// Notes follow the array. They repeat what a listing needs of the detail: a part's attributes, or a small object's
-	// location.
+	// Notes follow the array. They repeat what a listing needs of the detail: the attributes of a part or a tile, or a
+	// small object's location.
 	Notes []byte `cbor:"-"`
 	// Earlier follows the notes. It is the latest time at which a client can have fetched a version that this one has
 	// replaced. It is zero if that was in an earlier second than Modified, except in a tombstone.
@@ -72,6 +73,8 @@ type Summary struct {
 	EarlierDate int64 `cbor:"-"`
 	// Label follows it.
 	Label Label `cbor:"-"`
+	// OwnDate is next. From level.Fourth it repeats what an object's attributes say, as Attributes.OwnDate reads them.
+	OwnDate int64 `cbor:"-"`
 	// Original is next. It is set in the copy that a renaming has made, from level.Fourth.
 	Original Original `cbor:"-"`
 	// Ahead comes last, from level.Fourth. It is the latest Unix second that a client has signed in a write of this name,
@@ -101,9 +104,11 @@ func (s Summary) Encode() []byte {
 	var more []any // up to the last that is set
 	switch {
 	case s.Ahead != 0:
-		more = []any{s.Earlier, s.Guest, s.EarlierDate, s.Label, s.Original, s.Ahead}
+		more = []any{s.Earlier, s.Guest, s.EarlierDate, s.Label, s.OwnDate, s.Original, s.Ahead}
 	case !s.Original.IsZero():
-		more = []any{s.Earlier, s.Guest, s.EarlierDate, s.Label, s.Original}
+		more = []any{s.Earlier, s.Guest, s.EarlierDate, s.Label, s.OwnDate, s.Original}
+	case s.OwnDate != 0:
+		more = []any{s.Earlier, s.Guest, s.EarlierDate, s.Label, s.OwnDate}
 	case !s.Label.isZero():
 		more = []any{s.Earlier, s.Guest, s.EarlierDate, s.Label}
 	case s.EarlierDate != 0:
@@ -134,13 +139,12 @@ func DecodeSummary(plain []byte) (s Summary, err error) {
 	if notes[0] != noNotes {
 		s.Notes = notes[:len(notes)-len(rest)]
 	}
-	for _, field := range [...]any{&s.Earlier, &s.Guest, &s.EarlierDate} {
-		if err == nil && len(rest) > 0 {
-			rest, err = codec.UnmarshalFirst(rest, field) // padding reads as zero
-		}
-	}
-	for _, field := range [...]any{&s.Label, &s.Original, &s.Ahead} {
-		if err == nil && len(rest) > 0 && rest[0] != 0 {
+	for _, field := range [...]any{&s.Earlier, &s.Guest, &s.EarlierDate, &s.Label, &s.OwnDate, &s.Original, &s.Ahead} {
+		switch {
+		case err != nil || len(rest) == 0:
+		case rest[0] == 0: // the number zero, or padding
+			rest = rest[1:]
+		default:
 			rest, err = codec.UnmarshalFirst(rest, field)
 		}
 	}
@@ -199,7 +203,7 @@ func Seal(keys *seal.Bucket, id seal.KeyID, stamp index.Stamp, c Content) (index
 	}
 	record.Kin = c.kin(keys.NameKey())
 	switch {
-	case strings.HasPrefix(c.Summary.Name, KindPart):
+	case strings.HasPrefix(c.Summary.Name, KindPart), strings.HasPrefix(c.Summary.Name, KindTile):
 		c.Summary.Notes = codec.Marshal(c.Detail.Attributes)
 	case IsVersion(c.Summary.Name):
 		err = protect(keys, id, &c, &record)
@@ -243,10 +247,10 @@ func Open(keys *seal.Bucket, record index.Record) (Content, error) {
 	return c, c.check()
 }
 
-// isFleeting reports whether a name is that of a multipart upload or a part. Nobody has been told that those are saved
-// as an object, and the object that they become names their blocks.
+// isFleeting reports whether a name is that of a multipart upload, a part or a tile. Nobody has been told that the
+// first two are saved as an object, and the object that they become names their blocks. A tile can be made again.
 func isFleeting(name string) bool {
-	return strings.HasPrefix(name, KindUpload) || strings.HasPrefix(name, KindPart)
+	return strings.HasPrefix(name, KindUpload) || strings.HasPrefix(name, KindPart) || strings.HasPrefix(name, KindTile)
 }
 
 // isKeptBy reports whether the record's clear fields have the seats keep the content. Otherwise a stolen device could

@@ -48,3 +48,13 @@ func TestARecordIsSealedJustIfItWouldOpen(t *testing.T) {
 		}
 	}
 }
+
+func TestASummaryKeepsItsLastFieldsWhicheverAreSet(t *testing.T) {
+	original := Original{Stamp: index.Stamp{Counter: 1}}
+	for _, s := range []Summary{{OwnDate: -1}, {Original: original}, {Guest: 1, OwnDate: 1_560_000_000, Original: original}, {Guest: 1}} {
+		got, err := DecodeSummary(append(s.Encode(), 0, 0, 0, 0, 0, 0, 0))
+		if err != nil || got.Guest != s.Guest || got.OwnDate != s.OwnDate || got.Original != s.Original {
+			t.Errorf("%+v comes back as %+v, %v", s, got, err)
+		}
+	}
+}

@@ -44,7 +44,8 @@ type Use struct {
 	Bytes      int64 `json:"bytes"`            // of those objects
 	Versions   int64 `json:"versions_bytes"`   // of their older S3 versions
 	Unfinished int64 `json:"unfinished_bytes"` // of uploads in parts that have not been completed
-	// Charged is about what those three take of the quota, which counts whole pages of disk.
+	Tiles      int64 `json:"tiles_bytes"`      // of the page's thumbnails and previews, in an own bucket
+	// Charged is about what those four take of the quota, which counts whole pages of disk.
 	Charged int64 `json:"used_bytes"`
 	// Kept is what has been deleted or overwritten, and can be brought back. It has room of its own.
 	Kept      int64 `json:"kept_bytes"`
@@ -58,6 +59,7 @@ func (u *Use) add(other Use, times float64) {
 	u.Bytes += scale(other.Bytes)
 	u.Versions += scale(other.Versions)
 	u.Unfinished += scale(other.Unfinished)
+	u.Tiles += scale(other.Tiles)
 	u.Charged += scale(other.Charged)
 	u.Kept += scale(other.Kept)
 	u.Estimated = u.Estimated || other.Estimated || times != 1
@@ -217,7 +219,7 @@ func (c *counter) count(v object.Version) {
 	}
 	if !v.Stands() {
 		replaced := v.Since != index.Since{} || v.Leftover // otherwise its write failed
-		if replaced && !v.Part && (c.newer == nil || !c.newer.Spares(v)) {
+		if replaced && !v.Part && !v.Tile && (c.newer == nil || !c.newer.Spares(v)) {
 			c.keep(v)
 		}
 		return
@@ -226,6 +228,8 @@ func (c *counter) count(v object.Version) {
 	switch {
 	case v.Part:
 		c.Unfinished += v.Size
+	case v.Tile:
+		c.Tiles += v.Size
 	case v.Filed:
 		c.Versions += v.Size
 	default:

@@ -54,7 +54,7 @@ function nothingYet() {
 
 /** The nearest name that a bucket may have.
  * @type {(typed: string) => string} */
-function bucketName(typed) {
+export function bucketName(typed) {
   const unaccented = typed.normalize("NFKD").replace(/[\p{M}'’]/gu, "");
   return (unaccented.toLowerCase().match(/[a-z0-9]+/g) ?? []).join("-");
 }

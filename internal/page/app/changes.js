@@ -2,26 +2,28 @@
 
 import { carryOut, dialog, runJob } from "./dialogs.js";
 import { field, h, named, notify, p } from "./dom.js";
-import { ask, plan, send, store } from "./node.js";
-import { go, refresh } from "./places.js";
+import { ask, plan, store, tryLink } from "./node.js";
+import { go } from "./places.js";
 import { isPhone } from "./session.js";
 import { count, isShared, nameOf, parentOf, size } from "./words.js";
 
-/** Fails, with the node's words, if a link cannot be followed just now. A browser would only say that it has failed.
- * @type {(link: string) => Promise<void>} */
-export async function tryLink(link) {
-  const response = await send(link);
-  await response.body?.cancel();
-}
+/** Says "changed" once this tab has changed some files. */
+export const fileNews = new EventTarget();
 
-/** @type {(path: Path) => Promise<void>} */
-export async function download(path) {
-  const href = await ask("files/link", { ...path, save: true });
+/** A folder comes as an archive, with all that it holds or only what is chosen.
+ * @type {(path: Path, chosen?: string[]) => Promise<void>} */
+export async function download(path, chosen) {
+  const href = await ask("files/link", { ...path, chosen, save: true });
   await tryLink(href);
   // A phone's browser has been told to trust the node's certificate only for the page. It cancels a download that does
   // not begin as a visit.
   h("a", isPhone() ? { href } : { href, download: "" }).click();
+  const isFolder = path.key === "" || path.key.endsWith("/");
+  if (isFolder) notify("The archive is on its way. If it stands still, it is waiting for laptops that are asleep.");
 }
+
+/** @type {(keys: string[]) => Child} */
+export const namesOf = (keys) => (keys.length === 1 ? named(nameOf(keys[0] ?? "")) : count(keys.length, "item"));
 
 /** @type {(input: HTMLInputElement) => string} */
 function typedName(input) {
@@ -38,18 +40,29 @@ export async function makeFolder({ bucket, key }) {
   if (made) go({ screen: "files", bucket, key: made.key });
 }
 
-/** Draws the folder again even after a failure, as a part may have been done.
+/** Has the folder listed again even after a failure, as a part may have been done.
  * @type {(done: Changed | undefined, text: string) => void} */
-function report(done, text) {
-  refresh();
+export function report(done, text) {
+  fileNews.dispatchEvent(new Event("changed"));
   if (done?.unshown) notify(`This has left alone ${count(done.unshown, "file")} that changed meanwhile.`, true);
   else if (done) notify(text);
 }
 
-/** @type {(folder: string) => Promise<boolean | undefined>} */
-function agreesToJoin(folder) {
-  const body = p("There is a folder ", named(nameOf(folder)), " already. None of its files would be lost.");
+/** @type {() => Promise<boolean | undefined>} */
+function agreesToJoin() {
+  const body = p("There is a folder of that name already. None of its files would be lost.");
   return dialog({ title: "Join the two folders?", body, yes: "Join them" }, async () => true);
+}
+
+/** Renames, moves or copies. It resolves to nothing if the member does not want two folders joined.
+ * @param {Jobs["files/change"][0]} request
+ * @param {{meter: HTMLElement, signal: AbortSignal, begins?: () => void}} how
+ * @returns {Promise<Changed | undefined>} */
+export async function applyChange(request, { meter, signal, begins }) {
+  const planned = await plan("files/change", request);
+  if (planned.plan.joins && !(await agreesToJoin())) return undefined;
+  begins?.();
+  return carryOut("files/change", request, planned.digest, { meter, files: planned.plan.files }, signal);
 }
 
 /** @type {(path: Path) => Promise<void>} */
@@ -63,22 +76,17 @@ export async function rename({ bucket, key }) {
     { title: "Rename", body: [field("New name", name), meter], yes: "Rename" },
     async (signal) => {
       const request = { bucket, keys: [key], to: parentOf(key) + typedName(name) + (key.endsWith("/") ? "/" : "") };
-      const planned = await plan("files/change", request);
-      if (planned.plan.joins && !(await agreesToJoin(request.to))) return undefined;
-      begun = true;
-      return carryOut("files/change", request, planned.digest, { meter, files: planned.plan.files }, signal);
+      return applyChange(request, { meter, signal, begins: () => (begun = true) });
     },
   );
   if (begun) report(done, "Renamed.");
 }
 
-/** @type {(bucket: string, items: Item[]) => Promise<void>} */
-export async function remove(bucket, items) {
-  const keys = items.map((item) => item.key);
-  const what = keys.length === 1 ? named(nameOf(keys[0] ?? "")) : count(keys.length, "item");
+/** @type {(bucket: string, keys: string[]) => Promise<void>} */
+export async function remove(bucket, keys) {
   const who = isShared(bucket) ? "The bucket's owner" : "You";
   const describe = (/** @type {Tally} */ { files, bytes }) => ({
-    title: ["Delete ", what, "?"],
+    title: ["Delete ", namesOf(keys), "?"],
     body: p(`That is ${count(files, "file")}, of ${size(bytes)}. ${who} can undo this for 30 days.`),
     yes: "Delete",
     grave: true,

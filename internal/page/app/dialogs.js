@@ -2,6 +2,7 @@
 
 import { button, field, fill, h, hint, messageOf, notify, problem, secretBox, sentence } from "./dom.js";
 import { confirm, confirmJob, plan } from "./node.js";
+import { noteUnfinished } from "./unfinished.js";
 import { count } from "./words.js";
 
 /** @typedef {{title: Child, body?: Child, yes?: string, grave?: boolean}} Question */
@@ -121,11 +122,17 @@ export async function carryOut(path, request, digest, { meter, files }, signal) 
     done = value;
     if (max > 1) fill(meter, h("progress", { max, value }), hint(`${Math.floor((100 * value) / max)}% done`));
   };
+  noteUnfinished(
+    path,
+    "A change to your files was cut off, and may be done in part. Nothing is lost: do it again for the rest.",
+  );
   try {
     return await confirmJob(path, request, digest, progress, signal);
   } catch (error) {
     if (!files || files === 1) throw error;
     const tally = `It is known to be done for ${done.toLocaleString()} of ${count(files, "file")}`;
     throw new Error(`${messageOf(error).replace(/\.$/, "")}. ${tally}`);
+  } finally {
+    noteUnfinished(path);
   }
 }

@@ -1,6 +1,7 @@
 // Lists that may be long.
 
 import { button, fill, h, p, rows } from "./dom.js";
+import { folded } from "./words.js";
 
 /** How many rows a list shows at first. */
 const atFirst = 10;
@@ -26,7 +27,3 @@ export function searchable(all, nameOf, draw, ifNone) {
   };
   return [all.length > atFirst && words, list];
 }
-
-/** Ignores case, and whether an accent is stored with its letter or after it.
- * @type {(text: string) => string} */
-const folded = (text) => text.normalize().toLowerCase();

@@ -10,10 +10,12 @@ import { membersScreen } from "./members.js";
 import { followNeeds, needsBanner } from "./needs.js";
 import { ask } from "./node.js";
 import { go, here, pause } from "./places.js";
+import { preparingPanel } from "./preparing.js";
 import { end, ended, enter, isPhone } from "./session.js";
 import { brand, sheet, stoppedScreen, welcomeScreen } from "./setup.js";
 import { laptopScreen, spaceScreen } from "./space.js";
 import { undoScreen } from "./undo.js";
+import { tellUnfinished } from "./unfinished.js";
 import { unsaved, uploadPanel } from "./uploads.js";
 import { waitingScreen } from "./waiting.js";
 import { followChanges, warningsBanner } from "./warnings.js";
@@ -74,7 +76,7 @@ function screenFor(now, signal) {
   followChanges(place.screen === "undo" || (place.screen === "files" && !place.bucket), signal);
   const banner = place.screen !== "space" && needsBanner; // which has the whole list
   const main = h("main", { tabIndex: -1 }, trouble, warningsBanner, banner, draw(place, signal));
-  return h("div", "shell", navigation(place.screen, now), h("div", "content", main, uploadPanel));
+  return h("div", "shell", navigation(place.screen, now), h("div", "content", main, preparingPanel, uploadPanel));
 }
 
 /** @type {() => void} */
@@ -134,6 +136,7 @@ ended.addEventListener("abort", () => {
   shut("Keyroute has stopped", p("What you have stored is safe."), lost);
 });
 
+tellUnfinished();
 if (!(await enter())) shut("This link works only once");
 else if (isPhone()) advance({ stage: "member" });
 else followStage();

@@ -16,6 +16,9 @@ export class Refusal extends Error {
   }
 }
 
+/** Whether waiting may mend a failure. @type {(error: unknown) => boolean} */
+export const mayPass = (error) => error instanceof Silence || (error instanceof Refusal && error.mayPass);
+
 /** Another file has an upload's name. */
 export class Taken extends Error {
   /** @param {string} etag @param {string} text */
@@ -27,13 +30,20 @@ export class Taken extends Error {
 
 /** @type {(url: string, options?: RequestInit) => Promise<Response>} */
 export async function send(url, options = {}) {
-  const headers = { Authorization: await authorize() };
+  const headers = { ...options.headers, Authorization: await authorize() };
   const response = await fetch(url, { ...options, headers }).catch(() => {
     throw options.signal?.reason ?? new Silence();
   });
   if (response.status === 401) throw end();
   if (!response.ok) throw new Refusal(response.status, response.headers.get(plainHeader), await response.text());
   return response;
+}
+
+/** Fails, with the node's words, if a link cannot be followed just now. A browser would only say that it has failed.
+ * @type {(link: string) => Promise<void>} */
+export async function tryLink(link) {
+  const response = await send(link);
+  await response.body?.cancel();
 }
 
 /** @type {(path: string, request: unknown, signal?: AbortSignal) => Promise<Response>} */
@@ -121,7 +131,8 @@ export const readFromDisk = async (path) => (await post("disk/read", path)).blob
 /** Stores a file. fetch cannot tell how far an upload has come.
  * @type {(path: Path, content: Blob, how?: Storing) => Promise<StoredFile>} */
 export async function store(path, content, { replace = false, over = "", progress, signal } = {}) {
-  const query = { ...path, replace: String(replace), over, digest: await digestOf(content, signal) };
+  const date = content instanceof File ? String(content.lastModified) : "";
+  const query = { ...path, replace: String(replace), over, date, digest: await digestOf(content, signal) };
   const request = new XMLHttpRequest();
   request.open("PUT", `/v1/files/content?${new URLSearchParams(query)}`);
   request.setRequestHeader("Authorization", await authorize());

@@ -53,14 +53,22 @@ export function picker({ bucket, key }) {
   return [button([icon("upload"), "Add files"], () => input.click(), "primary"), input];
 }
 
-/** @type {(area: HTMLElement, into: Path) => void} */
-export function acceptDrops(area, into) {
-  area.ondragover = (event) => {
-    area.classList.toggle("dropping", event.dataTransfer?.types.includes("Files") ?? false);
+/** What is dropped on a folder's row goes into that folder.
+ * @type {(area: HTMLElement, folderAt: (target: EventTarget | null) => Path) => void} */
+export function acceptDrops(area, folderAt) {
+  const markOnly = (/** @type {Element | null} */ target) => {
+    for (const marked of document.querySelectorAll(".dropping"))
+      if (marked !== target) marked.classList.remove("dropping");
+    target?.classList.add("dropping");
   };
-  area.ondragleave = () => area.classList.remove("dropping");
+  area.ondragover = ({ target, dataTransfer }) => {
+    const row = target instanceof Element && target.closest(".item:has(.of-folder)");
+    markOnly(dataTransfer?.types.includes("Files") ? row || area : null);
+  };
+  area.ondragleave = () => markOnly(null);
   area.ondrop = (event) => {
-    area.classList.remove("dropping");
+    markOnly(null);
+    const into = folderAt(event.target);
     const items = Array.from(event.dataTransfer?.items ?? []).filter(({ kind }) => kind === "file");
     const dropped = items.map((item) => ({ entry: item.webkitGetAsEntry(), file: item.getAsFile() }));
     attempt(() => addDropped(dropped, into));

@@ -20,6 +20,10 @@ export function go(place) {
   refresh();
 }
 
+/** Notes something about the present place, for a reload or a return.
+ * @type {(place: Place) => void} */
+export const stayAt = (place) => history.replaceState(place, "");
+
 /** For a dialog that fills the screen, and so looks like a place.
  * @type {(dialog: HTMLDialogElement) => void} */
 export function closeOnBack(dialog) {

@@ -1,7 +1,7 @@
 // What takes the member's space, and how the cooperative is doing.
 
 import { stop } from "./devices.js";
-import { runJob } from "./dialogs.js";
+import { dialog } from "./dialogs.js";
 import { button, fill, h, heading, hint, later, named, p, problem, row, section } from "./dom.js";
 import { lendingSection } from "./lending.js";
 import { searchable } from "./lists.js";
@@ -11,6 +11,7 @@ import { ask, statusReport } from "./node.js";
 import { go, pause, refresh } from "./places.js";
 import { startsByItself, staysAwake } from "./running.js";
 import { sheet } from "./setup.js";
+import { forgetTiles } from "./tiles.js";
 import { upgradeSection } from "./upgrade.js";
 import { backupBucket, count, isKeyroutes, size, thumbnailBucket, titleOf, when } from "./words.js";
 
@@ -113,13 +114,16 @@ export function spaceScreen(_, signal) {
 function usageCard(bucket, signal) {
   const { name, shared, deleted, failure, estimated, objects, bytes } = bucket;
   if (shared && objects === 0 && !failure) return null;
-  const own = { [thumbnailBucket]: "Thumbnails of your photos", [backupBucket]: "Backups of your computers" }[name];
+  const own = {
+    [thumbnailBucket]: "Old thumbnails, which will be removed",
+    [backupBucket]: "Backups of your computers",
+  }[name];
   const title = isKeyroutes(name) ? own : [shared && "Your files in ", named(titleOf(name)), deleted && " (deleted)"];
   if (failure) return h("div", "card padded stack", h("strong", "", title), problem(failure));
   const open = button("Open", () =>
     go(name === backupBucket ? { screen: "backup" } : { screen: "files", bucket: name }),
   );
-  const tool = name === thumbnailBucket ? objects > 0 && button("Remove them", () => removeThumbnails(name)) : open;
+  const tool = name !== thumbnailBucket && open;
   const amounts = [
     `${estimated ? "About " : ""}${size(bytes)} in ${count(objects, "file")}`,
     bucket.owner_gone && "takes no quota, as its owner has gone",
@@ -127,7 +131,9 @@ function usageCard(bucket, signal) {
     bucket.unfinished_bytes > 0 && `${size(bucket.unfinished_bytes)} in unfinished uploads, which end within a week`,
     bucket.kept_bytes > 0 && `${size(bucket.kept_bytes)} kept for undo, for 30 days`,
   ];
-  const about = h("div", "about", h("strong", "", title), hint(amounts.filter(Boolean).join(" · ")));
+  const removal = button("Remove them", () => removeTiles(name), "link");
+  const tiles = bucket.tiles_bytes > 0 && hint(`Thumbnails and previews take ${size(bucket.tiles_bytes)}. `, removal);
+  const about = h("div", "about", h("strong", "", title), hint(amounts.filter(Boolean).join(" · ")), tiles);
   const parts = !isKeyroutes(name) && bytes > 0 && largestParts(bucket, signal);
   return h("div", "card padded stack", h("div", "question", about, !deleted && tool), parts);
 }
@@ -158,12 +164,12 @@ function largestParts({ name, estimated }, signal) {
 }
 
 /** @type {(bucket: string) => Promise<void>} */
-function removeThumbnails(bucket) {
-  const body = p(
-    "That includes those of photos that you have deleted. The others are made again when you look at them.",
-  );
-  const question = { title: "Remove all thumbnails?", body, yes: "Remove" };
-  return runJob("files/change", { bucket, keys: [""] }, ({ files }) => ({ ...question, files }), refresh);
+async function removeTiles(bucket) {
+  const body = p("They are made again as the photos are looked at. The photos themselves stay.");
+  const question = { title: "Remove this bucket's thumbnails?", body, yes: "Remove" };
+  if (!(await dialog(question, () => ask("files/tiles/remove", { bucket })))) return;
+  forgetTiles();
+  refresh();
 }
 
 /** All that a donated laptop shows.

@@ -3,10 +3,12 @@
 import { dialog } from "./dialogs.js";
 import { button, fill, h, hint, messageOf, named, notify, p, row, sentence } from "./dom.js";
 import { longList } from "./lists.js";
-import { Refusal, readFromDisk, store, storeFromDisk, Taken } from "./node.js";
+import { mayPass, readFromDisk, store, storeFromDisk, Taken } from "./node.js";
+import { maxBytes } from "./pictures.js";
 import { pause } from "./places.js";
-import { ended, Silence } from "./session.js";
-import { keepThumbnail } from "./thumbnails.js";
+import { ended } from "./session.js";
+import { isPictured, makeTiles } from "./tiles.js";
+import { noteUnfinished } from "./unfinished.js";
 import { count, nameOf, size } from "./words.js";
 
 /** A browser opens six connections to the node. Thumbnails take three, and one is left for all else. */
@@ -36,7 +38,7 @@ class Batch {
   #failed = [];
   /** @type {Unfit[]} */
   #unfit = [];
-  #stored = { files: 0, bytes: 0 };
+  #stored = { files: 0, bytes: 0, already: 0 };
   #bytes = 0;
   #workers = 0;
   #listings = 0;
@@ -122,9 +124,11 @@ class Batch {
     if (this.#left() > 0) {
       const more = this.#listings > 0 ? " or more" : "";
       const rest = `${(this.unsaved() - this.#listings).toLocaleString()}${more} had not been`;
-      notify(`Stopped. ${count(this.#stored.files, "file")} had been stored, and ${rest}.`, true);
+      const unsure = this.#sending.size > 0 && ` ${this.#sending.size} of those may have arrived just now.`;
+      notify([`Stopped. ${count(this.#stored.files, "file")} had been stored, and ${rest}.`, unsure], true);
     }
     this.#stop.abort();
+    noteUnfinished("uploads");
     uploadPanel.hidden = true;
     batch = undefined;
   }
@@ -137,16 +141,23 @@ class Batch {
       if (!upload) break;
       this.#sending.add(upload);
       const file = await this.#send(upload).catch((error) => this.#refused(upload, error));
+      if (file) await this.#arrived(upload, file);
       this.#sending.delete(upload);
       this.#draw();
-      if (!file) continue;
-      const { content } = upload;
-      const read = async () => (content instanceof Blob ? content : readFromDisk(content.path));
-      const thumbnail = keepThumbnail(upload.path.bucket, file, read);
-      for (const watcher of watchers) watcher(upload.path.bucket, file);
-      await thumbnail;
     }
     this.#workers--;
+  }
+
+  /** A photo is not done until it has its tiles, so that the member keeps the page open for those.
+   * @param {Upload} upload @param {StoredFile} file @returns {Promise<void>} */
+  async #arrived(upload, file) {
+    const { path, content } = upload;
+    upload.sent = 0; // it now counts among those stored
+    const fromDisk = content instanceof Blob ? async () => content : () => readFromDisk(content.path);
+    const contents = content instanceof Blob || file.size <= maxBytes ? fromDisk : undefined;
+    const tiles = isPictured(file) && !file.already && makeTiles(path.bucket, file, contents).catch(() => null);
+    for (const watcher of watchers) watcher(path.bucket, file);
+    await tiles;
   }
 
   /** Waits an outage out, for as long as the tab is open.
@@ -165,12 +176,12 @@ class Batch {
           ? store(path, content, how)
           : storeFromDisk(path, content.path, how));
         this.#stored.files++;
+        this.#stored.already += Number(file.already ?? false);
         this.#stored.bytes += file.size;
         return file;
       } catch (error) {
-        const passing = error instanceof Silence || (error instanceof Refusal && error.mayPass);
-        if (!passing || signal.aborted) throw error;
-        upload.why = error.message;
+        if (!mayPass(error) || signal.aborted) throw error;
+        upload.why = messageOf(error);
         progress(0);
         await pause(retrySeconds, signal);
       }
@@ -197,7 +208,11 @@ class Batch {
     uploadPanel.hidden = false;
     const title = left ? `Storing ${count(left, "file")}…` : `${count(this.#stored.files, "file")} stored`;
     if (this.#title.textContent !== title) fill(this.#title, title);
-    fill(this.#detail, left > 0 && [`${size(sent)} of ${size(this.#bytes)}. `, advice]);
+    const { already } = this.#stored;
+    const skipped = already > 0 && `${count(already, "identical file")} did not have to be sent. `;
+    fill(this.#detail, skipped, left > 0 && [`${size(sent)} of ${size(this.#bytes)}. `, advice]);
+    const cutOff = `${count(this.unsaved(), "file")} had not been stored when this page was reloaded.`;
+    noteUnfinished("uploads", this.unsaved() > 0 ? `${cutOff} Add them all again: what is there is skipped.` : "");
     if (this.#bar.hidden !== !left || !this.#close.textContent) fill(this.#close, left ? "Stop" : "Close");
     Object.assign(this.#bar, { hidden: !left, max: this.#bytes || 1, value: sent });
     this.#onClashes.hidden = this.#clashing.length === 0;
@@ -206,7 +221,12 @@ class Batch {
     this.#showAll.hidden = failures < 2;
     this.#retry.hidden = this.#failed.length === 0;
     const why = this.#unfit.length > 0 && failures > 1 ? "" : (this.#failed[0]?.why ?? this.#unfit[0]?.unfit);
-    fill(this.#clashes, "Already in the folder: ", some(this.#clashing[0], this.#clashing.length), ".");
+    fill(
+      this.#clashes,
+      "Already in the folder: ",
+      some(this.#clashing[0], this.#clashing.length),
+      ". The contents differ.",
+    );
     fill(this.#failures, "Not stored: ", some(this.#failed[0] ?? this.#unfit[0], failures), ". ", why && sentence(why));
   }
 }

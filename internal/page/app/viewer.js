@@ -1,20 +1,18 @@
 // Shows one file at a time, over the folder.
 
-import { download, tryLink } from "./changes.js";
+import { download } from "./changes.js";
 import { showModal } from "./dialogs.js";
 import { button, fill, h, hint, iconButton, messageOf, named, p, sentence } from "./dom.js";
+import { stopPlayer } from "./films.js";
 import { icon } from "./icons.js";
-import { ask } from "./node.js";
+import { ask, tryLink } from "./node.js";
+import { hasPreview, imageOf, loadImage, maxBytes, Unfit } from "./pictures.js";
 import { closeOnBack } from "./places.js";
-import { loadImage } from "./thumbnails.js";
-import { nameOf, size, when } from "./words.js";
+import { findPreview, knownOf, learntOf, makeTiles } from "./tiles.js";
+import { nameOf, shapeOf, size, when } from "./words.js";
 
-/** @type {(file: StoredFile) => "photo" | "film" | "music" | "file"} */
-export function shapeOf({ media = "" }) {
-  if (media.startsWith("image/")) return "photo";
-  if (media.startsWith("video/")) return "film";
-  return media.startsWith("audio/") ? "music" : "file";
-}
+/** How far a finger must move sideways to turn to another file, in pixels. */
+const swipe = 50;
 
 /** @type {(file: StoredFile, why: unknown) => HTMLElement} */
 function notShown(file, why) {
@@ -29,30 +27,75 @@ const causeOf = (link, otherwise) =>
     (refusal) => refusal,
   );
 
+/** @type {(bucket: string, file: StoredFile) => Promise<string>} */
+const linkToLatest = (bucket, { key }) => ask("files/link", { bucket, key, save: false });
+
+/** Another browser may have failed to make a tile of what this one shows.
+ * @type {(bucket: string, file: StoredFile) => Promise<void>} */
+async function mendTile(bucket, file) {
+  const isPlain = (await knownOf(bucket, file))?.facts.plain;
+  const mayMend = shapeOf(file) === "film" || file.size <= maxBytes;
+  if (isPlain && mayMend) await makeTiles(bucket, file).catch(() => null);
+}
+
+/** @type {(bucket: string, file: StoredFile, signal: AbortSignal) => Promise<HTMLImageElement>} */
+async function imageFor(bucket, file, signal) {
+  if (hasPreview(file)) return imageOf(await findPreview(bucket, file, signal));
+  const src = await linkToLatest(bucket, file);
+  try {
+    const image = await loadImage(src);
+    mendTile(bucket, file);
+    return image;
+  } catch (error) {
+    throw error instanceof Unfit ? await causeOf(src, error) : error;
+  }
+}
+
+/** @type {(stage: HTMLElement, bucket: string, file: StoredFile, image: Promise<HTMLImageElement>) => Promise<void>} */
+async function presentPhoto(stage, bucket, file, image) {
+  let arrived = false;
+  const showThumbnail = async () => {
+    const { thumbnail } = (await knownOf(bucket, file)) ?? {};
+    const small = thumbnail && (await imageOf(thumbnail));
+    if (small && !arrived) fill(stage, Object.assign(small, { className: "blurred" }));
+  };
+  showThumbnail().catch(() => null);
+  const whole = await image.finally(() => (arrived = true));
+  fill(stage, Object.assign(whole, { alt: nameOf(file.key), className: "photo" }));
+}
+
 /** @type {(stage: HTMLElement, bucket: string, file: StoredFile) => Promise<void>} */
-async function present(stage, bucket, file) {
+async function play(stage, bucket, file) {
   const shape = shapeOf(file);
   if (shape === "file") throw new Error("download this file to open it");
-  const src = await ask("files/link", { bucket, key: file.key, save: false });
-  const failed = async (/** @type {unknown} */ error) => fill(stage, notShown(file, await causeOf(src, error)));
+  const src = await linkToLatest(bucket, file);
   if (!stage.isConnected) return;
-  if (shape === "photo") {
-    await loadImage(src).then((image) => fill(stage, Object.assign(image, { alt: nameOf(file.key) })), failed);
-    return;
-  }
   const player = h(shape === "film" ? "video" : "audio", { src, controls: true, autoplay: true });
-  player.onerror = () => failed("this browser cannot play this file. Download it to play it");
+  const cannot = "this browser cannot play this file. Download it to play it";
+  player.onerror = async () => fill(stage, notShown(file, await causeOf(src, cannot)));
+  player.onloadeddata = () => player instanceof HTMLVideoElement && player.videoWidth > 0 && mendTile(bucket, file);
   fill(stage, player);
 }
 
-/** A player that is only taken off the page would keep its connection.
- * @type {(within: HTMLElement) => void} */
-function stopPlayer(within) {
+/** @type {(within: HTMLElement) => void} */
+function stopPlayerIn(within) {
   const player = within.querySelector("video, audio");
-  if (!(player instanceof HTMLMediaElement)) return;
-  player.onerror = null;
-  player.removeAttribute("src");
-  player.load();
+  if (player instanceof HTMLMediaElement) stopPlayer(player);
+}
+
+/** @type {(area: HTMLElement, turn: (step: number) => void) => void} */
+function turnBySwipes(area, turn) {
+  /** @type {Touch | undefined} */
+  let start;
+  area.addEventListener("touchstart", ({ touches, target }) => {
+    const isZoomed = (visualViewport?.scale ?? 1) > 1;
+    start = touches.length === 1 && !isZoomed && !(target instanceof HTMLMediaElement) ? touches[0] : undefined;
+  });
+  area.addEventListener("touchend", ({ changedTouches: [end] }) => {
+    if (!start || !end) return;
+    const [across, down] = [end.clientX - start.clientX, end.clientY - start.clientY];
+    if (Math.abs(across) > Math.max(swipe, Math.abs(down))) turn(-Math.sign(across));
+  });
 }
 
 /** @type {(bucket: string, files: StoredFile[], first: number) => Promise<void>} */
@@ -61,16 +104,42 @@ export async function view(bucket, files, first) {
   const about = h("div", { className: "about", ariaLive: "polite" });
   let stage = h("div", "stage");
   let at = first;
+  /** The photos that are shown or come next, by their places.
+   * @type {Map<number, {image: Promise<HTMLImageElement>, unwanted: AbortController}>} */
+  const loading = new Map();
+  const load = (/** @type {number} */ place, /** @type {StoredFile} */ file) => {
+    const unwanted = new AbortController();
+    const entry = loading.get(place) ?? { image: imageFor(bucket, file, unwanted.signal), unwanted };
+    loading.set(place, entry);
+    entry.image.catch(() => loading.get(place) === entry && loading.delete(place));
+    return entry.image;
+  };
+  const keepOnlyNear = (/** @type {number} */ middle) => {
+    for (const [place, { unwanted }] of loading) {
+      if (Math.abs(place - middle) <= 1) continue;
+      unwanted.abort();
+      loading.delete(place);
+    }
+  };
+  const present = async (/** @type {HTMLElement} */ on, /** @type {StoredFile} */ file, /** @type {number} */ step) => {
+    if (shapeOf(file) !== "photo") return play(on, bucket, file);
+    await presentPhoto(on, bucket, file, load(at, file));
+    const next = files[at + step];
+    if (on.isConnected && next && shapeOf(next) === "photo") load(at + step, next);
+  };
   const show = (/** @type {number} */ step) => {
     const file = files[at + step];
     if (!file) return;
     at += step;
+    keepOnlyNear(at);
     const next = h("div", "stage", h("p", "loading", "Loading…"));
-    stopPlayer(stage);
+    stopPlayerIn(stage);
     stage.replaceWith(next);
     stage = next;
-    fill(about, p(named(nameOf(file.key))), hint(`${size(file.size)} · ${when(file.modified)}`));
-    present(next, bucket, file).catch((error) => fill(next, notShown(file, error)));
+    const taken = file.taken ?? learntOf(bucket, file)?.taken;
+    const date = taken ? `Taken ${when(taken)}` : when(file.modified);
+    fill(about, p(named(nameOf(file.key))), hint(`${date} · ${size(file.size)}`));
+    present(next, file, step || 1).catch((error) => fill(next, notShown(file, error)));
   };
   const save = async () => {
     const file = files[at];
@@ -84,9 +153,11 @@ export async function view(bucket, files, first) {
     const step = { ArrowLeft: -1, ArrowRight: 1 }[key];
     if (step && !(target instanceof HTMLMediaElement)) show(step);
   };
+  turnBySwipes(viewer, show);
   const closed = showModal(viewer);
   closeOnBack(viewer);
   show(0);
   await closed;
-  stopPlayer(stage);
+  stopPlayerIn(stage);
+  keepOnlyNear(Number.POSITIVE_INFINITY);
 }

@@ -39,9 +39,39 @@ export const isShared = (bucket) => sharedSuffix.test(bucket);
  * @type {(bucket: string) => string} */
 export const titleOf = (bucket) => bucket.replace(sharedSuffix, "");
 
+/** Release 0.6 kept thumbnails there. The node removes it. */
 export const thumbnailBucket = "keyroute-thumbnails";
 export const backupBucket = "keyroute-backups";
 
 /** Such a bucket's files would mean nothing to a member.
  * @type {(bucket: string) => boolean} */
 export const isKeyroutes = (bucket) => bucket === thumbnailBucket || bucket === backupBucket;
+
+/** @type {(file: StoredFile) => "photo" | "film" | "music" | "file"} */
+export function shapeOf({ media = "" }) {
+  if (media.startsWith("image/")) return "photo";
+  if (media.startsWith("video/")) return "film";
+  return media.startsWith("audio/") ? "music" : "file";
+}
+
+/** @type {(seconds?: number) => string} */
+export function duration(seconds) {
+  if (!seconds) return "";
+  const twoDigits = (/** @type {number} */ n) => String(Math.floor(n) % 60).padStart(2, "0");
+  const minutes = Math.floor(seconds / 60);
+  return `${minutes < 60 ? minutes : `${Math.floor(minutes / 60)}:${twoDigits(minutes)}`}:${twoDigits(seconds)}`;
+}
+
+/** Puts "café 20" before "Café 180". */
+export const byName = new Intl.Collator(undefined, { numeric: true }).compare;
+
+/** These have an accent that Unicode does not split off.
+ * @type {Record<string, string>} */
+const plainLetters = { ø: "o", ł: "l", đ: "d", ı: "i", æ: "ae", œ: "oe", ß: "ss", ς: "σ" };
+
+/** Ignores case and accents, as its twin in the node's package files does.
+ * @type {(text: string) => string} */
+export function folded(text) {
+  const unaccented = text.normalize("NFKD").replace(/[\u0300-\u036f]/g, "");
+  return unaccented.toLowerCase().replace(/[øłđıæœßς]/g, (letter) => plainLetters[letter] ?? letter);
+}
