@@ -9,6 +9,7 @@ import (
 	"io/fs"
 	"maps"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/chromedp/chromedp/kb"
@@ -83,7 +84,7 @@ func TestFilesAreStoredFoundRenamedDeletedAndBroughtBack(t *testing.T) {
 	archive, err := zip.NewReader(bytes.NewReader(zipped), int64(len(zipped)))
 	coop.Must(t, err)
 	for key, content := range tax {
-		if got, err := fs.ReadFile(archive, "tax/"+key); err != nil || !bytes.Equal(got, content) {
+		if got, err := fs.ReadFile(archive, "tax/"+strings.ReplaceAll(key, "?", "%3F")); err != nil || !bytes.Equal(got, content) {
 			t.Errorf("the archive's %s differs: %v", key, err)
 		}
 	}

@@ -147,7 +147,7 @@ func TestPhotosHaveThumbnailsAndFilmsPlay(t *testing.T) {
 	p.hasThumbnails("holiday", 0)
 }
 
-// It logs its times. docs/contributors/page.md has those for -photos 100000.
+// It logs its times. docs/figures/page.md has those for -photos 100000.
 func TestALargeFolder(t *testing.T) {
 	t.Parallel()
 	c := coop.Start(t, "--homes", "3", "--laptops-per-home", "1")
@@ -160,12 +160,13 @@ func TestALargeFolder(t *testing.T) {
 	coop.Must(t, storing.Wait())
 	p := newTab(t).visit(pageLink.FindString(c.Gateway(0).Keyroute("open", "--no-browser")))
 	p.sees("camera")
+	p.eval(`sessionStorage.setItem("view", "rows"), true`) // or it would open as a timeline
 	t.Log(p.eval(`(async () => {
 		const frame = () => new Promise(requestAnimationFrame), began = performance.now()
 		const until = async done => { while (!done()) await frame(); return Math.round(performance.now() - began) }
 		document.querySelector(".bucket").click()
 		const first = await until(() => document.querySelector(".item"))
-		const whole = await until(() => document.querySelector(".count").textContent.endsWith("photos"))
+		const whole = await until(() => document.querySelector(".count").textContent.endsWith("items"))
 		const gaps = []
 		for (let last = await frame(); gaps.length < 100; last += gaps.at(-1)) {
 			document.querySelector(".grid").scrollTop += 300
