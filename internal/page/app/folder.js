@@ -249,7 +249,7 @@ class Folder {
   #drawItem({ key, file }, gone) {
     const picture = h("div", file ? "picture" : "picture of-folder", icon(file ? shapeOf(file) : "folder"));
     if (file) showThumbnail(picture, this.#path.bucket, file, gone);
-    const name = this.#search ? key.slice(this.#path.key.length) : nameOf(key);
+    const name = this.#search && this.#view !== "timeline" ? key.slice(this.#path.key.length) : nameOf(key);
     const facts = file && [h("span", "size", size(file.size)), h("span", "date", when(file.modified))];
     const tick = h("span", { className: "tick", title: "Select" }, icon("check"));
     return [tick, picture, Object.assign(named(name), { title: name }), facts];
