@@ -75,7 +75,7 @@ func TestAZipHasWhatWasChosenWithItsOwnDates(t *testing.T) {
 		t.Fatal(archive, err)
 	}
 	for _, entry := range archive.File {
-		onWindows := entry.ModTime().Year() //nolint:staticcheck // the old kind of date
+		onWindows := entry.ModTime().Year() // the old kind of date
 		if entry.Modified.Unix() != dates[entry.Name] || onWindows != max(entry.Modified.Year(), 1980) {
 			t.Errorf("%s is from %v, and on Windows from %d", entry.Name, entry.Modified, onWindows)
 		}
