@@ -41,8 +41,9 @@ type texts struct {
 	Sums []string `json:"sums,omitempty"`
 	// Whole says that the Sums go back to the node's set-up. Otherwise any text may be one that it had before its upgrade.
 	Whole bool `json:"whole,omitempty"`
+	// Started says that a release which notes sums has started the node, or set it up.
+	Started bool `json:"started,omitempty"`
 
-	isFirst bool     // no note with sums has been stored
 	foreign []string // the sums of the texts of other nodes, whose folders a restore has brought here
 }
 
@@ -51,9 +52,8 @@ func sumOf(text []byte) string { return fmt.Sprintf("%.12x", sha256.Sum256(text)
 // decodeTexts gives nothing for a note that is damaged. The file itself then counts.
 func decodeTexts(note []byte) (t texts) {
 	if json.Unmarshal(note, &t) != nil {
-		return texts{isFirst: true}
+		return texts{}
 	}
-	t.isFirst = len(t.Sums) == 0
 	t.see(t.Text) // release 0.6 noted no sums
 	return t
 }
@@ -158,7 +158,7 @@ func AcceptSettings(dir string) error {
 	if err != nil {
 		return err
 	}
-	if t.isFirst {
+	if !t.Started {
 		if err := t.begin(dir); err != nil {
 			return err
 		}
@@ -169,8 +169,9 @@ func AcceptSettings(dir string) error {
 	return t.settle(dir, File, shown)
 }
 
-// begin makes the first note with sums. An upgraded node's keys get a new edition, which no earlier text of theirs has.
+// begin is for the first such start. An upgraded node's keys get a new edition, which no earlier text of theirs has.
 func (t *texts) begin(dir string) error {
+	t.Started = true
 	t.Whole = t.Text == nil && exists(dir, SetUpFile)
 	if keys, err := S3Keys(dir); !t.Whole && err == nil && len(keys) > 0 {
 		if err := SaveS3Keys(dir, keys); err != nil {
