@@ -7,8 +7,8 @@ import (
 )
 
 const (
-	// flowGap is the longest pause within a stream of writes.
-	flowGap = 250 * time.Millisecond
+	// flowGap is the longest pause within a stream of writes. It covers the round in which other seats endorse one.
+	flowGap = 400 * time.Millisecond
 	// Such a stream puts catching up off for flowPatience at most. Catch-ups may then start for local.CheckOverdue,
 	// in which every seat is heard from.
 	flowPatience = 5 * time.Minute

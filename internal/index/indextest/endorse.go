@@ -2,6 +2,7 @@ package indextest
 
 import (
 	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -12,10 +13,19 @@ func (c *Cooperative) Endorse(member identity.Secret, item record.Item) record.I
 	if err != nil {
 		c.t.Fatal(err)
 	}
-	terms := record.Terms{Epoch: c.Latest().Epoch, Bucket: item.Key.Bucket, Outline: outline}
-	endorsement := record.Endorsement{Epoch: terms.Epoch}
-	for i, h := range c.Seats()[:record.Endorsers] {
-		endorsement.By[i], endorsement.Signatures[i] = record.TagOf(h.Key), terms.Sign(h.Secret)
+	var epoch seat.Config
+	for _, h := range c.Hosts {
+		if h.Server == nil {
+			continue
+		}
+		if known := h.Server.Store.Status(item.Key.Bucket.Partition()).Config; known.Epoch > epoch.Epoch {
+			epoch = known
+		}
+	}
+	terms := record.Terms{Epoch: epoch.Epoch, Bucket: item.Key.Bucket, Outline: outline}
+	endorsement := record.Endorsement{Epoch: epoch.Epoch}
+	for i, key := range epoch.Keys()[:record.Endorsers] {
+		endorsement.By[i], endorsement.Signatures[i] = record.TagOf(key), terms.Sign(c.Host(key).Secret)
 	}
 	if item, err = record.Endorsed(nil, member, item, endorsement); err != nil {
 		c.t.Fatal(err)
