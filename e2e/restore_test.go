@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -18,6 +19,7 @@ import (
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/control"
 	indexhost "keyroute.example/keyroute/internal/index/host"
+	"keyroute.example/keyroute/internal/node"
 )
 
 // restic runs that program against one of the device's buckets.
@@ -109,6 +111,17 @@ func (m *machine) restores(flags ...string) {
 	m.prints("The restore has finished", append([]string{"rescue", "restore", "--yes"}, flags...)...)
 }
 
+// awaitComparison waits until a recovered device has reached enough homes to serve.
+func (m *machine) awaitComparison() {
+	m.t.Helper()
+	coop.Eventually(m.t, 2*time.Minute, func() error {
+		if _, err := os.Stat(filepath.Join(m.dir, node.RecoveredFile)); err == nil {
+			return errors.New("it has yet to compare rosters")
+		}
+		return nil
+	})
+}
+
 // secondDevice sets up another of the member's own.
 func (m *machine) secondDevice(name string) *machine {
 	m.t.Helper()
@@ -117,6 +130,7 @@ func (m *machine) secondDevice(name string) *machine {
 	second.start()
 	second.sees("admitted (this one)", "device", "list")
 	m.sees(name, "device", "list")
+	second.awaitComparison()
 	return second
 }
 

@@ -26,6 +26,7 @@ type rescueRestoreCmd struct {
 	Name        []string `help:"The name of a bucket, if no record has it. Give it once for each." placeholder:"BUCKET"`
 	WithDoubted bool     `help:"Also count what is set apart, as it may be forged or deleted long ago."`
 	Anyway      bool     `help:"Take laptops that do not answer for lost, and restore what there is."`
+	LostForGood bool     `help:"Go on although too few of the old homes can be told, as their laptops are destroyed or will be wiped."`
 }
 
 func (*rescueRestoreCmd) Help() string {
@@ -48,7 +49,7 @@ func (c *rescueRestoreCmd) Run(ctx context.Context) error {
 				Bucket: bucketName(c.Bucket), As: bucketName(c.As), WithDoubted: c.WithDoubted,
 			})
 		}
-		request := rescue.RestoreRequest{WithDoubted: c.WithDoubted, Anyway: c.Anyway}
+		request := rescue.RestoreRequest{WithDoubted: c.WithDoubted, Anyway: c.Anyway, LostForGood: c.LostForGood}
 		for _, name := range c.Name {
 			request.Names = append(request.Names, bucketName(name))
 		}

@@ -114,10 +114,12 @@ func (s directory) writeOwn(l contents) error {
 	if l.cooperative == (roster.Hash{}) {
 		return nil // a founder, whose roster begins with the charter
 	}
+	origin := node.RecoveredFile
 	if l.isNew {
-		if err := safefile.Write(filepath.Join(s.Dir, node.NewcomerFile), nil, 0o600); err != nil {
-			return err
-		}
+		origin = node.NewcomerFile
+	}
+	if err := safefile.Write(filepath.Join(s.Dir, origin), nil, 0o600); err != nil {
+		return err
 	}
 	offer := statement.NewOffer(l.cooperative, l.device, l.phrase.Member().Key(), l.config.Name, 0)
 	statements := []statement.Statement{statement.NewClaim(l.cooperative, l.phrase.Recovery(), offer, roster.HomeID{})}

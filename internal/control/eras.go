@@ -16,13 +16,13 @@ type Unconfirmed struct {
 
 var (
 	// FindUnconfirmed lists the buckets whose guests need new keys.
-	FindUnconfirmed = get("/v1/bucket/unconfirmed", Everything, withObjects(findUnconfirmed))
+	FindUnconfirmed = get("/v1/bucket/unconfirmed", Everything, findUnconfirmed)
 	// ConfirmSharing gives new keys to the guests that the owner has seen, and to no others.
 	ConfirmSharing = post("/v1/bucket/confirm", Everything, withObjects(confirmSharing))
 	// SpreadRevocations tells the laptops of this member's revocations, and says where too few have heard.
 	SpreadRevocations = post("/v1/roster/spread-revocations", Everything, spreadRevocations)
 	// SharedWithAll lists the buckets that this member opens with a code for everyone.
-	SharedWithAll = get("/v1/bucket/shared-with-all", Files, withObjects(sharedWithAll))
+	SharedWithAll = get("/v1/bucket/shared-with-all", Files, sharedWithAll)
 )
 
 // Exposure is where a revoked device may still be served.
@@ -32,8 +32,12 @@ func spreadRevocations(ctx context.Context, n *node.Node, _ None) (Exposure, err
 	return n.SpreadRevocations(ctx), nil
 }
 
-func findUnconfirmed(ctx context.Context, _ *node.Node, g *object.Gateway, _ None) (Unconfirmed, error) {
-	shared, err := g.Unconfirmed(ctx)
+// findUnconfirmed and sharedWithAll are steps of a revocation, which a device that has just been recovered must be able to make.
+func findUnconfirmed(ctx context.Context, n *node.Node, _ None) (Unconfirmed, error) {
+	if n.Gateway == nil {
+		return Unconfirmed{}, errNoGateway
+	}
+	shared, err := n.Gateway.Objects.Unconfirmed(ctx)
 	u := Unconfirmed{Shared: shared}
 	if err != nil {
 		u.Failure = err.Error()
@@ -45,6 +49,9 @@ func confirmSharing(ctx context.Context, _ *node.Node, g *object.Gateway, seen b
 	return None{}, g.Confirm(ctx, seen)
 }
 
-func sharedWithAll(ctx context.Context, _ *node.Node, g *object.Gateway, _ None) ([]object.Bucket, error) {
-	return g.SharedWithAll(ctx), nil
+func sharedWithAll(ctx context.Context, n *node.Node, _ None) ([]object.Bucket, error) {
+	if n.Gateway == nil {
+		return nil, errNoGateway
+	}
+	return n.Gateway.Objects.SharedWithAll(ctx), nil
 }

@@ -100,11 +100,12 @@ func ready(_ context.Context, n *node.Node, _ None) (bool, error) {
 	return true, nil
 }
 
+// objects fails on a device that may not use the member's buckets yet.
 func objects(n *node.Node) (*object.Gateway, error) {
 	if n.Gateway == nil {
 		return nil, errNoGateway
 	}
-	return n.Gateway.Objects, nil
+	return n.Gateway.Objects, n.Gateway.Rescue.AwaitCompared()
 }
 
 // blockName has the volume in it: a writer that changed volume may have left the same ID in two.

@@ -18,7 +18,7 @@ import (
 func (g *Gateway) openBackup(cfg Config, s3 http.Handler) {
 	g.Backup = backup.New(backup.Config{
 		Dir: cfg.Dir, Name: cfg.Settings.Name, Device: cfg.Secret.Key(), Member: cfg.Member,
-		Store: g.Objects.For(object.Caller{AccessKey: backup.KeyID}),
+		Store: g.Rescue.For(object.Caller{AccessKey: backup.KeyID}),
 		S3:    s3, Now: cfg.Now, Log: cfg.Log, History: undo.Deletions{Objects: g.Objects},
 		LaptopsTime: g.timeOfBackups,
 		IsRetired: func(repository string) bool {

@@ -50,12 +50,15 @@ type Config struct {
 	Index     index.Index
 	Successor func(roster.Hash) index.Index
 	Signer    rescue.Signer
-	ShutOut   func() error // why the cooperative refuses this device, if it does
-	AwaitKeys func() error // fails while no S3 key counts
-	Contested func() bool  // whether the household is using the uplink
-	Now       func() time.Time
-	Log       *slog.Logger
-	Metrics   prometheus.Registerer
+	// Inform and RecoveredFile are as in rescue.Config.
+	Inform        func(context.Context, []identity.Key) map[identity.Key]bool
+	RecoveredFile string
+	ShutOut       func() error // why the cooperative refuses this device, if it does
+	AwaitKeys     func() error // fails while no S3 key counts
+	Contested     func() bool  // whether the household is using the uplink
+	Now           func() time.Time
+	Log           *slog.Logger
+	Metrics       prometheus.Registerer
 }
 
 // Gateway is an S3 endpoint and the member's view of the cooperative behind it.
@@ -106,7 +109,7 @@ func Open(cfg Config) (*Gateway, error) {
 	})
 	g.Rescue = rescue.New(rescue.Config{
 		Dir: filepath.Join(cfg.Dir, "found"), Objects: g.Objects, Endpoint: cfg.Endpoint, Roster: cfg.Roster,
-		Signer: cfg.Signer,
+		Signer: cfg.Signer, Inform: cfg.Inform, RecoveredFile: cfg.RecoveredFile,
 		Lacks: func(ctx context.Context, laptop identity.Key, refs []block.Ref) ([]block.Ref, error) {
 			return status.Lacking(ctx, cfg.Endpoint, laptop, refs)
 		},
@@ -161,8 +164,16 @@ func (g *Gateway) Run(ctx context.Context) error {
 		group.Go(func() error { return g.serve(ctx, listener) })
 	}
 	group.Go(func() error { return g.Objects.Run(ctx) })
+	group.Go(func() error { g.Rescue.CompareRosters(ctx); return nil })
 	group.Go(func() error { return g.Offers.Run(ctx) })
-	group.Go(func() error { return g.Sweeper.Run(ctx) })
+	group.Go(func() error {
+		select {
+		case <-g.Rescue.Compared():
+			return g.Sweeper.Run(ctx)
+		case <-ctx.Done():
+			return nil
+		}
+	})
 	group.Go(func() error { return g.Lender.Run(ctx) })
 	group.Go(func() error { return g.Backup.Run(ctx) })
 	group.Go(func() error { return g.Files.Sweep(ctx) })

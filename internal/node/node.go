@@ -232,6 +232,7 @@ func (n *Node) openGateway() (err error) {
 	n.Gateway, err = gateway.Open(gateway.Config{
 		Dir: n.Dir, Settings: n.Config.AsServed(), Secret: n.Secret, Member: *n.member, Eras: n.eras, Endpoint: n.RPC,
 		Roster: n.Roster, Presence: n.Presence, Successor: func(id roster.Hash) index.Index { return n.Index.For(id) },
+		Inform: n.gossip.Inform, RecoveredFile: filepath.Join(n.Dir, RecoveredFile),
 		Signer: signer{n}, Contested: func() bool { return n.Mesh.Pacer().Contested(time.Now()) },
 		Index: n.Index, ShutOut: n.whyRefused, AwaitKeys: n.awaitS3Keys, Now: n.Now, Log: n.Log, Metrics: n.Metrics,
 	})

@@ -17,6 +17,9 @@ import (
 // NewcomerFile is in the directory of a new member's first device, until that has been admitted and has settled in.
 const NewcomerFile = "newcomer"
 
+// RecoveredFile is in that of a device which was set up from the phrase, until it has compared rosters with enough homes.
+const RecoveredFile = "recovered"
+
 const (
 	newcomerPoll  = time.Second
 	newcomerRetry = 15 * time.Second

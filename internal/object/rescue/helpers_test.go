@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync"
@@ -77,6 +78,20 @@ func (w *town) lacks(_ context.Context, laptop identity.Key, refs []block.Ref) (
 	return lacking, nil
 }
 
+// inform is what comparing rosters does. A device that is cut off reaches only laptops that are as far behind as it is.
+func (w *town) inform(d *device, laptops []identity.Key) map[identity.Key]bool {
+	informed := map[identity.Key]bool{}
+	for _, key := range laptops {
+		if island := d.island.Load(); island != nil {
+			informed[key] = slices.Contains(*island, key)
+		} else if w.Host(key).Server != nil {
+			informed[key] = true
+			d.roster.last.Store(nil)
+		}
+	}
+	return informed
+}
+
 // leaveOnly takes an object's blocks off all other laptops.
 func (w *town) leaveOnly(o object.Object, hosts ...*indextest.Host) {
 	w.mu.Lock()
@@ -124,7 +139,8 @@ type device struct {
 	t      *testing.T
 	client *indextest.Gateway
 	roster *hearing
-	eras   seal.Eras // nil if its member's keys have never changed
+	eras   seal.Eras                      // nil if its member's keys have never changed
+	island atomic.Pointer[[]identity.Key] // see town.inform
 	// beforePut, if set, is called with each record that the device sends to a successor, and may fail the write.
 	beforePut atomic.Pointer[func(index.Record) error]
 }
@@ -206,8 +222,11 @@ func (w *town) start(d *device, dir string) {
 	service := rescue.New(rescue.Config{
 		Dir: dir, Objects: objects, Endpoint: tapped{d.client.Endpoint, w},
 		Roster: d.roster, Signer: d.roster, Lacks: w.lacks,
+		Inform:        func(_ context.Context, laptops []identity.Key) map[identity.Key]bool { return w.inform(d, laptops) },
+		RecoveredFile: filepath.Join(dir, "recovered"),
 	})
 	d.Service, d.Store = service, service.For(object.Caller{})
+	go service.CompareRosters(w.t.Context())
 	w.t.Cleanup(func() { service.Close() })
 }
 
@@ -373,7 +392,7 @@ func (w *town) comeBack(lost []*indextest.Host) {
 // restore must finish. It takes silent laptops for lost.
 func (d *device) restore(names ...string) rescue.Outcome {
 	d.t.Helper()
-	out, err := d.Restore(d.t.Context(), rescue.RestoreRequest{Anyway: true, Names: names})
+	out, err := d.Restore(d.t.Context(), rescue.RestoreRequest{Anyway: true, LostForGood: true, Names: names})
 	if err != nil || !out.Done {
 		d.t.Fatalf("the restore has come to %+v, %v", out, err)
 	}

@@ -27,6 +27,9 @@ var errUnasked = fmt.Errorf("%w: the laptops must once be asked for buckets that
 	"and too few of them answer", object.ErrUnavailable)
 
 func (s store) Buckets(ctx context.Context) ([]object.Bucket, error) {
+	if err := s.service.AwaitCompared(); err != nil {
+		return nil, err
+	}
 	if _, err := os.Stat(s.service.relistedPath()); err != nil && len(s.service.rescued()) > 0 {
 		s.service.acting.Lock()
 		_, err := s.service.relistRescued(ctx)

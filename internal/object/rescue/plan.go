@@ -22,6 +22,8 @@ type RestoreRequest struct {
 	WithDoubted bool     `json:"with_doubted"` // as in a ReadRequest
 	// Anyway takes silent laptops for lost, and goes on without buckets whose names are not known.
 	Anyway bool `json:"anyway"`
+	// LostForGood is the member's word that the silent homes' laptops will not run again with what they have. See ErrFewHomes.
+	LostForGood bool `json:"lost_for_good"`
 	// Steps is the plan that is being shown, or has been.
 	Steps *consent.Steps `json:"-"`
 }

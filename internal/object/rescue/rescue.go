@@ -28,6 +28,10 @@ type Config struct {
 	Signer   Signer
 	// Lacks returns those of the blocks that a laptop does not have. It fails if the laptop cannot tell.
 	Lacks func(ctx context.Context, laptop identity.Key, refs []block.Ref) ([]block.Ref, error)
+	// Inform returns those of the laptops that have come to the same roster as this device, and have saved it.
+	Inform func(ctx context.Context, laptops []identity.Key) map[identity.Key]bool
+	// RecoveredFile is there from a device's recovery until it has compared rosters. It may be empty.
+	RecoveredFile string
 }
 
 // Signer adds this device's statements to the roster. Each is on the device's disk when the call returns.
@@ -43,18 +47,23 @@ type Service struct {
 	laptops found.Client
 	acting  sync.Mutex
 
+	compared  chan struct{} // closed once the device may serve; see CompareRosters
+	comparing sync.Once
+
 	mu    sync.Mutex
 	files map[string]*file // the open ones, by tag
 }
 
-// New touches no file.
+// New writes no file.
 func New(cfg Config) *Service {
-	return &Service{
+	s := &Service{
 		Config:  cfg,
 		member:  seal.NewMember(cfg.Objects.Member).WithEras(cfg.Objects.Eras),
 		laptops: found.Client{Endpoint: cfg.Endpoint, Roster: cfg.Roster},
 		files:   map[string]*file{},
 	}
+	s.recallRecovery()
+	return s
 }
 
 // Close closes the files.

@@ -54,6 +54,15 @@ func (s *Service) Restore(ctx context.Context, q RestoreRequest) (out Outcome, _
 	if out.Awaited, err = s.leave(ctx, r.targets); err != nil || len(out.Awaited) > 0 {
 		return out, err
 	}
+	if len(r.targets) > 0 {
+		// A device that has not compared rosters may itself have missed a restore on the other side.
+		if isSafe := s.tellHomes(ctx, overview, r.targets) && !s.isUncompared(); !isSafe && !q.LostForGood {
+			return out, ErrFewHomes
+		}
+		if out.Awaited = s.awaited(r.targets); len(out.Awaited) > 0 { // a home has named one that was recovered
+			return out, nil
+		}
+	}
 	// The member's devices may have written until they left, so only records that are gathered now have it all.
 	inv, err := plan()
 	if err != nil || out.Blocked {
@@ -89,6 +98,7 @@ func (s *Service) Restore(ctx context.Context, q RestoreRequest) (out Outcome, _
 		if err := s.Signer.Restored(target.ID); err != nil {
 			return out, err
 		}
+		s.noteCompared() // the buckets are now where this device has put them
 	}
 	return out, nil
 }

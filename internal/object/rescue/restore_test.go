@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"strings"
@@ -14,13 +16,13 @@ import (
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/wire"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/rescue"
 	"keyroute.example/keyroute/internal/object/undo"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 var original = roster.Successor{}
@@ -163,11 +165,81 @@ func TestARestoreWaitsForEveryDevice(t *testing.T) {
 	}
 }
 
-// A device is recovered from the phrase among the cut-off seats, so the restore has never heard of it.
-func TestADeviceThatNoRestoreHasHeardOfSeesNoOldBucket(t *testing.T) {
-	if knownbug.Open(t, "unheard-device", `it reads "1", <nil>`) {
-		return
+// recoverAmong has a device recovered from the phrase among laptops that have missed a restore.
+func (w *town) recoverAmong(lost []*indextest.Host, before roster.View) *device {
+	w.comeBack(lost)
+	stranger, dir := w.Gateway("owner"), w.t.TempDir()
+	d := &device{t: w.t, client: stranger, roster: &hearing{Source: w.Roster, self: stranger.Key}}
+	d.roster.last.Store(new(roster.View(admitting{before, stranger.Key})))
+	d.island.Store(new(indextest.Keys(lost)))
+	want(w.t, os.WriteFile(filepath.Join(dir, "recovered"), nil, 0o600), nil)
+	w.start(d, dir)
+	return d
+}
+
+// admitting is an old roster with one more device.
+type admitting struct {
+	roster.View
+	device identity.Key
+}
+
+func (a admitting) Device(key identity.Key) (roster.Device, bool) {
+	device, admitted := a.View.Device(key)
+	return device, admitted || key == a.device
+}
+
+// refusesToRestore fails unless the restore asks for the member's word, however often it is run.
+func (d *device) refusesToRestore() {
+	d.t.Helper()
+	for range 2 {
+		_, err := d.Restore(d.t.Context(), rescue.RestoreRequest{Anyway: true})
+		want(d.t, err, rescue.ErrFewHomes)
 	}
+}
+
+func TestARestoreWaitsUntilARecoveredDeviceCannotMissIt(t *testing.T) {
+	inTown(t, 5, func(w *town) {
+		w.owner.put("photos", contents{"a": "1"})
+		w.lose(original, 3)
+		w.succeed()
+		w.owner.island.Store(new(indextest.Keys(w.running()[:1])))
+		w.owner.refusesToRestore()
+		w.owner.island.Store(nil)
+		if out, err := w.owner.Restore(w.t.Context(), rescue.RestoreRequest{Anyway: true}); err != nil || !out.Done {
+			w.t.Fatalf("%+v, %v", out, err)
+		}
+	})
+}
+
+// A device that is recovered among the other two homes could do without this one.
+func TestARestoreFromTheLastHomeOfThreeTakesTheMembersWord(t *testing.T) {
+	inTown(t, 3, func(w *town) {
+		w.owner.put("photos", contents{"a": "1"})
+		w.lose(original, 2)
+		w.SetSeniority(1, w.Hosts[3:]...)
+		w.succeed()
+		w.owner.refusesToRestore()
+		w.owner.restore()
+		w.owner.holds("photos", contents{"a": "1"})
+	})
+}
+
+// The lost homes may have restored too, on a device of which this side has not heard.
+func TestADeviceThatMayHaveMissedARestoreMakesNoneUnasked(t *testing.T) {
+	inTown(t, 5, func(w *town) {
+		w.owner.put("photos", contents{"a": "1"})
+		w.lose(original, 3)
+		w.succeed()
+		dir := w.t.TempDir()
+		want(w.t, os.WriteFile(filepath.Join(dir, "recovered"), nil, 0o600), nil)
+		w.start(w.owner, dir)
+		w.owner.refusesToRestore()
+		w.owner.restore()
+		w.owner.holds("photos", contents{"a": "1"})
+	})
+}
+
+func TestADeviceThatNoRestoreHasHeardOfSeesNoOldBucket(t *testing.T) {
 	inTown(t, 5, func(w *town) {
 		w.owner.put("photos", contents{"a": "1"})
 		before := w.Roster.Current()
@@ -175,14 +247,15 @@ func TestADeviceThatNoRestoreHasHeardOfSeesNoOldBucket(t *testing.T) {
 		w.succeed()
 		w.owner.restore()
 		w.owner.put("photos", contents{"a": "2"})
-		w.comeBack(lost)
-		stranger := w.Gateway("owner")
-		d := &device{t: w.t, client: stranger, roster: &hearing{Source: w.Roster, self: stranger.Key}}
-		d.roster.last.Store(&before)
-		w.start(d, w.t.TempDir())
-		if text, err := d.get("photos", "a"); text == "1" {
-			w.t.Fatalf("it reads %q, %v", text, err)
-		}
+		d := w.recoverAmong(lost, before)
+		_, err := d.get("photos", "a")
+		want(w.t, err, rescue.ErrUncompared)
+		w.restart(d)
+		_, err = d.Buckets(w.t.Context())
+		want(w.t, err, rescue.ErrUncompared)
+		d.island.Store(nil)
+		time.Sleep(2 * time.Minute)
+		d.holds("photos", contents{"a": "2"})
 	})
 }
 

@@ -24,16 +24,17 @@ type view struct {
 	kind    string
 }
 
-// viewNamed returns nil if the name is that of an ordinary bucket.
+// viewNamed returns nil if the name is that of an ordinary bucket. Each use of one begins here, so it fails if the device
+// may not use those yet.
 func (s *Service) viewNamed(name string) (*view, error) {
 	parts := viewForm.FindStringSubmatch(name)
 	if parts == nil {
-		return nil, nil
+		return nil, s.AwaitCompared()
 	}
 	kind, tag := parts[1], parts[2]
 	f, err := s.open(tag, nil)
 	if errors.Is(err, os.ErrNotExist) {
-		return nil, nil
+		return nil, s.AwaitCompared()
 	}
 	var a about
 	if err == nil {

@@ -1,0 +1,16 @@
+package indextest
+
+import (
+	"slices"
+
+	"keyroute.example/keyroute/internal/roster"
+)
+
+// SetSeniority says in which round some hosts' homes were admitted. Otherwise all count as founders.
+func (c *Cooperative) SetSeniority(round int, hosts ...*Host) {
+	c.devices = slices.Clone(c.devices)
+	for _, h := range hosts {
+		c.devices[slices.IndexFunc(c.devices, func(d roster.Device) bool { return d.Key == h.Key })].Seniority = round
+	}
+	c.Roster.Set(c.devices...)
+}
