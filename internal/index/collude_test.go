@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -12,6 +13,7 @@ import (
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/ranking"
 	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
@@ -353,16 +355,34 @@ func TestOldDiskRevivesNoForgottenWrite(t *testing.T) {
 		s.replaced(time.Minute, sleeper)
 		s.age(2)
 		s.garbage(true)
-		s.drop(func(_ identity.Key, call rpc.Call) bool { return call.Method == wire.Freeze.Method })
-		sleeper.Wake()
-		time.Sleep(10 * time.Second)
-		synctest.Wait()
-		oldDisk := sleeper.Disk()
-		s.drop(nil)
-		s.Await(time.Minute, "its return", func() bool { return slices.Contains(s.Seats(), sleeper) && s.Converged() })
+		// A disk that is two epochs behind would count as an empty one. So only the epoch of the image may end.
+		var (
+			imaged  atomic.Uint64
+			oldDisk []byte
+		)
+		p, stores := s.Bucket.Partition(), map[identity.Key]*store.Store{}
 		for _, h := range s.Hosts {
-			h.Kill()
+			stores[h.Key] = h.Server.Store
 		}
+		s.drop(func(from identity.Key, call rpc.Call) bool {
+			copies := from == sleeper.Key && slices.Contains([]rpc.Method{wire.Survey.Method, wire.Latest.Method, wire.SurveyAny.Method}, call.Method)
+			return (copies || call.Method == wire.Probe.Method) && stores[from].Status(p).Config.Epoch > imaged.Load()
+		})
+		sleeper.Wake()
+		for !slices.Contains(s.Seats(), sleeper) {
+			epoch := s.Latest().Epoch
+			s.Await(time.Minute, "the news", func() bool { return stores[sleeper.Key].Status(p).Config.Epoch == epoch })
+			synctest.Wait()
+			if stores[sleeper.Key].Status(p).Sum == stores[s.Seats()[0].Key].Status(p).Sum {
+				s.t.Fatalf("the image of epoch %d would lack the forgotten write; the last was of %d", epoch, imaged.Load())
+			}
+			oldDisk = sleeper.Disk()
+			imaged.Store(epoch)
+			s.Await(time.Minute, "the next epoch", func() bool { return s.Latest().Epoch > epoch })
+			time.Sleep(time.Second)
+		}
+		kill(s.Hosts...)
+		s.drop(nil)
 		sleeper.Restore(oldDisk)
 		start(s.Hosts...)
 		s.expect(s.gw, "a", "kept")

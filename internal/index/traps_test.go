@@ -73,6 +73,7 @@ func TestPowerCutWithTwoEmptyDisks(t *testing.T) {
 		for _, i := range []int{0, 1, 3, 4} {
 			seats[i].Start()
 		}
+		s.judgeGone(seats[2])
 		s.refuses(s.gw, "a")
 		seats[2].Start()
 		s.expect(s.gw, "a", "new")
