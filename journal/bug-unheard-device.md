@@ -1,25 +1,33 @@
 # A device that was recovered among lost laptops used the old bucket
 
-**Open. The fix below, `415e5a6c`, was reverted.** With it, `TestBucketsOutlastTwoLossesOfHalfTheHomes` failed in one run of two. Its second device was switched off before it had compared rosters, and refused once two homes of four were lost.
-By reading, a first comparison can come before the laptops know the device, and the next then waits. Compare again as soon as the roster changes, and have the test wait until the device serves.
-
-**Fixed if enough of the old homes hear of the restore, and open otherwise.** The design of [restores](restore.md) admitted it.
+**Fixed, but for [a limit](../docs/limits.md#split-cooperative).** The design of [restores](restore.md) admitted it.
 
 **Cause.** A restore waits for the member's devices. One that is recovered from the phrase later, among lost laptops that have returned apart from the rest, is unknown to it.
 
 **Fix.** The two sides ask sets of homes that must meet. Under ten homes a restore tells two, and a recovered device compares rosters with all but one. From ten up, each takes about half.
-Homes that were added since the loss are unknown to the lost laptops, so the restore counts the homes of every roster that those can have.
+Homes that were added since the loss are unknown to the lost laptops, so the restore counts the homes of every roster that those can have. If the sets need not meet, it refuses until the member adds `--lost-for-good`.
 
-**Tests.** `TestADeviceThatNoRestoreHasHeardOfSeesNoOldBucket` and `TestARestoreWaitsUntilARecoveredDeviceCannotMissIt`.
+**Tests.** `TestADeviceThatNoRestoreHasHeardOfSeesNoOldBucket`, `TestARestoreWaitsUntilARecoveredDeviceCannotMissIt`, `TestARestoreFromTheLastHomeOfThreeTakesTheMembersWord` and `TestADeviceThatMayHaveMissedARestoreMakesNoneUnasked`.
 
 **Cost.** A recovered device answers 503 while two homes of a small cooperative are silent, or half of a large one, which can be all night. Among 600 laptops it makes 600 calls once.
 
-**Still open.** If one home is left, the sets meet only if the recovered device reaches every home. `TestADeviceThatMissesOnlyTheLastHomeOfThreeSeesNoOldBucket` is the expected failure. Either of these would end it:
+## The first attempt
 
-| Option | Why it was not taken |
+It was reverted, as `TestBucketsOutlastTwoLossesOfHalfTheHomes` failed in one run of two. Its second device was switched off before it had compared rosters, and then refused while two homes of four were lost.
+That refusal is the rule. But the device had been slow: by reading, its first try can come before the laptops know it, and the next then waited. It now tries again whenever the roster changes, and the test waits until it has compared.
+
+The first attempt also left these open.
+
+| Gap | Now |
 |---|---|
-| Refuse such a restore, and offer only `--as` | `--as` must make a bucket, and the member's list is stuck too. The last home of three could then restore nothing. |
-| Have a recovered device reach every home | One laptop on a trip would keep a member from their files, just when they have lost their computer. |
+| The last home of three could restore, though a recovered device may do without one home. | It needs the member's word. |
+| `--anyway` stood for that word. Most restores need it for another reason, so nobody would have seen the warning. | The word has a flag of its own. |
+| A device that had not compared could restore, and so miss a restore on the other side. | It needs the word too. |
+| A second run no longer saw which seats were missing, as the member had left their index. Revoked homes did not count. | The successor's partitions name the seats, and revoked homes count. |
+| History, undo, sharing, lifecycle rules and the backup's own reads did not wait. | They do. That has no test of its own. |
 
-A device that has itself finished a restore serves without the comparison. So it can miss another restore, into a successor that members have started on the other side.
-The comparison holds back S3 and the page's files, but not `history`, `undo` or lifecycle rules.
+| Considered | Why not |
+|---|---|
+| Have a recovered device reach every home of three | A fire that takes one laptop and its keeper's computer would keep that member from their files. |
+| Have laptops that hear too few homes refuse such a device | Two of three hear just as much when the third is on a trip. |
+| Never restore from too few homes | `--as` must make a bucket, and the member's list is stuck too. That member could never store again. |
