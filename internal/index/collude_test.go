@@ -344,42 +344,52 @@ func TestSeatForgetsAWrite(t *testing.T) {
 	})
 }
 
+// seatAfterImage has a seat sleep with a failed write until that is garbage, and then return. The image is from the epoch just
+// before it took its seat again, as one from further back would count as an empty disk. It is nil if two changes were needed.
+func (s scene) seatAfterImage(sleeper *indextest.Host) (image []byte) {
+	s.abandon(sleeper, "a", "forgotten", upload.ID)
+	sleeper.Sleep()
+	s.drop(nil)
+	s.replaced(time.Minute, sleeper)
+	s.age(2)
+	s.garbage(true)
+
+	var imaged atomic.Uint64
+	p, stores := s.Bucket.Partition(), map[identity.Key]*store.Store{}
+	for _, h := range s.Hosts {
+		stores[h.Key] = h.Server.Store
+	}
+	s.drop(func(from identity.Key, call rpc.Call) bool {
+		copies := from == sleeper.Key && (call.Method == wire.Survey.Method || call.Method == wire.Latest.Method)
+		return (copies || call.Method == wire.Probe.Method) && stores[from].Status(p).Config.Epoch > imaged.Load()
+	})
+	sleeper.Wake()
+	epoch := s.Latest().Epoch
+	s.Await(time.Minute, "the news", func() bool { return stores[sleeper.Key].Status(p).Config.Epoch == epoch })
+	synctest.Wait()
+	if stores[sleeper.Key].Status(p).Sum == stores[s.Seats()[0].Key].Status(p).Sum {
+		s.t.Fatal("the image would lack the forgotten write")
+	}
+	image = sleeper.Disk()
+	imaged.Store(epoch)
+	s.Await(time.Minute, "the next epoch", func() bool { return s.Latest().Epoch > epoch })
+	time.Sleep(time.Second)
+	if slices.Contains(s.Seats(), sleeper) {
+		return image
+	}
+	s.drop(nil)
+	s.Await(time.Minute, "its return", func() bool { return slices.Contains(s.Seats(), sleeper) && s.Converged() })
+	return nil
+}
+
 // A host is put back to its disk from just before it took a seat, and every seat restarts.
 func TestOldDiskRevivesNoForgottenWrite(t *testing.T) {
 	play(t, indextest.Options{Homes: 5, Hints: true, Generation: generation}, func(s scene) {
 		s.put("a", "kept")
 		sleeper := s.Seats()[4]
-		s.abandon(sleeper, "a", "forgotten", upload.ID)
-		sleeper.Sleep()
-		s.drop(nil)
-		s.replaced(time.Minute, sleeper)
-		s.age(2)
-		s.garbage(true)
-		// A disk that is two epochs behind would count as an empty one. So only the epoch of the image may end.
-		var (
-			imaged  atomic.Uint64
-			oldDisk []byte
-		)
-		p, stores := s.Bucket.Partition(), map[identity.Key]*store.Store{}
-		for _, h := range s.Hosts {
-			stores[h.Key] = h.Server.Store
-		}
-		s.drop(func(from identity.Key, call rpc.Call) bool {
-			copies := from == sleeper.Key && slices.Contains([]rpc.Method{wire.Survey.Method, wire.Latest.Method, wire.SurveyAny.Method}, call.Method)
-			return (copies || call.Method == wire.Probe.Method) && stores[from].Status(p).Config.Epoch > imaged.Load()
-		})
-		sleeper.Wake()
-		for !slices.Contains(s.Seats(), sleeper) {
-			epoch := s.Latest().Epoch
-			s.Await(time.Minute, "the news", func() bool { return stores[sleeper.Key].Status(p).Config.Epoch == epoch })
-			synctest.Wait()
-			if stores[sleeper.Key].Status(p).Sum == stores[s.Seats()[0].Key].Status(p).Sum {
-				s.t.Fatalf("the image of epoch %d would lack the forgotten write; the last was of %d", epoch, imaged.Load())
-			}
-			oldDisk = sleeper.Disk()
-			imaged.Store(epoch)
-			s.Await(time.Minute, "the next epoch", func() bool { return s.Latest().Epoch > epoch })
-			time.Sleep(time.Second)
+		var oldDisk []byte
+		for oldDisk == nil {
+			oldDisk = s.seatAfterImage(sleeper)
 		}
 		kill(s.Hosts...)
 		s.drop(nil)
