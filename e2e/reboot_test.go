@@ -30,7 +30,7 @@ func TestTwoHomesOfThreeWaitForTheThirdAfterAPowerCut(t *testing.T) {
 		laptop.set(map[string]any{"never_restored": true})
 	}
 	startUpgraded(left...)
-	ann.sees("Some buckets wait for: "+third.name, "status")
+	ann.sees("switched on, with room on their disks: "+third.name, "status")
 	if err := ann.put("photos", "b", nil); err == nil {
 		t.Fatal("the bucket goes on without the third laptop")
 	}
@@ -62,7 +62,7 @@ func TestAnOldDiskAndALaptopThatIsAwayUndoNoWrite(t *testing.T) {
 	imaged.kill()
 	coop.Must(t, errors.Join(os.WriteFile(index, image, 0o600), lineage.Rewind(filepath.Dir(index))))
 	startUpgraded(imaged, stale)
-	ann.sees("Some buckets wait for: "+knowing.name, "status")
+	ann.sees("switched on, with room on their disks: "+knowing.name, "status")
 	time.Sleep(30 * time.Second) // long enough for them to go on, if they would
 	if err := ann.put("photos", "b", nil); err == nil {
 		t.Fatal("the bucket goes on without the write")

@@ -32,7 +32,7 @@ The wrong guess was that a device's book is a second witness. It is only one mor
 
 ## What else changed
 
-- A seat that has voted for a next epoch may be the only trace of it. So that epoch's hosts are asked too.
+- A seat that has voted for a next epoch may be the only trace of it. So that epoch's hosts are asked too. That was found by reading: it takes five hosts, which is more than Spin has searched.
 - A standby's writes of the epoch are merged. At level 4 nobody had asked it. `TestOldDisksUndoNoWriteThatAStandbyHas` reads the old version without that.
 - A morning asks the devices of the partition's owners and guests. It never waits for a warden on their word, or one false mark could stop a partition every day.
 - `two-seats-after-a-leap` went with the leaps.

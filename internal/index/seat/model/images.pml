@@ -9,7 +9,6 @@
  * where every seat that knew has been put back. With -DNO_LIMIT it goes on, and one image must then lose nothing at all.
  *
  * -DNO_WAIT ends an epoch by Config.Quorum alone, as a larger cooperative does. That outlasts one image, and not two.
- * -DNO_VOTES does not ask the hosts that a vote names.
  * -DDEVICES lets a majority of disks go on if the devices that they know of find none of their writes missing. That fails by
  * one image with -DDEVICE_IMAGED, which puts the device back with host 0, and with -DNEW_DEVICE, whose admission only the
  * seats that take its writes have heard of. -DSTUCK asserts that no write follows a general reboot, which Spin must refute.
@@ -115,10 +114,8 @@ inline change() {
 	heard = true; anywhere = 0;
 	for (i : 0 .. N * N - 1) {
 		if
-#ifndef NO_VOTES
 		:: e < EPOCHS && IN(i / N, votes) && IN(i % N, epoch[disk[i / N].voted].seats) &&
 		   epoch[disk[i % N].at].number > epoch[e].number -> heard = false
-#endif
 		:: else
 		fi
 	};
