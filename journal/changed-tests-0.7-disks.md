@@ -41,4 +41,4 @@ Nobody else has checked these.
 | `cutPower` and `TestRescueNamesAHomeThatIsLostInAPowerCut` in `e2e` | They are as in 0.6 again. | A reboot is enough to be stuck. |
 | `TestPowerCutWithAnOldDisk`, `TestPowerCutWithTwoEmptyDisks`, `TestRottenRecordStopsNeitherReadsNorMoves`, `TestAFailedWriteNeverReplacesALaterOne`, `TestASeatThatWasLeftOnAnotherBranchJoinsAndKeepsItsRecords`, `TestALaterEpochStopsSeatsThatWentOnFromImages` | The seats that stay off are judged gone. The last two run at level 4 again. | The others would wait for them, which would hide the rules that these test. |
 | `TestThreeImagesOfFourUndoNoWrite` | If the three have forgotten epochs, the bucket refuses and the write is found for a restore. | They count as empty disks, as in 0.6. |
-| `TestOldDiskRevivesNoForgottenWrite` | Every seat comes back. The image is of the epoch just before its seat, and must hold the forgotten write. | The others would wait for a seat. And in 5 runs of 24, two changes ended before the power cut, so the disk counted as empty and the missing guard went unnoticed. |
+| `TestOldDiskRevivesNoForgottenWrite` | Every seat comes back. The image is of the epoch just before its seat, and must hold the forgotten write. It runs at levels 3 and 4. | The others would wait for a seat. And in 5 runs of 24, two changes ended before the power cut, so the disk counted as empty and the missing guard went unnoticed. From level 4 a second rule hides that too. |

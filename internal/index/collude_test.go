@@ -382,9 +382,10 @@ func (s scene) seatAfterImage(sleeper *indextest.Host) (image []byte) {
 	return nil
 }
 
-// A host is put back to its disk from just before it took a seat, and every seat restarts.
+// A host is put back to its disk from just before it took a seat, and every seat restarts. From level 4, copies leave
+// such a record out too.
 func TestOldDiskRevivesNoForgottenWrite(t *testing.T) {
-	play(t, indextest.Options{Homes: 5, Hints: true, Generation: generation}, func(s scene) {
+	playAtBothLevels(t, indextest.Options{Homes: 5, Hints: true, Generation: generation}, func(s scene) {
 		s.put("a", "kept")
 		sleeper := s.Seats()[4]
 		var oldDisk []byte
