@@ -31,7 +31,7 @@ var (
 	// ForgetFound removes those from this device.
 	ForgetFound = post("/v1/rescue/forget", Everything, withRescue(forgetFound))
 	// Restore brings the member's buckets back in a successor.
-	Restore = job("/v1/rescue/restore", Everything, rescuing(planRestore), rescuing(restore))
+	Restore = job("/v1/rescue/restore", Everything, rescuing(planRestore), restoreAndSync)
 	// RestoreAs stores a bucket's found objects under a new name.
 	RestoreAs = job("/v1/rescue/as", Everything, rescuing(planRestoreAs), rescuing(restoreAs))
 	// TreatLacking copies or ignores the found objects that the member's buckets lack. Its plan lists them.
@@ -81,6 +81,16 @@ func restore(
 ) (rescue.Outcome, error) {
 	q.Steps = steps
 	return s.Restore(ctx, q)
+}
+
+// restoreAndSync puts the device's choices into the new catalog at once. After a restart that came first, it would find
+// none there, and wait for its owner's word.
+func restoreAndSync(w work, ctx context.Context, q rescue.RestoreRequest) (rescue.Outcome, error) {
+	outcome, err := rescuing(restore)(w, ctx, q)
+	if w.Gateway != nil {
+		_ = w.SyncChoices(ctx) // the node goes on trying
+	}
+	return outcome, err
 }
 
 func planRestoreAs(

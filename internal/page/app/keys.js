@@ -20,7 +20,10 @@ function keyRow({ id, label, bucket, read_only }) {
     const question = { title: ["Remove the key ", named(label), "?"], body, yes: "Remove it", grave: true };
     const done = await act("key/remove", { name: id }, () => question);
     if (done?.result.unconfirmed) {
-      notify("It is refused here, but the laptops have yet to record that. Until then a disk image could undo it.", true);
+      notify(
+        "It is refused here, but the laptops have yet to record that. Until then a disk image could undo it.",
+        true,
+      );
     }
     if (done) refresh();
   };
