@@ -26,10 +26,11 @@ The wrong guess was that a device's book is a second witness. It is only one mor
 |---|---|---|---|
 | Wait | 3 | 1 | Nothing is lost. |
 | Wait | 3 | 2 | Nothing is lost that a seat still knows, in four epochs (354,645 states). |
+| Wait | 4 | 2 | The same, in two epochs (489,900 states). |
 | A quorum with a disk to spare | 4 | 2 | The change forgets what an absent seat knows. That is the limit from ten homes up. |
 | Devices confirm | 3 | 1 | It holds, until the device is put back too or a new one writes. |
 
-The other searches with four hosts did not finish on busy cores. So the wait is checked only among three, where it comes to the same as a quorum. `seats.pml` checks that quorum against one image.
+Longer searches with four hosts did not finish on busy cores. `seats.pml` checks the quorum against one image.
 
 ## What else changed
 
