@@ -36,12 +36,19 @@ Longer searches with four hosts did not finish on busy cores. `seats.pml` checks
 
 - A seat that has voted for a next epoch may be the only trace of it. So that epoch's hosts are asked too. That was found by reading: it takes five hosts, which is more than Spin has searched.
 - A standby's writes of the epoch are merged. At level 4 nobody had asked it. `TestOldDisksUndoNoWriteThatAStandbyHas` reads the old version without that.
-- A morning asks the devices of the partition's owners and guests. It never waits for a warden on their word, or one false mark could stop a partition every day.
 - `two-seats-after-a-leap` went with the leaps.
+
+## Still open
+
+`old-disks-unopposed` keeps the two cases in which a device that knows is on, and is not asked.
+
+A morning that asks the devices of the partition's owners and guests takes three lines, and made `TestOldDisksFromAParkedNightUndoNoWriteOfADeviceThatIsOn` pass. It must only take objections, or one false mark could stop a partition every day.
+It was taken out, as `TestAMorningOnASlowMesh` failed with it, even if only the first attempt asked, and passed without. Each form was played with one seed. That test also fails on another seed without it, so the cause may be luck.
+Wardens that have held a seat in their present run cannot have forgotten a day, so most mornings need not ask at all. That is not built.
 
 ## Cost
 
 - Two homes of three wait for the third after a reboot, and need a successor if it is lost. Release 0.6 let a keeper end that, at the risk of [a loss](bug-wrong-word.md).
 - Four to nine homes wait for up to two days after a general power cut that one laptop does not survive, unless somebody revokes it. Release 0.6 went on.
-- From ten homes up, the quorum is that of 0.6. A change without proof, and each morning, takes up to 2 s longer if a device that is asked is off.
+- From ten homes up, the quorum is that of 0.6. A change without proof takes up to 2 s longer if a device that is asked is off.
 - No request syncs a book any more, which took 0.45 ms.

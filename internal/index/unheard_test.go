@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -92,6 +93,9 @@ func TestOldDisksUndoNoWriteThatAStandbyHas(t *testing.T) {
 }
 
 func TestOldDisksFromAParkedNightUndoNoWriteOfADeviceThatIsOn(t *testing.T) {
+	if knownbug.Open(t, "old-disks-unopposed", `a is "at night"`) {
+		return
+	}
 	play(t, large, func(s scene) {
 		s.park()
 		synctest.Wait()

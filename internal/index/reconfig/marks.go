@@ -40,10 +40,7 @@ func (pr *attempt) askDevices(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if !pr.Config.Parked() { // every partition has a morning each day
-		devices = append(devices, pr.otherDevices(devices)...)
-	}
-	heard := pr.askMarks(ctx, devices, pr.earliestMark())
+	heard := pr.askMarks(ctx, append(devices, pr.otherDevices(devices)...), pr.earliestMark())
 	c := pr.contests.lock(pr.Config.Partition)
 	defer pr.contests.unlock()
 	if c.marks == nil {

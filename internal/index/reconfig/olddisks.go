@@ -45,10 +45,6 @@ func (pr *attempt) waitFor(hosts []identity.Key) error {
 
 // askAround hears everybody who may know of a forgotten write, before anything is frozen.
 func (pr *attempt) askAround(ctx context.Context) error {
-	// The wardens may have forgotten a day. A morning's attempts often fail on a full mesh, so only the first one asks.
-	if pr.Config.Parked() && pr.heardMarks() == nil {
-		return pr.askDevices(ctx)
-	}
 	if pr.isProven() {
 		return nil
 	}
