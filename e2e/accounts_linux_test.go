@@ -71,8 +71,14 @@ func TestNoPlainClientIsServedWhereOthersHaveAccounts(t *testing.T) {
 	reconfigure(t, gateway, func(settings *config.Config) { settings.S3TrustsAccounts = false })
 	coop.Run(t, withSettings(t, gateway.Dir, "", "aws s3 cp diary s3://diary/secure"))
 	once := func(o *s3.Options) { o.RetryMaxAttempts = 1 }
-	if _, err := diary.Client.ListBuckets(t.Context(), nil, once); err == nil {
-		t.Error("a client that says http:// is served")
+	if _, err := diary.Client.ListBuckets(t.Context(), nil, once); err == nil || !strings.Contains(err.Error(), "keyroute settings") {
+		t.Errorf("a client that says http:// is told %v", err)
+	}
+	// The aws cli reports success if its connection is only closed.
+	const upload = `aws s3 cp diary s3://diary/plain --endpoint-url "$PLAIN" 2>&1 || echo refused`
+	out := coop.Run(t, withSettings(t, gateway.Dir, "", upload, "PLAIN="+*diary.Client.Options().BaseEndpoint))
+	if !strings.Contains(out, "keyroute settings") || !strings.Contains(out, "refused") {
+		t.Errorf("the aws cli says %q", out)
 	}
 
 	reconfigure(t, gateway, func(settings *config.Config) { settings.S3TrustsAccounts = true })

@@ -136,8 +136,12 @@ func Open(cfg Config) (*Gateway, error) {
 		Queue: queue, ShutOut: cfg.ShutOut, Now: cfg.Now, Log: cfg.Log, Metrics: cfg.Metrics,
 		Attempts: object.NewAttempts(filepath.Join(cfg.Dir, "unanswered")),
 	})
+	plain := s3.OnlyTLS()
+	if cfg.Settings.S3Plain {
+		plain = handler
+	}
 	g.serve = func(ctx context.Context, on net.Listener) error {
-		return conn.ServeEither(ctx, on, handler, secure, cfg.Settings.S3Plain)
+		return conn.ServeEither(ctx, on, handler, secure, plain)
 	}
 	g.openBackup(cfg, handler)
 	return g, nil

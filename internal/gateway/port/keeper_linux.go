@@ -160,7 +160,7 @@ func (k *keeper) standIn(ctx context.Context) {
 		k.servers.Go(func() {
 			ctx, cancel := context.WithCancel(ctx)
 			defer cancel()
-			_ = conn.ServeEither(ctx, listener, s3.Absent(), secure, settings.S3Plain) // stopRefusing ends it with an error
+			_ = conn.ServeEither(ctx, listener, s3.Absent(), secure, s3.Absent()) // stopRefusing ends it with an error
 		})
 	}
 }

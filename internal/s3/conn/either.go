@@ -75,3 +75,15 @@ func IsSecure(r *http.Request) bool {
 	}
 	return r.TLS != nil
 }
+
+// byLayer gives plain the requests whose client could have had TLS, and has done without.
+func byLayer(secure, plain http.Handler) http.Handler {
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		beneath := linkOf(r.Context()).socket
+		if hasChosen := beneath != nil && beneath.either != nil; hasChosen && !IsSecure(r) {
+			plain.ServeHTTP(w, r)
+			return
+		}
+		secure.ServeHTTP(w, r)
+	})
+}

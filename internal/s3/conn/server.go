@@ -33,11 +33,11 @@ var errStopping = refusal.Overdue.Because("the gateway is stopping")
 
 // Serve serves a handler until ctx ends, and closes the listener. tlsConfig may be nil on loopback.
 func Serve(ctx context.Context, listener net.Listener, handler http.Handler, tlsConfig *tls.Config) error {
-	return ServeEither(ctx, listener, handler, tlsConfig, false)
+	return ServeEither(ctx, listener, handler, tlsConfig, nil)
 }
 
-// ServeEither is Serve. If orPlain is set, clients on this machine may also do without TLS.
-func ServeEither(ctx context.Context, listener net.Listener, handler http.Handler, tlsConfig *tls.Config, orPlain bool) error {
+// ServeEither is Serve. If plain is set, it answers the clients on this machine that do without a TLS which is on offer.
+func ServeEither(ctx context.Context, listener net.Listener, handler http.Handler, tlsConfig *tls.Config, plain http.Handler) error {
 	stopping, refuseAll := context.WithCancel(context.WithoutCancel(ctx))
 	defer refuseAll()
 	server := &http.Server{
@@ -53,7 +53,10 @@ func ServeEither(ctx context.Context, listener net.Listener, handler http.Handle
 	}
 	listener = withSockets(ctx, listener)
 	if tlsConfig != nil {
-		listener = secured{listener, tlsConfig, orPlain}
+		listener = secured{listener, tlsConfig, plain != nil}
+	}
+	if tlsConfig != nil && plain != nil {
+		server.Handler = byLayer(handler, plain)
 	}
 	clients := lobby.Limit(server, listener, maxConnections)
 	failed := make(chan error, 1)
