@@ -80,6 +80,10 @@ func (s *Service) EndTrial() { s.onTrial.Store(false) }
 // IsOnTrial reports whether a trial has begun and not ended.
 func (s *Service) IsOnTrial() bool { return s.onTrial.Load() }
 
+// mostAsked bounds the laptops that Well tries. Without a network each takes askWait, and a check that outlasts ten minutes
+// counts as a hang.
+const mostAsked = 30
+
 // Well is what a program must go on passing during its trial. Above all it must be able to fetch the next release.
 func (s *Service) Well(ctx context.Context) error {
 	if laptop := s.Laptop(); laptop != nil {
@@ -88,7 +92,8 @@ func (s *Service) Well(ctx context.Context) error {
 		}
 		laptop.Answer() // which hangs if the index or repair does
 	}
-	for _, source := range s.sources() {
+	sources := s.sources()
+	for _, source := range sources[:min(len(sources), mostAsked)] {
 		if s.pieces.reaches(ctx, source) {
 			return nil
 		}
