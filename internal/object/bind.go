@@ -90,11 +90,14 @@ func (f *found) bind(ctx context.Context) (*format.Binding, error) {
 	}
 	binding := format.NewBinding(f.in.g.secret, segments, hashes, locked)
 	b, conclude := (&objects{Bucket: f.in.ForBinding(), g: f.in.g.As(Caller{})}).begin()
-	isPast := !f.Live
+	grown := f.Detail
+	grown.Segments = format.WithBinding(segments, binding)
+	_, hasRoom := grown.Fitted()
+	staysAsItIs := !f.Live || !hasRoom // so only the catalog keeps the binding, and each read makes it again
 	if hashes != nil {
-		err = b.Pledge(ctx, f.Content, hashes, locked != "" || isPast)
+		err = b.Pledge(ctx, f.Content, hashes, locked != "" || staysAsItIs)
 	}
-	if err != nil || isPast {
+	if err != nil || staysAsItIs {
 		return binding, err
 	}
 	_, err = b.editHead(ctx, key, nil, func(d *draft) error {

@@ -7,6 +7,7 @@ import (
 	"encoding/hex"
 	"io"
 	"slices"
+	"sort"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -241,4 +242,56 @@ func TestGuestsWaitForNobodyWhereNoGuestHasEverWritten(t *testing.T) {
 	want(t, err, nil)
 	c.roster.SetLevel(level.Fourth)
 	holds(t, guest, name, "k", data)
+}
+
+func TestAnOwnersCopyInPartsHasTheBytesThatItsSourceWasBoundTo(t *testing.T) {
+	t.Parallel()
+	one, other := collision(t)
+	c, ctx := newCheat(t, level.Checks), t.Context()
+	c.upload(one, leaveHashesOut)
+	c.roster.SetLevel(level.Fourth)
+	want(t, c.owner.BindShared(ctx), nil)
+	source, err := c.owner.Stat(ctx, bucket, "k")
+	want(t, err, nil)
+
+	id, err := c.owner.CreateUpload(ctx, bucket, "copy", nil)
+	want(t, err, nil)
+	whole := object.Range{Of: source, Length: source.Size}
+	whole.Checksums = func(object.Attributes) (object.Attributes, error) { return nil, nil }
+	part, shared, err := c.owner.CopyPart(ctx, bucket, "copy", id, 1, whole)
+	want(t, err, nil)
+	if !shared {
+		body, stop := source.Body(ctx, 0, source.Size)
+		defer stop()
+		part, err = c.owner.PutPart(ctx, bucket, "copy", id, 1, body)
+		want(t, err, nil)
+	}
+	_, err = c.owner.CompleteUpload(ctx, bucket, "copy", id, []object.Part{part}, nil)
+	want(t, err, nil)
+
+	c.plant(other)
+	holds(t, c.reader, c.readersName, "copy", one) // with no further binding
+	holds(t, c.owner, bucket, "copy", one)
+}
+
+// So it is with nearly 10,000 parts that each lie in many volumes.
+func TestItsOwnerReadsAnObjectWhoseRecordHasNoRoomForABinding(t *testing.T) {
+	t.Parallel()
+	one, other := collision(t)
+	c := newCheat(t, level.Checks)
+	c.upload(one, func(s *format.Segment) {
+		leaveHashesOut(s)
+		runs := append(s.Volumes, slices.Repeat([]format.VolumeRun{{First: 1 << 30}}, index.MaxRecord/7)...)
+		overflowing := sort.Search(len(runs), func(n int) bool {
+			s.Volumes = runs[:n]
+			_, fits := format.Detail{Segments: []format.Segment{*s}}.Fitted()
+			return !fits
+		})
+		s.Volumes = runs[:overflowing-1]
+	})
+	c.roster.SetLevel(level.Fourth)
+	holds(t, c.owner, bucket, "k", one)
+	c.plant(other)
+	refusesToRead(t, c.owner, bucket, "k")
+	refusesToRead(t, c.reader, c.readersName, "k")
 }

@@ -137,7 +137,9 @@ func (g *Gateway) CopyPart(
 	if !extent.Whole && !source.Of.stored.trustsSigners() { // it may be carried, and only its signatures are checked then
 		return Part{}, false, nil
 	}
-	if !extent.IsHashed() && !b.IsOwn() && b.StoresHashes() { // only the owner can vouch for it
+	// A part takes no binding along. So one without hashes needs the owner's word, which covers only its own uploads.
+	canBeVouched := b.IsOwn() && g.drew([]format.Segment{extent.Segment})
+	if !extent.IsHashed() && !canBeVouched && b.StoresHashes() {
 		return Part{}, false, nil
 	}
 	keepsKeys, err := b.mayHoldKeysOf(ctx, source.Of.stored)
