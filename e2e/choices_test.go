@@ -121,6 +121,10 @@ func TestARestoreThatDeletesServesNoKeyWithoutItsOwnersWord(t *testing.T) {
 		if device.serves(keys[i]) {
 			t.Errorf("with %s backup, the key works", whose)
 		}
+		once := func(o *s3.Options) { o.Retryer = aws.NopRetryer{} }
+		if _, err := device.s3().ListBuckets(t.Context(), nil, once); err == nil || !strings.Contains(err.Error(), "accept keys") {
+			t.Errorf("with %s backup, a client is told %v", whose, err)
+		}
 		if device.run("accept", "keys"); !device.serves(keys[i]) {
 			t.Errorf("with %s backup, its owner's word does nothing", whose)
 		}

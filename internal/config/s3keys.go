@@ -213,8 +213,8 @@ func (l s3KeyList) validate() error {
 var ErrNoKey = errors.New("no such S3 key")
 
 // ErrUnvouched means that no key counts yet in this run.
-var ErrUnvouched = errors.New("since its start, this node has not reached the laptops that know whether any of its keys was " +
-	"removed. If they are lost, check `keyroute key list` and run `keyroute accept keys`")
+var ErrUnvouched = errors.New("since this node's start, the laptops have not told it whether any of its keys was removed. " +
+	"If they are lost, or this lasts while they are on, check `keyroute key list` and run `keyroute accept keys`")
 
 // S3KeyLookup finds credentials by ID. A key that is added or removed counts from the next request,
 // at the cost of one stat each. While the file is malformed every key is refused, since the edit that
