@@ -243,6 +243,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Tests that changed with the fixes, and a second reader's verdict](changed-tests.md)
 - [Tests that changed with 0.5, and a second reader's verdict](changed-tests-0.5.md)
 - [Tests that changed with late requests and restored keys](changed-tests-0.7-edges.md)
+- [Trying to break bindings, vouched keys, plain ports and their proofs](trust-and-edges-checked.md)
 - [Tests that changed with the fixes of blocks in 0.7](changed-tests-0.7-blocks.md)
 - [A second look at hashes, audits and the one checker](second-look-at-blocks.md)
 - [Tests that changed with the page and with guests, in 0.7](changed-tests-0.7-page.md)

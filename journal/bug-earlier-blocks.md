@@ -1,6 +1,6 @@
 # A thief could give hosts false bytes under the names of blocks of 0.4
 
-**Fixed, but for [a limit](../docs/limits.md#earlier-blocks).** One altered laptop can no longer plant false bytes while an honest one has the true ones. A tie is refused.
+**Fixed, but for [a wait](../docs/known-issues.md#other-holes).** One altered laptop can no longer plant false bytes while an honest one has the true ones. A tie is refused.
 
 **Cause.** Such a block is signed only by its device. Hosts took whichever version came first, and then refused the other. So false copies could replace true ones as laptops were lost.
 

@@ -1,6 +1,6 @@
 # Altered programs can take the room that is kept for repair
 
-**Tried three times: narrowed, and the rest is [a limit](../docs/limits.md#repair-room).** **Found by** the project's own review of quotas.
+**Tried three times: narrowed, and [still open](../docs/known-issues.md#repair-room).** **Found by** the project's own review of quotas.
 
 **Cause.** No block shows whether it is new or being repaired, so a member's laptop could offer new blocks as repair.
 
@@ -26,4 +26,4 @@ The index cannot tell it either. Seats know when a record was written, but the t
 
 **Tests.** `TestNewBlocksPassedOffAsRepairLeaveRoomForIt` for the guard. `TestAMemberWhoTakesTheRoomForRepairIsNamed` plays the two members.
 
-**Now a limit.** The bound stays, and `status` names a member whose copies have taken over 2% of a disk from that room, and more than all others'. Third copies for which two holders had room are not counted.
+**For now** the bound stays, and `status` names a member whose copies have taken over 2% of a disk from that room, and more than all others'. Third copies for which two holders had room are not counted.

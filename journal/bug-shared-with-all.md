@@ -1,6 +1,6 @@
 # The code of a bucket shared with everyone outlives a membership
 
-**Impossible to fix**, while `--all` means that any member who has the code may read. A model reviewer of the roster found it, and the manual admitted it.
+**Open for a laptop's help.** For a member's it is impossible to fix, while `--all` means that any member who has the code may read. A model reviewer of the roster found it, and the manual admitted it.
 
 **How it shows.** A guest's revoked device opens a later write that it has been handed.
 
@@ -17,4 +17,4 @@ To let in only those who have already accepted is sharing by name, which has no 
 So shutting the thief out shuts out each newcomer, until a device that has the keys runs and wraps them anew. That outage would fall on plain users, and the thief would only need a member in place of a laptop.
 
 Such a second key could be wrapped to every member, at 80 bytes each in the policy. But nothing shows which revoked device had the code, so every revocation in the cooperative would stop guests' writes until the owner's device ran.
-Any member could repeat that at will. It is now [a limit](../docs/limits.md#shared-with-all), and `TestARevokedDeviceReadsNothingLaterOnceABucketSharedWithAllHasANewCode` checks the remedy.
+Any member could repeat that at will. That was offered as a proof, and [did not hold](trust-and-edges-checked.md#the-proofs). `TestARevokedDeviceReadsNothingLaterOnceABucketSharedWithAllHasANewCode` checks the remedy.

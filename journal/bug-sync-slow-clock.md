@@ -1,6 +1,6 @@
 # An overwrite through a slow clock is never copied by `aws s3 sync` between buckets
 
-**Fixed in 0.7** for wrong clocks on gateways and clients. The rest is [a limit](../docs/limits.md#sync-goes-by-dates).
+**Fixed in 0.7** for wrong clocks on gateways and clients. The rest is [a limit](../docs/limits.md#sync-goes-by-dates), and [an open bug](../docs/known-issues.md#mirror-misses-an-upload).
 
 **Found by** a model tester of the clients.
 

@@ -1,6 +1,6 @@
 # Tests that changed with late requests and restored keys
 
-No second party has checked these.
+[A second party has checked these](trust-and-edges-checked.md#the-tests).
 
 | Test | Change | Why |
 |---|---|---|
@@ -13,6 +13,6 @@ No second party has checked these.
 | `TestSettingsFromBeforeTheUpgradeWaitForTheirOwnersWord` | Replaced by `TestTextsFromBeforeTheUpgradeWaitForTheirOwnersWord`, whose node has the notes of 0.6 | The old one's node had never been upgraded, so its text was [an edit](../docs/limits.md#edit-or-restore) but for its date. |
 | `TestAnotherDevicesRestoreThatBeganWithAFullQuotaKeepsItsBackup` | Replaced by `TestAnotherDevicesBackupIsNotRestoredWithoutAPin` | Such a restore is refused. |
 | `TestAFolderThatIsStillBeingListedStopsWhenTold` | It holds up the new route for subfolders. | |
-| `TestAnUploadThatEndsAfterASyncIsNewerThanTheMirror` | Deleted. **It was expected to fail, and still would.** | Its case is [a limit](../docs/limits.md#sync-goes-by-dates). |
+| `TestAnUploadThatEndsAfterASyncIsNewerThanTheMirror` | Deleted, with six tests that passed. All are back. | Its proof did not hold. |
 | `TestBucketsOutlastTwoLossesOfHalfTheHomes`, `TestUpgradeOfAPartitionThatIsStuck` | A device that starts while its catalog is lost gets its owner's word. | Nobody else can vouch for its keys. |
 | The scene that lends keys, in `check` | It takes an unrecorded removal as made, and still wants the key refused from then on. | That now exits with 1. |

@@ -1,6 +1,6 @@
 # Tests that changed with panels, bindings and plain ports in 0.7
 
-Their writer lists them, for a second reader to check.
+Their writer lists them, and [a second reader has checked them](trust-and-edges-checked.md#the-tests).
 
 | Test | Change | Why |
 |---|---|---|
@@ -10,6 +10,6 @@ Their writer lists them, for a second reader to check.
 | `TestOneReaderHasALenderPassedOverOnlyOnceInAWhile` | It is about a member, with 256 devices. | Stricter |
 | `TestWhoeverTakesANewNodesS3PortReadsNoUpload` | It looks at what is served, and not at the file. | Accounts are counted at each start. |
 | `TestWhoeverTakesAPlainS3PortReadsNoUpload` | Removed, an expected failure. | It ran nothing of Keyroute's: [a limit](../docs/limits.md#port-taken). |
-| `TestTwoMembersTogetherLeaveRoomForRepair` | Removed, an expected failure. | [A limit](../docs/limits.md#repair-room) |
+| `TestTwoMembersTogetherLeaveRoomForRepair` | Removed, and since put back. | Its proof did not hold. |
 | `TestAForkedBlockOfAnEarlierReleaseHoldsUpNoRetirement` | Removed, an expected failure. | It demanded that a laptop leave with what may be the only true copy. Another test demands that it wait. |
-| `TestARevokedDeviceReadsNothingLaterInABucketSharedWithAll` | Replaced by a test of the remedy. | [A limit](../docs/limits.md#shared-with-all) |
+| `TestARevokedDeviceReadsNothingLaterInABucketSharedWithAll` | Replaced by a test of the remedy, and since put back beside it. | Its proof did not hold. |

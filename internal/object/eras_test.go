@@ -13,6 +13,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/objecttest"
 	"keyroute.example/keyroute/internal/roster/rostertest"
@@ -307,6 +308,21 @@ func TestAGuestsRevokedDeviceReadsNothingLaterWhileTheOwnerIsAway(t *testing.T) 
 }
 
 // The code of a bucket that is shared with everyone follows from no guest's era, and lies in each guest's catalog.
+func TestARevokedDeviceReadsNothingLaterInABucketSharedWithAll(t *testing.T) {
+	if knownbug.Open(t, "shared-with-all", `later was read`) {
+		return
+	}
+	a := newAges(t)
+	ann, bob := a.device("ann"), a.device("bob")
+	want(t, ann.CreateBucket(t.Context(), bucket), nil)
+	shared, _ := a.share(ann, bob, index.Everyone)
+	thief := a.revoke("bob")
+	want(t, ann.RenewShared(t.Context()), nil)
+	if put(t, ann, bucket, "later", []byte{1}) == nil {
+		cannotRead(t, thief, shared, "later")
+	}
+}
+
 func TestARevokedDeviceReadsNothingLaterOnceABucketSharedWithAllHasANewCode(t *testing.T) {
 	a := newAges(t)
 	ann, bob := a.device("ann"), a.device("bob")

@@ -13,6 +13,7 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/block/write"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/provision"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/ledger"
@@ -389,6 +390,16 @@ func (c town) collude() (junk []block.Block) {
 		_, _ = c.hosts[1].cfg.Blocks.Push(c.Context(), c.hosts[2].Key, junk[len(junk)-1], pace.Repair)
 	}
 	return junk
+}
+
+func TestTwoMembersTogetherLeaveRoomForRepair(t *testing.T) {
+	if knownbug.Open(t, "repair-room", `a full host took`) {
+		return
+	}
+	withSmallTown(t, 4, func(c town) {
+		c.fillUp([]int{2, 3})
+		c.wantFew(c.collude(), c.hosts[2])
+	})
 }
 
 func TestAMemberWhoTakesTheRoomForRepairIsNamed(t *testing.T) {

@@ -11,6 +11,7 @@ import (
 	"testing/synctest"
 	"time"
 
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 )
 
@@ -225,4 +226,156 @@ func TestAStepOfTheGatewaysClockMisdatesNoUpload(t *testing.T) {
 			equal(t, "its date", stored.Modified.Unix(), began.Unix())
 		})
 	}
+}
+
+// `aws s3 sync` copies an object of the same size only if it is newer than its copy.
+func TestAnOverwriteThroughASlowClockIsNewerThanAnEarlierCopy(t *testing.T) {
+	a, slow := twoDesks(t)
+	slow.ahead.Store(int64(-time.Hour))
+	a.expect(200, "PUT", "/box/k", "old")
+	a.expect(200, "PUT", "/box/mirror", "", "X-Amz-Copy-Source", "box/k")
+	slow.expect(200, "PUT", "/box/k", "new")
+	date := func(key string) string { return field(a.expect(200, "GET", "/box?prefix="+key, ""), "LastModified") }
+	if date("k") < date("mirror") {
+		t.Error("the overwrite is dated before the copy")
+	}
+}
+
+func TestAnObjectWhoseMarkerIsRemovedIsUnmodifiedSinceItsDate(t *testing.T) {
+	// A step is a PUT (p), a DELETE (d) or a pause (.). A digit removes what the step with that index has made.
+	for steps, status := range map[string]int{
+		"p.d2":      200,
+		"p.p.d4":    200,
+		"p.d.d.24":  200,
+		"p.d.d.42":  200,
+		"p.d2.d5":   200,
+		"p.p.d04":   200,
+		"pp.d3":     412,
+		"ppd2":      412,
+		"pp.d13":    412,
+		"pp.p.d35":  412,
+		"p.d.p42":   412,
+		"pp.d.d.35": 412,
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			d, _ := twoDesks(t)
+			d.expect(200, "PUT", "/box?versioning", "<VersioningConfiguration><Status>Enabled</Status></VersioningConfiguration>")
+			ids := make([]string, len(steps))
+			for i, step := range steps {
+				switch step {
+				case 'p':
+					ids[i] = d.expect(200, "PUT", "/box/k", fmt.Sprint(i)).Header().Get("X-Amz-Version-Id")
+				case 'd':
+					ids[i] = d.expect(204, "DELETE", "/box/k", "").Header().Get("X-Amz-Version-Id")
+				case '.':
+					time.Sleep(2 * time.Second)
+				default:
+					d.expect(204, "DELETE", "/box/k?versionId="+ids[step-'0'], "")
+				}
+			}
+			t.Log(steps)
+			date := d.expect(200, "HEAD", "/box/k", "").Header().Get("Last-Modified")
+			d.expect(status, "GET", "/box/k", "", "If-Unmodified-Since", date)
+		})
+	}
+}
+
+func TestADateThatTwoVersionsShareSatisfiesNoCondition(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, _ := twoDesks(t)
+		var urls, completions [3]string
+		for i := range urls {
+			urls[i], completions[i] = d.startUpload("/box/a", fmt.Sprint(i))
+		}
+		var held []string
+		for i := range urls {
+			time.Sleep(4 * time.Second)
+			d.expect(200, "POST", urls[i], completions[i])
+			for _, date := range held {
+				d.expect(200, "GET", "/box/a", "", "If-Modified-Since", date)
+				d.expect(200, "GET", "/box/a", "", "If-Range", date, "Range", "bytes=0-0")
+				d.expect(412, "GET", "/box/a", "", "If-Unmodified-Since", date)
+			}
+			held = append(held, d.expect(200, "GET", "/box/a", "").Header().Get("Last-Modified"))
+		}
+		time.Sleep(time.Hour) // for the gateway's tidying
+	})
+}
+
+// A sync would otherwise never send again a file that changed between the two starts.
+func TestAnUploadThatIsOvertakenKeepsTheDateOfItsStart(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, _ := twoDesks(t)
+		began := time.Now()
+		url, completion := d.startUpload("/box/a", "old")
+		time.Sleep(10 * time.Second)
+		d.expect(200, "PUT", "/box/a", "new")
+		held := d.expect(200, "GET", "/box/a", "").Header().Get("Last-Modified")
+		time.Sleep(10 * time.Second)
+		d.expect(200, "POST", url, completion)
+		date := d.expect(200, "GET", "/box/a", "", "If-Modified-Since", held).Header().Get("Last-Modified")
+		if dated, err := http.ParseTime(date); err != nil || dated.After(began.Add(time.Second)) {
+			t.Errorf("it began at %v, and is dated %s", began, date)
+		}
+		time.Sleep(time.Hour) // for the gateway's tidying
+	})
+}
+
+func TestAnUploadThatBeginsInTheSecondOfTheLastIsOlderThanAnEditDuringIt(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, _ := twoDesks(t)
+		defer time.Sleep(time.Hour) // for the gateway's tidying
+		d.expect(200, "PUT", "/box/a", "old")
+		url, completion := d.startUpload("/box/a", "new")
+		edited := time.Now().Add(time.Second / 2)
+		time.Sleep(8 * time.Second)
+		d.expect(200, "POST", url, completion)
+		listed, err := time.Parse(time.RFC3339, field(d.expect(200, "GET", "/box?list-type=2", ""), "LastModified"))
+		must(t, err)
+		if !listed.Before(edited) {
+			t.Errorf("it is dated %v, after the edit at %v, so a sync skips the file", listed, edited)
+		}
+	})
+}
+
+func TestAClientsClockDatesNoObject(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		d, _ := twoDesks(t)
+		r := signedPut(t, "new")
+		r.RemoteAddr = "127.0.0.1:1"
+		time.Sleep(10 * time.Minute) // so its clock seems that slow
+		equal(t, "status", record(d.handler, r).Code, 200)
+		equal(t, "date", d.expect(200, "GET", "/box/a", "").Header().Get("Last-Modified"), time.Now().UTC().Format(http.TimeFormat))
+	})
+}
+
+// `aws s3 sync` copies an object of the same size only if it is newer than its copy.
+func TestAnUploadThatEndsAfterASyncIsNewerThanTheMirror(t *testing.T) {
+	if knownbug.Open(t, "mirror-misses-an-upload", `the source is newer: got false`) {
+		return
+	}
+	synctest.Test(t, func(t *testing.T) {
+		defer time.Sleep(time.Hour) // for the gateway's tidying
+		d, _ := twoDesks(t)
+		d.expect(200, "PUT", "/mirror", "")
+		d.expect(200, "PUT", "/box/a", "old")
+		time.Sleep(time.Minute)
+		body, sender := io.Pipe()
+		upload, answer := signedPut(t, "new"), make(chan int)
+		upload.Body = body
+		go func() { answer <- record(d.handler, upload).Code }()
+		time.Sleep(2 * time.Second)
+		d.expect(200, "PUT", "/mirror/a", "", "X-Amz-Copy-Source", "box/a")
+		io.WriteString(sender, "new")
+		sender.Close()
+		if <-answer != 200 { // a refusal would do too
+			d.expect(200, "PUT", "/box/a", "new")
+		}
+		dateOf := func(path string) time.Time {
+			date, err := http.ParseTime(d.expect(200, "HEAD", path, "").Header().Get("Last-Modified"))
+			must(t, err)
+			return date
+		}
+		equal(t, "the source is newer", dateOf("/box/a").After(dateOf("/mirror/a")), true)
+	})
 }
