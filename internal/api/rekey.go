@@ -127,13 +127,15 @@ func (d *desk) revoke(ctx context.Context, plan RevokePlan) (keys NewKeys, err e
 
 // spreadRevocation tells the laptops, and returns NewKeys.Exposed.
 func (d *desk) spreadRevocation(ctx context.Context, device Device) string {
-	exposure, err := control.SpreadRevocations.At(ctx, d.site, None{})
+	exposure, err := control.SpreadRevocations.At(ctx, d.site, control.Revoked{Device: device.Key})
 	where := strings.Join(exposure.Buckets, ", ")
 	switch {
 	case err != nil, exposure.Unlisted && where == "":
 		where = "any of your buckets"
 	case exposure.Unlisted:
 		where += ", and in your list of buckets"
+	case exposure.Elsewhere:
+		where = "a bucket that somebody has shared with you, and that you have not accepted"
 	case where == "":
 		return ""
 	}

@@ -6,6 +6,7 @@ import (
 	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/node"
 	"keyroute.example/keyroute/internal/object"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // Unconfirmed is the shared buckets that wait for their owner's word, and why there may be more.
@@ -19,17 +20,22 @@ var (
 	FindUnconfirmed = get("/v1/bucket/unconfirmed", Everything, findUnconfirmed)
 	// ConfirmSharing gives new keys to the guests that the owner has seen, and to no others.
 	ConfirmSharing = post("/v1/bucket/confirm", Everything, withObjects(confirmSharing))
-	// SpreadRevocations tells the laptops of this member's revocations, and says where too few have heard.
+	// SpreadRevocations tells the laptops that a device is revoked, and says where too few have heard.
 	SpreadRevocations = post("/v1/roster/spread-revocations", Everything, spreadRevocations)
 	// SharedWithAll lists the buckets that this member opens with a code for everyone.
 	SharedWithAll = get("/v1/bucket/shared-with-all", Files, sharedWithAll)
 )
 
+// Revoked names a device of this member's.
+type Revoked struct {
+	Device identity.Key `json:"device"`
+}
+
 // Exposure is where a revoked device may still be served.
 type Exposure = node.Exposure
 
-func spreadRevocations(ctx context.Context, n *node.Node, _ None) (Exposure, error) {
-	return n.SpreadRevocations(ctx), nil
+func spreadRevocations(ctx context.Context, n *node.Node, revoked Revoked) (Exposure, error) {
+	return n.SpreadRevocation(ctx, revoked.Device), nil
 }
 
 // findUnconfirmed and sharedWithAll are steps of a revocation, which a device that has just been recovered must be able to make.

@@ -663,4 +663,14 @@ var guards = []guard{
 		"!bytes.Equal(held.Body, w.item.Body)", "!bytes.Equal(held.Key.Name[:], w.item.Key.Name[:])",
 		"TestWriteBackNeedsASeatThatHoldsTheRecord",
 	},
+	{
+		"seats refuse a device that their epoch shuts out", "host/policy.go",
+		" && !tx.State().Config.ShutsOut(r.from)", " && true",
+		"TestSeatsThatHaveNotHeardOfARevocationRefuseADeviceThatIsShutOut/owner",
+	},
+	{
+		"a device stays shut out", "seat/state.go",
+		"!old.keepsShut(next)", "false",
+		"TestALyingProposerLetsNoDeviceBackIn",
+	},
 }

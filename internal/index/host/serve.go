@@ -75,6 +75,7 @@ func (s *Server) handleGateways() {
 	serve(s, wire.File, (*request).file)
 	serve(s, wire.Unused, (*request).unused)
 	serve(s, wire.History, (*request).history)
+	serve(s, wire.ShutOut, (*request).shutOut)
 	serve(s, wire.Cut, (*request).cut)
 	serve(s, wire.Named, charged())
 	serve(s, wire.Kept, naming((*store.Tx).Kept))

@@ -182,6 +182,7 @@ func (pr *attempt) choose(
 		return none, err
 	}
 	next := old.Next(pr.Awake, pr.Length)
+	shut := old.ShuttingOut(pr.toShutOut())
 	if next.Objections, err = pr.objections(ctx, sources); err != nil {
 		return none, err
 	}
@@ -191,7 +192,7 @@ func (pr *attempt) choose(
 	if parking {
 		sum := pr.host.Store.Status(old.Partition).Sum
 		parked := old.Park(pr.host.Ranking.Of(old.Partition).Wardens(), sum, pr.Awake)
-		parked.Objections = next.Objections
+		parked.Objections, parked.Shut = next.Objections, shut
 		return seat.Proposal{Link: seat.Link{Config: parked}, Sum: sum}, nil
 	}
 	if next.Seats, err = pr.refill(ctx, planned, next.Seats); err != nil {
@@ -209,8 +210,16 @@ func (pr *attempt) choose(
 	}
 	pr.reports[pr.host.Self.Key] = seat.Report{Boot: pr.host.Self.Boot, Sum: st.Sum, Receipt: pr.voter.receipt(st)}
 	next = pr.keepThird(next)
-	next.Strict = old.Strict || pr.voter.turnsStrict(next)
+	next.Strict, next.Shut = old.Strict || pr.voter.turnsStrict(next), shut
 	return seat.NewProposal(next, st.Sum, pr.reports), nil
+}
+
+// toShutOut lists the revoked devices that the frozen seats have been asked to shut out.
+func (pr *attempt) toShutOut() (devices []identity.Key) {
+	for _, key := range pr.Config.Keys() {
+		devices = append(devices, pr.reports[key].ToShut...)
+	}
+	return slices.DeleteFunc(devices, func(device identity.Key) bool { return !pr.host.IsRevoked(device) })
 }
 
 // retrying reports whether an earlier attempt to end this epoch has failed.

@@ -120,6 +120,7 @@ func (s *Voter) handleStep(method wire.Step, take func(context.Context, identity
 			Promised: st.Promised, Sum: st.Sum, Ailing: s.host.Ailing(), Earlier: s.host.Store.Lineage(),
 		}
 		if method == wire.Freeze {
+			answer.Report.ToShut = s.host.ToShutOut(st.Config)
 			answer.Report.Accepted = st.Accepted
 		}
 		if order.Signed {

@@ -29,11 +29,12 @@ const (
 )
 
 var (
-	errBadSeats  = errors.New("the proposed seats are not candidates in distinct homes")
-	errNotStrict = errors.New("the next epoch could be strict, and is not")
-	errHurried   = errors.New("the generation has only just begun")
-	errVoidAgain = errors.New("the next epoch would be void too")
-	errUnproven  = errors.New("the proposed seats do not hold this seat's records")
+	errBadSeats   = errors.New("the proposed seats are not candidates in distinct homes")
+	errNotStrict  = errors.New("the next epoch could be strict, and is not")
+	errNotRevoked = errors.New("the next epoch shuts out a device that is not revoked")
+	errHurried    = errors.New("the generation has only just begun")
+	errVoidAgain  = errors.New("the next epoch would be void too")
+	errUnproven   = errors.New("the proposed seats do not hold this seat's records")
 )
 
 // vet decides whether this seat may vote for a proposal. Paxos would be safe without it. It is there so that
@@ -51,8 +52,8 @@ func (s *Voter) vet(ctx context.Context, st store.Status, proposal seat.Proposal
 	if err != nil {
 		return err
 	}
-	if !next.Strict && s.turnsStrict(next) && !(relent && s.isBound(ctx, st)) {
-		return errNotStrict
+	if err := s.vetByRoster(st.Config, next); err != nil && (!relent || !s.isBound(ctx, st)) {
+		return err
 	}
 	if s.hurried(st.Config, next) {
 		return errHurried
@@ -127,6 +128,19 @@ func (s *Voter) vet(ctx context.Context, st store.Status, proposal seat.Proposal
 		}
 	}
 	return fmt.Errorf("%w: %v", errUnproven, failure)
+}
+
+// vetByRoster refuses what this host's roster speaks against. That may have changed since the value was first proposed.
+func (s *Voter) vetByRoster(old, next seat.Config) error {
+	if !next.Strict && s.turnsStrict(next) {
+		return errNotStrict
+	}
+	for _, device := range old.NewlyShut(next) {
+		if !s.host.IsRevoked(device) {
+			return errNotRevoked
+		}
+	}
+	return nil
 }
 
 // turnsStrict reports whether the next epoch should be strict, whatever this one is.

@@ -41,6 +41,7 @@ type Config struct {
 	Objections Objections
 	// Strict says that the epoch keeps the rules of level.Fourth against a lying seat. All later ones do too.
 	Strict bool
+	Shut   []Shut // only in a strict epoch
 }
 
 // Majority is how many seats a read or a change takes.
@@ -68,7 +69,7 @@ func (c Config) RunOf(key identity.Key) Boot {
 // Same reports whether the two are one epoch. A number alone does not say, where a seat has voted twice.
 func (c Config) Same(other Config) bool {
 	return c.Epoch == other.Epoch && c.Generation == other.Generation && slices.Equal(c.Seats, other.Seats) &&
-		slices.Equal(c.Objections, other.Objections) && c.Strict == other.Strict &&
+		slices.Equal(c.Objections, other.Objections) && c.Strict == other.Strict && slices.Equal(c.Shut, other.Shut) &&
 		(c.Start == nil) == (other.Start == nil) && (c.Start == nil || *c.Start == *other.Start) &&
 		(!c.Parked() || slices.Equal(c.Given, other.Given)) &&
 		c.keeps() == other.keeps() && (!c.keeps() || slices.Equal(c.Given[Fewest:], other.Given[Fewest:]))
@@ -98,6 +99,7 @@ func (c Config) Due(awake, length time.Duration) bool { return c.Left(awake, len
 // Next is the following epoch, still without seats.
 func (c Config) Next(awake, length time.Duration) Config {
 	next := Config{Partition: c.Partition, Epoch: c.Epoch + 1, Generation: c.Generation, Objections: c.Objections, Strict: c.Strict}
+	next.Shut = c.stillShut()
 	if c.Due(awake, length) {
 		next.Generation++
 	} else {

@@ -15,6 +15,7 @@ const arrayOfNone = 0x80
 var (
 	cborFalse    = []byte{0xf4}
 	cborNull     = []byte{0xf6}
+	noneShut     = codec.Marshal([]Shut(nil))
 	noObjections = codec.Marshal(Objections(nil))
 )
 
@@ -27,11 +28,14 @@ func (c Config) MarshalCBOR() ([]byte, error) {
 	if c.Strict {
 		return codec.Marshal(withoutMethods(c)), nil
 	}
-	if len(c.Objections) > 0 {
-		return dropLast(codec.Marshal(withoutMethods(c)), cborFalse), nil
+	if c.Shut = nil; len(c.Objections) == 0 {
+		c.Objections = nil
 	}
-	c.Objections = nil
-	data := dropLast(dropLast(codec.Marshal(withoutMethods(c)), cborFalse), noObjections)
+	data := dropLast(dropLast(codec.Marshal(withoutMethods(c)), noneShut), cborFalse)
+	if c.Objections != nil {
+		return data, nil
+	}
+	data = dropLast(data, noObjections)
 	if c.Start == nil {
 		data = dropLast(data, cborNull)
 	}
@@ -42,7 +46,7 @@ func (c Config) MarshalCBOR() ([]byte, error) {
 func (c *Config) UnmarshalCBOR(data []byte) error {
 	type withoutMethods Config
 	*c = Config{}
-	return codec.UnmarshalShort(lengthen(data, shortestConfig, cborNull, noObjections, cborFalse), (*withoutMethods)(c))
+	return codec.UnmarshalShort(lengthen(data, shortestConfig, cborNull, noObjections, cborFalse, noneShut), (*withoutMethods)(c))
 }
 
 // UnmarshalCBOR decodes the state, which ended with Merged up to release 0.4.

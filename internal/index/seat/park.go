@@ -20,7 +20,7 @@ const sumWords, hashWords = 8, 8
 // Park is the parked epoch that follows this one. It begins no generation, as that would change the digest.
 func (c Config) Park(wardens []identity.Key, sum record.Sum, awake time.Duration) Config {
 	next := Config{Partition: c.Partition, Epoch: c.Epoch + 1, Generation: c.Generation, Age: c.Age + uint32(awake/time.Second)}
-	next.Objections, next.Strict = c.Objections, c.Strict
+	next.Objections, next.Strict, next.Shut = c.Objections, c.Strict, c.stillShut()
 	for _, key := range wardens {
 		next.Seats = append(next.Seats, Seat{Key: key})
 	}

@@ -49,6 +49,7 @@ func (c Config) mayKeep(next Config) bool {
 		return true
 	}
 	two := Config{Epoch: next.Epoch, Generation: c.Generation, Seats: next.Seats[:Fewest-1], Start: next.Start, Objections: next.Objections, Strict: c.Strict}
+	two.Shut = next.Shut
 	_, left := c.Third(two.Seats)
 	return left && two.Keeping(c).Same(next)
 }

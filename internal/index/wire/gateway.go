@@ -16,6 +16,8 @@ var (
 	GetMany = quorum[GetManyRequest, []GetReply](rpc.Method{
 		ID: 219, Name: "index.get_many", Access: rpc.Members, ReadOnly: true, MaxReply: 2 * MaxBatch * SmallRecord,
 	})
+	// ShutOut succeeds once the epoch lists a revoked device of the caller's member, or if that member can reach nothing there.
+	ShutOut = quorum[identity.Key, struct{}](rpc.Method{ID: 199, Name: "index.shut_out", Access: rpc.Members, ReadOnly: true})
 	// Unused returns those of the uploads that the seat has no use for.
 	Unused = quorum[[]Upload, [][16]byte](rpc.Method{ID: 35, Name: "index.unused", ReadOnly: true, MaxReply: uploadsReply})
 )
