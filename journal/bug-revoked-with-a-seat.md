@@ -1,6 +1,6 @@
 # A revoked device overwrites or deletes, with one altered seat
 
-**Fixed from level 4** by [vouching for every copied record](one-liar.md#a-copied-record-is-vouched-for), but for a parked partition, and three seats with one away. What follows is the rule below that level.
+**Fixed from level 4** by [vouching for every copied record](one-liar.md#a-copied-record-is-vouched-for). Two seats endorse each record, and it keeps their signatures. What follows is the rule below that level.
 The manual admitted it, and a model reviewer of the roster showed it in simulation: one seat of five made a forged deletion last.
 
 **Cause.** A revoked device keeps the key that signs records. It gets no ticket, but write-backs, catching up and seat changes took a seat's word for any record whose signature holds.

@@ -1,7 +1,7 @@
 # One altered seat changes no answer
 
 **Problem.** Two majorities may share one seat, seats trusted a proposer to run Paxos, and they copied any signed record. So one altered laptop could make reads stale, fork an epoch, leave a write out of a change,
-and with a stolen device overwrite, backdate or hide a lock. Each had a test that was expected to fail. Three rules were modelled and then built, all from level 4.
+and with a stolen device overwrite, backdate or hide a lock. Each had a test that was expected to fail. The rules were modelled and then built, all from level 4.
 
 The models and the figures from simulation are one run each, on busy cores. Nothing here ran at full size.
 
@@ -76,36 +76,58 @@ The same model, with a liar that forges and forgets:
 | two seats have it | 0 | 41%, 23%, 11% | nothing |
 | the same, but if in doubt it is taken | 15,537 | none | nothing |
 | the same, but if in doubt it is left out | 3,338 | none | nothing |
-| it has its ticket, which is stored for good | 0 | none | about 1.1 KB at 19 seats |
-| **two seats have it, or it has a ticket of this epoch** | 0 | 0.5%, 0.3%, 0.1% | nothing |
+| two seats have it, or it has a ticket of this epoch | 0 | 0.5%, 0.3%, 0.1% | nothing |
+| it has its ticket, which is stored for good | 0, but HOARD of 3,000 if the liar also shows failed writes of earlier epochs | none | about 1.1 KB at 19 seats |
+| **two seats have endorsed it, and the epoch did not begin without it** | 0 of 3,000, even then | none | 153 bytes |
 
 The waits are from 3,000 histories with no liar, in which every change hears only a bare majority while writes are under way. That is far harsher than a real day, and only compares the designs.
-The last design's few waits came from seats that had copied a record and not its ticket, so the product stores a ticket that it has checked.
 
-A ticket for good would triple a record of 541 bytes, and a new seat would check ten signatures for each. It would also need every past epoch's seats, and [old records have none](checking-copies.md).
-The design that was built needs no proof for old records, as an epoch begins with them on all its seats. It adds nothing to a record's row or body, and its question needs only the stamp and the print.
+The fifth line was built first, with a ring of 1,024 tickets. It could not judge a lone record whose ticket had gone, and to wait would have stopped partitions for good.
+So it took such a record after 20 s, after reboots, among three seats and in a parked partition. Each of those let a forgery in.
+
+A ticket for good looked like the cure, and is none. It is given before the record exists, so it does not cover the contents: a thief could sign others under any ticket that his device ever had.
+It also says nothing of whether the write failed, and that of a batch is as long as the batch. An endorsement covers the whole record, and is the same size among 4 seats and 20.
+
+| Option for getting it | Why not |
+|---|---|
+| With the promises | The record is sealed under its stamp, and two seats' promises do not show the majority's locks. |
+| With the acknowledgements, and sent round afterwards | A seat may be left alone with the record before that, and bodies never change. |
+| A digest of the bodies, in place of it | It covers only an epoch's start, so a sleeper could check nothing that has been written since. |
+| **In a round of its own** | Built. |
+
+Two laptops that collude can endorse what they like for an earlier epoch, whose seats nobody keeps. So such an endorsement counts only if the seats cannot tell.
+
+[Old records have no proof](checking-copies.md). The first strict epoch gives them to all its seats, and a host that lacks one waits for a second holder. In the morning that may be a second carrier.
 
 **What went wrong at first.**
 
-- Asking a second seat added a round trip to each copy in a change, and `TestSleepingSeatIsReplaced` missed its 3 s. The source now sends up to 8 KB of tickets with its latest writes.
-- A proposer with a failed write from before level 4 could get nobody to take it, and its change took 12 s. It now gives such a record up once a frozen majority has refused it.
+- Asking a second seat added a round trip to each copy in a change. An endorsement of the present epoch needs no question.
 - The history joined whatever any seat listed, so a liar needed no copy at all to mislead an undo.
-- Rebooted seats first counted against a record, with one seat to spare. But four old disks of five then outvoted the one good one, once its ticket had left the ring. An honest fault must lose nothing, so such a record is taken.
-- In a busy bucket, a failed write outlived its ticket before the seats compared digests, and the checker found one seat apart a minute later. A record that the seats disown now ends the epoch, once that has lasted 15 s.
+- Rebooted seats first counted against a record. But four old disks of five then outvoted the one good one.
 - A mirror takes some records from other seats than its source. Counting the source as their first holder would have let one liar be both.
+- The outline left out the consent in a closing's outcome, which the ticket covers, so no bucket could be deleted.
+- A seat that does not endorse saw a pause of two round trips in each write, and so no stream of writes.
 
-**Cost.** A seat writes a ticket of about 110 bytes for each seat of a majority with each write or batch, into a ring of 1,024. That is up to about a megabyte for a partition, and more for large batches.
-A whole copy asks a second seat about each record, in about 70 bytes. In `TestScaleSeatMove`, a copy of 49,000 records went from 34.3 s and 22.5 MB to 37.3 s and 26.0 MB, and one of a day's writes from 4.0 to 5.0 s.
-A move to a standby stayed at 1.9 s. The second seat's disk also looks each record up, which was not measured on a cold one.
-From four seats up, a change now waits 20 s if a record has one holder and no ticket, and too few seats answer to disown it. That takes a bare majority, and a write that is over 1,024 writes old or lost its ticket to mending.
-If its writer has been revoked, it waits for the silent seats. Among five, that lasts for good if two homes are lost.
+**Cost.** A write has a third round, to the three nearest seats, of which two must answer. It needs no commit.
 
-**A partition that stopped for good.** At first such a change waited without end, and a start always needed a majority with one digest. The checker's `rise` then left four seats, all up, with three digests and no next epoch.
-Two had records that the others refused, most likely failed writes from before there were tickets. I had thought such records too rare to meet twice. Now a frozen seat sheds what a majority lack, a change takes what nobody can judge,
-and after a minute with no majority on one digest the voters go by the older rule. Each of the last two gives a patient liar a way in. `TestRecordsThatNobodyCanProveStopNoChange` has six such cases, which take 6 to 25 s.
+COST
 
-**Left open.** A parked partition is copied by its digest, which covers no bodies. Only a digest of the bodies would end that, and the two bodies of a write that was signed again stand in its way.
-After most seats have rebooted, only a ticket for every record would tell a forgery from the last true copy.
+The round could run while a large object's last blocks are on their way, as the record is known by then. That is not built.
+A whole copy asks a second seat about each record of an earlier epoch, in about 70 bytes. In `TestScaleSeatMove`, that took a copy of 49,000 records from 34.3 s and 22.5 MB to 37.3 s and 26.0 MB.
+
+## A revocation reaches later seats
+
+`device revoke` counted the seats that said they had heard, in the buckets of the member's list.
+
+| Option | Why not |
+|---|---|
+| Count one seat more | It mends the liar, but neither later seats nor unknown buckets. |
+| Voters pass their roster on to the next seats | A parked epoch's wardens sleep, and a liar can bring them the chain without the roster. |
+| An epoch names a digest of the revocations | A host that knows more cannot tell that it knows those. |
+| **An epoch lists the device** | Built. The votes carry it on, and the change also ends every ticket and endorsement that the thief has gathered. |
+
+**Cost.** Nothing if every laptop confirms. Otherwise one round in each of 1,024 partitions, a change of seats in those that the member can reach, and 37 bytes in their epochs for 30 generations.
+The command now fails while any partition is parked or stuck, as that may have a bucket which the thief has accepted.
 
 ## One seat that stalls
 
@@ -114,6 +136,7 @@ To refuse whenever enough *candidates* never sleep was not built: a voter does n
 
 ## On real processes
 
+These runs came before endorsements.
 `sudo go test ./lab/hostile/liar -v -timeout 1h -lies all` has the checker play `swaps` among ten homes, with kills, freezes and cuts. One laptop lies for 45 s, and freezes each of its epochs every 8 s. Each was run once, on four crowded cores.
 
 | The laptop | Its lies | Requests | Got 503 | Wrong answers |

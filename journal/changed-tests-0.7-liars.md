@@ -1,0 +1,15 @@
+# Tests that changed with endorsements
+
+The rule is in [its entry](one-liar.md#a-copied-record-is-vouched-for). No second reader has checked this list. The first three rows allow more time, as a write now has three rounds.
+
+| Test | Change | Why |
+|---|---|---|
+| `TestReadIsOneCallToEachSeat`, `TestConditionsCostNoRound`, `TestWrongClocksOnSeatsStopNoWrite`, `TestOnlyABusyGatewaySendsParcels`, `TestABucketSharedWithEveryone`, `TestAKeyWithManyVersionsIsAsQuickAsAnother` | A write may take one round trip more. | The round of endorsements. |
+| `TestABatchSharesItsRounds` | Two batches may take four round trips, not two and a half, and take 28 calls, not 20. | The same, and a courier passes each put on. |
+| `TestEpochsNameTheirRecordsByAHashFromTheFourthLevel` | The first write at level 4 may take 3 s, not one. It and its neighbour are founded below that level. | That write waits for the change to a strict epoch. |
+| `TestASwapThatOthersOvertookGetsATrueAnswer` | The overtaking writes run over lines that are twice as quick. | They must still end before the swap's patience does. |
+| `TestASeatThatHasMissedALockRefusesToo` | The thief is told that the version is locked, and not that there is no quorum. | A majority now refuse to endorse the deletion. |
+| `TestAnEndorsementShowsThatALoneRecordIsTrue`, `TestAnEndorsementIsNoProofOfAnotherRecord`, `withATrueTicket` | They show an endorsement in place of a ticket. The second also alters the contents. | Seats keep no tickets. |
+| `TestASeatThatCannotProveItsRecordStopsNoChange`, `TestOldDisksDisownNoWrite`, `TestSeatsAgreeThoughOneHasARevokedDevicesFailedWrite`, `TestRecordsThatNobodyCanProveStopNoChange` | The writer is revoked, where its ticket was pushed out. The third has five homes, not eight. | That is how a record now comes to be doubted. |
+| `TestASeatThatIsLeftToCatchUpStillGivesItsWrites`, `TestAnOldDiskBringsBackNoRefusedWrite`, `TestABatchsTicketIsGoodOnlyForWhatAMajoritySigned`, `putEdited` | The record that they plant or put is endorsed. `putEdited` also wants the same answer to both calls. | Any other is refused for that alone. |
+| The lying proposers | Their epochs are strict. | The same. |
