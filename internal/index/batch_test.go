@@ -1,6 +1,7 @@
 package index_test
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -67,6 +68,16 @@ func TestEachWriteOfABatchHasItsOwnOrderAndAnswer(t *testing.T) {
 		s.drop(nil)
 		_, err := s.seeing("owner", s.Seats()[1]).Reserve(s.t.Context(), s.Bucket, name("1")) // so the seats differ
 		s.want(err, index.ErrNoQuorum)
+		var spoiling sync.Mutex
+		fragile := []byte("spoilt in a batch")
+		s.drop(func(_ identity.Key, call rpc.Call) bool {
+			spoiling.Lock()
+			defer spoiling.Unlock()
+			if at := bytes.Index(call.Body, fragile); at >= 0 && call.Method != wire.Put.Method {
+				call.Body[at]++
+			}
+			return false
+		})
 		errs := s.putBatched(6, func(key int, r *index.Record, generation *uint64) {
 			switch key {
 			case 2:
@@ -75,6 +86,8 @@ func TestEachWriteOfABatchHasItsOwnOrderAndAnswer(t *testing.T) {
 				r.Detail = make([]byte, 2*wire.MaxBatched)
 			case 4:
 				*generation += 5
+			case 5: // endorsed, and then refused
+				r.Detail = fragile
 			}
 		})
 		for i, value := range []string{"new", "new", "later", "new", "", "new"} {

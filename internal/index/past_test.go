@@ -393,7 +393,8 @@ func TestAWriteThatWasReadStaysInTheHistory(t *testing.T) {
 		s.drop(func(from identity.Key, call rpc.Call) bool {
 			return call.Method == wire.Survey.Method || from == s.gw.Key && call.To == seats[0].Key
 		})
-		time.AfterFunc(delay, func() { _, _ = s.gw.Put(s.t.Context(), s.Bucket, later, generation) })
+		go func() { _, _ = s.gw.Put(s.t.Context(), s.Bucket, later, generation) }()
+		time.Sleep(delay) // so it is stored between the read and its write-back
 		s.expect(reader, "k", "read")
 		seats[0].Kill()
 		s.remembers("k", "later*", "read", "old")
