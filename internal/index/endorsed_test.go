@@ -86,13 +86,17 @@ func TestNoCarrierSwapsTheContentsOfAParkedWrite(t *testing.T) {
 				holders := s.parkEverything()
 				liar := holders[0]
 				s.swapBody(liar, twin)
-				each(append(s.besides(holders), liar), (*indextest.Host).Wake)
+				honest := holders[1:4]
+				for _, h := range holders[4:] { // as if they had missed it
+					s.swapBody(h, record.Item{Key: twin.Key})
+				}
+				each(s.besides(honest), (*indextest.Host).Wake)
 				time.Sleep(2 * time.Minute)
 				if hosts := s.spreadOf(twin); hosts > 1 {
 					s.t.Fatalf("%d hosts have the forgery", hosts)
 				}
 				liar.Kill()
-				each(holders[1:], (*indextest.Host).Wake)
+				each(honest, (*indextest.Host).Wake)
 				time.Sleep(2 * time.Minute)
 				s.expect(s.Gateway("owner"), "a", "1")
 			})
