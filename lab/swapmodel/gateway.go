@@ -160,7 +160,9 @@ func (q *request) attempt(settled *record) (_ history.Answer, final bool) {
 	next := record{ancestor: ancestor{stamp, q.id}, exact: true, parent: newest.stamp, trail: newest.ancestry()}
 	next.trail = next.trail[:min(len(next.trail), maxTrail)]
 	known := onMajority || newest.stamp == settled.stamp
-	if !known && newest.write == q.id && !q.wentInBatch(newest) {
+	// A liar may show a conditional write that an epoch has begun without. See draft.repeatsIn in package index.
+	isRepeatable := !newest.exact || newest.endorsedIn == epoch
+	if !known && newest.write == q.id && isRepeatable && !q.wentInBatch(newest) {
 		if spent = true; newest.exact {
 			next.trail = newest.trail
 		}
