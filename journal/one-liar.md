@@ -77,7 +77,7 @@ The same model, with a liar that forges and forgets:
 | the same, but if in doubt it is taken | 15,537 | none | nothing |
 | the same, but if in doubt it is left out | 3,338 | none | nothing |
 | two seats have it, or it has a ticket of this epoch | 0 | 0.5%, 0.3%, 0.1% | nothing |
-| it has its ticket, which is stored for good | 0, but HOARD of 3,000 if the liar also shows failed writes of earlier epochs | none | about 1.1 KB at 19 seats |
+| it has its ticket, which is stored for good | 0, but 49 of 3,000 if the liar also shows failed writes of earlier epochs | none | about 1.1 KB at 19 seats |
 | **two seats have endorsed it, and the epoch did not begin without it** | 0 of 3,000, even then | none | 153 bytes |
 
 The waits are from 3,000 histories with no liar, in which every change hears only a bare majority while writes are under way. That is far harsher than a real day, and only compares the designs.
@@ -106,11 +106,20 @@ Two laptops that collude can endorse what they like for an earlier epoch, whose 
 - Rebooted seats first counted against a record. But four old disks of five then outvoted the one good one.
 - A mirror takes some records from other seats than its source. Counting the source as their first holder would have let one liar be both.
 - The outline left out the consent in a closing's outcome, which the ticket covers, so no bucket could be deleted.
+- Once its liar hoarded, the model found two wrong histories in 3,000. It lacked two rules that the product has: a conditional write is repeated only in its own epoch, and a seat vouches for one body, not for a stamp.
 - A seat that does not endorse saw a pause of two round trips in each write, and so no stream of writes.
 
 **Cost.** A write has a third round, to the three nearest seats, of which two must answer. It needs no commit.
 
-COST
+`TestScaleRequestCost`, one run before and one after:
+
+| Seats | A lone write's calls | Bytes sent | Median wait |
+|---|---|---|---|
+| 7 | 14 to 17 | 8,011 to 11,113 | 124 to 188 ms |
+| 13 | 24 to 27 | 17,804 to 22,604 | 121 to 178 ms |
+| 19 | 33 to 36 | 30,412 to 36,901 | 128 to 194 ms |
+
+Reads did not change, and no quorum did, so no more partitions stop.
 
 The round could run while a large object's last blocks are on their way, as the record is known by then. That is not built.
 A whole copy asks a second seat about each record of an earlier epoch, in about 70 bytes. In `TestScaleSeatMove`, that took a copy of 49,000 records from 34.3 s and 22.5 MB to 37.3 s and 26.0 MB.

@@ -38,7 +38,9 @@ type seat struct {
 }
 
 func (s *seat) has(r record) bool {
-	return s.held.stamp == r.stamp || slices.ContainsFunc(s.kept, func(k record) bool { return k.stamp == r.stamp })
+	// A plain write that is sent again in a later epoch has a second body.
+	isSameBody := func(other record) bool { return other.stamp == r.stamp && other.endorsedIn == r.endorsedIn }
+	return isSameBody(s.held) || slices.ContainsFunc(s.kept, isSameBody)
 }
 
 type verb int
