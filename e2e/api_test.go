@@ -34,6 +34,7 @@ var openTo = map[control.Scope][]string{
 		"/v1/files/buckets", "/v1/files/buckets/make", "/v1/files/buckets/remove", "/v1/files/list", "/v1/files/usage",
 		"/v1/files/change/plan", "/v1/files/change/confirm", "/v1/files/content", "/v1/files/link",
 		"/v1/files/timeline", "/v1/files/mark", "/v1/files/tile", "/v1/files/tiles/keep", "/v1/files/tiles/remove",
+		"/v1/lists", "/v1/lists/save", "/v1/bucket/lists", "/v1/bucket/lists/save",
 		"/v1/offers", "/v1/offers/decline", "/v1/bucket/offers", "/v1/bucket/decline",
 	},
 }

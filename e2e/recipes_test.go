@@ -77,3 +77,27 @@ func TestManualAdvisesNoMount(t *testing.T) {
 		}
 	}
 }
+
+func TestTheManualsRecipeForTwoComputersLosesNoEdit(t *testing.T) {
+	t.Parallel()
+	need.Programs(t, "rclone")
+	gateway := coop.Start(t, "--homes", "3", "--laptops-per-home", "1").Gateway(0)
+	gateway.CreateBucket("documents")
+	script := "set -e; top=$PWD; on() { export HOME=$top/$1 XDG_CACHE_HOME=$top/$1/cache; cd ~/Documents; }\n" +
+		"first() {" + recipe(t, "rclone bisync .*resync") + "}\n" +
+		"later() {" + recipe(t, "rclone bisync .*recover") + "}\n" + `
+		mkdir -p a/Documents b/Documents
+		on a; for f in tax list old kept quiet 1 2 3 4 5; do echo $f >$f; done; echo newer >both; first
+		on b; echo letter >letter; echo older >both; touch -d 2020-01-01 both; first
+		grep older ~/Replaced/both
+		on a; later; grep letter letter
+		echo first >>list; rm old kept; touch -r quiet ~/date; echo QUIET >quiet; touch -r ~/date quiet; mv tax taxes
+		on b; echo the second >>list; echo edited >>kept
+		on a; later; on b; later; on a; later
+		diff -r $top/a/Documents $top/b/Documents
+		grep first list*; grep 'the second' list*; grep edited kept; grep QUIET quiet; grep tax taxes; grep newer both
+		[ ! -e old ]; [ ! -e tax ]
+		on b; rm ./*; if later; then exit 1; fi
+		rclone check $top/a/Documents keyroute:documents`
+	coop.Run(t, withSettings(t, gateway.Dir, "", script))
+}

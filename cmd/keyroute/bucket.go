@@ -58,11 +58,19 @@ func (c *bucketUnshareCmd) Run(ctx context.Context) error {
 
 type bucketShareCmd struct {
 	bucketUnshareCmd
-	Write bool `help:"Let them write and delete too."`
+	Write bool   `help:"Let them write and delete too."`
+	List  string `help:"A list of members that you have saved on your page, in place of one member." placeholder:"NAME"`
+}
+
+func (c *bucketShareCmd) Validate() error {
+	if c.List == "" {
+		return c.bucketUnshareCmd.Validate()
+	}
+	return nil
 }
 
 func (c *bucketShareCmd) Run(ctx context.Context) error {
-	request := api.ShareRequest{Bucket: c.bucket(), Member: c.Member, All: c.All, Write: c.Write}
+	request := api.ShareRequest{Bucket: c.bucket(), Member: c.Member, All: c.All, Write: c.Write, List: c.List}
 	return c.atDesk(func(d *console.Desk) error { return d.Share(ctx, request) })
 }
 

@@ -59,7 +59,7 @@ func (f phraseFlag) asker(ctx context.Context) func() (phrase.Phrase, error) {
 			text, err = readFile(f.PhraseFile)
 		} else {
 			text, err = ask(ctx, "Type your recovery phrase:", func(text string) bool {
-				return len(phrase.Split(text)) >= phrase.Length || strings.HasSuffix(text, "\n\n")
+				return phrase.IsComplete(text) || strings.HasSuffix(text, "\n\n")
 			})
 		}
 		if err != nil {

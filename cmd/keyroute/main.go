@@ -16,7 +16,7 @@ import (
 // menu is the order in which the help lists the commands.
 var menu = []struct{ title, names string }{
 	{"Set up", "open join recover donate found invite ticket connect run stop service"},
-	{"Store", "backup settings key bucket device usage history undo lend"},
+	{"Store", "backup settings key bucket device phrase usage history undo lend"},
 	{"Decide", "members vouch home expel quota withdraw object settle upgrade leave"},
 	{"On a donated laptop", "host retire"},
 	{"Diagnose", "status doctor notices accept peers ping trace rescue version"},

@@ -14,7 +14,7 @@ import (
 )
 
 var (
-	// Share lets a member, or every member, use a bucket. Its result is the code that they accept it with.
+	// Share lets a member, several, or every member use a bucket. Its result is the code that they accept it with.
 	Share = action("/v1/share", control.Files, admitted((*desk).planSharing), (*desk).share)
 	// Unshare ends that. The member may since have been expelled.
 	Unshare = action("/v1/unshare", control.Files, admitted((*desk).planUnsharing), (*desk).unshare)
@@ -30,6 +30,9 @@ type ShareRequest struct {
 	Member string `json:"member,omitempty"`
 	All    bool   `json:"all,omitempty"`
 	Write  bool   `json:"write,omitempty"`
+	// In giving access, several members or the name of a saved list can take the place of both.
+	Members []string `json:"members,omitempty"`
+	List    string   `json:"list,omitempty"`
 }
 
 var errMemberOrAll = errors.New("give either a member or all")
@@ -68,15 +71,20 @@ func (d *desk) listAccess(ctx context.Context, name control.BucketName) ([]Acces
 type SharePlan struct {
 	Access
 	Bucket string `json:"bucket"`
+	// Many takes the place of Member. Those who may write already keep that right.
+	Many []Person `json:"many,omitempty"`
 	// StillAll says that a member who loses their own access keeps that of everyone.
 	StillAll bool `json:"still_all,omitempty"`
 }
 
 func (p SharePlan) change() control.Share {
-	return control.Share{Bucket: p.Bucket, Member: p.Member.Key, All: p.All, Write: p.Write}
+	return control.Share{Bucket: p.Bucket, Member: p.Member.Key, All: p.All, Write: p.Write, Many: keysOf(p.Many)}
 }
 
-func (d *desk) planSharing(_ context.Context, q ShareRequest) (SharePlan, error) {
+func (d *desk) planSharing(ctx context.Context, q ShareRequest) (SharePlan, error) {
+	if len(q.Members) > 0 || q.List != "" {
+		return d.planSharingWithMany(ctx, q)
+	}
 	plan := SharePlan{Bucket: q.Bucket, Access: Access{All: q.All, Write: q.Write}}
 	if q.All == (q.Member != "") {
 		return plan, errMemberOrAll
@@ -86,6 +94,22 @@ func (d *desk) planSharing(_ context.Context, q ShareRequest) (SharePlan, error)
 	}
 	member, err := d.findMember(q.Member)
 	plan.Member = d.person(member.Key)
+	return plan, err
+}
+
+func (d *desk) planSharingWithMany(ctx context.Context, q ShareRequest) (plan SharePlan, err error) {
+	plan = SharePlan{Bucket: q.Bucket, Access: Access{Write: q.Write}}
+	switch {
+	case q.All || q.Member != "" || q.List != "" && len(q.Members) > 0:
+		return plan, errors.New("give either a member, several, a list or all")
+	case q.List != "":
+		plan.Many, err = d.findList(ctx, q.List)
+	default:
+		plan.Many, err = d.findPeople(q.Members)
+	}
+	if err == nil && len(plan.Many) == 0 {
+		err = errors.New("none of those is another member")
+	}
 	return plan, err
 }
 

@@ -124,8 +124,11 @@ func sameName(a, b string) bool { return strings.EqualFold(norm.NFC.String(a), n
 
 // findMember finds a member who is admitted now, by name or by the start of their key.
 func (d *desk) findMember(typed string) (ledger.Member, error) {
-	members := slices.DeleteFunc(d.state.Members(), func(m ledger.Member) bool { return m.Expelled })
-	return pick(members, typed, "member", "keyroute members", labelMember)
+	return pick(d.presentMembers(), typed, "member", "keyroute members", labelMember)
+}
+
+func (d *desk) presentMembers() []ledger.Member {
+	return slices.DeleteFunc(d.state.Members(), func(m ledger.Member) bool { return m.Expelled })
 }
 
 func (d *desk) findFormerMember(typed string) (ledger.Member, error) {

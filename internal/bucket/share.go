@@ -77,6 +77,24 @@ func (set *Set) Share(ctx context.Context, name string, with identity.Key, write
 	return offer, Explain(err)
 }
 
+// ShareWithMany is Share for several members by name, in one change of the policy. It takes nobody's right to write away.
+func (set *Set) ShareWithMany(ctx context.Context, name string, members []identity.Key, write bool) (Offer, error) {
+	b, err := set.OpenBucket(ctx, name)
+	if err != nil {
+		return Offer{}, err
+	}
+	_, err = b.changePolicy(ctx, func(p *policy) error {
+		for _, member := range members {
+			writes := write || slices.Contains(p.grants, index.Grant{Member: member, Write: true})
+			if err := p.grant(index.Grant{Member: member, Write: writes}); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	return Offer{Bucket: b.ID, Name: name, Successor: b.successor}, err
+}
+
 func (p *policy) grant(grant index.Grant) error {
 	if !p.exists {
 		return ErrNoBucket

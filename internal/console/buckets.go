@@ -2,6 +2,9 @@ package console
 
 import (
 	"context"
+	"fmt"
+
+	"github.com/dustin/go-humanize/english"
 
 	"keyroute.example/keyroute/internal/api"
 	"keyroute.example/keyroute/internal/control"
@@ -20,10 +23,17 @@ func (d *Desk) sayShared(plan api.SharePlan, code api.Done[string]) {
 			rights(plan.Access), plan.Bucket, code.Result)
 		return
 	}
+	guests := []string{fmt.Sprint(plan.Member)}
+	if len(plan.Many) > 0 {
+		guests = nil
+	}
+	for _, guest := range plan.Many {
+		guests = append(guests, fmt.Sprint(guest))
+	}
 	say(d.out, "%s may now %s %s. It appears on their page. "+
 		"For `keyroute bucket accept`, send them this code. "+
 		"It is of no use to anyone else.\n\n%s",
-		plan.Member, rights(plan.Access), plan.Bucket, code.Result)
+		english.WordSeries(guests, "and"), rights(plan.Access), plan.Bucket, code.Result)
 }
 
 // Unshare ends a member's access, or everyone's.

@@ -38,6 +38,7 @@ var meanings = []meaning{
 	{files.ErrAltered, 409, files.ErrAltered.Error()},
 	{bucket.ErrRenamesLater, 409, bucket.ErrRenamesLater.Error()},
 	{object.ErrTilesLater, 409, object.ErrTilesLater.Error()},
+	{bucket.ErrListsLater, 409, bucket.ErrListsLater.Error()},
 	{bucket.ErrLeaked, 503, ""},
 	{bucket.ErrChangedMeanwhile, 503, ""},
 	{bucket.ErrGuestMovedOn, 503, ""},

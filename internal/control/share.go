@@ -4,10 +4,9 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync"
-	"time"
 
 	"keyroute.example/keyroute/internal/bucket"
+	"keyroute.example/keyroute/internal/gateway"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/node"
 	"keyroute.example/keyroute/internal/object"
@@ -20,6 +19,8 @@ type Share struct {
 	Member identity.Key `json:"member"`
 	All    bool         `json:"all"` // in place of Member: the whole cooperative
 	Write  bool         `json:"write"`
+	// Many takes the place of both, in giving access. It takes nobody's right to write away.
+	Many []identity.Key `json:"many,omitempty"`
 }
 
 func (s Share) grantee() (identity.Key, error) {
@@ -47,51 +48,51 @@ var (
 	DeclineOffer = post("/v1/bucket/decline", Files, withObjects(declineOffer))
 	// Grants lists who else may use a bucket.
 	Grants = get("/v1/bucket/grants", Files, withObjects(grants))
+	// Lists gives the lists of people that the member has saved.
+	Lists = get("/v1/bucket/lists", Files, withObjects(lists))
+	// SaveList replaces or removes one.
+	SaveList = post("/v1/bucket/lists/save", Files, withObjects(saveList))
 )
 
-func grant(ctx context.Context, n *node.Node, g *object.Gateway, s Share) (bucket.Offer, error) {
-	with, err := s.grantee()
-	if err != nil {
-		return bucket.Offer{}, err
+func grant(ctx context.Context, n *node.Node, g *object.Gateway, s Share) (offer bucket.Offer, err error) {
+	guests := s.Many
+	if len(guests) == 0 {
+		with, err := s.grantee()
+		if err != nil {
+			return offer, err
+		}
+		guests = []identity.Key{with}
 	}
-	if !s.All && !n.Roster.Current().IsMember(with) {
-		return bucket.Offer{}, errors.New("that key is not a member's; `keyroute members` lists them")
+	isForAll := s.All && len(s.Many) == 0
+	isStranger := func(key identity.Key) bool { return !n.Roster.Current().IsMember(key) }
+	if !isForAll && slices.ContainsFunc(guests, isStranger) {
+		return offer, errors.New("that key is not a member's; `keyroute members` lists them")
 	}
 	if err := n.Gateway.Files.SweepBucket(ctx, s.Bucket); err != nil {
-		return bucket.Offer{}, err
+		return offer, err
 	}
-	offer, err := g.Share(ctx, s.Bucket, with, s.Write)
-	if err == nil && !s.All {
-		n.Gateway.Offers.Send(with, offer)
+	if len(s.Many) > 0 {
+		offer, err = g.ShareWithMany(ctx, s.Bucket, guests, s.Write)
+	} else {
+		offer, err = g.Share(ctx, s.Bucket, guests[0], s.Write)
+	}
+	if err == nil && !isForAll {
+		n.Gateway.Offers.Send(offer, guests...)
 	}
 	return offer, err
 }
 
-// WaitingOffer is a bucket that its policy would let the member into.
-type WaitingOffer struct {
-	Offer bucket.Offer `json:"offer"`
-	Write bool         `json:"write"`
+func waitingOffers(ctx context.Context, n *node.Node, _ *object.Gateway, _ None) ([]gateway.WaitingOffer, error) {
+	n.Gateway.Offers.Ask(ctx, 0)
+	return n.Gateway.WaitingOffers(ctx), nil
 }
 
-// previewWait keeps a bucket whose laptops sleep from holding the other offers up.
-const previewWait = 5 * time.Second
+func lists(ctx context.Context, _ *node.Node, g *object.Gateway, _ None) ([]bucket.List, error) {
+	return g.Lists(ctx)
+}
 
-func waitingOffers(ctx context.Context, n *node.Node, g *object.Gateway, _ None) ([]WaitingOffer, error) {
-	received := n.Gateway.Offers.Received(ctx)
-	ctx, cancel := context.WithTimeout(ctx, previewWait)
-	defer cancel()
-	waiting := make([]WaitingOffer, len(received))
-	var previews sync.WaitGroup
-	for i, offer := range received {
-		previews.Go(func() {
-			write, err := g.Preview(ctx, offer)
-			if err == nil {
-				waiting[i] = WaitingOffer{Offer: offer, Write: write}
-			}
-		})
-	}
-	previews.Wait()
-	return slices.DeleteFunc(waiting, func(w WaitingOffer) bool { return w == WaitingOffer{} }), nil
+func saveList(ctx context.Context, _ *node.Node, g *object.Gateway, list bucket.List) (None, error) {
+	return None{}, g.SaveList(ctx, list)
 }
 
 func declineOffer(ctx context.Context, n *node.Node, _ *object.Gateway, o bucket.Offer) (None, error) {

@@ -2,13 +2,16 @@ package node
 
 import (
 	"context"
+	"time"
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/store"
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/host"
 	"keyroute.example/keyroute/internal/kept"
 	"keyroute.example/keyroute/internal/object/usage"
+	"keyroute.example/keyroute/internal/phrase"
 	"keyroute.example/keyroute/internal/roster/habit"
 	"keyroute.example/keyroute/internal/status"
 )
@@ -38,6 +41,8 @@ func (n *Node) openStatus() error {
 		cfg.Measure = func(ctx context.Context, effort usage.Effort) (usage.Member, error) {
 			return usage.Measure(ctx, n.Gateway.Objects, effort)
 		}
+		cfg.Offers, cfg.AskForOffers = n.waitingOffers, n.Gateway.Offers.Ask
+		cfg.PaperIsDue = func() bool { return phrase.IsCheckDue(n.Dir, time.Now()) }
 		cfg.KeyName = n.s3KeyName
 		cfg.Lacks = n.Index.Lacks
 	}
@@ -49,6 +54,13 @@ func (n *Node) openStatus() error {
 	n.Status = status.New(cfg)
 	n.Presence.Watch(n.Status.NoteSleep)
 	return nil
+}
+
+func (n *Node) waitingOffers(ctx context.Context) (offers []bucket.Offer) {
+	for _, waiting := range n.Gateway.WaitingOffers(ctx) {
+		offers = append(offers, waiting.Offer)
+	}
+	return offers
 }
 
 // s3KeyName is empty if the device has no key with that ID.

@@ -110,7 +110,8 @@ type Cooperative = { threshold: number; quota: number; members: Member[]; motion
 type Device = { key: string; name: string; laptop: boolean; capacity?: number };
 type ListedDevice = Device & { standing: string; this: boolean };
 type Access = { all: boolean; member?: Person; write: boolean };
-type ShareRequest = { bucket: string; member?: string; all?: boolean; write?: boolean };
+type ShareRequest = { bucket: string; member?: string; members?: string[]; all?: boolean; write?: boolean };
+type List = Named & { members: Person[] };
 type Offer = { owner: Person; bucket: string; write: boolean; code: string };
 type SharedBucket = { bucket: string; access: Access[] | null; spoilt?: boolean };
 type KeyTerms = { label: string; bucket?: string; read_only?: boolean };
@@ -198,6 +199,8 @@ interface Questions {
   keys: [None, (KeyTerms & { id: string })[] | null];
   gateway: [Named, { endpoint: string; key: { id: string; secret: string }; certificate?: string[]; plain?: string }];
   access: [{ bucket: string }, Access[] | null];
+  lists: [None, List[]];
+  "lists/save": [Named & { members: string[] }, None];
   offers: [None, Offer[] | null];
   "offers/decline": [Pasted, None];
   "guests/plan": [None, { buckets: SharedBucket[] | null; failure?: string }];
@@ -253,6 +256,8 @@ interface Actions {
   "device/add": [Pasted, LaptopsPlan, unknown];
   "device/revoke": [Named, { device: Device }, { ended?: Motion[]; ended_releases?: unknown[]; exposed?: string }];
   "device/rekey": [None, unknown, { ended?: Motion[] }];
+  "phrase/check": [None, { member: Person }, None];
+  "phrase/sheets": [None, { member: Person }, string[]];
   "key/add": [KeyTerms, KeyTerms, { id: string }];
   "key/remove": [Named, KeyTerms, { unconfirmed?: boolean }];
   "upgrade/vote": [{ hash: string; withdraw?: boolean }, { release: Release }, unknown];

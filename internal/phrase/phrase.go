@@ -90,16 +90,19 @@ func listed(word string) bool {
 	return ok
 }
 
-// Parse reads a phrase, which may have a title or notes on other lines. Its errors name a word by its place, so
+// Parse reads a phrase, or two of its sheets. Either may have a title or notes on other lines. Its errors name a word by its place, so
 // that none ends up in a log.
 func Parse(text string) (Phrase, error) {
 	words := Split(text)
-	if alone := withoutNotes(text); len(alone) == Length {
+	if alone := withoutNotes(text); len(alone) == Length || isSheets(alone) {
 		words = alone
 	}
+	if isSheets(words) {
+		return joinSheets(words)
+	}
 	if len(words) != Length {
-		return Phrase{}, fmt.Errorf("a recovery phrase has %d words, and this has %d: give its words and no others",
-			Length, len(words))
+		return Phrase{}, fmt.Errorf("a recovery phrase has %d words, and this has %d: give its words and no others, "+
+			"or the %d of two sheets", Length, len(words), 2*SheetLength)
 	}
 	var raw [33]byte // 11 bits a word; the last byte is the checksum
 	for i, word := range words {

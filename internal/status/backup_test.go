@@ -23,7 +23,7 @@ func TestAMemberIsToldOfABackupThatIsOldOrCannotBeReadBack(t *testing.T) {
 	} {
 		state := backup.State{Settings: backup.Settings{Folders: []string{"/"}, EveryHours: 24}, Record: c.Record}
 		s := &Service{cfg: Config{Backups: func() backup.State { return state }, Now: func() time.Time { return now }}}
-		needs := s.gatherNeeds(Self{}, nil, nil, nil).List
+		needs := s.gatherNeeds(t.Context(), Self{}, nil, nil, nil).List
 		told := len(needs) == 1 && needs[0].Kind == OldBackup && needs[0].Level == Trouble
 		if told != c.told {
 			t.Errorf("%s: %+v", name, needs)

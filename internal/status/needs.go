@@ -4,6 +4,7 @@ import (
 	"context"
 	"slices"
 	"strings"
+	"sync"
 
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/statement"
@@ -29,10 +30,12 @@ const (
 	CopiedNode     Kind = "copied"
 	WaitingVote    Kind = "vote"
 	WaitingUpgrade Kind = "upgrade"
+	NewOffer       Kind = "offer"
+	PaperCheck     Kind = "paper"
 )
 
 // Kinds lists them all.
-var Kinds = slices.Concat([]Kind{Membership, OldBackup, CopiedNode, WaitingVote}, laptopKinds, dataKinds)
+var Kinds = slices.Concat([]Kind{Membership, OldBackup, CopiedNode, WaitingVote, NewOffer, PaperCheck}, laptopKinds, dataKinds)
 
 // Need is something that will not pass until this device's member acts.
 type Need struct {
@@ -74,7 +77,7 @@ const (
 func (s *Service) Needs(ctx context.Context, data Freshness) Needs {
 	self, state := s.Self(), s.cfg.Roster()
 	if !self.Admitted {
-		return s.gatherNeeds(self, state, nil, nil)
+		return s.gatherNeeds(ctx, self, state, nil, nil)
 	}
 	if data == Afresh {
 		s.glanceAtData(ctx, state)
@@ -87,12 +90,17 @@ func (s *Service) Needs(ctx context.Context, data Freshness) Needs {
 		}()
 		wake.AfterOr(ctx, sampleWait, done)
 	}
+	var offers sync.WaitGroup
+	offers.Go(func() { s.askForOffers(ctx, data) })
 	homes, heard := s.askOwnLaptops(ctx, state)
-	return s.gatherNeeds(self, state, homes, heard)
+	offers.Wait()
+	return s.gatherNeeds(ctx, self, state, homes, heard)
 }
 
 // gatherNeeds takes the replies of a survey that has asked at least the member's own laptops.
-func (s *Service) gatherNeeds(self Self, state *ledger.State, homes []Home, heard map[identity.Key]reply) Needs {
+func (s *Service) gatherNeeds(
+	ctx context.Context, self Self, state *ledger.State, homes []Home, heard map[identity.Key]reply,
+) Needs {
 	needs := Needs{List: []Need{}}
 	if self.Trouble != "" {
 		needs.add(Membership, "This device's membership", Answer{Trouble, self.Trouble})
@@ -117,6 +125,12 @@ func (s *Service) gatherNeeds(self Self, state *ledger.State, homes []Home, hear
 		s.addLaptopNeeds(&needs, state, homes, heard)
 		s.addDataNeeds(&needs)
 		needs.addVotes(state, s.cfg.Endpoint.Self())
+	}
+	if self.Admitted && s.cfg.Offers != nil {
+		needs.addOffers(s.cfg.Offers(ctx), state)
+	}
+	if self.Admitted && s.cfg.PaperIsDue != nil && s.cfg.PaperIsDue() {
+		needs.addPaperCheck()
 	}
 	if self.Admitted && s.cfg.Upgrade != nil {
 		needs.addUpgrades(s.cfg.Upgrade(), state, s.cfg.Endpoint.Self())

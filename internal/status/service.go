@@ -161,6 +161,12 @@ type Config struct {
 	CheckOriginal func() error
 	// WaitingFiles lists those that a restore may have put back. It may be nil.
 	WaitingFiles func() []config.Waiting
+	// Offers lists the buckets that wait to be accepted. It is nil on a laptop, as are the next two.
+	Offers func(context.Context) []bucket.Offer
+	// AskForOffers looks for new ones, unless that has been done within some time.
+	AskForOffers func(ctx context.Context, within time.Duration)
+	// PaperIsDue reports whether the member should check that they still have their phrase.
+	PaperIsDue func() bool
 	// Upgrade says how the device stands with the chosen release. It may be nil.
 	Upgrade func() upgrade.Standing
 	// Admission says how a newcomer's stands. needed is zero until a neighbour has said. It is nil on a laptop.
@@ -295,7 +301,7 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 	if depth != laptopsOnly {
 		s.noteRescue(ctx, &r, state, removed)
 	}
-	r.Needs = s.gatherNeeds(r.Self, state, r.Homes, heard)
+	r.Needs = s.gatherNeeds(ctx, r.Self, state, r.Homes, heard)
 	r.Answers = s.withBackups(r.topics())
 	return r, ctx.Err()
 }

@@ -8,7 +8,10 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/codec"
@@ -30,6 +33,8 @@ const (
 	// A note is left again soon if few laptops took it, and otherwise for those that have restarted or woken.
 	soon, seldom = time.Minute, 6 * time.Hour
 	enoughCopies = 3
+	// Each note waits for laptops that sleep, so those of one bucket are left for so many guests at once.
+	guestsAtOnce = 8
 )
 
 // letter is an offer to one member.
@@ -68,6 +73,8 @@ type Service struct {
 
 	mu sync.Mutex
 	memory
+	received []letter // at the last asking
+	asked    time.Time
 }
 
 // New reads the device's file. One that is missing or damaged costs only reminders.
@@ -80,14 +87,15 @@ func New(c Config) *Service {
 	return s
 }
 
-// remember adds a letter to one of the memory's lists, in place of any for the same bucket and guest.
-func (s *Service) remember(list *[]letter, l letter) error {
+// remember adds letters about one bucket to one of the memory's lists, in place of any to the same guests.
+func (s *Service) remember(list *[]letter, letters ...letter) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	outdated := func(old letter) bool {
-		return old.To == l.To && old.Offer.Bucket == l.Offer.Bucket || old.age() > 2*noteLife
+		replaces := func(l letter) bool { return old.To == l.To && old.Offer.Bucket == l.Offer.Bucket }
+		return slices.ContainsFunc(letters, replaces) || old.age() > 2*noteLife
 	}
-	*list = append(slices.DeleteFunc(*list, outdated), l)
+	*list = append(slices.DeleteFunc(*list, outdated), letters...)
 	return safefile.WriteChecked(s.File, codec.Marshal(s.memory))
 }
 
@@ -99,9 +107,13 @@ func (s *Service) recall(list *[]letter) []letter {
 
 func (l letter) age() time.Duration { return time.Since(time.UnixMilli(l.Sent)) }
 
-// Send has Run tell a member of a bucket that has been shared with them.
-func (s *Service) Send(to identity.Key, offer bucket.Offer) {
-	err := s.remember(&s.Sent, letter{Offer: offer, To: to, Sent: time.Now().UnixMilli()})
+// Send has Run tell members of a bucket that has been shared with them.
+func (s *Service) Send(offer bucket.Offer, to ...identity.Key) {
+	letters := make([]letter, len(to))
+	for i, guest := range to {
+		letters[i] = letter{Offer: offer, To: guest, Sent: time.Now().UnixMilli()}
+	}
+	err := s.remember(&s.Sent, letters...)
 	if err != nil {
 		s.Log.Warn("a guest will be told of a shared bucket only while this node runs", "error", err)
 	}
@@ -112,22 +124,53 @@ func (s *Service) Send(to identity.Key, offer bucket.Offer) {
 func (s *Service) Run(ctx context.Context) error {
 	for ctx.Err() == nil {
 		rest := seldom
-		// A full box drops the note that was left first. So the newest goes at once, and then last.
-		letters := s.recall(&s.Sent)
-		if len(letters) > 1 {
-			letters = slices.Insert(letters, 0, letters[len(letters)-1])
+		// A full box drops the note that was left first. So the newest go at once, and then last.
+		rounds := inRounds(s.recall(&s.Sent))
+		if len(rounds) > 1 {
+			rounds = slices.Insert(rounds, 0, rounds[len(rounds)-1])
 		}
-		for _, l := range letters {
+		for _, round := range rounds {
 			if len(s.sent) > 0 { // a new letter goes first
 				break
 			}
-			if l.age() < noteLife && !s.leave(ctx, l) {
+			if !s.leaveAll(ctx, round) {
 				rest = soon
 			}
 		}
 		wake.AfterOr(ctx, rest, s.sent)
 	}
 	return nil
+}
+
+// inRounds puts letters that follow each other and are about one bucket together. It leaves out those that are too old.
+func inRounds(letters []letter) (rounds [][]letter) {
+	for _, l := range letters {
+		switch last := len(rounds) - 1; {
+		case l.age() >= noteLife:
+		case last >= 0 && rounds[last][0].Offer.Bucket == l.Offer.Bucket:
+			rounds[last] = append(rounds[last], l)
+		default:
+			rounds = append(rounds, []letter{l})
+		}
+	}
+	return rounds
+}
+
+// leaveAll is leave for letters to different guests.
+func (s *Service) leaveAll(ctx context.Context, letters []letter) bool {
+	var leaving errgroup.Group
+	var tooFew atomic.Bool
+	leaving.SetLimit(guestsAtOnce)
+	for _, l := range letters {
+		leaving.Go(func() error {
+			if !s.leave(ctx, l) {
+				tooFew.Store(true)
+			}
+			return nil
+		})
+	}
+	_ = leaving.Wait() // none returns an error
+	return !tooFew.Load()
 }
 
 // leave reports whether it is done with a letter for now.
@@ -205,10 +248,27 @@ func (s *Service) open(n note) (letter, error) {
 	return l, nil
 }
 
-// Received lists the offers that this device has not declined. Some may have been accepted, or ended, since.
-func (s *Service) Received(ctx context.Context) (offers []bucket.Offer) {
+// Ask fetches the member's notes from the laptops, unless it has done so within some time.
+func (s *Service) Ask(ctx context.Context, within time.Duration) {
+	s.mu.Lock()
+	isFresh := time.Since(s.asked).Abs() < within
+	s.mu.Unlock()
+	if isFresh {
+		return
+	}
+	letters := s.letters(ctx)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if ctx.Err() == nil {
+		s.received, s.asked = letters, time.Now().Round(0) // by the wall clock, which also counts sleep
+	}
+}
+
+// Received lists the offers that the last Ask has found, and that this device has not declined. Some may have been
+// accepted, or ended, since.
+func (s *Service) Received() (offers []bucket.Offer) {
 	declined := s.recall(&s.Declined)
-	for _, l := range s.letters(ctx) {
+	for _, l := range s.recall(&s.received) {
 		if !slices.Contains(declined, l) {
 			offers = append(offers, l.Offer)
 		}

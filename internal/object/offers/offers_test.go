@@ -40,16 +40,16 @@ func TestAnOfferReachesOnlyItsGuestAndOutlastsRestarts(t *testing.T) {
 		}
 		hears := func(name string, offers ...bucket.Offer) {
 			t.Helper()
-			if got := device(name).Received(t.Context()); !slices.Equal(got, offers) {
+			if got := received(t.Context(), device(name)); !slices.Equal(got, offers) {
 				t.Fatalf("%s is offered %v, want %v", name, got, offers)
 			}
 		}
 		emptyBoxes()
 		ann, bob, eve := device("ann"), device("bob"), device("eve")
 		offer := bucket.Offer{Bucket: index.Bucket{Owner: ann.Member.Key()}, Name: "wedding"}
-		ann.Send(bob.Member.Key(), offer)
+		ann.Send(offer, bob.Member.Key())
 		runBriefly(ann)
-		eve.Send(bob.Member.Key(), bucket.Offer{Bucket: offer.Bucket, Name: "a false name"})
+		eve.Send(bucket.Offer{Bucket: offer.Bucket, Name: "a false name"}, bob.Member.Key())
 		runBriefly(eve)
 		hears("bob", offer)
 		hears("eve")
@@ -64,15 +64,15 @@ func TestAnOfferReachesOnlyItsGuestAndOutlastsRestarts(t *testing.T) {
 		}
 		runBriefly(ann)
 		hears("bob")
-		ann.Send(bob.Member.Key(), offer)
+		ann.Send(offer, bob.Member.Key())
 		runBriefly(ann)
 		hears("bob", offer)
 
 		for i := range byte(20) {
-			ann.Send(bob.Member.Key(), bucket.Offer{Bucket: index.Bucket{Owner: ann.Member.Key(), Salt: [16]byte{i + 1}}})
+			ann.Send(bucket.Offer{Bucket: index.Bucket{Owner: ann.Member.Key(), Salt: [16]byte{i + 1}}}, bob.Member.Key())
 		}
 		runBriefly(ann)
-		if got := bob.Received(t.Context()); len(got) != 21 {
+		if got := received(t.Context(), bob); len(got) != 21 {
 			t.Errorf("%d of 21 buckets are offered", len(got))
 		}
 	})
@@ -89,4 +89,9 @@ func TestOneMemberCannotCrowdOutAnothersNote(t *testing.T) {
 	if notes := b.notesFor(bob); len(b.notes) != maxFromOne+1 || len(notes) != maxForOne || notes[0].Era != 7 {
 		t.Errorf("%d notes are held, and %d of them for Bob", len(b.notes), len(notes))
 	}
+}
+
+func received(ctx context.Context, s *Service) []bucket.Offer {
+	s.Ask(ctx, 0)
+	return s.Received()
 }

@@ -21,6 +21,7 @@ import {
 import { keysSection } from "./keys.js";
 import { showInvitation } from "./members.js";
 import { ask, send } from "./node.js";
+import { paperSection } from "./paper.js";
 import { phonesSection } from "./phones.js";
 import { follow, refresh } from "./places.js";
 import { startsByItself } from "./running.js";
@@ -50,6 +51,7 @@ export function devicesScreen(_, signal) {
   const sections = [
     section("Your computers", list, tools),
     phonesSection(signal),
+    paperSection(),
     keysSection(signal),
     upgradeSection(signal),
     section("On this computer", startsByItself("So do backups and notices.", signal), own),

@@ -7,6 +7,9 @@ import { count } from "./words.js";
 
 /** @typedef {{title: Child, body?: Child, yes?: string, grave?: boolean}} Question */
 
+export const phraseHelp =
+  "Its 24 words in order, or the words of two of your three sheets. They stay on this computer, and are not stored.";
+
 /** A form that shows its own failure, and takes no second answer while it works on one.
  * @type {(body: Child, buttons: Child, work: () => unknown) => HTMLFormElement} */
 export function form(body, buttons, work) {
@@ -74,8 +77,7 @@ export async function act(path, request, describe) {
   }
   const question = describe(planned.plan);
   const phrase = planned.needs === "consent" ? undefined : secretBox();
-  const help = "Its 24 words, in order. They stay on this computer, and are not stored.";
-  const body = [question.body, phrase && field("Your recovery phrase", phrase, help)];
+  const body = [question.body, phrase && field("Your recovery phrase", phrase, phraseHelp)];
   const done = await dialog({ ...question, body }, () => confirm(path, request, planned.digest, phrase?.value));
   if (done?.unheard) notify("No laptop has heard of this yet, so it has no effect. Keep this computer online.", true);
   return done;

@@ -9,6 +9,7 @@ import { icon } from "./icons.js";
 import { membersScreen } from "./members.js";
 import { followNeeds, needsBanner } from "./needs.js";
 import { ask } from "./node.js";
+import { paperBanner } from "./paper.js";
 import { go, here, pause } from "./places.js";
 import { preparingPanel } from "./preparing.js";
 import { end, ended, enter, isPhone } from "./session.js";
@@ -75,7 +76,7 @@ function screenFor(now, signal) {
   if (!isPhone()) followNeeds(signal);
   followChanges(place.screen === "undo" || (place.screen === "files" && !place.bucket), signal);
   const banner = place.screen !== "space" && needsBanner; // which has the whole list
-  const main = h("main", { tabIndex: -1 }, trouble, warningsBanner, banner, draw(place, signal));
+  const main = h("main", { tabIndex: -1 }, trouble, warningsBanner, banner, paperBanner, draw(place, signal));
   return h("div", "shell", navigation(place.screen, now), h("div", "content", main, preparingPanel, uploadPanel));
 }
 

@@ -2,6 +2,7 @@
 
 import { fill, h, hint, named, p, sentence } from "./dom.js";
 import { ask } from "./node.js";
+import { askForPaper } from "./paper.js";
 import { pause } from "./places.js";
 
 /** Seconds between questions, each of which has the node ask the member's laptops. */
@@ -33,8 +34,13 @@ export function showNeeds(needs) {
   );
   document.body.classList.toggle(
     "more-waits",
-    needs.some(({ kind }) => kind !== "vote"),
+    needs.some(({ kind }) => !["vote", "offer", "paper"].includes(kind)),
   );
+  document.body.classList.toggle(
+    "offers-wait",
+    needs.some(({ kind }) => kind === "offer"),
+  );
+  askForPaper(needs.some(({ kind }) => kind === "paper"));
   // The page has the device's membership from its stage, and sooner.
   const grave = needs.filter(
     ({ kind, level }) => kind === "absent-owner" || (level === "trouble" && kind !== "membership"),

@@ -1,6 +1,6 @@
 // The screens of a device that has no node yet.
 
-import { dialog, form, submit } from "./dialogs.js";
+import { dialog, form, phraseHelp, submit } from "./dialogs.js";
 import { button, field, fill, h, hint, later, p, secretBox, sentence } from "./dom.js";
 import { icon } from "./icons.js";
 import { ask, confirm, plan } from "./node.js";
@@ -155,7 +155,7 @@ function recoverScreen() {
   const phrase = secretBox();
   const body = [
     field("An invitation", invitation, "Any member can send you one. It only says where the cooperative is."),
-    field("Your recovery phrase", phrase, "Its 24 words, in order. They stay on this computer, and are not stored."),
+    field("Your recovery phrase", phrase, phraseHelp),
     more,
   ];
   const recover = async () => {

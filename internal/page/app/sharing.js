@@ -1,9 +1,12 @@
-// Shares a bucket with a member, and shows the buckets that others offer.
+// Shares a bucket with members, and shows the buckets that others offer.
 
 import { act, actAtOnce, dialog, form, showModal, submit } from "./dialogs.js";
 import { button, choice, field, fill, h, hint, later, named, notify, p, row, rows, section } from "./dom.js";
+import { searchable } from "./lists.js";
 import { ask } from "./node.js";
+import { People } from "./people.js";
 import { follow, go, refresh } from "./places.js";
+import { prepareForGuests } from "./preparing.js";
 
 /** @type {(member: Member) => boolean} */
 export const isAdmitted = ({ standing }) => !["left", "expelled", "not admitted"].includes(standing);
@@ -17,9 +20,7 @@ export const rightsOf = ({ write }) => (write ? "look, add and delete" : "look a
 /** @type {(bucket: string) => Promise<void>} */
 export async function share(bucket) {
   const others = (await ask("members", {})).members.filter((member) => !member.you && isAdmitted(member));
-  others.sort((a, b) => a.name.localeCompare(b.name));
-  const who = choice([["", "Choose a member"], ...others.map(({ key, label }) => [key, label])]);
-  who.required = true;
+  const who = new People("With", others);
   const rights = choice([
     ["", "Look and download"],
     ["write", "Look, add and delete"],
@@ -27,15 +28,19 @@ export async function share(bucket) {
   const guests = h("div", { role: "status" });
   const list = () => fill(guests, guestList(bucket, list));
   const grant = async () => {
-    await actAtOnce("share", { bucket, member: who.value, write: rights.value === "write" });
-    who.value = "";
+    const members = who.all().map(({ key }) => key);
+    if (members.length === 0) throw new Error("choose at least one member");
+    const whom = members.length === 1 ? { member: members[0] } : { members };
+    await actAtOnce("share", { bucket, ...whom, write: rights.value === "write" });
+    who.clear();
+    prepareForGuests(bucket);
     list();
   };
   const element = h("dialog", { ariaLabel: "Share" });
   const body = [
     h("h2", "", "Share ", named(bucket)),
-    field("With", who, "It appears on their page, for them to accept. Only members can be given access."),
-    field("They may", rights),
+    who.element,
+    field("They may", rights, "They get a notice, and accept it on their page. Only members can be given access."),
   ];
   const buttons = [button("Close", () => element.close()), submit("Share")];
   fill(element, h("div", "stack", form(body, buttons, grant), section("Who has access", guests)));
@@ -61,7 +66,8 @@ function guestList(bucket, changed) {
     const ending = button("End access", () => end(access));
     return row("person", guestOf(access), `May ${rightsOf(access)}`, ending);
   };
-  return later(async () => rows(((await ask("access", { bucket })) ?? []).map(draw), "Only you."));
+  const nameOf = (/** @type {Access} */ { member }) => member?.label ?? "";
+  return later(async () => searchable((await ask("access", { bucket })) ?? [], nameOf, draw, "Only you."));
 }
 
 /** @type {(offer: Offer) => HTMLElement} */
