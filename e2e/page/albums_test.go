@@ -5,17 +5,24 @@ package page
 import (
 	"archive/zip"
 	"bytes"
+	"crypto/md5"
+	"errors"
+	"flag"
 	"fmt"
 	"image"
 	"image/jpeg"
+	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/chromedp/chromedp/kb"
+	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/e2e/coop"
+	"keyroute.example/keyroute/internal/files"
 )
 
 // takenAt gives a JPEG the date that a camera would.
@@ -156,6 +163,7 @@ func TestGuestsGetTilesAndNoOriginals(t *testing.T) {
 		name string
 	}{"chromium": {bob, "Bob"}, "firefox": {cat, "Cat"}} {
 		t.Run(browser, func(t *testing.T) {
+			ann := ann.in(t)
 			coop.Run(t, guest.command("bucket", "accept", coop.Run(t, ann.command("bucket", "share", "party", guest.name, "--write"))))
 			p := tabIn(t, browser).visit(guest.link())
 			p.click("party")
@@ -243,4 +251,42 @@ func TestAChoiceIsMovedDownloadedAndShared(t *testing.T) {
 		p.sees("Share for-the-accountant", "Only you")
 		holdsKeys(t, c.Gateway(0).Bucket("for-the-accountant"), "old/2009/Tax.txt", "old/2009/tax.txt", "old/kept.txt", "old/late.txt")
 	})
+}
+
+var moments = flag.Int("timeline", 0, "how many photos TestALargeTimeline stores")
+
+// It only logs its times. docs/figures/page.md has those for -timeline 20000.
+func TestALargeTimeline(t *testing.T) {
+	if *moments == 0 {
+		t.Skip("needs -timeline")
+	}
+	c := coop.Start(t, "--homes", "3", "--laptops-per-home", "1")
+	node := c.Gateway(0)
+	b, thumbnail := node.CreateBucket("camera"), new(bytes.Buffer)
+	coop.Must(t, jpeg.Encode(thumbnail, image.NewGray(image.Rect(0, 0, 320, 320)), nil))
+	var storing errgroup.Group
+	storing.SetLimit(32)
+	for i, order := range rand.Perm(*moments) {
+		storing.Go(func() error {
+			content := fmt.Appendf(nil, "photo %d", i)
+			made := files.Made{Photo: files.Photo{Bucket: b.Name, ETag: fmt.Sprintf("%x", md5.Sum(content))}, Thumbnail: thumbnail.Bytes()}
+			made.Taken = time.Date(2010, 1, 1, 7*order, 0, 0, 0, time.UTC).Format("2006-01-02T15:04:05")
+			return errors.Join(b.Put(fmt.Sprintf("IMG_%06d.jpg", i), content), node.Control().Post(t.Context(), "/v1/files/tiles/keep", made, nil))
+		})
+	}
+	coop.Must(t, storing.Wait())
+	for name := range browsers {
+		for _, state := range []string{"a node that has just started", "the same node again"} {
+			t.Run(name, func(t *testing.T) {
+				if strings.Contains(state, "started") {
+					node.Terminate()
+					node.Restart()
+				}
+				p := tabIn(t, name).visit(pageLink.FindString(node.Keyroute("open", "--no-browser")))
+				p.sees("camera")
+				t.Log(state, p.eval(timeOpening(`document.querySelector(".group")`, `document.querySelector(".item img")`)))
+				p.sees("photos")
+			})
+		}
+	}
 }

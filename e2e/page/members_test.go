@@ -269,6 +269,13 @@ func TestALaptopIsDonatedAndAKeyIsMade(t *testing.T) {
 
 	p.visit(laptop.link()).sees("This laptop is donated", "the home that Ann keeps", "of 3.0 GB")
 	p.look("laptop")
+
+	coop.Run(t, ann.command("device", "revoke", "old ThinkPad", "--yes", "--phrase-file", fileOf(t, "phrase", ann.phrase)))
+	p.sees("revoked")
+	p.reload()
+	p.sees("leave it running")
+	p.lacks("asleep or off")
+	p.look("revoked-laptop")
 }
 
 func TestTheNamesakeIsPointedOutAndAnUnheardRevocationIsPending(t *testing.T) {

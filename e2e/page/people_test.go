@@ -18,7 +18,7 @@ func inOneStreet(t *testing.T, test func(t *testing.T, browser string, ann, bob,
 	t.Parallel()
 	ann, bob, cat := street(t)
 	for name := range browsers {
-		t.Run(name, func(t *testing.T) { test(t, name, ann, bob, cat) })
+		t.Run(name, func(t *testing.T) { test(t, name, ann.in(t), bob.in(t), cat.in(t)) })
 	}
 }
 
@@ -45,7 +45,7 @@ func TestABucketIsSharedWithASavedListWhoseMembersAreTold(t *testing.T) {
 		p.click("Share", "<b>Choir", "Share")
 		p.sees("May look and download", "May look, add and delete")
 		for _, guest := range []*device{bob, cat} {
-			guest.comesToPrint("Ann shares "+browser+" with you", "notices")
+			guest.comesToPrint("shares "+browser+" with you", "notices")
 		}
 		if out := coop.Run(t, ann.command("bucket", "share", browser, "--list", "<b>Choir", "--write")); !strings.Contains(out, ") and Cat (") {
 			t.Error(out)

@@ -120,6 +120,19 @@ func TestPhotosHaveThumbnailsAndFilmsPlay(t *testing.T) {
 	}
 	p.look("photos")
 
+	t.Log("tiles come by themselves after an outage")
+	p.eval(`import("./tiles.js").then(({forgetTiles}) => {
+		forgetTiles()
+		const send = fetch, refusal = {status: 503, headers: {"Plain-Words": "the laptops are asleep"}}
+		window.fetch = (url, options) => url.includes("/tile?") ? Promise.resolve(new Response("", refusal)) : send(url, options)
+		window.wake = () => { window.fetch = send }
+	})`)
+	p.click("Timeline")
+	p.sees("They will come by themselves")
+	p.eval("wake()")
+	p.lacks("They will come by themselves")
+	p.click("Pictures")
+
 	p.open("IMG_0001.JPG")
 	p.await(corners(`document.querySelector(".stage .photo")`) + ` === "blue over green"`)
 	p.look("photo")
@@ -147,6 +160,25 @@ func TestPhotosHaveThumbnailsAndFilmsPlay(t *testing.T) {
 	p.hasThumbnails("holiday", 0)
 }
 
+// timeOpening is a script that opens the first bucket and scrolls. It gives the milliseconds until two conditions hold, and
+// percentiles of those between frames.
+func timeOpening(first, whole string) string {
+	return `(async () => {
+		const frame = () => new Promise(requestAnimationFrame), began = performance.now()
+		const until = async done => { while (!done()) await frame(); return Math.round(performance.now() - began) }
+		document.querySelector(".bucket").click()
+		const first = await until(() => ` + first + `)
+		const whole = await until(() => ` + whole + `)
+		const gaps = []
+		for (let last = await frame(); gaps.length < 100; last += gaps.at(-1)) {
+			document.querySelector(".grid").scrollTop += 300
+			gaps.push(await frame() - last)
+		}
+		gaps.sort((a, b) => a - b)
+		return JSON.stringify({first, whole, frames: [50, 95, 99].map(i => Math.round(gaps[i]))})
+	})()`
+}
+
 // It logs its times. docs/figures/page.md has those for -photos 100000.
 func TestALargeFolder(t *testing.T) {
 	t.Parallel()
@@ -161,20 +193,7 @@ func TestALargeFolder(t *testing.T) {
 	p := newTab(t).visit(pageLink.FindString(c.Gateway(0).Keyroute("open", "--no-browser")))
 	p.sees("camera")
 	p.eval(`sessionStorage.setItem("view", "rows"), true`) // or it would open as a timeline
-	t.Log(p.eval(`(async () => {
-		const frame = () => new Promise(requestAnimationFrame), began = performance.now()
-		const until = async done => { while (!done()) await frame(); return Math.round(performance.now() - began) }
-		document.querySelector(".bucket").click()
-		const first = await until(() => document.querySelector(".item"))
-		const whole = await until(() => document.querySelector(".count").textContent.endsWith("items"))
-		const gaps = []
-		for (let last = await frame(); gaps.length < 100; last += gaps.at(-1)) {
-			document.querySelector(".grid").scrollTop += 300
-			gaps.push(await frame() - last)
-		}
-		gaps.sort((a, b) => a - b)
-		return JSON.stringify({first, whole, frames: [50, 95, 99].map(i => Math.round(gaps[i]))})
-	})()`))
+	t.Log(p.eval(timeOpening(`document.querySelector(".item")`, `document.querySelector(".count").textContent.endsWith("items")`)))
 	p.press(kb.End + kb.Enter)
 	p.sees(fmt.Sprintf("IMG_%06d.jpg", *photos))
 	if drawn, _ := strconv.Atoi(p.eval(`document.querySelectorAll(".item").length`)); drawn > 100 {

@@ -85,6 +85,8 @@ func TestAMissingLaptopShowsOnEveryScreen(t *testing.T) {
 	p := newTab(t).visit(pageLink.FindString(keeper.Keyroute("open", "--no-browser")))
 	p.sees(missing)
 	p.look("missing")
+	p.click("Devices")
+	p.await(find("document", ".row", `e.innerText.includes("Nobody has heard from it") && e.innerText.includes("Revoke")`))
 	p.click("Space")
 	p.sees("Nobody has heard from it", "As of", "Laptops that do not answer")
 	p.look("space-missing")

@@ -45,6 +45,13 @@ func deviceIn(t testing.TB, home string) *device {
 	return d
 }
 
+// in returns the same device, which fails a subtest.
+func (d *device) in(t testing.TB) *device {
+	same := *d
+	same.t = t
+	return &same
+}
+
 func (d *device) home() string { return filepath.Dir(d.Dir) }
 
 func (d *device) command(args ...string) *exec.Cmd {

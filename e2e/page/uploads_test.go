@@ -83,3 +83,15 @@ func TestAnUploadWhoseAnswerWasLostIsNoClash(t *testing.T) {
 	p.drop(fileOf(t, "letter", "text"))
 	p.sees("1 file stored")
 }
+
+func TestAReloadSaysWhatWasNotStored(t *testing.T) {
+	c, p := demo(t)
+	c.Gateway(0).CreateBucket("papers")
+	p.click("Devices", "Files", "papers")
+	p.sees("Nothing is here yet")
+	p.eval(`XMLHttpRequest.prototype.send = () => {}, addEventListener("beforeunload", e => e.stopImmediatePropagation(), true)`)
+	p.drop(fileOf(t, "letter", "text"))
+	p.sees("Storing 1 file")
+	p.reload()
+	p.sees("1 file had not been stored when this page was reloaded")
+}

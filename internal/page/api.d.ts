@@ -48,7 +48,7 @@ type Store = Answer & {
   quota_bytes: number;
   share_bytes: number;
 };
-type Need = Answer & { kind: string; title: string };
+type Need = Answer & { kind: string; title: string; subjects?: string[] };
 
 type LargeChange = {
   bucket: string;

@@ -1,6 +1,7 @@
 // Chooses the folders that this computer backs up, and shows how that goes.
 
 import { chooseFolder } from "./chooser.js";
+import { dialog } from "./dialogs.js";
 import {
   attempt,
   button,
@@ -65,6 +66,18 @@ async function change(change) {
   refresh();
 }
 
+/** @type {(path: string) => Promise<void>} */
+async function stopBackingUp(path) {
+  const body = p(
+    "Later backups leave ",
+    named(path),
+    " out. The earlier ones keep it until they are removed for their age.",
+  );
+  await dialog({ title: "Stop backing this folder up?", body, yes: "Stop it", grave: true }, () =>
+    change({ remove: [path] }),
+  );
+}
+
 /** @type {(state: BackupState) => HTMLElement} */
 function foldersOf({ folders, skipped, outside, every_hours }) {
   const removal = (/** @type {string} */ label, /** @type {string} */ path) =>
@@ -74,7 +87,14 @@ function foldersOf({ folders, skipped, outside, every_hours }) {
       ? row("close", named(path), "Is left out, and is in no folder that is backed up", removal("Forget this", path))
       : row("close", named(path), "Is left out", removal("Include again", path));
   const list = [
-    ...(folders ?? []).map((path) => row("folder", named(path), null, removal("Stop backing up", path))),
+    ...(folders ?? []).map((path) =>
+      row(
+        "folder",
+        named(path),
+        null,
+        button("Stop backing up", () => stopBackingUp(path)),
+      ),
+    ),
     ...(skipped ?? []).map(skippedRow),
   ];
   const add = button("Add a folder", () => choose("Back up this folder", "add"), "primary");

@@ -17,6 +17,7 @@ import {
   rows,
   secretBox,
   section,
+  sentence,
 } from "./dom.js";
 import { keysSection } from "./keys.js";
 import { showInvitation } from "./members.js";
@@ -36,12 +37,20 @@ export function devicesScreen(_, signal) {
     const fetchHeard = async () => (await ask("roster/heard", {}, signal)) ?? [];
     const devices = (await ask("devices", {}, signal)) ?? [];
     const shown = h("div", "");
-    const draw = (/** @type {string[]} */ heard) => {
-      const drawn = devices.map((device) => deviceRow(device, heard.includes(device.key)));
+    /** @type {Need[]} */
+    let needs = [];
+    let heard = await fetchHeard();
+    const draw = (now = heard) => {
+      heard = now;
+      const drawn = devices.map((device) => deviceRow(device, heard.includes(device.key), needs));
       fill(shown, rows(drawn, ""));
     };
-    const heard = await fetchHeard();
-    draw(heard);
+    draw();
+    const showNeeds = async () => {
+      needs = (await ask("needs", {}, signal)).list; // which waits for laptops that do not answer
+      if (devices.some((device) => needsOf(device, needs).length > 0)) draw();
+    };
+    showNeeds().catch(() => null);
     const isPending = devices.some(({ standing, key }) => standing === "revoked" && !heard.includes(key));
     if (isPending) follow(heard, fetchHeard, draw, signal, 1);
     return shown;
@@ -59,18 +68,22 @@ export function devicesScreen(_, signal) {
   return h("div", "screen", heading("Devices"), sections);
 }
 
+/** @type {(device: Device, needs: Need[]) => Need[]} */
+const needsOf = ({ key }, needs) => needs.filter(({ subjects }) => subjects?.includes(key));
+
 /** A revocation that no laptop has heard of has no effect.
- * @type {(device: ListedDevice, isHeard: boolean) => HTMLElement} */
-function deviceRow(device, isHeard) {
+ * @type {(device: ListedDevice, isHeard: boolean, needs: Need[]) => HTMLElement} */
+function deviceRow(device, isHeard, needs) {
   const role = device.laptop ? `Donated, with ${size(device.capacity ?? 0)}` : "Opens all your files";
   const revoked = device.standing === "revoked";
   const standing = device.standing !== "admitted" && ` · ${device.standing}`;
   const revocation = isHeard ? "Revoked" : "Its revocation is pending, until a laptop confirms it";
   const tool = device.this ? hint("This computer") : !revoked && button("Revoke", () => revoke(device));
+  const troubles = needsOf(device, needs).map(({ level, text }) => h("span", `own-line says-${level}`, sentence(text)));
   return row(
     "laptop",
     named(device.name),
-    [revoked ? revocation : [role, standing], ` · ${device.key.slice(0, 8)}`],
+    [revoked ? revocation : [role, standing], ` · ${device.key.slice(0, 8)}`, troubles],
     tool,
   );
 }

@@ -40,12 +40,24 @@ const overrides = /[\u202d\u202e]/g;
  * @type {(name: string) => HTMLElement} */
 export const named = (name) => h("bdi", "name", name.replace(overrides, "\ufffd"));
 
+/** The node's texts name commands. These have a button too. */
+const buttons = [
+  ["keyroute device revoke", "Revoke"],
+  ["keyroute device rekey", "Change my keys"],
+];
+
+/** @type {(command: string) => Child} */
+function commandOrButton(command) {
+  const label = buttons.find(([start = ""]) => command.startsWith(start))?.[1];
+  return [h("code", "", command), label && ` (or choose “${label}” under Devices, on your own computer)`];
+}
+
 /** One of the node's texts, as a sentence.
  * @type {(text: string) => Child[]} */
 export function sentence(text) {
   const ended = /[.!?]$/.test(text) ? text : `${text}.`;
   const parts = (ended.charAt(0).toUpperCase() + ended.slice(1)).split("`");
-  return parts.map((part, i) => (i % 2 ? h("code", "", part) : part));
+  return parts.map((part, i) => (i % 2 ? commandOrButton(part) : part));
 }
 
 /** @type {(error: unknown) => string} */

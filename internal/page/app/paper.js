@@ -72,8 +72,8 @@ function printable(words, number, owner) {
   return h(
     "article",
     "stack",
-    h("h2", "", icon("key"), ` Keyroute recovery sheet ${number} of 3`),
-    p("For the files of ", named(owner), `. Made on ${days.format(new Date())}.`),
+    h("h2", "", icon("key"), ` Recovery sheet ${number} of 3`),
+    p("For the Keyroute files of ", named(owner), `. Made on ${days.format(new Date())}.`),
     list,
     hint("Keep this safe, and apart from the other two. By itself it opens nothing."),
     hint(

@@ -27,10 +27,10 @@ export class People {
     this.element = h("div", "stack people", field(label, this.#input), this.#suggestions, this.#chips);
     this.#input.oninput = () => this.#suggest();
     this.#input.onkeydown = (event) => {
-      if (event.key !== "Enter" || !this.#input.value) return;
-      event.preventDefault();
-      this.#suggestions.querySelector("button")?.click();
+      if (event.key === "Enter" && this.#input.value) this.#suggestions.querySelector("button")?.click();
     };
+    // Sharing cannot be taken back for what has been seen, so one Enter too many must not do it.
+    this.#input.onkeypress = (event) => event.key !== "Enter";
     this.#suggest();
     this.#loadLists().catch(() => null); // names can still be typed
   }

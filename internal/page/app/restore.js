@@ -5,7 +5,7 @@ import { button, h, heading, hint, later, named, p, problem, row, section, sente
 import { longList, searchable } from "./lists.js";
 import { ask } from "./node.js";
 import { go, refresh } from "./places.js";
-import { backupBucket, count, parentOf, size, when } from "./words.js";
+import { backupBucket, count, exactlyWhen, parentOf, size, when } from "./words.js";
 
 /** @type {(own: string, signal: AbortSignal) => HTMLElement} */
 export function backupList(own, signal) {
@@ -35,7 +35,7 @@ function snapshotRow(snapshot) {
   const lack = snapshot.damaged ? "Not complete: damaged" : snapshot.doubted ? "May be damaged" : "Not complete";
   const standing = snapshot.complete ? snapshot.unverified && "Not verified" : lack;
   const notes = [standing, snapshot.pinned && "Kept for a restore that is not finished"].filter(Boolean);
-  return row("backup", when(snapshot.time), notes.join(" · "), tools);
+  return row("backup", exactlyWhen(snapshot.time), notes.join(" · "), tools);
 }
 
 /** @type {(snapshot: Snapshot, path: string, signal: AbortSignal) => HTMLElement} */

@@ -1,7 +1,7 @@
 // The screens of a device that has no node yet.
 
 import { dialog, form, phraseHelp, submit } from "./dialogs.js";
-import { button, field, fill, h, hint, later, p, secretBox, sentence } from "./dom.js";
+import { button, field, fill, h, hint, later, p, problem, secretBox, sentence } from "./dom.js";
 import { icon } from "./icons.js";
 import { ask, confirm, plan } from "./node.js";
 import { go } from "./places.js";
@@ -93,10 +93,14 @@ function commonFields(servesS3) {
 /** @type {(label: string) => Child} */
 const backOr = (label) => [button("Back", () => go({ screen: "welcome" })), submit(label)];
 
+/** Is set in the tab from when a phrase is shown until its owner has joined. Going back forgets the phrase. */
+const wordsShown = "words shown";
+const otherWords = "these are not the words that you were shown before. Those open nothing, so throw that paper away";
+
 /** @type {() => HTMLElement} */
 function joinScreen() {
   const { invitation, more, request } = commonFields(true);
-  const name = h("input", { required: true, autocomplete: "name" });
+  const name = h("input", { required: true, autocomplete: "name", pattern: ".*\\S.*" });
   const body = [
     field("Your invitation", invitation, "Paste the whole message that a member has sent you."),
     field("Your name", name, "The one that the other members know you by."),
@@ -107,10 +111,14 @@ function joinScreen() {
     const { digest, phrase = "" } = await plan("setup/join", asked);
     const join = async () => {
       await confirm("setup/join", asked, digest, phrase);
+      sessionStorage.removeItem(wordsShown);
       turnTo(startScreen());
     };
-    if (phrase) turnTo(phraseScreen(phrase.split(" "), join));
-    else await join();
+    if (!phrase) return join();
+    const screen = phraseScreen(phrase.split(" "), join);
+    if (sessionStorage.getItem(wordsShown)) screen.querySelector("h1")?.after(problem(otherWords));
+    sessionStorage.setItem(wordsShown, "yes");
+    turnTo(screen);
   };
   return sheet("Join", form(body, backOr("Continue"), next));
 }
@@ -124,7 +132,7 @@ function phraseScreen(words, join) {
     list,
     p("If you lose this computer, they are the ", h("strong", "", "only way back to your files"), "."),
     hint("They are never shown again, and nobody can reset them. Anyone who has them can read your files."),
-    hint("If you reload or close this page before you have joined, they open nothing, and you get others."),
+    hint("If you go back, reload or close this page before you have joined, they open nothing, and you get others."),
   ];
   const next = () => turnTo(checkScreen(words, join));
   return sheet("Your recovery phrase", form(body, submit("I have written them down"), next));

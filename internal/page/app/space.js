@@ -54,7 +54,7 @@ function followReport(signal, draw) {
   const load = async () => {
     const report = await statusReport(signal);
     const age = hint(`As of ${when(new Date().toISOString())}. `, button("Check again", refresh, "link"));
-    return [age, draw(report), silentLaptops(report)];
+    return [age, draw(report)];
   };
   const part = later(load);
   const renew = async () => {
@@ -105,7 +105,7 @@ export function spaceScreen(_, signal) {
     reported = report.data?.used_bytes ?? 0;
     if (reported !== before) drawOwn();
     fill(needs, needsOf(report));
-    return findings(report, "votes", "share", "store", "changes");
+    return [findings(report, "votes", "share", "store", "changes"), silentLaptops(report)];
   });
   return h("div", "screen", heading("Space"), needs, space, section("How things are", health), lendingSection(signal));
 }
@@ -172,15 +172,20 @@ async function removeTiles(bucket) {
   refresh();
 }
 
+const leaveItRunning = "If you can, leave it running for a few days, so that the other laptops can copy from it.";
+
 /** All that a donated laptop shows.
  * @type {(self: Progress, signal: AbortSignal) => HTMLElement} */
 export function laptopScreen({ member = "", trouble }, signal) {
   const health = followReport(signal, (report) => {
     const { disk } = report.self;
+    // The others answer no laptop that is shut out, so it cannot tell how they are.
+    if (trouble) return disk && p(`It still holds ${size(disk.used_bytes)} of members' files. ${leaveItRunning}`);
     return [
       disk && gauge(disk.used_bytes, disk.offered_bytes, "holds members' files"),
       needsOf(report),
       findings(report, "votes"),
+      silentLaptops(report),
     ];
   });
   return sheet(

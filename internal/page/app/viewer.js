@@ -8,7 +8,7 @@ import { icon } from "./icons.js";
 import { ask, tryLink } from "./node.js";
 import { hasPreview, imageOf, loadImage, maxBytes, Unfit } from "./pictures.js";
 import { closeOnBack } from "./places.js";
-import { findPreview, knownOf, learntOf, makeTiles } from "./tiles.js";
+import { findPreview, knownOf, makeTiles } from "./tiles.js";
 import { nameOf, shapeOf, size, when } from "./words.js";
 
 /** How far a finger must move sideways to turn to another file, in pixels. */
@@ -136,9 +136,12 @@ export async function view(bucket, files, first) {
     stopPlayerIn(stage);
     stage.replaceWith(next);
     stage = next;
-    const taken = file.taken ?? learntOf(bucket, file)?.taken;
-    const date = taken ? `Taken ${when(taken)}` : when(file.modified);
-    fill(about, p(named(nameOf(file.key))), hint(`${date} · ${size(file.size)}`));
+    const describe = (/** @type {string | undefined} */ taken) => {
+      const date = taken ? `Taken ${when(taken)}` : when(file.modified);
+      if (stage === next) fill(about, p(named(nameOf(file.key))), hint(`${date} · ${size(file.size)}`));
+    };
+    describe(file.taken);
+    if (!file.taken) knownOf(bucket, file).then((made) => made?.facts.taken && describe(made.facts.taken));
     present(next, file, step || 1).catch((error) => fill(next, notShown(file, error)));
   };
   const save = async () => {

@@ -2,6 +2,7 @@
 
 const units = ["bytes", "kB", "MB", "GB", "TB"];
 const dates = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "short" });
+const datesWithSeconds = new Intl.DateTimeFormat(undefined, { dateStyle: "medium", timeStyle: "medium" });
 
 /** @type {(n: number, noun: string) => string} */
 export const count = (n, noun) => `${n.toLocaleString()} ${noun}${n === 1 ? "" : "s"}`;
@@ -17,11 +18,14 @@ export function size(bytes) {
 /** @type {(bytes: Uint8Array) => string} */
 export const hex = (bytes) => Array.from(bytes, (byte) => byte.toString(16).padStart(2, "0")).join("");
 
-/** @type {(time: string) => string} */
-export function when(time) {
+/** @type {(time: string, format?: Intl.DateTimeFormat) => string} */
+export function when(time, format = dates) {
   const date = new Date(time);
-  return Number.isNaN(date.getTime()) ? "an unknown date" : dates.format(date);
+  return Number.isNaN(date.getTime()) ? "an unknown date" : format.format(date);
 }
+
+/** For things of which there may be two in a minute. @type {(time: string) => string} */
+export const exactlyWhen = (time) => when(time, datesWithSeconds);
 
 /** The folder that a file or a folder is in, with its slash.
  * @type {(key: string) => string} */
