@@ -271,9 +271,7 @@ func TestALaptopIsDonatedAndAKeyIsMade(t *testing.T) {
 	p.look("laptop")
 
 	coop.Run(t, ann.command("device", "revoke", "old ThinkPad", "--yes", "--phrase-file", fileOf(t, "phrase", ann.phrase)))
-	p.sees("revoked")
-	p.reload()
-	p.sees("leave it running")
+	p.sees("revoked", "leave it running")
 	p.lacks("asleep or off")
 	p.look("revoked-laptop")
 }

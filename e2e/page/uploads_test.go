@@ -89,7 +89,7 @@ func TestAReloadSaysWhatWasNotStored(t *testing.T) {
 	c.Gateway(0).CreateBucket("papers")
 	p.click("Devices", "Files", "papers")
 	p.sees("Nothing is here yet")
-	p.eval(`XMLHttpRequest.prototype.send = () => {}, addEventListener("beforeunload", e => e.stopImmediatePropagation(), true)`)
+	p.eval(`XMLHttpRequest.prototype.send = BeforeUnloadEvent.prototype.preventDefault = () => {}, true`) // so no browser asks
 	p.drop(fileOf(t, "letter", "text"))
 	p.sees("Storing 1 file")
 	p.reload()

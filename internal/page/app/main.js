@@ -109,9 +109,10 @@ function shut(title, ...text) {
 function advance(now) {
   const before = progress?.stage;
   if (before === "new" && now.stage === "stopped" && page.querySelector("form")) return; // which starts the node itself
+  const hasLaptopNews = now.stage === "laptop" && now.trouble !== progress?.trouble; // its screen has no banner
   progress = now;
   fill(trouble, now.trouble && problem(now.trouble));
-  if (before === now.stage) return;
+  if (before === now.stage && !hasLaptopNews) return;
   if (before) history.replaceState(null, "");
   draw();
 }

@@ -180,7 +180,8 @@ export function laptopScreen({ member = "", trouble }, signal) {
   const health = followReport(signal, (report) => {
     const { disk } = report.self;
     // The others answer no laptop that is shut out, so it cannot tell how they are.
-    if (trouble) return disk && p(`It still holds ${size(disk.used_bytes)} of members' files. ${leaveItRunning}`);
+    if (trouble && disk?.offered_bytes === 0)
+      return p(`It still holds ${size(disk.used_bytes)} of members' files. ${leaveItRunning}`);
     return [
       disk && gauge(disk.used_bytes, disk.offered_bytes, "holds members' files"),
       needsOf(report),
