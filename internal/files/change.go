@@ -93,7 +93,7 @@ func (s *Service) MakeChange(
 		return done, err
 	}
 	if route == nil {
-		defer s.noteUse(c.Bucket, 0) // a guest's altered program can see the tiles that are left
+		defer s.sweepSoon(c.Bucket, 0) // a guest's altered program can see the tiles that are left
 	}
 	var mu sync.Mutex
 	changes, ctx := errgroup.WithContext(ctx)

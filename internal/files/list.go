@@ -59,7 +59,7 @@ func (s *Service) List(ctx context.Context, q Query) (Page, error) {
 	if err != nil {
 		return Page{}, err
 	}
-	s.noteUse(q.Bucket, sweepEvery)
+	s.noteLook(q.Bucket)
 	words := strings.Fields(folded(q.Search))
 	query := object.Query{Prefix: q.Key, After: after, Max: pageSize}
 	if len(words) == 0 {

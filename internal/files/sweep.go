@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/wake"
 )
@@ -29,8 +30,15 @@ type sweeps struct {
 	last map[string]time.Time
 }
 
-// noteUse has a bucket swept soon, unless that was done within some time.
-func (s *Service) noteUse(bucket string, within time.Duration) {
+// noteLook has an own bucket swept once a day. Its guests may be thousands, and would only repeat that.
+func (s *Service) noteLook(name string) {
+	if !bucket.IsShared(name) {
+		s.sweepSoon(name, sweepEvery)
+	}
+}
+
+// sweepSoon has a bucket swept, unless that was done within some time.
+func (s *Service) sweepSoon(bucket string, within time.Duration) {
 	w := &s.first().sweeps
 	w.mu.Lock()
 	defer w.mu.Unlock()
@@ -58,7 +66,7 @@ func (s *Service) Sweep(ctx context.Context) error {
 	for wake.After(ctx, sweepDelay) {
 		due := s.sweeps.takeDue()
 		for _, bucket := range due {
-			_ = s.SweepBucket(ctx, bucket) // the next does the rest, or a member who may write there
+			_ = s.SweepBucket(ctx, bucket) // the next does the rest
 		}
 		if len(due) > 0 && s.KeepsTiles() {
 			_ = s.removeThumbnailBucket(ctx) // likewise

@@ -29,7 +29,7 @@ type Moment struct {
 
 // Timeline takes two listings, of the files and of their thumbnails, and opens no file.
 func (s *Service) Timeline(ctx context.Context, folder Path) (Timeline, error) {
-	s.noteUse(folder.Bucket, sweepEvery)
+	s.noteLook(folder.Bucket)
 	var thumbnails []object.Tile
 	t := Timeline{Moments: []Moment{}}
 	both, ctx := errgroup.WithContext(ctx)

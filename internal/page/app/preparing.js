@@ -74,20 +74,37 @@ function add(bucket, files, whole) {
   while (workers < atOnce && waiting.size > 0) work();
 }
 
+/** A timeline asks each time that it is drawn, so each answer is kept for a minute.
+ * @type {Map<string, Promise<boolean>>} */
+const answers = new Map();
+
+/** @type {(bucket: string) => Promise<boolean>} */
+function hasGuests(bucket) {
+  const known = answers.get(bucket);
+  if (known) return known;
+  const answer = ask("access", { bucket }).then(
+    (guests) => Boolean(guests?.length),
+    () => false,
+  );
+  answers.set(bucket, answer);
+  setTimeout(() => answers.delete(bucket), 60_000);
+  return answer;
+}
+
 /** @type {(bucket: string, files: StoredFile[]) => Promise<void>} */
 export async function prepare(bucket, files) {
   const unmade = files.filter((file) => !file.made && !file.plain);
   if (unmade.length === 0 || stopped.has(bucket) || refusing.has(bucket)) return;
   const unseen = unmade.filter((file) => !file.seen && !learntOf(bucket, file));
   add(bucket, unseen, false);
-  const guests = !isShared(bucket) && (await ask("access", { bucket }).catch(() => null));
-  if (guests && guests.length > 0) add(bucket, unmade, true);
+  if (!isShared(bucket) && (await hasGuests(bucket))) add(bucket, unmade, true);
 }
 
 /** For a bucket that has just been shared.
  * @type {(bucket: string) => Promise<void>} */
 export async function prepareForGuests(bucket) {
   stopped.delete(bucket);
+  answers.delete(bucket);
   const timeline = await ask("files/timeline", { bucket, key: "" }).catch(() => null); // opening it prepares it too
   await prepare(bucket, timeline?.moments ?? []);
 }
