@@ -13,5 +13,13 @@
 | The chooser refused `~/Documents` | Only a shell expanded that. | The page does. | `TestThePhraseAloneRestoresABackupOnANewComputer` |
 | A nap brought the advice to vote for a successor | A report cannot tell a nap from a fire, and said all that `keyroute rescue` does. | Until somebody has voted, it only names that command. | `TestBucketsOutlastTwoLossesOfHalfTheHomes` |
 | restic's advice on stale locks | | It did not show again, so only the test is new. | `TestALockIsExplainedWithoutResticsAdvice` |
+| Tiles stayed grey after an outage | Each was tried once. | They are tried again, and the folder says why they wait. | `TestPhotosHaveThumbnailsAndFilmsPlay` |
+| A file that was dropped on a folder went beside it | Only the screen took drops. | A folder's row does too. | `TestAChoiceIsMovedDownloadedAndShared` |
+| A reload forgot unfinished uploads and renamings | They lived only in memory. | They leave a note in the tab. | `TestAReloadSaysWhatWasNotStored` |
+| A dead laptop's row looked healthy | It had only what the roster says. | It has that laptop's notices. | `TestAMissingLaptopShowsOnEveryScreen` |
+| A revoked laptop called all others asleep | They answer none that is shut out. | It shows no report, and asks to be left running. | `TestALaptopIsDonatedAndAKeyIsMade` |
+| Back and Forward gave another phrase without a word | Only a reload warned. | The second phrase says to throw the first away. | `TestANewcomerGetsPastAnAddressInUseAndAUsedInvitation` |
+
+**Still open** are the four in [known issues](../docs/known-issues.md#the-page-and-the-commands). Nothing has been tried for them.
 
 **Cost.** After a fire, the first member needs one more command to learn of the vote.
