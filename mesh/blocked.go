@@ -65,17 +65,15 @@ func (n *Node) tendBlockage(now time.Duration) {
 	isOutside := func(link router.Neighbour) bool { return !nat.Private(link.Endpoint) }
 	if slices.ContainsFunc(n.router.Neighbours(), isOutside) {
 		o.settled = o.now
+		o.blocked = o.streamed // or else UDP has brought that neighbour
 	}
-	lonely := o.now.Sub(o.settled)
-	switch {
-	case !o.blocked && lonely >= lonelyWait && o.now.Sub(o.answered) >= answerLife, o.blocked && lonely >= streamsWait:
+	lonely, dialled := o.now.Sub(o.settled), o.streams.Dialled()
+	beginsNow := !o.blocked && lonely >= lonelyWait && o.now.Sub(o.answered) >= answerLife
+	if beginsNow || len(dialled) > 0 && lonely >= streamsWait {
 		o.blocked, o.settled = true, o.now
 		o.streams.HangUp()
 		n.router.GreetContacts(now)
-	case !o.blocked:
-		return
 	}
-	dialled := o.streams.Dialled()
 	if len(dialled) > 0 && o.now.Sub(o.retried) >= udpRetry {
 		o.retried = o.now
 		// Go lists a map in a random order, so each gets its turn. To a datagram, failing is the same as being lost.
@@ -97,9 +95,7 @@ func (n *Node) udpWorks(now time.Duration) {
 	o := &n.out
 	was := o.blockage
 	o.blockage = blockage{settled: was.settled, answered: o.now}
-	if was.blocked {
-		o.streams.HangUp()
-	}
+	o.streams.HangUp()
 	if was.streamed {
 		n.cfg.Log.Info("UDP works again")
 		n.router.SetStreamed(now, nil)
@@ -114,8 +110,8 @@ func (n *Node) receiveByTCP(from netip.AddrPort, packet []byte, arrived time.Tim
 }
 
 func (n *Node) tcpWorks(now time.Duration) {
-	if o := &n.out; o.blocked && !o.streamed && len(o.streams.Dialled()) > 0 {
-		o.streamed = true
+	if o := &n.out; !o.streamed && len(o.streams.Dialled()) > 0 {
+		o.blocked, o.streamed = true, true
 		n.cfg.Log.Info("this network blocks UDP, so packets go by TCP")
 		n.router.SetStreamed(now, o.streams.MayReach)
 	}

@@ -77,7 +77,9 @@ func (o *outbox) flush() {
 
 // write sends packets by their endpoint's stream, by its hole or by the node's port.
 func (o *outbox) write(to netip.AddrPort, packets ...[]byte) error {
-	if o.blocked && isRemote(to) && wire.PacketType(packets[0][0]) != wire.PacketOpener {
+	// Until a stream has worked, only contacts are dialled, and not whoever has sent this node a packet.
+	kind := wire.PacketType(packets[0][0])
+	if o.blocked && isRemote(to) && (kind == wire.PacketHello || o.streamed && kind != wire.PacketOpener) {
 		o.streams.Dial(to)
 	}
 	if o.streams.Write(to, packets...) {
