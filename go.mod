@@ -7,6 +7,7 @@ godebug winsymlink=0
 
 require (
 	filippo.io/edwards25519 v1.2.0
+	github.com/adrg/xdg v0.5.3
 	github.com/alecthomas/kong v1.17.0
 	github.com/anishathalye/porcupine v1.3.1
 	github.com/aws/aws-sdk-go-v2 v1.51.2

@@ -3,6 +3,9 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
+
+	"github.com/alecthomas/kong"
 
 	"keyroute.example/keyroute/internal/backup"
 	"keyroute.example/keyroute/internal/config"
@@ -14,12 +17,13 @@ func init() { register("backup", "Back up folders on a schedule, and restore the
 type backupCmd struct {
 	Show     backupShowCmd     `cmd:"" default:"withargs" help:"Say what is backed up, and how that has gone."`
 	Add      backupAddCmd      `cmd:"" help:"Back up folders, now and from now on."`
-	Skip     backupSkipCmd     `cmd:"" help:"Leave out files or folders within those."`
+	Skip     backupSkipCmd     `cmd:"" help:"Leave out files or folders within those, or names such as '*.iso' or '**/node_modules'."`
 	Remove   backupRemoveCmd   `cmd:"" help:"Stop backing up a folder, or stop leaving one out."`
 	Every    backupEveryCmd    `cmd:"" help:"Say how many hours apart the backups are. At first it is 24."`
 	Now      backupNowCmd      `cmd:"" help:"Back up at once, and wait for that."`
 	List     backupListCmd     `cmd:"" help:"List the backups of all your devices, or a folder in one."`
 	Restore  backupRestoreCmd  `cmd:"" help:"Restore a file, a folder or everything, into a new folder."`
+	TakeOver backupTakeOverCmd `cmd:"" help:"On a new computer: build on an old one's backups, so that nothing is stored twice."`
 	Release  backupReleaseCmd  `cmd:"" help:"Give up an unfinished restore, so that its backup can age out."`
 	Password backupPasswordCmd `cmd:"" help:"Print the password with which restic itself opens the backups."`
 }
@@ -49,16 +53,42 @@ func (c *backupAddCmd) Run(ctx context.Context) error {
 	return c.changeBackups(ctx, backup.Change{Add: c.Paths})
 }
 
-type backupSkipCmd struct{ pathsArg }
-
-func (c *backupSkipCmd) Run(ctx context.Context) error {
-	return c.changeBackups(ctx, backup.Change{Skip: c.Paths})
+// entriesArg is pathsArg that takes patterns too.
+type entriesArg struct {
+	dirFlag
+	Entries []string `arg:"" name:"path-or-pattern"`
 }
 
-type backupRemoveCmd struct{ pathsArg }
+// entries takes a name that is there for a path, whatever characters it has.
+func (a entriesArg) entries() (entries []string) {
+	for _, entry := range a.Entries {
+		if _, err := os.Lstat(entry); err == nil || !backup.IsPattern(entry) {
+			entry = kong.ExpandPath(entry)
+		}
+		entries = append(entries, entry)
+	}
+	return entries
+}
+
+type backupSkipCmd struct{ entriesArg }
+
+func (c *backupSkipCmd) Run(ctx context.Context) error {
+	return c.changeBackups(ctx, backup.Change{Skip: c.entries()})
+}
+
+type backupRemoveCmd struct{ entriesArg }
 
 func (c *backupRemoveCmd) Run(ctx context.Context) error {
-	return c.changeBackups(ctx, backup.Change{Remove: c.Paths})
+	return c.changeBackups(ctx, backup.Change{Remove: c.entries()})
+}
+
+type backupTakeOverCmd struct {
+	dirFlag
+	Backup string `arg:"" help:"Any backup of the old computer: a day, an ID, or latest."`
+}
+
+func (c *backupTakeOverCmd) Run(ctx context.Context) error {
+	return c.atDesk(func(d *console.Desk) error { return d.TakeOverBackups(ctx, c.Backup) })
 }
 
 type backupEveryCmd struct {

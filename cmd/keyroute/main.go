@@ -19,7 +19,7 @@ var menu = []struct{ title, names string }{
 	{"Store", "backup settings key bucket device phrase usage history undo lend"},
 	{"Decide", "members vouch home expel quota withdraw object settle upgrade leave"},
 	{"On a donated laptop", "host retire"},
-	{"Diagnose", "status doctor notices accept peers ping trace rescue version"},
+	{"Diagnose", "status doctor notices accept peers ping trace rescue selftest version"},
 	{"Try out", "demo provision"},
 }
 

@@ -5,6 +5,8 @@ import (
 	"errors"
 	"fmt"
 
+	"keyroute.example/keyroute/internal/api"
+	"keyroute.example/keyroute/internal/autostart"
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/launch"
 )
@@ -17,6 +19,8 @@ func init() {
 type openCmd struct {
 	dirFlag
 	Browser bool `help:"Open the link in a browser, besides printing it." default:"true" negatable:""`
+	// AtLogin is off because it changes the user's system. The packages' shortcuts give it (journal/packages.md).
+	AtLogin bool `help:"On a device that is not set up yet, also have the node start whenever you log in."`
 }
 
 func (*openCmd) Help() string {
@@ -24,6 +28,12 @@ func (*openCmd) Help() string {
 }
 
 func (c *openCmd) Run(ctx context.Context) error {
+	// Once a device is set up, its member may have chosen otherwise.
+	if c.AtLogin && !api.IsSetUp(c.Dir) {
+		if err := (autostart.Service{Name: autostart.DefaultName, Dir: c.Dir}).StartAtLogin(); err != nil {
+			fmt.Println("It will not start by itself:", err)
+		}
+	}
 	link, err := launch.Page(ctx, c.Dir)
 	if err != nil {
 		return control.BlameVersion(ctx, c.Dir, err)

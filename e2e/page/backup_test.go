@@ -68,9 +68,36 @@ func TestThePhraseAloneRestoresABackupOnANewComputer(t *testing.T) {
 	for path, content := range papers {
 		next.has("Restored 2/"+path, content)
 	}
+	p.visit(next.link()).click("Backup", "This computer replaces it", "Build on them")
+	p.sees("Restore your files first")
 	next.prints("A backup begins now", "backup", "add", filepath.Join(next.home(), "Restored"))
 	next.prints("The backup is complete", "backup", "now")
 	next.prints("several devices", "backup", "restore", "latest")
+}
+
+func TestTheFirstScreenOffersToBackUpTheUsualFolders(t *testing.T) {
+	coop.Need(t, "restic")
+	t.Parallel()
+	ann, _, _ := street(t)
+	writeAll(t, ann.home(), map[string][]byte{"Documents/will.txt": {1}, "Documents/a.iso": {2}, "Pictures/2026/cat.jpg": {3}})
+	coop.Must(t, os.Mkdir(filepath.Join(ann.home(), "Desktop"), 0o700)) // with no files, it would be a flaw
+	p := newTab(t).visit(ann.link())
+	p.sees("Back up this computer?", "Documents", "Pictures")
+	p.look("usual-folders")
+	p.click("Back these up")
+	p.sees("The last complete backup is from")
+	p.click("Leave out by name")
+	p.fill("Name", "*.iso")
+	p.click("Leave them out")
+	p.sees("*.iso", "Is left out")
+	ann.prints("The backup is complete", "backup", "now")
+	ann.prints("Restored into", "backup", "restore", "latest")
+	restored := filepath.Join("Restored", filepath.Base(ann.home()))
+	ann.has(restored+"/Pictures/2026/cat.jpg", []byte{3})
+	ann.has(restored+"/Documents/will.txt", []byte{1})
+	if _, err := os.Stat(filepath.Join(ann.home(), restored, "Documents/a.iso")); err == nil {
+		t.Error("a.iso was backed up")
+	}
 }
 
 func TestADamagedBackupGivesItsIntactFilesAndNamesTheRest(t *testing.T) {

@@ -31,7 +31,7 @@ func hasOwnManager() bool {
 // Enable has the node start by itself from the next restart on, and puts its page among the user's programs.
 // The note is as for Install.
 func (s Service) Enable(ctx context.Context) (note string, _ error) {
-	menu, login, err := s.shortcuts()
+	menu, _, err := s.shortcuts()
 	if err != nil {
 		return "", err
 	}
@@ -40,16 +40,26 @@ func (s Service) Enable(ctx context.Context) (note string, _ error) {
 	case hasOwnManager():
 		s.later = true
 		note, err = s.Install(ctx)
-	case has(login, "--dir"):
-		err = errors.New("another node starts with this computer already: run `keyroute service uninstall` first")
 	default:
 		note = "It runs once you have logged in."
-		err = writeShortcut(login, "open", "--no-browser", "--dir", s.Dir)
+		err = s.StartAtLogin()
 	}
 	if err != nil {
 		return "", err
 	}
 	return note, writeShortcut(menu, "open", "--dir", s.Dir)
+}
+
+// StartAtLogin has the node start whenever its user logs in. Unlike a service, that works before it is set up.
+func (s Service) StartAtLogin() error {
+	_, login, err := s.shortcuts()
+	if err != nil || s.IsEnabled() {
+		return err
+	}
+	if has(login, "--dir") {
+		return errors.New("another node starts with this computer already: run `keyroute service uninstall` first")
+	}
+	return writeShortcut(login, "open", "--no-browser", "--dir", s.Dir)
 }
 
 // IsEnabled reports whether a service of any name, or a shortcut, starts this directory's node.
@@ -91,6 +101,9 @@ func (s Service) shortcuts() (menu, login string, _ error) {
 	switch runtime.GOOS {
 	case "darwin":
 		menu = filepath.Join(home, "Applications", s.Name+".command")
+		if unprivileged {
+			login = filepath.Join(home, "Library/LaunchAgents", s.Name+".login.plist")
+		}
 	case "windows":
 		programs := filepath.Join(settings, `Microsoft\Windows\Start Menu\Programs`)
 		menu = filepath.Join(programs, s.Name+".cmd")
@@ -117,18 +130,40 @@ func writeShortcut(path string, args ...string) error {
 	if err != nil {
 		return err
 	}
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	return safefile.Write(path, []byte(shortcutText(runtime.GOOS, path, append([]string{program}, args...))), 0o700)
+}
+
+// loginAgent runs a command once. launchd would otherwise end the node that the command leaves running.
+const loginAgent = `<?xml version="1.0" encoding="UTF-8"?>
+<plist version="1.0">
+<dict>
+<key>Label</key><string>%s</string>
+<key>ProgramArguments</key><array><string>%s</string></array>
+<key>RunAtLoad</key><true/>
+<key>AbandonProcessGroup</key><true/>
+</dict>
+</plist>
+`
+
+func shortcutText(system, path string, words []string) string {
+	if label, isAgent := strings.CutSuffix(filepath.Base(path), ".plist"); isAgent {
+		var escaped []string
+		for _, word := range words {
+			escaped = append(escaped, html.EscapeString(word))
+		}
+		return fmt.Sprintf(loginAgent, label, strings.Join(escaped, "</string><string>"))
+	}
 	form := "[Desktop Entry]\nType=Application\nName=Keyroute\nIcon=folder-remote\nExec=%s\n"
-	switch runtime.GOOS {
+	switch system {
 	case "darwin":
 		form = "#!/bin/sh\nexec %s\n"
 	case "windows":
 		form = "@chcp 65001 >nul\r\n@%s\r\n" // that code page is UTF-8
 	}
-	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
-		return err
-	}
-	command := commandLine(runtime.GOOS, append([]string{program}, args...)...)
-	return safefile.Write(path, fmt.Appendf(nil, form, command), 0o700)
+	return fmt.Sprintf(form, commandLine(system, words...))
 }
 
 // A desktop entry is unescaped twice: as a string, and then as a command.

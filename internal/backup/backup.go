@@ -74,6 +74,7 @@ type Service struct {
 	// working is held by whoever changes the repository or compares it with the inventory. It guards the times.
 	working                  sync.Mutex
 	glanced, watched, sought time.Time
+	notedDue                 *string // the key of the note that the bucket is known to have; empty for none
 
 	mu            sync.Mutex
 	state         State

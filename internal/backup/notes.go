@@ -20,11 +20,13 @@ const (
 	pinNote   = "pin"   // a restore of the backup has not finished
 	goingNote = "going" // the backup is being removed
 	lateNote  = "late"  // the backup has a supplement
+	dueNote   = "due"   // when the device's next backup will be overdue
 )
 
 type note struct {
 	key, kind string
 	backup    string // its lastingID
+	device    identity.Key
 }
 
 type notes []note
@@ -53,7 +55,7 @@ func (s *Service) notesIn(ctx context.Context, repository string) (all notes, _ 
 		var device identity.Key
 		isRevoked := device.UnmarshalText([]byte(parts[2])) == nil && s.IsRevoked(device)
 		if !isRevoked || parts[0] == lateNote {
-			all = append(all, note{key: o.Key, kind: parts[0], backup: parts[1]})
+			all = append(all, note{key: o.Key, kind: parts[0], backup: parts[1], device: device})
 		}
 	})
 	return all, err

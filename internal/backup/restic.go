@@ -17,6 +17,7 @@ import (
 	"sync"
 	"time"
 
+	"keyroute.example/keyroute/internal/autostart"
 	"keyroute.example/keyroute/internal/s3/conn"
 	"keyroute.example/keyroute/internal/safefile"
 )
@@ -37,9 +38,18 @@ const (
 const howToGetRestic = "Install it with `sudo apt install restic` from Debian 13 on, " +
 	"`brew install restic` on a Mac, or `winget install restic.restic` on Windows, or get it from restic.net"
 
+// resticProgram is the restic that a package has brought, or else the one on the PATH.
+func resticProgram() string {
+	installed, _ := autostart.Installed() // without it, the name below is found nowhere
+	if brought, err := exec.LookPath(filepath.Join(filepath.Dir(installed), "keyroute-restic")); err == nil {
+		return brought
+	}
+	return "restic"
+}
+
 // FindRestic fails, with advice, unless a restic that will do is installed.
 func FindRestic(ctx context.Context) error {
-	said, err := exec.CommandContext(ctx, "restic", "version").Output()
+	said, err := exec.CommandContext(ctx, resticProgram(), "version").Output()
 	if errors.Is(err, exec.ErrNotFound) {
 		return errors.New("backups need the free program restic. " + howToGetRestic)
 	}
@@ -96,7 +106,7 @@ func (s *Service) restic(ctx context.Context, c call) error {
 	if free, err := safefile.FreeSpace(s.Dir); err == nil && free < cacheRoom || s.cacheFailed.Load() {
 		c.args = append([]string{"--no-cache"}, c.args...)
 	}
-	command := exec.CommandContext(ctx, "restic", c.args...)
+	command := exec.CommandContext(ctx, resticProgram(), c.args...)
 	command.Dir = c.dir
 	command.Env = s.environment(fmt.Sprintf("s3:http://%s/%s/%s", listener.Addr(), Bucket, c.repository))
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }

@@ -110,6 +110,7 @@ func (s *Service) step(ctx context.Context) (stepped bool, err error) {
 	state := s.State()
 	step := state.next(s.now())
 	if step == "" {
+		s.noteDue(ctx)
 		return false, nil
 	}
 	s.note(func(a *Activity) { a.Doing = step })

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -19,23 +20,29 @@ var errNoFolders = errors.New("no folder is backed up yet: add one first")
 // Settings is what the member has chosen.
 type Settings struct {
 	Folders    []string `json:"folders"`
-	Skipped    []string `json:"skipped"` // files and folders within those
+	Skipped    []string `json:"skipped"` // files and folders within those, and patterns of names
 	EveryHours int      `json:"every_hours"`
 }
 
-// Change alters the settings. All its paths are absolute.
+// Change alters the settings. All its paths are absolute, but for patterns.
 type Change struct {
 	Add        []string `json:"add,omitempty"`
 	Skip       []string `json:"skip,omitempty"`
 	Remove     []string `json:"remove,omitempty"` // from either list
 	EveryHours *int     `json:"every_hours,omitempty"`
-	Now        bool     `json:"now,omitempty"` // back up at once, as after any change
+	TakeOver   string   `json:"take_over,omitempty"` // the Repository of an old computer, for the first backup to build on
+	Now        bool     `json:"now,omitempty"`       // back up at once, as after any change
 }
 
 // Change makes the whole change, or none of it.
 func (s *Service) Change(ctx context.Context, c Change) (State, error) {
 	if len(c.Add) > 0 || c.Now {
 		if err := FindRestic(ctx); err != nil {
+			return State{}, err
+		}
+	}
+	if c.TakeOver != "" {
+		if err := s.checkTakeOver(ctx, c.TakeOver); err != nil {
 			return State{}, err
 		}
 	}
@@ -51,6 +58,7 @@ func (s *Service) Change(ctx context.Context, c Change) (State, error) {
 	if c.Now && len(next.Folders) == 0 {
 		return State{}, errNoFolders
 	}
+	next.takesOver = cmp.Or(c.TakeOver, next.takesOver)
 	next.Asked++
 	next.Failure = ""
 	// A folder that is added is taken as it is now, whatever disk it was once on.
@@ -97,7 +105,13 @@ func (s *State) apply(c Change) error {
 	if s.EveryHours < 1 || s.EveryHours > maxEveryHours {
 		return fmt.Errorf("backups can be from 1 to %d hours apart", maxEveryHours)
 	}
-	for _, path := range slices.Concat(c.Add, c.Skip) {
+	skippedPaths, _ := splitSkipped(c.Skip)
+	for _, entry := range c.Skip {
+		if err := checkPattern(entry); err != nil && IsPattern(entry) {
+			return err
+		}
+	}
+	for _, path := range slices.Concat(c.Add, skippedPaths) {
 		if !filepath.IsAbs(path) {
 			return fmt.Errorf("%q is not a whole path", path)
 		}
@@ -125,8 +139,13 @@ func (s *State) apply(c Change) error {
 
 // checkApart refuses to have a folder both chosen and left out.
 func checkApart(folders, skipped []string) error {
+	paths, names := splitSkipped(skipped)
 	for _, folder := range folders {
-		for _, path := range skipped {
+		if names.fit(filepath.Base(followed(folder))) {
+			return fmt.Errorf("%s cannot be backed up while a pattern leaves its name out: first remove the one that is listed",
+				folder)
+		}
+		for _, path := range paths {
 			if isWithin(followed(folder), located(path)) || isWithin(located(folder)[0], located(path)) {
 				return fmt.Errorf("%s cannot be backed up while %s is left out: first remove the one that is listed",
 					folder, path)
@@ -143,12 +162,16 @@ func (s Settings) covers(path string) bool {
 
 // Outside lists the skipped paths that are in no chosen folder. To stop skipping one does not back it up.
 func (s Settings) Outside() []string {
-	return slices.DeleteFunc(slices.Clone(s.Skipped), func(path string) bool { return s.covers(located(path)[0]) })
+	paths, _ := splitSkipped(s.Skipped)
+	return slices.DeleteFunc(paths, func(path string) bool { return s.covers(located(path)[0]) })
 }
 
 func cleaned(paths []string) (clean []string) {
 	for _, path := range paths {
-		clean = append(clean, filepath.Clean(path))
+		if !IsPattern(path) {
+			path = filepath.Clean(path)
+		}
+		clean = append(clean, path)
 	}
 	return clean
 }

@@ -98,6 +98,9 @@ func (v *survey) arguments() (args []string) {
 	for _, path := range v.skipped {
 		args = append(args, "--exclude="+literal(path))
 	}
+	for _, folder := range v.folders {
+		args = append(args, v.skippedNames.below(folder)...)
+	}
 	return append(args, v.folders...)
 }
 
@@ -110,7 +113,8 @@ func (v *survey) linkOutwards() string {
 		for _, entry := range entries {
 			link := filepath.Join(folder, entry.Name())
 			target := targetOf(link)
-			if target == "" || isHidden(link) || isWithin(link, v.skipped) || isWithin(target, v.skipped) {
+			isSkipped := isWithin(link, v.skipped) || isWithin(target, v.skipped) || v.skippedNames.fit(entry.Name())
+			if target == "" || isHidden(link) || isSkipped {
 				continue
 			}
 			if len(nearest(target, v.folders)) <= len(nearest(target, v.caches)) {

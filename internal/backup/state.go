@@ -35,6 +35,8 @@ type State struct {
 	spent []string
 	// owed are those of unfinished restores, while the bucket has no room for them.
 	owed []string
+	// takesOver is the repository that the first backup is to build on, if any.
+	takesOver string
 }
 
 // Record is how one device's backups have gone.
@@ -78,13 +80,14 @@ type Findings struct {
 
 // addendum is the rest of what is stored. Fields may be added to it.
 type addendum struct {
-	Volumes map[string]volume `json:"volumes,omitempty"` // of the Marks
-	Spent   []string          `json:"spent,omitempty"`
-	Owed    []string          `json:"owed,omitempty"`
+	Volumes   map[string]volume `json:"volumes,omitempty"` // of the Marks
+	Spent     []string          `json:"spent,omitempty"`
+	Owed      []string          `json:"owed,omitempty"`
+	TakesOver string            `json:"takes_over,omitempty"`
 }
 
 func (s State) addendum() addendum {
-	a := addendum{Volumes: map[string]volume{}, Spent: s.spent, Owed: s.owed}
+	a := addendum{Volumes: map[string]volume{}, Spent: s.spent, Owed: s.owed, TakesOver: s.takesOver}
 	for disk, mark := range s.Marks {
 		a.Volumes[disk] = mark.volume
 	}
@@ -96,6 +99,7 @@ func (s *State) takeAddendum(text []byte) {
 	var a addendum
 	_ = json.Unmarshal(text, &a)
 	s.spent, s.owed = a.Spent, a.Owed
+	s.takesOver = a.TakesOver
 	for disk, mark := range s.Marks {
 		mark.volume = a.Volumes[disk]
 		s.Marks[disk] = mark

@@ -40,6 +40,11 @@ func (s *Service) prepare(ctx context.Context) error {
 	if err != nil && !errors.Is(err, object.ErrBucketExists) {
 		return err
 	}
+	if old := s.State().takesOver; old != "" {
+		if made, err := s.takeOver(ctx, old); made || err != nil {
+			return err
+		}
+	}
 	if err := s.dropUnusedKeys(ctx); err != nil {
 		return err
 	}
@@ -113,6 +118,7 @@ func (s *Service) backUp(ctx context.Context, state State) error {
 	}
 	s.update(func(now *State) {
 		now.Stored = began
+		now.takesOver = ""
 		now.Unfinished = false
 		now.Answered = state.Asked
 		now.Flaw = ""

@@ -37,6 +37,7 @@ type visitor func(path string, like likeness) (isThere bool)
 type survey struct {
 	// No path here has a link above it.
 	folders, skipped, caches []string
+	skippedNames             namePatterns
 	// places are the chosen folders and the disks that are mounted in them: all that can go away as a whole.
 	places []*place
 	files  map[pathHash]surveyed // and links
@@ -83,7 +84,8 @@ func asListed(path string) string { return string([]rune(path)) }
 
 // surveyOf reads the chosen folders. visit may be nil.
 func surveyOf(ctx context.Context, chosen Settings, visit visitor) (*survey, error) {
-	v := &survey{skipped: located(chosen.Skipped...), files: map[pathHash]surveyed{}, read: map[string]reading{}}
+	paths, names := splitSkipped(chosen.Skipped)
+	v := &survey{skipped: located(paths...), skippedNames: names, files: map[pathHash]surveyed{}, read: map[string]reading{}}
 	done := make(chan struct{})
 	go func() { // a network share that hangs must not keep the node from stopping
 		defer close(done)
@@ -161,7 +163,7 @@ func (v *survey) readFolder(ctx context.Context, folder string, in *place, visit
 	isSteady := true
 	for _, entry := range entries {
 		path := filepath.Join(folder, entry.Name())
-		if ctx.Err() != nil || isWithin(path, v.skipped) {
+		if ctx.Err() != nil || isWithin(path, v.skipped) || v.skippedNames.fit(entry.Name()) {
 			continue
 		}
 		switch info, err := entry.Info(); {

@@ -257,3 +257,16 @@ func (d *Desk) ReleaseBackup(ctx context.Context, which string) error {
 	say(d.out, "It now ages out like any other. What has been restored stays where it is.")
 	return nil
 }
+
+// TakeOverBackups has this device's first backup build on those of another.
+func (d *Desk) TakeOverBackups(ctx context.Context, which string) error {
+	chosen, err := d.findBackup(ctx, which)
+	if err != nil {
+		return err
+	}
+	if _, err := control.ChangeBackups.At(ctx, d.site, backup.Change{TakeOver: chosen.Repository}); err != nil {
+		return err
+	}
+	say(d.out, "This computer will build on it. Restore your files, and then run `keyroute backup add` with their folders.")
+	return nil
+}

@@ -28,6 +28,7 @@ var (
 	_ = Declare("/v1/backup/browse", Everything, func(_ context.Context, _ Site, path string) (backup.Folder, error) {
 		return backup.Browse(path)
 	})
+	_ = post("/v1/backup/usual", Everything, withBackup(usualFolders))
 	_ = Declare("/v1/backup/restic", Everything, func(ctx context.Context, _ Site, _ None) (None, error) {
 		return None{}, backup.FindRestic(ctx)
 	})
@@ -53,6 +54,14 @@ func backups(ctx context.Context, n *node.Node, _ None) (BackupState, error) {
 	n.Gateway.Backup.Glance(ctx)
 	state := n.Gateway.Backup.State()
 	return BackupState{State: state, Verdict: status.JudgeBackups(state, n.Now()), Outside: state.Outside()}, nil
+}
+
+// usualFolders offers none to a device that has chosen its own, or that lacks restic.
+func usualFolders(s *backup.Service, ctx context.Context, _ None) ([]string, error) {
+	if s.State().Asked > 0 || backup.FindRestic(ctx) != nil {
+		return []string{}, nil
+	}
+	return backup.UsualFolders(), nil
 }
 
 func listBackups(s *backup.Service, ctx context.Context, _ None) (backup.Catalogue, error) {

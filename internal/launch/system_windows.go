@@ -11,8 +11,9 @@ import (
 	"golang.org/x/sys/windows"
 )
 
+// detached gives a console of its own that has no window. With none at all, each run of restic would open one.
 func detached() *syscall.SysProcAttr {
-	return &syscall.SysProcAttr{CreationFlags: windows.DETACHED_PROCESS | windows.CREATE_NEW_PROCESS_GROUP}
+	return &syscall.SysProcAttr{CreationFlags: windows.CREATE_NO_WINDOW | windows.CREATE_NEW_PROCESS_GROUP}
 }
 
 func opener(file string) *exec.Cmd {

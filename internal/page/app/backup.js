@@ -34,10 +34,10 @@ export function backupScreen({ snapshot, key }, signal) {
     const noRestic = await ask("backup/restic", {}, signal).then(() => null, problem);
     let state = await fetchState();
     const standing = h("div", { role: "status" }, standingOf(state));
-    const list = h("div", "", !noRestic && backupList(state.repository, signal));
+    const list = h("div", "", !noRestic && backupList(state, signal));
     const changed = (/** @type {BackupState} */ now) => {
       fill(standing, standingOf(now));
-      if (now.stored !== state.stored) fill(list, backupList(now.repository, signal));
+      if (now.stored !== state.stored) fill(list, backupList(now, signal));
       state = now;
     };
     follow(state, fetchState, changed, signal, 1);
@@ -109,10 +109,30 @@ function foldersOf({ folders, skipped, outside, every_hours }) {
   const every = Object.assign(choice(Object.entries(periods)), { value: String(every_hours) });
   every.onchange = () => attempt(() => ask("backup/change", { every_hours: Number(every.value) }));
   const help = "It catches up after a sleep.";
-  return section("Folders", rows(list, ""), h("div", "tools", add, skip), field("How often", every, help));
+  return section(
+    "Folders",
+    rows(list, ""),
+    h("div", "tools", add, skip, button("Leave out by name", skipNames)),
+    field("How often", every, help),
+  );
 }
 
 /** @type {(yes: string, list: "add" | "skip") => Promise<void>} */
 async function choose(yes, list) {
   if (await chooseFolder({ yes }, (path) => ask("backup/change", { [list]: [path] }))) refresh();
+}
+
+/** @type {() => Promise<void>} */
+async function skipNames() {
+  const pattern = h("input", { required: true, placeholder: "*.iso", autocapitalize: "none", spellcheck: false });
+  const body = field(
+    "Name",
+    pattern,
+    "Files and folders with this name are left out everywhere. A * stands for any text.",
+  );
+  const skip = () => {
+    const name = pattern.value.trim();
+    return ask("backup/change", { skip: [/[*?]/.test(name) ? name : `**/${name}`] });
+  };
+  if (await dialog({ title: "Leave out by name", body, yes: "Leave them out" }, skip)) refresh();
 }

@@ -7,6 +7,7 @@ import { ask } from "./node.js";
 import { go } from "./places.js";
 import { isPhone } from "./session.js";
 import { offers, rightsOf } from "./sharing.js";
+import { usualFolders } from "./usual.js";
 import { backupBucket, isKeyroutes, isShared, titleOf } from "./words.js";
 
 /** @type {(signal: AbortSignal) => HTMLElement} */
@@ -20,6 +21,7 @@ export function bucketsScreen(signal) {
     const toBackups = button("Your backed-up folders are under Backup", () => go({ screen: "backup" }), "link");
     return [
       hasBackups && p(toBackups),
+      all.length === 0 && !isPhone() && usualFolders(signal),
       own.length ? shelf(own) : nothingYet(),
       shared.length > 0 && section("Shared with you", shelf(shared)),
     ];

@@ -1,24 +1,26 @@
 // Picks a day and a file from the backups of any of the member's computers, and restores that.
 
 import { dialog, runJob } from "./dialogs.js";
-import { button, h, heading, hint, later, named, p, problem, row, section, sentence } from "./dom.js";
+import { button, h, heading, hint, later, named, notify, p, problem, row, section, sentence } from "./dom.js";
 import { longList, searchable } from "./lists.js";
 import { ask } from "./node.js";
 import { go, refresh } from "./places.js";
 import { backupBucket, count, exactlyWhen, parentOf, size, when } from "./words.js";
 
-/** @type {(own: string, signal: AbortSignal) => HTMLElement} */
-export function backupList(own, signal) {
+/** @type {(state: BackupState, signal: AbortSignal) => HTMLElement} */
+export function backupList({ repository: own, folders }, signal) {
   return later(async () => {
     const { snapshots, failure } = await ask("backup/list", {}, signal);
     const computers = new Map(snapshots.map((snapshot) => [snapshot.repository, snapshot.hostname]));
     const sections = Array.from(computers, ([repository, name]) => {
       const its = snapshots.filter((snapshot) => snapshot.repository === repository);
       const removal = repository !== own && button("Delete these backups", () => removeAll(repository, name), "link");
+      const isNew = !folders?.length && !computers.has(own);
+      const heir = isNew && button("This computer replaces it", () => takeOver(repository, name));
       return section(
         ["Backups of ", repository === own ? "this computer" : [named(name), ` (${repository.slice(0, 8)})`]],
         longList(its, snapshotRow, ""),
-        p(removal),
+        h("div", "tools", heir, removal),
       );
     });
     return [failure && problem(failure), sections];
@@ -116,4 +118,12 @@ function removeAll(repository, name) {
     files,
   });
   return runJob("files/change", { bucket: backupBucket, keys: [`${repository}/`] }, describe, refresh);
+}
+
+/** @type {(repository: string, name: string) => Promise<void>} */
+async function takeOver(repository, name) {
+  const body = p("Files that it has backed up are then not stored again. Its backups stay as they are.");
+  const question = { title: ["Build on the backups of ", named(name), "?"], body, yes: "Build on them" };
+  if (await dialog(question, () => ask("backup/change", { take_over: repository })))
+    notify("Restore your files first, and then add their folders.");
 }
