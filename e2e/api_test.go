@@ -23,11 +23,10 @@ import (
 
 // openTo is every route that takes less than the owner's token. It is spelt out, so that opening one takes two edits.
 var openTo = map[control.Scope][]string{
-	control.Anyone:  {"/{$}", "/page/", "/app/", "/v1/page/enter", "/v1/prove", "/v1/files/fetch"},
+	control.Anyone:  {"/{$}", "/app/", "/v1/page/enter", "/v1/prove", "/v1/files/fetch"},
 	control.Metrics: {"/metrics", "/metrics/cooperative"},
-	control.Status:  {"/v1/status", "/v1/needs"},
 	control.Files: {
-		"/v1/members", "/v1/devices/names", "/v1/access", "/v1/usage",
+		"/v1/status", "/v1/needs", "/v1/members", "/v1/devices/names", "/v1/access", "/v1/usage",
 		"/v1/share/plan", "/v1/share/confirm", "/v1/unshare/plan", "/v1/unshare/confirm", "/v1/accept/plan", "/v1/accept/confirm",
 		"/v1/bucket/share", "/v1/bucket/unshare", "/v1/bucket/accept", "/v1/bucket/grants", "/v1/bucket/shared-with-all",
 		"/v1/history", "/v1/history/buckets", "/v1/undo/plan", "/v1/undo/confirm", "/v1/history/losses", "/v1/changes",
@@ -54,7 +53,6 @@ func TestEveryRouteAgainstEveryToken(t *testing.T) {
 		{"another node's token", stranger.Token, control.Anyone},
 		{"another node's token for files", stranger.TokenFor(control.Files), control.Anyone},
 		{"the token for metrics", strings.TrimSpace(string(lasting)), control.Metrics},
-		{"the token for status", node.TokenFor(control.Status), control.Status},
 		{"the token for files", node.TokenFor(control.Files), control.Files},
 		{"the owner's token", node.Token, control.Everything},
 	}

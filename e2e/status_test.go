@@ -4,6 +4,7 @@ package e2e
 
 import (
 	"encoding/json"
+	"errors"
 	"fmt"
 	"net/http"
 	"net/http/httptest"
@@ -82,7 +83,7 @@ func TestStatusFollowsTheCopies(t *testing.T) {
 			strings.HasPrefix(r.Repair.Text, "Nothing to repair")
 	})
 	contains(t, gateway.Keyroute("status"), "Yes.", "1 confirmed in three homes", "found but not read",
-		"14 of 14 laptops", "Repair", "/page/#")
+		"14 of 14 laptops", "Repair")
 	if r := report(t, c.Hosts()[0]); r.Data != nil || r.Self.Disk == nil {
 		t.Errorf("a host reports the data %+v and the disk %+v", r.Data, r.Self.Disk)
 	}
@@ -173,41 +174,51 @@ func TestBrowser(t *testing.T) {
 		return evaluate(tab, t, script)
 	}
 
-	coop.Must(t, chromedp.Do(tab, chromedp.Navigate(address.URL), chromedp.WaitVisible(chromedp.CSS("#problem"))))
-	contains(t, eval("document.body.innerText"), "whole link")
+	coop.Must(t, chromedp.Do(tab, chromedp.Navigate(address.URL), chromedp.WaitVisible(chromedp.CSS("h1"))))
+	contains(t, eval("document.body.innerText"), "keyroute open")
 
-	coop.Must(t, chromedp.Do(tab, chromedp.Navigate("about:blank"), chromedp.Navigate(address.PageURL()), chromedp.WaitVisible(chromedp.CSS("#town"))))
-	screenshot, err := chromedp.Run(tab, chromedp.FullScreenshot(100))
+	link, err := gateway.Control().LinkToPage(t.Context())
 	coop.Must(t, err)
-	coop.Must(t, os.WriteFile(filepath.Join(t.ArtifactDir(), "status.png"), screenshot, 0o600))
-	contains(t, eval("document.body.innerText"), awkward, "12 objects", "of 14 laptops", "of your quota", "Last seen")
+	shows := func(screen, last string) string {
+		t.Helper()
+		coop.Must(t, chromedp.Do(tab, chromedp.Click(chromedp.CSS(".to-"+screen))))
+		var text string
+		coop.Eventually(t, time.Minute, func() error {
+			if text = eval("document.body.innerText"); !strings.Contains(text, last) {
+				return errors.New(text)
+			}
+			return nil
+		})
+		return text
+	}
+	coop.Must(t, chromedp.Do(tab, chromedp.Navigate("about:blank"), chromedp.Navigate(link)))
+	text := shows("space", "12 objects")
+	contains(t, text, awkward, "of 14 laptops")
 	// A sleeper may leave a third copy to make, so either answer is right.
-	if got := eval(`document.querySelector("#repair p").innerText`); !strings.Contains(got, "Nothing to repair") && !strings.Contains(got, ") to copy") {
-		t.Errorf("the page says of repair: %q", got)
+	if !strings.Contains(text, "Nothing to repair") && !strings.Contains(text, ") to copy") {
+		t.Errorf("the page says nothing true of repair: %q", text)
 	}
-	got := eval(`(all => [all("#town i"), all("#town i.asleep") > 0, all("#town span"), all("img"), location.hash])(s => document.querySelectorAll(s).length)`)
-	if got != "14,true,7,0," {
-		t.Errorf("laptops, sleepers, homes, injected images and the URL's token: %s", got)
+	text = shows("laptops", "Homes that need a visit")
+	if !strings.Contains(text, "14 laptops") || !strings.Contains(text, "asleep or off") ||
+		eval(`[document.querySelectorAll("img[src=x]").length, location.hash]`) != "0," {
+		t.Errorf("it does not list 14 laptops, or has an injected image or the URL's token: %s", text)
 	}
-	coop.Must(t, chromedp.Do(tab, chromedp.SendKeys(chromedp.CSS("#search"), strings.ToUpper(c.Hosts()[5].Name))))
-	if got := eval(`[...document.querySelectorAll("#laptops tr")].map(row => row.cells[1].innerText + " " + row.cells[2].innerText)`); got != c.Hosts()[5].Name+" asleep" {
-		t.Errorf("a search for the sleeper found %q", got)
-	}
-	if got := eval(`fetch("/v1/stop", {method: "POST", headers: {Authorization: "Bearer " + sessionStorage.token}}).then(r => r.status)`); got != "401" {
-		t.Errorf("the page's token got %s from a route that acts", got)
+	coop.Must(t, chromedp.Do(tab, chromedp.SendKeys(chromedp.CSS("input[type=search]"), strings.ToUpper(c.Hosts()[5].Name))))
+	if text := eval("document.body.innerText"); strings.Count(text, "Kept by") != 1 || !strings.Contains(text, "asleep or off") {
+		t.Errorf("a search for the sleeper found %q", text)
 	}
 
-	// Another site, even one that knows the link, can neither read nor stop the node.
+	// Another site, even one that knows the token, can neither read nor stop the node.
 	site := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) { fmt.Fprint(w, "<!doctype html><p>elsewhere") }))
 	defer site.Close()
 	coop.Must(t, chromedp.Do(tab, chromedp.Navigate(site.URL)))
-	_, token, _ := strings.Cut(address.PageURL(), "#")
+	token := address.Token
 	if got := eval(fmt.Sprintf(`fetch("%s/v1/status", {headers: {Authorization: "Bearer %s"}}).then(r => r.text(), () => "blocked")`, address.URL, token)); got != "blocked" {
 		t.Errorf("another site read %.100s", got)
 	}
 	eval(fmt.Sprintf(`fetch("%s/v1/stop", {method: "POST", mode: "no-cors"}).catch(() => {})`, address.URL))
 	coop.Must(t, chromedp.Do(tab, chromedp.Navigate("about:blank")))
-	_, _ = chromedp.RunResponse(tab, chromedp.Navigate(strings.Replace(address.URL, "127.0.0.1", "rebound.test", 1)+"/page/"))
+	_, _ = chromedp.RunResponse(tab, chromedp.Navigate(strings.Replace(address.URL, "127.0.0.1", "rebound.test", 1)+"/app/"))
 	contains(t, eval("document.body.innerText"), "use the loopback address")
 	coop.Must(t, gateway.Control().Ready(t.Context()))
 

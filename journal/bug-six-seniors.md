@@ -42,4 +42,4 @@ From level 4 an overdrawn senior has no vote on homes, so six keep two out at mo
 
 **Tests.** `TestSixSeniorsAloneSettleNoChangeOfHomes`, `TestSeniorsCannotLendTheirVotesToKeepMoreHomesOut` and `TestSixSeniorsMakeOnlySoManySeniorsByHandingHomesOver`.
 
-**Cost.** Each three seniors can have two new homes in force, and then wait until most keepers have run `settle`. That is slow for a cooperative that grows by hundreds. `changesHomes` is where a mandate of most keepers would fit.
+**Cost.** Each three seniors can have two new homes in force, and then wait until most keepers have run `settle`. A cooperative that grows by hundreds gives [a mandate](mandates-and-deputies.md).

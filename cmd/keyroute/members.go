@@ -74,6 +74,8 @@ func (c *vouchCmd) Run(ctx context.Context) error {
 
 type homeCmd struct {
 	Add      homeAddCmd      `cmd:"" help:"Vote to admit a member's home. Do so only if no other home shares its building or its line."`
+	Mandate  homeMandateCmd  `cmd:"" help:"Vote to let volunteers admit a number of homes, for a time."`
+	Deputy   homeDeputyCmd   `cmd:"" help:"Name a member who hears of your laptops, and may revoke them."`
 	Handover homeHandoverCmd `cmd:"" help:"Propose that another member keeps your home and its laptops."`
 	Close    homeCloseCmd    `cmd:"" help:"Take your home out of the cooperative, once its laptops have retired."`
 }

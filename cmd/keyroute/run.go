@@ -66,7 +66,8 @@ func (c *runCmd) runOnce(ctx context.Context, log *slog.Logger) error {
 			"gateway", n.Gateway != nil)
 		watch := func(ctx context.Context, _ *node.Node) error { context.AfterFunc(ctx, stopping); return nil }
 		services := []func(context.Context, *node.Node) error{
-			watch, serve, node.SaveMemory, node.WatchLid, node.KeepAwake, node.FollowReleases, node.RefuseLowLevel,
+			watch, serve, node.SaveMemory, node.WatchLid, node.KeepAwake, node.WatchDisks, node.FollowReleases,
+			node.RefuseLowLevel,
 		}
 		if c.Supervised {
 			services = append(services, launch.CrashIfHung)

@@ -90,10 +90,7 @@ func (c *statusCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.print(struct {
-		status.Report
-		Page string `json:"page"`
-	}{report, client.PageURL()}, append(report.Rows(), []string{"In a browser", client.PageURL()}))
+	return c.print(report, report.Rows())
 }
 
 type doctorCmd struct{ reportFlags }

@@ -88,9 +88,9 @@ func TestAMissingLaptopShowsOnEveryScreen(t *testing.T) {
 	p.click("Devices")
 	p.await(find("document", ".row", `e.innerText.includes("Nobody has heard from it") && e.innerText.includes("Revoke")`))
 	p.click("Space")
-	p.sees("Nobody has heard from it", "As of", "Laptops that do not answer")
+	p.sees("Nobody has heard from it", "As of")
 	p.look("space-missing")
-	p = newTab(t).visit(keeper.Control().PageURL())
-	p.sees(missing)
-	p.look("status-missing")
+	p.click("Laptops")
+	p.sees("Homes that need a visit", missing, "5 laptops", "last seen", "awake · holds")
+	p.look("laptops")
 }

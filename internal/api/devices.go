@@ -23,8 +23,9 @@ var (
 // ListedDevice is one line of the list.
 type ListedDevice struct {
 	Device
-	Standing string `json:"standing"` // such as "admitted", "retiring" or "revoked"
-	This     bool   `json:"this"`
+	Standing string  `json:"standing"` // such as "admitted", "retiring" or "revoked"
+	This     bool    `json:"this"`
+	Keeper   *Person `json:"keeper,omitempty"` // of a laptop that this member tends as their deputy
 }
 
 func (d *desk) listDevices(context.Context, None) (list []ListedDevice, _ error) {
@@ -34,6 +35,9 @@ func (d *desk) listDevices(context.Context, None) (list []ListedDevice, _ error)
 	}
 	for _, e := range d.state.Adoptable(me) {
 		list = append(list, ListedDevice{Device: deviceOf(e), Standing: d.deviceStanding(e)})
+	}
+	for _, e := range d.state.Tended(me) {
+		list = append(list, ListedDevice{Device: deviceOf(e), Standing: d.deviceStanding(e), Keeper: new(d.person(e.Member))})
 	}
 	return list, nil
 }

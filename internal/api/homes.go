@@ -38,7 +38,8 @@ func (d *desk) planHome(_ context.Context, keeper Named) (Ballots, error) {
 		return Ballots{}, fmt.Errorf("the hand-over of the home that %s kept is not settled yet, "+
 			"and they can keep another only after that: see `keyroute members`", d.memberName(m.Key))
 	}
-	motion := d.state.Propose(statement.Motion{Kind: statement.AdmitHome, Subject: m.Key})
+	me, _ := d.state.Owner(d.self.Key())
+	motion := d.state.ProposeHome(me, m.Key)
 	if len(d.state.HomesOf(m.Key)) > 0 && !d.state.InForce(motion.ID()) {
 		return Ballots{}, fmt.Errorf("%s keeps a home already, and nobody keeps two: "+
 			"add laptops to it with `keyroute donate`",

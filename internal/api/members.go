@@ -20,6 +20,7 @@ type Cooperative struct {
 	QuotaOfAll int64      `json:"quota_of_all"`
 	Members    []Member   `json:"members"`
 	Motions    []Standing `json:"motions"`
+	Mandate    *Mandate   `json:"mandate,omitempty"`
 	// Final says that laptops in two homes have seen the last settlement.
 	Final bool `json:"final"`
 }
@@ -27,18 +28,19 @@ type Cooperative struct {
 // Member is one line of the list.
 type Member struct {
 	Person
-	Standing  string `json:"standing"` // such as "new", "senior member" or "left"
-	You       bool   `json:"you"`
-	KeepsHome bool   `json:"keeps_home"`
-	Laptops   int    `json:"laptops"`
-	Gives     int64  `json:"gives"` // bytes, on all those laptops
+	Standing  string  `json:"standing"` // such as "new", "senior member" or "left"
+	You       bool    `json:"you"`
+	KeepsHome bool    `json:"keeps_home"`
+	Laptops   int     `json:"laptops"`
+	Gives     int64   `json:"gives"` // bytes, on all those laptops
+	Deputy    *Person `json:"deputy,omitempty"`
 }
 
 func (d *desk) listMembers(context.Context, None) (Cooperative, error) {
 	s := d.state
 	c := Cooperative{
 		Name: s.Cooperative().Short(), Threshold: s.Threshold(),
-		Quota: s.Quota(), QuotaOfAll: s.QuotaOfAll(), Final: s.Final(),
+		Quota: s.Quota(), QuotaOfAll: s.QuotaOfAll(), Final: s.Final(), Mandate: d.mandate(),
 	}
 	laptops := map[identity.Key]int{}
 	given := map[identity.Key]int64{}
@@ -58,6 +60,7 @@ func (d *desk) listMembers(context.Context, None) (Cooperative, error) {
 		c.Members = append(c.Members, Member{
 			Person: d.person(m.Key), Standing: standingOf(m), You: m.Key == me,
 			KeepsHome: !m.Expelled && len(s.HomesOf(m.Key)) > 0, Laptops: laptops[m.Key], Gives: given[m.Key],
+			Deputy: d.deputyOf(m.Key),
 		})
 	}
 	for _, o := range s.Open() {

@@ -16,7 +16,8 @@ import (
 )
 
 var (
-	// Revoke shuts one of this member's devices out for ever. For an own device it also changes the member's keys.
+	// Revoke shuts out for ever a device of this member's, or a laptop that they tend as a deputy.
+	// For an own device it also changes the member's keys.
 	Revoke = action("/v1/device/revoke", control.Everything, admitted((*desk).planRevocation), (*desk).revoke)
 	// Rekey begins a new era of this member's keys, for all their devices that are not revoked.
 	Rekey = action("/v1/device/rekey", control.Everything, admitted((*desk).planRekeying), (*desk).rekey)
@@ -24,7 +25,8 @@ var (
 
 // RevokePlan is the device to shut out.
 type RevokePlan struct {
-	Device Device `json:"device"`
+	Device Device  `json:"device"`
+	Keeper *Person `json:"keeper,omitempty"` // if it is that of a keeper whose deputy this member is
 	// Already says that it has been revoked, so that only the laptops remain to be told.
 	Already bool `json:"already,omitempty"`
 
@@ -62,11 +64,14 @@ func (d *desk) planRevocation(_ context.Context, which Named) (plan RevokePlan, 
 	if err != nil {
 		return plan, err
 	}
+	devices := func() []ledger.Enrolled { return slices.Concat(d.state.DevicesOf(me), d.state.Tended(me)) }
 	pickAmong := func(omitted func(ledger.Enrolled) bool) (ledger.Enrolled, error) {
-		return pick(slices.DeleteFunc(d.state.DevicesOf(me), omitted), which.Name, "unrevoked device of yours",
+		return pick(slices.DeleteFunc(devices(), omitted), which.Name, "unrevoked device of yours",
 			"keyroute device list", func(e ledger.Enrolled) (string, string) { return e.Name, e.Key.String() })
 	}
-	device, err := pickAmong(func(e ledger.Enrolled) bool { return e.Revoked })
+	// A keeper's own revocation makes their deputy's last.
+	byDeputy := d.state.RevokedByDeputy(me)
+	device, err := pickAmong(func(e ledger.Enrolled) bool { return e.Revoked && !slices.Contains(byDeputy, e) })
 	if err != nil {
 		// The whole list decides, so that a name which two live devices share stays ambiguous.
 		if earlier, none := pickAmong(func(ledger.Enrolled) bool { return false }); none == nil && !earlier.IsHost() {
@@ -79,7 +84,12 @@ func (d *desk) planRevocation(_ context.Context, which Named) (plan RevokePlan, 
 		return plan, errors.New("that is this device: revoke it from another of yours, " +
 			"which `keyroute recover` can set up")
 	}
-	return RevokePlan{Device: deviceOf(device), me: me}, nil
+	plan = RevokePlan{Device: deviceOf(device), me: me}
+	if device.Member != me {
+		plan.Keeper = new(d.person(device.Member))
+		return plan, d.state.MayDeputyRevoke(me, device)
+	}
+	return plan, nil
 }
 
 func (d *desk) revocation(me, device identity.Key) statement.Statement {

@@ -40,15 +40,16 @@ func deviceOf(e ledger.Enrolled) Device {
 type Motion struct {
 	ID      string         `json:"id"`
 	Kind    statement.Kind `json:"kind"`
-	Subject identity.Key   `json:"subject,omitzero"` // the member whom it is about
-	Text    string         `json:"text"`             // what it does, as it would follow "to"
+	Subject identity.Key   `json:"subject,omitzero"`  // the member whom it is about
+	Text    string         `json:"text"`              // what it does, as it would follow "to"
+	Caution string         `json:"caution,omitempty"` // what a voter must know besides
 }
 
 // ShortID is as much of the ID as people type.
 func (m Motion) ShortID() string { return m.ID[:len(roster.Hash{}.Short())] }
 
 func (d *desk) motion(m *statement.Motion) Motion {
-	return Motion{ID: m.ID().String(), Kind: m.Kind, Subject: m.Subject, Text: d.state.Describe(m)}
+	return Motion{ID: m.ID().String(), Kind: m.Kind, Subject: m.Subject, Text: d.state.Describe(m), Caution: d.caution(m)}
 }
 
 // Standing is how a motion stands. ledger.Standing explains the counts.
@@ -58,6 +59,7 @@ type Standing struct {
 	InForce   bool `json:"in_force"`
 	Carried   bool `json:"carried"`
 	Overruled bool `json:"overruled"`
+	ByMandate bool `json:"by_mandate,omitempty"` // so only its volunteers' votes count
 
 	Votes          int `json:"votes"`
 	Threshold      int `json:"threshold"`
@@ -76,10 +78,14 @@ type Standing struct {
 
 // standing describes m. o is its entry among the open motions, or zero if it has none.
 func (d *desk) standing(m *statement.Motion, o ledger.Standing) Standing {
+	threshold := d.state.Threshold()
+	if m.ByMandate {
+		threshold = d.state.VolunteersNeeded()
+	}
 	return Standing{
 		Motion: d.motion(m), Open: o.Motion != nil, InForce: d.state.InForce(m.ID()),
-		Carried: o.Carried, Overruled: o.Overruled,
-		Votes: o.Votes, Threshold: d.state.Threshold(), Wanting: o.Wanting, Keepers: o.Keepers,
+		Carried: o.Carried, Overruled: o.Overruled, ByMandate: m.ByMandate,
+		Votes: o.Votes, Threshold: threshold, Wanting: o.Wanting, Keepers: o.Keepers,
 		Homes: o.Homes, HomesNeeded: o.HomesNeeded, SeniorsInstead: o.SeniorsInstead,
 		Voters: d.names(o.Voters), Objectors: d.names(o.Objectors), Yours: d.ownStance(o),
 	}

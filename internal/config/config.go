@@ -46,7 +46,7 @@ type Config struct {
 	// zero because most clocks are right, and no order of writes rests on one (journal/versions-reservations.md). Set
 	// it if the system's cannot be corrected.
 	ClockOffset Duration `json:"clock_offset"`
-	Control     string   `json:"control"` // loopback address of the status page and control API
+	Control     string   `json:"control"` // loopback address of the page and control API
 	S3          string   `json:"s3"`      // loopback address of the S3 endpoint; empty for none
 	// S3TLS serves S3 over HTTPS, so that nobody can listen in, or pose as the node while it is stopped. Set-up turns it
 	// on, and an address other than loopback needs it. It is off in a file that does not name it, as the clients of such a

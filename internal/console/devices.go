@@ -22,6 +22,9 @@ func (d *Desk) Devices() error {
 		if device.Laptop {
 			role = "laptop of " + Size(device.Capacity).String()
 		}
+		if device.Keeper != nil {
+			role += ", kept by " + device.Keeper.Label
+		}
 		if device.This {
 			standing += " (this one)"
 		}

@@ -24,6 +24,10 @@ func (d *Desk) Members() error {
 			"and so accept the newcomers.\n",
 			Size(c.QuotaOfAll))
 	}
+	if m := c.Mandate; m != nil {
+		say(d.out, "Any %d of the volunteers %v may admit %s, for %s.\n", m.Needed, m.Volunteers, plural(m.Homes, "more home"),
+			plural(m.Weeks, "more week"))
+	}
 	table := tabwriter.NewWriter(d.out, 0, 0, 2, ' ', 0)
 	say(table, "MEMBER\tKEY\tSTANDING\tHOME")
 	for _, m := range c.Members {
@@ -35,6 +39,9 @@ func (d *Desk) Members() error {
 			home = fmt.Sprintf("%s on %s", Size(m.Gives), plural(m.Laptops, "laptop"))
 		} else if m.KeepsHome {
 			home = "no laptop"
+		}
+		if m.Deputy != nil {
+			home += ", with the deputy " + m.Deputy.Name
 		}
 		say(table, "%s\t%s\t%s\t%s", m.Name, m.Key.Short(), standing, home)
 	}
@@ -86,6 +93,10 @@ func progress(s api.Standing) string {
 			s.Homes, s.HomesNeeded, s.Votes, s.SeniorsInstead)
 	case s.Homes < s.HomesNeeded:
 		return fmt.Sprintf("the votes of %d of the %d homes that it needs", s.Homes, s.HomesNeeded)
+	case s.ByMandate && s.Votes >= s.Threshold:
+		return fmt.Sprintf("%d volunteers' votes, but their mandate has run out", s.Votes)
+	case s.ByMandate:
+		return fmt.Sprintf("%d of %d volunteers' votes", s.Votes, s.Threshold)
 	case s.Votes >= s.Threshold && s.Kind == statement.HandOver:
 		return fmt.Sprintf("%d votes, and needs the keeper's and the heir's", s.Votes)
 	case s.Votes >= s.Threshold:

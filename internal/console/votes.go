@@ -39,6 +39,9 @@ func voting[Plan any](d *Desk, plan func(Plan)) talk[Plan, []api.Standing] {
 func (d *Desk) sayVotes(votes []api.Standing) {
 	var waiting []api.Standing
 	for _, s := range votes {
+		if s.Caution != "" {
+			say(d.out, "%s", s.Caution)
+		}
 		if !s.InForce {
 			say(d.out, "You voted to %s. It has %s.", s.Text, progress(s))
 			waiting = append(waiting, s)

@@ -28,7 +28,7 @@ type Trial struct {
 
 var (
 	// Needs lists what waits for this device's member.
-	Needs = post("/v1/needs", Status, func(ctx context.Context, n *node.Node, q NeedsQuery) (status.Needs, error) {
+	Needs = post("/v1/needs", Files, func(ctx context.Context, n *node.Node, q NeedsQuery) (status.Needs, error) {
 		if q.Afresh {
 			return n.Status.Needs(ctx, status.Afresh), ctx.Err()
 		}

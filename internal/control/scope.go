@@ -17,18 +17,15 @@ const (
 	Anyone Scope = iota + 1
 	// Metrics reads the metrics. Beside its token here it has one that lasts, in MetricsTokenFile.
 	Metrics
-	// Status reads the status report. Its token goes where no other should: into a browser's history, and into output
-	// that people paste when they ask for help.
-	Status
-	// Files uses the member's files and shares. It has no power over devices, votes or the undo period. It cannot
-	// read or make an S3 key either, as that would outlive the token.
+	// Files uses the member's files and shares, and reads the status. It has no power over devices, votes or the undo
+	// period. It cannot read or make an S3 key either, as that would outlive the token.
 	Files
 	// Everything is what the node's owner may do.
 	Everything
 )
 
 var scopeNames = map[Scope]string{
-	Anyone: "anyone", Metrics: "metrics", Status: "status", Files: "files", Everything: "everything",
+	Anyone: "anyone", Metrics: "metrics", Files: "files", Everything: "everything",
 }
 
 func (s Scope) String() string { return scopeNames[s] }
@@ -61,9 +58,6 @@ func bears(r *http.Request, token string) bool {
 func (s Scope) refusal() string {
 	if s == Metrics {
 		return "this needs the token in the node's " + MetricsTokenFile + ", which must have 16 characters or more"
-	}
-	if s == Status {
-		return "this needs the link that `keyroute status` prints"
 	}
 	return "this needs the token in the node's " + AddressFile
 }

@@ -29,6 +29,7 @@ var (
 
 var (
 	_ = declare(http.MethodGet, page.Path, Anyone, plain(page.Handler()))
+	_ = declare(http.MethodGet, "/{$}", Anyone, plain(http.RedirectHandler(page.Path, http.StatusFound)))
 
 	newPass = Declare("/v1/page/link", Everything, func(_ context.Context, site Site, _ None) (string, error) {
 		return site.server.newLink(), nil

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"net/http"
 	"time"
 
 	"keyroute.example/keyroute/internal/node"
@@ -25,20 +24,14 @@ type Step struct {
 	Hops int           `json:"hops,omitempty"`
 }
 
-// PageURL is the link to the node's status page.
-func (a Address) PageURL() string { return a.URL + status.PagePath + "#" + a.TokenFor(Status) }
-
 // ReportQuery says how much of the member's data a report looks for.
 type ReportQuery struct {
 	Data status.Depth `json:"data"`
 }
 
 var (
-	_ = declare(http.MethodGet, status.PagePath, Anyone, plain(status.Page()))
-	_ = declare(http.MethodGet, "/{$}", Anyone, plain(http.RedirectHandler(status.PagePath, http.StatusFound)))
-
-	// Report is what `keyroute status` and its page show.
-	Report = get("/v1/status", Status, func(ctx context.Context, n *node.Node, q ReportQuery) (status.Report, error) {
+	// Report is what `keyroute status` and the page show.
+	Report = get("/v1/status", Files, func(ctx context.Context, n *node.Node, q ReportQuery) (status.Report, error) {
 		return n.Status.Report(ctx, q.Data)
 	})
 	// Releases asks every laptop which version it runs.

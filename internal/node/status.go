@@ -23,7 +23,7 @@ func (n *Node) openStatus() error {
 		Trouble: n.trouble,
 		Host: func() status.Host {
 			if h := n.Host(); h != nil {
-				return hostStatus{h, n.habits, n.growth.Load(), n.Upgrade.LastStanding().AwaitsOwner()}
+				return hostStatus{h, n.habits, n.growth.Load(), n.Upgrade.LastStanding().AwaitsOwner(), n.diskIsWorn.Load()}
 			}
 			return nil
 		},
@@ -35,6 +35,7 @@ func (n *Node) openStatus() error {
 		cfg.MassChanges = n.massChanges
 		cfg.IgnoredRules = n.Gateway.Sweeper.Ignored
 		cfg.Backups = n.Gateway.Backup.State
+		cfg.StoppedBackups = n.Gateway.Backup.StoppedElsewhere
 		cfg.GlanceAtBackups = n.Gateway.Backup.Glance
 		cfg.CheckOriginal = func() error { return kept.CheckOriginal(n.Dir) }
 		cfg.Admission = n.VotesForAdmission
@@ -79,6 +80,7 @@ type hostStatus struct {
 	habits       *habit.Tracker
 	growth       *int64
 	needsConsent bool
+	worn         bool
 }
 
 func (h hostStatus) Work() status.Work {
@@ -94,7 +96,7 @@ func (h hostStatus) Work() status.Work {
 	return status.Work{
 		Unseen: unseen, Reseating: int64(h.Index.Reseating()),
 		AskedInPart: status.Tags(p.Short.AskedInPart), Overslept: h.habits.Overslept(), Growth: h.growth,
-		RealDisk: h.Store.Disk(), NeedsConsent: h.needsConsent, ReserveTaker: h.Blocks.ReserveTaker(),
+		RealDisk: h.Store.Disk(), NeedsConsent: h.needsConsent, Worn: h.worn, ReserveTaker: h.Blocks.ReserveTaker(),
 		Used: h.Store.Usage().Bytes, Spare: h.Spares.Usage().Bytes, Full: h.Blocks.Full(),
 		ThirdCopies: int64(h.Repair.Owed()), RepairBlocks: p.FetchBlocks, RepairBytes: p.FetchBytes,
 		RepairRate: int64(p.ReceiveRate), MovingBytes: p.HandOnBytes, Damaged: int64(p.Damaged),

@@ -91,11 +91,19 @@ type UndoPlan = {
 };
 
 type Person = { key: string; name: string; label: string };
-type Member = Person & { standing: string; you: boolean; keeps_home: boolean; laptops: number; gives: number };
-type Motion = { id: string; kind: number; subject?: string; text: string };
+type Member = Person & {
+  standing: string;
+  you: boolean;
+  keeps_home: boolean;
+  laptops: number;
+  gives: number;
+  deputy?: Person;
+};
+type Motion = { id: string; kind: number; subject?: string; text: string; caution?: string };
 type Standing = Motion & {
   carried: boolean;
   overruled: boolean;
+  by_mandate?: boolean;
   votes: number;
   threshold: number;
   wanting: number;
@@ -106,9 +114,15 @@ type Standing = Motion & {
   yours?: "for" | "against";
 };
 type Ballots = { motions: Motion[] | null };
-type Cooperative = { threshold: number; quota: number; members: Member[]; motions: Standing[] | null };
+type Cooperative = {
+  threshold: number;
+  quota: number;
+  members: Member[];
+  motions: Standing[] | null;
+  mandate?: { volunteers: Person[]; needed: number; homes: number; weeks: number };
+};
 type Device = { key: string; name: string; laptop: boolean; capacity?: number };
-type ListedDevice = Device & { standing: string; this: boolean };
+type ListedDevice = Device & { standing: string; this: boolean; keeper?: Person };
 type Access = { all: boolean; member?: Person; write: boolean };
 type ShareRequest = { bucket: string; member?: string; members?: string[]; all?: boolean; write?: boolean };
 type List = Named & { members: Person[] };
@@ -213,9 +227,13 @@ interface Questions {
   "lending/change": [number, Lending];
   backup: [None, BackupState];
   "backup/release": [Ref, unknown];
+  "backup/usual": [None, string[]];
   "backup/restic": [None, None];
   "backup/browse": [string, { path: string; parent: string; folders: string[] }];
-  "backup/change": [{ add?: string[]; skip?: string[]; remove?: string[]; every_hours?: number; now?: true }, unknown];
+  "backup/change": [
+    { add?: string[]; skip?: string[]; remove?: string[]; every_hours?: number; take_over?: string; now?: true },
+    unknown,
+  ];
   "backup/list": [None, { snapshots: Snapshot[]; failure?: string }];
   "backup/files": [Ref & { path: string }, BackedUp[]];
   phones: [None, { added: Phone[] | null; addresses: string[] | null }];
@@ -249,6 +267,7 @@ interface Actions {
   withdraw: [{ motions: string[] }, Ballots, unknown];
   quota: [{ bytes?: number; automatic?: boolean }, Ballots, unknown];
   host: [{ stay_awake?: boolean }, unknown, { stay_awake: boolean }];
+  "home/deputy": [Named, { deputy?: Person; returning?: Device[] }, unknown];
   "home/add": [Named, Ballots, unknown];
   share: [ShareRequest, Access, string];
   unshare: [ShareRequest, Access & { still_all?: boolean }, None];
@@ -286,10 +305,22 @@ type Upgrades = {
   advice?: string;
   releases: ReleaseVotes[] | null;
 };
+type ReportedLaptop = Named & {
+  awake: boolean;
+  gone: boolean;
+  doubted: boolean;
+  disk_fault?: string;
+  other_protocol?: number;
+  last_seen?: string;
+  used_bytes: number;
+  offered_bytes: number;
+};
+type Visit = { keeper: string; deputy?: string; level: Answer["level"]; reasons: string[] };
 type StatusReport = {
   data?: Answer & { used_bytes: number };
   needs: { list: Need[]; unknown?: string[] };
-  homes: (Named & { laptops: (Named & { awake: boolean; gone: boolean })[] })[] | null;
+  homes: (Named & { laptops: ReportedLaptop[] })[] | null;
+  visits: Visit[];
   self: { disk?: { used_bytes: number; offered_bytes: number } };
   answers: (Answer & { id: string; question: string })[];
 };

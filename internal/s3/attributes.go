@@ -118,7 +118,7 @@ var (
 )
 
 // confine makes an answer inert in a browser. A stored page, opened by a presigned URL, runs no script, has
-// no origin to share with the gateway or the status page, and tells no other site its URL. The player that a
+// no origin to share with the gateway or the members' page, and tells no other site its URL. The player that a
 // browser builds around a sound or a film fetches the link again, so it keeps its origin. It runs no script either.
 func confine(header http.Header) {
 	header["Content-Security-Policy"] = sandbox

@@ -17,10 +17,15 @@ import (
 
 var laptopKinds = []Kind{MissingLaptop, FailingDisk, SleptLaptop, WaitingLaptop, WaitingUpgrade}
 
-// ownLaptops lists those that this device's member keeps, with any that the roster has given up as abandoned.
+// ownLaptops lists those that this device's member keeps, or tends as a deputy.
 func (s *Service) ownLaptops(state *ledger.State) []ledger.Enrolled {
 	member, _ := state.Owner(s.cfg.Endpoint.Self())
-	return slices.DeleteFunc(state.DevicesOf(member), func(d ledger.Enrolled) bool {
+	return inService(slices.Concat(state.DevicesOf(member), state.Tended(member)))
+}
+
+// inService picks the laptops that should be running, with any that the roster has given up as abandoned.
+func inService(devices []ledger.Enrolled) []ledger.Enrolled {
+	return slices.DeleteFunc(devices, func(d ledger.Enrolled) bool {
 		return !d.IsHost() || d.Revoked || d.Drained || !d.Admitted && !d.Abandoned
 	})
 }
@@ -40,7 +45,9 @@ func (s *Service) askOwnLaptops(ctx context.Context, state *ledger.State) ([]Hom
 	if len(heard) == len(own) {
 		return listHomes(state, heard, nil), heard
 	}
-	isOwn := func(d roster.Device) bool { return d.Member == own[0].Member }
+	isOwn := func(d roster.Device) bool {
+		return slices.ContainsFunc(own, func(o roster.Device) bool { return o.Member == d.Member })
+	}
 	others := slices.DeleteFunc(slices.Clone(state.Hosts()), isOwn)
 	witnesses, _ := s.survey(ctx, s.drawAwake(others, seenAsked))
 	maps.Copy(heard, witnesses)
@@ -60,33 +67,18 @@ func (s *Service) drawAwake(hosts []roster.Device, most int) []roster.Device {
 }
 
 func (s *Service) addLaptopNeeds(needs *Needs, state *ledger.State, homes []Home, heard map[identity.Key]reply) {
-	surveyed := map[identity.Key]Laptop{}
-	for _, home := range homes {
-		for _, laptop := range home.Laptops {
-			surveyed[laptop.Key] = laptop
-		}
-	}
-	others := maps.Clone(heard)
-	delete(others, s.cfg.Endpoint.Self())
-	k := keeper{
-		needs: needs, self: s.cfg.Endpoint.Self(), now: s.cfg.Now(),
-		missingAfter: s.cfg.MissingAfter, cutOff: len(others) == 0,
-	}
-	for _, own := range s.ownLaptops(state) {
-		laptop := surveyed[own.Key]
-		if own.Abandoned {
-			laptop = Laptop{Key: own.Key, Name: own.Name, Gone: true}
-		}
-		if laptop.Awake {
-			k.judgeAwake(laptop, heard[own.Key].Work)
-		} else {
-			k.judgeSilent(laptop)
-		}
-	}
+	own := s.ownLaptops(state)
+	k := s.newKeeper(state, own, homes, heard)
+	k.needs = needs
+	k.judge(own)
 	if k.inDoubt {
 		needs.Unknown = append(needs.Unknown, laptopKinds...)
 	}
 	member, _ := state.Owner(k.self)
+	for _, laptop := range state.RevokedByDeputy(member) {
+		needs.add(WaitingLaptop, "Your deputy has revoked "+laptop.Name, Answer{Notice, "If that is wrong, run " +
+			"`keyroute home deputy --none` before the next weekly settlement, and the laptop returns."}, laptop.Key.String())
+	}
 	for _, laptop := range state.Adoptable(member) {
 		text := laptop.Name + " was added to your home during its hand-over. To take it in, run `keyroute device add " +
 			laptop.Key.Short() + "`."
@@ -94,9 +86,12 @@ func (s *Service) addLaptopNeeds(needs *Needs, state *ledger.State, homes []Home
 	}
 }
 
-// keeper judges a member's own laptops.
+// keeper judges laptops by a survey.
 type keeper struct {
 	needs        *Needs
+	othersKeeper map[identity.Key]string // by laptop, the name of its keeper if that is another member
+	surveyed     map[identity.Key]Laptop
+	heard        map[identity.Key]reply
 	self         identity.Key
 	now          time.Time
 	missingAfter time.Duration
@@ -104,11 +99,53 @@ type keeper struct {
 	inDoubt      bool // a laptop may only be asleep, and could not say how it is
 }
 
+func (s *Service) newKeeper(
+	state *ledger.State, laptops []ledger.Enrolled, homes []Home, heard map[identity.Key]reply,
+) *keeper {
+	others := maps.Clone(heard)
+	delete(others, s.cfg.Endpoint.Self())
+	k := &keeper{
+		othersKeeper: map[identity.Key]string{}, surveyed: map[identity.Key]Laptop{}, heard: heard, self: s.cfg.Endpoint.Self(), now: s.cfg.Now(),
+		missingAfter: s.cfg.MissingAfter, cutOff: len(others) == 0,
+	}
+	for _, home := range homes {
+		for _, laptop := range home.Laptops {
+			k.surveyed[laptop.Key] = laptop
+		}
+	}
+	member, _ := state.Owner(k.self)
+	for _, laptop := range laptops {
+		if keeper, _ := state.Member(laptop.Member); keeper.Key != member {
+			k.othersKeeper[laptop.Key] = keeper.Name
+		}
+	}
+	return k
+}
+
+func (k *keeper) judge(laptops []ledger.Enrolled) {
+	for _, enrolled := range laptops {
+		laptop := k.surveyed[enrolled.Key]
+		if enrolled.Abandoned {
+			laptop = Laptop{Key: enrolled.Key, Name: enrolled.Name, Gone: true}
+		}
+		if laptop.Awake {
+			k.judgeAwake(laptop, k.heard[enrolled.Key].Work)
+		} else {
+			k.judgeSilent(laptop)
+		}
+	}
+}
+
+// tell takes a title that says "your laptop %s". For another member's it puts their name there.
 func (k *keeper) tell(kind Kind, level Level, l Laptop, title, text string) {
 	if l.Key != k.self {
 		text = strings.Replace(text, "This laptop", "That laptop", 1)
 	}
-	k.needs.add(kind, fmt.Sprintf(title, l.Name), Answer{level, text}, l.Key.String())
+	whose := ""
+	if keeper, isOthers := k.othersKeeper[l.Key]; isOthers {
+		title, whose = strings.NewReplacer("Your", "The", "your", "the").Replace(title), " at "+keeper+"'s"
+	}
+	k.needs.add(kind, fmt.Sprintf(title, l.Name+whose), Answer{level, text}, l.Key.String())
 }
 
 // revokeCommand names the laptop by its key. A name could mean something to the shell that the command is pasted into.
@@ -150,6 +187,9 @@ func (k *keeper) judgeAwake(l Laptop, work Work) {
 	case l.Doubted:
 		k.tell(FailingDisk, Trouble, l, failing,
 			"Other laptops have found that it cannot read data which it should hold. Check the disk, or replace it.")
+	case work.Worn:
+		k.tell(FailingDisk, Trouble, l, failing, "It still works, but says by SMART that it will not for long. "+
+			"Run `keyroute retire` on that laptop while it can still hand its data on.")
 	}
 	if work.NeedsConsent {
 		k.tell(WaitingUpgrade, Notice, l, "Your laptop %s has not been upgraded",

@@ -27,6 +27,7 @@ const (
 	LargeChange    Kind = "large-change"
 	AbsentOwner    Kind = "absent-owner"
 	OldBackup      Kind = "backup"
+	StoppedBackup  Kind = "stopped-backup"
 	CopiedNode     Kind = "copied"
 	WaitingVote    Kind = "vote"
 	WaitingUpgrade Kind = "upgrade"

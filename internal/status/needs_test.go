@@ -27,6 +27,7 @@ func TestAKeeperIsToldOfALaptopButNotOfItsSleep(t *testing.T) {
 		"resigned":              {laptop: Laptop{Gone: true, Disk: Disk{Fault: "x"}}, want: FailingDisk},
 		"sick":                  {laptop: Laptop{Awake: true, Disk: Disk{Fault: "x"}}, want: FailingDisk},
 		"unplugged disk":        {laptop: Laptop{Awake: true, Disk: Disk{Unseen: "x"}}, want: FailingDisk},
+		"worn":                  {laptop: Laptop{Awake: true}, work: Work{Worn: true}, want: FailingDisk},
 		"overslept":             {laptop: Laptop{Awake: true}, work: Work{Overslept: true}, want: SleptLaptop},
 		"old":                   {laptop: Laptop{Protocol: 1, Gone: true}, want: WaitingLaptop},
 	} {

@@ -20,7 +20,7 @@ const (
 	storeAsked = 12
 )
 
-var dataKinds = []Kind{FullQuota, LargeChange, FullStore, AbsentOwner}
+var dataKinds = []Kind{FullQuota, LargeChange, FullStore, AbsentOwner, StoppedBackup}
 
 // findings is safe for concurrent use.
 type findings struct {
@@ -142,6 +142,7 @@ func (s *Service) glanceAtBuckets(ctx context.Context, view *ledger.State) {
 	defer checks.Wait()
 	checks.Go(func() { s.checkChanges(ctx) })
 	checks.Go(func() { s.checkOwners(ctx, view) })
+	checks.Go(func() { s.checkOtherBackups(ctx, view) })
 	m, err := s.cfg.Measure(ctx, usage.Glance)
 	inDoubt := m.Total.Charged+m.Total.Kept > view.Quota()/4 || s.hasFound(FullQuota)
 	if err == nil && inDoubt {

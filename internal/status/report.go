@@ -52,6 +52,7 @@ type Report struct {
 	Repair  Repair    `json:"repair"`
 	Rescue  *Answer   `json:"rescue,omitempty"` // what `keyroute rescue` says, if anything
 	Homes   []Home    `json:"homes"`
+	Visits  []Visit   `json:"visits"`
 	// Level is the cooperative's, which every laptop must support.
 	Level level.Level `json:"level"`
 	// ComingLevel is the level after the next settlement, whatever the laptops support by then.

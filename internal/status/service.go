@@ -75,6 +75,7 @@ type Work struct {
 	Resigned    []uint32 `cbor:"21,keyasint,omitempty"` // tags of those in Gone that signed that their own disks do not work
 
 	Overslept    bool   `cbor:"100,keyasint,omitempty"` // it is set to stay awake, and lately has not
+	Worn         bool   `cbor:"210,keyasint,omitempty"` // a disk expects to fail
 	NeedsConsent bool   `cbor:"146,keyasint,omitempty"` // to the chosen release
 	Growth       *int64 `cbor:"101,keyasint,omitempty"` // of Used in a day, if it knows
 	RealDisk     int64  `cbor:"102,keyasint,omitempty"` // the most that its disk can hold, whatever it offers
@@ -155,6 +156,8 @@ type Config struct {
 	MissingAfter time.Duration
 	// Backups says how the device's scheduled backups stand. It may be nil.
 	Backups func() backup.State
+	// StoppedBackups lists the member's other devices whose backups are overdue. It may be nil.
+	StoppedBackups func(context.Context) ([]backup.Stopped, error)
 	// GlanceAtBackups brings that up to date with the bucket. It may be nil.
 	GlanceAtBackups func(context.Context)
 	// CheckOriginal fails while a member's device waits for word on the copy that it has started from. It may be nil.
@@ -284,6 +287,7 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 			go func() { rules <- s.checkRules(ctx) }()
 			var owners sync.WaitGroup
 			owners.Go(func() { s.checkOwners(ctx, state) })
+			owners.Go(func() { s.checkOtherBackups(ctx, state) })
 			r.Data = s.checkData(ctx, state, r, removed, depth)
 			owners.Wait()
 			if r.Data.counted {
@@ -302,6 +306,7 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 		s.noteRescue(ctx, &r, state, removed)
 	}
 	r.Needs = s.gatherNeeds(ctx, r.Self, state, r.Homes, heard)
+	r.Visits = s.listVisits(state, r.Homes, heard)
 	r.Answers = s.withBackups(r.topics())
 	return r, ctx.Err()
 }

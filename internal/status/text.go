@@ -74,6 +74,9 @@ func (r Report) Rows() [][]string {
 			rows = append(rows, []string{"", w.Object + " waits for " + strings.Join(w.Laptops, ", ") + "."})
 		}
 	}
+	if len(r.Visits) > 0 {
+		rows = append(rows, visitsRow(r.Visits))
+	}
 	for _, topic := range r.Answers {
 		if topic.ID == "changes" || topic.ID == "rules" {
 			rows = append(rows, sentenceRows(topic.Question, topic.Text)...)

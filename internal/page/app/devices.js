@@ -75,6 +75,7 @@ const needsOf = ({ key }, needs) => needs.filter(({ subjects }) => subjects?.inc
  * @type {(device: ListedDevice, isHeard: boolean, needs: Need[]) => HTMLElement} */
 function deviceRow(device, isHeard, needs) {
   const role = device.laptop ? `Donated, with ${size(device.capacity ?? 0)}` : "Opens all your files";
+  const keeper = device.keeper && [" · kept by ", named(device.keeper.label)];
   const revoked = device.standing === "revoked";
   const standing = device.standing !== "admitted" && ` · ${device.standing}`;
   const revocation = isHeard ? "Revoked" : "Its revocation is pending, until a laptop confirms it";
@@ -83,7 +84,7 @@ function deviceRow(device, isHeard, needs) {
   return row(
     "laptop",
     named(device.name),
-    [revoked ? revocation : [role, standing], ` · ${device.key.slice(0, 8)}`, troubles],
+    [revoked ? revocation : [role, keeper, standing], ` · ${device.key.slice(0, 8)}`, troubles],
     tool,
   );
 }

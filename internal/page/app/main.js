@@ -14,7 +14,7 @@ import { go, here, pause } from "./places.js";
 import { preparingPanel } from "./preparing.js";
 import { end, ended, enter, isPhone } from "./session.js";
 import { brand, sheet, stoppedScreen, welcomeScreen } from "./setup.js";
-import { laptopScreen, spaceScreen } from "./space.js";
+import { fleetScreen, laptopScreen, spaceScreen } from "./space.js";
 import { undoScreen } from "./undo.js";
 import { tellUnfinished } from "./unfinished.js";
 import { unsaved, uploadPanel } from "./uploads.js";
@@ -34,6 +34,7 @@ const screens = {
   backup: ["Backup", "backup", backupScreen],
   members: ["Members", "people", membersScreen],
   devices: ["Devices", "laptop", devicesScreen],
+  laptops: ["Laptops", "laptop", fleetScreen],
   space: ["Space", "space", spaceScreen],
 };
 

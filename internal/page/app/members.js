@@ -45,17 +45,24 @@ export function membersScreen(_, signal) {
 }
 
 /** @type {(cooperative: Cooperative) => Child} */
-function listsOf({ members, motions }) {
+function listsOf({ members, motions, mandate }) {
   const open = (motions ?? []).filter((m) => m.kind !== settlement && m.kind !== departure && !m.overruled);
   const waiting = open.filter((motion) => !motion.carried);
   const carried = open.filter((motion) => motion.carried);
   const admitted = members.filter(isAdmitted).sort((a, b) => a.name.localeCompare(b.name));
   const everyone = searchable(admitted, (member) => member.name, memberRow, "");
   return [
+    mandate && hint(mandateText(mandate)),
     section("Waiting for votes", longList(waiting, motionRow, "There is nothing to decide.")),
     carried.length > 0 && section("Decided lately", longList(carried, motionRow, "")),
     section(count(admitted.length, "member"), everyone),
   ];
+}
+
+/** @type {(mandate: NonNullable<Cooperative["mandate"]>) => Child} */
+function mandateText({ needed, volunteers, homes, weeks }) {
+  const names = named(volunteers.map(({ name }) => name).join(", "));
+  return [`Any ${needed} of `, names, ` may admit ${count(homes, "more home")}, for ${count(weeks, "more week")}.`];
 }
 
 /** @type {(member: Member) => HTMLElement} */
@@ -73,9 +80,10 @@ function motionRow(motion) {
   const { id, carried, votes, threshold, voters, objectors, yours, homes, homes_needed } = motion;
   const byHomes = homes < homes_needed;
   const progress = byHomes ? `${homes} of ${homes_needed} homes` : `${votes} of ${threshold} votes`;
+  const obstacle = motion.by_mandate ? ", but the mandate has run out" : ", and waits for a senior member or a keeper";
   const detail = [
     carried ? "In effect" : progress,
-    !carried && !byHomes && votes >= threshold && ", and waits for a senior member or a keeper",
+    !carried && !byHomes && votes >= threshold && obstacle,
     voters && [" · for: ", named(voters.join(", "))],
     objectors && [" · against: ", named(objectors.join(", "))],
   ];
@@ -90,7 +98,7 @@ function motionRow(motion) {
 
 /** @type {(plan: Ballots, yes: string, ...more: Child[]) => import("./dialogs.js").Question} */
 function ballot({ motions }, yes, ...more) {
-  const list = (motions ?? []).map(({ text }) => h("li", "", named(capital(text))));
+  const list = (motions ?? []).map(({ text, caution }) => h("li", "", named(capital(text)), caution && hint(caution)));
   return { title: `${yes}?`, body: [h("ul", "effects", list), more], yes };
 }
 

@@ -2,9 +2,9 @@
 
 import { stop } from "./devices.js";
 import { dialog } from "./dialogs.js";
-import { button, fill, h, heading, hint, later, named, p, problem, row, section } from "./dom.js";
+import { button, fill, h, heading, hint, later, named, p, problem, section } from "./dom.js";
+import { deputySection, fleetOf } from "./fleet.js";
 import { lendingSection } from "./lending.js";
-import { searchable } from "./lists.js";
 import { changeQuota } from "./members.js";
 import { finding, needsList, showNeeds } from "./needs.js";
 import { ask, statusReport } from "./node.js";
@@ -31,21 +31,6 @@ function findings({ data, answers, needs }, ...elsewhere) {
     "card rows",
     all.map(({ level, question, text }) => finding(level, question, text)),
   );
-}
-
-/** @type {(report: StatusReport) => Child} */
-function silentLaptops({ homes }) {
-  const silent = (homes ?? []).flatMap((home) =>
-    home.laptops.filter(({ awake }) => !awake).map((laptop) => ({ home, laptop })),
-  );
-  const draw = (/** @type {(typeof silent)[number]} */ { home, laptop }) =>
-    row("laptop", named(laptop.name), [
-      "Kept by ",
-      named(home.name),
-      laptop.gone ? " · judged lost" : " · asleep or off",
-    ]);
-  const list = searchable(silent, ({ home, laptop }) => `${home.name} ${laptop.name}`, draw, "");
-  return silent.length > 0 && section("Laptops that do not answer", list);
 }
 
 /** A report asks every laptop, so a screen that is left open stops asking after ten minutes.
@@ -172,6 +157,11 @@ async function removeTiles(bucket) {
   refresh();
 }
 
+/** @type {(place: Place, signal: AbortSignal) => HTMLElement} */
+export function fleetScreen(_, signal) {
+  return h("div", "screen", heading("Laptops"), deputySection(signal), followReport(signal, fleetOf));
+}
+
 const leaveItRunning = "If you can, leave it running for a few days, so that the other laptops can copy from it.";
 
 /** All that a donated laptop shows.
@@ -186,7 +176,7 @@ export function laptopScreen({ member = "", trouble }, signal) {
       disk && gauge(disk.used_bytes, disk.offered_bytes, "holds members' files"),
       needsOf(report),
       findings(report, "votes"),
-      silentLaptops(report),
+      fleetOf(report),
     ];
   });
   return sheet(

@@ -83,6 +83,7 @@ type assembly struct {
 	oldVotes []roster.Hash             // from Week.Votes
 	weeklyID roster.Hash
 	weekly   *statement.Week // the latest
+	mandate  mandate
 }
 
 func foundingAssembly(c *statement.Charter) *assembly {
@@ -156,7 +157,7 @@ func (c community) change(key identity.Key, edit func(*Member)) {
 // applyOrder lets a motion build on another of the same settlement.
 var applyOrder = []statement.Kind{
 	statement.Invite, statement.AdmitMember, statement.Readmit, statement.AdmitHome, statement.HandOver,
-	statement.Expel, statement.Leave, statement.SetQuota,
+	statement.Expel, statement.Leave, statement.SetQuota, statement.GiveMandate,
 }
 
 // apply carries out a motion. Nothing replaces a member, so a second admission of a key changes neither its
@@ -164,7 +165,7 @@ var applyOrder = []statement.Kind{
 func (c *community) apply(id roster.Hash, m *statement.Motion, round int) bool {
 	_, known := c.members[m.About()]
 	switch {
-	case m.Kind == statement.Invite:
+	case m.Kind == statement.Invite, m.Kind == statement.GiveMandate:
 	case m.Kind == statement.SetQuota:
 		c.quota = c.quota.after(*m.Quota)
 	case m.Kind == statement.AdmitMember:
@@ -215,8 +216,11 @@ func (a *assembly) removal(member identity.Key) removal {
 	return *cmp.Or(a.removals[member], &removal{})
 }
 
-// moot reports whether a motion is from before the member's last removal.
+// moot reports whether a motion is from before the member's last removal, or a mandate from before the last.
 func (a *assembly) moot(m *statement.Motion) bool {
+	if m.Kind == statement.GiveMandate {
+		return m.Parent != a.mandate.id
+	}
 	return (m.Kind == statement.Expel || m.Kind == statement.Leave || m.Kind == statement.Readmit) &&
 		m.Parent != a.removal(m.Subject).settlement
 }
@@ -267,6 +271,7 @@ func (a *assembly) finalise(id roster.Hash, m *statement.Motion, byHand bool) bo
 	if makesSenior {
 		a.newSeniors++
 	}
+	a.followMandate(id, m)
 	switch m.Kind {
 	case statement.Invite:
 		for _, key := range m.Keep {

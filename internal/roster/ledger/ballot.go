@@ -28,7 +28,7 @@ type Standing struct {
 	// Wanting is how many more seniors must vote for a carried motion before the laptops will settle it.
 	Wanting int
 	Keepers int // how many more homes' keepers will do instead
-	// Homes and HomesNeeded are the majority that a settlement or a change of the quota also takes.
+	// Homes and HomesNeeded are the majority that a settlement or a change of the quota or of the mandate also takes.
 	Homes, HomesNeeded int
 	SeniorsInstead     int // how many seniors can settle without them
 }
@@ -44,10 +44,13 @@ func (s *State) Open() []Standing {
 			ID: id, Motion: s.motion(id), Voters: p.voters, Objectors: p.objectors,
 			Carried: s.carried[id], Overruled: s.overruled(id), Wanting: wanting[id], Keepers: homes[id],
 		}
-		if st.Motion.Kind == statement.SetQuota {
+		if s.classOf(st.Motion) == setsRules {
 			st.Homes, st.HomesNeeded = s.homesFor(id, s.ousted).progress()
 		}
 		st.Votes, _ = s.support(id, s.ousted)
+		if st.Motion.ByMandate {
+			st.Votes = s.volunteersFor(id, s.ousted)
+		}
 		if st.Carried || len(p.voters) > 0 {
 			open = append(open, st)
 		}
@@ -105,6 +108,8 @@ func (s *State) Describe(m *statement.Motion) string {
 		return "hand the home of " + s.Name(m.Subject) + " over to " + s.Name(m.Transfer.Heir)
 	case statement.SetQuota:
 		return describeQuota(m.Quota)
+	case statement.GiveMandate:
+		return s.describeMandate(m.Mandate)
 	default:
 		return fmt.Sprintf("settle (%d final, %d void)", len(m.Keep), len(m.Drop))
 	}

@@ -69,6 +69,9 @@ func (s *State) revocationOf(d roster.Device) *revokeRecord {
 	if r := s.revocation(s.now, agent{d.Member, d.Key}); r != nil {
 		return r
 	}
+	if r := s.deputies.revocation(d.Key); r != nil {
+		return r
+	}
 	_, recorded := s.settled.revoked[d.Key]
 	for _, r := range withKey(s.revokes, revokeDevice, d.Key) {
 		if s.now.speaksFor(*r.by) && (recorded || s.parties[party{tenure{r.by.member, d.Home}, d.Key}]) {

@@ -156,6 +156,8 @@ func (in intake) newRecord(id roster.Hash, s statement.Statement) (r record) {
 			r = &countersignatureRecord{laptop: a.Signer, Countersignature: *a.Countersigns}
 		} else if !a.Adopts.IsZero() {
 			r = &adoptionRecord{by: by, laptop: a.Adopts}
+		} else if a.Deputy != nil {
+			r = &deputyRecord{by: by, Deputy: *a.Deputy}
 		} else if a.LockYears != 0 {
 			r = &lockYearsRecord{by: by, years: a.LockYears}
 		} else if a.Drained != 0 {

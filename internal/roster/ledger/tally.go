@@ -28,13 +28,15 @@ const (
 	expelsMember
 	expelsKeeper
 	settles
-	setsQuota
+	setsRules // the quota, or a mandate
+	usesMandate
 )
 
 // allowance is how many unsettled motions of each class one senior may vote for. It is all that t colluders
 // can do before others have looked at it. One keeper, because the store survives the loss of any one home.
 var allowance = [...]int{
-	admitsMember: statement.MaxAdmissions, admitsHome: 2, expelsMember: 3, expelsKeeper: 1, settles: 0, setsQuota: 4,
+	admitsMember: statement.MaxAdmissions, admitsHome: 2, expelsMember: 3, expelsKeeper: 1, settles: 0, setsRules: 4,
+	usesMandate: statement.MaxAdmissions, // the mandate is what bounds these
 }
 
 type spender struct {
@@ -92,6 +94,9 @@ func newTally(threshold int, p *papers, settled *assembly, proofs map[roster.Has
 		if m.Kind == statement.SetQuota && m.Quota.Serial <= t.settled.quota.Serial { // a rival has become final
 			continue
 		}
+		if (m.Mandate != nil || m.ByMandate) && t.settled.levelBefore < level.Fourth { // laptops of 0.6 would keep neither
+			continue
+		}
 		t.open, t.polls[id] = append(t.open, id), t.pollOf(id)
 		for _, v := range t.polls[id].voters {
 			t.spent[spender{v, t.classOf(m)}] += m.Weight()
@@ -136,6 +141,9 @@ func (t *tally) pollOf(id roster.Hash) *poll {
 }
 
 func (t *tally) classOf(m *statement.Motion) class {
+	if m.ByMandate {
+		return usesMandate
+	}
 	switch m.Kind {
 	case statement.AdmitMember, statement.Invite:
 		return admitsMember
@@ -143,8 +151,8 @@ func (t *tally) classOf(m *statement.Motion) class {
 		return admitsHome
 	case statement.Settle:
 		return settles
-	case statement.SetQuota:
-		return setsQuota
+	case statement.SetQuota, statement.GiveMandate:
+		return setsRules
 	}
 	if t.settled.keeps[m.Subject] > 0 {
 		return expelsKeeper
@@ -202,7 +210,7 @@ func (t *tally) passes(id roster.Hash, x ousted) bool {
 		slices.Contains(p.voters, m.Transfer.Heir)) {
 		return false
 	}
-	if m.Kind == statement.SetQuota && !t.homesFor(id, x).holds() {
+	if t.classOf(m) == setsRules && !t.homesFor(id, x).holds() {
 		return false
 	}
 	votes, allowed := t.support(id, x)
@@ -248,6 +256,7 @@ func (t *tally) decideOpen() {
 	t.now = t.now.clone()
 	t.oust()
 	t.holders = t.passHolders()
+	mandated := t.findMandated()
 	invited := map[identity.Key]bool{}
 	for _, kind := range applyOrder {
 		if kind == statement.AdmitMember {
@@ -259,6 +268,8 @@ func (t *tally) decideOpen() {
 			case m.Kind != kind:
 				continue
 			case kind == statement.Expel, t.carried[id]:
+			case m.ByMandate:
+				t.carried[id] = mandated[id]
 			case kind == statement.Leave:
 				t.carried[id] = t.farewell(id) != nil
 			default:

@@ -25,7 +25,7 @@ const (
 
 // wanting is, for each carried motion, how many more seniors must vote for it before laptops settle it.
 //
-// An admission needs only its t votes, and makes a member with little power. To add or remove a home takes most homes.
+// An admission needs only its t votes, and makes a member with little power. To add or remove a home takes most homes, or their mandate.
 // Anything else needs 2t seniors or most homes, so t colluders never get a senior or an expulsion settled. Each
 // objection cancels one vote. A senior who has signed a proposal to settle a motion counts as having voted for it. Past
 // the room for members, or the new seniors that the cooperative bears, a motion needs most homes.
@@ -61,6 +61,7 @@ func (s *State) wanting(lean bool) (wanting, homes map[roster.Hash]int) {
 		switch {
 		case most == 0:
 			wanting[id] = 0
+		case m.ByMandate: // most homes have agreed beforehand
 		case s.settled.changesHomes(m):
 			wanting[id] = most
 		case s.settled.makesSenior(m):

@@ -29,6 +29,7 @@ const (
 	Leave
 	HandOver // gives a home and its laptops another keeper
 	SetQuota
+	GiveMandate
 )
 
 // Motion is something that members vote for. It is unsigned: it counts only through its ballots.
@@ -49,6 +50,9 @@ type Motion struct {
 	Pass     *Pass         `cbor:"9,keyasint,omitempty"` // AdmitMember, by an approved invitation
 	Transfer *Transfer     `cbor:"10,keyasint,omitempty"`
 	Quota    *QuotaChange  `cbor:"11,keyasint,omitempty"`
+	// Mandate is for GiveMandate, whose Parent is the mandate that it replaces. ByMandate is for AdmitHome.
+	Mandate   *Mandate `cbor:"20,keyasint,omitempty"`
+	ByMandate bool     `cbor:"21,keyasint,omitempty"`
 }
 
 // Week is what the laptops' weekly settlement records besides. The lists are part of the chain, so every
@@ -131,12 +135,15 @@ func (m *Motion) valid(cooperative roster.Hash) bool {
 		m.Pass != nil && m.Kind != AdmitMember || (m.Week != nil || len(m.Drop) > 0) && m.Kind != Settle {
 		return false
 	}
-	if (m.Quota != nil) != (m.Kind == SetQuota) {
+	if (m.Quota != nil) != (m.Kind == SetQuota) || (m.Mandate != nil) != (m.Kind == GiveMandate) ||
+		m.ByMandate && m.Kind != AdmitHome {
 		return false
 	}
 	switch m.Kind {
 	case SetQuota:
 		return m.Listed() == 0 && m.Subject.IsZero() && m.Quota.valid()
+	case GiveMandate:
+		return m.Listed() == 0 && m.Subject.IsZero() && m.Mandate.valid()
 	case AdmitMember:
 		// A pass has one motion for each card, so that its holder cannot make any number.
 		return m.Listed() == 0 && m.Request.Valid(cooperative) && (m.Pass == nil ||

@@ -47,6 +47,7 @@ type Act struct {
 	Panel        Panel             `cbor:"22,keyasint,omitempty"`
 	Countersigns *Countersignature `cbor:"23,keyasint,omitempty"`
 	Adopts       identity.Key      `cbor:"24,keyasint,omitzero"` // see NewAdoption
+	Deputy       *Deputy           `cbor:"40,keyasint,omitempty"`
 }
 
 // Stance is what a ballot says of its motion.
@@ -137,7 +138,7 @@ func (s *Signed) valid(cooperative roster.Hash) bool {
 		return false
 	case len(a.Panel) > 0 && (len(s.Body) > maxPanelBody || !a.Panel.valid()):
 		return false
-	case (a.Countersigns != nil || !a.Adopts.IsZero()) && len(s.Body) > maxBallotBody:
+	case (a.Countersigns != nil || !a.Adopts.IsZero() || a.Deputy != nil) && len(s.Body) > maxBallotBody:
 		return false
 	case a.Era != nil && (a.Era.Number < 1 || a.Era.Number > MaxEra):
 		return false
