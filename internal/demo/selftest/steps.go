@@ -24,7 +24,11 @@ import (
 	"keyroute.example/keyroute/internal/wake"
 )
 
-const poll = 200 * time.Millisecond
+const (
+	poll = 200 * time.Millisecond
+
+	restartTries, restartPause = 4, 5 * time.Second
+)
 
 // samples have the names that systems treat differently: accents, another script, spaces, and a path of over 260 bytes.
 var samples = map[string]int{
@@ -165,8 +169,13 @@ func (t *trial) restart(ctx context.Context) (string, error) {
 			return "", fmt.Errorf("%s: %w", node.Name, err)
 		}
 	}
-	t.stop()
-	return t.start(ctx)
+	// A system may free a killed program's ports a moment after it has ended.
+	for try := 1; ; try++ {
+		t.stop()
+		if _, err := t.start(ctx); err == nil || try == restartTries || !wake.After(ctx, restartPause) {
+			return "", err
+		}
+	}
 }
 
 // restore first waits for the laptops, which refuse for a moment after a restart or a sleep.
