@@ -90,7 +90,7 @@ export function spaceScreen(_, signal) {
     reported = report.data?.used_bytes ?? 0;
     if (reported !== before) drawOwn();
     fill(needs, needsOf(report));
-    return [findings(report, "votes", "share", "store", "changes"), silentLaptops(report)];
+    return findings(report, "votes", "share", "store", "changes");
   });
   return h("div", "screen", heading("Space"), needs, space, section("How things are", health), lendingSection(signal));
 }
