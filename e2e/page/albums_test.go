@@ -34,11 +34,11 @@ func takenAt(photo []byte, date string) []byte {
 }
 
 // grainy has detail at every scale, so that its thumbnail is as large as any.
-func grainy() []byte {
-	picture, noise := image.NewRGBA(image.Rect(0, 0, 1200, 900)), coop.Random("grain", 1200*900*4)
+func grainy(side int) []byte {
+	picture, noise := image.NewRGBA(image.Rect(0, 0, side, side)), coop.Random("grain", side*side*4)
 	for i := range picture.Pix {
-		x, y := i/4%1200, i/4/1200
-		picture.Pix[i] = noise[i]/4 + noise[(y/6*200+x/6)*4+i%4]/2
+		x, y := i/4%side, i/4/side
+		picture.Pix[i] = noise[i]/4 + noise[(y/4*side/4+x/4)*4+i%4]/2
 	}
 	var file bytes.Buffer
 	jpeg.Encode(&file, picture, &jpeg.Options{Quality: 92})
@@ -148,8 +148,11 @@ func TestGuestsGetTilesAndNoOriginals(t *testing.T) {
 	ann, bob, cat := street(t)
 	owner := newTab(t).visit(ann.link())
 	owner.makeBucket("party")
-	photo := grainy()
+	photo := grainy(400)
 	for day := 1; day <= 20; day++ {
+		if day == 19 { // the viewer fetches two, and only large photos have previews
+			photo = grainy(1200)
+		}
 		ann.put("party", fmt.Sprintf("%d.jpg", day), takenAt(photo, fmt.Sprintf("2024:05:%02d", day)))
 	}
 	owner.click("Share")
