@@ -12,4 +12,6 @@ The rule is in [its entry](one-liar.md#a-copied-record-is-vouched-for). No secon
 | `TestAnEndorsementShowsThatALoneRecordIsTrue`, `TestAnEndorsementIsNoProofOfAnotherRecord`, `withATrueTicket` | They show an endorsement in place of a ticket. The second also alters the contents. | Seats keep no tickets. |
 | `TestASeatThatCannotProveItsRecordStopsNoChange`, `TestOldDisksDisownNoWrite`, `TestSeatsAgreeThoughOneHasARevokedDevicesFailedWrite`, `TestRecordsThatNobodyCanProveStopNoChange` | The writer is revoked, where its ticket was pushed out. The third has five homes, not eight. | That is how a record now comes to be doubted. |
 | `TestASeatThatIsLeftToCatchUpStillGivesItsWrites`, `TestAnOldDiskBringsBackNoRefusedWrite`, `TestABatchsTicketIsGoodOnlyForWhatAMajoritySigned`, `putEdited` | The record that they plant or put is endorsed. `putEdited` also wants the same answer to both calls. | Any other is refused for that alone. |
+| `TestAnUndoGivesWhatTheBucketHeldThen` | A failed write waits until a generation has begun. | The test loses all copying meanwhile. With longer writes, one seed did so just as the seats changed. |
+| `TestAWriteThatWasReadStaysInTheHistory`, `TestEachWriteOfABatchHasItsOwnOrderAndAnswer`, `TestNoCarrierSwapsTheContentsOfAParkedWrite` | The later write starts sooner, a body is spoilt after its endorsement, and most wardens wake. | They passed without their guards. Each now fails without it. |
 | The lying proposers | Their epochs are strict. | The same. |

@@ -90,6 +90,10 @@ func TestAnUndoGivesWhatTheBucketHeldThen(t *testing.T) {
 // failThen leaves a write on one seat, and runs do without that seat.
 func (s street) failThen(key string, do func()) {
 	s.t.Helper()
+	// No seat can copy meanwhile, so the change of seats that begins a generation could not end.
+	if time.Until(time.Now().Round(generation)).Abs() < time.Minute {
+		time.Sleep(2 * time.Minute)
+	}
 	lone := s.Hosts[0].Key
 	s.lost.Store(new(func(call rpc.Call) bool {
 		return call.Method == wire.Survey.Method || call.Method == wire.Put.Method && call.To != lone
