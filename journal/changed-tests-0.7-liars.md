@@ -14,4 +14,5 @@ The rule is in [its entry](one-liar.md#a-copied-record-is-vouched-for). No secon
 | `TestASeatThatIsLeftToCatchUpStillGivesItsWrites`, `TestAnOldDiskBringsBackNoRefusedWrite`, `TestABatchsTicketIsGoodOnlyForWhatAMajoritySigned`, `putEdited` | The record that they plant or put is endorsed. `putEdited` also wants the same answer to both calls. | Any other is refused for that alone. |
 | `TestAnUndoGivesWhatTheBucketHeldThen` | A failed write waits until a generation has begun. | The test loses all copying meanwhile. With longer writes, one seed did so just as the seats changed. |
 | `TestAWriteThatWasReadStaysInTheHistory`, `TestEachWriteOfABatchHasItsOwnOrderAndAnswer`, `TestNoCarrierSwapsTheContentsOfAParkedWrite` | The later write starts sooner, a body is spoilt after its endorsement, and most wardens wake. | They passed without their guards. Each now fails without it. |
+| `TestAGuestsTombstonesStopOnlyTheGuest` | It waits up to a minute for the records to expire, as its neighbour does. | It looked every 19 s for the last generation, and now saw it 4 s after its start, before the seats had dropped them. |
 | The lying proposers | Their epochs are strict. | The same. |

@@ -64,7 +64,10 @@ func TestAGuestsTombstonesStopOnlyTheGuest(t *testing.T) {
 		}
 		s.fillQuota("own", false, 15)
 		s.put("own0", "")
-		s.age(seat.TombstoneGenerations + 1)
+		s.age(seat.TombstoneGenerations)
+		before := s.Latest().Records
+		s.age(1)
+		s.Await(time.Minute, "expiry", func() bool { return s.Converged() && s.Latest().Records < before })
 		if err := s.putLarge(friend, s.Bucket, "later", false); err != nil {
 			s.t.Fatalf("the guest, once its tombstones have expired: %v", err)
 		}
