@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/rostertest"
 )
 
 // SetSeniority says in which round some hosts' homes were admitted. Otherwise all count as founders.
@@ -12,5 +13,12 @@ func (c *Cooperative) SetSeniority(round int, hosts ...*Host) {
 	for _, h := range hosts {
 		c.devices[slices.IndexFunc(c.devices, func(d roster.Device) bool { return d.Key == h.Key })].Seniority = round
 	}
+	c.Roster.Set(c.devices...)
+}
+
+// MoveIn has the roster list a host in another's home.
+func (c *Cooperative) MoveIn(h, with *Host) {
+	c.devices = slices.Clone(c.devices)
+	c.devices[slices.IndexFunc(c.devices, func(d roster.Device) bool { return d.Key == h.Key })].Home = rostertest.Home(with.Home)
 	c.Roster.Set(c.devices...)
 }

@@ -39,9 +39,9 @@ var ErrUncompared = fmt.Errorf("%w: this device was recovered from the phrase, a
 	object.ErrUnavailable)
 
 // ErrFewHomes refuses a restore that a device on the side of the lost laptops could miss.
-var ErrFewHomes = errors.New("too few of the homes from before the loss answer. If their laptops turn up, a device of yours that " +
-	"reaches only those could use the old buckets. Have more laptops switched on. If they are destroyed, or will be wiped " +
-	"before they run again, add --lost-for-good")
+var ErrFewHomes = errors.New("too few of the homes from before the loss answer with all of their laptops. If the missing ones turn " +
+	"up, a device of yours that reaches only those could use the old buckets. Have more laptops switched on. If the rest are " +
+	"destroyed, or will be wiped before they run again, add --lost-for-good")
 
 // mayMiss is how many of so many homes a recovered device may do without.
 func mayMiss(homes int) int {
@@ -70,7 +70,10 @@ func (s *Service) CompareRosters(ctx context.Context) {
 		if _, admitted := view.Device(s.Endpoint.Self()); admitted {
 			judge()
 			unheard := slices.DeleteFunc(slices.Clone(view.Hosts()), func(d roster.Device) bool { return heard[d.Home] })
-			s.inform(ctx, unheard, heard, judge)
+			s.inform(ctx, unheard, func(laptop roster.Device) {
+				heard[laptop.Home] = true
+				judge()
+			})
 			wait = compareWaits.Next(wait)
 		}
 		if s.isUncompared() {
@@ -82,26 +85,24 @@ func (s *Service) CompareRosters(ctx context.Context) {
 // Compared is closed once the device may use the member's buckets.
 func (s *Service) Compared() <-chan struct{} { return s.compared }
 
-// inform has laptops store this device's roster, and adds their homes to those that are heard. It calls each after every
-// one, so that silent laptops hold nobody up.
-func (s *Service) inform(ctx context.Context, laptops []roster.Device, heard map[roster.HomeID]bool, each func()) {
+// inform has laptops store this device's roster. It calls each as soon as one has, so that silent laptops hold nobody up.
+func (s *Service) inform(ctx context.Context, laptops []roster.Device, each func(roster.Device)) {
 	ctx, cancel := context.WithTimeout(ctx, newsWait)
 	defer cancel()
-	homes, turns := make(chan roster.HomeID), make(chan struct{}, parallelKeys)
+	informed, turns := make(chan roster.Device), make(chan struct{}, parallelKeys)
 	for _, laptop := range laptops {
 		go func() {
 			turns <- struct{}{}
 			if !s.Inform(ctx, []identity.Key{laptop.Key})[laptop.Key] {
-				laptop.Home = roster.HomeID{}
+				laptop = roster.Device{}
 			}
 			<-turns
-			homes <- laptop.Home
+			informed <- laptop
 		}()
 	}
 	for range laptops {
-		if home := <-homes; home != (roster.HomeID{}) {
-			heard[home] = true
-			each()
+		if laptop := <-informed; !laptop.Key.IsZero() {
+			each(laptop)
 		}
 	}
 }
@@ -158,16 +159,24 @@ func (s *Service) noteCompared() {
 //
 // The lost laptops may not have heard of the latest homes, nor of any removal. But they know each other, and so all
 // homes that were admitted no later than they were. Each roster that they can have is therefore counted.
+//
+// A recovered device goes by any one laptop of a home, and that may be a lost one. So a home counts only if all of its laptops
+// are told, the removed ones included.
 func (s *Service) tellHomes(ctx context.Context, overview stuck.Overview, targets []roster.Successor) bool {
-	view, told := s.Roster.Current(), map[roster.HomeID]bool{}
+	view, told := s.Roster.Current(), map[identity.Key]bool{}
 	isSilent := func(d roster.Device) bool { return slices.Contains(overview.Silent, d.Key) }
-	s.inform(ctx, slices.DeleteFunc(slices.Clone(view.Hosts()), isSilent), told, func() {})
-	laptops := slices.Concat(view.Hosts(), view.Removed())
+	s.inform(ctx, slices.DeleteFunc(slices.Clone(view.Hosts()), isSilent), func(d roster.Device) { told[d.Key] = true })
+	laptops, untold := slices.Concat(view.Hosts(), view.Removed()), map[roster.HomeID]bool{}
+	for _, laptop := range laptops {
+		if !told[laptop.Key] {
+			untold[laptop.Home] = true
+		}
+	}
 	slices.SortStableFunc(laptops, func(a, b roster.Device) int { return cmp.Compare(a.Seniority, b.Seniority) })
 	homes, known := homesOf(laptops), latestLost(overview, targets)
 	reached := 0
 	for i, home := range homes {
-		if told[home.Home] {
+		if !untold[home.Home] {
 			reached++
 		}
 		endsARoster := i == len(homes)-1 || homes[i+1].Seniority > max(home.Seniority, known)
