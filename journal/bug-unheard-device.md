@@ -1,6 +1,6 @@
 # A device that was recovered among lost laptops used the old bucket
 
-**Fixed, but for [a limit](../docs/limits.md#split-cooperative).** The design of [restores](restore.md) admitted it.
+**Fixed while the lost laptops keep their roster. The rest is [open](../docs/known-issues.md#recovered-apart) or [a limit](../docs/limits.md#split-cooperative): see [a second party's check](old-disks-and-liars-checked.md).** The design of [restores](restore.md) admitted it.
 
 **Cause.** A restore waits for the member's devices. One that is recovered from the phrase later, among lost laptops that have returned apart from the rest, is unknown to it.
 

@@ -23,7 +23,7 @@ A second reader has [read the list](roster-third-pass.md#the-changed-tests).
 
 ## When leaps were deleted
 
-Nobody else has checked these.
+A second reader has [checked these](old-disks-and-liars-checked.md#the-changed-tests).
 
 | Test | Change | Why |
 |---|---|---|
@@ -42,3 +42,4 @@ Nobody else has checked these.
 | `TestPowerCutWithAnOldDisk`, `TestPowerCutWithTwoEmptyDisks`, `TestRottenRecordStopsNeitherReadsNorMoves`, `TestAFailedWriteNeverReplacesALaterOne`, `TestASeatThatWasLeftOnAnotherBranchJoinsAndKeepsItsRecords`, `TestALaterEpochStopsSeatsThatWentOnFromImages` | The seats that stay off are judged gone. The last two run at level 4 again. | The others would wait for them, which would hide the rules that these test. |
 | `TestThreeImagesOfFourUndoNoWrite` | If the three have forgotten epochs, the bucket refuses and the write is found for a restore. | They count as empty disks, as in 0.6. |
 | `TestOldDiskRevivesNoForgottenWrite` | Every seat comes back. The image is of the epoch just before its seat, and must hold the forgotten write. It runs at levels 3 and 4. | The others would wait for a seat. And in 5 runs of 24, two changes ended before the power cut, so the disk counted as empty and the missing guard went unnoticed. From level 4 a second rule hides that too. |
+| `restore`, a helper of the tests in `internal/object/rescue` | It gives `--lost-for-good`. | Many of them lose too many homes to go on without it. |

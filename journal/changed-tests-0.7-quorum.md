@@ -8,7 +8,7 @@ The rules are in [their entry](one-liar.md). A second reader has [read the list]
 | `TestAPartitionLeavesRemovedLaptopsThatHoldEverySeat` | The write reaches a write quorum. One of the two that die now had it. | The same. One survivor still lacks it. |
 | `TestNoRescueIsTakenWhileMostSeatsSleep` | The write reaches five of seven. | The same |
 | `TestSeatForgetsAWrite`, `TestADeviceWaitsForASeatThatHasItsOwnWrite` | Five seats in place of seven | Their premise, that one seat hides a write, holds only in a narrow epoch. |
-| `TestTheLastWriteOfARevokedDeviceIsKept`, `TestARevokedDevicesTrueWriteStopsNoBucketForGood` | They run at level 3. | They expect a refusal, and at level 4 the ticket gives the right answer at once: `TestATicketShowsThatALoneRecordIsTrue`. |
+| `TestTheLastWriteOfARevokedDeviceIsKept`, `TestARevokedDevicesTrueWriteStopsNoBucketForGood` | They run at level 3. | They expect a refusal, and at level 4 the endorsement gives the right answer at once: `TestAnEndorsementShowsThatALoneRecordIsTrue`. |
 | `TestARemainingDevicesRecordsAreNotDoubted` | It runs at level 3. | At level 4 all records are. |
 | `TestALyingSeatCannotPassOnRecordsWithoutLimit` | It runs at level 3. | It expects a seat to take half of the limit at least, and at level 4 that takes none. |
 | `TestARestoreTakesNoRecordOfARevokedDeviceOnOneHomesWord` | The epoch ends after the writes. | Their tickets let other homes copy them, so they were not on one home's word. |

@@ -1,6 +1,6 @@
 # A bucket that outlives its owner
 
-**This is a design. None of it is built, and nobody has yet tried to break it.**
+**This is a design. None of it is built.** A second party has tried to break it [on paper](#a-second-partys-attack).
 
 A bucket has one owner for ever. If the owner's computer is off and a guest changes keys, all writes stop. If the owner dies, nobody can add a guest or undo a delete.
 Choirs work round that with an invented member whose phrase the committee shares. Whoever leaves the committee then stays that member for good.
@@ -128,3 +128,19 @@ Each step can be tested alone, and all belong to `level.Fourth`.
 3. Sets of secrets in `seal`, and the group's keyring in `era`.
 4. The second gateway, and its buckets' names.
 5. Commands and the page. The test destroys one manager's devices, and has the others replace them, add a guest and undo a delete. The removed one's keys must then open no later record.
+
+## A second party's attack
+
+A model that did not write the design read it, and ran nothing.
+
+| Attack | Breaks | What would end it |
+|---|---|---|
+| **A false wrapping.** Nobody can check what an era wraps to another manager. An altered manager publishes a fit era that opens only for themselves, while the others are off. Guests' writes are sealed under it and acknowledged. The others' next era cannot give a secret that they never had. | 5, in spirit. The design admits it, but a member's thief must first steal, and any manager may do this unnoticed. | An era is fit only once a second manager's device has signed that it opens, or the last fit era stays in use for guests until then. |
+| **A false `Earlier`.** The same goes for the earlier secrets. An honest manager who was off for two eras holds only what the latest one gives, unless each era's own wrapping still opens for them. A newcomer has nothing else. If the honest managers then resign or die, what was stored before is unreadable. | 5 | Check each secret against its era's public key, and call no change of managers done until the newcomer holds them all. |
+| **The ration stops everybody.** A manager who changes their own keys makes every era unfit, and each other manager's device then spends one of its 32. After that many changes the honest ones have none left, and nothing can be sealed for a week, even after the removal. | 3, 4 | An era that follows a change of the list, or of another's keys, is free. |
+| **Resigning leaves a sole manager.** Of three, one resigns and one dies. "Most" of two is both, so the last needs `RescueGroup`. Of two, each can object to every rescue, and nobody can remove a hostile one. | 3, 4 | A resignation that would leave two must name a successor, or the objection of the manager who is being replaced needs seniors behind it. |
+| **A removed manager has era 0,** which signs records. Seats tell their records from true ones only by the deputy's countersignature. A restore from found records, and any record without a countersignature, must then be doubted for ever. | | Refuse a group's record that no deputy has signed, from the start. |
+| **Two signatures freeze the list.** Of three managers, B signs "A and B" and also "B and C". Only B is on both lists, and so manages alone until the settlement. That takes only a quarrel between A and C. B then publishes eras for B only. | 3, for a week | While two motions compete, the earlier list manages, less those whom both remove. |
+| **A removal needs room in every partition.** It revokes one deputy for each device, and an epoch [lists 64](../docs/contributors/index.md#revoked-devices). A manager may announce 32 or 256 before they are removed. The check also goes by the caller's member, and takes only a device whose revocation the roster has. | 3 | List the manager, not each deputy. |
+| **A restore waits for every deputy,** as for every device of a member. So one manager's tablet in a drawer stops it, and only that manager's phrase can revoke the tablet. Its objection after old disks would stop the group's buckets too. | 4 | Most managers can revoke one deputy. |
+| **Junk stays for 30 days.** A member ends that with the phrase. A group cannot, so one manager or guest can stop its uploads for a month by filling its history. | | Most managers' phrases stand for the group's. |

@@ -114,3 +114,32 @@ func TestOldDisksFromAParkedNightUndoNoWriteOfADeviceThatIsOn(t *testing.T) {
 		s.refuses(s.Gateway("owner"), "a")
 	})
 }
+
+// Nothing can keep the seats from going on while the device is off. But once it is back, it could stop them.
+func TestADeviceThatWasOffObjectsOnceItFindsOutAboutOldDisks(t *testing.T) {
+	if knownbug.Open(t, "old-disks-unopposed", `a is "old"`) {
+		return
+	}
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		s.put("a", "old")
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		var images [][]byte
+		for _, h := range s.Hosts {
+			images = append(images, h.Disk())
+		}
+		s.put("a", "new")
+		s.drop(func(from identity.Key, call rpc.Call) bool { return from == s.gw.Key || call.To == s.gw.Key })
+		for i, h := range s.Hosts {
+			h.Restore(images[i])
+		}
+		start(s.Hosts...)
+		time.Sleep(2 * time.Minute)
+		s.drop(nil)
+		if got, err := s.getKnowing(s.gw, "a"); err == nil {
+			s.t.Fatalf("the device that knows better reads %q", got)
+		}
+		time.Sleep(30 * time.Minute)
+		s.refuses(s.Gateway("owner"), "a")
+	})
+}
