@@ -94,3 +94,16 @@ The first two may be bugs. Nobody has compared them with 0.6. The audit is stric
 - **Played to their end, but not judged:** `lab-bedtime`, `lab-buckets`, `lab-album`, `lab-conditions`, `lab-empty-disk`, `lab-sick-disk`, `lab-copies-asleep`, `lab-one-home`, `lab-flaky-disk`.
 - **Never played to their end:** `lab-tangle`, `lab-dark-home`, the three nights, `lab-repeats`, `spreading`.
 - **Changed after the last run, and tried only on planted records:** `judgeSuccessors`, the deadline of third copies, and the read that follows each write in a strict scene.
+
+## After leaps were deleted
+
+These ran on `6fb99ab5`, which has endorsements and strict epochs, but whose epochs do not yet list revoked devices. Three ran side by side on five saturated cores, with `-pauses 3`. No run was repeated, and none gave a wrong answer.
+
+| Scene | Seed | Requests | Result |
+|---|---|---|---|
+| `two-of-three` | 14940 | 9,448 | Held. Writes flowed within 2 s of the third laptop's return. |
+| `third-home-lost` | 9670 | 2,033 | Held |
+| `rise`, from 0.6 | 25308 | 5,561 | Held |
+| `images`, 90 s | 13475 | 1,881 | Held |
+| `power-cuts`, 90 s | 18442 | 3,730 | **Failed** P35. Writes flowed 14 to 16 s after each of three cuts. The fourth destroyed one home of six, and buckets then refused until it was revoked, 80 s later. Every key was read back. That is the cost of [the new rule](index-no-leaps.md#cost). |
+| `parked`, 60 s, with `-reboots` | 20505 | PARKEDN | PARKEDR |
