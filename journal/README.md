@@ -146,7 +146,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [The keeper's word, in place of wills](index-keepers-word.md)
 - [Leaps, in place of the keeper's word](index-leaps.md), and [the tests that changed with them](changed-tests-0.7-disks.md)
 - [A second look at leaps](index-leaps-review.md)
-- [Why leaps were deleted](index-no-leaps.md)
+- [Why leaps were deleted](index-no-leaps.md), and [a second party's check of that, of recovered devices and of endorsements](old-disks-and-liars-checked.md)
 - [A partition that never ended its epoch](index-bound-seats.md)
 
 ## Volumes and repair
