@@ -106,4 +106,4 @@ These ran on `6fb99ab5`, which has endorsements and strict epochs, but whose epo
 | `rise`, from 0.6 | 25308 | 5,561 | Held |
 | `images`, 90 s | 13475 | 1,881 | Held |
 | `power-cuts`, 90 s | 18442 | 3,730 | **Failed** P35. Writes flowed 14 to 16 s after each of three cuts. The fourth destroyed one home of six, and buckets then refused until it was revoked, 80 s later. Every key was read back. That is the cost of [the new rule](index-no-leaps.md#cost). |
-| `parked`, 60 s, with `-reboots` | 20505 | PARKEDN | PARKEDR |
+| `parked`, 60 s, with `-reboots` | 20505 | 3,285 | Held |
