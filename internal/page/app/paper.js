@@ -58,7 +58,8 @@ async function makeSheets() {
   if (!done) return;
   askForPaper(false);
   const element = h("dialog", { className: "sheets", ariaLabel: "Your three sheets" });
-  const advice = "Use a printer of your own, or copy them by hand. Do not save or photograph them.";
+  const advice =
+    "Print on one side only, with a printer of your own, or copy them by hand. Do not save or photograph them.";
   const tools = [button("Close", () => element.close()), button("Print", () => print(), "primary")];
   const top = h("div", "stack unprinted", h("h2", "", "Your three sheets"), hint(advice), h("div", "tools", tools));
   fill(element, top, ...done.result.map((words, i) => printable(words, i + 1, owner)));
