@@ -1,0 +1,9 @@
+# Tests that changed with the timeline, in 0.7
+
+| Test | Was | Is | Why |
+|---|---|---|---|
+| `TestOnlyASmallJPEGIsAThumbnail`, `TestASweepRemovesOnlyTheThumbnailsOfPhotosThatAreGone` | Of the bucket `keyroute-thumbnails` | `TestOnlyASmallJPEGIsATile`, `TestASweepRemovesOnlyTheTilesOfPhotosThatAreGone` and `TestTheThumbnailsOfAnEarlierReleaseGoButNothingElse` | [Tiles](page-tiles.md) have replaced it. |
+| `TestPhotosHaveThumbnailsAndFilmsPlay` | A second look fetches the two damaged images again. | It fetches none. There is also a damaged HEIC photo, and an outage. | A damaged photo is marked. |
+| `TestATryAfterOneThatWasStoredIsNoClashAndNoWrite` | The second answer equals the first. | It also says that the file was there. | The page counts those. |
+| `TestFilesAreStoredFoundRenamedDeletedAndBroughtBack` | A name keeps its `?` in a zip. | It has `%3F`. | Windows cannot unpack the first. |
+| `TestALargeFolder` | It opens as pictures. | It opens as a list. | It would now open as a timeline, which `TestALargeTimeline` times. |
