@@ -42,7 +42,11 @@ func TestABucketIsSharedWithASavedListWhoseMembersAreTold(t *testing.T) {
 
 		coop.Run(t, ann.command("bucket", "share", browser, "Cat", "--write"))
 		p.reload()
-		p.click("Share", "<b>Choir", "Share")
+		p.click("Share")
+		p.sees("<b>Choir", "End access")
+		p.click("<b>Choir")
+		p.sees("Save as a list")
+		p.click("Share")
 		p.sees("May look and download", "May look, add and delete")
 		for _, guest := range []*device{bob, cat} {
 			guest.comesToPrint("shares "+browser+" with you", "notices")
