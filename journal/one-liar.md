@@ -145,7 +145,7 @@ To refuse whenever enough *candidates* never sleep was not built: a voter does n
 
 ## On real processes
 
-These runs came before endorsements.
+These runs came before endorsements. With those, the forger was played once more: of 3,686 requests, 21 got 503, and no answer was wrong.
 `sudo go test ./lab/hostile/liar -v -timeout 1h -lies all` has the checker play `swaps` among ten homes, with kills, freezes and cuts. One laptop lies for 45 s, and freezes each of its epochs every 8 s. Each was run once, on four crowded cores.
 
 | The laptop | Its lies | Requests | Got 503 | Wrong answers |
