@@ -16,3 +16,10 @@ The rule is in [its entry](one-liar.md#a-copied-record-is-vouched-for). A second
 | `TestAWriteThatWasReadStaysInTheHistory`, `TestEachWriteOfABatchHasItsOwnOrderAndAnswer`, `TestNoCarrierSwapsTheContentsOfAParkedWrite` | The later write starts sooner, a body is spoilt after its endorsement, and most wardens wake. | They passed without their guards. Each now fails without it. |
 | `TestAGuestsTombstonesStopOnlyTheGuest` | It waits up to a minute for the records to expire, as its neighbour does. | It looked every 19 s for the last generation, and now saw it 4 s after its start, before the seats had dropped them. |
 | The lying proposers | Their epochs are strict. | The same. |
+
+No second reader has checked these two:
+
+| Test | Change | Why |
+|---|---|---|
+| `TestVersionsCostAReadOrAWriteNoRound` | A write and a delete take exactly three rounds, not two. | The round of endorsements. Versions still add none. |
+| `putEdited`, for `TestWritingToTheEmptiestSeatGainsLittle` | A record that is over the quota is endorsed, and its put refused. | An endorsement does not check room. The test still wants all but one refused. |

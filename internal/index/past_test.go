@@ -66,7 +66,11 @@ func (s scene) putEdited(
 	s.want(err, nil)
 	reply, err := wire.Put.Call(s.t.Context(), s.gw.Endpoint, rpc.Call{To: to.Key}, request)
 	s.want(err, nil)
-	if endorsed.Head.Status != reply.Head.Status {
+	want := reply.Head.Status
+	if want == wire.OverQuota { // each seat minds its own room, whoever has endorsed the record
+		want = wire.OK
+	}
+	if endorsed.Head.Status != want {
 		s.t.Errorf("its endorsement has status %d, and its put %d", endorsed.Head.Status, reply.Head.Status)
 	}
 	return reply.Head.Status

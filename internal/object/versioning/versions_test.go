@@ -39,7 +39,7 @@ func TestVersionsCostAReadOrAWriteNoRound(t *testing.T) {
 		first := s.put("a", "0")
 		for n := range 150 { // which is past the size at which the bucket gets a snapshot
 			got := []int{rounds(func() { s.put("a", fmt.Sprint(n)) }), rounds(func() { s.reads("a", fmt.Sprint(n)) })}
-			if !slices.Equal(got, []int{2, 1}) {
+			if !slices.Equal(got, []int{3, 1}) {
 				s.t.Fatalf("with %d versions, a write and a read take %v rounds", n, got)
 			}
 		}
@@ -47,7 +47,7 @@ func TestVersionsCostAReadOrAWriteNoRound(t *testing.T) {
 			_, err := s.owner.StatVersion(s.t.Context(), bucket, "a", first)
 			s.must(err)
 		}
-		if got := []int{rounds(byID), rounds(func() { s.hide("a") })}; !slices.Equal(got, []int{2, 2}) {
+		if got := []int{rounds(byID), rounds(func() { s.hide("a") })}; !slices.Equal(got, []int{2, 3}) {
 			s.t.Fatalf("a read by id and a delete take %v rounds", got)
 		}
 	})
