@@ -62,3 +62,13 @@ Pinning showed two more things, in a run with simulations at idle priority besid
 
 - `TestFaultsUnderLoad` filled its two cores. Its requests come at a fixed rate, so a gateway reached 256 of them, and a key stayed unreadable for a minute. It had passed on two free cores, and now gets four. That looks like `overload-no-recovery`, and was not traced.
 - A test that pauses a gateway and then sends it a request failed 2 times of 5, once with a 503 and once with success. By reading, the request was taken in before the signal had stopped the process. `Pause` now waits for that.
+
+## What the search has found
+
+| Part | On | Result |
+|---|---|---|
+| Seed 1212333230, the 383 longest tests | `76e710f4` | One guard went uncaught, and its test now catches it on every seed. `TestAMorningOnASlowMesh` left 2% of the partitions refusing. That is **not traced**: it passes on `d29ed900`, but any change reshuffles the luck. Both are in the gate. |
+| Seed 3254205389, the longest tests for 25 minutes on three cores | `72ca0363` | One guard of leaps went uncaught. Leaps have since been deleted. |
+| All 25 fuzzers, at effort 1 | `72ca0363` | Nothing. At the default effort of 10, the first took eight minutes on three cores. |
+
+Its races and scenes have not been run.
