@@ -17,8 +17,8 @@ type contest struct {
 	marks  map[identity.Key][]wire.Mark // by device; see askDevices
 
 	// These outlast the epoch.
-	opened   opening
-	pardoned time.Time // since when plans have waited for silent candidates
+	opened        opening
+	awaitsSkipped time.Time // since when plans have waited for silent candidates
 }
 
 // contests is safe for concurrent use.
@@ -37,7 +37,7 @@ func (cs *contests) lock(p uint16) *contest {
 	}
 	c := cs.of[p]
 	if epoch := cs.store.Status(p).Config.Epoch; epoch != c.epoch {
-		*c = contest{epoch: epoch, opened: c.opened, pardoned: c.pardoned}
+		*c = contest{epoch: epoch, opened: c.opened, awaitsSkipped: c.awaitsSkipped}
 	}
 	return c
 }

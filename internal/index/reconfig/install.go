@@ -172,9 +172,9 @@ func (s *Voter) markInstalled(p uint16, epoch uint64) error {
 	})
 }
 
-// even installs once more if the seats do not all have this host's digest, as those with another would not serve.
+// alignDigests installs once more if the seats do not all have this host's digest, as those with another would not serve.
 // A sitting seat that was late for the freeze may have brought a write that the merge lacks, so that is merged first.
-func (pr *attempt) even(ctx context.Context, installed []seat.Seat) ([]seat.Seat, error) {
+func (pr *attempt) alignDigests(ctx context.Context, installed []seat.Seat) ([]seat.Seat, error) {
 	old := pr.Config
 	own := pr.host.Store.Status(old.Partition).Sum
 	differing := slices.DeleteFunc(slices.Clone(installed), func(s seat.Seat) bool {
@@ -219,11 +219,11 @@ func (pr *attempt) refill(ctx context.Context, planned, ready []seat.Seat) ([]se
 	if len(ready) >= min(len(planned), pr.Planner.Size()-1) {
 		return ready, nil
 	}
-	defer func(before []identity.Key) { pr.shunned = before }(pr.shunned) // the others may still vote
+	defer func(before []identity.Key) { pr.excluded = before }(pr.excluded) // the others may still vote
 	for _, next := range planned {
 		if !(seat.Config{Seats: ready}).Has(next.Key) {
 			delete(pr.reports, next.Key)
-			pr.shunned = append(pr.shunned, next.Key)
+			pr.excluded = append(pr.excluded, next.Key)
 		}
 	}
 	if err := pr.probeAgain(ctx); err != nil {

@@ -47,7 +47,7 @@ func (pr *attempt) step(ctx context.Context, method wire.Step, to []identity.Key
 		answer wire.Answer
 		err    error
 	}
-	to = slices.DeleteFunc(slices.Clone(to), func(key identity.Key) bool { return slices.Contains(pr.shunned, key) })
+	to = slices.DeleteFunc(slices.Clone(to), func(key identity.Key) bool { return slices.Contains(pr.excluded, key) })
 	results, s := make(chan result, len(to)), pr.Proposer
 	for _, key := range to {
 		s.host.Tasks.Go(func(ctx context.Context) {

@@ -22,12 +22,12 @@ const (
 	extraAsked = 4
 )
 
-// muster ends a futile attempt after as few calls as it can. A probe may cost a new session, and at a candidate a
+// preVote ends a futile attempt after as few calls as it can. A probe may cost a new session, and at a candidate a
 // hearing and a commit. When hosts are overloaded most attempts are futile, and would keep them so.
 //
 // So the first seat is asked whether it is at work already, and then the seats whether they are enough. A first
 // attempt for a partition in use skips the second step, as its round trip may cost the epoch another lid.
-func (pr *attempt) muster(ctx context.Context) error {
+func (pr *attempt) preVote(ctx context.Context) error {
 	old := pr.Config
 	if pr.unused { // one ping serves hundreds of them
 		hinted := slices.DeleteFunc(old.Keys(), func(key identity.Key) bool { return !pr.host.BeliefOf(key).Hinted })
@@ -130,7 +130,7 @@ func (pr *attempt) probe(ctx context.Context) error {
 	return nil
 }
 
-// probeAgain finds hosts to take the place of those that are now shunned.
+// probeAgain finds hosts to take the place of those that are now excluded.
 func (pr *attempt) probeAgain(ctx context.Context) error {
 	clear(pr.asked)
 	return pr.probe(ctx)
@@ -189,6 +189,6 @@ func (pr *attempt) excuse() {
 		pr.excused = slices.DeleteFunc(pr.host.Peers.Leavers(), func(key identity.Key) bool {
 			return !old.Has(key) || seat.Config{Seats: pr.Planned}.Has(key)
 		})
-		pr.shunned = slices.Clone(pr.excused)
+		pr.excluded = slices.Clone(pr.excused)
 	}
 }

@@ -39,7 +39,7 @@ type attempt struct {
 	asked     map[identity.Key]bool
 	quick     map[identity.Key]bool // its last copy took less time than writes would wait for it
 	skipped   []identity.Key        // not probed, as they seem asleep
-	shunned   []identity.Key
+	excluded  []identity.Key
 	excused   []identity.Key // not asked, but told the result
 	behind    identity.Key   // the third of three seats, if it is left to catch up
 	unused    bool           // the partition is one of hundreds here that are empty, and no request waits for it
@@ -60,14 +60,14 @@ func (s *Proposer) Change(ctx context.Context, p uint16, unused bool, canWait fu
 	}
 	old := pr.Config
 	pr.excuse()
-	if err := pr.muster(ctx); err != nil {
+	if err := pr.preVote(ctx); err != nil {
 		return err
 	}
 	if err := pr.probe(ctx); err != nil {
 		return err
 	}
 	if old.Quorum(pr.reports.Voters(old)) != nil && pr.CalledFor(pr.Planner.Plan(pr.reports), pr.reports) {
-		if err := pr.shun(ctx); err != nil {
+		if err := pr.excludeStalled(ctx); err != nil {
 			return err
 		}
 	}
@@ -86,7 +86,7 @@ func (s *Proposer) Change(ctx context.Context, p uint16, unused bool, canWait fu
 		return errDeferred
 	case parking && pr.hurried: // parking lasts the night, so it waits until the late ones are known to be away
 		return errPassedOver
-	case pr.pardon(planned, parking):
+	case pr.awaitSkipped(planned, parking):
 		return errPassedOver
 	}
 
@@ -198,7 +198,7 @@ func (pr *attempt) choose(
 	if next.Seats, err = pr.refill(ctx, planned, next.Seats); err != nil {
 		return none, err
 	}
-	if next.Seats, err = pr.even(ctx, next.Seats); err != nil {
+	if next.Seats, err = pr.alignDigests(ctx, next.Seats); err != nil {
 		return none, err
 	}
 	if !pr.Planner.Enough(next.Seats) {

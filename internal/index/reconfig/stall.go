@@ -99,9 +99,9 @@ func (s *Voter) mayPromise(p uint16, to identity.Key) bool {
 	return true
 }
 
-// shun picks, in a stalled change, the hosts that this attempt does without. It leaves a quorum. It
+// excludeStalled picks, in a stalled change, the hosts that this attempt does without. It leaves a quorum. It
 // fails if the seats would not all promise this host again yet: some would, and then refuse it next time.
-func (pr *attempt) shun(ctx context.Context) error {
+func (pr *attempt) excludeStalled(ctx context.Context) error {
 	old := pr.Config
 	c := pr.contests.lock(old.Partition)
 	stalled, failed := c.stalled(), c.stall.failed
@@ -137,7 +137,7 @@ func (pr *attempt) doWithout(key identity.Key) bool {
 		return false
 	}
 	delete(pr.reports, key)
-	pr.shunned = append(pr.shunned, key)
+	pr.excluded = append(pr.excluded, key)
 	return true
 }
 

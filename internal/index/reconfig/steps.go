@@ -138,7 +138,7 @@ func (s *Voter) handleStep(method wire.Step, take func(context.Context, identity
 func (s *Voter) noteStep(method wire.Step, from identity.Key, news wire.News) (busy, engaged bool) {
 	p, votes := news.Partition, method == wire.Freeze || method == wire.Accept
 	c := s.contests.lock(p)
-	waits := time.Since(c.pardoned) < pardonFor // another seat may reach the hosts that it waits for
+	waits := time.Since(c.awaitsSkipped) < awaitSkippedFor // another seat may reach the hosts that it waits for
 	engaged = c.stall.withholds(from)
 	progresses := from != s.host.Self.Key && method != wire.Probe && !c.stalled()
 	if votes && c.frozen.IsZero() && c.epoch == news.Epoch {

@@ -12,15 +12,15 @@ import (
 )
 
 const (
-	// pardonFor is how long a proposer goes on asking such hosts before it does without them. It starts
-	// again if it comes back to the partition after pardonAgain.
-	pardonFor   = 12 * time.Second
-	pardonAgain = time.Minute
+	// awaitSkippedFor is how long a proposer goes on asking such hosts before it does without them. It starts
+	// again if it comes back to the partition after awaitSkippedAgain.
+	awaitSkippedFor   = 12 * time.Second
+	awaitSkippedAgain = time.Minute
 )
 
-// pardon reports whether the plan should wait, as it passes over many hosts that presence calls awake, or parks
+// awaitSkipped reports whether the plan should wait, as it passes over many hosts that presence calls awake, or parks
 // though those are enough. They are then asked again in the next attempt.
-func (pr *attempt) pardon(planned []seat.Seat, parking bool) bool {
+func (pr *attempt) awaitSkipped(planned []seat.Seat, parking bool) bool {
 	old, next, judge := pr.Config, seat.Config{Seats: planned}, pr.host.Jury
 	if pr.host.Presence == nil {
 		return false
@@ -39,10 +39,10 @@ func (pr *attempt) pardon(planned []seat.Seat, parking bool) bool {
 		return false
 	}
 	c := pr.contests.lock(old.Partition)
-	if time.Since(c.pardoned) >= pardonAgain {
-		c.pardoned = time.Now()
+	if time.Since(c.awaitsSkipped) >= awaitSkippedAgain {
+		c.awaitsSkipped = time.Now()
 	}
-	waits := time.Since(c.pardoned) < pardonFor
+	waits := time.Since(c.awaitsSkipped) < awaitSkippedFor
 	pr.contests.unlock()
 	if !waits {
 		return false
