@@ -74,7 +74,7 @@ var guards = []guard{
 	},
 	{
 		"an unsure seat that proposes drops its own records", "reconfig/install.go",
-		"errDeferred\n\t}\n\treturn sound, pr.align(ctx, sound)", "errDeferred\n\t}\n\treturn sound, nil",
+		"ErrDeferred\n\t}\n\treturn sound, pr.align(ctx, sound)", "ErrDeferred\n\t}\n\treturn sound, nil",
 		"TestAnUnsureSeatEndsTheEpochIfNoSureOneCan",
 	},
 	{
@@ -134,7 +134,7 @@ var guards = []guard{
 	},
 	{
 		"the proposer merges a quorum", "reconfig/propose.go",
-		"pr.install(ctx, sources,", "pr.install(ctx, sources[:0],",
+		"return pr.gather(ctx, sources)", "return pr.gather(ctx, sources[:0])",
 		"TestProposerThatMissedAWriteMergesIt",
 	},
 	{
@@ -288,8 +288,8 @@ var guards = []guard{
 		"TestLyingProposerCannotHurryGenerations",
 	},
 	{
-		"a refused choice is not proposed again", "reconfig/propose.go",
-		"return change.Free() && (brisk || len(awaited) == 0)", "return change.Frozen() || brisk && false",
+		"a refused choice is not proposed again", "reconfig/policy/waits.go",
+		"case change.Free() && (brisk || late == 0):", "case change.Frozen() || brisk && false:",
 		"TestAChangeEndsWhateverEarlierBallotsHaveLeft",
 	},
 	{
@@ -388,8 +388,8 @@ var guards = []guard{
 		"TestSeatsTakeNoEpochThatAMinorityOfThemHasSigned",
 	},
 	{
-		"a seat's claim to be busy expires", "reconfig/probe.go",
-		"if pr.hasWaitedEnough() {", "if false {",
+		"a seat's claim to be busy expires", "reconfig/policy/choices.go",
+		"if s.Impatient {", "if false {",
 		"TestOneSeatThatClaimsToBeBusyStopsNoBucket",
 	},
 	{

@@ -27,9 +27,11 @@ func TestChurn(t *testing.T) { runSeeds(t, Churn) }
 
 func TestDusk(t *testing.T) { runSeeds(t, Dusk) }
 
+func TestWhims(t *testing.T) { runSeeds(t, Whims) }
+
 func runSeeds(t *testing.T, twist Twist) {
 	count := *seeds
-	if twist == Nights || twist == Churn || twist == Dusk {
+	if twist == Nights || twist == Churn || twist == Dusk || twist == Whims {
 		count = (count + 3) / 4 // each takes several times as long
 	}
 	var mu sync.Mutex

@@ -6,7 +6,6 @@ package copies
 import (
 	"context"
 
-	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
@@ -43,7 +42,7 @@ func (pl *puller) corroborate(ctx context.Context, items []record.Item) error {
 		}
 	}
 	if wanted > 0 && pl.unsureWitnesses(ctx, config, items, undoing) < wanted {
-		return local.ErrNoQuorum
+		return seat.ErrNoQuorum
 	}
 	return nil
 }

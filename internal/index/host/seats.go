@@ -18,6 +18,7 @@ type seats struct {
 	observer  *outlook.Observer
 	scheduler *watch.Scheduler
 	voter     *reconfig.Voter
+	proposer  *reconfig.Proposer
 	checker   *reconcile.Checker
 	visitor   *reconcile.Visitor
 	reporter  *halts.Reporter
@@ -32,12 +33,16 @@ func serveSeats(host *local.Host, copier *copies.Copier, verifier *chains.Verifi
 	s.visitor = reconcile.NewVisitor(s.checker)
 	s.reporter = halts.New(host, verifier, s.observer)
 	verifier.Found(s)
-	s.scheduler.Serve(reconfig.NewProposer(s.voter, s.checker), s.checker)
+	s.proposer = reconfig.NewProposer(s.voter, s.checker)
+	s.scheduler.Serve(s.proposer, s.checker)
 	s.voter.Serve()
 	s.checker.Serve()
 	s.visitor.Serve()
 	return s
 }
+
+// Proposer is what drives this host's changes of seats.
+func (s *Server) Proposer() *reconfig.Proposer { return s.seats.proposer }
 
 // start runs the jobs until the host stops.
 func (s *seats) start() {

@@ -29,7 +29,6 @@ const (
 // The ways in which work on a partition fails.
 var (
 	ErrNotSeat    = errors.New("not a seat of that epoch")
-	ErrNoQuorum   = errors.New("too few seats took the step")
 	ErrSuperseded = errors.New("the epoch has ended")
 )
 

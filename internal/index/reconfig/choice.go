@@ -13,6 +13,7 @@ import (
 	"keyroute.example/keyroute/internal/index/jury"
 	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/ranking"
+	"keyroute.example/keyroute/internal/index/reconfig/policy"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
@@ -21,10 +22,6 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
 )
-
-// canvassPatience is how many times its usual patience a voter waits to find seats that are bound to no value. A proposer
-// waits as long, so that it finds those that the voters do.
-const canvassPatience = 2
 
 var errPassedOver = errors.New("the proposed seats pass over better-ranked hosts that are ready")
 
@@ -144,7 +141,7 @@ func (c *choice) verify(ctx context.Context, next seat.Config) {
 	if c.st.Config.Parked() {
 		own = c.st.Config.ParkedSum()
 	}
-	lags := func(key identity.Key) bool { return farBehind(c.st.Config, reports[key].Sum, own) }
+	lags := func(key identity.Key) bool { return policy.FarBehind(c.st.Config, reports[key].Sum, own) }
 	c.willing = slices.DeleteFunc(c.willing, func(key identity.Key) bool {
 		report, ok := reports[key]
 		return !next.Has(key) && (!ok || report.Leaving || lags(key) && slices.Contains(bench, key))
@@ -192,21 +189,24 @@ func (s *Voter) unable(key identity.Key) bool {
 
 // inherit picks among values that earlier ballots have left. Voters refuse a stale one for as long as they see a quorum
 // that is not bound to it, so it prefers one that this host would vote for afresh. They may disagree, hence the shuffle.
-func (pr *attempt) inherit(ctx context.Context, values []seat.Proposal) seat.Proposal {
+func (pr *attempt) inherit(ctx context.Context) error {
+	values := pr.provable(pr.course.Change)
 	rand.Shuffle(len(values), func(i, j int) { values[i], values[j] = values[j], values[i] })
 	st := pr.host.Store.Status(pr.Config.Partition)
+	pr.course.Value = values[0]
 	for _, value := range values[1:] {
 		_, err := pr.voter.vetChoice(ctx, st, value.Link.Config, false)
 		if err == nil && pr.voter.viable(value.Link.Config) {
-			return value
+			pr.course.Value = value
+			break
 		}
 	}
-	return values[0]
+	return nil
 }
 
 // canvass returns the reports of those hosts that answer promptly.
 func (s *Voter) canvass(ctx context.Context, step wire.Step, hosts []identity.Key, st store.Status) seat.Reports {
-	ctx, cancel := context.WithTimeout(ctx, canvassPatience*s.host.Peers.Patience(true))
+	ctx, cancel := context.WithTimeout(ctx, policy.CanvassPatience*s.host.Peers.Patience(true))
 	defer cancel()
 	order := wire.Order{News: wire.News{Partition: st.Config.Partition, Epoch: st.Config.Epoch}}
 	order.Signed = step == wire.Freeze && s.proves(st.Config)

@@ -5,12 +5,12 @@ package reconfig
 import (
 	"cmp"
 	"context"
-	"errors"
 	"slices"
 	"time"
 
 	"keyroute.example/keyroute/internal/index/copies"
 	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/reconfig/policy"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
@@ -50,7 +50,7 @@ func (pr *attempt) sound(ctx context.Context, sources []seat.Seat) ([]seat.Seat,
 		sources = append(slices.Clone(sources), self)
 	}
 	if _, reported := pr.reports[self.Key]; !reported {
-		return nil, errDeferred
+		return nil, policy.ErrDeferred
 	}
 	sound := old.Sound(sources, pr.reports)
 	proposes := func(s seat.Seat) bool { return pr.host.Ranking.Admitted(s.Key) && !pr.reports[s.Key].Ailing }
@@ -58,7 +58,7 @@ func (pr *attempt) sound(ctx context.Context, sources []seat.Seat) ([]seat.Seat,
 	case slices.Contains(sound, self):
 		return sound, nil
 	case len(sound) == 0 || slices.ContainsFunc(sound, proposes):
-		return nil, errDeferred
+		return nil, policy.ErrDeferred
 	}
 	return sound, pr.align(ctx, sound)
 }
@@ -99,13 +99,9 @@ func (pr *attempt) gather(ctx context.Context, sources []seat.Seat) error {
 	return cmp.Or(err, cmp.Or(failures...))
 }
 
-// install merges the frozen records into this host's, and returns those of the planned hosts that then
-// hold the result.
-func (pr *attempt) install(ctx context.Context, sources, planned []seat.Seat) ([]seat.Seat, error) {
+// install brings this host's records to the planned hosts, and returns those that then hold them.
+func (pr *attempt) install(ctx context.Context, planned []seat.Seat) ([]seat.Seat, error) {
 	old := pr.Config
-	if err := pr.gather(ctx, sources); err != nil {
-		return nil, err
-	}
 	merged := pr.host.Store.Status(old.Partition)
 	if merged.Config.Epoch != old.Epoch {
 		return nil, local.ErrSuperseded
@@ -123,23 +119,15 @@ func (pr *attempt) install(ctx context.Context, sources, planned []seat.Seat) ([
 			lacking = append(lacking, next.Key)
 		}
 	}
-	waiting, stop := context.WithCancel(ctx)
-	defer stop()
-	overdue := time.Now().Add(installPatience)
-	enough := func() {
-		needed := min(max(seat.Fewest, pr.Planner.Size()-seat.PassOver), pr.Planner.Keep(planned))
-		needed = max(needed, len(planned)-seat.PassOver) // or the voters would refuse the choice
-		if len(ready) >= needed && pr.Planner.Allows(len(ready)) {
-			time.AfterFunc(time.Until(overdue), stop)
-		}
-	}
-	enough()
-	err := pr.step(waiting, wire.Install, lacking, nil, func(from identity.Key, a wire.Answer) bool {
-		ready[from] = a.Report.Boot
-		enough()
-		return false
+	began, s := time.Now(), pr.situation()
+	_, err := pr.run(ctx, round{
+		step: wire.Install, to: lacking, wait: pr.policy.ForInstalls(s, planned, len(ready), 0),
+		heard: func(from identity.Key, a wire.Answer) policy.Wait {
+			ready[from] = a.Report.Boot
+			return pr.policy.ForInstalls(s, planned, len(ready), time.Since(began))
+		},
 	})
-	if errors.Is(err, local.ErrSuperseded) || ctx.Err() != nil {
+	if err != nil {
 		return nil, err
 	}
 	var seats []seat.Seat
@@ -151,7 +139,7 @@ func (pr *attempt) install(ctx context.Context, sources, planned []seat.Seat) ([
 		}
 	}
 	if !old.Enough(len(seats)) {
-		return nil, errNoSeats
+		return nil, seat.ErrNoSeats
 	}
 	return seats, nil
 }
@@ -194,7 +182,10 @@ func (pr *attempt) alignDigests(ctx context.Context, installed []seat.Seat) ([]s
 		counts := !report.Unsure || void && old.Uneven(s.Key, report)
 		return old.Parked() || !old.Has(s.Key) || report.Blank || !counts
 	})
-	return pr.install(ctx, sources, installed)
+	if err := pr.gather(ctx, sources); err != nil {
+		return nil, err
+	}
+	return pr.install(ctx, installed)
 }
 
 // outvotedBy returns one of a majority of frozen seats that have copied this host's records, and have all come to the same
@@ -229,8 +220,8 @@ func (pr *attempt) refill(ctx context.Context, planned, ready []seat.Seat) ([]se
 	if err := pr.probeAgain(ctx); err != nil {
 		return nil, err
 	}
-	if planned = pr.Planner.Plan(pr.reports); len(planned) <= len(ready) {
+	if planned = pr.policy.Seats(pr.situation()); len(planned) <= len(ready) {
 		return ready, nil
 	}
-	return pr.install(ctx, nil, planned)
+	return pr.install(ctx, planned)
 }

@@ -10,6 +10,7 @@ import (
 
 	"keyroute.example/keyroute/internal/index/copies"
 	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/reconfig/policy"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
@@ -19,43 +20,39 @@ import (
 )
 
 const (
-	// maxLag is how many writes a host may lack when the epoch is frozen. Writes wait while it copies them.
-	maxLag = copies.FewWrites
 	// lagRounds is how often a host may copy what arrived during its last copy, before it is left out.
 	lagRounds = 5
-	// installPatience is how long writes wait for a host that the next epoch can do without.
-	installPatience = 2 * time.Second
 )
 
 var errLagging = errors.New("the copies do not keep up with the writes")
 
-// closeGaps moves the bulk of the records while the epoch still serves. It returns the hosts to seat and
-// the seats to freeze, leaving out where it can those that are still far behind.
-func (pr *attempt) closeGaps(ctx context.Context, planned []seat.Seat) ([]seat.Seat, []identity.Key, error) {
+// closeGaps moves the bulk of the records while the epoch still serves. It returns the hosts to seat,
+// leaving out where it can those that are still far behind.
+func (pr *attempt) closeGaps(ctx context.Context, planned []seat.Seat) ([]seat.Seat, error) {
 	old := pr.Config
 	if old.Parked() { // no write is waiting
-		return planned, old.Keys(), nil
+		return planned, nil
 	}
-	for round := range lagRounds {
+	for pass := range lagRounds {
 		if fullest, _ := pr.fullest(); pr.lags(pr.host.Self.Key) {
 			source := wire.Source{Partition: old.Partition, Epoch: old.Epoch, Boot: pr.reports[fullest].Boot}
 			err := pr.copier.Pull(ctx, fullest, source, copies.Complete, pace.Live)
 			if err != nil && !(errors.Is(err, context.DeadlineExceeded) && pr.doWithout(fullest)) { // its copy may be endless
-				return nil, nil, err
+				return nil, err
 			}
 		}
 		var behind []identity.Key
 		for _, next := range planned {
 			// A seat that has mended its file gets no writes either, and lacks old records that take many calls to find.
 			fed := slices.Contains(old.Seats, next) && !pr.reports[next.Key].Blank && !pr.reports[next.Key].Unsure
-			differs := round == 0 && !fed && pr.reports[next.Key].Sum != pr.reports[pr.host.Self.Key].Sum
+			differs := pass == 0 && !fed && pr.reports[next.Key].Sum != pr.reports[pr.host.Self.Key].Sum
 			if next.Key != pr.host.Self.Key && (differs || pr.lags(next.Key)) {
 				behind = append(behind, next.Key)
 			}
 		}
 		waited, err := pr.copyAhead(ctx, behind)
 		if err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		if !waited || !pr.lags(pr.host.Self.Key) && !slices.ContainsFunc(behind, pr.lags) {
 			break
@@ -69,18 +66,17 @@ func (pr *attempt) closeGaps(ctx context.Context, planned []seat.Seat) ([]seat.S
 			delete(pr.reports, c.Key)
 		}
 	}
-	if planned = pr.Planner.Plan(pr.reports); !pr.CalledFor(planned, pr.reports) {
-		return nil, nil, errLagging
+	if planned = pr.policy.Seats(pr.situation()); !pr.CalledFor(planned, pr.reports) {
+		return nil, errLagging
 	}
-	planned, err := pr.withoutLaggards(planned)
-	if err != nil {
-		return nil, nil, err
-	}
-	lagging := func(key identity.Key) bool { return key != pr.host.Self.Key && pr.lags(key) }
-	if old.Quorum(slices.DeleteFunc(pr.reports.Voters(old), func(v seat.Voter) bool { return lagging(v.Seat.Key) })) == nil {
-		return planned, old.Keys(), nil
-	}
-	return planned, slices.DeleteFunc(old.Keys(), lagging), nil
+	return pr.withoutLaggards(planned)
+}
+
+// lagging lists the other seats that are far behind.
+func (pr *attempt) lagging() []identity.Key {
+	return slices.DeleteFunc(pr.Config.Keys(), func(key identity.Key) bool {
+		return pr.Config.Parked() || key == pr.host.Self.Key || !pr.lags(key)
+	})
 }
 
 // withoutLaggards leaves out the hosts that are far behind, if the rest can serve. Writes would wait for their whole copy.
@@ -117,16 +113,18 @@ func (pr *attempt) copyAhead(ctx context.Context, behind []identity.Key) (waited
 	lagging := slices.DeleteFunc(slices.Clone(behind), func(key identity.Key) bool { return !pr.lags(key) })
 	observer := pr.observer
 	pr.host.Tasks.Go(func(context.Context) {
-		for len(lagging) > 0 && wake.After(waiting, installPatience) {
+		for len(lagging) > 0 && wake.After(waiting, policy.InstallPatience) {
 			if observer.Assess(p).WantedWithout(lagging) {
 				stop()
 			}
 		}
 	})
-	terms := &wire.Order{Sum: new(pr.host.Store.Status(p).Sum)}
-	err = pr.step(waiting, wire.CopyAhead, behind, terms, func(from identity.Key, _ wire.Answer) bool {
-		pr.quick[from] = time.Since(began) < installPatience
-		return false
+	_, err = pr.run(waiting, round{
+		step: wire.CopyAhead, to: behind, terms: wire.Order{Sum: new(pr.host.Store.Status(p).Sum)}, wait: policy.ForAll,
+		heard: func(from identity.Key, _ wire.Answer) policy.Wait {
+			pr.quick[from] = time.Since(began) < policy.InstallPatience
+			return policy.ForAll
+		},
 	})
 	if errors.Is(err, local.ErrSuperseded) || ctx.Err() != nil {
 		return false, cmp.Or(ctx.Err(), err)
@@ -154,14 +152,11 @@ func (pr *attempt) lags(key identity.Key) bool {
 	own := pr.host.Store.Status(old.Partition).Sum
 	if key == pr.host.Self.Key {
 		_, fullest := pr.fullest()
-		return farBehind(old, own, fullest)
+		return policy.FarBehind(old, own, fullest)
 	}
 	report, ok := pr.reports[key]
 	if slices.Contains(old.Seats, seat.Seat{Key: key, Boot: report.Boot}) && !report.Unsure {
 		own = pr.ownAt[key]
 	}
-	return ok && !pr.quick[key] && farBehind(old, report.Sum, own)
+	return ok && !pr.quick[key] && policy.FarBehind(old, report.Sum, own)
 }
-
-// farBehind reports whether a copy seems to lack over maxLag of another's writes.
-func farBehind(c seat.Config, one, other record.Sum) bool { return c.Behind(one, other) > maxLag }

@@ -3,7 +3,6 @@ package reconfig
 // How a proposer's orders are sent. steps.go has how they are answered.
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -11,6 +10,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/reconfig/policy"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/rpc"
@@ -22,17 +22,72 @@ import (
 // not the proposer still waits for it.
 const freezeTimeout = 12 * time.Second
 
-// step sends an order to each host at once. It returns when enough says so, or fails if it never does.
-// With a nil enough it waits for all who answer. Calls that it does not wait for carry on.
-func (pr *attempt) step(ctx context.Context, method wire.Step, to []identity.Key, terms *wire.Order,
-	enough func(identity.Key, wire.Answer) bool,
-) error {
-	old := pr.Config
-	order := *cmp.Or(terms, &wire.Order{})
-	order.News, order.Boot = wire.News{Partition: old.Partition, Epoch: old.Epoch}, pr.host.Self.Boot
-	order.Signed = (method == wire.Freeze || method == wire.Install) && pr.voter.proves(old)
+// round is one order to some hosts.
+type round struct {
+	step  wire.Step
+	to    []identity.Key
+	terms wire.Order
+	wait  policy.Wait // from its start
+	// heard, if set, sees each answer, and says how much longer the round should go on.
+	heard func(from identity.Key, a wire.Answer) policy.Wait
+}
+
+// shortfall is what a round has not heard.
+type shortfall struct {
+	failed []string // each host with its error
+	cut    bool     // the round did not wait for all
+}
+
+func (s shortfall) err() error { return fmt.Errorf("%w %q", seat.ErrNoQuorum, s.failed) }
+
+// result is one host's answer to an order.
+type result struct {
+	from   identity.Key
+	answer wire.Answer
+	err    error
+}
+
+// run sends an order to each host at once, and notes their reports. Calls that it does not wait for carry on. It fails only if
+// ctx or the epoch has ended.
+func (pr *attempt) run(ctx context.Context, r round) (short shortfall, _ error) {
+	to := slices.DeleteFunc(slices.Clone(r.to), func(key identity.Key) bool { return slices.Contains(pr.excluded, key) })
+	results := pr.dispatch(r.step, to, r.terms)
+	began, wait := time.Now(), r.wait
+	for range to {
+		if short.cut = wait <= time.Since(began); short.cut {
+			return short, nil
+		}
+		select {
+		case one := <-results:
+			if one.err != nil {
+				short.failed = append(short.failed, fmt.Sprint(one.from.Short(), ": ", one.err))
+				continue
+			}
+			counts, err := pr.note(r.step, one)
+			if err != nil {
+				return short, err
+			}
+			if counts && r.heard != nil {
+				elapsed := time.Since(began)
+				wait = elapsed + min(r.heard(one.from, one.answer), wait-elapsed)
+			}
+		case <-time.After(wait - time.Since(began)):
+			short.cut = true
+			return short, nil
+		case <-ctx.Done():
+			return short, ctx.Err()
+		}
+	}
+	return short, nil
+}
+
+// dispatch makes the calls of a round.
+func (pr *attempt) dispatch(step wire.Step, to []identity.Key, order wire.Order) <-chan result {
+	old, s := pr.Config, pr.Proposer
+	order.News, order.Boot = wire.News{Partition: old.Partition, Epoch: old.Epoch}, s.host.Self.Boot
+	order.Signed = (step == wire.Freeze || step == wire.Install) && s.voter.proves(old)
 	timeout := local.StepTimeout
-	switch method {
+	switch step {
 	case wire.Probe:
 		order.News.Chain = pr.Chain
 	case wire.Freeze:
@@ -42,56 +97,38 @@ func (pr *attempt) step(ctx context.Context, method wire.Step, to []identity.Key
 	case wire.CopyAhead, wire.Install:
 		timeout = local.CopyTimeout
 	}
-	type result struct {
-		from   identity.Key
-		answer wire.Answer
-		err    error
-	}
-	to = slices.DeleteFunc(slices.Clone(to), func(key identity.Key) bool { return slices.Contains(pr.excluded, key) })
-	results, s := make(chan result, len(to)), pr.Proposer
+	results := make(chan result, len(to))
 	for _, key := range to {
 		s.host.Tasks.Go(func(ctx context.Context) {
 			ctx, cancel := context.WithTimeout(ctx, timeout)
 			defer cancel()
-			answer, err := s.send(ctx, method, key, order)
+			answer, err := s.send(ctx, step, key, order)
 			if err == nil && key != s.host.Self.Key {
 				s.host.Peers.Heard(key, answer.Report)
 			}
 			results <- result{key, answer, err}
 		})
 	}
-	var failures []string
-	for range to {
-		var r result
-		select {
-		case r = <-results:
-		case <-ctx.Done():
-			return ctx.Err()
-		}
-		if r.err != nil {
-			failures = append(failures, fmt.Sprint(r.from.Short(), ": ", r.err))
-			continue
-		}
-		s.verifier.Hear(old.Partition, r.answer.Chain)
-		if s.host.Store.Status(old.Partition).Config.Epoch != old.Epoch {
-			return local.ErrSuperseded
-		}
-		if r.answer.Report.Epoch != old.Epoch {
-			continue
-		}
-		pr.reports[r.from], pr.ownAt[r.from] = r.answer.Report, s.host.Store.Status(old.Partition).Sum
-		if method == wire.Probe {
-			s.observer.NoteCopy(s.host.Store.Status(old.Partition), r.from, r.answer.Report.Sum)
-		}
-		s.observer.NoteBlank(old.Partition, r.from, r.answer.Report)
-		if enough != nil && enough(r.from, r.answer) {
-			return nil
-		}
+	return results
+}
+
+// note keeps a host's report, and says whether it is of the epoch.
+func (pr *attempt) note(step wire.Step, r result) (counts bool, _ error) {
+	old, report := pr.Config, r.answer.Report
+	pr.verifier.Hear(old.Partition, r.answer.Chain)
+	st := pr.host.Store.Status(old.Partition)
+	if st.Config.Epoch != old.Epoch {
+		return false, local.ErrSuperseded
 	}
-	if enough != nil {
-		return fmt.Errorf("%s: %w %q", method.Name, local.ErrNoQuorum, failures)
+	if report.Epoch != old.Epoch {
+		return false, nil
 	}
-	return nil
+	pr.reports[r.from], pr.ownAt[r.from] = report, st.Sum
+	if step == wire.Probe {
+		pr.observer.NoteCopy(st, r.from, report.Sum)
+	}
+	pr.observer.NoteBlank(old.Partition, r.from, report)
+	return true, nil
 }
 
 // send gives a host an order. A seat nearly always knows its epoch, so it is first sent only the chain's last link.

@@ -4,11 +4,10 @@ package reconfig
 
 import (
 	"context"
-	"errors"
-	"maps"
 	"slices"
 
 	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/reconfig/policy"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/mesh/identity"
@@ -39,8 +38,8 @@ func (pr *attempt) preVote(ctx context.Context) error {
 		if err := pr.ask(ctx, pr.unasked(ahead[:1])); err != nil {
 			return err
 		}
-		if pr.preceded() && !pr.stalls() {
-			return errDeferred
+		if pr.situation().Preceded() && !pr.stalls() {
+			return policy.ErrDeferred
 		}
 	}
 	if !pr.unused && !pr.retrying() || len(pr.excused) > 0 {
@@ -50,42 +49,9 @@ func (pr *attempt) preVote(ctx context.Context) error {
 		return err
 	}
 	if old.Quorum(pr.reports.Voters(old)) == nil {
-		return local.ErrNoQuorum
+		return seat.ErrNoQuorum
 	}
 	return nil
-}
-
-// preceded reports whether a seat with a better claim has said that it is changing the epoch. The best claim is that of
-// the seat that has frozen it. Writes wait for its change, and would wait for a whole new one if it were outbid.
-func (pr *attempt) preceded() bool {
-	if pr.hasWaitedEnough() {
-		return false
-	}
-	if bidder, ok := pr.reports.Bidder(pr.Config); ok && pr.reports[bidder].Busy {
-		return bidder != pr.host.Self.Key
-	}
-	reports := maps.Clone(pr.reports)
-	if _, asked := reports[pr.host.Self.Key]; !asked {
-		reports[pr.host.Self.Key] = pr.Present[pr.host.Self.Key]
-	}
-	return slices.ContainsFunc(pr.observer.Ahead(pr.Outlook, reports), func(k identity.Key) bool {
-		return reports[k].Busy && !pr.awaitsCopy(reports[k])
-	})
-}
-
-// awaitsCopy reports whether a seat's change may be waiting for a long copy, although the epoch has stopped serving. That is
-// so if the seat is far behind, or has not heard that this one is frozen.
-func (pr *attempt) awaitsCopy(other seat.Report) bool {
-	unaware := pr.Frozen() && other.Promised == seat.Ballot{}
-	return !pr.Config.Parked() && !pr.Serves() && (unaware || farBehind(pr.Config, other.Sum, pr.Sum))
-}
-
-// leavesVoid reports whether this seat is a sure one of a void epoch, whose change falls to the others. See ahead.
-func (pr *attempt) leavesVoid() bool {
-	old := pr.Config
-	return !pr.Unsure && old.Void(pr.reports) && slices.ContainsFunc(old.Keys(), func(key identity.Key) bool {
-		return old.Uneven(key, pr.reports[key]) && !pr.reports[key].Leaving
-	})
 }
 
 // confirm fails if any of the hosts is a seat, and answers after all. Taking a seat away needs a missed ping.
@@ -149,20 +115,18 @@ func (pr *attempt) unasked(keys []identity.Key) []identity.Key {
 	})
 }
 
-// ask probes the hosts. While many lids are closing, one of them has often just gone, and waiting
-// to be sure of each would let the epoch lose its majority. So a change that replaces a seat does without the late ones.
+// ask probes the hosts. Any of those that a founding asks may be the only one to know that it has been done already, so it
+// waits for them all.
 func (pr *attempt) ask(ctx context.Context, keys []identity.Key) error {
-	pressed := pr.Endangered() || pr.Absent() > 0 && !pr.retrying()
-	var terms wire.Order
+	probes := round{step: wire.Probe, to: keys, wait: policy.ForAll}
+	if pr.Config.Epoch > 0 {
+		probes.wait = pr.policy.ForProbes(pr.situation())
+	}
 	if pr.Absent() > 0 && !pr.retrying() {
-		terms.Sum = new(pr.host.Store.Status(pr.Config.Partition).Sum)
+		probes.terms.Sum = new(pr.host.Store.Status(pr.Config.Partition).Sum)
 	}
-	if !pr.Hasty() || pr.unused || !pressed || pr.Parks(pr.Planned) {
-		return pr.step(ctx, wire.Probe, keys, &terms, nil)
-	}
-	limited, cancel := context.WithTimeout(ctx, pr.host.Peers.Patience(true))
-	defer cancel()
-	if err := pr.step(limited, wire.Probe, keys, &terms, nil); !errors.Is(err, context.DeadlineExceeded) {
+	short, err := pr.run(ctx, probes)
+	if !short.cut {
 		return err
 	}
 	pr.hurried = true
@@ -172,23 +136,4 @@ func (pr *attempt) ask(ctx context.Context, keys []identity.Key) error {
 		}
 	}
 	return nil
-}
-
-// excuse leaves departing seats out of the first attempt to change an empty partition, if the other seats are
-// enough. A laptop whose lid is closing has hundreds of empty seats and only seconds. Every change would wait for
-// it.
-func (pr *attempt) excuse() {
-	old := pr.Config
-	if pr.retrying() || pr.Sum.Count > 0 || old.Parked() {
-		return
-	}
-	staying := slices.DeleteFunc(pr.Present.Voters(old), func(v seat.Voter) bool {
-		return !slices.Contains(pr.Planned, v.Seat)
-	})
-	if len(staying) >= seat.Fewest && old.Quorum(staying) != nil {
-		pr.excused = slices.DeleteFunc(pr.host.Peers.Leavers(), func(key identity.Key) bool {
-			return !old.Has(key) || seat.Config{Seats: pr.Planned}.Has(key)
-		})
-		pr.excluded = slices.Clone(pr.excused)
-	}
 }

@@ -7,7 +7,7 @@ import (
 	"errors"
 	"slices"
 
-	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/reconfig/policy"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
@@ -134,19 +134,24 @@ func (pr *attempt) holders(start record.Sum) seat.Promises {
 
 // proveStart adds its holders to a new proposal. They are nearly always the seats that stay. If those are too few, the ones
 // that leave are given the records too. If that is still not enough, those with records that the others have refused shed them.
-func (pr *attempt) proveStart(ctx context.Context, ballot seat.Ballot, value seat.Proposal) (seat.Proposal, error) {
-	old, self := pr.Config, pr.host.Self.Key
+func (pr *attempt) proveStart(ctx context.Context) error {
+	old, self, value := pr.Config, pr.host.Self.Key, &pr.course.Value
 	if !pr.voter.proves(old) || !needsHolders(old, value.Link.Config) {
-		return value, nil
+		return nil
 	}
 	own := pr.reports[self]
 	own.Promise = pr.voter.promise(pr.host.Store.Status(old.Partition))
 	pr.reports[self] = own
-	enough := func(identity.Key, wire.Answer) bool { return pr.holders(value.Sum) != nil }
+	untilHeld := func(identity.Key, wire.Answer) policy.Wait {
+		if pr.holders(value.Sum) == nil {
+			return policy.ForAll
+		}
+		return policy.NoLonger
+	}
 	const shedding = 2
 	for i, step := range []wire.Step{wire.Freeze, wire.Install, shedding: wire.Install} {
 		if value.Holders = pr.holders(value.Sum); value.Holders != nil {
-			return value, nil
+			return nil
 		}
 		lacking := slices.DeleteFunc(old.Keys(), func(key identity.Key) bool {
 			report, answers := pr.reports[key]
@@ -156,19 +161,19 @@ func (pr *attempt) proveStart(ctx context.Context, ballot seat.Ballot, value sea
 			}
 			return !frozen || report.Blank || report.Sum == value.Sum || !pr.host.Ranking.Admitted(key)
 		})
-		terms := &wire.Order{Ballot: ballot}
+		terms := wire.Order{Ballot: pr.course.Change.Ballot()}
 		if i == shedding {
 			terms.Promises = pr.reports.Promises(old)
 		}
-		if err := pr.step(ctx, step, lacking, terms, enough); errors.Is(err, local.ErrSuperseded) {
-			return value, err
+		if _, err := pr.run(ctx, round{step: step, to: lacking, terms: terms, wait: policy.ForAll, heard: untilHeld}); err != nil {
+			return err
 		}
 	}
 	value.Holders = pr.holders(value.Sum)
 	if value.Holders == nil && !pr.voter.findsNoHolders(ctx, pr.host.Store.Status(old.Partition)) {
-		return value, errUnheldStart
+		return errUnheldStart
 	}
-	return value, nil
+	return nil
 }
 
 // provable returns those of the inheritable values that voters will find proven, or else all of them. A value from below

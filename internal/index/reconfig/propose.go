@@ -1,39 +1,41 @@
 package reconfig
 
+// A proposer goes through the phases of a seat.Course. It asks its policy whom to ask and how long to wait, and keeps the
+// rules whatever that says.
+
 import (
 	"context"
 	"errors"
+	"fmt"
 	"slices"
 	"time"
 
-	"keyroute.example/keyroute/internal/index/jury"
 	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/outlook"
+	"keyroute.example/keyroute/internal/index/reconfig/policy"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// lateVotes is how long a change that has a quorum of promises or votes waits for the other seats'.
-const lateVotes = 60 * time.Millisecond
-
-// lateInAStream replaces it for promises while writes stream in, as each late seat then has some that the others lack.
-const lateInAStream = 500 * time.Millisecond
-
 // ErrAwake ends a change that a wrong hint has called for.
 var ErrAwake = errors.New("the seat that was said to be asleep answers")
 
 var (
-	errDeferred = errors.New("another seat is changing the epoch")
+	errNeedless = errors.New("what the hosts report calls for no change")
 	errSluggish = errors.New("the change can wait until the disk is quicker")
-	errNoSeats  = errors.New("too few hosts hold the records")
 )
 
-// attempt drives one seat.Change over the network.
+// attempt drives one seat.Course over the network.
 type attempt struct {
 	*Proposer
 	outlook.Outlook
+	course  *seat.Course
+	unused  bool // see policy.Situation
+	canWait func(outlook.Outlook) bool
+	spent   [seat.Ended]time.Duration // in each phase
+
 	reports   seat.Reports
 	ownAt     map[identity.Key]record.Sum // this host's digest when each report came
 	asked     map[identity.Key]bool
@@ -41,177 +43,200 @@ type attempt struct {
 	skipped   []identity.Key        // not probed, as they seem asleep
 	excluded  []identity.Key
 	excused   []identity.Key // not asked, but told the result
-	behind    identity.Key   // the third of three seats, if it is left to catch up
-	unused    bool           // the partition is one of hundreds here that are empty, and no request waits for it
 	stalled   bool
 	hurried   bool           // the probe did not wait for every host
 	withdrawn []identity.Key // devices that no longer object
+
+	planned []seat.Seat  // from Probing on
+	parking bool         // likewise
+	behind  identity.Key // from Copying on: the third of three seats, if it is left to catch up
+	next    seat.Config  // from Merging on; it gets its seats in Installing
+}
+
+// phases has the work of each phase.
+var phases = [seat.Ended]func(*attempt, context.Context) error{
+	seat.Probing: (*attempt).plan, seat.Hearing: (*attempt).hear, seat.Copying: (*attempt).prepare,
+	seat.Freezing: (*attempt).freeze, seat.Inheriting: (*attempt).inherit, seat.Merging: (*attempt).merge,
+	seat.Installing: (*attempt).seatHosts, seat.Proving: (*attempt).proveStart, seat.Voting: (*attempt).vote,
+	seat.Announcing: (*attempt).announce,
 }
 
 // Change ends a partition's epoch, if what the hosts report still calls for that. unused says that the partition is one of
 // hundreds here that are empty, and that no request waits for it. canWait is asked just before writes would be held up.
 func (s *Proposer) Change(ctx context.Context, p uint16, unused bool, canWait func(outlook.Outlook) bool) error {
 	pr := &attempt{
-		Proposer: s, Outlook: s.observer.Assess(p), unused: unused, reports: seat.Reports{},
+		Proposer: s, Outlook: s.observer.Assess(p), unused: unused, canWait: canWait, reports: seat.Reports{},
 		ownAt: map[identity.Key]record.Sum{}, asked: map[identity.Key]bool{}, quick: map[identity.Key]bool{},
 	}
 	if !pr.Able || !pr.Wanted {
 		return nil
 	}
+	for pr.course = seat.NewCourse(pr.Config, s.host.Self); pr.course.Phase != seat.Ended; {
+		phase, began := pr.course.Phase, time.Now()
+		err := phases[phase](pr, ctx)
+		if errors.Is(err, errNeedless) {
+			return nil
+		}
+		if err == nil {
+			err = pr.course.Step(pr.reports)
+		}
+		pr.spent[phase] = time.Since(began)
+		s.phaseTimes.WithLabelValues(phase.String()).Add(pr.spent[phase].Seconds())
+		if err != nil {
+			return fmt.Errorf("%v: %w", phase, err)
+		}
+	}
+	return nil
+}
+
+// situation is what the policy gets to see.
+func (pr *attempt) situation() policy.Situation {
+	return policy.Situation{
+		Outlook: pr.Outlook, Self: pr.host.Self.Key, Reports: pr.reports, Prompt: pr.host.Peers.Patience(true),
+		Ahead:  func(reports seat.Reports) []identity.Key { return pr.observer.Ahead(pr.Outlook, reports) },
+		Unused: pr.unused, Streams: pr.copier.Streams(pr.Config.Partition), Retrying: pr.retrying(),
+		Stalled: pr.stalled, Impatient: pr.hasWaitedEnough(), Hurried: pr.hurried,
+	}
+}
+
+// retrying reports whether an earlier attempt to end this epoch has failed.
+func (pr *attempt) retrying() bool { return pr.scheduler.Retrying(pr.Config.Partition) }
+
+// plan finds out who is there, and whether the change falls to this host.
+func (pr *attempt) plan(ctx context.Context) error {
 	old := pr.Config
-	pr.excuse()
+	pr.excused = pr.policy.Excused(pr.situation(), pr.host.Peers.Leavers())
+	pr.excluded = slices.Clone(pr.excused)
 	if err := pr.preVote(ctx); err != nil {
 		return err
 	}
 	if err := pr.probe(ctx); err != nil {
 		return err
 	}
-	if old.Quorum(pr.reports.Voters(old)) != nil && pr.CalledFor(pr.Planner.Plan(pr.reports), pr.reports) {
+	if old.Quorum(pr.reports.Voters(old)) == nil {
+		return seat.ErrNoQuorum
+	}
+	if pr.CalledFor(pr.Planner.Plan(pr.reports), pr.reports) {
 		if err := pr.excludeStalled(ctx); err != nil {
 			return err
 		}
 	}
-	planned := pr.Planner.Plan(pr.reports)
-	parking := pr.Parks(planned)
-	switch {
-	case !pr.stalled && pr.preceded():
-		return errDeferred
-	case !pr.stalled && pr.leavesVoid():
-		return errDeferred
-	case old.Quorum(pr.reports.Voters(old)) == nil:
-		return local.ErrNoQuorum
-	case !pr.CalledFor(planned, pr.reports) && !pr.endsObjection(ctx, planned):
-		return nil
-	case pr.engaged():
-		return errDeferred
-	case parking && pr.hurried: // parking lasts the night, so it waits until the late ones are known to be away
-		return errPassedOver
-	case pr.awaitSkipped(planned, parking):
-		return errPassedOver
+	pr.planned = pr.policy.Seats(pr.situation())
+	pr.parking = pr.Parks(pr.planned)
+	if err := pr.policy.Defers(pr.situation(), pr.planned); err != nil {
+		return err
 	}
+	if !pr.CalledFor(pr.planned, pr.reports) && !pr.endsObjection(ctx, pr.planned) {
+		return errNeedless
+	}
+	if pr.awaitSkipped(pr.planned, pr.parking) {
+		return policy.ErrUnheard
+	}
+	return nil
+}
 
+// hear makes sure that no old disk, this host's included, passes for the whole truth.
+func (pr *attempt) hear(ctx context.Context) error {
 	if err := pr.askAround(ctx); err != nil {
 		return err
 	}
-	if err := pr.vetOwnCopy(ctx); err != nil {
+	return pr.vetOwnCopy(ctx)
+}
+
+// prepare does all that can be done before writes wait.
+func (pr *attempt) prepare(ctx context.Context) (err error) {
+	if pr.planned, err = pr.closeGaps(ctx, pr.planned); err != nil {
 		return err
 	}
-
-	planned, freezing, err := pr.closeGaps(ctx, planned)
-	if err != nil {
-		return err
-	}
-
 	// All that may have been done on a hint alone.
 	if err := pr.confirm(ctx, pr.skipped); err != nil {
 		return err
 	}
-
-	if canWait(pr.Outlook) {
+	if pr.canWait(pr.Outlook) {
 		return errSluggish
 	}
-
-	change := seat.NewChange(old, s.host.Self, pr.reports)
-	if err := pr.freeze(ctx, change, freezing); err != nil {
-		return err
-	}
-	if !change.Free() {
-		value := pr.inherit(ctx, pr.provable(change))
-		return pr.decide(ctx, change, change.Propose(value))
-	}
-	value, err := pr.choose(ctx, change, planned, parking)
-	if err != nil {
-		return err
-	}
-	if value, err = pr.proveStart(ctx, change.Ballot(), value); err != nil {
-		return err
-	}
-	return pr.decide(ctx, change, change.Propose(value))
+	return nil
 }
 
-// freeze runs phase 1. If some of the first quorum have accepted a value, it waits a little for seats that have not.
-// It also waits a moment for the rest. One may hold a write that the freeze cut in two, which would otherwise surface
-// in the vote, where each seat has each other copy it in turn.
-func (pr *attempt) freeze(ctx context.Context, change *seat.Change, seats []identity.Key) error {
-	waiting, stop := context.WithCancel(ctx)
-	defer stop()
-	awaited := slices.DeleteFunc(slices.Clone(seats), func(key identity.Key) bool { _, ok := pr.reports[key]; return !ok })
-	brisk := pr.unused || pr.stalled || pr.Config.Parked()
-	patience := lateVotes
-	if pr.copier.Streams(pr.Config.Partition) {
-		patience = lateInAStream
-	}
-	terms := &wire.Order{Ballot: change.Ballot()}
-	err := pr.step(waiting, wire.Freeze, seats, terms, func(from identity.Key, a wire.Answer) bool {
-		awaited = slices.DeleteFunc(awaited, func(key identity.Key) bool { return key == from })
-		if !pr.isSigned(from, a.Report) {
-			return false
-		}
-		if change.Promise(from, a.Report); change.Frozen() {
-			time.AfterFunc(max(canvassPatience*pr.host.Peers.Patience(true), patience), stop)
-		}
-		if change.Free() {
-			time.AfterFunc(patience, stop)
-		}
-		return change.Free() && (brisk || len(awaited) == 0)
+// freeze runs phase 1.
+func (pr *attempt) freeze(ctx context.Context) error {
+	change, seats := pr.course.Change, pr.policy.ToFreeze(pr.situation(), pr.lagging())
+	late := slices.DeleteFunc(slices.Clone(seats), func(key identity.Key) bool { _, ok := pr.reports[key]; return !ok })
+	s := pr.situation()
+	failures, err := pr.run(ctx, round{
+		step: wire.Freeze, to: seats, terms: wire.Order{Ballot: change.Ballot()}, wait: policy.ForAll,
+		heard: func(from identity.Key, a wire.Answer) policy.Wait {
+			late = slices.DeleteFunc(late, func(key identity.Key) bool { return key == from })
+			if !pr.isSigned(from, a.Report) {
+				return policy.ForAll
+			}
+			change.Promise(from, a.Report)
+			return pr.policy.ForPromises(s, change, len(late))
+		},
 	})
-	if change.Frozen() && !errors.Is(err, local.ErrSuperseded) {
-		return ctx.Err()
+	if err == nil && !change.Frozen() {
+		return failures.err()
 	}
 	return err
 }
 
-// choose brings the frozen records to the planned hosts, and returns the value to propose.
-func (pr *attempt) choose(
-	ctx context.Context, change *seat.Change, planned []seat.Seat, parking bool,
-) (none seat.Proposal, err error) {
-	old, sources := pr.Config, pr.sources(change)
+// merge gives this host every write that the epoch may have acknowledged, and drafts the next epoch.
+func (pr *attempt) merge(ctx context.Context) (err error) {
+	old, sources := pr.Config, pr.sources(pr.course.Change)
 	if old.Parked() {
 		sources = nil // this host has the records, and the other wardens' are of no epoch
 	}
 	if sources, err = pr.sound(ctx, sources); err != nil {
-		return none, err
+		return err
 	}
 	if now := pr.observer.Assess(old.Partition); now.Config.Epoch == old.Epoch { // the copies may have taken minutes
 		pr.Awake = now.Awake
 	}
 	if err := pr.waitFor(pr.awaited(pr.reports)); err != nil { // a seat may have rebooted since it was asked
-		return none, err
+		return err
 	}
 	if err := pr.hearStandbys(ctx, sources); err != nil {
-		return none, err
+		return err
 	}
-	next := old.Next(pr.Awake, pr.Length)
-	shut := old.ShuttingOut(pr.toShutOut())
-	if next.Objections, err = pr.objections(ctx, sources); err != nil {
-		return none, err
+	pr.next = old.Next(pr.Awake, pr.Length)
+	pr.next.Shut = old.ShuttingOut(pr.toShutOut())
+	if pr.next.Objections, err = pr.objections(ctx, sources); err != nil {
+		return err
 	}
-	if next.Seats, err = pr.install(ctx, sources, planned); err != nil {
-		return none, err
+	return pr.gather(ctx, sources)
+}
+
+// seatHosts brings the merged records to the planned hosts, and makes the value to propose.
+func (pr *attempt) seatHosts(ctx context.Context) (err error) {
+	old, next := pr.Config, pr.next
+	if next.Seats, err = pr.install(ctx, pr.planned); err != nil {
+		return err
 	}
-	if parking {
+	if pr.parking {
 		sum := pr.host.Store.Status(old.Partition).Sum
 		parked := old.Park(pr.host.Ranking.Of(old.Partition).Wardens(), sum, pr.Awake)
-		parked.Objections, parked.Shut = next.Objections, shut
-		return seat.Proposal{Link: seat.Link{Config: parked}, Sum: sum}, nil
+		parked.Objections, parked.Shut = next.Objections, next.Shut
+		pr.course.Value = seat.Proposal{Link: seat.Link{Config: parked}, Sum: sum}
+		return nil
 	}
-	if next.Seats, err = pr.refill(ctx, planned, next.Seats); err != nil {
-		return none, err
+	if next.Seats, err = pr.refill(ctx, pr.planned, next.Seats); err != nil {
+		return err
 	}
 	if next.Seats, err = pr.alignDigests(ctx, next.Seats); err != nil {
-		return none, err
+		return err
 	}
 	if !pr.Planner.Enough(next.Seats) {
-		return none, errNoSeats
+		return seat.ErrNoSeats
 	}
 	st := pr.host.Store.Status(old.Partition)
 	if !pr.host.Leads(st.State, st.Sum) { // its disk has lost records meanwhile, which removed voters would not notice
-		return none, local.ErrNotSeat
+		return local.ErrNotSeat
 	}
 	pr.reports[pr.host.Self.Key] = seat.Report{Boot: pr.host.Self.Boot, Sum: st.Sum, Receipt: pr.voter.receipt(st)}
 	next = pr.keepThird(next)
-	next.Strict, next.Shut = old.Strict || pr.voter.turnsStrict(next), shut
-	return seat.NewProposal(next, st.Sum, pr.reports), nil
+	next.Strict, next.Shut = old.Strict || pr.voter.turnsStrict(next), pr.next.Shut
+	pr.course.Value = seat.NewProposal(next, st.Sum, pr.reports)
+	return nil
 }
 
 // toShutOut lists the revoked devices that the frozen seats have been asked to shut out.
@@ -220,111 +245,6 @@ func (pr *attempt) toShutOut() (devices []identity.Key) {
 		devices = append(devices, pr.reports[key].ToShut...)
 	}
 	return slices.DeleteFunc(devices, func(device identity.Key) bool { return !pr.host.IsRevoked(device) })
-}
-
-// retrying reports whether an earlier attempt to end this epoch has failed.
-func (pr *attempt) retrying() bool { return pr.scheduler.Retrying(pr.Config.Partition) }
-
-// decide runs phase 2 and spreads the result.
-func (pr *attempt) decide(ctx context.Context, change *seat.Change, value seat.Proposal) error {
-	link, next := value.Link, value.Link.Config
-	old, trust := pr.Config, pr.host.Ranking.Trust(pr.Config.Partition)
-	// Votes beyond a majority keep the chain short, and let hosts believe it without a hearing. They are waited
-	// for briefly, as reads wait too.
-	voting, stop := context.WithCancel(ctx)
-	defer stop()
-	linger := lateVotes
-	if next.Parked() {
-		linger = pr.host.Peers.Patience(true)
-	}
-	voters := slices.DeleteFunc(old.Keys(), func(key identity.Key) bool {
-		return old.Parked() && pr.host.BeliefOf(key).Absent()
-	})
-	terms := &wire.Order{Proposal: &value, Promises: pr.furtherPromises(change, value)}
-	beyondDoubt := min(pr.host.Ranking.WriteQuorum(old), len(pr.reports.Voters(old))) // or each host asks the other seats
-	err := pr.step(voting, wire.Accept, voters, terms, func(from identity.Key, a wire.Answer) bool {
-		if a.Vote != nil {
-			if vote := (seat.Vote{Key: from, Signature: *a.Vote}); link.Signed(trust.Cooperative, vote) {
-				change.Vote(vote, a.Report)
-			}
-		}
-		link, decided := change.Decided()
-		if decided && len(link.Votes) < beyondDoubt {
-			time.AfterFunc(max(linger, pr.host.Peers.Patience(true)), stop)
-			return false
-		}
-		if decided {
-			time.AfterFunc(linger, stop)
-		}
-		answering := len(pr.reports.Voters(old))
-		return decided && (len(link.Votes) >= answering || !next.Parked() && answering < jury.Signers)
-	})
-	decided, ok := change.Decided()
-	if !ok || errors.Is(err, local.ErrSuperseded) {
-		return err
-	}
-	chain := pr.Chain.Extend(trust.Founding, decided)
-	told := map[identity.Key]seat.Chain{}
-	for _, key := range pr.newsworthy(next) {
-		told[key] = chain
-	}
-	for _, key := range slices.Concat(next.Keys(), pr.excused) {
-		if next.Parked() && pr.host.BeliefOf(key).Absent() {
-			continue
-		}
-		told[key] = chain
-		if !old.Has(key) && !next.Parked() {
-			pr.moved.Inc()
-		}
-	}
-	for key := range pr.reports {
-		told[key] = seat.Chain{decided} // it knows the old epoch
-	}
-	delete(told, pr.host.Self.Key)
-	for key, news := range told {
-		pr.tell(key, next.Partition, news)
-	}
-	reason := pr.reason(next)
-	pr.epochs.WithLabelValues(reason).Inc()
-	pr.host.Log.Debug("epoch begun", "partition", next.Partition, "epoch", next.Epoch, "reason", reason,
-		"seats", len(next.Seats), "records", pr.Sum.Count)
-	err = pr.verifier.Adopt(next.Partition, chain)
-	for _, key := range next.Keys() {
-		pr.checker.FollowUp(key, next.Partition) // one that hears late misses the first writes
-	}
-	return err
-}
-
-// reason names the main cause of a change.
-func (pr *attempt) reason(next seat.Config) string {
-	old := pr.Config
-	switch {
-	case old.Epoch == 0:
-		return "founding"
-	case next.Parked():
-		return "parking"
-	case old.Parked():
-		return "morning"
-	}
-	for _, was := range old.Seats {
-		switch b := pr.host.BeliefOf(was.Key); {
-		case pr.reports[was.Key].Unsure && !pr.reports[was.Key].Late:
-			return "unsure"
-		case slices.Contains(next.Seats, was):
-		case b.Hinted:
-			return "asleep"
-		case b.Silent:
-			return "silent"
-		case b.Leaving:
-			return "leaving"
-		case b.Boot != was.Boot:
-			return "restarted"
-		}
-	}
-	if next.Generation > old.Generation {
-		return "generation"
-	}
-	return "ranking"
 }
 
 // keepThird adds the sleeper to an epoch of two seats, unless a new generation can be put off no longer.

@@ -16,6 +16,7 @@ import (
 	"keyroute.example/keyroute/internal/index/outlook"
 	"keyroute.example/keyroute/internal/index/ranking"
 	"keyroute.example/keyroute/internal/index/reconcile"
+	"keyroute.example/keyroute/internal/index/reconfig/policy"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/mesh/identity"
@@ -56,17 +57,19 @@ type Voter struct {
 
 // Proposer is safe for concurrent use.
 type Proposer struct {
-	host      *local.Host
-	copier    *copies.Copier
-	verifier  *chains.Verifier
-	observer  *outlook.Observer
-	scheduler Scheduler
-	contests  *contests
-	voter     *Voter // to judge the values that it inherits
-	checker   *reconcile.Checker
-	moved     prometheus.Counter
-	epochs    *prometheus.CounterVec
-	missed    *lru.Cache[identity.Key, time.Time] // when each device last failed to tell its marks
+	host       *local.Host
+	copier     *copies.Copier
+	verifier   *chains.Verifier
+	observer   *outlook.Observer
+	scheduler  Scheduler
+	contests   *contests
+	policy     policy.Policy
+	voter      *Voter // to judge the values that it inherits
+	checker    *reconcile.Checker
+	moved      prometheus.Counter
+	epochs     *prometheus.CounterVec
+	phaseTimes *prometheus.CounterVec
+	missed     *lru.Cache[identity.Key, time.Time] // when each device last failed to tell its marks
 
 	mu     sync.Mutex
 	untold map[identity.Key][]wire.News // see tell
@@ -90,10 +93,16 @@ func NewProposer(voter *Voter, checker *reconcile.Checker) *Proposer {
 	missed, _ := lru.New[identity.Key, time.Time](devicesAtOnce) // only a size of zero fails
 	return &Proposer{
 		host: host, copier: voter.copier, verifier: voter.verifier, observer: voter.observer, scheduler: voter.scheduler,
-		contests: voter.contests, voter: voter, checker: checker, missed: missed, untold: map[identity.Key][]wire.News{},
+		contests: voter.contests, policy: policy.Usual{}, voter: voter, checker: checker, missed: missed, untold: map[identity.Key][]wire.News{},
 		moved: host.Counter("seat_moves_total", "Seats that this host has moved from one host to another."),
 		epochs: promauto.With(host.Metrics).NewCounterVec(prometheus.CounterOpts{
 			Name: "keyroute_index_epochs_total", Help: "Epochs that this host has begun.",
 		}, []string{"reason"}),
+		phaseTimes: promauto.With(host.Metrics).NewCounterVec(prometheus.CounterOpts{
+			Name: "keyroute_index_change_seconds_total", Help: "Time that this host's attempts to change seats have taken.",
+		}, []string{"phase"}),
 	}
 }
+
+// SetPolicy replaces the usual policy, for a simulation. Call it before any change begins.
+func (s *Proposer) SetPolicy(other policy.Policy) { s.policy = other }

@@ -7,11 +7,10 @@ package reconfig
 import (
 	"context"
 	"maps"
-	"math/rand/v2"
-	"slices"
 	"time"
 
 	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/reconfig/policy"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -74,14 +73,6 @@ func (st *stall) withholds(from identity.Key) bool {
 	return false
 }
 
-// engaged reports whether too few seats would promise just now. To ask anyway would begin the others' leases at different
-// times, after which many proposers could go on sharing the seats out between them.
-func (pr *attempt) engaged() bool {
-	old := pr.Config
-	engaged := func(v seat.Voter) bool { return pr.reports[v.Seat.Key].Engaged }
-	return old.Quorum(slices.DeleteFunc(pr.reports.Voters(old), engaged)) == nil
-}
-
 // mayPromise reports whether a proposer gets a new promise now, and if so counts it.
 func (s *Voter) mayPromise(p uint16, to identity.Key) bool {
 	st := &s.contests.lock(p).stall
@@ -111,18 +102,13 @@ func (pr *attempt) excludeStalled(ctx context.Context) error {
 	}
 	pr.contests.unlock()
 	if early {
-		return errDeferred
+		return policy.ErrDeferred
 	}
 	if !stalled {
 		return nil
 	}
 	pr.stalled = true
-	suspects := old.Keys()
-	rand.Shuffle(len(suspects), func(i, j int) { suspects[i], suspects[j] = suspects[j], suspects[i] })
-	if rand.N(2) == 0 { // nobody may be lying, and voters refuse a choice that leaves out many good hosts
-		suspects = failed
-	}
-	for _, key := range suspects {
+	for _, key := range pr.policy.Suspects(pr.situation(), failed) {
 		pr.doWithout(key)
 	}
 	return pr.probeAgain(ctx)

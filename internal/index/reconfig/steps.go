@@ -7,6 +7,7 @@ import (
 
 	"keyroute.example/keyroute/internal/index/copies"
 	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/reconfig/policy"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
@@ -22,7 +23,7 @@ func (s *Voter) Serve() {
 		// A standby that lacks only the latest writes has them by the time that it is told to copy ahead.
 		st := s.host.Store.Status(order.News.Partition)
 		theirs, standby := order.Sum, st.Sum.Count > 0 && !st.Config.Has(s.host.Self.Key)
-		if standby && theirs != nil && *theirs != st.Sum && !farBehind(st.Config, st.Sum, *theirs) {
+		if standby && theirs != nil && *theirs != st.Sum && !policy.FarBehind(st.Config, st.Sum, *theirs) {
 			s.copier.CatchUp(from, st, *theirs, func() {})
 		}
 		return nil
