@@ -4,6 +4,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 	"strings"
@@ -55,8 +56,12 @@ func newFestival(t *testing.T, homes, gateways int) *festival {
 	}
 	f := &festival{machines: newMachines(), t: t}
 	used := []index.Bucket{bucketOf(0, "festival"), bucketOf(0, ""), bucketOf(1, "")}
+	var log *slog.Logger
+	if *trace {
+		log = slog.New(slog.NewTextHandler(t.Output(), &slog.HandlerOptions{Level: slog.LevelDebug}))
+	}
 	f.Cooperative = indextest.New(t, indextest.Options{
-		Homes: homes, Hints: true, Delay: 22 * time.Millisecond, Commit: *hotCommit, Wrap: f.wrap,
+		Homes: homes, Hints: true, Delay: 22 * time.Millisecond, Commit: *hotCommit, Wrap: f.wrap, Log: log,
 		Founds: func(p uint16) bool {
 			return slices.ContainsFunc(used, func(b index.Bucket) bool { return b.Partition() == p })
 		},
@@ -78,6 +83,17 @@ func newFestival(t *testing.T, homes, gateways int) *festival {
 	}
 	time.Sleep(time.Minute) // for all its seats
 	return f
+}
+
+// limitMachines gives the nodes uplinks of 8 to 32 Mbit/s, and disks whose commits take up to four times the least.
+func (f *festival) limitMachines() {
+	for i, h := range f.Hosts {
+		f.add(h.Key, float64(8+i*7%25))
+		h.SetCommit(*hotCommit * time.Duration(i%7) / 2) // on top of the least
+	}
+	for i, m := range f.members {
+		f.add(m.key, float64(8+(i+1)*7%25))
+	}
 }
 
 func (f *festival) check(err error) {
@@ -121,10 +137,11 @@ type stream struct {
 	logged int
 }
 
-func (s *stream) run(f *festival, length time.Duration) {
+// run makes requests until ctx ends, and waits for them.
+func (s *stream) run(ctx context.Context, f *festival) {
 	var requests sync.WaitGroup
 	defer requests.Wait()
-	for began := time.Now(); time.Since(began) < length; {
+	for began := time.Now(); ctx.Err() == nil; {
 		rate := s.rate
 		if time.Since(began)/(10*time.Second) == 1 {
 			rate *= *hotSurge
@@ -142,6 +159,14 @@ func (s *stream) run(f *festival, length time.Duration) {
 			s.took = append(s.took, took)
 		})
 	}
+}
+
+// take returns the times of the requests that have ended since the last call.
+func (s *stream) take() (took []time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	took, s.took = s.took, nil
+	return took
 }
 
 // describe covers the requests that have ended, but for the first so many.
@@ -167,13 +192,7 @@ func TestScaleHotBucket(t *testing.T) {
 		f := newFestival(t, *hotHomes, *hotGateways)
 		f.each(objects, 64, func(key string) error { return f.members[0].put(t.Context(), key) })
 		time.Sleep(time.Minute)
-		for i, h := range f.Hosts {
-			f.add(h.Key, float64(8+i*7%25))
-			h.SetCommit(*hotCommit * time.Duration(i%7) / 2) // on top of the least
-		}
-		for i, m := range f.members {
-			f.add(m.key, float64(8+(i+1)*7%25))
-		}
+		f.limitMachines()
 		streams := []*stream{
 			{name: "HEAD", rate: *hotReads, deadline: time.Second, do: func(ctx context.Context, m member) error {
 				return m.head(ctx, photo(rand.N(1+rand.N(objects))))
@@ -187,9 +206,11 @@ func TestScaleHotBucket(t *testing.T) {
 			}},
 		}
 		length := time.Duration(*hotSeconds) * time.Second
+		ctx, stop := context.WithTimeout(t.Context(), length)
+		defer stop()
 		var running sync.WaitGroup
 		for _, s := range streams {
-			running.Go(func() { s.run(f, length) })
+			running.Go(func() { s.run(ctx, f) })
 		}
 		running.Go(func() {
 			time.Sleep(2 * period)
