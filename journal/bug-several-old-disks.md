@@ -35,7 +35,7 @@ A file that alone is written over, followed by a reboot, differs from an image o
 | Seats remember how far each other's files had got | It shows nothing if the image is from after they last spoke. An image from two epochs back, or from before the run that the epoch names, is seen already, once a seat tells of that epoch. |
 | Take a returning seat's overwrites on its word alone | New names come back so already. For overwrites it would revive a failed write after any power cut. |
 
-**In 0.7,** four of five [wait for the fifth](index-no-leaps.md), until it is judged gone. In the first, a device that is on objects (`TestTwoOldDisksGiveNoOldAnswer`).
+**In 0.7,** four of five [wait 15 s for the fifth](index-no-leaps.md). In the first, a device that is on objects (`TestTwoOldDisksGiveNoOldAnswer`).
 
 The lock file's change time is no longer a sign. It was empty on macOS and Windows, where a backup can change it, so a file that was written over went unnoticed there.
 An empty file is now renamed after each commit instead. A restore leaves that name beside the old index, on any system, and `chown -R` is no longer taken for one. That has run only on Linux.

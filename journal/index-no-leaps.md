@@ -14,7 +14,8 @@ A computer that is both a seat and a device forgets twice by one image, which 0.
 | Any rule by which devices confirm | A device that only the imaged seat and the absent one knew of is asked by nobody. Spin loses its write by one image (`-DDEVICES -DNEW_DEVICE`). To end that, a new device would have to wait for every home before it writes. |
 | Confirm only while at most one laptop is silent | It ends the forgotten branch, and makes leaps useless from about ten homes up. |
 | Always wait for every seat | Built first. With 20 seats and 3% of laptops on holiday, it stops 46% of partitions after a general power cut (calculated). |
-| **Wait for every seat among fewer than ten homes. Among more, hear all that answer, and wait only if a device has seen more.** | Built. |
+| Wait for every seat among fewer than ten homes | Built next, and taken back. It broke P35: the scene `power-cuts` stopped until the lost home was revoked. |
+| **Hear all that answer, and wait only if a device has seen more. Under ten homes, first give the others 15 s.** | Built. |
 
 The wrong guess was that a device's book is a second witness. It is only one more disk that may be old.
 
@@ -50,6 +51,6 @@ Wardens that have held a seat in their present run cannot have forgotten a day, 
 ## Cost
 
 - Two homes of three wait for the third after a reboot, and need a successor if it is lost. Release 0.6 let a keeper end that, at the risk of [a loss](bug-wrong-word.md).
-- Four to nine homes wait for up to two days after a general power cut that one laptop does not survive, unless somebody revokes it. Release 0.6 went on.
+- Four to nine homes wait 15 s after a general power cut that one laptop does not survive.
 - From ten homes up, the quorum is that of 0.6. A change without proof takes up to 2 s longer if a device that is asked is off.
 - No request syncs a book any more, which took 0.45 ms.

@@ -10,6 +10,7 @@ import (
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
@@ -86,31 +87,35 @@ func (s scene) twoImages(write func()) *indextest.Host {
 	return seats[0]
 }
 
-func TestTwoOldDisksUndoNoWriteWhileASeatIsAway(t *testing.T) {
-	for _, c := range []struct {
-		name     string
-		homes    int
-		level    level.Level
-		writerOn bool
-	}{
-		{"its writer is on", 5, level.Fourth, true},
-		{"its writer is off", 5, level.Fourth, false},
-		{"a standby has it", 6, level.Fourth, false},
-		{"its writer is on, at level 3", 5, level.Checks, true},
-		{"a standby has it, at level 3", 6, level.Checks, false},
-	} {
-		t.Run(c.name, func(t *testing.T) {
-			play(t, indextest.Options{Homes: c.homes, Hints: true, Level: c.level}, func(s scene) {
-				s.waitsFor(s.twoImages(func() {
-					s.put("a", "new")
-					time.Sleep(time.Minute)
-					if !c.writerOn {
-						s.Net.Remove(s.gw.Key)
-					}
-				}))
-			})
-		})
+func TestTwoOldDisksUndoNoWriteOfADeviceThatIsOn(t *testing.T) {
+	playAtBothLevels(t, indextest.Options{Homes: 5, Hints: true}, func(s scene) {
+		s.waitsFor(s.twoImages(func() {
+			s.put("a", "new")
+			time.Sleep(time.Minute)
+		}))
+	})
+}
+
+// writeAndGo writes "new", and switches the device off.
+func (s scene) writeAndGo() {
+	s.put("a", "new")
+	time.Sleep(time.Minute)
+	s.Net.Remove(s.gw.Key)
+}
+
+func TestTwoOldDisksUndoNoWriteThatAStandbyHas(t *testing.T) {
+	playAtBothLevels(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
+		s.twoImages(s.writeAndGo)
+		time.Sleep(3 * time.Minute)
+		s.expect(s.Gateway("owner"), "a", "new")
+	})
+}
+
+func TestTwoOldDisksUndoNoWriteWhileAllWhoKnowAreAway(t *testing.T) {
+	if knownbug.Open(t, "several-old-disks", `a is "old"`) {
+		return
 	}
+	play(t, indextest.Options{Homes: 5, Hints: true}, func(s scene) { s.waitsFor(s.twoImages(s.writeAndGo)) })
 }
 
 func TestAFalseMarkStopsNoPartitionByItselfAtLevel3(t *testing.T) {

@@ -2,7 +2,6 @@ package index_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -45,30 +44,35 @@ func (s scene) judgeGone(gone ...*indextest.Host) {
 	}
 }
 
-func TestAfterAPowerCutAFewHomesWaitUntilTheLastSeatIsBackOrLost(t *testing.T) {
-	for _, homes := range []int{4, 6, 9} {
-		for name, end := range map[string]func(s scene, away *indextest.Host){
-			"it is back":    func(_ scene, away *indextest.Host) { away.Start() },
-			"it is revoked": func(s scene, away *indextest.Host) { s.Dismiss(away) },
-			"a verdict":     func(s scene, away *indextest.Host) { s.judgeGone(away) },
-		} {
-			t.Run(fmt.Sprint(name, ", ", homes, " homes"), func(t *testing.T) {
-				play(t, indextest.Options{Homes: homes, Hints: true}, func(s scene) {
-					s.put("a", "1")
-					time.Sleep(time.Minute)
-					away := s.powerCut()
-					s.refuses(s.gw, "a")
-					if halts := s.Seats()[1].Server.Halts(); !slices.Equal(halts.Awaited, []identity.Key{away.Key}) {
-						s.t.Errorf("%+v", halts)
-					}
-					end(s, away)
-					time.Sleep(time.Minute)
-					s.expect(s.gw, "a", "1")
-					s.put("a", "2")
-				})
+func TestAfterAPowerCutAFewHomesGoOnWithoutOneSeat(t *testing.T) {
+	for _, homes := range []int{4, 5, 6, 9} {
+		t.Run(fmt.Sprint(homes, " homes"), func(t *testing.T) {
+			play(t, indextest.Options{Homes: homes, Hints: true}, func(s scene) {
+				s.put("a", "1")
+				time.Sleep(time.Minute)
+				lost := s.Seats()[0]
+				kill(s.Hosts...)
+				start(s.except(lost)...)
+				s.t.Log(s.replaced(30*time.Second, lost))
+				s.expect(s.gw, "a", "1")
+				s.put("a", "2")
 			})
-		}
+		})
 	}
+}
+
+// The writer is off, so only the seat that comes last has the write.
+func TestAFewHomesGiveASlowerSeatTimeToShowOldDisksUp(t *testing.T) {
+	play(t, indextest.Options{Homes: 5, Hints: true}, func(s scene) {
+		slower := s.twoImages(func() {
+			s.put("a", "new")
+			s.Net.Remove(s.gw.Key)
+		})
+		time.Sleep(12 * time.Second)
+		slower.Wake()
+		time.Sleep(time.Minute)
+		s.expect(s.Gateway("owner"), "a", "new")
+	})
 }
 
 func TestAfterAPowerCutManyHomesGoOnWithoutOneSeatOrAnyDevice(t *testing.T) {

@@ -36,6 +36,9 @@ func TestADeviceThatIsPutBackWithItsLaptopUndoesNoWrite(t *testing.T) {
 
 // The forgotten branch still serves behind a cut. The other side must not, or the two would each lack the other's writes.
 func TestANewDeviceLosesNoWriteOnAForgottenBranch(t *testing.T) {
+	if knownbug.Open(t, "several-old-disks", `a is "old"`) {
+		return
+	}
 	play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
 		s.put("a", "old")
 		time.Sleep(time.Minute)

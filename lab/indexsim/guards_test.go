@@ -23,12 +23,17 @@ var guards = []guard{
 		"TestPowerCutWithTwoEmptyDisks",
 	},
 	{
-		"a few homes wait for a seat that may know more", "seat/olddisks.go",
+		"a change without proof asks the devices", "seat/olddisks.go",
 		"return 2*whole >= len(c.Seats)", "return true",
-		"TestTwoOldDisksUndoNoWriteWhileASeatIsAway/its_writer_is_off",
+		"TestTwoOldDisksUndoNoWriteOfADeviceThatIsOn",
 	},
 	{
-		"many homes wait for it if a device has seen more", "reconfig/marks.go",
+		"a few homes give a slower seat some time", "reconfig/olddisks.go",
+		"|| pr.Planner.Small() &&", "|| false &&",
+		"TestAFewHomesGiveASlowerSeatTimeToShowOldDisksUp",
+	},
+	{
+		"it waits for a seat that is away if a device has seen more", "reconfig/marks.go",
 		"pr.waitFor(pr.unheard(pr.reports))", "pr.waitFor(nil)",
 		"TestManyHomesWaitForASeatIfADeviceHasSeenMore",
 	},

@@ -82,7 +82,7 @@ func (s *Reporter) Report() (h Report) {
 			continue
 		}
 		reports := s.observer.Standing(st)
-		prospect := st.Config.Prospect(reports, s.host.Ranking.Of(p).Homes, s.host.Lost)
+		prospect := st.Config.Prospect(reports, s.host.Lost)
 		switch {
 		case prospect.Able:
 			h.Awaited = append(h.Awaited, s.host.AwaitedWitnesses(st.Config)...)
@@ -151,7 +151,7 @@ func (s *Reporter) askWhoIsBlank(ctx context.Context) {
 func (s *Reporter) unaccounted(st store.Status) bool {
 	c := st.Config
 	if c.Parked() {
-		return c.Has(s.host.Self.Key) && !c.Carries(st.Sum) && c.Prospect(s.observer.Standing(st), s.host.Ranking.Of(c.Partition).Homes, nil).Able
+		return c.Has(s.host.Self.Key) && !c.Carries(st.Sum) && c.Prospect(s.observer.Standing(st), nil).Able
 	}
 	there := func(key identity.Key) bool { return !s.host.Jury.Asleep(key) && !s.host.Lost(key) }
 	return st.Sum.Count > 0 && !slices.ContainsFunc(c.Keys(), there)

@@ -57,7 +57,7 @@ func (s *Observer) Assess(p uint16) Outlook {
 	o.Able = o.Able && !s.host.Removed() && !s.host.Ailing() && s.verifier.MayEnd(o.State)
 	o.Review = reviewDue(config, facts)
 	o.Wanted = o.CalledFor(o.Planned, o.Present) || o.Review && o.Planner.Enough(o.Planned)
-	o.Possible = config.Prospect(o.Present, o.Planner.Homes, s.host.Lost).Attended()
+	o.Possible = config.Prospect(o.Present, s.host.Lost).Attended()
 	return o
 }
 

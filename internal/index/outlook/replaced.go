@@ -14,6 +14,6 @@ func (s *Observer) Replaced(p uint16) bool {
 	if !st.Known() || !s.Succeeded(p) {
 		return false
 	}
-	prospect := st.Config.Prospect(s.Standing(st), s.host.Ranking.Of(p).Homes, s.host.Lost)
+	prospect := st.Config.Prospect(s.Standing(st), s.host.Lost)
 	return !prospect.Able && len(prospect.Silent)+len(prospect.Ailing) == 0
 }

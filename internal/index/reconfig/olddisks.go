@@ -7,6 +7,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
@@ -26,12 +27,24 @@ func (pr *attempt) unheard(reports seat.Reports) []identity.Key {
 	})
 }
 
-// awaited lists those of them that the change must wait for. A cooperative that is not small does without the ones that are
-// away, and without any that have stalled the change.
+// awaited lists those of them that the change must wait for. It does without the ones that are away, and without any that have
+// stalled it. Few homes have few disks to spare, so there a laptop that is slower to boot first gets some time.
 func (pr *attempt) awaited(reports seat.Reports) []identity.Key {
-	return slices.DeleteFunc(pr.unheard(reports), func(key identity.Key) bool {
-		return !pr.Planner.Small() && (pr.stalled || pr.host.BeliefOf(key).Absent())
-	})
+	unheard := pr.unheard(reports)
+	if len(unheard) == 0 || pr.Planner.Small() && pr.contests.doubtedFor(pr.Config.Partition) < hearingTime {
+		return unheard
+	}
+	return slices.DeleteFunc(unheard, func(key identity.Key) bool { return pr.stalled || pr.host.BeliefOf(key).Absent() })
+}
+
+// doubtedFor is how long ago this run first found that the epoch's change has no proof. The first call starts that time.
+func (cs *contests) doubtedFor(p uint16) time.Duration {
+	c := cs.lock(p)
+	defer cs.unlock()
+	if c.doubted.IsZero() {
+		c.doubted = time.Now()
+	}
+	return time.Since(c.doubted)
 }
 
 // waitFor fails unless there are no such hosts, and has reports name them.

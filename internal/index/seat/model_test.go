@@ -30,6 +30,7 @@ func TestModel(t *testing.T) {
 		{switches: "-DNO_LIMIT", model: "images", holds: true},
 		{switches: "-DIMAGED=2 -DEPOCHS=4", model: "images", holds: true, slow: true},
 		{switches: "-DN=4 -DEPOCHS=2 -DIMAGED=2", model: "images", holds: true, slow: true},
+		{switches: "-DN=4 -DEPOCHS=2 -DNO_WAIT -DNO_LIMIT", model: "images", holds: true, slow: true},
 		{switches: "-DN=4 -DIMAGED=2 -DNO_WAIT", model: "images", slow: true},
 		{switches: "-DSTUCK", model: "images", slow: true},
 		{switches: "-DDEVICES -DNO_LIMIT", model: "images", holds: true, slow: true},

@@ -4,12 +4,12 @@ package seat
 // that is away may hold the only copy of a write. It may even have begun later epochs, which the others have forgotten.
 //
 // Nothing on the disks that answer can tell this from a power cut. Nor can the members' devices: one may have been put back
-// too, and another may be known only to the laptops that have forgotten. So in a small cooperative, such an epoch ends
-// only once every seat answers, or is lost. model/images.pml checks that rule, and shows both failures of the devices' word.
+// too, and another may be known only to the laptops that have forgotten. model/images.pml shows both
+// failures of the devices' word.
 //
-// In a larger one some seat is nearly always away, and any one home could then stop most buckets after a power cut. There a
-// change hears every seat that it can reach, and relies on the disk that Quorum has to spare. It waits for the rest only if a
-// device shows that disks have gone back.
+// But service must return by itself after a power cut, even one that a home does not survive. So a change hears every seat
+// that it can reach, and relies on the disk that Quorum has to spare. It waits for the rest only if a device shows that disks
+// have gone back.
 
 import (
 	"slices"

@@ -10,8 +10,8 @@ type Prospect struct {
 }
 
 // Prospect judges by the reports of the hosts that answer, which need not have heard of the epoch yet. lost, which may be nil,
-// says which of the others are not expected back. homes is the size of the cooperative.
-func (c Config) Prospect(reports Reports, homes int, lost func(identity.Key) bool) (p Prospect) {
+// says which of the others are not expected back.
+func (c Config) Prospect(reports Reports, lost func(identity.Key) bool) (p Prospect) {
 	var sound, ailing, silent []Voter
 	for _, v := range reports.Voters(c) {
 		key := v.Seat.Key
@@ -21,15 +21,10 @@ func (c Config) Prospect(reports Reports, homes int, lost func(identity.Key) boo
 			sound = append(sound, v)
 		}
 	}
-	var awaited []identity.Key
-	if (Scene{Homes: homes}).Small() {
-		awaited = c.Unheard(reports, lost)
-	}
 	if c.Quorum(sound) != nil {
-		return Prospect{Able: len(awaited) == 0, Silent: awaited}
+		return Prospect{Able: true}
 	}
 	if sound = append(sound, ailing...); c.Quorum(sound) != nil {
-		p.Silent = awaited
 		return p
 	}
 	for _, s := range c.Seats {

@@ -99,34 +99,34 @@ func examine(judge jury.Jury, p uint16, holders []holder, answering map[identity
 	if len(tips) > 0 && !h.Living(chain.Head(h.Founding)) {
 		chain = tips[0]
 	}
-	last, homes := chain.Head(h.Founding), judge.Ranking.Of(p).Homes
-	c, stuck := examineEpoch(last, homes, holders, answering)
+	last := chain.Head(h.Founding)
+	c, stuck := examineEpoch(last, holders, answering)
 	if stuck {
 		return c, true
 	}
-	return examineVotes(last, homes, holders, answering)
+	return examineVotes(last, holders, answering)
 }
 
 // examineVotes finds an epoch that can end, but only in one that is stuck. Seats that were interrupted in a change must
 // finish it, even if it names a laptop that has since been lost.
-func examineVotes(last seat.Config, homes int, holders []holder, answering map[identity.Key]bool) (c Case, stuck bool) {
+func examineVotes(last seat.Config, holders []holder, answering map[identity.Key]bool) (c Case, stuck bool) {
 	free := maps.Clone(answering)
 	for _, held := range holders {
 		next := held.Accepted
 		if next == nil || len(next.Seats) == 0 || held.News.Epoch != last.Epoch || !last.Has(held.key) {
 			continue
 		}
-		after, doomed := examineEpoch(*next, homes, holders, answering)
+		after, doomed := examineEpoch(*next, holders, answering)
 		if doomed {
 			c = Case{Partition: last.Partition, Missing: after.Missing, Current: true}
 			delete(free, held.key)
 		}
 	}
-	_, stuck = examineEpoch(last, homes, holders, free)
+	_, stuck = examineEpoch(last, holders, free)
 	return c, stuck
 }
 
-func examineEpoch(last seat.Config, homes int, holders []holder, answering map[identity.Key]bool) (Case, bool) {
+func examineEpoch(last seat.Config, holders []holder, answering map[identity.Key]bool) (Case, bool) {
 	c := Case{Partition: last.Partition}
 	reports := seat.Reports{}
 	for _, key := range last.Keys() {
@@ -139,7 +139,7 @@ func examineEpoch(last seat.Config, homes int, holders []holder, answering map[i
 		}
 	}
 	carried := slices.ContainsFunc(holders, func(held holder) bool { return last.Carries(held.Sum) })
-	prospect := last.Prospect(reports, homes, nil)
+	prospect := last.Prospect(reports, nil)
 	if prospect.Able && (carried || !last.Parked()) && !uncompared(last, holders) {
 		return c, false
 	}

@@ -8,7 +8,8 @@
  * The property is that a read has every acknowledged write. A search ends at the limit: a change that forgets something,
  * where every seat that knew has been put back. With -DNO_LIMIT it goes on, and one image must then lose nothing at all.
  *
- * -DNO_WAIT ends an epoch by Config.Quorum alone, as a larger cooperative does. Among four hosts, two images defeat that.
+ * By default a change without proof waits for every seat. -DNO_WAIT ends an epoch by Config.Quorum alone, as the product does
+ * once the others have had time to answer. That outlasts one image. Among four hosts, two defeat it.
  * -DDEVICES lets a majority of disks go on if the devices that they know of find none of their writes missing. That fails by
  * one image with -DDEVICE_IMAGED, which puts the device back with host 0, and with -DNEW_DEVICE, whose admission only the
  * seats that take its writes have heard of. -DSTUCK asserts that no write follows a general reboot, which Spin must refute.
