@@ -1,14 +1,14 @@
 // Package layout ranks hosts for each volume and each index partition.
 //
-// It uses capacity-weighted rendezvous hashing: homes first, then a laptop in each. A ranking is a
-// pure function of the list of hosts, in integer arithmetic, so every node computes the same one.
+// It uses capacity-weighted rendezvous hashing: among the roster's places for a volume, and among homes and then their
+// laptops for a partition. A ranking is a pure function of the roster, so every node computes the same one.
 // Changing that function strands stored data: it is part of the storage format.
 package layout
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/binary"
-	"math"
 	"slices"
 	"sync"
 
@@ -29,34 +29,26 @@ const (
 	partitionSubjects = 2 << 32
 )
 
-// MaxWeight bounds one laptop's weight, so that sums over a cooperative cannot overflow.
-const MaxWeight = 1 << 48
+// MaxWeight bounds one laptop's weight.
+const MaxWeight = roster.MaxWeight
 
 // Layout ranks one list of hosts. A ranking takes a few microseconds, so none is stored. It is safe
 // for concurrent use, and callers own the slices that it returns.
 type Layout struct {
-	hosts  []roster.Device
-	active func() *table // hosts with a weight
-	all    func() *table // every host, a retiring one at the weight of its capacity
-
+	hosts   []roster.Device
+	fixed   bool          // see roster.Places
+	active  func() *table // hosts with a weight
+	field   func() field
 	density func() float64 // of active
 }
 
-// New makes the layout of hosts, in any order. It keeps the slice, and does no work until asked.
+// New makes the layout of hosts, in any order, as if they had founded a cooperative. It keeps the slice, and does no
+// work until asked.
 func New(hosts []roster.Device) *Layout {
 	l := &Layout{
-		hosts: hosts,
-		active: sync.OnceValue(func() *table {
-			return newTable(hosts, func(d roster.Device) int64 { return d.Weight })
-		}),
-		all: sync.OnceValue(func() *table {
-			return newTable(hosts, func(d roster.Device) int64 {
-				if d.Weight > 0 {
-					return d.Weight
-				}
-				return max(d.Capacity, 1)
-			})
-		}),
+		hosts:  hosts,
+		active: sync.OnceValue(func() *table { return newTable(hosts) }),
+		field:  sync.OnceValue(func() field { return newField(roster.FirstPlaces(hosts).List, hosts) }),
 	}
 	l.density = sync.OnceValue(func() float64 { return l.active().density() })
 	return l
@@ -70,7 +62,9 @@ func Of(view roster.View) *Layout {
 	placement := view.Placement()
 	l, ok := recent.Get(placement)
 	if !ok {
-		l = New(view.Hosts())
+		hosts, places := view.Hosts(), view.Places()
+		l = New(hosts)
+		l.fixed, l.field = places.Fixed, sync.OnceValue(func() field { return newField(places.List, hosts) })
 		recent.Add(placement, l)
 	}
 	return l
@@ -78,15 +72,22 @@ func Of(view roster.View) *Layout {
 
 // Volume is the first n hosts of a volume's ranking, in distinct homes: fewer if there are fewer
 // homes. A host without weight has no rank.
-func (l *Layout) Volume(v uint16, n int) []roster.Device { return l.rank(volumeSubjects+uint64(v), n) }
+func (l *Layout) Volume(v uint16, n int) []roster.Device {
+	hosts := make([]roster.Device, 0, min(max(n, 0), len(l.hosts)))
+	for _, place := range l.Places(v, n) {
+		if len(hosts) >= n {
+			break
+		}
+		if !place.Vacant && !slices.ContainsFunc(hosts, func(host roster.Device) bool { return host.Home == place.Home }) {
+			hosts = append(hosts, place.Host)
+		}
+	}
+	return hosts
+}
 
 // Partition is like Volume, for a partition of the index.
 func (l *Layout) Partition(p uint16, n int) []roster.Device {
-	return l.rank(partitionSubjects+uint64(p), n)
-}
-
-func (l *Layout) rank(subject uint64, n int) []roster.Device {
-	t, salt := l.active(), mix(subject)
+	t, salt := l.active(), mix(partitionSubjects+uint64(p))
 	homes := best(t.homes, salt, n)
 	ranking := make([]roster.Device, len(homes))
 	for i, home := range homes {
@@ -95,41 +96,39 @@ func (l *Layout) rank(subject uint64, n int) []roster.Device {
 	return ranking
 }
 
-// Laptops lists every ranked laptop of a volume's first n homes. It begins as Volume does, and goes on
-// with the second laptop of each home, then the third, and so on.
-func (l *Layout) Laptops(v uint16, n int) []roster.Device {
-	t, salt := l.active(), mix(volumeSubjects+uint64(v))
-	var homes [][]finisher
-	all := 0
-	for _, home := range best(t.homes, salt, n) {
-		homes, all = append(homes, best(t.laptops[home.index], salt, math.MaxInt)), all+len(t.laptops[home.index])
+// Places lists every place of a volume's first n homes: the first of each, then the second of each, and so on. A home
+// whose first place is vacant does not count towards n. Callers do not change the places.
+func (l *Layout) Places(v uint16, n int) []*Place {
+	homes, all := l.field().best(mix(volumeSubjects+uint64(v)), n), 0
+	for _, places := range homes {
+		all += len(places)
 	}
-	order := make([]roster.Device, 0, all)
+	order := make([]*Place, 0, all)
 	for turn := 0; len(order) < all; turn++ {
-		for _, laptops := range homes {
-			if turn < len(laptops) {
-				order = append(order, l.hosts[laptops[turn].index])
+		for _, places := range homes {
+			if turn < len(places) {
+				order = append(order, places[turn].place)
 			}
 		}
 	}
 	return order
 }
 
-// Search lists every host, retiring ones included, by how likely it is to have blocks of a volume:
-// the holders, then each home's laptops in the order of the homes. Whoever held the volume under an
-// earlier roster and is still a host is in it, and near the front unless much has changed.
-func (l *Layout) Search(v uint16) []roster.Device {
-	holders := l.Volume(v, Copies)
-	order := append(make([]roster.Device, 0, len(l.hosts)), holders...)
-	t, salt := l.all(), mix(volumeSubjects+uint64(v))
-	for _, home := range best(t.homes, salt, math.MaxInt) {
-		for _, laptop := range best(t.laptops[home.index], salt, math.MaxInt) {
-			if host := l.hosts[laptop.index]; !slices.Contains(holders, host) {
-				order = append(order, host)
-			}
+// Search lists every host and some removed laptops, by how likely each is to have blocks of a volume: the holders, then
+// each home's laptops in the order of the homes. Whoever held the volume under an earlier roster is near the front,
+// unless much has changed.
+func (l *Layout) Search(v uint16, removed ...roster.Device) []roster.Device {
+	laptops, f := slices.Concat(l.hosts, removed), l.field()
+	if !l.fixed && slices.ContainsFunc(laptops, func(d roster.Device) bool { return d.Weight <= 0 }) {
+		weighed := slices.Clone(laptops) // as they were before they left
+		for i, d := range weighed {
+			weighed[i].Weight = cmp.Or(d.Weight, d.Capacity, 1)
 		}
+		f = newField(roster.FirstPlaces(weighed).List, nil)
 	}
-	return order
+	f.search(mix(volumeSubjects+uint64(v)), laptops)
+	holders := l.Volume(v, Copies)
+	return append(holders, slices.DeleteFunc(laptops, func(d roster.Device) bool { return slices.Contains(holders, d) })...)
 }
 
 // Homes is how many homes have a rank.
@@ -150,10 +149,10 @@ type table struct {
 	total   int64
 }
 
-func newTable(hosts []roster.Device, weigh func(roster.Device) int64) *table {
+func newTable(hosts []roster.Device) *table {
 	order := make([]int, 0, len(hosts))
 	for i, host := range hosts {
-		if host.IsHost() && weigh(host) > 0 {
+		if host.IsHost() && host.Weight > 0 {
 			order = append(order, i)
 		}
 	}
@@ -165,7 +164,7 @@ func newTable(hosts []roster.Device, weigh func(roster.Device) int64) *table {
 	})
 	t := &table{weights: map[roster.HomeID]int64{}}
 	for _, i := range order {
-		host, weight := hosts[i], min(weigh(hosts[i]), MaxWeight)
+		host, weight := hosts[i], min(hosts[i].Weight, MaxWeight)
 		if t.weights[host.Home] == 0 {
 			t.homes = append(t.homes, entrant{seed: seedOf(host.Home[:]), index: len(t.homes)})
 			t.laptops = append(t.laptops, nil)

@@ -13,20 +13,21 @@ package placement
 // Like the layout, this is integer arithmetic and part of the storage format.
 
 import (
-	"math/bits"
 	"slices"
-
-	lru "github.com/hashicorp/golang-lru/v2"
 
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// share is a fraction, in units of which there are whole.
+// share is a roster.Share with room for products.
 type share uint64
 
-const whole share = 1 << 16
+const whole = share(roster.Whole)
+
+// gainTogether consecutive volumes share their stripes. A stripe can be read only if nearly all of them can, so they
+// gain steady holders together.
+const gainTogether = 16
 
 // shareOf is the part of the hosts' weight that some of them have.
 func shareOf(view roster.View, some func(roster.Device) bool) share {
@@ -38,12 +39,7 @@ func shareOf(view roster.View, some func(roster.Device) bool) share {
 			part += weight
 		}
 	}
-	if all == 0 {
-		return 0
-	}
-	high, low := bits.Mul64(part, uint64(whole))
-	quotient, _ := bits.Div64(high, low, all)
-	return share(quotient)
+	return share(roster.ShareOf(part, all))
 }
 
 // has reports whether a volume is among this share of all volumes. A larger share has all that a smaller one has.
@@ -53,10 +49,20 @@ func (s share) has(volume uint16) bool {
 }
 
 // trade says in which volumes each edit is made.
-type trade struct{ gain, lose share }
+type trade struct {
+	gain, lose share
+	byGroup    bool
+}
+
+func (t trade) gains(volume uint16) bool {
+	if t.byGroup {
+		return t.gain.has(volume / gainTogether)
+	}
+	return t.gain.has(volume)
+}
 
 // tradeFor balances the edits, for the share of all weight that stays awake.
-func tradeFor(awake share) trade {
+func tradeFor(view roster.View, awake share) trade {
 	asleep := whole - awake
 	none := asleep * asleep * asleep / whole / whole // volumes with no such holder
 	if awake == 0 || none == 0 {
@@ -65,37 +71,31 @@ func tradeFor(awake share) trade {
 	further := max(Copies*awake+none, whole) - whole // such holders after the first, for each volume
 	// Gains may outrun losses by two fifths. Then 30% of the weight covers every volume, and is an eighth fuller.
 	return trade{
-		gain: min(whole*further*7/5/none, whole),
-		lose: min(whole*none/max(further, 1), whole),
+		gain:    min(whole*further*7/5/none, whole),
+		lose:    min(whole*none/max(further, 1), whole),
+		byGroup: view.Places().Fixed,
 	}
 }
-
-var trades, _ = lru.New[roster.Hash, trade](4)
 
 // steadyTrade is the trade that stored data follows.
-func steadyTrade(view roster.View) trade {
-	t, ok := trades.Get(view.Placement())
-	if !ok {
-		t = tradeFor(shareOf(view, isSteady))
-		trades.Add(view.Placement(), t)
-	}
-	return t
-}
+func steadyTrade(view roster.View) trade { return tradeFor(view, share(view.Places().Steady)) }
 
 // FollowsHabits reports whether habits have a say in where stored data is.
 func FollowsHabits(view roster.View) bool { return steadyTrade(view) != trade{} }
 
 func isSteady(host roster.Device) bool { return host.Steady }
 
+func isSteadyPlace(place *layout.Place) bool { return place.Steady }
+
 // edit changes the layout's order of a volume's laptops in place.
-func (t trade) edit(order []roster.Device, volume uint16) {
+func (t trade) edit(order []*layout.Place, volume uint16) {
 	homes := countHomes(order)
 	if t == (trade{}) || homes < Copies {
 		return
 	}
-	first := slices.IndexFunc(order, isSteady)
+	first := slices.IndexFunc(order, isSteadyPlace)
 	switch {
-	case first >= Copies && t.gain.has(volume):
+	case first >= Copies && t.gains(volume):
 		place := placeOfHome(order, order[first].Home)
 		promote(order, first, min(place, Copies-1))
 	case first >= 0 && t.lose.has(volume):
@@ -108,13 +108,13 @@ func (t trade) edit(order []roster.Device, volume uint16) {
 	// The first spare host stands in first, replaces a holder that is gone, and has the spare copies that save most
 	// reads. Each of those is worth most on a laptop that stays awake.
 	spares := order[Copies:min(homes, Copies+Spares)]
-	if at := slices.IndexFunc(spares, isSteady); at > 0 {
+	if at := slices.IndexFunc(spares, isSteadyPlace); at > 0 {
 		moveToFront(spares, at)
 	}
 }
 
 // countHomes relies on every home's first laptop coming before any home's second.
-func countHomes(order []roster.Device) int {
+func countHomes(order []*layout.Place) int {
 	for i, host := range order {
 		if placeOfHome(order, host.Home) < i {
 			return i
@@ -123,12 +123,12 @@ func countHomes(order []roster.Device) int {
 	return len(order)
 }
 
-func placeOfHome(order []roster.Device, home roster.HomeID) int {
-	return slices.IndexFunc(order, func(host roster.Device) bool { return host.Home == home })
+func placeOfHome(order []*layout.Place, home roster.HomeID) int {
+	return slices.IndexFunc(order, func(host *layout.Place) bool { return host.Home == home })
 }
 
 // replaceBySleeper gives a holder's place to the best laptop that is not steady, outside the other holders' homes.
-func replaceBySleeper(order []roster.Device, place int) {
+func replaceBySleeper(order []*layout.Place, place int) {
 	for at := Copies; at < len(order); at++ {
 		home := placeOfHome(order, order[at].Home)
 		if !order[at].Steady && (home >= Copies || home == place) {
@@ -140,7 +140,7 @@ func replaceBySleeper(order []roster.Device, place int) {
 
 // promote makes a laptop the first of its home, and gives that home a holder's place. The home that had it comes
 // next after the holders, so readers find its copies while they move.
-func promote(order []roster.Device, at, place int) {
+func promote(order []*layout.Place, at, place int) {
 	home := placeOfHome(order, order[at].Home)
 	order[home], order[at] = order[at], order[home]
 	if home != place {
@@ -149,7 +149,7 @@ func promote(order []roster.Device, at, place int) {
 	}
 }
 
-func moveToFront(hosts []roster.Device, at int) {
+func moveToFront(hosts []*layout.Place, at int) {
 	moved := hosts[at]
 	copy(hosts[1:], hosts[:at])
 	hosts[0] = moved

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 
+	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/rostertest"
 	"keyroute.example/keyroute/mesh/identity"
@@ -60,7 +62,7 @@ func TestAClaimGainsNoSecondCopyAndLittleData(t *testing.T) {
 	for _, liars := range []int{1, 3, 12, 18, 30, 55} {
 		before, after, keys := steadyTown(30, liars)
 		had, has := 0, 0
-		for v := range uint16(sampledVolumes) {
+		for v := range uint16(layout.Volumes) {
 			was, is := among(Holders(before, v, nil), keys), among(Holders(after, v, nil), keys)
 			if is > max(was, 1) {
 				t.Fatalf("%d liars: volume %d had %d of them, and has %d", liars, v, was, is)
@@ -81,7 +83,7 @@ func TestReadersFindEveryCopyWhileItFollowsHabits(t *testing.T) {
 			if len(is) != len(was) || among(Succession(before, v, nil), keysOf(is)) != len(was) {
 				t.Fatalf("%v: volume %d has other laptops in its succession", c, v)
 			}
-			if countHomes(is) != min(c[0], Reach) {
+			if n := min(c[0], Reach); !slices.Equal(is[:n], Ranking(after, v, nil, Reach)) {
 				t.Fatalf("%v: volume %d has two laptops of a home in its plan", c, v)
 			}
 			old := keysOf(Holders(before, v, nil))
@@ -111,9 +113,13 @@ func TestNothingMovesForAFewNightsOrIfAllAreSteady(t *testing.T) {
 func TestPlacementByHabitIsPartOfTheFormat(t *testing.T) {
 	sum := sha256.New()
 	for _, awake := range []int{8, 20, 35} {
-		_, view, _ := steadyTown(30, awake)
+		source, keys := town(30, awake)
+		source.SetLevel(level.Checks)
+		for _, key := range keys {
+			source.SetSteady(key, true)
+		}
 		for v := range uint16(300) {
-			for _, host := range Succession(view, v, nil) {
+			for _, host := range Succession(source.Current(), v, nil) {
 				sum.Write(host.Key[:])
 			}
 		}

@@ -81,7 +81,10 @@ func Ranking(view roster.View, volume uint16, gone Gone, n int) []roster.Device 
 	}
 	var hosts []roster.Device
 	for _, host := range Succession(view, volume, gone) {
-		if len(hosts) < n && placeOfHome(hosts, host.Home) < 0 {
+		if len(hosts) >= n {
+			break
+		}
+		if !slices.ContainsFunc(hosts, func(other roster.Device) bool { return other.Home == host.Home }) {
 			hosts = append(hosts, host)
 		}
 	}
@@ -92,11 +95,18 @@ func Ranking(view roster.View, volume uint16, gone Gone, n int) []roster.Device 
 // that have it or have room for it, one in each of Copies homes.
 //
 // Every home's first laptop comes before any home's second, so that a lost laptop is repaired over many lines and where
-// readers look first. Verdicts only leave laptops out, so any two keep their order.
+// readers look first. Verdicts only leave laptops out, so any two keep their order. A vacant place is left out in the
+// same way, so revoking a laptop that has been repaired moves nothing.
 func Succession(view roster.View, volume uint16, gone Gone) []roster.Device {
-	order := layout.Of(view).Laptops(volume, Reach)
+	order := layout.Of(view).Places(volume, Reach)
 	steadyTrade(view).edit(order, volume)
-	return without(gone, order)
+	hosts := make([]roster.Device, 0, len(order))
+	for _, place := range order {
+		if !place.Vacant && !gone[place.Holder] {
+			hosts = append(hosts, place.Host)
+		}
+	}
+	return hosts
 }
 
 func without(gone Gone, hosts []roster.Device) []roster.Device {
@@ -112,17 +122,10 @@ func Holders(view roster.View, volume uint16, gone Gone) []roster.Device {
 // for a reader whom the plan has failed, as happens while blocks follow a change of the roster.
 func Search(view roster.View, volume uint16) []roster.Device {
 	holders := Holders(view, volume, nil)
-	others := slices.DeleteFunc(searchByLayout(view, volume), func(host roster.Device) bool {
+	others := slices.DeleteFunc(layout.Of(view).Search(volume, view.Removed()...), func(host roster.Device) bool {
 		return slices.Contains(holders, host)
 	})
 	return append(holders, others...)
-}
-
-func searchByLayout(view roster.View, volume uint16) []roster.Device {
-	if len(view.Removed()) == 0 {
-		return layout.Of(view).Search(volume)
-	}
-	return layout.New(slices.Concat(view.Hosts(), view.Removed())).Search(volume)
 }
 
 // LikelySpares is how many spare hosts a reader may expect to have a block of an object of this size,

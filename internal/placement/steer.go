@@ -25,7 +25,7 @@ func forecastOf(view roster.View) forecast {
 	f, ok := forecasts.Get(view.Habits())
 	if !ok {
 		for habit := roster.UpLastNight; habit <= roster.UpEveryNight; habit++ {
-			f[habit] = tradeFor(shareOf(view, func(host roster.Device) bool { return habitOf(view, host) >= habit }))
+			f[habit] = tradeFor(view, shareOf(view, func(host roster.Device) bool { return habitOf(view, host) >= habit }))
 		}
 		forecasts.Add(view.Habits(), f)
 	}
@@ -80,7 +80,7 @@ func (f forecast) flaw(view roster.View, volume uint16, small bool) (flaw int) {
 			}
 		}
 		switch {
-		case awake == 0 && (small || f[habit].gain.has(volume)):
+		case awake == 0 && (small || f[habit].gains(volume)):
 			flaw += lacking
 		case awake > 1 && f[habit].lose.has(volume):
 			flaw += crowded

@@ -52,8 +52,10 @@ type View interface {
 	Cooperative() Hash
 	// Threshold is how many members an admission or a recovery takes.
 	Threshold() int
-	// Placement is a hash of Hosts: nodes that agree on it compute the same layout.
+	// Placement is a hash of Hosts and Places: nodes that agree on it compute the same layout.
 	Placement() Hash
+	// Places says which laptop holds which place in the rankings of volumes.
+	Places() Places
 	// IsMember reports whether a member is admitted now.
 	IsMember(member identity.Key) bool
 	// WasMember reports whether a member is or ever was admitted, to check old signatures.

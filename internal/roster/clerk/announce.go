@@ -7,6 +7,7 @@ import (
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/statement"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // maxRepeats keeps two copies of one directory from using up the laptop's announcements against each other.
@@ -22,6 +23,8 @@ type announcer struct {
 	due      clock.Instant // since when a turn has waited for the morning; zero if none does
 	sawNight bool          // since then
 	upLate   bool          // a first night awake is yet to end
+
+	placed clock.Instant // since when it has had a new place
 }
 
 func (a *announcer) check(c Config) error {
@@ -57,6 +60,7 @@ func (a *announcer) wanted(c Config, s *ledger.State, last statement.Announcemen
 	if c.OnTrial != nil && c.OnTrial() {
 		next.Program.Supports = last.Program.Supports
 	}
+	next.OwnPlace = last.OwnPlace || a.keepsPlace(s, c.Secret.Key())
 	if c.Habits == nil {
 		return next
 	}
@@ -78,6 +82,19 @@ func (a *announcer) wanted(c Config, s *ledger.State, last statement.Announcemen
 		return next
 	}
 	return turned
+}
+
+// keepsPlace reports whether this laptop has filled a new place for so long that it should inherit no other. Until
+// then its keeper can still revoke or retire the laptop that it is to replace, and so have the data moved only once.
+func (a *announcer) keepsPlace(s *ledger.State, self identity.Key) bool {
+	if !s.MayInherit(self) {
+		a.placed = clock.Instant{}
+		return false
+	}
+	if a.placed.IsZero() {
+		a.placed = clock.Now()
+	}
+	return a.placed.Awake() >= s.Generation()/24
 }
 
 // isMorning reports whether a turn that is due has waited long enough. Data moves after a turn, so it comes when a

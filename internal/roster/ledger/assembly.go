@@ -84,6 +84,7 @@ type assembly struct {
 	weeklyID roster.Hash
 	weekly   *statement.Week // the latest
 	mandate  mandate
+	places   roster.Places // its list is replaced, and never changed
 }
 
 func foundingAssembly(c *statement.Charter) *assembly {
@@ -95,7 +96,7 @@ func foundingAssembly(c *statement.Charter) *assembly {
 		firm: true, chain: map[roster.Hash]position{}, closed: map[roster.Hash]closure{},
 		removals: map[identity.Key]*removal{},
 		passes:   map[identity.Key]int32{}, revoked: map[identity.Key]int32{}, idle: map[identity.Key]position{},
-		weekly: &statement.Week{},
+		weekly: &statement.Week{}, places: foundingPlaces(c),
 	}
 	a.levels = levels{levelBefore: c.Level(), levelAtHead: c.Level()}
 	for _, card := range c.Members {
@@ -240,6 +241,7 @@ func (a *assembly) settle(id roster.Hash, p *papers) {
 		for _, laptop := range w.Idle {
 			a.idle[laptop] = a.position
 		}
+		a.places = a.places.Record(w.Places, w.Steady)
 	}
 	a.chain[id] = a.position
 	for _, kind := range applyOrder {

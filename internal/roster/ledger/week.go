@@ -169,6 +169,7 @@ func (s *State) Weekly(keeper identity.Key) *statement.Motion {
 		}
 	}
 	s.recordDevices(m.Week)
+	s.recordPlaces(m.Week)
 	m.Week.Next = append(m.Week.Next, s.dueAdoptions()...)
 	m.Keep, m.Drop, m.Week.Next = capped(m.Keep), capped(m.Drop), capped(m.Week.Next)
 	m.Week.Confirmed = slices.ContainsFunc(m.Keep, func(id roster.Hash) bool {
@@ -185,7 +186,7 @@ func (s *State) lean(full *statement.Motion) *statement.Motion {
 	wanting, _ := s.wanting(true)
 	m.Week = &week
 	week.Next, week.Votes, week.Rations, week.Spared = nil, nil, nil, nil
-	week.Level = 0
+	week.Level, week.Places, week.Steady = 0, nil, nil
 	for _, id := range s.open {
 		if more, voted := wanting[id]; !slices.Contains(s.settled.weekly.Next, id) && (voted && more == 0 ||
 			s.droppable(id)) {

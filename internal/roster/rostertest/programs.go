@@ -16,7 +16,15 @@ func (s *Source) SetGeneration(length time.Duration) {
 func (v *view) Generation() time.Duration { return cmp.Or(v.generation, roster.DefaultGeneration) }
 
 // SetLevel puts another level in the place of level.Supported.
-func (s *Source) SetLevel(l level.Level) { s.update(func(v *view) { v.level = l }) }
+// Below level 4 no places are recorded.
+func (s *Source) SetLevel(l level.Level) {
+	s.update(func(v *view) {
+		if v.level = l; l < level.Fourth {
+			v.recorded, v.upgraded = roster.Places{}, true
+			v.place()
+		}
+	})
+}
 
 func (v *view) Level() level.Level { return cmp.Or(v.level, level.Supported) }
 

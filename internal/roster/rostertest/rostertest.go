@@ -10,7 +10,6 @@ import (
 	"sync/atomic"
 	"time"
 
-	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
@@ -121,22 +120,24 @@ func (s *Source) update(change func(*view)) {
 }
 
 type view struct {
-	threshold       int
-	lockYears       int
-	generation      time.Duration
-	level           level.Level
-	ahead           level.Level // of level.Supported
-	quota, peak     int64
-	placement       roster.Hash
-	members         map[identity.Key]bool
-	devices         map[identity.Key]roster.Device
-	owners          map[identity.Key]identity.Key
-	gateways        []roster.Device
-	hosts, founding []roster.Device
-	removed         []roster.Device
-	forfeited       []identity.Key
-	closed          []identity.Key // to guests
-	eras            map[identity.Key]int
+	threshold        int
+	lockYears        int
+	generation       time.Duration
+	level            level.Level
+	ahead            level.Level // of level.Supported
+	quota, peak      int64
+	placement        roster.Hash
+	recorded, places roster.Places
+	members          map[identity.Key]bool
+	devices          map[identity.Key]roster.Device
+	owners           map[identity.Key]identity.Key
+	gateways         []roster.Device
+	hosts, founding  []roster.Device
+	upgraded         bool // from a level without places
+	removed          []roster.Device
+	forfeited        []identity.Key
+	closed           []identity.Key // to guests
+	eras             map[identity.Key]int
 	succession
 	rescues    map[uint16]uint64
 	habits     map[identity.Key]roster.Habit
@@ -160,8 +161,7 @@ func (v *view) setDevices(devices []roster.Device) {
 	byKey := func(a, b roster.Device) int { return a.Key.Compare(b.Key) }
 	slices.SortFunc(v.hosts, byKey)
 	slices.SortFunc(v.gateways, byKey)
-	v.placement = sha256.Sum256(codec.Marshal(v.hosts))
-	v.habitsHash = roster.HashHabits(v)
+	v.place()
 }
 
 func (v *view) Cooperative() roster.Hash          { return sha256.Sum256([]byte("rostertest")) }

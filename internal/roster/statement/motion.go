@@ -1,6 +1,8 @@
 package statement
 
 import (
+	"slices"
+
 	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
@@ -73,6 +75,9 @@ type Week struct {
 	// devices.
 	Spared []identity.Key `cbor:"9,keyasint,omitempty"`
 	Level  level.Level    `cbor:"10,keyasint,omitempty"` // raises the cooperative's, from the next settlement on
+	// Places lists those that have changed, and Steady is the share that placement goes by from now on.
+	Places []roster.Place `cbor:"11,keyasint,omitempty"`
+	Steady *roster.Share  `cbor:"12,keyasint,omitempty"`
 }
 
 // Pass is an approved invitation's signature on a newcomer's card.
@@ -122,7 +127,8 @@ func (m *Motion) Weight() int {
 func (m *Motion) Listed() int {
 	n := len(m.Keep) + len(m.Drop)
 	if w := m.Week; w != nil {
-		n += len(w.Next) + len(w.Absent) + len(w.Idle) + len(w.Revoked) + len(w.Votes) + len(w.Rations) + len(w.Spared)
+		n += len(w.Next) + len(w.Absent) + len(w.Idle) + len(w.Revoked) + len(w.Votes) + len(w.Rations) + len(w.Spared) +
+			len(w.Places)
 	}
 	if m.Transfer != nil {
 		n += len(m.Transfer.Laptops)
@@ -158,7 +164,7 @@ func (m *Motion) valid(cooperative roster.Hash) bool {
 	case Expel:
 		return len(m.Keep) <= MaxListed
 	case Settle:
-		return max(len(m.Keep), len(m.Drop), m.Week.longestList()) <= MaxListed
+		return max(len(m.Keep), len(m.Drop), m.Week.longestList()) <= MaxListed && m.Week.validPlaces()
 	}
 	return false
 }
@@ -167,7 +173,16 @@ func (w *Week) longestList() int {
 	if w == nil {
 		return 0
 	}
-	return max(len(w.Next), len(w.Absent), len(w.Idle), len(w.Revoked), len(w.Votes), len(w.Rations), len(w.Spared))
+	return max(len(w.Next), len(w.Absent), len(w.Idle), len(w.Revoked), len(w.Votes), len(w.Rations), len(w.Spared),
+		len(w.Places))
+}
+
+func (w *Week) validPlaces() bool {
+	if w == nil {
+		return true
+	}
+	outOfRange := slices.ContainsFunc(w.Places, func(p roster.Place) bool { return !p.Valid() })
+	return !outOfRange && (w.Steady == nil || *w.Steady <= roster.Whole)
 }
 
 // RidesOnVote reports whether a settlement is one that a vote brought with it, in a small cooperative.

@@ -32,6 +32,8 @@ type Announcement struct {
 	Habit    roster.Habit `cbor:"3,keyasint,omitempty"`
 	Turns    uint16       `cbor:"4,keyasint,omitempty"` // how often it has become steady, or stopped being so
 	Upgrade  Upgrade      `cbor:"5,keyasint,omitzero"`
+	// OwnPlace says that the laptop has begun to fill a new place, and inherits none that falls vacant later.
+	OwnPlace bool `cbor:"6,keyasint,omitempty"`
 }
 
 // Upgrade is how far a laptop is with a release that the members have chosen.
