@@ -70,22 +70,28 @@ func TestADeviceRecoveredOutOfReachGetsEveryBucketFromThePhrase(t *testing.T) {
 	again.holds("later", "after", []byte("after"))
 }
 
-func TestANewCodeIsOfferedForABucketThatIsSharedWithAll(t *testing.T) {
+func TestANewcomerUsesABucketSharedWithAllAndARemovalRenewsItsKey(t *testing.T) {
 	v := town(t, 3, 3, time.Hour)
-	owner, lost := v.people[0], v.people[1]
-	owner.store("club", "minutes", nil)
-	owner.store("private", "diary", nil)
-	lost.run("bucket", "accept", lastCode(owner.run("bucket", "share", "club", "--all")))
-	owner.prints("Shared with everyone who has the code: club.", "status")
-	lost.kill()
+	owner, dan := v.people[0], v.machine("dan")
+	owner.store("club", "minutes", []byte("old"))
+	code := lastCode(owner.run("bucket", "share", "club", "--all", "--write"))
+	request := lastCode(dan.setUp("join", "--name", "Dan", "--s3", "127.0.0.1:0", owner.run("invite")))
+	dan.start()
+	v.vote(v.people, "vouch", request)
+	dan.sees("member (you)", "members")
+	owner.kill()
 
-	guest := v.machine("guest")
-	guest.setUp("recover", "--phrase-file", lost.phrase, "--s3", "127.0.0.1:0", v.laptops[0].run("ticket"))
-	guest.start()
-	guest.sees("admitted (this one)", "device", "list")
-	coop.Eventually(t, time.Minute, func() error {
-		_, err := guest.s3().ListBuckets(t.Context(), nil)
-		return err
-	})
-	guest.prints("has the code of club-shared-", "device", "revoke", lost.name, "--yes", "--phrase-file", lost.phrase)
+	dan.sees("club-shared-", "bucket", "accept", code)
+	shared := lastWord(dan.run("bucket", "accept", code))
+	dan.holds(shared, "minutes", []byte("old"))
+	coop.Must(t, dan.put(shared, "before", nil))
+
+	v.people[1].run("device", "rekey", "--yes", "--phrase-file", v.people[1].phrase)
+	dan.sees("A shared bucket waits for its owner", "notices")
+	if dan.put(shared, "after", nil) == nil {
+		t.Error("a guest has written under a key that a revoked device may hold")
+	}
+	owner.start()
+	coop.Eventually(t, time.Minute, func() error { return dan.put(shared, "after", []byte("new")) })
+	owner.holds("club", "after", []byte("new"))
 }

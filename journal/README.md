@@ -17,7 +17,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Trying to break upgrades by vote](upgrades-tested.md)
 - [Refusing programs that the level has passed](refusing-old-programs.md)
 - [Trying to break panels, adoptions and the replay of 0.6](roster-third-pass.md)
-- [Tests that were changed with the rules on releases and the roster](changed-tests-0.7-releases.md), and [with panels, bindings and plain ports](changed-tests-0.7-trust.md)
+- [Tests that were changed with the rules on releases and the roster](changed-tests-0.7-releases.md), [with panels, bindings and plain ports](changed-tests-0.7-trust.md), and [with gates, copies and recovered devices](changed-tests-0.7-edges.md)
 - [Upgrades from every release, and their unsigned objects](upgrades-from-every-release.md)
 - [A quick set of tests](quick-tests.md)
 - [A seed gives one history](seeded-runtime.md)
@@ -790,7 +790,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`shared-buckets-lack-owner`](bug-shared-buckets-lack-owner.md): Two shared buckets of one name looked the same
 - [`shared-name-dot`](bug-shared-name-dot.md): A guest got a bucket name that rclone and restic refuse
 - [`shared-port`](bug-shared-port.md): Two nodes that started together could both serve one S3 port
-- [`shared-with-all`](bug-shared-with-all.md): The code of a bucket shared with everyone outlives a membership
+- [`shared-with-all`](bug-shared-with-all.md): The code of a bucket shared with everyone outlived a membership
 - [`short-generation`](bug-short-generation.md): A short generation switched parking off
 - [`short-runs`](bug-short-runs.md): A laptop that restarted often never collected, and never counted silence
 - [`shrunken-epoch-waits`](bug-shrunken-epoch-waits.md): An epoch that had shrunk waited for more lids

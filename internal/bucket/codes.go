@@ -7,8 +7,8 @@ import (
 	"keyroute.example/keyroute/internal/index"
 )
 
-// SharedWithAll lists the buckets that are shared with everyone, of those that this member has and can reach now.
-// The code of such a bucket holds its key, so only its owner can take it from a stolen device or a former member.
+// SharedWithAll lists the buckets that a code opens by itself, of those that this member has and can reach now. They
+// have no gate yet, so only their owner can take them from a stolen device or a former member.
 func (set *Set) SharedWithAll(ctx context.Context) []Info {
 	buckets, _ := set.Buckets(ctx) // it is for advice, which can wait until they are in reach
 	open := make([]bool, len(buckets))
@@ -17,7 +17,7 @@ func (set *Set) SharedWithAll(ctx context.Context) []Info {
 		group.Go(func() error {
 			_, p, err := set.openExisting(ctx, listed.Name)
 			toAll := func(grant index.Grant) bool { return grant.Member == index.Everyone }
-			open[i] = err == nil && slices.ContainsFunc(p.grants, toAll)
+			open[i] = err == nil && p.gate == nil && slices.ContainsFunc(p.grants, toAll)
 			return nil
 		})
 	}

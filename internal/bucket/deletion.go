@@ -132,7 +132,7 @@ func (p *policy) end() {
 		p.rotateTo(id)
 	}
 	p.exists, p.floor, p.grants, p.link = false, p.closing.Floor, nil, nil
-	p.grantees, p.wrapTo, p.restorer = nil, nil, 0
+	p.out, p.wrapTo, p.gate, p.restorer = excluded{}, nil, nil, 0
 	p.rules = 0
 }
 

@@ -33,19 +33,22 @@ var (
 		"shared with. `keyroute device rekey` does that", ErrUnavailable)
 	ErrLeaked = fmt.Errorf("%w: a revoked device of yours, or of the bucket's owner, holds the present keys. "+
 		"`keyroute device rekey` changes them", ErrUnavailable)
-	errNoRoomForKey = fmt.Errorf("%w: a guest of this bucket has revoked a device that holds its keys, and it has no "+
-		"room for more. Its owner must stop sharing it with that guest, or copy it to a new bucket", ErrUnavailable)
-	ErrGuestMovedOn = fmt.Errorf("%w: a guest of this bucket has revoked a device that holds its keys. "+
+	errNoRoomForKey = fmt.Errorf("%w: a former member or a revoked device may hold this bucket's keys, and it "+
+		"has no room for more. Its owner must stop sharing it with them, or copy it to a new bucket", ErrUnavailable)
+	ErrGuestMovedOn = fmt.Errorf("%w: a former member or a revoked device may hold this bucket's keys. "+
 		"They change when a device of its owner's next runs", ErrUnavailable)
 )
 
 // policyEras is what a policy says about eras.
 type policyEras struct {
-	era      int                           // the owner's, as the policy claims
-	proof    *proof                        // of that claim
-	grantees map[identity.Key]int          // the eras to which the keys are wrapped
-	wrapTo   map[identity.Key]identity.Key // the named grantees' public keys of those eras, in a policy that is being made
-	lacking  error                         // set if this device of the owner's does not hold era
+	era     int    // the owner's, as the policy claims
+	proof   *proof // of that claim
+	lacking error  // set if this device of the owner's does not hold era
+	out     excluded
+	// spent says that one of those could hold the key that still seals. It ends when the next key takes over.
+	spent bool
+	// In a policy that is being made: the public keys of the named guests, and of the gate's holders.
+	wrapTo, gateTo map[identity.Key]identity.Key
 	// confirmed is set by an edit in which the owner has seen the grants.
 	confirmed bool
 }
@@ -125,12 +128,12 @@ func (b *Bucket) sealsSafely(p *policy) error {
 		return ErrLeaked
 	case !trusted || p.keyID().Era() < era:
 		return ErrUnconfirmed
-	case b.wantsKeyForGrantee(p):
+	case !b.isExposed(p):
+		return nil
+	case p.hasRoomForKey() || p.due != nil:
 		return ErrGuestMovedOn
-	case b.granteeMovedOn(p):
-		return errNoRoomForKey
 	}
-	return nil
+	return errNoRoomForKey
 }
 
 // wantsRenewal reports whether the owner's device can and should give p new keys, without asking.
@@ -142,21 +145,11 @@ func (b *Bucket) wantsRenewal(p *policy) bool {
 	if !trusted {
 		return p.era <= era && len(p.grants) == 0
 	}
-	return p.keyID().Era() < era || p.due != nil && len(p.grantees) > 0 || b.wantsKeyForGrantee(p)
+	wantsKey := p.hasRoomForKey() && (b.isExposed(p) || b.lacksGate(p))
+	return p.keyID().Era() < era || p.due != nil && (p.spent || len(p.out.Eras) > 0) || wantsKey || b.owesKeys(p)
 }
 
-// wantsKeyForGrantee reports whether a grantee has moved on, and p has room for another key.
-func (b *Bucket) wantsKeyForGrantee(p *policy) bool {
-	return len(p.grants)+len(p.keyIDs) < p.keyLimit() && b.granteeMovedOn(p)
-}
-
-// granteeMovedOn reports whether a device that a grantee has revoked could open p's keys.
-func (b *Bucket) granteeMovedOn(p *policy) bool {
-	return slices.ContainsFunc(p.grants, func(grant index.Grant) bool {
-		era, _ := b.set.Eras.Of(grant.Member)
-		return era > p.grantees[grant.Member]
-	})
-}
+func (p *policy) hasRoomForKey() bool { return len(p.grants)+len(p.keyIDs) < p.keyLimit() }
 
 // rewritable copies p to be written again. Unless p is trusted, the copy is of an earlier era than the present one.
 func (b *Bucket) rewritable(p *policy) (policy, error) {
@@ -198,22 +191,20 @@ func (b *Bucket) renewing(p *policy, apply func(*policy) (*policy, error)) (*pol
 	if err != nil {
 		return nil, err
 	}
-	next.grantees, next.wrapTo = map[identity.Key]int{}, map[identity.Key]identity.Key{}
-	for _, grant := range next.grants {
-		known, key := b.set.Eras.Of(grant.Member)
-		if trusted && known < p.grantees[grant.Member] {
-			return nil, errBehind // the keys would be wrapped to one that a revoked device has
-		}
-		if grant.Member != index.Everyone {
-			next.wrapTo[grant.Member] = key
-		}
-		if known > 0 {
-			next.grantees[grant.Member] = known
-		}
+	if !trusted {
+		next.out = excluded{}
 	}
+	// The holders are chosen first. If the roster changes in between, the check of p then knows more, and not less.
+	if err := b.chooseHolders(next, next.out); err != nil {
+		return nil, err
+	}
+	isLost := trusted && (b.hasLostHolder(p) || b.lacksGate(p))
 	switch {
-	case trusted && b.wantsKeyForGrantee(p):
-		next.rotate()
+	case isLost || trusted && p.spent && p.due == nil:
+		next.spent = true
+		if p.hasRoomForKey() {
+			next.rotate()
+		}
 	case trusted:
 	case next.confirmed || len(base.grants) == 0 || len(next.grants) == 0:
 		next.era = era
@@ -225,6 +216,9 @@ func (b *Bucket) renewing(p *policy, apply func(*policy) (*policy, error)) (*pol
 		return !index.Allows(base.grants, grant.Member, grant.Write)
 	}):
 		return nil, ErrUnconfirmed
+	}
+	if next.gateTo != nil && (next.gate == nil || isLost || !trusted) {
+		next.gate = &gate{ID: seal.NewKeyID(next.era)}
 	}
 	return next, nil
 }
@@ -307,12 +301,31 @@ func (b *Bucket) renew(ctx context.Context) (unconfirmed Sharing, err error) {
 	if !p.exists {
 		return unconfirmed, nil
 	}
-	if b.wantsRenewal(p) {
+	if b.wantsRenewal(p) && !b.mayRenewLater(p) {
 		_, err = b.changePolicy(ctx, (*policy).usable)
 	} else if _, trusted := b.trusts(p); !trusted {
 		unconfirmed.Grants = p.grants
 	}
 	return unconfirmed, err
+}
+
+// mayRenewLater reports whether a bucket with a gate can keep its key until its owner's next write, which renews it.
+// Every removal in the cooperative would otherwise make all of its readers fetch a key that seals nothing.
+func (b *Bucket) mayRenewLater(p *policy) bool {
+	_, trusted := b.trusts(p)
+	writes := func(grant index.Grant) bool { return grant.Write }
+	return trusted && p.gate != nil && p.due == nil && !slices.ContainsFunc(p.grants, writes) && !b.owesKeys(p)
+}
+
+// RenewInUse renews the own buckets that have been used lately, and makes no call for those that seem to need nothing.
+func (set *Set) RenewInUse(ctx context.Context) (failure error) {
+	for _, b := range set.InMemory() {
+		if p := b.policy.Load(); b.IsOwn() && p != nil && len(p.grants) > 0 && b.wantsRenewal(p) && !b.mayRenewLater(p) {
+			_, err := b.renew(ctx)
+			failure = cmp.Or(failure, err)
+		}
+	}
+	return failure
 }
 
 // Confirm gives a bucket keys of the owner's present era, and shares those as the owner has seen. A bucket that is

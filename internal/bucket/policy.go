@@ -29,6 +29,7 @@ type policy struct {
 	floor   uint64         // see index.Record
 	closing *index.Closing // likewise; exists and floor then follow its verdict
 	link    *seal.KeyID    // names the key in the code, while the bucket is shared with everyone
+	gate    *gate          // likewise, from level 4
 	keys    *seal.Bucket   // nil if this member may not read the bucket
 	// restorer names the restore that is filling the bucket, or that found nothing of it. It is zero for an open
 	// bucket.
@@ -54,7 +55,7 @@ type policyDetail struct {
 	Link    *seal.KeyID             `cbor:"8,keyasint,omitempty"`
 	Posted  []byte                  `cbor:"9,keyasint,omitempty"`  // the keys, for whoever has the code
 	Era     int                     `cbor:"10,keyasint,omitempty"` // the owner's; after era 0, its signature follows the detail
-	Eras    map[identity.Key]int    `cbor:"11,keyasint,omitempty"` // the grantees' in Ring, unless 0
+	excluded
 	// Name is the bucket's, sealed, so that the owner's catalog can be made again from the policies.
 	Name     []byte `cbor:"12,keyasint,omitempty"`
 	Restorer uint64 `cbor:"13,keyasint,omitempty"`
@@ -66,6 +67,8 @@ type policyDetail struct {
 	Bound      bool       `cbor:"31,keyasint,omitzero"`
 	Configured int64      `cbor:"41,keyasint,omitzero"` // in Unix milliseconds
 	Ahead      int64      `cbor:"42,keyasint,omitzero"`
+	Gate       *gate      `cbor:"51,keyasint,omitempty"`
+	Spent      bool       `cbor:"52,keyasint,omitzero"`
 }
 
 func (p *policy) keyID() seal.KeyID {
@@ -95,7 +98,7 @@ func (p *policy) promote() {
 	others := slices.DeleteFunc(slices.Clone(p.keyIDs), func(id seal.KeyID) bool {
 		return id == due || id == seal.KeyID{}
 	})
-	p.keyIDs, p.due = append(others, due), nil
+	p.keyIDs, p.due, p.spent = append(others, due), nil, false
 }
 
 // keys returns keys that open every record written under policies up to version.
@@ -183,6 +186,12 @@ func (b *Bucket) fetchPolicy(ctx context.Context) (*policy, index.Lookup, error)
 		b.refused.Store(false)
 		p, err = b.decodePolicy(lookup.Record)
 	}
+	if err == nil && p.keys == nil && b.wantsGateKey(p) {
+		if err = b.fetchGateKey(ctx, p); err != nil {
+			return nil, lookup, err
+		}
+		p, err = b.decodePolicy(lookup.Record)
+	}
 	if err != nil {
 		return nil, lookup, Explain(err)
 	}
@@ -229,7 +238,7 @@ func (b *Bucket) decodePolicy(record index.Record) (*policy, error) {
 		return nil, fmt.Errorf("the bucket's policy has format %d, which needs a newer keyroute", d.Format)
 	}
 	p.exists, p.keyIDs, p.due = !record.Entry.Deleted, d.KeyIDs, d.Due
-	p.link = d.Link
+	p.link, p.gate = d.Link, d.Gate
 	p.versioning, p.fenced = d.Versioning, d.Fenced
 	p.rules, p.hashed, p.bound = d.Rules, d.Hashed, d.Bound
 	if d.Configured != 0 {
@@ -238,12 +247,12 @@ func (b *Bucket) decodePolicy(record index.Record) (*policy, error) {
 	if b.successor != (roster.Hash{}) { // elsewhere only a thief can have set it, and no restore would clear it
 		p.restorer = d.Restorer
 	}
-	p.policyEras = policyEras{era: d.Era, grantees: d.Eras, proof: b.proofOf(record, signature)}
+	p.policyEras = policyEras{era: d.Era, out: d.excluded, spent: d.Spent, proof: b.proofOf(record, signature)}
 	if p.closing != nil && !p.exists {
 		p.end()
 	}
 	if p.keys == nil {
-		p.keys, err = b.receiveKeys(d)
+		p.keys, err = b.receiveKeys(p, d)
 	} else if _, p.lacking = b.set.member.InEra(p.era); p.lacking != nil {
 		p.keys = nil
 	}
@@ -251,7 +260,7 @@ func (b *Bucket) decodePolicy(record index.Record) (*policy, error) {
 }
 
 // receiveKeys returns the keys that a policy gives this member, or nil.
-func (b *Bucket) receiveKeys(d policyDetail) (*seal.Bucket, error) {
+func (b *Bucket) receiveKeys(p *policy, d policyDetail) (*seal.Bucket, error) {
 	if wrapped, ok := d.Wrapped[b.set.member.Key()]; ok {
 		return b.set.member.Unwrap(b.ID.ID(), wrapped)
 	}
@@ -261,19 +270,30 @@ func (b *Bucket) receiveKeys(d policyDetail) (*seal.Bucket, error) {
 			return keys, err
 		}
 	}
-	return b.openPosted(d), nil
+	return b.openPosted(p, d.Posted), nil
 }
 
 // openPosted returns the keys that a policy gives to holders of this member's code, or nil.
-func (b *Bucket) openPosted(d policyDetail) (keys *seal.Bucket) {
-	if s := b.share.Load(); s != nil && s.Link != nil && d.Link != nil {
-		keys, _ = seal.OpenPosted(*s.Link, b.ID.ID(), d.Posted) // an earlier code opens nothing
+func (b *Bucket) openPosted(p *policy, posted []byte) *seal.Bucket {
+	s := b.share.Load()
+	if s == nil || s.Link == nil || p.link == nil {
+		return nil
 	}
+	key := *s.Link
+	if p.gate != nil {
+		gateKey := b.gateKeyAtHand(p)
+		if gateKey == nil {
+			return nil
+		}
+		key = key.Behind(*gateKey)
+	}
+	keys, _ := seal.OpenPosted(key, b.ID.ID(), posted) // an earlier code opens nothing
 	return keys
 }
 
 func (b *Bucket) encodePolicy(p *policy) (index.Record, error) {
-	d := policyDetail{Format: policyFormat, KeyIDs: p.keyIDs, Due: p.due, Link: p.link, Era: p.era, Eras: p.grantees}
+	d := policyDetail{Format: policyFormat, KeyIDs: p.keyIDs, Due: p.due, Link: p.link, Era: p.era}
+	d.excluded, d.Spent = p.out, p.spent
 	name, err := b.ownKeys.Seal(seal.FirstKeyID(p.era), namePlace, []byte(b.name))
 	if err != nil {
 		return index.Record{}, err
@@ -283,7 +303,7 @@ func (b *Bucket) encodePolicy(p *policy) (index.Record, error) {
 	if !p.configured.taken.IsZero() {
 		d.Configured, d.Ahead = p.configured.taken.UnixMilli(), p.configured.ahead
 	}
-	if err := b.shareKeys(&d, p.wrapTo); err != nil {
+	if err := b.shareKeys(&d, p); err != nil {
 		return index.Record{}, err
 	}
 	entry := index.Entry{Name: index.PolicyName, Stamp: p.stamp, Deleted: !p.exists}
@@ -293,16 +313,25 @@ func (b *Bucket) encodePolicy(p *policy) (index.Record, error) {
 }
 
 // shareKeys gives the grantees every key.
-func (b *Bucket) shareKeys(d *policyDetail, members map[identity.Key]identity.Key) (err error) {
+func (b *Bucket) shareKeys(d *policyDetail, p *policy) (err error) {
 	// A policy that the owner has not confirmed may be a thief's, and must not bring out keys of later eras.
 	ids := slices.DeleteFunc(append([]seal.KeyID{{}}, d.KeyIDs...), func(id seal.KeyID) bool {
 		return id.Era() > d.Era
 	})
-	if len(members) > 0 {
-		d.Ring, err = b.ownKeys.NewRing(members, b.ID.ID(), ids)
+	if len(p.wrapTo) > 0 {
+		d.Ring, err = b.ownKeys.NewRing(p.wrapTo, b.ID.ID(), ids)
 	}
-	if err == nil && d.Link != nil {
-		d.Posted, err = b.ownKeys.Post(*d.Link, b.ID.ID(), ids)
+	if err != nil || p.link == nil {
+		return err
+	}
+	key, err := b.ownKeys.Link(*p.link)
+	if err == nil && p.gate != nil {
+		var gateKey seal.Key
+		d.Gate, gateKey, err = b.closeGate(p)
+		key = key.Behind(gateKey)
+	}
+	if err == nil {
+		d.Posted, err = b.ownKeys.Post(key, b.ID.ID(), ids)
 	}
 	return err
 }

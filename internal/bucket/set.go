@@ -10,6 +10,7 @@ import (
 	"time"
 
 	lru "github.com/hashicorp/golang-lru/v2"
+	"golang.org/x/sync/singleflight"
 
 	"keyroute.example/keyroute/internal/bucket/listing"
 	"keyroute.example/keyroute/internal/index"
@@ -59,6 +60,10 @@ type shared struct {
 
 	lastCatalog atomic.Pointer[state]
 	bindings    bindings
+
+	guests       guests
+	gateKeys     *lru.Cache[seal.Key, seal.Key] // that others have handed over, by their checks
+	gateSearches singleflight.Group
 }
 
 // New makes a Set. It keeps nothing on disk.
@@ -81,6 +86,7 @@ func New(cfg Config) *Set {
 	set.itself = set
 	set.bindings.due = make(chan struct{}, 1)
 	set.buckets, _ = lru.New[string, *state](openBuckets) // fails only for a size below one
+	set.gateKeys, _ = lru.New[seal.Key, seal.Key](openBuckets)
 	set.direct, _ = lru.New[index.Stamp, struct{}](recentDirect)
 	return set
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"regexp"
 	"slices"
 	"strings"
@@ -99,6 +100,10 @@ func (p *policy) grant(grant index.Grant) error {
 	if !p.exists {
 		return ErrNoBucket
 	}
+	if p.out.hasGone(grant.Member) { // by the owner's word they are back, unless the roster says otherwise
+		p.out.Gone = maps.Clone(p.out.Gone)
+		delete(p.out.Gone, grant.Member)
+	}
 	if slices.Contains(p.grants, grant) {
 		return nil
 	}
@@ -186,6 +191,9 @@ func (set *Set) Accept(ctx context.Context, offer Offer) (string, error) {
 	}
 	s := format.Share{Shared: &offer.Bucket, Link: link, Names: new(p.keys.NameKey()), Floor: &p.floor}
 	s.Successor = offer.Successor
+	if p.gate != nil && link != nil {
+		s.Gate = b.gateKeyAtHand(p)
+	}
 	b.share.Store(&s)
 	if err := set.Catalog().Store(ctx, format.KindBucket+name,
 		format.Content{Detail: format.Detail{Share: s}}); err != nil {
@@ -225,8 +233,13 @@ func (b *Bucket) bestLink(ctx context.Context, offered, kept *seal.Key) (*policy
 	if err != nil || offered == nil {
 		return p, kept, err
 	}
+	if b.wantsGateKey(p) {
+		if err := b.fetchGateKey(ctx, p); err != nil {
+			return nil, nil, err
+		}
+	}
 	var d policyDetail
-	if _, err := codec.UnmarshalFirst(lookup.Record.Detail, &d); err == nil && b.openPosted(d) != nil {
+	if _, err := codec.UnmarshalFirst(lookup.Record.Detail, &d); err == nil && b.openPosted(p, d.Posted) != nil {
 		return p, offered, nil
 	}
 	return p, kept, nil
@@ -235,19 +248,27 @@ func (b *Bucket) bestLink(ctx context.Context, offered, kept *seal.Key) (*policy
 // noteLife has the catalog say that this member has seen a life of another member's bucket, if it names an earlier one
 // or none, or has it dismissed.
 func (b *Bucket) noteLife(ctx context.Context, floor uint64) {
-	outdated := func(s *format.Share) bool { return s.Floor == nil || *s.Floor < floor || s.Dismissed }
-	if !outdated(b.share.Load()) {
-		return
+	if s := b.share.Load(); s.Floor == nil || *s.Floor < floor || s.Dismissed {
+		b.amendShare(ctx, func(s *format.Share) {
+			if s.Floor == nil || *s.Floor < floor {
+				s.Floor = &floor
+			}
+			s.Dismissed = false
+		})
 	}
+}
+
+// amendShare edits what the catalog says of another member's bucket. If that fails, a later request tries again.
+func (b *Bucket) amendShare(ctx context.Context, edit func(*format.Share)) {
 	f, err := b.set.Catalog().Read(ctx, format.KindBucket+b.sharedAs)
 	if err != nil || !f.Live {
 		return
 	}
-	if outdated(&f.Detail.Share) {
-		f.Detail.Floor, f.Detail.Dismissed = new(max(floor, *cmp.Or(f.Detail.Floor, &floor))), false
+	before := f.Detail.Share
+	if edit(&f.Detail.Share); f.Detail.Share != before {
 		w := Write{Name: f.Summary.Name, Expect: Still(f.Stamp(), true), Edit: AsItIs(f.Content)}
 		if _, err := b.set.Catalog().Commit(ctx, w); err != nil {
-			return // the next listing tries again
+			return
 		}
 	}
 	b.share.Store(&f.Detail.Share)

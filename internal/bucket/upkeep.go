@@ -32,9 +32,17 @@ const (
 	searchLimit              = time.Minute
 )
 
-// HelpGuests has the gateway ask owners for snapshots and bindings, and make those that guests ask it for. It must come
-// before any request. Without it, guests only wait longer.
+// guests is how a gateway reaches those of other members.
+type guests struct {
+	endpoint rpc.Endpoint
+	members  roster.Source
+}
+
+// HelpGuests has the gateway ask others for snapshots, bindings and the keys of gates, and answer those who ask it. It
+// must come before any request. Without it, guests only wait longer.
 func (set *Set) HelpGuests(endpoint rpc.Endpoint, members roster.Source) {
+	set.guests = guests{endpoint, members}
+	handGateKey.Handle(endpoint, set.handOver)
 	tellOwner := func(hint rpc.Typed[index.Bucket, struct{}], id index.Bucket) {
 		for _, device := range members.Current().Gateways() {
 			if device.Member == id.Owner {

@@ -57,6 +57,8 @@ type Keyring struct {
 	device, member identity.Secret
 	store          *ledger.Store
 
+	standing atomic.Pointer[standing]
+
 	seen    atomic.Pointer[ledger.State] // the last that held was brought up to date with
 	mu      sync.Mutex
 	held    link

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"crypto/subtle"
 	"errors"
 	"math/rand/v2"
 	"path/filepath"
@@ -19,6 +20,7 @@ import (
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 const (
@@ -121,23 +123,46 @@ func (n *Node) keepEras(ctx context.Context) error {
 	return nil
 }
 
-// renewShared changes the keys of this member's shared buckets after their guests have revoked devices. Every
-// gateway hears of a revocation at once, so each first waits for a time that grows with their number.
+// shutOuts changes whenever a member goes, returns or revokes a device. A return counts only after a settlement, so
+// it also changes each week.
+type shutOuts struct {
+	eras, week int
+	gone       identity.Key // the former members' keys, folded into one
+}
+
+func (n *Node) shutOuts() shutOuts {
+	s := n.Roster.State()
+	now := shutOuts{eras: s.EraSum()}
+	if standing := n.eras.Standing(); standing != nil {
+		now.week = 1 + s.Week()
+		for member := range standing.Gone {
+			subtle.XORBytes(now.gone[:], now.gone[:], member[:])
+		}
+	}
+	return now
+}
+
+// renewShared changes the keys of this member's shared buckets when somebody who could hold them is shut out. Every
+// gateway hears of that at once, so each first waits for a time that grows with their number. Buckets in use do not wait.
 func (n *Node) renewShared(ctx context.Context) error {
 	if n.Gateway == nil {
 		return nil
 	}
 	changed := make(chan struct{}, 1)
 	n.Roster.Watch(func(roster.View) { wake.Signal(changed) })
-	for done := 0; ctx.Err() == nil; wake.AfterOr(ctx, renewRetry, changed) {
-		s := n.Roster.State()
-		if s.EraSum() == done || !wake.After(ctx, rand.N(time.Duration(1+len(s.Gateways()))*renewSpread)) {
+	for done := (shutOuts{week: 1}); ctx.Err() == nil; wake.AfterOr(ctx, renewRetry, changed) {
+		now := n.shutOuts()
+		if now == done || now == (shutOuts{}) {
+			continue
+		}
+		_ = n.Gateway.Objects.RenewInUse(ctx) // the search below tries those again
+		if !wake.After(ctx, rand.N(time.Duration(1+len(n.Roster.Current().Gateways()))*renewSpread)) {
 			continue
 		}
 		if err := n.Gateway.Objects.RenewShared(ctx); err != nil {
 			n.Log.Debug("could not renew the keys of shared buckets", "error", err)
 		} else {
-			done = s.EraSum()
+			done = now
 		}
 	}
 	return nil

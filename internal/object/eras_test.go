@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"testing"
 	"testing/synctest"
@@ -13,10 +14,10 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/objecttest"
 	"keyroute.example/keyroute/internal/roster/rostertest"
+	"keyroute.example/keyroute/internal/seal"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -27,6 +28,9 @@ type ages struct {
 	mu    sync.Mutex // for all maps of eras and names, which gateways read in the background
 	eras  map[string]int
 	names map[identity.Key]string
+	gone  map[identity.Key]bool // replaced at each change
+	round int
+	early bool // the cooperative is below level 4
 }
 
 func newAges(t *testing.T) *ages {
@@ -58,6 +62,25 @@ func (k keyring) Of(member identity.Key) (int, identity.Key) {
 }
 
 func (keyring) Leaked(identity.Key) bool { return false }
+
+func (k keyring) Standing() *seal.Standing {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	if k.early {
+		return nil
+	}
+	s := &seal.Standing{Round: k.round, Gone: k.gone, Eras: map[identity.Key]int{}}
+	for member, name := range k.names {
+		if era := k.roster[name]; era > 0 {
+			s.Eras[member] = era
+		}
+		if !k.gone[member] {
+			s.Sound = append(s.Sound, member)
+		}
+	}
+	slices.SortFunc(s.Sound, identity.Key.Compare)
+	return s
+}
 
 func (k keyring) Secret(era int) (identity.Secret, error) {
 	k.mu.Lock()
@@ -309,18 +332,15 @@ func TestAGuestsRevokedDeviceReadsNothingLaterWhileTheOwnerIsAway(t *testing.T) 
 
 // The code of a bucket that is shared with everyone follows from no guest's era, and lies in each guest's catalog.
 func TestARevokedDeviceReadsNothingLaterInABucketSharedWithAll(t *testing.T) {
-	if knownbug.Open(t, "shared-with-all", `later was read`) {
-		return
-	}
 	a := newAges(t)
 	ann, bob := a.device("ann"), a.device("bob")
 	want(t, ann.CreateBucket(t.Context(), bucket), nil)
 	shared, _ := a.share(ann, bob, index.Everyone)
 	thief := a.revoke("bob")
 	want(t, ann.RenewShared(t.Context()), nil)
-	if put(t, ann, bucket, "later", []byte{1}) == nil {
-		cannotRead(t, thief, shared, "later")
-	}
+	want(t, put(t, ann, bucket, "later", []byte{1}), nil)
+	cannotRead(t, thief, shared, "later")
+	holds(t, bob, shared, "later", []byte{1})
 }
 
 func TestARevokedDeviceReadsNothingLaterOnceABucketSharedWithAllHasANewCode(t *testing.T) {

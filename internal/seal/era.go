@@ -21,6 +21,17 @@ type Eras interface {
 	Secret(era int) (identity.Secret, error)
 	// Leaked reports whether a member's revocations have crossed, so that a revoked device was given their present era.
 	Leaked(member identity.Key) bool
+	// Standing is cheap enough to call for every request. It is nil below level 4.
+	Standing() *Standing
+}
+
+// Standing says whom one state of the roster shuts out. Nobody changes it.
+type Standing struct {
+	Round int                   // of the roster's last settlement
+	Gone  map[identity.Key]bool // those who were members, and are not now
+	Eras  map[identity.Key]int  // the members' present ones, unless 0
+	// Sound lists the members who have a device of their own, and whose present keys no revoked device has.
+	Sound []identity.Key
 }
 
 // OneEra is the Eras of a member in a cooperative where nobody's keys change.
@@ -31,6 +42,9 @@ func (OneEra) Of(member identity.Key) (int, identity.Key) { return 0, member }
 
 // Leaked implements Eras.
 func (OneEra) Leaked(identity.Key) bool { return false }
+
+// Standing implements Eras.
+func (OneEra) Standing() *Standing { return nil }
 
 // Secret implements Eras.
 func (o OneEra) Secret(era int) (identity.Secret, error) {

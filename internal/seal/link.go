@@ -12,13 +12,21 @@ func (b *Bucket) Link(id KeyID) (Key, error) {
 	return base.derive("link", id.bytes()), err
 }
 
-// Post encrypts the bucket's name key and the listed record keys for whoever has the link.
-func (b *Bucket) Post(link KeyID, bucket [16]byte, ids []KeyID) ([]byte, error) {
+// Gate is the key that a member needs beside such a code. id tells one from the next.
+func (b *Bucket) Gate(id KeyID) (Key, error) {
+	base, err := b.base(id.Era())
+	return base.derive("gate", id.bytes()), err
+}
+
+// Behind joins a link and a gate's key into one that neither gives alone.
+func (k Key) Behind(gate Key) Key { return k.derive("behind", gate[:]) }
+
+// Check tells a gate's key from any other, and does not give it away.
+func (k Key) Check() Key { return k.derive("check", nil) }
+
+// Post encrypts the bucket's name key and the listed record keys for whoever has key.
+func (b *Bucket) Post(key Key, bucket [16]byte, ids []KeyID) ([]byte, error) {
 	keys, err := b.export(ids)
-	if err != nil {
-		return nil, err
-	}
-	key, err := b.Link(link)
 	if err != nil {
 		return nil, err
 	}
@@ -32,8 +40,8 @@ func (b *Bucket) Post(link KeyID, bucket [16]byte, ids []KeyID) ([]byte, error) 
 }
 
 // OpenPosted reverses Post.
-func OpenPosted(link Key, bucket [16]byte, posted []byte) (*Bucket, error) {
-	aead, err := chacha20poly1305.NewX(link[:])
+func OpenPosted(key Key, bucket [16]byte, posted []byte) (*Bucket, error) {
+	aead, err := chacha20poly1305.NewX(key[:])
 	if err != nil || len(posted) < aead.NonceSize() {
 		return nil, ErrForged
 	}

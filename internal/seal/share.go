@@ -135,6 +135,15 @@ func (m Member) unwrap(purpose string, bucket [16]byte, wrapped []byte) ([]byte,
 	return UnwrapWith(m.secret, purpose+string(bucket[:]), wrapped)
 }
 
+// UnwrapIn opens what was wrapped to this member's key of an era.
+func (m Member) UnwrapIn(era int, purpose string, wrapped []byte) ([]byte, error) {
+	m, err := m.InEra(era)
+	if err != nil {
+		return nil, err
+	}
+	return UnwrapWith(m.secret, purpose, wrapped)
+}
+
 // WrapTo encrypts plain with HPKE, so that it opens only with the key's secret and for the same purpose.
 func WrapTo(to identity.Key, purpose string, plain []byte) ([]byte, error) {
 	public, err := to.X25519()

@@ -67,7 +67,7 @@ func judgeOwners(buckets []object.Bucket, state owners) (needs Needs) {
 func awaitedOf(why error) string {
 	switch {
 	case errors.Is(why, bucket.ErrGuestMovedOn):
-		return "runs Keyroute on one of their computers, since a guest's keys have changed"
+		return "runs Keyroute on one of their computers, since a member has gone or changed their keys"
 	case errors.Is(why, bucket.ErrUnconfirmed), errors.Is(why, bucket.ErrLeaked):
 		return "runs `keyroute device rekey` and confirms the guests"
 	}

@@ -334,6 +334,8 @@ type Share struct {
 	// Dismissed says that the member has deleted the bucket while its owner was out. It is absent for as long as the
 	// seats refuse them.
 	Dismissed bool `cbor:"20,keyasint,omitzero"`
+	// Gate is the last key that another member has handed over, to go with the Link.
+	Gate *seal.Key `cbor:"50,keyasint,omitempty"`
 }
 
 // Completion lets a repeated CompleteUpload answer as the first did.
