@@ -57,6 +57,9 @@ func (r *request) admitBatch(ctx context.Context, bucket record.Bucket, names in
 }
 
 func (r *request) reserveBatch(ctx context.Context, q wire.ReserveBatchRequest) (reply wire.ReserveBatchReply, _ error) {
+	if r.awaitsChange() {
+		return reply, errUnready
+	}
 	config, err := r.admitBatch(ctx, q.Bucket, len(q.Names))
 	if err != nil {
 		return reply, err

@@ -15,6 +15,9 @@ import (
 
 // endorse makes the checks of a put, but for bars and room. Each seat minds those by itself when it copies a record.
 func (r *request) endorse(ctx context.Context, q wire.PutRequest) (none identity.Signature, err error) {
+	if r.awaitsChange() {
+		return none, errUnready
+	}
 	terms := record.Terms{Successor: r.Index().ID, Bucket: q.Bucket.ID()}
 	w := write{PutRequest: q}
 	if err = codec.UnmarshalReceived(q.Body, &terms.Outline); err == nil {
@@ -42,6 +45,9 @@ func (r *request) endorse(ctx context.Context, q wire.PutRequest) (none identity
 
 // endorseBatch gives no reason for a record that it does not endorse. Its writer then sends that one by itself.
 func (r *request) endorseBatch(ctx context.Context, q wire.PutBatchRequest) ([]identity.Signature, error) {
+	if r.awaitsChange() {
+		return nil, errUnready
+	}
 	signatures := make([]identity.Signature, len(q.Claims))
 	err := r.eachPart(ctx, q, func(forked *request, i int, one wire.PutRequest) { signatures[i], _ = forked.endorse(ctx, one) })
 	return signatures, err

@@ -31,6 +31,9 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 			return reply, ctx.Err()
 		}
 	}
+	if r.awaitsChange() {
+		return reply, errUnready
+	}
 	if err := r.makeRoom(); err != nil {
 		return reply, err
 	}
@@ -123,6 +126,9 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 	reply.Trace, err = r.trace(key, q.Sought)
 	return reply, err
 }
+
+// awaitsChange reports whether the request begins a write that could not end in this epoch. A batch is judged as a whole.
+func (r *request) awaitsChange() bool { return r.part == nil && r.seats.voter.HoldsWrites(r.partition) }
 
 // barAndShow sets a bar at each stamp that has just been promised for q, and then returns what the names hold. It leaves out
 // bodies of over most bytes.

@@ -121,6 +121,9 @@ func (ps *Peers) Patience(hinted bool) time.Duration {
 	return max(least, lagFactor*time.Duration(ps.lag.Load()))
 }
 
+// RoundTrip is how long other hosts usually take to answer.
+func (ps *Peers) RoundTrip() time.Duration { return time.Duration(ps.lag.Load()) }
+
 // Timed notes how long an answer took. One host that wakes and answers late moves the estimate little.
 func (ps *Peers) Timed(took time.Duration) {
 	lag := time.Duration(ps.lag.Load())

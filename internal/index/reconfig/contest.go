@@ -11,11 +11,12 @@ import (
 
 // contest is what a run remembers of the attempts to end a partition's epoch, its own and others'.
 type contest struct {
-	epoch   uint64
-	frozen  time.Time // when this run first took part in ending the epoch
-	doubted time.Time // see doubtedFor
-	stall   stall
-	marks   map[identity.Key][]wire.Mark // by device; see askDevices
+	epoch    uint64
+	frozen   time.Time // when this run first took part in ending the epoch
+	doubted  time.Time // see doubtedFor
+	draining time.Time // when it began to hold new writes up for the change
+	stall    stall
+	marks    map[identity.Key][]wire.Mark // by device; see askDevices
 
 	// These outlast the epoch.
 	opened        opening

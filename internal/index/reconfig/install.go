@@ -109,6 +109,9 @@ func (pr *attempt) install(ctx context.Context, planned []seat.Seat) ([]seat.Sea
 	if err := pr.voter.markInstalled(old.Partition, old.Epoch); err != nil {
 		return nil, err
 	}
+	if err := pr.noteEarly(); err != nil {
+		return nil, err
+	}
 	// A marked host whose digest is the merged one needs nothing more, which saves a round while writes wait.
 	ready, lacking := map[identity.Key]seat.Boot{}, []identity.Key{}
 	for _, next := range planned {
@@ -121,7 +124,7 @@ func (pr *attempt) install(ctx context.Context, planned []seat.Seat) ([]seat.Sea
 	}
 	began, s := time.Now(), pr.situation()
 	_, err := pr.run(ctx, round{
-		step: wire.Install, to: lacking, wait: pr.policy.ForInstalls(s, planned, len(ready), 0),
+		step: wire.Install, to: lacking, terms: wire.Order{Sum: &merged.Sum}, wait: pr.policy.ForInstalls(s, planned, len(ready), 0),
 		heard: func(from identity.Key, a wire.Answer) policy.Wait {
 			ready[from] = a.Report.Boot
 			return pr.policy.ForInstalls(s, planned, len(ready), time.Since(began))

@@ -47,10 +47,11 @@ type attempt struct {
 	hurried   bool           // the probe did not wait for every host
 	withdrawn []identity.Key // devices that no longer object
 
-	planned []seat.Seat  // from Probing on
-	parking bool         // likewise
-	behind  identity.Key // from Copying on: the third of three seats, if it is left to catch up
-	next    seat.Config  // from Merging on; it gets its seats in Installing
+	planned []seat.Seat   // from Probing on
+	parking bool          // likewise
+	behind  identity.Key  // from Copying on: the third of three seats, if it is left to catch up
+	early   <-chan result // from Freezing on: see installEarly
+	next    seat.Config   // from Merging on; it gets its seats in Installing
 }
 
 // phases has the work of each phase.
@@ -95,7 +96,7 @@ func (pr *attempt) situation() policy.Situation {
 		Outlook: pr.Outlook, Self: pr.host.Self.Key, Reports: pr.reports, Prompt: pr.host.Peers.Patience(true),
 		Ahead:  func(reports seat.Reports) []identity.Key { return pr.observer.Ahead(pr.Outlook, reports) },
 		Unused: pr.unused, Streams: pr.copier.Streams(pr.Config.Partition), Retrying: pr.retrying(),
-		Stalled: pr.stalled, Impatient: pr.hasWaitedEnough(), Hurried: pr.hurried,
+		Stalled: pr.stalled, Impatient: pr.hasWaitedEnough(), Hurried: pr.hurried, Drained: pr.voter.HoldsWrites(pr.Config.Partition),
 	}
 }
 
@@ -171,6 +172,9 @@ func (pr *attempt) freeze(ctx context.Context) error {
 				return policy.ForAll
 			}
 			change.Promise(from, a.Report)
+			if from == pr.host.Self.Key {
+				pr.installEarly()
+			}
 			return pr.policy.ForPromises(s, change, len(late))
 		},
 	})

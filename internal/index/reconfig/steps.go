@@ -3,6 +3,7 @@ package reconfig
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"keyroute.example/keyroute/internal/index/copies"
@@ -14,7 +15,6 @@ import (
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/mesh/identity"
-	"keyroute.example/keyroute/mesh/pace"
 )
 
 // Serve registers the handlers.
@@ -38,18 +38,18 @@ func (s *Voter) Serve() {
 		if st := s.host.Store.Status(order.News.Partition); st.Holds(s.host.Self) && !st.Unsure && !s.mayShed(st, order.Promises) {
 			mode = copies.Complete
 		}
-		if err := s.copier.Pull(ctx, from, source(order), mode, pace.Index); err != nil {
+		if err := s.copier.Install(ctx, from, source(order), mode, order.Sum); err != nil {
 			return err
 		}
 		return s.markInstalled(order.News.Partition, order.News.Epoch)
 	})
 
-	s.handleStep(wire.Freeze, func(_ context.Context, from identity.Key, order wire.Order, _ *wire.Answer) error {
+	s.handleStep(wire.Freeze, func(ctx context.Context, from identity.Key, order wire.Order, _ *wire.Answer) error {
 		// With no ballot the question is what a promise would report. A seat that can store none is in no quorum.
 		if err := s.host.Store.Failure(); err != nil && order.Ballot.Round == 0 {
 			return err
 		}
-		_, err := s.vote(from, order, order.Ballot, func(state seat.State, _ record.Sum) (seat.State, bool) {
+		_, err := s.vote(s.drain(ctx, order), from, order, order.Ballot, func(state seat.State, _ record.Sum) (seat.State, bool) {
 			return state.Freeze(order.Ballot)
 		})
 		return err
@@ -74,7 +74,7 @@ func (s *Voter) Serve() {
 			return err
 		}
 		ballot := order.Proposal.Link.Ballot
-		accepted, err := s.vote(from, order, ballot, func(state seat.State, sum record.Sum) (seat.State, bool) {
+		accepted, err := s.vote(s.host.Store.UpdateFirst, from, order, ballot, func(state seat.State, sum record.Sum) (seat.State, bool) {
 			if order.Proposal.Link.Config.Parked() && sum != st.Sum { // it must freeze the records that it has vetted
 				return state, false
 			}
@@ -156,23 +156,26 @@ func (s *Voter) noteStep(method wire.Step, from identity.Key, news wire.News) (b
 }
 
 // vote applies a Paxos step to the stored state, and reports whether it was taken and is on disk.
-func (s *Voter) vote(from identity.Key, order wire.Order, ballot seat.Ballot, step func(seat.State, record.Sum) (seat.State, bool)) (bool, error) {
+func (s *Voter) vote(
+	update updater, from identity.Key, order wire.Order, ballot seat.Ballot, step func(seat.State, record.Sum) (seat.State, bool),
+) (bool, error) {
 	p := order.News.Partition
 	if ballot.Round > s.highestRound(p) || ballot.Compare(s.host.Store.Status(p).Promised) > 0 && !s.mayPromise(p, from) {
 		return false, nil
 	}
-	taken := false
-	err := s.host.Store.UpdateFirst(p, func(tx *store.Tx) error {
+	var taken atomic.Bool
+	err := update(p, func(tx *store.Tx) error {
 		state := tx.State()
 		if state.Config.Epoch != order.News.Epoch || !state.Config.Has(s.host.Self.Key) {
 			return nil
 		}
-		if state, taken = step(state, tx.Sum()); taken {
+		state, fits := step(state, tx.Sum())
+		if taken.Store(fits); fits {
 			tx.SetState(state)
 		}
 		return nil
 	})
-	return taken && err == nil, err
+	return taken.Load() && err == nil, err
 }
 
 // highestRound keeps a liar from drawing a promise that no ballot can exceed. It starts beyond what honest
@@ -221,7 +224,7 @@ func (s *Voter) Outrun(own seat.Config) error {
 		"partition", own.Partition, "epoch", own.Epoch)
 	defer s.scheduler.LookAt(own.Partition)
 	ballot := seat.Ballot{Round: 1, Boot: s.host.Self.Boot}
-	_, err := s.vote(s.host.Self.Key, wire.Order{News: wire.News{Partition: own.Partition, Epoch: own.Epoch}}, ballot,
+	_, err := s.vote(s.host.Store.UpdateFirst, s.host.Self.Key, wire.Order{News: wire.News{Partition: own.Partition, Epoch: own.Epoch}}, ballot,
 		func(state seat.State, _ record.Sum) (seat.State, bool) { return state.Freeze(ballot) })
 	return err
 }

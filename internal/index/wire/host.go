@@ -62,7 +62,7 @@ type Order struct {
 	Boot     seat.Boot      `cbor:"2,keyasint,omitempty"`
 	Ballot   seat.Ballot    `cbor:"3,keyasint,omitempty"` // to Freeze
 	Proposal *seat.Proposal `cbor:"4,keyasint,omitempty"` // to Accept
-	Sum      *record.Sum    `cbor:"5,keyasint,omitempty"` // to Probe or CopyAhead: the proposer's
+	Sum      *record.Sum    `cbor:"5,keyasint,omitempty"` // to Probe, CopyAhead or Install: the proposer's
 	// Signed, to Freeze or Install, asks for a signed promise. Promises, to Accept, are those of its ballot that the proposal lacks.
 	// To Install, they show that a majority is frozen, so that a seat may shed what the others lack.
 	Signed   bool          `cbor:"210,keyasint,omitempty"`

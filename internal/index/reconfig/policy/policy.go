@@ -41,6 +41,7 @@ type Situation struct {
 
 	Unused    bool // the partition is one of hundreds here that are empty, and no request waits for it
 	Streams   bool // writes keep coming
+	Drained   bool // and this seat holds them up for the change
 	Retrying  bool // an earlier attempt of this host to end the epoch has failed
 	Stalled   bool // attempts have failed for so long that a seat may be lying
 	Impatient bool // requests have waited for so long that another seat's claim to be at work counts no more

@@ -12,6 +12,8 @@ const (
 	lateVotes = 60 * time.Millisecond
 	// lateInAStream replaces it for promises while writes stream in, as each late seat then has some that the others lack.
 	lateInAStream = 500 * time.Millisecond
+	// A change that many writes wait for takes no further votes while its chain has fewer links than shortChain.
+	shortChain = 4
 	// InstallPatience is how long writes wait for a host that the next epoch can do without.
 	InstallPatience = 2 * time.Second
 	// CanvassPatience is how many times its usual patience a voter waits to find seats that are bound to no value. A proposer
@@ -62,14 +64,21 @@ func (Usual) ForInstalls(s Situation, planned []seat.Seat, ready int, elapsed ti
 // ForVotes waits briefly, as reads wait too. Votes beyond a majority keep the chain short, and let hosts believe it without a hearing.
 func (Usual) ForVotes(s Situation, decided seat.Link, beyondDoubt int) Wait {
 	votes, answering := len(decided.Votes), len(s.Reports.Voters(s.Config))
-	parks := decided.Config.Parked()
+	parks, hot := decided.Config.Parked(), s.Drained
 	switch {
 	case votes < beyondDoubt:
 		return max(lateVotes, s.Prompt)
-	case votes >= answering, !parks && answering < jury.Signers:
+	case votes >= answering, !parks && answering < jury.Signers, hot && votes >= jury.Signers && len(s.Chain) < shortChain:
 		return NoLonger
 	case parks:
 		return s.Prompt
 	}
 	return lateVotes
+}
+
+// ForWritesInFlight is how long a seat goes on storing writes, once it has stopped endorsing them. The last endorsement goes to
+// its gateway, and the record from there by way of another seat. One more leg allows for seats that got the order later.
+func ForWritesInFlight(roundTrip time.Duration) Wait {
+	const least, most = 120 * time.Millisecond, 300 * time.Millisecond
+	return min(max(2*roundTrip, least), most)
 }
