@@ -5,7 +5,10 @@ package ranking
 // neither which homes are ranked, nor which judge chains, nor which come first.
 
 import (
+	"bytes"
 	"cmp"
+	"crypto/sha256"
+	"encoding/binary"
 	"iter"
 	"slices"
 
@@ -19,7 +22,7 @@ const mostOwls = 13
 
 // lineUp returns the places in Hosts in the order of the line. That begins with one laptop each of enough homes for
 // a bench, whichever is likeliest to stay awake. All other laptops follow, by habit.
-func (l *List) lineUp(view roster.View) []uint16 {
+func (l *List) lineUp(view roster.View, partition uint16) []uint16 {
 	habits := make([]roster.Habit, len(l.Hosts))
 	byHabit := make([]uint16, len(l.Hosts))
 	for i, key := range l.Hosts {
@@ -29,6 +32,9 @@ func (l *List) lineUp(view roster.View) []uint16 {
 	homes := make([]uint16, l.Depth)
 	for _, i := range slices.Backward(byHabit) {
 		homes[l.Ranks[i]] = i
+	}
+	if l.spreads {
+		l.spread(homes, habits, partition)
 	}
 
 	first := min(l.Depth, seat.Founders)
@@ -53,6 +59,22 @@ func (l *List) lineUp(view roster.View) []uint16 {
 	extend(homes, seat.Wardens)
 	extend(byHabit, len(l.Hosts))
 	return line
+}
+
+// spread draws lots among a home's equally wakeful laptops, where the one that the ranking names sleeps more than they do.
+// Otherwise the one with the lowest key would sit in all those partitions. homes has the place in Hosts of each home's laptop.
+func (l *List) spread(homes []uint16, habits []roster.Habit, partition uint16) {
+	lot := func(i uint16) []byte {
+		sum := sha256.Sum256(binary.BigEndian.AppendUint16(l.Hosts[i][:], partition))
+		return sum[:]
+	}
+	for i := range uint16(len(l.Hosts)) { //nolint:gosec // so are the places in the line
+		best := &homes[l.Ranks[i]]
+		isNamed := slices.Index(l.Ranks, l.Ranks[i]) == int(*best)
+		if i != *best && habits[i] == habits[*best] && !isNamed && bytes.Compare(lot(i), lot(*best)) < 0 {
+			*best = i
+		}
+	}
 }
 
 // Line yields the ranked hosts with the ranks of their homes, in the order in which they get seats.

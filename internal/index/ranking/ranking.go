@@ -100,12 +100,13 @@ type List struct {
 
 	line              []uint16 // see Line
 	placement, habits roster.Hash
+	spreads           bool
 }
 
 // Of lists a partition's candidates.
 func (r *Ranking) Of(partition uint16) *List {
 	view := r.roster.Current()
-	if l, ok := r.lists.Get(partition); ok && l.placement == view.Placement() && l.habits == view.Habits() {
+	if l, ok := r.lists.Get(partition); ok && l.placement == view.Placement() && l.habits == view.Habits() && l.spreads == spreads(view) {
 		return l
 	}
 	l := ListOf(view, partition)
@@ -114,11 +115,14 @@ func (r *Ranking) Of(partition uint16) *List {
 	return l
 }
 
+// spreads reports whether all hosts draw the lots of List.spread. Seats would move to and fro between programs that differ in that.
+func spreads(view roster.View) bool { return view.Level() >= level.Fourth }
+
 // ListOf is Of for any view, and is not remembered.
 func ListOf(view roster.View, partition uint16) *List {
 	homes := layout.Of(view).Homes()
 	firsts := layout.Of(view).Partition(partition, seat.Depth(homes))
-	l := &List{Depth: len(firsts), Homes: homes, placement: view.Placement(), habits: view.Habits()}
+	l := &List{Depth: len(firsts), Homes: homes, placement: view.Placement(), habits: view.Habits(), spreads: spreads(view)}
 	ranks, siblings := make(map[roster.HomeID]int, len(firsts)), make([][]identity.Key, len(firsts))
 	for rank, first := range firsts {
 		ranks[first.Home] = rank
@@ -143,7 +147,7 @@ func ListOf(view roster.View, partition uint16) *List {
 		add(rank, firsts[rank].Key)
 		add(rank, siblings[rank]...)
 	}
-	l.line = l.lineUp(view)
+	l.line = l.lineUp(view, partition)
 	return l
 }
 

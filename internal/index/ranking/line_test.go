@@ -1,0 +1,50 @@
+package ranking
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"testing"
+
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/level"
+	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/rostertest"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+// benches counts the partitions that each of two wakeful laptops keeps, in a home of seven.
+func benches(at level.Level) []int {
+	var hosts []roster.Device
+	for i := range 36 {
+		key := rostertest.Key(fmt.Sprint("laptop ", i))
+		hosts = append(hosts, roster.Device{Key: key, Member: key, Home: rostertest.Home(max(i-6, 0)), Capacity: 1e9})
+	}
+	source := rostertest.New(hosts...)
+	source.SetLevel(at)
+	kept := map[identity.Key]int{}
+	for _, host := range hosts[:2] {
+		source.SetHabit(host.Key, roster.UpEveryNight)
+		kept[host.Key] = 0
+	}
+	ranking := New(source)
+	for p := range uint16(record.Partitions) {
+		for _, key := range ranking.Of(p).Bench() {
+			if _, wakeful := kept[key]; wakeful {
+				kept[key]++
+			}
+		}
+	}
+	return slices.Sorted(maps.Values(kept))
+}
+
+func TestAHomesWakefulLaptopsShareItsPartitions(t *testing.T) {
+	before, now := benches(level.Fourth-1), benches(level.Fourth)
+	t.Log(before, now)
+	if now[1] > now[0]*5/4 || now[0]+now[1] != before[0]+before[1] {
+		t.Errorf("they keep %v partitions, and kept %v", now, before)
+	}
+	if before[1] < 4*before[0] {
+		t.Errorf("below level 4 they keep %v, so the line is not that of 0.6", before)
+	}
+}
