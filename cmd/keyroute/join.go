@@ -3,7 +3,10 @@ package main
 import (
 	"context"
 	"errors"
+	"fmt"
 	"os"
+
+	"golang.org/x/term"
 
 	"keyroute.example/keyroute/internal/api"
 	"keyroute.example/keyroute/internal/console"
@@ -90,14 +93,33 @@ type donateCmd struct {
 	Disk      console.Size `required:"" help:"The disk space to give, such as 300GB." placeholder:"SIZE"`
 	Uplink    float64      `help:"The most of the uplink to use, in Mbit/s. The default is whatever the household leaves free." placeholder:"MBIT"`
 	Address   string       `help:"When founding: the host and port at which other homes can reach this laptop, if there is one." placeholder:"HOST:PORT"`
+	StayAwake *bool        `negatable:"" help:"On mains, keep running with the lid shut, so that the cooperative serves at night."`
 	Unclaimed bool         `help:"Take no invitation. Show a short code, and wait until a keeper on this network claims the laptop with it."`
 }
 
 func (c *donateCmd) Run(ctx context.Context) error {
-	gift := api.Gift{Capacity: int64(c.Disk), UplinkMbit: c.Uplink, Address: c.Address}
 	if c.Unclaimed && (len(c.Code) > 0 || c.Address != "") {
 		return errors.New("--unclaimed takes neither an invitation nor --address")
 	}
+	// A command that names its code may be a script's, and must not wait for an answer.
+	if c.StayAwake == nil && len(c.Code) == 0 && term.IsTerminal(int(os.Stdin.Fd())) {
+		fmt.Fprintln(os.Stderr, "A cooperative answers at night only if some laptops stay awake, on mains and with their lids shut.")
+		c.StayAwake = new(askYesOrNo(ctx, "Can this one?"))
+	}
+	gift := api.Gift{Capacity: int64(c.Disk), UplinkMbit: c.Uplink, Address: c.Address, StayAwake: c.StayAwake != nil && *c.StayAwake}
+	if err := c.donate(ctx, gift); err != nil {
+		return err
+	}
+	if c.StayAwake == nil {
+		fmt.Fprintln(os.Stderr, "\nCan this laptop stay on at night? Then run `keyroute host --stay-awake` once its node runs.")
+	}
+	if !gift.StayAwake {
+		return nil
+	}
+	return getLeaveToStayAwake(ctx)
+}
+
+func (c *donateCmd) donate(ctx context.Context, gift api.Gift) error {
 	if c.Unclaimed {
 		return c.setup().AwaitClaim(ctx, gift)
 	}

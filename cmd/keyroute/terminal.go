@@ -150,17 +150,21 @@ func askForCodes(ctx context.Context, what string) (string, error) {
 	return text, err
 }
 
-// confirm takes no answer for no. An empty line at a terminal may be left over from a paste, so it asks again.
 func confirm(ctx context.Context) error {
+	if !askYesOrNo(ctx, "Go on?") {
+		return errNothingDone
+	}
+	return nil
+}
+
+// askYesOrNo takes no answer for no. An empty line at a terminal may be left over from a paste, so it asks again.
+func askYesOrNo(ctx context.Context, question string) bool {
 	defer context.AfterFunc(ctx, func() { os.Exit(1) })()
 	for {
-		fmt.Fprint(os.Stderr, "Go on? Type yes or no: ")
+		fmt.Fprint(os.Stderr, question, " Type yes or no: ")
 		answer, err := readAnswer(keyboard)
-		switch {
-		case answer == "yes" || answer == "y":
-			return nil
-		case answer != "" || err != nil || !term.IsTerminal(int(os.Stdin.Fd())):
-			return errNothingDone
+		if answer != "" || err != nil || !term.IsTerminal(int(os.Stdin.Fd())) {
+			return answer == "yes" || answer == "y"
 		}
 	}
 }

@@ -9,6 +9,7 @@ import (
 
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/control"
+	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/paste"
 	"keyroute.example/keyroute/internal/roster"
@@ -38,7 +39,9 @@ type Charter struct {
 	Cooperative string           `json:"cooperative"` // the start of its hash
 	Threshold   int              `json:"threshold"`
 	Laptops     []FoundingLaptop `json:"laptops"`
-	Code        string           `json:"code"`
+	// AwakeHomes is how many of the homes should leave a laptop on at night, for buckets to answer then.
+	AwakeHomes int    `json:"awake_homes"`
+	Code       string `json:"code"`
 }
 
 // FoundingLaptop is what a founder gives.
@@ -151,7 +154,7 @@ func (d draft) charter(founded level.Level) (*statement.Charter, error) {
 }
 
 func (d draft) describe(c *statement.Charter) Charter {
-	described := Charter{Cooperative: c.Hash().Short(), Threshold: c.Threshold}
+	described := Charter{Cooperative: c.Hash().Short(), Threshold: c.Threshold, AwakeHomes: seat.TirelessHomes(len(c.Homes))}
 	described.Code = paste.EncodeVersion(paste.Charter, codeVersion(c.Level()), d)
 	for _, m := range c.Members {
 		for _, f := range c.Devices {

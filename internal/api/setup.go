@@ -51,6 +51,7 @@ type Gift struct {
 	Capacity   int64   `json:"capacity"`
 	UplinkMbit float64 `json:"uplink_mbit,omitempty"` // zero follows the line
 	Address    string  `json:"address,omitempty"`     // "host:port" at which a founding laptop can be reached, if any
+	StayAwake  bool    `json:"stay_awake,omitempty"`  // see config.SleepNever
 }
 
 // Becomes is what set-up makes of a directory.
@@ -120,6 +121,9 @@ func (d *desk) planNode(becomes Becomes, q SetupRequest, inv Invitation) (SetupP
 	if becomes == OfferedLaptop || becomes == PledgedLaptop {
 		plan.Gift = q.Gift
 		c.UplinkMbit = q.Gift.UplinkMbit
+		if q.Gift.StayAwake {
+			c.Sleep = config.SleepNever
+		}
 		badRequest = checkCapacity(q.Gift.Capacity)
 	} else {
 		c.Listen = ownListen

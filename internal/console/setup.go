@@ -156,4 +156,6 @@ func describeCharter(out io.Writer, c api.Charter) {
 		say(out, "  %s (%s) gives %s on %s (%s)",
 			l.FounderName, l.Founder.Short(), Size(l.Capacity), l.Name, l.Key.Short())
 	}
+	say(out, "Who will leave their laptop on at night? For buckets to answer from the first night on, %d of these homes should. "+
+		"Each that did not say so when donating runs `keyroute host --stay-awake` on its laptop, once the node runs.", c.AwakeHomes)
 }

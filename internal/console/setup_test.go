@@ -82,3 +82,16 @@ func TestSetUpRefusesADirectoryWhereTheNodeWouldTakeAUsersFile(t *testing.T) {
 		}
 	}
 }
+
+func TestALaptopThatIsDonatedToStayAwakeIsSetSo(t *testing.T) {
+	code := paste.Encode(paste.Invitation, api.Invitation{Cooperative: roster.Hash{1}, Member: rostertest.Key("keeper")})
+	for _, stays := range []bool{false, true} {
+		s := newSetup(t)
+		must(t, s.Donate(code, api.Gift{Capacity: 1e9, StayAwake: stays}))
+		settings, err := config.Load(s.Dir)
+		must(t, err)
+		if (settings.Sleep == config.SleepNever) != stays {
+			t.Errorf("with StayAwake %v, sleep is %q", stays, settings.Sleep)
+		}
+	}
+}
