@@ -27,6 +27,7 @@ type jam struct {
 	mu     sync.Mutex
 	packet time.Duration // zero while there is no limit
 	free   time.Time     // when the queue will be empty
+	sent   int           // packets so far
 	used   map[[2]identity.Key]time.Time
 	away   map[identity.Key]bool
 }
@@ -39,6 +40,12 @@ func (j *jam) limit(perSecond int) {
 	j.mu.Lock()
 	defer j.mu.Unlock()
 	j.packet = time.Second / time.Duration(perSecond)
+}
+
+func (j *jam) carried() int {
+	j.mu.Lock()
+	defer j.mu.Unlock()
+	return j.sent
 }
 
 // setAway stops charging for a sleeper's calls, which the simulator lets it make.
@@ -66,6 +73,7 @@ func (j *jam) carry(ctx context.Context, from identity.Key, call rpc.Call, size 
 		packets += sessionPackets
 	}
 	if wait < jamDepth {
+		j.sent += packets
 		j.free, j.used[pair] = now.Add(wait+time.Duration(packets)*j.packet), now
 	}
 	j.mu.Unlock()
