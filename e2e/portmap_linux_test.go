@@ -16,7 +16,7 @@ import (
 
 	"keyroute.example/keyroute/e2e/coop"
 	"keyroute.example/keyroute/internal/config"
-	"keyroute.example/keyroute/internal/demo"
+	"keyroute.example/keyroute/internal/tether"
 	"keyroute.example/keyroute/lab/netem"
 )
 
@@ -68,7 +68,7 @@ func (h *mappingHome) boot(t *testing.T, leases string) {
 	coop.Must(t, os.WriteFile(h.leases, []byte(leases), 0o600))
 	coop.Must(t, os.WriteFile(h.leases+".conf", fmt.Appendf(nil, mappingSettings, h.leases), 0o600))
 	h.daemon = exec.Command("nsenter", "--net="+h.router.Path(), "miniupnpd", "-d", "-f", h.leases+".conf", "-P", h.leases+".pid")
-	h.daemon.SysProcAttr = demo.ChildAttributes()
+	h.daemon.SysProcAttr = tether.Attributes()
 	coop.Must(t, h.daemon.Start())
 }
 

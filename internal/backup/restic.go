@@ -20,6 +20,7 @@ import (
 	"keyroute.example/keyroute/internal/autostart"
 	"keyroute.example/keyroute/internal/s3/conn"
 	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/tether"
 )
 
 const (
@@ -47,9 +48,17 @@ func resticProgram() string {
 	return "restic"
 }
 
+// resticCommand ends with the node. A restic that outlived it would go on calling a port that is now anybody's, and on
+// Windows would keep its program from being replaced.
+func resticCommand(ctx context.Context, args ...string) *exec.Cmd {
+	command := exec.CommandContext(ctx, resticProgram(), args...)
+	command.SysProcAttr = tether.Attributes()
+	return command
+}
+
 // FindRestic fails, with advice, unless a restic that will do is installed.
 func FindRestic(ctx context.Context) error {
-	said, err := exec.CommandContext(ctx, resticProgram(), "version").Output()
+	said, err := resticCommand(ctx, "version").Output()
 	if errors.Is(err, exec.ErrNotFound) {
 		return errors.New("backups need the free program restic. " + howToGetRestic)
 	}
@@ -106,7 +115,7 @@ func (s *Service) restic(ctx context.Context, c call) error {
 	if free, err := safefile.FreeSpace(s.Dir); err == nil && free < cacheRoom || s.cacheFailed.Load() {
 		c.args = append([]string{"--no-cache"}, c.args...)
 	}
-	command := exec.CommandContext(ctx, resticProgram(), c.args...)
+	command := resticCommand(ctx, c.args...)
 	command.Dir = c.dir
 	command.Env = s.environment(fmt.Sprintf("s3:http://%s/%s/%s", listener.Addr(), Bucket, c.repository))
 	command.Cancel = func() error { return command.Process.Signal(os.Interrupt) }

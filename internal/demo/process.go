@@ -20,6 +20,7 @@ import (
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/tether"
 	"keyroute.example/keyroute/internal/wake"
 )
 
@@ -132,7 +133,7 @@ func (p *processes) spawn(node Node) error {
 	}
 	defer log.Close()
 	command := exec.Command(node.Argv[0], node.Argv[1:]...)
-	command.Stdout, command.Stderr, command.SysProcAttr = log, log, ChildAttributes()
+	command.Stdout, command.Stderr, command.SysProcAttr = log, log, tether.Attributes()
 	if err := command.Start(); err != nil {
 		return err
 	}

@@ -10,7 +10,7 @@ import (
 	"runtime"
 	"syscall"
 
-	"keyroute.example/keyroute/internal/demo"
+	"keyroute.example/keyroute/internal/tether"
 )
 
 func detached() *syscall.SysProcAttr { return &syscall.SysProcAttr{Setsid: true} }
@@ -22,7 +22,7 @@ func opener(file string) *exec.Cmd {
 	return exec.Command("xdg-open", file)
 }
 
-func childAttributes() *syscall.SysProcAttr { return demo.ChildAttributes() }
+func childAttributes() *syscall.SysProcAttr { return tether.Attributes() }
 
 // checkForward has nothing to add to checkOwner, as a service runs as the owner of its directory.
 func checkForward(string) error { return nil }

@@ -13,7 +13,7 @@ import (
 	"syscall"
 	"time"
 
-	"keyroute.example/keyroute/internal/demo"
+	"keyroute.example/keyroute/internal/tether"
 )
 
 const (
@@ -41,7 +41,7 @@ func Start(cmd *exec.Cmd, log string, launch func(*exec.Cmd) error) (*Process, e
 	}
 	defer out.Close()
 	if cmd.Stdout, cmd.Stderr = out, out; cmd.SysProcAttr == nil {
-		cmd.SysProcAttr = demo.ChildAttributes()
+		cmd.SysProcAttr = tether.Attributes()
 	}
 	if err := launch(cmd); err != nil {
 		return nil, err
