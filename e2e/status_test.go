@@ -193,7 +193,10 @@ func TestBrowser(t *testing.T) {
 	}
 	coop.Must(t, chromedp.Do(tab, chromedp.Navigate("about:blank"), chromedp.Navigate(link)))
 	text := shows("space", "12 objects")
-	contains(t, text, awkward, "of 14 laptops")
+	contains(t, text, awkward, "of 14 laptops", "Your quota")
+	if images := eval(`document.querySelectorAll("img[src=x]").length`); images != "0" {
+		t.Errorf("a name has injected %s images", images)
+	}
 	// A sleeper may leave a third copy to make, so either answer is right.
 	if !strings.Contains(text, "Nothing to repair") && !strings.Contains(text, ") to copy") {
 		t.Errorf("the page says nothing true of repair: %q", text)

@@ -143,3 +143,54 @@ func TestOtherDevicesNoticeThatBackupsHaveStopped(t *testing.T) {
 	l.time = l.time.Add(30 * day)
 	expect(other, 0, "once the member has ended them")
 }
+
+// The old computer is still in use, and in the middle of some work.
+func TestANewComputerTakesOverNoLocksOrNotes(t *testing.T) {
+	old := newQuickLaptop(t)
+	old.write(contents{"docs/letter": "Dear Ann"})
+	old.change(Change{Add: old.paths("docs")})
+	old.backsUpAll()
+	old.noteDue(t.Context())
+	old.must(old.putNote(t.Context(), old.noteKey(pinNote, old.snapshots()[0])))
+	lock := old.State().Repository + "/locks/" + strings.Repeat("ab", 32)
+	old.put(lock, "held")
+
+	heir, _ := old.another(2)
+	heir.change(Change{TakeOver: old.State().Repository})
+	heir.must(heir.prepare(t.Context()))
+	old.time = old.time.Add(10 * day)
+	old.must(old.Store.Delete(t.Context(), Bucket, lock))
+	old.backsUpAll()
+	old.noteDue(t.Context())
+	heir.time = old.time
+	if stopped, err := heir.StoppedElsewhere(t.Context()); err != nil || len(stopped) > 0 {
+		t.Errorf("the old computer has just made a backup, and yet: %v, %v", stopped, err)
+	}
+	heir.must(heir.eachStored(t.Context(), heir.State().Repository+"/", func(copied object.Summary) {
+		if strings.Contains(copied.Key, "/locks/") || strings.Contains(copied.Key, "/"+notesFolder) {
+			t.Errorf("%s has been copied", copied.Key)
+		}
+	}))
+}
+
+// A pruning on the old computer has removed a file between the copying of its index and of that file.
+func TestANewComputerDoesNotBuildOnFilesThatWereNotCopied(t *testing.T) {
+	old := newQuickLaptop(t)
+	files := contents{"docs/letter": "Dear Ann"}
+	old.write(files)
+	old.change(Change{Add: old.paths("docs")})
+	old.backsUpAll()
+	stored, err := old.listStored(t.Context(), old.State().Repository+"/data/")
+	old.must(err)
+	for key := range stored {
+		old.must(old.Store.Delete(t.Context(), Bucket, key))
+	}
+
+	heir, _ := old.another(2)
+	heir.change(Change{TakeOver: old.State().Repository})
+	heir.change(Change{Add: heir.paths("docs")})
+	heir.backsUpAll()
+	own, err := heir.ownSnapshots(t.Context())
+	heir.must(err)
+	heir.restores(own[0], "", files)
+}

@@ -1,0 +1,18 @@
+# Tests that changed with claims, packages, deputies and TCP, in 0.7
+
+A second party, who wrote none of those changes, read each difference.
+
+| Test | Was | Is | Verdict |
+|---|---|---|---|
+| `TestALaptopIsDonatedAndAKeyIsMade`, `TestPicturesOfTheManual` | Click *Add a donated laptop*. | Click *Add donated laptops*, and open the part for offers. | As strict. Only labels changed. |
+| Three tests in `internal/console/leave_test.go` | Call `AddLaptop`. | Call `AddLaptops`. | As strict |
+| `TestCallsThatArePassedOnKeepToTheLimit` | An outbox has no streams. | It has an empty set. | As strict |
+| The tests of port mapping | Expect a lease for UDP. | Also one for TCP. | Stricter |
+| `TestThePhraseAloneRestoresABackupOnANewComputer` | Starts a new repository. | Takes over the old one. | Stricter here. `TestOtherDevicesNoticeThatBackupsHaveStopped` and others still have a second device that does not. |
+| `TestAKeeperIsToldOfALaptopButNotOfItsSleep` | | Also has a worn disk. | Stricter |
+| `TestEveryRouteAgainstEveryToken` | Has a token for status, and `/page/`. | Has neither. Its two routes need the token for files. | Stricter: less is open. |
+| `TestAMissingLaptopShowsOnEveryScreen` | Looks at the separate status page. | Looks at Laptops, for the same sentence and more. | As strict |
+| `TestStatusFollowsTheCopies` | `status` prints a link to that page. | It prints none. | The page is gone, and the changelog says so. |
+| `TestBrowser` | Drives the status page. | Drives Space and Laptops. Another site now knows the owner's token, and not a weaker one. | **Weaker in two places, now mended:** it no longer looked for the quota, and looked for injected markup only on Laptops, while the awkward name is on Space. Its refusal of the status token went with that token, and its count of homes with the picture of the town. |
+
+With the stick and orders from afar, no test changed. `TestARetirementThatNeedsLongerSaysSoPlainly` moved to `internal/node`, with its subject.
