@@ -109,3 +109,52 @@ func TestADeputyIsToldOfALaptopAndRevokesIt(t *testing.T) {
 	bob.stopsSeeing(30*time.Second, "kept by Ann", "device", "list")
 	bob.sees("no laptop", "members")
 }
+
+// The laptop is off when its retirement is ordered, and nobody touches it.
+func TestADeputyRetiresALaptopFromAfar(t *testing.T) {
+	v := found(t)
+	ann, bob, cat, old := v.people[0], v.people[1], v.people[2], v.laptops[0]
+	photo := coop.Random("photo", 300_000)
+	ann.store("photos", "beach", photo)
+	ann.sees("1 confirmed in three homes", "status")
+	ann.run("home", "deputy", "Bob", "--phrase-file", ann.phrase)
+	bob.sees("kept by Ann", "device", "list")
+	retire := []string{"device", "retire", "ann-laptop", "--phrase-file", bob.phrase}
+	bob.refuses("add a laptop or a home first", retire...)
+	cat.refuses("no laptop that you keep or tend", "device", "retire", "ann-laptop", "--phrase-file", cat.phrase)
+
+	heir := v.machine("heir")
+	offer := lastCode(heir.setUp("donate", "--disk", "2GB", ann.run("invite")))
+	heir.start()
+	ann.run("device", "add", offer, "--phrase-file", ann.phrase)
+	bob.sees("heir", "device", "list")
+	for _, m := range []*machine{ann, v.laptops[1]} {
+		m.swapTickets(heir)
+	}
+
+	// Whoever is at the laptop has the last word.
+	bob.prints("is retiring", retire...)
+	old.sees("It is retiring", "host")
+	ann.sees("Your deputy is retiring ann-laptop", "notices")
+	old.run("host", "--no-retire")
+	bob.stopsSeeing(30*time.Second, "retiring", "device", "list")
+
+	old.kill()
+	bob.prints("is retiring", retire...)
+	old.start()
+	old.swapTickets(heir)
+	coop.Eventually(t, 2*time.Minute, func() error {
+		if told, _ := bob.command("notices").CombinedOutput(); !strings.Contains(string(told), "ann-laptop at Ann's is safe to unplug") {
+			return fmt.Errorf("the deputy is told %q", told)
+		}
+		return nil
+	})
+	old.kill()
+	ann.sees("1 confirmed in three homes", "status")
+	bob.prints("Revoked ann-laptop", "device", "revoke", "ann-laptop", "--yes", "--phrase-file", bob.phrase)
+
+	// With a second home gone too, a read and a write both need the heir's seats.
+	v.laptops[2].kill()
+	coop.Eventually(t, time.Minute, func() error { return ann.put("photos", "dunes", photo) })
+	ann.holds("photos", "beach", photo)
+}

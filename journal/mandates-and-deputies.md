@@ -27,7 +27,18 @@ So a deputy's revocations count only while all those that no weekly settlement h
 
 A revocation has no date either. If a former deputy's went on counting until the next settlement, a keeper could not stop one who had turned bad. So they end at once, and a laptop that was revoked that week returns. The keeper is shown it first.
 
-Retiring is done on the laptop, by whoever is there, as it is for keepers. An order from afar would need the same bound, and a way to learn that the laptop is safe to unplug.
+## Retiring from afar
+
+**The problem.** Only somebody at a laptop could retire it. A deputy who heard of a worn disk could only revoke it, which leaves its blocks with two copies until repair ends.
+
+| Option | Verdict |
+|---|---|
+| A call that tells the laptop to retire | The laptop must be awake, and no bound holds: each laptop sees only its own call. |
+| A statement that makes the laptop sign its own retiring terms | A deputy could show each laptop only its own order. All would retire and then call that off, and a laptop has only 64 terms. |
+| **An order that the roster itself applies** | Chosen. Every node counts the deputy's homes alike, and an order that lapses costs the laptop nothing. |
+
+An order can lapse and count again under the same terms, so a recorded "safe to unplug" could become false. The laptop therefore says that only when asked, and one that sleeps says nothing.
+The cost: `home close` does not know of it, so the keeper revokes such laptops one by one. `keyroute status` on another member's device lists the laptop among the visits.
 
 ## Failing disks
 

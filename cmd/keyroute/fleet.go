@@ -37,3 +37,15 @@ func (c *homeDeputyCmd) Run(ctx context.Context) error {
 	}
 	return c.atDesk(func(d *console.Desk) error { return d.NameDeputy(ctx, c.Member, c.asker(ctx)) })
 }
+
+type deviceRetireCmd struct {
+	dirFlag
+	phraseFlag
+	Laptop string `arg:"" help:"The laptop's name or key."`
+	Off    bool   `help:"Call its retirement off."`
+}
+
+func (c *deviceRetireCmd) Run(ctx context.Context) error {
+	request := api.OrderRequest{Name: c.Laptop, Off: c.Off}
+	return c.atDesk(func(d *console.Desk) error { return d.RetireLaptop(ctx, request, c.asker(ctx)) })
+}

@@ -150,6 +150,7 @@ func (c *settleCmd) Run(ctx context.Context) error {
 type deviceCmd struct {
 	List   deviceListCmd   `cmd:"" default:"withargs" help:"List your devices."`
 	Add    deviceAddCmd    `cmd:"" help:"Take donated laptops into your home, by their codes or offers. For another device of your own, run 'keyroute recover' on it."`
+	Retire deviceRetireCmd `cmd:"" help:"Have a laptop that you keep or tend hand on all that it holds."`
 	Revoke deviceRevokeCmd `cmd:"" help:"Shut a lost or retired device out for ever."`
 	Rekey  deviceRekeyCmd  `cmd:"" help:"Change your keys, and give the new ones to all your devices that are not revoked."`
 }

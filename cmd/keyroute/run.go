@@ -67,7 +67,7 @@ func (c *runCmd) runOnce(ctx context.Context, log *slog.Logger) error {
 		watch := func(ctx context.Context, _ *node.Node) error { context.AfterFunc(ctx, stopping); return nil }
 		services := []func(context.Context, *node.Node) error{
 			watch, serve, node.SaveMemory, node.WatchLid, node.KeepAwake, node.WatchDisks, node.FollowReleases,
-			node.RefuseLowLevel,
+			node.RefuseLowLevel, node.FollowOrders,
 		}
 		if c.Supervised {
 			services = append(services, launch.CrashIfHung)

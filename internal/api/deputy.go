@@ -11,7 +11,7 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// NameDeputy lets another member hear of this keeper's laptops, and revoke them. With no name it ends that.
+// NameDeputy lets another member hear of this keeper's laptops, and retire or revoke them. With no name it ends that.
 var NameDeputy = action("/v1/home/deputy", control.Everything, admitted((*desk).planDeputy), (*desk).nameDeputy)
 
 // DeputyPlan is a change of deputy.

@@ -3,6 +3,7 @@ package api
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/roster/ledger"
@@ -25,21 +26,27 @@ type ListedDevice struct {
 	Device
 	Standing string  `json:"standing"` // such as "admitted", "retiring" or "revoked"
 	This     bool    `json:"this"`
-	Keeper   *Person `json:"keeper,omitempty"` // of a laptop that this member tends as their deputy
+	Ordered  bool    `json:"ordered,omitempty"` // to retire, from afar, which can be called off
+	Keeper   *Person `json:"keeper,omitempty"`  // of a laptop that this member tends as their deputy
 }
 
 func (d *desk) listDevices(context.Context, None) (list []ListedDevice, _ error) {
 	me, _ := d.state.Owner(d.self.Key())
-	for _, e := range d.state.DevicesOf(me) {
-		list = append(list, ListedDevice{Device: deviceOf(e), Standing: d.deviceStanding(e), This: e.Key == d.self.Key()})
-	}
-	for _, e := range d.state.Adoptable(me) {
-		list = append(list, ListedDevice{Device: deviceOf(e), Standing: d.deviceStanding(e)})
+	for _, e := range slices.Concat(d.state.DevicesOf(me), d.state.Adoptable(me)) {
+		list = append(list, d.listed(e))
 	}
 	for _, e := range d.state.Tended(me) {
-		list = append(list, ListedDevice{Device: deviceOf(e), Standing: d.deviceStanding(e), Keeper: new(d.person(e.Member))})
+		laptop := d.listed(e)
+		laptop.Keeper = new(d.person(e.Member))
+		list = append(list, laptop)
 	}
 	return list, nil
+}
+
+func (d *desk) listed(e ledger.Enrolled) ListedDevice {
+	return ListedDevice{
+		Device: deviceOf(e), Standing: d.deviceStanding(e), This: e.Key == d.self.Key(), Ordered: d.state.HasOrderToRetire(e.Key),
+	}
 }
 
 func (d *desk) deviceStanding(e ledger.Enrolled) string {

@@ -66,7 +66,8 @@ func (d *desk) planHosting(_ context.Context, change HostChange) (HostPlan, erro
 	if beginsToRetire && !roster.EnoughHomesWithout(d.state.Hosts(), was.Key) {
 		return plan, errTooFewHomes
 	}
-	plan.NewTerms = plan.Laptop.Capacity != was.Capacity || plan.Retiring != was.Retiring
+	plan.NewTerms = plan.Laptop.Capacity != was.Capacity || plan.Retiring != was.Retiring ||
+		change.Retiring != nil && d.state.HasOrderToRetire(was.Key) // new terms take the place of that order
 	if plan.NewTerms && was.Sequence >= statement.MaxTerms && !beginsToRetire {
 		return plan, fmt.Errorf("a laptop can change what it gives %d times, as each change moves blocks, "+
 			"and this one has: "+

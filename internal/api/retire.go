@@ -100,6 +100,9 @@ func (d *desk) announceDrained(ctx context.Context) (untold string, _ error) {
 	if !self.Retiring {
 		return "", errCalledOff
 	}
+	if !self.RetiredBy.IsZero() { // the node tells whoever gave that order
+		return "", nil
+	}
 	if err := d.publish(ctx, statement.NewDrained(d.state.Cooperative(), d.self, self.Sequence)); err != nil {
 		return err.Error(), nil
 	}

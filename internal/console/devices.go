@@ -58,6 +58,32 @@ func (d *Desk) sayAdded(plan api.LaptopsPlan, done api.Done[[]api.NewHandOver]) 
 	}
 }
 
+// RetireLaptop retires a laptop from afar, or calls that off.
+func (d *Desk) RetireLaptop(ctx context.Context, request api.OrderRequest, ask AskPhrase) error {
+	return carryOut(ctx, d.terminal, api.RetireLaptop, request, talk[api.OrderPlan, api.None]{
+		plan: func(plan api.OrderPlan) {
+			if plan.Already {
+				d.sayOrdered(plan)
+			}
+		},
+		phrase: ask,
+		result: func(plan api.OrderPlan, done api.Done[api.None]) {
+			if done.Failure == "" {
+				d.sayOrdered(plan)
+			}
+			d.warnIfUnheard(done.Unheard)
+		},
+	})
+}
+
+func (d *Desk) sayOrdered(plan api.OrderPlan) {
+	standing := "is not retiring"
+	if plan.Retire {
+		standing = "is retiring. It must go on running until `keyroute notices` says that it is safe to unplug"
+	}
+	say(d.out, "%s (%s) %s.", plan.Laptop.Name, plan.Laptop.Key.Short(), standing)
+}
+
 // Revoke shuts one of this member's devices out for ever. It fails while some bucket may still serve that device.
 func (d *Desk) Revoke(ctx context.Context, which string, ask AskPhrase) error {
 	var exposed string

@@ -2,67 +2,19 @@ package control
 
 import (
 	"context"
-	"errors"
-	"time"
 
-	"keyroute.example/keyroute/internal/index/host"
 	"keyroute.example/keyroute/internal/node"
-	"keyroute.example/keyroute/internal/roster"
 )
 
-// seatPatience is how long one request waits for a drained host's index seats to move.
-const seatPatience = 10 * time.Second
-
 // Retirement is how far a host is from being safe to unplug.
-type Retirement struct {
-	Retiring    bool  `json:"retiring"`
-	TooFewHomes bool  `json:"too_few_homes"` // would take blocks without this host
-	Blocks      int64 `json:"blocks"`        // that three other hosts do not have yet
-	Bytes       int64 `json:"bytes"`
-	Damaged     int   `json:"damaged"` // blocks that this host cannot pass on
-	// Contested is those of Blocks that too few homes can take, as a revoked device gave them another version.
-	Contested int    `json:"contested,omitempty"`
-	Seats     string `json:"seats,omitempty"` // why index seats are still here, once no block is
-	Disk      string `json:"disk,omitempty"`  // why the blocks cannot be counted, or the index read
-	Safe      bool   `json:"safe"`
-}
+type Retirement = node.Retirement
 
 // CheckRetirement also moves the index's seats off a retiring laptop, once its blocks have gone.
 var CheckRetirement = get("/v1/retirement", Everything, retirement)
 
-func retirement(ctx context.Context, n *node.Node, _ None) (r Retirement, err error) {
-	h, view := n.Host(), n.Roster.Current()
-	if h == nil {
-		return r, errNoHost
+func retirement(ctx context.Context, n *node.Node, _ None) (Retirement, error) {
+	if n.Host() == nil {
+		return Retirement{}, errNoHost
 	}
-	self, _ := view.Device(n.Secret.Key())
-	r = Retirement{Retiring: self.Retiring, TooFewHomes: !roster.EnoughHomesWithout(view.Hosts(), self.Key)}
-	if r.Blocks, r.Bytes, err = h.Repair.Remaining(); err != nil {
-		r.Disk = err.Error()
-		return r, nil
-	}
-	progress := h.Repair.Progress()
-	r.Contested = progress.Contested
-	r.Damaged = progress.Damaged + progress.Forked + len(h.Store.Unlisted())
-	if !r.Retiring || r.Blocks > 0 {
-		return r, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, seatPatience)
-	defer cancel()
-	if err := h.Index.Retire(ctx); err != nil {
-		r.Seats = whySeatsStay(err)
-		if errors.Is(err, host.ErrUnreadable) && h.Index.Fault() != nil { // or the disk may only be busy
-			r.Disk = err.Error()
-		}
-	}
-	r.Safe = r.Seats == ""
-	return r, nil
-}
-
-// whySeatsStay does not call it a failure that one request's wait has run out. The next request goes on.
-func whySeatsStay(err error) string {
-	if errors.Is(err, context.DeadlineExceeded) {
-		return "this laptop is still passing on its part of the index"
-	}
-	return err.Error()
+	return n.CheckRetirement(ctx), nil
 }

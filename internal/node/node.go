@@ -51,18 +51,19 @@ type Node struct {
 	Gateway  *gateway.Gateway // nil unless the device serves S3
 	Plans    consent.Shelf    // that have been shown, and not yet confirmed
 
-	member     *identity.Secret // nil unless the device serves S3
-	eras       *era.Keyring     // likewise
-	files      *kept.Memory
-	mended     bool // the roster was damaged at the start
-	stopped    context.Context
-	stop       context.CancelFunc
-	host       atomic.Pointer[host.Host]
-	habits     *habit.Tracker
-	growth     atomic.Pointer[int64] // as in status.Work
-	diskIsWorn atomic.Bool           // see WatchDisks
-	gossip     *gossip.Service
-	closers    []func() error
+	member      *identity.Secret // nil unless the device serves S3
+	eras        *era.Keyring     // likewise
+	files       *kept.Memory
+	mended      bool // the roster was damaged at the start
+	stopped     context.Context
+	stop        context.CancelFunc
+	host        atomic.Pointer[host.Host]
+	habits      *habit.Tracker
+	growth      atomic.Pointer[int64] // as in status.Work
+	diskIsWorn  atomic.Bool           // see WatchDisks
+	hasHandedOn atomic.Bool           // see FollowOrders
+	gossip      *gossip.Service
+	closers     []func() error
 
 	choices   choiceKeeper
 	dismissed atomic.Bool

@@ -23,7 +23,9 @@ func (n *Node) openStatus() error {
 		Trouble: n.trouble,
 		Host: func() status.Host {
 			if h := n.Host(); h != nil {
-				return hostStatus{h, n.habits, n.growth.Load(), n.Upgrade.LastStanding().AwaitsOwner(), n.diskIsWorn.Load()}
+				return hostStatus{
+					h, n.habits, n.growth.Load(), n.Upgrade.LastStanding().AwaitsOwner(), n.diskIsWorn.Load(), n.hasHandedOn.Load(),
+				}
 			}
 			return nil
 		},
@@ -81,6 +83,7 @@ type hostStatus struct {
 	growth       *int64
 	needsConsent bool
 	worn         bool
+	handedOn     bool
 }
 
 func (h hostStatus) Work() status.Work {
@@ -96,8 +99,9 @@ func (h hostStatus) Work() status.Work {
 	return status.Work{
 		Unseen: unseen, Reseating: int64(h.Index.Reseating()),
 		AskedInPart: status.Tags(p.Short.AskedInPart), Overslept: h.habits.Overslept(), Growth: h.growth,
-		RealDisk: h.Store.Disk(), NeedsConsent: h.needsConsent, Worn: h.worn, ReserveTaker: h.Blocks.ReserveTaker(),
-		Used: h.Store.Usage().Bytes, Spare: h.Spares.Usage().Bytes, Full: h.Blocks.Full(),
+		RealDisk: h.Store.Disk(), NeedsConsent: h.needsConsent, Worn: h.worn, HandedOn: h.handedOn,
+		ReserveTaker: h.Blocks.ReserveTaker(),
+		Used:         h.Store.Usage().Bytes, Spare: h.Spares.Usage().Bytes, Full: h.Blocks.Full(),
 		ThirdCopies: int64(h.Repair.Owed()), RepairBlocks: p.FetchBlocks, RepairBytes: p.FetchBytes,
 		RepairRate: int64(p.ReceiveRate), MovingBytes: p.HandOnBytes, Damaged: int64(p.Damaged),
 		Gone: status.Tags(p.Gone), Liars: status.Tags(p.Liars), Resigned: status.Tags(p.Resigned),

@@ -122,7 +122,7 @@ type Cooperative = {
   mandate?: { volunteers: Person[]; needed: number; homes: number; weeks: number };
 };
 type Device = { key: string; name: string; laptop: boolean; capacity?: number };
-type ListedDevice = Device & { standing: string; this: boolean; keeper?: Person };
+type ListedDevice = Device & { standing: string; this: boolean; ordered?: boolean; keeper?: Person };
 type Access = { all: boolean; member?: Person; write: boolean };
 type ShareRequest = { bucket: string; member?: string; members?: string[]; all?: boolean; write?: boolean };
 type List = Named & { members: Person[] };
@@ -273,6 +273,7 @@ interface Actions {
   unshare: [ShareRequest, Access & { still_all?: boolean }, None];
   accept: [Pasted, { owner: Person; bucket: string }, string];
   "device/add": [Pasted, LaptopsPlan, unknown];
+  "device/retire": [{ name: string; off?: boolean }, { laptop: Device; retire: boolean }, None];
   "device/revoke": [Named, { device: Device }, { ended?: Motion[]; ended_releases?: unknown[]; exposed?: string }];
   "device/rekey": [None, unknown, { ended?: Motion[] }];
   "phrase/check": [None, { member: Person }, None];

@@ -15,7 +15,7 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-var laptopKinds = []Kind{MissingLaptop, FailingDisk, SleptLaptop, WaitingLaptop, WaitingUpgrade}
+var laptopKinds = []Kind{MissingLaptop, FailingDisk, SleptLaptop, WaitingLaptop, RetiredLaptop, WaitingUpgrade}
 
 // ownLaptops lists those that this device's member keeps, or tends as a deputy.
 func (s *Service) ownLaptops(state *ledger.State) []ledger.Enrolled {
@@ -79,6 +79,12 @@ func (s *Service) addLaptopNeeds(needs *Needs, state *ledger.State, homes []Home
 		needs.add(WaitingLaptop, "Your deputy has revoked "+laptop.Name, Answer{Notice, "If that is wrong, run " +
 			"`keyroute home deputy --none` before the next weekly settlement, and the laptop returns."}, laptop.Key.String())
 	}
+	for _, laptop := range own {
+		if by := laptop.RetiredBy; !by.IsZero() && by != member && laptop.Member == member {
+			needs.add(WaitingLaptop, "Your deputy is retiring "+laptop.Name, Answer{Notice,
+				"If that is wrong, run `keyroute device retire --off " + laptop.Key.Short() + "`."}, laptop.Key.String(), by.String())
+		}
+	}
 	for _, laptop := range state.Adoptable(member) {
 		text := laptop.Name + " was added to your home during its hand-over. To take it in, run `keyroute device add " +
 			laptop.Key.Short() + "`."
@@ -132,6 +138,10 @@ func (k *keeper) judge(laptops []ledger.Enrolled) {
 			k.judgeAwake(laptop, k.heard[enrolled.Key].Work)
 		} else {
 			k.judgeSilent(laptop)
+		}
+		if enrolled.Retiring && k.heard[enrolled.Key].Work.HandedOn {
+			k.tell(RetiredLaptop, Notice, laptop, "Your laptop %s is safe to unplug",
+				"It has handed on all that it held. Run "+revokeCommand(laptop)+", and then switch it off.")
 		}
 	}
 }
@@ -189,7 +199,7 @@ func (k *keeper) judgeAwake(l Laptop, work Work) {
 			"Other laptops have found that it cannot read data which it should hold. Check the disk, or replace it.")
 	case work.Worn:
 		k.tell(FailingDisk, Trouble, l, failing, "It still works, but says by SMART that it will not for long. "+
-			"Run `keyroute retire` on that laptop while it can still hand its data on.")
+			"Run `keyroute device retire "+l.Key.Short()+"` while it can still hand its data on.")
 	}
 	if work.NeedsConsent {
 		k.tell(WaitingUpgrade, Notice, l, "Your laptop %s has not been upgraded",

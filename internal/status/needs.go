@@ -22,6 +22,7 @@ const (
 	FailingDisk    Kind = "failing-disk"
 	SleptLaptop    Kind = "slept"
 	WaitingLaptop  Kind = "waiting-laptop"
+	RetiredLaptop  Kind = "retired-laptop"
 	FullQuota      Kind = "quota"
 	FullStore      Kind = "space"
 	LargeChange    Kind = "large-change"

@@ -80,12 +80,14 @@ function deviceRow(device, isHeard, needs) {
   const standing = device.standing !== "admitted" && ` · ${device.standing}`;
   const revocation = isHeard ? "Revoked" : "Its revocation is pending, until a laptop confirms it";
   const tool = device.this ? hint("This computer") : !revoked && button("Revoke", () => revoke(device));
+  const mayOrder = device.laptop && (device.standing === "admitted" || device.ordered);
+  const order = mayOrder && button(device.ordered ? "Keep it" : "Retire", () => retire(device));
   const troubles = needsOf(device, needs).map(({ level, text }) => h("span", `own-line says-${level}`, sentence(text)));
   return row(
     "laptop",
     named(device.name),
     [revoked ? revocation : [role, keeper, standing], ` · ${device.key.slice(0, 8)}`, troubles],
-    tool,
+    [order, tool],
   );
 }
 
@@ -130,6 +132,18 @@ function describeLaptops({ laptops, already }) {
     body: [rows(listed, ""), p("Keep each plugged in, and on your home's network.")],
     yes: "Add",
   };
+}
+
+/** It calls off a retirement that has been ordered.
+ * @type {(device: ListedDevice) => Promise<void>} */
+async function retire({ key, ordered }) {
+  const effect = "It hands on all that it holds, and must go on running until you are told that it is safe to unplug.";
+  const done = await act("device/retire", { name: key, off: Boolean(ordered) }, ({ laptop, retire }) =>
+    retire
+      ? { title: ["Retire ", named(laptop.name), "?"], body: p(effect), yes: "Retire it" }
+      : { title: ["Keep ", named(laptop.name), "?"], body: p("It takes files again."), yes: "Keep it" },
+  );
+  if (done) refresh();
 }
 
 /** @type {(device: Device) => Promise<void>} */

@@ -50,8 +50,8 @@ export function deputySection(signal) {
     if (!you?.keeps_home) return null;
     const end = you.deputy && button("End that", () => nameDeputy(""));
     const text = you.deputy
-      ? [named(you.deputy.label), " hears when a laptop of yours needs something, and may revoke it."]
-      : "A deputy hears when a laptop of yours needs something, and may revoke it. They cannot read your files.";
+      ? [named(you.deputy.label), " hears when a laptop of yours needs something, and may retire or revoke it."]
+      : "A deputy hears when a laptop of yours needs something, and may retire or revoke it. They cannot read your files.";
     return section("Your deputy", p(text), h("div", "tools", button("Name a deputy", chooseDeputy), end));
   });
 }

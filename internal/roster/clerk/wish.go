@@ -55,7 +55,7 @@ type insister struct {
 func (i *insister) check(c Config, ran time.Duration) error {
 	s := c.Store.State() // before the wish is read, as a wish is written before its terms
 	self, _ := s.Enrolled(c.Secret.Key())
-	given := Wish{Capacity: self.Capacity, Retiring: self.Retiring}
+	given := Wish{Capacity: self.Capacity, Retiring: self.Retiring && self.RetiredBy.IsZero()}
 	wanted := i.standingWish(c.Dir, ran, given)
 	if !self.Admitted || self.Sequence >= statement.MaxTerms {
 		return nil

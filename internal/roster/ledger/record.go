@@ -158,6 +158,8 @@ func (in intake) newRecord(id roster.Hash, s statement.Statement) (r record) {
 			r = &adoptionRecord{by: by, laptop: a.Adopts}
 		} else if a.Deputy != nil {
 			r = &deputyRecord{by: by, Deputy: *a.Deputy}
+		} else if a.Order != nil {
+			r = &orderRecord{by: by, Order: *a.Order}
 		} else if a.LockYears != 0 {
 			r = &lockYearsRecord{by: by, years: a.LockYears}
 		} else if a.Drained != 0 {

@@ -48,6 +48,7 @@ type Act struct {
 	Countersigns *Countersignature `cbor:"23,keyasint,omitempty"`
 	Adopts       identity.Key      `cbor:"24,keyasint,omitzero"` // see NewAdoption
 	Deputy       *Deputy           `cbor:"40,keyasint,omitempty"`
+	Order        *Order            `cbor:"41,keyasint,omitempty"`
 }
 
 // Stance is what a ballot says of its motion.
@@ -139,6 +140,8 @@ func (s *Signed) valid(cooperative roster.Hash) bool {
 	case len(a.Panel) > 0 && (len(s.Body) > maxPanelBody || !a.Panel.valid()):
 		return false
 	case (a.Countersigns != nil || !a.Adopts.IsZero() || a.Deputy != nil) && len(s.Body) > maxBallotBody:
+		return false
+	case a.Order != nil && (a.Order.Serial > MaxOrders || len(s.Body) > maxBallotBody):
 		return false
 	case a.Era != nil && (a.Era.Number < 1 || a.Era.Number > MaxEra):
 		return false
