@@ -214,7 +214,8 @@ the plan from which the work began, which is not in the repository. Start with [
 - [What a first founding tripped on](commands-first-founding.md)
 - [Claiming a laptop with a short code](claiming-laptops.md)
 - [Members' computers: packages, and a new computer's backups](packages.md)
-- [Mandates and deputies](mandates-and-deputies.md)
+- [Mandates and deputies](mandates-and-deputies.md), and [the tests that changed with the fleet](changed-tests-0.7-fleet.md)
+- [A USB stick for donated laptops](stick.md)
 - [Rules that hold with no clock and no order](roster-fold.md)
 - [What members can make the roster carry](roster-bounds.md)
 - [What real systemd, Wine and Arm found](hosting-real-systems.md)
