@@ -24,6 +24,7 @@ type bucketCmd struct {
 
 type bucketAccessCmd struct {
 	dirFlag
+	groupFlag
 	Bucket string `arg:"" help:"One of your buckets."`
 }
 

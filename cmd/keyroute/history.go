@@ -31,13 +31,14 @@ type historyCmd struct {
 
 type historyShowCmd struct {
 	dirFlag
+	groupFlag
 	scopeArg
 	Path string `arg:"" optional:"" help:"BUCKET, BUCKET/FOLDER/ or BUCKET/KEY. Left out, the buckets are listed, deleted ones too."`
 	JSON bool   `help:"Print JSON."`
 }
 
 func (c *historyShowCmd) Run(ctx context.Context) error {
-	node, err := control.Dial(c.Dir)
+	node, err := c.site().Dial()
 	if err != nil {
 		return err
 	}
@@ -87,7 +88,7 @@ func (c *historyShowCmd) show(ctx context.Context, node *control.Client, scope u
 		fmt.Println("Earlier changes are left out.")
 	}
 	fmt.Printf("\nKept: %s (%s).\nTo take a change back, and all after it: %s\n",
-		count(h.KeptVersions, "earlier version"), humanize.Bytes(uint64(h.KeptBytes)), undoCommand(scope, "TIME"))
+		count(h.KeptVersions, "earlier version"), humanize.Bytes(uint64(h.KeptBytes)), c.undoCommand(scope, "TIME"))
 	return nil
 }
 
@@ -123,6 +124,7 @@ func historyRows(h undo.History) [][]string {
 
 type historyForgetCmd struct {
 	gravely
+	groupFlag
 	phraseFlag
 	Bucket string `arg:"" help:"One of your buckets, which may be deleted."`
 	Keep   uint16 `placeholder:"DAYS" help:"Spare what was deleted or overwritten in the last so many days."`
@@ -139,7 +141,7 @@ func (c *historyForgetCmd) Run(ctx context.Context) error {
 	if scope.Key != "" {
 		return errors.New("only a whole bucket's past can be forgotten: give its name alone")
 	}
-	node, err := control.Dial(c.Dir)
+	node, err := c.site().Dial()
 	if err != nil {
 		return err
 	}
@@ -153,7 +155,7 @@ func (c *historyForgetCmd) forget(ctx context.Context, node *control.Client, buc
 		return err
 	}
 	askPhrase := sync.OnceValues(c.asker(ctx))
-	if plan.OldBucket {
+	if plan.OldBucket && c.group.IsZero() { // a group cannot let go
 		if err := c.letGo(ctx, askPhrase); err != nil {
 			return err
 		}

@@ -14,7 +14,7 @@ import (
 	"keyroute.example/keyroute/internal/phrase"
 )
 
-func (f dirFlag) site() control.Site { return control.Site{Dir: f.Dir} }
+func (f dirFlag) site() control.Site { return control.Site{Dir: f.Dir, Group: f.group} }
 
 // codeArg is embedded by every command that takes a code.
 type codeArg struct {

@@ -14,7 +14,7 @@ func init() {
 	register("key", "List, add and remove this device's S3 keys.", &keyCmd{})
 }
 
-func (f dirFlag) keys() console.Keys { return console.Keys{Dir: f.Dir, Out: os.Stdout} }
+func (f dirFlag) keys() console.Keys { return console.Keys{Dir: f.Dir, Out: os.Stdout, Group: f.group} }
 
 type settingsCmd struct {
 	dirFlag
@@ -50,6 +50,7 @@ func (c *keyListCmd) Run() error { return c.keys().List() }
 
 type keyAddCmd struct {
 	dirFlag
+	groupFlag
 	Name       string `arg:"" help:"A name for the key, such as the application's."`
 	Bucket     string `xor:"reach" required:"" help:"The one bucket that it opens."`
 	AllBuckets bool   `xor:"reach" required:"" help:"Let it open every bucket."`

@@ -11,12 +11,14 @@ import (
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // menu is the order in which the help lists the commands.
 var menu = []struct{ title, names string }{
 	{"Set up", "open join recover donate found invite ticket connect run stop service"},
-	{"Store", "backup settings key bucket device phrase usage history undo lend"},
+	{"Store", "backup settings key bucket group device phrase usage history undo lend"},
 	{"Decide", "members vouch home expel quota withdraw object settle upgrade leave"},
 	{"On a donated laptop", "host retire"},
 	{"Diagnose", "status doctor notices accept peers ping trace rescue selftest version"},
@@ -42,6 +44,8 @@ func commandOptions() (options []kong.Option) {
 // dirFlag is embedded by every command that works on a node's directory.
 type dirFlag struct {
 	Dir string `help:"The node's directory." default:"${dir}" env:"KEYROUTE_DIR" type:"path"`
+
+	group identity.Key // see groupFlag
 }
 
 func main() {

@@ -24,7 +24,7 @@ func init() {
 	register("host", "Show or change what this donated laptop gives.", &hostCmd{})
 }
 
-func (f dirFlag) desk() *console.Desk { return console.NewDesk(f.Dir, os.Stdout) }
+func (f dirFlag) desk() *console.Desk { return console.NewDesk(f.Dir, os.Stdout).For(f.group) }
 
 // atDesk runs act, and explains a failure that comes of an upgrade without a restart.
 func (f dirFlag) atDesk(act func(*console.Desk) error) error {

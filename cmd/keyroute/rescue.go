@@ -22,6 +22,7 @@ type rescueCmd struct {
 
 type rescueCheckCmd struct {
 	dirFlag
+	groupFlag
 }
 
 func (*rescueCheckCmd) Help() string {

@@ -9,6 +9,7 @@ import (
 
 type rescueReadCmd struct {
 	dirFlag
+	groupFlag
 	Bucket      string `arg:"" optional:"" help:"One of your buckets. Left out, all of them."`
 	WithDoubted bool   `help:"Also count what is set apart, as it may be forged or deleted long ago."`
 }
@@ -23,7 +24,10 @@ func (c *rescueReadCmd) Run(ctx context.Context) error {
 	return c.atDesk(func(d *console.Desk) error { return d.ReadFound(ctx, request) })
 }
 
-type rescueForgetCmd struct{ dirFlag }
+type rescueForgetCmd struct {
+	dirFlag
+	groupFlag
+}
 
 func (c *rescueForgetCmd) Run(ctx context.Context) error {
 	return c.atDesk(func(d *console.Desk) error { return d.ForgetFound(ctx) })

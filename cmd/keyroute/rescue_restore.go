@@ -21,6 +21,7 @@ func (c *rescueSuccessorCmd) Run(ctx context.Context) error {
 
 type rescueRestoreCmd struct {
 	gravely
+	groupFlag
 	Bucket      string   `arg:"" optional:"" help:"With --as: the one bucket to copy."`
 	As          string   `help:"Store that bucket's objects again under a new name, and change no other." placeholder:"NEW"`
 	Name        []string `help:"The name of a bucket, if no record has it. Give it once for each." placeholder:"BUCKET"`
@@ -59,6 +60,7 @@ func (c *rescueRestoreCmd) Run(ctx context.Context) error {
 
 type rescueLackingCmd struct {
 	gravely
+	groupFlag
 	Bucket      string `arg:"" optional:"" help:"Compare every laptop's copy of this bucket. Left out, only the likely ones of all."`
 	Copy        bool   `help:"Store those objects in their buckets, over what is there." xor:"treatment"`
 	Ignore      bool   `help:"Have this device say no more of them." xor:"treatment"`

@@ -35,7 +35,7 @@ func (f dirFlag) dial() (*control.Client, error) {
 	if _, err := config.Load(f.Dir); err != nil {
 		return nil, err
 	}
-	return control.Dial(f.Dir)
+	return f.site().Dial()
 }
 
 // askNode calls a route of the running node.

@@ -39,7 +39,7 @@ func (a scopeArg) scope(path string) undo.Scope {
 }
 
 // undoCommand is what to type, for an undo of the scope to a time.
-func undoCommand(s undo.Scope, to string) string {
+func (f dirFlag) undoCommand(s undo.Scope, to string) string {
 	path, flag := s.Bucket, ""
 	if s.Key != "" {
 		path += "/" + s.Key
@@ -47,11 +47,12 @@ func undoCommand(s undo.Scope, to string) string {
 	if s.Prefix && !strings.HasSuffix(s.Key, "/") {
 		flag = " --prefix"
 	}
-	return fmt.Sprintf("keyroute undo %s%s --to %s", shell.QuoteVisibly(path), flag, to)
+	return fmt.Sprintf("keyroute undo %s%s%s --to %s", shell.QuoteVisibly(path), flag, f.again(), to)
 }
 
 type undoCmd struct {
 	gravely
+	groupFlag
 	scopeArg
 	Path   string `arg:"" help:"BUCKET, BUCKET/FOLDER/ or BUCKET/KEY."`
 	To     string `required:"" placeholder:"TIME" help:"Such as 14:30, \"2027-03-01 14:30\", \"3 days ago\", or a time from keyroute history."`
@@ -69,7 +70,7 @@ func (c *undoCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	node, err := control.Dial(c.Dir)
+	node, err := c.site().Dial()
 	if err != nil {
 		return err
 	}
@@ -113,28 +114,28 @@ func (c *undoCmd) undo(ctx context.Context, node *control.Client, q undo.Request
 	done, err := control.Undo.Confirm(ctx, node, q, shown.Digest, draw)
 	_ = bar.Exit()
 	if errors.Is(err, consent.ErrChanged) {
-		return fmt.Errorf("%w. To see what would happen now, run: %s", err, undoCommand(q.Scope, exactTime(q.To)))
+		return fmt.Errorf("%w. To see what would happen now, run: %s", err, c.undoCommand(q.Scope, exactTime(q.To)))
 	}
 	if err != nil && ctx.Err() != nil {
 		err = errors.New("interrupted")
 	}
 	if err != nil {
 		return fmt.Errorf("%w\nThe undo is not complete. To do the rest, run: %s",
-			err, undoCommand(q.Scope, exactTime(q.To)))
+			err, c.undoCommand(q.Scope, exactTime(q.To)))
 	}
-	return printUndone(os.Stdout, q, done)
+	return c.printUndone(os.Stdout, q, done)
 }
 
 var errUnsure = errors.New("some objects may not be as they were at that time. `keyroute doctor` names wrong clocks")
 
 // printUndone fails unless the undo has left everything as it was at that time.
-func printUndone(out io.Writer, q undo.Request, done undo.Plan) error {
+func (c *undoCmd) printUndone(out io.Writer, q undo.Request, done undo.Plan) error {
 	fmt.Fprintf(out, "Done: %s.\n", count(done.Writes(), "change"))
 	if !done.Began.IsZero() {
-		fmt.Fprintln(out, "To take this back, run:", undoCommand(q.Scope, exactTime(done.Began)))
+		fmt.Fprintln(out, "To take this back, run:", c.undoCommand(q.Scope, exactTime(done.Began)))
 	}
 	if !done.EarlierRun.IsZero() {
-		both := undoCommand(q.Scope, exactTime(done.EarlierRun))
+		both := c.undoCommand(q.Scope, exactTime(done.EarlierRun))
 		fmt.Fprintln(out, "An earlier undo had done a part. To take both back, run:", both)
 	}
 	if done.Unshown.Objects > 0 {
@@ -149,7 +150,7 @@ func printUndone(out io.Writer, q undo.Request, done undo.Plan) error {
 	}
 	var failures []error
 	if done.Unshown.Objects > 0 || done.BucketChanged {
-		again := undoCommand(q.Scope, exactTime(q.To))
+		again := c.undoCommand(q.Scope, exactTime(q.To))
 		failures = append(failures, errors.New("not everything is as it was, and more may be changing. "+
 			"Stop what writes there, and run: "+again))
 	}

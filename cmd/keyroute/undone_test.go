@@ -10,7 +10,7 @@ import (
 func TestAnUndoFailsUnlessAllIsAsItWas(t *testing.T) {
 	t.Parallel()
 	all := map[undo.Action]*undo.Tally{undo.Undelete: {Objects: 29}}
-	if err := printUndone(io.Discard, undo.Request{}, undo.Plan{Objects: all}); err != nil {
+	if err := new(undoCmd).printUndone(io.Discard, undo.Request{}, undo.Plan{Objects: all}); err != nil {
 		t.Error(err)
 	}
 	for _, done := range []undo.Plan{
@@ -19,7 +19,7 @@ func TestAnUndoFailsUnlessAllIsAsItWas(t *testing.T) {
 		{Objects: all, Unseen: undo.Tally{Objects: 1}},
 		{Objects: all, BucketChanged: true},
 	} {
-		if printUndone(io.Discard, undo.Request{}, done) == nil {
+		if new(undoCmd).printUndone(io.Discard, undo.Request{}, done) == nil {
 			t.Errorf("it succeeds after %+v", done)
 		}
 	}

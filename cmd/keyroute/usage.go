@@ -15,6 +15,7 @@ func init() {
 
 type usageCmd struct {
 	reportFlags
+	groupFlag
 	// All is off because its time grows with the number of objects (journal/space-and-notices.md). Use it if a few huge
 	// objects lie among very many small ones, which a sample misses.
 	All bool `help:"Count every object of a large bucket, and not a sample."`

@@ -133,6 +133,11 @@ func (d *desk) presentMembers() []ledger.Member {
 
 func (d *desk) findFormerMember(typed string) (ledger.Member, error) {
 	members := slices.DeleteFunc(d.state.Members(), func(m ledger.Member) bool { return !m.Expelled })
+	for _, g := range d.state.Groups() {
+		if g.Expelled {
+			members = append(members, g.Member)
+		}
+	}
 	return pick(members, typed, "former member", "keyroute members", labelMember)
 }
 

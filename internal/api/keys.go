@@ -9,6 +9,7 @@ import (
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/roster/statement"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // These manage the S3 keys of one device's gateway, which sees each change at its next request.
@@ -28,9 +29,10 @@ var bucketName = regexp.MustCompile(`^[a-z0-9][a-z0-9.-]{1,61}[a-z0-9]$`)
 
 // KeyTerms is what an S3 key is called, and what it opens.
 type KeyTerms struct {
-	Label    string `json:"label"`
-	Bucket   string `json:"bucket,omitempty"` // empty for all of the member's
-	ReadOnly bool   `json:"read_only,omitempty"`
+	Label    string       `json:"label"`
+	Bucket   string       `json:"bucket,omitempty"` // empty for all of the member's
+	ReadOnly bool         `json:"read_only,omitempty"`
+	Group    identity.Key `json:"group,omitzero"` // whose buckets it opens, in place of the member's own
 }
 
 // Key is an S3 key without its secret.
@@ -40,7 +42,7 @@ type Key struct {
 }
 
 func keyOf(key config.S3Key) Key {
-	return Key{ID: key.ID, KeyTerms: KeyTerms{Label: key.Label, Bucket: key.Bucket, ReadOnly: key.ReadOnly}}
+	return Key{ID: key.ID, KeyTerms: KeyTerms{Label: key.Label, Bucket: key.Bucket, ReadOnly: key.ReadOnly, Group: key.Group}}
 }
 
 func (d *desk) loadKeys() ([]config.S3Key, error) {
@@ -111,6 +113,7 @@ func (d *desk) addKey(_ context.Context, terms KeyTerms) (config.S3Key, error) {
 	key := config.NewS3Key(terms.Label)
 	key.Bucket = terms.Bucket
 	key.ReadOnly = terms.ReadOnly
+	key.Group = terms.Group
 	return key, d.editKeys(func(keys []config.S3Key) ([]config.S3Key, error) {
 		return append(keys, key), checkLabelFree(keys, key.Label) // another command may have been quicker
 	})

@@ -50,6 +50,8 @@ type NewKeys struct {
 	Unchecked []Motion `json:"unchecked,omitempty"`
 	// Exposed, after a revocation, is a sentence that says where the device may still be served. It is empty if nowhere.
 	Exposed string `json:"exposed,omitempty"`
+	// Groups are those that the member manages. Their keys have changed too, so each has guests to confirm.
+	Groups []Person `json:"groups,omitempty"`
 }
 
 // EndedVote no longer counts.
@@ -131,8 +133,9 @@ func (d *desk) revoke(ctx context.Context, plan RevokePlan) (keys NewKeys, err e
 		return keys, err
 	}
 	keys = NewKeys{Ended: d.endedVotes(plan.me, voted), EndedReleases: endorsed}
+	keys.Groups, err = d.renewGroups(ctx)
 	keys.Exposed = d.spreadRevocation(ctx, device)
-	return keys, nil
+	return keys, err
 }
 
 // spreadRevocation tells the laptops, and returns NewKeys.Exposed.
@@ -146,7 +149,9 @@ func (d *desk) spreadRevocation(ctx context.Context, device Device) string {
 		where += ", and in your list of buckets"
 	case exposure.Elsewhere:
 		where = "a bucket that somebody has shared with you, and that you have not accepted"
-	case where == "":
+	}
+	places := slices.DeleteFunc(append([]string{where}, d.groupsExposedTo(ctx, device.Key)...), func(s string) bool { return s == "" })
+	if where = strings.Join(places, ", and in "); where == "" {
 		return ""
 	}
 	return fmt.Sprintf("Too few laptops have confirmed the revocation, so %s may still read and write in %s. "+
@@ -193,7 +198,8 @@ func (d *desk) rekey(ctx context.Context, plan RekeyPlan) (keys NewKeys, err err
 			keys.Unchecked = append(keys.Unchecked, d.motion(o.Motion))
 		}
 	}
-	return keys, nil
+	keys.Groups, err = d.renewGroups(ctx)
+	return keys, err
 }
 
 // endedVotes lists the motions among voted on which this member's vote no longer counts.

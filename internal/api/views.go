@@ -2,6 +2,7 @@ package api
 
 import (
 	"slices"
+	"strings"
 
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/ledger"
@@ -18,6 +19,8 @@ type Person struct {
 }
 
 func (p Person) String() string { return p.Label }
+
+func byLabel(a, b Person) int { return strings.Compare(a.Label, b.Label) }
 
 func (d *desk) person(key identity.Key) Person {
 	member, _ := d.state.Member(key)

@@ -96,6 +96,8 @@ func (d *desk) planExpulsion(_ context.Context, who Named) (plan ExpelPlan, err 
 		former, formerErr := d.findFormerMember(who.Name)
 		if formerErr == nil && !former.Lapsed && !d.state.SettledMember(former.Key).Expelled {
 			m, err = former, nil
+		} else if group, groupErr := pickGroup(d.state.Groups(), who.Name, "group"); groupErr == nil {
+			m, err = group.Member, nil
 		}
 	}
 	if err != nil {

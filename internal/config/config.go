@@ -3,6 +3,7 @@ package config
 
 import (
 	"encoding/json"
+	"keyroute.example/keyroute/mesh/identity"
 	"reflect"
 	"strconv"
 	"time"
@@ -116,6 +117,8 @@ type S3Key struct {
 	Label    string `json:"label,omitempty"`
 	Bucket   string `json:"bucket,omitempty"` // if set, the only bucket that it opens
 	ReadOnly bool   `json:"read_only,omitempty"`
+	// Group, if set, is the group whose buckets it opens in place of the member's own.
+	Group identity.Key `json:"group,omitzero"`
 }
 
 // NeverRestoredIsGone is what a keeper is told whose file still has that setting.

@@ -109,6 +109,7 @@ func (d *Desk) Revoke(ctx context.Context, which string, ask AskPhrase) error {
 		d.sayVotesAfter(done.Result)
 		d.confirmSharing(ctx)
 		d.sayWhichCodesItHas(ctx)
+		d.confirmGroupsSharing(ctx, done.Result.Groups...)
 	}
 	how := talk[api.RevokePlan, api.NewKeys]{phrase: ask, result: result}
 	if err := carryOut(ctx, d.terminal, api.Revoke, api.Named{Name: which}, how); err != nil || exposed == "" {
@@ -137,6 +138,7 @@ func (d *Desk) Rekey(ctx context.Context, ask AskPhrase) error {
 			"and the phrase stays the same.")
 		d.sayVotesAfter(done.Result)
 		d.confirmSharing(ctx)
+		d.confirmGroupsSharing(ctx, done.Result.Groups...)
 	}
 	how := talk[api.RekeyPlan, api.NewKeys]{phrase: ask, result: result}
 	return carryOut(ctx, d.terminal, api.Rekey, api.None{}, how)
@@ -195,7 +197,11 @@ func (d *Desk) confirmEach(ctx context.Context, shared []api.SharedBucket) error
 	if len(shared) == 0 {
 		return nil
 	}
-	say(d.out, "\nThese members are about to get new keys to your buckets. Check that you gave each of them access:")
+	if d.site.Group.IsZero() {
+		say(d.out, "\nThese members are about to get new keys to your buckets. Check that you gave each of them access:")
+	} else {
+		say(d.out, "These members are about to get them too. Check that each of them should have access:")
+	}
 	for _, s := range shared {
 		if s.Spoilt {
 			say(d.out, "  A revoked device has spoilt the settings of %s. They will be replaced, "+

@@ -43,7 +43,7 @@ func tryJob[Request, Plan, Result any](
 	if err := d.confirmPlan(); err != nil {
 		return err
 	}
-	node, err := control.Dial(d.site.Dir)
+	node, err := d.site.Dial()
 	if err != nil {
 		return err
 	}

@@ -14,19 +14,21 @@ import (
 	"keyroute.example/keyroute/internal/console/clientenv"
 	"keyroute.example/keyroute/internal/shell"
 	"keyroute.example/keyroute/internal/status"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // Keys runs the commands for the S3 keys of one device's gateway.
 type Keys struct {
-	Dir string
-	Out io.Writer
+	Dir   string
+	Out   io.Writer
+	Group identity.Key // whose buckets a new key opens, unless it is zero
 }
 
 func (k Keys) terminal() terminal { return newTerminal(k.Dir, k.Out) }
 
 // Add makes a key for one application. An empty bucket means all of the member's.
 func (k Keys) Add(label, bucket string, readOnly bool) error {
-	terms := api.KeyTerms{Label: label, Bucket: bucket, ReadOnly: readOnly}
+	terms := api.KeyTerms{Label: label, Bucket: bucket, ReadOnly: readOnly, Group: k.Group}
 	return carryOut(context.Background(), k.terminal(), api.AddKey, terms, talk[api.KeyTerms, config.S3Key]{
 		result: func(terms api.KeyTerms, key api.Done[config.S3Key]) {
 			say(k.Out, "Made a key that %s, through this device only.\n\n  Access key: %s\n  Secret key: %s\n\n"+
@@ -78,6 +80,9 @@ func reach(key api.KeyTerms) string {
 	}
 	if key.Bucket != "" {
 		buckets = "the bucket " + key.Bucket
+	}
+	if !key.Group.IsZero() {
+		buckets += " of the group " + key.Group.Short()
 	}
 	return verb + " " + buckets
 }

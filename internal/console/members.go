@@ -88,7 +88,7 @@ func progress(s api.Standing) string {
 		return fmt.Sprintf("taken effect; final with %d more", s.Wanting)
 	case s.Carried:
 		return "taken effect"
-	case s.Kind == statement.Settle && s.Homes < s.HomesNeeded:
+	case s.SeniorsInstead > 0 && s.Homes < s.HomesNeeded:
 		return fmt.Sprintf("%d of %d homes, or else %d of %d senior members",
 			s.Homes, s.HomesNeeded, s.Votes, s.SeniorsInstead)
 	case s.Homes < s.HomesNeeded:

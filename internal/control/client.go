@@ -19,6 +19,7 @@ import (
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/status"
 	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // ErrNotRunning means that no node answers for a directory.
@@ -52,7 +53,8 @@ func (e *Error) Is(target error) bool {
 // Client calls a running node.
 type Client struct {
 	Address
-	HTTP *http.Client
+	HTTP  *http.Client
+	Group identity.Key // as in Site
 }
 
 // Dial finds the node that runs in a directory.
@@ -174,6 +176,9 @@ func (c *Client) open(ctx context.Context, method, path string, body []byte) (io
 		return nil, err
 	}
 	request.Header.Set("Authorization", "Bearer "+c.Token)
+	if !c.Group.IsZero() {
+		request.Header.Set(groupHeader, c.Group.String())
+	}
 	response, err := c.HTTP.Do(request)
 	if op, ok := errors.AsType[*net.OpError](err); ok && op.Op == "dial" {
 		return nil, fmt.Errorf("%w (%w)", ErrNotRunning, op)

@@ -14,6 +14,7 @@ import (
 	"keyroute.example/keyroute/internal/admit/lobby"
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/files"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 const (
@@ -38,6 +39,7 @@ type link struct {
 	Download files.Download
 	Until    int64
 	Choice   string // names the download's chosen files, which the server remembers
+	Group    identity.Key
 }
 
 func (a Address) signLink(encoded string) string { return sign(a.Secret, "link to "+encoded) }
@@ -64,7 +66,7 @@ func makeLink(ctx context.Context, site Site, d files.Download) (string, error) 
 		}
 		d.ETag = file.ETag
 	}
-	encoded := base64.RawURLEncoding.EncodeToString(codec.Marshal(link{d, time.Now().Add(life).Unix(), choice}))
+	encoded := base64.RawURLEncoding.EncodeToString(codec.Marshal(link{d, time.Now().Add(life).Unix(), choice, site.Group}))
 	return linkPath + "?link=" + encoded + "&signature=" + site.server.address.signLink(encoded), nil
 }
 
@@ -82,6 +84,9 @@ func (a Address) readLink(r *http.Request) (l link, _ error) {
 
 func followLink(site Site, w http.ResponseWriter, r *http.Request) {
 	l, err := site.server.address.readLink(r)
+	if err == nil {
+		site, err = site.For(l.Group)
+	}
 	if err != nil {
 		refuse(w, err)
 		return

@@ -33,7 +33,8 @@ type meaning struct {
 var meanings = []meaning{
 	{
 		bucket.ErrUnconfirmed, 409,
-		"this bucket takes no files until its owner has confirmed its guests, with Change my keys under Devices",
+		"this bucket takes no files until its owner has confirmed its guests, with Change my keys under Devices. " +
+			"A group's manager does that with Renew keys, under Members",
 	},
 	{files.ErrAltered, 409, files.ErrAltered.Error()},
 	{bucket.ErrRenamesLater, 409, bucket.ErrRenamesLater.Error()},
@@ -44,6 +45,7 @@ var meanings = []meaning{
 	{bucket.ErrGuestMovedOn, 503, ""},
 	{bucket.ErrUnrestored, 503, ""},
 	{era.ErrLacking, 503, ""},
+	{era.ErrLackingOfGroup, 503, ""},
 	{index.ErrWentBack, 503, ""},
 	{index.ErrPartlyRefused, 503, ""},
 	{record.ErrNewer, 503, ""},

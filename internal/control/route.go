@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"keyroute.example/keyroute/internal/node"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // Site is a node's directory, as this process sees it.
@@ -17,6 +18,8 @@ type Site struct {
 	Dir string
 	// Node is nil unless the directory's node runs in this process.
 	Node *node.Node
+	// Group, unless it is zero, is the group whose buckets are meant. For sets it.
+	Group identity.Key
 	// Waiting, if not nil, is called when an action has to wait for a node that is starting or stopping.
 	Waiting func()
 
@@ -132,7 +135,7 @@ func ofSite[Request, Reply any](
 // address file names a port that another user of the machine may have taken.
 func (r Route[Request, Reply]) At(ctx context.Context, site Site, request Request) (reply Reply, err error) {
 	if r.needsNode && site.Node == nil {
-		client, err := Dial(site.Dir)
+		client, err := site.Dial()
 		if err != nil {
 			return reply, err
 		}

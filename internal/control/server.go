@@ -107,7 +107,12 @@ func (s *Server) routes() http.Handler {
 				lobby.LetIn(r.Context())
 			}
 			r.Body = http.MaxBytesReader(w, r.Body, bodyLimit(e.Path))
-			e.serve(Site{Dir: s.dir, Node: s.node.Load(), server: s}, w, r)
+			site, err := Site{Dir: s.dir, Node: s.node.Load(), server: s}.forRequest(r)
+			if err != nil {
+				refuse(w, err)
+				return
+			}
+			e.serve(site, w, r)
 		})
 	}
 	return mux

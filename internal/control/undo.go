@@ -2,11 +2,13 @@ package control
 
 import (
 	"context"
+	"errors"
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/node"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/undo"
+	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -102,6 +104,9 @@ func losses(ctx context.Context, site Site, scope undo.Scope) (undo.Losses, erro
 }
 
 func planForgetting(ctx context.Context, n *node.Node, g *object.Gateway, q ForgetQuery) (ForgetPlan, error) {
+	if n.Roster.Current().Recovery(g.Member.Key()) == statement.NoRecovery {
+		return ForgetPlan{}, errors.New("most of a group's managers must agree to that: see `keyroute group managers --let-me-forget`")
+	}
 	f, err := undo.PlanForgetting(ctx, g, q.Bucket, q.KeepDays)
 	return ForgetPlan{Forgetting: f, Recovery: n.Roster.Current().Recovery(g.Member.Key())}, err
 }

@@ -16,6 +16,7 @@ import (
 	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/backup"
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/read"
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/files"
 	"keyroute.example/keyroute/internal/gateway/port"
@@ -53,9 +54,10 @@ type Config struct {
 	// Inform and RecoveredFile are as in rescue.Config.
 	Inform        func(context.Context, []identity.Key) map[identity.Key]bool
 	RecoveredFile string
-	ShutOut       func() error // why the cooperative refuses this device, if it does
-	AwaitKeys     func() error // fails while no S3 key counts
-	Contested     func() bool  // whether the household is using the uplink
+	ShutOut       func() error                              // why the cooperative refuses this device, if it does
+	AwaitKeys     func() error                              // fails while no S3 key counts
+	Contested     func() bool                               // whether the household is using the uplink
+	Groups        func(config.S3Key) (object.Stores, error) // as in s3.Config
 	Now           func() time.Time
 	Log           *slog.Logger
 	Metrics       prometheus.Registerer
@@ -74,6 +76,10 @@ type Gateway struct {
 	IsIdle  func() bool
 	Lender  *spare.Lender
 
+	nodeDir string
+	queue   *admit.Queue
+	reader  *read.Reader
+	keys    func(id string) (config.S3Key, error)
 	sockets port.Sockets
 	serve   func(context.Context, net.Listener) error
 }
@@ -95,10 +101,41 @@ func Open(cfg Config) (*Gateway, error) {
 	g.URL = Endpoint(sockets.Listeners[0].Addr().(*net.TCPAddr), secure != nil)
 	g.sockets = sockets
 	g.openBlocks(cfg)
-	temporary := filepath.Join(cfg.Dir, "waiting")
+	listed := config.S3KeyLookup(cfg.Dir, func(err error) { cfg.Log.Error("cannot read the S3 keys", "error", err) })
+	g.keys = func(id string) (config.S3Key, error) {
+		if err := cfg.AwaitKeys(); err != nil {
+			return config.S3Key{}, err
+		}
+		return listed(id)
+	}
+	g.nodeDir, g.queue = cfg.Dir, admit.NewQueue()
+	g.IsIdle = g.queue.IsIdle
+	g.openStore(cfg, identity.Key{})
+	handler := s3.New(s3.Config{
+		Names: cfg.Settings.S3Names,
+		Store: g.Rescue, Groups: cfg.Groups, Keys: g.withBackupKey(g.keys),
+		RefusedLinks: config.RefusedLinksIn(cfg.Dir), Spool: spool.In(g.temporary()),
+		Queue: g.queue, ShutOut: cfg.ShutOut, Now: cfg.Now, Log: cfg.Log, Metrics: cfg.Metrics,
+		Attempts: object.NewAttempts(filepath.Join(cfg.Dir, "unanswered")),
+	})
+	plain := s3.OnlyTLS()
+	if cfg.Settings.S3Plain {
+		plain = handler
+	}
+	g.serve = func(ctx context.Context, on net.Listener) error {
+		return conn.ServeEither(ctx, on, handler, secure, plain)
+	}
+	g.openBackup(cfg, handler)
+	return g, nil
+}
+
+func (g *Gateway) temporary() string { return filepath.Join(g.nodeDir, "waiting") }
+
+// openStore makes the parts that work on one owner's buckets. The group is zero for the member's own.
+func (g *Gateway) openStore(cfg Config, group identity.Key) {
 	g.Objects = object.New(object.Config{
 		Member: cfg.Member, Eras: cfg.Eras, Device: cfg.Secret.Key(), Index: cfg.Index, Blocks: g.Blocks,
-		Roster: cfg.Roster, Successor: cfg.Successor, Scratch: temporary,
+		Roster: cfg.Roster, Successor: cfg.Successor, Scratch: g.temporary(),
 		Generation:   time.Duration(cfg.Settings.Timers.Generation),
 		UploadExpiry: time.Duration(cfg.Settings.Timers.UploadExpiry), Now: cfg.Now, Log: cfg.Log,
 	})
@@ -114,37 +151,12 @@ func Open(cfg Config) (*Gateway, error) {
 			return status.Lacking(ctx, cfg.Endpoint, laptop, refs)
 		},
 	})
-	listed := config.S3KeyLookup(cfg.Dir, func(err error) { cfg.Log.Error("cannot read the S3 keys", "error", err) })
-	keys := func(id string) (config.S3Key, error) {
-		if err := cfg.AwaitKeys(); err != nil {
-			return config.S3Key{}, err
-		}
-		return listed(id)
-	}
 	g.Sweeper = sweep.New(g.Objects, func(id, bucket string) bool {
-		key, err := keys(id)
-		return err == nil && !key.ReadOnly && (key.Bucket == "" || key.Bucket == bucket)
+		key, err := g.keys(id)
+		return err == nil && key.Group == group && !key.ReadOnly && (key.Bucket == "" || key.Bucket == bucket)
 	})
-	keys = g.withBackupKey(keys)
-	queue := admit.NewQueue()
-	g.IsIdle = queue.IsIdle
-	g.Files = &files.Service{Stores: g.Rescue, Queue: queue, Now: cfg.Now, Dir: cfg.Dir}
+	g.Files = &files.Service{Stores: g.Rescue, Queue: g.queue, Now: cfg.Now, Dir: g.nodeDir}
 	g.Files.KeepsTiles = func() bool { return g.Objects.HasLevel(level.Fourth) }
-	handler := s3.New(s3.Config{
-		Names: cfg.Settings.S3Names,
-		Store: g.Rescue, Keys: keys, RefusedLinks: config.RefusedLinksIn(cfg.Dir), Spool: spool.In(temporary),
-		Queue: queue, ShutOut: cfg.ShutOut, Now: cfg.Now, Log: cfg.Log, Metrics: cfg.Metrics,
-		Attempts: object.NewAttempts(filepath.Join(cfg.Dir, "unanswered")),
-	})
-	plain := s3.OnlyTLS()
-	if cfg.Settings.S3Plain {
-		plain = handler
-	}
-	g.serve = func(ctx context.Context, on net.Listener) error {
-		return conn.ServeEither(ctx, on, handler, secure, plain)
-	}
-	g.openBackup(cfg, handler)
-	return g, nil
 }
 
 // Endpoint is the URL at which this device's own clients reach a gateway that listens on an address.
@@ -161,12 +173,21 @@ func Endpoint(listening *net.TCPAddr, secure bool) string {
 
 // Run serves until ctx ends.
 func (g *Gateway) Run(ctx context.Context) error {
-	defer g.Rescue.Close()
 	defer g.sockets.Close()
 	group, ctx := errgroup.WithContext(ctx)
 	for _, listener := range g.sockets.Listeners {
 		group.Go(func() error { return g.serve(ctx, listener) })
 	}
+	group.Go(func() error { return g.RunStore(ctx) })
+	group.Go(func() error { return g.Lender.Run(ctx) })
+	group.Go(func() error { return g.Backup.Run(ctx) })
+	return group.Wait()
+}
+
+// RunStore is the part of Run that looks after the buckets, and all that a group's gateway needs.
+func (g *Gateway) RunStore(ctx context.Context) error {
+	defer g.Rescue.Close()
+	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return g.Objects.Run(ctx) })
 	group.Go(func() error { g.Rescue.CompareRosters(ctx); return nil })
 	group.Go(func() error { return g.Offers.Run(ctx) })
@@ -178,8 +199,6 @@ func (g *Gateway) Run(ctx context.Context) error {
 			return nil
 		}
 	})
-	group.Go(func() error { return g.Lender.Run(ctx) })
-	group.Go(func() error { return g.Backup.Run(ctx) })
 	group.Go(func() error { return g.Files.Sweep(ctx) })
 	return group.Wait()
 }

@@ -41,7 +41,7 @@ func (g *Gateway) openBlocks(cfg Config) {
 	line := &uplink{Endpoint: cfg.Endpoint}
 	cfg.Endpoint = line
 	blocks, reader := newBlocks(cfg)
-	g.Blocks = blocks
+	g.Blocks, g.reader = blocks, reader
 	g.Lender = spare.NewLender(spare.LenderConfig{
 		Dir: filepath.Join(cfg.Dir, "lent"), Offer: cfg.Settings.LendBytes(), Device: device{cfg, reader, line},
 		Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Log: cfg.Log, Metrics: cfg.Metrics,

@@ -8,6 +8,7 @@ import (
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // shutOut revokes a member's device and has the partition shut it out. Then every host forgets the revocation, as if it had
@@ -46,6 +47,19 @@ func TestSeatsThatHaveNotHeardOfARevocationRefuseADeviceThatIsShutOut(t *testing
 			})
 		})
 	}
+}
+
+func TestAnEpochShutsOutAllDelegatesOfAnOffice(t *testing.T) {
+	play(t, indextest.Options{Homes: 5}, func(s scene) {
+		office, desk, tablet := s.Gateway("owner"), s.Gateway("owner"), s.Gateway("owner")
+		s.Roster.SetOffices(map[identity.Key]identity.Key{desk.Key: office.Key, tablet.Key: office.Key})
+		s.put("a", "1")
+		s.expect(desk, "a", "1")
+		s.shutOut("owner", office)
+		s.denies(desk)
+		s.denies(tablet)
+		s.put("a", "2")
+	})
 }
 
 func TestADeviceStaysShutOutOverANight(t *testing.T) {

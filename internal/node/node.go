@@ -53,6 +53,7 @@ type Node struct {
 
 	member      *identity.Secret // nil unless the device serves S3
 	eras        *era.Keyring     // likewise
+	endpoint    rpc.Endpoint     // RPC, or a delegate of it
 	files       *kept.Memory
 	mended      bool // the roster was damaged at the start
 	stopped     context.Context
@@ -67,12 +68,18 @@ type Node struct {
 
 	choices   choiceKeeper
 	dismissed atomic.Bool
+
+	groups groups
+	// In a group's node, manager is the device's own, and office is its member's.
+	manager *Node
+	office  identity.Key
 }
 
 // Open reads a node's directory and opens its sockets. The caller must Close it.
 func Open(dir string, log *slog.Logger) (*Node, error) {
 	n := &Node{Dir: dir, Log: log, Metrics: prometheus.NewRegistry()}
 	n.choices.init()
+	n.groups.running = map[identity.Key]*groupNode{}
 	n.stopped, n.stop = context.WithCancel(context.Background())
 	for _, step := range []func() error{n.load, n.connect, n.openGateway, n.openHost, n.openUpgrade, n.openStatus} {
 		if err := step(); err != nil {
@@ -125,9 +132,9 @@ func (n *Node) Run(ctx context.Context, services ...func(context.Context, *Node)
 	parts := []func(context.Context) error{
 		n.gossip.Run, n.runClerk, n.keepEras, n.renewShared, n.noteHeardRevocations, n.Presence.Run, n.runHost, n.mendFiles,
 	}
-	parts = append(parts, n.followRestores, n.tellMember, n.keepOutlook)
+	parts = append(parts, n.followRestores, n.followGroupsRestores, n.tellMember, n.keepOutlook)
 	if n.Gateway != nil {
-		parts = append(parts, n.settleIn, n.keepChoices, n.runGateway, n.keepMarks, n.repeatRiders)
+		parts = append(parts, n.settleIn, n.keepChoices, n.runGateway, n.keepMarks, n.repeatRiders, n.actForGroups)
 	}
 	for _, serve := range services {
 		parts = append(parts, func(ctx context.Context) error { return serve(ctx, n) })
@@ -208,7 +215,10 @@ func (n *Node) connect() (err error) {
 	} else if err != nil {
 		return fmt.Errorf("joining the mesh: %w", err)
 	}
-	n.RPC = rpc.New(rpc.Config{Network: n.Mesh, Gate: roster.Gate(n.Roster), Log: n.Log, Metrics: n.Metrics})
+	n.RPC = rpc.New(rpc.Config{
+		Network: n.Mesh, Gate: roster.Gate(n.Roster), Delegates: roster.Delegates(n.Roster), Log: n.Log, Metrics: n.Metrics,
+	})
+	n.endpoint = n.RPC
 	n.closers = append(n.closers, n.Mesh.Close, n.RPC.Close)
 	n.followLevel()
 	offers.Hold(n.RPC, n.Roster)
@@ -216,29 +226,38 @@ func (n *Node) connect() (err error) {
 	n.Presence = presence.New(presence.Config{Endpoint: n.RPC, Neighbours: n.Mesh, Roster: n.Roster})
 	n.Presence.Watch(n.RPC.Health().Hint)
 	n.Presence.Watch(n.Mesh.Hint)
+	n.openIndex()
+	return nil
+}
+
+func (n *Node) openIndex() {
 	n.Index = index.NewClient(index.Config{
-		Endpoint: n.RPC, Roster: n.Roster, Presence: n.Presence, Member: n.member, Device: &n.Secret,
+		Endpoint: n.endpoint, Roster: n.Roster, Presence: n.Presence, Member: n.member, Device: &n.Secret,
 		Now: n.Now, Metrics: n.Metrics,
 	})
 	if n.member != nil {
 		n.Index.RecallRescues(filepath.Join(n.Dir, "rescues.cbor"))
 		n.recallMarks()
 	}
-	return nil
 }
 
 func (n *Node) openGateway() (err error) {
 	if n.member == nil {
 		return nil
 	}
-	n.Gateway, err = gateway.Open(gateway.Config{
-		Dir: n.Dir, Settings: n.Config.AsServed(), Secret: n.Secret, Member: *n.member, Eras: n.eras, Endpoint: n.RPC,
+	n.Gateway, err = gateway.Open(n.gatewayConfig())
+	return err
+}
+
+func (n *Node) gatewayConfig() gateway.Config {
+	return gateway.Config{
+		Dir: n.Dir, Settings: n.Config.AsServed(), Secret: n.Secret, Member: *n.member, Eras: n.eras, Endpoint: n.endpoint,
 		Roster: n.Roster, Presence: n.Presence, Successor: func(id roster.Hash) index.Index { return n.Index.For(id) },
 		Inform: n.gossip.Inform, RecoveredFile: filepath.Join(n.Dir, RecoveredFile),
 		Signer: signer{n}, Contested: func() bool { return n.Mesh.Pacer().Contested(time.Now()) },
 		Index: n.Index, ShutOut: n.whyRefused, AwaitKeys: n.awaitS3Keys, Now: n.Now, Log: n.Log, Metrics: n.Metrics,
-	})
-	return err
+		Groups: n.storesOf,
+	}
 }
 
 // openHost opens the host's stores if the roster says that this device is one.

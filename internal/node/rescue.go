@@ -50,10 +50,12 @@ func (s signer) sign(about func(roster.Hash, identity.Secret, identity.Key, rost
 
 // followRestores runs on a device that serves no S3 too, as a restore waits for each of the member's.
 func (n *Node) followRestores(ctx context.Context) error {
-	rescue.Follow(ctx, n.Roster, n.Secret.Key(), signer{n}, func(err error) {
-		n.Log.Warn("could not record that this device has heard of a restore, which waits for that", "error", err)
-	})
+	rescue.Follow(ctx, n.Roster, n.Secret.Key(), signer{n}, n.warnOfUnheardRestore)
 	return nil
+}
+
+func (n *Node) warnOfUnheardRestore(err error) {
+	n.Log.Warn("could not record that this device has heard of a restore, which waits for that", "error", err)
 }
 
 // settleIn moves a newcomer's names off the partitions that were lost before they came. That is an ordinary restore.

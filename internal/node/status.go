@@ -17,10 +17,30 @@ import (
 )
 
 func (n *Node) openStatus() error {
+	cfg := n.statusOfBuckets(n.trouble)
+	cfg.WaitingFiles = func() []config.Waiting { return config.WaitingFiles(n.Dir) }
+	if n.Gateway != nil {
+		cfg.Backups = n.Gateway.Backup.State
+		cfg.StoppedBackups = n.Gateway.Backup.StoppedElsewhere
+		cfg.GlanceAtBackups = n.Gateway.Backup.Glance
+		cfg.CheckOriginal = func() error { return kept.CheckOriginal(n.Dir) }
+		cfg.Admission = n.VotesForAdmission
+		cfg.Group = n.statusOf
+		cfg.Offers, cfg.AskForOffers = n.waitingOffers, n.Gateway.Offers.Ask
+		cfg.PaperIsDue = func() bool { return phrase.IsCheckDue(n.Dir, time.Now()) }
+	}
+	cfg.Upgrade = n.Upgrade.LastStanding
+	n.Status = status.New(cfg)
+	n.Presence.Watch(n.Status.NoteSleep)
+	return nil
+}
+
+// statusOfBuckets is the part of a node's status that a group's has too.
+func (n *Node) statusOfBuckets(trouble func() (text string, shutOut bool)) status.Config {
 	cfg := status.Config{
 		MissingAfter: n.missingAfter(),
-		Name:         n.Config.Name, Endpoint: n.RPC, Mesh: n.Mesh, Roster: n.Roster.State, Now: n.Now,
-		Trouble: n.trouble,
+		Name:         n.Config.Name, Endpoint: n.endpoint, Mesh: n.Mesh, Roster: n.Roster.State, Now: n.Now,
+		Trouble: trouble, Survey: n.Survey,
 		Host: func() status.Host {
 			if h := n.Host(); h != nil {
 				return hostStatus{
@@ -30,33 +50,20 @@ func (n *Node) openStatus() error {
 			return nil
 		},
 	}
-	cfg.WaitingFiles = func() []config.Waiting { return config.WaitingFiles(n.Dir) }
-	if n.Gateway != nil {
-		cfg.Objects, cfg.S3Endpoint, cfg.Unconfirmed = n.Gateway.Objects, n.Gateway.URL, n.Gateway.Objects.Unconfirmed
-		cfg.SharedWithAll = n.Gateway.Objects.SharedWithAll
-		cfg.MassChanges = n.massChanges
-		cfg.IgnoredRules = n.Gateway.Sweeper.Ignored
-		cfg.Backups = n.Gateway.Backup.State
-		cfg.StoppedBackups = n.Gateway.Backup.StoppedElsewhere
-		cfg.GlanceAtBackups = n.Gateway.Backup.Glance
-		cfg.CheckOriginal = func() error { return kept.CheckOriginal(n.Dir) }
-		cfg.Admission = n.VotesForAdmission
-		cfg.Measure = func(ctx context.Context, effort usage.Effort) (usage.Member, error) {
-			return usage.Measure(ctx, n.Gateway.Objects, effort)
-		}
-		cfg.Offers, cfg.AskForOffers = n.waitingOffers, n.Gateway.Offers.Ask
-		cfg.PaperIsDue = func() bool { return phrase.IsCheckDue(n.Dir, time.Now()) }
-		cfg.KeyName = n.s3KeyName
-		cfg.Lacks = n.Index.Lacks
+	if n.Gateway == nil {
+		return cfg
 	}
-	cfg.Survey = n.Survey
-	cfg.Upgrade = n.Upgrade.LastStanding
-	if n.Gateway != nil {
-		cfg.Situation = n.Gateway.Rescue.Situation
+	cfg.Objects, cfg.S3Endpoint, cfg.Unconfirmed = n.Gateway.Objects, n.Gateway.URL, n.Gateway.Objects.Unconfirmed
+	cfg.SharedWithAll = n.Gateway.Objects.SharedWithAll
+	cfg.MassChanges = n.massChanges
+	cfg.IgnoredRules = n.Gateway.Sweeper.Ignored
+	cfg.Measure = func(ctx context.Context, effort usage.Effort) (usage.Member, error) {
+		return usage.Measure(ctx, n.Gateway.Objects, effort)
 	}
-	n.Status = status.New(cfg)
-	n.Presence.Watch(n.Status.NoteSleep)
-	return nil
+	cfg.Owner, cfg.KeyName = n.member.Key(), n.s3KeyName
+	cfg.Lacks = n.Index.Lacks
+	cfg.Situation = n.Gateway.Rescue.Situation
+	return cfg
 }
 
 func (n *Node) waitingOffers(ctx context.Context) (offers []bucket.Offer) {
@@ -68,7 +75,7 @@ func (n *Node) waitingOffers(ctx context.Context) (offers []bucket.Offer) {
 
 // s3KeyName is empty if the device has no key with that ID.
 func (n *Node) s3KeyName(id string) string {
-	keys, _ := config.S3Keys(n.Dir) // the ID will do
+	keys, _ := config.S3Keys(n.ownDir()) // the ID will do
 	for _, key := range keys {
 		if key.ID == id {
 			return key.Label

@@ -109,6 +109,7 @@ type Standing = Motion & {
   wanting: number;
   homes: number;
   homes_needed: number;
+  seniors_instead: number;
   voters?: string[];
   objectors?: string[];
   yours?: "for" | "against";
@@ -128,7 +129,7 @@ type ShareRequest = { bucket: string; member?: string; members?: string[]; all?:
 type List = Named & { members: Person[] };
 type Offer = { owner: Person; bucket: string; write: boolean; code: string };
 type SharedBucket = { bucket: string; access: Access[] | null; spoilt?: boolean };
-type KeyTerms = { label: string; bucket?: string; read_only?: boolean };
+type KeyTerms = { label: string; bucket?: string; read_only?: boolean; group?: string };
 type Answer = { level: "good" | "notice" | "trouble"; text: string };
 
 type Ref = { repository: string; id: string };
@@ -208,6 +209,9 @@ interface Questions {
   usage: [None, { store: Store; promise: string; yours?: { total: Use; buckets: BucketUse[] } }];
   ticket: [None, { code: string; home_only: boolean }];
   members: [None, Cooperative];
+  groups: [None, Groups];
+  "group/find": [Named, Person];
+  "bucket/unshare": [ShareRequest, None];
   upgrade: [None, Upgrades];
   devices: [None, ListedDevice[] | null];
   keys: [None, (KeyTerms & { id: string })[] | null];
@@ -254,6 +258,12 @@ interface Questions {
   "files/tiles/remove": [{ bucket: string }, None];
 }
 
+type NewKeys = { ended?: Motion[]; ended_releases?: unknown[]; exposed?: string; groups?: Person[] };
+type ManagedGroup = Person & { managers: Person[]; shares: number; quota: number; yours: boolean; expelled?: boolean };
+type Proposal = Motion & { author: Person; awaited?: Person[]; managers: number; waits_for_you: boolean };
+type Groups = { groups: ManagedGroup[]; proposals: Proposal[] };
+type TermPlan = { group: Person; founding: boolean; managers: Person[]; leaving?: Person[]; forgetter?: Person };
+type GroupNews = { group: Person; waiting?: Proposal; new_keys?: boolean; exposed?: string };
 type LaptopsPlan = { laptops: Device[] | null; already: Device[] | null };
 
 /** Each is a request, its plan and its result. */
@@ -274,8 +284,13 @@ interface Actions {
   accept: [Pasted, { owner: Person; bucket: string }, string];
   "device/add": [Pasted, LaptopsPlan, unknown];
   "device/retire": [{ name: string; off?: boolean }, { laptop: Device; retire: boolean }, None];
-  "device/revoke": [Named, { device: Device }, { ended?: Motion[]; ended_releases?: unknown[]; exposed?: string }];
-  "device/rekey": [None, unknown, { ended?: Motion[] }];
+  "device/revoke": [Named, { device: Device }, NewKeys];
+  "device/rekey": [None, unknown, NewKeys];
+  "group/found": [Named & { managers: string[] }, TermPlan, GroupNews];
+  "group/managers": [{ group: string; add: string[]; remove: string[] }, TermPlan, GroupNews];
+  "group/sign": [Named, TermPlan, GroupNews];
+  "group/renew": [Named, unknown, GroupNews];
+  "group/quota": [{ group: string; shares: number }, { to: number }, unknown];
   "phrase/check": [None, { member: Person }, None];
   "phrase/sheets": [None, { member: Person }, string[]];
   "key/add": [KeyTerms, KeyTerms, { id: string }];

@@ -23,7 +23,7 @@ const (
 
 // OwnVolumes lists a member's own volumes, enough for its quota. Other members' data is in them too.
 func OwnVolumes(view roster.View, member identity.Key) []uint16 {
-	volumes := make([]uint16, ownWidth*min(max(view.Quota()/ownBytes/ownWidth, 1), maxOwn/ownWidth))
+	volumes := make([]uint16, ownWidth*min(max(view.QuotaOf(member)/ownBytes/ownWidth, 1), maxOwn/ownWidth))
 	for i := range volumes {
 		sum := sha256.Sum256(append(append([]byte("keyroute own volume v1\x00"), member[:]...), byte(i)))
 		volumes[i] = binary.BigEndian.Uint16(sum[:]) % layout.Volumes
@@ -36,7 +36,7 @@ func OwnAllowances(view roster.View, member identity.Key) map[identity.Key]int64
 	volumes, bytes := OwnVolumes(view, member), map[identity.Key]int64{}
 	for _, v := range volumes {
 		for _, host := range Holders(view, v, nil) {
-			bytes[host.Key] += view.Quota() / int64(len(volumes))
+			bytes[host.Key] += view.QuotaOf(member) / int64(len(volumes))
 		}
 	}
 	return bytes

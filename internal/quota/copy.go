@@ -38,6 +38,7 @@ func (l Limits) WithFull(full func(identity.Key) bool) Limits {
 // Copy decides on a block that another host passes on. It refuses more of a member than honest uploads and their
 // repair could have brought to this host.
 func (l Limits) Copy(member identity.Key, u Usage) Decision {
+	l = l.For(member)
 	if u.Taken < l.Part() {
 		return Decision{}
 	}

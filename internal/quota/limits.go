@@ -30,12 +30,13 @@ type Limits struct {
 	Writes float64 // bytes on the disk at which new blocks are refused, so that the rest is left for repair
 
 	view     roster.View
-	share    float64 // of a member's blocks, that this host must be ready to take
-	stretch  float64 // times its part that a member may have here, while its whole quota is not used up
-	night    float64 // its share among the hosts that are awake, if it is night
-	repaired float64 // what Writes will be once a loss has been repaired
-	average  int64   // of the hosts' weights
-	lapsed   int64   // see WithLapsed
+	share    float64      // of a member's blocks, that this host must be ready to take
+	stretch  float64      // times its part that a member may have here, while its whole quota is not used up
+	night    float64      // its share among the hosts that are awake, if it is night
+	repaired float64      // what Writes will be once a loss has been repaired
+	average  int64        // of the hosts' weights
+	member   identity.Key // see For
+	lapsed   int64        // see WithLapsed
 }
 
 // LimitsOf works out a host's limits by day, for a disk that has all the room that it offers.
@@ -107,6 +108,12 @@ func (l Limits) Under(view roster.View) Limits {
 	return l
 }
 
+// For gives the limits of one member, as a group may have several quotas.
+func (l Limits) For(member identity.Key) Limits {
+	l.member = member
+	return l
+}
+
 // OnDisk fits the limits to a real disk, on which the host can have so many bytes, whatever it offers.
 func (l Limits) OnDisk(bytes int64) Limits {
 	l.Writes = min(l.Writes, writableShare*float64(bytes))
@@ -120,7 +127,7 @@ func (l Limits) Night() bool { return l.night > 0 }
 // Margin is a share of the disk that is small enough to be spared for one member or one upload.
 func (l Limits) Margin() int64 { return l.Self.Capacity / overdraftShare }
 
-func (l Limits) quota() float64 { return float64(l.view.Quota()) }
+func (l Limits) quota() float64 { return float64(l.view.QuotaOf(l.member)) }
 
 // Part is how much of its quota a member may upload to this host.
 func (l Limits) Part() float64 { return l.share * l.quota() }

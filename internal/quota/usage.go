@@ -101,6 +101,7 @@ func (l Limits) split(u Usage, part float64) split {
 
 // Answer is what this host tells others of a member's bytes.
 func (l Limits) Answer(member identity.Key, u Usage) block.Usage {
+	l = l.For(member)
 	s := l.split(u, max(l.Part(), l.own(member)))
 	return block.Usage{Taken: int64(s.charged), Excess: int64(s.excess), Kept: int64(s.Kept), Littered: s.littered}
 }

@@ -35,6 +35,7 @@ type Decision struct {
 //
 // An upload may start while any of the member's part is left, and may then overdraw.
 func (l Limits) Write(w Write, u Usage) Decision {
+	l = l.For(w.Member)
 	coming := float64(w.Size)
 	if w.Size == 0 {
 		coming = float64(max(w.Total, 0))

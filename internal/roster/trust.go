@@ -25,6 +25,14 @@ func Gate(src Source) rpc.Gate {
 	}
 }
 
+// Delegates finds the devices behind groups' keys in the newest roster.
+func Delegates(src Source) rpc.Delegates {
+	return func(key identity.Key) (identity.Key, bool) {
+		d, ok := src.Current().Delegate(key)
+		return d.Device, ok
+	}
+}
+
 // Trust tells the mesh who is admitted.
 func Trust(src Source) mesh.Trust {
 	t := &trust{src: src}

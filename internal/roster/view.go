@@ -46,6 +46,13 @@ type Device struct {
 // IsHost reports whether the device holds replicas.
 func (d Device) IsHost() bool { return d.Home != HomeID{} }
 
+// Delegate is a device of a group: a key with which a manager's own device signs and calls in the group's name.
+type Delegate struct {
+	Device identity.Key // the manager's
+	// Office stands for all of that manager's delegates. View finds it as a device of the group, until the manager is removed.
+	Office identity.Key
+}
+
 // View is one immutable state of the roster. Callers do not change the slices that it returns.
 type View interface {
 	// Cooperative is the charter's hash.
@@ -64,11 +71,14 @@ type View interface {
 	Device(key identity.Key) (Device, bool)
 	// Owner finds the member of a device that is or ever was admitted, to check old signatures.
 	Owner(device identity.Key) (member identity.Key, ok bool)
+	// Delegate finds a group's device that is or ever was admitted.
+	Delegate(key identity.Key) (Delegate, bool)
 	// Exposed reports whether a device that is not admitted may hold the member's key.
 	Exposed(member identity.Key) bool
 	// Era is the member's present key era and its public key. Era 0 has the member's own key.
 	Era(member identity.Key) (number int, key identity.Key)
-	// Recovery is the key that a member's recovery phrase signs with, or zero for a stranger.
+	// Recovery is the key that a member's recovery phrase signs with, or zero for a stranger. A group's is one that
+	// nobody has, unless its managers have let one of themselves forget its past.
 	Recovery(member identity.Key) identity.Key
 	// LockYears is the longest that a member lets anybody lock an object of theirs in compliance mode.
 	LockYears(member identity.Key) int
@@ -91,7 +101,9 @@ type View interface {
 	FoundingHosts() []Device
 	// Quota is the most object bytes that one member may store, counting one copy.
 	Quota() int64
-	// PeakQuota is about the largest that Quota has been since a member joined, and never less than it is now.
+	// QuotaOf is Quota, or for a group the multiple of it that it has been voted.
+	QuotaOf(member identity.Key) int64
+	// PeakQuota is about the largest that QuotaOf has been since a member joined, and never less than it is now.
 	PeakQuota(member identity.Key) int64
 	// Level says which calls and formats may be used. It never falls.
 	Level() level.Level

@@ -49,6 +49,8 @@ func (n *Node) Call(ctx context.Context, request Call) ([]byte, error) {
 		return nil, ErrNotYet
 	case ctx.Err() != nil:
 		return nil, ctx.Err()
+	case n.nodeOf(request.To) != request.To:
+		return n.callEnclosed(ctx, n.self, request)
 	case request.To == n.self:
 		return n.callSelf(ctx, request)
 	}

@@ -23,25 +23,27 @@ import (
 
 // Config is what a Node needs. Only Network is required; a nil Gate admits everyone.
 type Config struct {
-	Network mesh.Network
-	Gate    Gate
-	Log     *slog.Logger
-	Metrics prometheus.Registerer
+	Network   mesh.Network
+	Gate      Gate
+	Delegates Delegates
+	Log       *slog.Logger
+	Metrics   prometheus.Registerer
 }
 
 // Node is the Endpoint on a mesh. Close ends its goroutines.
 type Node struct {
-	network mesh.Network
-	self    identity.Key
-	pacer   *pace.Pacer
-	gate    Gate
-	log     *slog.Logger
-	health  health.Table
-	level   atomic.Uint32
-	stated  uint8 // see levelFlags
-	started time.Time
-	ctx     context.Context // ends at Close
-	stop    context.CancelFunc
+	network   mesh.Network
+	self      identity.Key
+	pacer     *pace.Pacer
+	gate      Gate
+	delegates Delegates
+	log       *slog.Logger
+	health    health.Table
+	level     atomic.Uint32
+	stated    uint8 // see levelFlags
+	started   time.Time
+	ctx       context.Context // ends at Close
+	stop      context.CancelFunc
 
 	callsByPath [mesh.LAN + 1]prometheus.Counter
 	timeouts    prometheus.Counter
@@ -52,6 +54,7 @@ type Node struct {
 	mu        sync.Mutex
 	closed    bool
 	handlers  [256]*registration
+	routes    map[route]*registration // the handlers of this node's delegates
 	peers     map[identity.Key]*peer
 	swept     time.Time
 	nextID    uint64
@@ -92,6 +95,7 @@ func New(c Config) *Node {
 	n := &Node{
 		network: c.Network, self: c.Network.Self(), pacer: c.Network.Pacer(), gate: c.Gate, log: c.Log,
 		started: time.Now(), peers: map[identity.Key]*peer{}, calls: map[uint64]*call{}, jobs: map[jobKey]*job{},
+		delegates: c.Delegates, routes: map[route]*registration{},
 		admission: newAdmission(), retries: newRetries(), stated: levelFlags(level.Supported),
 		nextID: rand.Uint64(), // it only has to differ from the last life's
 	}
@@ -102,6 +106,7 @@ func New(c Config) *Node {
 	n.sounder.timer.Reset(firstIdlePing)
 	n.register(promauto.With(c.Metrics))
 	n.pacer.OnPassed(n.passed)
+	n.serveEnvelopes()
 	c.Network.Handle(n.receive)
 	return n
 }
@@ -168,7 +173,7 @@ func (n *Node) Self() identity.Key { return n.self }
 
 // Path implements Endpoint.
 func (n *Node) Path(to identity.Key) mesh.Path {
-	if to == n.self {
+	if to = n.nodeOf(to); to == n.self {
 		return mesh.Path{Kind: mesh.LAN, Best: mesh.LAN, Delay: time.Microsecond}
 	}
 	n.mu.Lock()
@@ -191,6 +196,10 @@ func (n *Node) Handle(m Method, h Handler) {
 
 // Notify implements Endpoint.
 func (n *Node) Notify(to identity.Key, m Method, body []byte) {
+	if n.nodeOf(to) != to {
+		n.notifyEnclosed(n.self, to, m, body)
+		return
+	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	p := packet{kind: kindNotify, flags: n.stated, method: m.ID, data: body}

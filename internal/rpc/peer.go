@@ -113,4 +113,4 @@ func (p *peer) segment() int {
 }
 
 // Refer implements Endpoint.
-func (n *Node) Refer(to, third identity.Key) { n.network.Refer(to, third) }
+func (n *Node) Refer(to, third identity.Key) { n.network.Refer(n.nodeOf(to), n.nodeOf(third)) }

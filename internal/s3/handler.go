@@ -43,20 +43,22 @@ var refusable = map[string]bool{"GetObject": true, "PutObject": true, "CopyObjec
 // Config configures a handler.
 type Config struct {
 	Store        object.Stores
-	Keys         func(id string) (config.S3Key, error) // asked on every request, so a removed key stops at once
-	Now          func() time.Time                      // the wall clock that signatures are dated by; nil means time.Now
-	ShutOut      func() error                          // if it gives an error, every signed request is denied with its text; may be nil
-	RefusedLinks *config.RefusedLinks                  // may be nil
-	Names        []string                              // other hosts that a request may be signed for
-	Spool        *spool.Dir                            // may be nil
-	Attempts     *object.Attempts                      // nil means one in memory
-	Queue        *admit.Queue                          // nil means one of its own
+	Groups       func(config.S3Key) (object.Stores, error) // for a key that opens a group's buckets; may be nil if none does
+	Keys         func(id string) (config.S3Key, error)     // asked on every request, so a removed key stops at once
+	Now          func() time.Time                          // the wall clock that signatures are dated by; nil means time.Now
+	ShutOut      func() error                              // if it gives an error, every signed request is denied with its text; may be nil
+	RefusedLinks *config.RefusedLinks                      // may be nil
+	Names        []string                                  // other hosts that a request may be signed for
+	Spool        *spool.Dir                                // may be nil
+	Attempts     *object.Attempts                          // nil means one in memory
+	Queue        *admit.Queue                              // nil means one of its own
 	Log          *slog.Logger
 	Metrics      prometheus.Registerer
 }
 
 type handler struct {
 	stores   object.Stores
+	groups   func(config.S3Key) (object.Stores, error)
 	door     conn.Door
 	attempts *object.Attempts
 	auth     *auth.Verifier
@@ -87,6 +89,7 @@ func New(c Config) http.Handler {
 	metrics := promauto.With(c.Metrics)
 	return &handler{
 		stores:   c.Store,
+		groups:   c.Groups,
 		attempts: c.Attempts,
 		door:     conn.Door{Queue: c.Queue, Spool: c.Spool, Wall: c.Now},
 		auth: &auth.Verifier{
@@ -108,11 +111,12 @@ func New(c Config) http.Handler {
 // request is one S3 call and its answer.
 type request struct {
 	*http.Request
-	x     *conn.Exchange
-	w     *conn.Answer
-	store object.Store // working for this request
-	entry *admit.Entry // set once the signature has been checked
-	now   func() time.Time
+	x      *conn.Exchange
+	w      *conn.Answer
+	stores object.Stores // the member's, or those of the group that its key is for
+	store  object.Store  // working for this request
+	entry  *admit.Entry  // set once the signature has been checked
+	now    func() time.Time
 
 	op          string
 	bucket, key string
@@ -135,7 +139,7 @@ func (h *handler) ServeHTTP(w http.ResponseWriter, hr *http.Request) {
 	w.Header().Set(requestID, strconv.FormatUint(rand.Uint64(), 16))
 	ctx, x := h.door.Begin(w, hr)
 	defer x.End()
-	r := &request{Request: hr, x: x, w: x.Answer, now: h.auth.Now, op: "Unknown"}
+	r := &request{Request: hr, x: x, w: x.Answer, stores: h.stores, now: h.auth.Now, op: "Unknown"}
 
 	err := h.serve(ctx, r)
 	x.StopBody()
@@ -176,6 +180,7 @@ func (h *handler) serve(ctx context.Context, r *request) (err error) {
 	op, err := h.accept(r)
 	if err == nil {
 		r.x.LetIn()
+		err = h.chooseStores(r)
 	}
 	if origin != "" { // whatever the signature, so that a page can read why its link was refused
 		allow := func(ctx context.Context) error { return r.allowOrigin(ctx, origin, r.Method, nil) }
@@ -268,8 +273,20 @@ func (h *handler) try(ctx context.Context, r *request, op *operation) (again boo
 	return false, op.run(r, ctx)
 }
 
+// chooseStores gives a request the buckets of the group that its key is for, if any.
+func (h *handler) chooseStores(r *request) error {
+	if r.signer.Key.Group.IsZero() {
+		return nil
+	}
+	stores, err := h.groups(r.signer.Key)
+	if err == nil {
+		r.stores = stores
+	}
+	return err
+}
+
 func (h *handler) storeFor(r *request, retry bool) object.Store {
-	return h.stores.For(object.Caller{
+	return r.stores.For(object.Caller{
 		Place: r.x.Place, Client: r.x.Client, Retry: retry, AccessKey: r.signer.Key.ID, Attempt: r.attempt, Origin: r.origin,
 	})
 }

@@ -11,6 +11,7 @@ import (
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/undo"
+	"keyroute.example/keyroute/internal/roster/ledger"
 )
 
 // maxChanges are described. A key that opens every bucket may have emptied hundreds.
@@ -99,6 +100,16 @@ func (s *Service) AuthorsForPhone() func(object.Author) string {
 	return s.authors("your device " + s.cfg.Name)
 }
 
+// nameOwnDevice says whose it is, if it is a group's.
+func nameOwnDevice(state *ledger.State, device ledger.Enrolled) string {
+	delegate, isDelegate := state.Delegate(device.Key)
+	if !isDelegate {
+		return "your device " + device.Name
+	}
+	manager, _ := state.Owner(delegate.Device)
+	return "the device " + device.Name + " of " + state.Name(manager)
+}
+
 func (s *Service) authors(thisDevice string) func(object.Author) string {
 	state, self := s.cfg.Roster(), s.cfg.Endpoint.Self()
 	me, _ := state.Owner(self)
@@ -115,7 +126,7 @@ func (s *Service) authors(thisDevice string) func(object.Author) string {
 		} else {
 			for _, device := range state.DevicesOf(me) {
 				if a.Device == index.TagOf(device.Key) {
-					text = "your device " + device.Name
+					text = nameOwnDevice(state, device)
 				}
 			}
 		}

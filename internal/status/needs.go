@@ -34,10 +34,11 @@ const (
 	WaitingUpgrade Kind = "upgrade"
 	NewOffer       Kind = "offer"
 	PaperCheck     Kind = "paper"
+	GroupWaits     Kind = "group"
 )
 
 // Kinds lists them all.
-var Kinds = slices.Concat([]Kind{Membership, OldBackup, CopiedNode, WaitingVote, NewOffer, PaperCheck}, laptopKinds, dataKinds)
+var Kinds = slices.Concat([]Kind{Membership, OldBackup, CopiedNode, WaitingVote, NewOffer, PaperCheck, GroupWaits}, laptopKinds, dataKinds)
 
 // Need is something that will not pass until this device's member acts.
 type Need struct {
@@ -81,6 +82,18 @@ func (s *Service) Needs(ctx context.Context, data Freshness) Needs {
 	if !self.Admitted {
 		return s.gatherNeeds(ctx, self, state, nil, nil)
 	}
+	var groups sync.WaitGroup
+	groups.Go(func() { s.glanceAtGroups(ctx, state, data) })
+	s.glanceIfDue(ctx, state, data)
+	groups.Wait()
+	var offers sync.WaitGroup
+	offers.Go(func() { s.askForOffers(ctx, data) })
+	homes, heard := s.askOwnLaptops(ctx, state)
+	offers.Wait()
+	return s.gatherNeeds(ctx, self, state, homes, heard)
+}
+
+func (s *Service) glanceIfDue(ctx context.Context, state *ledger.State, data Freshness) {
 	if data == Afresh {
 		s.glanceAtData(ctx, state)
 	} else if data == Daily && s.dataIsDue() {
@@ -92,11 +105,6 @@ func (s *Service) Needs(ctx context.Context, data Freshness) Needs {
 		}()
 		wake.AfterOr(ctx, sampleWait, done)
 	}
-	var offers sync.WaitGroup
-	offers.Go(func() { s.askForOffers(ctx, data) })
-	homes, heard := s.askOwnLaptops(ctx, state)
-	offers.Wait()
-	return s.gatherNeeds(ctx, self, state, homes, heard)
 }
 
 // gatherNeeds takes the replies of a survey that has asked at least the member's own laptops.
@@ -130,6 +138,9 @@ func (s *Service) gatherNeeds(
 	}
 	if self.Admitted && s.cfg.Offers != nil {
 		needs.addOffers(s.cfg.Offers(ctx), state)
+	}
+	if self.Admitted && s.cfg.Group != nil {
+		s.addGroupNeeds(ctx, &needs, state)
 	}
 	if self.Admitted && s.cfg.PaperIsDue != nil && s.cfg.PaperIsDue() {
 		needs.addPaperCheck()

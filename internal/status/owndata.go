@@ -144,7 +144,7 @@ func (s *Service) glanceAtBuckets(ctx context.Context, view *ledger.State) {
 	checks.Go(func() { s.checkOwners(ctx, view) })
 	checks.Go(func() { s.checkOtherBackups(ctx, view) })
 	m, err := s.cfg.Measure(ctx, usage.Glance)
-	inDoubt := m.Total.Charged+m.Total.Kept > view.Quota()/4 || s.hasFound(FullQuota)
+	inDoubt := m.Total.Charged+m.Total.Kept > view.QuotaOf(s.cfg.Owner)/4 || s.hasFound(FullQuota)
 	if err == nil && inDoubt {
 		m, err = s.cfg.Measure(ctx, usage.Sample)
 	}
@@ -157,7 +157,7 @@ func (s *Service) glanceAtBuckets(ctx context.Context, view *ledger.State) {
 
 // judgeUse compares what has been measured with the quota.
 func (s *Service) judgeUse(m usage.Member, view roster.View) Answer {
-	d := Data{Used: m.Total.Charged, Kept: m.Total.Kept, Quota: view.Quota(), Estimated: m.Total.Estimated}
+	d := Data{Used: m.Total.Charged, Kept: m.Total.Kept, Quota: view.QuotaOf(s.cfg.Owner), Estimated: m.Total.Estimated}
 	answer := d.room()
 	if m.Unread == 0 || answer.Level != Good {
 		s.noteQuota(answer)

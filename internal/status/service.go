@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keyroute.example/keyroute/internal/backup"
@@ -171,6 +172,10 @@ type Config struct {
 	AskForOffers func(ctx context.Context, within time.Duration)
 	// PaperIsDue reports whether the member should check that they still have their phrase.
 	PaperIsDue func() bool
+	// Owner is the member or the group whose buckets those are. It is zero on a laptop.
+	Owner identity.Key
+	// Group gives the status of a group that the member manages. It also fails, with or without one, if the device lacks its keys.
+	Group func(identity.Key) (*Service, error)
 	// Upgrade says how the device stands with the chosen release. It may be nil.
 	Upgrade func() upgrade.Standing
 	// Admission says how a newcomer's stands. needed is zero until a neighbour has said. It is nil on a laptop.
@@ -187,6 +192,8 @@ type Service struct {
 	sleepers sleepers
 	found    findings
 	scrapes  scrapes
+	// confirmedEra, in a group's status, is the latest of its eras in which no bucket has waited for a manager.
+	confirmedEra atomic.Int64
 }
 
 // New registers the service's handlers.

@@ -42,7 +42,7 @@ type Store struct {
 func (s *Service) checkStore(state *ledger.State, heard map[identity.Key]reply) Store {
 	store := measureStore(state.Hosts(), heard)
 	store.Members = state.MemberCount()
-	store.Quota = state.Quota()
+	store.Quota = state.QuotaOf(s.cfg.Owner)
 	store.Share = store.Room / max(store.Members, 1)
 	store.Answer = store.outlook()
 	if store.Known {

@@ -79,6 +79,7 @@ func (k *Key) UnmarshalText(text []byte) error {
 // Secret is a private key. It prints as its public half, so that it cannot leak into a log.
 type Secret struct {
 	private ed25519.PrivateKey
+	derived *edwards25519.Scalar // nil unless Derive has made it
 }
 
 // Generate makes a new random secret.
@@ -104,6 +105,9 @@ func (s Secret) Key() Key { return Key(s.private[ed25519.SeedSize:]) }
 
 // Sign signs message. The signature is valid for this purpose alone.
 func (s Secret) Sign(purpose string, message []byte) Signature {
+	if s.derived != nil {
+		return s.signDerived(framed(purpose, message))
+	}
 	return Signature(ed25519.Sign(s.private, framed(purpose, message)))
 }
 

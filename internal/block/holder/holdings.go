@@ -92,7 +92,7 @@ func (s *Server) onOthers(view roster.View, member identity.Key) map[identity.Ke
 
 // elsewhere is their sum.
 func (s *Server) elsewhere(view roster.View, member identity.Key) (sum quota.Bytes) {
-	l := s.limits(view)
+	l := s.limits(view).For(member)
 	for _, bytes := range s.onOthers(view, member) {
 		sum = sum.Plus(l.Believed(bytes))
 	}

@@ -76,7 +76,7 @@ func (s *Server) repoll(view roster.View, member identity.Key, live float64, las
 			hosts = append(hosts, host.Key)
 		}
 	}
-	l := s.limits(view)
+	l := s.limits(view).For(member)
 	var answered float64
 	var littered []identity.Key
 	answers := s.ask(ctx, view, hosts, block.UsageRequest{Member: member, Live: true})
@@ -133,7 +133,7 @@ func (s *Server) sample(
 
 // resample has the hosts sort the member's bytes by kind only if that matters, as it takes the index.
 func (s *Server) resample(view roster.View, member identity.Key, taken float64, last sampled) sampled {
-	l := s.limits(view)
+	l := s.limits(view).For(member)
 	kinds := l.Allowances(member)
 	var hosts []identity.Key
 	for kind, allowances := range kinds {

@@ -118,8 +118,8 @@ func (r *reporter) step(view roster.View) float64 {
 func (r *reporter) recheck(ctx context.Context, view roster.View, news block.Report) time.Duration {
 	here, began := r.holdings.on(r.self), time.Now()
 	maps.DeleteFunc(here, func(member identity.Key, told block.Holding) bool {
-		all := r.elsewhere(view, member).Plus(r.limits(view).Believed(told))
-		return told == block.Holding{} || recheckShare*(all.Live+all.Kept) < layout.Copies*float64(view.Quota())
+		all := r.elsewhere(view, member).Plus(r.limits(view).For(member).Believed(told))
+		return told == block.Holding{} || recheckShare*(all.Live+all.Kept) < layout.Copies*float64(view.QuotaOf(member))
 	})
 	if members := slices.SortedFunc(maps.Keys(here), identity.Key.Compare); len(members) > 0 {
 		r.rechecked = members[max(slices.IndexFunc(members,

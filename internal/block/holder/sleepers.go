@@ -43,7 +43,7 @@ func (s *Server) deletedOnSilent(ctx context.Context, view roster.View, member i
 	}
 	ended := s.ended(ctx, silent)
 	for _, holding := range silent {
-		each := s.limits(view).Believed(holding).Live / float64(len(holding.Examples))
+		each := s.limits(view).For(member).Believed(holding).Live / float64(len(holding.Examples))
 		for _, example := range holding.Examples {
 			if ended[example] {
 				deleted += each

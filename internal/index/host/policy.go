@@ -54,7 +54,8 @@ func (r *request) admit(tx *store.Tx, bucket record.Bucket, id record.BucketID, 
 	p, view := r.policyOf(tx, id), r.Roster.Current()
 	r.head.Policy, r.head.Floor, r.head.Ungranted = p.stamp, max(p.floor, p.closing.Floor), nil
 	device, admitted := view.Device(r.from)
-	admitted = admitted && !tx.State().Config.ShutsOut(r.from)
+	delegate, isDelegate := view.Delegate(r.from)
+	admitted = admitted && !tx.State().Config.ShutsOut(r.from) && !(isDelegate && tx.State().Config.ShutsOut(delegate.Office))
 	// Even the policy may be older than one that has been acknowledged.
 	if r.head.Objector = objector(view, tx.State().Config.Objections, bucket.Owner, p.grants); r.head.Objector != nil {
 		return errUnready

@@ -142,17 +142,22 @@ func Follow(ctx context.Context, members roster.Source, self identity.Key, signe
 	changed := make(chan struct{}, 1)
 	members.Watch(func(roster.View) { wake.Signal(changed) })
 	for ctx.Err() == nil {
-		view := members.Current()
-		device, admitted := view.Device(self)
-		for _, departure := range view.Left(device.Member) {
-			if !admitted || device.IsHost() || roster.HasLeft(members.Current(), device.Member, self, departure.Successor) {
-				continue
-			}
-			if err := signer.Leave(departure.Successor); err != nil {
-				failed(err)
-			}
-		}
+		FollowOnce(members, self, signer, failed)
 		wake.AfterOr(ctx, time.Minute, changed)
+	}
+}
+
+// FollowOnce is one round of Follow.
+func FollowOnce(members roster.Source, self identity.Key, signer Signer, failed func(error)) {
+	view := members.Current()
+	device, admitted := view.Device(self)
+	for _, departure := range view.Left(device.Member) {
+		if !admitted || device.IsHost() || roster.HasLeft(members.Current(), device.Member, self, departure.Successor) {
+			continue
+		}
+		if err := signer.Leave(departure.Successor); err != nil {
+			failed(err)
+		}
 	}
 }
 

@@ -2,10 +2,11 @@
 
 import { dialog } from "./dialogs.js";
 import { button, field, h, heading, hint, later, named, notify, p, section } from "./dom.js";
+import { groupsShelf } from "./groups.js";
 import { icon } from "./icons.js";
 import { ask } from "./node.js";
 import { go } from "./places.js";
-import { isPhone } from "./session.js";
+import { isPhone, ownGroup } from "./session.js";
 import { offers, rightsOf } from "./sharing.js";
 import { usualFolders } from "./usual.js";
 import { backupBucket, isKeyroutes, isShared, titleOf } from "./words.js";
@@ -13,7 +14,7 @@ import { backupBucket, isKeyroutes, isShared, titleOf } from "./words.js";
 /** @type {(signal: AbortSignal) => HTMLElement} */
 export function bucketsScreen(signal) {
   const load = async () => {
-    const all = await ask("files/buckets", {}, signal);
+    const [all, { groups }] = await Promise.all([ask("files/buckets", {}, signal), ask("groups", {}, signal)]);
     const buckets = all.filter((bucket) => !isKeyroutes(bucket.name));
     const own = buckets.filter((bucket) => !bucket.shared);
     const shared = buckets.filter((bucket) => bucket.shared);
@@ -21,13 +22,14 @@ export function bucketsScreen(signal) {
     const toBackups = button("Your backed-up folders are under Backup", () => go({ screen: "backup" }), "link");
     return [
       hasBackups && p(toBackups),
-      all.length === 0 && !isPhone() && usualFolders(signal),
+      all.length === 0 && !isPhone() && !ownGroup && usualFolders(signal),
       own.length ? shelf(own) : nothingYet(),
       shared.length > 0 && section("Shared with you", shelf(shared)),
+      !ownGroup && groupsShelf(groups),
     ];
   };
   const make = button([icon("plus"), "New bucket"], makeBucket, "primary");
-  return h("div", "screen", heading("Files", make), offers(signal), later(load));
+  return h("div", "screen", heading("Files", make), !ownGroup && offers(signal), later(load));
 }
 
 /** @type {(buckets: Bucket[]) => HTMLElement} */
@@ -49,8 +51,9 @@ function shelf(buckets) {
 
 /** @type {() => HTMLElement} */
 function nothingYet() {
-  const what =
-    "Your files go in buckets, such as one for photos and one for papers. Each is private until you share it.";
+  const what = ownGroup
+    ? "The group's files go in buckets, such as one for scores and one for photos. Only its managers see each, until one of them shares it."
+    : "Your files go in buckets, such as one for photos and one for papers. Each is private until you share it.";
   return h("div", "card empty", icon("bucket"), h("h2", "", "Make your first bucket"), hint(what));
 }
 

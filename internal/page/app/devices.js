@@ -1,6 +1,6 @@
 // The member's computers and laptops.
 
-import { act, actAtOnce, dialog } from "./dialogs.js";
+import { act, dialog } from "./dialogs.js";
 import {
   button,
   copyable,
@@ -19,6 +19,7 @@ import {
   section,
   sentence,
 } from "./dom.js";
+import { confirmGuestsOf } from "./guests.js";
 import { keysSection } from "./keys.js";
 import { showInvitation } from "./members.js";
 import { ask, send } from "./node.js";
@@ -27,7 +28,6 @@ import { phonesSection } from "./phones.js";
 import { follow, refresh } from "./places.js";
 import { startsByItself } from "./running.js";
 import { end } from "./session.js";
-import { guestOf, rightsOf } from "./sharing.js";
 import { upgradeSection } from "./upgrade.js";
 import { size, titleOf } from "./words.js";
 
@@ -162,7 +162,7 @@ async function revoke({ key }) {
   if (done.result.exposed) notify(`${done.result.exposed}.`, true);
   else if (!done.unheard) notify("It has been shut out.");
   if (laptop) return;
-  await afterNewKeys(done.result.ended ?? done.result.ended_releases);
+  await afterNewKeys(done.result);
   for (const bucket of (await ask("guests/exposed", {})) ?? [])
     notify(["That computer has the code of ", named(titleOf(bucket)), ". Ask its owner for a new code."], true);
 }
@@ -175,40 +175,15 @@ async function rekey() {
   const done = await act("device/rekey", {}, () => ({ title: "Change your keys?", body: effect, yes: "Change them" }));
   if (!done) return;
   notify("Your keys have changed.");
-  await afterNewKeys(done.result.ended);
+  await afterNewKeys(done.result);
 }
 
-/** A thief may have added a guest, so the member sees the guests before any gets the new keys.
- * @type {(endedVotes: unknown[] | undefined) => Promise<void>} */
-async function afterNewKeys(endedVotes) {
-  if (endedVotes) notify("Some of your recent votes no longer count. Under Members, give again those you meant.", true);
-  const unfinished = "Buckets that you share take no new files yet. Check who has access, and choose Change my keys.";
-  const { buckets, failure } = await ask("guests/plan", {}).catch(() => ({ buckets: null, failure: unfinished }));
-  const confirmed = !buckets || (await confirmGuests(buckets));
-  if (failure || !confirmed) notify(unfinished, true);
-}
-
-/** @type {(shared: SharedBucket, guest: Access) => HTMLElement} */
-function guestRow(shared, guest) {
-  const command = `keyroute bucket share ${shared.bucket} --all${guest.write ? " --write" : ""}`;
-  const code = guest.all && [", but needs the new code from ", h("code", "", command)];
-  const drop = button("Not my guest", async () => {
-    await actAtOnce("unshare", { bucket: shared.bucket, member: guest.member?.key, all: guest.all });
-    shared.access = shared.access?.filter((other) => other !== guest) ?? null;
-    element.remove();
-  });
-  const element = row("person", guestOf(guest), [named(shared.bucket), `: may ${rightsOf(guest)}`, code], drop);
-  return element;
-}
-
-/** @type {(buckets: SharedBucket[]) => Promise<unknown>} */
-function confirmGuests(buckets) {
-  const guests = buckets.flatMap((shared) => (shared.access ?? []).map((guest) => guestRow(shared, guest)));
-  const body = [
-    p("Those who are named are about to get your new keys. Check that you gave each of them access."),
-    rows(guests, "Nobody."),
-  ];
-  return dialog({ title: "Are these your guests?", body, yes: "Yes, they are" }, () => ask("guests/confirm", buckets));
+/** @type {(keys: NewKeys) => Promise<void>} */
+async function afterNewKeys({ ended, ended_releases, groups }) {
+  if (ended ?? ended_releases)
+    notify("Some of your recent votes no longer count. Under Members, give again those you meant.", true);
+  await confirmGuestsOf();
+  for (const group of groups ?? []) await confirmGuestsOf(group);
 }
 
 /** @type {() => Promise<void>} */

@@ -14,7 +14,7 @@ export function keysSection(signal) {
 }
 
 /** @type {(key: KeyTerms & {id: string}) => HTMLElement} */
-function keyRow({ id, label, bucket, read_only }) {
+function keyRow({ id, label, bucket, read_only, group }) {
   const remove = async () => {
     const body = p("An application that uses it stops working at once. Its files stay.");
     const question = { title: ["Remove the key ", named(label), "?"], body, yes: "Remove it", grave: true };
@@ -27,7 +27,8 @@ function keyRow({ id, label, bucket, read_only }) {
     }
     if (done) refresh();
   };
-  const opens = `${read_only ? "Reads" : "Reads and changes"} ${bucket ?? "all your buckets"}`;
+  const reach = group ? `${bucket ?? "all buckets"} of the group ${group.slice(0, 8)}` : (bucket ?? "all your buckets");
+  const opens = `${read_only ? "Reads" : "Reads and changes"} ${reach}`;
   return row("key", named(label), opens, [button("Show", () => showKey(id, label)), button("Remove", remove)]);
 }
 

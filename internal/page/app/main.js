@@ -5,6 +5,7 @@ import { bucketsScreen } from "./buckets.js";
 import { devicesScreen } from "./devices.js";
 import { button, dismissNotices, fill, h, hint, named, p, problem } from "./dom.js";
 import { folderScreen } from "./folder.js";
+import { actFor } from "./groups.js";
 import { icon } from "./icons.js";
 import { membersScreen } from "./members.js";
 import { followNeeds, needsBanner } from "./needs.js";
@@ -12,7 +13,7 @@ import { ask } from "./node.js";
 import { paperBanner } from "./paper.js";
 import { go, here, pause } from "./places.js";
 import { preparingPanel } from "./preparing.js";
-import { end, ended, enter, isPhone } from "./session.js";
+import { end, ended, enter, isPhone, ownGroup } from "./session.js";
 import { brand, sheet, stoppedScreen, welcomeScreen } from "./setup.js";
 import { fleetScreen, laptopScreen, spaceScreen } from "./space.js";
 import { undoScreen } from "./undo.js";
@@ -40,19 +41,24 @@ const screens = {
 
 /** The node gives a phone nothing else. */
 const onPhones = ["files", "undo"];
+/** The rest is the member's own. */
+const forGroups = ["files", "undo", "space"];
 
 /** How many unanswered questions in a row mean that the node has stopped. */
 const patience = 3;
 
 const page = document.getElementById("page") ?? document.body;
 const trouble = h("div", "trouble");
+const groupBanner = h("div", { className: "question whose", hidden: !ownGroup });
 let leaving = new AbortController();
 /** @type {Progress | undefined} */
 let progress;
 
 /** @type {(current: string, who: Progress) => HTMLElement} */
 function navigation(current, who) {
-  const offered = Object.entries(screens).filter(([screen]) => !isPhone() || onPhones.includes(screen));
+  const offered = Object.entries(screens).filter(
+    ([screen]) => (!isPhone() || onPhones.includes(screen)) && (!ownGroup || forGroups.includes(screen)),
+  );
   const links = offered.map(([screen, [label, shape]]) => {
     const open = () => {
       dismissNotices();
@@ -77,7 +83,16 @@ function screenFor(now, signal) {
   if (!isPhone()) followNeeds(signal);
   followChanges(place.screen === "undo" || (place.screen === "files" && !place.bucket), signal);
   const banner = place.screen !== "space" && needsBanner; // which has the whole list
-  const main = h("main", { tabIndex: -1 }, trouble, warningsBanner, banner, paperBanner, draw(place, signal));
+  const main = h(
+    "main",
+    { tabIndex: -1 },
+    groupBanner,
+    trouble,
+    warningsBanner,
+    banner,
+    paperBanner,
+    draw(place, signal),
+  );
   return h("div", "shell", navigation(place.screen, now), h("div", "content", main, preparingPanel, uploadPanel));
 }
 
@@ -130,6 +145,14 @@ async function followStage() {
   end();
 }
 
+/** Says on every screen whose files these are. @type {() => Promise<void>} */
+async function nameGroup() {
+  const back = button("Back to my own files", () => actFor());
+  fill(groupBanner, p("A group's files"), back);
+  const group = await ask("group/find", { name: ownGroup }).catch(() => undefined);
+  if (group) fill(groupBanner, p("The group ", h("strong", "", named(group.name))), back);
+}
+
 addEventListener("popstate", draw);
 addEventListener("hashchange", () => location.reload()); // a new link has been pasted into this tab
 // A file that misses its folder would otherwise replace the page.
@@ -143,3 +166,4 @@ tellUnfinished();
 if (!(await enter())) shut("This link works only once");
 else if (isPhone()) advance({ stage: "member" });
 else followStage();
+if (ownGroup && !ended.aborted) nameGroup();

@@ -18,6 +18,7 @@ import {
   secretBox,
   section,
 } from "./dom.js";
+import { groupsSection } from "./groups.js";
 import { longList, searchable } from "./lists.js";
 import { ask } from "./node.js";
 import { follow, refresh } from "./places.js";
@@ -28,13 +29,14 @@ import { count, size } from "./words.js";
 const expulsion = 3;
 const settlement = 4;
 const departure = 7;
+const newManagers = 11;
 
-const quotaChange = 9;
+const quotaChanges = [9, 12];
 
 /** @type {(place: Place, signal: AbortSignal) => HTMLElement} */
 export function membersScreen(_, signal) {
   const load = async () => {
-    const fetchAll = () => ask("members", {}, signal);
+    const fetchAll = () => Promise.all([ask("members", {}, signal), ask("groups", {}, signal)]);
     const first = await fetchAll();
     const lists = h("div", "stack", listsOf(first));
     follow(first, fetchAll, (now) => fill(lists, listsOf(now)), signal, 5);
@@ -44,9 +46,9 @@ export function membersScreen(_, signal) {
   return h("div", "screen", heading("Members", tools), later(load));
 }
 
-/** @type {(cooperative: Cooperative) => Child} */
-function listsOf({ members, motions, mandate }) {
-  const open = (motions ?? []).filter((m) => m.kind !== settlement && m.kind !== departure && !m.overruled);
+/** @type {(all: [Cooperative, Groups]) => Child} */
+function listsOf([{ members, motions, mandate }, groups]) {
+  const open = (motions ?? []).filter((m) => ![settlement, departure, newManagers].includes(m.kind) && !m.overruled);
   const waiting = open.filter((motion) => !motion.carried);
   const carried = open.filter((motion) => motion.carried);
   const admitted = members.filter(isAdmitted).sort((a, b) => a.name.localeCompare(b.name));
@@ -55,6 +57,7 @@ function listsOf({ members, motions, mandate }) {
     mandate && hint(mandateText(mandate)),
     section("Waiting for votes", longList(waiting, motionRow, "There is nothing to decide.")),
     carried.length > 0 && section("Decided lately", longList(carried, motionRow, "")),
+    groupsSection(groups, members),
     section(count(admitted.length, "member"), everyone),
   ];
 }
@@ -79,7 +82,8 @@ const capital = (text) => text.charAt(0).toUpperCase() + text.slice(1);
 function motionRow(motion) {
   const { id, carried, votes, threshold, voters, objectors, yours, homes, homes_needed } = motion;
   const byHomes = homes < homes_needed;
-  const progress = byHomes ? `${homes} of ${homes_needed} homes` : `${votes} of ${threshold} votes`;
+  const instead = motion.seniors_instead > 0 ? `, or ${votes} of ${motion.seniors_instead} senior members` : "";
+  const progress = byHomes ? `${homes} of ${homes_needed} homes${instead}` : `${votes} of ${threshold} votes`;
   const obstacle = motion.by_mandate ? ", but the mandate has run out" : ", and waits for a senior member or a keeper";
   const detail = [
     carried ? "In effect" : progress,
@@ -129,7 +133,7 @@ function vouch(text) {
   return act("vouch", { text }, (plan) => {
     const namesakes = (plan.newcomers ?? []).flatMap((newcomer) => newcomer.namesakes ?? []);
     const warnings = namesakes.map(({ label }) => problem(`this is not ${label}, who has the same name`));
-    const isOnPeople = plan.motions?.some(({ kind }) => kind !== quotaChange);
+    const isOnPeople = plan.motions?.some(({ kind }) => !quotaChanges.includes(kind));
     const advice =
       isOnPeople && hint("Anyone may choose any name. Vote only for people you know, once they have told you of this.");
     return ballot(plan, "Give your vote", warnings, advice);

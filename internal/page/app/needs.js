@@ -30,11 +30,11 @@ let shown = "";
 export function showNeeds(needs) {
   document.body.classList.toggle(
     "votes-wait",
-    needs.some(({ kind }) => kind === "vote"),
+    needs.some(({ kind }) => kind === "vote" || kind === "group"),
   );
   document.body.classList.toggle(
     "more-waits",
-    needs.some(({ kind }) => !["vote", "offer", "paper"].includes(kind)),
+    needs.some(({ kind }) => !["vote", "group", "offer", "paper"].includes(kind)),
   );
   document.body.classList.toggle(
     "offers-wait",

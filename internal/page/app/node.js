@@ -1,9 +1,10 @@
 // Calls the node's routes, which are those that the commands use.
 
 import { digestOf } from "./digest.js";
-import { authorize, end, Silence } from "./session.js";
+import { authorize, end, ownGroup, Silence } from "./session.js";
 
 const plainHeader = "Plain-Words";
+const groupHeader = "Keyroute-Group";
 
 /** The node's refusal, with a sentence for the member. */
 export class Refusal extends Error {
@@ -30,7 +31,7 @@ export class Taken extends Error {
 
 /** @type {(url: string, options?: RequestInit) => Promise<Response>} */
 export async function send(url, options = {}) {
-  const headers = { ...options.headers, Authorization: await authorize() };
+  const headers = { [groupHeader]: ownGroup, ...options.headers, Authorization: await authorize() };
   const response = await fetch(url, { ...options, headers }).catch(() => {
     throw options.signal?.reason ?? new Silence();
   });
@@ -56,6 +57,15 @@ const post = (path, request, signal) => send(`/v1/${path}`, { method: "POST", bo
  */
 export async function ask(path, request, signal) {
   return (await post(path, request, signal)).json();
+}
+
+/** Asks about a group's buckets, or with no key about the member's own.
+ * @template {keyof Questions} Q
+ * @param {string} group @param {Q} path @param {Questions[Q][0]} request @returns {Promise<Questions[Q][1]>}
+ */
+export async function askFor(group, path, request) {
+  const options = { method: "POST", body: JSON.stringify(request), headers: { [groupHeader]: group } };
+  return (await send(`/v1/${path}`, options)).json();
 }
 
 /**
@@ -136,6 +146,7 @@ export async function store(path, content, { replace = false, over = "", progres
   const request = new XMLHttpRequest();
   request.open("PUT", `/v1/files/content?${new URLSearchParams(query)}`);
   request.setRequestHeader("Authorization", await authorize());
+  request.setRequestHeader(groupHeader, ownGroup);
   request.upload.onprogress = (event) => progress?.(event.loaded);
   signal?.throwIfAborted();
   const abort = () => request.abort();

@@ -13,6 +13,9 @@ export const isPhone = () => location.protocol === "https:";
 /** Unlike a cookie, these are kept from the machine's other ports. A phone closes its tabs unasked. */
 const storage = isPhone() ? localStorage : sessionStorage;
 
+/** The key of the group for which the page acts, or empty. A key says nothing to whoever reads the browser's history. */
+export const ownGroup = new URLSearchParams(location.search).get("group") ?? "";
+
 const over = new AbortController();
 
 /** Is aborted once the node has gone. Its port may then be anybody's, so the page never speaks to it again. */

@@ -10,6 +10,7 @@ import { finding, needsList, showNeeds } from "./needs.js";
 import { ask, statusReport } from "./node.js";
 import { go, pause, refresh } from "./places.js";
 import { startsByItself, staysAwake } from "./running.js";
+import { ownGroup } from "./session.js";
 import { sheet } from "./setup.js";
 import { forgetTiles } from "./tiles.js";
 import { upgradeSection } from "./upgrade.js";
@@ -70,7 +71,7 @@ export function spaceScreen(_, signal) {
     if (!yours) return null;
     const { total, buckets } = yours;
     const kept = total.kept_bytes > 0 && hint(`Deleted and replaced files take ${size(total.kept_bytes)} beside this.`);
-    const vote = p(button("Propose another quota", () => changeQuota(store), "link"));
+    const vote = !ownGroup && p(button("Propose another quota", () => changeQuota(store), "link"));
     const own = h("div", "stack");
     const what = total.estimated ? "used, roughly" : "used";
     drawOwn = () =>
@@ -79,10 +80,16 @@ export function spaceScreen(_, signal) {
     const all = store.known ? gauge(store.used_bytes, store.room_bytes, "used", hint(store.text)) : hint(store.text);
     const cards = buckets.map((bucket) => usageCard(bucket, signal));
     return [
-      h("div", "pair", section("Your quota", own), section("The whole cooperative", all)),
+      h(
+        "div",
+        "pair",
+        section(ownGroup ? "The group's quota" : "Your quota", own),
+        section("The whole cooperative", all),
+      ),
       section("What uses it", cards.some(Boolean) ? cards : h("p", "card none", "Nothing yet.")),
     ];
   });
+  if (ownGroup) return h("div", "screen", heading("Space"), space);
   const needs = h("div", "stack");
   const health = followReport(signal, (report) => {
     showNeeds(report.needs.list);

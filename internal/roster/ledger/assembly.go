@@ -21,6 +21,7 @@ type Member struct {
 	Expelled bool  // not admitted now, for whatever reason
 	Left     bool  // by their own wish
 	Lapsed   bool  // their admission was dropped or has lost its votes
+	Group    bool  // it has managers, and neither a phrase nor a vote
 	rations  int16 // of devices; zero if they are not rationed
 }
 
@@ -63,6 +64,7 @@ type community struct {
 	bounded bool                  // see statement.Week
 	spared  map[identity.Key]bool // from Week.Spared, until each is admitted
 	quota   quotaRule
+	groups  map[identity.Key]group
 }
 
 // assembly is the community after a chain of settlements, and all else that those decided.
@@ -92,6 +94,7 @@ func foundingAssembly(c *statement.Charter) *assembly {
 		community: community{
 			members: make(map[identity.Key]*Member, len(c.Members)), homes: make(map[roster.HomeID]Home, len(c.Homes)),
 			keeps: map[identity.Key]int{}, handed: map[agent]bool{}, quota: foundingQuota(c),
+			groups: map[identity.Key]group{},
 		},
 		firm: true, chain: map[roster.Hash]position{}, closed: map[roster.Hash]closure{},
 		removals: map[identity.Key]*removal{},
@@ -115,6 +118,7 @@ func (c community) clone() community {
 	c.keeps = maps.Clone(c.keeps)
 	c.handed = maps.Clone(c.handed)
 	c.spared = maps.Clone(c.spared)
+	c.groups = maps.Clone(c.groups)
 	return c
 }
 
@@ -157,13 +161,13 @@ func (c community) change(key identity.Key, edit func(*Member)) {
 
 // applyOrder lets a motion build on another of the same settlement.
 var applyOrder = []statement.Kind{
-	statement.Invite, statement.AdmitMember, statement.Readmit, statement.AdmitHome, statement.HandOver,
-	statement.Expel, statement.Leave, statement.SetQuota, statement.GiveMandate,
+	statement.Invite, statement.AdmitMember, statement.SetManagers, statement.Readmit, statement.AdmitHome,
+	statement.HandOver, statement.Expel, statement.Leave, statement.SetQuota, statement.GiveMandate, statement.SetShares,
 }
 
 // apply carries out a motion. Nothing replaces a member, so a second admission of a key changes neither its
 // recovery key nor its expulsion. It reports false if the motion must wait for its subject's admission.
-func (c *community) apply(id roster.Hash, m *statement.Motion, round int) bool {
+func (c *community) apply(id roster.Hash, m *statement.Motion, round int, p *papers) bool {
 	_, known := c.members[m.About()]
 	switch {
 	case m.Kind == statement.Invite, m.Kind == statement.GiveMandate:
@@ -171,11 +175,19 @@ func (c *community) apply(id roster.Hash, m *statement.Motion, round int) bool {
 		c.quota = c.quota.after(*m.Quota)
 	case m.Kind == statement.AdmitMember:
 		if !known {
-			c.members[m.About()] = c.newcomer(m.Request.Card, round)
+			c.members[m.About()] = c.newcomer(m, round)
 			delete(c.spared, m.About())
+		}
+		if !known && m.Term != nil {
+			c.groups[m.About()] = group{term: id, offices: len(m.Term.Managers), shares: statement.Shares{Quotas: 1}}
 		}
 	case !known:
 		return false
+	case m.Kind == statement.SetManagers:
+		before := p.termBefore(m)
+		return before != nil && c.followTerm(id, m, before)
+	case m.Kind == statement.SetShares:
+		c.changeShares(m.Subject, *m.Shares)
 	case m.Kind == statement.AdmitHome && c.keeps[m.Subject] == 0:
 		home := statement.HomeOf(m.Subject)
 		if _, handedOver := c.homes[home]; handedOver {
@@ -217,8 +229,14 @@ func (a *assembly) removal(member identity.Key) removal {
 	return *cmp.Or(a.removals[member], &removal{})
 }
 
-// moot reports whether a motion is from before the member's last removal, or a mandate from before the last.
+// moot reports whether a motion is from before the member's last removal, or whether a rival has become final.
 func (a *assembly) moot(m *statement.Motion) bool {
+	if m.Kind == statement.SetManagers {
+		return a.closed[m.Parent].final && m.Parent != a.groups[m.Subject].term
+	}
+	if m.Kind == statement.SetShares {
+		return m.Shares.Serial <= a.groups[m.Subject].shares.Serial
+	}
 	if m.Kind == statement.GiveMandate {
 		return m.Parent != a.mandate.id
 	}
@@ -244,10 +262,10 @@ func (a *assembly) settle(id roster.Hash, p *papers) {
 		a.places = a.places.Record(w.Places, w.Steady)
 	}
 	a.chain[id] = a.position
+	keep := p.inTurn(s.Keep)
 	for _, kind := range applyOrder {
-		for _, kept := range s.Keep {
-			if _, closed := a.closed[kept]; !closed && p.motion(kept).Kind == kind && a.finalise(kept, p.motion(kept),
-				s.Week == nil) {
+		for _, kept := range keep {
+			if _, closed := a.closed[kept]; !closed && p.motion(kept).Kind == kind && a.finalise(kept, p, s.Week == nil) {
 				a.closed[kept] = closure{true, a.week}
 			}
 		}
@@ -262,12 +280,13 @@ func (a *assembly) settle(id roster.Hash, p *papers) {
 	a.raiseLevel(s.Week)
 }
 
-func (a *assembly) finalise(id roster.Hash, m *statement.Motion, byHand bool) bool {
+func (a *assembly) finalise(id roster.Hash, p *papers, byHand bool) bool {
+	m := p.motion(id)
 	if a.moot(m) {
 		return true
 	}
 	makesSenior := a.makesSenior(m)
-	if !a.apply(id, m, int(a.round)) {
+	if !a.apply(id, m, int(a.round), p) {
 		return false
 	}
 	if makesSenior {
@@ -282,7 +301,9 @@ func (a *assembly) finalise(id roster.Hash, m *statement.Motion, byHand bool) bo
 			}
 		}
 	case statement.AdmitMember:
-		a.change(m.About(), func(member *Member) { member.Established, member.Senior = true, member.Senior || byHand })
+		if !a.member(m.About()).Group {
+			a.change(m.About(), func(member *Member) { member.Established, member.Senior = true, member.Senior || byHand })
+		}
 		if m.Pass != nil {
 			a.passes[m.Pass.Key] = spent
 		}

@@ -44,14 +44,17 @@ func (s *State) Open() []Standing {
 			ID: id, Motion: s.motion(id), Voters: p.voters, Objectors: p.objectors,
 			Carried: s.carried[id], Overruled: s.overruled(id), Wanting: wanting[id], Keepers: homes[id],
 		}
-		if s.classOf(st.Motion) == setsRules {
+		if s.classOf(st.Motion) == setsRules && !s.isModest(id, s.ousted) {
 			st.Homes, st.HomesNeeded = s.homesFor(id, s.ousted).progress()
+		}
+		if asksModestly(st.Motion) {
+			st.SeniorsInstead = s.wide()
 		}
 		st.Votes, _ = s.support(id, s.ousted)
 		if st.Motion.ByMandate {
 			st.Votes = s.volunteersFor(id, s.ousted)
 		}
-		if st.Carried || len(p.voters) > 0 {
+		if st.Carried || len(p.voters) > 0 || s.awaitsVotes(id) {
 			open = append(open, st)
 		}
 	}
@@ -74,7 +77,7 @@ func (s *State) Open() []Standing {
 // Deserted lists the open motions that Open leaves out, as nobody votes for them any more.
 func (s *State) Deserted() (deserted []Standing) {
 	for _, id := range s.open {
-		if !s.carried[id] && len(s.polls[id].voters) == 0 {
+		if !s.carried[id] && len(s.polls[id].voters) == 0 && !s.awaitsVotes(id) {
 			deserted = append(deserted, Standing{ID: id, Motion: s.motion(id)})
 		}
 	}
@@ -91,6 +94,9 @@ func (s *State) Name(member identity.Key) string {
 
 // Describe says what a motion does, as it would follow "to".
 func (s *State) Describe(m *statement.Motion) string {
+	if m.Term != nil || m.Shares != nil {
+		return s.describeAboutGroup(m)
+	}
 	switch m.Kind {
 	case statement.AdmitMember:
 		return fmt.Sprintf("admit %s (%s)", m.Request.Card.Name, m.About().Short())
@@ -282,6 +288,9 @@ func (s *State) ballotFor(
 	if !senior && (stance == statement.Against || !s.MayVote(member, m)) {
 		return b, errors.New("that is for the senior members, whom `keyroute members` marks: " +
 			"founders, keepers of homes, and those whose admission was settled by hand")
+	}
+	if err := s.mayVoteAboutGroup(stance, m); err != nil {
+		return b, err
 	}
 	if m.Kind == statement.Settle {
 		if stance != statement.For {

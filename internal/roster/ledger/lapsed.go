@@ -47,7 +47,7 @@ func (s *State) addLapsed() {
 		if !cloned {
 			s.now, cloned = s.now.clone(), true
 		}
-		lapsed := s.now.newcomer(m.Request.Card, s.Round()+1)
+		lapsed := s.now.newcomer(m, s.Round()+1)
 		lapsed.Expelled, lapsed.Lapsed = true, true
 		s.now.members[m.About()] = lapsed
 	}

@@ -28,6 +28,11 @@ func (s *State) MemberCount() int64 { return s.now.admitted() }
 
 // PeakQuota implements View.
 func (s *State) PeakQuota(member identity.Key) int64 {
+	return s.peakOfOne(member) * max(s.peakShares[member], 1)
+}
+
+// peakOfOne is the largest that one member's quota has been since this one joined.
+func (s *State) peakOfOne(member identity.Key) int64 {
 	m, known := s.now.members[member]
 	peak := max(s.quota, s.now.quota.highest)
 	if !known || !s.now.quota.everFair {

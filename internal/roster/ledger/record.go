@@ -160,6 +160,8 @@ func (in intake) newRecord(id roster.Hash, s statement.Statement) (r record) {
 			r = &deputyRecord{by: by, Deputy: *a.Deputy}
 		} else if a.Order != nil {
 			r = &orderRecord{by: by, Order: *a.Order}
+		} else if a.GroupEra != nil {
+			r = newGroupEraRecord(by, a.GroupEra)
 		} else if a.LockYears != 0 {
 			r = &lockYearsRecord{by: by, years: a.LockYears}
 		} else if a.Drained != 0 {
@@ -196,7 +198,8 @@ type papers struct {
 	drained       []*drainedRecord
 	announcements []*announcementRecord
 	rescues       []*rescuesRecord
-	eras          []*eraRecord         // by member
+	eras          []*eraRecord // by member
+	groupEras     []*groupEraRecord
 	shutOutCounts func() map[agent]int // see countShutOut
 
 	panels            map[roster.Hash][]*panelRecord // by the panel's ID
@@ -232,6 +235,8 @@ func arrange(founding []*claimRecord, records []record) *papers {
 			p.rescues = append(p.rescues, r)
 		case *eraRecord:
 			p.eras = append(p.eras, r)
+		case *groupEraRecord:
+			p.groupEras = append(p.groupEras, r)
 		case *panelRecord:
 			id := r.laptops.ID()
 			p.panels[id] = append(p.panels[id], r)

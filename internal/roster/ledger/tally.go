@@ -28,7 +28,7 @@ const (
 	expelsMember
 	expelsKeeper
 	settles
-	setsRules // the quota, or a mandate
+	setsRules // a quota, or a mandate
 	usesMandate
 )
 
@@ -50,7 +50,7 @@ type poll struct {
 	last      map[identity.Key]*ballotRecord // each member's last word, if it counts
 	voters    []identity.Key
 	objectors []identity.Key  // seniors only
-	sightings []*ballotRecord // of an expulsion: one from each home whose laptop saw it in force
+	sightings []*ballotRecord // of an expulsion or a term: one from each home whose laptop saw it in force
 }
 
 // tally decides which motions are in force. It reads no clock and no order of arrival, and no
@@ -66,6 +66,7 @@ type tally struct {
 	polls   map[roster.Hash]*poll
 	spent   map[spender]int
 	carried map[roster.Hash]bool // open motions in force
+	beaten  map[roster.Hash]bool // open terms that laptops have seen in force, and a rival has replaced
 	ousted  ousted
 	holders []roster.Hash // see passHolders
 
@@ -85,6 +86,7 @@ func newTally(threshold int, p *papers, settled *assembly, proofs map[roster.Has
 	t := &tally{
 		papers: p, threshold: threshold, settled: settled, proofs: proofs,
 		polls: map[roster.Hash]*poll{}, spent: map[spender]int{}, carried: map[roster.Hash]bool{},
+		beaten: map[roster.Hash]bool{},
 	}
 	t.approvals = sync.OnceValue(t.findApprovals)
 	for id, m := range p.allMotions() {
@@ -94,7 +96,8 @@ func newTally(threshold int, p *papers, settled *assembly, proofs map[roster.Has
 		if m.Kind == statement.SetQuota && m.Quota.Serial <= t.settled.quota.Serial { // a rival has become final
 			continue
 		}
-		if (m.Mandate != nil || m.ByMandate) && t.settled.levelBefore < level.Fourth { // laptops of 0.6 would keep neither
+		isNew := m.Mandate != nil || m.ByMandate || m.Term != nil || m.Shares != nil
+		if isNew && t.settled.levelBefore < level.Fourth { // laptops of 0.6 would keep none of them
 			continue
 		}
 		t.open, t.polls[id] = append(t.open, id), t.pollOf(id)
@@ -120,7 +123,7 @@ func (t *tally) pollOf(id roster.Hash) *poll {
 		case person:
 			p.words[member] = p.words[member].hear(b, stolen)
 		case laptop:
-			if m.Kind == statement.Expel && a.keeps[member] > 0 && !seen[member] && !stolen {
+			if isSighted(m) && a.keeps[member] > 0 && !seen[member] && !stolen {
 				p.sightings, seen[member] = append(p.sightings, b), true
 			}
 		}
@@ -140,6 +143,11 @@ func (t *tally) pollOf(id roster.Hash) *poll {
 	return p
 }
 
+// isSighted reports whether laptops sign that they have seen a motion in force.
+func isSighted(m *statement.Motion) bool {
+	return m.Kind == statement.Expel || m.Kind == statement.SetManagers
+}
+
 func (t *tally) classOf(m *statement.Motion) class {
 	if m.ByMandate {
 		return usesMandate
@@ -151,7 +159,7 @@ func (t *tally) classOf(m *statement.Motion) class {
 		return admitsHome
 	case statement.Settle:
 		return settles
-	case statement.SetQuota, statement.GiveMandate:
+	case statement.SetQuota, statement.GiveMandate, statement.SetShares:
 		return setsRules
 	}
 	if t.settled.keeps[m.Subject] > 0 {
@@ -197,8 +205,11 @@ func (t *tally) wide() int { return 2 * t.threshold }
 
 func (t *tally) seniors(members []identity.Key) int { return countOf(members, t.settled.isSenior) }
 
-// overruled reports whether so many object that the motion has no force.
+// overruled reports whether so many object that the motion has no force. Nobody can object to a group's term.
 func (t *tally) overruled(id roster.Hash) bool {
+	if t.motion(id).Kind == statement.SetManagers {
+		return t.beaten[id]
+	}
 	p := t.polls[id]
 	return t.motion(id).Kind != statement.Leave && len(p.objectors) >= t.wide() &&
 		len(p.objectors) > t.seniors(p.voters)
@@ -210,7 +221,7 @@ func (t *tally) passes(id roster.Hash, x ousted) bool {
 		slices.Contains(p.voters, m.Transfer.Heir)) {
 		return false
 	}
-	if t.classOf(m) == setsRules && !t.homesFor(id, x).holds() {
+	if t.classOf(m) == setsRules && !t.homesFor(id, x).holds() && !t.isModest(id, x) {
 		return false
 	}
 	votes, allowed := t.support(id, x)
@@ -262,10 +273,13 @@ func (t *tally) decideOpen() {
 		if kind == statement.AdmitMember {
 			t.redeem(invited)
 		}
+		if kind == statement.SetManagers {
+			t.decideGroups()
+		}
 		for _, id := range t.open {
 			m := t.motion(id)
 			switch {
-			case m.Kind != kind:
+			case m.Kind != kind, m.Term != nil:
 				continue
 			case kind == statement.Expel, t.carried[id]:
 			case m.ByMandate:
@@ -278,7 +292,7 @@ func (t *tally) decideOpen() {
 			if !t.carried[id] {
 				continue
 			}
-			t.now.apply(id, m, int(t.settled.round)+1)
+			t.now.apply(id, m, int(t.settled.round)+1, t.papers)
 			if kind == statement.Invite {
 				for _, key := range m.Keep {
 					invited[identity.Key(key)] = true

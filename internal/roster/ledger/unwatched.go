@@ -130,8 +130,10 @@ func (a *assembly) sharers(round int, members int64) int64 {
 // QuotaOfAll is what the quota would be after a confirmation.
 func (s *State) QuotaOfAll() int64 { return s.quotaAmong(s.now.admitted()) }
 
-func (c community) newcomer(card statement.Card, round int) *Member {
-	return &Member{Card: card, Round: round, rations: c.firstRations(card.Key, len(c.members)+len(c.spared))}
+func (c community) newcomer(admission *statement.Motion, round int) *Member {
+	card := admission.Request.Card
+	rations := c.firstRations(card.Key, len(c.members)+len(c.spared))
+	return &Member{Card: card, Round: round, Group: admission.Term != nil, rations: rations}
 }
 
 // firstRations is what a member starts with who joins so many others.

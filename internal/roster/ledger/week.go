@@ -47,7 +47,7 @@ func (s *State) wanting(lean bool) (wanting, homes map[roster.Hash]int) {
 	wanting, homes, dueSeniors := map[roster.Hash]int{}, map[roster.Hash]int{}, 0
 	for _, id := range ordered {
 		m, p := s.motion(id), s.polls[id]
-		if !s.carried[id] || m.Kind == statement.Leave {
+		if !s.carried[id] || m.Kind == statement.Leave || m.Kind == statement.SetManagers {
 			continue
 		}
 		all := slices.Concat(p.voters, backers[id])
@@ -161,7 +161,7 @@ func (s *State) Weekly(keeper identity.Key) *statement.Motion {
 		case noticed && s.overruled(id):
 			m.Drop = append(m.Drop, id)
 		case noticed && s.carried[id] && (ready || len(objectors) == 0):
-			if !slices.Contains(objectors, keeper) {
+			if !slices.Contains(objectors, keeper) || s.motion(id).Kind == statement.SetManagers {
 				m.Keep = append(m.Keep, id)
 			}
 		case ready || s.droppable(id):
@@ -241,7 +241,7 @@ func (s *State) Heard(device identity.Key) bool {
 }
 
 // Duties is what a laptop should sign now. It witnesses the last settlement, which also shows that it takes part, and
-// each expulsion that it sees in force. If a week has passed since the last weekly settlement, it proposes the next.
+// each expulsion or term that it sees in force. If a week has passed since the last weekly settlement, it proposes the next.
 func (s *State) Duties(host identity.Secret, weekIsUp bool) (statements []statement.Statement) {
 	self, a := host.Key(), s.settled
 	d := s.laptops[self]
@@ -265,7 +265,9 @@ func (s *State) Duties(host identity.Secret, weekIsUp bool) (statements []statem
 		return statements
 	}
 	for _, id := range s.open {
-		if s.motion(id).Kind == statement.Expel && s.carried[id] &&
+		m := s.motion(id)
+		isSeenEnough := m.Kind == statement.SetManagers && len(s.polls[id].sightings) >= s.enoughSightings()
+		if isSighted(m) && s.carried[id] && !isSeenEnough &&
 			!slices.ContainsFunc(s.polls[id].sightings, func(b *ballotRecord) bool { return b.member() == keeper }) {
 			sign(statement.Ballot{Motion: id})
 		}

@@ -77,6 +77,11 @@ func (s *Source) BeginEra(member identity.Key) {
 	s.update(func(v *view) { v.eras = maps.Clone(v.eras); v.eras[member]++ })
 }
 
+// SetOffices makes some devices delegates, each in the office that it is mapped to.
+func (s *Source) SetOffices(offices map[identity.Key]identity.Key) {
+	s.update(func(v *view) { v.offices = offices })
+}
+
 // NoteRescue makes it a roster in which 0.4 has noted a rescue of the partition, and of no other.
 func (s *Source) NoteRescue(partition uint16, number uint64) {
 	s.update(func(v *view) { v.rescues = map[uint16]uint64{partition: number} })
@@ -138,6 +143,7 @@ type view struct {
 	forfeited        []identity.Key
 	closed           []identity.Key // to guests
 	eras             map[identity.Key]int
+	offices          map[identity.Key]identity.Key // by delegate
 	succession
 	rescues    map[uint16]uint64
 	habits     map[identity.Key]roster.Habit
@@ -184,6 +190,13 @@ func (v *view) OpenToGuests(owner identity.Key) bool {
 }
 
 func (v *view) Era(member identity.Key) (int, identity.Key) { return v.eras[member], member }
+
+func (v *view) QuotaOf(identity.Key) int64 { return v.quota }
+
+func (v *view) Delegate(key identity.Key) (roster.Delegate, bool) {
+	office, ok := v.offices[key]
+	return roster.Delegate{Device: key, Office: office}, ok
+}
 
 func (v *view) PeakQuota(identity.Key) int64 { return max(v.quota, v.peak) }
 

@@ -32,6 +32,8 @@ const (
 	HandOver // gives a home and its laptops another keeper
 	SetQuota
 	GiveMandate
+	SetManagers // begins a group's next term
+	SetShares   // gives a group so many members' quotas
 )
 
 // Motion is something that members vote for. It is unsigned: it counts only through its ballots.
@@ -55,6 +57,9 @@ type Motion struct {
 	// Mandate is for GiveMandate, whose Parent is the mandate that it replaces. ByMandate is for AdmitHome.
 	Mandate   *Mandate `cbor:"20,keyasint,omitempty"`
 	ByMandate bool     `cbor:"21,keyasint,omitempty"`
+	// Term is for the AdmitMember of a group, and for SetManagers, whose Parent is the motion of the term before.
+	Term   *Term   `cbor:"30,keyasint,omitempty"`
+	Shares *Shares `cbor:"31,keyasint,omitempty"`
 }
 
 // Week is what the laptops' weekly settlement records besides. The lists are part of the chain, so every
@@ -142,7 +147,7 @@ func (m *Motion) valid(cooperative roster.Hash) bool {
 		return false
 	}
 	if (m.Quota != nil) != (m.Kind == SetQuota) || (m.Mandate != nil) != (m.Kind == GiveMandate) ||
-		m.ByMandate && m.Kind != AdmitHome {
+		m.ByMandate && m.Kind != AdmitHome || !m.validAboutGroups() {
 		return false
 	}
 	switch m.Kind {
@@ -155,7 +160,9 @@ func (m *Motion) valid(cooperative roster.Hash) bool {
 		return m.Listed() == 0 && m.Request.Valid(cooperative) && (m.Pass == nil ||
 			m.Attempt == 0 && m.Subject.IsZero() && m.Parent == roster.Hash{} &&
 				signed(cooperative, passFor(m.Request.Card), m.Pass.Key, m.Pass.Sig))
-	case AdmitHome, Readmit, Leave:
+	case SetShares:
+		return m.Listed() == 0 && m.Shares.valid()
+	case AdmitHome, Readmit, Leave, SetManagers:
 		return m.Listed() == 0
 	case Invite:
 		return len(m.Keep) > 0 && len(m.Keep) <= MaxAdmissions

@@ -49,6 +49,7 @@ type Act struct {
 	Adopts       identity.Key      `cbor:"24,keyasint,omitzero"` // see NewAdoption
 	Deputy       *Deputy           `cbor:"40,keyasint,omitempty"`
 	Order        *Order            `cbor:"41,keyasint,omitempty"`
+	GroupEra     *GroupEra         `cbor:"50,keyasint,omitempty"`
 }
 
 // Stance is what a ballot says of its motion.
@@ -62,7 +63,8 @@ const (
 )
 
 // Ballot is signed by a device. A member's own device votes with it. A laptop signs settlements with it,
-// and notes that it saw an expulsion take effect. The recovery key signs the one that makes its member leave.
+// and notes that it saw an expulsion take effect. The recovery key signs the one that makes its member leave, and
+// those that agree to a group's term.
 type Ballot struct {
 	Motion   roster.Hash `cbor:"1,keyasint"`
 	Stance   Stance      `cbor:"2,keyasint,omitempty"`
@@ -142,6 +144,8 @@ func (s *Signed) valid(cooperative roster.Hash) bool {
 	case (a.Countersigns != nil || !a.Adopts.IsZero() || a.Deputy != nil) && len(s.Body) > maxBallotBody:
 		return false
 	case a.Order != nil && (a.Order.Serial > MaxOrders || len(s.Body) > maxBallotBody):
+		return false
+	case a.GroupEra != nil && (!a.GroupEra.valid() || len(s.Body) > maxGroupEraBody):
 		return false
 	case a.Era != nil && (a.Era.Number < 1 || a.Era.Number > MaxEra):
 		return false
