@@ -55,9 +55,9 @@ var chatter = regexp.MustCompile(`(?m)^(=== (RUN|PAUSE|CONT) .*|\s*--- (PASS|SKI
 // ownLine matches the start of what a test itself has said, as against the logs that its helpers print after it.
 var ownLine = regexp.MustCompile(`(?m)^(\s+\w+_test\.go:\d+: |panic: ).{0,300}`)
 
-// gistOf is for the summary, since a long log is often shown only by its end.
+// gistOf is for the summary, since a long log is often shown only by its end. It leaves out the headings of nodes' logs.
 func gistOf(output []byte) [][]byte {
-	lines := ownLine.FindAll(output, -1)
+	lines := slices.DeleteFunc(ownLine.FindAll(output, -1), func(line []byte) bool { return bytes.HasSuffix(line, []byte(" ends:")) })
 	return lines[max(len(lines)-gistLines, 0):]
 }
 
