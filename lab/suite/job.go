@@ -72,7 +72,7 @@ func (s *suite) play(ctx context.Context, j job, argv []string) {
 func (s *suite) execute(ctx context.Context, argv []string, r *result) error {
 	isSimulated := kindOf(r.pkg) == simulated
 	parent := ""
-	if isSimulated && !needDisk.MatchString(r.pkg) {
+	if filesInMemory(r.pkg) {
 		parent = memoryDir()
 	}
 	temp, err := os.MkdirTemp(parent, "")

@@ -5,6 +5,7 @@ package main
 import (
 	"regexp"
 	"runtime"
+	"strings"
 )
 
 // A kind says what a package's tests need of the machine.
@@ -17,7 +18,7 @@ const (
 	// real disk would test nothing.
 	simulated
 	// processes tests start other programs or use the system's network, which no seed controls. Each gets the cores of one
-	// cooperative.
+	// cooperative. Those of e2e have their files in memory too, so that none waits for the writes of the others.
 	processes
 )
 
@@ -50,6 +51,11 @@ func kindOf(pkg string) kind {
 		return simulated
 	}
 	return ordinary
+}
+
+// filesInMemory reports whether a package's tests keep their files off the disk.
+func filesInMemory(pkg string) bool {
+	return kindOf(pkg) == simulated && !needDisk.MatchString(pkg) || strings.HasPrefix(pkg, "e2e")
 }
 
 // coresFor takes a package and a test, as one name.
