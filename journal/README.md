@@ -18,6 +18,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Refusing programs that the level has passed](refusing-old-programs.md)
 - [Trying to break panels, adoptions and the replay of 0.6](roster-third-pass.md)
 - [Tests that were changed with the rules on releases and the roster](changed-tests-0.7-releases.md), [with panels, bindings and plain ports](changed-tests-0.7-trust.md), and [with gates, copies and recovered devices](changed-tests-0.7-edges.md)
+- [Changed tests of the gate, and a failure that did not repeat](changed-tests-0.7-gate.md)
 - [Upgrades from every release, and their unsigned objects](upgrades-from-every-release.md)
 - [A quick set of tests](quick-tests.md)
 - [A seed gives one history](seeded-runtime.md)

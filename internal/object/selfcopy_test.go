@@ -421,7 +421,14 @@ func TestAChangeOfMetadataNeedsNoSleeperAfterARepeatedCallOrAFailedChange(t *tes
 		putLabelled(t, owner, "first")
 		s.without(0, func() { want(t, label(owner, "second", func() {})(t.Context()), nil) })
 		s.cutOff(1, label(owner, "failed", func() {}))
-		s.without(1, func() { want(t, label(owner, "third", func() {})(t.Context()), nil) })
+		s.without(1, func() {
+			err := label(owner, "third", func() {})(t.Context())
+			if errors.Is(err, object.ErrChanged) { // the seat can still send, so the failed change may take effect just now
+				labelled(t, owner, "failed")
+				err = label(owner, "third", func() {})(t.Context()) // as package s3 does
+			}
+			want(t, err, nil)
+		})
 		labelled(t, owner, "third")
 	})
 }
