@@ -41,6 +41,7 @@ type machines struct {
 
 type machine struct {
 	rate            float64 // bytes a second
+	slowness        int     // how many times as long its processor takes
 	line, processor resource
 	serving         int
 	paced           [pace.Classes]int // bytes that wait for the line
@@ -68,7 +69,7 @@ func newMachines() *machines {
 }
 
 func (ms *machines) add(key identity.Key, mbit float64) {
-	ms.locked(func() { ms.all[key] = &machine{rate: mbit * 1e6 / 8} })
+	ms.locked(func() { ms.all[key] = &machine{rate: mbit * 1e6 / 8, slowness: 1} })
 }
 
 func (ms *machines) locked(do func()) {
@@ -84,7 +85,7 @@ func onWire(size int) int { return size + packets(size)*packetHeader }
 func handling(size int) time.Duration { return messageTime + time.Duration(packets(size))*packetTime }
 
 func (ms *machines) compute(m *machine, work time.Duration) {
-	ms.locked(func() { work = m.processor.use(work) })
+	ms.locked(func() { work = m.processor.use(work * time.Duration(m.slowness)) })
 	time.Sleep(work)
 }
 
@@ -195,7 +196,7 @@ func (e onMachine) serve(ctx context.Context, server *machine, call rpc.Call) ([
 	e.compute(server, work)
 	reply, err := e.Endpoint.Call(ctx, call)
 	e.locked(func() {
-		server.processor.use(handling(len(reply)) - handling(0))
+		server.processor.use((handling(len(reply)) - handling(0)) * time.Duration(server.slowness))
 		sum := cmp.Or(e.methods[call.Method.Name], &traffic{})
 		e.methods[call.Method.Name] = &traffic{sum.calls + 1, sum.asked + onWire(call.Size()), sum.answered + onWire(len(reply))}
 	})

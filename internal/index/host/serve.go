@@ -6,8 +6,6 @@ import (
 	"errors"
 	"time"
 
-	"golang.org/x/time/rate"
-
 	"keyroute.example/keyroute/internal/index/jury"
 	"keyroute.example/keyroute/internal/index/local"
 	"keyroute.example/keyroute/internal/index/record"
@@ -34,9 +32,6 @@ const (
 	// A seat is busy if it gets over hotCalls calls a second, as only a much-read bucket's do, and its answers queue for
 	// over busyQueue. Short answers leave regardless of the queue, so they would starve the calls that change seats.
 	hotCalls, busyQueue = 150, 75 * time.Millisecond
-	// A partition is hot from crowdCalls calls a second, which take up to half of a slow processor. The calls of so many
-	// partitions are counted.
-	crowdCalls, countedPartitions = 500, 64
 )
 
 // refusal is an error that is a reply's status.
@@ -85,6 +80,7 @@ func (s *Server) handleGateways() {
 
 // serve runs answer again each time the partition's state changes, while it is unready and the hold lasts.
 func serve[Q, A any](s *Server, method rpc.Typed[wire.Request[Q], wire.Reply[A]], answer func(*request, context.Context, Q) (A, error)) {
+	work, goesOn := s.workOf(method.Method)
 	method.Handle(s.depot, func(ctx context.Context, from identity.Key, q wire.Request[Q]) (wire.Reply[A], error) {
 		if q.Partition >= record.Partitions {
 			return wire.Reply[A]{Head: wire.Head{Status: wire.Rejected}}, nil
@@ -95,11 +91,16 @@ func serve[Q, A any](s *Server, method rpc.Typed[wire.Request[Q], wire.Reply[A]]
 		r := &request{Server: s, from: from, partition: q.Partition, epoch: q.Epoch, lead: q.Lead, brief: q.Brief}
 		r.terse, r.arrived, r.left = q.Terse, time.Now(), ctx.Done()
 		r.head.Busy = !s.calls.Allow() && s.Endpoint.Backlog(pace.Index, 0) > busyQueue
-		r.head.Hot = s.isHot(q.Partition)
+		s.countCall(q.Partition, &r.head)
 		for {
 			st := s.Store.Status(q.Partition)
 			r.describe(st.State)
+			if !work.begin(goesOn) {
+				return wire.Reply[A]{}, rpc.ErrBusy
+			}
+			began := time.Now()
 			body, err := answer(r, ctx, q.Body)
+			work.end(time.Since(began))
 			if err == nil {
 				r.head.Status = wire.OK
 				return wire.Reply[A]{Head: r.head, Body: body}, nil
@@ -201,16 +202,6 @@ func (r *request) show(item record.Item, have record.Stamp, leadSends int) wire.
 		return wire.GetReply{Stamp: item.Stamp, Body: bytes.Clone(item.Body)}
 	}
 	return wire.GetReply{Stamp: item.Stamp, Print: record.PrintOf(item.Body)}
-}
-
-// isHot counts a call for a partition, and reports whether those are coming faster than crowdCalls.
-func (s *Server) isHot(p uint16) bool {
-	calls, known := s.heat.Get(p)
-	if !known {
-		calls = rate.NewLimiter(crowdCalls, crowdCalls)
-		s.heat.Add(p, calls)
-	}
-	return !calls.Allow()
 }
 
 func (r *request) unused(_ context.Context, uploads []wire.Upload) (unused [][16]byte, err error) {

@@ -60,7 +60,9 @@ type Server struct {
 	spareBytes *rate.Limiter
 	calls      *rate.Limiter // see hotCalls
 	depot      *parcel.Depot
-	heat       *lru.Cache[uint16, *rate.Limiter]
+	heat       *lru.Cache[uint16, heat]
+
+	reading, writing work
 }
 
 // New opens the store and registers the handlers.
@@ -74,7 +76,7 @@ func New(config Config) (*Server, error) {
 	s.queues = newQueues()
 	s.policies, _ = lru.New[record.BucketID, policy](cachedPolicies) // fails only for a size below one
 	s.rechecks, _ = lru.New[record.BucketID, *wake.Rounds](cachedPolicies)
-	s.heat, _ = lru.New[uint16, *rate.Limiter](countedPartitions)
+	s.heat, _ = lru.New[uint16, heat](countedPartitions)
 	s.spareBytes = rate.NewLimiter(spareBytesPerSecond, spareBytesPerSecond)
 	s.calls = rate.NewLimiter(hotCalls, hotCalls)
 	s.verifier = chains.New(h, s.copier)

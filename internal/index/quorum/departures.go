@@ -19,6 +19,8 @@ type timetable struct {
 	hotUntil      time.Time
 	unanswered    time.Time // since when reads have left, and no round has ended
 	reads, writes departures
+	// Reads go on while the seats change, so they have a window of their own.
+	readWindow, writeWindow window
 }
 
 type departures struct {

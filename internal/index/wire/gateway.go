@@ -104,6 +104,8 @@ type Head struct {
 	Busy   bool         `cbor:"6,keyasint,omitzero"`  // its answers fill its part of the uplink, so it should be asked last
 	Frozen bool         `cbor:"7,keyasint,omitzero"`  // the next epoch is under way
 	Hot    bool         `cbor:"17,keyasint,omitzero"` // a crowd uses the partition, so gateways should spare its seats
+	// Crowded says that the seat has many requests, so that it may be the reason if a round is slow.
+	Crowded bool `cbor:"147,keyasint,omitzero"`
 	// Waited says that the request was queued behind another, so its time is no round trip.
 	Waited bool `cbor:"16,keyasint,omitzero"`
 	// Objector is set if the seat is unready because a device has seen a version which no seat has.

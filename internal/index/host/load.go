@@ -1,0 +1,80 @@
+package host
+
+// Gateways hold their requests back once a crowded seat is slow: see quorum/window.go. That cannot tame thousands that
+// send one request each. So a seat that is far behind also refuses to begin new work, and finishes what it has begun.
+
+import (
+	"sync"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/rpc"
+)
+
+const (
+	// A partition is crowded from crowdedCalls calls a second, and hot from hotPartition, which take up to half of a slow
+	// processor. The calls of so many partitions are counted.
+	crowdedCalls, hotPartition, countedPartitions = 100, 500, 64
+	// All partitions are crowded while the host works on crowdedWork requests.
+	crowdedWork = 64
+	// It begins no more than mostWork reads, or writes, while those take over slowWork.
+	mostWork, slowWork = 128, time.Second
+)
+
+// heat counts a partition's calls.
+type heat struct{ crowded, hot *rate.Limiter }
+
+// countCall says in a reply's head how fast the partition's calls are coming.
+func (s *Server) countCall(p uint16, head *wire.Head) {
+	h, known := s.heat.Get(p)
+	if !known {
+		h = heat{crowded: rate.NewLimiter(crowdedCalls, crowdedCalls), hot: rate.NewLimiter(hotPartition, hotPartition)}
+		s.heat.Add(p, h)
+	}
+	head.Hot = !h.hot.Allow()
+	head.Crowded = !h.crowded.Allow() || s.reading.count()+s.writing.count() >= crowdedWork
+}
+
+// work is the requests of one kind that a host is carrying out. It leaves out those that wait for an epoch.
+type work struct {
+	mu     sync.Mutex
+	open   int
+	lately time.Duration // about how long the last few took
+}
+
+// workOf returns the kind of work that a method is, and whether it carries on a write that the seats have begun.
+func (s *Server) workOf(method rpc.Method) (_ *work, goesOn bool) {
+	switch method.ID {
+	case wire.Reserve.ID, wire.ReserveBatch.ID:
+		return &s.writing, false
+	case wire.Endorse.ID, wire.EndorseBatch.ID, wire.Put.ID, wire.PutBatch.ID, wire.Lift.ID:
+		return &s.writing, true
+	}
+	return &s.reading, false
+}
+
+func (w *work) count() int {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.open
+}
+
+// begin reports whether there is room. If so, end must follow.
+func (w *work) begin(goesOn bool) bool {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	if !goesOn && w.open >= mostWork && w.lately > slowWork {
+		return false
+	}
+	w.open++
+	return true
+}
+
+func (w *work) end(took time.Duration) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	w.open--
+	w.lately += (took - w.lately) / 16
+}
