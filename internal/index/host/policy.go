@@ -113,7 +113,7 @@ func (r *request) view(ctx context.Context, bucket record.Bucket, write bool, do
 		}
 		return do(tx, id)
 	}
-	err := r.Store.View(r.partition, attempt)
+	err := r.Store.ViewUntil(r.left, r.partition, attempt)
 	if !errors.Is(err, refusal(wire.Denied)) {
 		return err
 	}
@@ -121,7 +121,7 @@ func (r *request) view(ctx context.Context, bucket record.Bucket, write bool, do
 	if err := r.recheck(ctx, id); err != nil {
 		return err
 	}
-	return r.Store.View(r.partition, attempt)
+	return r.Store.ViewUntil(r.left, r.partition, attempt)
 }
 
 // mayRead reports whether this seat may answer. For a name that no merge has touched, it gives the very answer that it

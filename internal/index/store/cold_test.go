@@ -64,3 +64,71 @@ func TestUpdatesToAColdFileShareOnlyShortCommits(t *testing.T) {
 		}
 	})
 }
+
+// coldDisk has nothing cached.
+type coldDisk struct{}
+
+func (coldDisk) ReadAt(p []byte, _ int64) (int, error) {
+	time.Sleep(busySeek)
+	return len(p), nil
+}
+
+func TestACommitThatReadsAColdFileIsNotOverdue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		s := open(t, Config{Dir: t.TempDir()})
+		defer s.Close()
+		go s.Update(1, func(tx *Tx) error {
+			for began := time.Now(); time.Since(began) < 2*hangAfter; {
+				tx.tx.ReadAt(coldDisk{}, nil, 0)
+			}
+			return nil
+		})
+		time.Sleep(hangAfter - time.Second)
+		if err := s.View(1, func(*Tx) error { return nil }); err != nil || s.Failure() != nil || len(s.Ailing()) > 0 {
+			t.Error(err, s.Failure())
+		}
+		if time.Sleep(2 * time.Second); !errors.Is(s.Failure(), ErrStalled) {
+			t.Error("a commit without end is not overdue")
+		}
+	})
+}
+
+func TestBulkWorkAndLiveUpdatesShareTheDisk(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const commit = 100 * time.Millisecond
+		s := open(t, Config{Dir: t.TempDir(), BeforeCommit: func() error { time.Sleep(commit); return nil }})
+		defer s.Close()
+		var (
+			updates sync.WaitGroup
+			longest time.Duration
+			bulk    int
+		)
+		end := time.Now().Add(10 * time.Second)
+		for n := range byte(8) {
+			updates.Go(func() {
+				for counter := uint64(1); time.Now().Before(end); counter++ {
+					s.UpdateLater(2, func(tx *Tx) error {
+						time.Sleep(fullAfter)
+						tx.Merge(item(1, record.Name{n}, counter))
+						bulk++
+						return nil
+					})
+				}
+			})
+			updates.Go(func() {
+				for counter := uint64(1); time.Now().Before(end); counter++ {
+					began := time.Now()
+					s.Update(1, func(tx *Tx) error {
+						tx.Merge(item(1, record.Name{n}, counter))
+						longest = max(longest, time.Since(began))
+						return nil
+					})
+				}
+			})
+		}
+		updates.Wait()
+		if longest > fullAfter+3*commit || bulk < 20 {
+			t.Errorf("an update waited for %v, beside %d that could wait", longest, bulk)
+		}
+	})
+}

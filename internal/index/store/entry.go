@@ -48,10 +48,13 @@ func mustUnwrap(table, key, stored []byte) []byte {
 	return value
 }
 
-// guard turns a panic into ErrDamaged. Neither the store nor its file holds a lock while a transaction runs.
+// guard turns a panic into ErrDamaged, unless it is an interruption. Neither the store nor its file holds a lock while a transaction runs.
 func guard(do func() error) (err error) {
 	defer func() {
-		if cause := recover(); cause != nil {
+		cause := recover()
+		if stop, is := cause.(interruption); is {
+			err = stop.cause
+		} else if cause != nil {
 			if err, _ = cause.(error); !errors.Is(err, ErrDamaged) {
 				err = fmt.Errorf("%w: %v", ErrDamaged, cause)
 			}

@@ -8,6 +8,7 @@ import (
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store/pages"
+	"keyroute.example/keyroute/internal/index/store/turns"
 )
 
 // Tx is access to one partition. The bodies of the items it returns must not be changed.
@@ -18,6 +19,7 @@ type Tx struct {
 	sum    record.Sum // without its hash
 	total  record.Sum // the same with its hash, if the partition has all its hashes; see settle
 	store  *Store
+	reader *turns.Reader // nil for the writer
 
 	commitBegan  time.Time // zero outside Store.commit
 	written      []record.Key

@@ -115,7 +115,7 @@ func (f *File) load() error {
 	if !found {
 		return damaged("it has no header")
 	}
-	list, err := f.read(h, h.list)
+	list, err := h.readWhole(f.disk, h.list)
 	if err != nil {
 		return err
 	}
@@ -124,14 +124,14 @@ func (f *File) load() error {
 		table := list.entry(i)
 		f.shown.roots[string(table.key)] = order.Uint64(table.value)
 	}
-	read := func(name uint64) (page, error) { return f.read(h, name) }
+	read := func(name uint64) (page, error) { return h.readWhole(f.disk, name) }
 	f.space.free, f.shown.log, err = h.readFree(read, f.options.Earlier)
 	return err
 }
 
-// read returns a page that is exactly as it was written.
-func (f *File) read(h Header, name uint64) (page, error) {
-	p, err := h.read(f.disk, name)
+// readWhole returns a page that is exactly as it was written.
+func (h Header) readWhole(file io.ReaderAt, name uint64) (page, error) {
+	p, err := h.read(file, name)
 	if err != nil {
 		return nil, err
 	}

@@ -2,6 +2,7 @@ package pages
 
 import (
 	"bytes"
+	"io"
 	"slices"
 	"sort"
 )
@@ -68,6 +69,8 @@ func (n *node) route(key []byte) int {
 type Tx struct {
 	// Uncached has every page read from the file, so that its rot is found.
 	Uncached bool
+	// ReadAt, if set, makes the reads of the tables' pages. It fills p, or fails.
+	ReadAt func(file io.ReaderAt, p []byte, at int64) error
 
 	file   *File
 	base   *state
@@ -120,7 +123,7 @@ func (tx *Tx) fetch(l link) (*node, error) {
 	} else if n = branch.Load(); n != nil && n.name == l.name && !tx.Uncached {
 		return n, nil
 	}
-	p, err := tx.file.read(tx.base.Header, l.name)
+	p, err := tx.base.readWhole(txReader{tx}, l.name)
 	if err != nil {
 		return nil, err
 	}
@@ -131,6 +134,16 @@ func (tx *Tx) fetch(l link) (*node, error) {
 		*leaf = n
 	}
 	return n, nil
+}
+
+// txReader reads the file as a transaction has asked.
+type txReader struct{ tx *Tx }
+
+func (r txReader) ReadAt(p []byte, at int64) (int, error) {
+	if r.tx.ReadAt == nil {
+		return r.tx.file.disk.ReadAt(p, at)
+	}
+	return len(p), r.tx.ReadAt(r.tx.file.disk, p, at)
 }
 
 // descend finds the leaf in which key belongs, and the least key that belongs in a later one, or nil.
