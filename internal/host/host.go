@@ -38,6 +38,7 @@ type Config struct {
 	Collector index.Collector
 	Namer     holder.Namer
 	Now       func() time.Time // the corrected wall clock; nil means time.Now
+	OnTrial   func() bool      // whether the program may yet be taken back; nil for never
 	Log       *slog.Logger
 	Metrics   prometheus.Registerer
 }
@@ -80,7 +81,7 @@ func Open(cfg Config) (*Host, error) {
 	h.Index, err = indexhost.Open(indexhost.Config{
 		Dir: filepath.Join(cfg.Dir, "index"), Memory: lineage.Memory(), Endpoint: cfg.Endpoint, Roster: cfg.Roster,
 		Presence: cfg.Presence, Secret: cfg.Secret, Log: cfg.Log,
-		Metrics: cfg.Metrics, Reserve: indexReserve(self), Now: cfg.Now,
+		Metrics: cfg.Metrics, Reserve: indexReserve(self), OnTrial: cfg.OnTrial, Now: cfg.Now,
 	})
 	if err != nil {
 		return nil, errors.Join(err, held.Close(), spares.Close())

@@ -91,17 +91,17 @@ func newGauge(dir string, offer func() int64) *gauge {
 	return g
 }
 
-// measureIndex adds up the original's file and those of its successors, which lie in directories beside it.
+// measureIndex adds up the original's files and those of its successors, which lie in directories beside it.
 func (g *gauge) measureIndex() {
 	dir := os.DirFS(filepath.Join(g.dir, "index"))
 	successors, _ := fs.Glob(dir, "*/"+store.FileName) // the pattern is sound
 	var size int64
 	for _, name := range append(successors, store.FileName) {
-		info, err := fs.Stat(dir, name)
+		one, err := store.Size(filepath.Join(g.dir, "index", filepath.Dir(name)))
 		if err != nil {
 			return
 		}
-		size += info.Size()
+		size += one
 	}
 	g.index.Store(size)
 }

@@ -59,6 +59,7 @@ type Node struct {
 	stopped     context.Context
 	stop        context.CancelFunc
 	host        atomic.Pointer[host.Host]
+	begun       atomic.Bool // Run has been called
 	habits      *habit.Tracker
 	growth      atomic.Pointer[int64] // as in status.Work
 	diskIsWorn  atomic.Bool           // see WatchDisks
@@ -128,6 +129,7 @@ func (n *Node) IsDismissed() bool { return n.dismissed.Load() }
 
 // Run serves, along with any further services, until ctx ends, Stop is called or a part fails.
 func (n *Node) Run(ctx context.Context, services ...func(context.Context, *Node) error) error {
+	n.begun.Store(true)
 	defer context.AfterFunc(ctx, n.stop)()
 	parts := []func(context.Context) error{
 		n.gossip.Run, n.runClerk, n.keepEras, n.renewShared, n.noteHeardRevocations, n.Presence.Run, n.runHost, n.mendFiles,
@@ -260,6 +262,9 @@ func (n *Node) gatewayConfig() gateway.Config {
 	}
 }
 
+// mayBeTakenBack is true until Run, as a trial begins only after the stores are open.
+func (n *Node) mayBeTakenBack() bool { return !n.begun.Load() || n.Upgrade.IsOnTrial() }
+
 // openHost opens the host's stores if the roster says that this device is one.
 func (n *Node) openHost() error {
 	if _, laptop := roster.Laptop(n.Roster.Current(), n.Secret.Key()); !laptop {
@@ -267,7 +272,7 @@ func (n *Node) openHost() error {
 	}
 	h, err := host.Open(host.Config{
 		Dir: n.Dir, Settings: n.Config, Secret: n.Secret, Endpoint: n.RPC, Roster: n.Roster, Presence: n.Presence,
-		Collector: n.Index, Namer: n.Index, Now: n.Now, Log: n.Log, Metrics: n.Metrics,
+		Collector: n.Index, Namer: n.Index, OnTrial: n.mayBeTakenBack, Now: n.Now, Log: n.Log, Metrics: n.Metrics,
 	})
 	n.host.Store(h)
 	return err

@@ -109,15 +109,15 @@ func (s *Copier) tidy(p uint16, on shelf) error {
 	var items []record.Item
 	err := s.host.Store.View(on.of(p), func(tx *store.Tx) error {
 		for bucket := range tx.Buckets(record.BucketID{}) {
-			for item := range tx.Items(bucket.Range) {
-				items = append(items, record.Item{Key: item.Key, Stamp: item.Stamp})
+			for row := range tx.Rows(bucket.Range) {
+				items = append(items, record.Item{Key: row.Key, Stamp: row.Stamp})
 			}
 		}
 		return nil
 	})
 	// Only a higher stamp will do: an equal one may be on its way out at this moment.
 	err = errors.Join(err, s.host.Store.View(p, func(tx *store.Tx) error {
-		items = slices.DeleteFunc(items, func(item record.Item) bool { return tx.Get(item.Key).Stamp.Compare(item.Stamp) <= 0 })
+		items = slices.DeleteFunc(items, func(item record.Item) bool { return tx.Stamp(item.Key).Compare(item.Stamp) <= 0 })
 		return nil
 	}))
 	if err != nil || len(items) == 0 {
@@ -125,7 +125,7 @@ func (s *Copier) tidy(p uint16, on shelf) error {
 	}
 	return s.host.Store.Update(on.of(p), func(tx *store.Tx) error {
 		for _, item := range items {
-			if tx.Get(item.Key).Stamp == item.Stamp {
+			if tx.Stamp(item.Key) == item.Stamp {
 				tx.Replace(record.Item{Key: item.Key})
 			}
 		}
@@ -150,7 +150,7 @@ func (s *Copier) needed(ctx context.Context, _ identity.Key, q wire.NeededReques
 		for _, key := range config.Keys() {
 			pl := s.puller(key, wire.Source{Partition: p, Epoch: config.Epoch}, Merge, pace.Index)
 			if s.host.Crowded.Load() {
-				pl.take = func(tx *store.Tx, item record.Item) bool { return !tx.Get(item.Key).Stamp.IsZero() }
+				pl.take = func(tx *store.Tx, item record.Item) bool { return !tx.Stamp(item.Key).IsZero() }
 			}
 			if !s.host.BeliefOf(key).Absent() && pl.run(ctx) == nil {
 				break

@@ -43,7 +43,6 @@ type Copier struct {
 	bulk      chan struct{}    // a slot for each background copy
 	mending   chan struct{}    // and for each seat that fetches writes that it missed
 	striping  chan struct{}    // and for each stripe
-	storing   chan struct{}    // held to commit a large batch
 	credits   quota.Allowances // by a source's keeper; see limit
 	copied    prometheus.Counter
 	following [record.Partitions]atomic.Bool   // see keepUp
@@ -70,7 +69,7 @@ type lane struct {
 // New makes a Copier, which does nothing before Serve.
 func New(h *local.Host) *Copier {
 	return &Copier{
-		host: h, bulk: make(chan struct{}, maxBulkCopies), mending: make(chan struct{}, maxBulkCopies), storing: make(chan struct{}, 1),
+		host: h, bulk: make(chan struct{}, maxBulkCopies), mending: make(chan struct{}, maxBulkCopies),
 		striping: make(chan struct{}, maxStripes),
 		lanes:    map[uint16]*lane{}, used: map[uint16]bool{}, left: map[uint16]passedOn{},
 		copied: h.Counter("catchup_bytes_total", "Bytes that this host has read from other seats."),

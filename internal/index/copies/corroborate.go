@@ -17,7 +17,7 @@ func (pl *puller) corroborate(ctx context.Context, items []record.Item) error {
 	var undoing []int
 	err := pl.host.Store.View(pl.source.Partition, func(tx *store.Tx) error {
 		for i, item := range items {
-			if item.Key.Bucket != record.Releases && item.Stamp.Compare(tx.Get(item.Key).Stamp) < 0 {
+			if item.Key.Bucket != record.Releases && item.Stamp.Compare(tx.Stamp(item.Key)) < 0 {
 				undoing = append(undoing, i)
 			}
 		}

@@ -219,9 +219,9 @@ func (pl *puller) questions(tx *store.Tx, items []record.Item, others map[int]bo
 		if len(item.Body) == 0 || epoch.Parked() && !all || pl.take != nil && all && !pl.take(tx, item) { // wardens promise nothing
 			continue
 		}
-		held, suspect := tx.Get(item.Key), doubter.doubts(item)
+		held, suspect := tx.Row(item.Key), doubter.doubts(item)
 		higher := item.Stamp.Compare(held.Stamp) > 0
-		q := &question{record: item, suspect: suspect, replaces: higher || pl.mode == Mirror && !bytes.Equal(item.Body, held.Body)}
+		q := &question{record: item, suspect: suspect, replaces: higher || pl.mode == Mirror && !bytes.Equal(item.Body, tx.Item(held).Body)}
 		if !all {
 			if suspect && q.replaces {
 				q.Doubt, numbered[i] = doubtOf(item, expiry.spent(item)), q

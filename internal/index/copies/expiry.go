@@ -59,10 +59,7 @@ func (j *judge) spent(item record.Item) bool {
 	case !config.Forgets(signed.Generation) && !isPart(signed.Record):
 		return false
 	}
-	if j.bucket != item.Key.Bucket {
-		policy, _ := record.Decode(j.tx.Get(record.Key{Bucket: item.Key.Bucket, Name: record.PolicyName}).Body)
-		j.bucket, j.floor, j.closing = item.Key.Bucket, policy.Record.Floor, policy.Record.Closing
-	}
+	j.readPolicy(item.Key.Bucket)
 	if j.closing != nil && item.Key.Name == j.closing.OutcomeName() {
 		return false // without it, the closing would be decided a second time
 	}
@@ -71,6 +68,23 @@ func (j *judge) spent(item record.Item) bool {
 		return !j.tx.HasPast(item.Key) && !j.coversKin(item.Key, signed.Record)
 	}
 	return signed.Record.Ended(j.floor)
+}
+
+func (j *judge) readPolicy(bucket record.BucketID) {
+	if j.bucket != bucket {
+		policy, _ := record.Decode(j.tx.Get(record.Key{Bucket: bucket, Name: record.PolicyName}).Body)
+		j.bucket, j.floor, j.closing = bucket, policy.Record.Floor, policy.Record.Closing
+	}
+}
+
+// surelyStays reports whether a current record's row shows that it is not spent, unless its owner has given it up. So a sweep
+// reads few bodies.
+func (j *judge) surelyStays(row store.Row) bool {
+	if row.IsTombstone() {
+		return j.tx.HasPast(row.Key)
+	}
+	j.readPolicy(row.Key.Bucket)
+	return row.Stamp.Counter >= j.floor
 }
 
 // isPart reports whether a record is of a multipart upload that has not ended. It need not outlast its bucket: no undo
@@ -119,7 +133,7 @@ func (pl *puller) skips(j *judge, item record.Item) bool {
 	if !j.spent(item) {
 		return false
 	}
-	if pl.mode == Merge && !j.tx.State().Frozen() && j.tx.Get(item.Key).Stamp.IsZero() {
+	if pl.mode == Merge && !j.tx.State().Frozen() && j.tx.Stamp(item.Key).IsZero() {
 		return true
 	}
 	pl.swept[pl.source.Partition].Store(0)
@@ -216,12 +230,19 @@ func findSpent(j *judge, from record.Key) (spent []record.Item, next *record.Key
 		if bucket.Range.Bucket == from.Bucket {
 			bucket.Range.First = from.Name
 		}
-		for item := range j.tx.Items(bucket.Range) {
+		ownerStays := false // as one of the bucket's records has shown
+		for row := range j.tx.Rows(bucket.Range) {
 			if seen++; seen > sweepBatch {
-				return spent, &item.Key
+				return spent, &row.Key
 			}
+			if ownerStays && j.surelyStays(row) {
+				continue
+			}
+			item := j.tx.Item(row)
 			if j.spent(item) {
 				spent = append(spent, record.Item{Key: item.Key, Stamp: item.Stamp})
+			} else if signed, err := record.Decode(item.Body); err == nil && !ownerStays {
+				ownerStays = !item.Key.IsKept() && !j.givenUp(item, signed)
 			}
 		}
 	}

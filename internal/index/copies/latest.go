@@ -31,14 +31,14 @@ func (s *Copier) latest(_ context.Context, _ identity.Key, q wire.LatestRequest)
 func listLatest(tx *store.Tx, q wire.LatestRequest) wire.LatestReply {
 	reply, start := wire.LatestReply{Sum: tx.Sum()}, time.Now()
 	for _, key := range q.Keys[:min(len(q.Keys), firstLatest)] {
-		reply.Stamps = append(reply.Stamps, tx.Get(key).Stamp)
+		reply.Stamps = append(reply.Stamps, tx.Stamp(key))
 	}
 	for serial, key := range tx.Latest(q.Below) {
 		if len(reply.Latest) >= min(q.Most, wire.MaxLatest) || time.Since(start) > replyTime {
 			reply.Next = serial + 1
 			break
 		}
-		reply.Latest = append(reply.Latest, wire.KeyStamp{Key: key, Stamp: tx.Get(key).Stamp})
+		reply.Latest = append(reply.Latest, wire.KeyStamp{Key: key, Stamp: tx.Stamp(key)})
 	}
 	return reply
 }
@@ -134,7 +134,7 @@ func (m *missed) add(tx *store.Tx, request wire.LatestRequest, reply wire.Latest
 }
 
 func (m *missed) compare(tx *store.Tx, theirs wire.KeyStamp) (wanted bool) {
-	ours := tx.Get(theirs.Key).Stamp
+	ours := tx.Stamp(theirs.Key)
 	if ours == theirs.Stamp || m.seen[theirs.Key] {
 		return false
 	}

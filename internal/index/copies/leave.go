@@ -209,7 +209,7 @@ func (s *Copier) covered(p uint16, items []record.Item) (covered []bool, err err
 		err = errors.Join(err, s.host.Store.View(on.of(p), func(tx *store.Tx) error {
 			expiry := &judge{tx: tx, view: s.host.Roster.Current(), returned: s.host.Returned}
 			for i, item := range items {
-				held := tx.Get(item.Key).Stamp
+				held := tx.Stamp(item.Key)
 				has := held.Compare(item.Stamp) >= 0
 				if item.Key.IsKept() { // its stamp only says since when it is kept
 					has = !held.IsZero()
@@ -229,7 +229,7 @@ func (s *Copier) shelve(p uint16, items []record.Item, which []uint16) (occupied
 	err = s.host.Store.Update(s.filling(p).of(p), func(tx *store.Tx) error {
 		occupied = nil
 		for _, i := range which {
-			if tx.Get(items[i].Key).Stamp.IsZero() {
+			if tx.Stamp(items[i].Key).IsZero() {
 				tx.Follow(items[i])
 			} else {
 				occupied = append(occupied, i)

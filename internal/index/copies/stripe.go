@@ -17,9 +17,12 @@ import (
 )
 
 const (
-	// maxStripes is how many stripes a host fetches at once, for all its copies. Each takes about a megabyte.
-	maxStripes = 8
-	// callsPerSeat keeps a seat's uplink busy while its last stripe is checked and stored.
+	// maxStripes is how many stripes a host fetches at once, for all its copies. Each takes about a megabyte. Those that
+	// have arrived share a commit, and a spinning disk needs a dozen in each to write more than it seeks.
+	maxStripes = 32
+	// stripeSeats is how many seats it asks.
+	stripeSeats = 8
+	// callsPerSeat keeps a seat's uplink busy.
 	callsPerSeat = 2
 	// stripeSize is about how many records a stripe has. It leaves room for chance within pageSize.
 	stripeSize = pageSize * 3 / 4
@@ -47,9 +50,17 @@ func (pl *puller) fetchStripes(ctx context.Context, buckets []record.RangeSum) {
 	stripes := make(chan stripe)
 	var fetchers, cutter sync.WaitGroup
 	seats := pl.host.AwakeSeats(pl.source.Partition)
-	for _, seat := range seats[:min(len(seats), maxStripes)] {
-		for range callsPerSeat {
-			fetchers.Go(func() { pl.fetchFrom(ctx, seat, stripes) })
+	seats = seats[:min(len(seats), stripeSeats)]
+	for _, seat := range seats {
+		asking, fail := context.WithCancel(ctx)
+		defer fail()
+		calls := make(chan struct{}, callsPerSeat)
+		for range maxStripes / len(seats) {
+			fetchers.Go(func() {
+				if pl.fetchFrom(asking, seat, calls, stripes) != nil {
+					fail()
+				}
+			})
 		}
 	}
 	cutter.Go(func() {
@@ -66,23 +77,24 @@ func (pl *puller) fetchStripes(ctx context.Context, buckets []record.RangeSum) {
 }
 
 // fetchFrom takes stripes from one seat until it fails, so a quicker seat sends more.
-func (pl *puller) fetchFrom(ctx context.Context, seat identity.Key, stripes <-chan stripe) {
+func (pl *puller) fetchFrom(ctx context.Context, seat identity.Key, calls chan struct{}, stripes <-chan stripe) error {
 	from := pl.puller(seat, wire.Source{Partition: pl.source.Partition, Epoch: pl.source.Epoch}, pl.mode, pace.Copy)
-	from.how.Punch = true
+	from.how.Punch, from.calls = true, calls
 	for ranges := range stripes {
 		select {
 		case pl.striping <- struct{}{}:
 		case <-ctx.Done():
-			return
+			return ctx.Err()
 		}
 		limited, cancel := context.WithTimeout(ctx, stripeTimeout)
 		err := from.copyRanges(limited, ranges)
 		cancel()
 		<-pl.striping
 		if err != nil {
-			return
+			return err
 		}
 	}
+	return nil
 }
 
 // stripeCutter divides buckets into stripes, in the order of their names.

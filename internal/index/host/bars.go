@@ -110,7 +110,7 @@ func (s *Server) dropBars(epoch seat.Config, w write) {
 // barred reports whether this seat must not acknowledge an item. tx must be an update's, so that no bar is on its way
 // from memory to the disk unseen.
 func (s *Server) barred(tx *store.Tx, item record.Item) bool {
-	if tx.Get(item.Key).Stamp == item.Stamp {
+	if tx.Stamp(item.Key) == item.Stamp {
 		return false
 	}
 	_, inMemory := s.promises.oldestBar(tx.State().Config, item)
@@ -124,7 +124,7 @@ func (s *Server) barred(tx *store.Tx, item record.Item) bool {
 func (s *Server) KeepsOut(tx *store.Tx, item record.Item) bool {
 	epoch := tx.State().Config
 	oldest, stopped := s.promises.oldestBar(epoch, item)
-	if !stopped || tx.Get(item.Key).Stamp.Compare(item.Stamp) >= 0 {
+	if !stopped || tx.Stamp(item.Key).Compare(item.Stamp) >= 0 {
 		return false
 	}
 	if time.Since(oldest.since) >= barPatience {

@@ -29,7 +29,7 @@ func (r *request) file(_ context.Context, q wire.FileRequest) (lacking []record.
 	}
 	err = r.Store.View(r.partition, func(tx *store.Tx) error {
 		for _, name := range q.Names {
-			if tx.Get(record.Key{Bucket: record.Past(r.partition), Name: name}).Stamp.IsZero() {
+			if tx.Stamp(record.Key{Bucket: record.Past(r.partition), Name: name}).IsZero() {
 				lacking = append(lacking, name)
 			}
 		}

@@ -47,7 +47,7 @@ func testify(tx *store.Tx, shown wire.Shown, sleeper bool) wire.Testimony {
 	if tx.Has(shown.Key, shown.Stamp, shown.Print) {
 		return wire.Testimony{}
 	}
-	held := tx.Get(shown.Key).Stamp
+	held := tx.Stamp(shown.Key)
 	if shown.Spent && held.IsZero() {
 		return wire.Testimony{}
 	}

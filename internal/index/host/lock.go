@@ -10,15 +10,15 @@ import (
 	"keyroute.example/keyroute/internal/index/wire"
 )
 
-// keepsLocks reports whether a new record respects the locks on its name. Its ticket has been checked. own is what
-// this seat holds.
+// keepsLocks reports whether a new record respects the locks on its name. Its ticket has been checked.
 //
 // This seat may have missed the locked record, and the others would copy whatever it stores. So it also goes by what
 // the ticket's seats held: any majority includes a holder of each acknowledged write.
-func (r *request) keepsLocks(epoch seat.Config, own record.Item, w write) bool {
+func (r *request) keepsLocks(epoch seat.Config, tx *store.Tx, w write) bool {
 	if !w.item.Key.Name.IsLockable() {
 		return true
 	}
+	own := tx.Get(w.item.Key)
 	seen := []wire.Seen{{Held: own.Stamp, Guard: guardOf(own)}}
 	newest := own.Stamp
 	for _, pledge := range w.Ticket.Pledges {

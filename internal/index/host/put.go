@@ -56,7 +56,10 @@ func (r *request) take(ctx context.Context, w write) (reply wire.PutReply, err e
 		missed bool  // it is written back, and belongs in the history, which lacks it
 	)
 	err = r.view(ctx, q.Bucket, w.needsGrant(), func(tx *store.Tx, _ record.BucketID) error {
-		own := tx.Get(w.item.Key)
+		own := tx.Row(w.item.Key)
+		if own.Stamp != entry.Stamp {
+			tx.Item(own) // if that takes a seek, no commit should wait for it
+		}
 		config, held, usage = tx.State().Config, own.Stamp, tx.Usage(account)
 		kept = tx.Usage(store.History(claimed.Writer))
 		missed = q.Holder != nil && claimed.Record.Lasts() && !r.mustBeStored(tx, w) && !isKept(tx, w.item)
@@ -129,7 +132,7 @@ func (r *request) checkRecord(tx *store.Tx, config seat.Config, w write) error {
 		return refusal(wire.Expired)
 	case isAhead(config, w.signed), !record.Reaches(entry.Stamp.Counter, next):
 		return refusal(wire.Rejected)
-	case !r.keepsLocks(config, tx.Get(w.item.Key), w):
+	case !r.keepsLocks(config, tx, w):
 		return refusal(wire.Locked)
 	case r.locksTooLong(config, w):
 		return refusal(wire.LockTooLong)
@@ -144,16 +147,16 @@ func isAhead(epoch seat.Config, signed record.Signed) bool {
 
 // isForgedTwin reports whether a record that is written back under the stamp of this seat's own may be a forgery. A writer
 // signs two bodies of one write if the seats move meanwhile, but never two writes.
-func (r *request) isForgedTwin(tx *store.Tx, own record.Item, w write) bool {
+func (r *request) isForgedTwin(tx *store.Tx, own store.Row, w write) bool {
 	if own.Stamp != w.item.Stamp || !differs(own, record.PrintOf(w.Body)) {
 		return false
 	}
-	held, err := record.Decode(own.Body)
+	held, err := record.Decode(tx.Item(own).Body)
 	return err == nil && !held.IsSameWrite(w.signed) || r.copier.Doubts(tx, w.item)
 }
 
 func isKept(tx *store.Tx, item record.Item) bool {
-	return !tx.Get(record.Keep(item, record.Since{}).Key).Stamp.IsZero()
+	return !tx.Stamp(record.Keep(item, record.Since{}).Key).IsZero()
 }
 
 // superseded answers the write-back of a record that lies below the one which this seat holds. A plain record can count as
@@ -192,7 +195,7 @@ func (r *request) writeBack(ctx context.Context, config seat.Config, w write) (r
 		return r.refuseWriteBack(w)
 	}
 	err = r.store(config, w, func(tx *store.Tx) (bool, error) {
-		lost := tx.Get(w.item.Key).Stamp.Compare(w.item.Stamp) > 0 && r.mustBeStored(tx, w)
+		lost := tx.Stamp(w.item.Key).Compare(w.item.Stamp) > 0 && r.mustBeStored(tx, w)
 		reply.Outranked = r.KeepsOut(tx, w.item) || r.barred(tx, w.item) || lost
 		return !reply.Outranked, nil
 	})
@@ -202,7 +205,7 @@ func (r *request) writeBack(ctx context.Context, config seat.Config, w write) (r
 // refuseWriteBack answers for a record that the seats disown. If this seat has a later one by now, the reader need only look again.
 func (r *request) refuseWriteBack(w write) (reply wire.PutReply, _ error) {
 	err := r.Store.View(r.partition, func(tx *store.Tx) error {
-		reply.Outranked = tx.Get(w.item.Key).Stamp.Compare(w.item.Stamp) > 0
+		reply.Outranked = tx.Stamp(w.item.Key).Compare(w.item.Stamp) > 0
 		return nil
 	})
 	reply.Disowned = !reply.Outranked

@@ -185,7 +185,7 @@ func (r *request) eras(grants []record.Grant, members ...identity.Key) map[ident
 
 // highest is the highest stamp of a name that is stored or reserved. Outside an update it may miss the latest.
 func (r *request) highest(tx *store.Tx, key record.Key) record.Stamp {
-	return higher(r.promises.reservation(r.partition, tx.State().Config.Epoch, key).stamp, tx.Get(key).Stamp)
+	return higher(r.promises.reservation(r.partition, tx.State().Config.Epoch, key).stamp, tx.Stamp(key))
 }
 
 func higher(a, b record.Stamp) record.Stamp {

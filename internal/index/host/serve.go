@@ -167,7 +167,7 @@ func (r *request) abandoned() bool {
 func (r *request) get(ctx context.Context, q wire.GetRequest) (reply wire.GetReply, err error) {
 	r.only = []record.Name{q.Name}
 	err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) {
-		reply = r.show(tx.Get(record.Key{Bucket: id, Name: q.Name}), q.Have, record.MaxSize)
+		reply = r.show(tx, record.Key{Bucket: id, Name: q.Name}, q.Have, record.MaxSize)
 	})
 	return reply, err
 }
@@ -181,27 +181,27 @@ func (r *request) getMany(ctx context.Context, q wire.GetManyRequest) (replies [
 	}
 	err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) {
 		for _, asked := range q.Names {
-			item := tx.Get(record.Key{Bucket: id, Name: asked.Name})
-			replies = append(replies, r.show(item, asked.Stamp, wire.SmallRecord))
+			replies = append(replies, r.show(tx, record.Key{Bucket: id, Name: asked.Name}, asked.Stamp, wire.SmallRecord))
 		}
 	})
 	return replies, err
 }
 
 // show leaves out a body that the reader has, and one of over leadSends bytes.
-func (r *request) show(item record.Item, have record.Stamp, leadSends int) wire.GetReply {
-	size, sent := len(item.Body), false
+func (r *request) show(tx *store.Tx, key record.Key, have record.Stamp, leadSends int) wire.GetReply {
+	row := tx.Row(key)
+	size, sent := row.Size(), false
 	switch {
-	case item.Stamp == have:
+	case row.Stamp == have:
 	case r.lead:
 		sent = size <= leadSends
 	case !r.brief:
 		sent = size <= wire.SmallRecord && r.spareBytes.AllowN(time.Now(), size)
 	}
 	if sent {
-		return wire.GetReply{Stamp: item.Stamp, Body: bytes.Clone(item.Body)}
+		return wire.GetReply{Stamp: row.Stamp, Body: bytes.Clone(tx.Item(row).Body)}
 	}
-	return wire.GetReply{Stamp: item.Stamp, Print: record.PrintOf(item.Body)}
+	return wire.GetReply{Stamp: row.Stamp, Print: row.Print()}
 }
 
 func (r *request) unused(_ context.Context, uploads []wire.Upload) (unused [][16]byte, err error) {

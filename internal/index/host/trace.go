@@ -25,7 +25,7 @@ func (r *request) trace(key record.Key, sought wire.Sought) (found wire.Trace, e
 
 // search follows a name's records back from the current one. It reads none that a trail has already accounted for.
 func search(tx *store.Tx, key record.Key, sought wire.Sought) wire.Trace {
-	highest, looked, read := tx.Get(key).Stamp, 0, 0
+	highest, looked, read := tx.Stamp(key), 0, 0
 	for version := range tx.Versions(key.Bucket, record.NameStamp{Name: key.Name, Stamp: record.Top}) {
 		if version.Name != key.Name || version.Stamp.Compare(sought.From) < 0 {
 			break
@@ -53,7 +53,7 @@ func search(tx *store.Tx, key record.Key, sought wire.Sought) wire.Trace {
 		highest = signed.Record.Oldest()
 	}
 	// The owner's leave to forget is written in a later epoch than those whose records it lets go.
-	if tx.Get(record.Key{Bucket: key.Bucket, Name: record.ForgetName}).Stamp.Epoch() > sought.From.Epoch() {
+	if tx.Stamp(record.Key{Bucket: key.Bucket, Name: record.ForgetName}).Epoch() > sought.From.Epoch() {
 		return wire.Trace{}
 	}
 	return wire.Trace{Fate: wire.NeverStored}

@@ -29,7 +29,7 @@ func (s *Server) vouch(_ context.Context, _ identity.Key, q wire.VouchRequest) (
 			return nil
 		}
 		for i, d := range q.Doubts {
-			held := tx.Get(d.Key)
+			held := tx.Row(d.Key)
 			testimony := wire.Testimony{Disowns: disowns(d, held, promised[i], reply.Epoch), Held: held.Stamp}
 			if state.Unsure && state.Config.Sleeper(s.Self.Key) { // what it holds must never be taken instead
 				testimony.Held = record.Stamp{}
@@ -41,7 +41,7 @@ func (s *Server) vouch(_ context.Context, _ identity.Key, q wire.VouchRequest) (
 	return reply, err
 }
 
-func disowns(d wire.Doubt, held record.Item, promised promise, epoch uint64) bool {
+func disowns(d wire.Doubt, held store.Row, promised promise, epoch uint64) bool {
 	switch order := held.Stamp.Compare(d.Stamp); {
 	case order >= 0:
 		return order == 0 && differs(held, d.Print)
@@ -53,7 +53,7 @@ func disowns(d wire.Doubt, held record.Item, promised promise, epoch uint64) boo
 	return promised.written.Compare(d.Stamp) < 0 || !promised.admits(d)
 }
 
-// differs reports whether an item's body is readable, and not the one with that print.
-func differs(held record.Item, other record.Print) bool {
-	return len(held.Body) > 0 && record.PrintOf(held.Body) != other
+// differs reports whether a row's body is readable, and not the one with that print.
+func differs(held store.Row, other record.Print) bool {
+	return held.Size() > 0 && held.Print() != other
 }

@@ -134,8 +134,8 @@ func (k *Server) account(tx *store.Tx, id record.BucketID, partial bool) wire.Si
 	reply := wire.SinceReply{Sum: tx.RangeSum(all), Rank: s.Rank, Signed: s.Signed}
 	if s.Signed == nil {
 		if reply.More = reply.Sum.Count > snapshot.MaxChanges; !reply.More {
-			for item := range tx.Items(all) {
-				reply.Changes = append(reply.Changes, snapshot.Change{Was: snapshot.Mark{Name: item.Key.Name}, Now: item.Stamp})
+			for row := range tx.Rows(all) {
+				reply.Changes = append(reply.Changes, snapshot.Change{Was: snapshot.Mark{Name: row.Key.Name}, Now: row.Stamp})
 			}
 		}
 		return reply

@@ -62,9 +62,9 @@ func askedAbout(
 		}
 		return stamps, !more
 	case q.Closing != nil && records <= wire.MaxLooked:
-		for item := range tx.Items(span) {
-			if isLive(item, floor) {
-				stamps = append(stamps, record.NameStamp{Name: item.Key.Name, Stamp: item.Stamp})
+		for row := range tx.Rows(span) {
+			if isLive(tx, row, floor) {
+				stamps = append(stamps, record.NameStamp{Name: row.Key.Name, Stamp: row.Stamp})
 			}
 		}
 		return stamps, len(stamps) <= wire.MaxScanned
@@ -75,12 +75,12 @@ func askedAbout(
 }
 
 // isLive counts a record that does not decode as live, so that somebody reads it from the other seats.
-func isLive(item record.Item, floor uint64) bool {
-	signed, err := record.Decode(item.Body)
-	if err != nil {
-		return true
+func isLive(tx *store.Tx, row store.Row, floor uint64) bool {
+	if deleted := row.IsTombstone(); deleted || row.Stamp.Counter >= floor {
+		return !deleted
 	}
-	return !signed.Record.Entry.Deleted && !signed.Record.Ended(floor)
+	signed, err := record.Decode(tx.Item(row).Body)
+	return err != nil || !signed.Record.Ended(floor)
 }
 
 func entriesOf(tx *store.Tx, id record.BucketID, stamps []record.NameStamp) (entries []record.Entry, fits bool) {

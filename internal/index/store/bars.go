@@ -15,11 +15,11 @@ func listed(r record.Record) []byte {
 
 // Bars reports whether the key has a conditional record above the stamp, current or kept.
 func (t *Tx) Bars(key record.Key, stamp record.Stamp) bool {
-	held := t.Get(key)
+	held := t.Row(key)
 	if held.Stamp.Compare(stamp) <= 0 {
 		return false
 	}
-	if key.Name.Guarded() || decodeBody(held).Record.Exact {
+	if key.Name.Guarded() || decodeBody(t.Item(held)).Record.Exact {
 		return true
 	}
 	end := string(words(^stamp.Counter, ^stamp.Tie))

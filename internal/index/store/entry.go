@@ -94,6 +94,23 @@ func (t *Tx) scan(table, prefix, from []byte) iter.Seq2[[]byte, []byte] {
 	}
 }
 
+// partitionsIn walks those that have entries in a table, each with the value of its first.
+func (t *Tx) partitionsIn(table []byte) iter.Seq2[uint16, []byte] {
+	return func(yield func(uint16, []byte) bool) {
+		for next := []byte{0, 0}; next != nil; {
+			from := next
+			next = nil
+			for key, value := range t.scan(table, nil, from) {
+				number := binary.BigEndian.Uint16(key)
+				if yield(number, value) {
+					next = binary.BigEndian.AppendUint16(nil, number+1)
+				}
+				break
+			}
+		}
+	}
+}
+
 // set deletes the key if value is nil.
 func (t *Tx) set(table, key, value []byte) {
 	if t.dirty = true; value != nil {

@@ -18,15 +18,19 @@ import (
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store/migrate"
 	"keyroute.example/keyroute/internal/index/store/pages"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/wake"
 )
 
-// FileName is the file that holds all of the store.
+// FileName is the file that holds all of the store but its logs.
 const FileName = "index.db"
 
 const (
 	// format goes up with any change that an earlier release would misread. Package migrate knows the earlier ones.
-	format = 4
+	format = 5
+	// formatWithoutLogs is written below level.Fourth. It is the same, but that every row holds its body.
+	formatWithoutLogs = 4
 
 	lockName = "lock"
 	lockWait = 5 * time.Second // for an earlier process to let go of it
@@ -36,16 +40,19 @@ const (
 	inspectFor = 2 * time.Second
 )
 
-// The tables. Every key starts with the partition. Mending keeps the first three, and works out or drops the rest.
+// The tables. Every key starts with the partition. Mending keeps the first three and the logs' bodies, and works out or drops the rest.
 var (
 	hostTable    = []byte("host")     // no partition: formatKey, bootsKey or a key of Tx.Note
 	statesTable  = []byte("states2")  // -> seat.State
-	recordsTable = []byte("records2") // bucket, name -> stamp, body
+	recordsTable = []byte("records2") // bucket, name -> Row
 	namedTable   = []byte("named2")   // upload -> how many records name it
 	totalsTable  = []byte("totals2")  // nothing, or bucket -> sum
 	slicesTable  = []byte("slices2")  // bucket, a name's first byte -> sum
 	usageTable   = []byte("usage2")   // no partition: owner -> the cost of its records
-	tables       = [][]byte{hostTable, usageTable, statesTable, recordsTable, namedTable, totalsTable, slicesTable, hashesTable, snapshotsTable, marksTable, keptTable, versionsTable, latestTable}
+	tables       = [][]byte{
+		hostTable, usageTable, statesTable, recordsTable, namedTable, totalsTable, slicesTable, hashesTable, snapshotsTable, marksTable,
+		keptTable, versionsTable, latestTable, logsTable, tailsTable, timesTable, uncountedTable, unconvertedTable,
+	}
 
 	formatKey = []byte("format")
 	bootsKey  = []byte("boots") // the latest runs
@@ -59,6 +66,14 @@ var (
 )
 
 func (s *Store) path() string { return filepath.Join(s.config.Dir, FileName) }
+
+// allowedFormat is the latest that may be written.
+func (s *Store) allowedFormat() byte {
+	if s.config.Level != nil && s.config.Level() < level.Fourth || s.config.OnTrial != nil && s.config.OnTrial() {
+		return formatWithoutLogs
+	}
+	return format
+}
 
 // start opens the file, after mending it if it needs that.
 func (s *Store) start() error {
@@ -153,8 +168,8 @@ func (s *Store) inspect() error {
 		case !whole:
 			found = fmt.Errorf("%w: an entry of %q has the wrong checksum", ErrDamaged, table)
 		case bytes.Equal(table, recordsTable):
-			p, item := splitRecord(key, value)
-			sums[p] = sums[p].Add(record.ChecksumOf(item.Key, item.Stamp))
+			p, row := splitRecord(key, value)
+			sums[p] = sums[p].Add(record.ChecksumOf(row.Key, row.Stamp))
 		case bytes.Equal(table, totalsTable) && len(key) == prefixSize:
 			stated[binary.BigEndian.Uint16(key)] = decodeSum(value)
 		}
@@ -194,10 +209,14 @@ func (s *Store) walk(known pages.Header, visit func(table, key, stored []byte) e
 }
 
 // splitRecord takes a key of the right length.
-func splitRecord(key, value []byte) (uint16, record.Item) {
-	rest := key[prefixSize:]
-	bucket := record.BucketID(rest)
-	return binary.BigEndian.Uint16(key), decodeItem(record.Key{Bucket: bucket, Name: record.Name(rest[len(bucket):])}, value)
+func splitRecord(key, value []byte) (uint16, Row) {
+	return binary.BigEndian.Uint16(key), decodeRow(splitKey(key[prefixSize:]), value)
+}
+
+// splitKey takes a bucket and a name.
+func splitKey(both []byte) record.Key {
+	bucket := record.BucketID(both)
+	return record.Key{Bucket: bucket, Name: record.Name(both[len(bucket):])}
 }
 
 func openFile(path string, options pages.Options) (*pages.File, error) {
@@ -213,8 +232,12 @@ func (s *Store) attach() error {
 	}
 	var boots []seat.Boot
 	var notes map[string][]byte
+	var logs map[string]bool
 	t, loaded := &Tx{tx: db.Write(), store: s}, map[uint16]*Tx{}
 	err = guard(func() (err error) {
+		if logs, err = s.checkLogs(t); err != nil {
+			return err
+		}
 		if boots, err = s.load(t, loaded, db.Written().Number()); err != nil {
 			return err
 		}
@@ -228,6 +251,9 @@ func (s *Store) attach() error {
 	s.noteCommit(db.Written().Number())
 	s.markUsed()
 	t.tx.Show()
+	s.removeLogs(func(number uint32) bool { return !logs[logName(number)] })
+	s.emptied = nil
+	wake.Signal(s.untidy)
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.db, s.boots, s.notes, s.failure, s.broken, s.replaced = db, boots, notes, nil, nil, nil
@@ -244,7 +270,10 @@ func (s *Store) attach() error {
 }
 
 func (s *Store) load(t *Tx, loaded map[uint16]*Tx, commit uint64) (boots []seat.Boot, err error) {
-	t.set(hostTable, formatKey, []byte{format})
+	if stored := t.lookup(hostTable, formatKey); stored == nil || stored[0] < formatWithoutLogs {
+		t.set(hostTable, formatKey, []byte{formatWithoutLogs})
+	}
+	t.raiseFormat()
 	if stored := t.lookup(hostTable, bootsKey); stored != nil {
 		err = codec.Unmarshal(stored, &boots)
 	}
@@ -266,16 +295,10 @@ func (s *Store) load(t *Tx, loaded map[uint16]*Tx, commit uint64) (boots []seat.
 	for key, value := range t.scan(statesTable, nil, nil) {
 		err = errors.Join(err, codec.Unmarshal(value, &of(key).state))
 	}
-	// A shelf of records may have no state, so the totals are sought one partition after another.
-	for next := []byte{0, 0}; next != nil; {
-		from := next
-		next = nil
-		for key, value := range t.scan(totalsTable, nil, from) {
-			of(key).sum = decodeSum(value)
-			of(key).total = t.withHash(key[:prefixSize], of(key).sum)
-			next = binary.BigEndian.AppendUint16(nil, binary.BigEndian.Uint16(key)+1)
-			break
-		}
+	for number, value := range t.partitionsIn(totalsTable) { // a shelf of records may have no state
+		key := binary.BigEndian.AppendUint16(nil, number)
+		of(key).sum = decodeSum(value)
+		of(key).total = t.withHash(key, of(key).sum)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("%w: %w", ErrDamaged, err)

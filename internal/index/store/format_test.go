@@ -29,6 +29,12 @@ var firstTables = map[string][]byte{
 	"named1": namedTable, "slices1": slicesTable, "usage1": usageTable,
 }
 
+// withoutLogs is for a store whose rows hold their bodies, as those of all earlier releases do.
+func withoutLogs(config Config) Config {
+	config.OnTrial = func() bool { return true }
+	return config
+}
+
 // writeOlder has bbolt write a closed store's file again, in an earlier format. Those kept no signs by which to tell a copy.
 func writeOlder(t *testing.T, s *Store, older byte) {
 	db, err := bolt.Open(s.path()+"+", 0o600, nil)
@@ -72,7 +78,7 @@ func writeOlder(t *testing.T, s *Store, older byte) {
 func TestEarlierFormatsOpenWhole(t *testing.T) {
 	for older := byte(1); older < migrate.InPlace; older++ {
 		config := Config{Dir: t.TempDir(), Boot: 1}
-		s := open(t, config)
+		s := open(t, withoutLogs(config))
 		all := sample(t, s, 500)
 		before := s.Status(1).Sum
 		s.Close()
@@ -98,7 +104,7 @@ func TestEarlierFormatsOpenWhole(t *testing.T) {
 func earlierFiles(t *testing.T) (all [sampledPartitions][]record.Item, files map[string][]byte) {
 	files = map[string][]byte{}
 	for older := byte(1); older < migrate.InPlace; older++ {
-		s := open(t, Config{Dir: t.TempDir(), Boot: 1})
+		s := open(t, withoutLogs(Config{Dir: t.TempDir(), Boot: 1}))
 		all = sample(t, s, 100)
 		s.Close()
 		writeOlder(t, s, older)

@@ -4,7 +4,7 @@ import "keyroute.example/keyroute/internal/index/record"
 
 // Has reports whether the record with this print is the name's current one, or is kept.
 func (t *Tx) Has(key record.Key, stamp record.Stamp, printed record.Print) bool {
-	if held := t.Get(key); held.Stamp == stamp && record.PrintOf(held.Body) == printed {
+	if held := t.Row(key); held.Stamp == stamp && held.Print() == printed {
 		return true
 	}
 	sought := record.NameStamp{Name: key.Name, Stamp: stamp}
@@ -12,7 +12,7 @@ func (t *Tx) Has(key record.Key, stamp record.Stamp, printed record.Print) bool 
 		if kept.NameStamp != sought {
 			break
 		}
-		if record.PrintOf(kept.Item().Body) == printed {
+		if kept.Row().Print() == printed {
 			return true
 		}
 	}

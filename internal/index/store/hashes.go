@@ -166,8 +166,8 @@ func (t *Tx) hashSome(from []byte, sums map[string]record.Sum) (next []byte) {
 func (t *Tx) checkedSlice(rest []byte, stored record.Sum) record.Sum {
 	var tally record.Tally
 	bucket := record.BucketID(rest)
-	for item := range t.Items(record.Range{Bucket: bucket, First: record.Name{rest[len(bucket)]}, Depth: sliceDepth}) {
-		tally.Add(item.Key, item.Stamp)
+	for row := range t.Rows(record.Range{Bucket: bucket, First: record.Name{rest[len(bucket)]}, Depth: sliceDepth}) {
+		tally.Add(row.Key, row.Stamp)
 	}
 	sum := tally.Sum()
 	if !sum.Matches(stored) {

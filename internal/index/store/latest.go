@@ -63,7 +63,7 @@ func (t *Tx) update(apply func(*Tx) error) error {
 	if t.settle(); changed {
 		t.listWritten()
 	}
-	t.written = nil
+	t.written, t.jumbled, t.bulk = nil, nil, false
 	return err
 }
 

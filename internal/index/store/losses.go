@@ -40,8 +40,8 @@ func (t *Tx) HasRegained(loss Loss) bool {
 		return false
 	}
 	for bucket := range t.Buckets(record.BucketID{}) {
-		for item := range t.Items(bucket.Range) {
-			if record.ChecksumOf(item.Key, item.Stamp) == loss.Lacking {
+		for row := range t.Rows(bucket.Range) {
+			if record.ChecksumOf(row.Key, row.Stamp) == loss.Lacking {
 				return true
 			}
 		}

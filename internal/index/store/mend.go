@@ -1,6 +1,7 @@
 package store
 
-// Mending writes a new file from every entry of the old one that is whole. A partition whose records then have the
+// Mending writes a new file and new logs, from every entry and body of the old ones that is whole.
+// A partition whose records then have the
 // digest that they should has lost nothing, and carries on. Any other is marked blank: its seat votes only as an
 // empty disk may, and serves again in the next epoch, after copying what it lacks. What it has lost is
 // noted, in case too many seats are blank for there to be a next epoch.
@@ -10,15 +11,17 @@ import (
 	"encoding/binary"
 	"errors"
 	"os"
+	"slices"
 
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/store/pages"
 	"keyroute.example/keyroute/internal/safefile"
 )
 
 const (
 	damagedSuffix = ".damaged"
-	mendBatch     = 512 << 10 // bytes of records in one commit
+	mendBatch     = 4 << 20 // bytes of records in one commit
 	newSuffix     = ".new"
 )
 
@@ -34,12 +37,14 @@ type mender struct {
 	store   *Store
 	db      *pages.File
 	tx      *pages.Tx
-	known   *memory         // nil at a start
-	damaged bool            // and not just of an earlier format
-	hurt    map[string]bool // the old file's tables that have lost entries; "" stands for any
-	pending int             // bytes of records in it
-	copied  map[uint16]*Tx  // what the new file holds
-	stated  map[uint16]*Tx  // what the old one says that it held
+	known   *memory           // nil at a start
+	damaged bool              // and not just of an earlier format
+	hurt    map[string]bool   // the old file's tables that have lost entries; "" stands for any
+	format  byte              // of the new file
+	tails   map[string][]byte // the old file's tailsTable
+	pending int               // bytes of records in it
+	copied  map[uint16]*Tx    // what the new file holds
+	stated  map[uint16]*Tx    // what the old one says that it held
 }
 
 // mend replaces the file, which must be closed. Only a running store knows anything.
@@ -60,11 +65,17 @@ func (s *Store) mend(cause error, known *memory) error {
 	}
 	m := &mender{
 		store: s, db: db, tx: db.Write(), known: known, damaged: errors.Is(cause, ErrDamaged),
+		format: s.allowedFormat(), tails: map[string][]byte{},
 		hurt: map[string]bool{}, copied: map[uint16]*Tx{}, stated: map[uint16]*Tx{},
 	}
-	lost := 0
+	s.lastLog = slices.Max(append(s.logFiles(), s.lastLog))
+	lost, lastOld := 0, s.lastLog
 	err = guard(func() (err error) { lost, err = m.fill(); return err })
+	for _, t := range m.copied {
+		t.closeLogs()
+	}
 	if err = errors.Join(err, db.Sync(), db.Close()); err != nil {
+		s.removeLogs(func(number uint32) bool { return number > lastOld })
 		return errors.Join(err, os.Remove(fresh))
 	}
 	if m.damaged {
@@ -94,7 +105,7 @@ func (m *mender) fill() (lost int, err error) {
 			m.partition(0).SetNote(name, value)
 		}
 	}
-	m.partition(0).set(hostTable, formatKey, []byte{format})
+	m.partition(0).set(hostTable, formatKey, []byte{m.format})
 	// A partition that has lost its digest along with its records would pass for an empty one.
 	blind := m.known == nil && (m.hurt[""] || m.hurt[string(totalsTable)] && m.hurt[string(recordsTable)])
 	earlier, losses := m.partition(0).Losses(), map[uint16]Loss{}
@@ -130,6 +141,8 @@ func (m *mender) take(table, key, stored []byte) error {
 		return nil
 	}
 	switch {
+	case bytes.Equal(table, hostTable) && bytes.Equal(key, formatKey):
+		m.format = max(m.format, min(value[0], format))
 	case bytes.Equal(table, hostTable) && m.known == nil:
 		m.partition(0).set(hostTable, key, value)
 	case bytes.Equal(table, statesTable) && len(key) == prefixSize:
@@ -138,17 +151,31 @@ func (m *mender) take(table, key, stored []byte) error {
 		}
 	case bytes.Equal(table, totalsTable) && len(key) == prefixSize:
 		m.was(key).sum = decodeSum(value)
+	case bytes.Equal(table, tailsTable):
+		m.tails[string(key)] = bytes.Clone(value)
 	case bytes.Equal(table, recordsTable) && m.wants(binary.BigEndian.Uint16(key)):
-		number, item := splitRecord(key, value)
-		t := m.partition(number)
-		t.Replace(item)
-		t.Bulk()
-		if m.pending += len(stored); m.pending >= mendBatch || t.Full() {
-			m.pending = 0
-			return m.commit()
-		}
+		return m.takeRecord(splitRecord(key, value))
 	}
 	return nil
+}
+
+// takeRecord copies a record, unless its body is lost.
+func (m *mender) takeRecord(number uint16, row Row) error {
+	t, item := m.partition(number), record.Item{Key: row.Key, Stamp: row.Stamp, Body: row.body}
+	if row.inLog() {
+		var err error
+		if item.Body, err = t.readBody(row, m.tails[string(t.tailKey(row.place.log, row.place.offset))]); err != nil {
+			m.damaged, m.hurt[string(recordsTable)] = true, true
+			return nil //nolint:nilerr // its partition's digest shows the loss
+		}
+	}
+	t.Bulk()
+	t.Replace(item)
+	if m.pending += row.Size(); m.pending < mendBatch && !t.Full() {
+		return nil
+	}
+	m.pending = 0
+	return m.commit()
 }
 
 // wants reports whether a partition may have records. An older file has those of partitions that have been dropped.
@@ -168,14 +195,17 @@ func (m *mender) partition(number uint16) *Tx {
 	if m.copied[number] == nil {
 		m.copied[number] = &Tx{number: number, store: m.store}
 	}
-	m.copied[number].tx = m.tx
+	m.copied[number].tx, m.copied[number].format = m.tx, m.format
 	return m.copied[number]
 }
 
 // commit also begins another transaction.
 func (m *mender) commit() error {
 	for _, t := range m.copied {
+		t.tx = m.tx
 		t.settle()
+		t.finish()
+		t.closeLogs()
 	}
 	if _, err := m.tx.Commit(); err != nil {
 		return err

@@ -19,14 +19,6 @@ const nameSize = len(record.Name{})
 // present is the value of an entry whose key says everything.
 var present = []byte{}
 
-// uploadsTable is where the uploads of the item under key are counted.
-func uploadsTable(key record.Key) []byte {
-	if key.IsKept() {
-		return keptTable
-	}
-	return namedTable
-}
-
 // place is where a version lies among its bucket's in versionsTable.
 func place(v record.NameStamp) []byte {
 	return slices.Concat(v.Name[:], words(^v.Stamp.Counter, ^v.Stamp.Tie))
@@ -42,9 +34,6 @@ func (t *Tx) list(kept record.Item, signed record.Signed, value []byte) {
 	t.set(versionsTable, t.key(was.Key.Bucket[:], version, kept.Key.Name[:]), value)
 }
 
-// Kept reports whether a kept item names the upload.
-func (t *Tx) Kept(upload [16]byte) bool { return t.get(keptTable, t.key(upload[:])) != nil }
-
 // HasPast reports whether a record of the key is kept.
 func (t *Tx) HasPast(key record.Key) bool {
 	for range t.scan(versionsTable, t.key(key.Bucket[:], key.Name[:]), nil) {
@@ -56,8 +45,10 @@ func (t *Tx) HasPast(key record.Key) bool {
 // Version is a bucket's current or kept record.
 type Version struct {
 	record.NameStamp
-	// Item reads it. That is a lookup for a kept one, which a caller that skips it need not pay for.
+	// Item reads it, which a caller that skips it need not pay for.
 	Item func() record.Item
+	// Row is a lookup for a kept one.
+	Row func() Row
 }
 
 // Versions walks the records of a bucket that follow the given one, in the order of record.NameStamp.Compare.
@@ -69,9 +60,9 @@ func (t *Tx) Versions(bucket record.BucketID, after record.NameStamp) iter.Seq[V
 		for more && kept.NameStamp == after {
 			kept, more = nextKept()
 		}
-		for item := range t.Items(record.Range{Bucket: bucket, First: after.Name}) {
-			current := Version{NameStamp: record.NameStamp{Name: item.Key.Name, Stamp: item.Stamp}}
-			current.Item = func() record.Item { return item }
+		for row := range t.Rows(record.Range{Bucket: bucket, First: after.Name}) {
+			current := Version{NameStamp: record.NameStamp{Name: row.Key.Name, Stamp: row.Stamp}, Row: func() Row { return row }}
+			current.Item = func() record.Item { return t.Item(row) }
 			for ; more && kept.Compare(current.NameStamp) < 0; kept, more = nextKept() {
 				if !yield(kept) {
 					return
@@ -105,7 +96,8 @@ func (t *Tx) past(bucket record.BucketID, from record.NameStamp) iter.Seq[Versio
 			name, stamp, hash := record.Name(rest), rest[nameSize:], record.Name(rest[nameSize+stampSize:])
 			v := Version{NameStamp: record.NameStamp{Name: name}}
 			v.Stamp = record.Stamp{Counter: ^binary.BigEndian.Uint64(stamp), Tie: ^binary.BigEndian.Uint64(stamp[8:])}
-			v.Item = func() record.Item { return t.Get(record.Key{Bucket: record.Past(bucket.Partition()), Name: hash}) }
+			v.Row = func() Row { return t.Row(record.Key{Bucket: record.Past(bucket.Partition()), Name: hash}) }
+			v.Item = func() record.Item { return t.Item(v.Row()) }
 			if !yield(v) {
 				return
 			}

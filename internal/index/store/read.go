@@ -3,6 +3,7 @@ package store
 import (
 	"encoding/binary"
 	"iter"
+	"os"
 	"time"
 
 	"keyroute.example/keyroute/internal/index/record"
@@ -26,6 +27,20 @@ type Tx struct {
 	unsettled    map[string]*record.Tally // by key in hashesTable
 	dirty        bool
 	stateChanged bool
+	format       byte // of the file; zero until it is needed
+
+	bulk, copied, tidies bool // the update is bulk work; one in the commit has been; and that only moved bodies
+	untidy               bool // the commit leaves work for Store.tidy
+
+	files   map[uint32]*os.File // the logs that it has read
+	logs    map[uint32]*bodyLog // those that the commit changes
+	filling *bodyLog            // the newest of them, once it has been sought
+	added   int                 // bytes of bodies in the commit
+	jumbled []spot              // the update's bodies, unless it is bulk work
+	emptied []uint32            // logs that the commit drops
+
+	lists    map[byte][]list   // by group
+	unlisted map[counted]int64 // the uploads of the commit's bulk work
 }
 
 const (
@@ -45,16 +60,13 @@ func (t *Tx) Sum() record.Sum {
 }
 
 // Get returns the item under key. Its stamp is zero if there is none.
-func (t *Tx) Get(key record.Key) record.Item {
-	return decodeItem(key, t.get(recordsTable, t.key(key.Bucket[:], key.Name[:])))
-}
+func (t *Tx) Get(key record.Key) record.Item { return t.Item(t.Row(key)) }
 
 // Items walks a range in order.
 func (t *Tx) Items(r record.Range) iter.Seq[record.Item] {
 	return func(yield func(record.Item) bool) {
-		for rest, value := range t.scan(recordsTable, t.key(r.Bucket[:]), r.First[:]) {
-			key := record.Key{Bucket: r.Bucket, Name: record.Name(rest)}
-			if !r.Contains(key.Name) || !yield(decodeItem(key, value)) {
+		for row := range t.Rows(r) {
+			if !yield(t.Item(row)) {
 				return
 			}
 		}
@@ -64,8 +76,8 @@ func (t *Tx) Items(r record.Range) iter.Seq[record.Item] {
 // NameStamps lists the names in a range, each with its stamp.
 func (t *Tx) NameStamps(r record.Range) []record.NameStamp {
 	var holdings []record.NameStamp
-	for item := range t.Items(r) {
-		holdings = append(holdings, record.NameStamp{Name: item.Key.Name, Stamp: item.Stamp})
+	for row := range t.Rows(r) {
+		holdings = append(holdings, record.NameStamp{Name: row.Key.Name, Stamp: row.Stamp})
 	}
 	return holdings
 }
@@ -98,8 +110,8 @@ func (t *Tx) RangeSum(r record.Range) record.Sum {
 		return t.digest(key, decodeSum(t.lookup(slicesTable, key)))
 	}
 	var sequence record.Sequence
-	for item := range t.Items(r) {
-		sequence.Append(item.Key, item.Stamp)
+	for row := range t.Rows(r) {
+		sequence.Append(row.Key, row.Stamp)
 	}
 	return t.shown(sequence.Sum())
 }
@@ -109,8 +121,8 @@ func (t *Tx) Children(r record.Range) []record.Sum {
 	sums := make([]record.Sum, record.Fanout)
 	if r.Depth >= sliceDepth {
 		var sequences [record.Fanout]record.Sequence
-		for item := range t.Items(r) {
-			sequences[r.Branch(item.Key.Name)].Append(item.Key, item.Stamp)
+		for row := range t.Rows(r) {
+			sequences[r.Branch(row.Key.Name)].Append(row.Key, row.Stamp)
 		}
 		for i := range sums {
 			sums[i] = t.shown(sequences[i].Sum())
@@ -131,36 +143,12 @@ func (t *Tx) Children(r record.Range) []record.Sum {
 	return sums
 }
 
-// Keeps reports whether a current or kept record names the upload, or did in a generation that has not expired. In the
-// second case, a copy that read the record then may still commit.
-func (t *Tx) Keeps(upload [16]byte) bool {
-	released := t.Get(record.Key{Bucket: record.Releases, Name: upload}).Stamp
-	return t.Names(upload) || t.Kept(upload) || !released.IsZero()
-}
-
-// Names reports whether a current record names the upload.
-func (t *Tx) Names(upload [16]byte) bool { return t.get(namedTable, t.key(upload[:])) != nil }
-
-// TimesNamed is how often current records name the upload.
-func (t *Tx) TimesNamed(upload [16]byte) int64 {
-	n, _ := binary.Varint(t.get(namedTable, t.key(upload[:])))
-	return n
-}
-
 func (t *Tx) key(parts ...[]byte) []byte {
 	key := binary.BigEndian.AppendUint16(make([]byte, 0, prefixSize+32), t.number)
 	for _, part := range parts {
 		key = append(key, part...)
 	}
 	return key
-}
-
-func decodeItem(key record.Key, value []byte) record.Item {
-	if len(value) < stampSize {
-		return record.Item{Key: key}
-	}
-	stamp := record.Stamp{Counter: binary.BigEndian.Uint64(value), Tie: binary.BigEndian.Uint64(value[8:])}
-	return record.Item{Key: key, Stamp: stamp, Body: value[stampSize:]}
 }
 
 func decodeSum(value []byte) record.Sum {

@@ -5,10 +5,13 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"hash/crc32"
+	"os"
 	"slices"
 	"time"
 
 	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/store/turns"
 	"keyroute.example/keyroute/internal/wake"
 )
 
@@ -19,7 +22,7 @@ const (
 	scrubRest = 9
 )
 
-// Scrub reads the whole file, slowly. Lookups check only what they pass, so this finds the rot in the rest.
+// Scrub reads the whole file and the logs, slowly. Lookups check only what they pass, so this finds the rot in the rest.
 // Damage is mended as when a lookup meets it.
 func (s *Store) Scrub(ctx context.Context) error {
 	step := func(number uint16, read func(*Tx) error) error {
@@ -45,7 +48,55 @@ func (s *Store) Scrub(ctx context.Context) error {
 			}
 		}
 	}
-	return nil
+	return s.scrubLogs(ctx)
+}
+
+// scrubLogs marks the logs whose files have changed. Their live bodies are then moved, which shows whether one is hurt.
+func (s *Store) scrubLogs(ctx context.Context) error {
+	owners := map[*bodyLog]uint16{}
+	var logs []*bodyLog
+	err := s.View(0, func(t *Tx) error {
+		for number, l := range t.allLogs() {
+			if l.Written > 0 {
+				logs, owners[l] = append(logs, l), number
+			}
+		}
+		return nil
+	})
+	for _, l := range logs {
+		if err != nil || s.isIntact(ctx, l) || ctx.Err() != nil {
+			continue
+		}
+		err = s.UpdateLater(owners[l], func(t *Tx) error {
+			if now := t.changeLog(l.number); now != nil { // or it has been deleted meanwhile
+				now.Rotten = true
+			}
+			return nil
+		})
+	}
+	return errors.Join(err, ctx.Err())
+}
+
+// isIntact reads a log's file in order. It leaves nothing in the cache that it has had to seek for.
+func (s *Store) isIntact(ctx context.Context, l *bodyLog) bool {
+	file, err := os.Open(s.logPath(l.number))
+	if err != nil {
+		return false
+	}
+	defer file.Close()
+	turns.NoReadAhead(file)
+	buffer, crc := make([]byte, stretch), uint32(0)
+	for at := int64(0); at < int64(l.Written); at += stretch {
+		part := buffer[:min(stretch, int64(l.Written)-at)]
+		took, err := s.turns.ReadAt(turns.Reader{Began: time.Now(), Left: ctx.Done()}, file, part, at)
+		if took >= seekTime {
+			turns.Evict(file, at, stretch)
+		}
+		if crc = crc32.Update(crc, castagnoli, part); err != nil || !wake.After(ctx, scrubRest*took) {
+			return false
+		}
+	}
+	return crc == l.CRC
 }
 
 // checkTotals adds the slices' digests up to the buckets', and those up to the partition's.

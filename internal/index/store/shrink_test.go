@@ -13,7 +13,7 @@ import (
 
 func TestTheFileShrinksAfterACopyIsDropped(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		s := open(t, Config{Dir: t.TempDir(), Boot: 1, Reserve: 256 << 10})
+		s := open(t, withoutLogs(Config{Dir: t.TempDir(), Boot: 1, Reserve: 256 << 10}))
 		size := func() int64 {
 			info, err := os.Stat(s.path())
 			if err != nil {

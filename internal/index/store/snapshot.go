@@ -83,7 +83,7 @@ func (t *Tx) setMark(bucket record.BucketID, mark snapshot.Mark, now record.Stam
 }
 
 func (t *Tx) stamp(bucket record.BucketID, name record.Name) record.Stamp {
-	return t.Get(record.Key{Bucket: bucket, Name: name}).Stamp
+	return t.Stamp(record.Key{Bucket: bucket, Name: name})
 }
 
 // Snapshot returns the bucket's snapshot, or the zero value. Like any that is lost, a damaged one is replaced.

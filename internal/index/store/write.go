@@ -1,7 +1,6 @@
 package store
 
 import (
-	"encoding/binary"
 	"time"
 
 	"keyroute.example/keyroute/internal/codec"
@@ -15,8 +14,11 @@ const fullPages = 128
 // fullAfter bounds that wait if the file is cold. Each page then costs a seek to read, behind those of other readers.
 const fullAfter = 200 * time.Millisecond
 
+// mostAdded bounds the bytes of bodies in a commit of bulk work.
+const mostAdded = 6 << 20
+
 // Full reports whether the commit should take no more writes.
-func (t *Tx) Full() bool { return t.Pages() >= fullPages || t.overdue() }
+func (t *Tx) Full() bool { return t.Pages() >= fullPages || t.added >= mostAdded || t.overdue() }
 
 func (t *Tx) overdue() bool { return !t.commitBegan.IsZero() && time.Since(t.commitBegan) >= fullAfter }
 
@@ -24,7 +26,7 @@ func (t *Tx) overdue() bool { return !t.commitBegan.IsZero() && time.Since(t.com
 // done. But if each page may need a seek of its own, they would take so long that the host gave up its seats.
 func (t *Tx) Brimming() bool {
 	if t.tx.InRuns() {
-		return t.Pages() >= 4*fullPages || t.overdue()
+		return t.Pages() >= 4*fullPages || t.added >= mostAdded || t.overdue()
 	}
 	return t.Full()
 }
@@ -50,10 +52,10 @@ func (t *Tx) SetState(state seat.State) {
 
 // Merge makes the higher of item and what is stored the current record, and files the other in the past.
 func (t *Tx) Merge(item record.Item) {
-	held := t.Get(item.Key)
+	held := t.Row(item.Key)
 	switch order := item.Stamp.Compare(held.Stamp); {
 	case order > 0:
-		t.Keep(held)
+		t.Keep(t.Item(held))
 	case order < 0:
 		t.Keep(item)
 	}
@@ -66,7 +68,7 @@ func (t *Tx) Follow(item record.Item) {
 	if item.Key.Bucket == record.Releases && t.state.Config.Expired(item.Stamp.Counter) {
 		return
 	}
-	switch order := item.Stamp.Compare(t.Get(item.Key).Stamp); {
+	switch order := item.Stamp.Compare(t.Stamp(item.Key)); {
 	case order > 0:
 		t.Replace(item)
 	case order < 0 && !item.Key.IsKept():
@@ -77,10 +79,11 @@ func (t *Tx) Follow(item record.Item) {
 // Replace stores item whatever is there. The zero stamp removes the key.
 func (t *Tx) Replace(item record.Item) {
 	key := item.Key
-	old := t.Get(key)
-	if old.Stamp == item.Stamp {
+	row := t.Row(key)
+	if row.Stamp == item.Stamp {
 		return
 	}
+	old := t.Item(row)
 	if t.state.Frozen() {
 		t.noteThaw(key)
 	}
@@ -96,32 +99,43 @@ func (t *Tx) Replace(item record.Item) {
 	t.chargeFor(old, was, -Cost(old))
 	t.chargeFor(item, now, Cost(item))
 	t.list(old, was, nil)
-	var value []byte
 	if !item.Stamp.IsZero() {
-		value = append(words(item.Stamp.Counter, item.Stamp.Tie), item.Body...)
-		t.written = append(t.written, key)
-		t.count(uploadsTable(key), now.Record.Uploads, 1)
+		if !t.bulk {
+			t.written = append(t.written, key)
+		}
+		t.countUp(key, now.Record.Uploads)
 		t.list(item, now, listed(now.Record))
 	}
-	t.set(recordsTable, t.key(key.Bucket[:], key.Name[:]), value)
+	t.putRow(row, item, now)
 
 	var change record.Tally
 	change.Change(key, old.Stamp, item.Stamp)
 	t.sum = t.addSum(totalsTable, t.key(), change)
 	t.addSum(totalsTable, t.key(key.Bucket[:]), change)
-	t.addSum(slicesTable, t.key(key.Bucket[:], key.Name[:1]), change)
+	if slice := t.key(key.Bucket[:], key.Name[:1]); t.addSum(slicesTable, slice, change).Count == 0 {
+		t.set(timesTable, slice, nil)
+	}
 
-	t.count(uploadsTable(key), dropped, -1)
+	t.countDown(key, dropped)
 	if !key.IsKept() || item.Stamp.IsZero() { // a kept item that only gets another stamp names what it did
 		t.release(dropped)
 	}
 }
 
-// Bulk marks what has just been written as part of a copy. That comes in the order of names, which says
-// nothing about which records are new, and lets pages be filled.
+// Bulk marks what this update writes as part of a copy. That comes in the order of names, which says nothing about which
+// records are new, and lets pages be filled. It saves most if it comes before the writes.
 func (t *Tx) Bulk() {
-	t.written = nil
+	for _, at := range t.jumbled {
+		t.logs[at.log].Jumbled -= at.size + checksumSize
+	}
+	t.written, t.jumbled, t.bulk, t.copied = nil, nil, true, true
 	t.tx.Pack(recordsTable)
+}
+
+// finish stores what the commit's updates have gathered.
+func (t *Tx) finish() {
+	t.storeUploads()
+	t.storeLogs()
 }
 
 func (t *Tx) release(uploads [][16]byte) {
@@ -140,18 +154,6 @@ func decodeBody(item record.Item) record.Signed {
 	// A body that has rotted on disk leaves its uploads counted, which wastes space and loses nothing.
 	signed, _ := record.Decode(item.Body)
 	return signed
-}
-
-func (t *Tx) count(table []byte, uploads [][16]byte, by int64) {
-	for _, upload := range uploads {
-		key := t.key(upload[:])
-		n, _ := binary.Varint(t.get(table, key))
-		var value []byte
-		if n+by > 0 {
-			value = binary.AppendVarint(nil, n+by)
-		}
-		t.set(table, key, value)
-	}
 }
 
 // addSum changes a stored range's digest, and returns its checksum.
@@ -177,8 +179,7 @@ func (t *Tx) DropSome() {
 	}
 	var keys []record.Key
 	for rest := range t.scan(recordsTable, t.key(), nil) {
-		bucket := record.BucketID(rest)
-		if keys = append(keys, record.Key{Bucket: bucket, Name: record.Name(rest[len(bucket):])}); len(keys) == batch {
+		if keys = append(keys, splitKey(rest)); len(keys) == batch {
 			break
 		}
 	}

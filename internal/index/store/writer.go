@@ -4,6 +4,7 @@ package store
 
 import (
 	"errors"
+	"maps"
 	"slices"
 	"time"
 
@@ -157,7 +158,13 @@ func (s *Store) commit(group []update) ([]error, error) {
 	results, began := make([]error, len(group)), time.Now()
 	tx, open, dirty := s.db.Write(), map[uint16]*Tx{}, false
 	tx.ReadAt = s.pageReader(nil)
+	defer s.removeEmptied()
+	host := &Tx{tx: tx, store: s}
 	err := tx.Check()
+	if err == nil {
+		err = guard(func() error { host.raiseFormat(); return nil })
+		dirty = host.dirty
+	}
 	for i := 0; i < len(results) && err == nil; i++ {
 		u := group[i]
 		t := open[u.partition]
@@ -165,10 +172,12 @@ func (s *Store) commit(group []update) ([]error, error) {
 			s.mu.Lock()
 			t = s.begin(tx, u.partition)
 			s.mu.Unlock()
-			t.commitBegan = began
+			t.commitBegan, t.format = began, host.format
+			defer t.closeLogs()
 			open[u.partition] = t
 		}
-		if results[i] = guard(func() error { return t.update(u.apply) }); errors.Is(results[i], ErrDamaged) {
+		// An update that is cut off may have made half a change, so the whole commit fails with it.
+		if err = guard(func() error { results[i] = t.update(u.apply); return nil }); errors.Is(results[i], ErrDamaged) {
 			err = results[i]
 		}
 		if dirty = dirty || t.dirty; t.Brimming() || err != nil {
@@ -180,7 +189,13 @@ func (s *Store) commit(group []update) ([]error, error) {
 	}
 	var notes map[string][]byte
 	if err == nil {
-		err = guard(func() error { notes = (&Tx{tx: tx, store: s}).allNotes(); return nil })
+		err = guard(func() error {
+			for _, number := range slices.Sorted(maps.Keys(open)) {
+				open[number].finish()
+			}
+			notes = host.allNotes()
+			return nil
+		})
 	}
 	if err == nil {
 		var doubtful bool
@@ -209,6 +224,13 @@ func (s *Store) commit(group []update) ([]error, error) {
 	}
 	for number, t := range open {
 		s.partition(number).publish(t)
+		for _, emptied := range t.emptied {
+			s.emptied = append(s.emptied, emptiedLog{emptied, s.db.Written().Number()})
+		}
+		host.untidy = host.untidy || t.untidy
+	}
+	if host.untidy {
+		wake.Signal(s.untidy)
 	}
 	return results, nil
 }
@@ -236,6 +258,9 @@ func (s *Store) save(tx *pages.Tx) (doubtful bool, err error) {
 
 func (p *partition) publish(t *Tx) {
 	p.state, p.sum, p.total = t.state, t.sum, t.total
+	if t.copied && !t.tidies {
+		p.copied = time.Now()
+	}
 	if p.thawed.epoch != p.state.Config.Epoch {
 		p.thawed = thawed{}
 	}

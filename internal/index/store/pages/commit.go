@@ -84,7 +84,7 @@ func (tx *Tx) writeSign() error {
 // writeTable returns the name of the root, or zero if the table is empty.
 func (tx *Tx) writeTable(table []byte) (uint64, error) {
 	root := tx.root(table)
-	if err := tx.merge(root.changed); err != nil {
+	if err := tx.merge(root.changed, tx.packed[string(table)]); err != nil {
 		return 0, err
 	}
 	for root.changed != nil && root.changed.branch && len(root.changed.entries) == 1 {
@@ -120,17 +120,26 @@ func (tx *Tx) room(percent int) int {
 	return (int(tx.base.pageSize) - headerSize - checksumSize) * percent / 100
 }
 
-// merge drops the changed nodes below n that are empty, and joins those that are small to a neighbour.
-func (tx *Tx) merge(n *node) error {
+// merge drops the changed nodes below n that are empty, and joins those that are small to a neighbour. In a table that is
+// packed, it also joins changed leaves that lie side by side.
+func (tx *Tx) merge(n *node, packed bool) error {
 	if n == nil || !n.branch {
 		return nil
 	}
 	for _, e := range n.entries {
-		if err := tx.merge(e.child.changed); err != nil {
+		if err := tx.merge(e.child.changed, packed); err != nil {
 			return err
 		}
 	}
 	n.entries = slices.DeleteFunc(n.entries, func(e entry) bool { return e.child.changed != nil && len(e.child.changed.entries) == 0 })
+	for i := 1; packed && i < len(n.entries); {
+		left, right := n.entries[i-1].child.changed, n.entries[i].child.changed
+		if left == nil || right == nil || left.branch || right.branch {
+			i++
+			continue
+		}
+		left.entries, n.entries = append(left.entries, right.entries...), slices.Delete(n.entries, i, i+1)
+	}
 	for i := 0; i < len(n.entries) && len(n.entries) > 1; {
 		if child := n.entries[i].child.changed; child == nil || weight(child.entries) >= tx.room(mergeBelow) {
 			i++

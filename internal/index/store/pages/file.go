@@ -194,6 +194,20 @@ func (f *File) Write() *Tx {
 	return &Tx{file: f, base: f.shown, roots: map[string]link{}, packed: map[string]bool{}}
 }
 
+// OldestRead is the earliest commit that a transaction may still read.
+func (f *File) OldestRead() uint64 {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	oldest := f.shown.commit
+	for commit := range f.readers {
+		oldest = min(oldest, commit)
+	}
+	return oldest
+}
+
+// Commits counts those that the transaction sees.
+func (tx *Tx) Commits() uint64 { return tx.base.commit }
+
 // End ends a transaction that Read began. What it has returned stays valid.
 func (tx *Tx) End() {
 	f := tx.file

@@ -11,6 +11,9 @@ const (
 	splitShare, commitExtra = 4, 3
 	// It would rather have the file grow than be cut into runs of under shortestRun pages.
 	shortestRun = 16
+	// The file grows until half of it is free. A flood of writes makes holes faster than a sweep gathers them. So a file of
+	// over floodFrom pages grows until only one floodShare is in use, or floodPages are free.
+	floodFrom, floodShare, floodPages = 1 << 12, 5, 1 << 18
 )
 
 // allocate returns a page with a new name and room for so many bytes, which is valid until the next call.
@@ -69,7 +72,13 @@ func (tx *Tx) pagesToCome() uint64 {
 }
 
 // mayGrow reports whether the next commit may go to the end of the file although there are free pages.
-func (s *space) mayGrow(end uint64) bool { return s.roomy && !s.shrinking && s.free.count < end/2 }
+func (s *space) mayGrow(end uint64) bool {
+	most := end / 2
+	if end > floodFrom {
+		most = max(most, min(end-end/floodShare, floodPages))
+	}
+	return s.roomy && !s.shrinking && s.free.count < most
+}
 
 // InRuns reports whether the commit can count on long runs of pages.
 func (tx *Tx) InRuns() bool { return tx.file.space.mayGrow(tx.base.end) }
