@@ -257,6 +257,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [A second party tries the page, renamings and owners who go](page-second-party.md)
 - [Tests that changed with the rules against one lying seat](changed-tests-0.7-quorum.md), and [with endorsements](changed-tests-0.7-liars.md)
 - [Tests that changed with the last losses of the index](changed-tests-0.7-seats.md)
+- [Tests that changed with rows and logs](changed-tests-0.7-index.md)
 - [A lab that does not flatter the store](lab-honest-store.md)
 - [The lab at the true size](lab-true-size.md)
 - [Where the time goes at full size](where-the-time-goes.md)

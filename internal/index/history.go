@@ -11,6 +11,7 @@ import (
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -61,6 +62,8 @@ type HistoryQuery struct {
 	Last  *Name // nil for no limit
 	// ChangedAfter lets the seats leave out the names that have been as they are since then.
 	ChangedAfter time.Time
+	// OrKept keeps those in that have a kept record.
+	OrKept bool
 	// UpTo, unless it is zero, lets them leave out the later writes of First.
 	UpTo Stamp
 	// Own selects only the records that this device's member has signed. From level.Fourth on, a guest may ask for those.
@@ -90,8 +93,10 @@ func (c *Client) History(ctx context.Context, bucket Bucket, query HistoryQuery,
 	if !query.UpTo.IsZero() {
 		request.After.Stamp = Stamp{Counter: query.UpTo.Counter + 1}
 	}
-	if !query.ChangedAfter.IsZero() {
+	fourth := c.roster.Current().Level() >= level.Fourth
+	if !query.ChangedAfter.IsZero() && (fourth || !query.OrKept) {
 		request.ChangedAfter = query.ChangedAfter.UnixMilli()
+		request.Sparse, request.OrKept = fourth && request.ChangedAfter != 0, query.OrKept
 	}
 	for {
 		p := &page{request: request, checked: map[string]record.Signed{}}
@@ -134,15 +139,45 @@ func (c *Client) readPage(ctx context.Context, p *page) ([]Version, *record.Name
 	}
 	if same >= result.Config.Majority() {
 		result.Answers = pageAnswers{lead}
-	} else {
-		// A seat that has missed a name's latest write would leave the name out, and it may alone have an earlier version.
-		round.Body.ChangedAfter = 0
-		round.Everyone = true
-		if result, err = c.askAllSeats(ctx, p, round); err != nil {
+		return c.join(ctx, p, result)
+	}
+	round.Everyone = true
+	var reach *record.NameStamp
+	if p.request.Sparse {
+		if result, err = round.Run(ctx, c.directory); err != nil {
 			return nil, nil, err
 		}
+		if round.Body.Only, reach = p.nominated(result.Answers); len(round.Body.Only) == 0 {
+			return nil, reach, nil
+		}
+	}
+	// A seat that has missed a name's latest write would leave the name out, and it may alone have an earlier version.
+	round.Body.ChangedAfter = 0
+	if result, err = c.askAllSeats(ctx, p, round); err != nil {
+		return nil, nil, err
+	}
+	if end := reachOf(result.Answers); reach != nil && (end == nil || reach.Compare(*end) < 0) {
+		result.Answers[0].Body.Through = reach
 	}
 	return c.join(ctx, p, result)
+}
+
+// nominated returns the names that any of the answers lists, and how far those are all that have changed.
+func (p *page) nominated(answers pageAnswers) (names []Name, reach *record.NameStamp) {
+	reach = reachOf(answers)
+	for _, a := range answers {
+		for _, v := range a.Body.Versions {
+			if entry := p.checked[string(v.Body)].Record.Entry; reach == nil || compareNames(entry.Name, reach.Name) <= 0 {
+				names = append(names, entry.Name)
+			}
+		}
+	}
+	slices.SortFunc(names, compareNames)
+	if names = slices.Compact(names); len(names) > wire.MaxNominated {
+		names = names[:wire.MaxNominated]
+		reach = &record.NameStamp{Name: names[len(names)-1]}
+	}
+	return names, reach
 }
 
 func isLead(a quorum.Answer[wire.HistoryReply]) bool { return a.Lead }

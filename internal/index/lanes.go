@@ -11,7 +11,7 @@ import (
 // that those allow it.
 const laneWidth = 4
 
-// lanes puts a gateway's updates in order. Names share a lane by their first byte.
+// lanes puts a gateway's updates in order. Names share a lane by a byte in their middle, as bulk work goes in their order.
 type lanes struct {
 	places [256]chan struct{}
 
@@ -35,7 +35,7 @@ func (l *lanes) enter(ctx context.Context, name Name) (leave func(), _ error) {
 	if name.Guarded() {
 		return func() {}, nil
 	}
-	lane := l.places[name[0]]
+	lane := l.places[name[len(name)/2]]
 	select {
 	case lane <- struct{}{}:
 		return func() { <-lane }, nil

@@ -3,6 +3,7 @@ package index_test
 import (
 	"bytes"
 	"fmt"
+	"io"
 	"os"
 	"path/filepath"
 	"slices"
@@ -21,18 +22,21 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// rot flips a bit wherever the host's file has the bytes, while it runs.
+// rot flips a bit wherever the host's file or its logs have the bytes, while it runs.
 func (s scene) rot(h *indextest.Host, target []byte) {
 	synctest.Wait()
-	file, err := os.OpenFile(filepath.Join(h.Dir, store.FileName), os.O_WRONLY, 0)
-	if err != nil {
-		s.t.Fatal(err)
-	}
-	defer file.Close()
-	for disk := h.Disk(); bytes.Contains(disk, target); {
-		at := bytes.Index(disk, target) + len(target) - 1
-		disk[at] ^= 1
-		file.WriteAt(disk[at:at+1], int64(at))
+	logs, _ := filepath.Glob(filepath.Join(h.Dir, store.LogsName, "*"))
+	for _, path := range append(logs, filepath.Join(h.Dir, store.FileName)) {
+		file, err := os.OpenFile(path, os.O_RDWR, 0)
+		if err != nil {
+			s.t.Fatal(err)
+		}
+		for disk, _ := io.ReadAll(file); bytes.Contains(disk, target); {
+			at := bytes.Index(disk, target) + len(target) - 1
+			disk[at] ^= 1
+			file.WriteAt(disk[at:at+1], int64(at))
+		}
+		file.Close()
 	}
 }
 
@@ -170,7 +174,8 @@ func TestARottenSeatAddsUnderASecondToAStreamOfWrites(t *testing.T) {
 			copiedAhead.CompareAndSwap(false, call.Method.ID == wire.CopyAhead.ID)
 			return false
 		})
-		s.rot(s.Seats()[0], []byte("old value"))
+		old := name("old") // a reader who has the record makes no seat read its body
+		s.rot(s.Seats()[0], old[:])
 		var writes sync.WaitGroup
 		for i := range 100 {
 			writes.Go(func() {

@@ -161,7 +161,7 @@ func storeRecords(hosts []host, b record.Bucket, items []record.Item) error {
 				for _, item := range items {
 					tx.Merge(item)
 				}
-				tx.Bulk()
+				tx.Bulk() // after the writes, so that their uploads are counted now, and not while the lab measures
 				return nil
 			})
 		})

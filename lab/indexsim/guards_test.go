@@ -484,8 +484,8 @@ var guards = []guard{
 	},
 	{
 		"tombstones are kept", "store/write.go",
-		"	old := t.Get(key)\n",
-		"	old := t.Get(key)\nif s, _ := record.Decode(item.Body); s.Record.Entry.Deleted { item = record.Item{Key: key} }\n",
+		"	row := t.Row(key)\n",
+		"	row := t.Row(key)\nif s, _ := record.Decode(item.Body); s.Record.Entry.Deleted { item = record.Item{Key: key} }\n",
 		"TestDeletedStaysDeletedWhenASleeperReturns",
 	},
 	{
@@ -499,7 +499,7 @@ var guards = []guard{
 		"TestLongUploadSurvivesSeatMoves",
 	},
 	{
-		"a released upload is kept for a generation", "store/read.go",
+		"a released upload is kept for a generation", "store/uploads.go",
 		"|| !released.IsZero()", "|| released.Tie > 0",
 		"TestCopyOfASourceThatIsThenDeleted",
 	},
@@ -530,7 +530,7 @@ var guards = []guard{
 	},
 	{
 		"a record that loses is kept", "store/write.go",
-		"t.Keep(held)", "",
+		"t.Keep(t.Item(held))", "",
 		"TestHistoryIsPagedWithinAName",
 	},
 	{
@@ -570,7 +570,7 @@ var guards = []guard{
 	},
 	{
 		"a conditional record is a bar", "store/bars.go",
-		" || decodeBody(held).Record.Exact", "",
+		" || decodeBody(t.Item(held)).Record.Exact", "",
 		"TestNoPlainWriteComesBetweenASwapAndItsParent/after",
 	},
 	{

@@ -105,7 +105,9 @@ func TestAnOverloadedBucketShedsLoadAndRecovers(t *testing.T) {
 		answered := c.count(func(e ending) bool { return e.ok && e.at.Before(end) }) / burst.Seconds()
 		writes := c.count(func(e ending) bool { return e.ok && e.write && e.at.Before(end) }) / burst.Seconds()
 		after := c.count(func(e ending) bool { return e.asked.Sub(end) > recovery })
-		missed := c.count(func(e ending) bool { return e.asked.Sub(end) > recovery && (!e.ok || e.at.Sub(e.asked) > 2*time.Second) })
+		missed := c.count(func(e ending) bool {
+			return e.asked.Sub(end) > recovery && (!e.ok || e.at.Sub(e.asked) > 2*time.Second)
+		})
 		t.Logf("of %.0f requests a second, it answered %.0f, with %.0f writes; its seats changed: %v; afterwards it missed %.0f of %.0f",
 			capacity, answered, writes, changed, missed, after)
 		if answered < 0.8*capacity || writes < capacity/10 || !changed || missed > 0 {

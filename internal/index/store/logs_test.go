@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"maps"
+	"math"
 	"math/rand/v2"
 	"os"
 	"path/filepath"
@@ -17,6 +18,7 @@ import (
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/store/pages"
 	"keyroute.example/keyroute/internal/level"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // album is what a test has stored in one partition.
@@ -533,5 +535,31 @@ func TestAnEarlierReleasesFileIsConvertedWhileItServes(t *testing.T) {
 		if !a.isIn(s) || writes < 3 || after.Size() > before.Size()/3 {
 			t.Errorf("beside %d writes, the file went from %d to %d bytes", writes, before.Size(), after.Size())
 		}
+	})
+}
+
+func TestASearchForChangesReadsFewRowsAndMissesNone(t *testing.T) {
+	s, a := open(t, Config{Dir: t.TempDir()}), newAlbum(t, 1, 0)
+	defer s.Close()
+	const since = 1_800_000_000_500
+	dated := func(count int, taken, dissent int64) (items []record.Item) {
+		for range count {
+			r := record.Record{Entry: record.Entry{Name: a.sixteen(), Stamp: record.Stamp{Counter: 1}}, Uploads: [][16]byte{a.sixteen()}}
+			r.Taken, r.Dissent = taken, dissent
+			item, _ := record.Sign(identity.FromSeed([32]byte{}), record.Bucket{}, r, 1, nil)
+			items = append(items, item)
+		}
+		return items
+	}
+	changed := slices.Concat(dated(5, since+1, 0), dated(2, since-60_000, 60_001), dated(2, since+1, -60_000), dated(1, 1, math.MaxInt64))
+	a.store(s, false, changed...)
+	a.store(s, false, dated(2000, since-2000, 0)...)
+	s.View(1, func(tx *Tx) error {
+		rows := slices.Collect(tx.RowsAfter(record.Bucket{}.ID(), record.Name{}, since))
+		read := len(rows)
+		if rows = slices.DeleteFunc(rows, func(r Row) bool { return !r.MayFollow(since) }); len(rows) != len(changed) || read > 50 {
+			t.Errorf("it read %d rows, and found %d", read, len(rows))
+		}
+		return nil
 	})
 }

@@ -26,6 +26,9 @@ type CutRequest struct {
 // HistoryPage is the bytes at which a page ends.
 const HistoryPage = 256 << 10
 
+// MaxNominated is about as many names as fill a page.
+const MaxNominated = 512
+
 // HistoryRequest asks for the versions that follow one, in the order of record.NameStamp.Compare.
 type HistoryRequest struct {
 	Bucket record.Bucket    `cbor:"1,keyasint,omitzero"`
@@ -35,6 +38,15 @@ type HistoryRequest struct {
 	ChangedAfter int64 `cbor:"4,keyasint,omitzero"`
 	// Own leaves out the records that the caller's member has not signed.
 	Own bool `cbor:"5,keyasint,omitzero"`
+
+	// The rest are from level.Fourth.
+
+	// Sparse says that the names which are left out do not count towards the end of a page. Seats then need not look at them.
+	Sparse bool `cbor:"6,keyasint,omitzero"`
+	// OrKept has it leave out no name that has a kept record.
+	OrKept bool `cbor:"7,keyasint,omitzero"`
+	// Only, if set, has the names that are wanted, in order. There are at most MaxNominated.
+	Only []record.Name `cbor:"8,keyasint,omitempty"`
 }
 
 // HistoryReply has Versions only from a lead.

@@ -17,6 +17,8 @@ const (
 	maxRows = 1000
 	// burstGap is the pause that ends a burst. A backup program's lock is renewed less often, and so joins no two.
 	burstGap = time.Minute
+	// additionsShown is how far back bursts of new objects are listed. Earlier ones would have a history read the whole bucket.
+	additionsShown = 30 * 24 * time.Hour
 )
 
 // Kind is what a write did to its object.
@@ -188,7 +190,11 @@ func Read(ctx context.Context, objects *object.Gateway, scope Scope) (History, e
 	}
 	h, all := History{BucketDeleted: !past.Exists}, bursts{}
 	begin := func() *story { return &story{bursts: bursts{}} }
-	err = followShown(ctx, past, scope.query(past), begin, func(stories []*story) error {
+	query := scope.query(past)
+	if !scope.isObject() {
+		query.ChangedAfter, query.OrKept = objects.Now().Add(-max(additionsShown, index.Retention*objects.Generation)), true
+	}
+	err = followShown(ctx, past, query, begin, func(stories []*story) error {
 		for _, s := range stories {
 			if s.key == nil || s.key.Setting || !scope.has(past, *s.key) {
 				continue
@@ -201,7 +207,9 @@ func Read(ctx context.Context, objects *object.Gateway, scope Scope) (History, e
 				continue
 			}
 			for _, b := range s.bursts {
-				all.add(b)
+				if b.Kind != Added || b.Last.After(query.ChangedAfter) {
+					all.add(b)
+				}
 			}
 		}
 		return nil

@@ -413,3 +413,21 @@ func TestBadRequestsChangeNothing(t *testing.T) {
 		}
 	})
 }
+
+func TestAHistoryLeavesOutOnlyOldAdditions(t *testing.T) {
+	inStreet(t, func(s street) {
+		s.fill(20)
+		s.put(s.owner, "0", "")
+		const later = 31 * 24 * time.Hour
+		for _, host := range s.Hosts {
+			host.SetClock(later)
+		}
+		owner := s.device("owner", func(c *object.Config) { c.Now = func() time.Time { return time.Now().Add(later) } })
+		s.put(owner, "new", "value")
+		h, err := undo.Read(s.t.Context(), owner, undo.Scope{Bucket: bucket})
+		s.must(err)
+		if len(h.Bursts) != 2 || h.Bursts[0].Kind != undo.Added || h.Bursts[0].Objects != 1 || h.Bursts[1].Kind != undo.Deleted || h.KeptVersions != 1 {
+			s.t.Fatalf("%+v", h)
+		}
+	})
+}

@@ -8,6 +8,7 @@ import (
 	"sort"
 	"time"
 
+	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/lifecycle"
 )
@@ -21,7 +22,17 @@ var errNotDue = errors.New("no rule makes the object due")
 type key struct {
 	*pass
 	name     string
+	hashed   index.Name
 	versions []object.ListedVersion // as they were listed, newest first
+}
+
+// mayBeDue reports whether the listing leaves anything for apply to look at.
+func (k key) mayBeDue() bool {
+	latest, rule := k.versions[0], k.rules.Current
+	if latest.Marker {
+		rule = k.rules.Marker
+	}
+	return rule(listed(latest, latest.Modified)).By(k.now) || len(k.oldCandidates()) > 0
 }
 
 func (k key) sweep(ctx context.Context) error {

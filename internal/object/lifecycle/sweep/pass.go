@@ -1,22 +1,31 @@
 package sweep
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/lifecycle"
+	"keyroute.example/keyroute/internal/wake"
 )
 
 const (
 	pageSize = 1000
-	// width keys are dealt with at once. Nobody waits for a pass, and the seats have members' requests to serve.
-	width = 4
+	// Up to width keys are dealt with at once, so that their reads and deletes share rounds. A pass begins with firstWidth,
+	// and adds one for every widenAfter that it has done. So a mistaken rule that is removed at once has deleted little.
+	width, firstWidth, widenAfter = object.BatchWidth, 4, 3
+	// A key with old versions, or an upload, takes many rounds of its own.
+	heavyWidth = 16
+	// The keys that may be due are gathered until they have gatheredVersions, and taken in the index's order. The seats'
+	// disks then read their records in order, and each commit changes few pages.
+	gatheredVersions = 128 << 10
 )
 
 var errNewRules = errors.New("the rules have changed, or lost the key that set them")
@@ -29,20 +38,32 @@ type pass struct {
 	rules  lifecycle.Config
 	now    time.Time
 
-	work errgroup.Group // one key's failure does not keep the others from their turn
-	stop context.CancelCauseFunc
+	due      []key // that have been gathered
+	gathered int   // their versions
+
+	room, heavy chan struct{} // a token for each piece of work that may begin
+	done        atomic.Int64
+	checks      wake.Rounds    // of the rules
+	work        errgroup.Group // one key's failure does not keep the others from their turn
+	stop        context.CancelCauseFunc
 }
 
 func (p *pass) run(ctx context.Context) (err error) {
 	ctx, p.stop = context.WithCancelCause(ctx)
 	defer p.stop(nil)
-	p.work.SetLimit(width)
+	p.room, p.heavy = make(chan struct{}, width), make(chan struct{}, heavyWidth)
+	for range firstWidth {
+		p.room <- struct{}{}
+	}
+	for range heavyWidth {
+		p.heavy <- struct{}{}
+	}
 	for _, prefix := range p.rules.Prefixes() {
 		if err == nil {
 			err = p.visitKeys(ctx, prefix)
 		}
 	}
-	if err == nil {
+	if err = cmp.Or(err, p.sweepGathered(ctx)); err == nil {
 		err = p.visitUploads(ctx)
 	}
 	failure := p.work.Wait()
@@ -55,9 +76,9 @@ func (p *pass) visitKeys(ctx context.Context, prefix string) error {
 	query := object.VersionQuery{Query: object.Query{Prefix: prefix, Max: pageSize}}
 	var versions []object.ListedVersion
 	flush := func() {
-		if len(versions) > 0 {
-			k := key{pass: p, name: versions[0].Key, versions: versions}
-			p.work.Go(func() error { return k.sweep(ctx) })
+		if k := (key{pass: p, versions: versions}); len(versions) > 0 && k.mayBeDue() {
+			k.name = versions[0].Key
+			p.due, p.gathered = append(p.due, k), p.gathered+len(versions)
 		}
 		versions = nil
 	}
@@ -76,9 +97,62 @@ func (p *pass) visitKeys(ctx context.Context, prefix string) error {
 			flush()
 			return nil
 		}
+		if p.gathered >= gatheredVersions {
+			if err := p.sweepGathered(ctx); err != nil {
+				return err
+			}
+		}
 		query.After = page.Next
 		query.AfterVersion = page.NextVersion
 	}
+}
+
+// sweepGathered returns once the work on each of the gathered keys has begun.
+func (p *pass) sweepGathered(ctx context.Context) error {
+	due := p.due
+	if p.due, p.gathered = nil, 0; len(due) == 0 {
+		return nil
+	}
+	past, err := p.objects.Past(ctx, p.bucket)
+	if err != nil {
+		return err
+	}
+	for i, k := range due {
+		due[i].hashed = past.NameOf(k.name)
+	}
+	slices.SortFunc(due, func(a, b key) int { return bytes.Compare(a.hashed[:], b.hashed[:]) })
+	for _, k := range due {
+		if err := p.begin(ctx, len(k.versions) > 1, func() error { return k.sweep(ctx) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// begin waits for room, and then starts a piece of work.
+func (p *pass) begin(ctx context.Context, heavy bool, do func() error) error {
+	needed := []chan struct{}{p.room}
+	if heavy {
+		needed = append(needed, p.heavy)
+	}
+	for _, tokens := range needed {
+		select {
+		case <-tokens:
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+	p.work.Go(func() error {
+		err := do()
+		if done := p.done.Add(1); done%widenAfter == 0 && firstWidth+done/widenAfter <= width {
+			needed = append(needed, p.room)
+		}
+		for _, tokens := range needed {
+			tokens <- struct{}{}
+		}
+		return err
+	})
+	return nil
 }
 
 func (p *pass) visitUploads(ctx context.Context) error {
@@ -87,8 +161,11 @@ func (p *pass) visitUploads(ctx context.Context) error {
 		return err
 	}
 	for _, u := range uploads {
-		if p.rules.Upload(lifecycle.Subject{Key: u.Key, Since: u.Started}).By(p.now) {
-			p.work.Go(func() error { return ignoring(p.abort(ctx, u), object.ErrNoUpload) })
+		if !p.rules.Upload(lifecycle.Subject{Key: u.Key, Since: u.Started}).By(p.now) {
+			continue
+		}
+		if err := p.begin(ctx, true, func() error { return ignoring(p.abort(ctx, u), object.ErrNoUpload) }); err != nil {
+			return err
 		}
 	}
 	return nil
@@ -106,8 +183,12 @@ func (p *pass) abort(ctx context.Context, u object.Upload) error {
 }
 
 // checkRules comes before each delete. A pass can last for hours, and a member who sees that a rule is a mistake must
-// be able to stop it, from any device.
+// be able to stop it, from any device. The deletes that wait together share one read.
 func (p *pass) checkRules(ctx context.Context) error {
+	return p.checks.Join(ctx, func() error { return p.readRules(ctx) })
+}
+
+func (p *pass) readRules(ctx context.Context) error {
 	set, err := p.objects.Configured(ctx, p.bucket, object.RulesSetting)
 	if err == nil && (set != p.set || !p.obeys(p.bucket, set)) {
 		err = errNewRules

@@ -8,6 +8,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/lifecycle/sweep"
@@ -376,5 +378,29 @@ func TestADeviceSweepsSoonAfterItStartsAndAtOnceForItsOwnRules(t *testing.T) {
 		s.rule(everything + expire(1))
 		time.Sleep(time.Second)
 		s.holds("")
+	})
+}
+
+func TestARuleDeletesInBatches(t *testing.T) {
+	inStreet(t, func(s *street) {
+		const objects = 1500
+		var puts errgroup.Group
+		puts.SetLimit(64)
+		for n := range objects {
+			puts.Go(func() error {
+				_, err := s.owner.Put(s.t.Context(), bucket, fmt.Sprint(n), nil, object.Body{Reader: strings.NewReader("")})
+				return err
+			})
+		}
+		s.must(puts.Wait())
+		s.put("spared", "x")
+		s.rule("<Filter><ObjectSizeLessThan>1</ObjectSizeLessThan></Filter>" + expire(1))
+		began := time.Now()
+		s.sweepOn(3)
+		// Four at a time, each would take five round trips.
+		if took := time.Since(began); took > objects/4*10*delay/8 {
+			s.t.Errorf("it took %v", took)
+		}
+		s.holds("x")
 	})
 }

@@ -1,0 +1,9 @@
+# Tests that changed with rows and logs
+
+| Test | Change | Reason |
+|---|---|---|
+| `store`: `TestEarlierFormatsOpenWhole`, and the helper `earlierFiles` | The store that makes the sample uses no logs. | They rewrite its file in formats 1 and 2, whose rows hold their bodies. The store that opens the result is as before. |
+| `store`: `TestTheFileShrinksAfterACopyIsDropped` | Its store uses no logs. | With logs its file stays under the 4 MB from which one is shrunk. `TestLogsGiveTheRoomOfDeadBodiesBack` checks the logs. |
+| `index`: the helper `rot` | It also flips the bytes in the logs. | A body may be there now. |
+| `index`: `TestARottenSeatAddsUnderASecondToAStreamOfWrites` | The record's name rots, and not its value. | Its reader has the body, so a seat reads only the row, and did not notice. The seat loses the same record, and the limits are the same. |
+| `indexsim`: `machines` | A processor can be slower. | For the test of overload. The default is as before. |
