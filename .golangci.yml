@@ -68,21 +68,22 @@ linters:
           deny:
             - { pkg: keyroute.example/keyroute/internal/repair, desc: a higher layer }
         storage:
-          files: ["**/internal/**", "!**/internal/{console,demo,launch,provision,api,control,node,gateway,host,status,backup,files,s3,object,bucket,seal,era,repair,index,block,quota,placement,layout}/**", "!**/*test/*.go", "!$test"]
+          files: ["**/internal/**", "!**/internal/{console,demo,launch,provision,api,control,node,gateway,host,status,backup,files,s3,object,bucket,seal,era,repair,index,block,quota,placement,layout,traffic}/**", "!**/*test/*.go", "!$test"]
           deny:
             - { pkg: keyroute.example/keyroute/internal/index, desc: a higher layer }
             - { pkg: keyroute.example/keyroute/internal/block, desc: a higher layer }
             - { pkg: keyroute.example/keyroute/internal/quota, desc: a higher layer }
             - { pkg: keyroute.example/keyroute/internal/placement, desc: a higher layer }
             - { pkg: keyroute.example/keyroute/internal/layout, desc: a higher layer }
+            - { pkg: keyroute.example/keyroute/internal/traffic, desc: a higher layer }
         membership:
-          files: ["**/internal/**", "!**/internal/{console,demo,launch,provision,api,control,node,gateway,host,status,backup,files,s3,object,bucket,seal,era,repair,index,block,quota,placement,layout,presence,roster,upgrade}/**", "!**/*test/*.go", "!$test"]
+          files: ["**/internal/**", "!**/internal/{console,demo,launch,provision,api,control,node,gateway,host,status,backup,files,s3,object,bucket,seal,era,repair,index,block,quota,placement,layout,traffic,presence,roster,upgrade}/**", "!**/*test/*.go", "!$test"]
           deny:
             - { pkg: keyroute.example/keyroute/internal/presence, desc: a higher layer }
             - { pkg: keyroute.example/keyroute/internal/roster, desc: a higher layer }
             - { pkg: keyroute.example/keyroute/internal/upgrade, desc: a higher layer }
         calls:
-          files: ["**/internal/**", "!**/internal/{console,demo,launch,provision,api,control,node,gateway,host,status,backup,files,s3,object,bucket,seal,era,repair,index,block,quota,placement,layout,presence,roster,upgrade,rpc,health}/**", "!**/*test/*.go", "!$test"]
+          files: ["**/internal/**", "!**/internal/{console,demo,launch,provision,api,control,node,gateway,host,status,backup,files,s3,object,bucket,seal,era,repair,index,block,quota,placement,layout,traffic,presence,roster,upgrade,rpc,health}/**", "!**/*test/*.go", "!$test"]
           deny:
             - { pkg: keyroute.example/keyroute/internal/rpc, desc: a higher layer }
             - { pkg: keyroute.example/keyroute/internal/health, desc: a higher layer }

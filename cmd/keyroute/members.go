@@ -191,9 +191,11 @@ func (c *deviceRevokeCmd) Run(ctx context.Context) error {
 
 type hostCmd struct {
 	dirFlag
-	Disk   *console.Size `help:"The disk space to give, such as 300GB." placeholder:"SIZE"`
-	Uplink *float64      `help:"The most of the uplink to use, in Mbit/s. 0 is whatever the household leaves free." placeholder:"MBIT"`
-	Retire *bool         `negatable:"" help:"Take nothing new, and hand on what it holds."`
+	Disk       *console.Size `help:"The disk space to give, such as 300GB." placeholder:"SIZE"`
+	Uplink     *float64      `help:"The most of the uplink to use, in Mbit/s. 0 is whatever the household leaves free." placeholder:"MBIT"`
+	Retire     *bool         `negatable:"" help:"Take nothing new, and hand on what it holds."`
+	MonthlyCap *float64      `help:"The GB that this home may send in a month before others take over its copying. 0 is no cap." placeholder:"GB"`
+	Away       *int          `help:"Say that this home's laptops will be off for so many days, at most 35." placeholder:"DAYS"`
 	// StayAwake sets config.SleepNever, which says what it gains, why it is off and when to turn it on.
 	StayAwake *bool `negatable:"" help:"On mains, keep running with the lid shut, where the system allows."`
 }
@@ -202,6 +204,7 @@ func (c *hostCmd) Run(ctx context.Context) error {
 	err := c.atDesk(func(d *console.Desk) error {
 		return d.Host(ctx, api.HostChange{
 			Capacity: (*int64)(c.Disk), UplinkMbit: c.Uplink, Retiring: c.Retire, StayAwake: c.StayAwake,
+			MonthlyCapGB: c.MonthlyCap, AwayDays: c.Away,
 		})
 	})
 	if err != nil || c.StayAwake == nil || !*c.StayAwake {

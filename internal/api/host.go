@@ -2,11 +2,13 @@ package api
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"time"
 
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/control"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/clerk"
 	"keyroute.example/keyroute/internal/roster/statement"
@@ -24,6 +26,10 @@ type HostChange struct {
 	UplinkMbit *float64 `json:"uplink_mbit,omitempty"` // it applies from the node's next start
 	Retiring   *bool    `json:"retiring,omitempty"`
 	StayAwake  *bool    `json:"stay_awake,omitempty"`
+	// MonthlyCapGB is what the home may send in a month, or zero for no cap.
+	MonthlyCapGB *float64 `json:"monthly_cap_gb,omitempty"`
+	// AwayDays is for how long the home will be switched off. Zero takes this laptop's earlier word back.
+	AwayDays *int `json:"away_days,omitempty"`
 }
 
 // HostPlan is a change, and the laptop as it will then be.
@@ -38,11 +44,13 @@ type HostPlan struct {
 
 // Hosting is what a laptop gives.
 type Hosting struct {
-	Laptop     Device  `json:"laptop"`
-	UplinkMbit float64 `json:"uplink_mbit"` // zero is whatever the household leaves free
-	Held       int64   `json:"held"`        // bytes of blocks, or zero if its node does not say
-	StayAwake  bool    `json:"stay_awake"`
-	Retiring   bool    `json:"retiring"`
+	Laptop     Device    `json:"laptop"`
+	UplinkMbit float64   `json:"uplink_mbit"` // zero is whatever the household leaves free
+	Held       int64     `json:"held"`        // bytes of blocks, or zero if its node does not say
+	StayAwake  bool      `json:"stay_awake"`
+	Retiring   bool      `json:"retiring"`
+	MonthlyCap int64     `json:"monthly_cap,omitempty"` // as set on this laptop
+	AwayUntil  time.Time `json:"away_until,omitzero"`   // of its home
 }
 
 func (d *desk) planHosting(_ context.Context, change HostChange) (HostPlan, error) {
@@ -59,6 +67,9 @@ func (d *desk) planHosting(_ context.Context, change HostChange) (HostPlan, erro
 		}
 		plan.Laptop.Capacity = *change.Capacity
 	}
+	if err := d.checkUpkeep(change); err != nil {
+		return plan, err
+	}
 	if change.Retiring != nil {
 		plan.Retiring = *change.Retiring
 	}
@@ -74,6 +85,37 @@ func (d *desk) planHosting(_ context.Context, change HostChange) (HostPlan, erro
 			"run `keyroute retire`, then `keyroute donate` with a new --dir", statement.MaxTerms)
 	}
 	return plan, nil
+}
+
+// maxAwayDays ends an absence before the roster gives its laptops up.
+const maxAwayDays = 35
+
+func (d *desk) checkUpkeep(change HostChange) error {
+	switch days := change.AwayDays; {
+	case days != nil && (*days < 0 || *days > maxAwayDays):
+		return fmt.Errorf("an absence lasts at most %d days, and not %d. For a longer one, run `keyroute retire`", maxAwayDays, *days)
+	case (days != nil || change.MonthlyCapGB != nil) && d.state.Level() < level.Fourth:
+		return fmt.Errorf("absences and caps need the cooperative at level %d, and it is at %d: see `keyroute upgrade`",
+			level.Fourth, d.state.Level())
+	}
+	return nil
+}
+
+// announceAbsence waits for the word to spread, as the laptop is about to be switched off.
+func (d *desk) announceAbsence(ctx context.Context, days int) error {
+	next := d.state.Announcement(d.self.Key())
+	next.Sequence++
+	if next.AwayUntil = 0; days > 0 {
+		next.AwayUntil = uint32(time.Now().AddDate(0, 0, days).Unix())
+	}
+	if !next.Allowed(d.state.Week()) {
+		return errors.New("this laptop has made all the announcements that it may for this week")
+	}
+	if err := d.publish(ctx, statement.NewAnnouncement(d.state.Cooperative(), d.self, next)); err != nil {
+		return err
+	}
+	d.awaitSpread(ctx)
+	return d.refresh()
 }
 
 // MinCapacity is the fewest bytes that a laptop gives.
@@ -96,19 +138,30 @@ func (d *desk) changeHost(ctx context.Context, plan HostPlan) (Hosting, error) {
 		wish := clerk.Wish{Capacity: plan.Laptop.Capacity, Retiring: plan.Retiring}
 		err = wish.Sign(d.site.Dir, func() error { return d.publish(ctx, terms) })
 	}
+	if days := plan.Change.AwayDays; days != nil && err == nil {
+		err = d.announceAbsence(ctx, *days)
+	}
+	var back time.Time
+	if until := d.state.AwayUntil(d.self.Key()); until.After(time.Now()) {
+		back = until
+	}
 	return Hosting{
+		MonthlyCap: settings.MonthlyCap(), AwayUntil: back,
 		Laptop: plan.Laptop, Retiring: plan.Retiring, Held: d.held(ctx),
 		UplinkMbit: settings.UplinkMbit, StayAwake: settings.Sleep == config.SleepNever,
 	}, err
 }
 
 func (d *desk) changeSettings(change HostChange) (config.Config, error) {
-	if change.UplinkMbit == nil && change.StayAwake == nil {
+	if change.UplinkMbit == nil && change.StayAwake == nil && change.MonthlyCapGB == nil {
 		return config.Load(d.site.Dir)
 	}
 	return config.Change(d.site.Dir, func(c *config.Config) {
 		if change.UplinkMbit != nil {
 			c.UplinkMbit = *change.UplinkMbit
+		}
+		if change.MonthlyCapGB != nil {
+			c.MonthlyCapGB = *change.MonthlyCapGB
 		}
 		if change.StayAwake != nil {
 			c.Sleep = map[bool]string{true: config.SleepNever, false: config.SleepLid}[*change.StayAwake]

@@ -20,7 +20,8 @@ var nodeNames = []string{
 	"backup-cache", "backup-late", "backup.json", "code.txt", "cooperative", "disks", "era.key", "fillings.json",
 	"found", "habit.json", "index", "kept", "lent", "marks.cbor", "marks.cbor.last", "metrics.token", "newcomer", "notices.json",
 	"offers.cbor", "peers.json", "peers.json.new", "phones.cbor", "programs", "recovered", "refused-links", "renamings", "repair",
-	"rescues.cbor", "roster.cbor", "roster.cbor.new", "s3-cert.pem", "s3-key.pem", "spares", "terms.json", "trust", "unanswered",
+	"rescues.cbor", "roster.cbor", "roster.cbor.new", "s3-cert.pem", "s3-key.pem", "spares", "terms.json", "traffic.json",
+	"trust", "unanswered",
 	"meant-changes.json", "revocations-heard.cbor", "waiting", "week.json",
 }
 

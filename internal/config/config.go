@@ -34,7 +34,10 @@ type Config struct {
 	// It is zero, for no limit, because the pacer follows the line and gives way by itself
 	// (journal/transport-pacer.md). Set it if the household notices the node all the same.
 	UplinkMbit float64 `json:"uplink_mbit"`
-	Sleep      string  `json:"sleep,omitempty"` // when a host on mains may sleep; empty is SleepLid
+	// MonthlyCapGB is what a laptop's home may send in a month before it leaves copying to the others. It is zero, for
+	// none, because they then send more (journal/repair-by-risk.md). Set it if the line has a data cap.
+	MonthlyCapGB float64 `json:"monthly_cap_gb,omitempty"`
+	Sleep        string  `json:"sleep,omitempty"` // when a host on mains may sleep; empty is SleepLid
 	// NeverRestored does nothing. It is read so that a file of release 0.6 still loads, and the node then says so.
 	NeverRestored bool    `json:"never_restored,omitempty"`
 	CacheMB       int     `json:"cache_mb"`
@@ -69,6 +72,9 @@ type Config struct {
 	NoticeCommand    []string `json:"notice_command,omitempty"` // a program and its arguments, run for each notice
 	Timers           Timers   `json:"timers"`
 }
+
+// MonthlyCap is MonthlyCapGB in bytes.
+func (c Config) MonthlyCap() int64 { return int64(c.MonthlyCapGB * 1e9) }
 
 // The values of Sleep.
 const (

@@ -22,6 +22,7 @@ const (
 	File = "config.json"
 
 	// Far more than any machine has, and far from overflow.
+	maxCapGB                  = 1_000_000
 	maxUplinkMbit, maxCacheMB = 1_000_000_000, 1_000_000_000
 
 	setUpAdvice = "run `keyroute join` with an invitation, or name the node's directory with --dir"
@@ -138,6 +139,8 @@ func (c Config) Validate() error {
 	}
 	check(len(c.S3Names) <= maxS3Names, "s3_names", c.S3Names, fmt.Sprint("a list of at most ", maxS3Names))
 	check(c.Degree >= 0 && c.Degree <= mesh.MaxDegree, "degree", c.Degree, fmt.Sprint("from 0 to ", mesh.MaxDegree))
+	check(c.MonthlyCapGB >= 0 && c.MonthlyCapGB <= maxCapGB, "monthly_cap_gb", c.MonthlyCapGB,
+		fmt.Sprintf("from 0, for no cap, to %d", maxCapGB))
 	check(c.UplinkMbit == 0 || c.UplinkMbit*1e6 >= mesh.LeastUplink && c.UplinkMbit <= maxUplinkMbit,
 		"uplink_mbit", c.UplinkMbit,
 		fmt.Sprintf("from %g to %d, or 0 for no limit", mesh.LeastUplink/1e6, maxUplinkMbit))

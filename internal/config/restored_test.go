@@ -50,6 +50,7 @@ func TestEarlierSettingsThatOpenMoreWaitForTheirOwnersWord(t *testing.T) {
 		"s3_tls":             {func(*Config) {}, func(c *Config) { c.S3TLS = true }},
 		"s3_trusts_accounts": {func(c *Config) { c.S3TrustsAccounts = true }, func(c *Config) { c.S3TrustsAccounts = false }},
 		"metered":            {func(*Config) {}, func(c *Config) { c.Metered = true }},
+		"monthly_cap_gb":     {func(*Config) {}, func(c *Config) { c.MonthlyCapGB = 200 }},
 		"uplink_mbit":        {func(*Config) {}, func(c *Config) { c.UplinkMbit = 2 }},
 		"port_mapping":       {func(*Config) {}, func(c *Config) { c.PortMapping = false }},
 		"lend_gb":            {func(c *Config) { c.LendGB = 50 }, func(c *Config) { c.LendGB = 0 }},

@@ -37,6 +37,12 @@ func (d *Desk) sayHosting(h api.Hosting) {
 		say(d.out, "It holds %s now, so it takes nothing new. It deletes nothing to fit: "+
 			"it gets down to that size only as other laptops take its blocks over.", Size(h.Held))
 	}
+	if h.MonthlyCap > 0 {
+		say(d.out, "Once its home has sent %s in a month, it copies only what no other home can send.", Size(h.MonthlyCap))
+	}
+	if !h.AwayUntil.IsZero() {
+		say(d.out, "Its home may be away until %s.", h.AwayUntil.Local().Format(time.DateOnly))
+	}
 	if h.StayAwake {
 		say(d.out, "On mains it stays awake with its lid shut, if the system allows that: the node's log says. "+
 			"Keep its vents free.")

@@ -37,6 +37,7 @@ type Config struct {
 	Presence  presence.View
 	Collector index.Collector
 	Namer     holder.Namer
+	Capped    func() bool      // whether the home has reached its monthly cap; may be nil
 	Now       func() time.Time // the corrected wall clock; nil means time.Now
 	OnTrial   func() bool      // whether the program may yet be taken back; nil for never
 	Log       *slog.Logger
@@ -95,7 +96,8 @@ func Open(cfg Config) (*Host, error) {
 		Dir: filepath.Join(cfg.Dir, "repair"), Timers: cfg.Settings.Timers, Store: held, Shelf: shelf,
 		Spare: cfg.Settings.Spare, Blocks: h.Blocks, Collector: cfg.Collector, Namer: cfg.Namer,
 		Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret, Log: cfg.Log,
-		Metrics: cfg.Metrics,
+		Metrics: cfg.Metrics, Capped: cfg.Capped,
+		IndexStranded: func() bool { return h.Index.Stranded() > 0 || h.Index.Halts().Checking },
 	})
 	h.Index.FollowVerdicts(h.Repair.Gone)
 	cfg.Roster.Watch(func(view roster.View) {

@@ -29,6 +29,7 @@ import (
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/status"
+	"keyroute.example/keyroute/internal/traffic"
 	"keyroute.example/keyroute/internal/upgrade"
 	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/identity"
@@ -61,6 +62,8 @@ type Node struct {
 	host        atomic.Pointer[host.Host]
 	begun       atomic.Bool // Run has been called
 	habits      *habit.Tracker
+	traffic     *traffic.Meter
+	monthlyCap  atomic.Int64          // see keepOutlook
 	growth      atomic.Pointer[int64] // as in status.Work
 	diskIsWorn  atomic.Bool           // see WatchDisks
 	hasHandedOn atomic.Bool           // see FollowOrders
@@ -82,7 +85,7 @@ func Open(dir string, log *slog.Logger) (*Node, error) {
 	n.choices.init()
 	n.groups.running = map[identity.Key]*groupNode{}
 	n.stopped, n.stop = context.WithCancel(context.Background())
-	for _, step := range []func() error{n.load, n.connect, n.openGateway, n.openHost, n.openUpgrade, n.openStatus} {
+	for _, step := range []func() error{n.load, n.connect, n.openGateway, n.openTraffic, n.openHost, n.openUpgrade, n.openStatus} {
 		if err := step(); err != nil {
 			return nil, errors.Join(err, n.Close())
 		}
@@ -134,7 +137,7 @@ func (n *Node) Run(ctx context.Context, services ...func(context.Context, *Node)
 	parts := []func(context.Context) error{
 		n.gossip.Run, n.runClerk, n.keepEras, n.renewShared, n.noteHeardRevocations, n.Presence.Run, n.runHost, n.mendFiles,
 	}
-	parts = append(parts, n.followRestores, n.followGroupsRestores, n.tellMember, n.keepOutlook)
+	parts = append(parts, n.followRestores, n.followGroupsRestores, n.tellMember, n.keepOutlook, n.traffic.Run)
 	if n.Gateway != nil {
 		parts = append(parts, n.settleIn, n.keepChoices, n.runGateway, n.keepMarks, n.repeatRiders, n.actForGroups)
 	}
@@ -272,7 +275,8 @@ func (n *Node) openHost() error {
 	}
 	h, err := host.Open(host.Config{
 		Dir: n.Dir, Settings: n.Config, Secret: n.Secret, Endpoint: n.RPC, Roster: n.Roster, Presence: n.Presence,
-		Collector: n.Index, Namer: n.Index, OnTrial: n.mayBeTakenBack, Now: n.Now, Log: n.Log, Metrics: n.Metrics,
+		Collector: n.Index, Namer: n.Index, Capped: n.traffic.Capped,
+		OnTrial: n.mayBeTakenBack, Now: n.Now, Log: n.Log, Metrics: n.Metrics,
 	})
 	n.host.Store(h)
 	return err

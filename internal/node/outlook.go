@@ -11,15 +11,26 @@ import (
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/safefile"
 	"keyroute.example/keyroute/internal/status"
+	"keyroute.example/keyroute/internal/traffic"
 	"keyroute.example/keyroute/internal/wake"
 )
 
 const (
 	fillingsFile = "fillings.json"
+	trafficFile  = "traffic.json"
 	outlookEvery = time.Minute
 )
 
-// keepOutlook notes how fast a laptop fills, and whether it is set to stay awake. That takes its disk, and so is done
+func (n *Node) openTraffic() error {
+	n.monthlyCap.Store(n.Config.MonthlyCap())
+	n.traffic = traffic.Open(traffic.Config{
+		Path: filepath.Join(n.Dir, trafficFile), Endpoint: n.RPC, Roster: n.Roster, Asleep: n.Presence.Asleep,
+		Sent: n.Mesh.Pacer().Sent, Cap: n.monthlyCap.Load, Now: n.Now,
+	})
+	return nil
+}
+
+// keepOutlook notes how fast a laptop fills, its cap, and whether it is set to stay awake. That takes its disk, and so is done
 // apart from the calls that ask, which a stalled disk must not hold up.
 func (n *Node) keepOutlook(ctx context.Context) error {
 	path := filepath.Join(n.Dir, fillingsFile)
@@ -35,6 +46,7 @@ func (n *Node) keepOutlook(ctx context.Context) error {
 			continue
 		}
 		settings = n.settingsOr(settings)
+		n.monthlyCap.Store(settings.MonthlyCap())
 		n.habits.Promise(settings.Sleep == config.SleepNever)
 		now := status.Filling{Time: n.Now().Round(0), Bytes: h.Store.Usage().Bytes}
 		next := fillings.With(now)

@@ -9,11 +9,14 @@ import (
 	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/host"
+	"keyroute.example/keyroute/internal/index/stuck"
 	"keyroute.example/keyroute/internal/kept"
 	"keyroute.example/keyroute/internal/object/usage"
 	"keyroute.example/keyroute/internal/phrase"
 	"keyroute.example/keyroute/internal/roster/habit"
 	"keyroute.example/keyroute/internal/status"
+	"keyroute.example/keyroute/internal/traffic"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 func (n *Node) openStatus() error {
@@ -40,11 +43,11 @@ func (n *Node) statusOfBuckets(trouble func() (text string, shutOut bool)) statu
 	cfg := status.Config{
 		MissingAfter: n.missingAfter(),
 		Name:         n.Config.Name, Endpoint: n.endpoint, Mesh: n.Mesh, Roster: n.Roster.State, Now: n.Now,
-		Trouble: trouble, Survey: n.Survey,
+		Trouble: trouble, Survey: n.surveyBut,
 		Host: func() status.Host {
 			if h := n.Host(); h != nil {
 				return hostStatus{
-					h, n.habits, n.growth.Load(), n.Upgrade.LastStanding().AwaitsOwner(), n.diskIsWorn.Load(), n.hasHandedOn.Load(),
+					h, n.traffic, n.habits, n.growth.Load(), n.Upgrade.LastStanding().AwaitsOwner(), n.diskIsWorn.Load(), n.hasHandedOn.Load(),
 				}
 			}
 			return nil
@@ -64,6 +67,11 @@ func (n *Node) statusOfBuckets(trouble func() (text string, shutOut bool)) statu
 	cfg.Lacks = n.Index.Lacks
 	cfg.Situation = n.Gateway.Rescue.Situation
 	return cfg
+}
+
+// surveyBut is Survey without the laptops that have just been found silent.
+func (n *Node) surveyBut(ctx context.Context, silent []identity.Key) (stuck.Overview, error) {
+	return stuck.Look(ctx, n.RPC, n.Roster, silent...)
 }
 
 func (n *Node) waitingOffers(ctx context.Context) (offers []bucket.Offer) {
@@ -86,6 +94,7 @@ func (n *Node) s3KeyName(id string) string {
 
 type hostStatus struct {
 	*host.Host
+	traffic      *traffic.Meter
 	habits       *habit.Tracker
 	growth       *int64
 	needsConsent bool
@@ -118,6 +127,7 @@ func (h hostStatus) Work() status.Work {
 		Uncollected: p.Uncollected > 0, Short: p.Short.Blocks, OnRemoved: int64(p.Short.OnRemoved),
 		Checking:  p.Short.Checking || halts.Checking || p.Short.Overlooked && unseen == "",
 		Placement: p.Short.Placement, Unasked: status.Tags(p.Short.Unasked), Volumes: p.Short.Volumes,
+		Waiting: p.Short.Waiting, Relief: (*status.Relief)(h.Repair.Relief()), Month: new(h.traffic.Home()),
 	}
 }
 

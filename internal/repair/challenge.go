@@ -167,7 +167,7 @@ func (s *Service) audit(ctx context.Context, o outlook, host identity.Key, mine 
 		}
 		var found finding
 		if !agrees {
-			held, found = s.auditList(ctx, o, h, held, reply.Full)
+			held, found = s.auditList(ctx, o, h, held, reply.Full || s.mayLack(o, d.Volume, host, reply))
 		}
 		if !s.challenge(ctx, o, h, held, d, agrees) {
 			found.unproven = true
@@ -178,9 +178,9 @@ func (s *Service) audit(ctx context.Context, o outlook, host identity.Key, mine 
 	}
 }
 
-// auditList asks a host which of this one's blocks it has, and returns those that it claims. A host that is full owes
-// none of the rest.
-func (s *Service) auditList(ctx context.Context, o outlook, h holding, held []store.Info, full bool) (claimed []store.Info, _ finding) {
+// auditList asks a host which of this one's blocks it has, and returns those that it claims. A host that is full, or
+// waits for an absent holder, owes none of the rest.
+func (s *Service) auditList(ctx context.Context, o outlook, h holding, held []store.Info, excused bool) (claimed []store.Info, _ finding) {
 	if len(held) == 0 {
 		return nil, finding{}
 	}
@@ -192,7 +192,7 @@ func (s *Service) auditList(ctx context.Context, o outlook, h holding, held []st
 	for _, info := range held {
 		if _, listed := l.entries[info.ID]; listed || !l.differ.Has(info.ID) {
 			claimed = append(claimed, info)
-		} else if !full && s.isOwed(info) {
+		} else if !excused && s.isOwed(info) {
 			lacked = append(lacked, info)
 		}
 	}

@@ -11,6 +11,7 @@ import (
 	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/placement"
+	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
@@ -33,13 +34,14 @@ type walk struct {
 	reached    bool // it has come to this host, in a home where no other counted
 	answered   []identity.Key
 	complete   []identity.Key // this host, and those that have all of its blocks
+	waiter     identity.Key   // a stand-in that has all but those which wait for an absent holder
 	split      bool           // a host is full, so no one host need have them all
 	unfinished bool
 }
 
 // passedOver is the hosts that do not count for some volumes, although they may for others.
 type passedOver struct {
-	heirs  []identity.Key // sleepers that have yet to replace a lost holder
+	heirs  []identity.Key // sleepers that have yet to replace a lost holder, and lost holders that are overdue
 	behind []identity.Key // see arrears.go
 }
 
@@ -77,6 +79,7 @@ func (s *Service) compare(ctx context.Context, volumes []block.Volume, routine b
 	walks := make(map[block.Volume]*walk, len(volumes))
 	for _, v := range volumes {
 		walks[v] = &walk{summary: have[v], ahead: o.succession(v), complete: []identity.Key{s.self}}
+		walks[v].passed.heirs = s.overdueHolders(o, v)
 	}
 	var mu sync.Mutex
 	for ctx.Err() == nil {
@@ -112,7 +115,7 @@ func (s *Service) compare(ctx context.Context, volumes []block.Volume, routine b
 				passes := len(reply.Sums) == 0 && s.sleepingHeir(o, d.Volume, host)
 				behind := s.isBehind(host, d.Volume)
 				if counts && !passes && !behind {
-					s.step(w, d.Volume, host, reply, i, routine)
+					s.step(o, w, d.Volume, host, reply, i, routine)
 					continue
 				}
 				w.discount(host)
@@ -136,7 +139,8 @@ func (s *Service) compare(ctx context.Context, volumes []block.Volume, routine b
 			s.handingOn.add(v, w.answered)
 		}
 		s.stock.noteBlocks(v, w.blocks)
-		inDoubt := s.short.compared(v, w, o)
+		_, patient := s.awaited(o, v)
+		inDoubt := s.short.compared(v, w, o, patient)
 		if inDoubt && w.split && s.inThreeHomes(ctx, o, v, w.answered) {
 			s.short.confirm(v)
 			inDoubt = false
@@ -162,7 +166,7 @@ func (s *Service) inThreeHomes(ctx context.Context, o outlook, v block.Volume, o
 }
 
 // step takes a host's answer about the i-th volume of a call.
-func (s *Service) step(w *walk, v block.Volume, host identity.Key, reply compareReply, i int, routine bool) {
+func (s *Service) step(o outlook, w *walk, v block.Volume, host identity.Key, reply compareReply, i int, routine bool) {
 	switch {
 	case len(reply.Sums) == 0 && routine && !s.suspected(host): // its next turn will do
 	case len(reply.Sums) == 0:
@@ -176,6 +180,14 @@ func (s *Service) step(w *walk, v block.Volume, host identity.Key, reply compare
 		if reply.Sums[i] == w.sum {
 			return
 		}
+		if s.mayLack(o, v, host, reply) {
+			w.waiter = host
+			return
+		}
+		waits, _ := s.fetcher.waitsFor(digest{Volume: v, Sum: reply.Sums[i]}, nil)
+		if waits && slices.Contains(reply.Supplied, v) {
+			return
+		}
 		if reply.Full {
 			w.discount(host)
 			w.split = true
@@ -186,6 +198,15 @@ func (s *Service) step(w *walk, v block.Volume, host identity.Key, reply compare
 		// The host will fetch what it lacks, but may fill up or restart before it has.
 		w.unfinished = w.unfinished || !routine && !reply.Full && w.blocks > 0
 	}
+}
+
+// mayLack reports whether a host says that all which it lacks of a volume waits, and has a reason to.
+func (s *Service) mayLack(o outlook, v block.Volume, host identity.Key, reply compareReply) bool {
+	if !slices.Contains(reply.Waiting, v) {
+		return false
+	}
+	_, waits := s.awaited(o, v)
+	return waits && !slices.ContainsFunc(placement.Holders(o.view, uint16(v), s.Overdue()), func(d roster.Device) bool { return d.Key == host })
 }
 
 // askCompare returns a reply with no sums unless the host answered under the same roster. The host is told which
@@ -253,6 +274,9 @@ func (s *Service) serveCompare(ctx context.Context, from identity.Key, request c
 		sum := have[d.Volume].sum
 		if d.Sum != sum && s.fetcher.wasSupplied(d) {
 			reply.Supplied = append(reply.Supplied, d.Volume)
+		}
+		if waits, _ := s.fetcher.waitsFor(d, request.Liars); waits {
+			reply.Waiting = append(reply.Waiting, d.Volume)
 		}
 		if reply.Sums = append(reply.Sums, sum); d.Sum != sum && d.Sum != 0 && !full {
 			s.fetcher.offered(d, from, request.Liars, false)

@@ -62,6 +62,8 @@ type cooperative struct {
 	random    *rand.Rand
 	spare     float64
 	unnamed   unnamed
+	cover     Rows
+	stranded  atomic.Bool   // the index rests on a removed laptop
 	pushTime  time.Duration // that each repaired block takes of its sender's uplink
 
 	mu       sync.Mutex
@@ -87,6 +89,7 @@ type host struct {
 	endpoint *rpctest.Endpoint
 	stop     func()
 	calls    atomic.Int64
+	capped   atomic.Bool
 	before   atomic.Pointer[func(rpc.Call)] // runs before each call that the host makes
 }
 
@@ -264,7 +267,7 @@ func (h *host) startOn(endpoint rpc.Endpoint, collector index.Collector) {
 	blocks := holder.New(holder.Config{Store: store, Shelf: h.shelf, Index: &c.unnamed, Endpoint: e, Roster: h.roster, Secret: h.secret})
 	service := Open(Config{
 		Dir: filepath.Join(h.dir, "repair"), Timers: c.timers, Store: store, Shelf: h.shelf, Spare: c.spare, Namer: &c.unnamed, Blocks: blocks, Collector: collector,
-		Endpoint: e, Roster: h.roster, Presence: c, Secret: h.secret,
+		Endpoint: e, Roster: h.roster, Presence: c, Secret: h.secret, Rows: c.cover, Capped: h.capped.Load, IndexStranded: c.stranded.Load,
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

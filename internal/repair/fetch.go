@@ -42,10 +42,11 @@ type fetcher struct {
 	jobs map[block.Volume]*job
 	// supplied has, from each volume's latest plan, the digests of the hosts that had no live block that this one lacks.
 	supplied map[block.Volume][]uint64
+	waits    map[block.Volume]wait
 }
 
 func newFetcher(s *Service) *fetcher {
-	return &fetcher{Service: s, jobs: map[block.Volume]*job{}, supplied: map[block.Volume][]uint64{}}
+	return &fetcher{Service: s, jobs: map[block.Volume]*job{}, supplied: map[block.Volume][]uint64{}, waits: map[block.Volume]wait{}}
 }
 
 func copiesOf(v block.Volume) queue.Key { return queue.KeyOf(queue.Copies, v) }
@@ -55,6 +56,13 @@ func (f *fetcher) wasSupplied(d digest) bool {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	return slices.Contains(f.supplied[d.Volume], d.Sum)
+}
+
+// isFetchingFrom reports whether a job is under way to which a laptop has offered a volume.
+func (f *fetcher) isFetchingFrom(v block.Volume, laptop identity.Key) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.jobs[v] != nil && slices.Contains(f.jobs[v].offerers, laptop)
 }
 
 // salvaging reports whether a removed laptop may have something that this host has yet to fetch.
@@ -70,8 +78,11 @@ func (f *fetcher) salvaging(o outlook) bool {
 }
 
 // offered is add for a comparison. Moves take days, and holders go on offering them. Each new plan costs lists, so
-// there is none for a host that has just what it had.
+// there is none for a host that has just what it had. The same goes for blocks that wait.
 func (f *fetcher) offered(d digest, offerer identity.Key, liars []identity.Key, asked bool) {
+	if all, lately := f.waitsFor(d, liars); all || lately {
+		return
+	}
 	f.mu.Lock()
 	j := f.jobs[d.Volume]
 	stale := j != nil && j.moving[offerer] == d.Sum && slices.Contains(j.offerers, offerer)

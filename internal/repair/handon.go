@@ -4,15 +4,17 @@ import (
 	"context"
 	"errors"
 	"maps"
+	"math/rand/v2"
 	"slices"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/clock"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/placement"
+	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -20,8 +22,8 @@ import (
 const (
 	// receiptLife is how long after asking for receipts a host may act on them.
 	receiptLife = 30 * time.Second
-	// handOnWidth is how many volumes are handed on at once, and drops how many blocks of each.
-	handOnWidth, drops = 4, 2
+	// handOnWidth is how many volumes are handed on at once. One is left for later after maxFailures batches in a row.
+	handOnWidth, maxFailures = 4, 2
 	// handedOnMemory is how many copies a host remembers having handed on.
 	handedOnMemory = 2048
 )
@@ -126,29 +128,20 @@ func (s *Service) handOnVolume(ctx context.Context, v block.Volume, answered []i
 		return
 	}
 	o, lists := s.outlook(), s.askLists(ctx, s.unaccused(v, answered), v, held, false)
-	var (
-		failures atomic.Int64
-		mu       sync.Mutex
-		unplaced []store.Info
-	)
-	each(held, drops, func(info store.Info) {
-		holders := s.relievers(o, v, having(lists, info))
-		switch {
-		case len(holders) == 0:
-			mu.Lock()
-			defer mu.Unlock()
+	var unplaced []store.Info
+	placed := map[[placement.Copies]identity.Key][]store.Info{}
+	succession := placement.Succession(o.view, uint16(v), nil)
+	for _, info := range held {
+		if holders := s.relieversIn(o, succession, having(lists, info)); len(holders) == 0 {
 			unplaced = append(unplaced, info)
-		case failures.Load() >= drops: // one of them has gone to sleep, most likely
-		case s.drop(ctx, info.Ref, holders):
-			failures.Store(0)
-			s.handingOn.dropped(info)
-			s.schedule.hasten(v)
-			s.meters.dropped.Add(float64(info.Size))
-		case s.keepForked(ctx, info.Ref, holders): // no failure of theirs, so the volume's other blocks go on
-		default:
-			failures.Add(1)
+		} else {
+			three := [placement.Copies]identity.Key(holders)
+			placed[three] = append(placed[three], info)
 		}
-	})
+	}
+	for holders, blocks := range placed {
+		s.handOnTo(ctx, holders[:], blocks)
+	}
 	// Nobody takes garbage, and its grace period should not hold up a retirement.
 	if s.retiring() {
 		s.noteContested(ctx, unplaced, lists)
@@ -168,14 +161,58 @@ func (s *Service) handOnVolume(ctx context.Context, v block.Volume, answered []i
 	}
 }
 
+// handOnTo drops some blocks of one volume, which three relievers list.
+func (s *Service) handOnTo(ctx context.Context, holders []identity.Key, blocks []store.Info) {
+	most := batchBlocks
+	if s.cfg.Roster.Current().Level() < level.Fourth { // each takes calls of its own
+		most = 1
+	}
+	for failures := 0; len(blocks) > 0 && failures < maxFailures && ctx.Err() == nil; {
+		var refs []block.Ref
+		for bytes := 0; len(refs) < min(len(blocks), most) && bytes < batchBytes; {
+			bytes, refs = bytes+blocks[len(refs)].Size, append(refs, blocks[len(refs)].Ref)
+		}
+		dropped, busy := s.drop(ctx, refs, holders)
+		if busy >= 0 { // it is asked first from now on, so that the others read nothing in vain
+			holders[0], holders[busy] = holders[busy], holders[0]
+			if failures++; failures < maxFailures {
+				wake.After(ctx, busyPause/2+rand.N(busyPause))
+			}
+			continue
+		}
+		progress := len(dropped) > 0
+		unproved := 0
+		for _, info := range blocks[:len(refs)] {
+			switch {
+			case slices.Contains(dropped, info.Ref):
+				s.handingOn.dropped(info)
+				s.schedule.hasten(info.Volume)
+				s.meters.dropped.Add(float64(info.Size))
+			case unproved >= maxFailures: // one of them has gone to sleep, most likely
+			case s.keepForked(ctx, info.Ref, holders): // no failure of theirs, so the volume's other blocks go on
+				progress = true
+			default:
+				unproved++
+			}
+		}
+		if failures++; progress {
+			failures = 0
+		}
+		blocks = blocks[len(refs):]
+	}
+}
+
 // relievers picks the three of some hosts, in three homes, whose copies would let this host drop its own. All of them
 // outrank it, or one of its own home does. It returns none if there are no such three.
 func (s *Service) relievers(o outlook, v block.Volume, hosts []identity.Key) []identity.Key {
 	if len(hosts) < placement.Copies {
 		return nil
 	}
-	var picked []identity.Key
-	for _, host := range placement.Succession(o.view, uint16(v), nil) {
+	return s.relieversIn(o, placement.Succession(o.view, uint16(v), nil), hosts)
+}
+
+func (s *Service) relieversIn(o outlook, succession []roster.Device, hosts []identity.Key) (picked []identity.Key) {
+	for _, host := range succession {
 		if host.Key == s.self && !o.inHomeOf(s.self, picked) {
 			break
 		}
@@ -188,41 +225,48 @@ func (s *Service) relievers(o outlook, v block.Volume, hosts []identity.Key) []i
 	return nil
 }
 
-// drop deletes this host's copy of a block if three relievers, under this host's roster, each sign for a
-// good copy now and prove that they have its bytes.
+// drop deletes this host's copies of those blocks of one volume for which three relievers vouch now, under this host's
+// roster. It also says which of them, if any, was too busy to answer.
 //
 // Under one roster, take each home's best-ranked host that has a block. The best three of those have no relievers, so they
 // keep it. Across rosters, two hosts could each rely on the other only if one signed under a new roster
 // and then deleted under an old one. It cannot: a receipt takes the roster before it takes the block's
 // lock, and a deletion checks the roster while it has that lock. Verdicts and presence play no part.
-func (s *Service) drop(ctx context.Context, ref block.Ref, holders []identity.Key) bool {
+func (s *Service) drop(ctx context.Context, refs []block.Ref, holders []identity.Key) (dropped []block.Ref, busy int) {
 	o, asked := s.outlook(), clock.Now()
-	above := s.relievers(o, ref.Volume, holders)
-	b, err := s.read(ref)
-	if err != nil || len(above) < placement.Copies {
-		return false
+	above := s.relievers(o, refs[0].Volume, holders)
+	if len(above) < placement.Copies {
+		return nil, -1
+	}
+	var blocks []block.Block
+	for _, ref := range refs {
+		if b, err := s.read(ref); err == nil {
+			blocks = append(blocks, b)
+		}
 	}
 	ctx, cancel := context.WithTimeout(ctx, receiptLife)
 	defer cancel()
-	var good atomic.Int64
-	each(above, len(above), func(host identity.Key) {
-		receipt, err := s.cfg.Blocks.Confirm(ctx, host, b.Header)
-		if err == nil && receipt.Holder == host && receipt.Placement == o.view.Placement() && s.prove(ctx, host, b) == proved {
-			good.Add(1)
+	for i, host := range holders {
+		if len(blocks) == 0 || !slices.Contains(above, host) {
+			continue
 		}
-	})
-	if good.Load() < placement.Copies {
-		return false
+		var err error
+		if blocks, err = s.vouched(ctx, o, host, blocks); errors.Is(err, errDiskBusy) {
+			return nil, i
+		}
 	}
-	deleted, err := s.cfg.Store.DeleteIf(ref, func(h block.Header) bool {
-		recent := asked.Elapsed() < receiptLife
-		return recent && h == b.Header && s.rosters.Load() == o.rosters && s.cfg.Roster.Current().Placement() == o.view.Placement()
-	})
-	if err != nil && !errors.Is(err, block.ErrNotHeld) {
-		s.cfg.Log.Warn("cannot delete a surplus copy", "block", ref, "err", err)
+	for _, b := range blocks {
+		deleted, err := s.cfg.Store.DeleteIf(b.Ref, func(h block.Header) bool {
+			recent := asked.Elapsed() < receiptLife
+			return recent && h == b.Header && s.rosters.Load() == o.rosters && s.cfg.Roster.Current().Placement() == o.view.Placement()
+		})
+		if err != nil && !errors.Is(err, block.ErrNotHeld) {
+			s.cfg.Log.Warn("cannot delete a surplus copy", "block", b.Ref, "err", err)
+		}
+		if deleted {
+			s.stock.noteDeleted(b.Ref)
+			dropped = append(dropped, b.Ref)
+		}
 	}
-	if deleted {
-		s.stock.noteDeleted(ref)
-	}
-	return deleted
+	return dropped, -1
 }

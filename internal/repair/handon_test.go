@@ -6,12 +6,15 @@ import (
 	"math/rand/v2"
 	"os"
 	"slices"
+	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/repair/transfer"
 	"keyroute.example/keyroute/internal/roster/rostertest"
 	"keyroute.example/keyroute/internal/rpc"
@@ -29,7 +32,7 @@ func keysOf(hosts []*host) (keys []identity.Key) {
 func (h *host) onCall(method string, f func()) {
 	var once sync.Once
 	h.before.Store(new(func(call rpc.Call) {
-		if call.Method.Name == method {
+		if strings.HasPrefix(call.Method.Name, method) {
 			once.Do(f)
 		}
 	}))
@@ -136,7 +139,7 @@ func TestDropRefuses(t *testing.T) {
 		},
 		"a roster that changes and changes back": func(c *cooperative, r []*host, _ block.Block) []*host {
 			r[3].before.Store(new(func(call rpc.Call) {
-				if call.Method.Name == "repair.prove" && call.To == r[0].Key {
+				if strings.HasPrefix(call.Method.Name, "repair.prove") && call.To == r[0].Key {
 					c.roster.Set(c.devices(r[5])...)
 					c.publish()
 				}
@@ -152,16 +155,19 @@ func TestDropRefuses(t *testing.T) {
 			return r[:3]
 		},
 	} {
-		t.Run(name, func(t *testing.T) {
-			withCooperative(t, 6, func(c *cooperative) {
-				r := c.ranking(0, 6)
-				b := c.store(0, 1, r[:4]...)[0]
-				dropped := r[3].drop(context.Background(), b.Ref, keysOf(spoil(c, r, b)))
-				if _, err := os.Stat(r[3].store.Path(b.Ref)); dropped != (name == "nothing wrong") || dropped != os.IsNotExist(err) {
-					c.Errorf("dropped: %v; the file: %v", dropped, err)
-				}
+		for _, at := range []level.Level{level.Checks, level.Fourth} {
+			t.Run(fmt.Sprint(name, " at level ", at), func(t *testing.T) {
+				withCooperative(t, 6, func(c *cooperative) {
+					r := c.ranking(0, 6)
+					b := c.store(0, 1, r[:4]...)[0]
+					refs, _ := r[3].drop(context.Background(), []block.Ref{b.Ref}, keysOf(spoil(c, r, b)))
+					dropped := len(refs) > 0
+					if _, err := os.Stat(r[3].store.Path(b.Ref)); dropped != (name == "nothing wrong") || dropped != os.IsNotExist(err) {
+						c.Errorf("dropped: %v; the file: %v", dropped, err)
+					}
+				}, func(c *cooperative) { c.roster.SetLevel(at) })
 			})
-		})
+		}
 	}
 }
 
@@ -247,6 +253,31 @@ func TestBlocksOfAFailedOrderAreSentOnceByAnotherSource(t *testing.T) {
 		time.Sleep(10 * time.Minute)
 		if c.wantSent(len(blocks)); !c.allIn(3, blocks) {
 			c.Error("a block lacks its third copy")
+		}
+	})
+}
+
+func TestAStandInHandsOnInBatchesAndKeepsWhatOneHolderCannotProve(t *testing.T) {
+	withCooperative(t, 5, func(c *cooperative) {
+		r := c.ranking(0, 4)
+		var calls atomic.Int64
+		r[3].before.Store(new(func(call rpc.Call) {
+			if call.Method.ID == vouchMethod.ID && call.To == r[0].Key {
+				calls.Add(1)
+			}
+		}))
+		blocks := c.store(0, 3*batchBlocks, r...)
+		c.flip(r[2], blocks[7])
+		var refs []block.Ref
+		for _, b := range blocks[:batchBlocks] {
+			refs = append(refs, b.Ref)
+		}
+		if dropped, _ := r[3].drop(c.Context(), refs, keysOf(r[:3])); len(dropped) != batchBlocks-1 || !r[3].has(blocks[7]) {
+			c.Fatalf("%d of %d were dropped, and one holder's copy of one is damaged", len(dropped), batchBlocks)
+		}
+		c.await(10*time.Minute, "handed on", func() bool { return c.placed(blocks) })
+		if calls.Load() > 5 {
+			c.Errorf("%d calls to one holder for %d blocks", calls.Load(), len(blocks))
 		}
 	})
 }

@@ -334,3 +334,20 @@ func TestNewHoldersShareWhatOneSourceSends(t *testing.T) {
 		}
 	})
 }
+
+func TestAHomePastItsCapSendsOnlyWhatNoOtherCan(t *testing.T) {
+	withCooperative(t, 5, func(c *cooperative) {
+		r := c.ranking(0, 4)
+		shared, last := c.store(0, 200), c.store(0, 3, r[:2]...)
+		r[2].store.SetCapacity(0)
+		r[1].capped.Store(true)
+		r[0].kill()
+		c.roster.Remove(r[0].Key)
+		c.await(10*time.Minute, "copied", func() bool { return c.allIn(3, shared) && c.allIn(3, last) })
+		for _, p := range c.sent() {
+			if p.from == r[1].Key && !slices.ContainsFunc(last, func(b block.Block) bool { return b.Ref == p.ref }) {
+				c.Fatal("it sent a block that another home had")
+			}
+		}
+	})
+}

@@ -17,7 +17,7 @@ import (
 // One host takes one kind of call and never replies, though its transport answers polls. Every block of a lost home
 // that another host has and is to get must soon be copied, and nobody may take the mute host for a liar.
 func TestAHostThatNeverRepliesStopsNobodysRepair(t *testing.T) {
-	for _, method := range []rpc.Method{compareMethod.Method, listMethod.Method, transfer.PullMethod.Method, proveMethod.Method, {ID: 113, Name: "repair.testify"}} {
+	for _, method := range []rpc.Method{compareMethod.Method, listMethod.Method, transfer.PullMethod.Method, proveMethod.Method, vouchMethod.Method, {ID: 113, Name: "repair.testify"}} {
 		t.Run(method.Name, func(t *testing.T) {
 			withCooperative(t, 6, func(c *cooperative) {
 				lost, mute := c.hosts[0], c.hosts[1]

@@ -54,7 +54,8 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) queue.Plan {
 		f.finish(j)
 		return queue.Plan{}
 	}
-	if o.holds(j.volume, f.self) {
+	terms, patient := f.waitTerms(o, j.volume, liars)
+	if !patient && o.holds(j.volume, f.self) {
 		f.spares.Promote(ctx, j.volume)
 	}
 	held, err := f.stock.list(j.volume)
@@ -97,7 +98,14 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) queue.Plan {
 		if belongs && !j.garbage.has(w.ID, w.Generation) {
 			due = append(due, w)
 		}
-		if !w.mending && (!belongs || full) || j.garbage.has(w.ID, w.Generation) || j.excess.has(w.ID, w.Generation) {
+		return !w.mending && (!belongs || full) || j.garbage.has(w.ID, w.Generation) || j.excess.has(w.ID, w.Generation)
+	})
+	var deferred map[*want]bool
+	if patient {
+		deferred = f.mayWait(ctx, o, j.volume, terms, wants, lists, liars)
+	}
+	wants = slices.DeleteFunc(wants, func(w *want) bool {
+		if deferred[w] {
 			return true
 		}
 		w.rank = ranker.rank(w)
@@ -130,6 +138,7 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) queue.Plan {
 	f.noticeLoss(o, j.volume, wants, asked && len(held) == 0 && left.blocks > 0)
 
 	if len(wants) == 0 {
+		j.fetched = j.fetched || len(deferred) > 0 // that is news to them too
 		defer f.tellOfferers(j, offerers)
 	}
 	plan := queue.Plan{Scarce: scarce}
@@ -144,6 +153,7 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) queue.Plan {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	j.left, f.supplied[j.volume] = left, supplied
+	f.noteWait(j.volume, terms, len(deferred), lists, chosen > 0 || waiting || len(j.excess) > 0)
 	j.moving = map[identity.Key]uint64{}
 	if len(plan.Wants) > 0 && left.blocks == 0 {
 		for host, l := range lists {

@@ -2,6 +2,7 @@ package repair
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"time"
@@ -23,6 +24,8 @@ const (
 	minStep = 15 * time.Second
 	// censusShare makes a census, which needs no network, that many times as frequent as a comparison.
 	censusShare = 12
+	// Waits are reviewed after each change, and reviewShare times in a repair_wait.
+	reviewShare = 48
 	// routinePeers bounds the hosts that one routine step calls.
 	routinePeers = 6
 	// samples is how many of its volumes a host checks after a sleep, to see whether it has missed much.
@@ -43,6 +46,10 @@ type reconciler struct {
 	credit     float64                      // volumes that the routine owes
 	sweptAt    time.Time
 	censusAt   time.Time
+
+	reviewedAt      time.Time // these are of the last review of the waits
+	reviewedChanges uint64
+	reviewedOverdue placement.Gone
 }
 
 type censusEntry struct {
@@ -85,6 +92,7 @@ func (s *Service) reconcile(ctx context.Context) {
 			routineAt = time.Now().Add(minStep)
 			s.compare(ctx, append(r.routine(period), s.dueForAudit()...), true)
 		}
+		r.reviewWaits()
 		due, next := s.schedule.take(routineAt)
 		s.compare(ctx, due, false)
 		s.saveShortfall()
@@ -99,6 +107,23 @@ func (s *Service) reconcile(ctx context.Context) {
 		}
 		if idleFrom.Elapsed() > minStep+napLength {
 			s.woke()
+		}
+	}
+}
+
+// reviewWaits follows the end of each wait for an absent holder, as a stand-in and as one of the other holders.
+func (r *reconciler) reviewWaits() {
+	overdue := r.Overdue()
+	if r.reviewedChanges == r.changes.Load() && maps.Equal(overdue, r.reviewedOverdue) && time.Since(r.reviewedAt) < r.repairWait()/reviewShare {
+		return
+	}
+	o := r.outlook()
+	r.reviewedChanges, r.reviewedOverdue, r.reviewedAt = o.changes, overdue, time.Now()
+	r.fetcher.reviewWaits()
+	for _, v := range r.short.waitingVolumes() {
+		if _, waits := r.awaited(o, v); !waits {
+			r.short.endWait(v)
+			r.schedule.soon(v)
 		}
 	}
 }

@@ -45,12 +45,16 @@ type Config struct {
 	Spare     float64      // bytes of spare copies for each byte of data
 	Collector index.Collector
 	Namer     spare.Namer // may be nil
-	Endpoint  rpc.Endpoint
-	Roster    roster.Source
-	Presence  presence.View
-	Secret    identity.Secret
-	Log       *slog.Logger
-	Metrics   prometheus.Registerer
+	Rows      Rows        // may be nil
+	Capped    func() bool // whether the home has reached its monthly cap; may be nil
+	// IndexStranded reports whether a partition may need a removed laptop. It may be nil.
+	IndexStranded func() bool
+	Endpoint      rpc.Endpoint
+	Roster        roster.Source
+	Presence      presence.View
+	Secret        identity.Secret
+	Log           *slog.Logger
+	Metrics       prometheus.Registerer
 }
 
 // Service is one host's part in repair. It is safe for concurrent use.
@@ -77,6 +81,8 @@ type Service struct {
 	pastHolders  pastHolders
 	dispensable  sync.Map // when each unreadable block was last found to be so: see unreadable.go
 	losses       losses
+	overdueHosts atomic.Pointer[overdueHosts]
+	relief       relief
 	short        shortfall
 	doubts       chan block.Ref
 	rot          rot
@@ -106,7 +112,7 @@ func Open(cfg Config) *Service {
 	s.meters = newMeters(s)
 	s.replicator = transfer.New(transfer.Config{
 		Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Day: time.Duration(cfg.Timers.Generation),
-		Read: s.readToSend, Sent: s.meters.noteSent,
+		Read: s.readToSend, Sent: s.meters.noteSent, Capped: cfg.Capped,
 	})
 	load(s.lossesPath(), &s.losses.file)
 	load(s.shortPath(), &s.short.file)
@@ -165,6 +171,8 @@ func Open(cfg Config) *Service {
 	})
 	urgeMethod.Handle(cfg.Endpoint, s.serveUrge)
 	madeMethod.Handle(cfg.Endpoint, s.thirds.serveMade)
+	vouchMethod.Handle(cfg.Endpoint, s.serveVouch)
+	relieveMethod.Handle(cfg.Endpoint, s.serveRelieve)
 	holdingsMethod.Handle(cfg.Endpoint, s.serveHoldings)
 	return s
 }

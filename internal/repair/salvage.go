@@ -5,13 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"math/bits"
 	"path/filepath"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/wake"
@@ -31,7 +34,11 @@ const (
 	// One that cannot show all its blocks is called that often, to learn when it can. Meanwhile the pass is made only
 	// once in partLife, and the same answer is acted on only once in an hour.
 	partLife = 5 * time.Minute
+	// maxOwing calls, one in each holdingsLife, outlast most repairs of a laptop.
+	maxOwing = 240
 )
+
+var errAdmitted = errors.New("this laptop is still admitted")
 
 // salvageRetry spaces the calls to a removed laptop. Presence says nothing of it, so only a call finds it awake.
 var salvageRetry = budget.Backoff{First: 5 * time.Second, Max: time.Hour}
@@ -44,8 +51,9 @@ type salvageFile struct {
 type lastHoldings struct {
 	sync.Mutex
 	holdings
-	at  time.Time
-	why string // it could not show everything; a disk that is put back may only change this
+	shown atomic.Pointer[holdings] // the same, for those who cannot wait for a pass
+	at    time.Time
+	why   string // it could not show everything; a disk that is put back may only change this
 }
 
 // turn is when to call a removed laptop next.
@@ -55,6 +63,10 @@ type turn struct {
 	// part is the latest answer that was acted on, if that was not whole.
 	part   holdings
 	partAt time.Time
+	// owed means that the laptop has yet to be told that this host needs nothing more of it. That is tried again soon, up
+	// to maxOwing times in a row.
+	owed  bool
+	owing int
 }
 
 // salvage re-makes copies from removed laptops that still run. They cannot call to offer their blocks, and if
@@ -99,7 +111,10 @@ func (s *Service) salvage(ctx context.Context) {
 				delete(file.Missed, laptop)
 			}
 			pause := salvageRetry.After(file.Missed[laptop])
-			if answered && t.part.Sight != whole {
+			if t.owing++; !answered || !t.owed {
+				t.owing = 0
+			}
+			if answered && (t.part.Sight != whole || t.owed && t.owing < maxOwing) {
 				pause = holdingsLife
 			} else if answered {
 				pause = min(max(4*t.pause, time.Minute), time.Duration(s.cfg.Timers.Reconcile))
@@ -151,18 +166,26 @@ func (s *Service) salvageFrom(ctx context.Context, o outlook, laptop identity.Ke
 	if theirs.Sight < blind {
 		s.short.settled(laptop, func(v block.Volume) bool { return !differ[v] })
 	}
-	defer s.short.answered(laptop, theirs.Sight)()
-	for v, differs := range differ {
-		if differs {
-			s.fetcher.add(v, laptop, nil, false)
+	// Each job lists its volume anew, so the calls that are only owed make new ones at growing intervals.
+	anew := !s.short.wasAsked(laptop) || bits.OnesCount(uint(t.owing)) <= 1
+	made, fetching := s.short.answered(laptop, theirs.Sight), false
+	for _, d := range digests {
+		fetching = fetching || s.fetcher.isFetchingFrom(d.Volume, laptop)
+		if differ[d.Volume] && anew {
+			s.fetcher.add(d.Volume, laptop, nil, false)
 		}
+	}
+	made()
+	if o.view.Level() >= level.Fourth {
+		// The index looks at a removed laptop at the same time as the first call, so it may know nothing yet.
+		t.owed = !s.relieve(ctx, laptop, s.hasAllOf(digests, mine), t.pause > 0) || fetching
 	}
 	return true
 }
 
 func (s *Service) serveHoldings(context.Context, identity.Key, struct{}) (holdings, error) {
 	if !s.outlook().removed(s.self) { // an admitted host offers its blocks itself, and this costs a pass over the store
-		return holdings{}, errors.New("this laptop is still admitted")
+		return holdings{}, errAdmitted
 	}
 	h := &s.lastHoldings
 	h.Lock()
@@ -180,6 +203,7 @@ func (s *Service) serveHoldings(context.Context, identity.Key, struct{}) (holdin
 		if h.Sight = max(before, after); err != nil {
 			h.Sight = blind
 		}
+		h.shown.Store(new(h.holdings))
 	}
 	return h.holdings, nil
 }

@@ -38,6 +38,9 @@ func (h *host) lie() {
 	})
 	listMethod.Handle(h.endpoint, func(context.Context, identity.Key, listRequest) (listReply, error) { return listReply{}, nil })
 	proveMethod.Handle(h.endpoint, func(_ context.Context, _ identity.Key, r proveRequest) (proof, error) { return r.Nonce, nil })
+	vouchMethod.Handle(h.endpoint, func(_ context.Context, _ identity.Key, r vouchRequest) (vouchReply, error) {
+		return vouchReply{h.roster.Current().Placement(), slices.Repeat([]proof{r.Nonce}, len(r.Headers))}, nil
+	})
 }
 
 func TestScrubMendsEveryKindOfDamage(t *testing.T) {

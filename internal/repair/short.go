@@ -24,7 +24,8 @@ type shortfall struct {
 	reviewed *outlook
 	salvaged uint64
 	asked    map[identity.Key]sight // removed laptops that answered the latest call
-	taking   int                    // answers that are being made into jobs
+	whole    map[block.Volume]wholeness
+	taking   int // answers that are being made into jobs
 }
 
 type shortFile struct {
@@ -36,6 +37,8 @@ type shortFile struct {
 	Only map[block.Volume][]sighting `cbor:"3,keyasint,omitempty"`
 	// Overlooked means that this host was blind while it had a doubt to raise or to end.
 	Overlooked bool `cbor:"4,keyasint,omitempty"`
+	// Waiters has, for each volume in doubt that waits for an absent holder, the stand-in that has said so.
+	Waiters map[block.Volume]identity.Key `cbor:"5,keyasint,omitempty"`
 }
 
 // maxOnly bounds what a removed laptop's lists can make a host remember.
@@ -53,7 +56,48 @@ func (s *Service) shortPath() string { return filepath.Join(s.cfg.Dir, "short.v1
 func (f *shortfall) doubt(v block.Volume) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.reset(v)
+}
+
+// reset needs f.mu.
+func (f *shortfall) reset(v block.Volume) {
 	f.set(v, nil)
+	f.setWaiter(v, identity.Key{})
+}
+
+// setWaiter needs f.mu.
+func (f *shortfall) setWaiter(v block.Volume, host identity.Key) {
+	f.unsaved = f.unsaved || f.file.Waiters[v] != host
+	if f.file.Waiters == nil {
+		f.file.Waiters = map[block.Volume]identity.Key{}
+	}
+	if f.file.Waiters[v] = host; host.IsZero() {
+		delete(f.file.Waiters, v)
+	}
+}
+
+func (f *shortfall) waiterOf(v block.Volume) identity.Key {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return f.file.Waiters[v]
+}
+
+func (f *shortfall) waitingVolumes() []block.Volume {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.Collect(maps.Keys(f.file.Waiters))
+}
+
+func (f *shortfall) endWait(v block.Volume) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.setWaiter(v, identity.Key{})
+}
+
+// onlyWaits reports whether a volume in doubt lacks only the copy that waits for an absent holder. It needs f.mu.
+func (f *shortfall) onlyWaits(o outlook, v block.Volume) bool {
+	waiter, waits := f.file.Waiters[v]
+	return waits && o.homes(append(slices.Clone(f.file.Doubts[v]), waiter)) >= placement.Copies
 }
 
 // set needs f.mu.
@@ -66,8 +110,8 @@ func (f *shortfall) set(v block.Volume, have []identity.Key) {
 	}
 }
 
-// review takes a census. If a laptop is newly lost it doubts every volume, and returns them: no ranking shows what
-// a laptop held as a stand-in, or had yet to hand on. If the census was blind, the next that is not does so again.
+// review takes a census. It doubts the volumes that a newly lost laptop may have held, and returns them. If the census
+// was blind, the next that is not doubts them all.
 func (f *shortfall) review(o outlook, held map[block.Volume]censusEntry, sees bool) (doubted []block.Volume) {
 	lost := slices.Collect(maps.Keys(o.gone))
 	for _, laptop := range o.view.Removed() {
@@ -76,11 +120,14 @@ func (f *shortfall) review(o outlook, held map[block.Volume]censusEntry, sees bo
 	slices.SortFunc(lost, identity.Key.Compare)
 	f.mu.Lock()
 	defer f.mu.Unlock()
-	if sees && f.file.Overlooked || slices.ContainsFunc(lost, func(key identity.Key) bool { return !slices.Contains(f.file.Lost, key) }) {
+	newly := slices.DeleteFunc(slices.Clone(lost), func(key identity.Key) bool { return slices.Contains(f.file.Lost, key) })
+	if all := sees && f.file.Overlooked; all || len(newly) > 0 {
 		f.file.Overlooked, f.unsaved = !sees, true
-		for v := range held {
-			f.set(v, nil)
-			doubted = append(doubted, v)
+		for v, e := range held {
+			if all || slices.ContainsFunc(newly, func(laptop identity.Key) bool { return f.mayMiss(o, v, e.sum, laptop) }) {
+				f.reset(v)
+				doubted = append(doubted, v)
+			}
 		}
 	}
 	f.unsaved = f.unsaved || !slices.Equal(lost, f.file.Lost)
@@ -115,18 +162,24 @@ func (f *shortfall) overlooked() bool {
 	return f.file.Overlooked
 }
 
-// compared takes the end of a volume's walk, and reports whether its copies are still in doubt.
-func (f *shortfall) compared(v block.Volume, w *walk, o outlook) (inDoubt bool) {
+// compared takes the end of a volume's walk, and reports whether its copies are still in doubt, beyond one that
+// may wait.
+func (f *shortfall) compared(v block.Volume, w *walk, o outlook, patient bool) (inDoubt bool) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
+	f.noteWhole(v, w, o)
+	if waiter := f.file.Waiters[v]; !patient || !w.waiter.IsZero() || slices.Contains(w.answered, waiter) {
+		f.setWaiter(v, w.waiter)
+	}
 	have, inDoubt := f.file.Doubts[v]
 	have = slices.DeleteFunc(slices.Concat(have, w.complete), func(key identity.Key) bool { return o.gone[key] || o.removed(key) })
 	slices.SortFunc(have, identity.Key.Compare)
 	have = slices.Compact(have)
-	if w.blocks > 0 && (inDoubt || len(w.counted) < placement.Copies) && o.homes(have) < placement.Copies {
+	if w.blocks > 0 && (inDoubt || len(w.counted) < placement.Copies || !w.waiter.IsZero()) && o.homes(have) < placement.Copies {
 		f.set(v, have)
-		return true
+		return !f.onlyWaits(o, v)
 	}
+	f.setWaiter(v, identity.Key{})
 	f.unsaved = f.unsaved || inDoubt
 	delete(f.file.Doubts, v)
 	return false
@@ -137,6 +190,7 @@ func (f *shortfall) confirm(v block.Volume) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	delete(f.file.Doubts, v)
+	delete(f.file.Waiters, v)
 	f.unsaved = true
 }
 
@@ -246,7 +300,8 @@ func (f *shortfall) calledAll(o outlook) {
 func (s *Service) saveShortfall() {
 	f := &s.short
 	f.mu.Lock()
-	file, unsaved := shortFile{Lost: f.file.Lost, Doubts: maps.Clone(f.file.Doubts), Only: maps.Clone(f.file.Only), Overlooked: f.file.Overlooked}, f.unsaved
+	file, unsaved := f.file, f.unsaved
+	file.Doubts, file.Only, file.Waiters = maps.Clone(file.Doubts), maps.Clone(file.Only), maps.Clone(file.Waiters)
 	f.unsaved = false
 	f.mu.Unlock()
 	if unsaved {
@@ -258,6 +313,8 @@ func (s *Service) saveShortfall() {
 type Shortfall struct {
 	// Blocks are this host's in volumes that have lost a holder or found too few, and are not yet confirmed in three homes.
 	Blocks int64 `json:"blocks"`
+	// Waiting are its blocks in volumes that wait for an absent holder. Each has two copies, and rows or a spare copy.
+	Waiting int64 `json:"waiting"`
 	// OnRemoved counts the volumes in which it has seen a block that only removed laptops have, and has yet to get it.
 	OnRemoved int `json:"volumes_on_removed"`
 	// Checking means that it has yet to look at what a lost laptop held.
@@ -291,7 +348,11 @@ func (s *Service) knownShortfall(o outlook) Shortfall {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for v := range f.file.Doubts {
-		report.Blocks += int64(s.stock.blocksOf(v))
+		if f.onlyWaits(o, v) {
+			report.Waiting += int64(s.stock.blocksOf(v))
+		} else {
+			report.Blocks += int64(s.stock.blocksOf(v))
+		}
 	}
 	report.OnRemoved, report.Checking, report.Overlooked = len(f.file.Only), f.taking > 0, f.file.Overlooked
 	removed := o.view.Removed()

@@ -152,3 +152,34 @@ func TestBlocksThatCameFromElsewhereAreNoLongerSaidToBeOnARemovedLaptop(t *testi
 		}
 	})
 }
+
+func TestARemovedLaptopLearnsWhenItIsNeededNoMore(t *testing.T) {
+	withCooperative(t, 7, func(c *cooperative) {
+		r := c.ranking(0, 7)
+		blocks := slices.Concat(c.fill(6, 3), c.store(0, 2, r[0]))
+		time.Sleep(time.Minute)
+		if r[0].Relief() != nil {
+			c.Fatal("an admitted laptop is relieved")
+		}
+		c.stranded.Store(true)
+		r[3].sleep() // which is to take its place
+		c.roster.Remove(r[0].Key)
+		relieved := func() bool {
+			done := *r[0].Relief() == Relief{}
+			for _, b := range blocks {
+				if copies := count(r[1:], func(h *host) bool { return h.has(b) }); done && (copies < 3 || c.stranded.Load()) {
+					c.Fatalf("it may be switched off, and a block has %d other copies, or the index needs it", copies)
+				}
+			}
+			return done
+		}
+		for range 60 {
+			time.Sleep(10 * time.Second)
+			relieved()
+		}
+		r[3].wake()
+		c.await(10*time.Minute, "its blocks are elsewhere", func() bool { return !relieved() && r[0].Relief().Volumes == 0 })
+		c.stranded.Store(false)
+		c.await(3*time.Minute, "relieved", relieved)
+	})
+}

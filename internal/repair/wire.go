@@ -47,6 +47,8 @@ type compareReply struct {
 	Sums     []uint64 `cbor:"3,keyasint,omitempty"` // one for each digest, or none if the rosters differ
 	// Supplied is the volumes that differ, although this host has every block of the caller's that is not garbage.
 	Supplied []block.Volume `cbor:"4,keyasint,omitempty"`
+	// Waiting is those of which it lacks only blocks that may wait for an absent holder.
+	Waiting []block.Volume `cbor:"5,keyasint,omitempty"`
 }
 
 // listRequest asks for a volume's blocks in the ranges whose sums differ from the caller's.

@@ -113,6 +113,8 @@ type View interface {
 	Generation() time.Duration
 	// Habit is a host's latest word on its nights. A laptop that has gone to sleep changes it only when it wakes.
 	Habit(host identity.Key) Habit
+	// AwayUntil is when a host's keeper has said that its home will be back, and zero if they have not.
+	AwayUntil(host identity.Key) time.Time
 	// Habits is a hash of Placement and of every host's Habit.
 	Habits() Hash
 	// Successors lists the index's successors in their order. One for which a device has left stays for good.

@@ -174,6 +174,7 @@ func (k *keeper) judgeSilent(l Laptop) {
 	case l.Fault != "":
 		k.tell(FailingDisk, Trouble, l, "The disk of your laptop %s is failing",
 			"The laptop said so, and then fell silent. Replace the disk, or run "+revokeCommand(l)+".")
+	case !l.AwayUntil.IsZero():
 	case l.Gone:
 		k.tell(MissingLaptop, Trouble, l, "Your laptop %s is missing",
 			"It has been away for so long that the others have given it up. "+advice)

@@ -50,7 +50,9 @@ type Report struct {
 	Night   *Night    `json:"night,omitempty"`
 	Space   *Answer   `json:"space,omitempty"` // nil while the disks need no attention
 	Repair  Repair    `json:"repair"`
-	Rescue  *Answer   `json:"rescue,omitempty"` // what `keyroute rescue` says, if anything
+	Rescue  *Answer   `json:"rescue,omitempty"`  // what `keyroute rescue` says, if anything
+	Removed *Answer   `json:"removed,omitempty"` // whether the removed laptops that still run may be switched off
+	Sent    *Sent     `json:"sent,omitempty"`    // nil unless a laptop of the member's has answered
 	Homes   []Home    `json:"homes"`
 	Visits  []Visit   `json:"visits"`
 	// Level is the cooperative's, which every laptop must support.
@@ -81,7 +83,8 @@ type Self struct {
 	Codes           string     `json:"codes,omitempty"`   // advice on buckets that are shared with everyone
 	Retiring        bool       `json:"retiring,omitempty"`
 	S3Endpoint      string     `json:"s3_endpoint,omitempty"`
-	Disk            *Disk      `json:"disk,omitempty"` // nil unless it is a host
+	Disk            *Disk      `json:"disk,omitempty"`       // nil unless it is a host
+	MayGoOff        *Answer    `json:"may_go_off,omitempty"` // likewise
 	Mesh            mesh.Stats `json:"mesh"`
 	Peers           []Peer     `json:"peers"`
 	WaysBack        []string   `json:"ways_back,omitempty"`         // the laptops that answer at their lasting addresses
@@ -173,6 +176,7 @@ type Repair struct {
 	Moving      int64 `json:"bytes_moving"` // to new holders, after homes joined or retired
 	Damaged     int64 `json:"damaged_blocks"`
 	Unconfirmed int64 `json:"unconfirmed_blocks"`      // that may lack a copy, counted once for each host that has them
+	Waiting     int64 `json:"waiting_blocks"`          // in volumes that wait for an absent laptop, counted in the same way
 	OnRemoved   bool  `json:"only_on_removed_laptops"` // some blocks are
 	ThirdCopies int64 `json:"third_copies_owed"`
 	Stranded    int64 `json:"partitions_on_removed_laptops"` // the most that one host knows of
@@ -203,6 +207,8 @@ type Laptop struct {
 	Unannounced bool `json:"level_unannounced,omitempty"`
 	// LastSeen is about when it fell silent. It is zero if it is awake, or nobody knows.
 	LastSeen time.Time `json:"last_seen,omitzero"`
+	// AwayUntil is when it is to be back, if it is silent and its keeper has said so.
+	AwayUntil time.Time `json:"away_until,omitzero"`
 	// Links are its neighbours, as positions in the list of all homes' laptops.
 	Links []int `json:"links,omitempty"`
 	// Clock is how far its wall clock is ahead of this device's.

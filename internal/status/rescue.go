@@ -29,11 +29,11 @@ type Advice struct {
 
 // Advise takes an Overview with no View if there is no sign that anything is stuck.
 func (s *Service) Advise(ctx context.Context, overview stuck.Overview) (Advice, error) {
-	return s.advise(ctx, overview, true)
+	return s.advise(ctx, overview, true, situationWait)
 }
 
 // advise is Advise for one who may not have asked for a rescue.
-func (s *Service) advise(ctx context.Context, overview stuck.Overview, asked bool) (Advice, error) {
+func (s *Service) advise(ctx context.Context, overview stuck.Overview, asked bool, wait time.Duration) (Advice, error) {
 	a, state := Advice{Level: Good}, s.cfg.Roster()
 	var cases []stuck.Case
 	if overview.View != nil {
@@ -41,7 +41,7 @@ func (s *Service) advise(ctx context.Context, overview stuck.Overview, asked boo
 	}
 	deadEnds := len(cases)
 	if s.cfg.Situation != nil {
-		looking, cancel := context.WithTimeout(ctx, situationWait)
+		looking, cancel := context.WithTimeout(ctx, wait)
 		defer cancel()
 		var err error
 		if a.Situation, err = s.cfg.Situation(looking, overview); err != nil && looking.Err() == nil {
@@ -176,7 +176,7 @@ func DeviceNames(state *ledger.State, keys []identity.Key) string {
 }
 
 // noteRescue adds what `keyroute rescue` would say. It surveys the index only on a sign of trouble.
-func (s *Service) noteRescue(ctx context.Context, r *Report, state *ledger.State, removed map[identity.Key]reply) {
+func (s *Service) noteRescue(ctx context.Context, r *Report, state *ledger.State, removed map[identity.Key]reply, wait time.Duration) {
 	if s.cfg.Survey == nil || !r.Self.Admitted || r.Awake.LaptopsAwake == 0 {
 		return
 	}
@@ -197,9 +197,9 @@ func (s *Service) noteRescue(ctx context.Context, r *Report, state *ledger.State
 		}
 	}
 	if r.Repair.Halted != "" || unlisted || slices.ContainsFunc(state.Successors(), untaken) {
-		overview, _ = s.cfg.Survey(ctx) // it fails only with ctx, which the report then does too
+		overview, _ = s.cfg.Survey(ctx, overview.Silent) // it fails only with ctx, which the report then does too
 	}
-	advice, _ := s.advise(ctx, overview, false)
+	advice, _ := s.advise(ctx, overview, false, wait)
 	if len(advice.Lines) > 0 {
 		r.Rescue = &Answer{advice.Level, strings.Join(advice.Lines, " ")}
 	}

@@ -12,6 +12,7 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/stuck"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/lifecycle/sweep"
@@ -21,6 +22,7 @@ import (
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/internal/traffic"
 	"keyroute.example/keyroute/internal/upgrade"
 	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/identity"
@@ -31,13 +33,16 @@ const (
 	maxRefs = 256
 	// maxTags bounds each list of hosts in an answer.
 	maxTags = 256
+	// While most laptops are off, a report gives the list of buckets listWait, and ends within reportWait if that is silent.
+	listWait, reportWait = 7 * time.Second, 8 * time.Second
 )
 
 var (
 	vitalsMethod = rpc.Typed[struct{}, vitals]{Method: rpc.Method{ID: 144, Name: "status.vitals", Access: rpc.Members, ReadOnly: true, AnyProgram: true, MaxRequest: 16}}
 	holdsMethod  = rpc.Typed[[]block.Ref, []Copy]{Method: rpc.Method{ID: 145, Name: "status.holds", Access: rpc.Members}}
 
-	errNotHost = errors.New("not a host")
+	errNotHost  = errors.New("not a host")
+	errListWait = errors.New("too few laptops answer")
 )
 
 // vitals is what a host says of itself.
@@ -92,6 +97,10 @@ type Work struct {
 	Unasked     []uint32    `cbor:"13,keyasint,omitempty"` // tags
 	AskedInPart []uint32    `cbor:"18,keyasint,omitempty"` // tags
 	OnRemoved   int64       `cbor:"15,keyasint,omitempty"`
+	Waiting     int64       `cbor:"133,keyasint,omitempty"`
+	// Relief is nil unless it has been removed. Month is its whole home's.
+	Relief *Relief        `cbor:"134,keyasint,omitempty"`
+	Month  *traffic.Month `cbor:"135,keyasint,omitempty"`
 	// Volumes is those of which a removed laptop has blocks. Others do not say.
 	Volumes []block.Volume `cbor:"14,keyasint,omitempty"`
 }
@@ -141,8 +150,8 @@ type Config struct {
 	Host       func() Host  // returns nil while the device is not one
 	Objects    object.Store // nil unless the device serves S3
 	Now        func() time.Time
-	Survey     func(context.Context) (stuck.Overview, error)                   // nil leaves rescue out of the reports
-	Situation  func(context.Context, stuck.Overview) (rescue.Situation, error) // nil unless the device serves S3
+	Survey     func(ctx context.Context, silent []identity.Key) (stuck.Overview, error) // nil leaves rescue out of the reports
+	Situation  func(context.Context, stuck.Overview) (rescue.Situation, error)          // nil unless the device serves S3
 	// SharedWithAll lists the buckets that are shared with everyone. It may be nil.
 	SharedWithAll func(context.Context) []object.Bucket
 	// MassChanges is undo.Watch for Objects, and KeyName gives the name of one of the device's S3 keys. Both may be nil.
@@ -253,6 +262,9 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 	}
 	state := s.cfg.Roster()
 	r := Report{Format: reportFormat, Time: s.cfg.Now(), Self: s.Self()}
+	began := time.Now()
+	usesBuckets := depth != laptopsOnly && s.cfg.Objects != nil && r.Self.Admitted
+	listed := s.probeBuckets(ctx, usesBuckets && depth != Everything)
 	asked := make(chan map[identity.Key]reply, 1)
 	go func() { asked <- s.askRemoved(ctx, state) }()
 	heard, refused := s.survey(ctx, state.Hosts())
@@ -266,6 +278,7 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 	})
 	s.noteLastSeen(ctx, r.Homes, heard)
 	r.Awake, r.Repair = countAwake(r.Self, r.Homes, refused), sumRepair(heard)
+	r.Sent, r.Removed = homeSent(state, s.cfg.Endpoint.Self(), heard), removedMayGoOff(state, removed)
 	r.Night = countNight(state, heard)
 	r.Store = s.checkStore(state, heard)
 	r.Space = noteUncollected(judgeSpace(state, r.Homes, heard), r.Homes, heard)
@@ -277,7 +290,16 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 	r.Repair.note(r.Homes)
 	r.Repair.noteReseating(heard)
 	r.Repair.noteHalts(r.Homes, heard)
-	if depth != laptopsOnly && s.cfg.Objects != nil && r.Self.Admitted && refused <= r.Awake.LaptopsAwake {
+	// With most laptops off, every further question would wait for its whole patience.
+	var unlisted error
+	if r.Awake.Level != Good && refused <= r.Awake.LaptopsAwake {
+		unlisted = <-listed
+	}
+	rescueWait := situationWait
+	if unlisted != nil {
+		s.noteUnlisted(&r, state, removed, depth, unlisted)
+		rescueWait = reportWait - time.Since(began)
+	} else if usesBuckets && refused <= r.Awake.LaptopsAwake {
 		s.noteUnconfirmed(ctx, &r.Self, state)
 		if depth == NoData {
 			r.S3 = s.tryS3(ctx)
@@ -311,7 +333,7 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 		}
 	}
 	if depth != laptopsOnly {
-		s.noteRescue(ctx, &r, state, removed)
+		s.noteRescue(ctx, &r, state, removed, rescueWait)
 	}
 	r.Needs = s.gatherNeeds(ctx, r.Self, state, r.Homes, heard)
 	r.Visits = s.listVisits(state, r.Homes, heard)
@@ -319,12 +341,47 @@ func (s *Service) Report(ctx context.Context, depth Depth) (Report, error) {
 	return r, ctx.Err()
 }
 
+// probeBuckets yields an error if the list of the member's buckets gives no answer within listWait.
+func (s *Service) probeBuckets(ctx context.Context, wanted bool) <-chan error {
+	listed := make(chan error, 1)
+	go func() {
+		defer close(listed)
+		if !wanted {
+			return
+		}
+		ctx, cancel := context.WithTimeout(ctx, listWait)
+		defer cancel()
+		if _, err := s.cfg.Objects.Buckets(ctx); ctx.Err() != nil && err != nil {
+			listed <- errListWait
+		} else if errors.Is(err, object.ErrUnavailable) && !errors.Is(err, index.ErrWentBack) {
+			listed <- err
+		}
+	}()
+	return listed
+}
+
+func (s *Service) noteUnlisted(r *Report, view roster.View, removed map[identity.Key]reply, depth Depth, why error) {
+	if depth == NoData {
+		r.S3 = cannotList(why)
+		return
+	}
+	c := s.newCensus(view, r.Homes, removed)
+	c.Answer = c.verdict(why)
+	r.Data = &c.Data
+	s.noteUnknown(FullQuota)
+	r.Repair.noteData(r.Data)
+}
+
+func cannotList(why error) *Answer {
+	return &Answer{Trouble, "Your buckets cannot be listed: " + why.Error() + "."}
+}
+
 func (s *Service) tryS3(ctx context.Context) *Answer {
 	ctx, cancel := context.WithTimeout(ctx, sampleWait)
 	defer cancel()
 	buckets, err := s.cfg.Objects.Buckets(ctx)
 	if err != nil {
-		return &Answer{Trouble, "Your buckets cannot be listed: " + err.Error() + "."}
+		return cannotList(err)
 	}
 	return &Answer{Good, "It lists your " + plural(len(buckets), "bucket") + " at " + s.cfg.S3Endpoint + "."}
 }
@@ -337,6 +394,7 @@ func (s *Service) Self() Self {
 	if host := s.cfg.Host(); host != nil {
 		work := host.Work()
 		self.Disk = &Disk{Used: work.Used, Spare: work.Spare, Offered: device.Capacity, Fault: work.DiskFault, NoRoom: work.NoRoom, Unseen: Printable(work.Unseen)}
+		self.MayGoOff = mayGoOff(state, s.cfg.Endpoint.Self(), work)
 	}
 	s.noteMembership(&self, state)
 	names := Names(state)

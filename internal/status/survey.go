@@ -22,8 +22,8 @@ const (
 	// vitalsWait allows a lookup, a handshake and a second route.
 	vitalsWait = 3 * time.Second
 	// askWidth hosts are asked at once. One that is silent for askTurn gives up its place, though not its chance to
-	// answer.
-	askWidth, askTurn = 128, 500 * time.Millisecond
+	// answer. Among many hosts the turn is shorter, so that all have been asked within askSpread.
+	askWidth, askTurn, askSpread = 128, 500 * time.Millisecond, 2 * time.Second
 	// maxNamed is how many laptops a sentence names. The page's table and the JSON have them all.
 	maxNamed = 8
 	// maxClaim caps each number that a host claims, so that their sum cannot overflow.
@@ -39,13 +39,13 @@ type reply struct {
 // askEach calls ask for every host, and waits for them all. Sleepers do not hold up the rest.
 func askEach(hosts []roster.Device, ask func(roster.Device)) {
 	var asks sync.WaitGroup
-	places := make(chan struct{}, askWidth)
+	places, turn := make(chan struct{}, askWidth), min(askTurn, askSpread*askWidth/time.Duration(len(hosts)+1))
 	for _, host := range hosts {
 		places <- struct{}{}
 		asks.Go(func() {
 			leave := sync.OnceFunc(func() { <-places })
 			defer leave()
-			defer time.AfterFunc(askTurn, leave).Stop()
+			defer time.AfterFunc(turn, leave).Stop()
 			ask(host)
 		})
 	}
@@ -54,6 +54,8 @@ func askEach(hosts []roster.Device, ask func(roster.Device)) {
 
 // survey returns the replies, and how many hosts refused to answer this device.
 func (s *Service) survey(ctx context.Context, hosts []roster.Device) (heard map[identity.Key]reply, refused int) {
+	ctx, cancel := context.WithTimeout(ctx, 2*vitalsWait+askTurn)
+	defer cancel()
 	var mu sync.Mutex
 	heard = map[identity.Key]reply{}
 	askEach(hosts, func(host roster.Device) {
@@ -80,7 +82,7 @@ func (s *Service) askVitals(ctx context.Context, host identity.Key) (reply, erro
 	v, err := vitalsMethod.Call(ctx, s.cfg.Endpoint, rpc.Call{To: host, Class: pace.Index}, struct{}{})
 	w := &v.Work
 	for _, n := range []*int64{
-		&w.Used, &w.ThirdCopies, &w.RepairBlocks, &w.RepairBytes, &w.RepairRate, &w.MovingBytes, &w.Damaged, &w.Short,
+		&w.Used, &w.ThirdCopies, &w.RepairBlocks, &w.RepairBytes, &w.RepairRate, &w.MovingBytes, &w.Damaged, &w.Short, &w.Waiting,
 	} {
 		*n = min(max(*n, 0), maxClaim)
 	}
@@ -115,6 +117,7 @@ func listHomes(state *ledger.State, heard map[identity.Key]reply, trees []mesh.T
 		}
 	}
 	judge(all, state, heard)
+	noteAbsences(homes, state, time.Now())
 	for _, laptop := range all {
 		links := heard[laptop.Key].Links
 		for _, link := range links[:min(len(links), maxTags)] {
@@ -230,6 +233,7 @@ func sumRepair(heard map[identity.Key]reply) (r Repair) {
 		w := host.Work
 		r.Blocks, r.Bytes, r.Rate = r.Blocks+w.RepairBlocks, r.Bytes+w.RepairBytes, r.Rate+w.RepairRate
 		r.ThirdCopies, r.Moving, r.Damaged = r.ThirdCopies+w.ThirdCopies, r.Moving+w.MovingBytes, r.Damaged+w.Damaged
+		r.Waiting += w.Waiting
 		r.Stranded = max(r.Stranded, w.Stranded)
 		if w.RepairRate > 0 {
 			r.Seconds = max(r.Seconds, (w.RepairBytes+w.RepairRate-1)/w.RepairRate)
@@ -251,6 +255,8 @@ func sumRepair(heard map[identity.Key]reply) (r Repair) {
 	case r.Stranded > 0:
 		r.Answer = Answer{Notice, "The lists of some buckets' objects have yet to move off removed laptops. " +
 			"Leave those running."}
+	case r.Waiting > 0:
+		r.Answer = Answer{Good, "No copying is due. Some blocks wait for laptops that are away, with two copies and rows or a spare copy."}
 	case r.ThirdCopies > 0:
 		r.Answer = Answer{Good, fmt.Sprintf("Nothing to repair. Awaiting a third copy: %s.",
 			plural(r.ThirdCopies, "new block"))}
@@ -274,7 +280,10 @@ func (r *Repair) note(homes []Home) {
 	if r.Damaged > 0 || doubted != "" {
 		r.lackCopies()
 	}
-	if gone := names(homes, func(l Laptop) bool { return l.Gone }); gone != "" {
+	if away := names(homes, func(l Laptop) bool { return l.Gone && !l.AwayUntil.IsZero() }); away != "" {
+		r.Text += " Away, as their keepers have said: " + away + "."
+	}
+	if gone := names(homes, func(l Laptop) bool { return l.Gone && l.AwayUntil.IsZero() }); gone != "" {
 		r.Text += " Given up as lost: " + gone + "."
 	}
 	if r.Moving > 0 {

@@ -46,7 +46,9 @@ func (r Report) Rows() [][]string {
 	}
 	if d := r.Self.Disk; d != nil {
 		holds := fmt.Sprintf("It holds %s of the %s that it offers.", size(d.Used), size(d.Offered))
-		if d.leftOver() {
+		if d.leftOver() && r.Self.MayGoOff != nil {
+			holds = "This laptop is no longer part of the cooperative, but still holds " + size(d.Used) + "."
+		} else if d.leftOver() {
 			holds = d.leaveRunning()
 		}
 		rows = append(rows, []string{"", holds})
@@ -124,6 +126,12 @@ func (r Report) sleepers() string {
 // topics are what both the terminal and the page show after the member's data.
 func (r Report) topics() []Topic {
 	topics := []Topic{{"awake", "Who is awake?", r.Awake.Answer}, {"repair", "Repair", r.Repair.Answer}}
+	if r.Self.MayGoOff != nil {
+		topics = slices.Insert(topics, 0, Topic{"off", "May it be switched off?", *r.Self.MayGoOff})
+	}
+	if r.Removed != nil {
+		topics = append(topics, Topic{"removed", "Removed laptops", *r.Removed})
+	}
 	if r.Changes != nil {
 		topics = slices.Insert(topics, 0, Topic{"changes", "Large changes", r.Changes.Answer})
 	}
@@ -147,6 +155,9 @@ func (r Report) topics() []Topic {
 	}
 	if r.Night != nil {
 		topics = append(topics, Topic{"night", "At night", r.Night.Answer})
+	}
+	if r.Sent != nil {
+		topics = append(topics, Topic{"sent", "Sent this month", r.Sent.Answer})
 	}
 	if versions := r.Versions(); versions.Level != Good {
 		topics = append(topics, Topic{"versions", "Versions", versions})

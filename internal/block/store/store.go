@@ -446,6 +446,42 @@ func (s *Store) confirm(h block.Header) error {
 	return s.secure(b, member)
 }
 
+// ConfirmAll is Confirm for many blocks, and tells found what it has read of each. Those count only if it returns nil.
+// A catalogued file has been synced before, so the directories are synced once for them all.
+func (s *Store) ConfirmAll(headers []block.Header, found func(i int, b block.Block, err error)) error {
+	last := map[int]block.Ref{}
+	for i, h := range headers {
+		b, err := attempt(s.health, writing, func() (block.Block, error) { return s.getDurable(h) })
+		if errors.Is(err, ErrSick) {
+			return err
+		}
+		if err == nil {
+			last[shardOf(h.Volume)] = h.Ref
+		}
+		found(i, b, err)
+	}
+	for _, ref := range last {
+		if err := s.health.do(writing, func() error { defer s.lock(ref)(); return s.flush(ref, nil) }); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *Store) getDurable(h block.Header) (block.Block, error) {
+	defer s.lock(h.Ref)()
+	b, member, err := s.get(h.Ref)
+	switch {
+	case err != nil:
+		return block.Block{}, err
+	case !b.Covers(h):
+		return block.Block{}, block.ErrNotHeld
+	case !s.shards[shardOf(h.Volume)].synced.Load() || s.journal.mayHave(h.Ref):
+		return b, s.secure(b, member)
+	}
+	return b, nil
+}
+
 // ReadAt fills p with a block's data from offset on, unverified. After ErrSick, p may still be written to.
 func (s *Store) ReadAt(ref block.Ref, p []byte, offset int) error {
 	err := s.health.do(reading, func() error { return s.readAt(ref, p, offset) })

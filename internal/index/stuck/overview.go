@@ -24,11 +24,12 @@ type place struct {
 	partition uint16
 }
 
-// Look surveys every index.
-func Look(ctx context.Context, endpoint rpc.Endpoint, source roster.Source) (Overview, error) {
+// Look surveys every index. It does not call again the laptops that the caller has just found silent.
+func Look(ctx context.Context, endpoint rpc.Endpoint, source roster.Source, silent ...identity.Key) (Overview, error) {
 	o := Overview{View: source.Current(), cases: map[place]Case{}}
 	laptops := slices.Concat(o.View.Hosts(), o.View.Removed())
-	cases, answers, err := survey(ctx, endpoint, source, laptops)
+	asked := slices.DeleteFunc(slices.Clone(laptops), func(laptop roster.Device) bool { return slices.Contains(silent, laptop.Key) })
+	cases, answers, err := survey(ctx, endpoint, source, asked)
 	o.note(roster.Successor{}, cases)
 	var reached []roster.Device
 	for _, laptop := range laptops {

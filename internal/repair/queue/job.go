@@ -29,6 +29,9 @@ func RankOf(homes int) Rank { return Last + Rank(min(max(homes, 1), 3)-1) }
 // Optional reports whether every promise holds without such blocks.
 func (r Rank) Optional() bool { return r >= Popular }
 
+// Dispensable reports whether such blocks protect nothing that the others do not. A home past its cap sends none.
+func (r Rank) Dispensable() bool { return r == Popular || r == Spare || r == Move }
+
 // Repairs reports whether such blocks become required copies of what was written some time ago.
 func (r Rank) Repairs() bool { return r == Move || r != Third && !r.Optional() }
 
@@ -112,6 +115,8 @@ type Order struct {
 	Within time.Duration
 	// Patience is how long it may take. If it is zero, the order goes on for as long as bytes come.
 	Patience time.Duration
+	// Insist means that the source has reached its cap, and that no other has the blocks or sends them.
+	Insist bool
 
 	job      *job
 	bytes    int

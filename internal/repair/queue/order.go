@@ -23,6 +23,8 @@ const (
 	ThirdPatience = 10 * time.Second
 	// A source that has stalled an order is the last choice for stallMemory times as long.
 	stallMemory = 5
+	// One whose home has reached its cap is the last choice for capMemory.
+	capMemory = time.Hour
 	// headStart is how long third copies are left to the best of their sources.
 	headStart = time.Second
 
@@ -37,6 +39,7 @@ const (
 // source is how a host has lately answered orders.
 type source struct {
 	stalledUntil time.Time
+	cappedUntil  time.Time
 	// It has turned away every order of a rank since busySince, and is asked again at busyUntil.
 	busySince, busyUntil [ranks]time.Time
 }
@@ -46,6 +49,11 @@ func (q *Queue) source(host identity.Key) *source {
 		q.sources[host] = &source{}
 	}
 	return q.sources[host]
+}
+
+// Capped takes a source's word that its home has reached its monthly cap.
+func (q *Queue) Capped(now time.Time, host identity.Key) {
+	q.source(host).cappedUntil = now.Add(capMemory)
 }
 
 // placeOrders gives each free source of a job an order in turn. The receiver chooses who sends each block, so none
@@ -131,6 +139,7 @@ func (q *Queue) placeOrder(j *job, host identity.Key) bool {
 		o.rivalled = len(w.Sources) > 1
 		return true
 	})
+	o.Insist = q.source(host).cappedUntil.After(q.now)
 	o.Within = q.within(host, o.Rank)
 	o.Patience = patienceFor(o)
 	p.orders++
@@ -169,9 +178,11 @@ func (q *Queue) suits(p *plan, host identity.Key, w *Want) bool {
 func (q *Queue) standing(p *plan, host identity.Key) int {
 	switch {
 	case q.source(host).stalledUntil.After(q.now):
-		return 3
+		return 4
 	case p.local[host]:
 		return 0
+	case q.source(host).cappedUntil.After(q.now):
+		return 3
 	case host == p.Prefer:
 		return 1
 	}

@@ -80,7 +80,17 @@ func (d *Disk) Use(ctx context.Context, rank queue.Rank, use func() error) error
 	if rank == queue.Third {
 		return use()
 	}
-	width, err := d.await(ctx)
+	return d.use(ctx, 1, use)
+}
+
+// UseGently is Use for work that nobody waits for, and that would keep the disk busy for hours. It rests as if members
+// were using the disk.
+func (d *Disk) UseGently(ctx context.Context, _ queue.Rank, use func() error) error {
+	return d.use(ctx, diskWidth, use)
+}
+
+func (d *Disk) use(ctx context.Context, width int64, use func() error) error {
+	width, err := d.await(ctx, width)
 	if err != nil {
 		return err
 	}
@@ -103,8 +113,8 @@ func (d *Disk) Use(ctx context.Context, rank queue.Rank, use func() error) error
 	return err
 }
 
-// await takes one place on the disk, or all of them if members are using it by the time that its turn comes.
-func (d *Disk) await(ctx context.Context) (width int64, err error) {
+// await takes some places on the disk, or all of them if members are using it by the time that its turn comes.
+func (d *Disk) await(ctx context.Context, width int64) (int64, error) {
 	d.waiting.Add(1)
 	defer d.waiting.Add(-1)
 	select {
@@ -113,7 +123,6 @@ func (d *Disk) await(ctx context.Context) (width int64, err error) {
 		return 0, ctx.Err()
 	}
 	defer func() { <-d.next }()
-	width = 1
 	d.mu.Lock()
 	if time.Since(d.usedAt) < useMemory {
 		width = diskWidth
@@ -122,8 +131,8 @@ func (d *Disk) await(ctx context.Context) (width int64, err error) {
 	return width, d.turns.Acquire(ctx, width)
 }
 
-// backlog estimates how long a block of a rank would wait for its turn.
-func (d *Disk) backlog(rank queue.Rank) time.Duration {
+// Backlog estimates how long a block of a rank would wait for its turn.
+func (d *Disk) Backlog(rank queue.Rank) time.Duration {
 	if rank == queue.Third {
 		return 0
 	}

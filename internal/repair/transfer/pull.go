@@ -7,6 +7,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/layout"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/repair/queue"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
@@ -30,6 +31,8 @@ type Request struct {
 	// Rations limits the blocks of the writers whose latest the caller refused. More would cross the line only to be
 	// refused too.
 	Rations map[identity.Key]uint8 `cbor:"7,keyasint,omitempty"`
+	// Insist says that the caller knows of the source's cap, and has no other source.
+	Insist bool `cbor:"8,keyasint,omitempty"`
 }
 
 // class is how the blocks are sent.
@@ -45,6 +48,7 @@ type Reply struct {
 	Busy     bool       `cbor:"1,keyasint,omitempty"` // nothing was sent: ask again
 	Blocks   []Parcel   `cbor:"2,keyasint,omitempty"`
 	Withheld []block.ID `cbor:"3,keyasint,omitempty"` // for their writers' rations
+	Capped   bool       `cbor:"4,keyasint,omitempty"` // its home has sent all that its keeper allows for the month
 }
 
 // Parcel is a block on the wire.
@@ -63,10 +67,15 @@ func (r *Replicator) Serve(ctx context.Context, from identity.Key, request Reque
 		return Reply{}, errBadPull
 	case !caller.IsHost() && request.Rank != queue.Spare: // a better rank would keep repair out
 		return Reply{}, errBadPull
-	case !r.admits(request):
-		return Reply{Busy: true}, nil
 	}
-	var reply Reply
+	reply := Reply{Capped: r.isCapped()}
+	switch {
+	case reply.Capped && request.Rank.Dispensable():
+		return reply, nil
+	case reply.Capped && !request.Insist, !r.admits(request):
+		reply.Busy = true
+		return reply, nil
+	}
 	size := 0
 	for _, id := range request.IDs {
 		if size >= queue.LargeOrder {
@@ -95,8 +104,13 @@ func (r *Replicator) Serve(ctx context.Context, from identity.Key, request Reque
 	return reply, nil
 }
 
+// isCapped is false below level 4, as callers of 0.6 would never insist.
+func (r *Replicator) isCapped() bool {
+	return r.cfg.Capped != nil && r.cfg.Roster.Current().Level() >= level.Fourth && r.cfg.Capped()
+}
+
 func (r *Replicator) admits(request Request) bool {
-	backlog := r.cfg.Endpoint.Backlog(request.class(), 0) + r.Disk.backlog(request.Rank)
+	backlog := r.cfg.Endpoint.Backlog(request.class(), 0) + r.Disk.Backlog(request.Rank)
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.gate.Admits(time.Now(), request.Rank, request.Within.Duration(), backlog)
@@ -104,7 +118,7 @@ func (r *Replicator) admits(request Request) bool {
 
 // pull asks an order's source for its blocks.
 func (r *Replicator) pull(ctx context.Context, o *queue.Order) (Reply, queue.Outcome) {
-	request := Request{Volume: o.Wants[0].Volume, Rank: o.Rank, Within: block.ToMillis(o.Within), Rations: r.rations(o)}
+	request := Request{Volume: o.Wants[0].Volume, Rank: o.Rank, Within: block.ToMillis(o.Within), Rations: r.rations(o), Insist: o.Insist}
 	for _, w := range o.Wants {
 		request.IDs = append(request.IDs, w.ID)
 	}
@@ -113,6 +127,9 @@ func (r *Replicator) pull(ctx context.Context, o *queue.Order) (Reply, queue.Out
 	call := rpc.Call{To: o.Source, Class: request.class(), Punch: true}
 	call.Progress = r.bear(ctx, o, func() { cancel(rpc.ErrStalled) })
 	reply, err := PullMethod.Call(ctx, r.cfg.Endpoint, call, request)
+	if reply.Capped {
+		r.change(func(now time.Time) { r.queue.Capped(now, o.Source) })
+	}
 	switch {
 	case reply.Busy || errors.Is(err, rpc.ErrBusy):
 		return Reply{}, queue.Busy

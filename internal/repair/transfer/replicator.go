@@ -29,6 +29,7 @@ type Config struct {
 	Day      time.Duration                        // for which moves have their budget
 	Read     func(block.Ref) (block.Block, error) // returns a verified block for another host
 	Sent     func(rank queue.Rank, bytes int)     // is told of each that is sent
+	Capped   func() bool                          // whether this home has reached its monthly cap; may be nil
 }
 
 // Work is what a job does. Refused and Ended may be nil.

@@ -24,6 +24,7 @@ type announcementRecord struct {
 // programs is the part of a State that follows from announcements.
 type programs struct {
 	announced  map[identity.Key]*announcementRecord // each laptop's latest
+	away       map[roster.HomeID]uint32             // the latest AwayUntil of each home's laptops
 	generation time.Duration
 	habits     func() roster.Hash
 }
@@ -110,7 +111,11 @@ func (s *State) readAnnouncements() {
 		}
 	}
 	s.generation = s.agreedGeneration()
+	s.away = map[roster.HomeID]uint32{}
 	for i, host := range s.hosts {
+		if until := s.Announcement(host.Key).AwayUntil; until > s.away[host.Home] {
+			s.away[host.Home] = until
+		}
 		steady := s.Announcement(host.Key).Steady()
 		s.hosts[i].Steady = steady
 		s.laptops[host.Key].Steady = steady
@@ -120,6 +125,14 @@ func (s *State) readAnnouncements() {
 
 // Habit implements View.
 func (s *State) Habit(host identity.Key) roster.Habit { return s.Announcement(host).Habit }
+
+// AwayUntil implements View.
+func (s *State) AwayUntil(host identity.Key) time.Time {
+	if laptop := s.laptops[host]; laptop != nil && s.away[laptop.Home] != 0 {
+		return time.Unix(int64(s.away[laptop.Home]), 0)
+	}
+	return time.Time{}
+}
 
 // Habits implements View.
 func (s *State) Habits() roster.Hash { return s.habits() }

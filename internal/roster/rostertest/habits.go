@@ -3,6 +3,7 @@ package rostertest
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
@@ -31,6 +32,18 @@ func (s *Source) SetSteady(host identity.Key, steady bool) {
 		v.setDevices(devices)
 	})
 }
+
+// SetAway announces a host's absence.
+func (s *Source) SetAway(host identity.Key, until time.Time) {
+	s.update(func(v *view) {
+		away := map[identity.Key]time.Time{}
+		maps.Copy(away, v.away)
+		away[host] = until
+		v.away = away
+	})
+}
+
+func (v *view) AwayUntil(host identity.Key) time.Time { return v.away[host] }
 
 func (v *view) Habit(host identity.Key) roster.Habit { return v.habits[host] }
 

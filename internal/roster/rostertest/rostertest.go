@@ -148,6 +148,7 @@ type view struct {
 	rescues    map[uint16]uint64
 	habits     map[identity.Key]roster.Habit
 	habitsHash roster.Hash
+	away       map[identity.Key]time.Time
 }
 
 func (v *view) setDevices(devices []roster.Device) {

@@ -34,6 +34,8 @@ type Announcement struct {
 	Upgrade  Upgrade      `cbor:"5,keyasint,omitzero"`
 	// OwnPlace says that the laptop has begun to fill a new place, and inherits none that falls vacant later.
 	OwnPlace bool `cbor:"6,keyasint,omitempty"`
+	// AwayUntil is the Unix time at which its home is to be back from an absence.
+	AwayUntil uint32 `cbor:"7,keyasint,omitempty"`
 }
 
 // Upgrade is how far a laptop is with a release that the members have chosen.
