@@ -211,3 +211,33 @@ func TestASeatStoresNoRecordWithoutItsEndorsement(t *testing.T) {
 		}
 	})
 }
+
+func TestAnEndorsementStandsForATicketOnlyAsFarAsItCan(t *testing.T) {
+	for how, want := range map[string]wire.Status{
+		"as it is": wire.OK, "an old one": wire.Stale, "from another device": wire.Rejected, "in a later epoch": wire.Rejected,
+	} {
+		t.Run(how, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 5}, func(s scene) {
+				seats, sender := s.widen(5), s.gw
+				item := s.intercept(s.next(s.gw, "a", "2"))
+				s.drop(nil)
+				switch how {
+				case "an old one":
+					time.Sleep(wire.Leeway + time.Second)
+				case "from another device":
+					sender = s.Gateway("owner")
+				case "in a later epoch":
+					s.want(s.gw.Fence(s.t.Context(), s.Bucket, s.Latest().Epoch), nil)
+					s.Await(time.Minute, "agreement", s.Converged)
+				}
+				epoch := s.Latest().Epoch
+				q := wire.Request[wire.PutRequest]{Partition: s.Bucket.Partition(), Epoch: epoch}
+				q.Body = wire.PutRequest{Bucket: s.Bucket, Body: item.Body, Ticket: wire.Ticket{Epoch: epoch}}
+				reply, err := wire.Put.Call(s.t.Context(), sender.Endpoint, rpc.Call{To: seats[1].Key}, q)
+				if err != nil || reply.Head.Status != want {
+					s.t.Errorf("the status is %d, not %d: %v", reply.Head.Status, want, err)
+				}
+			})
+		})
+	}
+}

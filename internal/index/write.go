@@ -298,7 +298,7 @@ func (c *Client) follow(ctx context.Context, d *draft, ticket wire.Ticket) (resu
 		d.epoch = ticket.Epoch
 		request := wire.PutRequest{Bucket: d.bucket, Ticket: ticket, Earlier: d.earlier, Secures: !d.Lock.IsZero()}
 		if err = c.endorse(ctx, d, request); err == nil {
-			request.Body = d.body
+			request.Body, request.Ticket = d.body, ticket.ForPut(d.Record, c.family.config.Now())
 			result, err = c.store(ctx, true, request)
 			d.reached = d.reached || !result.Whole || len(result.Answers) > 0
 		}

@@ -519,6 +519,11 @@ var guards = []guard{
 		"TestSeatThatMissedAGrant",
 	},
 	{
+		"an endorsement in place of a ticket grows stale", "host/ticket.go",
+		"> wire.Leeway:", "> wire.Leeway && false:",
+		"TestAnEndorsementStandsForATicketOnlyAsFarAsItCan/an_old",
+	},
+	{
 		"a write needs the promises of a majority", "host/ticket.go",
 		"if len(ticket.Pledges) < config.Majority() {", "if len(ticket.Pledges) < 1 {",
 		"TestOneSeatsPromiseIsNoTicket",

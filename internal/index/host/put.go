@@ -15,8 +15,9 @@ import (
 // write is a record on its way into the store.
 type write struct {
 	wire.PutRequest
-	item   record.Item
-	signed record.Signed // not yet verified at first
+	item     record.Item
+	signed   record.Signed // not yet verified at first
+	endorsed bool          // by two seats of this epoch, which is strict
 }
 
 // needsGrant reports whether the sender must be allowed to write. A reader may write back, and may propose an outcome.
@@ -83,10 +84,11 @@ func (r *request) take(ctx context.Context, w write) (reply wire.PutReply, err e
 	if q.Holder != nil {
 		return r.writeBack(ctx, config, w)
 	}
+	w.endorsed = config.Strict && ranking.IsEndorsedIn(r.Roster.Current(), config, w.Body)
 	if err := r.checkWriter(config, &w); err != nil {
 		return reply, err
 	}
-	if config.Strict && !ranking.IsEndorsedIn(r.Roster.Current(), config, w.Body) { // other seats might refuse to copy it
+	if config.Strict && !w.endorsed { // other seats might refuse to copy it
 		return reply, refusal(wire.Rejected)
 	}
 	if w.signed.Record.Lock.Mode != record.NoRetention {

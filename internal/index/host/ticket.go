@@ -2,6 +2,7 @@ package host
 
 import (
 	"slices"
+	"time"
 
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
@@ -22,6 +23,9 @@ func (r *request) checkTicket(config seat.Config, w *write) error {
 	if w.Ticket.Epoch != config.Epoch {
 		return refusal(wire.Stale)
 	}
+	if config.Strict && len(w.Ticket.Pledges) == 0 && r.part == nil {
+		return r.checkEndorsed(*w)
+	}
 	place := uint8(slices.Index(config.Keys(), r.Self.Key)) //nolint:gosec // seat.Wardens at most
 	ticket := r.truePledges(config, *w)
 	w.Ticket = ticket
@@ -40,6 +44,20 @@ func (r *request) checkTicket(config seat.Config, w *write) error {
 	}
 	if !ticket.Attests(stepwise, ticket.Age(place, r.Now())) {
 		return refusal(wire.Stale) // an honest writer was only slow, and gets a new ticket
+	}
+	return nil
+}
+
+// checkEndorsed stands in for the pledges, whose signatures are most of what a write costs a seat. The endorsers have checked
+// them, and one of those is honest. Any host would copy the record on their word. They cannot say that it is still recent, or
+// that it comes from the device that it names.
+func (r *request) checkEndorsed(w write) error {
+	stored := w.signed.Record
+	switch {
+	case !w.endorsed, wire.NeedsPledges(stored.Entry.Name), stored.By != record.TagOf(r.from):
+		return refusal(wire.Rejected)
+	case r.Now().Sub(time.UnixMilli(stored.Taken)) > wire.Leeway:
+		return refusal(wire.Stale)
 	}
 	return nil
 }

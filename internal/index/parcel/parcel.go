@@ -17,7 +17,7 @@ import (
 
 const (
 	// A parcel has from leastSize to mostSize bytes.
-	leastSize, mostSize = 512, 640 << 10
+	leastSize, mostSize = 256, 640 << 10
 	// Hosts' uplinks are scarcer than members', and the detour takes time. So a gateway sends all the copies itself, unless
 	// they would keep its line busy for worthwhile.
 	worthwhile = 40 * time.Millisecond

@@ -150,3 +150,22 @@ func (t Ticket) Age(place uint8, now time.Time) time.Duration {
 	}
 	return max(now.Sub(t.Earliest()), 0)
 }
+
+// NeedsPledges reports whether each seat must see the pledges for a record of the name, although it is endorsed. A guarded
+// record has no time, and the pledges show locks that a seat has missed.
+func NeedsPledges(name record.Name) bool { return name.Guarded() || name.IsLockable() }
+
+// ForPut returns the ticket to send with a record. That has no pledges if the record is endorsed, and all these seats will
+// find it recent by their own clocks.
+func (t Ticket) ForPut(r record.Record, now time.Time) Ticket {
+	taken := time.UnixMilli(r.Taken)
+	if !t.Strict || NeedsPledges(r.Entry.Name) || now.Sub(taken).Abs() > Leeway/4 {
+		return t
+	}
+	for _, pledge := range t.Pledges {
+		if time.UnixMilli(pledge.Seen.Time).Sub(taken).Abs() > Leeway/4 {
+			return t
+		}
+	}
+	return Ticket{Epoch: t.Epoch, Strict: true}
+}
