@@ -5,8 +5,13 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/index/outlook"
+	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/roster"
 )
+
+// waitShare is the part of a generation, four hours of a day, for which planSettled waits at most.
+const waitShare = 6
 
 // need is how much an epoch needs the change that is called for.
 type need int
@@ -61,4 +66,25 @@ func (s *Scheduler) risersReady(o outlook.Outlook, d *duty) (ready time.Time) {
 		return latest
 	}
 	return ready
+}
+
+// planSettled is when an optional change of a wide epoch should go ahead, although the ranking would soon call for another. A
+// bench wakes over hours, and a change for each few laptops would be most of the morning's work. So it waits for the rest, unless
+// it makes the epoch much wider. Any other change follows the ranking too. It needs s.mu.
+func (s *Scheduler) planSettled(o outlook.Outlook, d *duty) (ready time.Time) {
+	seats, planned := o.Config.Seats, seat.Config{Seats: o.Planned}
+	ideal := o.Planner.Candidates[:min(o.Planner.Size(), len(o.Planner.Candidates))]
+	final := !slices.ContainsFunc(ideal, func(c seat.Candidate) bool { return !planned.Has(c.Key) })
+	widens := 2*len(o.Planned) >= 3*len(seats)
+	turnsStrict := o.Planner.Strict && !o.Config.Strict
+	addsOwl := slices.ContainsFunc(o.Planner.Candidates, func(c seat.Candidate) bool {
+		return c.Habit != roster.Sleeps && planned.Has(c.Key) && !o.Config.Has(c.Key)
+	})
+	forTheNight := o.Planner.Night() && (addsOwl || len(o.Planned) < len(seats))
+	if final || widens || turnsStrict || forTheNight || !o.Hasty() || o.Sum.Count == 0 || o.Config.Due(o.Awake, o.Length) {
+		return ready
+	}
+	// Partitions wait for different times, as the same lid may have called for hundreds of changes.
+	longest := o.Length / waitShare
+	return d.wanted.Add(longest - longest/2*time.Duration(o.Config.Partition)/record.Partitions)
 }

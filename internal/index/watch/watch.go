@@ -33,6 +33,7 @@ type Scheduler struct {
 	duties   map[uint16]*duty
 	looks    map[uint16]time.Time // when each partition next needs a look
 	idle     map[uint16]bool      // partitions that wait only for nextIdle
+	queued   map[uint16]urgency   // of the empty ones that are due. Hundreds may wait for many passes, and need not be judged in each.
 	nextIdle time.Time            // see idleGap
 }
 
@@ -54,6 +55,7 @@ func New(host *local.Host, verifier *chains.Verifier, observer *outlook.Observer
 	return &Scheduler{
 		host: host, verifier: verifier, observer: observer, wake: make(chan struct{}, 1),
 		duties: map[uint16]*duty{}, looks: map[uint16]time.Time{}, idle: map[uint16]bool{},
+		queued: map[uint16]urgency{},
 	}
 }
 
@@ -105,6 +107,7 @@ func (s *Scheduler) lookAt(p uint16, update func(*duty)) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.looks[p] = time.Now()
+	delete(s.queued, p)
 	update(s.duty(p))
 	wake.Signal(s.wake)
 }
