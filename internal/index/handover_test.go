@@ -3,10 +3,12 @@ package index_test
 import (
 	"context"
 	"slices"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/internal/codec"
 	indexhost "keyroute.example/keyroute/internal/index/host"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/seat"
@@ -52,6 +54,30 @@ func TestALeaverOnlyHearsOfItsEmptyPartitions(t *testing.T) {
 			t.Errorf("%d calls for %d seats", n, seats)
 		}
 		s.expect(s.gw, "a", "1")
+	})
+}
+
+// Hundreds of empty partitions' votes would otherwise share the voters' processors and disks with the one that is in use.
+func TestAPartitionWithRecordsIsHandedOverFirst(t *testing.T) {
+	long(t)
+	play(t, indextest.Options{Homes: 7, AllPartitions: true, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		leaver := s.crowd()
+		seats, inUse := len(leaver.Server.Seats()), s.Bucket.Partition()
+		s.drop(func(_ identity.Key, call rpc.Call) bool {
+			var order wire.Order
+			if call.Method.ID == wire.Freeze.ID && codec.Unmarshal(call.Body, &order) == nil && order.News.Partition == inUse {
+				time.Sleep(time.Second)
+			}
+			return false
+		})
+		var leaving sync.WaitGroup
+		leaving.Go(func() { s.handOver(leaver, 10*time.Second) })
+		time.Sleep(900 * time.Millisecond)
+		if moved := seats - len(leaver.Server.Seats()); moved > 0 {
+			t.Errorf("%d of %d seats have moved before the one with records", moved, seats)
+		}
+		leaving.Wait()
 	})
 }
 

@@ -3,6 +3,7 @@
 package reconfig
 
 import (
+	"context"
 	"sync"
 	"time"
 
@@ -41,6 +42,8 @@ type Scheduler interface {
 	Retrying(p uint16) bool
 	// Urgent reports whether the partition has records, or a request waits for it.
 	Urgent(p uint16) bool
+	// GiveWay returns at once if the partition is urgent. Otherwise it lets the urgent ones of a hand-over go first.
+	GiveWay(ctx context.Context, p uint16)
 }
 
 // Voter is safe for concurrent use.

@@ -108,6 +108,7 @@ func (s *Voter) handleStep(method wire.Step, take func(context.Context, identity
 				return answer, local.ErrNotSeat
 			}
 			s.copier.InUse(p)
+			s.scheduler.GiveWay(ctx, p)
 			if err := take(ctx, from, order, &answer); err != nil {
 				return answer, err
 			}

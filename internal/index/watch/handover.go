@@ -3,9 +3,11 @@ package watch
 import (
 	"context"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"keyroute.example/keyroute/internal/index/outlook"
 	"keyroute.example/keyroute/internal/wake"
 )
 
@@ -15,6 +17,8 @@ const (
 	handoverPoll = 50 * time.Millisecond
 	// handoverRepeat is how long a handover waits for a seat to go, before it asks the others again.
 	handoverRepeat = time.Second
+	// headStart is how long empty partitions wait for one with records. A closing lid gives all of them under five seconds.
+	headStart = 1500 * time.Millisecond
 )
 
 // Handover gives this host's seats to others, before its lid closes or it retires. It fails if some have
@@ -46,6 +50,40 @@ func (s *Scheduler) Handover(ctx context.Context) error {
 		}
 		if !wake.After(ctx, handoverPoll) {
 			return fmt.Errorf("%d index seats are still here: %w", len(held), ctx.Err())
+		}
+	}
+}
+
+// rush is the change of a partition in use, for a seat that has only seconds.
+type rush struct {
+	epoch uint64
+	until time.Time
+}
+
+// noteRush needs s.mu.
+func (s *Scheduler) noteRush(o outlook.Outlook, u urgency) {
+	p, epoch := o.Config.Partition, o.Config.Epoch
+	switch rushed := u < exposed && o.Wanted && o.Possible && slices.ContainsFunc(o.Config.Keys(), s.goesSoon); {
+	case !rushed:
+		delete(s.rushes, p)
+	case s.rushes[p].epoch != epoch:
+		s.rushes[p] = rush{epoch, time.Now().Add(headStart)}
+	}
+}
+
+// GiveWay implements reconfig.Scheduler.
+func (s *Scheduler) GiveWay(ctx context.Context, p uint16) {
+	s.mu.Lock()
+	rushes := maps.Clone(s.rushes)
+	s.mu.Unlock()
+	if len(rushes) == 0 || s.Urgent(p) {
+		return
+	}
+	for other, r := range rushes {
+		for st := s.host.Store.Status(other); st.Config.Epoch == r.epoch && time.Now().Before(r.until); st = s.host.Store.Status(other) {
+			if !wake.AfterOr(ctx, time.Until(r.until), st.Changed) {
+				return
+			}
 		}
 	}
 }

@@ -175,6 +175,7 @@ func (s *Scheduler) due(now time.Time, touched []uint16, limit time.Time) (due [
 			}
 		} else {
 			delete(s.looks, p)
+			delete(s.rushes, p)
 			s.concerns.forget(p)
 		}
 	}
@@ -222,6 +223,7 @@ func (s *Scheduler) schedule(p uint16, u urgency) (look time.Time, start bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	d, now := s.duty(p), time.Now()
+	s.noteRush(o, u)
 	if o.Possible && u >= exposed {
 		d.refreshed = time.Time{}
 	}

@@ -34,7 +34,8 @@ type Scheduler struct {
 	looks    map[uint16]time.Time // when each partition next needs a look
 	idle     map[uint16]bool      // partitions that wait only for nextIdle
 	queued   map[uint16]urgency   // of the empty ones that are due. Hundreds may wait for many passes, and need not be judged in each.
-	nextIdle time.Time            // see idleGap
+	rushes   map[uint16]rush
+	nextIdle time.Time // see idleGap
 }
 
 // duty is how this host's attempts to change a partition stand. s.mu guards it.
@@ -55,7 +56,7 @@ func New(host *local.Host, verifier *chains.Verifier, observer *outlook.Observer
 	return &Scheduler{
 		host: host, verifier: verifier, observer: observer, wake: make(chan struct{}, 1),
 		duties: map[uint16]*duty{}, looks: map[uint16]time.Time{}, idle: map[uint16]bool{},
-		queued: map[uint16]urgency{},
+		queued: map[uint16]urgency{}, rushes: map[uint16]rush{},
 	}
 }
 
