@@ -3,6 +3,7 @@
 package e2e
 
 import (
+	"errors"
 	"os"
 	"path/filepath"
 	"strings"
@@ -17,6 +18,7 @@ import (
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/need"
+	"keyroute.example/keyroute/internal/status/notice"
 )
 
 func (m *machine) newestKey() config.S3Key {
@@ -163,4 +165,56 @@ func TestSettingsThatReturnWaitForTheirOwnersWord(t *testing.T) {
 	if settings, err := config.Load(device.dir); err != nil || settings.Metered {
 		t.Errorf("after its owner's word: %+v, %v", settings, err)
 	}
+}
+
+// Nothing in such an image shows that the node has run since.
+func TestAnImageFromJustAfterSetUpBringsNoRemovedKeyBack(t *testing.T) {
+	v := town(t, 3, 3, time.Hour)
+	owner, device, image := v.people[0], v.machine("new"), filepath.Join(t.TempDir(), "image")
+	device.setUp("recover", "--phrase-file", owner.phrase, "--s3", "127.0.0.1:0", owner.run("ticket"))
+	device.run("key", "add", "leaked", "--all-buckets")
+	leaked, old := device.newestKey(), device.copyFiles()
+	coop.Must(t, os.Rename(device.dir, image))
+	device.restoreFiles(old, restorers["in place"])
+	device.start()
+	device.awaitComparison()
+	device.run("accept", "keys")
+	device.run("key", "remove", "leaked")
+
+	for _, m := range append([]*machine{device}, v.laptops...) {
+		m.kill()
+	}
+	coop.Must(t, errors.Join(os.RemoveAll(device.dir), os.Rename(image, device.dir)))
+	if device.start(); device.serves(leaked) {
+		t.Error("the removed key works")
+	}
+}
+
+// The owner may have changed them in the directory that is lost, while the laptops were out of reach.
+func TestACopyActsOnNoOldSettingOrBackupFolderWithoutItsOwnersWord(t *testing.T) {
+	need.Programs(t, "restic", "touch")
+	device, ran := town(t, 3, 3, time.Hour).people[0], filepath.Join(t.TempDir(), "ran")
+	device.store("photos", "beach", []byte("sand"))
+	device.run("lend", "1GB")
+	device.run("backup", "add", t.TempDir())
+	device.kill()
+	device.set(map[string]any{"notice_command": []string{"touch", ran}, "timers": map[string]any{"repair_wait": "40s"}})
+	old := device.copyFiles()
+	coop.Must(t, os.RemoveAll(device.dir))
+	device.restoreFiles(old, restorers["as new files"])
+
+	device.start()
+	device.refuses("accept keys", "backup", "now")
+	device.sees("metered", "lend")
+	coop.Eventually(t, time.Minute, func() error {
+		_, err := os.Stat(filepath.Join(device.dir, notice.File))
+		return err
+	})
+	if _, err := os.Stat(ran); err == nil {
+		t.Error("the copy has run the program that its settings name")
+	}
+
+	device.run("accept", "keys")
+	device.stopsSeeing(time.Minute, "metered", "lend")
+	device.holds("photos", "beach", []byte("sand"))
 }

@@ -237,3 +237,32 @@ func seatedInSuccessor(laptops []*machine, founder *machine) error {
 	}
 	return nil
 }
+
+// To the new device, the two laptops that have been revoked look like two that have gone on apart, and restored.
+func TestARecoveredDeviceThatCannotTellGoesOnByItsOwnersWord(t *testing.T) {
+	v := town(t, 5, 5, time.Hour)
+	owner := v.people[0]
+	owner.store("photos", "beach", []byte("sand"))
+	owner.prints("waits for no word", "rescue", "proceed")
+	for i := 3; i < 5; i++ {
+		v.people[i].run("device", "revoke", v.laptops[i].name, "--yes", "--phrase-file", v.people[i].phrase)
+	}
+	coop.Eventually(t, time.Minute, func() error {
+		if listed := owner.run("members"); strings.Count(listed, "on 1 laptop") != 3 {
+			return errors.New(listed)
+		}
+		return nil
+	})
+
+	again := v.machine("again")
+	again.setUp("recover", "--phrase-file", owner.phrase, "--s3", "127.0.0.1:0", owner.run("ticket"))
+	again.start()
+	again.sees("keyroute rescue proceed", "notices")
+	again.refuses("--yes", "rescue", "proceed")
+	if _, err := os.Stat(filepath.Join(again.dir, node.RecoveredFile)); err != nil {
+		t.Fatalf("it has gone on unasked: %v", err)
+	}
+	again.prints("now uses your buckets", "rescue", "proceed", "--yes")
+	again.restart()
+	again.holds("photos", "beach", []byte("sand"))
+}

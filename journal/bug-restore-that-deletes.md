@@ -17,11 +17,19 @@ a disk image leaves no trace at home, and the lost directory may have had a remo
 
 | At a start | Keys and phones |
 |---|---|
-| The catalog has not answered, at any level | Wait. `keyroute accept keys` is the way on when it is lost. Set-up counts as that word for ten minutes, as a rescue often begins on a new device. |
+| The catalog has not answered, at any level | Wait. `keyroute accept keys` is the way on when it is lost. Set-up counts as that word until the first answer, as a rescue often begins on a new device. |
 | It has what the directory has | Count |
 | It has later choices, or the directory is a copy, or a restore has made the catalog anew meanwhile | Wait for the owner's word, in `copied.txt` |
 
 A removal that the laptops have not recorded now ends with an error.
+
+**What still counted,** as `old-choices-count`:
+
+| Fault | Fix | Test |
+|---|---|---|
+| Set-up's word was a file's date, good for ten minutes. An image brought it back, and with it a removed key. | The word lies in the system's memory, and ends when the laptops first answer. Only Linux has such a place. Dropping it altogether would have added a step to every rescue on a new device. | `TestAnImageFromJustAfterSetUpBringsNoRemovedKeyBack` |
+| Such an image also passed for a new device in a restored catalog. | The roster has the departures that the device has signed, and the image lacks its note of them. | None: it was found by reading. |
+| A known copy ran with its old settings and backup folders. | It runs with the narrowest settings, and opens itself again once it is accepted. Backups wait for the same word as keys. | `TestACopyActsOnNoOldSettingOrBackupFolderWithoutItsOwnersWord` |
 
 **Not taken.** Refusing to start. A stopped node makes no backups and tells nobody, and a donated laptop must come back from an old disk by itself.
 

@@ -1,6 +1,6 @@
 # A device that was recovered among lost laptops used the old bucket
 
-**Fixed while the lost laptops keep their roster. The rest is [open](../docs/known-issues.md#recovered-apart) or [a limit](../docs/limits.md#split-cooperative): see [a second party's check](old-disks-and-liars-checked.md).** The design of [restores](restore.md) admitted it.
+**Fixed.** What is left is [a limit](../docs/limits.md#split-cooperative). The design of [restores](restore.md) admitted it.
 
 **Cause.** A restore waits for the member's devices. One that is recovered from the phrase later, among lost laptops that have returned apart from the rest, is unknown to it.
 
@@ -10,6 +10,23 @@ Homes that were added since the loss are unknown to the lost laptops, so the res
 **Tests.** `TestADeviceThatNoRestoreHasHeardOfSeesNoOldBucket`, `TestARestoreWaitsUntilARecoveredDeviceCannotMissIt`, `TestARestoreFromTheLastHomeOfThreeTakesTheMembersWord` and `TestADeviceThatMayHaveMissedARestoreMakesNoneUnasked`.
 
 **Cost.** A recovered device answers 503 while two homes of a small cooperative are silent, or half of a large one, which can be all night. Among 600 laptops it makes 600 calls once.
+
+## Lost laptops that go on by themselves
+
+[A second party](old-disks-and-liars-checked.md) showed that the device still missed a restore if the lost side had admitted or removed homes. That was `recovered-apart`.
+The device now counts as the restore does, over every roster that the two can last have shared. Both count the laptops that were removed over 13 weeks ago, and both take a round's missed homes first, as homes of one round have no order.
+A device that cannot show the meeting waits for `keyroute rescue proceed`, or the same on the page. That word also ends the wait at night.
+
+A model splits 30,000 random cooperatives, and lets each side grow and shrink. In none did both go on unasked: `TestNoRestoreAndRecoveredDeviceBothGoOnUnaskedWithoutMeeting`.
+`TestARecoveredDeviceThatCannotTellGoesOnByItsOwnersWord` plays the word on real processes.
+
+**Cost.** Once two of the first nine homes have each lost a laptop, and have no founding one left, every new device asks. To it, that is just what a split in those days would look like. More restores need `--lost-for-good`.
+
+| Considered | Why not |
+|---|---|
+| Another of the member's devices vouches for the new one | It may have been lost with the laptops, and revoked on the other side. |
+| Clear an early roster by the settlements that its laptops signed later | The roster keeps only each laptop's last signature, so nothing shows since when a laptop has been known. |
+| Always ask | A young cooperative need not, and a script could not recover a device. |
 
 ## The first attempt
 

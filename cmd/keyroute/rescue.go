@@ -17,6 +17,7 @@ type rescueCmd struct {
 	Restore   rescueRestoreCmd   `cmd:"" help:"Bring your buckets back in that successor, under the same names."`
 	Lacking   rescueLackingCmd   `cmd:"" help:"List objects that a laptop has and your buckets lack, or copy them back."`
 	LetGo     rescueLetGoCmd     `cmd:"" help:"Give up your buckets as they were before a restore, to free their space."`
+	Proceed   rescueProceedCmd   `cmd:"" help:"Have a new device use your buckets, although it has reached few laptops."`
 	Forget    rescueForgetCmd    `cmd:"" help:"Remove the read-only buckets from this device."`
 }
 

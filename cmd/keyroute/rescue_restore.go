@@ -86,3 +86,9 @@ type rescueLetGoCmd struct {
 func (c *rescueLetGoCmd) Run(ctx context.Context) error {
 	return c.atDesk(ctx, func(d *console.Desk) error { return d.LetGo(ctx, c.asker(ctx)) })
 }
+
+type rescueProceedCmd struct{ gravely }
+
+func (c *rescueProceedCmd) Run(ctx context.Context) error {
+	return c.atDesk(ctx, func(d *console.Desk) error { return d.Proceed(ctx) })
+}

@@ -3,6 +3,7 @@
 package page
 
 import (
+	"errors"
 	"fmt"
 	"io/fs"
 	"os"
@@ -36,13 +37,17 @@ func (p *tab) makeBucket(name string) {
 }
 
 func (p *tab) recover(d *device, name, invitation, words string) {
+	p.beginRecovery(d, name, invitation, words)
+	p.sees("New bucket")
+}
+
+func (p *tab) beginRecovery(d *device, name, invitation, words string) {
 	p.visit(d.link()).click("Get my files on this computer")
 	p.fill("An invitation", invitation)
 	p.fill("Your recovery phrase", words)
 	p.look("recover")
 	p.stayOnLoopback(name, true)
 	p.click("Continue")
-	p.sees("New bucket")
 }
 
 // repeatWords types the words of a phrase that the page asks for, each with a slip at its end.
@@ -323,4 +328,33 @@ func TestGuestsWithACodeAreSaidToNeedANewOne(t *testing.T) {
 	if err != nil || len(left) != 1 || !left[0].All {
 		t.Errorf("these have access: %+v, %v", left, err)
 	}
+}
+
+func TestANewComputerThatHasReachedFewLaptopsAsksOneQuestion(t *testing.T) {
+	t.Parallel()
+	ann, _, _ := street(t)
+	invitation := ann.ticket()
+	for _, laptop := range ann.laptops[1:] {
+		laptop.node.Signal(syscall.SIGSTOP)
+	}
+	p, again := newTab(t), newDevice(t)
+	p.beginRecovery(again, "Ann's new desk", invitation, ann.phrase)
+	coop.Eventually(t, 3*patience, func() error {
+		if said, _ := again.command("notices").Output(); !strings.Contains(string(said), "rescue proceed") {
+			return errors.New(string(said))
+		}
+		return nil
+	})
+	p.reload()
+	p.click("Answer it")
+	p.sees("Go on if you have never done that")
+	p.look("new-device")
+	p.click("Go on")
+	coop.Eventually(t, patience, func() error {
+		doubt, err := control.RecoveryDoubt.At(t.Context(), again.Site, control.None{})
+		if err == nil && doubt.Waits {
+			return errors.New("it still waits")
+		}
+		return err
+	})
 }

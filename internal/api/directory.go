@@ -111,6 +111,7 @@ func (s directory) writeOwn(l contents) error {
 	if err := config.SaveS3Keys(s.Dir, []config.S3Key{config.NewS3Key(defaultKey)}); err != nil {
 		return err
 	}
+	node.GiveSetUpWord(l.device.Key())
 	if l.cooperative == (roster.Hash{}) {
 		return nil // a founder, whose roster begins with the charter
 	}

@@ -44,6 +44,8 @@ type Config struct {
 	S3     http.Handler // which must know the Service's Key
 	Now    func() time.Time
 	Log    *slog.Logger
+	// CheckChoices fails while the folders may be those of an earlier choice. It may be nil.
+	CheckChoices func() error
 	// LaptopsTime is the time by the clocks of the Bucket's seats. It measures how long an undo is possible.
 	LaptopsTime func(context.Context) (time.Time, error)
 	// IsRevoked reports whether a device is known to have been shut out.

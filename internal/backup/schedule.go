@@ -122,12 +122,16 @@ func (s *Service) step(ctx context.Context) (stepped bool, err error) {
 			s.saveInventory()
 		}
 	}()
-	switch step {
-	case backingUp:
+	if s.CheckChoices != nil {
+		err = s.CheckChoices()
+	}
+	switch {
+	case err != nil:
+	case step == backingUp:
 		err = s.backUp(ctx, state)
-	case checking:
+	case step == checking:
 		err = s.check(ctx)
-	case pruning:
+	case step == pruning:
 		err = s.prune(ctx)
 	}
 	s.saveInventory()

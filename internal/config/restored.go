@@ -26,6 +26,7 @@ const (
 	// textsSuffix ends the name of the kept note on a file's texts.
 	textsSuffix = "-accepted"
 	// SetUpFile is left by a node's set-up. A member's device deletes it once it has heard from the laptops.
+	// Until then it lists the successors that the device has left for.
 	SetUpFile = "just-set-up"
 	// maxEdits and maxSums bound that note.
 	maxEdits, maxSums = 8, 10_000

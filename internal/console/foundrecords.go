@@ -40,7 +40,8 @@ func (d *Desk) ReadFound(ctx context.Context, request rescue.ReadRequest) error 
 		return errors.New("no laptop that answers has any record of your buckets")
 	}
 	say(d.out, "\nThese buckets are read-only, and only on this device. restic reads them with --no-lock. "+
-		"They may lack\nthe latest writes, and may hold writes that failed. `keyroute rescue forget` removes them.")
+		"They may lack\nthe latest writes, and may hold writes that failed. `keyroute rescue forget` removes them.\n"+
+		"If your S3 keys are refused as your list of buckets is lost too, run `keyroute accept keys`.")
 	return nil
 }
 

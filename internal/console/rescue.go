@@ -96,6 +96,23 @@ func (d *Desk) BackSuccessor(ctx context.Context) error {
 	return nil
 }
 
+// Proceed has a recovered device go on by its member's word.
+func (d *Desk) Proceed(ctx context.Context) error {
+	return carryOut(ctx, d.terminal, api.Proceed, api.None{}, talk[api.ProceedPlan, api.None]{
+		plan: func(plan api.ProceedPlan) {
+			if !plan.Waits {
+				say(d.out, "This device waits for no word: it uses your buckets already.")
+				return
+			}
+			say(d.out, "After a loss of laptops, members run `keyroute rescue restore`. This device has heard of %s of yours.\n"+
+				"Go on unless there was another, of yours or of a group that you manage. It would then use the old buckets:\n"+
+				"connect it to the laptops on which that was made, with `keyroute connect` and a ticket from one of those.", plural(plan.Restores, "such restore"))
+		},
+		confirm: d.confirmPlan,
+		result:  func(api.ProceedPlan, api.Done[api.None]) { say(d.out, "This device now uses your buckets.") },
+	})
+}
+
 // LetGo gives up what the member had before their restores.
 func (d *Desk) LetGo(ctx context.Context, ask AskPhrase) error {
 	return carryOut(ctx, d.terminal, api.LetGo, api.None{}, talk[api.LetGoPlan, api.None]{

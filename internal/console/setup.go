@@ -124,6 +124,7 @@ func (s Setup) sayWhatNext(plan api.SetupPlan, done api.Done[api.NewNode]) {
 func (s Setup) sayRecovered(made api.NewNode) {
 	say(s.Out, "This is now a device of member %s. Start `keyroute run`, "+
 		"then `keyroute settings` shows how to reach your buckets.\n"+
+		"If they are refused as too few laptops have answered, run `keyroute rescue proceed`.\n"+
 		"If a device of yours was lost, find it with `keyroute device list` and shut it out with "+
 		"`keyroute device revoke`.",
 		made.Member.Short())

@@ -7,9 +7,9 @@ import (
 )
 
 // AcceptKeys is the owner's word that this device's S3 keys and phones are to count, although the laptops have not said so.
-var AcceptKeys = post("/v1/choices/accept", Everything, func(_ context.Context, n *node.Node, _ None) (None, error) {
-	n.AcceptKeys()
-	return None{}, nil
+// It answers true if the node is about to open itself again, and must then be told once more.
+var AcceptKeys = post("/v1/choices/accept", Everything, func(_ context.Context, n *node.Node, _ None) (bool, error) {
+	return n.AcceptKeys(), nil
 })
 
 // StoreChoices returns once the laptops have this device's present keys and settings.

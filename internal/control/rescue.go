@@ -30,6 +30,10 @@ var (
 	ReadFound = post("/v1/rescue/read", Everything, withRescue((*rescue.Service).Read))
 	// ForgetFound removes those from this device.
 	ForgetFound = post("/v1/rescue/forget", Everything, withRescue(forgetFound))
+	// RecoveryDoubt says whether this device waits to be sure that it has missed no restore.
+	RecoveryDoubt = post("/v1/rescue/doubt", Everything, withRescue(recoveryDoubt))
+	// EndRecoveryDoubt is the member's word that it has missed none.
+	EndRecoveryDoubt = post("/v1/rescue/doubt/end", Everything, withRescue(endRecoveryDoubt))
 	// Restore brings the member's buckets back in a successor.
 	Restore = job("/v1/rescue/restore", Everything, rescuing(planRestore), restoreAndSync)
 	// RestoreAs stores a bucket's found objects under a new name.
@@ -55,6 +59,15 @@ func adviseRescue(ctx context.Context, n *node.Node, _ None) (status.Advice, err
 
 func forgetFound(s *rescue.Service, _ context.Context, _ None) (None, error) {
 	return None{}, s.Forget()
+}
+
+func recoveryDoubt(s *rescue.Service, _ context.Context, _ None) (rescue.Doubt, error) {
+	return s.Doubt(), nil
+}
+
+func endRecoveryDoubt(s *rescue.Service, _ context.Context, _ None) (None, error) {
+	s.Proceed()
+	return None{}, nil
 }
 
 // rescuing is withRescue for a job.

@@ -9,6 +9,7 @@ import (
 
 	"keyroute.example/keyroute/internal/backup"
 	"keyroute.example/keyroute/internal/config"
+	"keyroute.example/keyroute/internal/kept"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/undo"
 	"keyroute.example/keyroute/internal/roster"
@@ -21,6 +22,12 @@ func (g *Gateway) openBackup(cfg Config, s3 http.Handler) {
 		Store: g.Rescue.For(object.Caller{AccessKey: backup.KeyID}),
 		S3:    s3, Now: cfg.Now, Log: cfg.Log, History: undo.Deletions{Objects: g.Objects},
 		LaptopsTime: g.timeOfBackups,
+		CheckChoices: func() error {
+			if err := cfg.AwaitKeys(); err != nil {
+				return err
+			}
+			return kept.CheckOriginal(cfg.Dir)
+		},
 		IsRetired: func(repository string) bool {
 			view := cfg.Roster.Current()
 			return !slices.ContainsFunc(slices.Concat(view.Gateways(), view.Hosts()), func(d roster.Device) bool {

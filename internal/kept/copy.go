@@ -23,8 +23,9 @@ const (
 // restore has put in the place of a later one.
 var ErrCopy = errors.New("this node may have started from an old copy of its directory, or from another device's")
 
-const copyAdvice = "It refuses S3 keys and phones, as some may have been removed since. Check `keyroute key list`, " +
-	"`keyroute device list`, `keyroute backup` and the phones on your page, and then run `keyroute accept keys`, or delete"
+const copyAdvice = "It refuses S3 keys and phones, makes no backup and narrows its settings, as you may have changed " +
+	"those since. Check `keyroute key list`, `keyroute device list`, `keyroute backup`, config.json " +
+	"and the phones on your page, and then run `keyroute accept keys`, or delete"
 
 const followAdvice = "A laptop follows no release until you run `keyroute upgrade follow` again."
 

@@ -70,8 +70,9 @@ type Node struct {
 	gossip      *gossip.Service
 	closers     []func() error
 
-	choices   choiceKeeper
-	dismissed atomic.Bool
+	choices    choiceKeeper
+	isNarrowed bool // see narrowIfCopy
+	dismissed  atomic.Bool
 
 	groups groups
 	// In a group's node, manager is the device's own, and office is its member's.
@@ -139,7 +140,7 @@ func (n *Node) Run(ctx context.Context, services ...func(context.Context, *Node)
 	}
 	parts = append(parts, n.followRestores, n.followGroupsRestores, n.tellMember, n.keepOutlook, n.traffic.Run)
 	if n.Gateway != nil {
-		parts = append(parts, n.settleIn, n.keepChoices, n.runGateway, n.keepMarks, n.repeatRiders, n.actForGroups)
+		parts = append(parts, n.settleIn, n.keepChoices, n.reopenForCopy, n.runGateway, n.keepMarks, n.repeatRiders, n.actForGroups)
 	}
 	for _, serve := range services {
 		parts = append(parts, func(ctx context.Context) error { return serve(ctx, n) })
@@ -181,6 +182,7 @@ func (n *Node) load() (err error) {
 		return err
 	}
 	n.keepFiles()
+	n.narrowIfCopy()
 	if n.Config.NeverRestored {
 		n.Log.Warn(config.NeverRestoredIsGone)
 	}

@@ -53,5 +53,8 @@ func (n *Node) settingsOr(last config.Config) config.Config {
 	if err != nil {
 		return last
 	}
+	if n.isNarrowed {
+		return settings.Narrowed()
+	}
 	return settings
 }

@@ -35,7 +35,12 @@ func (n *Node) Survey(ctx context.Context) (stuck.Overview, error) {
 // signer is a rescue.Signer.
 type signer struct{ *Node }
 
-func (s signer) Leave(successor roster.Hash) error { return s.sign(statement.NewLeft, successor) }
+func (s signer) Leave(successor roster.Hash) error {
+	if s.manager == nil {
+		s.noteDeparture(successor)
+	}
+	return s.sign(statement.NewLeft, successor)
+}
 
 func (s signer) Restored(successor roster.Hash) error {
 	return s.sign(statement.NewRestored, successor)

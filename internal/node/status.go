@@ -26,6 +26,7 @@ func (n *Node) openStatus() error {
 		cfg.Backups = n.Gateway.Backup.State
 		cfg.StoppedBackups = n.Gateway.Backup.StoppedElsewhere
 		cfg.GlanceAtBackups = n.Gateway.Backup.Glance
+		cfg.WantsWord = n.Gateway.Rescue.WantsWord
 		cfg.CheckOriginal = func() error { return kept.CheckOriginal(n.Dir) }
 		cfg.Admission = n.VotesForAdmission
 		cfg.Group = n.statusOf

@@ -291,6 +291,7 @@ interface Actions {
   "group/sign": [Named, TermPlan, GroupNews];
   "group/renew": [Named, unknown, GroupNews];
   "group/quota": [{ group: string; shares: number }, { to: number }, unknown];
+  "rescue/proceed": [None, { restores: number }, None];
   "phrase/check": [None, { member: Person }, None];
   "phrase/sheets": [None, { member: Person }, string[]];
   "key/add": [KeyTerms, KeyTerms, { id: string }];

@@ -88,6 +88,8 @@ type View interface {
 	// copies and seats. They have no weight, no rank and no right to ask for anything, but they stay
 	// reachable and answer calls, so others copy from them and take their seats over. Most never answer again.
 	Removed() []Device
+	// Departed lists the laptops that have been removed for so long that Removed leaves them out.
+	Departed() []Device
 	// LastRescue is the highest number that laptops in two homes noted, under 0.4, for a rescue of the index's
 	// partition.
 	LastRescue(partition uint16) uint64

@@ -30,6 +30,7 @@ const (
 	OldBackup      Kind = "backup"
 	StoppedBackup  Kind = "stopped-backup"
 	CopiedNode     Kind = "copied"
+	NewDevice      Kind = "new-device"
 	WaitingVote    Kind = "vote"
 	WaitingUpgrade Kind = "upgrade"
 	NewOffer       Kind = "offer"
@@ -38,7 +39,7 @@ const (
 )
 
 // Kinds lists them all.
-var Kinds = slices.Concat([]Kind{Membership, OldBackup, CopiedNode, WaitingVote, NewOffer, PaperCheck, GroupWaits}, laptopKinds, dataKinds)
+var Kinds = slices.Concat([]Kind{Membership, OldBackup, CopiedNode, NewDevice, WaitingVote, NewOffer, PaperCheck, GroupWaits}, laptopKinds, dataKinds)
 
 // Need is something that will not pass until this device's member acts.
 type Need struct {
@@ -119,6 +120,10 @@ func (s *Service) gatherNeeds(
 		if err := s.cfg.CheckOriginal(); err != nil {
 			needs.add(CopiedNode, "This device refuses its S3 keys", Answer{Trouble, "Note that " + err.Error() + "."})
 		}
+	}
+	if s.cfg.WantsWord != nil && s.cfg.WantsWord() {
+		needs.add(NewDevice, "This device waits for your word", Answer{Trouble, "It cannot tell whether your buckets " +
+			"have been restored among other laptops, and refuses them. Confirm on your page, or run `keyroute rescue proceed`."})
 	}
 	if s.cfg.WaitingFiles != nil {
 		for _, file := range s.cfg.WaitingFiles() {

@@ -173,6 +173,8 @@ type Config struct {
 	GlanceAtBackups func(context.Context)
 	// CheckOriginal fails while a member's device waits for word on the copy that it has started from. It may be nil.
 	CheckOriginal func() error
+	// WantsWord is as in rescue.Service. It may be nil.
+	WantsWord func() bool
 	// WaitingFiles lists those that a restore may have put back. It may be nil.
 	WaitingFiles func() []config.Waiting
 	// Offers lists the buckets that wait to be accepted. It is nil on a laptop, as are the next two.

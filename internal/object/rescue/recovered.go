@@ -3,6 +3,9 @@ package rescue
 // A restore waits for the member's devices, but cannot wait for one that is recovered from the phrase later, among the lost
 // laptops. So a restore first tells some homes, and a recovered device first compares rosters with so many that one of those
 // is among them. Whichever comes second then learns of the other.
+//
+// Laptops that run apart admit and remove others, and neither side knows which roster they last shared. So each side counts
+// every roster that it can have been. A side that cannot show that the two meet asks the member.
 
 import (
 	"cmp"
@@ -34,9 +37,9 @@ const (
 var compareWaits = budget.Backoff{First: time.Second, Max: time.Minute}
 
 // ErrUncompared refuses the requests of a device that has just been recovered.
-var ErrUncompared = fmt.Errorf("%w: this device was recovered from the phrase, and must first reach enough homes to be sure that your "+
-	"buckets have not been restored elsewhere. Have laptops switched on, and lost ones revoked. `keyroute rescue read` works meanwhile",
-	object.ErrUnavailable)
+var ErrUncompared = fmt.Errorf("%w: this device was set up from the phrase, and has not reached enough laptops to be sure that your "+
+	"buckets have not been restored elsewhere. If you have made no such restore, run `keyroute rescue proceed`, or confirm that on "+
+	"your page", object.ErrUnavailable)
 
 // ErrFewHomes refuses a restore that a device on the side of the lost laptops could miss.
 var ErrFewHomes = errors.New("too few of the homes from before the loss answer with all of their laptops. If the missing ones turn " +
@@ -51,29 +54,65 @@ func mayMiss(homes int) int {
 	return (homes - 1) / 2
 }
 
+// tally is one roster that both sides may have had: how many homes it has, and how many of those were not reached.
+type tally struct{ homes, missed int }
+
+// tallies counts every roster that has the homes which were admitted before a round, and any of that round's. Homes have
+// no order within a round, so the missed ones are taken first. The founders count only all together.
+//
+// The other side may know of any one of a home's laptops, and of no other. So a home is missed if any laptop is that it has ever had.
+func tallies(view roster.View, round int, isMissed func(roster.Device) bool) (all []tally) {
+	laptops := slices.Concat(view.Hosts(), view.Removed(), view.Departed())
+	misses := map[roster.HomeID]int{}
+	for _, laptop := range laptops {
+		if isMissed(laptop) {
+			misses[laptop.Home] = 1
+		}
+	}
+	homes := homesOf(laptops)
+	slices.SortFunc(homes, func(a, b roster.Device) int {
+		return cmp.Or(cmp.Compare(a.Seniority, b.Seniority), cmp.Compare(misses[b.Home], misses[a.Home]))
+	})
+	var sum tally
+	for i, home := range homes {
+		sum.homes++
+		sum.missed += misses[home.Home]
+		if i == len(homes)-1 || home.Seniority >= round && homes[i+1].Seniority > 0 {
+			all = append(all, sum)
+		}
+	}
+	return all
+}
+
+// meetsEveryRestore reports whether a restore that asked for no word must have told one of the laptops that were heard.
+func meetsEveryRestore(view roster.View, heard map[identity.Key]bool) bool {
+	// Every roster has the founding laptops, so one of those speaks for its home.
+	spokenFor := map[roster.HomeID]bool{}
+	for _, laptop := range view.FoundingHosts() {
+		spokenFor[laptop.Home] = spokenFor[laptop.Home] || heard[laptop.Key]
+	}
+	all := tallies(view, 0, func(laptop roster.Device) bool { return !heard[laptop.Key] && !spokenFor[laptop.Home] })
+	return len(all) > 0 && !slices.ContainsFunc(all, func(t tally) bool { return t.missed > mayMiss(t.homes) || t.missed == t.homes })
+}
+
 // CompareRosters runs at a device's start. If it has been recovered, it returns once the device may serve, or ctx has ended.
 func (s *Service) CompareRosters(ctx context.Context) {
 	if !s.isUncompared() {
 		return
 	}
-	changed, heard := make(chan struct{}, 1), map[roster.HomeID]bool{}
-	s.Roster.Watch(func(roster.View) { wake.Signal(changed) }) // as when its admission has come, or a lost laptop is revoked
-	judge := func() {
-		homes := homesOf(s.Roster.Current().Hosts())
-		missed := slices.DeleteFunc(slices.Clone(homes), func(home roster.Device) bool { return heard[home.Home] })
-		if len(missed) <= mayMiss(len(homes)) && len(missed) < len(homes) {
-			s.noteCompared()
-		}
-	}
+	changed, heard := make(chan struct{}, 1), map[identity.Key]bool{}
+	s.Roster.Watch(func(roster.View) { wake.Signal(changed) }) // as when its admission has come
 	for wait := time.Duration(0); s.isUncompared() && ctx.Err() == nil; {
 		view := s.Roster.Current()
 		if _, admitted := view.Device(s.Endpoint.Self()); admitted {
-			judge()
-			unheard := slices.DeleteFunc(slices.Clone(view.Hosts()), func(d roster.Device) bool { return heard[d.Home] })
+			unheard := slices.DeleteFunc(slices.Clone(view.Hosts()), func(d roster.Device) bool { return heard[d.Key] })
 			s.inform(ctx, unheard, func(laptop roster.Device) {
-				heard[laptop.Home] = true
-				judge()
+				heard[laptop.Key] = true
+				if meetsEveryRestore(s.Roster.Current(), heard) {
+					s.noteCompared()
+				}
 			})
+			s.hasAsked.Store(len(heard) > 0)
 			wait = compareWaits.Next(wait)
 		}
 		if s.isUncompared() {
@@ -81,6 +120,27 @@ func (s *Service) CompareRosters(ctx context.Context) {
 		}
 	}
 }
+
+// Doubt is what a recovered device knows while it waits.
+type Doubt struct {
+	Waits    bool `json:"waits"`
+	Restores int  `json:"restores"` // of its member's that it has heard of
+}
+
+// Doubt is for the member to see before they call Proceed.
+func (s *Service) Doubt() Doubt {
+	successors := map[roster.Hash]bool{}
+	for _, left := range s.Roster.Current().Left(s.member.Key()) {
+		successors[left.Successor] = true
+	}
+	return Doubt{Waits: s.isUncompared(), Restores: len(successors)}
+}
+
+// WantsWord reports whether a recovered device has asked every laptop, and still cannot tell.
+func (s *Service) WantsWord() bool { return s.hasAsked.Load() && s.isUncompared() }
+
+// Proceed is the member's word that they have made no restore of which the device has not heard.
+func (s *Service) Proceed() { s.noteCompared() }
 
 // Compared is closed once the device may use the member's buckets.
 func (s *Service) Compared() <-chan struct{} { return s.compared }
@@ -158,33 +218,18 @@ func (s *Service) noteCompared() {
 // will meet one of them.
 //
 // The lost laptops may not have heard of the latest homes, nor of any removal. But they know each other, and so all
-// homes that were admitted no later than they were. Each roster that they can have is therefore counted.
-//
-// A recovered device goes by any one laptop of a home, and that may be a lost one. So a home counts only if all of its laptops
-// are told, the removed ones included.
+// homes that were admitted before they were.
 func (s *Service) tellHomes(ctx context.Context, overview stuck.Overview, targets []roster.Successor) bool {
 	view, told := s.Roster.Current(), map[identity.Key]bool{}
 	isSilent := func(d roster.Device) bool { return slices.Contains(overview.Silent, d.Key) }
 	s.inform(ctx, slices.DeleteFunc(slices.Clone(view.Hosts()), isSilent), func(d roster.Device) { told[d.Key] = true })
-	laptops, untold := slices.Concat(view.Hosts(), view.Removed()), map[roster.HomeID]bool{}
-	for _, laptop := range laptops {
-		if !told[laptop.Key] {
-			untold[laptop.Home] = true
-		}
-	}
-	slices.SortStableFunc(laptops, func(a, b roster.Device) int { return cmp.Compare(a.Seniority, b.Seniority) })
-	homes, known := homesOf(laptops), latestLost(overview, targets)
-	reached := 0
-	for i, home := range homes {
-		if !untold[home.Home] {
-			reached++
-		}
-		endsARoster := i == len(homes)-1 || homes[i+1].Seniority > max(home.Seniority, known)
-		if endsARoster && reached <= mayMiss(i+1) {
-			return false
-		}
-	}
-	return true
+	return meetsEveryDevice(view, latestLost(overview, targets), told)
+}
+
+// meetsEveryDevice is the other half of meetsEveryRestore, for lost laptops that know of a home of that round.
+func meetsEveryDevice(view roster.View, round int, told map[identity.Key]bool) bool {
+	all := tallies(view, round, func(laptop roster.Device) bool { return !told[laptop.Key] })
+	return !slices.ContainsFunc(all, func(t tally) bool { return t.homes-t.missed <= mayMiss(t.homes) })
 }
 
 // latestLost is the Seniority of the last to be admitted among the seats that the successors do without. If none is

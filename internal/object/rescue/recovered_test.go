@@ -8,7 +8,6 @@ import (
 	"testing"
 
 	"keyroute.example/keyroute/internal/index/indextest"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/object/rescue"
 	"keyroute.example/keyroute/internal/roster"
 )
@@ -54,17 +53,14 @@ func TestANewLaptopDoesNotSpeakForTheLostOneOfItsHome(t *testing.T) {
 // listing is a roster with other laptops.
 type listing struct {
 	roster.View
-	hosts []roster.Device
+	hosts, departed []roster.Device
 }
 
-func (l listing) Hosts() []roster.Device { return l.hosts }
+func (l listing) Hosts() []roster.Device    { return l.hosts }
+func (l listing) Departed() []roster.Device { return l.departed }
 
-// Five homes of nine are lost, and admit a tenth. A recovered device may then do without the other four.
+// Five homes of nine are lost, and admit a tenth. Among ten, a recovered device could do without the other four.
 func TestARecoveredDeviceMissesNoRestoreAmongLostHomesThatHaveGrown(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "recovered-apart", `the recovered device reads "1"`) {
-		return
-	}
 	inTown(t, 9, func(w *town) {
 		w.owner.put("photos", contents{"a": "1"})
 		before := w.Roster.Current()
@@ -74,22 +70,20 @@ func TestARecoveredDeviceMissesNoRestoreAmongLostHomesThatHaveGrown(t *testing.T
 		tenth := w.Hosts[9]
 		device, _ := w.Roster.Current().Device(tenth.Key)
 		tenth.Kill()
-		w.staysInOnePlace(append(lost, tenth), listing{before, append(slices.Clone(before.Hosts()), device)})
+		w.staysInOnePlace(append(lost, tenth), listing{before, append(slices.Clone(before.Hosts()), device), nil})
 	})
 }
 
 // Three homes of five are lost, and drop the other two, as they do by themselves once those have not signed for six weeks.
 func TestARecoveredDeviceMissesNoRestoreAmongLostHomesThatHaveDroppedTheRest(t *testing.T) {
-	knownbug.Slow(t)
-	if knownbug.Open(t, "recovered-apart", `the recovered device reads "1"`) {
-		return
-	}
 	inTown(t, 5, func(w *town) {
 		w.owner.put("photos", contents{"a": "1"})
 		before := w.Roster.Current()
 		lost := w.lose(original, 3)
 		w.succeed()
 		isDropped := func(d roster.Device) bool { return !slices.Contains(indextest.Keys(lost), d.Key) }
-		w.staysInOnePlace(lost, listing{before, slices.DeleteFunc(slices.Clone(before.Hosts()), isDropped)})
+		isKept := func(d roster.Device) bool { return !isDropped(d) }
+		kept, dropped := slices.DeleteFunc(slices.Clone(before.Hosts()), isDropped), slices.DeleteFunc(slices.Clone(before.Hosts()), isKept)
+		w.staysInOnePlace(lost, listing{before, kept, dropped})
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"strings"
 	"sync"
+	"sync/atomic"
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/index"
@@ -47,6 +48,7 @@ type Service struct {
 	laptops found.Client
 	acting  sync.Mutex
 
+	hasAsked  atomic.Bool   // see WantsWord
 	compared  chan struct{} // closed once the device may serve; see CompareRosters
 	comparing sync.Once
 

@@ -1,12 +1,15 @@
 // What waits for the member to act.
 
 import { fill, h, hint, named, p, sentence } from "./dom.js";
+import { newDeviceQuestion } from "./newdevice.js";
 import { ask } from "./node.js";
 import { askForPaper } from "./paper.js";
 import { pause } from "./places.js";
 
 /** Seconds between questions, each of which has the node ask the member's laptops. */
 const every = 60;
+/** A new computer soon finds that it needs its member's word, so the first pauses grow from this. */
+const atFirst = 5;
 
 /** Trouble shows above every screen, as does what a guest must know of an owner. Anything less is a mark on the screen that deals with it. */
 export const needsBanner = h("div", "trouble stack");
@@ -49,15 +52,19 @@ export function showNeeds(needs) {
   shown = JSON.stringify(grave);
   fill(
     needsBanner,
-    grave.map(({ title, text }) => h("details", "problem", h("summary", "", named(title)), p(sentence(text)))),
+    grave.map(({ kind, title, text }) =>
+      kind === "new-device"
+        ? newDeviceQuestion()
+        : h("details", "problem", h("summary", "", named(title)), p(sentence(text))),
+    ),
   );
 }
 
 /** @type {(signal: AbortSignal) => Promise<void>} */
 export async function followNeeds(signal) {
-  while (!signal.aborted) {
+  for (let wait = atFirst; !signal.aborted; wait = Math.min(2 * wait, every)) {
     const needs = document.hidden ? undefined : await ask("needs", {}, signal).catch(() => undefined);
     if (needs) showNeeds(needs.list);
-    await pause(every, signal);
+    await pause(wait, signal);
   }
 }

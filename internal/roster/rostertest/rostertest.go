@@ -182,6 +182,8 @@ func (v *view) Quota() int64                      { return v.quota }
 
 func (v *view) Removed() []roster.Device { return v.removed }
 
+func (v *view) Departed() []roster.Device { return nil }
+
 func (v *view) LastRescue(partition uint16) uint64 { return v.rescues[partition] }
 
 func (v *view) Forfeited(member identity.Key) bool { return slices.Contains(v.forfeited, member) }
