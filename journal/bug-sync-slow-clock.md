@@ -1,6 +1,6 @@
 # An overwrite through a slow clock is never copied by `aws s3 sync` between buckets
 
-**Fixed in 0.7** for wrong clocks on gateways and clients. The rest is [a limit](../docs/limits.md#sync-goes-by-dates), and [an open bug](../docs/known-issues.md#mirror-misses-an-upload).
+**Fixed in 0.7** for wrong clocks on gateways and clients. The rest is [a limit](../docs/limits.md#sync-goes-by-dates).
 
 **Found by** a model tester of the clients.
 
@@ -45,3 +45,18 @@ A mirror that is made during a PUT needs a date at its end, and an edit during i
 | A copy keeps its source's date | Lifecycle rules would erase it early, and an old object that is copied back would hide from the next mirror. |
 | A copy leaves a mark, for which the PUT is refused | A guest who may only read can leave none, and nor can a copy by GET and PUT. |
 | A slow PUT announces itself, and copies wait | It takes another read for each such PUT and each copy, a lease for PUTs that die, and copies that are dated some seconds early. It was not built. It would mend copies within the cooperative, at those costs. |
+
+## A mirror and a single PUT
+
+That case was listed as `mirror-misses-an-upload`. It is now among the faults of other programs, by a run against other servers, and **not by a proof**. The aws cli 2.36.47 ran each case once, and every sync exited with 0.
+
+| Server | Dates a PUT by | The mirror, after a PUT that was under way | After one in the copy's second |
+|---|---|---|---|
+| Garage 2.2.0, by `e2e/testdata/against_garage.py` | not read off | old, and right in the control | not run |
+| `rclone serve s3` 1.73.3 | its start | old | right |
+| SeaweedFS 4.18 | its end | right | old |
+
+No document of Amazon's was found that says how a single PUT is dated. Its user guide says so only of uploads in parts, which is how the cli sends files from 8 MiB. So a design for single PUTs would leave the recipe for mirrors just as necessary.
+
+Such a design exists. A PUT that keeps the size announces itself, and is refused unless that takes under a second. Each copy looks for an announcement a second after its own date, and waits while there is one.
+By counting, that adds an index write to those PUTs, and a read and up to a second to every copy. A slow index would refuse overwrites, and a slow upload would hold up every copy of its key. It was not built.
