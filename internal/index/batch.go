@@ -123,7 +123,7 @@ func (c *Client) reserveBatch(ctx context.Context, kind batchKind, places []*bat
 		q.Names = append(q.Names, record.NameStamp{Name: p.name, Stamp: Stamp{Tie: p.tie}})
 	}
 	result, err := quorum.Round[wire.ReserveBatchRequest, wire.ReserveBatchReply]{
-		Method: wire.ReserveBatch, Write: true, Overlaps: true, Partition: bucket.Partition(), Body: q,
+		Method: wire.ReserveBatch, Write: true, Partition: bucket.Partition(), Body: q,
 		Valid: func(seat identity.Key, epoch uint64, reply wire.ReserveBatchReply) bool {
 			signed := wire.Promises{Epoch: epoch, Device: c.device, Bucket: bucket.ID(), Time: reply.Time, Claims: reply.Claims}
 			signed.Successor = successor.Of(c.roster.Current()).ID
@@ -163,7 +163,7 @@ func (b *batch) agreesOn(at int) bool {
 // promised returns the place's share of the answers, as if it had been reserved alone. They have no signatures.
 func (p *batchPlace) promised() (Stamp, promised) {
 	b := p.batch
-	result := promised{Config: b.Config, Policy: b.Policy, Floor: b.Floor, Extra: b.Extra}
+	result := promised{Config: b.Config, Policy: b.Policy, Floor: b.Floor}
 	for _, a := range b.Answers {
 		claim := a.Body.Claims[p.at]
 		claim.Seen = claim.Seen.At(a.Body.Time)
@@ -248,7 +248,7 @@ func (c *Client) storeBatch(ctx context.Context, q wire.PutBatchRequest, bytes i
 	}
 	defer c.batcher.sending.Release(bytes)
 	return quorum.Round[wire.PutBatchRequest, []bool]{
-		Method: wire.PutBatch, Write: true, Overlaps: true, Partition: q.Bucket.Partition(), Everyone: true, Parcel: true, Body: q,
+		Method: wire.PutBatch, Write: true, Partition: q.Bucket.Partition(), Everyone: true, Parcel: true, Body: q,
 		Valid: func(_ identity.Key, _ uint64, stored []bool) bool { return len(stored) == len(q.Bodies) },
 		// Seats that take nothing may have no room. Only the other seats' answers then allow a plain refusal.
 		Enough: unlessStraggling(func(answers []quorum.Answer[[]bool], _ int) bool {

@@ -70,7 +70,7 @@ func TestAPartitionLeavesRemovedLaptopsThatHoldEverySeat(t *testing.T) {
 				s.put("a", "1")
 				time.Sleep(time.Minute)
 				removed := s.Seats()
-				s.only(removed[len(removed)-s.writeQuorum():]...) // the others miss it, and cannot copy it once they are removed
+				s.only(removed[len(removed)-s.majority():]...) // the others miss it, and cannot copy it once they are removed
 				s.put("a", "2")
 				s.Dismiss(removed...)
 				s.drop(nil)

@@ -186,7 +186,7 @@ func (u *update) reserveBallot(ctx context.Context) (*ballot, error) {
 	result := b.promised
 	u.epoch, u.policy = result.Config.Epoch, result.Policy
 	u.lanes.setClock(ticketOf(result, b.stamp).Earliest())
-	b.held = quorum.Result[wire.GetReply]{Config: result.Config, Policy: result.Policy, Floor: result.Floor, Extra: result.Extra}
+	b.held = quorum.Result[wire.GetReply]{Config: result.Config, Policy: result.Policy, Floor: result.Floor}
 	for _, a := range result.Answers {
 		b.reading.take(a.Body.Held)
 		b.held.Answers = append(b.held.Answers, quorum.Answer[wire.GetReply]{Seat: a.Seat, Body: a.Body.Held})

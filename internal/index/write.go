@@ -59,7 +59,7 @@ func (c *Client) reservationOf(name Name, stamp Stamp, result promised) Reservat
 	return reservation
 }
 
-// agree has a write quorum promise one stamp. Seats differ if one has missed a write, or writers race, and are then
+// agree has a majority promise one stamp. Seats differ if one has missed a write, or writers race, and are then
 // asked for the highest. If most find that out of reach, the seats that named it count as silent in another try.
 func (c *Client) agree(ctx context.Context, q wire.ReserveRequest, ignored ...identity.Key) (stamp Stamp, result promised, err error) {
 	for {
@@ -98,7 +98,7 @@ func promisers(result promised, stamp Stamp) (seats int) {
 	return seats
 }
 
-// promise has a write quorum promise a stamp, and waits for its turn if the seats have a queue.
+// promise has a majority promise a stamp, and waits for its turn if the seats have a queue.
 func (c *Client) promise(ctx context.Context, q wire.ReserveRequest, stamp Stamp, ignored ...identity.Key) (promised, error) {
 	for began := time.Now(); time.Since(began) < updatePatience; {
 		result, err := c.askPromise(ctx, q, stamp, ignored...)
@@ -119,7 +119,7 @@ func (c *Client) askPromise(ctx context.Context, q wire.ReserveRequest, stamp St
 	q.Stamp, q.Countersigns = stamp, c.countersigner() != nil
 	behind, held := false, &reading{view: c.roster.Current(), key: key}
 	result, err := quorum.Round[wire.ReserveRequest, wire.ReserveReply]{
-		Method: wire.Reserve, Write: true, Overlaps: true, Partition: key.Bucket.Partition(), Body: q,
+		Method: wire.Reserve, Write: true, Partition: key.Bucket.Partition(), Body: q,
 		Enough: unlessStraggling(func(answers []quorum.Answer[wire.ReserveReply], majority int) bool {
 			return q.Began == 0 || tracesAgree(withoutQueued(answers), majority)
 		}),
@@ -175,7 +175,7 @@ func ticketOf(result promised, stamp Stamp) wire.Ticket {
 }
 
 func placeOf(epoch seat.Config, key identity.Key) uint8 {
-	return uint8(slices.Index(epoch.Keys(), key)) //nolint:gosec // seat.Wardens at most
+	return uint8(slices.Index(epoch.Keys(), key)) //nolint:gosec // seat.MostSeats at most
 }
 
 // Put implements Index.
@@ -252,7 +252,7 @@ func (c *Client) dissent(taken int64) int64 {
 	return dissent.Milliseconds()
 }
 
-// send stores a record on a write quorum, and returns the stamp of the policy.
+// send stores a record on a majority, and returns the stamp of the policy.
 func (c *Client) send(ctx context.Context, d *draft, ticket wire.Ticket) (Stamp, error) {
 	result, err := c.follow(ctx, d, ticket)
 	if err == nil && accepted(result.Answers) < result.Quorum() {
@@ -299,7 +299,7 @@ func (c *Client) follow(ctx context.Context, d *draft, ticket wire.Ticket) (resu
 		request := wire.PutRequest{Bucket: d.bucket, Ticket: ticket, Earlier: d.earlier, Secures: !d.Lock.IsZero()}
 		if err = c.endorse(ctx, d, request); err == nil {
 			request.Body, request.Ticket = d.body, ticket.ForPut(d.Record, c.family.config.Now())
-			result, err = c.store(ctx, true, request)
+			result, err = c.store(ctx, request)
 			d.reached = d.reached || !result.Whole || len(result.Answers) > 0
 		}
 		if !errors.Is(err, quorum.ErrStale) {
@@ -310,11 +310,11 @@ func (c *Client) follow(ctx context.Context, d *draft, ticket wire.Ticket) (resu
 	return result, fmt.Errorf("%w: %s", ErrNoQuorum, err.Error())
 }
 
-// store runs the second round. A reader who writes a record back needs only a majority, which is without overlaps.
-func (c *Client) store(ctx context.Context, overlaps bool, request wire.PutRequest) (quorum.Result[wire.PutReply], error) {
+// store runs the last round.
+func (c *Client) store(ctx context.Context, request wire.PutRequest) (quorum.Result[wire.PutReply], error) {
 	return quorum.Round[wire.PutRequest, wire.PutReply]{
 		Method: wire.Put, Partition: request.Bucket.Partition(), Body: request,
-		Write: true, Overlaps: overlaps, Everyone: true, Parcel: true,
+		Write: true, Everyone: true, Parcel: true,
 		Enough: unlessStraggling(func(answers []quorum.Answer[wire.PutReply], majority int) bool {
 			return accepted(answers) >= majority || len(answers)-accepted(answers) >= majority
 		}),

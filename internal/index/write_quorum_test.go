@@ -24,9 +24,9 @@ func (s scene) widen(seats int) []*indextest.Host {
 	return s.Seats()
 }
 
-// writeQuorum is how many of the present seats a write takes.
-func (s scene) writeQuorum() int {
-	return seat.Scene{Homes: s.Homes}.WriteQuorum(seat.Config{Seats: make([]seat.Seat, len(s.Seats()))})
+// majority is how many of the present seats a request takes.
+func (s scene) majority() int {
+	return s.Seats()[0].Server.Store.Status(s.Bucket.Partition()).Config.Majority()
 }
 
 // writers are the ways to set "a" to "2".
@@ -67,40 +67,58 @@ func (s scene) writeToFewest(seats []*indextest.Host, write func(context.Context
 	s.t.Fatal("the write is never acknowledged")
 }
 
-// readPastAForgetfulSeat has a reader hear a bare majority: the seats that a majority's write would miss, and one that says
-// it has never seen it.
-func (s scene) readPastAForgetfulSeat(width int, write func(context.Context, scene) error) {
-	seats, reader := s.widen(width), s.Gateway("owner")
+// readPastAForgetfulSeat has a reader hear a bare majority: the seats that a write has missed, and a few that have it, of which
+// one says that it has never seen it.
+func (s scene) readPastAForgetfulSeat(write func(context.Context, scene) error) {
+	seats, reader := s.Seats(), s.Gateway("owner")
 	old, err := reader.Get(s.t.Context(), s.Bucket, name("a"))
 	s.want(err, nil)
 	s.writeToFewest(seats, write)
-	answerWith(seats[width/2], wire.Get, func(identity.Key, uint64, wire.GetRequest) wire.GetReply {
+	heard := seats[len(seats)-s.majority():]
+	answerWith(heard[0], wire.Get, func(identity.Key, uint64, wire.GetRequest) wire.GetReply {
 		return wire.GetReply{Stamp: old.Record.Entry.Stamp}
 	})
 	s.drop(func(_ identity.Key, call rpc.Call) bool { return call.Method == wire.Survey.Method })
-	s.confine(reader, seats[width/2:]...)
+	s.confine(reader, heard...)
 	s.expect(reader, "a", "2")
 }
 
 func TestOneSeatThatForgetsAWriteMakesNoReadStale(t *testing.T) {
-	for homes, width := range map[int]int{10: 7, 40: 13} {
+	for homes, width := range map[int]int{4: 4, 6: 6, 8: 6, 10: 8, 40: 16} {
 		for how, write := range writers {
-			t.Run(fmt.Sprintf("%d seats, %s", width, how), func(t *testing.T) {
-				play(t, indextest.Options{Homes: homes}, func(s scene) { s.readPastAForgetfulSeat(width, write) })
+			t.Run(fmt.Sprintf("%d homes, %s", homes, how), func(t *testing.T) {
+				play(t, indextest.Options{Homes: homes}, func(s scene) {
+					s.widen(width)
+					s.readPastAForgetfulSeat(write)
+				})
 			})
 		}
 	}
 }
 
+// An honest proposer leaves an odd number only when it is pressed, but a liar may at any time.
+func TestOneOfSevenSeatsThatForgetsAWriteMakesNoReadStale(t *testing.T) {
+	play(t, indextest.Options{Homes: 10}, func(s scene) {
+		s.widen(8)
+		l := s.corrupt()
+		chain, _ := l.offer(l.prove(l.recruit(l.honest), seat.Ballot{Round: 1, Boot: 1}), l.honest)
+		l.tellOnly(chain, l.honest)
+		if len(s.Seats()) != 7 {
+			s.t.Fatal("the seats are", s.Seats())
+		}
+		s.readPastAForgetfulSeat(writers["a plain write"])
+	})
+}
+
 // No presence hints tell the seats that the others have gone.
-func TestAWriteThatLacksOneSeatHasTheSeatsChanged(t *testing.T) {
-	for _, c := range []struct{ homes, seats, firstLost int }{{10, 7, 0}, {10, 7, 4}, {28, 11, 0}, {40, 13, 0}, {40, 13, 3}, {150, 19, 0}} {
+func TestABareMajorityTakesAWriteAtOnce(t *testing.T) {
+	for _, c := range []struct{ homes, seats, firstLost int }{{6, 6, 0}, {10, 8, 0}, {10, 8, 4}, {28, 14, 0}, {40, 16, 3}, {150, 24, 0}} {
 		t.Run(fmt.Sprint(c), func(t *testing.T) {
 			if c.homes > 40 {
 				long(t)
 			}
 			play(t, indextest.Options{Homes: c.homes}, func(s scene) {
-				each(s.widen(c.seats)[c.firstLost:][:c.seats/2], (*indextest.Host).Sleep)
+				each(s.widen(c.seats)[c.firstLost:][:c.seats/2-1], (*indextest.Host).Sleep)
 				began := time.Now()
 				s.within(6*time.Second, "the write", func() { s.put("a", "2") })
 				s.t.Log("the write took", time.Since(began))
@@ -112,35 +130,51 @@ func TestAWriteThatLacksOneSeatHasTheSeatsChanged(t *testing.T) {
 // No other laptop is awake to take the sleepers' seats.
 func TestABareMajorityGoesOnWritingByItself(t *testing.T) {
 	play(t, indextest.Options{Homes: 10}, func(s scene) {
-		each(s.besides(s.widen(7)[:4]), (*indextest.Host).Sleep)
+		each(s.besides(s.widen(8)[:5]), (*indextest.Host).Sleep)
 		s.put("a", "2")
 		s.expect(s.Gateway("owner"), "a", "2")
 	})
 }
 
-func TestAFalseReportOfABareMajorityEndsNoEpoch(t *testing.T) {
-	play(t, indextest.Options{Homes: 10}, func(s scene) {
-		seats, epoch := s.widen(7), s.Latest().Epoch
-		news := wire.News{Partition: s.Bucket.Partition(), Epoch: epoch}
-		_, err := wire.BareMajority.Call(s.t.Context(), s.Gateway("stranger").Endpoint, rpc.Call{To: seats[0].Key}, news)
-		s.want(err, nil)
-		time.Sleep(time.Minute)
-		if s.Latest().Epoch != epoch {
-			s.t.Fatal("the epoch has ended")
-		}
-	})
-}
-
-func TestBelowLevelFourAMajorityWrites(t *testing.T) {
+func TestBelowLevelFourAMajorityOfSevenWrites(t *testing.T) {
 	play(t, indextest.Options{Homes: 10, Level: level.Checks}, func(s scene) {
 		s.only(s.widen(7)[:4]...)
 		s.put("a", "2")
 	})
 }
 
+func TestALyingProposerGetsNoNarrowEpochWhileSixHomesAreAwake(t *testing.T) {
+	for _, seats := range []int{3, 5} {
+		t.Run(fmt.Sprint(seats, " seats"), func(t *testing.T) {
+			play(t, indextest.Options{Homes: 6, Hints: true}, func(s scene) {
+				s.widen(6)
+				l := s.corrupt()
+				proposal := l.recruit(l.honest[:seats])
+				for _, then := range []func(){func() {}, l.self.Slander, func() { time.Sleep(time.Minute) }} {
+					then()
+					time.Sleep(indextest.HintDelay)
+					if _, voted := l.decide(proposal); voted {
+						s.t.Fatal("a seat has voted for it")
+					}
+				}
+			})
+		})
+	}
+}
+
+func TestFiveHomesOutlastTheSuddenLossOfTwo(t *testing.T) {
+	play(t, indextest.Options{Homes: 5}, func(s scene) {
+		kill(s.widen(5)[:2]...)
+		s.put("a", "2")
+	})
+}
+
 func TestOneOfFiveSeatsThatForgetsAWriteMakesNoReadStale(t *testing.T) {
-	if knownbug.Open(t, "one-seat-forgets", `a is "1", <nil>; want "2"`) {
+	if knownbug.Open(t, "one-liar-among-three", `a is "1", <nil>; want "2"`) {
 		return
 	}
-	play(t, indextest.Options{Homes: 8}, func(s scene) { s.readPastAForgetfulSeat(5, writers["a plain write"]) })
+	play(t, indextest.Options{Homes: 5}, func(s scene) {
+		s.widen(5)
+		s.readPastAForgetfulSeat(writers["a plain write"])
+	})
 }

@@ -87,6 +87,6 @@ func (w *whims) ForInstalls(s policy.Situation, planned []seat.Seat, ready int, 
 	return w.wait(w.Usual.ForInstalls(s, planned, ready, elapsed))
 }
 
-func (w *whims) ForVotes(s policy.Situation, decided seat.Link, beyondDoubt int) policy.Wait {
-	return w.wait(w.Usual.ForVotes(s, decided, beyondDoubt))
+func (w *whims) ForVotes(s policy.Situation, decided seat.Link) policy.Wait {
+	return w.wait(w.Usual.ForVotes(s, decided))
 }

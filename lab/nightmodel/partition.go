@@ -35,6 +35,7 @@ type partition struct {
 func newPartition(t *town, number uint16) *partition {
 	p := &partition{town: t, number: number, have: map[identity.Key]float64{}, config: seat.Config{Epoch: 1}}
 	p.rank()
+	p.config.Strict = p.list.Strict
 	for _, key := range p.list.Bench() {
 		p.have[key] = 1
 		p.holders++
@@ -95,7 +96,7 @@ func (p *partition) look() bool {
 	}
 	p.standbys = slices.DeleteFunc(keys, p.hasWhole)
 	if len(p.standbys) == 0 && planner.Enough(planned) && planner.Improves(planned) {
-		p.config = seat.Config{Epoch: 1, Seats: planned}
+		p.config = seat.Config{Epoch: 1, Seats: planned, Strict: p.list.Strict}
 		planner.Old = p.config
 	}
 	if p.config.Parked() {
@@ -123,13 +124,13 @@ func (p *partition) delivered() bool {
 
 // assess stands for package outlook.
 func (p *partition) assess() (seat.Planner, seat.Reports) {
-	scene := seat.Scene{Homes: p.homes, Laptops: len(p.laptops), Awake: p.awake()}
+	scene := seat.Scene{Homes: p.homes, Laptops: len(p.laptops), Awake: p.awake(), Strict: p.list.Strict}
 	planner := seat.Planner{Scene: scene, Old: p.config, Records: uint64(p.records)}
 	reports, homes := seat.Reports{}, map[int]bool{}
 	p.watched = nil
 	for key, home := range p.list.Line() {
 		place, l := len(planner.Candidates), p.byKey[key]
-		c := seat.Candidate{Key: key, Home: home, Habit: l.habit, Benched: place < seat.Bench(p.homes)}
+		c := seat.Candidate{Key: key, Home: home, Habit: l.habit, Benched: place < scene.Bench()}
 		if !c.Benched && len(homes) >= seat.NearHomes && !p.config.Has(key) {
 			continue
 		}

@@ -43,7 +43,6 @@ type Verifier struct {
 	seats       Seats
 	comparison  comparison
 	hearings    singleflight.Group
-	seconding   singleflight.Group
 	considering *semaphore.Weighted
 
 	mu      sync.Mutex
@@ -91,7 +90,6 @@ func (s *Verifier) Serve() {
 	})
 
 	wire.Ailing.Handle(s.host.Endpoint, func(context.Context, identity.Key, struct{}) (bool, error) { return s.host.Ailing(), nil })
-	wire.Second.Handle(s.host.Endpoint, s.second)
 	wire.Trail.Handle(s.host.Endpoint, s.trail)
 	wire.PastRescues.Handle(s.host.Endpoint, s.tellRescues)
 

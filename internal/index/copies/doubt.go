@@ -113,7 +113,7 @@ func (pl *puller) weed(ctx context.Context, items, sent []record.Item) error {
 }
 
 func (pl *puller) substitute(ctx context.Context, q *question) (record.Item, error) {
-	for range seat.Wardens { // another seat may hold such a record too
+	for range seat.MostSeats { // another seat may hold such a record too
 		// Most seats disown it. If none of those is sure, the epoch is void, and unsure seats' records count.
 		highest := cmp.Or(q.sure, q.unsure)
 		if highest.stamp.IsZero() {

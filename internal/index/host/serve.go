@@ -75,7 +75,6 @@ func (s *Server) handleGateways() {
 	serve(s, wire.Named, charged())
 	serve(s, wire.Kept, naming((*store.Tx).Kept))
 	wire.Holds.Handle(s.Endpoint, s.holds)
-	wire.BareMajority.Handle(s.Endpoint, s.bareMajority)
 }
 
 // serve runs answer again each time the partition's state changes, while it is unready and the hold lasts.

@@ -26,7 +26,7 @@ func (r *request) checkTicket(config seat.Config, w *write) error {
 	if config.Strict && len(w.Ticket.Pledges) == 0 && r.part == nil {
 		return r.checkEndorsed(*w)
 	}
-	place := uint8(slices.Index(config.Keys(), r.Self.Key)) //nolint:gosec // seat.Wardens at most
+	place := uint8(slices.Index(config.Keys(), r.Self.Key)) //nolint:gosec // seat.MostSeats at most
 	ticket := r.truePledges(config, *w)
 	w.Ticket = ticket
 	if len(ticket.Pledges) < config.Majority() {

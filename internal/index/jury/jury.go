@@ -68,7 +68,7 @@ func (p Panel) Vouched(cooperative [32]byte, chain seat.Chain) bool {
 		return false
 	}
 	head := chain[len(chain)-1]
-	return !head.Recovery() && len(head.Votes) <= seat.Wardens && p.Voices(voters(head)) >= Signers && head.SignedBy(cooperative, Signers, p.Has)
+	return !head.Recovery() && len(head.Votes) <= seat.MostSeats && p.Voices(voters(head)) >= Signers && head.SignedBy(cooperative, Signers, p.Has)
 }
 
 // Most reports whether keys speak for most of the first n homes.

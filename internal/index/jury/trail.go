@@ -95,7 +95,7 @@ func (h Hearing) leadingTo(head seat.Config, trail seat.Chain) seat.Chain {
 	for i, link := range slices.Backward(trail) {
 		led := i+1 == len(trail) || trail[i+1:i+2].Extends(h.Cooperative, link.Config)
 		if !led || link.Recovery() || link.Config.Partition != head.Partition ||
-			max(len(link.Votes), len(link.Config.Seats), len(link.Config.Given)) > seat.Wardens {
+			max(len(link.Votes), len(link.Config.Seats), len(link.Config.Given)) > seat.MostSeats {
 			return trail[i+1:]
 		}
 	}

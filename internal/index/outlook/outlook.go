@@ -98,7 +98,7 @@ func (s *Observer) findCandidates(o *Outlook) {
 			}
 		}
 	}
-	place, ideal, bench := 0, list.Ideal(o.Sum.Count > 0), seat.Bench(list.Homes)
+	place, ideal, bench := 0, list.Ideal(o.Sum.Count > 0), planner.Bench()
 	for key, home := range list.Line() {
 		if place < bench || len(homes) < seat.NearHomes || o.Config.Has(key) {
 			add(seat.Candidate{Key: key, Home: home, Benched: place < bench}, place < ideal)
@@ -238,7 +238,7 @@ func (o Outlook) Serves() bool {
 // Hasty reports whether a change should rather do without a late seat than wait to be sure of it. Where lids are many,
 // another has often just closed.
 func (o Outlook) Hasty() bool {
-	return o.Planner.Large() || len(o.Config.Seats) > seat.Ideal(o.Planner.Homes, false)
+	return o.Planner.Large() || len(o.Config.Seats) > o.Planner.Ideal(false)
 }
 
 // Endangered reports whether such an epoch has lost several seats, and may soon lose more.
@@ -261,7 +261,7 @@ func (o Outlook) Ample() bool {
 	if o.Frozen() || len(o.Planned) < kept { // the plan drops seats that will soon sleep
 		return false
 	}
-	return serving > seat.Ideal(o.Planner.Homes, false) && serving >= seats-seats/ampleShare
+	return serving > o.Planner.Ideal(false) && serving >= seats-seats/ampleShare
 }
 
 // Shrunken reports whether an epoch has lost seats to the evening, and is left with so few that a handful of lids can stop it.

@@ -77,7 +77,6 @@ type epoch struct {
 	ended chan struct{} // closed when a later one is known
 
 	reported, searched time.Time
-	reportedBare       time.Time
 	searchFrom         int
 	summoned           map[identity.Key]time.Time // by removed seat
 	taught             map[identity.Key]time.Time // by seat that was behind

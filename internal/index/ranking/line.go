@@ -33,7 +33,7 @@ func (l *List) lineUp(view roster.View, partition uint16) []uint16 {
 	for _, i := range slices.Backward(byHabit) {
 		homes[l.Ranks[i]] = i
 	}
-	if l.spreads {
+	if l.Strict {
 		l.spread(homes, habits, partition)
 	}
 
@@ -56,7 +56,7 @@ func (l *List) lineUp(view roster.View, partition uint16) []uint16 {
 			}
 		}
 	}
-	extend(homes, seat.Wardens)
+	extend(homes, l.Leading())
 	extend(byHabit, len(l.Hosts))
 	return line
 }
@@ -97,11 +97,16 @@ func (l *List) Front(n int) []identity.Key {
 	return keys
 }
 
+func (l *List) scene() seat.Scene { return seat.Scene{Homes: l.Homes, Strict: l.Strict} }
+
+// Leading is how many hosts at the line's front are in distinct homes: enough for the bench and the wardens.
+func (l *List) Leading() int { return min(l.Depth, max(seat.Wardens, l.scene().Bench())) }
+
 // Ideal is how many of the line's first hosts have the seats when everyone is awake.
-func (l *List) Ideal(stocked bool) int { return min(l.Depth, seat.Ideal(l.Homes, stocked)) }
+func (l *List) Ideal(stocked bool) int { return min(l.Depth, l.scene().Ideal(stocked)) }
 
 // Bench lists the hosts that keep the partition's records whether or not they sit.
-func (l *List) Bench() []identity.Key { return l.Front(seat.Bench(l.Homes)) }
+func (l *List) Bench() []identity.Key { return l.Front(l.scene().Bench()) }
 
 // Wardens lists the seats of a parked epoch. With an odd number, any two quorums share three of them.
 func (l *List) Wardens() []identity.Key { return l.Front((min(l.Depth, seat.Wardens) - 1) | 1) }

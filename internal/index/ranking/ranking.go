@@ -71,16 +71,6 @@ func (r *Ranking) Stranded(c seat.Config) bool {
 	return len(removed) > 0 && len(c.Seats)-len(removed) < c.Majority()
 }
 
-// WriteQuorum is how many of an epoch's seats each round of a write takes. Below level 4, seats do not end an epoch for the
-// sake of a write that lacks one.
-func (r *Ranking) WriteQuorum(c seat.Config) int {
-	view := r.roster.Current()
-	if view.Level() < level.Fourth {
-		return c.Majority()
-	}
-	return seat.Scene{Homes: layout.Of(view).Homes()}.WriteQuorum(c)
-}
-
 // MayPropose reports whether a host may try to end an epoch: as a seat, or as the steward of a stranded one.
 func (r *Ranking) MayPropose(c seat.Config, key identity.Key) bool {
 	return c.Has(key) || r.Stranded(c) && r.Of(c.Partition).Has(key)
@@ -97,16 +87,17 @@ type List struct {
 	Near int
 	// Depth is how many homes are ranked, of the cooperative's Homes.
 	Depth, Homes int
+	// Strict says that the cooperative's level allows strict epochs. All hosts then choose their sizes, and draw the lots of spread.
+	Strict bool
 
 	line              []uint16 // see Line
 	placement, habits roster.Hash
-	spreads           bool
 }
 
 // Of lists a partition's candidates.
 func (r *Ranking) Of(partition uint16) *List {
 	view := r.roster.Current()
-	if l, ok := r.lists.Get(partition); ok && l.placement == view.Placement() && l.habits == view.Habits() && l.spreads == spreads(view) {
+	if l, ok := r.lists.Get(partition); ok && l.placement == view.Placement() && l.habits == view.Habits() && l.Strict == isStrict(view) {
 		return l
 	}
 	l := ListOf(view, partition)
@@ -115,14 +106,13 @@ func (r *Ranking) Of(partition uint16) *List {
 	return l
 }
 
-// spreads reports whether all hosts draw the lots of List.spread. Seats would move to and fro between programs that differ in that.
-func spreads(view roster.View) bool { return view.Level() >= level.Fourth }
+func isStrict(view roster.View) bool { return view.Level() >= level.Fourth }
 
 // ListOf is Of for any view, and is not remembered.
 func ListOf(view roster.View, partition uint16) *List {
 	homes := layout.Of(view).Homes()
 	firsts := layout.Of(view).Partition(partition, seat.Depth(homes))
-	l := &List{Depth: len(firsts), Homes: homes, placement: view.Placement(), habits: view.Habits(), spreads: spreads(view)}
+	l := &List{Depth: len(firsts), Homes: homes, Strict: isStrict(view), placement: view.Placement(), habits: view.Habits()}
 	ranks, siblings := make(map[roster.HomeID]int, len(firsts)), make([][]identity.Key, len(firsts))
 	for rank, first := range firsts {
 		ranks[first.Home] = rank

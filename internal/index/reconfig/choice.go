@@ -52,9 +52,13 @@ func (s *Voter) vetChoice(
 	ctx context.Context, st store.Status, next seat.Config, relent bool,
 ) (forced func() bool, _ error) {
 	c := s.choice(st, s.host.Roster.Current(), s.host.Ranking.Of(next.Partition))
+	narrows := !st.Config.Narrow() && next.Narrow()
+	if narrows {
+		c.doubtHints(ctx)
+	}
 	forced = sync.OnceValue(func() bool { return relent && c.forced(ctx) })
 	good := func(c *choice) bool { return c.eligible(next, relent) && c.fair(next) }
-	if good(c) || slices.ContainsFunc(s.rosters.Former(), func(view roster.View) bool {
+	if good(c) || !narrows && slices.ContainsFunc(s.rosters.Former(), func(view roster.View) bool {
 		return good(s.choice(st, view, ranking.ListOf(view, next.Partition)))
 	}) {
 		return forced, nil
@@ -72,6 +76,23 @@ func (s *Voter) vetChoice(
 		return nil, errPassedOver
 	}
 	return forced, nil
+}
+
+// doubtHints counts the seats that answer a ping as willing, though presence says that they sleep. Any host can spread that.
+func (c *choice) doubtHints(ctx context.Context) {
+	hinted := slices.DeleteFunc(c.st.Config.Keys(), func(key identity.Key) bool {
+		b := c.host.BeliefOf(key)
+		return !b.Hinted || b.Silent || b.Leaving || !c.panel.Has(key)
+	})
+	for _, key := range hinted {
+		c.host.Peers.Ping(key)
+	}
+	for _, key := range hinted {
+		if !c.host.Peers.Confirm(ctx, key) {
+			c.willing = append(c.willing, key)
+		}
+	}
+	c.ready = c.willing
 }
 
 // stranger reports whether the roster has never had the key.
@@ -108,9 +129,17 @@ func (c *choice) fair(next seat.Config) bool {
 	if list.PassedOver(seats, slices.DeleteFunc(next.Keys(), c.st.Config.Has), c.willing) > seat.PassOver {
 		return false
 	}
+	// One seat can lie in a narrow epoch, so its proposer gets none while enough homes are ready. It may seat four of five instead.
+	if next.Strict && next.Narrow() && c.panel.Voices(slices.Concat(seats, c.ready)) >= seat.WideHomes {
+		return false
+	}
+	counted := len(seats)
+	if next.Strict && counted == seat.Founders-1 {
+		counted++
+	}
 	// Writes cannot wait for a host that lags, so only those that are ready must be given the empty seats.
 	leavesOut := func(hosts []identity.Key) bool {
-		return c.panel.Voices(slices.Concat(seats, hosts))-len(seats) > seat.PassOver
+		return c.panel.Voices(slices.Concat(seats, hosts))-counted > seat.PassOver
 	}
 	if len(seats) < list.Ideal(false)-1 {
 		return !leavesOut(c.ready)
@@ -136,7 +165,7 @@ func (c *choice) verify(ctx context.Context, next seat.Config) {
 		seated[c.panel.Rank(key)] = true
 	}
 	asked := slices.DeleteFunc(slices.Clone(c.willing), func(key identity.Key) bool { return seated[c.panel.Rank(key)] })
-	reports := c.canvass(ctx, wire.Probe, asked[:min(len(asked), seat.Wardens)], c.st)
+	reports := c.canvass(ctx, wire.Probe, asked[:min(len(asked), c.panel.List.Leading())], c.st)
 	own, bench := c.st.Sum, c.panel.List.Bench()
 	if c.st.Config.Parked() {
 		own = c.st.Config.ParkedSum()

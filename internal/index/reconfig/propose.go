@@ -229,6 +229,7 @@ func (pr *attempt) seatHosts(ctx context.Context) (err error) {
 	if next.Seats, err = pr.alignDigests(ctx, next.Seats); err != nil {
 		return err
 	}
+	next.Seats = pr.Planner.Unnarrowed(next.Seats, len(pr.planned), pr.Frozen() && pr.retrying())
 	if !pr.Planner.Enough(next.Seats) {
 		return seat.ErrNoSeats
 	}

@@ -26,7 +26,7 @@ func (pr *attempt) awaitSkipped(planned []seat.Seat, parking bool) bool {
 		return false
 	}
 	panel := judge.Open(old.Partition).Panel
-	asked := panel.List.Front(min(panel.List.Depth, seat.Wardens))
+	asked := panel.List.Front(panel.List.Leading())
 	if parking {
 		asked = slices.Clone(panel.List.Hosts)
 	}

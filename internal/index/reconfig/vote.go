@@ -19,7 +19,6 @@ func (pr *attempt) vote(ctx context.Context) error {
 	voters := slices.DeleteFunc(old.Keys(), func(key identity.Key) bool {
 		return old.Parked() && pr.host.BeliefOf(key).Absent()
 	})
-	beyondDoubt := min(pr.host.Ranking.WriteQuorum(old), len(pr.reports.Voters(old)))
 	failures, err := pr.run(ctx, round{
 		step: wire.Accept, to: voters, terms: wire.Order{Proposal: &value, Promises: pr.furtherPromises(change, value)},
 		wait: policy.ForAll,
@@ -30,7 +29,7 @@ func (pr *attempt) vote(ctx context.Context) error {
 				}
 			}
 			if link, decided := change.Decided(); decided {
-				return pr.policy.ForVotes(s, link, beyondDoubt)
+				return pr.policy.ForVotes(s, link)
 			}
 			return policy.ForAll
 		},

@@ -149,6 +149,9 @@ func (l Link) follows(before Config, trust Trust) bool {
 	if l.Recovery() {
 		return l.Config.Rescued() && l.SignedBy(trust.Cooperative, max(trust.Threshold, 1), trust.Member)
 	}
+	if l.Config.Epoch == 1 && l.Config.Strict { // or one founder could have a partition founded twice
+		return l.SignedBy(trust.Cooperative, before.overlapping(), before.Has)
+	}
 	return l.SignedBy(trust.Cooperative, before.Majority(), before.Has)
 }
 
@@ -175,6 +178,10 @@ func (l Link) SignedBy(cooperative [32]byte, need int, eligible func(identity.Ke
 func (c Config) wellFormed() bool {
 	keys := c.Keys()
 	slices.SortFunc(keys, identity.Key.Compare)
-	return len(keys) > 0 && len(keys) <= Wardens && len(c.Given) <= Wardens && len(slices.Compact(keys)) == len(c.Seats) && c.Generation > 0 &&
+	most := Wardens
+	if c.Strict {
+		most = MostSeats
+	}
+	return len(keys) > 0 && len(keys) <= most && len(c.Given) <= Wardens && len(slices.Compact(keys)) == len(c.Seats) && c.Generation > 0 &&
 		len(c.Objections) <= maxObjections
 }

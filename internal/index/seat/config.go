@@ -44,12 +44,24 @@ type Config struct {
 	Shut   []Shut // only in a strict epoch
 }
 
-// Majority is how many seats a read or a change takes.
-func (c Config) Majority() int { return len(c.Seats)/2 + 1 }
+// Majority is how many seats a read, a write or a change takes. In a strict epoch any two such sets share two seats, so that
+// one of those is honest. For an odd number that takes a seat more than just over half.
+//
+// Three and five seats cannot spare that one: they would stop when a quarter of their homes go at once.
+func (c Config) Majority() int {
+	if c.Strict && len(c.Seats) > Founders {
+		return c.overlapping()
+	}
+	return len(c.Seats)/2 + 1
+}
 
-// Overlapping is how many seats share two with every majority. One of those two is honest, so a lying seat cannot hide
-// what so many have. It is a majority if the number of seats is even, and otherwise one more.
-func (c Config) Overlapping() int { return min(len(c.Seats)-c.Majority()+2, len(c.Seats)) }
+// overlapping is the fewest seats of which any two sets share two.
+func (c Config) overlapping() int { return min((len(c.Seats)+3)/2, len(c.Seats)) }
+
+// Narrow reports whether two majorities may share only one seat, which could then lie to both.
+func (c Config) Narrow() bool { return !c.Strict || isNarrow(len(c.Seats)) }
+
+func isNarrow(seats int) bool { return seats <= Fewest || seats == Founders }
 
 // Has reports whether the host holds a seat, in this run or an earlier one.
 func (c Config) Has(key identity.Key) bool {
@@ -157,7 +169,7 @@ func (c Config) Quorum(voters []Voter) []Voter {
 		return nil
 	case c.Rescued() && c.Seats[0].Boot == 0 && !c.Parked() && len(disks) < min(n, rescueVotes):
 		return nil
-	case len(disks) >= min(n, n-c.Majority()+2):
+	case len(disks) >= c.overlapping():
 		return disks
 	}
 	return nil

@@ -42,7 +42,7 @@ type Planner struct {
 }
 
 // Size is the most seats that the next epoch should have.
-func (p Planner) Size() int { return Ideal(p.Homes, p.Records > 0) }
+func (p Planner) Size() int { return p.Ideal(p.Records > 0) }
 
 // Bulky reports whether a whole copy of the partition is too much for a change to wait for.
 func (p Planner) Bulky() bool { return p.Records > QuickCopy }
@@ -51,9 +51,9 @@ func (p Planner) Bulky() bool { return p.Records > QuickCopy }
 // is much, or if the planned seats will last the night.
 func (p Planner) Reserve(planned []Seat) int {
 	if p.Bulky() || p.lasts(planned) {
-		return Ideal(p.Homes, false)
+		return p.Ideal(false)
 	}
-	return min(p.Size(), reserveSeats)
+	return min(p.Size(), p.fit(reserveSeats))
 }
 
 // Plan picks the next seats from the candidates that reported and have the records. Seats stay where they are unless a
@@ -78,7 +78,10 @@ func (p Planner) Plan(reports Reports) []Seat {
 	fill(p.Candidates, size, func(c Candidate) bool {
 		return ready(c) && c.Habit == roster.UpEveryNight && (c.Benched || sits(c))
 	})
-	lasting := 2*len(seats) - 1
+	lasting := 2*len(seats) - 1 // the most seats of which those are a majority
+	if p.Strict {
+		lasting--
+	}
 	if lasting < size && p.restsOn(len(seats), lasting) {
 		size = lasting
 	} else {
@@ -96,7 +99,7 @@ func (p Planner) Plan(reports Reports) []Seat {
 		fill(p.Candidates, leastSeats, willing)
 		fill(p.Candidates, leastSeats, func(Candidate) bool { return true })
 	}
-	if p.Trims(len(seats)) {
+	if !p.Strict && p.Trims(len(seats)) {
 		seats = seats[:len(seats)-1]
 	}
 	// The first seat proposes, so no lid should cut its changes short.
@@ -107,22 +110,40 @@ func (p Planner) Plan(reports Reports) []Seat {
 	return seats
 }
 
-// shedsSleeper is Trims for an epoch that the night would cut anyway, however narrow it is. It has one more lid that can stop
-// it than the odd one below. If half of its seats never sleep, no lids can stop that one, which even a pressed change wants.
+// shedsSleeper is Trims for seats that are sorted by habit. If dropping the last leaves those that never sleep a majority, no
+// lids can stop the epoch, which even a pressed change wants. An epoch that is not strict is also cut if the night would do
+// that anyway, however narrow it is.
 func (p Planner) shedsSleeper(seats []Seat) bool {
 	owls := len(slices.DeleteFunc(slices.Clone(seats), func(s Seat) bool { return p.habit(s) != roster.UpEveryNight }))
+	if p.Strict {
+		return p.Trims(len(seats)) || len(seats) > WideHomes && 2*owls == len(seats)+1
+	}
 	if !p.Large() || len(seats)%2 == 1 || owls < p.lastingMajority() {
 		return false
 	}
 	return 2*owls == len(seats) || 2*owls < len(seats) && !p.Pressed
 }
 
-// Trims reports whether so many seats are one too many. An even number stops after as many losses as the odd one below
-// it, and has one more seat to lose. A narrow epoch keeps that seat, as colluders then need one more. So does a
-// change that is pressed, as voters refuse a plan that leaves out too many. So does any epoch at night, when
-// it has shrunk and needs each disk that it can get if all its seats reboot.
+// Trims reports whether so many seats are one too many: they stop after as many losses as one fewer would, and have one more
+// to lose. That goes for an odd number in a strict epoch, and otherwise for an even one. A change that is pressed keeps the
+// seat, as voters refuse a plan that leaves out too many.
+//
+// If it is not strict, a small epoch keeps it too, as colluders then need one more. So does any at night, when it has shrunk
+// and needs each disk that it can get if all its seats reboot.
 func (p Planner) Trims(seats int) bool {
+	if p.Strict {
+		return seats > WideHomes && seats%2 == 1 && !p.Pressed
+	}
 	return seats > reserveSeats && seats%2 == 0 && !p.Pressed && !p.Night()
+}
+
+// Unnarrowed drops the last of five seats that have taken the records, if voters may see a sixth host that could. They refuse
+// a narrow epoch then, as its proposer may be the one who means to lie. Four seats are not narrow.
+func (p Planner) Unnarrowed(ready []Seat, planned int, refused bool) []Seat {
+	if p.Strict && len(ready) == Founders && p.Homes >= WideHomes && (planned > Founders || refused) {
+		return ready[:Founders-1]
+	}
+	return ready
 }
 
 // restsOn reports whether the epoch should be cut to so few seats that the laptops which never sleep are their majority.
@@ -199,6 +220,8 @@ func (p Planner) holders(planned []Seat) int {
 // laptops awake are the last to rise, and must not be left a majority by themselves.
 func (p Planner) Keep(planned []Seat) int {
 	switch {
+	case p.Large() && p.Strict:
+		return leastSeats
 	case p.Large():
 		return emptySeats
 	case p.Small() || p.lasts(planned):
@@ -279,5 +302,5 @@ func (p Planner) Dwindles(homes int) bool {
 	if p.Large() {
 		return homes < min(carriers, p.Size())
 	}
-	return homes < Ideal(p.Homes, false)
+	return homes < p.Ideal(false)
 }

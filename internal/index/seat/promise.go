@@ -63,7 +63,7 @@ type Promises []Promise
 
 // Signed returns those that the epoch's frozen seats have signed, one for each at most.
 func (ps Promises) Signed(cooperative [32]byte, epoch Config) (signed Promises) {
-	for _, p := range ps[:min(len(ps), 2*Wardens)] {
+	for _, p := range ps[:min(len(ps), 2*MostSeats)] {
 		vote := Vote{Key: p.Key, Signature: p.Signature}
 		if epoch.Has(p.Key) && p.Ballot.Round > 0 && !signed.Has(p.Key) && vote.verify(promisePurpose, p.message(cooperative, epoch)) {
 			signed = append(signed, p)

@@ -4,14 +4,19 @@ import "slices"
 
 // How many seats an epoch has.
 const (
-	// Founders is the size of epoch 0, and of every epoch in a small cooperative.
+	// Founders is the size of epoch 0.
 	Founders = 5
 	// Fewest is the fewest seats that a change aims for anywhere.
 	Fewest = 3
-	// Wardens is the most seats that a parked epoch has, and so the most of any epoch.
+	// Wardens is the most seats that a parked epoch has, and the most of any that is not strict.
 	Wardens = 21
+	// MostSeats bounds a strict epoch. It leaves later releases room to choose other sizes.
+	MostSeats = 32
+	// WideHomes is how many awake homes keep a strict epoch from being narrow.
+	WideHomes = 6
 
-	// emptySeats is the size for a partition without records, where one laptop may sit in hundreds of those.
+	// emptySeats is the size for a partition without records, where one laptop may sit in hundreds of those. Like
+	// reserveSeats, it is one more where epochs are even.
 	emptySeats = 7
 	// leastSeats is the fewest in a large cooperative. Its rankings are long, so colluders who stay awake often win
 	// seats, and three must never be a majority.
@@ -25,9 +30,13 @@ const (
 	benchSpare, leastBench = 2, 9
 )
 
-// widerFrom lists the numbers of homes from which a partition with records has two more seats. Each size is about the
-// smallest that keeps its majority 99 times in 100, if a quarter of the homes go in one instant.
-var widerFrom = []int{mediumFrom, 20, 28, largeFrom, 60, 100, 150}
+// These list the numbers of homes from which a partition with records has two more seats. Each size is about the smallest
+// that keeps its majority 99 times in 100, if a quarter of the homes go in one instant. Strict epochs begin with WideHomes
+// seats, and the others with Founders, as release 0.6 chooses them.
+var (
+	widerFrom      = []int{9, 13, 20, 28, largeFrom, 60, 80, 120, 150}
+	widerFromIfOdd = []int{mediumFrom, 20, 28, largeFrom, 60, 100, 150}
+)
 
 // How many of a partition's ranked homes may hold its seats.
 const (
@@ -56,18 +65,29 @@ func Depth(homes int) int {
 	return min(homes/2, mostHomes)
 }
 
-// Ideal is how many seats a partition has when everybody is awake. A stocked one has records.
-func Ideal(homes int, stocked bool) int {
-	steps, _ := slices.BinarySearch(widerFrom, homes+1)
-	seats := Founders + 2*steps
-	if !stocked {
-		return min(seats, emptySeats)
+// Ideal is how many seats a partition has when everybody is awake, unless homes are fewer. A stocked one has records.
+func (s Scene) Ideal(stocked bool) int {
+	least, wider := Founders, widerFromIfOdd
+	if s.Strict && s.Homes >= WideHomes {
+		least, wider = WideHomes, widerFrom
 	}
-	return seats
+	steps, _ := slices.BinarySearch(wider, s.Homes+1)
+	if !stocked {
+		return min(least+2*steps, s.fit(emptySeats))
+	}
+	return least + 2*steps
+}
+
+// fit is the size that outlasts as many losses as an odd one does without strict rules.
+func (s Scene) fit(odd int) int {
+	if s.Strict {
+		return odd + 1
+	}
+	return odd
 }
 
 // Bench is how many hosts keep a partition's records up to date, with a seat or without.
-func Bench(homes int) int { return max(Ideal(homes, true)+benchSpare, leastBench) }
+func (s Scene) Bench() int { return max(s.Ideal(true)+benchSpare, leastBench) }
 
 // TirelessHomes is how many of a cooperative's homes need a laptop that never sleeps, for nearly all partitions to
 // serve all night. Each needs a majority of its smallest epoch among its ranked homes. Those are a random sample, so
@@ -103,15 +123,6 @@ func (s Scene) Night() bool { return !s.Small() && s.Awake < duskShare }
 
 // Allows reports whether an epoch that serves may have so few seats.
 func (s Scene) Allows(seats int) bool { return !s.Large() || seats >= leastSeats }
-
-// WriteQuorum is how many seats each round of a write takes. If only a bare majority is left, writes wait until it has
-// begun a narrower epoch. So they take more than a majority only where it is allowed to do that.
-func (s Scene) WriteQuorum(c Config) int {
-	if len(c.Seats) <= Founders || !s.Allows(c.Majority()) {
-		return c.Majority()
-	}
-	return c.Overlapping()
-}
 
 // MayRestOn reports whether a seat should vote for an epoch that leaves out laptops which will soon sleep, if so many of its
 // seats never do.

@@ -4,7 +4,6 @@ package wire
 import (
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
-	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -30,10 +29,6 @@ var (
 	}}
 	// Suspect tells a host that a seat has stopped answering, or that a removed one is still needed.
 	Suspect = rpc.Typed[identity.Key, struct{}]{Method: rpc.Method{ID: 37, Name: "index.suspect", Access: rpc.Members, ReadOnly: true, MaxReply: briefReply}}
-	// BareMajority tells a seat that a write lacks one answer. The reply waits a little for a later epoch.
-	BareMajority = rpc.Typed[News, seat.Chain]{Method: rpc.Method{
-		ID: 193, Name: "index.bare_majority", Access: rpc.Members, Level: level.Fourth, ReadOnly: true, MaxRequest: briefReply, MaxReply: chainReply,
-	}}
 	// Inventory lists what a host has of each partition.
 	Inventory = rpc.Typed[struct{}, []Holding]{Method: rpc.Method{ID: 38, Name: "index.inventory", Access: rpc.Members}}
 	// Ailing says whether a host can store nothing just now.

@@ -3,7 +3,6 @@ package wire
 import (
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
-	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -43,10 +42,6 @@ var (
 	Needed = rpc.Typed[NeededRequest, [][16]byte]{Method: rpc.Method{ID: 59, Name: "index.needed", ReadOnly: true, MaxRequest: maxChain, MaxReply: uploadsReply}}
 	// Tell brings up to MaxTold new epochs.
 	Tell = rpc.Typed[[]News, struct{}]{Method: rpc.Method{ID: 70, Name: "index.tell", ReadOnly: true, MaxRequest: 128 << 10, MaxReply: briefReply}}
-	// Second shows a seat an epoch that a bare majority has signed without it.
-	Second = rpc.Typed[News, SecondReply]{Method: rpc.Method{
-		ID: 195, Name: "index.second", Level: level.Fourth, ReadOnly: true, MaxRequest: maxChain, MaxReply: briefReply,
-	}}
 	// Stranded lists what a removed laptop has to hand over: its seats in stranded epochs, and the parked records that it carries.
 	Stranded = rpc.Typed[struct{}, Claims]{Method: rpc.Method{ID: 69, Name: "index.stranded", ReadOnly: true}}
 	// Usage returns the bytes that an owner's records take on a host.
@@ -74,12 +69,6 @@ type Answer struct {
 	Report seat.Report         `cbor:"1,keyasint,omitempty"`
 	Chain  seat.Chain          `cbor:"2,keyasint,omitempty"` // if the epoch has ended, in which case the step was not taken
 	Vote   *identity.Signature `cbor:"3,keyasint,omitempty"`
-}
-
-// SecondReply says whether the seat now holds that epoch, or has voted for a rival or holds one.
-type SecondReply struct {
-	Taken    bool `cbor:"1,keyasint,omitempty"`
-	Rivalled bool `cbor:"2,keyasint,omitempty"`
 }
 
 // Claim is a host's state of one partition.

@@ -69,7 +69,7 @@ type Policy interface {
 	ForInstalls(s Situation, planned []seat.Seat, ready int, elapsed time.Duration) Wait
 	// ForVotes is asked after each vote for an epoch that is decided. Below beyondDoubt votes, each host that is shown the
 	// link first asks the other seats.
-	ForVotes(s Situation, decided seat.Link, beyondDoubt int) Wait
+	ForVotes(s Situation, decided seat.Link) Wait
 }
 
 // Usual is the product's Policy.

@@ -62,12 +62,10 @@ func (Usual) ForInstalls(s Situation, planned []seat.Seat, ready int, elapsed ti
 }
 
 // ForVotes waits briefly, as reads wait too. Votes beyond a majority keep the chain short, and let hosts believe it without a hearing.
-func (Usual) ForVotes(s Situation, decided seat.Link, beyondDoubt int) Wait {
+func (Usual) ForVotes(s Situation, decided seat.Link) Wait {
 	votes, answering := len(decided.Votes), len(s.Reports.Voters(s.Config))
 	parks, hot := decided.Config.Parked(), s.Drained
 	switch {
-	case votes < beyondDoubt:
-		return max(lateVotes, s.Prompt)
 	case votes >= answering, !parks && answering < jury.Signers, hot && votes >= jury.Signers && len(s.Chain) < shortChain:
 		return NoLonger
 	case parks:
