@@ -118,7 +118,7 @@ func TestLaptopsThatStayAwakeAreSeatedByDayAndTheNightCopiesNothing(t *testing.T
 		s.within(2*time.Second, "a write", func() { s.put("b", "1") })
 		s.servesAtNight()
 		s.expect(s.Gateway("owner"), "a", "1")
-		if holders := len(s.withRecords()); before != 7 || holders > seat.Bench(s.Homes) {
+		if holders := len(s.withRecords()); before != 7 || holders > (seat.Scene{Homes: s.Homes, Strict: true}).Bench() {
 			s.t.Errorf("%d laptops hold the partition, which had %d seats while it was empty", holders, before)
 		}
 	})
