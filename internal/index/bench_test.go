@@ -75,7 +75,7 @@ func TestAChangeWaitsForNoCopy(t *testing.T) {
 	long(t)
 	for _, records := range []int{1000, seat.QuickCopy + 1} {
 		t.Run(fmt.Sprint(records, " records"), func(t *testing.T) {
-			play(t, indextest.Options{Homes: 11, Hints: true}, func(s scene) {
+			play(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {
 				s.stock(records)
 				s.slowCopies()
 				for _, h := range s.bench()[:4] {
@@ -84,7 +84,7 @@ func TestAChangeWaitsForNoCopy(t *testing.T) {
 				}
 				s.put("a", "1")
 				s.drop(nil)
-				s.awaitSeats(7)
+				s.awaitSeats(8)
 				s.expect(s.Gateway("owner"), "a", "1")
 			})
 		})
@@ -113,23 +113,23 @@ func TestLaptopsThatStayAwakeAreSeatedByDayAndTheNightCopiesNothing(t *testing.T
 		before := len(s.Seats())
 		time.Sleep(20 * time.Minute)
 		s.put("a", "1")
-		s.awaitSeats(13)
+		s.awaitSeats(16)
 		each(s.besides(owls), (*indextest.Host).Sleep)
 		s.within(2*time.Second, "a write", func() { s.put("b", "1") })
 		s.servesAtNight()
 		s.expect(s.Gateway("owner"), "a", "1")
-		if holders := len(s.withRecords()); before != 7 || holders > (seat.Scene{Homes: s.Homes, Strict: true}).Bench() {
+		if holders := len(s.withRecords()); before != 8 || holders > (seat.Scene{Homes: s.Homes, Strict: true}).Bench() {
 			s.t.Errorf("%d laptops hold the partition, which had %d seats while it was empty", holders, before)
 		}
 	})
 }
 
 func TestAWideEpochOutlastsTheLossOfAnyMinority(t *testing.T) {
-	for name, lost := range map[string]int{"lids": 6, "a power cut": 5} {
+	for name, lost := range map[string]int{"lids": 7, "a power cut": 7} {
 		t.Run(name, func(t *testing.T) {
 			play(t, large, func(s scene) {
 				s.put("a", "1")
-				s.awaitSeats(13)
+				s.awaitSeats(16)
 				seats := s.Seats()
 				rand.Shuffle(len(seats), func(i, j int) { seats[i], seats[j] = seats[j], seats[i] })
 				each(seats[:lost], (*indextest.Host).Kill)
@@ -144,11 +144,11 @@ func TestAWideEpochOutlastsTheLossOfAnyMinority(t *testing.T) {
 }
 
 func TestALyingProposerCannotNarrowAWideEpoch(t *testing.T) {
-	for seats, want := range map[int]bool{7: false, 11: false, 12: true} {
+	for seats, want := range map[int]bool{8: false, 14: false, 15: true} {
 		t.Run(fmt.Sprint(seats), func(t *testing.T) {
 			play(t, large, func(s scene) {
 				s.put("a", "1")
-				s.awaitSeats(13)
+				s.awaitSeats(16)
 				old := s.Seats()
 				next := old[1].Server.Store.Status(s.Bucket.Partition()).Config.Next(0, time.Hour)
 				if got := s.votes(old[0], old[1], next, old[:seats]); got != want {
@@ -165,7 +165,7 @@ func TestThreeHomesWinNoMajorityByClaimingToStayAwake(t *testing.T) {
 		ranked := s.ranked()
 		holdAwake(ranked[6:]...)
 		s.age(1)
-		if !slices.Equal(s.Seats(), ranked[:5]) {
+		if !slices.Equal(s.besides(s.Seats()), ranked[5:6]) { // so the first five sit, and are a majority
 			s.t.Errorf("they moved the seats: %+v", s.Latest())
 		}
 	})

@@ -15,6 +15,7 @@ import (
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -124,8 +125,8 @@ func TestFoundersForgeAChain(t *testing.T) {
 				founders, first := slices.Clone(s.Hosts), s.chainOf(s.Hosts[0])
 				s.put("a", "1", upload.ID)
 				s.Grow(11)
-				s.Await(generation, "growth", func() bool { return slices.Equal(s.Seats(), s.ranked()[:7]) && s.Converged() })
-				if seated := slices.DeleteFunc(s.Seats(), func(h *indextest.Host) bool { return !slices.Contains(founders, h) }); len(seated) > 2 {
+				s.Await(generation, "growth", func() bool { return slices.Equal(s.Seats(), s.ranked()[:10]) && s.Converged() })
+				if seated := slices.DeleteFunc(s.Seats(), func(h *indextest.Host) bool { return !slices.Contains(founders, h) }); len(seated) > 3 {
 					s.t.Fatal("the founders still have a majority")
 				}
 				s.expect(s.gw, "a", "1")
@@ -266,8 +267,9 @@ func TestLyingSeatsCannotStallAChange(t *testing.T) {
 	})
 }
 
+// That forks only an epoch that is narrow.
 func TestSeatVotesTwice(t *testing.T) {
-	play(t, indextest.Options{Homes: 14}, func(s scene) {
+	play(t, indextest.Options{Homes: 14, Level: level.Checks}, func(s scene) {
 		s.put("a", "1")
 		time.Sleep(time.Minute)
 		l, ranked := s.corrupt(), s.ranked()
@@ -320,7 +322,7 @@ func TestSeatVotesTwice(t *testing.T) {
 
 // A write reaches two seats of five, and a third that forgets it. The two then sleep through a seat change.
 func TestSeatForgetsAWrite(t *testing.T) {
-	play(t, indextest.Options{Homes: 8, Hints: true}, func(s scene) {
+	play(t, indextest.Options{Homes: 8, Hints: true, Level: level.Checks}, func(s scene) {
 		seats := s.Seats()
 		s.only(seats[:3]...)
 		s.put("a", "1", upload.ID)

@@ -118,8 +118,8 @@ func TestRecordsPastTheQuotaAreCopiedFromTheirOwnersLaptop(t *testing.T) {
 		})
 		seats[3].Sleep()
 		seats[4].Sleep()
-		s.replaced(2*time.Minute, seats[3:]...)
-		if st := s.Latest(); len(st.Seats) != 5 || st.Records != 55 {
+		s.replaced(2*time.Minute, seats[3:5]...)
+		if st := s.Latest(); len(st.Seats) != 6 || st.Records != 55 {
 			s.t.Fatalf("%d seats hold %d records", len(st.Seats), st.Records)
 		}
 	})
@@ -127,7 +127,7 @@ func TestRecordsPastTheQuotaAreCopiedFromTheirOwnersLaptop(t *testing.T) {
 
 func TestWritingToTheEmptiestSeatGainsLittle(t *testing.T) {
 	long(t)
-	play(t, indextest.Options{Homes: 6, AllPartitions: true}, func(s scene) {
+	play(t, indextest.Options{Homes: 7, AllPartitions: true}, func(s scene) {
 		s.Roster.SetQuota(1)
 		s.drop(func(_ identity.Key, call rpc.Call) bool { return call.Method == wire.Survey.Method }) // no standbys
 		full := s.Seats()
@@ -148,7 +148,7 @@ func TestWritingToTheEmptiestSeatGainsLittle(t *testing.T) {
 			}
 		}
 		if taken != 1 {
-			s.t.Errorf("the seat took %d MiB, which catch-up would hand to four that are full", taken)
+			s.t.Errorf("the seat took %d MiB, which catch-up would hand to five that are full", taken)
 		}
 	})
 }

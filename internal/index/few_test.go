@@ -103,7 +103,7 @@ func TestAForgedTrailIsNotBelieved(t *testing.T) {
 				founders := slices.Clone(s.Hosts)
 				s.put("a", "1")
 				s.Grow(11)
-				s.Await(generation, "growth", func() bool { return slices.Equal(s.Seats(), s.ranked()[:7]) && s.Converged() })
+				s.Await(generation, "growth", func() bool { return slices.Equal(s.Seats(), s.ranked()[:10]) && s.Converged() })
 				gang := s.Turn(founders...)
 				s.replaced(time.Minute, founders...)
 				time.Sleep(5 * time.Minute)

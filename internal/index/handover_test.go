@@ -13,6 +13,7 @@ import (
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -117,7 +118,7 @@ func TestAVoterWithoutRecordsRefusesSleepers(t *testing.T) {
 
 // A laptop that 0.4's rescue gave up comes back with a write that the seats lack, and is told to retire.
 func TestALaptopThatRetiresLeavesItsWritesToBeFound(t *testing.T) {
-	play(t, indextest.Options{Homes: 9, Hints: true}, func(s scene) {
+	play(t, indextest.Options{Homes: 9, Hints: true, Level: level.Checks}, func(s scene) {
 		gone := s.Seats()[:3]
 		s.asEarlierRelease(s.giveUp(gone...)...)
 		start(s.besides(gone[1:])...)

@@ -10,14 +10,15 @@ import (
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
 // The seats go back to the founders, so the chain leaves out the epoch that an idle gateway knows. Most of that
-// epoch's seats sleep, and cannot say that it has ended.
+// epoch's seats sleep, and cannot say that it has ended. Strict epochs of this size have so many votes that they need no hearing.
 func TestIdleGatewayDoesNotWaitForItsSleepingSeats(t *testing.T) {
-	play(t, indextest.Options{Homes: 15, Hints: true}, func(s scene) {
+	play(t, indextest.Options{Homes: 15, Hints: true, Level: level.Checks}, func(s scene) {
 		s.put("a", "1")
 		ranked := s.ranked()
 		oneByOne := func(do func(*indextest.Host), hosts []*indextest.Host) {

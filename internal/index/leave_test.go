@@ -52,7 +52,7 @@ func TestWhatALaptopLeavesOutlastsAHomeAndIsNotCurrent(t *testing.T) {
 }
 
 func TestWhatALaptopLeavesDisplacesNothing(t *testing.T) {
-	play(t, indextest.Options{Homes: 9, Hints: true}, func(s scene) {
+	play(t, indextest.Options{Homes: 10, Hints: true}, func(s scene) {
 		s.put("a", "1")
 		leaving := s.besides(s.Seats())
 		s.shelveOn(leaving[0], s.unwritten("a", "2"))

@@ -15,11 +15,13 @@ import (
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/safefile"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
 // giveUp switches off seats that alone have "late", and has the rest follow a rescue. "a" then changes from old to new.
+// The cooperative must begin below level 4, as one of that time would, and then rises.
 func (s *scene) giveUp(gone ...*indextest.Host) (rest []*indextest.Host) {
 	s.put("a", "old")
 	time.Sleep(time.Minute)
@@ -28,6 +30,7 @@ func (s *scene) giveUp(gone ...*indextest.Host) (rest []*indextest.Host) {
 	last, p := s.Latest(), s.Bucket.Partition()
 	s.asEarlierRelease(gone...)
 	s.drop(nil)
+	s.Roster.SetLevel(level.Fourth)
 	link := seat.Link{Config: seat.Config{Partition: p, Epoch: last.Epoch + seat.RecoveryLeap, Generation: (last.Generation + 1) * seat.RecoveryLeap}}
 	rest = slices.DeleteFunc(s.ranked(), func(h *indextest.Host) bool { return slices.Contains(gone, h) })
 	homes := map[int]bool{}
@@ -81,7 +84,7 @@ func (s scene) servesNothing(gw *indextest.Gateway) {
 
 func TestARescuedPartitionGoesOnAndKeepsWhatReturns(t *testing.T) {
 	const generation = time.Minute
-	play(t, indextest.Options{Homes: 9, Hints: true, Generation: generation}, func(s scene) {
+	play(t, indextest.Options{Homes: 9, Hints: true, Level: level.Checks, Generation: generation}, func(s scene) {
 		gone := s.Seats()[:3]
 		s.asEarlierRelease(s.giveUp(gone...)...)
 		start(s.Hosts...)
@@ -98,7 +101,7 @@ func TestARescuedPartitionGoesOnAndKeepsWhatReturns(t *testing.T) {
 }
 
 func TestARescuedPartitionIsCollectedAfterThirtyGenerations(t *testing.T) {
-	play(t, indextest.Options{Homes: 9, Hints: true, Generation: time.Minute}, func(s scene) {
+	play(t, indextest.Options{Homes: 9, Hints: true, Level: level.Checks, Generation: time.Minute}, func(s scene) {
 		s.giveUp(s.Seats()[:3]...)
 		s.age(20)
 		s.garbage(false)
@@ -124,7 +127,7 @@ func TestGivenUpSeatsServeNothingAfterTheirUpgrade(t *testing.T) {
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
-			play(t, indextest.Options{Homes: c.homes, Laptops: c.laptops, Hints: true}, func(s scene) {
+			play(t, indextest.Options{Homes: c.homes, Laptops: c.laptops, Hints: true, Level: level.Checks}, func(s scene) {
 				gone := s.Seats()[:c.gone]
 				rest := s.giveUp(gone...)
 				s.asEarlierRelease(rest...)
@@ -151,7 +154,7 @@ func TestGivenUpSeatsServeNothingAfterTheirUpgrade(t *testing.T) {
 
 // The hosts are misled, as 0.6 was by new homes that made up half of the roster, and have ended their comparison.
 func TestADeviceThatHasSeenARescueNeverUsesTheSeatsThatItGaveUp(t *testing.T) {
-	play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
+	play(t, indextest.Options{Homes: 7, Hints: true, Level: level.Checks}, func(s scene) {
 		gone := s.Seats()[:3]
 		rest := s.giveUp(gone...)
 		s.asEarlierRelease(rest...)
@@ -205,7 +208,7 @@ func TestAHostComparesItsRescuesOnlyOnce(t *testing.T) {
 }
 
 func TestGivenUpSeatsThatAreHalfOfTheirRosterServeNothing(t *testing.T) {
-	play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
+	play(t, indextest.Options{Homes: 7, Hints: true, Level: level.Checks}, func(s scene) {
 		gone := s.Seats()[:3]
 		s.asEarlierRelease(s.giveUp(gone...)...)
 		s.Grow(3)

@@ -133,8 +133,9 @@ func TestLyingProposerNamesEmptyHosts(t *testing.T) {
 	})
 }
 
+// Only five seats leave enough standbys for an epoch of their own.
 func TestLyingProposerEmptiesHostsThatHaveSigned(t *testing.T) {
-	play(t, indextest.Options{Homes: 9}, func(s scene) {
+	play(t, indextest.Options{Homes: 9, Level: level.Checks}, func(s scene) {
 		s.put("a", "1")
 		time.Sleep(time.Minute) // for the standbys
 		l := s.corrupt()

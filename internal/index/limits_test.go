@@ -16,7 +16,7 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// Four seats of seven say that the bucket is empty.
+// Five seats of eight say that the bucket is empty.
 func TestAMajorityOfSeatsHidesNoWrite(t *testing.T) {
 	if knownbug.Open(t, "most-seats", "an acknowledged write reads as") {
 		return
@@ -25,7 +25,7 @@ func TestAMajorityOfSeatsHidesNoWrite(t *testing.T) {
 		s.put("a", "1")
 		time.Sleep(time.Minute)
 		seats := s.Seats()
-		chain, gang := s.chainOf(seats[0]), s.Turn(seats[:4]...)
+		chain, gang := s.chainOf(seats[0]), s.Turn(seats[:5]...)
 		gang.Claim(s.t.Context(), gang.Sign(chain, chain.Epoch()+1, gang.Hosts...))
 		if got, err := s.get(s.Gateway("owner"), "a"); err == nil && got != "1" {
 			s.t.Fatalf("an acknowledged write reads as %q", got)
@@ -103,7 +103,7 @@ func TestAMajorityOfSeatsHidesNoWriteFromADeviceThatHasSeenIt(t *testing.T) {
 
 // The seats that answer first are the one that forgets, and two that the write has missed. Of five, three take a write.
 func TestADeviceWaitsForASeatThatHasItsOwnWrite(t *testing.T) {
-	play(t, indextest.Options{Homes: 8}, func(s scene) {
+	play(t, indextest.Options{Homes: 5}, func(s scene) {
 		s.put("a", "1")
 		time.Sleep(time.Minute)
 		seats := s.Seats()

@@ -13,8 +13,8 @@ import (
 func TestTheLastSeatSoonEndsAnEpochThatItAloneHasFrozen(t *testing.T) {
 	play(t, indextest.Options{Homes: 40, Hints: true}, func(s scene) {
 		s.put("a", "1")
-		s.Await(time.Hour, "a wide epoch", func() bool { return len(s.Seats()) == 13 && s.Converged() })
-		epoch, last := s.Latest().Epoch, s.Seats()[12]
+		s.Await(time.Hour, "a wide epoch", func() bool { return len(s.Seats()) == 16 && s.Converged() })
+		epoch, last := s.Latest().Epoch, s.Seats()[15]
 		request := wire.Request[wire.CutRequest]{
 			Partition: s.Bucket.Partition(), Epoch: epoch, Body: wire.CutRequest{Bucket: s.Bucket, Epoch: epoch},
 		}

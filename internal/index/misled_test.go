@@ -14,7 +14,7 @@ func TestAGatewayThatLiarsMisledFindsTheTrueSeatsAgain(t *testing.T) {
 		founders := slices.Clone(s.Hosts)
 		s.put("a", "1")
 		s.Grow(11)
-		s.Await(generation, "growth", func() bool { return slices.Equal(s.Seats(), s.ranked()[:7]) && s.Converged() })
+		s.Await(generation, "growth", func() bool { return slices.Equal(s.Seats(), s.ranked()[:10]) && s.Converged() })
 		s.expect(s.gw, "a", "1")
 		s.age(2) // so that every host has heard that their time is over
 		gang := s.Turn(founders...)

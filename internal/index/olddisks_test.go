@@ -66,23 +66,27 @@ func TestAnOldDiskUndoesNoBucketThatIsNewerThanTheImage(t *testing.T) {
 	})
 }
 
-// twoImages has three seats of five acknowledge "new". Two of them go back to images, and the third sleeps and is returned.
+// twoImages has a bare majority acknowledge "new", which is three of five seats. All but one go back to images, and that one sleeps
+// and is returned.
 func (s scene) twoImages(write func()) *indextest.Host {
 	s.put("a", "old")
 	time.Sleep(time.Minute)
 	synctest.Wait()
-	seats := s.Seats()
-	images := [][]byte{seats[1].Disk(), seats[2].Disk()}
+	seats, majority := s.Seats(), s.majority()
+	var images [][]byte
+	for _, h := range seats[1:majority] {
+		images = append(images, h.Disk())
+	}
 	s.drop(func(from identity.Key, call rpc.Call) bool {
-		copies := call.Method == wire.Survey.Method && among(seats[3:], from)
-		return copies || call.Method == wire.Put.Method && among(seats[3:], call.To)
+		copies := call.Method == wire.Survey.Method && among(seats[majority:], from)
+		return copies || call.Method == wire.Put.Method && among(seats[majority:], call.To)
 	})
 	write()
 	for i, image := range images {
 		seats[i+1].Restore(image)
 	}
 	seats[0].Sleep()
-	start(seats[1:3]...)
+	start(seats[1:majority]...)
 	s.drop(nil)
 	return seats[0]
 }

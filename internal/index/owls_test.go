@@ -91,7 +91,7 @@ func TestTwoFoundersWhoAloneAreAwakeMisleadNoNewDevice(t *testing.T) {
 		founders := slices.Clone(s.Hosts[:2])
 		s.put("a", "1")
 		s.Grow(12)
-		s.Await(generation, "growth", func() bool { return slices.Equal(s.Seats(), s.ranked()[:7]) && s.Converged() })
+		s.Await(generation, "growth", func() bool { return slices.Equal(s.Seats(), s.ranked()[:10]) && s.Converged() })
 		gang := s.Turn(founders...)
 		s.replaced(time.Minute, founders...)
 		for _, h := range s.except(founders...) {
@@ -183,7 +183,7 @@ func TestARefusalTakesThreeSecondsJustAfterTheLidsClose(t *testing.T) {
 	})
 }
 
-// Five of the bench never sleep. Of the other ten, five go one by one, and the rest at once. It is not yet night.
+// Five of the bench never sleep. Of the other thirteen, eight go one by one, and the rest at once. It is not yet night.
 func TestAShrinkingEpochDoesNotLeaveHalfOfItsSeatsToSleepers(t *testing.T) {
 	play(t, large, func(s scene) {
 		for _, h := range s.bench()[:5] {
@@ -194,33 +194,33 @@ func TestAShrinkingEpochDoesNotLeaveHalfOfItsSeatsToSleepers(t *testing.T) {
 		sleepers := slices.DeleteFunc(s.bench(), func(h *indextest.Host) bool {
 			return s.Roster.Current().Habit(h.Key) == roster.UpEveryNight
 		})
-		for _, h := range sleepers[:5] {
+		for _, h := range sleepers[:8] {
 			h.Sleep()
 			time.Sleep(15 * time.Second)
 		}
-		each(sleepers[5:], (*indextest.Host).Sleep)
+		each(sleepers[8:], (*indextest.Host).Sleep)
 		time.Sleep(15 * time.Second)
 		s.put("a", "2")
 	})
 }
 
-// Nine seats and a standby are left, and four seats never sleep. One lid closes, and the other four do once it has been noticed.
+// Ten seats and a standby are left, and four seats never sleep. One lid closes, and four more do once it has been noticed.
 func TestAShrunkenEpochReplacesASleeperBeforeMoreLidsClose(t *testing.T) {
 	play(t, large, func(s scene) {
 		owls, sleepers := s.bench()[:4], s.bench()[4:]
 		s.put("a", "1")
 		holdAwake(owls...)
-		for _, h := range sleepers[:5] {
+		for _, h := range sleepers[:7] {
 			h.Sleep()
 			time.Sleep(15 * time.Second)
 		}
 		sleepers = slices.DeleteFunc(s.Seats(), func(h *indextest.Host) bool { return slices.Contains(owls, h) })
-		if len(sleepers) != 5 {
+		if len(sleepers) != 6 {
 			s.t.Fatalf("the epoch is %+v", s.Latest())
 		}
 		sleepers[0].Sleep()
 		time.Sleep(indextest.HintDelay + 3*time.Second)
-		each(sleepers[1:], (*indextest.Host).Sleep)
+		each(sleepers[1:5], (*indextest.Host).Sleep)
 		time.Sleep(15 * time.Second)
 		s.put("a", "2")
 	})

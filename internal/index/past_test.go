@@ -163,7 +163,7 @@ func TestHistoryIsPagedWithinAName(t *testing.T) {
 
 // A standby that kept the loser by its own count would differ from the seats for a month.
 func TestAStandbyThatWasAwayComesToTheSeatsDigest(t *testing.T) {
-	play(t, indextest.Options{Homes: 6, Hints: true, Generation: shortGeneration}, func(s scene) {
+	play(t, indextest.Options{Homes: 7, Hints: true, Generation: shortGeneration}, func(s scene) {
 		s.put("a", "1")
 		time.Sleep(time.Minute)
 		standby := s.besides(s.Seats())[0]

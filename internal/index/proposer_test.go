@@ -85,8 +85,8 @@ func TestALyingProposerHasNoSecondValueDecided(t *testing.T) {
 		},
 	} {
 		t.Run(how, func(t *testing.T) {
-			play(t, indextest.Options{Homes: 14}, func(s scene) {
-				s.widen(7)
+			play(t, indextest.Options{Homes: 12}, func(s scene) {
+				s.widen(8)
 				l := s.corrupt()
 				one, other := l.twoValues()
 				first := l.prove(one, seat.Ballot{Round: 1, Boot: 1})
@@ -105,26 +105,26 @@ func TestALyingProposerHasNoSecondValueDecided(t *testing.T) {
 	}
 }
 
-// Each value is signed by half of the honest seats, and by the liar.
+// Each value is signed by about half of the honest seats, and by the liar.
 func TestALyingProposerForksNoEpochByVotingTwice(t *testing.T) {
 	for _, ballots := range []uint64{1, 2} {
 		t.Run(fmt.Sprint(ballots, " ballots"), func(t *testing.T) {
-			play(t, indextest.Options{Homes: 14}, func(s scene) {
-				s.widen(7)
+			play(t, indextest.Options{Homes: 12}, func(s scene) {
+				s.widen(8)
 				l := s.corrupt()
 				one, other := l.twoValues()
 				first := l.prove(one, seat.Ballot{Round: 1, Boot: 1})
 				second := l.prove(other, seat.Ballot{Round: 1, Boot: 1})
-				a, votesA := l.offer(first, l.honest[:3])
+				a, votesA := l.offer(first, l.honest[:4])
 				if ballots > 1 {
 					second = l.prove(other, seat.Ballot{Round: 2, Boot: 1})
 				}
-				b, votesB := l.offer(second, l.honest[3:])
-				if votesA != 3 || votesB != 3 {
+				b, votesB := l.offer(second, l.honest[4:])
+				if votesA != 4 || ballots == 1 && votesB != 3 {
 					s.t.Fatal("the votes are", votesA, votesB)
 				}
-				l.tellOnly(a, l.honest[:3])
-				l.tellOnly(b, l.honest[3:])
+				l.tellOnly(a, l.honest[:4])
+				l.tellOnly(b, l.honest[4:])
 				if l.branches() > 1 {
 					s.t.Fatal("the epoch has forked")
 				}
@@ -137,7 +137,7 @@ func TestALyingProposerForksNoEpochByVotingTwice(t *testing.T) {
 // Six votes convince a host that does not know the epoch, and the founders among them make the chain sound.
 func TestSeatsTakeNoEpochThatAMinorityOfThemHasSigned(t *testing.T) {
 	play(t, indextest.Options{Homes: 40}, func(s scene) {
-		s.widen(13)
+		s.widen(16)
 		l := s.corrupt()
 		founders := l.honest[0].Server.Ranking.Founding(l.news.Partition)
 		slices.SortStableFunc(l.honest, func(a, b *indextest.Host) int {
@@ -156,18 +156,18 @@ func TestSeatsTakeNoEpochThatAMinorityOfThemHasSigned(t *testing.T) {
 	})
 }
 
-// The write has missed two honest seats. The liar names their records as the start, while one of its holders sleeps.
+// The write has missed three honest seats. The liar names their records as the start, while one of its holders sleeps.
 func TestALyingProposerNamesNoStartThatLacksAWrite(t *testing.T) {
-	play(t, indextest.Options{Homes: 14}, func(s scene) {
-		seats := s.widen(7)
-		s.only(seats[2:]...)
+	play(t, indextest.Options{Homes: 12}, func(s scene) {
+		seats := s.widen(8)
+		s.only(seats[3:]...)
 		s.put("a", "2")
 		l := s.corrupt()
 		s.drop(func(from identity.Key, call rpc.Call) bool {
-			return call.Method == wire.Probe.Method || call.Method == wire.Survey.Method && among(seats[:2], from)
+			return call.Method == wire.Probe.Method || call.Method == wire.Survey.Method && among(seats[:3], from)
 		})
-		seats[2].Sleep()
-		l.honest = slices.Delete(slices.Clone(l.honest), 2, 3)
+		seats[3].Sleep()
+		l.honest = slices.Delete(slices.Clone(l.honest), 3, 4)
 		for _, start := range []string{"the stale records", "no records"} {
 			proposal := l.recruit(l.honest)
 			if start == "no records" {
@@ -187,15 +187,15 @@ func TestALyingProposerNamesNoStartThatLacksAWrite(t *testing.T) {
 // Only a bare majority is awake, and one of those is leaving and has missed a write.
 func TestASeatThatLeavesIsGivenTheRecordsIfTheProofNeedsIt(t *testing.T) {
 	play(t, indextest.Options{Homes: 8, Hints: true}, func(s scene) {
-		seats := s.widen(5)
+		seats := s.widen(6)
 		s.drop(func(_ identity.Key, call rpc.Call) bool {
-			return call.Method == wire.Put.Method && call.To == seats[2].Key || call.Method == wire.Check.Method && call.To == seats[2].Key
+			return call.Method == wire.Put.Method && call.To == seats[3].Key || call.Method == wire.Check.Method && call.To == seats[3].Key
 		})
 		s.put("a", "2")
-		go seats[2].Server.LeaveFor(time.Minute)
-		each(seats[3:], (*indextest.Host).Sleep)
+		go seats[3].Server.LeaveFor(time.Minute)
+		each(seats[4:], (*indextest.Host).Sleep)
 		s.drop(nil)
-		s.replaced(15*time.Second, seats[2:]...)
+		s.replaced(15*time.Second, seats[3:]...)
 		s.expect(s.Gateway("owner"), "a", "2")
 	})
 }

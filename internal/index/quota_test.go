@@ -89,7 +89,7 @@ func TestRecordQuotaSparesWriteBacksAndCatchUp(t *testing.T) {
 		s.abandon(seats[0], "late", "value")
 		s.Roster.SetQuota(1)
 		s.only(seats...)
-		s.expect(s.seeing("owner", seats[:3]...), "late", "value")
+		s.expect(s.seeing("owner", seats[:4]...), "late", "value")
 		s.drop(nil)
 		seats[0].Sleep()
 		seats[1].Sleep()

@@ -30,7 +30,7 @@ func TestTwoHomesBringInNoRecordOfARevokedDevice(t *testing.T) {
 		}
 		s.replaceGateway()
 		ranked := s.ranked()
-		for _, h := range ranked[5:7] {
+		for _, h := range ranked[6:8] {
 			s.plant(h, forged[0])
 			s.plant(h, forged[1])
 		}

@@ -30,7 +30,7 @@ func TestReadIsOneCallToEachSeat(t *testing.T) {
 		s.within(roundTrip, "a first read", func() { s.expect(fresh, "a", "1") })
 		s.within(roundTrip, "a miss", func() { s.expect(fresh, "b", "") })
 		s.within(aWrite, "a write", func() { s.put("a", "2") })
-		if calls := fresh.Endpoint.Calls(wire.Get.Method); calls != 10 {
+		if calls := fresh.Endpoint.Calls(wire.Get.Method); calls != 12 {
 			s.t.Fatalf("two reads made %d calls", calls)
 		}
 	})
@@ -56,7 +56,7 @@ func TestSleepingSeatIsReplaced(t *testing.T) {
 					readers.Wait()
 					sleeper.Wake()
 					time.Sleep(5 * time.Minute)
-					if st := s.Latest(); st.Epoch != before+1 || len(st.Seats) != 5 {
+					if st := s.Latest(); st.Epoch != before+1 || len(st.Seats) != 8 {
 						s.t.Fatalf("after one sleep and a waking: %+v", st)
 					}
 					s.Await(15*time.Minute, "drift", func() bool { return slices.Contains(s.Seats(), sleeper) })
@@ -90,7 +90,7 @@ func TestEveryoneRestarts(t *testing.T) {
 					h.Start()
 				}
 				s.within(4*time.Second, "a read after a power cut", func() { s.expect(s.gw, "a", "1") })
-				s.Await(time.Minute, "all seats", func() bool { return s.Converged() && len(s.Seats()) == min(shape[0], 5) })
+				s.Await(time.Minute, "all seats", func() bool { return s.Converged() && len(s.Seats()) == min(shape[0], 6) })
 			})
 		})
 	}
@@ -136,7 +136,7 @@ func TestGatewayFindsSeatsWhenAllItKnowsSleep(t *testing.T) {
 		s.put("a", "1")
 		for _, h := range s.Seats() {
 			h.Sleep()
-			s.replaced(5*time.Second, h)
+			s.replaced(15*time.Second, h) // ten seats wait for further lids
 		}
 		s.within(3*roundTrip, "an old epoch", func() { s.expect(s.gw, "a", "1") })
 		s.Hints = false

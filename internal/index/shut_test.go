@@ -34,11 +34,11 @@ func TestSeatsThatHaveNotHeardOfARevocationRefuseADeviceThatIsShutOut(t *testing
 		t.Run(member, func(t *testing.T) {
 			play(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {
 				s.grant(s.friend(true))
-				seats, stolen := s.widen(7), s.Gateway(member)
+				seats, stolen := s.widen(8), s.Gateway(member)
 				s.expect(stolen, "a", "1")
 				s.shutOut(member, stolen)
 				s.denies(stolen)
-				for _, h := range seats[:4] {
+				for _, h := range seats[:5] {
 					h.Kill()
 					s.replaced(time.Minute, h)
 				}

@@ -59,8 +59,8 @@ func TestASickSeatCostsNoRequestASecond(t *testing.T) {
 					s.within(time.Second, "a write", func() { s.put("new", fmt.Sprint(i)) })
 					s.within(time.Second, "a read", func() { s.expect(s.gw, "old", "old value") })
 				}
-				s.Await(5*time.Second, "five sound seats", func() bool {
-					return s.Latest().Epoch > before && len(s.Seats()) == 5 && s.Converged()
+				s.Await(5*time.Second, "six sound seats", func() bool {
+					return s.Latest().Epoch > before && len(s.Seats()) == 6 && s.Converged()
 				})
 			})
 		})
@@ -86,7 +86,7 @@ func TestRemovedLaptopsVoteTheirSeatsAway(t *testing.T) {
 	play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
 		s.put("a", "1")
 		removed := s.Seats()[:3]
-		s.only(s.Seats()[1:4]...)
+		s.only(s.Seats()[1:5]...)
 		s.put("a", "2") // one of the removed seats misses this, and may not copy it
 		s.Roster.Remove(removed[0].Key, removed[1].Key, removed[2].Key)
 		s.drop(nil)

@@ -44,7 +44,7 @@ func TestAPartitionLeavesRemovedLaptopsThatHoldEverySeat(t *testing.T) {
 		then  func(s scene, removed []*indextest.Host)
 	}{
 		"of eleven homes": {11, func(scene, []*indextest.Host) {}},
-		"of seven homes":  {7, func(scene, []*indextest.Host) {}},
+		"of eight homes":  {8, func(scene, []*indextest.Host) {}},
 		"of fifty homes":  {50, func(scene, []*indextest.Host) {}},
 		"after a power cut": {11, func(s scene, _ []*indextest.Host) {
 			for _, h := range s.Hosts {
@@ -85,13 +85,12 @@ func TestAPartitionLeavesRemovedLaptopsThatHoldEverySeat(t *testing.T) {
 }
 
 func TestAPartitionLeavesRemovedLaptopsWhoseFellowSeatsAreDead(t *testing.T) {
-	play(t, indextest.Options{Homes: 9, Hints: true}, func(s scene) {
+	play(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {
 		s.put("a", "1")
 		seats := s.Seats()
-		seats[0].Kill()
-		seats[1].Kill()
-		s.Dismiss(seats[2:]...)
-		s.switchOff(time.Minute, seats[2:]...)
+		kill(seats[:3]...)
+		s.Dismiss(seats[3:]...)
+		s.switchOff(time.Minute, seats[3:]...)
 		s.expect(s.gw, "a", "1")
 	})
 }

@@ -42,7 +42,7 @@ func TestOnlyAFewSeatsOfAWideEpochSendTheNextOnesChain(t *testing.T) {
 		s := scene{t: t, Cooperative: indextest.New(t, indextest.Options{Homes: 28, Hints: true, Delay: delay, Wrap: wrap})}
 		s.gw = s.Gateway("owner")
 		s.put("k", "1")
-		s.Await(time.Hour, "a wide epoch", func() bool { return len(s.Seats()) == 11 && s.Converged() })
+		s.Await(time.Hour, "a wide epoch", func() bool { return len(s.Seats()) == 14 && s.Converged() })
 		s.expect(s.gw, "k", "1")
 		moveSeats := func() {
 			sleeper := s.Seats()[0]

@@ -15,11 +15,11 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// playWide begins with 13 seats and two standbys.
+// playWide begins with 16 seats and two standbys.
 func playWide(t *testing.T, script func(s scene)) {
 	play(t, indextest.Options{Homes: 40, Hints: true, Generation: outlook.SettleShare * time.Minute}, func(s scene) {
 		s.put("a", "1")
-		s.awaitSeats(13)
+		s.awaitSeats(16)
 		time.Sleep(20 * time.Second) // for the standbys
 		script(s)
 		s.expect(s.gw, "a", "1")
@@ -44,8 +44,8 @@ func TestNoSeatOutbidsOneThatIsFinishingItsChange(t *testing.T) {
 			// The first seat's attempts fail until a later one has taken its turn.
 			return !frozen && call.Method == wire.Probe.Method && from == seats[0].Key
 		})
-		seats[12].Sleep()
-		s.replaced(time.Minute, seats[12])
+		seats[15].Sleep()
+		s.replaced(time.Minute, seats[15])
 		s.drop(nil)
 		mu.Lock()
 		defer mu.Unlock()
@@ -57,9 +57,9 @@ func TestNoSeatOutbidsOneThatIsFinishingItsChange(t *testing.T) {
 
 func TestLaptopsThatHaveJustComeBackWaitForTheirSeatsInOneChange(t *testing.T) {
 	playWide(t, func(s scene) {
-		away := s.bench()[10:]
+		away := s.bench()[11:]
 		each(away, (*indextest.Host).Sleep)
-		s.awaitSeats(11)
+		s.awaitSeats(12)
 		time.Sleep(2 * time.Minute)
 		before := s.Latest().Epoch
 		for _, h := range away {
@@ -69,7 +69,7 @@ func TestLaptopsThatHaveJustComeBackWaitForTheirSeatsInOneChange(t *testing.T) {
 		if s.Latest().Epoch != before {
 			s.t.Errorf("they were seated at once: %+v", s.Latest())
 		}
-		s.awaitSeats(13)
+		s.awaitSeats(16)
 		if changes := s.Latest().Epoch - before; changes != 1 {
 			s.t.Errorf("that took %d changes", changes)
 		}

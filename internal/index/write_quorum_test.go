@@ -50,12 +50,17 @@ func (s scene) putAfter(ctx context.Context, reserve func(context.Context, index
 	return err
 }
 
+// isUpkeep reports whether a call would have the seats catch up, or change.
+func isUpkeep(call rpc.Call) bool {
+	return call.Method == wire.Survey.Method || call.Method == wire.Probe.Method
+}
+
 // writeToFewest has a write reach as few of the seats as will acknowledge it.
 func (s scene) writeToFewest(seats []*indextest.Host, write func(context.Context, scene) error) {
 	for reached := len(seats)/2 + 1; reached <= len(seats); reached++ {
 		s.drop(func(_ identity.Key, call rpc.Call) bool {
 			puts := call.Method == wire.Put.Method || call.Method == wire.PutBatch.Method
-			return call.Method == wire.Survey.Method || puts && !among(seats[:reached], call.To)
+			return isUpkeep(call) || puts && !among(seats[:reached], call.To)
 		})
 		ctx, cancel := context.WithTimeout(s.t.Context(), 3*time.Second)
 		err := write(ctx, s)
@@ -78,7 +83,7 @@ func (s scene) readPastAForgetfulSeat(write func(context.Context, scene) error) 
 	answerWith(heard[0], wire.Get, func(identity.Key, uint64, wire.GetRequest) wire.GetReply {
 		return wire.GetReply{Stamp: old.Record.Entry.Stamp}
 	})
-	s.drop(func(_ identity.Key, call rpc.Call) bool { return call.Method == wire.Survey.Method })
+	s.drop(func(_ identity.Key, call rpc.Call) bool { return isUpkeep(call) })
 	s.confine(reader, heard...)
 	s.expect(reader, "a", "2")
 }
@@ -146,11 +151,11 @@ func TestBelowLevelFourAMajorityOfSevenWrites(t *testing.T) {
 func TestALyingProposerGetsNoNarrowEpochWhileSixHomesAreAwake(t *testing.T) {
 	for _, seats := range []int{3, 5} {
 		t.Run(fmt.Sprint(seats, " seats"), func(t *testing.T) {
-			play(t, indextest.Options{Homes: 6, Hints: true}, func(s scene) {
+			play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
 				s.widen(6)
 				l := s.corrupt()
 				proposal := l.recruit(l.honest[:seats])
-				for _, then := range []func(){func() {}, l.self.Slander, func() { time.Sleep(time.Minute) }} {
+				for _, then := range []func(){func() {}, l.spares[0].Slander, func() { time.Sleep(time.Minute) }} {
 					then()
 					time.Sleep(indextest.HintDelay)
 					if _, voted := l.decide(proposal); voted {

@@ -78,9 +78,9 @@ func (s *Voter) vetChoice(
 	return forced, nil
 }
 
-// doubtHints counts the seats that answer a ping as willing, though presence says that they sleep. Any host can spread that.
+// doubtHints counts the seats and standbys that answer a ping as willing, though presence says that they sleep. Any host can spread that.
 func (c *choice) doubtHints(ctx context.Context) {
-	hinted := slices.DeleteFunc(c.st.Config.Keys(), func(key identity.Key) bool {
+	hinted := slices.DeleteFunc(slices.Concat(c.st.Config.Keys(), c.panel.List.Bench()), func(key identity.Key) bool {
 		b := c.host.BeliefOf(key)
 		return !b.Hinted || b.Silent || b.Leaving || !c.panel.Has(key)
 	})

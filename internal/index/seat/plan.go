@@ -104,20 +104,38 @@ func (p Planner) Plan(reports Reports) []Seat {
 	}
 	// The first seat proposes, so no lid should cut its changes short.
 	slices.SortStableFunc(seats, func(a, b Seat) int { return cmp.Compare(p.habit(b), p.habit(a)) })
+	if p.Strict {
+		return seats[:p.evenSize(seats)]
+	}
 	if p.shedsSleeper(seats) {
 		seats = seats[:len(seats)-1]
 	}
 	return seats
 }
 
-// shedsSleeper is Trims for seats that are sorted by habit. If dropping the last leaves those that never sleep a majority, no
-// lids can stop the epoch, which even a pressed change wants. An epoch that is not strict is also cut if the night would do
-// that anyway, however narrow it is.
-func (p Planner) shedsSleeper(seats []Seat) bool {
-	owls := len(slices.DeleteFunc(slices.Clone(seats), func(s Seat) bool { return p.habit(s) != roster.UpEveryNight }))
-	if p.Strict {
-		return p.Trims(len(seats)) || len(seats) > WideHomes && 2*owls == len(seats)+1
+func (p Planner) owls(seats []Seat) int {
+	return len(slices.DeleteFunc(slices.Clone(seats), func(s Seat) bool { return p.habit(s) != roster.UpEveryNight }))
+}
+
+// evenSize is how many of the seats, which are sorted by habit, a strict epoch keeps. If it has shrunk until half of them never
+// sleep, it drops two more. No lids can stop it then, which even a pressed change wants.
+func (p Planner) evenSize(seats []Seat) int {
+	size, owls := len(seats), p.owls(seats)
+	if p.Trims(size) {
+		size--
 	}
+	lasting := 2*owls - 2
+	shrunken := p.Large() && size < p.Size()
+	if lasting >= WideHomes && (size == lasting+1 || size == lasting+2 && shrunken) {
+		return lasting
+	}
+	return size
+}
+
+// shedsSleeper is Trims for an epoch that is not strict, and that the night would cut anyway. It has one more lid that can stop
+// it than the odd one below. If half of its seats never sleep, no lids can stop that one, which even a pressed change wants.
+func (p Planner) shedsSleeper(seats []Seat) bool {
+	owls := p.owls(seats)
 	if !p.Large() || len(seats)%2 == 1 || owls < p.lastingMajority() {
 		return false
 	}
@@ -293,8 +311,7 @@ func (p Planner) Parks(planned []Seat, frozen bool) bool {
 // StaysUp reports whether the present seats alone, of those that are planned, can serve all night. No honest proposer parks then.
 func (p Planner) StaysUp(planned []Seat) bool {
 	sitting := slices.DeleteFunc(slices.Clone(planned), func(s Seat) bool { return !slices.Contains(p.Old.Seats, s) })
-	owls := slices.DeleteFunc(slices.Clone(sitting), func(s Seat) bool { return p.habit(s) != roster.UpEveryNight })
-	return p.Enough(sitting) && len(owls) >= p.lastingMajority()
+	return p.Enough(sitting) && p.owls(sitting) >= p.lastingMajority()
 }
 
 // Dwindles reports whether so many awake homes are too few to carry a partition further into the night.

@@ -155,3 +155,38 @@ func TestAWideEpochHasAnOddNumberOfSeats(t *testing.T) {
 		}
 	}
 }
+
+func TestAStrictEpochHasAnEvenNumberOfSeats(t *testing.T) {
+	for _, c := range []struct{ awake, owls, want int }{{26, 0, 24}, {23, 0, 22}, {13, 0, 12}, {24, 12, 24}, {14, 7, 12}, {15, 7, 12}, {16, 7, 16}} {
+		p, reports := lineOf(24)
+		p.Strict = true
+		for i, candidate := range p.Candidates {
+			if i >= c.awake {
+				delete(reports, candidate.Key)
+			} else if i < c.owls {
+				p.Candidates[i].Habit = roster.UpEveryNight
+			}
+		}
+		planned := p.Plan(reports)
+		if !slices.Equal(planned, p.Old.Seats[:c.want]) {
+			t.Errorf("%+v: %d seats", c, len(planned))
+		}
+		if p.Old.Seats = planned; p.Improves(p.Plan(reports)) {
+			t.Errorf("%+v: the seats move again", c)
+		}
+	}
+}
+
+// Only three and five seats cannot have both.
+func TestMajoritiesShareTwoSeatsAndOutlastTheLossOfAQuarter(t *testing.T) {
+	for n := Fewest; n <= MostSeats; n++ {
+		c := Config{Strict: true, Seats: make([]Seat, n)}
+		quarter := (n + 3) / 4
+		if shared := 2*c.Majority() - n; shared < 2 != c.Narrow() || n-c.Majority() < quarter {
+			t.Errorf("%d seats have a majority of %d", n, c.Majority())
+		}
+		if possible := 2*(n-quarter)-n >= 2; possible == c.Narrow() {
+			t.Errorf("%d seats could have both: %v", n, possible)
+		}
+	}
+}

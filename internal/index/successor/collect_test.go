@@ -10,6 +10,7 @@ import (
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -253,8 +254,8 @@ func TestUploadsCountAsNamedInAnyIndexInUse(t *testing.T) {
 func (s scene) loseGuestsWrite() (written index.Upload, next roster.Successor) {
 	guest, seats := s.Gateway("guest"), s.seats(original)
 	for _, h := range s.Hosts {
-		if !slices.Contains(seats[:3], h) {
-			for _, inside := range append(indextest.Keys(seats[:3]), s.gw.Key) {
+		if !slices.Contains(seats[:4], h) {
+			for _, inside := range append(indextest.Keys(seats[:4]), s.gw.Key) {
 				s.Net.Cut(inside, h.Key)
 				s.Net.Cut(h.Key, inside)
 			}
@@ -262,7 +263,7 @@ func (s scene) loseGuestsWrite() (written index.Upload, next roster.Successor) {
 	}
 	written = s.in(original).upload("a")
 	written.Member = guest.Member.Key()
-	for _, h := range seats[:3] {
+	for _, h := range seats[:4] {
 		h.Kill()
 	}
 	next = s.Succeed(s.running()...)
@@ -271,7 +272,7 @@ func (s scene) loseGuestsWrite() (written index.Upload, next roster.Successor) {
 }
 
 func TestAGuestsUploadsWaitForTheOwnersThatTheGuestNames(t *testing.T) {
-	play(t, collecting(7), func(s scene) {
+	play(t, collecting(8), func(s scene) {
 		written, next := s.loseGuestsWrite()
 		all, owner := []index.Upload{written}, s.gw.Member.Key()
 		elsewhere := roster.Visit{Owner: identity.Key{1}, Partition: s.Bucket.Partition() ^ 1}
@@ -287,7 +288,7 @@ func TestAGuestsUploadsWaitForTheOwnersThatTheGuestNames(t *testing.T) {
 
 // No record of the guest's list names the bucket.
 func TestAGuestWhoLetsGoFreesNothingThatOnlyLostLaptopsName(t *testing.T) {
-	play(t, collecting(7), func(s scene) {
+	play(t, collecting(8), func(s scene) {
 		written, next := s.loseGuestsWrite()
 		s.Roster.LetGo(written.Member, next.ID)
 		time.Sleep(4 * generation)
@@ -341,12 +342,15 @@ func TestRecordsAreFiledAnewWhenAPartitionStopsAgain(t *testing.T) {
 
 func TestLettingGoFreesWhatOnlyRestartedStandbysName(t *testing.T) {
 	long(t)
-	play(t, collecting(9), func(s scene) {
+	options := collecting(9)
+	options.Level = level.Checks // which has five seats, and so four standbys
+	play(t, options, func(s scene) {
 		left := []index.Upload{s.in(original).upload("left")}
 		time.Sleep(5 * generation)
 		for _, h := range s.seats(original) {
 			h.Kill()
 		}
+		s.Roster.SetLevel(level.Fourth)
 		next := s.Succeed(s.running()...)
 		s.restore(s.gw, next)
 		s.awaitFiled(next, 1)

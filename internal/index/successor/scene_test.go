@@ -59,11 +59,11 @@ func (s scene) running() []*indextest.Host {
 	return slices.DeleteFunc(slices.Clone(s.Hosts), func(h *indextest.Host) bool { return h.Server == nil })
 }
 
-// loseMajority cuts the power of most seats of an index at once.
+// loseMajority cuts the power of so many seats of an index at once that the rest are no majority.
 func (s scene) loseMajority(in roster.Successor) (lost []*indextest.Host) {
 	s.awaitServing(in)
 	seats := s.seats(in)
-	lost = seats[:len(seats)/2+1]
+	lost = seats[:(len(seats)+1)/2]
 	for _, h := range lost {
 		s.Net.Remove(h.Key)
 	}
