@@ -67,7 +67,7 @@ func TestLongUploadSurvivesSeatMoves(t *testing.T) {
 
 // The same note keeps the blocks of a slow read that outlives an overwrite.
 func TestCopyOfASourceThatIsThenDeleted(t *testing.T) {
-	play(t, indextest.Options{Homes: 8, Hints: true, Generation: generation}, func(s scene) {
+	play(t, indextest.Options{Homes: 9, Hints: true, Generation: generation}, func(s scene) {
 		s.fleeting = true
 		s.put("source", "1", upload.ID)
 		s.age(3)

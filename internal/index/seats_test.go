@@ -134,11 +134,14 @@ func TestThreeHomesServeWithAnyTwo(t *testing.T) {
 func TestGatewayFindsSeatsWhenAllItKnowsSleep(t *testing.T) {
 	play(t, indextest.Options{Homes: 15, Hints: true}, func(s scene) {
 		s.put("a", "1")
-		for _, h := range s.Seats() {
+		known := s.Seats()
+		for _, h := range known {
 			h.Sleep()
 			s.replaced(15*time.Second, h) // ten seats wait for further lids
 		}
 		s.within(3*roundTrip, "an old epoch", func() { s.expect(s.gw, "a", "1") })
+		known[7].Wake() // a search asks three hosts at once, and must find one in its first
+		s.Await(time.Hour, "its return", func() bool { return slices.Contains(s.Seats(), known[7]) && s.Converged() })
 		s.Hints = false
 		s.within(time.Second, "no epoch and no hints", func() { s.expect(s.Gateway("owner"), "a", "1") })
 	})

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/seat"
@@ -154,6 +155,10 @@ func TestALyingProposerGetsNoNarrowEpochWhileSixHomesAreAwake(t *testing.T) {
 			play(t, indextest.Options{Homes: 7, Hints: true}, func(s scene) {
 				s.widen(6)
 				l := s.corrupt()
+				s.drop(func(_ identity.Key, call rpc.Call) bool { // voters may ask who is there, but nobody else proposes
+					var order wire.Order
+					return call.Method == wire.Probe.Method && codec.Unmarshal(call.Body, &order) == nil && order.Boot != 0
+				})
 				proposal := l.recruit(l.honest[:seats])
 				for _, then := range []func(){func() {}, l.spares[0].Slander, func() { time.Sleep(time.Minute) }} {
 					then()

@@ -141,7 +141,7 @@ func (c *choice) fair(next seat.Config) bool {
 	leavesOut := func(hosts []identity.Key) bool {
 		return c.panel.Voices(slices.Concat(seats, hosts))-counted > seat.PassOver
 	}
-	if len(seats) < list.Ideal(false)-1 {
+	if len(seats) < min(list.Ideal(false)-1, seat.WideHomes) {
 		return !leavesOut(c.ready)
 	}
 	// A narrow epoch may have been empty when the proposer planned, so only a wide one must stay wide.

@@ -159,7 +159,7 @@ func TestAWideEpochHasAnOddNumberOfSeats(t *testing.T) {
 func TestAStrictEpochHasAnEvenNumberOfSeats(t *testing.T) {
 	for _, c := range []struct{ awake, owls, want int }{{26, 0, 24}, {23, 0, 22}, {13, 0, 12}, {24, 12, 24}, {14, 7, 12}, {15, 7, 12}, {16, 7, 16}} {
 		p, reports := lineOf(24)
-		p.Strict = true
+		p.Strict, p.Old.Strict = true, true
 		for i, candidate := range p.Candidates {
 			if i >= c.awake {
 				delete(reports, candidate.Key)
