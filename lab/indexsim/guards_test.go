@@ -9,7 +9,7 @@ var guards = []guard{
 	},
 	{
 		"a power cut takes four disks of five", "seat/config.go",
-		"n-c.Majority()+2", "n-c.Majority()+1",
+		"len(disks) >= c.overlapping()", "len(disks) >= c.Majority()",
 		"TestPowerCutWithAnOldDisk",
 	},
 	{
@@ -308,24 +308,24 @@ var guards = []guard{
 		"TestOldDiskRevivesNoForgottenWrite",
 	},
 	{
-		"a write shares two seats with every majority", "seat/size.go",
-		"return c.Overlapping()", "return c.Majority()",
-		"TestOneSeatThatForgetsAWriteMakesNoReadStale",
+		"two majorities of an odd number share two seats", "seat/config.go",
+		"if c.Strict && len(c.Seats) > Founders {", "if false {",
+		"TestOneOfSevenSeatsThatForgetsAWriteMakesNoReadStale",
 	},
 	{
-		"so does a batch", "batch.go",
-		"wire.PutBatch, Write: true, Overlaps: true,", "wire.PutBatch, Write: true,",
-		"TestOneSeatThatForgetsAWriteMakesNoReadStale",
+		"six homes have six seats", "seat/size.go",
+		"if s.Strict && s.Homes >= WideHomes {", "if false {",
+		"TestOneSeatThatForgetsAWriteMakesNoReadStale/6_homes",
 	},
 	{
-		"a write that lacks a seat has the epoch ended", "host/bare.go",
-		"if s.hasBareMajority(st.Config) {", "if false {",
-		"TestABareMajorityGoesOnWritingByItself",
+		"voters refuse a narrow epoch while six homes are ready", "reconfig/choice.go",
+		"if next.Strict && next.Narrow() &&", "if false &&",
+		"TestALyingProposerGetsNoNarrowEpochWhileSixHomesAreAwake",
 	},
 	{
-		"a seat goes by its own pings", "host/bare.go",
-		" && answering < s.Ranking.WriteQuorum(epoch)", "",
-		"TestAFalseReportOfABareMajorityEndsNoEpoch",
+		"and take no hint for that", "reconfig/choice.go",
+		"if narrows {", "if false {",
+		"TestALyingProposerGetsNoNarrowEpochWhileSixHomesAreAwake",
 	},
 	{
 		"every copied record is doubted", "copies/doubt.go",
@@ -381,11 +381,6 @@ var guards = []guard{
 		"a majority has signed for the start", "reconfig/proof.go",
 		"len(holders) < old.Majority() &&", "len(holders) < 0 &&",
 		"TestALyingProposerNamesNoStartThatLacksAWrite",
-	},
-	{
-		"a bare majority's link is shown to the other seats", "chains/second.go",
-		"if !s.isBare(known, chain) {", "if true {",
-		"TestALyingProposerForksNoEpochByVotingTwice",
 	},
 	{
 		"the next epoch takes a majority of the known one", "chains/believe.go",
