@@ -35,7 +35,7 @@ var scenes = []scene{
 	{"late-repeats", Shape{homes: 5, diskGB: 2, quotaGB: 0.25, versions: true}, lateRepeats},
 	{"rules", Shape{homes: 6, rightClocks: true}, rules},
 	{"undo-versions", Shape{homes: 6, rightClocks: true}, undoVersions},
-	{"lacking", Shape{homes: 6}, lacking},
+	{"lacking", Shape{homes: 5}, lacking},
 	{"rise", Shape{homes: 6, release: "KEYROUTE_LAST", settings: object{"timers": object{"settle": "15s"}}}, rise},
 	{"copies", Shape{homes: 6, generation: 4, large: true}, tangledStorm},
 	{"spread", Shape{homes: 21, awake: 8, large: true}, tangledStorm},
@@ -99,7 +99,7 @@ var scenes = []scene{
 	{"forks-three", Shape{homes: 3, ownDisks: true}, forks(1)},
 	{"images", Shape{homes: 5, ownDisks: true, generation: 4}, images},
 	{"undo", Shape{homes: 6, generation: 20, rightClocks: true}, undo},
-	{"successor", Shape{homes: 6, generation: 5}, successor},
+	{"successor", Shape{homes: 5, generation: 5}, successor},
 	{"two-of-three", Shape{homes: 3}, twoOfThree},
 	{"two-images", Shape{homes: 5, ownDisks: true}, twoImages},
 
