@@ -35,6 +35,7 @@ type Config struct {
 	Endpoint  rpc.Endpoint
 	Roster    roster.Source
 	Presence  presence.View
+	Summons   presence.Summons
 	Collector index.Collector
 	Namer     holder.Namer
 	Capped    func() bool      // whether the home has reached its monthly cap; may be nil
@@ -81,7 +82,7 @@ func Open(cfg Config) (*Host, error) {
 	h := &Host{Store: held, Spares: spares, gauge: gauge}
 	h.Index, err = indexhost.Open(indexhost.Config{
 		Dir: filepath.Join(cfg.Dir, "index"), Memory: lineage.Memory(), Endpoint: cfg.Endpoint, Roster: cfg.Roster,
-		Presence: cfg.Presence, Secret: cfg.Secret, Log: cfg.Log,
+		Presence: cfg.Presence, Summons: cfg.Summons, Secret: cfg.Secret, Log: cfg.Log,
 		Metrics: cfg.Metrics, Reserve: indexReserve(self), OnTrial: cfg.OnTrial, Now: cfg.Now,
 	})
 	if err != nil {

@@ -56,6 +56,7 @@ func (c *Client) mark(bucket Bucket, entry Entry, generation uint64, epoch seat.
 	now := mark{stamp: entry.Stamp, owner: bucket.Owner, passed: seat.Passed(generation)}
 	before, _ := c.marks.Peek(key)
 	c.marks.Add(key, now)
+	c.isMarked[key.Bucket.Partition()].Store(true)
 	if now != before {
 		c.family.marked.Store(true)
 	}
@@ -67,22 +68,6 @@ func (c *Client) noteLastWrite(key record.Key) {
 		c.lastWrites.Add(key.Bucket.Partition(), m.stored(key))
 		c.storeLastWrite(m.stored(key))
 	}
-}
-
-// tellMarks answers a host that fears old disks. The latest writes are the first that those lose.
-func (f *family) tellMarks(_ context.Context, _ identity.Key, q wire.MarksRequest) (told []wire.Mark, _ error) {
-	f.mu.Lock()
-	c := f.clients[q.Successor]
-	f.mu.Unlock()
-	if c == nil {
-		return nil, nil
-	}
-	for _, m := range slices.Backward(c.allMarks()) {
-		if m.Key.Bucket.Partition() == q.Partition && m.Stamp.Epoch() >= q.Epoch && len(told) < wire.MaxMarks {
-			told = append(told, wire.Mark{Key: m.Key, Stamp: m.Stamp})
-		}
-	}
-	return told, nil
 }
 
 // wentBack reports whether the answers lack a record that the seats must still have. It may have been dropped with
@@ -114,6 +99,11 @@ func (c *Client) unmarkFormerMembers(view roster.View) {
 	for _, m := range c.lastWrites.Values() {
 		if !view.IsMember(m.Owner) {
 			c.lastWrites.Remove(m.Key.Bucket.Partition())
+		}
+	}
+	for _, policy := range c.grants.Values() {
+		if signed, _ := record.Decode(policy.Body); !view.IsMember(signed.Owner()) {
+			c.grants.Remove(policy.Key.Bucket)
 		}
 	}
 }

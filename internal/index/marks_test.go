@@ -43,7 +43,7 @@ func TestADeviceTakesNoOldAnswerAfterARestart(t *testing.T) {
 				for i, h := range s.Hosts {
 					h.Restore(disks[i])
 				}
-				s.drop(func(_ identity.Key, call rpc.Call) bool { return call.Method == wire.Marks.Method }) // or they would refuse too
+				s.drop(func(_ identity.Key, call rpc.Call) bool { return showsMarks(call) }) // or they would refuse too
 				start(s.Hosts...)
 				time.Sleep(time.Minute)
 				if got, err := s.getKnowing(s.gw, "a"); !errors.Is(err, index.ErrWentBack) {

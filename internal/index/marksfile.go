@@ -35,7 +35,7 @@ type storedMark struct {
 func (c *Client) RecallMarks(path string) error {
 	data, err := safefile.ReadChecked(path)
 	if errors.Is(err, fs.ErrNotExist) { // its owner may have deleted it, to accept older answers
-		return safefile.Remove(slotsPath(path))
+		return errors.Join(safefile.Remove(slotsPath(path)), safefile.Remove(grantsPath(path)))
 	}
 	var stored storedMarks
 	if err == nil {
@@ -56,13 +56,52 @@ func (c *Client) RecallMarks(path string) error {
 			if i > 0 && m == marks[i-1] {
 				client.lastWrites.Add(m.Key.Bucket.Partition(), m)
 			}
+			client.isMarked[m.Key.Bucket.Partition()].Store(true)
 			if known, _ := client.marks.Peek(m.Key); known.stamp.Compare(m.Stamp) < 0 {
 				client.marks.Add(m.Key, mark{stamp: m.Stamp, owner: m.Owner, passed: m.Passed})
 			}
 		}
 		client.unmarkFormerMembers(c.roster.Current())
 	}
-	return nil
+	return c.recallGrants(grantsPath(path))
+}
+
+// storedGrants has the policies that keepGrant has kept, for each index.
+type storedGrants map[roster.Hash][]record.Item
+
+func grantsPath(marksPath string) string { return marksPath + ".grants" }
+
+func (c *Client) recallGrants(path string) error {
+	data, err := safefile.ReadChecked(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	var stored storedGrants
+	if err == nil {
+		err = codec.Unmarshal(data, &stored)
+	}
+	for id, policies := range stored {
+		for _, policy := range policies {
+			c.For(id).grants.Add(policy.Key.Bucket, policy)
+		}
+	}
+	return err
+}
+
+// storeGrants writes them if they have changed.
+func (f *family) storeGrants(path string) {
+	if !f.granted.Swap(false) {
+		return
+	}
+	all := storedGrants{}
+	f.mu.Lock()
+	for id, client := range f.clients {
+		all[id] = client.grants.Values()
+	}
+	f.mu.Unlock()
+	if safefile.WriteChecked(path, codec.Marshal(all)) != nil {
+		f.granted.Store(true)
+	}
 }
 
 // KeepMarks stores the marks whenever they have changed, and once more when ctx ends. A write that fails is tried again,
@@ -70,6 +109,7 @@ func (c *Client) RecallMarks(path string) error {
 func (c *Client) KeepMarks(ctx context.Context, path string) {
 	f := c.family
 	store := func() {
+		f.storeGrants(grantsPath(path))
 		if f.marked.Swap(false) && safefile.WriteChecked(path, codec.Marshal(f.allMarks())) != nil {
 			f.marked.Store(true)
 		}

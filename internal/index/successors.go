@@ -12,6 +12,7 @@ import (
 	"keyroute.example/keyroute/internal/index/successor"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 // family is the clients of one node: that of the original index, and one for each successor that it has used.
@@ -19,8 +20,11 @@ type family struct {
 	config  Config
 	mu      sync.Mutex
 	clients map[roster.Hash]*Client
-	marked  atomic.Bool             // since the marks were last stored
-	slots   atomic.Pointer[os.File] // see storeLastWrite; nil unless KeepMarks runs
+	hailing map[uint16]chan identity.Key // by partition; see hail
+	tasks   func(func(context.Context))  // nil unless AnswerSummons runs
+	marked  atomic.Bool                  // since the marks were last stored
+	granted atomic.Bool                  // likewise for the grants
+	slots   atomic.Pointer[os.File]      // see storeLastWrite; nil unless KeepMarks runs
 }
 
 // NewClient makes a client of the original index.
@@ -31,6 +35,7 @@ func NewClient(config Config) *Client {
 	original := newClient(config)
 	original.family = &family{config: config, clients: map[roster.Hash]*Client{{}: original}}
 	wire.Marks.Handle(config.Endpoint, original.family.tellMarks)
+	wire.Grants.Handle(config.Endpoint, original.family.tellGrants)
 	return original
 }
 

@@ -18,3 +18,8 @@ func (n *Node) keepMarks(ctx context.Context) error {
 	n.Index.KeepMarks(ctx, filepath.Join(n.Dir, marksFile))
 	return nil
 }
+
+func (n *Node) answerSummons(ctx context.Context) error {
+	n.Index.AnswerSummons(ctx)
+	return nil
+}

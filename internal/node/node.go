@@ -140,7 +140,7 @@ func (n *Node) Run(ctx context.Context, services ...func(context.Context, *Node)
 	}
 	parts = append(parts, n.followRestores, n.followGroupsRestores, n.tellMember, n.keepOutlook, n.traffic.Run)
 	if n.Gateway != nil {
-		parts = append(parts, n.settleIn, n.keepChoices, n.reopenForCopy, n.runGateway, n.keepMarks, n.repeatRiders, n.actForGroups)
+		parts = append(parts, n.settleIn, n.keepChoices, n.reopenForCopy, n.runGateway, n.keepMarks, n.answerSummons, n.repeatRiders, n.actForGroups)
 	}
 	for _, serve := range services {
 		parts = append(parts, func(ctx context.Context) error { return serve(ctx, n) })
@@ -239,7 +239,7 @@ func (n *Node) connect() (err error) {
 
 func (n *Node) openIndex() {
 	n.Index = index.NewClient(index.Config{
-		Endpoint: n.endpoint, Roster: n.Roster, Presence: n.Presence, Member: n.member, Device: &n.Secret,
+		Endpoint: n.endpoint, Roster: n.Roster, Presence: n.Presence, Summons: n.Presence, Member: n.member, Device: &n.Secret,
 		Now: n.Now, Metrics: n.Metrics,
 	})
 	if n.member != nil {
@@ -277,7 +277,7 @@ func (n *Node) openHost() error {
 	}
 	h, err := host.Open(host.Config{
 		Dir: n.Dir, Settings: n.Config, Secret: n.Secret, Endpoint: n.RPC, Roster: n.Roster, Presence: n.Presence,
-		Collector: n.Index, Namer: n.Index, Capped: n.traffic.Capped,
+		Summons: n.Presence, Collector: n.Index, Namer: n.Index, Capped: n.traffic.Capped,
 		OnTrial: n.mayBeTakenBack, Now: n.Now, Log: n.Log, Metrics: n.Metrics,
 	})
 	n.host.Store(h)

@@ -92,6 +92,7 @@ type Service struct {
 	ahead              map[tag]bool // of the last table that a member's device compared with
 	leaving            bool
 	watchers           []func(identity.Key, bool)
+	summoned           []func(uint16, identity.Key) // s.telling guards it too
 }
 
 // New registers the service's handlers.
@@ -269,7 +270,7 @@ func (s *Service) fallBack(d difference) bool {
 	for _, n := range d.Notices {
 		theirs.merge(n)
 	}
-	var forgotten []identity.Key
+	var forgotten []tag
 	s.telling.Lock()
 	defer s.telling.Unlock()
 	s.mu.Lock()
@@ -286,17 +287,17 @@ func (s *Service) fallBack(d difference) bool {
 		s.ahead[host] = true
 		if before[host] {
 			delete(s.turns, host)
-			forgotten = append(forgotten, s.hosts[host])
+			forgotten = append(forgotten, host)
 		}
 	}
 	if len(forgotten) > 0 {
 		s.sums = s.turns.digests()
 	}
-	ahead, watchers := len(s.ahead) > 0, s.watchers
+	ahead, watchers, hosts := len(s.ahead) > 0, s.watchers, s.hosts
 	s.mu.Unlock()
-	for _, host := range forgotten {
+	for _, host := range slices.DeleteFunc(forgotten, tag.isSummons) {
 		for _, watch := range watchers {
-			watch(host, false)
+			watch(hosts[host], false)
 		}
 	}
 	return ahead
@@ -309,7 +310,10 @@ func (s *Service) learn(notices []notice) bool {
 		host   identity.Key
 		asleep bool
 	}
-	var changes []change
+	var (
+		changes []change
+		news    []notice
+	)
 	s.telling.Lock()
 	defer s.telling.Unlock()
 	s.mu.Lock()
@@ -319,16 +323,18 @@ func (s *Service) learn(notices []notice) bool {
 		if refuted {
 			n.Turn++
 		}
-		if !known || !s.turns.merge(n) {
+		if !known && !n.Host.isSummons() || !s.turns.merge(n) {
 			continue
 		}
-		changes = append(changes, change{host, n.asleep()})
+		if news = append(news, n); known {
+			changes = append(changes, change{host, n.asleep()})
+		}
 		if s.isHost(s.Endpoint.Self()) {
 			s.queue(&s.toHosts, n)
 			s.queue(&s.toDevices, n)
 		}
 	}
-	if len(changes) > 0 {
+	if len(news) > 0 {
 		s.sums = s.turns.digests()
 	}
 	watchers := s.watchers
@@ -338,7 +344,8 @@ func (s *Service) learn(notices []notice) bool {
 			watch(c.host, c.asleep)
 		}
 	}
-	return len(changes) > 0
+	s.tellSummons(news, s.summoned...)
+	return len(news) > 0
 }
 
 // neighbours lists the admitted neighbours: hosts that seem awake and asleep, in random order, and gateways.
@@ -375,7 +382,7 @@ func (s *Service) setHosts(view roster.View) {
 	defer s.mu.Unlock()
 	s.hosts = hosts
 	for host := range s.turns {
-		if _, ok := hosts[host]; !ok {
+		if _, ok := hosts[host]; !ok && !host.isSummons() {
 			delete(s.turns, host)
 		}
 	}

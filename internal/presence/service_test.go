@@ -242,3 +242,39 @@ func TestADeviceFollowsHostsThatHaveAllRestarted(t *testing.T) {
 		expect(t, []*node{device}, host, true)
 	})
 }
+
+func TestASummonsReachesEveryoneAndThoseWhoWereAway(t *testing.T) {
+	ring(t, func(network *rpctest.Network, nodes []*node) {
+		const partition = 7
+		heard := make([]atomic.Pointer[identity.Key], len(nodes))
+		listen := func(i int) {
+			nodes[i].WatchSummons(func(p uint16, by identity.Key) {
+				if p == partition {
+					heard[i].Store(&by)
+				}
+			})
+			nodes[i].Watch(func(key identity.Key, _ bool) { t.Errorf("the summons is taken for news of %v", key) })
+		}
+		expectFrom := func(first int, by *node) {
+			t.Helper()
+			for i := first; i < len(nodes); i++ {
+				if got := heard[i].Load(); got == nil || *got != by.key {
+					t.Fatalf("node %d has heard %v", i, got)
+				}
+			}
+		}
+		for i := 1; i < len(nodes); i++ {
+			listen(i)
+		}
+		network.Isolate(nodes[1].key)
+		nodes[5].Summon(partition)
+		time.Sleep(time.Second)
+		expectFrom(2, nodes[5])
+		nodes[20].Summon(partition)
+		time.Sleep(time.Second)
+		network.Rejoin(nodes[1].key)
+		time.Sleep(20 * time.Second)
+		listen(0)
+		expectFrom(0, nodes[20])
+	})
+}

@@ -38,6 +38,31 @@ var guards = []guard{
 		"TestManyHomesWaitForASeatIfADeviceHasSeenMore",
 	},
 	{
+		"a summons is given time", "reconfig/marks.go",
+		"if waits {", "if false {",
+		"TestAmongManyDevicesOldDisksUndoNoBucketThatIsNewer",
+	},
+	{
+		"a morning after reboots summons the devices", "reconfig/marks.go",
+		"return !old.RemembersMorning(pr.reports)", "return false",
+		"TestOldDisksFromAParkedNightUndoNoWriteOfADeviceThatIsOn",
+	},
+	{
+		"all marks are compared", "reconfig/marks.go",
+		"len(marks) < wire.MaxMarks {", "true {",
+		"TestOldDisksUndoNoWriteAmongManyMarks",
+	},
+	{
+		"a lost grant counts", "host/objections.go",
+		"objection.Granted == bucket.ID()", "false",
+		"TestOldDisksUndoNoWriteOfAGuestWhoseGrantIsNewer",
+	},
+	{
+		"late marks end the epoch", "host/objections.go",
+		"if err != nil || !lost {", "if err != nil || !lost || true {",
+		"TestADeviceThatWasOffObjectsToOldDisksOnceItIsBack",
+	},
+	{
 		"a standby's writes are merged after reboots", "copies/standby.go",
 		"return len(item.Body) > 0 &&", "return false &&",
 		"TestOldDisksUndoNoWriteThatAStandbyHas",

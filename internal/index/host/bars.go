@@ -80,6 +80,7 @@ func (r *request) setBar(key record.Key, stamp record.Stamp) {
 
 // lift ends the bar of a writer that has sent no record under it, and never will.
 func (r *request) lift(ctx context.Context, q wire.LiftRequest) (none struct{}, err error) {
+	r.onPolicy = q.Name == record.PolicyName
 	return none, r.view(ctx, q.Bucket, true, func(_ *store.Tx, id record.BucketID) error {
 		key := record.Key{Bucket: id, Name: q.Name}
 		r.promises.changeBars(r.partition, r.head.Epoch, key, func(bars []bar) []bar {

@@ -29,6 +29,7 @@ func (r *request) endorse(ctx context.Context, q wire.PutRequest) (none identity
 	}
 	w.item = record.Item{Key: record.Key{Bucket: terms.Bucket, Name: entry.Name}, Stamp: entry.Stamp}
 	var config seat.Config
+	r.onPolicy = w.item.Key.Name == record.PolicyName
 	err = r.view(ctx, q.Bucket, w.needsGrant(), func(tx *store.Tx, _ record.BucketID) error {
 		config = tx.State().Config
 		if err := r.checkWriter(config, &w); err != nil {

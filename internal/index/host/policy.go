@@ -57,7 +57,7 @@ func (r *request) admit(tx *store.Tx, bucket record.Bucket, id record.BucketID, 
 	delegate, isDelegate := view.Delegate(r.from)
 	admitted = admitted && !tx.State().Config.ShutsOut(r.from) && !(isDelegate && tx.State().Config.ShutsOut(delegate.Office))
 	// Even the policy may be older than one that has been acknowledged.
-	if r.head.Objector = objector(view, tx.State().Config.Objections, bucket.Owner, p.grants); r.head.Objector != nil {
+	if r.head.Objector = r.objector(tx.State().Config.Objections, bucket, p.grants); r.head.Objector != nil {
 		return errUnready
 	}
 	// Each seat drops the records of an owner who has let go, in its own time. A write would be acknowledged and then
@@ -76,18 +76,6 @@ func (r *request) admit(tx *store.Tx, bucket record.Bucket, id record.BucketID, 
 		r.head.Ungranted = &wire.Ungranted{Gone: p.deleted, Floor: p.floor}
 	}
 	return refusal(wire.Denied)
-}
-
-// objector returns a device that may write to a bucket, and has seen a version which the partition lacks. Marks are not
-// signed, so an objection counts nowhere else.
-func objector(view roster.View, objections seat.Objections, owner identity.Key, grants []record.Grant) *identity.Key {
-	for _, objection := range objections {
-		device, admitted := view.Device(objection.Device)
-		if admitted && (device.Member == owner || record.Allows(grants, device.Member, true)) {
-			return &device.Key
-		}
-	}
-	return nil
 }
 
 // read runs do if the caller may read the bucket.
@@ -156,24 +144,33 @@ func (r *request) recheck(ctx context.Context, id record.BucketID) error {
 func (r *request) refreshPolicy(ctx context.Context, id record.BucketID) error {
 	ctx, cancel := context.WithTimeout(ctx, holdForChange)
 	defer cancel()
-	s, config := r.Server, r.Store.Status(r.partition).Config
-	key := record.Key{Bucket: id, Name: record.PolicyName}
-	type held struct {
-		record.Item
-		by identity.Key
+	config := r.Store.Status(r.partition).Config
+	newest, err := r.newestAmongSeats(ctx, config, record.Key{Bucket: id, Name: record.PolicyName})
+	if err != nil || newest.Stamp.Compare(r.head.Policy) <= 0 {
+		return err
 	}
-	results := make(chan *held, len(config.Seats))
+	return r.copier.Take(ctx, newest.by, wire.Source{Partition: r.partition, Epoch: config.Epoch}, newest.Item)
+}
+
+// heldItem is a record, and a seat that has it.
+type heldItem struct {
+	record.Item
+	by identity.Key
+}
+
+// newestAmongSeats reads a name from a majority.
+func (s *Server) newestAmongSeats(ctx context.Context, config seat.Config, key record.Key) (newest heldItem, _ error) {
+	results := make(chan *heldItem, len(config.Seats))
 	for _, other := range config.Seats {
 		go func() {
 			source := wire.Source{Partition: config.Partition, Epoch: config.Epoch, Boot: other.Boot}
 			if item, err := s.copier.FetchOne(ctx, other.Key, source, key); err == nil {
-				results <- &held{item, other.Key}
+				results <- &heldItem{item, other.Key}
 			} else {
 				results <- nil
 			}
 		}()
 	}
-	var newest held
 	answers := 0
 	for range config.Seats {
 		item := <-results
@@ -184,14 +181,8 @@ func (r *request) refreshPolicy(ctx context.Context, id record.BucketID) error {
 			newest = *item
 		}
 		if answers++; answers == config.Majority() {
-			break
+			return newest, nil
 		}
 	}
-	if answers < config.Majority() {
-		return refusal(wire.Unready)
-	}
-	if newest.Stamp.Compare(r.head.Policy) <= 0 {
-		return nil
-	}
-	return s.copier.Take(ctx, newest.by, wire.Source{Partition: r.partition, Epoch: config.Epoch}, newest.Item)
+	return newest, errUnready
 }

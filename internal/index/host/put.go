@@ -56,6 +56,7 @@ func (r *request) take(ctx context.Context, w write) (reply wire.PutReply, err e
 		twin   bool  // the stamp is held, with another body
 		missed bool  // it is written back, and belongs in the history, which lacks it
 	)
+	r.onPolicy = w.item.Key.Name == record.PolicyName
 	err = r.view(ctx, q.Bucket, w.needsGrant(), func(tx *store.Tx, _ record.BucketID) error {
 		own := tx.Row(w.item.Key)
 		if own.Stamp != entry.Stamp {

@@ -46,6 +46,7 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 	bars := q.Bars || q.Name.Guarded()
 	// A reservation that is redeemed while this request looks at the store must be seen in one of the two.
 	before := r.promises.reservation(r.partition, r.head.Epoch, key)
+	r.onPolicy = q.Name == record.PolicyName
 	err = r.view(ctx, q.Bucket, !q.Name.IsOutcome(), func(tx *store.Tx, _ record.BucketID) error {
 		if err := r.vetReader(tx, q); err != nil {
 			return err

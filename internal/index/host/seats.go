@@ -55,6 +55,7 @@ func (s *seats) start() {
 
 // Adopted implements chains.Seats.
 func (s *seats) Adopted(p uint16, idle bool) {
+	s.host.NoteEpoch(p)
 	s.scheduler.LookAt(p)
 	s.checker.Adopted(p, idle)
 }

@@ -52,6 +52,7 @@ type request struct {
 	arrived     time.Time
 	left        <-chan struct{} // closed once the sender no longer waits
 	only        []record.Name   // set if it reads nothing but these, and the policy
+	onPolicy    bool            // it reads or writes nothing else
 	head        wire.Head
 	part        *batchPart // nil unless it is one write of a batch
 }
@@ -71,6 +72,7 @@ func (s *Server) handleGateways() {
 	serve(s, wire.Unused, (*request).unused)
 	serve(s, wire.History, (*request).history)
 	serve(s, wire.ShutOut, (*request).shutOut)
+	serve(s, wire.Hail, (*request).hail)
 	serve(s, wire.Cut, (*request).cut)
 	serve(s, wire.Named, charged())
 	serve(s, wire.Kept, naming((*store.Tx).Kept))
@@ -164,7 +166,7 @@ func (r *request) abandoned() bool {
 }
 
 func (r *request) get(ctx context.Context, q wire.GetRequest) (reply wire.GetReply, err error) {
-	r.only = []record.Name{q.Name}
+	r.only, r.onPolicy = []record.Name{q.Name}, q.Name == record.PolicyName
 	err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) {
 		reply = r.show(tx, record.Key{Bucket: id, Name: q.Name}, q.Have, record.MaxSize)
 	})

@@ -15,8 +15,9 @@ type contest struct {
 	frozen   time.Time // when this run first took part in ending the epoch
 	doubted  time.Time // see doubtedFor
 	draining time.Time // when it began to hold new writes up for the change
+	summoned time.Time // when this run first sent a summons
 	stall    stall
-	marks    map[identity.Key][]wire.Mark // by device; see askDevices
+	marks    map[identity.Key][]wire.Mark // by device, those that this host was found to lack
 
 	// These outlast the epoch.
 	opened        opening

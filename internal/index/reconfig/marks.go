@@ -3,12 +3,15 @@ package reconfig
 // If every disk that had a write has been put back, no seat is left to wait for. Only a device that saw the write can tell, and
 // to wait for all of those would let one tablet in a drawer stop its owner's buckets after each power cut. So a change without
 // proof asks the devices that are on for their marks, and goes by each that has seen more.
+//
+// Old disks may not know who uses the partition. If the devices are few, all are asked. Otherwise a summons has its users name
+// themselves. One that hears of the summons too late shows its marks to the next seats, which then end their epoch.
 
 import (
 	"context"
+	"errors"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -26,95 +29,203 @@ import (
 )
 
 const (
-	// A device has devicePatience to answer, and so many are asked at once.
-	devicePatience, devicesAtOnce = 2 * time.Second, 256
-	// markEpochs is how many epochs back a write's stamp may be from. No tombstone expires in so few.
+	// A device has devicePatience for each answer, and marksPatience for them all. So many are asked at once.
+	devicePatience, marksPatience, devicesAtOnce = 2 * time.Second, 15 * time.Second, 256
+	// markEpochs is how many epochs back a write's stamp may be from.
 	markEpochs = 8
 	// hearingTime is how long a laptop that has started may take to reach the others that are on.
 	hearingTime = 15 * time.Second
+	// summonsTime is how long a summons takes to reach the devices that are on, and their answers to come back.
+	summonsTime = 8 * time.Second
 )
 
-// askDevices adds to the marks that the contest remembers. One that has been heard counts even if its device then sleeps.
-func (pr *attempt) askDevices(ctx context.Context) error {
-	devices, err := pr.users()
-	if err != nil {
-		return err
+var errSummoned = errors.New("the members' devices have not yet had time to answer")
+
+// mayHaveForgotten reports whether old disks could hide a write, or the end of the epoch, from the seats that have reported.
+func (pr *attempt) mayHaveForgotten() bool {
+	switch old := pr.Config; {
+	case old.Parked():
+		return !old.RemembersMorning(pr.reports)
+	case old.Epoch == 0: // an image may be older than the founding
+		return len(pr.host.Runs()) > 1
 	}
-	heard := pr.askMarks(ctx, append(devices, pr.otherDevices(devices)...), pr.earliestMark())
+	return !pr.isProven()
+}
+
+// asksAll reports whether every device is asked. In a morning most partitions change at once, and that would jam a slow mesh.
+func (pr *attempt) asksAll() bool {
+	return !pr.Config.Parked() && len(pr.host.Roster.Current().Gateways()) <= devicesAtOnce
+}
+
+// summon tells the devices that the partition may have lost writes. Unless all will be asked, it fails until they have had time.
+func (pr *attempt) summon() error {
+	if !pr.mayHaveForgotten() || pr.host.Summons == nil || pr.host.Roster.Current().Level() < level.Fourth {
+		return nil
+	}
 	c := pr.contests.lock(pr.Config.Partition)
-	defer pr.contests.unlock()
-	if c.marks == nil {
-		c.marks = map[identity.Key][]wire.Mark{}
+	first := c.summoned.IsZero()
+	if first {
+		c.summoned = time.Now()
 	}
-	maps.Copy(c.marks, heard)
+	waits := time.Since(c.summoned) < summonsTime && !pr.asksAll()
+	pr.contests.unlock()
+	if first {
+		pr.host.Summons.Summon(pr.Config.Partition)
+	}
+	if waits {
+		return errSummoned
+	}
 	return nil
 }
 
-// earliestMark is the first epoch whose writes the change may have lost.
-func (pr *attempt) earliestMark() uint64 { return pr.Config.Epoch - min(pr.Config.Epoch, markEpochs) }
-
-// askMarks returns those of the devices that answer, from an epoch on.
-func (pr *attempt) askMarks(ctx context.Context, devices []identity.Key, from uint64) map[identity.Key][]wire.Mark {
-	request := wire.MarksRequest{Successor: successor.Of(pr.host.Roster.Current()).ID, Partition: pr.Config.Partition, Epoch: from}
-	heard := askEach(ctx, pr.host, wire.Marks, devices, request)
-	for _, device := range devices {
-		if _, answered := heard[device]; !answered && time.Since(pr.host.Started) >= hearingTime {
-			pr.missed.Add(device, time.Now())
+// witnesses lists the devices to ask. One that has just failed to answer is left out, or hundreds of empty partitions would each
+// wait for it.
+func (pr *attempt) witnesses() []identity.Key {
+	view, devices := pr.host.Roster.Current(), slices.Clone(pr.host.Hailers(pr.Config))
+	for _, report := range pr.reports {
+		devices = append(devices, report.Hailers[:min(len(report.Hailers), local.MaxHailers)]...)
+	}
+	if pr.mayHaveForgotten() && (pr.asksAll() || view.Level() < level.Fourth && !pr.Config.Parked()) {
+		users := pr.users()
+		for _, device := range view.Gateways() {
+			missed, _ := pr.missed.Peek(device.Key)
+			if users[device.Member] || pr.asksAll() && time.Since(missed) >= hearingTime {
+				devices = append(devices, device.Key)
+			}
 		}
 	}
-	return heard
+	slices.SortFunc(devices, identity.Key.Compare)
+	return slices.DeleteFunc(slices.Compact(devices), func(key identity.Key) bool { _, admitted := view.Device(key); return !admitted })
 }
 
-// askEach calls members' devices, and returns the replies of those that answer in time.
-func askEach[Q, A any](ctx context.Context, host *local.Host, method rpc.Typed[Q, A], devices []identity.Key, request Q) map[identity.Key]A {
-	var (
-		calls errgroup.Group
-		mu    sync.Mutex
-		heard = map[identity.Key]A{}
-	)
+// earliestMark is the first epoch whose writes the change may have lost. One that has proof is asked about an earlier change.
+func (pr *attempt) earliestMark() uint64 {
+	if !pr.mayHaveForgotten() {
+		return 0
+	}
+	return pr.Config.Epoch - min(pr.Config.Epoch, markEpochs)
+}
+
+func (pr *attempt) marksRequest(from uint64) wire.MarksRequest {
+	index := successor.Of(pr.host.Roster.Current()).ID
+	return wire.MarksRequest{Successor: index, Partition: pr.Config.Partition, Epoch: from, Generation: pr.Config.Generation}
+}
+
+// compareMarks reads a device's marks from an epoch on, until it comes to some that this host's records lack.
+func (pr *attempt) compareMarks(ctx context.Context, device identity.Key, from uint64) ([]wire.Mark, error) {
+	for request := pr.marksRequest(from); ; {
+		marks, err := askDevice(ctx, pr.host, wire.Marks, device, request)
+		if err != nil {
+			if time.Since(pr.host.Started) >= hearingTime {
+				pr.missed.Add(device, time.Now())
+			}
+			return nil, err
+		}
+		lacking, err := pr.host.Lacking(pr.Config.Partition, marks)
+		if err != nil || len(lacking) > 0 || len(marks) < wire.MaxMarks {
+			return lacking, err
+		}
+		last := marks[len(marks)-1].Key
+		if last.Compare(request.After) <= 0 { // release 0.6 sends the same again
+			return nil, nil
+		}
+		request.After = last
+	}
+}
+
+func askDevice[A any](
+	ctx context.Context, host *local.Host, method rpc.Typed[wire.MarksRequest, A], device identity.Key, request wire.MarksRequest,
+) (A, error) {
 	ctx, cancel := context.WithTimeout(ctx, devicePatience)
 	defer cancel()
+	return method.Call(ctx, successor.Real(host.Endpoint), rpc.Call{To: device, Class: pace.Index}, request)
+}
+
+// devicesAhead lists those that have a mark above this host's records. One that has been heard counts even if it then sleeps.
+func (pr *attempt) devicesAhead(ctx context.Context, devices []identity.Key) (ahead []identity.Key, _ error) {
+	p := pr.Config.Partition
+	ctx, cancel := context.WithTimeout(ctx, marksPatience)
+	defer cancel()
+	var calls errgroup.Group
 	calls.SetLimit(devicesAtOnce)
 	for _, device := range devices {
 		calls.Go(func() error {
-			if reply, err := method.Call(ctx, successor.Real(host.Endpoint), rpc.Call{To: device, Class: pace.Index}, request); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				heard[device] = reply
+			if lacking, err := pr.compareMarks(ctx, device, pr.earliestMark()); err == nil {
+				pr.contests.noteLacking(p, device, lacking)
 			}
 			return nil
 		})
 	}
 	_ = calls.Wait() // none fails
-	return heard
+	for device, marks := range pr.heardMarks() {
+		lacking, err := pr.host.Lacking(p, marks)
+		if err != nil {
+			return nil, err
+		}
+		if len(lacking) > 0 {
+			ahead = append(ahead, device)
+		}
+	}
+	return ahead, nil
+}
+
+func (cs *contests) noteLacking(p uint16, device identity.Key, lacking []wire.Mark) {
+	c := cs.lock(p)
+	defer cs.unlock()
+	if c.marks == nil {
+		c.marks = map[identity.Key][]wire.Mark{}
+	}
+	if c.marks[device] = lacking; len(lacking) == 0 {
+		delete(c.marks, device)
+	}
 }
 
 // objections returns those of the next epoch. It adds one for each device whose marks the merged records lack.
 // It fails instead while a host is away that may bring those writes back.
 func (pr *attempt) objections(ctx context.Context, sources []seat.Seat) (seat.Objections, error) {
-	objections, heard := pr.Config.Objections.Without(pr.withdrawn), pr.heardMarks()
-	if len(heard) == 0 {
+	objections, devices := pr.Config.Objections.Without(pr.withdrawn), pr.witnesses()
+	if len(devices) == 0 && len(pr.heardMarks()) == 0 {
 		return objections, nil
 	}
 	if err := pr.gather(ctx, sources); err != nil {
 		return nil, err
 	}
-	ahead, err := pr.devicesAhead(heard)
+	ahead, err := pr.devicesAhead(ctx, devices)
 	if err != nil || len(ahead) == 0 {
 		return objections, err
 	}
 	if err := pr.waitFor(pr.unheard(pr.reports)); err != nil {
 		return nil, err
 	}
-	if pr.host.Roster.Current().Level() < level.Fourth { // no epoch can list an objection
+	view := pr.host.Roster.Current()
+	if view.Level() < level.Fourth { // no epoch can list an objection
 		return objections, nil
 	}
 	for _, device := range ahead {
 		pr.host.Log.Warn("a device has seen a version that no laptop has, so its buckets refuse requests",
 			"partition", pr.Config.Partition, "device", device.Short())
-		objections = objections.With(seat.Objection{Device: device, From: pr.earliestMark()})
+		for _, bucket := range pr.lostGrants(ctx, device) {
+			objections = objections.With(seat.Objection{Device: device, From: pr.earliestMark(), Granted: bucket}, view.Owner)
+		}
+		objections = objections.With(seat.Objection{Device: device, From: pr.earliestMark()}, view.Owner)
 	}
 	return objections, nil
+}
+
+// lostGrants lists the buckets for which a device shows an owner's policy that lets it write, and that this host lacks.
+func (pr *attempt) lostGrants(ctx context.Context, device identity.Key) (buckets []record.BucketID) {
+	member, _ := pr.host.Roster.Current().Owner(device)
+	policies, _ := askDevice(ctx, pr.host, wire.Grants, device, pr.marksRequest(0)) // then its objection only counts for less
+	for _, policy := range policies[:min(len(policies), wire.MaxMarks)] {
+		lacking, _ := pr.host.Lacking(pr.Config.Partition, []wire.Mark{{Key: policy.Key, Stamp: policy.Stamp}})
+		if policy.Key.Name != record.PolicyName || len(lacking) == 0 {
+			continue
+		}
+		if signed, err := record.Verify(policy); err == nil && record.Allows(signed.Record.Grants, member, true) {
+			buckets = append(buckets, policy.Key.Bucket)
+		}
+	}
+	return buckets
 }
 
 // endsObjection reports whether a device no longer objects, as when its owner has had it forget its marks. It may wait for
@@ -123,10 +234,11 @@ func (pr *attempt) endsObjection(ctx context.Context, planned []seat.Seat) bool 
 	if !pr.Review || !pr.Planner.Enough(planned) {
 		return false
 	}
+	ctx, cancel := context.WithTimeout(ctx, marksPatience)
+	defer cancel()
 	for _, objection := range pr.Config.Objections {
 		if _, admitted := pr.host.Roster.Current().Device(objection.Device); admitted {
-			heard := pr.askMarks(ctx, []identity.Key{objection.Device}, objection.From)
-			if ahead, err := pr.devicesAhead(heard); len(heard) == 0 || len(ahead) > 0 || err != nil {
+			if lacking, err := pr.compareMarks(ctx, objection.Device, objection.From); len(lacking) > 0 || err != nil {
 				continue
 			}
 		}
@@ -136,10 +248,10 @@ func (pr *attempt) endsObjection(ctx context.Context, planned []seat.Seat) bool 
 	return pr.Furthers
 }
 
-// users lists the devices of the members who own a bucket of the partition, or are its guests by name.
-func (pr *attempt) users() (devices []identity.Key, _ error) {
+// users has the members who own a bucket of the partition, or are its guests by name.
+func (pr *attempt) users() map[identity.Key]bool {
 	members := map[identity.Key]bool{}
-	err := pr.host.Store.View(pr.Config.Partition, func(tx *store.Tx) error {
+	_ = pr.host.Store.View(pr.Config.Partition, func(tx *store.Tx) error { // a disk that fails stops the change anyway
 		for bucket := range tx.Buckets(record.BucketID{}) {
 			for first := range tx.Items(bucket.Range) { // the policy, if there is one
 				if signed, err := record.Decode(first.Body); err == nil { // a release note has no body, and names nobody
@@ -153,50 +265,10 @@ func (pr *attempt) users() (devices []identity.Key, _ error) {
 		}
 		return nil
 	})
-	for _, device := range pr.host.Roster.Current().Gateways() {
-		if members[device.Member] {
-			devices = append(devices, device.Key)
-		}
-	}
-	return devices, err
-}
-
-// otherDevices lists the rest, if all can be asked at once. An old disk lacks the buckets and the guests that are newer
-// than it. One that has just failed to answer is left out, or hundreds of empty partitions would each wait for it.
-func (pr *attempt) otherDevices(users []identity.Key) (others []identity.Key) {
-	all := pr.host.Roster.Current().Gateways()
-	if len(all) > devicesAtOnce {
-		return nil
-	}
-	for _, device := range all {
-		if missed, _ := pr.missed.Peek(device.Key); time.Since(missed) >= hearingTime && !slices.Contains(users, device.Key) {
-			others = append(others, device.Key)
-		}
-	}
-	return others
+	return members
 }
 
 func (pr *attempt) heardMarks() map[identity.Key][]wire.Mark {
 	defer pr.contests.unlock()
 	return maps.Clone(pr.contests.lock(pr.Config.Partition).marks)
-}
-
-// devicesAhead lists those that have a mark above this host's record.
-func (pr *attempt) devicesAhead(heard map[identity.Key][]wire.Mark) (ahead []identity.Key, _ error) {
-	err := pr.host.Store.View(pr.Config.Partition, func(tx *store.Tx) error {
-		lacks := func(m wire.Mark) bool {
-			if tx.Get(m.Key).Stamp.Compare(m.Stamp) >= 0 {
-				return false
-			}
-			policy, _ := record.Decode(tx.Get(record.Key{Bucket: m.Key.Bucket}).Body) // there may be none
-			return m.Stamp.Counter >= policy.Record.Floor                             // or it has gone with its bucket
-		}
-		for device, marks := range heard {
-			if slices.ContainsFunc(marks, lacks) {
-				ahead = append(ahead, device)
-			}
-		}
-		return nil
-	})
-	return ahead, err
 }

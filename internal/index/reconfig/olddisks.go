@@ -4,6 +4,7 @@ package reconfig
 // seat/olddisks.go has the reasons.
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"slices"
@@ -58,16 +59,14 @@ func (pr *attempt) waitFor(hosts []identity.Key) error {
 
 // askAround hears everybody who may know of a forgotten write, before anything is frozen.
 func (pr *attempt) askAround(ctx context.Context) error {
+	summoned := pr.summon()
 	if pr.isProven() {
-		return nil
+		return summoned
 	}
 	if err := pr.ask(ctx, pr.unasked(slices.Concat(pr.unheard(pr.reports), pr.StandbyHosts()))); err != nil {
 		return err
 	}
-	if err := pr.waitFor(pr.awaited(pr.reports)); err != nil {
-		return err
-	}
-	return pr.askDevices(ctx)
+	return cmp.Or(pr.waitFor(pr.awaited(pr.reports)), summoned)
 }
 
 // sources lists the seats whose records the next epoch starts from. Without proof, any seat that answers may be the only one

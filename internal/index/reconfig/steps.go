@@ -120,6 +120,7 @@ func (s *Voter) handleStep(method wire.Step, take func(context.Context, identity
 			Boot: s.host.Self.Boot, Epoch: st.Config.Epoch, Blank: st.Blank, Late: st.Late, Unsure: st.Unsure,
 			Leaving: s.host.Leaving(), Busy: busy, Engaged: engaged, Foreign: st.Foreign, Marked: st.Installed(s.host.Self),
 			Promised: st.Promised, Sum: st.Sum, Ailing: s.host.Ailing(), Earlier: s.host.Store.Lineage(),
+			Hailers: s.host.Hailers(st.Config), Sat: st.Config.Parked() && s.host.HasSat(p),
 		}
 		if method == wire.Freeze {
 			answer.Report.ToShut = s.host.ToShutOut(st.Config)

@@ -3,6 +3,7 @@ package record
 
 import (
 	"bytes"
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"slices"
@@ -114,6 +115,11 @@ type Key struct {
 	_      struct{} `cbor:",toarray"`
 	Bucket BucketID
 	Name   Name
+}
+
+// Compare orders keys by bucket, and then by name.
+func (k Key) Compare(other Key) int {
+	return cmp.Or(bytes.Compare(k.Bucket[:], other.Bucket[:]), bytes.Compare(k.Name[:], other.Name[:]))
 }
 
 // Releases is the bucket in which seats note when an upload was last named by a record that lost

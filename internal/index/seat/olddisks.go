@@ -14,11 +14,12 @@ package seat
 import (
 	"slices"
 
+	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// maxObjections bounds the size of an epoch.
-const maxObjections = 256
+// maxObjections bounds the size of an epoch, and objectionsEach one member's share of that.
+const maxObjections, objectionsEach = 256, 8
 
 // HasEveryWrite reports whether the voters have every write of the epoch, however many disks have gone back. Each write is on
 // most of the seats, and so on one of any half.
@@ -33,6 +34,13 @@ func (c Config) HasEveryWrite(voters []Voter) bool {
 		}
 	}
 	return 2*whole >= len(c.Seats)
+}
+
+// RemembersMorning reports whether a parked epoch's wardens would know if it had ended before. A run that sat before the
+// parking has forgotten nothing since, and so many include one of every quorum.
+func (c Config) RemembersMorning(reports Reports) bool {
+	sat := slices.DeleteFunc(c.Keys(), func(key identity.Key) bool { return !reports[key].Sat })
+	return len(sat) > len(c.Seats)-c.overlapping()
 }
 
 // Unheard lists the hosts that have not reported, and may know what all the others have forgotten. Besides the seats, those
@@ -61,14 +69,29 @@ type Objection struct {
 	_      struct{} `cbor:",toarray"`
 	Device identity.Key
 	From   uint64 // the earliest epoch that the version can be of
+	// Granted, unless it is zero, is a bucket whose later policy the device has shown. That lets it write, and was lost too.
+	Granted record.BucketID
 }
 
 // Objections is never changed in place.
 type Objections []Objection
 
-// With adds an objection, unless its device has one or there is no room.
-func (all Objections) With(objection Objection) Objections {
-	if len(all) >= maxObjections || slices.ContainsFunc(all, func(o Objection) bool { return o.Device == objection.Device }) {
+// Lists reports whether the device objects.
+func (all Objections) Lists(device identity.Key) bool {
+	return slices.ContainsFunc(all, func(o Objection) bool { return o.Device == device })
+}
+
+// HasRoom reports whether another objection of the device would be listed. owner gives a device's member.
+func (all Objections) HasRoom(device identity.Key, owner func(identity.Key) (identity.Key, bool)) bool {
+	member, _ := owner(device)
+	others := slices.DeleteFunc(slices.Clone(all), func(o Objection) bool { theirs, _ := owner(o.Device); return theirs == member })
+	return len(all) < maxObjections && len(all)-len(others) < objectionsEach
+}
+
+// With adds an objection, unless it is listed or there is no room.
+func (all Objections) With(objection Objection, owner func(identity.Key) (identity.Key, bool)) Objections {
+	isSame := func(o Objection) bool { return o.Device == objection.Device && o.Granted == objection.Granted }
+	if !all.HasRoom(objection.Device, owner) || slices.ContainsFunc(all, isSame) {
 		return all
 	}
 	return append(slices.Clone(all), objection)

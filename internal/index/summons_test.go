@@ -1,0 +1,228 @@
+package index_test
+
+// Every laptop is put back from an image, so only a device can tell.
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/quorum"
+	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
+)
+
+func showsMarks(call rpc.Call) bool {
+	return call.Method == wire.Marks.Method || call.Method == wire.Hail.Method
+}
+
+// imageAll returns a function that puts every laptop back to now, and boots it.
+func (s scene) imageAll() (restore func()) {
+	synctest.Wait()
+	var images [][]byte
+	for _, h := range s.Hosts {
+		images = append(images, h.Disk())
+	}
+	return func() {
+		for i, h := range s.Hosts {
+			h.Restore(images[i])
+		}
+		start(s.Hosts...)
+	}
+}
+
+// neverServes reads without a pause until the key is refused for an objection. No answer may come before.
+func (s scene) neverServes(key string) {
+	s.t.Helper()
+	reader := s.Gateway("owner")
+	s.Await(5*time.Minute, "an objection", func() bool {
+		got, err := s.get(reader, key)
+		if err == nil {
+			s.t.Fatalf("%s is %q", key, got)
+		}
+		return errors.Is(err, quorum.ErrObjected)
+	})
+}
+
+// addManyDevices adds more than the laptops would ask.
+func (s scene) addManyDevices() {
+	for i := range 300 {
+		s.Gateway(fmt.Sprint("member ", i))
+	}
+}
+
+func TestOldDisksFromAParkedNightUndoNoWriteOfADeviceThatIsOn(t *testing.T) {
+	play(t, large, func(s scene) {
+		s.park()
+		restore := s.imageAll()
+		s.wakeAllBut()
+		s.Await(5*time.Minute, "the morning", s.Converged)
+		s.put("a", "new")
+		restore()
+		s.neverServes("a")
+	})
+}
+
+func TestAMorningWithoutRebootsSummonsNoDevice(t *testing.T) {
+	play(t, large, func(s scene) {
+		s.park()
+		var calls atomic.Int32
+		s.drop(func(_ identity.Key, call rpc.Call) bool {
+			if showsMarks(call) {
+				calls.Add(1)
+			}
+			return false
+		})
+		each(s.Hosts, (*indextest.Host).Wake)
+		s.Await(5*time.Minute, "the morning", s.Converged)
+		if s.expect(s.gw, "a", "at night"); calls.Load() > 0 {
+			s.t.Errorf("%d calls were about marks", calls.Load())
+		}
+	})
+}
+
+func TestAmongManyDevicesOldDisksUndoNoBucketThatIsNewer(t *testing.T) {
+	play(t, indextest.Options{Homes: 4, Hints: true}, func(s scene) {
+		s.addManyDevices()
+		restore := s.imageAll()
+		s.put("a", "new")
+		restore()
+		s.neverServes("a")
+	})
+}
+
+func TestAmongManyDevicesAPowerCutEndsSoon(t *testing.T) {
+	play(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {
+		s.addManyDevices()
+		s.put("a", "1")
+		start(s.Hosts...)
+		s.t.Log(s.Await(20*time.Second, "service", s.Converged))
+		s.put("a", "2")
+	})
+}
+
+// The owner's device is off, and the guest's has restarted since it wrote.
+func TestOldDisksUndoNoWriteOfAGuestWhoseGrantIsNewer(t *testing.T) {
+	play(t, indextest.Options{Homes: 4, Hints: true}, func(s scene) {
+		s.addManyDevices()
+		s.put("a", "old")
+		time.Sleep(time.Minute)
+		restore, file := s.imageAll(), filepath.Join(s.t.TempDir(), "marks")
+		s.grant(s.friend(true))
+		guest := s.Gateway("friend")
+		s.want(s.putAs(guest, "a", "new"), nil)
+		stopped, stop := context.WithCancel(s.t.Context())
+		stop()
+		guest.KeepMarks(stopped, file)
+		s.Net.Remove(guest.Key)
+		s.Net.Remove(s.gw.Key)
+		s.want(s.Gateway("friend").RecallMarks(file), nil)
+		restore()
+		s.neverServes("a")
+	})
+}
+
+// The lost write's name comes last, and the device has since read many that the images have.
+func TestOldDisksUndoNoWriteAmongManyMarks(t *testing.T) {
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		const many = 2*wire.MaxMarks + 1
+		keys := []string{}
+		for i := range many {
+			keys = append(keys, fmt.Sprint("k", i))
+		}
+		last := slices.MaxFunc(keys, func(a, b string) int { return record.Key{Name: name(a)}.Compare(record.Key{Name: name(b)}) })
+		s.fill("k", many)
+		time.Sleep(time.Minute)
+		restore := s.imageAll()
+		s.put(last, "new")
+		for _, key := range keys {
+			_, err := s.getKnowing(s.gw, key)
+			s.want(err, nil)
+		}
+		restore()
+		s.neverServes(last)
+	})
+}
+
+// Nothing can keep the seats from going on while the device is off. Once it is back it stops them, though it reads nothing.
+func TestADeviceThatWasOffObjectsToOldDisksOnceItIsBack(t *testing.T) {
+	for _, how := range []string{"it was cut off", "it starts"} {
+		t.Run(how, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+				s.put("a", "old")
+				time.Sleep(time.Minute)
+				restore, file := s.imageAll(), filepath.Join(s.t.TempDir(), "marks")
+				s.put("a", "new")
+				stopped, stop := context.WithCancel(s.t.Context())
+				stop()
+				s.gw.KeepMarks(stopped, file)
+				s.drop(func(from identity.Key, call rpc.Call) bool { return from == s.gw.Key || call.To == s.gw.Key })
+				restore()
+				time.Sleep(2 * time.Minute)
+				s.expect(s.Gateway("owner"), "a", "old")
+				if how == "it starts" {
+					s.want(s.Gateway("owner").RecallMarks(file), nil) // before it has heard of the summons
+					time.Sleep(5 * time.Second)
+				} else {
+					s.drop(nil)
+					time.Sleep(80 * time.Second)
+				}
+				s.refuses(s.Gateway("owner"), "a")
+			})
+		})
+	}
+}
+
+func TestASeatThatIsOnlyBehindEndsNoEpochForAMark(t *testing.T) {
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		seats, epoch := s.Seats(), s.Latest().Epoch
+		s.only(seats[:2]...)
+		s.put("a", "1")
+		lookup, err := s.gw.Get(s.t.Context(), s.Bucket, name("a"))
+		s.want(err, nil)
+		s.drop(func(_ identity.Key, call rpc.Call) bool { return call.Method == wire.Check.Method })
+		s.hail(s.gw, seats[2], wire.Mark{Key: record.Key{Bucket: s.Bucket.ID(), Name: name("a")}, Stamp: lookup.Record.Entry.Stamp})
+		if time.Sleep(time.Minute); s.Latest().Epoch != epoch {
+			s.t.Error("the epoch has ended")
+		}
+	})
+}
+
+func (s scene) hail(from *indextest.Gateway, to *indextest.Host, marks ...wire.Mark) {
+	request := wire.Request[[]wire.Mark]{Partition: s.Bucket.Partition(), Epoch: s.Latest().Epoch, Body: marks}
+	_, err := wire.Hail.Call(s.t.Context(), from.Endpoint, rpc.Call{To: to.Key}, request)
+	s.want(err, nil)
+}
+
+func TestAGuestsFalseMarkLocksNoOwnerOut(t *testing.T) {
+	for _, writes := range []bool{false, true} {
+		t.Run(fmt.Sprint("it may write: ", writes), func(t *testing.T) {
+			play(t, indextest.Options{Homes: 4, Hints: true}, func(s scene) {
+				s.put("a", "1")
+				s.grant(s.friend(writes))
+				guest, lie := s.Gateway("friend"), wire.Mark{Key: record.Key{Bucket: s.Bucket.ID(), Name: index.PolicyName}, Stamp: record.Top}
+				wire.Marks.Handle(guest.Endpoint, func(context.Context, identity.Key, wire.MarksRequest) ([]wire.Mark, error) {
+					return []wire.Mark{lie}, nil
+				})
+				_, err := guest.Get(s.t.Context(), s.Bucket, index.PolicyName) // so that it has a true policy to show
+				s.want(err, nil)
+				s.hail(guest, s.Seats()[0], lie)
+				if time.Sleep(time.Minute); writes {
+					s.refuses(s.gw, "a")
+					s.grant()
+				}
+				s.put("a", "2")
+			})
+		})
+	}
+}
