@@ -68,8 +68,17 @@ func (l *liar) recruit(hosts []*indextest.Host) seat.Proposal {
 	return seat.NewProposal(next, reports[hosts[0].Key].Sum, reports)
 }
 
+// ballotOf gives the host a ballot of its own for each one that a test names, in the same order.
+func ballotOf(old seat.Config, by *indextest.Host, named seat.Ballot) seat.Ballot {
+	if !old.Narrow() {
+		named.Round *= seat.MostSeats
+	}
+	return old.OwnBallot(by.Key, named)
+}
+
 // prove returns the order to accept a proposal, with all the promises that the epoch's running seats would give.
-func (s scene) prove(old seat.Config, proposal seat.Proposal, ballot seat.Ballot, own ...seat.Promise) wire.Order {
+func (s scene) prove(old seat.Config, by *indextest.Host, proposal seat.Proposal, ballot seat.Ballot, own ...seat.Promise) wire.Order {
+	ballot = ballotOf(old, by, ballot)
 	promises := seat.Promises(own)
 	for _, key := range old.Keys() {
 		if h := s.Host(key); h.Server != nil {
@@ -82,13 +91,15 @@ func (s scene) prove(old seat.Config, proposal seat.Proposal, ballot seat.Ballot
 	if s.Roster.Current().Level() >= level.Fourth {
 		proposal.Holders = promises.Holding(proposal.Sum, func(identity.Key) bool { return true })
 	}
+	proposal = proposal.SignedAsAuthor(s.Roster.Current().Cooperative(), old, by.Secret)
 	return wire.Order{Proposal: &proposal, Promises: promises}
 }
 
 // prove adds the liar's own promise, which says that it has the proposed records.
 func (l *liar) prove(proposal seat.Proposal, ballot seat.Ballot) wire.Order {
-	own := seat.State{Config: l.news.Chain.Head(seat.Config{}), Promised: ballot}
-	return l.scene.prove(own.Config, proposal, ballot, own.Promise(l.Roster.Current().Cooperative(), l.self.Secret, proposal.Sum))
+	own := seat.State{Config: l.news.Chain.Head(seat.Config{})}
+	own.Promised = ballotOf(own.Config, l.self, ballot)
+	return l.scene.prove(own.Config, l.self, proposal, ballot, own.Promise(l.Roster.Current().Cooperative(), l.self.Secret, proposal.Sum))
 }
 
 // decide returns the next epoch's chain, if the honest seats vote for it.

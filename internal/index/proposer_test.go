@@ -1,6 +1,7 @@
 package index_test
 
 import (
+	"context"
 	"fmt"
 	"slices"
 	"testing"
@@ -27,9 +28,9 @@ func (l *liar) offer(order wire.Order, to []*indextest.Host) (_ seat.Chain, vote
 	return l.news.Chain.Extend(l.honest[0].Server.Ranking.Founding(l.news.Partition), link), votes
 }
 
-// twoValues returns two sound proposals, which seat the honest seats in different orders.
+// twoValues returns two sound proposals, which seat the honest seats and a standby in different orders.
 func (l *liar) twoValues() (one, other seat.Proposal) {
-	one = l.recruit(l.honest)
+	one = l.recruit(slices.Concat(l.honest, l.spares[:1]))
 	other = one
 	other.Link.Config.Seats, other.Receipts = slices.Clone(one.Link.Config.Seats), slices.Clone(one.Receipts)
 	slices.Reverse(other.Link.Config.Seats)
@@ -68,17 +69,19 @@ func TestALyingProposerHasNoSecondValueDecided(t *testing.T) {
 	second := seat.Ballot{Round: 2, Boot: 1}
 	for how, order := range map[string]func(l *liar, first wire.Order, value seat.Proposal) wire.Order{
 		"with true promises": func(l *liar, _ wire.Order, value seat.Proposal) wire.Order { return l.prove(value, second) },
-		"with the first ballot's": func(_ *liar, first wire.Order, value seat.Proposal) wire.Order {
-			value.Link.Ballot, value.Holders = second, first.Proposal.Holders
+		"with the first ballot's": func(l *liar, first wire.Order, value seat.Proposal) wire.Order {
+			value = *l.prove(value, second).Proposal
+			value.Holders = first.Proposal.Holders
 			return wire.Order{Proposal: &value, Promises: first.Promises}
 		},
-		"under the same ballot": func(_ *liar, first wire.Order, value seat.Proposal) wire.Order {
-			value.Link.Ballot, value.Holders = first.Proposal.Link.Ballot, first.Proposal.Holders
+		"under the same ballot": func(l *liar, first wire.Order, value seat.Proposal) wire.Order {
+			value = *l.prove(value, seat.Ballot{Round: 1, Boot: 1}).Proposal
+			value.Holders = first.Proposal.Holders
 			return wire.Order{Proposal: &value, Promises: first.Promises}
 		},
 		"by its word that it has accepted that": func(l *liar, _ wire.Order, value seat.Proposal) wire.Order {
 			order := l.prove(value, second)
-			own := seat.State{Config: l.news.Chain.Head(seat.Config{}), Promised: second, Accepted: order.Proposal}
+			own := seat.State{Config: l.news.Chain.Head(seat.Config{}), Promised: order.Proposal.Link.Ballot, Accepted: order.Proposal}
 			order.Promises[0] = own.Promise(l.Roster.Current().Cooperative(), l.self.Secret, value.Sum)
 			order.Proposal.Holders[0] = order.Promises[0]
 			return order
@@ -107,8 +110,9 @@ func TestALyingProposerHasNoSecondValueDecided(t *testing.T) {
 
 // Each value is signed by about half of the honest seats, and by the liar.
 func TestALyingProposerForksNoEpochByVotingTwice(t *testing.T) {
-	for _, ballots := range []uint64{1, 2} {
-		t.Run(fmt.Sprint(ballots, " ballots"), func(t *testing.T) {
+	for i := range uint64(4) {
+		ballots, tellsAll := 1+i%2, i < 2 // or it keeps the decided value to itself, and the seats must work that out
+		t.Run(fmt.Sprint(ballots, " ballots, told: ", tellsAll), func(t *testing.T) {
 			play(t, indextest.Options{Homes: 12}, func(s scene) {
 				s.widen(8)
 				l := s.corrupt()
@@ -123,12 +127,17 @@ func TestALyingProposerForksNoEpochByVotingTwice(t *testing.T) {
 				if votesA != 4 || ballots == 1 && votesB != 3 {
 					s.t.Fatal("the votes are", votesA, votesB)
 				}
-				l.tellOnly(a, l.honest[:4])
 				l.tellOnly(b, l.honest[4:])
+				if tellsAll {
+					l.tellOnly(a, l.honest[:4])
+				}
 				if l.branches() > 1 {
 					s.t.Fatal("the epoch has forked")
 				}
 				l.recovers("1")
+				if config := l.honest[0].Server.Store.Status(l.news.Partition).Config; config.Same(other.Link.Config) {
+					s.t.Fatal("the value that was not decided has begun")
+				}
 			})
 		})
 	}
@@ -197,5 +206,80 @@ func TestASeatThatLeavesIsGivenTheRecordsIfTheProofNeedsIt(t *testing.T) {
 		s.drop(nil)
 		s.replaced(15*time.Second, seats[3:]...)
 		s.expect(s.Gateway("owner"), "a", "2")
+	})
+}
+
+// The liar has a value decided in secret, and all but one of its honest voters sleep. It then says that it has accepted another.
+func TestALyingProposerReplacesNoValueWhileItsVotersSleep(t *testing.T) {
+	play(t, indextest.Options{Homes: 8}, func(s scene) {
+		s.widen(6)
+		l := s.corrupt()
+		one, other := l.twoValues()
+		if _, votes := l.offer(l.prove(one, seat.Ballot{Round: 1, Boot: 1}), l.honest[:3]); votes != 3 {
+			s.t.Fatal("the first value has votes:", votes)
+		}
+		kill(l.honest[:2]...)
+		l.honest = l.honest[2:]
+		order := l.prove(other, seat.Ballot{Round: 2, Boot: 1})
+		own := seat.State{Config: l.news.Chain.Head(seat.Config{}), Promised: order.Proposal.Link.Ballot, Accepted: order.Proposal}
+		claim := own.Promise(l.Roster.Current().Cooperative(), l.self.Secret, other.Sum)
+		order.Promises[0], order.Proposal.Holders[0] = claim, claim
+		wire.Freeze.Handle(l.endpoint, func(context.Context, identity.Key, wire.Order) (wire.Answer, error) {
+			return wire.Answer{Report: seat.Report{Epoch: l.news.Epoch, Promised: own.Promised, Accepted: own.Accepted, Promise: &claim}}, nil
+		})
+		l.order(wire.Freeze, l.honest, wire.Order{Ballot: own.Promised})
+		l.staysAwake()
+		for range 3 {
+			if _, votes := l.offer(order, l.honest); votes > 0 {
+				s.t.Fatal("the second value has votes:", votes)
+			}
+			time.Sleep(30 * time.Second)
+		}
+	})
+}
+
+// staysAwake has the liar answer pings, or the seats would not ask it.
+func (l *liar) staysAwake() {
+	boot := l.news.Chain.Head(seat.Config{}).RunOf(l.self.Key)
+	wire.Check.Handle(l.endpoint, func(context.Context, identity.Key, wire.Claims) (wire.Claims, error) {
+		return wire.Claims{Boot: boot}, nil
+	})
+}
+
+// The honest seats are kept from agreeing for minutes: three have the write, and two lack it.
+func TestALyingProposerThatStallsNamesNoStartThatLacksAWrite(t *testing.T) {
+	play(t, indextest.Options{Homes: 8}, func(s scene) {
+		seats := s.widen(6)
+		s.only(seats[2:]...)
+		s.put("a", "2")
+		l := s.corrupt()
+		s.drop(func(from identity.Key, call rpc.Call) bool {
+			return call.Method == wire.Probe.Method || call.Method == wire.Survey.Method && among(seats[:2], from)
+		})
+		proposal := l.recruit(slices.Concat(l.honest, l.spares[:1]))
+		l.order(wire.Freeze, l.honest, wire.Order{Ballot: seat.Ballot{Round: 1, Boot: 1}})
+		for range 4 {
+			if _, voted := l.decide(proposal); voted {
+				s.t.Fatal("a seat has voted for the stale records")
+			}
+			time.Sleep(30 * time.Second)
+		}
+		l.recovers("2")
+	})
+}
+
+func TestNoSeatProposesUnderAnothersBallot(t *testing.T) {
+	play(t, indextest.Options{Homes: 8}, func(s scene) {
+		s.widen(6)
+		l := s.corrupt()
+		old := l.news.Chain.Head(seat.Config{})
+		order := s.prove(old, l.honest[0], l.recruit(slices.Concat(l.honest, l.spares[:1])), seat.Ballot{Round: 1, Boot: 1})
+		forged := order.Proposal.SignedAsAuthor(s.Roster.Current().Cooperative(), old, l.self.Secret)
+		if _, votes := l.offer(wire.Order{Proposal: &forged, Promises: order.Promises}, l.honest); votes > 0 {
+			s.t.Fatal("it has votes:", votes)
+		}
+		if _, votes := l.offer(order, l.honest); votes == 0 {
+			s.t.Fatal("nor has the true proposal any")
+		}
 	})
 }

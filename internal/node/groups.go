@@ -91,7 +91,7 @@ func (n *Node) followOffice(key identity.Key) (*groupNode, error) {
 	go func() {
 		defer close(g.ended)
 		defer g.stop()
-		if err := runParts(g.stopped, g.Gateway.RunStore, g.renewShared, g.keepMarks); err != nil {
+		if err := runParts(g.stopped, g.Gateway.RunStore, g.renewShared, g.keepMarks, g.answerSummons); err != nil {
 			n.Log.Error("this device has stopped acting for a group, and will try again", "error", err)
 		}
 	}()

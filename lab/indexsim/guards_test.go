@@ -39,7 +39,7 @@ var guards = []guard{
 	},
 	{
 		"a summons is given time", "reconfig/marks.go",
-		"if waits {", "if false {",
+		"if waits {", "if waits && false {",
 		"TestAmongManyDevicesOldDisksUndoNoBucketThatIsNewer",
 	},
 	{
@@ -384,7 +384,7 @@ var guards = []guard{
 	},
 	{
 		"the promises must allow the value", "reconfig/proof.go",
-		"if !promises.Allow(old, next) &&", "if false && !promises.Allow(old, next) &&",
+		"if !s.allow(old, proposal, promises) &&", "if false &&",
 		"TestALyingProposerHasNoSecondValueDecided/with_true",
 	},
 	{
@@ -401,6 +401,26 @@ var guards = []guard{
 		"a later value takes the word of two seats", "seat/promise.go",
 		"ps.allow(old, next, 2)", "ps.allow(old, next, 1)",
 		"TestALyingProposerHasNoSecondValueDecided/by_its",
+	},
+	{
+		"a stalled change takes no one word", "reconfig/proof.go",
+		"return old.Narrow() || s.host", "return true || s.host",
+		"TestALyingProposerReplacesNoValueWhileItsVotersSleep",
+	},
+	{
+		"nor does it do without holders", "reconfig/proof.go",
+		"!s.takesOneWord(old) || s.contests.frozenFor(old.Partition) < holdersPatience", "s.contests.frozenFor(old.Partition) < holdersPatience",
+		"TestALyingProposerThatStallsNamesNoStartThatLacksAWrite",
+	},
+	{
+		"a ballot has one owner", "reconfig/proof.go",
+		"if !old.Narrow() && !s.host.Ranking.Stranded(old) &&", "if false &&",
+		"TestNoSeatProposesUnderAnothersBallot",
+	},
+	{
+		"two proposals under one ballot show the liar up", "seat/rivals.go",
+		"again && other != p.Accepted", "again && other != p.Accepted && false",
+		"TestALyingProposerForksNoEpochByVotingTwice",
 	},
 	{
 		"a majority has signed for the start", "reconfig/proof.go",

@@ -21,6 +21,7 @@ const holdersPatience = 3 * relentAfter
 
 var (
 	errUnheldStart = errors.New("no majority of frozen seats has signed for the proposed records")
+	errUnauthored  = errors.New("the seat whose ballot it is has not signed the proposal")
 	errUnpromised  = errors.New("the promises of phase 1 do not allow the proposed epoch")
 )
 
@@ -52,7 +53,10 @@ func (s *Voter) vetProof(ctx context.Context, st store.Status, proposal seat.Pro
 		return nil
 	}
 	promises = s.signed(old, slices.Concat(proposal.Holders, promises).To(proposal.Link.Ballot))
-	if !promises.Allow(old, next) && !s.isDeadlocked(ctx, st, next) {
+	if !old.Narrow() && !s.host.Ranking.Stranded(old) && !proposal.IsAuthored(s.host.Roster.Current().Cooperative(), old) {
+		return errUnauthored
+	}
+	if !s.allow(old, proposal, promises) && !s.isDeadlocked(ctx, st, next) {
 		return errUnpromised
 	}
 	if !needsHolders(old, next) || st.Accepted != nil && st.Accepted.Link.Config.Same(next) {
@@ -65,17 +69,36 @@ func (s *Voter) vetProof(ctx context.Context, st store.Status, proposal seat.Pro
 	return nil
 }
 
+// allow reports whether the signed promises to a ballot let it propose a value.
+func (s *Voter) allow(old seat.Config, value seat.Proposal, promises seat.Promises) bool {
+	next := value.Link.Config
+	if promises.Allow(old, next) {
+		return true
+	}
+	if s.takesOneWord(old) {
+		return false
+	}
+	liar := promises.Liar(s.host.Roster.Current().Cooperative(), old)
+	return promises.RuleOutRivals(old, next, liar, s.signed(old, value.Holders).Cleared(old, next))
+}
+
+// takesOneWord reports whether a change that has stalled may do without its proof. That is so where one seat can do as much
+// harm anyway: in an epoch that is narrow or could be made so, or whose removed seats can check nothing.
+func (s *Voter) takesOneWord(old seat.Config) bool {
+	return old.Narrow() || s.host.Scene().Homes < seat.WideHomes || s.host.Ranking.Stranded(old)
+}
+
 // mayShed reports whether a seat may give up the records that the proposer and most other seats lack. That takes the promises of
 // a majority, as the epoch could otherwise still acknowledge one of those.
 func (s *Voter) mayShed(st store.Status, promises seat.Promises) bool {
 	return st.Frozen() && len(s.signed(st.Config, promises)) >= st.Config.Majority()
 }
 
-// findsNoHolders reports whether the change has stalled because no majority of the seats can be brought to one digest. A
-// partition must not stop for that. The voter then sees to its own records, as it does among three seats.
+// findsNoHolders reports whether the change has stalled because no majority of the seats can be brought to one digest.
+// The voter then sees to its own records, as it does among three seats.
 func (s *Voter) findsNoHolders(ctx context.Context, st store.Status) bool {
 	old := st.Config
-	if s.contests.frozenFor(old.Partition) < holdersPatience {
+	if !s.takesOneWord(old) || s.contests.frozenFor(old.Partition) < holdersPatience {
 		return false
 	}
 	alike := map[record.Sum]int{}
@@ -95,7 +118,7 @@ func (s *Voter) findsNoHolders(ctx context.Context, st store.Status) bool {
 // itself, as the proposer could leave some out.
 func (s *Voter) isDeadlocked(ctx context.Context, st store.Status, next seat.Config) bool {
 	old := st.Config
-	if s.contests.frozenFor(old.Partition) < relentAfter {
+	if !s.takesOneWord(old) || s.contests.frozenFor(old.Partition) < relentAfter {
 		return false
 	}
 	reports := s.canvass(ctx, wire.Freeze, old.Keys(), st) // with no ballot, so it only reports
@@ -191,7 +214,7 @@ func (pr *attempt) provable(change *seat.Change) []seat.Proposal {
 		if needs && len(value.Holders) == 0 {
 			value.Holders = pr.holders(value.Sum)
 		}
-		if promises.Allow(old, value.Link.Config) && (!needs || len(value.Holders) > 0) {
+		if pr.voter.allow(old, *value, promises) && (!needs || len(value.Holders) > 0) {
 			good = append(good, *value)
 		}
 	}

@@ -16,6 +16,7 @@ import (
 func (pr *attempt) vote(ctx context.Context) error {
 	old, change, value := pr.Config, pr.course.Change, pr.course.Value
 	cooperative, s := pr.host.Roster.Current().Cooperative(), pr.situation()
+	value = value.SignedAsAuthor(cooperative, old, pr.host.Secret)
 	voters := slices.DeleteFunc(old.Keys(), func(key identity.Key) bool {
 		return old.Parked() && pr.host.BeliefOf(key).Absent()
 	})

@@ -25,6 +25,7 @@ type Promise struct {
 	Accepted   [sha256.Size]byte  `cbor:"4,keyasint,omitzero"` // the hash of that epoch
 	Sum        record.Sum         `cbor:"5,keyasint,omitzero"`
 	Blank      bool               `cbor:"6,keyasint,omitempty"`
+	Author     identity.Signature `cbor:"8,keyasint,omitzero"` // of what it has accepted
 	Signature  identity.Signature `cbor:"7,keyasint,omitzero"`
 }
 
@@ -37,7 +38,7 @@ func (c Config) hash() [sha256.Size]byte { return sha256.Sum256(codec.Marshal(c)
 func (s State) Promise(cooperative [32]byte, secret identity.Secret, sum record.Sum) Promise {
 	p := Promise{Key: secret.Key(), Ballot: s.Promised, Sum: sum, Blank: s.Blank}
 	if s.Accepted != nil {
-		p.AcceptedAt, p.Accepted = s.Accepted.Link.Ballot, s.Accepted.Link.Config.hash()
+		p.AcceptedAt, p.Accepted, p.Author = s.Accepted.Link.Ballot, s.Accepted.Link.Config.hash(), s.Accepted.Author
 	}
 	p.Signature = secret.Sign(promisePurpose, p.message(cooperative, s.Config))
 	return p
@@ -131,7 +132,7 @@ func (r Reports) Promises(c Config) (promises Promises) {
 	return promises
 }
 
-// A Proposal is a CBOR array. One without promises has three elements, as all have below level 4.
+// A Proposal is a CBOR array. One with no proof has three elements, as all have below level 4.
 
 // threeElements is the first byte of such an array.
 const threeElements = 0x83
@@ -146,7 +147,7 @@ type bareProposal struct {
 // MarshalCBOR encodes the proposal.
 func (p Proposal) MarshalCBOR() ([]byte, error) {
 	type withoutMethods Proposal
-	if len(p.Holders) > 0 {
+	if len(p.Holders) > 0 || p.Author != (identity.Signature{}) {
 		return codec.Marshal(withoutMethods(p)), nil
 	}
 	return codec.Marshal(bareProposal{Link: p.Link, Sum: p.Sum, Receipts: p.Receipts}), nil

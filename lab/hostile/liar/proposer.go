@@ -50,7 +50,7 @@ type attack struct {
 
 func (a *attack) run() {
 	old := a.st.Config
-	a.ballot, a.reports = seat.Ballot{Round: 2, Boot: a.server.Self.Boot}, seat.Reports{}
+	a.ballot, a.reports = old.OwnBallot(a.Self(), seat.Ballot{Round: 2, Boot: a.server.Self.Boot}), seat.Reports{}
 	for key, answer := range a.order(wire.Freeze, old.Keys(), wire.Order{Ballot: a.ballot, Signed: true}) {
 		a.reports[key] = answer.Report
 	}
@@ -84,6 +84,7 @@ func (a *attack) propose(seats []seat.Seat, start record.Sum, to []identity.Key)
 	proposal.Link.Ballot = a.ballot
 	promises := append(slices.Clone(a.promises), seat.State{Config: old, Promised: a.ballot}.Promise(cooperative, a.server.Secret, start))
 	proposal.Holders = promises.Holding(start, a.server.Ranking.Admitted)
+	proposal = proposal.SignedAsAuthor(cooperative, old, a.server.Secret)
 	link := proposal.Link
 	for key, answer := range a.order(wire.Accept, to, wire.Order{Proposal: &proposal, Promises: promises}) {
 		if answer.Vote != nil {
