@@ -232,7 +232,8 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Building the eras](key-eras.md)
 - [Why records still carry the member's signature](dating-records.md)
 - [Checking a copied record as a write is checked](checking-copies.md)
-- [One altered seat changes no answer](one-liar.md)
+- [One altered seat changes no answer](one-liar.md), and [even epochs](even-epochs.md), which ended what that left
+- [A summons has the devices speak first](summons.md)
 - [What a second pass over the roster found](roster-second-pass.md)
 - [Five years of roster in a laptop's memory](roster-five-years.md)
 - [Laptops settle, and colluders gain nothing by waiting](roster-weekly-settlements.md)

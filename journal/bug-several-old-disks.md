@@ -1,6 +1,6 @@
 # Two disks restored from backups agreed on an old version
 
-**Fixed where the restore leaves a sign, or a node that knows can be heard. The rest is [open](../docs/known-issues.md#old-disks-unopposed) or [a limit](../docs/limits.md#several-old-disks): see [why](index-no-leaps.md).** Found by a model reviewer of the manual, which admitted it.
+**Fixed where the restore leaves a sign, or a node that knows can be heard. The rest is [a limit](../docs/limits.md#several-old-disks): see [why](index-no-leaps.md).** Found by a model reviewer of the manual, which admitted it.
 
 **How it showed.** In simulation. A write was on three seats of five. Two of those were restored while the third was off. With the other two they made a quorum, and the write was gone.
 

@@ -39,14 +39,9 @@ Longer searches with four hosts did not finish on busy cores. `seats.pml` checks
 - A standby's writes of the epoch are merged. At level 4 nobody had asked it. `TestOldDisksUndoNoWriteThatAStandbyHas` reads the old version without that.
 - `two-seats-after-a-leap` went with the leaps.
 
-## Still open
+## What was left
 
-`old-disks-unopposed` keeps the two cases in which a device that knows is on, and is not asked.
-
-A morning that asks the devices of the partition's owners and guests takes three lines, and made `TestOldDisksFromAParkedNightUndoNoWriteOfADeviceThatIsOn` pass. It must only take objections, or one false mark could stop a partition every day.
-It was taken out, as `TestAMorningOnASlowMesh` failed with it, even if only the first attempt asked, and passed without. A trace of the first form showed 13,400 packets of marks in the morning's first 20 s, on a mesh that carries 3,360 a second.
-Wardens that have held a seat in their present run cannot have forgotten a day, so most mornings need not ask at all. That is not built.
-[A second party](old-disks-and-liars-checked.md#what-would-end-old-disks-unopposed) found a third case, and has a design for all three.
+A device that was on was not always asked. [A summons](summons.md) ended that.
 
 ## Cost
 

@@ -18,7 +18,7 @@ var pageNames = []string{"node.log", "open.html", "control.json"}
 var nodeNames = []string{
 	File, DeviceFile, MemberFile, S3KeysFile,
 	"backup-cache", "backup-late", "backup.json", "code.txt", "cooperative", "disks", "era.key", "fillings.json",
-	"found", "habit.json", "index", "kept", "lent", "marks.cbor", "marks.cbor.last", "metrics.token", "newcomer", "notices.json",
+	"found", "habit.json", "index", "kept", "lent", "marks.cbor", "marks.cbor.grants", "marks.cbor.last", "metrics.token", "newcomer", "notices.json",
 	"offers.cbor", "peers.json", "peers.json.new", "phones.cbor", "programs", "recovered", "refused-links", "renamings", "repair",
 	"rescues.cbor", "roster.cbor", "roster.cbor.new", "s3-cert.pem", "s3-key.pem", "spares", "terms.json", "traffic.json",
 	"trust", "unanswered",

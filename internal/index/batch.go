@@ -55,7 +55,7 @@ type batchKind struct {
 	bars   bool
 }
 
-// batch is the answers of a write quorum to one request for many stamps.
+// batch is the answers of a majority to one request for many stamps.
 type batch struct {
 	quorum.Result[wire.ReserveBatchReply]
 	batchKind
@@ -71,7 +71,7 @@ type batchPlace struct {
 	err   error // of the last round
 
 	body   []byte
-	stored *quorum.Result[[]bool] // nil unless a write quorum has the record
+	stored *quorum.Result[[]bool] // nil unless a majority has the record
 	lacked bool                   // every seat has said that it has not taken the record
 }
 

@@ -180,7 +180,7 @@ func TestFiveHomesOutlastTheSuddenLossOfTwo(t *testing.T) {
 }
 
 func TestOneOfFiveSeatsThatForgetsAWriteMakesNoReadStale(t *testing.T) {
-	if knownbug.Open(t, "one-liar-among-three", `a is "1", <nil>; want "2"`) {
+	if knownbug.Open(t, "one-liar-among-five", `a is "1", <nil>; want "2"`) {
 		return
 	}
 	play(t, indextest.Options{Homes: 5}, func(s scene) {
