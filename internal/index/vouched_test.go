@@ -173,7 +173,7 @@ func TestAnEndorsementIsNoProofOfAnotherRecord(t *testing.T) {
 
 // The write's device is revoked long before other seats see it. Its one holder is the first seat, and so proposes.
 func TestASeatThatCannotProveItsRecordStopsNoChange(t *testing.T) {
-	for homes, width := range map[int]int{3: 3, 5: 5, 8: 6, 13: 10} {
+	for homes, width := range map[int]int{3: 3, 5: 5, 8: 6, 12: 8} {
 		t.Run(fmt.Sprint(width, " seats"), func(t *testing.T) {
 			play(t, indextest.Options{Homes: homes, Hints: true}, func(s scene) {
 				s.abandon(s.widen(width)[0], "a", "2")

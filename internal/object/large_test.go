@@ -14,7 +14,7 @@ import (
 
 func TestALargeBucketIsSampledAndItsPacksAreOnTheStandby(t *testing.T) {
 	skipIfShort(t)
-	inAlbum(t, 6, func(a *album) {
+	inAlbum(t, 7, func(a *album) {
 		a.fill(a.owner, bucket, 4200)
 		a.remove(a.sorted()[:600])
 		a.settle()

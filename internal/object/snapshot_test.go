@@ -219,7 +219,7 @@ func TestWritersKeepASnapshotAndSeatsDeleteItsOldPacks(t *testing.T) {
 }
 
 func TestASnapshotFollowsTheSeats(t *testing.T) {
-	inAlbum(t, 9, func(a *album) {
+	inAlbum(t, 8, func(a *album) {
 		a.fill(a.owner, bucket, 300)
 		a.settle()
 		for _, h := range a.Seats() {

@@ -80,7 +80,7 @@ func TestACopyComesFromAllSeatsAndThenOnlyWhatChanged(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		network, pulled := &lines{free: map[identity.Key]time.Time{}}, &tap{bytes: map[identity.Key]int{}}
 		wrap := func(e rpc.Endpoint) rpc.Endpoint { return tapped{network.wrap(e), pulled} }
-		c := indextest.New(t, indextest.Options{Homes: 6, Delay: 40 * time.Millisecond, Hints: true, Wrap: wrap})
+		c := indextest.New(t, indextest.Options{Homes: 7, Delay: 40 * time.Millisecond, Hints: true, Wrap: wrap})
 		gw := c.Gateway("owner")
 		c.Await(time.Minute, "founding", c.Converged)
 		standby := c.Hosts[slices.IndexFunc(c.Hosts, func(h *indextest.Host) bool { return !slices.Contains(c.Seats(), h) })]

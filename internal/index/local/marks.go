@@ -70,7 +70,8 @@ func (h *Host) HasSat(p uint16) bool { return h.hails.sat[p].Load() }
 func (h *Host) Lacking(p uint16, marks []wire.Mark) (lacking []wire.Mark, _ error) {
 	err := h.Store.View(p, func(tx *store.Tx) error {
 		for _, m := range marks {
-			if m.Key.Bucket.Partition() != p || tx.Get(m.Key).Stamp.Compare(m.Stamp) >= 0 {
+			givenUp := seat.Config{Epoch: m.Stamp.Epoch()}.Rescues() < tx.State().Config.Rescues() // members chose to do without it
+			if m.Key.Bucket.Partition() != p || givenUp || tx.Stamp(m.Key).Compare(m.Stamp) >= 0 {
 				continue
 			}
 			policy, _ := record.Decode(tx.Get(record.Key{Bucket: m.Key.Bucket}).Body) // there may be none

@@ -117,15 +117,15 @@ func TestARestoreKeepsNamesDatesAndBlocks(t *testing.T) {
 	})
 }
 
-// Three seats, and a device, are cut off from the rest and go on by themselves.
+// Four seats, and a device, are cut off from the rest and go on by themselves.
 func TestARestoreWaitsForEveryDevice(t *testing.T) {
 	for _, ending := range []string{"it hears", "it is revoked"} {
 		t.Run(ending, func(t *testing.T) {
-			inTown(t, 7, func(w *town) {
+			inTown(t, 8, func(w *town) {
 				ctx, abroad := w.t.Context(), w.device("owner")
 				w.owner.put("photos", contents{"a": "1"})
 				time.Sleep(time.Minute)
-				away := w.Seats()[:3]
+				away := w.Seats()[:4]
 				here := slices.DeleteFunc(w.running(), func(h *indextest.Host) bool { return slices.Contains(away, h) })
 				abroad.roster.deafen()
 				w.Net.Partition(append(indextest.Keys(here), w.owner.client.Key), append(indextest.Keys(away), abroad.client.Key))
