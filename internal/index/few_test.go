@@ -104,6 +104,8 @@ func TestAForgedTrailIsNotBelieved(t *testing.T) {
 				s.put("a", "1")
 				s.Grow(11)
 				s.Await(generation, "growth", func() bool { return slices.Equal(s.Seats(), s.ranked()[:10]) && s.Converged() })
+				kill(founders...) // for long enough that presence tells
+				time.Sleep(2 * indextest.HintDelay)
 				gang := s.Turn(founders...)
 				s.replaced(time.Minute, founders...)
 				time.Sleep(5 * time.Minute)

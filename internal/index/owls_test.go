@@ -92,6 +92,8 @@ func TestTwoFoundersWhoAloneAreAwakeMisleadNoNewDevice(t *testing.T) {
 		s.put("a", "1")
 		s.Grow(12)
 		s.Await(generation, "growth", func() bool { return slices.Equal(s.Seats(), s.ranked()[:10]) && s.Converged() })
+		kill(founders...) // for long enough that presence tells
+		time.Sleep(2 * indextest.HintDelay)
 		gang := s.Turn(founders...)
 		s.replaced(time.Minute, founders...)
 		for _, h := range s.except(founders...) {

@@ -1,0 +1,51 @@
+# Even epochs
+
+**Problem.** [A write took one seat more](one-liar.md), but only where a bare majority might begin a narrower epoch. `one-seat-forgets` listed what that left: epochs of three or five seats, and of seven or nine in a large cooperative.
+In any odd epoch, two reads or two changes could also share only the liar. And two fallbacks let a stalled change do without its proof.
+
+## Every two quorums share two seats
+
+`lab/swapmodel` had shown that already: among an even number no history is wrong, even if the liar teases readers. What was open was the cost.
+
+These are the percentages of partitions that stop if a quarter of the homes go at once, by the hypergeometric law:
+
+| Homes | Seats before | Stop | With one seat more | Seats now | Stop |
+|---|---|---|---|---|---|
+| 6 to 8 | 5 | 0 | 0 | 6 | 0 |
+| 9 | 5 | 11.9 | 23.8 | 8 | 0 |
+| 12 | 7 | 0 | 0 | 8 | 0 |
+| 16 | 7 | 1.9 | 3.9 | 10 | 0 |
+| 24 | 9 | 1.5 | 2.8 | 12 | 0.7 |
+| 39 | 11 | 1.7 | 2.9 | 14 | 1.4 |
+| 59 | 13 | 1.3 | 2.2 | 16 | 1.2 |
+| 99 | 15 | 1.1 | 1.8 | 20 | 0.7 |
+| 149 | 17 | 1.0 | 1.5 | 22 | 0.7 |
+| 300 | 19 | 0.7 | 1.1 | 24 | 0.5 |
+
+One seat more nearly doubles the stops, and three more win that back. Where every awake home has a seat already, nothing can: seven awake homes now outlast two sudden losses, and not three.
+
+| Option | Why not |
+|---|---|
+| Five seats take four | Five homes would stop when two go at once, which a quarter of their laptops can be. |
+| 26 seats or more, to halve the stops in a power cut | Each seat stores and checks every record. That is worth trying only in a run at full size. The format allows 32. |
+| **Even sizes from six homes. An odd number above five takes a seat more for everything.** | Built. It deleted the write quorum, the report of a bare majority, and the showing of bare links. |
+
+A liar could still have proposed five seats. So voters refuse that while six homes answer, and first ping any that presence calls asleep.
+
+**Wrong guesses.**
+
+- Voters took six seats at night for a proposer's trick, as they were fewer than an empty partition's eight less one. `TestANightIsServedThoughBedtimeTakesAMinute` failed by that.
+- Four seats that never sleep carry seven, but not eight. So a shrunken epoch of which half never sleep drops two more.
+
+## A stalled change keeps its proof
+
+After 20 s voters went by plain Paxos, and after a minute they did without the proof of the start. Both are gone from epochs that are not narrow.
+
+Merely refusing would have let a liar stop a partition for good. It proposes one value to three honest seats and another to two, and either may then have been decided. The seats cannot tell who lied, unless each ballot has an owner who signs.
+`TestRivalsAreRuledOutOnlyIfNoneIsDecided` searches the new rule for a fork among four, six and seven seats. `TestSomeValueIsAllowedOnceEveryHonestSeatIsHeard` searches it for a deadlock. Both have only two values.
+
+A change can now wait for more than a quorum, after a liar's two proposals or after three ballots that one seat each accepted. If one of those seats is lost for good, the partition needs a successor.
+
+## Cost
+
+COSTS
