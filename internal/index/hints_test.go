@@ -45,8 +45,7 @@ func TestCandidatesThatWakeAreNotPingedAndCanTakeSeats(t *testing.T) {
 
 func TestAProposerThatReachesFewCandidatesIsNotRefusedOverAndOver(t *testing.T) {
 	play(t, indextest.Options{Homes: 16, Hints: true}, func(s scene) {
-		s.put("a", "1")
-		seats := s.Seats()
+		seats := s.widen(10)
 		ranked := ranking.New(s.Roster).Of(s.Latest().Partition).Hosts
 		for _, best := range ranked[len(seats):][:4] {
 			s.Net.Cut(seats[0].Key, best)
