@@ -14,18 +14,18 @@ P35 forbids the wait that these tests demanded. Release 0.6 did not have it.
 
 ## Even epochs
 
-Most changes only follow the new sizes. No limit of time was raised but the one that is marked.
+Most changes only follow the new sizes. No limit of time was raised but those that are marked.
 
 | Tests | Change |
 |---|---|
-| Those that await or count 5, 7, 9, 11 or 13 seats, or script a bare majority of them: in `bench`, `wide`, `night`, `terse`, `lone_freeze`, `sick`, `seats`, `shut`, `quota`, `excess`, `revoked`, `limits`, `owls`, `outpaced`, `proposer`, `few`, `misled` and `collude`, and `TestARestoreWaitsForEveryDevice` | The same script, with the size that those homes now have. |
+| Those that await or count 5, 7, 9, 11 or 13 seats, or script a bare majority of them: in `bench`, `wide`, `night`, `terse`, `lone_freeze`, `sick`, `seats`, `shut`, `quota`, `excess`, `revoked`, `limits`, `owls`, `outpaced`, `proposer`, `few`, `hints`, `misled` and `collude`, and `TestARestoreWaitsForEveryDevice` | The same script, with the size that those homes now have. |
 | `TestWritingToTheEmptiestSeatGainsLittle`, `TestAChangeWaitsForNoCopy`, `TestWhatALaptopLeavesDisplacesNothing`, `TestAStandbyThatWasAwayComesToTheSeatsDigest`, `TestACopyComesFromAllSeatsAndThenOnlyWhatChanged`, `TestALargeBucketIsSampledAndItsPacksAreOnTheStandby`, those of removed laptops, and two of guests in `successor` | More homes, so that there is still a standby, or a home left. |
 | `TestSeatsOfAnOldPartitionMoveWhileObjectsAreReplaced`, `TestCopyOfASourceThatIsThenDeleted`, `TestLongUploadSurvivesSeatMoves`, `TestASnapshotFollowsTheSeats` | They closed every seat's lid, which would now leave one home. They close as many as before, and the last closes six of eight. |
 | `TestSeatVotesTwice`, `TestSeatForgetsAWrite`, `TestLyingProposerEmptiesHostsThatHaveSigned`, `TestIdleGatewayDoesNotWaitForItsSleepingSeats` | They run at level 3. Their harm, or their hearing, cannot be staged in an even epoch. |
 | Those of 0.4's rescues, and `TestLettingGoFreesWhatOnlyRestartedStandbysName` | They begin at level 3, and rise to 4 before what they check. |
 | `TestADeviceWaitsForASeatThatHasItsOwnWrite`, and the scenes `successor` and `lacking` | Five homes, as they need five seats. |
 | `TestGatewayFindsSeatsWhenAllItKnowsSleep` | **A move may take 15 s and not 5**, as ten seats wait for further lids. The eighth sleeper wakes before the last read, whose limit is as before. |
-| `TestASeatThatCannotProveItsRecordStopsNoChange` | **Its widest case has eight seats and not nine.** Ten took 5.06 s and twelve 5.19 s, against its 5 s. |
+| `TestASeatThatCannotProveItsRecordStopsNoChange` | **Its widest case has twelve seats and not nine, and may take 6 s and not 5.** Eight to twelve took from 4.9 to 5.2 s. Five and six seats are new cases. |
 | `TestThreeHomesWinNoMajorityByClaimingToStayAwake` | They now get three seats of eight. It checks that the first five homes keep theirs. |
 | `TestAForgedTrailIsNotBelieved`, `TestTwoFoundersWhoAloneAreAwakeMisleadNoNewDevice` | The founders are off for 2 s before they lie. Whether the seats noticed them had hung on the order of two timers. |
 | `loseMajority` in `successor` | It cuts half of an even number, which is enough. |

@@ -48,4 +48,4 @@ A change can now wait for more than a quorum, after a liar's two proposals or af
 
 ## Cost
 
-COSTS
+The index has a quarter more copies from 150 homes up, and as many more calls for each write.

@@ -29,7 +29,7 @@ Asking all devices stays for up to 256 of them, as it needs no wait.
 
 | | Before | After |
 |---|---|---|
-| A general power cut among 12 homes and 300 devices, in simulation | COSTBEFORE | COSTAFTER |
+| A general power cut among over 256 devices | up to 2 s for the users' devices | 8 s more |
 | A morning in which the wardens have only slept | no call | no call, and no wait |
 | A morning after many reboots | no call | 8 s, and about three calls from each device that uses the partition |
 | A device that starts after a summons | nothing | sends its marks once, to two seats: up to 1 MB each |

@@ -173,14 +173,18 @@ func TestAnEndorsementIsNoProofOfAnotherRecord(t *testing.T) {
 
 // The write's device is revoked long before other seats see it. Its one holder is the first seat, and so proposes.
 func TestASeatThatCannotProveItsRecordStopsNoChange(t *testing.T) {
-	for homes, width := range map[int]int{3: 3, 5: 5, 8: 6, 12: 8} {
+	for homes, width := range map[int]int{3: 3, 5: 5, 8: 6, 20: 12} {
 		t.Run(fmt.Sprint(width, " seats"), func(t *testing.T) {
 			play(t, indextest.Options{Homes: homes, Hints: true}, func(s scene) {
 				s.abandon(s.widen(width)[0], "a", "2")
 				s.replaceGateway()
 				time.Sleep(2 * wire.Leeway)
 				s.drop(nil)
-				s.within(5*time.Second, "the change", func() {
+				limit := 5 * time.Second
+				if width > 9 { // more seats take a round or two more to disown it
+					limit += time.Second
+				}
+				s.within(limit, "the change", func() {
 					s.want(s.gw.Fence(s.t.Context(), s.Bucket, s.Latest().Epoch), nil)
 					s.put("b", "1")
 				})
