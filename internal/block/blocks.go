@@ -62,13 +62,14 @@ type ID struct {
 	Seq       uint32
 }
 
-// ParityPartition stands in the IDs of the blocks that hold parity. The index has no such partition.
+// ParityPartition stands in the IDs of the parity that releases 0.5 and 0.6 made across objects. The index has no such
+// partition.
 const ParityPartition = 1<<16 - 1
 
-// IsParity reports whether a block holds parity, which hosts make, and no member's data.
+// IsParity reports whether a block holds such parity, which hosts now delete.
 func (id ID) IsParity() bool { return id.Partition == ParityPartition }
 
-// MaxSize is the most data that the block may have. Parity also covers the headers of the blocks that it is made of.
+// MaxSize is the most data that the block may have. Parity also covered the headers of the blocks that it was made of.
 func (id ID) MaxSize() int {
 	if id.IsParity() {
 		return MaxSize + LongestHeader
@@ -91,13 +92,13 @@ type Blocks interface {
 	// Clone returns once two homes that hold the twin's source have fsynced the twin. It moves no data, and fails if
 	// they cannot. The twin may then be put like any other block. After ErrHalfCloned, only PutIn leaves no stray.
 	Clone(ctx context.Context, twin Twin) error
-	// Read fetches part of a block from any copy or cache. The caller does not change the result.
+	// Read fetches part of a block or of a stripe, from any copy, cache or row. The caller does not change the result.
 	Read(ctx context.Context, read Read) ([]byte, error)
 	// Asleep reports whether some of a volume's required hosts seem to be away, and whether all do. It is only a hint.
 	Asleep(volume Volume) (some, all bool)
 	// Unseen returns those of the blocks that no required host is quick to say it has. It is only a hint.
 	Unseen(ctx context.Context, refs []Ref) []Ref
-	// Prefetch starts fetching a whole block that will probably be read soon. It is only a hint.
+	// Prefetch starts fetching bytes that will probably be read soon. It is only a hint.
 	Prefetch(read Read)
 	// DropCache forgets all cached blocks.
 	DropCache()
@@ -118,9 +119,26 @@ type Upload interface {
 	// PutIn is Put for a block of which one volume may have a copy already. Other hosts stand in for its holders that
 	// are away. It fails rather than change volume.
 	PutIn(ctx context.Context, volume Volume, seq uint32, generation uint64, data []byte) error
+	// Stripes finds a group for the upload. It returns nil if the upload is to be put block by block: it is small, or
+	// the cooperative is, or no group will take it. TakeTurns comes first.
+	Stripes(ctx context.Context) Stripes
+	// StripesIn is Stripes for the group that begins with a volume.
+	StripesIn(first Volume) Stripes
 }
 
-// Read asks for whole chunks of one block.
+// Stripes writes the stripes of one upload. It is safe for concurrent use.
+type Stripes interface {
+	// First is the first volume of their group.
+	First() Volume
+	// Cut returns the blocks to put for a stripe, which comes as runs of whole chunks. It leaves out any that Clone has stored.
+	Cut(number uint32, generation uint64, sealed ...[]byte) []Block
+	// Put returns once the blocks are fsynced in two homes. They share one turn on the gateway's line.
+	Put(ctx context.Context, blocks ...Block) error
+	// Clone has the holders store another stripe of the group again. If they cannot store it whole, it must be cut and put.
+	Clone(ctx context.Context, source ID, number uint32, generation uint64) (whole bool, err error)
+}
+
+// Read asks for whole chunks of one block. With a StripeID it asks for those of a stripe, and names its group's first volume.
 type Read struct {
 	Block          ID
 	Volume         Volume
@@ -132,8 +150,7 @@ type Read struct {
 	// fetched elsewhere. It is called on every byte of the result, possibly from several goroutines.
 	Verify func(offset int, ciphertext []byte) error
 
-	// Foreign means that the reader has no key for the block, so that Verify proves nothing. Its bytes are not cached.
-	Foreign bool
+	Band    int  // if the block is a slice: the bytes of its stripe that are being read together
 	Retried bool // it was refused a moment ago, and has waited its turn
 	// Stranded is called once the holders are known to sleep, and nobody else is likely to have the block. The read goes
 	// on waiting. It may be nil.
@@ -152,7 +169,11 @@ func (r Read) ChunkSize() int {
 
 func (r Read) Check() error {
 	end, chunk := r.Offset+r.Length, r.ChunkSize()
-	if r.BlockSize > MaxSize || r.Offset < 0 || r.Length < 0 || r.Length > r.BlockSize-r.Offset ||
+	largest := MaxSize
+	if r.Block.IsStripe() {
+		largest = MaxStripe
+	}
+	if r.Block.IsStripe() && r.Unsigned || r.BlockSize > largest || r.Offset < 0 || r.Length < 0 || r.Length > r.BlockSize-r.Offset ||
 		r.Offset%chunk != 0 || end%chunk != 0 && end != r.BlockSize || r.Volume >= layout.Volumes {
 		return errors.New("a read must be of whole chunks inside a block")
 	}

@@ -27,6 +27,7 @@ var ErrHalfCloned = errors.New("the block may have been cloned in one home")
 // Twin is a new block that is to have the bytes of a stored one, and to lie in the same volume.
 type Twin struct {
 	Source     Ref
+	Header     *Header // of the source, if it is known
 	ID         ID
 	Key        *UploadKey // of ID's upload
 	Generation uint64
@@ -36,7 +37,5 @@ type Twin struct {
 
 // Sign makes the twin's header from that of its source.
 func (t Twin) Sign(writer identity.Secret, source Header) Header {
-	ref := Ref{ID: t.ID, Volume: t.Source.Volume}
-	h := Header{Ref: ref, Generation: t.Generation, Size: source.Size, Hash: source.Hash, Writer: writer.Key()}
-	return t.Key.sign(writer, h)
+	return t.Key.SignAs(writer, Ref{ID: t.ID, Volume: t.Source.Volume}, t.Generation, source)
 }

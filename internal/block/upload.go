@@ -54,6 +54,11 @@ func (k UploadKey) Sign(writer identity.Secret, ref Ref, generation uint64, data
 	return Block{Header: k.sign(writer, newHeader(writer.Key(), ref, generation, data)), Data: data}
 }
 
+// SignAs makes the header of a block of this upload that has the bytes of another.
+func (k UploadKey) SignAs(writer identity.Secret, ref Ref, generation uint64, other Header) Header {
+	return k.sign(writer, Header{Ref: ref, Generation: generation, Size: other.Size, Hash: other.Hash, Writer: writer.Key()})
+}
+
 func (k UploadKey) sign(writer identity.Secret, h Header) Header {
 	h.UploadKey = k.secret.Key()
 	h.UploadSignature = k.secret.Sign(uploadPurpose, h.appendBody(nil))

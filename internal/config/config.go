@@ -39,9 +39,11 @@ type Config struct {
 	MonthlyCapGB float64 `json:"monthly_cap_gb,omitempty"`
 	Sleep        string  `json:"sleep,omitempty"` // when a host on mains may sleep; empty is SleepLid
 	// NeverRestored does nothing. It is read so that a file of release 0.6 still loads, and the node then says so.
-	NeverRestored bool    `json:"never_restored,omitempty"`
-	CacheMB       int     `json:"cache_mb"`
-	Spare         float64 `json:"spare"` // bytes of spare copies for each byte of data; zero for none
+	NeverRestored bool `json:"never_restored,omitempty"`
+	CacheMB       int  `json:"cache_mb"`
+	// Spare is the bytes of spare copies for each byte of data, and zero for neither those nor rows. If it is not set, it is
+	// DefaultSpare, and an empty disk takes more while its cooperative is young.
+	Spare *float64 `json:"spare,omitempty"`
 	// LendGB is the disk that a member's own device lends for spare copies. In a model, 340 add half to the
 	// cold reads that 600 laptops can serve (journal/lending.md). It is zero because the disk and the line are the
 	// member's. Set it on a computer that is mostly on, on mains, and on a line with no data cap.
@@ -130,3 +132,14 @@ type S3Key struct {
 // NeverRestoredIsGone is what a keeper is told whose file still has that setting.
 const NeverRestoredIsGone = `The setting "never_restored" no longer does anything, so delete it from config.json. After a reboot, ` +
 	"two laptops of three now always wait for the third."
+
+// DefaultSpare is about what disks have left when three copies fill three quarters of them.
+const DefaultSpare = 0.75
+
+// SpareShare is Spare, or its default.
+func (c Config) SpareShare() float64 {
+	if c.Spare == nil {
+		return DefaultSpare
+	}
+	return *c.Spare
+}

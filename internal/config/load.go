@@ -37,7 +37,6 @@ func Default() Config {
 		PortMapping:  true,
 		LANDiscovery: true,
 		CacheMB:      32,
-		Spare:        0.75,
 		Control:      "127.0.0.1:0",
 		Timers: Timers{
 			RepairWait:   Duration(48 * time.Hour), // longer than a night and a day asleep
@@ -144,7 +143,7 @@ func (c Config) Validate() error {
 	check(c.UplinkMbit == 0 || c.UplinkMbit*1e6 >= mesh.LeastUplink && c.UplinkMbit <= maxUplinkMbit,
 		"uplink_mbit", c.UplinkMbit,
 		fmt.Sprintf("from %g to %d, or 0 for no limit", mesh.LeastUplink/1e6, maxUplinkMbit))
-	check(c.Spare >= 0 && !math.IsInf(c.Spare, 1), "spare", c.Spare, "zero or more")
+	check(c.SpareShare() >= 0 && !math.IsInf(c.SpareShare(), 1), "spare", c.SpareShare(), "zero or more")
 	check(c.LendGB >= 0 && c.LendGB <= MaxLendGB, "lend_gb", c.LendGB, fmt.Sprint("from 0 to ", MaxLendGB))
 	check(c.Timers.Generation <= Duration(365*24*time.Hour), "generation", time.Duration(c.Timers.Generation),
 		"a year at most")

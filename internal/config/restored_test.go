@@ -46,7 +46,7 @@ func TestEarlierSettingsThatOpenMoreWaitForTheirOwnersWord(t *testing.T) {
 	for field, c := range map[string]struct{ wide, narrow func(*Config) }{
 		"s3":                 {func(c *Config) { c.S3, c.S3TLS = ":7476", true }, func(c *Config) { c.S3 = "127.0.0.1:7476" }},
 		"listen":             {func(*Config) {}, func(c *Config) { c.Listen = "192.0.2.7:7475" }},
-		"spare":              {func(*Config) {}, func(c *Config) { c.Spare = 0 }},
+		"spare":              {func(*Config) {}, func(c *Config) { c.Spare = new(0.0) }},
 		"s3_tls":             {func(*Config) {}, func(c *Config) { c.S3TLS = true }},
 		"s3_trusts_accounts": {func(c *Config) { c.S3TrustsAccounts = true }, func(c *Config) { c.S3TrustsAccounts = false }},
 		"metered":            {func(*Config) {}, func(c *Config) { c.Metered = true }},

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
-	"keyroute.example/keyroute/internal/block/parity"
 	"keyroute.example/keyroute/internal/block/store"
+	"keyroute.example/keyroute/internal/block/stripe"
 	indexhost "keyroute.example/keyroute/internal/index/host"
 	"keyroute.example/keyroute/internal/node"
 	"keyroute.example/keyroute/internal/object"
@@ -34,8 +34,8 @@ type Block struct {
 	Spare    bool      `json:"spare,omitempty"`     // it counts towards no promise
 	StandIn  bool      `json:"stand_in,omitempty"`  // it is held for a required host, and goes there when it can
 	HandedOn bool      `json:"handed_on,omitempty"` // it has gone there; listed only with ?handed_on
-	Parity   bool      `json:"parity,omitempty"`    // it is a row of parity, or a list of stripes
-	Stripe   []string  `json:"stripe,omitempty"`    // the blocks that such a row is worked out from
+	Parity   bool      `json:"parity,omitempty"`    // it is a row of a stripe
+	Stripe   []string  `json:"stripe,omitempty"`    // the 16 slices that such a row is worked out from; a short stripe lacks the last
 }
 
 // Location is the reply to GET /v1/locate?bucket=&key=.
@@ -126,9 +126,10 @@ func locate(ctx context.Context, _ *node.Node, g *object.Gateway, name ObjectNam
 	return reply, nil
 }
 
-func stripeNames(stripe parity.Stripe) (names []string) {
-	for _, part := range stripe.Parts {
-		names = append(names, blockName(part.Ref.ID, part.Ref.Volume))
+// stripeNames is empty for a block that is no row.
+func stripeNames(row block.Ref) (names []string) {
+	for i := 0; row.ID.IsRow() && i < block.Slices; i++ {
+		names = append(names, stripe.OfManifest(row).Slice(i).String())
 	}
 	return names
 }
@@ -146,8 +147,8 @@ func blocks(n *node.Node, w http.ResponseWriter, r *http.Request) {
 				err = out.Encode(Block{
 					ID: blockName(info.ID, info.Volume), Volume: uint16(info.Volume), Size: info.Size,
 					Stored: info.Stored, Path: held.Path(info.Ref), Spare: spare,
-					StandIn: !spare && !n.Host().Repair.Requires(info.Volume), Parity: spare && info.ID.IsParity(),
-					Stripe: stripeNames(n.Host().Repair.StripeOf(info.Ref)),
+					StandIn: !spare && !n.Host().Repair.Requires(info.Volume), Parity: spare && info.ID.IsRow(),
+					Stripe: stripeNames(info.Ref),
 				})
 			}
 			if err != nil {

@@ -5,7 +5,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"keyroute.example/keyroute/internal/block"
-	"keyroute.example/keyroute/internal/block/parity"
 	"keyroute.example/keyroute/internal/block/read"
 	"keyroute.example/keyroute/internal/block/write"
 )
@@ -38,5 +37,5 @@ func blocksOver(cfg Config, reader *read.Reader, count func(event string)) block
 			Endpoint: cfg.Endpoint, Roster: cfg.Roster, Secret: cfg.Secret, Log: cfg.Log, Events: count,
 		}),
 	}
-	return parity.NewReader(copies, cfg.Endpoint, cfg.Roster, count)
+	return copies
 }

@@ -95,7 +95,8 @@ func Open(cfg Config) (*Host, error) {
 	})
 	h.Repair = repair.Open(repair.Config{
 		Dir: filepath.Join(cfg.Dir, "repair"), Timers: cfg.Settings.Timers, Store: held, Shelf: shelf,
-		Spare: cfg.Settings.Spare, Blocks: h.Blocks, Collector: cfg.Collector, Namer: cfg.Namer,
+		Spare: cfg.Settings.SpareShare(), Lavish: cfg.Settings.Spare == nil,
+		Blocks: h.Blocks, Collector: cfg.Collector, Namer: cfg.Namer,
 		Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret, Log: cfg.Log,
 		Metrics: cfg.Metrics, Capped: cfg.Capped,
 		IndexStranded: func() bool { return h.Index.Stranded() > 0 || h.Index.Halts().Checking },

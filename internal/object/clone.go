@@ -7,6 +7,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/errgroup"
+
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/bucket/format"
@@ -38,7 +40,12 @@ func (b *objects) clone(
 ) ([]format.Segment, error) {
 	segments := make([]format.Segment, len(extents))
 	var twins []*twin
+	var striped []int
 	for i, e := range extents {
+		if e.Striped {
+			striped = append(striped, i)
+			continue
+		}
 		key := block.NewUploadKey(b.g.Device)
 		segments[i] = format.Segment{Upload: key.ID, Key: e.Key, Size: e.Size, Digests: e.Digests}
 		begun := map[block.Volume]bool{}
@@ -51,6 +58,17 @@ func (b *objects) clone(
 			t.Source.Volume = t.volume
 			twins = append(twins, t)
 		}
+	}
+	cloning, live := errgroup.WithContext(ctx)
+	cloning.SetLimit(cloneCalls / stripeClones)
+	for _, i := range striped {
+		cloning.Go(func() (err error) {
+			segments[i], err = b.cloneStripes(live, partition, extents[i], generation)
+			return err
+		})
+	}
+	if err := cloning.Wait(); err != nil {
+		return nil, err
 	}
 	for try, done := 0, false; !done; try++ {
 		var err error
@@ -160,11 +178,11 @@ func (b *objects) carry(ctx context.Context, twins []*twin) error {
 			u = &writing{in: b, write: write{affinity: affinity}, segment: *t.in, uploadKey: *t.Key}
 			u.open(ctx)
 		}
-		if err := ahead.reserve(); err != nil {
+		if err := ahead.reserve(1); err != nil {
 			return err
 		}
 		upload := u.blocks
-		ahead.start(func(ctx context.Context) (struct{}, error) {
+		ahead.start(1, func(ctx context.Context) (struct{}, error) {
 			return struct{}{}, bucket.Explain(t.carry(ctx, b.g, upload))
 		})
 	}
@@ -173,7 +191,7 @@ func (b *objects) carry(ctx context.Context, twins []*twin) error {
 
 func (t *twin) carry(ctx context.Context, g *Gateway, upload block.Upload) error {
 	// The twin's key, size and place in its segment are those that authenticate the source's bytes.
-	read := pieceOf(*t.in, t.ID.Partition, int64(t.ID.Seq)*format.PlainBlock, format.PlainBlock).read
+	read := pieceOf(*t.in, t.ID.Partition, int64(t.ID.Seq)*format.PlainBlock, format.PlainBlock, 0).read
 	read.Block, read.Volume = t.Source.ID, t.Source.Volume
 	read.Patient, read.Place = true, g.Caller.Place
 	sealed, err := g.Blocks.Read(ctx, read)

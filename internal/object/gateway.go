@@ -65,6 +65,7 @@ type transfers struct {
 	mark      func(signer identity.Key) [8]byte
 	spare     *semaphore.Weighted
 	clones    *semaphore.Weighted
+	dealt     *semaphore.Weighted // see dealtBlocks
 	stretches *semaphore.Weighted // see heldStretches
 	up        *surplus
 	down      *surplus
@@ -98,6 +99,7 @@ func New(cfg Config) *Gateway {
 		mark:         seal.NewMember(cfg.Member).Mark,
 		spare:        semaphore.NewWeighted(spareBlocks),
 		clones:       semaphore.NewWeighted(cloneCalls),
+		dealt:        semaphore.NewWeighted(dealtBlocks),
 		stretches:    semaphore.NewWeighted(heldStretches),
 		up:           &surplus{},
 		down:         &surplus{},

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/block/stripe"
 	"keyroute.example/keyroute/internal/bucket/format"
 )
 
@@ -82,10 +83,21 @@ type Location struct {
 	Size   int // of the ciphertext
 }
 
-// Locations lists the blocks of an object that Stat returned.
+// Locations lists the blocks of an object that Stat returned. Those of a stripe are its slices.
 func (o Object) Locations() (locations []Location) {
-	for p := range o.stored.pieces(0, o.Size) {
-		locations = append(locations, Location{Block: p.read.Block, Volume: p.read.Volume, Size: p.read.BlockSize})
+	for read := range o.stored.wholeReads() {
+		locations = append(locations, locationsOf(read)...)
+	}
+	return locations
+}
+
+func locationsOf(read block.Read) (locations []Location) {
+	if !read.Block.IsStripe() {
+		return []Location{{read.Block, read.Volume, read.BlockSize}}
+	}
+	s := stripe.Of(read)
+	for i := range s.Slices() {
+		locations = append(locations, Location{s.Slice(i).ID, s.Slice(i).Volume, s.SliceSize(i)})
 	}
 	return locations
 }

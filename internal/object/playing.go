@@ -78,8 +78,12 @@ func (f *found) follow(offset, length int64) (sent func()) {
 	g.players.note(id, offset, length)
 	return func() {
 		for p := range f.pieces(g.players.next(id)) {
-			p.read.Offset, p.read.Length = 0, p.read.BlockSize
-			g.Blocks.Prefetch(p.read)
+			whole := format.ChunksPerBlock * p.read.ChunkSize() // a block, or as much of a stripe
+			for at := p.read.Offset / whole * whole; at < p.read.Offset+p.read.Length; at += whole {
+				read := p.read
+				read.Offset, read.Length = at, min(whole, read.BlockSize-at)
+				g.Blocks.Prefetch(read)
+			}
 		}
 	}
 }

@@ -23,7 +23,7 @@ const (
 
 var errPastEnd = errors.New("the object ends before the range does")
 
-// piece is the part of a range that lies in one block.
+// piece is the part of a range that lies in one block, or in one band of a stripe.
 type piece struct {
 	read       block.Read
 	cipher     seal.Content
@@ -38,13 +38,27 @@ func (f *found) pieces(offset, length int64) iter.Seq[piece] {
 		partition := f.in.ID.Partition()
 		for _, s := range f.Detail.Segments {
 			for length > 0 && offset < s.Size {
-				p := pieceOf(s, partition, offset, length)
+				p := pieceOf(s, partition, offset, length, f.in.g.down.band())
 				if !yield(p) {
 					return
 				}
 				offset, length = offset+int64(p.keep), length-int64(p.keep)
 			}
 			offset -= s.Size
+		}
+	}
+}
+
+// wholeReads has a read of each block or stripe of this version.
+func (f *found) wholeReads() iter.Seq[block.Read] {
+	return func(yield func(block.Read) bool) {
+		for _, s := range f.Detail.Segments {
+			for offset := int64(0); offset < s.Size; {
+				p := pieceOf(s, f.in.ID.Partition(), offset, s.Size, format.Stretch)
+				if offset += int64(p.keep); !yield(p.read) {
+					return
+				}
+			}
 		}
 	}
 }
@@ -67,20 +81,37 @@ func (f *found) answerPieces(offset, length int64) iter.Seq[piece] {
 				return
 			}
 		}
-		f.pieces(offset+first, length-first)(yield)
+		// A band is slower to come than a block, so the rest of the first block is not part of one.
+		second := int64(0)
+		if first > 0 {
+			second = format.PlainBlock - (offset+first)%format.PlainBlock
+		}
+		for p := range f.pieces(offset+first, second) {
+			if !yield(p) {
+				return
+			}
+		}
+		f.pieces(offset+first+second, length-first-second)(yield)
 	}
 }
 
-func pieceOf(s format.Segment, partition uint16, offset, length int64) piece {
-	seq := offset / format.PlainBlock
-	size := int(min(s.Size-seq*format.PlainBlock, format.PlainBlock))
-	from := int(offset % format.PlainBlock)
+// pieceOf is the first piece of a range of a segment. If that is striped, it ends with a multiple of band at the latest.
+func pieceOf(s format.Segment, partition uint16, offset, length, band int64) piece {
+	seq, unit := uint32(offset/format.PlainBlock), int64(format.PlainBlock)
+	id := block.ID{Partition: partition, Upload: s.Upload, Seq: seq}
+	if s.Striped {
+		number := seq / format.StretchBlocks
+		id, seq, unit = block.StripeID(partition, s.Upload, number), number*format.StretchBlocks, format.Stretch
+		length = min(length, band-offset%band)
+	}
+	size := int(min(s.Size-int64(seq)*format.PlainBlock, unit))
+	from := int(offset % unit)
 	keep := int(min(length, int64(size-from)))
 	p := piece{signer: s.Signer, skip: from % seal.PlainChunk, keep: keep}
-	p.cipher, p.firstChunk = s.Cipher(uint32(seq))
+	p.cipher, p.firstChunk = s.Cipher(seq)
 	p.read = block.Read{
-		Block:     block.ID{Partition: partition, Upload: s.Upload, Seq: uint32(seq)},
-		Volume:    s.Volume(uint32(seq)),
+		Block:     id,
+		Volume:    s.Volume(seq),
 		BlockSize: p.cipher.SealedSize(size),
 		Unsigned:  s.IsUnsigned(),
 	}
@@ -90,6 +121,9 @@ func pieceOf(s format.Segment, partition uint16, offset, length int64) piece {
 	p.read.Verify = p.verify
 	return p
 }
+
+// blocks is how many whole blocks' memory the piece takes.
+func (p piece) blocks() int { return (p.read.Length + block.MaxSize - 1) / block.MaxSize }
 
 func (p piece) verify(offset int, sealed []byte) error {
 	err := p.cipher.Verify(p.chunkAt(offset), sealed)
@@ -114,13 +148,24 @@ func (p piece) fetch(ctx context.Context, g *Gateway) (fetched, error) {
 	return fetched{p, sealed}, bucket.Explain(err)
 }
 
-// open checks the tags again as it decrypts. Signatures cost too much to be checked twice.
-func (p fetched) open() ([]byte, error) {
-	plain, err := p.cipher.Open(make([]byte, 0, len(p.sealed)), p.chunkAt(p.read.Offset), p.sealed)
-	if err != nil || len(plain) < p.skip+p.keep {
-		return nil, bucket.Explain(block.ErrMissing)
+// writeTo checks the tags again as it decrypts. Signatures cost too much to be checked twice. No write spans two blocks
+// of plaintext.
+func (p fetched) writeTo(w io.Writer) error {
+	whole := format.ChunksPerBlock * p.read.ChunkSize()
+	offset, sealed, skip, left := p.read.Offset, p.sealed, p.skip, p.keep
+	for left > 0 {
+		n := min(len(sealed), whole-offset%whole)
+		plain, err := p.cipher.Open(make([]byte, 0, n), p.chunkAt(offset), sealed[:n])
+		if err != nil || len(plain) <= skip || n == len(sealed) && len(plain) < skip+left {
+			return bucket.Explain(block.ErrMissing)
+		}
+		plain = plain[skip:min(len(plain), skip+left)]
+		if _, err := w.Write(plain); err != nil {
+			return err
+		}
+		offset, sealed, skip, left = offset+n, sealed[n:], 0, left-len(plain)
 	}
-	return plain[p.skip : p.skip+p.keep], nil
+	return nil
 }
 
 // writeRange writes bytes that this version's record vouches for: through its hashes, the chunks' signatures, or else
@@ -156,22 +201,17 @@ func (f *found) writeBlocks(ctx context.Context, w io.Writer, offset, length int
 		if err := reachable(); err != nil {
 			return err
 		}
-		plain, err := p.open()
-		if err != nil {
-			return err
-		}
-		left -= int64(len(plain))
-		_, err = w.Write(plain)
-		return err
+		left -= int64(p.keep)
+		return p.writeTo(w)
 	})
 	defer ahead.close()
 	begun := false // once a response has begun, waiting is better than cutting it off
 	for p := range f.answerPieces(max(offset, 0), length) {
-		if err := ahead.reserve(); err != nil {
+		if err := ahead.reserve(p.blocks()); err != nil {
 			return err
 		}
 		p.read.Patient, begun = begun, true
-		ahead.start(func(ctx context.Context) (fetched, error) {
+		ahead.start(p.blocks(), func(ctx context.Context) (fetched, error) {
 			return f.early.fetch(ctx, p, g)
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"sync"
 	"time"
 
+	"keyroute.example/keyroute/internal/bucket/format"
 	"keyroute.example/keyroute/internal/fade"
 )
 
@@ -13,6 +14,8 @@ const (
 	usualPace, perBlock, mostSurplus = 3, 3, 22
 	// paceMemory makes the pace a count for each second.
 	paceMemory = time.Second
+	// widestBand bounds one read of a stripe, and allBands the first reads of all requests.
+	widestBand, allBands = 4 * format.PlainBlock, 32 * format.PlainBlock
 )
 
 // surplus is the further transfers that a fast line needs to stay busy in one direction. All requests share it.
@@ -20,6 +23,7 @@ type surplus struct {
 	mu       sync.Mutex
 	taken    int
 	underWay int // all transfers in its direction, and one more block for each request
+	requests int
 	pace     fade.Sum
 }
 
@@ -56,9 +60,31 @@ func (s *surplus) count(transfers int) {
 	s.underWay += transfers
 }
 
-// moved counts a block towards the pace.
-func (s *surplus) moved() {
+// join counts a request, and the block that it is delivering, until it leaves.
+func (s *surplus) join()  { s.addRequests(1) }
+func (s *surplus) leave() { s.addRequests(-1) }
+
+func (s *surplus) addRequests(n int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.pace.Add(1, paceMemory)
+	s.requests, s.underWay = s.requests+n, s.underWay+n
+}
+
+// band is how many bytes of a stripe to read at once. Each read takes 16 calls, so a wide one saves the processor. But
+// every request may have one, so they narrow as requests grow many.
+func (s *surplus) band() int64 {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	band := int64(widestBand)
+	for band > format.PlainBlock && band*int64(s.requests) > allBands {
+		band /= 2
+	}
+	return band
+}
+
+// moved counts blocks towards the pace.
+func (s *surplus) moved(blocks int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.pace.Add(float64(blocks), paceMemory)
 }

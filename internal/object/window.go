@@ -13,25 +13,32 @@ type window[T any] struct {
 	ctx      context.Context
 	cancel   context.CancelCauseFunc
 	spare    *semaphore.Weighted
-	cost     int64 // in blocks of memory, of one transfer
+	cost     int64 // in blocks of memory, of each block of a transfer
 	borrowed int
 	surplus  *surplus
 	extra    int // taken from it
 	limit    int
 	deliver  func(T) error
-	pending  []chan T
+	pending  []transfer[T]
+	blocks   int // of those
+}
+
+// transfer is one block, or a band of a stripe that counts for several.
+type transfer[T any] struct {
+	result chan T
+	blocks int
 }
 
 func newWindow[T any](ctx context.Context, spare *semaphore.Weighted, s *surplus, limit int, cost int64,
 	deliver func(T) error) *window[T] {
 	ctx, cancel := context.WithCancelCause(ctx)
-	s.count(1) // the block that it is delivering
+	s.join()
 	return &window[T]{ctx: ctx, cancel: cancel, spare: spare, surplus: s, limit: limit, cost: cost, deliver: deliver}
 }
 
-// reserve delivers results until there is room for one more transfer.
-func (w *window[T]) reserve() error {
-	for len(w.pending) > w.borrowed+w.extra {
+// reserve delivers results until there is room for one more transfer, of so many blocks.
+func (w *window[T]) reserve(blocks int) error {
+	for w.blocks > 0 && w.blocks+blocks > 1+w.borrowed+w.extra {
 		switch room := !w.surplus.crowded(w.limit); {
 		case room && w.borrowed+1 < w.limit && w.spare.TryAcquire(w.cost):
 			w.borrowed++
@@ -48,12 +55,12 @@ func (w *window[T]) reserve() error {
 }
 
 // start begins a transfer. The first to fail ends them all.
-func (w *window[T]) start(transfer func(context.Context) (T, error)) {
+func (w *window[T]) start(blocks int, run func(context.Context) (T, error)) {
 	result := make(chan T, 1)
-	w.pending = append(w.pending, result)
-	w.surplus.count(1)
+	w.pending, w.blocks = append(w.pending, transfer[T]{result, blocks}), w.blocks+blocks
+	w.surplus.count(blocks)
 	go func() {
-		if value, err := transfer(w.ctx); err != nil {
+		if value, err := run(w.ctx); err != nil {
 			w.cancel(err)
 		} else {
 			result <- value
@@ -67,7 +74,7 @@ func (w *window[T]) finish() error {
 		if err := w.deliverOldest(); err != nil {
 			return err
 		}
-		if w.borrowed > 0 && w.borrowed >= len(w.pending) { // the next request can use it
+		for w.borrowed > 0 && w.borrowed >= w.blocks { // the next request can use it
 			w.borrowed--
 			w.spare.Release(w.cost)
 		}
@@ -77,16 +84,16 @@ func (w *window[T]) finish() error {
 
 func (w *window[T]) deliverOldest() error {
 	select {
-	case value := <-w.pending[0]:
-		w.pending = w.pending[1:]
-		w.surplus.count(-1)
+	case value := <-w.pending[0].result:
+		blocks := w.pending[0].blocks
+		w.pending, w.blocks = w.pending[1:], w.blocks-blocks
+		w.surplus.count(-blocks)
 		if len(w.pending) > 0 { // small objects say little of the line
-			w.surplus.moved()
+			w.surplus.moved(blocks)
 		}
-		if w.extra > 0 { // so the window narrows again when the line slows
-			w.extra--
-			w.surplus.giveBack(1)
-		}
+		extra := min(w.extra, blocks) // so the window narrows again when the line slows
+		w.extra -= extra
+		w.surplus.giveBack(extra)
 		return w.deliver(value)
 	case <-w.ctx.Done():
 		return context.Cause(w.ctx)
@@ -95,7 +102,8 @@ func (w *window[T]) deliverOldest() error {
 
 func (w *window[T]) close() {
 	w.cancel(nil)
-	w.surplus.count(-len(w.pending) - 1)
+	w.surplus.count(-w.blocks)
+	w.surplus.leave()
 	w.surplus.giveBack(w.extra)
 	w.spare.Release(int64(w.borrowed) * w.cost)
 }

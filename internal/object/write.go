@@ -8,6 +8,7 @@ import (
 	"io"
 	"maps"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -136,9 +137,10 @@ type writing struct {
 	signer     identity.Secret
 	digests    *digester
 	uploadKey  block.UploadKey
-	blocks     block.Upload // nil for an empty body
-	generation uint64       // that the blocks are stored under
-	only       []byte       // the sealed body, if it is one block
+	blocks     block.Upload         // nil for an empty body
+	stripes    func() block.Stripes // waits for their group, and is nil if there is none
+	generation uint64               // that the blocks are stored under
+	only       []byte               // the sealed body, if it is one block
 
 	content   format.Content // set once the body has ended
 	described bool           // it has been set
@@ -158,6 +160,10 @@ func (u *writing) begin(ctx context.Context) error {
 		return u.join(ctx)
 	}
 	u.open(ctx)
+	if blocks := u.blocks; u.segment.Size > format.PlainBlock {
+		u.stripes = sync.OnceValue(func() block.Stripes { return blocks.Stripes(ctx) })
+		go u.stripes()
+	}
 	if place := b.g.Caller.Place; place != nil {
 		go u.watchForOutage(ctx, u.blocks, place.Doubts())
 	}
@@ -254,6 +260,9 @@ func (u *writing) reserve(ctx context.Context) (err error) {
 
 // storeBlocks reads the body only as fast as its blocks are acknowledged.
 func (u *writing) storeBlocks(ctx context.Context) error {
+	if u.stripes != nil && u.stripes() != nil {
+		return u.storeStripes(ctx, u.stripes())
+	}
 	s := &u.segment
 	var volumes []block.Volume
 	ahead := newWindow(ctx, u.in.g.spare, u.in.g.up, writeAhead, writeCost, func(v block.Volume) error {
@@ -262,34 +271,28 @@ func (u *writing) storeBlocks(ctx context.Context) error {
 	})
 	defer ahead.close()
 	body := io.TeeReader(u.body.Reader, u.digests)
-	for seq, left := uint32(0), s.Size; left > 0; seq, left = seq+1, left-format.PlainBlock {
-		if err := ahead.reserve(); err != nil {
+	for seq := uint32(0); seq < s.Blocks(); seq++ {
+		if err := ahead.reserve(1); err != nil {
 			return err
 		}
-		data, size, err := u.sealBlock(seq, body, int(min(left, format.PlainBlock)))
-		if u.body.AtMost && errors.Is(err, io.ErrUnexpectedEOF) { // the read below tells an end from a failure
-			s.Size -= left - size
-			left = size
-		} else if err != nil {
-			return fmt.Errorf("reading the body: %w", err)
+		data, err := u.nextBlock(seq, body)
+		if err != nil {
+			return err
 		}
-		if size == 0 {
+		if len(data) == 0 {
 			break
 		}
 		if s.Size <= format.PlainBlock {
 			u.only = data
 		}
 		sent := u.in.g.Caller.Place.Announce()
-		ahead.start(func(ctx context.Context) (block.Volume, error) {
+		ahead.start(1, func(ctx context.Context) (block.Volume, error) {
 			defer sent()
 			volume, err := u.blocks.Put(ctx, seq, u.generation, data)
 			return volume, bucket.Explain(err)
 		})
 	}
-	if n, err := io.ReadFull(body, make([]byte, 1)); n > 0 || !errors.Is(err, io.EOF) {
-		return fmt.Errorf("reading the body: %w", cmp.Or(err, errors.New("it is longer than declared")))
-	}
-	if err := u.endBody(ctx); err != nil {
+	if err := u.endBody(ctx, body); err != nil {
 		return err
 	}
 	err := ahead.finish()
@@ -315,7 +318,10 @@ func (u *writing) describe() (err error) {
 }
 
 // endBody starts to reserve the version, if the body is sound.
-func (u *writing) endBody(ctx context.Context) error {
+func (u *writing) endBody(ctx context.Context, body io.Reader) error {
+	if n, err := io.ReadFull(body, make([]byte, 1)); n > 0 || !errors.Is(err, io.EOF) {
+		return fmt.Errorf("reading the body: %w", cmp.Or(err, errors.New("it is longer than declared")))
+	}
 	if err := u.describe(); err != nil {
 		return err
 	}
@@ -339,6 +345,18 @@ func (u *writing) storeAgain(ctx context.Context, generation uint64) error {
 	volume, err := u.blocks.Put(ctx, 0, generation, u.only)
 	u.segment.Volumes = []format.VolumeRun{{Volume: volume}}
 	return bucket.Explain(err)
+}
+
+// nextBlock reads and seals a block. If the body may end before its bound and does, the segment ends there.
+func (u *writing) nextBlock(seq uint32, body io.Reader) ([]byte, error) {
+	before := int64(seq) * format.PlainBlock
+	data, size, err := u.sealBlock(seq, body, int(min(u.segment.Size-before, format.PlainBlock)))
+	if u.body.AtMost && errors.Is(err, io.ErrUnexpectedEOF) { // endBody tells an end from a failure
+		u.segment.Size = before + size
+	} else if err != nil {
+		return nil, fmt.Errorf("reading the body: %w", err)
+	}
+	return data, nil
 }
 
 // sealBlock reads and seals up to most bytes. If the body ends sooner, it returns them with io.ErrUnexpectedEOF.

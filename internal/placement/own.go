@@ -11,7 +11,8 @@ import (
 )
 
 // A restore needs every pack, so a backup that is spread over many volumes is never readable at night. Each
-// member therefore has a few volumes of its own, and a backup stays on as few of them as it can.
+// member therefore has a few volumes of its own, and a backup stays on as few of them as it can. Where uploads are
+// striped, own groups do that instead.
 const (
 	// ownWidth volumes are filled side by side, so that a restore has six uplinks.
 	ownWidth = 2
@@ -31,9 +32,28 @@ func OwnVolumes(view roster.View, member identity.Key) []uint16 {
 	return volumes
 }
 
-// OwnAllowances is how much of a member's quota falls to each host, if the member keeps it all in its own volumes.
+// OwnAllowances is how much of a member's quota falls to each host, if the member keeps it all in its own groups, or
+// else in its own volumes.
 func OwnAllowances(view roster.View, member identity.Key) map[identity.Key]int64 {
-	volumes, bytes := OwnVolumes(view, member), map[identity.Key]int64{}
+	if !Stripes(view) {
+		return VolumeAllowances(view, member)
+	}
+	var volumes []uint16
+	for _, g := range OwnGroups(view, member, 0) {
+		for i := range GroupSize {
+			volumes = append(volumes, g.Volume(i))
+		}
+	}
+	return allowances(view, volumes)
+}
+
+// VolumeAllowances is OwnAllowances for what the member has stored without stripes.
+func VolumeAllowances(view roster.View, member identity.Key) map[identity.Key]int64 {
+	return allowances(view, OwnVolumes(view, member))
+}
+
+func allowances(view roster.View, volumes []uint16) map[identity.Key]int64 {
+	bytes := map[identity.Key]int64{}
 	for _, v := range volumes {
 		for _, host := range Holders(view, v, nil) {
 			bytes[host.Key] += view.QuotaOf(member) / int64(len(volumes))

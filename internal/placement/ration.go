@@ -16,22 +16,18 @@ const (
 	Kinds = 2 * sizeKinds
 	// Lots cuts each kind into equal parts at random, so that a part of a kind can have one copy more.
 	Lots = 64
+	// MostSpares is how many spare copies a small upload has while its cooperative is Young. With two laptops in three
+	// asleep, that leaves one in 650 without a copy awake.
+	MostSpares = 13
 	// run is how many consecutive blocks of a popular upload share a lot.
 	run = 64
 
 	// Each further copy saves about a third as many reads as the one before, if a third of the laptops sleep.
 	// So it is worth as much as a copy of something copyCost doublings larger.
 	copyCost = 1.6
-	// ParityShare is the bytes of parity that the ration allows for each byte that it covers.
-	ParityShare = 0.5
-	// Parity saves about as many reads as parityCopies spare copies. For each byte of disk, that is parityEdge
-	// doublings more than the first spare copy saves.
-	parityCopies, parityEdge = 2, 1.5
-	// A restore needs every pack, however seldom each is read. So parity never costs more than ParityCost,
-	// which puts it between a preview's second spare copy and its third.
-	ParityCost = 6.5
-	// Makers and bearers remember every block of a stripe, so uploads of under leastCovered bytes get copies instead.
-	leastCovered = 64 << 10
+	// A stripe's first row is worth as much as a copy of firstRowCost, which is less than a preview's third spare copy.
+	// Each further row is rowCost doublings dearer.
+	firstRowCost, rowCost = 6.5, 0.5
 	// A large upload has at least one whole block.
 	leastLarge = 1 << 20
 	// lotSpread, in doublings, lets kinds of equal worth grow together.
@@ -59,8 +55,8 @@ func (k Kind) Popular() Kind { return k%sizeKinds + sizeKinds }
 // Cost ranks spare copies by size alone: the higher, the fewer reads each byte saves. The first has level zero.
 func (k Kind) Cost(level int) float64 { return float64(k%sizeKinds) + copyCost*float64(level) }
 
-// Coverable reports whether such uploads may have parity.
-func (k Kind) Coverable() bool { return k%sizeKinds >= KindOf(leastCovered) }
+// RowCost ranks a stripe's rows among the spare copies.
+func RowCost(row int) float64 { return firstRowCost + rowCost*float64(row) }
 
 // Large reports whether such uploads have a whole block.
 func (k Kind) Large() bool { return k%sizeKinds >= KindOf(leastLarge) }
@@ -86,9 +82,12 @@ type Stock struct {
 	Bytes  map[Cell]int64 `cbor:"1,keyasint,omitempty"`
 	Reads  map[Kind]int64 `cbor:"2,keyasint,omitempty"`
 	Budget int64          `cbor:"3,keyasint,omitempty"` // bytes of spare copies that this data pays for
-	// Unspent is how much less than ParityShare the parity takes that a host has made. It is negative for more.
-	Unspent int64 `cbor:"4,keyasint,omitempty"`
-	Volumes int64 `cbor:"5,keyasint,omitempty"` // that hold enough to be partners in stripes of whole blocks
+	// Keys 4 and 5 are retired.
+
+	// Striped is the bytes of slices. They are in no cell unless they are popular, and their rows are not rationed.
+	Striped int64 `cbor:"6,keyasint,omitempty"`
+	// Lavish is a further budget, which only small uploads may spend, on up to MostSpares copies. See Young.
+	Lavish int64 `cbor:"7,keyasint,omitempty"`
 }
 
 // Add adds another stock to s, or with a sign of -1 takes it off.
@@ -103,42 +102,34 @@ func (s *Stock) Add(other Stock, sign int64) {
 		s.Reads[kind] += sign * reads
 	}
 	s.Budget += sign * other.Budget
-	s.Unspent += sign * other.Unspent
-	s.Volumes += sign * other.Volumes
+	s.Striped += sign * other.Striped
+	s.Lavish += sign * other.Lavish
 }
+
+// Most is what a ration may spend on the stock.
+func (s Stock) Most() int64 { return s.Budget + s.Lavish }
 
 // Ration says how many spare copies each cell has. The zero value gives none.
 type Ration struct {
-	Steps [Kinds]uint16 `cbor:"1,keyasint"`           // one for each lot and copy, in the order of the copies
-	Boost [Kinds]int8   `cbor:"2,keyasint"`           // doublings by which reads have changed each kind's worth
-	Cover [Kinds]uint8  `cbor:"3,keyasint"`           // how many lots have parity
-	Depth Depth         `cbor:"4,keyasint,omitempty"` // of the groups that share parity; Next leaves it to its caller
+	Steps [Kinds]uint16 `cbor:"1,keyasint"` // one for each lot and copy, in the order of the copies
+	Boost [Kinds]int8   `cbor:"2,keyasint"` // doublings by which reads have changed each kind's worth
+	// Keys 3 and 4 are retired.
 }
 
 // Spares is how many spare copies a cell's blocks have, on that many of a plan's first spare hosts.
 func (r Ration) Spares(c Cell) int {
-	return min((int(r.Steps[c/Lots])+Lots-1-int(c%Lots))/Lots, Spares)
+	return min((int(r.Steps[c/Lots])+Lots-1-int(c%Lots))/Lots, MostSpares)
 }
-
-// Covers reports whether a cell's blocks have parity.
-func (r Ration) Covers(c Cell) bool { return int(c%Lots) < int(r.Cover[c/Lots]) }
 
 // Favours reports whether a kind is of popular uploads that are read at least four times as often as the average.
 func (r Ration) Favours(k Kind) bool { return k == k.Popular() && r.Boost[k] >= 2 }
 
-// Spend is the bytes of spare copies and parity that a stock has under the ration.
+// Spend is the bytes of spare copies that a stock has under the ration.
 func (r Ration) Spend(s Stock) (bytes int64) {
 	for cell, held := range s.Bytes {
 		bytes += held * int64(r.Spares(cell))
-		if r.Covers(cell) {
-			bytes += parityOf(held)
-		}
 	}
-	return bytes - s.Unspent
-}
-
-func parityOf(bytes int64) int64 {
-	return int64(ParityShare * float64(bytes))
+	return bytes
 }
 
 // Next is the ration to follow r, for a stock in a cooperative of so many homes. It never spends more than
@@ -155,29 +146,24 @@ func (r Ration) Next(s Stock, homes int) Ration {
 			return other
 		}
 	}
-	spent, budget := float64(r.Spend(s)), float64(s.Budget)
-	if spent > 0 && spent <= ceiling*budget && spent >= float64(next.Spend(s))-slack*budget && r.like(next, homes) {
+	spent, due, budget := float64(r.Spend(s)), float64(next.Spend(s)), float64(s.Most())
+	leavesRowsRoom := s.Striped == 0 || spent <= due+2*slack*budget
+	fitsHosts := int(slices.Max(r.Steps[:])) <= s.spareHosts(homes)*Lots
+	if spent > 0 && spent <= ceiling*budget && spent >= due-slack*budget && leavesRowsRoom && fitsHosts {
 		return r
 	}
 	return next
 }
 
-// like reports whether r asks for no more hosts than there are, and has parity just if the other has.
-func (r Ration) like(other Ration, homes int) bool {
-	var none [Kinds]uint8
-	return int(slices.Max(r.Steps[:])) <= spareHosts(homes)*Lots && (r.Cover == none) == (other.Cover == none)
+func (s Stock) spareHosts(homes int) int {
+	if s.Lavish > 0 {
+		return min(max(homes-Copies, 0), MostSpares)
+	}
+	return min(max(homes-Copies, 0), Spares)
 }
-
-func spareHosts(homes int) int { return min(max(homes-Copies, 0), Spares) }
 
 // missed is the share of a cell's misses that the ration leaves.
-func (r Ration) missed(c Cell) float64 {
-	copies := r.Spares(c)
-	if r.Covers(c) {
-		copies += parityCopies
-	}
-	return math.Exp2(-copyCost * float64(copies))
-}
+func (r Ration) missed(c Cell) float64 { return math.Exp2(-copyCost * float64(r.Spares(c))) }
 
 // beats reports whether the reads so far show that r would have saved a share gain of the other's misses, even
 // if chance has favoured r.
@@ -201,71 +187,57 @@ func (r Ration) beats(other Ration, s Stock) bool {
 	return saved > gain*all
 }
 
-// step gives one cell one more spare copy, or parity.
+// step gives one cell one more spare copy.
 type step struct {
-	cell   Cell
-	parity bool
-	cost   float64
+	cell Cell
+	cost float64
 }
 
 // steps lists all that a ration with r's boost could give, the cheapest first. Empty cells are among them, so that
 // new uploads need no new ration.
-func (r Ration) steps(homes int) []step {
-	steps := make([]step, 0, Kinds*Lots*(Spares+1))
+func (r Ration) steps(spareHosts int) []step {
+	steps := make([]step, 0, Kinds*Lots*spareHosts)
 	for cell := range Cell(Kinds * Lots) {
-		kind := Kind(cell / Lots)
+		kind, levels := Kind(cell/Lots), spareHosts
+		if kind.Large() {
+			levels = min(levels, Spares)
+		}
 		boost, spread := float64(r.Boost[kind]), lotSpread*float64(cell%Lots)/Lots
-		// Parity comes after so many spare copies, and is worth so many more.
-		after, worth := 0, 0
-		switch {
-		case homes < ParityHomes || !kind.Coverable():
-		case kind.Large():
-			worth = parityCopies
-			steps = append(steps, step{cell, true, min(kind.Cost(0)-parityEdge-boost, ParityCost) + spread})
-		default:
-			// Most reads are of small uploads, and a rebuilt one takes ten times its bytes. Without a spare copy so
-			// many would be rebuilt that the lines filled up. So parity takes the place of the second.
-			after, worth = 1, 1
-			steps = append(steps, step{cell, true, kind.Cost(after) - boost + spread})
-		}
-		if r.Favours(kind) { // its readers need more lines, and parity gives them none
-			worth = 0
-		}
-		for level := range spareHosts(homes) {
-			if level >= after {
-				level += worth
-			}
-			steps = append(steps, step{cell, false, kind.Cost(level) - boost + spread})
+		for level := range levels {
+			steps = append(steps, step{cell, kind.Cost(level) - boost + spread})
 		}
 	}
 	slices.SortStableFunc(steps, func(a, b step) int { return cmp.Compare(a.cost, b.cost) })
 	return steps
 }
 
-// fill spends the budget on the steps that cost least.
+// fill spends the budget on the steps that cost least. Small and popular uploads may have all of it. The other large
+// ones get only what rows leave.
 func fill(s Stock, homes int, boost [Kinds]int8) Ration {
 	next := Ration{Boost: boost}
-	left := int64(aim*float64(s.Budget)) + s.Unspent
+	left, lavish := int64(aim*float64(s.Budget)), int64(aim*float64(s.Lavish))
+	rows := s.Striped * UsualRows / GroupSize
 	// One huge upload that does not fit must not leave the rest of the budget unspent.
-	var closedToCopies, closedToParity [Kinds]bool
-	for _, step := range next.steps(homes) {
-		closed, bytes := &closedToCopies, s.Bytes[step.cell]
-		if step.parity {
-			closed, bytes = &closedToParity, parityOf(bytes)
+	var closed [Kinds]bool
+	for _, step := range next.steps(s.spareHosts(homes)) {
+		kind, bytes, room := Kind(step.cell/Lots), s.Bytes[step.cell], left
+		if !kind.Large() {
+			room += lavish
+		} else if !next.Favours(kind) {
+			room -= rows
 		}
-		kind := step.cell / Lots
 		twin := (kind + sizeKinds) % Kinds // popular uploads and the rest go together until reads part them
-		closed[kind] = closed[kind] || closed[twin] && boost[kind] == boost[twin] || bytes > left
+		closed[kind] = closed[kind] || closed[twin] && boost[kind] == boost[twin] || bytes > room
 		switch {
-		case closed[kind] && float64(left) <= slack/2*float64(s.Budget):
+		case closed[kind] && float64(left+lavish) <= slack/2*float64(s.Most()):
 			return next
 		case closed[kind]:
 			continue
-		case step.parity:
-			next.Cover[kind]++
-		default:
-			next.Steps[kind]++
+		case !kind.Large():
+			free := min(bytes, lavish)
+			lavish, bytes = lavish-free, bytes-free
 		}
+		next.Steps[kind]++
 		left -= bytes
 	}
 	return next

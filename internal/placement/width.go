@@ -1,19 +1,11 @@
 package placement
 
-// A volume has three uplinks by day, and often one by night. An object that lies on several volumes is read and
-// written that much faster. But it is whole only while every one of them can be read.
-
-import (
-	"keyroute.example/keyroute/internal/layout"
-	"keyroute.example/keyroute/internal/roster"
-)
+// This is for uploads that are not striped. A volume has three uplinks by day, and often one by night. An object that
+// lies on two volumes is read and written twice as fast. But it is whole only while both can be read.
 
 const (
-	// MaxWidth is the most volumes among which an object's blocks take turns.
+	// MaxWidth is the most volumes among which an object's blocks take turns. Releases 0.5 and 0.6 used so many.
 	MaxWidth = 8
-	// Three of the slowest uplinks make a usual one, so a wide object has leastWide volumes, or one for every
-	// blocksEach of its blocks.
-	leastWide, blocksEach = 3, 8
 	// packBlocks is more than a pack of restic or kopia has. Those programs move many packs at once.
 	packBlocks = 24
 )
@@ -22,29 +14,15 @@ const (
 type Shape struct {
 	Blocks  int64 // so far
 	InParts bool  // so that more are likely to follow
-	Private bool  // it belongs in its member's own volumes
 }
 
 // Width is among how many volumes the object's blocks take turns. It never falls as the object grows.
 //
 // A restore needs both of its own volumes anyway, so it loses nothing by an object that uses both. A third would make
-// it fail half as often again. A shared object is mostly read in ranges, and by many, so it is spread further. But each
-// further volume is another way to miss a part, and there may be no disk for its parity. So that is done only where
-// habits give each volume a holder that stays awake.
-func (s Shape) Width(view roster.View) int {
-	switch {
-	case !s.InParts && s.Blocks <= 1:
-		return 1
-	case !s.Private && layout.Of(view).Homes() >= ParityHomes && enoughStayAwake(view):
-		return int(min(max(s.Blocks/blocksEach, leastWide), MaxWidth))
-	case s.InParts || s.Blocks > packBlocks:
+// it fail half as often again.
+func (s Shape) Width() int {
+	if s.InParts || s.Blocks > packBlocks {
 		return ownWidth
 	}
 	return 1
-}
-
-// enoughStayAwake reports whether the laptops that were up last night have room for a copy of nearly every new block.
-func enoughStayAwake(view roster.View) bool {
-	stayedUp := func(host roster.Device) bool { return habitOf(view, host) >= roster.UpLastNight }
-	return shareOf(view, stayedUp) >= whole/4
 }

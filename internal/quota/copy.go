@@ -42,7 +42,7 @@ func (l Limits) Copy(member identity.Key, u Usage) Decision {
 	if u.Taken < l.Part() {
 		return Decision{}
 	}
-	limit := max(l.copies(member)+l.own(member), l.night*l.quota()+l.overdraft())
+	limit := max(l.copies(member)+l.everOwn(member), l.night*l.quota()+l.overdraft())
 	if u.Taken < limit {
 		return Decision{}
 	}

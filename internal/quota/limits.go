@@ -135,10 +135,19 @@ func (l Limits) Part() float64 { return l.share * l.quota() }
 // stretched is the most that a member whose data has missed a home may have here.
 func (l Limits) stretched() float64 { return min(l.stretch*l.share, 1) * l.quota() }
 
-// own is the member's allowance on a host of its own volumes, where it replaces Part. It is zero among few
+// own is the member's allowance on a host of its own groups or volumes, where it replaces Part. It is zero among few
 // hosts, where a backup has few holders anyway.
 func (l Limits) own(member identity.Key) float64 {
-	own := float64(placement.OwnAllowances(l.view, member)[l.Self.Key])
+	return l.ownOf(placement.OwnAllowances(l.view, member))
+}
+
+// everOwn also allows for what the member stored in its own volumes before uploads were striped.
+func (l Limits) everOwn(member identity.Key) float64 {
+	return max(l.own(member), l.ownOf(placement.VolumeAllowances(l.view, member)))
+}
+
+func (l Limits) ownOf(allowances map[identity.Key]int64) float64 {
+	own := float64(allowances[l.Self.Key])
 	if own > ownGain*l.Part() {
 		return own
 	}

@@ -26,6 +26,7 @@ import (
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/presence"
+	"keyroute.example/keyroute/internal/repair/rows"
 	"keyroute.example/keyroute/internal/repair/spare"
 	"keyroute.example/keyroute/internal/repair/transfer"
 	"keyroute.example/keyroute/internal/repair/verdict"
@@ -43,6 +44,7 @@ type Config struct {
 	Blocks    *holder.Server
 	Shelf     *spare.Shelf // Store, and the store of spare copies
 	Spare     float64      // bytes of spare copies for each byte of data
+	Lavish    bool         // as in spare.Config
 	Collector index.Collector
 	Namer     spare.Namer // may be nil
 	Rows      Rows        // may be nil
@@ -66,6 +68,7 @@ type Service struct {
 	schedule     *schedule
 	fetcher      *fetcher
 	spares       *spare.Service
+	rows         *rows.Service
 	removals     chan struct{} // the roster has changed
 	replans      chan struct{} // it or a verdict has
 	lastHoldings lastHoldings
@@ -147,6 +150,7 @@ func Open(cfg Config) *Service {
 	cfg.Blocks.OnFresh(func(b holder.Fresh) {
 		s.replicator.Disk.NoteWrite()
 		s.thirds.add(b)
+		s.rows.Fresh(b.Ref, !b.Third.IsZero())
 	})
 	cfg.Store.OnChange(func(v block.Volume) {
 		s.replicator.Hasten(copiesOf(v))
@@ -182,7 +186,7 @@ func (s *Service) Run(ctx context.Context) {
 	var work sync.WaitGroup
 	parts := []func(context.Context){
 		s.court.Run, s.reconcile, s.handOn, s.scrub, s.keepDamage, s.collect, s.salvage, s.spares.Run,
-		s.cfg.Blocks.Report,
+		s.rows.Run, s.cfg.Blocks.Report,
 	}
 	for _, part := range parts {
 		work.Go(func() { part(ctx) })
@@ -196,6 +200,7 @@ func (s *Service) changed() {
 	s.changes.Add(1)
 	s.replicator.Replan()
 	wake.Signal(s.replans)
+	s.rows.Replan()
 	wake.Signal(s.schedule.wake)
 }
 

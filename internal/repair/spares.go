@@ -7,18 +7,24 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
-	"keyroute.example/keyroute/internal/block/parity"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/repair/queue"
+	"keyroute.example/keyroute/internal/repair/rows"
 	"keyroute.example/keyroute/internal/repair/spare"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
 )
 
 func (s *Service) openSpares() {
+	routine := max(time.Duration(s.cfg.Timers.Reconcile), retry.Max)
 	s.spares = spare.Open(spare.Config{
-		Dir: s.cfg.Dir, Share: s.cfg.Spare, Routine: max(time.Duration(s.cfg.Timers.Reconcile), retry.Max), Shelf: s.cfg.Shelf, Repair: forSpares{s}, Index: s.cfg.Namer, Replans: s.replans,
-		Replicator: s.replicator, Secret: s.cfg.Secret,
+		Dir: s.cfg.Dir, Share: s.cfg.Spare, Lavish: s.cfg.Lavish, Routine: routine, Shelf: s.cfg.Shelf, Repair: forSpares{s},
+		Index: s.cfg.Namer, Replans: s.replans, Replicator: s.replicator, Pending: func() int { return s.rows.Pending() },
+		Endpoint: s.cfg.Endpoint, Roster: s.cfg.Roster, Presence: s.cfg.Presence, Log: s.cfg.Log, Metrics: s.cfg.Metrics,
+	})
+	s.rows = rows.Open(rows.Config{
+		Routine: routine, Required: s.cfg.Store, Spares: s.cfg.Shelf.Spares, Room: s.spares, Repair: forSpares{s},
+		Index: s.cfg.Namer, Replicator: s.replicator,
 		Endpoint: s.cfg.Endpoint, Roster: s.cfg.Roster, Presence: s.cfg.Presence, Log: s.cfg.Log, Metrics: s.cfg.Metrics,
 	})
 }
@@ -26,19 +32,15 @@ func (s *Service) openSpares() {
 // Requires reports whether this host is one of a volume's required hosts.
 func (s *Service) Requires(v block.Volume) bool { return s.outlook().holds(v, s.self) }
 
-// StripeOf is spare.Service.StripeOf.
-func (s *Service) StripeOf(ref block.Ref) parity.Stripe { return s.spares.StripeOf(ref) }
-
 // readToSend returns a block that another host pulls.
 func (s *Service) readToSend(ref block.Ref) (block.Block, error) {
-	b, err := s.read(ref)
-	if err != nil && ref.ID.IsParity() {
-		return s.spares.Parity(ref)
+	if ref.ID.IsRow() {
+		return s.cfg.Shelf.Spares.Get(ref)
 	}
-	return b, err
+	return s.read(ref)
 }
 
-// forSpares is the service as package spare sees it.
+// forSpares is the service as packages spare and rows see it.
 type forSpares struct{ *Service }
 
 func (s forSpares) LongGone() placement.Gone {

@@ -21,6 +21,12 @@ type stripe struct {
 
 func findSources(p *workload.Plan, e Evidence) sources {
 	found := sources{copies: place(p, e), stripes: map[string][]*stripe{}}
+	located := map[string]bool{}
+	for _, object := range e.Objects {
+		for _, b := range object.Blocks {
+			located[b.ID] = true
+		}
+	}
 	byName := map[string]*stripe{}
 	for _, copies := range found.copies {
 		row := copies[0] // a second copy of one row makes up for no further block
@@ -29,7 +35,12 @@ func findSources(p *workload.Plan, e Evidence) sources {
 			continue
 		}
 		if byName[name] == nil {
-			byName[name] = &stripe{blocks: row.Stripe}
+			// An upload's last stripe may have fewer slices than a row names. Those are the last, and have no copy.
+			last := len(row.Stripe)
+			for last > 0 && len(found.copies[row.Stripe[last-1]]) == 0 && !located[row.Stripe[last-1]] {
+				last--
+			}
+			byName[name] = &stripe{blocks: row.Stripe[:last]}
 			for _, id := range row.Stripe {
 				found.stripes[id] = append(found.stripes[id], byName[name])
 			}

@@ -152,8 +152,8 @@ func (k keyroute) settings(device int) (object, error) {
 	}
 	if d.Role == workload.Gateway {
 		s["s3"] = S3Addr
-	} else if w.Limits.Spare != nil { // the defaults are the same
-		s["spare"] = *w.Limits.Spare
+	} else if !w.Limits.EmptyDisks { // the lab's disks are empty, but stand for full ones
+		s["spare"] = w.Limits.SpareShare()
 	}
 	return s, override(s, k.opts.Set)
 }

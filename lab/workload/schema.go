@@ -258,6 +258,8 @@ type Limits struct {
 	CacheMB  float64  `json:"cache_mb"`
 	RepairBy Seconds  `json:"repair_by_s,omitempty"`
 	Spare    *float64 `json:"spare,omitempty"`
+	// EmptyDisks says that the data sets are all that the cooperative has stored, so hosts may use the rest of their disks.
+	EmptyDisks bool `json:"empty_disks,omitempty"`
 }
 
 // defaultSpare is the real store's margin: 180 TB of disk for three copies of 45 TB, less what stays free.

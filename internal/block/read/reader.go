@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
@@ -20,6 +21,7 @@ import (
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/budget"
 )
 
 const (
@@ -27,6 +29,8 @@ const (
 	maxAhead = 6
 	// aheadTimeout ends a fetch ahead that has no luck. A request for its block will try again.
 	aheadTimeout = 30 * time.Second
+	// Each slice earns hedgeShare of a row that is pulled beside a late one.
+	hedgeShare = 0.15
 )
 
 // Config configures a Reader.
@@ -48,6 +52,10 @@ type Reader struct {
 	world *world
 	ahead chan struct{} // a place for each block that is being fetched ahead
 
+	groups  *lru.Cache[placement.Group, *bearers]
+	backlog backlog
+	hedges  budget.Retry // rows that are pulled beside late slices
+
 	mu      sync.Mutex
 	planner *plan.Planner
 	fetches map[*plan.Read]*fetch
@@ -64,6 +72,9 @@ func New(cfg Config) *Reader {
 		world:   &world{endpoint: cfg.Endpoint, roster: cfg.Roster},
 		fetches: map[*plan.Read]*fetch{}, byBlock: map[block.ID][]*fetch{}, cancels: map[*plan.Call]context.CancelFunc{},
 	}
+	r.groups, _ = lru.New[placement.Group, *bearers](groupMemory) // fails only for a size below one
+	r.backlog.reads = map[block.Volume]int{}
+	r.hedges.Share, r.hedges.PerSecond, r.hedges.Burst = hedgeShare, 1, 4*mostLate
 	if cfg.Metered {
 		r.cache.KeepPrivate()
 	}
@@ -120,13 +131,12 @@ func (r *Reader) Prefetch(read block.Read) {
 }
 
 func (r *Reader) read(ctx context.Context, read block.Read, use cache.Use) ([]byte, error) {
+	if read.Block.IsStripe() {
+		return r.readStripe(ctx, read, use)
+	}
 	for {
-		if data := r.cache.Get(read.Block, read.Offset, read.Length, use); data != nil {
-			if read.Verify(read.Offset, data) == nil {
-				r.cfg.Events.Count("from_memory")
-				return data, nil
-			}
-			r.cache.Remove(read.Block)
+		if data := r.cached(read, use); data != nil {
+			return data, nil
 		}
 		f, own := r.join(read, use, read.Place)
 		if !f.await(ctx, read.Stranded) {
@@ -144,6 +154,20 @@ func (r *Reader) read(ctx context.Context, read block.Read, use cache.Use) ([]by
 			}
 		}
 	}
+}
+
+// cached returns a read's bytes if the cache has them, and they are authentic.
+func (r *Reader) cached(read block.Read, use cache.Use) []byte {
+	data := r.cache.Get(read.Block, read.Offset, read.Length, use)
+	if data == nil {
+		return nil
+	}
+	if read.Verify(read.Offset, data) != nil {
+		r.cache.Remove(read.Block)
+		return nil
+	}
+	r.cfg.Events.Count("from_memory")
+	return data
 }
 
 // await reports whether the fetch has ended before ctx.

@@ -107,7 +107,7 @@ func (t *tracker) asked(
 	// The readers of one block of a large object speak for its other blocks.
 	u, known := t.uploads.Get(id.Upload)
 	u.reads *= math.Exp(-float64(now.Sub(u.last.at)) / float64(usageMemory))
-	u.blocks = max(u.blocks, float64(id.Seq)+1)
+	u.blocks = max(u.blocks, float64(id.Position())+1)
 	if known && u.last.reader != this.reader {
 		o.Popular = now.Sub(u.last.at) < popularSpan
 		if each := u.blocks / u.reads * float64(usageMemory); u.blocks > 1 && u.reads > 1 &&

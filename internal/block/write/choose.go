@@ -58,6 +58,7 @@ type chooser struct {
 	stride   uint16
 	steered  []uint16 // the first volumes of that order, with those that suit the laptops' habits in front
 	backup   *backupTurn
+	only     *block.Volume // as in a lane
 	previous *choice
 	hasty    bool // settle for the first two holders that agree
 	start    time.Time
@@ -71,10 +72,12 @@ func (c *Writer) choose(ctx context.Context, object *lane, previous *choice, siz
 	over := make(chan struct{})
 	defer close(over)
 	s := &chooser{
-		writer: c, backup: object.backup, previous: previous, hasty: hasty, start: time.Now(), probes: map[identity.Key]*probe{},
+		writer: c, backup: object.backup, only: object.fixed, previous: previous, hasty: hasty, start: time.Now(), probes: map[identity.Key]*probe{},
 		first: binary.BigEndian.Uint16(object.affinity[:]), stride: binary.BigEndian.Uint16(object.affinity[2:]) | 1,
 	}
-	s.steer(c.cfg.Roster.Current(), size)
+	if s.only == nil {
+		s.steer(c.cfg.Roster.Current(), size)
+	}
 	// A probe outlives the search, to tell later blocks about a third holder that never answered.
 	news := make(chan func())
 	report := func(apply func()) {
@@ -142,6 +145,9 @@ func (s *chooser) worth(host identity.Key, now time.Time) int {
 
 // best is the first of the volumes whose holders are worth most.
 func (s *chooser) best(now time.Time) (volume block.Volume, holders []roster.Device) {
+	if s.only != nil {
+		return s.fixed(*s.only, now)
+	}
 	if volume, holders = s.own(now); holders != nil {
 		return volume, holders
 	}

@@ -9,6 +9,8 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/contact"
+	"keyroute.example/keyroute/internal/block/serve"
+	"keyroute.example/keyroute/internal/block/stripe"
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/rpc"
@@ -52,12 +54,15 @@ func (c *Writer) Clone(ctx context.Context, twin block.Twin) error {
 	if len(usable) < block.Quorum {
 		return errFewHolders
 	}
-	source, err := c.header(ctx, usable, twin.Source)
-	if err != nil {
-		return err
+	if twin.Header == nil {
+		source, err := c.header(ctx, usable, twin.Source)
+		if err != nil {
+			return err
+		}
+		twin.Header = &source
 	}
 	job.request = block.StoreRequest{
-		Header: twin.Sign(c.cfg.Secret, source), Source: &twin.Source.ID, Nonce: block.NewNonce(),
+		Header: twin.Sign(c.cfg.Secret, *twin.Header), Source: &twin.Source.ID, Nonce: block.NewNonce(),
 		Duty: block.CheckThird, Total: twin.Total,
 	}
 	have, refusals := job.gather(ctx, usable)
@@ -106,6 +111,30 @@ func (c *Writer) header(ctx context.Context, hosts []identity.Key, ref block.Ref
 		}
 	}
 	return block.Header{}, errFewHolders
+}
+
+// manifest fetches one from the first of its holders that has it.
+func (c *Writer) manifest(ctx context.Context, ref block.Ref) (stripe.Manifest, error) {
+	ctx, cancel := context.WithTimeout(ctx, clonePatience)
+	defer cancel()
+	var hosts []identity.Key
+	for _, host := range placement.Holders(c.cfg.Roster.Current(), uint16(ref.Volume), nil) {
+		hosts = append(hosts, host.Key)
+	}
+	hosts = slices.DeleteFunc(hosts, c.contacts.Asleep)
+	h, err := c.header(ctx, hosts, ref)
+	if err != nil {
+		return stripe.Manifest{}, err
+	}
+	query := codec.Marshal(serve.Query{Ref: ref, Length: uint32(h.Size), Within: block.ToMillis(clonePatience)})
+	for _, host := range hosts {
+		reply, _ := c.cfg.Endpoint.Call(ctx, rpc.Call{To: host, Method: serve.PullMethod, Class: pace.Live, Body: query})
+		data, _ := codec.UnmarshalReceivedFirst(reply, new(serve.Offer)) // after a failure there is none
+		if b := (block.Block{Header: h, Data: data}); b.Verify() == nil {
+			return stripe.Parse(b)
+		}
+	}
+	return stripe.Manifest{}, errFewHolders
 }
 
 func (job cloning) call(ctx context.Context, to identity.Key, request block.StoreRequest) contact.Delivery {

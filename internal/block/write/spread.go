@@ -8,7 +8,6 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/placement"
-	"keyroute.example/keyroute/internal/roster"
 )
 
 // spread is the lanes of one object, shared by its parts.
@@ -24,19 +23,19 @@ type spread struct {
 
 // deal returns the lanes among which the blocks of an upload take turns. A part has no more than its own size calls
 // for, as each lengthens the object's record. It gets those that have had the fewest blocks.
-func (s *spread) deal(view roster.View, size int64) []*lane {
+func (s *spread) deal(size int64) []*lane {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	blocks := (size + block.MaxSize - 1) / block.MaxSize
 	s.blocks += blocks
-	shape := placement.Shape{Blocks: s.blocks, InParts: s.inParts, Private: s.backup != nil}
-	for len(s.lanes) < shape.Width(view) {
+	shape := placement.Shape{Blocks: s.blocks, InParts: s.inParts}
+	for len(s.lanes) < shape.Width() {
 		s.lanes = append(s.lanes, s.newLane())
 	}
 	shape.Blocks = blocks
 	dealt := slices.Clone(s.lanes)
 	slices.SortStableFunc(dealt, func(a, b *lane) int { return cmp.Compare(a.blocks, b.blocks) })
-	dealt = dealt[:shape.Width(view)]
+	dealt = dealt[:shape.Width()]
 	width := int64(len(dealt))
 	for i, l := range dealt {
 		l.blocks += (blocks + width - 1 - int64(i)) / width

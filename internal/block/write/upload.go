@@ -42,8 +42,9 @@ type choice struct {
 // lane is one of the volumes among which an object's blocks take turns. It becomes another if that one fails.
 type lane struct {
 	affinity block.UploadID
-	backup   *backupTurn // nil unless the object belongs in one of the member's own volumes
-	blocks   int64       // dealt to it; its spread's lock guards this
+	backup   *backupTurn   // nil unless the object belongs in one of the member's own volumes
+	fixed    *block.Volume // the only volume that will do, if there is one
+	blocks   int64         // dealt to it; its spread's lock guards this
 
 	mu       sync.Mutex
 	current  *choice
@@ -79,7 +80,8 @@ func (c *Writer) newUpload(ctx context.Context, partition uint16, key block.Uplo
 	u := &upload{writer: c, ctx: ctx, partition: partition, key: key, size: size, whole: key.ID == affinity}
 	newSpread := func() *spread {
 		s := &spread{affinity: affinity, inParts: !u.whole}
-		if private && !u.small() { // small ones are safe enough with spare copies
+		// Small ones are safe enough with spare copies. Where uploads are striped, own groups take the place of own volumes.
+		if private && !u.small() && !placement.Stripes(c.cfg.Roster.Current()) {
 			s.backup = c.nextTurn(partition)
 		}
 		return s
@@ -90,7 +92,7 @@ func (c *Writer) newUpload(ctx context.Context, partition uint16, key block.Uplo
 	} else {
 		s = getOrAdd(c.placements, affinity, newSpread)
 	}
-	u.lanes = s.deal(c.cfg.Roster.Current(), size)
+	u.lanes = s.deal(size)
 	first := u.lanes[0]
 	if u.small() {
 		first.current, first.likely = c.join(size)
@@ -175,7 +177,10 @@ func (u *upload) Put(ctx context.Context, seq uint32, generation uint64, data []
 	if err != nil {
 		return 0, err
 	}
-	volume, err := u.place(ctx, p, id, generation, data, &sending{Turn: turn, size: len(data)})
+	sign := func(v block.Volume) block.Block {
+		return u.key.Sign(u.writer.cfg.Secret, block.Ref{ID: id, Volume: v}, generation, data)
+	}
+	volume, err := u.place(ctx, p, sign, &sending{Turn: turn, size: len(data)})
 	turn.End(err == nil)
 	return volume, err
 }
@@ -202,15 +207,14 @@ func (u *upload) PutIn(ctx context.Context, volume block.Volume, seq uint32, gen
 }
 
 // place tries volumes until one stores a block.
-func (u *upload) place(ctx context.Context, p *lane, id block.ID, generation uint64, data []byte,
-	s *sending) (block.Volume, error) {
+func (u *upload) place(ctx context.Context, p *lane, sign func(block.Volume) block.Block, s *sending) (block.Volume, error) {
 	var failure error
 	for range maxVolumeTries {
 		ch, err := u.volume(ctx, p)
 		if err != nil {
 			return 0, err
 		}
-		b := u.key.Sign(u.writer.cfg.Secret, block.Ref{ID: id, Volume: ch.volume}, generation, data)
+		b := sign(ch.volume)
 		if failure = u.storeUnlessDeserted(ctx, p, ch, b, s); failure == nil || ctx.Err() != nil || errors.Is(failure, block.ErrBusy) {
 			return ch.volume, failure
 		}

@@ -351,7 +351,7 @@ const locationSize = len(block.UploadID{}) + len(seal.Key{}) + 2
 
 // location encodes where an object of one block is, and is nil for any other. A larger one gains little from it.
 func (c Content) location() []byte {
-	if len(c.Detail.Segments) != 1 || c.Summary.Size == 0 || c.Summary.Size > PlainBlock {
+	if len(c.Detail.Segments) != 1 || c.Summary.Size == 0 || c.Summary.Size > PlainBlock || c.Detail.Segments[0].Striped {
 		return nil
 	}
 	s := c.Detail.Segments[0]

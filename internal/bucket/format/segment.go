@@ -45,12 +45,14 @@ type Digests struct {
 	Vouch identity.Signature `cbor:"7,keyasint,omitzero"`
 	// Binding may be set in the first segment of an object that was stored without hashes.
 	Binding *Binding `cbor:"9,keyasint,omitempty"`
+	// Striped says that each stretch is a stripe. The segment's only volume is then the first of their group.
+	Striped bool `cbor:"10,keyasint,omitzero"`
 }
 
 // MarshalCBOR writes an array, which ends with the digests only if there are any.
 func (s Segment) MarshalCBOR() ([]byte, error) {
 	fields := []any{s.Upload, s.Key, s.Size, s.Volumes}
-	if s.MD5 != [16]byte{} || s.Stretched || !s.Signer.IsZero() || s.Binding != nil {
+	if s.MD5 != [16]byte{} || s.Stretched || s.Striped || !s.Signer.IsZero() || s.Binding != nil {
 		fields = append(fields, s.Digests)
 	}
 	return codec.Marshal(fields), nil
@@ -131,6 +133,7 @@ func (s Segment) stretchAt(offset, length int64) (e Extent, found bool) {
 	number := uint32(offset / Stretch)
 	e.Segment = Segment{Upload: s.Upload, Key: s.Key.Stretch(number), Size: length, Volumes: s.Volumes}
 	e.Signer, e.Mark, e.Hashes = s.Signer, s.Mark, s.stretchHashes(int(number))
+	e.Striped = s.Striped
 	e.First = number * StretchBlocks
 	if int(number) < len(s.Stretches) {
 		e.MD5 = s.Stretches[number]

@@ -325,6 +325,11 @@ func (h holders) volumeOf(id block.ID) block.Volume {
 
 func (upload) TakeTurns(*admit.Request) {}
 
+// Stripes has uploads put block by block, as among few homes.
+func (upload) Stripes(context.Context) block.Stripes { return nil }
+
+func (upload) StripesIn(block.Volume) block.Stripes { return nil }
+
 func (upload) Admit(context.Context) error { return nil }
 
 func (upload) Reachable(context.Context) error { return nil }

@@ -197,10 +197,10 @@ func (j *job) store(ctx context.Context, source identity.Key, b block.Block) err
 	return nil
 }
 
-// copiesIn lists the spare copies of a volume, without any parity that is stored under its number.
+// copiesIn lists the spare copies of a volume, without the rows that are stored under its number.
 func copiesIn(spares *store.Store, v block.Volume) ([]store.Info, error) {
 	held, err := spares.List(v)
-	return slices.DeleteFunc(held, func(info store.Info) bool { return info.ID.IsParity() }), err
+	return slices.DeleteFunc(held, func(info store.Info) bool { return info.ID.IsRow() || info.ID.IsParity() }), err
 }
 
 // promote moves a volume's spare copies to the required store. Any that it refuses stay, as they may be the last.

@@ -90,5 +90,5 @@ func total(s placement.Stock) (bytes int64) {
 	for _, held := range s.Bytes {
 		bytes += held
 	}
-	return bytes
+	return bytes + s.Striped
 }

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -13,7 +14,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"keyroute.example/keyroute/internal/block"
-	"keyroute.example/keyroute/internal/block/parity"
 	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/wake"
@@ -22,6 +22,8 @@ import (
 const (
 	// Spare copies leave one headroomShare of the offered space free.
 	headroomShare = 50
+	// A disk is empty while its required copies take under one emptyShare of the offer.
+	emptyShare = 3
 	// Eviction frees a further bandShare of the space, so that it runs seldom. If it is the disk that is full, it frees up to diskBand.
 	bandShare, diskBand = 100, 1 << 30
 	// The room is measured when either store grows, and every lookEvery for the owner's files. lookGap
@@ -72,6 +74,21 @@ func (r *room) admits(cost float64) bool {
 	return left > band || left >= 0 && cost < r.worst
 }
 
+// lavish reports whether this host's disk is so empty that it may be used beyond the budget.
+func (c Config) lavish() bool {
+	required := c.Shelf.Required.Usage()
+	return c.Lavish && required.Bytes < required.Capacity/emptyShare
+}
+
+// rows is how many of a stripe's first rows this host takes.
+func (r *room) rows() (n int) {
+	most := placement.UsualRows
+	if r.lavish() {
+		most = block.MaxRows
+	}
+	return sort.Search(most, func(row int) bool { return r.Share == 0 || !r.admits(placement.RowCost(row)) })
+}
+
 func (r *room) run(ctx context.Context) {
 	timer := time.NewTimer(lookEvery)
 	defer timer.Stop()
@@ -95,9 +112,9 @@ func (r *room) run(ctx context.Context) {
 	}
 }
 
-// check reads a copy, and has it replaced if it is damaged.
+// check reads a copy, and has it replaced if it is damaged. A survey replaces a row.
 func (r *room) check(ref block.Ref) {
-	if _, err := r.Shelf.Spares.Get(ref); errors.Is(err, block.ErrDamaged) && r.Shelf.Spares.Delete(ref) == nil {
+	if _, err := r.Shelf.Spares.Get(ref); errors.Is(err, block.ErrDamaged) && r.Shelf.Spares.Delete(ref) == nil && !ref.ID.IsRow() {
 		r.refetch(ref.Volume)
 	}
 }
@@ -146,8 +163,8 @@ func (r *room) each(visit func(store.Info, float64)) {
 		if err != nil {
 			continue
 		}
-		if info.ID.IsParity() {
-			visit(info, parityCost(info.ID))
+		if info.ID.IsRow() {
+			visit(info, placement.RowCost(info.ID.RowNumber()))
 			continue
 		}
 		if len(held) > 0 && held[0].Volume != info.Volume {
@@ -156,13 +173,4 @@ func (r *room) each(visit func(store.Info, float64)) {
 		held = append(held, info)
 	}
 	flush()
-}
-
-// parityCost has a manifest outlast its rows, which are of no use without it.
-func parityCost(id block.ID) float64 {
-	_, _, isRow := parity.RowOf(id)
-	if isRow {
-		return placement.ParityCost
-	}
-	return math.Nextafter(placement.ParityCost, 0)
 }

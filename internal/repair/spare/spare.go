@@ -1,17 +1,15 @@
-// Package spare fills free disk with further copies and with parity, so that more can be read while laptops sleep.
+// Package spare fills free disk with further copies, so that more can be read while laptops sleep.
 //
 // Three jobs meet here. A volume's first holder is its sponsor: it reports what the volume holds, and tells the
 // spare hosts what they should have (sponsor.go). One host in each pool adds up the reports, and works out the ration
 // that fits the pool's budget (tally.go). A spare host fetches and drops what its sponsors say (fetch.go), within
 // the room that it has (room.go).
 //
-// Large uploads get parity in place of copies. Sponsors tell the maker of each group which blocks to cover. It works
-// out the rows (maker.go, group.go), and entrusts them to bearers (bearer.go). It also rebuilds any
-// block that has lost all its copies (revive.go).
+// Striped uploads get rows in place of copies. Package rows makes those, and they share the room.
 //
 // Members' own devices may keep spare copies too (lender.go).
 //
-// Spare copies and parity live in a store of their own and count towards no promise, so nothing needs a receipt.
+// Spare copies live in a store of their own and count towards no promise, so nothing needs a receipt.
 package spare
 
 import (
@@ -25,7 +23,6 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
 	"keyroute.example/keyroute/internal/block"
-	"keyroute.example/keyroute/internal/block/parity"
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/presence"
@@ -56,8 +53,6 @@ type Repair interface {
 	LongGone() placement.Gone
 	// Lacks reports whether this host is still to get blocks of a volume.
 	Lacks(block.Volume) bool
-	// Revive gives a block to its required hosts. It fails if none takes it.
-	Revive(context.Context, block.Block) error
 	// Lenders counts the members' devices, other than one, that keep a volume.
 	Lenders(v block.Volume, except identity.Key) int
 	// Corroborate says why a block that is not Final must not be taken from a source, if so.
@@ -70,6 +65,8 @@ type Repair interface {
 type Config struct {
 	Dir        string        // for the tally's file
 	Share      float64       // bytes of spare copies for each byte of data; zero keeps none here
+	Lavish     bool          // use an empty disk beyond that, while the cooperative is young
+	Pending    func() int    // work on rows, which counts among the pending steps
 	Routine    time.Duration // between checks that no event has called for
 	Shelf      *Shelf
 	Repair     Repair
@@ -79,7 +76,6 @@ type Config struct {
 	Endpoint   rpc.Endpoint
 	Roster     roster.Source
 	Presence   presence.View
-	Secret     identity.Secret
 	Log        *slog.Logger
 	Metrics    prometheus.Registerer
 }
@@ -89,8 +85,6 @@ type Service struct {
 	sponsor *sponsor
 	tally   *tally
 	fetcher *fetcher
-	bearer  *bearer
-	maker   *maker
 	checks  chan struct{}
 }
 
@@ -98,14 +92,9 @@ type Service struct {
 func Open(cfg Config) *Service {
 	s := &Service{tally: newTally(cfg), checks: make(chan struct{}, 1)}
 	s.sponsor, s.fetcher = newSponsor(cfg), newFetcher(cfg)
-	s.bearer = newBearer(cfg, s.fetcher.room)
-	s.maker = newMaker(cfg, s.bearer, s.sponsor.setUnspent)
-	changedMethod.Handle(cfg.Endpoint, s.maker.serveChanged)
 	offerMethod.Handle(cfg.Endpoint, s.serveOffer)
-	parity.FindMethod.Handle(cfg.Endpoint, s.serveFind)
 	cfg.Presence.Watch(func(_ identity.Key, asleep bool) {
 		if !asleep {
-			s.maker.hostWoke()
 			wake.Signal(s.sponsor.wake)
 			wake.Signal(s.tally.wake)
 		}
@@ -138,41 +127,30 @@ func (s *Service) Run(ctx context.Context) {
 	}
 }
 
-// check looks over every volume and group that has something here or is to get some: at the start, after each
+// check looks over every volume that has something here or is to get some: at the start, after each
 // change of the roster or the verdicts, and as a routine.
 func (s *Service) check(ctx context.Context) {
 	cfg := s.fetcher.Config
 	for ctx.Err() == nil {
-		volumes, groups := map[block.Volume]bool{}, map[placement.Group]bool{}
+		volumes := map[block.Volume]bool{}
 		jobs, _ := cfg.Replicator.Jobs(queue.Spares)
 		for _, key := range jobs {
 			volumes[block.Volume(key.Number)] = true
-		}
-		for _, g := range s.maker.known() {
-			groups[g] = true
 		}
 		for info, err := range cfg.Shelf.Spares.All() {
 			switch {
 			case err != nil:
 			case info.ID.IsParity():
-				groups[placement.GroupAt(uint16(info.Volume))] = true
-			default:
+				_ = cfg.Shelf.Spares.Delete(info.Ref) // the next check tries again
+			case !info.ID.IsRow():
 				volumes[info.Volume] = true
 			}
 		}
 		for v := range volumes {
 			s.fetcher.addAfter(v, newSponsorWait, false)
 		}
-		for g := range groups {
-			s.bearer.check(g)
-			s.maker.check(g)
-		}
 		wake.AfterOr(ctx, cfg.Routine, s.checks)
 	}
-}
-
-func (s *Service) serveFind(_ context.Context, _ identity.Key, ref block.Ref) (parity.Finding, error) {
-	return parity.Finding{Location: s.bearer.locate(ref), Depth: s.sponsor.depth()}, nil
 }
 
 func (s *Service) serveOffer(_ context.Context, from identity.Key, o offer) (struct{}, error) {
@@ -183,39 +161,23 @@ func (s *Service) serveOffer(_ context.Context, from identity.Key, o offer) (str
 		}
 		f.addAfter(v, 0, slices.Contains(o.Popular, v))
 	}
-	for _, c := range o.Covers {
-		if c.Volume >= layout.Volumes || c.Group.Depth().Group(uint16(c.Volume)) != c.Group {
-			return struct{}{}, errNotNow
-		}
-		if f.sponsorOf(c.Volume) != from || f.makerOf(c.Group) != f.Endpoint.Self() {
-			return struct{}{}, errNotNow
-		}
-		s.maker.offered(c.Group, c.Volume)
-	}
 	return struct{}{}, nil
 }
 
 // Pending is how much this host still means to do. It is zero on every host once spare copies have settled.
 func (s *Service) Pending() int {
-	pending := 0
-	for _, kind := range []queue.Kind{queue.Spares, queue.Stripes, queue.Rows} {
-		_, workable := s.sponsor.Replicator.Jobs(kind)
-		pending += workable
-	}
-	return pending + s.sponsor.pending() + s.tally.pending()
+	_, workable := s.sponsor.Replicator.Jobs(queue.Spares)
+	return workable + s.sponsor.pending() + s.tally.pending() + s.sponsor.Pending()
 }
 
-// Parity returns a row or a manifest that another host pulls.
-func (s *Service) Parity(ref block.Ref) (block.Block, error) {
-	b, err := s.maker.read(ref)
-	if err != nil {
-		return s.bearer.Shelf.Spares.Get(ref)
-	}
-	return b, nil
-}
+// Rows is how many of a stripe's first rows are worth the room that this host has.
+func (s *Service) Rows() int { return s.fetcher.room.rows() }
 
-// StripeOf is the stripe of which a block here is a row. It is empty for any other block.
-func (s *Service) StripeOf(ref block.Ref) parity.Stripe { return s.bearer.stripeOf(ref) }
+// Keep stores a row.
+func (s *Service) Keep(row block.Block, member identity.Key) error {
+	defer wake.Signal(s.fetcher.room.wake)
+	return s.fetcher.Shelf.Spares.Put(row, member)
+}
 
 // Changed says that this host's required copies of a volume have changed, or that it no longer lacks any.
 func (s *Service) Changed(v block.Volume) {
@@ -232,7 +194,7 @@ func (s *Service) Read(ref block.Ref, lent bool) {
 // Promote turns this host's spare copies of a volume into required ones, so that repair need not send them.
 func (s *Service) Promote(ctx context.Context, v block.Volume) { s.fetcher.promote(ctx, v) }
 
-// Check reads a spare copy or a row of parity, and has it replaced if it is damaged.
+// Check reads a spare copy or a row, and has it replaced if it is damaged.
 func (s *Service) Check(ref block.Ref) { s.fetcher.room.check(ref) }
 
 // Doubt says that a reader found a block bad. It does not block.
@@ -249,30 +211,14 @@ func (c Config) hosts(v block.Volume) []identity.Key {
 }
 
 func hostsOf(view roster.View, v block.Volume, gone placement.Gone) (keys []identity.Key) {
-	for _, host := range placement.Ranking(view, uint16(v), gone, placement.Copies+placement.Spares) {
+	for _, host := range placement.Ranking(view, uint16(v), gone, placement.Copies+placement.MostSpares) {
 		keys = append(keys, host.Key)
 	}
 	return keys
-}
-
-func (c Config) holders(v block.Volume) []identity.Key {
-	hosts := c.hosts(v)
-	return hosts[:min(len(hosts), placement.Copies)]
 }
 
 // sponsorOf is zero if there are no hosts.
 func (c Config) sponsorOf(v block.Volume) identity.Key { return first(c.hosts(v)) }
-
-// circle is the hosts that may keep a group's parity. The first is its maker.
-func (c Config) circle(g placement.Group, gone placement.Gone) (keys []identity.Key) {
-	for _, host := range placement.Circle(c.Roster.Current(), g, gone) {
-		keys = append(keys, host.Key)
-	}
-	return keys
-}
-
-// makerOf is zero if there are no hosts, or no such group.
-func (c Config) makerOf(g placement.Group) identity.Key { return first(c.circle(g, c.Repair.Gone())) }
 
 func first(hosts []identity.Key) identity.Key {
 	if len(hosts) == 0 {

@@ -55,15 +55,12 @@ type sponsor struct {
 	working  bool
 	sleepers []identity.Key // spare hosts to tell when they wake
 	demand   demand
-	unspent  int64 // by this host as a maker of parity
 }
 
-// slot is a spare host of a volume, or the maker of a group that covers it.
+// slot is a spare host of a volume.
 type slot struct {
 	volume block.Volume
 	host   identity.Key
-	maker  bool
-	group  placement.Group
 }
 
 func newSponsor(cfg Config) *sponsor {
@@ -74,7 +71,6 @@ func newSponsor(cfg Config) *sponsor {
 	}
 	listMethod.Handle(cfg.Endpoint, s.serveList)
 	stockMethod.Handle(cfg.Endpoint, s.serveStock)
-	lacksMethod.Handle(cfg.Endpoint, s.serveLacks)
 	nudgeMethod.Handle(cfg.Endpoint, func(_ context.Context, from identity.Key, _ struct{}) (struct{}, error) {
 		if from == s.tallier(cfg.Endpoint.Self()) {
 			s.update(func() {
@@ -102,21 +98,6 @@ func (s *sponsor) changed(v block.Volume) {
 	if s.place(v) == 0 {
 		s.update(func() { s.stale[v] = true })
 	}
-}
-
-func (s *sponsor) setUnspent(bytes int64) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if bytes != s.unspent {
-		s.unspent, s.nudged = bytes, true
-		wake.Signal(s.wake)
-	}
-}
-
-func (s *sponsor) depth() placement.Depth {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.ration.Depth
 }
 
 func (s *sponsor) replan() { s.update(func() { s.staleAll = true }) }
@@ -239,20 +220,24 @@ func (s *sponsor) report(ctx context.Context) bool {
 	stale, all, surveys := s.stale, s.staleAll, map[block.Volume]*survey{}
 	maps.Copy(surveys, s.surveys)
 	s.stale, s.staleAll, s.nudged = map[block.Volume]bool{}, false, false
-	stock := placement.Stock{Bytes: map[placement.Cell]int64{}, Reads: s.demand.report(), Unspent: s.unspent}
+	stock := placement.Stock{Bytes: map[placement.Cell]int64{}, Reads: s.demand.report()}
 	s.mu.Unlock()
 
 	s.resurvey(surveys, stale, all)
-	var bytes int64
+	var bytes, small int64
 	for _, in := range surveys {
-		if in.weighty() {
-			stock.Volumes++
-		}
+		stock.Striped += in.striped
 		for cell, total := range in.cells {
 			stock.Bytes[cell], bytes = stock.Bytes[cell]+total.bytes, bytes+total.bytes
+			if lendable(cell) {
+				small += total.bytes
+			}
 		}
 	}
-	stock.Budget = int64(min(s.Share, maxShare) * float64(bytes))
+	stock.Budget = int64(min(s.Share, maxShare) * float64(bytes+stock.Striped))
+	if s.lavish() && placement.Young(s.Roster.Current()) {
+		stock.Lavish = lavishShare * small
+	}
 	allotted, err := reportMethod.Call(ctx, s.Endpoint, rpc.Call{To: tallier, Class: pace.Copy}, stock)
 
 	s.mu.Lock()
@@ -314,11 +299,6 @@ func (s *sponsor) offer(ctx context.Context) (done bool) {
 		for level, host := range hosts[min(len(hosts), placement.Copies):] {
 			sums[slot{volume: v, host: host}] = in.sum(copiesAt(ration, level))
 		}
-		covered := in.sum(ration.Covers)
-		if covered != 0 {
-			group := ration.Depth.Group(uint16(v))
-			sums[slot{v, s.makerOf(group), true, group}] = covered
-		}
 	}
 	var sleepers []identity.Key
 	offers := map[identity.Key][]slot{}
@@ -373,18 +353,11 @@ func (s *sponsor) stands(at slot) bool {
 	if first(hosts) != s.Endpoint.Self() {
 		return false
 	}
-	if at.maker {
-		return s.makerOf(at.group) == at.host
-	}
 	return slices.Index(hosts, at.host) >= placement.Copies
 }
 
 func offerOf(slots []slot, surveys map[block.Volume]*survey, ration placement.Ration) (o offer) {
 	for _, at := range slots {
-		if at.maker {
-			o.Covers = append(o.Covers, cover{Volume: at.volume, Group: at.group})
-			continue
-		}
 		o.Volumes = append(o.Volumes, at.volume)
 		if surveys[at.volume] != nil && surveys[at.volume].has(ration.Favours) {
 			o.Popular = append(o.Popular, at.volume)
@@ -410,14 +383,10 @@ func (s *sponsor) serveList(_ context.Context, from identity.Key, request listRe
 	switch {
 	case s.isLender(from):
 		granted = lendable
-	case request.Group == nil && level < 0:
+	case level < 0:
 		return reply, errNotNow
-	case request.Group == nil:
+	default:
 		granted = copiesAt(ration, level)
-	case *request.Group == ration.Depth.Group(uint16(v)):
-		granted = ration.Covers
-	default: // the volume is in another group now
-		granted = placement.Ration{}.Covers
 	}
 	held, err := s.Shelf.Required.List(v)
 	if err != nil {

@@ -13,6 +13,7 @@ type survey struct {
 	large    map[block.UploadID]placement.Kind // the uploads of several blocks
 	newest   int64                             // when its last block was stored, in Unix nanoseconds
 	blocks   int
+	striped  int64   // bytes of the uploads that have rows, and so are in no cell
 	lendable int64   // the disk that its small objects take
 	deleted  deleted // it leaves these out
 }
@@ -35,6 +36,10 @@ func newSurvey(held []store.Info, popular func(block.UploadID) bool) *survey {
 		}
 	}
 	for _, info := range held {
+		if s.hasRows(info.ID) {
+			s.striped += int64(info.Size)
+			continue
+		}
 		cell := s.cellOf(info)
 		total := s.cells[cell]
 		s.cells[cell] = cellTotal{bytes: total.bytes + int64(info.Size), sum: total.sum + transfer.Hash(info)}
@@ -68,11 +73,10 @@ func (s *survey) has(match func(placement.Kind) bool) bool {
 	return false
 }
 
-// weighty reports whether the volume counts towards the number of groups. In a thin store most volumes have only a few
-// small objects. Counting those would leave the large uploads of each group without partners.
-func (s *survey) weighty() bool {
-	const manySmall = 16 << 20
-	return s.has(placement.Kind.Large) || s.lendable >= manySmall
+// hasRows reports whether a block's rows take the place of its spare copies. A popular upload needs more lines too.
+func (s *survey) hasRows(id block.ID) bool {
+	kind := s.large[id.Upload]
+	return id.IsStriped() && (kind != kind.Popular() || !id.IsSlice())
 }
 
 // grant says which cells' blocks a host should have.
@@ -86,7 +90,7 @@ func copiesAt(ration placement.Ration, level int) grant {
 // grants reports whether a block is among those granted. One that came after the survey has not been counted
 // against the budget, so it waits for the next.
 func (s *survey) grants(granted grant, info store.Info) bool {
-	return info.Stored.UnixNano() <= s.newest && !s.deleted.has(info) && granted(s.cellOf(info))
+	return info.Stored.UnixNano() <= s.newest && !s.deleted.has(info) && !s.hasRows(info.ID) && granted(s.cellOf(info))
 }
 
 // sum stands for the blocks that are granted.

@@ -31,6 +31,8 @@ const (
 	saveEvery = 10 * time.Minute
 	// No one host's report counts for more reads than maxReads, or more budget than maxShare times its bytes.
 	maxReads, maxShare = 1 << 32, placement.Spares
+	// lavishShare is the further budget for each byte of small uploads on an empty disk. A ration leaves some unspent.
+	lavishShare = placement.MostSpares + 1
 )
 
 var errBadReport = errors.New("the report is not of a disk that size")
@@ -119,13 +121,10 @@ func (t *tally) plausible(host identity.Key, stock placement.Stock) bool {
 			return false
 		}
 	}
-	if stock.Unspent > device.Capacity || stock.Unspent < -device.Capacity {
+	if stock.Striped < 0 || stock.Striped > 2*device.Capacity || stock.Lavish < 0 || stock.Lavish/lavishShare > sum {
 		return false
 	}
-	if stock.Volumes < 0 || stock.Volumes > layout.Volumes {
-		return false
-	}
-	return stock.Budget >= 0 && stock.Budget/maxShare <= sum
+	return stock.Budget >= 0 && stock.Budget/maxShare <= sum+stock.Striped
 }
 
 func (t *tally) serveReport(_ context.Context, from identity.Key, stock placement.Stock) (allotment, error) {
@@ -163,7 +162,7 @@ func (t *tally) serveReport(_ context.Context, from identity.Key, stock placemen
 
 // curb keeps the ration within the budget while reports come in. It needs t.mu.
 func (t *tally) curb() {
-	if t.Ration.Spend(t.total) > t.total.Budget {
+	if t.Ration.Spend(t.total) > t.total.Most() {
 		t.reckon()
 		t.changed, t.makeshift = true, true
 	}
@@ -178,17 +177,15 @@ func (t *tally) reckon() {
 	t.changed, t.makeshift = false, false
 	view := t.Roster.Current()
 	next := last.Next(t.total, layout.Of(view).Homes())
-	next.Depth = t.Ration.Depth.Next(len(view.Hosts()), int(t.total.Volumes)*pools(view))
 	if next != t.Ration {
 		t.Log.Debug("a new ration of spare copies", "budget", t.total.Budget, "steps", fmt.Sprint(next.Steps), "boost", fmt.Sprint(next.Boost))
 	}
 	t.Ration = next
 	for _, a := range t.Accounts {
-		a.owed = a.Count != t.Count && len(a.Stock.Bytes) > 0 || a.Told.Depth != t.Ration.Depth
+		a.owed = a.Count != t.Count && len(a.Stock.Bytes) > 0
 		if a.Told != t.Ration {
 			for cell := range a.Stock.Bytes {
 				a.owed = a.owed || a.Told.Spares(cell) != t.Ration.Spares(cell)
-				a.owed = a.owed || a.Told.Covers(cell) != t.Ration.Covers(cell)
 			}
 		}
 	}

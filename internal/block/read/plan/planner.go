@@ -130,7 +130,7 @@ func (p *Planner) Start(now time.Time, request block.Read) *Read {
 		u.lacksAt = now
 		maps.DeleteFunc(u.has, func(_ holding, has bool) bool { return !has })
 	}
-	r.large = r.missing.Count() > p.PullChunks
+	r.large = r.missing.Count() > p.PullChunks || r.Band > p.PullChunks*block.ChunkSize
 	for place, host := range placement.Ranking(r.view, uint16(r.Volume), nil, placement.Copies+placement.Spares) {
 		p.addHost(r, host, place)
 	}
