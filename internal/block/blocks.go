@@ -119,8 +119,8 @@ type Upload interface {
 	// PutIn is Put for a block of which one volume may have a copy already. Other hosts stand in for its holders that
 	// are away. It fails rather than change volume.
 	PutIn(ctx context.Context, volume Volume, seq uint32, generation uint64, data []byte) error
-	// Stripes finds a group for the upload. It returns nil if the upload is to be put block by block: it is small, or
-	// the cooperative is, or no group will take it. TakeTurns comes first.
+	// Stripes finds a group for the upload. It returns nil if the upload is to be put block by block: the
+	// cooperative is small, or no group will take it. TakeTurns comes first.
 	Stripes(ctx context.Context) Stripes
 	// StripesIn is Stripes for the group that begins with a volume.
 	StripesIn(first Volume) Stripes

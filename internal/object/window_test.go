@@ -21,10 +21,10 @@ func TestAWindowFollowsItsLine(t *testing.T) {
 			want     int
 		}{{450 * time.Millisecond, writeAhead}, {20 * time.Millisecond, 28}, {9 * time.Second, writeAhead}} {
 			for range 100 {
-				_ = w.reserve()
+				_ = w.reserve(1)
 				free = free.Add(step.perBlock)
 				wait := time.Until(free)
-				w.start(func(context.Context) (struct{}, error) {
+				w.start(1, func(context.Context) (struct{}, error) {
 					time.Sleep(wait)
 					return struct{}{}, nil
 				})
@@ -55,12 +55,12 @@ func TestManyRequestsOnAFastLineHoldNoMoreBlocksThanOneMay(t *testing.T) {
 					return nil
 				})
 				defer w.close()
-				for end := time.Now().Add(time.Second); w.reserve() == nil && time.Now().Before(end); {
+				for end := time.Now().Add(time.Second); w.reserve(1) == nil && time.Now().Before(end); {
 					if n := held.Add(1); n > readAhead+mostSurplus {
 						t.Errorf("%d blocks are held", n)
 						return
 					}
-					w.start(func(context.Context) (struct{}, error) {
+					w.start(1, func(context.Context) (struct{}, error) {
 						time.Sleep(20 * time.Millisecond)
 						return struct{}{}, nil
 					})

@@ -8,7 +8,6 @@ import (
 	"io"
 	"maps"
 	"slices"
-	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -137,10 +136,10 @@ type writing struct {
 	signer     identity.Secret
 	digests    *digester
 	uploadKey  block.UploadKey
-	blocks     block.Upload         // nil for an empty body
-	stripes    func() block.Stripes // waits for their group, and is nil if there is none
-	generation uint64               // that the blocks are stored under
-	only       []byte               // the sealed body, if it is one block
+	blocks     block.Upload       // nil for an empty body
+	stripes    chan block.Stripes // gives their group once it is found, or nil
+	generation uint64             // that the blocks are stored under
+	only       []byte             // the sealed body, if it is one block
 
 	content   format.Content // set once the body has ended
 	described bool           // it has been set
@@ -160,9 +159,9 @@ func (u *writing) begin(ctx context.Context) error {
 		return u.join(ctx)
 	}
 	u.open(ctx)
+	u.stripes = make(chan block.Stripes, 1)
 	if blocks := u.blocks; u.segment.Size > format.PlainBlock {
-		u.stripes = sync.OnceValue(func() block.Stripes { return blocks.Stripes(ctx) })
-		go u.stripes()
+		go func() { u.stripes <- blocks.Stripes(ctx) }()
 	}
 	if place := b.g.Caller.Place; place != nil {
 		go u.watchForOutage(ctx, u.blocks, place.Doubts())
@@ -260,8 +259,10 @@ func (u *writing) reserve(ctx context.Context) (err error) {
 
 // storeBlocks reads the body only as fast as its blocks are acknowledged.
 func (u *writing) storeBlocks(ctx context.Context) error {
-	if u.stripes != nil && u.stripes() != nil {
-		return u.storeStripes(ctx, u.stripes())
+	if u.segment.Size > format.PlainBlock {
+		if stripes := <-u.stripes; stripes != nil {
+			return u.storeStripes(ctx, stripes)
+		}
 	}
 	s := &u.segment
 	var volumes []block.Volume

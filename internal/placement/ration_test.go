@@ -1,6 +1,7 @@
 package placement
 
 import (
+	"math"
 	"math/rand/v2"
 	"testing"
 )
@@ -126,45 +127,34 @@ func TestBecomingPopularMovesNoCopiesByItself(t *testing.T) {
 	}
 }
 
-func TestParityLeavesPreviewsThreeCopiesAndIsMadeOnlyAmongEnoughHomes(t *testing.T) {
-	preview, pack := KindOf(150_000), KindOf(16<<20)
-	s := Stock{Bytes: map[Cell]int64{}, Budget: 75 * Lots << 20}
-	for lot := range uint16(Lots) {
-		s.Bytes[CellOf(preview, lot, 0)] = 7 << 20
-		s.Bytes[CellOf(pack, lot, 0)] = 93 << 20
-	}
-	r := Ration{}.Next(s, ParityHomes-1)
-	if r.Cover[pack] > 0 {
-		t.Errorf("too few homes cover %d lots", r.Cover[pack])
-	}
-	r = r.Next(s, ParityHomes)
-	if r.Cover[pack] < Lots || meanSpares(r, 150_000) < 3 || meanSpares(r, 16<<20) > 0 || r.Spend(s) > s.Budget {
-		t.Errorf("%+v", r)
-	}
-}
-
-func TestPreviewsGetParityOnlyAfterTheirFirstSpareCopy(t *testing.T) {
-	preview := KindOf(150_000)
-	for percent, covered := range map[int64]uint8{75: 0, 100: 0, 160: Lots} {
-		s := Stock{Bytes: map[Cell]int64{}, Budget: percent * Lots << 20}
+func TestRowsTakeNoCopyFromPreviewsAndOlderLargeUploadsGetWhatIsLeft(t *testing.T) {
+	const preview, pack, homes = 150_000, 16 << 20, 300
+	for _, store := range []struct{ previews, packs, striped, previewSpares, packSpares float64 }{
+		{7, 0, 93, 5, 0}, {7, 93, 0, 5, 0.39}, {7, 46, 47, 5, 0.29}, {25, 25, 50, 2.88, 0},
+	} {
+		s := Stock{Bytes: map[Cell]int64{}, Striped: int64(store.striped) * Lots << 20, Budget: 75 * Lots << 20}
 		for lot := range uint16(Lots) {
-			s.Bytes[CellOf(preview, lot, 0)] = 100 << 20
+			s.Bytes[CellOf(KindOf(preview), lot, 0)] = int64(store.previews) << 20
+			s.Bytes[CellOf(KindOf(pack), lot, 0)] = int64(store.packs) << 20
 		}
-		r := Ration{}.Next(s, ParityHomes)
-		if r.Cover[preview] != covered || r.Spend(s) > s.Budget {
-			t.Errorf("with %d%% to spend: %+v", percent, r)
+		r := Ration{}.Next(s, homes)
+		packsAmiss := store.packs > 0 && math.Abs(meanSpares(r, pack)-store.packSpares) > 0.02
+		if math.Abs(meanSpares(r, preview)-store.previewSpares) > 0.02 || packsAmiss || r.Next(s, homes) != r {
+			t.Errorf("in %+v previews have %.2f spare copies, and packs %.2f", store, meanSpares(r, preview), meanSpares(r, pack))
 		}
 	}
 }
 
-func TestTheDepthOfGroupsDoesNotFlap(t *testing.T) {
-	d := Depth(0).Next(800, 16384)
-	if d != MaxDepth || d.Next(500, 16384) != d || Depth(8).Next(520, 16384) != 8 || d.Next(800, 100) != 2 {
-		t.Errorf("the depth is %d", d)
+func TestOnlySmallUploadsSpendAnEmptyDiskAndTheyGiveItBack(t *testing.T) {
+	const preview, pack, homes = 150_000, 16 << 20, 300
+	s := stockOf(rand.New(rand.NewPCG(1, 2)), [2]int64{preview, 20_000}, [2]int64{pack, 200})
+	s.Lavish = (MostSpares + 1) * preview * 20_000
+	young := Ration{}.Next(s, homes)
+	if meanSpares(young, preview) != MostSpares || meanSpares(young, pack) > 1.5 || young.Spend(s) > s.Most() {
+		t.Errorf("%v", young.Steps)
 	}
-	for d := Depth(1); d <= MaxDepth; d++ {
-		if g := d.Group(12345); g.Depth() != d || d.Group(g.Volume()) == g || GroupAt(g.Volume()) != g {
-			t.Errorf("group %d at depth %d", g, d)
-		}
+	s.Lavish = 0
+	if grown := young.Next(s, homes); grown.Spend(s) > s.Budget {
+		t.Errorf("%v", grown.Steps)
 	}
 }

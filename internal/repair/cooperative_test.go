@@ -61,6 +61,7 @@ type cooperative struct {
 	writer    identity.Secret
 	random    *rand.Rand
 	spare     float64
+	lavish    bool
 	unnamed   unnamed
 	cover     Rows
 	stranded  atomic.Bool   // the index rests on a removed laptop
@@ -266,7 +267,7 @@ func (h *host) startOn(endpoint rpc.Endpoint, collector index.Collector) {
 	e := line{Endpoint: endpoint, host: h, busy: make(chan struct{}, 1), queued: new(atomic.Int64)}
 	blocks := holder.New(holder.Config{Store: store, Shelf: h.shelf, Index: &c.unnamed, Endpoint: e, Roster: h.roster, Secret: h.secret})
 	service := Open(Config{
-		Dir: filepath.Join(h.dir, "repair"), Timers: c.timers, Store: store, Shelf: h.shelf, Spare: c.spare, Namer: &c.unnamed, Blocks: blocks, Collector: collector,
+		Dir: filepath.Join(h.dir, "repair"), Timers: c.timers, Store: store, Shelf: h.shelf, Spare: c.spare, Lavish: c.lavish, Namer: &c.unnamed, Blocks: blocks, Collector: collector,
 		Endpoint: e, Roster: h.roster, Presence: c, Secret: h.secret, Rows: c.cover, Capped: h.capped.Load, IndexStranded: c.stranded.Load,
 	})
 	ctx, cancel := context.WithCancel(context.Background())

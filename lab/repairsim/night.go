@@ -178,7 +178,7 @@ func (s *store) addSpares(setting float64) (bytes float64) {
 		stock.Bytes[cell(pack, v)] += int64(s.packs[v])
 		s.previewHosts[v], s.packHosts[v] = slices.Clone(ranking[:placement.Copies]), slices.Clone(ranking[:placement.Copies])
 	}
-	ration := placement.Ration{}.Next(stock, placement.ParityHomes-1) // town.go models parity
+	ration := placement.Ration{}.Next(stock, placement.StripeHomes-1) // town.go models stripes
 	place := func(kind placement.Kind, hosts *[layout.Volumes][]int, size func(int) float64) {
 		for level := range placement.Spares {
 			for v, ranking := range s.rankings {

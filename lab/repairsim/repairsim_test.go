@@ -1,6 +1,7 @@
 package repairsim
 
 import (
+	"math"
 	"testing"
 	"time"
 )
@@ -34,16 +35,15 @@ func TestBackupsRestoreAtNight(t *testing.T) {
 	}
 }
 
-func TestParityFinishesMoreRestoresThanSpareCopies(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it fills two towns")
-	}
-	mix := Mix{Scale: 0.1, Spare: 0.75, Months: 1, Losses: 0.02, Deletes: 0.01}
+func TestRowsFinishMoreJobsThanCopiesAlone(t *testing.T) {
+	mix := Mix{Scale: 0.1, Months: 1, Losses: 0.02, Deletes: 0.01}
 	copies := Protect(1, mix, 50)
-	mix.Parity = true
-	parity := Protect(1, mix, 50)
-	if 1-parity.Restores[0] > (1-copies.Restores[0])/3 || parity.Exposed > copies.Exposed/3 {
-		t.Errorf("%+v\n%+v", copies, parity)
+	mix.Spare = 0.75
+	rows := Protect(1, mix, 50)
+	for job, name := range Jobs {
+		if with, without := rows.Finished[job][0], copies.Finished[job][0]; 1-with > (1-without)/20 {
+			t.Errorf("%s: %.4f finish with rows and spare copies, and %.4f without", name, with, without)
+		}
 	}
 }
 
@@ -59,12 +59,15 @@ func TestEachCauseOfUpkeepIsBookedApart(t *testing.T) {
 	}
 }
 
-func TestWithThreeCopiesAloneAPhotoFailsWhenAllThreeSleep(t *testing.T) {
-	finished := WholeJobs(1, Mix{Scale: 0.1}, 200)
-	photo, album := finished[0], finished[1]
+func TestWithThreeCopiesAloneAPreviewFailsWhenAllThreeSleep(t *testing.T) {
+	finished := Protect(1, Mix{Scale: 0.1}, 200).Finished
 	for weather, asleep := range []float64{0.3, 0.5} {
-		if failed, want := 1-photo[weather], asleep*asleep*asleep; failed < 0.8*want || failed > 1.1*want || album[weather] > 0.01 {
-			t.Errorf("with %v asleep, %.4f of photos fail, want %.4f; %.4f of albums finish", asleep, failed, want, album[weather])
+		dark := asleep * asleep * asleep
+		if failed := 1 - finished[Preview][weather]; failed < 0.8*dark || failed > 1.1*dark {
+			t.Errorf("with %v asleep, %.4f of previews fail, want %.4f", asleep, failed, dark)
+		}
+		if album, want := finished[Album][weather], math.Pow(1-dark, 16); math.Abs(album-want) > 0.1 {
+			t.Errorf("with %v asleep, %.4f of albums finish, want %.4f", asleep, album, want)
 		}
 	}
 }

@@ -10,9 +10,8 @@ import (
 )
 
 const (
-	seeds  = 10
-	years  = 200
-	nights = 300
+	seeds = 10
+	years = 200
 )
 
 // Report prints every model's table. rate is the bytes a second that a home gives to repair.
@@ -68,18 +67,6 @@ func reportTown(row func(format string, args ...any)) {
 		})
 		row("%d\t%s\t%s", int(hours), spanOf(runs, "%.1f", func(r [2]float64) float64 { return r[0] }),
 			spanOf(runs, "%.1f", func(r [2]float64) float64 { return r[1] }))
-	}
-	row("\nhabits\tspare\tparity\tmonths\tpreviews unreadable, %% at 30%%/50%%/two thirds by habit\trestores, %%" +
-		"\tvolumes exposed\tGB a home at first\tand in a month")
-	for _, steady := range []float64{0, 1.0 / 3} {
-		for _, mix := range []Mix{
-			{}, {Spare: 0.75, Months: 6}, {Spare: 0.75, Parity: true}, {Spare: 0.75, Parity: true, Months: 6},
-		} {
-			mix.Scale, mix.Steady, mix.Losses, mix.Deletes = 1, steady, 0.02, 0.01
-			p := Protect(1, mix, nights)
-			row("%t\t%g\t%t\t%d\t%s\t%s\t%.1f%%\t%.0f\t%.0f", steady > 0, mix.Spare, mix.Parity, mix.Months,
-				percents(p.PreviewFails[:]), percents(p.Restores[:]), 100*p.Exposed, p.FirstGB, p.SentGB)
-		}
 	}
 }
 

@@ -1,13 +1,13 @@
 package repairsim
 
 import (
+	"cmp"
 	"encoding/binary"
 	"math"
 	"math/rand/v2"
 	"slices"
 
-	"keyroute.example/keyroute/internal/block"
-	"keyroute.example/keyroute/internal/block/parity"
+	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/roster"
@@ -15,15 +15,17 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// The town is the second target: 800 laptops of 500 GB in 300 homes, and 5,000 members. Each has a backup of 10 GB on
-// two volumes, and 10 GB of photos, of which a seventh is previews.
+// The town is the second target: 800 laptops of 500 GB in 300 homes, and 5,000 members. Each has a backup and an album,
+// of 10 GB each when disks are usualFill full. A seventh of the album is previews.
 const (
-	townDisk, townMembers = 500 * gb, 5000
-	// One block of the model stands for many real ones. So a month of the model brings about as many blocks as
-	// half a real day, which is how often parity is brought up to date.
-	unit                    = 64e6
-	backupUnits, photoUnits = 78, 3 // in one volume
-	photosEach, previewsGB  = 45, 1.4
+	townDisk, townMembers, townQuota = 500 * gb, 5000, 200 * gb
+	usualFill                        = 0.75
+	backupGB, originalsGB            = 10, 8.6
+	previewsGB                       = 1.4
+	// A bucket is written in so many sittings. Each finds a share of the laptops asleep, and gives its rows to others.
+	sittings, asleepAtSitting = 4, 0.15
+	// A stripe's rows are made again once it lacks so many.
+	batchRows = 2
 )
 
 // townHomes is like homeSizes.
@@ -42,61 +44,90 @@ func newTownCooperative(seed uint64, scale float64) *cooperative {
 	return c
 }
 
-// town is its store, as the product's own placement and choice of stripes lay it out.
+// Mix is how the town is filled, and what it goes through before it is measured.
+type Mix struct {
+	Scale  float64 // of the town
+	Fill   float64 // of the disks, by three copies; zero for usualFill
+	Spare  float64 // the setting; zero for no rows either
+	Steady float64 // the share of laptops that are known to stay awake
+	// In each of so many months, a share of the laptops is lost and a share of the data is deleted. Both are replaced.
+	Months          int
+	Losses, Deletes float64
+}
+
+// usualMix is the product's defaults, after six months.
+func usualMix(scale, steady float64) Mix {
+	return Mix{Scale: scale, Spare: config.DefaultSpare, Steady: steady, Months: 6, Losses: 0.02, Deletes: 0.01}
+}
+
+// town is its store, as the product's own placement, ration and order of eviction lay it out. Hosts are numbers.
 type town struct {
 	*cooperative
 	Mix
-	members  int
-	view     roster.View
-	index    map[identity.Key]int
-	plans    [layout.Volumes][]int
-	parts    [layout.Volumes][]parity.Part // of photos and backups
-	previews [layout.Volumes][]parity.Part // once they have had parity
-	backups  [][2]uint16
-	used     []float64 // by host
-	uploads  uint64
+	view    roster.View
+	index   map[identity.Key]int
+	plans   [layout.Volumes][]int
+	circles [placement.Groups]circle
+	buckets []*bucket // each member's backup, and then their album
+	large   [layout.Volumes]float64
+	used    []float64 // by host
 
-	circles                    [placement.Groups][]roster.Device
-	stripes                    map[placement.Group][]keptStripe
-	previewSpares, largeSpares spareCopies
-	sent                       float64 // to make spare copies and parity
+	spares [layout.Volumes][]int // that have the previews
+	sent   float64               // to make spare copies and rows
 }
 
-// spareCopies is the bytes that each host has of each volume.
-type spareCopies [layout.Volumes]map[identity.Key]float64
-
-type keptStripe struct {
-	parity.Stripe
-	bearers []identity.Key
+type circle struct {
+	bearers []int
+	rows    int
 }
+
+// bucket is the large objects of one.
+type bucket struct {
+	group   placement.Group
+	bytes   float64
+	holders [placement.GroupSize][]int
+	rows    [sittings][]int // their bearers
+}
+
+func (b *bucket) rowBytes() float64 { return b.bytes / sittings / placement.GroupSize }
 
 func newTown(seed uint64, mix Mix) *town {
-	t := &town{cooperative: newTownCooperative(seed, mix.Scale), Mix: mix, stripes: map[placement.Group][]keptStripe{}}
-	t.members = townMembers * len(t.hosts) / 800
+	mix.Fill = cmp.Or(mix.Fill, usualFill)
+	t := &town{cooperative: newTownCooperative(seed, mix.Scale), Mix: mix}
 	for i, steady := range t.draw(mix.Steady) {
 		t.hosts[i].Steady = steady
 	}
 	t.place()
-	for range t.members {
-		t.backups = append(t.backups, [2]uint16{t.write(backupUnits), t.write(backupUnits)})
-		for range photosEach {
-			t.write(photoUnits)
+	for range t.members() {
+		var member identity.Key
+		binary.BigEndian.PutUint64(member[:], t.random.Uint64())
+		for i, size := range []float64{backupGB, originalsGB} {
+			t.write(placement.OwnGroups(t.view, member, uint16(i))[0], size*gb*t.Fill/usualFill)
 		}
 	}
 	t.protect()
 	return t
 }
 
-// place follows a change of the roster.
+func (t *town) members() int { return townMembers * len(t.hosts) / 800 }
+
 func (t *town) place() {
-	t.view, t.index = rostertest.New(t.hosts...).Current(), map[identity.Key]int{}
+	source := rostertest.New(t.hosts...)
+	source.SetQuota(townQuota)
+	t.view, t.index, t.used = source.Current(), map[identity.Key]int{}, make([]float64, len(t.hosts))
 	for i, host := range t.hosts {
 		t.index[host.Key] = i
 	}
 	for v := range t.plans {
 		t.plans[v] = t.indexes(placement.Ranking(t.view, uint16(v), nil, placement.Copies+placement.Spares))
+		for _, host := range t.plans[v][:placement.Copies] {
+			t.used[host] += t.previewBytes()
+		}
 	}
-	t.countRequired()
+	for g := range t.circles {
+		c := placement.CircleOf(t.view, placement.Group(g), nil)
+		t.circles[g] = circle{t.indexes(c.Bearers), min(c.Rows, placement.UsualRows)} // only empty disks take more
+	}
 }
 
 func (t *town) indexes(hosts []roster.Device) (indexes []int) {
@@ -106,204 +137,153 @@ func (t *town) indexes(hosts []roster.Device) (indexes []int) {
 	return indexes
 }
 
-func (t *town) previewBytes() float64    { return float64(t.members) * previewsGB * gb / layout.Volumes }
-func (t *town) largeBytes(v int) float64 { return float64(len(t.parts[v])) * unit }
-
-// previewParts stands for a volume's previews. They are short, so they share no stripe with whole blocks.
-// They are in partition zero, and each month gives a share of them new names, as if they had been replaced.
-func (t *town) previewParts(v int) []parity.Part {
-	const golden = 0.618034 // rounds as many volumes up as the mean needs
-	_, rounding := math.Modf(float64(v) * golden)
-	for seq := range uint32(t.previewBytes()/unit + rounding) {
-		if int(seq) == len(t.previews[v]) {
-			ref := block.Ref{Volume: block.Volume(v), ID: block.ID{Seq: seq}}
-			t.previews[v] = append(t.previews[v], parity.Part{Ref: ref, Size: previewSize})
-		}
-		if t.random.Float64() < t.Deletes {
-			t.previews[v][seq].Ref.ID.Upload[0]++
-		}
-	}
-	return t.previews[v]
+func (t *town) previewBytes() float64 {
+	return float64(t.members()) * previewsGB * gb * t.Fill / usualFill / layout.Volumes
 }
 
-func (t *town) countRequired() {
-	t.used = make([]float64, len(t.hosts))
-	for v, plan := range t.plans {
-		for _, host := range plan[:placement.Copies] {
-			t.used[host] += t.previewBytes() + t.largeBytes(v)
+func (t *town) largeBytes(v int) float64 { return t.large[v] }
+
+// write stores a bucket in a group. The next hosts of a volume's plan stand in for holders that are full.
+func (t *town) write(g placement.Group, bytes float64) {
+	b := &bucket{group: g, bytes: bytes}
+	for i := range b.holders {
+		v := g.Volume(i)
+		plan := slices.Clone(t.plans[v])
+		fullness := func(host int) float64 { return max(t.used[host], writeLimit*townDisk) }
+		slices.SortStableFunc(plan, func(x, y int) int { return cmp.Compare(fullness(x), fullness(y)) })
+		b.holders[i] = plan[:placement.Copies]
+		t.large[v] += bytes / placement.GroupSize
+		for _, host := range b.holders[i] {
+			t.used[host] += bytes / placement.GroupSize
 		}
 	}
+	t.buckets = append(t.buckets, b)
 }
 
-// write stores an upload in a volume whose holders have room. Its partition is its length.
-func (t *town) write(units int) uint16 {
-	v := t.random.IntN(layout.Volumes)
-	full := func(host int) bool { return t.used[host] > writeLimit*townDisk }
-	for slices.ContainsFunc(t.plans[v][:placement.Copies], full) {
-		v = t.random.IntN(layout.Volumes)
+// take reports whether a host has room for some bytes, and if so gives it them.
+func (t *town) take(host int, bytes float64) bool {
+	if t.used[host]+bytes > spareLimit*townDisk {
+		return false
 	}
-	t.uploads++
-	ref := block.Ref{Volume: block.Volume(v), ID: block.ID{Partition: uint16(units)}}
-	binary.BigEndian.PutUint64(ref.ID.Upload[:], t.uploads)
-	for ; int(ref.ID.Seq) < units; ref.ID.Seq++ {
-		t.parts[v] = append(t.parts[v], parity.Part{Ref: ref, Size: block.MaxSize})
-	}
-	for _, host := range t.plans[v][:placement.Copies] {
-		t.used[host] += float64(units) * unit
-	}
-	return uint16(v)
+	t.used[host] += bytes
+	return true
 }
 
-// erase deletes an upload of that length from a volume, if it has one.
-func (t *town) erase(v uint16, units int) bool {
-	at := slices.IndexFunc(t.parts[v], func(part parity.Part) bool { return int(part.Ref.ID.Partition) == units })
-	if at >= 0 {
-		t.parts[v] = slices.Delete(t.parts[v], at, at+units)
-	}
-	return at >= 0
-}
-
-// month replaces some of the laptops, and some of the data.
-func (t *town) month() {
-	for i, lost := range t.draw(t.Losses) {
-		if lost {
-			binary.BigEndian.PutUint64(t.hosts[i].Key[:], t.random.Uint64())
-		}
-	}
-	t.place()
-	for member, replaced := range drawFrom(t.random, t.members, t.Deletes) {
-		if !replaced {
-			continue
-		}
-		for i, v := range t.backups[member] {
-			t.erase(v, backupUnits)
-			t.backups[member][i] = t.write(backupUnits)
-		}
-		for range photosEach {
-			if t.erase(uint16(t.random.IntN(layout.Volumes)), photoUnits) {
-				t.write(photoUnits)
-			}
-		}
-	}
-	t.protect()
-}
-
-// protect brings spare copies and parity up to date, the cheapest first, as far as each host has room.
+// protect makes spare copies and rows, the cheapest first, as far as each host has room.
 func (t *town) protect() {
-	t.countRequired()
-	preview, pack := placement.KindOf(previewSize), placement.KindOf(packSize)
+	if t.Spare == 0 {
+		return
+	}
+	preview := placement.KindOf(previewSize)
 	stock := placement.Stock{Bytes: map[placement.Cell]int64{}}
 	for v := range t.plans {
 		stock.Bytes[placement.CellOf(preview, uint16(v), 0)] += int64(t.previewBytes())
-		stock.Bytes[placement.CellOf(pack, uint16(v), 0)] += int64(t.largeBytes(v))
-		stock.Budget += int64(t.Spare * (t.previewBytes() + t.largeBytes(v)))
-		stock.Volumes += int64(min(len(t.parts[v]), 1))
+		stock.Striped += int64(t.large[v])
+		stock.Budget += int64(t.Spare * (t.previewBytes() + t.large[v]))
 	}
-	homes := placement.ParityHomes - 1
-	if t.Parity {
-		homes++
+	ration := placement.Ration{}.Next(stock, t.homes)
+	asleep := make([][]bool, 97) // sittings share these draws
+	for i := range asleep {
+		asleep[i] = t.draw(asleepAtSitting)
 	}
-	ration := placement.Ration{}.Next(stock, homes)
-	t.copy(&t.previewSpares, ration, preview, func(int) float64 { return t.previewBytes() })
-
-	depth := placement.Depth(0).Next(len(t.hosts), int(stock.Volumes))
-	var covered [placement.Groups][]parity.Part
-	for v, parts := range t.parts {
-		g := depth.Group(uint16(v))
-		if ration.Covers(placement.CellOf(pack, uint16(v), 0)) {
-			covered[g] = append(covered[g], parts...)
+	for level, row := 0, 0; level < placement.Spares || row < placement.UsualRows; {
+		if row == placement.UsualRows || level < placement.Spares && preview.Cost(level) <= placement.RowCost(row) {
+			for v, plan := range t.plans {
+				host := plan[placement.Copies+level]
+				if level < ration.Spares(placement.CellOf(preview, uint16(v), 0)) && t.take(host, t.previewBytes()) {
+					t.spares[v] = append(t.spares[v], host)
+				}
+			}
+			level++
+			continue
 		}
-		if ration.Covers(placement.CellOf(preview, uint16(v), 0)) {
-			covered[g] = append(covered[g], t.previewParts(v)...)
-		}
-	}
-	var fresh [placement.Groups][]parity.Stripe
-	for g, parts := range covered {
-		t.circles[g] = placement.Circle(t.view, placement.Group(g), nil)
-		fresh[g] = t.rearrange(placement.Group(g), parts)
-	}
-	for more := true; more; { // all makers work at once, and share the room
-		more = false
-		for g, stripes := range fresh {
-			n := min(len(stripes), parity.BatchSize)
-			t.keep(placement.Group(g), stripes[:n])
-			fresh[g] = stripes[n:]
-			more = more || n > 0
-		}
-	}
-	t.copy(&t.largeSpares, ration, pack, t.largeBytes)
-}
-
-func (t *town) copy(spares *spareCopies, r placement.Ration, kind placement.Kind, size func(int) float64) {
-	before := *spares
-	for v := range spares {
-		spares[v] = map[identity.Key]float64{}
-	}
-	for level := range placement.Spares {
-		for v, plan := range t.plans {
-			host := plan[placement.Copies+level]
-			if level < r.Spares(placement.CellOf(kind, uint16(v), 0)) && t.used[host]+size(v) <= spareLimit*townDisk {
-				key := t.hosts[host].Key
-				spares[v][key] = size(v)
-				t.used[host] += size(v)
-				t.sent += size(v) - min(size(v), before[v][key])*(1-t.Deletes)
+		for i, b := range t.buckets {
+			for sitting := range b.rows {
+				if len(b.rows[sitting]) == row {
+					t.addRow(b, sitting, asleep[(i*sittings+sitting)%len(asleep)])
+				}
 			}
 		}
+		row++
 	}
+	t.sent = t.spareBytes() + t.gatheredBytes()
 }
 
-// rearrange drops a group's stripes that have lost a block or a row, and returns new ones.
-func (t *town) rearrange(g placement.Group, parts []parity.Part) []parity.Stripe {
-	loose := map[parity.Part]bool{}
-	for _, part := range parts {
-		loose[part] = true
-	}
-	var sound []parity.Stripe
-	kept := slices.DeleteFunc(t.stripes[g], func(s keptStripe) bool {
-		deleted := slices.ContainsFunc(s.Parts, func(part parity.Part) bool { return !loose[part] })
-		if deleted || slices.ContainsFunc(s.bearers, func(key identity.Key) bool { return !t.hasRoom(key) }) {
+// addRow gives one to the first bearer that is awake, has none, and has room.
+func (t *town) addRow(b *bucket, sitting int, asleep []bool) bool {
+	c, rows := t.circles[b.group], &b.rows[sitting]
+	for _, host := range c.bearers {
+		if len(*rows) < c.rows && !asleep[host] && !slices.Contains(*rows, host) && t.take(host, b.rowBytes()) {
+			*rows = append(*rows, host)
 			return true
 		}
-		for _, part := range s.Parts {
-			delete(loose, part)
+	}
+	return false
+}
+
+// spareBytes is those of all spare copies and rows.
+func (t *town) spareBytes() (bytes float64) {
+	for _, hosts := range t.spares {
+		bytes += float64(len(hosts)) * t.previewBytes()
+	}
+	for _, b := range t.buckets {
+		for _, rows := range b.rows {
+			bytes += float64(len(rows)) * b.rowBytes()
 		}
-		t.charge(s, unit)
-		sound = append(sound, s.Stripe)
-		return false
-	})
-	parts = slices.DeleteFunc(parts, func(part parity.Part) bool { return !loose[part] })
-	for _, i := range parity.Borrow(parts, sound, parity.MaxRows) {
-		parts = append(parts, kept[i].Parts...)
-		t.charge(kept[i], -unit)
-		kept[i].bearers = nil
 	}
-	t.stripes[g] = slices.DeleteFunc(kept, func(s keptStripe) bool { return s.bearers == nil })
-	return parity.Arrange(parts, parity.MaxRows)
+	return bytes
 }
 
-func (t *town) hasRoom(key identity.Key) bool {
-	host, admitted := t.index[key]
-	return admitted && t.used[host] < spareLimit*townDisk
-}
-
-func (t *town) charge(s keptStripe, bytes float64) {
-	for _, key := range s.bearers {
-		t.used[t.index[key]] += bytes
+// gatheredBytes is what makers fetch to give every stripe its rows once.
+func (t *town) gatheredBytes() (bytes float64) {
+	for _, b := range t.buckets {
+		bytes += b.bytes
 	}
+	return bytes
 }
 
-// keep makes stripes, and gives their rows to the first hosts of the circle that have room.
-func (t *town) keep(g placement.Group, stripes []parity.Stripe) {
-	for _, s := range stripes {
-		kept := keptStripe{Stripe: s}
-		for place, host := range t.circles[g] {
-			if len(kept.bearers) < s.Rows && t.hasRoom(host.Key) {
-				kept.bearers = append(kept.bearers, host.Key)
-				t.sent += float64(min(place, 1)) * unit
+// month replaces some of the laptops, and some of the data. A new laptop inherits its place, and gets the copies again.
+func (t *town) month() {
+	if t.Spare == 0 {
+		return
+	}
+	lost, asleep := t.draw(t.Losses), t.draw(asleepAtSitting)
+	for _, hosts := range t.spares {
+		t.sent += float64(count(hosts, func(host int) bool { return lost[host] })) * t.previewBytes()
+	}
+	for _, b := range t.buckets {
+		for sitting, rows := range b.rows {
+			b.rows[sitting] = slices.DeleteFunc(rows, func(host int) bool {
+				if lost[host] {
+					t.used[host] -= b.rowBytes()
+				}
+				return lost[host]
+			})
+		}
+	}
+	for _, b := range t.buckets {
+		for sitting, before := range b.rows {
+			for t.addRow(b, sitting, asleep) {
 			}
+			made := b.rows[sitting][len(before):]
+			if len(made) >= batchRows {
+				t.sent += float64(placement.GroupSize+len(made)) * b.rowBytes()
+				continue
+			}
+			for _, host := range made {
+				t.used[host] -= b.rowBytes()
+			}
+			b.rows[sitting] = before
 		}
-		t.sent += float64(len(s.Parts)) * unit
-		t.charge(kept, unit)
-		t.stripes[g] = append(t.stripes[g], kept)
 	}
+	t.sent += t.Deletes * (t.spareBytes() + t.gatheredBytes())
+}
+
+func count[T any](items []T, counts func(T) bool) (n int) {
+	for _, item := range items {
+		if counts(item) {
+			n++
+		}
+	}
+	return n
 }

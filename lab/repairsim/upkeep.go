@@ -271,7 +271,7 @@ func ReportUpkeep(out io.Writer, seed uint64, churn Churn) error {
 	byHome("all required copies", totals)
 	mix := usualMix(churn.Scale, churn.Steady)
 	spares := Protect(seed, mix, 0).SentGB
-	row("spare copies and parity, for losses and deletes\t%.0f\t", spares)
+	row("spare copies and rows, for losses and deletes\t%.0f\t", spares)
 	row("in all, but for traffic at rest\t%.0f\t", mean(totals)+spares)
 	row("\nchance in a year that a volume of the whole town loses three copies\t%.1f%%\t", 100*Waits(seed, RepairWait(), years).LossChance)
 	return table.Flush()

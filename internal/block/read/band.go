@@ -38,7 +38,7 @@ type band struct {
 	failure error // of the first slice that has failed
 
 	bearers *bearers
-	rows    map[int]row // by number
+	rows    []row
 	asked   map[identity.Key]*rowPull
 	probes  int  // questions to bearers that are under way
 	probed  bool // all have been put
@@ -101,7 +101,7 @@ func (r *Reader) readStripe(ctx context.Context, read block.Read, use cache.Use)
 func (r *Reader) newBand(read block.Read, use cache.Use) *band {
 	b := &band{
 		Reader: r, Stripe: stripe.Of(read), whole: read, use: use, began: time.Now(), news: make(chan func()),
-		rows: map[int]row{}, asked: map[identity.Key]*rowPull{},
+		asked: map[identity.Key]*rowPull{},
 	}
 	end := read.Offset + read.Length
 	b.from = read.Offset / stripe.ColumnSize * block.ChunkSize

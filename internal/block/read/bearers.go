@@ -71,15 +71,15 @@ func (bs *bearers) rank(upload block.UploadID, skip func(identity.Key) bool) (li
 	costs := map[identity.Key]time.Duration{}
 	for place, host := range bs.circle.Bearers {
 		b, way := bs.hosts[host.Key], bs.world.Way(host.Key)
-		if skip(host.Key) || way.Doubted {
+		if skip(host.Key) || way.Asleep && way.Doubted {
 			continue
 		}
 		sure := b.has && b.upload == upload
-		if !sure {
+		if !sure || way.Doubted { // the doubt may be wrong
 			others = append(others, host.Key)
 		}
 		lacks := !b.has && time.Since(b.heardAt) < lackMemory
-		if !b.has && (lacks || place >= placement.UsualRows) {
+		if way.Doubted || !b.has && (lacks || place >= placement.UsualRows) {
 			continue
 		}
 		cost := way.Delay + time.Duration(1+b.orders)*b.rowTime + time.Duration(way.Relays)*usualRowTime

@@ -17,10 +17,10 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/fixture"
-	"keyroute.example/keyroute/internal/block/parity"
 	"keyroute.example/keyroute/internal/block/read"
 	"keyroute.example/keyroute/internal/block/serve"
-	"keyroute.example/keyroute/internal/block/write"
+	"keyroute.example/keyroute/internal/block/stripe"
+	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/roster"
@@ -33,8 +33,6 @@ import (
 // The city measures the reader's capacity without a cluster. It is off because it is a slow measurement, and no check.
 // Run it after a change to the reader's plans (journal/reader-doors-and-homes.md).
 var citySeeds = flag.Uint64("city", 0, "measure capacity in the model of a city, on so many seeds")
-
-var cityWidth = flag.Int("city-width", placement.MaxWidth, "the most volumes of an object in the city")
 
 // TestCity measures the reads of evening-peak and cold-peak at 0.4 of their size, with 22% of the laptops asleep,
 // and those of town-evening and long-night.
@@ -73,8 +71,6 @@ type cityRun struct {
 	hostHomes       int
 	hosts, gateways []*device
 	readers         []*read.Reader
-	withParity      map[*read.Reader]block.Blocks
-	stripes         map[block.Ref]*parity.Location
 	uploads         uint32
 }
 
@@ -104,8 +100,6 @@ func (u *uplink) addDevice() *device {
 func newCityRun(t *testing.T, e evening, seed uint64) *cityRun {
 	r := &cityRun{T: t, evening: e, random: rand.New(rand.NewPCG(seed, 1)), roster: rostertest.New()}
 	r.city = &city{random: rand.New(rand.NewPCG(seed, 2)), byKey: map[identity.Key]*device{}, talked: map[[2]*device]time.Time{}}
-	r.stripes = map[block.Ref]*parity.Location{}
-	r.withParity = map[*read.Reader]block.Blocks{}
 	var devices []roster.Device
 	streets := e.streets()
 	for laptops, homes := range streets.homes {
@@ -115,7 +109,7 @@ func newCityRun(t *testing.T, e evening, seed uint64) *cityRun {
 				d := u.addDevice()
 				d.blocks, r.hosts = map[block.Ref]int{}, append(r.hosts, d)
 				serve.New(d, d)
-				parity.FindMethod.Handle(d, r.finder(d))
+				d.Handle(stripe.RowMethod, d.serveRow)
 				devices = append(devices, roster.Device{Key: d.key, Member: d.key, Home: rostertest.Home(len(r.homes)), Capacity: 1 << 30, Weight: 1 << 30})
 			}
 		}
@@ -142,12 +136,7 @@ func newCityRun(t *testing.T, e evening, seed uint64) *cityRun {
 	}
 	r.roster.Set(devices...)
 	for _, g := range r.gateways {
-		copies := struct {
-			*read.Reader
-			*write.Writer
-		}{Reader: read.New(read.Config{Endpoint: g, Roster: r.roster, CacheBytes: e.cache})}
-		r.readers = append(r.readers, copies.Reader)
-		r.withParity[copies.Reader] = parity.NewReader(copies, g, r.roster, nil)
+		r.readers = append(r.readers, read.New(read.Config{Endpoint: g, Roster: r.roster, CacheBytes: e.cache}))
 	}
 	return r
 }
@@ -155,75 +144,78 @@ func newCityRun(t *testing.T, e evening, seed uint64) *cityRun {
 // shelf stores objects of log-normal sizes, and returns a function that picks the blocks of one by a Zipf law.
 func (r *cityRun) shelf(objects, median, sigma, least, most, zipf, copies float64) func() []block.Read {
 	all, weights, sum := make([][]block.Read, r.scaled(objects)), []float64{}, 0.0
-	private := zipf == 0
 	if r.cold || r.uneven && median > block.MaxSize {
 		zipf = 0
 	}
 	for rank := range all {
 		sum, r.uploads = sum+math.Pow(float64(rank+1), -zipf), r.uploads+1
 		weights = append(weights, sum)
-		var ref block.Ref
-		binary.BigEndian.PutUint32(ref.ID.Upload[:], r.uploads)
-		view, holders := r.roster.Current(), int(copies+r.random.Float64())
-		left := int(min(max(median*math.Exp(sigma*r.random.NormFloat64()), least), most))
-		var volumes [placement.MaxWidth]block.Volume
-		for i := range volumes {
-			volumes[i] = block.Volume(r.random.IntN(layout.Volumes))
+		var upload block.UploadID
+		binary.BigEndian.PutUint32(upload[:], r.uploads)
+		size := int(min(max(median*math.Exp(sigma*r.random.NormFloat64()), least), most))
+		one := block.Read{
+			Block: block.ID{Upload: upload}, Volume: block.Volume(r.random.IntN(layout.Volumes)), BlockSize: size, Length: size,
+			Verify: func(int, []byte) error { return nil },
 		}
-		shape := placement.Shape{Blocks: int64(1 + (left-1)/block.MaxSize), Private: private}
-		width := uint32(min(shape.Width(view), *cityWidth))
-		for ; left > 0; left -= block.MaxSize {
-			size := min(left, block.MaxSize)
-			ref.Volume = volumes[ref.ID.Seq%width]
-			for _, h := range placement.Ranking(view, uint16(ref.Volume), nil, holders) {
-				r.city.byKey[h.Key].blocks[ref] = size
+		if size <= block.MaxSize {
+			r.keep(block.Ref{ID: one.Block, Volume: one.Volume}, size, int(copies+r.random.Float64()))
+			all[rank] = []block.Read{one}
+			continue
+		}
+		band := 4 * block.MaxSize
+		if median > 10e6 { // these are read in ranges
+			band = block.MaxSize
+		}
+		for number := 0; number*block.MaxStripe < size; number++ {
+			one.Block, one.BlockSize = block.StripeID(0, upload, uint32(number)), min(size-number*block.MaxStripe, block.MaxStripe)
+			r.keepStripe(stripe.Of(one))
+			for one.Offset = 0; one.Offset < one.BlockSize; one.Offset += band {
+				one.Length = min(band, one.BlockSize-one.Offset)
+				all[rank] = append(all[rank], one)
 			}
-			if median > block.MaxSize && median < 10e6 { // the lab's budget covers the originals, and nothing larger
-				r.cover(ref, size)
-			}
-			all[rank] = append(all[rank], block.Read{
-				Block: ref.ID, Volume: ref.Volume, BlockSize: size, Length: size, Verify: func(int, []byte) error { return nil },
-			})
-			ref.ID.Seq++
 		}
 	}
 	return func() []block.Read { return all[sort.SearchFloat64s(weights, r.random.Float64()*sum)] }
 }
 
-// cityDepth is that of the groups of parity.
-const cityDepth = placement.Depth(5)
-
-// cover gives a block a stripe with others that nobody reads. All bytes in the city are zero, and so is their parity.
-func (r *cityRun) cover(ref block.Ref, size int) {
-	view := r.roster.Current()
-	l := &parity.Location{Group: cityDepth.Group(uint16(ref.Volume)), Batch: ref.ID.Upload, Index: int(ref.ID.Seq)}
-	r.stripes[ref], l.Stripe.Rows = l, parity.MaxRows
-	for range parity.Width {
-		l.Stripe.Parts = append(l.Stripe.Parts, parity.Part{Ref: ref, Size: uint32(size)})
-		for _, h := range placement.Holders(view, uint16(ref.Volume), nil) {
-			r.city.byKey[h.Key].blocks[ref] = size
-		}
-		ref.ID.Partition++
-		ref.Volume = (ref.Volume + 1<<cityDepth) % layout.Volumes
-	}
-	for row, h := range placement.Circle(view, l.Group, nil)[:parity.MaxRows] {
-		l.Bearers = append(l.Bearers, h.Key)
-		r.city.byKey[h.Key].blocks[l.Row(row)] = size
+func (r *cityRun) keep(ref block.Ref, size, copies int) {
+	for _, h := range placement.Ranking(r.roster.Current(), uint16(ref.Volume), nil, copies) {
+		r.city.byKey[h.Key].blocks[ref] = size
 	}
 }
 
-func (r *cityRun) finder(d *device) func(context.Context, identity.Key, block.Ref) (parity.Finding, error) {
-	return func(_ context.Context, _ identity.Key, ref block.Ref) (parity.Finding, error) {
-		l := r.stripes[ref]
-		if l != nil && !slices.Contains(l.Bearers, d.key) {
-			l = nil
-		}
-		return parity.Finding{Location: l, Depth: cityDepth}, nil
+// keepStripe files each row under its manifest's name. All bytes in the city are zero, and so are those of rows.
+func (r *cityRun) keepStripe(s stripe.Stripe) {
+	for i := range s.Slices() {
+		r.keep(s.Slice(i), s.SliceSize(i), placement.Copies)
 	}
+	for row, h := range placement.CircleOf(r.roster.Current(), s.Group, nil).Bearers[:placement.UsualRows] {
+		r.city.byKey[h.Key].blocks[s.Manifest()] = row
+	}
+}
+
+func (d *device) serveRow(_ context.Context, _ identity.Key, body []byte) ([]byte, error) {
+	var q stripe.RowQuery
+	err := codec.Unmarshal(body, &q)
+	row, has := d.blocks[q.Manifest]
+	if !has {
+		return nil, err
+	}
+	return append([]byte{byte(row)}, make([]byte, q.Length)...), nil
+}
+
+// dark reports whether a read needs a volume whose holders all sleep.
+func dark(reader *read.Reader, one block.Read) bool {
+	for i := 0; one.Block.IsStripe() && i < block.Slices; i++ {
+		if _, all := reader.Asleep(stripe.Of(one).Slice(i).Volume); all {
+			return true
+		}
+	}
+	return false
 }
 
 // get scores one request, unless all its holders sleep.
-func (r *cityRun) get(reader block.Blocks, reads []block.Read, scores ...*score) {
+func (r *cityRun) get(reader *read.Reader, reads []block.Read, scores ...*score) {
 	start, size, errs := time.Now(), 0, make(chan error, len(reads))
 	for i, one := range reads {
 		one.Patient, size = i > 0, size+one.Length
@@ -281,7 +273,7 @@ func (r *cityRun) measure() {
 		for i, pick := range kinds {
 			each[i] = &score{strict: r.uneven}
 			for range int(rates[i] * r.scale * r.rate * span.Seconds()) {
-				reader, reads := r.withParity[r.readers[r.random.IntN(len(r.readers))]], pick()
+				reader, reads := r.readers[r.random.IntN(len(r.readers))], pick()
 				if i > 2 {
 					reads = oneBlock(reads)
 				}
@@ -289,8 +281,7 @@ func (r *cityRun) measure() {
 				wg.Go(func() {
 					time.Sleep(wait)
 					scores := []*score{all, each[i]}
-					dark := func(one block.Read) bool { _, dark := reader.Asleep(one.Volume); return dark }
-					if i == 2 && slices.ContainsFunc(reads, dark) {
+					if i == 2 && dark(reader, reads[0]) {
 						scores = append(scores, rebuilt)
 					}
 					r.get(reader, reads, scores...)

@@ -3,7 +3,6 @@ package read
 import (
 	"bytes"
 	"iter"
-	"maps"
 	"slices"
 
 	"keyroute.example/keyroute/internal/block"
@@ -32,10 +31,10 @@ func (b *band) decode() bool {
 		}
 	}
 	tries := 0
-	for numbers := range choices(slices.Sorted(maps.Keys(b.rows)), lacking) {
-		rows := map[int][]byte{}
-		for _, number := range numbers {
-			rows[number] = b.rows[number].data
+	for some := range choices(b.rows, lacking) {
+		rows := map[int][]byte{} // two of one number are too few
+		for _, r := range some {
+			rows[r.number] = r.data
 		}
 		tries++
 		if solved := stripe.Decode(columns, rows); solved != nil && b.take(solved) {
@@ -85,20 +84,20 @@ func (b *band) take(solved [][]byte) bool {
 
 // blame passes over the bearers of false rows for a while. It has them check those, so that rot is mended.
 func (b *band) blame(solved [][]byte) {
-	numbers := slices.Sorted(maps.Keys(b.rows))
-	truth := stripe.Encode(solved, numbers[len(numbers)-1]+1)
-	for number, r := range b.rows {
-		if !bytes.Equal(r.data, truth[number]) {
-			b.cfg.Log.Warn("a host sent a false row", "row", b.Row(number), "source", r.bearer.Short())
+	last := slices.MaxFunc(b.rows, func(x, y row) int { return x.number - y.number })
+	truth := stripe.Encode(solved, last.number+1)
+	for _, r := range b.rows {
+		if !bytes.Equal(r.data, truth[r.number]) {
+			b.cfg.Log.Warn("a host sent a false row", "row", b.Row(r.number), "source", r.bearer.Short())
 			b.bearers.shun(r.bearer)
-			serve.DoubtMethod.Notify(b.cfg.Endpoint, r.bearer, b.Row(number))
+			serve.DoubtMethod.Notify(b.cfg.Endpoint, r.bearer, b.Row(r.number))
 		}
 	}
 }
 
 // choices yields each way to pick so many of the items.
-func choices(items []int, many int) iter.Seq[[]int] {
-	return func(yield func([]int) bool) {
+func choices(items []row, many int) iter.Seq[[]row] {
+	return func(yield func([]row) bool) {
 		if many == 0 {
 			yield(nil)
 			return

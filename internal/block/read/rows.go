@@ -20,6 +20,7 @@ const (
 // row is a band's columns of one.
 type row struct {
 	bearer identity.Key
+	number int // as the bearer says
 	data   []byte
 }
 
@@ -70,8 +71,8 @@ func (b *band) pullRow(ctx context.Context, host identity.Key) {
 		ended(time.Since(began), has)
 		b.tell(ctx, func() {
 			pull.ended = true
-			if _, known := b.rows[number]; has && !known {
-				b.rows[number] = row{host, data}
+			if has {
+				b.rows = append(b.rows, row{host, number, data})
 			}
 		})
 	}()

@@ -41,42 +41,25 @@ func spreadOf(c *blocktest.Cooperative, g *blocktest.Gateway, private bool, part
 
 func TestALargeObjectIsSpreadEvenlyButABackupGainsNoVolume(t *testing.T) {
 	t.Parallel()
-	shapes := []struct{ parts, blocks, narrow, wide int }{
-		{1, 1, 1, 1}, {1, 3, 1, 3}, {1, 17, 1, 3}, {1, 27, 2, 3}, {1, 64, 2, 8}, {24, 5, 2, 8},
-	}
-	towns := []struct {
-		homes, steady int
-		wide          bool
-	}{
-		{placement.ParityHomes - 1, 7, false}, {placement.ParityHomes, 0, false},
-		{placement.ParityHomes, 2, false}, {placement.ParityHomes, 7, true},
-	}
-	for _, town := range towns {
-		blocktest.WithCooperative(t, town.homes, func(c *blocktest.Cooperative) {
-			for i := range town.steady {
-				c.Devices[i].Steady = true
-			}
-			g, backup := c.Gateway(), map[block.Volume]int{}
-			for _, shape := range shapes {
-				for _, private := range []bool{true, false} {
-					volumes, want := spreadOf(c, g, private, shape.parts, shape.blocks), shape.narrow
-					if !private && town.wide {
-						want = shape.wide
-					}
-					fullest := slices.Max(slices.Collect(maps.Values(volumes)))
-					if len(volumes) != want || fullest > shape.parts*shape.blocks/want+1 {
-						c.Errorf("in %+v, %+v, private %t: %v", town, shape, private, volumes)
-					}
-					if private && shape.blocks > 1 {
-						maps.Copy(backup, volumes)
-					}
+	shapes := []struct{ parts, blocks, width int }{{1, 1, 1}, {1, 3, 1}, {1, 17, 1}, {1, 27, 2}, {1, 64, 2}, {24, 5, 2}}
+	blocktest.WithCooperative(t, placement.StripeHomes-1, func(c *blocktest.Cooperative) {
+		g, backup := c.Gateway(), map[block.Volume]int{}
+		for _, shape := range shapes {
+			for _, private := range []bool{true, false} {
+				volumes := spreadOf(c, g, private, shape.parts, shape.blocks)
+				fullest := slices.Max(slices.Collect(maps.Values(volumes)))
+				if len(volumes) != shape.width || fullest > shape.parts*shape.blocks/shape.width+1 {
+					c.Errorf("%+v, private %t: %v", shape, private, volumes)
+				}
+				if private && shape.blocks > 1 {
+					maps.Copy(backup, volumes)
 				}
 			}
-			if len(backup) != 2 {
-				c.Errorf("the private objects are in %v", backup)
-			}
-		})
-	}
+		}
+		if len(backup) != 2 {
+			c.Errorf("the private objects are in %v", backup)
+		}
+	})
 }
 
 func TestAFastLineSendsOnlyTheCopiesThatHoldersHaveNoRoomToPassOn(t *testing.T) {

@@ -42,7 +42,7 @@ type stripes struct {
 func (u *upload) Stripes(ctx context.Context) block.Stripes {
 	view := u.writer.cfg.Roster.Current()
 	member, known := view.Owner(u.writer.cfg.Secret.Key())
-	if !known || u.size <= block.MaxSize || !placement.Stripes(view) {
+	if !known || !placement.Stripes(view) {
 		return nil
 	}
 	groups := placement.OwnGroups(view, member, u.partition)
@@ -69,8 +69,10 @@ func (u *upload) StripesIn(first block.Volume) block.Stripes {
 }
 
 func (u *upload) newStripes(view roster.View, g placement.Group) *stripes {
+	large := *u
+	large.whole = false // what speeds an object of one block is not for slices, however short
 	return &stripes{
-		upload: u, group: g, rows: min(placement.CircleOf(view, g, nil).Rows, block.MaxRows),
+		upload: &large, group: g, rows: min(placement.CircleOf(view, g, nil).Rows, block.MaxRows),
 		lanes: map[block.Volume]*lane{}, cloned: map[block.ID]bool{},
 	}
 }

@@ -18,7 +18,7 @@ const (
 	Placing             // one that three homes have, of which one stands in or is leaving
 	Popular             // a spare copy of an upload for which readers are queueing
 	Spare               // any other spare copy
-	Parity              // parity, or a block to make it from
+	Parity              // a row that can wait, or a slice to make it from
 	Move                // a block that has all its copies, and only follows a change of habit
 	ranks
 )
@@ -46,11 +46,9 @@ type Kind uint8
 
 // The kinds.
 const (
-	Copies  Kind = iota // a volume's required copies, as its holder or as a stand-in
-	Thirds              // one batch of third copies
-	Spares              // a volume's spare copies
-	Stripes             // the blocks from which this host makes parity
-	Rows                // the parity that this host keeps for another
+	Copies Kind = iota // a volume's required copies, as its holder or as a stand-in
+	Thirds             // one batch of third copies, or of the slices that rows are made from
+	Spares             // a volume's spare copies
 )
 
 // Required reports whether such a job fetches required copies.

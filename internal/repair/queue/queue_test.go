@@ -107,7 +107,7 @@ func (s *script) want(what string, got, least, most int) {
 func TestJobsOfAllKindsGoInTheOrderOfTheirRanks(t *testing.T) {
 	s := newScript(t)
 	s.lack(Copies, 1, Move, 3, a)
-	s.lack(Rows, 2, Parity, 3, a)
+	s.lack(Spares, 9, Parity, 3, a)
 	s.lack(Spares, 3, Spare, 3, a)
 	s.lack(Spares, 4, Popular, 3, a)
 	s.lack(Copies, 5, Placing, 3, a)
@@ -156,7 +156,7 @@ func TestOnlyOptionalWorkRestsForReaders(t *testing.T) {
 	s := newScript(t)
 	s.reads = 5
 	s.lack(Spares, 1, Spare, 100, a)
-	s.lack(Rows, 2, Parity, 100, a)
+	s.lack(Spares, 9, Parity, 100, a)
 	s.want("blocks in 200 s", len(s.run(200*time.Second)), 9, 11)
 	s.lack(Copies, 3, Placing, 10, a)
 	s.lack(Spares, 4, Popular, 10, a)

@@ -75,16 +75,24 @@ func (s *Service) survey(ctx context.Context, v block.Volume) (done bool) {
 	bearers := keysOf(circle.Bearers)
 	have := s.list(ctx, s.awake(bearers), listRequest{Volume: v})
 	lost := s.lostSlices(ctx, group, held)
-	silent := s.silentBearers(v, bearers, circle.Rows, have)
+	wanted := 0
+	for _, reply := range have {
+		wanted = max(wanted, min(reply.Room, circle.Rows))
+	}
+	silent := s.silentBearers(v, bearers, max(wanted, placement.UsualRows), have)
 
 	mendings := map[block.Ref]mending{}
 	for _, info := range held {
 		m := mending{have: have, lost: lost[info.Ref], rank: queue.Last}
-		m.takers = assign(info.ID, min(circle.Rows, stripe.SignedRows(info.Size))-silent, bearers, have)
+		// Nobody knows which rows the silent bearers have. So if a stripe is short all the same, it gets every row that
+		// has not been seen.
+		if takers := assign(info.ID, min(circle.Rows, stripe.SignedRows(info.Size)), bearers, have); len(takers)-silent >= batchRows {
+			m.takers = takers
+		}
 		if len(m.lost) == 0 {
 			m.rank = queue.Parity
 		}
-		if len(m.lost) > 0 || len(m.takers) >= batchRows {
+		if len(m.lost)+len(m.takers) > 0 {
 			mendings[info.Ref] = m
 		}
 	}

@@ -105,7 +105,7 @@ func (r *Replicator) Add(need queue.Need, work Work) {
 	})
 }
 
-// Fetch carries out one plan for third copies, which must not be empty.
+// Fetch carries out one plan for third copies or for a stripe, which must not be empty.
 func (r *Replicator) Fetch(ctx context.Context, plan queue.Plan, work Work) queue.Report {
 	ended := make(chan queue.Report, 1)
 	work.Ended = func(report queue.Report) { ended <- report }
