@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"sync"
 	"time"
 
+	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/wake"
 )
@@ -17,6 +19,8 @@ import (
 const (
 	// fewRefusals is how often an impatient call may fail to get one thing. restic itself tries far more often.
 	fewRefusals = 4
+	// A restore passes over a pack that it has failed to get so often. restic would try for a quarter of an hour.
+	packTries = 2
 	// stallLimit is how long a backup may neither read a file nor ask the gateway anything, while the device is awake.
 	stallLimit = time.Hour
 )
@@ -36,7 +40,8 @@ type port struct {
 	giveUp    func(error)
 
 	mu       sync.Mutex
-	failures map[string]int // by request
+	failures map[string]int  // by request
+	lost     map[string]bool // the requests for packs of which no laptop has a copy
 	serving  int
 	stirred  bool
 }
@@ -48,11 +53,16 @@ func (p *port) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	} else if r.Method == http.MethodPut {
 		p.locks.note(r.URL.Path)
 	}
+	if p.passesOver(r) {
+		// restic takes this for final, names the files that need the pack, and goes on to the next.
+		http.Error(w, "<Error><Code>AccessDenied</Code></Error>", http.StatusForbidden)
+		return
+	}
 	answer := &watched{ResponseWriter: w, port: p, status: http.StatusOK}
 	// The handler may panic, to break an answer off. If restic has hung up instead, that says nothing of the laptops.
 	defer func() {
 		if !answer.hungUp && r.Context().Err() == nil {
-			p.count(r, answer.hasFailed(r))
+			p.count(r, answer.hasFailed(r), answer.isLost)
 		}
 	}()
 	p.s3.ServeHTTP(answer, r)
@@ -64,10 +74,29 @@ func (p *port) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func (p *port) count(r *http.Request, failed bool) {
+func requestOf(r *http.Request) string { return r.Method + r.URL.String() + r.Header.Get("Range") }
+
+func (p *port) restoresPack(r *http.Request) bool {
+	return len(p.args) > 0 && p.args[0] == "restore" && r.Method == http.MethodGet && strings.Contains(r.URL.Path, "/data/")
+}
+
+// passesOver lets a restore fetch what is awake first. It comes back for the rest.
+func (p *port) passesOver(r *http.Request) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	request := r.Method + r.URL.String() + r.Header.Get("Range")
+	return p.restoresPack(r) && p.failures[requestOf(r)] >= packTries
+}
+
+func (p *port) count(r *http.Request, failed, isLost bool) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	request := requestOf(r)
+	if p.lost == nil {
+		p.lost = map[string]bool{}
+	}
+	if delete(p.lost, request); isLost && p.restoresPack(r) {
+		p.lost[request] = true
+	}
 	if !failed {
 		delete(p.failures, request)
 		return
@@ -78,11 +107,11 @@ func (p *port) count(r *http.Request, failed bool) {
 	}
 }
 
-// isOwed reports whether the last try of some request has failed.
+// isOwed reports whether the last try of some request has failed, and a later one may not.
 func (p *port) isOwed() bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	return len(p.failures) > 0
+	return len(p.failures) > len(p.lost)
 }
 
 // stir notes progress, and how many more requests are being served.
@@ -113,6 +142,7 @@ type watched struct {
 	status  int
 	written int64
 	hungUp  bool
+	isLost  bool // the holders answer, and lack a block
 }
 
 func (w *watched) Unwrap() http.ResponseWriter { return w.ResponseWriter }
@@ -129,6 +159,7 @@ func (w *watched) WriteHeader(status int) {
 }
 
 func (w *watched) Write(data []byte) (int, error) {
+	w.isLost = w.isLost || w.status == http.StatusServiceUnavailable && bytes.Contains(data, []byte(block.ErrMissing.Error()))
 	n, err := w.ResponseWriter.Write(data)
 	w.written += int64(n)
 	w.hungUp = w.hungUp || err != nil

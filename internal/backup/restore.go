@@ -10,12 +10,21 @@ import (
 	"errors"
 	"fmt"
 	"path/filepath"
+	"slices"
 	"strings"
+	"time"
 
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/safefile"
 	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh/budget"
 )
+
+// sleepersWait is longer than a night.
+const sleepersWait = 16 * time.Hour
+
+// sleepersPause spaces the rounds of a restore, each of which reads the restored files again.
+var sleepersPause = budget.Backoff{First: 5 * time.Second, Max: 30 * time.Minute}
 
 var (
 	errRestoring  = errors.New("that restore is under way already")
@@ -103,6 +112,7 @@ func (s *Service) restoreOf(ctx context.Context, w Wish) (*restore, error) {
 }
 
 // Restore brings back all that it can, and names the rest. The folder gets its name only once it lacks no contents.
+// It fetches what is awake first, and then waits for the laptops that sleep.
 func (s *Service) Restore(ctx context.Context, w Wish, progress func(percent int64)) (Restored, error) {
 	r, err := s.restoreOf(ctx, w)
 	if err != nil {
@@ -116,7 +126,7 @@ func (s *Service) Restore(ctx context.Context, w Wish, progress func(percent int
 	if err := r.begin(ctx); err != nil {
 		return Restored{}, err
 	}
-	err = r.fetchAll(ctx)
+	err = r.fetchPatiently(ctx)
 	if gone := r.checkFolder(); gone != nil {
 		return Restored{}, gone
 	}
@@ -171,6 +181,21 @@ func (r *restore) ensurePinned(ctx context.Context) error {
 	r.cancelOwedPins(r.Pin)
 	return fmt.Errorf("the device that made this backup could remove it meanwhile, and there is no room for a note to stop "+
 		"that. Delete any file in your buckets, or revoke that device if it is lost: %w", err)
+}
+
+// fetchPatiently goes over the backup again for as long as some of it is asleep. If it is stopped meanwhile, its result
+// names what is missing.
+func (r *restore) fetchPatiently(ctx context.Context) error {
+	isAsleep := func(m Missing) bool { return m.Why == whyAsleep }
+	for round, began := 1, time.Now(); ; round++ {
+		if err := r.fetchAll(ctx); err != nil || !slices.ContainsFunc(r.result.Missing, isAsleep) {
+			return err
+		}
+		if time.Since(began) > sleepersWait || !wake.After(ctx, sleepersPause.After(round)) {
+			return nil
+		}
+		r.result = Restored{Into: r.result.Into, Bare: r.result.Bare}
+	}
 }
 
 func (r *restore) fetchAll(ctx context.Context) error {
