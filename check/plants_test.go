@@ -164,7 +164,7 @@ func TestPlantedFaultsOfUpgradesAreNamed(t *testing.T) {
 	})
 }
 
-// Spreading, clones, parity and lenders are hidden from clients. Their faults can only show as such replies.
+// Spreading, clones, rows and lenders are hidden from clients. Their faults can only show as such replies.
 func TestPlantedWrongBytesAreNamed(t *testing.T) {
 	const block = 1 << 20
 	what, data := newContent(2 * block)
@@ -178,7 +178,7 @@ func TestPlantedWrongBytesAreNamed(t *testing.T) {
 		{"nothing", "", data},
 		{"a spread object's blocks in the wrong order", "P23", slices.Concat(data[block:], data[:block])},
 		{"a lender's copy of another block", "P23", other},
-		{"one bit that parity rebuilt wrongly", "P23", flipped},
+		{"one bit that a row rebuilt wrongly", "P23", flipped},
 	} {
 		t.Run(p.what, func(t *testing.T) {
 			gateway := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, _ *http.Request) {

@@ -170,6 +170,10 @@ func TestJudge(t *testing.T) {
 			proper(w)
 			w.copies[5] = append(w.copies[5], Copy{ID: "parity", Size: 2 * size, Parity: true})
 		}},
+		"too many rows": {SpareLimit, false, func(w *world) {
+			proper(w)
+			w.copies[5] = append(w.copies[5], Copy{ID: "row", Size: size, Parity: true, Stripe: []string{"block1"}})
+		}},
 		"seats differ": {Disagreement, false, func(w *world) {
 			proper(w)
 			w.seats = map[int][]Seat{0: {{1, 4, true, "a"}}, 1: {{1, 4, true, "b"}}}

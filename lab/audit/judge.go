@@ -67,6 +67,7 @@ type Result struct {
 	Lent          float64     `json:"lent_share,omitempty"` // bytes on members' devices for each live one
 	PeakCacheMB   float64     `json:"peak_cache_mb"`
 	Spare         float64     `json:"spare"`         // bytes beyond three copies for each live byte
+	Rows          float64     `json:"rows"`          // the same, of rows
 	TirelessRoom  float64     `json:"tireless_room"` // how much of their scaled room the laptops that never sleep have filled
 	LateSpares    int         `json:"late_spares"`   // made of preloaded blocks during the run
 	Nights        Nights      `json:"nights"`        // of the preloaded data
@@ -75,7 +76,7 @@ type Result struct {
 func (r *Result) String() string {
 	text := fmt.Sprintf("%d keys read back; blocks by homes %s; third copy p99 %.2f s after the acknowledgement (%d of %d writes have none); %d partitions compared; peak cache %.1f MB",
 		r.ReadBack, fmt.Sprint(r.BlocksByHomes)[len("map"):], r.ThirdCopyP99, r.NoThirdCopy, r.WritesTimed, r.Partitions, r.PeakCacheMB)
-	text += fmt.Sprintf("; %.2f spare bytes for each live one; unreadable with 10/30/50%% asleep: %v", r.Spare, r.Nights)
+	text += fmt.Sprintf("; %.2f spare bytes and %.2f of rows for each live one; unreadable with 10/30/50%% asleep: %v", r.Spare, r.Rows, r.Nights)
 	if r.Lent > 0 {
 		text += fmt.Sprintf("; %.2f lent bytes for each live one", r.Lent)
 	}

@@ -12,6 +12,9 @@ import (
 // luck whether a large object is readable.
 const nightDraws = 400
 
+// mostRows is eight rows for 16 slices, each as long as the longest slice of the shortest stripe.
+const mostRows = 0.62
+
 var sleepingShares = []float64{0.1, 0.3, 0.5}
 
 // Night says how much of a data set could not be read with a share of the laptops asleep at random.
@@ -104,7 +107,7 @@ func drawNights(p *workload.Plan, found sources, objects []storedObject, share f
 	}
 }
 
-// SpareShare is the bytes that laptops hold of e's objects beyond three copies, and all parity, for each byte of those objects.
+// SpareShare is the bytes that laptops hold of e's objects beyond three copies, for each byte of those objects.
 func SpareShare(p *workload.Plan, e Evidence) float64 {
 	copies := place(p, e)
 	var extra, live int64
@@ -116,7 +119,7 @@ func SpareShare(p *workload.Plan, e Evidence) float64 {
 	}
 	for _, host := range e.Hosts {
 		for _, c := range host.Copies {
-			if c.Parity {
+			if c.Parity && len(c.Stripe) == 0 { // it is no row
 				extra += c.Size
 			}
 		}
@@ -124,10 +127,43 @@ func SpareShare(p *workload.Plan, e Evidence) float64 {
 	return float64(extra) / float64(max(live, 1))
 }
 
+// RowShares is the bytes of the rows of e's objects: for each byte of those objects, and for each byte that they cover.
+// The rows of a deleted object stay until it is collected, as its copies do.
+func RowShares(e Evidence) (ofLive, ofCovered float64) {
+	sizes, covered := map[string]int64{}, map[string]bool{}
+	var rows, live, coveredBytes int64
+	for _, object := range e.Objects {
+		for _, b := range object.Blocks {
+			sizes[b.ID], live = b.Size, live+b.Size
+		}
+	}
+	for _, host := range e.Hosts {
+		for _, c := range host.Copies {
+			if slices.ContainsFunc(c.Stripe, func(id string) bool { return sizes[id] > 0 }) {
+				rows += c.Size
+			}
+			for _, id := range c.Stripe {
+				covered[id] = true
+			}
+		}
+	}
+	for id := range covered {
+		coveredBytes += sizes[id]
+	}
+	return float64(rows) / float64(max(live, 1)), float64(rows) / float64(max(coveredBytes, 1))
+}
+
 func (j *judge) checkSpares() {
+	limits := j.Plan.Workload.Limits
 	j.Spare = max(SpareShare(j.Plan, j.Before), SpareShare(j.Plan, j.After))
-	if limit := j.Plan.Workload.Limits.SpareShare(); j.Spare > limit {
-		j.violate(SpareLimit, "hosts held %.3f bytes beyond three copies for each live byte; the limit is %g", j.Spare, limit)
+	if j.Spare > limits.SpareShare() && !limits.EmptyDisks {
+		j.violate(SpareLimit, "hosts held %.3f bytes beyond three copies for each live byte; the limit is %g", j.Spare, limits.SpareShare())
+	}
+	for _, e := range []Evidence{j.Before, j.After} {
+		ofLive, ofCovered := RowShares(e)
+		if j.Rows = max(j.Rows, ofLive); ofCovered > mostRows && !limits.EmptyDisks {
+			j.violate(SpareLimit, "hosts held %.3f bytes of rows for each byte that they cover; the limit is %g", ofCovered, mostRows)
+		}
 	}
 	j.Lent = max(LentShare(j.Plan, j.Before), LentShare(j.Plan, j.After))
 	j.checkLenders()

@@ -5,7 +5,7 @@ package host
 // The holder counts them with the member's garbage, which takes no quota. Collection asks another question, so nothing
 // is erased early.
 //
-// A record can name any upload, and one that is left out loses its spare copies and parity. So an upload is left out
+// A record can name any upload, and one that is left out loses its spare copies. So an upload is left out
 // only if no other bucket names it.
 
 import (

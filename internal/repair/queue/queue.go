@@ -1,5 +1,5 @@
 // Package queue is the policy of the replicator. It decides which blocks a host fetches next, from whom and how
-// fast, and whose pulls it serves. Required copies, third copies, spare copies, parity and moves are all jobs in
+// fast, and whose pulls it serves. Required copies, third copies, spare copies, slices for rows and moves are all jobs in
 // one queue, and share one budget.
 //
 // It is a state machine: it does no I/O, reads no clock and takes no lock. Package transfer carries out what it says.
