@@ -1,6 +1,7 @@
 package write_test
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -8,6 +9,8 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/blocktest"
 	"keyroute.example/keyroute/internal/block/fixture"
+	"keyroute.example/keyroute/internal/block/stripe"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/placement"
 )
 
@@ -27,6 +30,7 @@ func backUp(c *blocktest.Cooperative, g *blocktest.Gateway, n int) (refs []block
 func TestBackupStaysOnTwoVolumesWhoeverSleeps(t *testing.T) {
 	for _, hinted := range []bool{true, false} {
 		blocktest.WithCooperative(t, 30, func(c *blocktest.Cooperative) {
+			c.Roster.SetLevel(level.Checks) // so that it does not stripe
 			g := c.Gateway()
 			first, byDay := backUp(c, g, 6)
 			if len(byDay) != 2 || byDay[first[0].Volume] != 3 {
@@ -50,6 +54,7 @@ func TestBackupStaysOnTwoVolumesWhoeverSleeps(t *testing.T) {
 
 func TestBackupMovesOnFromAFullVolume(t *testing.T) {
 	blocktest.WithCooperative(t, 30, func(c *blocktest.Cooperative) {
+		c.Roster.SetLevel(level.Checks) // so that it does not stripe
 		g := c.Gateway()
 		refs, _ := backUp(c, g, 1)
 		c.Holders(refs[0].Volume)[1].Store.SetCapacity(0)
@@ -63,6 +68,7 @@ func TestBackupMovesOnFromAFullVolume(t *testing.T) {
 
 func TestOwnVolumesTakeAWholeQuota(t *testing.T) {
 	blocktest.WithCooperative(t, 60, func(c *blocktest.Cooperative) {
+		c.Roster.SetLevel(level.Checks) // so that it does not stripe
 		const packs, size = 20, 100_000
 		c.Roster.SetQuota(packs * size * 11 / 10)
 		g, volumes := c.Gateway(), map[block.Volume]int{}
@@ -75,6 +81,32 @@ func TestOwnVolumesTakeAWholeQuota(t *testing.T) {
 		}
 		if len(volumes) != 2 {
 			c.Errorf("a backup within its quota went to %v", volumes)
+		}
+	})
+}
+
+func TestOwnGroupsTakeAWholeQuotaAndNoMore(t *testing.T) {
+	blocktest.WithCooperative(t, 150, func(c *blocktest.Cooperative) {
+		const stripes, size = 20, stripe.ColumnSize
+		c.Roster.SetQuota(stripes * size * 14 / 10) // a slice takes whole pages of disk
+		g, groups := c.Gateway(), map[block.Volume]int{}
+		for n := 0; ; n++ {
+			key := c.NewKey(g)
+			u := g.NewPrivateUpload(c.Context(), 1, key, key.ID, -1)
+			var err error
+			if s := u.Stripes(c.Context()); s != nil {
+				groups[s.First()]++
+				err = s.Put(c.Context(), s.Cut(0, 1, make([]byte, size))...)
+			} else {
+				_, err = u.Put(c.Context(), 0, 1, make([]byte, size))
+			}
+			if errors.Is(err, block.ErrQuota) && n >= stripes {
+				break
+			}
+			if err != nil || n < stripes && len(groups) != 1 || n > 2*stripes {
+				c.Fatalf("upload %d of a quota of %d: %v, in the groups %v", n, stripes, err, groups)
+			}
+			time.Sleep(15 * time.Second)
 		}
 	})
 }
