@@ -54,7 +54,7 @@ func Stripes(view roster.View) bool {
 // OwnGroups lists the groups that a member's bucket fills, in turn. bucket is any number that stays the same for it.
 // Other members' data is in them too.
 func OwnGroups(view roster.View, member identity.Key, bucket uint16) []Group {
-	groups := make([]Group, min(max(view.Quota()/groupBytes, 1), maxOwnGroups))
+	groups := make([]Group, min(max(view.QuotaOf(member)/groupBytes, 1), maxOwnGroups))
 	// Each bucket starts at a place of its own, which seldom moves when the quota changes.
 	first, best := 0, [sha256.Size]byte{}
 	for i := range groups {
@@ -80,17 +80,11 @@ type Circle struct {
 // CircleOf follows the laptops' habits as soon as they are known. Until a group's volumes have followed them too, it
 // has more rows, and more of those are on laptops that stay awake.
 func CircleOf(view roster.View, g Group, gone Gone) Circle {
-	staysUp := func(host roster.Device) bool { return habitOf(view, host) >= roster.UpLastNight }
-	unlit := 0
-	for i := range GroupSize {
-		if !slices.ContainsFunc(Holders(view, g.Volume(i), nil), staysUp) {
-			unlit++
-		}
-	}
+	unlit := g.unlit(view)
 	laptops := Succession(view, layout.Volumes+uint16(g), gone)
 	var first, rest []roster.Device
 	for _, host := range laptops[:min(len(laptops), circleSize)] {
-		if staysUp(host) && len(first) < nightRows+rowsPerUnlit*unlit {
+		if staysUp(view, host) && len(first) < nightRows+rowsPerUnlit*unlit {
 			first = append(first, host)
 		} else {
 			rest = append(rest, host)
@@ -103,6 +97,33 @@ func CircleOf(view roster.View, g Group, gone Gone) Circle {
 // Young reports whether stored data has yet to follow the laptops' habits, so that any two in three of its holders may
 // sleep. Disks are mostly empty then, and hosts use them for more spare copies and rows.
 func Young(view roster.View) bool {
-	staysUp := func(host roster.Device) bool { return habitOf(view, host) >= roster.UpLastNight }
-	return Stripes(view) && !FollowsHabits(view) && shareOf(view, staysUp) < whole*2/3
+	awake := shareOf(view, func(host roster.Device) bool { return staysUp(view, host) })
+	return Stripes(view) && !FollowsHabits(view) && awake < whole*2/3
+}
+
+func staysUp(view roster.View, host roster.Device) bool {
+	return habitOf(view, host) >= roster.UpLastNight
+}
+
+// unlit counts the group's volumes that have no holder which stays awake.
+func (g Group) unlit(view roster.View) (n int) {
+	for i := range GroupSize {
+		if !slices.ContainsFunc(Holders(view, g.Volume(i), nil), func(host roster.Device) bool { return staysUp(view, host) }) {
+			n++
+		}
+	}
+	return n
+}
+
+// SteerGroups is Steer for groups. It matters only until stored data follows habits, and puts first those whose dark
+// volumes the rows can easily make up for.
+func SteerGroups(view roster.View, groups []Group) {
+	if FollowsHabits(view) || forecastOf(view) == (forecast{}) {
+		return
+	}
+	flaws := map[Group]int{}
+	for _, g := range groups {
+		flaws[g] = max(g.unlit(view), UsualRows/2)
+	}
+	slices.SortStableFunc(groups, func(a, b Group) int { return flaws[a] - flaws[b] })
 }

@@ -44,15 +44,15 @@ func OwnAllowances(view roster.View, member identity.Key) map[identity.Key]int64
 			volumes = append(volumes, g.Volume(i))
 		}
 	}
-	return allowances(view, volumes)
+	return allowances(view, member, volumes)
 }
 
 // VolumeAllowances is OwnAllowances for what the member has stored without stripes.
 func VolumeAllowances(view roster.View, member identity.Key) map[identity.Key]int64 {
-	return allowances(view, OwnVolumes(view, member))
+	return allowances(view, member, OwnVolumes(view, member))
 }
 
-func allowances(view roster.View, volumes []uint16) map[identity.Key]int64 {
+func allowances(view roster.View, member identity.Key, volumes []uint16) map[identity.Key]int64 {
 	bytes := map[identity.Key]int64{}
 	for _, v := range volumes {
 		for _, host := range Holders(view, v, nil) {

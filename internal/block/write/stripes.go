@@ -46,6 +46,7 @@ func (u *upload) Stripes(ctx context.Context) block.Stripes {
 		return nil
 	}
 	groups := placement.OwnGroups(view, member, u.partition)
+	placement.SteerGroups(view, groups)
 	// The draws are the same for the whole bucket, so that it stays on few groups.
 	draws := rand.New(rand.NewChaCha8([32]byte(append(member[2:], byte(u.partition>>8), byte(u.partition)))))
 	for range otherGroups {
