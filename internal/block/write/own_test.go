@@ -9,6 +9,7 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/blocktest"
 	"keyroute.example/keyroute/internal/block/fixture"
+	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/block/stripe"
 	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/placement"
@@ -86,9 +87,12 @@ func TestOwnVolumesTakeAWholeQuota(t *testing.T) {
 }
 
 func TestOwnGroupsTakeAWholeQuotaAndNoMore(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it runs 150 hosts")
+	}
 	blocktest.WithCooperative(t, 150, func(c *blocktest.Cooperative) {
 		const stripes, size = 20, stripe.ColumnSize
-		c.Roster.SetQuota(stripes * size * 14 / 10) // a slice takes whole pages of disk
+		c.Roster.SetQuota(stripes * block.Slices * store.Footprint(block.ChunkSize) * 11 / 10)
 		g, groups := c.Gateway(), map[block.Volume]int{}
 		for n := 0; ; n++ {
 			key := c.NewKey(g)
