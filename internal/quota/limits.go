@@ -146,9 +146,18 @@ func (l Limits) everOwn(member identity.Key) float64 {
 	return max(l.own(member), l.ownOf(placement.VolumeAllowances(l.view, member)))
 }
 
+// ownGain is one for own groups. They have so many hosts that each needs little more than its part, and a member has
+// few other groups to turn to. Among few hosts, a poll allows that anyway.
+func (l Limits) ownGain() float64 {
+	if placement.Stripes(l.view) && len(l.view.Hosts()) > PolledHosts {
+		return 1
+	}
+	return ownGain
+}
+
 func (l Limits) ownOf(allowances map[identity.Key]int64) float64 {
 	own := float64(allowances[l.Self.Key])
-	if own > ownGain*l.Part() {
+	if own > l.ownGain()*l.Part() {
 		return own
 	}
 	return 0

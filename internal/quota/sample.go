@@ -33,7 +33,7 @@ func (l Limits) Allowances(member identity.Key) [Kinds]Allowances {
 	own := placement.OwnAllowances(l.view, member)
 	for _, host := range l.view.Hosts() {
 		part := l.Part() * float64(host.Weight) / float64(l.Self.Weight)
-		if part > 0 && float64(own[host.Key]) > ownGain*part {
+		if part > 0 && float64(own[host.Key]) > l.ownGain()*part {
 			kinds[OwnHosts][host.Key] = float64(own[host.Key])
 		} else {
 			kinds[OtherHosts][host.Key] = part

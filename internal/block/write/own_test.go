@@ -96,7 +96,7 @@ func TestOwnGroupsTakeAWholeQuotaAndNoMore(t *testing.T) {
 		g, groups := c.Gateway(), map[block.Volume]int{}
 		for n := 0; ; n++ {
 			key := c.NewKey(g)
-			u := g.NewPrivateUpload(c.Context(), 1, key, key.ID, -1)
+			u := g.NewPrivateUpload(c.Context(), 1, key, key.ID, 32<<20) // too large for the grace past a quota
 			var err error
 			if s := u.Stripes(c.Context()); s != nil {
 				groups[s.First()]++
@@ -107,7 +107,7 @@ func TestOwnGroupsTakeAWholeQuotaAndNoMore(t *testing.T) {
 			if errors.Is(err, block.ErrQuota) && n >= stripes {
 				break
 			}
-			if err != nil || n < stripes && len(groups) != 1 || n > 2*stripes {
+			if err != nil || n < stripes && len(groups) != 1 || n > stripes*3/2 {
 				c.Fatalf("upload %d of a quota of %d: %v, in the groups %v", n, stripes, err, groups)
 			}
 			time.Sleep(15 * time.Second)
