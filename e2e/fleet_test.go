@@ -121,7 +121,7 @@ func TestADeputyRetiresALaptopFromAfar(t *testing.T) {
 	bob.sees("kept by Ann", "device", "list")
 	retire := []string{"device", "retire", "ann-laptop", "--phrase-file", bob.phrase}
 	bob.refuses("add a laptop or a home first", retire...)
-	cat.refuses("no laptop that you keep or tend", "device", "retire", "ann-laptop", "--phrase-file", cat.phrase)
+	cat.refuses("no laptop in your care", "device", "retire", "ann-laptop", "--phrase-file", cat.phrase)
 
 	heir := v.machine("heir")
 	offer := lastCode(heir.setUp("donate", "--disk", "2GB", ann.run("invite")))

@@ -55,7 +55,7 @@ type membersCmd struct{ dirFlag }
 func (c *membersCmd) Run() error { return c.atDesk((*console.Desk).Members) }
 
 type vouchCmd struct {
-	dirFlag
+	gravely
 	codeArg
 }
 
@@ -69,13 +69,13 @@ func (c *vouchCmd) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.atDesk(func(d *console.Desk) error { return d.Vouch(ctx, text) })
+	return c.atDesk(ctx, func(d *console.Desk) error { return d.Vouch(ctx, text) })
 }
 
 type homeCmd struct {
 	Add      homeAddCmd      `cmd:"" help:"Vote to admit a member's home. Do so only if no other home shares its building or its line."`
 	Mandate  homeMandateCmd  `cmd:"" help:"Vote to let volunteers admit a number of homes, for a time."`
-	Deputy   homeDeputyCmd   `cmd:"" help:"Name a member who hears of your laptops, and may revoke them."`
+	Deputy   homeDeputyCmd   `cmd:"" help:"Name a member who hears of your laptops, and may retire or revoke them."`
 	Handover homeHandoverCmd `cmd:"" help:"Propose that another member keeps your home and its laptops."`
 	Close    homeCloseCmd    `cmd:"" help:"Take your home out of the cooperative, once its laptops have retired."`
 }

@@ -48,7 +48,7 @@ func (d *desk) planOrder(_ context.Context, q OrderRequest) (plan OrderPlan, err
 	}
 	laptops := slices.DeleteFunc(slices.Concat(d.state.DevicesOf(me), d.state.Tended(me)),
 		func(e ledger.Enrolled) bool { return !e.IsHost() || e.Revoked })
-	laptop, err := pick(laptops, q.Name, "laptop that you keep or tend", "keyroute device list",
+	laptop, err := pick(laptops, q.Name, "laptop in your care", "keyroute device list",
 		func(e ledger.Enrolled) (string, string) { return e.Name, e.Key.String() })
 	if err != nil {
 		return plan, err

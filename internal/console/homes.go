@@ -27,7 +27,7 @@ func (d *Desk) NameDeputy(ctx context.Context, name string, ask AskPhrase) error
 			if plan.Deputy == nil {
 				say(d.out, "You then have no deputy.")
 			} else {
-				say(d.out, "As your deputy, %s hears when a laptop of yours needs something, and may revoke it.", plan.Deputy)
+				say(d.out, "As your deputy, %s hears when a laptop of yours needs something, and may retire or revoke it.", plan.Deputy)
 			}
 			for _, laptop := range plan.Returning {
 				say(d.out, "%s has just revoked %s, which returns with any change of deputy unless you revoke it too.",

@@ -35,7 +35,8 @@ func newTerminal(dir string, out io.Writer) terminal {
 // talk is how one action is shown. Only result must be set.
 type talk[Plan, Result any] struct {
 	plan       func(Plan)
-	confirm    func() error // asks whether to go on, and fails if not
+	confirm    func() error    // asks whether to go on, and fails if not
+	isRoutine  func(Plan) bool // and so needs no confirm
 	phrase     AskPhrase
 	showPhrase func(api.Words)
 	result     func(Plan, api.Done[Result])
@@ -55,7 +56,7 @@ func carryOut[Request, Plan, Result any](
 			return nil
 		}
 		confirmation := api.Confirmation[Request]{Request: request, Digest: planned.Digest}
-		asks := how.confirm != nil || planned.Needs != api.Consent
+		asks := how.confirms(planned.Plan) || planned.Needs != api.Consent
 		if asks {
 			confirmation.Phrase, err = how.ask(planned)
 			if err != nil {
@@ -83,10 +84,14 @@ func (how talk[Plan, Result]) showPlan(plan Plan) {
 	}
 }
 
+func (how talk[Plan, Result]) confirms(plan Plan) bool {
+	return how.confirm != nil && (how.isRoutine == nil || !how.isRoutine(plan))
+}
+
 // ask shows a plan, and gets the user's word and the phrase that it needs.
 func (how talk[Plan, Result]) ask(planned api.Planned[Plan]) (api.Words, error) {
 	how.showPlan(planned.Plan)
-	if how.confirm != nil {
+	if how.confirms(planned.Plan) {
 		if err := how.confirm(); err != nil {
 			return "", err
 		}

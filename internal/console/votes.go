@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"fmt"
+	"slices"
 	"strings"
 
 	"keyroute.example/keyroute/internal/api"
@@ -12,10 +13,25 @@ import (
 
 // Vouch votes for newcomers, for open motions or for a former member.
 func (d *Desk) Vouch(ctx context.Context, text string) error {
-	return carryOut(ctx, d.terminal, api.Vouch, api.Pasted{Text: text}, voting(d, d.sayWhoIsVouchedFor))
+	how := voting(d, d.sayWhoIsVouchedFor)
+	how.confirm = d.Confirm
+	how.isRoutine = func(plan api.VouchPlan) bool {
+		return !slices.ContainsFunc(plan.Motions, func(m api.Motion) bool { return m.Caution != "" })
+	}
+	return carryOut(ctx, d.terminal, api.Vouch, api.Pasted{Text: text}, how)
+}
+
+// sayCautions comes before the vote, as an ID that somebody has passed on says nothing of its motion.
+func (d *Desk) sayCautions(motions []api.Motion) {
+	for _, m := range motions {
+		if m.Caution != "" {
+			say(d.out, "This is a vote to %s. %s", m.Text, m.Caution)
+		}
+	}
 }
 
 func (d *Desk) sayWhoIsVouchedFor(plan api.VouchPlan) {
+	d.sayCautions(plan.Motions)
 	for _, newcomer := range plan.Newcomers {
 		if newcomer.Already != nil {
 			say(d.out, "%s is a member already.", newcomer.Already)
@@ -39,9 +55,6 @@ func voting[Plan any](d *Desk, plan func(Plan)) talk[Plan, []api.Standing] {
 func (d *Desk) sayVotes(votes []api.Standing) {
 	var waiting []api.Standing
 	for _, s := range votes {
-		if s.Caution != "" {
-			say(d.out, "%s", s.Caution)
-		}
 		if !s.InForce {
 			say(d.out, "You voted to %s. It has %s.", s.Text, progress(s))
 			waiting = append(waiting, s)

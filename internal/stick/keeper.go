@@ -53,16 +53,31 @@ func (m Machine) Serve(ctx context.Context, name string) error {
 			return err
 		}
 	}
-	if !m.has(hasChosen) {
-		if err := m.askChoices(ctx); err != nil {
-			return err
-		}
-	}
 	for {
-		if err := m.offerMenu(ctx, name); err != nil {
+		if !m.has(hasChosen) {
+			if err := m.awaitAdmission(ctx, name); err != nil {
+				return err
+			}
+			if err := m.askChoices(ctx); err != nil {
+				return err
+			}
+		}
+		heading := name + " is set up, and starts by itself."
+		if !m.has(hasChosen) {
+			heading = name + " still has questions for you."
+		}
+		if err := m.offerMenu(ctx, heading); err != nil {
 			return err
 		}
 	}
+}
+
+// awaitAdmission keeps the menu up, as the laptop may need another Wi-Fi. A node takes no choices until it is admitted.
+func (m Machine) awaitAdmission(ctx context.Context, name string) error {
+	isAdmitted := func() bool { return m.run(ctx, asNode("host")) == nil }
+	return repeatUntil(ctx, isAdmitted, func(ctx context.Context) error {
+		return m.offerMenu(ctx, name+" is looking for the other laptops. It then has three questions for you.")
+	})
 }
 
 // askChoices applies each answer at once. Until then, each is no.
@@ -96,16 +111,14 @@ func (m Machine) askChoices(ctx context.Context) error {
 			command([]string{"upgrade", "follow", "--yes"}, []string{"upgrade", "follow", "--off", "--yes"}),
 		},
 	} {
-		for text := []string{choice.question, choice.reason}; ; {
-			agreed, err := m.agrees(ctx, text...)
-			if err != nil {
-				return err
-			}
-			m.Show("One moment.")
-			if err = choice.apply(agreed); err == nil {
-				break
-			}
-			text = []string{"That has not worked: " + err.Error(), choice.question}
+		agreed, err := m.agrees(ctx, choice.question, choice.reason)
+		if err != nil {
+			return err
+		}
+		m.Show("One moment.")
+		if failure := choice.apply(agreed); failure != nil {
+			_, err = m.Ask(ctx, "That has not worked: "+failure.Error(), "Press Enter.")
+			return err
 		}
 	}
 	return m.mark(hasChosen, true)
@@ -126,8 +139,8 @@ const menu = `    D  Check the laptop
     C  Choose again about sleep and updates
     U  Install the release that the members have chosen`
 
-func (m Machine) offerMenu(ctx context.Context, name string) error {
-	line, err := m.Ask(ctx, name+" is part of your home. It needs nothing more from you.", menu,
+func (m Machine) offerMenu(ctx context.Context, heading string) error {
+	line, err := m.Ask(ctx, heading, menu,
 		"Type a letter, or any command that begins with keyroute, and press Enter.")
 	if err != nil {
 		return err

@@ -40,7 +40,7 @@ func TestALaptopIsClaimedAndAsksItsKeeperAcrossPowerCuts(t *testing.T) {
 
 		l.online.Store(false)
 		l.start(Machine.Serve, name)
-		l.shows("part of your home")
+		l.shows("starts by itself")
 		l.wantRuns(1, "donate")
 		if !l.has(updatesAgreed) {
 			t.Error("it has forgotten to take updates")
@@ -53,7 +53,7 @@ func TestALaptopIsClaimedAndAsksItsKeeperAcrossPowerCuts(t *testing.T) {
 		l.press("sh -c id", "keyroute host --uplink 5", "")
 		l.wantRuns(0, "sh -c")
 		l.wantRuns(1, "keyroute host --uplink 5")
-		l.shows("part of your home")
+		l.shows("starts by itself")
 	})
 }
 
@@ -70,14 +70,24 @@ func TestALongAnswerIsShownByTheScreenful(t *testing.T) {
 	})
 }
 
-func TestAChoiceThatFailsIsAskedAgain(t *testing.T) {
+func TestChoicesWaitForAdmissionAndAreAskedAgainIfTheyFail(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		l := newLaptop(t)
 		l.must(os.WriteFile(l.path(nodeDir+"/device.key"), nil, 0o600))
 		l.instead["keyroute host"] = answering("It is not admitted yet.", errors.New("status 1"))
 		l.start(Machine.Serve, name)
+		l.shows("looking for the other laptops", "another Wi-Fi")
+		l.mu.Lock()
+		clear(l.instead)
+		l.instead["keyroute host --stay"] = answering("The disk is full.", errors.New("status 1"))
+		l.mu.Unlock()
+		l.shows("stay awake")
 		l.press("yes")
-		l.shows("not admitted yet", "stay awake")
+		l.shows("The disk is full")
+		l.press("")
+		l.shows("still has questions")
+		l.press("")
+		l.shows("stay awake")
 	})
 }
 

@@ -185,7 +185,7 @@ func (l *laptop) start(program func(Machine, context.Context, string) error, arg
 }
 
 func (l *laptop) screen() string {
-	time.Sleep(2 * networkPoll)
+	time.Sleep(2 * poll)
 	synctest.Wait()
 	l.mu.Lock()
 	defer l.mu.Unlock()

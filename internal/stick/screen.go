@@ -6,11 +6,17 @@ import (
 	"fmt"
 	"io"
 	"strings"
+	"time"
 	"unicode"
+
+	"keyroute.example/keyroute/internal/wake"
 )
 
 // These fit the smallest screen, of 1024 by 768, in the console's large font.
 const columns, rows = 63, 24
+
+// poll is how often a screen looks whether what it waits for has happened.
+const poll = 2 * time.Second
 
 const clearScreen = "\x1b[H\x1b[2J"
 
@@ -103,6 +109,27 @@ func (s *Screen) agrees(ctx context.Context, paragraphs ...string) (bool, error)
 			return false, nil
 		}
 	}
+}
+
+// repeatUntil shows a screen again and again, and interrupts it as soon as something has happened.
+func repeatUntil(ctx context.Context, hasHappened func() bool, screen func(context.Context) error) error {
+	if hasHappened() {
+		return nil
+	}
+	waiting, stop := context.WithCancel(ctx)
+	defer stop()
+	go func() {
+		for wake.After(waiting, poll) && !hasHappened() {
+			continue
+		}
+		stop()
+	}()
+	for waiting.Err() == nil {
+		if err := screen(waiting); err != nil && waiting.Err() == nil {
+			return err
+		}
+	}
+	return ctx.Err()
 }
 
 func word(line string) string { return strings.ToLower(strings.TrimSpace(line)) }

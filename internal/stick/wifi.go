@@ -2,43 +2,20 @@ package stick
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"slices"
 	"strconv"
 	"strings"
-	"time"
-
-	"keyroute.example/keyroute/internal/wake"
 )
 
-const (
-	// mostNetworks fit the screen.
-	mostNetworks = 12
-	networkPoll  = time.Second
-)
-
-var errOnline = errors.New("the laptop has found a network")
+// mostNetworks fit the screen.
+const mostNetworks = 12
 
 // getOnline offers the Wi-Fi networks until the laptop is on any network, which may be by a cable.
 func (m Machine) getOnline(ctx context.Context) error {
-	ctx, stop := context.WithCancelCause(ctx)
-	defer stop(nil)
-	go func() {
-		for !m.IsOnline() && wake.After(ctx, networkPoll) {
-			continue
-		}
-		stop(errOnline)
-	}()
-	for !m.IsOnline() {
-		if err := m.chooseWiFi(ctx, "Or plug in a network cable. Enter alone looks again."); err != nil {
-			if errors.Is(context.Cause(ctx), errOnline) {
-				return nil
-			}
-			return err
-		}
-	}
-	return nil
+	return repeatUntil(ctx, m.IsOnline, func(ctx context.Context) error {
+		return m.chooseWiFi(ctx, "Or plug in a network cable. Enter alone looks again.")
+	})
 }
 
 // chooseWiFi makes one attempt to join a network. The system remembers one that it has joined.
