@@ -13,7 +13,7 @@
 
 A vote has no date. So when the time is up, only admissions of which the last weekly settlement gave notice still count. One whose sixth vote comes just as that is signed lapses, and is admitted in the ordinary way.
 
-**What it costs.** Six votes for each home. Volunteers who collude can invent as many homes as the number allows, and a large number makes those a majority: the roster cannot tell them from real ones. Each voter is told so.
+**What it costs.** Six votes for each home. Volunteers who collude can invent as many homes as the number allows, and a large number makes those a majority: the roster cannot tell them from real ones. Each voter is told so. At first `keyroute vouch` said it only after it had voted, which a second party found.
 Homes by mandate count among the new seniors, so hand-overs may wait for the keepers' next confirmation.
 
 `TestSixVolunteersAdmit220HomesInASeason` grows 20 homes to 220 in 13 weeks, the vote on the mandate included.

@@ -19,4 +19,14 @@ Streams are not TLS, so a firewall that inspects port 443 stops them, as does on
 - A laptop asks its router for a second mapping, and spends up to a megabyte on each of 128 streams.
 - A node with no stream pays one atomic read for each packet.
 
+A second party stored and fetched 20 MB on real processes, with four laptops on one machine, and a fault during each upload. No answer was wrong. These are single runs, with the client's repeats:
+
+| Fault | Seconds |
+|---|---|
+| None, by UDP or by TCP | 1.5, 1.2 |
+| UDP is blocked | 11 |
+| The firewall resets every stream | 15 |
+| It drops every stream's packets, and says nothing | 30, which is a stream's idle time |
+| The same office opens 150 streams of rubbish to each laptop | 3.6 |
+
 `TestAMemberWithNoUDPStoresAndFetches` runs in the lab. `TestAnOfficeBlocksUDPAndThenAllowsIt` has the kernel's firewall let out only port 443, and then lift that.

@@ -24,8 +24,22 @@ The trial's disk takes no TRIM. Otherwise `mkfs` would clear it, and the trial w
 The kernel's own large font needs no `setfont`, and survives the change from the firmware's framebuffer to a driver's. The trial matches its dots exactly, so it reads codes with no OCR and needs no shell on the laptop.
 The screen is a program of its own that only calls `keyroute`, since it runs as root and no vote replaces it.
 
+## What ran
+
+One run of `scripts/try-stick` for each firmware passed, under software emulation with 1 GB of memory, on cores that other work shared. The disks began with seven million lines of the donor's, and ended with none.
+
+| Seconds from the first start | BIOS, cable | Secure Boot, Wi-Fi |
+|---|---|---|
+| Asks for the word | 88 | 149 |
+| Has erased 8.3 GB, and is installed | 237 | 304 |
+| Holds all ten files, and loses power | 460 | 613 |
+| Answers again | 605 | 815 |
+
+In a copy of the stick's files, `dbus` was put back to its version before a security update. Debian's daily script then installed that update. No kernel was updated, and no release was voted for.
+
 ## What went wrong
 
+- The questions came as soon as the laptop was claimed, and failed while its node had reached nobody. They now wait for that, with the menu up.
 - The stick always seemed damaged. Linux changes its cached copy of a mounted file system, even a read-only one, so the checksum must read past the cache.
 - Enter, pressed during the erasing, would have dismissed the next screen unseen, even the warning that files may be left. Lines are now dropped while nothing is asked.
 - The first trial stored ten files just after the claim, and the new laptop got none. It now retires the home's other laptop, so that every file must be there.

@@ -254,6 +254,14 @@ func TestALaptopIsDonatedAndAKeyIsMade(t *testing.T) {
 	p.click("Add")
 	p.sees("Donated, with 3.0 GB")
 
+	for _, step := range [][3]string{{"Retire", "Retire it", "3.0 GB · retiring"}, {"Keep it", "Keep it", "Donated, with 3.0 GB"}} {
+		p.clickBeside("old ThinkPad", step[0])
+		p.fill("Your recovery phrase", ann.phrase)
+		p.click(step[1])
+		p.sees(step[2])
+	}
+	p.await(`!document.querySelector("dialog[open]") && !document.body.innerText.includes("retiring")`)
+
 	p.click("Make a key")
 	p.fill("Name of the application", "photo frame")
 	p.fill("It may", "Only read")
