@@ -40,7 +40,7 @@ func (k Key) Address() netip.Addr {
 
 // Verify reports whether sig is this key's signature of message for the given purpose.
 func (k Key) Verify(purpose string, message []byte, sig Signature) bool {
-	return ed25519.Verify(k[:], framed(purpose, message), sig[:])
+	return k.verify(framed(purpose, message), sig)
 }
 
 // X25519 is the same key in the form that Diffie-Hellman uses.
