@@ -191,7 +191,7 @@ func (c *Coop) mangle(h *Node) {
 	c.stop(syscall.SIGKILL, h)
 	c.changeDisk()
 	var did []string
-	for _, part := range []string{"index/index.db", "index/listings", "blocks", "spares", "repair", "kept"} {
+	for _, part := range []string{"index/index.db", "index/logs", "index/listings", "blocks", "spares", "repair", "kept"} {
 		now := filepath.Join(h.dir, part)
 		then := filepath.Join(h.dir+".backup", part)
 		x := rand.IntN(4)
@@ -238,14 +238,15 @@ func flip(path string, at int64) {
 	}
 }
 
-// garble flips five bits in a host's index, and one in its roster and in some lists of blocks. It skips stretches of
+// garble flips five bits in a host's index, and one in each of its logs, in its roster and in some lists of blocks. It skips stretches of
 // zeros, which nothing may be using.
 func (c *Coop) garble(h *Node) {
 	const stretch = 64
 	index := filepath.Join(h.dir, "index", "index.db")
 	rosters, _ := filepath.Glob(filepath.Join(h.dir, "roster*"))
 	lists, _ := filepath.Glob(filepath.Join(h.dir, "blocks", "?0", "catalogue*"))
-	for _, path := range slices.Concat(slices.Repeat([]string{index}, 5), rosters, lists) {
+	logs, _ := filepath.Glob(filepath.Join(h.dir, "index", "logs", "*"))
+	for _, path := range slices.Concat(slices.Repeat([]string{index}, 5), logs, rosters, lists) {
 		data, _ := os.ReadFile(path)
 		used := only(upTo(len(data)/stretch), func(i int) bool {
 			return !bytes.Equal(data[i*stretch:][:stretch], make([]byte, stretch))

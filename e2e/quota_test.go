@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"os"
 	"path/filepath"
 	"slices"
 	"strings"
@@ -149,9 +148,9 @@ func TestALaptopPastItsOfferGivesUpItsSeats(t *testing.T) {
 		return slices.ContainsFunc(seats, func(s indexhost.SeatStatus) bool { return s.Records > 0 })
 	}
 	pastOffer := func(n *coop.Node) bool {
-		index, err := os.Stat(filepath.Join(n.Dir, "index", indexstore.FileName))
+		size, err := indexstore.Size(filepath.Join(n.Dir, "index"))
 		coop.Must(t, err)
-		return index.Size() > 1e6 && holdsRecords(n)
+		return size > 1e6 && holdsRecords(n)
 	}
 	// A new index is smaller, and the laptop may have no blocks. Long names fill it.
 	for n := 0; !slices.ContainsFunc(c.Hosts(), pastOffer); n++ {

@@ -94,6 +94,49 @@ func TestScaleColdStart(t *testing.T) {
 		opening, lookups.Load(), stored, slowest, len(db.Ailing()) > 0)
 }
 
+// TestScaleColdReaders makes urgent commits beside 64 readers, in a bucket of 400,000 records of which nothing is cached.
+func TestScaleColdReaders(t *testing.T) {
+	needScale(t)
+	d, dir := spinningDisk(t)
+	const planted = 400_000
+	bucket := index.Bucket{}
+	plant(t, dir, items(bucket, planted, nil))
+	db, err := store.Open(store.Config{Dir: dir, Reserve: 64 << 20})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer db.Close()
+	if err := d.Sync(); err != nil {
+		t.Fatal(err)
+	}
+	d.Forget("", time.Now())
+	d.SetSlow(true)
+	ctx, cancel := context.WithTimeout(t.Context(), 8*time.Second)
+	defer cancel()
+	var readers sync.WaitGroup
+	var lookups atomic.Int64
+	for range 64 {
+		readers.Go(func() {
+			for ctx.Err() == nil {
+				key := sampleItem(bucket, rand.N(planted)).Key
+				if db.View(bucket.Partition(), func(tx *store.Tx) error { tx.Get(key); return nil }) == nil {
+					lookups.Add(1)
+				}
+			}
+		})
+	}
+	var slowest time.Duration
+	for wake.After(ctx, 200*time.Millisecond) {
+		start := time.Now()
+		if err := db.UpdateFirst(1, func(tx *store.Tx) error { tx.SetState(tx.State()); return nil }); err != nil {
+			t.Error(err)
+		}
+		slowest = max(slowest, time.Since(start))
+	}
+	readers.Wait()
+	t.Logf("%d lookups; slowest commit %s; called stuck: %v", lookups.Load(), slowest, len(db.Ailing()) > 0)
+}
+
 // TestScaleSpinningDisk adds records to a bucket of 200,000, in commits of several sizes.
 func TestScaleSpinningDisk(t *testing.T) {
 	needScale(t)

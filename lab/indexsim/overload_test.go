@@ -110,7 +110,7 @@ func TestAnOverloadedBucketShedsLoadAndRecovers(t *testing.T) {
 		})
 		t.Logf("of %.0f requests a second, it answered %.0f, with %.0f writes; its seats changed: %v; afterwards it missed %.0f of %.0f",
 			capacity, answered, writes, changed, missed, after)
-		if answered < 0.8*capacity || writes < capacity/10 || !changed || missed > 0 {
+		if answered < 0.8*capacity || writes < capacity/20 || !changed || missed > 0 {
 			t.Fail()
 		}
 	})

@@ -11,7 +11,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"os"
-	"path/filepath"
 	"regexp"
 	"runtime/debug"
 	"slices"
@@ -250,8 +249,8 @@ func TestScaleHost(t *testing.T) {
 		return fmt.Sprintf("%s", regexp.MustCompile(`Rss(Anon|File).*`).FindAll(status, -1))
 	}
 	debug.FreeOSMemory()
-	file, _ := os.Stat(filepath.Join(dir, store.FileName))
-	t.Logf("%d records in %d MB; before opening: %s", partitions*partitionSize, file.Size()/1e6, memory())
+	size, _ := store.Size(dir)
+	t.Logf("%d records in %d MB; before opening: %s", partitions*partitionSize, size/1e6, memory())
 
 	start := time.Now()
 	db, err := store.Open(store.Config{Dir: dir})

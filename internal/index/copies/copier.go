@@ -4,6 +4,7 @@ package copies
 
 import (
 	"context"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -43,6 +44,7 @@ type Copier struct {
 	bulk      chan struct{}    // a slot for each background copy
 	mending   chan struct{}    // and for each seat that fetches writes that it missed
 	striping  chan struct{}    // and for each stripe
+	verifying chan struct{}    // and for each large batch whose signatures are being checked
 	credits   quota.Allowances // by a source's keeper; see limit
 	copied    prometheus.Counter
 	following [record.Partitions]atomic.Bool   // see keepUp
@@ -70,8 +72,8 @@ type lane struct {
 func New(h *local.Host) *Copier {
 	return &Copier{
 		host: h, bulk: make(chan struct{}, maxBulkCopies), mending: make(chan struct{}, maxBulkCopies),
-		striping: make(chan struct{}, maxStripes),
-		lanes:    map[uint16]*lane{}, used: map[uint16]bool{}, left: map[uint16]passedOn{},
+		striping: make(chan struct{}, maxStripes), verifying: make(chan struct{}, max(runtime.GOMAXPROCS(0)-1, 1)),
+		lanes: map[uint16]*lane{}, used: map[uint16]bool{}, left: map[uint16]passedOn{},
 		copied: h.Counter("catchup_bytes_total", "Bytes that this host has read from other seats."),
 	}
 }

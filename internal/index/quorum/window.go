@@ -15,11 +15,13 @@ import (
 )
 
 const (
-	// A round is slow if it takes slowRound, plus loneSlack divided by the window, plus commitSlack if it stores records.
+	// A round is slow if it takes slowRound, plus loneSlack divided by the window, plus commitSlack if it waits for a commit.
 	// So a gateway that sends little, or has a slow line, is held back last.
-	slowRound, loneSlack, commitSlack = 250 * time.Millisecond, 500 * time.Millisecond, 250 * time.Millisecond
-	// A slow round leaves this share of the window.
-	keptShare = 0.6
+	slowRound, loneSlack, commitSlack = 250 * time.Millisecond, 500 * time.Millisecond, 750 * time.Millisecond
+	// A disk's flush makes a few rounds slow, and a queue all of them. So a window begins only once none has been quick for
+	// queueStands. Each slow round then leaves keptShare of it.
+	queueStands = 750 * time.Millisecond
+	keptShare   = 0.6
 	// The window ends once no round has been slow for windowLife. A seat's word that it is crowded counts for as long.
 	windowLife = 5 * time.Second
 	// A round is refused once it has waited for longestWait while others got through. It outwaits a change of seats.
@@ -35,6 +37,7 @@ type window struct {
 	size    float64 // zero while there is no limit
 	open    int     // names under way
 	shrunk  time.Time
+	quick   time.Time // when a round last was, or none was under way
 	crowded time.Time // when a seat last said so
 	waiting []*waiter // oldest first
 }
@@ -47,28 +50,37 @@ type waiter struct {
 
 // sample is what a round has shown of the seats' load.
 type sample struct {
+	weight
 	began   time.Time
-	stores  bool // or ends a write in another way
 	crowded bool // a seat has said that it has many requests
 	heldUp  bool // by something else than load: a change of seats, a rival's turn, or the caller
 }
 
-// weigh returns how many names a request has. It goes on if it is a later round of a write, which must not wait: the
-// seats' work on the first would be lost.
-func weigh(request any) (names int, goesOn bool) {
+// weight is what a request means to the window.
+type weight struct {
+	names int
+	// goesOn marks a later round of a write. That must not wait, or the seats' work on the first would be lost.
+	goesOn bool
+	// commits says that seats answer only after a commit, which takes a spinning disk long however few share it.
+	commits bool
+}
+
+func weigh(request any) weight {
 	switch q := request.(type) {
 	case wire.GetManyRequest:
-		return len(q.Names), false
+		return weight{names: len(q.Names)}
 	case wire.ReserveRequest:
-		return 1, q.Stamp.Counter != 0
+		return weight{names: 1, goesOn: q.Stamp.Counter != 0, commits: q.Bars || q.Name.Guarded()}
 	case wire.ReserveBatchRequest:
-		return len(q.Names), false
+		return weight{names: len(q.Names), commits: q.Bars}
 	case wire.PutBatchRequest:
-		return len(q.Claims), true
-	case wire.PutRequest, wire.LiftRequest:
-		return 1, true
+		return weight{names: len(q.Claims), goesOn: true, commits: true}
+	case wire.PutRequest:
+		return weight{names: 1, goesOn: true, commits: true}
+	case wire.LiftRequest:
+		return weight{names: 1, goesOn: true}
 	}
-	return 1, false
+	return weight{names: 1}
 }
 
 func (d *Directory) window(p uint16, writes bool) *window {
@@ -81,17 +93,17 @@ func (d *Directory) window(p uint16, writes bool) *window {
 }
 
 // enter waits for room. Unless it fails, leave must follow.
-func (w *window) enter(ctx context.Context, names int, goesOn bool) error {
+func (w *window) enter(ctx context.Context, round weight) error {
 	w.mu.Lock()
-	if time.Since(w.shrunk) > windowLife && w.open == 0 {
-		w.size = 0
+	if w.open == 0 && time.Since(w.shrunk) > windowLife {
+		w.size, w.quick = 0, time.Now()
 	}
-	if goesOn || w.hasRoom() && len(w.waiting) == 0 {
-		w.open += names
+	if round.goesOn || w.hasRoom() && len(w.waiting) == 0 {
+		w.open += round.names
 		w.mu.Unlock()
 		return nil
 	}
-	mine := &waiter{names: names, since: time.Now(), answer: make(chan error, 1)}
+	mine := &waiter{names: round.names, since: time.Now(), answer: make(chan error, 1)}
 	w.waiting = append(w.waiting, mine)
 	w.mu.Unlock()
 	select {
@@ -111,16 +123,16 @@ func (w *window) enter(ctx context.Context, names int, goesOn bool) error {
 func (w *window) hasRoom() bool { return w.size == 0 || float64(w.open) < w.size }
 
 // leave ends a round, and lets others in. failed says that it has found no quorum.
-func (w *window) leave(names int, s sample, failed bool) {
+func (w *window) leave(s sample, failed bool) {
 	w.mu.Lock()
 	defer w.mu.Unlock()
 	if s.crowded {
 		w.crowded = time.Now()
 	}
 	if !s.heldUp {
-		w.adapt(names, s)
+		w.adapt(s)
 	}
-	w.open -= names
+	w.open -= s.names
 	for len(w.waiting) > 0 {
 		first := w.waiting[0]
 		switch {
@@ -136,23 +148,29 @@ func (w *window) leave(names int, s sample, failed bool) {
 	}
 }
 
-func (w *window) adapt(names int, s sample) {
+func (w *window) adapt(s sample) {
 	used := float64(w.open)
 	if w.size > 0 {
 		used = min(used, w.size)
 	}
 	limit := slowRound + time.Duration(float64(loneSlack)/max(used, 1))
-	if s.stores {
+	if s.commits {
 		limit += commitSlack
 	}
-	crowded, slow := time.Since(w.crowded) < windowLife, time.Since(s.began) > limit
+	crowded, took := time.Since(w.crowded) < windowLife, time.Since(s.began)
+	if took > limit {
+		// A round that began before the last step says nothing of the present size.
+		if crowded && (w.size > 0 || time.Since(w.quick) > queueStands) && s.began.After(w.shrunk) {
+			w.size, w.shrunk = max(used*keptShare, 1), time.Now()
+		}
+		return
+	}
+	w.quick = time.Now()
 	switch {
-	case slow && crowded && s.began.After(w.shrunk): // an earlier round says nothing of the present size
-		w.size, w.shrunk = max(used*keptShare, 1), time.Now()
-	case slow || w.size == 0:
-	case crowded:
-		w.size += float64(names) / w.size / 2
+	case w.size == 0:
+	case crowded && took > slowRound/2 && time.Since(w.shrunk) < windowLife:
+		w.size += float64(s.names) / w.size / 2
 	default:
-		w.size += float64(names)
+		w.size += float64(s.names) / 2
 	}
 }

@@ -160,7 +160,9 @@ func Decode(body []byte) (s Signed, err error) {
 	case end < 1:
 		err = errors.New("it is too short")
 	case body[0] == firstFormat:
-		err = codec.UnmarshalShort(body, &s)
+		var old Signed // not s, which would then be on the heap for every format
+		err = codec.UnmarshalShort(body, &old)
+		s = old
 	case body[0] == format:
 		var f fields
 		var known bool

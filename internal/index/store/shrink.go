@@ -9,6 +9,8 @@ import (
 const (
 	// shrinkDelay lets a run of deletions end before the file is shrunk, and spaces the attempts.
 	shrinkDelay = 10 * time.Second
+	// Commits that change floodPages in that time are a flood.
+	floodPages = 4096
 	// A commit takes steps of a sweep for up to sweepFor. The sweep then rests sweepRest times as long as the commit took.
 	sweepFor, sweepRest = 20 * time.Millisecond, 3
 )
@@ -21,10 +23,20 @@ func (s *Store) shrink() {
 		case <-s.closing:
 			return
 		}
-		for s.pause(shrinkDelay) && s.file((*pages.File).Sparse) {
+		for s.awaitCalm() && s.file((*pages.File).Sparse) {
 			if !s.sweep() {
 				break
 			}
+		}
+	}
+}
+
+// awaitCalm is a pause that outlasts a flood of writes. That empties whole runs of pages by itself, so a later sweep moves fewer.
+func (s *Store) awaitCalm() bool {
+	for {
+		before := s.changedPages.Load()
+		if open := s.pause(shrinkDelay); !open || s.changedPages.Load()-before < floodPages || s.file((*pages.File).Riddled) {
+			return open
 		}
 	}
 }

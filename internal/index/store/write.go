@@ -26,7 +26,7 @@ func (t *Tx) overdue() bool { return !t.commitBegan.IsZero() && time.Since(t.com
 // done. But if each page may need a seek of its own, they would take so long that the host gave up its seats.
 func (t *Tx) Brimming() bool {
 	if t.tx.InRuns() {
-		return t.Pages() >= 4*fullPages || t.added >= mostAdded || t.overdue()
+		return t.Pages() >= 8*fullPages || t.added >= mostAdded || t.overdue()
 	}
 	return t.Full()
 }

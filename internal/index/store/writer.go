@@ -24,8 +24,8 @@ func (s *Store) UpdateFirst(number uint16, apply func(*Tx) error) error {
 	return s.submit(s.updates, s.urgent, number, apply)
 }
 
-// UpdateLater is Update for bulk work that no request waits for. Such updates have commits of their own, which get half
-// of the writer's time while others wait.
+// UpdateLater is Update for bulk work that no request waits for. The commits that have such updates get only
+// half of the writer's time while others wait.
 func (s *Store) UpdateLater(number uint16, apply func(*Tx) error) error {
 	return s.submit(s.later, nil, number, apply)
 }
@@ -83,14 +83,23 @@ func (s *Store) write() {
 			}
 		}
 		group, later = s.fill(group), takeWaiting(later, s.later, maxGroup)
-		if len(group) > 0 && (len(later) == 0 || group[0].urgent || !time.Now().After(laterDue)) {
+		due := time.Now().After(laterDue)
+		cannotWait := func(u update) bool { return (u.urgent || !due) && !s.mayRest(u) }
+		if len(later) == 0 || slices.ContainsFunc(group, cannotWait) {
 			group = s.commitSome(group)
 			continue
 		}
 		began := time.Now()
-		later = s.commitSome(later)
+		rest := s.commitSome(slices.Concat(group, later))
+		first := max(len(rest)-len(later), 0)
+		group, later = slices.Clip(rest[:first]), rest[first:]
 		laterDue = time.Now().Add(time.Since(began))
 	}
+}
+
+// mayRest reports whether an update can wait while the disk is owed a rest.
+func (s *Store) mayRest(u update) bool {
+	return time.Now().Before(s.rested) && s.hurry.Load() == 0 && s.Status(u.partition).Sum.Count == 0
 }
 
 // commitSome makes one commit, and returns the updates that did not fit it.
@@ -143,7 +152,7 @@ func (s *Store) Hurry() (done func()) {
 // rest gathers updates for as long as all are to empty partitions, and the disk is owed a rest.
 func (s *Store) rest(u update) []update {
 	group := []update{u}
-	for time.Now().Before(s.rested) && s.hurry.Load() == 0 && len(group) < maxGroup && s.Status(u.partition).Sum.Count == 0 {
+	for len(group) < maxGroup && s.mayRest(u) {
 		select {
 		case u = <-s.updates:
 			group = append(group, u)
@@ -219,6 +228,7 @@ func (s *Store) commit(group []update) ([]error, error) {
 		return results, err
 	}
 	tx.Show()
+	s.changedPages.Add(int64(tx.Changed()))
 	if s.db.Sparse() {
 		wake.Signal(s.sparse)
 	}

@@ -11,7 +11,7 @@ import (
 )
 
 // cachedBranches is how many branch pages are kept in memory. Leaves are left to the system's cache.
-const cachedBranches = 256
+const cachedBranches = 1024
 
 // Options configure a File.
 type Options struct {

@@ -9,11 +9,13 @@ import "math/rand/v2"
 const (
 	// A commit splits about one in splitShare of the pages that it has changed, and writes commitExtra more for its lists.
 	splitShare, commitExtra = 4, 3
-	// It would rather have the file grow than be cut into runs of under shortestRun pages.
+	// It would rather have the file grow than be cut into runs of under shortestRun pages, or in a large file of under half its length.
 	shortestRun = 16
+	// It asks for runs of up to one word of the bitmap, or in a file of over floodFrom pages up to longRunWords.
+	longRunWords = 4
 	// The file grows until half of it is free. A flood of writes makes holes faster than a sweep gathers them. So a file of
 	// over floodFrom pages grows until only one floodShare is in use, or floodPages are free.
-	floodFrom, floodShare, floodPages = 1 << 12, 5, 1 << 18
+	floodFrom, floodShare, floodPages = 1 << 13, 5, 1 << 18
 )
 
 // allocate returns a page with a new name and room for so many bytes, which is valid until the next call.
@@ -45,12 +47,16 @@ func (tx *Tx) place(pages uint64) uint64 {
 			return next.first
 		}
 	}
-	for length := max(tx.pagesToCome(), pages); length >= pages; length /= 2 {
+	wanted, least := max(tx.pagesToCome(), pages), max(shortestRun, pages)
+	if tx.base.end > floodFrom {
+		least = max(least, wanted/2)
+	}
+	for length := wanted; length >= pages; length /= 2 {
 		r, found := space.free.find(length, &space.vacating)
 		if found {
 			return r.first
 		}
-		if length/2 < max(shortestRun, pages) && tx.mayGrow {
+		if length/2 < least && tx.mayGrow {
 			return end
 		}
 	}
@@ -68,16 +74,28 @@ func (tx *Tx) pagesToCome() uint64 {
 	if pages <= 0 {
 		pages = len(tx.written)
 	}
-	return uint64(min(pages, wordBits))
+	return uint64(min(pages, tx.base.runWords()*wordBits))
+}
+
+// runWords is the length of the runs that commits ask for at most, and that sweeps clear.
+func (h Header) runWords() int {
+	if h.end > floodFrom {
+		return longRunWords
+	}
+	return 1
 }
 
 // mayGrow reports whether the next commit may go to the end of the file although there are free pages.
 func (s *space) mayGrow(end uint64) bool {
-	most := end / 2
-	if end > floodFrom {
-		most = max(most, min(end-end/floodShare, floodPages))
+	return s.roomy && !s.shrinking && s.free.count < mostFree(end)
+}
+
+// mostFree is the free pages from which a file stops growing.
+func mostFree(end uint64) uint64 {
+	if end <= floodFrom {
+		return end / 2
 	}
-	return s.roomy && !s.shrinking && s.free.count < most
+	return max(end/2, min(end-end/floodShare, floodPages))
 }
 
 // InRuns reports whether the commit can count on long runs of pages.

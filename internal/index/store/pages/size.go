@@ -55,7 +55,7 @@ func (f *File) resize(h Header, freed []run) {
 	f.space.roomy = !refused && reserve > 0 && size-pages > min(reserve, growStep)/2
 	free := int64(f.space.free.count * h.pageSize)
 	f.cramped.Store(size-pages+free < reserve/crampedShare)
-	f.riddled.Store(f.space.holes() > max(h.end/riddledShare, leastSparse/h.pageSize))
+	f.riddled.Store(f.space.holes(h) > max(mostFree(h.end)*riddledThirds/3, leastSparse/h.pageSize))
 	f.sparse.Store(f.space.sweepDue(h, freed) != noSweep)
 }
 

@@ -3,7 +3,6 @@ package pages
 import (
 	"iter"
 	"maps"
-	"math"
 	"math/bits"
 )
 
@@ -58,11 +57,19 @@ func (b *bitmap) word(i int) uint64 {
 	return b.words[i]
 }
 
-// inRuns counts the pages that fill whole words.
-func (b *bitmap) inRuns() (pages uint64) {
-	for _, word := range b.words {
-		if word == math.MaxUint64 {
-			pages += wordBits
+// inUse counts the pages that are not in the set, in so many words from one on.
+func (b *bitmap) inUse(first, words int) (pages uint64) {
+	for i := first; i < first+words; i++ {
+		pages += uint64(bits.OnesCount64(^b.word(i)))
+	}
+	return pages
+}
+
+// inRuns counts the pages that fill whole groups of so many words.
+func (b *bitmap) inRuns(words int) (pages uint64) {
+	for i := 0; i < len(b.words); i += words {
+		if b.inUse(i, words) == 0 {
+			pages += uint64(words) * wordBits
 		}
 	}
 	return pages

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"cmp"
 	"maps"
-	"math/bits"
 	"slices"
 )
 
@@ -16,8 +15,8 @@ const (
 	slackShare, leastSlack = 16, 64
 	// One that gathers holes moves one movedShare of the pages in use.
 	movedShare = 8
-	// A sweep cannot wait once one riddledShare of the file is holes. At a half, commits must use them.
-	riddledShare = 3
+	// A sweep cannot wait once the holes are riddledThirds of the way to where commits must use them.
+	riddledThirds = 2
 )
 
 // purpose is what a sweep is for.
@@ -31,7 +30,7 @@ const (
 
 // sweepDue says what the file needs most. freed is what the last commit has added to the free pages.
 func (s *space) sweepDue(h Header, freed []run) purpose {
-	free, holes := s.free.count, s.holes()
+	free, holes := s.free.count, s.holes(h)
 	for _, r := range freed {
 		free += r.count
 	}
@@ -46,11 +45,11 @@ func (s *space) sweepDue(h Header, freed []run) purpose {
 }
 
 // holes counts the free pages that commits pass over. On a full disk they pass over none.
-func (s *space) holes() uint64 {
+func (s *space) holes(h Header) uint64 {
 	if !s.roomy {
 		return 0
 	}
-	return s.free.count - s.free.inRuns()
+	return s.free.count - s.free.inRuns(h.runWords())
 }
 
 // Sparse reports whether so much of the file is free that a Sweep is due.
@@ -100,13 +99,14 @@ func (s *space) planSweep(h Header) {
 	s.vacating = bitmap{}
 	s.shrinking = s.sweepDue(h, nil) != toGather
 	if s.shrinking {
-		limit := min(used+s.holes()+used/slackShare+leastSlack, h.end)
+		limit := min(used+s.holes(h)+used/slackShare+leastSlack, h.end)
 		s.vacating.add(run{limit, h.end - limit})
 		return
 	}
-	inUse := func(word int) uint64 { return uint64(bits.OnesCount64(^s.free.word(word))) }
-	var words []int
-	for word := range int(h.end / wordBits) {
+	length := h.runWords()
+	inUse := func(word int) uint64 { return s.free.inUse(word, length) }
+	var words []int // that begin runs
+	for word := 0; word+length <= int(h.end/wordBits); word += length {
 		if inUse(word) > 0 {
 			words = append(words, word)
 		}
@@ -118,7 +118,7 @@ func (s *space) planSweep(h Header) {
 			break
 		}
 		moved += inUse(word)
-		s.vacating.add(run{uint64(word) * wordBits, wordBits})
+		s.vacating.add(run{uint64(word) * wordBits, uint64(length) * wordBits})
 	}
 }
 

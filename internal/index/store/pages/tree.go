@@ -74,7 +74,7 @@ type Tx struct {
 
 	file   *File
 	base   *state
-	leaves [8]*node // read lately, by number
+	leaves [32]*node // read lately, by number
 
 	// These are for a writer.
 	roots    map[string]link // of the tables that it has changed

@@ -11,6 +11,12 @@ import (
 // readCached fills p if that takes no read of the disk.
 func readCached(file io.ReaderAt, p []byte, at int64) (whole bool) {
 	control(file, func(fd int) {
+		// On recent kernels a read that may not wait still starts the disk. Those can be asked first, and earlier ones fail here.
+		var cached unix.Cachestat_t
+		span := unix.CachestatRange{Off: uint64(at), Len: uint64(len(p))}                                           //nolint:gosec // not negative
+		if unix.Cachestat(uint(fd), &span, &cached, 0) == nil && cached.Cache*uint64(os.Getpagesize()) < span.Len { //nolint:gosec // likewise
+			return
+		}
 		n, err := unix.Preadv2(fd, [][]byte{p}, at, unix.RWF_NOWAIT)
 		whole = err == nil && n == len(p)
 	})

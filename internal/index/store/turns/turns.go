@@ -40,16 +40,28 @@ type Reader struct {
 
 // ReadAt fills p, and returns how long the disk took. What the system has cached needs no turn, where it can tell.
 func (q *Queue) ReadAt(r Reader, file io.ReaderAt, p []byte, at int64) (took time.Duration, _ error) {
-	if readCached(file, p, at) {
-		return 0, nil
-	}
-	if !q.enter(r) {
-		return 0, ErrLeft
+	if !q.enterIfFree() {
+		if readCached(file, p, at) {
+			return 0, nil
+		}
+		if !q.enter(r) {
+			return 0, ErrLeft
+		}
 	}
 	defer q.leave()
 	began := time.Now()
 	_, err := file.ReadAt(p, at)
 	return time.Since(began), err
+}
+
+func (q *Queue) enterIfFree() bool {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	free := q.reading < atOnce
+	if free {
+		q.reading++
+	}
+	return free
 }
 
 func (q *Queue) enter(r Reader) bool {

@@ -20,7 +20,7 @@ const (
 	pageSize = 1000
 	// Up to width keys are dealt with at once, so that their reads and deletes share rounds. A pass begins with firstWidth,
 	// and adds one for every widenAfter that it has done. So a mistaken rule that is removed at once has deleted little.
-	width, firstWidth, widenAfter = object.BatchWidth, 4, 3
+	width, firstWidth, widenAfter = object.BatchWidth, 4, 2
 	// A key with old versions, or an upload, takes many rounds of its own.
 	heavyWidth = 16
 	// The keys that may be due are gathered until they have gatheredVersions, and taken in the index's order. The seats'
