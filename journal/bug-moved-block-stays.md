@@ -5,6 +5,9 @@ When two holders paused for 0.65 s under small PUTs, 35 objects had about 50 blo
 
 **Cause.** The holder that still answers has stored the block when the writer moves on, and has it copied like any other. Collection goes by upload, and a record names that upload.
 
-**Fix.** None was tried. The object would have to begin again under a new ID, as a copy does. The bug costs disk and quota for the blocks that were under way, and loses nothing.
+**Fix, in part.** A block whose holders fail it now stays in its volume, and other hosts stand in, as they do for slices. Repair hands those copies on later. Only the blocks after it go elsewhere.
+At first that took a small PUT from under 1 s to 1.42 s, as the search for stand-ins waited for the two silent holders again. It is now told of them.
 
-**Test.** `TestASmallObjectThatChangesVolumeLeavesNoBlockBehind` is expected to fail.
+**What is left.** If no stand-in agrees within 0.7 s, the block still changes volume. [Collection by block](repair-by-risk.md#garbage-by-block) would end that, and was not built.
+
+**Tests.** `TestABlockThatTwoHoldersFailLeavesNoCopyInAnotherVolume`. `TestASmallObjectThatChangesVolumeForWantOfStandInsLeavesNoBlockBehind` is expected to fail.

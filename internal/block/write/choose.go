@@ -58,7 +58,8 @@ type chooser struct {
 	stride   uint16
 	steered  []uint16 // the first volumes of that order, with those that suit the laptops' habits in front
 	backup   *backupTurn
-	only     *block.Volume // as in a lane
+	only     *block.Volume  // as in a lane
+	silent   []identity.Key // likewise
 	previous *choice
 	hasty    bool // settle for the first two holders that agree
 	start    time.Time
@@ -72,7 +73,8 @@ func (c *Writer) choose(ctx context.Context, object *lane, previous *choice, siz
 	over := make(chan struct{})
 	defer close(over)
 	s := &chooser{
-		writer: c, backup: object.backup, only: object.fixed, previous: previous, hasty: hasty, start: time.Now(), probes: map[identity.Key]*probe{},
+		writer: c, backup: object.backup, only: object.fixed, silent: object.silent,
+		previous: previous, hasty: hasty, start: time.Now(), probes: map[identity.Key]*probe{},
 		first: binary.BigEndian.Uint16(object.affinity[:]), stride: binary.BigEndian.Uint16(object.affinity[2:]) | 1,
 	}
 	if s.only == nil {

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/blocktest"
 	"keyroute.example/keyroute/internal/block/fixture"
 )
@@ -75,4 +76,38 @@ func TestTheEarlySearchForAVolumeTakesNothingFromASmallObjectsPatience(t *testin
 		}
 		c.Put(g, 9000)
 	})
+}
+
+func TestABlockThatTwoHoldersFailLeavesNoCopyInAnotherVolume(t *testing.T) {
+	for name, c := range map[string]struct {
+		size  int64 // of the object, of which this is the first block
+		pause time.Duration
+	}{"a small object": {9000, time.Second}, "a large one": {8 * block.MaxSize, time.Minute}} {
+		t.Run(name, func(t *testing.T) {
+			size, pause := c.size, c.pause
+			blocktest.WithCooperative(t, 9, func(c *blocktest.Cooperative) {
+				g := c.Gateway()
+				key := c.NewKey(g)
+				first, u := c.Put(g, 1000).Volume, g.NewUpload(c.Context(), 7, key, key.ID, size)
+				seq := uint32(0)
+				if size > block.MaxSize {
+					var err error
+					first, err = u.Put(c.Context(), seq, 1, make([]byte, 9000))
+					fixture.Must(c, err)
+					seq += 6 // the same lane, however many there are
+				}
+				for _, h := range c.Holders(first)[1:] {
+					c.Sleep(h, false)
+					time.AfterFunc(pause, func() { c.Wake(h) })
+				}
+				volume, err := u.Put(c.Context(), seq, 1, make([]byte, 9000))
+				fixture.Must(c, err)
+				time.Sleep(time.Hour)
+				ref := block.Ref{ID: block.ID{Partition: 7, Upload: key.ID, Seq: seq}, Volume: first}
+				if volume != first || c.Copies(ref) < 3 {
+					c.Errorf("the block went from volume %d to %d, and has %d copies in the first", first, volume, c.Copies(ref))
+				}
+			})
+		})
+	}
 }

@@ -8,6 +8,7 @@ import (
 	"keyroute.example/keyroute/internal/block/blocktest"
 	"keyroute.example/keyroute/internal/block/fixture"
 	"keyroute.example/keyroute/internal/knownbug"
+	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/rpc"
 )
 
@@ -84,16 +85,17 @@ func TestAHalfClonedBlockIsCompletedThoughTwoHoldersAreKnownToBeFull(t *testing.
 	})
 }
 
-func TestASmallObjectThatChangesVolumeLeavesNoBlockBehind(t *testing.T) {
+func TestASmallObjectThatChangesVolumeForWantOfStandInsLeavesNoBlockBehind(t *testing.T) {
 	if knownbug.Open(t, "moved-block-stays", "a block is left in the first volume") {
 		return
 	}
-	blocktest.WithCooperative(t, 9, func(c *blocktest.Cooperative) {
+	blocktest.WithCooperative(t, 30, func(c *blocktest.Cooperative) {
 		g := c.Gateway()
 		first := c.Put(g, 1000).Volume
-		for _, h := range c.Holders(first)[1:] {
+		for _, host := range placement.Ranking(c.Roster.Current(), uint16(first), nil, 8)[1:] {
+			h := c.Hosts[host.Key]
 			c.Sleep(h, false)
-			time.AfterFunc(time.Second, func() { c.Wake(h) })
+			time.AfterFunc(7*time.Second, func() { c.Wake(h) })
 		}
 		b := c.Put(g, 9000)
 		time.Sleep(time.Hour)

@@ -207,7 +207,7 @@ func (s *stripes) Clone(ctx context.Context, source block.ID, number uint32, gen
 // fixed is best for a lane that has only one volume. A busy host is waited for, as a stand-in costs a copy.
 func (s *chooser) fixed(volume block.Volume, now time.Time) (block.Volume, []roster.Device) {
 	hosts := placement.Takers(s.view, uint16(volume), placement.Reach, func(host identity.Key) placement.Standing {
-		if s.writer.contacts.Refusal(host) != nil || s.away(host, now) {
+		if s.writer.contacts.Refusal(host) != nil || s.away(host, now) || slices.Contains(s.silent, host) {
 			return placement.Away
 		}
 		return placement.Usable

@@ -15,6 +15,7 @@ import (
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 const (
@@ -42,9 +43,10 @@ type choice struct {
 // lane is one of the volumes among which an object's blocks take turns. It becomes another if that one fails.
 type lane struct {
 	affinity block.UploadID
-	backup   *backupTurn   // nil unless the object belongs in one of the member's own volumes
-	fixed    *block.Volume // the only volume that will do, if there is one
-	blocks   int64         // dealt to it; its spread's lock guards this
+	backup   *backupTurn    // nil unless the object belongs in one of the member's own volumes
+	fixed    *block.Volume  // the only volume that will do, if there is one
+	silent   []identity.Key // holders of that one which are not waited for
+	blocks   int64          // dealt to it; its spread's lock guards this
 
 	mu       sync.Mutex
 	current  *choice
@@ -215,7 +217,7 @@ func (u *upload) place(ctx context.Context, p *lane, sign func(block.Volume) blo
 			return 0, err
 		}
 		b := sign(ch.volume)
-		if failure = u.storeUnlessDeserted(ctx, p, ch, b, s); failure == nil || ctx.Err() != nil || errors.Is(failure, block.ErrBusy) {
+		if failure = u.storeInVolume(ctx, p, ch, b, s); failure == nil || ctx.Err() != nil || errors.Is(failure, block.ErrBusy) {
 			return ch.volume, failure
 		}
 		u.writer.count("volume_failed")
