@@ -11,6 +11,7 @@ import (
 	"encoding/binary"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -32,14 +33,15 @@ const (
 // MaxWeight bounds one laptop's weight.
 const MaxWeight = roster.MaxWeight
 
-// Layout ranks one list of hosts. A ranking takes a few microseconds, so none is stored. It is safe
-// for concurrent use, and callers own the slices that it returns.
+// Layout ranks one list of hosts. It is safe for concurrent use, and callers own the slices that it returns.
 type Layout struct {
 	hosts   []roster.Device
 	fixed   bool          // see roster.Places
 	active  func() *table // hosts with a weight
 	field   func() field
 	density func() float64 // of active
+
+	remembered [1024]atomic.Pointer[ranking]
 }
 
 // New makes the layout of hosts, in any order, as if they had founded a cooperative. It keeps the slice, and does no
@@ -99,6 +101,28 @@ func (l *Layout) Partition(p uint16, n int) []roster.Device {
 // Places lists every place of a volume's first n homes: the first of each, then the second of each, and so on. A home
 // whose first place is vacant does not count towards n. Callers do not change the places.
 func (l *Layout) Places(v uint16, n int) []*Place {
+	if n < rememberedFrom {
+		return l.places(v, n)
+	}
+	slot := &l.remembered[int(v)%len(l.remembered)]
+	last := slot.Load()
+	if last == nil || last.volume != v || last.homes != n {
+		last = &ranking{v, n, l.places(v, n)}
+		slot.Store(last)
+	}
+	return slices.Clone(last.places)
+}
+
+// rememberedFrom homes on, a ranking takes tens of microseconds, and the latest are remembered.
+const rememberedFrom = 20
+
+type ranking struct {
+	volume uint16
+	homes  int
+	places []*Place
+}
+
+func (l *Layout) places(v uint16, n int) []*Place {
 	homes, all := l.field().best(mix(volumeSubjects+uint64(v)), n), 0
 	for _, places := range homes {
 		all += len(places)

@@ -25,10 +25,6 @@ type share uint64
 
 const whole = share(roster.Whole)
 
-// gainTogether consecutive volumes share their stripes. A stripe can be read only if nearly all of them can, so they
-// gain steady holders together.
-const gainTogether = 16
-
 // shareOf is the part of the hosts' weight that some of them have.
 func shareOf(view roster.View, some func(roster.Device) bool) share {
 	var part, all uint64
@@ -54,9 +50,10 @@ type trade struct {
 	byGroup    bool
 }
 
+// gains treats a group as one, where it can. A stripe can be read only if nearly all of its volumes can.
 func (t trade) gains(volume uint16) bool {
 	if t.byGroup {
-		return t.gain.has(volume / gainTogether)
+		return t.gain.has(uint16(GroupOf(volume)))
 	}
 	return t.gain.has(volume)
 }

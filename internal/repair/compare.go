@@ -11,7 +11,6 @@ import (
 	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/placement"
-	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
@@ -85,13 +84,17 @@ func (s *Service) compare(ctx context.Context, volumes []block.Volume, routine b
 	for ctx.Err() == nil {
 		asks, passed := map[identity.Key][]digest{}, map[identity.Key]passedOver{}
 		for v, w := range walks {
-			for _, host := range w.advance(o) {
+			// A stand-in must know of a sleeping heir before it, or it would wait on the strength of that one's copy.
+			next := w.advance(o)
+			heirs := slices.DeleteFunc(slices.Clone(next), func(host identity.Key) bool { return !s.sleepingHeir(o, v, host) })
+			for _, host := range next {
 				if host == s.self {
 					w.reached = true
 				} else {
 					asks[host] = append(asks[host], digest{Volume: v, Sum: w.sum})
 					passed[host] = passedOver{
-						heirs: append(passed[host].heirs, w.passed.heirs...), behind: append(passed[host].behind, w.passed.behind...),
+						heirs:  withSome(withSome(passed[host].heirs, w.passed.heirs), heirs),
+						behind: append(passed[host].behind, w.passed.behind...),
 					}
 				}
 			}
@@ -139,8 +142,7 @@ func (s *Service) compare(ctx context.Context, volumes []block.Volume, routine b
 			s.handingOn.add(v, w.answered)
 		}
 		s.stock.noteBlocks(v, w.blocks)
-		_, patient := s.awaited(o, v)
-		inDoubt := s.short.compared(v, w, o, patient)
+		inDoubt := s.short.compared(v, w, o, len(s.awaited(o, v)) > 0)
 		if inDoubt && w.split && s.inThreeHomes(ctx, o, v, w.answered) {
 			s.short.confirm(v)
 			inDoubt = false
@@ -205,8 +207,9 @@ func (s *Service) mayLack(o outlook, v block.Volume, host identity.Key, reply co
 	if !slices.Contains(reply.Waiting, v) {
 		return false
 	}
-	_, waits := s.awaited(o, v)
-	return waits && !slices.ContainsFunc(placement.Holders(o.view, uint16(v), s.Overdue()), func(d roster.Device) bool { return d.Key == host })
+	standIn, _ := o.view.Device(host)
+	_, waits := s.knownAbsences(o).Wait(uint16(v), standIn)
+	return waits && !slices.Contains(o.ranking(v, placement.Copies-1), host)
 }
 
 // askCompare returns a reply with no sums unless the host answered under the same roster. The host is told which

@@ -1,6 +1,6 @@
 package repair
 
-// Fetching lists the volumes of which this host knows that it has blocks to fetch.
+// Fetching lists the volumes of which this host knows that it lacks blocks, be they on their way or waiting.
 func (s *Service) Fetching() (volumes []uint16) {
 	s.fetcher.mu.Lock()
 	defer s.fetcher.mu.Unlock()
@@ -8,6 +8,9 @@ func (s *Service) Fetching() (volumes []uint16) {
 		if j.left.blocks > 0 {
 			volumes = append(volumes, uint16(volume))
 		}
+	}
+	for volume := range s.fetcher.waits {
+		volumes = append(volumes, uint16(volume))
 	}
 	return volumes
 }

@@ -13,25 +13,6 @@ import (
 	"keyroute.example/keyroute/internal/knownbug"
 )
 
-func TestFailedUploadsStopPayingForSparesOnceTheIndexAnswersAgain(t *testing.T) {
-	if knownbug.Open(t, "spares-pass-their-limit", `\d+ spare bytes for \d+ live ones`) {
-		return
-	}
-	withCooperative(t, 12, func(c *cooperative) {
-		small, long := c.mixed()
-		c.unnamed.down.Store(true)
-		failed := c.upload(200, 70, 3*blockSize) // too long to get any itself
-		c.unnamed.Store(failed[0].ID.Upload, true)
-		time.Sleep(time.Minute)
-		c.unnamed.down.Store(false)
-		time.Sleep(30 * time.Minute)
-		live := len(small)*blockSize + len(long)*3*blockSize
-		if _, bytes := c.spareCopies(small, long); bytes*100 > live*75 {
-			c.Errorf("%d spare bytes for %d live ones", bytes, live)
-		}
-	}, withSpares)
-}
-
 // tear has the power fail while a host syncs a new block, of which the disk has got half.
 func (h *host) tear(b block.Block) {
 	h.kill()

@@ -35,6 +35,8 @@ type want struct {
 	rank    queue.Rank
 	sources []identity.Key
 	mending bool
+	// homesAbove count before this host: each has the block, has room for it, or does not answer.
+	homesAbove int
 }
 
 // makePlan finds what this host lacks and should have. It should have a block unless hosts above it count in
@@ -94,6 +96,7 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) queue.Plan {
 			}
 		}
 		belongs := !o.displace(above, f.self)
+		w.homesAbove = o.homes(above)
 		w.mending = f.stock.isDamaged(block.Ref{ID: w.ID, Volume: j.volume})
 		if belongs && !j.garbage.has(w.ID, w.Generation) {
 			due = append(due, w)
@@ -102,7 +105,7 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) queue.Plan {
 	})
 	var deferred map[*want]bool
 	if patient {
-		deferred = f.mayWait(ctx, o, j.volume, terms, wants, lists, liars)
+		deferred = f.mayWait(ctx, o, j.volume, terms, wants)
 	}
 	wants = slices.DeleteFunc(wants, func(w *want) bool {
 		if deferred[w] {

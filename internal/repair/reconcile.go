@@ -11,6 +11,7 @@ import (
 	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/placement"
+	"keyroute.example/keyroute/internal/repair/risk"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -114,14 +115,19 @@ func (s *Service) reconcile(ctx context.Context) {
 // reviewWaits follows the end of each wait for an absent holder, as a stand-in and as one of the other holders.
 func (r *reconciler) reviewWaits() {
 	overdue := r.Overdue()
-	if r.reviewedChanges == r.changes.Load() && maps.Equal(overdue, r.reviewedOverdue) && time.Since(r.reviewedAt) < r.repairWait()/reviewShare {
+	overdueChanged := !maps.Equal(overdue, r.reviewedOverdue)
+	if r.reviewedChanges == r.changes.Load() && !overdueChanged && time.Since(r.reviewedAt) < r.repairWait()/reviewShare {
 		return
 	}
 	o := r.outlook()
 	r.reviewedChanges, r.reviewedOverdue, r.reviewedAt = o.changes, overdue, time.Now()
 	r.fetcher.reviewWaits()
+	if overdueChanged && risk.Applies(o.view) { // spare hosts and the bearers of rows follow only now
+		wake.Signal(r.replans)
+		r.rows.Replan()
+	}
 	for _, v := range r.short.waitingVolumes() {
-		if _, waits := r.awaited(o, v); !waits {
+		if len(r.awaited(o, v)) == 0 || len(r.overdueHolders(o, v)) > 0 && overdueChanged {
 			r.short.endWait(v)
 			r.schedule.soon(v)
 		}

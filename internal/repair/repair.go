@@ -47,7 +47,7 @@ type Config struct {
 	Lavish    bool         // as in spare.Config
 	Collector index.Collector
 	Namer     spare.Namer // may be nil
-	Rows      Rows        // may be nil
+	Rows      Rows        // nil asks their bearers
 	Capped    func() bool // whether the home has reached its monthly cap; may be nil
 	// IndexStranded reports whether a partition may need a removed laptop. It may be nil.
 	IndexStranded func() bool
@@ -108,6 +108,9 @@ func Open(cfg Config) *Service {
 		cfg: cfg, self: cfg.Secret.Key(), stock: newStock(cfg.Store, cfg.Log), schedule: newSchedule(),
 		handingOn: newHandOnQueue(), removals: make(chan struct{}, 1), replans: make(chan struct{}, 1), doubts: make(chan block.Ref, maxDoubts),
 		damageNews: make(chan struct{}, 1),
+	}
+	if cfg.Rows == nil {
+		s.cfg.Rows = s.rowsOf
 	}
 	s.mutes, _ = lru.New[mute, time.Time](maxMutes) // fails only for a size below one
 	s.unheard, _ = lru.New[version, []identity.Key](maxAwaited)

@@ -2,7 +2,6 @@ package repair
 
 import (
 	"context"
-	"maps"
 	"slices"
 	"time"
 
@@ -43,12 +42,7 @@ func (s *Service) readToSend(ref block.Ref) (block.Block, error) {
 // forSpares is the service as packages spare and rows see it.
 type forSpares struct{ *Service }
 
-func (s forSpares) LongGone() placement.Gone {
-	ages, gone := s.lossAges(), maps.Clone(s.court.Gone())
-	holiday := unreachedWaits * time.Duration(s.cfg.Timers.RepairWait)
-	maps.DeleteFunc(gone, func(host identity.Key, _ bool) bool { return ages[host] < holiday })
-	return gone
-}
+func (s forSpares) LongGone() placement.Gone { return s.Overdue() }
 
 func (s forSpares) Lacks(v block.Volume) bool {
 	s.fetcher.mu.Lock()

@@ -341,3 +341,19 @@ func TestTheScrubFindsADamagedSpare(t *testing.T) {
 		c.await(2*time.Hour, "a good copy", func() bool { _, err := h.shelf.Spares.Get(b.Ref); return err == nil })
 	}, withSpares, func(c *cooperative) { c.timers.Scrub = config.Duration(time.Hour) })
 }
+
+func TestFailedUploadsStopPayingForSparesOnceTheIndexAnswersAgain(t *testing.T) {
+	withCooperative(t, 12, func(c *cooperative) {
+		small, long := c.mixed()
+		c.unnamed.down.Store(true)
+		failed := c.upload(200, 70, 3*blockSize) // too long to get any itself
+		c.unnamed.Store(failed[0].ID.Upload, true)
+		time.Sleep(time.Minute)
+		c.unnamed.down.Store(false)
+		time.Sleep(30 * time.Minute)
+		live := len(small)*blockSize + len(long)*3*blockSize
+		if _, bytes := c.spareCopies(small, long); bytes*100 > live*75 {
+			c.Errorf("%d spare bytes for %d live ones", bytes, live)
+		}
+	}, withSpares)
+}

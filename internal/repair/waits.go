@@ -12,7 +12,6 @@ import (
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/repair/risk"
-	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -65,31 +64,44 @@ type overdueHosts struct {
 	at      time.Time
 }
 
-// awaited finds the holder for which a volume may wait.
-func (s *Service) awaited(o outlook, v block.Volume) (holder identity.Key, waits bool) {
+// knownAbsences may be up to minStep late in calling a host overdue.
+func (s *Service) knownAbsences(o outlook) risk.Absences {
+	return risk.Absences{View: o.view, Gone: o.gone, Overdue: s.Overdue()}
+}
+
+// awaited lists the holders for which a volume may wait.
+func (s *Service) awaited(o outlook, v block.Volume) []identity.Key {
 	if len(o.gone) == 0 {
-		return holder, false
+		return nil
 	}
-	absent, waits := risk.Absences{View: o.view, Gone: o.gone, Overdue: s.Overdue()}.Awaited(uint16(v))
-	return absent.Key, waits
+	return s.knownAbsences(o).Awaited(uint16(v))
 }
 
 // waitTerms says whether this host stands in for an absent holder of a volume. A host that has counted the absence for
 // longer than this one names that holder among the uncounted.
 func (s *Service) waitTerms(o outlook, v block.Volume, uncounted []identity.Key) (terms risk.Wait, waits bool) {
-	if _, waits := s.awaited(o, v); !waits {
+	if len(o.gone) == 0 {
 		return terms, false
 	}
-	a := risk.Absences{View: o.view, Gone: o.gone, Overdue: s.Overdue()}
 	self, _ := o.view.Device(s.self)
-	if slices.Contains(placement.Holders(o.view, uint16(v), a.Overdue), self) {
-		return terms, false
-	}
-	terms, waits = a.Wait(uint16(v), self)
-	return terms, waits && !slices.Contains(uncounted, terms.Absent.Key)
+	terms, waits = s.knownAbsences(o).Wait(uint16(v), self)
+	return terms, waits && !anyAmong(terms.Absent, uncounted)
 }
 
-// overdueHolders lists the gone that would hold a volume, if this host waits for none.
+func anyAmong(hosts, others []identity.Key) bool {
+	return slices.ContainsFunc(hosts, func(host identity.Key) bool { return slices.Contains(others, host) })
+}
+
+// rowsOf implements Rows.
+func (s *Service) rowsOf(ctx context.Context, v block.Volume, ids []block.ID) map[block.ID]risk.Protection {
+	rows := map[block.ID]risk.Protection{}
+	for id, cover := range s.rows.Cover(ctx, v, ids) {
+		rows[id] = risk.Protection{Rows: cover.Rows, SteadyRows: cover.Steady}
+	}
+	return rows
+}
+
+// overdueHolders lists the gone that would hold a volume, and for which this host waits no more.
 func (s *Service) overdueHolders(o outlook, v block.Volume) (hosts []identity.Key) {
 	if len(o.gone) == 0 || !risk.Applies(o.view) {
 		return nil
@@ -103,16 +115,8 @@ func (s *Service) overdueHolders(o outlook, v block.Volume) (hosts []identity.Ke
 	return hosts
 }
 
-// mayWait picks the wants that the terms allow to wait. A silent holder counts as a copy, as it does everywhere.
-func (f *fetcher) mayWait(
-	ctx context.Context, o outlook, v block.Volume, terms risk.Wait, wants []*want, lists map[identity.Key]listing, uncounted []identity.Key,
-) map[*want]bool {
-	var silent []identity.Key
-	for _, host := range placement.Holders(o.view, uint16(v), f.Overdue()) {
-		if _, answered := lists[host.Key]; !answered && !o.gone[host.Key] {
-			silent = append(silent, host.Key)
-		}
-	}
+// mayWait picks the wants that the terms allow to wait.
+func (f *fetcher) mayWait(ctx context.Context, o outlook, v block.Volume, terms risk.Wait, wants []*want) map[*want]bool {
 	spares, _ := f.cfg.Shelf.Spares.List(v) // what cannot be listed is fetched
 	generations := make(map[block.ID]uint64, len(spares))
 	for _, info := range spares {
@@ -129,17 +133,13 @@ func (f *fetcher) mayWait(
 		}
 	}
 	var rows map[block.ID]risk.Protection
-	if len(others) > 0 && f.cfg.Rows != nil {
+	if len(others) > 0 {
 		rows = f.cfg.Rows(ctx, v, others)
 	}
 	waiting := map[*want]bool{}
 	for _, w := range wants {
 		p := rows[w.ID]
-		p.Spare = hasSpare(w)
-		p.Homes = o.homes(slices.DeleteFunc(slices.Concat(w.sources, silent), func(host identity.Key) bool {
-			laptop, _ := o.view.Device(host)
-			return laptop.Weight == 0 || o.gone[host] || slices.Contains(uncounted, host)
-		}))
+		p.Spare, p.Homes = hasSpare(w), w.homesAbove
 		// A laptop that is leaving waits for three others to have its blocks.
 		leaving := slices.ContainsFunc(w.sources, func(host identity.Key) bool {
 			laptop, _ := o.view.Device(host)
@@ -177,12 +177,8 @@ func (f *fetcher) waitsFor(d digest, uncounted []identity.Key) (all, lately bool
 		return false, false
 	}
 	o := f.outlook()
-	if absent, waits := f.awaited(o, d.Volume); !waits || absent != w.terms.Absent.Key {
-		return false, false
-	}
-	if slices.ContainsFunc(placement.Holders(o.view, uint16(d.Volume), f.Overdue()), func(host roster.Device) bool {
-		return slices.Contains(uncounted, host.Key)
-	}) {
+	reliedOn := slices.Concat(w.terms.Absent, o.ranking(d.Volume, placement.Copies-1))
+	if !slices.Equal(f.awaited(o, d.Volume), w.terms.Absent) || anyAmong(reliedOn, uncounted) {
 		return false, false
 	}
 	return slices.Contains(w.sums, d.Sum), time.Since(w.checked) < f.repairWait()/gatherShare
@@ -203,7 +199,7 @@ func (f *fetcher) reviewWaits() {
 		terms, stands := f.waitTerms(o, v, nil)
 		age := time.Since(w.checked)
 		recheck := age > f.repairWait() || day && age > f.repairWait()/recheckShare
-		if stands && terms.Absent.Key == w.terms.Absent.Key && terms.NightRows <= w.terms.NightRows && !recheck {
+		if stands && slices.Equal(terms.Absent, w.terms.Absent) && terms.NightRows <= w.terms.NightRows && !recheck {
 			continue
 		}
 		f.mu.Lock()

@@ -60,6 +60,9 @@ func TestAHolidayCopiesOnlyWhatHasNoRows(t *testing.T) {
 		if short := h.r[1].Progress().Short; short.Waiting != 15 || short.Blocks != 0 {
 			h.Errorf("a holder reports %+v", short)
 		}
+		if !slices.Contains(h.r[3].Fetching(), 0) {
+			h.Error("an upgrade would count on the stand-in's copy")
+		}
 		h.r[3].sleep() // the stand-in's night, in which more is written
 		h.r[1].schedule.soon(0)
 		time.Sleep(testWait / 4)
@@ -79,7 +82,6 @@ func TestAWaitEnds(t *testing.T) {
 	const soon = 10 * time.Minute
 	for name, end := range map[string]func(*holiday) (within time.Duration){
 		"after 14 days":               func(*holiday) time.Duration { return 7*testWait - verdictTime - 2*time.Minute },
-		"when a second holder goes":   func(h *holiday) time.Duration { h.r[1].kill(); return verdictTime + soon },
 		"when the rows are dropped":   func(h *holiday) time.Duration { h.rows.Store(1); return testWait/2 + soon },
 		"when its keeper revokes it":  func(h *holiday) time.Duration { h.roster.Remove(h.r[0].Key); return soon },
 		"when another holder retires": func(h *holiday) time.Duration { h.r[1].Retiring = true; h.publish(); return soon },
@@ -91,6 +93,39 @@ func TestAWaitEnds(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestWhatIsDownToOneCopyGetsASecondAtOnce(t *testing.T) {
+	for name, sleeps := range map[string]bool{"on the first stand-in": false, "on the next if that sleeps": true} {
+		t.Run(name, func(t *testing.T) {
+			withHoliday(t, func(h *holiday) {
+				h.leave()
+				h.r[1].kill()
+				if time.Sleep(testWait); sleeps {
+					h.r[3].sleep()
+				}
+				h.await(verdictTime-testWait+10*time.Minute, "a second copy", func() bool { return h.allIn(2, h.covered) })
+				if time.Sleep(testWait / 4); !sleeps {
+					h.wantSent(len(h.covered) + 2*len(h.bare))
+					if short := h.r[2].Progress().Short; short.Waiting == 0 || short.Blocks != 0 {
+						h.Errorf("the last holder reports %+v", short)
+					}
+					h.awaitAllCopied(5 * testWait) // when the first has been away for 14 days
+				}
+			})
+		})
+	}
+}
+
+func TestNoStandInWaitsOnTheStrengthOfAnHeirThatSleeps(t *testing.T) {
+	withHoliday(t, func(h *holiday) {
+		h.r[0].kill()
+		time.Sleep(testWait)
+		h.r[3].sleep()
+		h.r[1].kill()
+		h.roster.Remove(h.r[1].Key)
+		h.await(verdictTime-testWait+10*time.Minute, "a second copy", func() bool { return h.allIn(2, h.covered) })
+	})
 }
 
 func TestAWaitEndsByTheCountOfTheOtherHolders(t *testing.T) {
@@ -117,13 +152,13 @@ func TestASpareCopyOnTheStandInLetsABlockWait(t *testing.T) {
 	withHoliday(t, func(h *holiday) {
 		h.r[0].kill()
 		time.Sleep(testWait)
-		terms := risk.Wait{Absent: h.r[0].Device}
+		terms := risk.Wait{Absent: keysOf(h.r[:1])}
 		fixture.Must(h, h.r[3].shelf.Spares.Put(h.bare[0], h.writer.Key()))
 		var wants []*want
 		for _, b := range h.bare {
-			wants = append(wants, &want{entry: entry{ID: b.ID, Generation: b.Generation}, sources: keysOf(h.r[1:3])})
+			wants = append(wants, &want{entry: entry{ID: b.ID, Generation: b.Generation}, sources: keysOf(h.r[1:3]), homesAbove: 2})
 		}
-		waiting := h.r[3].fetcher.mayWait(h.Context(), h.r[3].outlook(), 0, terms, wants, nil, nil)
+		waiting := h.r[3].fetcher.mayWait(h.Context(), h.r[3].outlook(), 0, terms, wants)
 		if len(waiting) != 1 || !waiting[wants[0]] {
 			h.Errorf("%d blocks wait, and one has a spare copy", len(waiting))
 		}

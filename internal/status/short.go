@@ -106,7 +106,7 @@ func (w Work) blindness() string {
 
 // noteData takes what the search for a member's blocks has found, which the hosts may not have known.
 func (r *Repair) noteData(d *Data) {
-	if r.Level == Good && r.ThirdCopies == 0 && d.Short > 0 {
+	if r.Level == Good && r.ThirdCopies == 0 && r.Waiting == 0 && d.Short > 0 {
 		r.Answer = Answer{Notice, "Not yet confirmed in three homes: " + plural(d.Short, "object") + " of yours."}
 	} else if r.Level == Good && d.Level == Trouble && !d.counted {
 		r.Answer = Answer{Notice, "Unknown while your buckets cannot be read."}

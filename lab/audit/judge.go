@@ -62,6 +62,7 @@ type Result struct {
 	ThirdCopyP99  float64     `json:"third_copy_p99_s"`
 	NoThirdCopy   int         `json:"writes_without_third_copy"`
 	DarkBlocks    int         `json:"dark_blocks"`
+	WaitingBlocks int         `json:"waiting_blocks,omitempty"` // of those, with two copies and rows or a spare copy
 	RepairedAt    float64     `json:"last_repair_at_s"`
 	Partitions    int         `json:"partitions_compared"`
 	Lent          float64     `json:"lent_share,omitempty"` // bytes on members' devices for each live one
@@ -83,6 +84,9 @@ func (r *Result) String() string {
 	if r.DarkBlocks > 0 {
 		text += fmt.Sprintf("; %d blocks were in a dark home, the last repaired at %.0f s", r.DarkBlocks, r.RepairedAt)
 	}
+	if r.WaitingBlocks > 0 {
+		text += fmt.Sprintf(", and %d wait with two copies and rows or a spare copy", r.WaitingBlocks)
+	}
 	return text
 }
 
@@ -97,6 +101,7 @@ type judge struct {
 	darkAt                                map[int]time.Time // by device
 	joinedAt                              map[int]time.Time // by home: when a laptop first joins it
 	thirdCopy                             []float64
+	waiting                               map[string]int
 }
 
 // Judge decides which promises the evidence shows broken.
@@ -107,6 +112,8 @@ func Judge(in Input) Result {
 		before: place(p, in.Before), dark: place(p, in.Dark), during: place(p, in.During), after: place(p, in.After), darkAt: map[int]time.Time{},
 		handedOn: placeHandedOn(p, in.Dark, in.During, in.After), joinedAt: map[int]time.Time{},
 	}
+	j.waiting = waiting(p, in.After)
+	j.WaitingBlocks = len(j.waiting)
 	for device, at := range p.Losses() {
 		j.darkAt[device] = in.Start.Add(at)
 	}
@@ -198,7 +205,7 @@ func (j *judge) checkObject(key int, object Object, write *load.Record, doubtful
 				repaired = homes[wantedHomes-1].Sub(j.Start).Seconds()
 				j.RepairedAt = max(j.RepairedAt, repaired)
 			}
-			if limit := float64(j.Plan.Workload.Limits.RepairBy); limit > 0 && repaired > limit {
+			if limit := float64(j.Plan.Workload.Limits.RepairBy); limit > 0 && repaired > limit && j.waiting[b.ID] == 0 {
 				found[RepairLate] = fmt.Sprintf("block %s, which a dark home held, was not in three homes by %g s", b.ID, limit)
 			}
 		}

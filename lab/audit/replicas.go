@@ -92,7 +92,11 @@ func StandIns(e Evidence) (count int) {
 func Settled(p *workload.Plan, e Evidence) bool {
 	var r Result
 	r.compareSeats(p, e)
-	return len(r.Violations) == 0 && Short(p, e) == 0
+	short := Short(p, e)
+	for _, n := range waiting(p, e) {
+		short -= n
+	}
+	return len(r.Violations) == 0 && short == 0
 }
 
 // compareSeats requires the seats that serve a partition's latest epoch to hold the same records.

@@ -9,21 +9,16 @@ import (
 	"slices"
 	"time"
 
-	"keyroute.example/keyroute/internal/layout"
-	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 const (
-	// leastHomes is the fewest homes among which anything waits. Fewer have no rows.
-	leastHomes = 20
 	// leastRows must be seen for a slice to wait. One would rebuild it, and the other allows for a loss.
 	leastRows = 2
 	// strays is how many of a group's steady laptops may sleep on a night, beside those that are away.
 	strays = 1
-	// groupVolumes share their stripes.
-	groupVolumes = 16
 )
 
 // Patience is how long copies wait after a verdict, for a wait before the verdict. With 48 hours for that, they are made
@@ -36,10 +31,8 @@ func Announced(verdictWait, untilBack time.Duration) time.Duration {
 	return min(max(Patience(verdictWait), untilBack+verdictWait), verdictWait*65/4)
 }
 
-// Applies reports whether anything waits in a cooperative.
-func Applies(view roster.View) bool {
-	return view.Level() >= level.Fourth && layout.Of(view).Homes() >= leastHomes
-}
+// Applies reports whether anything waits in a cooperative. Small ones have no rows.
+func Applies(view roster.View) bool { return placement.Stripes(view) }
 
 // Absences is the verdicts at one moment.
 type Absences struct {
@@ -49,38 +42,44 @@ type Absences struct {
 	Overdue placement.Gone
 }
 
-// Wait is a volume's wait for one holder.
+// Wait is a volume's wait for its absent holders.
 type Wait struct {
-	Absent roster.Device
-	// NightRows is how many rows a slice needs on steady laptops, to be read at night without that holder. It is zero if
+	Absent []identity.Key
+	// NightRows is how many rows a slice needs on steady laptops, to be read at night without them. It is zero if
 	// a copy on the stand-in would make no difference at night.
 	NightRows int
 	// lostNight is how many it needs even with every holder.
 	lostNight int
 }
 
-// Awaited finds the holder for which a volume may wait. There is none if two are away: one copy is then left. One that
-// is overdue has been replaced, and its stand-in is a holder.
-func (a Absences) Awaited(volume uint16) (absent roster.Device, waits bool) {
+// Awaited lists the holders for which a volume may wait. One that is overdue has been replaced, and its stand-in is a
+// holder.
+func (a Absences) Awaited(volume uint16) (absent []identity.Key) {
 	if len(a.Gone) == len(a.Overdue) || !Applies(a.View) {
-		return absent, false
+		return nil
 	}
-	away := slices.DeleteFunc(placement.Holders(a.View, volume, a.Overdue), func(host roster.Device) bool { return !a.Gone[host.Key] })
-	if len(away) != 1 {
-		return absent, false
+	for _, host := range placement.Holders(a.View, volume, a.Overdue) {
+		if a.Gone[host.Key] {
+			absent = append(absent, host.Key)
+		}
 	}
-	return away[0], true
+	return absent
 }
 
-// Wait says on what terms a stand-in may leave a volume's blocks unfetched.
+// Wait says on what terms a host may leave a volume's blocks unfetched. Only a stand-in for an absent holder may.
 func (a Absences) Wait(volume uint16, standIn roster.Device) (w Wait, waits bool) {
-	w.Absent, waits = a.Awaited(volume)
-	if !waits || !standIn.Steady || a.darkness(volume) != darkened {
-		return w, waits
+	w.Absent = a.Awaited(volume)
+	if len(w.Absent) == 0 || slices.Contains(placement.Holders(a.View, volume, a.Overdue), standIn) {
+		return w, false
+	}
+	// Of two stand-ins, the first fetches everything.
+	earlier := placement.Ranking(a.View, volume, a.Gone, placement.Copies-1)
+	if !standIn.Steady || slices.ContainsFunc(earlier, func(host roster.Device) bool { return host.Steady }) || a.darkness(volume) != darkened {
+		return w, true
 	}
 	// Each dark volume of a group needs a row of its own. Where those are too few, the later volumes are copied.
-	first := volume - volume%groupVolumes
-	for v := first; v < first+groupVolumes; v++ {
+	first := volume - volume%placement.GroupSize
+	for v := first; v < first+placement.GroupSize; v++ {
 		switch dark := a.darkness(v); {
 		case dark == alwaysDark:
 			w.lostNight++
@@ -113,9 +112,9 @@ func (a Absences) darkness(volume uint16) darkness {
 	return dark
 }
 
-// Protection is what a block has without the absent holder.
+// Protection is what a block has without the absent holders.
 type Protection struct {
-	Homes      int  // with a required copy
+	Homes      int  // with a required copy, or that come before the stand-in and are fetching one
 	Spare      bool // on the stand-in
 	Rows       int  // of its stripe
 	SteadyRows int  // those of them on steady laptops

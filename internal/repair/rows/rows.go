@@ -42,7 +42,7 @@ const (
 type Repair interface {
 	// Gone is the verdicts in force.
 	Gone() placement.Gone
-	// LongGone is those of them that have stood for longer than a holiday lasts.
+	// LongGone is those of them for which no copy waits any longer.
 	LongGone() placement.Gone
 	// Revive gives a block to its required hosts. It fails if none takes it.
 	Revive(context.Context, block.Block) error

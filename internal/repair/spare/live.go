@@ -21,6 +21,8 @@ const (
 	namePatience = 5 * time.Second
 	// After asking about its uploads, a sponsor rests for recountRest for each: two hours on a full disk.
 	recountRest = 200 * time.Millisecond
+	// A count that some partition has not answered is repeated after a pause, which doubles from firstRecount.
+	firstRecount = 5 * time.Minute
 )
 
 // Namer asks the index which of a partition's uploads a live record names.
@@ -38,8 +40,8 @@ func uploadOf(id block.ID) block.ID { return block.ID{Partition: id.Partition, U
 func (d deleted) has(info store.Info) bool { return d[uploadOf(info.ID)] || info.ID.IsParity() }
 
 // recount asks the index about every upload that this host sponsors. What a partition does not answer stays as
-// it was. It also returns how many uploads there are.
-func (c Config) recount(ctx context.Context, before deleted) (now deleted, uploads int) {
+// it was. It also returns how many uploads there are, and whether every partition has answered.
+func (c Config) recount(ctx context.Context, before deleted) (now deleted, uploads int, complete bool) {
 	settled, volume, sponsored := map[block.ID]bool{}, -1, false
 	for info, err := range c.Shelf.Required.All() {
 		if err == nil && int(info.Volume) != volume {
@@ -64,7 +66,7 @@ func (c Config) recount(ctx context.Context, before deleted) (now deleted, uploa
 		group errgroup.Group
 		mu    sync.Mutex
 	)
-	now = deleted{}
+	now, complete = deleted{}, true
 	group.SetLimit(calls)
 	for partition := range byPartition {
 		group.Go(func() error {
@@ -73,6 +75,7 @@ func (c Config) recount(ctx context.Context, before deleted) (now deleted, uploa
 			named, err := c.Index.Named(ctx, partition, byPartition[partition])
 			mu.Lock()
 			defer mu.Unlock()
+			complete = complete && err == nil
 			for _, upload := range byPartition[partition] {
 				if id := (block.ID{Partition: partition, Upload: upload}); err == nil && !named[upload] || err != nil && before[id] {
 					now[id] = true
@@ -82,7 +85,7 @@ func (c Config) recount(ctx context.Context, before deleted) (now deleted, uploa
 		})
 	}
 	_ = group.Wait() // none fails
-	return now, len(settled)
+	return now, len(settled), complete
 }
 
 // total is the bytes of a stock.

@@ -49,7 +49,7 @@ var retry = budget.Backoff{First: 2 * time.Second, Max: 10 * time.Minute}
 type Repair interface {
 	// Gone is the verdicts in force.
 	Gone() placement.Gone
-	// LongGone is those of them that have stood for longer than a holiday lasts.
+	// LongGone is those of them for which no copy waits any longer.
 	LongGone() placement.Gone
 	// Lacks reports whether this host is still to get blocks of a volume.
 	Lacks(block.Volume) bool
@@ -205,9 +205,15 @@ func (s *Service) Doubt(ref block.Ref) {
 	}
 }
 
-// hosts is a volume's required and spare hosts. The first is its sponsor.
+// hosts is a volume's required and spare hosts. The first is its sponsor. A holiday moves no spare copy, so a
+// host keeps its place while copies wait for it, and only stops being the sponsor.
 func (c Config) hosts(v block.Volume) []identity.Key {
-	return hostsOf(c.Roster.Current(), v, c.Repair.Gone())
+	hosts, gone := hostsOf(c.Roster.Current(), v, c.Repair.LongGone()), c.Repair.Gone()
+	holders := hosts[:min(len(hosts), placement.Copies)]
+	if at := slices.IndexFunc(holders, func(host identity.Key) bool { return !gone[host] }); at > 0 {
+		hosts[0], hosts[at] = hosts[at], hosts[0]
+	}
+	return hosts
 }
 
 func hostsOf(view roster.View, v block.Volume, gone placement.Gone) (keys []identity.Key) {

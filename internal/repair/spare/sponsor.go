@@ -40,11 +40,13 @@ type sponsor struct {
 	hurry chan struct{} // cuts the gap between rounds short
 
 	// Only run uses these.
-	told       map[slot]uint64 // the sum that each spare host was last told of
-	deleted    deleted
-	count      uint32 // the tally's, as last heard
-	recountDue bool
-	restUntil  time.Time
+	told        map[slot]uint64 // the sum that each spare host was last told of
+	deleted     deleted
+	count       uint32 // the tally's, as last heard
+	recountDue  bool
+	restUntil   time.Time
+	repeatAt    time.Time // the count, as some partition did not answer; zero if all did
+	repeatPause time.Duration
 
 	mu       sync.Mutex
 	surveys  map[block.Volume]*survey // as the tally has counted them; nil until it has
@@ -152,6 +154,10 @@ func (s *sponsor) run(ctx context.Context) {
 			}
 			s.recountDue = true
 		}
+		if !s.repeatAt.IsZero() && !time.Now().Before(s.repeatAt) {
+			s.repeatAt = time.Now().Add(s.repeatPause)
+			s.recountDue = s.recountDue || placement.Daytime(s.Roster.Current(), s.Presence.Asleep) // partitions park at night
+		}
 		if s.recountDue && !time.Now().Before(s.restUntil) {
 			s.findDeleted(ctx)
 		}
@@ -173,15 +179,21 @@ func (s *sponsor) run(ctx context.Context) {
 		if s.recountDue {
 			wait = min(wait, time.Until(s.restUntil))
 		}
+		if !s.repeatAt.IsZero() {
+			wait = min(wait, time.Until(s.repeatAt))
+		}
 		wake.AfterOr(ctx, wait, s.wake)
 	}
 }
 
 func (s *sponsor) findDeleted(ctx context.Context) {
 	if s.recountDue = false; s.Index != nil && s.Share > 0 {
-		var uploads int
-		s.deleted, uploads = s.recount(ctx, s.deleted)
-		s.restUntil = time.Now().Add(time.Duration(uploads) * recountRest)
+		deleted, uploads, complete := s.recount(ctx, s.deleted)
+		s.deleted, s.restUntil = deleted, time.Now().Add(time.Duration(uploads)*recountRest)
+		s.repeatPause = min(max(2*s.repeatPause, firstRecount), s.Routine)
+		if s.repeatAt = time.Now().Add(s.repeatPause); complete {
+			s.repeatAt, s.repeatPause = time.Time{}, 0
+		}
 	}
 	s.replan()
 }
