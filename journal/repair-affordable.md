@@ -1,5 +1,7 @@
 # Repair that a household can afford
 
+**Its decision has been replaced** by [repair by risk](repair-by-risk.md).
+
 ## Problem
 
 The aims were under 100 GB a month from each home, under 1% a year of losing any data, and a lost home of 5 TB copied in 12 hours.

@@ -1,9 +1,79 @@
-# Repair by risk
+# Places, and repair by risk
+
+[The manual](../docs/contributors/repair.md) has the rules, and [the figures](../docs/figures/repair.md#upkeep) the results.
 
 ## Problem
 
-A home of the target town sent about 510 GB a month while nobody used the system, and real losses needed 20 of them. Holidays cost 284. [No single wait](repair-affordable.md) met both the aim for traffic and that for losses.
+A home of the target town sent about 510 GB a month while nobody used the system, and real losses needed 20 of them. Holidays cost 284, and one replacement moved five laptops' data.
+[No single wait](repair-affordable.md) met both the aim for traffic and that for losses.
 
-## Decision
+## Places
 
-The stand-in decides block by block, as [the manual](../docs/contributors/repair.md#copies-that-wait) says.
+The ranking raced homes by their summed weight, and then a home's laptops. So each laptop that came or went moved its neighbours' volumes.
+
+| Option | Why not |
+|---|---|
+| A flat race of laptops, by their keys | It moves only what it must, but ranks differently, so the upgrade would move everything. |
+| Keep the two races, and freeze each home's weight | A change of offer, or a home's further laptop, needs a rule of its own. |
+| A table of holders that settlements amend | It could move less for habits, but every node would replay its history at each start. |
+| **A flat race, whose first draws are worked out from the two old races** | |
+
+An exponential wait has no memory. So the home's time, plus a laptop's lag behind its home's winner, is an independent draw for that laptop. The old ranking is thereby a flat race already, and needs only its weights recorded.
+The upgrade moves nothing, except that scarce steady laptops now serve whole groups: 7% at worst, with a fifth of them steady.
+
+| Each change alone, in laptops' worth | Before | After |
+|---|---|---|
+| A vacant place counts as gone: the revocation | 1.63 | 0 |
+| The heir has the same draws: its joining | 1.84 | 1.00 |
+| It is presumed steady: its first week | 0.51 | 0 |
+| The steady share moves in steps: a change of habit | 1.55 | 1.41 |
+| A newcomer has its own draw: growth, in copies of each block | 5.4 | 3.2 |
+
+A keeper may add the new laptop first. If it then jumped to the vacant place days later, that would move three laptops' worth. So after an hour it announces that it keeps its own.
+Three holders take 6 µs to rank, against 2 before. Long rankings are now remembered.
+
+**I expected habits to fall to about 1.1.** Neighbours were only a tenth of it. Where each volume has just one steady holder, a change must move at least 1.0.
+
+**Growth cannot reach 2.** If new data is spread evenly, an old laptop must shed as much as it takes in, which is three copies of each block in all. To do better, a third of all new copies must go to laptops that are still filling.
+Writers could steer single volumes so. But a stripe lies on 48 laptops at random, so they cannot steer groups. Leaving old copies where they are saves nothing either, as their disks then fill.
+
+## Waiting
+
+The stand-in decides, block by block. Deciding for whole volumes would be simpler, but one upload without rows would then have 6 GB copied.
+
+| Policy | GB a month for laptops that came back |
+|---|---|
+| Copy everything at the verdict | 210 |
+| Wait while one holder is away, but copy to two stand-ins if two are | 50 |
+| **With two away, only the first stand-in copies** | 37 |
+
+The first two follow 1,024 volumes, and the last 4,096. Of the 50, about 21 were for the night: steady laptops have room for only two or three rows of a stripe, and each dark volume needs one.
+One further row is kept for a steady laptop that strays. Without that margin a group would fail on four nights in ten, by arithmetic, so it stays. At 85% full, the 37 become 91.
+
+Waiting makes a loss two to ten times as likely as copying at once would **with the same rows**. Both are far below the 2.6% of three copies alone. An announced absence lets no bare block wait, as that would add about a tenth to its risk, by arithmetic.
+A keeper's word that a laptop is dead is its revocation, which now costs no more than a verdict. So there is no second command for that.
+
+**A bug that a test found.** With two holders away and the first stand-in asleep, the second counted on the first, and the third on the second. The last holder asked the first two in one round, and so told the second nothing of the sleeper.
+It now does (`TestWhatIsDownToOneCopyGetsASecondAtOnce`).
+
+In the real run, the second loss made stripes lack two rows, and all 80 MB were gathered to make them again. Among 28 laptops each has a row of most stripes. The model's town has 8 rows on 800.
+
+## A dead home
+
+A third of its volumes had their steady holder there, so they have no source until morning. They then take five or six hours, on the slowest lines. No order of copying helps if the night begins at once. Rebuilding them from rows would send 16 times the bytes. The aim of 12 hours is missed, and the effect on live requests was not measured again.
+
+## Garbage by block
+
+This was not built. Stray blocks are now [avoided](bug-moved-block-stays.md) where a host can stand in.
+
+| Option | Why not |
+|---|---|
+| The writer signs a retraction, which is stored and copied like a block | A device could then destroy what it has written, past any lock and the 30 days. No device can today. |
+| Records list each upload's volumes | It is right, but it changes the index's table of uploads, and every path that rebuilds a record. |
+| Only an upload with strays is named by a hash of its ID and each true volume. A holder asks for that once the plain ID is unopposed. | It costs nothing in the usual case, and is the one to build. Quotas, spare copies, rows, undo and restores must all ask the same way, and one that did not would lose data. |
+
+## `status`
+
+With all laptops but one off, it took 36 s among 80 and 217 s among 2,400. It called each silent laptop again for its survey of the index, and waited for each of the member's questions in turn.
+It now passes the silent ones on, and asks once for the list of buckets beside its survey. That took 7.1 and 10.7 s on busy cores, and the survey has since been bounded at 6.5 s.
+If the list answers and another bucket is stuck, the check of the data can still take 40 s.

@@ -10,6 +10,7 @@ import (
 func init() {
 	register("repair", "Model uneven disks, a lost home and a year of sleep, at full size.", &repairCmd{})
 	register("upkeep", "Model what a home uploads in a year of absences, losses, habits and growth, by cause.", &upkeepCmd{})
+	register("moves", "Count the copies that a replacement, a change of habit and growth make.", &movesCmd{})
 	register("jobs", "Model how many restores, albums and films can finish while laptops sleep, with 100 TB stored.", &jobsCmd{})
 }
 
@@ -34,8 +35,11 @@ func (f townFlags) check() error {
 
 type upkeepCmd struct {
 	Town    townFlags `embed:""`
-	Habits  uint8     `default:"1" help:"How often a laptop changes its habit in the year."`
-	Joiners uint16    `default:"300" help:"Laptops that join in new homes."`
+	Fill    float64   `default:"0.75" help:"The share of the disks that three copies take."`
+	Habits  uint8     `help:"How often a laptop changes its habit in the year."`
+	Joiners uint16    `help:"Laptops that join in new homes."`
+	August  float64   `help:"The share of the holidays that are moved into August."`
+	NoWaits bool      `help:"Copy everything at the verdict."`
 	Sample  int       `default:"4096" enum:"1024,4096,16384" help:"How many volumes to follow: 1024, 4096 or all 16384."`
 }
 
@@ -43,9 +47,24 @@ func (c *upkeepCmd) Run() error {
 	if err := c.Town.check(); err != nil {
 		return err
 	}
+	if c.Fill < 0.1 || c.Fill > 0.85 || c.August < 0 || c.August > 1 {
+		return errors.New("--fill must be from 0.1 to 0.85, and --august from 0 to 1")
+	}
 	return repairsim.ReportUpkeep(os.Stdout, c.Town.Seed, repairsim.Churn{
-		Scale: c.Town.Scale, Steady: c.Town.Steady, Habits: float64(c.Habits), Joiners: int(c.Joiners), Sample: c.Sample,
+		Mix:    repairsim.Mix{Scale: c.Town.Scale, Steady: c.Town.Steady, Fill: c.Fill},
+		Habits: float64(c.Habits), Joiners: int(c.Joiners), August: c.August, NoWaits: c.NoWaits, Sample: c.Sample,
 	})
+}
+
+type movesCmd struct {
+	Town townFlags `embed:""`
+}
+
+func (c *movesCmd) Run() error {
+	if err := c.Town.check(); err != nil {
+		return err
+	}
+	return repairsim.ReportMoves(os.Stdout, c.Town.Seed, repairsim.Mix{Scale: c.Town.Scale, Steady: c.Town.Steady})
 }
 
 type jobsCmd struct {

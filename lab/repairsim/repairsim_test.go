@@ -48,14 +48,19 @@ func TestRowsFinishMoreJobsThanCopiesAlone(t *testing.T) {
 }
 
 func TestEachCauseOfUpkeepIsBookedApart(t *testing.T) {
-	calm := OneYear(1, Churn{Scale: 0.1, Steady: 1.0 / 3, Sample: 256})
-	busy := OneYear(1, Churn{Scale: 0.1, Steady: 1.0 / 3, Sample: 256, Habits: 1, Joiners: 30})
-	if mean(calm[Habit]) != 0 || mean(calm[Growth]) != 0 || mean(busy[Habit]) == 0 || mean(busy[Growth]) == 0 {
-		t.Errorf("habits cost %.0f and %.0f GB, and growth %.0f and %.0f", mean(calm[Habit]), mean(busy[Habit]), mean(calm[Growth]), mean(busy[Growth]))
+	mix := usualMix(0.1, 1.0/3)
+	calm := OneYear(1, Churn{Mix: mix, Sample: 256})
+	busy := OneYear(1, Churn{Mix: mix, Sample: 256, Habits: 1, Joiners: 30, NoWaits: true})
+	of := func(u *Upkeep, cause Cause) float64 { return mean(u.Monthly(cause)) }
+	if of(calm, Habit) != 0 || of(calm, Growth) != 0 || of(busy, Habit) == 0 || of(busy, Growth) == 0 {
+		t.Errorf("habits cost %.0f and %.0f GB, and growth %.0f and %.0f", of(calm, Habit), of(busy, Habit), of(calm, Growth), of(busy, Growth))
 	}
 	// A quarter of the laptops are lost in a year, and a home's hold 1,000 GB. So repair needs about 20 GB a month.
-	if needed := mean(calm[Loss]); needed < 10 || needed > 40 {
+	if needed := of(calm, Loss); needed < 10 || needed > 40 {
 		t.Errorf("losses cost %.0f GB a month", needed)
+	}
+	if of(calm, Absence) > of(busy, Absence)/2 {
+		t.Errorf("absences cost %.0f GB with waits, and %.0f without", of(calm, Absence), of(busy, Absence))
 	}
 }
 

@@ -49,7 +49,7 @@ func Waits(seed uint64, p Patience, years int) (y Year) {
 	c := newTownCooperative(seed, 1)
 	rankings := c.rankings(layout.Copies)
 	for range years {
-		silences := c.silences(p)
+		silences := c.silences(p, 0)
 		for _, h := range rankings {
 			for i := range layout.Copies {
 				y.add(p, silences[h[i]], silences[h[(i+1)%layout.Copies]], silences[h[(i+2)%layout.Copies]])
@@ -60,8 +60,8 @@ func Waits(seed uint64, p Patience, years int) (y Year) {
 	return Year{y.NeededGB / months, y.NeedlessGB / months, -math.Expm1(-y.LossChance / float64(years))}
 }
 
-// silences draws a year for each host.
-func (c *cooperative) silences(p Patience) [][]silence {
+// silences draws a year for each host. A share of the holidays is moved into August.
+func (c *cooperative) silences(p Patience, inAugust float64) [][]silence {
 	draw := func(perYear, usual, wait, repair float64) (drawn []silence) {
 		for at := c.random.ExpFloat64() / perYear; at < 1; at += c.random.ExpFloat64() / perYear {
 			length := usual * math.Exp(lengthSigma*c.random.NormFloat64())
@@ -77,11 +77,14 @@ func (c *cooperative) silences(p Patience) [][]silence {
 			if host+1 < len(c.home) && c.home[host+1] == home {
 				wait = p.Home
 			}
-			ofHome = slices.Concat(
-				draw(weekendsAYear, weekend, wait, laptopRepair),
-				draw(holidaysAYear, holiday, wait, laptopRepair),
-				draw(homeLosses, math.Inf(1), wait, homeRepair),
-			)
+			weekends, holidays := draw(weekendsAYear, weekend, wait, laptopRepair), draw(holidaysAYear, holiday, wait, laptopRepair)
+			for i, h := range holidays {
+				if inAugust > 0 && c.random.Float64() < inAugust {
+					holidays[i].from = (august*year + h.from) / months
+					holidays[i].to = holidays[i].from + h.to - h.from
+				}
+			}
+			ofHome = slices.Concat(weekends, holidays, draw(homeLosses, math.Inf(1), wait, homeRepair))
 		}
 		all[host] = slices.Concat(
 			ofHome,
