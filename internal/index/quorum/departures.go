@@ -6,8 +6,9 @@ const (
 	// After a burst of so many, a partition's reads leave readsInATrip times in a round trip, and its writes writesInATrip
 	// times. A browser stays below that. Writes gain more by sharing, and so wait longer.
 	burst, readsInATrip, writesInATrip = 16, 8, 2
-	// For hotFor after a seat has said that the partition is hot, reads leave once in a round trip, with no burst.
-	hotFor = 5 * time.Second
+	// For hotFor after a seat has said that the partition is hot, reads leave once in hotGap, with no burst. Each of a
+	// crowd's gateways has few reads in a round trip, so they share a round only if they wait for longer.
+	hotFor, hotGap = 5 * time.Second, 300 * time.Millisecond
 	// Longer round trips count as longestTrip.
 	longestTrip = 250 * time.Millisecond
 	// While none of its rounds ends, a hot partition's reads leave ever more seldom, up to longestGap.
@@ -58,7 +59,7 @@ func (d *Directory) NextRead(p uint16) time.Duration {
 	}
 	// While the seats change, each round that leaves only waits, and then has to ask them all again.
 	if t.unanswered.Before(t.hotUntil) {
-		return t.reads.next(min(max(trip, time.Since(t.unanswered)/2), longestGap), 0)
+		return t.reads.next(min(max(hotGap, time.Since(t.unanswered)/2), longestGap), 0)
 	}
 	return t.reads.next(trip/readsInATrip, burst)
 }
