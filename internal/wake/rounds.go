@@ -3,6 +3,7 @@ package wake
 import (
 	"context"
 	"sync"
+	"time"
 )
 
 // Rounds runs one piece of work at a time, and lets callers share it. A caller never shares a round
@@ -10,6 +11,7 @@ import (
 type Rounds struct {
 	mu         sync.Mutex
 	last, next *round // next has not begun
+	rested     time.Time
 }
 
 type round struct {
@@ -35,9 +37,22 @@ func (r *Rounds) Join(ctx context.Context, work func() error) error {
 	}
 }
 
+// Rest keeps the next round from beginning for a while. All who arrive meanwhile share it.
+func (r *Rounds) Rest(d time.Duration) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.rested = time.Now().Add(d)
+}
+
 func (r *Rounds) run(before, this *round, work func() error) {
 	if before != nil {
 		<-before.done
+	}
+	r.mu.Lock()
+	rest := time.Until(r.rested)
+	r.mu.Unlock()
+	if rest > 0 {
+		time.Sleep(rest)
 	}
 	r.mu.Lock()
 	r.next = nil

@@ -116,6 +116,7 @@ type Bucket struct {
 	mu         sync.Mutex
 	lostSeries uint64
 	lostAt     time.Time
+	folded     time.Time   // see ownerIsFolding
 	idle       *time.Timer // drops the replica and the backlog
 }
 

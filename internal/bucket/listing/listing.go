@@ -113,6 +113,12 @@ func (b *Bucket) walk(ctx context.Context, kind string, q Query, read func(seeke
 		if err != nil {
 			return err
 		}
+		if v.awaitsFold(time.Since(began)) {
+			if !wake.After(ctx, snapshotPolls.Max) {
+				return ctx.Err()
+			}
+			continue
+		}
 		next, err := v.anySeeker(ctx, kind, q)
 		if err == nil {
 			err = read(next)
@@ -191,6 +197,7 @@ func (b *Bucket) lookTogether(ctx context.Context) (*view, error) {
 	err := b.looks.Join(ctx, func() error {
 		ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), backgroundLimit)
 		defer cancel()
+		defer b.restAfterLook(time.Now())
 		v, err := b.look(ctx, false)
 		if err != nil {
 			return err

@@ -68,7 +68,7 @@ func (b *Bucket) tidyAfter(delay time.Duration) {
 	if !b.tidying.CompareAndSwap(false, true) {
 		return
 	}
-	time.AfterFunc(delay, func() {
+	time.AfterFunc(b.tidyDelay(delay), func() {
 		ctx, cancel := context.WithTimeout(context.Background(), backgroundLimit)
 		defer cancel()
 		began := time.Now()

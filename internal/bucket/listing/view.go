@@ -62,7 +62,7 @@ func (b *Bucket) look(ctx context.Context, partial bool) (*view, error) {
 	}
 	v, err := b.viewOf(ctx, d)
 	if err == nil {
-		b.last.Store(d)
+		b.noteSnapshot(b.last.Swap(d), d)
 	}
 	return v, err
 }

@@ -76,7 +76,7 @@ func (k *Server) Since(tx *store.Tx, id record.BucketID, q wire.SinceRequest, br
 	var hash snapshot.Hash
 	k.recall(tx, id, func(r *recent) { reply, hash = r.account, r.hash })
 	if reply.More && q.Partial {
-		reply = k.account(tx, id, true)
+		reply = k.checked(tx, id, k.account(tx, id, true))
 		hash = snapshot.HashChanges(reply.Changes)
 	}
 	if reply.Rank == q.Have || brief {
@@ -147,7 +147,12 @@ func (k *Server) account(tx *store.Tx, id record.BucketID, partial bool) wire.Si
 	if reply.Changes, reply.More = tx.Changes(id, snapshot.MaxChanges); reply.More && !partial {
 		reply.Changes = nil
 	}
-	if !reply.More && !s.After(id, reply.Changes).Matches(reply.Sum) { // the marks are damaged
+	return reply
+}
+
+// checked returns an account, unless it shows that the marks are damaged.
+func (k *Server) checked(tx *store.Tx, id record.BucketID, reply wire.SinceReply) wire.SinceReply {
+	if s := tx.Snapshot(id); s.Signed != nil && !reply.More && !s.After(id, reply.Changes).Matches(reply.Sum) {
 		k.host.Tasks.Go(func(context.Context) { _ = k.drop(id, s.Rank) }) // the next listing tries again
 		return wire.SinceReply{Sum: reply.Sum, More: true}
 	}

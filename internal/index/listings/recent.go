@@ -5,6 +5,9 @@ package listings
 
 import (
 	"sync"
+	"time"
+
+	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/snapshot"
@@ -12,11 +15,14 @@ import (
 	"keyroute.example/keyroute/internal/index/wire"
 )
 
-// A seat remembers recentBuckets, and for each the entries of up to recentBytes.
-const recentBuckets, recentBytes = 4, 512 << 10
-
-// entryOverhead is about what an entry takes in memory beside its summary.
-const entryOverhead = 128
+const (
+	// A seat remembers recentBuckets, and for each the last recentEntries that have a summary of up to largestRecent bytes. They
+	// are asked for even after a snapshot has taken their changes in.
+	recentBuckets, recentEntries, largestRecent = 4, 2 * snapshot.MaxChanges, 512
+	// checkGap spaces the checks that a bucket's marks are undamaged, while it has over fewChanges. A check hashes
+	// each of them twice, and a gateway makes its own.
+	checkGap, fewChanges = 2 * time.Second, 64
+)
 
 // recent is how a bucket stood when it was last listed.
 type recent struct {
@@ -24,11 +30,12 @@ type recent struct {
 	epoch   uint64
 	account wire.SinceReply // with all the changes, or none if it is zero
 	hash    snapshot.Hash   // of those
-	entries map[record.Name]*printed
-	bytes   int
+	checked time.Time
+	stamps  map[record.Name]record.Stamp // of the changes
+	entries *simplelru.LRU[record.Name, printed]
 }
 
-// printed is the entry of a change. It has only a stamp until somebody has asked for it.
+// printed is an entry with its fingerprint.
 type printed struct {
 	record.Entry
 	print snapshot.Hash
@@ -52,38 +59,35 @@ func (k *Server) recall(tx *store.Tx, id record.BucketID, read func(*recent)) *r
 // refresh reads the changes again, unless the bucket is as it was.
 func (k *Server) refresh(tx *store.Tx, id record.BucketID, r *recent) {
 	epoch, s, sum := tx.State().Config.Epoch, tx.Snapshot(id), tx.RangeSum(record.Range{Bucket: id})
-	if epoch != r.epoch { // a record may since have been replaced by another of its stamp
-		r.entries = nil
+	if epoch != r.epoch || r.entries == nil { // a record may since have been replaced by another of its stamp
+		r.entries, _ = simplelru.NewLRU[record.Name, printed](recentEntries, nil) // fails only for a size below one
 	} else if r.account.Sum == sum && r.account.Rank == s.Rank {
 		return
 	}
 	r.epoch, r.account = epoch, k.account(tx, id, false)
+	if len(r.account.Changes) <= fewChanges || time.Since(r.checked) >= checkGap {
+		r.account, r.checked = k.checked(tx, id, r.account), time.Now()
+	}
 	r.hash = snapshot.HashChanges(r.account.Changes)
-	before := r.entries
-	r.entries, r.bytes = make(map[record.Name]*printed, len(r.account.Changes)), 0
+	r.stamps = make(map[record.Name]record.Stamp, len(r.account.Changes))
 	for _, c := range r.account.Changes {
-		e := before[c.Was.Name]
-		if e == nil || e.Stamp != c.Now {
-			e = &printed{Entry: record.Entry{Stamp: c.Now}}
-		}
-		r.entries[c.Was.Name] = e
-		r.bytes += entryOverhead + len(e.Summary)
+		r.stamps[c.Was.Name] = c.Now
 	}
 }
 
 // eachEntry passes visit the place and the entry of each name that has a record, until it returns false.
 func (k *Server) eachEntry(tx *store.Tx, id record.BucketID, names []record.Name, visit func(int, printed) bool) {
-	known := make([]printed, len(names))
+	known, current := make([]printed, len(names)), make([]bool, len(names))
 	r := k.recall(tx, id, func(r *recent) {
 		for i, name := range names {
-			if e := r.entries[name]; e != nil {
-				known[i] = *e
-			}
+			known[i], _ = r.entries.Peek(name)
+			current[i] = known[i].Stamp == r.stamps[name]
 		}
 	})
 	for i, e := range known {
-		if e.print == (snapshot.Hash{}) {
-			signed, err := record.Decode(tx.Get(record.Key{Bucket: id, Name: names[i]}).Body)
+		key := record.Key{Bucket: id, Name: names[i]}
+		if e.Stamp.IsZero() || !current[i] && tx.Stamp(key) != e.Stamp {
+			signed, err := record.Decode(tx.Get(key).Body)
 			if err != nil {
 				continue
 			}
@@ -99,9 +103,7 @@ func (k *Server) eachEntry(tx *store.Tx, id record.BucketID, names []record.Name
 func (r *recent) keep(epoch uint64, e printed) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	place := r.entries[e.Name]
-	if place != nil && place.Stamp == e.Stamp && r.epoch == epoch && r.bytes+len(e.Summary) <= recentBytes {
-		*place = e
-		r.bytes += len(e.Summary)
+	if r.epoch == epoch && len(e.Summary) <= largestRecent {
+		r.entries.Add(e.Name, e)
 	}
 }
