@@ -1,12 +1,14 @@
 package index_test
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 	"time"
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -114,5 +116,44 @@ func TestALyingProposerLetsNoDeviceBackIn(t *testing.T) {
 		if _, voted := l.decide(proposal); !voted {
 			s.t.Fatal("no seat has voted for one that lists it")
 		}
+	})
+}
+
+// revokeMany revokes so many devices of a member at once, and returns how many the partition has shut out.
+func (s scene) revokeMany(member string, devices int) (shut int) {
+	asker, results := s.Gateway(member), make(chan error)
+	var stolen []identity.Key
+	for range devices {
+		stolen = append(stolen, s.Gateway(member).Key)
+	}
+	s.Roster.Remove(stolen...)
+	for _, device := range stolen {
+		go func() { results <- asker.ShutOut(s.t.Context(), s.Bucket.Partition(), device) }()
+	}
+	for range stolen {
+		if <-results == nil {
+			shut++
+		}
+	}
+	return shut
+}
+
+func TestOneMemberLeavesOthersRoomToShutDevicesOut(t *testing.T) {
+	long(t)
+	play(t, indextest.Options{Homes: 6, Hints: true}, func(s scene) {
+		s.grant(index.Grant{Member: record.Everyone})
+		if shut := s.revokeMany("careless", 70); shut != seat.ShutEach {
+			s.t.Errorf("%d devices of one member are listed", shut)
+		}
+		for i := range 15 {
+			if shut := s.revokeMany(fmt.Sprint("member ", i), seat.ShutEach); shut != seat.ShutEach {
+				s.t.Fatalf("%d devices of member %d are listed", shut, i)
+			}
+		}
+		sleeper := s.Seats()[0]
+		sleeper.Sleep()
+		s.replaced(time.Minute, sleeper)
+		s.put("a", "1")
+		s.expect(s.Gateway("owner"), "a", "1")
 	})
 }

@@ -26,7 +26,8 @@ func (r *request) shutOut(_ context.Context, device identity.Key) (none struct{}
 			return err
 		}
 		exposed = !state.Config.ShutsOut(device) && reaches(tx, caller.Member)
-		if exposed && !(state.Config.CanShutOut() && r.IsRevoked(device)) { // the roster's news may be on its way
+		hasRoom := state.Config.CanShutOut() && len(state.Config.WithinShares([]identity.Key{device}, view.Owner)) > 0
+		if exposed && !(hasRoom && r.IsRevoked(device)) { // the roster's news may be on its way
 			return errUnready
 		}
 		if exposed {

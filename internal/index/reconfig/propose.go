@@ -249,7 +249,8 @@ func (pr *attempt) toShutOut() (devices []identity.Key) {
 	for _, key := range pr.Config.Keys() {
 		devices = append(devices, pr.reports[key].ToShut...)
 	}
-	return slices.DeleteFunc(devices, func(device identity.Key) bool { return !pr.host.IsRevoked(device) })
+	devices = slices.DeleteFunc(devices, func(device identity.Key) bool { return !pr.host.IsRevoked(device) || pr.Config.ShutsOut(device) })
+	return pr.Config.WithinShares(devices, pr.host.Roster.Current().Owner)
 }
 
 // keepThird adds the sleeper to an epoch of two seats, unless a new generation can be put off no longer.

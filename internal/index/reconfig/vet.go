@@ -32,6 +32,7 @@ var (
 	errBadSeats   = errors.New("the proposed seats are not candidates in distinct homes")
 	errNotStrict  = errors.New("the next epoch could be strict, and is not")
 	errNotRevoked = errors.New("the next epoch shuts out a device that is not revoked")
+	errOverShare  = errors.New("the next epoch shuts out too many devices of one member")
 	errHurried    = errors.New("the generation has only just begun")
 	errVoidAgain  = errors.New("the next epoch would be void too")
 	errUnproven   = errors.New("the proposed seats do not hold this seat's records")
@@ -135,10 +136,14 @@ func (s *Voter) vetByRoster(old, next seat.Config) error {
 	if !next.Strict && s.turnsStrict(next) {
 		return errNotStrict
 	}
-	for _, device := range old.NewlyShut(next) {
+	added := old.NewlyShut(next)
+	for _, device := range added {
 		if !s.host.IsRevoked(device) {
 			return errNotRevoked
 		}
+	}
+	if len(old.WithinShares(added, s.host.Roster.Current().Owner)) < len(added) {
+		return errOverShare
 	}
 	return nil
 }

@@ -10,8 +10,8 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// maxShut bounds the size of an epoch.
-const maxShut = 64
+// maxShut bounds the size of an epoch, and ShutEach one member's share of that.
+const maxShut, ShutEach = 256, 16
 
 // Shut is a revoked device that a strict epoch's seats refuse, and the generation since which they have.
 type Shut struct {
@@ -27,6 +27,23 @@ func (c Config) ShutsOut(device identity.Key) bool {
 
 // CanShutOut reports whether the next epoch has room for another device.
 func (c Config) CanShutOut() bool { return c.Strict && len(c.stillShut()) < maxShut }
+
+// WithinShares returns those of the devices that the next epoch can add, without listing over ShutEach of any member. owner gives
+// a device's member.
+func (c Config) WithinShares(devices []identity.Key, owner func(identity.Key) (identity.Key, bool)) (within []identity.Key) {
+	listed := map[identity.Key]int{}
+	for _, s := range c.stillShut() {
+		member, _ := owner(s.Device)
+		listed[member]++
+	}
+	for _, device := range devices {
+		if member, _ := owner(device); listed[member] < ShutEach && !slices.Contains(within, device) {
+			listed[member]++
+			within = append(within, device)
+		}
+	}
+	return within
+}
 
 // ShuttingOut is the list of the next epoch, with as many of these devices as fit.
 func (c Config) ShuttingOut(devices []identity.Key) []Shut {

@@ -53,7 +53,7 @@ func buildAltered(t *testing.T) string {
 	return build(t, "./cmd/keyroute", overlay)
 }
 
-// Ten homes are the fewest whose epochs have seven seats.
+// Ten homes have eight seats and two standbys.
 func TestOneLyingSeatChangesNoAnswer(t *testing.T) {
 	if testing.Short() || runtime.GOOS != "linux" || os.Geteuid() != 0 {
 		t.Skip("it takes minutes, and needs root on Linux")
