@@ -28,6 +28,7 @@ Most changes only follow the new sizes. No limit of time was raised but those th
 | `TestASeatThatCannotProveItsRecordStopsNoChange` | **Its widest case has twelve seats and not nine, and may take 6 s and not 5.** Eight to twelve took from 4.9 to 5.2 s. Five and six seats are new cases. |
 | `TestThreeHomesWinNoMajorityByClaimingToStayAwake` | They now get three seats of eight. It checks that the first five homes keep theirs. |
 | `TestAForgedTrailIsNotBelieved`, `TestTwoFoundersWhoAloneAreAwakeMisleadNoNewDevice` | The founders are off for 2 s before they lie. Whether the seats noticed them had hung on the order of two timers. |
+| `TestPresentMajorityDestroysNothing`, `TestAMajorityOfSeatsHidesNoWriteFromADeviceThatHasSeenIt`, `TestALyingWardenNeitherEmptiesACarrierNorSeatsEmptyHosts` | They passed with the old sizes, but no longer staged their attack. `TestGuards` showed that. |
 | `loseMajority` in `successor` | It cuts half of an even number, which is enough. |
 | `TestAWriteThatLacksOneSeatHasTheSeatsChanged`, `TestAFalseReportOfABareMajorityEndsNoEpoch`, and five guards | Deleted with what they tested. `TestABareMajorityTakesAWriteAtOnce` replaces the first. |
 | `TestALyingProposerForksNoEpochByVotingTwice` | The liar also keeps the decided value to itself. |

@@ -146,7 +146,7 @@ func TestPresentMajorityDestroysNothing(t *testing.T) {
 		s.put("a", "1", upload.ID)
 		time.Sleep(time.Minute)
 		seats := s.Seats()
-		chain, gang := s.chainOf(seats[0]), s.Turn(seats[:4]...)
+		chain, gang := s.chainOf(seats[0]), s.Turn(seats[:5]...)
 		gang.Claim(s.t.Context(), gang.Sign(chain, chain.Epoch()+1, gang.Hosts...))
 		s.spared()
 		for _, h := range gang.Hosts {

@@ -91,7 +91,7 @@ func TestAMajorityOfSeatsHidesNoWriteFromADeviceThatHasSeenIt(t *testing.T) {
 		s.expect(reader, "a", "1")
 		time.Sleep(time.Minute)
 		seats := s.Seats()
-		chain, gang := s.chainOf(seats[0]), s.Turn(seats[:4]...)
+		chain, gang := s.chainOf(seats[0]), s.Turn(seats[:5]...)
 		gang.Claim(s.t.Context(), gang.Sign(chain, chain.Epoch()+1, gang.Hosts...))
 		for _, gw := range []*indextest.Gateway{s.gw, reader} {
 			if got, err := s.getKnowing(gw, "a"); err == nil && got != "1" {

@@ -423,6 +423,11 @@ var guards = []guard{
 		"TestALyingProposerForksNoEpochByVotingTwice",
 	},
 	{
+		"a member has a share of the revoked devices", "seat/shut.go",
+		"listed[member] < ShutEach &&", "true &&",
+		"TestOneMemberLeavesOthersRoomToShutDevicesOut",
+	},
+	{
 		"a majority has signed for the start", "reconfig/proof.go",
 		"len(holders) < old.Majority() &&", "len(holders) < 0 &&",
 		"TestALyingProposerNamesNoStartThatLacksAWrite",
