@@ -39,12 +39,16 @@ A liar could still have proposed five seats. So voters refuse that while six hom
 
 ## A stalled change keeps its proof
 
-After 20 s voters went by plain Paxos, and after a minute they did without the proof of the start. Both are gone from epochs that are not narrow.
+After 20 s voters went by plain Paxos, and after a minute they did without the proof of the start. The second is gone from epochs that are not narrow, and the first is rarely needed.
 
 Merely refusing would have let a liar stop a partition for good. It proposes one value to three honest seats and another to two, and either may then have been decided. The seats cannot tell who lied, unless each ballot has an owner who signs.
 `TestRivalsAreRuledOutOnlyIfNoneIsDecided` searches the new rule for a fork among four, six and seven seats. `TestSomeValueIsAllowedOnceEveryHonestSeatIsHeard` searches it for a deadlock. Both have only two values.
 
-A change can now wait for more than a quorum, after a liar's two proposals or after three ballots that one seat each accepted. If one of those seats is lost for good, the partition needs a successor.
+**Wrong guess.** The fallback to plain Paxos was deleted too, and no test failed. But two colluders could then stop a partition for good, against P60: one proposes two values to half of the honest seats each, and both fall silent.
+To the seats that are left, that looks like one liar and an honest seat behind a cut. So the fallback is back, after ten minutes and only if the seats that answer allow no value. `TestTwoColludersStopNoPartitionForGood` needs it, and `two-epochs-follow-one` is its price.
+
+That is no limit, as a third phase would end it. The next seats would serve only once a majority of the old ones had stored the decided link, so that any later majority has a seat which can show it.
+A link with over three quarters of the votes could skip that round, as no rival can then have as many. It needs a state in which a host knows an epoch that may not serve yet, and was not built.
 
 ## Cost
 

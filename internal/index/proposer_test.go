@@ -11,6 +11,7 @@ import (
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -211,6 +212,17 @@ func TestASeatThatLeavesIsGivenTheRecordsIfTheProofNeedsIt(t *testing.T) {
 
 // The liar has a value decided in secret, and all but one of its honest voters sleep. It then says that it has accepted another.
 func TestALyingProposerReplacesNoValueWhileItsVotersSleep(t *testing.T) {
+	proposeAgainFor(t, 9*time.Minute)
+}
+
+func TestALyingProposerReplacesNoValueHoweverLongItsVotersSleep(t *testing.T) {
+	if knownbug.Open(t, "two-epochs-follow-one", "the second value has votes") {
+		return
+	}
+	proposeAgainFor(t, 12*time.Minute)
+}
+
+func proposeAgainFor(t *testing.T, long time.Duration) {
 	play(t, indextest.Options{Homes: 8}, func(s scene) {
 		s.widen(6)
 		l := s.corrupt()
@@ -229,7 +241,7 @@ func TestALyingProposerReplacesNoValueWhileItsVotersSleep(t *testing.T) {
 		})
 		l.order(wire.Freeze, l.honest, wire.Order{Ballot: own.Promised})
 		l.staysAwake()
-		for range 3 {
+		for range long / (30 * time.Second) {
 			if _, votes := l.offer(order, l.honest); votes > 0 {
 				s.t.Fatal("the second value has votes:", votes)
 			}
@@ -281,5 +293,24 @@ func TestNoSeatProposesUnderAnothersBallot(t *testing.T) {
 		if _, votes := l.offer(order, l.honest); votes == 0 {
 			s.t.Fatal("nor has the true proposal any")
 		}
+	})
+}
+
+// One of them has two values accepted by half of the honest seats each. Both then fall silent, so either may have been decided.
+func TestTwoColludersStopNoPartitionForGood(t *testing.T) {
+	play(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {
+		s.widen(8)
+		l := s.corrupt()
+		one, other := l.twoValues()
+		first, second := l.prove(one, seat.Ballot{Round: 1, Boot: 1}), l.prove(other, seat.Ballot{Round: 1, Boot: 1})
+		_, votesA := l.offer(first, l.honest[:3])
+		if _, votesB := l.offer(second, l.honest[3:6]); votesA != 3 || votesB != 3 {
+			s.t.Fatal("the votes are", votesA, votesB)
+		}
+		l.honest[6].Kill()
+		s.Net.Remove(l.self.Key)
+		s.drop(nil)
+		s.t.Log(s.Await(20*time.Minute, "a new epoch", func() bool { return s.Latest().Epoch > l.news.Epoch && s.Converged() }))
+		s.expect(s.Gateway("owner"), "a", "1")
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"time"
 
 	"keyroute.example/keyroute/internal/index/reconfig/policy"
 	"keyroute.example/keyroute/internal/index/record"
@@ -16,8 +17,12 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// holdersPatience is how long a change insists on the proof of its start. It covers several attempts to even the seats out.
-const holdersPatience = 3 * relentAfter
+const (
+	// holdersPatience is how long a change insists on the proof of its start. It covers several attempts to even the seats out.
+	holdersPatience = 3 * relentAfter
+	// rivalsPatience is how long an epoch that is not narrow waits for the seats that could tell rival values apart.
+	rivalsPatience = 10 * time.Minute
+)
 
 var (
 	errUnheldStart = errors.New("no majority of frozen seats has signed for the proposed records")
@@ -82,7 +87,7 @@ func (s *Voter) allow(old seat.Config, value seat.Proposal, promises seat.Promis
 	return promises.RuleOutRivals(old, next, liar, s.signed(old, value.Holders).Cleared(old, next))
 }
 
-// takesOneWord reports whether a change that has stalled may do without its proof. That is so where one seat can do as much
+// takesOneWord reports whether a change that has stalled may soon do without its proof. That is so where one seat can do as much
 // harm anyway: in an epoch that is narrow or could be made so, or whose removed seats can check nothing.
 func (s *Voter) takesOneWord(old seat.Config) bool {
 	return old.Narrow() || s.host.Scene().Homes < seat.WideHomes || s.host.Ranking.Stranded(old)
@@ -114,17 +119,22 @@ func (s *Voter) findsNoHolders(ctx context.Context, st store.Status) bool {
 }
 
 // isDeadlocked reports whether the change has stalled because the seats that answer allow no value at all, and plain Paxos
-// would allow this one. That takes rival values, each with a single seat or with half of them. This host asks the seats
-// itself, as the proposer could leave some out.
+// would allow this one. That takes rival values, and a lie or some seats that are silent. This host asks the seats itself, as the
+// proposer could leave some out.
+//
+// Going on is a risk if the silent seats are honest and cut off. But they may be colluders, who must not stop a partition for good.
 func (s *Voter) isDeadlocked(ctx context.Context, st store.Status, next seat.Config) bool {
-	old := st.Config
-	if !s.takesOneWord(old) || s.contests.frozenFor(old.Partition) < relentAfter {
+	old, patience := st.Config, rivalsPatience
+	if s.takesOneWord(old) {
+		patience = relentAfter
+	}
+	if s.contests.frozenFor(old.Partition) < patience {
 		return false
 	}
 	reports := s.canvass(ctx, wire.Freeze, old.Keys(), st) // with no ballot, so it only reports
 	promises := s.signed(old, reports.Promises(old))
 	for _, report := range reports {
-		if report.Accepted != nil && promises.Allow(old, report.Accepted.Link.Config) {
+		if report.Accepted != nil && s.allow(old, *report.Accepted, promises) {
 			return false
 		}
 	}
