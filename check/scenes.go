@@ -21,7 +21,6 @@ var (
 		"scrub":         "600s",
 		"settle":        fmt.Sprint(7*day, "s"),
 	}
-	repairTimers = object{"repair_wait": "60s", "reconcile": "30s"}
 
 	small, large = Shape{lab: "small"}, Shape{lab: "town"}
 )

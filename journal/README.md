@@ -179,6 +179,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Parity against spare copies](spares-parity.md)
 - [Parity that hosts make](parity-by-hosts.md)
 - [Sleeping copies in the evening](parity-for-previews.md)
+- [Stripes: a job on one group, with rows that hosts make](stripes.md), and [the tests that changed with them](changed-tests-0.7-jobs.md)
 - [One replicator](repair-one-queue.md)
 - [Repair that a household can afford](repair-affordable.md)
 - [An attempt at repair's open bugs](repair-attempt.md)
