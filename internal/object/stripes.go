@@ -43,13 +43,16 @@ func (u *writing) storeStripes(ctx context.Context, stripes block.Stripes) error
 // storeStripe reads one stripe of the body, and returns once all of it is on its way.
 func (u *writing) storeStripe(ahead *window[struct{}], stripes block.Stripes, number uint32, body io.Reader) error {
 	s, first := &u.segment, number*format.StretchBlocks
-	release, err := u.in.g.holdStripe(ahead.ctx, min(s.Blocks()-first, format.StretchBlocks))
-	if err != nil {
-		return err
-	}
-	defer release()
 	var sealed [][]byte
 	for seq := first; seq < min(s.Blocks(), first+format.StretchBlocks); seq++ {
+		// A body may wait long for leave to be sent, behind others that need the memory. So its first block takes none.
+		if seq == first+1 {
+			release, err := u.in.g.holdStripe(ahead.ctx, min(s.Blocks()-first, format.StretchBlocks))
+			if err != nil {
+				return err
+			}
+			defer release()
+		}
 		data, err := u.nextBlock(seq, body)
 		if err != nil {
 			return err

@@ -2,6 +2,9 @@ package object_test
 
 import (
 	"bytes"
+	"context"
+	"io"
+	"sync"
 	"testing"
 	"time"
 
@@ -147,5 +150,24 @@ func TestADownloadThatLacksASliceFailsBeforeItsFirstByte(t *testing.T) {
 		if err := o.WriteRange(w.Context(), &out, 0, o.Size); err == nil || out.Len() > 0 || o.IsLost(w.Context()) {
 			t.Errorf("%d bytes came: %v", out.Len(), err)
 		}
+	})
+}
+
+func TestUploadsWhoseBodiesHaveNotBegunHoldNoOtherUp(t *testing.T) {
+	inTown(t, func(w town) {
+		silent, speak := io.Pipe()
+		var waiting sync.WaitGroup
+		for range 20 {
+			waiting.Go(func() {
+				_, _ = w.Gateway.Put(w.Context(), bucket, "silent", nil, object.Body{Reader: silent, Size: 16 * mib})
+			})
+		}
+		time.Sleep(5 * time.Second)
+		ctx, cancel := context.WithTimeout(w.Context(), time.Minute)
+		defer cancel()
+		_, err := w.Gateway.Put(ctx, bucket, "k", nil, body(random(1, 2*mib)))
+		speak.Close()
+		waiting.Wait()
+		want(w.T, err, nil)
 	})
 }
