@@ -19,3 +19,5 @@ The second rule alone was the first guess. But a sleeper hears of the restart on
 **Cost.** One call to each fellow seat after a sleep, and one every 15 s while a restarted seat waits for a change that is possible.
 
 **Test.** `TestNobodyIsSaidToCatchUpOnceASleepersEmptyPartitionHasNewSeats`.
+
+**With eight seats** the test failed on most seeds. Laptops that had been cut off together checked each other, which counted as a check, and heard of the restart just before the test looked. A fellow seat's check now counts for nothing, and a restart that is heard of late calls for checks at once.

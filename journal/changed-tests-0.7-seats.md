@@ -25,7 +25,7 @@ Most changes only follow the new sizes. No limit of time was raised but those th
 | Those of 0.4's rescues, and `TestLettingGoFreesWhatOnlyRestartedStandbysName` | They begin at level 3, and rise to 4 before what they check. |
 | `TestADeviceWaitsForASeatThatHasItsOwnWrite`, and the scenes `successor` and `lacking` | Five homes, as they need five seats. |
 | `TestGatewayFindsSeatsWhenAllItKnowsSleep` | **A move may take 15 s and not 5**, as ten seats wait for further lids. The eighth sleeper wakes before the last read, whose limit is as before. |
-| `TestASeatThatCannotProveItsRecordStopsNoChange` | **Its widest case has twelve seats and not nine, and may take 6 s and not 5.** Eight to twelve took from 4.9 to 5.2 s. Five and six seats are new cases. |
+| `TestASeatThatCannotProveItsRecordStopsNoChange` | **Its widest case has twelve seats and not nine. That and a new one of six may take 6 s and not 5.** They took up to 5.2 s. |
 | `TestThreeHomesWinNoMajorityByClaimingToStayAwake` | They now get three seats of eight. It checks that the first five homes keep theirs. |
 | `TestAForgedTrailIsNotBelieved`, `TestTwoFoundersWhoAloneAreAwakeMisleadNoNewDevice` | The founders are off for 2 s before they lie. Whether the seats noticed them had hung on the order of two timers. |
 | `TestPresentMajorityDestroysNothing`, `TestAMajorityOfSeatsHidesNoWriteFromADeviceThatHasSeenIt`, `TestALyingWardenNeitherEmptiesACarrierNorSeatsEmptyHosts` | They passed with the old sizes, but no longer staged their attack. `TestGuards` showed that. |
@@ -38,4 +38,4 @@ Most changes only follow the new sizes. No limit of time was raised but those th
 | Test | Change |
 |---|---|
 | The two expected failures of `old-disks-unopposed` | They must pass. In the first no read may succeed at any time, and in the second the device reads nothing. |
-| `TestADeviceTakesNoOldAnswerAfterARestart` | The device's hails are dropped too, or the seats would refuse before it could. |
+| `TestADeviceTakesNoOldAnswerAfterARestart` | The seats ignore the device's hails too, or they would refuse before it could. |

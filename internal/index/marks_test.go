@@ -11,6 +11,7 @@ import (
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -42,8 +43,11 @@ func TestADeviceTakesNoOldAnswerAfterARestart(t *testing.T) {
 				for i, h := range s.Hosts {
 					h.Restore(disks[i])
 				}
-				s.drop(func(_ identity.Key, call rpc.Call) bool { return showsMarks(call) }) // or they would refuse too
+				s.drop(func(_ identity.Key, call rpc.Call) bool { return call.Method == wire.Marks.Method }) // or they would refuse too
 				start(s.Hosts...)
+				for _, h := range s.Hosts {
+					answerWith(h, wire.Hail, func(identity.Key, uint64, []wire.Mark) (none struct{}) { return none })
+				}
 				time.Sleep(time.Minute)
 				if got, err := s.getKnowing(s.gw, "a"); !errors.Is(err, index.ErrWentBack) {
 					s.t.Fatalf("a is %q, %v", got, err)

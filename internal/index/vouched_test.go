@@ -181,7 +181,7 @@ func TestASeatThatCannotProveItsRecordStopsNoChange(t *testing.T) {
 				time.Sleep(2 * wire.Leeway)
 				s.drop(nil)
 				limit := 5 * time.Second
-				if width > 9 { // more seats take a round or two more to disown it
+				if width > 5 { // more seats take a round or two more to disown it
 					limit += time.Second
 				}
 				s.within(limit, "the change", func() {

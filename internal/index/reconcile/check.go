@@ -37,7 +37,7 @@ const (
 // Serve registers the handler.
 func (s *Checker) Serve() {
 	wire.Check.Handle(s.host.Endpoint, func(_ context.Context, from identity.Key, theirs wire.Claims) (wire.Claims, error) {
-		s.host.Peers.Claimed(from, theirs)
+		s.noteClaims(from, theirs)
 		ours := s.claims(nil)
 		for _, claim := range theirs.Claims {
 			p := claim.News.Partition
@@ -60,6 +60,19 @@ func (s *Checker) Serve() {
 		}
 		return ours, nil
 	})
+}
+
+// noteClaims takes what a host says of itself. If this host hears of a restart only from one that has gone on to later epochs, it
+// has been out of touch, and does not wait for its next round of checks.
+func (s *Checker) noteClaims(from identity.Key, theirs wire.Claims) {
+	known := s.host.BeliefOf(from).Boot
+	s.host.Peers.Claimed(from, theirs)
+	isLater := func(c wire.Claim) bool {
+		return c.News.Partition < record.Partitions && c.News.Epoch > s.host.Store.Status(c.News.Partition).Config.Epoch
+	}
+	if known != 0 && known != theirs.Boot && slices.ContainsFunc(theirs.Claims, isLater) {
+		wake.Signal(s.recheck)
+	}
 }
 
 func (s *Checker) claims(partitions []uint16) wire.Claims {
@@ -126,12 +139,11 @@ func (s *Checker) restsEmpty(p uint16) bool {
 }
 
 // mayHaveMissedChange reports whether this host waits for a seat that has restarted to be seated again. That may have
-// been done while this host was cut off, and it would report the seat as catching up until it heard.
+// been done while this host was cut off, and it would report the seat as catching up until it heard. A fellow seat's check
+// counts for nothing, as that may have been cut off too.
 func (s *Checker) mayHaveMissedChange(p uint16) bool {
-	s.mu.Lock()
-	comparedLately := s.unchecked(p) < local.CheckEvery
-	s.mu.Unlock()
-	if comparedLately || !s.observer.NamesEndedRun(s.host.Store.Status(p).Config) {
+	isNew := s.observer.Facts(p).Began.Awake() < local.CheckEvery
+	if isNew || !s.observer.NamesEndedRun(s.host.Store.Status(p).Config) {
 		return false
 	}
 	o := s.observer.Assess(p)
@@ -243,7 +255,7 @@ func (s *Checker) check(ctx context.Context, to identity.Key, partitions []uint1
 		return false
 	}
 	s.host.Peers.Timed(time.Since(asked))
-	s.host.Peers.Claimed(to, theirs)
+	s.noteClaims(to, theirs)
 	s.noteCopies(to, partitions, theirs)
 	var disputed []wire.Claim
 	for _, claim := range theirs.Claims {

@@ -87,7 +87,9 @@ func (s Scene) fit(odd int) int {
 }
 
 // Bench is how many hosts keep a partition's records up to date, with a seat or without.
-func (s Scene) Bench() int { return max(s.Ideal(true)+benchSpare, leastBench) }
+func (s Scene) Bench() int {
+	return max(min(s.Ideal(true)+benchSpare, Depth(s.Homes)), leastBench)
+}
 
 // TirelessHomes is how many of a cooperative's homes need a laptop that never sleeps, for nearly all partitions to
 // serve all night. Each needs a majority of its smallest epoch among its ranked homes. Those are a random sample, so
