@@ -17,7 +17,7 @@ const (
 	// A partition is crowded from crowdedCalls calls a second, and hot from hotPartition, which take up to half of a slow
 	// processor. The calls of so many partitions are counted.
 	crowdedCalls, hotPartition, countedPartitions = 100, 500, 64
-	// All partitions are crowded while the host works on crowdedWork requests.
+	// All partitions are crowded while the host works on crowdedWork requests, or some wait for its disk.
 	crowdedWork = 64
 	// It begins no more than mostWork reads, or writes, while those take over slowWork.
 	mostWork, slowWork = 128, time.Second
@@ -34,7 +34,7 @@ func (s *Server) countCall(p uint16, head *wire.Head) {
 		s.heat.Add(p, h)
 	}
 	head.Hot = !h.hot.Allow()
-	head.Crowded = !h.crowded.Allow() || s.reading.count()+s.writing.count() >= crowdedWork
+	head.Crowded = !h.crowded.Allow() || s.reading.count()+s.writing.count() >= crowdedWork || s.Store.Queued()
 }
 
 // work is the requests of one kind that a host is carrying out. It leaves out those that wait for an epoch.

@@ -35,3 +35,6 @@ func (s *Store) pageReader(reader *turns.Reader) func(io.ReaderAt, []byte, int64
 		return err
 	}
 }
+
+// Queued reports whether readers are waiting for the disk.
+func (s *Store) Queued() bool { return s.turns.Waiting() > 0 }

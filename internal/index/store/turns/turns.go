@@ -54,6 +54,13 @@ func (q *Queue) ReadAt(r Reader, file io.ReaderAt, p []byte, at int64) (took tim
 	return time.Since(began), err
 }
 
+// Waiting counts the readers that wait for a turn.
+func (q *Queue) Waiting() int {
+	q.mu.Lock()
+	defer q.mu.Unlock()
+	return len(q.waiting)
+}
+
 func (q *Queue) enterIfFree() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
