@@ -34,7 +34,6 @@ func Explain(err error) error {
 		{block.ErrFull, ErrNoSpace},
 		{block.ErrQuota, ErrNoSpace},
 		{block.ErrBusy, ErrOverloaded},
-		{index.ErrOverloaded, ErrOverloaded},
 	} {
 		if errors.Is(err, meaning.cause) {
 			return fmt.Errorf("%w: %w", meaning.kind, err)

@@ -22,12 +22,11 @@ const (
 
 // Errors that a gateway passes on to its client. After ErrNoQuorum a write may or may not take effect.
 var (
-	ErrNoQuorum   = quorum.ErrNoQuorum
-	ErrOverloaded = quorum.ErrOverloaded
-	ErrDenied     = quorum.ErrDenied
-	ErrExpired    = quorum.ErrExpired
-	ErrQuota      = quorum.ErrQuota
-	ErrPastFull   = quorum.ErrPastFull
+	ErrNoQuorum = quorum.ErrNoQuorum
+	ErrDenied   = quorum.ErrDenied
+	ErrExpired  = quorum.ErrExpired
+	ErrQuota    = quorum.ErrQuota
+	ErrPastFull = quorum.ErrPastFull
 )
 
 // ErrPartlyRefused describes an ErrQuota whose outcome is Unknown.

@@ -28,8 +28,8 @@ const (
 	longestWait = 2 * time.Second
 )
 
-// ErrOverloaded is an ErrNoQuorum. Nothing has been sent.
-var ErrOverloaded = fmt.Errorf("%w (they have more requests than they can answer: try again soon)", ErrNoQuorum)
+// errOverloaded does not say that a write has had no effect, as an earlier round may have stored it.
+var errOverloaded = fmt.Errorf("%w (they have more requests than they can answer: try again soon)", ErrNoQuorum)
 
 // window is safe for concurrent use.
 type window struct {
@@ -137,7 +137,7 @@ func (w *window) leave(s sample, failed bool) {
 		first := w.waiting[0]
 		switch {
 		case time.Since(first.since) > longestWait && (failed || !s.heldUp && s.began.After(first.since)):
-			first.answer <- ErrOverloaded
+			first.answer <- errOverloaded
 		case w.hasRoom():
 			w.open += first.names
 			first.answer <- nil
