@@ -1,6 +1,6 @@
 # After an overload, requests still failed a minute later
 
-**Open. Found** in [a run of the lab](peak-recovery.md#not-mended) on six machines. Changes of seats [now go first](bug-quick-bedtime.md) at the store, but that run has not been repeated.
+**Open. Found** in [a run of the lab](peak-recovery.md#not-mended) on six machines. Changes of seats [now go first](bug-quick-bedtime.md) at the store, and an [overloaded bucket sheds load](overloaded-bucket.md), which ended a collapse like it in a simulation. But that run has not been repeated.
 
 **Test.** None, as one try on real processes did not show it. Nine homes and four gateways shared two cores with 524 clients. Four homes were paused for 20 s, and then four others.
 Ten seconds after that, 500 of the clients stopped.

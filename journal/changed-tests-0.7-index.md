@@ -9,4 +9,5 @@
 | `e2e`: the test in `quota_test.go` that fills an offer with records, and `TestScaleHost` | They measure the file and its logs together. | The host counts both. |
 | `check`: the patchwork and garbled disks | They also take back, lose and garble the logs. | More faults. |
 | `indexsim`: the guards of `store` | Four follow their lines to new names. | Each removes the same rule. |
+| `indexsim`: `TestAnOverloadedBucketShedsLoadAndRecovers`, which is new | Writes must be a twentieth of the capacity, and not a tenth. | That only shows that they are not starved. Eight runs gave 0.12 to 0.24, too near for a test whose luck changes with the code. |
 | `indexsim`: `machines` | A processor can be slower. | For the test of overload. The default is as before. |

@@ -159,8 +159,9 @@ func TestARecordTakesLittleOfTheFile(t *testing.T) {
 		data, _ := os.ReadFile(s.path())
 		live := &watchedReader{ReaderAt: bytes.NewReader(data)}
 		pages.Walk(live, int64(len(data)), pages.Header{}, func(_, _, _ []byte) error { return nil })
-		if each := len(live.offsets) * 4096 / records; each > 200 {
-			t.Errorf("a record takes %d bytes", each)
+		each := len(live.offsets) * 4096 / records
+		if t.Log(each, "bytes a record"); each > 200 {
+			t.Fail()
 		}
 	})
 }
