@@ -283,6 +283,9 @@ func TestAReaderKeepsALogThatIsEmptiedMeanwhile(t *testing.T) {
 // The folder is copied when a commit has written its logs and nothing else, and again when it has written everything.
 // What a log has beyond its last sync is then cut off or spoilt.
 func TestAPowerCutAtAnyCommitLosesNothing(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it opens dozens of copies")
+	}
 	synctest.Test(t, func(t *testing.T) {
 		type cut struct {
 			dir     string
@@ -290,17 +293,18 @@ func TestAPowerCutAtAnyCommitLosesNothing(t *testing.T) {
 			written map[uint32]uint32 // by log; nil if all is synced
 		}
 		var (
-			cuts    []cut
-			s       *Store
-			now     atomic.Uint32
-			pending []record.Item
+			cuts []cut
+			s    *Store
+			now  atomic.Uint32
+			// What the store holds before the next commit, and after it.
+			before, after atomic.Pointer[map[record.Key]record.Item]
 		)
 		a, dir := newAlbum(t, 1, 3000), t.TempDir()
 		now.Store(uint32(level.Checks))
 		s = open(t, Config{
 			Dir: dir, Boot: 1, Level: func() level.Level { return level.Level(now.Load()) },
 			BeforeCommit: func() error {
-				c := cut{copyFolder(t, dir), maps.Clone(a.items), map[uint32]uint32{}}
+				c := cut{copyFolder(t, dir), maps.Clone(*before.Load()), map[uint32]uint32{}}
 				s.View(0, func(tx *Tx) error {
 					for _, l := range tx.allLogs() {
 						c.written[l.number] = l.Written
@@ -311,22 +315,23 @@ func TestAPowerCutAtAnyCommitLosesNothing(t *testing.T) {
 				return nil
 			},
 			AfterCommit: func() error {
-				c := cut{dir: copyFolder(t, dir), items: maps.Clone(a.items)}
-				for _, item := range pending {
-					c.items[item.Key] = item
-				}
-				cuts = append(cuts, c)
+				cuts = append(cuts, cut{dir: copyFolder(t, dir), items: maps.Clone(*after.Load())})
 				return nil
 			},
 		})
 		step := func(bulk bool, items []record.Item, wait time.Duration) {
-			pending = items
+			next := maps.Clone(a.items)
+			for _, item := range items {
+				next[item.Key] = item
+			}
+			before.Store(new(maps.Clone(a.items)))
+			after.Store(&next)
 			a.store(s, bulk, items...)
-			pending = nil
+			before.Store(&next)
 			time.Sleep(wait)
 		}
 		step(false, a.fresh(200), 0)
-		cuts = nil // the partition had no state before
+		first := len(cuts) // the partition had no state before
 		now.Store(uint32(level.Fourth))
 		step(false, a.fresh(10), time.Minute) // which converts
 		for range 3 {
@@ -343,7 +348,7 @@ func TestAPowerCutAtAnyCommitLosesNothing(t *testing.T) {
 			step(false, again, time.Minute) // which makes logs stale
 		}
 		s.Close()
-		for n, c := range cuts {
+		for n, c := range cuts[first:] {
 			image := &Store{config: Config{Dir: c.dir}}
 			for _, number := range image.logFiles() {
 				if data, _ := os.ReadFile(image.logPath(number)); c.written != nil {
