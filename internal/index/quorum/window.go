@@ -51,9 +51,11 @@ type waiter struct {
 // sample is what a round has shown of the seats' load.
 type sample struct {
 	weight
-	began   time.Time
-	crowded bool // a seat has said that it has many requests
-	heldUp  bool // by something else than load: a change of seats, a rival's turn, or the caller
+	began time.Time
+	// answered is when enough seats had answered, or zero. A round may wait on after that, for an answer that it likes.
+	answered time.Time
+	crowded  bool // a seat has said that it has many requests
+	heldUp   bool // by something else than load: a change of seats, a rival's turn, or the caller
 }
 
 // weight is what a request means to the window.
@@ -158,6 +160,9 @@ func (w *window) adapt(s sample) {
 		limit += commitSlack
 	}
 	crowded, took := time.Since(w.crowded) < windowLife, time.Since(s.began)
+	if !s.answered.IsZero() {
+		took = s.answered.Sub(s.began)
+	}
 	if took > limit {
 		// A round that began before the last step says nothing of the present size.
 		if crowded && (w.size > 0 || time.Since(w.quick) > queueStands) && s.began.After(w.shrunk) {
