@@ -241,3 +241,20 @@ func TestAnEndorsementStandsForATicketOnlyAsFarAsItCan(t *testing.T) {
 		})
 	}
 }
+
+// The record stands for the first body of a write that was endorsed again in the next epoch.
+func TestSeatsAgreeAgainIfOneKeepsABodyThatTheOthersNeverHad(t *testing.T) {
+	play(t, indextest.Options{Homes: 5}, func(s scene) {
+		s.widen(5)
+		item := s.intercept(s.next(s.gw, "a", "2"))
+		s.drop(nil)
+		s.want(s.gw.Fence(s.t.Context(), s.Bucket, s.Latest().Epoch), nil)
+		s.Await(time.Minute, "the next epoch", s.Converged)
+		latest := s.Latest()
+		s.plant(s.Seats()[4], record.Keep(item, record.Since{Generation: latest.Generation, Epoch: latest.Epoch}))
+		if s.Converged() {
+			s.t.Fatal("the seats do not differ")
+		}
+		s.Await(time.Minute, "agreement", s.Converged)
+	})
+}

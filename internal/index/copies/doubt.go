@@ -24,6 +24,7 @@ import (
 	"slices"
 
 	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/ranking"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
@@ -100,7 +101,10 @@ func (pl *puller) weed(ctx context.Context, items, sent []record.Item) error {
 	disowned, err := pl.disowned(ctx, items, others)
 	for i, q := range disowned {
 		overtaken := !items[i].Key.IsKept() && q.sure != nil && q.sure.stamp.Compare(q.Stamp) > 0
-		if q.ofSource && q.overdue && !overtaken && pl.mode == Merge {
+		// A write that was cut by a change of seats has two bodies under one stamp. A seat that held the rarer one keeps that
+		// when the name is overwritten, and only then do the digests differ.
+		twin := items[i].Key.IsKept() && ranking.IsEndorsed(pl.host.Roster.Current(), q.record.Body)
+		if q.ofSource && (q.overdue || twin) && !overtaken && pl.mode == Merge {
 			pl.rules.Diverges(pl.source)
 		}
 		if !q.replaces {
