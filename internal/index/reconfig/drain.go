@@ -6,6 +6,7 @@ package reconfig
 
 import (
 	"context"
+	"sync/atomic"
 	"time"
 
 	"keyroute.example/keyroute/internal/index/reconfig/policy"
@@ -56,16 +57,25 @@ func (s *Voter) drain(ctx context.Context, order wire.Order) updater {
 	return s.updateInTurn
 }
 
-// updateInTurn is Store.Update, and goes first after all if the queue is long. apply may so run twice.
+// updateInTurn is Store.Update, and goes first after all if that has not begun in time. apply may so run twice.
 func (s *Voter) updateInTurn(p uint16, apply func(*store.Tx) error) error {
+	var begun atomic.Bool
 	stored := make(chan error, 1)
-	s.host.Tasks.Go(func(context.Context) { stored <- s.host.Store.Update(p, apply) })
+	s.host.Tasks.Go(func(context.Context) {
+		stored <- s.host.Store.Update(p, func(tx *store.Tx) error {
+			begun.Store(true)
+			return apply(tx)
+		})
+	})
 	select {
 	case err := <-stored:
 		if err == nil {
 			return nil
 		}
 	case <-time.After(queuePatience):
+		if begun.Load() { // a second update would cost a slow disk a second commit
+			return <-stored
+		}
 	}
 	return s.host.Store.UpdateFirst(p, apply)
 }
