@@ -13,7 +13,7 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// benches counts the partitions that each of two wakeful laptops keeps, in a home of seven.
+// benches counts the partitions in which each of two wakeful laptops stands for its home of seven.
 func benches(at level.Level) []int {
 	var hosts []roster.Device
 	for i := range 36 {
@@ -29,7 +29,8 @@ func benches(at level.Level) []int {
 	}
 	ranking := New(source)
 	for p := range uint16(record.Partitions) {
-		for _, key := range ranking.Of(p).Bench() {
+		list := ranking.Of(p)
+		for _, key := range list.Front(list.Depth) {
 			if _, wakeful := kept[key]; wakeful {
 				kept[key]++
 			}
