@@ -77,6 +77,7 @@ func TestADeviceThatGoesBackInTimeGetsItsKeysAndSettingsBack(t *testing.T) {
 		if device.serves(leaked) {
 			t.Errorf("after %s, the removed key works", how)
 		}
+		device.awaitOwnRestart()
 		device.sees(want, "key", "list")
 		device.sees(papers, "backup")
 		device.refuses("accept keys", "settings")

@@ -51,6 +51,7 @@ type machine struct {
 	program           string // its keyroute, if not this checkout's
 	namespace         string // the path of its network namespace, if it has its own
 	node              *process.Process
+	log               string // the path of that node's
 }
 
 // found has three people found and start a cooperative. Nobody gave an address, so they swap tickets.
@@ -207,6 +208,7 @@ func (m *machine) savePhrase(printed string) {
 func (m *machine) start() {
 	m.t.Helper()
 	log := filepath.Join(m.t.TempDir(), "log")
+	m.log = log
 	var err error
 	m.node, err = process.Start(m.command("run"), log, (*exec.Cmd).Start)
 	coop.Must(m.t, err)
@@ -217,6 +219,19 @@ func (m *machine) start() {
 		if m.t.Failed() {
 			m.t.Logf("%s ends:\n%s", m.name, process.Tail(log))
 		}
+	})
+	m.sees("keyroute-invitation", "ticket")
+}
+
+// awaitOwnRestart returns once the node has started again by itself, and answers.
+func (m *machine) awaitOwnRestart() {
+	m.t.Helper()
+	coop.Eventually(m.t, 30*time.Second, func() error {
+		log, err := os.ReadFile(m.log)
+		if bytes.Count(log, []byte(`"msg":"started"`)) < 2 {
+			return errors.Join(err, fmt.Errorf("%s has not started again", m.name))
+		}
+		return nil
 	})
 	m.sees("keyroute-invitation", "ticket")
 }
@@ -265,8 +280,11 @@ func (m *machine) secret() identity.Secret {
 }
 
 func (m *machine) s3() *s3.Client {
-	node, err := control.Dial(m.dir)
-	coop.Must(m.t, err)
+	var node *control.Client
+	coop.Eventually(m.t, 30*time.Second, func() (err error) { // a node that takes other settings starts again by itself
+		node, err = control.Dial(m.dir)
+		return err
+	})
 	keys, err := config.S3Keys(m.dir)
 	coop.Must(m.t, err)
 	return s3.New(s3.Options{
