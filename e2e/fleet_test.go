@@ -143,7 +143,7 @@ func TestADeputyRetiresALaptopFromAfar(t *testing.T) {
 	bob.prints("is retiring", retire...)
 	old.start()
 	old.swapTickets(heir)
-	coop.Eventually(t, 2*time.Minute, func() error {
+	coop.Eventually(t, 4*time.Minute, func() error { // a new block moves only after half a minute, and retries back off
 		if told, _ := bob.command("notices").CombinedOutput(); !strings.Contains(string(told), "ann-laptop at Ann's is safe to unplug") {
 			return fmt.Errorf("the deputy is told %q", told)
 		}
