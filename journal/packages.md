@@ -21,4 +21,4 @@ The cost is one reading of everything, as the copies are not in the inventory. `
 **A restic that was left behind.** A node that was killed left its restic running. Under Wine, one that was killed while it started `restic version` left that half started for ever, holding the trial's pipe.
 Putting the child in a Windows job after its start would miss exactly that. So the node joins the job itself, and Linux's signal does the same there. macOS has neither.
 
-**Wine.** `scripts/try-wine` takes minutes, needs a Debian 13 of 1.3 GB, and runs a build that lacks one socket option. So it is a script, and not in the gate. It proves nothing about a lid, a virus scanner or a locked file on real Windows. `keyroute selftest` lets members find those out.
+**Wine.** `scripts/try-wine` passed five runs of five, in 162 to 201 s on three shared cores. Its builds took up to three and a half minutes more, it needs a Debian 13 of 1.3 GB, and it runs a build that lacks one socket option. So it is part of `scripts/search`, and not of the gate. It proves nothing about a lid, a virus scanner or a locked file on real Windows. `keyroute selftest` lets members find those out.

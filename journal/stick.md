@@ -35,6 +35,8 @@ One run of `scripts/try-stick` for each firmware passed, under software emulatio
 | Holds all ten files, and loses power | 460 | 613 |
 | Answers again | 605 | 815 |
 
+A second run with a BIOS passed with the very image that `scripts/release --stick` had made, which is 526 MB when compressed.
+
 In a copy of the stick's files, `dbus` was put back to its version before a security update. Debian's daily script then installed that update. No kernel was updated, and no release was voted for.
 
 ## What went wrong
