@@ -205,3 +205,27 @@ func TestALossLeavesNoDoubtAboutWhatItsLaptopNeverHeld(t *testing.T) {
 		}
 	})
 }
+
+func TestSlicesWaitOnTheirRealRowsUntilThoseAreGone(t *testing.T) {
+	withStripes(t, func(m *member) {
+		s := m.settled()
+		sent, away := len(m.sent()), m.holders(s, 0)[0]
+		away.kill()
+		time.Sleep(verdictTime + 5*time.Minute)
+		if slices.ContainsFunc(m.sent()[sent:], func(p push) bool { return p.ref.ID.IsSlice() }) || m.homes(s.slices[0]) != 2 {
+			m.Fatalf("slices were copied, and the first is in %d homes", m.homes(s.slices[0]))
+		}
+		for _, h := range m.hosts { // without its manifest, the stripe gets no new rows
+			if h.stop != nil && h.store.Has(s.Manifest(), 0) {
+				fixture.Must(m, h.store.Delete(s.Manifest()))
+			}
+			if h.stop != nil && h.shelf.Spares.Has(s.Manifest(), 0) {
+				fixture.Must(m, h.shelf.Spares.Delete(s.Manifest()))
+			}
+		}
+		for _, r := range m.rowsOf(s) {
+			fixture.Must(m, r.bearer.shelf.Spares.Delete(r.ref))
+		}
+		m.await(testWait, "three homes", func() bool { return m.allIn(3, s.slices) })
+	})
+}

@@ -24,6 +24,7 @@ func TestAKeeperIsToldOfALaptopButNotOfItsSleep(t *testing.T) {
 		"a day and a night":     {laptop: Laptop{LastSeen: now.Add(-25 * time.Hour)}, want: MissingLaptop},
 		"the keeper is offline": {laptop: Laptop{LastSeen: now.Add(-25 * time.Hour)}, cutOff: true},
 		"given up":              {laptop: Laptop{Gone: true}, want: MissingLaptop},
+		"an announced holiday":  {laptop: Laptop{Gone: true, AwayUntil: now.Add(day)}},
 		"resigned":              {laptop: Laptop{Gone: true, Disk: Disk{Fault: "x"}}, want: FailingDisk},
 		"sick":                  {laptop: Laptop{Awake: true, Disk: Disk{Fault: "x"}}, want: FailingDisk},
 		"unplugged disk":        {laptop: Laptop{Awake: true, Disk: Disk{Unseen: "x"}}, want: FailingDisk},
@@ -45,7 +46,7 @@ func TestAKeeperIsToldOfALaptopButNotOfItsSleep(t *testing.T) {
 				t.Errorf("%s: the name belongs in the title, and in no command: %+v", name, got)
 			}
 		}
-		if got.Kind != c.want || k.inDoubt != (c.want == "" && !c.laptop.Awake) {
+		if got.Kind != c.want || k.inDoubt != (c.want == "" && !c.laptop.Awake && c.laptop.AwayUntil.IsZero()) {
 			t.Errorf("%s: %+v, in doubt: %v", name, got, k.inDoubt)
 		}
 	}

@@ -46,6 +46,8 @@ func mayGoOff(state *ledger.State, self identity.Key, w Work) *Answer {
 		return &Answer{Good, "Yes, for good. Three other homes have all that it holds."}
 	case device.Retiring:
 		return &Answer{Notice, "Not for good until `keyroute retire` says so."}
+	case w.DiskFault != "" || w.Unseen != "":
+		return &Answer{Notice, "Unknown, as it cannot show all that it holds."}
 	case w.ThirdCopies > 0 || w.Short > 0:
 		return &Answer{Notice, "Better not yet: it has blocks that are not yet confirmed in three homes."}
 	}

@@ -99,3 +99,14 @@ func TestAnOlderCooperativeGetsPlacesAsItsVolumesLie(t *testing.T) {
 		t.Errorf("the places were %+v, and are %+v", before, after)
 	}
 }
+
+func TestOneLaptopAnnouncesItsWholeHomesAbsence(t *testing.T) {
+	w := newWorld(t, 3, 3)
+	w.add(w.claim("m0", "second", "m0"))
+	word := w.Announcement(key("second"))
+	word.Sequence, word.AwayUntil = 1, 2_000_000_000
+	w.add(statement.NewAnnouncement(w.cooperative, secret("second"), word))
+	if w.AwayUntil(key("m0-host")).Unix() != 2_000_000_000 || !w.AwayUntil(key("m1-host")).IsZero() {
+		t.Errorf("its home is away until %v, and another until %v", w.AwayUntil(key("m0-host")), w.AwayUntil(key("m1-host")))
+	}
+}
