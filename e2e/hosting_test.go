@@ -43,6 +43,23 @@ func TestHostsKeepToTheUplinkTheyGive(t *testing.T) {
 	}
 }
 
+func TestAKeeperCapsAHomesTrafficAndAnnouncesItsHoliday(t *testing.T) {
+	t.Parallel()
+	laptop := threeLaptops(t).Hosts()[0]
+	said := laptop.Keyroute("host", "--monthly-cap", "0.000001", "--away", "20")
+	if !strings.Contains(said, "may be away until") || !strings.Contains(said, "has sent 1 kB in a month") {
+		t.Errorf("it says:\n%s", said)
+	}
+	laptop.Kill()
+	laptop.Restart()
+	coop.Eventually(t, 2*time.Minute, func() error {
+		if text := laptop.Keyroute("status"); !strings.Contains(text, "reached its cap") || !strings.Contains(text, "Yes, for a while") {
+			return fmt.Errorf("it says:\n%s", text)
+		}
+		return nil
+	})
+}
+
 func TestRequestsRideOutAFlap(t *testing.T) {
 	t.Parallel()
 	c := threeLaptops(t)

@@ -175,10 +175,11 @@ const leaveItRunning = "If you can, leave it running for a few days, so that the
  * @type {(self: Progress, signal: AbortSignal) => HTMLElement} */
 export function laptopScreen({ member = "", trouble }, signal) {
   const health = followReport(signal, (report) => {
-    const { disk } = report.self;
+    const { disk, may_go_off } = report.self;
+    const advice = may_go_off ? `May it be switched off? ${may_go_off.text}` : leaveItRunning;
     // The others answer no laptop that is shut out, so it cannot tell how they are.
     if (trouble && disk?.offered_bytes === 0)
-      return p(`It still holds ${size(disk.used_bytes)} of members' files. ${leaveItRunning}`);
+      return p(`It still holds ${size(disk.used_bytes)} of members' files. ${advice}`);
     return [
       disk && gauge(disk.used_bytes, disk.offered_bytes, "holds members' files"),
       needsOf(report),
