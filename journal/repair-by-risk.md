@@ -32,6 +32,9 @@ The upgrade moves nothing, except that scarce steady laptops now serve whole gro
 A keeper may add the new laptop first. If it then jumped to the vacant place days later, that would move three laptops' worth. So after an hour it announces that it keeps its own.
 Three holders take 6 µs to rank, against 2 before. Long rankings are now remembered.
 
+**A mistake.** Places first had fields of their own in the weekly settlement. A device of 0.6 then found another ID for it, stopped following the chain, and never said that it needed an upgrade. `TestACooperativeUpgradesOneLaptopAtATime` showed that.
+They now travel in a list that 0.6 carries and ignores.
+
 **I expected habits to fall to about 1.1.** Neighbours were only a tenth of it. Where each volume has just one steady holder, a change must move at least 1.0.
 
 **Growth cannot reach 2.** If new data is spread evenly, an old laptop must shed as much as it takes in, which is three copies of each block in all. To do better, a third of all new copies must go to laptops that are still filling.
@@ -57,6 +60,11 @@ A keeper's word that a laptop is dead is its revocation, which now costs no more
 It now does (`TestWhatIsDownToOneCopyGetsASecondAtOnce`).
 
 In the real run, the second loss made stripes lack two rows, and all 80 MB were gathered to make them again. Among 28 laptops each has a row of most stripes. The model's town has 8 rows on 800.
+
+## A return
+
+Twelve real laptops handed on 61 volumes of tiny blocks to one with the lab's spinning disk. Before, that disk was 95 to 98% busy at 40 blocks a second, and a cold read waited up to 0.7 s.
+With batches and rests it was 38 to 42% busy at 19 blocks a second, with one flush a second, and a cold read waited up to 0.15 s. So handing on takes twice as long. What saves the hours is that a holiday now copies a sixth as much.
 
 ## A dead home
 

@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/mesh/identity"
@@ -259,7 +260,9 @@ func (a *assembly) settle(id roster.Hash, p *papers) {
 		for _, laptop := range w.Idle {
 			a.idle[laptop] = a.position
 		}
-		a.places = a.places.Record(w.Places, w.Steady)
+		if a.week != doubtWeek && a.levelAtHead >= level.Fourth {
+			a.places = a.places.Record(w.Places())
+		}
 	}
 	a.chain[id] = a.position
 	keep := p.inTurn(s.Keep)

@@ -41,15 +41,16 @@ func (s *State) MayInherit(laptop identity.Key) bool {
 	return s.placed.Fixed && !recorded && placed && place.Former.IsZero()
 }
 
-// recordPlaces notes in a weekly settlement how the places have changed.
+// recordPlaces notes in a weekly settlement how the places have changed. The second has no room for them.
 func (s *State) recordPlaces(w *statement.Week) {
-	if s.Level() < level.Fourth {
+	if s.Level() < level.Fourth || s.settled.week+1 == doubtWeek {
 		return
 	}
 	recorded := s.settled.places
 	changes := s.placed.Changes(recorded, func(host identity.Key) bool { return s.Habit(host) < roster.UpEveryNight })
-	w.Places = capped(changes)
-	if len(w.Places) == len(changes) && (!recorded.Fixed || recorded.Steady != s.placed.Steady) {
-		w.Steady = new(s.placed.Steady)
+	var steady *roster.Share
+	if !recorded.Fixed || recorded.Steady != s.placed.Steady {
+		steady = &s.placed.Steady
 	}
+	w.SetPlaces(changes, steady)
 }

@@ -35,7 +35,7 @@ func TestAHomesNextLaptopInheritsAVacantPlace(t *testing.T) {
 			w.wantPlace("elsewhere", "elsewhere", false)
 			w.weeks(1, nine)
 		}
-		if w.Placement() != before || len(w.Weekly(key("m0")).Week.Places) > 0 {
+		if w.Placement() != before || len(w.Weekly(key("m0")).Week.Votes) > 0 {
 			t.Error("a settlement has changed the places, or records them again")
 		}
 	}
@@ -88,8 +88,8 @@ func TestAnOlderCooperativeGetsPlacesAsItsVolumesLie(t *testing.T) {
 	w.announce(nine, level.Fourth, roster.DefaultGeneration)
 	w.add(statement.NewAnnouncement(w.cooperative, secret("second"), w.Announcement(key("m0-host"))))
 	for w.Level() < level.Fourth {
-		if week := w.Weekly(key("m0")).Week; w.Places().Fixed || len(week.Places) > 0 || week.Steady != nil {
-			t.Fatal("programs of 0.6 could not read this")
+		if week := w.Weekly(key("m0")).Week; w.Places().Fixed || len(week.Votes) > 0 {
+			t.Fatal("programs of 0.6 would not follow this")
 		}
 		w.weeks(1, nine)
 	}

@@ -186,7 +186,7 @@ func (s *State) lean(full *statement.Motion) *statement.Motion {
 	wanting, _ := s.wanting(true)
 	m.Week = &week
 	week.Next, week.Votes, week.Rations, week.Spared = nil, nil, nil, nil
-	week.Level, week.Places, week.Steady = 0, nil, nil
+	week.Level = 0
 	for _, id := range s.open {
 		if more, voted := wanting[id]; !slices.Contains(s.settled.weekly.Next, id) && (voted && more == 0 ||
 			s.droppable(id)) {

@@ -1,8 +1,6 @@
 package statement
 
 import (
-	"slices"
-
 	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/mesh/identity"
@@ -69,7 +67,7 @@ type Week struct {
 	Absent  []roster.HomeID `cbor:"2,keyasint,omitempty"` // every home that has no laptop taking part
 	Idle    []identity.Key  `cbor:"3,keyasint,omitempty"` // laptops that now count as abandoned
 	Revoked []identity.Key  `cbor:"4,keyasint,omitempty"` // devices that sign no further settlement
-	// Votes, in the second week, are those that outlast an old revocation.
+	// Votes, in the second week, are those that outlast an old revocation. In others it holds Places.
 	Votes []roster.Hash `cbor:"5,keyasint,omitempty"`
 	// Bounded starts the bounds on what a few seniors can do unwatched. Earlier releases' settlements lack it.
 	Bounded bool `cbor:"6,keyasint,omitzero"`
@@ -80,9 +78,6 @@ type Week struct {
 	// devices.
 	Spared []identity.Key `cbor:"9,keyasint,omitempty"`
 	Level  level.Level    `cbor:"10,keyasint,omitempty"` // raises the cooperative's, from the next settlement on
-	// Places lists those that have changed, and Steady is the share that placement goes by from now on.
-	Places []roster.Place `cbor:"11,keyasint,omitempty"`
-	Steady *roster.Share  `cbor:"12,keyasint,omitempty"`
 }
 
 // Pass is an approved invitation's signature on a newcomer's card.
@@ -132,8 +127,7 @@ func (m *Motion) Weight() int {
 func (m *Motion) Listed() int {
 	n := len(m.Keep) + len(m.Drop)
 	if w := m.Week; w != nil {
-		n += len(w.Next) + len(w.Absent) + len(w.Idle) + len(w.Revoked) + len(w.Votes) + len(w.Rations) + len(w.Spared) +
-			len(w.Places)
+		n += len(w.Next) + len(w.Absent) + len(w.Idle) + len(w.Revoked) + len(w.Votes) + len(w.Rations) + len(w.Spared)
 	}
 	if m.Transfer != nil {
 		n += len(m.Transfer.Laptops)
@@ -171,7 +165,7 @@ func (m *Motion) valid(cooperative roster.Hash) bool {
 	case Expel:
 		return len(m.Keep) <= MaxListed
 	case Settle:
-		return max(len(m.Keep), len(m.Drop), m.Week.longestList()) <= MaxListed && m.Week.validPlaces()
+		return max(len(m.Keep), len(m.Drop), m.Week.longestList()) <= MaxListed
 	}
 	return false
 }
@@ -180,16 +174,7 @@ func (w *Week) longestList() int {
 	if w == nil {
 		return 0
 	}
-	return max(len(w.Next), len(w.Absent), len(w.Idle), len(w.Revoked), len(w.Votes), len(w.Rations), len(w.Spared),
-		len(w.Places))
-}
-
-func (w *Week) validPlaces() bool {
-	if w == nil {
-		return true
-	}
-	outOfRange := slices.ContainsFunc(w.Places, func(p roster.Place) bool { return !p.Valid() })
-	return !outOfRange && (w.Steady == nil || *w.Steady <= roster.Whole)
+	return max(len(w.Next), len(w.Absent), len(w.Idle), len(w.Revoked), len(w.Votes), len(w.Rations), len(w.Spared))
 }
 
 // RidesOnVote reports whether a settlement is one that a vote brought with it, in a small cooperative.
