@@ -111,6 +111,8 @@ type Upload interface {
 	Admit(ctx context.Context) error
 	// TakeTurns has each block wait for a request's turn on the gateway's line. It comes before the first Put.
 	TakeTurns(place *admit.Request)
+	// WhenSending has note called each time that a block leaves for a volume. It comes before the first Put.
+	WhenSending(note func(Volume))
 	// Reachable asks anew whether any two homes would take a byte. It may run beside Put.
 	Reachable(ctx context.Context) error
 	// Put returns once the block is fsynced in two homes. It changes volume if it must. Several calls may

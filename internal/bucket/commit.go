@@ -128,21 +128,30 @@ type draft struct {
 
 var refused = Result{Outcome: index.Refused}
 
-func (c *commit) run(ctx context.Context) (_ Result, err error) {
+// identify works out the hashes of the write's name and ID. The edit lacks its Next.
+func (c *commit) identify(ctx context.Context) (edit index.Edit, err error) {
 	if c.Name != "" {
 		if c.Hash, err = c.in.Hash(ctx, c.Name); err != nil {
-			return refused, err
+			return edit, err
 		}
 	}
-	edit := index.Edit{Unconditional: !c.Exclusive}
+	edit.Unconditional = !c.Exclusive
 	if c.ID != nil {
 		hash, err := c.in.Hash(ctx, "write "+c.ID.Name) // with the bucket's key, as hosts see the result
 		if err != nil {
-			return refused, err
+			return edit, err
 		}
 		c.id = index.WriteID(binary.BigEndian.Uint64(hash[:]))
 		edit.ID = c.id
 		edit.After, edit.Retried = c.ID.Sent()
+	}
+	return edit, nil
+}
+
+func (c *commit) run(ctx context.Context) (Result, error) {
+	edit, err := c.identify(ctx)
+	if err != nil {
+		return refused, err
 	}
 	// Only a swap can search for an earlier attempt, or see the record that it replaces.
 	switch {
@@ -181,13 +190,13 @@ func (c *commit) putBlindly(ctx context.Context) (_ Result, err error) {
 	if err != nil {
 		return refused, err
 	}
-	record, err := s.seal(ctx, d)
+	if s.prepared != nil && !s.prepared.isOf(d, c.id) { // a stamp is given to one content only
+		c.Slot = nil
+		return c.putBlindly(ctx)
+	}
+	record, err := c.sealBlindly(ctx, s, d)
 	if err != nil {
 		return refused, err
-	}
-	record.Write = c.id
-	if s.holdsObject() {
-		record.Under = s.policy.stamp
 	}
 	c.drafts[s.Stamp] = d
 	c.ID.MayFollow(index.Stamp{Counter: s.Stamp.Counter - 1})
@@ -204,6 +213,18 @@ func (c *commit) putBlindly(ctx context.Context) (_ Result, err error) {
 		return d.content, d.generation, err
 	}
 	return c.swap(ctx, index.Edit{Resumes: barred})
+}
+
+func (c *commit) sealBlindly(ctx context.Context, s *Slot, d draft) (index.Record, error) {
+	if s.prepared != nil {
+		return s.prepared.record, nil
+	}
+	record, err := s.seal(ctx, d)
+	record.Write = c.id
+	if s.holdsObject() {
+		record.Under = s.policy.stamp
+	}
+	return record, err
 }
 
 // swap takes an index.Edit that lacks only its Next.

@@ -29,7 +29,12 @@ func (s *Slot) Now() time.Time {
 }
 
 // Corrected turns a result of time.Now into a time of the seats'. It goes by the clock that cannot be set.
-func (s *Slot) Corrected(own time.Time) time.Time { return s.Now().Add(-time.Since(own)) }
+func (s *Slot) Corrected(own time.Time) time.Time {
+	if s.reserved.IsZero() {
+		return s.Now().Add(-time.Since(own))
+	}
+	return s.seatsTime.Add(own.Sub(s.reserved)) // the same in each call
+}
 
 // DatedBy is Dated for an object that has been on its way since began, by the seats' clocks.
 func (s *Slot) DatedBy(c format.Content, began time.Time) format.Content {

@@ -14,9 +14,10 @@ import (
 // Slot is a version that has been reserved for one name.
 type Slot struct {
 	index.Reservation
-	bucket *Bucket
-	name   string
-	policy *policy
+	bucket   *Bucket
+	name     string
+	policy   *policy
+	prepared *prepared // nil unless Prepare has sealed its record
 	// When it was asked for, by the clock that stops while a lid is closed and by the one that can be set.
 	asked clock.Instant
 	// When it was given, by time.Now and by the seats' clocks.

@@ -26,6 +26,8 @@ const BatchWidth = 16 * wire.MaxBatch
 const (
 	// A batch that is not full waits so long for more names, and then for their records.
 	namesWait, recordsWait = 5 * time.Millisecond, 50 * time.Millisecond
+	// Records that are prepared come together, as their stamps did. So they wait only preparedWait for each other.
+	preparedWait = 20 * time.Millisecond
 	// batchBytes bounds the records that are on their way to the seats. The gateway's other requests queue
 	// behind those, for a fifth of a second at 20 Mbit/s.
 	batchBytes = 512 << 10
@@ -38,15 +40,20 @@ const (
 // batcher is what a Client has for batches.
 type batcher struct {
 	reserving gatherer[batchKind, *batchPlace]
+	endorsing gatherer[*batch, *batchPlace]
 	putting   gatherer[*batch, *batchPlace]
 	places    *lru.Cache[Stamp, *batchPlace]
-	sending   *semaphore.Weighted // bytes
+	prepared  *lru.Cache[Stamp, *preparation] // of lone writes too
+	sending   *semaphore.Weighted             // bytes
 	alone     *semaphore.Weighted
 }
 
 func newBatcher() *batcher {
 	places, _ := lru.New[Stamp, *batchPlace](keptPlaces) // fails only for a size below one
-	return &batcher{places: places, sending: semaphore.NewWeighted(batchBytes), alone: semaphore.NewWeighted(loneWrites)}
+	prepared, _ := lru.New[Stamp, *preparation](keptTickets)
+	return &batcher{
+		places: places, prepared: prepared, sending: semaphore.NewWeighted(batchBytes), alone: semaphore.NewWeighted(loneWrites),
+	}
 }
 
 // batchKind is what the writes of a batch have in common.
@@ -70,9 +77,10 @@ type batchPlace struct {
 	at    int
 	err   error // of the last round
 
-	body   []byte
-	stored *quorum.Result[[]bool] // nil unless a majority has the record
-	lacked bool                   // every seat has said that it has not taken the record
+	body     []byte
+	endorsed bool                   // the body is
+	stored   *quorum.Result[[]bool] // nil unless a majority has the record
+	lacked   bool                   // every seat has said that it has not taken the record
 }
 
 // ReserveInBatch implements Index.
@@ -178,21 +186,29 @@ func (p *batchPlace) promised() (Stamp, promised) {
 	return b.Answers[0].Body.Claims[p.at].Stamp, result
 }
 
-// sendInBatch is send for a record whose stamp a batch has reserved.
-func (c *Client) sendInBatch(ctx context.Context, d *draft, p *batchPlace) (Stamp, error) {
+// signInBatch signs a draft, and gives the place its body unless that is too large for a batch.
+func (c *Client) signInBatch(d *draft, p *batchPlace) error {
 	stamp, result := p.promised()
 	if err := c.sign(d, ticketOf(result, stamp)); err != nil {
-		return Stamp{}, err
+		return err
 	}
 	d.epoch = result.Config.Epoch
 	if len(d.body) <= wire.MaxBatched {
-		p.body = d.body
+		p.body, p.endorsed = d.body, d.endorsedIn != 0
+	}
+	return nil
+}
+
+// sendInBatch is send for a record whose stamp a batch has reserved.
+func (c *Client) sendInBatch(ctx context.Context, d *draft, p *batchPlace) (Stamp, error) {
+	if err := c.signInBatch(d, p); err != nil {
+		return Stamp{}, err
 	}
 	err := c.batcher.putting.join(ctx, p.batch, p, job[*batchPlace]{most: p.batch.agreed, wait: recordsWait, work: c.putBatch})
 	if err != nil {
 		return Stamp{}, err
 	}
-	if p.body != nil && result.Config.Strict {
+	if p.endorsed {
 		d.body, d.endorsedIn = p.body, d.epoch
 	}
 	d.reached = p.body != nil && !p.lacked
@@ -209,21 +225,26 @@ func (c *Client) sendInBatch(ctx context.Context, d *draft, p *batchPlace) (Stam
 	return c.send(ctx, d, wire.Ticket{})
 }
 
-func (c *Client) putBatch(ctx context.Context, places []*batchPlace) {
-	b := places[0].batch
+// request is that of the batch's put, still without bodies.
+func (b *batch) request() wire.PutBatchRequest {
 	q := wire.PutBatchRequest{Bucket: b.bucket, Epoch: b.Config.Epoch, Claims: b.Answers[0].Body.Claims, Secures: true}
 	q.Pledges, q.Bodies = map[uint8]wire.BatchPledge{}, make([][]byte, len(q.Claims))
 	for _, a := range b.Answers[:b.Config.Majority()] { // a seat looks at no more
 		q.Pledges[placeOf(b.Config, a.Seat)] = a.Body.Pledge(q.Claims)
 	}
-	if b.Config.Strict {
-		if err := c.endorseBatch(ctx, q, places); err != nil {
-			for _, p := range places {
-				p.err = err
-			}
+	return q
+}
+
+func (c *Client) putBatch(ctx context.Context, places []*batchPlace) {
+	b := places[0].batch
+	unendorsed := slices.DeleteFunc(slices.Clone(places), func(p *batchPlace) bool { return p.endorsed })
+	if b.Config.Strict && len(unendorsed) > 0 {
+		c.endorseBatch(ctx, unendorsed)
+		if len(unendorsed) == len(places) && places[0].err != nil {
 			return
 		}
 	}
+	q := b.request()
 	bytes := 0
 	for _, p := range places {
 		q.Bodies[p.at] = p.body

@@ -63,11 +63,9 @@ func (c *Client) endorsed(item record.Item, epoch uint64, answers []quorum.Answe
 	return item.Body, nil
 }
 
-// endorseBatch has the places' records endorsed, and leaves no body in those that are not. q is the request of their put,
-// still without bodies.
-func (c *Client) endorseBatch(ctx context.Context, q wire.PutBatchRequest, places []*batchPlace) error {
-	terms := map[int]record.Terms{}
-	q.Bodies = make([][]byte, len(q.Claims))
+// endorseBatch has the places' records endorsed, and leaves no body in those that are not.
+func (c *Client) endorseBatch(ctx context.Context, places []*batchPlace) {
+	q, terms := places[0].batch.request(), map[int]record.Terms{}
 	for _, p := range places {
 		if t, err := c.termsOf(q.Bucket, q.Epoch, p.body); err == nil { // one that goes alone has no body
 			terms[p.at], q.Bodies[p.at] = t, codec.Marshal(t.Outline)
@@ -104,6 +102,6 @@ func (c *Client) endorseBatch(ctx context.Context, q wire.PutBatchRequest, place
 		if endorsers := endorsersOf(p.at, result.Answers); err == nil && len(endorsers) >= record.Endorsers {
 			p.body, _ = c.endorsed(item, q.Epoch, endorsers) // without a body it goes alone, and fails there
 		}
+		p.endorsed, p.err = p.body != nil, err
 	}
-	return err
 }

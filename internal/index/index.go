@@ -129,6 +129,9 @@ type Index interface {
 	// Decide proposes the outcome on a closing, and returns the one that holds. To propose that the bucket is
 	// deleted, the caller must have Put the closing, and then have found no Contents in that generation.
 	Decide(ctx context.Context, bucket Bucket, closing Closing, deleted bool, generation uint64) (bool, error)
+	// Prepare begins what can be done for a Put while the record's blocks are on their way, and returns at once. It stores
+	// nothing, and the Put need not follow. No other record may be Put under that stamp.
+	Prepare(ctx context.Context, bucket Bucket, record Record, generation uint64)
 	// Put signs the record and stores it on a majority. generation is that of the Lookup made before its
 	// uploads were written, or of the oldest one in which they were seen named by another record.
 	// The record's Write, if it is set, lets a later Update find it. If it fails with a *Barred, an Update can resume the write.

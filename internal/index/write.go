@@ -181,7 +181,7 @@ func placeOf(epoch seat.Config, key identity.Key) uint8 {
 // Put implements Index.
 func (c *Client) Put(ctx context.Context, bucket Bucket, r Record, generation uint64) (Result, error) {
 	r.Lineage = record.Lineage{Write: r.Write}
-	d, err := c.draft(ctx, bucket, r, generation)
+	d, err := c.preparedDraft(ctx, bucket, r, generation)
 	if err != nil {
 		return Result{Outcome: Refused}, err
 	}

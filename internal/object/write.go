@@ -49,6 +49,7 @@ func (b *objects) write(ctx context.Context, w write) (format.Content, error) {
 	signer := identity.Generate()
 	s.Signer, s.Mark = signer.Key(), b.g.mark(signer.Key())
 	u := &writing{in: b, write: w, segment: s, signer: signer, uploadKey: key, digests: newDigester()}
+	u.destination, u.blocksEnded = make(chan block.Volume, 1), make(chan struct{})
 	u.began = time.Now().Add(-b.g.Caller.Place.Age())
 	stored, err := u.run(ctx)
 	if LacksRoom(err) { // parts that were left behind may be taking the room
@@ -100,6 +101,7 @@ func (u *writing) run(ctx context.Context) (_ format.Content, err error) {
 		return format.Content{}, err
 	}
 	err = u.storeBlocks(ctx)
+	close(u.blocksEnded)
 	if err = cmp.Or(u.reserving.Wait(), err); err != nil { // a refusal is why the blocks were cancelled
 		return format.Content{}, err
 	}
@@ -113,11 +115,7 @@ func (u *writing) run(ctx context.Context) (_ format.Content, err error) {
 			return format.Content{}, err
 		}
 	}
-	u.content.Detail.Segments = u.digests.describe(b, u.segment)
-	c := change{
-		name: u.name, content: u.content, generation: u.generation, began: u.began, slot: u.slot, ahead: u.ahead,
-		copies: u.copies,
-	}
+	c := u.change(u.segment)
 	if u.upload != "" {
 		return b.commitPart(ctx, c)
 	}
@@ -140,6 +138,9 @@ type writing struct {
 	stripes    chan block.Stripes // gives their group once it is found, or nil
 	generation uint64             // that the blocks are stored under
 	only       []byte             // the sealed body, if it is one block
+
+	destination chan block.Volume // see prepare
+	blocksEnded chan struct{}
 
 	content   format.Content // set once the body has ended
 	described bool           // it has been set
@@ -189,6 +190,7 @@ func (u *writing) open(ctx context.Context) {
 	}
 	u.blocks = start(ctx, b.ID.Partition(), u.uploadKey, cmp.Or(u.affinity, s.Upload), s.Size)
 	u.blocks.TakeTurns(b.g.Caller.Place)
+	u.blocks.WhenSending(u.noteDestination)
 }
 
 // watchForOutage refuses the write while it is queued, if others have failed and its own laptops are out of reach too.
@@ -326,14 +328,17 @@ func (u *writing) endBody(ctx context.Context, body io.Reader) error {
 	if err := u.describe(); err != nil {
 		return err
 	}
+	segment := u.segment
 	u.reserving.Go(func() error {
-		err := u.reserve(ctx)
-		if err != nil {
+		if err := u.reserve(ctx); err != nil {
 			u.abandon()
-		} else if u.segment.Size == 0 {
+			return err
+		}
+		if segment.Size == 0 {
 			u.generation = u.present
 		}
-		return err
+		u.prepare(ctx, segment)
+		return nil
 	})
 	return nil
 }

@@ -70,7 +70,8 @@ type upload struct {
 	size      int64
 	whole     bool // it is an object, and no part of one
 	lanes     []*lane
-	request   *admit.Request // nil if its blocks take no turns
+	request   *admit.Request     // nil if its blocks take no turns
+	onSending func(block.Volume) // may be nil
 }
 
 // NewUpload implements Blocks.
@@ -105,6 +106,9 @@ func (c *Writer) newUpload(ctx context.Context, partition uint16, key block.Uplo
 
 // TakeTurns implements Upload.
 func (u *upload) TakeTurns(place *admit.Request) { u.request = place }
+
+// WhenSending implements Upload.
+func (u *upload) WhenSending(note func(block.Volume)) { u.onSending = note }
 
 // Reachable implements Upload.
 func (u *upload) Reachable(ctx context.Context) error {
@@ -217,6 +221,9 @@ func (u *upload) place(ctx context.Context, p *lane, sign func(block.Volume) blo
 			return 0, err
 		}
 		b := sign(ch.volume)
+		if u.onSending != nil {
+			u.onSending(ch.volume)
+		}
 		if failure = u.storeInVolume(ctx, p, ch, b, s); failure == nil || ctx.Err() != nil || errors.Is(failure, block.ErrBusy) {
 			return ch.volume, failure
 		}

@@ -194,6 +194,8 @@ func (s seats) GetHinted(
 	return lookup, err
 }
 
+func (seats) Prepare(context.Context, index.Bucket, index.Record, uint64) {}
+
 func (s seats) Put(_ context.Context, bucket index.Bucket, r index.Record, _ uint64) (index.Result, error) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -329,6 +331,8 @@ func (upload) TakeTurns(*admit.Request) {}
 func (upload) Stripes(context.Context) block.Stripes { return nil }
 
 func (upload) StripesIn(block.Volume) block.Stripes { return nil }
+
+func (upload) WhenSending(func(block.Volume)) {}
 
 func (upload) Admit(context.Context) error { return nil }
 
