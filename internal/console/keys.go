@@ -105,6 +105,9 @@ func (k Keys) Settings(ctx context.Context, name string, shell clientenv.Shell) 
 func (k Keys) gateway(ctx context.Context, name string) (clientenv.Gateway, error) {
 	found, err := api.FindGateway.At(ctx, k.terminal().site, api.Named{Name: name})
 	g := clientenv.Gateway{Endpoint: found.Endpoint, Key: found.Key}
+	if err == nil {
+		g.Wide, _ = clientenv.WriteWide(k.Dir) // a full disk must not keep a member from their files
+	}
 	if found.Certificate != nil {
 		g.Trust = clientenv.Trusting(filepath.Join(k.Dir, "trust"), found.Certificate)
 	}

@@ -31,6 +31,8 @@ type Gateway struct {
 	// Trust gives the path of a file with the gateway's certificate and those in the named files, or the system's if
 	// none is named. It is nil without TLS.
 	Trust func(files []string) (string, error)
+	// Wide is the result of WriteWide. If it is empty, the aws cli keeps its ten requests at once.
+	Wide string
 }
 
 // awsAttempts is for a fault of the aws cli: it exits with 0 if a request's last try times out or loses its
@@ -48,23 +50,6 @@ keyroute_save() { eval "export KEYROUTE_OWN_$1=\"\${KEYROUTE_OWN_$1-\${$1-}}\"";
 keyroute_own() { unset "$1"; eval "[ -z \"\${KEYROUTE_OWN_$1-}\" ] || export $1=\"\$KEYROUTE_OWN_$1\""; }
 keyroute_each keyroute_save`
 
-// awsFunction adds what no variable can say for one account alone. It is left out where the member has an alias or
-// a function of that name, and the eval keeps an alias from spoiling its syntax.
-//
-// The aws cli waits for ever, as it would not report a time-out, and is given the endpoint, which versions before 2.13
-// do not take from the environment. A command that names a profile is for another account. It gets the trusted
-// certificates in the variable that its profile's own ca_bundle outranks.
-const awsFunction = `case $(command -v aws) in /*) eval 'aws() (
-  for word; do case $word in --profile | --profile=*)
-    [ -z "${AWS_CA_BUNDLE-}" ] || export REQUESTS_CA_BUNDLE="$AWS_CA_BUNDLE"
-    keyroute_each keyroute_own
-    exec env aws "$@" ;;
-  esac; done
-  [ -z "${AWS_ENDPOINT_URL-}" ] ||
-    set -- --endpoint-url "$AWS_ENDPOINT_URL" --cli-read-timeout 0 --cli-connect-timeout 0 "$@"
-  exec env aws "$@"
-)' ;; esac`
-
 // Script returns the commands. getenv reads the environment that they will change.
 func (s Shell) Script(g Gateway, getenv func(string) string) (string, error) {
 	w := &script{shell: s, gateway: g, getenv: getenv}
@@ -73,6 +58,7 @@ func (s Shell) Script(g Gateway, getenv func(string) string) (string, error) {
 	}
 	w.variables()
 	if s == POSIX {
+		w.set("KEYROUTE_AWS_WIDE", g.Wide)
 		w.line(awsFunction)
 		w.line(rcloneFunction)
 	}
