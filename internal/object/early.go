@@ -45,6 +45,7 @@ func (g *Gateway) Open(ctx context.Context, bucketName, key string, wanted func(
 		}
 	}
 	guess(b.Listed(format.KindObject + key))
+	b.followListing(key, wanted)
 	f, err := b.readHinted(ctx, format.KindObject+key, func(record index.Record) { guess(b.openHint(record)) })
 	var o Object
 	if err == nil {

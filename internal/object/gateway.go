@@ -71,6 +71,7 @@ type transfers struct {
 	down      *surplus
 	players   *players
 	filings   *filings
+	folders   *folders
 	turns     turns
 	proofs    *lru.Cache[[32]byte, *proof]
 	guesses   *budget.Retry
@@ -105,6 +106,7 @@ func New(cfg Config) *Gateway {
 		down:         &surplus{},
 		filings:      newFilings(),
 		players:      newPlayers(),
+		folders:      newFolders(),
 		proofs:       proofs,
 		guesses:      newGuesses(),
 		crowded:      make(chan struct{}, 1),

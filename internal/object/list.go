@@ -20,6 +20,7 @@ func (g *Gateway) List(ctx context.Context, name string, query Query) (Page, err
 	if b.IsOwn() { // the owner's sweep finds out, and a crowd of guests would only repeat it
 		b.HasUploads.Store(true)
 	}
+	g.folders.noteListed(b.ID, listed.Objects)
 	page := Page{Prefixes: listed.Prefixes, Truncated: listed.Truncated, Next: listed.Next, Inside: listed.Inside}
 	for _, s := range listed.Objects {
 		page.Objects = append(page.Objects, b.listed(s, s.Name[len(format.KindObject):]))

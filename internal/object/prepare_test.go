@@ -56,8 +56,8 @@ func (d *detour) Put(ctx context.Context, seq uint32, generation uint64, data []
 
 func TestANewObjectsRecordIsPreparedWhileItsBlockTravels(t *testing.T) {
 	for name, c := range map[string]struct {
-		blocks                  detour
-		replaces                bool
+		blocks                 detour
+		replaces               bool
 		isPrepared, asPrepared bool
 	}{
 		"as it should be":       {isPrepared: true, asPrepared: true},

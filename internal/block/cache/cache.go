@@ -24,7 +24,7 @@ type Use uint8
 const (
 	Shared Use = 1 << iota // other gateways want them
 	Scarce                 // and their hosts cannot serve them all
-	Ahead                  // a player is about to read them
+	Ahead                  // a client is about to read them
 )
 
 // An entry's age is the time since it was last read and the usual gap between its reads, divided by its weight. The
@@ -116,6 +116,9 @@ func (c *Cache) Get(id block.ID, offset, length int, use Use) []byte {
 	// A gateway's own reads do not keep a block lent, or every cache would hold the same few favourites.
 	if !e.shared || use != 0 {
 		e.touch(time.Now(), use&^c.barred)
+	}
+	if e.small && use&Ahead == 0 { // its one read has come
+		e.ahead = time.Time{}
 	}
 	return e.data[offset-e.offset:][:length:length]
 }

@@ -13,6 +13,7 @@ import (
 	lru "github.com/hashicorp/golang-lru/v2"
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sync/semaphore"
 
 	"keyroute.example/keyroute/internal/admit"
 	"keyroute.example/keyroute/internal/block"
@@ -25,8 +26,8 @@ import (
 )
 
 const (
-	// maxAhead is how many blocks are fetched ahead at once: enough for three players.
-	maxAhead = 6
+	// maxAhead is how many bytes are fetched ahead at once: enough for three players. Each read counts for leastAhead.
+	maxAhead, leastAhead = 6 * block.MaxSize, 32 << 10
 	// aheadTimeout ends a fetch ahead that has no luck. A request for its block will try again.
 	aheadTimeout = 30 * time.Second
 	// Each slice earns hedgeShare of a row that is pulled beside a late one.
@@ -50,7 +51,7 @@ type Reader struct {
 	cfg   Config
 	cache *cache.Cache
 	world *world
-	ahead chan struct{} // a place for each block that is being fetched ahead
+	ahead *semaphore.Weighted // the bytes that are being fetched ahead
 
 	groups  *lru.Cache[placement.Group, *bearers]
 	backlog backlog
@@ -68,7 +69,7 @@ type Reader struct {
 func New(cfg Config) *Reader {
 	cfg.Log = cmp.Or(cfg.Log, slog.New(slog.DiscardHandler))
 	r := &Reader{
-		cfg: cfg, cache: cache.New(cfg.Endpoint, cfg.Roster, cfg.CacheBytes), ahead: make(chan struct{}, maxAhead),
+		cfg: cfg, cache: cache.New(cfg.Endpoint, cfg.Roster, cfg.CacheBytes), ahead: semaphore.NewWeighted(maxAhead),
 		world:   &world{endpoint: cfg.Endpoint, roster: cfg.Roster},
 		fetches: map[*plan.Read]*fetch{}, byBlock: map[block.ID][]*fetch{}, cancels: map[*plan.Call]context.CancelFunc{},
 	}
@@ -116,14 +117,13 @@ func (r *Reader) Prefetch(read block.Read) {
 	if begun {
 		return
 	}
-	select {
-	case r.ahead <- struct{}{}:
-	default:
+	weight := int64(max(read.Length, leastAhead))
+	if !r.ahead.TryAcquire(weight) {
 		return
 	}
 	r.cfg.Events.Count("prefetch")
 	go func() {
-		defer func() { <-r.ahead }()
+		defer r.ahead.Release(weight)
 		ctx, cancel := context.WithTimeout(context.Background(), aheadTimeout)
 		defer cancel()
 		_, _ = r.read(ctx, read, cache.Ahead)
