@@ -78,6 +78,7 @@ type batchPlace struct {
 	err   error // of the last round
 
 	body     []byte
+	pledged  bool                   // the seats need the pledges for it, even if it is endorsed
 	endorsed bool                   // the body is
 	stored   *quorum.Result[[]bool] // nil unless a majority has the record
 	lacked   bool                   // every seat has said that it has not taken the record
@@ -189,9 +190,11 @@ func (p *batchPlace) promised() (Stamp, promised) {
 // signInBatch signs a draft, and gives the place its body unless that is too large for a batch.
 func (c *Client) signInBatch(d *draft, p *batchPlace) error {
 	stamp, result := p.promised()
-	if err := c.sign(d, ticketOf(result, stamp)); err != nil {
+	ticket := ticketOf(result, stamp)
+	if err := c.sign(d, ticket); err != nil {
 		return err
 	}
+	p.pledged = len(ticket.ForPut(d.Record, c.family.config.Now()).Pledges) > 0
 	d.epoch = result.Config.Epoch
 	if len(d.body) <= wire.MaxBatched {
 		p.body, p.endorsed = d.body, d.endorsedIn != 0
@@ -245,6 +248,9 @@ func (c *Client) putBatch(ctx context.Context, places []*batchPlace) {
 		}
 	}
 	q := b.request()
+	if !slices.ContainsFunc(places, func(p *batchPlace) bool { return p.pledged }) {
+		q.Claims, q.Pledges = nil, nil
+	}
 	bytes := 0
 	for _, p := range places {
 		q.Bodies[p.at] = p.body

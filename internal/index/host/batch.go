@@ -16,6 +16,9 @@ type batchPart struct {
 	claims map[uint8]wire.StampClaim // in a put: what each seat has signed for, by its place, with its time
 }
 
+// lacksClaims is also true of a write that is no part of a batch.
+func (p *batchPart) lacksClaims() bool { return p == nil || len(p.claims) == 0 }
+
 // pledges returns those that are for the item.
 func (p *batchPart) pledges(item record.Item) map[uint8]wire.Pledge {
 	pledges := map[uint8]wire.Pledge{}
@@ -107,7 +110,7 @@ func (r *request) promisesOf(
 
 // putBatch gives no reason for a record that it has not stored. Its writer then sends that one by itself.
 func (r *request) putBatch(ctx context.Context, q wire.PutBatchRequest) ([]bool, error) {
-	stored := make([]bool, len(q.Claims))
+	stored := make([]bool, len(q.Bodies))
 	err := r.eachPart(ctx, q, func(forked *request, i int, one wire.PutRequest) {
 		reply, err := forked.put(ctx, one)
 		stored[i] = err == nil && reply == wire.PutReply{}
@@ -117,11 +120,11 @@ func (r *request) putBatch(ctx context.Context, q wire.PutBatchRequest) ([]bool,
 
 // eachPart runs do for each record of a batch. They run at once, so that they share commits.
 func (r *request) eachPart(ctx context.Context, q wire.PutBatchRequest, do func(forked *request, i int, one wire.PutRequest)) error {
-	config, err := r.admitBatch(ctx, q.Bucket, len(q.Claims))
+	config, err := r.admitBatch(ctx, q.Bucket, len(q.Bodies))
 	if err != nil {
 		return err
 	}
-	if len(q.Bodies) != len(q.Claims) {
+	if len(q.Claims) > 0 && len(q.Bodies) != len(q.Claims) {
 		return refusal(wire.Rejected)
 	}
 	if q.Epoch != config.Epoch {
@@ -143,9 +146,9 @@ func (r *request) eachPart(ctx context.Context, q wire.PutBatchRequest, do func(
 	return nil
 }
 
-// forkPledged returns a request for each claim, with the pledges that seats have signed, up to a majority.
+// forkPledged returns a request for each body, with the pledges that seats have signed, up to a majority.
 func (r *request) forkPledged(config seat.Config, q wire.PutBatchRequest) []*request {
-	forks := make([]*request, len(q.Claims))
+	forks := make([]*request, len(q.Bodies))
 	for i := range forks {
 		forks[i] = r.fork()
 	}

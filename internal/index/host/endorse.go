@@ -49,7 +49,7 @@ func (r *request) endorseBatch(ctx context.Context, q wire.PutBatchRequest) ([]i
 	if r.awaitsChange() {
 		return nil, errUnready
 	}
-	signatures := make([]identity.Signature, len(q.Claims))
+	signatures := make([]identity.Signature, len(q.Bodies))
 	err := r.eachPart(ctx, q, func(forked *request, i int, one wire.PutRequest) { signatures[i], _ = forked.endorse(ctx, one) })
 	return signatures, err
 }

@@ -76,7 +76,7 @@ func weigh(request any) weight {
 	case wire.ReserveBatchRequest:
 		return weight{names: len(q.Names), commits: q.Bars}
 	case wire.PutBatchRequest:
-		return weight{names: len(q.Claims), goesOn: true, commits: true}
+		return weight{names: len(q.Bodies), goesOn: true, commits: true}
 	case wire.PutRequest:
 		return weight{names: 1, goesOn: true, commits: true}
 	case wire.LiftRequest:

@@ -118,7 +118,8 @@ func (p BatchPledge) Claims(common []StampClaim) []StampClaim {
 	return claims
 }
 
-// PutBatchRequest stores some of the records that a batch has reserved stamps for.
+// PutBatchRequest stores some of the records that a batch has reserved stamps for. It has neither claims nor pledges if the
+// records' endorsements stand for those. See Ticket.ForPut.
 type PutBatchRequest struct {
 	Bucket  record.Bucket         `cbor:"1,keyasint,omitzero"`
 	Epoch   uint64                `cbor:"2,keyasint,omitzero"`
