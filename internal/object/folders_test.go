@@ -20,8 +20,8 @@ type countedGuesses struct {
 
 func (c *countedGuesses) Prefetch(read block.Read) { c.bytes += read.Length }
 
-// inAlbum runs a test with a gateway that has listed 100 previews. show fetches one, and checks that it has a seed's bytes.
-func inAlbum(t *testing.T, test func(t *testing.T, writer *object.Gateway, guesses *countedGuesses, show func(n, seed int))) {
+// inGallery runs a test with a gateway that has listed 100 previews. show fetches one, and checks that it has a seed's bytes.
+func inGallery(t *testing.T, test func(t *testing.T, writer *object.Gateway, guesses *countedGuesses, show func(n, seed int))) {
 	synctest.Test(t, func(t *testing.T) {
 		_, writer, reader := pair(t)
 		for n := range 100 {
@@ -43,7 +43,7 @@ func inAlbum(t *testing.T, test func(t *testing.T, writer *object.Gateway, guess
 }
 
 func TestAGalleryIsFetchedAheadAndStillShowsWhatIsCurrent(t *testing.T) {
-	inAlbum(t, func(t *testing.T, writer *object.Gateway, guesses *countedGuesses, show func(n, seed int)) {
+	inGallery(t, func(t *testing.T, writer *object.Gateway, guesses *countedGuesses, show func(n, seed int)) {
 		for n := range 99 {
 			show(n, n)
 		}
@@ -56,7 +56,7 @@ func TestAGalleryIsFetchedAheadAndStillShowsWhatIsCurrent(t *testing.T) {
 }
 
 func TestWrongGuessesAboutAFolderAreFew(t *testing.T) {
-	inAlbum(t, func(t *testing.T, _ *object.Gateway, guesses *countedGuesses, show func(n, seed int)) {
+	inGallery(t, func(t *testing.T, _ *object.Gateway, guesses *countedGuesses, show func(n, seed int)) {
 		for n := 0; n < 100; n += 3 {
 			show(n, n)
 		}
@@ -64,7 +64,7 @@ func TestWrongGuessesAboutAFolderAreFew(t *testing.T) {
 			t.Error("GETs that follow nothing had bytes fetched ahead")
 		}
 	})
-	inAlbum(t, func(t *testing.T, _ *object.Gateway, guesses *countedGuesses, show func(n, seed int)) {
+	inGallery(t, func(t *testing.T, _ *object.Gateway, guesses *countedGuesses, show func(n, seed int)) {
 		for first := 0; first < 100; first += 20 {
 			for n := first; n < first+3; n++ {
 				show(n, n)
