@@ -3,12 +3,14 @@ package index_test
 import (
 	"errors"
 	"fmt"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
@@ -70,24 +72,46 @@ func TestAPreparedRecordFollowsTheSeats(t *testing.T) {
 
 func TestABatchIsEndorsedAheadAsFarAsItIsPrepared(t *testing.T) {
 	for every, rounds := range map[int]int32{1: 1, 2: 2} {
-		play(t, indextest.Options{Homes: 5}, func(s scene) {
-			s.widen(5)
-			endorsements, calls := s.countCalls(wire.EndorseBatch.Method), 3*rounds
-			errs := s.putBatched(10, func(key int, r *index.Record, generation *uint64) {
-				if key%every == 0 {
-					s.gw.Prepare(s.t.Context(), s.Bucket, *r, *generation)
+		t.Run(fmt.Sprint("one in ", every), func(t *testing.T) {
+			play(t, indextest.Options{Homes: 5}, func(s scene) {
+				s.widen(5)
+				endorsements, calls := s.countCalls(wire.EndorseBatch.Method), 3*rounds
+				errs := s.putBatched(10, func(key int, r *index.Record, generation *uint64) {
+					if key%every == 0 {
+						s.gw.Prepare(s.t.Context(), s.Bucket, *r, *generation)
+					}
+					time.Sleep(2 * roundTrip)
+					if endorsements.Load() == 0 {
+						s.t.Error("nothing was endorsed ahead")
+					}
+				})
+				if s.want(errors.Join(errs...), nil); endorsements.Load() != calls {
+					s.t.Errorf("%d calls asked for endorsements, not %d", endorsements.Load(), calls)
 				}
-				time.Sleep(2 * roundTrip)
-				if endorsements.Load() == 0 {
-					s.t.Error("nothing was endorsed ahead")
+				for key := range 10 {
+					s.expect(s.Gateway("owner"), fmt.Sprint(key), "new")
 				}
 			})
-			if s.want(errors.Join(errs...), nil); endorsements.Load() != calls {
-				s.t.Errorf("%d calls asked for endorsements, not %d", endorsements.Load(), calls)
-			}
-			for key := range 10 {
-				s.expect(s.Gateway("owner"), fmt.Sprint(key), "new")
-			}
 		})
 	}
+}
+
+func TestABatchWithoutATicketNeedsItsEndorsements(t *testing.T) {
+	play(t, indextest.Options{Homes: 3}, func(s scene) {
+		seats := s.widen(3)
+		item := s.intercept(s.next(s.gw, "a", "2"))
+		s.drop(nil)
+		signed, _ := record.Decode(item.Body)
+		bare, _ := record.Sign(s.gw.Member, s.Bucket, signed.Record, signed.Generation, nil)
+		stores := func(from *indextest.Gateway, body []byte) bool {
+			q := wire.Request[wire.PutBatchRequest]{Partition: s.Bucket.Partition()}
+			q.Body = wire.PutBatchRequest{Bucket: s.Bucket, Epoch: s.Latest().Epoch, Bodies: [][]byte{body}}
+			reply, err := wire.PutBatch.Call(s.t.Context(), from.Endpoint, rpc.Call{To: seats[1].Key}, q)
+			s.want(err, nil)
+			return slices.Contains(reply.Body, true)
+		}
+		if stores(s.gw, bare.Body) || stores(s.Gateway("owner"), item.Body) || !stores(s.gw, item.Body) {
+			s.t.Error("a seat must take just the endorsed record, from its own device")
+		}
+	})
 }

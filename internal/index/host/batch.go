@@ -13,11 +13,9 @@ import (
 // batchPart is one write's share of a batch. It goes through the handlers of a single write, which then neither make nor
 // check a seat's signature.
 type batchPart struct {
-	claims map[uint8]wire.StampClaim // in a put: what each seat has signed for, by its place, with its time
+	claims    map[uint8]wire.StampClaim // in a put: what each seat has signed for, by its place, with its time
+	unpledged bool                      // the put has brought no ticket at all
 }
-
-// lacksClaims is also true of a write that is no part of a batch.
-func (p *batchPart) lacksClaims() bool { return p == nil || len(p.claims) == 0 }
 
 // pledges returns those that are for the item.
 func (p *batchPart) pledges(item record.Item) map[uint8]wire.Pledge {
@@ -124,7 +122,7 @@ func (r *request) eachPart(ctx context.Context, q wire.PutBatchRequest, do func(
 	if err != nil {
 		return err
 	}
-	if len(q.Claims) > 0 && len(q.Bodies) != len(q.Claims) {
+	if !q.IsUnpledged() && len(q.Bodies) != len(q.Claims) {
 		return refusal(wire.Rejected)
 	}
 	if q.Epoch != config.Epoch {
@@ -151,6 +149,7 @@ func (r *request) forkPledged(config seat.Config, q wire.PutBatchRequest) []*req
 	forks := make([]*request, len(q.Bodies))
 	for i := range forks {
 		forks[i] = r.fork()
+		forks[i].part.unpledged = q.IsUnpledged()
 	}
 	signers := 0
 	for place, s := range config.Seats {

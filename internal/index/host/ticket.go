@@ -23,7 +23,7 @@ func (r *request) checkTicket(config seat.Config, w *write) error {
 	if w.Ticket.Epoch != config.Epoch {
 		return refusal(wire.Stale)
 	}
-	if config.Strict && len(w.Ticket.Pledges) == 0 && r.part.lacksClaims() {
+	if config.Strict && len(w.Ticket.Pledges) == 0 && (r.part == nil || r.part.unpledged) {
 		return r.checkEndorsed(*w)
 	}
 	place := uint8(slices.Index(config.Keys(), r.Self.Key)) //nolint:gosec // seat.MostSeats at most

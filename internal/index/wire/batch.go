@@ -118,8 +118,7 @@ func (p BatchPledge) Claims(common []StampClaim) []StampClaim {
 	return claims
 }
 
-// PutBatchRequest stores some of the records that a batch has reserved stamps for. It has neither claims nor pledges if the
-// records' endorsements stand for those. See Ticket.ForPut.
+// PutBatchRequest stores some of the records that a batch has reserved stamps for.
 type PutBatchRequest struct {
 	Bucket  record.Bucket         `cbor:"1,keyasint,omitzero"`
 	Epoch   uint64                `cbor:"2,keyasint,omitzero"`
@@ -128,3 +127,6 @@ type PutBatchRequest struct {
 	Bodies  [][]byte              `cbor:"5,keyasint,omitzero"`  // one for each claim; empty if it is not sent now
 	Secures bool                  `cbor:"10,keyasint,omitzero"` // as in a PutRequest
 }
+
+// IsUnpledged reports whether the records' endorsements are to stand for the batch's ticket. See Ticket.ForPut.
+func (q PutBatchRequest) IsUnpledged() bool { return len(q.Claims) == 0 && len(q.Pledges) == 0 }
