@@ -205,10 +205,20 @@ func (s *Service) serveUrge(ctx context.Context, from identity.Key, request urge
 	if !slices.Contains(o.succession(request.Volume), s.self) || s.stock.full() {
 		return urgeReply{Refused: true}, nil
 	}
-	// A new block's first holder has sent it once already, so the second has a head start.
-	report := s.replicator.Fetch(ctx, queue.Plan{Wants: wants, Prefer: from}, transfer.Work{
+	report := s.replicator.Fetch(ctx, queue.Plan{Wants: wants, Prefer: s.bestSender(sources)}, transfer.Work{
 		Store:   s.cfg.Blocks.Adopt,
 		Refused: func() bool { return s.stock.noteRefusal(request.Volume) },
 	})
 	return urgeReply{Done: report.Arrived == len(wants), Refused: report.Refused}, nil
+}
+
+// bestSender is the source that has a head start. A new block's first holder has sent it once already, so that is the
+// second, which is listed first. But a relay's line would carry the block too, so a source that needs none goes before it.
+func (s *Service) bestSender(sources []identity.Key) identity.Key {
+	for _, source := range sources {
+		if s.cfg.Endpoint.Path(source).ExpectedDirect() {
+			return source
+		}
+	}
+	return sources[0]
 }

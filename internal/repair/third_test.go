@@ -3,6 +3,8 @@ package repair
 import (
 	"cmp"
 	"context"
+	"fmt"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -15,6 +17,7 @@ import (
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/wake"
+	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -50,6 +53,27 @@ func TestAHolderThatDeclinesAThirdCopyLosesItsHeadStart(t *testing.T) {
 		blocks, _ := c.write(0, 1)
 		c.await(800*time.Millisecond, "three homes", func() bool { return c.placed(blocks) })
 	})
+}
+
+func TestAThirdCopyComesFromTheHolderThatNeedsNoRelay(t *testing.T) {
+	for relayed := range 2 {
+		t.Run(fmt.Sprint("holder ", relayed), func(t *testing.T) {
+			withCooperative(t, 6, func(c *cooperative) {
+				hosts := c.ranking(0, 3)
+				hosts[2].endpoint.SetPath(hosts[relayed].Key, mesh.Path{Kind: mesh.Relayed, Best: mesh.Relayed})
+				var pulls atomic.Int32
+				transfer.PullMethod.Handle(hosts[relayed].endpoint, func(context.Context, identity.Key, transfer.Request) (transfer.Reply, error) {
+					pulls.Add(1)
+					return transfer.Reply{Busy: true}, nil
+				})
+				blocks, _ := c.write(0, 1)
+				c.await(time.Second, "three homes", func() bool { return c.placed(blocks) })
+				if pulls.Load() > 0 {
+					t.Error("the holder behind a relay was asked")
+				}
+			})
+		})
+	}
 }
 
 func TestStalledOrderCostsAThirdCopySeconds(t *testing.T) {

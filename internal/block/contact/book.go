@@ -10,7 +10,6 @@ import (
 	"github.com/hashicorp/golang-lru/v2/simplelru"
 
 	"keyroute.example/keyroute/internal/rpc"
-	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/budget"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -100,10 +99,7 @@ func (c *Book) Asleep(host identity.Key) bool { return c.endpoint.Health().Doubt
 func (c *Book) Doubted(host identity.Key) bool { return c.Asleep(host) || c.Refusal(host) != nil }
 
 // Direct reports whether bulk data is expected to reach a host without a relay.
-func (c *Book) Direct(host identity.Key) bool {
-	path := c.endpoint.Path(host)
-	return path.Kind >= mesh.Direct || path.Kind != mesh.Relayed && path.Best != mesh.Relayed
-}
+func (c *Book) Direct(host identity.Key) bool { return c.endpoint.Path(host).ExpectedDirect() }
 
 // MayRetry spends an early second attempt, if one can be afforded. When everything is slow, racing every
 // transfer would double the load that made it so.
