@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"errors"
 	"io"
@@ -11,8 +12,13 @@ import (
 	"slices"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"keyroute.example/keyroute/internal/safefile"
 )
+
+// syncWidth is how many files are synced at once. They then share the disk's flushes, which are most of a small file's time.
+const syncWidth = 32
 
 // rightsNeeded are those without which the owner cannot read a file back, or move and delete what is in a folder.
 func rightsNeeded(info fs.FileInfo) fs.FileMode {
@@ -222,19 +228,26 @@ func sumOfFile(path string) (string, error) {
 // syncTree makes restored files survive a power cut, which restic does not. On Windows it passes over those that are
 // only to be read.
 func syncTree(top string) error {
-	return filepath.WalkDir(top, func(path string, entry fs.DirEntry, err error) error {
+	var syncs errgroup.Group
+	syncs.SetLimit(syncWidth)
+	err := filepath.WalkDir(top, func(path string, entry fs.DirEntry, err error) error {
 		switch {
 		case err != nil:
 		case entry.IsDir():
-			err = safefile.SyncDir(path)
+			syncs.Go(func() error { return ignoreClosed(safefile.SyncDir(path)) })
 		case entry.Type().IsRegular():
-			err = syncFile(path)
+			syncs.Go(func() error { return ignoreClosed(syncFile(path)) })
 		}
-		if errors.Is(err, fs.ErrPermission) {
-			return nil
-		}
-		return err
+		return ignoreClosed(err)
 	})
+	return cmp.Or(syncs.Wait(), err)
+}
+
+func ignoreClosed(err error) error {
+	if errors.Is(err, fs.ErrPermission) {
+		return nil
+	}
+	return err
 }
 
 func syncFile(path string) error {
