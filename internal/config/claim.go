@@ -21,8 +21,8 @@ var nodeNames = []string{
 	"found", "habit.json", "index", "kept", "lent", "marks.cbor", "marks.cbor.grants", "marks.cbor.last", "metrics.token", "newcomer", "notices.json",
 	"offers.cbor", "peers.json", "peers.json.new", "phones.cbor", "programs", "recovered", "refused-links", "renamings", "repair",
 	"rescues.cbor", "roster.cbor", "roster.cbor.new", "s3-cert.pem", "s3-key.pem", "spares", "terms.json", "traffic.json",
-	"trust", "unanswered", "aws-wide",
-	"meant-changes.json", "revocations-heard.cbor", "waiting", "week.json",
+	"trust", "unanswered",
+	"aws-wide", "meant-changes.json", "revocations-heard.cbor", "waiting", "week.json",
 }
 
 // CheckUnused refuses a directory in which another program has a file under a name that a node takes.
