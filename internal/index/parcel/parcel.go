@@ -19,7 +19,7 @@ const (
 	// A parcel has from leastSize to mostSize bytes.
 	leastSize, mostSize = 256, 640 << 10
 	// Hosts' uplinks are scarcer than members', and the detour takes time. So a gateway sends all the copies itself, unless
-	// they would keep its line busy for worthwhile.
+	// they would keep its line busy for worthwhile, or are part of a job.
 	worthwhile = 40 * time.Millisecond
 	// A host declines to be a courier if its own line has more to do than busyCourier.
 	busyCourier = 250 * time.Millisecond

@@ -18,7 +18,8 @@ type Sender struct {
 	Partition uint16
 	Seats     int
 	Courier   identity.Key
-	Request   any // what the parcel holds. It must do as well as the request of any call.
+	Request   any  // what the parcel holds. It must do as well as the request of any call.
+	InJob     bool // many more requests will follow, so the line is the limit even while it has no queue
 
 	mu      sync.Mutex
 	called  map[identity.Key]bool
@@ -60,7 +61,7 @@ func (s *Sender) isWorthwhile(size int) bool {
 	if size < leastSize || size > mostSize {
 		return false
 	}
-	return max(s.Backlog(pace.Live, 0), s.Backlog(pace.Live, size*s.Seats)) >= worthwhile
+	return s.InJob || max(s.Backlog(pace.Live, 0), s.Backlog(pace.Live, size*s.Seats)) >= worthwhile
 }
 
 func (s *Sender) hand(ctx context.Context, call rpc.Call) {
