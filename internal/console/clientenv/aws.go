@@ -24,7 +24,8 @@ import (
 const awsFunction = `keyroute_aws_wide() {
   [ -f "${KEYROUTE_AWS_WIDE-}" ] && [ -z "${AWS_PROFILE-}${AWS_DEFAULT_PROFILE-}" ] || return 1
   [ "${AWS_ACCESS_KEY_ID-}" = "${RCLONE_CONFIG_KEYROUTE_ACCESS_KEY_ID-}" ] || return 1
-  case " $* " in *" s3 sync "* | *" s3 "*" --recursive "*) ;; *) return 1 ;; esac
+  case " $* " in *" s3 "*) ;; *) return 1 ;; esac
+  case " $* " in *" sync "* | *" --recursive "*) ;; *) return 1 ;; esac
   ! keyroute_aws_default "${AWS_CONFIG_FILE:-$HOME/.aws/config}" | grep -qi "^[[:space:]]*s3[[:space:]]*[=:]" &&
     ! keyroute_aws_default "${AWS_SHARED_CREDENTIALS_FILE:-$HOME/.aws/credentials}" | grep -qiv "^[[:space:]]*aws_"
 }

@@ -20,6 +20,7 @@ func TestTheAwsCliRunsWideUnlessThatWouldHideTheMembersSettings(t *testing.T) {
 	}{
 		"a sync":                  {command: sync, wide: true},
 		"a folder":                {command: "aws s3 cp s3://club . --recursive", wide: true},
+		"options between":         {command: "aws s3 --quiet sync . s3://club", wide: true},
 		"one file":                {command: "aws s3 cp film s3://club"},
 		"a change of settings":    {command: "aws configure set aws_access_key_id work"},
 		"another account":         {command: sync + " --profile work"},
