@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"io"
+	"sync/atomic"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -39,6 +40,40 @@ func TestAFilmsFirstByteDoesNotWaitForItsBlock(t *testing.T) {
 			_, err = io.Copy(&got, r)
 			if want(t, err, nil); !bytes.Equal(got.Bytes(), data[offset:]) {
 				t.Errorf("from %d, other bytes came", offset)
+			}
+		}
+	})
+}
+
+// refusing is a player that has gone.
+type refusing struct{}
+
+func (refusing) Write([]byte) (int, error) { return 0, io.ErrClosedPipe }
+
+// counted counts the bytes that are asked for.
+type counted struct {
+	block.Blocks
+	bytes atomic.Int64
+}
+
+func (c *counted) Read(ctx context.Context, read block.Read) ([]byte, error) {
+	c.bytes.Add(int64(read.Length))
+	return c.Blocks.Read(ctx, read)
+}
+
+func TestASeeksFirstMegabyteGoesAlone(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		_, g, _ := pair(t)
+		want(t, put(t, g, bucket, "film", random(1, 12<<20)), nil)
+		o, err := g.Stat(t.Context(), bucket, "film")
+		want(t, err, nil)
+		blocks := &counted{Blocks: paced{g.Blocks}}
+		g.Blocks = blocks
+		for _, offset := range []int64{0, 12345, 1<<20 - 1, 3_000_000} {
+			want(t, o.WriteRange(t.Context(), refusing{}, offset, o.Size-offset), io.ErrClosedPipe)
+			time.Sleep(time.Second)
+			if asked := blocks.bytes.Swap(0); asked < 1<<20 || asked > 1_100_000 {
+				t.Errorf("from %d, %d bytes were asked for", offset, asked)
 			}
 		}
 	})

@@ -63,35 +63,39 @@ func (f *found) wholeReads() iter.Seq[block.Read] {
 	}
 }
 
-// opening is how many of a range's first bytes are fetched by themselves, so that they need not wait for their block.
-// They end with a chunk, or two reads would fetch it.
-func opening(offset, length int64) int64 {
+// opening returns the lengths of the runs that make up a streamed range's first MiB, and nothing for another range.
+//
+// The first bytes are fetched by themselves, so that they need not wait for their block. A band is slower to come than a
+// block, so no run spans two blocks. Each ends with a chunk, or two reads would fetch that.
+func opening(offset, length int64) (runs []int64) {
 	if length <= streamed {
-		return 0
+		return nil
 	}
-	return 2*seal.PlainChunk - offset%seal.PlainChunk
+	chunk := offset - offset%seal.PlainChunk
+	end := (offset + format.PlainBlock + seal.PlainChunk - 1) / seal.PlainChunk * seal.PlainChunk
+	for next := chunk + 2*seal.PlainChunk; offset < end; next = min(end, next-next%format.PlainBlock+format.PlainBlock) {
+		runs, offset = append(runs, next-offset), next
+	}
+	return runs
 }
 
-// answerPieces is pieces, with any opening as one of its own.
-func (f *found) answerPieces(offset, length int64) iter.Seq[piece] {
-	return func(yield func(piece) bool) {
-		first := opening(offset, length)
-		for p := range f.pieces(offset, first) {
-			if !yield(p) {
+// answerPieces is pieces, with those of any opening apart. With each it says whether that is the opening's last.
+func (f *found) answerPieces(offset, length int64) iter.Seq2[piece, bool] {
+	return func(yield func(piece, bool) bool) {
+		runs, at := opening(offset, length), offset
+		for i, run := range runs {
+			end := at + run
+			for p := range f.pieces(at, run) {
+				if at += int64(p.keep); !yield(p, at == end && i == len(runs)-1) {
+					return
+				}
+			}
+		}
+		for p := range f.pieces(at, offset+length-at) {
+			if !yield(p, false) {
 				return
 			}
 		}
-		// A band is slower to come than a block, so the rest of the first block is not part of one.
-		second := int64(0)
-		if first > 0 {
-			second = format.PlainBlock - (offset+first)%format.PlainBlock
-		}
-		for p := range f.pieces(offset+first, second) {
-			if !yield(p) {
-				return
-			}
-		}
-		f.pieces(offset+first+second, length-first-second)(yield)
 	}
 }
 
@@ -206,7 +210,7 @@ func (f *found) writeBlocks(ctx context.Context, w io.Writer, offset, length int
 	})
 	defer ahead.close()
 	begun := false // once a response has begun, waiting is better than cutting it off
-	for p := range f.answerPieces(max(offset, 0), length) {
+	for p, endsOpening := range f.answerPieces(max(offset, 0), length) {
 		if err := ahead.reserve(p.blocks()); err != nil {
 			return err
 		}
@@ -214,6 +218,11 @@ func (f *found) writeBlocks(ctx context.Context, w io.Writer, offset, length int
 		ahead.start(p.blocks(), func(ctx context.Context) (fetched, error) {
 			return f.early.fetch(ctx, p, g)
 		})
+		if endsOpening { // it has the lines to itself, as a player waits for it, and may want no more
+			if err := ahead.finish(); err != nil {
+				return err
+			}
+		}
 	}
 	if err := ahead.finish(); err != nil {
 		return err
