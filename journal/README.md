@@ -195,6 +195,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Sick disks](volumes-sick-disks.md)
 - [What a sick disk made requests wait for](volumes-sick-disk-waits.md)
 - [A small PUT](volumes-small-put.md)
+- [Small jobs and seeks](small-jobs-and-seeks.md)
 
 ## Objects and S3
 

@@ -7,7 +7,7 @@
 **Fix.** A request with a body asks the system each second whether its client has hung up, and then ends. After the tester's resets, the next upload took 1 s.
 
 **What is left.** A client's system sends the rest of a body before it closes the connection, so until then a plain close looks just like a client that waits. A sign of life draws a reset, but only Amazon's SDKs can be given one.
-Only Linux is asked.
+macOS and Windows are asked for the connection's state too, which has been built but not run on either.
 
 **Cost.** One timer for each request with a body.
 

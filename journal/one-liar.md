@@ -121,7 +121,7 @@ Two laptops that collude can endorse what they like for an earlier epoch, whose 
 
 Reads did not change, and no quorum did, so no more partitions stop.
 
-The round could run while a large object's last blocks are on their way, as the record is known by then. That is not built.
+For a new small object, the round now [runs beside its block](small-jobs-and-seeks.md).
 A whole copy asks a second seat about each record of an earlier epoch, in about 70 bytes. In `TestScaleSeatMove`, that took a copy of 49,000 records from 34.3 s and 22.5 MB to 37.3 s and 26.0 MB.
 
 ## A revocation reaches later seats
