@@ -95,7 +95,9 @@ type Path struct {
 }
 
 // ExpectedDirect reports whether bulk data is expected to need no relay.
-func (p Path) ExpectedDirect() bool { return p.Kind >= Direct || p.Kind != Relayed && p.Best != Relayed }
+func (p Path) ExpectedDirect() bool {
+	return p.Kind >= Direct || p.Kind != Relayed && p.Best != Relayed
+}
 
 // Link is a standing neighbour.
 type Link struct {
