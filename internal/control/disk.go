@@ -13,6 +13,8 @@ import (
 )
 
 // These read this device's disk, so only its owner may use them.
+const storeFromDiskPath = "/v1/disk/store"
+
 var (
 	_ = post("/v1/disk/list", Everything, withFiles((*files.Service).ListDisk))
 	_ = post("/v1/disk/subfolder", Everything, withFiles((*files.Service).ListSubfolder))
@@ -24,7 +26,7 @@ var (
 		return files.FindFolder(ctx, home, name), nil
 	})
 	_ = stream(http.MethodPost, "/v1/disk/read", Everything, readFromDisk)
-	_ = stream(http.MethodPost, "/v1/disk/store", Everything, storeFromDisk)
+	_ = streamAt(http.MethodPost, storeFromDiskPath, Everything, storeFromDisk)
 )
 
 // readFromDisk lets the page make a photo's thumbnail without fetching the photo back from the laptops.
@@ -62,7 +64,8 @@ type diskStored struct {
 }
 
 // storeFromDisk reports like a job whose steps are bytes.
-func storeFromDisk(n *node.Node, w http.ResponseWriter, r *http.Request) {
+func storeFromDisk(site Site, w http.ResponseWriter, r *http.Request) {
+	n := site.Node
 	q, err := readRequest[diskUpload](r)
 	if err == nil && n.Gateway == nil {
 		err = errNoGateway
@@ -83,7 +86,7 @@ func storeFromDisk(n *node.Node, w http.ResponseWriter, r *http.Request) {
 			}
 		}
 		upload := files.Upload{Path: q.Path, Replace: q.Replace, Over: q.Over}
-		file, err := n.Gateway.Files.StoreFromDisk(r.Context(), upload, q.From, untilEnded)
+		file, err := site.files().StoreFromDisk(r.Context(), upload, q.From, untilEnded)
 		mu.Lock()
 		defer mu.Unlock()
 		ended = true

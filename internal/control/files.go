@@ -36,6 +36,8 @@ func bodyLimit(path string) int64 {
 		return math.MaxInt64
 	case strings.HasPrefix(path, changePath), path == makeLinkPath:
 		return maxChoice
+	case path == bundlePath:
+		return maxBundle
 	case path == keepTilesPath:
 		return 2 * object.MaxTile // in base 64
 	}
@@ -53,7 +55,7 @@ var (
 	_ = post("/v1/files/timeline", Files, withFiles((*files.Service).Timeline))
 	_ = post("/v1/files/mark", Files, withFiles((*files.Service).ChangeMark))
 	_ = streamAt(http.MethodGet, "/v1/files/tile", Files, streamFiles(tile))
-	_ = post(keepTilesPath, Files, withFiles(withoutReply((*files.Service).KeepTiles)))
+	_ = postAt(keepTilesPath, Files, keepTiles)
 	_ = post("/v1/files/tiles/remove", Files, withFiles(onBucket((*files.Service).RemoveTiles)))
 )
 
@@ -82,12 +84,28 @@ func streamFiles(
 		n := site.Node
 		err := errNoGateway
 		if n.Gateway != nil {
-			err = serve(n.Gateway.Files.As(site.accessKey()), w, r)
+			err = serve(site.files(), w, r)
 		}
 		if err != nil {
 			refuse(w, blame(n, err))
 		}
 	}
+}
+
+// files are those of a node that has a gateway, for the request's author.
+func (site Site) files() *files.Service {
+	s := site.Node.Gateway.Files.As(site.accessKey())
+	if site.isAmongMany {
+		return s.InBatches()
+	}
+	return s
+}
+
+func keepTiles(ctx context.Context, site Site, made files.Made) (None, error) {
+	if site.Node.Gateway == nil {
+		return None{}, errNoGateway
+	}
+	return None{}, site.files().KeepTiles(ctx, made)
 }
 
 func listBuckets(ctx context.Context, n *node.Node, _ *object.Gateway, _ None) ([]files.Bucket, error) {
@@ -98,14 +116,6 @@ func listBuckets(ctx context.Context, n *node.Node, _ *object.Gateway, _ None) (
 		}
 	}
 	return buckets, err
-}
-
-func withoutReply[Request any](
-	act func(*files.Service, context.Context, Request) error,
-) func(*files.Service, context.Context, Request) (None, error) {
-	return func(s *files.Service, ctx context.Context, request Request) (None, error) {
-		return None{}, act(s, ctx, request)
-	}
 }
 
 func onBucket(

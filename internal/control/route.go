@@ -23,7 +23,8 @@ type Site struct {
 	// Waiting, if not nil, is called when an action has to wait for a node that is starting or stopping.
 	Waiting func()
 
-	server *Server // set if the request has come over HTTP
+	isAmongMany bool    // the request has come in a bundle with others
+	server      *Server // set if the request has come over HTTP
 }
 
 // None is a request or a reply that says nothing.

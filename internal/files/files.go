@@ -36,6 +36,7 @@ type Service struct {
 	sweeps    sweeps
 	origin    *Service // of which As has made this one
 	accessKey string
+	batches   bool // see InBatches
 }
 
 // As returns the same files for another author, whom the history of their writes names as it does an S3 key.
@@ -43,6 +44,13 @@ func (s *Service) As(accessKey string) *Service {
 	return &Service{
 		Stores: s.Stores, Queue: s.Queue, Now: s.Now, Dir: s.Dir, accessKey: accessKey, origin: s.first(),
 	}
+}
+
+// InBatches returns the same files for one of many requests that have come at once. Those then share their rounds.
+func (s *Service) InBatches() *Service {
+	same := s.As(s.accessKey)
+	same.batches = true
+	return same
 }
 
 // first is the Service that has what all authors share.
@@ -104,7 +112,7 @@ func queued[T any](
 	if err != nil {
 		return result, err
 	}
-	caller := object.Caller{Place: place, Client: client, Retry: retry, AccessKey: s.accessKey}
+	caller := object.Caller{Place: place, Client: client, Retry: retry, AccessKey: s.accessKey, Batches: s.batches}
 	result, err = work(ctx, request{Store: s.Stores.For(caller), caller: caller, place: place})
 	if err != nil && ctx.Err() != nil {
 		err = fmt.Errorf("%w: %w", context.Cause(ctx), err)

@@ -1,6 +1,6 @@
 // Calls the node's routes, which are those that the commands use.
 
-import { digestOf } from "./digest.js";
+import { altered, digestOf } from "./digest.js";
 import { authorize, end, ownGroup, Silence } from "./session.js";
 
 const plainHeader = "Plain-Words";
@@ -35,7 +35,14 @@ export async function send(url, options = {}) {
   const response = await fetch(url, { ...options, headers }).catch(() => {
     throw options.signal?.reason ?? new Silence();
   });
+  return checked(response);
+}
+
+/** Turns a refusal into an error. @type {(response: Response) => Promise<Response>} */
+export async function checked(response) {
   if (response.status === 401) throw end();
+  const etag = response.headers.get("Taken-By");
+  if (etag) throw new Taken(etag, await response.text());
   if (!response.ok) throw new Refusal(response.status, response.headers.get(plainHeader), await response.text());
   return response;
 }
@@ -107,7 +114,7 @@ export async function confirmJob(path, request, digest, progress, signal) {
 
 /** Ends early if the reply breaks off.
  * @param {Response} response @returns {AsyncGenerator<string>} */
-async function* linesOf(response) {
+export async function* linesOf(response) {
   const reader = response.body?.pipeThrough(new TextDecoderStream()).getReader();
   let rest = "";
   for (;;) {
@@ -119,12 +126,17 @@ async function* linesOf(response) {
   }
 }
 
-/** @typedef {{replace?: boolean, over?: string, progress?: (bytes: number) => void, signal?: AbortSignal}} Storing */
+/** A small file may go in bundles, and then shows no progress.
+ * @typedef {{replace?: boolean, over?: string, progress?: (bytes: number) => void, signal?: AbortSignal,
+ *   bundles?: import("./bundles.js").Bundles}} Storing */
 
 /** Has the node store a file that is on its own disk.
  * @type {(path: Path, from: string, how: Storing) => Promise<StoredFile>} */
-export async function storeFromDisk(path, from, { replace, over, progress, signal }) {
-  const response = await post("disk/store", { ...path, from, replace, over }, signal);
+export async function storeFromDisk(path, from, { replace, over, progress, signal, bundles }) {
+  const request = { ...path, from, replace, over };
+  const response = await (bundles
+    ? bundles.send("/v1/disk/store", new Blob([JSON.stringify(request)]), signal)
+    : post("disk/store", request, signal));
   for await (const line of linesOf(response)) {
     const { ended, failure, plain = null, result, steps = 0 } = JSON.parse(line);
     progress?.(steps);
@@ -140,11 +152,17 @@ export const readFromDisk = async (path) => (await post("disk/read", path)).blob
 
 /** Stores a file. fetch cannot tell how far an upload has come.
  * @type {(path: Path, content: Blob, how?: Storing) => Promise<StoredFile>} */
-export async function store(path, content, { replace = false, over = "", progress, signal } = {}) {
+export async function store(path, content, { replace = false, over = "", progress, signal, bundles } = {}) {
   const date = content instanceof File ? String(content.lastModified) : "";
   const query = { ...path, replace: String(replace), over, date, digest: await digestOf(content, signal) };
+  const url = `/v1/files/content?${new URLSearchParams(query)}`;
+  if (bundles) {
+    // Its second reading is done here, or one file that has changed would fail its whole bundle.
+    const bytes = await content.arrayBuffer().catch(() => Promise.reject(altered()));
+    return (await bundles.send(url, new Blob([bytes]), signal)).json();
+  }
   const request = new XMLHttpRequest();
-  request.open("PUT", `/v1/files/content?${new URLSearchParams(query)}`);
+  request.open("PUT", url);
   request.setRequestHeader("Authorization", await authorize());
   request.setRequestHeader(groupHeader, ownGroup);
   request.upload.onprogress = (event) => progress?.(event.loaded);

@@ -1,15 +1,20 @@
 // Fetches the tiles of photos and films. If one has none, this browser makes them, and stores them for everybody.
 
+import { Bundles } from "./bundles.js";
 import { timeTaken } from "./decoding.js";
 import { fill, h } from "./dom.js";
 import { factsOfFilm, thumbnailOfFilm } from "./films.js";
+import { Gate } from "./gate.js";
 import { ask, mayPass, Refusal, send, tryLink } from "./node.js";
 import { imageOf, maxBytes, tilesOfPhoto } from "./pictures.js";
 import { pause } from "./places.js";
 import { duration, shapeOf } from "./words.js";
 
-/** A browser opens six connections to the node. Uploads take two, and one is left for all else. */
-const atOnce = 3;
+/** A browser opens six connections to the node. Uploads take two, and tiles that are being stored take one. */
+const fetching = new Gate(3);
+const storing = new Bundles(new Gate(1));
+/** A small file can unpack to hundreds of megabytes, so only a few of those that are being added are drawn at once. */
+const drawing = new Gate(3);
 const remembered = 1000;
 /** Nothing is fetched for a photo that is scrolled past within this time. */
 const glanceSeconds = 0.1;
@@ -74,7 +79,8 @@ async function keep(bucket, file, { facts, thumbnail, preview }) {
   tileNews.dispatchEvent(new Event("learnt"));
   if (refusing.has(bucket)) return;
   const pictures = { thumbnail: await inBase64(thumbnail), preview: await inBase64(preview) };
-  await ask("files/tiles/keep", { bucket, etag: file.etag, ...facts, ...pictures }).catch((error) => {
+  const request = new Blob([JSON.stringify({ bucket, etag: file.etag, ...facts, ...pictures })]);
+  await storing.send("/v1/files/tiles/keep", request).catch((error) => {
     if (error instanceof Refusal && [403, 409, 507].includes(error.status)) refusing.add(bucket);
   });
 }
@@ -115,7 +121,9 @@ async function make(file, source, signal) {
 /** Makes and stores a file's tiles. With its contents at hand, it need not be fetched.
  * @type {(bucket: string, file: StoredFile, contents?: () => Promise<Blob>, signal?: AbortSignal) => Promise<Made>} */
 export async function makeTiles(bucket, file, contents, signal) {
-  const making = (contents ? contents() : linkTo(bucket, file, signal)).then((source) => make(file, source, signal));
+  const making = contents
+    ? drawing.pass(async () => make(file, await contents(), signal))
+    : linkTo(bucket, file, signal).then((link) => make(file, link, signal));
   const made = await remember(idOf(bucket, file), making);
   await keep(bucket, file, made);
   return made;
@@ -149,24 +157,12 @@ export async function findPreview(bucket, file, signal) {
   return preview;
 }
 
-/** @type {(() => void)[]} */
-const queue = [];
-let running = 0;
-
 /** Work that nobody is looking at lets all other work go first.
  * @template T
  * @param {() => Promise<T>} work @param {boolean} [unwatched] @returns {Promise<T>} */
 export async function inTurn(work, unwatched = false) {
-  while (unwatched && queue.length > 0) await pause(0.2, new AbortController().signal);
-  if (running < atOnce) running++;
-  else await new Promise((resolve) => queue.push(() => resolve(null)));
-  try {
-    return await work();
-  } finally {
-    const next = queue.shift();
-    if (next) next();
-    else running--;
-  }
+  while (unwatched && fetching.hasQueue()) await pause(0.2, new AbortController().signal);
+  return fetching.pass(work);
 }
 
 /** Puts a thumbnail in place of a file's icon. It waits an outage out, and meanwhile gives the frame a class that says so.

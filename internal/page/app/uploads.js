@@ -1,7 +1,9 @@
 // The files that are on their way in, and the panel that shows them. They go on while the member looks elsewhere.
 
+import { Bundles } from "./bundles.js";
 import { dialog } from "./dialogs.js";
 import { button, fill, h, hint, messageOf, named, notify, p, row, sentence } from "./dom.js";
+import { Gate } from "./gate.js";
 import { longList } from "./lists.js";
 import { mayPass, readFromDisk, store, storeFromDisk, Taken } from "./node.js";
 import { maxBytes } from "./pictures.js";
@@ -11,8 +13,13 @@ import { isPictured, makeTiles } from "./tiles.js";
 import { noteUnfinished } from "./unfinished.js";
 import { count, nameOf, size } from "./words.js";
 
-/** A browser opens six connections to the node. Thumbnails take three, and one is left for all else. */
-const atOnce = 2;
+/** A browser opens six connections to the node, and tiles take four. */
+const connections = new Gate(2);
+const bundles = new Bundles(connections);
+/** Files of up to this size go in bundles, once a batch has so many. */
+const bundled = { bytes: 500_000, among: 8 };
+/** That many files of bundles are under way at once, tiles included. One that goes alone takes a third of the room. */
+const room = 240;
 const retrySeconds = 15;
 
 /** An upload that is sent again after a clash replaces only the version that it met, which is over.
@@ -40,7 +47,7 @@ class Batch {
   #unfit = [];
   #stored = { files: 0, bytes: 0, already: 0 };
   #bytes = 0;
-  #workers = 0;
+  #room = room;
   #listings = 0;
   #stop = new AbortController();
 
@@ -107,7 +114,7 @@ class Batch {
   #add(upload) {
     this.#waiting.push(upload);
     this.#bytes += upload.content.size;
-    if (this.#workers < atOnce) this.#work();
+    this.#begin();
     this.#draw();
   }
 
@@ -133,19 +140,27 @@ class Batch {
     batch = undefined;
   }
 
-  /** @returns {Promise<void>} */
-  async #work() {
-    this.#workers++;
-    while (!this.#stop.signal.aborted && !ended.aborted) {
+  /** Begins as many as there is room for.
+   * @returns {void} */
+  #begin() {
+    while (this.#room > 0 && !this.#stop.signal.aborted && !ended.aborted) {
       const upload = this.#waiting.shift();
       if (!upload) break;
       this.#sending.add(upload);
-      const file = await this.#send(upload).catch((error) => this.#refused(upload, error));
-      if (file) await this.#arrived(upload, file);
-      this.#sending.delete(upload);
-      this.#draw();
+      this.#work(upload, upload.content.size <= bundled.bytes && this.#left() + this.#stored.files >= bundled.among);
     }
-    this.#workers--;
+  }
+
+  /** @param {Upload} upload @param {boolean} isBundled @returns {Promise<void>} */
+  async #work(upload, isBundled) {
+    const takes = isBundled ? 1 : room / 3;
+    this.#room -= takes;
+    const file = await this.#send(upload, isBundled).catch((error) => this.#refused(upload, error));
+    if (file) await this.#arrived(upload, file);
+    this.#sending.delete(upload);
+    this.#room += takes;
+    this.#begin();
+    this.#draw();
   }
 
   /** A photo is not done until it has its tiles, so that the member keeps the page open for those.
@@ -161,8 +176,8 @@ class Batch {
   }
 
   /** Waits an outage out, for as long as the tab is open.
-   * @param {Upload} upload @returns {Promise<StoredFile>} */
-  async #send(upload) {
+   * @param {Upload} upload @param {boolean} isBundled @returns {Promise<StoredFile>} */
+  async #send(upload, isBundled) {
     const { signal } = this.#stop;
     const progress = (/** @type {number} */ sent) => {
       upload.sent = sent;
@@ -171,10 +186,10 @@ class Batch {
     for (;;) {
       try {
         const { path, content, replace, over } = upload;
-        const how = { replace, over, progress, signal };
-        const file = await (content instanceof Blob
-          ? store(path, content, how)
-          : storeFromDisk(path, content.path, how));
+        const how = { replace, over, progress, signal, bundles: isBundled ? bundles : undefined };
+        const put = () =>
+          content instanceof Blob ? store(path, content, how) : storeFromDisk(path, content.path, how);
+        const file = await (isBundled ? put() : connections.pass(put));
         this.#stored.files++;
         this.#stored.already += Number(file.already ?? false);
         this.#stored.bytes += file.size;
