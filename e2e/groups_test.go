@@ -10,6 +10,7 @@ import (
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"regexp"
 	"strings"
 	"testing"
@@ -259,4 +260,44 @@ func TestMostManagersCanLetOneForget(t *testing.T) {
 	ann.prints("Kept: 1 earlier version", "history", "scores/junk", "--group", "Choir")
 	ann.run(append(forget, ann.phrase)...)
 	ann.sees("Kept: 0 earlier versions", "history", "scores/junk", "--group", "Choir")
+}
+
+func TestAGroupSharesWithEveryoneAndSortsWhatGuestsWrite(t *testing.T) {
+	v := town(t, 4, 3, time.Hour)
+	ann, singer := v.people[0], v.people[3]
+	foundChoir(v.people[:3]...)
+	ann.inChoir().make("scores")
+	code := lastCode(ann.run("bucket", "share", "scores", "--all", "--write", "--group", "Choir"))
+	ann.kill() // so only a manager who has never touched the bucket can help its guest
+	shared, want := lastWord(singer.run("bucket", "accept", code)), map[string][]byte{}
+	for i := range 200 {
+		key := fmt.Sprint("score ", i)
+		want[key] = nil
+		coop.Must(t, singer.put(shared, key, nil))
+	}
+	coop.Eventually(t, time.Minute, func() error {
+		singer.holdsExactly(shared, want)
+		packs, err := filepath.Glob(filepath.Join(v.laptops[0].dir, "index", "listings", "*", "*", "*"))
+		if len(packs) == 0 {
+			return errors.Join(err, errors.New("the bucket has no snapshot"))
+		}
+		return nil
+	})
+}
+
+func TestAnyManagerRestoresAGroupsBuckets(t *testing.T) {
+	v := town(t, 3, 3, time.Hour)
+	ann, bob := v.people[0], v.people[1]
+	foundChoir(v.people...)
+	anns, bobs, score := ann.inChoir(), bob.inChoir(), coop.Random("score", 300_000)
+	anns.make("scores")
+	anns.stores("scores", "requiem", score)
+	bob.sees("confirmed in three homes", "status", "--group", "Choir")
+	coop.Must(t, ann.put("own", "mine", score)) // whose third copy cutPower waits for
+	v.cutPower()
+	v.voteForSuccessor()
+	bob.restoreAll("--group", "Choir")
+	bobs.holds("scores", "requiem", score)
+	anns.stores("scores", "later", []byte("later"))
+	bobs.holds("scores", "later", []byte("later"))
 }

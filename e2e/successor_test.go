@@ -44,10 +44,10 @@ func (v *village) voteForSuccessor() {
 
 // restoreAll does as the command advises. A change of seats that the power cut interrupted may finish after the vote,
 // and name the lost laptop. That partition then needs a second successor.
-func (m *machine) restoreAll() {
+func (m *machine) restoreAll(flags ...string) {
 	m.t.Helper()
 	coop.Eventually(m.t, 3*time.Minute, func() error {
-		out, err := m.command("rescue", "restore", "--yes").CombinedOutput()
+		out, err := m.command(append([]string{"rescue", "restore", "--yes"}, flags...)...).CombinedOutput()
 		if strings.Contains(string(out), "have no successor") {
 			m.voteForSuccessor()
 		}

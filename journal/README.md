@@ -28,6 +28,8 @@ the plan from which the work began, which is not in the repository. Start with [
 - [One API for a member's actions](one-api.md)
 - [A page for members](members-page.md)
 - [Tiles in the photo's own bucket, and a timeline from listings](page-tiles.md)
+- [Small files go in bundles](page-bundles.md)
+- [A second party tries the albums](albums-second-party.md)
 - [Three sheets for one phrase](paper-sheets.md)
 - [Tests that changed with the timeline](changed-tests-0.7-albums.md)
 - [A bucket that outlives its owner](groups.md)

@@ -19,7 +19,9 @@
 | A dead laptop's row looked healthy | It had only what the roster says. | It has that laptop's notices. | `TestAMissingLaptopShowsOnEveryScreen` |
 | A revoked laptop called all others asleep | They answer none that is shut out. | It shows no report, and asks to be left running. | `TestALaptopIsDonatedAndAKeyIsMade` |
 | Back and Forward gave another phrase without a word | Only a reload warned. | The second phrase says to throw the first away. | `TestANewcomerGetsPastAnAddressInUseAndAUsedInvitation` |
-
-**Still open** are the four in [known issues](../docs/known-issues.md#the-page-and-the-commands). Nothing has been tried for them.
+| Undo counted an empty folder as a file | Its marker is an object. | Plans and bursts count folders apart. | `TestAFileAndAFolderGetNoCommonNameAndUndoTellsThemApart` |
+| An upload could take a folder's name | S3 allows that, and only moves checked. | The page lists each folder once, and refuses. A check by the node would cost a listing for each file. | The same |
+| Devices had no dates | The roster has none. | Each device notes when it first knew of the others, and when each last answered. A date in the catalog could be a thief's. | `TestDevicesSaysWhenAComputerAnswered` |
+| Space showed the node's errors for a bucket that was out of reach | Only refusals had plain words. | Those have them too. | `TestABucketThatCannotBeMeasuredGetsPlainWords` |
 
 **Cost.** After a fire, the first member needs one more command to learn of the vote.

@@ -21,7 +21,7 @@ type groupCmd struct {
 }
 
 func (*groupCmd) Help() string {
-	return "A manager works on the group's buckets by adding --group NAME to `bucket`, `history`, `undo`, `usage`, `rescue` or `key add`."
+	return "A manager works on the group's buckets by adding --group NAME to `bucket`, `history`, `undo`, `usage`, `status`, `rescue` or `key add`."
 }
 
 type groupListCmd struct{ dirFlag }
@@ -125,6 +125,7 @@ func (f dirFlag) again() string {
 func (c *bucketAccessCmd) AfterApply(ctx context.Context) error  { return c.actFor(ctx, c.groupFlag) }
 func (c *historyShowCmd) AfterApply(ctx context.Context) error   { return c.actFor(ctx, c.groupFlag) }
 func (c *historyForgetCmd) AfterApply(ctx context.Context) error { return c.actFor(ctx, c.groupFlag) }
+func (c *statusCmd) AfterApply(ctx context.Context) error        { return c.actFor(ctx, c.groupFlag) }
 func (c *undoCmd) AfterApply(ctx context.Context) error          { return c.actFor(ctx, c.groupFlag) }
 func (c *usageCmd) AfterApply(ctx context.Context) error         { return c.actFor(ctx, c.groupFlag) }
 func (c *keyAddCmd) AfterApply(ctx context.Context) error        { return c.actFor(ctx, c.groupFlag) }

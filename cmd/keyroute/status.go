@@ -71,6 +71,7 @@ func fetchReport(ctx context.Context, client *control.Client, depth status.Depth
 
 type statusCmd struct {
 	reportFlags
+	groupFlag
 	// All finds a loss too small for the sample, which includes one of any 2% of the objects in 99.8% of runs. It is
 	// off because its time grows with the data (journal/status-ask-on-demand.md). Use it after a loss, or before wiping
 	// a laptop.

@@ -14,7 +14,7 @@ const groupHeader = "Keyroute-Group"
 
 // aboutBuckets are the starts of those routes' paths. Saved lists of people stay the member's.
 var aboutBuckets = []string{
-	"/v1/files/", storeFromDiskPath, "/v1/usage", "/v1/locate", "/v1/history", "/v1/undo", "/v1/changes",
+	"/v1/files/", storeFromDiskPath, "/v1/usage", "/v1/status", "/v1/locate", "/v1/history", "/v1/undo", "/v1/changes",
 	"/v1/share", "/v1/unshare", "/v1/access", "/v1/guests/", "/v1/roster/spread-revocations",
 	"/v1/bucket/share", "/v1/bucket/unshare", "/v1/bucket/grants", "/v1/bucket/unconfirmed", "/v1/bucket/confirm",
 	"/v1/rescue",

@@ -33,6 +33,9 @@ var (
 	// HasSpread reports whether a laptop has this node's news, or gets it within a few seconds.
 	HasSpread = get("/v1/roster/spread", Everything, hasSpread)
 
+	_ = post("/v1/devices/seen", Everything, func(ctx context.Context, n *node.Node, _ None) (map[identity.Key]node.Sighting, error) {
+		return n.LookForOwnDevices(ctx), nil
+	})
 	_ = post("/v1/roster/heard", Everything, func(_ context.Context, n *node.Node, _ None) ([]identity.Key, error) {
 		return node.HeardRevocations(n.Dir), nil
 	})

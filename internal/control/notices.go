@@ -37,13 +37,27 @@ var (
 	// TryNotices shows a trial notice through each outlet. The node does it, as a service may have no desktop.
 	TryNotices = post("/v1/notices/try", Everything, tryNotices)
 	// Usage says what takes the member's space, and how much the cooperative has.
-	Usage = post("/v1/usage", Files, func(ctx context.Context, n *node.Node, q UsageQuery) (status.Usage, error) {
-		if q.Exact {
-			return n.Status.Usage(ctx, usage.Exact)
-		}
-		return n.Status.Usage(ctx, usage.Sample)
-	})
+	Usage = post("/v1/usage", Files, measureUsage)
 )
+
+func measureUsage(ctx context.Context, n *node.Node, q UsageQuery) (status.Usage, error) {
+	effort := usage.Sample
+	if q.Exact {
+		effort = usage.Exact
+	}
+	u, err := n.Status.Usage(ctx, effort)
+	if u.Yours != nil {
+		sayPlainly(u.Yours.Buckets)
+	}
+	return u, err
+}
+
+// sayPlainly gives the buckets that could not be measured the words that a refusal would have.
+func sayPlainly(buckets []usage.Bucket) {
+	for i, b := range buckets {
+		buckets[i].Plain = meaningOf(b.Cause).plain
+	}
+}
 
 func tryNotices(ctx context.Context, n *node.Node, _ None) ([]Trial, error) {
 	settings, err := config.Load(n.Dir)

@@ -155,13 +155,10 @@ func (r request) copyTo(ctx context.Context, o object.Object, from string, to Pa
 		}
 		return errCopied
 	}
-	attributes := object.Attributes{}
-	attributes.SetOwnDate(o.Modified)
-	for name, value := range o.Attributes {
-		if strings.HasPrefix(name, "content-") || strings.HasPrefix(name, "x-amz-meta-") {
-			attributes[name] = value
-		}
-	}
+	attributes := dated(o)
+	maps.DeleteFunc(attributes, func(name, _ string) bool {
+		return !strings.HasPrefix(name, "content-") && !strings.HasPrefix(name, "x-amz-meta-")
+	})
 	made := o.Summary
 	err := r.check(ctx, to, isFree)
 	if err == nil {

@@ -46,6 +46,18 @@ func TestAChoiceFromSeveralFoldersIsMovedIntoOne(t *testing.T) {
 	h.holds("mine", "a/left", "best/1", "best/3", "c/2", "top")
 }
 
+func TestAMovedFileKeepsItsPlaceInTheTimeline(t *testing.T) {
+	h := newHome(t)
+	h.put("scan.jpg", "it has no date of its own")
+	stored, err := h.Stat(t.Context(), Path{"mine", "scan.jpg"})
+	h.want(err, nil)
+	time.Sleep(time.Until(stored.Modified.Truncate(time.Second).Add(time.Second)))
+	h.change(Change{Keys: []string{"scan.jpg"}, Into: &Path{"mine", "old/"}})
+	if moved, err := h.Stat(t.Context(), Path{"mine", "old/scan.jpg"}); err != nil || moved.Modified.Unix() != stored.Modified.Unix() {
+		t.Errorf("it was of %v, and is of %v: %v", stored.Modified, moved.Modified, err)
+	}
+}
+
 func TestAMoveThatWouldLoseOrHideAFileIsRefused(t *testing.T) {
 	h := newHome(t)
 	for _, key := range []string{"a/same", "b/same", "same", "a/dir", "dir/x", "b/top/x", "top"} {

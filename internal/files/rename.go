@@ -3,6 +3,7 @@ package files
 import (
 	"context"
 	"fmt"
+	"maps"
 
 	"keyroute.example/keyroute/internal/bucket"
 	"keyroute.example/keyroute/internal/consent"
@@ -29,10 +30,18 @@ func (s *Service) rename(ctx context.Context, r request, o object.Object, to Pat
 		}
 		return freeOr(o)(there)
 	}
-	if _, err := s.Stores.For(copier).If(mayCopy).Copy(ctx, o, to.Bucket, to.Key, o.Attributes); err != nil {
+	if _, err := s.Stores.For(copier).If(mayCopy).Copy(ctx, o, to.Bucket, to.Key, dated(o)); err != nil {
 		return err
 	}
 	return deleteIf(ctx, s.Stores.For(renamer), Path{to.Bucket, o.Key}, isUntouched)
+}
+
+// dated is a file's attributes, for a copy. One that has no date of its own goes by when it was stored, and so would its copy.
+func dated(o object.Object) object.Attributes {
+	attributes := object.Attributes{}
+	attributes.SetOwnDate(o.Modified)
+	maps.Copy(attributes, o.Attributes)
+	return attributes
 }
 
 // freeOr lets a write replace only a file with the same contents, such as an interrupted renaming leaves.

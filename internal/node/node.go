@@ -141,6 +141,7 @@ func (n *Node) Run(ctx context.Context, services ...func(context.Context, *Node)
 	parts = append(parts, n.followRestores, n.followGroupsRestores, n.tellMember, n.keepOutlook, n.traffic.Run)
 	if n.Gateway != nil {
 		parts = append(parts, n.settleIn, n.keepChoices, n.reopenForCopy, n.runGateway, n.keepMarks, n.answerSummons, n.repeatRiders, n.actForGroups)
+		parts = append(parts, n.watchOwnDevices)
 	}
 	for _, serve := range services {
 		parts = append(parts, func(ctx context.Context) error { return serve(ctx, n) })

@@ -40,7 +40,8 @@ type Use = {
   kept_bytes: number;
   estimated?: boolean;
 };
-type BucketUse = Use & Named & { shared?: boolean; owner_gone?: boolean; deleted?: boolean; failure?: string };
+type BucketUse = Use &
+  Named & { shared?: boolean; owner_gone?: boolean; deleted?: boolean; failure?: string; plain?: string };
 type Store = Answer & {
   known: boolean;
   room_bytes: number;
@@ -61,7 +62,7 @@ type LargeChange = {
   overwritten: number;
 };
 type Loss = { key: string; time: string; deleted: boolean; size: number; days_left: number; by: string };
-type Burst = { first: string; kind: string; by: string; objects: number };
+type Burst = { first: string; kind: string; by: string; objects: number; folders?: number };
 type Write = {
   time?: string;
   kind: string;
@@ -71,7 +72,7 @@ type Write = {
   unreadable?: boolean;
   aside?: boolean;
 };
-type UndoTally = { objects: number; versions?: number; bytes: number; first: string[] | null };
+type UndoTally = { objects: number; versions?: number; folders?: number; bytes: number; first: string[] | null };
 type UndoAction = "undelete" | "revert" | "remove" | "missing" | "expired";
 type UndoPlan = {
   objects: Partial<Record<UndoAction, UndoTally>> | null;
@@ -123,6 +124,7 @@ type Cooperative = {
   mandate?: { volunteers: Person[]; needed: number; homes: number; weeks: number };
 };
 type Device = { key: string; name: string; laptop: boolean; capacity?: number };
+type Sighting = { known: string; answered?: string };
 type ListedDevice = Device & { standing: string; this: boolean; ordered?: boolean; keeper?: Person };
 type Access = { all: boolean; member?: Person; write: boolean };
 type ShareRequest = { bucket: string; member?: string; members?: string[]; all?: boolean; write?: boolean };
@@ -200,6 +202,7 @@ interface Questions {
   "setup/unproven": [None, boolean];
   changes: [None, { found: LargeChange[] | null; complete: boolean }];
   "changes/meant": [{ bucket: string; author: unknown; until: string }, None];
+  "devices/seen": [None, Record<string, Sighting>];
   "roster/heard": [None, string[] | null];
   start: [None, None];
   autostart: [None, boolean];

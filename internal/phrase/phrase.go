@@ -75,10 +75,13 @@ func In(text string) bool {
 	return false
 }
 
-// withoutNotes is the words of text, less any line, or label before a colon, that has a word which no phrase has.
+// withoutNotes is the words of text, less any line, or label before a colon, that has a word which no phrase has. A long
+// line with only a few of those is no note, but has been mistyped.
 func withoutNotes(text string) (words []string) {
 	for part := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == '\n' || r == '\r' || r == ':' }) {
-		if line := Split(part); !slices.ContainsFunc(line, func(word string) bool { return !listed(word) }) {
+		line := Split(part)
+		strange := len(slices.DeleteFunc(slices.Clone(line), listed))
+		if strange == 0 || len(line) >= Length && strange <= len(line)/4 {
 			words = append(words, line...)
 		}
 	}

@@ -97,3 +97,12 @@ func TestMistakesOnSheetsAreNamed(t *testing.T) {
 		t.Errorf("sheets with their titles and numbers give %v", err)
 	}
 }
+
+func TestASheetWithAMisspeltWordIsNotTakenForANote(t *testing.T) {
+	sheets := New().SplitIntoSheets()
+	sheets[2][4] = "xylophon"
+	_, err := Parse("My own:\n" + typed(sheets[0]) + "\nFrom my sister:\n" + typed(sheets[2]))
+	if err == nil || !strings.Contains(err.Error(), "second sheet that you have given, word 5 is misspelt") {
+		t.Error(err)
+	}
+}

@@ -5,6 +5,7 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"keyroute.example/keyroute/internal/bucket"
@@ -61,6 +62,7 @@ type Burst struct {
 	Author  object.Author `json:"author"`
 	By      string        `json:"by"` // as in a Write
 	Objects int64         `json:"objects"`
+	Folders int64         `json:"folders,omitempty"` // how many of Objects only stand for a folder
 
 	copies int64 // that a renaming has made, whose Objects count its deletions
 }
@@ -207,6 +209,9 @@ func Read(ctx context.Context, objects *object.Gateway, scope Scope) (History, e
 				continue
 			}
 			for _, b := range s.bursts {
+				if strings.HasSuffix(s.key.Key, "/") {
+					b.Folders = b.Objects
+				}
 				if b.Kind != Added || b.Last.After(query.ChangedAfter) {
 					all.add(b)
 				}
@@ -266,6 +271,7 @@ func (b Burst) with(other Burst) Burst {
 		b.Last = other.Last
 	}
 	b.Objects += other.Objects
+	b.Folders += other.Folders
 	b.copies += other.copies
 	return b
 }

@@ -18,6 +18,7 @@ const (
 type Tally struct {
 	Objects  int64    `json:"objects"`
 	Versions int64    `json:"versions,omitempty"` // how many of Objects are only one S3 version of an object
+	Folders  int64    `json:"folders,omitempty"`  // how many others only stand for a folder
 	Bytes    int64    `json:"bytes"`
 	First    []string `json:"first"` // the lowest few keys
 }
@@ -27,6 +28,8 @@ func (t *Tally) add(c change) {
 	t.Bytes += c.size
 	if c.version {
 		t.Versions++
+	} else if c.size == 0 && strings.HasSuffix(c.key, "/") {
+		t.Folders++
 	}
 	key := cmp.Or(c.key, unreadable)
 	at, named := slices.BinarySearchFunc(t.First, key, strings.Compare)

@@ -90,6 +90,9 @@ type Bucket struct {
 	// OwnerGone says that a shared one has lost its owner. Nothing in it can be deleted, so it takes no quota.
 	OwnerGone bool   `json:"owner_gone,omitempty"`
 	Failure   string `json:"failure,omitempty"` // why it could not be measured
+	// Cause is that failure, which the node puts in Plain as the page would say it.
+	Cause error  `json:"-"`
+	Plain string `json:"plain,omitempty"`
 	Use
 }
 
@@ -123,7 +126,7 @@ func Measure(ctx context.Context, objects *object.Gateway, effort Effort) (m Mem
 			if ended {
 				b.Deleted = true
 			} else if err != nil {
-				b.Failure = err.Error()
+				b.Failure, b.Cause = err.Error(), err
 			}
 			return ctx.Err()
 		})

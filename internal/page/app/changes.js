@@ -5,6 +5,7 @@ import { field, h, named, notify, p } from "./dom.js";
 import { ask, plan, store, tryLink } from "./node.js";
 import { go } from "./places.js";
 import { isPhone } from "./session.js";
+import { Twins } from "./twins.js";
 import { count, isShared, nameOf, parentOf, size } from "./words.js";
 
 /** Says "changed" once this tab has changed some files. */
@@ -35,7 +36,11 @@ function typedName(input) {
 /** @type {(within: Path) => Promise<void>} */
 export async function makeFolder({ bucket, key }) {
   const name = h("input", { required: true });
-  const make = async () => store({ bucket, key: `${key}${typedName(name)}/` }, new Blob());
+  const make = async () => {
+    const path = { bucket, key: `${key}${typedName(name)}/` };
+    await new Twins().refuse(path);
+    return store(path, new Blob());
+  };
   const made = await dialog({ title: "New folder", body: field("Name", name), yes: "Make it" }, make);
   if (made) go({ screen: "files", bucket, key: made.key });
 }

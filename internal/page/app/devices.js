@@ -29,7 +29,7 @@ import { follow, refresh } from "./places.js";
 import { startsByItself } from "./running.js";
 import { end } from "./session.js";
 import { upgradeSection } from "./upgrade.js";
-import { size, titleOf } from "./words.js";
+import { size, titleOf, when } from "./words.js";
 
 /** @type {(place: Place, signal: AbortSignal) => HTMLElement} */
 export function devicesScreen(_, signal) {
@@ -39,10 +39,12 @@ export function devicesScreen(_, signal) {
     const shown = h("div", "");
     /** @type {Need[]} */
     let needs = [];
+    /** @type {Record<string, Sighting>} */
+    let seen = {};
     let heard = await fetchHeard();
     const draw = (now = heard) => {
       heard = now;
-      const drawn = devices.map((device) => deviceRow(device, heard.includes(device.key), needs));
+      const drawn = devices.map((device) => deviceRow(device, heard.includes(device.key), needs, seen[device.key]));
       fill(shown, rows(drawn, ""));
     };
     draw();
@@ -51,6 +53,11 @@ export function devicesScreen(_, signal) {
       if (devices.some((device) => needsOf(device, needs).length > 0)) draw();
     };
     showNeeds().catch(() => null);
+    const showSeen = async () => {
+      seen = await ask("devices/seen", {}, signal); // which waits for computers that are off
+      if (Object.keys(seen).length > 0) draw();
+    };
+    showSeen().catch(() => null);
     const isPending = devices.some(({ standing, key }) => standing === "revoked" && !heard.includes(key));
     if (isPending) follow(heard, fetchHeard, draw, signal, 1);
     return shown;
@@ -72,8 +79,8 @@ export function devicesScreen(_, signal) {
 const needsOf = ({ key }, needs) => needs.filter(({ subjects }) => subjects?.includes(key));
 
 /** A revocation that no laptop has heard of has no effect.
- * @type {(device: ListedDevice, isHeard: boolean, needs: Need[]) => HTMLElement} */
-function deviceRow(device, isHeard, needs) {
+ * @type {(device: ListedDevice, isHeard: boolean, needs: Need[], seen?: Sighting) => HTMLElement} */
+function deviceRow(device, isHeard, needs, seen) {
   const role = device.laptop ? `Donated, with ${size(device.capacity ?? 0)}` : "Opens all your files";
   const keeper = device.keeper && [" · kept by ", named(device.keeper.label)];
   const revoked = device.standing === "revoked";
@@ -82,11 +89,13 @@ function deviceRow(device, isHeard, needs) {
   const tool = device.this ? hint("This computer") : !revoked && button("Revoke", () => revoke(device));
   const mayOrder = device.laptop && (device.standing === "admitted" || device.ordered);
   const order = mayOrder && button(device.ordered ? "Keep it" : "Retire", () => retire(device));
+  const answer = seen?.answered ? `last answered ${when(seen.answered)}` : "has not answered since";
+  const dates = seen && h("span", "own-line", `Known here since ${when(seen.known)} · ${answer}`);
   const troubles = needsOf(device, needs).map(({ level, text }) => h("span", `own-line says-${level}`, sentence(text)));
   return row(
     "laptop",
     named(device.name),
-    [revoked ? revocation : [role, keeper, standing], ` · ${device.key.slice(0, 8)}`, troubles],
+    [revoked ? revocation : [role, keeper, standing], ` · ${device.key.slice(0, 8)}`, dates, troubles],
     [order, tool],
   );
 }

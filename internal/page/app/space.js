@@ -111,7 +111,7 @@ function usageCard(bucket, signal) {
     [backupBucket]: "Backups of your computers",
   }[name];
   const title = isKeyroutes(name) ? own : [shared && "Your files in ", named(titleOf(name)), deleted && " (deleted)"];
-  if (failure) return h("div", "card padded stack", h("strong", "", title), problem(failure));
+  if (failure) return h("div", "card padded stack", h("strong", "", title), problem(bucket.plain ?? failure));
   const open = button("Open", () =>
     go(name === backupBucket ? { screen: "backup" } : { screen: "files", bucket: name }),
   );

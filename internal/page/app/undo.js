@@ -45,9 +45,9 @@ function pastOf(bucket, signal) {
   return later(async () => {
     const [losses, past] = await Promise.all([ask("history/losses", scope, signal), ask("history", scope, signal)]);
     const folder = choice([["", "The whole bucket"], ...foldersOf(losses.latest).map((key) => [key, `Only ${key}`])]);
-    const change = (/** @type {Burst} */ { objects, kind, first, by }) => {
+    const change = (/** @type {Burst} */ { objects, folders, kind, first, by }) => {
       const back = button("Go back to before this", () => undo({ bucket, key: folder.value, prefix: true }, first));
-      return row("undo", `${count(objects, "file")} ${verbs[kind] ?? kind}`, `${when(first)} · by ${by}`, back);
+      return row("undo", `${amountOf({ objects, folders })} ${verbs[kind] ?? kind}`, `${when(first)} · by ${by}`, back);
     };
     const which = field("What to put back", folder, "Every later change there is taken back too.");
     return [
@@ -96,14 +96,17 @@ export async function earlierVersions(path) {
 /** @type {(plan: UndoPlan, ...actions: UndoAction[]) => number} */
 const total = (plan, ...actions) => actions.reduce((sum, action) => sum + (plan.objects?.[action]?.objects ?? 0), 0);
 
+/** @type {(tally: {objects: number, folders?: number, versions?: number}) => string} */
+function amountOf({ objects, folders = 0, versions = 0 }) {
+  const kinds = Object.entries({ file: objects - folders - versions, folder: folders, version: versions });
+  return kinds.flatMap(([kind, n]) => (n > 0 ? count(n, kind) : [])).join(" and ") || count(0, "file");
+}
+
 /** @type {(tally: UndoTally | undefined, say: (files: string) => string) => Child} */
 function effect(tally, say) {
   if (!tally?.first) return null;
   const names = tally.first.map((key, i) => [i > 0 && ", ", named(key)]);
-  const versions = tally.versions ?? 0;
-  const files = tally.objects - versions;
-  const both = [files > 0 && count(files, "file"), versions > 0 && count(versions, "version")].filter(Boolean);
-  return h("li", "", say(both.join(" and ")), hint(names, tally.objects > names.length && ", and more"));
+  return h("li", "", say(amountOf(tally)), hint(names, tally.objects > names.length && ", and more"));
 }
 
 /** @type {(plan: UndoPlan) => Child[]} */

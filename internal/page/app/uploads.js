@@ -10,6 +10,7 @@ import { maxBytes } from "./pictures.js";
 import { pause } from "./places.js";
 import { ended } from "./session.js";
 import { isPictured, makeTiles } from "./tiles.js";
+import { Twins } from "./twins.js";
 import { noteUnfinished } from "./unfinished.js";
 import { count, nameOf, size } from "./words.js";
 
@@ -48,6 +49,7 @@ class Batch {
   #stored = { files: 0, bytes: 0, already: 0 };
   #bytes = 0;
   #room = room;
+  #twins = new Twins();
   #listings = 0;
   #stop = new AbortController();
 
@@ -97,6 +99,7 @@ class Batch {
   /** @param {Source} source @returns {Promise<void>} */
   async addAll(source) {
     this.#listings++;
+    this.#twins = new Twins();
     this.#draw();
     try {
       for await (const chosen of source) {
@@ -120,6 +123,7 @@ class Batch {
 
   /** @param {Upload[]} uploads @param {(upload: Upload) => Upload | undefined} change @returns {void} */
   #again(uploads, change) {
+    this.#twins = new Twins(); // the member may have renamed something
     for (const upload of uploads.map(change)) {
       if (upload) this.#add({ ...upload, sent: 0, why: undefined });
     }
@@ -186,6 +190,7 @@ class Batch {
     for (;;) {
       try {
         const { path, content, replace, over } = upload;
+        await this.#twins.refuse(path, signal);
         const how = { replace, over, progress, signal, bundles: isBundled ? bundles : undefined };
         const put = () =>
           content instanceof Blob ? store(path, content, how) : storeFromDisk(path, content.path, how);

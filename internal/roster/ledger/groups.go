@@ -310,16 +310,19 @@ func (s *State) Drafts() (drafts []Draft) {
 	return drafts
 }
 
-// NextSerial is the lowest number for a group's next term that no other motion than own has. Two terms that have been in force
-// must not share their eras' numbers.
+// NextSerial is the lowest number for a group's next term that no other motion than own has. It is above that of every term
+// which may have been in force, as a bucket takes no writes in an earlier era than its policy's.
 func (s *State) NextSerial(g Group, own roster.Hash) int {
-	taken := map[int]bool{}
+	taken, serial := map[int]bool{}, g.Serial+1
 	for id, m := range s.allMotions() {
-		if m.Term != nil && m.About() == g.Key && id != own {
-			taken[m.Term.Serial] = true
+		if m.Term == nil || m.About() != g.Key || id == own {
+			continue
+		}
+		taken[m.Term.Serial] = true
+		if s.termMayHaveHeld(id) {
+			serial = max(serial, m.Term.Serial+1)
 		}
 	}
-	serial := g.Serial + 1
 	for taken[serial] {
 		serial++
 	}

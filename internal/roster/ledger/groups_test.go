@@ -173,7 +173,7 @@ func TestFormerManagersCannotReplaceTheTermThatRemovedThem(t *testing.T) {
 func TestTheWritersOfATermThatLostARaceStayKnown(t *testing.T) {
 	w, first := choirWorld(t)
 	elsewhere := w.branch(t)
-	elsewhere.sign(after(first, 3, "m2 m1 m4"), "m1 m2 m4")
+	elsewhere.sign(after(first, 5, "m2 m1 m4"), "m1 m2 m4")
 	elsewhere.work("m0 m1", false)
 	loser := elsewhere.delegateOf("m4", "m4-pc")
 	w.sign(after(first, 2, "m0 m1 m3"), "m0 m1 m3")
@@ -183,6 +183,9 @@ func TestTheWritersOfATermThatLostARaceStayKnown(t *testing.T) {
 	w.weeks(5, choirsKeepers)
 	w.managedBy("m0 m1 m3")
 	w.acts(loser, false)
+	if g, _ := w.Group(key("choir")); w.NextSerial(g, roster.Hash{}) != 6 {
+		t.Error("the next term's eras would not follow the loser's")
+	}
 }
 
 func TestAGroupsQuotaIsSetByAVote(t *testing.T) {

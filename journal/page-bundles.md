@@ -1,0 +1,17 @@
+# Small files go in bundles
+
+3,000 small photos took the page over ten minutes, and rclone under one. The line was idle: a browser opens six connections to a node, and each file waited out several rounds among the laptops, and then again for its tile.
+
+## The decision
+
+The page sends up to 48 requests as one multipart form, and the node serves them side by side with the handlers that it already had. Each is checked for its own scope, and has its own reply. So a bundle adds no way of storing a file. The rounds of one bundle's writes are batched too.
+
+| Other way | Why not |
+|---|---|
+| HTTP/2 | Browsers speak it only over TLS, and the page is on plain loopback. |
+| More host names, for more connections | The session is bound to one origin. |
+| The node walks the folder and stores all of it | The browser makes the tiles, and files that are picked one by one would stay slow. |
+
+## What is left
+
+The aim was 60 s, and it is [missed](../docs/figures/page.md#many-small-photos). A tile is an object of its own, so the page writes twice the records that rclone does, and for photos this small nearly twice the bytes. At 20 Mbit/s the bytes alone take 77 s. To go lower, a photo that is hardly larger than its tile would have to serve as its own. Several calls to the index for each file are also still made one by one.
