@@ -7,3 +7,4 @@
 | `TestATryAfterOneThatWasStoredIsNoClashAndNoWrite` | The second answer equals the first. | It also says that the file was there. | The page counts those. |
 | `TestFilesAreStoredFoundRenamedDeletedAndBroughtBack` | A name keeps its `?` in a zip. | It has `%3F`. | Windows cannot unpack the first. |
 | `TestALargeFolder` | It opens as pictures. | It opens as a list. | It would now open as a timeline, which `TestALargeTimeline` times. |
+| `TestTheWritersOfATermThatLostARaceStayKnown` | The losing term's serial is 3. | It is 5, and the next term's must be 6. | A new term's eras must follow those of any that may have held. |
