@@ -57,13 +57,13 @@ func TestACallWaitsForItsLevel(t *testing.T) {
 func upgradeOneAtATime(t *testing.T, earlier string, supported level.Level) {
 	const week = 2 * time.Second
 	program := coop.Program(t)
-	c := coop.StartWith(t, earlier, "demo", "--homes", "6", "--laptops-per-home", "1", "--gateways", "3")
+	c := coop.StartWith(t, earlier, "demo", "--homes", "6", "--laptops-per-home", "1", "--gateways", "2")
 	upgrade := func(n *coop.Node) {
 		n.Terminate()
 		n.Argv[0] = program
 		n.Restart()
 	}
-	laptops, fresh, old, stale := c.Hosts(), c.Gateway(0), c.Gateway(1), c.Gateway(2)
+	laptops, fresh, old := c.Hosts(), c.Gateway(0), c.Gateway(1)
 	for _, laptop := range laptops {
 		laptop.Terminate()
 		changeSettings(t, laptop.Dir, map[string]any{"timers": map[string]string{"settle": week.String()}})
@@ -103,6 +103,7 @@ func upgradeOneAtATime(t *testing.T, earlier string, supported level.Level) {
 	says(t, laggard, "too old for the cooperative, so it counts as asleep", "doctor")
 	says(t, fresh, "count as asleep: "+laggard.Name, "status")
 	says(t, fresh, "5 laptops run", "version", "--laptops")
+	says(t, old, "uses a newer Keyroute than this device", "status")
 	if err := old.Bucket("photos").Put("1", []byte("too late")); err == nil {
 		t.Error("the laptops have taken a write from a device that the level has passed")
 	}
@@ -112,6 +113,5 @@ func upgradeOneAtATime(t *testing.T, earlier string, supported level.Level) {
 
 	upgrade(laggard)
 	says(t, fresh, "6 laptops run", "version", "--laptops")
-	says(t, stale, "uses a newer Keyroute than this device", "status") // 0.6 says so only once no laptop is behind
 	serves()
 }

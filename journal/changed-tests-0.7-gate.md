@@ -7,12 +7,15 @@ The seat can still send, and it spread the record between the next change's read
 
 The test now allows that once, and only if the object then has the failed change's label. It still fails if the change needs the seat.
 
-## Two races of tests, found on crowded cores
+## A node that starts again
 
-| Test | Its fault | Now |
-|---|---|---|
-| `TestACooperativeUpgradesOneLaptopAtATime` | It waited for a device of 0.6 to say that it must upgrade, while a laptop was behind too. 0.6 names only the laptop then. The test passed if the roster had dropped that laptop, after a few of its two-second weeks. | A third device stays on 0.6, and must say so once the laptop is upgraded. |
-| `TestADeviceThatGoesBackInTimeGetsItsKeysAndSettingsBack` | The node starts again by itself when it takes its settings back, and the test called it in those 50 ms. | It still tries the removed key at once, and then waits for that restart. |
+`TestADeviceThatGoesBackInTimeGetsItsKeysAndSettingsBack` failed on crowded cores. The node starts again by itself when it takes its settings back, and the test called it in those 50 ms.
+It still tries the removed key at once, and then waits for that restart.
+
+## A wrong guess
+
+`TestACooperativeUpgradesOneLaptopAtATime` waits for a device of 0.6 to say that it must upgrade. 0.6 says so only once the roster has dropped the laptop that is behind, so I took a failure for a race, and moved the check.
+The fault was the product's: 0.6 could not follow a settlement with a new field. The test is as it was.
 
 ## Files in memory
 
