@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
@@ -45,13 +46,22 @@ func TestAnOfficeBlocksUDPAndThenAllowsIt(t *testing.T) {
 
 	const byTCP = "This network blocks UDP"
 	shellIn(t, homes, officeFirewall)
+	// A doctor that begins before the streams reports that moment, and can take half a minute over its silent laptops.
+	streams := func() string { return shellIn(t, homes, "ss -Htn state established dst 192.0.2.100") }
+	coop.Eventually(t, 30*time.Second, func() error {
+		if streams() == "" {
+			return errors.New("there is no stream")
+		}
+		return nil
+	})
+	ann.sees(`"by_tcp"`, "status", "--json")
 	ann.sees(byTCP, "doctor")
 	ann.sees("3 of 3 laptops", "status")
 
 	shellIn(t, homes, "nft delete table ip office")
 	coop.Eventually(t, 30*time.Second, func() error {
-		if streams := shellIn(t, homes, "ss -Htn state established dst 192.0.2.100"); streams != "" {
-			return fmt.Errorf("still by TCP: %s", streams)
+		if open := streams(); open != "" {
+			return fmt.Errorf("still by TCP: %s", open)
 		}
 		return nil
 	})

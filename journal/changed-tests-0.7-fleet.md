@@ -15,4 +15,7 @@ A second party, who wrote none of those changes, read each difference.
 | `TestStatusFollowsTheCopies` | `status` prints a link to that page. | It prints none. | The page is gone, and the changelog says so. |
 | `TestBrowser` | Drives the status page. | Drives Space and Laptops. Another site now knows the owner's token, and not a weaker one. | **Weaker in two places, now mended:** it no longer looked for the quota, and looked for injected markup only on Laptops, while the awkward name is on Space. Its refusal of the status token went with that token, and its count of homes with the picture of the town. |
 
+`TestAnOfficeBlocksUDPAndThenAllowsIt` failed once on crowded cores. Its first `doctor` began before the node had turned to TCP, and outlasted the 30 s, so there was no second. The node's log shows that it had turned 15 s after its start.
+It now gives the first stream the same 30 s, and runs `doctor` once `status` shows the change. **The second party made this change, so nobody else has read it.**
+
 With the stick and orders from afar, no test changed. `TestARetirementThatNeedsLongerSaysSoPlainly` moved to `internal/node`, with its subject.
