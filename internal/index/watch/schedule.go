@@ -39,14 +39,12 @@ const (
 	// handoverAtOnce is how many empty partitions one host changes at once for a seat that is leaving.
 	// The laptop has seconds, and changes that run together share their commits.
 	handoverAtOnce = 32
-	// An optional change looks every sluggishGap whether the host has recovered. It goes ahead anyway after a part of a
+	// An optional change looks every sluggishGap whether the disk has recovered. It goes ahead anyway after a part of a
 	// generation, two hours of a day.
 	sluggishGap, sluggishShare = 2 * time.Second, 12
 	// idleGap spaces the changes of empty partitions that could wait, over the whole cooperative. A new laptop or a
 	// morning calls for a thousand of those.
 	idleGap = 60 * time.Millisecond
-	// strainedGap replaces it on a strained host, for all changes of empty partitions but those of a hand-over.
-	strainedGap = 5 * idleGap
 )
 
 // urgency orders changes. In a small cooperative a host has hundreds of seats, most of them empty, and
@@ -116,12 +114,7 @@ func (s *Scheduler) Run(ctx context.Context) {
 				}
 			}
 		}
-		rested := time.Now().Add(lookGap)
-		if !wake.After(ctx, lookGap) {
-			return
-		}
-		s.host.NoteLateness(time.Since(rested))
-		if !wake.AfterOr(ctx, time.Until(next), s.wake) {
+		if !wake.After(ctx, lookGap) || !wake.AfterOr(ctx, time.Until(next), s.wake) {
 			return
 		}
 	}
@@ -274,9 +267,7 @@ func (s *Scheduler) schedule(p uint16, u urgency) (look time.Time, start bool) {
 		}
 		look = later(d.wanted.Add(wait), retry)
 		need := s.need(o, u)
-		// An empty partition that stops only puts new buckets off, so it must not take a strained host's time from those in use.
-		spared := u >= exposed && o.Config.Epoch > 0 && s.host.Strained() && !slices.ContainsFunc(o.Config.Keys(), s.goesSoon)
-		idle := u == empty && need != pressing || u == stocked && need == relief || spared
+		idle := u == empty && need != pressing || u == stocked && need == relief
 		if need == optional && u < exposed && len(o.Planned) == len(o.Config.Seats) && !o.Config.Due(o.Awake, o.Length) {
 			// Hosts settle one by one after a morning or an admission, and one change can seat them all.
 			look = later(look, now.Add(o.Length/outlook.SettleShare-s.observer.Facts(p).Began.Awake()))
@@ -284,7 +275,7 @@ func (s *Scheduler) schedule(p uint16, u urgency) (look time.Time, start bool) {
 		if need == optional {
 			look = later(look, later(s.risersReady(o, d), s.planSettled(o, d)))
 		}
-		if need == optional && s.yields(d) {
+		if need == optional && s.sparesDisk(d) {
 			if idle {
 				s.nextIdle = later(s.nextIdle, now.Add(sluggishGap))
 			} else {
@@ -292,7 +283,7 @@ func (s *Scheduler) schedule(p uint16, u urgency) (look time.Time, start bool) {
 			}
 		}
 		if idle && s.nextIdle.After(look) && s.nextIdle.After(now) {
-			if look = s.nextIdle; u >= exposed { // there may be hundreds, of which one is looked at then
+			if look = s.nextIdle; u == empty { // there may be hundreds, of which one is looked at then
 				s.concerns.narrow(p)
 				s.idle[p] = true
 				return look, false
@@ -302,9 +293,6 @@ func (s *Scheduler) schedule(p uint16, u urgency) (look time.Time, start bool) {
 			d.busy, look = true, time.Time{}
 			if idle {
 				s.nextIdle = now.Add(idleGap * time.Duration(o.Planner.Laptops))
-			}
-			if spared {
-				s.nextIdle = now.Add(strainedGap * time.Duration(o.Planner.Laptops))
 			}
 		}
 	}
@@ -316,10 +304,10 @@ func (s *Scheduler) schedule(p uint16, u urgency) (look time.Time, start bool) {
 
 func later(a, b time.Time) time.Time { return slices.MaxFunc([]time.Time{a, b}, time.Time.Compare) }
 
-// yields reports whether an optional change should wait for the disk or the processor. Writes are held up from the freeze to the
+// sparesDisk reports whether an optional change should wait for the disk. Writes are held up from the freeze to the
 // next epoch, which is three commits in a row, each behind the one in progress. It needs s.mu.
-func (s *Scheduler) yields(d *duty) bool {
-	return (s.host.Store.Sluggish() || s.host.Strained()) && time.Since(d.wanted) < s.host.Generation()/sluggishShare
+func (s *Scheduler) sparesDisk(d *duty) bool {
+	return s.host.Store.Sluggish() && time.Since(d.wanted) < s.host.Generation()/sluggishShare
 }
 
 // askAfter asks the ranking whether a partition without a quorum has moved on, and says when to look again. An unused
@@ -342,7 +330,7 @@ func (s *Scheduler) tend(ctx context.Context, p uint16, u urgency, running *atom
 	epoch := s.host.Store.Status(p).Config.Epoch
 	err := s.proposer.Change(ctx, p, u >= exposed, func(o outlook.Outlook) bool {
 		s.mu.Lock()
-		spares := s.yields(s.duty(p))
+		spares := s.sparesDisk(s.duty(p))
 		s.mu.Unlock()
 		return spares && s.need(o, u) == optional
 	})
