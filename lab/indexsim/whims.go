@@ -79,8 +79,8 @@ func (w *whims) ToFreeze(s policy.Situation, lagging []identity.Key) []identity.
 
 func (w *whims) ForProbes(s policy.Situation) policy.Wait { return w.wait(w.Usual.ForProbes(s)) }
 
-func (w *whims) ForPromises(s policy.Situation, change *seat.Change, late int) policy.Wait {
-	return w.wait(w.Usual.ForPromises(s, change, late))
+func (w *whims) ForPromises(s policy.Situation, change *seat.Change, late int, elapsed time.Duration) policy.Wait {
+	return w.wait(w.Usual.ForPromises(s, change, late, elapsed))
 }
 
 func (w *whims) ForInstalls(s policy.Situation, planned []seat.Seat, ready int, elapsed time.Duration) policy.Wait {

@@ -163,7 +163,7 @@ func (pr *attempt) prepare(ctx context.Context) (err error) {
 func (pr *attempt) freeze(ctx context.Context) error {
 	change, seats := pr.course.Change, pr.policy.ToFreeze(pr.situation(), pr.lagging())
 	late := slices.DeleteFunc(slices.Clone(seats), func(key identity.Key) bool { _, ok := pr.reports[key]; return !ok })
-	s := pr.situation()
+	began, s := time.Now(), pr.situation()
 	failures, err := pr.run(ctx, round{
 		step: wire.Freeze, to: seats, terms: wire.Order{Ballot: change.Ballot()}, wait: policy.ForAll,
 		heard: func(from identity.Key, a wire.Answer) policy.Wait {
@@ -175,7 +175,7 @@ func (pr *attempt) freeze(ctx context.Context) error {
 			if from == pr.host.Self.Key {
 				pr.installEarly()
 			}
-			return pr.policy.ForPromises(s, change, len(late))
+			return pr.policy.ForPromises(s, change, len(late), time.Since(began))
 		},
 	})
 	if err == nil && !change.Frozen() {

@@ -63,8 +63,9 @@ type Policy interface {
 
 	// ForProbes is asked before a round of probes.
 	ForProbes(s Situation) Wait
-	// ForPromises is asked after each promise. late counts the seats that have answered the probe, and not yet the freeze.
-	ForPromises(s Situation, change *seat.Change, late int) Wait
+	// ForPromises is asked after each promise, so long after the round began.
+	// late counts the seats that have answered the probe, and not yet the freeze.
+	ForPromises(s Situation, change *seat.Change, late int, elapsed time.Duration) Wait
 	// ForInstalls is asked whenever another of the planned hosts holds the records, so long after the round began.
 	ForInstalls(s Situation, planned []seat.Seat, ready int, elapsed time.Duration) Wait
 	// ForVotes is asked after each vote for an epoch that is decided. Below beyondDoubt votes, each host that is shown the

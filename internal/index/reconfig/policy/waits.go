@@ -11,7 +11,7 @@ const (
 	// lateVotes is how long a change that has a quorum of promises or votes waits for the other seats'.
 	lateVotes = 60 * time.Millisecond
 	// lateInAStream replaces it for promises while writes stream in, as each late seat then has some that the others lack.
-	lateInAStream = 500 * time.Millisecond
+	lateInAStream, longestLateness = 500 * time.Millisecond, 4 * time.Second
 	// A change that many writes wait for takes no further votes while its chain has fewer links than shortChain.
 	shortChain = 4
 	// InstallPatience is how long writes wait for a host that the next epoch can do without.
@@ -34,10 +34,10 @@ func (Usual) ForProbes(s Situation) Wait {
 // ForPromises waits a little for seats that have accepted no value, if some of the first quorum have. It also waits a moment
 // for the rest. One may hold a write that the freeze cut in two, which would otherwise surface in the vote, where each
 // seat has each other copy it in turn.
-func (Usual) ForPromises(s Situation, change *seat.Change, late int) Wait {
+func (Usual) ForPromises(s Situation, change *seat.Change, late int, elapsed time.Duration) Wait {
 	patience := lateVotes
-	if s.Streams {
-		patience = lateInAStream
+	if s.Streams { // on slow disks, a seat is late by a whole commit
+		patience = max(lateInAStream, min(elapsed, longestLateness))
 	}
 	brisk := s.Unused || s.Stalled || s.Config.Parked()
 	switch {
