@@ -120,7 +120,9 @@ the plan from which the work began, which is not in the repository. Start with [
 - [bbolt, with readers held back until the fsync](index-store.md)
 - [A commit costs what it changes, and the file shrinks](index-free-pages.md)
 - [Why a hot bucket stopped](index-spinning-disks.md)
-- [A hot bucket at its full rate](index-hot-bucket.md)
+- [A hot bucket at its full rate](index-hot-bucket.md), and [with 300 writes a second](hot-bucket-writes.md)
+- [A change of seats under a stream of writes](change-under-writes.md), and [the tests that changed with its driver](changed-tests-0.7-driver.md)
+- [The first morning](first-morning.md)
 - [Parking at night, against late risers declining seats](index-nights.md)
 - [Seat changes that fed an overload](index-overload.md)
 - [Mornings that never ended, and a window for a host's own work](index-mornings.md)
@@ -887,6 +889,7 @@ One entry for each bug: who found it, how it showed, its cause, its fix and its 
 - [`torn-write-holds-retirement`](bug-torn-write-holds-retirement.md): Half a block from a power cut holds a retirement up
 - [`trial-killed-while-others-sleep`](bug-trial-killed-while-others-sleep.md): A good release failed its trial while all other laptops slept
 - [`twin-epoch`](bug-twin-epoch.md): A laptop that held another epoch with the same number never rejoined
+- [Two bodies of one write kept the seats apart](bug-twin-in-the-history.md)
 - [`twin-record-unreadable`](bug-twin-record-unreadable.md): After an unshare or a revocation, an object got 503 while one of three homes was off
 - [`two-addresses`](bug-two-addresses.md): With a cable beside Wi-Fi, the open host lost every neighbour
 - [`two-big-puts`](bug-two-big-puts.md): Two large PUTs shut every other upload of over 1 MiB out of the gateway
