@@ -35,6 +35,7 @@ var openTo = map[control.Scope][]string{
 		"/v1/files/timeline", "/v1/files/mark", "/v1/files/tile", "/v1/files/tiles/keep", "/v1/files/tiles/remove",
 		"/v1/lists", "/v1/lists/save", "/v1/bucket/lists", "/v1/bucket/lists/save",
 		"/v1/offers", "/v1/offers/decline", "/v1/bucket/offers", "/v1/bucket/decline",
+		"/v1/files/bundle", "/v1/groups", "/v1/group/find",
 	},
 }
 

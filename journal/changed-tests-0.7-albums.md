@@ -8,3 +8,4 @@
 | `TestFilesAreStoredFoundRenamedDeletedAndBroughtBack` | A name keeps its `?` in a zip. | It has `%3F`. | Windows cannot unpack the first. |
 | `TestALargeFolder` | It opens as pictures. | It opens as a list. | It would now open as a timeline, which `TestALargeTimeline` times. |
 | `TestTheWritersOfATermThatLostARaceStayKnown` | The losing term's serial is 3. | It is 5, and the next term's must be 6. | A new term's eras must follow those of any that may have held. |
+| `TestEveryRouteAgainstEveryToken` | | The token for files also opens `/v1/groups`, `/v1/group/find` and `/v1/files/bundle`. | A phone opens its member's groups. The first two only read the roster, as `/v1/members` does. Each request in a bundle is checked for its own scope. |
