@@ -6,7 +6,7 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"sync/atomic"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -21,6 +21,8 @@ const (
 	// Up to width keys are dealt with at once, so that their reads and deletes share rounds. A pass begins with firstWidth,
 	// and adds one for every widenAfter that it has done. So a mistaken rule that is removed at once has deleted little.
 	width, firstWidth, widenAfter = object.BatchWidth, 4, 2
+	// It narrows again for each that takes slowKey, so that the member's own requests do not queue behind it.
+	slowKey = 2 * time.Second
 	// A key with old versions, or an upload, takes many rounds of its own.
 	heavyWidth = 16
 	// The keys that may be due are gathered until they have gatheredVersions, and taken in the index's order. The seats'
@@ -41,11 +43,13 @@ type pass struct {
 	due      []key // that have been gathered
 	gathered int   // their versions
 
-	room, heavy chan struct{} // a token for each piece of work that may begin
-	done        atomic.Int64
+	room, heavy chan struct{}  // a token for each piece of work that may begin
 	checks      wake.Rounds    // of the rules
 	work        errgroup.Group // one key's failure does not keep the others from their turn
 	stop        context.CancelCauseFunc
+
+	mu            sync.Mutex
+	done, widened int
 }
 
 func (p *pass) run(ctx context.Context) (err error) {
@@ -143,16 +147,31 @@ func (p *pass) begin(ctx context.Context, heavy bool, do func() error) error {
 		}
 	}
 	p.work.Go(func() error {
+		began := time.Now()
 		err := do()
-		if done := p.done.Add(1); done%widenAfter == 0 && firstWidth+done/widenAfter <= width {
-			needed = append(needed, p.room)
+		if heavy {
+			p.heavy <- struct{}{}
 		}
-		for _, tokens := range needed {
-			tokens <- struct{}{}
+		for range 1 + p.widening(!heavy && time.Since(began) >= slowKey) {
+			p.room <- struct{}{}
 		}
 		return err
 	})
 	return nil
+}
+
+// widening notes a piece of work that has ended, and returns by how much the pass widens: -1, 0 or 1.
+func (p *pass) widening(slow bool) (by int) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	p.done++
+	if slow && p.widened > 0 {
+		by = -1
+	} else if !slow && p.done%widenAfter == 0 && firstWidth+p.widened < width {
+		by = 1
+	}
+	p.widened += by
+	return by
 }
 
 func (p *pass) visitUploads(ctx context.Context) error {
