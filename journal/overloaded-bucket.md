@@ -30,6 +30,9 @@ So a window begins only once no round has been quick for 750 ms, and a round tha
 
 **Another: that the refusal can be `SlowDown`.** That promises that a PUT has had no effect. But a conditional write reserves again after its record may have been stored. So it is a plain 503.
 
+**A third: that many calls make a crowd.** On cores that other work filled, `TestFaultsUnderLoad`'s three gateways were held back until no multipart upload finished. Each round of a request can be refused, so those with many rounds suffer most.
+A seat now also needs calls from eight devices, unless it is hot or has a queue of its own. In a true overload, such requests still fare worst.
+
 ## Not shown
 
 The run of 160 laptops has not been repeated, and neither has the one of a thousand nodes behind [`overload-no-recovery`](bug-overload-no-recovery.md). The seats' own refusals, and the calls that are kept for hosts, have not been measured alone.

@@ -7,16 +7,21 @@ import (
 	"sync"
 	"time"
 
+	lru "github.com/hashicorp/golang-lru/v2"
 	"golang.org/x/time/rate"
 
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/mesh/identity"
 )
 
 const (
 	// A partition is crowded from crowdedCalls calls a second, and hot from hotPartition, which take up to half of a slow
 	// processor. The calls of so many partitions are counted.
 	crowdedCalls, hotPartition, countedPartitions = 100, 500, 64
+	// Short of being hot, it takes calls from crowdDevices. Fewer bound their own requests well enough, and to hold those back
+	// whenever a fault makes rounds slow would only starve the requests that take many rounds.
+	crowdDevices, deviceLife = 8, 5 * time.Second
 	// All partitions are crowded while the host works on crowdedWork requests, or some wait for its disk.
 	crowdedWork = 64
 	// It begins no more than mostWork reads, or writes, while those take over slowWork.
@@ -24,17 +29,24 @@ const (
 )
 
 // heat counts a partition's calls.
-type heat struct{ crowded, hot *rate.Limiter }
+type heat struct {
+	crowded, hot *rate.Limiter
+	callers      *lru.Cache[identity.Key, time.Time] // the latest, with their last calls
+}
 
 // countCall says in a reply's head how fast the partition's calls are coming.
-func (s *Server) countCall(p uint16, head *wire.Head) {
+func (s *Server) countCall(p uint16, from identity.Key, head *wire.Head) {
 	h, known := s.heat.Get(p)
 	if !known {
 		h = heat{crowded: rate.NewLimiter(crowdedCalls, crowdedCalls), hot: rate.NewLimiter(hotPartition, hotPartition)}
+		h.callers, _ = lru.New[identity.Key, time.Time](crowdDevices) // fails only for a size below one
 		s.heat.Add(p, h)
 	}
+	h.callers.Add(from, time.Now())
+	_, oldest, _ := h.callers.GetOldest()
+	many := h.callers.Len() == crowdDevices && time.Since(oldest) < deviceLife
 	head.Hot = !h.hot.Allow()
-	head.Crowded = !h.crowded.Allow() || s.reading.count()+s.writing.count() >= crowdedWork || s.Store.Queued()
+	head.Crowded = !h.crowded.Allow() && many || head.Hot || s.reading.count()+s.writing.count() >= crowdedWork || s.Store.Queued()
 }
 
 // work is the requests of one kind that a host is carrying out. It leaves out those that wait for an epoch.

@@ -92,7 +92,7 @@ func serve[Q, A any](s *Server, method rpc.Typed[wire.Request[Q], wire.Reply[A]]
 		r := &request{Server: s, from: from, partition: q.Partition, epoch: q.Epoch, lead: q.Lead, brief: q.Brief}
 		r.terse, r.arrived, r.left = q.Terse, time.Now(), ctx.Done()
 		r.head.Busy = !s.calls.Allow() && s.Endpoint.Backlog(pace.Index, 0) > busyQueue
-		s.countCall(q.Partition, &r.head)
+		s.countCall(q.Partition, from, &r.head)
 		for {
 			st := s.Store.Status(q.Partition)
 			r.describe(st.State)
