@@ -46,6 +46,8 @@ If the block changes volume, the write takes a new stamp. Under the same one, th
 
 Dropping the claims gained nothing by itself. The likely cause is that puts then fell below the size that got a courier. So a gateway with 16 writes under way now always takes one.
 
+With [24 seats](even-epochs.md) and the same changes, 940 files took 7.2 s and 16.6 KB each. Ten at once, 400 took 13.3 s and 46 KB each.
+
 **The aim of 13 KB is missed.** Larger batches come near it, but the job then takes longer, as 64 writes no longer fill the line.
 Snapshots were left as they are. Putting them off would save a KB or more, but every other device's listing fetches all the changes since the last one.
 
@@ -61,7 +63,17 @@ A guess is charged to the budget at once, and refunded when it is asked for, so 
 
 ## A seek's first megabyte
 
-A range of over 8 MiB now asks for nothing beyond its first MiB until that has come. A player that leaves by then has cost 1 MiB, and not ten. A whole download pays with one pause of about a round trip.
+A range of over 8 MiB now asks for nothing beyond its first megabyte until that has come. A striped film of 64 MiB among 30 homes, one run each:
+
+| | A seek's first MB: the median of four, ms | Hosts send for a seek that is then left, MB | The whole film, s |
+|---|---|---|---|
+| Before | 1,171 | 11.9 | 6.4 |
+| After | 318 | 1.2 | 7.2 |
+
+So a whole download pays with one pause. The aim of 260 ms is missed.
+
+These runs had a MiB go first. A range from byte 5 then took one more call, for a sliver of the second block, which an older test noticed.
+It is now a million bytes, and the lower bound in `TestASeeksFirstMegabyteGoesAlone` changed with it.
 
 ## The aws cli
 
@@ -75,6 +87,9 @@ Only a file can widen it.
 | **A stand-in for the file of credentials** | Chosen. The cli takes settings from that file too, and needs no keys from it. |
 
 The stand-in would replace the default profile's whole `s3` section, so it is left out where there is one. It is also left out for a single file, whose ten parts fill a line already.
+
+With real nodes whose uplinks were set to 25 Mbit/s, and 20 for hosts, the cli 2.36 synced a file of 540 MB and 100 small ones over 64 connections. That took 189 s up and 78 s down, with no error, and the same bytes came back.
+Its gain for small files was not timed again. A sketch took 2,000 files from 39 s to 18 and 23.
 
 ## Smaller things
 

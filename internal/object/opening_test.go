@@ -72,7 +72,7 @@ func TestASeeksFirstMegabyteGoesAlone(t *testing.T) {
 		for _, offset := range []int64{0, 12345, 1<<20 - 1, 3_000_000} {
 			want(t, o.WriteRange(t.Context(), refusing{}, offset, o.Size-offset), io.ErrClosedPipe)
 			time.Sleep(time.Second)
-			if asked := blocks.bytes.Swap(0); asked < 1<<20 || asked > 1_100_000 {
+			if asked := blocks.bytes.Swap(0); asked < 1_000_000 || asked > 1_100_000 {
 				t.Errorf("from %d, %d bytes were asked for", offset, asked)
 			}
 		}

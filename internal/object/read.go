@@ -19,6 +19,8 @@ const (
 	readAhead = 10
 	// A range of over streamed bytes is a player's or a browser's, which can use its first bytes.
 	streamed = 8 * format.PlainBlock
+	// Its first leastOpening bytes go alone. That is under a block, so a range from near a block's start needs no sliver of the next.
+	leastOpening = 1_000_000
 )
 
 var errPastEnd = errors.New("the object ends before the range does")
@@ -63,7 +65,7 @@ func (f *found) wholeReads() iter.Seq[block.Read] {
 	}
 }
 
-// opening returns the lengths of the runs that make up a streamed range's first MiB, and nothing for another range.
+// opening returns the lengths of the runs that make up a streamed range's first megabyte, and nothing for another range.
 //
 // The first bytes are fetched by themselves, so that they need not wait for their block. A band is slower to come than a
 // block, so no run spans two blocks. Each ends with a chunk, or two reads would fetch that.
@@ -72,7 +74,8 @@ func opening(offset, length int64) (runs []int64) {
 		return nil
 	}
 	chunk := offset - offset%seal.PlainChunk
-	end := (offset + format.PlainBlock + seal.PlainChunk - 1) / seal.PlainChunk * seal.PlainChunk
+	end := (offset + leastOpening + seal.PlainChunk - 1) / seal.PlainChunk * seal.PlainChunk
+	end = max(end, offset-offset%format.PlainBlock+format.PlainBlock)
 	for next := chunk + 2*seal.PlainChunk; offset < end; next = min(end, next-next%format.PlainBlock+format.PlainBlock) {
 		runs, offset = append(runs, next-offset), next
 	}
