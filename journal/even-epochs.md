@@ -52,4 +52,16 @@ A link with over three quarters of the votes could skip that round, as no rival 
 
 ## Cost
 
-The index has a quarter more copies from 150 homes up, and as many more calls for each write.
+The index has a quarter more copies from 150 homes up. These are from `TestScaleRequestCost`, one run. The figures in brackets are [the earlier run's](one-liar.md#a-copied-record-is-vouched-for).
+Puts have since stopped carrying their ticket, so the bytes do not compare.
+
+| Homes | Seats | A lone write's calls | Its bytes | Its median wait | A read's calls | Its median wait |
+|---|---|---|---|---|---|---|
+| 19 | 10 (7) | 22 (17) | 11,982 | 171 ms (188) | 9 | 53 ms |
+| 40 | 16 (13) | 31 (27) | 17,949 | 171 ms (178) | 12 | 56 ms |
+| 150 | 24 (19) | 43 (36) | 25,915 | 187 ms (194) | 16 | 65 ms |
+
+A write that is left with a bare majority no longer waits for a change. A proposal has one signature more. From 13 to 19 homes, a sleeper's seat is replaced 8 s later than it was, as in any wide epoch.
+A change from six seats to five first pings the sleepers, while writes wait. Nothing ran at full size, nor the town's workloads.
+
+On real processes among ten homes, once each, the laptop that forgets and the one that forks caused no wrong answer. Of 4,470 and 4,820 requests, 47 and 18 got 503. The other three kinds were not played again.

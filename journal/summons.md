@@ -23,6 +23,8 @@ They are in [the manual](../docs/contributors/old-disks.md#summons). Three came 
 
 **Wrong guess.** It seemed safe to compare marks of any age. But a rescue of 0.4 gave writes up on purpose, and three tests of upgrades then stopped for good. Marks from before a rescue do not count.
 
+At first an attempt failed until the 8 s were over. Its retries probed every warden seven times, and ended at about 13 s. It now waits in the attempt.
+
 Asking all devices stays for up to 256 of them, as it needs no wait.
 
 ## Cost

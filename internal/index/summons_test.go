@@ -41,17 +41,20 @@ func (s scene) imageAll() (restore func()) {
 	}
 }
 
-// neverServes reads without a pause until the key is refused for an objection. No answer may come before.
+// neverServes reads without a pause, and must get no answer. Mostly that ends in an objection. But a device may first show the
+// laptops an epoch that they have forgotten, and they then count as empty.
 func (s scene) neverServes(key string) {
 	s.t.Helper()
 	reader := s.Gateway("owner")
-	s.Await(5*time.Minute, "an objection", func() bool {
+	for end := time.Now().Add(5 * time.Minute); time.Now().Before(end); time.Sleep(100 * time.Millisecond) {
 		got, err := s.get(reader, key)
-		if err == nil {
-			s.t.Fatalf("%s is %q", key, got)
+		if !errors.Is(err, index.ErrNoQuorum) {
+			s.t.Fatalf("%s is %q, %v", key, got, err)
 		}
-		return errors.Is(err, quorum.ErrObjected)
-	})
+		if errors.Is(err, quorum.ErrObjected) {
+			return
+		}
+	}
 }
 
 // addManyDevices adds more than the laptops would ask.

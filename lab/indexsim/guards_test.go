@@ -39,7 +39,7 @@ var guards = []guard{
 	},
 	{
 		"a summons is given time", "reconfig/marks.go",
-		"if waits {", "if waits && false {",
+		"if left > 0 &&", "if false && left > 0 &&",
 		"TestAmongManyDevicesOldDisksUndoNoBucketThatIsNewer",
 	},
 	{

@@ -24,6 +24,7 @@ import (
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
 )
@@ -57,8 +58,9 @@ func (pr *attempt) asksAll() bool {
 	return !pr.Config.Parked() && len(pr.host.Roster.Current().Gateways()) <= devicesAtOnce
 }
 
-// summon tells the devices that the partition may have lost writes. Unless all will be asked, it fails until they have had time.
-func (pr *attempt) summon() error {
+// summon tells the devices that the partition may have lost writes. Unless all will be asked, it waits until they have had time.
+// Each new attempt would probe every seat again, so only a partition that is one of hundreds gives up its turn instead.
+func (pr *attempt) summon(ctx context.Context) error {
 	if !pr.mayHaveForgotten() || pr.host.Summons == nil || pr.host.Roster.Current().Level() < level.Fourth {
 		return nil
 	}
@@ -67,12 +69,12 @@ func (pr *attempt) summon() error {
 	if first {
 		c.summoned = time.Now()
 	}
-	waits := time.Since(c.summoned) < summonsTime && !pr.asksAll()
+	left := summonsTime - time.Since(c.summoned)
 	pr.contests.unlock()
 	if first {
 		pr.host.Summons.Summon(pr.Config.Partition)
 	}
-	if waits {
+	if left > 0 && !pr.asksAll() && (pr.unused || !wake.After(ctx, left)) {
 		return errSummoned
 	}
 	return nil

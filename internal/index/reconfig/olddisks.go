@@ -59,7 +59,7 @@ func (pr *attempt) waitFor(hosts []identity.Key) error {
 
 // askAround hears everybody who may know of a forgotten write, before anything is frozen.
 func (pr *attempt) askAround(ctx context.Context) error {
-	summoned := pr.summon()
+	summoned := pr.summon(ctx)
 	if pr.isProven() {
 		return summoned
 	}
