@@ -33,7 +33,7 @@ const (
 )
 
 // hailWaits spaces the tries while a partition does not serve, which may be all night.
-var hailWaits = budget.Backoff{First: time.Second, Max: time.Minute}
+var hailWaits = budget.Backoff{First: 20 * time.Second, Max: time.Minute}
 
 // AnswerSummons shows the seats this device's marks whenever they may have lost writes, until ctx ends. Call it after RecallMarks.
 func (c *Client) AnswerSummons(ctx context.Context) {
@@ -134,8 +134,11 @@ func (c *Client) showMarks(ctx context.Context, p uint16, summoner identity.Key)
 	}
 	if !summoner.IsZero() { // its epoch may be one that this device has left long ago
 		call, cancel := context.WithTimeout(ctx, quorum.Patience)
-		_, _ = wire.Hail.Call(call, c.endpoint, rpc.Call{To: summoner, Class: pace.Index}, wire.Request[[]wire.Mark]{Partition: p}) // the seats are told too
+		reply, err := wire.Hail.Call(call, c.endpoint, rpc.Call{To: summoner, Class: pace.Index}, wire.Request[[]wire.Mark]{Partition: p})
 		cancel()
+		if err == nil && reply.Head.Status != wire.OK { // a round would call every seat in vain while they change
+			return quorum.ErrNoQuorum
+		}
 	}
 	round := quorum.Round[[]wire.Mark, struct{}]{Method: wire.Hail, Partition: p, Few: 1}
 	result, err := round.Run(ctx, c.directory)

@@ -3,6 +3,7 @@ package reconcile
 import (
 	"context"
 	"errors"
+	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -71,8 +72,16 @@ func (s *Checker) noteClaims(from identity.Key, theirs wire.Claims) {
 		return c.News.Partition < record.Partitions && c.News.Epoch > s.host.Store.Status(c.News.Partition).Config.Epoch
 	}
 	if known != 0 && known != theirs.Boot && slices.ContainsFunc(theirs.Claims, isLater) {
-		wake.Signal(s.recheck)
+		s.recheckEmpty()
 	}
+}
+
+// recheckEmpty forgets when the partitions without records were compared, as that may have been with hosts that were cut off too.
+func (s *Checker) recheckEmpty() {
+	s.mu.Lock()
+	maps.DeleteFunc(s.checked, func(p uint16, _ time.Time) bool { return s.host.Store.Status(p).Sum.Count == 0 })
+	s.mu.Unlock()
+	wake.Signal(s.recheck)
 }
 
 func (s *Checker) claims(partitions []uint16) wire.Claims {
@@ -139,11 +148,12 @@ func (s *Checker) restsEmpty(p uint16) bool {
 }
 
 // mayHaveMissedChange reports whether this host waits for a seat that has restarted to be seated again. That may have
-// been done while this host was cut off, and it would report the seat as catching up until it heard. A fellow seat's check
-// counts for nothing, as that may have been cut off too.
+// been done while this host was cut off, and it would report the seat as catching up until it heard.
 func (s *Checker) mayHaveMissedChange(p uint16) bool {
-	isNew := s.observer.Facts(p).Began.Awake() < local.CheckEvery
-	if isNew || !s.observer.NamesEndedRun(s.host.Store.Status(p).Config) {
+	s.mu.Lock()
+	comparedLately := s.unchecked(p) < local.CheckEvery
+	s.mu.Unlock()
+	if comparedLately || !s.observer.NamesEndedRun(s.host.Store.Status(p).Config) {
 		return false
 	}
 	o := s.observer.Assess(p)
