@@ -214,11 +214,12 @@ func (f *found) writeBlocks(ctx context.Context, w io.Writer, offset, length int
 	defer ahead.close()
 	begun := false // once a response has begun, waiting is better than cutting it off
 	for p, endsOpening := range f.answerPieces(max(offset, 0), length) {
-		if err := ahead.reserve(p.blocks()); err != nil {
+		weight := g.down.weigh(p.blocks())
+		if err := ahead.reserve(weight); err != nil {
 			return err
 		}
 		p.read.Patient, begun = begun, true
-		ahead.start(p.blocks(), func(ctx context.Context) (fetched, error) {
+		ahead.start(weight, func(ctx context.Context) (fetched, error) {
 			return f.early.fetch(ctx, p, g)
 		})
 		if endsOpening { // it has the lines to itself, as a player waits for it, and may want no more

@@ -12,6 +12,8 @@ const (
 	// For each block a second beyond usualPace, perBlock more may be on their way, up to mostSurplus.
 	// On a slow line more would only take a client's bytes long before they can be sent.
 	usualPace, perBlock, mostSurplus = 3, 3, 22
+	// fastPace is a little more than a line of 100 Mbit/s carries.
+	fastPace = 13
 	// paceMemory makes the pace a count for each second.
 	paceMemory = time.Second
 	// widestBand bounds one read of a stripe, and allBands the first reads of all requests.
@@ -80,6 +82,17 @@ func (s *surplus) band() int64 {
 		band /= 2
 	}
 	return band
+}
+
+// weigh is what a read of so many blocks counts for. A band waits for the slowest of 16 lines, which takes about a second.
+// So a line that moves more than the whole window in that time needs twice the bytes on their way.
+func (s *surplus) weigh(blocks int) int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.pace.Value(paceMemory) > fastPace {
+		return (blocks + 1) / 2
+	}
+	return blocks
 }
 
 // moved counts blocks towards the pace.
