@@ -84,7 +84,7 @@ type Stock struct {
 	Budget int64          `cbor:"3,keyasint,omitempty"` // bytes of spare copies that this data pays for
 	// Keys 4 and 5 are retired.
 
-	// Striped is the bytes of slices. They are in no cell unless they are popular, and their rows are not rationed.
+	// Striped is the bytes of slices. They are in no cell, and their rows are not rationed.
 	Striped int64 `cbor:"6,keyasint,omitempty"`
 	// Lavish is a further budget, which only small uploads may spend, on up to MostSpares copies. See Young.
 	Lavish int64 `cbor:"7,keyasint,omitempty"`

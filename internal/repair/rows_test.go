@@ -365,3 +365,16 @@ func TestAYoungCooperativeUsesItsEmptyDisksAndCanBeReadWithTwoThirdsAsleep(t *te
 		fixture.Must(m, m.read(s, 0, s.Size))
 	}, func(c *cooperative) { c.lavish = true })
 }
+
+func TestAStripeThatIsMuchReadGetsNoSpareCopies(t *testing.T) {
+	withStripes(t, func(m *member) {
+		s := m.settled()
+		for range 100 {
+			fixture.Must(m, m.read(s, 0, s.Size))
+			time.Sleep(10 * time.Second)
+		}
+		if copies, _ := m.spareCopies(s.slices); len(copies) > 0 {
+			m.Errorf("it has %d", len(copies))
+		}
+	})
+}

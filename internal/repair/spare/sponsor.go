@@ -108,7 +108,7 @@ func (s *sponsor) read(ref block.Ref, lent bool) {
 	s.mu.Lock()
 	in := s.surveys[ref.Volume]
 	s.mu.Unlock()
-	if in == nil {
+	if in == nil || ref.ID.IsStriped() { // a stripe has 48 lines and its rows, however much it is read
 		return
 	}
 	// Lenders keep a much-read small object readable by themselves. Of a large one they have only what has been read.

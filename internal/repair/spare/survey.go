@@ -27,7 +27,7 @@ type cellTotal struct {
 func newSurvey(held []store.Info, popular func(block.UploadID) bool) *survey {
 	s := &survey{cells: map[placement.Cell]cellTotal{}, large: map[block.UploadID]placement.Kind{}, blocks: len(held)}
 	for _, info := range held {
-		if info.ID.Seq > 0 {
+		if info.ID.Seq > 0 && !info.ID.IsStriped() {
 			kind := placement.KindOf(int64(info.ID.Seq)*block.MaxSize + int64(info.Size))
 			if popular(info.ID.Upload) {
 				kind = kind.Popular()
@@ -36,7 +36,7 @@ func newSurvey(held []store.Info, popular func(block.UploadID) bool) *survey {
 		}
 	}
 	for _, info := range held {
-		if s.hasRows(info.ID) {
+		if info.ID.IsStriped() {
 			s.striped += int64(info.Size)
 			continue
 		}
@@ -73,12 +73,6 @@ func (s *survey) has(match func(placement.Kind) bool) bool {
 	return false
 }
 
-// hasRows reports whether a block's rows take the place of its spare copies. A popular upload needs more lines too.
-func (s *survey) hasRows(id block.ID) bool {
-	kind := s.large[id.Upload]
-	return id.IsStriped() && (kind != kind.Popular() || !id.IsSlice())
-}
-
 // grant says which cells' blocks a host should have.
 type grant func(placement.Cell) bool
 
@@ -90,7 +84,7 @@ func copiesAt(ration placement.Ration, level int) grant {
 // grants reports whether a block is among those granted. One that came after the survey has not been counted
 // against the budget, so it waits for the next.
 func (s *survey) grants(granted grant, info store.Info) bool {
-	return info.Stored.UnixNano() <= s.newest && !s.deleted.has(info) && !s.hasRows(info.ID) && granted(s.cellOf(info))
+	return info.Stored.UnixNano() <= s.newest && !s.deleted.has(info) && !info.ID.IsStriped() && granted(s.cellOf(info))
 }
 
 // sum stands for the blocks that are granted.
