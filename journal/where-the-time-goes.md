@@ -74,3 +74,8 @@ Nothing is full: no processor passed 17%, and the typical uplink and disk were i
 3. Every small read pays about 39 ms over the distance, for relays and queues.
 
 With the aim of 99.97%, 216 requests may miss. Sleeping copies take over half of that.
+
+## The second question for many machines
+
+Bodies now lie in logs, large uploads in stripes, and an epoch has 24 seats. Does the true store of 50 million records fit laptops of 1 GB, and which waits are left in `town-evening`?
+One machine can show neither 24 seats nor stripes over 300 homes. The store takes about 1.7 GB of disk a laptop, and up to 4.5 more for the largest bucket, so a machine with 24 GB can hold six.
