@@ -20,4 +20,4 @@ The second rule alone was the first guess. But a sleeper hears of the restart on
 
 **Test.** `TestNobodyIsSaidToCatchUpOnceASleepersEmptyPartitionHasNewSeats`.
 
-**With eight seats** the test failed on most seeds. Laptops that had been cut off together checked each other, which counted as a check, and heard of the restart just before the test looked. A restart that is heard of late now calls for checks at once, whoever has checked before.
+**With eight seats** the test failed on most seeds. Laptops that had been cut off together checked each other, which counted as a check, and heard of the restart just before the test looked. In an empty partition, a fellow seat's check now counts for nothing. A restart that is heard of late calls for checks at once.

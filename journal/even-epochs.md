@@ -62,6 +62,7 @@ Puts have since stopped carrying their ticket, so the bytes do not compare.
 | 150 | 24 (19) | 43 (36) | 25,915 | 187 ms (194) | 16 | 65 ms |
 
 A write that is left with a bare majority no longer waits for a change. A proposal has one signature more. From 13 to 19 homes, a sleeper's seat is replaced 8 s later than it was, as in any wide epoch.
-A change from six seats to five first pings the sleepers, while writes wait. Nothing ran at full size, nor the town's workloads.
+A change from six seats to five first pings the sleepers, while writes wait. `TestAMorningOnASlowMesh` is nearer its limit: it passes on the gate's two seeds, but failed about one run in three on others, in several forms of this work. Its rate before was not measured.
+Nothing ran at full size, nor the town's workloads.
 
 On real processes among ten homes, once each, the laptop that forgets and the one that forks caused no wrong answer. Of 4,470 and 4,820 requests, 47 and 18 got 503. The other three kinds were not played again.

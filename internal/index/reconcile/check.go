@@ -3,7 +3,6 @@ package reconcile
 import (
 	"context"
 	"errors"
-	"maps"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -72,16 +71,8 @@ func (s *Checker) noteClaims(from identity.Key, theirs wire.Claims) {
 		return c.News.Partition < record.Partitions && c.News.Epoch > s.host.Store.Status(c.News.Partition).Config.Epoch
 	}
 	if known != 0 && known != theirs.Boot && slices.ContainsFunc(theirs.Claims, isLater) {
-		s.recheckEmpty()
+		wake.Signal(s.recheck)
 	}
-}
-
-// recheckEmpty forgets when the partitions without records were compared, as that may have been with hosts that were cut off too.
-func (s *Checker) recheckEmpty() {
-	s.mu.Lock()
-	maps.DeleteFunc(s.checked, func(p uint16, _ time.Time) bool { return s.host.Store.Status(p).Sum.Count == 0 })
-	s.mu.Unlock()
-	wake.Signal(s.recheck)
 }
 
 func (s *Checker) claims(partitions []uint16) wire.Claims {
@@ -153,6 +144,9 @@ func (s *Checker) mayHaveMissedChange(p uint16) bool {
 	s.mu.Lock()
 	comparedLately := s.unchecked(p) < local.CheckEvery
 	s.mu.Unlock()
+	if s.host.Store.Status(p).Sum.Count == 0 { // its first seat seldom checks, so that was most likely a seat that was cut off too
+		comparedLately = s.observer.Facts(p).Began.Awake() < local.CheckEvery
+	}
 	if comparedLately || !s.observer.NamesEndedRun(s.host.Store.Status(p).Config) {
 		return false
 	}
