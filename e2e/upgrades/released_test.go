@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/http"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -17,6 +18,7 @@ import (
 	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/release"
 	"keyroute.example/keyroute/internal/release/releasetest"
+	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/status"
 )
 
@@ -84,6 +86,52 @@ func TestACooperativeOfTheLastReleaseUpgradesUnderLoad(t *testing.T) {
 		t.Errorf("its bucket lists %v, %v", listed, err)
 	}
 	coop.Must(t, kept.Put("note", []byte("upgraded")))
+}
+
+// 0.6 takes a motion of a later kind for a forgery, and then refuses all that came with it. And a laptop that the level has
+// passed cannot end its abandonment before it has upgraded.
+func TestALaptopOfTheLastReleaseUpgradesAfterSleepingThroughAMandate(t *testing.T) {
+	program := coop.Program(t)
+	if !*levels {
+		t.Skip("needs -levels, as it takes a cooperative through many weeks")
+	}
+	const week = 3 * time.Second
+	next, version := thisRelease(t)
+	s := newStreetWith(t, coop.Released(t, coop.Releases["0.6"]), 6, 1, func(timers *config.Timers) {
+		timers.Settle = config.Duration(week)
+	})
+	sleeper := s.Hosts()[5]
+	sleeper.Keyroute("upgrade", "follow")
+	sleeper.Terminate()
+	s.carry(s.propose(next))
+	for _, n := range slices.Concat(s.Hosts()[:5], s.voters) {
+		n.Terminate()
+		n.Argv[0] = program
+		n.Restart()
+	}
+	state := func() *ledger.State {
+		store, err := ledger.Open(s.voters[0].Dir)
+		coop.Must(t, err)
+		defer store.Close()
+		return store.State()
+	}
+	mandate := []string{"home", "mandate", "--yes", "--homes", "3", "--weeks", "26"}
+	for _, member := range state().Members() {
+		mandate = append(mandate, member.Name)
+	}
+	for _, voter := range s.voters {
+		s.says(voter, "admit 3 homes", mandate...)
+	}
+	coop.Eventually(t, 2*time.Minute, func() error {
+		if s := state(); s.Mandate().Homes == 0 || len(s.Hosts()) > 5 {
+			return errors.New("the mandate is not settled, or the sleeper not abandoned")
+		}
+		return nil
+	})
+
+	sleeper.Restart()
+	s.keeps(sleeper, version)
+	s.says(s.voters[0], "6 laptops run", "version", "--laptops")
 }
 
 // isRefused checks that a device of 0.6 gets no answer but a 503, which leads its owner to the upgrade.

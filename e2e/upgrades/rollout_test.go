@@ -22,7 +22,7 @@ import (
 var (
 	homes       = flag.Int("homes", 5, "homes of the cooperative that upgrades itself")
 	laptopsEach = flag.Int("laptops-per-home", 1, "laptops in each of them")
-	levels      = flag.Bool("levels", false, "also upgrade a laptop that has slept through a rise of the level")
+	levels      = flag.Bool("levels", false, "also upgrade laptops that have slept through a rise of the level")
 	pause       = flag.Duration("pause", 500*time.Millisecond, "between a client's writes")
 )
 

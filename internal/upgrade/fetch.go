@@ -30,8 +30,10 @@ const (
 	longestGap = 30 * time.Second
 )
 
+// A laptop that has been abandoned is not admitted. If the level has passed it, it can return only with a later program.
+// So the handler, and not the gate, says who may fetch one.
 var pieceMethod = rpc.Typed[pieceRequest, pieceReply]{Method: rpc.Method{
-	ID: 246, Name: "upgrade.piece", Access: rpc.Members, ReadOnly: true, Lifeline: true, AnyProgram: true,
+	ID: 246, Name: "upgrade.piece", Access: rpc.Anyone, ReadOnly: true, Lifeline: true, AnyProgram: true,
 	MaxRequest: 2 << 10, MaxReply: release.PieceSize + 4<<10,
 }}
 
@@ -50,6 +52,7 @@ type pieceReply struct {
 type swarm struct {
 	endpoint rpc.Endpoint
 	shelf    release.Shelf
+	mayFetch func(identity.Key) bool
 	trouble  atomic.Pointer[error] // in storing the last piece
 	lastGood identity.Key          // the last source that had a piece
 
@@ -57,15 +60,18 @@ type swarm struct {
 	freeAt time.Time // when the last piece should have left
 }
 
-func newSwarm(endpoint rpc.Endpoint, shelf release.Shelf) *swarm {
-	w := &swarm{endpoint: endpoint, shelf: shelf}
+func newSwarm(endpoint rpc.Endpoint, shelf release.Shelf, mayFetch func(identity.Key) bool) *swarm {
+	w := &swarm{endpoint: endpoint, shelf: shelf, mayFetch: mayFetch}
 	w.trouble.Store(new(error))
 	pieceMethod.Handle(endpoint, w.serve)
 	return w
 }
 
 // serve sends one piece at a time. Hundreds that shared an uplink would all arrive late, and none be handed on.
-func (w *swarm) serve(_ context.Context, _ identity.Key, request pieceRequest) (pieceReply, error) {
+func (w *swarm) serve(_ context.Context, from identity.Key, request pieceRequest) (pieceReply, error) {
+	if !w.mayFetch(from) {
+		return pieceReply{}, rpc.ErrDenied
+	}
 	lacks := w.shelf.Lacks(request.Release, request.Wanted)
 	first := slices.IndexFunc(request.Wanted, func(piece release.Hash) bool { return !slices.Contains(lacks, piece) })
 	if first < 0 {
@@ -195,6 +201,11 @@ func (s *Service) earliestNeeded(running release.Version) release.Version {
 		return way.To.Version
 	}
 	return running
+}
+
+func (s *Service) mayFetch(device identity.Key) bool {
+	d, _ := s.Roster.State().Enrolled(device)
+	return d.Admitted || d.Abandoned
 }
 
 // sources lists, in random order, the laptops that seem awake and the devices that voted.

@@ -48,7 +48,8 @@ func TestAReleaseSpreadsFromOneDevicePastALiar(t *testing.T) {
 		network.SetDelay(50 * time.Millisecond)
 		join := func() *uplink { return &uplink{Endpoint: network.Add(identity.Generate().Key(), nil)} }
 		proposer, liar := join(), join()
-		newSwarm(proposer, release.ShelfOf(origin))
+		anybody := func(identity.Key) bool { return true }
+		newSwarm(proposer, release.ShelfOf(origin), anybody)
 		pieceMethod.Handle(liar, func(_ context.Context, _ identity.Key, request pieceRequest) (pieceReply, error) {
 			packed, err := release.ShelfOf(origin).Packed(forged.Hash, forged.Hash)
 			return pieceReply{Piece: request.Wanted[0], Packed: packed}, err
@@ -56,7 +57,7 @@ func TestAReleaseSpreadsFromOneDevicePastALiar(t *testing.T) {
 		keys := []identity.Key{proposer.Self(), liar.Self()}
 		var swarms []*swarm
 		for i := range *laptops + *devices {
-			swarms = append(swarms, newSwarm(join(), release.ShelfOf(t.TempDir())))
+			swarms = append(swarms, newSwarm(join(), release.ShelfOf(t.TempDir()), anybody))
 			if i < *laptops {
 				keys = append(keys, swarms[i].endpoint.Self())
 			}

@@ -83,7 +83,7 @@ func New(cfg Config) *Service {
 	s := &Service{Config: cfg, shelf: release.ShelfOf(cfg.Dir), began: clock.Now()}
 	s.turns, s.opened = turn.NewMemory(cfg.Trial), clock.Now()
 	s.announced = map[statement.Upgrade]int{}
-	s.pieces = newSwarm(cfg.Endpoint, s.shelf)
+	s.pieces = newSwarm(cfg.Endpoint, s.shelf, s.mayFetch)
 	s.delay.Store(new(""))
 	s.voteAsked.Store(&clock.Instant{})
 	s.last.Store(&Standing{Running: release.Running()})

@@ -13,6 +13,7 @@ import (
 
 	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/release"
+	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/clerk"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/rostertest"
@@ -96,6 +97,33 @@ func TestALaptopThatTheLevelHasPassedGoesOnAskingForTheVote(t *testing.T) {
 		passLevel(t, store)
 		if !asks() {
 			t.Error("the laptop never learns of a later vote")
+		}
+	})
+}
+
+func TestAnAbandonedLaptopMayFetchAReleaseAndAStrangerMayNot(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		signer, dir, network := rostertest.NewSigner(4, 4), t.TempDir(), rpctest.New()
+		defer network.Close()
+		store, err := ledger.Create(dir, signer.Cooperative, signer.Charter)
+		if err != nil {
+			t.Fatal(err)
+		}
+		defer store.Close()
+		source := rostertest.Key("m0-host")
+		New(Config{Dir: dir, Roster: store, Endpoint: network.Add(source, roster.Gate(store))})
+		passLevel(t, store)
+		if err := store.Add(signer.Revoke("m2", "m2-pc")); err != nil {
+			t.Fatal(err)
+		}
+		if d, _ := store.State().Enrolled(rostertest.Key("m3-host")); !d.Abandoned {
+			t.Fatal("the fourth laptop has not been abandoned")
+		}
+		for name, may := range map[string]bool{"m1-pc": true, "m3-host": true, "m2-pc": false, "stranger": false} {
+			asker := newSwarm(network.Add(rostertest.Key(name), nil), release.ShelfOf(t.TempDir()), nil)
+			if _, err := asker.ask(t.Context(), source, pieceRequest{}); (err == nil) != may {
+				t.Errorf("%s gets %v", name, err)
+			}
 		}
 	})
 }

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/rostertest"
@@ -445,5 +446,26 @@ func TestStatementsThatANodeHasDroppedComeBack(t *testing.T) {
 		v.services[1].outgrown.Add(peer.State().Digest(), struct{}{}) // as if it had held the same, and dropped them
 		v.net.Rejoin(key("m1-pc"))
 		v.wantEverywhere(3*restInterval, "ann", node)
+	})
+}
+
+func TestAnEarlierProgramIsSentNoMotionThatItWouldTakeForAForgery(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		v := emptyVillage(t, 9)
+		store, _ := v.start("m0-host", v.Charter)
+		admission, mandate := v.Admission("ann"), store.State().ProposeMandate(statement.Mandate{})
+		v.tell(store, slices.Concat(v.Votes(admission, trio), v.Votes(mandate, trio))...)
+		for supported, want := range map[level.Level]int{0: 1, level.Checks: 1, level.Fourth: 2} {
+			request := fetchRequest{IDs: []roster.Hash{mandate.ID(), admission.ID()}, Supports: supported}
+			reply, err := v.services[0].onFetch(t.Context(), key("m1-pc"), request)
+			if err != nil || reply.Done != 2 || len(reply.Statements) != want {
+				t.Errorf("a program of level %d gets %d motions for %d IDs, and %v", supported, len(reply.Statements), reply.Done, err)
+			}
+		}
+		fresh, _ := v.start("m1-pc", v.Charter, "m0-host")
+		time.Sleep(time.Minute)
+		if !fresh.State().Has(mandate.ID()) {
+			t.Error("this program has not fetched the mandate")
+		}
 	})
 }

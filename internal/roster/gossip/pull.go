@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/statement"
@@ -45,7 +46,8 @@ type listReply struct {
 }
 
 type fetchRequest struct {
-	IDs []roster.Hash `cbor:"1,keyasint,omitempty"`
+	IDs      []roster.Hash `cbor:"1,keyasint,omitempty"`
+	Supports level.Level   `cbor:"2,keyasint,omitempty"` // zero from programs below level 4
 }
 
 type fetchReply struct {
@@ -145,7 +147,7 @@ func (g *Service) pull(ctx context.Context, p *puller) error {
 
 func (p *puller) fetch(ctx context.Context, ids []roster.Hash, h *haul) error {
 	for len(ids) > 0 {
-		page, err := call(ctx, p, fetchMethod, fetchRequest{ids[:min(len(ids), fetchIDs)]})
+		page, err := call(ctx, p, fetchMethod, fetchRequest{ids[:min(len(ids), fetchIDs)], level.Supported})
 		if err != nil {
 			return err
 		}
@@ -200,11 +202,17 @@ func (g *Service) onList(_ context.Context, from identity.Key, request listReque
 	return reply, nil
 }
 
+// onFetch leaves out the motions of a later level than the caller's. It would refuse the whole pull for one of those, and
+// so never hear of the release that it needs.
 func (g *Service) onFetch(_ context.Context, from identity.Key, request fetchRequest) (reply fetchReply, _ error) {
-	if !mayRead(g.Store.State(), from) {
+	s := g.Store.State()
+	if !mayRead(s, from) {
 		return reply, rpc.ErrDenied
 	}
 	for size := 0; reply.Done < len(request.IDs) && size < pageBytes; reply.Done++ {
+		if !s.IsReadableAt(request.IDs[reply.Done], request.Supports) {
+			continue
+		}
 		for _, one := range g.read(request.IDs[reply.Done]) {
 			reply.Statements, size = append(reply.Statements, one), size+len(one)
 		}

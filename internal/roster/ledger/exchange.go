@@ -20,6 +20,12 @@ func (s *State) Origin() (charter *statement.Charter, anchor roster.Hash) { retu
 // Has reports whether the roster holds a statement.
 func (s *State) Has(id roster.Hash) bool { return s.find(id) != nil }
 
+// IsReadableAt is false for a motion that a program which supports only that level would take for a forgery, or for another.
+func (s *State) IsReadableAt(id roster.Hash, supported level.Level) bool {
+	m := s.motion(id)
+	return m == nil || m.Level() <= max(supported, level.First)
+}
+
 func (s *State) bucket(b int) []record {
 	start := func(b int) int {
 		return sort.Search(len(s.records), func(i int) bool { return int(s.records[i].head().id[0]) >= b })

@@ -96,8 +96,7 @@ func newTally(threshold int, p *papers, settled *assembly, proofs map[roster.Has
 		if m.Kind == statement.SetQuota && m.Quota.Serial <= t.settled.quota.Serial { // a rival has become final
 			continue
 		}
-		isNew := m.Mandate != nil || m.ByMandate || m.Term != nil || m.Shares != nil
-		if isNew && t.settled.levelBefore < level.Fourth { // laptops of 0.6 would keep none of them
+		if m.Level() >= level.Fourth && t.settled.levelBefore < level.Fourth { // laptops of 0.6 would keep none of them
 			continue
 		}
 		t.open, t.polls[id] = append(t.open, id), t.pollOf(id)

@@ -115,6 +115,14 @@ func (m *Motion) About() identity.Key {
 	return m.Subject
 }
 
+// Level is the lowest whose programs know the motion's kind and all of its fields.
+func (m *Motion) Level() level.Level {
+	if m.Mandate != nil || m.ByMandate || m.Term != nil || m.Shares != nil {
+		return level.Fourth
+	}
+	return level.First
+}
+
 // Weight is how much of an allowance a vote for the motion uses.
 func (m *Motion) Weight() int {
 	if m.Kind == Invite {
