@@ -141,7 +141,7 @@ func (k *keeper) judge(laptops []ledger.Enrolled) {
 		}
 		if enrolled.Retiring && k.heard[enrolled.Key].Work.HandedOn {
 			k.tell(RetiredLaptop, Notice, laptop, "Your laptop %s is safe to unplug",
-				"It has handed on all that it held. Run "+revokeCommand(laptop)+", and then switch it off.")
+				"It has handed on all that it could read. Run "+revokeCommand(laptop)+", and then switch it off.")
 		}
 	}
 }
