@@ -5,6 +5,7 @@ import (
 	"strings"
 	"testing"
 
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/statement"
@@ -232,4 +233,21 @@ func TestOneManagerCannotSwellTheRoster(t *testing.T) {
 	w.sign(honest, "m3")
 	w.sign(honest, "m2")
 	w.managedBy("m1 m2 m3")
+}
+
+func TestARemovedManagerCannotMoveAGroupsBucketsToASuccessor(t *testing.T) {
+	if knownbug.Open(t, "revoked-device-leaves", `the group has left`) {
+		return
+	}
+	w, first := choirWorld(t)
+	office := w.Office(key("choir"), key("m2"))
+	removed := secret("m2-pc").Derive(office[:])
+	w.sign(after(first, 2, "m0 m1 m3"), "m0 m1 m3")
+	w.weeks(3, choirsKeepers)
+	s := w.propose(7)
+	w.back(s, "m2-pc m14-pc m15-pc")
+	w.add(statement.NewLeft(w.cooperative, removed, key("choir"), s.ID), statement.NewRestored(w.cooperative, removed, key("choir"), s.ID))
+	if roster.Uses(w, key("choir"), s.ID) {
+		t.Errorf("the group has left, and counts as restored: %v", roster.HasRestored(w, key("choir"), s.ID))
+	}
 }
