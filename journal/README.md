@@ -32,7 +32,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [A second party tries the albums](albums-second-party.md)
 - [Three sheets for one phrase](paper-sheets.md)
 - [Tests that changed with the timeline](changed-tests-0.7-albums.md)
-- [A bucket that outlives its owner](groups.md)
+- [A bucket that outlives its owner](groups.md), and [a second party tries groups, gates and the way up from 0.6](trust-second-party.md)
 - [Places, and repair by risk](repair-by-risk.md), and [the tests that changed with it](changed-tests-0.7-upkeep.md)
 - [A backup that runs itself](scheduled-backup.md)
 - [A restore goes by contents, and hands files over in batches](restore-in-batches.md), and [the tests that changed with it](changed-tests-0.7-backups.md)

@@ -48,7 +48,7 @@ A mirror that is made during a PUT needs a date at its end, and an edit during i
 
 ## A mirror and a single PUT
 
-That case was listed as `mirror-misses-an-upload`. It is now among the faults of other programs, by a run against other servers, and **not by a proof**. The aws cli 2.36.47 ran each case once, and every sync exited with 0.
+That case was listed as `mirror-misses-an-upload`. It was moved among the faults of other programs, by a run against other servers, and **not by a proof**. [A second party](trust-second-party.md) put it back. The aws cli 2.36.47 ran each case once, and every sync exited with 0.
 
 | Server | Dates a PUT by | The mirror, after a PUT that was under way | After one in the copy's second |
 |---|---|---|---|

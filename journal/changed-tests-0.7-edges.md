@@ -7,4 +7,4 @@
 | `TestANewCodeIsOfferedForABucketThatIsSharedWithAll` | Replaced by `TestANewcomerUsesABucketSharedWithAllAndARemovalRenewsItsKey`. It checked the advice to make a new code, which is now given only below level 4. `TestACodeFromBeforeLevel4StaysGoodOnlyForMembers` checks which buckets get it, but nothing checks its words. |
 | `TestARecoveredDeviceMissesNoRestoreAmongLostHomesThatHaveGrown` | No longer expected to fail. |
 | `TestARecoveredDeviceMissesNoRestoreAmongLostHomesThatHaveDroppedTheRest` | Likewise. Its roster now lists the dropped laptops as departed, as the real one does. |
-| `TestAnUploadThatEndsAfterASyncIsNewerThanTheMirror` | Still expected to fail, now under the limit `sync-goes-by-dates`. |
+| `TestAnUploadThatEndsAfterASyncIsNewerThanTheMirror` | Still expected to fail. It was under a limit, until [a second party](trust-second-party.md) put its row back. |

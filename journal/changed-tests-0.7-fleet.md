@@ -18,4 +18,4 @@ A second party, who wrote none of those changes, read each difference.
 `TestAnOfficeBlocksUDPAndThenAllowsIt` failed once on crowded cores. Its first `doctor` began before the node had turned to TCP, and outlasted the 30 s, so there was no second. The node's log shows that it had turned 15 s after its start.
 It now gives the first stream the same 30 s, and runs `doctor` once `status` shows the change. **The second party made this change, so nobody else has read it.**
 
-With the stick and orders from afar, no test changed. `TestARetirementThatNeedsLongerSaysSoPlainly` moved to `internal/node`, with its subject.
+With the stick and orders from afar, no earlier test changed. The new `TestADeputyRetiresALaptopFromAfar` had its wait raised from two minutes to four. `TestARetirementThatNeedsLongerSaysSoPlainly` moved to `internal/node`, with its subject.

@@ -58,7 +58,7 @@ Its keys must change only when a manager revokes a device or when the managers c
 
 ## What is left
 
-Nobody but its author has attacked the second design. These are known:
+[A second party](trust-second-party.md) has since attacked the second design. These are known:
 
 - Until its founding is final, a group can be taken as a new member can: by somebody who has its first secret, with the votes of an admission for a rival request.
 - In a race of seconds between two terms, a write can be sealed under the one that loses. Only devices that were on both lists then hold that key, and the next term that one of them proposes hands it on. If the two share a number, which takes an altered program, that write is lost.

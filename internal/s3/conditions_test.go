@@ -351,7 +351,7 @@ func TestAClientsClockDatesNoObject(t *testing.T) {
 
 // `aws s3 sync` copies an object of the same size only if it is newer than its copy.
 func TestAnUploadThatEndsAfterASyncIsNewerThanTheMirror(t *testing.T) {
-	if knownbug.Open(t, "sync-goes-by-dates", `the source is newer: got false`) {
+	if knownbug.Open(t, "mirror-misses-an-upload", `the source is newer: got false`) {
 		return
 	}
 	synctest.Test(t, func(t *testing.T) {
