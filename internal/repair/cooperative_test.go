@@ -91,6 +91,7 @@ type host struct {
 	stop     func()
 	calls    atomic.Int64
 	capped   atomic.Bool
+	stranded atomic.Bool                    // it alone knows that the index rests on a removed laptop
 	before   atomic.Pointer[func(rpc.Call)] // runs before each call that the host makes
 }
 
@@ -268,7 +269,8 @@ func (h *host) startOn(endpoint rpc.Endpoint, collector index.Collector) {
 	blocks := holder.New(holder.Config{Store: store, Shelf: h.shelf, Index: &c.unnamed, Endpoint: e, Roster: h.roster, Secret: h.secret})
 	service := Open(Config{
 		Dir: filepath.Join(h.dir, "repair"), Timers: c.timers, Store: store, Shelf: h.shelf, Spare: c.spare, Lavish: c.lavish, Namer: &c.unnamed, Blocks: blocks, Collector: collector,
-		Endpoint: e, Roster: h.roster, Presence: c, Secret: h.secret, Rows: c.cover, Capped: h.capped.Load, IndexStranded: c.stranded.Load,
+		Endpoint: e, Roster: h.roster, Presence: c, Secret: h.secret, Rows: c.cover, Capped: h.capped.Load,
+		IndexStranded: func() bool { return c.stranded.Load() || h.stranded.Load() },
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

@@ -42,11 +42,15 @@ type fetcher struct {
 	jobs map[block.Volume]*job
 	// supplied has, from each volume's latest plan, the digests of the hosts that had no live block that this one lacks.
 	supplied map[block.Volume][]uint64
+	salvaged map[block.Volume][]salvagedFrom
 	waits    map[block.Volume]wait
 }
 
 func newFetcher(s *Service) *fetcher {
-	return &fetcher{Service: s, jobs: map[block.Volume]*job{}, supplied: map[block.Volume][]uint64{}, waits: map[block.Volume]wait{}}
+	return &fetcher{
+		Service: s, jobs: map[block.Volume]*job{}, supplied: map[block.Volume][]uint64{},
+		salvaged: map[block.Volume][]salvagedFrom{}, waits: map[block.Volume]wait{},
+	}
 }
 
 func copiesOf(v block.Volume) queue.Key { return queue.KeyOf(queue.Copies, v) }

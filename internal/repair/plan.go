@@ -156,6 +156,7 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) queue.Plan {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	j.left, f.supplied[j.volume] = left, supplied
+	f.noteSalvaged(o, j.volume, lists, supplied, len(held))
 	f.noteWait(j.volume, terms, len(deferred), lists, chosen > 0 || waiting || len(j.excess) > 0)
 	j.moving = map[identity.Key]uint64{}
 	if len(plan.Wants) > 0 && left.blocks == 0 {
@@ -227,10 +228,11 @@ func (f *fetcher) withoutGarbage(ctx context.Context, j *job, wants []*want) []*
 	likely, certain := f.garbageAmong(ctx, suspects, f.headersOf(ctx, j.volume, suspected))
 	view := f.cfg.Roster.Current()
 	stays := func(key identity.Key) bool {
-		host, _ := view.Device(key)
-		return !host.Retiring
+		host, admitted := view.Device(key)
+		return admitted && !host.Retiring
 	}
-	for _, w := range suspected { // a retiring host does not leave with the last copy of what a silent one may need
+	// A laptop that retires, or has been removed, does not leave with the last copy of what a silent host may need.
+	for _, w := range suspected {
 		if !certain.has(w.ID, w.Generation) && !slices.ContainsFunc(w.sources, stays) {
 			delete(likely, upload{w.ID.Partition, w.ID.Upload})
 		}

@@ -27,6 +27,8 @@ type relieveRequest struct {
 	Digests []digest `cbor:"1,keyasint,omitempty"`
 	// IndexMoved means that the caller has looked, and knows of no partition that needs a removed laptop.
 	IndexMoved bool `cbor:"2,keyasint,omitempty"`
+	// IndexStays means that it knows of one. With neither, it has yet to look.
+	IndexStays bool `cbor:"3,keyasint,omitempty"`
 }
 
 // relief is what a removed laptop has been told, by each host. A restart forgets it, and the hosts say it again.
@@ -52,7 +54,8 @@ type Relief struct {
 
 // relieve reports whether the laptop has been told all that it waits for from this host.
 func (s *Service) relieve(ctx context.Context, laptop identity.Key, whole []digest, hasLooked bool) (done bool) {
-	request := relieveRequest{Digests: whole, IndexMoved: hasLooked && (s.cfg.IndexStranded == nil || !s.cfg.IndexStranded())}
+	stays := s.cfg.IndexStranded != nil && s.cfg.IndexStranded()
+	request := relieveRequest{Digests: whole, IndexMoved: hasLooked && !stays, IndexStays: stays}
 	_, err := ask(ctx, s, relieveMethod, rpc.Call{To: laptop, Class: pace.Copy}, request)
 	return err != nil || request.IndexMoved
 }
@@ -99,8 +102,9 @@ func (s *Service) Relief() *Relief {
 		if word.IndexMoved {
 			heard++
 		}
-		// A host that is awake calls again and again until the index has moved.
-		r.Index = r.Index || !word.IndexMoved && time.Since(word.at) < partLife
+		// Few hosts know of any one partition, so the others cannot outvote one that has since gone to sleep.
+		// A host that has yet to look is waited for only while it calls.
+		r.Index = r.Index || word.IndexStays || !word.IndexMoved && time.Since(word.at) < partLife
 		for _, d := range word.Digests {
 			have[d] = append(have[d], host)
 		}
@@ -114,9 +118,41 @@ func (s *Service) Relief() *Relief {
 	return r
 }
 
-// hasAllOf picks the digests of which this host has every live block.
-func (s *Service) hasAllOf(theirs []digest, mine map[block.Volume]summary) []digest {
+// hasAllOf picks those of a removed laptop's digests of which this host has every live block.
+func (s *Service) hasAllOf(laptop identity.Key, theirs []digest, mine map[block.Volume]summary) []digest {
 	return slices.DeleteFunc(slices.Clone(theirs), func(d digest) bool {
-		return d.Sum != mine[d.Volume].sum && !s.fetcher.wasSupplied(d)
+		return d.Sum != mine[d.Volume].sum && !s.fetcher.hasSalvaged(laptop, d, mine[d.Volume].blocks)
+	})
+}
+
+// salvagedFrom is a plan's finding that this host has every live block of a removed laptop's volume. Plans for new
+// blocks do not ask that laptop, so the finding outlasts them. It lapses if this host comes to have fewer blocks.
+type salvagedFrom struct {
+	laptop identity.Key
+	sum    uint64 // the laptop's
+	blocks int    // that this host had
+}
+
+// noteSalvaged takes a plan's lists, and which of their sums are supplied. It needs f.mu.
+func (f *fetcher) noteSalvaged(o outlook, v block.Volume, lists map[identity.Key]listing, supplied []uint64, blocks int) {
+	found := slices.DeleteFunc(f.salvaged[v], func(old salvagedFrom) bool {
+		_, listed := lists[old.laptop]
+		return listed || !o.removed(old.laptop)
+	})
+	for laptop, l := range lists {
+		if o.removed(laptop) && slices.Contains(supplied, l.sum) {
+			found = append(found, salvagedFrom{laptop, l.sum, blocks})
+		}
+	}
+	if f.salvaged[v] = found; len(found) == 0 {
+		delete(f.salvaged, v)
+	}
+}
+
+func (f *fetcher) hasSalvaged(laptop identity.Key, d digest, blocks int) bool {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return slices.ContainsFunc(f.salvaged[d.Volume], func(found salvagedFrom) bool {
+		return found.laptop == laptop && found.sum == d.Sum && found.blocks <= blocks
 	})
 }

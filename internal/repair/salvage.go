@@ -67,6 +67,8 @@ type turn struct {
 	// to maxOwing times in a row.
 	owed  bool
 	owing int
+	// whole is how many of its volumes it was last told that this host has.
+	whole int
 }
 
 // salvage re-makes copies from removed laptops that still run. They cannot call to offer their blocks, and if
@@ -167,7 +169,8 @@ func (s *Service) salvageFrom(ctx context.Context, o outlook, laptop identity.Ke
 		s.short.settled(laptop, func(v block.Volume) bool { return !differ[v] })
 	}
 	// Each job lists its volume anew, so the calls that are only owed make new ones at growing intervals.
-	anew := !s.short.wasAsked(laptop) || bits.OnesCount(uint(t.owing)) <= 1
+	askedBefore := s.short.wasAsked(laptop)
+	anew := !askedBefore || bits.OnesCount(uint(t.owing)) <= 1
 	made, fetching := s.short.answered(laptop, theirs.Sight), false
 	for _, d := range digests {
 		fetching = fetching || s.fetcher.isFetchingFrom(d.Volume, laptop)
@@ -177,8 +180,11 @@ func (s *Service) salvageFrom(ctx context.Context, o outlook, laptop identity.Ke
 	}
 	made()
 	if o.view.Level() >= level.Fourth {
-		// The index looks at a removed laptop at the same time as the first call, so it may know nothing yet.
-		t.owed = !s.relieve(ctx, laptop, s.hasAllOf(digests, mine), t.pause > 0) || fetching
+		has := s.hasAllOf(laptop, digests, mine)
+		lapsed := len(has) < t.whole // as after a collection, and the new jobs will soon tell
+		t.whole = len(has)
+		// The index looks at a removed laptop at about the time of the first call that it answers, so it may know nothing yet.
+		t.owed = !s.relieve(ctx, laptop, has, askedBefore && t.pause > 0) || fetching || lapsed
 	}
 	return true
 }
