@@ -137,7 +137,8 @@ type Stripes interface {
 	// Put returns once the blocks are fsynced in two homes. They share one turn on the gateway's line.
 	Put(ctx context.Context, blocks ...Block) error
 	// Clone has the holders store another stripe of the group again. If they cannot store it whole, it must be cut and put.
-	Clone(ctx context.Context, source ID, number uint32, generation uint64) (whole bool, err error)
+	// size is the source's sealed bytes, as its record has them.
+	Clone(ctx context.Context, source ID, size int, number uint32, generation uint64) (whole bool, err error)
 }
 
 // Read asks for whole chunks of one block. With a StripeID it asks for those of a stripe, and names its group's first volume.

@@ -131,13 +131,13 @@ func (b *objects) cloneStripes(ctx context.Context, partition uint16, e format.E
 		cloning.Go(func() error {
 			defer g.clones.Release(stripeClones)
 			source := block.StripeID(partition, e.Upload, e.First/format.StretchBlocks+number)
-			whole, err := stripes.Clone(ctx, source, number, generation)
-			if g.Caller.Place.Moved(); whole || err != nil {
-				return err
-			}
 			// The twin's key, size and place in its segment are those that authenticate the source's bytes.
 			read := pieceOf(s, partition, int64(number)*format.Stretch, format.Stretch, format.Stretch).read
 			read.Block, read.Patient, read.Place = source, true, g.Caller.Place
+			whole, err := stripes.Clone(ctx, source, read.BlockSize, number, generation)
+			if g.Caller.Place.Moved(); whole || err != nil {
+				return err
+			}
 			return g.carryStripe(ctx, read, func(sealed []byte) error {
 				for _, slice := range stripes.Cut(number, generation, sealed) {
 					if err := stripes.Put(ctx, slice); err != nil {

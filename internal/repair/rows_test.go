@@ -378,3 +378,25 @@ func TestAStripeThatIsMuchReadGetsNoSpareCopies(t *testing.T) {
 		}
 	})
 }
+
+// A guest's altered program may have written the stripe that its owner copies.
+func TestAManifestThatLeavesSlicesOutMakesNoCopyOfThem(t *testing.T) {
+	withStripes(t, func(m *member) {
+		data := fixture.RandomBytes(1, 3*block.ChunkSize)
+		for _, listed := range []int{len(data), block.ChunkSize} {
+			key := block.UploadKeyOf(m.writer.Key(), secretOf("upload", listed))
+			source := m.NewUpload(m.Context(), 1, key, key.ID, block.MaxStripe).Stripes(m.Context())
+			blocks, described := source.Cut(0, 1, data), source.Cut(0, 1, data[:listed])
+			blocks[len(blocks)-1] = described[len(described)-1]
+			fixture.Must(m, source.Put(m.Context(), blocks...))
+			time.Sleep(time.Minute)
+
+			twin := block.UploadKeyOf(m.writer.Key(), secretOf("twin", listed))
+			copied := m.NewUpload(m.Context(), 1, twin, twin.ID, block.MaxStripe).StripesIn(source.First())
+			whole, err := copied.Clone(m.Context(), block.StripeID(1, key.ID, 0), len(data), 0, 1)
+			if err != nil || whole != (listed == len(data)) {
+				m.Errorf("with %d of %d bytes in the manifest, the clone is whole: %t, %v", listed, len(data), whole, err)
+			}
+		}
+	})
+}

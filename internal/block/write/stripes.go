@@ -176,9 +176,10 @@ func (s *stripes) Put(ctx context.Context, blocks ...block.Block) error {
 }
 
 // Clone implements Stripes.
-func (s *stripes) Clone(ctx context.Context, source block.ID, number uint32, generation uint64) (whole bool, _ error) {
+func (s *stripes) Clone(ctx context.Context, source block.ID, size int, number uint32, generation uint64) (whole bool, _ error) {
 	from, err := s.writer.manifest(ctx, stripe.Stripe{ID: source, Group: s.group}.Manifest())
-	if err != nil {
+	// Readers never see a manifest, so one that leaves slices out would spoil only the copy, and nobody would notice.
+	if err != nil || from.Size != size {
 		return false, ctx.Err()
 	}
 	signer := s.signer(generation)
