@@ -37,6 +37,8 @@ type want struct {
 	mending bool
 	// homesAbove count before this host: each has the block, has room for it, or does not answer.
 	homesAbove int
+	// fetchingAbove means that one of those has answered, and lacks it so far.
+	fetchingAbove bool
 }
 
 // makePlan finds what this host lacks and should have. It should have a block unless hosts above it count in
@@ -97,6 +99,10 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) queue.Plan {
 		}
 		belongs := !o.displace(above, f.self)
 		w.homesAbove = o.homes(above)
+		w.fetchingAbove = slices.ContainsFunc(above, func(host identity.Key) bool {
+			_, answered := lists[host]
+			return answered && !slices.Contains(w.sources, host)
+		})
 		w.mending = f.stock.isDamaged(block.Ref{ID: w.ID, Volume: j.volume})
 		if belongs && !j.garbage.has(w.ID, w.Generation) {
 			due = append(due, w)
@@ -157,7 +163,7 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) queue.Plan {
 	defer f.mu.Unlock()
 	j.left, f.supplied[j.volume] = left, supplied
 	f.noteSalvaged(o, j.volume, lists, supplied, len(held))
-	f.noteWait(j.volume, terms, len(deferred), lists, chosen > 0 || waiting || len(j.excess) > 0)
+	f.noteWait(j.volume, terms, deferred, lists, chosen > 0 || waiting || len(j.excess) > 0)
 	j.moving = map[identity.Key]uint64{}
 	if len(plan.Wants) > 0 && left.blocks == 0 {
 		for host, l := range lists {

@@ -27,6 +27,8 @@ type wait struct {
 	terms   risk.Wait
 	sums    []uint64 // of the hosts of whose blocks it lacks only those
 	checked time.Time
+	// hopeful means that it counts on a host which was still fetching. That one may fill up first.
+	hopeful bool
 }
 
 // absences tells the holidays from the losses.
@@ -153,12 +155,15 @@ func (f *fetcher) mayWait(ctx context.Context, o outlook, v block.Volume, terms 
 }
 
 // noteWait takes what a plan has left waiting, and whether it has anything else to fetch. It needs f.mu.
-func (f *fetcher) noteWait(v block.Volume, terms risk.Wait, waiting int, lists map[identity.Key]listing, fetching bool) {
-	if waiting == 0 {
+func (f *fetcher) noteWait(v block.Volume, terms risk.Wait, waiting map[*want]bool, lists map[identity.Key]listing, fetching bool) {
+	if len(waiting) == 0 {
 		delete(f.waits, v)
 		return
 	}
 	w := wait{terms: terms, checked: time.Now()}
+	for deferred := range waiting {
+		w.hopeful = w.hopeful || deferred.fetchingAbove
+	}
 	for _, l := range lists {
 		if !l.partial && !fetching {
 			w.sums = append(w.sums, l.sum)
@@ -185,7 +190,7 @@ func (f *fetcher) waitsFor(d digest, uncounted []identity.Key) (all, lately bool
 }
 
 // reviewWaits plans again each volume whose wait has ended, has other terms, or has not been checked for a day. Few
-// rows can be seen at night, so that check waits for the day.
+// rows can be seen at night, so that check waits for the day. A hopeful wait is checked at every review.
 func (f *fetcher) reviewWaits() {
 	f.mu.Lock()
 	waits := maps.Clone(f.waits)
@@ -198,7 +203,7 @@ func (f *fetcher) reviewWaits() {
 	for v, w := range waits {
 		terms, stands := f.waitTerms(o, v, nil)
 		age := time.Since(w.checked)
-		recheck := age > f.repairWait() || day && age > f.repairWait()/recheckShare
+		recheck := age > f.repairWait() || day && age > f.repairWait()/recheckShare || w.hopeful && age > f.repairWait()/gatherShare
 		if stands && slices.Equal(terms.Absent, w.terms.Absent) && terms.NightRows <= w.terms.NightRows && !recheck {
 			continue
 		}

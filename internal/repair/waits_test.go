@@ -11,6 +11,8 @@ import (
 	"keyroute.example/keyroute/internal/block/fixture"
 	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/repair/risk"
+	"keyroute.example/keyroute/internal/repair/transfer"
+	"keyroute.example/keyroute/internal/rpc"
 )
 
 const townHomes = 21
@@ -227,5 +229,23 @@ func TestSlicesWaitOnTheirRealRowsUntilThoseAreGone(t *testing.T) {
 			fixture.Must(m, r.bearer.shelf.Spares.Delete(r.ref))
 		}
 		m.await(testWait, "three homes", func() bool { return m.allIn(3, s.slices) })
+	})
+}
+
+func TestNoStandInWaitsLongOnTheStrengthOfOneThatHasFilledUp(t *testing.T) {
+	withHoliday(t, func(h *holiday) {
+		first := h.r[3]
+		fillUp := func(call rpc.Call) {
+			if call.Method.ID == transfer.PullMethod.ID {
+				time.Sleep(10 * time.Second) // in which the next stand-in sees that it has room
+				first.store.SetCapacity(0)
+			}
+		}
+		first.before.Store(&fillUp)
+		h.r[0].kill()
+		h.r[1].kill()
+		h.await(verdictTime+5*time.Minute, "a second copy", func() bool {
+			return !slices.ContainsFunc(h.covered, func(b block.Block) bool { return h.homes(b) < 2 })
+		})
 	})
 }

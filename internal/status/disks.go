@@ -52,5 +52,6 @@ func (d Disk) leftOver() bool { return d.Offered == 0 && d.Used > 0 }
 
 func (d Disk) leaveRunning() string {
 	return "This laptop is no longer part of the cooperative, but still holds " + size(d.Used) +
-		". Leave it running until `keyroute status` on a member's device says \"Nothing to repair\"."
+		". Leave it running until `keyroute status` on a member's device says that it may be switched off " +
+		"or, before level 4, \"Nothing to repair\"."
 }
