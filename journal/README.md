@@ -34,6 +34,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Tests that changed with the timeline](changed-tests-0.7-albums.md)
 - [A bucket that outlives its owner](groups.md), and [a second party tries groups, gates and the way up from 0.6](trust-second-party.md)
 - [Places, and repair by risk](repair-by-risk.md), and [the tests that changed with it](changed-tests-0.7-upkeep.md)
+- [Stripes, places and waits, checked by a second party](blocks-checked-0.7.md)
 - [A backup that runs itself](scheduled-backup.md)
 - [A restore goes by contents, and hands files over in batches](restore-in-batches.md), and [the tests that changed with it](changed-tests-0.7-backups.md)
 - [Trying to break restores in batches, pins and stored choices](backups-tested.md)
