@@ -56,7 +56,8 @@ func (k *Server) recall(tx *store.Tx, id record.BucketID, read func(*recent)) *r
 	return r
 }
 
-// refresh reads the changes again, unless the bucket is as it was.
+// refresh reads the changes again, unless the bucket is as it was. Any read of tx may be cut off, and a new account beside an
+// old hash would hide a write. So r takes the account only after the last read.
 func (k *Server) refresh(tx *store.Tx, id record.BucketID, r *recent) {
 	epoch, s, sum := tx.State().Config.Epoch, tx.Snapshot(id), tx.RangeSum(record.Range{Bucket: id})
 	if epoch != r.epoch || r.entries == nil { // a record may since have been replaced by another of its stamp
@@ -64,10 +65,11 @@ func (k *Server) refresh(tx *store.Tx, id record.BucketID, r *recent) {
 	} else if r.account.Sum == sum && r.account.Rank == s.Rank {
 		return
 	}
-	r.epoch, r.account = epoch, k.account(tx, id, false)
-	if len(r.account.Changes) <= fewChanges || time.Since(r.checked) >= checkGap {
-		r.account, r.checked = k.checked(tx, id, r.account), time.Now()
+	account := k.account(tx, id, false)
+	if len(account.Changes) <= fewChanges || time.Since(r.checked) >= checkGap {
+		account, r.checked = k.checked(tx, id, account), time.Now()
 	}
+	r.epoch, r.account = epoch, account
 	r.hash = snapshot.HashChanges(r.account.Changes)
 	r.stamps = make(map[record.Name]record.Stamp, len(r.account.Changes))
 	for _, c := range r.account.Changes {
