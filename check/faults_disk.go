@@ -191,7 +191,7 @@ func (c *Coop) mangle(h *Node) {
 	c.stop(syscall.SIGKILL, h)
 	c.changeDisk()
 	var did []string
-	for _, part := range []string{"index/index.db", "index/logs", "index/listings", "blocks", "spares", "repair", "kept"} {
+	for _, part := range []string{"index/index.db", "index/bodies", "index/listings", "blocks", "spares", "repair", "kept"} {
 		now := filepath.Join(h.dir, part)
 		then := filepath.Join(h.dir+".backup", part)
 		x := rand.IntN(4)
@@ -245,7 +245,7 @@ func (c *Coop) garble(h *Node) {
 	index := filepath.Join(h.dir, "index", "index.db")
 	rosters, _ := filepath.Glob(filepath.Join(h.dir, "roster*"))
 	lists, _ := filepath.Glob(filepath.Join(h.dir, "blocks", "?0", "catalogue*"))
-	logs, _ := filepath.Glob(filepath.Join(h.dir, "index", "logs", "*"))
+	logs, _ := filepath.Glob(filepath.Join(h.dir, "index", "bodies", "*"))
 	for _, path := range slices.Concat(slices.Repeat([]string{index}, 5), logs, rosters, lists) {
 		data, _ := os.ReadFile(path)
 		used := only(upTo(len(data)/stretch), func(i int) bool {

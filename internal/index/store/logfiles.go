@@ -127,7 +127,7 @@ func (s *Store) logFiles() (numbers []uint32) {
 	entries, _ := os.ReadDir(s.logsDir()) // there is none at first
 	for _, entry := range entries {
 		var number uint32
-		if _, err := fmt.Sscanf(entry.Name(), "%x.log", &number); err == nil && entry.Name() == logName(number) {
+		if _, err := fmt.Sscanf(entry.Name(), "%x.db", &number); err == nil && entry.Name() == logName(number) {
 			numbers = append(numbers, number)
 		}
 	}

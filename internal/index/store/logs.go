@@ -27,8 +27,8 @@ import (
 	"keyroute.example/keyroute/internal/safefile"
 )
 
-// LogsName is the folder of the logs, beside FileName.
-const LogsName = "logs"
+// LogsName is the folder of the logs, beside FileName. People and cleaners delete what is called a log, so neither it nor its files are.
+const LogsName = "bodies"
 
 const (
 	// A log has at most 1<<offsetBits bytes.
@@ -78,7 +78,7 @@ func (s *Store) logsDir() string { return filepath.Join(s.config.Dir, LogsName) 
 
 func (s *Store) logPath(number uint32) string { return filepath.Join(s.logsDir(), logName(number)) }
 
-func logName(number uint32) string { return fmt.Sprintf("%08x.log", number) }
+func logName(number uint32) string { return fmt.Sprintf("%08x.db", number) }
 
 func (t *Tx) logKey(number uint32) []byte { return binary.BigEndian.AppendUint32(t.key(), ^number) }
 

@@ -569,3 +569,26 @@ func TestASearchForChangesReadsFewRowsAndMissesNone(t *testing.T) {
 		return nil
 	})
 }
+
+// People and programs that free a disk take such names for diaries, and so do lists of what to leave out of a backup.
+func TestDeletingLogFilesCostsNoRecord(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		config := Config{Dir: t.TempDir()}
+		s, a := open(t, config), newAlbum(t, 1, 2000)
+		a.store(s, false, a.fresh(200)...)
+		if s.Close(); logBytes(s) == 0 {
+			t.Fatal("no body has left the file")
+		}
+		for _, pattern := range []string{"log", "logs", "*.log", "*/*.log"} {
+			paths, _ := filepath.Glob(filepath.Join(config.Dir, pattern))
+			for _, path := range paths {
+				os.RemoveAll(path)
+			}
+		}
+		s = open(t, config)
+		defer s.Close()
+		if !a.isIn(s) {
+			t.Error("records are lost")
+		}
+	})
+}
