@@ -114,6 +114,7 @@ the plan from which the work began, which is not in the repository. Start with [
 - [Five moving seats, against three and against a fixed two of three](index-how-many-seats.md)
 - [Listings compare digests, and follow no log](index-listing-by-digest.md)
 - [Rows in the file, and bodies in logs](rows-and-logs.md)
+- [Rows, logs, even epochs and the summons, checked by a second party](index-checked.md)
 - [An overloaded bucket sheds load](overloaded-bucket.md)
 - [Records reach the next seats before those seats are proposed](index-seat-change.md)
 - [The simulator is checked by breaking the index](index-simulator.md)

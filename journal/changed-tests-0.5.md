@@ -23,7 +23,7 @@ A verdict comes from reading unless it says what was run.
 |---|---|---|
 | Tests and guards of the fence, leases, plans, offers and wills | Deleted with their code | Follows. `rescued_test.go` and `word_test.go` have what must still hold, with guards. |
 | Tests of a rescue's effects on buckets, in `internal/object` | Deleted | Follows. Each needed a lost write to become current. [Their successors](restore.md#the-ten-losses) are in `internal/object/rescue`. |
-| `TestSeatForgetsAWrite`, `TestSeatVotesTwice`, `TestPresentMajorityDestroysNothing`, two tests of disk images | The write must be found, and no longer current. | Follows. This is the design's price, and [a limit](../docs/limits.md#one-liar-among-five). |
+| `TestSeatForgetsAWrite`, `TestSeatVotesTwice`, `TestPresentMajorityDestroysNothing`, two tests of disk images | The write must be found, and no longer current. | Follows. This is the design's price, and [a limit](../docs/known-issues.md#one-liar-among-five). |
 | Two tests of `one-home-stops-all` | They pass on the keepers' word, where they were marked as failing. | Follows. A marked test of the limit remains. |
 | `TestAmendmentsRiseWithTheirReservations…` | It no longer leaps a rescue's epochs. | I took this for a loss, as rescued partitions live on. But an origin is always lifted into the present epoch first, and the test of that has the leap. |
 | `TestLyingProposerNamesEmptyHosts` | Probes pass again before its last read. | As strict: run without its guard, it reads a wrong answer. |

@@ -18,6 +18,7 @@ import (
 	"keyroute.example/keyroute/internal/index/quorum"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/wire"
+	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -130,6 +131,24 @@ func TestOldDisksUndoNoWriteOfAGuestWhoseGrantIsNewer(t *testing.T) {
 		s.Net.Remove(guest.Key)
 		s.Net.Remove(s.gw.Key)
 		s.want(s.Gateway("friend").RecallMarks(file), nil)
+		restore()
+		s.neverServes("a")
+	})
+}
+
+// The writer's device is off, and only the guest's knows of the write.
+func TestOldDisksUndoNoWriteThatAReadingGuestHasSeen(t *testing.T) {
+	if knownbug.Open(t, "old-disks-ignore-a-reader", `a is "old"`) {
+		return
+	}
+	play(t, indextest.Options{Homes: 4, Hints: true}, func(s scene) {
+		s.put("a", "old")
+		s.grant(s.friend(false))
+		time.Sleep(time.Minute)
+		restore := s.imageAll()
+		s.put("a", "new")
+		s.expect(s.Gateway("friend"), "a", "new")
+		s.Net.Remove(s.gw.Key)
 		restore()
 		s.neverServes("a")
 	})
