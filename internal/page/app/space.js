@@ -176,7 +176,8 @@ const leaveItRunning = "If you can, leave it running for a few days, so that the
 export function laptopScreen({ member = "", trouble }, signal) {
   const health = followReport(signal, (report) => {
     const { disk, may_go_off } = report.self;
-    const advice = may_go_off ? `May it be switched off? ${may_go_off.text}` : leaveItRunning;
+    const answer = may_go_off ? `May it be switched off? ${may_go_off.text} ` : "";
+    const advice = may_go_off?.level === "good" ? answer : answer + leaveItRunning;
     // The others answer no laptop that is shut out, so it cannot tell how they are.
     if (trouble && disk?.offered_bytes === 0)
       return p(`It still holds ${size(disk.used_bytes)} of members' files. ${advice}`);
