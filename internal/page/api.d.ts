@@ -341,7 +341,7 @@ type StatusReport = {
   needs: { list: Need[]; unknown?: string[] };
   homes: (Named & { laptops: ReportedLaptop[] })[] | null;
   visits: Visit[];
-  self: { disk?: { used_bytes: number; offered_bytes: number }; may_go_off?: { text: string } };
+  self: { disk?: { used_bytes: number; offered_bytes: number }; may_go_off?: { level: string; text: string } };
   answers: (Answer & { id: string; question: string })[];
 };
 
