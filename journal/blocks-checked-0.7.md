@@ -24,7 +24,8 @@ On real processes on loopback, with their files in memory, so no power cut was p
 
 - **23 laptops in 21 homes, twice.** Objects on both sides of 1 and 8 MiB, ranges, multipart uploads, copies and copied parts read back exactly. So they did with their sources deleted, five laptops paused, two
   revoked and destroyed, and only 19 homes left. No block had under two copies just after its answer. Before the fixes, neither revoked laptop was relieved in 280 s. After them, they were in 80 and 140 s.
-- **25 laptops of three sizes, upgraded from 0.6 in three lots.** A device of each release read everything after each lot, and none of the first 270 copies moved. That is level 3. The rise to places was not played.
+- **25 laptops of three sizes, upgraded from 0.6 in three lots.** A device of each release read everything after each lot, and none of the first 270 copies moved. That is level 3.
+- **The scene `rising-rows`, with the fixes,** held once: seed 7, `-pauses 3`, 7,307 requests. It goes from 0.6 to level 4.
 
 By reading only:
 
