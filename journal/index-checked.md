@@ -39,6 +39,14 @@ The scenes' loads are spread over many partitions, and a log gets its file only 
 The first three missed P35's 60 s, and four writes in `rotten-disk` outlasted their generations. `rise` reached level 4, and could not be played to its end with that setting. `old-disks` and `full-disk` were stopped before their verdicts.
 No request in these runs was refused for overload.
 
+They were then played two at a time, with their own generations and the small tails. A laptop that was looked at had 13 or 14 logs.
+
+| Scene | Result |
+|---|---|
+| `power-cuts` | Held, in 9,249 requests. No laptop found its index damaged. With a home destroyed, service took 26 s to return. |
+| `rise`, from 0.6 | Held, in 6,268 requests. |
+| `old-disks` | No verdict, as a timeout of 400 s ended it. Seats had agreed four times, and three readings back had ended. |
+
 ## Changed tests
 
 The three lists were read, and the changes to eleven files of `internal/index`. Those follow the new sizes, or are listed. None was mended.
