@@ -80,6 +80,6 @@ With the aim of 99.97%, 216 requests may miss. Sleeping copies take over half of
 Bodies now lie in logs, large uploads in stripes, and an epoch has 24 seats. Does the true store of 50 million records fit laptops of 1 GB, and which waits are left in `town-evening`?
 One machine can show neither 24 seats nor stripes over 300 homes. The store takes about 1.7 GB of disk a laptop, and up to 4.5 more for the largest bucket, so a machine with 24 GB can hold six.
 
-It fits the disks: on 128 machines of 3 cores, `ad94dcfa` planted all 50 million in 3 to 14 GB of each, where the earlier format had filled 24.
-But the planting was costly. The first machines took 13 minutes, and the last over 29, while all the others waited. The planter stores each bucket on one core, and the largest has 5 million records.
+On 128 machines of 3 cores, `ad94dcfa` planted it in 3 to 17 GB of each disk. The earlier format had filled one, with twice as many laptops to a machine.
+But the planting was costly. The first machine took 8 minutes, half had finished after 16, and four had not after 37, while all the others waited. The planter stores each bucket on one core, and the largest has 5 million records.
 The 128 shards also keep nearly a core of each machine busy between them. So take fewer and larger machines, and spread a large bucket's commits over the cores first.
