@@ -1,11 +1,13 @@
 package disktest
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"testing"
 
@@ -24,9 +26,15 @@ func Ext4(t *testing.T, megabytes int64) Image {
 	return format(t, megabytes, "mount", "mkfs.ext4", "-q", "-m", "0", "-b", "4096")
 }
 
+// serials numbers the exFAT disks. mkfs.exfat takes a number from the clock, which gives one in a thousand the last one's.
+var serials atomic.Uint32
+
 // ExFAT makes one as sticks and cards are, with no links, no dates of birth, and no difference between a and A.
 func ExFAT(t *testing.T, megabytes int64) Image {
-	return format(t, megabytes, "mount.exfat-fuse", "mkfs.exfat")
+	t.Helper()
+	image := format(t, megabytes, "mount.exfat-fuse", "mkfs.exfat")
+	image.must(exec.Command("tune.exfat", "-I", fmt.Sprint(serials.Add(1)), image.path).Run())
+	return image
 }
 
 func format(t *testing.T, megabytes int64, mounts string, formats ...string) Image {
