@@ -87,7 +87,7 @@ func TestCodeNamesRealPages(t *testing.T) {
 	}
 }
 
-func TestManualListsEveryWorkloadSettingAndJournalEntry(t *testing.T) {
+func TestManualListsEveryWorkloadAndSetting(t *testing.T) {
 	root := os.DirFS("..")
 	pages := sources(t, root, ".md")
 	mentions := func(page, text string) {
@@ -97,11 +97,6 @@ func TestManualListsEveryWorkloadSettingAndJournalEntry(t *testing.T) {
 	}
 	for name := range sources(t, os.DirFS("../workloads"), ".json") {
 		mentions("docs/contributors/workloads.md", "`"+strings.TrimSuffix(name, ".json")+"`")
-	}
-	for name := range pages {
-		if entry, ok := strings.CutPrefix(name, "journal/"); ok && entry != "README.md" {
-			mentions("journal/README.md", "("+entry+")")
-		}
 	}
 	for _, settings := range []reflect.Type{reflect.TypeFor[config.Config](), reflect.TypeFor[config.Timers]()} {
 		for field := range settings.Fields() {

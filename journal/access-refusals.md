@@ -1,3 +1,5 @@
+Packages: index, object. Release: 0.2. Status: current.
+
 # When a refusal is certain, and a revocation that needs no disk
 
 The witness's [check of access](witness.md) changed grants under load, and by chance met a stalled disk. The product's own tests had changed

@@ -1,3 +1,5 @@
+Packages: page. Release: 0.7. Status: current.
+
 # A second party tries the albums
 
 A model that had written none of it used the timeline, tiles, tidying, lists and sheets on real processes, in Chromium and Firefox, and looked at the screens at 390 and 1,200 pixels.

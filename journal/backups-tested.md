@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.7. Status: current.
+
 # Trying to break restores in batches, pins and stored choices
 
 A model tester who wrote none of it read [the restore](restore-in-batches.md), [the pins](bug-prune-during-a-restore.md), [the second snapshot](bug-backup-misses-swaps.md) and [the stored choices](bug-restore-that-deletes.md), and played what looked weak. The machine was overloaded, so the runs were few and small: three laptops and one device, once each.

@@ -1,3 +1,5 @@
+Packages: lab. Release: 0.1. Status: current.
+
 # The baseline
 
 `first-working` is commit `77011eb`, the first at which `go test ./...` was seen to pass whole on a fresh clone, with

@@ -1,3 +1,5 @@
+Packages: block, repair. Release: 0.7. Status: current.
+
 # Stripes, places and waits, checked by a second party
 
 A model that wrote none of [stripes](stripes.md) or [repair by risk](repair-by-risk.md) read them, and tried to break them.

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # A gateway woke, and committed what its client had given up on
 
 **Found** by a model reviewer of the gateway, with a simulated suspend. A client on another machine timed out and wrote again elsewhere. The gateway woke and replaced that write.

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.6. Status: open.
+
 # Uploads whose clients have gone hold the line
 
 **Fixed in part. Found** by a model tester of overload. A program began 64 uploads of 3 MiB at 5 Mbit/s, and quit. The next upload, of 300 KB, got no answer for a minute.

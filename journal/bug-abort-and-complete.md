@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: current.
+
 # An Abort and a Complete both succeeded
 
 **Found** by a model reviewer of the gateway. In 14 of 60 races both were acknowledged, and the aborted upload replaced the object, or even a later PUT.

@@ -1,3 +1,5 @@
+Packages: page. Release: 0.6. Status: replaced by [folders that the node reads](bug-add-folder-leaves-files-out.md).
+
 # "Add a folder" left out files with such names as "Why?.pdf"
 
 **Found by** a model tester of the clients, also with Chromium's real chooser. Of 9 files, 1 was stored, and the page reported no failure.

@@ -1,3 +1,5 @@
+Packages: page, files. Release: 0.6. Status: current.
+
 # "Add a folder" left out links, and files whose names are not in UTF-8
 
 **Fixed.**

@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # The advised undo removed all later backups
 
 **Found by** a model tester of the fixes.

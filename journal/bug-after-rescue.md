@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # Seats that a rescue gave up served old answers, and acknowledged writes that were then lost
 
 **Found by** a model checker of the promises, on real processes.

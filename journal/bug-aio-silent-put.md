@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # aiobotocore reported uploads as saved that were never sent
 
 **Found by** a model tester of the gateway's fixes. The first fix of [aws-spins](bug-aws-spins.md) caused it, and it was never released.

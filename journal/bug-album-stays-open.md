@@ -1,3 +1,5 @@
+Packages: page. Release: 0.6. Status: current.
+
 # A former guest's page went on showing the album
 
 **Found by** a model tester of the page.

@@ -1,3 +1,5 @@
+Packages: block. Release: 0.4. Status: current.
+
 # A read got "every laptop is asleep" while all three copies were awake
 
 **Found** by a model tester of the core. Three homes each added a laptop, whose lid closed before it had copied its share. 4 of 49 objects got 503.

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # `aws s3 mv --recursive` onto itself deleted every file of 8 MiB or more
 
 **Fixed for version 2 of the cli.** **Found by** a model tester of the fix for [s3cmd's](bug-s3cmd-mv-onto-itself.md).

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # `aws s3 cp` between buckets exited with 0, and there was no copy
 
 **Found** by a model tester of the fixes to writes. It came with the fix of [s3fs-complete](bug-s3fs-complete.md). The copy failed after 20 s, and the gateway broke the connection after its `Error`.

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # If the node stopped during an upload, the aws cli and boto3 spun for ever
 
 **Found by** a model tester of the clients. It came with the fix of [silent-timeout](bug-silent-timeout.md).

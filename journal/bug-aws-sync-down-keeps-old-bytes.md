@@ -1,3 +1,5 @@
+Packages: console. Release: 0.6. Status: current.
+
 # The recipe's `aws s3 sync` to a folder kept old bytes
 
 **Found by** a model tester of the clients.

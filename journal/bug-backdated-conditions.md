@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # Dating an upload by its start made two conditions answer wrongly
 
 **Now.** `TestAClientThatFetchedAsAnUploadBeganSeesTheChange` passes. The rest of this entry is from before that.

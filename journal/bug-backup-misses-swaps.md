@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # A backup can be called complete after a disk or a file was swapped
 
 **Fixed.**

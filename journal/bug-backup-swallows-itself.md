@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # Each backup stored all the earlier ones again
 
 **Found by** a model tester of the clients.

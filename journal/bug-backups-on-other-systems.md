@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.7. Status: current.
+
 # What backups and the service assumed wrongly of other systems
 
 A model found these by reading other projects' sources and reports. **Only the first two were run.** Nothing has run on macOS or Windows, or under a real systemd.

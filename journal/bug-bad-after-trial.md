@@ -1,3 +1,5 @@
+Packages: node, upgrade. Release: 0.6. Status: current.
+
 # A release that failed after its trial was kept, and went on spreading
 
 **Fixed**, as far as one program can judge another. **Found by** a model reviewer of the manual, which admitted it.

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # A batch delete got 503 while it made progress, on every try
 
 **Found** by a model reviewer of the gateway. At 1.5 s a delete, 1,000 keys got 503 after 960.

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.6. Status: current.
+
 # Over HTTP/1.0, a remote batch that failed ended like one that had succeeded
 
 **Found** by a model tester of the fixes. `curl -f` exited with 0.

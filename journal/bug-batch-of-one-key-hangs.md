@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.6. Status: current.
+
 # A batch that deleted many versions of one key hung while laptops slept
 
 **Found** by a model tester of the fixes, on 0.5 too. A batch of 60 versions, each with its ETag, had no answer after 100 s.

@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.4. Status: current.
+
 # A host that beat but never answered was never replaced
 
 **Found by** the project's own review of repair. The manual listed it as a limit. It takes an altered program, or a fault that stops a host from answering while it still calls.

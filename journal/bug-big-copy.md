@@ -1,3 +1,5 @@
+Packages: object, bucket. Release: 0.4. Status: current.
+
 # A copy of over 5 GiB to another bucket could never be read
 
 **Found** by a model tester of the clients. One CopyObject of 5 GiB and a byte got 200 and replaced the older version. Every GET then got 503.

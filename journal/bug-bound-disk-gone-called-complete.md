@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # A backup without a bind-mounted disk was called complete
 
 **Found by** a model tester of the clients.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # A partition never ended its epoch
 
 **Found by** a model developer, in the full-size `night` scene. One partition refused for six minutes with every laptop awake.

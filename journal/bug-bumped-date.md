@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # A sync keeps a stale file if two uploads of it began in one second
 
 **Now.** `TestAnUploadThatBeginsInTheSecondOfTheLastIsOlderThanAnEditDuringIt` passes. The rest of this entry is from before that.

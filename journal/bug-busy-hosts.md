@@ -1,3 +1,5 @@
+Packages: block. Release: 0.4. Status: current.
+
 # Ten backups at once lost files, and were told that the homes were out of reach
 
 **Found** by a model tester of the clients. Ten default syncs to three healthy hosts lost about a sixth of their files.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # A test of parking failed about once in a hundred runs
 
 **Found by** a model fixer of writes, in a run of the index's tests. `TestAnyOneCarrierStartsAParkedPartition` got the night's value where it wanted a refusal. It did so in 1 of 105 runs before the recent changes of seats, and 3 of 197 after.

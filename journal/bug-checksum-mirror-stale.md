@@ -1,3 +1,5 @@
+Packages: console. Release: 0.6. Status: current.
+
 # The advised `rclone sync --checksum` kept old bytes
 
 **Found by** a model tester of the clients.

@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # A chosen folder in a cache was never stored
 
 **Found by** a model tester of backup and restore.

@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # "Restored" brought only a link to the live folder
 
 **Found by** a model tester of backup and restore.

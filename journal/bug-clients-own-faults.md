@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: open.
+
 # Three clients lose data or give up, though the gateway answers rightly
 
 **Impossible to fix in the gateway for s5cmd and s3fs, and not tried for the C++ SDK.** The manual [names all three](../docs/members/s3.md#faults-of-clients), with those of [JavaScript's SDK](bug-js2-plain-end.md) and [Python's s3fs](bug-fsspec-never-ends.md).

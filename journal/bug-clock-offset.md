@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # Correcting a clock shut out the device's own S3 clients
 
 **Found** by a model tester of the clients. With `clock_offset` at an hour, aws, rclone and boto3 on that device got RequestTimeTooSkewed for everything.

@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # A clock that was reset twice had the last backup but one erased
 
 **Found** by a model tester of the clients, in two ways. With a flat battery, two starts in a row reset a clock. Or it was reset, ran for five days, and was reset to the same date. The first prune with a right clock then erased a backup that was among the last three. The same tester saw a slow clock's backup go after 11 months.

@@ -1,3 +1,5 @@
+Packages: api, roster. Release: 0.4. Status: current.
+
 # `home close` took an unfinished retirement
 
 **Found by** a model tester of the commands, on real processes.

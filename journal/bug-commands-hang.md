@@ -1,3 +1,5 @@
+Packages: control. Release: 0.6. Status: current.
+
 # Commands waited for ever on a frozen node
 
 **Found by** a model tester of the operator's tools.

@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # A new backup was called complete, and could not be restored
 
 **Found by** a model tester of the members' page.

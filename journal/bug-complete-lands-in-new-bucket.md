@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A deleted bucket's upload was completed into the new bucket of that name
 
 **Found** by a model tester of the core. A gateway stalled in a Complete, in a bucket with versioning. Another device deleted the bucket and made it again. The Complete got 200, and the new bucket held the old one's data.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A Complete that was repeated after 30 days replaced a later write
 
 **Found** by a model tester of the core. A gateway died between storing an upload's object and closing the upload. The key was overwritten, and no gateway expired the upload. After 30 generations, a repeat put the upload back.

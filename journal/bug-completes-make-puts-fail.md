@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: current.
+
 # Plain PUTs of a very busy key got 503 while Completes raced with them
 
 **Found** by a model tester of the core, with 128 clients and 8 uploads. It came with the fix of [repeated-complete-overwrites](bug-repeated-complete-overwrites.md).

@@ -1,3 +1,5 @@
+Packages: object, s3. Release: 0.4. Status: current.
+
 # A conditional GET missed a write through a slow clock
 
 **Found** by a model reviewer of the gateway. `If-Modified-Since` got 304 for a newer version, and a download that resumed with `If-Unmodified-Since` got bytes of it.

@@ -1,3 +1,5 @@
+Packages: console, api. Release: 0.4. Status: current.
+
 # Set-up replaced another program's `config.json`
 
 **Found by** a model tester of the commands, on real processes.

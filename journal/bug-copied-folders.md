@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # Two folders that were moved to new disks stopped every bucket
 
 **Found by** a model tester of the seats' fixes, on real processes. The fix of [several-old-disks](bug-several-old-disks.md) caused it.

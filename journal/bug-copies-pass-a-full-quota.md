@@ -1,3 +1,5 @@
+Packages: block. Release: 0.6. Status: current.
+
 # Copies between buckets were taken with a full quota
 
 **Found by** a model tester of the blocks, on real processes.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # `lacking --copy` put an old version over a later plain write
 
 **Fixed.** Found by a model tester of the operator's tools, on real processes.

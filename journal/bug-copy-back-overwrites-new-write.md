@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A rescue's copy replaced a client's acknowledged write
 
 **Found** by a model tester of backups and restores.

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # A copy got a checksum that was not of its bytes
 
 **Found** by a model reviewer of the gateway. A multipart object was copied to another bucket with its own algorithm asked for. The copy had a plain ETag and a SHA-256 that ended in `-1`.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: replaced by [compare-and-swap](index-compare-and-swap.md).
+
 # One lost packet made a change of metadata fail for as long as a seat slept
 
 **Found** by a model tester of the gateway's fixes: with one of three homes asleep and 2% of packets lost, 7 of 200 copies got 503, and so did their retries.

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.6. Status: current.
+
 # A copy that began again was refused for its own first try
 
 **Found by** a model tester of the fix for [copy-takes-double](bug-copy-takes-double.md), which caused it. A copy of 0.47 quotas got 507 after one rotten block.

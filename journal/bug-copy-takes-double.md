@@ -1,3 +1,5 @@
+Packages: block, s3. Release: 0.6. Status: open.
+
 # A copy that only one holder could clone was stored six times
 
 **Found by** a model tester of the blocks, on real processes.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: current.
+
 # Devices that raced to make a bucket were all told that it existed
 
 **Found** by a model reviewer of the index, in a simulation in which each round missed another seat.

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: open.
+
 # A backup lost files beside a program that kept adding requests
 
 **Fixed for programs that differ in key, `User-Agent` or machine. Tried for the rest,** and dropped.

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # If the node stopped during an upload to a link, `curl -f` exited with 0
 
 **Found by** a model tester of the clients. It came with the fix of [silent-timeout](bug-silent-timeout.md). Nothing was stored, in 2 runs of 2.

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # A write whose client was cut off replaced that client's next one
 
 **Fixed in 0.6 for a client that reaches the gateway directly, and in 0.7 behind a proxy or a tunnel.** What no rule can tell is [a limit](../docs/limits.md#late-request).

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # Given-up seats that cannot know of the rescue go on serving
 
 **Fixed for any device that has used the partition since the rescue.** For other devices, two fixes were **tried** and taken back, and one case is **impossible**.

@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.4. Status: current.
+
 # A damaged roster was never fetched from members who joined by invitation
 
 **Found by** a model tester of the roster.

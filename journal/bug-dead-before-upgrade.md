@@ -1,3 +1,5 @@
+Packages: status. Release: 0.4. Status: current.
+
 # A laptop that died before its upgrade counted as running, and blocked a rescue
 
 **Fixed.** **Found by** a model tester of the operator's tools.

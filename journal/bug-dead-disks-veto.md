@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # A seat with a dead disk kept a partition frozen for good
 
 **Fixed.** Found by a seeded search of the index's simulator, with disks that stop taking writes for good: one run in 150. It was not shown on real processes.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: current.
+
 # A guest's ListBuckets named a bucket that its owner had deleted
 
 **Found** by a model tester of the clients. Every request to it got 403, so `rclone sync` of all buckets failed on every run.

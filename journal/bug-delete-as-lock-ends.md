@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A delete got 503 just as its lock ended
 
 **Fixed in part in 0.6, and wholly in 0.7.** A model tester found it.

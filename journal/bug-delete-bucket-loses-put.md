@@ -1,3 +1,5 @@
+Packages: index, object. Release: 0.4. Status: current.
+
 # A PUT and a DeleteBucket both succeeded, and the object was gone
 
 **Found** by a model tester of the index. With one slow disk and a second of lost packets, it happened in 19 of 32 races.

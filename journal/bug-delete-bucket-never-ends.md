@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # DeleteBucket never answered while another device looked at the bucket
 
 **Found** by a model tester of the index. The bucket had no objects and 30,000 parts of abandoned uploads, and another program called ListBuckets now and then.

@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # A deleted backup was given as the last complete one
 
 **Found by** a model tester of the members' page.

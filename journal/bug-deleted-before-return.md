@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # Deleting a bucket that a rescue has left empty ends the writes that return
 
 **Now.** Its expected failure was removed in 602618a6 (Delete rescue, with its fence, leases and hand-ins). The rest of this entry is from before that.

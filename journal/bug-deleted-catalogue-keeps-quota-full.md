@@ -1,3 +1,5 @@
+Packages: block. Release: 0.6. Status: current.
+
 # With `catalogue.v1` deleted, deleting objects did not relieve the quota
 
 **Found by** a model tester of the blocks, on real processes.

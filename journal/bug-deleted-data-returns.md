@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # A laptop that was off for a month kept deleted blocks on the disks for good
 
 **Found by** two model testers, of the blocks and of the index, on real processes.

@@ -1,3 +1,5 @@
+Packages: s3, index. Release: 0.6. Status: current.
+
 # Deletes of absent keys filled small disks
 
 It was found [while undo was tested](undo-tested.md).

@@ -1,3 +1,5 @@
+Packages: demo. Release: 0.6. Status: current.
+
 # Two demos could choose one port
 
 **Found** by the model that leads the fixes, when a test's demo failed to start in CI.

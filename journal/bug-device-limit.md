@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.4. Status: current.
+
 # After 32 devices, revoked ones too, the phrase set up no more
 
 **Found by** a model reviewer of the roster, in a Go test.

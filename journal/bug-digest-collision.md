@@ -1,3 +1,5 @@
+Packages: index. Release: 0.7. Status: current.
+
 # A writer could make two sets of records share a digest
 
 **Fixed** from level 4.

@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # A folder that was made again without its disk passed for the chosen one
 
 **Found by** a model tester of the fixes.

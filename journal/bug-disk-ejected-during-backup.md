@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # A backup with nothing of a chosen disk was called complete
 
 **Found by** a model tester of backup and restore.

@@ -1,3 +1,5 @@
+Packages: console. Release: 0.4. Status: current.
+
 # `doctor` never ended if the node was frozen
 
 **Found by** a model tester of the operator's tools, on real processes.

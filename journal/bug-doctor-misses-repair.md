@@ -1,3 +1,5 @@
+Packages: status. Release: 0.4. Status: current.
+
 # `status` and `doctor` were silent about some blocks that lack a copy
 
 **Fixed.** **Found by** a model developer, by reading.

@@ -1,3 +1,5 @@
+Packages: status. Release: 0.4. Status: current.
+
 # `status` and `doctor` found nothing wrong while a shared bucket waited for `device rekey`
 
 **Found by** a model tester of the operator's tools. After a revocation on a stopped node, every write to the bucket got 503, and `doctor` exited with 0.

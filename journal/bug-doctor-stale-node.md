@@ -1,3 +1,5 @@
+Packages: status. Release: 0.4. Status: current.
+
 # `doctor` called the versions good on a node that had not been restarted
 
 **Found by** a model tester of the operator's tools. A keeper replaced the program and left the node running 0.3. `doctor` said that every laptop speaks this device's protocol.

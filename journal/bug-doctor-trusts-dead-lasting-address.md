@@ -1,3 +1,5 @@
+Packages: mesh, status. Release: 0.6. Status: current.
+
 # `doctor` called a lasting address good that led nowhere
 
 **Fixed.** **Found by** a model tester of the network, on real processes behind Linux routers.

@@ -1,3 +1,5 @@
+Packages: status. Release: 0.4. Status: current.
+
 # `doctor` measured the wrong disk when `blocks/` was on another
 
 **Found by** a model tester of the commands, by reading. `TestDoctorMeasuresTheDiskThatHoldsTheBlocks` then showed it: with no room for blocks, it said that 132 GB was free.

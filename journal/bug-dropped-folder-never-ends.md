@@ -1,3 +1,5 @@
+Packages: page. Release: 0.6. Status: replaced by [folders that the node reads](bug-add-folder-leaves-files-out.md).
+
 # A dropped folder was stored again and again
 
 **Found** by a model tester of the clients and the page, with a folder that held another whose name was in Latin-1.

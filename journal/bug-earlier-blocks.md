@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.7. Status: open.
+
 # A thief could give hosts false bytes under the names of blocks of 0.4
 
 **Fixed, but for [a wait](../docs/known-issues.md#other-holes).** One altered laptop can no longer plant false bytes while an honest one has the true ones. A tie is refused.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # An earlier `rescue lacking` hid what a restore left out
 
 **Found** by a model tester of the operator's tools.

@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.4. Status: current.
+
 # A laptop could be judged gone after 46 hours, not 48
 
 **Found by** a model tester of blocks, by reading. One of four sleepers was judged after 599.8 s of a wait of 600.

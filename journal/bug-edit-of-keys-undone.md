@@ -1,3 +1,5 @@
+Packages: config. Release: 0.6. Status: current.
+
 # A key that was removed by hand could go on working
 
 **Fixed.** Found by `TestDiagnosis`, which failed once in CI: it cut `s3-keys.json` short, and `doctor` called the file good.

@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # A stick whose files were edited was taken for another disk
 
 **Fixed. Found** by a model tester of the fixes. Each later backup was called not complete, until the folder was added again.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: current.
+
 # A seat with an emptied disk followed a sleeper's old epoch, and its partition stopped
 
 **Found** by a model fixer, at seed 1567 of 2,900 of `TestDusk`. It was not shown on real processes. By reading, 0.5 has it too.

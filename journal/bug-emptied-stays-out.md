@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # An emptied seat did not catch up while half of the homes slept
 
 **Fixed.** Found by a model tester of the index's fixes, on real processes.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # An emptied disk let given-up seats serve, if its node was restarted
 
 **Found by** a model tester of the index's later fixes, on real processes, in 2 runs of 2.

@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.4. Status: current.
+
 # Among many homes, an emptied disk waited hours for its blocks
 
 **Found by** model testers of the core and of overload, once each. Among 41 homes, 57 blocks of a host that woke with an empty disk had no third copy after 152 s. In another such run one block of 44,700 had none after 150 s.

@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.4. Status: current.
+
 # A power cut emptied peers.json, and the device was lost to the mesh
 
 **Found by** a model tester of power cuts.

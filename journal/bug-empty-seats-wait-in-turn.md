@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: current.
+
 # The seats of an empty partition waited two minutes for each other
 
 **Found** by a model fixer, in 1 of about 1,200 runs of seed 6 of `TestChurn`. It was not shown on real processes.

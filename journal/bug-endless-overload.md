@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # A stall of half the hosts caused an outage that did not end
 
 **Found by** a model tester of overload, in the lab: 42 hosts on three cores, half of them stopped for 30 s.

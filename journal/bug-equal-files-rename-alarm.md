@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # Renaming hundreds of equal files was reported as a large deletion
 
 **Found by** a model developer, as what [an earlier fix](bug-rename-hides-alarm.md) had left.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: current.
+
 # A shrinking epoch kept one sleeper too many
 
 A run of CI found it.

@@ -1,3 +1,5 @@
+Packages: page. Release: 0.6. Status: current.
+
 # The page blamed sleeping laptops for every refusal
 
 **Found by** a model tester of the page.

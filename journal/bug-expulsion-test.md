@@ -1,3 +1,5 @@
+Packages: e2e. Release: 0.4. Status: current.
+
 # A test's wait could match a vote that had been withdrawn
 
 **Found by** a model reviewer of CI: `TestAnExpulsionIsFairAndCanBeUndone` printed "1 of 3" for "2 of 3" in one of two starved runs.

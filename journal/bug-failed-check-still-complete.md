@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # A backup was called complete after the check had failed
 
 **Found by** a model tester of the members' page.

@@ -1,3 +1,5 @@
+Packages: kept. Release: 0.6. Status: current.
+
 # One failed listing of `kept/` yielded a restored key
 
 **Found by** a model reviewer of the design.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A failed PUT appeared after an acknowledged delete by id
 
 **Found** by a model tester of the record of requests. A PUT of a new key failed with its record on one seat. `DELETE ?versionId=null` got 204 and a HEAD 404. A moment later the object existed.

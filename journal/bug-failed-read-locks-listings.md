@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: current.
+
 # A read that failed left a seat's listings of a bucket locked
 
 **Found** by a model fixer, in a census of the tests. `TestASeatCannotSpoilAListing` and `TestAnOwnersUnreadableRecordIsAnErrorAndNotAnAbsence` hung in 3 of 237 runs. It was not seen on real processes.

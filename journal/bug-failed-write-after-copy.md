@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: replaced by [compare-and-swap](index-compare-and-swap.md).
+
 # A write that failed could take effect after a later change of metadata
 
 **Now.** Its expected failure was removed in 602618a6 (Delete rescue, with its fence, leases and hand-ins). The rest of this entry is from before that.

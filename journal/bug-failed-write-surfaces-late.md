@@ -1,3 +1,5 @@
+Packages: object, s3. Release: 0.6. Status: current.
+
 # A test let its failed write reach a second seat
 
 **The test was wrong, and not the product.** A run of CI found it.

@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.4. Status: current.
+
 # One host's word, or one member's blocks, stop repair
 
 **Now.** `TestARevokedWritersForkedBlocksHoldUpNoRetirement` passes. The rest of this entry is from before that.

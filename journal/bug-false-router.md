@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.4. Status: current.
+
 # Anyone on the LAN could fill a node's memory by posing as its router
 
 **Fixed.**

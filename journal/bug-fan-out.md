@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # Batch deletes and ListBuckets took a gateway to four times its memory
 
 **Found** by a model tester of the network: 128 batch deletes took 324 MB, and 100 ListBuckets of 100 buckets 395 MB.

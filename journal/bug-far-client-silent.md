@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # Over a long path, `aws s3 sync` exited with 0 and files missing, with no fault
 
 **Fixed for a gateway on Linux.** **Found by** a model tester of the clients.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: current.
+
 # One wrong clock aborted others' uploads
 
 **Found** by a model tester of the index. A device that was 8 days ahead listed a bucket, and two sweeps later had aborted an upload whose last part was seconds old.

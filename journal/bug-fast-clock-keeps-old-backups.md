@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # After a clock was far ahead, older backups were not thinned out
 
 **Found** by a model tester of the fixes: after one backup dated 2035, those of 17, 16 and 15 months ago all stayed.

@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # A backup that was dated ahead silenced the warning of late backups
 
 **Found** by a model tester of the clients. One backup was made with the clock a year ahead. After that the chosen folder went missing, and 60 days brought no notice.

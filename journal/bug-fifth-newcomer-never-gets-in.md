@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.6. Status: current.
+
 # Four waiting devices locked every further one at their address out
 
 **Fixed.** **Found by** a model tester of the network, on real processes behind Linux routers.

@@ -1,3 +1,5 @@
+Packages: files, page. Release: 0.6. Status: current.
+
 # The page stored a mix of two versions of a file
 
 **Found by** a model tester of the clients. A large file was saved again in place while it was being sent. The bucket got the old beginning and the new end, and the page said "1 file stored".

@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.4. Status: current.
+
 # Revoking a lost phone undid an expulsion that was final
 
 **Found by** a model tester of members and keys, on real processes. A model reviewer of the roster found the same for an admission, after a burglary.

@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # A first backup that never ended raised no notice
 
 **Found by** a model reviewer of the design.

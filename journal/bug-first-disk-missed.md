@@ -1,3 +1,5 @@
+Packages: block. Release: 0.4. Status: current.
+
 # `retire` refused over a disk that never existed
 
 **Found by** a model tester of the fix of [`upgraded-unplugged`](bug-upgraded-unplugged.md), which caused it. A laptop ran once without blocks, and its keeper then mounted an empty disk on `blocks/`.

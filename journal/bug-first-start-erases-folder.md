@@ -1,3 +1,5 @@
+Packages: block, console. Release: 0.6. Status: current.
+
 # A device's first start erased the member's own folder `waiting`
 
 **Found by** a model tester of erasure, on real processes.

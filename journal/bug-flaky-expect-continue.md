@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.6. Status: current.
+
 # A test left an upload under way for the next one
 
 **Found by** a run of CI, once, under load.

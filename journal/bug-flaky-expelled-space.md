@@ -1,3 +1,5 @@
+Packages: e2e. Release: 0.6. Status: current.
+
 # The test of an expelled member's space timed the roster
 
 **Found by** runs of CI under load: see [ci-repeats](ci-repeats.md).

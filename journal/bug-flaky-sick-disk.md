@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.6. Status: current.
+
 # A host could miss another's return, and a test failed by chance
 
 **Found by** a run of CI, and traced by reading in [ci-repeats](ci-repeats.md).

@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.6. Status: current.
+
 # Third copies waited for a holder that had declined, and a test failed by chance
 
 **Found by** a model developer, in 2 of 60 runs of `TestThirdCopiesComeFromTheHolderWhoseLineIsFree` on 0.5.

@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.6. Status: current.
+
 # During a flood of keys, a new device took over half a minute to get in touch
 
 **Fixed.** **Found** in the simulator, with `keyroute-lab mesh key-flood --nat --punch --seed 1`. A model tester of the network found the cause.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: current.
+
 # PUTs were acknowledged into a bucket that no longer existed
 
 **Found** by a model tester of membership. A member was admitted again after her buckets had been deleted. Her device, which had run all along, took PUTs that no listing showed.

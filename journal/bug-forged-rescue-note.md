@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # Two lying homes can make a rescue necessary
 
 **Now.** `TestAForgedNoteStopsNothingAfterANight` passes. The rest of this entry is from before that.

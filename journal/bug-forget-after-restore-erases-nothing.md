@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # After a restore, `history forget` promised to erase what stayed
 
 **Found** by a model tester of the operator's tools.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A restore brought back objects that were deleted over 30 days ago
 
 **Fixed.** The manual admitted it, after [the first trials of the restore](restore-tried.md).

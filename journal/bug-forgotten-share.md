@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: current.
+
 # A guest's devices disagreed on whether a shared bucket existed
 
 **Found** by a model tester of the index. A guest's DeleteBucket got 204 and only forgot the name. That device then said 404, while another went on acknowledging writes.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: current.
+
 # A guest's devices disagreed on a shared bucket that was forgotten while its owner was out
 
 **Found** by a model tester of the later fixes, in 2 runs of 2. It is a case that the fix of [forgotten-share](bug-forgotten-share.md) misses.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # After a rescue, a former guest's writes never came back
 
 **Fixed.** **Found by** a model tester of the fixes, as a lead on real processes, and then shown in simulation.

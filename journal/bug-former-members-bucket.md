@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: current.
+
 # A guest could not drop a former member's bucket for a year
 
 **Fixed.** A model fixer of the gateway noted it as a cost of [an earlier fix](bug-forgotten-share.md). The guest's DeleteBucket got 403, and the name stayed in their list until its owner's data was forfeited.

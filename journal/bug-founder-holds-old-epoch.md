@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: current.
+
 # A removed founder's old epoch kept new homes from taking a partition over
 
 **Found** by a model fixer, in 2 of about 1,200 runs of seed 6 of `TestChurn`. It was not shown on real processes.

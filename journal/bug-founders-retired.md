@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # Once the founding laptops were replaced, a device that started got 503
 
 **Found by** a model tester of the commands, on real processes.

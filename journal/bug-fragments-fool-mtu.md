@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.4. Status: current.
+
 # On a narrow line the packet test passed in fragments
 
 **Found by** a model tester of home networks.

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: open.
+
 # Python's s3fs barely progresses on a slow line
 
 **Not fixed.** The manual [gives the setting](../docs/members/s3.md#faults-of-clients) that ends it. **Found by** a model tester of the clients.

@@ -1,3 +1,5 @@
+Packages: block. Release: 0.4. Status: current.
+
 # A host that started on a full disk stayed broken
 
 **Found by** a model reviewer of blocks and repair, on ext4 as an ordinary user: 40 s after 50 MB was freed, the host still said that its disk did not work.

@@ -1,3 +1,5 @@
+Packages: status. Release: 0.4. Status: current.
+
 # `doctor` told the keeper of a full disk to replace it
 
 **Fixed.** **Found by** a model developer, who upgraded cooperatives from each release on full disks.

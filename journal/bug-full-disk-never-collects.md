@@ -1,3 +1,5 @@
+Packages: block. Release: 0.4. Status: current.
+
 # A full disk with no catalogue rewrote its blocks, and never collected them
 
 Never released: it came with the fix for [second-fsync](bug-second-fsync.md).

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # A full disk and a restart stopped three homes, and `rescue` saw nothing
 
 **Found by** a model tester of power cuts, on real processes.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # One laptop with a full or sick disk stopped collection on every laptop
 
 **Found by** a model tester of the blocks, on real processes.

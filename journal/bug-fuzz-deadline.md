@@ -1,3 +1,5 @@
+Packages: scripts. Release: 0.4. Status: current.
+
 # Go reported the end of a fuzzer's time as a failure
 
 **Found by** CI, which failed with "context deadline exceeded" and no input, and traced by a model reviewer of CI: about 1 run in 150 for each of 23 fuzzers.

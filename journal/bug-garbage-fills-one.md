@@ -1,3 +1,5 @@
+Packages: block. Release: 0.4. Status: current.
+
 # One member's deleted objects could bring one host near its limit
 
 **Fixed.** **Found by** the test for [`quota-not-freed`](bug-quota-not-freed.md). Its check that no host is full failed, and was replaced by a weaker one, that another member can still write. A model reviewer noticed that.

@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.4. Status: current.
+
 # Garbage could pass back and forth between its holders
 
 **Found by** a model tester of blocks, by reading. It takes a `collect_grace` well under `generation`, or a copy that was made while the index did not answer.

@@ -1,3 +1,5 @@
+Packages: gateway. Release: 0.6. Status: open.
+
 # A gateway's memory grows slowly
 
 **Open. Found** in [a soak](old-against-new-capacity.md), where forty gateways together gained 15 MB a day.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: current.
+
 # A GET that could not finish began anyway, if one holder was awake
 
 **Now.** `TestAShortDownloadIsRefusedAtOnceIfTheHolderThatIsAwakeLacksItsEnd` passes. The rest of this entry is from before that.

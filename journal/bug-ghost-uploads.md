@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: current.
+
 # A bucket that was made again listed the uploads of the deleted one
 
 **Found** by a model tester of the clients. The node was stopped just after a DeleteBucket. The next bucket of that name listed 71 of 200 old uploads, and each abort got 404.

@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.4. Status: current.
+
 # A laptop that was once given up was never copied from again
 
 **Found by** three model testers, each by reading. A simulation confirmed it.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # A verdict or a revocation let one old disk undo writes
 
 **Found by** a model tester of the index's fixes, on real processes. No release had it.

@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.4. Status: current.
+
 # A host with a ground address drew another node's packets
 
 **Found by** a model reviewer of the manual, which admitted it. It takes an altered program, and about 2^32 keys for a chosen victim.

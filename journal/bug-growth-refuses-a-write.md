@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: open.
+
 # A write was refused while a cooperative with slow disks grew
 
 **Fixed in part.** A run of CI found it, on simulated laptops.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # Requests were refused while the cooperative grew
 
 **Found by** a model tester of overload, and by the witness's `growth`.

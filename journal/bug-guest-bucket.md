@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: current.
+
 # A guest could not upload one file with rclone, and `rmdir` dropped a full shared bucket
 
 **Found** by a model tester of the clients. rclone makes a bucket before it writes a file, and got 403. `rclone rmdir` got 204, and the bucket left the guest's list.

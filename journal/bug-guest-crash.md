@@ -1,3 +1,5 @@
+Packages: s3, bucket. Release: 0.4. Status: current.
+
 # A guest's upload record crashed the owner's node
 
 **Found** by a model reviewer of the gateway. An altered program started an upload with SHA-256 and an unknown type of checksum. The owner's Complete panicked outside the handler's goroutine.

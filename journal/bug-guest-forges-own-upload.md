@@ -1,3 +1,5 @@
+Packages: object. Release: 0.7. Status: current.
+
 # A guest could change what they had uploaded
 
 **Fixed.** A bucket that is first made at level 4 demands hashes, and in any other the owner [binds](#binding) what lacks them.

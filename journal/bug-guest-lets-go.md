@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: current.
+
 # A guest's `let-go` freed blocks of another member's bucket
 
 **Found by** the model of successors, and listed as a limit. A model reviewer pointed out that refusing closes it. It was shown on a virtual clock, and not on real processes.

@@ -1,3 +1,5 @@
+Packages: object, index. Release: 0.4. Status: current.
+
 # A guest's invisible records stopped all the owner's writes
 
 **Found by** a model reviewer of the gateway, in simulation.

@@ -1,3 +1,5 @@
+Packages: status. Release: 0.4. Status: current.
+
 # `status` charged a guest's uploads to the owner, and hosts charged the guest
 
 **Found by** a model tester of the clients, and by one of the operator's tools. A guest filled her quota in another member's album. Her PUTs got 507 while her `status` said 0%.

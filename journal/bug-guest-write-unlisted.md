@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # After a rescue, ListBuckets left out a bucket that only a guest had written to
 
 **Fixed.** Found by a model tester of the index's fixes, on real processes.

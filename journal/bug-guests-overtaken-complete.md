@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: current.
+
 # A guest's Complete or retry got 503 if others overtook it
 
 **Found** by a model tester of the core, who saw "an attempt at this request may have taken effect" once, with a short history. A test then gave the same words.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: current.
+
 # A guest's revoked device read on until the bucket's owner ran
 
 **Found by** a model reviewer of the roster, in a Go test. The manual admitted it. It takes an altered program and a host's help.

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # A client that closed its side of the connection got status 499
 
 **Found** by a model tester of the network, with hand-written HTTP. GET, PUT and DELETE all got it. S3 has no such status, and a 4xx suggests that a write had no effect.

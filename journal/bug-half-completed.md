@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: current.
+
 # After a Complete was cut off, its repeat stored nothing, and an Abort stored the upload
 
 **Found** by a model tester of the fixes to writes. It came with the first fix of [abort-and-complete](bug-abort-and-complete.md). A client hung up during Complete. If it then deleted the key and completed again, it got 200 and no object.

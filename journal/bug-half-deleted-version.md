@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A version that the seats kept was listed, but was not current
 
 **Fixed, unless the deleting node crashes. Found** by the checker's scene `voted`, on saturated cores. A delete by ID got 503 after the lock's date. Three minutes later the version was read by its ID and listed alone, but not as the latest, and a plain GET got 404.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: current.
+
 # A partition stopped for good after a minority had voted to park it
 
 **Found** by the model that leads the fixes, when seed 1 of `TestNights` failed once. All 13 seats were awake, and every change was refused.

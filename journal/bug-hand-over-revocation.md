@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.4. Status: current.
+
 # A hand-over readmitted revoked laptops
 
 **Found by** a model reviewer of the roster, in Go tests.

@@ -1,3 +1,5 @@
+Packages: api, console. Release: 0.4. Status: current.
+
 # A laptop that was added during a hand-over was removed without a word
 
 **Found by** a model tester of the commands, on real processes.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # Rot in the index file's headers spun or crashed a host
 
 **Found by** a model reviewer of the index.

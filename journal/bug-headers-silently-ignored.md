@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.6. Status: current.
+
 # Some headers got 200 and were not honoured
 
 **Found** by a model tester of the clients. Each had a cause of its own.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A stolen device hides a locked version
 
 **Fixed for a write that races with the lock, and from level 4 [for an altered seat](one-liar.md#a-copied-record-is-vouched-for)** where the seats are enough. The manual admitted both. A model reviewer of the design saw that the race needs a rule of its own, as the thief's ticket is valid.

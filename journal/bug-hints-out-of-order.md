@@ -1,3 +1,5 @@
+Packages: index, presence. Release: 0.6. Status: current.
+
 # A laptop that had woken could be taken to sleep on
 
 **Found** by a model fixer, in a census of the index's tests. `TestRottenRecordStopsNeitherReadsNorMoves` failed 2 of 300 runs with "five seats: not within 1m0s". It was not seen on real processes.

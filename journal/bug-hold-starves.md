@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # Racing holds and tags of one locked version got 503
 
 **Fixed.** [The fix for hidden locks](bug-hidden-lock.md) caused it. A model tester of that fix showed it on real processes.

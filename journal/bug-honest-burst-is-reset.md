@@ -1,3 +1,5 @@
+Packages: admit. Release: 0.6. Status: current.
+
 # Signed uploads were reset in a burst
 
 **Found** by a model tester of the fixes. With 200 uploads at once over TLS, each with an `Origin` header, 143 of 800 lost their connections.

@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.7. Status: current.
+
 # A laptop that never stored its blocks counted as a copy
 
 **Fixed.**

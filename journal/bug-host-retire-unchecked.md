@@ -1,3 +1,5 @@
+Packages: api. Release: 0.4. Status: current.
+
 # `host --retire` retired the last laptop of a third home
 
 **Found by** a model tester of the operator's tools, on real processes.

@@ -1,3 +1,5 @@
+Packages: launch. Release: 0.6. Status: open.
+
 # A release that hung stopped the device for three minutes
 
 **Fixed in part.** **Found by** a model reviewer of the manual, which admitted it.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: current.
+
 # An idle copy of the index was dropped after seven days, whatever it held
 
 **Found by** a model reviewer, by reading. It was shown by a test on a virtual clock, and not on real processes.

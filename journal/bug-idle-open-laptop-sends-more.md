@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.6. Status: open.
+
 # An idle laptop with the only open port sends four times what the manual says
 
 **Open.** **Found by** a model tester of the network, on real processes behind Linux routers.

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # A condition whose day had one digit was ignored
 
 **Found** by a model tester of the clients. `If-Unmodified-Since: Fri, 3 Jan 2020 10:00:00 GMT` got 206 of a newer object.

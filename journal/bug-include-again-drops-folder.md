@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # "Include again" stopped backing up a folder
 
 **Found by** a model tester of the members' page.

@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # With no complete backup, `latest` meant one of a fast clock
 
 **Found** by a model tester of the clients. No backup was complete, as a folder had a link. After one with the clock a year ahead, `restore latest` always gave that one, and exited with 0.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # A dead disk crashed its host, and a hung one froze it
 
 **Found by** a model reviewer of the code's assumptions about other software.

@@ -1,3 +1,5 @@
+Packages: lab. Release: 0.4. Status: current.
+
 # The lab's client took an interim answer for the answer
 
 **Found by** `TestFaultsUnderLoad` on two cores, as wrong bytes, soon after the gateway began to send [signs of life](bug-silent-timeout.md).

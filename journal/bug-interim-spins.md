@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # Behind a tunnel, the aws cli and boto3 still spun if the node stopped or crashed
 
 **Fixed,** unless the device's disk has under 1 GiB to spare beyond the waiting bodies.

@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # One device's interrupted first backup broke every listing
 
 **Found by** a model tester of backup and restore, from reading.

@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.4. Status: current.
+
 # An invitation did not name the one open host
 
 **Found by** a model tester of home networks.

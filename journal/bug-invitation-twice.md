@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.4. Status: current.
+
 # Vouching for an invitation's second user shut the first out
 
 **Found by** a model tester of the commands, on real processes.

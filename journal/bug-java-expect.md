@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # On a busy line, Java's HTTP clients could not upload with `Expect: 100-continue`
 
 **Found by** a model tester of the clients. It came with the fix of [silent-timeout](bug-silent-timeout.md).

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # JavaScript's SDK stalled for minutes, and lost uploads, on a healthy line
 
 **Fixed.** It came with the fix of [silent-timeout](bug-silent-timeout.md), and was never released. **Found by** a model tester of the clients.

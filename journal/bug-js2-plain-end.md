@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # A script on version 2 of JavaScript's SDK exited with 0 when an answer broke off
 
 **Fixed as far as the gateway can.** The rest is among the [faults of clients](../docs/members/s3.md#faults-of-clients). **Found by** a model tester of the clients.

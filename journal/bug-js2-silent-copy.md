@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # A slow copy that failed never ended for version 2 of Amazon's JavaScript SDK
 
 **Found** by a model tester of the clients. It came with the fix of [s3fs-complete](bug-s3fs-complete.md). The SDK's promise was neither kept nor rejected, and the program exited with 0.

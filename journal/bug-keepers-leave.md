@@ -1,3 +1,5 @@
+Packages: api, console. Release: 0.4. Status: current.
+
 # When three of six keepers left, nobody could settle again
 
 **Found by** a model reviewer of the roster, in a Go test.

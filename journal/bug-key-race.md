@@ -1,3 +1,5 @@
+Packages: console, api. Release: 0.4. Status: current.
+
 # A removed S3 key went on working if another `key` command ran beside it
 
 **Found by** two model testers, of members and keys and of the commands, on real processes.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A device without the newest key finished a restore with no bucket
 
 **Found** by a model tester of the operator's tools.

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.6. Status: current.
+
 # A client with no key shut everybody out of a gateway
 
 **Found** by a model tester of overload. It sent the head of a form upload on each of 1,100 connections, and nothing more. Signed requests then got no answer.

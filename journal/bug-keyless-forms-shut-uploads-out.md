@@ -1,3 +1,5 @@
+Packages: admit. Release: 0.6. Status: current.
+
 # Stalled forms with no key shut other machines' uploads out
 
 **Found** by a model tester of the fixes. Beside 1,000 stalled forms, all ten signed uploads from another machine were reset.

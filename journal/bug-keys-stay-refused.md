@@ -1,3 +1,5 @@
+Packages: s3, config. Release: 0.4. Status: current.
+
 # After one failed read of `s3-keys.json`, every request got 403
 
 **Found by** a model tester of the network, on real processes.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # After one `rescue lacking --copy`, a newer version was hidden
 
 **Found** by a model tester of backups and restores.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # Locks, metadata and settings that only lost laptops had were never offered back
 
 **Found** by a model tester of backups and restores.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # `rescue lacking` missed versions that an undo had brought back
 
 **Fixed.** Found by a model tester of the operator's tools, on real processes.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # `rescue lacking` missed a write that was dated before the deletion that it followed
 
 **Found** by a model tester of the operator's tools.

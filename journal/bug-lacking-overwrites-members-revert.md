@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # `rescue lacking --copy` overwrote a return to earlier contents
 
 **Found** by a model tester of the fixes. It came with the fix of [lacking-hides-newest-after-copy](bug-lacking-hides-newest-after-copy.md), and was never released.

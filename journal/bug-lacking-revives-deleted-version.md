@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # `rescue lacking --copy` brought back a version that was deleted since the restore
 
 **Found** by `TestARescueGivesWhatClientsSawBeforeTheLoss`, in 3 of about 200 seeds.

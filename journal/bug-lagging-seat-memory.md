@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: current.
+
 # A seat that fell behind kept every write waiting
 
 It was found [while the index file was measured](index-store.md).

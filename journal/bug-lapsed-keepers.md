@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.4. Status: current.
+
 # Laptops whose keepers' admissions lapsed vanished, with other members' only copies
 
 **Found by** a model tester of members and keys, on real processes.

@@ -1,3 +1,5 @@
+Packages: block. Release: 0.6. Status: current.
+
 # Files stored under a larger quota were never repaired once that vote had lapsed
 
 **Found by** a model tester of upgrades and votes, on real processes.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # A revoked device wrote through its member's donated laptop
 
 **Found by** a model reviewer of the roster, in simulation.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A key could overwrite a whole bucket and raise no alarm
 
 **Found** by a model tester of versions and undo, and by one of the page.

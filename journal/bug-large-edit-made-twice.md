@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # An edit of a large older version took effect twice
 
 **Found** by a model tester of the fixes. It came with the fix of [two-large-versions-loop](bug-two-large-versions-loop.md), and was in no release.

@@ -1,3 +1,5 @@
+Packages: files, object. Release: 0.6. Status: current.
+
 # The page could store no new file of over 1 GiB
 
 **Found** by a model tester of the page's files. A film of 1,025 MiB was sent for its first gigabyte, and then the connection was reset. The node's log had a panic that `net/http` had recovered from.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # New tags on a large old version could be read, and then vanish
 
 **Found** by a model tester of the core, by reading, and then shown by a test. It came with the fix of [two-large-versions-loop](bug-two-large-versions-loop.md), and was in no release.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A write of thousands of parts got 200, and was stored nowhere
 
 **Found** by a model tester of the core, with copies and Completes of 10,000 parts. It came with the fix of [two-large-versions-loop](bug-two-large-versions-loop.md), and was in no release.

@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.4. Status: current.
+
 # Repair refused the last copy of a keeper's blocks
 
 **Found by** a model tester of the core, and again by a model tester of the operator's tools. A keeper's backup was acknowledged on her own laptop and one other, which was then lost.

@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.6. Status: current.
+
 # A laptop's new address was ignored for ten minutes, though its lasting name was right
 
 **Fixed.** **Found by** a model tester of the network, on real processes behind Linux routers.

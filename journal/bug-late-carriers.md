@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # Carriers that returned after a rescue did not hand in their writes
 
 **Found by** a model reviewer of the index, in simulation.

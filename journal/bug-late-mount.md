@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.4. Status: current.
+
 # A disk that was mounted after the start was never listed
 
 **Found by** a model reviewer of blocks and repair: the same 5 blocks were sent 455 times in ten minutes to a host that had them.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # A run that opened its index late did not count as live
 
 **Fixed.** Found by a model tester of the latest fixes, on real processes.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A PUT that was under way as versioning began replaced the `null` version
 
 **Found** by a model tester of the record of requests. One device's PUT lost packets for two seconds. Another enabled versioning, and read the old object as `null`.

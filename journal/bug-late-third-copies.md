@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.5. Status: open.
+
 # Third copies that took minutes
 
 **Found by** two runs of the lab on a busy machine. While lids closed, one new block in a hundred waited over two minutes. Their logs were not kept.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A version in a later sealed format "did not exist"
 
 **Found** by a model reviewer, with a unit test. No release has written such a record yet.

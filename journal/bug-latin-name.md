@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # A name that is not UTF-8 spoilt its folder's listing
 
 **Found** by a model tester of the clients. s3fs stored `caf\xe9.txt`. Listings were then not well formed, and aws and rclone could neither fetch nor delete the file.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # A laptop that woke declined seats for a minute
 
 **Found by** a model reviewer of the index, by reading.

@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.6. Status: current.
+
 # After a passing disk error, `lend off` never freed the disk
 
 **Found by** a model tester of the blocks, on real processes.

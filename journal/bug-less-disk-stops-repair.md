@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.4. Status: current.
+
 # Once keepers lowered their offers, older data was refused repair
 
 **Found by** a model tester of the operator's tools, on real processes.

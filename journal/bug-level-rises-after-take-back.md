@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.6. Status: current.
+
 # The level rose after all laptops had been taken back to 0.5
 
 **Fixed.** **Found by** a model tester of the operators' tools, on real processes.

@@ -1,3 +1,5 @@
+Packages: upgrade. Release: 0.6. Status: open.
+
 # A lid that closes while another laptop upgrades stops a bucket
 
 **Open.** **Found by** a model reviewer of the manual, which admitted it.

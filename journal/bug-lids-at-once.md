@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: open.
+
 # Lids that close together stop a bucket
 
 **Impossible to close**, by the argument below. Found by a model reviewer of the journal.

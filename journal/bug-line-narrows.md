@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.4. Status: current.
+
 # A line that narrowed failed large requests for ten minutes
 
 **Found by** a model tester of home networks.

@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # A link to a file elsewhere passed for a backed-up file
 
 **Found by** a model tester of the members' page.

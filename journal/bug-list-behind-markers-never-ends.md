@@ -1,3 +1,5 @@
+Packages: bucket, object. Release: 0.6. Status: current.
+
 # After a large folder was deleted with versioning, every LIST got 503
 
 **Found** by a model tester of stress. With 16,000 long names deleted and lines of 1 Mbit/s, a LIST of the bucket's top got 503 after 45 s at every try, while the laptops sent pages.

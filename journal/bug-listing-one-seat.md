@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: current.
+
 # One seat of five made a listing show an empty bucket
 
 **Found by** a model reviewer of the gateway, in simulation.

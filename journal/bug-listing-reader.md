@@ -1,3 +1,5 @@
+Packages: object, index. Release: 0.4. Status: current.
+
 # A read-only guest with a seat removed keys from listings for good
 
 **Found by** a model reviewer of the gateway, in simulation.

@@ -1,3 +1,5 @@
+Packages: scratch. Release: 0.6. Status: current.
+
 # A guest's listings kept failing once its disk had been full
 
 **Found** by a model tester of overload.

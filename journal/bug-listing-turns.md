@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: current.
+
 # Gateways asked for a listing's turn in step, and none got it
 
 **Found by** a model reviewer of the gateway, from `TestABucketWithNoSnapshotIsReadByFewAndGetsOne`, which failed about one run in six.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # After a short power cut, a lock ended up to 15 minutes late
 
 A model tester who checked a record of requests found it.

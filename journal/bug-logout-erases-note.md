@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: current.
+
 # After a logout, the next restart of a node counted as a reboot
 
 **Fixed** for a node that outlasts the logout. **Found by** a model reviewer of the design, by reading. It was not run under logind.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: current.
+
 # A seat that had frozen itself waited for turns that nobody would take
 
 **Found** by a model fixer, in 1 of 29 runs of `TestNights`. The seats took 56 s to agree, where 60 s are allowed.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # One laptop with a later epoch stops three that were restored
 
 **No change: the refusal is right.** Found by a model tester.

@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.4. Status: current.
+
 # A volume of over 100,000 blocks was listed only in part
 
 **Found by** a model tester of blocks, by reading.

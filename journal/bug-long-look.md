@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # DeleteBucket could fail on every try after millions of deletions
 
 **Found** by a model tester of the index, by reading. It was not run at that size.

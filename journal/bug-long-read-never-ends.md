@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: current.
+
 # A long read of an epoch that nobody confirmed never ended
 
 **Found** by a model fixer: one of 1,169 runs of seed 6 of `TestChurn` hung in a read of the history. It was not shown on real processes.

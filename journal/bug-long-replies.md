@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # Any reply of the index could be 8 MiB
 
 **Found** by a model reviewer of the design, as part of [stranger-memory](bug-stranger-memory.md). One lying seat could have a gateway hold that much for each call.

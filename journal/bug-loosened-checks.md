@@ -1,3 +1,5 @@
+Packages: lab. Release: 0.4. Status: open.
+
 # Checks had been loosened after they failed
 
 **Found by** model reviewers of overload and of the history. **Fixed as to the checks: each is strict again, or its old form was wrong.** The drills `loss` and `household` then miss aims of speed, which stay open.

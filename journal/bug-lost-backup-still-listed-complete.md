@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # Backups whose blocks were lost stayed listed as complete
 
 **Found by** a model tester of the fixes. A pack lost its blocks on all three laptops. `keyroute backup` named it, but also named a "last complete backup", whose restore never ended.

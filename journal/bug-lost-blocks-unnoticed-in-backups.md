@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # A backup whose blocks were lost counted as complete
 
 **Found by** a model developer, by reading.

@@ -1,3 +1,5 @@
+Packages: status. Release: 0.6. Status: current.
+
 # `status` said to store lost objects again, and named none
 
 **Found** by a model tester of the page. All copies of one object among 21 were gone, and the member had to read every object to find it.

@@ -1,3 +1,5 @@
+Packages: block. Release: 0.4. Status: current.
+
 # A laptop that lost a folder of blocks refused their repair
 
 **Found by** a model tester of blocks: 17 of 46 lost blocks were never replaced, because the laptop held 75 MB and counted 121.

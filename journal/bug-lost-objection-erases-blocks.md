@@ -1,3 +1,5 @@
+Packages: repair, index. Release: 0.6. Status: current.
+
 # Collection took a lost or late objection for consent
 
 **Found by** a model reviewer, and shown on real processes by a model tester of erasure.

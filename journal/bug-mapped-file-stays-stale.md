@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # Complete backups kept a file's old contents while its dates stood still
 
 **Fixed. Found** by a model tester of the clients. A program wrote one mapped page before a backup and again after it. Later backups were complete, and had the old bytes. So they had for an encrypted container on exFAT, whose program puts its date back. On Windows restic compares no more than that.

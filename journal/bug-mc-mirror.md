@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # `mc mirror -a` copied nothing, and exited with 0
 
 **Fixed.**

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # `mc mv` between buckets exited with 0, and the file was in neither
 
 **Found** by a model tester of the clients. The copy failed after more than 20 s, as laptops slept or the quota ran out. MinIO's client took it for a success, and deleted the source.

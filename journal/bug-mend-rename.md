@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # A power cut between two renames discarded a mended index
 
 **Found by** a model tester of power cuts, by reading. It was not seen on a real disk.

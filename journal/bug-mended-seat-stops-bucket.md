@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: current.
+
 # One laptop's mended index stopped a bucket of three seats
 
 A model tester of the index found it.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # A node that had mended its index file kept no restart note
 
 **Fixed.** Found by a model reviewer of the index, by reading. No release had notes.

@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.6. Status: current.
+
 # A peer could turn its traffic on an address that it did not own
 
 **Fixed.** **Found by** a model reviewer of the manual, which admitted it.

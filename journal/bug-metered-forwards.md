@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.4. Status: current.
+
 # A metered host carried other members' data over the trees
 
 **Fixed,** in two steps.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # A gateway that had believed lying founders never found the true seats
 
 **Found** by the model that looked into seed 5178 of `TestLiars`, which had [once failed](second-review.md) with a run of false `NoSuchBucket` answers. The simulation has since given every gateway one answer before the faults.

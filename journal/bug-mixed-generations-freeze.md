@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # A crash as a short generation ended froze a partition whose third seat had a long one
 
 **Now.** `TestABucketServesIfAHostDiesAsAShortGenerationEnds` passes. The rest of this entry is from before that.

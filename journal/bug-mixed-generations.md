@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # Hosts with different `generation` settings kept partitions frozen
 
 **Fixed**, but for [a crash as a generation ends](bug-mixed-generations-freeze.md). Found by a model tester of the late fixes, on [real processes](leads-of-rescues.md).

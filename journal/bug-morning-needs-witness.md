@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # Two live seats of three waited for a witness
 
 **Found by** a model tester of the seats' fixes, on real processes. No release had it.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: open.
+
 # Homes that hold most of a partition's seats can hide its writes
 
 **Impossible** to fix for a device that has not seen the write, and **fixed** for one that has. Found by a model reviewer of the roster.

@@ -1,3 +1,5 @@
+Packages: console. Release: 0.6. Status: current.
+
 # With the recipe for `rclone mount`, an append could destroy the file
 
 **Found by** a model tester of the clients.

@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # A file that was moved and changed during a backup was not in it
 
 **Found by** a model developer, as what [an earlier fix](bug-moved-over-file-in-no-backup.md) had left.

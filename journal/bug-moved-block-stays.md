@@ -1,3 +1,5 @@
+Packages: block. Release: 0.6. Status: open.
+
 # A write that changes volume leaves a block behind
 
 **Open. Found** by a model tester of the fix of [`two-sleeping-holders`](bug-two-sleeping-holders.md), which makes it more common.

@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # A backup lacked a moved file whose name was used again
 
 **Found by** a model tester of the clients.

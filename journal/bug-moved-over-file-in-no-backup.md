@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # A file that was moved over another during a backup was missed
 
 **Found by** a model tester of the fixes.

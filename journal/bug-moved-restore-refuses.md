@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # A restore that was moved to another disk took its own files for edited ones
 
 **Fixed. Found** by a model tester of the fixes. After `mv` of an unfinished restore to another file system, the next run named files that nobody had changed, and exited with 1.

@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.4. Status: current.
+
 # Two nodes that took each other for asleep could not meet over the trees
 
 **Fixed.**

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # A failed ListBuckets logged a bucket's name
 
 **Found** by a model reviewer of the gateway. While one bucket's seats slept, ListBuckets put its name in the log, and told it to a key that was limited to another bucket.

@@ -1,3 +1,5 @@
+Packages: page. Release: 0.6. Status: current.
+
 # Only one voter was warned of a newcomer's name
 
 **Found by** a model tester of the page.

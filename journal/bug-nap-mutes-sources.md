@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.4. Status: current.
+
 # A laptop that napped during a repair shunned its healthy sources
 
 **Found by** a model tester of the network's fixes. The fix of [silent-host](bug-silent-host.md) caused it, and no release had it.

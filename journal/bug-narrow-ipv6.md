@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.4. Status: current.
+
 # A narrow IPv6 path failed large requests, though IPv4 was sound
 
 **Found by** a model tester of home networks.

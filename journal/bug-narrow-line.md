@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.4. Status: current.
+
 # A stranger's frame cut off bulk data on a narrow line
 
 **Found by** a model tester of the network, in the simulator.

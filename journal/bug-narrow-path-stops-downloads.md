@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.6. Status: current.
+
 # A line that was narrow only inwards made downloads hang
 
 **Fixed.** **Found by** a model tester of the network, on real processes behind Linux routers.

@@ -1,3 +1,5 @@
+Packages: page. Release: 0.6. Status: current.
+
 # The page promised new keys to guests who need a new code
 
 **Found by** a model tester of sharing.

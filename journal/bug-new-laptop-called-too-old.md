@@ -1,3 +1,5 @@
+Packages: status. Release: 0.6. Status: current.
+
 # `doctor` called a new laptop of this very release too old
 
 **Fixed.** **Found by** a model tester of upgrades and the roster, on real processes.

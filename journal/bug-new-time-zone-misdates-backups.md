@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # After a change of time zone, `restore latest` gave an older backup
 
 **Found by** a model tester of the operator's tools.

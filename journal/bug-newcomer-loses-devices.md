@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.4. Status: current.
+
 # Later newcomers took devices from an earlier one
 
 **Fixed.** Found by a model tester of the latest fixes, on real processes.

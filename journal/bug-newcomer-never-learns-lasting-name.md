@@ -1,3 +1,5 @@
+Packages: mesh, api. Release: 0.6. Status: current.
+
 # Invitations and waiting newcomers never got the lasting address
 
 **Fixed.** **Found by** a model tester of the network, on real processes behind Linux routers.

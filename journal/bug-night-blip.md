@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # A short outage at night stopped every bucket until the morning
 
 **Fixed for short outages, quick restarts and laptops that never sleep. The rest is impossible** while a rescue is to end within minutes: see the argument below. Found by a model tester of the index's fixes, on real processes. The fence of [after-rescue](bug-after-rescue.md) caused it.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # A device that started at night read nothing
 
 **Found by** a model tester of the index, on real processes.

@@ -1,3 +1,5 @@
+Packages: block. Release: 0.4. Status: current.
+
 # At night, writes were refused although two homes were awake
 
 **Found by** a model tester of the core. Among 15 homes, two laptops of 100 GB stayed awake and 13 of 300 GB slept. 45 of 100 small PUTs got 503.

@@ -1,3 +1,5 @@
+Packages: block. Release: 0.4. Status: current.
+
 # At night a member could use only a fifth of their quota
 
 **Now.** `TestDeletingAtNightFreesTheQuotaOnLaptopsThatSleep` passes. The rest of this entry is from before that.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # Three homes that took turns did not carry a night
 
 **Found by** a model reviewer of the journal.

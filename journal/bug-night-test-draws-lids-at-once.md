@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: current.
+
 # The night's test could ask for what no quorum gives
 
 **Found** by a model fixer, who [computed](bug-shrunken-epoch-waits.md) that `TestANightIsServedThoughBedtimeTakesAMinute` would fail in 0.4% of runs or more. That rate has not been measured.

@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.4. Status: current.
+
 # A laptop that never sleeps kept deleted data for weeks
 
 **Fixed.** **Found by** a model tester of the core, on real processes, and at the same time by a model developer's reading. Among three homes, one of which slept at night, the other two still had an emptied bucket's blocks after seven days.

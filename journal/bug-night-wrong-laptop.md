@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # A home's seat stayed on its laptop that sleeps
 
 **Found by** a model tester of the index, on real processes.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # Deleted data was never collected if three laptops were shut down every night
 
 **Fixed.** Found by a model tester of the core, on real processes.

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # A PUT that declared no length got 200, and emptied the object
 
 **Found** by a model tester of the clients, with an upload link and hand-written HTTP. Release 0.3 has it too.

@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.4. Status: current.
+
 # Repair stopped with the disks half empty
 
 **Found by** a model tester of blocks. Four homes each had a 250 MB and a 50 MB laptop, and one was lost. 16 of 140 blocks stayed in two homes, while the home that should take them had 168 MB free on its other laptop.

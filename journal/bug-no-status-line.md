@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # A read that failed after a few bytes had no status line
 
 **Found by** the project's witness at full size: a range began 452 bytes before a block that could not be read, and the connection closed with no answer at all.

@@ -1,3 +1,5 @@
+Packages: console. Release: 0.4. Status: current.
+
 # Beside a node that was not yet restarted after an upgrade, commands gave obscure errors
 
 **Fixed.** **Found by** a model tester of upgrades.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: current.
+
 # `status` said "Nothing to repair" while a revoked laptop still had seats
 
 **Found** by a model tester of the operator's tools, on real processes.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A listing showed versions twice, if a page had ended at `null`
 
 **Found** by a model tester of the record of requests. With versioning suspended, the key was written between two pages, and the second began again at its newest versions.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A read of the `null` version got 404, although the key always had one
 
 **Found** by a model tester of the core. With versioning suspended, a GET of `null` stalled between its two rounds while another device overwrote the key.

@@ -1,3 +1,5 @@
+Packages: e2e. Release: 0.4. Status: current.
+
 # The test of a full laptop's seats could pick a laptop that was not full
 
 **Found by** CI on a loaded machine: `TestALaptopPastItsOfferGivesUpItsSeats` failed once with "it still has a seat". With commits slowed to 200-900 ms it failed 2 runs of 14.

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: replaced by [dates by the laptops' clocks](bug-sync-slow-clock.md).
+
 # With `clock_offset`, `aws s3 sync` never backed up a changed file
 
 **Replaced in 0.7** by [dates from the seats' clocks](bug-sync-slow-clock.md). A sync from a computer with a slow clock can again miss a change, as it can on Amazon S3.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: replaced by [level 3 as the oldest that runs](refusing-old-programs.md).
+
 # Gateways of 0.5 got 503 for racing locked writes
 
 **What remained ended in 0.7,** which does not run beside 0.5. Writers still say that they want to be told, as seats of 0.6 need that.

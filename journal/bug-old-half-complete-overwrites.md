@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A Complete that 0.5 had left half done still overwrote later writes
 
 **Found** by a model tester of the fixes. A client hung up in a Complete through 0.5, every node was upgraded, and the key was overwritten. The repeated Complete put the old contents back.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # Rot in an index of 0.1 or 0.2 stopped a bucket after the upgrade, or crashed the node
 
 **Fixed.** Found by a model tester of the operator's tools, on real processes.

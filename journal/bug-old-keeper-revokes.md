@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.7. Status: current.
+
 # An earlier keeper could revoke an adopted laptop for ever
 
 **Fixed.** **Found by** [a model reviewer](roster-third-pass.md).

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: open.
+
 # A version 2 link can outlast seven days
 
 **Found** by a model tester of the clients. A link with a version 4 signature lasts at most 7 days. One with version 2 lasts as long as its maker has signed for, as on Amazon S3.

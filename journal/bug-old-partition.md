@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # Seats of an old partition were not replaced
 
 **Found by** a model reviewer of the index, on a virtual clock and in the lab.

@@ -1,3 +1,5 @@
+Packages: api. Release: 0.6. Status: current.
+
 # A program of 0.5 joined a cooperative that 0.6 had founded, and could never use it
 
 **Fixed by refusing.** **Found by** a model tester of upgrades.

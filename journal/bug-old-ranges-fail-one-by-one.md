@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # Ranges of an object of 0.4 failed one after another
 
 **Found** by a model tester of the fixes. The laptops slept while ten ranges waited for [their proof](bug-unsigned-ranges.md). The last got its 503 after 153 s.

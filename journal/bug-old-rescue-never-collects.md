@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # A partition that was rescued under 0.1 never gave space back
 
 **Found by** a model tester of the operator's tools, on real processes.

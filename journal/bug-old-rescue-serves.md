@@ -1,3 +1,5 @@
+Packages: index. Release: 0.7. Status: current.
+
 # Laptops that a rescue of 0.4 had given up served old data
 
 **Fixed.**

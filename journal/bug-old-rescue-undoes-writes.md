@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # After a rescue under 0.1, returning laptops replaced later writes
 
 **Found by** a model tester of the operator's tools, on real processes.

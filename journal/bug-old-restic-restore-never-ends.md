@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: replaced by [restores in batches](restore-in-batches.md).
+
 # With restic 0.16, an interrupted restore could fail at every rerun
 
 **Fixed.** Found by a model tester of the clients.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: replaced by [level 3 as the oldest that runs](refusing-old-programs.md).
+
 # While laptops run 0.5, a PUT that races with a Complete can get 503
 
 **Ended in 0.7,** which does not run beside 0.5. The code that this entry describes has been deleted, with its tests.

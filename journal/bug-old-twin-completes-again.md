@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: replaced by [level 3 as the oldest that runs](refusing-old-programs.md).
+
 # A stalled Complete undid a PUT, after a device of 0.5 had completed the same upload
 
 **Ended in 0.7,** which does not run beside 0.5. The code that this entry describes has been deleted, with its tests.

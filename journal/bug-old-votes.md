@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.4. Status: current.
+
 # After an upgrade, expelled members returned and admitted ones were shut out
 
 **Found by** a model reviewer of the roster in Go tests, and a model tester of the commands on real processes.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: open.
+
 # With three seats, one lost home and a restart stopped every bucket
 
 **Fixed for crashes, restarts and announced reboots, and impossible for power cuts**: see the argument below. Found by model testers of the commands and of power cuts, and by a model checker of clients' records, with 3, 4 and 7 homes.

@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.4. Status: current.
+
 # A keeper who revoked their dead laptop did not get their writes back after a rescue
 
 **Found by** a model tester of the index's fixes, on real processes.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # One altered seat can make a read stale
 
 **Fixed** in wide epochs, by [one seat more for each write](one-liar.md#a-write-takes-one-seat-more), and anywhere for a device that has seen the write. It is **impossible** with three seats, and **open** in the other narrow epochs. What follows came before that fix. Found by model reviewers of the roster and the index, by reading. The manual admitted it.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # One lying seat of five stopped a partition
 
 **Found by** a model reviewer of the index, on a virtual clock.

@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.4. Status: current.
+
 # A restart forgot which contacts have open ports
 
 **Found by** a model tester of home networks, by reading.

@@ -1,3 +1,5 @@
+Packages: console. Release: 0.4. Status: current.
+
 # Two commands overlooked a hand-over that was not settled
 
 **Found by** model testers of the commands and of members, by reading. A Go test then showed both.

@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.4. Status: open.
+
 # A new public address loses the one open host
 
 **Fixed where any address lasts. Impossible otherwise,** without a third party: no packet can cross.

@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.4. Status: current.
+
 # On a slow line, repair fetched again what an order had already brought
 
 **Fixed.** **Found by** the project's own test: `TestARetirementEndsSoonAfterItsLastBlockIsCopied` failed by chance, in 8 runs of 136.

@@ -1,3 +1,5 @@
+Packages: gateway. Release: 0.4. Status: current.
+
 # Another user could receive what clients sent to `localhost`, while the node ran
 
 **Fixed.** **Found by** a model reviewer of the fix for [port-taken](bug-port-taken.md).

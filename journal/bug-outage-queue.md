@@ -1,3 +1,5 @@
+Packages: admit. Release: 0.4. Status: current.
+
 # In an outage, queued uploads were refused one by one, over minutes
 
 **Found** by a model tester of the [fix for full lines](bug-wide-backup.md), which caused it. Sixty PUTs were in progress when two of three homes slept, and the last got its 503 after 251 s.

@@ -1,3 +1,5 @@
+Packages: status. Release: 0.4. Status: current.
+
 # A laptop stayed over a lowered offer, and `doctor` called that good
 
 **Found by** a model tester of the operator's tools, on real processes.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: open.
+
 # After an overload, requests still failed a minute later
 
 **Open. Found** in [a run of the lab](peak-recovery.md#not-mended) on six machines. Changes of seats [now go first](bug-quick-bedtime.md) at the store, and an [overloaded bucket sheds load](overloaded-bucket.md), which ended a collapse like it in a simulation. But that run has not been repeated.

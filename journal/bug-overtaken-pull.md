@@ -1,3 +1,5 @@
+Packages: block, gateway. Release: 0.4. Status: current.
+
 # A restore from busy, narrow lines could be told that its holders slept
 
 **Fixed.** **Found by** a model reviewer of changed tests, who noticed that the test of ten restores let a tenth of its tries fail. With hosts at 1 Mbit/s, 3 of about 190 runs had one such try.

@@ -1,3 +1,5 @@
+Packages: s3, object. Release: 0.4. Status: current.
+
 # An upload that another overtook was dated too late, so a sync kept its old contents
 
 **Fixed.** It came with the fix of [same-start-304](bug-same-start-304.md), and was never released. **Found by** a model tester of the fixes.

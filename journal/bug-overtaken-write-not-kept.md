@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: current.
+
 # A write that a plain one overtook could be acknowledged, and missing from the history
 
 **Found** by a model reviewer of the changed tests: `lab/swapmodel` had stopped demanding that the history shows such a write. With that demand, 594 of 30,000 seeds failed.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: current.
+
 # Writes that raced on one key got 503, with no fault
 
 **Found** by a model tester in the [last check of 0.5](last-check-of-0.5.md): 22 writes in the scene `voted`. Release 0.5 called it a limit, and a model reviewer showed that it is none.

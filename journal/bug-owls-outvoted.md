@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # Buckets parked for the night, though enough homes never slept
 
 **Found by** a model tester of the core, on real processes.

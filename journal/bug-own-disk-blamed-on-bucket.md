@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.7. Status: current.
+
 # A full disk at home had sound backups called damaged
 
 **Fixed. Found** by a model that read restic's source. With the node's disk nearly full, `restic check` had no room for its cache. The member was told to undo or delete backups that were sound, or that too few laptops answered.

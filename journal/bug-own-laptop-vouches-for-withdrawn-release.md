@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.6. Status: current.
+
 # A device took a withdrawn release on the word of a laptop that had slept too
 
 **Found by** a model tester of the fix for [withdrawn-release-after-sleep](bug-withdrawn-release-after-sleep.md), on real processes.

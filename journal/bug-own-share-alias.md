@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: current.
+
 # An owner who accepted their own code got a second name for the bucket
 
 **Fixed. Found by** a model tester of the clients, on real processes.

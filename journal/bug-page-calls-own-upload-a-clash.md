@@ -1,3 +1,5 @@
+Packages: files, backup. Release: 0.6. Status: current.
+
 # After an outage, the page took its own upload for another file
 
 **Fixed. Found** by a model tester of the page. All laptops slept for 20 s while 60 files were stored, and the page said that one was already in the folder.

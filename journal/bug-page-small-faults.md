@@ -1,3 +1,5 @@
+Packages: page. Release: 0.6. Status: current.
+
 # Small faults of the page
 
 **Found** by a model tester of the page.

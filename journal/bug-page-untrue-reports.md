@@ -1,3 +1,5 @@
+Packages: page. Release: 0.7. Status: current.
+
 # The page gave untrue reports, and had dead ends
 
 **Fixed. Found** by a model tester who used the page as a newcomer would.

@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.7. Status: current.
+
 # One laptop of a panel could admit two users of an invitation
 
 **Fixed.** **Found by** [a model reviewer](roster-third-pass.md).

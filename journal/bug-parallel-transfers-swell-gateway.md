@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A client's parallel transfers could take a gateway to the bound on its memory
 
 **Found** by `TestLargeFile`, whose bound is 150 MB.

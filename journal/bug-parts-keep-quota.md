@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: current.
+
 # The parts in a deleted bucket keep their quota if the node stops
 
 **Fixed.** **Found by** a model tester, as what the fix for [ghost-uploads](bug-ghost-uploads.md) left.

@@ -1,3 +1,5 @@
+Packages: console. Release: 0.4. Status: current.
+
 # A whole code that was pasted at a terminal was refused as damaged
 
 **Fixed.** **Found by** a model tester of the operator's tools. 0.3 had it too.

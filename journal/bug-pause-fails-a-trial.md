@@ -1,3 +1,5 @@
+Packages: launch. Release: 0.6. Status: current.
+
 # A pause of 33 s failed a good release's trial
 
 **Fixed.** It came with the fix of [hung-release](bug-hung-release.md), and was never released. **Found by** a model tester of the fixes, on real processes.

@@ -1,3 +1,5 @@
+Packages: control. Release: 0.6. Status: current.
+
 # Anybody on the home network could fill the node's memory through a phone's port
 
 **Found** by a model tester of access. Four connections with no token took the node from 34 MB to 1,173 MB.

@@ -1,3 +1,5 @@
+Packages: index, object. Release: 0.6. Status: current.
+
 # A guest's PUT with no condition got 409 if its first try had been lost
 
 **Found** by a model tester of versions. boto3 retried a PUT while the guest's gateway restarted. The retry got 409, which boto3 does not repeat, so the file was not stored.

@@ -1,3 +1,5 @@
+Packages: lab. Release: 0.4. Status: current.
+
 # The test of planted faults needed a second of real time
 
 **Found by** a model reviewer of CI: `TestPlantedFaultsAreCaught` failed 1 whole run of 11, and 6 of 12 on a starved core.

@@ -1,3 +1,5 @@
+Packages: block, index. Release: 0.4. Status: current.
+
 # The test of a skipping player sometimes counted too many bytes
 
 **Found by** CI's run under the race detector. `TestAPlayerThatSkipsAndRepeatsIsFetchedAheadOfWithinTheLimit` failed its bound on bytes in 7 runs of 100 there, and in about 1 of 200 without it, on release 0.3 too.

@@ -1,3 +1,5 @@
+Packages: autostart. Release: 0.4. Status: open.
+
 # Another user of the device can take the S3 port while the node is stopped
 
 **Fixed for clients that take `keyroute settings` from a node that 0.7 has set up, and for a service under systemd, from when that starts. Impossible over plain HTTP while nothing of its user's runs,** as before that at boot, or for a node that is started by hand. Not built for macOS or Windows.

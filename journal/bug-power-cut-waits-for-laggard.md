@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: current.
+
 # After a power cut, three homes waited for the laptop that was behind
 
 A model tester of the index found it.

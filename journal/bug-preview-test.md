@@ -1,3 +1,5 @@
+Packages: block. Release: 0.4. Status: current.
+
 # A test counted the tail of a download as a preview's bytes
 
 **Found by** a model reviewer of CI: `TestALongDownloadUsesRelayedHoldersToo` failed 10 runs of 695.

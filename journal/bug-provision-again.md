@@ -1,3 +1,5 @@
+Packages: provision. Release: 0.4. Status: current.
+
 # A second `provision` brought removed S3 keys back
 
 **Found by** a model tester of the commands, by reading. `TestASecondRunBringsNoS3KeyBack` then showed it.

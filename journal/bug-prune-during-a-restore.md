@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # A prune erased the backup that an unfinished restore needed
 
 **Fixed. Found** by a model tester of the clients. With hourly backups, a restore was cut short, and the weekly prune removed its backup before it was run again. No other had the folder.

@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # Pruning could drop a true backup for a false one
 
 **Found by** a model tester of backup and restore, from reading. A model tester of the operator's tools then saw a prune remove the newest backup, once a fast clock had been corrected.

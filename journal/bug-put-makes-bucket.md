@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # An object's PUT made a bucket, and its bytes were dropped
 
 **Found** by a model tester of the clients. A client put the bucket in a host name other than `localhost`. `PUT /cat.jpg` got 200, and ListBuckets gained `cat.jpg`.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: open.
+
 # Lids can close faster than seats move
 
 **Fixed in part.** A [run of the lab](night-full-size.md#the-true-store-at-a-tenth) found it. This also covers `hot-bucket-overload` and `overload-no-recovery`.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # Quick restarts with one of three homes asleep blocked new buckets
 
 **Fixed.** Found by a model tester of the index's fixes, on real processes.

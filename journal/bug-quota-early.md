@@ -1,3 +1,5 @@
+Packages: block. Release: 0.4. Status: current.
+
 # A quota was "used up" at 77%
 
 **Found by** a model tester of the commands. Among four equal homes, a member who stored 8 MiB files got 507 at 194 of 250 MB, while one laptop held nothing. restic could then not prune.

@@ -1,3 +1,5 @@
+Packages: block. Release: 0.4. Status: current.
+
 # A quota was "used up" with an empty bucket
 
 **Found by** a model tester of blocks. A member with a quota of 50 MB stored and deleted 30 MB again and again. After about three quotas' worth every PUT got 507, with the disks 14% full, and `status` said 0%.

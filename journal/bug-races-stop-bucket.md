@@ -1,3 +1,5 @@
+Packages: index, roster. Release: 0.6. Status: replaced by [level 3 as the oldest that runs](refusing-old-programs.md).
+
 # Racing PUTs spent the allowance for changes of versioning
 
 **Found** by a model tester of the fixes of [old-seats-fail-plain-puts](bug-old-seats-fail-plain-puts.md) and [repeated-delete-gets-507](bug-repeated-delete-gets-507.md). It was in no release.

@@ -1,3 +1,5 @@
+Packages: api, console. Release: 0.4. Status: current.
+
 # `device add` told a member who only had to wait to revoke devices
 
 **Fixed.** **Found by** a model tester of the fixes, from reading.

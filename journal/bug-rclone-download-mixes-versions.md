@@ -1,3 +1,5 @@
+Packages: console. Release: 0.6. Status: current.
+
 # rclone joined two versions of a large file
 
 **Fixed in part, in the function of `keyroute settings`. Found** by a model tester of the clients. `rclone copy` fetched a file of 400 MiB while it was replaced by one of the same size. It exited with 0, the copy had parts of both, and neither advised sync mended it.

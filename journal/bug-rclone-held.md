@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # Beside an upload by the aws cli on a narrow line, rclone stored no photo
 
 **Fixed.** **Found by** a model tester of the clients.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: current.
+
 # A guest who "may read" wrote and deleted
 
 **Found** by a model tester of the clients. A bucket was shared with everyone for writing, and the code given to nobody. A guest with a named grant to read could delete its objects.

@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.4. Status: current.
+
 # One lapsed vote deleted every bucket of a readmitted member
 
 **Found by** a model reviewer of the roster, on real processes.

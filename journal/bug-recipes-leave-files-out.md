@@ -1,3 +1,5 @@
+Packages: console. Release: 0.6. Status: current.
+
 # The recipes for mirrors left files out
 
 **Fixed. Found** by a model tester of the clients, who ran them word for word. Both rclone and s3cmd left a linked folder out, and exited with 0. rclone also left out one of two names that differ only in how an accent is written, and its check found no difference. s3cmd left out a name in Latin-1 with no word.

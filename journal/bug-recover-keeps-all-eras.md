@@ -1,3 +1,5 @@
+Packages: status. Release: 0.4. Status: current.
+
 # An interrupted `recover` left every future key on the device for good
 
 **Found by** a model tester of the operator's tools, who killed the command between two of its files and ran it again: 2 runs of 2.

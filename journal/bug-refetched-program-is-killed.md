@@ -1,3 +1,5 @@
+Packages: launch, roster. Release: 0.6. Status: current.
+
 # A program that was fetched again never passed its trial, and was killed
 
 **Found by** a model tester of upgrades and the roster, on real processes.

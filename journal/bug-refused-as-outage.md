@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # A guest without access was told that the homes are out of reach
 
 **Found by** a model tester of the clients, on real processes. 0.3 has it too.

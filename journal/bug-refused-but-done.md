@@ -1,3 +1,5 @@
+Packages: object, s3. Release: 0.4. Status: current.
+
 # A batch delete or a CreateBucket got 403, and took effect
 
 **Found** by a model reviewer of the gateway, and by a checker of the promises. A grant ended half way through a batch, which got 403 with half its keys deleted.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: current.
+
 # A DeleteBucket that was refused had destroyed the uploads
 
 **Found** by a model tester of the index. DeleteBucket raced a PUT and got 409. The bucket's multipart upload was gone in 32 of 40 races.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A PUT that got 507 could be stored all the same
 
 **Found** by a model tester of the core. Such PUTs were absent from a listing, and present 32 s later.

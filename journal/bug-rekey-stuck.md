@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: current.
+
 # One sleeping bucket, or many buckets, kept `device rekey` from finishing
 
 **Found by** a model tester of members and keys, by reading. A model tester of the operator's tools then showed it with 200 buckets and a round trip of 100 ms.

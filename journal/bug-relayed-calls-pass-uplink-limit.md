@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.6. Status: current.
+
 # A laptop sent three times its `--uplink` while it passed on small calls
 
 **Fixed.** **Found by** a model tester of the network, on real processes behind Linux routers.

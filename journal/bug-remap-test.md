@@ -1,3 +1,5 @@
+Packages: lab. Release: 0.4. Status: current.
+
 # The test of the remapping NAT gave each packet half a second
 
 **Found by** a run of all tests on two cores. `TestTheRemappingKindIsTheKernels` then failed 4 runs of 300 on starved cores.

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.6. Status: current.
+
 # A batch delete from another machine got 503 after minutes
 
 **Found** by a model tester of the fixes. A client that takes no interim answer sent 200 deletes of one key, and got 503 after 218 s.

@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.4. Status: current.
+
 # "Nothing to repair" as soon as a removed laptop's disk was mended
 
 **Found by** a model tester of the operator's tools. The keeper plugged a revoked laptop's disk in again, as `status` asked. 8 s later it said "Nothing to repair", with ten blocks on that disk alone.

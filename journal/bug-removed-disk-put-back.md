@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.4. Status: current.
+
 # Just after a removed laptop's disk was put back, `status` said to switch off the only copies
 
 **Fixed.** Found by a model tester of the latest fixes, on real processes. It was a gap in [the fix for missing disks](bug-removed-disk-mended.md), and in part a regression.

@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.4. Status: current.
+
 # "Nothing to repair" while a removed laptop missed the disk with the only copies
 
 **Found by** a model tester of the operator's tools. A laptop started without the disk under `blocks/`, and was revoked. `doctor` found nothing, `status` said "Nothing to repair",

@@ -1,3 +1,5 @@
+Packages: status. Release: 0.4. Status: current.
+
 # `doctor` told the keeper of a removed laptop to offer more disk
 
 **Fixed.** **Found by** a model tester of the operator's tools.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: current.
+
 # A running laptop whose `index/` was removed stayed out of service
 
 **Found by** a model tester of the core, on real processes.

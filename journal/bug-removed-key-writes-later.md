@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.6. Status: current.
+
 # A removed S3 key could still overwrite files
 
 **Found** by a model tester of the clients. An application began a PUT and sent its body slowly. The member removed the key and put the file right. The PUT then ended, got 200, and replaced the file again. Downloads went on too.

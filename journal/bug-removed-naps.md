@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.4. Status: current.
+
 # After a nap of removed laptops, `status` said "Nothing to repair" while they had the only copies
 
 **Found by** a model tester of the fix of [`status-no-repair`](bug-status-no-repair.md). Three revoked laptops slept for 90 s while they handed in their blocks. During the nap and after it `status` gave the signal

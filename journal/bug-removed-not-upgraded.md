@@ -1,3 +1,5 @@
+Packages: status. Release: 0.4. Status: current.
+
 # `status` gave the signal to wipe removed laptops that had not been upgraded
 
 **Found by** a model tester of the operator's tools. Under 0.3 three keepers each swapped a laptop, and left the old one running with the only copies. Everything else was then upgraded.

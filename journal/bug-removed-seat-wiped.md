@@ -1,3 +1,5 @@
+Packages: status, index. Release: 0.4. Status: current.
+
 # `status` said "Nothing to repair" while a revoked laptop was a seat that the others needed
 
 **Fixed.** Found by a model tester of the operator's tools, on real processes.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # The index stayed on removed laptops that held every seat
 
 **Found by** a model tester of membership, and by a model tester of the commands, on real processes.

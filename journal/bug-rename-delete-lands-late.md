@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A renaming's unanswered delete took effect after its copy had been deleted
 
 **This fix has been replaced:** [the original's record now decides](bug-rename-revives-deleted-files.md).

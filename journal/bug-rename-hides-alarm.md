@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A renaming was reported as a large deletion
 
 **Found by** a model tester of the page.

@@ -1,3 +1,5 @@
+Packages: files. Release: 0.6. Status: current.
+
 # A renaming deleted files whose copies had gone
 
 **This fix has been replaced:** [the original's record now decides](bug-rename-revives-deleted-files.md).

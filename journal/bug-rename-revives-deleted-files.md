@@ -1,3 +1,5 @@
+Packages: files. Release: 0.6. Status: current.
+
 # A renaming brought back files that were deleted under their new name
 
 **Fixed.**

@@ -1,3 +1,5 @@
+Packages: files. Release: 0.6. Status: current.
+
 # A renaming merged folders unasked, or stopped halfway
 
 **Found by** a model tester of the page.

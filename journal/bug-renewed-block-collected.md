@@ -1,3 +1,5 @@
+Packages: block. Release: 0.6. Status: current.
+
 # Collection deleted a renewed block whose header was damaged
 
 **Found by** a model reviewer, with a unit test. It was not shown on real processes.

@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.6. Status: current.
+
 # Repair waited for a sleeper, or was refused for a quota
 
 **Found by** a model reader of the manual, which listed both as limits.

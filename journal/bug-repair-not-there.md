@@ -1,3 +1,5 @@
+Packages: repair, status. Release: 0.4. Status: current.
+
 # `status` showed repair that was done, and passed over a removed laptop's disk
 
 **Found by** model testers of blocks and of the fixes. After three runs with faults, with every block in three homes, `status` said for instance "47 blocks (9.5 MB) to copy". The second half was found by reading.

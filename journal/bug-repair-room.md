@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.4. Status: open.
+
 # Altered programs can take the room that is kept for repair
 
 **Tried three times: narrowed, and [still open](../docs/known-issues.md#repair-room).** **Found by** the project's own review of quotas.

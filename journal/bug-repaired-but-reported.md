@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.4. Status: current.
+
 # `status` said that blocks were only on a removed laptop, long after they were repaired
 
 **Found by** a model tester of the fix of [`removed-naps`](bug-removed-naps.md), which caused it. A laptop was revoked at night, and switched off for good. The sleepers woke and supplied every block, and the warning stayed.

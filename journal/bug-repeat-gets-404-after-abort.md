@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A repeated Complete got 404 although it had stored its object
 
 **Fixed. Found** by a model tester of the core. A gateway was killed after a Complete had stored its object, and before it closed the upload. An Abort gave the upload up. The repeated Complete then got 404, in 21 of 22 cases, while GET returned its bytes.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A repeated Complete loses its version ID once that version is deleted
 
 **Fixed in 0.7. Found** by a model tester of the core. A gateway was paused during a Complete. The client repeated it through another, and deleted the version that it got. The first gateway woke and answered 200 with no version ID, and so did every later repeat. That befell 109 of 180 uploads, and none without the delete. A repeated PUT or DELETE loses its ID in the same way. No data is lost, and nothing is written twice.

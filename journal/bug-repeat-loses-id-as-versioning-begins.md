@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A repeat lost its version ID if versioning had begun during the first attempt
 
 **Fixed. Found** by a model tester of the core. A gateway was paused during a Complete, versioning was switched on, and the client repeated it elsewhere. The woken gateway answered with no version ID, and so did every later repeat, although the version was there. That befell 33 of 124 uploads.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # After 32 later versions, a repeated request got 200 with no version id
 
 **Found** by a model tester of the fixes, for a Complete and for an SDK's PUT. Nothing was written twice, but the client could not name its version.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: current.
+
 # After a repeated Complete, an object's metadata could not be changed while a laptop slept
 
 **Found** by a model tester of the later fixes. It came with the fix of [half-completed](bug-half-completed.md). Nothing was lost.

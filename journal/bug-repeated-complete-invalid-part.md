@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A repeated Complete got 400 although its object was stored
 
 **Found** by a model tester of the core. A part was sent again with other bytes just as a Complete began, whose client then hung up. The object could be read, but each repeat got `InvalidPart`.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # After an overwrite, a repeated Complete lacked the first answer's checksum
 
 **Found** by a model tester of the core, on 0.5 too.

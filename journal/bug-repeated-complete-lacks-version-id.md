@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A repeated Complete loses its version ID
 
 **Fixed. Found** by a model tester. In a bucket with versions, two Completes of one upload overlapped. A further repeat got 200 with no `x-amz-version-id`. No data was lost.

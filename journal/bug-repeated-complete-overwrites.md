@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A repeated Complete put its object back over a later PUT or DELETE
 
 **Found** by two model testers, of the clients and of the record of requests. A client's connection dropped during CompleteMultipartUpload, or its gateway was killed.

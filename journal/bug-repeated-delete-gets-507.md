@@ -1,3 +1,5 @@
+Packages: index, object. Release: 0.6. Status: current.
+
 # With a full index, a repeated delete by ID got 507
 
 **Found** by a model tester of the core. A member filled their room in the index, deleted most versions by ID, and ran that clean-up again. Batches that named versions which were gone got 507.

@@ -1,3 +1,5 @@
+Packages: files, page. Release: 0.6. Status: current.
+
 # The page's Replace overwrote a version that the member had not been asked about
 
 **Found by** a model tester of the clients.

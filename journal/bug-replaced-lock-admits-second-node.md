@@ -1,3 +1,5 @@
+Packages: config. Release: 0.6. Status: current.
+
 # A restore that replaced `lock` let a second node in
 
 **Found by** a model reviewer of the design.

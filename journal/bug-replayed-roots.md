@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.4. Status: current.
+
 # After a power cut, one host took every tree with old claims
 
 **Found by** a model tester of the network, in the simulator.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # A change of metadata after a rescue outranked the next sixteen writes
 
 **Fixed.** Found by the model that fixed [rescue-remade-bucket](bug-rescue-remade-bucket.md), by reading, and shown in simulation.

@@ -1,3 +1,5 @@
+Packages: index, object. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # A returning laptop deleted a bucket that had taken writes since a rescue
 
 **Found by** a model tester of the core, on real processes.

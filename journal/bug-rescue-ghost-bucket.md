@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # A running device went on using a policy that a rescue had lost
 
 **Fixed.** Found by a model tester of the core, on real processes, as `rescue-ghost-bucket` and `rescue-guest-404`.

@@ -1,3 +1,5 @@
+Packages: object, index. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # Writes that came back after a rescue shut a bucket's guests out
 
 **Found** by a model tester of the operator's tools. A guest got 404 for her own write and 403 for every LIST, and sharing again did not help.

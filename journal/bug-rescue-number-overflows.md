@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # Hosts took a rescue whose number no version has room for
 
 **Fixed.** A lead from a model's reading of the code, confirmed in simulation.

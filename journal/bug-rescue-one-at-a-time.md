@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # Lost laptops that returned one after another never handed in some members' writes
 
 **Found by** a model tester of the operator's tools, on real processes.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # After a rescue beside a retiring laptop, one laptop alone acknowledged writes
 
 **Fixed.** Found by a model tester of the operator's tools, on real processes.

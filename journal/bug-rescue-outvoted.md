@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # One emptied disk let the branch that a rescue gave up outvote it
 
 **Found by** the model that fixed [empty-disk-restarted](bug-empty-disk-restarted.md), in simulation.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # Seats that returned during a rescue left two branches
 
 **Found by** a model reviewer of the index, in simulation.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # An object whose metadata was changed after a rescue vanished when the lost laptops returned
 
 **Fixed.** Found by a model tester of the seats' fixes, on real processes.

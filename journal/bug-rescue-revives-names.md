@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # After a rescue, a long-absent laptop brought back deleted names
 
 **Fixed**, wherever a copy survives that shows the deletion. Found by a model reviewer of the journal and the manual, which admitted it.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # The last signer's `keyroute rescue` ran for many minutes, and said nothing
 
 **Found by** model testers of power cuts and of the core, on real processes.

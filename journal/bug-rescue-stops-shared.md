@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # Signing a rescue stopped a guest's healthy shared buckets
 
 **Fixed.** Found by a model tester of the late fixes, on real processes. It came with the fix of [rescue-ghost-bucket](bug-rescue-ghost-bucket.md), and was never released.

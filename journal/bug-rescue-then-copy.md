@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # A change of metadata after a rescue kept a missing write from coming back
 
 **Found** by the model that fixed [failed-write-after-copy](bug-failed-write-after-copy.md), with a test of its own. A model tester of the gateway found it too, on real processes. After a rescue an object showed its older contents,

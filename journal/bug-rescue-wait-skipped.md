@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # A restart let a rescue serve before the seats that it gave up had stopped
 
 **Found by** a model reviewer of the fence, by reading, and then shown in simulation.

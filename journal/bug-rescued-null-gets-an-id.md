@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # `rescue lacking --copy` gives a `null` version an ID
 
 **Fixed.** A model tester of the operator's tools saw it in 5 of 170 buckets that were restored with blocks missing.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # A flipped bit in `rescues.cbor` kept a device from its buckets
 
 **Fixed.** **Found by** a model tester of the fix for [cut-off-seats](bug-cut-off-seats.md), which added that file. No release had it.

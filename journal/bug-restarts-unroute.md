@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.4. Status: current.
+
 # After a few restarts of the hosts, a device was in no tree
 
 **Found by** a model tester of home networks, by reading, and shown by a model tester of the core.

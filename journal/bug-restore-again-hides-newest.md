@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A second run of a restore hid the newest version from `rescue lacking`
 
 **Found** by a model tester of the operator's tools, on real processes.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # `restore --as` revived a version in a copy that 0.5 had begun
 
 **Fixed.** Found by a model tester of the operator's tools, on real processes.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # `rescue restore --as` changed `null` versions, and dropped the state of versioning
 
 **Found** by a model tester of [versions under faults](versions-under-faults.md).

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # With a fast clock, a second `restore --as` undid deletions
 
 **Fixed.** Found by a model tester of the operator's tools, on real processes.

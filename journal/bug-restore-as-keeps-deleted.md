@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A further `restore --as` said nothing of deletions that it had found since
 
 **Found** by a model tester of the operator's tools, by reading. A simulated cooperative showed it.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # `restore --as` mixed two buckets into one
 
 **Fixed.** A model tester of the operator's tools saw it in the code, and a simulated cooperative showed it.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A further `rescue restore --as` undid a client's change of tags or of a hold
 
 **Found** by a model tester of the fixes. It came with the fix of [lacking-misses-locks-and-metadata](bug-lacking-misses-locks-and-metadata.md), and was never released.

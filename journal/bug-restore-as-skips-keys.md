@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # `rescue restore --as` left objects out if the new name had been used before
 
 **Found** by a model tester of backups and restores.

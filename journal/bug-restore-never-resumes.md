@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: replaced by [restores in batches](restore-in-batches.md).
+
 # An interrupted restore with a read-only folder could never go on
 
 **Found by** a model tester of the operator's tools.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A restore opened as empty a bucket of which no record had been read
 
 **Found** by a model tester of the operator's tools, on real processes.

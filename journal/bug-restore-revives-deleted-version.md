@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A restore made a version current that had been deleted by its id
 
 **Found** by a model tester of backups and restores.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A restore revived deleted versions that had once had a lock
 
 **Fixed.** Found by a model tester of the operator's tools, on real processes.

@@ -1,3 +1,5 @@
+Packages: config. Release: 0.6. Status: current.
+
 # A backup's node silently took the place of a stopped one
 
 **Fixed. Found by** a model tester of home restores.

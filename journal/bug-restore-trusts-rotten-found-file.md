@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A flipped bit among the found records made a restore put an older version in place
 
 **Found** by a model tester of the operator's tools, on real processes.

@@ -1,3 +1,5 @@
+Packages: config. Release: 0.6. Status: current.
+
 # A restored home folder brought old decisions back
 
 **Fixed. Found by** a model tester of home restores. A model tester of backup and restore saw the same of `backup.json`.

@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # A restored folder had empty files after a power cut
 
 **Found by** a model tester of the operator's tools.

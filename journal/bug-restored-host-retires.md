@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.4. Status: current.
+
 # `host --disk` on a restored laptop retired it
 
 **Found by** a model tester of the commands, on real processes.

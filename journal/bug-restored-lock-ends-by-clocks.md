@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A restored lock ended by the clocks alone
 
 **Fixed.** Found by a model tester of the operator's tools, on real processes.

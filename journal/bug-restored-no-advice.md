@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # After every laptop was restored, `status` did not say why buckets had stopped
 
 **Fixed.** Found by a model tester of the operator's tools, on real processes.

@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # A restore that was run again replaced the member's edits
 
 **Fixed.** Found by a model tester of the clients.

@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # A restore that was run again left a file of zeros
 
 **Found by** a model tester of the operator's tools.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: current.
+
 # `retire` called a laptop safe to unplug that could not open its index
 
 **Found** by a model tester of the operator's tools, on real processes.

@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.6. Status: current.
+
 # `retire` said "safe to unplug" of last copies that it could not read
 
 **Found by** a model tester of the operator's tools, on real processes.

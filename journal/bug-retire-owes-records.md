@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # `retire` called a laptop safe to unplug while it held index records without a seat
 
 **Found by** a model reviewer of the commands, by reading, and then shown in simulation.

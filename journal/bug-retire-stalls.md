@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.4. Status: current.
+
 # A rotten copy elsewhere, or its own sick disk, stopped `retire` without a word
 
 **Found by** a model reviewer of blocks and repair. With four rotten copies on another holder, 300 of 400 blocks remained after three hours. With a sick disk, all remained, and `retire` blamed a sleeper.

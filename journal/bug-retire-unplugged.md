@@ -1,3 +1,5 @@
+Packages: block, repair. Release: 0.4. Status: current.
+
 # `retire` said "safe to unplug" of blocks that it could not see
 
 **Found by** a model reviewer of blocks and repair. With the disk under `blocks/` unplugged, a laptop that held 60 blocks handed on none, and said that it was safe.

@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.6. Status: current.
+
 # `retire` did not end while another laptop was off
 
 **Found by** a model tester of the fix for [lost-objection-erases-blocks](bug-lost-objection-erases-blocks.md), which caused it.

@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.4. Status: current.
+
 # `status` said "Nothing to repair" after a laptop was revoked in mid-retirement
 
 **Found by** a model tester of the fix of [`status-no-repair`](bug-status-no-repair.md). A retirement waited for a sleeper, and its keeper revoked the laptop. All 60 blocks had two other copies, and `status` gave the signal to wipe it.

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # Held retries used up the aws cli's allowance, and a restore missed files
 
 **Found** by a model tester of the clients. Five restores with 128 requests each missed 73 of 1,000 files, with "retry quota reached" in their logs.

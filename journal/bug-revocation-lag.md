@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.7. Status: current.
+
 # `device revoke` succeeded while most seats had not heard
 
 **Fixed.** That a thief is the owner until the seats hear is a [limit](../docs/security.md), and so is what they do to listings meanwhile.

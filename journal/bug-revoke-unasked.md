@@ -1,3 +1,5 @@
+Packages: api. Release: 0.4. Status: current.
+
 # With no terminal, `device revoke` gave a thief's guest the new keys unasked
 
 **Found by** a model tester of the commands, on real processes.

@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.4. Status: current.
+
 # A lapsed member's revocation reported success, and reached nobody
 
 **Found by** a model tester of the members' commands.

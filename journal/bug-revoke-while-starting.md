@@ -1,3 +1,5 @@
+Packages: console, api. Release: 0.4. Status: current.
+
 # A revocation made while the node started was erased
 
 **Found by** a model tester of the commands, on real processes.

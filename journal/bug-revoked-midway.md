@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # A revocation during a change of seats froze partitions for good
 
 **Found by** a model reviewer of the index, on a virtual clock and on real processes.

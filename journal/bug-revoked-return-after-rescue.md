@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # Laptops that were revoked before a rescue never handed in their writes
 
 **Found by** a model tester of the commands, on real processes.

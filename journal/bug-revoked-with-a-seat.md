@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # A revoked device overwrites or deletes, with one altered seat
 
 **Fixed from level 4** by [vouching for every copied record](one-liar.md#a-copied-record-is-vouched-for). Two seats endorse each record, and it keeps their signatures. What follows is the rule below that level.

@@ -1,3 +1,5 @@
+Packages: block, repair. Release: 0.4. Status: current.
+
 # After a member replaced a backup, repair of a lost home stopped short
 
 **Found by** a model tester of the operator's tools. Among four homes, a member stored 80 MB, deleted it and stored 75 MB, and a home was lost. 30 to 39 of 150 live objects stayed in two homes. Release 0.3 repaired them.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # A backup that had to be rewritten was not seen to be one
 
 **Fixed where the restore leaves a sign.** Found by a model reviewer of the fix of [several-old-disks](bug-several-old-disks.md), by reading, and then shown on real processes. A model tester of the operator's tools found it too, as `old-backup-unseen`.

@@ -1,3 +1,5 @@
+Packages: upgrade. Release: 0.7. Status: current.
+
 # Three ways in which a rollout could go wrong unattended
 
 **Found by** [a model reviewer](roster-third-pass.md), by reading.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A test took a write in doubt for one that had failed
 
 **Found** by a model fixer, in a census of the tests. `TestEmptyVersionsAreBoundedAndCanStillBeDeleted` failed 4 of 75 runs with "the bucket is not empty".

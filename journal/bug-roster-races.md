@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.6. Status: current.
+
 # Two changes of the roster that cross could undo one of them
 
 **Fixed** from level 4. It is what the fixes of [invitation-twice](bug-invitation-twice.md) and [handover-drops-laptop](bug-handover-drops-laptop.md) left.

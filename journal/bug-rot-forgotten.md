@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.4. Status: current.
+
 # A restart forgot the rot that had been found
 
 **Found by** a model tester of blocks. A laptop found a rotten block while its other holders slept, and restarted. The copy then counted as good, and was not mended.

@@ -1,3 +1,5 @@
+Packages: repair, status. Release: 0.4. Status: current.
+
 # `status` found rotten copies, and nothing mended them
 
 **Found by** a model tester of the core. One bit flipped in the headers of eight blocks on one laptop. `status` said "8 readable, but short of a copy" and "Nothing to repair", and the same 75 s later.

@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.6. Status: current.
+
 # Rot in one folder of `blocks/` left its blocks in two homes for good
 
 **Found by** a model tester of the blocks, on real processes and a real ext4 file system.

@@ -1,3 +1,5 @@
+Packages: control. Release: 0.6. Status: current.
+
 # Small faults of the page and of `retire`
 
 **Found by** model testers of the page and the commands.

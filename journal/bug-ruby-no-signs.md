@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # Ruby's SDK got no signs of life, and timed out on a full line
 
 **Fixed.** **Found by** a model tester of the clients.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A lifecycle rule erased a version that it had to keep
 
 **Found by** a model reviewer, with a unit test. It was not shown on real processes.

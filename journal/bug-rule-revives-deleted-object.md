@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A lifecycle rule brought deleted objects back
 
 **Found by** a model reviewer, and shown on real processes by a model tester of erasure.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # No lifecycle rule acted on a key with an old `null` version from a suspension
 
 **Found** by a model tester of the core. Once that version was due, the key's old versions piled up, and its current one never expired. It came with the fix of [rule-erases-protected-version](bug-rule-erases-protected-version.md).

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # Lifecycle rules that were set again did nothing until the next day
 
 **Found by** a model tester of the clients, on real processes.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: current.
+
 # Two running seats that found rot under writes stopped the bucket
 
 A model tester of the fix for [two-rotten-bits](bug-two-rotten-bits.md) found it.

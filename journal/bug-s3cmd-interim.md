@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # An s3cmd request that took over 22 s ended the command with "100 (Continue)"
 
 **Found** by a model tester of the fixes to writes. It came with the fix of [silent-timeout](bug-silent-timeout.md). `s3cmd sync` over 1 Mbit/s exited with 70 after its first file.

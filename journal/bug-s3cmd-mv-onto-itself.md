@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # `s3cmd mv` of a file into its own folder deleted it
 
 **Fixed, for a plain copy.** **Found by** a model tester of the clients.

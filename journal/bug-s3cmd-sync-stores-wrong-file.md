@@ -1,3 +1,5 @@
+Packages: console. Release: 0.6. Status: current.
+
 # The recipe's `s3cmd sync` stored one file under another's name
 
 **Found by** a model tester of the clients.

@@ -1,3 +1,5 @@
+Packages: console. Release: 0.6. Status: current.
+
 # With the recipe for s3fs, an append during an outage replaced the file
 
 **Found by** a model tester of the clients.

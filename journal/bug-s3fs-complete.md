@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # `cp` into an s3fs mount exited with 0, and the file was not stored
 
 **Found** by a model tester of the clients. The laptop was paused for 25 s during CompleteMultipartUpload, which then failed.

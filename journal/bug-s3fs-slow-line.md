@@ -1,3 +1,5 @@
+Packages: gateway. Release: 0.4. Status: current.
+
 # s3fs could not store 50 MB over a line of 1 Mbit/s
 
 **Fixed** at that speed.

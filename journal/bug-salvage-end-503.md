@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # A name whose deletion came back after a rescue got 503 in place of 404
 
 **Fixed.** Found by a model tester of the core, on real processes.

@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # A salvaged backup restored a file with a piece cut out
 
 **Found by** a model tester of the clients. A pack was lost, and after 30 days the node kept what was left of the backup. A restore exited with 0, and gave 45 of a film's 63 MB under its name.

@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # A restore that was run again restored another backup
 
 **Found** by a model tester of the clients. A crash cut `keyroute backup restore latest` short, and it said to run it again. The node made its next backup first. The same command then restored that one, which lacked the folder that was wanted.

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: replaced by [dates by an upload's start](dates-and-repeats.md).
+
 # Two uploads that began in one second got one date, however far apart they ended
 
 **Fixed.** It came with the fix of [sync-misses-edit](bug-sync-misses-edit.md), and was never released.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: current.
+
 # Seats ignored `clock_offset`
 
 **Found** by a model tester of versions and undo.

@@ -1,3 +1,5 @@
+Packages: index, object. Release: 0.4. Status: replaced by [compare-and-swap](index-compare-and-swap.md).
+
 # Metadata that had been changed before could not be changed while one laptop of three slept
 
 **Found** by a model tester of the clients, and by one of the core. After three changes and a new epoch, a fourth got 503 on every try. It came with the first fix of [failed-write-after-copy](bug-failed-write-after-copy.md).

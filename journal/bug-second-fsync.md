@@ -1,3 +1,5 @@
+Packages: block. Release: 0.4. Status: current.
+
 # A second fsync was trusted after the first had failed
 
 **Found by** a model reviewer of the block store, by reading. It was never shown on a real disk.

@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.4. Status: current.
+
 # A laptop could not answer packets that arrived at an interface with no default route
 
 **Found by** a model tester of the network's fixes. The fix of [two-addresses](bug-two-addresses.md) caused it, and no release had it.

@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.6. Status: current.
+
 # Among few homes, only the first of two overlapping decisions became final
 
 **Fixed.** **Found by** a model tester of upgrades and the roster, on real processes.

@@ -1,3 +1,5 @@
+Packages: console. Release: 0.4. Status: current.
+
 # A prompt dropped the codes that followed an empty line
 
 **Narrowed.** **Found by** a model tester of the fix for [pasted-at-prompt](bug-pasted-at-prompt.md). 0.3 had it too.

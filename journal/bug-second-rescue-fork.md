@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # Seats that a rescue gave up served again once its own seats were revoked
 
 **Fixed**, if the roster has a note of the rescue while the seats are in doubt. Found by a model tester of the core, on real processes.

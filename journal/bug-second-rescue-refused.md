@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # Given-up seats that could not serve kept hosts from taking a second rescue
 
 **Fixed**, if the roster has a note of the first. Found by a model tester of the core, on real processes.

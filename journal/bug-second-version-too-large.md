@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A second version of thousands of parts with checksums got 503 at every try
 
 **Found** by a model tester of erasing. With versioning, an object of 4,700 parts with SHA-512 could not be replaced by another like it: "the index record is too large".

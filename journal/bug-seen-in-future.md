@@ -1,3 +1,5 @@
+Packages: status. Release: 0.4. Status: current.
+
 # `status` said "last seen -3 seconds ago"
 
 **Fixed.** **Found by** a model tester of the fixes, who saw it once.

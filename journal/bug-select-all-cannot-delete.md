@@ -1,3 +1,5 @@
+Packages: files. Release: 0.6. Status: current.
+
 # A large selection could not be deleted
 
 **Found by** a model tester of sharing.

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.6. Status: open.
+
 # A copy onto itself gets 503 while others write its key
 
 **Open. Found** by a model tester of the core. Four clients kept writing one key of a versioned bucket, and a fifth one's copy of it onto itself got 503 with no fault.

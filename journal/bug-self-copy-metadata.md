@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: replaced by [compare-and-swap](index-compare-and-swap.md).
+
 # A copy onto itself that kept the metadata undid a racing change of it
 
 **Fixed.** **Found** by a model tester of the fixes to writes. One client replaced an object's metadata while another copied it onto itself with the directive COPY. The old metadata won 30 of 60 races.

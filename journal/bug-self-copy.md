@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: replaced by [compare-and-swap](index-compare-and-swap.md).
+
 # Changing an object's metadata undid a racing PUT or DELETE
 
 **Found** by a model reviewer of the gateway. rclone and s3fs copy an object onto itself to set a time or a mode. Of 100 PUTs that raced such a copy, 30 to 81 were acknowledged and lost.

@@ -1,3 +1,5 @@
+Packages: host. Release: 0.6. Status: current.
+
 # Blocks on a second disk counted against the system disk
 
 **Found by** a model tester of the blocks, on real processes.

@@ -1,3 +1,5 @@
+Packages: autostart. Release: 0.6. Status: current.
+
 # `keyroute stop` said that the node had stopped, and its service started it again
 
 **Fixed,** but not run under a real service manager. **Found by** a model reviewer of the design, by reading.

@@ -1,3 +1,5 @@
+Packages: console. Release: 0.6. Status: current.
+
 # `settings --key ""` printed the key to every bucket
 
 **Found by** a model tester of the clients.

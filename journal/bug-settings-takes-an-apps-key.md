@@ -1,3 +1,5 @@
+Packages: console. Release: 0.6. Status: current.
+
 # `keyroute settings` printed an application's key
 
 **Found by** a model tester of the clients.

@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.4. Status: current.
+
 # Replacing the last settlement un-admitted a member, or skipped the week for objections
 
 **Found by** a model reviewer of the roster, in Go tests.

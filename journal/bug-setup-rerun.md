@@ -1,3 +1,5 @@
+Packages: console, api. Release: 0.4. Status: current.
+
 # An interrupted set-up could not be run again
 
 **Found by** a model tester of power cuts, on real processes.

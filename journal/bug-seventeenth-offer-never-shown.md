@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # The 17th shared bucket was never offered
 
 **Found by** a model tester of sharing.

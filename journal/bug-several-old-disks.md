@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: open.
+
 # Two disks restored from backups agreed on an old version
 
 **Fixed where the restore leaves a sign, or a node that knows can be heard. The rest is [a limit](../docs/limits.md#several-old-disks): see [why](index-no-leaps.md).** Found by a model reviewer of the manual, which admitted it.

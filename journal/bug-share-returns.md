@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: current.
+
 # A deleted share came back to a guest's list when its owner used the name again
 
 **Found** by a model tester of the later fixes. The owner deleted a shared bucket and made a private one of that name. The guest's ListBuckets named it again, and every request got 403.

@@ -1,3 +1,5 @@
+Packages: page. Release: 0.6. Status: current.
+
 # Two shared buckets of one name looked the same
 
 **Found by** a model tester of the page.

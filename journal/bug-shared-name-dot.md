@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: current.
+
 # A guest got a bucket name that rclone and restic refuse
 
 **Fixed.** **Found by** a model tester of the clients.

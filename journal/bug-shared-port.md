@@ -1,3 +1,5 @@
+Packages: gateway. Release: 0.4. Status: current.
+
 # Two nodes that started together could both serve one S3 port
 
 **Fixed.** It came with the fix of [port-taken](bug-port-taken.md), and was never released.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: current.
+
 # The code of a bucket shared with everyone outlived a membership
 
 **Fixed from level 4.** A model reviewer of the roster found it, and the manual admitted it. A present member who helps is [a limit](../docs/security.md#what-no-quorum-can-prevent).

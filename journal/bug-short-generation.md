@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # A short generation switched parking off
 
 **Found by** a model tester of overload, in the lab.

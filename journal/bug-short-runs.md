@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.4. Status: current.
+
 # A laptop that restarted often never collected, and never counted silence
 
 **Found by** a model tester of blocks, by reading. A model tester of the core then showed the first half on real processes, and simulations confirmed both.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: current.
+
 # An epoch that had shrunk waited for more lids
 
 **Found** by a model fixer, in tracing why `TestANightIsServedThoughBedtimeTakesAMinute` had failed one run of 22 with "5 of its 9 laptops are asleep".

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # Given-up seats still served if their homes had other laptops, or one disk was emptied
 
 **Found by** a model tester of the index's fixes, on real processes.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.5. Status: current.
+
 # Laptops called their disks failing after a power cut
 
 Found by [a run at full size](night-full-size.md#what-is-open), in which most rebooted laptops had a commit of over 5 s.

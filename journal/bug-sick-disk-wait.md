@@ -1,3 +1,5 @@
+Packages: block, index. Release: 0.4. Status: open.
+
 # One sick disk holds requests up
 
 **Found by** the project's witness: with one sick disk, the slowest small request took 1.1 to 8.1 s, where one was asked. **Fixed for small requests. For large ones no fix is possible where the other holders share a line.**

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # An upload link that signed a header and carried it in its query got 403
 
 **Found** by a model tester. Version 2 of the JavaScript SDK makes such links with `x-amz-acl: private`.

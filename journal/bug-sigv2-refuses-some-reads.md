@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.6. Status: current.
+
 # Some reads that boto3 signs with SigV2 were refused
 
 **Fixed for reads. Found** by a model tester. GetObjectRetention, GetObjectLegalHold, GetObjectAttributes and GetBucketEncryption got 403 `SignatureDoesNotMatch`.

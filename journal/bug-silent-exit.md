@@ -1,3 +1,5 @@
+Packages: node. Release: 0.4. Status: current.
+
 # A cancelled call could end a node as if it had been stopped
 
 **Found by** a model tester of home networks, by reading. No part is known to have done it.

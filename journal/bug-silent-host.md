@@ -1,3 +1,5 @@
+Packages: rpc, repair. Release: 0.4. Status: current.
+
 # One host that never replied stopped the others' repair
 
 **Found by** two model testers, of the blocks and of the network, independently.

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # A clean stop of the node made the aws cli exit with 0, with a file missing or short
 
 **Fixed.**

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: open.
+
 # `aws s3 sync` exited with 0, and files were not stored
 
 **Fixed while the node runs or [stops cleanly](bug-silent-stop.md). Impossible for a node that is paused or has crashed, or is [down behind a tunnel](bug-stop-behind-tunnel.md) with no service**, as that can send nothing, and the cli drops its own error.

@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.4. Status: current.
+
 # Six seniors could take over a cooperative that nobody watches
 
 **Fixed**, from 12 homes up, once the bounds have begun. Among fewer, six keepers are most homes. A model reviewer of the roster found it, and the manual admitted it.

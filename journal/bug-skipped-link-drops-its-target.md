@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # Skipping a link left out the folder that it led to
 
 **Found by** a model tester of backup and restore.

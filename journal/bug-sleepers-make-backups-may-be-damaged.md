@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # Sleeping laptops made sound backups seem damaged
 
 **Found by** a model tester of the fixes, with restic 0.16. An examination ran while a pack's holders were off. The node said that there was no complete backup, and advised deleting them all.

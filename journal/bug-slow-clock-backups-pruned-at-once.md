@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # Backups of a clock that was behind were erased as soon as it was right
 
 **Found by** a model tester of the clients. A device with 14 monthly backups had its clock in 2018 for two days. The first prune after that erased both days' backups, which were among the last three.

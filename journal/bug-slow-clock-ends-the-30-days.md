@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # A wrong clock ended the 30 days in which an undo mends a backup
 
 **Found** by a model tester of the clients. A backup's file was deleted, and the node saw that while its clock was reset. Once the clock was right, the warning went and a prune erased that backup's contents. A clock that leapt ahead did the same.

@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.4. Status: current.
+
 # A retirement, or the word that repair was done, could come minutes after the last copy
 
 **Found by** model testers under load. Once `retire` had not ended after 300 s, with 7 blocks left. Once it stood at 46 blocks, and repair stayed unconfirmed for over 150 s. Neither run was repeated, so this is their likely cause.

@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # On a slow line, the backup abandoned its uploads and began them again
 
 **Found by** a model tester of the clients. At 500 kbit/s the node sent 124 MB in 33 minutes, and had stored 17 MB.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # Seats missed the 60 s after a night
 
 **Found by** a model tester of overload, and by the full-size witness: seats agreed after 64 and 69 s, and a scaled copy never recovered.

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # A steady reader at 64 kbit/s was cut off as stalled
 
 **Found** by a model tester of the clients. A player got 4 MB of 42, and then an error.

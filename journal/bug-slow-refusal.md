@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # A bucket whose seats slept took 10 s to refuse
 
 **Fixed.** Found by a model tester of the core, on real processes.

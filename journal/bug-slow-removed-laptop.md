@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.4. Status: current.
+
 # Nothing was copied from a removed laptop on a slow line
 
 **Found by** a model tester of the network's fixes. From a revoked laptop with an uplink of 0.5 Mbit/s or less, no block of 12 arrived in 240 s. Release 0.3 has the same limit.

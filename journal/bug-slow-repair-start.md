@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.4. Status: open.
+
 # A few blocks got their third copy late, on saturated cores
 
 **Open, and not traced.** Found by a model tester in [the last check](promises-checked-last.md), on real processes.

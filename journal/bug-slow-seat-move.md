@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # A seat's move sometimes took over two seconds
 
 **Found by** CI: `TestSleepingSeatIsReplaced` failed, and then 6 runs of 600. It had failed none of 500 before the fixes.

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # Six small ways in which S3's answers were wrong
 
 **Found** by a model tester of the clients, three of them by reading. Each was reproduced by its test.

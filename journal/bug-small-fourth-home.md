@@ -1,3 +1,5 @@
+Packages: quota, roster. Release: 0.4. Status: current.
+
 # A fourth, smaller home stopped every write
 
 **Found by** a model tester of the core. Three homes of 300 MB held 60 MB. A fourth joined with 40 MB. Every PUT then got 507, every quota fell from 150 to 20 MB, and nothing warned.

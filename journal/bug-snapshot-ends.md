@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: current.
+
 # A bucket's snapshots stopped after a mass deletion, or by one seat's number
 
 **Found by** a model reviewer of the gateway, in simulation.

@@ -1,3 +1,5 @@
+Packages: page. Release: 0.6. Status: current.
+
 # Space kept an old answer, and named no dead laptop
 
 **Found by** a model tester of the page.

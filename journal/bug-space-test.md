@@ -1,3 +1,5 @@
+Packages: e2e. Release: 0.4. Status: current.
+
 # The test of an expelled member's space raced its own set-up
 
 **Found by** CI, and traced by a model reviewer of CI: `TestAnExpelledMembersSpaceReturns` failed 1 run of 6.

@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.4. Status: current.
+
 # The ration of spare copies depended on the order of reports
 
 **Found by** a run of the whole CI on a busy machine: `TestSparesGoToSmallObjectsWithinTheBudget` had 228 spare copies of small blocks where 300 fit. It did not fail again in 23 runs, nor in 25 of the code before the fixes to repair.

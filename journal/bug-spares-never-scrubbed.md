@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.6. Status: current.
+
 # The scrub never read spare copies
 
 **Found by** a model tester of the blocks, on real processes.

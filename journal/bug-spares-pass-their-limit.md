@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.6. Status: current.
+
 # Spare copies took more than their budget, on an overloaded machine
 
 **Found** by CI, in `TestShortWorkloadWithFaults`: 0.79 bytes for each live one, where the limit is 0.75. The usual 0.71 is what the ration aims at.

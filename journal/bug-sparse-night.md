@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # A fast bedtime stops buckets for the night
 
 **Now.** `TestANightIsServedThoughBedtimeTakesAMinute` passes. The rest of this entry is from before that.

@@ -1,3 +1,5 @@
+Packages: console. Release: 0.4. Status: current.
+
 # A paste that pauses at an empty line loses its later codes
 
 **Now.** `TestAPasteThatPausesAtAnEmptyLineLosesNoCode` passes. The rest of this entry is from before that.

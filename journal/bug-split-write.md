@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # A change of seats held writes up for too long
 
 **Found by** a model tester of CI: `TestGrowthFromThreeHomesToFifty` failed in 6 of 301 runs.

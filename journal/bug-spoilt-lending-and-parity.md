@@ -1,3 +1,5 @@
+Packages: block. Release: 0.7. Status: current.
+
 # One member could have lenders passed over, and one laptop can spoil parity
 
 **Fixed for lenders, and open for parity** as `spoilt-parity`. Neither gives a wrong answer.

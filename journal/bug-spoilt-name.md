@@ -1,3 +1,5 @@
+Packages: object, bucket. Release: 0.6. Status: current.
+
 # A thief spoilt an unused bucket name for good
 
 **Fixed.** [The fix for spoilt policies](bug-spoilt-policy.md) left it open.

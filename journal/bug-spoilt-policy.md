@@ -1,3 +1,5 @@
+Packages: object. Release: 0.4. Status: current.
+
 # One spoilt policy ended its bucket, and failed ListBuckets and `rekey`
 
 **Found** by a model reviewer of the roster. A stolen device's altered program wrote a policy that did not decode.

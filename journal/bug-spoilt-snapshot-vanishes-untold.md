@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # A backup whose own file was overwritten vanished, and nobody was told
 
 **Found by** a model tester of the clients. The node set the file aside, and then called all well. So the 30 days in which an undo helps passed, and pruning went on.

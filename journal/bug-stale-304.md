@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # After a DELETE and a PUT through a slow clock, a conditional GET called the old version current
 
 **Found** by a model tester of the clients. It is a case that the fix of [conditional-get](bug-conditional-get.md) missed.

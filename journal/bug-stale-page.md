@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # A seat answered from an older page
 
 **Found by** a model reviewer of the journal, which admitted it. A model tester of the commands suspected the same of a backup that is copied over a running host.

@@ -1,3 +1,5 @@
+Packages: era, api. Release: 0.4. Status: current.
+
 # Crossing revocations left later writes readable
 
 **Found by** a model reviewer of the roster, in a Go test and on real processes.

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # Requests whose body never came were never dropped
 
 **Found** by a model tester of the network. 256 GETs that declared a body and sent none blocked a gateway for good.

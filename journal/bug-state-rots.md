@@ -1,3 +1,5 @@
+Packages: repair, roster. Release: 0.4. Status: current.
+
 # A flipped bit in a small file of state was believed
 
 **Fixed.** **Found by** a model reviewer, who asked which files besides [`rescues.cbor`](bug-rescues-rot.md) had no checksum. It was shown in tests of the packages, and not with real processes.

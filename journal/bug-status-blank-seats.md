@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # "Nothing to repair" while an emptied laptop's seats had not caught up
 
 **Found by** a model tester of the operator's tools. Among three homes on lines of 0.3 Mbit/s, a laptop started with an empty disk. After 20 s `status` said "Nothing to repair", though it needed 191 s

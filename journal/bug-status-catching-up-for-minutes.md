@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: current.
+
 # `status` said for five minutes that laptops were catching up
 
 **Fixed. Found** by a model tester of the core, on real processes. Three of twelve laptops slept while another restarted. After they woke, no seat changed, but `status` withheld its all-clear for 300 to 330 s.

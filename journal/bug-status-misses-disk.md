@@ -1,3 +1,5 @@
+Packages: status. Release: 0.4. Status: current.
+
 # `status` did not name a sick disk
 
 **Found by** the project's witness at full size, and by a model checker of the promises in one run of seven with a hung disk.

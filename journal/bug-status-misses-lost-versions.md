@@ -1,3 +1,5 @@
+Packages: status. Release: 0.6. Status: current.
+
 # `status --all` said "Yes" while a locked old version was lost
 
 **Found** by a model tester of the operator's tools, on real processes. A version under a compliance lock was overwritten, and then lost its block on all three laptops.

@@ -1,3 +1,5 @@
+Packages: index, status. Release: 0.4. Status: current.
+
 # `status` said that the data was safe while the index lacked a write
 
 **Fixed for the device that knows, and impossible for others.** Found by a model reviewer of `status`, and then shown on real processes.

@@ -1,3 +1,5 @@
+Packages: status. Release: 0.4. Status: current.
+
 # `status` said "Nothing to repair" while blocks lacked a copy
 
 **Found by** model reviewers of blocks and of the commands. A laptop was revoked while another slept: 30 of 60 blocks had two copies, and the answer was the manual's signal to wipe it.

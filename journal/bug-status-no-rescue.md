@@ -1,3 +1,5 @@
+Packages: index, status. Release: 0.4. Status: current.
+
 # Neither status nor doctor said that buckets waited for a rescue
 
 **Found by** model testers of the commands and of power cuts.

@@ -1,3 +1,5 @@
+Packages: status. Release: 0.6. Status: current.
+
 # `status` said "Yes" without saying what it had not checked
 
 **Found by** a model reader of [an earlier fix](bug-status-says-safe.md).

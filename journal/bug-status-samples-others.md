@@ -1,3 +1,5 @@
+Packages: status. Release: 0.4. Status: current.
+
 # A shared library hid the loss of a member's own objects from `status`
 
 **Found by** a model tester of the clients. A member had 3 objects, all lost, and had accepted a library of 6,000. `status` said "Yes" in 8 of 13 reports. Release 0.3 does the same.

@@ -1,3 +1,5 @@
+Packages: status. Release: 0.4. Status: current.
+
 # `status` called safe objects lost
 
 **Found by** model reviewers of blocks and of the commands. After three homes grew to fifty, 42 of 300 safe objects were called lost. So were objects whose former holders slept.

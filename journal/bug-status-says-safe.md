@@ -1,3 +1,5 @@
+Packages: node. Release: 0.4. Status: current.
+
 # `status` confirmed copies that were known to be damaged
 
 **Found by** a model reviewer of blocks and repair. All three copies were truncated and GET gave 503, but `status` said "confirmed in three homes".

@@ -1,3 +1,5 @@
+Packages: status, object. Release: 0.6. Status: current.
+
 # `status` called the quota full while uploads succeeded
 
 **Found** by a model tester of overload. Four copies of a film within its bucket gave "158%. Your quota is full", with a third of it in use.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # `status` said "Nothing to repair" while laptops were handing in writes after a rescue
 
 **Fixed.** **Found by** a model tester of the operator's tools.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # Many stewards kept each other from moving a partition off revoked laptops
 
 **Fixed.** Found by a model fixer of the seats, in the simulator. It was never seen on real processes.

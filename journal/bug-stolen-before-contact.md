@@ -1,3 +1,5 @@
+Packages: console, node. Release: 0.4. Status: current.
+
 # A device that was stolen just after `recover` held every era
 
 **Found by** a model reviewer of the roster, in a Go test. The manual admitted it. It takes an altered program and a host's help.

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # Behind a tunnel, one stop makes `aws s3 sync` exit with 0 and files missing
 
 **Fixed for a service under systemd,** whose second unit [answers 503 in place of the node](bug-upgrade-closes-port.md) (`TestAServicesS3PortCannotBeTaken`). Elsewhere nothing is running when the tries fail. That is a case of [silent-timeout](bug-silent-timeout.md), and shares its row and its expected failure.

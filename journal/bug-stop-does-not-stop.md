@@ -1,3 +1,5 @@
+Packages: page. Release: 0.6. Status: current.
+
 # Uploads began again after Stop
 
 **Found** by a model tester of the clients and the page, who dropped 6,000 files and pressed Stop after a second.

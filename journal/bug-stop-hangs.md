@@ -1,3 +1,5 @@
+Packages: console. Release: 0.4. Status: current.
+
 # A node whose disk hung never finished stopping
 
 **Fixed.** Found by a model reviewer of the index, by reading, and then shown on a real process whose file system's driver was paused.

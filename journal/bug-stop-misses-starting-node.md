@@ -1,3 +1,5 @@
+Packages: launch. Release: 0.6. Status: current.
+
 # `keyroute stop` left a starting node to run
 
 **Found by** a model tester of stress and overload.

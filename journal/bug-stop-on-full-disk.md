@@ -1,3 +1,5 @@
+Packages: console, control. Release: 0.6. Status: current.
+
 # `keyroute stop` on a full disk did not keep a service's node stopped
 
 **Fixed.** **Found by** a model tester of overload, who saw it once, and repeated by a model fixer on a full tmpfs.

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # A clean stop sent no 503 to a client that was still sending slowly
 
 **Fixed.** It is a case that the fix of [silent-stop](bug-silent-stop.md) missed.

@@ -1,3 +1,5 @@
+Packages: page. Release: 0.6. Status: current.
+
 # Work that stopped did not say how far it had got
 
 **Found by** a model tester of the page.

@@ -1,3 +1,5 @@
+Packages: block. Release: 0.4. Status: current.
+
 # Two tests of the block store failed under Wine
 
 **Fixed in the tests; neither showed a fault of the product.** **Found by** a model developer, who ran the store's tests in a Windows build.

@@ -1,3 +1,5 @@
+Packages: rpc, mesh. Release: 0.4. Status: current.
+
 # One address stopped every recovery from a phrase
 
 **Found by** a model tester of the network.

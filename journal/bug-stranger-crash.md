@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.4. Status: current.
+
 # Any stranger could crash any node
 
 **Found by** a model tester of the network.

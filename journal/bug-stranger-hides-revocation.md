@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.4. Status: current.
+
 # Three strangers kept every roster change from a host
 
 **Found by** two model testers, of the roster and of the network, independently.

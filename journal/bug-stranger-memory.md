@@ -1,3 +1,5 @@
+Packages: rpc, block. Release: 0.4. Status: current.
+
 # Strangers swelled a host to gigabytes, and any reply could do the like
 
 **Found by** model testers of the roster and of the network, and by a model reviewer.

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.6. Status: current.
+
 # An upload to a paused node was dated by its waking, so a sync never sent a later edit
 
 **Found** by a model tester of the clients.

@@ -1,3 +1,5 @@
+Packages: s3, object. Release: 0.4. Status: current.
+
 # A file that changed during its upload was never backed up again by `aws s3 sync`
 
 **Fixed.**

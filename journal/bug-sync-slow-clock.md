@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # An overwrite through a slow clock is never copied by `aws s3 sync` between buckets
 
 **Fixed in 0.7** for wrong clocks on gateways and clients. The rest is [a limit](../docs/limits.md#sync-goes-by-dates).

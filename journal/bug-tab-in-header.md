@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # A tab in metadata got SignatureDoesNotMatch
 
 **Found** by a model tester of the clients. boto3 could not store an object with a tab in a header's value.

@@ -1,3 +1,5 @@
+Packages: bucket, object. Release: 0.6. Status: current.
+
 # After tagging, an object got 412 for its own date
 
 **Found** by two model testers, of the clients and of the record of requests. With the object's own `Last-Modified`, `If-Unmodified-Since` got 412 for ever, and `If-Range` got the whole object.

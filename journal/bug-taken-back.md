@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A change that another request had taken back was acknowledged
 
 **Found** by a model tester of the first fix of [half-deleted-version](bug-half-deleted-version.md), with one laptop's clock 5 minutes slow. A delete by ID got 204, and the version stayed. A new retention got 200, and a plain delete then erased the version.

@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.4. Status: current.
+
 # Twelve strangers halved the hosts' links
 
 **Found by** a model tester of the network, in the simulator.

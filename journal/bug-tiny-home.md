@@ -1,3 +1,5 @@
+Packages: quota, status. Release: 0.4. Status: current.
+
 # With one tiny home of three, writes got no third copy
 
 **Found by** a model tester of blocks. Three homes gave 300, 300 and 25 MB. A member stored 120 MB with no refusal, and 98 of 120 blocks stayed in two homes for good.

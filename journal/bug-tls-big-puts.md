@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # With TLS, two large PUTs shut out every other upload of the aws cli
 
 **Found by** a model tester of the clients. It was a gap in the fix of [two-big-puts](bug-two-big-puts.md). A note of 2 KB waited 417 s behind two videos on 4 Mbit/s.

@@ -1,3 +1,5 @@
+Packages: gateway. Release: 0.4. Status: current.
+
 # With S3 on all addresses, `keyroute settings` printed an endpoint that no client accepted
 
 **Found by** a model tester of the operator's tools, on real processes.

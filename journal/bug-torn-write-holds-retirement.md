@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.6. Status: open.
+
 # Half a block from a power cut holds a retirement up
 
 **Open. Found** by a model tester of the fix of [`retire-leaves-unreadable-blocks`](bug-retire-leaves-unreadable-blocks.md), which causes it.

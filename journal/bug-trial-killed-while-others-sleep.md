@@ -1,3 +1,5 @@
+Packages: roster, launch. Release: 0.6. Status: current.
+
 # A good release failed its trial while all other laptops slept
 
 **Fixed,** if the installed program is 0.6 or later. **Found by** a model tester of the fix for [withdrawn-release-after-sleep](bug-withdrawn-release-after-sleep.md), on real processes. That fix caused it.

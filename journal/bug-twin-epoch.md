@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # A laptop that held another epoch with the same number never rejoined
 
 **Fixed.** Found by a model tester of the operator's tools, beside [rewritten-backup](bug-rewritten-backup.md). It takes [several old disks](bug-several-old-disks.md) that are not seen.

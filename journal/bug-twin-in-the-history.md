@@ -1,3 +1,5 @@
+Packages: index. Release: 0.7. Status: current.
+
 # Two bodies of one write kept the seats apart
 
 **Seen.** `TestWhims` with seed 987459823: a minute after the faults, one seat still had one item more than the others. No answer was wrong.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: current.
+
 # After an unshare or a revocation, an object got 503 while one of three homes was off
 
 **Found** by a model tester of the core. A PUT had reached one seat, and after a change of seats its gateway signed it again for the other two. Later its guest was unshared, or its member revoked a device.

@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.4. Status: current.
+
 # With a cable beside Wi-Fi, the open host lost every neighbour
 
 **Fixed on Linux. Tried for macOS and Windows,** where the fix is built but has never run.

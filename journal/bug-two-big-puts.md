@@ -1,3 +1,5 @@
+Packages: admit. Release: 0.4. Status: current.
+
 # Two large PUTs shut every other upload of over 1 MiB out of the gateway
 
 **Found** by a model tester of the fixes to writes. It came with the fix of [wide-backup](bug-wide-backup.md). Beside rclone's four videos, a document of 2 MB took 217 s.

@@ -1,3 +1,5 @@
+Packages: scripts. Release: 0.4. Status: current.
+
 # The README's test command could not pass on two cores
 
 **Found by** a model reviewer of CI, from the processor time of `e2e`: about 2,000 s, where Go's ten minutes on two cores have 1,200. Go also ran a second package beside it.

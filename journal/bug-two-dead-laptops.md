@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.4. Status: current.
+
 # Two dead laptops among four homes were not replaced
 
 **Found by** a model reviewer of blocks and repair. Four homes had two laptops each, and one died in each of two. A day after the verdicts, 12 of 40 blocks were in two homes.

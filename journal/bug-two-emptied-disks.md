@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: open.
+
 # Two emptied disks of four leave partitions stuck
 
 **Open.** A model tester of the core saw it once. No fix has been tried.

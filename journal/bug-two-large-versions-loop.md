@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # With two large versions, a hold or an undo looped and filled the index
 
 **Found** by a model tester of the record of requests. A key had two versions with over 10,000 parts between them. A hold on the older got 503 after 45 s, and an undo of its deletion never ended.

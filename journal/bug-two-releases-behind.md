@@ -1,3 +1,5 @@
+Packages: upgrade. Release: 0.6. Status: current.
+
 # A laptop that the level had passed never heard of a later release
 
 **Fixed** for laptops that run 0.6 or later. **Found by** a model reviewer of the manual, which admitted it.

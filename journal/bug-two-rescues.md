@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # After a second rescue, the laptops of the first brought back no overwrite or deletion
 
 **Found by** a model tester of the core, on real processes.

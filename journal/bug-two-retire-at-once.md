@@ -1,3 +1,5 @@
+Packages: api, console. Release: 0.4. Status: current.
+
 # Two laptops retired at once, and new objects got two copies
 
 **Found by** a model tester of the commands, on real processes.

@@ -1,3 +1,5 @@
+Packages: status, roster. Release: 0.4. Status: current.
+
 # Two retirements at once left two homes, and `status` did not say so
 
 **Fixed.** **Found by** a model reviewer of the commands. `keyroute retire` called itself off if too few homes were left, but not once it had been interrupted, and `keyroute host --retire` only changes the laptop's terms.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: current.
+
 # One flipped bit on each of two laptops stopped a bucket for good
 
 **Found by** a model tester of the index, on real processes.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # Two seats needed a rescue if one was lost
 
 **Found by** a model tester of the index's fixes, on real processes.

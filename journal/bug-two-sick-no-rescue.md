@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # With two sick disks among five homes, hosts refused the rescue
 
 **Found by** a model tester of the index's later fixes, on real processes, in 2 runs of 2.

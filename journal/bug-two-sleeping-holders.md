@@ -1,3 +1,5 @@
+Packages: block. Release: 0.6. Status: current.
+
 # A small PUT took 2.4 s if two of its holders had just gone to sleep
 
 **Found** by CI: the slowest PUT of `TestAnEveningOnShapedLines` took 2.357 s, where the limit is 2 s.

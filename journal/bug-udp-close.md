@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.4. Status: current.
+
 # A second Close returned before the port was free
 
 **Found by** a model reviewer of CI: `TestAPortOutlastsItsSocket` failed 29 runs of 1,500 on busy cores, with "address already in use".

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: current.
+
 # Among three homes, one emptied disk stopped buckets for good
 
 **Fixed.** Found by the outside checker's scene `patchwork-three`, with seed 349 on busy cores. 0.5 has it too.

@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.4. Status: current.
+
 # A laptop that restarts daily never reported that its collection had stopped
 
 **Fixed.** **Found by** a model reviewer. No release had the report.

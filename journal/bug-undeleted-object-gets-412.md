@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.6. Status: current.
+
 # An object whose marker was removed got 412 for its own date
 
 **Found** by a model tester of the core, with `If-Unmodified-Since` after the usual undelete.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # An undo said that a `null` version was back, and it was not
 
 **Found** by a model tester of versions and undo.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # An undo to a time during a restore removed what that wrote later
 
 **Found** by a model tester of the operator's tools, on real processes.

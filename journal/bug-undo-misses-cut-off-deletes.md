@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # An undo left deleted the versions whose deletion was cut off
 
 **Found** by a model tester of versions and undo.

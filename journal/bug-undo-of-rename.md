@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # Undoing a renaming left both names
 
 **Found by** a model tester of the page.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # An undo overwrote writes that came after its plan
 
 **Found** by a model tester of versions and undo, and by a model reviewer of the design.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # An undo blamed a writer that was not there, and its rerun put later tags back
 
 **Found** by a model tester who checked a record of clients' requests, and by one of versions and undo.

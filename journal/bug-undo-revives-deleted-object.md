@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # An undo made an object readable that was deleted both then and now
 
 **Found** by a model tester of versions and undo.

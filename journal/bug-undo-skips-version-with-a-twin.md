@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A version did not return if a copy of it was current
 
 **Found** by a model tester of versions and undo, and by one who checked a record of clients' requests.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # An undo switched versioning and object lock on, unasked
 
 **Found** by a model tester of versions and undo.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # An undo and a restore took contents on sleeping laptops for lost
 
 **Fixed. Found** by a model tester of the operator's tools, in two forms.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # With two wrong clocks, an undo picked the wrong version
 
 **Fixed in 0.6 while the laptops' clocks are still wrong, and in 0.7 otherwise,** with `backdated-writes`. [The first trials of undo](undo-tested.md) left it open.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: open.
+
 # A founder that is lost at once leaves partitions stuck
 
 **Open.** [A story of the witness](changed-tests-0.5.md#the-story-resume) found it.

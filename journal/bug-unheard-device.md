@@ -1,3 +1,5 @@
+Packages: object. Release: 0.7. Status: current.
+
 # A device that was recovered among lost laptops used the old bucket
 
 **Fixed.** What is left is [a limit](../docs/limits.md#split-cooperative). The design of [restores](restore.md) admitted it.

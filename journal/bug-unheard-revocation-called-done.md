@@ -1,3 +1,5 @@
+Packages: page. Release: 0.6. Status: current.
+
 # The page called a device shut out before any laptop knew
 
 **Found by** a model tester of the page.

@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.6. Status: current.
+
 # An examination trusted every file that the inventory lacked
 
 **Found by** a model tester of the fixes.

@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.7. Status: current.
+
 # After a crash, the node's `restic unlock` could end another program
 
 **Fixed. Found** by a model that read restic's source. For a lock under 30 minutes old, restic tests the number of its process with SIGHUP. After a reboot, any program may have that number.

@@ -1,3 +1,5 @@
+Packages: bucket, s3. Release: 0.6. Status: open.
+
 # An unmarked retry of a conditional write is not always recognised
 
 **Found** in the manual, which admitted it. It is **fixed in part**.

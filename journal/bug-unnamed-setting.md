@@ -1,3 +1,5 @@
+Packages: config. Release: 0.4. Status: current.
+
 # Three mistakes in `config.json` got unclear messages
 
 **Fixed.** **Found by** a model developer, who tried 95 ways of saving or mistyping `config.json` and `s3-keys.json`, and 21 more of their own. None lost a setting silently. `null` counts as leaving the setting out.

@@ -1,3 +1,5 @@
+Packages: block, repair. Release: 0.4. Status: current.
+
 # One unreadable catalogue hid 64 volumes from repair
 
 **Found by** a model reviewer of blocks and repair: a day after the other two holders died, the blocks were in one home, and the host had no fault.

@@ -1,3 +1,5 @@
+Packages: block. Release: 0.6. Status: current.
+
 # A block journal that could not be read stopped every put and delete
 
 **Found by** a model reviewer, with a unit test in which a directory stands for a bad sector. It was not shown on real processes.

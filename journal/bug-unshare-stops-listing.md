@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: current.
+
 # After a grant had ended, three homes that slept in turn stopped
 
 **Fixed for a laptop that slept, and from level 4 for one that was cut off,** which is [shown the ticket](one-liar.md#a-copied-record-is-vouched-for). [The wait for silent seats](bug-revoked-with-a-seat.md#while-few-answer) caused it. A model tester of that fix showed it on real processes.

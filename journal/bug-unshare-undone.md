@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # A rescue gave a former guest their access back for good
 
 **Fixed** for buckets that this release deletes. Found by a model tester of the late fixes, on real processes.

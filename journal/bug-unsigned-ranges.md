@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A guest could forge ranges of objects that 0.4 stored
 
 **Found** by reading, and listed as a limit of 0.5. A model reviewer of the design saw that the fix already existed for copies. It was not shown on real processes, as it takes an altered program.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: current.
+
 # An unsure seat served nothing for a minute after a handover that had failed
 
 **Found** by a model fixer, at seed 4 of `TestChurn` and seed 23 of `TestSeeds`. The seats took up to 53 s to agree, where 60 s are allowed. A later handover would have failed the test.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: current.
+
 # Unsure seats left a change to a removed laptop, and their partition stopped
 
 **Found** by CI, where seed 6 of `TestChurn` failed once. Its log was cut short, so this is the likeliest cause and not a proven one. It was not shown on real processes. 0.5 has the same rule.

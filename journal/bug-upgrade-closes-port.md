@@ -1,3 +1,5 @@
+Packages: gateway. Release: 0.6. Status: open.
+
 # A device refused S3 connections while it upgraded
 
 **Fixed on Linux,** if the installed program is 0.6 or later. Not built for macOS or Windows.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # An upgrade on a full disk cost a host its seats
 
 Never released: it came with [format 3](bug-index-page-fault.md).

@@ -1,3 +1,5 @@
+Packages: index, status. Release: 0.4. Status: current.
+
 # `status` said "Nothing to repair" while everything was on removed laptops that were off
 
 **Fixed.** Found by a model tester of the operator's tools, on real processes.

@@ -1,3 +1,5 @@
+Packages: block. Release: 0.4. Status: current.
+
 # `retire` said "safe to unplug" if the disk was absent at the first start after an upgrade
 
 **Found by** a model tester of the fix of [`retire-unplugged`](bug-retire-unplugged.md). The laptop had handed on nothing.

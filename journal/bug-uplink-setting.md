@@ -1,3 +1,5 @@
+Packages: config. Release: 0.4. Status: current.
+
 # `host --uplink 0.1` was accepted, and the node never started again
 
 **Found by** a model tester of the commands, on real processes.

@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.7. Status: current.
+
 # UPnP tried only a router's first answer, and went by the proxy
 
 **Fixed.** **Found by** a model reader. No real router was tried.

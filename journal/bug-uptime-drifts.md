@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # Each change of seats made locks end later
 
 A model tester found it, with generations of 20 s.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # `usage` showed nobody what a guest had stored under 0.3
 
 **Found** by a model tester of upgrades. After an upgrade, `usage --all` counted none of a guest's 20 objects, for the guest or for the owner.

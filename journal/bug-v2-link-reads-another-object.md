@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.6. Status: current.
+
 # A version 2 link to one object opened any other
 
 **Found** by a model tester of the clients. An application signed a link of one minute, under a download name that a visitor had chosen. With two line breaks in that name, the visitor made a link to another bucket's object that lasted for centuries.

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.6. Status: current.
+
 # The holder of a version 2 link could add metadata
 
 **Found** by a model tester of the clients. A link for a plain PUT took `x-amz-meta-uid=0` if the `i` was spelt as U+0130, and the object then had that metadata.

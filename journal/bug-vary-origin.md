@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.4. Status: current.
+
 # A script's `fetch` failed for a link that the page had shown in an `<img>`
 
 **Fixed by reasoning:** no browser was run again. **Found by** a model tester of the clients, once, in Chromium.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: current.
+
 # A version that was current can be missing from the history
 
 **Ended by the fix of [overtaken-write-not-kept](bug-overtaken-write-not-kept.md),** as far as runs can show. A model fixer found it in the index's simulator, and it was seen nowhere else.

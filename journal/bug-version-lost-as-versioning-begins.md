@@ -1,3 +1,5 @@
+Packages: object. Release: 0.6. Status: current.
+
 # A PUT got 200 and a version id, and that version never existed
 
 **Found** by a model tester of the index. Two devices wrote one key as versioning was switched on, and one of them stalled in its first round. Its version gave 404 through every gateway.

@@ -1,3 +1,5 @@
+Packages: bucket. Release: 0.6. Status: replaced by [level 3 as the oldest that runs](refusing-old-programs.md).
+
 # On seats of 0.5, a refused change of versioning stopped the bucket if its client hung up
 
 **Found** by a model tester of the late fixes. The fix of [versioning-stops-bucket-on-old-seats](bug-versioning-stops-bucket-on-old-seats.md) had missed it, and it was in no release. LIST and PUT got 503, though no node had failed.

@@ -1,3 +1,5 @@
+Packages: bucket. Release: 0.6. Status: replaced by [level 3 as the oldest that runs](refusing-old-programs.md).
+
 # On seats of 0.5, the 65th change of versioning in a day stopped the bucket
 
 **Ended in 0.7,** which does not run beside 0.5. The code that this entry describes has been deleted, with its tests.

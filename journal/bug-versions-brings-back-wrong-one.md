@@ -1,3 +1,5 @@
+Packages: page. Release: 0.6. Status: current.
+
 # "Bring back" in the Versions dialog put another version in place
 
 **Found by** a model tester of the clients, in a bucket whose versioning was suspended. The page said "Done".

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # A device that slept through a revocation sealed its first writes under keys that the revoked one had
 
 **Found** by a model tester of the operator's tools. Two to four of four PUTs, sent as a lid opened, were acknowledged. With a host's help the revoked phone read them.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # The attack in a guard's test did not always land
 
 **Found by** a model reviewer of CI. With its guard removed, `TestALyingWardenNeitherEmptiesACarrierNorSeatsEmptyHosts` still passed in 17 runs of 76, which fails `-guards`.

@@ -1,3 +1,5 @@
+Packages: gateway. Release: 0.4. Status: current.
+
 # Transfers that filled a line got 503 after 45 s, on every try
 
 **Found** by model testers of the clients and of the network. With 128 requests at 20 Mbit/s, or the default ten at 1 or 2 Mbit/s, backups and restores lost files.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [waiting for the absent seat](index-no-leaps.md).
+
 # An old image inherited a will again, and the partition forked
 
 **Found by** a model tester of the wills, on real processes. No release had it.

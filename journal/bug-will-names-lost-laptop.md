@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [waiting for the absent seat](index-no-leaps.md).
+
 # A will named a lost laptop rather than one whose disk failed for a moment
 
 **Now.** Its expected failure was removed in 356c1275 (Count a rebooted disk on its keeper's word, and delete wills). The rest of this entry is from before that.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [waiting for the absent seat](index-no-leaps.md).
+
 # A will named a revoked laptop, which then went for good
 
 **Fixed.** Found by a model tester of the index's fixes, on real processes. No release had wills.

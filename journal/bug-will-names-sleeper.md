@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [waiting for the absent seat](index-no-leaps.md).
+
 # A restart and then a shutdown left a will that named a dead laptop
 
 **Fixed.** Found by a model tester of the core, on real processes. No release had wills.

@@ -1,3 +1,5 @@
+Packages: launch. Release: 0.6. Status: open.
+
 # On Windows a service's commands do not follow its upgrade
 
 **Open.** **Found by** a model reviewer of the manual, which admitted it.

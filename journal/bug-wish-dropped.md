@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.5. Status: current.
+
 # A flaky test that was right: the keeper's offer was dropped
 
 **Fixed.** `TestTermsSignedFromAnOldRosterTakeEffect` failed now and then. The product was wrong, not the test.

@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.6. Status: current.
+
 # A withdrawn vote came back, and a member was expelled with two votes
 
 **Found by** a model tester of upgrades and the roster, on real processes.

@@ -1,3 +1,5 @@
+Packages: upgrade. Release: 0.6. Status: current.
+
 # A device that woke installed a release that had no votes
 
 **Found by** a model tester of upgrades and the roster, on real processes.

@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.6. Status: current.
+
 # A withdrawn release was carried again, and laptops installed it
 
 **Found by** a model tester of upgrades and the roster, on real processes.

@@ -1,3 +1,5 @@
+Packages: bucket. Release: 0.6. Status: replaced by [level 3 as the oldest that runs](refusing-old-programs.md).
+
 # A refused start of versioning lost the versions that a gateway of 0.5 had made
 
 **Found** by a model tester of the operator's tools. It came with the fix of [versioning-stops-bucket-on-old-seats](bug-versioning-stops-bucket-on-old-seats.md), and was in no release.

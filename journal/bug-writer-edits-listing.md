@@ -1,3 +1,5 @@
+Packages: object, index. Release: 0.4. Status: replaced by [snapshots that only the owner makes](listings-owner-only.md).
+
 # A guest who may write can hide or invent names in listings
 
 **Now.** Its expected failure was removed in 51b1947b (Let only an owner's devices make a bucket's snapshot). The rest of this entry is from before that.

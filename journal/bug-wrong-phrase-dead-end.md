@@ -1,3 +1,5 @@
+Packages: console. Release: 0.6. Status: current.
+
 # A mistyped phrase left a device stuck
 
 **Found by** a model tester of the page.

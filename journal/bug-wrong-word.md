@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: replaced by [waiting for the absent seat](index-no-leaps.md).
+
 # A keeper's word for a restored disk undid acknowledged writes
 
 **Fixed in 0.7, which [waits](index-no-leaps.md) in place of the word.** `TestAnOldDiskThatNoNodeCanTellUndoesNoWrite` was the expected failure. What follows is the partial fix of 0.6. The manual admitted it. The same rule narrows [`several-old-disks`](bug-several-old-disks.md).

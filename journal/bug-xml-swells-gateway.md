@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.6. Status: current.
+
 # A few requests within the limits made a gateway take gigabytes
 
 **Found** by a model tester of overload. Twenty-four batch deletes, each with 4 MiB of nested elements, grew the gateway by 3 GB. Any key that may write could send them.

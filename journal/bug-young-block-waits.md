@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.4. Status: current.
+
 # A third copy came after 95 s
 
 **Found by** the project's witness, in a scene with a sick disk.

@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.4. Status: current.
+
 # One ballot ended every node that heard it
 
 **Found by** a model reviewer of the roster, in a Go test. It takes an altered program.

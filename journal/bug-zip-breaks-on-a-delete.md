@@ -1,3 +1,5 @@
+Packages: files. Release: 0.6. Status: current.
+
 # A folder's zip broke off if one of its files was deleted
 
 **Found** by a model tester of the page's files.

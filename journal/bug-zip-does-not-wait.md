@@ -1,3 +1,5 @@
+Packages: files. Release: 0.6. Status: current.
+
 # A folder's zip broke off after 10 s of silence
 
 **Found** by a model tester of the page's files. A single download rode out the same 15 s without laptops.

@@ -1,3 +1,5 @@
+Packages: files. Release: 0.6. Status: current.
+
 # A folder's zip gave two files one name
 
 **Found** by a model tester of the page's files, with `a\b.txt` beside `a_b.txt`.

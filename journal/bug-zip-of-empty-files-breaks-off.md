@@ -1,3 +1,5 @@
+Packages: files. Release: 0.6. Status: current.
+
 # The zip of many empty files broke off after 45 s
 
 **Found** by a model tester of the fixes. The folder had 900, and the laptops were 80 ms away.

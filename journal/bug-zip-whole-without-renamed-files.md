@@ -1,3 +1,5 @@
+Packages: files. Release: 0.6. Status: current.
+
 # A zip ended as if whole, without files that were renamed meanwhile
 
 **Found** by a model tester of the fixes. A subfolder was renamed during the download, and the zip had 6 files of 60.

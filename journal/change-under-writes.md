@@ -1,3 +1,5 @@
+Packages: index. Release: 0.7. Status: current.
+
 # A change of seats under a stream of writes
 
 **The problem.** A change held a hot bucket's writes for 4 s on real processes. The aim is 1 s.

@@ -1,3 +1,5 @@
+Packages: index, object. Release: 0.5. Status: current.
+
 # Tests that changed with 0.5, and a second reader's verdict
 
 A fault test may be replaced only by one as strict. I am a model reader who wrote none of these changes. I read every change to an existing test, guard, model, drill and witness check since `08ac6fd3`.

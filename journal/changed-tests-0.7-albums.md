@@ -1,3 +1,5 @@
+Packages: page. Release: 0.7. Status: current.
+
 # Tests that changed with the timeline, in 0.7
 
 | Test | Was | Is | Why |

@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.7. Status: current.
+
 # Tests of backups and settings that were changed for 0.7
 
 | Test | Now | Why |

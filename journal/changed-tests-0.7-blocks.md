@@ -1,3 +1,5 @@
+Packages: block, repair. Release: 0.7. Status: current.
+
 # Tests that changed with the fixes of blocks in 0.7
 
 Their writer lists them, for a second reader to check.

@@ -1,3 +1,5 @@
+Packages: check. Release: 0.7. Status: current.
+
 # Tests that changed with the one checker
 
 [One outside checker](one-checker.md) has the witness's, which a second party has read. A second reader has yet to check these.

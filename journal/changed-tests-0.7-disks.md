@@ -1,3 +1,5 @@
+Packages: index. Release: 0.7. Status: replaced by [waiting for the absent seat](index-no-leaps.md).
+
 # Tests that changed with leaps and restores
 
 A second reader has [read the list](roster-third-pass.md#the-changed-tests).

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.7. Status: current.
+
 # Tests that were changed with gates, copies and recovered devices
 
 | Test | Change, and why |

@@ -1,3 +1,5 @@
+Packages: claim. Release: 0.7. Status: current.
+
 # Tests that changed with claims, packages, deputies and TCP, in 0.7
 
 A second party, who wrote none of those changes, read each difference.

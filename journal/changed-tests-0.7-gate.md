@@ -1,3 +1,5 @@
+Packages: lab. Release: 0.7. Status: current.
+
 # Changed tests of the gate
 
 ## A failed change may take effect

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.7. Status: current.
+
 # Tests that changed with rows and logs
 
 | Test | Change | Reason |

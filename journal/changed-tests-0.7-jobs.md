@@ -1,3 +1,5 @@
+Packages: block. Release: 0.7. Status: current.
+
 # Tests that changed with stripes
 
 Parity across objects is gone, and [stripes](stripes.md) take its place. Nobody but their author has read these changes yet.

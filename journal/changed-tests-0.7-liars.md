@@ -1,3 +1,5 @@
+Packages: index. Release: 0.7. Status: current.
+
 # Tests that changed with endorsements
 
 The rule is in [its entry](one-liar.md#a-copied-record-is-vouched-for). A second reader has [checked this list](old-disks-and-liars-checked.md#the-changed-tests). The first three rows allow more time, as a write now has three rounds.

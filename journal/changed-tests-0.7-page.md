@@ -1,3 +1,5 @@
+Packages: page. Release: 0.7. Status: current.
+
 # Tests that changed with the page and with guests, in 0.7
 
 A second reader has compared each with the old one, and found two that ask less. The file no longer returns in the two cases "during", which is the fix itself. A download's name may have any character in two places.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.7. Status: current.
+
 # Tests that changed with the rules against one lying seat
 
 The rules are in [their entry](one-liar.md). A second reader has [read the list](roster-third-pass.md#the-changed-tests). No limit of time was changed.

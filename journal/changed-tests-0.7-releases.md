@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.7. Status: current.
+
 # Tests that were changed with the rules on releases and the roster
 
 | Test | Change | Why |

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.7. Status: current.
+
 # Tests that changed with the last losses of the index
 
 For a second party to check.

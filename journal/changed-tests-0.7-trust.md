@@ -1,3 +1,5 @@
+Packages: object. Release: 0.7. Status: current.
+
 # Tests that changed with panels, bindings and plain ports in 0.7
 
 Their writer lists them, and [a second reader has checked them](trust-and-edges-checked.md#the-tests).

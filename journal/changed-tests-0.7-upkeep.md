@@ -1,3 +1,5 @@
+Packages: repair, placement. Release: 0.7. Status: current.
+
 # Tests that changed with places and repair by risk
 
 | Test | Change | Reason |

@@ -1,3 +1,5 @@
+Packages: bucket, object. Release: 0.7. Status: current.
+
 # Tests that changed with the one commit
 
 [The decision](one-commit.md) has the reasons. A second reader, a model, compared the ten tests that kept their names, and the list of those that went. It did not read the two replacements or the harness.

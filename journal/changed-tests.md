@@ -1,3 +1,5 @@
+Packages: index, object. Release: 0.4. Status: current.
+
 # Tests that changed with the fixes, and a second reader's verdict
 
 A fault test that is wrong may be replaced only by one as strict. I am a model reader who wrote none of the changes. I read every change to an existing test, harness,

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.6. Status: replaced by [endorsements](one-liar.md).
+
 # Checking a copied record as a write is checked
 
 **Built once, and taken back.** [A later design](one-liar.md#a-copied-record-is-vouched-for) does without a proof for old records.

@@ -1,3 +1,5 @@
+Packages: lab. Release: 0.4. Status: current.
+
 # Repeats of the tests that failed by chance
 
 Each test was run alone, on cores that other work kept busy. The old rates are those of release 0.3, from a model reviewer of CI.

@@ -1,3 +1,5 @@
+Packages: claim. Release: 0.7. Status: current.
+
 # Claiming a laptop with a short code
 
 **The problem.** A laptop was bound to one keeper's invitation from its first command. So a workshop could not finish it, and the keeper carried 215 characters to it and 282 back, and typed the phrase for each laptop.

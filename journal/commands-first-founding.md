@@ -1,3 +1,5 @@
+Packages: console. Release: 0.1. Status: current.
+
 # What a first founding tripped on
 
 A model that had read no code followed the README and `docs/members/README.md` on real processes: the demo, a founding by three

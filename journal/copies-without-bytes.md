@@ -1,3 +1,5 @@
+Packages: object. Release: 0.5. Status: current.
+
 # Copies that move no bytes
 
 **The problem.** `aws s3 mv` of 300 MB took 146 s, and a copy to another bucket 131 s, as the gateway fetched every byte and sent it again.

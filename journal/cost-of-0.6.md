@@ -1,3 +1,5 @@
+Packages: lab. Release: 0.6. Status: replaced by [today's figures](../docs/figures).
+
 # What the fixes of 0.6 cost
 
 Release 0.5 (c97d9b1d) against later commits, in turn, three runs each, on a machine with 32 cores of AMD EPYC that ran nothing else. Each commit used its own lab.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.5. Status: current.
+
 # A date that two versions share, and a Complete that is repeated
 
 **Dates.** Release 0.4 moved an object's date on by up to 3 s, so that conditions could tell it from the version before. A sync then missed an edit in those seconds.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.3. Status: current.
+
 # Why records still carry the member's signature
 
 [A later fix](bug-revoked-with-a-seat.md) has hosts ask the seats about such records.

@@ -1,3 +1,5 @@
+Packages: lab. Release: 0.3. Status: replaced by [today's figures](../docs/figures).
+
 # Figures of versions 0.1 and 0.2
 
 These pages were the manual's figures at version 0.2 (`a12b2de`). Reads, writes, the index and the lab have all changed since, so none

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.7. Status: current.
+
 # Even epochs
 
 **Problem.** [A write took one seat more](one-liar.md), but only where a bare majority might begin a narrower epoch. `one-seat-forgets` listed what that left: epochs of three or five seats, and of seven or nine in a large cooperative.

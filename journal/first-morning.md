@@ -1,3 +1,5 @@
+Packages: index. Release: 0.7. Status: open.
+
 # The first morning
 
 **The problem.** As the lids opened, nodes used two to three times their usual processor time. Nearly half of 10,000 changes of seats were only for the ranking. The storm is **not ended**.

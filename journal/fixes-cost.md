@@ -1,3 +1,5 @@
+Packages: lab. Release: 0.4. Status: replaced by [today's figures](../docs/figures).
+
 # What the fixes cost on the data path
 
 Release 0.3 against later commits, in turn, on an idle machine with 32 cores of AMD EPYC and disks in memory. Each commit used its own lab:

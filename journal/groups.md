@@ -1,3 +1,5 @@
+Packages: roster, era. Release: 0.7. Status: current.
+
 # A bucket that outlives its owner
 
 A bucket had one owner for ever. If the owner's computer was off and a guest changed keys, all writes stopped. If the owner died, nobody could add a guest or undo a delete.

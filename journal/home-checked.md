@@ -1,3 +1,5 @@
+Packages: config. Release: 0.5. Status: current.
+
 # Upgrades, home restores, settings and full disks, tried as a member
 
 Everything ran on real processes on loopback: three homes, founded by the manual's commands.

@@ -1,3 +1,5 @@
+Packages: rpc. Release: 0.3. Status: current.
+
 # Whose line it is, and how fast
 
 ## Residents of a large home

@@ -1,3 +1,5 @@
+Packages: host. Release: 0.2. Status: current.
+
 # What a host costs its donor
 
 Figures are from VMs of 8 cores unless stated. "Released" is `8073cfd`.

@@ -1,3 +1,5 @@
+Packages: lid. Release: 0.2. Status: current.
+
 # Handing everything over before a lid closes
 
 `scripts/try-service` had been [loosened](hosting-real-systems.md#a-slow-laptop-does-not-hand-over-every-empty-seat) after it failed. It demands every

@@ -1,3 +1,5 @@
+Packages: e2e. Release: 0.2. Status: current.
+
 # What real processes showed of S3, the roster and status
 
 ## The S3 cases

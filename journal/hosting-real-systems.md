@@ -1,3 +1,5 @@
+Packages: lid. Release: 0.2. Status: current.
+
 # What real systemd, Wine and Arm found
 
 The service and the lid had met only stand-ins, and the Windows and Arm builds had never run. `scripts/try-service` and `scripts/try-systems` are the trials.

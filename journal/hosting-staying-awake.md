@@ -1,3 +1,5 @@
+Packages: lid. Release: 0.3. Status: current.
+
 # Keeping laptops awake, and NetworkManager
 
 **Problem.** Nobody types on a donated laptop, so its idle timer would put it to sleep for most of the day. And in the [simulated weeks](index-nights.md), no rule for seats served the night unless

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.7. Status: open.
+
 # One bucket with 300 writes a second
 
 **The aim** is 99.7% on time at 2,700 requests a second, with 300 writes and bursts of 1,000. It is **missed**: 90%.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.5. Status: current.
+
 # Index writes in batches
 
 ## The problem

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.5. Status: current.
+
 # A bench of laptops that stay awake, and up to 19 seats
 
 ## The problem

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # A partition that never ended its epoch
 
 **Problem.** In the full-size `night` scene at `6d2ee7b`, one partition of 1,024 refused every request for the six minutes that we watched, with every laptop awake and

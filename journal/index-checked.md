@@ -1,3 +1,5 @@
+Packages: index. Release: 0.7. Status: current.
+
 # Rows, logs, even epochs and the summons, checked by a second party
 
 The reviewer was a model that had written none of this code.

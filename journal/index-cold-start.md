@@ -1,3 +1,5 @@
+Packages: index. Release: 0.5. Status: current.
+
 # Slow commits on spinning disks
 
 **The problem.** Three open bugs [seemed to share a cause](night-full-size.md): commits of over 5 s, while other work had the disk. That held for `sick-after-reboot`. The hot bucket's stall has another cause, and `quick-bedtime` did not recur.

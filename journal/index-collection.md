@@ -1,3 +1,5 @@
+Packages: index. Release: 0.1. Status: current.
+
 # Garbage is what every seat has no use for
 
 ## Problem

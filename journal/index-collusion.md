@@ -1,3 +1,5 @@
+Packages: index. Release: 0.2. Status: current.
+
 # The ranking judges a chain, and no host gives a record up
 
 ## Problem

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.5. Status: current.
+
 # Compare-and-swap on one name
 
 ## The problem

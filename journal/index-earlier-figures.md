@@ -1,3 +1,5 @@
+Packages: index. Release: 0.3. Status: replaced by [today's figures](../docs/figures).
+
 # Earlier figures of the index and of hosting
 
 These two pages were in the manual at version 0.2 (`a12b2de`), when every epoch had five seats. They are kept as they were.

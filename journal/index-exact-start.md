@@ -1,3 +1,5 @@
+Packages: index. Release: 0.5. Status: current.
+
 # Each epoch begins from one exact state
 
 ## The problem

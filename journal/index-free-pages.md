@@ -1,3 +1,5 @@
+Packages: index. Release: 0.5. Status: current.
+
 # A commit costs what it changes, and the file shrinks
 
 **The problem.** Every commit wrote the whole list of free pages, and retired the old one. After a large deletion each write was ten to thirty times as dear, for good.

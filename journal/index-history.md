@@ -1,3 +1,5 @@
+Packages: index, object. Release: 0.5. Status: current.
+
 # Seats keep what loses, and vouch for when it was written
 
 ## The problem

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.5. Status: current.
+
 # A hot bucket at its full rate
 
 **The problem.** `hot-index` offers one bucket 2,320 HEADs, 80 LISTs and 100 PUTs a second, while the busiest lids close. [It scored 2%](index-spinning-disks.md#where-it-stands), and nobody had traced why. The aim is 99.7%, and is **missed**.

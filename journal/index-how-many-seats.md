@@ -1,3 +1,5 @@
+Packages: index. Release: 0.1. Status: replaced by [even epochs](even-epochs.md).
+
 # Five moving seats, against three and against a fixed two of three
 
 ## Runs

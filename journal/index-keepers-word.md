@@ -1,3 +1,5 @@
+Packages: index. Release: 0.5. Status: replaced by [waiting for the absent seat](index-no-leaps.md).
+
 # The keeper's word, in place of wills
 
 ## The problem

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.7. Status: replaced by [waiting for the absent seat](index-no-leaps.md).
+
 # A second look at leaps
 
 A model that wrote none of [the leaps](index-leaps.md) read them, and tried the orders below in simulation. It played no real processes. Leaps have since been [deleted](index-no-leaps.md).

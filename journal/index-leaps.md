@@ -1,3 +1,5 @@
+Packages: index. Release: 0.7. Status: replaced by [waiting for the absent seat](index-no-leaps.md).
+
 # Leaps, in place of the keeper's word
 
 ## The problem

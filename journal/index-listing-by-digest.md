@@ -1,3 +1,5 @@
+Packages: index. Release: 0.1. Status: replaced by [snapshots](listings-snapshots.md).
+
 # Listings compare digests, and follow no log
 
 ## Problem

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # Mornings that never ended, and a window for a host's own work
 
 **Problem.** At full size, after the witness's `night`, seats took 69 s to agree (limit 60) and service 98 to 125 s (limit 120).

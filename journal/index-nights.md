@@ -1,3 +1,5 @@
+Packages: index. Release: 0.3. Status: current.
+
 # Parking at night, against late risers declining seats
 
 **Problem.** Seats followed the last laptops awake, and then slept late with them. In `morning.json` at `a12b2de`, 27% of requests found no quorum with 80% awake again.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.7. Status: current.
+
 # Why leaps were deleted
 
 ## The problem

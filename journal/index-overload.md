@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # Seat changes that fed an overload
 
 **Problem.** The witness's `growth` refused thousands of requests at 40 to 50 homes in half of its runs, and storms at full size cost far more than at `a12b2de`.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.1. Status: current.
+
 # Records reach the next seats before those seats are proposed
 
 ## Problem

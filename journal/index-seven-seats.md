@@ -1,3 +1,5 @@
+Packages: index. Release: 0.3. Status: replaced by [even epochs](even-epochs.md).
+
 # Seven seats, bursts of lids, and empty partitions
 
 **Problem.** When 15% of homes closed within 10 s, 0.6 to 2% of partitions lost three of their five seats before one could be replaced. With 70% asleep, 8 of 20 new buckets could not be made.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.1. Status: current.
+
 # The simulator is checked by breaking the index
 
 Its first 4,000 seeds passed, which said little. So I removed one safety rule at a time and counted the failing seeds

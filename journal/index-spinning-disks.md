@@ -1,3 +1,5 @@
+Packages: index. Release: 0.5. Status: current.
+
 # Why a hot bucket stopped
 
 **The problem.** With the full store on spinning disks, [0.4 scored](lab-night-baselines.md) 32.6% on `hot-bucket` and 73.7% on `long-night`, against 99.7% and 97.7% without.

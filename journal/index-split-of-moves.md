@@ -1,3 +1,5 @@
+Packages: index. Release: 0.5. Status: current.
+
 # The jobs of a host's seats, split apart
 
 `index/moves` had 3,500 lines on one struct, which embedded the whole host. One lock guarded a `duty` of 15 fields for each partition, and the scheduler, the proposer, the voter and the checks all wrote to it.

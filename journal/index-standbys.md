@@ -1,3 +1,5 @@
+Packages: index. Release: 0.1. Status: replaced by [a fixed set of laptops that stay awake](index-bench.md).
+
 # Standbys are chosen by rank, awake or not
 
 ## Problem

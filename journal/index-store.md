@@ -1,3 +1,5 @@
+Packages: index. Release: 0.1. Status: current.
+
 # bbolt, with readers held back until the fsync
 
 ## Choice

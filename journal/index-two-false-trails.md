@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # A night that did not park, and reads that failed on slow disks
 
 Both failures pointed at the wrong place.

@@ -1,3 +1,5 @@
+Packages: block. Release: 0.5. Status: current.
+
 # The last trials for large reads and whole jobs
 
 Large reads were most of the late requests at full size, and most of the clients' jobs [missed their aims](../docs/figures/jobs.md).

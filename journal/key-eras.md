@@ -1,3 +1,5 @@
+Packages: era. Release: 0.3. Status: current.
+
 # Building the eras
 
 [The design](member-key-theft.md) left open how an era reaches a shared bucket.

@@ -1,3 +1,5 @@
+Packages: lab. Release: 0.4. Status: current.
+
 # Packets between machines wait until they are due
 
 **Problem.** At 6,000 requests a second, on 29 machines, the lab itself used 58 cores, and the nodes 63.

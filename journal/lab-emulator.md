@@ -1,3 +1,5 @@
+Packages: lab. Release: 0.1. Status: current.
+
 # How the lab moves packets
 
 **Problem.** A thousand unmodified processes need NAT, queues and delay, and the kernel here has no netem. The reference

@@ -1,3 +1,5 @@
+Packages: lab. Release: 0.1. Status: current.
+
 # Shortening histories before porcupine sees them
 
 **Problem.** Each key must be shown linearizable after every run, and the search is exponential in the

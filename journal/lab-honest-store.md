@@ -1,3 +1,5 @@
+Packages: lab. Release: 0.3. Status: current.
+
 # A lab that does not flatter the store
 
 ## The problem

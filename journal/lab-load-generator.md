@@ -1,3 +1,5 @@
+Packages: lab. Release: 0.1. Status: current.
+
 # A load generator that checks every byte on half a core
 
 **Problem.** `evening-peak` moves about 170 MB/s, and the generator shares its machine with 1,000 nodes.

@@ -1,3 +1,5 @@
+Packages: lab. Release: 0.5. Status: replaced by [today's figures](../docs/figures).
+
 # The whole night on release 0.4
 
 These are the figures of 8f9785b that the work on the index, the copies, whole jobs and the wait starts from. [How the lab plays the whole night](lab-whole-night.md) explains the conditions.

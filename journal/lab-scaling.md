@@ -1,3 +1,5 @@
+Packages: lab. Release: 0.1. Status: current.
+
 # Scaling the film and the big home
 
 An uplink's load is its laptops times the load per laptop. So a scaled run keeps every home as it is and

@@ -1,3 +1,5 @@
+Packages: lab. Release: 0.7. Status: current.
+
 # The lab at the true size
 
 ## The problem

@@ -1,3 +1,5 @@
+Packages: lab. Release: 0.5. Status: current.
+
 # How the lab plays the whole night
 
 Every figure up to 0.4 came from 21,000 objects in memory. The second target has 50 million, on spinning disks, with two thirds of the laptops asleep.

@@ -1,3 +1,5 @@
+Packages: check. Release: 0.5. Status: replaced by [the check of 0.7](outside-check-of-0.7.md).
+
 # The last outside check of 0.5
 
 **The problem.** [The last check](outside-check-of-shared-rounds.md) ran on crowded cores, and knew no versions, locks, spread objects, lending or upgrades by vote.

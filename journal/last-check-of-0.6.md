@@ -1,3 +1,5 @@
+Packages: check. Release: 0.6. Status: replaced by [the check of 0.7](outside-check-of-0.7.md).
+
 # The last outside check of 0.6
 
 A model tester, which had written none of the product, checked commit a0ca2ee1 against the round's 157 promises.

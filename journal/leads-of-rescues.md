@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: replaced by [successors](rescue-deleted.md).
+
 # A lead about rescues that was about generations
 
 A model tester of the late fixes saw `bucket share` hang after a rescue, in 3 runs of 3. Some writes did not return, and some were unreadable once the revoked laptops were off.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.4. Status: current.
+
 # Leads about seats that led to no change
 
 ## All three laptops are stopped just after the founding

@@ -1,3 +1,5 @@
+Packages: index, object. Release: 0.6. Status: current.
+
 # What a review of 0.5 suspected, and two nodes that may have died
 
 A model reviewer of the design listed suspicions that it had only read, and mismatches with outside systems. Model testers twice lost a node with no trace. A model fixer tried those that no entry had settled, on real processes on two busy cores.

@@ -1,3 +1,5 @@
+Packages: block, repair. Release: 0.5. Status: current.
+
 # Members' lines, through brokers
 
 **The problem.** Cold reads stopped at 3,400 requests a second, against 4,150 that the hosts' uplinks allow. Only more lines could move that, and thousands of members have an idle one.

@@ -1,3 +1,5 @@
+Packages: level. Release: 0.5. Status: current.
+
 # Levels: neighbouring releases work together
 
 ## The problem

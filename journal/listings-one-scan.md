@@ -1,3 +1,5 @@
+Packages: bucket. Release: 0.5. Status: current.
+
 # One way through a whole bucket
 
 **The problem.** There were three: the changes in parts, a follower of all records, and the look before DeleteBucket. The first two kept every name in memory, 550 MB for a million. `status` listed every key, and gave up at about 250,000.

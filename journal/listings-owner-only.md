@@ -1,3 +1,5 @@
+Packages: bucket. Release: 0.5. Status: current.
+
 # Only the owner sorts a bucket
 
 **The problem.** Seats cannot read a snapshot's pages, so a guest who wrote them could hide or invent names. [0.4's answer](bug-writer-edits-listing.md) had the owner read every record once a guest had folded 32 changes.

@@ -1,3 +1,5 @@
+Packages: bucket. Release: 0.3. Status: current.
+
 # A page should cost a page
 
 Pairs are p50 / p99 in ms. Figures are one run each.

@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.7. Status: current.
+
 # Mandates and deputies
 
 ## Admitting homes

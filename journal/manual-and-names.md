@@ -1,3 +1,5 @@
+Packages: docs. Release: 0.3. Status: current.
+
 # Half the manual, and one meaning for each name
 
 ## The problem

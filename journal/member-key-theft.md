@@ -1,3 +1,5 @@
+Packages: era. Release: 0.2. Status: current.
+
 # A stolen device keeps the member's key
 
 The eras have since been [built](key-eras.md).

@@ -1,3 +1,5 @@
+Packages: page. Release: 0.5. Status: current.
+
 # A page for members
 
 A model that tried 0.4 as a new member needed seven commands by four people to join, and then had no way to see a file.

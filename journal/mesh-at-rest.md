@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.3. Status: current.
+
 # Less traffic at rest, and three faults of the trees
 
 ## Keepalives

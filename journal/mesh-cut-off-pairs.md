@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.4. Status: current.
+
 # The frame fuzzer's pairs that stayed cut off
 
 A model reviewer's fuzzer has five nodes send altered frames into a whole simulated mesh. On 0.3, five of its 135 seeds left pairs of honest nodes cut off. Each had a line of 600 bytes. Four had a wrong packet limit, and one was not explained.

@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.1. Status: current.
+
 # Small calls go through holes and doors, not over the trees
 
 ## The problem

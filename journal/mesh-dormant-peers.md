@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.4. Status: current.
+
 # What a host keeps of 4,000 gateways, and timers that woke it for nothing
 
 ## The problem

@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.3. Status: replaced by [today's figures](../docs/figures).
+
 # The mesh's and the transport's figures at version 0.2
 
 These were the manual's pages at `a12b2de`. They are kept because several, such as the comparison with Yggdrasil and the run of 6,000 nodes, have not been repeated.

@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.5. Status: current.
+
 # Every member online: what a rare request costs
 
 ## The question for many machines

@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.3. Status: current.
+
 # A first call in one round trip
 
 ## The problem

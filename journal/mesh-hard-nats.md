@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.2. Status: current.
+
 # Hard NATs: sprayed holes, hatches, and news of a new address
 
 ## The problem

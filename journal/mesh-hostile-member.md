@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.1. Status: current.
+
 # A host that acknowledges packets and drops them
 
 ## The attacker

@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.1. Status: current.
+
 # Coordinates that name nodes, and how many trees
 
 ## The problem

@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.2. Status: current.
+
 # Many idle gateways: late first bytes, and a host's peak memory
 
 With 2,500 gateways, `714b4f0` had three times as many late first bytes as 0.1, and [the cause was not found](host-footprint.md). Hosts reached 63 and 70 MB

@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.1. Status: current.
+
 # Telling what a NAT does, with no server
 
 ## The problem

@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.7. Status: current.
+
 # Networks that block UDP
 
 **The problem.** In an office or a hotel that drops UDP, a member's device reached nothing.

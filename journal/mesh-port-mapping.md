@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.2. Status: current.
+
 # Port mapping against a real router, and IPv6 in the lab
 
 ## The problem

@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.3. Status: current.
+
 # 256 ports for a symmetric home
 
 ## The problem

@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.3. Status: current.
+
 # A relay paces what it passes on, and then needs few sprayed holes
 
 ## The problem

@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.3. Status: current.
+
 # Where a node's CPU goes
 
 ## The problem

@@ -1,3 +1,5 @@
+Packages: lab. Release: 0.5. Status: current.
+
 # The whole night at full size
 
 ## The question for many machines

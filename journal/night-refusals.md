@@ -1,3 +1,5 @@
+Packages: block. Release: 0.5. Status: current.
+
 # Refusing at night: quickly, before the first byte, and not for deleted data
 
 ## The wait before a refusal

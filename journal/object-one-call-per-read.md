@@ -1,3 +1,5 @@
+Packages: object. Release: 0.1. Status: current.
+
 # A read costs one index call, even on a cold gateway
 
 ## Problem

@@ -1,3 +1,5 @@
+Packages: bucket, object. Release: 0.2. Status: current.
+
 # Changing grants from two devices
 
 **Problem.** A policy is one record, and the index keeps the highest version. A device read it, edited, wrote and read again.

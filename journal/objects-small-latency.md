@@ -1,3 +1,5 @@
+Packages: object. Release: 0.3. Status: current.
+
 # The last round trips of a small GET and PUT
 
 Pairs are p50 / p99 in ms. This follows [pulling first](reader-pull-first.md) and [a small PUT](volumes-small-put.md).

@@ -1,3 +1,5 @@
+Packages: lab. Release: 0.5. Status: replaced by [today's figures](../docs/figures).
+
 # 0.5 against 0.4
 
 ## The question for many machines

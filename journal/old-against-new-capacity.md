@@ -1,3 +1,5 @@
+Packages: lab. Release: 0.4. Status: replaced by [today's figures](../docs/figures).
+
 # Old against new at full size, in strict turns, up to capacity
 
 [The earlier comparison](old-against-new-full-size.md) had no runs of a12b2de near capacity, and did not strictly alternate. Here each table's rows ran in that order on the same Linux VMs of 8 AMD EPYC cores.

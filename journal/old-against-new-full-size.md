@@ -1,3 +1,5 @@
+Packages: lab. Release: 0.3. Status: replaced by [today's figures](../docs/figures).
+
 # Old against new at full size, and the bottleneck step by step
 
 All runs used Linux VMs of 8 AMD EPYC cores with `--dir /dev/shm` and `--shards`. Rows are in the order in which they ran, on the same 11 (evening) or 10 (cold) machines;

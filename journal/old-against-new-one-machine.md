@@ -1,3 +1,5 @@
+Packages: lab. Release: 0.3. Status: replaced by [today's figures](../docs/figures).
+
 # Old against new, on one machine
 
 Single runs on a shared machine could not say whether a workload had got better or worse. So old and new ran alternately, on seeds 1 to 3, on a machine that ran nothing else.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.7. Status: current.
+
 # A second party's check of old disks, recovered devices and endorsements
 
 A model that wrote none of that code read it, played [six scenes](outside-check-of-0.7.md#after-leaps-were-deleted) on real processes, and wrote simulated tests for the orders that those do not reach.

@@ -1,3 +1,5 @@
+Packages: api, console. Release: 0.5. Status: current.
+
 # One API for a member's actions
 
 **The problem.** `membership.Desk` read the roster's file, decided, printed in 110 places and called the node by URL strings. A web page could have

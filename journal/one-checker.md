@@ -1,3 +1,5 @@
+Packages: check. Release: 0.7. Status: current.
+
 # One outside checker: where the witness went
 
 **Problem.** Two programs judged the promises from outside: `check/`, and `lab/witness` with its glue in `lab/run`. Each had its own client, record and judge.

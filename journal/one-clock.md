@@ -1,3 +1,5 @@
+Packages: clock. Release: 0.5. Status: current.
+
 # One clock
 
 ## The problem

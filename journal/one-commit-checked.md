@@ -1,3 +1,5 @@
+Packages: bucket, object. Release: 0.7. Status: current.
+
 # A second party's check of the one commit
 
 A model that wrote none of [the one commit](one-commit.md) read it, and probed three homes of real processes, with no faults. Level 3 was a cooperative that 0.6 had founded, with the new program on every node.

@@ -1,3 +1,5 @@
+Packages: bucket, object. Release: 0.7. Status: current.
+
 # One commit, and one outcome for each write
 
 **Problem.** Plain PUT, GET and LIST held under faults, but each new look found a false answer in another kind of write. A record of requests on 0.6 found five, two of which removed an acknowledged write:

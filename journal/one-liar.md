@@ -1,3 +1,5 @@
+Packages: index. Release: 0.7. Status: current.
+
 # One altered seat changes no answer
 
 **Problem.** Two majorities may share one seat, seats trusted a proposer to run Paxos, and they copied any signed record. So one altered laptop could make reads stale, fork an epoch, leave a write out of a change,

@@ -1,3 +1,5 @@
+Packages: s3, object. Release: 0.5. Status: current.
+
 # One way in for a request
 
 A PUT's body passed nine gates in seven packages. Four values in its context carried arguments down: its place on the line, whether it was a retry, its client's clock,

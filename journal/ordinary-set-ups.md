@@ -1,3 +1,5 @@
+Packages: s3, config. Release: 0.5. Status: current.
+
 # Proxies, links and unattended laptops
 
 ## Behind a proxy

@@ -1,3 +1,5 @@
+Packages: check. Release: 0.5. Status: replaced by [the check of 0.7](outside-check-of-0.7.md).
+
 # The outside check, on the index without rescue
 
 **The problem.** Rescue, hand-ins and wills went, each epoch got one exact start, seats began to keep history, the index file changed its format, and uploads got keys of their own.

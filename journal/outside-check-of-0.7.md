@@ -1,3 +1,5 @@
+Packages: check. Release: 0.7. Status: current.
+
 # The outside check of 0.7
 
 **Result.** No run lost an acknowledged write or gave a stale read. Repeats of 0.7 had three kinds of wrong answer, which were then fixed. The seats' agreement (P35) failed in several runs, and that is open.

@@ -1,3 +1,5 @@
+Packages: check. Release: 0.5. Status: replaced by [the check of 0.7](outside-check-of-0.7.md).
+
 # The outside check, on shared rounds and the journal of blocks
 
 **The problem.** Since [the last check](outside-check-of-the-bench.md), one gateway's requests share rounds, a seat relays writes, small blocks are made durable in a journal, and chunks are signed.

@@ -1,3 +1,5 @@
+Packages: check. Release: 0.5. Status: replaced by [the check of 0.7](outside-check-of-0.7.md).
+
 # The outside check, on the bench, conditions, habits and parity
 
 **The problem.** Much of the core had changed since [the last outside check](outside-check-of-0.5.md), and the checker knew no conditional writes, habits or parity.

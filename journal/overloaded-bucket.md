@@ -1,3 +1,5 @@
+Packages: index. Release: 0.7. Status: current.
+
 # An overloaded bucket sheds load
 
 **The problem.** Among 160 laptops, a burst of writes cut one bucket's answers to an eighth, and it had not recovered 40 s later.

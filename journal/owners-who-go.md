@@ -1,3 +1,5 @@
+Packages: object. Release: 0.7. Status: current.
+
 # Guests of an owner who goes
 
 **Problem.** A model tester filled a guest's quota in another member's bucket, and had that owner leave. The guest's reads and deletes got 403, and uploads to her own bucket 507. `usage` said "You use 0 B", and `notices` that nothing needed her. That would have lasted 52 weeks.

@@ -1,3 +1,5 @@
+Packages: packaging. Release: 0.7. Status: current.
+
 # Members' computers: packages, and a new computer's backups
 
 **The problem.** A member began with a tar file and a terminal, and had to find a recent restic. Debian 12 has 0.14, and backups need 0.18.

@@ -1,3 +1,5 @@
+Packages: page. Release: 0.7. Status: current.
+
 # Small files go in bundles
 
 3,000 small photos took the page over ten minutes, and rclone under one. The line was idle: a browser opens six connections to a node, and each file waited out several rounds among the laptops, and then again for its tile.

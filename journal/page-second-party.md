@@ -1,3 +1,5 @@
+Packages: page. Release: 0.7. Status: current.
+
 # A second party tries the page, renamings and owners who go
 
 The machine was overloaded throughout, so nothing here was timed. Each of the four tests below failed before its fix.

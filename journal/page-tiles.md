@@ -1,3 +1,5 @@
+Packages: page. Release: 0.7. Status: current.
+
 # Tiles in the photo's own bucket, and a timeline from listings
 
 Under 0.6 each member kept thumbnails in a bucket of their own. So every guest fetched every original: 45 MB for 20 tiles, against the owner's 0.1 MB. A former guest kept them, and nothing knew when a photo was taken.

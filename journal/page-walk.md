@@ -1,3 +1,5 @@
+Packages: page. Release: 0.5. Status: current.
+
 # From an invitation to a restored file
 
 A model that had read only the manual used the page in Chromium, against three founders' computers and laptops in one network namespace. It joined, voted, stored photos and a film, shared, undid,

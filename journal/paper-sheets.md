@@ -1,3 +1,5 @@
+Packages: phrase. Release: 0.7. Status: current.
+
 # Three sheets for one phrase
 
 One paper was a member's only way back. A second copy doubles the chance of theft, and nobody found out that theirs was lost until they needed it.

@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.5. Status: replaced by [stripes](stripes.md).
+
 # Sleeping copies in the evening
 
 ## Problem

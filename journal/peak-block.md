@@ -1,3 +1,5 @@
+Packages: block. Release: 0.1. Status: current.
+
 # The data path at evening peak, one bottleneck at a time
 
 Runs are of `evening-peak` at `--scale 0.1` on one 8-core virtual machine, unless they say otherwise. Each

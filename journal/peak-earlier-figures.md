@@ -1,3 +1,5 @@
+Packages: lab. Release: 0.5. Status: replaced by [today's figures](../docs/figures).
+
 # The full size, as the manual of 0.4 gave it
 
 600 laptops in 220 homes and 400 members' gateways, as 1,000 processes on 9 Linux VMs of 8 AMD EPYC cores, with disks in memory, so that fsync cost nothing. The VMs' speeds vary by up to a factor of two.

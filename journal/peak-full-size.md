@@ -1,3 +1,5 @@
+Packages: lab. Release: 0.1. Status: current.
+
 # The full size, step by step
 
 What the runs of 1,000 processes showed, in order. The `peak-*` entries have each layer's own steps, measured at smaller scales.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.1. Status: current.
+
 # The index under evening-peak
 
 ## All 1,024 partitions opened at once

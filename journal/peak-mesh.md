@@ -1,3 +1,5 @@
+Packages: mesh. Release: 0.1. Status: current.
+
 # Bottlenecks in the mesh
 
 All figures are single runs on one or two 8-core machines. Other layers changed between rows, so only figures within a row compare.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.2. Status: current.
+
 # Refusals that outlasted a fault
 
 ## Problem

@@ -1,3 +1,5 @@
+Packages: rpc. Release: 0.1. Status: current.
+
 # Bottlenecks in the transport at evening peak
 
 Runs are `evening-peak` at `--scale 0.1 --duration 40s`. Other layers changed between them, and two runs of one

@@ -1,3 +1,5 @@
+Packages: placement. Release: 0.5. Status: current.
+
 # One copy on a laptop that stays awake
 
 ## Problem

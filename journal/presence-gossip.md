@@ -1,3 +1,5 @@
+Packages: presence. Release: 0.1. Status: current.
+
 # Hosts learn of a closed lid by gossip, not by heartbeats
 
 ## Problem

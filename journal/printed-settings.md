@@ -1,3 +1,5 @@
+Packages: console. Release: 0.5. Status: current.
+
 # Settings that run in somebody else's shell
 
 `keyroute settings` was written for an empty environment. In a real one, `http_proxy` sent files in the clear to the proxy, `RCLONE_CA_CERT` broke every other HTTPS remote,

@@ -1,3 +1,5 @@
+Packages: check. Release: 0.4. Status: replaced by [the check of 0.7](outside-check-of-0.7.md).
+
 # The last check of the promises
 
 A model tester who had not written the code made this check, and this is its account. The program was 98efa89 with the change of 7d75f3c, as that stood shortly before it landed.

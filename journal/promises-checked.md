@@ -1,7 +1,9 @@
+Packages: check. Release: 0.4. Status: replaced by [the check of 0.7](outside-check-of-0.7.md).
+
 # Every promise and upgrade, checked from outside
 
 Two model testers who had not written the code played commit a068ad8 on real processes. These are their own accounts, so "I" is the tester. The bugs that they name were found here, and
-[their entries](README.md#bugs) say what became of them. P1 to P65 number the promises of the brief and of the manual of 0.3. The scripts and checkers are not in the repository.
+[their entries](bugs.md) say what became of them. P1 to P65 number the promises of the brief and of the manual of 0.3. The scripts and checkers are not in the repository.
 
 ## The promises
 

@@ -1,3 +1,5 @@
+Packages: rpc. Release: 0.3. Status: replaced by [levels](levels.md).
+
 # One protocol number, and silence between numbers
 
 ## The problem

@@ -1,3 +1,5 @@
+Packages: lab. Release: 0.5. Status: replaced by [measured times and seeded tests](seeded-runtime.md).
+
 # A quick set of tests
 
 ## The problem

@@ -1,3 +1,5 @@
+Packages: quota. Release: 0.5. Status: current.
+
 # Quota as a pure function, and a bound on kept objects
 
 **The shape.** The rules were interleaved with three kinds of call, each with a cache and a copy of the same waiting code. To measure everything first would have cost every write a count and a poll.

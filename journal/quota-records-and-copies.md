@@ -1,3 +1,5 @@
+Packages: quota. Release: 0.1. Status: current.
+
 # Bounding records and copies
 
 **Problem.** Only a writer's own block uploads met a quota. Records met none and did not count towards a host's offer, and any

@@ -1,3 +1,5 @@
+Packages: quota. Release: 0.4. Status: current.
+
 # New blocks passed off as repair, and one quota over two kinds of host
 
 Two holes were [left open](quota-room-and-way-out.md). The tests are in `internal/repair/reserve_test.go`, on a real roster. Each was run with its

@@ -1,3 +1,5 @@
+Packages: quota. Release: 0.3. Status: current.
+
 # Room for repair, and a way out of a full quota
 
 ## Room

@@ -1,3 +1,5 @@
+Packages: block. Release: 0.4. Status: current.
+
 # Near capacity: doors, lenders, and the laptops that share a line
 
 ## The problem

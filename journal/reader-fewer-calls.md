@@ -1,3 +1,5 @@
+Packages: block. Release: 0.3. Status: current.
+
 # Fewer calls under load
 
 ## Problem

@@ -1,3 +1,5 @@
+Packages: block. Release: 0.3. Status: current.
+
 # Readers keep what they read, and hosts refer others to them
 
 Figures are simulated as in [reader-pull-first.md](reader-pull-first.md), unless they say otherwise.

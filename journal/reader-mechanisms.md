@@ -1,3 +1,5 @@
+Packages: block. Release: 0.3. Status: current.
+
 # What each mechanism of the reader is worth
 
 Each was switched off in turn at 642bde7, through `plan.Tuning` or a one-line change, and run once on the simulated workloads of `internal/block/read`

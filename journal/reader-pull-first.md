@@ -1,3 +1,5 @@
+Packages: block. Release: 0.3. Status: current.
+
 # Pull first, and let the source decline
 
 "Simulated" figures are from the harness in `internal/block/read/evening_test.go`: real calls over shaped lines, without the index, writes or

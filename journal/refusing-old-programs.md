@@ -1,3 +1,5 @@
+Packages: level. Release: 0.7. Status: current.
+
 # Refusing programs that the level has passed
 
 **Problem.** Several rules of level 4 bind every writer. Until 0.6 a member's device went on at any level, and the roster does not say what a device runs.

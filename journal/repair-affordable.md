@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.5. Status: replaced by [repair by risk](repair-by-risk.md).
+
 # Repair that a household can afford
 
 **Its decision has been replaced** by [repair by risk](repair-by-risk.md).

@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.6. Status: current.
+
 # An attempt at repair's open bugs
 
 Commit c329ac4e made several fixes at once, and the next commit took them back, as `TestStatusFollowsTheCopies` failed twice with them. A model tester had run one case on them, which held.

@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.1. Status: current.
+
 # A wiped disk did not notice its loss
 
 **The failure.** At dbc97fd the witness (seed 33, `--hot 150`, short timers) found five blocks of volume 0x3d2a

@@ -1,3 +1,5 @@
+Packages: repair, placement. Release: 0.7. Status: current.
+
 # Places, and repair by risk
 
 [The manual](../docs/contributors/repair.md) has the rules, and [the figures](../docs/figures/repair.md#upkeep) the results.

@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.3. Status: replaced by [today's figures](../docs/figures).
+
 # Repair: the first figures in full
 
 These were measured before spare copies were added. The manual keeps only the main ones.

@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.5. Status: current.
+
 # One replicator
 
 ## Problem

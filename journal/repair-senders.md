@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.1. Status: current.
+
 # Which survivor sends a lost block
 
 ## Problem

@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.3. Status: current.
+
 # Who answers for a third copy
 
 ## Problem

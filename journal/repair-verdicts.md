@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.1. Status: current.
+
 # Witnesses decide who is gone, and 48 hours is the wait
 
 ## Problem

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.5. Status: current.
+
 # Deleting rescue, and what it left on disks
 
 **The problem.** Ten of the known ways to lose data came from rescue, and [each fix](bug-cut-off-seats.md) had bred another. A rescue asks hosts two things that they cannot know:

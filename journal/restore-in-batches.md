@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.7. Status: current.
+
 # A restore goes by contents, and hands files over in batches
 
 **The problem.** restic wrote straight into the folder that the member saw, and a rerun told the member's edits from restic's half-written files by dates. Each fix of that left a remainder: [edits were replaced](bug-resumed-restore-overwrites-edit.md), and [a moved folder was refused](bug-moved-restore-refuses.md). Four more faults had the same root, which is that one run of `restic restore --verify` was all or nothing:

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.5. Status: current.
+
 # Trying to make a restore lose data
 
 A tester who had not written [the restore](restore.md) or [successors](successors.md) ran them on real processes, on loopback, by the manual's commands.

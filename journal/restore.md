@@ -1,3 +1,5 @@
+Packages: object. Release: 0.5. Status: current.
+
 # Found records, and restoring under the same names
 
 Rescue forced a stuck partition on, and ten known losses came from that ([how it was deleted](rescue-deleted.md)). This entry is about what a member's device does instead.

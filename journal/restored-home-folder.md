@@ -1,3 +1,5 @@
+Packages: config. Release: 0.5. Status: current.
+
 # A restored home folder must not replace the node
 
 A member backed up their home folder, recovered on a new laptop, and restored over the new home. The backup held the old node's directory.

@@ -1,3 +1,5 @@
+Packages: index. Release: 0.5. Status: current.
+
 # A laptop that retires leaves its records with the seats
 
 `retire` said that a laptop was safe to unplug while it alone had a record that its partition lacked. It said the same of a former seat with the last copy of a stuck partition.

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.5. Status: current.
+
 # Retries that the search cannot reach
 
 **The problem.** A retry [searches the history](index-compare-and-swap.md#a-retry-that-cannot-be-traced) for its first attempt. Reading the code showed five ways past that, and each now has a test.

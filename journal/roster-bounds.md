@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.2. Status: current.
+
 # What members can make the roster carry
 
 **Problem.** The limits counted statements, not bytes. One member's idle motions came to 3.9 MB, and an unsettled member's did too, so three

@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.3. Status: current.
+
 # Five years of roster in a laptop's memory
 
 **Problem.** With 6,000 admissions, 2,000 departures, 12,000 revocations and weekly settlements, the roster took 38 MB of heap. Each change allocated 155 MB and rewrote a 21 MB file.

@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.1. Status: current.
+
 # Rules that hold with no clock and no order
 
 ## Problem

@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.1. Status: current.
+
 # Gossip by digests
 
 The roster changes a few times a day, and a revocation must still be everywhere within 10 s. So a change is

@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.1. Status: current.
+
 # Why adding a device takes the phrase
 
 A member's own device must hold the member's key, to open their buckets. If that key could also add devices,

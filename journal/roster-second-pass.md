@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.3. Status: current.
+
 # What a second pass over the roster found
 
 Most of these faults came from a second review, or from tests that failed first.

@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.7. Status: current.
+
 # Trying to break panels, adoptions and the replay of 0.6
 
 A model that wrote none of it read the roster's changes since 0.6, `device revoke`, and the refusal of old programs. It probed the ledger in memory.

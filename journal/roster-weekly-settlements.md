@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.3. Status: current.
+
 # Laptops settle, and colluders gain nothing by waiting
 
 **Problem.** A settlement took the keepers of most homes at their keyboards: 111 of 220. With four of seven keepers gone it stayed at "3 of 4 homes"

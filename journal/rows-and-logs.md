@@ -1,3 +1,5 @@
+Packages: index. Release: 0.7. Status: current.
+
 # Rows in the file, and bodies in logs
 
 **The problem.** The index was quick only while all of it was cached, at 800 bytes a record or more. A laptop that stays awake gets millions of records, and may have 1 GB.

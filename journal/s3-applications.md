@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.3. Status: current.
+
 # Applications that work on other S3 servers
 
 ## The problem

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.1. Status: current.
+
 # What the first use of the whole system found
 
 The end-to-end tests were written before the mesh could carry a packet, so their first run was the first time that the

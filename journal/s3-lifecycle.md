@@ -1,3 +1,5 @@
+Packages: object. Release: 0.5. Status: current.
+
 # Lifecycle rules with no server and no trusted clock
 
 ## The problem

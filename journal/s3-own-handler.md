@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.1. Status: current.
+
 # The S3 front end: what is written by hand, and what is refused
 
 **Problem.** The gateway holds people's only backup, so the front end's worst failure is to answer 200 for something

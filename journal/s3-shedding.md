@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.2. Status: current.
+
 # Shedding: holders say that they are overloaded, gateways refuse, and a retry waits for a lull
 
 Runs are of 30 or 40 s on a virtual machine of 8 cores, one each, often two at a time. The same run moved by about two points

@@ -1,3 +1,5 @@
+Packages: s3. Release: 0.5. Status: current.
+
 # Forms, options, and what fails in ceph/s3-tests
 
 Release 0.4 passed 243 of the 791 tests that run in `test_s3.py` and `test_headers.py` of ceph/s3-tests 5b39871. MinIO 2025-01-20 passed 350, and SeaweedFS 4.18 passed 384.

@@ -1,3 +1,5 @@
+Packages: check. Release: 0.6. Status: replaced by [the check of 0.7](outside-check-of-0.7.md).
+
 # The scenes and scripts, on 0.6
 
 Up to eight scenes ran at once on eight or nine cores, with `-pauses 3` or 4. The cores were saturated for much of the time. Each ran on the newest commit of its hour, so only [the last runs](#the-last-runs) check the final code.

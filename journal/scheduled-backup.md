@@ -1,3 +1,5 @@
+Packages: backup. Release: 0.5. Status: current.
+
 # A backup that runs itself
 
 The manual stopped at `restic init`, whose password the recovery phrase did not bring back. [docs/members/backup.md](../docs/members/backup.md) says what replaced that.

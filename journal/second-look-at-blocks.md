@@ -1,3 +1,5 @@
+Packages: block, repair. Release: 0.7. Status: current.
+
 # A second look at hashes, audits and the one checker
 
 A model that wrote none of this read it and tried to break it. The machine was crowded throughout, so times show little.

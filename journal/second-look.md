@@ -1,3 +1,5 @@
+Packages: index, object. Release: 0.2. Status: current.
+
 # A second look at the changes after 0.1
 
 Each fault was found by reading, and shown by a test before it was mended.

@@ -1,3 +1,5 @@
+Packages: index, object. Release: 0.3. Status: current.
+
 # A second review: eras, the index, the roster and the tests
 
 Key eras, several index designs and the roster's weekly settlements were written at the same time. This review was made by a model that wrote

@@ -1,3 +1,5 @@
+Packages: index, object. Release: 0.1. Status: current.
+
 # Security review
 
 A model that had written none of the code read it against [the threat model](../docs/security.md), asking above all how one

@@ -1,3 +1,5 @@
+Packages: lab. Release: 0.7. Status: current.
+
 # A seed gives one history
 
 ## The problem

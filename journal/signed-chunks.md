@@ -1,3 +1,5 @@
+Packages: object. Release: 0.5. Status: current.
+
 # Signed chunks, and copies under faults
 
 **The problem.** Only AES-GCM authenticated a chunk, so whoever could read an object could make other bytes for it. That was known of a [clone](copies-without-bytes.md), whose key a later guest of the other bucket learns.

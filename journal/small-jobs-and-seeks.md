@@ -1,3 +1,5 @@
+Packages: block. Release: 0.7. Status: current.
+
 # Small jobs and seeks
 
 **Problem.** Requests [mostly wait](where-the-time-goes.md), for one step after another. Endorsements had added [a third round](one-liar.md) to each write.

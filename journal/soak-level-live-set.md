@@ -1,3 +1,5 @@
+Packages: lab. Release: 0.4. Status: current.
+
 # A soak that can tell live data from garbage
 
 **Problem.** In the [first soak](old-against-new-full-size.md#the-soak) memory rose 1% a day and disk 1-9%, and nothing showed why. `edit-file` drew from the

@@ -1,3 +1,5 @@
+Packages: status. Release: 0.5. Status: current.
+
 # Telling members what needs them, and what space they have
 
 A model tester killed the laptop in their own home. Nothing told them, and `doctor` exited with 0. The same study found that a cooperative of 4,000 promises each member 149 GB, of disks that hold about 15 GB each.

@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.3. Status: current.
+
 # Spare copies that follow reads, and only reads
 
 ## Problems

@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.3. Status: current.
+
 # A backup on two volumes
 
 ## Problem

@@ -1,3 +1,5 @@
+Packages: repair. Release: 0.3. Status: replaced by [stripes](stripes.md).
+
 # Parity against spare copies
 
 ## Problem

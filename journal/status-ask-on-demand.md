@@ -1,3 +1,5 @@
+Packages: status. Release: 0.1. Status: current.
+
 # Status: ask the holders, and only when someone looks
 
 **Problem.** "Is my data safe, and in how many homes?" has to be answered without a standing cost on 600 uplinks, and

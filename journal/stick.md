@@ -1,3 +1,5 @@
+Packages: packaging, stick. Release: 0.7. Status: current.
+
 # A USB stick for donated laptops
 
 **The problem.** Each laptop took about twelve steps, beginning with "install Linux". Most come with an old Windows, and with their donors' files.

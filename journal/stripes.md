@@ -1,3 +1,5 @@
+Packages: block, repair. Release: 0.7. Status: current.
+
 # Stripes: a job on one group, with rows that hosts make
 
 ## The problem

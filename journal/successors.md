@@ -1,3 +1,5 @@
+Packages: index. Release: 0.5. Status: current.
+
 # Successors: a second index beside a stuck one
 
 ## The problem

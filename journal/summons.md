@@ -1,3 +1,5 @@
+Packages: index. Release: 0.7. Status: current.
+
 # A summons has the devices speak first
 
 **Problem.** If every disk that had a write is put back, only a device can tell. A change without proof asked the devices that its records named, and all if they were few. `old-disks-unopposed` listed who was missed:

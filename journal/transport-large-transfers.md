@@ -1,3 +1,5 @@
+Packages: rpc. Release: 0.2. Status: current.
+
 # Large transfers that crawled, stuck or used one uplink, and cold reads that waited
 
 Lab runs are on 8-core virtual machines, or on six cores of a shared 32-core one. "Before" is `8073cfd`. "Without" is `e88b8b0`

@@ -1,3 +1,5 @@
+Packages: rpc. Release: 0.1. Status: current.
+
 # Where the pacer gets its delay from
 
 ## The problem

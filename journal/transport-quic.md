@@ -1,3 +1,5 @@
+Packages: rpc. Release: 0.1. Status: current.
+
 # QUIC, or trains on the mesh's own sessions
 
 ## The problem

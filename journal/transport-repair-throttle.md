@@ -1,3 +1,5 @@
+Packages: rpc. Release: 0.1. Status: current.
+
 # Throttling repair: a fixed rate, or following delay
 
 ## The problem

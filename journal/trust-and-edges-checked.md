@@ -1,3 +1,5 @@
+Packages: object. Release: 0.7. Status: current.
+
 # Trying to break bindings, vouched keys, plain ports and their proofs
 
 A model that wrote none of this code played it on real processes, on loopback and on busy cores, and then judged its proofs. Each script ran once, unless it says otherwise.

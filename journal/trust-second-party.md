@@ -1,3 +1,5 @@
+Packages: roster. Release: 0.7. Status: current.
+
 # A second party tries groups, gates and the way up from 0.6
 
 The reader wrote none of this code. **Ran** marks what was played. The rest was only read.

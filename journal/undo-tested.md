@@ -1,3 +1,5 @@
+Packages: object. Release: 0.5. Status: current.
+
 # Undo, tried by a model tester who had not written it
 
 Real processes on loopback, in three or five homes. The tester kept its own copy of each bucket's state, and after each undo compared every object's bytes, metadata and ETag.

@@ -1,3 +1,5 @@
+Packages: upgrade. Release: 0.2. Status: current.
+
 # Proving that a release's data still opens
 
 **Problem.** Once 0.1 was out, its disks had to open in every later version. Laptops also upgrade one by one, with nobody to order it, so

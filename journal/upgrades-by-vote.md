@@ -1,3 +1,5 @@
+Packages: upgrade. Release: 0.5. Status: current.
+
 # Upgrades by vote
 
 ## The problem

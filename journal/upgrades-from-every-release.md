@@ -1,3 +1,5 @@
+Packages: upgrade. Release: 0.5. Status: current.
+
 # Upgrades from every release, and their unsigned objects
 
 ## Unsigned objects

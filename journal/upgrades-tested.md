@@ -1,3 +1,5 @@
+Packages: upgrade. Release: 0.5. Status: current.
+
 # Trying to break upgrades by vote
 
 [Upgrades by vote](upgrades-by-vote.md) were tried on real processes, on three overloaded cores under Linux. No run lost an object or read a wrong one, and no request failed three times.

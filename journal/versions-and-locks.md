@@ -1,3 +1,5 @@
+Packages: index, object. Release: 0.5. Status: current.
+
 # Versions live behind a head, and seats guard only locks
 
 S3 versioning had to leave GET at one round and PUT at two, list versions in order though hosts cannot read names, and survive everything that objects survive. Locks had to hold against a gateway with the member's key.

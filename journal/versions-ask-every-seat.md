@@ -1,3 +1,5 @@
+Packages: index. Release: 0.3. Status: current.
+
 # How many seats a read asks
 
 **Problem.** A read asked exactly a majority and waited for the slowest of them, with a rationed hedge. HEAD took 88 / 255 ms (p50 / p99), where the lines allow 53 / 112.

@@ -1,3 +1,5 @@
+Packages: index, object. Release: 0.3. Status: current.
+
 # Deleting a bucket atomically
 
 **Problem.** DeleteBucket marked the bucket, looked again, and took the mark back if it found an object. A PUT that met the mark undid itself with a tombstone,

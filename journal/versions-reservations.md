@@ -1,3 +1,5 @@
+Packages: index. Release: 0.3. Status: current.
+
 # A failed write must not replace a later one
 
 **Problem.** A write took the stored counter plus one. A DELETE that reached one seat and failed had the same counter as the next PUT, and won half

@@ -1,3 +1,5 @@
+Packages: index, object. Release: 0.3. Status: current.
+
 # Sharing with everyone, and tombstones that expire
 
 ## One grant for 4,000 members

@@ -1,3 +1,5 @@
+Packages: object. Release: 0.5. Status: current.
+
 # Versions, locks and rules under faults
 
 Scripts that share no code with the product drove real processes on loopback, on three busy cores.

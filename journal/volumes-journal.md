@@ -1,3 +1,5 @@
+Packages: block. Release: 0.5. Status: current.
+
 # One seek for a small block
 
 **The problem.** A small PUT took 265 ms with disks in memory, and 485 ms on spinning ones, with no lid closing. At full size with lids closing it took 620 to 750.

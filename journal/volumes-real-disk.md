@@ -1,3 +1,5 @@
+Packages: block. Release: 0.5. Status: current.
+
 # Room for the index on the real disk
 
 **The problem.** Hosts compared their use only with what they offered. Five laptops that offered more than they had were filled to the last byte, after which no index could commit a deletion. A model tester found it.

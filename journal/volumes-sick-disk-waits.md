@@ -1,3 +1,5 @@
+Packages: block. Release: 0.4. Status: current.
+
 # What a sick disk made requests wait for
 
 ## Problem

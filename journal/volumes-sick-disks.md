@@ -1,3 +1,5 @@
+Packages: block. Release: 0.3. Status: current.
+
 # Sick disks
 
 ## Problem

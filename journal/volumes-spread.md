@@ -1,3 +1,5 @@
+Packages: block. Release: 0.5. Status: replaced by [stripes](stripes.md).
+
 # A large object on several volumes
 
 ## Problem

@@ -1,3 +1,5 @@
+Packages: block. Release: 0.1. Status: current.
+
 # How a host keeps blocks
 
 ## The problem

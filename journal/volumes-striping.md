@@ -1,3 +1,5 @@
+Packages: block. Release: 0.1. Status: replaced by [stripes](stripes.md).
+
 # One volume for an object, or a volume for each block
 
 ## The problem

@@ -1,3 +1,5 @@
+Packages: block. Release: 0.5. Status: current.
+
 # Each upload has a key of its own
 
 **The problem.** Whoever had a member's device could sign other bytes under the names of its blocks, and give them to hosts. Those could then never take the true ones, and [`retire` waited](bug-false-liars.md).

@@ -1,3 +1,5 @@
+Packages: block. Release: 0.1. Status: current.
+
 # Upload once, or three times
 
 ## The problem

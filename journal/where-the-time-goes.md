@@ -1,3 +1,5 @@
+Packages: lab. Release: 0.7. Status: current.
+
 # Where the time goes at full size
 
 ## The question for many machines

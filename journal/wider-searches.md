@@ -1,3 +1,5 @@
+Packages: lab. Release: 0.4. Status: current.
+
 # Wider random searches, on the fixes
 
 Model reviewers of 0.3 had written these searches, which are not in the repository. They ran again at 082ebb9, changed only so that they compile.

@@ -1,3 +1,5 @@
+Packages: check. Release: 0.7. Status: replaced by [the one checker](one-checker.md).
+
 # The witness: figures
 
 The witness has since been [merged into the checker](one-checker.md). [Its third round](witness-third-round.md) has every run, the failed ones too, and each scene's figures.

@@ -1,3 +1,5 @@
+Packages: check. Release: 0.4. Status: replaced by [the one checker](one-checker.md).
+
 # The witness on the fixes of 0.4
 
 Every part of `lab/witness/check.sh`, on four to thirteen cores of a machine that other tests kept busy. Fixes were still being made, so the commits differ.

@@ -1,3 +1,5 @@
+Packages: check. Release: 0.3. Status: replaced by [the one checker](one-checker.md).
+
 # The witness meets bucket races, sick disks, nights and upgrades
 
 ## Problem

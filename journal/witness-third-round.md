@@ -1,3 +1,5 @@
+Packages: check. Release: 0.4. Status: replaced by [the one checker](one-checker.md).
+
 # The witness fills quotas and disks, removes laptops, and measures its machines
 
 ## Problem

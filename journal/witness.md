@@ -1,3 +1,5 @@
+Packages: check. Release: 0.1. Status: replaced by [the one checker](one-checker.md).
+
 # The witness: an independent check of the promises
 
 ## Problem
