@@ -11,7 +11,7 @@ import (
 
 	"keyroute.example/keyroute/e2e/coop"
 	"keyroute.example/keyroute/internal/era"
-	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/nodestate"
 )
 
 // The commands of these tests have no terminal, as over `ssh HOST COMMAND` or with the phrase piped in.
@@ -37,7 +37,7 @@ func TestARecoveredDeviceHoldsNoLaterEraAndCanBeRevoked(t *testing.T) {
 	owner, stolen := v.people[0], v.machine("stolen")
 	owner.store("diary", "before", nil) // the laptops are in touch
 	stolen.setUp("recover", "--phrase-file", owner.phrase, "--s3", "127.0.0.1:0", v.laptops[0].run("ticket"))
-	held, err := os.ReadFile(kept.In(stolen.dir).Path(era.FileName))
+	held, err := os.ReadFile(nodestate.In(stolen.dir).Path(era.FileName))
 	coop.Must(t, err)
 	if number := strings.Split(string(held), ":")[1]; number != "0" {
 		t.Fatalf("in era 0, the device holds every era up to %s", number)
@@ -60,7 +60,7 @@ func TestADeviceRecoveredOutOfReachGetsEveryBucketFromThePhrase(t *testing.T) {
 	for _, m := range v.running {
 		m.node.Signal(syscall.SIGCONT)
 	}
-	if _, err := os.Stat(kept.In(again.dir).Path(era.FileName)); !os.IsNotExist(err) || !strings.Contains(printed, "device rekey") {
+	if _, err := os.Stat(nodestate.In(again.dir).Path(era.FileName)); !os.IsNotExist(err) || !strings.Contains(printed, "device rekey") {
 		t.Fatalf("the file of eras: %v. It printed: %s", err, printed)
 	}
 	again.start()

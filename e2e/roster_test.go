@@ -9,7 +9,7 @@ import (
 	"testing"
 
 	"keyroute.example/keyroute/e2e/coop"
-	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/nodestate"
 	"keyroute.example/keyroute/internal/roster/logfile"
 )
 
@@ -28,9 +28,9 @@ func TestNewsInAnyOrderGivesOneRoster(t *testing.T) {
 	vote := func(subject string, voters ...*machine) *machine {
 		for i, m := range voters {
 			if i > 0 {
-				file, err := os.ReadFile(kept.In(voters[i-1].dir).Path(logfile.Name))
+				file, err := os.ReadFile(nodestate.In(voters[i-1].dir).Path(logfile.Name))
 				coop.Must(t, err)
-				coop.Must(t, os.WriteFile(kept.In(m.dir).Path(logfile.Name), file, 0o600))
+				coop.Must(t, os.WriteFile(nodestate.In(m.dir).Path(logfile.Name), file, 0o600))
 			}
 			m.run("expel", subject)
 		}

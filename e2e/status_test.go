@@ -19,7 +19,7 @@ import (
 	"keyroute.example/keyroute/e2e/coop"
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/control"
-	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/nodestate"
 	"keyroute.example/keyroute/internal/status"
 )
 
@@ -140,7 +140,7 @@ func TestDiagnosis(t *testing.T) {
 
 	contains(t, gateway.Keyroute("doctor"), "It lists your 0 buckets", "Reachability", "NAT", "Disk", "agrees with the other laptops")
 	for _, file := range []string{"device.key", "member.key", "s3-keys.json", "roster.cbor"} {
-		path := kept.In(gateway.Dir).Path(file)
+		path := nodestate.In(gateway.Dir).Path(file)
 		if file == config.S3KeysFile {
 			path = filepath.Join(gateway.Dir, file)
 		}

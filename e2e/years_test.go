@@ -25,7 +25,7 @@ import (
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/nodestate"
 	"keyroute.example/keyroute/internal/provision"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/ledger"
@@ -193,8 +193,8 @@ func TestAnExpulsionIsFairAndCanBeUndone(t *testing.T) {
 	pest.kill()
 	pest.run("expel", "m0")
 	pests[1].kill()
-	smuggled, err := os.ReadFile(kept.In(pest.dir).Path(logfile.Name))
-	coop.Must(t, errors.Join(err, os.WriteFile(kept.In(pests[1].dir).Path(logfile.Name), smuggled, 0o600)))
+	smuggled, err := os.ReadFile(nodestate.In(pest.dir).Path(logfile.Name))
+	coop.Must(t, errors.Join(err, os.WriteFile(nodestate.In(pests[1].dir).Path(logfile.Name), smuggled, 0o600)))
 	pests[1].run("expel", "m0")
 	pests[1].start()
 	pests[2].lists(`\w+ +expel m0.*2 of 3|\w+ +expel m0.*1 of 3.*m6`)
@@ -285,7 +285,7 @@ func TestALaptopMendsItsRoster(t *testing.T) {
 	laptop.sees("3 GB", "members")
 	want := laptop.run("members")
 	laptop.kill()
-	path := kept.In(laptop.dir).Path(logfile.Name)
+	path := nodestate.In(laptop.dir).Path(logfile.Name)
 	data, err := os.ReadFile(path)
 	coop.Must(t, err)
 	for i := range 5 {
@@ -351,7 +351,7 @@ func TestARevocationChangesTheKeysAndThePhraseRecoversEveryEra(t *testing.T) {
 			m.holds("own", key, content)
 			m.holds("shared", key, content)
 		}
-		if held, _ := os.ReadFile(kept.In(m.dir).Path("era.key")); !bytes.HasPrefix(held, []byte("keyroute-era-1:2:")) {
+		if held, _ := os.ReadFile(nodestate.In(m.dir).Path("era.key")); !bytes.HasPrefix(held, []byte("keyroute-era-1:2:")) {
 			t.Errorf("%s holds %.18s", m.name, held)
 		}
 	}

@@ -1,4 +1,4 @@
-Packages: kept. Release: 0.6. Status: current.
+Packages: nodestate. Release: 0.6. Status: current.
 
 # One failed listing of `kept/` yielded a restored key
 

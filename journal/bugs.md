@@ -431,12 +431,6 @@ An *open* one is among the [known issues](../docs/known-issues.md) or the [limit
 | [A guest who may write can hide or invent names in listings](bug-writer-edits-listing.md) | 0.4 | replaced by [snapshots that only the owner makes](listings-owner-only.md) |
 | [A keeper's word for a restored disk undid acknowledged writes](bug-wrong-word.md) | 0.6 | replaced by [waiting for the absent seat](index-no-leaps.md) |
 
-## kept
-
-| Entry | Release | Status |
-|---|---|---|
-| [One failed listing of `kept/` yielded a restored key](bug-failed-listing-yields-restored-key.md) | 0.6 | current |
-
 ## lab
 
 | Entry | Release | Status |
@@ -500,6 +494,12 @@ An *open* one is among the [known issues](../docs/known-issues.md) or the [limit
 | [A cancelled call could end a node as if it had been stopped](bug-silent-exit.md) | 0.4 | current |
 | [`status` confirmed copies that were known to be damaged](bug-status-says-safe.md) | 0.4 | current |
 | [A device that was stolen just after `recover` held every era](bug-stolen-before-contact.md) | 0.4 | current |
+
+## nodestate
+
+| Entry | Release | Status |
+|---|---|---|
+| [One failed listing of `kept/` yielded a restored key](bug-failed-listing-yields-restored-key.md) | 0.6 | current |
 
 ## object
 

@@ -8,8 +8,8 @@ import (
 
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/era"
-	"keyroute.example/keyroute/internal/kept"
 	"keyroute.example/keyroute/internal/node"
+	"keyroute.example/keyroute/internal/nodestate"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/logfile"
 	"keyroute.example/keyroute/internal/safefile"
@@ -21,7 +21,7 @@ func (s directory) leftovers() []string {
 		config.MemberFile, era.FileName, config.S3KeysFile, logfile.Name, logfile.CooperativeFile, CodeFile,
 	}
 	if s.isSetUp() { // these go last, as the node is whole while it has the second
-		names = append(names, config.DeviceFile, kept.Name)
+		names = append(names, config.DeviceFile, nodestate.Name)
 	}
 	return slices.DeleteFunc(names, func(name string) bool { return !s.has(name) })
 }

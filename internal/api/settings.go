@@ -11,7 +11,7 @@ import (
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/control"
 	"keyroute.example/keyroute/internal/gateway"
-	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/nodestate"
 	"keyroute.example/keyroute/internal/s3"
 )
 
@@ -36,7 +36,7 @@ func (d *desk) findGateway(ctx context.Context, key Named) (g Gateway, err error
 	if err != nil {
 		return g, err
 	}
-	if err := kept.CheckOriginal(d.site.Dir); err != nil {
+	if err := nodestate.CheckOriginal(d.site.Dir); err != nil {
 		return g, err
 	}
 	i, err := findKey(keys, key.Name)

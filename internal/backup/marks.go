@@ -19,9 +19,9 @@ const fewEdits = 2
 // earliestBirth is later than the fixed dates that systems make up for the top folder of a FAT disk.
 var earliestBirth = time.Date(1990, 1, 1, 0, 0, 0, 0, time.UTC).UnixNano()
 
-// Mark tells a disk or a folder from another that has taken its place. Cards and sticks of one make have one label, and
+// DiskID tells a disk or a folder from another that has taken its place. Cards and sticks of one make have one label, and
 // so are all mounted at one path. No system gives an ID for every kind of disk.
-type Mark struct {
+type DiskID struct {
 	Born  int64     `json:"born,omitempty"` // of its top folder
 	Files []Witness `json:"files"`          // an even sample of those in it
 
@@ -36,9 +36,9 @@ type volume struct {
 	Mount string `json:"mount,omitempty"`
 }
 
-// markOf has no files yet.
-func markOf(ctx context.Context, folder string, isDisk bool) Mark {
-	mark := Mark{Born: birthOf(folder)}
+// diskIDOf has no files yet.
+func diskIDOf(ctx context.Context, folder string, isDisk bool) DiskID {
+	mark := DiskID{Born: birthOf(folder)}
 	if isDisk && mark.Born <= earliestBirth {
 		mark.volume = volumeAt(ctx, folder)
 		if strings.Trim(mark.volume.Serial, "0-") == "" { // as some cameras format every card
@@ -59,7 +59,7 @@ type Witness struct {
 func zoneless(size, modified int64) likeness { return likeness{size, modified % int64(15*time.Minute)} }
 
 // see may take a file into the sample, which holds those whose paths have the lowest hashes.
-func (m *Mark) see(file Witness) {
+func (m *DiskID) see(file Witness) {
 	at, known := slices.BinarySearchFunc(m.Files, hashOf(file.Path), func(other Witness, hash pathHash) int {
 		return cmp.Compare(hashOf(other.Path), hash)
 	})
@@ -70,7 +70,7 @@ func (m *Mark) see(file Witness) {
 }
 
 // fits reports whether a folder, which has the mark current, is the one that was marked.
-func (m Mark) fits(folder string, current Mark, now *survey) bool {
+func (m DiskID) fits(folder string, current DiskID, now *survey) bool {
 	was, is := m.volume, current.volume
 	switch {
 	case m.Born > earliestBirth && m.Born == current.Born, was.Mount != "" && was.Mount == is.Mount:
@@ -82,7 +82,7 @@ func (m Mark) fits(folder string, current Mark, now *survey) bool {
 }
 
 // sharesFiles reports whether half of the same files are still there, under any name.
-func (m Mark) sharesFiles(folder string, now *survey) bool {
+func (m DiskID) sharesFiles(folder string, now *survey) bool {
 	missed, edited := map[likeness]int{}, 0
 	for _, file := range m.Files {
 		like := zoneless(file.Size, file.Modified)
@@ -111,10 +111,10 @@ func (m Mark) sharesFiles(folder string, now *survey) bool {
 
 // missSwapped notes each disk that is not the one which an earlier backup found at its path. It returns the marks for
 // the next backup, in which those of the missing disks stay.
-func (v *survey) missSwapped(ctx context.Context, disks []string, earlier map[string]Mark) map[string]Mark {
-	marks := map[string]Mark{}
+func (v *survey) missSwapped(ctx context.Context, disks []string, earlier map[string]DiskID) map[string]DiskID {
+	marks := map[string]DiskID{}
 	for _, disk := range disks {
-		now := markOf(ctx, disk, true)
+		now := diskIDOf(ctx, disk, true)
 		for _, p := range v.places {
 			if nearest(p.path, disks) == disk {
 				for _, file := range p.mark.Files {

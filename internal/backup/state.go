@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/config"
-	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/nodestate"
 	"keyroute.example/keyroute/internal/safefile"
 )
 
@@ -58,9 +58,9 @@ type Record struct {
 
 // Findings is what earlier steps have seen, and later ones must not forget.
 type Findings struct {
-	Disks []string        `json:"disks,omitempty"` // where disks with files were mounted, in the chosen folders
-	Marks map[string]Mark `json:"marks,omitempty"` // of those disks
-	Begun time.Time       `json:"begun,omitzero"`  // when the first backup was first tried
+	Disks []string          `json:"disks,omitempty"` // where disks with files were mounted, in the chosen folders
+	Marks map[string]DiskID `json:"marks,omitempty"` // of those disks
+	Begun time.Time         `json:"begun,omitzero"`  // when the first backup was first tried
 	// Doubt says why the stored backups may not be restorable. Only an examination that passes ends it.
 	Doubt string `json:"doubt,omitempty"`
 	// Damaged counts the backups that need something which the bucket has lost. The last was found at DamagedSince.
@@ -125,7 +125,7 @@ type Activity struct {
 // backup, as has one of another device.
 func (s *Service) load() {
 	own := s.Device.String()[:repositoryDigits]
-	state, keptErr := decodeState(kept.In(s.Dir).Read(keptFile))
+	state, keptErr := decodeState(nodestate.In(s.Dir).Read(keptFile))
 	shown, shownErr := decodeState(os.ReadFile(filepath.Join(s.Dir, shownFile)))
 	isKept := state.Repository == own
 	if !isKept || shown.Repository == own && shown.Asked >= state.Asked {
@@ -140,7 +140,7 @@ func (s *Service) load() {
 	if state.EveryHours < 1 {
 		state.EveryHours = 24
 	}
-	s.savedAddendum, _ = kept.In(s.Dir).Read(addendumFile)
+	s.savedAddendum, _ = nodestate.In(s.Dir).Read(addendumFile)
 	state.takeAddendum(s.savedAddendum)
 	s.state = state
 	if len(state.Folders)+len(shown.Folders) > 0 {
@@ -190,12 +190,12 @@ func (s *Service) save(state State) error {
 		return err
 	}
 	if more, _ := json.Marshal(state.addendum()); !bytes.Equal(more, s.savedAddendum) { // strings always encode
-		if err := kept.In(s.Dir).Write(addendumFile, more); err != nil {
+		if err := nodestate.In(s.Dir).Write(addendumFile, more); err != nil {
 			return err
 		}
 		s.savedAddendum = more
 	}
-	if err := kept.In(s.Dir).Write(keptFile, whole); err != nil {
+	if err := nodestate.In(s.Dir).Write(keptFile, whole); err != nil {
 		return err
 	}
 	state.Findings = Findings{}

@@ -10,12 +10,12 @@ import (
 	"testing"
 
 	"keyroute.example/keyroute/internal/config"
-	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/nodestate"
 )
 
 func TestARestoredHomeFolderChangesNothingThatIsBackedUp(t *testing.T) {
 	l := newLaptop(t)
-	l.must(kept.Begin(l.Dir))
+	l.must(nodestate.Begin(l.Dir))
 	l.write(contents{"papers/letter": "1", "work/plan": "2", "films/big": "3"})
 	file := filepath.Join(l.Dir, "backup.json")
 	startsWith := func(text []byte, wanted ...string) {

@@ -60,7 +60,7 @@ type place struct {
 	isDisk   bool
 	hasFiles bool
 	above    *place
-	mark     Mark
+	mark     DiskID
 }
 
 type surveyed struct {
@@ -141,7 +141,7 @@ func (v *survey) add(ctx context.Context, folder string, visit visitor) {
 // walk reads a folder, and returns the place of its files. It is given that of the folder above, or nil for a chosen one.
 func (v *survey) walk(ctx context.Context, folder string, in *place, visit visitor) *place {
 	if isDisk := isMounted(folder); isDisk || in == nil {
-		in = &place{path: folder, isDisk: isDisk, above: in, mark: markOf(ctx, folder, isDisk)}
+		in = &place{path: folder, isDisk: isDisk, above: in, mark: diskIDOf(ctx, folder, isDisk)}
 		v.places = append(v.places, in)
 	}
 	if isCache(folder) {

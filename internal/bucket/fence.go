@@ -5,7 +5,7 @@ package bucket
 // seat and spread later.
 //
 // The end of an epoch settles all of those: the next one begins with a record or without it, and refuses the old
-// tickets. So a policy that changes the versioning is fenced. It counts only from the next epoch, and no gateway
+// certificates. So a policy that changes the versioning is fenced. It counts only from the next epoch, and no gateway
 // remembers it, answers by it or writes under it before then.
 
 import (

@@ -11,7 +11,7 @@ import (
 	"strings"
 	"testing"
 
-	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/nodestate"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -142,7 +142,7 @@ func TestAnEditOfTheS3KeysCountsAndARestoreDoesNot(t *testing.T) {
 	path, first, second := filepath.Join(dir, S3KeysFile), NewS3Key("first"), NewS3Key("second")
 	must(t, SaveS3Keys(dir, []S3Key{first}))
 	beforeTheFirstStart, err := os.ReadFile(path)
-	must(t, errors.Join(err, kept.Begin(dir), KeepS3Keys(dir)))
+	must(t, errors.Join(err, nodestate.Begin(dir), KeepS3Keys(dir)))
 	earlier, err := os.ReadFile(path)
 	must(t, errors.Join(err, SaveS3Keys(dir, []S3Key{second})))
 	present, err := os.ReadFile(path)

@@ -8,7 +8,7 @@ import (
 	"io/fs"
 	"slices"
 
-	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/nodestate"
 )
 
 // pastKeysFile is kept apart from the list, as release 0.5 refuses any further field in that.
@@ -26,7 +26,7 @@ func fingerprint(k S3Key) string {
 }
 
 // readPastKeys gives nothing for a note that is missing or damaged. Editions and dates then count alone.
-func readPastKeys(own kept.Folder) (p pastKeys, _ error) {
+func readPastKeys(own nodestate.Folder) (p pastKeys, _ error) {
 	note, err := own.Read(pastKeysFile)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return p, err
@@ -39,7 +39,7 @@ func readPastKeys(own kept.Folder) (p pastKeys, _ error) {
 
 // keepList replaces the node's own list. It first notes the keys that have counted so far, and those with which a new
 // edition begins. A failure to note them must not hold up a removal.
-func keepList(own kept.Folder, list s3KeyList) error {
+func keepList(own nodestate.Folder, list s3KeyList) error {
 	data, err := own.Read(S3KeysFile)
 	before, err := decodeS3KeyList(S3KeysFile, data, err)
 	if past, unread := readPastKeys(own); err == nil && unread == nil {

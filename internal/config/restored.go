@@ -16,7 +16,7 @@ import (
 	"path/filepath"
 	"slices"
 
-	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/nodestate"
 	"keyroute.example/keyroute/internal/safefile"
 )
 
@@ -60,7 +60,7 @@ func decodeTexts(note []byte) (t texts) {
 }
 
 func readTexts(dir, name string) (texts, error) {
-	own := kept.In(dir)
+	own := nodestate.In(dir)
 	note, err := own.Read(name + textsSuffix)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return texts{}, err
@@ -109,7 +109,7 @@ func (t texts) present() []byte {
 
 // write does nothing while the node has no folder of its own.
 func (t texts) write(dir, name string) error {
-	if own := kept.In(dir); own.Begun() {
+	if own := nodestate.In(dir); own.Begun() {
 		return own.Write(name+textsSuffix, encodeJSON(t))
 	}
 	return nil

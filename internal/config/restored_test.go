@@ -11,7 +11,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/codec"
-	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/nodestate"
 	"keyroute.example/keyroute/internal/safefile"
 )
 
@@ -31,7 +31,7 @@ func editByHand(t *testing.T, path, from, to string) {
 func started(t *testing.T, edit func(*Config)) (dir, path string) {
 	dir, settings := t.TempDir(), Default()
 	edit(&settings)
-	must(t, errors.Join(Save(dir, settings), kept.Begin(dir), AcceptSettings(dir)))
+	must(t, errors.Join(Save(dir, settings), nodestate.Begin(dir), AcceptSettings(dir)))
 	return dir, filepath.Join(dir, File)
 }
 
@@ -103,7 +103,7 @@ func TestAnotherDevicesSettingsDoNotCount(t *testing.T) {
 	editByHand(t, path, "new", "mine")
 	must(t, KeepSettings(dir))
 	must(t, errors.Join(os.Rename(othersPath, path), KeepSettings(dir)))
-	must(t, os.CopyFS(filepath.Join(dir, kept.Name), os.DirFS(filepath.Join(other, kept.Name))))
+	must(t, os.CopyFS(filepath.Join(dir, nodestate.Name), os.DirFS(filepath.Join(other, nodestate.Name))))
 	if safefile.Birth(dir) == "" {
 		t.Skip("this file system does not tell a folder from its copy")
 	}
@@ -118,7 +118,7 @@ func TestAnotherDevicesSettingsDoNotCount(t *testing.T) {
 func TestSettingsFromABackupOfRelease06AreKnownByTheNoteThatComesWithThem(t *testing.T) {
 	dir, path := started(t, func(c *Config) { c.Metered = true })
 	old := encodeJSON(Default())
-	note := kept.In(dir).Path(File + textsSuffix)
+	note := nodestate.In(dir).Path(File + textsSuffix)
 	must(t, os.Rename(note, note+"9"))
 	must(t, os.WriteFile(note, encodeJSON(map[string]any{"text": old, "modified": time.Now()}), 0o600))
 	if must(t, os.WriteFile(path, old, 0o600)); !loaded(t, dir).Metered {
@@ -128,7 +128,7 @@ func TestSettingsFromABackupOfRelease06AreKnownByTheNoteThatComesWithThem(t *tes
 
 func TestAKeyThatWasNarrowedByHandIsNotWidenedByARestore(t *testing.T) {
 	dir, wide := t.TempDir(), NewS3Key("frame")
-	must(t, errors.Join(kept.Begin(dir), SaveS3Keys(dir, []S3Key{wide})))
+	must(t, errors.Join(nodestate.Begin(dir), SaveS3Keys(dir, []S3Key{wide})))
 	readOnly, narrow := wide, wide
 	readOnly.ReadOnly, narrow.ReadOnly, narrow.Bucket = true, true, "photos"
 	save := openKeys(t, dir)
@@ -150,7 +150,7 @@ func TestAKeyThatWasNarrowedByHandIsNotWidenedByARestore(t *testing.T) {
 func TestAKeyThatWasRemovedByHandIsNotRestored(t *testing.T) {
 	dir, leaked := t.TempDir(), NewS3Key("leaked")
 	path := filepath.Join(dir, S3KeysFile)
-	must(t, errors.Join(kept.Begin(dir), SaveS3Keys(dir, []S3Key{leaked})))
+	must(t, errors.Join(nodestate.Begin(dir), SaveS3Keys(dir, []S3Key{leaked})))
 	restore := backUp(t, path)
 	editByHand(t, path, leaked.ID, "another")
 	must(t, KeepS3Keys(dir))
@@ -168,15 +168,15 @@ func TestANodeThatStartsFromACopyRefusesItsKeysUntilItsOwnerAgrees(t *testing.T)
 	if safefile.Birth(dir) == "" {
 		t.Skip("this file system does not tell a folder from its copy")
 	}
-	must(t, errors.Join(kept.Begin(dir), SaveS3Keys(dir, []S3Key{key})))
+	must(t, errors.Join(nodestate.Begin(dir), SaveS3Keys(dir, []S3Key{key})))
 	time.Sleep(20 * time.Millisecond) // the times of files are coarse
-	must(t, errors.Join(os.CopyFS(copied, os.DirFS(dir)), kept.Begin(copied), kept.Begin(copied)))
+	must(t, errors.Join(os.CopyFS(copied, os.DirFS(dir)), nodestate.Begin(copied), nodestate.Begin(copied)))
 	lookup := S3KeyLookup(copied, nil)
 	if _, err := lookup(key.ID); err == nil || errors.Is(err, ErrNoKey) {
 		t.Fatalf("in the copy, the key gives %v", err)
 	}
 	t.Log("the owner deletes the file, and a restore takes it to the original")
-	must(t, errors.Join(os.Rename(filepath.Join(copied, "copied.txt"), filepath.Join(dir, "copied.txt")), kept.Begin(dir)))
+	must(t, errors.Join(os.Rename(filepath.Join(copied, "copied.txt"), filepath.Join(dir, "copied.txt")), nodestate.Begin(dir)))
 	for _, lookup := range []func(string) (S3Key, error){lookup, S3KeyLookup(dir, nil)} {
 		_, err := lookup(key.ID)
 		must(t, err)
@@ -205,7 +205,7 @@ func openKeys(t *testing.T, dir string) (save func(...S3Key)) {
 
 func TestARemovedKeyNeverReturnsAndTheRestOfAnEditCounts(t *testing.T) {
 	dir, a, b, c := t.TempDir(), NewS3Key("a"), NewS3Key("b"), NewS3Key("c")
-	must(t, errors.Join(kept.Begin(dir), SaveS3Keys(dir, []S3Key{a, b})))
+	must(t, errors.Join(nodestate.Begin(dir), SaveS3Keys(dir, []S3Key{a, b})))
 	save := openKeys(t, dir)
 	save(b)
 	accepts(t, dir, b)
@@ -218,7 +218,7 @@ func TestARemovedKeyNeverReturnsAndTheRestOfAnEditCounts(t *testing.T) {
 // An editor empties the file, or moves it away, before it writes.
 func TestARemovalCountsThoughTheNodeLooksWhileItIsBeingSaved(t *testing.T) {
 	dir, leaked, other := t.TempDir(), NewS3Key("leaked"), NewS3Key("other")
-	must(t, errors.Join(kept.Begin(dir), SaveS3Keys(dir, []S3Key{leaked, other})))
+	must(t, errors.Join(nodestate.Begin(dir), SaveS3Keys(dir, []S3Key{leaked, other})))
 	files, err := readS3KeyFiles(dir)
 	must(t, err)
 	files.shown.Keys = []S3Key{other}
@@ -237,7 +237,7 @@ func TestARemovalCountsThoughTheNodeLooksWhileItIsBeingSaved(t *testing.T) {
 
 func TestARemovalCountsThoughACommandHasSavedTheFileMeanwhile(t *testing.T) {
 	dir, a, b, c := t.TempDir(), NewS3Key("a"), NewS3Key("b"), NewS3Key("c")
-	must(t, errors.Join(kept.Begin(dir), SaveS3Keys(dir, []S3Key{a, b})))
+	must(t, errors.Join(nodestate.Begin(dir), SaveS3Keys(dir, []S3Key{a, b})))
 	save := openKeys(t, dir)
 	must(t, SaveS3Keys(dir, []S3Key{b, c}))
 	save(a, b) // a restore, which removes nothing
@@ -254,7 +254,7 @@ func TestLaterChoicesKeepWhatWasDoneInTheCopy(t *testing.T) {
 	editByHand(t, path, `"s3_tls": false`, `"s3_tls": true`)
 	must(t, errors.Join(KeepSettings(dir), SaveS3Keys(dir, []S3Key{dropped, later})))
 	choices, err := ChoicesIn(dir)
-	must(t, errors.Join(err, kept.Begin(copied), SaveS3Keys(copied, []S3Key{leaked, fresh}), choices.PutBack(copied, Choices{})))
+	must(t, errors.Join(err, nodestate.Begin(copied), SaveS3Keys(copied, []S3Key{leaked, fresh}), choices.PutBack(copied, Choices{})))
 	accepts(t, copied, later, fresh)
 	openKeys(t, copied)(later, fresh, leaked)
 	accepts(t, copied, later, fresh)
@@ -279,9 +279,9 @@ func TestLaterChoicesOpenNothingThatWasClosedInTheCopy(t *testing.T) {
 	narrow.Bucket, narrow.ReadOnly = "photos", true
 	before := Choices{Keys: []S3Key{wide}, Phones: codec.Marshal([]phone{lost})}
 	later := Choices{Keys: []S3Key{wide}, Phones: codec.Marshal([]phone{lost, bought})}
-	must(t, errors.Join(SaveS3Keys(dir, []S3Key{narrow}), kept.In(dir).Write(PhonesFile, codec.Marshal([]phone(nil)))))
+	must(t, errors.Join(SaveS3Keys(dir, []S3Key{narrow}), nodestate.In(dir).Write(PhonesFile, codec.Marshal([]phone(nil)))))
 	must(t, later.PutBack(dir, before))
-	if got, err := kept.In(dir).Read(PhonesFile); err != nil || !bytes.Equal(got, codec.Marshal([]phone{bought})) {
+	if got, err := nodestate.In(dir).Read(PhonesFile); err != nil || !bytes.Equal(got, codec.Marshal([]phone{bought})) {
 		t.Errorf("the phones are %q, %v", got, err)
 	}
 	accepts(t, dir, narrow)
@@ -298,8 +298,8 @@ func TestTextsFromBeforeTheUpgradeWaitForTheirOwnersWord(t *testing.T) {
 	list := s3KeyList{Format: format, Edition: "of 0.6", Keys: []S3Key{readOnly}}
 	put(File, narrow)
 	put(S3KeysFile, list)
-	must(t, kept.Begin(dir, S3KeysFile))
-	must(t, kept.In(dir).Write(File+textsSuffix, encodeJSON(texts{Text: encodeJSON(narrow)})))
+	must(t, nodestate.Begin(dir, S3KeysFile))
+	must(t, nodestate.In(dir).Write(File+textsSuffix, encodeJSON(texts{Text: encodeJSON(narrow)})))
 	must(t, AcceptSettings(dir))
 
 	list.Keys = []S3Key{key, removed}
@@ -320,26 +320,26 @@ func TestALaptopThatStartsFromACopyFollowsNoRelease(t *testing.T) {
 		t.Skip("this file system does not tell a folder from its copy")
 	}
 	follows := func(dir string) bool {
-		must(t, kept.Begin(dir))
-		consent, _ := kept.In(dir).Read(kept.FollowingFile)
+		must(t, nodestate.Begin(dir))
+		consent, _ := nodestate.In(dir).Read(nodestate.FollowingFile)
 		return string(consent) == "true"
 	}
-	must(t, kept.In(dir).Write(kept.FollowingFile, []byte("true")))
+	must(t, nodestate.In(dir).Write(nodestate.FollowingFile, []byte("true")))
 	time.Sleep(20 * time.Millisecond) // the times of files are coarse
 	copied := t.TempDir()
 	if must(t, os.CopyFS(copied, os.DirFS(dir))); follows(copied) || !follows(dir) {
 		t.Fatal("the copy follows, or the original does not")
 	}
-	if must(t, kept.In(copied).Write(kept.FollowingFile, []byte("true"))); !follows(copied) {
+	if must(t, nodestate.In(copied).Write(nodestate.FollowingFile, []byte("true"))); !follows(copied) {
 		t.Error("its keeper cannot agree again")
 	}
 }
 
 func TestARestoreKeepsAKeyThatWasAddedByHandBeforeTheUpgrade(t *testing.T) {
 	dir, a, b, c := t.TempDir(), NewS3Key("a"), NewS3Key("b"), NewS3Key("c")
-	must(t, kept.Begin(dir))
+	must(t, nodestate.Begin(dir))
 	edited := s3KeyList{Format: format, Edition: "of 0.5", Keys: []S3Key{a, b}}
-	must(t, errors.Join(kept.In(dir).Write(S3KeysFile, encodeJSON(edited)), writeJSON(dir, S3KeysFile, edited)))
+	must(t, errors.Join(nodestate.In(dir).Write(S3KeysFile, encodeJSON(edited)), writeJSON(dir, S3KeysFile, edited)))
 	restore := openKeys(t, dir)
 	must(t, SaveS3Keys(dir, []S3Key{a, b, c}))
 	restore(a)

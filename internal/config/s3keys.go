@@ -12,7 +12,7 @@ import (
 	"slices"
 	"sync"
 
-	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/nodestate"
 	"keyroute.example/keyroute/internal/safefile"
 )
 
@@ -84,7 +84,7 @@ func readS3KeyFiles(dir string) (files s3KeyFiles, err error) {
 		return s3KeyFiles{}, err
 	}
 	// This comes second, as it is written first: a copy that is older than the list would pass for the truth.
-	if own := kept.In(dir); own.Begun() {
+	if own := nodestate.In(dir); own.Begun() {
 		if files.texts, err = readTexts(dir, S3KeysFile); err != nil {
 			return s3KeyFiles{}, err
 		}
@@ -124,7 +124,7 @@ func SaveS3Keys(dir string, keys []S3Key) error {
 	if err := list.validate(); err != nil {
 		return err
 	}
-	if own := kept.In(dir); own.Begun() {
+	if own := nodestate.In(dir); own.Begun() {
 		list.Edition = rand.Text()[:16]
 		if err := keepList(own, list); err != nil {
 			return err
@@ -137,7 +137,7 @@ func SaveS3Keys(dir string, keys []S3Key) error {
 // restore. It never replaces a file that is in the middle of being saved.
 func KeepS3Keys(dir string) error {
 	files, err := readS3KeyFiles(dir)
-	own := kept.In(dir)
+	own := nodestate.In(dir)
 	if err != nil || !own.Begun() { // the gateway reports a list that it cannot read
 		return nil
 	}
@@ -183,7 +183,7 @@ func (f s3KeyFiles) takeEdit(dir string) error {
 		f.texts.see(before) // as a command or the node has saved it
 	}
 	unnoted := f.texts.write(dir, S3KeysFile) // which must not hold up a removal
-	if err := keepList(kept.In(dir), edited); err != nil {
+	if err := keepList(nodestate.In(dir), edited); err != nil {
 		return err
 	}
 	if !slices.Equal(edited.Keys, f.shown.Keys) {
@@ -237,7 +237,7 @@ func S3KeyLookup(dir string, report func(error)) func(id string) (S3Key, error) 
 		mu.Lock()
 		defer mu.Unlock()
 		if err == nil && mayBeCopy {
-			err = kept.CheckOriginal(dir)
+			err = nodestate.CheckOriginal(dir)
 			mayBeCopy = err != nil
 		}
 		if err == nil && (info == nil || read == nil || !os.SameFile(read, info) ||
@@ -246,7 +246,7 @@ func S3KeyLookup(dir string, report func(error)) func(id string) (S3Key, error) 
 			keys, err = S3Keys(dir)
 		}
 		_, unread := errors.AsType[*fs.PathError](err)
-		unread = unread || errors.Is(err, kept.ErrCopy)
+		unread = unread || errors.Is(err, nodestate.ErrCopy)
 		if err != nil && !(unread && failing) && report != nil {
 			report(err)
 		}

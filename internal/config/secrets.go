@@ -8,7 +8,7 @@ import (
 	"io/fs"
 	"os"
 
-	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/nodestate"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -39,7 +39,7 @@ func SaveDeviceSecret(dir string, s identity.Secret) error { return writeSecret(
 func SaveMemberSecret(dir string, s identity.Secret) error { return writeSecret(dir, MemberFile, s) }
 
 func readSecret(dir, name, advice string) (identity.Secret, error) {
-	path, err := kept.In(dir).Find(name)
+	path, err := nodestate.In(dir).Find(name)
 	if err != nil {
 		return identity.Secret{}, err
 	}
@@ -73,5 +73,5 @@ func writeSecret(dir, name string, s identity.Secret) error {
 	if err := os.MkdirAll(dir, 0o700); err != nil {
 		return err
 	}
-	return kept.In(dir).Write(name, fmt.Appendf(nil, "%s%x%s\n", secretPrefix, s.Seed(), s.Key()))
+	return nodestate.In(dir).Write(name, fmt.Appendf(nil, "%s%x%s\n", secretPrefix, s.Seed(), s.Key()))
 }

@@ -9,7 +9,7 @@ import (
 	"keyroute.example/keyroute/internal/api"
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/era"
-	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/nodestate"
 	"keyroute.example/keyroute/internal/paste"
 	"keyroute.example/keyroute/internal/roster"
 )
@@ -18,7 +18,7 @@ import (
 func TestARecoveredDeviceThatReachedNobodyHoldsNoLaterEra(t *testing.T) {
 	s := newSetup(t)
 	must(t, setUpCommands()["recover"](s))
-	held, err := os.ReadFile(kept.In(s.Dir).Path(era.FileName))
+	held, err := os.ReadFile(nodestate.In(s.Dir).Path(era.FileName))
 	if os.IsNotExist(err) {
 		return
 	}

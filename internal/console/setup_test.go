@@ -8,7 +8,7 @@ import (
 
 	"keyroute.example/keyroute/internal/api"
 	"keyroute.example/keyroute/internal/config"
-	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/nodestate"
 	"keyroute.example/keyroute/internal/paste"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/rostertest"
@@ -48,7 +48,7 @@ func TestAnInterruptedSetUpCanBeRunAgain(t *testing.T) {
 			s := newSetup(t)
 			must(t, interrupted(s))
 			must(t, os.Remove(filepath.Join(s.Dir, "device.key"))) // which is written last but for this:
-			must(t, os.RemoveAll(filepath.Join(s.Dir, kept.Name)))
+			must(t, os.RemoveAll(filepath.Join(s.Dir, nodestate.Name)))
 			old, _ := os.ReadFile(filepath.Join(s.Dir, "member.key"))
 			if err := again(s); err != nil {
 				t.Errorf("%s after %s: %v", second, first, err)

@@ -26,16 +26,16 @@ var (
 
 // Block describes a block, in the replies to GET /v1/locate and, one to a line, GET /v1/blocks.
 type Block struct {
-	ID       string    `json:"id"`
-	Volume   uint16    `json:"volume"`
-	Size     int       `json:"size"`
-	Stored   time.Time `json:"stored,omitzero"`     // when this host wrote its copy
-	Path     string    `json:"path,omitempty"`      // the file that holds this host's copy
-	Spare    bool      `json:"spare,omitempty"`     // it counts towards no promise
-	StandIn  bool      `json:"stand_in,omitempty"`  // it is held for a required host, and goes there when it can
-	HandedOn bool      `json:"handed_on,omitempty"` // it has gone there; listed only with ?handed_on
-	Parity   bool      `json:"parity,omitempty"`    // it is a row of a stripe
-	Stripe   []string  `json:"stripe,omitempty"`    // the 16 slices that such a row is worked out from; a short stripe lacks the last
+	ID        string    `json:"id"`
+	Volume    uint16    `json:"volume"`
+	Size      int       `json:"size"`
+	Stored    time.Time `json:"stored,omitzero"`     // when this host wrote its copy
+	Path      string    `json:"path,omitempty"`      // the file that holds this host's copy
+	Spare     bool      `json:"spare,omitempty"`     // it counts towards no promise
+	StandIn   bool      `json:"stand_in,omitempty"`  // it is held for a required host, and goes there when it can
+	HandedOff bool      `json:"handed_on,omitempty"` // it has gone there; listed only with ?handed_on
+	Parity    bool      `json:"parity,omitempty"`    // it is a row of a stripe
+	Stripe    []string  `json:"stripe,omitempty"`    // the 16 slices that such a row is worked out from; a short stripe lacks the last
 }
 
 // Location is the reply to GET /v1/locate?bucket=&key=.
@@ -157,10 +157,10 @@ func blocks(n *node.Node, w http.ResponseWriter, r *http.Request) {
 		}
 	}
 	if r.URL.Query().Has("handed_on") {
-		for _, info := range n.Host().Repair.HandedOn() {
+		for _, info := range n.Host().Repair.HandedOff() {
 			if out.Encode(Block{ID: blockName(info.ID,
 				info.Volume), Volume: uint16(info.Volume), Size: info.Size, Stored: info.Stored,
-				HandedOn: true}) != nil {
+				HandedOff: true}) != nil {
 				panic(http.ErrAbortHandler)
 			}
 		}

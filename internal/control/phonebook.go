@@ -14,7 +14,7 @@ import (
 
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/config"
-	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/nodestate"
 	"keyroute.example/keyroute/internal/wake"
 )
 
@@ -55,11 +55,11 @@ func (all *phones) save(dir string) error {
 			pairings = append(pairings, p.pairing)
 		}
 	}
-	return kept.In(dir).Write(config.PhonesFile, codec.Marshal(pairings))
+	return nodestate.In(dir).Write(config.PhonesFile, codec.Marshal(pairings))
 }
 
 func (all *phones) load(dir string) error {
-	data, err := kept.In(dir).Read(config.PhonesFile)
+	data, err := nodestate.In(dir).Read(config.PhonesFile)
 	if err != nil {
 		return err
 	}
@@ -101,7 +101,7 @@ func (all *phones) isEmpty() bool {
 }
 
 func (all *phones) listen(ctx context.Context, site Site) {
-	if kept.CheckOriginal(site.Dir) != nil { // one may have been revoked since the copy was made
+	if nodestate.CheckOriginal(site.Dir) != nil { // one may have been revoked since the copy was made
 		return
 	}
 	all.mu.Lock()

@@ -8,7 +8,7 @@ import (
 	"sync/atomic"
 
 	"keyroute.example/keyroute/internal/codec"
-	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/nodestate"
 	"keyroute.example/keyroute/internal/phrase"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/statement"
@@ -28,12 +28,12 @@ var ErrLacking = errors.New("this device lacks your newest key: run `keyroute de
 
 func save(dir string, l link) error {
 	key := l.secret().Key()
-	return kept.In(dir).Write(FileName, fmt.Appendf(nil, fileForm, l.number, l.seed, key[:]))
+	return nodestate.In(dir).Write(FileName, fmt.Appendf(nil, fileForm, l.number, l.seed, key[:]))
 }
 
 // load gives era 0 for a file that is missing or damaged. The roster or the phrase then replaces it.
 func load(dir string) (link, error) {
-	data, err := kept.In(dir).Read(FileName)
+	data, err := nodestate.In(dir).Read(FileName)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return link{}, err
 	}

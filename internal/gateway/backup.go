@@ -9,7 +9,7 @@ import (
 
 	"keyroute.example/keyroute/internal/backup"
 	"keyroute.example/keyroute/internal/config"
-	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/nodestate"
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/undo"
 	"keyroute.example/keyroute/internal/roster"
@@ -26,7 +26,7 @@ func (g *Gateway) openBackup(cfg Config, s3 http.Handler) {
 			if err := cfg.AwaitKeys(); err != nil {
 				return err
 			}
-			return kept.CheckOriginal(cfg.Dir)
+			return nodestate.CheckOriginal(cfg.Dir)
 		},
 		IsRetired: func(repository string) bool {
 			view := cfg.Roster.Current()

@@ -50,7 +50,7 @@ type batcher struct {
 
 func newBatcher() *batcher {
 	places, _ := lru.New[Stamp, *batchPlace](keptPlaces) // fails only for a size below one
-	prepared, _ := lru.New[Stamp, *preparation](keptTickets)
+	prepared, _ := lru.New[Stamp, *preparation](keptCerts)
 	return &batcher{
 		places: places, prepared: prepared, sending: semaphore.NewWeighted(batchBytes), alone: semaphore.NewWeighted(loneWrites),
 	}
@@ -58,8 +58,8 @@ func newBatcher() *batcher {
 
 // batchKind is what the writes of a batch have in common.
 type batchKind struct {
-	bucket Bucket
-	bars   bool
+	bucket   Bucket
+	barriers bool
 }
 
 // batch is the answers of a majority to one request for many stamps.
@@ -127,7 +127,7 @@ func (c *Client) joinBatch(ctx context.Context, kind batchKind, name Name, wait 
 
 func (c *Client) reserveBatch(ctx context.Context, kind batchKind, places []*batchPlace) {
 	bucket := kind.bucket
-	q := wire.ReserveBatchRequest{Bucket: bucket, Countersigns: c.countersigner() != nil, Bars: kind.bars}
+	q := wire.ReserveBatchRequest{Bucket: bucket, Countersigns: c.countersigner() != nil, Barriers: kind.barriers}
 	for _, p := range places {
 		q.Names = append(q.Names, record.NameStamp{Name: p.name, Stamp: Stamp{Tie: p.tie}})
 	}
@@ -157,7 +157,7 @@ func fitsRequest(reply wire.ReserveBatchReply, q wire.ReserveBatchRequest) bool 
 		return claim.Name == asked.Name && claim.Stamp.Tie == asked.Stamp.Tie
 	}
 	shown := len(reply.Entries)
-	if q.Bars {
+	if q.Barriers {
 		shown = len(reply.Held)
 	}
 	return shown == len(q.Names) && slices.EqualFunc(reply.Claims, q.Names, fits)
@@ -177,7 +177,7 @@ func (p *batchPlace) promised() (Stamp, promised) {
 		claim := a.Body.Claims[p.at]
 		claim.Seen = claim.Seen.At(a.Body.Time)
 		reply := wire.ReserveReply{Counter: claim.Stamp.Counter, Seen: claim.Seen}
-		if b.bars {
+		if b.barriers {
 			reply.Held = a.Body.Held[p.at]
 		} else {
 			reply.Entry = a.Body.Entries[p.at]
@@ -190,11 +190,11 @@ func (p *batchPlace) promised() (Stamp, promised) {
 // signInBatch signs a draft, and gives the place its body unless that is too large for a batch.
 func (c *Client) signInBatch(d *draft, p *batchPlace) error {
 	stamp, result := p.promised()
-	ticket := ticketOf(result, stamp)
-	if err := c.sign(d, ticket); err != nil {
+	cert := certOf(result, stamp)
+	if err := c.sign(d, cert); err != nil {
 		return err
 	}
-	p.pledged = len(ticket.ForPut(d.Record, c.family.config.Now()).Pledges) > 0
+	p.pledged = len(cert.ForPut(d.Record, c.family.config.Now()).Pledges) > 0
 	d.epoch = result.Config.Epoch
 	if len(d.body) <= wire.MaxBatched {
 		p.body, p.endorsed = d.body, d.endorsedIn != 0
@@ -225,7 +225,7 @@ func (c *Client) sendInBatch(ctx context.Context, d *draft, p *batchPlace) (Stam
 		return Stamp{}, err
 	}
 	defer c.batcher.alone.Release(1)
-	return c.send(ctx, d, wire.Ticket{})
+	return c.send(ctx, d, wire.Cert{})
 }
 
 // request is that of the batch's put, still without bodies.

@@ -158,7 +158,7 @@ func TestABatchsTicketIsGoodOnlyForWhatAMajoritySigned(t *testing.T) {
 		}
 		honest := func(*wire.PutBatchRequest, *index.Record) {}
 		if stores(s.Gateway("owner"), honest) || !stores(s.gw, honest) {
-			s.t.Fatal("the ticket must be good for its own device alone")
+			s.t.Fatal("the certificate must be good for its own device alone")
 		}
 	})
 }

@@ -28,7 +28,7 @@ func TestANightIsServedThoughBedtimeTakesAMinute(t *testing.T) {
 		// The outer test waits for the inner one, which is parallel.
 		t.Run(name, func(t *testing.T) { t.Run("bedtime", func(t *testing.T) { closeLidsWithinAMinute(t, order) }) })
 	}
-	evening("one bench last", sleepiestBenchLast)
+	evening("one bench last", sleepiestReplicaSetLast)
 	for seed := uint64(0); seed < *evenings && !t.Failed(); seed++ {
 		evening(fmt.Sprint(seed), shuffled(seed))
 	}
@@ -43,12 +43,12 @@ func shuffled(seed uint64) lidOrder {
 	}
 }
 
-// sleepiestBenchLast ends the evening with a burst of one partition's lids. By then its majority must be seats that never sleep.
-func sleepiestBenchLast(s scene, sleepers []*indextest.Host) []*indextest.Host {
+// sleepiestReplicaSetLast ends the evening with a burst of one partition's lids. By then its majority must be seats that never sleep.
+func sleepiestReplicaSetLast(s scene, sleepers []*indextest.Host) []*indextest.Host {
 	var last []*indextest.Host
 	for _, bucket := range s.All {
-		bench := ranking.New(s.Roster).Of(bucket.Partition()).Bench()
-		benched := slices.DeleteFunc(slices.Clone(sleepers), func(h *indextest.Host) bool { return !slices.Contains(bench, h.Key) })
+		replicaSet := ranking.New(s.Roster).Of(bucket.Partition()).ReplicaSet()
+		benched := slices.DeleteFunc(slices.Clone(sleepers), func(h *indextest.Host) bool { return !slices.Contains(replicaSet, h.Key) })
 		if len(benched) > len(last) {
 			last = benched
 		}

@@ -20,8 +20,8 @@ import (
 	"keyroute.example/keyroute/mesh/pace"
 )
 
-func (s scene) bench() (hosts []*indextest.Host) {
-	for _, key := range ranking.New(s.Roster).Of(s.Bucket.Partition()).Bench() {
+func (s scene) replicaSet() (hosts []*indextest.Host) {
+	for _, key := range ranking.New(s.Roster).Of(s.Bucket.Partition()).ReplicaSet() {
 		hosts = append(hosts, s.Host(key))
 	}
 	return hosts
@@ -38,14 +38,14 @@ func (s scene) awaitSeats(n int) {
 	s.Await(2*time.Minute, fmt.Sprint(n, " seats"), func() bool { return len(s.Seats()) == n && s.Converged() })
 }
 
-// stock writes records straight into the bench's files.
+// stock writes records straight into the replica set's files.
 func (s scene) stock(records int) {
 	items := make([]record.Item, records)
 	for i := range items {
 		r := index.Record{Entry: index.Entry{Name: name(fmt.Sprint("stock", i)), Stamp: index.Lookup{}.Next()}}
 		items[i], _ = record.Sign(s.gw.Member, s.Bucket, r, 1, nil)
 	}
-	for _, h := range s.bench() {
+	for _, h := range s.replicaSet() {
 		err := h.Server.Store.Update(s.Bucket.Partition(), func(tx *store.Tx) error {
 			for _, item := range items {
 				tx.Merge(item)
@@ -59,11 +59,11 @@ func (s scene) stock(records int) {
 	}
 }
 
-// slowCopies gives the hosts beyond the bench lines on which no copy ends.
+// slowCopies gives the hosts beyond the replica set lines on which no copy ends.
 func (s scene) slowCopies() {
-	bench := s.bench()
+	replicaSet := s.replicaSet()
 	s.drop(func(from identity.Key, call rpc.Call) bool {
-		copying := call.Class != pace.Index && among(s.Hosts, from) && !among(bench, from)
+		copying := call.Class != pace.Index && among(s.Hosts, from) && !among(replicaSet, from)
 		if copying {
 			time.Sleep(50 * time.Second)
 		}
@@ -78,7 +78,7 @@ func TestAChangeWaitsForNoCopy(t *testing.T) {
 			play(t, indextest.Options{Homes: 12, Hints: true}, func(s scene) {
 				s.stock(records)
 				s.slowCopies()
-				for _, h := range s.bench()[:4] {
+				for _, h := range s.replicaSet()[:4] {
 					h.Sleep()
 					s.replaced(7*time.Second, h)
 				}
@@ -118,7 +118,7 @@ func TestLaptopsThatStayAwakeAreSeatedByDayAndTheNightCopiesNothing(t *testing.T
 		s.within(2*time.Second, "a write", func() { s.put("b", "1") })
 		s.servesAtNight()
 		s.expect(s.Gateway("owner"), "a", "1")
-		if holders := len(s.withRecords()); before != 8 || holders > (seat.Scene{Homes: s.Homes, Strict: true}).Bench() {
+		if holders := len(s.withRecords()); before != 8 || holders > (seat.Scene{Homes: s.Homes, Strict: true}).ReplicaSet() {
 			s.t.Errorf("%d laptops hold the partition, which had %d seats while it was empty", holders, before)
 		}
 	})

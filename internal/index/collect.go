@@ -176,7 +176,7 @@ func (c *Client) filed(ctx context.Context, partition uint16, from, into roster.
 	request := wire.FiledRequest{Partition: partition, From: from.ID, Into: into.ID}
 	var answered []identity.Key
 	turnout, all := Turnout{}, true
-	for key, a := range askEach(ctx, judge.Endpoint, wire.Filed, request, panel.WithBench(len(panel.Hosts)), judge.Asleep) {
+	for key, a := range askEach(ctx, judge.Endpoint, wire.Filed, request, panel.WithReplicaSet(len(panel.Hosts)), judge.Asleep) {
 		turnout[key] = a.err == nil
 		if a.err == nil {
 			answered = append(answered, key)
@@ -192,7 +192,7 @@ func (c *Client) namedOnLaptops(ctx context.Context, partition uint16, uploads [
 	panel, named := judge.Open(partition).Panel, map[[16]byte]bool{}
 	for batch := range slices.Chunk(uploads, wire.MaxUploads) {
 		request := wire.NeededRequest{News: wire.News{Partition: partition}, Uploads: batch}
-		for _, a := range askEach(ctx, judge.Endpoint, wire.Needed, request, panel.WithBench(len(panel.Hosts)), judge.Asleep) {
+		for _, a := range askEach(ctx, judge.Endpoint, wire.Needed, request, panel.WithReplicaSet(len(panel.Hosts)), judge.Asleep) {
 			for _, id := range a.reply {
 				named[id] = named[id] || slices.Contains(batch, id)
 			}

@@ -25,8 +25,8 @@ type Cursor struct {
 	ranges map[record.Range]seenRange
 	stamps *scratch.File
 	sum    record.Tally
-	marks  map[Name]snapshot.Mark // see Freeze
-	rounds int                    // changes the lead, in case the last one sent a damaged entry
+	marks  map[Name]snapshot.Entry // see Freeze
+	rounds int                     // changes the lead, in case the last one sent a damaged entry
 }
 
 // seenRange is what a follower has of one range.
@@ -38,13 +38,13 @@ type seenRange struct {
 
 // Freeze returns the digest of all the stamps seen so far. Until Thaw, Marks says how those differ from the present ones.
 func (c *Cursor) Freeze() record.Sum {
-	c.marks = map[Name]snapshot.Mark{}
+	c.marks = map[Name]snapshot.Entry{}
 	return c.sum.Sum()
 }
 
 // Marks says how each name that has changed stood at Freeze. It calls every record live, which at worst has a listing
 // hide a name that is gone anyway.
-func (c *Cursor) Marks() []snapshot.Mark { return slices.Collect(maps.Values(c.marks)) }
+func (c *Cursor) Marks() []snapshot.Entry { return slices.Collect(maps.Values(c.marks)) }
 
 // Thaw ends a Freeze.
 func (c *Cursor) Thaw() { c.marks = nil }
@@ -83,7 +83,7 @@ func (c *Cursor) advance(span record.Range, sum *record.Sum, was, now map[Name]S
 		}
 		c.sum.Change(record.Key{Bucket: span.Bucket, Name: name}, was[name], now[name])
 		if _, marked := c.marks[name]; c.marks != nil && !marked {
-			c.marks[name] = snapshot.Mark{Name: name, Stamp: was[name], Live: !was[name].IsZero()}
+			c.marks[name] = snapshot.Entry{Name: name, Stamp: was[name], Live: !was[name].IsZero()}
 		}
 	}
 	return nil

@@ -156,7 +156,7 @@ func TestALongForgottenForgeryDeletesNothing(t *testing.T) {
 }
 
 // The write is on three seats of five, of which two then sleep. It looks just like a forgery.
-// That is so only below level 4, where seats keep no tickets.
+// That is so only below level 4, where seats keep no certificates.
 func TestTheLastWriteOfARevokedDeviceIsKept(t *testing.T) {
 	for title, end := range map[string]func(scene, []*indextest.Host){
 		"one wakes":       func(_ scene, sleepers []*indextest.Host) { sleepers[0].Wake() },

@@ -22,13 +22,13 @@ func (c *Client) termsOf(bucket Bucket, epoch uint64, body []byte) (terms record
 	return terms, err
 }
 
-// endorse gives a signed draft an endorsement of the ticket's epoch, if it needs one. request is that of its put.
+// endorse gives a signed draft an endorsement of the certificate's epoch, if it needs one. request is that of its put.
 func (c *Client) endorse(ctx context.Context, d *draft, request wire.PutRequest) error {
-	ticket := request.Ticket
-	if !ticket.Strict || d.endorsedIn == ticket.Epoch {
+	cert := request.Cert
+	if !cert.Strict || d.endorsedIn == cert.Epoch {
 		return nil
 	}
-	terms, err := c.termsOf(d.bucket, ticket.Epoch, d.body)
+	terms, err := c.termsOf(d.bucket, cert.Epoch, d.body)
 	if err != nil {
 		return err
 	}
@@ -36,15 +36,15 @@ func (c *Client) endorse(ctx context.Context, d *draft, request wire.PutRequest)
 	result, err := quorum.Round[wire.PutRequest, identity.Signature]{
 		Method: wire.Endorse, Partition: d.bucket.Partition(), Body: request, Write: true, Few: record.Endorsers,
 		Valid: func(from identity.Key, epoch uint64, signature identity.Signature) bool {
-			return epoch == ticket.Epoch && terms.SignedBy(from, signature)
+			return epoch == cert.Epoch && terms.SignedBy(from, signature)
 		},
 	}.Run(ctx, c.directory)
 	if err != nil {
 		return err
 	}
-	body, err := c.endorsed(d.item(), ticket.Epoch, result.Answers)
+	body, err := c.endorsed(d.item(), cert.Epoch, result.Answers)
 	if err == nil {
-		d.body, d.endorsedIn = body, ticket.Epoch
+		d.body, d.endorsedIn = body, cert.Epoch
 	}
 	return err
 }

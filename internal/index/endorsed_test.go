@@ -74,7 +74,7 @@ func (s scene) swapBody(h *indextest.Host, twin record.Item) {
 	}), nil)
 }
 
-// The liar is the only carrier that is awake in the morning, among hosts that lack the record.
+// The liar is the only parked replica that is awake in the morning, among hosts that lack the record.
 func TestNoCarrierSwapsTheContentsOfAParkedWrite(t *testing.T) {
 	for _, writtenAt := range []level.Level{level.Checks, level.Fourth} {
 		t.Run(fmt.Sprint("written at level ", writtenAt), func(t *testing.T) {
@@ -202,7 +202,7 @@ func TestASeatStoresNoRecordWithoutItsEndorsement(t *testing.T) {
 			bare, _ := record.Sign(s.gw.Member, s.Bucket, signed.Record, signed.Generation, nil)
 			q.Body.Body = bare.Body
 			reply, _ := wire.Put.Call(s.t.Context(), s.gw.Endpoint, rpc.Call{To: call.To}, q)
-			refused <- reply.Head.Status
+			refused <- reply.Header.Status
 			return false
 		})
 		s.put("a", "2")
@@ -232,10 +232,10 @@ func TestAnEndorsementStandsForATicketOnlyAsFarAsItCan(t *testing.T) {
 				}
 				epoch := s.Latest().Epoch
 				q := wire.Request[wire.PutRequest]{Partition: s.Bucket.Partition(), Epoch: epoch}
-				q.Body = wire.PutRequest{Bucket: s.Bucket, Body: item.Body, Ticket: wire.Ticket{Epoch: epoch}}
+				q.Body = wire.PutRequest{Bucket: s.Bucket, Body: item.Body, Cert: wire.Cert{Epoch: epoch}}
 				reply, err := wire.Put.Call(s.t.Context(), sender.Endpoint, rpc.Call{To: seats[1].Key}, q)
-				if err != nil || reply.Head.Status != want {
-					s.t.Errorf("the status is %d, not %d: %v", reply.Head.Status, want, err)
+				if err != nil || reply.Header.Status != want {
+					s.t.Errorf("the status is %d, not %d: %v", reply.Header.Status, want, err)
 				}
 			})
 		})

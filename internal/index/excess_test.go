@@ -39,7 +39,7 @@ func TestALyingSeatCannotPassOnRecordsWithoutLimit(t *testing.T) {
 		"catch-up": 3 * quota, "write-back": 3 * quota, "policy": 3 * quota, "invented owners": quota, "notes that never expire": 2048,
 	} {
 		t.Run(way, func(t *testing.T) {
-			play(t, indextest.Options{Homes: 5, Level: level.Checks}, func(s scene) { // or it would take none without tickets
+			play(t, indextest.Options{Homes: 5, Level: level.Checks}, func(s scene) { // or it would take none without certificates
 				s.Roster.SetQuota(1)
 				l := s.corrupt()
 				keeper, victim := s.Gateway(fmt.Sprint("home ", l.self.Home)), l.honest[0]

@@ -94,7 +94,7 @@ func (c *Client) unopposed(
 	panel := judge.Open(epoch.Partition).Panel
 	request := wire.NeededRequest{News: wire.News{Partition: epoch.Partition, Epoch: epoch.Epoch, Chain: chain}, Uploads: garbage}
 	// The seats are asked again, for the records that they have set aside. They have just answered, so they are awake.
-	hosts := append(epoch.Keys(), slices.DeleteFunc(panel.WithBench(panel.Homes), epoch.Has)...)
+	hosts := append(epoch.Keys(), slices.DeleteFunc(panel.WithReplicaSet(panel.Homes), epoch.Has)...)
 	asleep := func(key identity.Key) bool { return !epoch.Has(key) && judge.Asleep(key) }
 	var vouched []identity.Key
 	turnout, needed := Turnout{}, map[[16]byte]bool{}

@@ -20,13 +20,13 @@ func TestAPartitionGoesOnThoughAMinorityHasVotedToParkOtherRecords(t *testing.T)
 		seats, p, before := s.Seats(), s.Bucket.Partition(), s.Latest().Epoch
 		s.abandon(seats[len(seats)-1], "b", "failed")
 		s.abandon(seats[len(seats)-2], "c", "failed")
-		wardens := ranking.New(s.Roster).Of(p).Wardens()
+		restartVoters := ranking.New(s.Roster).Of(p).RestartVoters()
 		for i, h := range seats {
 			s.want(h.Server.Store.Update(p, func(tx *store.Tx) error {
 				state := tx.State()
 				state.Promised = seat.Ballot{Round: 1, Boot: 1}
 				if i > 0 && i < len(seats)/2 {
-					parking := seat.Link{Config: state.Config.Park(wardens, tx.Sum(), 0), Ballot: state.Promised}
+					parking := seat.Link{Config: state.Config.Park(restartVoters, tx.Sum(), 0), Ballot: state.Promised}
 					state.Accepted = &seat.Proposal{Link: parking, Sum: tx.Sum()}
 				}
 				tx.SetState(state)

@@ -82,13 +82,13 @@ func TestWardensSayThatNobodyHasBroughtTheRecords(t *testing.T) {
 	play(t, large, func(s scene) {
 		p, parked := s.Bucket.Partition(), s.chainOf(s.park()[0])
 		time.Sleep(2 * time.Minute)
-		carriers := s.holdersOf(parked)
+		parkedReplicas := s.holdersOf(parked)
 		if h := s.halts(); h.Uncarried+h.Hopeless > 0 {
 			s.t.Errorf("at night: %+v", h)
 		}
 		news := wire.News{Partition: p, Chain: parked}
-		s.wakeAllBut(carriers...)
-		for _, h := range s.except(carriers...) {
+		s.wakeAllBut(parkedReplicas...)
+		for _, h := range s.except(parkedReplicas...) {
 			if _, err := wire.Exchange.Call(s.t.Context(), s.gw.Endpoint, rpc.Call{To: h.Key}, news); err != nil {
 				s.t.Fatal(err)
 			}

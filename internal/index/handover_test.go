@@ -135,12 +135,12 @@ func TestALaptopThatRetiresLeavesItsWritesToBeFound(t *testing.T) {
 func TestACarrierRetiresOnlyInTheMorning(t *testing.T) {
 	long(t)
 	play(t, large, func(s scene) {
-		carrier := s.park()[0]
-		if s.retires(carrier) {
-			s.t.Fatal("a carrier of a parked partition may be unplugged")
+		parkedReplica := s.park()[0]
+		if s.retires(parkedReplica) {
+			s.t.Fatal("a parked replica of a parked partition may be unplugged")
 		}
 		s.wakeAllBut()
-		s.Await(3*time.Minute, "retirement", func() bool { return s.retires(carrier) })
+		s.Await(3*time.Minute, "retirement", func() bool { return s.retires(parkedReplica) })
 	})
 }
 

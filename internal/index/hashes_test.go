@@ -36,8 +36,8 @@ func TestAPartitionThatWasParkedBelowTheFourthLevelStartsAboveIt(t *testing.T) {
 	below := large
 	below.Level = level.Checks
 	play(t, below, func(s scene) {
-		carriers := s.park()
-		if s.epochOf(carriers[0]).Hashed() {
+		parkedReplicas := s.park()
+		if s.epochOf(parkedReplicas[0]).Hashed() {
 			s.t.Fatal("the parked epoch has a hash")
 		}
 		s.Roster.SetLevel(level.Fourth)

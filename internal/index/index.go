@@ -37,7 +37,7 @@ type Ungranted = quorum.Ungranted
 
 // Errors of writes that race with another device's.
 var (
-	// ErrOutranked means that a record has met a conditional write's bar. It may or may not take effect.
+	// ErrOutranked means that a record has met a conditional write's barrier. It may or may not take effect.
 	ErrOutranked = errors.New("other devices are changing the same record")
 	// ErrDeleted means that a write had no effect, as its bucket was deleted first.
 	ErrDeleted = errors.New("the bucket was deleted during the write")
@@ -141,7 +141,7 @@ type Index interface {
 	// written only in this way. For an edit that is Retried, Refused also says that no earlier call has taken effect.
 	Update(ctx context.Context, bucket Bucket, name Name, edit Edit) (Result, error)
 	// Fence returns once an epoch has ended, and has the seats end it. A reader may end only that of the bucket's policy.
-	// Each record that was sent in it has then taken effect, or never will under its ticket.
+	// Each record that was sent in it has then taken effect, or never will under its certificate.
 	Fence(ctx context.Context, bucket Bucket, epoch uint64) error
 	// Changes passes apply every entry, tombstones included, that the cursor has not seen, in batches, one
 	// call at a time. Once it returns, a follower that keeps the highest stamp of each name has every

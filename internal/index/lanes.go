@@ -61,7 +61,7 @@ func (l *lanes) resume(name fullName) (end func()) {
 	}
 }
 
-// awaitResumed has a new plain write wait for those of its name that go on as updates. Their bars would stop it, so that
+// awaitResumed has a new plain write wait for those of its name that go on as updates. Their barriers would stop it, so that
 // it became one more. And it would cost them their attempts, as each must first write the newest record back.
 func (l *lanes) awaitResumed(ctx context.Context, name fullName) error {
 	l.mu.Lock()

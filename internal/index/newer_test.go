@@ -57,7 +57,7 @@ func TestASeatTakesNoRecordWithAnUnknownField(t *testing.T) {
 			if err != nil {
 				s.t.Fatal(err)
 			}
-			return reply.Head.Status
+			return reply.Header.Status
 		}
 		if status := writeBack(s.withField(item, 999)); status != wire.Rejected {
 			s.t.Fatal("with the field:", status)

@@ -31,7 +31,7 @@ func TestSeatsCallALockOutbidOnlyToAWriterThatAsks(t *testing.T) {
 				return nil
 			}), nil)
 			reply, err := wire.Put.Call(ctx, s.gw.Endpoint, rpc.Call{To: h.Key}, q)
-			if err != nil || reply.Head.Status != wire.OK || reply.Body.Outranked {
+			if err != nil || reply.Header.Status != wire.OK || reply.Body.Outranked {
 				s.t.Fatalf("the seat answers %+v, %v", reply, err)
 			}
 		}

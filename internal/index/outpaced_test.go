@@ -41,7 +41,7 @@ func TestABucketOutlastsSeatsThatSleepFasterThanItIsCopied(t *testing.T) {
 	play(t, indextest.Options{Homes: 19, Hints: true}, func(s scene) {
 		s.stock(1000)
 		s.slowCopies()
-		for _, h := range s.bench()[:10] {
+		for _, h := range s.replicaSet()[:10] {
 			h.Sleep()
 			time.Sleep(7 * time.Second)
 		}

@@ -8,7 +8,7 @@ import (
 	"keyroute.example/keyroute/internal/index/indextest"
 )
 
-// changeWithout has an epoch begin while one of three seats is away. That one returns unsure, and takes the others' records.
+// changeWithout has an epoch begin while one of three seats is away. That one returns diverged, and takes the others' records.
 func (s scene) changeWithout(away *indextest.Host) {
 	s.t.Helper()
 	epoch := s.Latest().Epoch
@@ -21,7 +21,7 @@ func (s scene) changeWithout(away *indextest.Host) {
 	s.Await(time.Minute, "its return", s.Converged)
 }
 
-// A bar on two seats stops the write, so that only the third has it when a plain write replaces it.
+// A barrier on two seats stops the write, so that only the third has it when a plain write replaces it.
 func TestAnOvertakenWriteOutlastsAChangeWithoutItsSeat(t *testing.T) {
 	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
 		s.put("k", "old")

@@ -185,15 +185,15 @@ func TestARefusalTakesThreeSecondsJustAfterTheLidsClose(t *testing.T) {
 	})
 }
 
-// Five of the bench never sleep. Of the other thirteen, eight go one by one, and the rest at once. It is not yet night.
+// Five of the replica set never sleep. Of the other thirteen, eight go one by one, and the rest at once. It is not yet night.
 func TestAShrinkingEpochDoesNotLeaveHalfOfItsSeatsToSleepers(t *testing.T) {
 	play(t, large, func(s scene) {
-		for _, h := range s.bench()[:5] {
+		for _, h := range s.replicaSet()[:5] {
 			h.SetHabit(roster.UpEveryNight)
 		}
 		s.put("a", "1")
 		time.Sleep(time.Minute)
-		sleepers := slices.DeleteFunc(s.bench(), func(h *indextest.Host) bool {
+		sleepers := slices.DeleteFunc(s.replicaSet(), func(h *indextest.Host) bool {
 			return s.Roster.Current().Habit(h.Key) == roster.UpEveryNight
 		})
 		for _, h := range sleepers[:8] {
@@ -209,7 +209,7 @@ func TestAShrinkingEpochDoesNotLeaveHalfOfItsSeatsToSleepers(t *testing.T) {
 // Ten seats and a standby are left, and four seats never sleep. One lid closes, and four more do once it has been noticed.
 func TestAShrunkenEpochReplacesASleeperBeforeMoreLidsClose(t *testing.T) {
 	play(t, large, func(s scene) {
-		owls, sleepers := s.bench()[:4], s.bench()[4:]
+		owls, sleepers := s.replicaSet()[:4], s.replicaSet()[4:]
 		s.put("a", "1")
 		holdAwake(owls...)
 		for _, h := range sleepers[:7] {

@@ -33,7 +33,7 @@ const (
 	smallMessage = 16 << 10
 	// These are about what an entry and a mark take in a message.
 	entrySize, markSize = 200, 40
-	// A full pack is part of a large run. It is sent to packHomes seats, and the others copy it once a head names it.
+	// A full pack is part of a large run. It is sent to packHomes seats, and the others copy it once a root names it.
 	// One home's uplink could not send a large bucket to them all.
 	packHomes = 3
 	// publishLinger is how long the slower seats may still take, once a majority has a snapshot.
@@ -163,17 +163,17 @@ func askInTurn[Q, A any](ctx context.Context, c *Client, method rpc.Typed[Q, A],
 }
 
 // Publish implements Listings.
-func (c *Client) Publish(ctx context.Context, d *Delta, packs [][]byte, head *snapshot.Head, marks []snapshot.Mark) error {
+func (c *Client) Publish(ctx context.Context, d *Delta, packs [][]byte, root *snapshot.Root, marks []snapshot.Entry) error {
 	if c.member == nil {
 		return fmt.Errorf("%w: this device holds no member's key", ErrDenied)
 	}
 	request := wire.PublishRequest{Bucket: d.Bucket, Packs: packs}
-	if head != nil {
-		head.Device = c.device
+	if root != nil {
+		root.Device = c.device
 		if c.roster.Current().Level() < level.Fourth {
-			head.Sum = head.Sum.Checksum()
+			root.Sum = root.Sum.Checksum()
 		}
-		request.Snapshot = wire.Marked{Signed: snapshot.Sign(*c.member, d.Bucket.ID(), *head).Signed, Marks: marks}
+		request.Snapshot = wire.Marked{Signed: snapshot.Sign(*c.member, d.Bucket.ID(), *root).Signed, Marks: marks}
 	}
 	size := len(request.Snapshot.Signed) + len(marks)*markSize
 	for _, pack := range packs {
@@ -187,7 +187,7 @@ func (c *Client) Publish(ctx context.Context, d *Delta, packs [][]byte, head *sn
 		Endpoint: c.endpoint, Partition: d.Bucket.Partition(), Seats: len(d.seats), Courier: d.seats[rand.N(d.majority)],
 		Request: request,
 	}
-	if head == nil && size >= snapshot.FullPack {
+	if root == nil && size >= snapshot.FullPack {
 		needed, first, sender = min(needed, packHomes), min(first, packHomes), c.endpoint
 	}
 	send := func(key identity.Key) {

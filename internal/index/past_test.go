@@ -46,18 +46,18 @@ func (s scene) remembers(key string, want ...string) {
 	}
 }
 
-// putEdited sends a record to one seat, after edit has changed what the ticket gives it.
+// putEdited sends a record to one seat, after edit has changed what the certificate gives it.
 func (s scene) putEdited(
 	to *indextest.Host, bucket index.Bucket, r index.Record, edit func(*index.Record), earlier ...wire.Attempt,
 ) wire.Status {
 	s.t.Helper()
-	ticket := s.ticket(s.gw, bucket, r.Entry)
-	r = ticket.Attest(r, time.Now())
+	cert := s.cert(s.gw, bucket, r.Entry)
+	r = cert.Attest(r, time.Now())
 	r.By = index.TagOf(s.gw.Key)
 	edit(&r)
 	item, _ := record.Sign(s.gw.Member, bucket, r, s.Latest().Generation, nil)
 	item = s.Endorse(s.gw.Member, item)
-	request := wire.Request[wire.PutRequest]{Partition: bucket.Partition(), Body: wire.PutRequest{Bucket: bucket, Body: item.Body, Ticket: ticket}}
+	request := wire.Request[wire.PutRequest]{Partition: bucket.Partition(), Body: wire.PutRequest{Bucket: bucket, Body: item.Body, Cert: cert}}
 	request.Body.Earlier = earlier
 	outline, _ := record.OutlineOf(item.Body)
 	asking := request
@@ -66,14 +66,14 @@ func (s scene) putEdited(
 	s.want(err, nil)
 	reply, err := wire.Put.Call(s.t.Context(), s.gw.Endpoint, rpc.Call{To: to.Key}, request)
 	s.want(err, nil)
-	want := reply.Head.Status
+	want := reply.Header.Status
 	if want == wire.OverQuota { // each seat minds its own room, whoever has endorsed the record
 		want = wire.OK
 	}
-	if endorsed.Head.Status != want {
-		s.t.Errorf("its endorsement has status %d, and its put %d", endorsed.Head.Status, reply.Head.Status)
+	if endorsed.Header.Status != want {
+		s.t.Errorf("its endorsement has status %d, and its put %d", endorsed.Header.Status, reply.Header.Status)
 	}
-	return reply.Head.Status
+	return reply.Header.Status
 }
 
 func (s scene) letGo() index.Forget {

@@ -134,8 +134,8 @@ func TestWriteBackNeedsASeatThatHoldsTheRecord(t *testing.T) {
 		reply, err := wire.Put.Call(s.t.Context(), friend.Endpoint, rpc.Call{To: seat.Key}, wire.Request[wire.PutRequest]{
 			Partition: s.Bucket.Partition(), Body: wire.PutRequest{Bucket: s.Bucket, Body: item.Body, Holder: &s.Seats()[1].Key},
 		})
-		if err != nil || reply.Head.Status != wire.Denied {
-			s.t.Fatalf("%+v, %v", reply.Head, err)
+		if err != nil || reply.Header.Status != wire.Denied {
+			s.t.Fatalf("%+v, %v", reply.Header, err)
 		}
 	})
 }
@@ -178,8 +178,8 @@ func TestRevokedDeviceWritesNothingThroughAnother(t *testing.T) {
 			reply, err := wire.Put.Call(s.t.Context(), friend.Endpoint, rpc.Call{To: s.Seats()[0].Key}, wire.Request[wire.PutRequest]{
 				Partition: s.Bucket.Partition(), Body: wire.PutRequest{Bucket: s.Bucket, Body: item.Body, Holder: holder},
 			})
-			if err != nil || reply.Head.Status != wire.Denied {
-				s.t.Fatalf("status %d, %v", reply.Head.Status, err)
+			if err != nil || reply.Header.Status != wire.Denied {
+				s.t.Fatalf("status %d, %v", reply.Header.Status, err)
 			}
 		}
 	})

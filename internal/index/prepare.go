@@ -42,14 +42,14 @@ func (c *Client) endorseAhead(ctx context.Context, d *draft) error {
 	if p, batched := c.batcher.places.Peek(d.Entry.Stamp); batched {
 		return c.endorseAheadInBatch(ctx, d, p)
 	}
-	ticket, _ := c.tickets.Peek(d.Entry.Stamp)
-	if !ticket.Strict {
+	cert, _ := c.certs.Peek(d.Entry.Stamp)
+	if !cert.Strict {
 		return nil
 	}
-	if err := c.sign(d, ticket); err != nil {
+	if err := c.sign(d, cert); err != nil {
 		return err
 	}
-	return c.endorse(ctx, d, wire.PutRequest{Bucket: d.bucket, Ticket: ticket, Secures: !d.Lock.IsZero()})
+	return c.endorse(ctx, d, wire.PutRequest{Bucket: d.bucket, Cert: cert, Secures: !d.Lock.IsZero()})
 }
 
 func (c *Client) endorseAheadInBatch(ctx context.Context, d *draft, p *batchPlace) error {

@@ -16,7 +16,7 @@ var errSearched = errors.New("the search has ended")
 // recallBeforeWriting returns errNoEffect if the edit may replace the settled record.
 //
 // A condition can hold a second time, as when the object that the first attempt made has been deleted. Writing again would
-// undo the later write. The search follows the reservation, whose bar stops a first attempt that is still on its way.
+// undo the later write. The search follows the reservation, whose barrier stops a first attempt that is still on its way.
 func (u *update) recallBeforeWriting(ctx context.Context) (Stamp, error) {
 	current := u.settled.Record
 	// An update that has sent a record had searched before that, and decide has seen the trail reach back to it.

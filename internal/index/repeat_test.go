@@ -18,15 +18,15 @@ func TestTheHistoryPassesOverARefusedWriteThoughASeatHasLeft(t *testing.T) {
 		seats := s.Seats()
 		s.want(s.swap(s.Gateway("owner"), "old", "loser", func() { s.only(seats[0]) }), index.ErrNoQuorum)
 		s.only(seats...)
-		rivalBars := func() {
-			body := wire.ReserveRequest{Bucket: s.Bucket, Name: name("k"), Stamp: index.Stamp{Tie: 1}, Bars: true}
+		rivalBarriers := func() {
+			body := wire.ReserveRequest{Bucket: s.Bucket, Name: name("k"), Stamp: index.Stamp{Tie: 1}, Barriers: true}
 			request := wire.Request[wire.ReserveRequest]{Partition: s.Bucket.Partition(), Body: body}
 			for _, h := range seats[2:4] {
 				_, err := wire.Reserve.Call(s.t.Context(), s.gw.Endpoint, rpc.Call{To: h.Key}, request)
 				s.want(err, nil)
 			}
 		}
-		s.want(s.swap(s.seeing("owner", seats[2:]...), "old", "winner", rivalBars), nil)
+		s.want(s.swap(s.seeing("owner", seats[2:]...), "old", "winner", rivalBarriers), nil)
 		seats[4].Kill()
 		s.drop(nil)
 		time.Sleep(time.Minute)
@@ -46,7 +46,7 @@ func TestARepeatHidesNoAcknowledgedWrite(t *testing.T) {
 	play(t, indextest.Options{Homes: 3}, func(s scene) {
 		attempt := func() wire.Attempt {
 			r, _ := s.next(s.gw, "k", "unsent")
-			return wire.Attempt{Stamp: r.Entry.Stamp, Ticket: s.ticket(s.gw, s.Bucket, r.Entry)}
+			return wire.Attempt{Stamp: r.Entry.Stamp, Cert: s.cert(s.gw, s.Bucket, r.Entry)}
 		}
 		before := attempt()
 		s.put("k", "precious")
@@ -55,7 +55,7 @@ func TestARepeatHidesNoAcknowledgedWrite(t *testing.T) {
 			"an attempt from before the write": {before},
 			"one from after it":                {after},
 			"both":                             {before, after},
-			"another stamp's ticket":           {{Stamp: after.Stamp, Ticket: before.Ticket}},
+			"another stamp's ticket":           {{Stamp: after.Stamp, Cert: before.Cert}},
 			"no ticket":                        {{Stamp: after.Stamp}},
 			"too many":                         slices.Repeat([]wire.Attempt{before}, wire.MaxEarlier+1),
 		} {

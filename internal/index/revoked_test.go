@@ -95,7 +95,7 @@ func TestOneSeatPassesOnNoRecordOfARevokedDevice(t *testing.T) {
 		item, _ := record.Sign(stolen.Member, s.Bucket, index.Record{Entry: entry}, held.Generation, nil)
 		seat := s.Turn(seats[0]).Endpoints[0]
 		wire.Get.Handle(seat, func(context.Context, identity.Key, wire.Request[wire.GetRequest]) (wire.Reply[wire.GetReply], error) {
-			return wire.Reply[wire.GetReply]{Head: wire.Head{Status: wire.OK, Epoch: epoch}, Body: wire.GetReply{Stamp: item.Stamp, Body: item.Body}}, nil
+			return wire.Reply[wire.GetReply]{Header: wire.ReplyHeader{Status: wire.OK, Epoch: epoch}, Body: wire.GetReply{Stamp: item.Stamp, Body: item.Body}}, nil
 		})
 		wire.Fetch.Handle(seat, func(context.Context, identity.Key, wire.FetchRequest) ([]record.Item, error) {
 			return []record.Item{item}, nil
@@ -169,7 +169,7 @@ func (s scene) missLastWrite(leave, comeBack func()) {
 }
 
 // Of three homes, one misses a device's last write while it is awake. Another goes before it has caught up. Below level 4,
-// no ticket shows that the write is true.
+// no certificate shows that the write is true.
 func TestARevokedDevicesTrueWriteStopsNoBucketForGood(t *testing.T) {
 	for title, end := range map[string]func(scene, *indextest.Host){
 		"that one wakes":      func(_ scene, h *indextest.Host) { h.Wake() },

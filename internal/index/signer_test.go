@@ -22,7 +22,7 @@ func (s scene) submit(from *indextest.Gateway, to *indextest.Host, item record.I
 	if err != nil {
 		s.t.Fatal(err)
 	}
-	return reply.Head.Status
+	return reply.Header.Status
 }
 
 // A donated laptop is one of its keeper's devices, and has only its own key.

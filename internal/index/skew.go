@@ -39,7 +39,7 @@ func (c *Client) Skew(ctx context.Context, bucket Bucket) (Skew, error) {
 		times = append(times, a.Body.Seen.Time)
 	}
 	slices.Sort(times)
-	// Any majority can make a ticket, and its median misdates a write only if most of those are wrong.
+	// Any majority can make a certificate, and its median misdates a write only if most of those are wrong.
 	wrong := result.Config.Majority()/2 + 1
 	ahead, behind := time.UnixMilli(times[len(times)-wrong]).Sub(answered), asked.Sub(time.UnixMilli(times[wrong-1]))
 	spread := time.UnixMilli(slices.Max(times)).Sub(time.UnixMilli(times[0])) - answered.Sub(asked)

@@ -216,13 +216,13 @@ func (s scene) stopProposals() {
 	})
 }
 
-// spoil makes the seats unsure, and keeps them from beginning another epoch.
+// spoil makes the seats diverged, and keeps them from beginning another epoch.
 func (s scene) spoil(seats []*indextest.Host) {
 	s.stopProposals()
 	for _, h := range seats {
 		err := h.Server.Store.Update(s.Bucket.Partition(), func(tx *store.Tx) error {
 			state := tx.State()
-			state.Unsure = true
+			state.Diverged = true
 			tx.SetState(state)
 			return nil
 		})
@@ -232,7 +232,7 @@ func (s scene) spoil(seats []*indextest.Host) {
 	}
 }
 
-// An unsure seat's records are mostly dropped. So the liar first has every honest seat made unsure. From level 4 it can
+// A diverged seat's records are mostly dropped. So the liar first has every honest seat made to diverge. From level 4 it can
 // do that only among three seats.
 func TestLyingProposerCannotEmptyAPartitionByAFalseStart(t *testing.T) {
 	for name, attack := range map[string]func(l *liar){

@@ -165,16 +165,16 @@ func TestAParkedPartitionLeavesRemovedCarriers(t *testing.T) {
 	play(t, large, func(s scene) {
 		p := s.Bucket.Partition()
 		parked := s.park()[0].Server.Store.Status(p).Config
-		carriers := slices.DeleteFunc(slices.Clone(s.Hosts), func(h *indextest.Host) bool { return !parked.Carries(h.Server.Store.Status(p).Sum) })
-		s.Dismiss(carriers...)
+		parkedReplicas := slices.DeleteFunc(slices.Clone(s.Hosts), func(h *indextest.Host) bool { return !parked.Carries(h.Server.Store.Status(p).Sum) })
+		s.Dismiss(parkedReplicas...)
 		for _, h := range s.Hosts {
-			sought := parked.Has(h.Key) || !h.Server.Store.Status(p).Config.Parked() // as a warden, or as a seat of the evening
-			if h.Kill(); !slices.Contains(carriers, h) || !sought {
+			sought := parked.Has(h.Key) || !h.Server.Store.Status(p).Config.Parked() // as a restart voter, or as a seat of the evening
+			if h.Kill(); !slices.Contains(parkedReplicas, h) || !sought {
 				h.Start()
 			}
 		}
 		s.Await(5*time.Minute, "the morning", func() bool { return !s.Latest().Parked && s.Converged() })
-		s.switchOff(time.Minute, carriers...)
+		s.switchOff(time.Minute, parkedReplicas...)
 		s.expect(s.Gateway("owner"), "a", "at night")
 	})
 }

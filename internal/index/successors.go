@@ -40,7 +40,7 @@ func NewClient(config Config) *Client {
 }
 
 // For is the client of a successor, or of the original index if id is zero. It shares nothing with the others, as
-// stamps, epochs and tickets of two indexes cannot be compared. It has no quorum until the roster knows the successor.
+// stamps, epochs and certificates of two indexes cannot be compared. It has no quorum until the roster knows the successor.
 func (c *Client) For(id roster.Hash) *Client {
 	f := c.family
 	f.mu.Lock()

@@ -136,7 +136,7 @@ func (c *Client) showMarks(ctx context.Context, p uint16, summoner identity.Key)
 		call, cancel := context.WithTimeout(ctx, quorum.Patience)
 		reply, err := wire.Hail.Call(call, c.endpoint, rpc.Call{To: summoner, Class: pace.Index}, wire.Request[[]wire.Mark]{Partition: p})
 		cancel()
-		if err == nil && reply.Head.Status != wire.OK { // a round would call every seat in vain while they change
+		if err == nil && reply.Header.Status != wire.OK { // a round would call every seat in vain while they change
 			return quorum.ErrNoQuorum
 		}
 	}

@@ -23,7 +23,7 @@ type chainCounter struct {
 func (c chainCounter) Call(ctx context.Context, call rpc.Call) ([]byte, error) {
 	body, err := c.Endpoint.Call(ctx, call)
 	var reply wire.Reply[wire.GetReply]
-	if call.Method.ID != wire.Get.ID || codec.Unmarshal(body, &reply) != nil || len(reply.Head.Chain) == 0 {
+	if call.Method.ID != wire.Get.ID || codec.Unmarshal(body, &reply) != nil || len(reply.Header.Chain) == 0 {
 		return body, err
 	}
 	if c.chains.Add(1); c.lose.Load() {

@@ -2,7 +2,7 @@ package index
 
 // The newest record's trail may not reach back to an update's own write: a plain write has no trail, and others have a
 // short one. So a reservation that follows an unclear answer has each seat search its past for the write. The seats
-// answer once their bars are set, and show no contents, so guests can ask too.
+// answer once their barriers are set, and show no contents, so guests can ask too.
 
 import (
 	"cmp"
@@ -47,7 +47,7 @@ func (u *update) traced(ctx context.Context, b *ballot) (Stamp, error) {
 		if trace.Fate != wire.Untraced {
 			telling++
 		}
-		// A seat that is behind, or whose bar has been lifted, could still take the write's record.
+		// A seat that is behind, or whose barrier has been lifted, could still take the write's record.
 		if a.Body.Held.Stamp != current.Entry.Stamp || b.spent {
 			continue
 		}

@@ -21,7 +21,7 @@ func (s scene) overwrite(value string, swaps int, plain bool) {
 	}
 }
 
-// putAndResume carries a plain write on, which a bar must have stopped. It runs meanwhile between the two.
+// putAndResume carries a plain write on, which a barrier must have stopped. It runs meanwhile between the two.
 func (s scene) putAndResume(gw *indextest.Gateway, r index.Record, generation uint64, meanwhile func()) error {
 	_, err := gw.Put(s.t.Context(), s.Bucket, r, generation)
 	barred, isBarred := errors.AsType[*index.Barred](err)
@@ -65,7 +65,7 @@ func TestAPlainWriteThatOthersOvertookSucceeds(t *testing.T) {
 	}
 }
 
-// putOnFirstSeat writes "slow" while a bar on the other seats stops it. It lifts the bar, runs meanwhile, and carries the
+// putOnFirstSeat writes "slow" while a barrier on the other seats stops it. It lifts the barrier, runs meanwhile, and carries the
 // write on. That must succeed, unless the seats cannot trace it.
 func (s scene) putOnFirstSeat(writer *indextest.Gateway, meanwhile func()) {
 	rival := s.seeing("owner", s.Seats()[1:]...)

@@ -3,9 +3,9 @@ package index
 // An update is compare-and-swap on one name, by Paxos. The reservation is the ballot: a majority of the seats show their
 // records, and bar all that lie below the new stamp. The gateway makes the next record from the newest, and puts it.
 //
-// If a rival's bar stops that record, it may still lie on some seats, and may yet take effect. So the gateway reserves
+// If a rival's barrier stops that record, it may still lie on some seats, and may yet take effect. So the gateway reserves
 // again, and learns what has become of it from the newest record's trail, or else from the seats' traces. Package host
-// explains bars, and lab/swapmodel checks the rules.
+// explains barriers, and lab/swapmodel checks the rules.
 
 import (
 	"cmp"
@@ -29,7 +29,7 @@ const (
 	maxDoublings = 4
 	// Attempts count as no shorter and no longer than this. A long one has waited for the seats, and not for rivals.
 	shortAttempt, longAttempt = 5 * time.Millisecond, 250 * time.Millisecond
-	// liftPatience bounds the round that lifts a bar. One that stays costs others time, and no right answer.
+	// liftPatience bounds the round that lifts a barrier. One that stays costs others time, and no right answer.
 	liftPatience = time.Second
 )
 
@@ -130,14 +130,14 @@ func (u *update) run(ctx context.Context) (Stamp, error) {
 	return Stamp{}, errContended
 }
 
-// ballot is a reservation with a bar, and the records that its seats held.
+// ballot is a reservation with a barrier, and the records that its seats held.
 type ballot struct {
 	stamp    Stamp
 	promised promised
 	held     quorum.Result[wire.GetReply]
 	reading  *reading
 	place    *batchPlace // nil unless it is part of a batch
-	spent    bool        // its bar has been lifted, or a record has been sent under it
+	spent    bool        // its barrier has been lifted, or a record has been sent under it
 	ended    bool        // the seats have been sent a record, or told that the update leaves their queue
 }
 
@@ -155,7 +155,7 @@ func (u *update) attempt(ctx context.Context) (_ Stamp, err error) {
 		return Stamp{}, ErrOutranked
 	}
 	own := u.sentUnder(newest)
-	// Seats may hold a locked record that they have not acknowledged, as a ticket of this epoch could still replace it.
+	// Seats may hold a locked record that they have not acknowledged, as a certificate of this epoch could still replace it.
 	if own != nil && !own.Lock.IsZero() && own.epoch == b.held.Config.Epoch {
 		if !own.repeatsIn(own.epoch) {
 			return Stamp{}, errContended
@@ -185,7 +185,7 @@ func (u *update) reserveBallot(ctx context.Context) (*ballot, error) {
 	}
 	result := b.promised
 	u.epoch, u.policy = result.Config.Epoch, result.Policy
-	u.lanes.setClock(ticketOf(result, b.stamp).Earliest())
+	u.lanes.setClock(certOf(result, b.stamp).Earliest())
 	b.held = quorum.Result[wire.GetReply]{Config: result.Config, Policy: result.Policy, Floor: result.Floor}
 	for _, a := range result.Answers {
 		b.reading.take(a.Body.Held)
@@ -213,7 +213,7 @@ func (u *update) promiseBallot(ctx context.Context) (_ *ballot, err error) {
 			return b, err
 		}
 	}
-	request := wire.ReserveRequest{Bucket: u.bucket, Name: u.name, Bars: true, Began: u.began, Deletes: u.deletes}
+	request := wire.ReserveRequest{Bucket: u.bucket, Name: u.name, Barriers: true, Began: u.began, Deletes: u.deletes}
 	request.Sought, u.tried = u.sought(), true
 	b.stamp, b.promised, err = u.agree(ctx, request, u.ignored...)
 	return b, err
@@ -221,7 +221,7 @@ func (u *update) promiseBallot(ctx context.Context) (_ *ballot, err error) {
 
 // promiseInBatch gives the ballot a place, unless the seats differ on its stamp or one has not shown its record.
 func (u *update) promiseInBatch(ctx context.Context, b *ballot, wait time.Duration) error {
-	p, err := u.joinBatch(ctx, batchKind{bucket: u.bucket, bars: true}, u.name, wait)
+	p, err := u.joinBatch(ctx, batchKind{bucket: u.bucket, barriers: true}, u.name, wait)
 	if err != nil {
 		return err
 	}
@@ -237,7 +237,7 @@ func (u *update) promiseInBatch(ctx context.Context, b *ballot, wait time.Durati
 	return nil
 }
 
-// lift ends a ballot's bar, unless a record has been sent under it. That record may lie on a seat, and relies on the bar.
+// lift ends a ballot's barrier, unless a record has been sent under it. That record may lie on a seat, and relies on the barrier.
 // stays keeps the update's place in the seats' queue.
 func (u *update) lift(ctx context.Context, b *ballot, stays bool) {
 	if b.ended || b.spent && stays {
@@ -261,7 +261,7 @@ func (u *update) sentUnder(stamp Stamp) *draft {
 }
 
 // writeBack has a majority store another writer's record. Until they do it may never take effect, so nothing is decided
-// on it. The ballot's own bar would keep it out.
+// on it. The ballot's own barrier would keep it out.
 func (u *update) writeBack(ctx context.Context, b *ballot) error {
 	u.lift(ctx, b, true)
 	signed, err := u.confirm(ctx, u.bucket, b.reading, &b.held)
@@ -277,7 +277,7 @@ func (u *update) writeBack(ctx context.Context, b *ballot) error {
 	return ErrOutranked
 }
 
-// repeat sends the edit's own record again, under the ballot's stamp. It is the newest, but a rival's bar may keep it from
+// repeat sends the edit's own record again, under the ballot's stamp. It is the newest, but a rival's barrier may keep it from
 // a majority under the stamp that it has.
 func (u *update) repeat(ctx context.Context, b *ballot, own *draft) (Stamp, error) {
 	reservation := u.reservation(b)
@@ -421,7 +421,7 @@ func (u *update) reservation(b *ballot) Reservation {
 func (u *update) put(
 	ctx context.Context, b *ballot, r Record, generation uint64, earlier []wire.Attempt,
 ) (Stamp, error) {
-	if b.spent { // its bar was lifted for a write-back
+	if b.spent { // its barrier was lifted for a write-back
 		return Stamp{}, ErrOutranked
 	}
 	r.Exact, r.Write = true, 0
@@ -439,7 +439,7 @@ func (u *update) put(
 		_, err = u.sendInBatch(ctx, d, b.place)
 		return b.stamp, err
 	}
-	d.attempt = &wire.Attempt{Stamp: b.stamp, Ticket: ticketOf(b.promised, b.stamp)}
-	_, err = u.send(ctx, d, d.attempt.Ticket)
+	d.attempt = &wire.Attempt{Stamp: b.stamp, Cert: certOf(b.promised, b.stamp)}
+	_, err = u.send(ctx, d, d.attempt.Cert)
 	return b.stamp, err
 }

@@ -154,7 +154,7 @@ func TestASwapIsComparedAgainInTheNextEpoch(t *testing.T) {
 
 		slow, generation := s.next(s.gw, "k", "slow")
 		s.want(s.swap(s.gw, "rival", "swapped", func() {
-			s.nextEpoch() // which ends the bar
+			s.nextEpoch() // which ends the barrier
 			_, err := s.gw.Put(s.t.Context(), s.Bucket, slow, generation)
 			s.want(err, nil)
 		}), errUnmet)
@@ -225,7 +225,7 @@ func TestAnEditThatIsRepeatedUnderItsIDTakesEffectOnce(t *testing.T) {
 	})
 }
 
-// A swap reaches one seat, and a rival's bar stops it at the others. The rival is refused, and lifts that bar.
+// A swap reaches one seat, and a rival's barrier stops it at the others. The rival is refused, and lifts that barrier.
 func TestTheBarOfARecordThatWasSentStays(t *testing.T) {
 	play(t, indextest.Options{Homes: 3}, func(s scene) {
 		s.put("k", "old")

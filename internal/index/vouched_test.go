@@ -45,7 +45,7 @@ func (s scene) summaries(gw *indextest.Gateway) (summaries []string, _ error) {
 	return summaries, err
 }
 
-// The device is not revoked, so nothing but the lack of a ticket sets its record apart.
+// The device is not revoked, so nothing but the lack of a certificate sets its record apart.
 func TestNoSeatSpreadsARecordThatHadNoTicket(t *testing.T) {
 	for _, homes := range []int{3, 8, 20} {
 		for _, place := range []int{0, 2} {
@@ -195,7 +195,7 @@ func TestASeatThatCannotProveItsRecordStopsNoChange(t *testing.T) {
 	}
 }
 
-// The thief's write has a true ticket, and its seat keeps it to itself until long after the revocation.
+// The thief's write has a true certificate, and its seat keeps it to itself until long after the revocation.
 func TestNoSeatUsesARevokedDevicesTicketLate(t *testing.T) {
 	play(t, indextest.Options{Homes: 5}, func(s scene) {
 		s.abandon(s.widen(5)[0], "a", "2")

@@ -57,7 +57,7 @@ func TestNoSeatOutbidsOneThatIsFinishingItsChange(t *testing.T) {
 
 func TestLaptopsThatHaveJustComeBackWaitForTheirSeatsInOneChange(t *testing.T) {
 	playWide(t, func(s scene) {
-		away := s.bench()[11:]
+		away := s.replicaSet()[11:]
 		each(away, (*indextest.Host).Sleep)
 		s.awaitSeats(12)
 		time.Sleep(2 * time.Minute)

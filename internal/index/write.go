@@ -16,8 +16,8 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// ticketAttempts bounds the epochs that one Put follows.
-const ticketAttempts = 8
+// certAttempts bounds the epochs that one Put follows.
+const certAttempts = 8
 
 type promised = quorum.Result[wire.ReserveReply]
 
@@ -38,19 +38,19 @@ func (c *Client) reserveAlone(ctx context.Context, bucket Bucket, name Name) (Re
 	if err != nil {
 		return Reservation{}, err
 	}
-	c.tickets.Add(stamp, ticketOf(result, stamp))
+	c.certs.Add(stamp, certOf(result, stamp))
 	return c.reservationOf(name, stamp, result), nil
 }
 
 func (c *Client) reservationOf(name Name, stamp Stamp, result promised) Reservation {
 	reservation := Reservation{Stamp: stamp, Write: WriteID(stamp.Tie), Policy: result.Policy}
 	reservation.Generation = result.Config.Generation
-	ticket := ticketOf(result, stamp)
+	cert := certOf(result, stamp)
 	length := c.roster.Current().Generation()
-	reservation.Promised = ticket.Earliest()
-	reservation.Slowest = ticket.Slowest(result.Config, length)
-	reservation.Uptime = ticket.Uptime(result.Config, length)
-	reservation.Taken = time.UnixMilli(ticket.Attest(Record{}, c.family.config.Now()).Taken)
+	reservation.Promised = cert.Earliest()
+	reservation.Slowest = cert.Slowest(result.Config, length)
+	reservation.Uptime = cert.Uptime(result.Config, length)
+	reservation.Taken = time.UnixMilli(cert.Attest(Record{}, c.family.config.Now()).Taken)
 	for _, a := range result.Answers {
 		if a.Body.Entry.Name == name && !a.Body.Entry.Stamp.IsZero() {
 			reservation.Held = append(reservation.Held, a.Body.Entry)
@@ -163,9 +163,9 @@ func (c *Client) isBehind(eras map[identity.Key]int) bool {
 	return false
 }
 
-// ticketOf takes no more pledges than a majority, which is as many as a seat looks at.
-func ticketOf(result promised, stamp Stamp) wire.Ticket {
-	t := wire.Ticket{Epoch: result.Config.Epoch, Strict: result.Config.Strict, Pledges: map[uint8]wire.Pledge{}}
+// certOf takes no more pledges than a majority, which is as many as a seat looks at.
+func certOf(result promised, stamp Stamp) wire.Cert {
+	t := wire.Cert{Epoch: result.Config.Epoch, Strict: result.Config.Strict, Pledges: map[uint8]wire.Pledge{}}
 	for _, a := range result.Answers {
 		if a.Body.Counter == stamp.Counter && len(t.Pledges) < result.Config.Majority() {
 			t.Pledges[placeOf(result.Config, a.Seat)] = wire.Pledge{Seen: a.Body.Seen, Signature: a.Body.Signature}
@@ -189,14 +189,14 @@ func (c *Client) Put(ctx context.Context, bucket Bucket, r Record, generation ui
 		c.batcher.places.Remove(r.Entry.Stamp)
 		_, err = c.sendInBatch(ctx, d, place)
 	} else {
-		ticket, _ := c.tickets.Peek(r.Entry.Stamp)
-		c.tickets.Remove(r.Entry.Stamp)
-		_, err = c.send(ctx, d, ticket)
+		cert, _ := c.certs.Peek(r.Entry.Stamp)
+		c.certs.Remove(r.Entry.Stamp)
+		_, err = c.send(ctx, d, cert)
 	}
 	return Result{Outcome: outcomeOf(err, d), Stamp: r.Entry.Stamp}, err
 }
 
-// draft is a record on its way to the seats. It is signed once there is a ticket, from which it takes its provenance.
+// draft is a record on its way to the seats. It is signed once there is a certificate, from which it takes its provenance.
 type draft struct {
 	Record
 	bucket     Bucket
@@ -223,15 +223,15 @@ func (c *Client) draft(ctx context.Context, bucket Bucket, r Record, generation 
 	return &draft{Record: r, bucket: bucket, generation: generation, permit: permit}, err
 }
 
-// sign makes the draft's body fit a ticket. If it can, it leaves one that may have been sent as it is. Otherwise seats
+// sign makes the draft's body fit a certificate. If it can, it leaves one that may have been sent as it is. Otherwise seats
 // may come to hold two bodies under the stamp. Those differ only in their provenance, and a reader can take either.
-func (c *Client) sign(d *draft, ticket wire.Ticket) error {
+func (c *Client) sign(d *draft, cert wire.Cert) error {
 	guarded := d.Entry.Name.Guarded()
-	if d.body != nil && (guarded || ticket.Attests(d.Record, wire.Leeway/2)) {
+	if d.body != nil && (guarded || cert.Attests(d.Record, wire.Leeway/2)) {
 		return nil
 	}
 	if !guarded {
-		d.Record = ticket.Attest(d.Record, c.family.config.Now())
+		d.Record = cert.Attest(d.Record, c.family.config.Now())
 		d.By, d.Dissent = record.TagOf(c.device), c.dissent(d.Taken)
 	}
 	item, err := record.SignOn(c.countersigner(), *c.member, d.bucket, d.Record, d.generation, d.permit)
@@ -253,8 +253,8 @@ func (c *Client) dissent(taken int64) int64 {
 }
 
 // send stores a record on a majority, and returns the stamp of the policy.
-func (c *Client) send(ctx context.Context, d *draft, ticket wire.Ticket) (Stamp, error) {
-	result, err := c.follow(ctx, d, ticket)
+func (c *Client) send(ctx context.Context, d *draft, cert wire.Cert) (Stamp, error) {
+	result, err := c.follow(ctx, d, cert)
 	if err == nil && accepted(result.Answers) < result.Quorum() {
 		err = &Barred{sent: d}
 	}
@@ -275,11 +275,11 @@ func (c *Client) noteStored(ctx context.Context, d *draft, epoch seat.Config, fl
 	return c.checkInTime(ctx, d.bucket, d.Record, floor)
 }
 
-// follow sends a record under its ticket. When the seats have moved, a plain record gets a new ticket for the same stamp:
+// follow sends a record under its certificate. When the seats have moved, a plain record gets a new certificate for the same stamp:
 // some seat may have it already, and under a second stamp the write could take effect twice.
-func (c *Client) follow(ctx context.Context, d *draft, ticket wire.Ticket) (result quorum.Result[wire.PutReply], err error) {
-	for range ticketAttempts {
-		if ticket.Pledges == nil {
+func (c *Client) follow(ctx context.Context, d *draft, cert wire.Cert) (result quorum.Result[wire.PutReply], err error) {
+	for range certAttempts {
+		if cert.Pledges == nil {
 			if d.Exact || d.Entry.Name.Guarded() {
 				return result, ErrOutranked // the new epoch may have another record than the one that was read
 			}
@@ -290,22 +290,22 @@ func (c *Client) follow(ctx context.Context, d *draft, ticket wire.Ticket) (resu
 			if !d.Under.IsZero() && again.Policy.Compare(d.Under) > 0 {
 				return result, &Barred{sent: d}
 			}
-			ticket = ticketOf(again, d.Entry.Stamp)
+			cert = certOf(again, d.Entry.Stamp)
 		}
-		if err := c.sign(d, ticket); err != nil {
+		if err := c.sign(d, cert); err != nil {
 			return result, err
 		}
-		d.epoch = ticket.Epoch
-		request := wire.PutRequest{Bucket: d.bucket, Ticket: ticket, Earlier: d.earlier, Secures: !d.Lock.IsZero()}
+		d.epoch = cert.Epoch
+		request := wire.PutRequest{Bucket: d.bucket, Cert: cert, Earlier: d.earlier, Secures: !d.Lock.IsZero()}
 		if err = c.endorse(ctx, d, request); err == nil {
-			request.Body, request.Ticket = d.body, ticket.ForPut(d.Record, c.family.config.Now())
+			request.Body, request.Cert = d.body, cert.ForPut(d.Record, c.family.config.Now())
 			result, err = c.store(ctx, request)
 			d.reached = d.reached || !result.Whole || len(result.Answers) > 0
 		}
 		if !errors.Is(err, quorum.ErrStale) {
 			return result, err
 		}
-		ticket = wire.Ticket{}
+		cert = wire.Cert{}
 	}
 	return result, fmt.Errorf("%w: %s", ErrNoQuorum, err.Error())
 }
@@ -321,7 +321,7 @@ func (c *Client) store(ctx context.Context, request wire.PutRequest) (quorum.Res
 	}.Run(ctx, c.directory)
 }
 
-// accepted counts the seats at which no bar stood in its way, and that do not disown it.
+// accepted counts the seats at which no barrier stood in its way, and that do not disown it.
 func accepted(answers []quorum.Answer[wire.PutReply]) int {
 	return len(slices.DeleteFunc(slices.Clone(answers), func(a quorum.Answer[wire.PutReply]) bool { return a.Body.Outranked || a.Body.Disowned }))
 }

@@ -16,9 +16,9 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// ticket collects the promises of whichever hosts give one.
-func (s scene) ticket(gw *indextest.Gateway, bucket index.Bucket, entry index.Entry) wire.Ticket {
-	t := wire.Ticket{Pledges: map[uint8]wire.Pledge{}}
+// cert collects the promises of whichever hosts give one.
+func (s scene) cert(gw *indextest.Gateway, bucket index.Bucket, entry index.Entry) wire.Cert {
+	t := wire.Cert{Pledges: map[uint8]wire.Pledge{}}
 	for _, h := range s.Hosts {
 		for _, st := range h.Server.Seats() {
 			if st.Partition != bucket.Partition() {
@@ -26,8 +26,8 @@ func (s scene) ticket(gw *indextest.Gateway, bucket index.Bucket, entry index.En
 			}
 			request := wire.ReserveRequest{Bucket: bucket, Name: entry.Name, Stamp: entry.Stamp}
 			reply, err := wire.Reserve.Call(s.t.Context(), gw.Endpoint, rpc.Call{To: h.Key}, wire.Request[wire.ReserveRequest]{Partition: st.Partition, Body: request})
-			if err == nil && reply.Head.Status == wire.OK {
-				t.Epoch = reply.Head.Epoch
+			if err == nil && reply.Header.Status == wire.OK {
+				t.Epoch = reply.Header.Epoch
 				t.Pledges[uint8(slices.Index(st.Seats, h.Key))] = wire.Pledge{Seen: reply.Body.Seen, Signature: reply.Body.Signature}
 			}
 		}
@@ -129,16 +129,16 @@ func TestOneSeatsPromiseIsNoTicket(t *testing.T) {
 			Partition: s.Bucket.Partition(), Body: wire.ReserveRequest{Bucket: s.Bucket, Name: r.Entry.Name, Stamp: r.Entry.Stamp},
 		})
 		own := wire.Pledge{Seen: promise.Body.Seen, Signature: promise.Body.Signature}
-		ticket := wire.Ticket{Epoch: promise.Head.Epoch, Pledges: map[uint8]wire.Pledge{0: own, 1: own, 2: own}}
-		r = ticket.Attest(r, time.Now()) // so that nothing else is wrong with the write
+		cert := wire.Cert{Epoch: promise.Header.Epoch, Pledges: map[uint8]wire.Pledge{0: own, 1: own, 2: own}}
+		r = cert.Attest(r, time.Now()) // so that nothing else is wrong with the write
 		r.By = index.TagOf(thief.Key)
 		item, _ := record.Sign(thief.Member, s.Bucket, r, generation, nil)
 		reply, _ := wire.Put.Call(ctx, thief.Endpoint, rpc.Call{To: stale.Key}, wire.Request[wire.PutRequest]{
 			Partition: s.Bucket.Partition(),
-			Body:      wire.PutRequest{Bucket: s.Bucket, Body: item.Body, Ticket: ticket},
+			Body:      wire.PutRequest{Bucket: s.Bucket, Body: item.Body, Cert: cert},
 		})
-		if err != nil || promise.Head.Status != wire.OK || reply.Head.Status != wire.Denied {
-			s.t.Fatalf("the promise has status %d, the write %d; %v", promise.Head.Status, reply.Head.Status, err)
+		if err != nil || promise.Header.Status != wire.OK || reply.Header.Status != wire.Denied {
+			s.t.Fatalf("the promise has status %d, the write %d; %v", promise.Header.Status, reply.Header.Status, err)
 		}
 	})
 }

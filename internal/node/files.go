@@ -7,7 +7,7 @@ import (
 
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/era"
-	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/nodestate"
 	"keyroute.example/keyroute/internal/roster/logfile"
 	"keyroute.example/keyroute/internal/wake"
 )
@@ -18,8 +18,8 @@ const FileCheckEvery = 2 * time.Second
 // KeepFiles puts the identity, keys, roster and settings of the node in dir out of reach of a restored backup. The
 // caller holds the directory's lock.
 func KeepFiles(dir string) error {
-	err := kept.Begin(dir, config.DeviceFile, config.MemberFile, era.FileName, logfile.Name, logfile.CooperativeFile,
-		kept.FollowingFile)
+	err := nodestate.Begin(dir, config.DeviceFile, config.MemberFile, era.FileName, logfile.Name, logfile.CooperativeFile,
+		nodestate.FollowingFile)
 	if err != nil {
 		return err
 	}
@@ -32,7 +32,7 @@ func (n *Node) keepFiles() {
 		n.Log.Warn("a restored backup could replace this node's keys, as it cannot write to its directory",
 			"error", err)
 	}
-	n.files = kept.In(n.Dir).Remember(logfile.Name)
+	n.files = nodestate.In(n.Dir).Remember(logfile.Name)
 }
 
 // mendFiles undoes what a restore does to the node's directory, until ctx ends.

@@ -15,7 +15,7 @@ import (
 
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/era"
-	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/nodestate"
 	"keyroute.example/keyroute/internal/phrase"
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/logfile"
@@ -74,7 +74,7 @@ func (n *Node) standInFor(dir string) (err error) {
 	if err != nil {
 		return err
 	}
-	file, err := kept.In(dir).Read(logfile.Name)
+	file, err := nodestate.In(dir).Read(logfile.Name)
 	if err == nil {
 		err = os.WriteFile(filepath.Join(n.Dir, logfile.Name), file, 0o600)
 	}

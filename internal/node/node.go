@@ -20,7 +20,7 @@ import (
 	"keyroute.example/keyroute/internal/gateway"
 	"keyroute.example/keyroute/internal/host"
 	"keyroute.example/keyroute/internal/index"
-	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/nodestate"
 	"keyroute.example/keyroute/internal/object/offers"
 	"keyroute.example/keyroute/internal/presence"
 	"keyroute.example/keyroute/internal/roster"
@@ -52,23 +52,23 @@ type Node struct {
 	Gateway  *gateway.Gateway // nil unless the device serves S3
 	Plans    consent.Shelf    // that have been shown, and not yet confirmed
 
-	member      *identity.Secret // nil unless the device serves S3
-	eras        *era.Keyring     // likewise
-	endpoint    rpc.Endpoint     // RPC, or a delegate of it
-	files       *kept.Memory
-	mended      bool // the roster was damaged at the start
-	stopped     context.Context
-	stop        context.CancelFunc
-	host        atomic.Pointer[host.Host]
-	begun       atomic.Bool // Run has been called
-	habits      *habit.Tracker
-	traffic     *traffic.Meter
-	monthlyCap  atomic.Int64          // see keepOutlook
-	growth      atomic.Pointer[int64] // as in status.Work
-	diskIsWorn  atomic.Bool           // see WatchDisks
-	hasHandedOn atomic.Bool           // see FollowOrders
-	gossip      *gossip.Service
-	closers     []func() error
+	member       *identity.Secret // nil unless the device serves S3
+	eras         *era.Keyring     // likewise
+	endpoint     rpc.Endpoint     // RPC, or a delegate of it
+	files        *nodestate.Memory
+	mended       bool // the roster was damaged at the start
+	stopped      context.Context
+	stop         context.CancelFunc
+	host         atomic.Pointer[host.Host]
+	begun        atomic.Bool // Run has been called
+	habits       *habit.Tracker
+	traffic      *traffic.Meter
+	monthlyCap   atomic.Int64          // see keepOutlook
+	growth       atomic.Pointer[int64] // as in status.Work
+	diskIsWorn   atomic.Bool           // see WatchDisks
+	hasHandedOff atomic.Bool           // see FollowOrders
+	gossip       *gossip.Service
+	closers      []func() error
 
 	choices    choiceKeeper
 	isNarrowed bool // see narrowIfCopy

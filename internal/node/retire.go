@@ -65,18 +65,18 @@ func FollowOrders(ctx context.Context, n *Node) error {
 	changed := make(chan struct{}, 1)
 	n.Roster.Watch(func(roster.View) {
 		if !n.isOrderedToRetire() {
-			n.hasHandedOn.Store(false)
+			n.hasHandedOff.Store(false)
 		}
 		wake.Signal(changed)
 	})
 	for wasSafe := false; ctx.Err() == nil && n.member == nil; {
 		isSafe := n.isOrderedToRetire() && n.Host() != nil && n.CheckRetirement(ctx).Safe
-		n.hasHandedOn.Store(wasSafe && isSafe && n.isOrderedToRetire())
+		n.hasHandedOff.Store(wasSafe && isSafe && n.isOrderedToRetire())
 		wasSafe = isSafe
 		if n.isOrderedToRetire() {
 			wake.After(ctx, orderPoll)
 		}
-		if !n.isOrderedToRetire() || n.hasHandedOn.Load() {
+		if !n.isOrderedToRetire() || n.hasHandedOff.Load() {
 			wake.AfterOr(ctx, orderRecheck, changed)
 		}
 	}

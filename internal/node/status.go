@@ -10,7 +10,7 @@ import (
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/host"
 	"keyroute.example/keyroute/internal/index/stuck"
-	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/nodestate"
 	"keyroute.example/keyroute/internal/object/usage"
 	"keyroute.example/keyroute/internal/phrase"
 	"keyroute.example/keyroute/internal/roster/habit"
@@ -27,7 +27,7 @@ func (n *Node) openStatus() error {
 		cfg.StoppedBackups = n.Gateway.Backup.StoppedElsewhere
 		cfg.GlanceAtBackups = n.Gateway.Backup.Glance
 		cfg.WantsWord = n.Gateway.Rescue.WantsWord
-		cfg.CheckOriginal = func() error { return kept.CheckOriginal(n.Dir) }
+		cfg.CheckOriginal = func() error { return nodestate.CheckOriginal(n.Dir) }
 		cfg.Admission = n.VotesForAdmission
 		cfg.Group = n.statusOf
 		cfg.Offers, cfg.AskForOffers = n.waitingOffers, n.Gateway.Offers.Ask
@@ -48,7 +48,7 @@ func (n *Node) statusOfBuckets(trouble func() (text string, shutOut bool)) statu
 		Host: func() status.Host {
 			if h := n.Host(); h != nil {
 				return hostStatus{
-					h, n.traffic, n.habits, n.growth.Load(), n.Upgrade.LastStanding().AwaitsOwner(), n.diskIsWorn.Load(), n.hasHandedOn.Load(),
+					h, n.traffic, n.habits, n.growth.Load(), n.Upgrade.LastStanding().AwaitsOwner(), n.diskIsWorn.Load(), n.hasHandedOff.Load(),
 				}
 			}
 			return nil
@@ -100,7 +100,7 @@ type hostStatus struct {
 	growth       *int64
 	needsConsent bool
 	worn         bool
-	handedOn     bool
+	handedOff    bool
 }
 
 func (h hostStatus) Work() status.Work {
@@ -116,11 +116,11 @@ func (h hostStatus) Work() status.Work {
 	return status.Work{
 		Unseen: unseen, Reseating: int64(h.Index.Reseating()),
 		AskedInPart: status.Tags(p.Short.AskedInPart), Overslept: h.habits.Overslept(), Growth: h.growth,
-		RealDisk: h.Store.Disk(), NeedsConsent: h.needsConsent, Worn: h.worn, HandedOn: h.handedOn,
+		RealDisk: h.Store.Disk(), NeedsConsent: h.needsConsent, Worn: h.worn, HandedOff: h.handedOff,
 		ReserveTaker: h.Blocks.ReserveTaker(),
 		Used:         h.Store.Usage().Bytes, Spare: h.Spares.Usage().Bytes, Full: h.Blocks.Full(),
 		ThirdCopies: int64(h.Repair.Owed()), RepairBlocks: p.FetchBlocks, RepairBytes: p.FetchBytes,
-		RepairRate: int64(p.ReceiveRate), MovingBytes: p.HandOnBytes, Damaged: int64(p.Damaged),
+		RepairRate: int64(p.ReceiveRate), MovingBytes: p.HandoffBytes, Damaged: int64(p.Damaged),
 		Gone: status.Tags(p.Gone), Liars: status.Tags(p.Liars), Resigned: status.Tags(p.Resigned),
 		DiskFault: status.FaultText(fault), NoRoom: store.DiskFull(fault), RanADay: h.habits.SawANight(),
 		Stranded: int64(h.Index.Stranded()), Hopeless: int64(halts.Hopeless), Awaited: status.Tags(halts.Awaited),

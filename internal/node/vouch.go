@@ -14,8 +14,8 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/config"
-	"keyroute.example/keyroute/internal/kept"
 	"keyroute.example/keyroute/internal/level"
+	"keyroute.example/keyroute/internal/nodestate"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/safefile"
 	"keyroute.example/keyroute/internal/wake"
@@ -66,7 +66,7 @@ func (n *Node) AcceptKeys() (reopens bool) {
 // isCopy reports whether this is a member's device that waits for its owner's word on its directory. A donated laptop
 // must come back from an old disk by itself.
 func (n *Node) isCopy() bool {
-	return n.Config.S3 != "" && errors.Is(kept.CheckOriginal(n.Dir), kept.ErrCopy)
+	return n.Config.S3 != "" && errors.Is(nodestate.CheckOriginal(n.Dir), nodestate.ErrCopy)
 }
 
 // narrowIfCopy comes before any setting is used.
@@ -96,7 +96,7 @@ func (n *Node) mayHaveLostChoices() bool {
 	if n.isNewSinceRestores() {
 		return false
 	}
-	noted, _ := kept.In(n.Dir).Read(catalogFile) // a note that cannot be read shows nothing
+	noted, _ := nodestate.In(n.Dir).Read(catalogFile) // a note that cannot be read shows nothing
 	return string(noted) != n.catalogName()
 }
 
@@ -122,7 +122,7 @@ func (n *Node) catalogName() string { return fmt.Sprintf("%x", n.choices.catalog
 
 // noteCatalog says that the directory is up to date with the present catalog.
 func (n *Node) noteCatalog() error {
-	own := kept.In(n.Dir)
+	own := nodestate.In(n.Dir)
 	var err error
 	if noted, _ := own.Read(catalogFile); string(noted) != n.catalogName() && n.Gateway.Objects.Catalog().IsRestored() {
 		err = own.Write(catalogFile, []byte(n.catalogName()))

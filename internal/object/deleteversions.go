@@ -68,7 +68,7 @@ func (g *Gateway) deleteVersions(
 			all = append(all, deletedOf(fate))
 		}
 	}
-	if !stored.Deleted && len(stored.Summary.Label.Unfiled) > maxCarried { // each listing would fetch them
+	if !stored.Deleted && len(stored.Summary.Label.Pending) > maxCarried { // each listing would fetch them
 		if _, err := b.editHead(ctx, key, nil, func(*draft) error { return nil }); err != nil {
 			g.Log.Debug("an object's record goes on naming its deleted versions", "error", err)
 		}

@@ -338,7 +338,7 @@ func (upload *found) close(ctx context.Context, done *format.Completion) error {
 	// The result is a head, or a version that an earlier Complete has made. Only a head has a Serial.
 	if done != nil && (format.Content{Summary: done.Result}).IsVersioned() {
 		label := done.Result.Label
-		label.Unfiled = nil
+		label.Pending = nil
 		tombstone.Detail.CompletedAs = &label
 	}
 	closed := make(chan error, 1)

@@ -43,7 +43,7 @@ func TestNobodyBelievesAGuestsSnapshot(t *testing.T) {
 	inAlbum(t, 3, func(a *album) {
 		a.share("friend", true)
 		a.forge()
-		head := a.standing().Snapshot.Head
+		head := a.standing().Snapshot.Root
 		head.Number++
 		head.Device = a.Gateway("friend").Key
 		forged := snapshot.Sign(a.Member("friend"), a.Bucket.ID(), head)

@@ -29,10 +29,12 @@ var errNothingToDo = errors.New("the object's versions are to stay as they are")
 
 var errBusyKey = fmt.Errorf("%w: other devices keep changing this object's versions", ErrUnavailable)
 
-// unfiled ends an edit that can go on once these changes have been filed.
-type unfiled struct{ head format.Head }
+// pendingChanges ends an edit that can go on once these changes have been filed.
+type pendingChanges struct{ head format.Head }
 
-func (unfiled) Error() string { return "earlier changes to the object's versions are not finished" }
+func (pendingChanges) Error() string {
+	return "earlier changes to the object's versions are not finished"
+}
 
 // draft is a head that is being edited, under a reservation.
 type draft struct {
@@ -59,7 +61,7 @@ func (b *objects) editHead(
 	if errors.Is(err, errNothingToDo) {
 		return result, nil
 	}
-	if err != nil || len(result.Content.Summary.Label.Unfiled) == 0 {
+	if err != nil || len(result.Content.Summary.Label.Pending) == 0 {
 		return result, err
 	}
 	head, receipt := format.HeadOf(result.Content), result.Content.Detail.Receipt
@@ -152,7 +154,7 @@ func (b *objects) swapHead(
 	for range maxSwaps {
 		result, err := b.swapOnce(ctx, key, id, func(d *draft) error {
 			if len(d.Changes) > maxCarried {
-				return unfiled{d.Head}
+				return pendingChanges{d.Head}
 			}
 			err := edit(d)
 			if err == nil && !d.Fits() {
@@ -166,7 +168,7 @@ func (b *objects) swapHead(
 		if errors.Is(err, errEditAgain) {
 			continue
 		}
-		blocked, isBlocked := errors.AsType[unfiled](err)
+		blocked, isBlocked := errors.AsType[pendingChanges](err)
 		if !isBlocked {
 			return result, err
 		}
@@ -185,7 +187,7 @@ func (b *objects) swapOnce(
 	next := func(s *bucket.Slot, current *bucket.Record) (format.Content, uint64, error) {
 		d := b.newDraft(s, current)
 		err := edit(d)
-		if blocked, isBlocked := errors.AsType[unfiled](err); isBlocked {
+		if blocked, isBlocked := errors.AsType[pendingChanges](err); isBlocked {
 			if _, err := b.fileChanges(ctx, blocked.head); err != nil {
 				return format.Content{}, 0, err
 			}
@@ -302,7 +304,7 @@ func (d *draft) find(ctx context.Context, id format.VersionID) (format.Content, 
 }
 
 // blocked is the error of an edit that needs the changes in the record filed first.
-func (d *draft) blocked() error { return unfiled{headOf(d.record)} }
+func (d *draft) blocked() error { return pendingChanges{headOf(d.record)} }
 
 // forget drops a version's change.
 func (d *draft) forget(id format.VersionID) {

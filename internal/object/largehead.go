@@ -90,7 +90,7 @@ func (e *largeEdit) fileCurrent(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return unfiled{format.HeadOf(result.Content)}
+	return pendingChanges{format.HeadOf(result.Content)}
 }
 
 // fileDirectly takes the three steps for a draft's only change.

@@ -63,7 +63,7 @@ func (upload *found) storedPlainly(
 // mayHidePlainWrite reports whether the key may have had a plain write since the upload began.
 func (upload *found) mayHidePlainWrite(newest index.Record) bool {
 	began := upload.Stamp().EpochStart()
-	// Without versioning, a conditional record too can be such a write, which a bar has stopped once.
+	// Without versioning, a conditional record too can be such a write, which a barrier has stopped once.
 	versioned := upload.in.VersioningAtHand().Status != Unversioned
 	return newest.Entry.Stamp.Compare(began) > 0 && (!versioned || !newest.Recalls(began))
 }

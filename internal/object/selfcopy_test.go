@@ -226,7 +226,7 @@ func TestAFailedWriteThatReturnsDuringAChangeOfMetadataIsNotSeenAndThenUndone(t 
 	})
 }
 
-// Of three seats, the one that has the failed write is kept while it sleeps. The copy's gateway stalls or dies with its ticket.
+// Of three seats, the one that has the failed write is kept while it sleeps. The copy's gateway stalls or dies with its certificate.
 func TestAFailedWriteOnASleeperIsNotSeenAndThenUndoneByAChangeOfMetadata(t *testing.T) {
 	for _, lands := range []string{"never", "after the read", "during the read"} {
 		t.Run("the copy lands "+lands, func(t *testing.T) {

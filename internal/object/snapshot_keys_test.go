@@ -19,7 +19,7 @@ import (
 type overtaken struct {
 	index.Index
 	happen    func()
-	published func(packs [][]byte, marks []snapshot.Mark)
+	published func(packs [][]byte, marks []snapshot.Entry)
 }
 
 func (o overtaken) Entries(context.Context, *index.Delta, []index.Change) ([]index.Entry, error) {
@@ -32,7 +32,7 @@ func (o overtaken) Changes(ctx context.Context, b index.Bucket, since *index.Cur
 	return o.Index.Changes(ctx, b, since, apply)
 }
 
-func (o overtaken) Publish(ctx context.Context, d *index.Delta, packs [][]byte, head *snapshot.Head, marks []snapshot.Mark) error {
+func (o overtaken) Publish(ctx context.Context, d *index.Delta, packs [][]byte, head *snapshot.Root, marks []snapshot.Entry) error {
 	o.published(packs, marks)
 	return o.Index.Publish(ctx, d, packs, head, marks)
 }
@@ -63,8 +63,8 @@ func TestASnapshotSealsNothingNewUnderARetiredKey(t *testing.T) {
 							a.put(a.owner, bucket, "secret")
 						}
 					},
-					published: func(packs [][]byte, marks []snapshot.Mark) {
-						holdsNew := name == "rebuild" || slices.ContainsFunc(marks, func(m snapshot.Mark) bool {
+					published: func(packs [][]byte, marks []snapshot.Entry) {
+						holdsNew := name == "rebuild" || slices.ContainsFunc(marks, func(m snapshot.Entry) bool {
 							return m.Name == secret && m.Stamp != before.Record.Entry.Stamp
 						})
 						if published.Store(true); holdsNew && slices.ContainsFunc(packs, func(p []byte) bool { return bytes.HasPrefix(p, retired) }) {

@@ -465,7 +465,7 @@ func TestSeatsRefuseFalseSnapshots(t *testing.T) {
 		ctx := a.t.Context()
 		d, err := reader.Since(ctx, a.Bucket, nil, false)
 		want(a.t, err, nil)
-		head := d.Snapshot.Head
+		head := d.Snapshot.Root
 		head.Number++
 		if err := reader.Publish(ctx, d, nil, &head, nil); err == nil {
 			a.t.Error("a read-only guest published")
@@ -477,7 +477,7 @@ func TestSeatsRefuseFalseSnapshots(t *testing.T) {
 			end()
 			a.t.Error("a guest can keep the owner from making snapshots")
 		}
-		unseen := index.Change{Change: snapshot.Change{Was: snapshot.Mark{Name: index.Name{1}}}} // d has the others' entries
+		unseen := index.Change{Change: snapshot.Change{Was: snapshot.Entry{Name: index.Name{1}}}} // d has the others' entries
 		if _, err := a.Gateway("stranger").Entries(ctx, d, []index.Change{unseen}); err == nil {
 			a.t.Error("a stranger read entries")
 		}
@@ -642,7 +642,7 @@ func TestARevokedDevicesFalseSnapshotEndsWithItsEra(t *testing.T) {
 // lastWord gives every snapshot the highest number.
 type lastWord struct{ index.Index }
 
-func (l lastWord) Publish(ctx context.Context, d *index.Delta, packs [][]byte, head *snapshot.Head, marks []snapshot.Mark) error {
+func (l lastWord) Publish(ctx context.Context, d *index.Delta, packs [][]byte, head *snapshot.Root, marks []snapshot.Entry) error {
 	if head != nil {
 		head.Number = math.MaxUint64
 	}

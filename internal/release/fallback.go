@@ -13,8 +13,8 @@ import (
 	"slices"
 	"time"
 
-	"keyroute.example/keyroute/internal/kept"
 	"keyroute.example/keyroute/internal/level"
+	"keyroute.example/keyroute/internal/nodestate"
 )
 
 const (
@@ -35,7 +35,7 @@ type Fallback struct {
 }
 
 // Fallback is zero if there is no way back.
-func (s Shelf) Fallback() Fallback { return load[Fallback](kept.At(s.ownFolder()), fallbackFile) }
+func (s Shelf) Fallback() Fallback { return load[Fallback](nodestate.At(s.ownFolder()), fallbackFile) }
 
 // SaveFallback replaces any earlier one.
 func (s Shelf) SaveFallback(f Fallback) error { return s.save(fallbackFile, f) }
@@ -57,7 +57,7 @@ type Probation struct {
 
 // Probation is that of one version, of which nothing is known at first.
 func (s Shelf) Probation(of Version) Probation {
-	if p := load[Probation](kept.At(s.ownFolder()), probationFile); p.Of == of {
+	if p := load[Probation](nodestate.At(s.ownFolder()), probationFile); p.Of == of {
 		return p
 	}
 	return Probation{Of: of}

@@ -9,7 +9,7 @@ import (
 
 	"github.com/gofrs/flock"
 
-	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/nodestate"
 )
 
 const (
@@ -52,18 +52,20 @@ type Consent struct {
 // ownFolder holds the record and the consent. A restored backup may bring another device's, which would run a program
 // that nobody consented to here, or this one's earlier ones, which would take it back. So they are named as package
 // kept names files. They are on the shelf so that deleting it brings the installed program back.
-func (s Shelf) ownFolder() string { return filepath.Join(s.dir, "node-"+kept.In(s.nodeDir()).Name()) }
+func (s Shelf) ownFolder() string {
+	return filepath.Join(s.dir, "node-"+nodestate.In(s.nodeDir()).Name())
+}
 
 func (s Shelf) nodeDir() string { return filepath.Dir(s.dir) }
 
 // Record is zero if there is none, or if it is damaged. The installed program then runs, and upgrades again.
-func (s Shelf) Record() Record { return load[Record](kept.At(s.ownFolder()), recordFile) }
+func (s Shelf) Record() Record { return load[Record](nodestate.At(s.ownFolder()), recordFile) }
 
 // SaveRecord replaces the record.
 func (s Shelf) SaveRecord(r Record) error { return s.save(recordFile, r) }
 
 // Consent is the latest that was given, or zero.
-func (s Shelf) Consent() Consent { return load[Consent](kept.At(s.ownFolder()), consentFile) }
+func (s Shelf) Consent() Consent { return load[Consent](nodestate.At(s.ownFolder()), consentFile) }
 
 // SaveConsent replaces any earlier consent.
 func (s Shelf) SaveConsent(c Consent) error { return s.save(consentFile, c) }
@@ -71,14 +73,16 @@ func (s Shelf) SaveConsent(c Consent) error { return s.save(consentFile, c) }
 // IsFollowing reports a keeper's consent to every release that the members vote for. The laptop then upgrades with
 // nobody at it (journal/upgrades-by-vote.md). It is off at first, because most keepers could then run any code on the
 // laptop. Turn it on for a laptop that does nothing else. It is no setting, as a restore brings old settings back.
-func (s Shelf) IsFollowing() bool { return load[bool](kept.In(s.nodeDir()), kept.FollowingFile) }
+func (s Shelf) IsFollowing() bool {
+	return load[bool](nodestate.In(s.nodeDir()), nodestate.FollowingFile)
+}
 
 // SaveFollowing gives or ends that consent.
 func (s Shelf) SaveFollowing(on bool) error {
-	return kept.In(s.nodeDir()).Write(kept.FollowingFile, strconv.AppendBool(nil, on))
+	return nodestate.In(s.nodeDir()).Write(nodestate.FollowingFile, strconv.AppendBool(nil, on))
 }
 
-func load[T any](folder kept.Folder, name string) T {
+func load[T any](folder nodestate.Folder, name string) T {
 	var value, zero T
 	text, err := folder.Read(name)
 	if err != nil || json.Unmarshal(text, &value) != nil {
@@ -96,7 +100,7 @@ func (s Shelf) save(name string, value any) error {
 	if err := s.makeFolder(folder); err != nil {
 		return err
 	}
-	return kept.At(folder).Write(name, text)
+	return nodestate.At(folder).Write(name, text)
 }
 
 // TrialLock is held by whoever watches a trial, from when the new program first works.

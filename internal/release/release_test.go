@@ -12,7 +12,7 @@ import (
 	"strings"
 	"testing"
 
-	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/nodestate"
 	"keyroute.example/keyroute/internal/release"
 	"keyroute.example/keyroute/internal/release/releasetest"
 )
@@ -105,8 +105,8 @@ func restore(t *testing.T, backup, dir string) {
 
 func TestARestoredBackupChangesNeitherProgramNorConsent(t *testing.T) {
 	dir, backup, another := t.TempDir(), t.TempDir(), t.TempDir()
-	kept.Begin(dir)
-	kept.Begin(another)
+	nodestate.Begin(dir)
+	nodestate.Begin(another)
 	shelf := release.ShelfOf(dir)
 	upgrade := func(version string, follow bool) release.ID {
 		id := releasetest.Shelve(t, dir, version, []byte(version))

@@ -134,7 +134,7 @@ func (s *Service) serveProve(ctx context.Context, _ identity.Key, request proveR
 	if request.Ref.Volume >= layout.Volumes {
 		return proof{}, errNoVolume
 	}
-	// A host that hands on a volume asks this for every block, and goes on only once it has the answer.
+	// A host that hands off a volume asks this for every block, and goes on only once it has the answer.
 	var p proof
 	err := s.replicator.Disk.Use(ctx, queue.Placing, func() error {
 		b, err := s.read(request.Ref)

@@ -40,8 +40,8 @@ type walk struct {
 
 // passedOver is the hosts that do not count for some volumes, although they may for others.
 type passedOver struct {
-	heirs  []identity.Key // sleepers that have yet to replace a lost holder, and lost holders that are overdue
-	behind []identity.Key // see arrears.go
+	newHolders []identity.Key // sleepers that have yet to replace a lost holder, and lost holders that are overdue
+	behind     []identity.Key // see arrears.go
 }
 
 // advance counts the next hosts, up to three homes, and returns them.
@@ -61,9 +61,9 @@ func (w *walk) discount(host identity.Key) {
 }
 
 // compare tells the hosts that should hold each volume what this host has of it. A host counts unless
-// it has said that it is full, has been caught lying, shirks, or is long in arrears. Above all a silent one counts: that is why a
+// it has said that it is full, has been caught lying, is unresponsive, or is long in arrears. Above all a silent one counts: that is why a
 // sleep of any length short of a verdict moves nothing. But a sleeper is passed over for a volume that it has only
-// inherited: see heirs.go.
+// inherited: see newholders.go.
 //
 // A routine comparison also calls hosts that seem asleep, and audits those that answer.
 func (s *Service) compare(ctx context.Context, volumes []block.Volume, routine bool) {
@@ -78,23 +78,23 @@ func (s *Service) compare(ctx context.Context, volumes []block.Volume, routine b
 	walks := make(map[block.Volume]*walk, len(volumes))
 	for _, v := range volumes {
 		walks[v] = &walk{summary: have[v], ahead: o.succession(v), complete: []identity.Key{s.self}}
-		walks[v].passed.heirs = s.overdueHolders(o, v)
+		walks[v].passed.newHolders = s.overdueHolders(o, v)
 	}
 	var mu sync.Mutex
 	for ctx.Err() == nil {
 		asks, passed := map[identity.Key][]digest{}, map[identity.Key]passedOver{}
 		for v, w := range walks {
-			// A stand-in must know of a sleeping heir before it, or it would wait on the strength of that one's copy.
+			// A stand-in must know of a sleeping new holder before it, or it would wait on the strength of that one's copy.
 			next := w.advance(o)
-			heirs := slices.DeleteFunc(slices.Clone(next), func(host identity.Key) bool { return !s.sleepingHeir(o, v, host) })
+			newHolders := slices.DeleteFunc(slices.Clone(next), func(host identity.Key) bool { return !s.sleepingNewHolder(o, v, host) })
 			for _, host := range next {
 				if host == s.self {
 					w.reached = true
 				} else {
 					asks[host] = append(asks[host], digest{Volume: v, Sum: w.sum})
 					passed[host] = passedOver{
-						heirs:  withSome(withSome(passed[host].heirs, w.passed.heirs), heirs),
-						behind: append(passed[host].behind, w.passed.behind...),
+						newHolders: withSome(withSome(passed[host].newHolders, w.passed.newHolders), newHolders),
+						behind:     append(passed[host].behind, w.passed.behind...),
 					}
 				}
 			}
@@ -115,7 +115,7 @@ func (s *Service) compare(ctx context.Context, volumes []block.Volume, routine b
 			defer mu.Unlock()
 			for i, d := range asks[host] {
 				w := walks[d.Volume]
-				passes := len(reply.Sums) == 0 && s.sleepingHeir(o, d.Volume, host)
+				passes := len(reply.Sums) == 0 && s.sleepingNewHolder(o, d.Volume, host)
 				behind := s.isBehind(host, d.Volume)
 				if counts && !passes && !behind {
 					s.step(o, w, d.Volume, host, reply, i, routine)
@@ -123,7 +123,7 @@ func (s *Service) compare(ctx context.Context, volumes []block.Volume, routine b
 				}
 				w.discount(host)
 				if passes {
-					w.passed.heirs = append(w.passed.heirs, host)
+					w.passed.newHolders = append(w.passed.newHolders, host)
 				}
 				if behind {
 					w.passed.behind = append(w.passed.behind, host)
@@ -137,9 +137,9 @@ func (s *Service) compare(ctx context.Context, volumes []block.Volume, routine b
 	each(slices.Collect(maps.Keys(walks)), compareCalls, func(v block.Volume) {
 		w := walks[v]
 		surplus := !w.reached && w.blocks > 0
-		s.handingOn.set(v, w.summary, surplus)
+		s.handingOff.set(v, w.summary, surplus)
 		if w.blocks > 0 && (len(s.relievers(o, v, w.answered)) > 0 || surplus && s.retiring()) {
-			s.handingOn.add(v, w.answered)
+			s.handingOff.add(v, w.answered)
 		}
 		s.stock.noteBlocks(v, w.blocks)
 		inDoubt := s.short.compared(v, w, o, len(s.awaited(o, v)) > 0)
@@ -218,7 +218,7 @@ func (s *Service) askCompare(
 	ctx context.Context, o outlook, host identity.Key, digests []digest, passed passedOver,
 ) compareReply {
 	request := compareRequest{Placement: o.view.Placement(), Verdicts: s.court.Digest(), Liars: s.uncounted(), Digests: digests}
-	request.Liars = withSome(request.Liars, slices.Concat(passed.behind, passed.heirs))
+	request.Liars = withSome(request.Liars, slices.Concat(passed.behind, passed.newHolders))
 	request.Behind = withSome(nil, slices.Concat(passed.behind, s.dodgers()))
 	reply, err := ask(ctx, s, compareMethod, rpc.Call{To: host, Class: pace.Copy}, request)
 	if err != nil {

@@ -167,7 +167,7 @@ func (f *fetcher) ended(j *job, report queue.Report) {
 }
 
 // tellOfferers says that this host has fetched all that it will for now. They may be waiting, with long pauses, to
-// confirm that, to hand on their own copies, or to turn to the next host.
+// confirm that, to hand off their own copies, or to turn to the next host.
 func (f *fetcher) tellOfferers(j *job, offerers []identity.Key) {
 	if !j.fetched {
 		return

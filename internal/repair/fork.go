@@ -34,9 +34,9 @@ func (s *Service) keepForked(ctx context.Context, ref block.Ref, holders []ident
 	if forks > 0 && s.retiring() {
 		_, admitted := s.cfg.Roster.Current().Device(b.Writer)
 		dispensable := b.Final() || admitted || s.spreadVersion(ctx, b)
-		s.handingOn.mu.Lock()
-		defer s.handingOn.mu.Unlock()
-		s.handingOn.forked[ref] = dispensable
+		s.handingOff.mu.Lock()
+		defer s.handingOff.mu.Unlock()
+		s.handingOff.forked[ref] = dispensable
 	}
 	return forks > 0
 }

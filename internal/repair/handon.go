@@ -22,40 +22,40 @@ import (
 const (
 	// receiptLife is how long after asking for receipts a host may act on them.
 	receiptLife = 30 * time.Second
-	// handOnWidth is how many volumes are handed on at once. One is left for later after maxFailures batches in a row.
-	handOnWidth, maxFailures = 4, 2
-	// handedOnMemory is how many copies a host remembers having handed on.
-	handedOnMemory = 2048
+	// handoffWidth is how many volumes are handed off at once. One is left for later after maxFailures batches in a row.
+	handoffWidth, maxFailures = 4, 2
+	// handedOffMemory is how many copies a host remembers having handed off.
+	handedOffMemory = 2048
 )
 
-// handOnQueue is the volumes of which this host may have copies to hand on.
-type handOnQueue struct {
+// handoffQueue is the volumes of which this host may have copies to hand off.
+type handoffQueue struct {
 	wake chan struct{}
 
-	mu       sync.Mutex
-	queued   map[block.Volume][]identity.Key // with the hosts that have just answered
-	busy     map[block.Volume]bool
-	surplus  map[block.Volume]summary    // what is held of volumes that belong elsewhere
-	garbage  map[block.Volume]garbageSet // of those, what nobody will take
-	forked   map[block.Ref]bool          // and what their writers have spoilt, with whether it may be left behind; only while retiring
-	handedOn []store.Info
+	mu        sync.Mutex
+	queued    map[block.Volume][]identity.Key // with the hosts that have just answered
+	busy      map[block.Volume]bool
+	surplus   map[block.Volume]summary    // what is held of volumes that belong elsewhere
+	garbage   map[block.Volume]garbageSet // of those, what nobody will take
+	forked    map[block.Ref]bool          // and what their writers have spoilt, with whether it may be left behind; only while retiring
+	handedOff []store.Info
 }
 
-func newHandOnQueue() *handOnQueue {
-	return &handOnQueue{
+func newHandoffQueue() *handoffQueue {
+	return &handoffQueue{
 		wake: make(chan struct{}, 1), queued: map[block.Volume][]identity.Key{}, busy: map[block.Volume]bool{},
 		surplus: map[block.Volume]summary{}, garbage: map[block.Volume]garbageSet{}, forked: map[block.Ref]bool{},
 	}
 }
 
-func (q *handOnQueue) add(v block.Volume, answered []identity.Key) {
+func (q *handoffQueue) add(v block.Volume, answered []identity.Key) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	q.queued[v] = answered
 	wake.Signal(q.wake)
 }
 
-func (q *handOnQueue) take() (block.Volume, []identity.Key, bool) {
+func (q *handoffQueue) take() (block.Volume, []identity.Key, bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	for v, answered := range q.queued {
@@ -68,14 +68,14 @@ func (q *handOnQueue) take() (block.Volume, []identity.Key, bool) {
 	return 0, nil, false
 }
 
-func (q *handOnQueue) release(v block.Volume) {
+func (q *handoffQueue) release(v block.Volume) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	delete(q.busy, v)
 }
 
 // set records what is held of a volume, and whether it belongs elsewhere.
-func (q *handOnQueue) set(v block.Volume, held summary, surplus bool) {
+func (q *handoffQueue) set(v block.Volume, held summary, surplus bool) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	if q.surplus[v] = held; !surplus {
@@ -85,31 +85,31 @@ func (q *handOnQueue) set(v block.Volume, held summary, surplus bool) {
 	}
 }
 
-func (q *handOnQueue) dropped(info store.Info) {
+func (q *handoffQueue) dropped(info store.Info) {
 	q.mu.Lock()
 	defer q.mu.Unlock()
 	delete(q.forked, info.Ref)
-	q.handedOn = append(q.handedOn[max(0, len(q.handedOn)-handedOnMemory+1):], info)
+	q.handedOff = append(q.handedOff[max(0, len(q.handedOff)-handedOffMemory+1):], info)
 	if held, ok := q.surplus[info.Volume]; ok && held.blocks > 0 {
 		q.surplus[info.Volume] = summary{blocks: held.blocks - 1, bytes: held.bytes - int64(info.Size)}
 	}
 }
 
-// HandedOn lists the latest copies that this host has deleted because better-ranked hosts have them. A stand-in
+// HandedOff lists the latest copies that this host has deleted because better-ranked hosts have them. A stand-in
 // may have signed for a write, and nothing else shows when it had the block.
-func (s *Service) HandedOn() []store.Info {
-	s.handingOn.mu.Lock()
-	defer s.handingOn.mu.Unlock()
-	return slices.Clone(s.handingOn.handedOn)
+func (s *Service) HandedOff() []store.Info {
+	s.handingOff.mu.Lock()
+	defer s.handingOff.mu.Unlock()
+	return slices.Clone(s.handingOff.handedOff)
 }
 
-func (s *Service) handOn(ctx context.Context) {
-	q := s.handingOn
-	each(make([]struct{}, handOnWidth), handOnWidth, func(struct{}) {
+func (s *Service) handoff(ctx context.Context) {
+	q := s.handingOff
+	each(make([]struct{}, handoffWidth), handoffWidth, func(struct{}) {
 		for ctx.Err() == nil {
 			if v, answered, ok := q.take(); ok {
 				wake.Signal(q.wake) // there may be more
-				s.handOnVolume(ctx, v, answered)
+				s.handoffVolume(ctx, v, answered)
 				q.release(v)
 				continue
 			}
@@ -121,8 +121,8 @@ func (s *Service) handOn(ctx context.Context) {
 	})
 }
 
-// handOnVolume drops the blocks that better hosts have. Their lists only say which to try.
-func (s *Service) handOnVolume(ctx context.Context, v block.Volume, answered []identity.Key) {
+// handoffVolume drops the blocks that better hosts have. Their lists only say which to try.
+func (s *Service) handoffVolume(ctx context.Context, v block.Volume, answered []identity.Key) {
 	held, err := s.stock.list(v)
 	if err != nil {
 		return
@@ -140,7 +140,7 @@ func (s *Service) handOnVolume(ctx context.Context, v block.Volume, answered []i
 		}
 	}
 	for holders, blocks := range placed {
-		s.handOnTo(ctx, holders[:], blocks)
+		s.handoffTo(ctx, holders[:], blocks)
 	}
 	// Nobody takes garbage, and its grace period should not hold up a retirement.
 	if s.retiring() {
@@ -153,16 +153,16 @@ func (s *Service) handOnVolume(ctx context.Context, v block.Volume, answered []i
 					delete(garbage, upload{info.ID.Partition, info.ID.Upload})
 				}
 			}
-			s.handingOn.mu.Lock()
-			defer s.handingOn.mu.Unlock()
-			maps.Copy(garbage, s.handingOn.garbage[v])
-			s.handingOn.garbage[v] = garbage
+			s.handingOff.mu.Lock()
+			defer s.handingOff.mu.Unlock()
+			maps.Copy(garbage, s.handingOff.garbage[v])
+			s.handingOff.garbage[v] = garbage
 		}
 	}
 }
 
-// handOnTo drops some blocks of one volume, which three relievers list.
-func (s *Service) handOnTo(ctx context.Context, holders []identity.Key, blocks []store.Info) {
+// handoffTo drops some blocks of one volume, which three relievers list.
+func (s *Service) handoffTo(ctx context.Context, holders []identity.Key, blocks []store.Info) {
 	most := batchBlocks
 	if s.cfg.Roster.Current().Level() < level.Fourth { // each takes calls of its own
 		most = 1
@@ -185,7 +185,7 @@ func (s *Service) handOnTo(ctx context.Context, holders []identity.Key, blocks [
 		for _, info := range blocks[:len(refs)] {
 			switch {
 			case slices.Contains(dropped, info.Ref):
-				s.handingOn.dropped(info)
+				s.handingOff.dropped(info)
 				s.schedule.hasten(info.Volume)
 				s.meters.dropped.Add(float64(info.Size))
 			case unproved >= maxFailures: // one of them has gone to sleep, most likely

@@ -72,7 +72,7 @@ func TestRetiringHostDrainsOnlyOnceOthersHaveAll(t *testing.T) {
 		r[0].Retiring = true
 		c.publish()
 		time.Sleep(testWait / 2)
-		if left, _, _ := r[0].Remaining(); left < 4 || r[0].Progress().HandOnBlocks != left {
+		if left, _, _ := r[0].Remaining(); left < 4 || r[0].Progress().HandoffBlocks != left {
 			c.Errorf("%d blocks remain while a new holder sleeps; progress is %+v", left, r[0].Progress())
 		}
 		r[3].wake()

@@ -119,9 +119,9 @@ func (s *Service) noteContested(ctx context.Context, unplaced []store.Info, list
 		}
 		t := &testimony{}
 		if s.hear(ctx, s.outlook(), h, having(lists, info), t); len(t.rival) > 0 {
-			s.handingOn.mu.Lock()
-			s.handingOn.forked[h.Ref] = false
-			s.handingOn.mu.Unlock()
+			s.handingOff.mu.Lock()
+			s.handingOff.forked[h.Ref] = false
+			s.handingOff.mu.Unlock()
 		}
 	}
 }

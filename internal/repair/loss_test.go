@@ -105,7 +105,7 @@ func TestLostHomeIsCopiedOnceAndSpread(t *testing.T) {
 			if n := count(c.sent(), func(p push) bool { return p.from == h.Key }); n > 2*lost/9 {
 				c.Errorf("one home sent %d of %d blocks", n, lost)
 			}
-			if p := h.Progress(); p.FetchBlocks != 0 || p.HandOnBlocks != 0 || len(p.Gone) != 1 {
+			if p := h.Progress(); p.FetchBlocks != 0 || p.HandoffBlocks != 0 || len(p.Gone) != 1 {
 				c.Errorf("progress is %+v", p)
 			}
 		}

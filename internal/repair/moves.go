@@ -28,7 +28,7 @@ func (f *fetcher) newRanker(o outlook, v block.Volume, lists map[identity.Key]li
 	r.displaced = o.displaced(v)
 	// A sleep must not turn a move into a repair, so a silent host counts. But a displaced one may have handed its
 	// blocks on long ago. Just after a loss, only the copies that are seen count.
-	if !f.justBereaved(o, v) && !f.schedule.blank.Load() {
+	if !f.justLostAHolder(o, v) && !f.schedule.blank.Load() {
 		hosts := append(o.ranking(v, placement.Copies), r.displaced...)
 		r.presumed = slices.DeleteFunc(hosts, func(host identity.Key) bool {
 			_, answered := lists[host]
@@ -38,8 +38,8 @@ func (f *fetcher) newRanker(o outlook, v block.Volume, lists map[identity.Key]li
 	return r
 }
 
-// justBereaved reports whether a laptop that may have held a volume has been lost within the last wait.
-func (f *fetcher) justBereaved(o outlook, v block.Volume) bool {
+// justLostAHolder reports whether a laptop that may have held a volume has been lost within the last wait.
+func (f *fetcher) justLostAHolder(o outlook, v block.Volume) bool {
 	ages := f.lossAges()
 	if len(ages) == 0 {
 		return false

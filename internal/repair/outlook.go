@@ -79,8 +79,8 @@ func (o outlook) holds(v block.Volume, host identity.Key) bool {
 	return slices.Contains(o.ranking(v, placement.Copies), host)
 }
 
-// bereaved reports whether one of the hosts that writers use for a volume is gone.
-func (o outlook) bereaved(v block.Volume) bool {
+// lostAHolder reports whether one of the hosts that writers use for a volume is gone.
+func (o outlook) lostAHolder(v block.Volume) bool {
 	return len(o.gone) > 0 && slices.ContainsFunc(placement.Holders(o.view, uint16(v), nil), func(d roster.Device) bool { return o.gone[d.Key] })
 }
 

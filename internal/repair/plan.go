@@ -204,7 +204,7 @@ func (f *fetcher) noticeLoss(o outlook, v block.Volume, wants []*want, lacksAll 
 	if wiped {
 		f.losses.wiped.Store(true)
 	}
-	if (lacksAll && len(wants) > 0 || wiped) && !o.bereaved(v) {
+	if (lacksAll && len(wants) > 0 || wiped) && !o.lostAHolder(v) {
 		f.schedule.blank.Store(false)
 		f.schedule.sweep.Store(true)
 		wake.Signal(f.schedule.wake)

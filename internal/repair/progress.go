@@ -30,20 +30,20 @@ const (
 
 // Progress is what repair has left to do on one host.
 type Progress struct {
-	FetchBlocks  int64          `json:"fetch_blocks"` // that this host lacks and is fetching
-	FetchBytes   int64          `json:"fetch_bytes"`
-	HandOnBlocks int64          `json:"hand_on_blocks"` // that it holds until others have them
-	HandOnBytes  int64          `json:"hand_on_bytes"`
-	Damaged      int            `json:"damaged"`     // blocks here that await a good copy
-	Forked       int            `json:"forked"`      // blocks that it cannot hand on, as their writer gave other hosts other bytes
-	Contested    int            `json:"contested"`   // more such blocks, which hold up its retirement, as their writer has been revoked
-	Uncollected  int64          `json:"uncollected"` // partitions that have long been unable to say what is garbage
-	SendRate     float64        `json:"send_bytes_per_s"`
-	ReceiveRate  float64        `json:"receive_bytes_per_s"`
-	Gone         []identity.Key `json:"gone"`     // in the whole cooperative
-	Resigned     []identity.Key `json:"resigned"` // those of them whose disks do not work, by their own word
-	Liars        []identity.Key `json:"liars"`    // hosts that failed this host's challenges
-	Short        Shortfall      `json:"short"`
+	FetchBlocks   int64          `json:"fetch_blocks"` // that this host lacks and is fetching
+	FetchBytes    int64          `json:"fetch_bytes"`
+	HandoffBlocks int64          `json:"hand_on_blocks"` // that it holds until others have them
+	HandoffBytes  int64          `json:"hand_on_bytes"`
+	Damaged       int            `json:"damaged"`     // blocks here that await a good copy
+	Forked        int            `json:"forked"`      // blocks that it cannot hand off, as their writer gave other hosts other bytes
+	Contested     int            `json:"contested"`   // more such blocks, which hold up its retirement, as their writer has been revoked
+	Uncollected   int64          `json:"uncollected"` // partitions that have long been unable to say what is garbage
+	SendRate      float64        `json:"send_bytes_per_s"`
+	ReceiveRate   float64        `json:"receive_bytes_per_s"`
+	Gone          []identity.Key `json:"gone"`     // in the whole cooperative
+	Resigned      []identity.Key `json:"resigned"` // those of them whose disks do not work, by their own word
+	Liars         []identity.Key `json:"liars"`    // hosts that failed this host's challenges
+	Short         Shortfall      `json:"short"`
 }
 
 // Progress is cheap: it reads no disk and calls nobody.
@@ -54,17 +54,17 @@ func (s *Service) Progress() Progress {
 		Short: s.shortfall(), Uncollected: s.uncollected.Load(),
 	}
 	p.FetchBlocks, p.FetchBytes = s.fetcher.left()
-	s.handingOn.mu.Lock()
-	defer s.handingOn.mu.Unlock()
-	for _, dispensable := range s.handingOn.forked {
+	s.handingOff.mu.Lock()
+	defer s.handingOff.mu.Unlock()
+	for _, dispensable := range s.handingOff.forked {
 		if dispensable {
 			p.Forked++
 		} else {
 			p.Contested++
 		}
 	}
-	for _, held := range s.handingOn.surplus {
-		p.HandOnBlocks, p.HandOnBytes = p.HandOnBlocks+int64(held.blocks), p.HandOnBytes+held.bytes
+	for _, held := range s.handingOff.surplus {
+		p.HandoffBlocks, p.HandoffBytes = p.HandoffBlocks+int64(held.blocks), p.HandoffBytes+held.bytes
 	}
 	return p
 }
@@ -98,9 +98,9 @@ func (s *Service) Remaining() (blocks, bytes int64, err error) {
 		if err != nil {
 			return 0, 0, err
 		}
-		s.handingOn.mu.Lock()
-		garbage := s.handingOn.garbage[info.Volume].has(info.ID, info.Generation) || s.handingOn.forked[info.Ref]
-		s.handingOn.mu.Unlock()
+		s.handingOff.mu.Lock()
+		garbage := s.handingOff.garbage[info.Volume].has(info.ID, info.Generation) || s.handingOff.forked[info.Ref]
+		s.handingOff.mu.Unlock()
 		if s.stock.isDamaged(info.Ref) {
 			_, _ = s.read(info.Ref) // to be sure
 		}

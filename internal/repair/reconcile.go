@@ -147,7 +147,7 @@ func (r *reconciler) census() {
 	r.recheck()
 	r.saveLosses()
 	o := r.outlook()
-	r.saveShirkers(o)
+	r.saveUnresponsive(o)
 	r.saveArrears(o)
 	sees := r.trustDisk() == nil
 	all, deleted := r.stock.census()
@@ -163,7 +163,7 @@ func (r *reconciler) census() {
 		case r.known == nil: // third copies that were owed are forgotten in a restart
 		case had && e.hosts != last.hosts:
 		case !had && o.changes != r.knownUnder.changes:
-		case now.blocks > last.blocks && (!belongs || o.bereaved(v)):
+		case now.blocks > last.blocks && (!belongs || o.lostAHolder(v)):
 		default:
 			continue
 		}

@@ -61,39 +61,39 @@ type Config struct {
 
 // Service is one host's part in repair. It is safe for concurrent use.
 type Service struct {
-	cfg          Config
-	self         identity.Key
-	court        *verdict.Court
-	stock        *stock
-	schedule     *schedule
-	fetcher      *fetcher
-	spares       *spare.Service
-	rows         *rows.Service
-	removals     chan struct{} // the roster has changed
-	replans      chan struct{} // it or a verdict has
-	lastHoldings lastHoldings
-	looking      singleflight.Group
-	replicator   *transfer.Replicator
-	thirds       *thirds
-	mutes        *lru.Cache[mute, time.Time]         // until when
-	unheard      *lru.Cache[version, []identity.Key] // see awaitsWord
-	handingOn    *handOnQueue
-	liars        liars
-	shirkers     shirkers
-	arrears      arrears
-	pastHolders  pastHolders
-	dispensable  sync.Map // when each unreadable block was last found to be so: see unreadable.go
-	losses       losses
-	overdueHosts atomic.Pointer[overdueHosts]
-	relief       relief
-	short        shortfall
-	doubts       chan block.Ref
-	rot          rot
-	damageNews   chan struct{}
-	meters       *meters
-	uncollected  atomic.Int64  // partitions in which collection has stopped
-	rosters      atomic.Uint64 // counts changes of the roster
-	changes      atomic.Uint64 // and those together with changes of verdict
+	cfg               Config
+	self              identity.Key
+	court             *verdict.Court
+	stock             *stock
+	schedule          *schedule
+	fetcher           *fetcher
+	spares            *spare.Service
+	rows              *rows.Service
+	removals          chan struct{} // the roster has changed
+	replans           chan struct{} // it or a verdict has
+	lastHoldings      lastHoldings
+	looking           singleflight.Group
+	replicator        *transfer.Replicator
+	thirds            *thirds
+	mutes             *lru.Cache[mute, time.Time]         // until when
+	unheard           *lru.Cache[version, []identity.Key] // see awaitsWord
+	handingOff        *handoffQueue
+	liars             liars
+	unresponsiveHosts unresponsiveHosts
+	arrears           arrears
+	pastHolders       pastHolders
+	dispensable       sync.Map // when each unreadable block was last found to be so: see unreadable.go
+	losses            losses
+	overdueHosts      atomic.Pointer[overdueHosts]
+	relief            relief
+	short             shortfall
+	doubts            chan block.Ref
+	rot               rot
+	damageNews        chan struct{}
+	meters            *meters
+	uncollected       atomic.Int64  // partitions in which collection has stopped
+	rosters           atomic.Uint64 // counts changes of the roster
+	changes           atomic.Uint64 // and those together with changes of verdict
 }
 
 // Open starts answering other hosts and seeing to third copies, until Close. Run does everything else.
@@ -106,7 +106,7 @@ func Open(cfg Config) *Service {
 	}
 	s := &Service{
 		cfg: cfg, self: cfg.Secret.Key(), stock: newStock(cfg.Store, cfg.Log), schedule: newSchedule(),
-		handingOn: newHandOnQueue(), removals: make(chan struct{}, 1), replans: make(chan struct{}, 1), doubts: make(chan block.Ref, maxDoubts),
+		handingOff: newHandoffQueue(), removals: make(chan struct{}, 1), replans: make(chan struct{}, 1), doubts: make(chan block.Ref, maxDoubts),
 		damageNews: make(chan struct{}, 1),
 	}
 	if cfg.Rows == nil {
@@ -124,7 +124,7 @@ func Open(cfg Config) *Service {
 	load(s.shortPath(), &s.short.file)
 	load(s.pastHoldersPath(), &s.pastHolders)
 	s.loadDamage()
-	s.loadShirkers()
+	s.loadUnresponsive()
 	s.loadArrears()
 	s.court = verdict.Open(verdict.Config{
 		Path: filepath.Join(cfg.Dir, "verdicts.v1"), TickPath: filepath.Join(cfg.Dir, "tick.v1"), Wait: time.Duration(cfg.Timers.RepairWait),
@@ -188,14 +188,14 @@ func Open(cfg Config) *Service {
 func (s *Service) Run(ctx context.Context) {
 	var work sync.WaitGroup
 	parts := []func(context.Context){
-		s.court.Run, s.reconcile, s.handOn, s.scrub, s.keepDamage, s.collect, s.salvage, s.spares.Run,
+		s.court.Run, s.reconcile, s.handoff, s.scrub, s.keepDamage, s.collect, s.salvage, s.spares.Run,
 		s.rows.Run, s.cfg.Blocks.Report,
 	}
 	for _, part := range parts {
 		work.Go(func() { part(ctx) })
 	}
 	work.Wait()
-	s.saveShirkers(s.outlook())
+	s.saveUnresponsive(s.outlook())
 	s.saveArrears(s.outlook())
 }
 

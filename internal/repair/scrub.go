@@ -111,7 +111,7 @@ func (s *Service) read(ref block.Ref) (block.Block, error) {
 		s.fetcher.add(ref.Volume, s.self, nil, false)
 	case err == nil:
 		s.cfg.Log.Info("a damaged block is good again", "block", ref)
-		s.schedule.soon(ref.Volume) // it may be the only copy, or be due to be handed on
+		s.schedule.soon(ref.Volume) // it may be the only copy, or be due to be handed off
 	}
 	return b, err
 }

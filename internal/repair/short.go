@@ -15,7 +15,7 @@ import (
 )
 
 // shortfall is the volumes whose blocks here may lack a copy. A receiver counts only what it has planned, so this is
-// what shows a new holder that sleeps, is full, or has not heard. It is reported, and heirs.go acts on it.
+// what shows a new holder that sleeps, is full, or has not heard. It is reported, and newholders.go acts on it.
 type shortfall struct {
 	mu      sync.Mutex
 	file    shortFile

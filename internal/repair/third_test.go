@@ -92,7 +92,7 @@ func TestStandInTakesAThirdCopyAndHandsItOn(t *testing.T) {
 		time.Sleep(10 * time.Minute)
 		hosts[2].wake()
 		c.await(time.Minute, "handed on", func() bool { return c.placed(blocks) })
-		if got := len(hosts[3].HandedOn()); got != len(blocks) {
+		if got := len(hosts[3].HandedOff()); got != len(blocks) {
 			c.Errorf("the stand-in remembers %d of %d blocks", got, len(blocks))
 		}
 	})

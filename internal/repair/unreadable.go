@@ -1,6 +1,6 @@
 package repair
 
-// A retiring host cannot hand on a block that it cannot read. But the file may be whole, or have the last good chunks.
+// A retiring host cannot hand off a block that it cannot read. But the file may be whole, or have the last good chunks.
 // So it holds the retirement up like any other, until three other homes have the block or nobody needs it.
 // A write that a power cut tore looks like a damaged last copy, so only the index can excuse it.
 

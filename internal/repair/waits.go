@@ -1,7 +1,7 @@
 package repair
 
 // A stand-in for a holder that is probably on holiday fetches only the blocks that package risk does not let wait. It
-// remembers what it has left, so that the other holders neither offer that again and again, nor take it for a shirker.
+// remembers what it has left, so that the other holders neither offer that again and again, nor take it for unresponsive.
 
 import (
 	"context"
@@ -210,7 +210,7 @@ func (f *fetcher) reviewWaits() {
 		f.mu.Lock()
 		delete(f.waits, v)
 		f.mu.Unlock()
-		if o.bereaved(v) {
+		if o.lostAHolder(v) {
 			f.add(v, f.self, nil, false)
 		}
 	}

@@ -46,7 +46,7 @@ type reference struct {
 type ping struct {
 	serial uint64
 	to     *reference
-	mark   pace.Mark
+	mark   pace.ProbeState
 }
 
 // sound pings a reference, if it is time to, ahead of a train. If there is none, the train's receiver will do if it is
@@ -125,7 +125,7 @@ func (n *Node) ping(now time.Time, r *reference) {
 	}
 	s.serial++
 	s.pinged = now
-	s.pending[s.serial%uint64(len(s.pending))] = ping{s.serial, r, n.pacer.Mark(now)}
+	s.pending[s.serial%uint64(len(s.pending))] = ping{s.serial, r, n.pacer.ProbeState(now)}
 	if n.network.Path(r.key).Kind == mesh.Direct { // any other path would measure other homes' queues
 		n.send(r.key, urgent, &packet{kind: kindPing, id: s.serial})
 	}

@@ -20,7 +20,7 @@ import (
 
 	"golang.org/x/time/rate"
 
-	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/nodestate"
 	"keyroute.example/keyroute/internal/safefile"
 )
 
@@ -133,7 +133,7 @@ func loadShown(dir string) (tls.Certificate, error) {
 }
 
 func loadKept(dir string) (tls.Certificate, error) {
-	both, err := kept.In(dir).Read(keptPair)
+	both, err := nodestate.In(dir).Read(keptPair)
 	if err != nil {
 		return tls.Certificate{}, err
 	}
@@ -149,7 +149,7 @@ func keepShown(dir string) error {
 	if err != nil {
 		return err
 	}
-	return kept.In(dir).Write(keptPair, append(cert, key...))
+	return nodestate.In(dir).Write(keptPair, append(cert, key...))
 }
 
 func encodePair(pair tls.Certificate) (cert, key []byte, err error) {

@@ -9,12 +9,12 @@ import (
 	"testing/synctest"
 	"time"
 
-	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/nodestate"
 )
 
 func TestARestoredCertificateDoesNotReplaceTheOneThatClientsKnow(t *testing.T) {
 	dir, other := t.TempDir(), t.TempDir()
-	must(t, kept.Begin(dir))
+	must(t, nodestate.Begin(dir))
 	served := func(dir string) string {
 		config, err := TLSConfig(dir)
 		must(t, err)
@@ -68,7 +68,7 @@ func TestARenewedCertificateIsServedWithNoRestart(t *testing.T) {
 
 func TestTheNodesCertificateHasTheNamesThatClientsUse(t *testing.T) {
 	dir := t.TempDir()
-	must(t, kept.Begin(dir))
+	must(t, nodestate.Begin(dir))
 	served := func(hosts ...string) string {
 		config, err := TLSConfig(dir, hosts...)
 		must(t, err)

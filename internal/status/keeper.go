@@ -139,7 +139,7 @@ func (k *keeper) judge(laptops []ledger.Enrolled) {
 		} else {
 			k.judgeSilent(laptop)
 		}
-		if enrolled.Retiring && k.heard[enrolled.Key].Work.HandedOn {
+		if enrolled.Retiring && k.heard[enrolled.Key].Work.HandedOff {
 			k.tell(RetiredLaptop, Notice, laptop, "Your laptop %s is safe to unplug",
 				"It has handed on all that it could read. Run "+revokeCommand(laptop)+", and then switch it off.")
 		}

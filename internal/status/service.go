@@ -82,7 +82,7 @@ type Work struct {
 
 	Overslept    bool   `cbor:"100,keyasint,omitempty"` // it is set to stay awake, and lately has not
 	Worn         bool   `cbor:"210,keyasint,omitempty"` // a disk expects to fail
-	HandedOn     bool   `cbor:"211,keyasint,omitempty"` // it was ordered to retire, and is safe to unplug
+	HandedOff    bool   `cbor:"211,keyasint,omitempty"` // it was ordered to retire, and is safe to unplug
 	NeedsConsent bool   `cbor:"146,keyasint,omitempty"` // to the chosen release
 	Growth       *int64 `cbor:"101,keyasint,omitempty"` // of Used in a day, if it knows
 	RealDisk     int64  `cbor:"102,keyasint,omitempty"` // the most that its disk can hold, whatever it offers

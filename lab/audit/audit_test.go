@@ -184,13 +184,13 @@ func TestJudge(t *testing.T) {
 		}},
 		"a stand-in signed and handed on": {"", false, func(w *world) {
 			w.store(1, 1.5, 2, 5)
-			w.copies[5][len(w.copies[5])-1].HandedOn = true
+			w.copies[5][len(w.copies[5])-1].HandedOff = true
 			w.store(1, 15, 3, 4)
 		}},
 		"a late stand-in is no excuse": {SingleHome, false, func(w *world) {
 			w.store(1, 1.5, 2)
 			w.store(1, 15, 3, 4, 5)
-			w.copies[5][len(w.copies[5])-1].HandedOn = true
+			w.copies[5][len(w.copies[5])-1].HandedOff = true
 		}},
 		"repaired in time":        {"", true, func(w *world) { proper(w); w.store(0, 19, 5) }},
 		"repaired late":           {RepairLate, true, func(w *world) { proper(w); w.store(0, 21, 5) }},

@@ -57,25 +57,25 @@ type Evidence struct {
 
 // Host is what one laptop holds, or what a member's device holds on a disk that it lends.
 type Host struct {
-	Taken    time.Time // before Copies was asked for
-	Copies   []Copy
-	HandedOn []Copy // that it no longer has; they show only when a block reached its home
-	Seats    []Seat
-	Leaks    []string // plaintext on its disk
+	Taken     time.Time // before Copies was asked for
+	Copies    []Copy
+	HandedOff []Copy // that it no longer has; they show only when a block reached its home
+	Seats     []Seat
+	Leaks     []string // plaintext on its disk
 }
 
 // Copy is a host's copy of a block.
 type Copy struct {
-	ID       string    `json:"id"`
-	Size     int64     `json:"size"`
-	Spare    bool      `json:"spare,omitempty"`    // it counts towards no promise
-	Parity   bool      `json:"parity,omitempty"`   // it is worked out from several blocks, and a copy of none
-	Stripe   []string  `json:"stripe,omitempty"`   // those blocks
-	StandIn  bool      `json:"stand_in,omitempty"` // it will be handed on to the host that should have it
-	HandedOn bool      `json:"handed_on,omitempty"`
-	Stored   time.Time `json:"stored,omitzero"` // by the machine's clock, without the device's skew
-	Path     string    `json:"path,omitempty"`  // dropped after collection
-	Sum      uint32    `json:"sum,omitempty"`   // of the bytes on disk; zero if they were not read
+	ID        string    `json:"id"`
+	Size      int64     `json:"size"`
+	Spare     bool      `json:"spare,omitempty"`    // it counts towards no promise
+	Parity    bool      `json:"parity,omitempty"`   // it is worked out from several blocks, and a copy of none
+	Stripe    []string  `json:"stripe,omitempty"`   // those blocks
+	StandIn   bool      `json:"stand_in,omitempty"` // it will be handed on to the host that should have it
+	HandedOff bool      `json:"handed_on,omitempty"`
+	Stored    time.Time `json:"stored,omitzero"` // by the machine's clock, without the device's skew
+	Path      string    `json:"path,omitempty"`  // dropped after collection
+	Sum       uint32    `json:"sum,omitempty"`   // of the bytes on disk; zero if they were not read
 }
 
 // Seat is a host's state of one index partition.
@@ -168,15 +168,15 @@ func Collect(ctx context.Context, p *workload.Plan, nodes map[int]Node, records 
 func inspect(ctx context.Context, node Node, content load.Content, o Options) (Host, error) {
 	host := Host{Taken: time.Now()}
 	err := get(ctx, node, "/v1/blocks?handed_on", func(d *json.Decoder) error {
-		for host.Copies, host.HandedOn = nil, nil; ; {
+		for host.Copies, host.HandedOff = nil, nil; ; {
 			var c Copy
 			if err := d.Decode(&c); errors.Is(err, io.EOF) {
 				return nil
 			} else if err != nil {
 				return err
 			}
-			if c.HandedOn {
-				host.HandedOn = append(host.HandedOn, c)
+			if c.HandedOff {
+				host.HandedOff = append(host.HandedOff, c)
 			} else {
 				host.Copies = append(host.Copies, c)
 			}

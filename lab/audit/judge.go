@@ -97,11 +97,11 @@ func (r *Result) violate(kind, format string, args ...any) {
 type judge struct {
 	Input
 	*Result
-	before, dark, during, after, handedOn placement
-	darkAt                                map[int]time.Time // by device
-	joinedAt                              map[int]time.Time // by home: when a laptop first joins it
-	thirdCopy                             []float64
-	waiting                               map[string]int
+	before, dark, during, after, handedOff placement
+	darkAt                                 map[int]time.Time // by device
+	joinedAt                               map[int]time.Time // by home: when a laptop first joins it
+	thirdCopy                              []float64
+	waiting                                map[string]int
 }
 
 // Judge decides which promises the evidence shows broken.
@@ -110,7 +110,7 @@ func Judge(in Input) Result {
 	j := judge{
 		Input: in, Result: &Result{BlocksByHomes: map[int]int{}},
 		before: place(p, in.Before), dark: place(p, in.Dark), during: place(p, in.During), after: place(p, in.After), darkAt: map[int]time.Time{},
-		handedOn: placeHandedOn(p, in.Dark, in.During, in.After), joinedAt: map[int]time.Time{},
+		handedOff: placeHandedOff(p, in.Dark, in.During, in.After), joinedAt: map[int]time.Time{},
 	}
 	j.waiting = waiting(p, in.After)
 	j.WaitingBlocks = len(j.waiting)
@@ -231,7 +231,7 @@ func (j *judge) checkAcknowledgement(object Object, write *load.Record, doubtful
 	third, complete := 0.0, true
 	for _, b := range object.Blocks {
 		// A stand-in may have signed for the block, and have handed it on since.
-		homes, first := j.everIn(b), arrivals(slices.Concat(j.after[b.ID], j.dark[b.ID], j.handedOn[b.ID]))
+		homes, first := j.everIn(b), arrivals(slices.Concat(j.after[b.ID], j.dark[b.ID], j.handedOff[b.ID]))
 		switch {
 		case len(homes) < needed:
 			problem = fmt.Sprintf("block %s is in %d homes", b.ID, len(homes))
@@ -240,7 +240,7 @@ func (j *judge) checkAcknowledgement(object Object, write *load.Record, doubtful
 				b.ID, first[needed-1].Sub(acknowledged).Seconds(), write.Done.Seconds())
 		}
 		if complete = complete && len(homes) >= wantedHomes; complete {
-			homes = arrivals(slices.Concat(j.after[b.ID], j.dark[b.ID], j.during[b.ID], j.handedOn[b.ID]))
+			homes = arrivals(slices.Concat(j.after[b.ID], j.dark[b.ID], j.during[b.ID], j.handedOff[b.ID]))
 			third = max(third, homes[wantedHomes-1].Sub(acknowledged).Seconds())
 		}
 	}

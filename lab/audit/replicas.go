@@ -27,11 +27,11 @@ func place(p *workload.Plan, e Evidence) placement {
 	return all
 }
 
-func placeHandedOn(p *workload.Plan, evidence ...Evidence) placement {
+func placeHandedOff(p *workload.Plan, evidence ...Evidence) placement {
 	all := placement{}
 	for _, e := range evidence {
 		for device, host := range e.Hosts {
-			for _, c := range host.HandedOn {
+			for _, c := range host.HandedOff {
 				all[c.ID] = append(all[c.ID], placed{c, device, p.Devices[device].Home})
 			}
 		}

@@ -164,7 +164,7 @@ func (c *contents) list(ctx context.Context, sum record.Sum, storePack func(cont
 	if err != nil {
 		return snapshot.Snapshot{}, err
 	}
-	head, m := snapshot.Head{Number: 1, Device: c.deviceKey, Sum: sum}, manifest{Format: 1, Series: 1}
+	head, m := snapshot.Root{Number: 1, Device: c.deviceKey, Sum: sum}, manifest{Format: 1, Series: 1}
 	m.Set, head.Packs = set.Encode()
 	salt := c.bucket.Salt[:]
 	sealed, err := c.keys.Seal(seal.KeyID{}, slices.Concat([]byte("listing manifest "), salt), codec.Marshal(m))

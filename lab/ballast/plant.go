@@ -109,7 +109,7 @@ func holders(view roster.View, partition uint16, hosts map[identity.Key]host) (s
 		return nil, nil
 	}
 	ranked := ranking.ListOf(view, partition)
-	for place, key := range ranked.Bench() {
+	for place, key := range ranked.ReplicaSet() {
 		h, local := hosts[key]
 		switch {
 		case local && place < ranked.Ideal(true):

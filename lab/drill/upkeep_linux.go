@@ -128,7 +128,7 @@ func (d *drill) grow() {
 	}
 	d.await("copying begins", func() bool { return d.sent() > before })
 	d.await("nothing is left to move", func() bool {
-		return !slices.ContainsFunc(slices.Collect(maps.Values(d.progress())), func(p repair.Progress) bool { return p.FetchBlocks+p.HandOnBlocks > 0 })
+		return !slices.ContainsFunc(slices.Collect(maps.Values(d.progress())), func(p repair.Progress) bool { return p.FetchBlocks+p.HandoffBlocks > 0 })
 	})
 	d.awaitExactlyThree()
 	sent, fair := d.sent()-before, d.before.bytes(d.laptops)*added/disks

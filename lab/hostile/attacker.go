@@ -72,7 +72,7 @@ type Tally struct {
 	KeysLinked  int // keys that have had a standing link
 	Links       int // up now
 	VictimLinks int // that have come up, to victims
-	Children    int // neighbours that now have it as a parent or a door
+	Children    int // neighbours that now have it as a parent or a public relay
 	Claims      int // announcements of its own claims
 	Discarded   int // packets in transit
 	Lies        int

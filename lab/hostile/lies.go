@@ -25,7 +25,7 @@ func (c *contact) forgePath(a wire.Announce) {
 
 // forgeLocator says that a node is at the attacker's endpoint, and below it in the trees.
 func (p *persona) forgeLocator(l wire.Locator) *wire.Locator {
-	l.Seq, l.Public, l.Doors, l.Label = l.Seq+farAhead, p.cfg.Public, nil, wire.Label(nil).With(p.id.Hub())
+	l.Seq, l.Public, l.PublicRelays, l.Label = l.Seq+farAhead, p.cfg.Public, nil, wire.Label(nil).With(p.id.Hub())
 	l.Sig = p.secret.Sign(wire.PurposeLocator, l.Signed())
 	p.tally.Lies++
 	return &l

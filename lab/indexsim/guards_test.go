@@ -68,13 +68,13 @@ var guards = []guard{
 		"TestOldDisksUndoNoWriteThatAStandbyHas",
 	},
 	{
-		"an unsure seat serves nothing", "seat/state.go",
-		" && !s.Unsure && s.Accepted", " && s.Accepted",
+		"a diverged seat serves nothing", "seat/state.go",
+		" && !s.Diverged && s.Accepted", " && s.Accepted",
 		"TestAWriteThatAnEpochBeganWithoutNeverTakesEffect/it_is_read",
 	},
 	{
-		"an unsure seat is not merged", "seat/start.go",
-		"!c.Void(reports) {\n\t\treturn sure", "!c.Void(reports) {\n\t\treturn quorum",
+		"a diverged seat is not merged", "seat/start.go",
+		"!c.Void(reports) {\n\t\treturn inSync", "!c.Void(reports) {\n\t\treturn quorum",
 		"TestAWriteThatAnEpochBeganWithoutNeverTakesEffect/the_sleeper",
 	},
 	{
@@ -93,32 +93,32 @@ var guards = []guard{
 		"TestTheHistoryPassesOverARefusedWriteThoughASeatHasLeft",
 	},
 	{
-		"a repeat's earlier tickets bear its parent out", "host/ticket.go",
+		"a repeat's earlier certificates bear its parent out", "host/cert.go",
 		"pledge.Seen.Held.Compare(stepwise.Parent) > 0", "pledge.Seen.Held.Compare(stepwise.Parent) > 1",
 		"TestARepeatHidesNoAcknowledgedWrite",
 	},
 	{
-		"an unsure seat leaves the change to the sure", "reconfig/install.go",
-		"if !pr.Unsure {", "if true {",
+		"a diverged seat leaves the change to those in sync", "reconfig/install.go",
+		"if !pr.Diverged {", "if true {",
 		"TestAWriteThatAnEpochBeganWithoutNeverTakesEffect/it_alone",
 	},
 	{
-		"an unsure seat that proposes drops its own records", "reconfig/install.go",
+		"a diverged seat that proposes drops its own records", "reconfig/install.go",
 		"ErrDeferred\n\t}\n\treturn sound, pr.align(ctx, sound)", "ErrDeferred\n\t}\n\treturn sound, nil",
 		"TestAnUnsureSeatEndsTheEpochIfNoSureOneCan",
 	},
 	{
-		"an unsure seat is not absorbed", "chains/acquit.go",
-		" && !report.Unsure", "",
+		"a diverged seat is not absorbed", "chains/acquit.go",
+		" && !report.Diverged", "",
 		"TestAWriteThatAnEpochBeganWithoutNeverTakesEffect/the_others",
 	},
 	{
-		"an unsure seat is not copied ahead from", "reconfig/lag.go",
-		"!report.Unsure && report.Sum", "report.Sum",
+		"a diverged seat is not copied ahead from", "reconfig/lag.go",
+		"!report.Diverged && report.Sum", "report.Sum",
 		"TestASleeperWithManyFailedWritesIsNotCopiedFrom",
 	},
 	{
-		"an unsure seat counts as a witness", "copies/corroborate.go",
+		"a diverged seat counts as a witness", "copies/corroborate.go",
 		"\t\t\tcount++", "\t\t\tcount += 0",
 		"TestAWriteThatAnEpochBeganWithoutNeverTakesEffect/another_is_lost",
 	},
@@ -129,7 +129,7 @@ var guards = []guard{
 	},
 	{
 		"the seats of a void epoch park only their records", "reconfig/vet.go",
-		"if next.Parked() && st.Unsure &&", "if false && st.Unsure &&",
+		"if next.Parked() && st.Diverged &&", "if false && st.Diverged &&",
 		"TestSeatsVoteOnlyToParkTheirOwnRecordsAtNight/with_no_records,",
 	},
 	{
@@ -303,12 +303,12 @@ var guards = []guard{
 		"TestAWriteNeedsTwoAdmittedSeats",
 	},
 	{
-		"a steward drops what the partition forgot", "reconfig/install.go",
+		"an outside proposer drops what the partition forgot", "reconfig/install.go",
 		"from, copies.Mirror, pace.Index)", "from, copies.Merge, pace.Index)",
 		"TestAStewardRevivesNoForgottenWrite",
 	},
 	{
-		"only a stranded epoch has stewards", "ranking/ranking.go",
+		"only a stranded epoch has outside proposers", "ranking/ranking.go",
 		"r.Stranded(c) && ", "",
 		"TestOnlyAStrandedEpochTakesOrdersFromAHostWithoutASeat",
 	},
@@ -328,8 +328,8 @@ var guards = []guard{
 		"TestSeatVotesTwice",
 	},
 	{
-		"an unsure disk's records are left out", "seat/start.go",
-		"{ return !r.Unsure })", "{ return true })",
+		"a diverged disk's records are left out", "seat/start.go",
+		"{ return !r.Diverged })", "{ return true })",
 		"TestOldDiskRevivesNoForgottenWrite",
 	},
 	{
@@ -448,7 +448,7 @@ var guards = []guard{
 		"TestOneSeatParksNoPartitionThatCanServeAllNight",
 	},
 	{
-		"a revoked device's old ticket outweighs no majority", "copies/canvass.go",
+		"a revoked device's old certificate outweighs no majority", "copies/canvass.go",
 		"q.suspect && c.isOld(q.record)", "false",
 		"TestNoSeatUsesARevokedDevicesTicketLate",
 	},
@@ -478,18 +478,18 @@ var guards = []guard{
 		"TestCutOffMinorityMovesNoSeat",
 	},
 	{
-		"a carrier's records are pinned", "copies/pull.go",
+		"a parked replica's records are pinned", "copies/pull.go",
 		"tx.State().Pinned(tx.Sum())", "false",
 		"TestALyingWardenNeitherEmptiesACarrierNorSeatsEmptyHosts",
 	},
 	{
-		"a warden sees that the next seats hold the parked records", "reconfig/vet.go",
+		"a restart voter sees that the next seats hold the parked records", "reconfig/vet.go",
 		"nobody := func(seat.Seat) bool { return false }", "nobody := func(seat.Seat) bool { return true }",
 		"TestALyingWardenNeitherEmptiesACarrierNorSeatsEmptyHosts",
 	},
 	{
 		"a seat parks only its own records", "reconfig/choice.go",
-		"st.Blank || st.Unsure || next.Carries(st.Sum)", "true",
+		"st.Blank || st.Diverged || next.Carries(st.Sum)", "true",
 		"TestSeatsVoteOnlyToParkTheirOwnRecordsAtNight",
 	},
 	{
@@ -499,7 +499,7 @@ var guards = []guard{
 	},
 	{
 		"a seat that has lost records answers nothing", "seat/state.go",
-		"self) && !s.Blank && !s.Unsure", "self) && !s.Unsure",
+		"self) && !s.Blank && !s.Diverged", "self) && !s.Diverged",
 		"TestARottenNameIsNotTakenForAbsent",
 	},
 	{
@@ -564,18 +564,18 @@ var guards = []guard{
 		"TestSeatThatMissedAGrant",
 	},
 	{
-		"an endorsement in place of a ticket grows stale", "host/ticket.go",
+		"an endorsement in place of a certificate grows stale", "host/cert.go",
 		"> wire.Leeway:", "> wire.Leeway && false:",
 		"TestAnEndorsementStandsForATicketOnlyAsFarAsItCan/an_old",
 	},
 	{
-		"a write needs the promises of a majority", "host/ticket.go",
-		"if len(ticket.Pledges) < config.Majority() {", "if len(ticket.Pledges) < 1 {",
+		"a write needs the promises of a majority", "host/cert.go",
+		"if len(cert.Pledges) < config.Majority() {", "if len(cert.Pledges) < 1 {",
 		"TestOneSeatsPromiseIsNoTicket",
 	},
 	{
-		"a record says of its making what the seats saw", "host/ticket.go",
-		"if !ticket.Attests(", "if false && !ticket.Attests(",
+		"a record says of its making what the seats saw", "host/cert.go",
+		"if !cert.Attests(", "if false && !cert.Attests(",
 		"TestSeatsRefuseARecordThatLiesAboutItsMaking",
 	},
 	{
@@ -610,42 +610,42 @@ var guards = []guard{
 	},
 	{
 		"a policy yields to a higher reservation", "host/reserve.go",
-		"q.Bars || q.Name.Guarded()", "q.Bars",
+		"q.Barriers || q.Name.Guarded()", "q.Barriers",
 		"TestAPolicyIsRefusedOnceAnotherIsReserved",
 	},
 	{
-		"a put does not pass a bar", "host/put.go",
+		"a put does not pass a barrier", "host/put.go",
 		"reply.Outranked = r.barred(tx, w.item);", "reply.Outranked = false;",
 		"TestNoPlainWriteComesBetweenASwapAndItsParent/before",
 	},
 	{
-		"a conditional record is a bar", "store/bars.go",
+		"a conditional record is a barrier", "store/barriers.go",
 		" || decodeBody(t.Item(held)).Record.Exact", "",
 		"TestNoPlainWriteComesBetweenASwapAndItsParent/after",
 	},
 	{
-		"a kept conditional record is a bar", "store/bars.go",
+		"a kept conditional record is a barrier", "store/barriers.go",
 		"if r.Exact {", "if false {",
 		"TestNoPlainWriteComesBetweenASwapAndItsParent/once_that_is_replaced",
 	},
 	{
-		"a fleeting record leaves its bar in memory", "host/bars.go",
+		"a fleeting record leaves its barrier in memory", "host/barriers.go",
 		" && stored.Lasts()", "",
 		"TestNoPlainWriteComesBetweenASwapAndItsParent/once_a_fleeting",
 	},
 	{
-		"a write-back does not pass a bar", "host/put.go",
+		"a write-back does not pass a barrier", "host/put.go",
 		"r.KeepsOut(tx, w.item) || r.barred(tx, w.item) || ", "",
 		"TestAFailedWriteIsNotSeenAndThenSwappedOver/by_a_reader",
 	},
 	{
-		"catching up does not pass a bar", "copies/pull.go",
+		"catching up does not pass a barrier", "copies/pull.go",
 		", pl.barred(tx, item)", "",
 		"TestAFailedWriteIsNotSeenAndThenSwappedOver/by_catching_up",
 	},
 	{
-		"a bar that stays ends its epoch", "host/bars.go",
-		">= barPatience {", ">= barPatience && false {",
+		"a barrier that stays ends its epoch", "host/barriers.go",
+		">= barrierPatience {", ">= barrierPatience && false {",
 		"TestAFailedWriteIsNotSeenAndThenSwappedOver/by_a_reader",
 	},
 	{
@@ -684,7 +684,7 @@ var guards = []guard{
 		"TestAGuestsRetryLearnsWhatBecameOfItsFirstAttempt",
 	},
 	{
-		"a bar stays once its record is sent", "update.go",
+		"a barrier stays once its record is sent", "update.go",
 		"b.spent, b.ended = true, true\n\tu.sent", "u.sent",
 		"TestTheBarOfARecordThatWasSentStays",
 	},

@@ -104,6 +104,6 @@ func (u unreliable) heated(call rpc.Call, reply []byte) []byte {
 	if u.Self()[1]%3 != 0 || call.Method != wire.Get.Method || codec.Unmarshal(reply, &a) != nil {
 		return reply
 	}
-	a.Head.Hot = true
+	a.Header.Hot = true
 	return codec.Marshal(a)
 }

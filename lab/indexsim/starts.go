@@ -68,7 +68,7 @@ func (s *starts) sent(call rpc.Call) {
 	}
 	var one wire.Request[wire.PutRequest]
 	if call.Method == wire.Put.Method && codec.Unmarshal(call.Body, &one) == nil && one.Body.Holder == nil {
-		s.sentRecord(one.Body.Body, one.Body.Ticket.Epoch)
+		s.sentRecord(one.Body.Body, one.Body.Cert.Epoch)
 	}
 	var batch wire.Request[wire.PutBatchRequest]
 	if call.Method == wire.PutBatch.Method && codec.Unmarshal(call.Body, &batch) == nil {
@@ -91,18 +91,18 @@ func (s *starts) answered(call rpc.Call, reply []byte) {
 	var one wire.Request[wire.GetRequest]
 	var a wire.Reply[wire.GetReply]
 	if call.Method == wire.Get.Method && codec.Unmarshal(call.Body, &one) == nil && codec.Unmarshal(reply, &a) == nil {
-		s.showed(call.To, a.Head, record.Key{Bucket: one.Body.Bucket.ID(), Name: one.Body.Name}, a.Body.Stamp)
+		s.showed(call.To, a.Header, record.Key{Bucket: one.Body.Bucket.ID(), Name: one.Body.Name}, a.Body.Stamp)
 	}
 	var many wire.Request[wire.GetManyRequest]
 	var all wire.Reply[[]wire.GetReply]
 	if call.Method == wire.GetMany.Method && codec.Unmarshal(call.Body, &many) == nil && codec.Unmarshal(reply, &all) == nil {
 		for i, shown := range all.Body {
-			s.showed(call.To, all.Head, record.Key{Bucket: many.Body.Bucket.ID(), Name: many.Body.Names[i].Name}, shown.Stamp)
+			s.showed(call.To, all.Header, record.Key{Bucket: many.Body.Bucket.ID(), Name: many.Body.Names[i].Name}, shown.Stamp)
 		}
 	}
 }
 
-func (s *starts) showed(host identity.Key, head wire.Head, key record.Key, stamp record.Stamp) {
+func (s *starts) showed(host identity.Key, head wire.ReplyHeader, key record.Key, stamp record.Stamp) {
 	if head.Status != wire.OK {
 		return
 	}

@@ -158,7 +158,7 @@ func (w *town) latest(p uint16) (latest seat.Config) {
 // describe says how that epoch stands.
 func (w *town) describe(p uint16) string {
 	latest := w.latest(p)
-	var seats, knowing, carriers int
+	var seats, knowing, parkedReplicas int
 	for _, h := range w.Hosts {
 		if st := h.Server.Store.Status(p); !w.asleep[h] {
 			count := func(n *int, yes bool) {
@@ -168,11 +168,11 @@ func (w *town) describe(p uint16) string {
 			}
 			count(&seats, latest.Has(h.Key))
 			count(&knowing, st.Config.Epoch == latest.Epoch)
-			count(&carriers, latest.Carries(st.Sum))
+			count(&parkedReplicas, latest.Carries(st.Sum))
 		}
 	}
 	return fmt.Sprintf("partition %d, epoch %d, parked %v: %d of %d seats are awake, %d hosts that know it, and %d carriers",
-		p, latest.Epoch, latest.Parked(), seats, len(latest.Seats), knowing, carriers)
+		p, latest.Epoch, latest.Parked(), seats, len(latest.Seats), knowing, parkedReplicas)
 }
 
 // visit fails only if the read does. A write that is refused may or may not take effect.

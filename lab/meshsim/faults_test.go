@@ -395,14 +395,14 @@ func TestWithoutARoster(t *testing.T) {
 func TestStrangersJoinAndAreFound(t *testing.T) {
 	w := settled(t, Options{Seed: 18, Nodes: 40, Gateways: 10, NAT: true, Punch: true})
 	w.Run(time.Minute) // until the members' own links have stopped changing
-	door := w.Gateways[slices.IndexFunc(w.Gateways, func(n *Node) bool { return n.Home.NAT == nat.Open })]
+	publicRelay := w.Gateways[slices.IndexFunc(w.Gateways, func(n *Node) bool { return n.Home.NAT == nat.Open })]
 	var strangers []*Node
 	for i, kind := range []nat.Kind{nat.Open, nat.PortRestricted, nat.Symmetric, nat.Symmetric} {
 		n := w.NewNode(w.AddHome(kind))
 		if i > 0 {
 			n.Trust = nil // like a device that has yet to fetch the roster
 		}
-		n.Start(door.Public())
+		n.Start(publicRelay.Public())
 		strangers = append(strangers, n)
 	}
 	before := totals(w.Hosts).CoordinateChanges
@@ -430,15 +430,15 @@ func TestThoseWhoRelayMostSpreadOverTheDoors(t *testing.T) {
 		} else if !w.Roster.Standing(n.Key).Host {
 			continue
 		}
-		for _, door := range n.Router.Status().Locator.Doors {
-			clients[door.Key] += weight
+		for _, publicRelay := range n.Router.Status().Locator.PublicRelays {
+			clients[publicRelay.Key] += weight
 			total += weight
 		}
 	}
 	t.Log(slices.Sorted(maps.Values(clients)))
 	for key, count := range clients {
 		if w.Roster.Standing(key).Host && 100*count > total || len(clients) < 8 || 2*count*len(clients) > 3*total {
-			t.Errorf("one of %d doors has %d of %d places; host: %v", len(clients), count, total, w.Roster.Standing(key).Host)
+			t.Errorf("one of %d public relays has %d of %d places; host: %v", len(clients), count, total, w.Roster.Standing(key).Host)
 		}
 	}
 }

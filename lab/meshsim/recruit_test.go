@@ -23,9 +23,9 @@ func (w *World) download(to, from *Node, span time.Duration) {
 	}
 }
 
-// relayedBy has a port-restricted host that never sprays send to a symmetric device, while all doors have some
+// relayedBy has a port-restricted host that never sprays send to a symmetric device, while all public relays have some
 // load. It returns who relayed the last of that, and how many holes the device made.
-func relayedBy(t *testing.T, doorLoad float64) (bytes map[nat.Kind]uint64, holes uint64) {
+func relayedBy(t *testing.T, publicRelayLoad float64) (bytes map[nat.Kind]uint64, holes uint64) {
 	w := settled(t, Options{Seed: 1, Nodes: 20, Gateways: 30, NAT: true, Punch: true})
 	host, device := firstBehind(w.Hosts, nat.PortRestricted), firstBehind(w.Gateways, nat.Symmetric)
 	host.NoSpray = true
@@ -33,7 +33,7 @@ func relayedBy(t *testing.T, doorLoad float64) (bytes map[nat.Kind]uint64, holes
 	w.Run(20 * time.Second)
 	for _, n := range w.Nodes() {
 		if n.Home.NAT < nat.PortRestricted {
-			n.Load = doorLoad
+			n.Load = publicRelayLoad
 		}
 	}
 	for range 90 { // a pair changes its relay only between transfers

@@ -13,30 +13,30 @@ import (
 const (
 	recordBytes = 560 // on the wire
 	settleAfter = 900
-	// deliverTo is how many wardens a carrier brings the records to.
+	// deliverTo is how many restart voters a parked replica brings the records to.
 	deliverTo = 3
 )
 
 type partition struct {
 	*town
-	number   uint16
-	list     *ranking.List
-	config   seat.Config
-	have     map[identity.Key]float64 // the share of the records
-	watched  []*laptop                // whose lids call for a look
-	standbys []identity.Key           // that are copying
-	carriers []identity.Key
-	serves   bool
-	holders  float64
-	copied   float64 // in the last step
+	number         uint16
+	list           *ranking.List
+	config         seat.Config
+	have           map[identity.Key]float64 // the share of the records
+	watched        []*laptop                // whose lids call for a look
+	standbys       []identity.Key           // that are copying
+	parkedReplicas []identity.Key
+	serves         bool
+	holders        float64
+	copied         float64 // in the last step
 }
 
-// newPartition has the records on the bench that a roster without habits gives it.
+// newPartition has the records on the replica set that a roster without habits gives it.
 func newPartition(t *town, number uint16) *partition {
 	p := &partition{town: t, number: number, have: map[identity.Key]float64{}, config: seat.Config{Epoch: 1}}
 	p.rank()
 	p.config.Strict = p.list.Strict
-	for _, key := range p.list.Bench() {
+	for _, key := range p.list.ReplicaSet() {
 		p.have[key] = 1
 		p.holders++
 	}
@@ -91,7 +91,7 @@ func (p *partition) look() bool {
 	planned := planner.Plan(reports)
 	keys := seat.Config{Seats: planned}.Keys()
 	if planner.Parks(planned, false) {
-		p.config, p.carriers = p.config.Park(p.list.Wardens(), record.Sum{}, 0), keys
+		p.config, p.parkedReplicas = p.config.Park(p.list.RestartVoters(), record.Sum{}, 0), keys
 		return false
 	}
 	p.standbys = slices.DeleteFunc(keys, p.hasWhole)
@@ -106,20 +106,20 @@ func (p *partition) look() bool {
 	return true
 }
 
-// delivered has the carriers of a parked partition feed its first wardens, and reports whether one has the records.
+// delivered has the parked replicas of a parked partition feed its first restart voters, and reports whether one has the records.
 func (p *partition) delivered() bool {
-	if len(p.up(p.carriers)) == 0 {
+	if len(p.up(p.parkedReplicas)) == 0 {
 		return false
 	}
-	wardens := p.up(p.config.Keys())
-	for _, key := range wardens[:min(len(wardens), deliverTo)] {
+	restartVoters := p.up(p.config.Keys())
+	for _, key := range restartVoters[:min(len(restartVoters), deliverTo)] {
 		if !p.hasWhole(key) {
 			p.standbys = append(p.standbys, key)
-		} else if !slices.Contains(p.carriers, key) {
-			p.carriers = append(p.carriers, key)
+		} else if !slices.Contains(p.parkedReplicas, key) {
+			p.parkedReplicas = append(p.parkedReplicas, key)
 		}
 	}
-	return slices.ContainsFunc(p.up(p.carriers), p.config.Has)
+	return slices.ContainsFunc(p.up(p.parkedReplicas), p.config.Has)
 }
 
 // assess stands for package outlook.
@@ -130,7 +130,7 @@ func (p *partition) assess() (seat.Planner, seat.Reports) {
 	p.watched = nil
 	for key, home := range p.list.Line() {
 		place, l := len(planner.Candidates), p.byKey[key]
-		c := seat.Candidate{Key: key, Home: home, Habit: l.habit, Benched: place < scene.Bench()}
+		c := seat.Candidate{Key: key, Home: home, Habit: l.habit, Benched: place < scene.ReplicaSet()}
 		if !c.Benched && len(homes) >= seat.NearHomes && !p.config.Has(key) {
 			continue
 		}

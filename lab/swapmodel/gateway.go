@@ -82,7 +82,7 @@ func (q *request) writeBack(r record) bool {
 }
 
 // reserve takes a stamp above all that some majority has promised. Others may reserve a higher one before it is promised.
-func (q *request) reserve(bars bool) int {
+func (q *request) reserve(barriers bool) int {
 	highest := max(q.world.epoch*epochUnit, q.call.record.stamp, q.reserved[q.id])
 	q.call.verb = reserve
 	for _, i := range q.Perm(len(q.seats))[:q.need()] {
@@ -90,7 +90,7 @@ func (q *request) reserve(bars bool) int {
 	}
 	stamp := (highest/10+1)*10 + q.id
 	q.reserved[q.id] = stamp
-	c := call{verb: reserve, record: record{ancestor: ancestor{stamp: stamp}}, bars: bars}
+	c := call{verb: reserve, record: record{ancestor: ancestor{stamp: stamp}}, barriers: barriers}
 	if len(q.sent) > 0 && q.traces {
 		c.sought = q.sent[0].ancestor
 	}
@@ -128,7 +128,7 @@ func (q *request) put() history.Answer {
 func (q *request) send(r record) bool {
 	r.endorsedIn = q.epoch
 	q.sent = append(q.sent, sending{r, q.epoch})
-	q.ask(call{verb: put, record: r, ticket: q.epoch})
+	q.ask(call{verb: put, record: r, cert: q.epoch})
 	return q.mostSay(agreed)
 }
 
@@ -146,13 +146,13 @@ func (q *request) update() history.Answer {
 func (q *request) attempt(settled *record) (_ history.Answer, final bool) {
 	stamp := q.reserve(true)
 	epoch, spent, replies := q.epoch, false, maps.Clone(q.replies)
-	liftBar := func() {
-		if !spent || q.Fault == SentBarIsLifted {
+	liftBarrier := func() {
+		if !spent || q.Fault == SentBarrierIsLifted {
 			q.ask(call{verb: lift, record: record{ancestor: ancestor{stamp: stamp}}})
 		}
 		spent = true
 	}
-	defer liftBar()
+	defer liftBarrier()
 	newest, onMajority := q.newest()
 	if stamp/epochUnit != epoch || newest.stamp >= stamp {
 		return "", false
@@ -172,7 +172,7 @@ func (q *request) attempt(settled *record) (_ history.Answer, final bool) {
 		return history.Done, q.send(next)
 	}
 	if !known && q.Fault != MinorityDecides {
-		if liftBar(); !q.writeBack(newest) {
+		if liftBarrier(); !q.writeBack(newest) {
 			return "", false
 		}
 	}
@@ -193,7 +193,7 @@ func (q *request) attempt(settled *record) (_ history.Answer, final bool) {
 	return history.Done, q.send(next)
 }
 
-// wentInBatch reports whether the request's own record has no ticket to be repeated with.
+// wentInBatch reports whether the request's own record has no certificate to be repeated with.
 func (q *request) wentInBatch(own record) bool {
 	return q.batches && own.exact && len(q.sent) > 0 && own.stamp == q.sent[0].stamp
 }

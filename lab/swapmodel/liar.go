@@ -19,7 +19,7 @@ type Lies int
 const (
 	// Forgets has it promise and acknowledge what it does not keep, and leave its records out of a change.
 	Forgets Lies = 1 << iota
-	// Forges has it show a record that a thief has signed, and that had no ticket.
+	// Forges has it show a record that a thief has signed, and that had no certificate.
 	Forges
 	// Teases has it also count towards the majority of a reader who meets an unfinished write.
 	Teases
@@ -36,10 +36,10 @@ const (
 	Signature Evidence = iota
 	// TwoSeats takes one that two seats have.
 	TwoSeats
-	// EveryTicket takes one that comes with its ticket, which is stored with it for good.
-	EveryTicket
-	// TwoSeatsOrTicket takes one that two seats have, or that has a ticket of the present epoch.
-	TwoSeatsOrTicket
+	// EveryCert takes one that comes with its certificate, which is stored with it for good.
+	EveryCert
+	// TwoSeatsOrCert takes one that two seats have, or that has a certificate of the present epoch.
+	TwoSeatsOrCert
 	// Endorsed takes one that two seats have, or have endorsed in the present epoch. A seat that began the epoch without it
 	// leaves any other out. This one is built.
 	Endorsed
@@ -88,7 +88,7 @@ func (w *world) lie(s *seat, c call) (_ status, lied bool) {
 	if c.verb == writeBack && !c.strict && !w.lies(s, Teases) {
 		return outranked, true
 	}
-	if c.verb == put && c.ticket != w.epoch {
+	if c.verb == put && c.cert != w.epoch {
 		return stale, true
 	}
 	if c.verb == put {
@@ -112,13 +112,13 @@ func (w *world) judge(r record, source *seat, answering []*seat) verdict {
 		return taken
 	}
 	isTrue := r.write != forgedWrite
-	if w.Copies == EveryTicket && isTrue || w.Copies == TwoSeatsOrTicket && isTrue && slices.Contains(source.tickets, r.stamp) {
+	if w.Copies == EveryCert && isTrue || w.Copies == TwoSeatsOrCert && isTrue && slices.Contains(source.certs, r.stamp) {
 		return taken
 	}
 	if w.Copies == Endorsed && isTrue && r.endorsedIn == w.epoch {
 		return taken
 	}
-	if w.Copies == EveryTicket {
+	if w.Copies == EveryCert {
 		return leftOut
 	}
 	holders, lackers := 1, 0

@@ -45,11 +45,11 @@ func TestOneLyingSeat(t *testing.T) {
 		"it teases, among an even number":     {Rules{Lies: Forgets | Teases, Seats: 4}, false},
 		"it forges, and signatures count":     {Rules{Lies: Forges, OneMore: true}, true},
 		"two seats vouch":                     {Rules{Lies: both, OneMore: true, Copies: TwoSeats}, false},
-		"every record has its ticket":         {Rules{Lies: both, OneMore: true, Copies: EveryTicket}, false},
-		"two seats or a ticket":               {Rules{Lies: both, OneMore: true, Copies: TwoSeatsOrTicket}, false},
-		"two seats or a ticket, among seven":  {Rules{Lies: both, OneMore: true, Copies: TwoSeatsOrTicket, Seats: 7}, false},
-		"it forges, and majorities write":     {Rules{Lies: Forges, Copies: TwoSeatsOrTicket}, false},
-		"it hoards, and every ticket counts":  {Rules{Lies: Hoards, Seats: 4, Copies: EveryTicket}, true},
+		"every record has its ticket":         {Rules{Lies: both, OneMore: true, Copies: EveryCert}, false},
+		"two seats or a ticket":               {Rules{Lies: both, OneMore: true, Copies: TwoSeatsOrCert}, false},
+		"two seats or a ticket, among seven":  {Rules{Lies: both, OneMore: true, Copies: TwoSeatsOrCert, Seats: 7}, false},
+		"it forges, and majorities write":     {Rules{Lies: Forges, Copies: TwoSeatsOrCert}, false},
+		"it hoards, and every ticket counts":  {Rules{Lies: Hoards, Seats: 4, Copies: EveryCert}, true},
 		"it hoards, and records are endorsed": {Rules{Lies: both | Teases | Hoards, Seats: 4, Copies: Endorsed}, false},
 		"a lone record is taken if in doubt":  {Rules{Lies: both, OneMore: true, Copies: TwoSeats, Fault: LoneRecordIsTaken}, true},
 		"a lone record is left out, in doubt": {Rules{Lies: both, OneMore: true, Copies: TwoSeats, Fault: LoneRecordIsLeftOut}, true},
@@ -72,11 +72,11 @@ func TestOneLyingSeat(t *testing.T) {
 func TestWhatEachKindOfEvidenceHoldsUp(t *testing.T) {
 	t.Parallel()
 	for _, seats := range []int{3, 5, 7} {
-		for name, evidence := range map[string]Evidence{"two seats": TwoSeats, "every ticket": EveryTicket, "two seats or a ticket": TwoSeatsOrTicket, "endorsed": Endorsed} {
+		for name, evidence := range map[string]Evidence{"two seats": TwoSeats, "every ticket": EveryCert, "two seats or a ticket": TwoSeatsOrCert, "endorsed": Endorsed} {
 			found := search(Rules{Seats: seats, OneMore: seats > 5, Copies: evidence})
 			t.Logf("%d seats, %s: %d of %d changes wait; %d of %d requests are answered",
 				seats, name, found.held, found.changes, found.answered, found.requests)
-			if found.wrong > 0 || (evidence == EveryTicket || evidence == Endorsed) && found.held > 0 || evidence == TwoSeats && found.held == 0 {
+			if found.wrong > 0 || (evidence == EveryCert || evidence == Endorsed) && found.held > 0 || evidence == TwoSeats && found.held == 0 {
 				t.Error(seats, name, found.first)
 			}
 		}

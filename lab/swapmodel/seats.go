@@ -17,7 +17,7 @@ type record struct {
 	parent int
 	trail  []ancestor
 
-	endorsedIn int // the epoch of its ticket
+	endorsedIn int // the epoch of its certificate
 }
 
 func (r record) ancestry() []ancestor { return append([]ancestor{r.ancestor}, r.trail...) }
@@ -29,12 +29,12 @@ func (r record) includes(write int) bool {
 func (r record) oldest() int { return r.ancestry()[len(r.trail)].stamp }
 
 type seat struct {
-	held    record
-	kept    []record
-	promise int
-	bars    []int
-	serves  bool
-	tickets []int // the stamps of the records that their writers have sent it in this epoch
+	held     record
+	kept     []record
+	promise  int
+	barriers []int
+	serves   bool
+	certs    []int // the stamps of the records that their writers have sent it in this epoch
 }
 
 func (s *seat) has(r record) bool {
@@ -54,12 +54,12 @@ const (
 )
 
 type call struct {
-	verb   verb
-	record record // of a reservation or a lift, only the stamp
-	bars   bool
-	strict bool     // a write-back is for a conditional write, and takes a write quorum
-	ticket int      // the epoch in which a put's stamp was promised
-	sought ancestor // the first record of a write that a reservation asks about
+	verb     verb
+	record   record // of a reservation or a lift, only the stamp
+	barriers bool
+	strict   bool     // a write-back is for a conditional write, and takes a write quorum
+	cert     int      // the epoch in which a put's stamp was promised
+	sought   ancestor // the first record of a write that a reservation asks about
 }
 
 type status int
@@ -121,14 +121,14 @@ func (s *seat) keep(r record) {
 	}
 }
 
-func (s *seat) barsInMemory(r record) bool {
-	return slices.ContainsFunc(s.bars, func(bar int) bool { return bar > r.stamp })
+func (s *seat) barriersInMemory(r record) bool {
+	return slices.ContainsFunc(s.barriers, func(barrier int) bool { return barrier > r.stamp })
 }
 
 func (w *world) barred(s *seat, r record) bool {
 	above := func(other record) bool { return other.exact && other.stamp > r.stamp }
-	return s.barsInMemory(r) || above(s.held) && w.Fault != HeldIsNoBar ||
-		slices.ContainsFunc(s.kept, above) && w.Fault != KeptIsNoBar
+	return s.barriersInMemory(r) || above(s.held) && w.Fault != HeldIsNoBarrier ||
+		slices.ContainsFunc(s.kept, above) && w.Fault != KeptIsNoBarrier
 }
 
 func (w *world) answer(s *seat, c call) status {
@@ -140,11 +140,11 @@ func (w *world) answer(s *seat, c call) status {
 	case c.verb == read:
 	case c.verb == reserve:
 		s.promise = max(s.promise, r.stamp)
-		if c.bars {
-			s.bars = append(s.bars, r.stamp)
+		if c.barriers {
+			s.barriers = append(s.barriers, r.stamp)
 		}
 	case c.verb == lift:
-		s.bars = slices.DeleteFunc(s.bars, func(bar int) bool { return bar == r.stamp })
+		s.barriers = slices.DeleteFunc(s.barriers, func(barrier int) bool { return barrier == r.stamp })
 	case s.held.stamp == r.stamp:
 	case c.verb == put:
 		return w.takePut(s, c)
@@ -155,16 +155,16 @@ func (w *world) answer(s *seat, c call) status {
 }
 
 func (w *world) takePut(s *seat, c call) status {
-	if c.ticket != w.epoch {
+	if c.cert != w.epoch {
 		return stale
 	}
 	if w.barred(s, c.record) && w.Fault != PutsPass {
 		return outranked
 	}
 	s.merge(c.record)
-	s.tickets = append(s.tickets, c.record.stamp)
+	s.certs = append(s.certs, c.record.stamp)
 	if c.record.exact {
-		s.bars = slices.DeleteFunc(s.bars, func(bar int) bool { return bar <= c.record.stamp })
+		s.barriers = slices.DeleteFunc(s.barriers, func(barrier int) bool { return barrier <= c.record.stamp })
 	}
 	return agreed
 }
@@ -198,7 +198,7 @@ func (w *world) catchUp(from, to *seat) {
 		return
 	}
 	held := w.shown(from)
-	if (!to.barsInMemory(held) || w.Fault == CatchUpPasses) && w.mayCopy(held, from) {
+	if (!to.barriersInMemory(held) || w.Fault == CatchUpPasses) && w.mayCopy(held, from) {
 		to.merge(held)
 	}
 	for _, r := range from.kept {

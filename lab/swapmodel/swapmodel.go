@@ -23,9 +23,9 @@ const (
 	PutsPass              Fault = "puts pass a bar"
 	WriteBacksPass        Fault = "write-backs pass a bar"
 	CatchUpPasses         Fault = "catching up passes a bar"
-	HeldIsNoBar           Fault = "a conditional record is no bar"
-	KeptIsNoBar           Fault = "a conditional record is no bar once it is replaced"
-	SentBarIsLifted       Fault = "a bar is lifted after its record was sent"
+	HeldIsNoBarrier       Fault = "a conditional record is no bar"
+	KeptIsNoBarrier       Fault = "a conditional record is no bar once it is replaced"
+	SentBarrierIsLifted   Fault = "a bar is lifted after its record was sent"
 	SupersededCounts      Fault = "a seat with a higher record counts for a conditional one"
 	UnevenStart           Fault = "a seat serves though it began with other records"
 	MinorityDecides       Fault = "a record that only a minority has is acted on"
@@ -49,7 +49,7 @@ const (
 
 // Faults lists those that honest seats show.
 var Faults = []Fault{
-	PutsPass, WriteBacksPass, CatchUpPasses, HeldIsNoBar, KeptIsNoBar, SentBarIsLifted, SupersededCounts, UnevenStart,
+	PutsPass, WriteBacksPass, CatchUpPasses, HeldIsNoBarrier, KeptIsNoBarrier, SentBarrierIsLifted, SupersededCounts, UnevenStart,
 	MinorityDecides, TrailIsIgnored, ShortTrailIsTrusted, RepeatIsItsOwnChild, ReadIsNotKept,
 	UntracedIsReplaced, OpenEpochKeeps, ReplacedIsMadeAgain, ReplacedConditionWins, StrayIsRefused,
 }

@@ -16,16 +16,16 @@ type Shelf uint8
 
 // The shelves.
 const (
-	Hosts   Shelf = iota
-	Doors         // members' devices that anyone can reach or punch to, on lines that are free to relay
-	Hatches       // those on such lines that a symmetric NAT reaches only by spraying
+	Hosts         Shelf = iota
+	PublicRelays        // members' devices that anyone can reach or punch to, on lines that are free to relay
+	PunchedRelays       // those on such lines that a symmetric NAT reaches only by spraying
 	Members
 	Strangers
 	shelves
 )
 
 // capacity bounds each shelf. A locator takes about 700 bytes, and only roots come near these.
-var capacity = [shelves]int{Hosts: 16384, Doors: 4096, Hatches: 16384, Members: 16384, Strangers: 8192}
+var capacity = [shelves]int{Hosts: 16384, PublicRelays: 4096, PunchedRelays: 16384, Members: 16384, Strangers: 8192}
 
 // ShelfOf says where a locator belongs.
 func ShelfOf(l *wire.Locator, s trust.Standing) Shelf {
@@ -37,9 +37,9 @@ func ShelfOf(l *wire.Locator, s trust.Standing) Shelf {
 	case l.Traits&(wire.TraitHostLine|wire.TraitMetered) != 0:
 		return Members
 	case l.NAT == nat.Open, l.NAT == nat.AddressRestricted:
-		return Doors
+		return PublicRelays
 	case l.NAT == nat.PortRestricted && l.Traits&wire.TraitRemaps == 0:
-		return Hatches
+		return PunchedRelays
 	}
 	return Members
 }

@@ -43,7 +43,7 @@ func TestALimitIsKept(t *testing.T) {
 	reference := p.NewReference()
 	now := start
 	for now.Sub(start) < 10*time.Second {
-		reference.Observe(now, p.Mark(now), uint32(now.Sub(start).Microseconds())) // never any queue
+		reference.Observe(now, p.ProbeState(now), uint32(now.Sub(start).Microseconds())) // never any queue
 		size := p.Train(now, Live)
 		p.Begin(now, Live, size)
 		p.Charge(now, Live, size)
@@ -62,12 +62,12 @@ func TestAnyAnswersLeaveThePacerUsable(t *testing.T) {
 		span := rapid.Map(rapid.Int64Range(0, 4000), func(v int64) time.Duration { return time.Duration(v) * ms })
 		bytes := rapid.IntRange(0, maxTrain)
 		for range rapid.IntRange(1, 200).Draw(t, "steps") {
-			mark, size := p.Mark(now), bytes.Draw(t, "size")
+			probe, size := p.ProbeState(now), bytes.Draw(t, "size")
 			p.Begin(now, Class(size%Classes), size)
 			p.Charge(now, Live, size)
 			now = now.Add(span.Draw(t, "rtt"))
-			reference.Observe(now, mark, rapid.Uint32().Draw(t, "arrival"))
-			flow.Observe(now, Receipt{mark.At, rapid.Uint32().Draw(t, "arrival"), span.Draw(t, "held"), size, size, bytes.Draw(t, "lost")})
+			reference.Observe(now, probe, rapid.Uint32().Draw(t, "arrival"))
+			flow.Observe(now, Receipt{probe.At, rapid.Uint32().Draw(t, "arrival"), span.Draw(t, "held"), size, size, bytes.Draw(t, "lost")})
 			drain, window := p.Drain(now, Live, 100_000), flow.Window(now, 1)
 			if !(p.Rate() >= leastRate) || math.IsInf(p.Rate(), 0) || p.Delay(now, Live) > 15*time.Second || drain < 0 || drain > time.Minute || window < minWindow {
 				t.Fatalf("rate %v, delay %v, drain %v, window %d", p.Rate(), p.Delay(now, Live), drain, window)

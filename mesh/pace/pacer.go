@@ -156,8 +156,8 @@ func (p *Pacer) trainGap(now time.Time) time.Duration {
 	return time.Duration(float64(trainTime) * min(p.siblings.crowd(now), fullTrains))
 }
 
-// Mark is the state of the uplink when a probe left.
-type Mark struct {
+// ProbeState is the state of the uplink when a probe left.
+type ProbeState struct {
 	At      time.Time
 	total   uint64
 	idle    time.Duration
@@ -165,13 +165,13 @@ type Mark struct {
 	changes int
 }
 
-// Mark notes the state of the uplink for a probe that is about to leave.
-func (p *Pacer) Mark(now time.Time) Mark {
+// ProbeState notes the state of the uplink for a probe that is about to leave.
+func (p *Pacer) ProbeState(now time.Time) ProbeState {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.settle(now)
 	crowd := p.siblings.crowd(now)
-	return Mark{At: now, total: p.total, idle: p.idle, crowd: crowd, changes: p.siblings.changes}
+	return ProbeState{At: now, total: p.total, idle: p.idle, crowd: crowd, changes: p.siblings.changes}
 }
 
 // Begin announces a train that is about to leave. The mesh charges its bytes.

@@ -17,26 +17,26 @@ type Reference struct {
 // NewReference starts measuring a peer. Probes should go to two or more references in turn.
 func (p *Pacer) NewReference() *Reference { return &Reference{pacer: p} }
 
-// Observe takes in the answer to a probe that left at mark and arrived at the given microsecond of the
+// Observe takes in the answer to a probe that left in the given state and arrived at the given microsecond of the
 // peer's clock.
-func (r *Reference) Observe(now time.Time, mark Mark, arrival uint32) {
-	rtt := now.Sub(mark.At)
+func (r *Reference) Observe(now time.Time, probe ProbeState, arrival uint32) {
+	rtt := now.Sub(probe.At)
 	if rtt > longestTrip {
 		return
 	}
 	p := r.pacer
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	s := sample{mark: mark, queue: r.gauge.measure(mark.At, arrival, rtt, p.uplink.queueAt(now))}
+	s := sample{probe: probe, queue: r.gauge.measure(probe.At, arrival, rtt, p.uplink.queueAt(now))}
 	previous := p.sample
-	if !mark.At.After(previous.mark.At) {
+	if !probe.At.After(previous.probe.At) {
 		return
 	}
 	p.yielder.vary(s.queue - previous.queue)
 	// Every peer is behind the uplink, so the lesser of two samples bounds its queue. That removes
 	// jitter, a late wake-up, and a queue at one of the two peers.
 	p.sample = s
-	if mark.At.Sub(previous.mark.At) < sampleSpan {
+	if probe.At.Sub(previous.probe.At) < sampleSpan {
 		s.queue = min(s.queue, previous.queue)
 	}
 	p.yielder.observe(now, s, p.uplink.line, min(p.limit, p.uplink.rate(now)*1.1))

@@ -12,7 +12,7 @@ func TestARelayThatHasLeftAFastLineFindsTheSlowOne(t *testing.T) {
 	reference, free := p.NewReference(), start
 	for now := start; now.Sub(start) < time.Second; now = now.Add(step) {
 		free = now.Add(max(free.Sub(now), 0))
-		reference.Observe(free.Add(40*time.Millisecond), p.Mark(now), uint32(free.Sub(start).Microseconds()))
+		reference.Observe(free.Add(40*time.Millisecond), p.ProbeState(now), uint32(free.Sub(start).Microseconds()))
 		passed := int(1.2 * line * step.Seconds())
 		p.Charge(now, Live, passed)
 		free = free.Add(timeFor(passed, line))

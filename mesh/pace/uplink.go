@@ -35,7 +35,7 @@ const (
 
 // sample is what one answered probe says about the uplink.
 type sample struct {
-	mark  Mark
+	probe ProbeState
 	queue time.Duration
 }
 
@@ -123,8 +123,8 @@ func (u *uplink) observe(now time.Time, s sample) {
 		u.floor, u.lowAt, u.low, u.empties = u.floor*(1-stale), now, s.queue, 0
 	}
 	u.heard, u.queue = now, s.queue
-	u.lag += (now.Sub(s.mark.At) - u.lag) / 4
-	if span := s.mark.At.Sub(u.start.mark.At); span >= epoch {
+	u.lag += (now.Sub(s.probe.At) - u.lag) / 4
+	if span := s.probe.At.Sub(u.start.probe.At); span >= epoch {
 		if span < time.Second {
 			u.endEpoch(now, s, span)
 		}
@@ -136,21 +136,21 @@ func (u *uplink) observe(now time.Time, s sample) {
 }
 
 func (u *uplink) endEpoch(now time.Time, s sample, span time.Duration) {
-	offered := s.mark.crowd * float64(s.mark.total-u.start.mark.total) / span.Seconds()
+	offered := s.probe.crowd * float64(s.probe.total-u.start.probe.total) / span.Seconds()
 	served := offered * span.Seconds() / max(span+s.queue-u.start.queue, span/2).Seconds()
 	overflow := s.queue >= emptyQueue && overflowed(u.delivered, u.lost)
 	if overflow {
 		served *= float64(u.delivered) / float64(u.delivered+u.lost)
 	}
 	u.watchRival(now, span, overflow)
-	idle := s.mark.idle-u.start.mark.idle > span/8 && (!u.held || s.queue < longQueue)
+	idle := s.probe.idle-u.start.probe.idle > span/8 && (!u.held || s.queue < longQueue)
 	if idle && u.line > firstGuess && served > firstGuess/2 && min(s.queue, u.start.queue) > longQueue/2 {
 		// The line is full, though the device sent less than it might. A relay gets no receipts, so this is how it
 		// finds that it has left a faster line.
 		u.line = max(firstGuess, min(u.line, served))
 		u.share = min(u.share, u.line)
 	}
-	if idle || s.mark.changes != u.start.mark.changes {
+	if idle || s.probe.changes != u.start.probe.changes {
 		// The device had too little to send, or for too short a time, to learn its share. But
 		// an empty line is all its own.
 		if s.queue < emptyQueue {
@@ -163,7 +163,7 @@ func (u *uplink) endEpoch(now time.Time, s sample, span time.Duration) {
 	}
 	if s.queue < emptyQueue {
 		u.empties++
-		if u.empties > 2 && s.mark.crowd == 1 { // the start of a burst proves nothing: its queue shows late
+		if u.empties > 2 && s.probe.crowd == 1 { // the start of a burst proves nothing: its queue shows late
 			u.line = max(u.line, blend(u.line, offered, 0.5))
 		}
 		u.share = max(u.share, min(u.line, offered*min(1.7, 0.85+0.25*float64(u.empties))), offered*u.probe())

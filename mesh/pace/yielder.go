@@ -37,7 +37,7 @@ func (y *yielder) observe(now time.Time, s sample, line, ceiling float64) {
 		y.rate = min(y.rate, line/4) // what it earned long ago says nothing about the household now
 	case s.queue < min(max(yieldQueue, 8*y.jitter), maxYieldQueue):
 		y.rate = min(y.rate+(0.4*y.rate+0.18*line)*elapsed.Seconds(), ceiling)
-	case s.mark.At.After(y.cutAt): // probes sent before the last cut cannot show its effect
+	case s.probe.At.After(y.cutAt): // probes sent before the last cut cannot show its effect
 		y.rate = max(leastRate, y.rate*min(0.85, max(0.4, 1-s.queue.Seconds()/0.08)))
 		y.cutAt = now
 	}

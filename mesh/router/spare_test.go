@@ -115,7 +115,7 @@ func TestARenumberedHostIsFoundByIPv6(t *testing.T) {
 	}
 }
 
-// Doors follow IPv4, and IPv6 answers first here.
+// Public relays follow IPv4, and IPv6 answers first here.
 func TestALinkReturnsToIPv4IfThatWorks(t *testing.T) {
 	d := newDualStack(t)
 	for range 3 {

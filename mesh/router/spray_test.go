@@ -17,7 +17,7 @@ import (
 	"keyroute.example/keyroute/mesh/wire"
 )
 
-// homes is a simulated cooperative whose NATs all forget in 15 s, and whose doors are busy.
+// homes is a simulated cooperative whose NATs all forget in 15 s, and whose public relays are busy.
 type homes struct{ *meshsim.World }
 
 func newHomes(t *testing.T, seed uint64) homes { return homesThatForgetIn(t, seed, 15*time.Second) }
@@ -37,7 +37,7 @@ func homesThatForgetIn(t *testing.T, seed uint64, timeout time.Duration) homes {
 	return h
 }
 
-// chat has the gateways behind symmetric NATs ping each other, from which they learn the doors' load.
+// chat has the gateways behind symmetric NATs ping each other, from which they learn the public relays' load.
 func (w homes) chat(d time.Duration) {
 	hard := w.behind(nat.Symmetric)
 	for end := w.Now() + d; w.Now() < end; w.Run(300 * time.Millisecond) {
@@ -205,16 +205,16 @@ func TestSprayedHoleIsMadeAgainAfterEitherEndMoves(t *testing.T) {
 
 func TestHatchRelaysBetweenSymmetricNATs(t *testing.T) {
 	w := newHomes(t, 4)
-	hard, hatch := w.behind(nat.Symmetric), w.behind(nat.PortRestricted)[0]
-	w.makeHole(hard[1], hatch)
+	hard, punchedRelay := w.behind(nat.Symmetric), w.behind(nat.PortRestricted)[0]
+	w.makeHole(hard[1], punchedRelay)
 	w.transfer(hard[1], hard[0], 0)
-	w.transfer(hard[0], hatch, 0)
-	// The two have no hatch in common, so their own transfer must find them one.
+	w.transfer(hard[0], punchedRelay, 0)
+	// The two have no punched relay in common, so their own transfer must find them one.
 	w.transfer(hard[0], hard[1], 100)
-	if w.transfer(hard[0], hard[1], 100); hatch.Router.Status().RelayedBytes < 100*router.MaxBulkPayload {
-		t.Errorf("it relayed %d bytes", hatch.Router.Status().RelayedBytes)
+	if w.transfer(hard[0], hard[1], 100); punchedRelay.Router.Status().RelayedBytes < 100*router.MaxBulkPayload {
+		t.Errorf("it relayed %d bytes", punchedRelay.Router.Status().RelayedBytes)
 	}
-	hatch.Freeze()
+	punchedRelay.Freeze()
 	for range 3 {
 		hard[0].Router.Suspect(w.Now(), hard[1].Key)
 		w.Run(400 * time.Millisecond)
@@ -235,7 +235,7 @@ func (w homes) beg(liar, easy *meshsim.Node, at netip.AddrPort, d time.Duration,
 	}
 }
 
-// The liar has the keys of a home's laptops and of the sprayer's doors that are not hosts, and true vouchers from anyone.
+// The liar has the keys of a home's laptops and of the sprayer's public relays that are not hosts, and true vouchers from anyone.
 func TestSprayingIsBoundedAndReachesNoThirdParty(t *testing.T) {
 	w := newHomes(t, 5)
 	liar, easy, bystander := w.behind(nat.Symmetric)[0], w.behind(nat.PortRestricted)[0], w.AddDevice(w.AddHome(nat.Open)).Public()
@@ -245,8 +245,8 @@ func TestSprayingIsBoundedAndReachesNoThirdParty(t *testing.T) {
 		i++
 	}
 	own, sibling, honest := w.Hosts[i], w.Hosts[i+1], w.Hosts[len(w.Hosts)-1]
-	door := w.Gateways[slices.IndexFunc(w.Gateways, func(n *meshsim.Node) bool {
-		return slices.ContainsFunc(easy.Router.Status().Locator.Doors, func(d wire.Door) bool { return d.Key == n.Key })
+	publicRelay := w.Gateways[slices.IndexFunc(w.Gateways, func(n *meshsim.Node) bool {
+		return slices.ContainsFunc(easy.Router.Status().Locator.PublicRelays, func(d wire.PublicRelay) bool { return d.Key == n.Key })
 	})]
 	sent := 0
 	w.Tap = func(_ *meshsim.Device, to netip.AddrPort, _ pace.Class, _ []byte) {
@@ -267,12 +267,12 @@ func TestSprayingIsBoundedAndReachesNoThirdParty(t *testing.T) {
 		{"one host", func(uint64) []wire.Voucher { return nil }},
 		{"one host twice", func(n uint64) []wire.Voucher { return []wire.Voucher{there(own, n)} }},
 		{"two hosts of a home", func(n uint64) []wire.Voucher { return []wire.Voucher{there(sibling, n)} }},
-		{"the sprayer's door", func(n uint64) []wire.Voucher { return []wire.Voucher{there(door, n)} }},
+		{"the sprayer's door", func(n uint64) []wire.Voucher { return []wire.Voucher{there(publicRelay, n)} }},
 		{"its own word", func(n uint64) []wire.Voucher { return []wire.Voucher{there(liar, n)} }},
 		{"a voucher for its true address", func(n uint64) []wire.Voucher { return []wire.Voucher{here(honest, n)} }},
 		{"one from when it had that address", func(n uint64) []wire.Voucher { return []wire.Voucher{there(honest, n+2)} }},
 		{"another member's", func(n uint64) []wire.Voucher {
-			return []wire.Voucher{honest.Router.Voucher(door.Key, bystander.Addr(), n)}
+			return []wire.Voucher{honest.Router.Voucher(publicRelay.Key, bystander.Addr(), n)}
 		}},
 	} {
 		tried := false

@@ -23,28 +23,28 @@ const (
 
 // Frames that state their length in two bytes. Unknown ones are skipped.
 const (
-	FrameKeepalive FrameType = firstSized + iota // Keepalive
-	FrameUnlink                                  // empty: no standing link, thank you
-	FrameAnnounce                                // Announce
-	FrameWant                                    // Trees: announce these again
-	FrameHopAck                                  // HopAck
-	FrameSelf                                    // Locator: the sender's own
-	FrameFound                                   // Locator: anyone's
-	FramePublish                                 // Publish
-	FrameLookup                                  // Lookup
-	FrameSample                                  // Sample
-	FramePing                                    // Ping
-	FramePong                                    // Ping
-	FramePunch                                   // Punch
-	FrameKnock                                   // Knock
-	FrameSize                                    // Size: of this packet, which is a probe
-	FrameSized                                   // Size: of a probe that has arrived
-	FrameSpray                                   // Spray
-	FrameVouch                                   // Vouch: sign where I am
-	FrameHatches                                 // Hatches
-	FrameMoved                                   // Moved
-	FrameVouched                                 // Vouch: signed
-	FrameProtocol                                // Protocol: in a handshake
+	FrameKeepalive     FrameType = firstSized + iota // Keepalive
+	FrameUnlink                                      // empty: no standing link, thank you
+	FrameAnnounce                                    // Announce
+	FrameWant                                        // Trees: announce these again
+	FrameHopAck                                      // HopAck
+	FrameSelf                                        // Locator: the sender's own
+	FrameFound                                       // Locator: anyone's
+	FramePublish                                     // Publish
+	FrameLookup                                      // Lookup
+	FrameSample                                      // Sample
+	FramePing                                        // Ping
+	FramePong                                        // Ping
+	FramePunch                                       // Punch
+	FrameKnock                                       // Knock
+	FrameSize                                        // Size: of this packet, which is a probe
+	FrameSized                                       // Size: of a probe that has arrived
+	FrameSpray                                       // Spray
+	FrameVouch                                       // Vouch: sign where I am
+	FramePunchedRelays                               // Punched relays
+	FrameMoved                                       // Moved
+	FrameVouched                                     // Vouch: signed
+	FrameProtocol                                    // Protocol: in a handshake
 
 	firstSized = 8
 )

@@ -9,22 +9,22 @@ import (
 
 // Limits of a locator.
 const (
-	MaxLocal   = 3
-	MaxDoors   = 3
-	MaxLasting = 80 // bytes
+	MaxLocal        = 3
+	MaxPublicRelays = 3
+	MaxLasting      = 80 // bytes
 )
 
 // Locator is a node's signed statement of how to reach it. It is not changed once made.
 type Locator struct {
-	Key    identity.Key
-	Seq    uint64 // higher is newer
-	NAT    nat.Kind
-	Traits Traits
-	MTU    uint16           // the largest UDP payload that its line carries; zero if it carries all
-	Public netip.AddrPort   // as peers outside its home see it
-	Local  []netip.AddrPort // on its own interfaces
-	Doors  []Door
-	Label  Label
+	Key          identity.Key
+	Seq          uint64 // higher is newer
+	NAT          nat.Kind
+	Traits       Traits
+	MTU          uint16           // the largest UDP payload that its line carries; zero if it carries all
+	Public       netip.AddrPort   // as peers outside its home see it
+	Local        []netip.AddrPort // on its own interfaces
+	PublicRelays []PublicRelay
+	Label        Label
 	// Lasting is a "host:port" that will lead here whatever becomes of Public. It is sent only with TraitLasting.
 	Lasting string
 	Sig     identity.Signature
@@ -43,8 +43,8 @@ const (
 	TraitLasting                     // it has a fixed address, or a name
 )
 
-// Door is a neighbour with an open port, through which anyone can reach the node in two hops.
-type Door struct {
+// PublicRelay is a neighbour with an open port, through which anyone can reach the node in two hops.
+type PublicRelay struct {
 	Key      identity.Key
 	Endpoint netip.AddrPort // empty if a hole has to be punched to it first
 }
@@ -61,7 +61,7 @@ func (m *Locator) fields(c *coder) {
 	number(c, &m.MTU, 2)
 	c.endpoint(&m.Public)
 	list(c, &m.Local, MaxLocal, c.endpoint)
-	list(c, &m.Doors, MaxDoors, func(d *Door) {
+	list(c, &m.PublicRelays, MaxPublicRelays, func(d *PublicRelay) {
 		c.bytes(d.Key[:])
 		c.endpoint(&d.Endpoint)
 	})
@@ -114,9 +114,9 @@ type Sample uint8
 
 // What a sample is drawn from.
 const (
-	SampleHosts   Sample = iota
-	SampleDoors          // admitted nodes with an open port that are not hosts
-	SampleHatches        // likewise, but behind a port-restricted NAT
+	SampleHosts         Sample = iota
+	SamplePublicRelays         // admitted nodes with an open port that are not hosts
+	SamplePunchedRelays        // likewise, but behind a port-restricted NAT
 )
 
 func (m *Sample) fields(c *coder) { number(c, m, 1) }

@@ -71,12 +71,12 @@ func (m *Vouch) fields(c *coder) {
 	c.bytes(m.Sig[:])
 }
 
-// MaxHatches bounds a Hatches.
-const MaxHatches = 24
+// MaxPunchedRelays bounds a PunchedRelays.
+const MaxPunchedRelays = 24
 
-// Hatches names the nodes to which the sender keeps a sprayed hole. Each can relay to it.
-type Hatches []ID
+// PunchedRelays names the nodes to which the sender keeps a sprayed hole. Each can relay to it.
+type PunchedRelays []ID
 
-func (m *Hatches) fields(c *coder) {
-	list(c, (*[]ID)(m), MaxHatches, func(id *ID) { number(c, id, 8) })
+func (m *PunchedRelays) fields(c *coder) {
+	list(c, (*[]ID)(m), MaxPunchedRelays, func(id *ID) { number(c, id, 8) })
 }

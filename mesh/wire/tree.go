@@ -105,7 +105,7 @@ const (
 	LinkNeedy                          // the sender has hardly any other links
 	LinkSurplus                        // the sender has more links than it wants
 	LinkStranger                       // the sender does not know the receiver as admitted
-	LinkParent                         // the receiver is the sender's parent in some tree, or its door
+	LinkParent                         // the receiver is the sender's parent in some tree, or its public relay
 	LinkTransit                        // the sender forwards for others
 	LinkRootless                       // the sender is in no tree
 )
@@ -118,7 +118,7 @@ type Keepalive struct {
 	Echo     uint32         // the last Stamp received; zero if none
 	Held     uint16         // since that was received
 	Next     uint16         // until the next keepalive, at most
-	Clients  uint8          // of the sender as a door; a symmetric node counts as several
+	Clients  uint8          // of the sender as a public relay; a symmetric node counts as several
 	Observed netip.AddrPort // the receiver, as the sender sees it
 	Beats    []Beat
 }

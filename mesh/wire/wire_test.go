@@ -14,12 +14,12 @@ func largest() []Message {
 	for range MaxLabel {
 		label = label.With(1)
 	}
-	locator := Locator{Seq: 1, Public: v6, Local: []netip.AddrPort{v6, v6, v6}, Doors: []Door{{Endpoint: v6}, {Endpoint: v6}, {Endpoint: v6}}, Label: label}
+	locator := Locator{Seq: 1, Public: v6, Local: []netip.AddrPort{v6, v6, v6}, PublicRelays: []PublicRelay{{Endpoint: v6}, {Endpoint: v6}, {Endpoint: v6}}, Label: label}
 	return []Message{
 		&Hello{Nonce: 1}, &Cookie{1, 2}, &Reset{3}, &Knock{4, v6}, &HopAck{5}, &Ping{6, PingLazy, 7},
-		&Punch{From: v6, Aimed: netip.MustParseAddrPort("198.18.0.1:1")}, new(Trees(9)), new(Size(1232)), new(SampleDoors),
+		&Punch{From: v6, Aimed: netip.MustParseAddrPort("198.18.0.1:1")}, new(Trees(9)), new(Size(1232)), new(SamplePublicRelays),
 		&Keepalive{Stamp: 1, Observed: v6, Beats: make([]Beat, MaxTrees)}, &Announce{Hops: make([]Hop, MaxDepth)},
-		&Spray{SprayOpened, v6, 7, 8, make([]Voucher, ProofHomes)}, &Vouch{For: 9, Nonce: 10}, new(make(Hatches, MaxHatches)), &Moved{v6},
+		&Spray{SprayOpened, v6, 7, 8, make([]Voucher, ProofHomes)}, &Vouch{For: 9, Nonce: 10}, new(make(PunchedRelays, MaxPunchedRelays)), &Moved{v6},
 		&locator, &Publish{Locator: locator}, &Lookup{Target: 1, Tree: 7},
 		&Trace{Return: label, Steps: make([]TraceStep, MaxTraceSteps)},
 	}

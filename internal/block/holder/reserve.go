@@ -140,7 +140,7 @@ func (s *Server) repairs(
 }
 
 // keepsForGood reports whether this host holds a volume, whatever one home says of its own laptops. A host that
-// handed blocks on would have its allowance back.
+// handed blocks off would have its allowance back.
 func keepsForGood(view roster.View, l quota.Limits, v block.Volume, home roster.HomeID) bool {
 	gone := maps.Clone(l.Gone)
 	maps.DeleteFunc(gone, func(key identity.Key, _ bool) bool {

@@ -131,7 +131,7 @@ func newCityRun(t *testing.T, e evening, seed uint64) *cityRun {
 	}
 	for _, d := range slices.Concat(r.hosts, r.gateways) {
 		for _, kind := range []nat.Kind{nat.Open, nat.Open, nat.AddressRestricted} {
-			d.doors = append(d.doors, members[kind][r.random.IntN(len(members[kind]))])
+			d.publicRelays = append(d.publicRelays, members[kind][r.random.IntN(len(members[kind]))])
 		}
 	}
 	r.roster.Set(devices...)

@@ -25,15 +25,15 @@ const (
 	wireShare   = 1.07
 )
 
-// city models whole replies on shared uplinks, and doors that relay them. It has no packets and no loss, so it
+// city models whole replies on shared uplinks, and public relays that relay them. It has no packets and no loss, so it
 // runs hundreds of homes with the real readers, caches and sources.
 type city struct {
-	mu       sync.Mutex
-	random   *rand.Rand
-	byKey    map[identity.Key]*device
-	talked   map[[2]*device]time.Time
-	calls    int
-	doorLoad float64 // the mean
+	mu              sync.Mutex
+	random          *rand.Rand
+	byKey           map[identity.Key]*device
+	talked          map[[2]*device]time.Time
+	calls           int
+	publicRelayLoad float64 // the mean
 }
 
 // uplink is a home's line. Its devices, and what it relays, take turns.
@@ -71,14 +71,14 @@ type piece struct {
 // device is an rpc.Endpoint, and for a host the shelf of its blocks.
 type device struct {
 	*uplink
-	key      identity.Key
-	health   health.Table
-	handlers map[uint8]rpc.Handler
-	doors    []*uplink
-	blocks   map[block.Ref]int // sizes; nil in a gateway
-	asleep   bool
-	queue    []*flow
-	sentAt   time.Time
+	key          identity.Key
+	health       health.Table
+	handlers     map[uint8]rpc.Handler
+	publicRelays []*uplink
+	blocks       map[block.Ref]int // sizes; nil in a gateway
+	asleep       bool
+	queue        []*flow
+	sentAt       time.Time
 }
 
 func (d *device) Has(ref block.Ref, end int) bool     { return d.blocks[ref] >= end }
@@ -119,10 +119,10 @@ func (f *flow) rank() time.Time {
 	return f.queued.Add(10 * time.Duration(f.left) * block.UsualByteTime)
 }
 
-// door is the emptiest of both ends' doors, as far as stale news shows that.
-func (d *device) door(to *device) (best *uplink) {
+// publicRelay is the emptiest of both ends' public relays, as far as stale news shows that.
+func (d *device) publicRelay(to *device) (best *uplink) {
 	least := math.Inf(1)
-	for _, u := range slices.Concat(d.doors, to.doors) {
+	for _, u := range slices.Concat(d.publicRelays, to.publicRelays) {
 		if load := u.load() + d.random.Float64()*0.7; load < least {
 			best, least = u, load
 		}
@@ -137,7 +137,7 @@ func (d *device) Path(key identity.Key) mesh.Path {
 	case to.uplink == d.uplink:
 		return mesh.Path{Kind: mesh.LAN, Best: mesh.LAN, Delay: 2 * ms}
 	case d.needsRelay(to):
-		load := min(d.doorLoad+0.1, 0.9)
+		load := min(d.publicRelayLoad+0.1, 0.9)
 		return mesh.Path{Kind: mesh.Relayed, Best: mesh.Relayed, Load: load, Delay: 90*ms + time.Duration(45e6*load/(1-load))}
 	case d.cold(to):
 		return mesh.Path{Best: mesh.Direct, Delay: 67 * ms}
@@ -184,7 +184,7 @@ func (d *device) oneWay(to *device) time.Duration {
 	case d.uplink == to.uplink:
 		return ms
 	case d.needsRelay(to):
-		return t + 22*ms + time.Duration(d.doorLoad*20e6)
+		return t + 22*ms + time.Duration(d.publicRelayLoad*20e6)
 	default:
 		return t
 	}
@@ -235,7 +235,7 @@ func (d *device) Call(ctx context.Context, call rpc.Call) ([]byte, error) {
 	}
 	f := &flow{from: to, to: d, queued: time.Now(), size: len(reply), left: len(reply), progress: call.Progress, done: make(chan struct{})}
 	if d.needsRelay(to) {
-		f.via = d.door(to)
+		f.via = d.publicRelay(to)
 	}
 	to.queue = append(to.queue, f)
 	to.pump()
@@ -284,7 +284,7 @@ func (u *uplink) pump() {
 		} else if len(u.transit) > 0 {
 			p, u.transit = u.transit[0], u.transit[1:]
 			u.transitBytes, u.relayed = u.transitBytes-p.bytes, u.relayed+p.bytes
-			u.doorLoad += (u.load() - u.doorLoad) / 500
+			u.publicRelayLoad += (u.load() - u.publicRelayLoad) / 500
 		}
 	}
 	if p.flow == nil {
@@ -294,10 +294,10 @@ func (u *uplink) pump() {
 	u.meter, u.meterAt = u.lately()+float64(p.bytes)*wireShare, time.Now()
 	takes := u.takes(float64(p.bytes))
 	u.after(takes, func() { u.busy = false; u.pump() })
-	if door := p.via; door != nil && u.turn < len(u.devices) {
-		u.after(takes+(u.trip+door.trip+standingQueue)/2, func() {
-			door.transit, door.transitBytes = append(door.transit, p), door.transitBytes+p.bytes
-			door.pump()
+	if publicRelay := p.via; publicRelay != nil && u.turn < len(u.devices) {
+		u.after(takes+(u.trip+publicRelay.trip+standingQueue)/2, func() {
+			publicRelay.transit, publicRelay.transitBytes = append(publicRelay.transit, p), publicRelay.transitBytes+p.bytes
+			publicRelay.pump()
 		})
 		return
 	}

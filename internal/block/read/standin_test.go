@@ -7,7 +7,7 @@ import (
 	"keyroute.example/keyroute/internal/placement"
 )
 
-// A backup written at night may be only on the last places that a writer uses, until they have handed it on.
+// A backup written at night may be only on the last places that a writer uses, until they have handed it off.
 func TestBlocksOnStandInsAloneAreFound(t *testing.T) {
 	for _, sleepers := range []int{0, placement.Copies} {
 		withTown(t, 1, func(c *town) {

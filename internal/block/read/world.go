@@ -66,7 +66,7 @@ func (w *world) Cost() serve.Cost {
 	case 3*relayed > 2*known:
 		w.cost = serve.RelayedLine
 	case 20*relayed <= known: // a few holes fail behind any NAT
-		w.cost = serve.DoorLine
+		w.cost = serve.PublicRelayLine
 	default:
 		w.cost = serve.IdleLine
 	}

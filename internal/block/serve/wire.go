@@ -99,10 +99,10 @@ type Cost uint8
 
 // From least to most.
 const (
-	IdleLine    Cost = iota
-	DoorLine         // every NAT can reach it, so its uplink is needed as a relay
-	RelayedLine      // it needs a relay for most readers
-	HostLine         // it shares a host's uplink
+	IdleLine        Cost = iota
+	PublicRelayLine      // every NAT can reach it, so its uplink is needed as a relay
+	RelayedLine          // it needs a relay for most readers
+	HostLine             // it shares a host's uplink
 )
 
 // Notice tells a host what a gateway keeps of a block. Anyone may say that a gateway keeps nothing, but

@@ -170,7 +170,7 @@ type Detail struct {
 	// Lock is the version's. Seats go by the one in the version's own record, where it is in the clear.
 	Lock    index.Lock      `cbor:"31,keyasint,omitzero"`
 	Filed   bool            `cbor:"32,keyasint,omitzero"`  // see Head
-	Unfiled []unfiledDetail `cbor:"33,keyasint,omitempty"` // one for each in the summary's Label
+	Pending []pendingDetail `cbor:"33,keyasint,omitempty"` // one for each in the summary's Label
 	// CompletedAs is the Label of Completed's result.
 	CompletedAs *Label `cbor:"34,keyasint,omitempty"`
 	// Receipt is of the write that made this very record. No later one carries it on.

@@ -13,15 +13,15 @@ import (
 	"keyroute.example/keyroute/internal/seal"
 )
 
-// Unfiled is the part of a Change that a listing needs.
-type Unfiled struct {
+// Pending is the part of a Change that a listing needs.
+type Pending struct {
 	_       struct{} `cbor:",toarray"`
 	Deleted bool
 	Summary []byte // with no name; empty if it is the head's own
 }
 
-// unfiledDetail is the rest of it.
-type unfiledDetail struct {
+// pendingDetail is the rest of it.
+type pendingDetail struct {
 	Token  uint64  `cbor:"1,keyasint"`
 	Waiver []byte  `cbor:"2,keyasint,omitempty"`
 	Detail *Detail `cbor:"3,keyasint,omitempty"` // nil if it is the head's own
@@ -87,7 +87,7 @@ type Head struct {
 func HeadOf(c Content) Head {
 	h := ListedHead(c.Summary)
 	h.Current, h.Filed = AsVersion(h.Key, c), c.Detail.Filed
-	for i, rest := range c.Detail.Unfiled {
+	for i, rest := range c.Detail.Pending {
 		version := h.Changes[i].Content
 		version.Detail = *cmp.Or(rest.Detail, &c.Detail)
 		h.Changes[i] = Change{Content: AsVersion(h.Key, version), Token: rest.Token}
@@ -100,12 +100,12 @@ func HeadOf(c Content) Head {
 func ListedHead(s Summary) Head {
 	h := Head{Key: strings.TrimPrefix(s.Name, KindObject), Serial: s.Label.Serial, Null: s.Label.Null}
 	h.Current = AsVersion(h.Key, Content{Summary: s})
-	for _, unfiled := range s.Label.Unfiled {
-		listed, err := DecodeSummary(unfiled.Summary)
+	for _, pending := range s.Label.Pending {
+		listed, err := DecodeSummary(pending.Summary)
 		if err != nil { // as it is if it is empty
 			listed = s
 		}
-		version := AsVersion(h.Key, Content{Summary: listed, Deleted: unfiled.Deleted})
+		version := AsVersion(h.Key, Content{Summary: listed, Deleted: pending.Deleted})
 		h.Changes = append(h.Changes, Change{Content: version})
 	}
 	return h
@@ -135,14 +135,14 @@ func (h Head) Content() Content {
 	c.Summary.Label.Serial, c.Summary.Label.Null = h.Serial, h.Null
 	c.Detail.Filed = h.Filed
 	for _, change := range h.Changes {
-		listed := Unfiled{Deleted: change.Deleted}
-		rest := unfiledDetail{Token: change.Token, Waiver: change.Waiver}
+		listed := Pending{Deleted: change.Deleted}
+		rest := pendingDetail{Token: change.Token, Waiver: change.Waiver}
 		if !h.IsCurrent(change.ID()) {
 			change.Summary.Name = ""
 			listed.Summary, rest.Detail = change.Summary.Encode(), &change.Detail
 		}
-		c.Summary.Label.Unfiled = append(c.Summary.Label.Unfiled, listed)
-		c.Detail.Unfiled = append(c.Detail.Unfiled, rest)
+		c.Summary.Label.Pending = append(c.Summary.Label.Pending, listed)
+		c.Detail.Pending = append(c.Detail.Pending, rest)
 	}
 	return c
 }
@@ -229,7 +229,7 @@ func (h Head) Fits() bool {
 // allSegments adds those of a head's changes, whose blocks nothing else may keep.
 func (c Content) allSegments() []Segment {
 	all := slices.Clip(c.Detail.Segments)
-	for _, rest := range c.Detail.Unfiled {
+	for _, rest := range c.Detail.Pending {
 		if rest.Detail != nil {
 			all = append(all, rest.Detail.Segments...)
 		}
@@ -239,10 +239,10 @@ func (c Content) allSegments() []Segment {
 
 // checkChanges is check for what a head has yet to file.
 func (c Content) checkChanges() error {
-	if len(c.Summary.Label.Unfiled) != len(c.Detail.Unfiled) {
+	if len(c.Summary.Label.Pending) != len(c.Detail.Pending) {
 		return errInconsistent
 	}
-	if len(c.Detail.Unfiled) == 0 {
+	if len(c.Detail.Pending) == 0 {
 		return nil
 	}
 	for _, change := range HeadOf(c).Changes {
@@ -259,7 +259,7 @@ func (c Content) kin(key seal.NameKey) (kin []index.Name) {
 	if isVersion && !c.Deleted {
 		return []index.Name{Hash(key, KindObject+object)}
 	}
-	if !c.Deleted || len(c.Detail.Unfiled) == 0 {
+	if !c.Deleted || len(c.Detail.Pending) == 0 {
 		return nil
 	}
 	for _, change := range HeadOf(c).Changes {

@@ -44,11 +44,11 @@ type Label struct {
 	// The rest is set only in a head.
 	Serial  uint64     `cbor:"3,keyasint,omitzero"`  // of the latest version that was made
 	Null    *VersionID `cbor:"4,keyasint,omitempty"` // the version that S3 calls "null", which may be gone
-	Unfiled []Unfiled  `cbor:"5,keyasint,omitempty"`
+	Pending []Pending  `cbor:"5,keyasint,omitempty"`
 }
 
 func (l Label) isZero() bool {
-	return l.ID == VersionID{} && !l.Marker && l.Serial == 0 && l.Null == nil && len(l.Unfiled) == 0
+	return l.ID == VersionID{} && !l.Marker && l.Serial == 0 && l.Null == nil && len(l.Pending) == 0
 }
 
 // NullID is the version that "null" means under this head.

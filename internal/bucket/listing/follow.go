@@ -270,7 +270,7 @@ func (r *replica) freeze(ctx context.Context) (frozen *copied, sum record.Sum, e
 }
 
 // marks says how what was frozen differs from the bucket as it is now.
-func (r *replica) marks(ctx context.Context) (marks []snapshot.Mark, err error) {
+func (r *replica) marks(ctx context.Context) (marks []snapshot.Entry, err error) {
 	err = r.followThen(ctx, func() { marks = r.cursor.Marks() })
 	return marks, err
 }

@@ -174,9 +174,9 @@ func (v *view) fold(ctx context.Context, merges *merger) error {
 	if len(updates) == 0 && progress == nil {
 		return errNoProgress
 	}
-	folded, marks := make([]snapshot.Change, len(updates)), make([]snapshot.Mark, len(updates))
+	folded, marks := make([]snapshot.Change, len(updates)), make([]snapshot.Entry, len(updates))
 	for i, u := range updates {
-		folded[i], marks[i] = u.Change.Change, snapshot.Mark{Name: u.Was.Name, Stamp: u.Now, Live: len(u.Value) > 0}
+		folded[i], marks[i] = u.Change.Change, snapshot.Entry{Name: u.Was.Name, Stamp: u.Now, Live: len(u.Value) > 0}
 	}
 	out := &outbox{view: v}
 	v.pages.Store = out.store
@@ -184,13 +184,13 @@ func (v *view) fold(ctx context.Context, merges *merger) error {
 	if err != nil {
 		return err
 	}
-	head, err := v.head(manifest{Series: v.Series, Floor: v.access.Floor, Hidden: slices.Collect(maps.Keys(hidden))},
+	root, err := v.root(manifest{Series: v.Series, Floor: v.access.Floor, Hidden: slices.Collect(maps.Keys(hidden))},
 		set)
 	if err != nil {
 		return err
 	}
-	head.Sum = v.After(folded)
-	return v.bucket.shared.index.Publish(ctx, v.Delta, out.packs, &head, marks)
+	root.Sum = v.After(folded)
+	return v.bucket.shared.index.Publish(ctx, v.Delta, out.packs, &root, marks)
 }
 
 // rebuild makes a snapshot from all the bucket's records. Meanwhile this gateway's listings use those records.
@@ -215,19 +215,19 @@ func (b *Bucket) rebuild(ctx context.Context, r *replica) error {
 		if now, err = b.look(ctx, false); err != nil {
 			return err
 		}
-		var head snapshot.Head
-		if head, err = now.head(manifest{Series: rand.Uint64(), Floor: r.floor}, set); err != nil {
+		var root snapshot.Root
+		if root, err = now.root(manifest{Series: rand.Uint64(), Floor: r.floor}, set); err != nil {
 			return err
 		}
-		head.Sum = sum
-		var marks []snapshot.Mark
+		root.Sum = sum
+		var marks []snapshot.Entry
 		if marks, err = r.marks(ctx); err != nil {
 			return err
 		}
 		if len(marks) > snapshot.MaxMarks {
 			return errTooFarBehind
 		}
-		if err = b.shared.index.Publish(ctx, now.Delta, out.packs, &head, marks); !errors.Is(err, index.ErrRefused) {
+		if err = b.shared.index.Publish(ctx, now.Delta, out.packs, &root, marks); !errors.Is(err, index.ErrRefused) {
 			break
 		}
 	}

@@ -27,7 +27,7 @@ const (
 	confirmBatch = 32
 )
 
-// manifest is the sealed part of a snapshot's head.
+// manifest is the sealed part of a snapshot's root.
 type manifest struct {
 	Format int    `cbor:"1,keyasint"`
 	Series uint64 `cbor:"2,keyasint"` // drawn when a snapshot is made from the records, and kept by its successors
@@ -106,15 +106,15 @@ func manifestPlace(salted []byte) []byte {
 	return append([]byte("listing manifest "), salted[:manifestSalt]...)
 }
 
-// head seals a set, with the rest of m, as the next snapshot.
-func (v *view) head(m manifest, set sorted.Set) (head snapshot.Head, err error) {
+// root seals a set, with the rest of m, as the next snapshot.
+func (v *view) root(m manifest, set sorted.Set) (root snapshot.Root, err error) {
 	m.Format = manifestFormat
-	m.Set, head.Packs = set.Encode()
+	m.Set, root.Packs = set.Encode()
 	salt := make([]byte, manifestSalt)
 	rand.Read(salt)
 	sealed, err := v.access.Keys.Seal(v.access.KeyID, manifestPlace(salt), codec.Marshal(m))
-	head.Number, head.Sealed = v.Highest+1, append(salt, sealed...)
-	return head, err
+	root.Number, root.Sealed = v.Highest+1, append(salt, sealed...)
+	return root, err
 }
 
 // complete reports whether the view can answer a listing.

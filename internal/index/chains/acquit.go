@@ -52,8 +52,8 @@ func (s *Verifier) caughtUp(ctx context.Context, ours store.Status, silent map[i
 			s.Teach(ctx, key, ours.Config.Partition, ours.Chain)
 			return false
 		}
-		// An unsure seat has acknowledged nothing in the epoch, and may hold a write that it began without.
-		if report.Sum != ours.Sum && key != s.host.Self.Key && !report.Unsure && s.copier.Absorb(ctx, key, ours.Config) != nil {
+		// A diverged seat has acknowledged nothing in the epoch, and may hold a write that it began without.
+		if report.Sum != ours.Sum && key != s.host.Self.Key && !report.Diverged && s.copier.Absorb(ctx, key, ours.Config) != nil {
 			return false
 		}
 	}

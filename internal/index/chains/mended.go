@@ -62,7 +62,7 @@ func (s *Verifier) copyFromSeats(ctx context.Context, ours store.Status, silent 
 	whole := 0
 	for key, report := range reports {
 		switch {
-		case report.Unsure: // as in caughtUp
+		case report.Diverged: // as in caughtUp
 		case report.Blank:
 			_ = s.copier.Absorb(ctx, key, config) // no proof rests on it
 		default:

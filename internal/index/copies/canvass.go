@@ -29,15 +29,15 @@ const (
 // canvass is the asking about one set of records.
 type canvass struct {
 	*puller
-	state   seat.State
-	held    bool // the seats say what they hold, and not what they have promised
-	open    []*question
-	unasked []identity.Key
-	silent  []identity.Key
-	awaited int
-	unsure  int // seats that began the epoch with other records than its start
-	answers chan answer
-	ended   bool // a seat knows a later epoch
+	state    seat.State
+	held     bool // the seats say what they hold, and not what they have promised
+	open     []*question
+	unasked  []identity.Key
+	silent   []identity.Key
+	awaited  int
+	diverged int // seats that began the epoch with other records than its start
+	answers  chan answer
+	ended    bool // a seat knows a later epoch
 }
 
 type answer struct {
@@ -97,7 +97,7 @@ func (c *canvass) run(ctx context.Context) error {
 	return c.decideTheRest()
 }
 
-// likeliestFirst lists the hosts to ask. Wardens need hold no records, so the seats that parked an epoch are asked too.
+// likeliestFirst lists the hosts to ask. Restart voters need hold no records, so the seats that parked an epoch are asked too.
 func (c *canvass) likeliestFirst() []identity.Key {
 	epoch := c.state.Config
 	rank := func(key identity.Key) int {
@@ -186,15 +186,15 @@ func (c *canvass) take(a answer) {
 	if !a.heard {
 		c.silent = append(c.silent, a.from)
 	}
-	// A steward or a proposer may have a second laptop in its home, and that one a seat.
+	// An outside proposer or a proposer may have a second laptop in its home, and that one a seat.
 	withSource := c.held && c.sharesHome(a.from, c.how.To)
 	for i, testimony := range a.Testimonies {
 		if q := a.asked[i]; !withSource || !q.ofSource {
 			q.hear(a, testimony)
 		}
 	}
-	if a.Unsure {
-		c.unsure++
+	if a.Diverged {
+		c.diverged++
 	}
 	c.open = slices.DeleteFunc(c.open, func(q *question) bool { return q.isTrue() || q.isDisowned(c.state.Config) })
 }
@@ -246,7 +246,7 @@ func (c *canvass) decideTheRest() error {
 // gone back since. So it takes the word of one honest one: this host's own, or two others'. A void epoch's start counts for nothing.
 func (c *canvass) beganWithout(q *question) bool {
 	epoch := c.state.Config
-	if epoch.Parked() || len(epoch.Seats)-c.unsure < epoch.Majority() {
+	if epoch.Parked() || len(epoch.Seats)-c.diverged < epoch.Majority() {
 		return false
 	}
 	return len(q.starters) >= vouchers || slices.Contains(q.starters, c.host.Self.Key)

@@ -101,7 +101,7 @@ func (s *Copier) lane(p uint16) *lane {
 }
 
 // CatchUp merges a seat's records into this host's, in the background. It calls gained if that brought any.
-// While the partition is parked, it takes a carrier's records instead.
+// While the partition is parked, it takes a parked replica's records instead.
 func (s *Copier) CatchUp(from identity.Key, st store.Status, theirs record.Sum, gained func()) {
 	mode, wanted := Merge, st.Config.Has(from) && (!s.host.Crowded.Load() || st.Config.Has(s.host.Self.Key))
 	if st.Config.Parked() {

@@ -41,20 +41,20 @@ func (pl *puller) corroborate(ctx context.Context, items []record.Item) error {
 			wanted--
 		}
 	}
-	if wanted > 0 && pl.unsureWitnesses(ctx, config, items, undoing) < wanted {
+	if wanted > 0 && pl.divergedWitnesses(ctx, config, items, undoing) < wanted {
 		return seat.ErrNoQuorum
 	}
 	return nil
 }
 
-// unsureWitnesses counts the unsure seats, this host too. They have acknowledged nothing in the epoch, so they have
+// divergedWitnesses counts the diverged seats, this host too. They have acknowledged nothing in the epoch, so they have
 // nothing to add. But in a void epoch their records are all there is, and the items are raised to those.
-func (pl *puller) unsureWitnesses(ctx context.Context, config seat.Config, items []record.Item, undoing []int) (count int) {
+func (pl *puller) divergedWitnesses(ctx context.Context, config seat.Config, items []record.Item, undoing []int) (count int) {
 	reports := pl.host.Reports(ctx, config)
 	void := config.Void(reports)
-	source := wire.Source{Partition: pl.source.Partition, Epoch: pl.source.Epoch, Unsure: true}
+	source := wire.Source{Partition: pl.source.Partition, Epoch: pl.source.Epoch, Diverged: true}
 	for key, report := range reports {
-		if !report.Unsure || report.Blank || key == pl.how.To {
+		if !report.Diverged || report.Blank || key == pl.how.To {
 			continue
 		}
 		speaks := void && config.Uneven(key, report) && key != pl.host.Self.Key

@@ -1,6 +1,6 @@
 package copies
 
-// A seat checks a write's ticket, and by that its writer, time, parent and locks. A signature shows none of those. So one
+// A seat checks a write's certificate, and by that its writer, time, parent and locks. A signature shows none of those. So one
 // lying seat could pass on whatever a thief, a revoked device or a guest has signed. In a strict epoch, a host takes a record
 // only on the word of two seats, as one of them is honest. They may have endorsed it, or say that they have that very body.
 //
@@ -83,8 +83,8 @@ func (s *Copier) Doubts(tx *store.Tx, item record.Item) bool {
 func (s *Copier) Disowned(ctx context.Context, from identity.Key, source wire.Source, item record.Item) (bool, error) {
 	pl := s.puller(from, source, Gather, pace.Index)
 	disowned, err := pl.disowned(ctx, []record.Item{item}, nil)
-	if q := disowned[0]; q != nil && q.sure != nil && q.sure.stamp.Compare(q.Stamp) > 0 { // the reader may not reach that seat
-		q.ahead = []identity.Key{q.sure.holder}
+	if q := disowned[0]; q != nil && q.inSync != nil && q.inSync.stamp.Compare(q.Stamp) > 0 { // the reader may not reach that seat
+		q.ahead = []identity.Key{q.inSync.holder}
 		pl.overtake(ctx, q)
 	}
 	return len(disowned) > 0, err
@@ -100,7 +100,7 @@ func (pl *puller) weed(ctx context.Context, items, sent []record.Item) error {
 	}
 	disowned, err := pl.disowned(ctx, items, others)
 	for i, q := range disowned {
-		overtaken := !items[i].Key.IsKept() && q.sure != nil && q.sure.stamp.Compare(q.Stamp) > 0
+		overtaken := !items[i].Key.IsKept() && q.inSync != nil && q.inSync.stamp.Compare(q.Stamp) > 0
 		// A write that was cut by a change of seats has two bodies under one stamp. A seat that held the rarer one keeps that
 		// when the name is overwritten, and only then do the digests differ.
 		twin := items[i].Key.IsKept() && ranking.IsEndorsed(pl.host.Roster.Current(), q.record.Body)
@@ -118,12 +118,12 @@ func (pl *puller) weed(ctx context.Context, items, sent []record.Item) error {
 
 func (pl *puller) substitute(ctx context.Context, q *question) (record.Item, error) {
 	for range seat.MostSeats { // another seat may hold such a record too
-		// Most seats disown it. If none of those is sure, the epoch is void, and unsure seats' records count.
-		highest := cmp.Or(q.sure, q.unsure)
+		// Most seats disown it. If none of those is in sync, the epoch is void, and diverged seats' records count.
+		highest := cmp.Or(q.inSync, q.diverged)
 		if highest.stamp.IsZero() {
 			return record.Item{Key: q.Key}, nil
 		}
-		source := wire.Source{Partition: pl.source.Partition, Epoch: pl.source.Epoch, Unsure: q.sure == nil}
+		source := wire.Source{Partition: pl.source.Partition, Epoch: pl.source.Epoch, Diverged: q.inSync == nil}
 		item, err := pl.FetchOne(ctx, highest.holder, source, q.Key)
 		if err == nil {
 			_, err = record.Verify(item)
@@ -159,9 +159,9 @@ type question struct {
 	absent            int            // of the disowners: those that have not served throughout the epoch, and so lack true records too
 	rebooted          int            // of the disowners: those whose disks may be old ones
 	starters          []identity.Key // the disowners that would have it, had the epoch begun with it
-	// sure and unsure are the highest that a disowner of that kind has. Each is nil until one has answered.
-	sure, unsure *holding
-	ahead        []identity.Key // the sure seats that have a later record
+	// inSync and diverged are the highest that a disowner of that kind has. Each is nil until one has answered.
+	inSync, diverged *holding
+	ahead            []identity.Key // the in-sync seats that have a later record
 }
 
 type holding struct {
@@ -180,7 +180,7 @@ func (q *question) isDisowned(epoch seat.Config) bool {
 func (q *question) hear(a answer, testimony wire.Testimony) {
 	if !testimony.Disowns {
 		q.vouched++
-		if !a.Unsure && testimony.Held.Compare(q.Stamp) > 0 {
+		if !a.Diverged && testimony.Held.Compare(q.Stamp) > 0 {
 			q.ahead = append(q.ahead, a.from)
 		}
 		return
@@ -189,19 +189,19 @@ func (q *question) hear(a answer, testimony wire.Testimony) {
 		return
 	}
 	q.disowned++
-	if a.Unsure || a.Slept || a.Rebooted {
+	if a.Diverged || a.Slept || a.Rebooted {
 		q.absent++
 	}
 	if a.Rebooted {
 		q.rebooted++
 	}
 	// A later record may have taken the place of one that is not kept.
-	if !a.Unsure && (!q.replaces || testimony.Held.Compare(q.Stamp) < 0) {
+	if !a.Diverged && (!q.replaces || testimony.Held.Compare(q.Stamp) < 0) {
 		q.starters = append(q.starters, a.from)
 	}
-	highest := &q.sure
-	if a.Unsure {
-		highest = &q.unsure
+	highest := &q.inSync
+	if a.Diverged {
+		highest = &q.diverged
 	}
 	if *highest == nil || testimony.Held.Compare((*highest).stamp) > 0 {
 		*highest = &holding{stamp: testimony.Held, holder: a.from}
@@ -220,7 +220,7 @@ func (pl *puller) questions(tx *store.Tx, items []record.Item, others map[int]bo
 	doubter, expiry := &doubter{tx: tx, view: view}, &judge{tx: tx, view: view, returned: pl.host.Returned}
 	numbered, all := map[int]*question{}, pl.asksHolders(epoch)
 	for i, item := range items {
-		if len(item.Body) == 0 || epoch.Parked() && !all || pl.take != nil && all && !pl.take(tx, item) { // wardens promise nothing
+		if len(item.Body) == 0 || epoch.Parked() && !all || pl.take != nil && all && !pl.take(tx, item) { // restart voters promise nothing
 			continue
 		}
 		held, suspect := tx.Row(item.Key), doubter.doubts(item)

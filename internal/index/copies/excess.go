@@ -82,7 +82,7 @@ func (pl *puller) unconfirmed(ctx context.Context, config seat.Config, items []r
 	for _, i := range which {
 		seen[i].Key = items[i].Key
 	}
-	source := wire.Source{Partition: pl.source.Partition, Epoch: pl.source.Epoch, Unsure: true}
+	source := wire.Source{Partition: pl.source.Partition, Epoch: pl.source.Epoch, Diverged: true}
 	for _, key := range config.Keys() {
 		if len(which) > 0 && key != pl.how.To && key != pl.host.Self.Key && !pl.host.BeliefOf(key).Hinted {
 			_ = pl.raise(ctx, key, source, seen, which) // the next seat may answer

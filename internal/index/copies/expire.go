@@ -18,7 +18,7 @@ const (
 	// KeptGenerations is for how much awake time a copy is kept that is neither a seat's nor a standby's, and
 	// a record that has been set aside.
 	KeptGenerations = 30
-	// In a large cooperative an unused copy goes sooner, if the seats have all its records. The bench then has at
+	// In a large cooperative an unused copy goes sooner, if the seats have all its records. The replica set then has at
 	// least 15 others, and changes with habits.
 	keptIfLarge = 7
 	// idleSteps is how often in a generation that time is counted. The count is stored, as laptops restart.
@@ -106,7 +106,7 @@ func (s *Copier) servesWithout(ctx context.Context, p uint16) bool {
 		if err == nil && report.Epoch > st.Config.Epoch {
 			s.epochs.Teach(ctx, held.Key, p, st.Chain) // it answers with its own, for the next time
 		}
-		if err == nil && report.Epoch == st.Config.Epoch && report.Boot == held.Boot && !report.Blank && !report.Unsure {
+		if err == nil && report.Epoch == st.Config.Epoch && report.Boot == held.Boot && !report.Blank && !report.Diverged {
 			sound++
 		}
 	}

@@ -126,7 +126,9 @@ func (s *Copier) Stored(item record.Item) {
 
 // keepsLosers reports whether this host's records are the present epoch's. Only then does it see for itself when
 // a record is replaced.
-func (s *Copier) keepsLosers(state seat.State) bool { return state.Holds(s.host.Self) && !state.Unsure }
+func (s *Copier) keepsLosers(state seat.State) bool {
+	return state.Holds(s.host.Self) && !state.Diverged
+}
 
 // skips reports whether a copy leaves an item out. A seat change needs equal digests, so it takes everything.
 func (pl *puller) skips(j *judge, item record.Item) bool {

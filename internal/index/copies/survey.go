@@ -64,7 +64,7 @@ func (s *Copier) asSource(source wire.Source, read func(*store.Tx)) error {
 		if tx.State().Config.Epoch != source.Epoch || !holds {
 			return local.ErrNotSeat
 		}
-		if tx.State().Unsure && source.Boot == 0 && !source.Unsure { // it may hold a write that the epoch began without
+		if tx.State().Diverged && source.Boot == 0 && !source.Diverged { // it may hold a write that the epoch began without
 			return local.ErrNotSeat
 		}
 		read(tx)

@@ -76,7 +76,7 @@ func (s *server) shelves(_ context.Context, from identity.Key, start place) (rep
 // isWhole reports whether the laptop has all the records with which the latest epoch that it knows began.
 func (s *server) isWhole(tx *store.Tx) bool {
 	state := tx.State()
-	sits := state.Config.RunOf(s.self) != 0 && !state.Blank && !state.Unsure
+	sits := state.Config.RunOf(s.self) != 0 && !state.Blank && !state.Diverged
 	return sits || state.Config.StartsWith(tx.Sum()) || state.Config.Carries(tx.Sum())
 }
 

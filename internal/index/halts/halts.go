@@ -54,7 +54,7 @@ type Report struct {
 	Awaited, Ailing []identity.Key
 	// Hopeless counts the partitions that would have no quorum even if every seat that is not lost were awake.
 	Hopeless int
-	// Uncarried counts the parked ones whose wardens are awake, and have not been brought the records.
+	// Uncarried counts the parked ones whose restart voters are awake, and have not been brought the records.
 	Uncarried int
 	// Uncompared says that this laptop has been upgraded, and cannot yet rule out that it has missed a rescue.
 	Uncompared bool

@@ -7,7 +7,7 @@ import (
 )
 
 // Reseating counts this host's partitions that lack a seat until a change that is due. That seat has been removed, or is awake and has
-// restarted, is unsure or has lost its records. One that has to wait for sleepers is for Report, if it stops anything. It sends nothing.
+// restarted, has diverged or has lost its records. One that has to wait for sleepers is for Report, if it stops anything. It sends nothing.
 func (s *Reporter) Reseating() (partitions int) {
 	for _, p := range s.host.Store.Partitions((*seat.State).Known) {
 		st := s.host.Store.Status(p)
@@ -17,7 +17,7 @@ func (s *Reporter) Reseating() (partitions int) {
 		}
 		restarted := s.observer.NamesEndedRun(c)
 		removed := slices.ContainsFunc(c.Seats, func(held seat.Seat) bool { return !s.host.Ranking.Admitted(held.Key) })
-		short := restarted || removed || st.Unsure
+		short := restarted || removed || st.Diverged
 		if !short && !st.Blank {
 			continue
 		}

@@ -14,7 +14,7 @@ import (
 // check a seat's signature.
 type batchPart struct {
 	claims    map[uint8]wire.StampClaim // in a put: what each seat has signed for, by its place, with its time
-	unpledged bool                      // the put has brought no ticket at all
+	unpledged bool                      // the put has brought no certificate at all
 }
 
 // pledges returns those that are for the item.
@@ -37,11 +37,11 @@ func (r *request) fork() *request {
 
 // join has the batch's reply name the newest policy and floor that a part has met. It fails if that was in another epoch.
 func (r *request) join(forked *request) error {
-	if forked.head.Epoch != r.head.Epoch {
+	if forked.header.Epoch != r.header.Epoch {
 		return errUnready
 	}
-	r.head.Policy = higher(r.head.Policy, forked.head.Policy)
-	r.head.Floor = max(r.head.Floor, forked.head.Floor)
+	r.header.Policy = higher(r.header.Policy, forked.header.Policy)
+	r.header.Floor = max(r.header.Floor, forked.header.Floor)
 	return nil
 }
 
@@ -74,7 +74,7 @@ func (r *request) reserveBatch(ctx context.Context, q wire.ReserveBatchRequest) 
 		one := wire.ReserveRequest{Bucket: q.Bucket, Name: asked.Name, Stamp: asked.Stamp, Countersigns: q.Countersigns}
 		promised, err := forked.reserve(ctx, one)
 		if err != nil {
-			r.head = forked.head
+			r.header = forked.header
 			return reply, err
 		}
 		if err := r.join(forked); err != nil {
@@ -87,14 +87,14 @@ func (r *request) reserveBatch(ctx context.Context, q wire.ReserveBatchRequest) 
 		reply.Eras = promised.Eras
 	}
 	reply.Signature = r.promisesOf(config, q.Bucket, reply.Time, reply.Claims).Sign(r.Secret)
-	if !q.Bars {
+	if !q.Barriers {
 		return reply, nil
 	}
 	for i, claim := range reply.Claims {
 		q.Names[i].Stamp = claim.Stamp
 	}
 	reply.Entries = nil
-	reply.Held, err = r.barAndShow(wire.ReserveRequest{Bucket: q.Bucket}, q.Names, wire.MaxBatched)
+	reply.Held, err = r.setBarriersAndShow(wire.ReserveRequest{Bucket: q.Bucket}, q.Names, wire.MaxBatched)
 	return reply, err
 }
 
@@ -132,7 +132,7 @@ func (r *request) eachPart(ctx context.Context, q wire.PutBatchRequest, do func(
 	var parts sync.WaitGroup
 	for i, body := range q.Bodies {
 		parts.Go(func() {
-			do(forks[i], i, wire.PutRequest{Bucket: q.Bucket, Body: body, Ticket: wire.Ticket{Epoch: q.Epoch}, Secures: q.Secures})
+			do(forks[i], i, wire.PutRequest{Bucket: q.Bucket, Body: body, Cert: wire.Cert{Epoch: q.Epoch}, Secures: q.Secures})
 		})
 	}
 	parts.Wait()

@@ -26,7 +26,7 @@ func (r *request) cut(ctx context.Context, q wire.CutRequest) (none struct{}, er
 	}
 	var policy record.Stamp
 	err = r.read(ctx, q.Bucket, func(tx *store.Tx, id record.BucketID) { policy = r.policyOf(tx, id).stamp })
-	if err != nil || r.head.Epoch > q.Epoch {
+	if err != nil || r.header.Epoch > q.Epoch {
 		return none, err
 	}
 	if q.Fences && (policy.IsZero() || policy.Epoch() != q.Epoch) { // which takes a writer
@@ -37,8 +37,8 @@ func (r *request) cut(ctx context.Context, q wire.CutRequest) (none struct{}, er
 		return none, err
 	case !r.Store.Status(r.partition).Writable(r.Self):
 	case q.Fences:
-		// A refusal would stop the bucket. So a device that asks too often waits as long as one that leaves a bar.
-		if !r.quotas.fencing.Spend(r.from, 1, cutsPerGeneration, r.Generation()) && !wake.After(ctx, barPatience) {
+		// A refusal would stop the bucket. So a device that asks too often waits as long as one that leaves a barrier.
+		if !r.quotas.fencing.Spend(r.from, 1, cutsPerGeneration, r.Generation()) && !wake.After(ctx, barrierPatience) {
 			return none, ctx.Err()
 		}
 	case !r.quotas.cutting.Spend(r.from, 1, cutsPerGeneration, r.Generation()):

@@ -13,7 +13,7 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// endorse makes the checks of a put, but for bars and room. Each seat minds those by itself when it copies a record.
+// endorse makes the checks of a put, but for barriers and room. Each seat minds those by itself when it copies a record.
 func (r *request) endorse(ctx context.Context, q wire.PutRequest) (none identity.Signature, err error) {
 	if r.awaitsChange() {
 		return none, errUnready

@@ -14,7 +14,7 @@ import (
 // write, but a host and a member together could otherwise file all that the member cares to sign.
 const filedQuotas = 8
 
-// file stores records of an earlier index as kept items. They are never current here, so they need no ticket, and
+// file stores records of an earlier index as kept items. They are never current here, so they need no certificate, and
 // nobody need judge whether they were ever acknowledged.
 func (r *request) file(_ context.Context, q wire.FileRequest) (lacking []record.Name, err error) {
 	if r.Index().Number == 0 || max(len(q.Names), len(q.Bodies)) > wire.MaxFiled {

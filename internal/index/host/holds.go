@@ -24,7 +24,7 @@ func (s *Server) holds(_ context.Context, _ identity.Key, q wire.HoldsRequest) (
 	err = s.Store.View(p, func(tx *store.Tx) error {
 		state := tx.State()
 		epoch := state.Config
-		reply.VouchReply = wire.VouchReply{Epoch: epoch.Epoch, Unsure: state.Unsure, Slept: s.SleptIn(epoch)}
+		reply.VouchReply = wire.VouchReply{Epoch: epoch.Epoch, Diverged: state.Diverged, Slept: s.SleptIn(epoch)}
 		if epoch.Epoch != q.Source.Epoch || !epoch.Has(s.Self.Key) && !epoch.Parked() {
 			return nil
 		}
@@ -32,7 +32,7 @@ func (s *Server) holds(_ context.Context, _ identity.Key, q wire.HoldsRequest) (
 		reply.Forgetful = state.Blank || s.Sick.Load()
 		reply.Rebooted = run != s.Self.Boot && !s.Store.Lineage().Has(run)
 		for _, shown := range q.Records {
-			reply.Testimonies = append(reply.Testimonies, testify(tx, shown, state.Unsure && epoch.Sleeper(s.Self.Key)))
+			reply.Testimonies = append(reply.Testimonies, testify(tx, shown, state.Diverged && epoch.Sleeper(s.Self.Key)))
 			if time.Since(began) > holdsTime {
 				break
 			}

@@ -35,7 +35,7 @@ type heat struct {
 }
 
 // countCall says in a reply's head how fast the partition's calls are coming.
-func (s *Server) countCall(p uint16, from identity.Key, head *wire.Head) {
+func (s *Server) countCall(p uint16, from identity.Key, header *wire.ReplyHeader) {
 	h, known := s.heat.Get(p)
 	if !known {
 		h = heat{crowded: rate.NewLimiter(crowdedCalls, crowdedCalls), hot: rate.NewLimiter(hotPartition, hotPartition)}
@@ -45,8 +45,8 @@ func (s *Server) countCall(p uint16, from identity.Key, head *wire.Head) {
 	h.callers.Add(from, time.Now())
 	_, oldest, _ := h.callers.GetOldest()
 	many := h.callers.Len() == crowdDevices && time.Since(oldest) < deviceLife
-	head.Hot = !h.hot.Allow()
-	head.Crowded = !h.crowded.Allow() && many || head.Hot || s.reading.count()+s.writing.count() >= crowdedWork || s.Store.Queued()
+	header.Hot = !h.hot.Allow()
+	header.Crowded = !h.crowded.Allow() && many || header.Hot || s.reading.count()+s.writing.count() >= crowdedWork || s.Store.Queued()
 }
 
 // work is the requests of one kind that a host is carrying out. It leaves out those that wait for an epoch.

@@ -10,10 +10,10 @@ import (
 	"keyroute.example/keyroute/internal/index/wire"
 )
 
-// keepsLocks reports whether a new record respects the locks on its name. Its ticket has been checked.
+// keepsLocks reports whether a new record respects the locks on its name. Its certificate has been checked.
 //
 // This seat may have missed the locked record, and the others would copy whatever it stores. So it also goes by what
-// the ticket's seats held: any majority includes a holder of each acknowledged write.
+// the certificate's seats held: any majority includes a holder of each acknowledged write.
 func (r *request) keepsLocks(epoch seat.Config, tx *store.Tx, w write) bool {
 	if !w.item.Key.Name.IsLockable() {
 		return true
@@ -21,11 +21,11 @@ func (r *request) keepsLocks(epoch seat.Config, tx *store.Tx, w write) bool {
 	own := tx.Get(w.item.Key)
 	seen := []wire.Seen{{Held: own.Stamp, Guard: guardOf(own)}}
 	newest := own.Stamp
-	for _, pledge := range w.Ticket.Pledges {
+	for _, pledge := range w.Cert.Pledges {
 		seen = append(seen, pledge.Seen)
 		newest = higher(newest, pledge.Seen.Held)
 	}
-	now := w.Ticket.Slowest(epoch, r.Generation())
+	now := w.Cert.Slowest(epoch, r.Generation())
 	for _, s := range seen {
 		// The owner may have waived an older record's lock, unless that is in compliance mode.
 		counts := s.Held == newest || s.Guard.Lock.Mode == record.Compliance
@@ -41,12 +41,12 @@ func (r *request) keepsLocks(epoch seat.Config, tx *store.Tx, w write) bool {
 }
 
 // outbid reports whether a locked record, which this seat has taken, may yet lose to a write that ignores the lock. That
-// write's ticket would have a promise which this seat made before it held the lock. So a record that a majority do not
+// write's certificate would have a promise which this seat made before it held the lock. So a record that a majority do not
 // call outbid is safe, and otherwise its writer stores it again under a higher stamp.
 //
 // A promise is noted before the store is read for it, and here the store is written first. So one sees the other.
 func (r *request) outbid(w write) (outbid bool, _ error) {
-	guard, epoch := w.signed.Record.Guard(), r.head.Epoch
+	guard, epoch := w.signed.Record.Guard(), r.header.Epoch
 	// A promise leaves memory only once as high a record is on disk, so memory is searched first.
 	unwarned := r.promises.reservation(r.partition, epoch, w.item.Key).without(guard)
 	err := r.Store.View(r.partition, func(tx *store.Tx) error {
@@ -88,7 +88,7 @@ func (r *request) locksTooLong(epoch seat.Config, w write) bool {
 
 // seen is what this seat signs with a promise. held is the name's record.
 func (r *request) seen(tx *store.Tx, q wire.ReserveRequest, held record.Item) wire.Seen {
-	concernsLocks := q.Bars || q.Name.IsLockable() // a lock is decided in an update of its head
+	concernsLocks := q.Barriers || q.Name.IsLockable() // a lock is decided in an update of its head
 	return wire.Seen{Held: held.Stamp, Guard: guardOf(held)}.At(r.clocks(tx.State().Config, concernsLocks))
 }
 

@@ -52,18 +52,18 @@ func (s *Server) policyOf(tx *store.Tx, id record.BucketID) policy {
 // admit applies the bucket's policy to the caller, and notes the policy in the reply.
 func (r *request) admit(tx *store.Tx, bucket record.Bucket, id record.BucketID, write bool) error {
 	p, view := r.policyOf(tx, id), r.Roster.Current()
-	r.head.Policy, r.head.Floor, r.head.Ungranted = p.stamp, max(p.floor, p.closing.Floor), nil
+	r.header.Policy, r.header.Floor, r.header.Ungranted = p.stamp, max(p.floor, p.closing.Floor), nil
 	device, admitted := view.Device(r.from)
 	delegate, isDelegate := view.Delegate(r.from)
 	admitted = admitted && !tx.State().Config.ShutsOut(r.from) && !(isDelegate && tx.State().Config.ShutsOut(delegate.Office))
 	// Even the policy may be older than one that has been acknowledged.
-	if r.head.Objector = r.objector(tx.State().Config.Objections, bucket, p.grants); r.head.Objector != nil {
+	if r.header.Objector = r.objector(tx.State().Config.Objections, bucket, p.grants); r.header.Objector != nil {
 		return errUnready
 	}
 	// Each seat drops the records of an owner who has let go, in its own time. A write would be acknowledged and then
 	// dropped, and a read would depend on which seats answer.
 	if roster.GivenUp(view, bucket.Owner, r.Index(), r.partition) {
-		r.head.Ungranted = &wire.Ungranted{Floor: p.floor}
+		r.header.Ungranted = &wire.Ungranted{Floor: p.floor}
 		return refusal(wire.Denied)
 	}
 	// Guests get time to copy what they need from the bucket of an owner who has gone. Nobody is left to undo a write.
@@ -73,7 +73,7 @@ func (r *request) admit(tx *store.Tx, bucket record.Bucket, id record.BucketID, 
 		return nil
 	}
 	if admitted && device.Member != bucket.Owner && !record.Allows(p.grants, device.Member, write) {
-		r.head.Ungranted = &wire.Ungranted{Gone: p.deleted, Floor: p.floor}
+		r.header.Ungranted = &wire.Ungranted{Gone: p.deleted, Floor: p.floor}
 	}
 	return refusal(wire.Denied)
 }
@@ -146,7 +146,7 @@ func (r *request) refreshPolicy(ctx context.Context, id record.BucketID) error {
 	defer cancel()
 	config := r.Store.Status(r.partition).Config
 	newest, err := r.newestAmongSeats(ctx, config, record.Key{Bucket: id, Name: record.PolicyName})
-	if err != nil || newest.Stamp.Compare(r.head.Policy) <= 0 {
+	if err != nil || newest.Stamp.Compare(r.header.Policy) <= 0 {
 		return err
 	}
 	return r.copier.Take(ctx, newest.by, wire.Source{Partition: r.partition, Epoch: config.Epoch}, newest.Item)

@@ -23,17 +23,17 @@ type promises struct {
 type epochPromises struct {
 	epoch    uint64
 	reserved map[record.Key]promise
-	bars     map[record.Key][]bar // the oldest first
+	barriers map[record.Key][]barrier // the oldest first
 }
 
-// size counts the promises and the bars.
+// size counts the promises and the barriers.
 func (e epochPromises) size() int {
 	size := 0
 	for _, reserved := range e.reserved {
 		size += reserved.size()
 	}
-	for _, bars := range e.bars {
-		size += len(bars)
+	for _, barriers := range e.barriers {
+		size += len(barriers)
 	}
 	return size
 }
@@ -104,7 +104,7 @@ func (ps *promises) raise(p uint16, epoch uint64, key record.Key, choose func(pr
 func (ps *promises) advance(p uint16, epoch uint64) {
 	if e := ps.partitions[p]; e.reserved == nil || e.epoch < epoch {
 		ps.count -= e.size()
-		ps.partitions[p] = epochPromises{epoch: epoch, reserved: map[record.Key]promise{}, bars: map[record.Key][]bar{}}
+		ps.partitions[p] = epochPromises{epoch: epoch, reserved: map[record.Key]promise{}, barriers: map[record.Key][]barrier{}}
 	}
 }
 

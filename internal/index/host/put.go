@@ -121,10 +121,10 @@ func (r *request) checkWriter(config seat.Config, w *write) error {
 	if r.claimsUnknownEra(*w) {
 		return errUnready
 	}
-	return r.checkTicket(config, w)
+	return r.checkCert(config, w)
 }
 
-// checkRecord refuses a new record that does not fit the epoch, or what the name holds. Its ticket has been checked.
+// checkRecord refuses a new record that does not fit the epoch, or what the name holds. Its certificate has been checked.
 func (r *request) checkRecord(tx *store.Tx, config seat.Config, w write) error {
 	entry, highest := w.signed.Record.Entry, r.highest(tx, w.item.Key)
 	next, _ := record.NextCounter(highest.Counter, config.Epoch, r.policyOf(tx, w.item.Key.Bucket).floor)
@@ -166,10 +166,10 @@ func isKept(tx *store.Tx, item record.Item) bool {
 // written just before a higher plain one. A conditional record cannot: its epoch may have ended, and another have taken its
 // place. Nor can a doubted one, as the seat does not know that it was ever written.
 func (r *request) superseded(config seat.Config, w write) (reply wire.PutReply, err error) {
-	// A bar leaves memory only once its record is on disk, so memory is searched first.
-	_, inMemory := r.promises.oldestBar(config, w.item)
+	// A barrier leaves memory only once its record is on disk, so memory is searched first.
+	_, inMemory := r.promises.oldestBarrier(config, w.item)
 	err = r.Store.View(r.partition, func(tx *store.Tx) error {
-		reply.Outranked = r.mustBeStored(tx, w) || inMemory || tx.Bars(w.item.Key, w.item.Stamp)
+		reply.Outranked = r.mustBeStored(tx, w) || inMemory || tx.HasBarrierAbove(w.item.Key, w.item.Stamp)
 		return r.enter(tx, tx.State().Config.Epoch == config.Epoch)
 	})
 	return reply, err
@@ -238,7 +238,7 @@ func (r *request) store(checked seat.Config, w write, wanted func(*store.Tx) (bo
 	})
 	if merged && err == nil {
 		r.promises.redeem(r.partition, w.item.Key, w.item.Stamp)
-		r.dropBars(checked, w)
+		r.dropBarriers(checked, w)
 		r.copier.Stored(w.item)
 	}
 	return err

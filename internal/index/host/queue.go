@@ -5,7 +5,7 @@ package host
 // updates wait for each other. The next one is answered as the last one's record is stored, which makes one write for each
 // round trip.
 //
-// No answer rests on the queue. Bars alone keep writes apart.
+// No answer rests on the queue. Barriers alone keep writes apart.
 
 import (
 	"cmp"
@@ -95,7 +95,7 @@ func (qs *queues) await(ctx context.Context, key record.Key, c claim) (come, wai
 	defer qs.mu.Unlock()
 	for ctx.Err() == nil {
 		q := qs.of(key)
-		if q.isDone(c) { // it would leave a bar that nobody lifts
+		if q.isDone(c) { // it would leave a barrier that nobody lifts
 			return false, waited
 		}
 		q.add(c)

@@ -43,9 +43,9 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 	}
 	defer r.copier.Writing(r.partition)()
 	key, stamp := record.Key{Bucket: q.Bucket.ID(), Name: q.Name}, q.Stamp
-	bars := q.Bars || q.Name.Guarded()
+	barriers := q.Barriers || q.Name.Guarded()
 	// A reservation that is redeemed while this request looks at the store must be seen in one of the two.
-	before := r.promises.reservation(r.partition, r.head.Epoch, key)
+	before := r.promises.reservation(r.partition, r.header.Epoch, key)
 	r.onPolicy = q.Name == record.PolicyName
 	err = r.view(ctx, q.Bucket, !q.Name.IsOutcome(), func(tx *store.Tx, _ record.BucketID) error {
 		if err := r.vetReader(tx, q); err != nil {
@@ -58,7 +58,7 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 		}
 		reply.Eras = r.eras(r.policyOf(tx, key.Bucket).grants, q.Bucket.Owner, device.Member)
 		held := tx.Get(key)
-		if stored, err := record.Decode(held.Body); err == nil && !bars {
+		if stored, err := record.Decode(held.Body); err == nil && !barriers {
 			reply.Entry = stored.Record.Entry
 		}
 		reply.Seen = r.seen(tx, q, held)
@@ -67,12 +67,12 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 			signer = r.from
 		}
 		known := higher(before.stamp, held.Stamp)
-		return r.promises.raise(r.partition, r.head.Epoch, key, func(last promise) (next promise, _ error) {
+		return r.promises.raise(r.partition, r.header.Epoch, key, func(last promise) (next promise, _ error) {
 			highest := higher(known, last.stamp)
-			if q.Name.IsOutcome() && highest.Epoch() < r.head.Epoch {
+			if q.Name.IsOutcome() && highest.Epoch() < r.header.Epoch {
 				highest = record.Stamp{} // so that guestProposals counts anew
 			}
-			due, ok := record.NextCounter(highest.Counter, r.head.Epoch, floor)
+			due, ok := record.NextCounter(highest.Counter, r.header.Epoch, floor)
 			switch {
 			case stamp.Counter == 0 && highest.Tie == stamp.Tie && !highest.IsZero():
 				stamp = highest // the request has come twice, or after its own write
@@ -100,7 +100,7 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 		})
 	})
 	if errors.Is(err, errTermUsedUp) {
-		return reply, r.endEpoch(r.partition, r.head.Epoch)
+		return reply, r.endEpoch(r.partition, r.header.Epoch)
 	}
 	reply.Counter = stamp.Counter
 	if err != nil {
@@ -113,13 +113,13 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 	if err != nil || r.part != nil {
 		return reply, err
 	}
-	signed := wire.Promise{Epoch: r.head.Epoch, Device: r.from, Key: key, Stamp: stamp, Deletes: q.Deletes, Seen: reply.Seen}
+	signed := wire.Promise{Epoch: r.header.Epoch, Device: r.from, Key: key, Stamp: stamp, Deletes: q.Deletes, Seen: reply.Seen}
 	signed.Successor = r.Index().ID
 	reply.Signature = signed.Sign(r.Secret)
-	if !bars {
+	if !barriers {
 		return reply, nil
 	}
-	held, err := r.barAndShow(q, []record.NameStamp{{Name: q.Name, Stamp: stamp}}, record.MaxSize)
+	held, err := r.setBarriersAndShow(q, []record.NameStamp{{Name: q.Name, Stamp: stamp}}, record.MaxSize)
 	if err != nil {
 		return reply, err
 	}
@@ -131,15 +131,15 @@ func (r *request) reserve(ctx context.Context, q wire.ReserveRequest) (reply wir
 // awaitsChange reports whether the request begins a write that could not end in this epoch. A batch is judged as a whole.
 func (r *request) awaitsChange() bool { return r.part == nil && r.seats.voter.HoldsWrites(r.partition) }
 
-// barAndShow sets a bar at each stamp that has just been promised for q, and then returns what the names hold. It leaves out
+// setBarriersAndShow sets a barrier at each stamp that has just been promised for q, and then returns what the names hold. It leaves out
 // bodies of over most bytes.
-func (r *request) barAndShow(q wire.ReserveRequest, promised []record.NameStamp, most int) ([]wire.GetReply, error) {
-	id, epoch := q.Bucket.ID(), r.head.Epoch
+func (r *request) setBarriersAndShow(q wire.ReserveRequest, promised []record.NameStamp, most int) ([]wire.GetReply, error) {
+	id, epoch := q.Bucket.ID(), r.header.Epoch
 	for _, p := range promised {
-		r.setBar(record.Key{Bucket: id, Name: p.Name}, p.Stamp)
+		r.setBarrier(record.Key{Bucket: id, Name: p.Name}, p.Stamp)
 	}
 	shown := make([]wire.GetReply, len(promised))
-	// A lower stamp may have been let in just before the bar. An update waits for its commit.
+	// A lower stamp may have been let in just before the barrier. An update waits for its commit.
 	return shown, r.update(func(tx *store.Tx) error {
 		if err := r.vetReader(tx, q); err != nil {
 			return err
@@ -166,7 +166,7 @@ func (r *request) awaitTurn(ctx context.Context, q wire.ReserveRequest) (queued 
 	}
 	key := record.Key{Bucket: q.Bucket.ID(), Name: q.Name}
 	come, waited := r.queues.await(ctx, key, claim{by: r.from, began: q.Began, tie: q.Stamp.Tie})
-	r.head.Waited = r.head.Waited || waited
+	r.header.Waited = r.header.Waited || waited
 	return !come, nil
 }
 

@@ -53,7 +53,7 @@ type request struct {
 	left        <-chan struct{} // closed once the sender no longer waits
 	only        []record.Name   // set if it reads nothing but these, and the policy
 	onPolicy    bool            // it reads or writes nothing else
-	head        wire.Head
+	header      wire.ReplyHeader
 	part        *batchPart // nil unless it is one write of a batch
 }
 
@@ -84,15 +84,15 @@ func serve[Q, A any](s *Server, method rpc.Typed[wire.Request[Q], wire.Reply[A]]
 	work, goesOn := s.workOf(method.Method)
 	method.Handle(s.depot, func(ctx context.Context, from identity.Key, q wire.Request[Q]) (wire.Reply[A], error) {
 		if q.Partition >= record.Partitions {
-			return wire.Reply[A]{Head: wire.Head{Status: wire.Rejected}}, nil
+			return wire.Reply[A]{Header: wire.ReplyHeader{Status: wire.Rejected}}, nil
 		}
 		if s.Sick.Load() {
-			return wire.Reply[A]{Head: wire.Head{Status: wire.Unready}}, nil
+			return wire.Reply[A]{Header: wire.ReplyHeader{Status: wire.Unready}}, nil
 		}
 		r := &request{Server: s, from: from, partition: q.Partition, epoch: q.Epoch, lead: q.Lead, brief: q.Brief}
 		r.terse, r.arrived, r.left = q.Terse, time.Now(), ctx.Done()
-		r.head.Busy = !s.calls.Allow() && s.Endpoint.Backlog(pace.Index, 0) > busyQueue
-		s.countCall(q.Partition, from, &r.head)
+		r.header.Busy = !s.calls.Allow() && s.Endpoint.Backlog(pace.Index, 0) > busyQueue
+		s.countCall(q.Partition, from, &r.header)
 		for {
 			st := s.Store.Status(q.Partition)
 			r.describe(st.State)
@@ -103,40 +103,40 @@ func serve[Q, A any](s *Server, method rpc.Typed[wire.Request[Q], wire.Reply[A]]
 			body, err := answer(r, ctx, q.Body)
 			work.end(time.Since(began))
 			if err == nil {
-				r.head.Status = wire.OK
-				return wire.Reply[A]{Head: r.head, Body: body}, nil
+				r.header.Status = wire.OK
+				return wire.Reply[A]{Header: r.header, Body: body}, nil
 			}
 			var refused refusal
 			if !errors.As(err, &refused) {
 				s.seats.scheduler.LookAt(q.Partition) // a failing disk gives up its seats
 				return wire.Reply[A]{}, err
 			}
-			r.head.Status = wire.Status(refused)
-			if r.head.Objector != nil {
+			r.header.Status = wire.Status(refused)
+			if r.header.Objector != nil {
 				s.seats.observer.NoteRefused(st.Config)
 			}
 			var hold time.Duration
 			switch {
-			case r.head.Status == wire.Unready && r.head.Epoch > q.Epoch && st.Config.Has(s.Self.Key):
+			case r.header.Status == wire.Unready && r.header.Epoch > q.Epoch && st.Config.Has(s.Self.Key):
 				s.seats.scheduler.Await(q.Partition)
-			case r.head.Status == wire.Behind:
+			case r.header.Status == wire.Behind:
 				hold = holdForNews
-			case r.head.Status == wire.Unready && r.head.Epoch == q.Epoch && st.Config.Has(s.Self.Key):
+			case r.header.Status == wire.Unready && r.header.Epoch == q.Epoch && st.Config.Has(s.Self.Key):
 				hold = holdForChange
 				s.seats.scheduler.Await(q.Partition)
 			}
 			if hold -= time.Since(r.arrived); hold <= 0 || !wake.AfterOr(ctx, hold, st.Changed) {
-				return wire.Reply[A]{Head: r.head}, nil
+				return wire.Reply[A]{Header: r.header}, nil
 			}
 		}
 	})
 }
 
 func (r *request) describe(state seat.State) {
-	r.head.Epoch, r.head.Chain, r.head.Frozen = state.Config.Epoch, local.Newer(state, r.epoch), state.Frozen()
+	r.header.Epoch, r.header.Chain, r.header.Frozen = state.Config.Epoch, local.Newer(state, r.epoch), state.Frozen()
 	// A chain with fewer votes is believed only because several hosts hold it, so each must still show that it does.
-	if chain := r.head.Chain; r.terse && len(chain) > 0 && len(chain[len(chain)-1].Votes) >= jury.Signers {
-		r.head.Chain = nil
+	if chain := r.header.Chain; r.terse && len(chain) > 0 && len(chain[len(chain)-1].Votes) >= jury.Signers {
+		r.header.Chain = nil
 	}
 }
 
@@ -144,7 +144,7 @@ func (r *request) describe(state seat.State) {
 func (r *request) enter(tx *store.Tx, ready bool) error {
 	r.describe(tx.State())
 	switch {
-	case r.head.Epoch < r.epoch:
+	case r.header.Epoch < r.epoch:
 		return refusal(wire.Behind)
 	case !ready:
 		return refusal(wire.Unready)

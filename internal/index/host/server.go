@@ -37,7 +37,7 @@ type SeatStatus struct {
 	Epoch      uint64         `json:"epoch"`
 	Seats      []identity.Key `json:"seats"`
 	Serving    bool           `json:"serving"`
-	Parked     bool           `json:"parked,omitempty"` // for the night; the seats are then its wardens
+	Parked     bool           `json:"parked,omitempty"` // for the night; the seats are then its restart voters
 	Generation uint64         `json:"generation"`
 	Records    uint64         `json:"records"`
 	Digest     string         `json:"digest"`

@@ -38,7 +38,7 @@ func (r *request) shutOut(_ context.Context, device identity.Key) (none struct{}
 	if err != nil || !exposed {
 		return none, err
 	}
-	return none, r.endEpoch(r.partition, r.head.Epoch)
+	return none, r.endEpoch(r.partition, r.header.Epoch)
 }
 
 // reaches reports whether a member owns one of the partition's buckets, or is let into one.

@@ -9,13 +9,13 @@ import (
 // traceBytes bounds the records that one search reads.
 const traceBytes = 32 << 20
 
-// trace answers a reservation's question about an earlier write. It must follow the reservation's bar, so that the seat
+// trace answers a reservation's question about an earlier write. It must follow the reservation's barrier, so that the seat
 // takes no record of that write after it has said that it has none.
 func (r *request) trace(key record.Key, sought wire.Sought) (found wire.Trace, err error) {
 	if sought.Write == 0 {
 		return found, nil
 	}
-	epoch := r.head.Epoch
+	epoch := r.header.Epoch
 	err = r.Store.View(r.partition, func(tx *store.Tx) error {
 		found = search(tx, key, sought)
 		return r.enter(tx, tx.State().Readable(r.Self) && tx.State().Config.Epoch == epoch)

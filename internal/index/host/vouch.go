@@ -24,14 +24,14 @@ func (s *Server) vouch(_ context.Context, _ identity.Key, q wire.VouchRequest) (
 	}
 	err = s.Store.View(p, func(tx *store.Tx) error {
 		state := tx.State()
-		reply = wire.VouchReply{Epoch: state.Config.Epoch, Unsure: state.Unsure, Slept: s.SleptIn(state.Config)}
+		reply = wire.VouchReply{Epoch: state.Config.Epoch, Diverged: state.Diverged, Slept: s.SleptIn(state.Config)}
 		if reply.Epoch != q.Source.Epoch || !slices.Contains(state.Config.Seats, s.Self) || state.Blank || s.Sick.Load() {
 			return nil
 		}
 		for i, d := range q.Doubts {
 			held := tx.Row(d.Key)
 			testimony := wire.Testimony{Disowns: disowns(d, held, promised[i], reply.Epoch), Held: held.Stamp}
-			if state.Unsure && state.Config.Sleeper(s.Self.Key) { // what it holds must never be taken instead
+			if state.Diverged && state.Config.Sleeper(s.Self.Key) { // what it holds must never be taken instead
 				testimony.Held = record.Stamp{}
 			}
 			reply.Testimonies = append(reply.Testimonies, testimony)

@@ -35,8 +35,8 @@ func (c *Cooperative) Turn(hosts ...*Host) *Gang {
 		lie(g, e, wire.GetMany, func(q wire.GetManyRequest) []wire.GetReply { return make([]wire.GetReply, len(q.Names)) })
 		lie(g, e, wire.Put, func(wire.PutRequest) (none wire.PutReply) { return none })
 		wire.Reserve.Handle(e, func(_ context.Context, from identity.Key, q wire.Request[wire.ReserveRequest]) (wire.Reply[wire.ReserveReply], error) {
-			reply := wire.Reply[wire.ReserveReply]{Head: g.head()}
-			promise := wire.Promise{Epoch: reply.Head.Epoch, Device: from, Key: record.Key{Bucket: q.Body.Bucket.ID(), Name: q.Body.Name}, Stamp: q.Body.Stamp}
+			reply := wire.Reply[wire.ReserveReply]{Header: g.header()}
+			promise := wire.Promise{Epoch: reply.Header.Epoch, Device: from, Key: record.Key{Bucket: q.Body.Bucket.ID(), Name: q.Body.Name}, Stamp: q.Body.Stamp}
 			promise.Stamp.Counter = max(promise.Stamp.Counter, 1)
 			reply.Body = wire.ReserveReply{Counter: promise.Stamp.Counter, Signature: promise.Sign(h.Secret)}
 			return reply, nil
@@ -67,15 +67,15 @@ func (c *Cooperative) Turn(hosts ...*Host) *Gang {
 
 func lie[Q, A any](g *Gang, e rpc.Endpoint, method rpc.Typed[wire.Request[Q], wire.Reply[A]], answer func(Q) A) {
 	method.Handle(e, func(_ context.Context, _ identity.Key, q wire.Request[Q]) (wire.Reply[A], error) {
-		return wire.Reply[A]{Head: g.head(), Body: answer(q.Body)}, nil
+		return wire.Reply[A]{Header: g.header(), Body: answer(q.Body)}, nil
 	})
 }
 
-func (g *Gang) head() wire.Head {
+func (g *Gang) header() wire.ReplyHeader {
 	if chain := g.Chain(); len(chain) > 0 {
-		return wire.Head{Status: wire.OK, Epoch: chain.Epoch(), Chain: chain}
+		return wire.ReplyHeader{Status: wire.OK, Epoch: chain.Epoch(), Chain: chain}
 	}
-	return wire.Head{}
+	return wire.ReplyHeader{}
 }
 
 // Chain is what the gang claims.

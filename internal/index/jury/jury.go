@@ -41,9 +41,9 @@ func (p Panel) Has(key identity.Key) bool { return p.List.Has(key) }
 // Rank is that of the host's home, from zero. An unranked host comes after all.
 func (p Panel) Rank(key identity.Key) int { return p.List.Rank(key) }
 
-// WithBench lists the first n of Hosts, and the other laptops that keep the partition's records.
-func (p Panel) WithBench(n int) []identity.Key {
-	others := slices.DeleteFunc(p.List.Bench(), func(key identity.Key) bool { return slices.Contains(p.Hosts[:n], key) })
+// WithReplicaSet lists the first n of Hosts, and the other laptops that keep the partition's records.
+func (p Panel) WithReplicaSet(n int) []identity.Key {
+	others := slices.DeleteFunc(p.List.ReplicaSet(), func(key identity.Key) bool { return slices.Contains(p.Hosts[:n], key) })
 	return slices.Concat(p.Hosts[:n], others)
 }
 

@@ -25,7 +25,7 @@ func (h Hearing) takers(rescued seat.Config) []identity.Key {
 			continue
 		}
 		for _, link := range chain {
-			if link.Recovery() || link.Config.Rescues() != rescued.Rescues() || len(link.Votes) > seat.Wardens {
+			if link.Recovery() || link.Config.Rescues() != rescued.Rescues() || len(link.Votes) > seat.RestartVoters {
 				continue
 			}
 			for _, vote := range link.Votes {

@@ -60,7 +60,7 @@ func (c Jury) Judge(ctx context.Context, h Hearing, known seat.Chain, least int)
 		return finding, nil
 	}
 	head := tips[0].Head(h.Founding)
-	// A parked epoch is known to its carriers, and not yet to its seats.
+	// A parked epoch is known to its parked replicas, and not yet to its seats.
 	if !h.Living(head) && !head.Parked() || head.Epoch <= known.Epoch() {
 		return finding, nil
 	}

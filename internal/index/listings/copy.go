@@ -39,7 +39,7 @@ var retries = budget.Backoff{First: time.Second, Max: 5 * time.Minute}
 
 // Run copies the snapshots that this host lacks as a seat, and deletes what it does not need, until ctx ends.
 func (k *Server) Run(ctx context.Context) {
-	k.host.Tasks.Go(func(ctx context.Context) { k.heads.run(ctx, k.copyHeads) })
+	k.host.Tasks.Go(func(ctx context.Context) { k.roots.run(ctx, k.copyRoots) })
 	k.host.Tasks.Go(func(ctx context.Context) { k.missing.run(ctx, k.copyPacks) })
 	k.host.Tasks.Go(func(ctx context.Context) { k.standing.run(ctx, k.stock) })
 	sweeps := time.NewTicker(sweepEvery)
@@ -61,7 +61,7 @@ func (k *Server) Run(ctx context.Context) {
 			for _, p := range k.host.Held() {
 				if st := k.host.Store.Status(p); st.Sum.Count >= snapshot.MinRecords/2 && st.Config.Epoch != epochs[p] {
 					epochs[p] = st.Config.Epoch
-					k.heads.add(p)
+					k.roots.add(p)
 				}
 			}
 		}
@@ -107,8 +107,8 @@ func (k *Server) marked(_ context.Context, _ identity.Key, id record.BucketID) (
 	return m, err
 }
 
-// copyHeads takes from other seats the snapshots that outrank this host's, and reports whether it could.
-func (k *Server) copyHeads(ctx context.Context, p uint16) bool {
+// copyRoots takes from other seats the snapshots that outrank this host's, and reports whether it could.
+func (k *Server) copyRoots(ctx context.Context, p uint16) bool {
 	ctx, cancel := context.WithTimeout(ctx, local.StepTimeout)
 	defer cancel()
 	fellows, ours := k.fellows(p), k.ranks(ctx, p)
@@ -199,7 +199,7 @@ func (k *Server) fetchPacks(ctx context.Context, bucket record.Bucket, packs []s
 	var failed atomic.Bool
 	var fetches errgroup.Group
 	fetches.SetLimit(packsAtOnce)
-	// The youngest packs come last in a head. They are small, and every listing reads them.
+	// The youngest packs come last in a root. They are small, and every listing reads them.
 	for _, pack := range slices.Backward(k.packs.lacking(bucket, packs)) {
 		fetchFrom := func(seat identity.Key) bool {
 			how := rpc.Call{To: seat, Class: pace.Copy, Punch: true}

@@ -45,15 +45,15 @@ type Server struct {
 	packs    *packs
 	turns    turns
 	recent   *lru.Cache[record.BucketID, *recent]
-	// Each is a queue of partitions, so that a long copy of packs holds up no head.
-	heads, missing, standing *queue
+	// Each is a queue of partitions, so that a long copy of packs holds up no root.
+	roots, missing, standing *queue
 	published, served        prometheus.Counter
 }
 
 // New registers the handlers of the calls that one seat answers alone.
 func New(h *local.Host, depot *parcel.Depot, allows Access, standsBy func(p uint16) bool) *Server {
 	k := &Server{
-		host: h, allows: allows, packs: newPacks(filepath.Join(h.Dir, "listings")), heads: newQueue(), missing: newQueue(),
+		host: h, allows: allows, packs: newPacks(filepath.Join(h.Dir, "listings")), roots: newQueue(), missing: newQueue(),
 		standsBy: standsBy, standing: newQueue(),
 		published: h.Counter("snapshots_total", "Snapshots of buckets that this host has taken from gateways."),
 		served:    h.Counter("listing_bytes_total", "Bytes of pages and entries that this host has sent to gateways."),
@@ -83,7 +83,7 @@ func (k *Server) Since(tx *store.Tx, id record.BucketID, q wire.SinceRequest, br
 		reply.Signed = nil
 	}
 	if reply.Rank.Compare(q.Have) < 0 {
-		k.heads.add(id.Partition())
+		k.roots.add(id.Partition())
 	}
 	reply.Same = !reply.More && reply.Rank == q.Have && hash == q.HaveChanges
 	if reply.Same {
@@ -135,7 +135,7 @@ func (k *Server) account(tx *store.Tx, id record.BucketID, partial bool) wire.Si
 	if s.Signed == nil {
 		if reply.More = reply.Sum.Count > snapshot.MaxChanges; !reply.More {
 			for row := range tx.Rows(all) {
-				reply.Changes = append(reply.Changes, snapshot.Change{Was: snapshot.Mark{Name: row.Key.Name}, Now: row.Stamp})
+				reply.Changes = append(reply.Changes, snapshot.Change{Was: snapshot.Entry{Name: row.Key.Name}, Now: row.Stamp})
 			}
 		}
 		return reply
@@ -171,7 +171,7 @@ func (k *Server) drop(id record.BucketID, rank snapshot.Rank) error {
 			return err
 		}
 	}
-	k.heads.add(id.Partition())
+	k.roots.add(id.Partition())
 	return nil
 }
 
@@ -256,7 +256,7 @@ func (k *Server) publish(_ context.Context, from identity.Key, q wire.PublishReq
 	if taken {
 		k.published.Inc()
 	} else {
-		k.heads.add(id.Partition())
+		k.roots.add(id.Partition())
 	}
 	return taken, err
 }

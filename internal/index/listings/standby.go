@@ -1,7 +1,7 @@
 package listings
 
 // A large snapshot takes many minutes to copy. If seats changed faster than that, as at dusk, the new ones would have no
-// packs, and the owner would have to make them again. So a standby keeps the packs too. It takes no head, which fits
+// packs, and the owner would have to make them again. So a standby keeps the packs too. It takes no root, which fits
 // only the records of a seat.
 
 import (

@@ -88,6 +88,6 @@ func (h *Host) Scene() seat.Scene {
 func (h *Host) Woke() {
 	h.leaveUntil.Store(nil)
 	h.Window.restart()
-	h.Peers.pardonAll()
+	h.Peers.forgetMissedPings()
 	h.noteSleep()
 }

@@ -175,19 +175,19 @@ func (ps *Peers) hint(key identity.Key, asleep bool) {
 	default:
 		// Half of all hosts are candidates for some seat here, so the hint has to do for them. A ping
 		// from each to each would take a session for every pair.
-		ps.Pardon(key)
+		ps.ForgetMissedPing(key)
 	}
 	ps.changed(key)
 }
 
-// Pardon forgets that a host has missed a ping.
-func (ps *Peers) Pardon(key identity.Key) {
+// ForgetMissedPing forgets that a host has missed a ping.
+func (ps *Peers) ForgetMissedPing(key identity.Key) {
 	ps.lock(key).revive()
 	ps.mu.Unlock()
 }
 
-// pardonAll forgets every missed ping.
-func (ps *Peers) pardonAll() {
+// forgetMissedPings forgets every missed ping.
+func (ps *Peers) forgetMissedPings() {
 	ps.mu.Lock()
 	defer ps.mu.Unlock()
 	for _, p := range ps.table {

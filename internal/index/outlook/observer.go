@@ -37,12 +37,12 @@ const (
 
 // Facts is what this run has heard of a partition's latest epoch. Its lists are only appended to.
 type Facts struct {
-	Epoch         uint64
-	Began         clock.Instant  // as far as this run has seen it
-	Blank, Unsure []identity.Key // the seats that have said so
-	Steward       bool           // a removed laptop has said that the epoch is stranded
-	Stocked       bool           // and that it has records
-	Refused       time.Time      // see NoteRefused
+	Epoch           uint64
+	Began           clock.Instant  // as far as this run has seen it
+	Blank, Diverged []identity.Key // the seats that have said so
+	OutsideProposer bool           // a removed laptop has said that the epoch is stranded
+	Stocked         bool           // and that it has records
+	Refused         time.Time      // see NoteRefused
 	// Lacks says of each host that has shown its digest whether it is over seat.QuickCopy behind. It is never changed in place.
 	Lacks map[identity.Key]bool
 
@@ -103,9 +103,9 @@ func (s *Observer) NoteBlank(p uint16, key identity.Key, r seat.Report) {
 	}
 }
 
-// NoteUnsure remembers that a seat serves nothing, which calls for a change.
-func (s *Observer) NoteUnsure(epoch seat.Config, key identity.Key) {
-	s.note(epoch.Partition, epoch.Epoch, func(f *Facts) { f.Unsure = with(f.Unsure, key) })
+// NoteDiverged remembers that a seat serves nothing, which calls for a change.
+func (s *Observer) NoteDiverged(epoch seat.Config, key identity.Key) {
+	s.note(epoch.Partition, epoch.Epoch, func(f *Facts) { f.Diverged = with(f.Diverged, key) })
 }
 
 // NoteCopy remembers how far a host's copy is behind this one's, and reports whether that is news.
@@ -127,9 +127,9 @@ func (s *Observer) NoteCopy(st store.Status, key identity.Key, theirs record.Sum
 	return news
 }
 
-// NoteStranded makes this host a steward of the epoch.
+// NoteStranded makes this host an outside proposer of the epoch.
 func (s *Observer) NoteStranded(epoch seat.Config, stocked bool) {
-	s.note(epoch.Partition, epoch.Epoch, func(f *Facts) { f.Steward, f.Stocked = true, f.Stocked || stocked })
+	s.note(epoch.Partition, epoch.Epoch, func(f *Facts) { f.OutsideProposer, f.Stocked = true, f.Stocked || stocked })
 }
 
 func with(keys []identity.Key, key identity.Key) []identity.Key {
@@ -139,8 +139,8 @@ func with(keys []identity.Key, key identity.Key) []identity.Key {
 	return append(keys, key)
 }
 
-// Tends reports whether this host is a seat or a steward of the partition.
-func (s *Observer) Tends(p uint16) bool { return s.host.Holds(p) || s.Facts(p).Steward }
+// Tends reports whether this host is a seat or an outside proposer of the partition.
+func (s *Observer) Tends(p uint16) bool { return s.host.Holds(p) || s.Facts(p).OutsideProposer }
 
 // Standing is Believed, with the blank disks that this host knows of.
 func (s *Observer) Standing(st store.Status) seat.Reports {

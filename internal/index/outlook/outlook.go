@@ -46,14 +46,14 @@ func (s *Observer) Assess(p uint16) Outlook {
 	maps.Copy(o.Present, s.Believed(config))
 	for _, key := range config.Keys() {
 		if report, present := o.Present[key]; present {
-			report.Unsure = slices.Contains(facts.Unsure, key) || key == s.host.Self.Key && o.Unsure
+			report.Diverged = slices.Contains(facts.Diverged, key) || key == s.host.Self.Key && o.Diverged
 			o.Present[key] = report
 		}
 	}
 	o.Turn = len(s.Ahead(o, o.Present))
 	o.markLacking(facts)
 	o.Planned = o.Planner.Plan(o.Present)
-	o.Able = (config.Has(s.host.Self.Key) || facts.Steward) && s.host.Leads(o.State, o.Sum)
+	o.Able = (config.Has(s.host.Self.Key) || facts.OutsideProposer) && s.host.Leads(o.State, o.Sum)
 	o.Able = o.Able && !s.host.Removed() && !s.host.Ailing() && s.verifier.MayEnd(o.State)
 	o.Review = reviewDue(config, facts)
 	o.Wanted = o.CalledFor(o.Planned, o.Present) || o.Review && o.Planner.Enough(o.Planned)
@@ -79,7 +79,7 @@ func (o *Outlook) markLacking(facts Facts) {
 	}
 }
 
-// findCandidates goes down the line until it has the bench and more awake homes than a reserve can use, and
+// findCandidates goes down the line until it has the replica set and more awake homes than a reserve can use, and
 // adds the seats that it has not met by then. A seat that is off the roster still votes, but is no candidate.
 func (s *Observer) findCandidates(o *Outlook) {
 	list, view, planner := s.host.Ranking.Of(o.Config.Partition), s.host.Roster.Current(), &o.Planner
@@ -98,10 +98,10 @@ func (s *Observer) findCandidates(o *Outlook) {
 			}
 		}
 	}
-	place, ideal, bench := 0, list.Ideal(o.Sum.Count > 0), planner.Bench()
+	place, ideal, replicaSet := 0, list.Ideal(o.Sum.Count > 0), planner.ReplicaSet()
 	for key, home := range list.Line() {
-		if place < bench || len(homes) < seat.NearHomes || o.Config.Has(key) {
-			add(seat.Candidate{Key: key, Home: home, Benched: place < bench}, place < ideal)
+		if place < replicaSet || len(homes) < seat.NearHomes || o.Config.Has(key) {
+			add(seat.Candidate{Key: key, Home: home, Benched: place < replicaSet}, place < ideal)
 		}
 		place++
 	}
@@ -152,7 +152,7 @@ func (o Outlook) CalledFor(planned []seat.Seat, reports seat.Reports) bool {
 		generation *= OverdueGenerations
 	}
 	ends := o.Frozen() || o.Furthers || o.Config.Due(o.Awake, generation) || o.thirdIsLost(planned, reports)
-	return o.Planner.Enough(planned) && (ends || o.Planner.Improves(planned) || o.hasUnsure(planned, reports))
+	return o.Planner.Enough(planned) && (ends || o.Planner.Improves(planned) || o.hasDiverged(planned, reports))
 }
 
 // WantedWithout reports whether the epoch should end even if none of these hosts can sit in the next.
@@ -163,12 +163,12 @@ func (o Outlook) WantedWithout(hosts []identity.Key) bool {
 	return (len(planned) >= seat.Fewest || o.IsPair(planned)) && o.CalledFor(planned, rest)
 }
 
-// hasUnsure reports whether a seat that is to stay is unsure. Only a new epoch lets it serve. One that is leaving
+// hasDiverged reports whether a seat that is to stay has diverged. Only a new epoch lets it serve. One that is leaving
 // because of its disk could not take the records.
-func (o Outlook) hasUnsure(planned []seat.Seat, reports seat.Reports) bool {
+func (o Outlook) hasDiverged(planned []seat.Seat, reports seat.Reports) bool {
 	return slices.ContainsFunc(planned, func(s seat.Seat) bool {
 		report := reports[s.Key]
-		return o.Config.Has(s.Key) && report.Unsure && (!report.Leaving || o.soon(s.Key) && !report.Ailing)
+		return o.Config.Has(s.Key) && report.Diverged && (!report.Leaving || o.soon(s.Key) && !report.Ailing)
 	})
 }
 
@@ -176,15 +176,15 @@ func (o Outlook) hasUnsure(planned []seat.Seat, reports seat.Reports) bool {
 func (o Outlook) Parks(planned []seat.Seat) bool { return o.Planner.Parks(planned, o.Frozen()) }
 
 // Ahead lists the hosts that have a better claim than this one to propose: seats that stay before those that
-// leave, then the live before the restarted, then by their order. An unsure seat counts as one that leaves,
-// but in a void epoch a sure one does: it may be the proposer that made the epoch void, and would again. Stewards come last, by rank.
+// leave, then the live before the restarted, then by their order. A diverged seat counts as one that leaves,
+// but in a void epoch an in-sync one does: it may be the proposer that made the epoch void, and would again. Outside proposers come last, by rank.
 func (s *Observer) Ahead(o Outlook, reports seat.Reports) []identity.Key {
 	config := o.Config
 	voters := reports.Voters(config)
 	void := config.Void(reports)
 	handicap := func(v seat.Voter) int {
 		switch {
-		case v.Blank || reports[v.Seat.Key].Unsure != void || reports[v.Seat.Key].Leaving:
+		case v.Blank || reports[v.Seat.Key].Diverged != void || reports[v.Seat.Key].Leaving:
 			return 2
 		case !config.Live(v):
 			return 1
@@ -202,11 +202,11 @@ func (s *Observer) Ahead(o Outlook, reports seat.Reports) []identity.Key {
 		}
 	}
 	if o.Planner.Stranded {
-		stewards := o.Spares(len(o.Planner.Candidates))
-		if i := slices.Index(stewards, s.host.Self.Key); i >= 0 {
-			stewards = stewards[:i]
+		outsideProposers := o.Spares(len(o.Planner.Candidates))
+		if i := slices.Index(outsideProposers, s.host.Self.Key); i >= 0 {
+			outsideProposers = outsideProposers[:i]
 		}
-		keys = append(keys, stewards...)
+		keys = append(keys, outsideProposers...)
 	}
 	return keys
 }
@@ -228,7 +228,7 @@ func (o Outlook) Stopped() bool {
 func (o Outlook) Serves() bool {
 	serving := 0
 	for _, v := range o.Present.Voters(o.Config) {
-		if o.Config.Live(v) && !o.Present[v.Seat.Key].Unsure && (v.Seat != o.self || o.Writable(o.self)) {
+		if o.Config.Live(v) && !o.Present[v.Seat.Key].Diverged && (v.Seat != o.self || o.Writable(o.self)) {
 			serving++
 		}
 	}
@@ -249,7 +249,7 @@ func (o Outlook) Ample() bool {
 	serving := 0
 	for _, v := range o.Present.Voters(o.Config) {
 		report := o.Present[v.Seat.Key]
-		if o.Config.Live(v) && !report.Unsure && !report.Leaving {
+		if o.Config.Live(v) && !report.Diverged && !report.Leaving {
 			serving++
 		}
 	}
@@ -285,7 +285,7 @@ func (o Outlook) StandbyHosts() []identity.Key { return o.Planner.Standbys(o.Pla
 
 // AsksForChange reports whether this host is a live seat that has lost records, and a new epoch seems possible.
 func (o Outlook) AsksForChange() bool {
-	if o.Unsure && o.Config.Sleeper(o.self.Key) { // the other two know, and must stay unfrozen while it copies
+	if o.Diverged && o.Config.Sleeper(o.self.Key) { // the other two know, and must stay unfrozen while it copies
 		return false
 	}
 	return o.Blank && slices.Contains(o.Config.Seats, o.self) && o.Possible && o.Planner.Enough(o.Planned)

@@ -72,9 +72,9 @@ func weigh(request any) weight {
 	case wire.GetManyRequest:
 		return weight{names: len(q.Names)}
 	case wire.ReserveRequest:
-		return weight{names: 1, goesOn: q.Stamp.Counter != 0, commits: q.Bars || q.Name.Guarded()}
+		return weight{names: 1, goesOn: q.Stamp.Counter != 0, commits: q.Barriers || q.Name.Guarded()}
 	case wire.ReserveBatchRequest:
-		return weight{names: len(q.Names), commits: q.Bars}
+		return weight{names: len(q.Names), commits: q.Barriers}
 	case wire.PutBatchRequest:
 		return weight{names: len(q.Bodies), goesOn: true, commits: true}
 	case wire.PutRequest:

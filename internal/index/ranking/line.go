@@ -1,6 +1,6 @@
 package ranking
 
-// Seats go to the ranked hosts in the order of a line, whose front is the bench. It puts early the laptops that say that
+// Seats go to the ranked hosts in the order of a line, whose front is the replica set. It puts early the laptops that say that
 // they stay awake, so that those get the records by day and the night moves nothing. They may lie. So a habit changes
 // neither which homes are ranked, nor which judge chains, nor which come first.
 
@@ -17,11 +17,11 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// mostOwls is how many homes that stay awake a bench seeks. More would load their disks with most of the index.
+// mostOwls is how many homes that stay awake a replica set seeks. More would load their disks with most of the index.
 const mostOwls = 13
 
 // lineUp returns the places in Hosts in the order of the line. That begins with one laptop each of enough homes for
-// a bench, whichever is likeliest to stay awake. All other laptops follow, by habit.
+// a replica set, whichever is likeliest to stay awake. All other laptops follow, by habit.
 func (l *List) lineUp(view roster.View, partition uint16) []uint16 {
 	habits := make([]roster.Habit, len(l.Hosts))
 	byHabit := make([]uint16, len(l.Hosts))
@@ -99,17 +99,19 @@ func (l *List) Front(n int) []identity.Key {
 
 func (l *List) scene() seat.Scene { return seat.Scene{Homes: l.Homes, Strict: l.Strict} }
 
-// Leading is how many hosts at the line's front are in distinct homes: enough for the bench and the wardens.
-func (l *List) Leading() int { return min(l.Depth, max(seat.Wardens, l.scene().Bench())) }
+// Leading is how many hosts at the line's front are in distinct homes: enough for the replica set and the restart voters.
+func (l *List) Leading() int { return min(l.Depth, max(seat.RestartVoters, l.scene().ReplicaSet())) }
 
 // Ideal is how many of the line's first hosts have the seats when everyone is awake.
 func (l *List) Ideal(stocked bool) int { return min(l.Depth, l.scene().Ideal(stocked)) }
 
-// Bench lists the hosts that keep the partition's records whether or not they sit.
-func (l *List) Bench() []identity.Key { return l.Front(l.scene().Bench()) }
+// ReplicaSet lists the hosts that keep the partition's records whether or not they sit.
+func (l *List) ReplicaSet() []identity.Key { return l.Front(l.scene().ReplicaSet()) }
 
-// Wardens lists the seats of a parked epoch. With an odd number, any two quorums share three of them.
-func (l *List) Wardens() []identity.Key { return l.Front((min(l.Depth, seat.Wardens) - 1) | 1) }
+// RestartVoters lists the seats of a parked epoch. With an odd number, any two quorums share three of them.
+func (l *List) RestartVoters() []identity.Key {
+	return l.Front((min(l.Depth, seat.RestartVoters) - 1) | 1)
+}
 
 // PassedOver counts the homes that have none of the seats, though a laptop among willing is ahead of one of the newcomers.
 // The ideal hosts, and one more, pass over nobody: they take their seats back in the order in which they have woken.

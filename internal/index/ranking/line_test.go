@@ -13,8 +13,8 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// benches counts the partitions in which each of two wakeful laptops stands for its home of seven.
-func benches(at level.Level) []int {
+// replicaSets counts the partitions in which each of two wakeful laptops stands for its home of seven.
+func replicaSets(at level.Level) []int {
 	var hosts []roster.Device
 	for i := range 36 {
 		key := rostertest.Key(fmt.Sprint("laptop ", i))
@@ -40,7 +40,7 @@ func benches(at level.Level) []int {
 }
 
 func TestAHomesWakefulLaptopsShareItsPartitions(t *testing.T) {
-	before, now := benches(level.Fourth-1), benches(level.Fourth)
+	before, now := replicaSets(level.Fourth-1), replicaSets(level.Fourth)
 	t.Log(before, now)
 	if now[1] > now[0]*5/4 || now[0]+now[1] != before[0]+before[1] {
 		t.Errorf("they keep %v partitions, and kept %v", now, before)

@@ -71,7 +71,7 @@ func (r *Ranking) Stranded(c seat.Config) bool {
 	return len(removed) > 0 && len(c.Seats)-len(removed) < c.Majority()
 }
 
-// MayPropose reports whether a host may try to end an epoch: as a seat, or as the steward of a stranded one.
+// MayPropose reports whether a host may try to end an epoch: as a seat, or as the outside proposer of a stranded one.
 func (r *Ranking) MayPropose(c seat.Config, key identity.Key) bool {
 	return c.Has(key) || r.Stranded(c) && r.Of(c.Partition).Has(key)
 }

@@ -51,12 +51,12 @@ func (s *Checker) Serve() {
 				s.checked[p] = time.Now()
 				s.mu.Unlock()
 				s.compare(from, st, claim)
-				if st.Sum == claim.Sum && !st.Unsure {
+				if st.Sum == claim.Sum && !st.Diverged {
 					continue
 				}
 			}
 			news := wire.News{Partition: p, Epoch: st.Config.Epoch, Chain: local.Newer(st.State, claim.News.Epoch)}
-			ours.Claims = append(ours.Claims, wire.Claim{News: news, Sum: st.Sum, Unsure: st.Unsure})
+			ours.Claims = append(ours.Claims, wire.Claim{News: news, Sum: st.Sum, Diverged: st.Diverged})
 		}
 		return ours, nil
 	})
@@ -86,7 +86,7 @@ func (s *Checker) claims(partitions []uint16) wire.Claims {
 	for _, p := range partitions {
 		st := s.host.Store.Status(p)
 		news := wire.News{Partition: p, Epoch: st.Config.Epoch}
-		claims.Claims = append(claims.Claims, wire.Claim{News: news, Sum: st.Sum, Unsure: st.Unsure})
+		claims.Claims = append(claims.Claims, wire.Claim{News: news, Sum: st.Sum, Diverged: st.Diverged})
 	}
 	return claims
 }
@@ -327,8 +327,8 @@ func (s *Checker) agreeOnEpochs(ctx context.Context, with identity.Key, claims [
 // compare acts on what another host in the same epoch has claimed.
 func (s *Checker) compare(with identity.Key, st store.Status, claim wire.Claim) {
 	switch {
-	case claim.Unsure && st.Config.Has(with):
-		s.observer.NoteUnsure(st.Config, with)
+	case claim.Diverged && st.Config.Has(with):
+		s.observer.NoteDiverged(st.Config, with)
 		s.lookAt(st.Config.Partition)
 	case claim.Sum != st.Sum:
 		s.catchUp(with, st, claim.Sum)

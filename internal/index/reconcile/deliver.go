@@ -1,6 +1,6 @@
 package reconcile
 
-// Carriers bring a parked partition to its wardens. seat/park.go has the rules.
+// Parked replicas bring a parked partition to its restart voters. seat/park.go has the rules.
 
 import (
 	"context"
@@ -15,15 +15,15 @@ import (
 )
 
 const (
-	// deliverGap is how often a carrier looks for wardens that have woken.
+	// deliverGap is how often a parked replica looks for restart voters that have woken.
 	deliverGap = 3 * time.Second
 	// agreedGap replaces it for a host that has all the records.
 	agreedGap = 2 * local.CheckEvery
-	// deliverTo is how many wardens it calls. The first that is awake proposes, and passes the records to the rest.
+	// deliverTo is how many restart voters it calls. The first that is awake proposes, and passes the records to the rest.
 	deliverTo = 3
 )
 
-// delivery is a carrier's last call to one host.
+// delivery is a parked replica's last call to one host.
 type delivery struct {
 	at         time.Time
 	partitions []uint16
@@ -44,8 +44,8 @@ func (d *delivery) due(partitions []uint16) bool {
 	return time.Since(d.at) >= deliverGap
 }
 
-// keepDelivering brings parked partitions to their wardens. A check teaches a host the epoch, and has it copy
-// the records. It is also how the carrier learns that the partition has started again.
+// keepDelivering brings parked partitions to their restart voters. A check teaches a host the epoch, and has it copy
+// the records. It is also how the parked replica learns that the partition has started again.
 func (s *Checker) keepDelivering(ctx context.Context) {
 	last := map[identity.Key]*delivery{}
 	for wake.AfterOr(ctx, local.Jitter(s.deliveryWait()), s.parked) {
@@ -76,8 +76,8 @@ func (s *Checker) keepDelivering(ctx context.Context) {
 	}
 }
 
-// recipients lists the first wardens that are awake. A smaller cooperative parks with few homes awake, whose seats
-// may all sleep late. So there every laptop that is awake at night becomes a carrier.
+// recipients lists the first restart voters that are awake. A smaller cooperative parks with few homes awake, whose seats
+// may all sleep late. So there every laptop that is awake at night becomes a parked replica.
 func (s *Checker) recipients(parked seat.Config) []identity.Key {
 	if scene := s.host.Scene(); !scene.Large() && scene.MayPark() {
 		return slices.DeleteFunc(slices.Clone(s.host.Ranking.Of(parked.Partition).Hosts), s.host.Jury.Asleep)

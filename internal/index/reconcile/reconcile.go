@@ -29,7 +29,7 @@ type Checker struct {
 
 	refreshing atomic.Int32  // see refresh
 	recheck    chan struct{} // the other seats should hear from this host soon
-	parked     chan struct{} // this host may have become a carrier
+	parked     chan struct{} // this host may have become a parked replica
 
 	mu        sync.Mutex
 	checked   map[uint16]time.Time             // when another seat last compared notes

@@ -1,8 +1,8 @@
 package reconcile
 
 // A removed laptop answers, but may call nobody. So it cannot propose, feed a standby, or bring a parked partition to
-// its wardens. If an epoch rests on such laptops, nobody else need even know of it. Every host therefore asks them.
-// A ranked host that hears of a stranded epoch becomes its steward: it copies the records, and proposes without a seat.
+// its restart voters. If an epoch rests on such laptops, nobody else need even know of it. Every host therefore asks them.
+// A ranked host that hears of a stranded epoch becomes its outside proposer: it copies the records, and proposes without a seat.
 
 import (
 	"context"
@@ -33,8 +33,8 @@ const (
 	// ask and most such laptops never answer again, but within leastVisit and lastVisit.
 	firstVisit, visitGap  = 2 * time.Second, 10 * time.Second
 	leastVisit, lastVisit = 30 * time.Second, time.Hour
-	// stewards is how many candidates copy a removed laptop's records before any change asks them to.
-	stewards = 4
+	// outsideProposers is how many candidates copy a removed laptop's records before any change asks them to.
+	outsideProposers = 4
 )
 
 // Visitor is safe for concurrent use.
@@ -204,7 +204,7 @@ func (s *Visitor) takeOn(ctx context.Context, laptop identity.Key, claim wire.Cl
 		return
 	}
 	self := s.host.Self.Key
-	if st.Config.Has(self) || slices.Contains(s.observer.Assess(p).Spares(stewards), self) {
+	if st.Config.Has(self) || slices.Contains(s.observer.Assess(p).Spares(outsideProposers), self) {
 		s.copier.InUse(p)
 		s.copier.CatchUp(laptop, st, claim.Sum, func() {
 			s.checker.lookAt(p)

@@ -80,7 +80,7 @@ func (s *Voter) vetChoice(
 
 // doubtHints counts the seats and standbys that answer a ping as willing, though presence says that they sleep. Any host can spread that.
 func (c *choice) doubtHints(ctx context.Context) {
-	hinted := slices.DeleteFunc(slices.Concat(c.st.Config.Keys(), c.panel.List.Bench()), func(key identity.Key) bool {
+	hinted := slices.DeleteFunc(slices.Concat(c.st.Config.Keys(), c.panel.List.ReplicaSet()), func(key identity.Key) bool {
 		b := c.host.BeliefOf(key)
 		return !b.Hinted || b.Silent || b.Leaving || !c.panel.Has(key)
 	})
@@ -146,9 +146,9 @@ func (c *choice) fair(next seat.Config) bool {
 	}
 	// A narrow epoch may have been empty when the proposer planned, so only a wide one must stay wide.
 	wide := c.st.Sum.Count > 0 && len(c.st.Config.Seats) > list.Ideal(false)
-	bench := list.Bench()
+	replicaSet := list.ReplicaSet()
 	holders := slices.DeleteFunc(slices.Clone(c.ready), func(key identity.Key) bool {
-		return !slices.Contains(bench, key) && !c.st.Config.Has(key)
+		return !slices.Contains(replicaSet, key) && !c.st.Config.Has(key)
 	})
 	sleeps := func(key identity.Key) bool { return c.view.Habit(key) != roster.UpEveryNight }
 	if c.host.Scene().MayRestOn(len(slices.DeleteFunc(next.Keys(), sleeps))) {
@@ -157,7 +157,7 @@ func (c *choice) fair(next seat.Config) bool {
 	return len(seats) >= list.Ideal(wide)-1 || !leavesOut(holders)
 }
 
-// verify asks the hosts that the seats leave out whether they are as willing and ready as they seem. One on the bench
+// verify asks the hosts that the seats leave out whether they are as willing and ready as they seem. One on the replica set
 // that lags may be passed over. Beyond it lagging is no excuse, as colluders can always have the records.
 func (c *choice) verify(ctx context.Context, next seat.Config) {
 	seated := map[int]bool{}
@@ -166,14 +166,14 @@ func (c *choice) verify(ctx context.Context, next seat.Config) {
 	}
 	asked := slices.DeleteFunc(slices.Clone(c.willing), func(key identity.Key) bool { return seated[c.panel.Rank(key)] })
 	reports := c.canvass(ctx, wire.Probe, asked[:min(len(asked), c.panel.List.Leading())], c.st)
-	own, bench := c.st.Sum, c.panel.List.Bench()
+	own, replicaSet := c.st.Sum, c.panel.List.ReplicaSet()
 	if c.st.Config.Parked() {
 		own = c.st.Config.ParkedSum()
 	}
 	lags := func(key identity.Key) bool { return policy.FarBehind(c.st.Config, reports[key].Sum, own) }
 	c.willing = slices.DeleteFunc(c.willing, func(key identity.Key) bool {
 		report, ok := reports[key]
-		return !next.Has(key) && (!ok || report.Leaving || lags(key) && slices.Contains(bench, key))
+		return !next.Has(key) && (!ok || report.Leaving || lags(key) && slices.Contains(replicaSet, key))
 	})
 	c.ready = slices.DeleteFunc(slices.Clone(c.willing), lags)
 }
@@ -255,14 +255,14 @@ func (s *Voter) canvass(ctx context.Context, step wire.Step, hosts []identity.Ke
 	return reports
 }
 
-// fairParking reports whether this seat agrees that the partition should be parked, with those wardens and with
-// exactly its own records. A disk that is blank or unsure cannot speak for the records.
+// fairParking reports whether this seat agrees that the partition should be parked, with those restart voters and with
+// exactly its own records. A disk that is blank or diverged cannot speak for the records.
 func (s *Voter) fairParking(st store.Status, next seat.Config) bool {
-	wardens := s.host.Ranking.Of(next.Partition).Wardens()
-	known := len(slices.DeleteFunc(slices.Clone(wardens), func(key identity.Key) bool { return !next.Has(key) }))
-	ranked := known+seat.PassOver >= max(len(wardens), len(next.Seats))
+	restartVoters := s.host.Ranking.Of(next.Partition).RestartVoters()
+	known := len(slices.DeleteFunc(slices.Clone(restartVoters), func(key identity.Key) bool { return !next.Has(key) }))
+	ranked := known+seat.PassOver >= max(len(restartVoters), len(next.Seats))
 	if o := s.observer.Assess(next.Partition); o.Planner.StaysUp(o.Planned) {
 		return false
 	}
-	return s.host.Scene().MayPark() && ranked && (st.Blank || st.Unsure || next.Carries(st.Sum))
+	return s.host.Scene().MayPark() && ranked && (st.Blank || st.Diverged || next.Carries(st.Sum))
 }

@@ -19,10 +19,10 @@ import (
 	"keyroute.example/keyroute/mesh/pace"
 )
 
-// vetOwnCopy sees to it that the other hosts may copy from this one, if it is a steward or its disk is unsure.
+// vetOwnCopy sees to it that the other hosts may copy from this one, if it is an outside proposer or its disk has diverged.
 func (pr *attempt) vetOwnCopy(ctx context.Context) error {
 	old := pr.Config
-	if old.Parked() || old.Has(pr.host.Self.Key) && !pr.Unsure {
+	if old.Parked() || old.Has(pr.host.Self.Key) && !pr.Diverged {
 		return nil
 	}
 	var disks []seat.Seat
@@ -35,11 +35,11 @@ func (pr *attempt) vetOwnCopy(ctx context.Context) error {
 	return err
 }
 
-// sound returns the sources whose records count, and leaves this host with no others. If it is unsure and its own do not
-// count, the change falls to those sources. If none of them can propose, it takes their records as a steward does.
+// sound returns the sources whose records count, and leaves this host with no others. If it has diverged and its own do not
+// count, the change falls to those sources. If none of them can propose, it takes their records as an outside proposer does.
 func (pr *attempt) sound(ctx context.Context, sources []seat.Seat) ([]seat.Seat, error) {
 	old, self := pr.Config, pr.host.Self
-	if !pr.Unsure {
+	if !pr.Diverged {
 		sound := old.Sound(sources, pr.reports)
 		if old.Has(self.Key) {
 			return sound, nil
@@ -182,7 +182,7 @@ func (pr *attempt) alignDigests(ctx context.Context, installed []seat.Seat) ([]s
 	void := old.Void(pr.reports)
 	sources := slices.DeleteFunc(differing, func(s seat.Seat) bool {
 		report := pr.reports[s.Key]
-		counts := !report.Unsure || void && old.Uneven(s.Key, report)
+		counts := !report.Diverged || void && old.Uneven(s.Key, report)
 		return old.Parked() || !old.Has(s.Key) || report.Blank || !counts
 	})
 	if err := pr.gather(ctx, sources); err != nil {
@@ -198,7 +198,7 @@ func (pr *attempt) outvotedBy(differing []seat.Seat) (_ seat.Seat, outvoted bool
 	old, alike := pr.Config, map[record.Sum]int{}
 	for _, s := range differing {
 		report := pr.reports[s.Key]
-		if !old.Has(s.Key) || old.Parked() || report.Blank || report.Unsure || report.Promised == (seat.Ballot{}) {
+		if !old.Has(s.Key) || old.Parked() || report.Blank || report.Diverged || report.Promised == (seat.Ballot{}) {
 			continue
 		}
 		if alike[report.Sum]++; alike[report.Sum] == old.Majority() {

@@ -44,7 +44,7 @@ func (pr *attempt) closeGaps(ctx context.Context, planned []seat.Seat) ([]seat.S
 		var behind []identity.Key
 		for _, next := range planned {
 			// A seat that has mended its file gets no writes either, and lacks old records that take many calls to find.
-			fed := slices.Contains(old.Seats, next) && !pr.reports[next.Key].Blank && !pr.reports[next.Key].Unsure
+			fed := slices.Contains(old.Seats, next) && !pr.reports[next.Key].Blank && !pr.reports[next.Key].Diverged
 			differs := pass == 0 && !fed && pr.reports[next.Key].Sum != pr.reports[pr.host.Self.Key].Sum
 			if next.Key != pr.host.Self.Key && (differs || pr.lags(next.Key)) {
 				behind = append(behind, next.Key)
@@ -137,7 +137,7 @@ func (pr *attempt) copyAhead(ctx context.Context, behind []identity.Key) (waited
 func (pr *attempt) fullest() (identity.Key, record.Sum) {
 	best, sum := pr.host.Self.Key, pr.host.Store.Status(pr.Config.Partition).Sum
 	for _, key := range pr.Config.Keys() {
-		if report := pr.reports[key]; !report.Blank && !report.Unsure && report.Sum.Ahead(sum) > 0 {
+		if report := pr.reports[key]; !report.Blank && !report.Diverged && report.Sum.Ahead(sum) > 0 {
 			best, sum = key, report.Sum
 		}
 	}
@@ -155,7 +155,7 @@ func (pr *attempt) lags(key identity.Key) bool {
 		return policy.FarBehind(old, own, fullest)
 	}
 	report, ok := pr.reports[key]
-	if slices.Contains(old.Seats, seat.Seat{Key: key, Boot: report.Boot}) && !report.Unsure {
+	if slices.Contains(old.Seats, seat.Seat{Key: key, Boot: report.Boot}) && !report.Diverged {
 		own = pr.ownAt[key]
 	}
 	return ok && !pr.quick[key] && policy.FarBehind(old, report.Sum, own)

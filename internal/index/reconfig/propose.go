@@ -188,7 +188,7 @@ func (pr *attempt) freeze(ctx context.Context) error {
 func (pr *attempt) merge(ctx context.Context) (err error) {
 	old, sources := pr.Config, pr.sources(pr.course.Change)
 	if old.Parked() {
-		sources = nil // this host has the records, and the other wardens' are of no epoch
+		sources = nil // this host has the records, and the other restart voters' are of no epoch
 	}
 	if sources, err = pr.sound(ctx, sources); err != nil {
 		return err
@@ -218,7 +218,7 @@ func (pr *attempt) seatHosts(ctx context.Context) (err error) {
 	}
 	if pr.parking {
 		sum := pr.host.Store.Status(old.Partition).Sum
-		parked := old.Park(pr.host.Ranking.Of(old.Partition).Wardens(), sum, pr.Awake)
+		parked := old.Park(pr.host.Ranking.Of(old.Partition).RestartVoters(), sum, pr.Awake)
 		parked.Objections, parked.Shut = next.Objections, next.Shut
 		pr.course.Value = seat.Proposal{Link: seat.Link{Config: parked}, Sum: sum}
 		return nil

@@ -48,7 +48,7 @@ func (pr *attempt) awaitSkipped(planned []seat.Seat, parking bool) bool {
 		return false
 	}
 	for _, key := range awake {
-		pr.host.Peers.Pardon(key)
+		pr.host.Peers.ForgetMissedPing(key)
 	}
 	return true
 }

@@ -35,7 +35,7 @@ func (s *Voter) Serve() {
 
 	s.handleStep(wire.Install, func(ctx context.Context, from identity.Key, order wire.Order, _ *wire.Answer) error {
 		mode := copies.Mirror
-		if st := s.host.Store.Status(order.News.Partition); st.Holds(s.host.Self) && !st.Unsure && !s.mayShed(st, order.Promises) {
+		if st := s.host.Store.Status(order.News.Partition); st.Holds(s.host.Self) && !st.Diverged && !s.mayShed(st, order.Promises) {
 			mode = copies.Complete
 		}
 		if err := s.copier.Install(ctx, from, source(order), mode, order.Sum); err != nil {
@@ -92,7 +92,7 @@ func source(order wire.Order) wire.Source {
 	return wire.Source{Partition: order.News.Partition, Epoch: order.News.Epoch, Boot: order.Boot}
 }
 
-// handleStep takes the step if the order comes from a seat or steward of the latest epoch known here, and reports.
+// handleStep takes the step if the order comes from a seat or outside proposer of the latest epoch known here, and reports.
 func (s *Voter) handleStep(method wire.Step, take func(context.Context, identity.Key, wire.Order, *wire.Answer) error) {
 	method.Handle(s.host.Endpoint, func(ctx context.Context, from identity.Key, order wire.Order) (wire.Answer, error) {
 		var answer wire.Answer
@@ -117,7 +117,7 @@ func (s *Voter) handleStep(method wire.Step, take func(context.Context, identity
 		st := s.host.Store.Status(p)
 		answer.Chain = local.Newer(st.State, order.News.Epoch)
 		answer.Report = seat.Report{
-			Boot: s.host.Self.Boot, Epoch: st.Config.Epoch, Blank: st.Blank, Late: st.Late, Unsure: st.Unsure,
+			Boot: s.host.Self.Boot, Epoch: st.Config.Epoch, Blank: st.Blank, Late: st.Late, Diverged: st.Diverged,
 			Leaving: s.host.Leaving(), Busy: busy, Engaged: engaged, Foreign: st.Foreign, Marked: st.Installed(s.host.Self),
 			Promised: st.Promised, Sum: st.Sum, Ailing: s.host.Ailing(), Earlier: s.host.Store.Lineage(),
 			Hailers: s.host.Hailers(st.Config), Sat: st.Config.Parked() && s.host.HasSat(p),

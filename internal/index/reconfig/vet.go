@@ -46,8 +46,8 @@ func (s *Voter) vet(ctx context.Context, st store.Status, proposal seat.Proposal
 		return nil
 	}
 	relent := s.contests.frozenFor(next.Partition) >= relentAfter
-	if next.Parked() && st.Unsure && s.speaksForRecords(ctx, st) {
-		st.Unsure = false // so it parks only its own records, as a sure seat does
+	if next.Parked() && st.Diverged && s.speaksForRecords(ctx, st) {
+		st.Diverged = false // so it parks only its own records, as an in-sync seat does
 	}
 	forced, err := s.vetChoice(ctx, st, next, relent)
 	if err != nil {
@@ -116,12 +116,12 @@ func (s *Voter) vet(ctx context.Context, st store.Status, proposal seat.Proposal
 		if r.copied && !r.starts {
 			spoilt++
 		}
-		// A host that was left with a false start would pass for a sure seat, so then every copy is waited for.
+		// A host that was left with a false start would pass for an in-sync seat, so then every copy is waited for.
 		if spoilt > 0 && i < len(unproven)-1 {
 			continue
 		}
 		// One void epoch after another would stop the partition, so honest proposers get their chance first.
-		if st.Unsure && !relent && spoilt > len(next.Seats)-next.Majority() {
+		if st.Diverged && !relent && spoilt > len(next.Seats)-next.Majority() {
 			return errVoidAgain
 		}
 		if lacking <= slack || relent && lacking == unable && (lacking <= len(next.Seats)-next.Majority() || forced()) {
@@ -160,13 +160,13 @@ func (s *Voter) isBound(ctx context.Context, st store.Status) bool {
 	return st.Config.Quorum(free) == nil
 }
 
-// speaksForRecords reports whether the next epoch must have all that this seat holds. An unsure seat's records count
-// only if its epoch is void. A liar could otherwise have the honest seats made unsure, and then leave everything out.
+// speaksForRecords reports whether the next epoch must have all that this seat holds. A diverged seat's records count
+// only if its epoch is void. A liar could otherwise have the honest seats made to diverge, and then leave everything out.
 func (s *Voter) speaksForRecords(ctx context.Context, st store.Status) bool {
-	if !st.Unsure {
+	if !st.Diverged {
 		return true
 	}
-	uneven := st.Config.Uneven(s.host.Self.Key, seat.Report{Unsure: true, Late: st.Late, Blank: st.Blank})
+	uneven := st.Config.Uneven(s.host.Self.Key, seat.Report{Diverged: true, Late: st.Late, Blank: st.Blank})
 	return uneven && st.Config.Void(s.host.Reports(ctx, st.Config))
 }
 

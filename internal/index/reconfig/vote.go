@@ -90,7 +90,7 @@ func (pr *attempt) reason(next seat.Config) string {
 	}
 	for _, was := range old.Seats {
 		switch b := pr.host.BeliefOf(was.Key); {
-		case pr.reports[was.Key].Unsure && !pr.reports[was.Key].Late:
+		case pr.reports[was.Key].Diverged && !pr.reports[was.Key].Late:
 			return "unsure"
 		case slices.Contains(next.Seats, was):
 		case b.Hinted:

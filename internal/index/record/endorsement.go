@@ -1,7 +1,7 @@
 package record
 
 // A writer's signature shows neither that it may still write, nor that the record's time, parent and lock are true. Seats
-// check those against the write's ticket. So that any host can tell later that this was done, two seats endorse the record
+// check those against the write's certificate. So that any host can tell later that this was done, two seats endorse the record
 // before it is stored. One of them is honest. journal/one-liar.md has the other designs.
 
 import (

@@ -16,7 +16,7 @@ import (
 )
 
 // Provenance is what a record says, in the clear, for the sake of its name's history. A guarded name's has none, and
-// neither has a record from before release 0.5. Seats check the first three fields against the write's ticket.
+// neither has a record from before release 0.5. Seats check the first three fields against the write's certificate.
 type Provenance struct {
 	// Taken is when the seats promised the stamp, in Unix milliseconds, by the median of their clocks.
 	Taken int64 `cbor:"40,keyasint,omitempty"`

@@ -95,7 +95,7 @@ type Record struct {
 	// that change was reserved.
 	Amended uint64 `cbor:"-"`
 	// Under is not stored. A plain record that suits only one policy of its bucket has that policy's stamp here, and
-	// gets no new ticket under a later one.
+	// gets no new certificate under a later one.
 	Under Stamp `cbor:"-"`
 
 	contents *[sha256.Size]byte // their hash, in the stand-in that an Outline gives

@@ -96,7 +96,7 @@ func (s Signed) Understood() error {
 }
 
 // IsSameWrite reports whether two records differ at most in their time, parent and endorsement. A writer signs both if the seats move
-// during its write, as those fields must fit the new ticket.
+// during its write, as those fields must fit the new certificate.
 func (s Signed) IsSameWrite(other Signed) bool {
 	other.Record.Taken, other.Record.Parent, other.Signature = s.Record.Taken, s.Record.Parent, s.Signature
 	other.Record.Dissent, other.Endorsement = s.Record.Dissent, s.Endorsement

@@ -178,10 +178,10 @@ func (l Link) SignedBy(cooperative [32]byte, need int, eligible func(identity.Ke
 func (c Config) wellFormed() bool {
 	keys := c.Keys()
 	slices.SortFunc(keys, identity.Key.Compare)
-	most := Wardens
+	most := RestartVoters
 	if c.Strict {
 		most = MostSeats
 	}
-	return len(keys) > 0 && len(keys) <= most && len(c.Given) <= Wardens && len(slices.Compact(keys)) == len(c.Seats) && c.Generation > 0 &&
+	return len(keys) > 0 && len(keys) <= most && len(c.Given) <= RestartVoters && len(slices.Compact(keys)) == len(c.Seats) && c.Generation > 0 &&
 		len(c.Objections) <= maxObjections
 }

@@ -17,7 +17,7 @@ func TestADiskFromBeforeItsInstallIsNotMerged(t *testing.T) {
 	for i, before := range []State{{Config: old}, {Config: old, Matched: true}, {Config: old}} {
 		named, sum := c.Seats[i], record.Sum{Lo: uint64(2 + i)}
 		st, _ := before.Learn([]Seat{named, {Key: named.Key, Boot: 99}}, sum, trust.Founding, Chain{signed(c)})
-		reports[named.Key] = Report{Epoch: c.Epoch, Late: st.Late, Unsure: st.Unsure, Foreign: st.Foreign, Sum: sum}
+		reports[named.Key] = Report{Epoch: c.Epoch, Late: st.Late, Diverged: st.Diverged, Foreign: st.Foreign, Sum: sum}
 	}
 	if sound := c.Sound(c.Seats, reports); !slices.Equal(sound, c.Seats[:2]) {
 		t.Errorf("%v are merged", sound)

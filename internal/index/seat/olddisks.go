@@ -36,7 +36,7 @@ func (c Config) HasEveryWrite(voters []Voter) bool {
 	return 2*whole >= len(c.Seats)
 }
 
-// RemembersMorning reports whether a parked epoch's wardens would know if it had ended before. A run that sat before the
+// RemembersMorning reports whether a parked epoch's restart voters would know if it had ended before. A run that sat before the
 // parking has forgotten nothing since, and so many include one of every quorum.
 func (c Config) RemembersMorning(reports Reports) bool {
 	sat := slices.DeleteFunc(c.Keys(), func(key identity.Key) bool { return !reports[key].Sat })

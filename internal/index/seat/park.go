@@ -1,8 +1,8 @@
 package seat
 
 // A partition is parked by an ordinary change, to an epoch that serves nothing and so cannot change its records.
-// That epoch names their digest. Its seats, the wardens, are many, mostly asleep, and need hold no records: they
-// only vote on the next epoch. Any host whose copy has the digest is a carrier, and can give the records to a warden.
+// That epoch names their digest. Its seats, the restart voters, are many, mostly asleep, and need hold no records: they
+// only vote on the next epoch. Any host whose copy has the digest is a parked replica, and can give the records to a restart voter.
 // So the morning needs any one of the night's hosts, and not most of them. model/parking.pml checks these rules.
 
 import (
@@ -18,10 +18,10 @@ import (
 const sumWords, hashWords = 8, 8
 
 // Park is the parked epoch that follows this one. It begins no generation, as that would change the digest.
-func (c Config) Park(wardens []identity.Key, sum record.Sum, awake time.Duration) Config {
+func (c Config) Park(restartVoters []identity.Key, sum record.Sum, awake time.Duration) Config {
 	next := Config{Partition: c.Partition, Epoch: c.Epoch + 1, Generation: c.Generation, Age: c.Age + uint32(awake/time.Second)}
 	next.Objections, next.Strict, next.Shut = c.Objections, c.Strict, c.stillShut()
-	for _, key := range wardens {
+	for _, key := range restartVoters {
 		next.Seats = append(next.Seats, Seat{Key: key})
 	}
 	for _, word := range []uint64{sum.Count, sum.Weight, sum.Hi, sum.Lo} {

@@ -47,7 +47,7 @@ func (p Planner) Size() int { return p.Ideal(p.Records > 0) }
 // Bulky reports whether a whole copy of the partition is too much for a change to wait for.
 func (p Planner) Bulky() bool { return p.Records > QuickCopy }
 
-// Reserve is the size below which hosts from beyond the bench get seats. Each costs a whole copy, so few do if that
+// Reserve is the size below which hosts from beyond the replica set get seats. Each costs a whole copy, so few do if that
 // is much, or if the planned seats will last the night.
 func (p Planner) Reserve(planned []Seat) int {
 	if p.Bulky() || p.lasts(planned) {
@@ -57,7 +57,7 @@ func (p Planner) Reserve(planned []Seat) int {
 }
 
 // Plan picks the next seats from the candidates that reported and have the records. Seats stay where they are unless a
-// settled host outranks them. So an epoch shrinks as its bench goes to bed, until those who stay awake are left.
+// settled host outranks them. So an epoch shrinks as its replica set goes to bed, until those who stay awake are left.
 func (p Planner) Plan(reports Reports) []Seat {
 	var seats []Seat
 	homes := map[int]bool{}
@@ -172,7 +172,7 @@ func (p Planner) restsOn(owls, seats int) bool {
 }
 
 // inLine lists the candidates that voters would let sit beside the seated homes. Colluders can always have the
-// records, so beyond the bench those who lack them keep their place in the line.
+// records, so beyond the replica set those who lack them keep their place in the line.
 func (p Planner) inLine(seated map[int]bool) []Candidate {
 	passed := map[int]bool{}
 	for i, c := range p.Candidates {
@@ -194,7 +194,7 @@ func (p Planner) habit(s Seat) roster.Habit {
 	return p.Candidates[i].Habit
 }
 
-// Standbys lists the hosts without a seat that should be given the records. The bench is, awake or not: to replace
+// Standbys lists the hosts without a seat that should be given the records. The replica set is, awake or not: to replace
 // each one that sleeps would copy a partition at every lid. Others are only if too few holders are awake.
 func (p Planner) Standbys(planned []Seat, awake Reports) (keys []identity.Key) {
 	homes := map[int]bool{}
@@ -317,7 +317,7 @@ func (p Planner) StaysUp(planned []Seat) bool {
 // Dwindles reports whether so many awake homes are too few to carry a partition further into the night.
 func (p Planner) Dwindles(homes int) bool {
 	if p.Large() {
-		return homes < min(carriers, p.Size())
+		return homes < min(parkedReplicas, p.Size())
 	}
 	return homes < p.Ideal(false)
 }

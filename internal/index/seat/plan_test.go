@@ -11,7 +11,7 @@ import (
 
 // Every kind of quorum, at every size, overlaps the others as the spin models assume.
 func TestQuorumsOverlap(t *testing.T) {
-	for n := Fewest; n <= Wardens; n++ {
+	for n := Fewest; n <= RestartVoters; n++ {
 		var c Config
 		for i := range n {
 			c.Seats = append(c.Seats, Seat{Key: identity.Key{byte(i)}, Boot: 1})
@@ -80,7 +80,7 @@ func lineOf(sitting int) (Planner, Reports) {
 		if i < sitting {
 			p.Old.Seats = append(p.Old.Seats, Seat{Key: key, Boot: 1})
 		}
-		p.Candidates = append(p.Candidates, Candidate{Key: key, Home: i, Benched: i < p.Bench()})
+		p.Candidates = append(p.Candidates, Candidate{Key: key, Home: i, Benched: i < p.ReplicaSet()})
 		reports[key] = Report{Boot: 1}
 	}
 	return p, reports
@@ -89,7 +89,7 @@ func lineOf(sitting int) (Planner, Reports) {
 func TestAtNightSeatsThatNeverSleepLeadAndAreLeftAMajority(t *testing.T) {
 	for owls, want := range map[int]int{3: reserveSeats, 4: 7, 5: 7, 13: 13} {
 		p, reports := lineOf(19)
-		for i := range p.Bench() {
+		for i := range p.ReplicaSet() {
 			if i >= 19-owls && i < 19 {
 				p.Candidates[i].Habit = roster.UpEveryNight
 			} else {

@@ -22,7 +22,7 @@ func (c Config) Owner(ballot Ballot) identity.Key {
 	return c.Seats[ballot.Round%uint64(len(c.Seats))].Key
 }
 
-// OwnBallot is the host's first ballot from the given one on. A steward has no seat, and takes any.
+// OwnBallot is the host's first ballot from the given one on. An outside proposer has no seat, and takes any.
 func (c Config) OwnBallot(host identity.Key, least Ballot) Ballot {
 	for !c.Narrow() && c.Has(host) && c.Owner(least) != host {
 		least.Round++

@@ -8,8 +8,8 @@ const (
 	Founders = 5
 	// Fewest is the fewest seats that a change aims for anywhere.
 	Fewest = 3
-	// Wardens is the most seats that a parked epoch has, and the most of any that is not strict.
-	Wardens = 21
+	// RestartVoters is the most seats that a parked epoch has, and the most of any that is not strict.
+	RestartVoters = 21
 	// MostSeats bounds a strict epoch. It leaves later releases room to choose other sizes.
 	MostSeats = 32
 	// WideHomes is how many awake homes keep a strict epoch from being narrow.
@@ -21,13 +21,13 @@ const (
 	// leastSeats is the fewest in a large cooperative. Its rankings are long, so colluders who stay awake often win
 	// seats, and three must never be a majority.
 	leastSeats = 6
-	// reserveSeats is how many seats are worth copying a partition for, when its bench goes to sleep.
+	// reserveSeats is how many seats are worth copying a partition for, when its replica set goes to sleep.
 	reserveSeats = 11
-	// carriers is how many awake homes a large cooperative wants to see before it lets a partition go on. One of
+	// parkedReplicas is how many awake homes a large cooperative wants to see before it lets a partition go on. One of
 	// those that were awake when it parked must be up before it can start again.
-	carriers = 10
-	// A bench has benchSpare more hosts than seats, and at least leastBench.
-	benchSpare, leastBench = 2, 9
+	parkedReplicas = 10
+	// A replica set has replicaSetSpare more hosts than seats, and at least leastReplicaSet.
+	replicaSetSpare, leastReplicaSet = 2, 9
 )
 
 // These list the numbers of homes from which a partition with records has two more seats. Each size is about the smallest
@@ -86,9 +86,9 @@ func (s Scene) fit(odd int) int {
 	return odd
 }
 
-// Bench is how many hosts keep a partition's records up to date, with a seat or without.
-func (s Scene) Bench() int {
-	return max(min(s.Ideal(true)+benchSpare, Depth(s.Homes)), leastBench)
+// ReplicaSet is how many hosts keep a partition's records up to date, with a seat or without.
+func (s Scene) ReplicaSet() int {
+	return max(min(s.Ideal(true)+replicaSetSpare, Depth(s.Homes)), leastReplicaSet)
 }
 
 // TirelessHomes is how many of a cooperative's homes need a laptop that never sleeps, for nearly all partitions to
@@ -114,7 +114,7 @@ func (s Scene) lastingMajority() int {
 	return Fewest/2 + 1
 }
 
-// Small reports whether every home is on every partition's bench.
+// Small reports whether every home is on every partition's replica set.
 func (s Scene) Small() bool { return s.Homes < mediumFrom }
 
 // Large reports whether rankings go past the near homes.

@@ -71,7 +71,7 @@ func TestASleeperNeedNotHaveHeardOfTheEpochThatGaveItTheRecords(t *testing.T) {
 		"a seat":           {State{Config: before}, runs, false},
 		"a newcomer":       {State{Config: config(3, 0, 1, 6), Matched: true}, runs, false},
 		"a standby":        {State{Config: config(3, 0, 1, 6)}, runs, true},
-		"not installed":    {State{Config: before, Unsure: true}, runs, true},
+		"not installed":    {State{Config: before, Diverged: true}, runs, true},
 		"lost records":     {State{Config: before, Matched: true, Blank: true}, runs, true},
 		"before that run":  {State{Config: before}, runs[1:], true},
 		"an earlier epoch": {State{Config: config(2, 0, 1, 2)}, runs, true},
@@ -82,8 +82,8 @@ func TestASleeperNeedNotHaveHeardOfTheEpochThatGaveItTheRecords(t *testing.T) {
 		}
 		head := keeping(keeping(given))
 		next, stepwise := learn(c.disk, head), learn(learn(c.disk, given), head)
-		if next.Blank != c.blank || stepwise.Blank && !next.Blank || !next.Unsure {
-			t.Errorf("%s: blank %v, or %v step by step; unsure %v", name, next.Blank, stepwise.Blank, next.Unsure)
+		if next.Blank != c.blank || stepwise.Blank && !next.Blank || !next.Diverged {
+			t.Errorf("%s: blank %v, or %v step by step; diverged %v", name, next.Blank, stepwise.Blank, next.Diverged)
 		}
 	}
 }

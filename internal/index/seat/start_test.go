@@ -18,11 +18,11 @@ func TestWhichDisksAreDoubted(t *testing.T) {
 	seated, standby := State{Config: config(4, 0, 1, 2)}, State{Config: config(4, 1, 2, 3)}
 	once, twice := []Seat{named}, []Seat{named, restarted}
 	for name, c := range map[string]struct {
-		head          Config
-		state         State
-		runs          []Seat
-		sum           record.Sum
-		blank, unsure bool
+		head            Config
+		state           State
+		runs            []Seat
+		sum             record.Sum
+		blank, diverged bool
 	}{
 		"the named run":                   {head, standby, once, held, false, false},
 		"with other records":              {head, seated, once, other, false, true},
@@ -39,15 +39,15 @@ func TestWhichDisksAreDoubted(t *testing.T) {
 		"a disk that never knew that run": {head, seated, twice[1:], held, true, false},
 	} {
 		next, _ := c.state.Learn(c.runs, c.sum, trust.Founding, Chain{signed(c.head)})
-		if next.Blank != c.blank || next.Unsure != c.unsure || next.Readable(named) && c.unsure {
-			t.Errorf("%s: blank %v, unsure %v", name, next.Blank, next.Unsure)
+		if next.Blank != c.blank || next.Diverged != c.diverged || next.Readable(named) && c.diverged {
+			t.Errorf("%s: blank %v, diverged %v", name, next.Blank, next.Diverged)
 		}
 	}
 }
 
 // Every way for the disks of a quorum to be, with one at most gone back in time, and for a write to lie on them.
 func TestSoundDisksHoldEveryWrite(t *testing.T) {
-	const punctual, late, uneven, lateAndUnsure, absent, kinds = 0, 1, 2, 3, 4, 5
+	const punctual, late, uneven, lateAndDiverged, absent, kinds = 0, 1, 2, 3, 4, 5
 	cases := 0
 	for n, shapes := 2, kinds*kinds; n <= emptySeats; n, shapes = n+1, shapes*kinds {
 		c := config(1, []int{0, 1, 2, 3, 4, 5, 6}[:n]...)
@@ -60,7 +60,7 @@ func TestSoundDisksHoldEveryWrite(t *testing.T) {
 				s, k := c.Seats[len(kind)], rest%kinds
 				if kind = append(kind, k); k != absent {
 					quorum = append(quorum, s)
-					reports[s.Key] = Report{Boot: 2, Epoch: 1, Late: k == late || k == lateAndUnsure, Unsure: k >= uneven}
+					reports[s.Key] = Report{Boot: 2, Epoch: 1, Late: k == late || k == lateAndDiverged, Diverged: k >= uneven}
 				}
 			}
 			if !slices.IsSorted(kind) || c.Quorum(reports.Voters(c)) == nil { // the order of seats means nothing
@@ -72,14 +72,14 @@ func TestSoundDisksHoldEveryWrite(t *testing.T) {
 					served, kept, surfaces := bits.OnesCount(uint(write)) >= c.Majority() || write == 0, false, false
 					for i, s := range c.Seats {
 						took := write>>i&1 == 1
-						wentBackToBefore := i == old && (kind[i] == late || kind[i] == lateAndUnsure)
+						wentBackToBefore := i == old && (kind[i] == late || kind[i] == lateAndDiverged)
 						served = served && (!took || kind[i] == punctual || kind[i] == absent || wentBackToBefore)
-						has := took && i != old || write == 0 && (i != old || kind[i] != lateAndUnsure)
+						has := took && i != old || write == 0 && (i != old || kind[i] != lateAndDiverged)
 						kept = kept || has && slices.Contains(sound, s)
-						surfaces = surfaces || write != 0 && reports[s.Key].Unsure && slices.Contains(sound, s)
+						surfaces = surfaces || write != 0 && reports[s.Key].Diverged && slices.Contains(sound, s)
 					}
 					if cases++; served && (!kept || surfaces) {
-						t.Fatalf("seats %v, old disk %d, write %b: kept %v; an unsure seat is used: %v", kind, old, write, kept, surfaces)
+						t.Fatalf("seats %v, old disk %d, write %b: kept %v; a diverged seat is used: %v", kind, old, write, kept, surfaces)
 					}
 				}
 			}
@@ -92,7 +92,7 @@ func TestSoundDisksHoldEveryWrite(t *testing.T) {
 
 func TestASleeperOfAnEarlierReleaseStandsForNoEarlierWrite(t *testing.T) {
 	c := keeping(config(4, 0, 1, 2))
-	reports := Reports{c.Seats[0].Key: {Late: true, Unsure: true}, c.Seats[1].Key: {Late: true}, c.Seats[2].Key: {}}
+	reports := Reports{c.Seats[0].Key: {Late: true, Diverged: true}, c.Seats[1].Key: {Late: true}, c.Seats[2].Key: {}}
 	if sound := c.Sound(c.Seats, reports); len(sound) != Fewest {
 		t.Errorf("only %v are merged", sound)
 	}

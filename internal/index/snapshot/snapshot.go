@@ -44,7 +44,7 @@ const (
 	purpose = "keyroute listing snapshot v1"
 )
 
-// Hash names a pack, which is a file of sealed pages, or a head.
+// Hash names a pack, which is a file of sealed pages, or a root.
 type Hash [16]byte
 
 // HashOf hashes data.
@@ -56,10 +56,10 @@ func HashOf(data []byte) Hash {
 // Fingerprint covers all that a listing takes from a record.
 func Fingerprint(entry record.Entry) Hash { return HashOf(codec.Marshal(entry)) }
 
-// Head describes a snapshot.
-type Head struct {
+// Root describes a snapshot.
+type Root struct {
 	Format int          `cbor:"1,keyasint"`
-	Number uint64       `cbor:"2,keyasint,omitzero"` // one more than that of the head that it replaces
+	Number uint64       `cbor:"2,keyasint,omitzero"` // one more than that of the root that it replaces
 	Sum    record.Sum   `cbor:"3,keyasint,omitzero"` // of the stamps that it holds
 	Packs  []Hash       `cbor:"4,keyasint,omitempty"`
 	Sealed []byte       `cbor:"5,keyasint,omitempty"` // where the pages are, for gateways alone
@@ -84,39 +84,39 @@ func (r Rank) Replaces(held Rank) bool {
 	return r.Compare(held) > 0 || held.Number >= LastNumber && r.Number < LastNumber
 }
 
-// Snapshot is a decoded head. The zero value is that of a bucket with no snapshot, and holds no stamps.
+// Snapshot is a decoded root. The zero value is that of a bucket with no snapshot, and holds no stamps.
 type Snapshot struct {
-	Head
+	Root
 	Rank   Rank
-	Signed []byte // the signature, then the encoded head
+	Signed []byte // the signature, then the encoded root
 }
 
 const signatureSize = len(identity.Signature{})
 
 // Sign makes a snapshot. secret is a member's.
-func Sign(secret identity.Secret, bucket record.BucketID, head Head) Snapshot {
-	head.Format, head.Writer = format, secret.Key()
-	encoded := codec.Marshal(head)
+func Sign(secret identity.Secret, bucket record.BucketID, root Root) Snapshot {
+	root.Format, root.Writer = format, secret.Key()
+	encoded := codec.Marshal(root)
 	signature := secret.Sign(purpose, slices.Concat(bucket[:], encoded))
-	return Snapshot{Head: head, Rank: Rank{Number: head.Number, Hash: HashOf(encoded)}, Signed: append(signature[:], encoded...)}
+	return Snapshot{Root: root, Rank: Rank{Number: root.Number, Hash: HashOf(encoded)}, Signed: append(signature[:], encoded...)}
 }
 
-// Decode reads a signed head without checking the signature.
+// Decode reads a signed root without checking the signature.
 func Decode(signed []byte) (Snapshot, error) {
 	if len(signed) < signatureSize || len(signed) > MaxHead {
 		return Snapshot{}, errors.New("a snapshot's head is too short or too long")
 	}
-	var head Head
-	if err := codec.UnmarshalShort(signed[signatureSize:], &head); err != nil {
+	var root Root
+	if err := codec.UnmarshalShort(signed[signatureSize:], &root); err != nil {
 		return Snapshot{}, fmt.Errorf("malformed snapshot: %w", err)
 	}
-	if head.Format != format {
-		return Snapshot{}, fmt.Errorf("the snapshot has format %d, which needs a newer keyroute", head.Format)
+	if root.Format != format {
+		return Snapshot{}, fmt.Errorf("the snapshot has format %d, which needs a newer keyroute", root.Format)
 	}
-	return Snapshot{Head: head, Rank: Rank{Number: head.Number, Hash: HashOf(signed[signatureSize:])}, Signed: signed}, nil
+	return Snapshot{Root: root, Rank: Rank{Number: root.Number, Hash: HashOf(signed[signatureSize:])}, Signed: signed}, nil
 }
 
-// Verify is Decode, and checks that the head's Writer signed it for this bucket.
+// Verify is Decode, and checks that the root's Writer signed it for this bucket.
 func Verify(bucket record.BucketID, signed []byte) (Snapshot, error) {
 	s, err := Decode(signed)
 	if err == nil && !s.Writer.Verify(purpose, slices.Concat(bucket[:], signed[signatureSize:]), identity.Signature(signed)) {
@@ -125,8 +125,8 @@ func Verify(bucket record.BucketID, signed []byte) (Snapshot, error) {
 	return s, err
 }
 
-// Mark says what a snapshot holds for a name.
-type Mark struct {
+// Entry says what a snapshot holds for a name.
+type Entry struct {
 	_     struct{} `cbor:",toarray"`
 	Name  record.Name
 	Stamp record.Stamp // zero if it does not hold the name
@@ -136,7 +136,7 @@ type Mark struct {
 // Change is a name whose stamp at a seat is not the snapshot's.
 type Change struct {
 	_   struct{} `cbor:",toarray"`
-	Was Mark
+	Was Entry
 	Now record.Stamp // zero if the seat has no record
 }
 

@@ -33,7 +33,7 @@ type storedSnapshot struct {
 type replaced struct {
 	partition uint16
 	bucket    record.BucketID
-	was       snapshot.Mark
+	was       snapshot.Entry
 }
 
 // Reseated is signalled when the state of a partition that may have snapshots is about to change.
@@ -51,7 +51,7 @@ func (t *Tx) noteWrite(old record.Item, deleted bool, now record.Stamp) {
 	if bucket == record.Releases || old.Key.IsKept() {
 		return
 	}
-	was := snapshot.Mark{Name: old.Key.Name, Stamp: old.Stamp, Live: !old.Stamp.IsZero() && !deleted}
+	was := snapshot.Entry{Name: old.Key.Name, Stamp: old.Stamp, Live: !old.Stamp.IsZero() && !deleted}
 	if s := t.store; t.sum.Count >= snapshot.MinRecords {
 		if len(s.replaced) == maxReplaced {
 			s.replaced = slices.Delete(s.replaced, 0, maxReplaced/4)
@@ -67,14 +67,14 @@ func (t *Tx) noteWrite(old record.Item, deleted bool, now record.Stamp) {
 	t.setMark(bucket, was, now)
 }
 
-func (t *Tx) mark(bucket record.BucketID, name record.Name) (mark snapshot.Mark, marked bool) {
+func (t *Tx) mark(bucket record.BucketID, name record.Name) (mark snapshot.Entry, marked bool) {
 	value := t.get(marksTable, t.key(bucket[:], name[:]))
 	var change snapshot.Change
 	marked = value != nil && codec.Unmarshal(value, &change) == nil
 	return change.Was, marked
 }
 
-func (t *Tx) setMark(bucket record.BucketID, mark snapshot.Mark, now record.Stamp) {
+func (t *Tx) setMark(bucket record.BucketID, mark snapshot.Entry, now record.Stamp) {
 	var value []byte
 	if mark.Stamp != now {
 		value = codec.Marshal(snapshot.Change{Was: mark, Now: now})
@@ -161,8 +161,8 @@ func (t *Tx) Dropping(bucket record.BucketID) bool {
 // SetSnapshot makes s the bucket's snapshot, if it can find the marks that lead from the records to the digest of s.
 // The given marks are a hint. They may be what s adds to the present snapshot, or all that had changed since s a
 // moment ago. A wrong hint changes nothing. A right one fails too if it leaves the bucket Dropping.
-func (t *Tx) SetSnapshot(bucket record.Bucket, s snapshot.Snapshot, hint []snapshot.Mark) bool {
-	id, marks := bucket.ID(), map[record.Name]snapshot.Mark{}
+func (t *Tx) SetSnapshot(bucket record.Bucket, s snapshot.Snapshot, hint []snapshot.Entry) bool {
+	id, marks := bucket.ID(), map[record.Name]snapshot.Entry{}
 	for _, mark := range hint {
 		marks[mark.Name] = mark
 	}
@@ -183,7 +183,7 @@ func (t *Tx) SetSnapshot(bucket record.Bucket, s snapshot.Snapshot, hint []snaps
 }
 
 // extended is the digest of the present snapshot with the marked stamps put in.
-func (t *Tx) extended(bucket record.BucketID, sum record.Sum, marks map[record.Name]snapshot.Mark) record.Sum {
+func (t *Tx) extended(bucket record.BucketID, sum record.Sum, marks map[record.Name]snapshot.Entry) record.Sum {
 	tally := sum.Tally()
 	for name, mark := range marks {
 		was, marked := t.mark(bucket, name)
@@ -196,7 +196,7 @@ func (t *Tx) extended(bucket record.BucketID, sum record.Sum, marks map[record.N
 }
 
 // completeFromNothing marks every other record as new, if the marks are the whole of a small bucket's snapshot.
-func (t *Tx) completeFromNothing(bucket record.BucketID, wanted record.Sum, marks map[record.Name]snapshot.Mark) bool {
+func (t *Tx) completeFromNothing(bucket record.BucketID, wanted record.Sum, marks map[record.Name]snapshot.Entry) bool {
 	all := record.Range{Bucket: bucket}
 	if t.RangeSum(all).Count > 4*snapshot.MaxChanges {
 		return false
@@ -210,7 +210,7 @@ func (t *Tx) completeFromNothing(bucket record.BucketID, wanted record.Sum, mark
 	}
 	for _, holding := range t.NameStamps(all) {
 		if _, marked := marks[holding.Name]; !marked {
-			marks[holding.Name] = snapshot.Mark{Name: holding.Name}
+			marks[holding.Name] = snapshot.Entry{Name: holding.Name}
 		}
 	}
 	return true
@@ -218,7 +218,7 @@ func (t *Tx) completeFromNothing(bucket record.BucketID, wanted record.Sum, mark
 
 // completeFromLatest adds marks for the writes that came after the given marks were made. It goes back
 // through the latest writes until the digest is the wanted one.
-func (t *Tx) completeFromLatest(bucket record.BucketID, wanted record.Sum, marks map[record.Name]snapshot.Mark) bool {
+func (t *Tx) completeFromLatest(bucket record.BucketID, wanted record.Sum, marks map[record.Name]snapshot.Entry) bool {
 	tally := t.RangeSum(record.Range{Bucket: bucket}).Tally()
 	for name, mark := range marks {
 		tally.Change(record.Key{Bucket: bucket, Name: name}, t.stamp(bucket, name), mark.Stamp)

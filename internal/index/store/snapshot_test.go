@@ -13,7 +13,7 @@ func TestASnapshotThatFellFarBehindGoesInSmallCommits(t *testing.T) {
 	var bucket record.Bucket
 	id, secret := bucket.ID(), identity.Generate()
 	signed := func(tx *Tx, number uint64) snapshot.Snapshot {
-		return snapshot.Sign(secret, id, snapshot.Head{Number: number, Sum: tx.Sum()})
+		return snapshot.Sign(secret, id, snapshot.Root{Number: number, Sum: tx.Sum()})
 	}
 	marks := func(tx *Tx) int { changes, _ := tx.Changes(id, behind); return len(changes) }
 	for name, step := range map[string]func(*Tx) (done bool){

@@ -34,12 +34,12 @@ const (
 	unheard       fault = "a holder that has not heard of the departure is believed"
 	noPause       fault = "a member's blocks are collected during their restore"
 	limitStranger fault = "limit: a new device joins through given-up laptops alone"
-	limitUnfiled  fault = "limit: a guest lets go while a record is on no laptop that answers"
+	limitPending  fault = "limit: a guest lets go while a record is on no laptop that answers"
 )
 
 var faults = []fault{
 	noWait, goesBack, outlasts, servedEarly, handIn, guestFollows, noLook, writesOver, ownOnly, skipsSilent, noPin, noNote,
-	unheard, noPause, limitStranger, limitUnfiled,
+	unheard, noPause, limitStranger, limitPending,
 }
 
 func TestTheDesignHoldsInEveryState(t *testing.T) {
@@ -354,7 +354,7 @@ func (x search) excused(s *state, q, last, w uint8) bool {
 	if x.fault == skipsSilent {
 		return q == 0
 	}
-	allFiled := s.onLaptops(q)&^s.filed[last] == 0 || x.fault == limitUnfiled
+	allFiled := s.onLaptops(q)&^s.filed[last] == 0 || x.fault == limitPending
 	return q == 0 && q < last && s.guests.has(w) && s.guestLetGo && allFiled
 }
 

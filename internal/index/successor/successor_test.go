@@ -197,7 +197,7 @@ func TestAnEpochOfOneIndexIsNoneOfAnother(t *testing.T) {
 		signature := promise.Sign(h.Secret)
 		promise.Successor = next.ID
 		if promise.SignedBy(h.Key, signature) {
-			s.t.Fatal("a ticket of the original is good in a successor")
+			s.t.Fatal("a certificate of the original is good in a successor")
 		}
 	})
 }

@@ -38,7 +38,7 @@ func (s *Scheduler) need(o outlook.Outlook, u urgency) need {
 	for _, held := range o.Config.Seats {
 		report, present := o.Present[held.Key]
 		slow := u == empty && s.host.Presence != nil && !s.host.Jury.Asleep(held.Key)
-		idle := present && (report.Boot != held.Boot || report.Unsure)
+		idle := present && (report.Boot != held.Boot || report.Diverged)
 		if idle || !present && !slow || report.Leaving && n == relief || s.goesSoon(held.Key) {
 			return pressing
 		}
@@ -69,7 +69,7 @@ func (s *Scheduler) risersReady(o outlook.Outlook, d *duty) (ready time.Time) {
 }
 
 // planSettled is when an optional change of a wide epoch should go ahead, although the ranking would soon call for another. A
-// bench wakes over hours, and a change for each few laptops would be most of the morning's work. So it waits for the rest, unless
+// replica set wakes over hours, and a change for each few laptops would be most of the morning's work. So it waits for the rest, unless
 // it makes the epoch much wider. Any other change follows the ranking too. It needs s.mu.
 func (s *Scheduler) planSettled(o outlook.Outlook, d *duty) (ready time.Time) {
 	seats, planned := o.Config.Seats, seat.Config{Seats: o.Planned}

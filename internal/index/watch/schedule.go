@@ -55,7 +55,7 @@ type urgency int
 const (
 	awaited urgency = iota
 	stocked
-	// exposed is empty, with several seats asleep or removed, one that leaves a bare majority, or one that is unsure. No
+	// exposed is empty, with several seats asleep or removed, one that leaves a bare majority, or one that has diverged. No
 	// bucket could be made in it if it stopped.
 	exposed
 	empty
@@ -183,7 +183,7 @@ func (s *Scheduler) urgency(p uint16, now time.Time) urgency {
 		return awaited
 	case st.Sum.Count > 0 || facts.Stocked || s.host.Scene().Laptops >= outlook.FewSeatsFrom:
 		return stocked
-	case facts.Steward, len(facts.Unsure) > 0, !st.Config.Parked() && s.thinned(st.Config):
+	case facts.OutsideProposer, len(facts.Diverged) > 0, !st.Config.Parked() && s.thinned(st.Config):
 		return exposed
 	}
 	return empty
@@ -230,7 +230,7 @@ func (s *Scheduler) schedule(p uint16, u urgency) (look time.Time, start bool) {
 		}
 	case !o.Able || !o.Wanted || !o.Possible:
 		d.wanted, d.retry, d.backoff = time.Time{}, time.Time{}, 0
-		if o.Config.Parked() { // it is looked at when a warden wakes, or the records come
+		if o.Config.Parked() { // it is looked at when a restart voter wakes, or the records come
 			break
 		}
 		if !o.Possible {

@@ -34,7 +34,7 @@ type ReserveBatchRequest struct {
 	Bucket       record.Bucket      `cbor:"1,keyasint,omitzero"`
 	Names        []record.NameStamp `cbor:"2,keyasint,omitzero"`
 	Countersigns bool               `cbor:"3,keyasint,omitzero"`
-	Bars         bool               `cbor:"4,keyasint,omitzero"`
+	Barriers     bool               `cbor:"4,keyasint,omitzero"`
 }
 
 // StampClaim is what a seat has promised for one name. Its times are zero, as one reading stands for the whole batch.
@@ -84,11 +84,11 @@ type ReserveBatchReply struct {
 	Signature identity.Signature   `cbor:"3,keyasint,omitzero"` // of the Promises
 	Entries   []record.Entry       `cbor:"4,keyasint,omitzero"`
 	Eras      map[identity.Key]int `cbor:"5,keyasint,omitempty"`
-	// Held has each name's record if there are bars, but no body of over MaxBatched bytes.
+	// Held has each name's record if there are barriers, but no body of over MaxBatched bytes.
 	Held []GetReply `cbor:"6,keyasint,omitempty"`
 }
 
-// BatchPledge is one seat's part of a batch's ticket. Seats mostly promise the same, so only the differences are sent.
+// BatchPledge is one seat's part of a batch's certificate. Seats mostly promise the same, so only the differences are sent.
 type BatchPledge struct {
 	_         struct{} `cbor:",toarray"`
 	Time      Clocks
@@ -128,5 +128,5 @@ type PutBatchRequest struct {
 	Secures bool                  `cbor:"10,keyasint,omitzero"` // as in a PutRequest
 }
 
-// IsUnpledged reports whether the records' endorsements are to stand for the batch's ticket. See Ticket.ForPut.
+// IsUnpledged reports whether the records' endorsements are to stand for the batch's certificate. See Cert.ForPut.
 func (q PutBatchRequest) IsUnpledged() bool { return len(q.Claims) == 0 && len(q.Pledges) == 0 }

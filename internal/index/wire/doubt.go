@@ -35,7 +35,7 @@ type VouchRequest struct {
 type VouchReply struct {
 	Epoch       uint64      `cbor:"1,keyasint,omitzero"`
 	Testimonies []Testimony `cbor:"2,keyasint,omitempty"`
-	Unsure      bool        `cbor:"3,keyasint,omitempty"`
+	Diverged    bool        `cbor:"3,keyasint,omitempty"`
 	Slept       bool        `cbor:"4,keyasint,omitempty"` // through some of the epoch
 }
 

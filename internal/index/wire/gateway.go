@@ -73,7 +73,7 @@ const (
 	Expired                   // the record's generation is over
 	Rejected                  // the record or request is invalid
 	OverQuota                 // the bucket's owner has no room for the record
-	Stale                     // the ticket is of an epoch that has ended, or is too old
+	Stale                     // the certificate is of an epoch that has ended, or is too old
 	PastFull                  // the writer's kept records have used up their room
 	Locked                    // the record would replace one that is locked
 	LockTooLong               // for the bucket's owner
@@ -89,8 +89,8 @@ type Request[T any] struct {
 	Terse     bool   `cbor:"12,keyasint,omitzero"` // leave out a chain that proves itself, as others send it
 }
 
-// Head is the part that all replies share.
-type Head struct {
+// ReplyHeader is the part that all replies share.
+type ReplyHeader struct {
 	Status Status       `cbor:"1,keyasint,omitzero"`
 	Epoch  uint64       `cbor:"2,keyasint,omitzero"`
 	Chain  seat.Chain   `cbor:"3,keyasint,omitzero"`  // if Epoch is later than the request's
@@ -117,8 +117,8 @@ type Ungranted struct {
 
 // Reply has a body if its status is OK.
 type Reply[T any] struct {
-	Head Head `cbor:"1,keyasint,omitzero"`
-	Body T    `cbor:"2,keyasint,omitzero"`
+	Header ReplyHeader `cbor:"1,keyasint,omitzero"`
+	Body   T           `cbor:"2,keyasint,omitzero"`
 }
 
 // GetRequest asks for one name.

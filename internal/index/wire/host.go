@@ -73,9 +73,9 @@ type Answer struct {
 
 // Claim is a host's state of one partition.
 type Claim struct {
-	News   News       `cbor:"1,keyasint,omitempty"`
-	Sum    record.Sum `cbor:"2,keyasint,omitempty"`
-	Unsure bool       `cbor:"3,keyasint,omitempty"` // so it needs a new epoch
+	News     News       `cbor:"1,keyasint,omitempty"`
+	Sum      record.Sum `cbor:"2,keyasint,omitempty"`
+	Diverged bool       `cbor:"3,keyasint,omitempty"` // so it needs a new epoch
 }
 
 // Claims describes a host. A reply has only the partitions in which the two differ.
@@ -93,7 +93,7 @@ type Source struct {
 	Partition uint16    `cbor:"1,keyasint,omitempty"`
 	Epoch     uint64    `cbor:"2,keyasint,omitempty"`
 	Boot      seat.Boot `cbor:"3,keyasint,omitempty"` // zero for any run
-	Unsure    bool      `cbor:"4,keyasint,omitempty"` // an unsure seat may answer too, as it may if its run is named
+	Diverged  bool      `cbor:"4,keyasint,omitempty"` // a diverged seat may answer too, as it may if its run is named
 }
 
 // SurveyRequest asks about ranges or, if there are none, about the whole partition.

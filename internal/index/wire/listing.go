@@ -89,10 +89,10 @@ type PublishRequest struct {
 	Snapshot Marked        `cbor:"3,keyasint,omitzero"`
 }
 
-// Marked is a signed head, with what it holds for the names that the receiver may otherwise get wrong.
+// Marked is a signed root, with what it holds for the names that the receiver may otherwise get wrong.
 type Marked struct {
-	Signed []byte          `cbor:"1,keyasint,omitempty"`
-	Marks  []snapshot.Mark `cbor:"2,keyasint,omitempty"`
+	Signed []byte           `cbor:"1,keyasint,omitempty"`
+	Marks  []snapshot.Entry `cbor:"2,keyasint,omitempty"`
 }
 
 // Ranked says which snapshot of a bucket a seat has.

@@ -16,7 +16,7 @@ var (
 	})
 )
 
-// Lift ends the bar of a reservation under which no record has been sent.
+// Lift ends the barrier of a reservation under which no record has been sent.
 var Lift = quorum[LiftRequest, struct{}](rpc.Method{ID: 216, Name: "index.lift", Access: rpc.Members, ReadOnly: true})
 
 // LiftRequest names a reservation by the tie-break of its stamp.
@@ -35,11 +35,11 @@ type ReserveRequest struct {
 	Deletes bool          `cbor:"4,keyasint,omitzero"` // it is for an outcome that the bucket is deleted
 	// Countersigns says that the record will bear the sender's own signature too.
 	Countersigns bool `cbor:"7,keyasint,omitzero"`
-	// Bars has the seat show its record, and take no other below the stamp. It always does so for a guarded name.
-	Bars bool `cbor:"8,keyasint,omitzero"`
+	// Barriers has the seat show its record, and take no other below the stamp. It always does so for a guarded name.
+	Barriers bool `cbor:"8,keyasint,omitzero"`
 	// Began is when an update did, in Unix nanoseconds. Seats serve the updates of one name in that order.
 	Began int64 `cbor:"9,keyasint,omitzero"`
-	// Sought, with Bars, has the seat search the name's past for a write.
+	// Sought, with Barriers, has the seat search the name's past for a write.
 	Sought Sought `cbor:"10,keyasint,omitzero"`
 }
 
@@ -47,7 +47,7 @@ type ReserveRequest struct {
 type ReserveReply struct {
 	Counter   uint64             `cbor:"1,keyasint,omitzero"`
 	Signature identity.Signature `cbor:"2,keyasint,omitzero"` // of the Promise
-	Held      GetReply           `cbor:"3,keyasint,omitzero"` // with a bar: what the seat held once it had set that
+	Held      GetReply           `cbor:"3,keyasint,omitzero"` // with a barrier: what the seat held once it had set that
 	Entry     record.Entry       `cbor:"4,keyasint,omitzero"` // without: that of the record which it holds
 	// Eras are those of the bucket's owner, the caller and the named guests, as the seat knows them. It leaves out era 0.
 	Eras map[identity.Key]int `cbor:"6,keyasint,omitempty"`
@@ -57,14 +57,14 @@ type ReserveReply struct {
 	Trace  Trace `cbor:"9,keyasint,omitzero"` // of the write that is Sought
 }
 
-// PutRequest stores a signed record. Its writer sends a Ticket, and a reader who writes it back a Holder.
+// PutRequest stores a signed record. Its writer sends a Cert, and a reader who writes it back a Holder.
 type PutRequest struct {
 	Bucket record.Bucket `cbor:"1,keyasint,omitzero"`
 	Body   []byte        `cbor:"2,keyasint,omitzero"`
 	Holder *identity.Key `cbor:"3,keyasint,omitzero"` // a seat that has the record
-	Ticket Ticket        `cbor:"4,keyasint,omitzero"`
+	Cert   Cert          `cbor:"4,keyasint,omitzero"`
 	// Earlier lists, from the first on, the stamps under which a conditional record has been sent before. It keeps the parent
-	// that it had then, which their tickets bear out.
+	// that it had then, which their certificates bear out.
 	Earlier []Attempt `cbor:"5,keyasint,omitempty"`
 	// Secures says that the writer stores a locked record again if that may yet lose. Release 0.5 does not.
 	Secures bool `cbor:"10,keyasint,omitzero"`
@@ -73,16 +73,16 @@ type PutRequest struct {
 // MaxEarlier bounds a PutRequest's Earlier.
 const MaxEarlier = 8
 
-// Attempt is a stamp with its ticket.
+// Attempt is a stamp with its certificate.
 type Attempt struct {
-	_      struct{} `cbor:",toarray"`
-	Stamp  record.Stamp
-	Ticket Ticket
+	_     struct{} `cbor:",toarray"`
+	Stamp record.Stamp
+	Cert  Cert
 }
 
 // PutReply says that the seat has the record or a higher one, unless it is Outranked or Disowned.
 type PutReply struct {
-	Outranked bool `cbor:"1,keyasint,omitzero"` // it met a bar, or is locked and may yet lose to a rival
+	Outranked bool `cbor:"1,keyasint,omitzero"` // it met a barrier, or is locked and may yet lose to a rival
 	Disowned  bool `cbor:"2,keyasint,omitzero"` // it is being written back, and was never written in the proper way
 }
 

@@ -18,7 +18,7 @@ func (s seats) Since(_ context.Context, bucket index.Bucket, _ *index.Delta, _ b
 	d := &index.Delta{Bucket: bucket, Policy: policy.Entry.Stamp, Standing: index.Complete}
 	for name, r := range s.records[bucket] {
 		d.Changes = append(d.Changes, index.Change{
-			Change: snapshot.Change{Was: snapshot.Mark{Name: name}, Now: r.Entry.Stamp}, Settled: true,
+			Change: snapshot.Change{Was: snapshot.Entry{Name: name}, Now: r.Entry.Stamp}, Settled: true,
 		})
 	}
 	slices.SortFunc(d.Changes, func(a, b index.Change) int { return bytes.Compare(a.Was.Name[:], b.Was.Name[:]) })
@@ -40,6 +40,6 @@ func (seats) Pages(context.Context, *index.Delta, []snapshot.Span, bool, func([]
 
 func (seats) TakeTurn(context.Context, index.Bucket, bool) (func(), error) { return nil, nil }
 
-func (seats) Publish(context.Context, *index.Delta, [][]byte, *snapshot.Head, []snapshot.Mark) error {
+func (seats) Publish(context.Context, *index.Delta, [][]byte, *snapshot.Root, []snapshot.Entry) error {
 	return index.ErrRefused
 }

@@ -25,7 +25,7 @@ type Hosts struct {
 	records  map[index.Bucket]map[index.Name]index.Record
 	blocks   map[block.ID][]byte
 	reserved map[record.Key]index.Stamp
-	bars     map[record.Key]index.Stamp // of the latest conditional record
+	barriers map[record.Key]index.Stamp // of the latest conditional record
 	verdicts map[index.Closing]bool
 	made     sync.Map // the records of the writes that had IDs
 	fences   uint64   // how many epochs have ended
@@ -46,7 +46,7 @@ func New(t testing.TB) *object.Gateway {
 func NewHosts() *Hosts {
 	return &Hosts{
 		records: map[index.Bucket]map[index.Name]index.Record{}, blocks: map[block.ID][]byte{},
-		reserved: map[record.Key]index.Stamp{}, bars: map[record.Key]index.Stamp{}, verdicts: map[index.Closing]bool{},
+		reserved: map[record.Key]index.Stamp{}, barriers: map[record.Key]index.Stamp{}, verdicts: map[index.Closing]bool{},
 	}
 }
 
@@ -208,7 +208,7 @@ func (s seats) put(bucket index.Bucket, r index.Record) (index.Result, error) {
 	policy, err := s.admit(bucket, true)
 	switch {
 	case err != nil:
-	case stamp.Compare(s.bars[record.Key{Bucket: bucket.ID(), Name: name}]) < 0,
+	case stamp.Compare(s.barriers[record.Key{Bucket: bucket.ID(), Name: name}]) < 0,
 		!r.Under.IsZero() && r.Under != policy.Entry.Stamp && stamp.Epoch() < s.epoch():
 		err = new(index.Barred)
 	case name != index.PolicyName && !r.Entry.Deleted && stamp.Counter < s.settled(bucket).Floor:
@@ -266,7 +266,7 @@ func (s seats) swap(bucket index.Bucket, r index.Record) (index.Result, error) {
 	}
 	result, err := s.put(bucket, r)
 	if err == nil {
-		s.bars[record.Key{Bucket: bucket.ID(), Name: r.Entry.Name}] = r.Entry.Stamp
+		s.barriers[record.Key{Bucket: bucket.ID(), Name: r.Entry.Name}] = r.Entry.Stamp
 	}
 	return result, err
 }

@@ -174,7 +174,7 @@ func (c *copier) write(ctx context.Context, h history) (written bool, _ error) {
 	}
 	live := !current.Deleted
 	for i, o := range slices.Backward(h) {
-		if o.Deleted && !live && len(o.Summary.Label.Unfiled) == 0 { // it deletes nothing
+		if o.Deleted && !live && len(o.Summary.Label.Pending) == 0 { // it deletes nothing
 			continue
 		}
 		if i > 0 && !c.keepsEarlier(ctx, o) {

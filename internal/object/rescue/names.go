@@ -13,7 +13,7 @@ import (
 	"runtime/debug"
 	"time"
 
-	numbered "keyroute.example/keyroute/internal/kept"
+	numbered "keyroute.example/keyroute/internal/nodestate"
 	"keyroute.example/keyroute/internal/scratch"
 )
 

@@ -670,7 +670,7 @@ func TestARestoreTakesNoRecordOfARevokedDeviceOnOneHomesWord(t *testing.T) {
 	inTown(t, 3, func(w *town) {
 		stolen := w.device("owner")
 		stolen.put("photos", contents{"a": "true", "b": "true"})
-		w.Hosts[0].Start() // the epoch ends, and with it the tickets that would show the records to be true
+		w.Hosts[0].Start() // the epoch ends, and with it the certificates that would show the records to be true
 		time.Sleep(2 * time.Minute)
 		w.revoke(stolen)
 		w.lose(original, 2)

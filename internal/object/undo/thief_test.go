@@ -95,7 +95,7 @@ func TestADeviceWithoutTheNewestKeyUndoesNothing(t *testing.T) {
 	})
 }
 
-// The thief dates a deletion before the object was saved, and a seat of theirs stores it with no ticket.
+// The thief dates a deletion before the object was saved, and a seat of theirs stores it with no certificate.
 func TestAThiefWithASeatMisleadsNoUndo(t *testing.T) {
 	inStreet(t, func(s street) {
 		saved, before := s.fill(1), s.moment()

@@ -177,7 +177,7 @@ func TestAnUndoToATimeFromTheHistoryGivesTheWriteBeforeIt(t *testing.T) {
 	})
 }
 
-// The thief takes a ticket, and uses it a minute later. It claims that its clock agrees with the ticket.
+// The thief takes a certificate, and uses it a minute later. It claims that its clock agrees with the certificate.
 func TestAWriteWithAnOldTicketIsUndone(t *testing.T) {
 	inStreet(t, func(s street) {
 		s.Roster.SetLevel(level.Checks) // at which no record has a dissent

@@ -5,7 +5,7 @@ package undo
 //
 //   - The seats' clocks differ from this device's now.
 //   - They differed from the writer's, which has noted that in its record.
-//   - The writer has since been shut out, and may have used a ticket for as long as that was good.
+//   - The writer has since been shut out, and may have used a certificate for as long as that was good.
 //
 // An undo then changes nothing, unless its time is that of a write in the history. Such a time names a place in the seats' own
 // order, which needs no clock. The objects that are in doubt even so are named.

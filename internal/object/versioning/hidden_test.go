@@ -48,12 +48,12 @@ func (s street) racedOnce(race func()) device {
 	return s.device("owner", func(c *object.Config) { c.Index = beforePut{c.Index, func(index.Record) { race() }} })
 }
 
-func withAnEarlyTicket(th thief, name string, lock func(device) error) {
+func withAnEarlyCert(th thief, name string, lock func(device) error) {
 	th.must(lock(th.racedOnce(func() { th.must(th.delete(name)) })))
 }
 
-// withATicketKeptBack sends the tombstone only after the lock's answer, and one seat has missed the lock.
-func withATicketKeptBack(meanwhile func(thief)) hider {
+// withACertKeptBack sends the tombstone only after the lock's answer, and one seat has missed the lock.
+func withACertKeptBack(meanwhile func(thief)) hider {
 	return func(th thief, name string, lock func(device) error) {
 		behind := th.Seats()[0].Key
 		th.intercept.Store(new(func(from identity.Key, call rpc.Call) error {
@@ -92,8 +92,8 @@ func withAlteredSeats(seats int) hider {
 	}
 }
 
-// withATrueTicket has an altered seat store a tombstone that has a true ticket, and endorse it twice.
-func withATrueTicket(th thief, name string, lock func(device) error) {
+// withATrueCert has an altered seat store a tombstone that has a true certificate, and endorse it twice.
+func withATrueCert(th thief, name string, lock func(device) error) {
 	th.must(lock(th.owner))
 	r, generation := th.tombstone(name)
 	var sent atomic.Pointer[record.Outline]
@@ -176,11 +176,11 @@ func TestAHiddenLockKeepsItsVersionUntilItEnds(t *testing.T) {
 
 func TestAThiefCannotHideALockedVersion(t *testing.T) {
 	for how, hide := range map[string]hider{
-		"early ticket":                   withAnEarlyTicket,
-		"ticket kept back":               withATicketKeptBack(func(thief) {}),
-		"ticket kept back, head deleted": withATicketKeptBack(func(th thief) { th.must(th.delete(format.KindObject + "a")) }),
+		"early ticket":                   withAnEarlyCert,
+		"ticket kept back":               withACertKeptBack(func(thief) {}),
+		"ticket kept back, head deleted": withACertKeptBack(func(th thief) { th.must(th.delete(format.KindObject + "a")) }),
 		"altered seat":                   withAlteredSeats(1),
-		"altered seat with a ticket":     withATrueTicket,
+		"altered seat with a ticket":     withATrueCert,
 	} {
 		t.Run(how, func(t *testing.T) {
 			inStreet(t, 3, locking, func(s street) {

@@ -105,13 +105,13 @@ func Mend(dir string) (s *Store, mended bool, err error) {
 
 // contents is what could be read of a file.
 type contents struct {
-	logfile.Head
+	logfile.Header
 	records []record
 }
 
 func load(dir string) (s *Store, c contents, err error) {
 	s, in := &Store{}, newIntake()
-	s.file, c.Head, err = logfile.Load(dir, func(id roster.Hash, one statement.Statement) *logfile.Place {
+	s.file, c.Header, err = logfile.Load(dir, func(id roster.Hash, one statement.Statement) *logfile.Place {
 		r := in.newRecord(id, one)
 		if r == nil {
 			return nil
@@ -278,7 +278,7 @@ func (s *Store) write(next *State, current bool) error {
 }
 
 func (s *Store) rewrite(next *State) error {
-	return s.file.Rewrite(logfile.Head{Cooperative: next.cooperative, Charter: next.charter, Anchor: next.anchor},
+	return s.file.Rewrite(logfile.Header{Cooperative: next.cooperative, Charter: next.charter, Anchor: next.anchor},
 		next.places)
 }
 

@@ -19,7 +19,7 @@ import (
 	"sync/atomic"
 
 	"keyroute.example/keyroute/internal/codec"
-	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/nodestate"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/internal/safefile"
@@ -32,24 +32,24 @@ const (
 	CooperativeFile = "cooperative"
 
 	magic      = "keyroute roster 2\n"
-	headSize   = len(magic) + 8 + len(roster.Hash{}) + 4
+	headerSize = len(magic) + 8 + len(roster.Hash{}) + 4
 	frameStart = 8
 )
 
 // ErrDamaged means that the roster's file fails its checks.
 var ErrDamaged = errors.New("the roster's file is damaged")
 
-// File is a log. Its head is the magic line, the log's length, the anchor and a checksum. Frames follow, each a
+// File is a log. Its header is the magic line, the log's length, the anchor and a checksum. Frames follow, each a
 // length, a checksum and a payload: first the preface, then an ID and a statement in each. A change appends
-// frames, syncs, and then rewrites the head, so a crash leaves a whole state. Signatures are checked once, as
+// frames, syncs, and then rewrites the header, so a crash leaves a whole state. Signatures are checked once, as
 // statements arrive, so starting a node checks none.
 type File struct {
-	folder kept.Folder
+	folder nodestate.Folder
 	path   string
 
 	mu     sync.RWMutex // guards open, and where each statement is
 	open   *os.File     // nil until there is a log to append to
-	head   []byte
+	header []byte
 	length int64
 	frames int
 }
@@ -59,8 +59,8 @@ type preface struct {
 	Charter     *statement.Charter `cbor:"2,keyasint,omitempty"`
 }
 
-// Head is what a file holds besides statements.
-type Head struct {
+// Header is what a file holds besides statements.
+type Header struct {
 	Cooperative roster.Hash
 	Charter     *statement.Charter // nil until a new node has fetched it
 	Anchor      roster.Hash
@@ -107,9 +107,9 @@ func Founding(c *statement.Charter) []byte {
 
 func checksum(data []byte) uint32 { return crc32.Checksum(data, crc32.MakeTable(crc32.Castagnoli)) }
 
-func encodeHead(length int64, anchor roster.Hash) []byte {
-	head := append(binary.BigEndian.AppendUint64([]byte(magic), uint64(length)), anchor[:]...)
-	return binary.BigEndian.AppendUint32(head, checksum(head))
+func encodeHeader(length int64, anchor roster.Hash) []byte {
+	header := append(binary.BigEndian.AppendUint64([]byte(magic), uint64(length)), anchor[:]...)
+	return binary.BigEndian.AppendUint32(header, checksum(header))
 }
 
 func encodeFrame(parts ...[]byte) []byte {
@@ -140,16 +140,16 @@ func readFrame(r io.Reader, room int64) (payload []byte, size int64, err error) 
 
 // Load reads the file in dir. With ErrDamaged it has given take what was intact. Whatever the error, the File can
 // be rewritten and must be closed.
-func Load(dir string, take Taker) (*File, Head, error) {
-	f := &File{folder: kept.In(dir)}
-	head, err := f.load(take)
+func Load(dir string, take Taker) (*File, Header, error) {
+	f := &File{folder: nodestate.In(dir)}
+	header, err := f.load(take)
 	if errors.Is(err, fs.ErrNotExist) { // the running node may have given it its next name just now
-		head, err = f.load(take)
+		header, err = f.load(take)
 	}
-	return f, head, err
+	return f, header, err
 }
 
-func (f *File) load(take Taker) (c Head, err error) {
+func (f *File) load(take Taker) (c Header, err error) {
 	if f.path, err = f.folder.Find(Name); err != nil {
 		return c, err
 	}
@@ -157,14 +157,14 @@ func (f *File) load(take Taker) (c Head, err error) {
 	if err != nil {
 		return c, err
 	}
-	head := make([]byte, headSize)
-	n, _ := io.ReadFull(open, head) // a short head fails its checksum
+	header := make([]byte, headerSize)
+	n, _ := io.ReadFull(open, header) // a short header fails its checksum
 	switch {
-	case n > 0 && head[0] == 0x85: // a CBOR array of five
+	case n > 0 && header[0] == 0x85: // a CBOR array of five
 		defer open.Close()
-		return loadWhole(io.MultiReader(bytes.NewReader(head[:n]), open), take)
-	case bytes.HasPrefix(head, []byte(magic[:len(magic)-2])) && !bytes.HasPrefix(head, []byte(magic)) &&
-		checksum(head[:headSize-4]) == binary.BigEndian.Uint32(head[headSize-4:]):
+		return loadWhole(io.MultiReader(bytes.NewReader(header[:n]), open), take)
+	case bytes.HasPrefix(header, []byte(magic[:len(magic)-2])) && !bytes.HasPrefix(header, []byte(magic)) &&
+		checksum(header[:headerSize-4]) == binary.BigEndian.Uint32(header[headerSize-4:]):
 		return c, errors.Join(fmt.Errorf("%s was written by a newer Keyroute: install the newest",
 			f.path), open.Close())
 	}
@@ -173,14 +173,14 @@ func (f *File) load(take Taker) (c Head, err error) {
 		return c, errors.Join(err, open.Close())
 	}
 	f.open = open
-	f.head = head
-	f.length = int64(binary.BigEndian.Uint64(head[len(magic):]))
-	c.Anchor = roster.Hash(head[len(magic)+8:])
-	if !bytes.Equal(head, encodeHead(f.length, c.Anchor)) {
+	f.header = header
+	f.length = int64(binary.BigEndian.Uint64(header[len(magic):]))
+	c.Anchor = roster.Hash(header[len(magic)+8:])
+	if !bytes.Equal(header, encodeHeader(f.length, c.Anchor)) {
 		f.length, c.Anchor, err = info.Size(), roster.Hash{}, ErrDamaged
 	}
 	r := bufio.NewReader(open)
-	for at := int64(headSize); at < f.length; f.frames++ {
+	for at := int64(headerSize); at < f.length; f.frames++ {
 		payload, size, damage := readFrame(r, min(f.length, info.Size())-at)
 		if damage == nil {
 			damage = c.add(take, payload, at)
@@ -195,8 +195,8 @@ func (f *File) load(take Taker) (c Head, err error) {
 	return c, err
 }
 
-func (c *Head) add(take Taker, payload []byte, at int64) error {
-	if at == int64(headSize) {
+func (c *Header) add(take Taker, payload []byte, at int64) error {
+	if at == int64(headerSize) {
 		var p preface
 		err := codec.Unmarshal(payload, &p)
 		c.Cooperative, c.Charter = p.Cooperative, p.Charter
@@ -212,7 +212,7 @@ func (c *Head) add(take Taker, payload []byte, at int64) error {
 	return nil
 }
 
-func loadWhole(r io.Reader, take Taker) (c Head, err error) {
+func loadWhole(r io.Reader, take Taker) (c Header, err error) {
 	data, err := io.ReadAll(r)
 	if err != nil {
 		return c, errors.Join(ErrDamaged, err)
@@ -227,17 +227,17 @@ func loadWhole(r io.Reader, take Taker) (c Head, err error) {
 			place.Hold(e.Statement)
 		}
 	}
-	return Head{whole.Cooperative, whole.Charter, whole.Anchor}, nil
+	return Header{whole.Cooperative, whole.Charter, whole.Anchor}, nil
 }
 
 // CooperativeOf finds the name of the cooperative whose roster in dir is damaged or missing.
 func CooperativeOf(dir string) (roster.Hash, bool) {
-	text, _ := kept.In(dir).Read(CooperativeFile) // whatever the error, it has no name to give
+	text, _ := nodestate.In(dir).Read(CooperativeFile) // whatever the error, it has no name to give
 	if name, err := hex.AppendDecode(nil, bytes.TrimSpace(text)); err == nil && len(name) == len(roster.Hash{}) {
 		return roster.Hash(name), true
 	}
 	// A file of format 1 that this version has never opened has it after four bytes of CBOR.
-	data, _ := kept.In(dir).Read(Name)
+	data, _ := nodestate.In(dir).Read(Name)
 	if len(data) < 4+len(roster.Hash{}) || !bytes.HasPrefix(data, []byte{0x85, wholeFormat}) &&
 		!bytes.HasPrefix(data[2:], []byte{0x58, 32}) {
 		return roster.Hash{}, false
@@ -289,7 +289,7 @@ func (f *File) placed(moves []move, length int64, anchor roster.Hash) {
 		m.place.at = m.to
 		m.place.unsaved.Store(nil)
 	}
-	f.length, f.head, f.frames = length, encodeHead(length, anchor), f.frames+len(moves)
+	f.length, f.header, f.frames = length, encodeHeader(length, anchor), f.frames+len(moves)
 }
 
 // ErrReplaced means that the file at the path is not the log that is open.
@@ -319,17 +319,17 @@ func (f *File) append(anchor roster.Hash, statements Statements) (err error) {
 		return ErrReplaced
 	}
 	defer func() { err = errors.Join(err, to.Close()) }()
-	head := make([]byte, headSize)
-	_, _ = to.ReadAt(head, 0) // a failure leaves a head that differs
+	header := make([]byte, headerSize)
+	_, _ = to.ReadAt(header, 0) // a failure leaves a header that differs
 	there, _ := to.Stat()
-	if mine, err := f.open.Stat(); err != nil || !os.SameFile(mine, there) || !bytes.Equal(head, f.head) {
+	if mine, err := f.open.Stat(); err != nil || !os.SameFile(mine, there) || !bytes.Equal(header, f.header) {
 		return ErrReplaced
 	}
 	moves, end, err := f.writeFrames(to, f.length, statements, true)
 	if err = errors.Join(err, to.Sync()); err != nil {
 		return err
 	}
-	_, err = to.WriteAt(encodeHead(end, anchor), 0)
+	_, err = to.WriteAt(encodeHeader(end, anchor), 0)
 	if err = errors.Join(err, to.Sync()); err != nil {
 		return err
 	}
@@ -340,7 +340,7 @@ func (f *File) append(anchor roster.Hash, statements Statements) (err error) {
 }
 
 // Rewrite replaces the file with one that holds just these statements.
-func (f *File) Rewrite(h Head, statements Statements) error {
+func (f *File) Rewrite(h Header, statements Statements) error {
 	dir := filepath.Dir(f.path)
 	if name, _ := f.folder.Read(CooperativeFile); string(name) != h.Cooperative.String()+"\n" {
 		if err := f.folder.Write(CooperativeFile, []byte(h.Cooperative.String()+"\n")); err != nil {
@@ -352,9 +352,9 @@ func (f *File) Rewrite(h Head, statements Statements) error {
 		return err
 	}
 	first := encodeFrame(codec.Marshal(preface{h.Cooperative, h.Charter}))
-	moves, end, err := f.writeFrames(to, int64(headSize+len(first)), statements, false)
+	moves, end, err := f.writeFrames(to, int64(headerSize+len(first)), statements, false)
 	if err == nil {
-		_, err = to.WriteAt(append(encodeHead(end, h.Anchor), first...), 0)
+		_, err = to.WriteAt(append(encodeHeader(end, h.Anchor), first...), 0)
 	}
 	if err = errors.Join(err, to.Sync(), to.Close()); err != nil {
 		return errors.Join(err, os.Remove(to.Name()))

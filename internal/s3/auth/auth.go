@@ -16,7 +16,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/config"
-	"keyroute.example/keyroute/internal/kept"
+	"keyroute.example/keyroute/internal/nodestate"
 	"keyroute.example/keyroute/internal/s3/refusal"
 )
 
@@ -123,8 +123,8 @@ func (a *Verifier) key(id string) (config.S3Key, error) {
 	switch {
 	case errors.Is(err, config.ErrUnvouched):
 		return key, refusal.New(http.StatusServiceUnavailable, "ServiceUnavailable", err.Error())
-	case errors.Is(err, kept.ErrCopy): // its own text has a path, and this client has yet to show a key
-		return key, refusal.Overdue.Because("%v. Check `keyroute key list` there, and run `keyroute accept keys`", kept.ErrCopy)
+	case errors.Is(err, nodestate.ErrCopy): // its own text has a path, and this client has yet to show a key
+		return key, refusal.Overdue.Because("%v. Check `keyroute key list` there, and run `keyroute accept keys`", nodestate.ErrCopy)
 	case err != nil && !errors.Is(err, config.ErrNoKey):
 		return key, refusal.New(http.StatusServiceUnavailable,
 			"ServiceUnavailable", "this gateway cannot read its access keys just now")

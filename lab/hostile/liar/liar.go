@@ -40,7 +40,7 @@ type Kind string
 const (
 	// Forgets acknowledges writes without storing them, and tells readers and other seats that it has no record.
 	Forgets Kind = "forgets"
-	// Forges shows deletions that a thief has signed and that had no ticket, and vouches for every record.
+	// Forges shows deletions that a thief has signed and that had no certificate, and vouches for every record.
 	Forges Kind = "forges"
 	// Forks proposes two epochs, each to half of the seats, and votes for both.
 	Forks Kind = "forks"

@@ -25,7 +25,7 @@ func (l *liar) lies() map[uint8]lie {
 }
 
 func done[Q, A any](q wire.Request[Q], body A) wire.Reply[A] {
-	return wire.Reply[A]{Head: wire.Head{Status: wire.OK, Epoch: q.Epoch}, Body: body}
+	return wire.Reply[A]{Header: wire.ReplyHeader{Status: wire.OK, Epoch: q.Epoch}, Body: body}
 }
 
 // forgetting answers at once and in whatever epoch it is asked, so it is among the first answers of every round.

@@ -97,7 +97,7 @@ func (co *Courier) appendRiders(b []byte, p *peers.Peer, w peers.Way) []byte {
 		b = wire.AppendFrame(b, wire.FramePong, &p.Owed)
 	}
 	if w.Kind < link.Direct {
-		b = co.paths.AppendHatches(co.paths.AppendPunch(b, p, w), p)
+		b = co.paths.AppendPunchedRelays(co.paths.AppendPunch(b, p, w), p)
 	}
 	return b
 }

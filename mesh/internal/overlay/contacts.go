@@ -23,7 +23,7 @@ const (
 	// An invited endpoint is tried every dialGap for dialTime, so two people need not be punctual.
 	dialGap  = time.Second
 	dialTime = 5 * time.Minute
-	// Doors follow IPv4, so a contact is linked to at its spare endpoint only when that alone has answered for
+	// Public relays follow IPv4, so a contact is linked to at its spare endpoint only when that alone has answered for
 	// spareAfter.
 	spareAfter = 10 * time.Second
 )

@@ -66,7 +66,7 @@ func (ov *Overlay) DropLink(p *peers.Peer) {
 	l := p.Link
 	p.Link = nil
 	isP := func(q *peers.Peer) bool { return q == p }
-	ov.Links, ov.Self.Doors = slices.DeleteFunc(ov.Links, isP), slices.DeleteFunc(ov.Self.Doors, isP)
+	ov.Links, ov.Self.PublicRelays = slices.DeleteFunc(ov.Links, isP), slices.DeleteFunc(ov.Self.PublicRelays, isP)
 	if l.Up() {
 		ov.Forest.Remove(&l.Neighbour)
 		ov.Self.Sighted, ov.Self.Dirty = true, true
@@ -146,7 +146,7 @@ func (ov *Overlay) interval(p *peers.Peer, t tally) time.Duration {
 func (ov *Overlay) Keepalive(p *peers.Peer, flags wire.LinkFlags) {
 	l, t := p.Link, ov.tally()
 	l.Interval = ov.interval(p, t)
-	// A leaf needs the paths of a few hosts only, however many use it as a door.
+	// A leaf needs the paths of a few hosts only, however many use it as a public relay.
 	l.Follow = p.Standing.Host && (ov.Standing.Host || l.Follow ||
 		t.followed < leafDegree && (!ov.sibling(p) || t.followed == 0))
 	for flag, set := range [...]bool{
@@ -156,7 +156,7 @@ func (ov *Overlay) Keepalive(p *peers.Peer, flags wire.LinkFlags) {
 		wire.LinkStranger: !p.Standing.Admitted,
 		wire.LinkRootless: ov.TreesJoined() == 0,
 		wire.LinkTransit:  ov.carries(),
-		wire.LinkParent:   ov.Forest.IsParent(&l.Neighbour) || slices.Contains(ov.Self.Doors, p),
+		wire.LinkParent:   ov.Forest.IsParent(&l.Neighbour) || slices.Contains(ov.Self.PublicRelays, p),
 	} {
 		if set {
 			flags |= wire.LinkFlags(flag)

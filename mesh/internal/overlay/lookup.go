@@ -259,10 +259,10 @@ func (ov *Overlay) askSample(of wire.Sample) {
 	}
 }
 
-// SampleHatch picks a port-restricted device on an idle line, or returns nil. It asks for more to pick from.
-func (ov *Overlay) SampleHatch() *peers.Peer {
-	ov.askSample(wire.SampleHatches)
-	if l := ov.Directory.Sample(locate.Hatches); l != nil {
+// SamplePunchedRelay picks a port-restricted device on an idle line, or returns nil. It asks for more to pick from.
+func (ov *Overlay) SamplePunchedRelay() *peers.Peer {
+	ov.askSample(wire.SamplePunchedRelays)
+	if l := ov.Directory.Sample(locate.PunchedRelays); l != nil {
 		return ov.PeerFor(l.Key)
 	}
 	return nil
@@ -276,10 +276,10 @@ func (ov *Overlay) SendSample(to *peers.Peer, of wire.Sample) {
 			return p != to && p.Standing.Host && p.Locator != nil && (i > 0 || p.Locator.NAT == nat.Open)
 		}
 		var l *wire.Locator
-		if of == wire.SampleDoors {
-			l = ov.Directory.Sample(locate.Doors)
-		} else if of == wire.SampleHatches {
-			l = ov.Directory.Sample(locate.Hatches)
+		if of == wire.SamplePublicRelays {
+			l = ov.Directory.Sample(locate.PublicRelays)
+		} else if of == wire.SamplePunchedRelays {
+			l = ov.Directory.Sample(locate.PunchedRelays)
 		} else if p := ov.RandomLink(suits); p != nil {
 			l = p.Locator
 		}
@@ -301,10 +301,10 @@ func (w *warming) restart(now time.Duration) {
 }
 
 // unsettled reports a locator that its host is likely to have replaced. One that has just started does not know its
-// NAT yet, and takes hosts for doors until it finds idle ones.
+// NAT yet, and takes hosts for public relays until it finds idle ones.
 func (ov *Overlay) unsettled(l *wire.Locator) bool {
-	hostDoor := slices.ContainsFunc(l.Doors, func(d wire.Door) bool { return ov.View.Standing(d.Key).Host })
-	return l.NAT != nat.Open && (l.NAT == nat.Unknown || len(l.Doors) == 0 || hostDoor ||
+	hostPublicRelay := slices.ContainsFunc(l.PublicRelays, func(d wire.PublicRelay) bool { return ov.View.Standing(d.Key).Host })
+	return l.NAT != nat.Open && (l.NAT == nat.Unknown || len(l.PublicRelays) == 0 || hostPublicRelay ||
 		l.Traits&wire.TraitTesting != 0)
 }
 

@@ -16,7 +16,7 @@ const (
 	// A locator whose old coordinates still work is published within lazyPublish, at a random moment,
 	// so that a new root does not set every node off at once.
 	lazyPublish = 6 * time.Second
-	// Members' devices are many, and every root checks each of their locators. They are reached by their doors or open
+	// Members' devices are many, and every root checks each of their locators. They are reached by their public relays or open
 	// ports, so their coordinates can wait for leafPublish.
 	leafPublish = 3 * time.Minute
 	// A node counts as routed once its roots have stood for settleTime.
@@ -40,19 +40,19 @@ func (ov *Overlay) SetMapped(outside netip.AddrPort) { ov.NAT.SetMapped(outside)
 // RefreshSelf signs a new locator if anything in it has changed.
 func (ov *Overlay) RefreshSelf() {
 	s := &ov.Self
-	ov.chooseDoors()
+	ov.choosePublicRelays()
 	l := &wire.Locator{
 		Key: ov.Key, NAT: ov.NAT.Kind(), MTU: ov.Line.Prober.Limit(), Public: ov.NAT.Public(), Local: s.Local,
 		Label: ov.Forest.Label(),
 	}
 	l.Traits = ov.traits()
 	l.Lasting = ov.Config.Lasting
-	for _, d := range s.Doors {
-		door := wire.Door{Key: d.Key}
+	for _, d := range s.PublicRelays {
+		publicRelay := wire.PublicRelay{Key: d.Key}
 		if d.Locator.NAT == nat.Open {
-			door.Endpoint = d.Addr
+			publicRelay.Endpoint = d.Addr
 		}
-		l.Doors = append(l.Doors, door)
+		l.PublicRelays = append(l.PublicRelays, publicRelay)
 	}
 	same := s.Locator != nil && sameEndpoints(l, s.Locator)
 	if same && bytes.Equal(l.Label, s.Locator.Label) && s.Floor <= s.Locator.Seq+1 {
@@ -95,7 +95,7 @@ func (ov *Overlay) traits() (traits wire.Traits) {
 
 func sameEndpoints(a, b *wire.Locator) bool {
 	return a.NAT == b.NAT && a.MTU == b.MTU && a.Traits == b.Traits && a.Public == b.Public &&
-		slices.Equal(a.Local, b.Local) && slices.Equal(a.Doors, b.Doors)
+		slices.Equal(a.Local, b.Local) && slices.Equal(a.PublicRelays, b.PublicRelays)
 }
 
 // TendSelf keeps this node's locator true, and publishes it.
@@ -135,7 +135,7 @@ func (ov *Overlay) urgent() bool {
 	s := &ov.Self
 	return s.Published == nil || s.Published.NAT != s.Locator.NAT || s.Published.MTU != s.Locator.MTU ||
 		s.Published.Public != s.Locator.Public ||
-		len(s.Published.Doors) == 0 && len(s.Locator.Doors) > 0 ||
+		len(s.Published.PublicRelays) == 0 && len(s.Locator.PublicRelays) > 0 ||
 		2*bits.OnesCount8(uint8(s.Moved)) > ov.TreesJoined() && !ov.stillReached() ||
 		s.Moved != 0 && (!s.Routed || ov.Now-ov.WokeAt < WakeQuiet)
 }
@@ -154,12 +154,12 @@ func (ov *Overlay) stillReached() bool {
 		return false
 	}
 	kept := 0
-	for _, door := range was.Doors {
-		if slices.Contains(is.Doors, door) {
+	for _, publicRelay := range was.PublicRelays {
+		if slices.Contains(is.PublicRelays, publicRelay) {
 			kept++
 		}
 	}
-	return is.NAT == nat.Open || 2*kept > wire.MaxDoors
+	return is.NAT == nat.Open || 2*kept > wire.MaxPublicRelays
 }
 
 // TreesJoined counts the trees that this node has a place in.

@@ -1,7 +1,7 @@
 package overlay
 
 // The layer above knows which hosts sleep. Without that, two attempts at a link in three would be for a sleeper at
-// night, and each would set off a search. It also knows when one wakes, mostly with another port and other doors.
+// night, and each would set off a search. It also knows when one wakes, mostly with another port and other public relays.
 
 import (
 	"time"
@@ -11,7 +11,7 @@ import (
 )
 
 const (
-	// A host that has woken has found its doors after settleAfterWaking.
+	// A host that has woken has found its public relays after settleAfterWaking.
 	settleAfterWaking = 30 * time.Second
 	// Those that have are looked up every wokenGap, so that a morning's lookups share their packets.
 	wokenGap = 20 * time.Second

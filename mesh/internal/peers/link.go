@@ -32,24 +32,24 @@ func (l *Link) Acknowledge(now time.Duration, number uint16) {
 // Link is a neighbour, or an attempt to make it one.
 type Link struct {
 	link.State
-	Neighbour    tree.Neighbour
-	Deadline     time.Duration  // for coming up
-	Probed       time.Duration  // while not up
-	Follow       bool           // this node wants its paths
-	Theirs       wire.LinkFlags // from its last keepalive
-	Observed     netip.AddrPort // this node, as it sees it
-	Unsent       wire.Trees     // changed paths that it has not been told
-	Unacked      []Unacked
-	Number       uint16
-	Clients      uint8         // of it as a door
-	Invited      bool          // a person has asked for it, so the peer should make room
-	LostAt       time.Duration // when the peer last had to be greeted, or had hardly any other link
-	AsDoor       bool          // this node sought it as one
-	Weighed      bool          // against the doors in use
-	HurriedUntil time.Duration // it has had paths out of turn
-	KeepUntil    time.Duration
-	Losses       int
-	Strikes      int // routes that began here and failed, since one worked
+	Neighbour     tree.Neighbour
+	Deadline      time.Duration  // for coming up
+	Probed        time.Duration  // while not up
+	Follow        bool           // this node wants its paths
+	Theirs        wire.LinkFlags // from its last keepalive
+	Observed      netip.AddrPort // this node, as it sees it
+	Unsent        wire.Trees     // changed paths that it has not been told
+	Unacked       []Unacked
+	Number        uint16
+	Clients       uint8         // of it as a public relay
+	Invited       bool          // a person has asked for it, so the peer should make room
+	LostAt        time.Duration // when the peer last had to be greeted, or had hardly any other link
+	AsPublicRelay bool          // this node sought it as one
+	Weighed       bool          // against the public relays in use
+	HurriedUntil  time.Duration // it has had paths out of turn
+	KeepUntil     time.Duration
+	Losses        int
+	Strikes       int // routes that began here and failed, since one worked
 }
 
 // SelfLocator is this node's own locator and what it is made from.
@@ -58,7 +58,7 @@ type SelfLocator struct {
 	Floor         uint64 // the least sequence number that the next may have
 	EndpointsSeq  uint64 // of the last locator that changed more than coordinates
 	Local         []netip.AddrPort
-	Doors         []*Peer
+	PublicRelays  []*Peer
 	Siblings      []identity.Key // the hosts on this node's line
 	HostLineUntil time.Duration  // one of them has lately been heard on the LAN
 
@@ -70,7 +70,7 @@ type SelfLocator struct {
 
 	Routed bool
 
-	PublishAt, PublishedAt time.Duration
-	NextDoor, NextSample   time.Duration
-	RefusedAt              time.Duration // when a host last had no room for a link
+	PublishAt, PublishedAt      time.Duration
+	NextPublicRelay, NextSample time.Duration
+	RefusedAt                   time.Duration // when a host last had no room for a link
 }

@@ -35,10 +35,10 @@ type sprayed struct {
 	Hole          netip.AddrPort // that this node keeps a socket for
 	SentAt        time.Duration  // for the layer above, or as a relay
 
-	Hatches     wire.Hatches
-	WarmAfter   time.Duration // none of them is punched to before this
-	ToldHatches uint32
-	HatchesAt   time.Duration // when it was told
+	PunchedRelays     wire.PunchedRelays
+	WarmAfter         time.Duration // none of them is punched to before this
+	ToldPunchedRelays uint32
+	PunchedRelaysAt   time.Duration // when it was told
 }
 
 // carrying is what bulk data for this node a peer's uplink has lately carried, as sender or as relay.
@@ -63,14 +63,14 @@ type path struct {
 	DoubtedAt   time.Duration
 	width       *width // nil until it is sent a probe
 
-	Relay       *Peer
-	RelayUntil  time.Duration
-	FailedRelay *Peer // passed over until FailedUntil
-	FailedUntil time.Duration
-	BulkAt      time.Duration // when bulk data last went either way through the relay
-	Load        uint8         // of its uplink, if it is a relay
-	LoadAt      time.Duration
-	DoorAfter   time.Duration // as a door, it is not tried again before this
+	Relay            *Peer
+	RelayUntil       time.Duration
+	FailedRelay      *Peer // passed over until FailedUntil
+	FailedUntil      time.Duration
+	BulkAt           time.Duration // when bulk data last went either way through the relay
+	Load             uint8         // of its uplink, if it is a relay
+	LoadAt           time.Duration
+	PublicRelayAfter time.Duration // as a public relay, it is not tried again before this
 
 	Punch Punching
 	sprayed
@@ -158,7 +158,7 @@ func (p *Punching) Overdue(now time.Duration) bool { return p.Until != 0 && now-
 // Spraying is one end of an attempt at a hole.
 type Spraying struct {
 	Hard        bool // this is the symmetric end, which leads
-	Recruits    bool // and wants the peer only as a hatch
+	Recruits    bool // and wants the peer only as a punched relay
 	Until, Next time.Duration
 	Target      netip.AddrPort // as the peer claims
 	Nonce       uint64

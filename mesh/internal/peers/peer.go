@@ -148,8 +148,10 @@ func (p *Peer) SessionAt(index uint32) (*session.Session, int) {
 	return nil, -1
 }
 
-// LikeHatch reports a node that can only relay as a hatch, and never as a door.
-func (p *Peer) LikeHatch() bool { return p.Locator != nil && p.Locator.NAT == nat.PortRestricted }
+// LikePunchedRelay reports a node that can only relay as a punched relay, and never as a public relay.
+func (p *Peer) LikePunchedRelay() bool {
+	return p.Locator != nil && p.Locator.NAT == nat.PortRestricted
+}
 
 // Metered reports a peer that relays nothing.
 func (p *Peer) Metered() bool { return p.Locator != nil && p.Locator.Traits&wire.TraitMetered != 0 }

@@ -27,7 +27,7 @@ type Need float64
 
 // The needs.
 const (
-	ForComfort Need = 0.6  // a faster small call, or a choice of doors
+	ForComfort Need = 0.6  // a faster small call, or a choice of public relays
 	ForBulk    Need = 0.85 // a link, or data that would otherwise cost a relay its uplink
 )
 

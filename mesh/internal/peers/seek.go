@@ -46,9 +46,9 @@ const (
 	unlikelyGap, UnlikelyLife = 30 * time.Second, 4 * time.Second
 )
 
-// Testing a path costs little, but it falls on the doors, which are the first nodes to be overloaded. And
+// Testing a path costs little, but it falls on the public relays, which are the first nodes to be overloaded. And
 // where many peers are silent at once, their paths are not at fault: giving those up would only send more
-// through the doors. So probes of doubted paths and repeats of Inits have a budget too.
+// through the public relays. So probes of doubted paths and repeats of Inits have a budget too.
 const (
 	doubtTrickle = 4 // a second
 	DoubtBurst   = 32

@@ -115,7 +115,7 @@ func (tb *Table) Reachable(p *Peer) bool {
 // Way is one way to send to a peer.
 type Way struct {
 	Kind  link.Kind
-	Addr  netip.AddrPort // Direct and LAN; if Relayed, of a door that has no session yet
+	Addr  netip.AddrPort // Direct and LAN; if Relayed, of a public relay that has no session yet
 	Relay *Peer          // Relayed
 	Label wire.Label     // Routed
 }

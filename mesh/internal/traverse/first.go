@@ -25,14 +25,14 @@ const (
 	keepLife  = 10 * time.Minute
 
 	// Most routers keep a hole far longer than HoleLife. For guessLife, the first guessCopies packets through a
-	// door are also sent straight. Whichever copy comes second is dropped as a replay.
+	// public relay are also sent straight. Whichever copy comes second is dropped as a replay.
 	guessLife   = 4 * time.Minute
 	guessCopies = 4
 
-	// A packet may ride in the handshake with a door only while the locator that names the door is this recent,
+	// A packet may ride in the handshake with a public relay only while the locator that names the public relay is this recent,
 	// since members' devices sleep, and only if the two fit the narrowest usual line.
-	doorTrust = 15 * time.Minute
-	maxRide   = 1300
+	publicRelayTrust = 15 * time.Minute
+	maxRide          = 1300
 
 	// Forgotten is the silence after which a peer takes its session for lost, and begins another.
 	Forgotten = peers.IdleLife / 2
@@ -88,35 +88,35 @@ func (ps *Paths) Guess(p *peers.Peer, class pace.Class, packet []byte) {
 	}
 }
 
-// rideTo returns the way through a door that this node has no session with, if a packet may ride in the handshake.
-func (ps *Paths) rideTo(p *peers.Peer, door *wire.Door) (peers.Way, bool) {
+// rideTo returns the way through a public relay that this node has no session with, if a packet may ride in the handshake.
+func (ps *Paths) rideTo(p *peers.Peer, publicRelay *wire.PublicRelay) (peers.Way, bool) {
 	_, stored := ps.Directory.Get(p.ID)
-	if ps.Now-max(stored, p.Heard) > doorTrust || !ps.Standing.Admitted || ps.View.Flat() ||
-		!ps.Dialable(door.Endpoint) {
+	if ps.Now-max(stored, p.Heard) > publicRelayTrust || !ps.Standing.Admitted || ps.View.Flat() ||
+		!ps.Dialable(publicRelay.Endpoint) {
 		return peers.Way{}, false
 	}
-	d := ps.PeerFor(door.Key)
+	d := ps.PeerFor(publicRelay.Key)
 	if d == nil || !d.Standing.Admitted || d.Current != nil || d.Opening != nil || d.Lapsed != nil {
 		return peers.Way{}, false
 	}
-	return peers.Way{Kind: link.Relayed, Relay: d, Addr: door.Endpoint}, true
+	return peers.Way{Kind: link.Relayed, Relay: d, Addr: publicRelay.Endpoint}, true
 }
 
-// Ride opens the session with a door, and has it pass a packet on at once. It reports whether the packet fitted.
-func (ps *Paths) Ride(p, door *peers.Peer, at netip.AddrPort, class pace.Class, packet []byte) bool {
+// Ride opens the session with a public relay, and has it pass a packet on at once. It reports whether the packet fitted.
+func (ps *Paths) Ride(p, publicRelay *peers.Peer, at netip.AddrPort, class pace.Class, packet []byte) bool {
 	fits := session.InitOverhead+len(ps.courier.Introduce(nil))+wire.RelayOverhead+len(packet) <= maxRide &&
-		door.Opening == nil
-	door.Used, door.DoorAfter = ps.Now, ps.Now+doorRetry
+		publicRelay.Opening == nil
+	publicRelay.Used, publicRelay.PublicRelayAfter = ps.Now, ps.Now+publicRelayRetry
 	if fits {
-		door.Opening = &peers.Opening{
+		publicRelay.Opening = &peers.Opening{
 			Begun: ps.Now, Rider: &wire.Relay{Class: class, Peer: p.ID, Packet: bytes.Clone(packet)},
 		}
 	}
-	ps.courier.Open(door, at)
+	ps.courier.Open(publicRelay, at)
 	return fits
 }
 
-// EndRide sends a packet over the trees if the door that was to pass it on has not answered.
+// EndRide sends a packet over the trees if the public relay that was to pass it on has not answered.
 func (ps *Paths) EndRide(o *peers.Opening) {
 	if m := o.Rider; m != nil {
 		if p := ps.ByID[m.Peer]; p != nil {

@@ -12,15 +12,15 @@ import (
 )
 
 // A sprayed hole is dear, so it is made only for a pair that relays bulk data, and is then kept open.
-// Its far end is a hatch: a relay to this node for whoever reaches that end directly.
+// Its far end is a punched relay: a relay to this node for whoever reaches that end directly.
 const (
 	// A pair earns a hole by relaying holeWorth bytes, with no pause above holeIdle. That is twice
 	// what the spraying sends.
 	holeWorth = 64 << 10
-	// While the doors in use have a mean load below quietDoors, it must relay holeWorthAlways.
-	holeWorthAlways = 1 << 20
-	quietDoors      = 0.15
-	maxHoles        = wire.MaxHatches
+	// While the public relays in use have a mean load below quietPublicRelays, it must relay holeWorthAlways.
+	holeWorthAlways   = 1 << 20
+	quietPublicRelays = 0.15
+	maxHoles          = wire.MaxPunchedRelays
 	// A node that has all its holes gives up the one longest unused for a pair that relays holeOusts.
 	holeOusts = 4 << 20
 	holeIdle  = 10 * time.Minute
@@ -29,32 +29,32 @@ const (
 	holeDead  = 15 * time.Second
 	// maxSpraying bounds the attempts that an easy end serves at once.
 	maxSpraying = 2
-	// hatchesGap spaces the news of changed hatches to one peer, and the punches to one peer's hatches. The
-	// news is repeated after hatchesRepeat, as it may have been lost.
-	hatchesGap    = 2 * time.Second
-	hatchesRepeat = time.Minute
-	busyDoor      = 0.4
+	// punchedRelaysGap spaces the news of changed punched relays to one peer, and the punches to one peer's punched relays. The
+	// news is repeated after punchedRelaysRepeat, as it may have been lost.
+	punchedRelaysGap    = 2 * time.Second
+	punchedRelaysRepeat = time.Minute
+	busyPublicRelay     = 0.4
 )
 
 // holes is the sprayed holes of a node.
 type holes struct {
-	kept       []*peers.Peer // at the hard end
-	version    uint32        // of kept
-	leading    *peers.Peer   // of the last attempt that this node led
-	spraying   int
-	doorLoad   float64 // the mean over a few seconds, as of doorLoadAt
-	doorLoadAt time.Duration
-	spent      float64 // openers, as of spentAt
-	wasted     float64 // those of attempts that failed
-	spentAt    time.Duration
+	kept              []*peers.Peer // at the hard end
+	version           uint32        // of kept
+	leading           *peers.Peer   // of the last attempt that this node led
+	spraying          int
+	publicRelayLoad   float64 // the mean over a few seconds, as of publicRelayLoadAt
+	publicRelayLoadAt time.Duration
+	spent             float64 // openers, as of spentAt
+	wasted            float64 // those of attempts that failed
+	spentAt           time.Duration
 }
 
-// weighDoor takes in the load that a relay has just stated. Samples are spaced, or transfers would outvote calls.
-func (ps *Paths) weighDoor(relay *peers.Peer) {
+// weighPublicRelay takes in the load that a relay has just stated. Samples are spaced, or transfers would outvote calls.
+func (ps *Paths) weighPublicRelay(relay *peers.Peer) {
 	const memory = 6 // samples
-	if h := &ps.holes; !relay.LikeHatch() && ps.Now-h.doorLoadAt >= peers.TickInterval {
-		h.doorLoad += (ps.statedLoad(relay) - h.doorLoad) / memory
-		h.doorLoadAt = ps.Now
+	if h := &ps.holes; !relay.LikePunchedRelay() && ps.Now-h.publicRelayLoadAt >= peers.TickInterval {
+		h.publicRelayLoad += (ps.statedLoad(relay) - h.publicRelayLoad) / memory
+		h.publicRelayLoadAt = ps.Now
 	}
 }
 
@@ -70,12 +70,12 @@ func (ps *Paths) Carried(p *peers.Peer, size int) {
 		ps.NAT.Kind() != nat.Symmetric || !ps.mayOpen() {
 		return
 	}
-	if p.Relayed < holeWorthAlways && h.doorLoad < quietDoors {
+	if p.Relayed < holeWorthAlways && h.publicRelayLoad < quietPublicRelays {
 		return
 	}
 	target := p
 	if !ps.wantsHole(p) {
-		target = ps.hatchToShare(p)
+		target = ps.punchedRelayToShare(p)
 	}
 	if target != nil {
 		p.Relayed = 0
@@ -87,18 +87,18 @@ func (ps *Paths) wantsHole(p *peers.Peer) bool {
 	return ps.Now >= p.SprayAfter && !p.Hole.IsValid() && ps.sprayable(p)
 }
 
-// hatchToShare picks one of a peer's hatches to make a hole to, unless there is a hole to one already.
-func (ps *Paths) hatchToShare(p *peers.Peer) (hatch *peers.Peer) {
-	for _, id := range p.Hatches {
+// punchedRelayToShare picks one of a peer's punched relays to make a hole to, unless there is a hole to one already.
+func (ps *Paths) punchedRelayToShare(p *peers.Peer) (punchedRelay *peers.Peer) {
+	for _, id := range p.PunchedRelays {
 		switch h := ps.ByID[id]; {
 		case h == nil:
 		case h.Hole.IsValid():
 			return nil
-		case hatch == nil && ps.wantsHole(h):
-			hatch = h
+		case punchedRelay == nil && ps.wantsHole(h):
+			punchedRelay = h
 		}
 	}
-	return hatch
+	return punchedRelay
 }
 
 func (ps *Paths) lead(p *peers.Peer) {
@@ -140,7 +140,7 @@ func (ps *Paths) CloseHole(p *peers.Peer) {
 
 // TendHoles keeps sprayed holes open, and closes those that are dead or idle.
 func (ps *Paths) TendHoles() {
-	ps.recruitHatch()
+	ps.recruitPunchedRelay()
 	for _, p := range slices.Backward(ps.holes.kept) {
 		switch quiet := ps.Now - p.HeardDirect; {
 		case quiet > holeDead || ps.Now-p.SentAt > holeIdle || p.Addr != p.Hole || ps.NAT.Kind() != nat.Symmetric ||
@@ -153,13 +153,13 @@ func (ps *Paths) TendHoles() {
 	}
 }
 
-// warmHatch punches to one of a peer's hatches, if the best relay so far is a busy door.
-func (ps *Paths) warmHatch(p, relay *peers.Peer) {
-	if len(p.Hatches) == 0 || ps.Now < p.WarmAfter || relay.LikeHatch() || ps.statedLoad(relay) < busyDoor {
+// warmPunchedRelay punches to one of a peer's punched relays, if the best relay so far is a busy public relay.
+func (ps *Paths) warmPunchedRelay(p, relay *peers.Peer) {
+	if len(p.PunchedRelays) == 0 || ps.Now < p.WarmAfter || relay.LikePunchedRelay() || ps.statedLoad(relay) < busyPublicRelay {
 		return
 	}
-	p.WarmAfter = ps.Now + hatchesGap
-	l := ps.overlay.Find(p.Hatches[ps.Random.IntN(len(p.Hatches))])
+	p.WarmAfter = ps.Now + punchedRelaysGap
+	l := ps.overlay.Find(p.PunchedRelays[ps.Random.IntN(len(p.PunchedRelays))])
 	if l == nil || !ps.View.Standing(l.Key).Admitted {
 		return
 	}
@@ -170,17 +170,17 @@ func (ps *Paths) warmHatch(p, relay *peers.Peer) {
 	}
 }
 
-// AppendHatches tells a peer that is not reached directly which relays it might use.
-func (ps *Paths) AppendHatches(b []byte, p *peers.Peer) []byte {
-	since := ps.Now - p.HatchesAt
-	known := p.ToldHatches == ps.holes.version && (since < hatchesRepeat || len(ps.holes.kept) == 0)
-	if known || since < hatchesGap || !p.Standing.Admitted {
+// AppendPunchedRelays tells a peer that is not reached directly which relays it might use.
+func (ps *Paths) AppendPunchedRelays(b []byte, p *peers.Peer) []byte {
+	since := ps.Now - p.PunchedRelaysAt
+	known := p.ToldPunchedRelays == ps.holes.version && (since < punchedRelaysRepeat || len(ps.holes.kept) == 0)
+	if known || since < punchedRelaysGap || !p.Standing.Admitted {
 		return b
 	}
-	p.ToldHatches, p.HatchesAt = ps.holes.version, ps.Now
-	hatches := make(wire.Hatches, 0, len(ps.holes.kept))
+	p.ToldPunchedRelays, p.PunchedRelaysAt = ps.holes.version, ps.Now
+	punchedRelays := make(wire.PunchedRelays, 0, len(ps.holes.kept))
 	for _, q := range ps.holes.kept {
-		hatches = append(hatches, q.ID)
+		punchedRelays = append(punchedRelays, q.ID)
 	}
-	return wire.AppendFrame(b, wire.FrameHatches, &hatches)
+	return wire.AppendFrame(b, wire.FramePunchedRelays, &punchedRelays)
 }

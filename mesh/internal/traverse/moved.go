@@ -14,7 +14,7 @@ import (
 
 // When a home's address changes, only peers with open ports still hear its nodes. They say so at once.
 // The node then tests its links, so that those which still vouch for the old address drop out of the
-// vote, and tells its recent peers through their doors. Nobody has to find out by a timeout.
+// vote, and tells its recent peers through their public relays. Nobody has to find out by a timeout.
 const (
 	// Links have twice the slowest one's round trip to answer, within these bounds. rollCallGap bounds what a liar can
 	// set off.
@@ -161,7 +161,7 @@ func (ps *Paths) PeerMoved(p *peers.Peer, l *wire.Locator) {
 		return
 	}
 	p.HoleUntil, p.PresumedAt, p.ShunUntil, p.DoubtUntil, p.Punch.FailedUntil = 0, 0, 0, 0, 0
-	p.Hatches, p.SprayAfter = nil, 0
+	p.PunchedRelays, p.SprayAfter = nil, 0
 	if p.Link == nil || !p.Link.Up() {
 		return
 	}

@@ -66,11 +66,11 @@ func (ps *Paths) BulkFrom(p *peers.Peer, a *peers.Arrival) {
 	}
 }
 
-// unusedRelay is the emptiest relay to p that carries nothing for this node. It opens a door that is cold.
+// unusedRelay is the emptiest relay to p that carries nothing for this node. It opens a public relay that is cold.
 func (ps *Paths) unusedRelay(p *peers.Peer) *peers.Peer {
 	relay, cold := ps.emptiestRelay(p, func(d *peers.Peer) bool { return ps.Now-d.CarriedAt >= bulkPause })
 	if cold != nil {
-		ps.openDoor(cold)
+		ps.openPublicRelay(cold)
 	}
 	return relay
 }

@@ -92,7 +92,7 @@ func (ps *Paths) Choose(p *peers.Peer) peers.Way {
 	return ps.Indirect(p)
 }
 
-// Indirect is the best way to a peer that is not direct. It starts opening a door that would be better.
+// Indirect is the best way to a peer that is not direct. It starts opening a public relay that would be better.
 func (ps *Paths) Indirect(p *peers.Peer) peers.Way {
 	relay, cold := ps.relayFor(p)
 	if cold != nil && relay == nil {
@@ -101,10 +101,10 @@ func (ps *Paths) Indirect(p *peers.Peer) peers.Way {
 		}
 	}
 	if cold != nil && (relay == nil || ps.HasPorts(1, peers.ForComfort)) {
-		ps.openDoor(cold)
+		ps.openPublicRelay(cold)
 	}
 	if relay != nil {
-		ps.warmHatch(p, relay)
+		ps.warmPunchedRelay(p, relay)
 		return peers.Way{Kind: link.Relayed, Relay: relay}
 	}
 	return ps.overlay.Routed(p)
@@ -124,7 +124,7 @@ func (ps *Paths) Spread(p *peers.Peer, used peers.Way, class pace.Class, packet 
 	case ps.Now >= p.SpreadUntil || used.Kind == link.Routed || len(packet) > peers.MaxRoutedPacket || !ps.MayRetry():
 		return
 	case used.Kind >= link.Direct && p.Suspicions < 2:
-		packet = bytes.Clone(packet) // opening a door uses the buffer that it is in
+		packet = bytes.Clone(packet) // opening a public relay uses the buffer that it is in
 		ps.courier.Emit(p, ps.Indirect(p), class, packet)
 	default:
 		ps.courier.Emit(p, ps.overlay.Routed(p), class, packet)

@@ -52,8 +52,8 @@ type Overlay interface {
 	Lookup(p *peers.Peer)
 	// Find returns a locator that is at hand, or else nil, and then looks it up.
 	Find(id wire.ID) *wire.Locator
-	// SampleHatch picks a port-restricted device on an idle line, or returns nil. It asks for more to pick from.
-	SampleHatch() *peers.Peer
+	// SamplePunchedRelay picks a port-restricted device on an idle line, or returns nil. It asks for more to pick from.
+	SamplePunchedRelay() *peers.Peer
 	// Keepalive sends one to a neighbour now.
 	Keepalive(p *peers.Peer, flags wire.LinkFlags)
 	// HostLinks counts the links to hosts of other homes, and TreesJoined the trees that the node is in.

@@ -52,7 +52,7 @@ func (ps *Paths) Connect(p *peers.Peer) {
 	} else if w := ps.Choose(p); w.Kind < link.Direct && ps.Punchable(p) {
 		ps.courier.SendFrames(p, w, nil)
 	} else if w.Kind == link.Relayed && ps.Now >= p.RelayUntil {
-		// The answer proves the door, and shows the peer which one to use.
+		// The answer proves the public relay, and shows the peer which one to use.
 		ps.courier.SendFrames(p, w, wire.AppendFrame(nil, wire.FramePing, &wire.Ping{}))
 	}
 }
@@ -115,7 +115,7 @@ func (ps *Paths) AppendPunch(b []byte, p *peers.Peer, w peers.Way) []byte {
 		return b
 	default:
 		// The opener must not arrive before the peer has answered, and must leave before that answer arrives. One round
-		// trip to the door is between the two, whatever the distances are.
+		// trip to the public relay is between the two, whatever the distances are.
 		p.Punch.OpenerAt = ps.Now + ps.tripTo(w.Relay)
 		ps.Wake(p, p.Punch.OpenerAt)
 	}

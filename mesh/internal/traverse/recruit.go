@@ -1,8 +1,8 @@
 package traverse
 
-// Only one member's line in eight can be a door, and at a peak those fill while the others stand idle. Most idle ones
-// are behind port-restricted NATs, which anybody else can punch to. So a symmetric node whose doors are busy sprays a
-// hole to a few such devices for no other reason than to have them as hatches.
+// Only one member's line in eight can be a public relay, and at a peak those fill while the others stand idle. Most idle ones
+// are behind port-restricted NATs, which anybody else can punch to. So a symmetric node whose public relays are busy sprays a
+// hole to a few such devices for no other reason than to have them as punched relays.
 
 import (
 	"time"
@@ -13,10 +13,10 @@ import (
 
 const (
 	// Three are enough for the stripes of one read.
-	idleHatches = 3
-	// They are sought while the doors' mean load is above crowdedDoors, by a node that has relayed hatchWorth bytes.
-	crowdedDoors = 0.25
-	hatchWorth   = 4 << 20
+	idlePunchedRelays = 3
+	// They are sought while the public relays' mean load is above crowdedPublicRelays, by a node that has relayed punchedRelayWorth bytes.
+	crowdedPublicRelays = 0.25
+	punchedRelayWorth   = 4 << 20
 	// A node that relays so much has long used up its part of the home's ports, so these sockets come on top of that.
 	// They are therefore few, and a home's hosts open them about once in recruitGap between them.
 	recruitSockets = spraySockets / 2
@@ -27,7 +27,7 @@ const (
 	mostTries   = 30
 )
 
-// recruiting is a node's search for hatches on idle lines.
+// recruiting is a node's search for punched relays on idle lines.
 type recruiting struct {
 	relayed   int64 // bytes of bulk data, since sockets were last opened for one
 	tries     int   // since then
@@ -35,16 +35,16 @@ type recruiting struct {
 	next      time.Duration // when another may be chosen
 }
 
-// recruitHatch takes the next step of that search, if there is need.
-func (ps *Paths) recruitHatch() {
+// recruitPunchedRelay takes the next step of that search, if there is need.
+func (ps *Paths) recruitPunchedRelay() {
 	r := &ps.recruiting
-	if !ps.lacksHatch() {
+	if !ps.lacksPunchedRelay() {
 		return
 	}
 	if ps.Now >= r.next {
 		r.tries = min(r.tries+1, mostTries)
 		r.next = ps.Now + recruitTime*time.Duration(r.tries)
-		r.candidate = ps.overlay.SampleHatch()
+		r.candidate = ps.overlay.SamplePunchedRelay()
 		if r.candidate != nil && !r.candidate.Ready() {
 			r.candidate.Used = ps.Now
 			ps.Connect(r.candidate)
@@ -57,13 +57,13 @@ func (ps *Paths) recruitHatch() {
 	}
 }
 
-func (ps *Paths) lacksHatch() bool {
+func (ps *Paths) lacksPunchedRelay() bool {
 	h := &ps.holes
 	if ps.NAT.Kind() != nat.Symmetric || ps.Config.Sockets == nil || ps.Config.Metered || ps.Streamed() {
 		return false
 	}
-	crowded := h.doorLoad >= crowdedDoors && ps.Now-h.doorLoadAt < busyMemory
-	if !crowded || ps.recruiting.relayed < hatchWorth {
+	crowded := h.publicRelayLoad >= crowdedPublicRelays && ps.Now-h.publicRelayLoadAt < busyMemory
+	if !crowded || ps.recruiting.relayed < punchedRelayWorth {
 		return false
 	}
 	idle := 0
@@ -72,10 +72,10 @@ func (ps *Paths) lacksHatch() bool {
 			idle++
 		}
 	}
-	return idle < idleHatches && h.spraying == 0 && ps.mayWaste()
+	return idle < idlePunchedRelays && h.spraying == 0 && ps.mayWaste()
 }
 
-// recruited notes that sockets have been opened for a hatch, and returns how many.
+// recruited notes that sockets have been opened for a punched relay, and returns how many.
 func (ps *Paths) recruited() (sockets int) {
 	ps.recruiting = recruiting{next: ps.Now + recruitGap*time.Duration(1+len(ps.Self.Siblings))}
 	return recruitSockets

@@ -20,7 +20,7 @@ func (ps *Paths) testRemapping() {
 	if !ps.Config.Punch || !ps.Standing.Admitted || !ps.NAT.Untested() || ps.overlay.TreesJoined() == 0 {
 		return
 	}
-	for _, shelf := range [...]locate.Shelf{locate.Doors, locate.Hosts, locate.Hosts, locate.Hosts} {
+	for _, shelf := range [...]locate.Shelf{locate.PublicRelays, locate.Hosts, locate.Hosts, locate.Hosts} {
 		l := ps.Directory.Sample(shelf)
 		if l == nil || l.NAT != nat.Open || ps.SameLine(l) || !ps.Dialable(l.Public) {
 			continue

@@ -24,7 +24,7 @@ const (
 	firstPort    = 1024
 	// sprayGap spaces the steps. It is above most round trips, so that few rounds follow the hit.
 	sprayGap = 150 * time.Millisecond
-	// sprayTime allows for the proofs, with a cold door, and all the rounds.
+	// sprayTime allows for the proofs, with a cold public relay, and all the rounds.
 	sprayTime = 4 * time.Second
 	// A pair tries again after sprayRetry, and after twice as long for each failure in a row.
 	sprayRetry      = 20 * time.Second

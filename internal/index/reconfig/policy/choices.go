@@ -89,10 +89,10 @@ func (s Situation) awaitsCopy(other seat.Report) bool {
 	return !s.Config.Parked() && !s.Serves() && (unaware || FarBehind(s.Config, other.Sum, s.Sum))
 }
 
-// leavesVoid reports whether this seat is a sure one of a void epoch, whose change falls to the others. See outlook.Observer.Ahead.
+// leavesVoid reports whether this seat is an in-sync one of a void epoch, whose change falls to the others. See outlook.Observer.Ahead.
 func (s Situation) leavesVoid() bool {
 	old := s.Config
-	return !s.Unsure && old.Void(s.Reports) && slices.ContainsFunc(old.Keys(), func(key identity.Key) bool {
+	return !s.Diverged && old.Void(s.Reports) && slices.ContainsFunc(old.Keys(), func(key identity.Key) bool {
 		return old.Uneven(key, s.Reports[key]) && !s.Reports[key].Leaving
 	})
 }

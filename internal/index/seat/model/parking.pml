@@ -1,6 +1,6 @@
 /*
  * An epoch of three seats that is parked, and the start of the next morning. seats.pml covers the disks that
- * restart or go back in time, and the wardens' own vote, which is that of an epoch whose seats have all restarted.
+ * restart or go back in time, and the restart voters' own vote, which is that of an epoch whose seats have all restarted.
  *
  * A copy is a set of two writes, and is its own digest. Either write may be acknowledged or not. The proposers
  * may lie: they name any digest at all. Hosts copy from each other at any time, in either direction.
@@ -8,7 +8,7 @@
  * Properties:
  *   agreement   at most one next epoch is decided
  *   durability  the parked digest, and so the morning's epoch, has every acknowledged write
- *   carrier     once the parked epoch is decided, some host holds exactly its records
+ *   parked replica     once the parked epoch is decided, some host holds exactly its records
  * Each -DNO_... switch removes one rule, and must break a property.
  */
 #define N 3
@@ -47,7 +47,7 @@ Proposer p[3];
 
 inline check() {
 	assert(decided >= ORDINARY || (decided & ACKED) == ACKED); /* durability */
-	assert(decided >= ORDINARY || copy[0] == decided || copy[1] == decided || copy[2] == decided || copy[3] == decided) /* carrier */
+	assert(decided >= ORDINARY || copy[0] == decided || copy[1] == decided || copy[2] == decided || copy[3] == decided) /* parked replica */
 }
 
 #define WRITE(i, w) :: d_step { i < N && promised[i % N] == 0 && !knows[i] && !(took[i % N] & w) -> took[i] = took[i] | w; copy[i] = copy[i] | w; check() }
@@ -74,7 +74,7 @@ end:	do
 	BALLOT(i, 1)
 	BALLOT(i, 2)
 	:: d_step { decided < ORDINARY && !knows[i] -> knows[i] = true }
-	/* The morning: a warden gives the next seats its own records. */
+	/* The morning: a restart voter gives the next seats its own records. */
 	:: d_step { i == WARDEN && knows[i] && CARRIES(i) -> assert((copy[i] & ACKED) == ACKED) }
 	od
 }

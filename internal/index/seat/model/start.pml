@@ -25,7 +25,7 @@ byte has[HOSTS];
 byte imaged;        /* the seat whose disk may go back */
 byte before;        /* what it had before the epoch's records were given out */
 byte sleeper = NOBODY, old = NOBODY;
-byte unsure, late;  /* sets of hosts */
+byte diverged, late;  /* sets of hosts */
 byte foreign;       /* the set of seats whose disks have no mark */
 bool restored, markedBefore, outMatched = true;
 byte epochs, start;
@@ -41,7 +41,7 @@ byte acknowledged, excluded;
 #define MERGE(set) (IN(set, 0) * has[0] | IN(set, 1) * has[1] | IN(set, 2) * has[2] | IN(set, 3) * has[3])
 #define HOLDERS(w) (((has[0] & (w)) != 0) | ((has[1] & (w)) != 0) << 1 | ((has[2] & (w)) != 0) << 2 | ((has[3] & (w)) != 0) << 3)
 
-#define SURE (SEATS & ~unsure)
+#define SURE (SEATS & ~diverged)
 #ifdef NO_UNSURE_IS_SILENT
 #define SERVING (SEATS & ~late & ~BIT(old))
 #else
@@ -52,12 +52,12 @@ byte acknowledged, excluded;
 #else
 #define SOURCES SURE
 #endif
-#define UNEVEN (unsure & ~late & ~BIT(sleeper))
+#define UNEVEN (diverged & ~late & ~BIT(sleeper))
 #ifdef NO_LATE_IS_NO_PROOF
-#define VOID (COUNT(unsure) > 1)
-#define GIVEN (SURE | unsure & ~BIT(sleeper))
+#define VOID (COUNT(diverged) > 1)
+#define GIVEN (SURE | diverged & ~BIT(sleeper))
 #else
-#define VOID (COUNT(unsure & ~late) > 1)
+#define VOID (COUNT(diverged & ~late) > 1)
 #define GIVEN (SURE | UNEVEN)
 #endif
 #ifdef NO_MARK
@@ -77,7 +77,7 @@ byte acknowledged, excluded;
 #define QUORUM(without) (SEATS & ~BIT(without))
 #define COUNTS(without) (without == out || old == NOBODY || old == without)
 
-/* A sure seat merges what it is given. Any other host mirrors it. */
+/* An in-sync seat merges what it is given. Any other host mirrors it. */
 #ifdef NO_MIRROR
 #define KEPT(i) has[i]
 #else
@@ -112,10 +112,10 @@ end:	do
 		:: IN(SERVING, i) && fresh < BIT(WRITES) -> has[i] = has[i] | fresh; sent = sent | fresh
 		:: (sent & fresh) != 0 -> fresh = fresh << 1
 		:: IN(SOURCES, k) -> has[i] = has[i] | has[k]
-		:: !restored && i == imaged -> restored = true; before = 0; markedBefore = false; imaged = 0; old = i; has[i] = (IN(unsure, i) -> has[i] : start)
+		:: !restored && i == imaged -> restored = true; before = 0; markedBefore = false; imaged = 0; old = i; has[i] = (IN(diverged, i) -> has[i] : start)
 		:: !restored && i == imaged && epochs > 0 ->
 			restored = true; old = i; has[i] = before; before = 0; imaged = 0;
-			late = late | BIT(i); unsure = unsure & ~BIT(i) | (has[i] != start) << i;
+			late = late | BIT(i); diverged = diverged & ~BIT(i) | (has[i] != start) << i;
 			foreign = (has[i] != start && !markedBefore) << i; markedBefore = false
 		:: else
 		fi;
@@ -131,7 +131,7 @@ end:	do
 		rival = (COUNTS(i) -> MERGE(SOUND(QUORUM(i))) : chosen);
 		straggling = MERGE(SOURCES);
 		wasSure = SURE; marked = SURE | outMatched << out; outMatched = false;
-		start = chosen; chosen = 0; i = 0; unsure = 0; late = 0; old = NOBODY; sleeper = NOBODY; foreign = 0;
+		start = chosen; chosen = 0; i = 0; diverged = 0; late = 0; old = NOBODY; sleeper = NOBODY; foreign = 0;
 		before = 0; markedBefore = false; imaged = 0 };
 		atomic {
 			pick(i);
@@ -156,7 +156,7 @@ end:	do
 					k = KEPT(i);
 					if :: has[i] = k | start :: has[i] = k | rival :: has[i] = k | start | straggling fi
 				fi;
-				unsure = unsure | (has[i] != start) << i;
+				diverged = diverged | (has[i] != start) << i;
 				if :: late = late | BIT(i) :: true fi
 			fi;
 			wasSure = wasSure & ~BIT(i); k = 0; i++ }

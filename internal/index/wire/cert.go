@@ -55,22 +55,22 @@ func (p Promise) SignedBy(seat identity.Key, signature identity.Signature) bool 
 	return seat.Verify(promisePurpose, codec.Marshal(p), signature)
 }
 
-// Pledge is one seat's part of a ticket.
+// Pledge is one seat's part of a certificate.
 type Pledge struct {
 	_         struct{} `cbor:",toarray"`
 	Seen      Seen
 	Signature identity.Signature // of the Promise
 }
 
-// Ticket shows that a majority of one epoch's seats have made a Promise.
-type Ticket struct {
+// Cert shows that a majority of one epoch's seats have made a Promise.
+type Cert struct {
 	Epoch   uint64           `cbor:"1,keyasint,omitzero"`
 	Pledges map[uint8]Pledge `cbor:"3,keyasint,omitzero"` // by the seat's place in the epoch
 	Strict  bool             `cbor:"-"`                   // so the record must be endorsed
 }
 
 // median returns the middle of the seats' times, which is two of them if their number is even. There must be a pledge.
-func (t Ticket) median() (low, high int64) {
+func (t Cert) median() (low, high int64) {
 	var times []int64
 	for _, pledge := range t.Pledges {
 		times = append(times, pledge.Seen.Time)
@@ -80,14 +80,14 @@ func (t Ticket) median() (low, high int64) {
 }
 
 // Earliest is the earliest time that Attest gives.
-func (t Ticket) Earliest() time.Time {
+func (t Cert) Earliest() time.Time {
 	low, _ := t.median()
 	return time.UnixMilli(low)
 }
 
 // Slowest is the present by the slowest of the seats' clocks, and by the least that any has counted. Locks end by that.
 // There must be a pledge.
-func (t Ticket) Slowest(epoch seat.Config, generation time.Duration) record.Moment {
+func (t Cert) Slowest(epoch seat.Config, generation time.Duration) record.Moment {
 	date, lasted := int64(math.MaxInt64), int64(math.MaxInt64)
 	for _, pledge := range t.Pledges {
 		date = min(date, pledge.Seen.Time)
@@ -97,7 +97,7 @@ func (t Ticket) Slowest(epoch seat.Config, generation time.Duration) record.Mome
 }
 
 // Uptime is the most that any seat may have counted. Locks begin by that.
-func (t Ticket) Uptime(epoch seat.Config, generation time.Duration) record.Uptime {
+func (t Cert) Uptime(epoch seat.Config, generation time.Duration) record.Uptime {
 	var lasted int64
 	for _, pledge := range t.Pledges {
 		lasted = max(lasted, pledge.Seen.Most)
@@ -107,7 +107,7 @@ func (t Ticket) Uptime(epoch seat.Config, generation time.Duration) record.Uptim
 
 // Attest returns the record with the time and parent that the seats' pledges give it. If two times are in the middle, the
 // writer's own clock picks among the times between them. So one wrong clock misdates nothing, even among three seats.
-func (t Ticket) Attest(r record.Record, now time.Time) record.Record {
+func (t Cert) Attest(r record.Record, now time.Time) record.Record {
 	low, high := t.median()
 	r.Taken = min(max(now.UnixMilli(), low), high)
 	if r.Exact { // its parent is the record that it was made from, which is no older than any of these
@@ -128,7 +128,7 @@ func (t Ticket) Attest(r record.Record, now time.Time) record.Record {
 // A parent that is too low would let a thief pass the true one off as a failed write. Any majority includes a holder of
 // each acknowledged write, so none lies between the highest stamp that these seats held and the record's own. A seat that
 // held the record itself, from before the seats moved, no longer knows what that replaced.
-func (t Ticket) Attests(r record.Record, age time.Duration) bool {
+func (t Cert) Attests(r record.Record, age time.Duration) bool {
 	for _, pledge := range t.Pledges {
 		held := pledge.Seen.Held
 		hides := r.Parent.Compare(held) < 0 && r.Parent.Compare(r.Entry.Stamp) < 0
@@ -143,8 +143,8 @@ func (t Ticket) Attests(r record.Record, age time.Duration) bool {
 }
 
 // Age is how old the pledges are, for the seat at a place in their epoch whose clock says now. A seat that gave one of
-// them needs only its own clock, so the majority that gave a ticket honours it whatever their clocks say.
-func (t Ticket) Age(place uint8, now time.Time) time.Duration {
+// them needs only its own clock, so the majority that gave a certificate honours it whatever their clocks say.
+func (t Cert) Age(place uint8, now time.Time) time.Duration {
 	if own, pledged := t.Pledges[place]; pledged {
 		return now.Sub(time.UnixMilli(own.Seen.Time)).Abs()
 	}
@@ -155,9 +155,9 @@ func (t Ticket) Age(place uint8, now time.Time) time.Duration {
 // record has no time, and the pledges show locks that a seat has missed.
 func NeedsPledges(name record.Name) bool { return name.Guarded() || name.IsLockable() }
 
-// ForPut returns the ticket to send with a record. That has no pledges if the record is endorsed, and all these seats will
+// ForPut returns the certificate to send with a record. That has no pledges if the record is endorsed, and all these seats will
 // find it recent by their own clocks.
-func (t Ticket) ForPut(r record.Record, now time.Time) Ticket {
+func (t Cert) ForPut(r record.Record, now time.Time) Cert {
 	taken := time.UnixMilli(r.Taken)
 	if !t.Strict || NeedsPledges(r.Entry.Name) || now.Sub(taken).Abs() > Leeway/4 {
 		return t
@@ -167,5 +167,5 @@ func (t Ticket) ForPut(r record.Record, now time.Time) Ticket {
 			return t
 		}
 	}
-	return Ticket{Epoch: t.Epoch, Strict: true}
+	return Cert{Epoch: t.Epoch, Strict: true}
 }

@@ -25,8 +25,8 @@ func (s *Service) unrepaired(o outlook, v block.Volume) bool {
 	return inDoubt && slices.ContainsFunc(s.pastHolders[v], lost)
 }
 
-// sleepingHeir reports whether a host sleeps, and has yet to show that it has replaced a lost holder of a volume.
-func (s *Service) sleepingHeir(o outlook, v block.Volume, host identity.Key) bool {
+// sleepingNewHolder reports whether a host sleeps, and has yet to show that it has replaced a lost holder of a volume.
+func (s *Service) sleepingNewHolder(o outlook, v block.Volume, host identity.Key) bool {
 	seen, _ := s.short.seenWhole(v)
 	hadBlocks := slices.Contains(s.pastHolders[v], host) || slices.Contains(seen, host) || s.short.waiterOf(v) == host
 	return !hadBlocks && s.cfg.Presence.Asleep(host) && s.unrepaired(o, v)

@@ -19,9 +19,9 @@ const (
 	gapShare = 4
 )
 
-// shirkers finds the hosts that answer no comparison, and yet give signs of life that keep a verdict off. Their copies do
+// unresponsiveHosts finds the hosts that answer no comparison, and yet give signs of life that keep a verdict off. Their copies do
 // not count until they answer. As with a verdict, a mistake costs a needless copy and nothing more.
-type shirkers struct {
+type unresponsiveHosts struct {
 	mu      sync.Mutex
 	hosts   map[identity.Key]neglect
 	heardAt time.Time // when any host last answered
@@ -47,7 +47,7 @@ func (s *span) extend(most time.Duration) {
 	s.Last = time.Now().UnixMilli()
 }
 
-func (s *Service) shirkersPath() string { return filepath.Join(s.cfg.Dir, "unanswered.v1") }
+func (s *Service) unresponsivePath() string { return filepath.Join(s.cfg.Dir, "unanswered.v1") }
 
 func (s *Service) tooLong(n neglect) bool {
 	wait := time.Duration(s.cfg.Timers.RepairWait)
@@ -56,7 +56,7 @@ func (s *Service) tooLong(n neglect) bool {
 
 // noteAnswer takes the outcome of a comparison with a host.
 func (s *Service) noteAnswer(host identity.Key, err error) {
-	k := &s.shirkers
+	k := &s.unresponsiveHosts
 	k.mu.Lock()
 	n, known := k.hosts[host]
 	before := s.tooLong(n)
@@ -81,18 +81,18 @@ func (s *Service) noteAnswer(host identity.Key, err error) {
 // suspected reports whether a host has taken a comparison and left it unanswered, or has long missed them all. It is then
 // called whenever it may be awake, as routine calls come at the same hours every day.
 func (s *Service) suspected(host identity.Key) bool {
-	s.shirkers.mu.Lock()
-	defer s.shirkers.mu.Unlock()
-	n := s.shirkers.hosts[host]
+	s.unresponsiveHosts.mu.Lock()
+	defer s.unresponsiveHosts.mu.Unlock()
+	n := s.unresponsiveHosts.hosts[host]
 	return n.Taken.Last != 0 || n.Any.Length >= time.Duration(s.cfg.Timers.RepairWait)
 }
 
 // uncounted lists the hosts whose copies do not count, although they are not gone.
 func (s *Service) uncounted() []identity.Key {
 	hosts := withSome(s.liars.list(), s.dodgers())
-	s.shirkers.mu.Lock()
-	defer s.shirkers.mu.Unlock()
-	for host, n := range s.shirkers.hosts {
+	s.unresponsiveHosts.mu.Lock()
+	defer s.unresponsiveHosts.mu.Unlock()
+	for host, n := range s.unresponsiveHosts.hosts {
 		if s.tooLong(n) && !slices.Contains(hosts, host) && len(hosts) < maxLiars {
 			hosts = append(hosts, host)
 		}
@@ -100,9 +100,9 @@ func (s *Service) uncounted() []identity.Key {
 	return hosts
 }
 
-// saveShirkers forgets those that are gone or removed, and keeps the rest through a restart.
-func (s *Service) saveShirkers(o outlook) {
-	k := &s.shirkers
+// saveUnresponsive forgets those that are gone or removed, and keeps the rest through a restart.
+func (s *Service) saveUnresponsive(o outlook) {
+	k := &s.unresponsiveHosts
 	k.mu.Lock()
 	unsaved := k.unsaved || len(k.hosts) > 0
 	maps.DeleteFunc(k.hosts, func(host identity.Key, _ neglect) bool { return o.gone[host] || o.removed(host) })
@@ -110,12 +110,12 @@ func (s *Service) saveShirkers(o outlook) {
 	k.unsaved = false
 	k.mu.Unlock()
 	if unsaved {
-		s.save(s.shirkersPath(), hosts)
+		s.save(s.unresponsivePath(), hosts)
 	}
 }
 
-func (s *Service) loadShirkers() {
-	if load(s.shirkersPath(), &s.shirkers.hosts); s.shirkers.hosts == nil {
-		s.shirkers.hosts = map[identity.Key]neglect{}
+func (s *Service) loadUnresponsive() {
+	if load(s.unresponsivePath(), &s.unresponsiveHosts.hosts); s.unresponsiveHosts.hosts == nil {
+		s.unresponsiveHosts.hosts = map[identity.Key]neglect{}
 	}
 }

@@ -1,10 +1,10 @@
-// Package kept stores a node's identity, keys and roster where a restored backup cannot replace them.
+// Package nodestate stores a node's identity, keys and roster where a restored backup cannot replace them.
 //
 // A node's directory is usually in a home folder, so a backup of that folder holds an older copy of it, or another
 // device's. A restore writes files under the names that they had. So no name here is ever used for other contents:
 // each node has a folder of its own, and each change gives a file a higher number. Whatever a restore brings back
 // lands beside the present files, and is ignored.
-package kept
+package nodestate
 
 import (
 	"crypto/rand"

@@ -13,8 +13,8 @@ func listed(r record.Record) []byte {
 	return present
 }
 
-// Bars reports whether the key has a conditional record above the stamp, current or kept.
-func (t *Tx) Bars(key record.Key, stamp record.Stamp) bool {
+// HasBarrierAbove reports whether the key has a conditional record above the stamp, current or kept.
+func (t *Tx) HasBarrierAbove(key record.Key, stamp record.Stamp) bool {
 	held := t.Row(key)
 	if held.Stamp.Compare(stamp) <= 0 {
 		return false

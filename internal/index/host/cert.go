@@ -9,27 +9,27 @@ import (
 	"keyroute.example/keyroute/internal/index/wire"
 )
 
-// checkTicket refuses a new record unless a majority of the seats have let its sender write it, and it says of its
+// checkCert refuses a new record unless a majority of the seats have let its sender write it, and it says of its
 // own making what they saw.
 //
 // This seat may have slept through the revocation of a grant or of a device, and the others would copy
 // whatever it stores. So its own opinion is not enough.
 //
-// It leaves the write's ticket with only the pledges that are true.
-func (r *request) checkTicket(config seat.Config, w *write) error {
+// It leaves the write's certificate with only the pledges that are true.
+func (r *request) checkCert(config seat.Config, w *write) error {
 	if sender, _ := r.Roster.Current().Device(r.from); sender.Member != w.signed.Writer {
 		return refusal(wire.Denied) // a revoked device still has its member's key, and must not write through another
 	}
-	if w.Ticket.Epoch != config.Epoch {
+	if w.Cert.Epoch != config.Epoch {
 		return refusal(wire.Stale)
 	}
-	if config.Strict && len(w.Ticket.Pledges) == 0 && (r.part == nil || r.part.unpledged) {
+	if config.Strict && len(w.Cert.Pledges) == 0 && (r.part == nil || r.part.unpledged) {
 		return r.checkEndorsed(*w)
 	}
 	place := uint8(slices.Index(config.Keys(), r.Self.Key)) //nolint:gosec // seat.MostSeats at most
-	ticket := r.truePledges(config, *w)
-	w.Ticket = ticket
-	if len(ticket.Pledges) < config.Majority() {
+	cert := r.truePledges(config, *w)
+	w.Cert = cert
+	if len(cert.Pledges) < config.Majority() {
 		return refusal(wire.Denied)
 	}
 	if w.item.Key.Name.Guarded() { // it has no history
@@ -42,8 +42,8 @@ func (r *request) checkTicket(config seat.Config, w *write) error {
 	if !sound {
 		return refusal(wire.Rejected)
 	}
-	if !ticket.Attests(stepwise, ticket.Age(place, r.Now())) {
-		return refusal(wire.Stale) // an honest writer was only slow, and gets a new ticket
+	if !cert.Attests(stepwise, cert.Age(place, r.Now())) {
+		return refusal(wire.Stale) // an honest writer was only slow, and gets a new certificate
 	}
 	return nil
 }
@@ -71,7 +71,7 @@ func (r *request) afterEarlier(config seat.Config, w write) (stepwise record.Rec
 		return stepwise, false
 	}
 	for _, attempt := range w.Earlier {
-		w.item.Stamp, w.Ticket = attempt.Stamp, attempt.Ticket
+		w.item.Stamp, w.Cert = attempt.Stamp, attempt.Cert
 		pledges := r.truePledges(config, w).Pledges
 		if len(pledges) < config.Majority() || attempt.Stamp.Compare(stepwise.Entry.Stamp) >= 0 {
 			return stepwise, false
@@ -86,20 +86,20 @@ func (r *request) afterEarlier(config seat.Config, w write) (stepwise record.Rec
 	return stepwise, true
 }
 
-// truePledges returns the ticket with only the pledges that seats have signed, up to a majority.
-func (r *request) truePledges(config seat.Config, w write) wire.Ticket {
+// truePledges returns the certificate with only the pledges that seats have signed, up to a majority.
+func (r *request) truePledges(config seat.Config, w write) wire.Cert {
 	if r.part != nil {
-		return wire.Ticket{Epoch: config.Epoch, Pledges: r.part.pledges(w.item)}
+		return wire.Cert{Epoch: config.Epoch, Pledges: r.part.pledges(w.item)}
 	}
 	promised := wire.Promise{
 		Epoch: config.Epoch, Device: r.from, Key: w.item.Key, Stamp: w.item.Stamp, Deletes: w.signed.Record.Deletes(),
 		Successor: r.Index().ID,
 	}
 	own := r.promises.reservation(r.partition, config.Epoch, w.item.Key)
-	ticket := wire.Ticket{Epoch: config.Epoch, Pledges: map[uint8]wire.Pledge{}}
+	cert := wire.Cert{Epoch: config.Epoch, Pledges: map[uint8]wire.Pledge{}}
 	for i, s := range config.Seats {
-		pledge, given := w.Ticket.Pledges[uint8(i)]
-		if !given || len(ticket.Pledges) == config.Majority() {
+		pledge, given := w.Cert.Pledges[uint8(i)]
+		if !given || len(cert.Pledges) == config.Majority() {
 			continue
 		}
 		promised.Seen = pledge.Seen
@@ -107,8 +107,8 @@ func (r *request) truePledges(config seat.Config, w write) wire.Ticket {
 		// It also remembers a promise that missed a lock, although it has not signed that.
 		remembered := s.Key == r.Self.Key && own.stamp == w.item.Stamp && own.seen == pledge.Seen && !w.item.Key.Name.IsLockable()
 		if remembered && !w.item.Key.Name.Guarded() || promised.SignedBy(s.Key, pledge.Signature) {
-			ticket.Pledges[uint8(i)] = pledge
+			cert.Pledges[uint8(i)] = pledge
 		}
 	}
-	return ticket
+	return cert
 }
