@@ -82,6 +82,11 @@ With the aim of 99.97%, 216 requests may miss. Sleeping copies take over half of
 Bodies now lie in logs, large uploads in stripes, and an epoch has 24 seats. Does the true store of 50 million records fit laptops of 1 GB, and which waits are left in `town-evening`?
 One machine can show neither 24 seats nor stripes over 300 homes. The store takes about 1.7 GB of disk a laptop, and up to 4.5 more for the largest bucket, so a machine with 24 GB can hold six.
 
-On 128 machines of 3 cores, `ad94dcfa` planted it in 3 to 17 GB of each disk. The earlier format had filled one, with twice as many laptops to a machine.
-But the planting was costly. The first machine took 8 minutes, half had finished after 16, and four had not after 37, while all the others waited. The planter stores each bucket on one core, and the largest has 5 million records.
+On 128 machines of 3 cores, `ad94dcfa` planted it in 3 to 20 GB of each disk. The earlier format had filled one, with twice as many laptops to a machine.
+But the planting was costly. The first machine took 8 minutes, half had finished after 16, and four had not after 37, while all the others waited. One still had not after 49, when the run was given up. It had cost 339 core-hours, and no request was played. The planter stores each bucket on one core, and the largest has 5 million records.
 The 128 shards also keep nearly a core of each machine busy between them. So take fewer and larger machines, and spread a large bucket's commits over the cores first.
+
+## The third question for many machines
+
+No request has been played on the new index, stripes and places among 800 laptops. Do they start, hold their promises and meet the aims there?
+A tenth of the store answers that on the fewest machines. The runs with more of it follow, once the planter is quicker.
