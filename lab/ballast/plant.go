@@ -94,6 +94,25 @@ func Plant(ctx context.Context, o Order) (result Result, err error) {
 	return result, tasks.Wait()
 }
 
+// Shares says how many records each laptop will hold, in the order of o.Laptops.
+func Shares(o Order, view roster.View) []int {
+	inPartition := map[uint16]int{}
+	for _, b := range o.buckets() {
+		inPartition[b.identity().Partition()] += b.Records
+	}
+	held := map[identity.Key]int{}
+	for partition, records := range inPartition {
+		for _, key := range ranking.ListOf(view, partition).ReplicaSet() {
+			held[key] += records
+		}
+	}
+	shares := make([]int, len(o.Laptops))
+	for i, laptop := range o.Laptops {
+		shares[i] = held[identity.FromSeed(laptop.Seed).Key()]
+	}
+	return shares
+}
+
 func openHost(dir string) (host, error) {
 	// A node that finds an index, and no sign of the disk that held its blocks, reports that disk as missing.
 	if err := os.MkdirAll(filepath.Join(dir, "disks"), 0o700); err != nil {

@@ -5,10 +5,13 @@ import (
 	"context"
 	"encoding/json"
 	"fmt"
+	"os"
 	"os/exec"
+	"path/filepath"
 	"strings"
 	"syscall"
 
+	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/lab/ballast"
 )
 
@@ -33,6 +36,32 @@ func (k keyroute) plant(ctx context.Context) error {
 	k.Logf("planted %d records in %d buckets and %d partitions, the largest bucket with %d; %d copies are here, and %d of blocks",
 		p.Records, p.Buckets, p.Partitions, p.Largest, p.Copies, p.Blocks)
 	return nil
+}
+
+// plantedByHome says how many records each home will hold. That follows from the roster, so it founds one in advance.
+func (k keyroute) plantedByHome(ctx context.Context) ([]int, error) {
+	dir, err := os.MkdirTemp("", "keyroute-roster")
+	if err != nil {
+		return nil, err
+	}
+	defer os.RemoveAll(dir)
+	first := k.Plan.Laptops[0]
+	err = k.found(ctx, dir, func(device int, node object) error {
+		node["skip"] = device != first
+		return nil
+	})
+	if err != nil {
+		return nil, err
+	}
+	members, err := ledger.Open(filepath.Join(dir, "provisioned", k.Plan.Devices[first].Name))
+	if err != nil {
+		return nil, err
+	}
+	planted := make([]int, len(k.Plan.Homes))
+	for i, records := range ballast.Shares(k.ballastOrder(), members.Current()) {
+		planted[k.Plan.Devices[k.Plan.Laptops[i]].Home] += records
+	}
+	return planted, nil
 }
 
 func (k keyroute) ballastOrder() ballast.Order {

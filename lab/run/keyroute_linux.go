@@ -39,17 +39,13 @@ func (keyroute) name() string { return "keyroute" }
 type object = map[string]any
 
 func (k keyroute) provision(ctx context.Context) error {
-	plan, err := k.founding()
+	err := k.found(ctx, k.scratch.dir, func(device int, node object) (err error) {
+		node["skip"] = k.byDevice[device] == nil
+		node["config"], err = k.settings(device)
+		return err
+	})
 	if err != nil {
 		return err
-	}
-	path := filepath.Join(k.scratch.dir, "plan.json")
-	if err := writeJSON(path, plan); err != nil {
-		return err
-	}
-	out, err := exec.CommandContext(ctx, k.opts.Keyroute, "provision", path, "--out", filepath.Join(k.scratch.dir, "provisioned")).CombinedOutput() //nolint:gosec // the binary under test
-	if err != nil {
-		return fmt.Errorf("%s provision: %w\n%.2000s", k.opts.Keyroute, err, out)
 	}
 	err = Each(k.Nodes, 8, func(n *Node) error {
 		n.Argv, n.Env = []string{k.opts.Keyroute, "run", "--dir", n.Dir}, []string{"GOMAXPROCS=1"}
@@ -61,9 +57,26 @@ func (k keyroute) provision(ctx context.Context) error {
 	return k.plant(ctx)
 }
 
+// found writes the nodes' directories into dir/provisioned. finish adds to each node what is not in the roster.
+func (k keyroute) found(ctx context.Context, dir string, finish func(device int, node object) error) error {
+	plan, err := k.founding(finish)
+	if err != nil {
+		return err
+	}
+	path := filepath.Join(dir, "plan.json")
+	if err := writeJSON(path, plan); err != nil {
+		return err
+	}
+	out, err := exec.CommandContext(ctx, k.opts.Keyroute, "provision", path, "--out", filepath.Join(dir, "provisioned")).CombinedOutput() //nolint:gosec // the binary under test
+	if err != nil {
+		return fmt.Errorf("%s provision: %w\n%.2000s", k.opts.Keyroute, err, out)
+	}
+	return nil
+}
+
 // founding is the plan for `keyroute provision`. Each host home has a member of
 // its own. The gateways belong to further members, whose keys no host holds: one each, or one for all.
-func (k keyroute) founding() (object, error) {
+func (k keyroute) founding(finish func(device int, node object) error) (object, error) {
 	p := k.Plan
 	member := func(name string) object {
 		seed := p.Secret("member", name)
@@ -79,13 +92,11 @@ func (k keyroute) founding() (object, error) {
 		members = append(members, member(soleUser))
 	}
 	for i, d := range p.Devices {
-		settings, err := k.settings(i)
-		if err != nil {
+		seed := k.DeviceSeed(i)
+		node := object{"name": d.Name, "seed": hex.EncodeToString(seed[:]), "member": k.MemberOf(i)}
+		if err := finish(i, node); err != nil {
 			return nil, err
 		}
-		seed := k.DeviceSeed(i)
-		node := object{"name": d.Name, "seed": hex.EncodeToString(seed[:]), "config": settings, "skip": k.byDevice[i] == nil}
-		node["member"] = k.MemberOf(i)
 		if d.Role == workload.Laptop {
 			node["home"], node["capacity_gb"] = p.Homes[d.Home].Name, d.DiskGB
 			if k.declaresRoom() {

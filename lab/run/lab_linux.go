@@ -137,11 +137,17 @@ func (l *Lab) open(ctx context.Context) (context.Context, error) {
 	if len(o.Shards) > 1 && o.Guests == 0 { // the checker counts on an even share of the gateways
 		machine.Speed = measureSpeed()
 	}
+	planted := make([]int, len(l.Plan.Homes))
+	if k, ours := l.system.(keyroute); ours && o.Adjust.FullStore && len(o.Shards) > 1 && o.Guests == 0 {
+		if planted, err = k.plantedByHome(ctx); err != nil {
+			return nil, err
+		}
+	}
 	if l.group, ctx, err = shard.Join(ctx, machine); err != nil {
 		return nil, err
 	}
-	dealHomes(l.topology.Homes[:len(l.Plan.Homes)], l.group.Speeds()) // attackers stay on the first
-	ctx, l.fail = context.WithCancelCause(ctx)                        // Close ends its parent
+	dealHomes(l.topology.Homes[:len(l.Plan.Homes)], planted, l.group.Speeds()) // attackers stay on the first
+	ctx, l.fail = context.WithCancelCause(ctx)                                 // Close ends its parent
 	go guardMemory(ctx, l.fail)
 	if err := l.start(ctx); err != nil {
 		err = cmp.Or(context.Cause(ctx), err)

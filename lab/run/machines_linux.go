@@ -1,6 +1,7 @@
 package run
 
 import (
+	"cmp"
 	"context"
 	"crypto/ed25519"
 	"errors"
@@ -91,13 +92,23 @@ func unfit(addrs []string, trials []trial) (faults []string) {
 
 func medianOf(values []float64) float64 { return slices.Sorted(slices.Values(values))[len(values)/2] }
 
-// dealHomes gives each home to the machine with the fewest devices for its speed. Host homes come first, so both roles
-// spread evenly.
-func dealHomes(homes []netem.Home, speeds []float64) {
-	least, load := leastSpeed*medianOf(speeds), make([]float64, len(speeds))
-	for i := range homes {
+// dealHomes gives each home a machine. One seat of a full store's largest bucket takes as much disk as three average
+// laptops, so homes with planted records are dealt by those, the fullest first. Each other home goes to the machine with
+// the fewest devices for its speed. Host homes come first, so both roles spread evenly.
+func dealHomes(homes []netem.Home, planted []int, speeds []float64) {
+	order := make([]int, len(homes))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortStableFunc(order, func(a, b int) int { return cmp.Compare(planted[b], planted[a]) })
+	least, load, records := leastSpeed*medianOf(speeds), make([]float64, len(speeds)), make([]int, len(speeds))
+	for _, i := range order {
 		machine := slices.Index(load, slices.Min(load))
+		if planted[i] > 0 {
+			machine = slices.Index(records, slices.Min(records))
+		}
 		homes[i].Machine = machine
+		records[machine] += planted[i]
 		load[machine] += float64(len(homes[i].Ports)) / max(speeds[machine], least)
 	}
 }

@@ -27,13 +27,27 @@ func TestSlowAndDistantMachinesAreNamed(t *testing.T) {
 
 func TestASlowMachineGetsFewerDevices(t *testing.T) {
 	homes := slices.Repeat([]netem.Home{{Ports: []uint16{FirstPort}}}, 320)
-	dealHomes(homes, []float64{100, 70, 100, 1})
+	dealHomes(homes, make([]int, len(homes)), []float64{100, 70, 100, 1})
 	dealt := make([]int, 4)
 	for _, home := range homes {
 		dealt[home.Machine]++
 	}
 	if want := []int{100, 70, 100, 50}; !slices.Equal(dealt, want) {
 		t.Errorf("dealt %v, want %v", dealt, want)
+	}
+}
+
+func TestPlantedRecordsFillTheMachinesEvenly(t *testing.T) {
+	planted := []int{1, 5, 1, 5, 1, 2, 1, 2, 0, 0, 0, 0}
+	homes := slices.Repeat([]netem.Home{{Ports: []uint16{FirstPort}}}, len(planted))
+	dealHomes(homes, planted, []float64{1, 1, 1})
+	records, devices := make([]int, 3), make([]int, 3)
+	for i, home := range homes {
+		records[home.Machine] += planted[i]
+		devices[home.Machine]++
+	}
+	if !slices.Equal(records, []int{6, 6, 6}) || !slices.Equal(devices, []int{4, 4, 4}) {
+		t.Errorf("dealt %v records and %v devices", records, devices)
 	}
 }
 
