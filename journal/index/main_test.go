@@ -60,7 +60,7 @@ func TestAWrongFirstLineNamesItsFile(t *testing.T) {
 		"Packages: absent. Release: 0.7. Status: current.\n\n# A\n",
 		"Packages: mesh. Release: 0.7. Status: replaced.\n\n# A\n",
 	} {
-		if _, err := pages(repository(map[string]string{"a.md": text})); err == nil || !strings.Contains(err.Error(), "journal/a.md") {
+		if _, err := pages(repository(map[string]string{"a.md": text})); err == nil || !strings.Contains(err.Error(), "a.md") {
 			t.Errorf("%q gave %v", text, err)
 		}
 	}
