@@ -22,6 +22,19 @@ var sources, matches = coop.Sources, coop.Matches
 
 func TestManualLinksResolve(t *testing.T) { coop.CheckLinks(t, os.DirFS("..")) }
 
+// The manual must stay short enough to read. Words are counted as wc -w counts them.
+func TestManualIsUnder50000Words(t *testing.T) {
+	words := 0
+	for name, text := range sources(t, os.DirFS(".."), ".md") {
+		if name == "README.md" || strings.HasPrefix(name, "docs/") {
+			words += len(strings.Fields(text))
+		}
+	}
+	if words == 0 || words >= 50_000 {
+		t.Errorf("README.md and docs/ have %d words. Cut repeats, and leave details to the code's comments and history to the journal.", words)
+	}
+}
+
 func TestManualNamesRealTests(t *testing.T) {
 	root := os.DirFS("..")
 	var tests []string

@@ -8,7 +8,7 @@ Packages: node, upgrade. Release: 0.6. Status: current.
 
 **Cause.** Only a trial took a program back, and only a laptop that answered could say how the release had fared.
 
-**Fix.** Three crashes within a day take a program back. A release spreads in waves, and a laptop reads blocks back from those ahead of it. [Upgrades](../docs/contributors/upgrades.md#waves-and-going-back) has the rules.
+**Fix.** Three crashes within a day take a program back. A release spreads in waves, and a laptop reads blocks back from those ahead of it. [Upgrades](../docs/keepers/upgrades.md#going-back) has the rules.
 
 | Question | Chosen | Rejected |
 |---|---|---|

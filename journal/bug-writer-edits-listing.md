@@ -18,7 +18,7 @@ Such a copy never goes back to a lower version, so a rescue ends it (`TestAListi
 
 **Cost.** In simulation, with four homes on 20 Mbit/s uplinks and 3,000 keys in a guest's snapshot, 400 fresh devices of guests each listed one page at the same instant.
 The quickest took 1.1 s, the median 14 s and the slowest 26 s, and none failed. The hosts sent each 660 KB. Later listings fetch only changes.
-In a large bucket that guests write to, the owner's first LIST reads every record and keeps them in memory, as when there is no snapshot: [14 s for a million](../docs/figures/listings.md).
+In a large bucket that guests write to, the owner's first LIST reads every record and keeps them in memory, as when there is no snapshot: [14 s for a million](listings-snapshots.md#figures-as-the-manual-once-gave-them).
 
 **Tried.**
 

@@ -7,7 +7,7 @@ Packages: index. Release: 0.6. Status: replaced by [waiting for the absent seat]
 **Cause.** Two seats of three acknowledge a write. One is put back from an image, and the other sleeps. On the keeper's word, the first and the third then begin an epoch without the write.
 Neither can tell, but the device that made the write can, and nobody asked it.
 
-**Fix.** The [proposer asks](../docs/contributors/index.md#restarts-and-old-disks), whenever it would do without a seat on the strength of a word or of two rebooted disks.
+**Fix.** The [proposer asks](../docs/contributors/old-disks.md), whenever it would do without a seat on the strength of a word or of two rebooted disks.
 To ask when the word is given would be too early. With `never_restored` nobody can be heard yet, and the laptop alone cannot know whether its fellow has the write.
 
 - A mark is not signed, so any member could invent one. It only has the change wait for seats that are away and not lost, which is what happens with no word.

@@ -52,3 +52,32 @@ The demo then worked unchanged. The package tests found more, since Wine enforce
 ## Arm and 32-bit x86
 
 Nothing was found. qemu-user keeps the host's memory ordering, so it cannot show a race that only Arm would.
+
+## Figures as the manual once gave them
+
+### The service and the lid
+
+```sh
+CGO_ENABLED=0 go build -o bin/ ./cmd/keyroute && sudo scripts/try-service bin/keyroute guest
+```
+
+This was recorded in `b7b6bed2`, and has not been repeated on later code. It ran on a busy Linux VM with 32 cores of AMD EPYC.
+One of seven laptops is Debian 12, with systemd 252 and NetworkManager 1.42, on two cores that qemu emulates. It is far slower than a real laptop.
+The trial demands that every seat is handed over in the 4.75 s that logind leaves, and **it fails at the lid**.
+
+| Step | Result |
+|---|---|
+| The user logs out | The node runs on, and blocks idle sleep. |
+| The lid closes, with NetworkManager's hook | Of 598 seats, all with records are handed over, and some empty ones are not. |
+| `systemctl suspend`, with the hook | 433 seats in 4.3 s |
+| The same without it | The node gives up after 2.2 s. |
+| `systemctl reboot` | 379 seats in 4.4 s. The node is back with nobody logged in. |
+| `kill -9`, or a power cut | It is back. |
+
+Every object could be read while the guest slept. The other laptops move the seats that it leaves behind.
+
+### Routers and other systems
+
+`sudo go test ./e2e -run TestPortMappingWithARealRouter` tries PCP, NAT-PMP and UPnP against miniupnpd.
+
+`sudo scripts/try-systems wine` tries linux/386, linux/arm and linux/arm64 under qemu-user, and windows/amd64 under Wine. Nothing has run on a real Mac or on real Windows.

@@ -38,3 +38,17 @@ For the aim, yes. Nothing else that is known gives a bucket more than one disk. 
 
 A split does not mend listings. Names are sealed, so a gateway must open every change since the snapshot: about 700 bytes each with its proofs. With 600 changes and 80 LISTs a second that is 34 MB/s, however many seats send it.
 For bursts alone, a log in front of the index's tree would cost less than a split.
+
+## Figures as the manual once gave them
+
+### A hot bucket
+
+`keyroute-lab run workloads/hot-index.json --full-store --records 500 --disks --no-audit`, [cut to 40 s and two lids](hot-bucket-writes.md), once each on 32 cores of an AMD EPYC. The bucket had 11 seats and 60 gateways.
+
+| Each second, beside 2,320 HEADs | On time | PUT, p99.9 |
+|---|---|---|
+| 80 LISTs and 100 writes | 99.92% | 2.0 s |
+| 300 writes, and 1,000 for 5 s | 95.0% | 7.3 s |
+| The same with 80 LISTs | 90.0% | 8.7 s |
+
+The last **misses** the aim of 99.7%. In the [simulator](change-under-writes.md), a change of 19 seats delays a write by 1.4 s, which misses the aim of 1 s.

@@ -93,3 +93,32 @@ A power cut can interrupt a change which a seat has voted for. The survivors mus
 Scenarios with 10 to 19 homes now have seven seats. Their majorities went from three to four, and their spares moved down the ranking. Those that need a whole epoch of spares got 14 homes, or nine, where five seats remain.
 `TestAChangeEndsWhateverEarlierBallotsHaveLeft` went from 48 homes to 19, to keep its seven seats. Tests that let a laptop become tireless by waiting now announce its habit.
 `-guards` showed that two tests had stopped catching their guards, and both were mended. No spin model changed, as no rule of a quorum did.
+
+## Figures as the manual once gave them
+
+These were measured on 0.5, unless they say otherwise or name a later mechanism. A command that begins with `-run` is of `go test ./lab/indexsim -v -timeout 0`, which runs the real servers and clients on a virtual clock.
+
+### Nights
+
+`go run ./lab/nightmodel -tireless T -records R`, with `-known` where habits are known from the first noon. It models 60 partitions among 600 laptops for 14 days, with the real planner, guessed habits and copies of 1 MB/s.
+It drops no copy, so its holders include the former bench, which a host gives up after seven days awake.
+
+| Never sleep | Records | Habits | Hours down: first night | 14th night | Laptops that have held a partition |
+|---|---|---|---|---|---|
+| A third | 5 million | known | 0 | 0 | 29, of which 21 are the bench |
+| A third | 5 million | learnt | 0.6 | 0 | 29 |
+| One in twenty | 5 million | known | 0.1 | 0.1 | 27 |
+| None | 50,000 | | 7.6 | 7.6 | 37 |
+
+Where none stays awake, 50 to 75% of partitions serve when 60% of laptops are up again, about 90% at 70%, and 96 to 100% at 80%. That **misses** the aim of 60%, as the holders miss that of 25.
+
+### Sudden loss
+
+`go run ./lab/nightmodel -odds 300 -tireless 0.33`, with 220 homes.
+
+| Share of partitions with records | By day | At night, with a third awake |
+|---|---|---|
+| That stop when a quarter of the homes go at once | 0.6% | 2.1% |
+| That serve when all that are awake reboot, and 70% come back | 92% | 86% |
+
+The aims are under 1% and 90%, so the night **misses** both.

@@ -78,3 +78,17 @@ When ten laptops lose power and eight return, all 30 buckets answer after 5 s.
 
 The rule now ends at dusk. `nightmodel -odds 300 -tireless 0.33` gave 84.6% before and after, which showed a fault in the model: it put laptops to sleep without telling the planner that it was night.
 With that mended, 86.3% of partitions serve after a reboot at night, against 84.6%. A quarter lost stops 2.1%, against 2.0%. The odds of collusion came out as before.
+
+## Figures as the manual once gave them
+
+These were measured on 0.5, unless they say otherwise or name a later mechanism. A command that begins with `-run` is of `go test ./lab/indexsim -v -timeout 0`, which runs the real servers and clients on a virtual clock.
+
+### A night with the true store
+
+`keyroute-lab run workloads/long-night.json --scale 0.05 --full-store --disks --room --nights 3 --day 40s`, once, on eight cores of an AMD EPYC. That is 40 real laptops, each with 62,500 records of the store.
+
+| On time | Ceiling | By bytes | Refused | Late | Audit |
+|---|---|---|---|---|---|
+| 99.76% | 100% | 94.6% | 0 | 21, of which 12 were clips | No violation |
+
+An earlier build at twice that size **missed** by far (`quick-bedtime`), and that run has not been repeated.

@@ -165,3 +165,20 @@ overlay. 29 passed. The [journal](hosting-real-systems.md) has the other three.
 | 114 s | Nothing, and no third copy is awaited | | |
 
 `status --all` then confirmed all 910 objects in three homes. The estimates run long, as they assume that the slowest host will not speed up when the others finish.
+
+## Figures as the manual once gave them
+
+These were measured on 0.5, unless they say otherwise or name a later mechanism. A command that begins with `-run` is of `go test ./lab/indexsim -v -timeout 0`, which runs the real servers and clients on a virtual clock.
+
+### Full, slow disks
+
+Measured before 0.4, when a start did not read the index in. `keyroute-lab drill workloads/full-disks.json full`, once, on four cores of an AMD EPYC. Six real laptops each have that share on a spinning disk that is emulated in memory. No request failed.
+
+| Step | GET, p50/p99 | HEAD | PUT | Took |
+|---|---|---|---|---|
+| The first minute after a cold start | 303/955 ms | 107/732 | 1,905/3,187 | 18 s until all partitions served |
+| The second minute | 164/567 | 54/291 | 858/1,754 | |
+| A lid closes | 168/791 | 57/465 | 1,079/2,795 | 5.4 s until its seats had moved |
+| A laptop loses its index | 166/790 | 57/518 | 883/1,777 | 3 min to copy 82 of 330 MB |
+
+The largest host just passed 60 MB, which **misses** the drill's limit.

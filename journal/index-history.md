@@ -67,7 +67,7 @@ One is open: with a lying seat, a thief can forge a record's time and parent (`f
 - **Settings.** They end with their bucket and leave no tombstone. The first version put them back only while the bucket was deleted, so an interrupted undo lost them. It now asks the list of buckets which life the time falls in.
 - **Uploads that no record ever named are not kept.** Each aborted upload would hold disk for a month, with no remedy.
 
-[The figures](../docs/figures/undo.md) were a surprise in one row: a daily `restic prune --max-unused 0` keeps 17 times what is live.
+[The figures](index-history.md#figures-as-the-manual-once-gave-them) were a surprise in one row: a daily `restic prune --max-unused 0` keeps 17 times what is live.
 
 `history forget` first said that uploads have the room at once. Among three homes two quotas are all of the disks, and on real processes they were still refused two minutes later.
 The blocks must outlast any undo that has already read them, so it now says that this can take four days.
@@ -77,3 +77,35 @@ The blocks must outlast any undo that has already read them, so it now says that
 - A key's versions are read newest first, a page at a time, and a read of the current one never meets them.
 - A kept item's stamp only rises, and `judge.spent` alone decides when it goes. A lock is one more condition there, which must come before the leave to forget.
 - `Parent` is what a conditional write must name.
+
+## Figures as the manual once gave them
+
+These were recorded in `0b8e5bfb`.
+
+### Disk
+
+`scripts/history-cost` plays 30 days of backups against a demo of four laptops, with restic and rclone. The folder has 2,000 files of random bytes, about 240 MB.
+Each day 1% of them are rewritten, 0.5% added and 0.25% deleted. restic keeps the last seven snapshots. Sizes count one copy, on day 30, in one run.
+
+| Each day | Live | Kept | Kept for each live byte |
+|---|---|---|---|
+| `rclone sync` | 250 MB | 100 MB | 0.40 |
+| `restic backup`, with one `prune` on the last day | 286 MB | 224 MB | 0.78 |
+| `restic backup` and `prune` | 287 MB | 435 MB | 1.52 |
+| The same, with `--max-unused 0` | 275 MB | 4,709 MB | 17.15 |
+
+A prune rewrites whole packs to drop a few files from each, and the old packs are kept. So **leave `--max-unused` alone, and prune weekly or monthly.**
+Live and kept bytes may take two quotas, so a daily prune like this one fits up to 79% of a quota. A file that is overwritten every night costs 30 times its size.
+
+### Time
+
+A demo of four laptops and a gateway ran on four cores of a machine that was busy with other work. The bucket had 10,000 objects of 100 bytes, all deleted. Each command ran once.
+
+| Command | Took |
+|---|---|
+| `keyroute history BUCKET` | 3.0 s |
+| `keyroute undo BUCKET --dry-run`, which looks for every block | 4.4 s |
+| `keyroute undo`, for the 6,695 that an interrupted one had left | 24.5 s, with its plan |
+| `keyroute status`, with four more buckets | 2.0 s |
+
+Nothing has been measured over home uplinks. The index's figures have a bucket of a million.

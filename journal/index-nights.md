@@ -120,3 +120,20 @@ So the disk is a likelier trigger than the processors. During the failing runs s
 Not tried: putting off a healthy epoch's change while its seats' commits are slow, and bounding the hearings that a host holds at once.
 
 The full-size `night` scene also missed: after 90% of lids closed and reopened within about 100 s, seats agreed in 68 s (limit 60) and service took 125 s (limit 120). Nothing was tried for that.
+
+## Figures as the manual once gave them
+
+These were measured on 0.5, unless they say otherwise or name a later mechanism. A command that begins with `-run` is of `go test ./lab/indexsim -v -timeout 0`, which runs the real servers and clients on a virtual clock.
+
+### Weeks
+
+Measured before 0.4, with at most 13 seats and no bench. `-run TownWeek`, with `-town 1 -partitions 32` at 600 laptops and `-town 16 -partitions 1` at 30. Habits are guesses, and a quarter of laptops restart each night.
+An hour is lost if the index refuses half a point more than three sleeping copies would.
+
+| Laptops | Habits | Refused with 80% awake | Of all requests | Hours lost a day |
+|---|---|---|---|---|
+| 600 | One in twenty never sleeps | 0 | 0.1% | 0 |
+| 600 | All sleep, steadily or not | 0.8% | 5.3% | 8 |
+| 30 | Two never sleep (in one town of 16, in the same home) | 0.4% | 2.2% | 3 |
+| 30 | All sleep, steadily | 0.8% | 5.5% | 8 |
+| 30 | All sleep, unsteadily | 1.6% | 5.8% | 9 |

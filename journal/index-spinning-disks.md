@@ -79,3 +79,19 @@ None of this was traced. The leads:
 - The fullest uplink was 60 to 88% busy over a whole run, so more in its worst part.
 - Messages of up to 16 KiB leave at once, so nothing sheds the index's own load, or puts a change of seats ahead of it.
 - A change waits for a standby's copy, and other seats defer to it meanwhile.
+
+## Figures as the manual once gave them
+
+These were measured on 0.5, unless they say otherwise or name a later mechanism. A command that begins with `-run` is of `go test ./lab/indexsim -v -timeout 0`, which runs the real servers and clients on a virtual clock.
+
+### At 50 million records
+
+`-run 'Scale(Host|SeatMove)' -scale`, without logs. A host's 732,420 records take 480 MB. On a busy AMD EPYC with a warm cache, it opens them in 1.3 s, and reads one in 20 µs.
+
+| Copying, with five seats on 20 Mbit/s uplinks (`-run ACopyComes -copy-size 200000`; the processor and the disk do not count) | Bytes | Time |
+|---|---|---|
+| 200,000 records | 92 MB | 10.6 s |
+| 2,000 that a host has missed | 1.1 MB | 0.8 s |
+
+On an emulated spinning disk (`-run ScaleSpinningDisk -scale`) a lone write takes 61 ms. A host stores 191 scattered records a second in commits of 16, and 544 in commits of 128. The floor is two seeks and two flushes, 57 ms.
+After a power cut (`-run ScaleColdStart -scale`), it opens 400,000 records in 5.2 s, of which the disk needs about 3.5. Its slowest commit beside 100 lookups a second then takes 0.5 s.

@@ -2,7 +2,7 @@ Packages: block. Release: 0.5. Status: current.
 
 # The last trials for large reads and whole jobs
 
-Large reads were most of the late requests at full size, and most of the clients' jobs [missed their aims](../docs/figures/jobs.md).
+Large reads were most of the late requests at full size, and most of the clients' jobs [missed their aims](jobs-last-trials.md#figures-as-the-manual-once-gave-them).
 **No trial gained time, and none was kept.** [The diff](jobs-last-trials.diff) has the even division and the waves. Its two tests were never run.
 
 ## Large reads
@@ -73,3 +73,74 @@ Why `aws s3 sync` up, empty PUTs and a guest's LIST are slower than in 0.4 was n
 | `cold-ranges` | The same, with ranges of large files | 99.0% | 99.3%: **missed** |
 
 Each figure is one run, and a range is three seeds. Most misses of the last two have every copy asleep: when all objects are alike, there is disk for a fourth copy of only 72% of them.
+
+## Figures as the manual once gave them
+
+```sh
+go build -o bin/ ./cmd/...
+sudo SEED=697935 scripts/jobs bin/keyroute
+```
+
+Each group of jobs has a new cooperative of 30 laptops, all awake and otherwise idle. Their uplinks have 20 Mbit/s, and their disks are in memory.
+The member has 20 Mbit/s up and 100 down, unless a row says otherwise. The aws cli 2.36 and rclone 1.73 use what `keyroute settings` prints.
+
+Release 0.4 (`8f9785b`) and `a423a28a` ran in turn, with the random seeds 697935 to 697937, on an otherwise idle VM with 32 cores of AMD EPYC.
+That build lacks [stripes](stripes.md#speed), and one later change to the order in which small blocks are sent. Every byte that came back was compared, and no job failed.
+Thirteen cooperatives shared the cores, which were up to 98% busy in the first 50 s and up to 86% afterwards. That may have slowed the jobs with many keys.
+
+Times are in seconds, one for each seed. The limit is the bytes on the member's line, or on all hosts' lines if those carry less, plus the round trips.
+A **bold** aim is missed by the median.
+
+### Large files
+
+These are 300 MB, by the aws cli and in a private bucket, unless a row says otherwise. A download begins a second after its upload, or *later*, once the hosts have made their copies.
+
+| Job | 0.4 | Today | Limit | Aim |
+|---|---|---|---|---|
+| `aws s3 mv` | 138, 136, 138 | 2.9, 3.2, 2.9 | 0.1 | 3 |
+| Copy to another bucket | 140, 137, 136 | 4.1, 3.8, 3.9 | 0.1 | **3** |
+| The same, by rclone | 130, 130, 130 | 3.1, 2.0, 2.2 | 0.1 | 3 |
+| Down at 100 Mbit/s | 44, 44, 58 | 27.3, 28.5, 31.2 | 26 | **28** |
+| The same, later | 43, 44, 43 | 27.4, 27.3, 28.6 | 26 | 28 |
+| Down at 500 | 49, 54, 46 | 25, 32, 28 | 6.2 | **9** |
+| The same, later | 44, 42, 44 | 23, 24, 24 | 6.2 | **9** |
+| Down at 500, shared | 48, 47, 67 | 32, 31, 30 | 6.2 | **9** |
+| Down at 1,000 | 57, 45, 47 | 31, 35, 25 | 6.2 | |
+| 100 MB down, behind a symmetric NAT | 20, 17, 16 | 12.4, 15.2, 10.3 | 8.6 | 15 |
+| Up at 20 | 139, 142, 139 | 134, 143, 136 | 128 | |
+| Up at 100 | 96, 115, 82 | 35, 39, 40 | 26 | **32** |
+| Up at 100, shared | 89, 145, 139 | 38, 40, 41 | 26 | **32** |
+| Up at 1,000 | 121, 129, 101 | 24, 39, 22 | 6.2 | **12** |
+| A film's first byte | 0.41, 0.51, 0.28 | 0.07, 0.07, 0.07 | 0.05 | 0.13 |
+| A seek's first byte | 0.22, 0.28, 0.24 | 0.07, 0.07, 0.07 | 0.05 | |
+| A seek's first MB | 0.52, 0.70, 0.60 | 0.57, 0.63, 0.67 | 0.13 | |
+| A range of 1 MiB | 0.27, 0.28, 0.27 | 0.29, 0.23, 0.27 | 0.14 | |
+
+The last four are medians of 9 or 15 requests. Such a file lies on two volumes, so that [restores finish while laptops sleep](volumes-spread.md). Their six uplinks need 21 s for it.
+
+With stripes, `keyroute-lab run workloads/fast-line.json` fetched 2 GB at 500 Mbit/s in 42 s, and in 56 s with 30% asleep. It sent 300 MB at 100 Mbit/s in 33 s, which **misses** the aim of 29.
+That is one run among 90 laptops. [Others](stripes.md#speed) took up to 59 s to send.
+
+### Many small files
+
+These are 5,000 files with 48 MB in all, unless a row says otherwise.
+
+| Job | 0.4 | Today | Limit | Aim |
+|---|---|---|---|---|
+| rclone up | 114, 117, 122 | 39, 43, 40 | 21 | **28** |
+| rclone down | 37, 37, 37 | 10.5, 11.4, 11.1 | 4.2 | **8** |
+| rclone sync with no change | 29, 30, 34 | 5.8, 6.4, 7.2 | 0.3 | **3** |
+| rclone delete | 58, 60, 68 | 13, 14, 13 | 0.3 | |
+| `aws s3 sync` up | 113, 122, 115 | 124, 130, 126 | 21 | |
+| `aws s3 sync` down | 49, 48, 50 | 43, 45, 45 | 4.2 | |
+| `aws s3 sync` with no change | 3.4, 3.1, 3.2 | 2.8, 2.9, 3.1 | 0.3 | |
+| DeleteObjects | 20, 21, 18 | 4.6, 4.4, 4.5 | 0.3 | **3** |
+| 20,000 empty objects, 64 PUTs at once | 54, 56, 54 | 75, 78, 79 | | |
+| Emptying that bucket by LIST and DeleteObjects | 75, 76, 71 | 26, 25, 26 | 0.9 | |
+| A guest's LIST of 100 keys, median of 15 | 0.053, 0.055, 0.058 | 0.068, 0.069, 0.064 | 0.05 | |
+| A PUT of 140 KB on empty spinning disks, median of 31 | 0.45, 0.45, 0.46 | 0.33, 0.33, 0.34 | 0.15 | |
+
+**Three jobs are slower than in 0.4**: `aws s3 sync` up, the PUTs of empty objects, and a guest's LIST.
+
+A million keys were not timed. At the pace of 20,000, emptying them would take 1,300 s, against 3,700 in 0.4, and **miss** the aim of 600.
+[The journal](jobs-last-trials.md) says what stands between each job and its aim. Single requests under load are in peak.md.

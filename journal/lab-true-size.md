@@ -35,7 +35,7 @@ With three copies alone, it gives a photo the cube of the share asleep, as it mu
 
 The older model counted only verdicts: 20 GB a month for losses, and 284 for laptops that came back. `keyroute-lab upkeep` plays each event through the placement code, and counts every holder that lacks its copy.
 It finds 16 and 217 for those, among more homes, and 194 more for revocations, replacements, habits and growth. It took 20 processor minutes.
-The placement and parity that both models run have not changed since 0.6, so [the figures](../docs/figures/repair.md) are that release's too.
+The placement and parity that both models run have not changed since 0.6, so [the figures](../docs/figures/models.md) are that release's too.
 
 ## Several machines
 

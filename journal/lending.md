@@ -73,3 +73,14 @@ A member whose lid is shut sends nothing, so these rates are about 0.7 of what `
 - Under 20 homes no large object is spread.
 
 No run was made at a tenth or above, or with more lenders.
+
+## Figures as the manual once gave them
+
+These show what lending adds to the rate of cold GETs. [The journal](lending.md#where-it-stands) has the commands and the runs.
+The aim is 99% on time at 7,000 requests a second, and it is **missed**.
+
+| Measured in | Result |
+|---|---|
+| A model of 600 laptops and 340 lenders of 50 GB, with 30% of both asleep | About 99% on time up to 6,000 a second |
+| The same model without lenders | That ends between 3,450 and 4,050 a second |
+| The lab, at a 25th of that size | 89% on time at the equivalent of 5,050 a second |

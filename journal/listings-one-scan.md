@@ -23,7 +23,7 @@ Now a round waits a moment for seats that agree, and a name of which any seat sh
 
 ## Figures
 
-[The figures](../docs/figures/listings.md#five-million-keys) are of five million keys. A first LIST takes four calls in a row and about 300 KB, so its roofline there is about 0.3 s. It took 0.4 to 0.6 s, and 1.1 s for an owner who found 5,000 changes.
+[The figures](listings-one-scan.md#five-million-keys) are of five million keys. A first LIST takes four calls in a row and about 300 KB, so its roofline there is about 0.3 s. It took 0.4 to 0.6 s, and 1.1 s for an owner who found 5,000 changes.
 That a guest's 100 keys cost so little is the gain of [the owner's sorting](listings-owner-only.md), which had not been measured at this size. The scan's own gains are these:
 
 | | 0.4, with a million keys | Now, with five million |
@@ -32,3 +32,23 @@ That a guest's 100 keys cost so little is the gain of [the owner's sorting](list
 | `status` | Gave up after 41 s | 2 s |
 
 The first run seemed to measure guests, and did not: `keyroute-lab up` gave every gateway to one member. It now has `--members`.
+
+## Figures as the manual once gave them
+
+Only "Five million keys" was measured on 0.5. The rest is from before 0.4, with four cores of an AMD EPYC for each lab.
+
+### Five million keys
+
+Measured on 0.5, once. `keyroute-lab up --full-store --records 0 --preload --members` held three laptops and three gateways on four cores, with the lines of `million-objects` but round trips of 20 to 70 ms, and a bucket with five million `planted` keys.
+Disks were in memory. boto3 asked for 1,000 names.
+
+| Request | Time | The gateway's peak memory |
+|---|---|---|
+| A guest's first LIST, after another wrote 100 keys with the owner away | 0.55 s | 38 MB |
+| The owner's first, on returning | 0.38 s | 38 MB |
+| The guest's, after 5,000 more with the owner away; the next | 0.63 s; 0.22 s | 47 MB |
+| The owner's first then | 1.09 s | 46 MB |
+| `status`, by the owner; by a guest | 1.9 s; 2.2 s | 43 MB |
+| The owner's first LIST once every pack is lost, in an earlier run on busy cores | 306 s, with six 503s | 111 MB |
+
+The aims are 1 s and 100 MB for a LIST, and 5 s for `status`. Two of the owner's LISTs **miss** them. After that loss, the seats had a new snapshot when they were looked at 19 minutes later.

@@ -96,3 +96,37 @@ with the processes using exactly four cores, and not with a twentieth of the rea
 
 **The seats remain the busiest laptops.** Every read needs four of one partition's seven seats. Asking only those, in turns, would leave 10% of a core, and slow every read.
 Only spreading a bucket over partitions would do more, and that was not built.
+
+## Figures as the manual once gave them
+
+Only "Five million keys" was measured on 0.5. The rest is from before 0.4, with four cores of an AMD EPYC for each lab.
+
+These were measured on 0.5, unless they say otherwise or name a later mechanism. A command that begins with `-run` is of `go test ./lab/indexsim -v -timeout 0`, which runs the real servers and clients on a virtual clock.
+
+### A million keys in one bucket
+
+Measured before 0.4, with real processes on one 8-core VM: `keyroute-lab run workloads/million-objects.json --no-audit`.
+
+| Measure | Figure |
+|---|---|
+| A fresh gateway's first page | 185 ms |
+| Later pages, p50 | 44 ms |
+| Gateways' peak memory | 36 MB at the median, 56 MB at most |
+| Hosts' peak memory | 58 MB at the median, 485 MB at most |
+| Filling the bucket | 455 objects a second, bound by the seats' processors |
+
+The last two rows predate fixes to their likely causes, and have not been measured again.
+
+### A fresh gateway's first page
+
+```sh
+go test ./internal/gateway -run FirstPage -v -keys 1000000 -timeout 30m
+```
+
+Whole hosts and gateways run on a virtual clock, with 20 Mbit/s uplinks and round trips of 44 ms. The mesh is simulated, and CPU time does not count.
+Five gateways each fetch 1,000 names.
+
+| Keys in the bucket | Time | Bytes from the hosts | Memory kept |
+|---|---|---|---|
+| 8,000 | 0.22-0.33 s | 150 KB | 0.2 MB |
+| 1,000,000 | 0.23 s | 180 KB | 0.2 MB |

@@ -57,3 +57,14 @@ A keeper's word could even be given for a disk that was put back meanwhile.
 | **The node remembers each step, in 8 bytes** | It needs no clock, and also covers what changes during a long undo. The page's delete and rename use it too. |
 
 A restore is one step, as it happens once. Which laptops are silent is left out of it, or it could never be confirmed in a town whose lids are closing.
+
+## Figures as the manual once gave them
+
+`go test ./e2e/page -run LargeFolder -v -photos 100000` opens a folder of 100,000 empty photos. This is one run, with three laptops on loopback, all on two cores with the browser.
+It leaves out home lines and thumbnails.
+
+| Step | Took |
+|---|---|
+| The first screen | 0.1 s |
+| The whole listing | 2.8 s |
+| Scrolling | 17 ms a frame, with none of 100 missed |

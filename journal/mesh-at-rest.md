@@ -48,3 +48,16 @@ A write whose answer was lost as the lid closed could run twice after waking, wh
 which moved the deadline. It now counts from when the request left, by both clocks (358a385).
 
 One end-to-end run never heard of a laptop's sleep. The mesh reports no lost link in a node's first five seconds, which is the likely cause, though I did not reproduce it. Presence now checks every host that leaves a node's links.
+
+## Figures as the manual once gave them
+
+### Traffic at rest
+
+| Sent in 30 days | A host | A member's device | Recorded in |
+|---|---|---|---|
+| `at-rest.json --scale 0.4`: 62 hosts and 8 devices, held open by `up` with empty buckets. One run of 90 s, on three busy cores. | 4.4 GB | 4.9 GB | `26c7a893` |
+| `TestTrafficAtRest` in `lab/meshsim`, the mesh alone: 60 hosts, 120 devices | 3.4 GB | 0.35 GB | `28c1aa03` |
+
+Where devices are few, most of what they send is relayed for hosts. A `metered` device relays nothing.
+
+`TestIdleOpenLaptopSendsMore` has twelve homes behind Linux routers, four of them symmetric, and one open port. In two runs of 90 s on two busy cores, the laptop with that port sent at 17 and 25 GB a month, and the others at 2.5 to 4.5.

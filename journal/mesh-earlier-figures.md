@@ -226,3 +226,31 @@ In `key-flood`, on the first machine's laptops, no coordinates changed, no proce
 
 Give `key-flood` more than 8 cores. Its attackers use more than a core at the lab's priority. Of three runs on one such machine, two
 were 100% on time, and one ran out of CPU and scored 52%.
+
+## Figures as the manual once gave them
+
+### The worst-placed members
+
+`keyroute-lab run workloads/NAME.json --seed N`, seeds 1 to 3, on Linux VMs of 8 cores and 32 GB. These were recorded by `561e8782`, and have not been repeated on later code.
+
+| Workload | Requests | On time | Target |
+|---|---|---|---|
+| `big-home` | PUTs from the home with 13 laptops | 100, 100, 100% | 99% |
+| `host-backups` | small PUTs | 100, 100, 100% | 99.5% |
+| `lossy-lines` | ranges of 2.7 MB | 100, 99.4, 98.1% | 98% |
+| `remapping-nats` | all | 100, 100, 100% | 99.5% |
+| `hard-nats --scale 0.5 --duration 40s` | all | 98.4, 98.5, 95.1% | |
+
+In `hard-nats` the few doors' uplinks are full. A home held at most 220 to 370 ports in these runs, against a target of 256.
+A symmetric home of 13 laptops held 708, and a home in `evening-peak` at full size 1,085.
+
+### Sleep, on a virtual clock
+
+`keyroute-lab mesh SCENARIO`: 600 hosts with punching off, and 2,000 pairs probed for 60 s, on `dad982eb`. The results are the same on any machine.
+
+| 30% of lids close | Delivered | Outage, p99 | Hops |
+|---|---|---|---|
+| over a minute (`bedtime`) | 100% | 0 | 2.5 |
+| at once (`blackout`) | 99.989% | 0.5 s | 2.5 |
+
+The journal has [earlier runs](mesh-earlier-figures.md) with 6,000 hosts, and beside Yggdrasil.

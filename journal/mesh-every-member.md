@@ -101,7 +101,7 @@ It samples every shared bucket for that, in about 1,100 calls. A third of the la
 
 ## 5,000 members
 
-`town-members` at 4cd909d2, whole, on 38 VMs of eight cores, with a small store, disks in memory and no audit. **It was valid**, and its 780,000 requests broke no promise. [The figures](../docs/figures/mesh.md#every-member-online) have its result.
+`town-members` at 4cd909d2, whole, on 38 VMs of eight cores, with a small store, disks in memory and no audit. **It was valid**, and its 780,000 requests broke no promise. [The figures](mesh-every-member.md#figures-as-the-manual-once-gave-them) have its result.
 The emulator first had to be given room for 5,000 homes.
 
 Of 741 misses, 214 had every copy asleep, and 325 were large reads that came late. Eleven homes were under 97%. Members' doors were 4% busy. The hosts' lines that anyone can reach were 70% busy, and symmetric ones 20%.
@@ -128,3 +128,19 @@ What follows is extrapolated from that and from the run above, first to break fi
 | Hosts' 64 slots for devices' links | Full above 16 devices for each awake host, so at night. That is the last column, from before devices made do with two. | The same if laptops grow in step |
 | Roots, which check every new locator | About 100 a second at bedtime | 500 or more, in proportion to the hosts, of a budget of 4,000 |
 | Every device fetches every host's locator | 0.4 MB and 22 s at each start | 2 MB and two minutes |
+
+## Figures as the manual once gave them
+
+### Every member online
+
+`keyroute-lab run workloads/town-members.json --no-audit --shards ...`: 800 laptops and 5,000 members' devices at 2,000 requests a second, while 35% of lids close.
+One valid run, recorded in `85d252ee`, on 38 Linux VMs of 8 cores, with a small store and disks in memory. The [journal](mesh-every-member.md) says where the time and the bytes go.
+
+| Measure | Result | Aim |
+|---|---|---|
+| On time | 99.90%, and 99.05% by bytes | 99.97%: **missed** |
+| The worst home, with 131 requests | 95.4% | 97%: **missed** |
+| A preview, p50 / p99 | 229 / 646 ms | 130 / 400: **missed** |
+| Uplink bytes for each object byte | 2.09 | 1.45: **missed** |
+| A laptop's share of a core, mean and highest | 7%, 29% | |
+| A laptop's memory, median and highest | 82, 104 MB | 100 MB: **missed** |

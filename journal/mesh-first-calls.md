@@ -49,4 +49,4 @@ Behind a Linux router without an input filter, an opener that arrives first spoi
 Waiting for peers to notice another port found only two thirds of such routers, so a node now provokes it. Then an eighth of calls were still slow: gateways had fetched locators before
 the verdict. A locator now says that the test is under way. The last few were pairs who each took the other's word for a hole, and now give that up at the first doubt.
 
-`remapping-nats`, one run each: 78.06% on time before, and 99.34% with f2c5df1. [The figures](../docs/figures/mesh.md) have today's.
+`remapping-nats`, one run each: 78.06% on time before, and 99.34% with f2c5df1. [The figures](mesh-earlier-figures.md#figures-as-the-manual-once-gave-them) have today's.

@@ -95,3 +95,36 @@ running ahead of the nodes. Answers then all but stopped: links timed out, coord
 Reads were still slow 50 s after the load had ended. Nothing was lost or wrong. A repeat peaked at 83% busy, and it and a run on three
 machines were 100% on time. So the trigger appears to be the machine, but two faults are real and remain: nodes that are all starved of CPU
 make more work for each other, and the lab called the run valid, because it limits only the mean of the CPU's load.
+
+## Figures as the manual once gave them
+
+Attacks describes the scenarios.
+
+### On the virtual clock
+
+`keyroute-lab mesh SCENARIO`: 600 hosts, and 2,000 pairs probed both ways for 60 s, on `dad982eb`. The results are the same on any machine.
+
+| Scenario | Delivered | Target |
+|---|---|---|
+| `hostile-root` | 100% | 99.9% |
+| `root-churn` | 100% | 99.9% |
+| `hostile-member` | 99.94% | 99.5% |
+| `key-flood --nat --punch`, seeds 1 to 3 | 100% | 99.9% |
+
+In that flood, the slowest of five new members was in touch after 1.1 s. Five honest strangers should each be in touch within 10 s.
+With seeds 2 and 3 the slowest took 9.6 and 8.5 s. **With seed 1 that is missed:** at least one was still not in touch when the run ended, over 30 s later. The cause is not known.
+Strangers had at most 3.2% of a home's uplink, and no router's heap passed 3.8 MB.
+
+### On real processes
+
+`keyroute-lab run workloads/key-flood.json --scale 0.5`, once, on a Linux VM of 8 cores and 32 GB: 79 laptops and 53 gateways. It was recorded in `28c1aa03`, and has not been repeated on later code.
+
+| Figure | Measured |
+|---|---|
+| Requests on time | 100%, with no violation |
+| The attackers' keys that got a link | 709 |
+| An honest stranger joined in | 5.1 s |
+| Strangers' share of the worst home's uplink | 4.7% |
+| The most that a laptop's process grew | 5.6 MB |
+
+The journal has [earlier runs](mesh-earlier-figures.md) without a roster, and of a design with one tree.

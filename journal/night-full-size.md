@@ -102,3 +102,45 @@ The six runs that [missed the 60 s for seats to agree](outside-check-of-the-benc
 Four held. `storm` (11) and `habits` (11) **failed** the check that disk comes back after 35 generations, with 6 and 2 of 6 blocks left. Two shorter storms then held it after 104 and 125 s, with the sweep's rest and without. So collection is close to that limit; why was not traced.
 
 A first try broke off for lack of `nft`, with requests in flight, and two of its records were judged broken. One lacks the very write that a read returned. The other would be explained by a DELETE of the gateway whose last request is missing, which cannot be confirmed.
+
+## Figures as the manual once gave them
+
+The score is the share of requests that were answered correctly and on time, in the lab. The **ceiling** is the most that the copies allowed, where they lay.
+Pairs are p50 / p99 in ms. Every reply was checked, and none was wrong. Workloads says what each plays.
+
+### The full size
+
+```sh
+sudo bin/keyroute-lab run workloads/NAME.json --dir /dev/shm --shards HOST:7400,... --shard N --report r.json
+```
+
+Each column is one run of `aacf1d8e`, on Linux VMs of 8 cores whose speeds vary by up to a factor of two. That build did not stripe large objects.
+**Today's code has no valid run at this size**. The journal has the latest invalid one, with [where its time goes](where-the-time-goes.md).
+
+The two peaks have 600 laptops and 400 gateways, a small store, and disks in memory. The others have 800 laptops and 300 gateways, with spinning disks and **a tenth of the full store**:
+add `--full-store --records 6250 --disks --room`, and for the night `--known-habits`. Only `evening-peak` had its hosts audited, with no violation. **Bold** figures miss their aims.
+
+| | `evening-peak` | `cold-peak` | `town-evening` | `long-night` | `power-cut` |
+|---|---|---|---|---|---|
+| On time, % | **99.969** | **99.956** | **99.874** | 99.84 | 99.17 |
+| Its aim | 99.99 | 99.99 | 99.97 | 99.7 | 98.5 |
+| Ceiling | 99.98 | 99.99 | 99.94 | 100 | 99.93 |
+| By bytes, % (aim) | **99.72** (99.9) | **99.78** (99.9) | **98.94** (99.7) | 98.66 | 98.24 |
+| Worst 10 s, % (aim) | 99.89 | 99.86 | 99.73 | 99.48 (98) | 95.69 |
+| Requests | 539,838 | 539,768 | 719,863 | 171,608 | 355,646 |
+| Copies asleep; no quorum; late | 156; 0; 14 | 213; 0; 23 | 529; 0; 375 | 6; 0; 275 | 288; 1,790; 883 |
+| A preview (aim for the peaks: 115 / 330) | **147 / 397** | **154 / 428** | 194 / 596 | 178 / 590 | 189 / 695 |
+| HEAD | 72 / 138 | 74 / 140 | 78 / 158 | 71 / 163 | 77 / 192 |
+| An album's LIST (120 / 300) | 116 / **324** | 118 / **319** | 125 / 375 | 120 / 403 | 129 / 406 |
+| 1 MiB of a clip (300) | **451** / 992 | **490** / 1,162 | 552 / 1,693 | 592 / 2,482 | 546 / 1,802 |
+| A small PUT (400 on disks) | 287 / 676 | 290 / 673 | **466** / 1,186 | **456** / 1,219 | **457** / 1,459 |
+| Uplink bytes for each object byte | 1.55 | 1.59 | 1.65 | 2.55 | 2.13 |
+| A laptop's MB, median and most (100) | 62, 75 | 63, 96 | 64, 96 | 63, **108** | 64, 95 |
+| VMs | 15 | 13 | 28 | 22 | 23 |
+| Valid | Yes | Yes | Yes | No: one VM was late | No: four were |
+
+In the evenings, lids close at random, so most misses are objects whose copies all sleep. Most late requests are large reads that are left with one slow uplink.
+The power cut's score is one draw: about one partition in twenty stopped, and no busy album was among them.
+
+Other pages have 5,000 members, the index with the true store and clients' jobs.
+The capacity, whole days and a soak were [last measured on older releases](peak-earlier-figures.md).

@@ -80,3 +80,28 @@ The aws cli's first run was 8 s slower on both builds, which suggests that its o
 
 `overwrites.json` needed no change of its own once listings and the reader had been replaced: 99.82, 100 and 99.82% on three seeds, and 100, 99.96 and 99.96% at `906ceda` on idle machines.
 In the first run, all five misses were readers of one 4 MB version within 1.3 s, who shared its few holders' uplinks.
+
+## Figures as the manual once gave them
+
+Only "Five million keys" was measured on 0.5. The rest is from before 0.4, with four cores of an AMD EPYC for each lab.
+
+### Overwrites read at once
+
+`keyroute-lab run workloads/overwrites.json --seed N`: 99.82, 100 and 99.82% on time. The misses were reads of large objects.
+
+### Many small files
+
+```sh
+go test -c -o bin/e2e.test ./e2e
+sudo bin/keyroute-lab up workloads/evening-peak.json --scale 0.04 &
+# Export AWS_ENDPOINT_URL, AWS_REGION and the keys from nodes.json. Then, in e2e/:
+sudo -E nsenter --net=NAMESPACE ../bin/e2e.test -attach -test.run '^$' -test.bench Clients/small -test.benchtime 1x -test.count 2
+```
+
+| 300 files of 20 KB, default settings | Up | Down |
+|---|---|---|
+| aws cli | 10.1-17.8 s | 6.8-6.9 s |
+| rclone | 14.5-15.9 s | 5.5-5.7 s |
+| restic | 5.2-5.3 s | 3.8-3.9 s |
+
+A second lab shared the cores. rclone moves four files at a time, and `--transfers` raises that.

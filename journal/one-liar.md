@@ -160,3 +160,17 @@ These runs came before endorsements. With those, the forger was played once more
 
 With the rules taken out, the forger's records became current, and over 2,400 GETs failed before the run was stopped. But **the laptop that forgets caused no wrong answer even then**, in `swaps` or in `half-written`.
 On loopback, a write seldom misses three seats of seven for long enough. So that run shows only that the rule does no harm, and the simulated test shows that it works. The other three were not run without their rules.
+
+## Figures as the manual once gave them
+
+These were measured on 0.5, unless they say otherwise or name a later mechanism. A command that begins with `-run` is of `go test ./lab/indexsim -v -timeout 0`, which runs the real servers and clients on a virtual clock.
+
+### A request
+
+`-run ScaleRequestCost -scale`: the index's part of 500 small requests, over 20 Mbit/s and uneven lines. A write is three rounds.
+
+| Seats | A read: calls, bytes sent | p50, p99 | A write: calls, bytes sent | p50, p99 |
+|---|---|---|---|---|
+| 7 | 7, 1,400 | 48, 65 ms | 17, 11,100 | 188, 296 ms |
+| 13 | 10, 2,000 | 56, 70 | 27, 22,600 | 178, 292 |
+| 19 | 13, 2,600 | 63, 121 | 36, 36,900 | 194, 301 |

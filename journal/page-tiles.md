@@ -36,3 +36,26 @@ The browser reads the dates, with ExifReader. The node could do it for many more
 ## What is left
 
 A guest who may write can store a false tile for another's photo, and it stays after their access has ended. They could replace the photo too, but that would be in the history. *Download* is never affected, and Space removes all of a bucket's tiles.
+
+## Figures as the manual once gave them
+
+### A timeline
+
+`go test ./e2e/page -run LargeTimeline -v -timeline 20000` stores 20,000 photos and their thumbnails, with dates from 16 years in a shuffled order. These are single runs, with three laptops on loopback, all on three busy cores with the browser.
+They leave out home lines, over which the two listings would have to come.
+
+| From the click, in | Chromium | Firefox |
+|---|---|---|
+| The whole timeline, on a node that has just started | 1.0 s | 1.4 s |
+| Its first thumbnail | 1.1 s | 1.5 s |
+| The whole timeline again | 0.7 s | 0.6 s |
+| A frame while scrolling: the median, and the 95th percentile | 17 and 33 ms | 17 and 50 ms |
+
+### A guest's first screen
+
+`go test ./e2e/page -run GuestsGetTiles -v` counts what a guest's browser takes from its node, for a window of 1,200 by 800 pixels. The photos are noise, so their thumbnails are about as large as any.
+
+| | Bytes |
+|---|---|
+| 20 thumbnails | 286 kB |
+| All, with the page's own files and the listing | 544 kB |

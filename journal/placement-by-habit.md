@@ -5,7 +5,7 @@ Packages: placement. Release: 0.5. Status: current.
 ## Problem
 
 With two thirds of the laptops asleep, 30% of blocks have no holder awake, and half of all restores fail. Sleeping copies held `long-night` under a [ceiling of 97 to 99%](lab-night-baselines.md).
-The same laptops sleep every night, and nothing used that. [The manual](../docs/contributors/habits.md) has the rules, and [the figures](../docs/figures/habits.md) the model.
+The same laptops sleep every night, and nothing used that. [The manual](../docs/contributors/spares.md#habits) has the rules, and [the figures](placement-by-habit.md#figures-as-the-manual-once-gave-them) the model.
 
 ## Where the knowledge lives
 
@@ -82,3 +82,39 @@ A turn now waits for a night to end. In one run since, on a busy machine, nothin
 
 It had come to excuse any copy in a home that a laptop joins, at any time, and with `--room` any copy of a block that began on a stand-in. Workloads with neither were judged as before.
 Both excuses were wider than their reasons. A join now excuses one copy in that home, made after the join. A stand-in excuses one required copy. Neither excuses a copy on a stand-in.
+
+## Figures as the manual once gave them
+
+### A night in the lab
+
+280 laptops in 105 homes and 106 gateways, on a VM with 32 AMD EPYC cores, with a small store in memory. Such VMs' speeds vary by up to a factor of two.
+Two thirds of the laptops sleep. Each row is one run with the workload's seed, from before large objects were spread and previews had parity. The [journal](placement-by-habit.md) has the others.
+
+```sh
+sudo bin/keyroute-lab run workloads/long-night.json --scale 0.35 --nights 3 --day 60s --dir /dev/shm
+```
+
+| | On time, % | By bytes | Worst 10 s | Copies asleep | No quorum | Late |
+|---|---|---|---|---|---|---|
+| After three nights | 99.72 | 96.77 | 98.27 | 7 | 0 | 162 |
+| With no earlier night | 97.92 | 93.88 | 94.52 | 1,142 | 1 | 107 |
+| Release 0.4, after three nights | 95.45 | 90.17 | 89.16 | 1,254 | 259 | 1,213 |
+
+There are 60,069 requests. After three nights, 124 of the late ones are reads of large objects, 70 of them of the one film.
+All three runs were valid, and the first was audited. The restart after shortened nights blinds 0.4's gateways to sleepers, which makes it later than it would be. Its ceiling was 97.95%.
+
+### The full store, modelled
+
+`go test ./lab/habitmodel -bench . -benchtime 1x` places data on 800 laptops with the product's code. All but the given share sleep. It leaves spare copies and rows out.
+
+| Stay awake | Small objects readable, %: no habits; a few nights; a week | Large ones | Whole backups | Copies moved for each block | Their load after a week |
+|---|---|---|---|---|---|
+| 5% | 14; 46; 48 | 15; 15; 16 | 2; 2; 3 | 0.02 | 1.05 |
+| 10% | 26; 79; 85 | 27; 28; 32 | 8; 7; 10 | 0.07 | 1.05 |
+| 20% | 47; 99.7; 99.98 | 48; 51; 64 | 24; 27; 41 | 0.26 | 1.08 |
+| 30% | 64; 100; 100 | 66; 99.96; 100 | 43; 99.9; 99.96 | 0.59 | 1.11 |
+| 33% | 69; 100; 100 | 69; 100; 100 | 48; 100; 100 | 0.60 | 1.01 |
+| 50% | 88; 100; 100 | 87; 100; 100 | 77; 100; 100 | 0.25 | 1.00 |
+
+"A few nights" is for data written after them. A load of 1 is the mean of all laptops, for data that is spread over all volumes.
+With a third awake, their loads deviate by 13%, against 14% without habits. The fullest laptop has 1.41, against 1.39.

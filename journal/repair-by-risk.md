@@ -2,7 +2,7 @@ Packages: repair, placement. Release: 0.7. Status: current.
 
 # Places, and repair by risk
 
-[The manual](../docs/contributors/repair.md) has the rules, and [the figures](../docs/figures/repair.md#upkeep) the results.
+[The manual](../docs/contributors/repair.md) has the rules, and [the figures](repair-by-risk.md#figures-as-the-manual-once-gave-them) the results.
 
 ## Problem
 
@@ -87,3 +87,52 @@ This was not built. Stray blocks are now [avoided](bug-moved-block-stays.md) whe
 With all laptops but one off, it took 36 s among 80 and 217 s among 2,400. It called each silent laptop again for its survey of the index, and waited for each of the member's questions in turn.
 It now passes the silent ones on, and asks once for the list of buckets beside its survey. That took 7.1 and 10.7 s on busy cores, and the survey has since been bounded at 6.5 s.
 If the list answers and another bucket is stuck, the check of the data can still take 40 s.
+
+## Figures as the manual once gave them
+
+### Upkeep
+
+These models run the product's placement and its policy of risk on that town. The rates of absence and loss are guesses.
+
+`keyroute-lab moves` counts copies in units of what one laptop holds, for 24 laptops.
+
+| | Level 3 | Level 4 | Aim |
+|---|---|---|---|
+| A replacement: the verdict; the revocation; the new laptop | 1.00; 1.63; 2.35 | 1.00; 0; 1.00 | 2.1 in all |
+| The same, if the new laptop comes before any repair | 2.57 | 1.00 | 1.1 |
+| One change of habit | 1.55 | 1.41 | |
+| Copies of each block while a store grows from 3 homes to 300 | 5.4 | 3.2 | 2: **missed** |
+
+`keyroute-lab upkeep` plays one year on one seed. Each home takes three weekends and a holiday of ten days, and a quarter of the laptops are lost and replaced.
+Traffic at rest, which is about 45 GB, comes on top. With it, the aim of 100 GB is **missed**.
+
+| GB that a home uploads in a month | Mean | 95th home in a hundred |
+|---|---|---|
+| Laptops that came back; with `--no-waits` about 210 | 35 | 76 |
+| Lost laptops; their replacements | 16; 23 | 33; 52 |
+| Spare copies and rows, with 1% of the data replaced each month | 23 | |
+| In all, with `--sample 16384` | 97 | 153, without the last row |
+| With disks 85% full | 154 | 304, likewise |
+| An August that has half of all holidays; the aim of 200 is **missed** | 254 | 560, likewise |
+| More, if each laptop changes its habit once a year; if 300 join | 89; 25 | |
+
+The last three rows follow a part of the volumes, which makes homes seem less even than they are.
+
+| Chance in a year, from the same command | Copying at the verdict | Waiting |
+|---|---|---|
+| That some volume loses all three copies | 2.6% | 22% |
+| That an object is lost, with disks 75% full; the aim is 1% | 0.0000001% | 0.000001% |
+| The same, 85% full | 0.05% | 0.11% |
+
+Those take homes to fail apart, and all large objects to be striped. One that was stored without rows does not wait, and keeps the chance of its volume.
+
+On half of each uplink, the largest home's 4.4 TB have three copies 7 to 8 hours after its revocation by day. Across a night that takes 13 to 15, and the aim of 12 is **missed** (`keyroute-lab repair`).
+
+One run of 28 real laptops in 22 homes, on loopback with 80 MB and a `repair_wait` of 40 s, sent these required copies:
+
+| In units of what the laptops held | Model | Run |
+|---|---|---|
+| A holiday and the return, with no second holder away and no steady laptop | 0 | 0.00 |
+| A dead laptop; its heir | 1; 1 | 1.00; 1.00 |
+| A laptop that is revoked and replaced within seconds | 1 | 1.28 |
+| A dead home, of whose blocks stand-ins had a fifth as spare copies | 1, less those | 0.81 |

@@ -85,3 +85,31 @@ over. Without it the audit reports 97 s, as it sees only the copy that replaced 
 | 4 TB at 10 Mbit/s a home | 6.3 hours (6.1-6.4) | |
 | Its busiest home, over the mean | 1.54 (1.50-1.58) | 2 |
 | Its bytes that need a relay | 28% (20-33) | |
+
+## Figures as the manual once gave them
+
+The rows of `keyroute-lab repair` are models. The drills, and the runs of `keyroute-lab run`, are of a build shortly before 0.4, on 4 to 16 cores of AMD EPYC, with disks in memory.
+
+### A lost home
+
+| Command after `keyroute-lab` | Figure | Measured |
+|---|---|---|
+| `run workloads/dark-nights.json` | From losing the largest of 30 homes to three copies, with a wait of 60 s and a fifth asleep each night | 101-126 s, on three seeds |
+| The same | A preview's p99 by day, with and without the loss | 269 ms, 273 ms |
+| `run workloads/small-dark-home.json` | With 13 homes, the rise in live requests' p99 | 17-27%; the aim of 10% is **missed** |
+| `drill workloads/small-dark-home.json loss` | Bytes sent for each byte lost; share of uplinks in use | 0.5; 61%, and the aim of 70% is **missed** |
+| The same, `household` | A household's upload, over its rate alone; the rise in its round trip's p95 | 81%, 99%; 145 ms, 32 ms, and the aim of 30 is **missed** |
+| The same, `naps` | Bytes moved by sleeps of up to 36 hours | 0 |
+| `drill workloads/nearly-full.json tight` | Writes that failed while spare copies gave way | 0 of 196 |
+| The same | Repair after the verdict, with and without spare copies | 24 s, 40 s |
+| `run workloads/host-backups.json` | A third copy's p99, on three seeds | 4-8 s |
+| `repair` | Hours for 4 TB at 10 Mbit/s a home | 6.3 |
+
+### Nights
+
+| Command after `keyroute-lab` | Figure | 30% asleep | 50% asleep |
+|---|---|---|---|
+| `drill workloads/restore.json restore` | restic restores 1 GB over 100 Mbit/s; by day at 88 | Whole, at 58 Mbit/s | |
+| The same, `album` | rclone fetches 400 photos | | All 393 readable ones in 64 s |
+
+Those drills are from before stripes.

@@ -26,3 +26,28 @@ a digest, and states share their settled past. The peak fell from 80 MB to betwe
 **Damage.** Skipping bad frames and carrying on is tempting, and wrong: one lost motion can drop half the hosts, and repair would act on that. A damaged roster admits nobody until a peer has filled it in.
 
 **Upgrade.** Each release wrote 150 random histories. All 300 opened with the same members, devices, weights and placement. Four are kept as test data.
+
+## Figures as the manual once gave them
+
+On an AMD EPYC Linux VM, with other jobs running. The sizes of files and heaps, and the gossip, were measured on `dad982eb`.
+That run shared its core with other work, and a change took 128, 158 and 628 ms. The table's times are earlier ones, recorded in `2de64639` and `d1b2c01e`.
+
+| Roster | File | Heap | One change |
+|---|---|---|---|
+| 4,000 founders with 5,000 devices | 0.9 MB | 3.2 MB | 9 ms |
+| The same, but all except 220 admitted by vote | 2.8 MB | 4.9 MB | 32 ms |
+| Five years: 6,000 admissions, 2,000 departures, 12,000 revoked devices, and half of 220 homes drifting away | 19 MB | 16.3 MB | 400 ms |
+
+```sh
+go test ./internal/roster/ledger -run '^$' -bench . -cpu 1 -benchtime 20x
+go test ./lab/rostersim -run '^$' -bench . -benchtime 10x -out DIR   # about four minutes
+```
+
+`keyroute run --dir DIR` then starts a laptop with the five years' roster. Alone and storing nothing, it has 56 MB resident, and 65 to 69 MB
+at its peak while the roster changes. That misses the 60 MB that a laptop is meant to need. It was recorded in `d1b2c01e`, and the first two rows below in `2de64639`.
+
+| Figure | Command |
+|---|---|
+| An approved invitation gives a first backup of 1 MB in 1.2 s, on loopback | `go test ./e2e -run Committee -v` |
+| Six nodes on loopback refuse an expelled member or a revoked device after 3 to 710 ms | `go test ./e2e -run 'Newcomer\|RecoveryWith' -v` |
+| At rest a node sends 77 KB of gossip an hour, before packet headers | `go test ./internal/roster/gossip -run QuietAtRest -v` |

@@ -9,7 +9,7 @@ A new seat took 14 minutes for a million, and `history` read the whole bucket to
 
 Three laptops and a gateway ran as real processes on loopback, on four cores of a busy AMD EPYC. Each laptop had two threads, the lab's 5,400 rpm disk, and a control group of 1 GB that included its page cache.
 One bucket had a million planted records with random uploads, and nothing was cached at the start. Those records have no endorsements, which add 153 bytes to a body and none to a row.
-Each figure is from one run. [The figures](../docs/figures/index.md#a-million-keys-on-old-laptops) have the results.
+Each figure is from one run. [The figures](rows-and-logs.md#figures-as-the-manual-once-gave-them) have the results.
 
 ## What each change gains
 
@@ -49,3 +49,20 @@ These were only reasoned about.
 - A client's own deletes come in no order of hashed names. Each costs every seat a seek, unless the log fits the cache. So does each kept record that an undo reads.
 - The history of one object in a bucket with versioning still reads the whole bucket.
 - With 150 MB in place of 1 GB, the rows did not fit. 256 clients got 16 to 33 PUTs a second, and a seventh to a half of them 503. No laptop called its disk sick.
+
+## Figures as the manual once gave them
+
+### A million keys on old laptops
+
+Three laptops had spinning disks and 1 GB each, and began with no body cached. Each figure is from [one run](rows-and-logs.md#method).
+
+| | 0.6 | Now | Aim |
+|---|---|---|---|
+| Bytes to cache for a record (`TestARecordTakesLittleOfTheFile`) | 800 | 167 | 200 |
+| New keys a second, for 256 clients | 170 to 209, with nearly all cached | 370 to 514 in each of five minutes | 300 |
+| A new seat's copy | 52,000 records in its first minute, and 270 MB written | All in 118 s, and 972 MB written. Counting its uploads and copying its listing follow. | 120 s, 1.2 GB |
+| `history` of ten changes | 154 s, on disks in memory | 0.2 s | 1 s |
+| A lifecycle rule's deletes a second | 19, on emulated lines | 250 to 320, which **misses** | 1,000 |
+| Emptying a bucket of 50,000 grows its index | 5 times | 2.7 times, and 5.5 while it lasts | |
+
+Converting 0.6's file took a little over three minutes. Eight writers waited 0.7 s at most meanwhile.

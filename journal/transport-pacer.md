@@ -44,3 +44,27 @@ the receiver. Now whatever a peer's delay has beyond the pings' is that peer's o
 - **Tuning for bursty siblings.** Five constants were varied over 36 simulated homes. At 70% load, the share of late reads
   stayed between 4.6% and 5.2%. Announcing bursts on the LAN gave 3.1%, and at 45% load 0.17% for 0.40% (e2f3a5d).
   Feedback cannot steer a transfer that is shorter than the feedback's lag.
+
+## Figures as the manual once gave them
+
+`go test -v ./internal/rpc` runs real calls on simulated lines and a virtual clock, so the results are the same on any machine. They were measured on `dad982eb`. Uplinks are 20 Mbit/s unless stated.
+
+| Case | Line used | Queue p50 / p95 |
+|---|---|---|
+| One laptop, with 50 ms to 1 s of buffer, or 0.2% loss | 99.9% | 15 / 19 ms |
+| Beside 10 Mbit/s of steady traffic | 100% | 16 / 32 ms |
+| 20 ms of jitter and 1% loss | 99.4% | 18 / 32 ms |
+| A 2 Mbit/s line | 99.9% | 29 / 41 ms |
+| A 90 Mbit/s line | 99.9% | 10 / 13 ms |
+| Thirteen laptops, all busy | 100% | 16 / 21 ms |
+| The same, unable to reach each other on the LAN | 99.0%, with 4.5% lost | 54 / 249 ms |
+| Sixteen senders into a 50 Mbit/s downlink | 99.8%, with 2.9% lost | 22 / 29 ms |
+
+A laptop that serves only previews finds its line's speed:
+
+| Line, in Mbit/s | 3 | 5 | 10 | 20 | 35 |
+|---|---|---|---|---|---|
+| Estimate | 3.1 | 5.2 | 11.9 | 21.5 | 34.1 |
+| A preview's p50, in ms | 454 | 293 | 173 | 112 | 87 |
+
+`sudo go run ./lab/transfer SCENARIO` times transfers between real processes. The journal has [its earlier results](mesh-earlier-figures.md).

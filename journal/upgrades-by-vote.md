@@ -84,3 +84,10 @@ A clone in another folder, with an empty build cache, gave the same hash for lin
 - A holder that does not yet know that it lacks a block passes for up to date.
 
 [Later tests](upgrades-tested.md) made laptops remember each other's turns and failures.
+
+## Figures as the manual once gave them
+
+### Upgrades
+
+`go test ./internal/upgrade/turn -run Town -town -v` is a model of 600 laptops that take turns to upgrade.
+They finish in about a day. They take two to three days if up to 30% are away for the first two.

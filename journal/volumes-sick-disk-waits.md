@@ -34,7 +34,7 @@ Reads needed nothing. In simulation a disk that hangs on reads added at most 0.6
 
 ## Runs
 
-The [figures](../docs/figures/volumes.md#a-sick-disk) compare the scenes with the control. To compare single requests, seed 6 was also played with the fault left out of each scene, so that 23,866 requests
+The [figures](volumes-sick-disks.md#figures-as-the-manual-once-gave-them) compare the scenes with the control. To compare single requests, seed 6 was also played with the fault left out of each scene, so that 23,866 requests
 had a twin. The most that the fault added, at f8fa1fd:
 
 | Request | Seconds |

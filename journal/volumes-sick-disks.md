@@ -58,3 +58,42 @@ Real processes on loopback, one host on an ext4 image. Five PUTs and five GETs a
 | Shut down, so that every call gives EIO | never repaired | Slowest PUT 0.17 s and GET 0.10 s. All 350 on three other hosts. |
 
 The witness's `sick-disk` scene broke no promise in 6,475 requests. A read-only remount was not run by itself: it fails the same proof.
+
+## Figures as the manual once gave them
+
+The speed of large objects is in jobs.md.
+
+These were **not repeated for 0.5**. They are of a build shortly before 0.4, on a Linux VM with 32 cores of AMD EPYC, shared with other work.
+
+#### A sick disk
+
+Twelve laptops on four cores, with their disks in memory. Seeds 6, 8 and 10 made 76,506 requests, and none failed. Every block was in three other homes within 54 s.
+An earlier checker measured that, with the peak's mix of requests. The scenes `lab-sound-disk`, `lab-hung-disk`, `lab-dead-disk`, `lab-read-only-disk` and `lab-garbled-disk`
+of [today's](../check/README.md) play the same faults, and keep each request's times in their record.
+
+| Slowest under 1 MB, in seconds | No fault | Stalled | EIO | Read-only | Rotten index |
+|---|---|---|---|---|---|
+| HEAD | 0.23 | 0.25 | 0.59 | 0.22 | 0.22 |
+| GET, whole or a range | 0.73 | 1.22 | 1.50 | 0.60 | 0.54 |
+| LIST | 0.38 | 0.58 | 0.58 | 0.43 | 0.52 |
+| PUT | 1.11 | 1.18 | 1.03 | 0.98 | 1.04 |
+| Multipart upload, all calls | 0.59 | 0.58 | 0.61 | 0.93 | 0.98 |
+| CopyObject | 0.89 | 0.91 | 0.90 | 0.66 | 0.78 |
+| DELETE | 0.46 | 0.69 | 0.83 | 0.24 | 0.76 |
+| CreateBucket | 0.68 | 0.76 | 1.25 | not run | not run |
+| DeleteBucket | 1.29 | 1.31 | 1.30 | not run | not run |
+| ListBuckets, HeadBucket | 0.72 | 0.66 | 0.63 | not run | not run |
+
+The two slow GETs waited in sound hosts' queues. A larger transfer can lose more if the sick host was its direct path: a copy of 5 MB took 5.9 s, against 3.8 s.
+With 231 laptops awake, `keyroute doctor` took 0.6 s and `keyroute status` 2.6 s. With a third of them frozen, each took up to 8.2 s.
+
+#### The store
+
+`go test -run - -bench . -benchtime 10x ./internal/block/store`, on tmpfs, with 400,000 blocks:
+
+| What | Figure |
+|---|---|
+| Storing 150 KB | 0.3 ms |
+| From opening to the first write | 120 ms |
+| Memory kept | 0.25 MB |
+| Listing one volume, and all | 10 ms, 0.8 s |

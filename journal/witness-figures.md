@@ -23,6 +23,6 @@ The parts of `check.sh` ran with seeds 100 and 101, up to eight at once on one A
 Faults cost requests. At full size `storm` left 98% of them answered, `tangle` 83%, `night` 77%, `power-cut` 73% and `bad-night` 50%. The busiest machine's processors were 81-94% busy then.
 
 At full size, a stalled, dead or read-only disk failed no request, but for seven `SlowDown` answers. `status` named it, and its blocks had three other homes within 50 s.
-The slowest small request in those scenes took 1.0 to 3.0 s, so the witness does not show the aim of one second. [Volumes](../docs/figures/volumes.md#a-sick-disk) compares such waits with a sound disk's.
+The slowest small request in those scenes took 1.0 to 3.0 s, so the witness does not show the aim of one second. [Volumes](volumes-sick-disks.md#figures-as-the-manual-once-gave-them) compares such waits with a sound disk's.
 
 Third copies can lag after other faults. From `empty-disk` to the end of one such run, 7 to 43 blocks in tens of thousands were in only two homes. The reason is not known.

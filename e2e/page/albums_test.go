@@ -258,7 +258,7 @@ func TestAChoiceIsMovedDownloadedAndShared(t *testing.T) {
 
 var moments = flag.Int("timeline", 0, "how many photos TestALargeTimeline stores")
 
-// It only logs its times. docs/figures/page.md has those for -timeline 20000.
+// It only logs its times. docs/figures/parts.md has those for -timeline 20000.
 func TestALargeTimeline(t *testing.T) {
 	if *moments == 0 {
 		t.Skip("needs -timeline")

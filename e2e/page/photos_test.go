@@ -179,7 +179,7 @@ func timeOpening(first, whole string) string {
 	})()`
 }
 
-// It logs its times. docs/figures/page.md has those for -photos 100000.
+// It logs its times. journal/members-page.md has those for -photos 100000.
 func TestALargeFolder(t *testing.T) {
 	t.Parallel()
 	c := coop.Start(t, "--homes", "3", "--laptops-per-home", "1")

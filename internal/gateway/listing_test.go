@@ -75,7 +75,7 @@ func (s *street) sent(devices ...*simnet.Device) (sent int) {
 	return sent
 }
 
-// With -keys 1000000 -v, this gives the figures in docs/figures/listings.md. The times are simulated.
+// With -keys 1000000 -v, this gives the figures in journal/listings-snapshots.md. The times are simulated.
 func TestAFreshGatewaysFirstPageCostsAboutAPage(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it simulates whole hosts for a minute")

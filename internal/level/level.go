@@ -13,9 +13,9 @@ const (
 	First Level = 1
 	// Releases adds the call status.release.
 	Releases Level = 2
-	// Checks adds the checks that laptops can make only once nearly all of them do. docs/contributors/upgrades.md lists them.
+	// Checks adds the checks that laptops can make only once nearly all of them do. docs/formats.md lists them.
 	Checks Level = 3
-	// Fourth adds the rules that bind every writer, and their formats. docs/contributors/upgrades.md lists them.
+	// Fourth adds the rules that bind every writer, and their formats. docs/formats.md lists them.
 	Fourth Level = 4
 )
 

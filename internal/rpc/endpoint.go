@@ -1,4 +1,3 @@
-// Package rpc makes reliable calls of any size up to MaxMessage between nodes, on mesh datagrams.
 package rpc
 
 import (

@@ -6,7 +6,7 @@ import (
 	"keyroute.example/keyroute/mesh/pace"
 )
 
-// The wire format is described in docs/contributors/transport-wire.md.
+// The package's comment has the wire format.
 
 type kind uint8
 

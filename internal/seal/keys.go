@@ -1,5 +1,3 @@
-// Package seal holds all encryption of members' data: names, records and contents. Only gateways
-// import it.
 package seal
 
 import (

@@ -127,7 +127,7 @@ func transplant(dir, own, donor string) error {
 }
 
 // plantBlocks gives each stopped host, by key and directory, about a full disk's number of valid blocks of
-// one byte, each on all its holders. It writes the files as docs/contributors/volumes.md gives them, since a store would sync each.
+// one byte, each on all its holders. It writes the files as package block/store gives them, since a store would sync each.
 func plantBlocks(view roster.View, dirs map[identity.Key]string, writer identity.Secret, member identity.Key) error {
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))

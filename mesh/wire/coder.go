@@ -1,5 +1,3 @@
-// Package wire holds every format that the mesh sends. Integers are big-endian. Each decoder reads a
-// bounded number of bounded fields and rejects trailing bytes.
 package wire
 
 import (

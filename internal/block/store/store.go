@@ -1,4 +1,3 @@
-// Package store keeps a host's blocks on its disk.
 package store
 
 import (

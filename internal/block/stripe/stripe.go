@@ -1,12 +1,3 @@
-// Package stripe lays up to 8 MiB of an upload out on a group of volumes, so that it can be read from many lines, and
-// while some of them sleep.
-//
-// A stripe's chunks are dealt to 16 slices in turn, so one round of dealing makes a column. Each slice is an ordinary
-// block, with three copies in a volume of its own. Rows of Reed-Solomon code lie on further laptops. Any 16 slices or
-// rows give back the others, column by column, so no range costs much more than its own bytes.
-//
-// The writer sends only the slices, and a manifest with the signed header of every slice and row. So hosts can make a
-// row, or a slice that is lost, and others can check it like any block.
 package stripe
 
 import (

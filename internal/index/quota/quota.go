@@ -1,4 +1,3 @@
-// Package quota says how much of a host's index one owner may take.
 package quota
 
 import (

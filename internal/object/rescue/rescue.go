@@ -1,5 +1,5 @@
 // Package rescue is what a member's device does when laptops are lost. It gathers found records into files, shows
-// those as read-only buckets, and restores the member's buckets from them. docs/contributors/restores.md has the rules.
+// those as read-only buckets, and restores the member's buckets from them. docs/contributors/successors.md has the rules.
 package rescue
 
 import (

@@ -1,5 +1,3 @@
-// Package conn is the HTTP side of a gateway: its connections, the bodies that come over them, and the signs of life
-// that keep a client waiting. It knows nothing of S3's operations.
 package conn
 
 import (
