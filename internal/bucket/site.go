@@ -17,7 +17,7 @@ import (
 var (
 	// ErrUnrestored lasts until the owner acts.
 	ErrUnrestored = fmt.Errorf("%w: the laptops that kept this are lost, and `keyroute rescue restore` "+
-		"has not finished",
+		"has not finished, or ran on a device that is now revoked",
 		ErrUnavailable)
 	errLeft = fmt.Errorf("%w: a restore began during the write, and may lack it", ErrUnavailable)
 )

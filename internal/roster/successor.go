@@ -153,9 +153,15 @@ func Uses(view View, member identity.Key, id Hash) bool {
 	return slices.ContainsFunc(view.Left(member), func(d Departure) bool { return d.Successor == id })
 }
 
-// HasRestored reports whether any device of a member has finished a restore into a successor.
+// HasRestored reports whether a member has finished a restore into a successor.
+//
+// A device's word has no date, so a thief could sign it after the revocation, and the buckets would seem not to exist. It
+// therefore counts only while the device is admitted. To let go takes the phrase, and so counts for good.
 func HasRestored(view View, member identity.Key, id Hash) bool {
-	return slices.ContainsFunc(view.Left(member), func(d Departure) bool { return d.Restored && d.Successor == id })
+	return slices.Contains(view.LetGo(member), id) || slices.ContainsFunc(view.Left(member), func(d Departure) bool {
+		_, admitted := view.Device(d.Device)
+		return d.Restored && d.Successor == id && admitted
+	})
 }
 
 // GivenUp reports whether a member has let go of all that they have in one partition of an index, or has forfeited it.

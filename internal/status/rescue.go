@@ -126,7 +126,7 @@ func (a *Advice) sayRestore() {
 	now := a.Situation
 	switch {
 	case now.Unfinished:
-		a.say(Trouble, "A restore has begun, and some of your buckets refuse requests until "+
+		a.say(Trouble, "A restore has begun, or was made on a device that is now revoked. Some of your buckets refuse requests until "+
 			"`keyroute rescue restore` has finished.")
 	case now.Restorable:
 		a.say(Trouble, "Members have started a successor. `keyroute rescue restore` brings your buckets back there, "+

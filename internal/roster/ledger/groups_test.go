@@ -235,10 +235,8 @@ func TestOneManagerCannotSwellTheRoster(t *testing.T) {
 	w.managedBy("m1 m2 m3")
 }
 
-func TestARemovedManagerCannotMoveAGroupsBucketsToASuccessor(t *testing.T) {
-	if knownbug.Open(t, "revoked-device-leaves", `the group has left`) {
-		return
-	}
+// forgeRestore has a removed manager sign that the group has left for a successor, and has been restored there.
+func forgeRestore(t *testing.T) (*world, roster.Successor) {
 	w, first := choirWorld(t)
 	office := w.Office(key("choir"), key("m2"))
 	removed := secret("m2-pc").Derive(office[:])
@@ -247,7 +245,20 @@ func TestARemovedManagerCannotMoveAGroupsBucketsToASuccessor(t *testing.T) {
 	s := w.propose(7)
 	w.back(s, "m2-pc m14-pc m15-pc")
 	w.add(statement.NewLeft(w.cooperative, removed, key("choir"), s.ID), statement.NewRestored(w.cooperative, removed, key("choir"), s.ID))
-	if roster.Uses(w, key("choir"), s.ID) {
-		t.Errorf("the group has left, and counts as restored: %v", roster.HasRestored(w, key("choir"), s.ID))
+	return w, s
+}
+
+func TestARemovedManagerCannotHaveAGroupCountAsRestored(t *testing.T) {
+	if w, s := forgeRestore(t); roster.HasRestored(w, key("choir"), s.ID) {
+		t.Error("the group counts as restored")
+	}
+}
+
+func TestARemovedManagerCannotMoveAGroupsBucketsToASuccessor(t *testing.T) {
+	if knownbug.Open(t, "revoked-device-leaves", `the group has left`) {
+		return
+	}
+	if w, s := forgeRestore(t); roster.Uses(w, key("choir"), s.ID) {
+		t.Error("the group has left")
 	}
 }

@@ -239,6 +239,17 @@ func (f *succession) addReleases(c *candidate) {
 	}
 }
 
+// restoresUndone is a device's word for those restores of its member's that count now, and would not in a later state.
+func (s *State) restoresUndone(after *State, device identity.Secret) (words []statement.Statement) {
+	member, _ := s.Owner(device.Key())
+	for _, d := range s.Left(member) {
+		if d.Device == device.Key() && roster.HasRestored(s, member, d.Successor) && !roster.HasRestored(after, member, d.Successor) {
+			words = append(words, statement.NewRestored(s.cooperative, device, member, d.Successor))
+		}
+	}
+	return words
+}
+
 // Successors implements View.
 func (s *State) Successors() []roster.Successor { return s.succession.successors }
 

@@ -139,6 +139,28 @@ func TestOnlyThePhraseLetsGoAndOnlyOfEarlierIndexes(t *testing.T) {
 	}
 }
 
+func TestATrueRestoreOutlastsTheRevocationOfItsDevice(t *testing.T) {
+	for _, how := range []string{"upheld", "let go", "neither"} {
+		w := newWorld(t, 4, 4)
+		w.add(w.claim("m0", "m0-tablet", ""))
+		s := w.propose(1)
+		w.back(s, "m0-pc m1-pc m2-pc")
+		w.leaveFor(s, "m0-pc")
+		w.leaveFor(s, "m0-tablet")
+		w.restored(s, "m0-tablet")
+		switch how {
+		case "upheld":
+			w.addSigned(w.Upholding(secret("m0-pc"), w.revoke("m0", "m0-tablet")))
+		case "let go":
+			w.add(statement.NewLetGo(w.cooperative, recovery("m0"), key("m0"), s.ID))
+		}
+		w.add(w.revoke("m0", "m0-tablet"))
+		if counts := roster.HasRestored(w.newNode(), key("m0"), s.ID); counts == (how == "neither") {
+			t.Errorf("%s: the restore counts: %v", how, counts)
+		}
+	}
+}
+
 func TestVotesForSuccessorsAreBoundedAndPushOutNoneInUse(t *testing.T) {
 	w := newWorld(t, 4, 4)
 	w.add(w.claim("m0", "m0-stolen", ""))

@@ -41,12 +41,18 @@ func (s *State) Final() bool {
 
 // Upholding returns statements that revoke a member's devices or change their keys. If those would undo the last
 // settlement, as they can if they leave it no witness, the device that makes the change signs and witnesses it.
+// It also signs for any restore that they would undo.
 func (s *State) Upholding(device identity.Secret, change ...statement.Statement) ([]statement.Statement, error) {
 	fresh, err := s.unseen(change)
-	if err != nil || s.Round() == 0 || s.with(fresh).settled.head == s.settled.head {
+	if err != nil {
 		return change, err
 	}
+	after := s.with(fresh)
+	change = slices.Concat(change, s.restoresUndone(after, device))
+	if s.Round() == 0 || after.settled.head == s.settled.head {
+		return change, nil
+	}
 	member, _ := s.Owner(device.Key())
-	return append(slices.Clip(change), statement.NewBallot(s.cooperative, device, member,
+	return append(change, statement.NewBallot(s.cooperative, device, member,
 		statement.Ballot{Motion: s.settled.head, Seen: true})), nil
 }
