@@ -18,6 +18,7 @@ var (
 	kinds   = flag.String("lies", string(Forges), `the kinds to play, as in "forgets,forks", or "all"`)
 	seconds = flag.Int("lie-seconds", 45, "how long the laptop lies")
 	scene   = flag.String("lie-scene", "swaps", "the checker's scene")
+	homes   = flag.Int("lie-homes", 10, "how many homes the cooperative has")
 )
 
 const root = "../../.."
@@ -65,7 +66,7 @@ func TestOneLyingSeatChangesNoAnswer(t *testing.T) {
 		}
 		t.Run(string(kind), func(t *testing.T) {
 			tally := filepath.Join(t.TempDir(), "lies")
-			command := exec.CommandContext(t.Context(), checker, "-altered", "h0", "-founders", "10", "-pauses", "3",
+			command := exec.CommandContext(t.Context(), checker, "-altered", "h0", "-founders", fmt.Sprint(*homes), "-pauses", "3",
 				"-generation", "-1", "-seconds", fmt.Sprint(*seconds), *scene)
 			command.Env = append(os.Environ(), "KEYROUTE="+honest, "KEYROUTE_ALTERED="+altered, KindVariable+"="+string(kind),
 				fmt.Sprint(SecondsVariable, "=", *seconds), StolenVariable+"=../../g0/node", TallyVariable+"="+tally)
