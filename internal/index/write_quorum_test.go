@@ -188,3 +188,16 @@ func TestOneOfFiveSeatsThatForgetsAWriteMakesNoReadStale(t *testing.T) {
 		s.readPastAForgetfulSeat(writers["a plain write"])
 	})
 }
+
+func TestALyingProposerGetsNoThreeSeatsWhileFourHomesAreAwake(t *testing.T) {
+	if knownbug.Open(t, "one-liar-among-five", "a seat has voted for three") {
+		return
+	}
+	play(t, indextest.Options{Homes: 4}, func(s scene) {
+		s.widen(4)
+		l := s.corrupt()
+		if _, voted := l.decide(l.recruit(l.honest)); voted {
+			s.t.Fatal("a seat has voted for three")
+		}
+	})
+}
