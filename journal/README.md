@@ -163,6 +163,7 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 |---|---|---|
 | [The first morning](first-morning.md) | 0.7 | open |
 | [One bucket with 300 writes a second](hot-bucket-writes.md) | 0.7 | open |
+| [What rules and refusals can still do against an altered program](liars-last-pass.md) | 0.7 | open |
 | [When a refusal is certain, and a revocation that needs no disk](access-refusals.md) | 0.2 | current |
 | [A change of seats under a stream of writes](change-under-writes.md) | 0.7 | current |
 | [Tests that changed with 0.5, and a second reader's verdict](changed-tests-0.5.md) | 0.5 | current |
@@ -413,6 +414,7 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 
 | Entry | Release | Status |
 |---|---|---|
+| [What rules and refusals can still do against an altered program](liars-last-pass.md) | 0.7 | open |
 | [Tests that were changed with the rules on releases and the roster](changed-tests-0.7-releases.md) | 0.7 | current |
 | [A bucket that outlives its owner](groups.md) | 0.7 | current |
 | [Mandates and deputies](mandates-and-deputies.md) | 0.7 | current |

@@ -150,6 +150,9 @@ func TestOneMemberLeavesOthersRoomToShutDevicesOut(t *testing.T) {
 				s.t.Fatalf("%d devices of member %d are listed", shut, i)
 			}
 		}
+		if shut := s.revokeMany("one too many", 1); shut > 0 {
+			s.t.Error("a full epoch says that it has shut a device out")
+		}
 		sleeper := s.Seats()[0]
 		sleeper.Sleep()
 		s.replaced(time.Minute, sleeper)
