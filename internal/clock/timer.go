@@ -5,8 +5,7 @@ import (
 	"os"
 	"time"
 
-	"keyroute.example/keyroute/internal/codec"
-	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/statefile"
 	"keyroute.example/keyroute/internal/wake"
 )
 
@@ -29,9 +28,7 @@ type progress struct {
 // OpenTimer reads how far the last wait had come.
 func OpenTimer(path string) *Timer {
 	t := &Timer{path: path}
-	if raw, err := safefile.ReadChecked(path); err == nil && codec.Unmarshal(raw, &t.saved) != nil {
-		t.saved = progress{}
-	}
+	_, _ = statefile.Load(path, &t.saved) // or the wait starts again
 	return t
 }
 
@@ -51,7 +48,7 @@ func (t *Timer) Wait(ctx context.Context, turn uint64, length time.Duration) boo
 			break
 		}
 		t.saved = progress{Turn: turn, Waited: waited}
-		_ = safefile.WriteChecked(t.path, codec.Marshal(t.saved)) // the wait is then longer after a restart
+		_ = statefile.Save(t.path, t.saved) // the wait is then longer after a restart
 		if !live {
 			return false
 		}

@@ -3,14 +3,13 @@ package index
 import (
 	"context"
 	"errors"
-	"io/fs"
 	"os"
 	"time"
 
-	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/statefile"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -33,13 +32,10 @@ type storedMark struct {
 // RecallMarks reads the file that KeepMarks has written, and must come before any request. If that fails, the device
 // only knows less, as a new one does.
 func (c *Client) RecallMarks(path string) error {
-	data, err := safefile.ReadChecked(path)
-	if errors.Is(err, fs.ErrNotExist) { // its owner may have deleted it, to accept older answers
-		return errors.Join(safefile.Remove(slotsPath(path)), safefile.Remove(grantsPath(path)))
-	}
 	var stored storedMarks
-	if err == nil {
-		err = codec.Unmarshal(data, &stored)
+	state, err := statefile.Load(path, &stored)
+	if state == statefile.Absent { // its owner may have deleted it, to accept older answers
+		return errors.Join(safefile.Remove(slotsPath(path)), safefile.Remove(grantsPath(path)))
 	}
 	if err != nil {
 		return err
@@ -72,14 +68,8 @@ type storedGrants map[roster.Hash][]record.Item
 func grantsPath(marksPath string) string { return marksPath + ".grants" }
 
 func (c *Client) recallGrants(path string) error {
-	data, err := safefile.ReadChecked(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	}
 	var stored storedGrants
-	if err == nil {
-		err = codec.Unmarshal(data, &stored)
-	}
+	_, err := statefile.Load(path, &stored)
 	for id, policies := range stored {
 		for _, policy := range policies {
 			c.For(id).grants.Add(policy.Key.Bucket, policy)
@@ -99,7 +89,7 @@ func (f *family) storeGrants(path string) {
 		all[id] = client.grants.Values()
 	}
 	f.mu.Unlock()
-	if safefile.WriteChecked(path, codec.Marshal(all)) != nil {
+	if statefile.Save(path, all) != nil {
 		f.granted.Store(true)
 	}
 }
@@ -110,7 +100,7 @@ func (c *Client) KeepMarks(ctx context.Context, path string) {
 	f := c.family
 	store := func() {
 		f.storeGrants(grantsPath(path))
-		if f.marked.Swap(false) && safefile.WriteChecked(path, codec.Marshal(f.allMarks())) != nil {
+		if f.marked.Swap(false) && statefile.Save(path, f.allMarks()) != nil {
 			f.marked.Store(true)
 		}
 	}

@@ -9,9 +9,8 @@ import (
 	"slices"
 	"time"
 
-	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/roster"
-	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/statefile"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -24,10 +23,7 @@ const (
 
 // HeardRevocations lists the member's revoked devices whose revocation has reached a laptop.
 func HeardRevocations(dir string) (devices []identity.Key) {
-	data, err := safefile.ReadChecked(filepath.Join(dir, heardFile))
-	if err != nil || codec.Unmarshal(data, &devices) != nil {
-		return nil // the node asks again
-	}
+	_, _ = statefile.Load(filepath.Join(dir, heardFile), &devices) // or the node asks again
 	return devices
 }
 
@@ -48,7 +44,7 @@ func (n *Node) noteHeardRevocations(ctx context.Context) error {
 			wake.After(ctx, heardRetry)
 		default:
 			heard = revoked
-			if err := safefile.WriteChecked(filepath.Join(n.Dir, heardFile), codec.Marshal(heard)); err != nil {
+			if err := statefile.Save(filepath.Join(n.Dir, heardFile), heard); err != nil {
 				n.Log.Warn("could not note that a laptop has heard of a revocation", "error", err)
 			}
 		}

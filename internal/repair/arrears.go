@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/statefile"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -170,13 +171,13 @@ func (s *Service) saveArrears(o outlook) {
 	a.unsaved = false
 	a.mu.Unlock()
 	if unsaved {
-		s.save(s.arrearsPath(), debts)
+		statefile.Keep(s.cfg.Log, s.arrearsPath(), debts)
 	}
 }
 
 func (s *Service) loadArrears() {
 	s.arrears.tried, s.arrears.accused = map[holding]time.Time{}, map[holding]time.Time{}
-	if load(s.arrearsPath(), &s.arrears.debts); s.arrears.debts == nil {
+	if statefile.Recall(s.cfg.Log, s.arrearsPath(), &s.arrears.debts); s.arrears.debts == nil {
 		s.arrears.debts = map[holding]debt{}
 	}
 }

@@ -13,6 +13,7 @@ import (
 	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/internal/statefile"
 	"keyroute.example/keyroute/internal/wake"
 )
 
@@ -51,28 +52,28 @@ type collector struct {
 func (s *Service) collect(ctx context.Context) {
 	c := collector{Service: s}
 	cursor, heard := filepath.Join(s.cfg.Dir, "collect.v1"), filepath.Join(s.cfg.Dir, "consents.v1")
-	load(cursor, &c.visit)
-	load(heard, &c.consents)
+	statefile.Recall(s.cfg.Log, cursor, &c.visit)
+	statefile.Recall(s.cfg.Log, heard, &c.consents)
 	c.visit = max(c.visit, c.consents.Visit) // the cursor may have been lost
 	failures := filepath.Join(s.cfg.Dir, "uncollected.v1")
-	load(failures, &c.failed)
+	statefile.Recall(s.cfg.Log, failures, &c.failed)
 	s.uncollected.Store(c.stopped())
 	timer := clock.OpenTimer(filepath.Join(s.cfg.Dir, "collect-wait.v1"))
 	for timer.Wait(ctx, c.visit, c.visitGap()) {
 		c.visit++
-		s.save(cursor, c.visit)
+		statefile.Keep(s.cfg.Log, cursor, c.visit)
 		before, hadNone := c.failed, c.consents.isEmpty()
 		began := clock.Now()
 		c.visitGroup(ctx)
 		c.consents.Awake += c.visitGap() + min(began.Awake(), longestVisit)
 		if !hadNone || !c.consents.isEmpty() {
-			s.save(heard, c.consents)
+			statefile.Keep(s.cfg.Log, heard, c.consents)
 		}
 		if ctx.Err() != nil {
 			return // the counts are those of only part of a visit
 		}
 		if !maps.Equal(before, c.failed) {
-			s.save(failures, c.failed)
+			statefile.Keep(s.cfg.Log, failures, c.failed)
 		}
 		s.uncollected.Store(c.stopped())
 	}

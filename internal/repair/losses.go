@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/statefile"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -77,7 +78,7 @@ func (s *Service) saveLosses() {
 	s.losses.unsaved = false
 	s.losses.mu.Unlock()
 	if unsaved {
-		s.save(s.lossesPath(), file)
+		statefile.Keep(s.cfg.Log, s.lossesPath(), file)
 	}
 }
 

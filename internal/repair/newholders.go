@@ -10,6 +10,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/placement"
+	"keyroute.example/keyroute/internal/statefile"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -43,6 +44,6 @@ func (s *Service) notePastHolders(o outlook, held map[block.Volume]censusEntry) 
 	}
 	if !maps.EqualFunc(holders, s.pastHolders, slices.Equal) {
 		s.pastHolders = holders
-		s.save(s.pastHoldersPath(), holders)
+		statefile.Keep(s.cfg.Log, s.pastHoldersPath(), holders)
 	}
 }

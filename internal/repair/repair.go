@@ -32,6 +32,7 @@ import (
 	"keyroute.example/keyroute/internal/repair/verdict"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/internal/statefile"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -120,9 +121,9 @@ func Open(cfg Config) *Service {
 		Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Day: time.Duration(cfg.Timers.Generation),
 		Read: s.readToSend, Sent: s.meters.noteSent, Capped: cfg.Capped,
 	})
-	load(s.lossesPath(), &s.losses.file)
-	load(s.shortPath(), &s.short.file)
-	load(s.pastHoldersPath(), &s.pastHolders)
+	statefile.Recall(s.cfg.Log, s.lossesPath(), &s.losses.file)
+	statefile.Recall(s.cfg.Log, s.shortPath(), &s.short.file)
+	statefile.Recall(s.cfg.Log, s.pastHoldersPath(), &s.pastHolders)
 	s.loadDamage()
 	s.loadUnresponsive()
 	s.loadArrears()

@@ -17,6 +17,7 @@ import (
 	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/internal/statefile"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/budget"
 	"keyroute.example/keyroute/mesh/identity"
@@ -75,7 +76,7 @@ type turn struct {
 // a volume's holders were all removed together, nobody else knows that it has any. So every host asks them.
 func (s *Service) salvage(ctx context.Context) {
 	path, file := filepath.Join(s.cfg.Dir, "removed.v1"), salvageFile{}
-	if load(path, &file); file.Missed == nil {
+	if statefile.Recall(s.cfg.Log, path, &file); file.Missed == nil {
 		file.Missed = map[identity.Key]int{}
 	}
 	turns, rosters := map[identity.Key]turn{}, s.rosters.Load()
@@ -127,7 +128,7 @@ func (s *Service) salvage(ctx context.Context) {
 			turns[laptop] = t
 		})
 		if s.short.calledAll(o); len(due) > 0 || len(file.Missed) != known {
-			s.save(path, file)
+			statefile.Keep(s.cfg.Log, path, file)
 		}
 		for _, t := range turns {
 			if t.at.After(time.Now()) && t.at.Before(next) {

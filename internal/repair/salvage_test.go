@@ -11,6 +11,7 @@ import (
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/repair/transfer"
 	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/internal/statefile"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -94,7 +95,7 @@ func TestALaptopThatWasOnceGivenUpIsSalvagedAgain(t *testing.T) {
 				c.roster.Remove(r[0].Key)
 				for _, h := range r[1:] {
 					h.kill()
-					h.save(filepath.Join(h.cfg.Dir, "removed.v1"), salvageFile{Missed: map[identity.Key]int{r[0].Key: giveUpCalls}})
+					statefile.Keep(h.cfg.Log, filepath.Join(h.cfg.Dir, "removed.v1"), salvageFile{Missed: map[identity.Key]int{r[0].Key: giveUpCalls}})
 					h.start()
 				}
 				if time.Sleep(time.Minute); seen {

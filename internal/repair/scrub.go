@@ -12,9 +12,8 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/store"
-	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/repair/queue"
-	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/statefile"
 	"keyroute.example/keyroute/internal/wake"
 )
 
@@ -125,7 +124,7 @@ func (s *Service) damagePath() string { return filepath.Join(s.cfg.Dir, "damaged
 
 func (s *Service) loadDamage() {
 	var file damageFile
-	load(s.damagePath(), &file)
+	statefile.Recall(s.cfg.Log, s.damagePath(), &file)
 	for _, ref := range file.Blocks {
 		s.stock.setDamaged(ref, true)
 		s.rot.note(ref)
@@ -140,7 +139,7 @@ func (s *Service) keepDamage(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		case <-s.damageNews:
-			s.save(s.damagePath(), damageFile{s.stock.damage()})
+			statefile.Keep(s.cfg.Log, s.damagePath(), damageFile{s.stock.damage()})
 		}
 	}
 }
@@ -205,7 +204,7 @@ func (s *Service) scrubStore(ctx context.Context, of scrubbed) {
 	period, path := time.Duration(s.cfg.Timers.Scrub), filepath.Join(s.cfg.Dir, of.cursor)
 	step := min(max(period/scrubSteps, minScrubStep), maxScrubStep)
 	var cursor scrubCursor
-	load(path, &cursor)
+	statefile.Recall(s.cfg.Log, path, &cursor)
 	timer, savedAt, saved := time.NewTimer(step/2+rand.N(step)), time.Now(), cursor
 	defer timer.Stop()
 	for credit := 0.0; ctx.Err() == nil; {
@@ -219,7 +218,7 @@ func (s *Service) scrubStore(ctx context.Context, of scrubbed) {
 			timer.Reset(step)
 		}
 		if cursor != saved && (ctx.Err() != nil || time.Since(savedAt) > saveScrubEvery) {
-			s.save(path, cursor)
+			statefile.Keep(s.cfg.Log, path, cursor)
 			savedAt, saved = time.Now(), cursor
 		}
 	}
@@ -251,23 +250,4 @@ func (s *Service) scrubSome(ctx context.Context, of scrubbed, cursor *scrubCurso
 		*cursor = scrubCursor{Volume: cursor.Volume + 1}
 	}
 	return min(credit, 0)
-}
-
-// load reads a file that save wrote, and reports whether it could. Every such file is safe to lose.
-func load[T any](path string, into *T) bool {
-	var value T
-	raw, err := safefile.ReadChecked(path)
-	if err != nil || codec.Unmarshal(raw, &value) != nil {
-		return false
-	}
-	*into = value
-	return true
-}
-
-func (s *Service) save(path string, value any) bool {
-	err := safefile.WriteChecked(path, codec.Marshal(value))
-	if err != nil {
-		s.cfg.Log.Warn("cannot save the progress of repair", "err", err)
-	}
-	return err == nil
 }

@@ -10,6 +10,7 @@ import (
 	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/statefile"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -305,7 +306,7 @@ func (s *Service) saveShortfall() {
 	f.unsaved = false
 	f.mu.Unlock()
 	if unsaved {
-		s.save(s.shortPath(), file)
+		statefile.Keep(s.cfg.Log, s.shortPath(), file)
 	}
 }
 

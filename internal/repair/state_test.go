@@ -10,6 +10,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block/fixture"
 	"keyroute.example/keyroute/internal/codec"
+	"keyroute.example/keyroute/internal/statefile"
 )
 
 // rotState changes a value in one of a stopped host's files of state.
@@ -34,7 +35,7 @@ func TestARottenCountOfVisitsDoesNotShortenTheGracePeriod(t *testing.T) {
 		time.Sleep(time.Minute)
 		h.kill()
 		var visit uint64
-		load(filepath.Join(h.dir, "repair", "collect.v1"), &visit)
+		statefile.Load(filepath.Join(h.dir, "repair", "collect.v1"), &visit)
 		h.rotState("collect.v1", visit, visit|4)
 		h.start()
 		c.await(2*collectTime, "collection", func() bool { return !h.has(b) })
@@ -49,7 +50,7 @@ func TestStateOfEarlierReleasesIsRead(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "scrub.v1")
 	want, got := scrubCursor{Volume: 300, Next: 7}, scrubCursor{}
 	fixture.Must(t, os.WriteFile(path, codec.Marshal(want), 0o600))
-	if !load(path, &got) || got != want {
+	if state, _ := statefile.Load(path, &got); state != statefile.Present || got != want {
 		t.Errorf("got %v", got)
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/rpc"
+	"keyroute.example/keyroute/internal/statefile"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -110,12 +111,12 @@ func (s *Service) saveUnresponsive(o outlook) {
 	k.unsaved = false
 	k.mu.Unlock()
 	if unsaved {
-		s.save(s.unresponsivePath(), hosts)
+		statefile.Keep(s.cfg.Log, s.unresponsivePath(), hosts)
 	}
 }
 
 func (s *Service) loadUnresponsive() {
-	if load(s.unresponsivePath(), &s.unresponsiveHosts.hosts); s.unresponsiveHosts.hosts == nil {
+	if statefile.Recall(s.cfg.Log, s.unresponsivePath(), &s.unresponsiveHosts.hosts); s.unresponsiveHosts.hosts == nil {
 		s.unresponsiveHosts.hosts = map[identity.Key]neglect{}
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/statefile"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
@@ -94,8 +95,7 @@ type Meter struct {
 // Open reads the counts, and answers the home's other laptops. Without a readable file the month starts at zero.
 func Open(cfg Config) *Meter {
 	m := &Meter{cfg: cfg}
-	data, err := safefile.ReadChecked(cfg.Path)
-	if err != nil || json.Unmarshal(data, &m.laptops) != nil || m.laptops == nil {
+	if _, _ = statefile.LoadJSON(cfg.Path, &m.laptops); m.laptops == nil {
 		m.laptops = map[identity.Key]Month{}
 	}
 	monthMethod.Handle(cfg.Endpoint, func(_ context.Context, from identity.Key, _ struct{}) (Month, error) {

@@ -12,6 +12,7 @@ import (
 	"keyroute.example/keyroute/internal/quota"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/statefile"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -31,13 +32,12 @@ type holdings struct {
 
 func loadHoldings(path string) *holdings {
 	h := &holdings{path: path, changed: make(chan struct{}, 1)}
-	raw, _ := safefile.ReadChecked(path) // a damaged file counts as missing
-	if codec.Unmarshal(raw, &h.bytes) == nil && h.bytes != nil {
+	if state, _ := statefile.Load(path, &h.bytes); state == statefile.Present && h.bytes != nil {
 		return h
 	}
 	h.bytes = map[identity.Key]map[identity.Key]block.Holding{}
-	var live map[identity.Key]map[identity.Key]int64 // as releases up to 0.4 wrote it
-	if codec.Unmarshal(raw, &live) == nil {
+	var live map[identity.Key]map[identity.Key]int64                         // as releases up to 0.4 wrote it
+	if state, _ := statefile.Load(path, &live); state == statefile.Present { // or the hosts report again
 		for member, hosts := range live {
 			for host, bytes := range hosts {
 				h.set(member, host, block.Holding{Live: bytes})

@@ -14,10 +14,9 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"keyroute.example/keyroute/internal/block"
-	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/quota"
 	"keyroute.example/keyroute/internal/roster"
-	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/statefile"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -53,9 +52,7 @@ func (p *peak) raise(bytes int64) {
 
 // loadPeak starts from what earlier runs have seen.
 func (s *Server) loadPeak() {
-	if raw, err := safefile.ReadChecked(s.cfg.PeakQuota); err == nil {
-		_ = codec.Unmarshal(raw, &s.peak.bytes) // or the other hosts tell it
-	}
+	_, _ = statefile.Load(s.cfg.PeakQuota, &s.peak.bytes) // or the other hosts tell it
 }
 
 // seeQuota notes the quota that is in force. Part of a roster can give one that never was.
@@ -70,7 +67,7 @@ func (s *Server) keepPeak(ctx context.Context) {
 	for saved := int64(0); wake.After(ctx, usageLife); {
 		s.seeQuota()
 		peak := s.peak.get()
-		if peak != saved && s.cfg.PeakQuota != "" && safefile.WriteChecked(s.cfg.PeakQuota, codec.Marshal(peak)) == nil {
+		if peak != saved && s.cfg.PeakQuota != "" && statefile.Save(s.cfg.PeakQuota, peak) == nil {
 			saved = peak
 		}
 	}

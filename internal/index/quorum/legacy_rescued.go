@@ -7,9 +7,8 @@ import (
 	"context"
 	"fmt"
 
-	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/index/wire"
-	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/statefile"
 	"keyroute.example/keyroute/internal/wake"
 )
 
@@ -25,8 +24,7 @@ type pastRescue struct {
 // only knows less, as a new one does.
 func (d *Directory) RecallRescues(path string) {
 	var stored wire.Rescues
-	data, err := safefile.ReadChecked(path)
-	if err != nil || codec.Unmarshal(data, &stored) != nil {
+	if state, _ := statefile.Load(path, &stored); state != statefile.Present {
 		return
 	}
 	d.rescues = map[uint16]*pastRescue{}

@@ -18,8 +18,8 @@ import (
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
-	"keyroute.example/keyroute/internal/safefile"
 	"keyroute.example/keyroute/internal/seal"
+	"keyroute.example/keyroute/internal/statefile"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 	"keyroute.example/keyroute/mesh/pace"
@@ -80,10 +80,7 @@ type Service struct {
 // New reads the device's file. One that is missing or damaged costs only reminders.
 func New(c Config) *Service {
 	s := &Service{Config: c, sent: make(chan struct{}, 1)}
-	data, err := safefile.ReadChecked(c.File)
-	if err == nil {
-		_ = codec.Unmarshal(data, &s.memory)
-	}
+	_, _ = statefile.Load(c.File, &s.memory)
 	return s
 }
 
@@ -96,7 +93,7 @@ func (s *Service) remember(list *[]letter, letters ...letter) error {
 		return slices.ContainsFunc(letters, replaces) || old.age() > 2*noteLife
 	}
 	*list = append(slices.DeleteFunc(*list, outdated), letters...)
-	return safefile.WriteChecked(s.File, codec.Marshal(s.memory))
+	return statefile.Save(s.File, s.memory)
 }
 
 func (s *Service) recall(list *[]letter) []letter {

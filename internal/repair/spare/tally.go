@@ -15,6 +15,7 @@ import (
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/statefile"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -91,7 +92,7 @@ type account struct {
 func newTally(cfg Config) *tally {
 	t := &tally{Config: cfg, wake: make(chan struct{}, 1), saved: time.Now()}
 	var file tallyFile
-	if raw, err := safefile.ReadChecked(t.path()); err == nil && codec.Unmarshal(raw, &file) == nil {
+	if statefile.Recall(cfg.Log, t.path(), &file) == statefile.Present {
 		t.Ration, t.Complete, t.Count = file.Ration, file.Complete, file.Count
 	}
 	t.Accounts = map[identity.Key]*account{}

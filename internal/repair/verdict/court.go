@@ -11,8 +11,6 @@ package verdict
 
 import (
 	"context"
-	"errors"
-	"io/fs"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
@@ -21,11 +19,10 @@ import (
 	"time"
 
 	"keyroute.example/keyroute/internal/clock"
-	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/presence"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
-	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/statefile"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -103,14 +100,7 @@ func Open(cfg Config) *Court {
 	}
 	c.vigil = newVigil(c.cfg.Wall, min(longestStir, stirTicks*c.tick()))
 	var state saved
-	raw, err := safefile.ReadChecked(cfg.Path)
-	if err == nil {
-		err = codec.Unmarshal(raw, &state)
-	}
-	if err != nil && !errors.Is(err, fs.ErrNotExist) {
-		cfg.Log.Warn("counting other hosts' silence from zero", "err", err)
-		state = saved{}
-	}
+	statefile.Recall(cfg.Log, cfg.Path, &state) // or other hosts' silence counts from zero
 	for _, w := range state.Watches {
 		c.watches[w.Beat.Host] = &w
 	}
@@ -267,7 +257,7 @@ func (c *Court) save() {
 	}
 	c.dirty, c.savedAt = false, time.Now()
 	c.mu.Unlock()
-	if err := safefile.WriteChecked(c.cfg.Path, codec.Marshal(state)); err != nil {
+	if err := statefile.Save(c.cfg.Path, state); err != nil {
 		c.cfg.Log.Warn("cannot save the counts of other hosts' silence", "err", err)
 	}
 }

@@ -15,6 +15,7 @@ import (
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/statefile"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh"
 	"keyroute.example/keyroute/mesh/identity"
@@ -71,9 +72,7 @@ func Run(ctx context.Context, c Config) error {
 	tick, changed := min(maxTick, max(week/10, pause)), make(chan struct{}, 1)
 	c.Store.Watch(func(roster.View) { wake.Signal(changed) })
 	var p progress
-	if data, err := safefile.ReadChecked(path); err != nil || json.Unmarshal(data, &p) != nil {
-		p = progress{} // the week starts again
-	}
+	_, _ = statefile.LoadJSON(path, &p) // or the week starts again
 	ticker := time.NewTicker(tick)
 	defer ticker.Stop()
 	var terms insister

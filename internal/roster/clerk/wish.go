@@ -9,6 +9,7 @@ import (
 	"keyroute.example/keyroute/internal/roster/ledger"
 	"keyroute.example/keyroute/internal/roster/statement"
 	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/statefile"
 )
 
 const (
@@ -80,8 +81,7 @@ func (i *insister) check(c Config, ran time.Duration) error {
 func (i *insister) standingWish(dir string, ran time.Duration, given Wish) Wish {
 	path := filepath.Join(dir, wishFile)
 	var wish Wish
-	data, err := safefile.ReadChecked(path)
-	if err != nil || json.Unmarshal(data, &wish) != nil {
+	if state, _ := statefile.LoadJSON(path, &wish); state != statefile.Present {
 		*i = insister{}
 		return given
 	}

@@ -9,6 +9,7 @@ import (
 	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/safefile"
+	"keyroute.example/keyroute/internal/statefile"
 	"keyroute.example/keyroute/internal/wake"
 )
 
@@ -44,8 +45,7 @@ type file struct {
 func Open(path string, day func() time.Duration) *Tracker {
 	t := &Tracker{path: path, day: day, changed: make(chan struct{}, 1), looked: clock.Now()}
 	var f file
-	data, err := safefile.ReadChecked(path)
-	if err == nil && json.Unmarshal(data, &f) == nil {
+	if state, _ := statefile.LoadJSON(path, &f); state == statefile.Present {
 		t.diary = f.Diary
 		// Only the date shows how long the laptop was off. One that has gone back may hide any absence.
 		t.diary.Absent(t.days(time.Since(f.Saved).Abs()))
