@@ -74,7 +74,7 @@ The tester wrote the second, which caught 9 of 9 planted violations. Counts are 
 | P60 | not checked: it needs a plan forged by an altered program |
 | P61 | held. Writes flowed 2.3 to 6.1 s after power cuts, and within 10 s after storms with cuts, on saturated cores |
 | P62 | not checked: it needs shaped lines and systemd |
-| P63 | not checked directly: proofs cannot be seen from outside. Read `repair/handon.go`, and found no hole; no live block was ever lost (P3) |
+| P63 | not checked directly: proofs cannot be seen from outside. Read `repair/handoff.go`, and found no hole; no live block was ever lost (P3) |
 | P64 | **broken: get-breaks-off** (3 of 3 runs; control held). Scripts, CORS enforcement, checksums and the 2 minutes were not checked |
 | P65 | not checked directly: calls cannot be seen from outside. With 1% and 30% packet loss (`storm -lag`, `amend`) no write took effect twice |
 

@@ -202,9 +202,9 @@ func (s *Service) auditList(ctx context.Context, o outlook, h holding, held []st
 	// Blocks follow a change of habit over weeks, and meanwhile stay where they were.
 	displaced := slices.DeleteFunc(o.displaced(h.Volume), func(host identity.Key) bool { return o.gone[host] || host == h.Host })
 	former := s.askLists(ctx, displaced, h.Volume, held, false)
-	garbage, _ := s.garbageAmong(ctx, lacked[:min(len(lacked), planBlocks)], s.cfg.Store.Header)
+	garbage, _ := s.collector.GarbageAmong(ctx, lacked[:min(len(lacked), planBlocks)], s.cfg.Store.Header)
 	lacked = slices.DeleteFunc(lacked, func(info store.Info) bool {
-		return garbage.has(info.ID, info.Generation) || len(former) < len(displaced) || len(having(former, info)) > 0
+		return garbage.Has(info.ID, info.Generation) || len(former) < len(displaced) || len(having(former, info)) > 0
 	})
 	return claimed, finding{lacks: len(lacked)}
 }

@@ -18,6 +18,7 @@ import (
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/repair/collect"
 	"keyroute.example/keyroute/internal/roster"
 )
 
@@ -199,7 +200,7 @@ func TestHolderReturnsAfterCollection(t *testing.T) {
 		c.index.Host(sleeper.Key).Sleep()
 		sleeper.sleep()
 		var failed []block.Block
-		for range silentGenerations { // after which nobody waits for the sleeper, even for later garbage
+		for range collect.SilentGenerations { // after which nobody waits for the sleeper, even for later garbage
 			failed = append(failed, c.upload(c.lookup(3)))
 			time.Sleep(generation)
 		}
@@ -322,7 +323,7 @@ func TestAHostThatRestartsOftenStillCollects(t *testing.T) {
 	withCooperative(t, 1, func(c *cooperative) {
 		h, began := c.hosts[0], time.Now()
 		for b := c.store(0, 1)[0]; h.has(b); h.start() {
-			if time.Sleep(grace / groups * 2 / 3); time.Since(began) > 2*collectTime {
+			if time.Sleep(grace / collect.Groups * 2 / 3); time.Since(began) > 2*collectTime {
 				c.Fatal("never collected")
 			}
 		}
@@ -351,14 +352,14 @@ func TestAHostThatNeverSleepsCollectsEveryGroupDespiteTheNights(t *testing.T) {
 	midnight := time.Date(2000, 1, 1, 0, 0, 0, 0, time.UTC)
 	withCooperative(t, 1, func(c *cooperative) {
 		var garbage []block.Block
-		for partition := range uint16(groups) {
+		for partition := range uint16(collect.Groups) {
 			b := c.newBlock(0)
 			b.ID.Partition = partition
 			garbage = append(garbage, c.sign(b.Ref, 1, b.Data))
 			c.hosts[0].put(garbage[partition])
 		}
 		if time.Sleep(4 * grace); count(garbage, c.hosts[0].has) > 0 {
-			c.Errorf("after four days, %d of %d groups have kept their garbage", count(garbage, c.hosts[0].has), groups)
+			c.Errorf("after four days, %d of %d groups have kept their garbage", count(garbage, c.hosts[0].has), collect.Groups)
 		}
 	}, shortGrace(func() error {
 		if time.Since(midnight)%grace < grace/2 {
@@ -418,7 +419,7 @@ func TestCollectionThatHasLongFailedIsReportedByAHostThatRestartsDaily(t *testin
 }
 
 func TestAPartitionThatFailsItsTurnStillGetsTheGracePeriod(t *testing.T) {
-	for failures := range int64(groups + 2) {
+	for failures := range int64(collect.Groups + 2) {
 		t.Run(fmt.Sprint(failures), func(t *testing.T) {
 			var (
 				asks  atomic.Int64
@@ -451,7 +452,7 @@ func TestManyPartitionsDoNotSlowCollection(t *testing.T) {
 			c.hosts[0].put(b)
 			blocks = append(blocks, b)
 		}
-		time.Sleep(2*grace + grace/groups)
+		time.Sleep(2*grace + grace/collect.Groups)
 		if slices.ContainsFunc(blocks, c.hosts[0].has) {
 			c.Errorf("%d blocks are left after two periods", c.hosts[0].shelf.Required.Usage().Blocks)
 		}

@@ -10,6 +10,7 @@ import (
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/store"
+	"keyroute.example/keyroute/internal/repair/collect"
 )
 
 // bystander is a host that holds none of the blocks.
@@ -57,11 +58,11 @@ func TestTheAnswersOfHostsThatAreNeverAwakeTogetherAddUpAcrossRestarts(t *testin
 	withCooperative(t, 1, func(c *cooperative) {
 		h, began := c.hosts[0], time.Now()
 		for b := c.store(0, 1)[0]; h.has(b); h.start() {
-			if time.Sleep(grace / groups); time.Since(began) > 2*collectTime {
+			if time.Sleep(grace / collect.Groups); time.Since(began) > 2*collectTime {
 				c.Fatal("never collected")
 			}
 		}
-		if polls.Load() < 2*roundsNeeded {
+		if polls.Load() < 2*collect.RoundsNeeded {
 			c.Errorf("collected after %d polls", polls.Load())
 		}
 	}, shortGrace(nil), func(c *cooperative) {

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"keyroute.example/keyroute/internal/block"
+	"keyroute.example/keyroute/internal/repair/collect"
 	"keyroute.example/keyroute/internal/repair/queue"
 	"keyroute.example/keyroute/internal/repair/transfer"
 	"keyroute.example/keyroute/mesh/identity"
@@ -30,8 +31,8 @@ type job struct {
 	unheard int                   // plans in a row for which no host answered
 	fetched bool                  // something, since the offerers were last told
 	barren  map[identity.Key]bool // sources that did not send their latest order whole
-	garbage garbageSet            // not to be fetched
-	excess  garbageSet            // nor is this, for its writer's quota, although it is needed
+	garbage collect.Set           // not to be fetched
+	excess  collect.Set           // nor is this, for its writer's quota, although it is needed
 }
 
 // fetcher has the replicator bring this host its required copies.
@@ -103,7 +104,7 @@ func (f *fetcher) add(v block.Volume, offerer identity.Key, liars []identity.Key
 	defer f.mu.Unlock()
 	j := f.jobs[v]
 	if j == nil {
-		j = &job{volume: v, barren: map[identity.Key]bool{}, garbage: garbageSet{}, excess: garbageSet{}}
+		j = &job{volume: v, barren: map[identity.Key]bool{}, garbage: collect.Set{}, excess: collect.Set{}}
 		f.jobs[v] = j
 	}
 	if !slices.Contains(j.offerers, offerer) {
@@ -159,7 +160,7 @@ func (f *fetcher) ended(j *job, report queue.Report) {
 	j.fetched = j.fetched || report.Arrived > 0
 	maps.Copy(j.barren, report.Barren)
 	for _, w := range report.Excess { // left to the next host, or they would head every later plan too
-		j.excess[upload{w.ID.Partition, w.ID.Upload}] = w.Generation
+		j.excess[collect.UploadOf(w.ID)] = w.Generation
 	}
 	if report.Stuck {
 		f.forgetRemoved(j)

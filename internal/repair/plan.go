@@ -104,10 +104,10 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) queue.Plan {
 			return answered && !slices.Contains(w.sources, host)
 		})
 		w.mending = f.stock.isDamaged(block.Ref{ID: w.ID, Volume: j.volume})
-		if belongs && !j.garbage.has(w.ID, w.Generation) {
+		if belongs && !j.garbage.Has(w.ID, w.Generation) {
 			due = append(due, w)
 		}
-		return !w.mending && (!belongs || full) || j.garbage.has(w.ID, w.Generation) || j.excess.has(w.ID, w.Generation)
+		return !w.mending && (!belongs || full) || j.garbage.Has(w.ID, w.Generation) || j.excess.Has(w.ID, w.Generation)
 	})
 	var deferred map[*want]bool
 	if patient {
@@ -217,36 +217,6 @@ func (e entry) in(v block.Volume, rank queue.Rank, sources []identity.Key) *queu
 	return &queue.Want{Ref: ref, Generation: e.Generation, Size: int(e.Size), Rank: rank, Sources: sources}
 }
 
-// withoutGarbage leaves out what the other holders have yet to collect. Without this, holders that
-// collect at different times would hand a block back and forth for ever. If the index does not answer,
-// the block is copied. Such a copy looks young, so where this host has collected any, it asks about the young too.
-func (f *fetcher) withoutGarbage(ctx context.Context, j *job, wants []*want) []*want {
-	var suspects []store.Info
-	var suspected []*want
-	for _, w := range wants {
-		if w.Age == old || f.stock.collected[j.volume].Load() {
-			suspects = append(suspects, store.Info{
-				Ref: block.Ref{ID: w.ID, Volume: j.volume}, Generation: w.Generation,
-			})
-			suspected = append(suspected, w)
-		}
-	}
-	likely, certain := f.garbageAmong(ctx, suspects, f.headersOf(ctx, j.volume, suspected))
-	view := f.cfg.Roster.Current()
-	stays := func(key identity.Key) bool {
-		host, admitted := view.Device(key)
-		return admitted && !host.Retiring
-	}
-	// A laptop that retires, or has been removed, does not leave with the last copy of what a silent host may need.
-	for _, w := range suspected {
-		if !certain.has(w.ID, w.Generation) && !slices.ContainsFunc(w.sources, stays) {
-			delete(likely, upload{w.ID.Partition, w.ID.Upload})
-		}
-	}
-	maps.Copy(j.garbage, likely)
-	return slices.DeleteFunc(wants, func(w *want) bool { return j.garbage.has(w.ID, w.Generation) })
-}
-
 // choose keeps as many of the first blocks as one plan takes. Those that only barren sources list go in last, or one
 // host could fill every plan with blocks that it has made up.
 func (j *job) choose(wants []*want) []*want {
@@ -270,7 +240,7 @@ func (j *job) choose(wants []*want) []*want {
 func (j *job) supplied(lists map[identity.Key]listing, lacked []*want) (sums []uint64) {
 	for host, l := range lists {
 		if !l.partial && !slices.ContainsFunc(lacked, func(w *want) bool {
-			return slices.Contains(w.sources, host) && !j.garbage.has(w.ID, w.Generation)
+			return slices.Contains(w.sources, host) && !j.garbage.Has(w.ID, w.Generation)
 		}) {
 			sums = append(sums, l.sum)
 		}

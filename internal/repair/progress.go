@@ -51,7 +51,7 @@ func (s *Service) Progress() Progress {
 	p := Progress{
 		Damaged: len(s.stock.damage()), SendRate: s.meters.sent.rate(), ReceiveRate: s.meters.received.rate(),
 		Gone: slices.SortedFunc(maps.Keys(s.court.Gone()), identity.Key.Compare), Resigned: s.court.Resigned(), Liars: s.liars.list(),
-		Short: s.shortfall(), Uncollected: s.uncollected.Load(),
+		Short: s.shortfall(), Uncollected: s.collector.Uncollected(),
 	}
 	p.FetchBlocks, p.FetchBytes = s.fetcher.left()
 	s.handingOff.mu.Lock()
@@ -99,7 +99,7 @@ func (s *Service) Remaining() (blocks, bytes int64, err error) {
 			return 0, 0, err
 		}
 		s.handingOff.mu.Lock()
-		garbage := s.handingOff.garbage[info.Volume].has(info.ID, info.Generation) || s.handingOff.forked[info.Ref]
+		garbage := s.handingOff.garbage[info.Volume].Has(info.ID, info.Generation) || s.handingOff.forked[info.Ref]
 		s.handingOff.mu.Unlock()
 		if s.stock.isDamaged(info.Ref) {
 			_, _ = s.read(info.Ref) // to be sure

@@ -4,7 +4,7 @@
 // A holder compares digests with the hosts that should share a volume (reconcile.go). One that lacks
 // blocks plans which to fetch (plan.go), and the replicator pulls them (packages queue and transfer). A new block's
 // third copy is fetched in the same way, at once (third.go), and removed laptops are asked too (salvage.go).
-// Only two places delete: handon.go, on receipts, and collect.go, on the index's word.
+// Only two places delete: handoff.go, on receipts, and package collect, on the index's word.
 package repair
 
 import (
@@ -26,6 +26,7 @@ import (
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/presence"
+	"keyroute.example/keyroute/internal/repair/collect"
 	"keyroute.example/keyroute/internal/repair/rows"
 	"keyroute.example/keyroute/internal/repair/spare"
 	"keyroute.example/keyroute/internal/repair/transfer"
@@ -68,6 +69,7 @@ type Service struct {
 	stock             *stock
 	schedule          *schedule
 	fetcher           *fetcher
+	collector         *collect.Collector
 	spares            *spare.Service
 	rows              *rows.Service
 	removals          chan struct{} // the roster has changed
@@ -92,7 +94,6 @@ type Service struct {
 	rot               rot
 	damageNews        chan struct{}
 	meters            *meters
-	uncollected       atomic.Int64  // partitions in which collection has stopped
 	rosters           atomic.Uint64 // counts changes of the roster
 	changes           atomic.Uint64 // and those together with changes of verdict
 }
@@ -117,6 +118,7 @@ func Open(cfg Config) *Service {
 	s.unheard, _ = lru.New[version, []identity.Key](maxAwaited)
 	s.fetcher, s.thirds = newFetcher(s), newThirds(s)
 	s.meters = newMeters(s)
+	s.collector = s.newCollector()
 	s.replicator = transfer.New(transfer.Config{
 		Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Day: time.Duration(cfg.Timers.Generation),
 		Read: s.readToSend, Sent: s.meters.noteSent, Capped: cfg.Capped,
@@ -189,7 +191,7 @@ func Open(cfg Config) *Service {
 func (s *Service) Run(ctx context.Context) {
 	var work sync.WaitGroup
 	parts := []func(context.Context){
-		s.court.Run, s.reconcile, s.handoff, s.scrub, s.keepDamage, s.collect, s.salvage, s.spares.Run,
+		s.court.Run, s.reconcile, s.handoff, s.scrub, s.keepDamage, s.collector.Run, s.salvage, s.spares.Run,
 		s.rows.Run, s.cfg.Blocks.Report,
 	}
 	for _, part := range parts {

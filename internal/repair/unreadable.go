@@ -62,13 +62,13 @@ func (s *Service) shortElsewhere(v block.Volume, blocks []store.Info) (short []s
 	})
 	lacksCopies := func(info store.Info) bool { return o.homes(having(lists, info)) < placement.Copies }
 	asked := slices.DeleteFunc(slices.Clone(blocks), func(info store.Info) bool { return !lacksCopies(info) })
-	likely, certain := s.garbageAmong(ctx, asked, s.cfg.Store.Header)
+	likely, certain := s.collector.GarbageAmong(ctx, asked, s.cfg.Store.Header)
 	for _, info := range blocks {
 		last := len(having(lists, info)) == 0
 		switch {
-		case !lacksCopies(info) || certain.has(info.ID, info.Generation) || !last && likely.has(info.ID, info.Generation):
+		case !lacksCopies(info) || certain.Has(info.ID, info.Generation) || !last && likely.Has(info.ID, info.Generation):
 			s.dispensable.Store(info.Ref, time.Now())
-		case last && heardAll && !likely.has(info.ID, info.Generation): // else it waits for the index's silent hosts
+		case last && heardAll && !likely.Has(info.ID, info.Generation): // else it waits for the index's silent hosts
 			return nil, fmt.Errorf("some of its blocks are damaged or cannot be read, and no laptop that is awake has them. "+
 				"Check the disk, and the permissions of files such as %s. If they cannot be saved, revoke this laptop",
 				s.cfg.Store.Path(info.Ref))

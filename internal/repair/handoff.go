@@ -14,6 +14,7 @@ import (
 	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/level"
 	"keyroute.example/keyroute/internal/placement"
+	"keyroute.example/keyroute/internal/repair/collect"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
@@ -35,16 +36,16 @@ type handoffQueue struct {
 	mu        sync.Mutex
 	queued    map[block.Volume][]identity.Key // with the hosts that have just answered
 	busy      map[block.Volume]bool
-	surplus   map[block.Volume]summary    // what is held of volumes that belong elsewhere
-	garbage   map[block.Volume]garbageSet // of those, what nobody will take
-	forked    map[block.Ref]bool          // and what their writers have spoilt, with whether it may be left behind; only while retiring
+	surplus   map[block.Volume]summary     // what is held of volumes that belong elsewhere
+	garbage   map[block.Volume]collect.Set // of those, what nobody will take
+	forked    map[block.Ref]bool           // and what their writers have spoilt, with whether it may be left behind; only while retiring
 	handedOff []store.Info
 }
 
 func newHandoffQueue() *handoffQueue {
 	return &handoffQueue{
 		wake: make(chan struct{}, 1), queued: map[block.Volume][]identity.Key{}, busy: map[block.Volume]bool{},
-		surplus: map[block.Volume]summary{}, garbage: map[block.Volume]garbageSet{}, forked: map[block.Ref]bool{},
+		surplus: map[block.Volume]summary{}, garbage: map[block.Volume]collect.Set{}, forked: map[block.Ref]bool{},
 	}
 }
 
@@ -147,10 +148,10 @@ func (s *Service) handoffVolume(ctx context.Context, v block.Volume, answered []
 		s.noteContested(ctx, unplaced, lists)
 		unplaced = slices.DeleteFunc(unplaced, func(info store.Info) bool { return s.ageOf(info) != old })
 		if len(unplaced) <= planBlocks || len(unplaced) == len(held) {
-			garbage, certain := s.garbageAmong(ctx, unplaced, s.cfg.Store.Header)
+			garbage, certain := s.collector.GarbageAmong(ctx, unplaced, s.cfg.Store.Header)
 			for _, info := range unplaced { // a silent host may need it, so it must not be the last copy
-				if !certain.has(info.ID, info.Generation) && len(having(lists, info)) == 0 {
-					delete(garbage, upload{info.ID.Partition, info.ID.Upload})
+				if !certain.Has(info.ID, info.Generation) && len(having(lists, info)) == 0 {
+					delete(garbage, collect.UploadOf(info.ID))
 				}
 			}
 			s.handingOff.mu.Lock()

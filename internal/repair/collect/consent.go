@@ -1,4 +1,4 @@
-package repair
+package collect
 
 // A host that is asleep or on a bad line may have the only record that names an upload. So silence is no consent: each
 // host that is asked must say that it needs none of it. They are seldom all awake, so their answers add up over visits.
@@ -14,13 +14,13 @@ import (
 )
 
 const (
-	// roundsNeeded is how often every host must answer, one round after the other. During one round a record can pass
+	// RoundsNeeded is how often every host must answer, one round after the other. During one round a record can pass
 	// from a host that has yet to answer to one that has. The next round finds it.
-	roundsNeeded = 2
-	// silentGenerations is for how long a silent host is waited for. Hosts keep a record aside for as long.
-	silentGenerations = 30
+	RoundsNeeded = 2
+	// SilentGenerations is for how long a silent host is waited for. Hosts keep a record aside for as long.
+	SilentGenerations = 30
 	// A silence that no visit has met for silenceLapse visits is forgotten, as the host may have been back meanwhile.
-	silenceLapse = 2 * groups
+	silenceLapse = 2 * Groups
 )
 
 // consents is what a collector has heard so far.
@@ -85,7 +85,7 @@ func (c *consents) hear(turnout index.Turnout, patience time.Duration) (awaited 
 
 // count adds a poll in which nobody has objected to an upload, and reports whether its blocks may go now.
 func (c *consents) count(u *consent, silent []identity.Key, patience time.Duration) bool {
-	if u.Rounds < roundsNeeded {
+	if u.Rounds < RoundsNeeded {
 		if len(u.Awaited) == 0 {
 			u.Awaited = slices.Clone(silent)
 		}
@@ -96,10 +96,10 @@ func (c *consents) count(u *consent, silent []identity.Key, patience time.Durati
 			u.Rounds++
 		}
 	}
-	return u.Rounds == roundsNeeded && u.hadGrace(c.Visit)
+	return u.Rounds == RoundsNeeded && u.hadGrace(c.Visit)
 }
 
-func (u *consent) hadGrace(visit uint64) bool { return visit >= u.Since+groups }
+func (u *consent) hadGrace(visit uint64) bool { return visit >= u.Since+Groups }
 
 // isDue reports whether a poll outside its group's turn could bring the upload further.
 func (u *consent) isDue(visit uint64, asleep func(identity.Key) bool) bool {
