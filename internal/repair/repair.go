@@ -28,6 +28,7 @@ import (
 	"keyroute.example/keyroute/internal/presence"
 	"keyroute.example/keyroute/internal/repair/collect"
 	"keyroute.example/keyroute/internal/repair/rows"
+	"keyroute.example/keyroute/internal/repair/scrub"
 	"keyroute.example/keyroute/internal/repair/spare"
 	"keyroute.example/keyroute/internal/repair/transfer"
 	"keyroute.example/keyroute/internal/repair/verdict"
@@ -91,7 +92,7 @@ type Service struct {
 	relief            relief
 	short             shortfall
 	doubts            chan block.Ref
-	rot               rot
+	rot               scrub.Rot
 	damageNews        chan struct{}
 	meters            *meters
 	rosters           atomic.Uint64 // counts changes of the roster

@@ -44,13 +44,3 @@ func TestARottenCountOfVisitsDoesNotShortenTheGracePeriod(t *testing.T) {
 		}
 	}, shortGrace(func() error { found.CompareAndSwap(nil, new(time.Now())); return nil }))
 }
-
-// Releases up to 0.3 wrote the bare values.
-func TestStateOfEarlierReleasesIsRead(t *testing.T) {
-	path := filepath.Join(t.TempDir(), "scrub.v1")
-	want, got := scrubCursor{Volume: 300, Next: 7}, scrubCursor{}
-	fixture.Must(t, os.WriteFile(path, codec.Marshal(want), 0o600))
-	if state, _ := statefile.Load(path, &got); state != statefile.Present || got != want {
-		t.Errorf("got %v", got)
-	}
-}
