@@ -8,11 +8,11 @@ import (
 
 	"keyroute.example/keyroute/internal/config"
 	"keyroute.example/keyroute/internal/node"
-	"keyroute.example/keyroute/internal/repair/spare"
+	"keyroute.example/keyroute/internal/repair/lend"
 )
 
 // Lending is how this device stands as a lender of disk.
-type Lending = spare.Lending
+type Lending = lend.Lending
 
 var (
 	// ShowLending says what this device lends.

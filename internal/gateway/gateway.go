@@ -27,7 +27,7 @@ import (
 	"keyroute.example/keyroute/internal/object/offers"
 	"keyroute.example/keyroute/internal/object/rescue"
 	"keyroute.example/keyroute/internal/presence"
-	"keyroute.example/keyroute/internal/repair/spare"
+	"keyroute.example/keyroute/internal/repair/lend"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/s3"
@@ -74,7 +74,7 @@ type Gateway struct {
 	Backup  *backup.Service
 	Sweeper *sweep.Sweeper
 	IsIdle  func() bool
-	Lender  *spare.Lender
+	Lender  *lend.Lender
 
 	nodeDir string
 	queue   *admit.Queue

@@ -10,7 +10,7 @@ import (
 	"keyroute.example/keyroute/internal/block/read"
 	"keyroute.example/keyroute/internal/block/serve"
 	"keyroute.example/keyroute/internal/lid"
-	"keyroute.example/keyroute/internal/repair/spare"
+	"keyroute.example/keyroute/internal/repair/lend"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/internal/safefile"
 )
@@ -29,7 +29,7 @@ func (u *uplink) Call(ctx context.Context, call rpc.Call) ([]byte, error) {
 	return u.Endpoint.Call(ctx, call)
 }
 
-// device implements spare.Device.
+// device implements lend.Device.
 type device struct {
 	cfg    Config
 	reader *read.Reader
@@ -42,23 +42,23 @@ func (g *Gateway) openBlocks(cfg Config) {
 	cfg.Endpoint = line
 	blocks, reader := newBlocks(cfg)
 	g.Blocks, g.reader = blocks, reader
-	g.Lender = spare.NewLender(spare.LenderConfig{
+	g.Lender = lend.New(lend.Config{
 		Dir: filepath.Join(cfg.Dir, "lent"), Offer: cfg.Settings.LendBytes(), Device: device{cfg, reader, line},
 		Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Log: cfg.Log, Metrics: cfg.Metrics,
 	})
 	reader.ServeToo(g.Lender)
 }
 
-func (d device) Rest(ctx context.Context) spare.Rest {
+func (d device) Rest(ctx context.Context) lend.Rest {
 	switch {
 	case d.cfg.Settings.Metered:
-		return spare.Metered
+		return lend.Metered
 	case d.Cost() == serve.HostLine:
-		return spare.SharedLine
+		return lend.SharedLine
 	case !lid.OnMains(ctx):
-		return spare.OnBattery
+		return lend.OnBattery
 	}
-	return spare.Working
+	return lend.Working
 }
 
 func (d device) Cost() serve.Cost { return d.reader.Cost() }

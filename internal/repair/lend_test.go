@@ -17,8 +17,8 @@ import (
 	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/codec"
 	"keyroute.example/keyroute/internal/placement"
+	"keyroute.example/keyroute/internal/repair/lend"
 	"keyroute.example/keyroute/internal/repair/queue"
-	"keyroute.example/keyroute/internal/repair/spare"
 	"keyroute.example/keyroute/internal/repair/transfer"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
@@ -27,19 +27,19 @@ import (
 
 // lender is a member's device that lends disk.
 type lender struct {
-	*spare.Lender
+	*lend.Lender
 	key  identity.Key
 	dir  string
 	stop func()
 
-	rest  atomic.Pointer[spare.Rest]
+	rest  atomic.Pointer[lend.Rest]
 	busy  atomic.Bool
 	tight atomic.Bool // its disk is full
 }
 
-func (l *lender) Rest(context.Context) spare.Rest { return *l.rest.Load() }
-func (l *lender) Cost() serve.Cost                { return serve.IdleLine }
-func (l *lender) Busy() bool                      { return l.busy.Load() }
+func (l *lender) Rest(context.Context) lend.Rest { return *l.rest.Load() }
+func (l *lender) Cost() serve.Cost               { return serve.IdleLine }
+func (l *lender) Busy() bool                     { return l.busy.Load() }
 
 func (l *lender) Free() int64 {
 	if l.tight.Load() {
@@ -66,7 +66,7 @@ func withLenders(t *testing.T, lenders int, offer int64, test func(village)) {
 		devices := c.devices()
 		for i := range lenders {
 			l := &lender{key: secretOf("lender", i).Key(), dir: filepath.Join(c.TempDir(), "lent")}
-			l.rest.Store(new(spare.Working))
+			l.rest.Store(new(lend.Working))
 			v.lenders = append(v.lenders, l)
 			devices = append(devices, roster.Device{Key: l.key, Member: l.key})
 		}
@@ -81,7 +81,7 @@ func withLenders(t *testing.T, lenders int, offer int64, test func(village)) {
 }
 
 func (v village) start(l *lender, offer int64) {
-	l.Lender = spare.NewLender(spare.LenderConfig{
+	l.Lender = lend.New(lend.Config{
 		Dir: l.dir, Offer: offer, Device: l, Endpoint: v.net.Add(l.key, roster.Gate(v.roster)),
 		Roster: v.roster, Presence: v, Log: slog.New(slog.DiscardHandler),
 	})
@@ -216,7 +216,7 @@ func TestALenderThatRestsNeitherServesNorFetches(t *testing.T) {
 		if l.Delay() < time.Second {
 			v.Error("a lender takes reads while its household needs the line")
 		}
-		l.rest.Store(new(spare.OnBattery))
+		l.rest.Store(new(lend.OnBattery))
 		v.settle()
 		added := v.store(v.small[0].Volume, 3)
 		v.wantLent(0, v.small...)
@@ -224,7 +224,7 @@ func TestALenderThatRestsNeitherServesNorFetches(t *testing.T) {
 		if !slices.Equal(v.files(), before) {
 			v.Error("a lender on its battery has fetched or dropped blocks")
 		}
-		l.rest.Store(new(spare.Working))
+		l.rest.Store(new(lend.Working))
 		v.settle()
 		v.wantLent(1, append(added, v.small...)...)
 	})
@@ -235,7 +235,7 @@ func TestALenderGivesItsDiskBack(t *testing.T) {
 		v.lenders[0].SetOffer(v.Context(), 0)
 		v.lenders[1].SetOffer(v.Context(), 5*volumeBytes)
 		v.lenders[2].tight.Store(true)
-		v.lenders[2].rest.Store(new(spare.Metered))
+		v.lenders[2].rest.Store(new(lend.Metered))
 		v.settle()
 		for i, want := range []int64{0, 5 * volumeBytes, 0} {
 			if held := v.lenders[i].State().Held; held != want {

@@ -26,8 +26,8 @@ import (
 const (
 	// newSponsorWait gives a host that has just become a sponsor time to learn that it lacks the volume's blocks.
 	newSponsorWait = 20 * time.Second
-	// planBlocks bounds one plan.
-	planBlocks = 2048
+	// PlanBlocks bounds one plan.
+	PlanBlocks = 2048
 )
 
 // fetcher makes this host's spare copies agree with what their sponsors say.
@@ -88,25 +88,25 @@ func (j *job) plan(ctx context.Context) queue.Plan {
 	if place >= 0 && j.Share > 0 {
 		sponsor = hosts[0]
 	}
-	lacking, dropped, err := prune(ctx, j.Endpoint, j.Shelf.Spares, j.volume, sponsor)
+	lacking, dropped, err := Prune(ctx, j.Endpoint, j.Shelf.Spares, j.volume, sponsor)
 	j.collected.Add(float64(dropped))
 	if err != nil {
 		j.Log.Debug("cannot update spare copies", "volume", j.volume, "err", err)
 		return queue.Plan{Failed: true}
 	}
 	// Popular uploads go first, and then the smallest.
-	slices.SortFunc(lacking, func(a, b entry) int {
+	slices.SortFunc(lacking, func(a, b Entry) int {
 		byUpload := slices.Compare(a.ID.Upload[:], b.ID.Upload[:])
 		return cmp.Or(a.order()-b.order(), byUpload, cmp.Compare(a.ID.Seq, b.ID.Seq))
 	})
 	var plan queue.Plan
 	j.costs = map[block.ID]float64{}
-	for _, e := range lacking[:min(len(lacking), planBlocks)] {
+	for _, e := range lacking[:min(len(lacking), PlanBlocks)] {
 		cost := e.Kind.Cost(place - placement.Copies)
 		if !j.room.admits(cost) { // the sponsor's routine offers the rest again
 			break
 		}
-		w := e.want(j.volume, j.sources(hosts))
+		w := e.Want(j.volume, j.sources(hosts))
 		if e.Popular {
 			w.Rank = queue.Popular
 		}
@@ -123,18 +123,19 @@ func (c Config) sources(hosts []identity.Key) []identity.Key {
 	})
 }
 
-func (e entry) want(v block.Volume, sources []identity.Key) *queue.Want {
+// Want makes an entry into a block to fetch.
+func (e Entry) Want(v block.Volume, sources []identity.Key) *queue.Want {
 	return &queue.Want{
 		Ref: block.Ref{ID: e.ID, Volume: v}, Generation: e.Generation, Size: int(min(e.Size, block.MaxSize)),
 		Rank: queue.Spare, Sources: sources,
 	}
 }
 
-// prune deletes the copies of a volume that its sponsor does not list, and returns those that the store lacks.
+// Prune deletes the copies of a volume that its sponsor does not list, and returns those that the store lacks.
 // With no sponsor it deletes all.
-func prune(
+func Prune(
 	ctx context.Context, e rpc.Endpoint, spares *store.Store, v block.Volume, sponsor identity.Key,
-) (lacking []entry, dropped int64, _ error) {
+) (lacking []Entry, dropped int64, _ error) {
 	held, err := copiesIn(spares, v)
 	if err != nil {
 		return nil, 0, err
@@ -147,7 +148,7 @@ func prune(
 			return nil, 0, err
 		}
 	}
-	wanted := make(map[block.ID]entry, len(reply.Entries))
+	wanted := make(map[block.ID]Entry, len(reply.Entries))
 	for _, e := range reply.Entries {
 		wanted[e.ID] = e
 	}
@@ -168,8 +169,8 @@ func prune(
 	return slices.Collect(maps.Values(wanted)), dropped, nil
 }
 
-// writerOf returns the member whose block has been fetched as a spare copy.
-func writerOf(view roster.View, b block.Block) (identity.Key, error) {
+// WriterOf returns the member whose block has been fetched as a spare copy.
+func WriterOf(view roster.View, b block.Block) (identity.Key, error) {
 	member, known := view.Owner(b.Writer)
 	if !known || !b.OwnsName() || b.ID.IsParity() {
 		return member, block.ErrDamaged
@@ -178,7 +179,7 @@ func writerOf(view roster.View, b block.Block) (identity.Key, error) {
 }
 
 func (j *job) store(ctx context.Context, source identity.Key, b block.Block) error {
-	member, err := writerOf(j.Roster.Current(), b)
+	member, err := WriterOf(j.Roster.Current(), b)
 	if err == nil && !b.Final() {
 		err = j.Repair.Corroborate(ctx, source, b.Header)
 	}

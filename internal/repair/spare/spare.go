@@ -7,7 +7,7 @@
 //
 // Striped uploads get rows in place of copies. Package rows makes those, and they share the room.
 //
-// Members' own devices may keep spare copies too (lender.go).
+// Members' own devices may keep spare copies too (package lend).
 //
 // Spare copies live in a store of their own and count towards no promise, so nothing needs a receipt.
 package spare
@@ -208,7 +208,7 @@ func (s *Service) Doubt(ref block.Ref) {
 // hosts is a volume's required and spare hosts. The first is its sponsor. A holiday moves no spare copy, so a
 // host keeps its place while copies wait for it, and only stops being the sponsor.
 func (c Config) hosts(v block.Volume) []identity.Key {
-	hosts, gone := hostsOf(c.Roster.Current(), v, c.Repair.LongGone()), c.Repair.Gone()
+	hosts, gone := HostsOf(c.Roster.Current(), v, c.Repair.LongGone()), c.Repair.Gone()
 	holders := hosts[:min(len(hosts), placement.Copies)]
 	if at := slices.IndexFunc(holders, func(host identity.Key) bool { return !gone[host] }); at > 0 {
 		hosts[0], hosts[at] = hosts[at], hosts[0]
@@ -216,7 +216,8 @@ func (c Config) hosts(v block.Volume) []identity.Key {
 	return hosts
 }
 
-func hostsOf(view roster.View, v block.Volume, gone placement.Gone) (keys []identity.Key) {
+// HostsOf ranks the required and spare hosts of a volume.
+func HostsOf(view roster.View, v block.Volume, gone placement.Gone) (keys []identity.Key) {
 	for _, host := range placement.Ranking(view, uint16(v), gone, placement.Copies+placement.MostSpares) {
 		keys = append(keys, host.Key)
 	}
@@ -224,9 +225,10 @@ func hostsOf(view roster.View, v block.Volume, gone placement.Gone) (keys []iden
 }
 
 // sponsorOf is zero if there are no hosts.
-func (c Config) sponsorOf(v block.Volume) identity.Key { return first(c.hosts(v)) }
+func (c Config) sponsorOf(v block.Volume) identity.Key { return Sponsor(c.hosts(v)) }
 
-func first(hosts []identity.Key) identity.Key {
+// Sponsor is the first of a volume's hosts, or zero if there are none.
+func Sponsor(hosts []identity.Key) identity.Key {
 	if len(hosts) == 0 {
 		return identity.Key{}
 	}

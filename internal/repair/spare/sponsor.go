@@ -72,7 +72,7 @@ func newSponsor(cfg Config) *sponsor {
 		demand: demand{uploads: map[block.UploadID]*interest{}},
 	}
 	listMethod.Handle(cfg.Endpoint, s.serveList)
-	stockMethod.Handle(cfg.Endpoint, s.serveStock)
+	StockMethod.Handle(cfg.Endpoint, s.serveStock)
 	nudgeMethod.Handle(cfg.Endpoint, func(_ context.Context, from identity.Key, _ struct{}) (struct{}, error) {
 		if from == s.tallier(cfg.Endpoint.Self()) {
 			s.update(func() {
@@ -362,7 +362,7 @@ func (s *sponsor) offer(ctx context.Context) (done bool) {
 // stands reports whether this host sponsors a slot's volume, and the slot's host still has that role.
 func (s *sponsor) stands(at slot) bool {
 	hosts := s.hosts(at.volume)
-	if first(hosts) != s.Endpoint.Self() {
+	if Sponsor(hosts) != s.Endpoint.Self() {
 		return false
 	}
 	return slices.Index(hosts, at.host) >= placement.Copies
@@ -388,7 +388,7 @@ func (s *sponsor) serveList(_ context.Context, from identity.Key, request listRe
 	s.mu.Lock()
 	in, ration, unknown := s.surveys[v], s.ration, s.surveys == nil || s.staleAll || s.stale[v] || s.working
 	s.mu.Unlock()
-	if first(hosts) != s.Endpoint.Self() || in == nil && (unknown || s.Repair.Lacks(v)) {
+	if Sponsor(hosts) != s.Endpoint.Self() || in == nil && (unknown || s.Repair.Lacks(v)) {
 		return reply, errNotNow
 	}
 	var granted grant
@@ -410,12 +410,12 @@ func (s *sponsor) serveList(_ context.Context, from identity.Key, request listRe
 	for _, info := range held {
 		if reply.Differ.Has(info.ID) {
 			kind := in.kindOf(info.ID.Upload, info.Size)
-			reply.Entries = append(reply.Entries, entry{info.ID, info.Generation, uint32(info.Size), kind, ration.Favours(kind)})
+			reply.Entries = append(reply.Entries, Entry{info.ID, info.Generation, uint32(info.Size), kind, ration.Favours(kind)})
 		}
 	}
 	for r := transfer.Ranges - 1; len(reply.Entries) > maxEntries; r-- { // whole ranges, or the caller would drop the rest
 		reply.Differ &^= 1 << r
-		reply.Entries = slices.DeleteFunc(reply.Entries, func(e entry) bool { return !reply.Differ.Has(e.ID) })
+		reply.Entries = slices.DeleteFunc(reply.Entries, func(e Entry) bool { return !reply.Differ.Has(e.ID) })
 	}
 	return reply, nil
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"slices"
+	"time"
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/placement"
@@ -12,20 +13,24 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// stockMethod asks a sponsor what lenders could keep. It takes the digest of the last answer, or zero.
-var stockMethod = rpc.Typed[uint64, stockReply]{Method: rpc.Method{
+// SwapEvery is how often at most a lender gives up loans for better ones, which it then has to fetch.
+const SwapEvery = 24 * time.Hour
+
+// StockMethod asks a sponsor what lenders could keep. It takes the digest of the last answer, or zero.
+var StockMethod = rpc.Typed[uint64, StockReply]{Method: rpc.Method{
 	ID: 237, Name: "spare.stock", Access: rpc.Members, ReadOnly: true, MaxRequest: 16, MaxReply: 512 << 10,
 }}
 
-type stockReply struct {
+// StockReply is what a sponsor offers.
+type StockReply struct {
 	Digest uint64 `cbor:"1,keyasint"`
-	Lots   []lot  `cbor:"2,keyasint,omitempty"` // left out if the caller has that digest
+	Lots   []Lot  `cbor:"2,keyasint,omitempty"` // left out if the caller has that digest
 	// Sure says that the sponsor has run for long enough to have heard from the lenders that now sleep.
 	Sure bool `cbor:"3,keyasint,omitempty"`
 }
 
-// lot is the small objects of one volume.
-type lot struct {
+// Lot is the small objects of one volume.
+type Lot struct {
 	_       struct{} `cbor:",toarray"`
 	Volume  block.Volume
 	Sum     uint64
@@ -36,22 +41,22 @@ type lot struct {
 // lendable is the grant of a member's device.
 func lendable(cell placement.Cell) bool { return !placement.Kind(cell / placement.Lots).Large() }
 
-func (s *sponsor) serveStock(_ context.Context, from identity.Key, known uint64) (stockReply, error) {
+func (s *sponsor) serveStock(_ context.Context, from identity.Key, known uint64) (StockReply, error) {
 	s.mu.Lock()
 	surveys := s.surveys
 	s.mu.Unlock()
 	if surveys == nil {
-		return stockReply{}, errNotNow
+		return StockReply{}, errNotNow
 	}
-	reply := stockReply{Digest: 1, Sure: s.began.Awake() > swapEvery}
+	reply := StockReply{Digest: 1, Sure: s.began.Awake() > SwapEvery}
 	for v, in := range surveys {
-		one := lot{Volume: v, Sum: in.sum(lendable), Bytes: in.lendable, Lenders: s.Repair.Lenders(v, from)}
+		one := Lot{Volume: v, Sum: in.sum(lendable), Bytes: in.lendable, Lenders: s.Repair.Lenders(v, from)}
 		if one.Bytes > 0 {
 			reply.Lots = append(reply.Lots, one)
 			reply.Digest += budget.Mix(one.Sum + uint64(one.Lenders)) //nolint:gosec // a count
 		}
 	}
-	slices.SortFunc(reply.Lots, func(a, b lot) int { return cmp.Compare(a.Volume, b.Volume) })
+	slices.SortFunc(reply.Lots, func(a, b Lot) int { return cmp.Compare(a.Volume, b.Volume) })
 	if reply.Digest == known {
 		reply.Lots = nil
 	}

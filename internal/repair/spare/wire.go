@@ -46,10 +46,11 @@ type listRequest struct {
 
 type listReply struct {
 	Differ  transfer.RangeSet `cbor:"1,keyasint,omitempty"`
-	Entries []entry           `cbor:"2,keyasint,omitempty"`
+	Entries []Entry           `cbor:"2,keyasint,omitempty"`
 }
 
-type entry struct {
+// Entry is a block that a sponsor lists.
+type Entry struct {
 	ID         block.ID       `cbor:"1,keyasint"`
 	Generation uint64         `cbor:"2,keyasint,omitempty"`
 	Size       uint32         `cbor:"3,keyasint,omitempty"`
@@ -58,7 +59,7 @@ type entry struct {
 }
 
 // order is negative for a popular upload, and otherwise grows with its size.
-func (e entry) order() int {
+func (e Entry) order() int {
 	if e.Popular {
 		return -1
 	}

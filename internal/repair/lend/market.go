@@ -1,4 +1,4 @@
-package spare
+package lend
 
 import (
 	"context"
@@ -14,6 +14,7 @@ import (
 	"keyroute.example/keyroute/internal/clock"
 	"keyroute.example/keyroute/internal/layout"
 	"keyroute.example/keyroute/internal/placement"
+	"keyroute.example/keyroute/internal/repair/spare"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/budget"
 	"keyroute.example/keyroute/mesh/identity"
@@ -25,8 +26,8 @@ const (
 	followEvery = 2 * time.Minute
 	// shopSample is how many sponsors it compares before it takes lots of one.
 	shopSample = 8
-	// swapEvery is how often at most a lender gives up loans for better ones, which it then has to fetch.
-	swapEvery = 24 * time.Hour
+	// calls is how many sponsors it asks at once.
+	calls = 8
 	// stockPatience bounds one such question.
 	stockPatience = 10 * time.Second
 	// mostLotBytes is more than a volume has. It keeps a liar's numbers from overflowing.
@@ -48,22 +49,22 @@ type market struct {
 // stocks asks sponsors for their lots. It leaves out those that do not answer.
 func (l *Lender) stocks(
 	ctx context.Context, sponsors []identity.Key, known map[identity.Key]uint64,
-) map[identity.Key]stockReply {
+) map[identity.Key]spare.StockReply {
 	var (
 		group   errgroup.Group
 		mu      sync.Mutex
-		replies = map[identity.Key]stockReply{}
+		replies = map[identity.Key]spare.StockReply{}
 	)
 	group.SetLimit(calls)
 	for _, sponsor := range sponsors {
 		group.Go(func() error {
 			ctx, cancel := context.WithTimeout(ctx, stockPatience)
 			defer cancel()
-			reply, err := stockMethod.Call(ctx, l.cfg.Endpoint, rpc.Call{To: sponsor, Class: pace.Copy}, known[sponsor])
+			reply, err := spare.StockMethod.Call(ctx, l.cfg.Endpoint, rpc.Call{To: sponsor, Class: pace.Copy}, known[sponsor])
 			if err != nil {
 				return err
 			}
-			reply.Lots = slices.DeleteFunc(reply.Lots, func(one lot) bool { return !l.isOf(sponsor, one) })
+			reply.Lots = slices.DeleteFunc(reply.Lots, func(one spare.Lot) bool { return !l.isOf(sponsor, one) })
 			mu.Lock()
 			defer mu.Unlock()
 			replies[sponsor] = reply
@@ -77,7 +78,7 @@ func (l *Lender) stocks(
 }
 
 // isOf reports whether a lot can be true. A host must not fill lenders with volumes that are not its own.
-func (l *Lender) isOf(sponsor identity.Key, one lot) bool {
+func (l *Lender) isOf(sponsor identity.Key, one spare.Lot) bool {
 	sound := one.Volume < layout.Volumes && one.Lenders >= 0 && one.Bytes > 0 && one.Bytes < mostLotBytes
 	return sound && l.brokerOf(l.hosts(one.Volume)) == sponsor
 }
@@ -123,8 +124,8 @@ func (l *Lender) bySponsor() map[identity.Key][]block.Volume {
 }
 
 // revalue takes a host's lots, and returns those of the volumes that have changed.
-func (l *Lender) revalue(volumes []block.Volume, lots []lot) (changed []block.Volume) {
-	listed := map[block.Volume]lot{}
+func (l *Lender) revalue(volumes []block.Volume, lots []spare.Lot) (changed []block.Volume) {
+	listed := map[block.Volume]spare.Lot{}
 	for _, one := range lots {
 		listed[one.Volume] = one
 	}
@@ -138,8 +139,8 @@ func (l *Lender) revalue(volumes []block.Volume, lots []lot) (changed []block.Vo
 			if now.Sum != lent.Sum {
 				changed = append(changed, v)
 			}
-			lent.lot = now
-		case !l.cfg.Presence.Asleep(first(lent.hosts)): // it may be empty, which only its list shows for sure
+			lent.Lot = now
+		case !l.cfg.Presence.Asleep(spare.Sponsor(lent.hosts)): // it may be empty, which only its list shows for sure
 			changed = append(changed, v)
 		}
 	}
@@ -185,16 +186,16 @@ func (l *Lender) takeLots(ctx context.Context, room int64) bool {
 	replies := l.stocks(ctx, sample, nil)
 
 	l.mu.Lock()
-	var best []lot
+	var best []spare.Lot
 	for _, reply := range replies {
-		chosen := l.loans.choose(reply.Lots, room, reply.Sure && l.market.swapped.Awake() > swapEvery)
+		chosen := l.loans.choose(reply.Lots, room, reply.Sure && l.market.swapped.Awake() > spare.SwapEvery)
 		if better(chosen, best) {
 			best = chosen
 		}
 	}
 	var changed []block.Volume
 	for _, one := range best {
-		l.loans[one.Volume] = &loan{lot: one, hosts: l.hosts(one.Volume)}
+		l.loans[one.Volume] = &loan{Lot: one, hosts: l.hosts(one.Volume)}
 		changed = append(changed, one.Volume)
 	}
 	dropped := l.loans.shrink(room)

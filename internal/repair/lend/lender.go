@@ -1,7 +1,8 @@
-package spare
-
-// A member's device may lend disk. It then keeps the small objects of some volumes, as a spare host does and by the same
-// calls. It chooses those itself (portfolio.go, market.go), and tells their brokers while it serves them (brokers.go).
+// Package lend puts to use the disk that a member's own device lends.
+//
+// A lender keeps the small objects of some volumes, as a spare host does and by the same calls of package spare. It chooses
+// those itself (portfolio.go, market.go), and tells their brokers while it serves them (brokers.go).
+package lend
 
 import (
 	"context"
@@ -24,6 +25,7 @@ import (
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/presence"
 	"keyroute.example/keyroute/internal/repair/queue"
+	"keyroute.example/keyroute/internal/repair/spare"
 	"keyroute.example/keyroute/internal/repair/transfer"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
@@ -32,8 +34,12 @@ import (
 )
 
 const (
-	// lenderTick is how soon a lender follows its battery, its line and its disk.
-	lenderTick = 10 * time.Second
+	// tick is how soon a lender follows its battery, its line and its disk.
+	tick = 10 * time.Second
+	// A round begins up to gather after its cause.
+	gather = 2 * time.Second
+	// doubtGap bounds the reading that readers' doubts cause.
+	doubtGap = 100 * time.Millisecond
 	// ownersRoom is the free space that a lender leaves on its member's disk.
 	ownersRoom = 5 << 30
 )
@@ -60,8 +66,8 @@ type Device interface {
 	Free() int64
 }
 
-// LenderConfig is what a Lender is built from. Metrics may be nil.
-type LenderConfig struct {
+// Config is what a Lender is built from. Metrics may be nil.
+type Config struct {
 	Dir      string // belongs to the lender alone
 	Offer    int64  // bytes of disk
 	Device   Device
@@ -82,7 +88,7 @@ type Lending struct {
 
 // Lender keeps spare copies on a member's device. It is a serve.Shelf, and is safe for concurrent use.
 type Lender struct {
-	cfg        LenderConfig
+	cfg        Config
 	replicator *transfer.Replicator
 	store      atomic.Pointer[store.Store] // nil until there is something to keep
 	brokers    brokers
@@ -98,8 +104,8 @@ type Lender struct {
 	unsettled bool // the offer has changed, or lots have been taken, since it last found nothing to take
 }
 
-// NewLender touches no disk.
-func NewLender(cfg LenderConfig) *Lender {
+// New touches no disk.
+func New(cfg Config) *Lender {
 	l := &Lender{
 		cfg: cfg, offer: cfg.Offer, loans: portfolio{}, unsettled: cfg.Offer > 0,
 		market: market{swapped: clock.Now()},
@@ -179,7 +185,7 @@ func (l *Lender) Run(ctx context.Context) error {
 	}()
 	for ctx.Err() == nil {
 		l.round(ctx)
-		wake.AfterOr(ctx, lenderTick, l.news)
+		wake.AfterOr(ctx, tick, l.news)
 		// Many lids may close at once, and every lender hears of each.
 		wake.After(ctx, rand.N(gather))
 	}
@@ -203,7 +209,7 @@ func (l *Lender) round(ctx context.Context) {
 	l.mu.Unlock()
 	l.update(dropped...)
 	l.refillIfEmptied(held)
-	for len(l.doubts) > 0 && wake.After(ctx, lookGap) {
+	for len(l.doubts) > 0 && wake.After(ctx, doubtGap) {
 		l.check(<-l.doubts)
 	}
 	l.tellBrokers(ctx, rest == Working)
@@ -232,7 +238,7 @@ func (l *Lender) open(offer int64) *store.Store {
 			continue
 		}
 		if loans[info.Volume] == nil {
-			loans[info.Volume] = &loan{lot: lot{Volume: info.Volume}, hosts: l.hosts(info.Volume), ready: true}
+			loans[info.Volume] = &loan{Lot: spare.Lot{Volume: info.Volume}, hosts: l.hosts(info.Volume), ready: true}
 		}
 		loans[info.Volume].Bytes += store.Footprint(info.Size)
 		loans[info.Volume].Sum += transfer.Hash(info)
@@ -285,12 +291,12 @@ func (l *Lender) refillIfEmptied(held *store.Store) {
 
 // hosts is a volume's required and spare hosts, as readers rank them.
 func (l *Lender) hosts(v block.Volume) []identity.Key {
-	return hostsOf(l.cfg.Roster.Current(), v, nil)
+	return spare.HostsOf(l.cfg.Roster.Current(), v, nil)
 }
 
 // brokerOf is zero if all the hosts sleep. It is the volume's sponsor too, unless that sleeps.
 func (l *Lender) brokerOf(hosts []identity.Key) identity.Key {
-	return first(slices.DeleteFunc(slices.Clone(hosts), l.cfg.Presence.Asleep))
+	return spare.Sponsor(slices.DeleteFunc(slices.Clone(hosts), l.cfg.Presence.Asleep))
 }
 
 // update has the replicator bring volumes up to date, or delete them if they are no longer loans.
@@ -314,7 +320,7 @@ func (l *Lender) plan(ctx context.Context, v block.Volume) (plan queue.Plan) {
 			return queue.Plan{Wait: followEvery}
 		}
 	}
-	lacking, _, err := prune(ctx, l.cfg.Endpoint, l.Store(), v, sponsor)
+	lacking, _, err := spare.Prune(ctx, l.cfg.Endpoint, l.Store(), v, sponsor)
 	free := l.Store().Room(identity.Key{}).Free
 
 	l.mu.Lock()
@@ -332,8 +338,8 @@ func (l *Lender) plan(ctx context.Context, v block.Volume) (plan queue.Plan) {
 		return queue.Plan{}
 	}
 	sources := slices.DeleteFunc(hosts[:min(len(hosts), placement.Copies)], l.cfg.Presence.Asleep)
-	for _, e := range lacking[:min(len(lacking), planBlocks)] {
-		plan.Wants = append(plan.Wants, e.want(v, sources))
+	for _, e := range lacking[:min(len(lacking), spare.PlanBlocks)] {
+		plan.Wants = append(plan.Wants, e.Want(v, sources))
 	}
 	if len(sources) == 0 {
 		return queue.Plan{Wait: followEvery}
@@ -342,7 +348,7 @@ func (l *Lender) plan(ctx context.Context, v block.Volume) (plan queue.Plan) {
 }
 
 func (l *Lender) keep(_ context.Context, _ identity.Key, b block.Block) error {
-	member, err := writerOf(l.cfg.Roster.Current(), b)
+	member, err := spare.WriterOf(l.cfg.Roster.Current(), b)
 	if err != nil {
 		return err
 	}

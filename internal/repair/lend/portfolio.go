@@ -1,4 +1,4 @@
-package spare
+package lend
 
 // Lenders share the volumes out with no plan in common. Each looks at a few sponsors' lots, and takes those that have the
 // fewest lenders. This file has the choices alone.
@@ -10,6 +10,7 @@ import (
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/serve"
+	"keyroute.example/keyroute/internal/repair/spare"
 	"keyroute.example/keyroute/mesh/identity"
 )
 
@@ -24,7 +25,7 @@ const (
 
 // loan is a lot that this device keeps.
 type loan struct {
-	lot
+	spare.Lot
 	hosts []identity.Key // the volume's, in order
 	ready bool           // it has been fetched whole, though perhaps not lately
 }
@@ -42,7 +43,7 @@ func (p portfolio) bytes() (total int64) {
 // mostLent is the loan that would be missed least. There must be one.
 func (p portfolio) mostLent() *loan {
 	return slices.MaxFunc(slices.Collect(maps.Values(p)), func(a, b *loan) int {
-		return cmp.Or(cmp.Compare(a.Lenders, b.Lenders), first(a.hosts).Compare(first(b.hosts)))
+		return cmp.Or(cmp.Compare(a.Lenders, b.Lenders), spare.Sponsor(a.hosts).Compare(spare.Sponsor(b.hosts)))
 	})
 }
 
@@ -61,15 +62,15 @@ func (p portfolio) shrink(room int64) (dropped []block.Volume) {
 func (p portfolio) admits(sponsor identity.Key) bool {
 	sponsors := map[identity.Key]bool{sponsor: true}
 	for _, l := range p {
-		sponsors[first(l.hosts)] = true
+		sponsors[spare.Sponsor(l.hosts)] = true
 	}
 	return len(sponsors) <= maxSponsors
 }
 
 // choose returns those of a sponsor's lots that have the fewest lenders, as far as they fit. With swaps, they may take
 // the room of loans that have more.
-func (p portfolio) choose(lots []lot, room int64, swaps bool) (chosen []lot) {
-	lots = slices.SortedStableFunc(slices.Values(lots), func(a, b lot) int { return cmp.Compare(a.Lenders, b.Lenders) })
+func (p portfolio) choose(lots []spare.Lot, room int64, swaps bool) (chosen []spare.Lot) {
+	lots = slices.SortedStableFunc(slices.Values(lots), func(a, b spare.Lot) int { return cmp.Compare(a.Lenders, b.Lenders) })
 	var left [maxLenders]int64 // for lots with so many lenders
 	for lenders := range left {
 		left[lenders] = room - room/growthShare
@@ -95,7 +96,7 @@ func (p portfolio) choose(lots []lot, room int64, swaps bool) (chosen []lot) {
 }
 
 // better reports whether one choice is more needed than another.
-func better(a, b []lot) bool {
+func better(a, b []spare.Lot) bool {
 	if len(a) == 0 || len(b) == 0 {
 		return len(a) > 0
 	}

@@ -1,4 +1,4 @@
-package spare
+package lend
 
 import (
 	"context"
@@ -103,7 +103,7 @@ func (l *Lender) tellBrokers(ctx context.Context, serving bool) {
 
 // standsFor reports whether a broker need not be told of a loan. A lender that rests so makes hardly any calls.
 func (w word) standsFor(loan serve.Loan) bool {
-	lasts := serve.LoanLease/2 - lenderTick/2
+	lasts := serve.LoanLease/2 - tick/2
 	if len(loan.Served) == 0 {
 		lasts = time.Hour
 	}
