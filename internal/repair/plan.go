@@ -12,6 +12,7 @@ import (
 	"keyroute.example/keyroute/internal/block/store"
 	"keyroute.example/keyroute/internal/placement"
 	"keyroute.example/keyroute/internal/repair/queue"
+	"keyroute.example/keyroute/internal/repair/risk"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -41,16 +42,33 @@ type want struct {
 	fetchingAbove bool
 }
 
+// draft is a plan in the making. Its methods are the steps of makePlan, in their order.
+type draft struct {
+	*fetcher
+	job             *job
+	o               outlook
+	offerers, liars []identity.Key
+	higher          []identity.Key // the hosts that rank above this one
+
+	held  []store.Info
+	lists map[identity.Key]listing
+
+	terms    risk.Wait
+	deferred map[*want]bool // they wait for an absent holder, on those terms
+	hasYoung bool           // some are left to their first holders for now
+	left     summary        // of the blocks to fetch, other than moves
+}
+
 // makePlan finds what this host lacks and should have. It should have a block unless hosts above it count in
 // three homes, or in its own. One counts if it has the block, has room for it, or does not answer.
 func (f *fetcher) makePlan(ctx context.Context, j *job) queue.Plan {
 	f.mu.Lock()
-	offerers, liars, asked := j.offerers, slices.Concat(j.liars, f.uncounted()), j.asked
+	d, asked := &draft{fetcher: f, job: j, offerers: j.offerers, liars: slices.Concat(j.liars, f.uncounted())}, j.asked
 	j.again = false
 	f.mu.Unlock()
 
-	o := f.outlook()
-	ranking := o.succession(j.volume)
+	d.o = f.outlook()
+	ranking := d.o.succession(j.volume)
 	place := slices.Index(ranking, f.self)
 	if place < 0 {
 		f.mu.Lock()
@@ -58,129 +76,162 @@ func (f *fetcher) makePlan(ctx context.Context, j *job) queue.Plan {
 		f.finish(j)
 		return queue.Plan{}
 	}
-	terms, patient := f.waitTerms(o, j.volume, liars)
-	if !patient && o.holds(j.volume, f.self) {
+	d.higher = ranking[:place]
+	var patient bool
+	d.terms, patient = f.waitTerms(d.o, j.volume, d.liars)
+	if !patient && d.o.holds(j.volume, f.self) {
 		f.spares.Promote(ctx, j.volume)
 	}
-	held, err := f.stock.list(j.volume)
-	if err != nil {
-		for _, offerer := range offerers {
-			if o.removed(offerer) {
-				f.askAgain(offerer)
-			}
-		}
+	if !d.gatherLists(ctx, ranking[:min(len(ranking), max(place, placement.Copies))]) {
 		return queue.Plan{Failed: true}
 	}
-	hosts := f.listers(o, j.volume, ranking[:min(len(ranking), max(place, placement.Copies))], offerers)
-	lists := f.askLists(ctx, hosts, j.volume, held, len(held) == 0)
 
-	for _, offerer := range offerers {
-		if l, listed := lists[offerer]; !listed && o.removed(offerer) {
-			f.askAgain(offerer)
+	wants, full := lacking(d.held, d.lists), f.stock.full()
+	ranker := f.newRanker(d.o, j.volume, d.lists, d.liars)
+	supplied := j.supplied(d.lists, wants)
+	wants, due := d.keepOwn(wants, full)
+	if patient {
+		d.deferred = f.mayWait(ctx, d.o, j.volume, d.terms, wants)
+	}
+	wants = d.keepRipe(wants, ranker)
+	f.short.planned(j.volume, d.o, d.held, d.lists, due)
+
+	var plan queue.Plan
+	if len(d.lists) > 1 {
+		plan.Scarce = max(shareBytes, shareEach*len(wants))
+	}
+	wants = j.choose(d.order(wants))
+	f.noticeLoss(d.o, j.volume, wants, asked && len(d.held) == 0 && d.left.blocks > 0)
+	anyChosen := len(wants) > 0
+	if !anyChosen {
+		j.fetched = j.fetched || len(d.deferred) > 0 // that is news to them too
+		defer f.tellOfferers(j, d.offerers)
+	}
+	for _, w := range f.withoutGarbage(ctx, j, wants) {
+		plan.Wants = append(plan.Wants, w.in(j.volume, w.rank, w.sources))
+	}
+	return d.conclude(plan, supplied, anyChosen)
+}
+
+// gatherLists lists the volume here and on other hosts, and reports whether this host's own disk has answered.
+// A removed laptop cannot offer its blocks again, so one whose list has not been seen is asked later.
+func (d *draft) gatherLists(ctx context.Context, ranked []identity.Key) bool {
+	v := d.job.volume
+	held, err := d.stock.list(v)
+	if err == nil {
+		d.held, d.lists = held, d.askLists(ctx, d.listers(d.o, v, ranked, d.offerers), v, held, len(held) == 0)
+	}
+	for _, offerer := range d.offerers {
+		if l, listed := d.lists[offerer]; !listed && d.o.removed(offerer) {
+			d.askAgain(offerer)
 		} else if l.sight != whole {
-			f.askForTheRest(offerer, l.sight)
+			d.askForTheRest(offerer, l.sight)
 		}
 	}
-	wants, full := lacking(held, lists), f.stock.full()
-	ranker := f.newRanker(o, j.volume, lists, liars)
-	var left summary
-	waiting := false
-	supplied := j.supplied(lists, wants)
-	var due []*want // here, whether or not there is room
-	wants = slices.DeleteFunc(wants, func(w *want) bool {
-		var above []identity.Key
-		for _, host := range ranking[:place] {
-			if !slices.Contains(liars, host) && (!lists[host].full || slices.Contains(w.sources, host)) {
-				above = append(above, host)
-				if o.displace(above, f.self) {
-					break
-				}
-			}
-		}
-		belongs := !o.displace(above, f.self)
-		w.homesAbove = o.homes(above)
+	return err == nil
+}
+
+// keepOwn keeps the blocks that this host should fetch or mend. due is those that belong here, whether or not there is room.
+func (d *draft) keepOwn(wants []*want, full bool) (own, due []*want) {
+	for _, w := range wants {
+		above := d.countedAbove(w)
+		belongs := !d.o.displace(above, d.self)
+		w.homesAbove = d.o.homes(above)
 		w.fetchingAbove = slices.ContainsFunc(above, func(host identity.Key) bool {
-			_, answered := lists[host]
+			_, answered := d.lists[host]
 			return answered && !slices.Contains(w.sources, host)
 		})
-		w.mending = f.stock.isDamaged(block.Ref{ID: w.ID, Volume: j.volume})
-		if belongs && !j.garbage.Has(w.ID, w.Generation) {
+		w.mending = d.stock.isDamaged(block.Ref{ID: w.ID, Volume: d.job.volume})
+		if d.job.garbage.Has(w.ID, w.Generation) {
+			continue
+		}
+		if belongs {
 			due = append(due, w)
 		}
-		return !w.mending && (!belongs || full) || j.garbage.Has(w.ID, w.Generation) || j.excess.Has(w.ID, w.Generation)
-	})
-	var deferred map[*want]bool
-	if patient {
-		deferred = f.mayWait(ctx, o, j.volume, terms, wants)
+		if (w.mending || belongs && !full) && !d.job.excess.Has(w.ID, w.Generation) {
+			own = append(own, w)
+		}
 	}
-	wants = slices.DeleteFunc(wants, func(w *want) bool {
-		if deferred[w] {
+	return own, due
+}
+
+// countedAbove lists the higher hosts that count for a block, until they are enough to displace this one.
+func (d *draft) countedAbove(w *want) (above []identity.Key) {
+	for _, host := range d.higher {
+		if slices.Contains(d.liars, host) || d.lists[host].full && !slices.Contains(w.sources, host) {
+			continue
+		}
+		above = append(above, host)
+		if d.o.displace(above, d.self) {
+			break
+		}
+	}
+	return above
+}
+
+// keepRipe ranks the blocks, and leaves out those that are deferred or too young.
+func (d *draft) keepRipe(wants []*want, ranker ranker) []*want {
+	return slices.DeleteFunc(wants, func(w *want) bool {
+		if d.deferred[w] {
 			return true
 		}
 		w.rank = ranker.rank(w)
 		if w.rank != queue.Move {
-			left.blocks, left.bytes = left.blocks+1, left.bytes+int64(w.Size)
+			d.left.blocks, d.left.bytes = d.left.blocks+1, d.left.bytes+int64(w.Size)
 		}
 		young := w.Age == fresh && !w.mending
-		waiting = waiting || young
+		d.hasYoung = d.hasYoung || young
 		return young
 	})
-	f.short.planned(j.volume, o, held, lists, due)
+}
+
+// order settles each block's sources, and puts the most urgent first. Equals come by partition, in an order of this plan's own.
+func (d *draft) order(wants []*want) []*want {
 	for _, w := range wants {
 		// A removed laptop may have been removed for misbehaving, so it is the last resort.
-		if admitted := slices.DeleteFunc(slices.Clone(w.sources), o.removed); len(admitted) > 0 {
+		if admitted := slices.DeleteFunc(slices.Clone(w.sources), d.o.removed); len(admitted) > 0 {
 			w.sources = admitted
 		}
 	}
-	scarce, first := 0, uint16(rand.Uint32())
-	if len(lists) > 1 {
-		scarce = max(shareBytes, shareEach*len(wants))
-	}
+	first := uint16(rand.Uint32())
 	rand.Shuffle(len(wants), func(a, b int) { wants[a], wants[b] = wants[b], wants[a] })
 	slices.SortStableFunc(wants, func(a, b *want) int {
 		return cmp.Or(cmp.Compare(a.rank, b.rank), cmp.Compare(a.ID.Partition^first, b.ID.Partition^first))
 	})
-	if left.blocks > 0 { // a plan of moves may stand for hours, and young blocks would wait that long
+	if d.left.blocks > 0 { // a plan of moves may stand for hours, and young blocks would wait that long
 		wants = slices.DeleteFunc(wants, func(w *want) bool { return w.rank == queue.Move })
 	}
-	wants = j.choose(wants)
-	f.noticeLoss(o, j.volume, wants, asked && len(held) == 0 && left.blocks > 0)
+	return wants
+}
 
-	if len(wants) == 0 {
-		j.fetched = j.fetched || len(deferred) > 0 // that is news to them too
-		defer f.tellOfferers(j, offerers)
-	}
-	plan := queue.Plan{Scarce: scarce}
-	chosen := len(wants)
-	for _, w := range f.withoutGarbage(ctx, j, wants) {
-		plan.Wants = append(plan.Wants, w.in(j.volume, w.rank, w.sources))
-	}
-	if len(lists) > 0 {
+// conclude records what the plan has found. If it has nothing to fetch, it says when to plan again, or ends the job.
+func (d *draft) conclude(plan queue.Plan, supplied []uint64, anyChosen bool) queue.Plan {
+	j := d.job
+	if len(d.lists) > 0 {
 		j.unheard = 0
 	}
-
-	f.mu.Lock()
-	defer f.mu.Unlock()
-	j.left, f.supplied[j.volume] = left, supplied
-	f.noteSalvaged(o, j.volume, lists, supplied, len(held))
-	f.noteWait(j.volume, terms, deferred, lists, chosen > 0 || waiting || len(j.excess) > 0)
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	j.left, d.supplied[j.volume] = d.left, supplied
+	d.noteSalvaged(d.o, j.volume, d.lists, supplied, len(d.held))
+	d.noteWait(j.volume, d.terms, d.deferred, d.lists, anyChosen || d.hasYoung || len(j.excess) > 0)
 	j.moving = map[identity.Key]uint64{}
-	if len(plan.Wants) > 0 && left.blocks == 0 {
-		for host, l := range lists {
+	if len(plan.Wants) > 0 && d.left.blocks == 0 {
+		for host, l := range d.lists {
 			j.moving[host] = l.sum
 		}
 	}
 	switch {
 	case len(plan.Wants) > 0:
-	case chosen > 0: // those were garbage, and the next may not be
+	case anyChosen: // those were garbage, and the next may not be
 		plan.Wait = time.Millisecond
-	case waiting: // nothing has failed, and the blocks will soon have settled
+	case d.hasYoung: // nothing has failed, and the blocks will soon have settled
 		plan.Wait = settleTime / 4
-	case len(lists) == 0 && j.unheard < maxUnheard:
+	case len(d.lists) == 0 && j.unheard < maxUnheard:
 		j.unheard++
 		plan.Failed = true
 	default:
-		f.finish(j)
+		d.finish(j)
 	}
 	return plan
 }
