@@ -97,12 +97,12 @@ func (c *statusCmd) Run(ctx context.Context) error {
 type doctorCmd struct{ reportFlags }
 
 func (c *doctorCmd) Run(ctx context.Context) error {
-	clients := make(chan []status.Finding, 1)
+	clients := make(chan []status.Diagnosis, 1)
 	go func() { clients <- status.DiagnoseAWSCLI(ctx) }()
 	report, err := askNode(ctx, c.dirFlag, control.Report, control.ReportQuery{Data: status.NoData})
 	findings := status.Diagnose(c.Dir, report)
 	if err != nil {
-		findings = []status.Finding{{Check: "Node", Answer: status.Answer{Level: status.Trouble, Text: err.Error()}}}
+		findings = []status.Diagnosis{{Check: "Node", Answer: status.Answer{Level: status.Trouble, Text: err.Error()}}}
 		if errors.Is(err, control.ErrNotRunning) {
 			findings = append(findings, status.DiagnoseFiles(c.Dir), status.DiagnoseDisk(c.Dir, nil))
 		}
@@ -115,7 +115,7 @@ func (c *doctorCmd) Run(ctx context.Context) error {
 	if err := c.print(findings, rows); err != nil {
 		return err
 	}
-	if slices.ContainsFunc(findings, func(f status.Finding) bool { return f.Level == status.Trouble }) {
+	if slices.ContainsFunc(findings, func(f status.Diagnosis) bool { return f.Level == status.Trouble }) {
 		return errors.New("see the lines marked trouble")
 	}
 	return nil

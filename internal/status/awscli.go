@@ -20,7 +20,7 @@ import (
 const cliWait = time.Minute
 
 // DiagnoseAWSCLI finds nothing if the aws cli is not installed.
-func DiagnoseAWSCLI(ctx context.Context) []Finding {
+func DiagnoseAWSCLI(ctx context.Context) []Diagnosis {
 	program, err := exec.LookPath("aws")
 	if err != nil {
 		return nil
@@ -38,7 +38,7 @@ func DiagnoseAWSCLI(ctx context.Context) []Finding {
 			"or timed out, whatever the server. Use `keyroute settings`, which makes that rare, and run `aws s3 sync` " +
 			"again after a crash or a sleep. Or use rclone, or another version."}
 	}
-	return []Finding{{"aws cli", answer}}
+	return []Diagnosis{{"aws cli", answer}}
 }
 
 func hidesFailures(ctx context.Context, program string) (bool, error) {

@@ -212,3 +212,24 @@ func TestAHugeBucketIsSampledAndWeighsAsMuchAsItHolds(t *testing.T) {
 		t.Errorf("%d of the checked objects are of the small bucket", n)
 	}
 }
+
+// folders is an archive that is nearly all empty objects, so that a sample misses the rest.
+type folders struct{ archive }
+
+func (*folders) Buckets(context.Context) ([]object.Bucket, error) {
+	return []object.Bucket{{Name: "huge"}}, nil
+}
+
+func (*folders) List(context.Context, string, object.Query) (object.Page, error) {
+	return object.Page{Objects: make([]object.Summary, countedObjects), Truncated: true}, nil
+}
+
+func (*folders) Sample(context.Context, string) ([]object.Summary, float64, error) {
+	return make([]object.Summary, 1000), 100, nil
+}
+
+func TestASampleOfEmptyObjectsIsNotNothingToLose(t *testing.T) {
+	s := &Service{cfg: Config{Objects: &folders{}}}
+	d := s.checkData(t.Context(), rostertest.New().Current(), Report{}, nil, Sample)
+	says(t, d.Answer, Notice, "Unknown")
+}

@@ -19,20 +19,20 @@ const (
 	lowDisk = 500e6
 )
 
-// Finding is the result of one of the doctor's checks.
-type Finding struct {
+// Diagnosis is the result of one of the doctor's checks.
+type Diagnosis struct {
 	Check string `json:"check"`
 	Answer
 }
 
 // Diagnose explains a running node's report.
-func Diagnose(dir string, r Report) []Finding {
-	var findings []Finding
+func Diagnose(dir string, r Report) []Diagnosis {
+	var findings []Diagnosis
 	// Writing to a stalled disk would hang this process, beyond the reach of any signal.
 	if disk := r.Self.Disk; disk == nil || disk.Fault == "" {
 		findings = append(findings, DiagnoseFiles(dir))
 	}
-	findings = append(findings, []Finding{
+	findings = append(findings, []Diagnosis{
 		{"Admission", admission(r.Self)},
 		{"Reachability", reachability(r)},
 		{"Versions", r.nodeVersion()},
@@ -43,23 +43,23 @@ func Diagnose(dir string, r Report) []Finding {
 		{"Clock", clock(r)},
 	}...)
 	if r.Space != nil {
-		findings = append(findings, Finding{"Space", *r.Space})
+		findings = append(findings, Diagnosis{"Space", *r.Space})
 	}
 	if r.Repair.Halted != "" {
-		findings = append(findings, Finding{"Buckets", Answer{Trouble, r.Repair.Halted}})
+		findings = append(findings, Diagnosis{"Buckets", Answer{Trouble, r.Repair.Halted}})
 	} else if r.Repair.Level == Trouble {
-		findings = append(findings, Finding{"Repair", r.Repair.Answer})
+		findings = append(findings, Diagnosis{"Repair", r.Repair.Answer})
 	}
 	if r.Rescue != nil {
-		findings = append(findings, Finding{"Rescue", *r.Rescue})
+		findings = append(findings, Diagnosis{"Rescue", *r.Rescue})
 	}
 	if r.S3 != nil {
-		findings = append(findings, Finding{"S3", *r.S3})
+		findings = append(findings, Diagnosis{"S3", *r.S3})
 	}
 	for _, need := range r.Needs.List {
-		said := slices.ContainsFunc(findings, func(f Finding) bool { return f.Answer == need.Answer })
+		said := slices.ContainsFunc(findings, func(f Diagnosis) bool { return f.Answer == need.Answer })
 		if !said {
-			findings = append(findings, Finding{needsYou, Answer{need.Level, need.Title + ". " + need.Text}})
+			findings = append(findings, Diagnosis{needsYou, Answer{need.Level, need.Title + ". " + need.Text}})
 		}
 	}
 	return findings
@@ -151,20 +151,20 @@ func mapping(self Self) Answer {
 }
 
 // DiagnoseDisk checks the disk under a node's directory. offer is nil unless the node is a running host.
-func DiagnoseDisk(dir string, offer *Disk) Finding {
+func DiagnoseDisk(dir string, offer *Disk) Diagnosis {
 	if offer != nil && offer.Fault != "" {
-		return Finding{"Disk", offer.sickness()}
+		return Diagnosis{"Disk", offer.sickness()}
 	} else if offer != nil && offer.Unseen != "" {
-		return Finding{"Disk", offer.blindness()}
+		return Diagnosis{"Disk", offer.blindness()}
 	}
 	free, err := safefile.FreeSpace(dir)
 	if err == nil && offer != nil && free >= lowDisk { // the blocks may be on another disk
 		free, err = safefile.FreeSpace(filepath.Join(dir, "blocks"))
 	}
 	if err != nil {
-		return Finding{"Disk", Answer{Trouble, fmt.Sprintf("Cannot read the disk under %s: %v.", dir, err)}}
+		return Diagnosis{"Disk", Answer{Trouble, fmt.Sprintf("Cannot read the disk under %s: %v.", dir, err)}}
 	}
-	return Finding{"Disk", disk(free, offer)}
+	return Diagnosis{"Disk", disk(free, offer)}
 }
 
 func disk(free int64, offer *Disk) Answer {

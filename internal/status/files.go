@@ -12,26 +12,26 @@ import (
 
 // DiagnoseFiles reads every file that the node needs to start and to serve S3. A running node has some of
 // them in memory, so their loss would otherwise show only at its next start.
-func DiagnoseFiles(dir string) Finding {
+func DiagnoseFiles(dir string) Diagnosis {
 	if err := checkFiles(dir); err != nil {
-		return Finding{"Files", Answer{Trouble, err.Error()}}
+		return Diagnosis{"Files", Answer{Trouble, err.Error()}}
 	}
 	settings, _ := config.Load(dir) // it has been checked
 	if settings.NeverRestored {
-		return Finding{"Files", Answer{Notice, config.NeverRestoredIsGone}}
+		return Diagnosis{"Files", Answer{Notice, config.NeverRestoredIsGone}}
 	}
 	if settings.S3 != "" && settings.S3TrustsAccounts && config.IsSharedMachine() {
-		return Finding{"Files", Answer{Notice,
+		return Diagnosis{"Files", Answer{Notice,
 			"Other people have accounts on this machine. While the node is stopped, their programs could " +
 				`receive your uploads. Take "s3_trusts_accounts" out of config.json, start the node again, and apply ` +
 				"`keyroute settings`."}}
 	}
 	if settings.S3 != "" && settings.AsServed().S3TLS != settings.S3TLS {
-		return Finding{"Files", Answer{Notice,
+		return Diagnosis{"Files", Answer{Notice,
 			"Other people have accounts on this machine, so S3 is served only over TLS. Apply `keyroute settings` " +
 				`to your programs, and set "s3_tls" to true in config.json.`}}
 	}
-	return Finding{
+	return Diagnosis{
 		"Files", Answer{Good, "The settings, keys and list of members can be read, and the directory can be written."},
 	}
 }

@@ -25,7 +25,7 @@ func TestRepairSaysWhatTheIndexWaitsFor(t *testing.T) {
 			t.Errorf("%+v", r.Answer)
 		}
 		findings := Diagnose(t.TempDir(), Report{Repair: r})
-		if told := slices.ContainsFunc(findings, func(f Finding) bool { return f.Level == Trouble && strings.Contains(f.Text, want) }); told != (work.Stranded == 0) {
+		if told := slices.ContainsFunc(findings, func(f Diagnosis) bool { return f.Level == Trouble && strings.Contains(f.Text, want) }); told != (work.Stranded == 0) {
 			t.Errorf("the doctor finds %+v", findings)
 		}
 	}

@@ -22,23 +22,15 @@ const (
 
 var dataKinds = []Kind{FullQuota, LargeChange, FullStore, AbsentOwner, StoppedBackup}
 
-// findings is safe for concurrent use.
-type findings struct {
+// looks is safe for concurrent use.
+type looks struct {
 	mu     sync.Mutex
-	byKind map[Kind]finding
+	byKind map[Kind]look
 	tried  time.Time // the last glance
 }
 
-// outcome is what the latest look for a kind of need came to.
-type outcome uint8
-
-const (
-	unknown outcome = iota // nobody has looked, or not everything could be seen
-	good
-	bad
-)
-
-type finding struct {
+// look is the latest search for one kind of need.
+type look struct {
 	state outcome
 	needs []Need    // if the state is unknown, there may be more
 	made  time.Time // when those were found
@@ -55,26 +47,26 @@ func (s *Service) note(kind Kind, title string, answer Answer, subjects ...strin
 
 // noteAll is note for a kind of which there may be several needs.
 func (s *Service) noteAll(kind Kind, needs Needs) {
-	f := finding{state: good, needs: needs.List, made: s.wallClock()}
+	f := look{state: good, needs: needs.List, made: s.wallClock()}
 	if len(needs.Unknown) > 0 {
 		f.state = unknown
 	} else if len(needs.List) > 0 {
 		f.state = bad
 	}
-	s.found.change(kind, func(old *finding) { *old = f })
+	s.found.change(kind, func(old *look) { *old = f })
 }
 
 // noteUnknown records that a look has failed. What an earlier one found still needs the member, but its all-clear no
 // longer counts.
 func (s *Service) noteUnknown(kind Kind) {
-	s.found.change(kind, func(f *finding) { f.state = unknown })
+	s.found.change(kind, func(f *look) { f.state = unknown })
 }
 
-func (all *findings) change(kind Kind, edit func(*finding)) {
+func (all *looks) change(kind Kind, edit func(*look)) {
 	all.mu.Lock()
 	defer all.mu.Unlock()
 	if all.byKind == nil {
-		all.byKind = map[Kind]finding{}
+		all.byKind = map[Kind]look{}
 	}
 	f := all.byKind[kind]
 	edit(&f)

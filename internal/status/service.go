@@ -201,7 +201,7 @@ type Service struct {
 	cfg      Config
 	turn     chan struct{} // held while a report is made
 	sleepers sleepers
-	found    findings
+	found    looks
 	scrapes  scrapes
 	// confirmedEra, in a group's status, is the latest of its eras in which no bucket has waited for a manager.
 	confirmedEra atomic.Int64

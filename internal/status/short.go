@@ -2,7 +2,6 @@ package status
 
 import (
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 
@@ -62,23 +61,24 @@ func (r *Repair) noteShort(view roster.View, homes []Home, heard, removed map[id
 		}
 		return
 	}
-	switch {
-	case r.OnRemoved:
+	if r.OnRemoved {
 		r.Answer = Answer{Trouble, onRemoved}
 		return
-	case r.Unconfirmed > 0:
-		r.Answer = Answer{Notice, fmt.Sprintf("Not yet confirmed in three homes: up to %s.",
-			plural(r.Unconfirmed, "block"))}
-	case checking:
-		r.Answer = Answer{Notice, "The laptops are still checking what was on those that are removed or lost."}
-	case unwatched(view, homes, heard, removed):
-		r.Answer = Answer{Notice, "Unknown: a removed laptop has blocks whose new holders do not answer."}
-	case sick != "":
-		r.Answer = Answer{Notice, "Unknown: " + sick + ", so it may have blocks that no other has. " +
-			"Mend it if a member's `keyroute status --all` finds something missing, unreadable or short of a copy. " +
-			"Otherwise switch that laptop off."}
+	}
+	copies := allGood(
+		badIf(r.Unconfirmed > 0, "Not yet confirmed in three homes: up to "+plural(r.Unconfirmed, "block")+"."),
+		unknownIf(checking, "The laptops are still checking what was on those that are removed or lost."),
+		unknownIf(unwatched(view, homes, heard, removed), "Unknown: a removed laptop has blocks whose new holders do not answer."),
+	)
+	disks := unknownIf(sick != "", "Unknown: "+sick+", so it may have blocks that no other has. "+
+		"Mend it if a member's `keyroute status --all` finds something missing, unreadable or short of a copy. "+
+		"Otherwise switch that laptop off.")
+	all := allGood(copies, disks)
+	if all.outcome == good {
 		return
-	default:
+	}
+	r.Answer = Answer{Notice, all.why}
+	if copies.outcome == good { // so there is nobody to wait for
 		return
 	}
 	if silent := names(homes, func(l Laptop) bool { return !l.Awake && !l.Gone }); silent != "" {

@@ -94,7 +94,7 @@ func TestADamagedBlockIsNotNothingToRepairAndHidesNoTrouble(t *testing.T) {
 
 func TestTheDoctorReportsRepairThatNeedsAPerson(t *testing.T) {
 	trouble := Answer{Trouble, "Some blocks are only on removed laptops."}
-	if findings := Diagnose(t.TempDir(), Report{Repair: Repair{Answer: trouble}}); !slices.Contains(findings, Finding{"Repair", trouble}) {
+	if findings := Diagnose(t.TempDir(), Report{Repair: Repair{Answer: trouble}}); !slices.Contains(findings, Diagnosis{"Repair", trouble}) {
 		t.Errorf("got %v", findings)
 	}
 }

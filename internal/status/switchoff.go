@@ -1,6 +1,7 @@
 package status
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 	"strings"
@@ -19,37 +20,45 @@ type Relief struct {
 	Index   bool `cbor:"3,keyasint,omitempty"`
 }
 
-// waitsFor says why a removed laptop must keep running. It is empty if it need not.
-func (w Work) waitsFor() string {
-	switch r := w.Relief; {
-	case w.DiskFault != "" || w.Unseen != "":
-		return "it cannot show all that it holds, and `keyroute doctor` there says why"
-	case r == nil || r.Unheard:
-		return "too few laptops have looked at it so far"
-	case r.Volumes > 0:
-		return "some of its blocks are not yet confirmed in three other homes"
-	case r.Index:
-		return "the lists of some buckets' objects may still need it"
-	}
-	return ""
+// isBlind reports whether a laptop may have blocks that it cannot show.
+func (w Work) isBlind() bool { return w.DiskFault != "" || w.Unseen != "" }
+
+// relieved is good once a removed laptop need not keep running.
+func (w Work) relieved() finding {
+	r := cmp.Or(w.Relief, &Relief{Unheard: true})
+	return allGood(
+		unknownIf(w.isBlind(), "it cannot show all that it holds, and `keyroute doctor` there says why"),
+		unknownIf(r.Unheard, "too few laptops have looked at it so far"),
+		badIf(r.Volumes > 0, "some of its blocks are not yet confirmed in three other homes"),
+		badIf(r.Index, "the lists of some buckets' objects may still need it"),
+	)
+}
+
+// mayRest is good if an admitted laptop may be off for a while.
+func (w Work) mayRest(retiring bool) finding {
+	return allGood(
+		badIf(retiring, "Not for good until `keyroute retire` says so."),
+		unknownIf(w.isBlind(), "Unknown, as it cannot show all that it holds."),
+		badIf(w.ThirdCopies > 0 || w.Short > 0, "Better not yet: it has blocks that are not yet confirmed in three homes."),
+		// Until then Short leaves out the blocks that have lost a copy.
+		unknownIf(w.Checking, "Unknown, as it is still checking which of its blocks lack a copy."),
+	)
 }
 
 // mayGoOff answers for the laptop that makes the report. Below level 4 nobody tells a removed one.
 func mayGoOff(state *ledger.State, self identity.Key, w Work) *Answer {
 	device, admitted := state.Device(self)
-	switch {
-	case !admitted && state.Level() < level.Fourth:
-		return nil
-	case !admitted && w.waitsFor() != "":
-		return &Answer{Notice, "Not yet: " + w.waitsFor() + "."}
-	case !admitted:
+	if !admitted {
+		if state.Level() < level.Fourth {
+			return nil
+		}
+		if f := w.relieved(); f.outcome != good {
+			return &Answer{Notice, "Not yet: " + f.why + "."}
+		}
 		return &Answer{Good, "Yes, for good. Three other homes have all that it holds."}
-	case device.Retiring:
-		return &Answer{Notice, "Not for good until `keyroute retire` says so."}
-	case w.DiskFault != "" || w.Unseen != "":
-		return &Answer{Notice, "Unknown, as it cannot show all that it holds."}
-	case w.ThirdCopies > 0 || w.Short > 0:
-		return &Answer{Notice, "Better not yet: it has blocks that are not yet confirmed in three homes."}
+	}
+	if f := w.mayRest(device.Retiring); f.outcome != good {
+		return &Answer{Notice, f.why}
 	}
 	return &Answer{Good, "Yes, for a while. Before a holiday of over two weeks, run `keyroute host --away DAYS`. " +
 		"To stop for good, run `keyroute retire`."}
@@ -64,8 +73,8 @@ func removedMayGoOff(state *ledger.State, removed map[identity.Key]reply) *Answe
 	for key, r := range removed {
 		laptop, _ := state.Enrolled(key)
 		sentence := laptop.Name + " may be switched off."
-		if why := r.Work.waitsFor(); why != "" {
-			answer.Level, sentence = Notice, "Leave "+laptop.Name+" running: "+why+"."
+		if f := r.Work.relieved(); f.outcome != good {
+			answer.Level, sentence = Notice, "Leave "+laptop.Name+" running: "+f.why+"."
 		}
 		sentences = append(sentences, sentence)
 	}

@@ -31,6 +31,7 @@ func TestALaptopMayBeSwitchedOffOnlyOnGoodNews(t *testing.T) {
 		{admitted, Work{Waiting: 5}, Good, "Yes, for a while"},
 		{admitted, Work{ThirdCopies: 1}, Notice, "Better not yet"},
 		{admitted, Work{Short: 1}, Notice, "Better not yet"},
+		{admitted, Work{Checking: true}, Notice, "still checking"},
 		{admitted, Work{DiskFault: "x"}, Notice, "Unknown"},
 		{removed, Work{Relief: &Relief{}}, Good, "Yes, for good"},
 		{removed, Work{}, Notice, "too few laptops"},
