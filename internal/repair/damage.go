@@ -63,7 +63,9 @@ func (s *Service) damagePath() string { return filepath.Join(s.cfg.Dir, "damaged
 
 func (s *Service) loadDamage() {
 	var file damageFile
-	statefile.Recall(s.cfg.Log, s.damagePath(), &file)
+	if statefile.Recall(s.cfg.Log, s.damagePath(), &file) == statefile.Damaged {
+		s.rot.Hasten() // only reading them shows which blocks it named
+	}
 	for _, ref := range file.Blocks {
 		s.stock.setDamaged(ref, true)
 		s.rot.Note(ref)

@@ -125,7 +125,7 @@ func Open(cfg Config) *Service {
 		Read: s.readToSend, Sent: s.meters.noteSent, Capped: cfg.Capped,
 	})
 	statefile.Recall(s.cfg.Log, s.lossesPath(), &s.losses.file)
-	statefile.Recall(s.cfg.Log, s.shortPath(), &s.short.file)
+	s.loadShortfall()
 	statefile.Recall(s.cfg.Log, s.pastHoldersPath(), &s.pastHolders)
 	s.loadDamage()
 	s.loadUnresponsive()

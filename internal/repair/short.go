@@ -36,7 +36,7 @@ type shortFile struct {
 	Doubts map[block.Volume][]identity.Key `cbor:"2,keyasint,omitempty"`
 	// Only has, for each volume, up to maxOnly blocks that were last seen on no laptop but removed ones.
 	Only map[block.Volume][]sighting `cbor:"3,keyasint,omitempty"`
-	// Overlooked means that this host was blind while it had a doubt to raise or to end.
+	// Overlooked means that this host was blind while it had a doubt to raise or to end, or has lost its doubts.
 	Overlooked bool `cbor:"4,keyasint,omitempty"`
 	// Waiters has, for each volume in doubt that waits for an absent holder, the stand-in that has said so.
 	Waiters map[block.Volume]identity.Key `cbor:"5,keyasint,omitempty"`
@@ -52,6 +52,13 @@ type sighting struct {
 }
 
 func (s *Service) shortPath() string { return filepath.Join(s.cfg.Dir, "short.v1") }
+
+// loadShortfall cannot know which doubts a damaged file held, so the first census then doubts every volume.
+func (s *Service) loadShortfall() {
+	if statefile.Recall(s.cfg.Log, s.shortPath(), &s.short.file) == statefile.Damaged {
+		s.short.overlook()
+	}
+}
 
 // doubt starts a volume's count of copies afresh.
 func (f *shortfall) doubt(v block.Volume) {

@@ -44,3 +44,45 @@ func TestARottenCountOfVisitsDoesNotShortenTheGracePeriod(t *testing.T) {
 		}
 	}, shortGrace(func() error { found.CompareAndSwap(nil, new(time.Now())); return nil }))
 }
+
+// restartWithTorn cuts one of a host's files of state short while the host is stopped.
+func (h *host) restartWithTorn(name string) {
+	h.c.Helper()
+	h.kill()
+	fixture.Must(h.c, os.Truncate(filepath.Join(h.dir, "repair", name), 20))
+	h.start()
+}
+
+func TestADamagedFileOfDoubtsIsNoAllClear(t *testing.T) {
+	withCooperative(t, 3, func(c *cooperative) {
+		h := c.hosts[0]
+		c.store(0, 5)
+		time.Sleep(time.Hour)
+		c.hosts[2].kill()
+		c.hosts = c.hosts[:2]
+		c.publish()
+		c.await(time.Hour, "a doubt", func() bool { return h.Progress().Short.Blocks == 5 })
+		time.Sleep(time.Hour)
+		h.restartWithTorn("short.v1")
+		for end := time.Now().Add(time.Hour); time.Now().Before(end); time.Sleep(500 * time.Millisecond) {
+			if short := h.Progress().Short; short.Blocks == 0 && !short.Overlooked && !short.Checking {
+				c.Fatalf("five blocks are in two homes: %+v", short)
+			}
+		}
+	})
+}
+
+func TestRotIsSoonFoundAgainIfItsFileIsDamaged(t *testing.T) {
+	withCooperative(t, 3, func(c *cooperative) {
+		r := c.ranking(0, 3)
+		rotten := c.store(0, 20)[19]
+		time.Sleep(time.Minute)
+		r[1].sleep()
+		r[2].sleep()
+		c.flip(r[0], rotten)
+		r[0].doubt(rotten.Ref)
+		time.Sleep(time.Minute)
+		r[0].restartWithTorn("damaged.v1")
+		c.await(24*time.Hour, "the damage", func() bool { return r[0].stock.isDamaged(rotten.Ref) })
+	})
+}

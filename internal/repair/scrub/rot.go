@@ -38,6 +38,13 @@ func (r *Rot) Note(ref block.Ref) bool {
 	return relapse && r.relapses >= maxRelapses
 }
 
+// Hasten has the whole disk read in haste, as a find does.
+func (r *Rot) Hasten() {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.unread = 1
+}
+
 // Pace is the part of the disk to read in a step that usually covers the given part.
 func (r *Rot) Pace(usual float64) float64 {
 	r.mu.Lock()
