@@ -9,6 +9,7 @@ linters:
     - errorlint
     - forbidigo
     - gocheckcompilerdirectives
+    - gocritic
     - nolintlint
     - unconvert
     - wastedassign
@@ -129,6 +130,11 @@ linters:
       forbid:
         - { pattern: '^control\.Client\.(Get|Post|Open)$', msg: call a declared route instead }
         - { pattern: '^index\.(Index|Client)\.(Put|Update|Reserve|ReserveInBatch)$', msg: every change of a record goes through bucket.Commit }
+    gocritic:
+      disable-all: true
+      enabled-checks: [ruleguard]
+      settings:
+        ruleguard: { rules: "${base-path}/scripts/lint/rules.go", failOn: all }
     errcheck:
       exclude-functions: # these never fail
         - (hash.Hash).Write
@@ -141,7 +147,7 @@ linters:
   exclusions:
     presets: [std-error-handling]
     rules:
-      - { path: _test\.go, linters: [errcheck, bodyclose, forbidigo] }
+      - { path: _test\.go, linters: [errcheck, bodyclose, forbidigo, gocritic] }
       - { path: ^(e2e|lab)/, linters: [forbidigo] } # those stand for other programs
       - { path: ^internal/control/, linters: [forbidigo], text: declared route } # the client itself
       - { path: ^internal/(index/|bucket/(commit|slot|site)\.go), linters: [forbidigo], text: bucket.Commit } # the path itself

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -62,7 +61,10 @@ func (d *desk) planPledge(code paste.Code, q SetupRequest) (plan SetupPlan, err 
 	}
 	plan.founder = f
 	plan.Name = f.Request.Card.Name
-	return plan, cmp.Or(f.check(), checkAddress(q.Gift.Address))
+	if err := f.check(); err != nil {
+		return plan, err
+	}
+	return plan, checkAddress(q.Gift.Address)
 }
 
 var errTampered = errors.New("a founder's code has been tampered with: ask for it again")
@@ -81,7 +83,10 @@ func (p pledge) check() error {
 	if !p.Laptop.Valid(roster.Hash{}) || p.Laptop.Member != p.Founder.Request.Card.Key || p.Laptop.Capacity == 0 {
 		return errTampered
 	}
-	return cmp.Or(p.Founder.check(), checkAddress(p.Address))
+	if err := p.Founder.check(); err != nil {
+		return err
+	}
+	return checkAddress(p.Address)
 }
 
 func checkAddress(address string) error {

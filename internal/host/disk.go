@@ -1,7 +1,6 @@
 package host
 
 import (
-	"cmp"
 	"context"
 	"time"
 
@@ -12,7 +11,12 @@ import (
 const indexCheckGap = 2 * time.Second
 
 // DiskFault says why this host's disk, or its index's file, does not work. It is nil while both do.
-func (h *Host) DiskFault() error { return cmp.Or(h.Store.Health().Fault(), h.Index.Fault()) }
+func (h *Host) DiskFault() error {
+	if err := h.Store.Health().Fault(); err != nil {
+		return err
+	}
+	return h.Index.Fault()
+}
 
 // watchDisk has the disk prove itself, and the host give up its seats while it cannot. A failure of the index's
 // file alone only asks for a proof, because the index mends that itself.

@@ -186,7 +186,8 @@ func (n *Node) keyTrouble() error {
 // trouble is the worst that is wrong with this device's place in the cooperative, as a sentence for its user.
 func (n *Node) trouble() (text string, shutOut bool) {
 	out := n.gossip.ShutOut()
-	err := cmp.Or(n.tooOld(n.Roster.Current()), out, n.gossip.Copied(), n.keyTrouble())
+	tooOld, copied, keys := n.tooOld(n.Roster.Current()), n.gossip.Copied(), n.keyTrouble()
+	err := cmp.Or(tooOld, out, copied, keys)
 	if refusal := n.gossip.Refusal(); refusal != nil {
 		err = errors.New("this device is not admitted, as " + refusal.Error() +
 			". A newcomer can still ask members to run `keyroute vouch` with the request in code.txt")

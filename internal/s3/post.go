@@ -80,7 +80,10 @@ func headerOfForm(f *form.Form) (http.Header, error) {
 
 func (r *request) postObject(ctx context.Context) error {
 	p := &payload{source: r.form, size: -1}
-	if err := cmp.Or(p.chooseMD5(r), p.chooseChecksum(r)); err != nil {
+	if err := p.chooseMD5(r); err != nil {
+		return err
+	}
+	if err := p.chooseChecksum(r); err != nil {
 		return err
 	}
 	stored, err := r.storeObject(ctx, p, object.Body{Reader: p, Size: r.form.Most(), AtMost: true, Finish: p.finish})

@@ -47,7 +47,10 @@ func Mount(ctx context.Context, dir string, model Model) (_ *Disk, err error) {
 			err = errors.Join(fmt.Errorf("emulate a disk: %w", err), d.device.Close(), image.Close())
 		}
 	}()
-	if err := cmp.Or(os.Remove(image.Name()), image.Truncate(size)); err != nil {
+	if err := os.Remove(image.Name()); err != nil {
+		return nil, err
+	}
+	if err := image.Truncate(size); err != nil {
 		return nil, err
 	}
 	if err := d.attach(ctx); err != nil {
@@ -76,7 +79,10 @@ func (d *Disk) attach(ctx context.Context) error {
 	}
 	d.device, err = os.Open(name)
 	_, detached := command(ctx, "losetup", "--detach", name) // once nothing has it open
-	return cmp.Or(err, detached, os.WriteFile(filepath.Join("/sys/block", filepath.Base(name), "queue/read_ahead_kb"), []byte(readAhead), 0))
+	if err := cmp.Or(err, detached); err != nil {
+		return err
+	}
+	return os.WriteFile(filepath.Join("/sys/block", filepath.Base(name), "queue/read_ahead_kb"), []byte(readAhead), 0)
 }
 
 func command(ctx context.Context, name string, args ...string) (string, error) {
@@ -95,7 +101,10 @@ func (d *Disk) mount() error {
 		return err
 	}
 	d.root = root
-	return cmp.Or(os.Remove(d.dir), os.Symlink(fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), root.Fd()), d.dir))
+	if err := os.Remove(d.dir); err != nil {
+		return err
+	}
+	return os.Symlink(fmt.Sprintf("/proc/%d/fd/%d", os.Getpid(), root.Fd()), d.dir)
 }
 
 // mountUnseen returns the root of a mount that is in no namespace, and goes with its last user.
@@ -105,7 +114,10 @@ func mountUnseen(kind, source string) (*os.File, error) {
 		return nil, err
 	}
 	defer unix.Close(config)
-	if err := cmp.Or(unix.FsconfigSetString(config, "source", source), unix.FsconfigCreate(config)); err != nil {
+	if err := unix.FsconfigSetString(config, "source", source); err != nil {
+		return nil, err
+	}
+	if err := unix.FsconfigCreate(config); err != nil {
 		return nil, err
 	}
 	root, err := unix.Fsmount(config, unix.FSMOUNT_CLOEXEC, 0)
@@ -132,7 +144,7 @@ func (d *Disk) Cool() error {
 	if err != nil {
 		return fmt.Errorf("%s is still in use: %w", d.dir, err)
 	}
-	return cmp.Or(unix.IoctlSetInt(int(unused.Fd()), unix.BLKFLSBUF, 0), unused.Close(), d.mount())
+	return errors.Join(unix.IoctlSetInt(int(unused.Fd()), unix.BLKFLSBUF, 0), unused.Close(), d.mount())
 }
 
 // CutPower is Cool, but what has not been synced is lost.

@@ -1,7 +1,6 @@
 package drill
 
 import (
-	"cmp"
 	"encoding/json"
 	"errors"
 	"io"
@@ -60,7 +59,8 @@ func (d *drill) full() {
 	f.phase("A laptop loses its index", func() {
 		n := d.laptops[1]
 		n.Kill()
-		d.check(cmp.Or(os.RemoveAll(filepath.Join(n.Dir, "index")), f.cool(n)))
+		d.check(os.RemoveAll(filepath.Join(n.Dir, "index")))
+		d.check(f.cool(n))
 		d.start([]*run.Node{n})
 		for minute := 1; minute <= 3; minute++ {
 			d.sleep(time.Minute)
@@ -98,7 +98,9 @@ func (f *fullHosts) fill() error {
 			f.stocked, err = plantRecords(donor, member)
 		}
 		for _, n := range f.laptops {
-			err = cmp.Or(err, transplant(filepath.Join(n.Dir, "index"), filepath.Join(n.Dir+".old", "index"), donor))
+			if err == nil {
+				err = transplant(filepath.Join(n.Dir, "index"), filepath.Join(n.Dir+".old", "index"), donor)
+			}
 		}
 		return err
 	})

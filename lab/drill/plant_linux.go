@@ -1,7 +1,6 @@
 package drill
 
 import (
-	"cmp"
 	"crypto/rand"
 	"encoding/binary"
 	"errors"
@@ -100,7 +99,13 @@ func transplant(dir, own, donor string) error {
 	}
 	defer old.Close()
 	// The last run's note would show that this is another file.
-	if err := cmp.Or(os.RemoveAll(dir), os.CopyFS(dir, os.DirFS(donor)), lineage.Erase(lineage.Memory(), dir)); err != nil {
+	if err := os.RemoveAll(dir); err != nil {
+		return err
+	}
+	if err := os.CopyFS(dir, os.DirFS(donor)); err != nil {
+		return err
+	}
+	if err := lineage.Erase(lineage.Memory(), dir); err != nil {
 		return err
 	}
 	for _, boot := range old.Boots() {
@@ -152,7 +157,7 @@ func plantBlocks(view roster.View, dirs map[identity.Key]string, writer identity
 	return group.Wait()
 }
 
-func plantVolume(shards []string, volume block.Volume, writer identity.Secret, member identity.Key) (err error) {
+func plantVolume(shards []string, volume block.Volume, writer identity.Secret, member identity.Key) error {
 	files, catalogue := map[string][]byte{}, []byte(nil)
 	for i := range volumeBlocks {
 		ref := block.Ref{Volume: volume, ID: block.ID{Partition: uint16(i % record.Partitions)}}
@@ -168,10 +173,17 @@ func plantVolume(shards []string, volume block.Volume, writer identity.Secret, m
 	for _, dir := range shards {
 		path := filepath.Join(dir, "catalogue.v1")
 		earlier, _ := os.ReadFile(path) // there may be none
-		err = cmp.Or(err, os.MkdirAll(dir, 0o700), os.WriteFile(path, append(earlier, catalogue...), 0o600))
+		if err := os.MkdirAll(dir, 0o700); err != nil {
+			return err
+		}
+		if err := os.WriteFile(path, append(earlier, catalogue...), 0o600); err != nil {
+			return err
+		}
 		for name, data := range files {
-			err = cmp.Or(err, os.WriteFile(filepath.Join(dir, name), data, 0o600))
+			if err := os.WriteFile(filepath.Join(dir, name), data, 0o600); err != nil {
+				return err
+			}
 		}
 	}
-	return err
+	return nil
 }

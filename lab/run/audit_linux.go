@@ -123,7 +123,10 @@ func (l *Lab) awaitSpares(ctx context.Context, mayStick bool) error {
 			pending.Store(0)
 		}
 		polls, err := shard.Gather(ctx, l.group, poll{pending.Load(), time.Now().After(until)})
-		if err = cmp.Or(err, sleep(ctx, time.Second)); err != nil {
+		if err != nil {
+			return err
+		}
+		if err := sleep(ctx, time.Second); err != nil {
 			return err
 		}
 		if quiet++; slices.ContainsFunc(polls, func(p poll) bool { return p.Pending > 0 }) {

@@ -1,7 +1,6 @@
 package store
 
 import (
-	"cmp"
 	"crypto/rand"
 	"errors"
 	"fmt"
@@ -127,8 +126,13 @@ func (s *Store) mark(marks []string, name string) []string {
 
 func (s *Store) note(mark string) bool {
 	notes := s.disk.notes
-	err := cmp.Or(os.MkdirAll(notes, 0o700), safefile.Write(filepath.Join(notes, mark), nil, 0o600),
-		safefile.SyncDir(filepath.Dir(notes)))
+	err := os.MkdirAll(notes, 0o700)
+	if err == nil {
+		err = safefile.Write(filepath.Join(notes, mark), nil, 0o600)
+	}
+	if err == nil {
+		err = safefile.SyncDir(filepath.Dir(notes))
+	}
 	if err != nil {
 		s.log.Warn("cannot note the disk", "err", err)
 	}

@@ -57,10 +57,24 @@ func (s *Store) flush(ref block.Ref, write func(*os.File) error) error {
 		err = write(f)
 	}
 	n := shardOf(ref.Volume)
-	err = cmp.Or(err, s.sync(f), f.Close(), safefile.SyncDir(filepath.Dir(f.Name())), s.syncShard(n))
+	err = s.syncAndClose(f, err)
+	if err == nil {
+		err = safefile.SyncDir(filepath.Dir(f.Name()))
+	}
+	if err == nil {
+		err = s.syncShard(n)
+	}
 	if err != nil {
 		s.shards[n].synced.Store(false)
 		s.journal.spoil(ref)
 	}
 	return err
+}
+
+// syncAndClose ends the writing of a file, which has come to err. It closes the file whatever has failed.
+func (s *Store) syncAndClose(f *os.File, err error) error {
+	if err == nil {
+		err = s.sync(f)
+	}
+	return cmp.Or(err, f.Close())
 }

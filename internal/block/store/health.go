@@ -345,11 +345,12 @@ func (s *Store) prove() error {
 	}
 	want := []byte(rand.Text())
 	_, err = f.Write(want)
-	if err = cmp.Or(err, s.sync(f), f.Close()); err == nil {
+	if err = s.syncAndClose(f, err); err == nil {
 		var got []byte
 		if got, err = os.ReadFile(f.Name()); err == nil && !bytes.Equal(got, want) {
 			err = errors.New("the disk gave back other bytes than it was given")
 		}
 	}
-	return cmp.Or(err, safefile.Remove(f.Name()))
+	removed := safefile.Remove(f.Name())
+	return cmp.Or(err, removed)
 }

@@ -294,7 +294,10 @@ func (s *Store) writeMark(path string, mark lap) error {
 		return err
 	}
 	_, err = f.Write(slices.Concat(mark[:], make([]byte, pageSize-len(mark))))
-	return cmp.Or(err, s.syncData(f), f.Close())
+	if err == nil {
+		err = s.syncData(f)
+	}
+	return cmp.Or(err, f.Close())
 }
 
 // createJournal makes an empty one.
@@ -308,7 +311,7 @@ func (s *Store) createJournal(size int64) (path string, _ error) {
 	for written := int64(0); written < size && err == nil; written += int64(len(zeros)) {
 		_, err = f.Write(zeros)
 	}
-	if err = cmp.Or(err, s.sync(f), f.Close()); err == nil {
+	if err = s.syncAndClose(f, err); err == nil {
 		err = safefile.Rename(f.Name(), path)
 	}
 	if err != nil {

@@ -308,7 +308,10 @@ func (s *Store) syncShard(n int) error {
 	if shard.durable.Load() {
 		return nil
 	}
-	err := cmp.Or(safefile.SyncDir(s.dir), safefile.SyncDir(filepath.Dir(s.dir)))
+	err := safefile.SyncDir(s.dir)
+	if err == nil {
+		err = safefile.SyncDir(filepath.Dir(s.dir))
+	}
 	shard.durable.Store(err == nil)
 	return err
 }

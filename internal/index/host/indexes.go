@@ -175,7 +175,10 @@ func (x *Indexes) Handover(ctx context.Context) error {
 
 // Retire is Server.Retire for all. It also fails while records of a stuck partition may be only on this laptop.
 func (x *Indexes) Retire(ctx context.Context) error {
-	return x.together(func(s *Server) error { return cmp.Or(s.Retire(ctx), x.filer.owes(s)) })
+	return x.together(func(s *Server) error {
+		retired, owed := s.Retire(ctx), x.filer.owes(s)
+		return cmp.Or(retired, owed)
+	})
 }
 
 // Depart prepares for a clean stop, while Run goes on.
@@ -184,19 +187,23 @@ func (x *Indexes) Depart() {
 }
 
 // Failure says why one of the files does not work. It is nil while all do.
-func (x *Indexes) Failure() (err error) {
+func (x *Indexes) Failure() error {
 	for _, s := range x.All() {
-		err = cmp.Or(err, s.Store.Failure())
+		if err := s.Store.Failure(); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 // Fault is Failure, but for a disk that may only be busy.
-func (x *Indexes) Fault() (err error) {
+func (x *Indexes) Fault() error {
 	for _, s := range x.All() {
-		err = cmp.Or(err, s.Store.Fault())
+		if err := s.Store.Fault(); err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 // Seats lists the seats that this host holds.

@@ -1,7 +1,6 @@
 package lifecycle
 
 import (
-	"cmp"
 	"fmt"
 )
 
@@ -21,7 +20,12 @@ func (r Rule) check() error {
 	if !onlyByName && (r.Abort != nil || r.Expiration.removesMarkers()) {
 		return fmt.Errorf("%w: unfinished uploads and delete markers cannot be picked by tag or size", ErrConflict)
 	}
-	return cmp.Or(r.Filter.check(), c.check(), r.Expiration.check(), r.Noncurrent.check(), r.Abort.check())
+	for _, check := range []func() error{r.Filter.check, c.check, r.Expiration.check, r.Noncurrent.check, r.Abort.check} {
+		if err := check(); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 func (f *filter) check() error {
@@ -69,7 +73,10 @@ func (n *noncurrent) check() error {
 	if *n == (noncurrent{}) {
 		return fmt.Errorf("%w: a NoncurrentVersionExpiration is empty", ErrMalformed)
 	}
-	return cmp.Or(positive("NoncurrentDays", n.Days), positive("NewerNoncurrentVersions", n.Keep))
+	if err := positive("NoncurrentDays", n.Days); err != nil {
+		return err
+	}
+	return positive("NewerNoncurrentVersions", n.Keep)
 }
 
 func (a *abort) check() error {

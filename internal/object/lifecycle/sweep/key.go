@@ -212,7 +212,9 @@ func (k key) erase(ctx context.Context, ids []string, on object.Grounds) (erased
 		if result.Err == nil {
 			erased++
 		}
-		err = cmp.Or(err, ignoring(result.Err, object.ErrLocked))
+		if err == nil {
+			err = ignoring(result.Err, object.ErrLocked)
+		}
 	}
 	return erased, err
 }

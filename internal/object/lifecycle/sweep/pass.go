@@ -67,7 +67,8 @@ func (p *pass) run(ctx context.Context) (err error) {
 			err = p.visitKeys(ctx, prefix)
 		}
 	}
-	if err = cmp.Or(err, p.sweepGathered(ctx)); err == nil {
+	swept := p.sweepGathered(ctx) // what was gathered before a failure is due all the same
+	if err = cmp.Or(err, swept); err == nil {
 		err = p.visitUploads(ctx)
 	}
 	failure := p.work.Wait()
