@@ -44,7 +44,7 @@ linters:
         wiring:
           files: ["**/internal/**", "!**/internal/{console,demo,launch,provision,api,control,node,gateway,host}/**", "!**/*test/*.go", "!$test"]
           deny:
-            - { pkg: keyroute.example/keyroute/internal/node, desc: a higher layer }
+            - { pkg: keyroute.example/keyroute/internal/node$, desc: a higher layer }
             - { pkg: keyroute.example/keyroute/internal/gateway, desc: a higher layer }
             - { pkg: keyroute.example/keyroute/internal/host, desc: a higher layer }
         status:
@@ -98,7 +98,7 @@ linters:
           files: ["**/internal/console/*.go", "!$test"]
           deny:
             - { pkg: keyroute.example/keyroute/internal/roster/ledger, desc: a command shows what package api has decided }
-            - { pkg: keyroute.example/keyroute/internal/node, desc: a command shows what package api has decided }
+            - { pkg: keyroute.example/keyroute/internal/node$, desc: a command shows what package api has decided }
         ciphertext:
           files: ["**/internal/host/**"]
           deny:
