@@ -235,6 +235,7 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 |---|---|---|
 | [The baseline](baseline.md) | 0.1 | current |
 | [Changed tests of the gate](changed-tests-0.7-gate.md) | 0.7 | current |
+| [Tests that changed when the code was made plainer](changed-tests-0.7-plain.md) | 0.7 | current |
 | [Repeats of the tests that failed by chance](ci-repeats.md) | 0.4 | current |
 | [Packets between machines wait until they are due](lab-batches.md) | 0.4 | current |
 | [How the lab moves packets](lab-emulator.md) | 0.1 | current |
@@ -390,6 +391,7 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 |---|---|---|
 | [Stripes, places and waits, checked by a second party](blocks-checked-0.7.md) | 0.7 | current |
 | [Tests that changed with the fixes of blocks in 0.7](changed-tests-0.7-blocks.md) | 0.7 | current |
+| [Tests that changed when the code was made plainer](changed-tests-0.7-plain.md) | 0.7 | current |
 | [Tests that changed with places and repair by risk](changed-tests-0.7-upkeep.md) | 0.7 | current |
 | [Members' lines, through brokers](lending.md) | 0.5 | current |
 | [An attempt at repair's open bugs](repair-attempt.md) | 0.6 | current |
@@ -456,6 +458,7 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 
 | Entry | Release | Status |
 |---|---|---|
+| [Tests that changed when the code was made plainer](changed-tests-0.7-plain.md) | 0.7 | current |
 | [Telling members what needs them, and what space they have](space-and-notices.md) | 0.5 | current |
 | [Status: ask the holders, and only when someone looks](status-ask-on-demand.md) | 0.1 | current |
 

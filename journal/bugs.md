@@ -747,6 +747,7 @@ An *open* one is among the [known issues](../docs/known-issues.md) or the [limit
 | [Two dead laptops among four homes were not replaced](bug-two-dead-laptops.md) | 0.4 | current |
 | [A laptop that restarts daily never reported that its collection had stopped](bug-uncollected-forgotten.md) | 0.4 | current |
 | [One unreadable catalogue hid 64 volumes from repair](bug-unreadable-catalogue.md) | 0.4 | current |
+| [Four things that nobody had seen were reported as safe](bug-unseen-called-safe.md) | 0.7 | current |
 | [A third copy came after 95 s](bug-young-block-waits.md) | 0.4 | current |
 
 ## roster
@@ -896,6 +897,12 @@ An *open* one is among the [known issues](../docs/known-issues.md) or the [limit
 | [Go reported the end of a fuzzer's time as a failure](bug-fuzz-deadline.md) | 0.4 | current |
 | [The README's test command could not pass on two cores](bug-two-cores.md) | 0.4 | current |
 
+## statefile
+
+| Entry | Release | Status |
+|---|---|---|
+| [Four things that nobody had seen were reported as safe](bug-unseen-called-safe.md) | 0.7 | current |
+
 ## status
 
 | Entry | Release | Status |
@@ -929,6 +936,7 @@ An *open* one is among the [known issues](../docs/known-issues.md) or the [limit
 | [`status` called the quota full while uploads succeeded](bug-status-says-uploads-refused.md) | 0.6 | current |
 | [With one tiny home of three, writes got no third copy](bug-tiny-home.md) | 0.4 | current |
 | [Two retirements at once left two homes, and `status` did not say so](bug-two-retire.md) | 0.4 | current |
+| [Four things that nobody had seen were reported as safe](bug-unseen-called-safe.md) | 0.7 | current |
 | [`status` said "Nothing to repair" while everything was on removed laptops that were off](bug-upgrade-nothing-to-repair.md) | 0.4 | current |
 
 ## upgrade

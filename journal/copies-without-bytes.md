@@ -6,7 +6,7 @@ Packages: object. Release: 0.5. Status: current.
 
 ## Between buckets
 
-A block belongs to one partition, which alone is asked whether it is garbage. `lab/copymodel` searches every order of one copy with deletes, undo, forgetting, collection, stuck partitions, restores and letting go.
+A block belongs to one partition, which alone is asked whether it is garbage. `lab/copymodel`, last in 0c706d3d, searches every order of one copy with deletes, undo, forgetting, collection, stuck partitions, restores and letting go.
 It has no keys or eras, and takes an S3 version for a live record.
 
 | Design | States | Found |

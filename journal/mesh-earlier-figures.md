@@ -115,7 +115,7 @@ On 32 cores of AMD EPYC with 128 GB, in a Linux VM that was busy with other work
 
 ### Real processes on emulated lines
 
-`sudo go run ./lab/transfer SCENARIO`. Each home has one node with one thread, a 20/100 Mbit/s line, 3 ms of jitter and
+`sudo go run ./lab/transfer SCENARIO` (last in 0c706d3d). Each home has one node with one thread, a 20/100 Mbit/s line, 3 ms of jitter and
 0.1% loss each way. Homes are 45 ms apart. Times are the transport's alone, without index, disk or object encryption.
 
 | Scenario | Measure | Result |

@@ -105,7 +105,7 @@ All three runs were valid, and the first was audited. The restart after shortene
 
 ### The full store, modelled
 
-`go test ./lab/habitmodel -bench . -benchtime 1x` places data on 800 laptops with the product's code. All but the given share sleep. It leaves spare copies and rows out.
+`go test ./lab/habitmodel -bench . -benchtime 1x`, last in 0c706d3d, places data on 800 laptops with the product's code. All but the given share sleep. It leaves spare copies and rows out.
 
 | Stay awake | Small objects readable, %: no habits; a few nights; a week | Large ones | Whole backups | Copies moved for each block | Their load after a week |
 |---|---|---|---|---|---|

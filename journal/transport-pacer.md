@@ -67,4 +67,4 @@ A laptop that serves only previews finds its line's speed:
 | Estimate | 3.1 | 5.2 | 11.9 | 21.5 | 34.1 |
 | A preview's p50, in ms | 454 | 293 | 173 | 112 | 87 |
 
-`sudo go run ./lab/transfer SCENARIO` times transfers between real processes. The journal has [its earlier results](mesh-earlier-figures.md).
+`sudo go run ./lab/transfer SCENARIO` (last in 0c706d3d) times transfers between real processes. The journal has [its earlier results](mesh-earlier-figures.md).

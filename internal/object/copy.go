@@ -5,7 +5,7 @@ package object
 //   - Inside a bucket it shares those of whole segments. Both records lie in one partition, whose seats keep an upload
 //     for as long as any record names it.
 //   - For another bucket, or for a stretch of a segment, the holders clone them as a new upload. That owes nothing to
-//     the source, so collection, quota and restores treat it as they do a PUT. lab/copymodel has the alternatives.
+//     the source, so collection, quota and restores treat it as they do a PUT. journal/copies-without-bytes.md has the alternatives.
 //   - Anything else is read and sealed anew.
 
 import (
