@@ -22,7 +22,7 @@ const (
 	// Short of being hot, it takes calls from crowdDevices. Fewer bound their own requests well enough, and to hold those back
 	// whenever a fault makes rounds slow would only starve the requests that take many rounds.
 	crowdDevices, deviceLife = 8, 5 * time.Second
-	// All partitions are crowded while the host works on crowdedWork requests, or some wait for its disk.
+	// All partitions are crowded while the host works on crowdedWork requests, or some wait long for its disk.
 	crowdedWork = 64
 	// It begins no more than mostWork reads, or writes, while those take over slowWork.
 	mostWork, slowWork = 128, time.Second

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"sync"
+	"syscall"
 
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/safefile"
@@ -83,16 +84,37 @@ func (t *Tx) openLog(number uint32) (*os.File, error) {
 		return file, nil
 	}
 	file, err := os.Open(t.store.logPath(number))
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, err
-	} else if err != nil { // such as too many open files, which says nothing about the log
+	if isPassing(err) {
 		panic(interruption{err})
+	} else if err != nil {
+		return nil, err
 	}
 	if t.files == nil {
 		t.files = map[uint32]*os.File{}
 	}
 	t.files[number] = file
 	return file, nil
+}
+
+// isPassing reports whether a failure to open a log says nothing about it, as when too many files are open.
+func isPassing(err error) bool {
+	errno, _ := errors.AsType[syscall.Errno](err)
+	return slices.Contains(passingErrors, errno)
+}
+
+// checkAccess fails if a log may not be read. Its bodies may be whole, so the store stays out of use rather than drop them.
+func (s *Store) checkAccess() error {
+	if _, err := os.ReadDir(s.logsDir()); errors.Is(err, fs.ErrPermission) {
+		return err
+	}
+	for _, number := range s.logFiles() {
+		if file, err := os.Open(s.logPath(number)); err == nil {
+			_ = file.Close() // it was only opened
+		} else if errors.Is(err, fs.ErrPermission) {
+			return err
+		}
+	}
+	return nil
 }
 
 func (t *Tx) closeLogs() {
@@ -102,7 +124,7 @@ func (t *Tx) closeLogs() {
 	t.files = nil
 }
 
-// checkLogs fails if a log's file is missing or too short, as after a folder has been restored in part. Otherwise it
+// checkLogs fails if a log's file is missing, unreadable or too short, as after a folder has been restored in part. Otherwise it
 // returns the names of the files that are in use.
 func (s *Store) checkLogs(t *Tx) (used map[string]bool, _ error) {
 	used = map[string]bool{}
@@ -113,10 +135,13 @@ func (s *Store) checkLogs(t *Tx) (used map[string]bool, _ error) {
 		}
 		used[logName(l.number)] = true
 		info, err := os.Stat(s.logPath(l.number))
-		if errors.Is(err, fs.ErrNotExist) || err == nil && info.Size() < int64(l.Written) {
-			return nil, fmt.Errorf("%w: %s is missing or too short", ErrDamaged, s.logPath(l.number))
-		} else if err != nil {
+		switch {
+		case isPassing(err):
 			return nil, err
+		case err != nil:
+			return nil, fmt.Errorf("%w: %w", ErrDamaged, err)
+		case info.Size() < int64(l.Written):
+			return nil, fmt.Errorf("%w: %s is too short", ErrDamaged, s.logPath(l.number))
 		}
 	}
 	return used, nil

@@ -389,6 +389,10 @@ func TestDamageToALogCostsOnlyItsPartitionAndIsNeverTakenForAbsence(t *testing.T
 		},
 		"cut short": func(path string) { os.Truncate(path, 200_000) },
 		"deleted":   func(path string) { os.Remove(path) },
+		"unopenable": func(path string) { // as a rotten inode is
+			os.Remove(path)
+			os.Symlink(path, path)
+		},
 		"another's": func(path string) {
 			other, _ := os.ReadFile(filepath.Join(filepath.Dir(path), logName(2)))
 			os.WriteFile(path, other, 0o600)
@@ -405,7 +409,7 @@ func TestDamageToALogCostsOnlyItsPartitionAndIsNeverTakenForAbsence(t *testing.T
 					if finder == "a start" {
 						s.Close()
 						s = open(t, config)
-						if short := name == "cut short" || name == "deleted"; short && !s.Status(1).Blank {
+						if short := name == "cut short" || name == "deleted" || name == "unopenable"; short && !s.Status(1).Blank {
 							t.Error("the seat counts")
 						}
 					}

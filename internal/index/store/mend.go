@@ -49,6 +49,9 @@ type mender struct {
 
 // mend replaces the file, which must be closed. Only a running store knows anything.
 func (s *Store) mend(cause error, known *memory) error {
+	if err := s.checkAccess(); err != nil {
+		return err
+	}
 	options := pages.Options{NoSync: true}
 	if known != nil {
 		options.After = known.header.Number() // so that this run's note tells every earlier copy from the new file

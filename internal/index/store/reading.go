@@ -36,5 +36,5 @@ func (s *Store) pageReader(reader *turns.Reader) func(io.ReaderAt, []byte, int64
 	}
 }
 
-// Queued reports whether readers are waiting for the disk.
-func (s *Store) Queued() bool { return s.turns.Waiting() > 0 }
+// Queued reports whether readers are waiting long for the disk.
+func (s *Store) Queued() bool { return s.turns.Jammed() }

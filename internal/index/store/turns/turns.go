@@ -12,8 +12,12 @@ import (
 	"time"
 )
 
-// atOnce keeps the disk busy between one reader's read and the next one's.
-const atOnce = 2
+const (
+	// atOnce keeps the disk busy between one reader's read and the next one's.
+	atOnce = 2
+	// longWait is for one turn. A request takes two or three, so shorter waits leave it quick.
+	longWait = 125 * time.Millisecond
+)
 
 // ErrLeft means that a reader has stopped waiting.
 var ErrLeft = errors.New("the read was given up while it waited for the disk")
@@ -26,8 +30,8 @@ type Queue struct {
 }
 
 type waiter struct {
-	began time.Time
-	turn  chan struct{}
+	began, since time.Time // of its request, and of this wait
+	turn         chan struct{}
 }
 
 // Reader is one request, which may make many reads.
@@ -54,11 +58,11 @@ func (q *Queue) ReadAt(r Reader, file io.ReaderAt, p []byte, at int64) (took tim
 	return time.Since(began), err
 }
 
-// Waiting counts the readers that wait for a turn.
-func (q *Queue) Waiting() int {
+// Jammed reports whether a reader has been waiting long for its turn.
+func (q *Queue) Jammed() bool {
 	q.mu.Lock()
 	defer q.mu.Unlock()
-	return len(q.waiting)
+	return slices.ContainsFunc(q.waiting, func(w *waiter) bool { return time.Since(w.since) >= longWait })
 }
 
 func (q *Queue) enterIfFree() bool {
@@ -78,7 +82,7 @@ func (q *Queue) enter(r Reader) bool {
 		q.mu.Unlock()
 		return true
 	}
-	mine, place := &waiter{began: r.Began, turn: make(chan struct{})}, len(q.waiting)
+	mine, place := &waiter{began: r.Began, since: time.Now(), turn: make(chan struct{})}, len(q.waiting)
 	for place > 0 && q.waiting[place-1].began.After(r.Began) {
 		place--
 	}

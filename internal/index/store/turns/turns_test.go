@@ -78,3 +78,27 @@ func TestAReaderWhoseCallerHasGoneTakesNoTurn(t *testing.T) {
 		}
 	})
 }
+
+// A seat that says so is taken for overloaded, and a gateway on a slow line then refuses some of its own requests.
+func TestOnlyALongWaitForTheDiskIsAJam(t *testing.T) {
+	for crowd, want := range map[int]bool{atOnce + 2: false, 32: true} {
+		synctest.Test(t, func(t *testing.T) {
+			var (
+				q       Queue
+				disk    platter
+				readers sync.WaitGroup
+			)
+			for range crowd {
+				readers.Go(func() { q.ReadAt(Reader{Began: time.Now().Add(-time.Minute)}, &disk, nil, 0) })
+			}
+			jammed := false
+			for range 1000 {
+				time.Sleep(time.Millisecond)
+				jammed = jammed || q.Jammed()
+			}
+			if readers.Wait(); jammed != want || q.Jammed() {
+				t.Errorf("with %d readers it is jammed: %v, and afterwards: %v", crowd, jammed, q.Jammed())
+			}
+		})
+	}
+}
