@@ -2,13 +2,18 @@ package index_test
 
 import (
 	"context"
+	"fmt"
+	"os"
+	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
 
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/level"
@@ -166,5 +171,33 @@ func TestALostSeatAndTwoOldDisksUndoNoWriteThatADeviceKnowsOf(t *testing.T) {
 		lost.Kill()
 		s.Await(3*time.Minute, "the next epoch", s.Converged)
 		s.refuses(s.Gateway("owner"), "a")
+	})
+}
+
+// The later writes leave the bodies of the image dead, so their files are deleted.
+func TestAnImageWithBodiesInLogsIsOldAndNotDamaged(t *testing.T) {
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		s.fleeting = true
+		write := func(value string) {
+			for i := range 200 {
+				s.put(fmt.Sprint("k", i), value+strings.Repeat(".", 6000))
+			}
+			time.Sleep(2 * time.Minute)
+		}
+		write("old")
+		logs, _ := filepath.Glob(filepath.Join(s.Hosts[0].Dir, store.LogsName, "*"))
+		restore := s.imageAll()
+		write("newer")
+		write("new")
+		if _, err := os.Stat(logs[0]); err == nil {
+			s.t.Fatal("the first log is still there")
+		}
+		restore()
+		for _, h := range s.Hosts {
+			if st := h.Server.Store.Status(s.Bucket.Partition()); st.Blank || st.Sum.Count < 200 {
+				s.t.Fatalf("blank: %v, with %d records", st.Blank, st.Sum.Count)
+			}
+		}
+		s.neverServes("k0")
 	})
 }
