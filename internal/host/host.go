@@ -99,7 +99,7 @@ func Open(cfg Config) (*Host, error) {
 		Blocks: h.Blocks, Collector: cfg.Collector, Namer: cfg.Namer,
 		Endpoint: cfg.Endpoint, Roster: cfg.Roster, Presence: cfg.Presence, Secret: cfg.Secret, Log: cfg.Log,
 		Metrics: cfg.Metrics, Capped: cfg.Capped,
-		IndexStranded: func() bool { return h.Index.Stranded() > 0 || h.Index.Halts().Checking },
+		Index: h.Index,
 	})
 	h.Index.FollowVerdicts(h.Repair.Gone)
 	cfg.Roster.Watch(func(view roster.View) {

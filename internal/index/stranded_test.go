@@ -8,6 +8,7 @@ import (
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/ranking"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/rpc"
@@ -158,6 +159,48 @@ func TestNewLaptopsTakeOverFromRevokedFounders(t *testing.T) {
 			}
 		}
 	})
+}
+
+// Calls to a laptop that has long been off are minutes apart, so the hosts would say for that long that nothing needs it.
+func TestAHostThatAsksARemovedLaptopKnowsAtOnceWhatRestsOnIt(t *testing.T) {
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		s.put("a", "1")
+		time.Sleep(time.Minute)
+		founders := slices.Clone(s.Hosts)
+		each(founders, (*indextest.Host).Kill)
+		s.Dismiss(founders...)
+		s.Grow(3)
+		time.Sleep(time.Hour)
+		asker := s.Hosts[3].Indexes
+		if asker.AskRemoved(s.t.Context(), founders[0].Key) {
+			s.t.Fatal("a laptop that is off has answered")
+		}
+		founders[0].Start()
+		if asker.Stranded() > 0 || !asker.AskRemoved(s.t.Context(), founders[0].Key) || asker.Stranded() == 0 {
+			s.t.Errorf("it knows of %d partitions", asker.Stranded())
+		}
+	})
+}
+
+func TestOnlyAHostThatWouldKnowSpeaksForARemovedLaptopsPartition(t *testing.T) {
+	for name, all := range map[string]bool{"one seat is removed": false, "all are": true} {
+		t.Run(name, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 50, Hints: true}, func(s scene) {
+				s.put("a", "1")
+				seats := s.Seats()
+				each(s.except(seats[0]), (*indextest.Host).Kill)
+				knows := func(key identity.Key) bool { return among(seats[1:], key) }
+				if s.Dismiss(seats[0]); all {
+					s.Dismiss(seats[1:]...)
+					knows = ranking.ListOf(s.Roster.Current(), s.Bucket.Partition()).Has
+				}
+				others := func(key identity.Key) bool { return !knows(key) && key != seats[0].Key }
+				if x := seats[0].Indexes; x.IsSpokenFor(others) || !x.IsSpokenFor(knows) {
+					s.t.Errorf("spoken for by the others: %v", x.IsSpokenFor(others))
+				}
+			})
+		})
+	}
 }
 
 func TestAParkedPartitionLeavesRemovedCarriers(t *testing.T) {

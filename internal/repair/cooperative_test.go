@@ -71,6 +71,9 @@ type cooperative struct {
 	asleep   map[identity.Key]bool
 	watchers []func(identity.Key, bool)
 	pushes   []push
+
+	unasked atomic.Bool          // no index can ask a removed laptop
+	witness atomic.Pointer[host] // the only one that knows of a partition
 }
 
 type push struct {
@@ -270,7 +273,7 @@ func (h *host) startOn(endpoint rpc.Endpoint, collector index.Collector) {
 	service := Open(Config{
 		Dir: filepath.Join(h.dir, "repair"), Timers: c.timers, Store: store, Shelf: h.shelf, Spare: c.spare, Lavish: c.lavish, Namer: &c.unnamed, Blocks: blocks, Collector: collector,
 		Endpoint: e, Roster: h.roster, Presence: c, Secret: h.secret, Rows: c.cover, Capped: h.capped.Load,
-		IndexStranded: func() bool { return c.stranded.Load() || h.stranded.Load() },
+		Index: hostIndex{h},
 	})
 	ctx, cancel := context.WithCancel(context.Background())
 	var running sync.WaitGroup

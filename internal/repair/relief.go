@@ -31,6 +31,16 @@ type relieveRequest struct {
 	IndexStays bool `cbor:"3,keyasint,omitempty"`
 }
 
+// Index is this host's part of the index.
+type Index interface {
+	// NeedsRemoved reports whether a partition may need a removed laptop. It knows only of those that have been asked.
+	NeedsRemoved() bool
+	// AskRemoved asks one, and reports whether it has answered.
+	AskRemoved(ctx context.Context, laptop identity.Key) bool
+	// IsSpokenFor reports whether, of each partition that may need this removed laptop, a host has spoken that would know.
+	IsSpokenFor(hasSpoken func(identity.Key) bool) bool
+}
+
 // relief is what a removed laptop has been told, by each host. A restart forgets it, and the hosts say it again.
 type relief struct {
 	mu   sync.Mutex
@@ -54,7 +64,11 @@ type Relief struct {
 
 // relieve reports whether the laptop has been told all that it waits for from this host.
 func (s *Service) relieve(ctx context.Context, laptop identity.Key, whole []digest, hasLooked bool) (done bool) {
-	stays := s.cfg.IndexStranded != nil && s.cfg.IndexStranded()
+	stays := s.cfg.Index != nil && s.cfg.Index.NeedsRemoved()
+	if hasLooked && !stays && s.cfg.Index != nil {
+		hasLooked = s.cfg.Index.AskRemoved(ctx, laptop)
+		stays = s.cfg.Index.NeedsRemoved()
+	}
 	request := relieveRequest{Digests: whole, IndexMoved: hasLooked && !stays, IndexStays: stays}
 	_, err := ask(ctx, s, relieveMethod, rpc.Call{To: laptop, Class: pace.Copy}, request)
 	return err != nil || request.IndexMoved
@@ -92,7 +106,7 @@ func (s *Service) Relief() *Relief {
 	if mine == nil || mine.Sight != whole || s.Unseen() != nil {
 		return &Relief{Unheard: true}
 	}
-	r, have, heard := &Relief{}, map[digest][]identity.Key{}, 0
+	r, have, heard := &Relief{}, map[digest][]identity.Key{}, map[identity.Key]bool{}
 	s.relief.mu.Lock()
 	defer s.relief.mu.Unlock()
 	for host, word := range s.relief.told {
@@ -100,7 +114,7 @@ func (s *Service) Relief() *Relief {
 			continue
 		}
 		if word.IndexMoved {
-			heard++
+			heard[host] = true
 		}
 		// Few hosts know of any one partition, so the others cannot outvote one that has since gone to sleep.
 		// A host that has yet to look is waited for only while it calls.
@@ -114,7 +128,10 @@ func (s *Service) Relief() *Relief {
 			r.Volumes++
 		}
 	}
-	r.Unheard = !r.Index && 2*heard <= len(o.view.Hosts())
+	if !r.Index {
+		hasSpoken := func(host identity.Key) bool { return heard[host] }
+		r.Unheard = 2*len(heard) <= len(o.view.Hosts()) || s.cfg.Index != nil && !s.cfg.Index.IsSpokenFor(hasSpoken)
+	}
 	return r
 }
 

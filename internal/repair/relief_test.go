@@ -1,13 +1,26 @@
 package repair
 
 import (
+	"context"
 	"testing"
 	"time"
 
 	"keyroute.example/keyroute/internal/block"
 	"keyroute.example/keyroute/internal/block/fixture"
 	"keyroute.example/keyroute/internal/index"
+	"keyroute.example/keyroute/mesh/identity"
 )
+
+type hostIndex struct{ *host }
+
+func (h hostIndex) NeedsRemoved() bool { return h.c.stranded.Load() || h.stranded.Load() }
+
+func (h hostIndex) AskRemoved(context.Context, identity.Key) bool { return !h.c.unasked.Load() }
+
+func (h hostIndex) IsSpokenFor(hasSpoken func(identity.Key) bool) bool {
+	witness := h.c.witness.Load()
+	return witness == nil || hasSpoken(witness.Key)
+}
 
 func (h *host) isRelieved() bool { return *h.Relief() == Relief{} }
 
@@ -41,6 +54,29 @@ func TestOneHostsNeedOfARemovedLaptopStandsUntilItIsWithdrawn(t *testing.T) {
 			})
 		})
 	}
+}
+
+func TestMostHostsCannotSpeakForAPartitionThatTheyDoNotKnow(t *testing.T) {
+	withCooperative(t, 7, func(c *cooperative) {
+		removed, witness := c.hosts[0], c.hosts[1]
+		c.witness.Store(witness)
+		witness.sleep()
+		c.roster.Remove(removed.Key)
+		removed.wantNeeded(10 * time.Minute)
+		witness.wake()
+		c.await(10*time.Minute, "relieved", removed.isRelieved)
+	})
+}
+
+func TestAHostWhoseIndexHasNotAskedARemovedLaptopDoesNotRelieveIt(t *testing.T) {
+	withCooperative(t, 5, func(c *cooperative) {
+		removed := c.hosts[0]
+		c.unasked.Store(true)
+		c.roster.Remove(removed.Key)
+		removed.wantNeeded(10 * time.Minute)
+		c.unasked.Store(false)
+		c.await(10*time.Minute, "relieved", removed.isRelieved)
+	})
 }
 
 func TestARemovedLaptopThatWasOffIsNotRelievedByItsFirstCalls(t *testing.T) {

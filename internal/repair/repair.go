@@ -52,14 +52,13 @@ type Config struct {
 	Namer     spare.Namer // may be nil
 	Rows      Rows        // nil asks their bearers
 	Capped    func() bool // whether the home has reached its monthly cap; may be nil
-	// IndexStranded reports whether a partition may need a removed laptop. It may be nil.
-	IndexStranded func() bool
-	Endpoint      rpc.Endpoint
-	Roster        roster.Source
-	Presence      presence.View
-	Secret        identity.Secret
-	Log           *slog.Logger
-	Metrics       prometheus.Registerer
+	Index     Index       // may be nil
+	Endpoint  rpc.Endpoint
+	Roster    roster.Source
+	Presence  presence.View
+	Secret    identity.Secret
+	Log       *slog.Logger
+	Metrics   prometheus.Registerer
 }
 
 // Service is one host's part in repair. It is safe for concurrent use.

@@ -184,7 +184,7 @@ func (s *Service) salvageFrom(ctx context.Context, o outlook, laptop identity.Ke
 		has := s.hasAllOf(laptop, digests, mine)
 		lapsed := len(has) < t.whole // as after a collection, and the new jobs will soon tell
 		t.whole = len(has)
-		// The index looks at a removed laptop at about the time of the first call that it answers, so it may know nothing yet.
+		// The first call may come just after the removal, before the seats have looked at what follows from it.
 		t.owed = !s.relieve(ctx, laptop, has, askedBefore && t.pause > 0) || fetching || lapsed
 	}
 	return true

@@ -6,6 +6,7 @@ package reconcile
 
 import (
 	"context"
+	"errors"
 	"math/rand/v2"
 	"slices"
 	"sync"
@@ -19,6 +20,7 @@ import (
 	"keyroute.example/keyroute/internal/index/outlook"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
+	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
@@ -68,8 +70,7 @@ func (s *Visitor) Serve() {
 		var partitions []uint16
 		if s.host.Removed() {
 			partitions = slices.DeleteFunc(s.host.Store.Partitions((*seat.State).Known), func(p uint16) bool {
-				st := s.host.Store.Status(p)
-				return !st.Config.Carries(st.Sum) && !(st.Config.Has(s.host.Self.Key) && s.host.Ranking.Stranded(st.Config))
+				return !s.claims(s.host.Store.Status(p))
 			})
 		}
 		return s.checker.claims(partitions), nil
@@ -82,6 +83,23 @@ func (s *Visitor) Serve() {
 		}
 		return struct{}{}, nil
 	})
+}
+
+// claims reports whether a removed laptop tells the partition's ranked hosts that it rests here.
+func (s *Visitor) claims(st store.Status) bool {
+	return st.Config.Carries(st.Sum) || st.Config.Has(s.host.Self.Key) && s.host.Ranking.Stranded(st.Config)
+}
+
+// Witnesses lists the hosts that would know if a partition still needed this laptop, which has been removed. It is empty if
+// the partition cannot need it.
+func (s *Visitor) Witnesses(p uint16) []identity.Key {
+	switch st := s.host.Store.Status(p); {
+	case s.claims(st):
+		return s.host.Ranking.Of(p).Hosts
+	case st.Config.Has(s.host.Self.Key) && !st.Config.Parked():
+		return st.Config.Keys()
+	}
+	return nil
 }
 
 // Start has removed laptops visited until the host stops.
@@ -147,13 +165,32 @@ func (s *Visitor) keepVisiting(ctx context.Context, laptop identity.Key, v *visi
 	}
 }
 
-// visit asks a removed laptop what rests on it, and takes that on. Partitions with records go first.
-func (s *Visitor) visit(ctx context.Context, laptop identity.Key, v *visit) {
-	limited, cancel := context.WithTimeout(ctx, local.CheckEvery)
+// Ask brings Stranded up to date about one removed laptop, as visits may be an hour apart. It reports whether that has worked.
+func (s *Visitor) Ask(ctx context.Context, laptop identity.Key) bool {
+	s.mu.Lock()
+	v := s.visits[laptop]
+	s.mu.Unlock()
+	if v == nil {
+		return false
+	}
+	claims, err := s.ask(ctx, laptop, v)
+	if len(claims) > 0 {
+		wake.Signal(v.again)
+	}
+	_, refused := errors.AsType[*rpc.RemoteError](err) // it does not run this successor
+	return err == nil || refused
+}
+
+// ask notes which of the partitions that rank this host rest on a removed laptop.
+func (s *Visitor) ask(ctx context.Context, laptop identity.Key, v *visit) ([]wire.Claim, error) {
+	ctx, cancel := context.WithTimeout(ctx, local.CheckEvery)
 	defer cancel()
-	theirs, err := wire.Stranded.Call(limited, s.host.Endpoint, rpc.Call{To: laptop, Class: pace.Index}, struct{}{})
-	if err != nil || len(theirs.Claims) > record.Partitions {
-		return
+	theirs, err := wire.Stranded.Call(ctx, s.host.Endpoint, rpc.Call{To: laptop, Class: pace.Index}, struct{}{})
+	if err != nil {
+		return nil, err
+	}
+	if len(theirs.Claims) > record.Partitions {
+		return nil, rpc.ErrLongReply
 	}
 	s.host.Peers.Claimed(laptop, theirs)
 	claims := slices.DeleteFunc(theirs.Claims, func(c wire.Claim) bool {
@@ -162,8 +199,14 @@ func (s *Visitor) visit(ctx context.Context, laptop identity.Key, v *visit) {
 	})
 	rand.Shuffle(len(claims), func(i, j int) { claims[i], claims[j] = claims[j], claims[i] })
 	s.mu.Lock()
+	defer s.mu.Unlock()
 	v.claims = claims
-	s.mu.Unlock()
+	return claims, nil
+}
+
+// visit takes on what rests on a removed laptop. Partitions with records go first.
+func (s *Visitor) visit(ctx context.Context, laptop identity.Key, v *visit) {
+	claims, _ := s.ask(ctx, laptop, v) // the next visit tries again
 	var group errgroup.Group
 	group.SetLimit(epochsAtOnce)
 	for _, stocked := range []bool{true, false} {
