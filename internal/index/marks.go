@@ -101,9 +101,9 @@ func (c *Client) unmarkFormerMembers(view roster.View) {
 			c.lastWrites.Remove(m.Key.Bucket.Partition())
 		}
 	}
-	for _, policy := range c.grants.Values() {
-		if signed, _ := record.Decode(policy.Body); !view.IsMember(signed.Owner()) {
-			c.grants.Remove(policy.Key.Bucket)
+	for _, bucket := range c.proofs.of.Keys() {
+		if kept, ok := c.proofs.of.Peek(bucket); ok && !view.IsMember(kept.owner) {
+			c.proofs.of.Remove(bucket)
 		}
 	}
 }

@@ -35,7 +35,7 @@ func (c *Client) RecallMarks(path string) error {
 	var stored storedMarks
 	state, err := statefile.Load(path, &stored)
 	if state == statefile.Absent { // its owner may have deleted it, to accept older answers
-		return errors.Join(safefile.Remove(slotsPath(path)), safefile.Remove(grantsPath(path)))
+		return errors.Join(safefile.Remove(slotsPath(path)), safefile.Remove(proofsPath(path)))
 	}
 	if err != nil {
 		return err
@@ -59,38 +59,40 @@ func (c *Client) RecallMarks(path string) error {
 		}
 		client.unmarkFormerMembers(c.roster.Current())
 	}
-	return c.recallGrants(grantsPath(path))
+	return c.recallProofs(proofsPath(path))
 }
 
-// storedGrants has the policies that keepGrant has kept, for each index.
-type storedGrants map[roster.Hash][]record.Item
+// storedProofs has the records that keepProof has kept, for each index.
+type storedProofs map[roster.Hash][]record.Item
 
-func grantsPath(marksPath string) string { return marksPath + ".grants" }
+func proofsPath(marksPath string) string { return marksPath + ".grants" }
 
-func (c *Client) recallGrants(path string) error {
-	var stored storedGrants
+func (c *Client) recallProofs(path string) error {
+	var stored storedProofs
 	_, err := statefile.Load(path, &stored)
-	for id, policies := range stored {
-		for _, policy := range policies {
-			c.For(id).grants.Add(policy.Key.Bucket, policy)
+	for id, items := range stored {
+		for _, item := range items {
+			if signed, err := record.Decode(item.Body); err == nil {
+				c.For(id).keepProof(item, signed)
+			}
 		}
 	}
 	return err
 }
 
-// storeGrants writes them if they have changed.
-func (f *family) storeGrants(path string) {
-	if !f.granted.Swap(false) {
+// storeProofs writes them if they have changed.
+func (f *family) storeProofs(path string) {
+	if !f.proved.Swap(false) {
 		return
 	}
-	all := storedGrants{}
+	all := storedProofs{}
 	f.mu.Lock()
 	for id, client := range f.clients {
-		all[id] = client.grants.Values()
+		all[id] = client.proofs.items()
 	}
 	f.mu.Unlock()
 	if statefile.Save(path, all) != nil {
-		f.granted.Store(true)
+		f.proved.Store(true)
 	}
 }
 
@@ -99,7 +101,7 @@ func (f *family) storeGrants(path string) {
 func (c *Client) KeepMarks(ctx context.Context, path string) {
 	f := c.family
 	store := func() {
-		f.storeGrants(grantsPath(path))
+		f.storeProofs(proofsPath(path))
 		if f.marked.Swap(false) && statefile.Save(path, f.allMarks()) != nil {
 			f.marked.Store(true)
 		}

@@ -23,7 +23,7 @@ type family struct {
 	hailing map[uint16]chan identity.Key // by partition; see hail
 	tasks   func(func(context.Context))  // nil unless AnswerSummons runs
 	marked  atomic.Bool                  // since the marks were last stored
-	granted atomic.Bool                  // likewise for the grants
+	proved  atomic.Bool                  // likewise for the proofs
 	slots   atomic.Pointer[os.File]      // see storeLastWrite; nil unless KeepMarks runs
 }
 
@@ -35,7 +35,7 @@ func NewClient(config Config) *Client {
 	original := newClient(config)
 	original.family = &family{config: config, clients: map[roster.Hash]*Client{{}: original}}
 	wire.Marks.Handle(config.Endpoint, original.family.tellMarks)
-	wire.Grants.Handle(config.Endpoint, original.family.tellGrants)
+	wire.Grants.Handle(config.Endpoint, original.family.tellProofs)
 	return original
 }
 

@@ -13,7 +13,6 @@ import (
 	"golang.org/x/time/rate"
 
 	"keyroute.example/keyroute/internal/index/quorum"
-	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/successor"
 	"keyroute.example/keyroute/internal/index/wire"
@@ -28,8 +27,6 @@ import (
 const (
 	// Any host can summon. So beyond hailBurst, a device answers for a partition once in hailGap.
 	hailGap, hailBurst = time.Minute, 4
-	// keptGrants bounds the policies that a guest keeps as proof.
-	keptGrants = 256
 )
 
 // hailWaits spaces the tries while a partition does not serve, which may be all night.
@@ -183,35 +180,4 @@ func (f *family) tellMarks(_ context.Context, _ identity.Key, q wire.MarksReques
 	}
 	marks := c.marksOf(q)
 	return marks[:min(len(marks), wire.MaxMarks)], nil
-}
-
-// keepGrant notes a policy that a majority has. Old disks may forget that they have let this device in, and would then not
-// go by its word.
-func (c *Client) keepGrant(item record.Item, policy record.Signed) {
-	if item.Key.Name != PolicyName || c.member == nil || policy.Owner() == c.member.Key() {
-		return
-	}
-	if !record.Allows(policy.Record.Grants, c.member.Key(), true) {
-		if c.grants.Remove(item.Key.Bucket) {
-			c.family.granted.Store(true)
-		}
-		return
-	}
-	if kept, _ := c.grants.Get(item.Key.Bucket); kept.Stamp != item.Stamp {
-		c.grants.Add(item.Key.Bucket, item)
-		c.family.granted.Store(true)
-	}
-}
-
-func (f *family) tellGrants(_ context.Context, _ identity.Key, q wire.MarksRequest) (told []record.Item, _ error) {
-	c, room := f.client(q.Successor), record.MaxSize
-	if c == nil {
-		return nil, nil
-	}
-	for _, policy := range c.grants.Values() {
-		if policy.Key.Bucket.Partition() == q.Partition && len(policy.Body) <= room {
-			told, room = append(told, policy), room-len(policy.Body)
-		}
-	}
-	return told, nil
 }

@@ -17,8 +17,8 @@ import (
 	"keyroute.example/keyroute/internal/index/indextest"
 	"keyroute.example/keyroute/internal/index/quorum"
 	"keyroute.example/keyroute/internal/index/record"
+	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
-	"keyroute.example/keyroute/internal/knownbug"
 	"keyroute.example/keyroute/internal/rpc"
 	"keyroute.example/keyroute/mesh/identity"
 )
@@ -138,19 +138,162 @@ func TestOldDisksUndoNoWriteOfAGuestWhoseGrantIsNewer(t *testing.T) {
 
 // The writer's device is off, and only the guest's knows of the write.
 func TestOldDisksUndoNoWriteThatAReadingGuestHasSeen(t *testing.T) {
-	if knownbug.Open(t, "old-disks-ignore-a-reader", `a is "old"`) {
-		return
+	for _, how := range []string{"it is on", "among many devices", "its grant is newer", "it has since read older ones", "it starts later"} {
+		t.Run(how, func(t *testing.T) {
+			play(t, indextest.Options{Homes: 4, Hints: true}, func(s scene) {
+				const older = 100
+				s.put("a", "old")
+				s.fill("k", older)
+				if how == "among many devices" {
+					s.addManyDevices()
+				}
+				if how != "its grant is newer" {
+					s.grant(s.friend(false))
+				}
+				time.Sleep(time.Minute)
+				restore, guest := s.imageAll(), s.Gateway("friend")
+				s.put("a", "new")
+				reads := []index.Name{name("a")}
+				switch how {
+				case "its grant is newer":
+					s.grant(s.friend(false))
+					reads = append(reads, index.PolicyName)
+				case "it has since read older ones":
+					for i := range older {
+						reads = append(reads, name(fmt.Sprint("k", i)))
+					}
+				}
+				for _, name := range reads {
+					_, err := guest.Get(s.t.Context(), s.Bucket, name)
+					s.want(err, nil)
+				}
+				if s.Net.Remove(s.gw.Key); how != "it starts later" {
+					restore()
+					s.neverServes("a")
+					return
+				}
+				file := filepath.Join(s.t.TempDir(), "marks")
+				stopped, stop := context.WithCancel(s.t.Context())
+				stop()
+				guest.KeepMarks(stopped, file)
+				s.Net.Remove(guest.Key)
+				restore()
+				time.Sleep(2 * time.Minute)
+				s.want(s.Gateway("friend").RecallMarks(file), nil)
+				time.Sleep(5 * time.Second)
+				s.refuses(s.Gateway("owner"), "a")
+			})
+		})
 	}
+}
+
+func TestAReaderKeepsItsProofOfOldDisksWhileItReadsTheirNewWrites(t *testing.T) {
+	play(t, indextest.Options{Homes: 4, Hints: true}, func(s scene) {
+		const newer = 100
+		s.put("a", "old")
+		s.grant(s.friend(false))
+		time.Sleep(time.Minute)
+		restore, guest := s.imageAll(), s.Gateway("friend")
+		s.put("a", "new")
+		s.expect(guest, "a", "new")
+		s.Net.Remove(s.gw.Key)
+		s.drop(func(_ identity.Key, call rpc.Call) bool { return showsMarks(call) })
+		restore()
+		time.Sleep(2 * time.Minute)
+		s.gw = s.Gateway("owner")
+		s.fill("k", newer)
+		for i := range newer {
+			_, err := s.getKnowing(guest, fmt.Sprint("k", i))
+			s.want(err, nil)
+		}
+		s.drop(nil)
+		time.Sleep(80 * time.Second)
+		s.refuses(s.gw, "a")
+	})
+}
+
+// recordOf returns what a seat stores under a key.
+func (s scene) recordOf(key string) (item record.Item) {
+	synctest.Wait()
+	s.want(s.Seats()[0].Server.Store.View(s.Bucket.Partition(), func(tx *store.Tx) error {
+		item = tx.Get(record.Key{Bucket: s.Bucket.ID(), Name: name(key)})
+		item.Body = slices.Clone(item.Body)
+		return nil
+	}), nil)
+	return item
+}
+
+// show has a guest say that the seats have lost a record, and waits until the epoch lists its objection.
+func (s scene) show(guest *indextest.Gateway, item record.Item) {
+	mark := wire.Mark{Key: item.Key, Stamp: item.Stamp}
+	wire.Marks.Handle(guest.Endpoint, func(context.Context, identity.Key, wire.MarksRequest) ([]wire.Mark, error) {
+		return []wire.Mark{mark}, nil
+	})
+	wire.Grants.Handle(guest.Endpoint, func(context.Context, identity.Key, wire.MarksRequest) ([]record.Item, error) {
+		return []record.Item{item}, nil
+	})
+	s.hail(guest, s.Seats()[0], mark)
+	time.Sleep(time.Minute)
+	if !s.Seats()[0].Server.Store.Status(s.Bucket.Partition()).Config.Objections.Lists(guest.Key) {
+		s.t.Fatal("its objection is not listed")
+	}
+}
+
+func TestAReaderStopsNoBucketWithARecordThatWasNeverLost(t *testing.T) {
+	t.Run("it has signed one with its former permit", func(t *testing.T) {
+		play(t, indextest.Options{Homes: 4, Hints: true}, func(s scene) {
+			s.grant(s.friend(true))
+			guest := s.Gateway("friend")
+			s.want(s.putAs(guest, "a", "1"), nil)
+			s.grant(s.friend(false))
+			time.Sleep(time.Minute)
+			signed, err := record.Decode(s.recordOf("a").Body)
+			s.want(err, nil)
+			signed.Record.Entry.Stamp.Counter++
+			forged, err := record.Sign(guest.Member, s.Bucket, signed.Record, signed.Generation, signed.Permit)
+			s.want(err, nil)
+			s.show(guest, forged)
+			s.put("a", "2")
+		})
+	})
+	t.Run("it has kept one that was deleted long ago", func(t *testing.T) {
+		play(t, indextest.Options{Homes: 4, Hints: true, Generation: 10 * time.Minute}, func(s scene) {
+			s.grant(s.friend(false))
+			s.put("a", "1")
+			time.Sleep(time.Minute)
+			old := s.recordOf("a")
+			s.put("a", "")
+			s.Await(24*time.Hour, "the tombstone's end", func() bool { return s.recordOf("a").Stamp.IsZero() })
+			time.Sleep(time.Hour)
+			s.show(s.Gateway("friend"), old)
+			s.put("b", "2")
+		})
+	})
+}
+
+// A write that was lost looks just like one that has failed, and which an altered guest has fetched from a single seat.
+func TestAnOwnerEndsAReadersProvenObjectionByShuttingItOut(t *testing.T) {
 	play(t, indextest.Options{Homes: 4, Hints: true}, func(s scene) {
 		s.put("a", "old")
 		s.grant(s.friend(false))
 		time.Sleep(time.Minute)
 		restore := s.imageAll()
 		s.put("a", "new")
-		s.expect(s.Gateway("friend"), "a", "new")
+		time.Sleep(time.Second)
+		lost := s.recordOf("a")
 		s.Net.Remove(s.gw.Key)
 		restore()
-		s.neverServes("a")
+		time.Sleep(2 * time.Minute)
+		s.gw = s.Gateway("owner")
+		s.show(s.Gateway("stranger"), lost)
+		s.expect(s.gw, "a", "old")
+		s.show(s.Gateway("friend"), lost)
+		s.refuses(s.gw, "a")
+		s.grant()
+		s.expect(s.gw, "a", "old")
+		start(s.Hosts...) // which has the guest asked again
+		time.Sleep(2 * time.Minute)
+		s.put("a", "2")
 	})
 }
 

@@ -54,8 +54,18 @@ var guards = []guard{
 	},
 	{
 		"a lost grant counts", "host/objections.go",
-		"objection.Granted == bucket.ID()", "false",
+		"p.stamp.Epoch() < objection.From", "false",
 		"TestOldDisksUndoNoWriteOfAGuestWhoseGrantIsNewer",
+	},
+	{
+		"a lost record that a reader shows counts", "host/objections.go",
+		"(reads || p.stamp", "(!reads && p.stamp",
+		"TestOldDisksUndoNoWriteThatAReadingGuestHasSeen/it_is_on",
+	},
+	{
+		"a reader's record needs an endorsement", "reconfig/marks.go",
+		"!ranking.IsEndorsed(pr.host.Roster.Current(), item.Body) ||", "false && !ranking.IsEndorsed(pr.host.Roster.Current(), item.Body) ||",
+		"TestAReaderStopsNoBucketWithARecordThatWasNeverLost/it_has_signed_one_with_its_former_permit",
 	},
 	{
 		"late marks end the epoch", "host/objections.go",

@@ -61,14 +61,17 @@ func (r *request) hasLost(ctx context.Context, epoch seat.Config, marks []wire.M
 	return false, nil
 }
 
-// objector returns a device that may write to a bucket, and has seen a version which the partition lacks. Marks are not
-// signed, so an objection counts nowhere else. Nor can a guest's mere word keep the owner from taking its grant away.
-func (r *request) objector(objections seat.Objections, bucket record.Bucket, grants []record.Grant) *identity.Key {
+// objector returns a device that has seen a version of a bucket which the partition lacks. Marks are not signed, so they count
+// only where the device may write, and any other guest needs proof. The owner can still shut a guest out, which ends its objection.
+func (r *request) objector(objections seat.Objections, bucket record.Bucket, p policy) *identity.Key {
 	view := r.Roster.Current()
 	for _, objection := range objections {
 		device, admitted := view.Device(objection.Device)
-		isGuest := record.Allows(grants, device.Member, true) && !(r.onPolicy && r.owns(bucket))
-		if admitted && (device.Member == bucket.Owner || objection.Granted == bucket.ID() || isGuest) {
+		reads, writes := record.Allows(p.grants, device.Member, false), record.Allows(p.grants, device.Member, true)
+		// An earlier policy that leaves the guest out is the old disks' one.
+		isProven := objection.Proven == bucket.ID() && (reads || p.stamp.Epoch() < objection.From)
+		isOverruled := reads && r.onPolicy && r.owns(bucket)
+		if admitted && (device.Member == bucket.Owner || (writes || isProven) && !isOverruled) {
 			return &device.Key
 		}
 	}

@@ -57,7 +57,7 @@ func (r *request) admit(tx *store.Tx, bucket record.Bucket, id record.BucketID, 
 	delegate, isDelegate := view.Delegate(r.from)
 	admitted = admitted && !tx.State().Config.ShutsOut(r.from) && !(isDelegate && tx.State().Config.ShutsOut(delegate.Office))
 	// Even the policy may be older than one that has been acknowledged.
-	if r.header.Objector = r.objector(tx.State().Config.Objections, bucket, p.grants); r.header.Objector != nil {
+	if r.header.Objector = r.objector(tx.State().Config.Objections, bucket, p); r.header.Objector != nil {
 		return errUnready
 	}
 	// Each seat drops the records of an owner who has let go, in its own time. A write would be acknowledged and then

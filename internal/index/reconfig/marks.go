@@ -17,6 +17,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"keyroute.example/keyroute/internal/index/local"
+	"keyroute.example/keyroute/internal/index/ranking"
 	"keyroute.example/keyroute/internal/index/record"
 	"keyroute.example/keyroute/internal/index/seat"
 	"keyroute.example/keyroute/internal/index/store"
@@ -206,28 +207,49 @@ func (pr *attempt) objections(ctx context.Context, sources []seat.Seat) (seat.Ob
 	for _, device := range ahead {
 		pr.host.Log.Warn("a device has seen a version that no laptop has, so its buckets refuse requests",
 			"partition", pr.Config.Partition, "device", device.Short())
-		for _, bucket := range pr.lostGrants(ctx, device) {
-			objections = objections.With(seat.Objection{Device: device, From: pr.earliestMark(), Granted: bucket}, view.Owner)
-		}
 		objections = objections.With(seat.Objection{Device: device, From: pr.earliestMark()}, view.Owner)
+		for _, bucket := range pr.provenLosses(ctx, device) {
+			objections = objections.With(seat.Objection{Device: device, From: pr.Config.Epoch + 1, Proven: bucket}, view.Owner)
+		}
 	}
 	return objections, nil
 }
 
-// lostGrants lists the buckets for which a device shows an owner's policy that lets it write, and that this host lacks.
-func (pr *attempt) lostGrants(ctx context.Context, device identity.Key) (buckets []record.BucketID) {
+// provenLosses lists the buckets of which a guest's device shows a signed record that this host lacks.
+func (pr *attempt) provenLosses(ctx context.Context, device identity.Key) (buckets []record.BucketID) {
 	member, _ := pr.host.Roster.Current().Owner(device)
-	policies, _ := askDevice(ctx, pr.host, wire.Grants, device, pr.marksRequest(0)) // then its objection only counts for less
-	for _, policy := range policies[:min(len(policies), wire.MaxMarks)] {
-		lacking, _ := pr.host.Lacking(pr.Config.Partition, []wire.Mark{{Key: policy.Key, Stamp: policy.Stamp}})
-		if policy.Key.Name != record.PolicyName || len(lacking) == 0 {
-			continue
-		}
-		if signed, err := record.Verify(policy); err == nil && record.Allows(signed.Record.Grants, member, true) {
-			buckets = append(buckets, policy.Key.Bucket)
+	items, _ := askDevice(ctx, pr.host, wire.Grants, device, pr.marksRequest(0)) // then its objection only counts for less
+	for _, item := range items[:min(len(items), wire.MaxMarks)] {
+		if !slices.Contains(buckets, item.Key.Bucket) && pr.provesLoss(item, member) {
+			buckets = append(buckets, item.Key.Bucket)
 		}
 	}
 	return buckets
+}
+
+// provesLoss takes only what a guest cannot have made, and only from a member whom the bucket lets in.
+func (pr *attempt) provesLoss(item record.Item, member identity.Key) bool {
+	lacking, _ := pr.host.Lacking(pr.Config.Partition, []wire.Mark{{Key: item.Key, Stamp: item.Stamp}})
+	if len(lacking) == 0 || item.Key.IsKept() {
+		return false
+	}
+	signed, err := record.Verify(item)
+	if err != nil {
+		return false
+	}
+	if item.Key.Name == record.PolicyName {
+		return record.Allows(signed.Record.Grants, member, false)
+	}
+	// A former writer can sign anything, and an old record may have been deleted and its tombstone dropped.
+	if !ranking.IsEndorsed(pr.host.Roster.Current(), item.Body) || pr.Config.Forgets(signed.Generation) {
+		return false
+	}
+	var policy record.Signed
+	_ = pr.host.Store.View(pr.Config.Partition, func(tx *store.Tx) error { // a disk that fails stops the change anyway
+		policy, _ = record.Decode(tx.Get(record.Key{Bucket: item.Key.Bucket}).Body) // there may be none
+		return nil
+	})
+	return record.Allows(policy.Record.Grants, member, false)
 }
 
 // endsObjection reports whether a device no longer objects, as when its owner has had it forget its marks. It may wait for
@@ -239,6 +261,9 @@ func (pr *attempt) endsObjection(ctx context.Context, planned []seat.Seat) bool 
 	ctx, cancel := context.WithTimeout(ctx, marksPatience)
 	defer cancel()
 	for _, objection := range pr.Config.Objections {
+		if objection.Proven != (record.BucketID{}) { // it ends with the device's other one
+			continue
+		}
 		if _, admitted := pr.host.Roster.Current().Device(objection.Device); admitted {
 			if lacking, err := pr.compareMarks(ctx, objection.Device, objection.From); len(lacking) > 0 || err != nil {
 				continue

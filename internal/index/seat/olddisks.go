@@ -68,9 +68,10 @@ func (c Config) Unheard(reports Reports, lost func(identity.Key) bool) []identit
 type Objection struct {
 	_      struct{} `cbor:",toarray"`
 	Device identity.Key
-	From   uint64 // the earliest epoch that the version can be of
-	// Granted, unless it is zero, is a bucket whose later policy the device has shown. That lets it write, and was lost too.
-	Granted record.BucketID
+	// From is the earliest epoch that the version can be of. With Proven, it is the first that lists the objection.
+	From uint64
+	// Proven, unless it is zero, is a bucket of which the device has shown a signed record that was lost. Seats refuse that too.
+	Proven record.BucketID
 }
 
 // Objections is never changed in place.
@@ -90,7 +91,7 @@ func (all Objections) HasRoom(device identity.Key, owner func(identity.Key) (ide
 
 // With adds an objection, unless it is listed or there is no room.
 func (all Objections) With(objection Objection, owner func(identity.Key) (identity.Key, bool)) Objections {
-	isSame := func(o Objection) bool { return o.Device == objection.Device && o.Granted == objection.Granted }
+	isSame := func(o Objection) bool { return o.Device == objection.Device && o.Proven == objection.Proven }
 	if !all.HasRoom(objection.Device, owner) || slices.ContainsFunc(all, isSame) {
 		return all
 	}
