@@ -35,11 +35,12 @@ type bucketProofs struct {
 
 type proof struct {
 	record.Item
+	epoch uint64 // in which it was endorsed
 	taken int64
 }
 
 func latestFirst(a, b proof) int {
-	return cmp.Or(cmp.Compare(b.Stamp.Epoch(), a.Stamp.Epoch()), cmp.Compare(b.taken, a.taken))
+	return cmp.Or(cmp.Compare(b.epoch, a.epoch), cmp.Compare(b.taken, a.taken))
 }
 
 // keepProof takes a record that a majority has.
@@ -69,12 +70,12 @@ func (b *bucketProofs) add(item record.Item, signed record.Signed) bool {
 		return false
 	}
 	all := slices.DeleteFunc(slices.Clone(b.records), func(p proof) bool { return p.Key == item.Key })
-	all = append(all, proof{item, signed.Record.Taken})
+	all = append(all, proof{item, signed.Endorsement.Epoch, signed.Record.Taken})
 	slices.SortStableFunc(all, latestFirst)
 	kept, room := make([]proof, 0, len(all)), record.MaxSize
 	for _, p := range all {
 		n := len(kept)
-		isWanted := n < latestProofs || n < latestProofs+earlierEpochs && p.Stamp.Epoch() != kept[n-1].Stamp.Epoch()
+		isWanted := n < latestProofs || n < latestProofs+earlierEpochs && p.epoch != kept[n-1].epoch
 		if isWanted && len(p.Body) <= room {
 			kept, room = append(kept, p), room-len(p.Body)
 		}
