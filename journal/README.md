@@ -170,6 +170,7 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 | [Tests that changed with the driver of a change of seats](changed-tests-0.7-driver.md) | 0.7 | current |
 | [Tests that changed with rows and logs](changed-tests-0.7-index.md) | 0.7 | current |
 | [Tests that changed with endorsements](changed-tests-0.7-liars.md) | 0.7 | current |
+| [Tests that were changed with readers' proofs and removed laptops](changed-tests-0.7-losses.md) | 0.7 | current |
 | [Tests that changed with the rules against one lying seat](changed-tests-0.7-quorum.md) | 0.7 | current |
 | [Tests that changed with the last losses of the index](changed-tests-0.7-seats.md) | 0.7 | current |
 | [Tests that changed with the fixes, and a second reader's verdict](changed-tests.md) | 0.4 | current |
@@ -212,6 +213,7 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 | [Security review](security-review.md) | 0.1 | current |
 | [Successors: a second index beside a stuck one](successors.md) | 0.5 | current |
 | [A summons has the devices speak first](summons.md) | 0.7 | current |
+| [Five suspicions of the second parties, played](suspected-losses.md) | 0.7 | current |
 | [Versions live behind a head, and seats guard only locks](versions-and-locks.md) | 0.5 | current |
 | [How many seats a read asks](versions-ask-every-seat.md) | 0.3 | current |
 | [Deleting a bucket atomically](versions-bucket-deletion.md) | 0.3 | current |
@@ -391,6 +393,7 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 |---|---|---|
 | [Stripes, places and waits, checked by a second party](blocks-checked-0.7.md) | 0.7 | current |
 | [Tests that changed with the fixes of blocks in 0.7](changed-tests-0.7-blocks.md) | 0.7 | current |
+| [Tests that were changed with readers' proofs and removed laptops](changed-tests-0.7-losses.md) | 0.7 | current |
 | [Tests that changed when the code was made plainer](changed-tests-0.7-plain.md) | 0.7 | current |
 | [Tests that changed with places and repair by risk](changed-tests-0.7-upkeep.md) | 0.7 | current |
 | [Members' lines, through brokers](lending.md) | 0.5 | current |
@@ -406,6 +409,7 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 | [A backup on two volumes](spares-own-volumes.md) | 0.3 | current |
 | [Who decides which blocks get spare copies](spares-ration.md) | 0.3 | current |
 | [Stripes: a job on one group, with rows that hosts make](stripes.md) | 0.7 | current |
+| [Five suspicions of the second parties, played](suspected-losses.md) | 0.7 | current |
 | [Parity that hosts make](parity-by-hosts.md) | 0.5 | replaced by [stripes](stripes.md) |
 | [Sleeping copies in the evening](parity-for-previews.md) | 0.5 | replaced by [stripes](stripes.md) |
 | [Repair that a household can afford](repair-affordable.md) | 0.5 | replaced by [repair by risk](repair-by-risk.md) |

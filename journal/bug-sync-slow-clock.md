@@ -62,3 +62,18 @@ No document of Amazon's was found that says how a single PUT is dated. Its user 
 
 Such a design exists. A PUT that keeps the size announces itself, and is refused unless that takes under a second. Each copy looks for an announcement a second after its own date, and waits while there is one.
 By counting, that adds an index write to those PUTs, and a read and up to a second to every copy. A slow index would refuse overwrites, and a slow upload would hold up every copy of its key. It was not built.
+
+## A last look
+
+Amazon's user guide was searched in its public source, `awsdocs/amazon-s3-userguide` as of June 2023, with its API reference and other pages. Nothing there dates a single PUT by its start or by its end. Of a copy it says: "when you copy an object, Amazon S3 resets the creation date". So the row stays open.
+
+Both syncs read the same field of the same listing. Wherever a date splits the time from the client's first read to the commit, an edit can hide before it and a copy after it.
+
+| Considered | Why not |
+|---|---|
+| Date a PUT by its commit | It ends this row, and loses the edit of a file during its upload, which has no other copy. |
+| Take the body at once, and date by its end | The slow part is the line, which comes after that. |
+| Date every copy early by the longest PUT | A copy of a copy then has the same fault, and all copies have false dates. |
+| A copy reserves a stamp of its source, and the PUT notices the gap | A reader cannot reserve, and a racing write leaves the same gap. |
+| Refuse a slow overwrite of the same size | Its retry is as slow. |
+| Keep the blocks, refuse it, and commit a retry with the same hash at once | It is a new mechanism, and fails every client that does not retry. |

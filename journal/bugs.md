@@ -324,6 +324,7 @@ An *open* one is among the [known issues](../docs/known-issues.md) or the [limit
 | [A home's seat stayed on its laptop that sleeps](bug-night-wrong-laptop.md) | 0.4 | current |
 | [Deleted data was never collected if three laptops were shut down every night](bug-nightly-shutdowns.md) | 0.4 | current |
 | [`status` said "Nothing to repair" while a revoked laptop still had seats](bug-nothing-to-repair-before-seats-move.md) | 0.6 | current |
+| [Old disks undid a write that only a reading guest had seen](bug-old-disks-ignore-a-reader.md) | 0.7 | current |
 | [Rot in an index of 0.1 or 0.2 stopped a bucket after the upgrade, or crashed the node](bug-old-index-rot.md) | 0.4 | current |
 | [Seats of an old partition were not replaced](bug-old-partition.md) | 0.4 | current |
 | [Laptops that a rescue of 0.4 had given up served old data](bug-old-rescue-serves.md) | 0.7 | current |
