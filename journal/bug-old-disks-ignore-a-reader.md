@@ -12,14 +12,15 @@ Packages: index. Release: 0.7. Status: current.
 | Go by it for a bounded time | The old version would be served afterwards. |
 | Seats sign their answers to guests | It proves that a majority had the record, but takes a new format, and a signature in each read. |
 | **The guest shows the record itself** | Chosen. It bears its writer's signature and two seats' endorsements. The call and the file are those that a writing guest had for its grant. |
-| Keep a record for each of the 16,384 marks | About 10 MB to write each minute, and no bound with large records. |
+| It keeps only the 24 latest writes, as disks that go back lose the latest first | Built, and dropped. A guest that returned late read 24 of the old disks' new writes first. Keeping the last of each epoch mended that, but not a lost write whose successors had all been written again. |
+| It keeps only records that are under 30 generations old | An image can be older than that. |
 
-**Fix.** For each bucket, a guest keeps the policy and the 24 latest writes that it has read, as disks that go back lose the latest first. Seats take one as proof if they lack it, it is endorsed, it is too young for a tombstone after it to have expired, and the bucket lets that member in.
+**Fix.** A guest keeps each bucket's policy, and the record behind each mark. A change of seats asks for the first one that it lacks in each bucket.
+It takes that as proof if it is endorsed, no tombstone after it can have expired, and the bucket lets that member in.
 
-**A wrong guess:** that the latest writes are enough. A guest that returns late can read 24 of the old disks' new writes before it hears the summons. So it also keeps the last record of each of eight earlier epochs.
+**Bounds.** The records take up to 16 MiB, and the least recently read go first, as marks do. A record from before level 4 has no endorsement, and proves nothing. Below that level no epoch lists any objection.
 
-**What is left.** A reader's proof is bounded, as marks are. It fails if the seats have, or have overwritten, every record that it has kept, although they lack an earlier one that it has read. Records from before level 4 have no endorsement, and prove nothing.
+**Cost.** That memory, and a write of as much in each minute in which a guest has read a new record. Neither was measured under load.
+An altered reader that has fetched a failed write from a single seat can stop the bucket, until the owner takes its grant away or it is expelled. A guest who may write could do that already, with no record.
 
-**Cost.** A guest writes up to 33 records for each bucket, in each minute in which it has read a new one. An altered reader that has fetched a failed write from a single seat can stop the bucket, until the owner takes its grant away or it is expelled. A guest who may write could do that already, with no record.
-
-**Tests.** `TestOldDisksUndoNoWriteThatAReadingGuestHasSeen`, `TestAReaderKeepsItsProofOfOldDisksWhileItReadsTheirNewWrites`, `TestAReaderStopsNoBucketWithARecordThatWasNeverLost`, `TestAnOwnerEndsAReadersProvenObjectionByShuttingItOut`. All are simulated.
+**Tests.** `TestOldDisksUndoNoWriteThatAReadingGuestHasSeen`, `TestAReaderKeepsItsProofOfOldDisksWhileItReadsTheirNewWrites`, `TestAReaderProvesALossInEachOfAPartitionsBuckets`, `TestAReaderStopsNoBucketWithARecordThatWasNeverLost`, `TestAnOwnerEndsAReadersProvenObjectionByShuttingItOut`. All are simulated.

@@ -101,11 +101,7 @@ func (c *Client) unmarkFormerMembers(view roster.View) {
 			c.lastWrites.Remove(m.Key.Bucket.Partition())
 		}
 	}
-	for _, bucket := range c.proofs.of.Keys() {
-		if kept, ok := c.proofs.of.Peek(bucket); ok && !view.IsMember(kept.owner) {
-			c.proofs.of.Remove(bucket)
-		}
-	}
+	c.proofs.keepOwners(view.IsMember)
 }
 
 // Lacks reports whether the seats are found to lack a stamp that this device has written or read. It reads again the names

@@ -1,14 +1,13 @@
 package index
 
 // Marks are not signed, so seats go by them only if the device may write. Old disks may have forgotten that it may, and a guest may
-// only read. So a guest keeps what it cannot have made up: each bucket's policy, and the latest writes that it has read there.
-// A disk that goes back in time loses the latest first.
+// only read. So a guest keeps what it cannot have made up: each bucket's policy, and the signed record behind each mark.
 
 import (
-	"cmp"
 	"context"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	lru "github.com/hashicorp/golang-lru/v2"
 
@@ -17,96 +16,88 @@ import (
 	"keyroute.example/keyroute/mesh/identity"
 )
 
-// A guest keeps proofs for provenBuckets. For each, it keeps the policy and the latestProofs, in record.MaxSize. Old disks may have
-// taken new writes before the guest hears of them, so it also keeps the last record of each of earlierEpochs.
-const provenBuckets, latestProofs, earlierEpochs = 256, 24, 8
+// A guest keeps the policies of provenBuckets. Its other proofs take up to proofBytes, which is a kilobyte for each mark.
+const provenBuckets, proofBytes = 256, keptMarks << 10
 
 // proofs is safe for concurrent use.
 type proofs struct {
-	mu sync.Mutex
-	of *lru.Cache[BucketID, bucketProofs]
-}
-
-type bucketProofs struct {
-	owner   identity.Key
-	policy  record.Item // may be zero
-	records []proof     // the latest first; never changed in place
+	adding   sync.Mutex
+	policies *lru.Cache[record.Key, proof] // apart, so that no reads push them out
+	records  *lru.Cache[record.Key, proof]
+	bytes    atomic.Int64 // of the records
 }
 
 type proof struct {
 	record.Item
-	epoch uint64 // in which it was endorsed
-	taken int64
+	owner identity.Key
 }
 
-func latestFirst(a, b proof) int {
-	return cmp.Or(cmp.Compare(b.epoch, a.epoch), cmp.Compare(b.taken, a.taken))
+func newProofs() *proofs {
+	p := &proofs{}
+	p.policies, _ = lru.New[record.Key, proof](provenBuckets) // fails only for a size below one
+	p.records, _ = lru.NewWithEvict(keptMarks, func(_ record.Key, old proof) { p.bytes.Add(-int64(len(old.Body))) })
+	return p
 }
 
 // keepProof takes a record that a majority has.
 func (c *Client) keepProof(item record.Item, signed record.Signed) {
-	if c.member == nil || signed.Owner() == c.member.Key() {
-		return
-	}
-	c.proofs.mu.Lock()
-	defer c.proofs.mu.Unlock()
-	kept, _ := c.proofs.of.Get(item.Key.Bucket)
-	kept.owner = signed.Owner()
-	if kept.add(item, signed) {
-		c.proofs.of.Add(item.Key.Bucket, kept)
+	isGuest := c.member != nil && signed.Owner() != c.member.Key()
+	if isGuest && c.proofs.add(proof{item, signed.Owner()}) {
 		c.family.proved.Store(true)
 	}
 }
 
-// add reports whether it has kept the record.
-func (b *bucketProofs) add(item record.Item, signed record.Signed) bool {
-	if item.Key.Name == PolicyName {
-		isNew := b.policy.Stamp != item.Stamp
-		b.policy = item
-		return isNew
+// add reports whether the proof is new.
+func (p *proofs) add(next proof) bool {
+	p.adding.Lock()
+	defer p.adding.Unlock()
+	cache := p.records
+	if next.Key.Name == PolicyName {
+		cache = p.policies
 	}
-	isKept := func(p proof) bool { return p.Key == item.Key && p.Stamp.Compare(item.Stamp) >= 0 }
-	if signed.Endorsement == nil || slices.ContainsFunc(b.records, isKept) {
+	if kept, _ := cache.Get(next.Key); kept.Stamp.Compare(next.Stamp) >= 0 {
 		return false
 	}
-	all := slices.DeleteFunc(slices.Clone(b.records), func(p proof) bool { return p.Key == item.Key })
-	all = append(all, proof{item, signed.Endorsement.Epoch, signed.Record.Taken})
-	slices.SortStableFunc(all, latestFirst)
-	kept, room := make([]proof, 0, len(all)), record.MaxSize
-	for _, p := range all {
-		n := len(kept)
-		isWanted := n < latestProofs || n < latestProofs+earlierEpochs && p.epoch != kept[n-1].epoch
-		if isWanted && len(p.Body) <= room {
-			kept, room = append(kept, p), room-len(p.Body)
-		}
+	cache.Remove(next.Key)
+	if cache.Add(next.Key, next); cache == p.records {
+		p.bytes.Add(int64(len(next.Body)))
 	}
-	b.records = kept
-	return slices.ContainsFunc(kept, isKept)
+	for p.bytes.Load() > proofBytes && p.records.Len() > 0 {
+		p.records.RemoveOldest()
+	}
+	return true
 }
 
-// items lists them all, and each bucket's policy before its records.
+// keepOwners forgets the buckets of all others.
+func (p *proofs) keepOwners(stays func(identity.Key) bool) {
+	for _, cache := range []*lru.Cache[record.Key, proof]{p.policies, p.records} {
+		for _, kept := range cache.Values() {
+			if !stays(kept.owner) {
+				cache.Remove(kept.Key)
+			}
+		}
+	}
+}
+
+// items lists them all, the least recently used first.
 func (p *proofs) items() (items []record.Item) {
-	for _, kept := range p.of.Values() {
-		if len(kept.policy.Body) > 0 {
-			items = append(items, kept.policy)
-		}
-		for _, r := range kept.records {
-			items = append(items, r.Item)
-		}
+	for _, kept := range slices.Concat(p.policies.Values(), p.records.Values()) {
+		items = append(items, kept.Item)
 	}
 	return items
 }
 
 // tellProofs answers a host that lacks one of this device's marks.
 func (f *family) tellProofs(_ context.Context, _ identity.Key, q wire.MarksRequest) (told []record.Item, _ error) {
-	c, room := f.client(q.Successor), record.MaxSize*3/2
+	c := f.client(q.Successor)
 	if c == nil {
 		return nil, nil
 	}
-	for _, item := range c.proofs.items() {
-		if item.Key.Bucket.Partition() == q.Partition && len(item.Body) <= room {
-			told, room = append(told, item), room-len(item.Body)
-		}
+	if policy, kept := c.proofs.policies.Peek(record.Key{Bucket: q.After.Bucket, Name: PolicyName}); kept {
+		told = append(told, policy.Item)
+	}
+	if marked, kept := c.proofs.records.Peek(q.After); kept {
+		told = append(told, marked.Item)
 	}
 	return told, nil
 }

@@ -4,6 +4,7 @@ package index_test
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -209,6 +210,29 @@ func TestAReaderKeepsItsProofOfOldDisksWhileItReadsTheirNewWrites(t *testing.T) 
 		s.drop(nil)
 		time.Sleep(80 * time.Second)
 		s.refuses(s.gw, "a")
+	})
+}
+
+// Its first lost mark is in a bucket of its own, where it needs no proof.
+func TestAReaderProvesALossInEachOfAPartitionsBuckets(t *testing.T) {
+	play(t, indextest.Options{Homes: 4, Hints: true}, func(s scene) {
+		guest, own := s.Gateway("friend"), s
+		own.gw, own.Cooperative = guest, new(*s.Cooperative)
+		own.Bucket = index.Bucket{Owner: guest.Member.Key()}
+		first := func(b index.Bucket) record.Key { return record.Key{Bucket: b.ID()} }
+		for salt := uint64(1); own.Bucket.Partition() != s.Bucket.Partition() || first(own.Bucket).Compare(first(s.Bucket)) > 0; salt++ {
+			binary.BigEndian.PutUint64(own.Bucket.Salt[:], salt)
+		}
+		s.put("a", "old")
+		s.grant(s.friend(false))
+		time.Sleep(time.Minute)
+		restore := s.imageAll()
+		s.put("a", "new")
+		s.expect(guest, "a", "new")
+		own.put("b", "new")
+		s.Net.Remove(s.gw.Key)
+		restore()
+		s.neverServes("a")
 	})
 }
 

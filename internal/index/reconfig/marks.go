@@ -8,6 +8,7 @@ package reconfig
 // themselves. One that hears of the summons too late shows its marks to the next seats, which then end their epoch.
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"maps"
@@ -35,6 +36,8 @@ const (
 	devicePatience, marksPatience, devicesAtOnce = 2 * time.Second, 15 * time.Second, 256
 	// markEpochs is how many epochs back a write's stamp may be from.
 	markEpochs = 8
+	// proofsAsked bounds the buckets of one partition for which a device is asked to prove a mark.
+	proofsAsked = 16
 	// hearingTime is how long a laptop that has started may take to reach the others that are on.
 	hearingTime = 15 * time.Second
 	// summonsTime is how long a summons takes to reach the devices that are on, and their answers to come back.
@@ -42,6 +45,9 @@ const (
 )
 
 var errSummoned = errors.New("the members' devices have not yet had time to answer")
+
+// lastName ends a bucket.
+var lastName = record.Name(bytes.Repeat([]byte{0xff}, len(record.Name{})))
 
 // mayHaveForgotten reports whether old disks could hide a write, or the end of the epoch, from the seats that have reported.
 func (pr *attempt) mayHaveForgotten() bool {
@@ -114,9 +120,9 @@ func (pr *attempt) marksRequest(from uint64) wire.MarksRequest {
 	return wire.MarksRequest{Successor: index, Partition: pr.Config.Partition, Epoch: from, Generation: pr.Config.Generation}
 }
 
-// compareMarks reads a device's marks from an epoch on, until it comes to some that this host's records lack.
-func (pr *attempt) compareMarks(ctx context.Context, device identity.Key, from uint64) ([]wire.Mark, error) {
-	for request := pr.marksRequest(from); ; {
+// compareMarks reads a device's marks from a request on, until it comes to some that this host's records lack.
+func (pr *attempt) compareMarks(ctx context.Context, device identity.Key, request wire.MarksRequest) ([]wire.Mark, error) {
+	for {
 		marks, err := askDevice(ctx, pr.host, wire.Marks, device, request)
 		if err != nil {
 			if time.Since(pr.host.Started) >= hearingTime {
@@ -144,22 +150,26 @@ func askDevice[A any](
 	return method.Call(ctx, successor.Real(host.Endpoint), rpc.Call{To: device, Class: pace.Index}, request)
 }
 
-// devicesAhead lists those that have a mark above this host's records. One that has been heard counts even if it then sleeps.
-func (pr *attempt) devicesAhead(ctx context.Context, devices []identity.Key) (ahead []identity.Key, _ error) {
-	p := pr.Config.Partition
+// askAtOnce runs ask with each device's number.
+func askAtOnce(ctx context.Context, devices []identity.Key, ask func(context.Context, int)) {
 	ctx, cancel := context.WithTimeout(ctx, marksPatience)
 	defer cancel()
 	var calls errgroup.Group
 	calls.SetLimit(devicesAtOnce)
-	for _, device := range devices {
-		calls.Go(func() error {
-			if lacking, err := pr.compareMarks(ctx, device, pr.earliestMark()); err == nil {
-				pr.contests.noteLacking(p, device, lacking)
-			}
-			return nil
-		})
+	for i := range devices {
+		calls.Go(func() error { ask(ctx, i); return nil })
 	}
 	_ = calls.Wait() // none fails
+}
+
+// devicesAhead lists those that have a mark above this host's records. One that has been heard counts even if it then sleeps.
+func (pr *attempt) devicesAhead(ctx context.Context, devices []identity.Key) (ahead []identity.Key, _ error) {
+	p := pr.Config.Partition
+	askAtOnce(ctx, devices, func(ctx context.Context, i int) {
+		if lacking, err := pr.compareMarks(ctx, devices[i], pr.marksRequest(pr.earliestMark())); err == nil {
+			pr.contests.noteLacking(p, devices[i], lacking)
+		}
+	})
 	for device, marks := range pr.heardMarks() {
 		lacking, err := pr.host.Lacking(p, marks)
 		if err != nil {
@@ -204,25 +214,36 @@ func (pr *attempt) objections(ctx context.Context, sources []seat.Seat) (seat.Ob
 	if view.Level() < level.Fourth { // no epoch can list an objection
 		return objections, nil
 	}
-	for _, device := range ahead {
+	proven := make([][]record.BucketID, len(ahead))
+	askAtOnce(ctx, ahead, func(ctx context.Context, i int) { proven[i] = pr.provenLosses(ctx, ahead[i]) })
+	for i, device := range ahead {
 		pr.host.Log.Warn("a device has seen a version that no laptop has, so its buckets refuse requests",
 			"partition", pr.Config.Partition, "device", device.Short())
 		objections = objections.With(seat.Objection{Device: device, From: pr.earliestMark()}, view.Owner)
-		for _, bucket := range pr.provenLosses(ctx, device) {
+		for _, bucket := range proven[i] {
 			objections = objections.With(seat.Objection{Device: device, From: pr.Config.Epoch + 1, Proven: bucket}, view.Owner)
 		}
 	}
 	return objections, nil
 }
 
-// provenLosses lists the buckets of which a guest's device shows a signed record that this host lacks.
+// provenLosses lists the buckets of which a guest's device shows a signed record that this host lacks. If a call fails, its
+// objection only counts for less.
 func (pr *attempt) provenLosses(ctx context.Context, device identity.Key) (buckets []record.BucketID) {
 	member, _ := pr.host.Roster.Current().Owner(device)
-	items, _ := askDevice(ctx, pr.host, wire.Grants, device, pr.marksRequest(0)) // then its objection only counts for less
-	for _, item := range items[:min(len(items), wire.MaxMarks)] {
-		if !slices.Contains(buckets, item.Key.Bucket) && pr.provesLoss(item, member) {
-			buckets = append(buckets, item.Key.Bucket)
+	request := pr.marksRequest(pr.earliestMark())
+	lacking, _ := pr.host.Lacking(pr.Config.Partition, pr.heardMarks()[device])
+	for asked := 0; len(lacking) > 0 && asked < proofsAsked; asked++ {
+		request.After = lacking[0].Key
+		items, _ := askDevice(ctx, pr.host, wire.Grants, device, request)
+		proves := func(item record.Item) bool {
+			return item.Key.Bucket == request.After.Bucket && pr.provesLoss(item, member)
 		}
+		if slices.ContainsFunc(items[:min(len(items), 2)], proves) {
+			buckets = append(buckets, request.After.Bucket)
+		}
+		request.After.Name = lastName
+		lacking, _ = pr.compareMarks(ctx, device, request)
 	}
 	return buckets
 }
@@ -265,7 +286,7 @@ func (pr *attempt) endsObjection(ctx context.Context, planned []seat.Seat) bool 
 			continue
 		}
 		if _, admitted := pr.host.Roster.Current().Device(objection.Device); admitted {
-			if lacking, err := pr.compareMarks(ctx, objection.Device, objection.From); len(lacking) > 0 || err != nil {
+			if lacking, err := pr.compareMarks(ctx, objection.Device, pr.marksRequest(objection.From)); len(lacking) > 0 || err != nil {
 				continue
 			}
 		}

@@ -16,7 +16,7 @@ var Marks = rpc.Typed[MarksRequest, []Mark]{Method: rpc.Method{
 	ID: 225, Name: "index.marks", Level: level.Checks, ReadOnly: true, MaxRequest: 256, MaxReply: MaxMarks << 7,
 }}
 
-// Grants asks a device for the policies and the latest records that it has read in other members' buckets of a partition.
+// Grants asks a guest's device for the record behind the mark that After names, and for that bucket's policy.
 var Grants = rpc.Typed[MarksRequest, []record.Item]{Method: rpc.Method{
 	ID: 169, Name: "index.grants", Level: level.Fourth, ReadOnly: true, MaxRequest: 128, MaxReply: 2 * record.MaxSize,
 }}
