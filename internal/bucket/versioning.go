@@ -15,9 +15,6 @@ import (
 // ErrBucketState refuses a change that would leave a bucket with object lock, but without versioning.
 var ErrBucketState = errors.New("a bucket with object lock must have versioning enabled")
 
-// ErrNowVersioned means that a plain write has had no effect, and must be made as a version.
-var ErrNowVersioned = fmt.Errorf("%w: versioning was switched on during the write", ErrUnavailable)
-
 // VersioningStatus says whether a bucket's writes make versions.
 type VersioningStatus uint8
 
