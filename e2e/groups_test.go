@@ -6,12 +6,14 @@ import (
 	"bytes"
 	"crypto/rand"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
 	"net/http"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -300,4 +302,77 @@ func TestAnyManagerRestoresAGroupsBuckets(t *testing.T) {
 	bobs.holds("scores", "requiem", score)
 	anns.stores("scores", "later", []byte("later"))
 	bobs.holds("scores", "later", []byte("later"))
+}
+
+// To the new manager, the two laptops that have been revoked look like two that have gone on apart, and restored.
+func TestANewManagerWhoCannotRuleOutARestoreIsAskedOnce(t *testing.T) {
+	v := town(t, 5, 5, time.Hour)
+	ann, bob, dan := v.people[0], v.people[1], v.people[3]
+	foundChoir(v.people[:3]...)
+	anns := ann.inChoir()
+	anns.make("scores")
+	anns.stores("scores", "requiem", []byte("dies irae"))
+	v.revokeLastTwoLaptops()
+	ann.signs("It waits for", "managers", "Choir", "--add", dan.name)
+	dan.signs("1 more of the present managers", "sign", "Choir")
+	bob.sees("It waits for 1 more", "group")
+	bob.signs("has new keys", "sign", "Choir")
+
+	dan.sees("keyroute rescue proceed", "notices")
+	dan.restart()
+	dans := dan.inChoir()
+	if err := dans.put("scores", "requiem", nil); !hasStatus(err, http.StatusServiceUnavailable) {
+		t.Fatalf("the new manager's write gives %v", err)
+	}
+	dan.prints("now uses your buckets", "rescue", "proceed", "--yes")
+	dan.restart()
+	dan.inChoirAgain(dans).holds("scores", "requiem", []byte("dies irae"))
+	anns.holds("scores", "requiem", []byte("dies irae"))
+}
+
+var splits = flag.Bool("splits", false, "also play a cooperative that splits in two, which takes a minute")
+
+// Three homes of five are lost, and turn up apart from the rest. The last signature that a term lacks is given among them.
+func TestANewManagerMissesNoRestoreOfTheGroup(t *testing.T) {
+	if !*splits {
+		t.Skip("needs -splits")
+	}
+	v := town(t, 5, 5, time.Hour)
+	managers, ann, bob, dan := v.people[:3], v.people[0], v.people[1], v.people[3]
+	v.people[4].kill()
+	foundChoir(managers...)
+	anns := ann.inChoir()
+	anns.make("scores")
+	anns.stores("scores", "requiem", []byte("old"))
+	ann.signs("It waits for", "managers", "Choir", "--add", dan.name)
+	bob.signs("You have signed", "sign", "Choir")
+	dan.sees("It waits for "+dan.name, "group")
+	dan.stopsSeeing(time.Minute, "more of the present managers", "group")
+	bob.sees("confirmed in three homes", "status", "--group", "Choir")
+	ann.stopsSeeing(time.Minute, "catching up", "status")
+	v.keepPorts()
+	lost, left := append(slices.Clone(v.laptops[:3]), dan), slices.Concat(v.laptops[3:], managers)
+	together(lost, (*machine).crash)
+	v.people = managers
+	v.voteForSuccessor()
+	ann.restoreAll("--group", "Choir")
+	anns.stores("scores", "requiem", []byte("new"))
+
+	together(left, (*machine).crash)
+	startUpgraded(lost...)
+	dan.signs("The group Choir", "sign", "Choir")
+	dans := dan.inChoir()
+	coop.Eventually(t, 2*time.Minute, func() error {
+		_, err := dans.GetObject(t.Context(), &s3.GetObjectInput{Bucket: new("scores"), Key: new("requiem")})
+		if err == nil {
+			t.Fatal("the new manager reads the bucket that was replaced")
+		}
+		if !strings.Contains(err.Error(), "rescue proceed") {
+			return err
+		}
+		return nil
+	})
+
+	startUpgraded(v.laptops[3:]...)
+	dans.holds("scores", "requiem", []byte("new"))
 }

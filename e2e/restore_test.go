@@ -238,21 +238,26 @@ func seatedInSuccessor(laptops []*machine, founder *machine) error {
 	return nil
 }
 
+// revokeLastTwoLaptops leaves three of five, and waits until the first member has heard of that.
+func (v *village) revokeLastTwoLaptops() {
+	for i := 3; i < 5; i++ {
+		v.people[i].run("device", "revoke", v.laptops[i].name, "--yes", "--phrase-file", v.people[i].phrase)
+	}
+	coop.Eventually(v.t, time.Minute, func() error {
+		if listed := v.people[0].run("members"); strings.Count(listed, "on 1 laptop") != 3 {
+			return errors.New(listed)
+		}
+		return nil
+	})
+}
+
 // To the new device, the two laptops that have been revoked look like two that have gone on apart, and restored.
 func TestARecoveredDeviceThatCannotTellGoesOnByItsOwnersWord(t *testing.T) {
 	v := town(t, 5, 5, time.Hour)
 	owner := v.people[0]
 	owner.store("photos", "beach", []byte("sand"))
 	owner.prints("waits for no word", "rescue", "proceed")
-	for i := 3; i < 5; i++ {
-		v.people[i].run("device", "revoke", v.laptops[i].name, "--yes", "--phrase-file", v.people[i].phrase)
-	}
-	coop.Eventually(t, time.Minute, func() error {
-		if listed := owner.run("members"); strings.Count(listed, "on 1 laptop") != 3 {
-			return errors.New(listed)
-		}
-		return nil
-	})
+	v.revokeLastTwoLaptops()
 
 	again := v.machine("again")
 	again.setUp("recover", "--phrase-file", owner.phrase, "--s3", "127.0.0.1:0", owner.run("ticket"))

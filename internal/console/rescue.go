@@ -104,9 +104,10 @@ func (d *Desk) Proceed(ctx context.Context) error {
 				say(d.out, "This device waits for no word: it uses your buckets already.")
 				return
 			}
-			say(d.out, "After a loss of laptops, members run `keyroute rescue restore`. This device has heard of %s of yours.\n"+
-				"Go on unless there was another, of yours or of a group that you manage. It would then use the old buckets:\n"+
-				"connect it to the laptops on which that was made, with `keyroute connect` and a ticket from one of those.", plural(plan.Restores, "such restore"))
+			say(d.out, "After a loss of laptops, members run `keyroute rescue restore`. This device has heard of %s.\n"+
+				"Go on unless there was another, of yours or of a group that you manage: ask its other managers.\n"+
+				"It would then use the old buckets. Connect it to the laptops on which that was made,\n"+
+				"with `keyroute connect` and a ticket from one of those.", plural(plan.Restores, "such restore"))
 		},
 		confirm: d.confirmPlan,
 		result:  func(api.ProceedPlan, api.Done[api.None]) { say(d.out, "This device now uses your buckets.") },

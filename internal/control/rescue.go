@@ -31,9 +31,9 @@ var (
 	// ForgetFound removes those from this device.
 	ForgetFound = post("/v1/rescue/forget", Everything, withRescue(forgetFound))
 	// RecoveryDoubt says whether this device waits to be sure that it has missed no restore.
-	RecoveryDoubt = post("/v1/rescue/doubt", Everything, withRescue(recoveryDoubt))
+	RecoveryDoubt = post("/v1/rescue/doubt", Everything, recoveryDoubt)
 	// EndRecoveryDoubt is the member's word that it has missed none.
-	EndRecoveryDoubt = post("/v1/rescue/doubt/end", Everything, withRescue(endRecoveryDoubt))
+	EndRecoveryDoubt = post("/v1/rescue/doubt/end", Everything, endRecoveryDoubt)
 	// Restore brings the member's buckets back in a successor.
 	Restore = job("/v1/rescue/restore", Everything, rescuing(planRestore), restoreAndSync)
 	// RestoreAs stores a bucket's found objects under a new name.
@@ -61,12 +61,18 @@ func forgetFound(s *rescue.Service, _ context.Context, _ None) (None, error) {
 	return None{}, s.Forget()
 }
 
-func recoveryDoubt(s *rescue.Service, _ context.Context, _ None) (rescue.Doubt, error) {
-	return s.Doubt(), nil
+func recoveryDoubt(_ context.Context, n *node.Node, _ None) (rescue.Doubt, error) {
+	if n.Gateway == nil {
+		return rescue.Doubt{}, errNoGateway
+	}
+	return n.Doubt(), nil
 }
 
-func endRecoveryDoubt(s *rescue.Service, _ context.Context, _ None) (None, error) {
-	s.Proceed()
+func endRecoveryDoubt(_ context.Context, n *node.Node, _ None) (None, error) {
+	if n.Gateway == nil {
+		return None{}, errNoGateway
+	}
+	n.Proceed()
 	return None{}, nil
 }
 

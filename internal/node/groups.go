@@ -8,6 +8,8 @@ import (
 	"errors"
 	"fmt"
 	"maps"
+	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -19,6 +21,8 @@ import (
 	"keyroute.example/keyroute/internal/object"
 	"keyroute.example/keyroute/internal/object/rescue"
 	"keyroute.example/keyroute/internal/roster"
+	"keyroute.example/keyroute/internal/roster/statement"
+	"keyroute.example/keyroute/internal/safefile"
 	"keyroute.example/keyroute/internal/status"
 	"keyroute.example/keyroute/internal/wake"
 	"keyroute.example/keyroute/mesh/identity"
@@ -29,6 +33,9 @@ var ErrNoManager = fmt.Errorf("%w: you do not manage that group", object.ErrDeni
 
 // groupRetry is how soon a group's node is opened again, if it could not be or has failed.
 const groupRetry = time.Minute
+
+// officeFile, in a group's directory, names the last office for which the device has been made to compare rosters.
+const officeFile = "office"
 
 // groups is the nodes with which a device acts for groups.
 type groups struct {
@@ -109,13 +116,34 @@ func (n *Node) openGroup(key, office identity.Key) (*groupNode, error) {
 	}
 	g := n.delegateIn(office)
 	g.Dir, g.member, g.eras = era.GroupDir(n.Dir, key), &member, n.eras
+	if err := g.markIfNewManager(n.member.Key()); err != nil {
+		return nil, err
+	}
 	g.stopped, g.stop = context.WithCancel(n.stopped)
 	g.openIndex()
 	cfg := g.gatewayConfig()
-	cfg.Eras, cfg.RecoveredFile = ring, "" // the device's own node has compared rosters
+	cfg.Eras = ring
 	g.Gateway = n.Gateway.OpenGroup(cfg)
 	g.Status = status.New(g.statusOfBuckets(func() (string, bool) { return "", false }))
 	return &groupNode{Node: g, ring: ring, ended: make(chan struct{})}, nil
+}
+
+// markIfNewManager has a group's node compare rosters once in each office, as a recovered device does. A restore cannot wait for
+// a manager whose term has come into force among the lost laptops. Every side knows those who have managed from the founding on.
+func (n *Node) markIfNewManager(manager identity.Key) error {
+	state := n.Roster.State()
+	group, _ := state.Group(n.member.Key())
+	if !slices.ContainsFunc(state.TermsUpTo(group.TermID), func(m *statement.Motion) bool { return !m.Term.Lists(manager) }) {
+		return nil
+	}
+	path := filepath.Join(n.Dir, officeFile)
+	if marked, _ := os.ReadFile(path); string(marked) == n.office.String() { // if it cannot be read, the node compares again
+		return nil
+	}
+	if err := safefile.Write(filepath.Join(n.Dir, RecoveredFile), nil, 0o600); err != nil {
+		return err
+	}
+	return safefile.Write(path, []byte(n.office.String()), 0o600)
 }
 
 // delegateIn has what a group's node shares with the device's own, and the key of the device's delegate.

@@ -4,6 +4,7 @@ import (
 	"context"
 	"os"
 	"path/filepath"
+	"slices"
 	"time"
 
 	"keyroute.example/keyroute/internal/index/stuck"
@@ -18,6 +19,7 @@ import (
 const NewcomerFile = "newcomer"
 
 // RecoveredFile is in that of a device which was set up from the phrase, until it has compared rosters with enough homes.
+// A new manager's device has one in the group's directory.
 const RecoveredFile = "recovered"
 
 const (
@@ -31,6 +33,43 @@ const (
 func (n *Node) Survey(ctx context.Context) (stuck.Overview, error) {
 	return stuck.Look(ctx, n.RPC, n.Roster)
 }
+
+// rescues lists the device's own service, and those of its groups. A group has none while the device's own is in doubt.
+func (n *Node) rescues() []*rescue.Service {
+	if n.manager != nil {
+		return n.manager.rescues()
+	}
+	all := []*rescue.Service{n.Gateway.Rescue}
+	if n.Gateway.Rescue.Doubt().Waits {
+		return all
+	}
+	for _, g := range n.Roster.State().ManagedBy(n.member.Key()) {
+		if group, err := n.Group(g.Key); err == nil { // one that cannot be opened serves nothing
+			all = append(all, group.Gateway.Rescue)
+		}
+	}
+	return all
+}
+
+// Doubt is as in rescue.Service, for the member's own buckets and their groups' together. The node must have a gateway.
+func (n *Node) Doubt() (all rescue.Doubt) {
+	for _, s := range n.rescues() {
+		doubt := s.Doubt()
+		all.Waits = all.Waits || doubt.Waits
+		all.Restores += doubt.Restores
+	}
+	return all
+}
+
+// Proceed ends that doubt, by the member's word.
+func (n *Node) Proceed() {
+	n.rescues()[0].Proceed() // which lets the groups open
+	for _, s := range n.rescues() {
+		s.Proceed()
+	}
+}
+
+func (n *Node) wantsWord() bool { return slices.ContainsFunc(n.rescues(), (*rescue.Service).WantsWord) }
 
 // signer is a rescue.Signer.
 type signer struct{ *Node }

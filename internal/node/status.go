@@ -26,7 +26,7 @@ func (n *Node) openStatus() error {
 		cfg.Backups = n.Gateway.Backup.State
 		cfg.StoppedBackups = n.Gateway.Backup.StoppedElsewhere
 		cfg.GlanceAtBackups = n.Gateway.Backup.Glance
-		cfg.WantsWord = n.Gateway.Rescue.WantsWord
+		cfg.WantsWord = n.wantsWord
 		cfg.CheckOriginal = func() error { return nodestate.CheckOriginal(n.Dir) }
 		cfg.Admission = n.VotesForAdmission
 		cfg.Group = n.statusOf

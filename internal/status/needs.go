@@ -122,8 +122,8 @@ func (s *Service) gatherNeeds(
 		}
 	}
 	if s.cfg.WantsWord != nil && s.cfg.WantsWord() {
-		needs.add(NewDevice, "This device waits for your word", Answer{Trouble, "It cannot tell whether your buckets " +
-			"have been restored among other laptops, and refuses them. Confirm on your page, or run `keyroute rescue proceed`."})
+		needs.add(NewDevice, "This device waits for your word", Answer{Trouble, "It cannot tell whether your buckets, or those of a group " +
+			"that you manage, have been restored among other laptops, and refuses them. Confirm on your page, or run `keyroute rescue proceed`."})
 	}
 	if s.cfg.WaitingFiles != nil {
 		for _, file := range s.cfg.WaitingFiles() {

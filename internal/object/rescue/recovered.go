@@ -2,7 +2,7 @@ package rescue
 
 // A restore waits for the member's devices, but cannot wait for one that is recovered from the phrase later, among the lost
 // laptops. So a restore first tells some homes, and a recovered device first compares rosters with so many that one of those
-// is among them. Whichever comes second then learns of the other.
+// is among them. Whichever comes second then learns of the other. A group's new manager is such a latecomer too.
 //
 // Laptops that run apart admit and remove others, and neither side knows which roster they last shared. So each side counts
 // every roster that it can have been. A side that cannot show that the two meet asks the member.
@@ -36,10 +36,10 @@ const (
 
 var compareWaits = budget.Backoff{First: time.Second, Max: time.Minute}
 
-// ErrUncompared refuses the requests of a device that has just been recovered.
-var ErrUncompared = fmt.Errorf("%w: this device was set up from the phrase, and has not reached enough laptops to be sure that your "+
-	"buckets have not been restored elsewhere. If you have made no such restore, run `keyroute rescue proceed`, or confirm that on "+
-	"your page", object.ErrUnavailable)
+// ErrUncompared refuses the requests of a device that has just been recovered, or has just begun to act for a group.
+var ErrUncompared = fmt.Errorf("%w: this device was set up from the phrase, or is a new manager's, and has not reached enough laptops "+
+	"to be sure that these buckets have not been restored elsewhere. If there has been no such restore, run `keyroute rescue proceed`, "+
+	"or confirm that on your page", object.ErrUnavailable)
 
 // ErrFewHomes refuses a restore that a device on the side of the lost laptops could miss.
 var ErrFewHomes = errors.New("too few of the homes from before the loss answer with all of their laptops. If the missing ones turn " +
