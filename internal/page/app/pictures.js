@@ -57,19 +57,26 @@ async function decode(photo) {
   return createImageBitmap(photo).catch(() => Promise.reject(unfit.damaged()));
 }
 
+/** Chromium puts toBlob and convertToBlob off until the page is idle, or for a second. On a busy computer that is most of a tile's time.
+ * @type {(canvas: HTMLCanvasElement, quality: number) => Blob} */
+function jpegOf(canvas, quality) {
+  const text = atob(canvas.toDataURL("image/jpeg", quality).split(",")[1] ?? "");
+  return new Blob([new Uint8Array(text.length).map((_, i) => text.charCodeAt(i))], { type: "image/jpeg" });
+}
+
 /** Draws the middle of a picture, and lowers the quality until the file is small enough.
  * @type {(picture: ImageBitmap, width: number, height: number, most: {side: number, bytes: number}) => Promise<Blob>} */
 async function shrink(picture, width, height, most) {
   const scale = Math.min(1, most.side / Math.max(width, height));
-  const canvas = new OffscreenCanvas(Math.ceil(width * scale), Math.ceil(height * scale));
-  const pen = /** @type {OffscreenCanvasRenderingContext2D} */ (canvas.getContext("2d"));
+  const canvas = h("canvas", { width: Math.ceil(width * scale), height: Math.ceil(height * scale) });
+  const pen = /** @type {CanvasRenderingContext2D} */ (canvas.getContext("2d", { willReadFrequently: true }));
   pen.fillStyle = "white";
   pen.imageSmoothingQuality = "medium";
   pen.fillRect(0, 0, canvas.width, canvas.height);
   const [left, top] = [(picture.width - width) / 2, (picture.height - height) / 2];
   pen.drawImage(picture, left, top, width, height, 0, 0, canvas.width, canvas.height);
   for (const quality of [0.8, 0.65, 0.5]) {
-    const file = await canvas.convertToBlob({ type: "image/jpeg", quality });
+    const file = jpegOf(canvas, quality);
     if (file.size <= most.bytes) return file;
   }
   return shrink(picture, width, height, { ...most, side: Math.floor(0.8 * Math.max(canvas.width, canvas.height)) });
