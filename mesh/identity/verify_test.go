@@ -93,6 +93,45 @@ func TestBothWaysAcceptTheSameSignatures(t *testing.T) {
 	}
 }
 
+// oddEncodings has every y that is not reduced, the same ones reduced, and -1, each with both signs. Some are of small order,
+// and some are not on the curve.
+func oddEncodings() (all []Key) {
+	prime := Key(slices.Concat([]byte{0xed}, slices.Repeat([]byte{0xff}, 30), []byte{0x7f}))
+	minusOne := prime
+	minusOne[0]--
+	all = append(all, minusOne)
+	for y := range byte(19) {
+		unreduced := prime
+		unreduced[0] += y
+		all = append(all, Key{y}, unreduced)
+	}
+	for _, key := range all {
+		key[31] |= 0x80
+		all = append(all, key)
+	}
+	return all
+}
+
+func TestBothWaysJudgeOddKeysAndNoncesAlike(t *testing.T) {
+	accepted := 0
+	for _, key := range oddEncodings() {
+		table := tableOf(key)
+		for i, nonce := range oddEncodings() {
+			message, sig := []byte{byte(i)}, Signature(slices.Concat(nonce[:], make([]byte, 32)))
+			want := ed25519.Verify(key[:], message, sig[:])
+			if want {
+				accepted++
+			}
+			if key.verify(message, sig) != want || (table != nil && key.verifyBy(table, message, sig)) != want {
+				t.Fatalf("key %s, nonce %s: the library says %v", key, nonce, want)
+			}
+		}
+	}
+	if accepted == 0 {
+		t.Error("no signature was valid")
+	}
+}
+
 func TestOnlyFrequentKeysHaveTables(t *testing.T) {
 	var counts keyCounts
 	busy := FromSeed([32]byte{}).Key()
