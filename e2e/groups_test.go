@@ -188,6 +188,37 @@ func TestAGroupOutlivesItsFounder(t *testing.T) {
 	}
 }
 
+// The last to sign confirms the guests unread, as a script does. Only one of the buckets has another guest.
+func TestARemovedManagerDoesNotReadOnAsAGuest(t *testing.T) {
+	v := town(t, 5, 3, time.Hour)
+	ann, bob, cat, dan, singer := v.people[0], v.people[1], v.people[2], v.people[3], v.people[4]
+	foundChoir(ann, bob, cat)
+	anns, shared := ann.inChoir(), map[string]string{}
+	for _, bucket := range []string{"minutes", "scores"} {
+		anns.make(bucket)
+		shared[bucket] = lastWord(cat.run("bucket", "accept", ann.run("bucket", "share", bucket, cat.name, "--write", "--group", "Choir")))
+	}
+	ann.run("bucket", "share", "scores", singer.name, "--group", "Choir")
+	anns.make("posters")
+	ann.run("bucket", "share", "posters", "--all", "--group", "Choir")
+	ann.signs("It waits for", "managers", "Choir", "--remove", cat.name, "--add", dan.name)
+	dan.signs("1 more of the present managers", "sign", "Choir")
+	bob.sees("It waits for 1 more", "group")
+	bob.signs("keyroute bucket share posters --all --group ", "sign", "Choir") // without which it would share Bob's own
+	ann.stopsSeeing(time.Minute, "proposes", "group")
+	for bucket, name := range shared {
+		anns.stores(bucket, "later", []byte("later"))
+		if _, err := cat.s3().GetObject(t.Context(), &s3.GetObjectInput{Bucket: &name, Key: new("later")}); err == nil {
+			t.Errorf("the removed manager reads a later write in %s", bucket)
+		}
+	}
+	ann.prints(singer.name, "bucket", "access", "scores", "--group", "Choir")
+
+	ann.run("bucket", "share", "scores", cat.name, "--group", "Choir")
+	ann.signs("has new keys", "renew", "Choir")
+	ann.prints(cat.name, "bucket", "access", "scores", "--group", "Choir")
+}
+
 // inChoirAgain is the same client, for a node that has restarted on another port.
 func (m *machine) inChoirAgain(earlier choir) choir {
 	return choir{s3.New(m.s3().Options(), func(o *s3.Options) { o.Credentials = earlier.Options().Credentials }), m.t}

@@ -143,7 +143,7 @@ func (b *Bucket) wantsRenewal(p *policy) bool {
 		return false
 	}
 	if !trusted {
-		return p.era <= era && len(p.grants) == 0
+		return p.era <= era && len(b.keptGrants(p)) == 0
 	}
 	wantsKey := p.hasRoomForKey() && (b.isExposed(p) || b.lacksGate(p))
 	return p.keyID().Era() < era || p.due != nil && (p.spent || len(p.out.Eras) > 0) || wantsKey || b.owesKeys(p)
@@ -169,7 +169,21 @@ func (b *Bucket) rewritable(p *policy) (policy, error) {
 			again.era = 0
 		}
 	}
+	if !trusted {
+		// A manager may be a guest of their own group's bucket, and would then read on after their removal.
+		again.grants = slices.DeleteFunc(slices.Clone(p.grants), func(grant index.Grant) bool {
+			return b.set.Eras.Dismissed(b.ID.Owner, grant.Member, again.era)
+		})
+	}
 	return again, nil
+}
+
+// keptGrants are those that the next policy after p starts with.
+func (b *Bucket) keptGrants(p *policy) []index.Grant {
+	if again, err := b.rewritable(p); err == nil {
+		return again.grants
+	}
+	return p.grants // no policy can follow it here
 }
 
 // renewing applies a change to p, and brings the result into everyone's present era. A policy of an earlier era
@@ -296,7 +310,7 @@ func (b *Bucket) renew(ctx context.Context) (unconfirmed Sharing, err error) {
 		return unconfirmed, err
 	}
 	if mended := b.mended(p); mended != nil {
-		return Sharing{Grants: mended.grants, Spoilt: true}, nil // even if it is deleted, as nobody could make it again
+		return Sharing{Grants: b.keptGrants(mended), Spoilt: true}, nil // even if it is deleted, as nobody could make it again
 	}
 	if !p.exists {
 		return unconfirmed, nil
@@ -304,7 +318,7 @@ func (b *Bucket) renew(ctx context.Context) (unconfirmed Sharing, err error) {
 	if b.wantsRenewal(p) && !b.mayRenewLater(p) {
 		_, err = b.changePolicy(ctx, (*policy).usable)
 	} else if _, trusted := b.trusts(p); !trusted {
-		unconfirmed.Grants = p.grants
+		unconfirmed.Grants = b.keptGrants(p)
 	}
 	return unconfirmed, err
 }

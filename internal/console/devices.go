@@ -197,9 +197,11 @@ func (d *Desk) confirmEach(ctx context.Context, shared []api.SharedBucket) error
 	if len(shared) == 0 {
 		return nil
 	}
+	groupFlag := ""
 	if d.site.Group.IsZero() {
 		say(d.out, "\nThese members are about to get new keys to your buckets. Check that you gave each of them access:")
 	} else {
+		groupFlag = " --group " + d.site.Group.Short()
 		say(d.out, "These members are about to get them too. Check that each of them should have access:")
 	}
 	for _, s := range shared {
@@ -209,8 +211,8 @@ func (d *Desk) confirmEach(ctx context.Context, shared []api.SharedBucket) error
 		}
 		for _, access := range s.Access {
 			if access.All {
-				say(d.out, "  Everyone may %s %s, but needs the new code from `keyroute bucket share %[2]s --all%s`.",
-					rights(access), s.Bucket, map[bool]string{true: " --write"}[access.Write])
+				say(d.out, "  Everyone may %s %s, but needs the new code from `keyroute bucket share %[2]s --all%s%s`.",
+					rights(access), s.Bucket, map[bool]string{true: " --write"}[access.Write], groupFlag)
 			} else {
 				say(d.out, "  %s may %s %s.", access.Member, rights(access), s.Bucket)
 			}

@@ -96,7 +96,7 @@ func (d *Desk) sayTerm(plan api.TermPlan) {
 	say(d.out, "The group %s is to be managed by %s. Each of them can read, share and delete all of its files.",
 		plan.Group, labels(plan.Managers))
 	if len(plan.Leaving) > 0 {
-		say(d.out, "%s will no longer manage it, and cannot read what is written afterwards.", labels(plan.Leaving))
+		say(d.out, "%s will no longer manage it or be its guest, and cannot read what is written afterwards.", labels(plan.Leaving))
 	}
 	if plan.Forgetter != nil {
 		say(d.out, "Until the next change of managers, %s can also ERASE ITS DELETED FILES FOR GOOD, so that no undo brings them back.",

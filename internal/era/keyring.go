@@ -85,6 +85,11 @@ func (k *Keyring) Leaked(member identity.Key) bool {
 	return present > 0 && s.EraLeaked(member)
 }
 
+// Dismissed implements seal.Eras.
+func (k *Keyring) Dismissed(group, member identity.Key, era int) bool {
+	return k.store.State().Dismissed(group, member, era)
+}
+
 // Secret returns the secret of one of this member's eras, or ErrLacking. Era 0 has the member's own.
 func (k *Keyring) Secret(number int) (identity.Secret, error) {
 	if number == 0 {

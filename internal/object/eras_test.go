@@ -63,6 +63,8 @@ func (k keyring) Of(member identity.Key) (int, identity.Key) {
 
 func (keyring) Leaked(identity.Key) bool { return false }
 
+func (keyring) Dismissed(_, _ identity.Key, _ int) bool { return false }
+
 func (k keyring) Standing() *seal.Standing {
 	k.mu.Lock()
 	defer k.mu.Unlock()

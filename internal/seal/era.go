@@ -21,6 +21,8 @@ type Eras interface {
 	Secret(era int) (identity.Secret, error)
 	// Leaked reports whether a member's revocations have crossed, so that a revoked device was given their present era.
 	Leaked(member identity.Key) bool
+	// Dismissed reports whether a member has managed a group in one of its eras or later, and no longer does.
+	Dismissed(group, member identity.Key, era int) bool
 	// Standing is cheap enough to call for every request. It is nil below level 4.
 	Standing() *Standing
 }
@@ -42,6 +44,9 @@ func (OneEra) Of(member identity.Key) (int, identity.Key) { return 0, member }
 
 // Leaked implements Eras.
 func (OneEra) Leaked(identity.Key) bool { return false }
+
+// Dismissed implements Eras.
+func (OneEra) Dismissed(_, _ identity.Key, _ int) bool { return false }
 
 // Standing implements Eras.
 func (OneEra) Standing() *Standing { return nil }

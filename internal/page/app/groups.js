@@ -82,7 +82,8 @@ function describeTerm({ group, founding, managers, leaving, forgetter }, yes) {
     : "That takes effect once most of the present managers and each new one have signed.";
   const body = [
     p("It is to be managed by ", namesOf(managers), ". Each of them can read, share and delete all of its files."),
-    leaving && p(namesOf(leaving), " will no longer manage it, and cannot read what is stored afterwards."),
+    leaving &&
+      p(namesOf(leaving), " will no longer manage it or be its guest, and cannot read what is stored afterwards."),
     forgetter &&
       problem(
         `until the next change, ${forgetter.label} can also erase its deleted files for good, so that Undo cannot bring them back`,

@@ -86,6 +86,20 @@ func (s *State) TermEraStatements(term roster.Hash) (ids []roster.Hash) {
 	return ids
 }
 
+// Dismissed reports whether a member has managed a group in one of its eras or later, and no longer does.
+func (s *State) Dismissed(group, member identity.Key, era int) bool {
+	g, isGroup := s.Group(group)
+	if !isGroup || g.Lists(member) {
+		return false
+	}
+	for _, m := range s.TermsUpTo(g.TermID) {
+		if m.Term.Lists(member) || m.Term.Era(0) <= era {
+			return m.Term.Lists(member)
+		}
+	}
+	return false
+}
+
 // Era implements View.
 func (s *State) Era(member identity.Key) (int, identity.Key) {
 	g, isGroup := s.Group(member)
