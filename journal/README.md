@@ -74,6 +74,7 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 | Entry | Release | Status |
 |---|---|---|
 | [Tests that changed with the one commit](changed-tests-0.7-writes.md) | 0.7 | current |
+| [A second party tries groups on real processes](groups-on-real-processes.md) | 0.7 | current |
 | [One way through a whole bucket](listings-one-scan.md) | 0.5 | current |
 | [Only the owner sorts a bucket](listings-owner-only.md) | 0.5 | current |
 | [A page should cost a page](listings-snapshots.md) | 0.3 | current |
@@ -142,6 +143,7 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 | Entry | Release | Status |
 |---|---|---|
 | [What real processes showed of S3, the roster and status](hosting-on-real-processes.md) | 0.2 | current |
+| [Two tests of the page that timed out once](page-two-timeouts.md) | 0.7 | current |
 
 ## era
 
@@ -283,6 +285,7 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 
 | Entry | Release | Status |
 |---|---|---|
+| [A second party tries groups on real processes](groups-on-real-processes.md) | 0.7 | current |
 | [Less traffic at rest, and three faults of the trees](mesh-at-rest.md) | 0.3 | current |
 | [The frame fuzzer's pairs that stayed cut off](mesh-cut-off-pairs.md) | 0.4 | current |
 | [Small calls go through holes and doors, not over the trees](mesh-doors.md) | 0.1 | current |
@@ -301,6 +304,12 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 | [Where a node's CPU goes](mesh-wake-ups.md) | 0.3 | current |
 | [Bottlenecks in the mesh](peak-mesh.md) | 0.1 | current |
 | [The mesh's and the transport's figures at version 0.2](mesh-earlier-figures.md) | 0.3 | replaced by [today's figures](../docs/figures) |
+
+## node
+
+| Entry | Release | Status |
+|---|---|---|
+| [A second party tries groups on real processes](groups-on-real-processes.md) | 0.7 | current |
 
 ## object
 
@@ -356,6 +365,7 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 | [Small files go in bundles](page-bundles.md) | 0.7 | current |
 | [A second party tries the page, renamings and owners who go](page-second-party.md) | 0.7 | current |
 | [Tiles in the photo's own bucket, and a timeline from listings](page-tiles.md) | 0.7 | current |
+| [Two tests of the page that timed out once](page-two-timeouts.md) | 0.7 | current |
 | [From an invitation to a restored file](page-walk.md) | 0.5 | current |
 
 ## phrase

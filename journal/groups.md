@@ -65,4 +65,5 @@ Its keys must change only when a manager revokes a device or when the managers c
 - Until its founding is final, a group can be taken as a new member can: by somebody who has its first secret, with the votes of an admission for a rival request.
 - In a race of seconds between two terms, a write can be sealed under the one that loses. Only devices that were on both lists then hold that key, and the next term that one of them proposes hands it on. If the two share a number, which takes an altered program, that write is lost.
 - An expelled manager cannot act, but their phrase opens the term's keys until they are replaced. The others get a notice.
+- A cooperative that runs in two parts can put a different term in force in each. Then the race above lasts as long as the split, and a restore waits only for its own side's managers.
 - A group cannot raise its limit on locks, or let go of a bucket that a restore has replaced.

@@ -46,13 +46,13 @@ The cases of uploads in parts, and of one second, follow from Amazon's documents
 | `rescue proceed` | It counts no restore of a group's, so its count is too low, which also errs safely. Another manager may have made one, and the manual now says to ask. |
 | The stick | It erases only the disks that were on the screen, and neither itself nor a USB disk. A memory card or a Thunderbolt disk counts as inside, and is listed. |
 
-Not played: a term whose newcomer signs last, among lost laptops that run on apart. A restore on the other side would not wait for that newcomer's devices.
+Not played: a term whose newcomer signs last, among lost laptops that run on apart. A restore on the other side would not wait for that newcomer's devices. It has since been [played, and fixed](groups-on-real-processes.md).
 
 ## "Reading the dates of 19 photos"
 
 No stall was found in the date reader. That work waits while any tile on the screen does, so the line stands still while tiles are being made.
 **Ran,** beside 40 busy processes on three cores: the line did not change while 0, 3 and then 16 thumbnails were stored. Reading dates took 2.6 s in all. The 120 encodings of the test's grainy tiles took 12.2 s, and one 1.2 s.
-So the test that timed out was probably only slow. That failure itself was not reproduced.
+So the test that timed out was probably only slow. That failure itself was not reproduced. [The encodings were waiting](page-two-timeouts.md).
 
 ## Changed tests
 

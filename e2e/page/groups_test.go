@@ -32,11 +32,12 @@ func TestAGroupIsFoundedAndUsedOnThePage(t *testing.T) {
 		p.click("Members", "Sign")
 		p.look("group-sign")
 		p.signs(bob, "Sign")
+		p.lacks("Your recovery phrase") // to leave the page sooner would call the request off
 		for _, voter := range []*device{bob, cat, ann} {
 			p.visit(voter.link()).click("Members", "Vote for this", "Give your vote")
 			p.sees("That has been counted")
 		}
-		p.sees("May store")
+		p.await(find(front, ".row", `e.innerText.startsWith(`+quote(name)+`) && e.innerText.includes("May store")`))
 		p.look("groups")
 
 		p.click("Files")
