@@ -342,7 +342,7 @@ func TestANewManagerWhoCannotRuleOutARestoreIsAskedOnce(t *testing.T) {
 	foundChoir(v.people[:3]...)
 	anns := ann.inChoir()
 	anns.make("scores")
-	anns.stores("scores", "requiem", []byte("dies irae"))
+	anns.stores("scores", "requiem", nil) // with no block that the revoked laptops could have
 	v.revokeLastTwoLaptops()
 	ann.signs("It waits for", "managers", "Choir", "--add", dan.name)
 	dan.signs("1 more of the present managers", "sign", "Choir")
@@ -352,13 +352,13 @@ func TestANewManagerWhoCannotRuleOutARestoreIsAskedOnce(t *testing.T) {
 	dan.sees("keyroute rescue proceed", "notices")
 	dan.restart()
 	dans := dan.inChoir()
-	if err := dans.put("scores", "requiem", nil); !hasStatus(err, http.StatusServiceUnavailable) {
+	if err := dans.put("scores", "requiem", []byte("junk")); !hasStatus(err, http.StatusServiceUnavailable) {
 		t.Fatalf("the new manager's write gives %v", err)
 	}
 	dan.prints("now uses your buckets", "rescue", "proceed", "--yes")
 	dan.restart()
-	dan.inChoirAgain(dans).holds("scores", "requiem", []byte("dies irae"))
-	anns.holds("scores", "requiem", []byte("dies irae"))
+	dan.inChoirAgain(dans).holds("scores", "requiem", nil)
+	anns.holds("scores", "requiem", nil)
 }
 
 var splits = flag.Bool("splits", false, "also play a cooperative that splits in two, which takes a minute")
@@ -386,7 +386,7 @@ func TestANewManagerMissesNoRestoreOfTheGroup(t *testing.T) {
 	together(lost, (*machine).crash)
 	v.people = managers
 	v.voteForSuccessor()
-	ann.restoreAll("--group", "Choir")
+	ann.restoreAll("--group", "Choir", "--anyway") // all three copies may be among the lost
 	anns.stores("scores", "requiem", []byte("new"))
 
 	together(left, (*machine).crash)
