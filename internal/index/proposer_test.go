@@ -212,20 +212,47 @@ func TestASeatThatLeavesIsGivenTheRecordsIfTheProofNeedsIt(t *testing.T) {
 
 // The liar has a value decided in secret, and all but one of its honest voters sleep. It then says that it has accepted another.
 func TestALyingProposerReplacesNoValueWhileItsVotersSleep(t *testing.T) {
-	proposeAgainFor(t, 9*time.Minute)
+	proposeAgainFor(t, 0, 9*time.Minute)
 }
 
 func TestALyingProposerReplacesNoValueHoweverLongItsVotersSleep(t *testing.T) {
 	if knownbug.Open(t, "two-epochs-follow-one", "the second value has votes") {
 		return
 	}
-	proposeAgainFor(t, 12*time.Minute)
+	proposeAgainFor(t, 0, 12*time.Minute)
 }
 
-func proposeAgainFor(t *testing.T, long time.Duration) {
+// A freeze with no ballot only asks for a report, so the epoch serves on and no honest seat tries to end it.
+func TestALiarsQuestionUsesUpNoSeatsPatience(t *testing.T) {
+	proposeAgainFor(t, 11*time.Minute, time.Minute)
+}
+
+// Seats allow higher ballots as time passes. Two that allowed far more than the others could be put out of their reach.
+func TestALiarsQuestionLetsItUseUpNoBallots(t *testing.T) {
+	const first, halfAnHour = 1 << 20, 30 * 60 * 1000 // see highestRound
+	for _, round := range []uint64{first, first + halfAnHour} {
+		t.Run(fmt.Sprint(round), func(t *testing.T) {
+			play(t, indextest.Options{Homes: 8}, func(s scene) {
+				s.widen(6)
+				l := s.corrupt()
+				l.order(wire.Freeze, l.honest[:2], wire.Order{})
+				time.Sleep(31 * time.Minute)
+				l.order(wire.Freeze, l.honest[:2], wire.Order{Ballot: seat.Ballot{Round: round, Boot: 1}})
+				l.recovers("1")
+			})
+		})
+	}
+}
+
+// proposeAgainFor has the liar first ask the seats for a report, if asked is not zero, and wait for so long.
+func proposeAgainFor(t *testing.T, asked, long time.Duration) {
 	play(t, indextest.Options{Homes: 8}, func(s scene) {
 		s.widen(6)
 		l := s.corrupt()
+		if asked > 0 {
+			l.order(wire.Freeze, l.honest, wire.Order{})
+			time.Sleep(asked)
+		}
 		one, other := l.twoValues()
 		if _, votes := l.offer(l.prove(one, seat.Ballot{Round: 1, Boot: 1}), l.honest[:3]); votes != 3 {
 			s.t.Fatal("the first value has votes:", votes)

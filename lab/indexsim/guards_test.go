@@ -413,6 +413,11 @@ var guards = []guard{
 		"TestALyingProposerHasNoSecondValueDecided/by_its",
 	},
 	{
+		"only a frozen seat loses patience", "reconfig/steps.go",
+		" && s.host.Store.Status(p).Frozen() {", " {",
+		"TestALiarsQuestionUsesUpNoSeatsPatience",
+	},
+	{
 		"a stalled change takes no one word", "reconfig/proof.go",
 		"return old.Narrow() || s.host", "return true || s.host",
 		"TestALyingProposerReplacesNoValueWhileItsVotersSleep",

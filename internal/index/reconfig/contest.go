@@ -12,7 +12,7 @@ import (
 // contest is what a run remembers of the attempts to end a partition's epoch, its own and others'.
 type contest struct {
 	epoch    uint64
-	frozen   time.Time // when this run first took part in ending the epoch
+	frozen   time.Time // when this run, frozen, first took part in ending the epoch
 	doubted  time.Time // see doubtedFor
 	draining time.Time // when it began to hold new writes up for the change
 	summoned time.Time // when this run first sent a summons
@@ -47,7 +47,7 @@ func (cs *contests) lock(p uint16) *contest {
 
 func (cs *contests) unlock() { cs.mu.Unlock() }
 
-// frozenFor is how long ago this run first took part in ending the epoch, or zero.
+// frozenFor is how long ago this run, frozen, first took part in ending the epoch, or zero.
 func (cs *contests) frozenFor(p uint16) time.Duration {
 	c := cs.lock(p)
 	defer cs.unlock()

@@ -49,6 +49,9 @@ func (s *Voter) Serve() {
 		if err := s.host.Store.Failure(); err != nil && order.Ballot.Round == 0 {
 			return err
 		}
+		if order.Ballot.Round > s.highestRound(order.News.Partition) { // that limit rises only once this seat is frozen
+			order.Ballot = seat.Ballot{Round: 1}
+		}
 		_, err := s.vote(s.drain(ctx, order), from, order, order.Ballot, func(state seat.State, _ record.Sum) (seat.State, bool) {
 			return state.Freeze(order.Ballot)
 		})
@@ -144,7 +147,8 @@ func (s *Voter) noteStep(method wire.Step, from identity.Key, news wire.News) (b
 	waits := time.Since(c.awaitsSkipped) < awaitSkippedFor // another seat may reach the hosts that it waits for
 	engaged = c.stall.withholds(from)
 	progresses := from != s.host.Self.Key && method != wire.Probe && !c.stalled()
-	if votes && c.frozen.IsZero() && c.epoch == news.Epoch {
+	// Seats ask less of a proposal as time passes. So that time counts only while this one is frozen, and tries to end the epoch itself.
+	if votes && c.frozen.IsZero() && c.epoch == news.Epoch && s.host.Store.Status(p).Frozen() {
 		c.frozen = time.Now()
 	}
 	s.contests.unlock()
