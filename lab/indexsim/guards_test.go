@@ -44,7 +44,7 @@ var guards = []guard{
 	},
 	{
 		"a morning after reboots summons the devices", "reconfig/marks.go",
-		"return !old.RemembersMorning(pr.reports)", "return false",
+		"return !old.RemembersMorning(reports)", "return false",
 		"TestOldDisksFromAParkedNightUndoNoWriteOfADeviceThatIsOn",
 	},
 	{
@@ -64,7 +64,7 @@ var guards = []guard{
 	},
 	{
 		"a reader's record needs an endorsement", "reconfig/marks.go",
-		"!ranking.IsEndorsed(pr.host.Roster.Current(), item.Body) ||", "false && !ranking.IsEndorsed(pr.host.Roster.Current(), item.Body) ||",
+		"!ranking.IsEndorsed(q.host.Roster.Current(), item.Body) ||", "false && !ranking.IsEndorsed(q.host.Roster.Current(), item.Body) ||",
 		"TestAReaderStopsNoBucketWithARecordThatWasNeverLost/it_has_signed_one_with_its_former_permit",
 	},
 	{
@@ -411,6 +411,11 @@ var guards = []guard{
 		"a later value takes the word of two seats", "seat/promise.go",
 		"ps.allow(old, next, 2)", "ps.allow(old, next, 1)",
 		"TestALyingProposerHasNoSecondValueDecided/by_its",
+	},
+	{
+		"voters ask the devices about objections", "reconfig/objections.go",
+		"|| old.Narrow() ||", "|| true ||",
+		"TestALyingProposerDropsNoObjection",
 	},
 	{
 		"only a frozen seat loses patience", "reconfig/steps.go",

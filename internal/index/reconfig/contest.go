@@ -11,13 +11,14 @@ import (
 
 // contest is what a run remembers of the attempts to end a partition's epoch, its own and others'.
 type contest struct {
-	epoch    uint64
-	frozen   time.Time // when this run, frozen, first took part in ending the epoch
-	doubted  time.Time // see doubtedFor
-	draining time.Time // when it began to hold new writes up for the change
-	summoned time.Time // when this run first sent a summons
-	stall    stall
-	marks    map[identity.Key][]wire.Mark // by device, those that this host was found to lack
+	epoch     uint64
+	frozen    time.Time // when this run, frozen, first took part in ending the epoch
+	doubted   time.Time // see doubtedFor
+	draining  time.Time // when it began to hold new writes up for the change
+	summoned  time.Time // when this run first sent a summons
+	overruled bool      // see wasOverruled
+	stall     stall
+	marks     map[identity.Key][]wire.Mark // by device, those that this host was found to lack
 
 	// These outlast the epoch.
 	opened        opening

@@ -49,15 +49,25 @@ var errSummoned = errors.New("the members' devices have not yet had time to answ
 // lastName ends a bucket.
 var lastName = record.Name(bytes.Repeat([]byte{0xff}, len(record.Name{})))
 
+// inquiry asks devices what they have seen of an epoch, and compares that with this host's records.
+type inquiry struct {
+	host  *local.Host
+	epoch seat.Config
+}
+
+func (pr *attempt) inquiry() inquiry { return inquiry{pr.host, pr.Config} }
+
+func (pr *attempt) mayHaveForgotten() bool { return pr.inquiry().mayHaveForgotten(pr.reports) }
+
 // mayHaveForgotten reports whether old disks could hide a write, or the end of the epoch, from the seats that have reported.
-func (pr *attempt) mayHaveForgotten() bool {
-	switch old := pr.Config; {
+func (q inquiry) mayHaveForgotten(reports seat.Reports) bool {
+	switch old := q.epoch; {
 	case old.Parked():
-		return !old.RemembersMorning(pr.reports)
+		return !old.RemembersMorning(reports)
 	case old.Epoch == 0: // an image may be older than the founding
-		return len(pr.host.Runs()) > 1
+		return len(q.host.Runs()) > 1
 	}
-	return !pr.isProven()
+	return !q.epoch.HasEveryWrite(reports.Voters(q.epoch))
 }
 
 // asksAll reports whether every device is asked. In a morning most partitions change at once, and that would jam a slow mesh.
@@ -115,22 +125,19 @@ func (pr *attempt) earliestMark() uint64 {
 	return pr.Config.Epoch - min(pr.Config.Epoch, markEpochs)
 }
 
-func (pr *attempt) marksRequest(from uint64) wire.MarksRequest {
-	index := successor.Of(pr.host.Roster.Current()).ID
-	return wire.MarksRequest{Successor: index, Partition: pr.Config.Partition, Epoch: from, Generation: pr.Config.Generation}
+func (q inquiry) marksRequest(from uint64) wire.MarksRequest {
+	index := successor.Of(q.host.Roster.Current()).ID
+	return wire.MarksRequest{Successor: index, Partition: q.epoch.Partition, Epoch: from, Generation: q.epoch.Generation}
 }
 
 // compareMarks reads a device's marks from a request on, until it comes to some that this host's records lack.
-func (pr *attempt) compareMarks(ctx context.Context, device identity.Key, request wire.MarksRequest) ([]wire.Mark, error) {
+func (q inquiry) compareMarks(ctx context.Context, device identity.Key, request wire.MarksRequest) ([]wire.Mark, error) {
 	for {
-		marks, err := askDevice(ctx, pr.host, wire.Marks, device, request)
+		marks, err := askDevice(ctx, q.host, wire.Marks, device, request)
 		if err != nil {
-			if time.Since(pr.host.Started) >= hearingTime {
-				pr.missed.Add(device, time.Now())
-			}
 			return nil, err
 		}
-		lacking, err := pr.host.Lacking(pr.Config.Partition, marks)
+		lacking, err := q.host.Lacking(q.epoch.Partition, marks)
 		if err != nil || len(lacking) > 0 || len(marks) < wire.MaxMarks {
 			return lacking, err
 		}
@@ -164,10 +171,12 @@ func askAtOnce(ctx context.Context, devices []identity.Key, ask func(context.Con
 
 // devicesAhead lists those that have a mark above this host's records. One that has been heard counts even if it then sleeps.
 func (pr *attempt) devicesAhead(ctx context.Context, devices []identity.Key) (ahead []identity.Key, _ error) {
-	p := pr.Config.Partition
+	p, q := pr.Config.Partition, pr.inquiry()
 	askAtOnce(ctx, devices, func(ctx context.Context, i int) {
-		if lacking, err := pr.compareMarks(ctx, devices[i], pr.marksRequest(pr.earliestMark())); err == nil {
+		if lacking, err := q.compareMarks(ctx, devices[i], q.marksRequest(pr.earliestMark())); err == nil {
 			pr.contests.noteLacking(p, devices[i], lacking)
+		} else if time.Since(pr.host.Started) >= hearingTime {
+			pr.missed.Add(devices[i], time.Now())
 		}
 	})
 	for device, marks := range pr.heardMarks() {
@@ -197,7 +206,7 @@ func (cs *contests) noteLacking(p uint16, device identity.Key, lacking []wire.Ma
 // It fails instead while a host is away that may bring those writes back.
 func (pr *attempt) objections(ctx context.Context, sources []seat.Seat) (seat.Objections, error) {
 	objections, devices := pr.Config.Objections.Without(pr.withdrawn), pr.witnesses()
-	if len(devices) == 0 && len(pr.heardMarks()) == 0 {
+	if len(devices) == 0 && len(pr.heardMarks()) == 0 || pr.wasOverruled() {
 		return objections, nil
 	}
 	if err := pr.gather(ctx, sources); err != nil {
@@ -215,7 +224,9 @@ func (pr *attempt) objections(ctx context.Context, sources []seat.Seat) (seat.Ob
 		return objections, nil
 	}
 	proven := make([][]record.BucketID, len(ahead))
-	askAtOnce(ctx, ahead, func(ctx context.Context, i int) { proven[i] = pr.provenLosses(ctx, ahead[i]) })
+	askAtOnce(ctx, ahead, func(ctx context.Context, i int) {
+		proven[i] = pr.inquiry().provenLosses(ctx, ahead[i], pr.earliestMark(), pr.heardMarks()[ahead[i]])
+	})
 	for i, device := range ahead {
 		pr.host.Log.Warn("a device has seen a version that no laptop has, so its buckets refuse requests",
 			"partition", pr.Config.Partition, "device", device.Short())
@@ -229,28 +240,28 @@ func (pr *attempt) objections(ctx context.Context, sources []seat.Seat) (seat.Ob
 
 // provenLosses lists the buckets of which a guest's device shows a signed record that this host lacks. If a call fails, its
 // objection only counts for less.
-func (pr *attempt) provenLosses(ctx context.Context, device identity.Key) (buckets []record.BucketID) {
-	member, _ := pr.host.Roster.Current().Owner(device)
-	request := pr.marksRequest(pr.earliestMark())
-	lacking, _ := pr.host.Lacking(pr.Config.Partition, pr.heardMarks()[device])
+func (q inquiry) provenLosses(ctx context.Context, device identity.Key, from uint64, heard []wire.Mark) (buckets []record.BucketID) {
+	member, _ := q.host.Roster.Current().Owner(device)
+	request := q.marksRequest(from)
+	lacking, _ := q.host.Lacking(q.epoch.Partition, heard)
 	for asked := 0; len(lacking) > 0 && asked < proofsAsked; asked++ {
 		request.After = lacking[0].Key
-		items, _ := askDevice(ctx, pr.host, wire.Grants, device, request)
+		items, _ := askDevice(ctx, q.host, wire.Grants, device, request)
 		proves := func(item record.Item) bool {
-			return item.Key.Bucket == request.After.Bucket && pr.provesLoss(item, member)
+			return item.Key.Bucket == request.After.Bucket && q.provesLoss(item, member)
 		}
 		if slices.ContainsFunc(items[:min(len(items), 2)], proves) {
 			buckets = append(buckets, request.After.Bucket)
 		}
 		request.After.Name = lastName
-		lacking, _ = pr.compareMarks(ctx, device, request)
+		lacking, _ = q.compareMarks(ctx, device, request)
 	}
 	return buckets
 }
 
 // provesLoss takes only what a guest cannot have made, and only from a member whom the bucket lets in.
-func (pr *attempt) provesLoss(item record.Item, member identity.Key) bool {
-	lacking, _ := pr.host.Lacking(pr.Config.Partition, []wire.Mark{{Key: item.Key, Stamp: item.Stamp}})
+func (q inquiry) provesLoss(item record.Item, member identity.Key) bool {
+	lacking, _ := q.host.Lacking(q.epoch.Partition, []wire.Mark{{Key: item.Key, Stamp: item.Stamp}})
 	if len(lacking) == 0 || item.Key.IsKept() {
 		return false
 	}
@@ -262,11 +273,11 @@ func (pr *attempt) provesLoss(item record.Item, member identity.Key) bool {
 		return record.Allows(signed.Record.Grants, member, false)
 	}
 	// A former writer can sign anything, and an old record may have been deleted and its tombstone dropped.
-	if !ranking.IsEndorsed(pr.host.Roster.Current(), item.Body) || pr.Config.Forgets(signed.Generation) {
+	if !ranking.IsEndorsed(q.host.Roster.Current(), item.Body) || q.epoch.Forgets(signed.Generation) {
 		return false
 	}
 	var policy record.Signed
-	_ = pr.host.Store.View(pr.Config.Partition, func(tx *store.Tx) error { // a disk that fails stops the change anyway
+	_ = q.host.Store.View(q.epoch.Partition, func(tx *store.Tx) error { // a disk that fails stops the change anyway
 		policy, _ = record.Decode(tx.Get(record.Key{Bucket: item.Key.Bucket}).Body) // there may be none
 		return nil
 	})
@@ -281,16 +292,10 @@ func (pr *attempt) endsObjection(ctx context.Context, planned []seat.Seat) bool 
 	}
 	ctx, cancel := context.WithTimeout(ctx, marksPatience)
 	defer cancel()
-	for _, objection := range pr.Config.Objections {
-		if objection.Proven != (record.BucketID{}) { // it ends with the device's other one
-			continue
+	for i, objection := range pr.Config.Objections {
+		if !pr.Config.Objections[:i].Lists(objection.Device) && pr.inquiry().confirmWithdrawn(ctx, objection.Device) == nil {
+			pr.withdrawn = append(pr.withdrawn, objection.Device)
 		}
-		if _, admitted := pr.host.Roster.Current().Device(objection.Device); admitted {
-			if lacking, err := pr.compareMarks(ctx, objection.Device, pr.marksRequest(objection.From)); len(lacking) > 0 || err != nil {
-				continue
-			}
-		}
-		pr.withdrawn = append(pr.withdrawn, objection.Device)
 	}
 	pr.Furthers = len(pr.withdrawn) > 0
 	return pr.Furthers

@@ -62,6 +62,9 @@ func (s *Voter) vet(ctx context.Context, st store.Status, proposal seat.Proposal
 	if st.Blank {
 		return nil
 	}
+	if err := s.vetObjections(ctx, st, next); err != nil {
+		return err
+	}
 	if next.Parked() || s.host.Removed() { // the digest has been compared, or this host can have nobody copy from it
 		return nil
 	}

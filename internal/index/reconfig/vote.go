@@ -36,6 +36,7 @@ func (pr *attempt) vote(ctx context.Context) error {
 		},
 	})
 	if _, decided := change.Decided(); err == nil && !decided {
+		pr.noteOverruled(failures)
 		return failures.err()
 	}
 	return err
