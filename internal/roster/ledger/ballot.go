@@ -211,6 +211,9 @@ func (s *State) Cast(
 		return nil, errors.New("you can vote once your own admission is settled, which the laptops do within " +
 			"about three weeks")
 	}
+	if err := s.fitMandate(d.Member, motions); err != nil && stance == statement.For {
+		return nil, err
+	}
 	spending, ridden := map[class]int{}, []roster.Hash(nil)
 	for _, m := range motions {
 		b, err := s.ballotFor(d.Member, stance, m, spending)

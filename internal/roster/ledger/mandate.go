@@ -59,17 +59,34 @@ func (t *tally) volunteersFor(id roster.Hash, x ousted) int {
 // Mandate is what is left of the present one: for how many homes and weeks. It is zero if either has run out.
 func (s *State) Mandate() statement.Mandate {
 	left := s.settled.mandate.Mandate
-	left.Homes -= s.settled.mandate.used
-	left.Weeks = int(s.settled.mandate.endWeek - s.settled.week)
-	for _, id := range s.open {
-		if s.carried[id] && s.motion(id).ByMandate {
-			left.Homes--
-		}
-	}
+	left.Homes, left.Weeks = s.homesLeft(), int(s.settled.mandate.endWeek-s.settled.week)
 	if left.Homes <= 0 || left.Weeks <= 0 {
 		return statement.Mandate{}
 	}
 	return left
+}
+
+func (s *State) homesLeft() int {
+	return s.settled.mandate.Homes - s.settled.mandate.used - countOf(s.open, func(id roster.Hash) bool {
+		return s.carried[id] && s.motion(id).ByMandate
+	})
+}
+
+// fitMandate refuses a member's votes if they would carry more homes than the mandate has left. Votes have no dates, so
+// those homes could take the places of ones that are in force, and whose laptops already hold files.
+func (s *State) fitMandate(member identity.Key, motions []*statement.Motion) error {
+	if !slices.Contains(s.settled.mandate.Volunteers, member) {
+		return nil
+	}
+	completed := countOf(motions, func(m *statement.Motion) bool {
+		p := s.polls[m.ID()]
+		return m.ByMandate && p != nil && !slices.Contains(p.voters, member) && s.volunteersFor(m.ID(), s.ousted) == s.wide()-1
+	})
+	if left := max(s.homesLeft(), 0); completed > left {
+		return fmt.Errorf("the mandate has room for %s, and this would admit %d: further homes need a new mandate, or "+
+			"`keyroute home add` once this one is used up", english.Plural(left, "more home", ""), completed)
+	}
+	return nil
 }
 
 // VolunteersNeeded is how many of a mandate's volunteers must vote for each home.

@@ -2,6 +2,7 @@ package ledger
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 
@@ -120,6 +121,31 @@ func TestAMandateHoldsOnlyWithinItsTerms(t *testing.T) {
 			w.wantHomes(mandateHomes+c.more, mandateHomes+c.more)
 			w.wantSameForSleepers()
 		})
+	}
+}
+
+func TestAVotePastAMandatesNumberTakesNoHomesPlace(t *testing.T) {
+	const others = 4
+	w := withMandate(t, others, 2, 10)
+	var motions []*statement.Motion
+	for name := range strings.FieldsSeq(numbered("m", mandateHomes, mandateHomes+others)) {
+		motions = append(motions, w.ProposeHome(key("m0"), key(name)))
+	}
+	slices.SortFunc(motions, func(a, b *statement.Motion) int { return b.ID().Compare(a.ID()) }) // each would outrank the last
+	w.cast(statement.For, numbered("m", 0, 5), motions...)
+	refused := func(more ...*statement.Motion) {
+		t.Helper()
+		if _, err := w.Cast(secret("m5-pc"), statement.For, more...); err == nil || !strings.Contains(err.Error(), "room") {
+			t.Fatalf("a vote for %d more gives %v", len(more), err)
+		}
+	}
+	w.cast(statement.For, "m5", motions[0])
+	refused(motions[1:3]...)
+	w.cast(statement.For, "m5", motions[:2]...)
+	refused(motions[3])
+	w.cast(statement.Withdrawn, "m0", motions[2:]...)
+	if !w.InForce(motions[0].ID()) || !w.InForce(motions[1].ID()) {
+		t.Error("a home has lost its place")
 	}
 }
 

@@ -312,9 +312,9 @@ func (t *tally) farewell(id roster.Hash) *ballotRecord {
 	return nil
 }
 
-func countOf(members []identity.Key, counts func(identity.Key) bool) (n int) {
-	for _, member := range members {
-		if counts(member) {
+func countOf[T any](all []T, counts func(T) bool) (n int) {
+	for _, one := range all {
+		if counts(one) {
 			n++
 		}
 	}
