@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"path"
 	"path/filepath"
+	"regexp"
 	"slices"
 	"strings"
 )
@@ -19,10 +20,22 @@ func IsPattern(entry string) bool {
 	return strings.ContainsAny(entry, "*?") && !strings.ContainsAny(strings.TrimPrefix(entry, anyDepth), `/\`)
 }
 
+// strayMarks matches quotes or blanks around a pattern, and several patterns in one. Such a pattern would quietly fit
+// nothing. Windows's cmd passes single quotes on.
+var strayMarks = regexp.MustCompile(`^['"\pZ\pC\p{Pi}]|['"\pZ\pC\p{Pf}]$|\*\..*[,; ]\*\.|\{.*,.*\}`)
+
+func noPattern(entry string) error {
+	return fmt.Errorf("%q is no pattern of names, such as *.iso or %snode_modules", entry, anyDepth)
+}
+
 func checkPattern(entry string) error {
 	name := strings.TrimPrefix(entry, anyDepth)
 	if _, err := path.Match(name, ""); err != nil || name == "" || name == "." || name == ".." {
-		return fmt.Errorf("%q is no pattern of names, such as *.iso or %snode_modules", entry, anyDepth)
+		return noPattern(entry)
+	}
+	if strayMarks.MatchString(entry) {
+		return fmt.Errorf("%q has quotes or blanks around it, or is a list. Give each pattern by itself, "+
+			"with ? for any such mark that the names do have", entry)
 	}
 	if strings.Trim(name, "*") == "" {
 		return fmt.Errorf("%q would leave everything out", entry)

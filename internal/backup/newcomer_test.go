@@ -32,7 +32,10 @@ func TestPatternsLeaveNamesOutAtAnyDepth(t *testing.T) {
 	l.backsUpAll()
 	l.restores(l.snapshots()[0], "", kept)
 
-	for _, pattern := range []string{"*", "**/", "*[", "doc?", "a/*.iso"} {
+	for _, pattern := range []string{
+		"*", "**/", "*[", "doc?", "a/*.iso",
+		"'*.iso'", "“*.iso”", "*.iso ", "*.iso\r", "\ufeff*.iso", "*.iso,*.tmp", "*.iso; *.tmp", "*.{iso,tmp}",
+	} {
 		if _, err := l.Change(t.Context(), Change{Skip: []string{pattern}}); err == nil {
 			t.Errorf("%q was taken", pattern)
 		}

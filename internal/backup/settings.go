@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 
 	"keyroute.example/keyroute/internal/wake"
 )
@@ -109,6 +110,11 @@ func (s *State) apply(c Change) error {
 	for _, entry := range c.Skip {
 		if err := checkPattern(entry); err != nil && IsPattern(entry) {
 			return err
+		}
+	}
+	for _, path := range skippedPaths {
+		if _, err := os.Lstat(path); err != nil && strings.ContainsAny(path, "*?") && !slices.Contains(s.Disks, path) {
+			return fmt.Errorf("%w, and no file has that path", noPattern(path))
 		}
 	}
 	for _, path := range slices.Concat(c.Add, skippedPaths) {
