@@ -12,6 +12,7 @@ import (
 	"flag"
 	"fmt"
 	"os"
+	"os/exec"
 	"os/signal"
 	"regexp"
 	"syscall"
@@ -23,7 +24,7 @@ import (
 
 type options struct {
 	all, races, stock, simulated, record bool
-	seed                                 string
+	seed, beside                         string
 	run                                  *regexp.Regexp
 	patterns                             []string
 }
@@ -36,6 +37,7 @@ func main() {
 	flag.BoolVar(&o.simulated, "simulated", false, "leave out the packages that run on the real clock")
 	flag.BoolVar(&o.record, "record", false, "with --all, write how long each test took to "+timesFile)
 	flag.StringVar(&o.seed, "seed", os.Getenv(seeded.Variable), "the seed of every test's luck")
+	flag.StringVar(&o.beside, "beside", "", "a shell `command` that runs beside the builds and simulations, and must succeed too")
 	flag.Func("run", "run only the tests whose names match this `regexp`", func(pattern string) (err error) {
 		o.run, err = regexp.Compile(pattern)
 		return err
@@ -67,12 +69,16 @@ func run(ctx context.Context, o options) error {
 	if o.races {
 		builds = append(builds, raceBuild)
 	}
-	var building errgroup.Group
+	var building, beside errgroup.Group
+	if o.beside != "" {
+		beside.Go(func() error { return s.runBeside(ctx) })
+	}
 	for _, b := range builds {
 		building.Go(func() error { return s.enqueue(ctx, b) })
 	}
 	err = building.Wait()
 	s.simulations.wait()
+	besideFailure := beside.Wait()
 	// A low priority would not keep simulations out of the others' way. A virtual machine's host slows all its cores alike.
 	if err == nil {
 		fmt.Println("the tests on the real clock begin after", s.results.elapsed())
@@ -83,5 +89,18 @@ func run(ctx context.Context, o options) error {
 	if o.record {
 		err = errors.Join(err, s.times.save(s.results.measured()))
 	}
-	return errors.Join(err, ctx.Err(), s.results.verdict())
+	return errors.Join(err, ctx.Err(), besideFailure, s.results.verdict())
+}
+
+// runBeside prints the command's output at its end. After a failure that is in the error, which comes last in the log.
+func (s *suite) runBeside(ctx context.Context) error {
+	command := exec.CommandContext(ctx, "sh", "-c", s.beside)
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	command.Cancel = func() error { return syscall.Kill(-command.Process.Pid, syscall.SIGTERM) }
+	output, err := command.CombinedOutput()
+	if err != nil {
+		return fmt.Errorf("%sFAILED: %s: %w", output, s.beside, err)
+	}
+	fmt.Printf("%s%s has passed after %v\n", output, s.beside, s.results.elapsed())
+	return nil
 }
