@@ -15,6 +15,8 @@ const (
 	// partitions are for the boot loader, the system and the node. The node cannot then leave an update without room.
 	partitions = ",300MiB,U,%s\n,4GiB,L\n,,L\n"
 	dataLabel  = "keyroute-data"
+	// dataOptions wait for a laptop that is slow to start. After systemd's own 90 s, the node would stay off until a visit.
+	dataOptions = "noatime,nofail,x-systemd.device-timeout=15min"
 
 	// packaging/stick/pack makes these.
 	biosLoader = "/usr/lib/keyroute-stick/bios.img"
@@ -117,8 +119,8 @@ func (m Machine) copySystem(ctx context.Context, source, disk device) (name stri
 	}
 	if err := m.writeInto(ctx, system, map[string]string{
 		"etc/hostname": name + "\n",
-		"etc/fstab": fmt.Sprintf("UUID=%s / ext4 noatime,errors=remount-ro 0 1\nUUID=%s %s ext4 noatime,nofail 0 2\n",
-			systemID, dataID, dataDir),
+		"etc/fstab": fmt.Sprintf("UUID=%s / ext4 noatime,errors=remount-ro 0 1\nUUID=%s %s ext4 %s 0 2\n",
+			systemID, dataID, dataDir, dataOptions),
 	}); err != nil {
 		return "", err
 	}
