@@ -301,6 +301,7 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 | [Port mapping against a real router, and IPv6 in the lab](mesh-port-mapping.md) | 0.2 | current |
 | [256 ports for a symmetric home](mesh-ports.md) | 0.3 | current |
 | [A relay paces what it passes on, and then needs few sprayed holes](mesh-relay-queue.md) | 0.3 | current |
+| [A new device that reaches a laptop only after 30 s](mesh-slow-newcomer.md) | 0.7 | current |
 | [Where a node's CPU goes](mesh-wake-ups.md) | 0.3 | current |
 | [Bottlenecks in the mesh](peak-mesh.md) | 0.1 | current |
 | [The mesh's and the transport's figures at version 0.2](mesh-earlier-figures.md) | 0.3 | replaced by [today's figures](../docs/figures) |

@@ -21,3 +21,12 @@ A second party, who wrote none of those changes, read each difference.
 It now gives the first stream the same 30 s, and runs `doctor` once `status` shows the change. **The second party made this change, so nobody else has read it.**
 
 With the stick and orders from afar, no earlier test changed. The new `TestADeputyRetiresALaptopFromAfar` had its wait raised from two minutes to four. `TestARetirementThatNeedsLongerSaysSoPlainly` moved to `internal/node`, with its subject.
+
+## Wine in the gate
+
+| Test | Change |
+|---|---|
+| Tests that use `disktest.ExFAT` | Each disk has a serial of its own. `mkfs.exfat` gave two in a row the same one in 31 of 28,776 tries. |
+| `TestPatternsLeaveNamesOutAtAnyDepth` | Eight more patterns must be refused. |
+| `scripts/try-wine` | It waits up to 600 s for each condition, where it had 20 to 180. In return the restic that must die has a file of 4 TB to read, and wrong bytes fail at once. |
+| `scripts/try-stick` | Two more power cuts, and a USB disk that must stay as it is. |

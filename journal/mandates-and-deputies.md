@@ -18,6 +18,9 @@ A vote has no date. So when the time is up, only admissions of which the last we
 **What it costs.** Six votes for each home. Volunteers who collude can invent as many homes as the number allows, and a large number makes those a majority: the roster cannot tell them from real ones. Each voter is told so. At first `keyroute vouch` said it only after it had voted, which a second party found.
 Homes by mandate count among the new seniors, so hand-overs may wait for the keepers' next confirmation.
 
+**A vote past the number.** A second party gave a mandate for two homes, and had five volunteers vote for five. The sixth was told "Carried" five times, and each home after the second put out one that was in force: with no dates, the roster ranks them by ID.
+A device now refuses a vote that would carry more than is left. Two last votes that cross can still do it, to one home for each. Ending that would take an order among votes, which the roster lacks.
+
 `TestSixVolunteersAdmit220HomesInASeason` grows 20 homes to 220 in 13 weeks, the vote on the mandate included.
 
 ## Deputies

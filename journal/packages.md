@@ -23,4 +23,16 @@ The cost is one reading of everything, as the copies are not in the inventory. `
 **A restic that was left behind.** A node that was killed left its restic running. Under Wine, one that was killed while it started `restic version` left that half started for ever, holding the trial's pipe.
 Putting the child in a Windows job after its start would miss exactly that. So the node joins the job itself, and Linux's signal does the same there. macOS has neither.
 
-**Wine.** `scripts/try-wine` passed five runs of five, in 162 to 201 s on three shared cores. Its builds took up to three and a half minutes more, it needs a Debian 13 of 1.3 GB, and it runs a build that lacks one socket option. So it is part of `scripts/search`, and not of the gate. It proves nothing about a lid, a virus scanner or a locked file on real Windows. `keyroute selftest` lets members find those out.
+**Wine.** `scripts/try-wine` needs a Debian 13 of 1.1 GB, which takes half a minute to make, and runs a build that lacks one socket option. It proves nothing about a lid, a virus scanner or a locked file on real Windows. `keyroute selftest` lets members find those out.
+
+| Where it runs | Verdict |
+|---|---|
+| Only in `scripts/search` | At first, as it took 162 to 201 s on three shared cores, after as long for its builds. No change was then tried on Windows. |
+| As a test on cores of its own | Not tried. Its mount namespace would hold the disks of the tests beside it, which they must be able to unmount. |
+| **Beside the simulations, with the tests on the real clock waiting for it** | Chosen. Those last longer than it does. |
+
+The whole script had passed six runs. In the seventh, Wine's server kept the UDP port of a node that had been killed, long after that was gone, so the node could never start again. The self-test kills nodes too.
+So the gate leaves both steps out, and the crash now ends Wine's server as well. The script had also polled for a restic that could end unseen, and asked again after a wrong answer.
+What is left passed 28 runs of 28, two at a time, on three cores that also ran two emulated laptops, builds and simulations. They took 67 to 93 s each.
+
+**Patterns.** `skip` took `'*.iso'` with the quotes that cmd passes on, or `*.iso,*.tmp`, and then left nothing out. It now refuses those.
