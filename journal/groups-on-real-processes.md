@@ -40,6 +40,7 @@ Each was run once, with three laptops on loopback and unaltered programs.
 |---|---|
 | A manager with two devices is removed while both write | All 42 acknowledged writes were read by the new manager. None of the removed one's was acknowledged afterwards, and both devices got 403 for every later read. |
 | Those devices are destroyed | The others added a guest, and undid a delete. The undo exits with 1, as it does near any write of a revoked device's. |
+| A manager is replaced on the page, in Chromium and then in Firefox | The new one confirmed the guests and stored a file, which the old one could not read. |
 | Two managers share, renew, and then unshare and rekey, at once | Both guests stood, and the one who was unshared read nothing later. |
 | A manager sleeps through three renewals | Their first read on waking was right. |
 | Two rival terms get their last signatures at once | One stood on all four devices that were asked. The other's signer was told. |

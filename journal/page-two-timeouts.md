@@ -14,7 +14,14 @@ Chromium runs `convertToBlob` when the page is idle, and otherwise after a secon
 | The page is never idle, as a message is always waiting | Not done in 40 s. Every encoding took 1.00 to 1.03 s. | 6.0 s |
 | Beside 20 busy processes, two runs | 9.5 and 18.8 s | 8.8 and 10.7 s |
 
-Tiles now use `toDataURL`, which encodes at once. It holds the page up meanwhile, which Firefox did not do before. The decoder's worker would avoid that, but there every tile would wait behind a slow HEIC photo.
+Tiles now use `toDataURL`, which encodes at once. It holds the page up meanwhile, so other tasks get a turn before each encoding.
+The decoder's worker would avoid that, but there every tile would wait behind a slow HEIC photo. Firefox used to encode on other cores, and is now slower.
+
+| Adding eight grainy photos of 8 megapixels: the time, and the longest stall | Chromium | Firefox |
+|---|---|---|
+| `convertToBlob`, two runs | 7.0 and 8.6 s; 0.36 s | 4.1 s; 0.21 s |
+| `toDataURL` with no turns between, one run | 8.0 s; 1.6 s | 5.5 s; 0.50 s |
+| `toDataURL`, two runs | 7.6 and 8.2 s; 0.54 s | 5.2 and 5.6 s; 0.18 s |
 
 ## A test left before its signature
 

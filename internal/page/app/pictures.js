@@ -57,6 +57,14 @@ async function decode(photo) {
   return createImageBitmap(photo).catch(() => Promise.reject(unfit.damaged()));
 }
 
+/** Lets clicks and drawing in. A timer would do, but is slowed down in a tab that is hidden.
+ * @type {() => Promise<unknown>} */
+function nextTask() {
+  const { port1, port2 } = new MessageChannel();
+  port2.postMessage(null);
+  return new Promise((resolve) => (port1.onmessage = resolve)).finally(() => port1.close());
+}
+
 /** Chromium puts toBlob and convertToBlob off until the page is idle, or for a second. On a busy computer that is most of a tile's time.
  * @type {(canvas: HTMLCanvasElement, quality: number) => Blob} */
 function jpegOf(canvas, quality) {
@@ -76,6 +84,7 @@ async function shrink(picture, width, height, most) {
   const [left, top] = [(picture.width - width) / 2, (picture.height - height) / 2];
   pen.drawImage(picture, left, top, width, height, 0, 0, canvas.width, canvas.height);
   for (const quality of [0.8, 0.65, 0.5]) {
+    await nextTask();
     const file = jpegOf(canvas, quality);
     if (file.size <= most.bytes) return file;
   }
