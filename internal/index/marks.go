@@ -106,22 +106,31 @@ func (c *Client) unmarkFormerMembers(view roster.View) {
 
 // Lacks reports whether the seats are found to lack a stamp that this device has written or read. It reads again the names
 // that were last refused for that reason, and those last written, which a disk that goes back in time loses first.
+// It reads each in the index that has the bucket now. One that the owner has left may be stuck for good.
 func (c *Client) Lacks(ctx context.Context) bool {
+	view := c.original().roster.Current()
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(rereadAtOnce)
-	for _, name := range slices.Concat(c.refused.Keys(), c.written.Keys()) {
-		group.Go(func() error {
-			if ctx.Err() != nil {
-				return nil
+	for id, in := range c.family.all() {
+		for _, name := range slices.Concat(in.refused.Keys(), in.written.Keys()) {
+			if roster.IndexOf(view, name.bucket.Owner, name.bucket.Partition()).ID == id {
+				group.Go(func() error { return in.reread(ctx, name) })
 			}
-			_, _, err := c.read(ctx, name.bucket, name.name, nil)
-			if errors.Is(err, ErrWentBack) || errors.Is(err, quorum.ErrObjected) {
-				return err
-			} else if err == nil {
-				c.refused.Remove(name)
-			}
-			return nil // other failures show nothing
-		})
+		}
 	}
 	return group.Wait() != nil
+}
+
+// reread fails only if the seats lack a stamp. Other failures show nothing.
+func (c *Client) reread(ctx context.Context, name fullName) error {
+	if ctx.Err() != nil {
+		return nil
+	}
+	_, _, err := c.read(ctx, name.bucket, name.name, nil)
+	if errors.Is(err, ErrWentBack) || errors.Is(err, quorum.ErrObjected) {
+		return err
+	} else if err == nil {
+		c.refused.Remove(name)
+	}
+	return nil
 }

@@ -56,6 +56,13 @@ func (c *Client) For(id roster.Hash) *Client {
 	return f.clients[id]
 }
 
+// all returns the clients by their indexes.
+func (f *family) all() map[roster.Hash]*Client {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	return maps.Clone(f.clients)
+}
+
 func (c *Client) original() *Client { return c.For(roster.Hash{}) }
 
 // across is a naming of uploads in any index that is in use. It is no ground for deleting anything, so it does

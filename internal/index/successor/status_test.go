@@ -2,15 +2,21 @@ package successor_test
 
 import (
 	"context"
+	"errors"
+	"os"
+	"path/filepath"
 	"reflect"
 	"slices"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
 	"time"
 
 	"keyroute.example/keyroute/internal/index"
 	"keyroute.example/keyroute/internal/index/halts"
 	"keyroute.example/keyroute/internal/index/indextest"
+	"keyroute.example/keyroute/internal/index/lineage"
+	"keyroute.example/keyroute/internal/index/store"
 	"keyroute.example/keyroute/internal/index/wire"
 	"keyroute.example/keyroute/internal/roster"
 	"keyroute.example/keyroute/internal/rpc"
@@ -164,6 +170,51 @@ func TestASmallCooperativeThatLostEveryPartitionGoesOn(t *testing.T) {
 		}
 		if s.hopeless() > 0 {
 			s.t.Fatalf("%d partitions are still reported", s.hopeless())
+		}
+	})
+}
+
+func TestLastWritesAreNotSoughtInTheIndexThatTheirOwnerHasLeft(t *testing.T) {
+	play(t, indextest.Options{Homes: 9, Hints: true}, func(s scene) {
+		s.in(original).fill(40)
+		s.loseMajority(original)
+		s.Roster.Leave(s.gw.Key, s.Succeed(s.running()...).ID)
+		if began := time.Now(); s.gw.Lacks(s.t.Context()) || time.Since(began) > time.Second {
+			s.t.Fatalf("it finds a loss, or waits for the stuck seats: %v", time.Since(began))
+		}
+	})
+}
+
+func TestADeviceFindsOutThatASuccessorLacksAWrite(t *testing.T) {
+	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
+		next := s.Succeed(s.Hosts...)
+		s.Roster.Leave(s.gw.Key, next.ID)
+		s.in(next).put("a", "1")
+		time.Sleep(time.Minute)
+		synctest.Wait()
+		dirs, images := map[*indextest.Host]string{}, map[*indextest.Host][]byte{}
+		for _, h := range s.Hosts {
+			dirs[h] = h.Indexes.Find(next.ID).Dir
+			image, err := os.ReadFile(filepath.Join(dirs[h], store.FileName))
+			if images[h] = image; err != nil {
+				s.t.Fatal(err)
+			}
+		}
+		s.in(next).put("b", "1")
+		before := s.gw.Lacks(s.t.Context())
+		for _, h := range s.Hosts {
+			h.Crash()
+			err := os.WriteFile(filepath.Join(dirs[h], store.FileName), images[h], 0o600)
+			if err := errors.Join(err, lineage.Rewind(dirs[h])); err != nil {
+				s.t.Fatal(err)
+			}
+		}
+		for _, h := range s.Hosts {
+			h.Start()
+		}
+		time.Sleep(time.Minute)
+		if after := s.gw.Lacks(s.t.Context()); before || !after {
+			s.t.Fatalf("before the images were put back it says %v, and then %v", before, after)
 		}
 	})
 }
