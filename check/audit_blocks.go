@@ -65,10 +65,13 @@ func (l *Load) checkHomes(g *Client, o *Op) {
 	}
 }
 
+// collectionRound is in seconds. However short the timers, it takes 8 visits of 5 s, and 3 s a bucket. Erasing takes two.
+func collectionRound() float64 { return 8*5 + 3*float64(len(buckets)+2) }
+
 // outlastHistory deletes objects, and demands that their blocks stay for 30 generations and are gone after 36.
 // Generations are the album's own. Collection has by then had its chance to do harm.
 func (c *Coop) outlastHistory() {
-	if c.generation == 0 {
+	if c.generation == 0 || *hasty {
 		return
 	}
 	fullest := slices.MaxFunc(
@@ -119,8 +122,7 @@ func (c *Coop) outlastHistory() {
 	c.say("partition %d has gone from generation %d to %d", fullest.Partition, first, generation())
 	c.need("35 generations pass", 20*c.generation, func() bool { return generation() >= first+35 })
 	due := c.now()
-	// However short the timers, a round of collection takes 8 visits of 5 s, and 3 s a bucket. It takes two rounds.
-	if !within(2*(8*5+3*float64(len(buckets)+2)), func() bool { return held(1) == 0 }) {
+	if !within(2*collectionRound(), func() bool { return held(1) == 0 }) {
 		c.fail("P12 disk comes back after 35 generations", fmt.Sprintf("%d of %d blocks are left", held(1), len(ids)))
 	}
 	within(60, func() bool { return held(1) == 0 })

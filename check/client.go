@@ -164,8 +164,33 @@ var statusOfCode = map[string]int{
 	"InsufficientStorage":        507,
 }
 
+// sending is every request that is under way. A record that lacked one could not explain the others.
+var sending underWay
+
+type underWay struct {
+	requests atomic.Int64
+	halted   atomic.Bool
+}
+
+// begin never returns after a halt.
+func (u *underWay) begin() (end func()) {
+	if u.requests.Add(1); u.halted.Load() {
+		u.requests.Add(-1)
+		select {}
+	}
+	return func() { u.requests.Add(-1) }
+}
+
+// halt lets no request begin, and says whether the others have ended in time.
+func (u *underWay) halt() bool {
+	u.halted.Store(true)
+	defer sleep(2) // in which their bodies are read, and they are recorded
+	return within(answerLimit, func() bool { return u.requests.Load() == 0 })
+}
+
 // send makes one request and fills in the outcome. The caller records it with done.
 func (c *Client) send(o *Op, q request) (response, []byte) {
+	defer sending.begin()()
 	var body io.Reader = bytes.NewReader(q.body)
 	half := len(q.body) / 2
 	if q.short {

@@ -96,7 +96,7 @@ func about(kind string, made *Op) (*Op, url.Values) {
 func (c *Client) deleteVersion(made *Op, bypass bool) *Op {
 	o, query := about("V-DELETE", made)
 	q := request{method: "DELETE", query: query}
-	if bypass && c.Member == "owner" {
+	if bypass && c.owns() {
 		o.Bypass = true
 		q.header = map[string]string{bypassHeader: "true"}
 	}
@@ -116,7 +116,7 @@ func (c *Client) setLock(made *Op, lock string) *Op {
 	}
 	query.Set(setting, "")
 	q := withMD5(request{method: "PUT", query: query, body: []byte(body)})
-	if c.Member == "owner" {
+	if c.owns() {
 		o.Bypass = true
 		q.header[bypassHeader] = "true"
 	}

@@ -15,6 +15,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strconv"
 	"time"
 )
@@ -29,6 +30,7 @@ func (n *Node) api(method, path string) ([]byte, error) {
 	defer cancel()
 	r, _ := http.NewRequestWithContext(ctx, method, control.URL+path, nil)
 	r.Header.Set("Authorization", "Bearer "+control.Token)
+	r.Header.Set("Keyroute-Group", n.group)
 	reply, err := cmp.Or(n.web, web).Do(r)
 	if err != nil {
 		return nil, err
@@ -58,6 +60,9 @@ func (c *Coop) try(n *Node, args ...string) (string, error) {
 	ctx, cancel := context.WithTimeout(context.Background(), 300*time.Second)
 	defer cancel()
 	began := c.now()
+	if n.group != "" && (args[0] == "status" || args[0] == "bucket") {
+		args = append(slices.Clone(args), "--group", groupName)
+	}
 	cmd := exec.CommandContext(ctx, cmp.Or(n.program, program), append(args, "--dir", n.dir)...)
 	if n.namespace != "" {
 		cmd = exec.CommandContext(ctx, "nsenter", append([]string{"--net=" + n.namespace}, cmd.Args...)...)
@@ -81,6 +86,11 @@ func (c *Coop) run(n *Node, args ...string) (out string) {
 	return out
 }
 
+// sign runs a command that takes the phrase of the node's member.
+func (c *Coop) sign(n *Node, args ...string) string {
+	return c.run(n, append(args, "--yes", "--phrase-file", c.phrase(n.Member))...)
+}
+
 // need waits for something without which the scene cannot go on.
 func (c *Coop) need(what string, seconds float64, done func() bool) {
 	if !within(seconds, done) {
@@ -96,7 +106,7 @@ func (c *Coop) keeper(member string) *Node {
 }
 
 func (c *Coop) revoke(host *Node) {
-	c.run(c.keeper(host.Member), "device", "revoke", host.Name, "--yes", "--phrase-file", c.phrase(host.Member))
+	c.sign(c.keeper(host.Member), "device", "revoke", host.Name)
 	c.fault("revoke a laptop", host.Name)
 }
 

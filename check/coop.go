@@ -37,6 +37,7 @@ type Node struct {
 	skew        time.Duration
 	punctual    bool         // its clock is right, and so are the laptops'
 	program     string       // if it runs another than the rest
+	group       string       // the key of the group on whose buckets it works, in place of its member's
 	freezes     atomic.Int64 // odd while it is frozen
 	outages     atomic.Int64 // odd from its being ended until it is started again
 	busy        atomic.Bool  // a fault has it, or it is lost
@@ -49,6 +50,9 @@ type Node struct {
 	exited  chan struct{}
 	ending  *atomic.Bool
 }
+
+// owns says whether the load's buckets are its member's or its group's, and not shared with it.
+func (n *Node) owns() bool { return n.Member == "owner" || n.group != "" }
 
 // Shape is the cooperative that a scene wants. Keeper k0 has the laptops of home 0, and so on.
 // The member "owner" has three gateways, "writer" and "reader" are guests, and each keeper has a device for voting.
@@ -67,6 +71,7 @@ type Shape struct {
 	bystanders   int    // further members, m0 and so on, each with a device
 	lab          string // the file in homes/ by which the lab makes the cooperative, in place of all the above
 	strict       bool   // even an answer that promises nothing must be plain: see judgePlainness
+	grouped      bool   // the buckets are a group's, and its managers take the place of the owner's gateways
 	large        bool   // the load has objects that spread over volumes, and their copies
 }
 

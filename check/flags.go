@@ -24,6 +24,7 @@ var (
 		false,
 		"give h0 and h3 index disks whose syncs take up to 0.4 s, and drop gateways' packets in short bursts",
 	)
+	hasty      = flag.Bool("hasty", false, "leave out the last 35 generations, in which collection is checked")
 	goodDisks  = flag.Bool("good-disks", false, "no laptop wakes from a night with an old or empty disk")
 	wide       = flag.Bool("wide", false, "add the wide load to any scene")
 	founding   = flag.Int("founders", 0, "homes at the start, in place of the scene's")

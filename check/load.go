@@ -176,7 +176,7 @@ func (l *Load) step(g *Client, bucket string) {
 		g.deleteMany(album, []string{albumKey(first), albumKey(first + 1), albumKey(first + 2), hotKey(3)})
 	case x < 36:
 		wrote = g.copy(bucket, pick(hotKey(skewed(4)), oldKey(rand.IntN(4))), bucket, key)
-	case x < 38 && g.Member == "owner":
+	case x < 38 && g.owns():
 		wrote = g.copy(pick(buckets...), hotKey(skewed(4)), bucket, key)
 	case x < 39 && rand.IntN(3) == 0 && !l.earlier():
 		wrote = g.swap("PUT", bucket, key, ifAbsent, 0)

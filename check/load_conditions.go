@@ -62,7 +62,7 @@ func (l *Load) contest() {
 		for failures, i := 0, 0; i < 12 && failures < 2 && !l.ended.Load() && !g.lost.Load(); i++ {
 			var o *Op
 			repeats := pick(0, 0, 3)
-			if g.Member != "owner" { // a guest's repeat may count as a new request
+			if !g.owns() { // a guest's repeat may count as a new request
 				repeats = 0
 			}
 			x := rand.IntN(20)

@@ -105,7 +105,7 @@ func (s *subject) contentLike(made *Op) content {
 func (s *subject) copyFromElsewhere(g *Client, condition int64) *Op {
 	owner := s.owner()
 	bucket := s.bucket
-	if g.Member == "owner" && rand.IntN(2) == 0 {
+	if g.owns() && rand.IntN(2) == 0 {
 		bucket = fmt.Sprint(lifePrefix, switchedPrefix, marker, next())
 		if o := owner.makeBucket(bucket); !o.ok() {
 			return o
@@ -191,7 +191,7 @@ func (s *subject) repeatAfter(g *Client, event func()) {
 	})
 	if x := rand.IntN(8); x == 0 {
 		sdk.heldUp = true
-	} else if x < 3 && g.Member == "owner" {
+	} else if x < 3 && g.owns() {
 		sdk.next = s.owner()
 	}
 	s.change(sdk)

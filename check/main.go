@@ -147,13 +147,19 @@ func play(out string, names []string) int {
 	abort = func(err error) {
 		fmt.Println("cannot go on:", err)
 		if concluding.CompareAndSwap(false, true) {
+			if !sending.halt() {
+				fmt.Println("the record lacks requests that are still under way, so the judge may raise false alarms")
+			}
 			c.conclude(starved())
 		} else {
-			sleep(60) // for a verdict that is under way
+			sleep(120) // for a verdict that is under way
 		}
 		os.Exit(2)
 	}
 	c.assemble()
+	if c.grouped {
+		c.handToGroup()
+	}
 	c.stock()
 	if c.release == "" {
 		c.learnHomes()

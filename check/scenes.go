@@ -102,6 +102,10 @@ var scenes = []scene{
 	{"successor", Shape{homes: 5, generation: 5}, successor},
 	{"two-of-three", Shape{homes: 3}, twoOfThree},
 	{"two-images", Shape{homes: 5, ownDisks: true}, twoImages},
+	{"group", Shape{homes: 6, generation: 4, bystanders: 3, grouped: true, versions: true}, group},
+	{"switch-off", Shape{homes: 7, settings: object{"timers": object{"reconcile": "30s"}}}, switchOff},
+	{"holiday", Shape{homes: 21, settings: holidaySettings}, holiday},
+	{"left-behind", Shape{homes: 6, bystanders: 3, release: "KEYROUTE_LAST", needs: "KEYROUTE_NEXT", settings: quickWeeks}, leftBehind},
 
 	{"access", Shape{homes: 7, strict: true}, access},
 	{"access-upgrade", Shape{homes: 7, strict: true, release: "KEYROUTE_OLD"}, access},

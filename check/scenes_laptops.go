@@ -19,26 +19,13 @@ func retire(c *Coop) {
 	l := c.load(0.1)
 	l.straddle()
 	sleep(15)
-	kept := map[string]bool{}
-	for _, name := range c.written() {
-		if strings.HasPrefix(name[1], "old/") || strings.HasPrefix(name[1], "once/") {
-			ids, _ := c.owner().blocks(name[0], name[1])
-			for _, id := range ids[:min(len(ids), 7)] {
-				kept[id] = len(ids) < 7 // the larger ones are about to be deleted
-			}
-		}
-	}
+	kept := c.lastingBlocks()
 	leaving := []*Node{c.node("h0b"), c.node("h6")}
 	c.claim(leaving...)
 	end := c.storm(2, 2)
 	calmer := time.AfterFunc(90*time.Second, end)
 	parallel(leaving, 2, func(h *Node) {
-		var held []string
-		for id, stays := range kept {
-			if stays && len(holders([]*Node{h}, id, time.Now())) > 0 {
-				held = append(held, id)
-			}
-		}
+		held := h.heldOf(kept)
 		began := c.now()
 		c.run(h, "host", "--retire")
 		c.fault("retire", h.Name)
@@ -52,16 +39,7 @@ func retire(c *Coop) {
 		}
 		c.destroy(h)
 		c.say("%s retired in %.0f s", h.Name, c.now()-began)
-		for _, id := range held {
-			c.count("blocks of a retired laptop counted", 1)
-			short := len(holders(c.hosts(), id, time.Now())) < 3
-			if short && len(holders(c.hosts(), id, time.Now())) < 3 { // the first look may have crossed a move
-				c.fail(
-					"P15 a retired laptop has handed on all it held",
-					fmt.Sprintf("%s held %s, which is in %v", h.Name, id, holders(c.hosts(), id, time.Now())),
-				)
-			}
-		}
+		c.demandHandedOn("P15 a retired laptop has handed on all it held", h, held)
 		c.revoke(h)
 	})
 	calmer.Stop()
@@ -70,6 +48,33 @@ func retire(c *Coop) {
 	c.destroy(c.home(1)...)
 	sleep(10)
 	c.finish(l)
+}
+
+// lastingBlocks names the blocks of the objects that the load neither replaces nor deletes.
+func (c *Coop) lastingBlocks() (lasting []string) {
+	for _, name := range c.written() {
+		if strings.HasPrefix(name[1], "old/") || strings.HasPrefix(name[1], "once/") {
+			if ids, _ := c.owner().blocks(name[0], name[1]); len(ids) < 7 { // the larger ones are about to be deleted
+				lasting = append(lasting, ids...)
+			}
+		}
+	}
+	return lasting
+}
+
+func (n *Node) heldOf(ids []string) []string {
+	return only(ids, func(id string) bool { return n.has("blocks", id, time.Now()) })
+}
+
+// demandHandedOn wants three homes to have each block now, without the laptop that has gone.
+func (c *Coop) demandHandedOn(promise string, gone *Node, held []string) {
+	for _, id := range held {
+		c.count("blocks of a laptop that has gone counted", 1)
+		short := len(holders(c.hosts(), id, time.Now())) < 3
+		if short && len(holders(c.hosts(), id, time.Now())) < 3 { // the first look may have crossed a move
+			c.fail(promise, fmt.Sprintf("%s held %s, which is in %v", gone.Name, id, holders(c.hosts(), id, time.Now())))
+		}
+	}
 }
 
 // grow admits homes as fast as the keepers' allowances permit.

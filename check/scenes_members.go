@@ -104,8 +104,14 @@ func (c *Coop) admit(i int, voters []*Node) {
 	for _, voter := range voters {
 		c.run(voter, "home", "add", name)
 	}
-	laptop := c.newNode(fmt.Sprint("h", i), name, "")
-	c.need(name+" can invite its laptop", 120, func() bool {
+	c.donate(fmt.Sprint("h", i), desk, fmt.Sprint("home", i))
+	c.fault("admit a home", name)
+}
+
+// donate adds a laptop to the home of a keeper's device.
+func (c *Coop) donate(name string, desk *Node, home string) {
+	laptop := c.newNode(name, desk.Member, "")
+	c.need(desk.Name+" can invite its laptop", 120, func() bool {
 		_, err := c.try(
 			laptop,
 			"donate",
@@ -121,14 +127,13 @@ func (c *Coop) admit(i int, voters []*Node) {
 	})
 	laptop.busy.Store(true)
 	c.mu.Lock()
-	laptop.Home = fmt.Sprint("home", i)
+	laptop.Home = home
 	laptop.s3 = ""
 	c.mu.Unlock()
 	c.adopt(laptop)
 	c.start(laptop)
-	c.run(desk, "device", "add", filepath.Join(laptop.dir, "code.txt"), "--phrase-file", c.phrase(name))
+	c.run(desk, "device", "add", filepath.Join(laptop.dir, "code.txt"), "--phrase-file", c.phrase(desk.Member))
 	laptop.busy.Store(false)
-	c.fault("admit a home", name)
 }
 
 // shutOut demands that nothing is served through a gateway from 10 s after now.
@@ -214,7 +219,14 @@ func roster(c *Coop) {
 	fresh := &Client{Node: c.recoverDevice("recovered", "owner", c.node("h0")), record: c.Record}
 	c.owners = []*Client{fresh}
 	fresh.setUnsure(true)
-	c.need("the recovered device is admitted", 60, func() bool { return fresh.findBucket(album).ok() })
+	c.need("the recovered device is admitted", 60, func() bool {
+		o := fresh.findBucket(album)
+		if strings.Contains(o.Message, "keyroute rescue proceed") { // the two expelled homes may have gone on apart
+			c.count("recovered devices that needed the member's word", 1)
+			c.run(fresh.Node, "rescue", "proceed", "--yes")
+		}
+		return o.ok()
+	})
 	fresh.setUnsure(false)
 	for _, b := range buckets {
 		fresh.findBucket(b)

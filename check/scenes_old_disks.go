@@ -130,6 +130,8 @@ func twoImages(c *Coop) {
 		}
 		c.cutPower(stale, func() {})
 		sleep(pick(3., 20))
+		l.end() // a write that only the two had acknowledged would be lost, by the limit several-old-disks
+		c.need("the third seat has every write", 120, func() bool { return !knowing.lags(imaged) })
 		c.changeDisk()
 		c.cutPower([]*Node{imaged[0], imaged[1], knowing}, func() {
 			for _, h := range imaged {
@@ -137,12 +139,24 @@ func twoImages(c *Coop) {
 				c.fault("disk image", h.Name)
 			}
 		})
+		l = c.load(0.1)
 		c.up(slices.Concat(imaged, stale)...)
 		sleep(40)
 		c.up(knowing)
 		sleep(30)
 	}
 	c.finish(l)
+}
+
+// lags says whether any of the other hosts has a partition's records, and this one has not the same.
+func (n *Node) lags(others []*Node) bool {
+	digests := map[int]string{}
+	for _, s := range n.seats() {
+		digests[s.Partition] = s.Digest
+	}
+	return slices.ContainsFunc(others, func(h *Node) bool {
+		return slices.ContainsFunc(h.seats(), func(s seat) bool { return s.Records > 0 && s.Digest != digests[s.Partition] })
+	})
 }
 
 // images is amnesia with whole disk images and reboots, so that the host cannot see that it has gone back in time.

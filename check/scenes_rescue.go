@@ -90,6 +90,11 @@ func successor(c *Coop) {
 	}
 	sleep(40)
 	end()
+	if *seed%2 == 1 {
+		for _, h := range lost { // or collection would wait 30 generations for their word
+			c.revoke(h)
+		}
+	}
 	c.finish(l)
 }
 

@@ -3,10 +3,14 @@
 package main
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 )
 
@@ -46,8 +50,8 @@ func undo(c *Coop) {
 	ended := c.now()
 	history := aside.all()
 	for until := c.now() + *length*0.6; c.now() < until; {
-		at := began + 2 + (ended-began-2)*rand.Float64()
-		to := c.began.Add(time.Duration(at * 1e9)).UTC().Format(undoTime)
+		at := c.undoableTime(bucket, began+2+(ended-began-2)*rand.Float64(), ended)
+		to := c.timeAt(at)
 		c.undoInAStorm(bucket, to)
 		parallel(upTo(keys), 8, func(i int) {
 			var got *Op
@@ -79,14 +83,50 @@ func undo(c *Coop) {
 
 const undoTime = "2006-01-02T15:04:05.000Z"
 
+func (c *Coop) timeAt(seconds float64) string {
+	return c.began.Round(0).Add(time.Duration(seconds * 1e9)).Round(time.Millisecond).UTC().Format(undoTime)
+}
+
+// undoableTime follows undo's advice if the writers' wrong clocks leave a time in doubt. It then gives the nearest that
+// the busiest key's history prints, up to the end of the writes.
+func (c *Coop) undoableTime(bucket string, wanted, ended float64) float64 {
+	var out string
+	c.need("undo makes a plan", 120, func() bool {
+		var err error
+		out, err = c.try(c.desk().Node, "undo", bucket, "--to", c.timeAt(wanted), "--dry-run")
+		return err == nil || strings.Contains(out, "may have misdated")
+	})
+	if !strings.Contains(out, "Give a time that") {
+		return wanted
+	}
+	c.count("times that undo refused for a writer's clock", 1)
+	var times []float64
+	for _, word := range strings.Fields(c.run(c.desk().Node, "history", bucket+"/"+hotKey(0))) {
+		if t, err := time.Parse(time.RFC3339, word); err == nil && t.Sub(c.began).Seconds() <= ended {
+			times = append(times, t.Sub(c.began).Seconds())
+		}
+	}
+	if len(times) == 0 {
+		must(errors.New("the history prints no time"))
+	}
+	return slices.MinFunc(times, func(a, b float64) int { return cmp.Compare(math.Abs(a-wanted), math.Abs(b-wanted)) })
+}
+
+// undoInAStorm lets the command warn of writes that are in doubt. The laptops' clocks are right, so its caller compares
+// those keys like any other.
 func (c *Coop) undoInAStorm(bucket, to string) {
 	end := c.storm(2, 0.7)
 	sleep(3 * rand.Float64())
-	_, err := c.try(c.desk().Node, "undo", bucket, "--to", to, "--yes")
+	undone := func() bool {
+		out, err := c.try(c.desk().Node, "undo", bucket, "--to", to, "--yes")
+		return err == nil || strings.HasSuffix(out, "error: some objects may not be as they were at that time. "+
+			"`keyroute doctor` names wrong clocks\n")
+	}
+	ended := undone()
 	end()
-	if err != nil { // nothing promises that a command ends well in a storm
+	if !ended { // nothing promises that a command ends well in a storm
 		c.count("undos that were interrupted and run again", 1)
-		c.run(c.desk().Node, "undo", bucket, "--to", to, "--yes")
+		c.need("the undo to "+to+" ends", 120, undone)
 	}
 	c.fault("undo", to)
 }

@@ -117,12 +117,7 @@ const consents, carried, hasRelease = "consents to upgrades", "the last vote is 
 // devices.
 // With an odd seed there is a storm. With an even one there is none, and no request may fail while laptops restart.
 func voted(c *Coop) {
-	bundle := filepath.Join(c.dir, "release")
-	must(os.Mkdir(bundle, 0o700))
-	shell("cp", os.Getenv("KEYROUTE_NEXT"), filepath.Join(bundle, "keyroute-"+nextVersion+"-linux-"+runtime.GOARCH))
-	out, err := exec.Command(program, "upgrade", "hash", bundle).Output()
-	must(err)
-	hash := strings.TrimSpace(string(out))
+	bundle, hash := c.nextRelease()
 	voters := []*Node{c.keeper("k0"), c.keeper("k1"), c.keeper("k2"), c.keeper("k3")}
 	followers := c.hosts()[1:]
 	for _, h := range followers {
@@ -163,6 +158,16 @@ func voted(c *Coop) {
 	end()
 	c.finish(l)
 	c.demandUpgraded(followers...)
+}
+
+// nextRelease makes a release of the program in KEYROUTE_NEXT.
+func (c *Coop) nextRelease() (bundle, hash string) {
+	bundle = filepath.Join(c.dir, "release")
+	must(os.Mkdir(bundle, 0o700))
+	shell("cp", os.Getenv("KEYROUTE_NEXT"), filepath.Join(bundle, "keyroute-"+nextVersion+"-linux-"+runtime.GOARCH))
+	out, err := exec.Command(program, "upgrade", "hash", bundle).Output()
+	must(err)
+	return bundle, strings.TrimSpace(string(out))
 }
 
 func (c *Coop) demandUpgraded(nodes ...*Node) {

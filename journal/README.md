@@ -86,7 +86,9 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 
 | Entry | Release | Status |
 |---|---|---|
+| [Scenes that changed in the last check of 0.7](changed-tests-0.7-check.md) | 0.7 | current |
 | [Tests that changed with the one checker](changed-tests-0.7-checker.md) | 0.7 | current |
+| [The last outside check of 0.7](check-0.7-final.md) | 0.7 | current |
 | [One outside checker: where the witness went](one-checker.md) | 0.7 | current |
 | [The outside check of 0.7](outside-check-of-0.7.md) | 0.7 | current |
 | [The last outside check of 0.5](last-check-of-0.5.md) | 0.5 | replaced by [the check of 0.7](outside-check-of-0.7.md) |
@@ -176,6 +178,7 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 | [Tests that changed with the rules against one lying seat](changed-tests-0.7-quorum.md) | 0.7 | current |
 | [Tests that changed with the last losses of the index](changed-tests-0.7-seats.md) | 0.7 | current |
 | [Tests that changed with the fixes, and a second reader's verdict](changed-tests.md) | 0.4 | current |
+| [The last outside check of 0.7](check-0.7-final.md) | 0.7 | current |
 | [Why records still carry the member's signature](dating-records.md) | 0.3 | current |
 | [Even epochs](even-epochs.md) | 0.7 | current |
 | [Index writes in batches](index-batches.md) | 0.5 | current |
@@ -474,6 +477,7 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 | Entry | Release | Status |
 |---|---|---|
 | [Tests that changed when the code was made plainer](changed-tests-0.7-plain.md) | 0.7 | current |
+| [The last outside check of 0.7](check-0.7-final.md) | 0.7 | current |
 | [Telling members what needs them, and what space they have](space-and-notices.md) | 0.5 | current |
 | [Status: ask the holders, and only when someone looks](status-ask-on-demand.md) | 0.1 | current |
 
