@@ -418,6 +418,16 @@ var guards = []guard{
 		"TestALyingProposerDropsNoObjection",
 	},
 	{
+		"uptime rises no faster than time passes", "reconfig/uptime.go",
+		"return named > limit &&", "return false && named > limit &&",
+		"TestALyingProposerShortensNoHistory/by_whole",
+	},
+	{
+		"and its lead is not given anew in each epoch", "reconfig/uptime.go",
+		"limit = min(limit, max(allowed, counted))", "limit = min(limit, max(allowed, counted+lead))",
+		"TestALyingProposerShortensNoHistory/by_an_hour",
+	},
+	{
 		"only a frozen seat loses patience", "reconfig/steps.go",
 		" && s.host.Store.Status(p).Frozen() {", " {",
 		"TestALiarsQuestionUsesUpNoSeatsPatience",

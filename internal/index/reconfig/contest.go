@@ -22,6 +22,7 @@ type contest struct {
 
 	// These outlast the epoch.
 	opened        opening
+	uptime        uptimeLimit
 	awaitsSkipped time.Time // since when plans have waited for silent candidates
 }
 
@@ -41,7 +42,7 @@ func (cs *contests) lock(p uint16) *contest {
 	}
 	c := cs.of[p]
 	if epoch := cs.store.Status(p).Config.Epoch; epoch != c.epoch {
-		*c = contest{epoch: epoch, opened: c.opened, awaitsSkipped: c.awaitsSkipped}
+		*c = contest{epoch: epoch, opened: c.opened, uptime: c.uptime, awaitsSkipped: c.awaitsSkipped}
 	}
 	return c
 }

@@ -29,14 +29,8 @@ func (s *Voter) vetObjections(ctx context.Context, st store.Status, next seat.Co
 	if slices.Equal(old.Objections, next.Objections) || old.Narrow() || s.host.Removed() {
 		return nil
 	}
-	// Paxos may have to propose a value again after its device has gone. Of two seats that have accepted it, one has checked it.
-	reports, accepted := s.canvass(ctx, wire.Freeze, old.Keys(), st), 0 // with no ballot, so it only reports
-	for _, report := range reports {
-		if report.Accepted != nil && report.Accepted.Link.Config.Same(next) {
-			accepted++
-		}
-	}
-	if accepted >= 2 {
+	reports := s.canvass(ctx, wire.Freeze, old.Keys(), st) // with no ballot, so it only reports
+	if mustFinish(reports, old, next) {
 		return nil
 	}
 	ctx, cancel := context.WithTimeout(ctx, marksPatience)

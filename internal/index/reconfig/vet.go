@@ -34,6 +34,7 @@ var (
 	errNotRevoked = errors.New("the next epoch shuts out a device that is not revoked")
 	errOverShare  = errors.New("the next epoch shuts out too many devices of one member")
 	errHurried    = errors.New("the generation has only just begun")
+	errRunsAhead  = errors.New("the next epoch names more uptime than has passed")
 	errVoidAgain  = errors.New("the next epoch would be void too")
 	errUnproven   = errors.New("the proposed seats do not hold this seat's records")
 )
@@ -42,7 +43,7 @@ var (
 // one lying proposer can neither hand the partition to keys of its own nor to hosts that lack the records.
 func (s *Voter) vet(ctx context.Context, st store.Status, proposal seat.Proposal) error {
 	next := proposal.Link.Config
-	if st.Accepted != nil && st.Accepted.Link.Config.Same(next) {
+	if hasAccepted(st.Accepted, next) {
 		return nil
 	}
 	relent := s.contests.frozenFor(next.Partition) >= relentAfter
@@ -55,6 +56,9 @@ func (s *Voter) vet(ctx context.Context, st store.Status, proposal seat.Proposal
 	}
 	if err := s.vetByRoster(st.Config, next); err != nil && (!relent || !s.isBound(ctx, st)) {
 		return err
+	}
+	if s.runsAhead(st, next) && !mustFinish(s.canvass(ctx, wire.Freeze, st.Config.Keys(), st), st.Config, next) {
+		return errRunsAhead
 	}
 	if s.hurried(st.Config, next) {
 		return errHurried
@@ -161,6 +165,19 @@ func (s *Voter) isBound(ctx context.Context, st store.Status) bool {
 	reports := s.canvass(ctx, wire.Freeze, st.Config.Keys(), st) // with no ballot, so it only reports
 	free := slices.DeleteFunc(reports.Voters(st.Config), func(v seat.Voter) bool { return reports[v.Seat.Key].Accepted != nil })
 	return st.Config.Quorum(free) == nil
+}
+
+// hasAccepted also compares the age, by which two epochs are not told apart.
+func hasAccepted(accepted *seat.Proposal, next seat.Config) bool {
+	return accepted != nil && accepted.Link.Config.Same(next) && accepted.Link.Config.Age == next.Age
+}
+
+// mustFinish reports whether Paxos has to propose a value again, though it may no longer be good: every quorum has a seat that
+// has accepted it. Of two such seats, one has checked it.
+func mustFinish(reports seat.Reports, old, next seat.Config) bool {
+	voters := reports.Voters(old)
+	free := slices.DeleteFunc(slices.Clone(voters), func(v seat.Voter) bool { return hasAccepted(reports[v.Seat.Key].Accepted, next) })
+	return len(voters)-len(free) >= 2 && old.Quorum(free) == nil
 }
 
 // speaksForRecords reports whether the next epoch must have all that this seat holds. A diverged seat's records count
