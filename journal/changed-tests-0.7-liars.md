@@ -25,3 +25,13 @@ No second reader has checked these two:
 |---|---|---|
 | `TestVersionsCostAReadOrAWriteNoRound` | A write and a delete take exactly three rounds, not two. | The round of endorsements. Versions still add none. |
 | `putEdited`, for `TestWritingToTheEmptiestSeatGainsLittle` | A record that is over the quota is endorsed, and its put refused. | An endorsement does not check room. The test still wants all but one refused. |
+
+## In the last pass
+
+[Its entry](liars-last-pass.md) has the rules. No second reader has checked these.
+
+| Test | Change | Why |
+|---|---|---|
+| `TestARemovedManagerCannotMoveAGroupsBucketsToASuccessor` | It shares its scene with a new test, and is still expected to fail. | The group no longer counts as restored, but has still left. |
+| `TestOneMemberLeavesOthersRoomToShutDevicesOut` | It also asks for a 257th device. | That refusal had no test. |
+| Two guards of `reconfig/marks.go` | Their edits follow a renamed receiver. | Voters now share that code. |

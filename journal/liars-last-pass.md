@@ -20,6 +20,39 @@ A second restore undoes nothing, as it passes over each bucket that has a policy
 The forged *Left* still forces a restore, so `revoked-device-leaves` stays open as an outage.
 `TestARevokedDevicesWordHidesNoBucket` and `TestARemovedManagerCannotHaveAGroupCountAsRestored` fail without the fix.
 
+## What voters took on trust
+
+These were found by reading, and then shown in simulation. Each test fails without its fix.
+
+| A lying seat could | Now | Test |
+|---|---|---|
+| Start the seats' clocks with a freeze that has no ballot, while the epoch served on. So the 20 s and the ten minutes cost it nothing. | A clock starts only once its seat is frozen. | `TestALiarsQuestionUsesUpNoSeatsPatience` |
+| In that way let two seats allow ballots that the others refused for as long as it had waited. | The same. A ballot that is too high freezes a seat under the lowest, so that its limit begins to rise. | `TestALiarsQuestionLetsItUseUpNoBallots` |
+| List an objection of a device that was off. Its bucket still refused an hour later. | In a change with proof, each voter asks the device. | `TestALyingProposerMakesUpNoObjection` |
+| Drop a true objection. | Each voter asks the device. | `TestALyingProposerDropsNoObjection` |
+| End a generation every 15 minutes, or name any age for one. The 30 days of history were then 7.5 hours. | Uptime may rise an eighth faster than a voter's own time, with one lead of three hours. | `TestALyingProposerShortensNoHistory` |
+
+The last three rules leave narrow epochs out, where one honest seat that refuses wrongly can stop the partition. That and restarts are what is left of `one-seat-hurries-days`.
+They add no call to a change, unless it alters the objections or names too much uptime.
+
+**Wrong guesses.**
+
+- Asking the device let one that objects only to proposers stall each change, for 22 s in simulation. A proposer that is overruled now leaves the objection out, and the change takes 4 s.
+- To relent after 20 s would have been simpler, but a liar can stall for that long.
+- A lead of a few seconds in each epoch would have needed no memory. But a liar can make many epochs in a second.
+- Two seats that had accepted a value were first enough to let it pass. One that has restarted takes any uptime, and the liar is the second. Every quorum must now have such a seat.
+
+## On real processes
+
+`lab/hostile/liar` played each of its five kinds for 45 s. The checker found no wrong answer.
+
+| Code | Homes | Seats | Scene | Requests | Of those, 503 |
+|---|---|---|---|---|---|
+| Before these fixes | 10 | 8 | `swaps` | 25,156 | 147 |
+| The same | 6 | 6 | `power-cuts`, which sends summonses | 36,670 | 56 |
+
+None of those kinds tells the lies of the table above.
+
 ## Five seats
 
 Two quorums share two seats only if each has four of five. So no rule lets five seats outlast both a liar and two sudden losses.
