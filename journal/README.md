@@ -138,12 +138,15 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 
 | Entry | Release | Status |
 |---|---|---|
+| [Tests that changed with the short manual](changed-tests-0.7-manual.md) | 0.7 | current |
 | [Half the manual, and one meaning for each name](manual-and-names.md) | 0.3 | current |
+| [A manual of 46,000 words, and a generated index](short-manual.md) | 0.7 | current |
 
 ## e2e
 
 | Entry | Release | Status |
 |---|---|---|
+| [Tests that changed with the short manual](changed-tests-0.7-manual.md) | 0.7 | current |
 | [What real processes showed of S3, the roster and status](hosting-on-real-processes.md) | 0.2 | current |
 | [Two tests of the page that timed out once](page-two-timeouts.md) | 0.7 | current |
 
@@ -235,6 +238,12 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 | [Seven seats, bursts of lids, and empty partitions](index-seven-seats.md) | 0.3 | replaced by [even epochs](even-epochs.md) |
 | [Standbys are chosen by rank, awake or not](index-standbys.md) | 0.1 | replaced by [a fixed set of laptops that stay awake](index-bench.md) |
 | [A lead about rescues that was about generations](leads-of-rescues.md) | 0.4 | replaced by [successors](rescue-deleted.md) |
+
+## journal
+
+| Entry | Release | Status |
+|---|---|---|
+| [A manual of 46,000 words, and a generated index](short-manual.md) | 0.7 | current |
 
 ## lab
 
