@@ -14,6 +14,8 @@ The checks of [the blocks](blocks-checked-0.7.md) and [the index](index-checked.
 
 A file that may not be read, as after a run with `sudo`, is not mended: its bodies are whole, and mending would erase them. The index is out of use until the mode is put right, and the laptop names the file. `TestALogThatMayNotBeReadIsReportedAndKept` shows that.
 
+On real processes, two of six laptops were revoked, one of them while it was off. With the new rules they heard that they may be switched off 70 s after the revocation, and 110 s after the start.
+
 ## Uploads in parts starve under overload
 
 **Not fixed.** It gives no wrong answer, and is part of `hot-bucket-overload`. Chains of requests were added to the burst of `TestAnOverloadedBucketShedsLoadAndRecovers`, at three times the capacity, with no retries. In one run, 3 of 20 single PUTs finished, 1 of 20 chains of four, and none of 20 chains of eight.

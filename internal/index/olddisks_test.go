@@ -176,6 +176,7 @@ func TestALostSeatAndTwoOldDisksUndoNoWriteThatADeviceKnowsOf(t *testing.T) {
 
 // The later writes leave the bodies of the image dead, so their files are deleted.
 func TestAnImageWithBodiesInLogsIsOldAndNotDamaged(t *testing.T) {
+	long(t)
 	play(t, indextest.Options{Homes: 3, Hints: true}, func(s scene) {
 		s.fleeting = true
 		write := func(value string) {

@@ -281,6 +281,7 @@ func TestAReaderStopsNoBucketWithARecordThatWasNeverLost(t *testing.T) {
 		})
 	})
 	t.Run("it has kept one that was deleted long ago", func(t *testing.T) {
+		long(t)
 		play(t, indextest.Options{Homes: 4, Hints: true, Generation: 10 * time.Minute}, func(s scene) {
 			s.grant(s.friend(false))
 			s.put("a", "1")
