@@ -3,7 +3,6 @@ package rows
 import (
 	"context"
 	"errors"
-	"sync"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -107,22 +106,7 @@ func (s *Service) list(ctx context.Context, hosts []identity.Key, request listRe
 	}
 	ctx, cancel := context.WithTimeout(ctx, patience)
 	defer cancel()
-	var (
-		asking sync.WaitGroup
-		mu     sync.Mutex
-	)
-	answers := lists{}
-	for _, host := range hosts {
-		asking.Go(func() {
-			if reply, err := listMethod.Call(ctx, s.Endpoint, rpc.Call{To: host, Class: class}, request); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				answers[host] = reply
-			}
-		})
-	}
-	asking.Wait()
-	return answers
+	return listMethod.CallAll(ctx, s.Endpoint, class, hosts, request)
 }
 
 // rowsOf gives a bearer for each row of a stripe that the lists show.

@@ -134,7 +134,7 @@ func (c *Court) keepSpreading(ctx context.Context) {
 		if len(news) > 0 {
 			calls.Go(func() {
 				for some := range slices.Chunk(audience, toldAtOnce) {
-					askAll(ctx, c.cfg.Endpoint, spreadMethod, some, news)
+					spreadMethod.CallAll(ctx, c.cfg.Endpoint, pace.Index, some, news)
 				}
 			})
 		}

@@ -6,7 +6,6 @@ import (
 	"maps"
 	"math/rand/v2"
 	"slices"
-	"sync"
 	"time"
 
 	"keyroute.example/keyroute/internal/roster"
@@ -144,7 +143,7 @@ func (c *Court) beat(ctx context.Context) (heard bool) {
 		monitors = awake
 	}
 	synced := false
-	for from, reply := range askAll(ctx, c.cfg.Endpoint, beatMethod, monitors, own) {
+	for from, reply := range beatMethod.CallAll(ctx, c.cfg.Endpoint, pace.Index, monitors, own) {
 		if b := reply.Later; b != nil && b.Host == c.self && b.valid(view) {
 			c.mu.Lock()
 			c.own.Number = max(c.own.Number, b.Number)
@@ -170,9 +169,9 @@ func (c *Court) inquire(ctx context.Context, key identity.Key) {
 	}
 	monitors := monitorsOf(view, host, reserves)
 	first := min(Monitors, len(monitors))
-	answers := askAll(ctx, c.cfg.Endpoint, testifyMethod, append(slices.Clone(monitors[:first]), key), own.Beat)
+	answers := testifyMethod.CallAll(ctx, c.cfg.Endpoint, pace.Index, append(slices.Clone(monitors[:first]), key), own.Beat)
 	if _, alive := answers[key]; !alive && len(answers) <= needed(view) {
-		maps.Copy(answers, askAll(ctx, c.cfg.Endpoint, testifyMethod, monitors[first:], own.Beat))
+		maps.Copy(answers, testifyMethod.CallAll(ctx, c.cfg.Endpoint, pace.Index, monitors[first:], own.Beat))
 	}
 	answers[c.self] = own
 	maps.DeleteFunc(answers, func(_ identity.Key, r record) bool { return r.Beat.Host != key || !r.Beat.valid(view) })
@@ -245,26 +244,4 @@ func (c *Court) reachesMostHomes(ctx context.Context) bool {
 			lead += 2
 		}
 	}
-}
-
-// askAll calls hosts at once, and returns the replies of those that answered.
-func askAll[Q, A any](
-	ctx context.Context, e rpc.Endpoint, method rpc.Typed[Q, A], hosts []identity.Key, request Q,
-) map[identity.Key]A {
-	var (
-		calls   sync.WaitGroup
-		mu      sync.Mutex
-		replies = map[identity.Key]A{}
-	)
-	for _, host := range hosts {
-		calls.Go(func() {
-			if reply, err := method.Call(ctx, e, rpc.Call{To: host, Class: pace.Index}, request); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				replies[host] = reply
-			}
-		})
-	}
-	calls.Wait()
-	return replies
 }
