@@ -31,6 +31,10 @@ func FuzzHandlers(f *testing.F) {
 	f.Add(codec.Marshal([]wire.News{news, {Partition: 65535, Chain: seat.Chain{{}}}, {Partition: p, Chain: seat.Chain{{}}}}))
 	next := seat.Config{Partition: p, Epoch: 2, Generation: 1, Seats: []seat.Seat{{Boot: 1}, {Key: bucket.Owner}}}
 	f.Add(codec.Marshal(wire.Order{News: news, Proposal: &seat.Proposal{Link: seat.Link{Config: next, Ballot: seat.Ballot{Round: 1}}}}))
+	key := record.Key{Bucket: bucket.ID()}
+	f.Add(codec.Marshal(wire.HoldsRequest{Source: source, Records: []wire.Shown{{Key: key, Stamp: record.Top}}}))
+	f.Add(codec.Marshal(wire.Request[[]wire.Mark]{Partition: p, Body: []wire.Mark{{Key: key, Stamp: record.Stamp{Counter: 1}}}}))
+	f.Add(codec.Marshal(wire.Request[wire.PutRequest]{Partition: p, Body: wire.PutRequest{Bucket: bucket, Body: codec.Marshal(record.Outline{})}}))
 	f.Fuzz(func(t *testing.T, body []byte) {
 		play(t, indextest.Options{Homes: 3}, func(s scene) {
 			s.put("a", "1")
@@ -47,11 +51,13 @@ func FuzzHandlers(f *testing.F) {
 			_, _ = seats[1].Endpoint.Call(s.t.Context(), rpc.Call{To: seats[0].Key, Method: wire.Latest.Method, Body: body})
 			for _, method := range []rpc.Method{
 				wire.Lift.Method, wire.ReserveBatch.Method, wire.PutBatch.Method, wire.GetMany.Method,
-				wire.Since.Method, parcel.Hand.Method, parcel.Claim.Method,
+				wire.Since.Method, parcel.Hand.Method, parcel.Claim.Method, wire.Endorse.Method, wire.EndorseBatch.Method, wire.Hail.Method,
 			} {
 				_, _ = s.gw.Endpoint.Call(s.t.Context(), rpc.Call{To: seats[0].Key, Method: method, Body: body})
 			}
-			_, _ = seats[1].Endpoint.Call(s.t.Context(), rpc.Call{To: seats[0].Key, Method: wire.Leave.Method, Body: body})
+			for _, method := range []rpc.Method{wire.Leave.Method, wire.Holds.Method} {
+				_, _ = seats[1].Endpoint.Call(s.t.Context(), rpc.Call{To: seats[0].Key, Method: method, Body: body})
+			}
 			time.Sleep(time.Minute)
 			s.Await(time.Minute, "three seats", func() bool { return s.Converged() && len(s.Seats()) == 3 })
 			s.expect(s.gw, "a", "1")

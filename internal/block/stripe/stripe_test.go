@@ -82,3 +82,26 @@ func TestAManifestListsItsOwnStripeOrIsRefused(t *testing.T) {
 		}
 	}
 }
+
+// A writer can sign any manifest. One that passes has just the headers that were sent, and sizes that add up.
+func FuzzManifest(f *testing.F) {
+	var manifest block.Block
+	for _, size := range []int{1, ColumnSize + 100} {
+		_, _, blocks := signed(size, 2)
+		manifest = blocks[len(blocks)-1]
+		f.Add(manifest.Data)
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		m, err := Parse(block.Block{Header: manifest.Header, Data: data})
+		if err != nil {
+			return
+		}
+		size := 0
+		for i := range m.Stripe.Slices() {
+			size += m.SliceSize(i)
+		}
+		if size != m.Size || len(data) != (len(m.Slices)+len(m.Rows))*block.LongestHeader || SignedRows(len(data)) > len(m.Rows) {
+			t.Errorf("%d bytes pass for %+v", len(data), m)
+		}
+	})
+}

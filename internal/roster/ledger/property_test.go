@@ -183,3 +183,40 @@ func FuzzStatements(f *testing.F) {
 		}
 	})
 }
+
+// FuzzMotions has everybody sign a motion, as FuzzStatements cannot: a changed motion has another ID.
+func FuzzMotions(f *testing.F) {
+	const keepers = "m0 m1 m2 m3 m4 m5 m6 m7 m8"
+	base := newWorld(f, 11, 9)
+	founding := base.sign(base.founding(), "m0 m1 m2")
+	base.vote(founding, "m3 m4 m5")
+	base.add(base.claim("m0", "second", "m0"))
+	base.weeks(3, keepers)
+	base.add(base.revoke("m0", "second"), base.claim("m1", "third", "m1"))
+	for _, m := range []*statement.Motion{
+		after(founding, 2, "m0 m1 m3"), base.Weekly(key("m0")), base.mandateFor("m0 m1 m2 m3 m4 m5", 5, 4),
+		{Kind: statement.SetShares, Subject: key("choir"), Shares: &statement.Shares{Serial: 1, Quotas: 2}},
+		base.Propose(statement.Motion{Kind: statement.Expel, Subject: key("choir")}),
+	} {
+		f.Add(codec.Marshal(m))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		w, m := base.branch(t), new(statement.Motion)
+		if codec.Unmarshal(data, m) != nil || !(statement.Statement{Motion: m}).Valid(w.cooperative) {
+			return
+		}
+		if m.Week != nil {
+			w.vote(m, strings.ReplaceAll(keepers+" ", " ", "-host "))
+		} else {
+			w.vote(w.sign(m, "m0 m1 m2 m3"), keepers)
+		}
+		for range 2 {
+			group, _ := w.Group(key("choir"))
+			again := w.newNode()
+			if other, _ := again.Group(key("choir")); outcome(again) != outcome(w.State) || !slices.Equal(group.Managers, other.Managers) {
+				t.Fatalf("a new node has another state:\n%s\n%s", outcome(again), outcome(w.State))
+			}
+			w.weeks(1, keepers)
+		}
+	})
+}
