@@ -47,6 +47,7 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 | [Tests that changed with the fixes of blocks in 0.7](changed-tests-0.7-blocks.md) | 0.7 | current |
 | [Tests that changed with stripes](changed-tests-0.7-jobs.md) | 0.7 | current |
 | [The last trials for large reads and whole jobs](jobs-last-trials.md) | 0.5 | current |
+| [Fuzzing the rebuilt formats, and a second reading of the plainer code](last-search-0.7.md) | 0.7 | current |
 | [Members' lines, through brokers](lending.md) | 0.5 | current |
 | [Refusing at night: quickly, before the first byte, and not for deleted data](night-refusals.md) | 0.5 | current |
 | [The data path at evening peak, one bottleneck at a time](peak-block.md) | 0.1 | current |
@@ -206,6 +207,7 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 | [The jobs of a host's seats, split apart](index-split-of-moves.md) | 0.5 | current |
 | [bbolt, with readers held back until the fsync](index-store.md) | 0.1 | current |
 | [A night that did not park, and reads that failed on slow disks](index-two-false-trails.md) | 0.4 | current |
+| [Fuzzing the rebuilt formats, and a second reading of the plainer code](last-search-0.7.md) | 0.7 | current |
 | [Leads about seats that led to no change](leads-of-seats.md) | 0.4 | current |
 | [What a review of 0.5 suspected, and two nodes that may have died](leads-of-the-design-review.md) | 0.6 | current |
 | [A second party's check of old disks, recovered devices and endorsements](old-disks-and-liars-checked.md) | 0.7 | current |
@@ -419,6 +421,7 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 | [Tests that were changed with readers' proofs and removed laptops](changed-tests-0.7-losses.md) | 0.7 | current |
 | [Tests that changed when the code was made plainer](changed-tests-0.7-plain.md) | 0.7 | current |
 | [Tests that changed with places and repair by risk](changed-tests-0.7-upkeep.md) | 0.7 | current |
+| [Fuzzing the rebuilt formats, and a second reading of the plainer code](last-search-0.7.md) | 0.7 | current |
 | [Members' lines, through brokers](lending.md) | 0.5 | current |
 | [An attempt at repair's open bugs](repair-attempt.md) | 0.6 | current |
 | [A wiped disk did not notice its loss](repair-blank-disks.md) | 0.1 | current |
@@ -446,6 +449,7 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 | [What rules and refusals can still do against an altered program](liars-last-pass.md) | 0.7 | open |
 | [Tests that were changed with the rules on releases and the roster](changed-tests-0.7-releases.md) | 0.7 | current |
 | [A bucket that outlives its owner](groups.md) | 0.7 | current |
+| [Fuzzing the rebuilt formats, and a second reading of the plainer code](last-search-0.7.md) | 0.7 | current |
 | [Mandates and deputies](mandates-and-deputies.md) | 0.7 | current |
 | [What members can make the roster carry](roster-bounds.md) | 0.2 | current |
 | [Five years of roster in a laptop's memory](roster-five-years.md) | 0.3 | current |
@@ -462,6 +466,7 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 | Entry | Release | Status |
 |---|---|---|
 | [Whose line it is, and how fast](home-line-shares.md) | 0.3 | current |
+| [Fuzzing the rebuilt formats, and a second reading of the plainer code](last-search-0.7.md) | 0.7 | current |
 | [Bottlenecks in the transport at evening peak](peak-rpc.md) | 0.1 | current |
 | [Large transfers that crawled, stuck or used one uplink, and cold reads that waited](transport-large-transfers.md) | 0.2 | current |
 | [Where the pacer gets its delay from](transport-pacer.md) | 0.1 | current |
