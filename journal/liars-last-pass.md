@@ -50,8 +50,9 @@ They add no call to a change, unless it alters the objections or names too much 
 |---|---|---|---|---|---|
 | Before these fixes | 10 | 8 | `swaps` | 25,156 | 147 |
 | The same | 6 | 6 | `power-cuts`, which sends summonses | 36,670 | 56 |
+| After them, on four saturated cores | 20 | 12 | `swaps` | 20,653 | 531 |
 
-None of those kinds tells the lies of the table above.
+Wider epochs were not played. None of those kinds tells the lies of the table above.
 
 ## Five seats
 
