@@ -41,6 +41,13 @@ A second run with a BIOS passed with the very image that `scripts/release --stic
 
 In a copy of the stick's files, `dbus` was put back to its version before a security update. Debian's daily script then installed that update. No kernel was updated, and no release was voted for.
 
+A second party then added power cuts while it erases and while it installs, and a second USB disk. Both firmwares passed, after two fixes:
+
+| Fault | Evidence | Fix |
+|---|---|---|
+| A half-copied system has the stick's UUID, and Linux could take it for its root at every later start from the stick. | With 100 MB copied, and the stick appearing 20 s after the disk, the old image never reached its first screen. The new one did. With both there at once, the old one did too, so `try-stick` may not show this. | The stick starts from its own drive. |
+| systemd waited only 90 s for the data partition. The node then stayed off. | Both trials failed so, on busy cores. | It waits for 15 minutes. |
+
 ## What went wrong
 
 - The questions came as soon as the laptop was claimed, and failed while its node had reached nobody. They now wait for that, with the menu up.
