@@ -29,6 +29,9 @@ func TestARevokedDevicesWordHidesNoBucket(t *testing.T) {
 
 // The old index still has all that has been deleted since, and by then the tombstones have expired.
 func TestASecondRestoreAfterARevocationUndoesNothing(t *testing.T) {
+	if testing.Short() {
+		t.Skip("it plays 35 generations")
+	}
 	inAgingTown(t, 6, 2*time.Minute, func(w *town) {
 		want(w.t, w.owner.CreateBucket(w.t.Context(), "papers"), nil)
 		w.owner.put("papers", contents{"p": "old"})
