@@ -64,7 +64,7 @@ var guards = []guard{
 	},
 	{
 		"a reader's record needs an endorsement", "reconfig/marks.go",
-		"!ranking.IsEndorsed(q.host.Roster.Current(), item.Body) ||", "false && !ranking.IsEndorsed(q.host.Roster.Current(), item.Body) ||",
+		"|| !ranking.IsEndorsed(", "|| false && !ranking.IsEndorsed(",
 		"TestAReaderStopsNoBucketWithARecordThatWasNeverLost/it_has_signed_one_with_its_former_permit",
 	},
 	{

@@ -31,7 +31,11 @@ func (r *request) hail(ctx context.Context, marks []wire.Mark) (none struct{}, _
 		return none, err
 	}
 	if epoch.Objections.Lists(r.from) {
-		return none, nil
+		if more, err := r.seats.voter.ProvesMore(ctx, epoch, r.from, marks); err != nil {
+			return none, errUnready // so it shows them again
+		} else if !more {
+			return none, nil
+		}
 	}
 	lost, err := r.hasLost(ctx, epoch, marks)
 	if err != nil || !lost {

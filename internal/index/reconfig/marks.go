@@ -9,6 +9,7 @@ package reconfig
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"maps"
@@ -36,8 +37,8 @@ const (
 	devicePatience, marksPatience, devicesAtOnce = 2 * time.Second, 15 * time.Second, 256
 	// markEpochs is how many epochs back a write's stamp may be from.
 	markEpochs = 8
-	// proofsAsked bounds the buckets of one partition for which a device is asked to prove a mark.
-	proofsAsked = 16
+	// A device is asked to prove a loss in provableBuckets of one partition, by up to proofsAsked marks of each.
+	provableBuckets, proofsAsked = 16, 8
 	// hearingTime is how long a laptop that has started may take to reach the others that are on.
 	hearingTime = 15 * time.Second
 	// summonsTime is how long a summons takes to reach the devices that are on, and their answers to come back.
@@ -225,7 +226,8 @@ func (pr *attempt) objections(ctx context.Context, sources []seat.Seat) (seat.Ob
 	}
 	proven := make([][]record.BucketID, len(ahead))
 	askAtOnce(ctx, ahead, func(ctx context.Context, i int) {
-		proven[i] = pr.inquiry().provenLosses(ctx, ahead[i], pr.earliestMark(), pr.heardMarks()[ahead[i]])
+		// If a call fails, the device is asked again when it shows its marks to the next epoch.
+		proven[i], _ = pr.inquiry().provenLosses(ctx, ahead[i], pr.earliestMark(), pr.heardMarks()[ahead[i]])
 	})
 	for i, device := range ahead {
 		pr.host.Log.Warn("a device has seen a version that no laptop has, so its buckets refuse requests",
@@ -238,25 +240,64 @@ func (pr *attempt) objections(ctx context.Context, sources []seat.Seat) (seat.Ob
 	return objections, nil
 }
 
-// provenLosses lists the buckets of which a guest's device shows a signed record that this host lacks. If a call fails, its
-// objection only counts for less.
-func (q inquiry) provenLosses(ctx context.Context, device identity.Key, from uint64, heard []wire.Mark) (buckets []record.BucketID) {
-	member, _ := q.host.Roster.Current().Owner(device)
+// provenLosses lists the buckets of which a guest's device shows a signed record that this host lacks. The list counts with an
+// error too, but may then be short.
+func (q inquiry) provenLosses(
+	ctx context.Context, device identity.Key, from uint64, heard []wire.Mark,
+) (buckets []record.BucketID, err error) {
 	request := q.marksRequest(from)
-	lacking, _ := q.host.Lacking(q.epoch.Partition, heard)
-	for asked := 0; len(lacking) > 0 && asked < proofsAsked; asked++ {
-		request.After = lacking[0].Key
-		items, _ := askDevice(ctx, q.host, wire.Grants, device, request)
-		proves := func(item record.Item) bool {
-			return item.Key.Bucket == request.After.Bucket && q.provesLoss(item, member)
+	lacking, err := q.host.Lacking(q.epoch.Partition, heard)
+	var failure error
+	for asked := 0; len(lacking) > 0 && asked < provableBuckets; asked++ {
+		bucket := lacking[0].Key.Bucket
+		isProven, unheard := q.provesAny(ctx, device, bucket, lacking)
+		if failure = cmp.Or(failure, unheard); isProven {
+			buckets = append(buckets, bucket)
+		}
+		request.After = record.Key{Bucket: bucket, Name: lastName}
+		lacking, err = q.compareMarks(ctx, device, request)
+	}
+	return buckets, cmp.Or(failure, err)
+}
+
+// provesAny asks for the records behind a bucket's marks, until one proves a loss. The device may no longer have the first.
+func (q inquiry) provesAny(ctx context.Context, device identity.Key, bucket record.BucketID, lacking []wire.Mark) (bool, error) {
+	member, _ := q.host.Roster.Current().Owner(device)
+	proves := func(item record.Item) bool { return item.Key.Bucket == bucket && q.provesLoss(item, member) }
+	request := q.marksRequest(0)
+	for _, mark := range lacking[:min(len(lacking), proofsAsked)] {
+		if mark.Key.Bucket != bucket {
+			break
+		}
+		request.After = mark.Key
+		items, err := askDevice(ctx, q.host, wire.Grants, device, request)
+		if err != nil {
+			return false, err
 		}
 		if slices.ContainsFunc(items[:min(len(items), 2)], proves) {
-			buckets = append(buckets, request.After.Bucket)
+			return true, nil
 		}
-		request.After.Name = lastName
-		lacking, _ = q.compareMarks(ctx, device, request)
 	}
-	return buckets
+	return false, nil
+}
+
+// ProvesMore reports whether a device whose objection the epoch lists can prove a loss that it does not list. The device may have
+// been out of reach when it was first asked.
+func (s *Voter) ProvesMore(ctx context.Context, epoch seat.Config, device identity.Key, marks []wire.Mark) (bool, error) {
+	if _, isAsked := s.proving.LoadOrStore(device, nil); isAsked { // or a slow one could keep all of this host's requests waiting
+		return false, rpc.ErrBusy
+	}
+	defer s.proving.Delete(device)
+	ctx, cancel := context.WithTimeout(ctx, marksPatience)
+	defer cancel()
+	buckets, err := inquiry{s.host, epoch}.provenLosses(ctx, device, 0, marks)
+	for _, bucket := range buckets {
+		more := epoch.Objections.With(seat.Objection{Device: device, Proven: bucket}, s.host.Roster.Current().Owner)
+		if len(more) > len(epoch.Objections) {
+			return true, nil
+		}
+	}
+	return false, err
 }
 
 // provesLoss takes only what a guest cannot have made, and only from a member whom the bucket lets in.
@@ -266,14 +307,14 @@ func (q inquiry) provesLoss(item record.Item, member identity.Key) bool {
 		return false
 	}
 	signed, err := record.Verify(item)
-	if err != nil {
+	// A former writer can sign any record, and a former manager or a thief any policy.
+	if err != nil || !ranking.IsEndorsed(q.host.Roster.Current(), item.Body) {
 		return false
 	}
 	if item.Key.Name == record.PolicyName {
 		return record.Allows(signed.Record.Grants, member, false)
 	}
-	// A former writer can sign anything, and an old record may have been deleted and its tombstone dropped.
-	if !ranking.IsEndorsed(q.host.Roster.Current(), item.Body) || q.epoch.Forgets(signed.Generation) {
+	if q.epoch.Forgets(signed.Generation) { // it may have been deleted, and its tombstone dropped
 		return false
 	}
 	var policy record.Signed

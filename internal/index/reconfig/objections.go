@@ -55,8 +55,13 @@ func (s *Voter) vetObjections(ctx context.Context, st store.Status, next seat.Co
 // confirm fails unless the objection's device shows this host what that says.
 func (q inquiry) confirm(ctx context.Context, objection seat.Objection) error {
 	lacking, _ := q.compareMarks(ctx, objection.Device, q.marksRequest(0)) // one that is off shows none
-	isPlain := objection.Proven == record.BucketID{}
-	if len(lacking) == 0 || !isPlain && !slices.Contains(q.provenLosses(ctx, objection.Device, 0, lacking), objection.Proven) {
+	if len(lacking) == 0 {
+		return errNoObjection
+	}
+	if objection.Proven == (record.BucketID{}) {
+		return nil
+	}
+	if proven, _ := q.provenLosses(ctx, objection.Device, 0, lacking); !slices.Contains(proven, objection.Proven) {
 		return errNoObjection
 	}
 	return nil

@@ -56,6 +56,7 @@ type Voter struct {
 	contests  *contests
 	rosters   *ranking.Recent
 	receipts  *lru.Cache[seat.Holding, identity.Signature]
+	proving   sync.Map // the devices that ProvesMore is asking
 }
 
 // Proposer is safe for concurrent use.

@@ -22,7 +22,7 @@ var Grants = rpc.Typed[MarksRequest, []record.Item]{Method: rpc.Method{
 }}
 
 // Hail answers a summons with up to MaxMarks marks. A seat that serves replies once it has them all, or the epoch lists the
-// device's objection. Any other host notes the device, for its change of seats to ask.
+// device's objection with all that it can prove. Any other host notes the device, for its change of seats to ask.
 var Hail = quorum[[]Mark, struct{}](rpc.Method{
 	ID: 170, Name: "index.hail", Access: rpc.Members, Level: level.Fourth, ReadOnly: true, MaxRequest: MaxMarks << 7,
 })
