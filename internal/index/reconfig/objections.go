@@ -43,9 +43,12 @@ func (s *Voter) vetObjections(ctx context.Context, st store.Status, next seat.Co
 		}
 	}
 	// A change without proof may have waited for days since it heard a device, and must go by that though the device is off.
+	// And if every quorum has the one seat that has heard the device, to refuse would stop all of the partition's buckets.
 	isProven := !q.mayHaveForgotten(reports)
+	_, isForced := acceptors(reports, old, next)
+	mayRefuse := isProven && !(isForced && s.contests.frozenFor(old.Partition) >= relentAfter)
 	for _, objection := range next.Objections {
-		if isProven && !slices.Contains(old.Objections, objection) {
+		if mayRefuse && !slices.Contains(old.Objections, objection) {
 			calls.Go(func() error { return q.confirm(ctx, objection) })
 		}
 	}

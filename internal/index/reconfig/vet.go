@@ -175,9 +175,15 @@ func hasAccepted(accepted *seat.Proposal, next seat.Config) bool {
 // mustFinish reports whether Paxos has to propose a value again, though it may no longer be good: every quorum has a seat that
 // has accepted it. Of two such seats, one has checked it.
 func mustFinish(reports seat.Reports, old, next seat.Config) bool {
+	count, inEveryQuorum := acceptors(reports, old, next)
+	return count >= 2 && inEveryQuorum
+}
+
+// acceptors counts the seats that report to have accepted a value.
+func acceptors(reports seat.Reports, old, next seat.Config) (count int, inEveryQuorum bool) {
 	voters := reports.Voters(old)
 	free := slices.DeleteFunc(slices.Clone(voters), func(v seat.Voter) bool { return hasAccepted(reports[v.Seat.Key].Accepted, next) })
-	return len(voters)-len(free) >= 2 && old.Quorum(free) == nil
+	return len(voters) - len(free), len(free) < len(voters) && old.Quorum(free) == nil
 }
 
 // speaksForRecords reports whether the next epoch must have all that this seat holds. A diverged seat's records count
