@@ -76,6 +76,7 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 |---|---|---|
 | [Tests that changed with the one commit](changed-tests-0.7-writes.md) | 0.7 | current |
 | [A second party tries groups on real processes](groups-on-real-processes.md) | 0.7 | current |
+| [A second party on the last fixes of 0.7](last-fixes-checked.md) | 0.7 | current |
 | [One way through a whole bucket](listings-one-scan.md) | 0.5 | current |
 | [Only the owner sorts a bucket](listings-owner-only.md) | 0.5 | current |
 | [A page should cost a page](listings-snapshots.md) | 0.3 | current |
@@ -90,6 +91,7 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 | [Scenes that changed in the last check of 0.7](changed-tests-0.7-check.md) | 0.7 | current |
 | [Tests that changed with the one checker](changed-tests-0.7-checker.md) | 0.7 | current |
 | [The last outside check of 0.7](check-0.7-final.md) | 0.7 | current |
+| [A second party on the last fixes of 0.7](last-fixes-checked.md) | 0.7 | current |
 | [One outside checker: where the witness went](one-checker.md) | 0.7 | current |
 | [The outside check of 0.7](outside-check-of-0.7.md) | 0.7 | current |
 | [The last outside check of 0.5](last-check-of-0.5.md) | 0.5 | replaced by [the check of 0.7](outside-check-of-0.7.md) |
@@ -207,6 +209,7 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 | [The jobs of a host's seats, split apart](index-split-of-moves.md) | 0.5 | current |
 | [bbolt, with readers held back until the fsync](index-store.md) | 0.1 | current |
 | [A night that did not park, and reads that failed on slow disks](index-two-false-trails.md) | 0.4 | current |
+| [A second party on the last fixes of 0.7](last-fixes-checked.md) | 0.7 | current |
 | [Fuzzing the rebuilt formats, and a second reading of the plainer code](last-search-0.7.md) | 0.7 | current |
 | [Leads about seats that led to no change](leads-of-seats.md) | 0.4 | current |
 | [What a review of 0.5 suspected, and two nodes that may have died](leads-of-the-design-review.md) | 0.6 | current |
@@ -449,6 +452,7 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 | [What rules and refusals can still do against an altered program](liars-last-pass.md) | 0.7 | open |
 | [Tests that were changed with the rules on releases and the roster](changed-tests-0.7-releases.md) | 0.7 | current |
 | [A bucket that outlives its owner](groups.md) | 0.7 | current |
+| [A second party on the last fixes of 0.7](last-fixes-checked.md) | 0.7 | current |
 | [Fuzzing the rebuilt formats, and a second reading of the plainer code](last-search-0.7.md) | 0.7 | current |
 | [Mandates and deputies](mandates-and-deputies.md) | 0.7 | current |
 | [What members can make the roster carry](roster-bounds.md) | 0.2 | current |

@@ -1,8 +1,8 @@
-Packages: index. Release: 0.7. Status: current.
+Packages: index. Release: 0.7. Status: open.
 
 # Old disks undid a write that only a reading guest had seen
 
-**Fixed. Found** by [a second party](index-checked.md), in simulation. Every laptop was put back from an image while the writer's device was off. A guest who may only read had seen the later version, and said so. Other devices still got the old one.
+**Fixed [in part](last-fixes-checked.md). Found** by [a second party](index-checked.md), in simulation. Every laptop was put back from an image while the writer's device was off. A guest who may only read had seen the later version, and said so. Other devices still got the old one.
 
 **Cause.** Marks are unsigned. Seats went by them only where the device may write, as any reader could otherwise stop a bucket with a stamp that it has made up.
 

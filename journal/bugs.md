@@ -263,6 +263,7 @@ An *open* one is among the [known issues](../docs/known-issues.md) or the [limit
 | [A write was refused while a cooperative with slow disks grew](bug-growth-refuses-a-write.md) | 0.6 | open |
 | [Lids that close together stop a bucket](bug-lids-at-once.md) | 0.4 | open |
 | [Homes that hold most of a partition's seats can hide its writes](bug-most-seats.md) | 0.4 | open |
+| [Old disks undid a write that only a reading guest had seen](bug-old-disks-ignore-a-reader.md) | 0.7 | open |
 | [With three seats, one lost home and a restart stopped every bucket](bug-one-home-stops-all.md) | 0.4 | open |
 | [After an overload, requests still failed a minute later](bug-overload-no-recovery.md) | 0.6 | open |
 | [Lids can close faster than seats move](bug-quick-bedtime.md) | 0.6 | open |
@@ -324,7 +325,6 @@ An *open* one is among the [known issues](../docs/known-issues.md) or the [limit
 | [A home's seat stayed on its laptop that sleeps](bug-night-wrong-laptop.md) | 0.4 | current |
 | [Deleted data was never collected if three laptops were shut down every night](bug-nightly-shutdowns.md) | 0.4 | current |
 | [`status` said "Nothing to repair" while a revoked laptop still had seats](bug-nothing-to-repair-before-seats-move.md) | 0.6 | current |
-| [Old disks undid a write that only a reading guest had seen](bug-old-disks-ignore-a-reader.md) | 0.7 | current |
 | [Rot in an index of 0.1 or 0.2 stopped a bucket after the upgrade, or crashed the node](bug-old-index-rot.md) | 0.4 | current |
 | [Seats of an old partition were not replaced](bug-old-partition.md) | 0.4 | current |
 | [Laptops that a rescue of 0.4 had given up served old data](bug-old-rescue-serves.md) | 0.7 | current |
