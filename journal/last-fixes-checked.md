@@ -29,6 +29,7 @@ Each of the four fixes' tests failed without it.
 | A reader's listings | They were not played. Only the records that a device reads by name leave marks. |
 | Can a reader bring a version back? | No. What it shows is never stored. |
 | Can it stop a bucket for good? | With an endorsed write that failed, until its grant is taken away or it is expelled. A bucket that is shared with everyone leaves only the second, or to stop sharing. |
+| Can the policy that shuts it out pass for the old disks' one? | No. An update takes a new stamp in a new epoch. |
 | "May be switched off", unopenable bodies, shedding | No fault was found. The first only refuses more. A log that may not be read keeps the store out of use, and is not dropped. |
 | The clocks of 20 s and ten minutes | A seat that has promised is frozen on disk, so its clock starts again after a restart. |
 | The limit on uptime | It rises with the voter's own time, a restart clears it, and all hosts take a generation's length from the roster. So no refusal lasts. 0.6 was not played beside it. |
@@ -36,10 +37,8 @@ Each of the four fixes' tests failed without it.
 | `rewritable` | A removed manager's grant ends with the next policy, and one that is given later stays. Until that policy is written, seats still honour the old one. |
 | A new manager's comparison | It marks the doubt before the office, so a crash between them compares again. |
 
-Two suspicions were not played. Both need an objection and a race with its change of seats:
-
-- An owner's policy that shuts a guest out may bear the earlier epoch's stamp, and would then pass for the old disks' policy.
-- An objection's end may be accepted by one seat just as its device goes off, and then every quorum may come to need that seat. The voters must refuse that, until the device or another seat is back.
+One suspicion was not played. An objection's end may be accepted by one seat just as its device goes off, and others may sleep just then, so that every quorum needs that seat.
+The voters must refuse that, until the device or another seat is back.
 
 ## Changed tests
 
