@@ -107,6 +107,7 @@ func TestAReaderWithNoProofEndsNoFurtherEpoch(t *testing.T) {
 
 // The guest still has its mark of a, as it has read far fewer names than it can mark.
 func TestOldDisksUndoNoWriteThatAGuestHasReadBeforeManyLargeRecords(t *testing.T) {
+	long(t)
 	if knownbug.Open(t, "old-disks-ignore-a-reader", `a is "old"`) {
 		return
 	}
