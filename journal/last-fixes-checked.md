@@ -44,10 +44,10 @@ The voters must refuse that, until the device or another seat is back.
 
 | Change | Verdict |
 |---|---|
-| The scene `two-images` | **Narrower.** No write is under way at the cut any more. The old scene demanded what `several-old-disks` leaves out, so the change is right, but no scene has that race now. |
+| The scene `two-images` | **Narrower.** No write is under way at the cut any more. The old scene demanded what `several-old-disks` leaves out, so the change is right, but no scene has that race now. It still fails, for a cause that is not settled. |
 | `roster` | **Looser**, as it gives `rescue proceed`. That is the open bug `recovered-device-waits`, which P10 now names. |
 | `undo` | **Looser** in that it takes a refusal and a warning, as the manual does. Every key is still compared. |
-| `successor`, `retire`, and scenes that stop | As strict. With `-hasty`, a run shows nothing of collection. |
+| `successor`, `retire`, and scenes that stop | As strict, and `successor` still fails with odd seeds. With `-hasty`, a run shows nothing of collection. |
 | `scripts/try-wine` | Its waits are longer, and so bound no time. It is stricter about wrong bytes. |
 | `TestADeviceThatObjectsOnlyToProposersStallsNoChange` | Its limit is tighter, but its device stopped answering the proposer's own vote. That is the fifth case above. |
 | The two tests of a new manager | They now store an empty object, and pass `--anyway`. They still tell the old bucket from the new. |
