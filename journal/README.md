@@ -187,6 +187,7 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 | [The last outside check of 0.7](check-0.7-final.md) | 0.7 | current |
 | [Why records still carry the member's signature](dating-records.md) | 0.3 | current |
 | [Even epochs](even-epochs.md) | 0.7 | current |
+| [0.7 with 800 laptops](full-size-0.7.md) | 0.7 | current |
 | [Index writes in batches](index-batches.md) | 0.5 | current |
 | [A bench of laptops that stay awake, and up to 19 seats](index-bench.md) | 0.5 | current |
 | [A partition that never ended its epoch](index-bound-seats.md) | 0.4 | current |
@@ -258,6 +259,7 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 | [Changed tests of the gate](changed-tests-0.7-gate.md) | 0.7 | current |
 | [Tests that changed when the code was made plainer](changed-tests-0.7-plain.md) | 0.7 | current |
 | [Repeats of the tests that failed by chance](ci-repeats.md) | 0.4 | current |
+| [0.7 with 800 laptops](full-size-0.7.md) | 0.7 | current |
 | [Packets between machines wait until they are due](lab-batches.md) | 0.4 | current |
 | [How the lab moves packets](lab-emulator.md) | 0.1 | current |
 | [Shortening histories before porcupine sees them](lab-history-reduction.md) | 0.1 | current |

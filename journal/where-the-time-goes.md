@@ -90,3 +90,4 @@ The 128 shards also keep nearly a core of each machine busy between them. So tak
 
 No request has been played on the new index, stripes and places among 800 laptops. Do they start, hold their promises and meet the aims there?
 A tenth of the store answers that on the fewest machines. The runs with more of it follow, once the planter is quicker.
+[The runs](full-size-0.7.md) have an entry of their own.
