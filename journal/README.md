@@ -50,6 +50,7 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 | [Fuzzing the rebuilt formats, and a second reading of the plainer code](last-search-0.7.md) | 0.7 | current |
 | [Members' lines, through brokers](lending.md) | 0.5 | current |
 | [Refusing at night: quickly, before the first byte, and not for deleted data](night-refusals.md) | 0.5 | current |
+| [0.7 against 0.6](old-against-new-0.7.md) | 0.7 | current |
 | [The data path at evening peak, one bottleneck at a time](peak-block.md) | 0.1 | current |
 | [Near capacity: doors, lenders, and the laptops that share a line](reader-doors-and-homes.md) | 0.4 | current |
 | [Fewer calls under load](reader-fewer-calls.md) | 0.3 | current |
@@ -214,6 +215,7 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 | [Fuzzing the rebuilt formats, and a second reading of the plainer code](last-search-0.7.md) | 0.7 | current |
 | [Leads about seats that led to no change](leads-of-seats.md) | 0.4 | current |
 | [What a review of 0.5 suspected, and two nodes that may have died](leads-of-the-design-review.md) | 0.6 | current |
+| [0.7 against 0.6](old-against-new-0.7.md) | 0.7 | current |
 | [A second party's check of old disks, recovered devices and endorsements](old-disks-and-liars-checked.md) | 0.7 | current |
 | [One altered seat changes no answer](one-liar.md) | 0.7 | current |
 | [An overloaded bucket sheds load](overloaded-bucket.md) | 0.7 | current |
@@ -269,6 +271,7 @@ Then run `go run ./journal/index`, which writes this page and that of the bugs. 
 | [The lab at the true size](lab-true-size.md) | 0.7 | current |
 | [How the lab plays the whole night](lab-whole-night.md) | 0.5 | current |
 | [The whole night at full size](night-full-size.md) | 0.5 | current |
+| [0.7 against 0.6](old-against-new-0.7.md) | 0.7 | current |
 | [The full size, step by step](peak-full-size.md) | 0.1 | current |
 | [A seed gives one history](seeded-runtime.md) | 0.7 | current |
 | [A soak that can tell live data from garbage](soak-level-live-set.md) | 0.4 | current |
