@@ -261,6 +261,7 @@ An *open* one is among the [known issues](../docs/known-issues.md) or the [limit
 | Entry | Release | Status |
 |---|---|---|
 | [A write was refused while a cooperative with slow disks grew](bug-growth-refuses-a-write.md) | 0.6 | open |
+| [Checks piled up behind an epoch that could not be stored](bug-hung-handlers.md) | 0.7 | open |
 | [Lids that close together stop a bucket](bug-lids-at-once.md) | 0.4 | open |
 | [Homes that hold most of a partition's seats can hide its writes](bug-most-seats.md) | 0.4 | open |
 | [Old disks undid a write that only a reading guest had seen](bug-old-disks-ignore-a-reader.md) | 0.7 | open |
