@@ -40,6 +40,9 @@ type position struct {
 	key   string
 	after *format.VersionID // nil for the key's newest
 	past  bool              // it lies beyond all keys that start with key
+	// resumed says that an earlier batch of this page has begun the key. head is what that one listed, if anything.
+	resumed bool
+	head    []listing.Row
 }
 
 // names returns the least names of the heads and of the versions that follow.
@@ -52,6 +55,8 @@ func (p position) names() (head, version string) {
 	}
 	return format.KindObject + p.key, format.VersionsUnder(p.key)
 }
+
+func (p position) isHead(row listing.Row) bool { return !row.Grouped && row.Key == p.key }
 
 // following is the position just after a row of either kind.
 func following(row listing.Row) position {
@@ -167,6 +172,17 @@ func (b *objects) versionRows(
 		end := following(listed[len(listed)-1])
 		if _, name := end.names(); name < limit {
 			limit, next = name, &end
+		}
+	}
+	// A batch leaves out the versions that were made after it listed the heads. A later head would call one of those
+	// the latest, so a key keeps its first head for the whole page.
+	if from.resumed {
+		heads = append(slices.DeleteFunc(heads, from.isHead), from.head...)
+	}
+	if next != nil && !next.past {
+		next.resumed = true
+		if i := slices.IndexFunc(heads, next.isHead); i >= 0 {
+			next.head = heads[i : i+1]
 		}
 	}
 	m := &merger{in: b, heads: map[string]format.Head{}, rows: map[string]versionRow{}}
